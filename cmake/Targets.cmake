@@ -1,0 +1,38 @@
+# One folder is one target, so a folder's CMakeLists.txt states only its name and what it depends on.
+
+add_compile_options(-Wall -Wextra -Wshadow -g1)
+
+# Adds every folder under `root` that has a CMakeLists.txt.
+function(ranpool_add_folders root)
+  file(GLOB_RECURSE lists CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${root}/CMakeLists.txt)
+  foreach(list IN LISTS lists)
+    cmake_path(GET list PARENT_PATH folder)
+    add_subdirectory(${folder})
+  endforeach()
+endfunction()
+
+# ranpool_library(name dependencies...): this folder's sources as the library ranpool::name.
+function(ranpool_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  if(sources)
+    add_library(ranpool_${name} STATIC ${sources})
+    set(scope PUBLIC)
+  else()
+    add_library(ranpool_${name} INTERFACE)
+    set(scope INTERFACE)
+  endif()
+  add_library(ranpool::${name} ALIAS ranpool_${name})
+  target_include_directories(ranpool_${name} ${scope} $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+  target_link_libraries(ranpool_${name} ${scope} ${ARGN})
+endfunction()
+
+# ranpool_test(name dependencies...): this folder's sources as the GoogleTest program test_name.
+function(ranpool_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(test_${name} ${sources})
+  target_include_directories(test_${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_compile_definitions(test_${name} PRIVATE RANPOOL_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
+                                                  RANPOOL_PROGRAM="${PROJECT_BINARY_DIR}/ranpool")
+  target_link_libraries(test_${name} PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
+  gtest_discover_tests(test_${name} DISCOVERY_MODE PRE_TEST TEST_PREFIX ${name}. PROPERTIES LABELS ${name})
+endfunction()

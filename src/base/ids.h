@@ -1,0 +1,53 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace ranpool {
+
+/// `site * carriers_per_site + index`.
+using CarrierId = std::uint32_t;
+/// `carrier * users_per_carrier + index`.
+using UserId = std::uint32_t;
+/// Counts one user's uplink blocks from 0.
+using Seq = std::uint64_t;
+/// Counts one node's starts from 1.
+using Life = std::uint32_t;
+
+enum class NodeKind : std::uint8_t { kServer, kSite, kUpper, kSwitch };
+
+/// A node's address. The default value is "nobody".
+class NodeId {
+ public:
+  static constexpr int kMaxIndex = 0x3FFE;
+
+  constexpr NodeId() = default;
+  constexpr NodeId(NodeKind kind, int index)
+      : raw_(static_cast<std::uint16_t>(static_cast<int>(kind) << 14 | index)) {}
+  static constexpr NodeId server(int index) { return {NodeKind::kServer, index}; }
+  static constexpr NodeId site(int index) { return {NodeKind::kSite, index}; }
+  static constexpr NodeId upper(int index) { return {NodeKind::kUpper, index}; }
+  static constexpr NodeId the_switch() { return {NodeKind::kSwitch, 0}; }
+  static constexpr NodeId from_raw(std::uint16_t raw) {
+    return {static_cast<NodeKind>(raw >> 14), raw & 0x3FFF};
+  }
+  /// Reads `server-N`, `site-N`, `upper-N` or `switch`.
+  static std::optional<NodeId> parse(std::string_view name);
+
+  constexpr NodeKind kind() const { return static_cast<NodeKind>(raw_ >> 14); }
+  constexpr int index() const { return raw_ & 0x3FFF; }
+  constexpr std::uint16_t raw() const { return raw_; }
+  constexpr explicit operator bool() const { return raw_ != kNobody; }
+  std::string name() const;
+
+  constexpr auto operator<=>(const NodeId&) const = default;
+
+ private:
+  static constexpr std::uint16_t kNobody = 0xFFFF;
+  std::uint16_t raw_ = kNobody;
+};
+
+}  // namespace ranpool

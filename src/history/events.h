@@ -1,0 +1,104 @@
+#pragma once
+
+#include "base/ids.h"
+#include "base/time.h"
+
+/// What nodes record about a run. Times are on the recording node's clock.
+namespace ranpool::history {
+
+/// How an uplink attempt ended. All but kAcked are a NACK to the device.
+enum class End : std::uint8_t { kAcked, kFailed, kRefused, kMissed };
+
+/// Site: one transmission of one block ended.
+struct Attempt {
+  Slot slot = 0;
+  UserId user = 0;
+  Seq seq = 0;
+  std::uint64_t digest = 0;
+  End end = End::kMissed;
+  Nanos t = 0;                  ///< arrival of the verdict that stood; the deadline if there was none
+  Nanos samples_sent = kNever;  ///< when its last sample left the radio unit
+  NodeId server;                ///< whose grant the radio unit followed
+  Nanos created = 0;            ///< when the block's oldest data arrived in the device
+  std::uint16_t prbs = 0;
+  std::uint8_t mcs = 0;
+  std::uint8_t transmission = 0;
+  bool first_offer = false;  ///< the block had never been planned before
+  bool first_try = false;    ///< no earlier attempt of the block had failed
+};
+
+/// Server: it has the block in memory, and keeps it until the upper layers confirm it.
+struct Hold {
+  UserId user = 0;
+  Seq seq = 0;
+  std::uint64_t digest = 0;
+  Nanos t = 0;
+};
+
+/// Server: it queued an attempt that another server had admitted.
+struct Takeover {
+  Slot slot = 0;
+  UserId user = 0;
+  Nanos t = 0;
+};
+
+/// Server: it queued a retransmission, with `held` of the `wanted` earlier transmissions to combine.
+struct Combine {
+  Slot slot = 0;
+  UserId user = 0;
+  Seq seq = 0;
+  std::uint8_t wanted = 0;
+  std::uint8_t held = 0;
+};
+
+/// Upper layers: the application has the block.
+struct Deliver {
+  UserId user = 0;
+  Seq seq = 0;
+  std::uint64_t digest = 0;
+  Nanos t = 0;
+};
+
+/// Upper layers: one downlink block was handed in. Its bytes are `fill_payload(payload_seed)`. A carrier's
+/// blocks of one slot are recorded together, in PRB order, before they are sent.
+struct Submit {
+  Slot slot = 0;
+  UserId user = 0;
+  std::uint16_t first_prb = 0;
+  std::uint16_t prbs = 0;
+  std::uint8_t mcs = 0;
+  std::uint64_t payload_seed = 0;
+};
+
+/// Site: a downlink slot went on the air.
+struct Air {
+  Slot slot = 0;
+  CarrierId carrier = 0;
+  std::uint64_t digest = 0;
+};
+
+/// Any node's runtime: it ran over 250 us behind its schedule during this time.
+struct Late {
+  Nanos from = 0;
+  Nanos to = 0;
+};
+
+/// Where one node's events go. One thread at a time calls it, and no call blocks or allocates.
+class Recorder {
+ public:
+  virtual ~Recorder() = default;
+  virtual void record(const Attempt& event) = 0;
+  virtual void record(const Hold& event) = 0;
+  virtual void record(const Takeover& event) = 0;
+  virtual void record(const Combine& event) = 0;
+  virtual void record(const Deliver& event) = 0;
+  virtual void record(const Submit& event) = 0;
+  virtual void record(const Air& event) = 0;
+  virtual void record(const Late& event) = 0;
+
+  /// Events recorded by all of this node's lives. A crash leaves an event either whole and counted or
+  /// absent, so state that survives the crash can tell whether its last event was recorded.
+  virtual std::uint64_t count() const = 0;
+};
+
+}  // namespace ranpool::history

@@ -1,0 +1,1 @@
+ranpool_library(node ranpool::base ranpool::history)

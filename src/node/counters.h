@@ -1,0 +1,77 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <string_view>
+
+namespace ranpool::node {
+
+// Name, and what it counts. Gauges say "now".
+#define RANPOOL_COUNTERS(X)                                                                    \
+  X(datagrams_in, "datagrams received")                                                        \
+  X(datagrams_out, "datagrams sent")                                                           \
+  X(bytes_out, "bytes sent")                                                                   \
+  X(rejected_datagrams, "datagrams with a wrong keyed check, or meant for another node")       \
+  X(mismatched_datagrams, "datagrams from a node with other settings or another version")      \
+  X(bad_messages, "messages that were malformed or impossible")                                \
+  X(rx_on_time, "sample datagrams that came in their window")                                  \
+  X(rx_early, "sample datagrams that came before their window")                                \
+  X(rx_late, "sample datagrams that came after their window")                                  \
+  X(acked, "site: attempts acknowledged")                                                      \
+  X(failed, "site: attempts decoded in time that did not pass")                                \
+  X(refused, "site: attempts refused")                                                         \
+  X(missed, "site: attempts with no verdict by the deadline")                                  \
+  X(slots_aired, "site: downlink slots transmitted")                                           \
+  X(pair_changes, "site: changes of owner or standby")                                         \
+  X(code_blocks_in_flight, "server: code blocks it admitted, with samples and no result, now") \
+  X(code_blocks_decoded, "server: code blocks of finished decodings")                          \
+  X(hedged_blocks, "server: blocks decoded in place of the partner")                           \
+  X(hedged_downlink, "server: downlink slots encoded in place of the partner")                 \
+  X(shared_blocks, "server: blocks admitted for a busy partner")                               \
+  X(refused_link, "server: blocks refused for link bytes")                                     \
+  X(refused_cores, "server: blocks refused for core time")                                     \
+  X(refused_memory, "server: blocks refused for held memory")                                  \
+  X(downlink_shed, "server: downlink slots left blank at admission")                           \
+  X(suspicions, "server: times a partner fell silent")                                         \
+  X(repair_bytes, "server: bytes of soft state sent to a partner")                             \
+  X(held_blocks, "server or upper: blocks held now")                                           \
+  X(held_bytes, "server or upper: bytes held now")                                             \
+  X(single_copy_blocks, "server: blocks held with no known second copy, now")                  \
+  X(out_of_memory, "work dropped because the node's arena was full")                           \
+  X(delivered, "upper: blocks delivered")                                                      \
+  X(delivered_bytes, "upper: bytes delivered")                                                 \
+  X(busy_ns, "runtime: core time that was not idle polling, in wall nanoseconds")
+
+enum class Counter : std::uint8_t {
+#define RANPOOL_COUNTER_NAME(name, help) name,
+  RANPOOL_COUNTERS(RANPOOL_COUNTER_NAME)
+#undef RANPOOL_COUNTER_NAME
+};
+
+struct CounterInfo {
+  std::string_view name;
+  std::string_view help;
+};
+
+inline constexpr std::array kCounterInfo = {
+#define RANPOOL_COUNTER_INFO(name, help) CounterInfo{#name, help},
+    RANPOOL_COUNTERS(RANPOOL_COUNTER_INFO)
+#undef RANPOOL_COUNTER_INFO
+};
+
+/// One writer at a time for each counter, and any readers. Valid as zeroed shared memory.
+class Counters {
+ public:
+  std::int64_t get(Counter counter) const { return values_[index(counter)].load(std::memory_order_relaxed); }
+  void set(Counter counter, std::int64_t value) {
+    values_[index(counter)].store(value, std::memory_order_relaxed);
+  }
+  void add(Counter counter, std::int64_t amount = 1) { set(counter, get(counter) + amount); }
+
+ private:
+  static constexpr std::size_t index(Counter counter) { return static_cast<std::size_t>(counter); }
+  std::array<std::atomic<std::int64_t>, kCounterInfo.size()> values_{};
+};
+
+}  // namespace ranpool::node

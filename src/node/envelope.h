@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace ranpool::node {
+
+/// Every datagram is an envelope (an eCPRI vendor message), then further eCPRI messages, then a tag: the
+/// keyed check over all that precedes it. Nodes write and read all but the nonce and the tag, which are the
+/// runtime's.
+struct Envelope {
+  NodeId from;
+  NodeId to;
+  NodeId also_to;  ///< a second receiver, or nobody. The network copies the datagram
+  Life life = 0;
+  std::uint32_t fingerprint = 0;  ///< of the sender's protocol version and settings
+  Nanos sent = 0;
+
+  bool is_for(NodeId node) const { return to == node || also_to == node; }
+};
+
+inline constexpr std::size_t kEnvelopeBytes = 40;
+inline constexpr std::size_t kNonceOffset = 28;
+inline constexpr std::size_t kNonceBytes = 12;
+inline constexpr std::size_t kTagBytes = 16;
+
+/// The longest datagram, tag included. Only links inside the office carry any longer than the MTU allows.
+inline constexpr std::size_t kMaxDatagramBytes = 60'000;
+/// IPv4 and UDP headers, which count against the MTU.
+inline constexpr std::size_t kIpUdpBytes = 28;
+/// What a datagram takes of a link beyond its own bytes: IPv4, UDP, Ethernet framing and the gap.
+inline constexpr std::size_t kLinkOverheadBytes = kIpUdpBytes + 38;
+
+/// `out` has at least kEnvelopeBytes.
+void write_envelope(const Envelope& envelope, MutableBytes out);
+std::optional<Envelope> read_envelope(Bytes datagram);
+
+}  // namespace ranpool::node

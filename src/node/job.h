@@ -1,0 +1,35 @@
+#pragma once
+
+#include <atomic>
+
+#include "base/time.h"
+#include "phy/phy.h"
+
+namespace ranpool::node {
+
+/// CPU work that a node hands to its runtime's cores: `prepare`, then `task_count` tasks on any cores at
+/// once, then `finish` on the core whose task ended last. Each step returns its cost by the cost table.
+///
+/// The node owns the job, and touches only `cancelled` between Host::submit and Node::on_job_done.
+class Job {
+ public:
+  virtual ~Job() = default;
+  virtual Nanos prepare(phy::Phy& phy) = 0;
+  virtual Nanos run_task(int task, phy::Phy& phy) = 0;
+  virtual Nanos finish(phy::Phy& phy) = 0;
+
+  // Set by the node.
+  Nanos deadline = 0;         ///< the earliest runs first; equal ones in the order of submission
+  Nanos drop_after = kNever;  ///< no step starts after this
+  int task_count = 1;
+  int lane = 0;  ///< below Node::lanes()
+  std::atomic<bool> cancelled = false;
+
+  // Set by the runtime.
+  bool completed = false;  ///< `finish` ran: the job was neither cancelled nor dropped part of the way
+  Nanos spent = 0;         ///< core time of all its steps, in air time
+  int next_task = 0;
+  int tasks_running = 0;
+};
+
+}  // namespace ranpool::node

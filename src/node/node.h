@@ -1,0 +1,57 @@
+#pragma once
+
+#include "history/events.h"
+#include "node/counters.h"
+#include "node/envelope.h"
+#include "node/job.h"
+
+/// The seam between the protocol and its two runtimes: real sockets and threads, and the simulator.
+namespace ranpool::node {
+
+/// A datagram that is addressed to this node and passed its keyed check.
+struct Datagram {
+  Envelope envelope;
+  Bytes messages;     ///< between the envelope and the tag; valid during the call only
+  Nanos arrived = 0;  ///< when it reached the machine, which is before `now` if the node is behind
+};
+
+/// What a runtime does for one life of one node. Only that node's calls call it, and nothing here blocks.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  virtual Life life() const = 0;
+  /// Copies a datagram (envelope and messages, no tag), to be sealed and sent after the node's turn, in the
+  /// order given. It may be lost.
+  virtual void send(Bytes datagram) = 0;
+  /// Node::on_job_done follows exactly once. A node has at most kMaxJobs outstanding.
+  virtual void submit(Job& job) = 0;
+  /// Core time spent so far on everything but jobs and idling: packets, checks and the node's own turns. In
+  /// air time, summed over cores.
+  virtual Nanos overhead_time() const = 0;
+  /// Whether memory should be touched at start rather than on the slot path. The simulator says no.
+  virtual bool prefault() const = 0;
+
+  virtual history::Recorder& history() = 0;
+  virtual Counters& counters() = 0;
+
+  static constexpr int kMaxJobs = 1 << 16;
+};
+
+/// A single-writer state machine. A *turn* is any number of `on_datagram` and `on_job_done` calls, then one
+/// `on_time`. The runtime hands in what has arrived before it calls `on_time`, so that a stall of its own is
+/// not mistaken for another node's silence. `now` is the node's own clock, and never decreases.
+class Node {
+ public:
+  virtual ~Node() = default;
+
+  virtual void on_datagram(const Datagram& datagram, Nanos now) = 0;
+  virtual void on_job_done(Job& /*job*/, Nanos /*now*/) {}
+  /// Returns when it wants its next turn if nothing arrives; `now` or earlier means at once.
+  virtual Nanos on_time(Nanos now) = 0;
+
+  /// Core c runs only the jobs of lane `c % lanes()`.
+  virtual int lanes() const { return 1; }
+};
+
+}  // namespace ranpool::node

@@ -1,0 +1,133 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <memory>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/time.h"
+
+/// The pool's view of the physical layer: compressed samples to a block, and a block to compressed symbols.
+namespace ranpool::phy {
+
+inline constexpr int kMaxPrbs = 273;
+inline constexpr int kMaxMcs = 27;
+/// A block starts afresh after this many transmissions.
+inline constexpr int kMaxTransmissions = 4;
+inline constexpr std::array<int, kMaxTransmissions> kRedundancyVersions = {0, 2, 3, 1};
+
+constexpr bool is_pilot_symbol(int symbol) { return symbol == 2 || symbol == 11; }
+
+/// Where and how one transport block is sent. The RNTI and the scrambling identities follow from the user
+/// and the carrier.
+struct Allocation {
+  Slot slot = 0;
+  CarrierId carrier = 0;
+  UserId user = 0;
+  std::uint16_t first_prb = 0;
+  std::uint16_t prbs = 0;
+  std::uint8_t mcs = 0;
+  /// Index into kRedundancyVersions. Always 0 on the downlink.
+  std::uint8_t transmission = 0;
+};
+
+/// What follows from the PRB count and the MCS.
+struct BlockShape {
+  std::uint32_t bytes = 0;  ///< the transport block, without CRCs
+  std::uint32_t coded_bits = 0;
+  std::uint8_t code_blocks = 0;
+  std::uint8_t qm = 0;
+};
+
+/// A table look-up. `prbs` is 1 to kMaxPrbs and `mcs` 0 to kMaxMcs.
+const BlockShape& shape(int prbs, int mcs);
+
+/// The narrowest block-floating-point width that keeps the receiver on its link curve.
+int adaptive_width(int mcs);
+
+/// One PRB of one symbol in block floating point: an exponent byte and 24 values.
+constexpr std::size_t bfp_prb_bytes(int width) { return 1 + 3 * static_cast<std::size_t>(width); }
+
+/// Bits of I, and of Q, in a modulation-compressed symbol. Pilots are QPSK.
+constexpr int downlink_width(int qm, int symbol) { return is_pilot_symbol(symbol) ? 1 : qm / 2; }
+constexpr std::size_t downlink_prb_bytes(int width) { return 3 * static_cast<std::size_t>(width); }
+/// A downlink block's 14 symbols, back to back.
+constexpr std::size_t downlink_bytes(int prbs, int qm) {
+  return prbs * (12 * downlink_prb_bytes(qm / 2) + 2 * downlink_prb_bytes(1));
+}
+
+/// Every buffer that crosses this interface may be read this far past its end, so that vector loops need no
+/// tail case. Nothing is written there.
+inline constexpr std::size_t kReadPadding = 64;
+
+/// One transmission of a block as the pool holds it.
+struct Reception {
+  /// The `width` of data that holds one int8 soft bit per coded bit, as Phy::soft_bits writes them.
+  static constexpr std::uint8_t kSoftBits = 0;
+
+  Allocation allocation;
+  /// 2 to 16: `data` is 14 symbols back to back, each `prbs * bfp_prb_bytes(width)` long, as on the wire.
+  std::uint8_t width = 0;
+  const std::uint8_t* data = nullptr;
+};
+
+/// One decoding of one block, shared by the workers that take its code blocks.
+struct Decoding {
+  /// Oldest first. All have the same user, PRB count and MCS.
+  std::array<Reception, kMaxTransmissions> receptions{};
+  int reception_count = 0;
+  /// `progress_bytes` long, 64-byte aligned. Holds the code blocks that have passed, so that the next
+  /// decoding of this block can skip them. After a successful `finish` it starts with the block's bytes.
+  std::uint8_t* progress = nullptr;
+  /// Whether `progress` is what an earlier, finished decoding of this block left. Otherwise it is garbage.
+  bool resume = false;
+  /// `scratch_bytes` long, 64-byte aligned garbage: for channel estimates and the like.
+  std::uint8_t* scratch = nullptr;
+};
+
+std::size_t progress_bytes(int prbs, int mcs);
+std::size_t scratch_bytes(int prbs, int reception_count);
+
+struct Config {
+  enum class Kind : std::uint8_t { kLdpc, kTunable };
+  Kind kind = Kind::kLdpc;
+  int max_iterations = 8;
+  double us_per_block = 30;  ///< tunable: CPU time for 8448 bits
+  double spread = 0.3;       ///< tunable: log-normal sigma
+  /// For the simulator: do no arithmetic. Samples carry the payload, as they do for the tunable decoder, and
+  /// outcomes and costs come from tables measured on the decoder that `kind` names.
+  bool modelled = false;
+
+  bool samples_carry_payload() const { return modelled || kind == Kind::kTunable; }
+};
+
+/// One worker's physical layer, with its private scratch memory. No call allocates, and any sample bytes are
+/// safe input. Calls that return Nanos return the CPU time that the cost table gives for the work just done,
+/// which is what the simulator charges.
+class Phy {
+ public:
+  virtual ~Phy() = default;
+
+  /// Once, before any `decode`.
+  virtual Nanos prepare(Decoding& decoding) = 0;
+  /// Once for each code block, in any order, on any workers at the same time.
+  virtual Nanos decode(Decoding& decoding, int code_block) = 0;
+  /// Once, after every `decode`. Whether all CRCs passed.
+  virtual bool finish(Decoding& decoding) = 0;
+
+  /// Demaps one transmission to `coded_bits` bytes.
+  virtual Nanos soft_bits(const Reception& reception, MutableBytes out) = 0;
+
+  /// Encodes, scrambles and maps a downlink block to `downlink_bytes` of modulation-compressed symbols.
+  virtual Nanos encode(const Allocation& allocation, Bytes block, MutableBytes out) = 0;
+};
+
+std::unique_ptr<Phy> make_phy(const Config& config);
+
+/// The mean CPU time of a first transmission's decoding, and of an encoding, by the cost table. Admission
+/// scales these by what it measures.
+Nanos expected_decode_cost(const Config& config, int prbs, int mcs);
+Nanos expected_encode_cost(const Config& config, int prbs, int mcs);
+
+}  // namespace ranpool::phy

@@ -1,0 +1,26 @@
+#include "protocol/block_check.h"
+
+#include <xxhash.h>
+
+#include "base/random.h"
+#include "base/wire.h"
+
+namespace ranpool::protocol {
+namespace {
+std::uint64_t check_of(UserId user, Seq seq, Bytes block) {
+  return mix(mix(XXH3_64bits(block.data(), block.size() - kBlockCheckBytes), user), seq);
+}
+}  // namespace
+
+void write_block_check(UserId user, Seq seq, MutableBytes block) {
+  WireWriter(block.last(kBlockCheckBytes).data()).put(check_of(user, seq, block));
+}
+
+bool block_check_passes(UserId user, Seq seq, Bytes block) {
+  if (block.size() <= kBlockCheckBytes) return false;
+  std::uint64_t found = 0;
+  WireReader(block.last(kBlockCheckBytes)).get(found);
+  return found == check_of(user, seq, block);
+}
+
+}  // namespace ranpool::protocol

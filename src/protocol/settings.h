@@ -1,0 +1,87 @@
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "phy/phy.h"
+
+namespace ranpool::protocol {
+
+enum class Policy : std::uint8_t { kPooled, kDedicated, kFifo };
+/// How the standby comes by a slot's samples.
+enum class SampleCopy : std::uint8_t { kMirrored, kResent };
+/// When the standby decodes.
+enum class Hedge : std::uint8_t { kOnSilence, kAlways };
+/// What the standby keeps of a failed attempt.
+enum class SoftState : std::uint8_t { kSamples, kSoftBits, kNone };
+
+/// Protocol errors that can be switched on, to show that the checker and the fault search find them.
+enum class PlantedBug : std::uint8_t {
+  kNone,
+  kAckBeforeCopy,    ///< breaks promise 2
+  kTrustDeadLife,    ///< counts a copy from a life known to be dead; breaks 2
+  kNoRepair,         ///< leaves a block with one holder after its partner's crash; breaks 2
+  kDeliverPastMark,  ///< delivers what the site has not acknowledged; breaks 1
+  kSkipBlockCheck,   ///< trusts the CRC alone; breaks 1
+  kSkipGaps,         ///< breaks 3
+  kMarksOnce,        ///< never repeats a mark; leaves a user stuck
+  kWrappedSlot,      ///< the downlink gate compares O-RAN's frame number only; breaks 4
+  kAdmitEverything,  ///< breaks 5
+  kNoRoomAtTheMark,  ///< lets later blocks fill the held memory; leaves a user stuck
+};
+
+/// What all nodes of one pool agree on. The defaults are Kestrel Mobile's network.
+struct Settings {
+  static constexpr int kMaxCarriersPerSite = 12;
+  /// Uplink blocks of one site in one slot.
+  static constexpr int kMaxBlocksPerPlan = 1024;
+  /// A user's blocks are admitted only this far above its mark.
+  static constexpr Seq kWindow = 64;
+
+  int sites = 240;
+  int carriers_per_site = 4;
+  int prbs = 273;
+  int users_per_carrier = 64;
+
+  Nanos deadline = micros(2000);
+  int plan_lead_slots = 2;
+  int downlink_lead_slots = 3;
+
+  int servers = 40;
+  int cores_per_server = 16;
+  int uppers = 4;
+  Policy policy = Policy::kPooled;
+  /// Each site's expected share of the work, in any unit, for placement. Empty means equal shares.
+  std::vector<double> site_weights;
+
+  double link_gbps = 100;
+  double site_gbps = 25;
+  Nanos fibre_delay = micros(75);
+  int mtu = 9000;
+  bool pacing = true;
+  int fixed_width = 0;  ///< 0 is adaptive
+
+  phy::Config phy;
+
+  /// A partner that has been silent this long is covered for.
+  Nanos silence = micros(200);
+  /// Acknowledged blocks that one server holds while the upper layers are away.
+  std::size_t held_bytes = std::size_t{256} << 20;
+  bool share_between_servers = true;
+  bool task_per_code_block = true;
+  SampleCopy sample_copy = SampleCopy::kMirrored;
+  Hedge hedge = Hedge::kOnSilence;
+  SoftState soft_state = SoftState::kSamples;
+  PlantedBug planted_bug = PlantedBug::kNone;
+
+  int carriers() const { return sites * carriers_per_site; }
+  int users_per_site() const { return carriers_per_site * users_per_carrier; }
+  CarrierId carrier_of(UserId user) const { return user / users_per_carrier; }
+  int site_of_carrier(CarrierId carrier) const { return static_cast<int>(carrier / carriers_per_site); }
+  int site_of_user(UserId user) const { return static_cast<int>(user / users_per_site()); }
+  int upper_of_site(int site) const { return site % uppers; }
+  Nanos deadline_of(Slot slot) const { return slot_end(slot) + deadline; }
+};
+
+}  // namespace ranpool::protocol

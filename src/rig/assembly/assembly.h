@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+
+#include "node/node.h"
+#include "rig/scenario/scenario.h"
+
+/// Puts product nodes together with the rig around them, the same way for both runtimes.
+namespace ranpool::rig {
+
+/// The size of what outlives the node's crashes: a site's devices, an application's cursors. 0 for a server.
+std::size_t surviving_bytes(const Scenario& scenario, NodeId id);
+
+/// One life of a server, site or upper node. `surviving` is 64-byte aligned, zeroed before the first life,
+/// and otherwise as the last life left it, at whatever instruction it died. The arguments outlive the node.
+std::unique_ptr<node::Node> make_node(const Scenario& scenario, NodeId id, node::Host& host,
+                                      MutableBytes surviving);
+
+/// What a site's surviving state says of its devices. Safe to call from another process while the site runs.
+struct SiteProgress {
+  std::uint64_t blocks_created = 0;  ///< blocks that have been given a sequence number
+  std::uint64_t blocks_acked = 0;
+};
+/// New blocks stop at `duration`, but retransmissions go on. The pool has drained when, over all sites, the
+/// blocks created, acknowledged and delivered are equal in number, and no server holds any.
+SiteProgress site_progress(Bytes surviving);
+/// Blocks that an upper node's application has been given. Safe to call from another process.
+std::uint64_t blocks_delivered(Bytes surviving);
+
+}  // namespace ranpool::rig

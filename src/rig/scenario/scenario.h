@@ -1,0 +1,101 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/settings.h"
+
+namespace ranpool::rig {
+
+struct Traffic {
+  double uplink_load = 0.03;
+  double downlink_load = 0.06;
+  double site_skew = 0.6;
+  double user_skew = 1.0;
+  double small_share = 0.2;
+  double burst_slots = 8;
+  double snr_low_db = 5;
+  double snr_high_db = 28;
+  double target_bler = 0.1;
+  std::filesystem::path trace;  ///< absolute; empty for the model
+};
+
+/// Something that happens to the network. Each action reads only its own fields.
+struct Event {
+  enum class Action : std::uint8_t {
+    kSurge,
+    kFade,
+    kKill,
+    kPause,
+    kPartition,
+    kImpair,
+    kReplay,
+    kClock,
+    kDrain
+  };
+  enum class Links : std::uint8_t { kFronthaul, kPool, kAll };
+
+  Action action = Action::kSurge;
+  Nanos start = 0;
+  /// Without `for_s`: kNever for a killed server, and otherwise the end of the traffic.
+  Nanos end = 0;
+
+  std::vector<int> sites;  ///< surge, fade; sorted
+  std::optional<double> uplink_load;
+  std::optional<double> downlink_load;
+  double db = 0;
+
+  NodeId node;  ///< kill, pause, clock, drain; nobody means the busiest server
+  Nanos offset = 0;
+
+  std::vector<NodeId> nodes;  ///< partition
+  std::vector<NodeId> from;   ///< empty means all others
+  bool one_way = false;
+
+  Links links = Links::kFronthaul;  ///< impair
+  double loss = 0;
+  double duplicate = 0;
+  double corrupt = 0;
+  double misroute = 0;
+  Nanos jitter = 0;
+  std::optional<double> gbps;
+
+  Nanos age = 0;  ///< replay
+
+  bool active_at(Nanos time) const { return start <= time && time < end; }
+};
+
+/// The `simulation` keys, which live runs ignore.
+struct Simulation {
+  enum class PhyMode : std::uint8_t { kAuto, kReal, kModelled };
+  PhyMode phy = PhyMode::kAuto;
+  bool core_stalls = false;
+};
+
+/// A network, its traffic and what happens to it.
+struct Scenario {
+  std::uint64_t seed = 1;
+  Nanos duration = millis(10'000);
+  std::optional<double> time_scale = 1.0;  ///< empty means auto
+
+  protocol::Settings settings;
+  bool time_samples = false;
+  int harq_processes = 16;
+  std::size_t switch_buffer_bytes = std::size_t{1024} * 1024;
+  /// `pool.network_core`: one core of each server does all network work and runs no job.
+  bool network_core = false;
+  Traffic traffic;
+  Simulation simulation;
+  std::vector<Event> events;
+};
+
+/// Reads and checks a scenario file. Each override is `key.path=value`. Throws InputError.
+Scenario load_scenario(const std::filesystem::path& file, const std::vector<std::string>& overrides = {});
+/// The same from text, for tests and generated scenarios.
+Scenario parse_scenario(const std::string& yaml, const std::vector<std::string>& overrides = {});
+/// YAML with every key spelt out, which reads back to the same scenario.
+std::string to_yaml(const Scenario& scenario);
+
+}  // namespace ranpool::rig

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <span>
+
+#include "history/events.h"
+#include "phy/phy.h"
+
+namespace ranpool::ru {
+
+/// One entry of a slot's plan, as in FAPI's UL_TTI.request.
+struct PlannedBlock {
+  /// A block keeps its PRB count and MCS for life. `transmission` advances only after a failed attempt.
+  phy::Allocation allocation;
+  Seq seq = 0;
+  /// How many of this block's attempts have been refused or missed so far, up to 255.
+  std::uint8_t waited = 0;
+};
+
+struct Outcome {
+  history::End end = history::End::kMissed;
+  Nanos t = 0;                  ///< arrival of the verdict that stood; the deadline if there was none
+  Nanos samples_sent = kNever;  ///< when the last sample left
+  NodeId server;                ///< whose grant the radio unit followed
+};
+
+/// A site's MAC schedulers and the devices behind them. They are outside the pool, and outlive the radio
+/// unit.
+class Mac {
+ public:
+  virtual ~Mac() = default;
+
+  /// The slot's uplink blocks, by carrier and then by PRB, at most one a user and
+  /// Settings::kMaxBlocksPerPlan in all. Valid until the next call. Slots only go up, and are skipped
+  /// after a stall.
+  virtual std::span<const PlannedBlock> plan(Slot slot) = 0;
+  /// Exactly once for each planned block, unless the radio unit dies first. An ACK or a refusal is reported
+  /// when it arrives. A failure is reported at the deadline, because an ACK beats it until then.
+  virtual void on_outcome(const PlannedBlock& block, const Outcome& outcome) = 0;
+  /// All of the user's blocks below this one have been acknowledged.
+  virtual Seq mark(UserId user) const = 0;
+};
+
+}  // namespace ranpool::ru
