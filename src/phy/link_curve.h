@@ -1,0 +1,21 @@
+#pragma once
+
+/// How often the receiver fails, by a table. The MAC chooses its MCS from it, and the decoders that do no
+/// real decoding pass or fail by it.
+namespace ranpool::phy {
+
+/// First transmissions fail with the probability that a normal variable with this mean and standard
+/// deviation lies above the SNR.
+struct Waterfall {
+  float half_db = 0;
+  float sigma_db = 0;
+};
+
+/// A table look-up. `prbs` is 1 to kMaxPrbs and `mcs` 0 to kMaxMcs.
+Waterfall waterfall(int mcs, int prbs);
+
+/// The share of first transmissions that fail, where the SNR varies from slot to slot about `snr_db` with
+/// the standard deviation `fading_db`.
+double block_error_rate(int mcs, int prbs, double snr_db, double fading_db = 0);
+
+}  // namespace ranpool::phy

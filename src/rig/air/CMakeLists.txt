@@ -1,0 +1,1 @@
+ranpool_library(air ranpool::phy ranpool::history)

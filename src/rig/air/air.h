@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+
+#include "phy/phy.h"
+#include "ru/radio.h"
+
+/// The air between one site's devices and its antenna: device transmitters, the channel, and a listener for
+/// the downlink.
+namespace ranpool::rig {
+
+/// What a device sends in one attempt.
+struct Transmission {
+  /// `phy::shape(prbs, mcs).bytes` long, and valid until the next call. Empty if the device stays silent.
+  Bytes block;
+  /// Of this attempt: signal to noise on a data subcarrier.
+  double snr_db = 0;
+};
+
+/// The devices of one site, as the air sees them.
+class Devices {
+ public:
+  virtual ~Devices() = default;
+
+  /// Called once for each admitted section.
+  virtual Transmission transmission(const phy::Allocation& allocation) = 0;
+  /// The carrier sent a slot that was not blank. `digest` is history::add_to_slot_digest over its sections.
+  virtual void on_aired(CarrierId carrier, Slot slot, std::uint64_t digest) = 0;
+};
+
+struct AirConfig {
+  phy::Config phy;
+  int prbs = phy::kMaxPrbs;
+  /// Devices send a waveform, and the radio unit runs the real transforms. Has no effect where
+  /// `phy.samples_carry_payload()`.
+  bool time_samples = false;
+  /// The scenario's. Noise and each user's gain and phase follow from it and from the allocation.
+  std::uint64_t seed = 1;
+};
+
+/// A radio for one site. `devices` must outlive it. Working memory belongs to the calling thread, so a radio
+/// per site is cheap.
+std::unique_ptr<ru::Radio> make_radio(const AirConfig& config, Devices& devices);
+
+}  // namespace ranpool::rig
