@@ -1,0 +1,94 @@
+#include "nr/coding/format.h"
+
+#include <fmt/core.h>
+
+#include <bit>
+
+#include "base/error.h"
+
+namespace ranpool::nr {
+namespace {
+
+constexpr int kMaxGraph2Bits = 3840;
+constexpr int kMaxCrc16Bits = 3824;
+
+BaseGraph choose_graph(int block_bits, double rate) {
+  const bool second =
+      block_bits <= 292 || (block_bits <= kMaxCrc16Bits && rate <= 0.67 * 1024) || rate <= 256;
+  return second ? BaseGraph::k2 : BaseGraph::k1;
+}
+
+/// K_b, for a block of `bits` with its CRC.
+int used_columns(BaseGraph graph, int bits) {
+  if (graph == BaseGraph::k1) return 22;
+  if (bits > 640) return 10;
+  if (bits > 560) return 9;
+  return bits > 192 ? 8 : 6;
+}
+
+void validate(int block_bits, Mcs mcs, int coded_bits) {
+  if (block_bits < 8 || block_bits > kMaxTransportBlockBits || block_bits % 8 != 0) {
+    throw InputError(fmt::format("a transport block is a whole number of bytes, 8 to {} bits, not {} bits",
+                                 kMaxTransportBlockBits, block_bits));
+  }
+  if (mcs.qm != 1 && (mcs.qm < 2 || mcs.qm > 10 || mcs.qm % 2 != 0)) {
+    throw InputError(fmt::format("the modulation order is 1, 2, 4, 6, 8 or 10, not {}", mcs.qm));
+  }
+  if (!(mcs.rate >= 1 && mcs.rate < 1024)) {  // NOLINT(readability-simplify-boolean-expr): rejects NaN too
+    throw InputError(
+        fmt::format("the rate is the code rate times 1024, from 1 to under 1024, not {}", mcs.rate));
+  }
+  if (coded_bits < mcs.qm || coded_bits > kMaxCodedBits || coded_bits % mcs.qm != 0) {
+    throw InputError(
+        fmt::format("the coded bits are a positive multiple of the modulation order {}, up to {}, not {}",
+                    mcs.qm, kMaxCodedBits, coded_bits));
+  }
+}
+
+}  // namespace
+
+int lifting_set(int z) {
+  if (z < 2 || z > kMaxLiftingSize) return -1;
+  const int odd_part = z >> std::countr_zero(static_cast<unsigned>(z));
+  return odd_part <= 15 ? odd_part / 2 : -1;
+}
+
+TransportFormat make_format(int block_bits, Mcs mcs, int coded_bits) {
+  validate(block_bits, mcs, coded_bits);
+  TransportFormat format;
+  format.bytes = block_bits / 8;
+  format.qm = mcs.qm;
+  format.symbols = coded_bits / mcs.qm;
+  format.crc = block_bits > kMaxCrc16Bits ? Crc::k24A : Crc::k16;
+
+  Code& code = format.code;
+  code.graph = choose_graph(block_bits, mcs.rate);
+  const int bits = block_bits + crc_bits(format.crc);
+  const int largest = code.graph == BaseGraph::k1 ? kMaxCodeBlockBits : kMaxGraph2Bits;
+  const bool whole = bits <= largest;
+  format.code_blocks = whole ? 1 : divide_up(bits, largest - 24);
+  if (bits % (8 * format.code_blocks) != 0) {
+    throw InputError(fmt::format(
+        "{} bits is not a transport block size at this rate: with its CRC it does not split into {} equal "
+        "code blocks of whole bytes",
+        block_bits, format.code_blocks));
+  }
+  if (format.symbols < format.code_blocks) {
+    throw InputError(fmt::format("{} coded bits are less than a symbol for each of {} code blocks",
+                                 coded_bits, format.code_blocks));
+  }
+  code.crc = whole ? format.crc : Crc::k24B;
+  code.message_bits = whole ? bits : bits / format.code_blocks + 24;
+  code.z = std::max(2, divide_up(code.message_bits, used_columns(code.graph, bits)));
+  while (lifting_set(code.z) < 0) ++code.z;
+
+  format.short_symbols = format.symbols / format.code_blocks;
+  format.short_blocks = format.code_blocks - format.symbols % format.code_blocks;
+  return format;
+}
+
+TransportFormat make_format(Mcs mcs, int prbs) {
+  return make_format(transport_block_size(mcs, prbs), mcs, prbs * kDataElementsPerPrb * mcs.qm);
+}
+
+}  // namespace ranpool::nr

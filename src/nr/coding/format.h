@@ -1,0 +1,70 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+
+#include "nr/coding/arithmetic.h"
+#include "nr/coding/mcs.h"
+
+/// How a transport block is cut into code blocks (TS 38.212 5.2.2, 5.4.2.1, 6.2.1 and 6.2.2).
+namespace ranpool::nr {
+
+enum class BaseGraph : std::uint8_t { k1 = 1, k2 = 2 };
+enum class Crc : std::uint8_t { kNone, k16, k24A, k24B };
+
+inline constexpr int kMaxLiftingSize = 384;
+inline constexpr int kMaxCodeBlockBits = 8448;
+/// Above the standard's largest block (1,277,992 bits on four layers) and its coded size.
+inline constexpr int kMaxTransportBlockBits = 1 << 21;
+inline constexpr int kMaxCodedBits = 1 << 24;
+
+constexpr int crc_bits(Crc crc) {
+  if (crc == Crc::kNone) return 0;
+  return crc == Crc::k16 ? 16 : 24;
+}
+
+/// One LDPC code.
+struct Code {
+  BaseGraph graph = BaseGraph::k1;
+  /// The CRC that ends the message.
+  Crc crc = Crc::kNone;
+  int z = kMaxLiftingSize;
+  /// K': the data and its CRC, without filler bits. A multiple of 8.
+  int message_bits = kMaxCodeBlockBits;
+};
+
+/// Cheap to copy, but worth keeping in a table: making one takes several divisions.
+struct TransportFormat {
+  int bytes = 0;  ///< without CRCs
+  int qm = 0;
+  int symbols = 0;  ///< coded bits over qm
+  int code_blocks = 0;
+  Crc crc = Crc::kNone;  ///< the transport block's own
+  Code code;             ///< the same for every code block
+  /// The first `short_blocks` code blocks get `short_symbols` symbols, and the rest one more.
+  int short_blocks = 0;
+  int short_symbols = 0;
+
+  constexpr int coded_bits() const { return symbols * qm; }
+  constexpr int symbols_of(int code_block) const {
+    return short_symbols + (code_block < short_blocks ? 0 : 1);
+  }
+  constexpr int first_symbol(int code_block) const {
+    return code_block * short_symbols + std::max(0, code_block - short_blocks);
+  }
+  /// The block and its CRC, which is what the decoder writes.
+  constexpr std::size_t decoded_bytes() const { return bytes + crc_bits(crc) / 8; }
+  /// Each code block's equal share of `decoded_bytes`.
+  constexpr int segment_bytes() const { return code.message_bits / 8 - (code_blocks > 1 ? 3 : 0); }
+};
+
+/// For one layer and a full soft buffer. Throws InputError if the standard has no such format.
+TransportFormat make_format(int block_bits, Mcs mcs, int coded_bits);
+/// The format of `prbs` PRBs of kDataElementsPerPrb elements each.
+TransportFormat make_format(Mcs mcs, int prbs);
+
+/// The index of `z`'s set in table 5.3.2-1, or -1 if it is not one of the 51 lifting sizes.
+int lifting_set(int z);
+
+}  // namespace ranpool::nr
