@@ -36,3 +36,11 @@ function(ranpool_test name)
   target_link_libraries(test_${name} PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
   gtest_discover_tests(test_${name} DISCOVERY_MODE PRE_TEST TEST_PREFIX ${name}. PROPERTIES LABELS ${name})
 endfunction()
+
+# ranpool_benchmark(name dependencies...): this folder's sources as the Google Benchmark program bench_name.
+function(ranpool_benchmark name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(bench_${name} ${sources})
+  target_include_directories(bench_${name} PRIVATE ${PROJECT_SOURCE_DIR}/bench ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(bench_${name} PRIVATE benchmark::benchmark_main ${ARGN})
+endfunction()
