@@ -1,0 +1,104 @@
+#include "node/task_queue.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace ranpool::node {
+namespace {
+
+// The `next_task` of a job that left the queue with tasks still to start.
+constexpr int kAbandoned = -1;
+
+bool is_unwanted(const Job& job, Nanos now) {
+  return now > job.drop_after || job.cancelled.load(std::memory_order_relaxed);
+}
+
+}  // namespace
+
+Nanos Step::run(phy::Phy& phy) const {
+  switch (kind) {
+    case Kind::kPrepare:
+      return job->prepare(phy);
+    case Kind::kTask:
+      return job->run_task(task, phy);
+    case Kind::kFinish:
+      return job->finish(phy);
+    case Kind::kWhole:
+      break;
+  }
+  Nanos cost = job->prepare(phy);
+  if (job->task_count == 1) cost += job->run_task(0, phy);
+  return cost + job->finish(phy);
+}
+
+TaskQueue::TaskQueue(int lanes, std::size_t capacity) : lanes_(lanes), done_(capacity) {
+  for (auto& lane : lanes_) lane.reserve(capacity);
+}
+
+void TaskQueue::push(Job& job) {
+  job.completed = false;
+  job.spent = 0;
+  job.next_task = 0;
+  job.tasks_running = 0;
+  enqueue(job, next_order_++, false);
+}
+
+void TaskQueue::enqueue(Job& job, std::uint64_t order, bool prepared) {
+  auto& heap = lanes_[job.lane];
+  heap.push_back({job.deadline, order, &job, prepared});
+  std::push_heap(heap.begin(), heap.end(), std::greater{});
+}
+
+std::optional<Step> TaskQueue::take(int lane, Nanos now) {
+  auto& heap = lanes_[lane];
+  const auto pop = [&heap] {
+    std::pop_heap(heap.begin(), heap.end(), std::greater{});
+    heap.pop_back();
+  };
+  while (!heap.empty()) {
+    const Entry entry = heap.front();
+    Job& job = *entry.job;
+    if (is_unwanted(job, now)) {
+      pop();
+      job.next_task = kAbandoned;
+      if (job.tasks_running == 0) done_.push_back(&job);
+      continue;
+    }
+    if (!entry.prepared) {
+      pop();
+      return Step{&job, job.task_count <= 1 ? Step::Kind::kWhole : Step::Kind::kPrepare, 0, entry.order};
+    }
+    const int task = job.next_task++;
+    ++job.tasks_running;
+    if (job.next_task == job.task_count) pop();
+    return Step{&job, Step::Kind::kTask, task, entry.order};
+  }
+  return std::nullopt;
+}
+
+std::optional<Step> TaskQueue::complete(const Step& step, Nanos spent, Nanos now) {
+  Job& job = *step.job;
+  job.spent += spent;
+  if (step.kind == Step::Kind::kPrepare) {
+    enqueue(job, step.order, true);
+    return std::nullopt;
+  }
+  if (step.kind == Step::Kind::kTask) {
+    const bool all_started = job.next_task == job.task_count;
+    if (--job.tasks_running > 0 || (!all_started && job.next_task != kAbandoned)) return std::nullopt;
+    if (all_started && !is_unwanted(job, now)) return Step{&job, Step::Kind::kFinish, 0, step.order};
+  } else {
+    job.completed = true;
+  }
+  done_.push_back(&job);
+  return std::nullopt;
+}
+
+Job* TaskQueue::pop_done() {
+  if (done_.empty()) return nullptr;
+  Job* job = done_.front();
+  done_.pop_front();
+  return job;
+}
+
+}  // namespace ranpool::node
