@@ -1,0 +1,1 @@
+ranpool_test(task_queue ranpool::node)
