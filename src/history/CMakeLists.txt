@@ -1,2 +1,2 @@
-ranpool_library(history ranpool::base)
+ranpool_library(history ranpool::base fmt::fmt)
 target_compile_definitions(ranpool_history PRIVATE XXH_INLINE_ALL)

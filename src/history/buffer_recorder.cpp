@@ -1,0 +1,50 @@
+#include "history/buffer_recorder.h"
+
+#include "history/file.h"
+
+namespace ranpool::history {
+namespace {
+constexpr std::size_t kFlushBytes = 60'000;
+}
+
+BufferRecorder::BufferRecorder(NodeId node) : header_{.node = node} {}
+
+BufferRecorder::BufferRecorder(NodeId node, std::filesystem::path run_dir)
+    : header_{.node = node}, run_dir_(std::move(run_dir)) {
+  flush();
+}
+
+void BufferRecorder::begin_life(Life life) {
+  std::array<std::uint8_t, kMaxRecordBytes> record;
+  put(encode(Start{life, header_.life, header_.last_act}, record));
+  header_.life = life;
+  header_.last_act = kLongAgo;
+}
+
+Stream BufferRecorder::finish() {
+  if (run_dir_.empty()) return {header_, buffer_};
+  flush();
+  return Stream(folder_of(run_dir_) / header_.node.name());
+}
+
+void BufferRecorder::append(Bytes record) {
+  put(record);
+  ++count_;
+}
+
+void BufferRecorder::put(Bytes record) {
+  buffer_.insert(buffer_.end(), record.begin(), record.end());
+  header_.length += record.size();
+  if (buffer_.size() >= kFlushBytes && !run_dir_.empty()) flush();
+}
+
+void BufferRecorder::flush() {
+  const std::uint64_t written = header_.length - buffer_.size();
+  const File file =
+      File::of_node(run_dir_, header_.node, written == 0 ? File::Mode::kReplace : File::Mode::kWrite);
+  file.write(sizeof header_ + written, buffer_);
+  file.write(0, std::bit_cast<std::array<std::uint8_t, sizeof header_>>(header_));
+  buffer_.clear();
+}
+
+}  // namespace ranpool::history

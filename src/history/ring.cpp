@@ -1,0 +1,117 @@
+#include "history/ring.h"
+
+#include <algorithm>
+#include <atomic>
+#include <bit>
+
+#include "history/format.h"
+
+namespace ranpool::history {
+namespace {
+
+constexpr std::size_t kPageBytes = 4096;
+constexpr std::size_t kMaxCapacity = std::size_t{1} << 30;
+constexpr auto kRelaxed = std::memory_order_relaxed;
+
+/// The first number at or above `base` that ends in these 32 bits.
+std::uint64_t widen(std::uint64_t base, std::uint64_t low_bits) {
+  return base + static_cast<std::uint32_t>(low_bits - base);
+}
+
+}  // namespace
+
+struct Ring::Shared {
+  /// The low halves of the event count and of the bytes written. They share a word so that one store commits
+  /// an event, and no SIGKILL can come between its being whole and its being counted.
+  alignas(64) std::atomic<std::uint64_t> commit;
+  std::atomic<std::uint64_t> count;  ///< in full, but one behind after a crash
+  std::atomic<std::uint64_t> lost;
+  std::atomic<Nanos> last_act;
+  std::atomic<Life> life;
+  alignas(64) std::atomic<std::uint64_t> tail;  ///< bytes that are in the file
+  alignas(64) node::Counters counters;
+};
+
+std::size_t Ring::bytes_for(std::size_t capacity) {
+  static_assert(sizeof(Shared) <= kPageBytes);
+  return kPageBytes + std::bit_ceil(std::clamp(capacity, kPageBytes, kMaxCapacity));
+}
+
+Ring::Ring(MutableBytes memory)
+    : shared_(reinterpret_cast<Shared*>(memory.data())),
+      data_(memory.subspan(kPageBytes, std::bit_floor(memory.size() - kPageBytes))) {}
+
+node::Counters& Ring::counters() const { return shared_->counters; }
+Life Ring::life() const { return shared_->life.load(); }
+Nanos Ring::last_act() const { return life() == 0 ? kLongAgo : shared_->last_act.load(kRelaxed); }
+std::uint64_t Ring::lost() const { return shared_->lost.load(kRelaxed); }
+
+RingRecorder::RingRecorder(Ring ring, Life life) : ring_(ring) {
+  // Reading a page of shared memory maps it for writing too.
+  const volatile std::uint8_t* data = ring_.data_.data();
+  for (std::size_t at = 0; at < ring_.data_.size(); at += kPageBytes) std::ignore = +data[at];
+
+  Ring::Shared& shared = *ring_.shared_;
+  const std::uint64_t commit = shared.commit.load();
+  head_ = widen(shared.tail.load(), commit);
+  count_ = widen(shared.count.load(), commit >> 32);
+
+  std::array<std::uint8_t, kMaxRecordBytes> buffer;
+  put(encode(Start{life, ring_.life(), ring_.last_act()}, buffer), 0);
+  shared.last_act.store(kLongAgo);
+  shared.life.store(life);
+}
+
+void RingRecorder::set_last_act(Nanos time) { ring_.shared_->last_act.store(time, kRelaxed); }
+
+void RingRecorder::append(Bytes record) { put(record, 1); }
+
+void RingRecorder::put(Bytes record, std::uint64_t events) {
+  Ring::Shared& shared = *ring_.shared_;
+  const MutableBytes data = ring_.data_;
+  if (head_ + record.size() > limit_) limit_ = shared.tail.load(std::memory_order_acquire) + data.size();
+  if (head_ + record.size() > limit_) {
+    shared.lost.fetch_add(1, kRelaxed);
+  } else {
+    const std::size_t at = head_ & (data.size() - 1);
+    const std::size_t before_wrap = std::min(record.size(), data.size() - at);
+    std::ranges::copy(record.first(before_wrap), &data[at]);
+    std::ranges::copy(record.subspan(before_wrap), data.data());
+    head_ += record.size();
+  }
+  count_ += events;
+  shared.commit.store(count_ << 32 | static_cast<std::uint32_t>(head_), std::memory_order_release);
+  shared.count.store(count_, std::memory_order_release);
+}
+
+RingDrain::RingDrain(Ring ring, const std::filesystem::path& run_dir, NodeId node)
+    : ring_(ring),
+      node_(node),
+      file_(File::of_node(run_dir, node,
+                          ring.shared_->tail.load() == 0 ? File::Mode::kReplace : File::Mode::kWrite)) {
+  drain();
+}
+
+std::size_t RingDrain::drain() {
+  Ring::Shared& shared = *ring_.shared_;
+  const Bytes data = ring_.data_;
+  const std::uint64_t tail = shared.tail.load(kRelaxed);
+  const std::uint64_t head = widen(tail, shared.commit.load(std::memory_order_acquire));
+  // A byte's place in the file follows from its place in the stream, so writing it twice is harmless.
+  for (std::uint64_t at = tail; at < head;) {
+    const Bytes rest = data.subspan(at & (data.size() - 1));
+    const Bytes piece = rest.first(std::min<std::size_t>(rest.size(), head - at));
+    file_.write(sizeof(FileHeader) + at, piece);
+    at += piece.size();
+  }
+  const FileHeader header{.node = node_,
+                          .life = ring_.life(),
+                          .last_act = ring_.last_act(),
+                          .lost = ring_.lost(),
+                          .length = head};
+  file_.write(0, std::bit_cast<std::array<std::uint8_t, sizeof header>>(header));
+  shared.tail.store(head, std::memory_order_release);
+  return head - tail;
+}
+
+}  // namespace ranpool::history

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <filesystem>
+
+#include "history/file.h"
+#include "history/stream_recorder.h"
+#include "node/counters.h"
+
+/// A live node's history. The node writes to a ring in shared memory, which outlives it, and another thread
+/// or process moves that to disk.
+namespace ranpool::history {
+
+/// A view of one node's memory. The caller maps it (MAP_SHARED, from memfd or /dev/shm, not from a disk) and
+/// keeps it for all of the node's lives. It starts zeroed.
+class Ring {
+ public:
+  /// The memory that a ring of `capacity` bytes needs. An event takes 15 to 45 bytes, and a carrier at the
+  /// default load makes about 0.1 MB/s at its site, the same at its upper node, and half that at its servers.
+  static std::size_t bytes_for(std::size_t capacity);
+
+  /// `memory` is page aligned and `bytes_for` long.
+  explicit Ring(MutableBytes memory);
+
+  node::Counters& counters() const;
+  /// The newest life, or 0 before the first.
+  Life life() const;
+  /// Of the newest life, in true air time; kLongAgo if there was none.
+  Nanos last_act() const;
+  /// Events that did not fit.
+  std::uint64_t lost() const;
+
+ private:
+  friend class RingRecorder;
+  friend class RingDrain;
+  struct Shared;
+
+  Shared* shared_;
+  MutableBytes data_;
+};
+
+/// One life's end of the ring. It touches every page at the start, and after that never blocks: an event that
+/// does not fit is counted as lost, and the check then refuses to pass the run.
+class RingRecorder final : public StreamRecorder {
+ public:
+  RingRecorder(Ring ring, Life life);
+
+  std::uint64_t count() const override { return count_; }
+  void set_last_act(Nanos time) override;
+
+ private:
+  void append(Bytes record) override;
+  void put(Bytes record, std::uint64_t events);
+
+  Ring ring_;
+  std::uint64_t head_ = 0;
+  std::uint64_t limit_ = 0;  ///< the head may go this far without another look at the drain
+  std::uint64_t count_ = 0;
+};
+
+/// Moves a ring's events to RUN_DIR/history/NODE. One at a time for a ring; if it is killed, the next goes on
+/// with nothing lost or repeated. A fresh ring starts the file afresh.
+class RingDrain {
+ public:
+  RingDrain(Ring ring, const std::filesystem::path& run_dir, NodeId node);
+
+  /// Call it every few tens of milliseconds, and once more after the node's end. Returns the bytes moved.
+  std::size_t drain();
+
+ private:
+  Ring ring_;
+  NodeId node_;
+  File file_;
+};
+
+}  // namespace ranpool::history

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "node/counters.h"
+#include "rig/scenario/scenario.h"
+
+namespace ranpool::rig {
+
+/// A kill, pause, clock or drain event as it really happened.
+struct Fault {
+  Event::Action action = Event::Action::kKill;
+  NodeId node;         ///< `busiest` resolved
+  Life life = 1;       ///< the life that it hit
+  Nanos start = 0;     ///< true air time
+  Nanos end = kNever;  ///< when the node was started again, continued or put back
+};
+
+/// The shared link, as the switch saw it.
+struct FronthaulFacts {
+  /// The width of the intervals below. Interval 0 starts at time 0.
+  static constexpr Nanos kInterval = millis(10);
+
+  std::uint64_t uplink_bytes = 0;  ///< over the whole run
+  std::uint64_t downlink_bytes = 0;
+  std::uint64_t peak_queue_bytes = 0;
+  std::uint64_t dropped = 0;  ///< packets that found a queue full
+  /// By interval, for a surge's link fill, the causes of misses and the charts. They may stop early.
+  std::vector<std::uint64_t> uplink_bytes_by_interval;
+  std::vector<std::uint64_t> peak_queue_bytes_by_interval;
+  std::vector<std::uint64_t> dropped_by_interval;
+};
+
+/// What only the runtime knows about a run. With the scenario and the history, it is all that a check needs.
+struct RunFacts {
+  bool live = false;
+  double time_scale = 1;
+  bool phy_modelled = false;
+  /// In wall seconds; a simulation gives the time that it charged, and all of its cores' time as
+  /// `pool_cpu_s`.
+  double pool_cpu_s = 0;
+  double rig_cpu_s = 0;
+  std::vector<double> server_busy_s;  ///< by server, over all lives: core time that was not idle polling
+  /// Optional: all servers' busy time in wall nanoseconds, by FronthaulFacts::kInterval.
+  std::vector<std::uint64_t> pool_busy_ns_by_interval;
+  FronthaulFacts fronthaul;
+  std::vector<Fault> faults;
+  std::map<std::string, std::int64_t> counters;  ///< by name, summed over nodes and lives
+  bool drained = false;                          ///< the pool drained before the runtime gave up waiting
+
+  void add_counters(const node::Counters& of_one_node);
+  /// 0 for a counter that nobody reported.
+  std::int64_t counter(node::Counter which) const;
+};
+
+/// Writes RUN_DIR/scenario.yaml. Call it at the start, so that a run that is cut short can still be read.
+void write_scenario(const std::filesystem::path& run_dir, const Scenario& scenario);
+/// Writes RUN_DIR/run.json.
+void write_run_facts(const std::filesystem::path& run_dir, const RunFacts& facts);
+
+/// These throw InputError.
+Scenario read_scenario(const std::filesystem::path& run_dir);
+RunFacts read_run_facts(const std::filesystem::path& run_dir);
+
+}  // namespace ranpool::rig

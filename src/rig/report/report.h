@@ -1,0 +1,43 @@
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <span>
+#include <string>
+
+#include "history/stream.h"
+#include "rig/check/run_facts.h"
+
+namespace ranpool::rig {
+
+/// The verdict on a run, and its figures.
+struct Report {
+  using Json = nlohmann::ordered_json;
+
+  bool safe = false;  ///< promises 1 to 4 held
+  bool on_time = false;
+  bool held = false;
+  bool complete = false;  ///< no event was lost, so the verdict can be trusted
+  /// Users with a block that was planned and never acknowledged. No promise is broken, but nor is progress
+  /// made.
+  std::uint64_t stuck_users = 0;
+  /// 0 if the promises held, 1 if one broke, 3 if the history is not complete.
+  int exit_status = 0;
+  Json json;    ///< report.json
+  Json charts;  ///< the series that report.html draws
+
+  /// A screen of text for a person, with the first few violations of each promise.
+  std::string summary() const;
+};
+
+/// Checks histories in files or in memory (history::BufferRecorder::finish), and writes nothing. There is one
+/// stream for each server, site and upper node, and the switch may have one. `threads` of 0 means all cores,
+/// and 1 starts none.
+Report check_run(const Scenario& scenario, const RunFacts& facts, std::span<const history::Stream> streams,
+                 int threads = 0);
+
+/// Checks RUN_DIR from its scenario.yaml, run.json and history. Writes report.json and report.html there,
+/// prints the summary, and returns the exit status. Throws InputError.
+int report_run(const std::filesystem::path& run_dir);
+
+}  // namespace ranpool::rig
