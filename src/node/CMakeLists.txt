@@ -1,1 +1,2 @@
-ranpool_library(node ranpool::base ranpool::history)
+find_package(OpenSSL REQUIRED)
+ranpool_library(node ranpool::base ranpool::history OpenSSL::Crypto)

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace ranpool::node {
+
+using Key = std::array<std::uint8_t, 16>;
+
+/// From the operating system's generator.
+Key random_key();
+std::string to_hex(const Key& key);
+std::optional<Key> key_from_hex(std::string_view hex);
+
+/// The keys that one process holds. A datagram to or from a site is checked with that site's key, and any
+/// other with the pool's, so whoever opens a rooftop box can speak for that site alone.
+struct Keyring {
+  std::optional<Key> pool;
+  std::map<int, Key> sites;
+
+  /// Every key of a network, as servers and upper nodes hold them.
+  static Keyring derive(const Key& master, int site_count);
+};
+
+Key derive_site_key(const Key& master, int site);
+
+}  // namespace ranpool::node
