@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/settings.h"
+#include "rig/scenario/tdd.h"
 
 namespace ranpool::rig {
 
@@ -74,6 +75,9 @@ struct Simulation {
   bool core_stalls = false;
 };
 
+/// Whether sites are dealt to servers by their expected load, or by count.
+enum class Placement : std::uint8_t { kByLoad, kEven };
+
 /// A network, its traffic and what happens to it.
 struct Scenario {
   std::uint64_t seed = 1;
@@ -81,6 +85,8 @@ struct Scenario {
   std::optional<double> time_scale = 1.0;  ///< empty means auto
 
   protocol::Settings settings;
+  Tdd tdd;
+  Placement placement = Placement::kByLoad;
   bool time_samples = false;
   int harq_processes = 16;
   std::size_t switch_buffer_bytes = std::size_t{1024} * 1024;
@@ -97,5 +103,8 @@ Scenario load_scenario(const std::filesystem::path& file, const std::vector<std:
 Scenario parse_scenario(const std::string& yaml, const std::vector<std::string>& overrides = {});
 /// YAML with every key spelt out, which reads back to the same scenario.
 std::string to_yaml(const Scenario& scenario);
+/// Writes that YAML for a run's other processes to load. A trace goes beside it, already parsed and sorted by
+/// site, so that they need not read it again.
+void save_scenario(const Scenario& scenario, const std::filesystem::path& file);
 
 }  // namespace ranpool::rig

@@ -1,0 +1,89 @@
+#include "rig/scenario/document.h"
+
+#include <charconv>
+
+#include "base/error.h"
+#include "rig/scenario/keys.h"
+
+namespace ranpool::rig {
+namespace {
+
+constexpr std::string_view kEvents = "events";
+constexpr std::size_t kMostEvents = 10'000;
+
+EventValues event_values(const Value& entry) {
+  EventValues event{entry, {}};
+  for (const Value& member : entry.members()) add_once(event.values, member);
+  return event;
+}
+
+}  // namespace
+
+Document::Document(const Value& root) {
+  const Scenario defaults;
+  scenario_keys(defaults, form::lister(names_));
+  names_.emplace_back(kEvents);
+  take(root);
+}
+
+void Document::add(const Value& value, Values& into) const {
+  if (std::ranges::find(names_, value.key()) != names_.end()) return add_once(into, value);
+  const std::string prefix = value.key().empty() ? "" : value.key() + ".";
+  if (std::ranges::none_of(names_, [&](const std::string& name) { return name.starts_with(prefix); })) {
+    value.with_key("").fail(
+        fmt::format("unknown key {}; {}", text::quote(value.key()), text::suggestion(value.key(), names_)));
+  }
+  Values members;
+  for (const Value& member : value.members()) {
+    if (member.key().empty()) member.fail("a key is empty");
+    const Value named = member.with_key(prefix + member.key());
+    add_once(members, named);
+    add(named, into);
+  }
+}
+
+void Document::take(const Value& value) {
+  Values taken;
+  add(value, taken);
+  for (const auto& [key, member] : taken) values_.insert_or_assign(key, member);
+  const auto events = taken.find(kEvents);
+  if (events == taken.end()) return;
+  events_.clear();
+  for (const Value& entry : events->second.items()) events_.push_back(event_values(entry));
+  if (events_.size() > kMostEvents) events->second.fail(fmt::format("the limit is {} events", kMostEvents));
+}
+
+void Document::override_with(const std::string& assignment) {
+  const std::string source = "--set " + text::quote(assignment);
+  const std::size_t equals = assignment.find('=');
+  const std::string key = text::lower(text::trimmed(std::string_view(assignment).substr(0, equals)));
+  if (equals == std::string::npos || key.empty()) throw InputError(source + ": expected key.path=value");
+  const Value value = Value::parse(assignment.substr(equals + 1), source, false).with_key(key);
+  if (key.starts_with("events.") || key.starts_with("events[")) {
+    override_event(value, std::string_view(key).substr(kEvents.size() + 1));
+  } else {
+    take(value);
+  }
+}
+
+void Document::override_event(const Value& value, std::string_view path) {
+  std::size_t index = 0;
+  const auto [end, error] = std::from_chars(path.begin(), path.end(), index);
+  if (error != std::errc{}) value.fail("expected an event's number from 0, as in events.0.at_s");
+  std::string_view key(end, path.end());
+  key.remove_prefix(std::min(key.size(), key.find_first_not_of("].")));
+  if (index == events_.size() && key.empty()) {
+    events_.push_back(event_values(value));
+  } else if (index >= events_.size()) {
+    value.fail(
+        fmt::format("there is no event {}: the scenario has {}, numbered from 0", index, events_.size()));
+  } else if (key.empty()) {
+    events_[index] = event_values(value);
+  } else if (value.is_empty()) {
+    if (events_[index].values.erase(std::string(key)) == 0) value.fail("the event has no such key to remove");
+  } else {
+    events_[index].values.insert_or_assign(std::string(key), value);
+  }
+}
+
+}  // namespace ranpool::rig

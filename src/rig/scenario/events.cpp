@@ -1,0 +1,144 @@
+#include "rig/scenario/events.h"
+
+#include "rig/scenario/forms.h"
+
+namespace ranpool::rig {
+namespace {
+
+using Action = Event::Action;
+
+form::Choice actions() {
+  return {"surge", "fade", "kill", "pause", "partition", "impair", "replay", "clock", "drain"};
+}
+
+/// The table of one event's keys, as scenario_keys is of the rest. `length` is `for_s`; negative leaves it
+/// out.
+template <typename Key>
+void event_keys(Event& e, Nanos& length, const protocol::Settings& settings, const Key& key) {
+  using namespace form;
+  const Nodes nodes{settings};
+  key("at_s", e.start, Number{0, kLongestSeconds, kSeconds});
+  key("do", e.action, actions());
+  switch (e.action) {
+    case Action::kSurge:
+      key("sites", e.sites, Sites{settings.sites});
+      key("uplink_load", e.uplink_load, kShare);
+      key("downlink_load", e.downlink_load, kShare);
+      break;
+    case Action::kFade:
+      key("sites", e.sites, Sites{settings.sites});
+      key("db", e.db, Number{-100, 100});
+      break;
+    case Action::kClock:
+      key("offset_us", e.offset, Number{-60e6, 60e6, kMicros});
+      [[fallthrough]];
+    case Action::kKill:
+    case Action::kPause:
+    case Action::kDrain:
+      key("node", e.node, Or<Nodes>{"busiest", nodes});
+      break;
+    case Action::kPartition:
+      key("nodes", e.nodes, nodes);
+      key("from", e.from, nodes);
+      key("one_way", e.one_way, Flag{});
+      break;
+    case Action::kImpair:
+      key("links", e.links, Choice{"fronthaul", "pool", "all"});
+      key("loss", e.loss, kShare);
+      key("duplicate", e.duplicate, kShare);
+      key("corrupt", e.corrupt, kShare);
+      key("misroute", e.misroute, kShare);
+      key("jitter_us", e.jitter, Number{0, 1e6, kMicros});
+      key("gbps", e.gbps, kGbps);
+      break;
+    case Action::kReplay:
+      key("age_s", e.age, Number{1e-6, 60, kSeconds});
+      break;
+  }
+  if (length >= 0) key("for_s", length, Number{1e-9, kLongestSeconds, kSeconds});
+}
+
+/// The event needs at least one of these keys.
+std::vector<std::string_view> needed_keys(Action action) {
+  switch (action) {
+    case Action::kSurge:
+      return {"uplink_load", "downlink_load"};
+    case Action::kFade:
+      return {"db"};
+    case Action::kPartition:
+      return {"nodes"};
+    case Action::kImpair:
+      return {"loss", "duplicate", "corrupt", "misroute", "jitter_us", "gbps"};
+    case Action::kReplay:
+      return {"age_s"};
+    default:
+      return {"node"};
+  }
+}
+
+void need_any(const EventValues& written, const std::vector<std::string_view>& keys) {
+  if (std::ranges::any_of(keys, [&](std::string_view key) { return written.values.contains(key); })) return;
+  written.entry.fail(fmt::format("this event needs {}", fmt::join(keys, " or ")));
+}
+
+void check_keys(const EventValues& written, Event event, const protocol::Settings& settings) {
+  std::vector<std::string> names;
+  Nanos length = 0;
+  event_keys(event, length, settings, form::lister(names));
+  for (const auto& [name, value] : written.values) {
+    if (std::ranges::find(names, name) != names.end()) continue;
+    value.fail(
+        fmt::format("unknown key for {}; {}", actions().write(event.action), text::suggestion(name, names)));
+  }
+  need_any(written, {"at_s"});
+  need_any(written, needed_keys(event.action));
+  if (event.action == Action::kClock) need_any(written, {"offset_us"});
+}
+
+bool on_a_server(const Event& event) { return !event.node || event.node.kind() == NodeKind::kServer; }
+
+Nanos end_without_length(const Event& event, const Scenario& scenario) {
+  return event.action == Action::kKill && on_a_server(event) ? kNever
+                                                             : std::max(event.start, scenario.duration);
+}
+
+}  // namespace
+
+Event read_event(const EventValues& written, const Scenario& scenario) {
+  const Values& values = written.values;
+  Event event;
+  need_any(written, {"do"});
+  actions().read(values.at("do"), event.action);
+  check_keys(written, event, scenario.settings);
+
+  if (event.action == Action::kSurge || event.action == Action::kFade) {
+    for (int site = 0; site < scenario.settings.sites; ++site) event.sites.push_back(site);
+  }
+  Nanos length = 0;
+  event_keys(event, length, scenario.settings, form::reader(values));
+  event.end = length > 0 ? event.start + length : end_without_length(event, scenario);
+
+  if (event.action == Action::kDrain && !on_a_server(event)) {
+    values.at("node").fail("only a server can be drained");
+  }
+  for (const NodeId node : event.from) {
+    if (std::ranges::find(event.nodes, node) == event.nodes.end()) continue;
+    values.at("from").fail(fmt::format("{} is on both sides of the partition", node.name()));
+  }
+  return event;
+}
+
+std::string write_event(const Event& event, const Scenario& scenario) {
+  Event copy = event;
+  Nanos length = event.end == end_without_length(event, scenario) || event.end == kNever
+                     ? -1
+                     : std::max<Nanos>(1, event.end - event.start);
+  std::vector<std::pair<std::string, std::string>> entries;
+  event_keys(copy, length, scenario.settings, form::writer(entries));
+  std::string line;
+  for (const auto& [name, yaml] : entries)
+    line += fmt::format("{}{}: {}", line.empty() ? "{" : ", ", name, yaml);
+  return line + "}";
+}
+
+}  // namespace ranpool::rig

@@ -1,0 +1,100 @@
+#include "rig/scenario/feasible.h"
+
+#include <fmt/core.h>
+
+#include "base/error.h"
+
+namespace ranpool::rig {
+namespace {
+
+constexpr std::int64_t kMostUsers = 4'000'000;
+/// Switch to server, server to server and server to switch.
+constexpr Nanos kOfficeDelay = 3 * micros(5);
+/// A downlink slot must be at the radio unit this long before it starts.
+constexpr Nanos kDownlinkAdvance = micros(50);
+
+/// Blames the first of `keys` that the user wrote.
+[[noreturn]] void fail(const Values& values, std::initializer_list<std::string_view> keys,
+                       const std::string& cause) {
+  for (const std::string_view key : keys) {
+    if (const auto found = values.find(key); found != values.end()) found->second.fail(cause);
+  }
+  throw InputError(cause);
+}
+
+double in_micros(Nanos time) { return static_cast<double>(time) / 1e3; }
+
+void check_sizes(const Scenario& scenario, const Values& values) {
+  const protocol::Settings& s = scenario.settings;
+  if (s.servers < 2) {
+    fail(values, {"pool.servers"}, "a pool needs at least 2 servers, since acknowledged data must be on two");
+  }
+  if (s.uppers > s.sites) {
+    fail(values, {"pool.uppers"},
+         fmt::format("{} upper nodes are more than the {} sites", s.uppers, s.sites));
+  }
+  if (const std::int64_t users = std::int64_t{s.sites} * s.users_per_site(); users > kMostUsers) {
+    fail(values, {"carrier.users", "sites", "carriers_per_site"},
+         fmt::format("the network would have {} users, and the limit is {}", users, kMostUsers));
+  }
+  const int job_cores = s.cores_per_server - (scenario.network_core ? 1 : 0);
+  if (job_cores == 0) {
+    fail(values, {"pool.network_core"}, "a server needs at least 2 cores to set one aside for the network");
+  }
+  if (const int sites = (s.sites + s.servers - 1) / s.servers;
+      s.policy == protocol::Policy::kDedicated && job_cores < sites) {
+    fail(values, {"pool.policy"},
+         fmt::format("dedicated gives each site cores of its own, but a server has {} sites and {} cores for "
+                     "them; raise pool.cores_per_server or pool.servers",
+                     sites, job_cores));
+  }
+  if (scenario.switch_buffer_bytes < static_cast<std::size_t>(s.mtu)) {
+    fail(values, {"fronthaul.buffer_kb", "fronthaul.mtu"},
+         fmt::format("the switch queue cannot hold one packet of {} bytes", s.mtu));
+  }
+}
+
+void check_timing(const protocol::Settings& s, const Values& values) {
+  const Nanos round_trip = 2 * s.fibre_delay + kOfficeDelay;
+  if (s.deadline <= round_trip) {
+    fail(values, {"harq.deadline_us", "fronthaul.distance_km"},
+         fmt::format("the deadline of {} us is shorter than the fibre allows: samples in and a verdict back "
+                     "take {} us before any decoding",
+                     in_micros(s.deadline), in_micros(round_trip)));
+  }
+  if (const Nanos notice = (s.plan_lead_slots + 1) * kSlotTime; notice <= round_trip) {
+    fail(
+        values, {"harq.plan_lead_slots", "fronthaul.distance_km"},
+        fmt::format("a plan is known {} us before its slot ends, but takes {} us to go over the fibre and be "
+                    "answered; raise harq.plan_lead_slots",
+                    in_micros(notice), in_micros(round_trip)));
+  }
+  if (const Nanos lead = s.downlink_lead_slots * kSlotTime; lead <= s.fibre_delay + kDownlinkAdvance) {
+    fail(values, {"downlink.lead_slots", "fronthaul.distance_km"},
+         fmt::format("a downlink slot is handed in {} us before it starts, but the fibre and the radio unit "
+                     "need {} us; raise downlink.lead_slots",
+                     in_micros(lead), in_micros(s.fibre_delay + kDownlinkAdvance)));
+  }
+}
+
+void check_tdd(const Scenario& scenario, const Values& values) {
+  const auto check = [&](Direction direction, std::string_view key, double load) {
+    const double share = scenario.tdd.share(direction);
+    if (load <= share) return;
+    fail(values, {key, "carrier.tdd"},
+         fmt::format("{} is {} of all PRBs, but {} gives that direction only {:.3g} of the slots", key, load,
+                     scenario.tdd.pattern, share));
+  };
+  check(Direction::kUplink, "traffic.uplink_load", scenario.traffic.uplink_load);
+  check(Direction::kDownlink, "traffic.downlink_load", scenario.traffic.downlink_load);
+}
+
+}  // namespace
+
+void check_feasible(const Scenario& scenario, const Values& values) {
+  check_sizes(scenario, values);
+  check_timing(scenario.settings, values);
+  check_tdd(scenario, values);
+}
+
+}  // namespace ranpool::rig

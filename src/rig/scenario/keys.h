@@ -1,0 +1,68 @@
+#pragma once
+
+#include "rig/scenario/forms.h"
+
+namespace ranpool::rig {
+
+/// The table of a scenario's keys, all but `events`: calls `key(name, field, form)` for each. It serves
+/// reading, overrides, writing and suggestions, so a new key is one line here and one in docs/scenarios.md.
+/// A section's keys stay together. `S` is Scenario, const or not.
+template <typename S, typename Key>
+void scenario_keys(S& s, const Key& key) {
+  using namespace form;
+  auto& pool = s.settings;
+  key("seed", s.seed, Seed{});
+  key("duration_s", s.duration, Number{0.0005, kLongestSeconds, kSeconds});
+  key("time_scale", s.time_scale, Or<Number>{"auto", {0.1, 10'000}});
+  key("sites", pool.sites, Whole{1, 10'000});
+  key("carriers_per_site", pool.carriers_per_site, Whole{1, protocol::Settings::kMaxCarriersPerSite});
+  key("carrier.prbs", pool.prbs, Whole{4, phy::kMaxPrbs});
+  key("carrier.users", pool.users_per_carrier, Whole{1, 4096});
+  key("carrier.tdd", s.tdd, Or<TddPattern>{"none", {}});
+  key("radio.samples", s.time_samples, Choice{"frequency", "time"});
+  key("harq.deadline_us", pool.deadline, Number{1, 20'000, kMicros});
+  key("harq.processes", s.harq_processes, Whole{1, 32});
+  key("harq.plan_lead_slots", pool.plan_lead_slots, Whole{0, 16});
+  key("downlink.lead_slots", pool.downlink_lead_slots, Whole{1, 16});
+  key("pool.servers", pool.servers, Whole{1, 2000});
+  key("pool.cores_per_server", pool.cores_per_server, Whole{1, 512});
+  key("pool.uppers", pool.uppers, Or<Whole>{"auto", {1, 1000}});
+  key("pool.policy", pool.policy, Choice{"pooled", "dedicated", "fifo"});
+  key("pool.placement", s.placement, Choice{"load", "even"});
+  key("pool.silence_us", pool.silence, Number{10, 1'000'000, kMicros});
+  key("pool.held_mb", pool.held_bytes, Number{0.01, 16'384, 1024 * 1024});
+  key("pool.sharing", pool.share_between_servers, Flag{});
+  key("pool.tasks", pool.task_per_code_block, Choice{"block", "code_block"});
+  key("pool.network_core", s.network_core, Flag{});
+  key("pool.sample_copy", pool.sample_copy, Choice{"mirrored", "resent"});
+  key("pool.hedge", pool.hedge, Choice{"silence", "always"});
+  key("pool.soft_state", pool.soft_state, Choice{"samples", "soft_bits", "none"});
+  key("decoder.kind", pool.phy.kind, Choice{"ldpc", "tunable"});
+  key("decoder.max_iterations", pool.phy.max_iterations, Whole{1, 100});
+  key("decoder.us_per_block", pool.phy.us_per_block, Number{0, 100'000});
+  key("decoder.spread", pool.phy.spread, Number{0, 3});
+  key("fronthaul.gbps", pool.link_gbps, kGbps);
+  key("fronthaul.site_gbps", pool.site_gbps, kGbps);
+  key("fronthaul.distance_km", pool.fibre_delay, Number{0, 2000, 5 * kMicros});
+  key("fronthaul.buffer_kb", s.switch_buffer_bytes, Number{1, 1024 * 1024, 1024});
+  key("fronthaul.mtu", pool.mtu, Whole{1500, 65'000});
+  key("fronthaul.pacing", pool.pacing, Flag{});
+  key("fronthaul.compression", pool.fixed_width, Or<Whole>{"adaptive", {2, 16}});
+  key("traffic.uplink_load", s.traffic.uplink_load, kShare);
+  key("traffic.downlink_load", s.traffic.downlink_load, kShare);
+  key("traffic.site_skew", s.traffic.site_skew, Number{0, 10});
+  key("traffic.user_skew", s.traffic.user_skew, Number{0, 10});
+  key("traffic.small_share", s.traffic.small_share, kShare);
+  key("traffic.burst_slots", s.traffic.burst_slots, Number{1, 10'000});
+  key("traffic.snr_db", s.traffic, SnrRange{});
+  key("traffic.target_bler", s.traffic.target_bler, Number{1e-6, 0.99});
+  key("traffic.trace", s.traffic.trace, Path{});
+  key("simulation.phy", s.simulation.phy, Choice{"auto", "real", "modelled"});
+  key("simulation.core_stalls", s.simulation.core_stalls, Flag{});
+  key("planted_bug", pool.planted_bug,
+      Choice{"none", "ack_before_copy", "trust_dead_life", "no_repair", "deliver_past_mark",
+             "skip_block_check", "skip_gaps", "marks_once", "wrapped_slot", "admit_everything",
+             "no_room_at_the_mark"});
+}
+
+}  // namespace ranpool::rig

@@ -1,0 +1,109 @@
+#include "rig/scenario/scenario.h"
+
+#include <cstring>
+#include <fstream>
+
+#include "base/error.h"
+#include "rig/scenario/document.h"
+#include "rig/scenario/feasible.h"
+#include "rig/scenario/keys.h"
+#include "rig/scenario/site_loads.h"
+
+namespace ranpool::rig {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kLargestFile = std::size_t{4} << 20;
+constexpr int kSitesPerUpper = 60;
+
+void read_events(const Document& document, Scenario& scenario) {
+  const auto duration = document.values().find("duration_s");
+  const bool shortened = duration != document.values().end() && !duration->second.from_file();
+  for (const EventValues& written : document.events()) {
+    Event event = read_event(written, scenario);
+    const Value& start = written.values.at("at_s");
+    if (event.start <= scenario.duration) {
+      scenario.events.push_back(std::move(event));
+    } else if (shortened && start.from_file()) {
+      fmt::print(stderr, "ranpool: {}: event left out: it starts after the shortened run ends\n",
+                 start.place());
+    } else {
+      start.fail(fmt::format("the event starts after the traffic ends at {} s; raise duration_s",
+                             static_cast<double>(scenario.duration) / form::kSeconds));
+    }
+  }
+}
+
+void read_trace(const Value& written, const fs::path& folder, Scenario& scenario) {
+  fs::path& trace = scenario.traffic.trace;
+  std::error_code error;
+  // A path on the command line is relative to where the command was typed, if the file is there.
+  if (written.from_file() || !fs::exists(trace, error)) trace = folder / trace;
+  trace = fs::absolute(trace).lexically_normal();
+  if (!fs::is_regular_file(trace, error)) written.fail(fmt::format("there is no file {}", trace.string()));
+}
+
+Scenario read(const Value& root, const fs::path& folder, const std::vector<std::string>& overrides) {
+  Document document(root);
+  for (const std::string& assignment : overrides) document.override_with(assignment);
+
+  Scenario scenario;
+  protocol::Settings& settings = scenario.settings;
+  settings.uppers = 0;
+  scenario_keys(scenario, form::reader(document.values()));
+  if (settings.uppers == 0) settings.uppers = (settings.sites + kSitesPerUpper - 1) / kSitesPerUpper;
+  check_feasible(scenario, document.values());
+  read_events(document, scenario);
+  if (!scenario.traffic.trace.empty()) read_trace(document.values().at("traffic.trace"), folder, scenario);
+  settings.site_weights = site_weights(scenario);
+  return scenario;
+}
+
+std::string read_file(const fs::path& file) {
+  std::ifstream in(file, std::ios::binary);
+  std::string yaml(kLargestFile + 1, '\0');
+  if (!in || in.read(yaml.data(), static_cast<std::streamsize>(yaml.size())).bad()) {
+    throw InputError(fmt::format("{}: cannot read the scenario: {}", file.string(),
+                                 std::generic_category().message(errno)));
+  }
+  yaml.resize(in.gcount());
+  if (yaml.size() > kLargestFile) {
+    throw InputError(fmt::format("{}: a scenario is at most {} MB", file.string(), kLargestFile >> 20));
+  }
+  return yaml;
+}
+
+}  // namespace
+
+Scenario load_scenario(const fs::path& file, const std::vector<std::string>& overrides) {
+  return read(Value::parse(read_file(file), file.string(), true), file.parent_path(), overrides);
+}
+
+Scenario parse_scenario(const std::string& yaml, const std::vector<std::string>& overrides) {
+  return read(Value::parse(yaml, "scenario", true), {}, overrides);
+}
+
+std::string to_yaml(const Scenario& scenario) {
+  std::vector<std::pair<std::string, std::string>> entries;
+  scenario_keys(scenario, form::writer(entries));
+  std::string yaml;
+  std::string open_section;
+  for (const auto& [name, value] : entries) {
+    const std::size_t dot = name.find('.');
+    const std::string section = dot == std::string::npos ? "" : name.substr(0, dot);
+    if (!section.empty() && section != open_section) yaml += section + ":\n";
+    open_section = section;
+    yaml += fmt::format("{}{}: {}\n", section.empty() ? "" : "  ", name.substr(dot + 1), value);
+  }
+  yaml += scenario.events.empty() ? "events: []\n" : "events:\n";
+  for (const Event& event : scenario.events) yaml += fmt::format("  - {}\n", write_event(event, scenario));
+  return yaml;
+}
+
+void save_scenario(const Scenario& scenario, const fs::path& file) {
+  std::ofstream out(file);
+  if (!(out << to_yaml(scenario) << std::flush)) throw std::runtime_error("cannot write " + file.string());
+}
+
+}  // namespace ranpool::rig

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <algorithm>
+#include <string>
+
+#include "base/time.h"
+
+namespace ranpool::rig {
+
+enum class Direction : std::uint8_t { kUplink, kDownlink };
+
+/// Which slots carry which direction, the same at every site.
+struct Tdd {
+  static constexpr std::size_t kLongestPattern = 80;
+
+  /// D, U or S for each slot from slot 0, repeating. A special slot (S) carries no data. Empty means both
+  /// directions in every slot.
+  std::string pattern;
+
+  /// `slot` is not negative.
+  bool carries(Direction direction, Slot slot) const {
+    return pattern.empty() || pattern[static_cast<std::size_t>(slot) % pattern.size()] == letter(direction);
+  }
+  /// The direction's share of the slots.
+  double share(Direction direction) const {
+    if (pattern.empty()) return 1;
+    return static_cast<double>(std::ranges::count(pattern, letter(direction))) /
+           static_cast<double>(pattern.size());
+  }
+  bool operator==(const Tdd&) const = default;
+
+ private:
+  static char letter(Direction direction) { return direction == Direction::kUplink ? 'U' : 'D'; }
+};
+
+}  // namespace ranpool::rig

@@ -1,0 +1,88 @@
+#include "rig/scenario/text.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <numeric>
+#include <vector>
+
+namespace ranpool::rig::text {
+namespace {
+
+constexpr std::size_t kLongestQuote = 60;
+
+std::size_t edit_distance(std::string_view a, std::string_view b) {
+  std::vector<std::size_t> row(b.size() + 1);
+  std::iota(row.begin(), row.end(), 0);
+  for (const char letter : a) {
+    std::size_t diagonal = row[0]++;
+    for (std::size_t j = 1; j < row.size(); ++j) {
+      const std::size_t replaced = diagonal + (letter == b[j - 1] ? 0 : 1);
+      diagonal = row[j];
+      row[j] = std::min({replaced, row[j] + 1, row[j - 1] + 1});
+    }
+  }
+  return row.back();
+}
+
+std::string_view last_part(std::string_view path) { return path.substr(path.rfind('.') + 1); }
+
+/// Small for a misspelling, for a name without its unit, and for a right key in the wrong section.
+std::size_t unlikeness(std::string_view typed, std::string_view name) {
+  if (typed.size() >= 3 && name.starts_with(typed)) return 1;
+  return std::min(edit_distance(typed, name), edit_distance(last_part(typed), last_part(name)) + 2);
+}
+
+}  // namespace
+
+std::string_view trimmed(std::string_view text) {
+  const auto blank = [](char c) { return c == ' ' || c == '\t' || c == '\r' || c == '\n'; };
+  while (!text.empty() && blank(text.front())) text.remove_prefix(1);
+  while (!text.empty() && blank(text.back())) text.remove_suffix(1);
+  return text;
+}
+
+std::string lower(std::string_view text) {
+  std::string result(text);
+  for (char& c : result) c = static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
+  return result;
+}
+
+std::optional<double> number(std::string_view text) {
+  if (text.starts_with('+')) text.remove_prefix(1);
+  double value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc{} || end != text.end() || !std::isfinite(value)) return std::nullopt;
+  return value;
+}
+
+std::string quote(std::string_view text) {
+  std::string shown(text.substr(0, kLongestQuote));
+  std::ranges::replace_if(
+      shown, [](unsigned char c) { return c < ' '; }, '?');
+  return fmt::format("'{}{}'", shown, text.size() > kLongestQuote ? "..." : "");
+}
+
+std::string suggestion(std::string_view name, std::span<const std::string> names) {
+  name = name.substr(0, kLongestQuote);
+  const auto distance = [&](const std::string& other) { return unlikeness(name, other); };
+  const auto best = std::ranges::min_element(names, {}, distance);
+  if (best != names.end() && distance(*best) <= 2 + last_part(name).size() / 6) {
+    return fmt::format("did you mean {}?", *best);
+  }
+  // Of dotted names, only the neighbours in the same section are of any help.
+  const std::string_view section = name.substr(0, name.rfind('.') + 1);
+  std::vector<std::string_view> neighbours;
+  for (const std::string_view other : names) {
+    if (!other.starts_with(section)) continue;
+    const std::string_view rest = other.substr(section.size());
+    const std::string_view part = rest.substr(0, rest.find('.'));
+    if (std::ranges::find(neighbours, part) == neighbours.end()) neighbours.push_back(part);
+  }
+  if (neighbours.empty()) return suggestion(name.substr(0, name.find('.')), names);
+  return fmt::format("expected one of: {}", fmt::join(neighbours, ", "));
+}
+
+}  // namespace ranpool::rig::text

@@ -1,0 +1,180 @@
+#include "rig/scenario/scenario.h"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "base/error.h"
+#include "rig/scenario/site_loads.h"
+
+namespace ranpool::rig {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr const char* kEveryEvent = R"(events:
+  - {at_s: 1, do: surge, sites: 100-129, uplink_load: 1.0, for_s: 1}
+  - {at_s: 2, do: fade, sites: [0-2, 7], db: 3}
+  - {at_s: 3, do: kill, node: busiest}
+  - {at_s: 4, do: pause, node: server-3, for_s: 0.5}
+  - {at_s: 5, do: partition, nodes: [server-1, server-2], from: [switch], one_way: true, for_s: 1}
+  - {at_s: 6, do: impair, loss: 0.01, duplicate: 0.01, corrupt: 0.001, misroute: 0.001, jitter_us: 200, gbps: 50}
+  - {at_s: 7, do: replay, age_s: 2.56, for_s: 1}
+  - {at_s: 8, do: clock, node: server-2, offset_us: -700, for_s: 1}
+  - {at_s: 9, do: drain, node: server-4, for_s: 0.5}
+  - {at_s: 9, do: kill, node: site-4}
+)";
+
+std::string error_of(const std::string& yaml, const std::vector<std::string>& overrides = {}) {
+  try {
+    parse_scenario(yaml, overrides);
+  } catch (const InputError& error) {
+    return error.what();
+  }
+  return "accepted";
+}
+
+TEST(Scenario, AnEmptyFileIsKestrel) {
+  const Scenario scenario = parse_scenario("# nothing\n");
+  EXPECT_EQ(scenario.settings.carriers(), 960);
+  EXPECT_EQ(scenario.settings.uppers, 4);
+  EXPECT_EQ(scenario.settings.site_weights.size(), 240);
+  EXPECT_EQ(to_yaml(scenario), to_yaml(Scenario{}));
+}
+
+TEST(Scenario, ConvertsUnitsAndWords) {
+  const Scenario s = parse_scenario(R"(
+seed: 18446744073709551615
+duration_s: 0.25
+time_scale: auto
+sites: 61
+carrier: {tdd: dddsu}
+pool: {held_mb: 2, tasks: block, sharing: no, placement: even, soft_state: soft_bits}
+fronthaul: {distance_km: 10, compression: 9, buffer_kb: 64}
+traffic: {snr_db: 12}
+planted_bug: no_room_at_the_mark
+)");
+  EXPECT_EQ(s.seed, UINT64_MAX);
+  EXPECT_EQ(s.duration, millis(250));
+  EXPECT_FALSE(s.time_scale);
+  EXPECT_EQ(s.settings.uppers, 2);
+  EXPECT_EQ(s.tdd.pattern, "DDDSU");
+  EXPECT_EQ(s.settings.held_bytes, 2 << 20);
+  EXPECT_FALSE(s.settings.task_per_code_block);
+  EXPECT_FALSE(s.settings.share_between_servers);
+  EXPECT_TRUE(s.settings.site_weights.empty());
+  EXPECT_EQ(s.settings.soft_state, protocol::SoftState::kSoftBits);
+  EXPECT_EQ(s.settings.fibre_delay, micros(50));
+  EXPECT_EQ(s.settings.fixed_width, 9);
+  EXPECT_EQ(s.switch_buffer_bytes, 65536);
+  EXPECT_EQ(s.traffic.snr_high_db, 12);
+  EXPECT_EQ(s.settings.planted_bug, protocol::PlantedBug::kNoRoomAtTheMark);
+  EXPECT_EQ(to_yaml(parse_scenario(to_yaml(s))), to_yaml(s));
+}
+
+TEST(Scenario, ReadsEveryEventAndWritesItBack) {
+  const Scenario first = parse_scenario(kEveryEvent);
+  const std::vector<Event> events = parse_scenario(to_yaml(first)).events;
+  ASSERT_EQ(events.size(), 10);
+  EXPECT_EQ(events[0].sites.size(), 30);
+  EXPECT_EQ(events[0].end, millis(2000));
+  EXPECT_FALSE(events[0].downlink_load);
+  EXPECT_THAT(events[1].sites, ElementsAre(0, 1, 2, 7));
+  EXPECT_EQ(events[1].end, first.duration);
+  EXPECT_FALSE(events[2].node);
+  EXPECT_EQ(events[2].end, kNever);
+  EXPECT_EQ(events[3].node, NodeId::server(3));
+  EXPECT_THAT(events[4].from, ElementsAre(NodeId::the_switch()));
+  EXPECT_TRUE(events[4].one_way);
+  EXPECT_EQ(events[5].jitter, micros(200));
+  EXPECT_EQ(events[6].age, millis(2560));
+  EXPECT_EQ(events[7].offset, micros(-700));
+  EXPECT_EQ(events[8].action, Event::Action::kDrain);
+  EXPECT_EQ(events[9].end, first.duration);
+}
+
+TEST(Scenario, OverridesKeysSectionsAndEvents) {
+  const Scenario s = parse_scenario(
+      std::string("pool: {servers: 9, cores_per_server: 2}\n") + kEveryEvent,
+      {"pool={servers: 7}", "traffic.snr_db=[1, 2]", "events.0.at_s=0.5", "events[3].node=site-1",
+       "events.0.for_s=", "events.10={at_s: 0, do: kill, node: switch}"});
+  EXPECT_EQ(s.settings.servers, 7);
+  EXPECT_EQ(s.settings.cores_per_server, 2);
+  EXPECT_EQ(s.traffic.snr_low_db, 1);
+  EXPECT_EQ(s.events.at(0).start, millis(500));
+  EXPECT_EQ(s.events.at(0).end, s.duration);
+  EXPECT_EQ(s.events.at(3).node, NodeId::site(1));
+  EXPECT_EQ(s.events.at(10).node, NodeId::the_switch());
+  EXPECT_TRUE(parse_scenario(kEveryEvent, {"events=[]"}).events.empty());
+}
+
+TEST(Scenario, ShorteningARunLeavesLaterEventsOut) {
+  EXPECT_EQ(parse_scenario(kEveryEvent, {"duration_s=8.5"}).events.size(), 8);
+}
+
+TEST(Scenario, ReadsAWindowsFileLikeACleanOne) {
+  EXPECT_EQ(to_yaml(parse_scenario("\xEF\xBB\xBFSites: 6\r\nPool:\r\n  policy: FIFO \r\n\r\n")),
+            to_yaml(parse_scenario("sites: 6\npool: {policy: fifo}")));
+}
+
+TEST(Scenario, ErrorsNameThePlaceAndTheCause) {
+  const std::vector<std::array<std::string, 3>> cases = {
+      {"seed: 1\nsietes: 6", "scenario:2", "did you mean sites?"},
+      {"pool:\n  server: 6", "scenario:2", "did you mean pool.servers?"},
+      {"servers: 6", "scenario:1", "did you mean pool.servers?"},
+      {"duration: 6", "scenario:1", "did you mean duration_s?"},
+      {"pool: {colour: red}", "scenario:1", "expected one of: servers, cores_per_server"},
+      {"colour.of: red", "scenario:1", "expected one of: seed"},
+      {"sites: 6\nsites: 7", "scenario:2", "given twice"},
+      {"pool: {}\npool: {}", "scenario:2", "given twice"},
+      {"sites:\nseed: 2", "scenario:1", "no value"},
+      {"sites:6", "scenario:1", "space after each colon"},
+      {"sites: 2.5", "sites", "whole number"},
+      {"sites: 1e12", "sites", "outside 1 to 10000"},
+      {"sites: 10000\ncarrier: {users: 4096}", "scenario:2", "limit"},
+      {"traffic:\n\n  uplink_load: .nan", "scenario:3", "not a finite number"},
+      {"duration_s: nan", "duration_s", "not a finite number"},
+      {"duration_s: 0,5", "duration_s", "decimal point"},
+      {"traffic: {snr_db: [9, 3]}", "snr_db", "lowest comes first"},
+      {"pool: {servers: 1}", "pool.servers", "at least 2 servers"},
+      {"pool: {policy: poled}", "pool.policy", "did you mean pooled?"},
+      {"pool: {policy: dedicated, cores_per_server: 5}", "pool.policy", "6 sites and 5 cores"},
+      {"harq: {deadline_us: 140}", "harq.deadline_us", "shorter than the fibre allows"},
+      {"fronthaul: {distance_km: 300}", "fronthaul.distance_km", "shorter than the fibre allows"},
+      {"carrier: {tdd: DDXU}", "carrier.tdd", "letters D, S and U"},
+      {"carrier: {tdd: DDDSU}\ntraffic: {uplink_load: 0.3}", "scenario:2", "only 0.2 of the slots"},
+      {"traffic: {trace: absent.csv}", "traffic.trace", "no file"},
+      {"sites: [1", "scenario:1", "not valid YAML"},
+      {"sites: 6\n---\nsites: 7", "scenario:3", "second YAML document"},
+      {"events:\n- {at_s: 1, do: kill, node: server-40}", "scenario:2", "the last is server-39"},
+      {"events:\n- {at_s: 1, do: fade, db: 1, sites: 0-240}", "scenario:2", "no site 240"},
+      {"events:\n- {at_s: 1, do: fade, db: 1, sites: -3}", "scenario:2", "expected a site"},
+      {"events:\n- {at_s: 1, do: kill}", "scenario:2", "needs node"},
+      {"events:\n- {at_s: 1, do: kil}", "scenario:2", "did you mean kill?"},
+      {"events:\n- {at_s: 1, do: kill, node: busiest, for: 1}", "scenario:2", "did you mean for_s?"},
+      {"events:\n- {at_s: 1, do: drain, node: site-1}", "scenario:2", "only a server"},
+      {"events:\n- {at_s: 11, do: kill, node: busiest}", "scenario:2", "after the traffic ends"},
+  };
+  for (const auto& [yaml, place, cause] : cases) {
+    EXPECT_THAT(error_of(yaml), AllOf(HasSubstr(place), HasSubstr(cause))) << yaml;
+  }
+  EXPECT_THAT(error_of("", {"sites"}), HasSubstr("key.path=value"));
+  EXPECT_THAT(error_of("", {"pool.srvers=3"}), AllOf(HasSubstr("--set"), HasSubstr("pool.servers?")));
+  EXPECT_THAT(error_of("", {"events.2.at_s=3"}), HasSubstr("no event 2"));
+  EXPECT_THROW(load_scenario("/"), InputError);
+}
+
+TEST(SiteLoads, KeepTheMeanAndShareOutTheExcess) {
+  const Scenario skewed = parse_scenario("traffic: {site_skew: 2, uplink_load: 0.1}");
+  const std::vector<double> loads = site_loads(skewed, Direction::kUplink);
+  EXPECT_NEAR(std::accumulate(loads.begin(), loads.end(), 0.0), 24, 1e-9);
+  EXPECT_EQ(std::ranges::max(loads), 0.5);
+  EXPECT_NE(loads, site_loads(parse_scenario(to_yaml(skewed), {"seed=2"}), Direction::kUplink));
+  EXPECT_THAT(site_loads(parse_scenario("traffic: {uplink_load: 0.9}"), Direction::kUplink),
+              testing::Each(testing::DoubleNear(0.9, 1e-9)));
+}
+
+}  // namespace
+}  // namespace ranpool::rig
