@@ -1,1 +1,2 @@
-ranpool_library(phy ranpool::base)
+ranpool_library(phy ranpool::base ranpool::nr_coding)
+target_compile_definitions(ranpool_phy PRIVATE XXH_INLINE_ALL)

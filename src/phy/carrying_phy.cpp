@@ -1,0 +1,127 @@
+#include "phy/carrying_phy.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+#include <new>
+#include <numbers>
+#include <optional>
+
+#include "base/random.h"
+#include "phy/arithmetic_load.h"
+#include "phy/carried.h"
+#include "phy/progress.h"
+
+namespace ranpool::phy {
+namespace {
+
+/// What `prepare` leaves in the scratch memory.
+struct Prospect {
+  /// Null if no reception is intact.
+  const std::uint8_t* block = nullptr;
+  /// The chance that any one code block passes.
+  double chance = 0;
+  /// Of every draw. It follows from the receptions alone, so two servers that hold the same ones agree.
+  std::uint64_t seed = 0;
+};
+static_assert(sizeof(Prospect) <= kCarryingScratchBytes);
+
+Prospect assess(const Decoding& decoding) {
+  Prospect prospect;
+  std::uint32_t block_hash = 0;
+  double snr = 0;
+  for (int at = decoding.reception_count - 1; at >= 0; --at) {
+    const Reception& reception = decoding.receptions[at];
+    const std::optional<Carried> carried = read_carried(reception);
+    if (!carried) continue;
+    if (prospect.block == nullptr) {
+      prospect.block = carried->block.data();
+      block_hash = carried->block_hash;
+      prospect.seed = mix(mix(block_hash, reception.allocation.slot), reception.allocation.user);
+    }
+    if (carried->block_hash == block_hash) snr += std::pow(10.0, carried->snr_db / 10);
+  }
+  if (prospect.block == nullptr) return prospect;
+  const Allocation& allocation = decoding.receptions[0].allocation;
+  const double all_pass = 1 - block_error_rate(allocation.mcs, allocation.prbs, 10 * std::log10(snr));
+  prospect.chance = std::pow(all_pass, 1.0 / format(allocation).code_blocks);
+  return prospect;
+}
+
+/// With a mean of 1.
+double log_normal(Random& random, double sigma) {
+  const double radius = std::sqrt(-2 * std::log(1 - random.uniform()));
+  const double normal = radius * std::cos(2 * std::numbers::pi * random.uniform());
+  return std::exp(sigma * normal - sigma * sigma / 2);
+}
+
+/// Stands in for the encoder: the block, then a word that depends on all of it and on the allocation, over
+/// and over.
+void scramble_cheaply(const Allocation& allocation, Bytes block, MutableBytes out) {
+  std::uint64_t word = XXH3_64bits(block.data(), block.size());
+  word = mix(mix(mix(word, allocation.slot), allocation.carrier), allocation.user);
+  word = mix(word, allocation.mcs << 20 | allocation.first_prb << 10 | allocation.prbs);
+  std::size_t at = 0;
+  for (; at + sizeof word <= out.size(); at += sizeof word) std::memcpy(&out[at], &word, sizeof word);
+  std::ranges::fill(out.subspan(at), 0);
+}
+
+class CarryingPhy final : public Phy {
+ public:
+  explicit CarryingPhy(const Config& config) : config_(config) {
+    if (!config.modelled) load_.emplace();
+  }
+
+  Nanos prepare(Decoding& decoding) override {
+    if (!decoding.resume) Progress(decoding).clear();
+    new (decoding.scratch) Prospect(assess(decoding));
+    return 0;
+  }
+
+  Nanos decode(Decoding& decoding, int code_block) override {
+    const Progress progress(decoding);
+    if (progress.passed(code_block)) return 0;
+    const Prospect& prospect = *std::launder(reinterpret_cast<const Prospect*>(decoding.scratch));
+    Random random(mix(prospect.seed, code_block));
+    const bool passed = random.uniform() < prospect.chance;
+    if (passed) {
+      const nr::TransportFormat& format = progress.format();
+      const int start = code_block * format.segment_bytes();
+      const int end = std::min(start + format.segment_bytes(), format.bytes);
+      std::copy(prospect.block + start, prospect.block + end, &progress.block()[start]);
+      progress.set_passed(code_block);
+    }
+    if (config_.kind == Config::Kind::kLdpc) {
+      return code_block_cost(decoding.receptions[0].allocation, decoding.reception_count, passed);
+    }
+    const double nanos = tunable_nanos(config_, progress.format()) * log_normal(random, config_.spread);
+    if (load_) load_->run(nanos);
+    return static_cast<Nanos>(nanos);
+  }
+
+  bool finish(Decoding& decoding) override { return Progress(decoding).all_passed(); }
+
+  Nanos soft_bits(const Reception& reception, MutableBytes out) override {
+    const std::optional<Carried> carried = read_carried(reception);
+    const Bytes kept = carried ? carried->whole : Bytes{};
+    std::fill(std::ranges::copy(kept, out.begin()).out, out.end(), 0);
+    return static_cast<Nanos>(measurement(reception.allocation.prbs, reception.allocation.mcs).demodulate);
+  }
+
+  Nanos encode(const Allocation& allocation, Bytes block, MutableBytes out) override {
+    scramble_cheaply(allocation, block, out.first(downlink_bytes(allocation.prbs, format(allocation).qm)));
+    return expected_encode_cost(config_, allocation.prbs, allocation.mcs);
+  }
+
+ private:
+  Config config_;
+  std::optional<ArithmeticLoad> load_;
+};
+
+}  // namespace
+
+std::unique_ptr<Phy> make_carrying_phy(const Config& config) { return std::make_unique<CarryingPhy>(config); }
+
+}  // namespace ranpool::phy

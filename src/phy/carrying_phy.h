@@ -1,0 +1,16 @@
+#pragma once
+
+#include <memory>
+
+#include "phy/phy.h"
+
+namespace ranpool::phy {
+
+/// The tunable decoder, and the simulator's model of either decoder: the kinds whose samples carry the
+/// payload.
+std::unique_ptr<Phy> make_carrying_phy(const Config& config);
+
+/// What it needs of Decoding::scratch.
+inline constexpr std::size_t kCarryingScratchBytes = 64;
+
+}  // namespace ranpool::phy

@@ -1,0 +1,100 @@
+#include "phy/tables.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+namespace ranpool::phy {
+namespace {
+
+constexpr std::array<Measurement, (kMaxMcs + 1) * kMeasuredPrbs.size()> kMeasured = {{
+#include "phy/measured.inc"
+}};
+
+/// The share of code blocks that fail where the MAC aims, for the mean cost.
+constexpr float kUsualFailures = 0.1F;
+
+Measurement interpolate(int prbs, int mcs) {
+  std::size_t above = 1;
+  while (kMeasuredPrbs[above] < prbs) ++above;
+  const Measurement& a = kMeasured[mcs * kMeasuredPrbs.size() + above - 1];
+  const Measurement& b = kMeasured[mcs * kMeasuredPrbs.size() + above];
+  const float low = kMeasuredPrbs[above - 1];
+  const float high = kMeasuredPrbs[above];
+  // Costs grow in proportion to the length, and what a short block loses shrinks as its inverse.
+  const float size = prbs;
+  const float linear = (size - low) / (high - low);
+  const float inverse = linear * high / size;
+  return {.waterfall = {std::lerp(a.waterfall.half_db, b.waterfall.half_db, inverse),
+                        std::lerp(a.waterfall.sigma_db, b.waterfall.sigma_db, inverse)},
+          .demodulate = std::lerp(a.demodulate, b.demodulate, linear),
+          .pass = std::lerp(a.pass, b.pass, linear),
+          .fail = std::lerp(a.fail, b.fail, linear),
+          .encode = std::lerp(a.encode, b.encode, linear)};
+}
+
+struct Entry {
+  BlockShape shape;
+  nr::TransportFormat format;
+  Measurement measurement;
+};
+
+std::vector<Entry> make_entries() {
+  std::vector<Entry> entries;
+  entries.reserve(kMaxPrbs * (kMaxMcs + 1));
+  for (int prbs = 1; prbs <= kMaxPrbs; ++prbs) {
+    for (int mcs = 0; mcs <= kMaxMcs; ++mcs) {
+      const nr::TransportFormat made = nr::make_format(nr::kMcsTable[mcs], prbs);
+      const BlockShape block{.bytes = static_cast<std::uint32_t>(made.bytes),
+                             .coded_bits = static_cast<std::uint32_t>(made.coded_bits()),
+                             .code_blocks = static_cast<std::uint8_t>(made.code_blocks),
+                             .qm = static_cast<std::uint8_t>(made.qm)};
+      entries.push_back({block, made, interpolate(prbs, mcs)});
+    }
+  }
+  return entries;
+}
+
+const Entry& entry(int prbs, int mcs) {
+  static const std::vector<Entry> kEntries = make_entries();
+  return kEntries[(prbs - 1) * (kMaxMcs + 1) + mcs];
+}
+
+}  // namespace
+
+const BlockShape& shape(int prbs, int mcs) { return entry(prbs, mcs).shape; }
+const nr::TransportFormat& format(int prbs, int mcs) { return entry(prbs, mcs).format; }
+const Measurement& measurement(int prbs, int mcs) { return entry(prbs, mcs).measurement; }
+
+int adaptive_width(int mcs) {
+  // Each width serves up to the MCS at whose SNR its quantisation noise costs about 0.15 dB.
+  constexpr std::array<int, 4> kLastMcs = {4, 10, 17, 23};
+  return 4 + static_cast<int>(std::ranges::lower_bound(kLastMcs, mcs) - kLastMcs.begin());
+}
+
+Nanos code_block_cost(const Allocation& allocation, int receptions, bool passed) {
+  const Entry& known = entry(allocation.prbs, allocation.mcs);
+  const Measurement& costs = known.measurement;
+  return static_cast<Nanos>((receptions * costs.demodulate + (passed ? costs.pass : costs.fail)) /
+                            known.format.code_blocks);
+}
+
+double tunable_nanos(const Config& config, const nr::TransportFormat& format) {
+  const double share = static_cast<double>(format.code.message_bits) / nr::kMaxCodeBlockBits;
+  return config.us_per_block * 1000 * std::max(share, 0.1);
+}
+
+Nanos expected_decode_cost(const Config& config, int prbs, int mcs) {
+  const Entry& known = entry(prbs, mcs);
+  if (config.kind == Config::Kind::kTunable) {
+    return static_cast<Nanos>(tunable_nanos(config, known.format) * known.format.code_blocks);
+  }
+  const Measurement& costs = known.measurement;
+  return static_cast<Nanos>(costs.demodulate + std::lerp(costs.pass, costs.fail, kUsualFailures));
+}
+
+Nanos expected_encode_cost(const Config& /*config*/, int prbs, int mcs) {
+  return static_cast<Nanos>(measurement(prbs, mcs).encode);
+}
+
+}  // namespace ranpool::phy
