@@ -1,7 +1,5 @@
 # One folder is one target, so a folder's CMakeLists.txt states only its name and what it depends on.
 
-add_compile_options(-Wall -Wextra -Wshadow -g1)
-
 # Adds every folder under `root` that has a CMakeLists.txt.
 function(ranpool_add_folders root)
   file(GLOB_RECURSE lists CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${root}/CMakeLists.txt)
@@ -26,15 +24,30 @@ function(ranpool_library name)
   target_link_libraries(ranpool_${name} ${scope} ${ARGN})
 endfunction()
 
-# ranpool_test(name dependencies...): this folder's sources as the GoogleTest program test_name.
+# ranpool_test(name [LIVE] [TIMEOUT seconds] dependencies...): this folder's sources as the GoogleTest program
+# test_name. LIVE, which the name `live` implies, is for tests on the real clock: each has the machine to itself.
 function(ranpool_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 test LIVE TIMEOUT "")
+  if(NOT test_TIMEOUT)
+    set(test_TIMEOUT 120)
+  endif()
+  if(RANPOOL_SANITIZE)
+    math(EXPR test_TIMEOUT "${test_TIMEOUT} * 5")
+  endif()
+  if(test_LIVE OR name STREQUAL "live")
+    set(properties LABELS live RUN_SERIAL ON)
+  else()
+    set(properties LABELS ${name})
+  endif()
+
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(test_${name} ${sources})
   target_include_directories(test_${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(test_${name} PRIVATE RANPOOL_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
                                                   RANPOOL_PROGRAM="${PROJECT_BINARY_DIR}/ranpool")
-  target_link_libraries(test_${name} PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
-  gtest_discover_tests(test_${name} DISCOVERY_MODE PRE_TEST TEST_PREFIX ${name}. PROPERTIES LABELS ${name})
+  target_link_libraries(test_${name} PRIVATE GTest::gmock GTest::gtest_main ${test_UNPARSED_ARGUMENTS})
+  gtest_discover_tests(test_${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 TEST_PREFIX ${name}.
+                       PROPERTIES TIMEOUT ${test_TIMEOUT} ${properties})
 endfunction()
 
 # ranpool_benchmark(name dependencies...): this folder's sources as the Google Benchmark program bench_name.
@@ -43,4 +56,17 @@ function(ranpool_benchmark name)
   add_executable(bench_${name} ${sources})
   target_include_directories(bench_${name} PRIVATE ${PROJECT_SOURCE_DIR}/bench ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(bench_${name} PRIVATE benchmark::benchmark_main ${ARGN})
+endfunction()
+
+# ranpool_fuzzer(name dependencies...): name.cpp as the libFuzzer program fuzz_name. Without RANPOOL_FUZZ it is
+# compiled but not linked, so that it is linted and cannot rot.
+function(ranpool_fuzzer name)
+  if(RANPOOL_FUZZ)
+    add_executable(fuzz_${name} ${name}.cpp)
+    target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
+  else()
+    add_library(fuzz_${name} OBJECT ${name}.cpp)
+  endif()
+  target_include_directories(fuzz_${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(fuzz_${name} PRIVATE ${ARGN})
 endfunction()

@@ -1,0 +1,1 @@
+ranpool_fuzzer(envelope ranpool::node)
