@@ -1,2 +1,2 @@
-find_package(hwy REQUIRED)
-ranpool_library(nr_coding ranpool::base hwy::hwy)
+ranpool_library(nr_coding ranpool::base ranpool::nr_simd)
+target_link_libraries(ranpool_nr_coding PRIVATE ranpool::highway)
