@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <bit>
-
 #include "base/error.h"
 
 namespace ranpool::nr {
@@ -46,12 +44,6 @@ void validate(int block_bits, Mcs mcs, int coded_bits) {
 }
 
 }  // namespace
-
-int lifting_set(int z) {
-  if (z < 2 || z > kMaxLiftingSize) return -1;
-  const int odd_part = z >> std::countr_zero(static_cast<unsigned>(z));
-  return odd_part <= 15 ? odd_part / 2 : -1;
-}
 
 TransportFormat make_format(int block_bits, Mcs mcs, int coded_bits) {
   validate(block_bits, mcs, coded_bits);

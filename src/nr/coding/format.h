@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 
@@ -65,6 +66,10 @@ TransportFormat make_format(int block_bits, Mcs mcs, int coded_bits);
 TransportFormat make_format(Mcs mcs, int prbs);
 
 /// The index of `z`'s set in table 5.3.2-1, or -1 if it is not one of the 51 lifting sizes.
-int lifting_set(int z);
+constexpr int lifting_set(int z) {
+  if (z < 2 || z > kMaxLiftingSize) return -1;
+  const int odd_part = z >> std::countr_zero(static_cast<unsigned>(z));
+  return odd_part <= 15 ? odd_part / 2 : -1;
+}
 
 }  // namespace ranpool::nr

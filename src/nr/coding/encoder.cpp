@@ -1,0 +1,106 @@
+#include "nr/coding/encoder.h"
+
+#include <array>
+#include <bit>
+#include <cstring>
+
+#include "nr/coding/circular_buffer.h"
+#include "nr/coding/crc.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "nr/coding/encoder.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "nr/coding/parity-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace ranpool::nr::HWY_NAMESPACE {
+namespace {
+
+/// Puts the first bit of each byte lowest. Writes whole vectors.
+void reverse_bits(Bytes from, std::uint8_t* to) {
+  const hn::ScalableTag<std::uint8_t> d;
+  alignas(16) static constexpr std::uint8_t kNibbles[16] = {0, 8, 4, 12, 2, 10, 6, 14,
+                                                            1, 9, 5, 13, 3, 11, 7, 15};
+  const auto nibbles = hn::LoadDup128(d, kNibbles);
+  const auto shifted = hn::ShiftLeft<4>(nibbles);
+  for (std::size_t at = 0; at < from.size(); at += hn::Lanes(d)) {
+    const auto bytes = hn::LoadU(d, from.data() + at);
+    const auto low = hn::TableLookupBytes(shifted, hn::And(bytes, hn::Set(d, 15)));
+    hn::StoreU(hn::Or(low, hn::TableLookupBytes(nibbles, hn::ShiftRight<4>(bytes))), d, to + at);
+  }
+}
+
+/// Keeps the bits before `to_bit`, and writes whole vectors after it.
+void copy_bits(const std::uint8_t* from, unsigned from_bit, std::uint8_t* to, unsigned to_bit,
+               unsigned count) {
+  const hn::ScalableTag<std::uint64_t> d;
+  const unsigned head = -to_bit % 8;
+  if (head != 0) append_word(to, to_bit, read_word(from, from_bit));
+  for (unsigned done = head; done < count; done += 64 * hn::Lanes(d)) {
+    store_bytes(load_bits(d, from, from_bit + done), d, to + (to_bit + done) / 8);
+  }
+}
+
+}  // namespace
+
+/// `message` may be read a vector past its end.
+void encode_padded(const Code& code, int rv, Bytes message, int qm, int first_symbol, int symbols,
+                   BitPlanes out) {
+  // The code word by CircularBuffer's positions, first bit lowest.
+  HWY_ALIGN std::array<std::uint8_t, CircularBuffer::kMaxEnd / 8 + 2 * HWY_MAX_BYTES> word;
+  reverse_bits(message, word.data());
+  const CircularBuffer buffer(code);
+  append_parity(code, buffer.rows_used(rv, qm * symbols), word.data());
+
+  int position = buffer.start(rv);
+  for (int j = 0; j < qm; ++j) {
+    auto* plane = reinterpret_cast<std::uint8_t*>(out.words + j * out.stride);
+    position = buffer.walk(position, symbols, [&](int from, int done, int count) HWY_ATTR {
+      copy_bits(word.data(), from, plane, first_symbol + done, count);
+    });
+  }
+}
+
+}  // namespace ranpool::nr::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace ranpool::nr {
+namespace {
+
+static_assert(std::endian::native == std::endian::little, "bit strings are read as both bytes and words");
+
+HWY_EXPORT(encode_padded);
+
+using PaddedMessage = std::array<std::uint8_t, kMaxCodeBlockBits / 8 + 64>;
+
+}  // namespace
+
+void encode_code_block(const Code& code, int rv, Bytes message, int qm, int first_symbol, int symbols,
+                       BitPlanes out) {
+  PaddedMessage padded;
+  std::ranges::copy(message, padded.begin());
+  HWY_DYNAMIC_DISPATCH(encode_padded)
+  (code, rv, {padded.data(), message.size()}, qm, first_symbol, symbols, out);
+}
+
+void encode(const TransportFormat& format, int rv, Bytes block, BitPlanes out) {
+  const std::uint32_t block_crc = crc(format.crc, block);
+  const std::size_t segment = format.segment_bytes();
+  alignas(64) PaddedMessage padded;
+  const Bytes message(padded.data(), format.code.message_bits / 8);
+  for (int index = 0; index < format.code_blocks; ++index) {
+    const Bytes data = block.subspan(index * segment, std::min(segment, block.size() - index * segment));
+    std::ranges::copy(data, padded.begin());
+    if (data.size() < segment) write_crc(format.crc, block_crc, &padded[data.size()]);
+    if (format.code_blocks > 1)
+      write_crc(Crc::k24B, crc(Crc::k24B, message.first(segment)), &padded[segment]);
+    HWY_DYNAMIC_DISPATCH(encode_padded)
+    (format.code, rv, message, format.qm, format.first_symbol(index), format.symbols_of(index), out);
+  }
+}
+
+}  // namespace ranpool::nr
+#endif

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "nr/coding/format.h"
+
+/// The parity-check matrices of TS 38.212 5.3.2. A row is Z checks and a column Z bits.
+namespace ranpool::nr {
+
+/// The first rows, which tie the message to as many parity columns. Every later *extension* row adds a
+/// parity column that no other row uses.
+inline constexpr int kCoreRows = 4;
+/// The first message columns are never sent.
+inline constexpr int kPuncturedColumns = 2;
+inline constexpr int kMaxRows = 46;
+inline constexpr int kMaxEdges = 274;
+/// Message and core parity columns: those that more than one row uses.
+inline constexpr int kMaxSharedColumns = 26;
+
+constexpr int message_columns(BaseGraph graph) { return graph == BaseGraph::k1 ? 22 : 10; }
+constexpr int row_count(BaseGraph graph) { return graph == BaseGraph::k1 ? kMaxRows : 42; }
+
+struct BaseEntry {
+  std::uint8_t row;
+  std::uint8_t column;
+  std::array<std::uint16_t, 8> shifts;  ///< by lifting set
+};
+
+/// Check i of a row covers bit (i + shift) mod Z of a shared column.
+struct Edge {
+  std::uint16_t column = 0;
+  std::uint16_t shift = 0;
+};
+
+/// A base graph at one lifting size.
+struct Graph {
+  std::array<std::uint16_t, kMaxRows + 1> first_edge{};
+  std::array<Edge, kMaxEdges> edges{};
+
+  /// By rising column.
+  std::span<const Edge> row(int index) const {
+    return {edges.data() + first_edge[index], edges.data() + first_edge[index + 1]};
+  }
+};
+
+const Graph& lifted_graph(const Code& code);
+
+}  // namespace ranpool::nr

@@ -1,0 +1,190 @@
+// LDPC encoding on packed bits, first bit lowest (TS 38.212 5.3.2). Compiled once for each vector target.
+#if defined(RANPOOL_NR_CODING_PARITY_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef RANPOOL_NR_CODING_PARITY_INL_H
+#undef RANPOOL_NR_CODING_PARITY_INL_H
+#else
+#define RANPOOL_NR_CODING_PARITY_INL_H
+#endif
+
+#include <hwy/highway.h>
+
+#include <array>
+#include <bit>
+#include <cstring>
+
+#include "nr/coding/circular_buffer.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace ranpool::nr::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+/// The bits from `bit` to the end of the eighth byte.
+HWY_INLINE std::uint64_t read_word(const std::uint8_t* bits, unsigned bit) {
+  std::uint64_t word = 0;
+  std::memcpy(&word, bits + bit / 8, sizeof word);
+  return word >> (bit % 8);
+}
+
+/// Overwrites the bits from `bit` to the end of the eighth byte.
+HWY_INLINE void append_word(std::uint8_t* bits, unsigned bit, std::uint64_t word) {
+  word = word << (bit % 8) | (bits[bit / 8] & ((1U << (bit % 8)) - 1));
+  std::memcpy(bits + bit / 8, &word, sizeof word);
+}
+
+template <class D>
+HWY_INLINE hn::Vec<D> load_bytes(D d, const std::uint8_t* from) {
+  return hn::BitCast(d, hn::LoadU(hn::Repartition<std::uint8_t, D>(), from));
+}
+
+template <class D>
+HWY_INLINE void store_bytes(hn::Vec<D> words, D /*d*/, std::uint8_t* to) {
+  const hn::Repartition<std::uint8_t, D> d8;
+  hn::StoreU(hn::BitCast(d8, words), d8, to);
+}
+
+/// A vector of bits from any bit on. Where the two loads overlap they agree.
+template <class D>
+HWY_INLINE hn::Vec<D> load_bits(D d, const std::uint8_t* bits, unsigned bit) {
+  const int offset = static_cast<int>(bit % 8);
+  return hn::Or(hn::ShiftRightSame(load_bytes(d, bits + bit / 8), offset),
+                hn::ShiftLeftSame(load_bytes(d, bits + bit / 8 + 1), 8 - offset));
+}
+
+/// Columns of up to 64 bits, a word each. Every such lifting size fits in eight bytes at the bit offsets
+/// where its columns start. In a Sum, the bits above Z are garbage.
+class WordColumns {
+ public:
+  using Sum = std::uint64_t;
+
+  explicit WordColumns(int z) : z_(z), mask_(~std::uint64_t{0} >> (64 - z)) {}
+
+  static Sum zero() { return 0; }
+  static Sum read(const std::uint8_t* bits, unsigned bit) { return read_word(bits, bit); }
+  static void write(Sum sum, std::uint8_t* bits, unsigned bit) { append_word(bits, bit, sum); }
+  static Sum add(Sum a, Sum b) { return a ^ b; }
+  void set(int column, Sum sum) { columns_[column] = sum & mask_; }
+  Sum rotated(Edge edge) const {
+    const std::uint64_t column = columns_[edge.column];
+    return column >> edge.shift | column << ((z_ - edge.shift) % 64);
+  }
+
+ private:
+  unsigned z_;
+  std::uint64_t mask_;
+  std::array<std::uint64_t, kMaxSharedColumns> columns_;
+};
+
+/// Columns of up to kBytes whole bytes, as all lifting sizes above 64 are. Each is kept twice over, so that
+/// a rotation is a load.
+template <std::size_t kBytes>
+class VectorColumns {
+  using D = hn::CappedTag<std::uint64_t, kBytes / 8>;
+  static constexpr std::size_t kStep = 8 * hn::MaxLanes(D());
+
+ public:
+  struct Sum {
+    hn::Vec<D> parts[kBytes / kStep];
+  };
+
+  explicit VectorColumns(int z) : bytes_(z / 8) {}
+
+  static Sum zero() {
+    return each([](std::size_t) HWY_ATTR { return hn::Zero(D()); });
+  }
+  static Sum read(const std::uint8_t* bits, unsigned bit) {
+    return each([&](std::size_t i) HWY_ATTR { return load_bytes(D(), bits + bit / 8 + i * kStep); });
+  }
+  static void write(const Sum& sum, std::uint8_t* bits, unsigned bit) {
+    for (std::size_t i = 0; i < kBytes / kStep; ++i)
+      store_bytes(sum.parts[i], D(), bits + bit / 8 + i * kStep);
+  }
+  static Sum add(const Sum& a, const Sum& b) {
+    return each([&](std::size_t i) HWY_ATTR { return hn::Xor(a.parts[i], b.parts[i]); });
+  }
+  void set(int column, const Sum& sum) {
+    write(sum, columns_[column].data(), 0);
+    write(sum, columns_[column].data(), 8 * bytes_);
+  }
+  Sum rotated(Edge edge) const {
+    const std::uint8_t* column = columns_[edge.column].data();
+    return each([&](std::size_t i) HWY_ATTR { return load_bits(D(), column + i * kStep, edge.shift); });
+  }
+
+ private:
+  template <class Part>
+  static HWY_INLINE Sum each(Part part) {
+    Sum sum;
+    for (std::size_t i = 0; i < kBytes / kStep; ++i) sum.parts[i] = part(i);
+    return sum;
+  }
+
+  unsigned bytes_;
+  HWY_ALIGN std::array<std::array<std::uint8_t, 2 * kBytes>, kMaxSharedColumns> columns_;
+};
+
+template <class Columns>
+HWY_FLATTEN void append_parity_with(const Code& code, std::uint64_t rows, std::uint8_t* word) {
+  const Graph& graph = lifted_graph(code);
+  const CircularBuffer buffer(code);
+  const int first_parity = message_columns(code.graph);
+  Columns columns(code.z);
+  const auto sum_of = [&](std::span<const Edge> edges) HWY_ATTR {
+    auto sum = Columns::zero();
+    for (const Edge edge : edges) sum = Columns::add(sum, columns.rotated(edge));
+    return sum;
+  };
+  const auto finish = [&](int row, const typename Columns::Sum& sum) HWY_ATTR {
+    columns.set(first_parity + row, sum);
+    Columns::write(sum, word, buffer.parity(row));
+  };
+
+  std::memset(word + code.message_bits / 8, 0, divide_up(first_parity * code.z - code.message_bits, 8));
+  for (int column = 0; column < first_parity; ++column)
+    columns.set(column, Columns::read(word, column * code.z));
+
+  // The core rows' message edges first. Three of the rows also hold the first parity column, two of them at
+  // the same shift, and each other parity column is in two rows unshifted. So the sum of all four rows
+  // leaves the first parity column alone, at the odd shift out.
+  std::array<typename Columns::Sum, kCoreRows> partial;
+  std::array<std::span<const Edge>, kCoreRows> parity_edges;
+  auto total = Columns::zero();
+  int odd_shift = 0;
+  for (int row = 0; row < kCoreRows; ++row) {
+    const std::span<const Edge> edges = graph.row(row);
+    parity_edges[row] = edges.last(edges[edges.size() - 3].column == first_parity ? 3 : 2);
+    if (parity_edges[row][0].column == first_parity) odd_shift ^= parity_edges[row][0].shift;
+    partial[row] = sum_of(edges.first(edges.size() - parity_edges[row].size()));
+    total = Columns::add(total, partial[row]);
+  }
+  columns.set(first_parity, total);
+  const int back = odd_shift == 0 ? 0 : code.z - odd_shift;
+  finish(0, columns.rotated({static_cast<std::uint16_t>(first_parity), static_cast<std::uint16_t>(back)}));
+  for (int row = 0; row + 1 < kCoreRows; ++row) {
+    const std::span<const Edge> known = parity_edges[row].first(parity_edges[row].size() - 1);
+    finish(row + 1, Columns::add(partial[row], sum_of(known)));
+  }
+
+  for (rows = rows >> kCoreRows << kCoreRows; rows != 0; rows &= rows - 1) {
+    const int row = std::countr_zero(rows);
+    Columns::write(sum_of(graph.row(row)), word, buffer.parity(row));
+  }
+}
+
+/// `word` holds the message. Adds the parity columns of `rows`, at CircularBuffer's positions.
+inline void append_parity(const Code& code, std::uint64_t rows, std::uint8_t* word) {
+  if (code.z <= 64) {
+    append_parity_with<WordColumns>(code, rows, word);
+  } else if (code.z <= 128) {
+    append_parity_with<VectorColumns<16>>(code, rows, word);
+  } else if (code.z <= 256) {
+    append_parity_with<VectorColumns<32>>(code, rows, word);
+  } else {
+    append_parity_with<VectorColumns<64>>(code, rows, word);
+  }
+}
+
+}  // namespace ranpool::nr::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

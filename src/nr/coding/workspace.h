@@ -1,0 +1,27 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "nr/coding/circular_buffer.h"
+#include "nr/coding/decoder.h"
+
+namespace ranpool::nr {
+
+/// The widest vector, in bytes. Loops work in whole vectors, so every buffer has this much room to spare.
+inline constexpr int kVectorRoom = 64;
+
+struct Decoder::Workspace {
+  /// The combined soft bits, by CircularBuffer's positions.
+  alignas(kVectorRoom) std::array<std::int8_t, CircularBuffer::kMaxEnd + 2 * kVectorRoom> received;
+  /// The current belief in each bit of the shared columns, with a spare for each column.
+  alignas(kVectorRoom) std::array<std::int8_t, 2 * kMaxSharedColumns*(kMaxLiftingSize + kVectorRoom)> beliefs;
+  /// What each check last told each of its bits, in the order of use.
+  alignas(kVectorRoom) std::array<std::int8_t, kMaxEdges * kMaxLiftingSize> replies;
+  /// The message's beliefs in their natural order, and their signs.
+  alignas(kVectorRoom) std::array<std::int8_t, kMaxCodeBlockBits + 2 * kVectorRoom> soft_message;
+  alignas(kVectorRoom) std::array<std::uint8_t, kMaxCodeBlockBits / 8 + kVectorRoom> message;
+  std::size_t message_bytes = 0;
+};
+
+}  // namespace ranpool::nr

@@ -1,0 +1,186 @@
+#include "nr/coding/decoder.h"
+
+#include <thread>
+
+#include "nr/coding/block_codec.h"
+#include "nr/coding/crc.h"
+#include "nr/coding/graph.h"
+#include "support/awgn_link.h"
+#include "support/every_target.h"
+
+namespace ranpool::nr {
+namespace {
+
+/// One block, its transmissions so far, and a decoder for them.
+struct Harq {
+  Harq(const TransportFormat& block_format, Random& source)
+      : format(block_format),
+        random(source),
+        sent(random_bytes(format.bytes, random)),
+        decoded(format.decoded_bytes()) {}
+  Harq(int mcs, int prbs, Random& source) : Harq(make_format(kMcsTable[mcs], prbs), source) {}
+
+  void send(int rv, double snr_db) { transmissions.emplace_back(format, rv, sent, snr_db, random); }
+
+  DecodeResult decode(Decoder& decoder, int code_block, const DecodeOptions& options = {}) {
+    std::vector<SoftBits> soft;
+    for (const auto& transmission : transmissions) soft.push_back(transmission.soft_bits(code_block));
+    return decoder.decode(format, code_block, soft, options, decoded);
+  }
+
+  bool intact() const {
+    return transport_block_passes(format, decoded) && std::equal(sent.begin(), sent.end(), decoded.begin());
+  }
+
+  bool delivers(Decoder& decoder, const DecodeOptions& options = {}) {
+    for (int index = 0; index < format.code_blocks; ++index) {
+      if (!decode(decoder, index, options).passed) return false;
+    }
+    return intact();
+  }
+
+  TransportFormat format;
+  Random& random;
+  std::vector<std::uint8_t> sent;
+  std::vector<std::uint8_t> decoded;
+  std::vector<AwgnTransmission> transmissions;
+};
+
+/// A block that fills the code, in QPSK at rate 1/2 or lower.
+TransportFormat filling(BaseGraph graph, int z, int sent_columns) {
+  const Code code{graph, Crc::k16, z, message_columns(graph) * z / 8 * 8};
+  const int symbols = sent_columns * z / 2;
+  return {code.message_bits / 8 - 2, 2, symbols, 1, Crc::k16, code, 1, symbols};
+}
+
+RANPOOL_EVERY_TARGET_SUITE(Decoding);
+
+TEST_P(Decoding, CorrectsErrorsOnBothGraphsAtEveryLiftingSize) {
+  Random random(1);
+  Decoder decoder;
+  int sizes = 0;
+  for (int z = 0; z <= kMaxLiftingSize; ++z) {
+    if (lifting_set(z) < 0) continue;
+    ++sizes;
+    for (const auto& [graph, columns] :
+         {std::pair{BaseGraph::k1, 44}, {BaseGraph::k1, 66}, {BaseGraph::k2, 50}}) {
+      Harq harq(filling(graph, z, columns), random);
+      harq.send(0, z < 16 ? 6 : 4);  // 2% and 6% of the bits are wrong
+      EXPECT_TRUE(harq.delivers(decoder)) << "graph " << static_cast<int>(graph) << ", Z " << z;
+    }
+  }
+  EXPECT_EQ(sizes, 51);
+}
+
+TEST_P(Decoding, CarriesEveryMcsAtSmallAndLargeSizes) {
+  Random random(2);
+  Decoder decoder;
+  for (int mcs = 0; mcs < static_cast<int>(kMcsTable.size()); ++mcs) {
+    for (const int prbs : {1, 2, 3, 4, 17}) {
+      Harq harq(mcs, prbs, random);
+      harq.send(0, 2 + 1.2 * mcs);
+      EXPECT_TRUE(harq.delivers(decoder)) << "MCS " << mcs << ", PRBs " << prbs;
+    }
+  }
+}
+
+TEST_P(Decoding, AnyRedundancyVersionRescuesAFailedBlock) {
+  Random random(3);
+  Decoder decoder;
+  for (const auto& [mcs, prbs, snr_db] : {std::tuple{0, 40, -6.5}, {4, 4, 1.0}, {10, 30, 8.0}}) {
+    for (int rv = 0; rv < 4; ++rv) {
+      Harq harq(mcs, prbs, random);
+      harq.send(0, snr_db);
+      EXPECT_FALSE(harq.delivers(decoder)) << "MCS " << mcs;
+      harq.send(rv, snr_db + 1);
+      EXPECT_TRUE(harq.delivers(decoder)) << "MCS " << mcs << ", rv " << rv;
+    }
+  }
+}
+
+TEST_P(Decoding, NeedsNoFirstTransmissionAndTakesRepeatedBits) {
+  Random random(4);
+  Decoder decoder;
+  Harq late(3, 10, random);
+  late.send(2, 6);
+  late.send(3, 6);
+  EXPECT_TRUE(late.delivers(decoder));
+
+  Harq repeated(make_format(256, {2, 30}, 12'000), random);
+  repeated.send(1, -11);
+  EXPECT_TRUE(repeated.delivers(decoder));
+}
+
+TEST_P(Decoding, NoInformationNeverPasses) {
+  Random random(5);
+  for (const int prbs : {1, 4, 60}) {
+    const TransportFormat format = make_format(kMcsTable[9], prbs);
+    const std::array rvs = {0};
+    std::vector<std::int8_t> soft(format.coded_bits());
+    EXPECT_FALSE(decode_block(format, rvs, soft, {})) << "silence";
+    EXPECT_FALSE(decode_block(format, {}, {}, {})) << "no transmission";
+    std::fill_n(soft.begin(), soft.size() / 4, 100);
+    EXPECT_FALSE(decode_block(format, rvs, soft, {})) << "too few zeros to tell";
+    std::ranges::generate(soft, [&] { return static_cast<std::int8_t>(random()); });
+    EXPECT_FALSE(decode_block(format, rvs, soft, {})) << "noise";
+    std::ranges::fill(soft, -128);
+    EXPECT_FALSE(decode_block(format, rvs, soft, {})) << "stuck";
+    std::ranges::fill(soft, 20);
+    EXPECT_EQ(decode_block(format, rvs, soft, {}), std::vector<std::uint8_t>(format.bytes)) << "real zeros";
+  }
+}
+
+TEST_P(Decoding, SaturatedBeliefsSurviveManyIterations) {
+  Random random(6);
+  Decoder decoder;
+  for (const int mcs : {0, 5, 12, 27}) {
+    for (const double extra_db : {0, 5, 20}) {
+      Harq harq(mcs, 6, random);
+      harq.send(0, 1.1 * mcs + extra_db);
+      harq.send(2, 1.1 * mcs + extra_db);
+      EXPECT_TRUE(harq.delivers(decoder, {.max_iterations = 30, .stop_early = false}))
+          << mcs << " " << extra_db;
+    }
+  }
+}
+
+TEST_P(Decoding, RunsOnlyTheLayersThatReceivedBits) {
+  Random random(7);
+  Decoder decoder;
+  Harq harq(filling(BaseGraph::k1, 64, 30), random);
+  harq.send(0, 12);
+  const DecodeResult first = harq.decode(decoder, 0);
+  EXPECT_EQ(first.layers, 10);
+  EXPECT_LE(first.iterations, 2);
+  harq.send(2, 12);
+  EXPECT_EQ(harq.decode(decoder, 0).layers, 10 + 30);
+}
+
+TEST_P(Decoding, ThreadsShareABlockAndAFailureLeavesItAlone) {
+  Random random(8);
+  Harq harq(12, 100, random);
+  harq.send(0, 14);
+  ASSERT_GT(harq.format.code_blocks, 4);
+  {
+    std::vector<std::jthread> threads;
+    for (int index = 0; index < harq.format.code_blocks; ++index) {
+      threads.emplace_back([&harq, index] {
+        Decoder decoder;
+        EXPECT_TRUE(harq.decode(decoder, index).passed);
+      });
+    }
+  }
+  EXPECT_TRUE(harq.intact());
+
+  Decoder decoder;
+  harq.transmissions.clear();
+  harq.send(0, 5);
+  EXPECT_FALSE(harq.decode(decoder, 1).passed);
+  EXPECT_TRUE(harq.intact());
+
+  harq.decoded[10] ^= 1;
+  EXPECT_FALSE(transport_block_passes(harq.format, harq.decoded));
+}
+
+}  // namespace
+}  // namespace ranpool::nr
