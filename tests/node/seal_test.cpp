@@ -82,7 +82,7 @@ TEST_F(SealTest, AnotherRunsDatagramIsRejected) {
 }
 
 TEST_F(SealTest, NoncesDoNotRepeatAcrossLives) {
-  std::set<Buffer> nonces;
+  std::set<std::string> nonces;
   for (int life = 0; life < 10; ++life) {
     Sealer sealer(Keyring::derive(master, 0));
     for (int i = 0; i < 10; ++i) {

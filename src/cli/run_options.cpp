@@ -1,0 +1,40 @@
+#include "cli/run_options.h"
+
+#include <fmt/core.h>
+
+#include <array>
+
+#include "base/error.h"
+
+namespace ranpool::cli {
+namespace {
+
+constexpr std::array kRunFiles = {"report.json",   "report.html",  "run.json",  "history",
+                                  "scenario.yaml", "network.yaml", "node-keys", "node-state"};
+
+}  // namespace
+
+void RunOptions::add_to(CLI::App& command) {
+  command.add_option("SCENARIO", scenario, "The scenario's YAML file")->required();
+  command.add_option("--out", out, "The folder for the results")->required()->type_name("DIR");
+  command.add_option("--set", overrides, "Change one value of the scenario; may be repeated")
+      ->type_name("KEY.PATH=VALUE")
+      ->allow_extra_args(false);
+  command.add_flag("--force", force, "Replace an earlier run in DIR");
+}
+
+void RunOptions::prepare_out() const {
+  std::error_code error;
+  std::filesystem::create_directories(out, error);
+  if (error) throw InputError(fmt::format("--out {}: {}", out.string(), error.message()));
+  for (const char* name : kRunFiles) {
+    if (!std::filesystem::exists(out / name)) continue;
+    if (!force) {
+      throw InputError(fmt::format("{} is already there: choose another --out, or add --force to replace it",
+                                   (out / name).string()));
+    }
+    std::filesystem::remove_all(out / name);
+  }
+}
+
+}  // namespace ranpool::cli
