@@ -6,4 +6,5 @@ target_compile_definitions(ranpool PRIVATE RANPOOL_VERSION="${PROJECT_VERSION}")
 target_link_libraries(ranpool PRIVATE
   CLI11::CLI11
   ranpool::base
+  ranpool::nr_coding
 )

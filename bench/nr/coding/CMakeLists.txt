@@ -1,0 +1,1 @@
+ranpool_benchmark(nr_coding ranpool::nr_coding ranpool::phy)

@@ -1,0 +1,146 @@
+#include <fmt/core.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <memory>
+#include <system_error>
+
+#include "base/error.h"
+#include "cli/commands.h"
+#include "cli/vector_option.h"
+#include "nr/coding/block_codec.h"
+#include "nr/coding/llr_scale.h"
+
+namespace ranpool::cli {
+namespace {
+
+constexpr std::size_t kMaxTransmissions = 16;
+
+struct Arguments {
+  nr::Mcs mcs;
+  int coded_bits = 0;
+  std::vector<int> rvs = {0};
+  int block_bits = 0;
+  double llr_scale = 0;
+  // One answer is wanted here, not the least time over many blocks.
+  nr::DecodeOptions options{.give_up = false};
+  std::string in;
+  std::string out;
+};
+
+using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
+std::string cannot(std::string_view verb, const std::string& path) {
+  return fmt::format("cannot {} {}: {}", verb, path, std::generic_category().message(errno));
+}
+
+/// Stops one byte past `limit`, so that an endless input is an error too.
+template <typename Byte>
+std::vector<Byte> read_file(const std::string& path, std::size_t limit) {
+  const File file(std::fopen(path.c_str(), "rb"), std::fclose);
+  if (!file) throw InputError(cannot("read", path));
+  std::vector<Byte> bytes(limit + 1);
+  bytes.resize(std::fread(bytes.data(), 1, bytes.size(), file.get()));
+  if (std::ferror(file.get()) != 0) throw InputError(cannot("read", path));
+  return bytes;
+}
+
+void write_file(const std::string& path, Bytes bytes) {
+  const File file(std::fopen(path.c_str(), "wb"), std::fclose);
+  if (!file) throw InputError(cannot("write", path));
+  if (std::fwrite(bytes.data(), 1, bytes.size(), file.get()) != bytes.size() ||
+      std::fflush(file.get()) != 0) {
+    throw std::runtime_error(cannot("write", path));
+  }
+}
+
+void encode(const Arguments& arguments) {
+  constexpr std::size_t kLimit = nr::kMaxTransportBlockBits / 8;
+  const auto block = read_file<std::uint8_t>(arguments.in, kLimit);
+  if (block.empty() || block.size() > kLimit) {
+    throw InputError(fmt::format("{} is {}: a transport block has 1 to {} bytes", arguments.in,
+                                 block.empty() ? "empty" : "too long", kLimit));
+  }
+  const auto format =
+      nr::make_format(static_cast<int>(8 * block.size()), arguments.mcs, arguments.coded_bits);
+  write_file(arguments.out, nr::encode_block(format, arguments.rvs[0], block));
+}
+
+ExitStatus decode(const Arguments& arguments) {
+  const auto format = nr::make_format(arguments.block_bits, arguments.mcs, arguments.coded_bits);
+  if (arguments.rvs.size() > kMaxTransmissions) {
+    throw InputError(
+        fmt::format("--rv names {} transmissions; the most is {}", arguments.rvs.size(), kMaxTransmissions));
+  }
+  const std::size_t expected = arguments.rvs.size() * arguments.coded_bits;
+  auto soft_bits = read_file<std::int8_t>(arguments.in, expected);
+  if (soft_bits.size() != expected) {
+    throw InputError(
+        fmt::format("{} has {} bytes, but {} transmission(s) of {} coded bits need {}, one for each bit",
+                    arguments.in, soft_bits.size() > expected ? "too many" : std::to_string(soft_bits.size()),
+                    arguments.rvs.size(), arguments.coded_bits, expected));
+  }
+  nr::rescale(soft_bits,
+              arguments.llr_scale > 0 ? arguments.llr_scale : nr::useful_llr_scale(format, soft_bits));
+  const auto block = nr::decode_block(format, arguments.rvs, soft_bits, arguments.options);
+  if (!block) {
+    fmt::print(stderr, "ranpool: the block does not decode within {} iterations\n",
+               arguments.options.max_iterations);
+    return kBroken;
+  }
+  write_file(arguments.out, *block);
+  return kOk;
+}
+
+void add_code_options(CLI::App& command, Arguments& arguments) {
+  command.add_option("--rate", arguments.mcs.rate, "Target code rate times 1024")->required();
+  command.add_option("--qm", arguments.mcs.qm, "Bits a symbol: 1, 2, 4, 6, 8 or 10")->required();
+  command.add_option("--coded-bits", arguments.coded_bits, "G, the coded bits of one transmission")
+      ->required();
+  add_vector_option(command);
+}
+
+}  // namespace
+
+void add_codec_commands(CLI::App& app, ExitStatus& status) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App* codec = app.add_subcommand("codec", "Encode or decode one transport block (TS 38.212)");
+  codec->require_subcommand(1);
+  const std::string encode_example =
+      "\n  ranpool codec encode --rate 658 --qm 4 --coded-bits 5760 --rv 0 block.bin coded.bin";
+  const std::string decode_example =
+      "\n  ranpool codec decode --rate 658 --qm 4 --coded-bits 5760 --rv 0,2 --tbs 3752 llr.bin block.bin";
+  codec->footer("Examples:" + encode_example + decode_example);
+
+  CLI::App* encoder = codec->add_subcommand("encode", "A block's bytes to its rate-matched bits");
+  encoder->footer("Example:" + encode_example);
+  add_code_options(*encoder, *arguments);
+  encoder->add_option("--rv", arguments->rvs[0], "Redundancy version")
+      ->check(CLI::Range(0, 3))
+      ->capture_default_str();
+  encoder->add_option("IN", arguments->in, "The transport block")->required();
+  encoder->add_option("OUT", arguments->out, "The coded bits, packed first bit highest")->required();
+  encoder->callback([arguments] { encode(*arguments); });
+
+  CLI::App* decoder =
+      codec->add_subcommand("decode", "Soft bits to a block's bytes; exits with 1 if it does not decode");
+  decoder->footer("Example:" + decode_example);
+  add_code_options(*decoder, *arguments);
+  decoder->add_option("--rv", arguments->rvs, "Redundancy version of each transmission in IN, such as 0,2")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(CLI::Range(0, 3))
+      ->capture_default_str();
+  decoder->add_option("--tbs", arguments->block_bits, "Transport block size in bits")->required();
+  decoder->add_option("--max-iterations", arguments->options.max_iterations, "For each code block")
+      ->check(CLI::Range(1, 1000))
+      ->capture_default_str();
+  decoder
+      ->add_option("--llr-scale", arguments->llr_scale, "What an LLR of 1 nat is in IN; estimated by default")
+      ->check(CLI::Range(0.01, 1000.0));
+  decoder->add_option("IN", arguments->in, "One int8 LLR for each coded bit; positive means 0")->required();
+  decoder->add_option("OUT", arguments->out, "The transport block")->required();
+  decoder->callback([arguments, &status] { status = decode(*arguments); });
+}
+
+}  // namespace ranpool::cli
