@@ -13,6 +13,7 @@ std::size_t surviving_bytes(const Scenario& scenario, NodeId id);
 
 /// One life of a server, site or upper node. `surviving` is 64-byte aligned, zeroed before the first life,
 /// and otherwise as the last life left it, at whatever instruction it died. The arguments outlive the node.
+/// The runtime records no event in a life before this call: the history's count settles the last life's work.
 std::unique_ptr<node::Node> make_node(const Scenario& scenario, NodeId id, node::Host& host,
                                       MutableBytes surviving);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "phy/carried.h"
 #include "rig/scenario/forms.h"
 
 namespace ranpool::rig {
@@ -47,7 +48,7 @@ void scenario_keys(S& s, const Key& key) {
   key("fronthaul.buffer_kb", s.switch_buffer_bytes, Number{1, 1024 * 1024, 1024});
   key("fronthaul.mtu", pool.mtu, Whole{1500, 65'000});
   key("fronthaul.pacing", pool.pacing, Flag{});
-  key("fronthaul.compression", pool.fixed_width, Or<Whole>{"adaptive", {2, 16}});
+  key("fronthaul.compression", pool.fixed_width, Or<Whole>{"adaptive", {phy::kMinCarryingWidth, 16}});
   key("traffic.uplink_load", s.traffic.uplink_load, kShare);
   key("traffic.downlink_load", s.traffic.downlink_load, kShare);
   key("traffic.site_skew", s.traffic.site_skew, Number{0, 10});

@@ -8,6 +8,7 @@
 #include "rig/scenario/feasible.h"
 #include "rig/scenario/keys.h"
 #include "rig/scenario/site_loads.h"
+#include "rig/scenario/trace.h"
 
 namespace ranpool::rig {
 namespace {
@@ -42,6 +43,11 @@ void read_trace(const Value& written, const fs::path& folder, Scenario& scenario
   if (written.from_file() || !fs::exists(trace, error)) trace = folder / trace;
   trace = fs::absolute(trace).lexically_normal();
   if (!fs::is_regular_file(trace, error)) written.fail(fmt::format("there is no file {}", trace.string()));
+  scenario.traffic.trace_rows = std::make_shared<Trace>(trace, scenario.settings);
+  if (const Slot first = scenario.traffic.trace_rows->first_slot(); slot_start(first) >= scenario.duration) {
+    written.fail(fmt::format(
+        "its first slot is {}, after the traffic ends; slots count from 0, 2000 a second", first));
+  }
 }
 
 Scenario read(const Value& root, const fs::path& folder, const std::vector<std::string>& overrides) {
@@ -102,8 +108,13 @@ std::string to_yaml(const Scenario& scenario) {
 }
 
 void save_scenario(const Scenario& scenario, const fs::path& file) {
+  Scenario saved = scenario;
+  if (scenario.traffic.trace_rows) {
+    saved.traffic.trace = file.filename().replace_extension(Trace::kSavedExtension);
+    scenario.traffic.trace_rows->save(file.parent_path() / saved.traffic.trace);
+  }
   std::ofstream out(file);
-  if (!(out << to_yaml(scenario) << std::flush)) throw std::runtime_error("cannot write " + file.string());
+  if (!(out << to_yaml(saved) << std::flush)) throw std::runtime_error("cannot write " + file.string());
 }
 
 }  // namespace ranpool::rig

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -9,6 +10,8 @@
 #include "rig/scenario/tdd.h"
 
 namespace ranpool::rig {
+
+class Trace;
 
 struct Traffic {
   double uplink_load = 0.03;
@@ -20,7 +23,8 @@ struct Traffic {
   double snr_low_db = 5;
   double snr_high_db = 28;
   double target_bler = 0.1;
-  std::filesystem::path trace;  ///< absolute; empty for the model
+  std::filesystem::path trace;              ///< absolute; empty for the model
+  std::shared_ptr<const Trace> trace_rows;  ///< what was read from it
 };
 
 /// Something that happens to the network. Each action reads only its own fields.

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/random.h"
+#include "rig/scenario/trace.h"
 
 namespace ranpool::rig {
 namespace {
@@ -48,6 +49,8 @@ std::vector<double> site_weights(const Scenario& scenario) {
   std::vector<double> weights = site_loads(scenario, Direction::kUplink);
   const std::vector<double> downlink = site_loads(scenario, Direction::kDownlink);
   for (std::size_t site = 0; site < weights.size(); ++site) {
+    if (scenario.traffic.trace_rows)
+      weights[site] = scenario.traffic.trace_rows->load(static_cast<int>(site));
     weights[site] += kDownlinkWork * downlink[site] + kIdleWork;
   }
   return weights;

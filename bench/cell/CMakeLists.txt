@@ -1,0 +1,1 @@
+ranpool_benchmark(cell ranpool::cell ranpool::application)

@@ -1,0 +1,1 @@
+ranpool_library(application ranpool::traffic ranpool::protocol)

@@ -1,0 +1,74 @@
+#include "rig/application/downlink_source.h"
+
+#include <utility>
+
+#include "history/digest.h"
+#include "rig/scenario/site_loads.h"
+
+namespace ranpool::rig {
+namespace {
+constexpr std::uint64_t kPayloadLabel = 0x646E6C64;
+}
+
+int sites_of_upper(const protocol::Settings& settings, int upper) {
+  return (settings.sites - upper + settings.uppers - 1) / settings.uppers;
+}
+
+DownlinkSource::DownlinkSource(const Scenario& scenario, int upper, history::Recorder& history)
+    : scenario_(scenario),
+      history_(history),
+      log_(log_state_, history),
+      backlogs_(sites_of_upper(scenario.settings, upper) * scenario.settings.users_per_site()),
+      bytes_(kMostBlockBytes + phy::kReadPadding) {
+  const protocol::Settings& settings = scenario.settings;
+  const std::vector<double> loads = site_loads(scenario, Direction::kDownlink);
+  const std::size_t users = settings.users_per_carrier;
+  blocks_.reserve(settings.prbs);
+  demands_.reserve(backlogs_.size() / users);
+  for (int index = upper; index < settings.sites; index += settings.uppers) {
+    sites_.push_back({{scenario, index}, {scenario, index, Direction::kDownlink, loads[index]}});
+    for (int carrier = 0; carrier < settings.carriers_per_site; ++carrier) {
+      demands_.emplace_back(scenario, sites_.back().model, sites_.back().channel,
+                            index * settings.carriers_per_site + carrier, 0,
+                            std::span(backlogs_).subspan(demands_.size() * users, users), log_);
+    }
+  }
+}
+
+std::span<const upper::DownlinkBlock> DownlinkSource::blocks(CarrierId carrier, Slot slot) {
+  const protocol::Settings& settings = scenario_.settings;
+  if (!std::exchange(started_, true)) {
+    for (ModelDemand& demand : demands_) demand.skip_to(slot);
+  }
+  const int site = settings.site_of_carrier(carrier);
+  ModelDemand& demand =
+      demands_[site / settings.uppers * settings.carriers_per_site + carrier % settings.carriers_per_site];
+  demand.advance(slot);
+  if (!scenario_.tdd.carries(Direction::kDownlink, slot)) return {};
+  blocks_.clear();
+  slot_ = slot;
+  next_prb_ = 0;
+  next_byte_ = 0;
+  demand.serve(*this);
+  return blocks_;
+}
+
+int DownlinkSource::free_prbs() const { return scenario_.settings.prbs - next_prb_; }
+
+void DownlinkSource::place(const NewBlock& block) {
+  const history::Submit submit{
+      .slot = slot_,
+      .user = block.user,
+      .first_prb = static_cast<std::uint16_t>(next_prb_),
+      .prbs = static_cast<std::uint16_t>(block.prbs),
+      .mcs = static_cast<std::uint8_t>(block.mcs),
+      .payload_seed = mix(mix(mix(scenario_.seed, kPayloadLabel), block.user), slot_)};
+  history_.record(submit);
+  const MutableBytes bytes(&bytes_[next_byte_], phy::shape(block.prbs, block.mcs).bytes);
+  history::fill_payload(submit.payload_seed, bytes);
+  blocks_.push_back({submit.user, submit.first_prb, submit.prbs, submit.mcs, bytes});
+  next_prb_ += block.prbs;
+  next_byte_ += bytes.size();
+}
+
+}  // namespace ranpool::rig

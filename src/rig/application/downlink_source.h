@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+
+#include "rig/traffic/model_demand.h"
+#include "upper/endpoint.h"
+
+namespace ranpool::rig {
+
+/// The traffic model's downlink blocks for one upper node's sites. Data that waits is lost with the node.
+class DownlinkSource final : private Grid {
+ public:
+  /// The arguments outlive it.
+  DownlinkSource(const Scenario& scenario, int upper, history::Recorder& history);
+  DownlinkSource(const DownlinkSource&) = delete;
+  DownlinkSource& operator=(const DownlinkSource&) = delete;
+
+  /// As Application::downlink, for a slot within the traffic. Records a Submit for each block.
+  std::span<const upper::DownlinkBlock> blocks(CarrierId carrier, Slot slot);
+
+ private:
+  struct Site {
+    Channel channel;
+    TrafficModel model;
+  };
+
+  int free_prbs() const override;
+  // A demand offers each user once a slot.
+  bool accepts(UserId /*user*/) const override { return true; }
+  void pass_over(UserId /*user*/) override {}
+  void place(const NewBlock& block) override;
+
+  const Scenario& scenario_;
+  history::Recorder& history_;
+  UndoLog::State log_state_{};
+  UndoLog log_;
+  std::vector<ModelDemand::Backlog> backlogs_;
+  std::deque<Site> sites_;
+  std::vector<ModelDemand> demands_;
+  bool started_ = false;
+
+  // The slot being made.
+  std::vector<upper::DownlinkBlock> blocks_;
+  std::vector<std::uint8_t> bytes_;
+  Slot slot_ = 0;
+  int next_prb_ = 0;
+  std::size_t next_byte_ = 0;
+};
+
+/// Sites are dealt to upper nodes in turn.
+int sites_of_upper(const protocol::Settings& settings, int upper);
+
+}  // namespace ranpool::rig

@@ -1,0 +1,89 @@
+#include "rig/assembly/assembly.h"
+
+#include "rig/application/application.h"
+#include "rig/cell/cell.h"
+#include "ru/radio_unit.h"
+#include "server/server.h"
+
+namespace ranpool::rig {
+namespace {
+
+struct SiteRig {
+  SiteRig(const Scenario& scenario, int site, node::Host& host, MutableBytes surviving)
+      : cell(scenario, site, host.history(), host.counters(), surviving),
+        radio(make_radio(
+            {scenario.settings.phy, scenario.settings.prbs, scenario.time_samples, scenario.seed}, cell)),
+        product(ru::make_radio_unit(scenario.settings, site, host, cell, *radio)) {}
+
+  Cell cell;
+  std::unique_ptr<ru::Radio> radio;
+  std::unique_ptr<node::Node> product;
+};
+
+struct UpperRig {
+  UpperRig(const Scenario& scenario, int index, node::Host& host, MutableBytes surviving)
+      : application(scenario, index, host.history(), surviving),
+        product(upper::make_endpoint(scenario.settings, index, host, application)) {}
+
+  ReferenceApplication application;
+  std::unique_ptr<node::Node> product;
+};
+
+/// A product node that owns the rig around it.
+template <typename Rig>
+class Rigged final : public node::Node {
+ public:
+  Rigged(const Scenario& scenario, int index, node::Host& host, MutableBytes surviving)
+      : rig_(scenario, index, host, surviving) {}
+
+  void on_datagram(const node::Datagram& datagram, Nanos now) override {
+    rig_.product->on_datagram(datagram, now);
+  }
+  void on_job_done(node::Job& job, Nanos now) override { rig_.product->on_job_done(job, now); }
+  Nanos on_time(Nanos now) override { return rig_.product->on_time(now); }
+  int lanes() const override { return rig_.product->lanes(); }
+
+ private:
+  Rig rig_;
+};
+
+void touch_pages(Bytes memory) {
+  constexpr std::size_t kPage = 4096;
+  const volatile std::uint8_t* bytes = memory.data();
+  for (std::size_t at = 0; at < memory.size(); at += kPage) static_cast<void>(bytes[at]);
+}
+
+}  // namespace
+
+std::size_t surviving_bytes(const Scenario& scenario, NodeId id) {
+  if (id.kind() == NodeKind::kSite) return Cell::surviving_bytes(scenario);
+  if (id.kind() == NodeKind::kUpper) return ReferenceApplication::surviving_bytes(scenario, id.index());
+  return 0;
+}
+
+std::unique_ptr<node::Node> make_node(const Scenario& scenario, NodeId id, node::Host& host,
+                                      MutableBytes surviving) {
+  if (host.prefault()) touch_pages(surviving);
+  switch (id.kind()) {
+    case NodeKind::kServer:
+      return server::make_server(scenario.settings, id.index(), host);
+    case NodeKind::kSite:
+      return std::make_unique<Rigged<SiteRig>>(scenario, id.index(), host, surviving);
+    case NodeKind::kUpper:
+      return std::make_unique<Rigged<UpperRig>>(scenario, id.index(), host, surviving);
+    case NodeKind::kSwitch:
+      break;
+  }
+  throw std::logic_error("the switch belongs to the runtime");
+}
+
+SiteProgress site_progress(Bytes surviving) {
+  const Harq::Progress& progress = Cell::progress(surviving);
+  // Read first, so that it is never the greater.
+  const std::uint64_t acked = progress.acked;
+  return {progress.created, acked};
+}
+
+std::uint64_t blocks_delivered(Bytes surviving) { return ReferenceApplication::blocks_delivered(surviving); }
+
+}  // namespace ranpool::rig

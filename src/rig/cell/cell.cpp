@@ -1,0 +1,130 @@
+#include "rig/cell/cell.h"
+
+#include "rig/scenario/site_loads.h"
+
+namespace ranpool::rig {
+namespace {
+
+/// With a trace, the model adds only surges.
+double modelled_load(const Scenario& scenario, int site) {
+  return scenario.traffic.trace_rows ? 0 : site_loads(scenario, Direction::kUplink).at(site);
+}
+
+}  // namespace
+
+Cell::State::State(const Scenario& scenario, Layout&& layout)
+    : harq(scenario, layout),
+      log(layout.take<UndoLog::State>()),
+      next_slot(layout.take<std::atomic<Slot>>()),
+      backlogs(layout.take<ModelDemand::Backlog>(scenario.settings.users_per_site())),
+      trace(scenario, layout),
+      size(layout.size()) {}
+
+std::size_t Cell::surviving_bytes(const Scenario& scenario) { return State(scenario, Layout()).size; }
+
+const Harq::Progress& Cell::progress(Bytes surviving) {
+  return *reinterpret_cast<const Harq::Progress*>(surviving.data());  // the layout's first piece
+}
+
+Cell::Cell(const Scenario& scenario, int site, history::Recorder& history, node::Counters& counters,
+           MutableBytes surviving)
+    : scenario_(scenario),
+      history_(history),
+      first_carrier_(site * scenario.settings.carriers_per_site),
+      first_user_(site * scenario.settings.users_per_site()),
+      state_(scenario, Layout(surviving)),
+      log_(state_.log.front(), history),
+      harq_(scenario, site, state_.harq, log_, counters),
+      channel_(scenario, site),
+      model_(scenario, site, Direction::kUplink, modelled_load(scenario, site)),
+      served_in_(scenario.settings.users_per_site(), -1) {
+  const protocol::Settings& settings = scenario.settings;
+  plan_.reserve(std::min(protocol::Settings::kMaxBlocksPerPlan, settings.users_per_site()));
+  if (scenario.traffic.trace_rows) trace_.emplace(scenario, site, channel_, state_.trace, log_);
+  if (model_.silent()) return;
+  demands_.reserve(settings.carriers_per_site);
+  const std::size_t users = settings.users_per_carrier;
+  for (int carrier = 0; carrier < settings.carriers_per_site; ++carrier) {
+    demands_.emplace_back(scenario, model_, channel_, first_carrier_ + carrier,
+                          state_.next_slot.front().load(), state_.backlogs.subspan(carrier * users, users),
+                          log_);
+  }
+}
+
+std::span<const ru::PlannedBlock> Cell::plan(Slot slot) {
+  const protocol::Settings& settings = scenario_.settings;
+  plan_.clear();
+  harq_.expire_orphans(slot_start(slot - settings.plan_lead_slots));
+  std::atomic<Slot>& next_slot = state_.next_slot.front();
+  if (slot < next_slot.load(std::memory_order_relaxed)) return {};
+  next_slot.store(slot + 1, std::memory_order_relaxed);
+  slot_ = slot;
+
+  if (slot_start(slot) < scenario_.duration) {
+    for (ModelDemand& demand : demands_) demand.advance(slot);
+    if (trace_) trace_->advance(slot);
+  }
+  if (!scenario_.tdd.carries(Direction::kUplink, slot)) return {};
+  for (int carrier = 0; carrier < settings.carriers_per_site; ++carrier) plan_carrier(carrier);
+  return plan_;
+}
+
+void Cell::plan_carrier(int carrier) {
+  carrier_ = first_carrier_ + carrier;
+  next_prb_ = 0;
+  const int carriers_left = scenario_.settings.carriers_per_site - carrier;
+  most_blocks_ = plan_.size() + (protocol::Settings::kMaxBlocksPerPlan - plan_.size()) / carriers_left;
+
+  plan_retransmissions(carrier);
+  if (slot_start(slot_) >= scenario_.duration) return;
+  if (trace_) trace_->serve(carrier, *this);
+  if (!demands_.empty()) demands_[carrier].serve(*this);
+}
+
+void Cell::plan_retransmissions(int carrier) {
+  std::vector<Harq::Block*>& waiting = harq_.waiting(carrier);
+  const int prbs = scenario_.settings.prbs;
+  auto kept = waiting.begin();
+  auto next = waiting.begin();
+  for (; next != waiting.end() && next_prb_ < prbs && plan_.size() < most_blocks_; ++next) {
+    Harq::Block& block = **next;
+    if (served(block.user) || block.prbs > prbs - next_prb_) {
+      *kept++ = &block;
+    } else {
+      harq_.resend(block, slot_);
+      add_to_plan(block);
+    }
+  }
+  waiting.erase(kept, next);
+}
+
+int Cell::free_prbs() const {
+  return plan_.size() < most_blocks_ && harq_.has_room() ? scenario_.settings.prbs - next_prb_ : 0;
+}
+
+void Cell::add_to_plan(const Harq::Block& block) {
+  const auto first_prb = static_cast<std::uint16_t>(next_prb_);
+  plan_.push_back({{slot_, carrier_, block.user, first_prb, block.prbs, block.mcs, block.transmission},
+                   block.seq,
+                   block.waited});
+  next_prb_ += block.prbs;
+  pass_over(block.user);
+}
+
+void Cell::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) {
+  if (Harq::Block* open = harq_.on_air(block.allocation.user, block.allocation.slot)) {
+    harq_.end_attempt(*open, outcome);
+  }
+}
+
+Transmission Cell::transmission(const phy::Allocation& allocation) {
+  Harq::Block* block = harq_.on_air(allocation.user, allocation.slot);
+  if (block == nullptr) return {};
+  return {harq_.bytes(*block), channel_.snr_db(block->mean_snr_db, allocation.user, allocation.slot)};
+}
+
+void Cell::on_aired(CarrierId carrier, Slot slot, std::uint64_t digest) {
+  history_.record(history::Air{slot, carrier, digest});
+}
+
+}  // namespace ranpool::rig

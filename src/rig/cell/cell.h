@@ -1,0 +1,72 @@
+#pragma once
+
+#include "rig/air/air.h"
+#include "rig/cell/harq.h"
+#include "rig/traffic/model_demand.h"
+#include "rig/traffic/trace_demand.h"
+
+namespace ranpool::rig {
+
+/// One life of a site's MAC schedulers, with the devices behind them. It carries on from whatever the last
+/// life left in the surviving memory.
+class Cell final : public ru::Mac, public Devices, private Grid {
+ public:
+  static std::size_t surviving_bytes(const Scenario& scenario);
+  static const Harq::Progress& progress(Bytes surviving);
+
+  /// The arguments outlive it. This life must not have recorded anything yet.
+  Cell(const Scenario& scenario, int site, history::Recorder& history, node::Counters& counters,
+       MutableBytes surviving);
+  Cell(const Cell&) = delete;
+  Cell& operator=(const Cell&) = delete;
+
+  std::span<const ru::PlannedBlock> plan(Slot slot) override;
+  void on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) override;
+  Seq mark(UserId user) const override { return harq_.mark(user); }
+
+  Transmission transmission(const phy::Allocation& allocation) override;
+  void on_aired(CarrierId carrier, Slot slot, std::uint64_t digest) override;
+
+ private:
+  struct State {
+    State(const Scenario& scenario, Layout&& layout);
+    Harq::State harq;
+    std::span<UndoLog::State> log;
+    std::span<std::atomic<Slot>> next_slot;  ///< every slot below this has had its plan
+    std::span<ModelDemand::Backlog> backlogs;
+    TraceDemand::State trace;
+    std::size_t size;
+  };
+
+  void plan_carrier(int carrier);
+  void plan_retransmissions(int carrier);
+  void add_to_plan(const Harq::Block& block);
+
+  int free_prbs() const override;
+  bool accepts(UserId user) const override { return !served(user) && harq_.may_start(user); }
+  void pass_over(UserId user) override { served_in_[user - first_user_] = slot_; }
+  void place(const NewBlock& block) override { add_to_plan(harq_.start(block, slot_)); }
+  bool served(UserId user) const { return served_in_[user - first_user_] == slot_; }
+
+  const Scenario& scenario_;
+  history::Recorder& history_;
+  CarrierId first_carrier_;
+  UserId first_user_;
+  State state_;
+  UndoLog log_;
+  Harq harq_;
+  Channel channel_;
+  TrafficModel model_;
+  std::vector<ModelDemand> demands_;  ///< by carrier; none if the model is silent
+  std::optional<TraceDemand> trace_;
+
+  // The plan being made.
+  std::vector<ru::PlannedBlock> plan_;
+  std::vector<Slot> served_in_;
+  Slot slot_ = 0;
+  CarrierId carrier_ = 0;
+  int next_prb_ = 0;
+  std::size_t most_blocks_ = 0;
+};
+
+}  // namespace ranpool::rig

@@ -1,0 +1,206 @@
+#include "rig/cell/harq.h"
+
+#include <bit>
+
+#include "base/random.h"
+#include "history/digest.h"
+#include "protocol/block_check.h"
+
+namespace ranpool::rig {
+namespace {
+
+using history::End;
+using Stage = Harq::Block::Stage;
+
+static_assert(protocol::Settings::kWindow <= 64, "a window's ACKs are the bits of one word");
+
+constexpr std::uint64_t kPayloadLabel = 0x75706C64;
+
+/// Blocks beyond what fills every slot from plan to deadline would only wait for older ones.
+std::size_t blocks_per_carrier(const Scenario& scenario) {
+  const protocol::Settings& s = scenario.settings;
+  const Slot open_slots = s.plan_lead_slots + slot_at(s.deadline) + 3;
+  return std::min<Slot>(s.users_per_carrier * scenario.harq_processes, 2 * s.prbs * open_slots);
+}
+
+node::Counter counter_of(End end) {
+  using node::Counter;
+  constexpr std::array kCounters = {Counter::acked, Counter::failed, Counter::refused, Counter::missed};
+  return kCounters.at(static_cast<std::size_t>(end));
+}
+
+void increment(std::atomic<std::uint64_t>& count) {
+  count.store(count.load(std::memory_order_relaxed) + 1, std::memory_order_release);
+}
+
+}  // namespace
+
+Harq::State::State(const Scenario& scenario, Layout& layout)
+    : progress(layout.take<Progress>()),
+      blocks_used(layout.take<std::uint32_t>()),
+      windows(layout.take<Window>(scenario.settings.users_per_site())),
+      blocks(layout.take<Block>(scenario.settings.carriers_per_site * blocks_per_carrier(scenario))) {}
+
+Harq::Harq(const Scenario& scenario, int site, const State& state, UndoLog& log, node::Counters& counters)
+    : settings_(scenario.settings),
+      payload_seed_(mix(scenario.seed, kPayloadLabel)),
+      most_processes_(scenario.harq_processes),
+      first_user_(site * settings_.users_per_site()),
+      state_(state),
+      log_(log),
+      counters_(counters),
+      processes_(state.windows.size()),
+      next_of_user_(state.blocks.size()),
+      waiting_(settings_.carriers_per_site) {
+  free_.reserve(state.blocks.size());
+  for (auto& blocks : waiting_) {
+    blocks.reserve(std::min<std::size_t>(state.blocks.size(), settings_.users_per_carrier * most_processes_));
+  }
+  for (std::uint32_t index = 0; index < state.blocks_used.front(); ++index) {
+    Block& block = state.blocks[index];
+    if (block.stage == Stage::kFree) {
+      free_.push_back(index);
+      continue;
+    }
+    link(index);
+    if (block.stage == Stage::kWaiting) wait(block);
+    if (block.stage == Stage::kOnAir) orphans_.push_back(&block);
+  }
+  std::ranges::stable_sort(orphans_, std::greater{}, &Block::slot);
+
+  std::uint64_t created = 0;
+  std::uint64_t acked = 0;
+  for (const Window& window : state.windows) {
+    created += window.next;
+    acked += window.mark + std::popcount(window.acked);
+  }
+  state.progress.front().created = created;
+  state.progress.front().acked = acked;
+}
+
+void Harq::link(std::uint32_t index) {
+  Processes& processes = processes_[state_.blocks[index].user - first_user_];
+  next_of_user_[index] = processes.first;
+  processes.first = index;
+  ++processes.count;
+}
+
+void Harq::unlink(const Block& block) {
+  const auto index = static_cast<std::uint32_t>(&block - state_.blocks.data());
+  Processes& processes = processes_[block.user - first_user_];
+  std::uint32_t* from = &processes.first;
+  while (*from != index) from = &next_of_user_[*from];
+  *from = next_of_user_[index];
+  --processes.count;
+  free_.push_back(index);
+}
+
+void Harq::wait(Block& block) {
+  std::vector<Block*>& blocks = waiting_[(block.user - first_user_) / settings_.users_per_carrier];
+  blocks.insert(std::ranges::upper_bound(blocks, block.born, {}, &Block::born), &block);
+}
+
+bool Harq::may_start(UserId user) const {
+  const Window& window = state_.windows[user - first_user_];
+  return processes_[user - first_user_].count < most_processes_ &&
+         window.next - window.mark < protocol::Settings::kWindow;
+}
+
+const Harq::Block& Harq::start(const NewBlock& block, Slot slot) {
+  // If this is undone, the block is merely one more that is free.
+  if (free_.empty()) free_.push_back(state_.blocks_used.front()++);
+  const std::uint32_t index = free_.back();
+  free_.pop_back();
+  increment(state_.progress.front().created);
+
+  Window& window = log_.edit(state_.windows[block.user - first_user_]);
+  log_.edit(state_.blocks[index]) = {.seq = window.next++,
+                                     .born = slot,
+                                     .slot = slot,
+                                     .created = slot_start(block.arrived - settings_.plan_lead_slots),
+                                     .digest = 0,
+                                     .user = block.user,
+                                     .mean_snr_db = static_cast<float>(block.mean_snr_db),
+                                     .prbs = static_cast<std::uint16_t>(block.prbs),
+                                     .mcs = static_cast<std::uint8_t>(block.mcs),
+                                     .transmission = 0,
+                                     .waited = 0,
+                                     .has_failed = false,
+                                     .stage = Stage::kOnAir};
+  link(index);
+  return state_.blocks[index];
+}
+
+void Harq::resend(Block& block, Slot slot) {
+  log_.edit(block).slot = slot;
+  block.stage = Stage::kOnAir;
+  log_.commit();
+}
+
+Harq::Block* Harq::on_air(UserId user, Slot slot) {
+  if (user - first_user_ >= processes_.size()) return nullptr;
+  for (std::uint32_t index = processes_[user - first_user_].first; index != kNone;
+       index = next_of_user_[index]) {
+    Block& block = state_.blocks[index];
+    if (block.slot == slot && block.stage == Stage::kOnAir) return &block;
+  }
+  return nullptr;
+}
+
+Bytes Harq::bytes(Block& block) const {
+  // One buffer for all of a thread's sites stays in its cache.
+  alignas(64) thread_local std::array<std::uint8_t, kMostBlockBytes + phy::kReadPadding> buffer;
+  const MutableBytes bytes(buffer.data(), phy::shape(block.prbs, block.mcs).bytes);
+  history::fill_payload(mix(mix(payload_seed_, block.user), block.seq), bytes);
+  protocol::write_block_check(block.user, block.seq, bytes);
+  if (block.digest == 0)
+    std::atomic_ref(block.digest).store(history::digest(bytes), std::memory_order_relaxed);
+  return bytes;
+}
+
+void Harq::end_attempt(Block& block, const ru::Outcome& outcome) {
+  if (block.digest == 0) bytes(block);
+  const history::Attempt attempt{.slot = block.slot,
+                                 .user = block.user,
+                                 .seq = block.seq,
+                                 .digest = block.digest,
+                                 .end = outcome.end,
+                                 .t = outcome.t,
+                                 .samples_sent = outcome.samples_sent,
+                                 .server = outcome.server,
+                                 .created = block.created,
+                                 .prbs = block.prbs,
+                                 .mcs = block.mcs,
+                                 .transmission = block.transmission,
+                                 .first_offer = block.slot == block.born,
+                                 .first_try = !block.has_failed};
+  log_.edit(block).stage = outcome.end == End::kAcked ? Stage::kFree : Stage::kWaiting;
+  if (outcome.end == End::kAcked) {
+    Window& window = log_.edit(state_.windows[block.user - first_user_]);
+    window.acked |= std::uint64_t{1} << (block.seq - window.mark);
+    for (; (window.acked & 1) != 0; window.acked >>= 1) ++window.mark;
+  } else if (outcome.end == End::kFailed) {
+    block.has_failed = true;
+    block.transmission = (block.transmission + 1) % phy::kMaxTransmissions;
+  } else if (block.waited < UINT8_MAX) {
+    ++block.waited;
+  }
+  log_.commit(attempt);
+
+  counters_.add(counter_of(outcome.end));
+  if (outcome.end == End::kAcked) {
+    increment(state_.progress.front().acked);
+    unlink(block);
+  } else {
+    wait(block);
+  }
+}
+
+void Harq::expire_orphans(Nanos now) {
+  for (; !orphans_.empty() && settings_.deadline_of(orphans_.back()->slot) <= now; orphans_.pop_back()) {
+    Block& block = *orphans_.back();
+    end_attempt(block, {End::kMissed, settings_.deadline_of(block.slot), kNever, NodeId()});
+  }
+}
+
+}  // namespace ranpool::rig

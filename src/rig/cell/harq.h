@@ -1,0 +1,99 @@
+#pragma once
+
+#include "node/counters.h"
+#include "rig/scenario/scenario.h"
+#include "rig/surviving/layout.h"
+#include "rig/surviving/undo_log.h"
+#include "rig/traffic/demand.h"
+#include "ru/mac.h"
+
+namespace ranpool::rig {
+
+/// The HARQ processes of one site's devices: every block from its sequence number to its ACK. Only the blocks
+/// and the users' windows survive a crash; the lists that find them quickly are rebuilt.
+class Harq {
+ public:
+  /// For other processes to read. While a life is changing them, they err towards "not drained".
+  struct Progress {
+    std::atomic<std::uint64_t> created;
+    std::atomic<std::uint64_t> acked;
+  };
+  struct alignas(64) Block {
+    enum class Stage : std::uint8_t { kFree, kWaiting, kOnAir };
+    Seq seq;
+    Slot born;  ///< the slot of its first offer
+    Slot slot;  ///< of its latest attempt
+    Nanos created;
+    std::uint64_t digest;  ///< 0 until its bytes have been made once
+    UserId user;
+    float mean_snr_db;
+    std::uint16_t prbs;
+    std::uint8_t mcs;
+    std::uint8_t transmission;
+    std::uint8_t waited;
+    bool has_failed;
+    Stage stage;
+  };
+  struct Window {
+    Seq mark;
+    Seq next;
+    std::uint64_t acked;  ///< bit n is block `mark + n`
+  };
+  struct State {
+    State(const Scenario& scenario, Layout& layout);
+    std::span<Progress> progress;
+    std::span<std::uint32_t> blocks_used;  ///< no block from here on has ever been used
+    std::span<Window> windows;
+    std::span<Block> blocks;
+  };
+
+  /// The arguments outlive it.
+  Harq(const Scenario& scenario, int site, const State& state, UndoLog& log, node::Counters& counters);
+
+  Seq mark(UserId user) const { return state_.windows[user - first_user_].mark; }
+  bool has_room() const { return !free_.empty() || state_.blocks_used.front() < state_.blocks.size(); }
+  /// Whether the user has a free process and room in its window.
+  bool may_start(UserId user) const;
+  /// Puts a new block on the air, with two edits that the caller commits.
+  const Block& start(const NewBlock& block, Slot slot);
+
+  /// The carrier's blocks that wait to go again, oldest first. Whoever calls `resend` takes the block out.
+  std::vector<Block*>& waiting(int carrier) { return waiting_[carrier]; }
+  void resend(Block& block, Slot slot);
+
+  /// Null if the user has no open attempt in that slot.
+  Block* on_air(UserId user, Slot slot);
+  /// Valid until the calling thread's next call for any site.
+  Bytes bytes(Block& block) const;
+  /// Records the attempt, and frees the block or has it wait.
+  void end_attempt(Block& block, const ru::Outcome& outcome);
+  /// Ends as missed the attempts that an earlier life left open, if their deadlines have come.
+  void expire_orphans(Nanos now);
+
+ private:
+  static constexpr std::uint32_t kNone = UINT32_MAX;
+  /// The head of a list of the user's blocks, which goes on through `next_of_user_`.
+  struct Processes {
+    std::uint32_t first = kNone;
+    int count = 0;
+  };
+
+  void link(std::uint32_t index);
+  void unlink(const Block& block);
+  void wait(Block& block);
+
+  const protocol::Settings& settings_;
+  std::uint64_t payload_seed_;
+  int most_processes_;
+  UserId first_user_;
+  State state_;
+  UndoLog& log_;
+  node::Counters& counters_;
+  std::vector<Processes> processes_;
+  std::vector<std::uint32_t> next_of_user_;
+  std::vector<std::uint32_t> free_;
+  std::vector<std::vector<Block*>> waiting_;
+  std::vector<Block*> orphans_;  ///< latest first
+};
+
+}  // namespace ranpool::rig

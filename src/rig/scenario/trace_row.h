@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+
+#include "protocol/settings.h"
+
+namespace ranpool::rig {
+
+/// One uplink block of a trace. `carrier` counts within its site, and `user` within its carrier.
+struct TraceRow {
+  std::uint32_t slot = 0;
+  std::uint16_t site = 0;
+  std::uint16_t user = 0;
+  std::uint16_t prbs = 0;
+  std::uint8_t carrier = 0;
+  std::uint8_t mcs = 0;
+
+  bool operator==(const TraceRow&) const = default;
+};
+
+/// Streams a CSV trace's rows, each checked against the network. Throws InputError with the file and line.
+void read_trace_csv(const std::filesystem::path& file, const protocol::Settings& settings,
+                    const std::function<void(const TraceRow&)>& take);
+
+}  // namespace ranpool::rig

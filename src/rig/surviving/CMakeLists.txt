@@ -1,0 +1,1 @@
+ranpool_library(surviving ranpool::history)

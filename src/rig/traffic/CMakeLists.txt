@@ -1,0 +1,1 @@
+ranpool_library(traffic ranpool::scenario ranpool::surviving ranpool::phy)

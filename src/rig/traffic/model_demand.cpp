@@ -1,0 +1,86 @@
+#include "rig/traffic/model_demand.h"
+
+namespace ranpool::rig {
+namespace {
+constexpr std::uint64_t kMcsLabel = 0x6D6373;
+}
+
+ModelDemand::ModelDemand(const Scenario& scenario, const TrafficModel& model, const Channel& channel,
+                         CarrierId carrier, Slot first, std::span<Backlog> backlogs, UndoLog& log)
+    : most_waiting_prbs_(kMostSlotsWaiting * scenario.settings.prbs),
+      first_user_(carrier * scenario.settings.users_per_carrier),
+      backlogs_(backlogs),
+      log_(log),
+      channel_(channel),
+      random_(mix(mix(mix(scenario.seed, kMcsLabel), carrier), first)),
+      arrivals_(model, carrier, first) {
+  queue_.reserve(backlogs.size());
+  for (std::size_t user = 0; user < backlogs.size(); ++user) {
+    if (backlogs[user].prbs > 0) queue_.push_back(static_cast<std::uint16_t>(user));
+    waiting_prbs_ += backlogs[user].prbs;
+  }
+  std::ranges::stable_sort(queue_, {}, [&](int user) { return backlogs[user].oldest; });
+}
+
+void ModelDemand::advance(Slot slot) {
+  while (arrivals_.slot() <= slot) {
+    if (arrivals_.slot() < slot && waiting_prbs_ >= most_waiting_prbs_) arrivals_.skip_to(slot);
+    arrivals_.step([this, now = arrivals_.slot()](const Arrivals::Arrival& arrival) { add(arrival, now); });
+  }
+}
+
+void ModelDemand::add(const Arrivals::Arrival& arrival, Slot slot) {
+  if (waiting_prbs_ >= most_waiting_prbs_) return;
+  if (arrival.small && widened_prbs_ >= arrival.prbs) {
+    widened_prbs_ -= arrival.prbs;
+    return;
+  }
+  Backlog& backlog = log_.edit(backlogs_[arrival.user]);
+  if (backlog.prbs == 0) {
+    queue_.push_back(static_cast<std::uint16_t>(arrival.user));
+    backlog.oldest = slot;
+  }
+  backlog.newest = slot;
+  backlog.prbs += arrival.prbs;
+  log_.commit();
+  waiting_prbs_ += arrival.prbs;
+}
+
+void ModelDemand::serve(Grid& grid) {
+  auto kept = queue_.begin();
+  auto next = queue_.begin();
+  int cut_short = -1;
+  for (; next != queue_.end() && grid.free_prbs() > 0; ++next) {
+    const Backlog& backlog = backlogs_[*next];
+    const std::int64_t before = backlog.prbs;
+    if (grid.accepts(first_user_ + *next)) place(*next, grid);
+    if (backlog.prbs == before) {
+      *kept++ = *next;
+    } else if (backlog.prbs > 0) {
+      cut_short = *next;
+    }
+  }
+  queue_.erase(kept, next);
+  // It filled the slot, and goes to the back so that a long burst does not shut the others out.
+  if (cut_short >= 0) queue_.push_back(static_cast<std::uint16_t>(cut_short));
+}
+
+void ModelDemand::place(int user, Grid& grid) {
+  const int free = grid.free_prbs();
+  const auto taken = static_cast<int>(std::min<std::int64_t>(backlogs_[user].prbs, free));
+  const double snr_db = channel_.mean_snr_db(first_user_ + user);
+  const int mcs = channel_.choose_mcs(snr_db, taken, random_);
+  const int prbs = widened(taken, mcs);
+  if (prbs > free) return;
+
+  Backlog& backlog = log_.edit(backlogs_[user]);
+  grid.place({first_user_ + user, prbs, mcs, snr_db, backlog.oldest});
+  // What is left is the newer part, taking the data to have come evenly.
+  if (taken < backlog.prbs) backlog.oldest += (backlog.newest - backlog.oldest) * taken / backlog.prbs;
+  backlog.prbs -= taken;
+  log_.commit();
+  waiting_prbs_ -= taken;
+  widened_prbs_ += prbs - taken;
+}
+
+}  // namespace ranpool::rig

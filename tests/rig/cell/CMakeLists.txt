@@ -1,0 +1,1 @@
+ranpool_test(cell ranpool::cell ranpool::application)

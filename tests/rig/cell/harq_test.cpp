@@ -1,0 +1,134 @@
+#include <gmock/gmock.h>
+
+#include <map>
+#include <set>
+
+#include "history/digest.h"
+#include "protocol/block_check.h"
+#include "rig/cell/fakes.h"
+
+namespace ranpool::rig {
+namespace {
+
+using history::End;
+
+Scenario busy(const std::vector<std::string>& overrides = {}) {
+  return parse_scenario("{sites: 2, duration_s: 0.5, traffic: {uplink_load: 0.6}}", overrides);
+}
+
+void expect_valid_plans(const FakeSite& site) {
+  const protocol::Settings& settings = site.scenario.settings;
+  std::set<std::pair<Slot, UserId>> senders;
+  std::map<Slot, int> blocks;
+  phy::Allocation last{.slot = -1};
+  for (const ru::PlannedBlock& block : site.planned) {
+    const phy::Allocation& now = block.allocation;
+    ASSERT_TRUE(senders.emplace(now.slot, now.user).second);
+    ASSERT_LE(++blocks[now.slot], protocol::Settings::kMaxBlocksPerPlan);
+    ASSERT_EQ(now.carrier, settings.carrier_of(now.user));
+    ASSERT_GE(std::tuple(now.slot, now.carrier, +now.first_prb),
+              std::tuple(last.slot, last.carrier, last.first_prb + last.prbs));
+    ASSERT_LE(now.first_prb + now.prbs, settings.prbs);
+    ASSERT_GT(phy::shape(now.prbs, now.mcs).bytes, protocol::kBlockCheckBytes);
+    last = now;
+  }
+}
+
+TEST(Harq, ABlockKeepsItsShapeAndAdvancesOnlyAfterAFailure) {
+  FakeSite site(busy(), 1);
+  site.verdict = any_end;
+  site.run(2000);
+  expect_valid_plans(site);
+  ASSERT_TRUE(site.drained());
+  ASSERT_EQ(site.history.attempts.size(), site.planned.size());
+
+  struct Story {
+    history::Attempt first;
+    int failures = 0;
+    int waits = 0;
+    bool acked = false;
+  };
+  std::map<std::pair<UserId, Seq>, Story> stories;
+  int started_afresh = 0;
+  for (std::size_t index = 0; index < site.planned.size(); ++index) {
+    const history::Attempt& attempt = site.history.attempts[index];
+    const auto [entry, fresh] = stories.try_emplace({attempt.user, attempt.seq}, Story{attempt});
+    Story& story = entry->second;
+    ASSERT_FALSE(story.acked);
+    ASSERT_EQ(attempt.first_offer, fresh);
+    ASSERT_TRUE(!fresh || attempt.slot < 1000);
+    ASSERT_EQ(attempt.first_try, story.failures == 0);
+    ASSERT_EQ(attempt.transmission, story.failures % 4);
+    ASSERT_EQ(site.planned[index].waited, story.waits);
+    ASSERT_EQ(std::tie(attempt.prbs, attempt.mcs, attempt.digest, attempt.created),
+              std::tie(story.first.prbs, story.first.mcs, story.first.digest, story.first.created));
+    started_afresh += story.failures == 4 ? 1 : 0;
+    story.acked = attempt.end == End::kAcked;
+    ++(attempt.end == End::kFailed ? story.failures : story.waits);
+  }
+  EXPECT_GT(started_afresh, 0);
+  EXPECT_EQ(site.counters.get(node::Counter::acked), stories.size());
+  for (const auto& [block, story] : stories) ASSERT_LT(block.second, site.cell->mark(block.first));
+}
+
+TEST(Harq, DevicesSendFreshCheckedBytesThatMatchTheHistory) {
+  FakeSite site(busy());
+  std::vector<std::uint64_t> sent;
+  site.verdict = [&](const ru::PlannedBlock& block) {
+    const Bytes bytes = site.cell->transmission(block.allocation).block;
+    EXPECT_EQ(bytes.size(), phy::shape(block.allocation.prbs, block.allocation.mcs).bytes);
+    EXPECT_TRUE(protocol::block_check_passes(block.allocation.user, block.seq, bytes));
+    sent.push_back(history::digest(bytes));
+    return End::kAcked;
+  };
+  site.run(50);
+  ASSERT_GT(sent.size(), 100);
+  for (std::size_t index = 0; index < sent.size(); ++index)
+    ASSERT_EQ(site.history.attempts[index].digest, sent[index]);
+  EXPECT_EQ(std::set(sent.begin(), sent.end()).size(), sent.size());
+  EXPECT_TRUE(site.cell->transmission(site.planned.front().allocation).block.empty());
+}
+
+TEST(Harq, AStuckBlockStopsItsUserAtTheWindow) {
+  FakeSite site(
+      busy({"carrier.users=1", "carriers_per_site=1", "traffic.small_share=1", "traffic.uplink_load=0.02"}));
+  site.verdict = [](const ru::PlannedBlock& block) { return block.seq == 0 ? End::kFailed : End::kAcked; };
+  site.run(500);
+  EXPECT_EQ(site.cell->mark(0), 0);
+  EXPECT_EQ(std::ranges::max(site.planned, {}, &ru::PlannedBlock::seq).seq, protocol::Settings::kWindow - 1);
+  site.verdict = [](const ru::PlannedBlock&) { return End::kAcked; };
+  site.run(510);
+  EXPECT_GE(site.cell->mark(0), protocol::Settings::kWindow);
+}
+
+TEST(Harq, AUserHasNoMoreBlocksThanProcesses) {
+  FakeSite site(busy({"harq.processes=2"}));
+  site.verdict = [](const ru::PlannedBlock&) { return End::kMissed; };
+  site.run(200);
+  EXPECT_EQ(std::ranges::max(site.planned, {}, &ru::PlannedBlock::seq).seq, 1);
+}
+
+TEST(Harq, SecondsOfRefusalsStarveNoOldBlockAndThenDrain) {
+  FakeSite site(busy({"duration_s=3", "traffic.uplink_load=1", "carriers_per_site=1"}));
+  site.verdict = [&](const ru::PlannedBlock&) { return site.slot < 6000 ? End::kRefused : End::kAcked; };
+  site.run(6200);
+  expect_valid_plans(site);
+  EXPECT_TRUE(site.drained());
+  const ru::PlannedBlock oldest = site.planned.front();
+  const auto same = [&](const ru::PlannedBlock& b) {
+    return b.allocation.user == oldest.allocation.user && b.seq == 0;
+  };
+  EXPECT_EQ(std::ranges::count_if(site.planned, same), 6000 / FakeSite::kRoundTrip);
+  EXPECT_EQ(std::ranges::max(site.planned, {}, &ru::PlannedBlock::waited).waited, 255);
+}
+
+TEST(Harq, APlanOfTinyBlocksStaysWithinItsLimit) {
+  FakeSite site(busy({"carriers_per_site=12", "carrier.users=2000", "traffic.user_skew=0",
+                      "traffic.small_share=1", "traffic.uplink_load=1", "traffic.snr_db=[-3, 20]"}));
+  site.run(20);
+  expect_valid_plans(site);
+  EXPECT_GT(site.planned.size(), 19 * protocol::Settings::kMaxBlocksPerPlan);
+}
+
+}  // namespace
+}  // namespace ranpool::rig
