@@ -13,6 +13,7 @@
 #include "phy/arithmetic_load.h"
 #include "phy/carried.h"
 #include "phy/progress.h"
+#include "phy/transmitter.h"
 
 namespace ranpool::phy {
 namespace {
@@ -57,7 +58,7 @@ double log_normal(Random& random, double sigma) {
   return std::exp(sigma * normal - sigma * sigma / 2);
 }
 
-/// Stands in for the encoder: the block, then a word that depends on all of it and on the allocation, over
+/// Stands in for the encoder: a word that depends on all of the block and on the allocation, over
 /// and over.
 void scramble_cheaply(const Allocation& allocation, Bytes block, MutableBytes out) {
   std::uint64_t word = XXH3_64bits(block.data(), block.size());
@@ -71,7 +72,9 @@ void scramble_cheaply(const Allocation& allocation, Bytes block, MutableBytes ou
 class CarryingPhy final : public Phy {
  public:
   explicit CarryingPhy(const Config& config) : config_(config) {
-    if (!config.modelled) load_.emplace();
+    if (config.modelled) return;
+    load_.emplace();
+    transmitter_.emplace();
   }
 
   Nanos prepare(Decoding& decoding) override {
@@ -111,13 +114,19 @@ class CarryingPhy final : public Phy {
   }
 
   Nanos encode(const Allocation& allocation, Bytes block, MutableBytes out) override {
-    scramble_cheaply(allocation, block, out.first(downlink_bytes(allocation.prbs, format(allocation).qm)));
+    if (transmitter_) {
+ transmitter_->encode(allocation, block, out);
+} else {
+   scramble_cheaply(allocation, block, out.first(downlink_bytes(allocation.prbs, format(allocation).qm)));
+}
     return expected_encode_cost(config_, allocation.prbs, allocation.mcs);
   }
 
  private:
   Config config_;
+  /// The model has neither.
   std::optional<ArithmeticLoad> load_;
+  std::optional<Transmitter> transmitter_;
 };
 
 }  // namespace

@@ -1,20 +1,22 @@
 #include "phy/phy.h"
 
-#include <stdexcept>
+#include <algorithm>
 
 #include "phy/carrying_phy.h"
+#include "phy/ldpc_phy.h"
 #include "phy/progress.h"
 
 namespace ranpool::phy {
 
 std::size_t progress_bytes(int prbs, int mcs) { return Progress::bytes(format(prbs, mcs)); }
 
-std::size_t scratch_bytes(int /*prbs*/, int /*reception_count*/) { return kCarryingScratchBytes; }
+std::size_t scratch_bytes(int prbs, int reception_count) {
+  return std::max(kCarryingScratchBytes, reception_count * ldpc_scratch_bytes(prbs));
+}
 
 std::unique_ptr<Phy> make_phy(const Config& config) {
   shape(1, 0);  // builds the tables now, and not on the slot path
-  if (config.samples_carry_payload()) return make_carrying_phy(config);
-  throw std::runtime_error("the LDPC receiver is not built yet; use decoder.kind: tunable");
+  return config.samples_carry_payload() ? make_carrying_phy(config) : make_ldpc_phy(config);
 }
 
 }  // namespace ranpool::phy

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "compression/bfp.h"
 
 /// The pool's view of the physical layer: compressed samples to a block, and a block to compressed symbols.
 namespace ranpool::phy {
@@ -46,8 +47,7 @@ const BlockShape& shape(int prbs, int mcs);
 /// The narrowest block-floating-point width that keeps the receiver on its link curve.
 int adaptive_width(int mcs);
 
-/// One PRB of one symbol in block floating point: an exponent byte and 24 values.
-constexpr std::size_t bfp_prb_bytes(int width) { return 1 + 3 * static_cast<std::size_t>(width); }
+using compression::bfp_prb_bytes;
 
 /// Bits of I, and of Q, in a modulation-compressed symbol. Pilots are QPSK.
 constexpr int downlink_width(int qm, int symbol) { return is_pilot_symbol(symbol) ? 1 : qm / 2; }

@@ -1,1 +1,2 @@
-ranpool_library(air ranpool::phy ranpool::history)
+ranpool_library(air ranpool::ru_signal ranpool::history)
+target_link_libraries(ranpool_air PRIVATE ranpool::highway)

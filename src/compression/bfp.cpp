@@ -1,0 +1,164 @@
+#include "compression/bfp.h"
+
+#include <algorithm>
+#include <array>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "compression/bfp.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "compression/bit_packing-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace ranpool::compression::HWY_NAMESPACE {
+
+using Signed = hn::ScalableTag<std::int16_t>;
+using Unsigned = hn::ScalableTag<std::uint16_t>;
+
+/// A PRB is three groups of 8 values. A group is one block when expanded, and `width` bytes when packed.
+constexpr std::size_t kGroups = 3;
+constexpr std::size_t kGroupValues = 8;
+
+/// Where a group's values lie in its bytes.
+struct Layout {
+  /// Shuffles that fetch each value's first two bytes, and its third.
+  alignas(16) std::array<std::uint8_t, kBlockBytes> head{};
+  alignas(16) std::array<std::uint8_t, kBlockBytes> tail{};
+  /// 2 to the power of the value's offset in its first byte: a shift that differs by lane.
+  alignas(16) std::array<std::uint16_t, kGroupValues> lift{};
+  bool needs_tail = false;
+};
+
+constexpr std::array<Layout, 17> kLayouts = [] {
+  std::array<Layout, 17> layouts{};
+  for (int width = 2; width <= 16; ++width) {
+    Layout& layout = layouts[width];
+    for (std::size_t value = 0; value < kGroupValues; ++value) {
+      const int byte = value * width / 8;
+      const int offset = value * width % 8;
+      layout.head[2 * value + 1] = byte;
+      layout.head[2 * value] = byte + 1;
+      layout.tail[2 * value + 1] = layout.tail[2 * value] = std::min(byte + 2, 15);
+      layout.lift[value] = 1 << offset;
+      layout.needs_tail |= offset + width > 16;
+    }
+  }
+  return layouts;
+}();
+
+template <bool NeedsTail>
+void expand_of(const std::uint8_t* bytes, int width, int prbs, int gain_shift, std::int16_t* out) {
+  const Layout& layout = kLayouts[width];
+  const auto head = hn::LoadDup128(ByteTag(), layout.head.data());
+  const auto tail = hn::LoadDup128(ByteTag(), layout.tail.data());
+  const auto lift = hn::LoadDup128(Unsigned(), layout.lift.data());
+  for (int prb = 0; prb < prbs; ++prb, bytes += bfp_prb_bytes(width), out += kGroups * kGroupValues) {
+    const int shift = std::min((bytes[0] & 15) + gain_shift, 15);
+    for (std::size_t group = 0; group < kGroups; group += kBlocks) {
+      const auto packed = load_blocks(ByteTag(), bytes + 1 + group * width, width);
+      auto top = hn::BitCast(Unsigned(), hn::TableLookupBytes(packed, head)) * lift;
+      if (NeedsTail) {
+        const auto third = hn::ShiftLeft<8>(hn::BitCast(Unsigned(), hn::TableLookupBytes(packed, tail)));
+        top |= hn::MulHigh(third, lift);
+      }
+      const auto mantissas = hn::BitCast(Unsigned(), hn::ShiftRightSame(hn::BitCast(Signed(), top), 16 - width));
+      hn::StoreU(hn::BitCast(Signed(), hn::ShiftLeftSame(mantissas, shift)), Signed(), out + group * kGroupValues);
+    }
+  }
+}
+
+void expand(const std::uint8_t* bytes, int width, int prbs, int gain_shift, nr::Iq* out) {
+  const auto kernel = kLayouts[width].needs_tail ? expand_of<true> : expand_of<false>;
+  kernel(bytes, width, prbs, gain_shift, reinterpret_cast<std::int16_t*>(out));
+}
+
+/// For each block, in all its 32-bit lanes: the exponent for values whose bits, less their signs, are these.
+HWY_INLINE auto exponents_for(hn::Vec<Signed> magnitudes, int width) {
+  const hn::ScalableTag<std::int32_t> d;
+  auto any = hn::BitCast(d, magnitudes);
+  any |= hn::Shuffle1032(any);
+  any |= hn::Shuffle2301(any);
+  any = (any | hn::ShiftRight<16>(any)) & hn::Set(d, 0xFFFF);
+  // A float's exponent field counts the bits.
+  const auto length = hn::ShiftRight<23>(hn::BitCast(d, hn::ConvertTo(hn::ScalableTag<float>(), any)));
+  return hn::Max(length - hn::Set(d, 126 + width - 1), hn::Zero(d));
+}
+
+/// Packs each block's 8 values, which fit in `width` bits, into its first `width` bytes.
+HWY_INLINE auto pack(hn::Vec<Signed> values, int width) {
+  alignas(16) static constexpr std::uint8_t kBigEndian[] = {7, 6, 5, 4, 3, 2, 1, 0, 15, 14, 13, 12, 11, 10, 9, 8};
+  const auto top = hn::ShiftLeftSame(hn::BitCast(Unsigned(), values), 16 - width);
+  const auto fours = join_pairs<std::uint64_t>(join_pairs<std::uint32_t>(top, width), 2 * width);
+  // In two steps, because a shift by all 64 bits is undefined.
+  const auto moved = hn::ShiftRightSame(hn::ShiftRight<1>(hn::Shuffle01(fours)), 4 * width - 1);
+  const auto eights = hn::OddEven(hn::ShiftLeftSame(fours, 64 - 4 * width), fours | moved);
+  return hn::TableLookupBytes(hn::BitCast(ByteTag(), eights), hn::LoadDup128(ByteTag(), kBigEndian));
+}
+
+/// One PRB in each block, so that finding the exponents never crosses blocks.
+HWY_INLINE std::uint8_t* compress_prbs(const nr::Iq* samples, std::size_t prbs, int width, std::uint8_t* out,
+                                       const std::uint8_t* end) {
+  const Signed d;
+  const hn::ScalableTag<std::int32_t> d32;
+  const auto* bytes = reinterpret_cast<const std::uint8_t*>(samples);
+  hn::Vec<Signed> groups[kGroups];
+  auto magnitudes = hn::Zero(d);
+  for (std::size_t group = 0; group < kGroups; ++group) {
+    groups[group] = hn::BitCast(d, load_blocks(ByteTag(), bytes + group * kBlockBytes, kGroups * kBlockBytes));
+    magnitudes |= groups[group] ^ hn::BroadcastSignBit(groups[group]);
+  }
+  const auto exponents = exponents_for(magnitudes, width);
+  // 2 to the minus exponent in Q15, whose product rounds. It cannot hold 1, so exponent 0 is left alone.
+  const hn::RebindToUnsigned<decltype(d32)> du32;
+  const auto scale = hn::BitCast(d, hn::Set(du32, 0x80008000) >> hn::BitCast(du32, exponents));
+  const auto exact = scale < hn::Zero(d);
+  const auto largest = hn::Set(d, (1 << (width - 1)) - 1);
+
+  HWY_ALIGN std::uint8_t packed[kGroups + 1][kBlocks * kBlockBytes];
+  hn::Store(hn::BitCast(ByteTag(), exponents), ByteTag(), packed[kGroups]);
+  for (std::size_t group = 0; group < kGroups; ++group) {
+    const auto rounded = hn::Min(hn::MulFixedPoint15(groups[group], scale), largest);
+    hn::Store(pack(hn::IfThenElse(exact, groups[group], rounded), width), ByteTag(), packed[group]);
+  }
+  for (std::size_t prb = 0; prb < prbs; ++prb) {
+    *out++ = packed[kGroups][prb * kBlockBytes];
+    for (std::size_t group = 0; group < kGroups; ++group) {
+      out = append_block(&packed[group][prb * kBlockBytes], width, out, end);
+    }
+  }
+  return out;
+}
+
+void compress(std::span<const nr::Iq> samples, int width, MutableBytes bytes) {
+  constexpr std::size_t kStep = kBlocks * nr::kSubcarriersPerPrb;
+  std::uint8_t* out = bytes.data();
+  const std::uint8_t* end = out + bytes.size();
+  for (; samples.size() >= kStep; samples = samples.subspan(kStep)) {
+    out = compress_prbs(samples.data(), kBlocks, width, out, end);
+  }
+  if (samples.empty()) return;
+  std::array<nr::Iq, kStep> rest{};
+  std::ranges::copy(samples, rest.begin());
+  compress_prbs(rest.data(), samples.size() / nr::kSubcarriersPerPrb, width, out, end);
+}
+
+}  // namespace ranpool::compression::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace ranpool::compression {
+
+HWY_EXPORT(compress);
+HWY_EXPORT(expand);
+
+void compress_bfp(std::span<const nr::Iq> samples, int width, MutableBytes out) {
+  HWY_DYNAMIC_DISPATCH(compress)(samples, width, out);
+}
+
+void expand_bfp(const std::uint8_t* bytes, int width, int prbs, int gain_shift, nr::Iq* out) {
+  HWY_DYNAMIC_DISPATCH(expand)(bytes, width, prbs, gain_shift, out);
+}
+
+}  // namespace ranpool::compression
+#endif

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "nr/coding/format.h"
+#include "nr/modulation/grid.h"
+
+namespace ranpool::nr {
+
+/// The shared channel's transmitter, from a transport block to constellation points. An instance is one
+/// thread's scratch memory, and only the constructor allocates.
+class Mapper {
+ public:
+  Mapper();
+
+  /// Encodes, scrambles, maps and adds the pilots. The result holds the 14 symbols back to back, is followed
+  /// by kPadding, and lasts until the next call.
+  std::span<const Point> map(const Placement& placement, const TransportFormat& format, int rv, Bytes block);
+
+ private:
+  std::vector<std::uint64_t> coded_;
+  std::vector<std::uint64_t> scrambling_;
+  std::vector<Point> points_;
+};
+
+}  // namespace ranpool::nr

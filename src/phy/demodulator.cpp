@@ -1,0 +1,51 @@
+#include "phy/demodulator.h"
+
+#include <algorithm>
+
+#include "compression/bfp.h"
+#include "nr/coding/arithmetic.h"
+
+namespace ranpool::phy {
+namespace {
+
+/// `first` counts PRBs from the start of symbol 0, through all symbols.
+void expand(const CompressedGrid& grid, int first, int prbs, int gain_shift, nr::Iq* out) {
+  compression::expand_bfp(grid.bytes + first * compression::bfp_prb_bytes(grid.width), grid.width, prbs,
+                          gain_shift, out);
+}
+
+}  // namespace
+
+Demodulator::Demodulator() : samples_(nr::kMaxDataElements + nr::kPadding) {}
+
+const nr::Equaliser& Demodulator::estimate(const CompressedGrid& grid, void* memory) {
+  const int prbs = grid.placement.prbs;
+  nr::Iq* early = samples_.data();
+  nr::Iq* late = early + grid.placement.subcarriers();
+  expand(grid, nr::kPilotSymbols[0] * prbs, prbs, 0, early);
+  expand(grid, nr::kPilotSymbols[1] * prbs, prbs, 0, late);
+  return estimator_.estimate(grid.placement, grid.qm, {early, late}, memory);
+}
+
+void Demodulator::demap(const CompressedGrid& grid, const nr::Equaliser& equaliser, int first, int count,
+                        std::int8_t* planes, std::size_t stride) {
+  const int prbs = grid.placement.prbs;
+  // These count the PRBs of data symbols only.
+  const int begin = first / nr::kSubcarriersPerPrb;
+  const int end = nr::divide_up(first + count, nr::kSubcarriersPerPrb);
+  int run_start = 0;
+  for (const nr::SymbolRun& run : nr::kSymbolRuns) {
+    if (run.pilots) continue;
+    const int from = std::max(begin, run_start);
+    const int to = std::min(end, run_start + run.count * prbs);
+    if (from < to) {
+      expand(grid, run.first * prbs + from - run_start, to - from, equaliser.gain_shift,
+             &samples_[(from - begin) * nr::kSubcarriersPerPrb]);
+    }
+    run_start += run.count * prbs;
+  }
+  demapper_.demap(grid.placement, grid.qm, equaliser, first,
+                  std::span(samples_).subspan(first % nr::kSubcarriersPerPrb, count), planes, stride);
+}
+
+}  // namespace ranpool::phy

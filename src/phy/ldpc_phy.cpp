@@ -1,0 +1,123 @@
+#include "phy/ldpc_phy.h"
+
+#include <algorithm>
+#include <new>
+#include <vector>
+
+#include "nr/coding/decoder.h"
+#include "phy/demodulator.h"
+#include "phy/placement.h"
+#include "phy/progress.h"
+#include "phy/transmitter.h"
+
+namespace ranpool::phy {
+namespace {
+
+constexpr std::size_t plane_stride(int symbols) { return nr::round_up(symbols, 64) + nr::kPadding; }
+
+CompressedGrid grid_of(const Reception& reception, const nr::TransportFormat& format) {
+  return {placement(reception.allocation), format.qm, reception.width, reception.data};
+}
+
+void* equaliser_memory(const Decoding& decoding, int reception) {
+  return decoding.scratch + reception * ldpc_scratch_bytes(decoding.receptions[0].allocation.prbs);
+}
+
+class LdpcPhy final : public Phy {
+ public:
+  explicit LdpcPhy(const Config& config)
+      : config_(config),
+        planes_(kMaxTransmissions * 8 * plane_stride(nr::kMaxDataElements)),
+        equaliser_(ldpc_scratch_bytes(kMaxPrbs)) {}
+
+  Nanos prepare(Decoding& decoding) override {
+    const Progress progress(decoding);
+    if (!decoding.resume) progress.clear();
+    for (int at = 0; at < decoding.reception_count; ++at) {
+      const Reception& reception = decoding.receptions[at];
+      if (reception.width == Reception::kSoftBits) continue;
+      demodulator_.estimate(grid_of(reception, progress.format()), equaliser_memory(decoding, at));
+    }
+    return 0;  // the table counts it with the code blocks
+  }
+
+  Nanos decode(Decoding& decoding, int code_block) override {
+    const Progress progress(decoding);
+    if (progress.passed(code_block)) return 0;
+    std::array<nr::SoftBits, kMaxTransmissions> soft;
+    for (int at = 0; at < decoding.reception_count; ++at) {
+      soft[at] = code_block_soft_bits(decoding, at, progress.format(), code_block);
+    }
+    const nr::DecodeResult result =
+        decoder_.decode(progress.format(), code_block, std::span(soft).first(decoding.reception_count),
+                        {.max_iterations = config_.max_iterations}, progress.block());
+    if (result.passed) progress.set_passed(code_block);
+    return code_block_cost(decoding.receptions[0].allocation, decoding.reception_count, result.passed);
+  }
+
+  bool finish(Decoding& decoding) override {
+    const Progress progress(decoding);
+    if (!progress.all_passed()) return false;
+    if (nr::transport_block_passes(progress.format(), progress.block())) return true;
+    // Some code block passed wrongly, and nothing says which.
+    progress.clear();
+    return false;
+  }
+
+  Nanos soft_bits(const Reception& reception, MutableBytes out) override {
+    const nr::TransportFormat& known = format(reception.allocation);
+    if (reception.width == Reception::kSoftBits) {
+      std::copy_n(reception.data, known.coded_bits(), out.begin());
+      return 0;
+    }
+    const CompressedGrid grid = grid_of(reception, known);
+    const nr::Equaliser& equaliser = demodulator_.estimate(grid, equaliser_.data());
+    for (int code_block = 0; code_block < known.code_blocks; ++code_block) {
+      const int first = known.first_symbol(code_block);
+      const int count = known.symbols_of(code_block);
+      demodulator_.demap(grid, equaliser, first, count, planes_.data(), plane_stride(count));
+      for (int plane = 0; plane < known.qm; ++plane) {
+        std::copy_n(&planes_[plane * plane_stride(count)], count, &out[plane * known.symbols + first]);
+      }
+    }
+    return static_cast<Nanos>(measurement(reception.allocation.prbs, reception.allocation.mcs).demodulate);
+  }
+
+  Nanos encode(const Allocation& allocation, Bytes block, MutableBytes out) override {
+    transmitter_.encode(allocation, block, out);
+    return expected_encode_cost(config_, allocation.prbs, allocation.mcs);
+  }
+
+ private:
+  nr::SoftBits code_block_soft_bits(const Decoding& decoding, int at, const nr::TransportFormat& format,
+                                    int code_block) {
+    const Reception& reception = decoding.receptions[at];
+    const int rv = kRedundancyVersions[reception.allocation.transmission % kMaxTransmissions];
+    const int first = format.first_symbol(code_block);
+    if (reception.width == Reception::kSoftBits) {
+      return {reinterpret_cast<const std::int8_t*>(reception.data) + first,
+              static_cast<std::size_t>(format.symbols), rv};
+    }
+    const int count = format.symbols_of(code_block);
+    const std::size_t stride = plane_stride(count);
+    std::int8_t* planes = &planes_[at * format.qm * stride];
+    const auto* equaliser = std::launder(static_cast<const nr::Equaliser*>(equaliser_memory(decoding, at)));
+    demodulator_.demap(grid_of(reception, format), *equaliser, first, count, planes, stride);
+    return {planes, stride, rv};
+  }
+
+  Config config_;
+  Demodulator demodulator_;
+  nr::Decoder decoder_;
+  Transmitter transmitter_;
+  std::vector<std::int8_t> planes_;
+  std::vector<std::uint8_t> equaliser_;
+};
+
+}  // namespace
+
+std::unique_ptr<Phy> make_ldpc_phy(const Config& config) { return std::make_unique<LdpcPhy>(config); }
+
+std::size_t ldpc_scratch_bytes(int prbs) { return nr::round_up(nr::Equaliser::bytes(prbs), 64); }
+
+}  // namespace ranpool::phy

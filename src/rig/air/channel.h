@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "nr/modulation/grid.h"
+
+/// A flat channel with white Gaussian noise. Every noise sample is drawn afresh, from the seed and its
+/// position. Outputs round and saturate, and are followed by nr::kPadding, as are inputs.
+namespace ranpool::rig {
+
+struct Noise {
+  float rms = 0;
+  std::uint64_t seed = 0;
+};
+
+/// One allocation's 14 symbols as they arrive. `gain` is the amplitude and phase of data.
+void pass_through_channel(std::span<const nr::Point> grid, int qm, nr::Complex gain, Noise noise, nr::Iq* out);
+
+/// Noise alone.
+void fill_with_noise(Noise noise, std::span<nr::Iq> out);
+
+}  // namespace ranpool::rig

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "nr/modulation/grid.h"
+#include "ru/radio.h"
+
+/// The radio unit's signal path over each kind of front end.
+namespace ranpool::ru {
+
+/// A front end that does the transforms itself, as an FPGA does.
+class SubcarrierFrontEnd {
+ public:
+  virtual ~SubcarrierFrontEnd() = default;
+
+  /// The allocation's 14 symbols back to back, valid until the next call.
+  virtual std::span<const nr::Iq> receive(const phy::Allocation& allocation) = 0;
+  /// As Radio::transmit.
+  virtual void transmit(CarrierId carrier, Slot slot, std::span<const DownlinkSection> sections) = 0;
+};
+
+/// A front end that is only converters. A waveform is one slot of one carrier, as Ofdm lays it out.
+class WaveformFrontEnd {
+ public:
+  virtual ~WaveformFrontEnd() = default;
+
+  /// `sections` say who was told to send. A subcarrier's full scale is that of nr::Iq.
+  virtual void receive(std::span<const UplinkSection> sections, std::span<nr::Complex> waveform) = 0;
+  /// `sections` say where the blocks lie, as the control channel would. Data has unit mean power.
+  virtual void transmit(CarrierId carrier, Slot slot, std::span<const DownlinkSection> sections,
+                        std::span<const nr::Complex> waveform) = 0;
+};
+
+std::unique_ptr<Radio> make_subcarrier_radio(std::unique_ptr<SubcarrierFrontEnd> front_end);
+std::unique_ptr<Radio> make_waveform_radio(int prbs, std::unique_ptr<WaveformFrontEnd> front_end);
+
+}  // namespace ranpool::ru
