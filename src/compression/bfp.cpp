@@ -62,8 +62,10 @@ void expand_of(const std::uint8_t* bytes, int width, int prbs, int gain_shift, s
         const auto third = hn::ShiftLeft<8>(hn::BitCast(Unsigned(), hn::TableLookupBytes(packed, tail)));
         top |= hn::MulHigh(third, lift);
       }
-      const auto mantissas = hn::BitCast(Unsigned(), hn::ShiftRightSame(hn::BitCast(Signed(), top), 16 - width));
-      hn::StoreU(hn::BitCast(Signed(), hn::ShiftLeftSame(mantissas, shift)), Signed(), out + group * kGroupValues);
+      const auto mantissas =
+          hn::BitCast(Unsigned(), hn::ShiftRightSame(hn::BitCast(Signed(), top), 16 - width));
+      hn::StoreU(hn::BitCast(Signed(), hn::ShiftLeftSame(mantissas, shift)), Signed(),
+                 out + group * kGroupValues);
     }
   }
 }
@@ -87,7 +89,8 @@ HWY_INLINE auto exponents_for(hn::Vec<Signed> magnitudes, int width) {
 
 /// Packs each block's 8 values, which fit in `width` bits, into its first `width` bytes.
 HWY_INLINE auto pack(hn::Vec<Signed> values, int width) {
-  alignas(16) static constexpr std::uint8_t kBigEndian[] = {7, 6, 5, 4, 3, 2, 1, 0, 15, 14, 13, 12, 11, 10, 9, 8};
+  alignas(16) static constexpr std::uint8_t kBigEndian[] = {7,  6,  5,  4,  3,  2,  1, 0,
+                                                            15, 14, 13, 12, 11, 10, 9, 8};
   const auto top = hn::ShiftLeftSame(hn::BitCast(Unsigned(), values), 16 - width);
   const auto fours = join_pairs<std::uint64_t>(join_pairs<std::uint32_t>(top, width), 2 * width);
   // In two steps, because a shift by all 64 bits is undefined.
@@ -105,7 +108,8 @@ HWY_INLINE std::uint8_t* compress_prbs(const nr::Iq* samples, std::size_t prbs, 
   hn::Vec<Signed> groups[kGroups];
   auto magnitudes = hn::Zero(d);
   for (std::size_t group = 0; group < kGroups; ++group) {
-    groups[group] = hn::BitCast(d, load_blocks(ByteTag(), bytes + group * kBlockBytes, kGroups * kBlockBytes));
+    groups[group] =
+        hn::BitCast(d, load_blocks(ByteTag(), bytes + group * kBlockBytes, kGroups * kBlockBytes));
     magnitudes |= groups[group] ^ hn::BroadcastSignBit(groups[group]);
   }
   const auto exponents = exponents_for(magnitudes, width);

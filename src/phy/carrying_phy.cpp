@@ -115,10 +115,10 @@ class CarryingPhy final : public Phy {
 
   Nanos encode(const Allocation& allocation, Bytes block, MutableBytes out) override {
     if (transmitter_) {
- transmitter_->encode(allocation, block, out);
-} else {
-   scramble_cheaply(allocation, block, out.first(downlink_bytes(allocation.prbs, format(allocation).qm)));
-}
+      transmitter_->encode(allocation, block, out);
+    } else {
+      scramble_cheaply(allocation, block, out.first(downlink_bytes(allocation.prbs, format(allocation).qm)));
+    }
     return expected_encode_cost(config_, allocation.prbs, allocation.mcs);
   }
 

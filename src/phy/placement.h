@@ -10,12 +10,13 @@ constexpr nr::Placement placement(const Allocation& allocation) {
   constexpr unsigned kRntis = 65519;
   constexpr unsigned kCellIdentities = 1008;
   const auto cell = static_cast<int>(allocation.carrier % kCellIdentities);
-  return {.rnti = static_cast<int>(1 + allocation.user % kRntis),
-          .n_id = cell,
-          .dmrs_id = cell,
-          .slot_in_frame = static_cast<int>((allocation.slot % kSlotsPerFrame + kSlotsPerFrame) % kSlotsPerFrame),
-          .first_prb = allocation.first_prb,
-          .prbs = allocation.prbs};
+  return {
+      .rnti = static_cast<int>(1 + allocation.user % kRntis),
+      .n_id = cell,
+      .dmrs_id = cell,
+      .slot_in_frame = static_cast<int>((allocation.slot % kSlotsPerFrame + kSlotsPerFrame) % kSlotsPerFrame),
+      .first_prb = allocation.first_prb,
+      .prbs = allocation.prbs};
 }
 
 }  // namespace ranpool::phy

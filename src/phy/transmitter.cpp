@@ -13,7 +13,8 @@ std::span<const nr::Point> Transmitter::map(const Allocation& allocation, Bytes 
 
 void Transmitter::encode(const Allocation& allocation, Bytes block, MutableBytes out) {
   const int qm = format(allocation).qm;
-  compression::compress_modulation(map(allocation, block), qm, out.first(downlink_bytes(allocation.prbs, qm)));
+  compression::compress_modulation(map(allocation, block), qm,
+                                   out.first(downlink_bytes(allocation.prbs, qm)));
 }
 
 }  // namespace ranpool::phy

@@ -150,7 +150,8 @@ bool fit_channel(const PilotReadings& readings, std::span<Complex> subcarriers) 
     const Line line = sums.line(first, end);
     for (int prb = first; prb < end; ++prb, rotation.next_prb()) {
       const Complex step = times(line.slope, rotation.start()) / 2.0F;
-      const Complex start = times(line.mean + line.slope * (prb * kPilotsPerPrb - line.middle), rotation.start());
+      const Complex start =
+          times(line.mean + line.slope * (prb * kPilotsPerPrb - line.middle), rotation.start());
       for (int at = 0; at < kSubcarriersPerPrb; ++at) {
         subcarriers[prb * kSubcarriersPerPrb + at] =
             times(start + step * static_cast<float>(at), rotation.within(at));

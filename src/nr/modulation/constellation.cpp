@@ -39,7 +39,8 @@ void for_each_element(std::size_t elements, int qm, std::size_t stride, Visit vi
 }  // namespace
 
 void points_to_values(std::span<const Point> points, int qm, Complex* values, std::size_t stride) {
-  for (const int symbol : kPilotSymbols) std::fill_n(values + symbol * stride, points.size() / kGridSymbols, 0);
+  for (const int symbol : kPilotSymbols)
+    std::fill_n(values + symbol * stride, points.size() / kGridSymbols, 0);
   for_each_element(points.size(), qm, stride, [&](Axis axis, std::size_t point, std::size_t value) {
     values[value] = {axis.level(points[point] >> axis.bits), axis.level(points[point])};
   });

@@ -69,8 +69,8 @@ void demap_of(std::span<const Iq> samples, Fields fields, BitPlanes scrambling, 
   }
 }
 
-void demap_elements(int qm, bool flat, std::span<const Iq> samples, const Fields& fields, BitPlanes scrambling,
-                    std::int8_t* planes, std::size_t stride) {
+void demap_elements(int qm, bool flat, std::span<const Iq> samples, const Fields& fields,
+                    BitPlanes scrambling, std::int8_t* planes, std::size_t stride) {
   static constexpr std::array kKernels = {demap_of<2, false>, demap_of<2, true>,  demap_of<4, false>,
                                           demap_of<4, true>,  demap_of<6, false>, demap_of<6, true>,
                                           demap_of<8, false>, demap_of<8, true>};
@@ -86,7 +86,8 @@ namespace ranpool::nr {
 HWY_EXPORT(demap_elements);
 
 Demapper::Demapper()
-    : scrambling_(8 * plane_words(kMaxDataElements)), fields_(Equaliser::kFields * kMaxDataElements + kPadding) {
+    : scrambling_(8 * plane_words(kMaxDataElements)),
+      fields_(Equaliser::kFields * kMaxDataElements + kPadding) {
   prepare_gold_tables();
 }
 

@@ -78,7 +78,8 @@ const Equaliser& Estimator::estimate(const Placement& placement, int qm, std::ar
   auto* table = reinterpret_cast<std::int16_t*>(equaliser + 1);
   for (std::size_t at = 0; at < channel.size(); ++at) {
     const auto fields = scaling.fields(channel[at]);
-    for (int field = 0; field < Equaliser::kFields; ++field) table[field * channel.size() + at] = fields[field];
+    for (int field = 0; field < Equaliser::kFields; ++field)
+      table[field * channel.size() + at] = fields[field];
   }
   return *equaliser;
 }

@@ -12,7 +12,9 @@ HWY_BEFORE_NAMESPACE();
 namespace ranpool::nr::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
-const std::uint8_t* as_bytes(const std::uint64_t* words) { return reinterpret_cast<const std::uint8_t*>(words); }
+const std::uint8_t* as_bytes(const std::uint64_t* words) {
+  return reinterpret_cast<const std::uint8_t*>(words);
+}
 
 /// Scrambles in place, and turns the Gray code of TS 38.211 5.1 into the bits of a Point's fields.
 template <int Qm>

@@ -80,12 +80,15 @@ class WaveformAir final : public ru::WaveformFrontEnd {
     ofdm_.clear_grid();
     for (const ru::UplinkSection& section : sections) {
       const phy::Allocation& allocation = section.allocation;
-      ofdm_.write_samples(allocation.first_prb,
-                          uplink.arrive_clean(seed_, allocation, devices_.transmission(allocation), kNoiseFloor));
+      ofdm_.write_samples(
+          allocation.first_prb,
+          uplink.arrive_clean(seed_, allocation, devices_.transmission(allocation), kNoiseFloor));
     }
     ofdm_.modulate(waveform);
-    const auto noise = uplink.noise({kNoiseFloor, noise_seed(seed_, sections[0].allocation)}, waveform.size());
-    for (std::size_t at = 0; at < waveform.size(); ++at) waveform[at] += nr::Complex(noise[at].i, noise[at].q);
+    const auto noise =
+        uplink.noise({kNoiseFloor, noise_seed(seed_, sections[0].allocation)}, waveform.size());
+    for (std::size_t at = 0; at < waveform.size(); ++at)
+      waveform[at] += nr::Complex(noise[at].i, noise[at].q);
   }
 
   void transmit(CarrierId carrier, Slot slot, DownlinkSections sections,

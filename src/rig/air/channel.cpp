@@ -4,9 +4,9 @@
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "rig/air/channel.cpp"
+#include <hwy/contrib/math/math-inl.h>
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
-#include <hwy/contrib/math/math-inl.h>
 
 HWY_BEFORE_NAMESPACE();
 namespace ranpool::rig::HWY_NAMESPACE {
@@ -39,8 +39,8 @@ class Gaussian {
     const auto uniform = hn::ConvertTo(d, steps) * hn::Set(d, 0x1p-31F);
     const auto radius = hn::Sqrt(hn::Abs(hn::Log(d, uniform))) * hn::Set(d, noise_.rms);
     // An angle on the right half of the circle, and the lowest bit to choose the half.
-    const auto angle = hn::ConvertTo(d, hn::BitCast(Integers(), angular)) *
-                       hn::Set(d, std::numbers::pi_v<float> * 0x1p-32F);
+    const auto angle =
+        hn::ConvertTo(d, hn::BitCast(Integers(), angular)) * hn::Set(d, std::numbers::pi_v<float> * 0x1p-32F);
     const auto sine = hn::Sin(d, angle);
     const auto cosine = hn::Sqrt(hn::Abs(hn::NegMulAdd(sine, sine, hn::Set(d, 1))));
     return {(radius * cosine) ^ hn::BitCast(d, hn::ShiftLeft<31>(angular)), radius * sine};
@@ -73,8 +73,8 @@ void propagate(std::span<const nr::Point> grid, int qm, nr::Complex gain, Noise 
   // In order, so that each run overwrites what the last one's final vector spilled.
   for (const nr::SymbolRun& run : nr::kSymbolRuns) {
     const int bits = run.pilots ? 1 : qm / 2;
-    const auto unit = run.pilots ? hn::OddEven(hn::Zero(d), hn::Set(d, nr::kPilotLevel))
-                                 : hn::Set(d, nr::unit_level(qm));
+    const auto unit =
+        run.pilots ? hn::OddEven(hn::Zero(d), hn::Set(d, nr::kPilotLevel)) : hn::Set(d, nr::unit_level(qm));
     const auto re = unit * hn::Set(d, gain.real());
     const auto im = unit * hn::Set(d, gain.imag());
     const auto level = [&](hn::Vec<Words> points, int top) HWY_ATTR {
@@ -87,15 +87,17 @@ void propagate(std::span<const nr::Point> grid, int qm, nr::Complex gain, Noise 
       const auto i = level(points, 2 * bits);
       const auto q = level(points, bits);
       const ComplexVector added = gaussian.at(at);
-      store_samples({hn::MulAdd(i, re, hn::NegMulAdd(q, im, added.re)), hn::MulAdd(i, im, hn::MulAdd(q, re, added.im))},
-                    out + at);
+      store_samples(
+          {hn::MulAdd(i, re, hn::NegMulAdd(q, im, added.re)), hn::MulAdd(i, im, hn::MulAdd(q, re, added.im))},
+          out + at);
     }
   }
 }
 
 void hiss(Noise noise, std::span<nr::Iq> out) {
   const Gaussian gaussian(noise);
-  for (std::size_t at = 0; at < out.size(); at += hn::Lanes(Floats())) store_samples(gaussian.at(at), &out[at]);
+  for (std::size_t at = 0; at < out.size(); at += hn::Lanes(Floats()))
+    store_samples(gaussian.at(at), &out[at]);
 }
 
 }  // namespace ranpool::rig::HWY_NAMESPACE
@@ -107,7 +109,8 @@ namespace ranpool::rig {
 HWY_EXPORT(propagate);
 HWY_EXPORT(hiss);
 
-void pass_through_channel(std::span<const nr::Point> grid, int qm, nr::Complex gain, Noise noise, nr::Iq* out) {
+void pass_through_channel(std::span<const nr::Point> grid, int qm, nr::Complex gain, Noise noise,
+                          nr::Iq* out) {
   HWY_DYNAMIC_DISPATCH(propagate)(grid, qm, gain, noise, out);
 }
 

@@ -15,7 +15,8 @@ struct Noise {
 };
 
 /// One allocation's 14 symbols as they arrive. `gain` is the amplitude and phase of data.
-void pass_through_channel(std::span<const nr::Point> grid, int qm, nr::Complex gain, Noise noise, nr::Iq* out);
+void pass_through_channel(std::span<const nr::Point> grid, int qm, nr::Complex gain, Noise noise,
+                          nr::Iq* out);
 
 /// Noise alone.
 void fill_with_noise(Noise noise, std::span<nr::Iq> out);

@@ -49,7 +49,8 @@ std::span<const nr::Iq> Uplink::arrive(std::uint64_t seed, const phy::Allocation
   const Path path = path_of(seed, allocation.user);
   const float ratio = amplitude_ratio(sent.snr_db);
   const float rms = std::min(path.amplitude / ratio, kCeiling);
-  return send(allocation, sent.block, std::polar(rms * ratio, path.phase), {rms, noise_seed(seed, allocation)});
+  return send(allocation, sent.block, std::polar(rms * ratio, path.phase),
+              {rms, noise_seed(seed, allocation)});
 }
 
 std::span<const nr::Iq> Uplink::arrive_clean(std::uint64_t seed, const phy::Allocation& allocation,
@@ -68,8 +69,8 @@ std::span<const nr::Iq> Uplink::send(const phy::Allocation& allocation, Bytes bl
                                      Noise added) {
   const std::size_t count = nr::grid_elements(allocation.prbs);
   if (block.empty()) return noise(added, count);
-  pass_through_channel(transmitter_.map(allocation, block), phy::shape(allocation.prbs, allocation.mcs).qm, gain,
-                       added, samples_.data());
+  pass_through_channel(transmitter_.map(allocation, block), phy::shape(allocation.prbs, allocation.mcs).qm,
+                       gain, added, samples_.data());
   return std::span(samples_).first(count);
 }
 

@@ -21,8 +21,8 @@ class Uplink {
   std::span<const nr::Iq> arrive(std::uint64_t seed, const phy::Allocation& allocation, Transmission sent);
 
   /// The user's own phase and no noise, at the power that makes this attempt's SNR over `noise_rms`.
-  std::span<const nr::Iq> arrive_clean(std::uint64_t seed, const phy::Allocation& allocation, Transmission sent,
-                                       float noise_rms);
+  std::span<const nr::Iq> arrive_clean(std::uint64_t seed, const phy::Allocation& allocation,
+                                       Transmission sent, float noise_rms);
 
   /// Up to a whole slot's waveform.
   std::span<const nr::Iq> noise(Noise noise, std::size_t count);

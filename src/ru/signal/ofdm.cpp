@@ -82,7 +82,9 @@ void Ofdm::read_samples(int first_prb, std::span<nr::Iq> samples) {
   const std::size_t count = samples.size() / nr::kGridSymbols;
   for (int symbol = 0; symbol < nr::kGridSymbols; ++symbol) {
     std::ranges::transform(std::span(grid(first_prb) + symbol * stride(), count), &samples[symbol * count],
-                           [](nr::Complex value) { return nr::Iq{to_sample(value.real()), to_sample(value.imag())}; });
+                           [](nr::Complex value) {
+                             return nr::Iq{to_sample(value.real()), to_sample(value.imag())};
+                           });
   }
 }
 

@@ -12,7 +12,8 @@ namespace {
 
 class SubcarrierRadio final : public Radio {
  public:
-  explicit SubcarrierRadio(std::unique_ptr<SubcarrierFrontEnd> front_end) : front_end_(std::move(front_end)) {}
+  explicit SubcarrierRadio(std::unique_ptr<SubcarrierFrontEnd> front_end)
+      : front_end_(std::move(front_end)) {}
 
   void receive(std::span<const UplinkSection> sections) override {
     for (const UplinkSection& section : sections) {

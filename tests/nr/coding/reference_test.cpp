@@ -8,6 +8,7 @@
 
 #include "nr/coding/block_codec.h"
 #include "support/every_target.h"
+#include "support/shake128.h"
 
 namespace ranpool::nr {
 namespace {
@@ -18,15 +19,6 @@ std::vector<nlohmann::json> reference_cases() {
   for (std::string line; std::getline(file, line);) cases.push_back(nlohmann::json::parse(line));
   EXPECT_EQ(cases.size(), 300);
   return cases;
-}
-
-std::vector<std::uint8_t> shake128(const std::string& text, std::size_t bytes) {
-  const std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
-  std::vector<std::uint8_t> out(bytes);
-  EVP_DigestInit(context.get(), EVP_shake128());
-  EVP_DigestUpdate(context.get(), text.data(), text.size());
-  EVP_DigestFinalXOF(context.get(), out.data(), out.size());
-  return out;
 }
 
 std::string sha256(Bytes data) {

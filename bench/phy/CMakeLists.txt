@@ -1,0 +1,1 @@
+ranpool_benchmark(phy ranpool::air)

@@ -1,0 +1,167 @@
+// Measures the real physical layer: against the reference link curve, and for src/phy/measured.inc.
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <chrono>
+#include <numeric>
+#include <random>
+#include <thread>
+
+#include "nr/simd/vector_target.h"
+#include "phy/tables.h"
+#include "support/phy_link.h"
+#include "support/reference_curve.h"
+
+namespace ranpool {
+namespace {
+
+struct Options {
+  std::uint64_t seed = 1;
+  int threads = 4;
+  int blocks = 3000;
+  int width = 0;
+};
+
+/// Standard deviations from the median to the last tenth of a normal distribution.
+constexpr double kTenthSigmas = 1.2816;
+constexpr double kToleranceDb = 0.2;
+
+/// Runs `work(link, index)` for every index, each with a seed of its own.
+template <class Work>
+void for_each_point(const Options& options, std::size_t count, Work work) {
+  std::atomic<std::size_t> next = 0;
+  std::vector<std::jthread> threads(options.threads);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (std::size_t index = next++; index < count; index = next++) {
+        PhyLink link({.phy = {}, .seed = mix(options.seed, index)});
+        work(link, index);
+      }
+    });
+  }
+}
+
+/// A staircase whose steps up and down balance where this share fails (Robbins and Monro).
+double snr_for(PhyLink& link, const Options& options, int prbs, int mcs, double share) {
+  constexpr int kSettling = 300;
+  // Long blocks have steep curves, so they need fewer trials and smaller steps.
+  const int trials = static_cast<int>(options.blocks / std::cbrt(prbs));
+  const double step = 0.15 / std::sqrt(prbs);
+  double snr_db = phy::waterfall(mcs, prbs).half_db;
+  double sum = 0;
+  for (int trial = -kSettling; trial < trials; ++trial) {
+    const bool failed = !link.first_try_delivers(prbs, mcs, snr_db, options.width);
+    snr_db += ((failed ? 1 : 0) - share) * (trial < 0 ? step - 0.3 * trial / kSettling : step);
+    if (trial >= 0) sum += snr_db;
+  }
+  return sum / trials;
+}
+
+int compare_with_reference(const Options& options) {
+  const std::vector<ReferencePoint> points = reference_curve();
+  std::vector<double> ours(points.size());
+  for_each_point(options, points.size(), [&](PhyLink& link, std::size_t at) {
+    ours[at] = snr_for(link, options, points[at].prbs, points[at].mcs, 0.1);
+  });
+  fmt::print("mcs,prbs,reference_db,ours_db,loss_db\n");
+  double worst = -100;
+  for (std::size_t at = 0; at < points.size(); ++at) {
+    const double loss = ours[at] - points[at].snr_db;
+    fmt::print("{},{},{:.2f},{:.2f},{:+.2f}\n", points[at].mcs, points[at].prbs, points[at].snr_db, ours[at],
+               loss);
+    worst = std::max(worst, loss);
+  }
+  fmt::print(stderr, "worst loss {:+.2f} dB\n", worst);
+  return worst <= kToleranceDb ? 0 : 1;
+}
+
+/// The mean time of `timed` after `untimed`, without the slowest twentieth, which the host interrupted.
+template <class Untimed, class Timed>
+float mean_nanos(int trials, Untimed untimed, Timed timed) {
+  std::vector<double> times;
+  while (std::ssize(times) < trials) {
+    untimed();
+    const auto start = std::chrono::steady_clock::now();
+    const bool counts = timed();
+    const std::chrono::duration<double, std::nano> taken = std::chrono::steady_clock::now() - start;
+    if (counts) times.push_back(taken.count());
+  }
+  std::ranges::sort(times);
+  times.resize(times.size() * 19 / 20);
+  return static_cast<float>(std::reduce(times.begin(), times.end()) / times.size());
+}
+
+phy::Measurement measure(PhyLink& link, const Options& options, int prbs, int mcs) {
+  const double half = snr_for(link, options, prbs, mcs, 0.5);
+  const double sigma = std::max(0.02, (snr_for(link, options, prbs, mcs, 0.1) - half) / kTenthSigmas);
+  phy::Measurement row{.waterfall = {static_cast<float>(half), static_cast<float>(sigma)}};
+
+  // Times are taken where a MAC works: the SNR varies by 1 dB, about a mean at which a tenth fail.
+  std::normal_distribution<double> usual(half + kTenthSigmas * std::hypot(sigma, 1), 1);
+  const auto send_below = [&](double limit_db) {
+    return [&, limit_db] {
+      double snr_db = usual(link.random());
+      while (snr_db > limit_db) snr_db = usual(link.random());
+      link.start(prbs, mcs);
+      link.send(snr_db, options.width);
+    };
+  };
+  const int trials = std::max(40, options.blocks / 4 / prbs);
+  std::vector<std::uint8_t> out(phy::shape(prbs, mcs).coded_bits);
+  row.demodulate = mean_nanos(trials, send_below(100),
+                              [&] { return link.phy().soft_bits(link.decoding().receptions[0], out) >= 0; });
+  row.pass = mean_nanos(trials, send_below(100), [&] { return link.decode(); }) - row.demodulate;
+  row.fail = mean_nanos(trials, send_below(half), [&] { return !link.decode(); }) - row.demodulate;
+  row.encode = mean_nanos(
+      trials, [&] { link.start(prbs, mcs); },
+      [&] { return link.phy().encode(link.allocation(), link.block(), out) >= 0; });
+  return row;
+}
+
+int print_tables(const Options& options) {
+  constexpr std::size_t kColumns = phy::kMeasuredPrbs.size();
+  std::vector<phy::Measurement> rows((phy::kMaxMcs + 1) * kColumns);
+  for_each_point(options, rows.size(), [&](PhyLink& link, std::size_t at) {
+    rows[at] = measure(link, options, phy::kMeasuredPrbs[at % kColumns], at / kColumns);
+  });
+  fmt::print("// Written by `bench_phy_tables tables` on {}. Each row is a phy::Measurement.\n",
+             nr::vector_target());
+  for (std::size_t at = 0; at < rows.size(); ++at) {
+    const phy::Measurement& row = rows[at];
+    fmt::print("{{{{{:.2f}, {:.2f}}}, {:.0f}, {:.0f}, {:.0f}, {:.0f}}},  // MCS {}, PRBs {}\n",
+               row.waterfall.half_db, row.waterfall.sigma_db, row.demodulate, row.pass, row.fail, row.encode,
+               at / kColumns, phy::kMeasuredPrbs[at % kColumns]);
+  }
+  return 0;
+}
+
+int run(int argc, char** argv) {
+  Options options;
+  CLI::App app("Measures the real physical layer.");
+  app.footer("Example: bench_phy_tables tables > src/phy/measured.inc");
+  app.add_option("--seed", options.seed);
+  app.add_option("--threads", options.threads)->check(CLI::Range(1, 256));
+  app.add_option("--blocks", options.blocks, "trials a point at 1 PRB")->check(CLI::Range(100, 10'000'000));
+  app.add_option("--width", options.width, "fixed compression width; adaptive without")
+      ->check(CLI::Range(2, 16));
+  app.require_subcommand(1)->fallthrough();
+  const CLI::App* curve =
+      app.add_subcommand("curve", "the loss against OCUDU's receiver; exits 1 over 0.2 dB");
+  app.add_subcommand("tables", "the error and cost tables");
+  CLI11_PARSE(app, argc, argv);
+  return curve->parsed() ? compare_with_reference(options) : print_tables(options);
+}
+
+}  // namespace
+}  // namespace ranpool
+
+int main(int argc, char** argv) {
+  try {
+    return ranpool::run(argc, argv);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "%s\n", error.what());
+    return 3;
+  }
+}

@@ -1,0 +1,169 @@
+// What phy.h promises, of each kind of physical layer.
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "phy/carried.h"
+#include "phy/link_curve.h"
+#include "support/phy_link.h"
+
+namespace ranpool::phy {
+namespace {
+
+struct Kind {
+  const char* name;
+  Config config;
+};
+void PrintTo(const Kind& kind, std::ostream* out) { *out << kind.name; }
+
+class EveryKind : public testing::TestWithParam<Kind> {
+ protected:
+  double edge_db(int prbs, int mcs) const { return waterfall(mcs, prbs).half_db; }
+  PhyLink link{{.phy = GetParam().config}};
+};
+
+INSTANTIATE_TEST_SUITE_P(Phy, EveryKind,
+                         testing::Values(Kind{"ldpc", {}},
+                                         Kind{"tunable", {.kind = Config::Kind::kTunable, .us_per_block = 1}},
+                                         Kind{"modelled", {.modelled = true}}),
+                         testing::PrintToStringParamName());
+
+TEST_P(EveryKind, AStrongSignalPassesAndAWeakOneFails) {
+  for (int mcs = 0; mcs <= kMaxMcs; ++mcs) {
+    for (const int prbs : {1, 3, 5 + mcs * 3, 273}) {
+      EXPECT_TRUE(link.first_try_delivers(prbs, mcs, edge_db(prbs, mcs) + 5)) << mcs << ", " << prbs;
+      EXPECT_GT(link.cost(), 0);
+      EXPECT_FALSE(link.first_try_delivers(prbs, mcs, edge_db(prbs, mcs) - 7)) << mcs << ", " << prbs;
+    }
+  }
+}
+
+TEST_P(EveryKind, ErrorsFollowTheTable) {
+  for (const int mcs : {2, 9, 16, 25}) {
+    int failed = 0;
+    for (int block = 0; block < 300; ++block) failed += !link.first_try_delivers(3, mcs, edge_db(3, mcs));
+    EXPECT_NEAR(failed, 150, 60) << mcs;
+  }
+}
+
+TEST_P(EveryKind, EveryWidthCarriesABlock) {
+  for (int width = kMinCarryingWidth; width <= 16; ++width) {
+    EXPECT_TRUE(link.first_try_delivers(7, width < 9 ? 2 : 27, 35, width)) << width;
+  }
+  EXPECT_TRUE(link.first_try_delivers(7, 0, 20, 2));
+  EXPECT_FALSE(link.first_try_delivers(7, 27, 40, 2));
+}
+
+TEST_P(EveryKind, OnlyTheAttemptsHeldAreCombined) {
+  for (const bool soft_bits : {false, true}) {
+    for (const int mcs : {1, 8, 17, 26}) {
+      link.start(40, mcs);
+      link.send(edge_db(40, mcs) - 2);
+      EXPECT_FALSE(link.decode());
+      if (soft_bits) link.keep_soft_bits();
+      link.send(edge_db(40, mcs) - 2, 9);
+      EXPECT_TRUE(link.delivers()) << mcs;
+
+      link.decoding().receptions[0] = link.decoding().receptions[1];
+      link.decoding().reception_count = 1;
+      EXPECT_FALSE(link.decode()) << mcs;
+    }
+  }
+}
+
+TEST_P(EveryKind, FourWeakAttemptsAddUp) {
+  link.start(30, 3);
+  for (int attempt = 0; attempt < kMaxTransmissions; ++attempt) link.send(edge_db(30, 3) - 4.5);
+  EXPECT_TRUE(link.delivers());
+}
+
+TEST_P(EveryKind, ResumingSkipsTheCodeBlocksThatPassed) {
+  link.start(100, 20);
+  const MutableBytes first = link.send(30);
+  link.phy().prepare(link.decoding());
+  for (int code_block = 1; code_block < shape(100, 20).code_blocks; ++code_block) {
+    link.phy().decode(link.decoding(), code_block);
+  }
+  EXPECT_FALSE(link.phy().finish(link.decoding()));
+
+  link.decoding().resume = true;
+  EXPECT_TRUE(link.delivers());
+  std::ranges::fill(first, 0);
+  EXPECT_TRUE(link.delivers());
+  EXPECT_EQ(link.cost(), 0);
+  link.decoding().resume = false;
+  EXPECT_FALSE(link.decode());
+}
+
+TEST_P(EveryKind, SilenceNeverPasses) {
+  for (int mcs = 0; mcs <= kMaxMcs; ++mcs) {
+    for (const int prbs : {1, 2, 30}) {
+      link.start(prbs, mcs);
+      std::ranges::fill(link.send(30), 0);
+      EXPECT_FALSE(link.decode());
+      link.keep_soft_bits();
+      EXPECT_FALSE(link.decode());
+
+      link.start(prbs, mcs);
+      link.block().clear();  // the device says nothing, and the radio hears noise
+      link.send(10);
+      EXPECT_FALSE(link.decode());
+    }
+  }
+}
+
+TEST_P(EveryKind, GarbageIsSafeAndFails) {
+  for (int trial = 0; trial < 300; ++trial) {
+    link.start(trial == 0 ? kMaxPrbs : 1 + trial % 23, trial % (kMaxMcs + 1));
+    for (int attempt = 0; attempt <= trial % kMaxTransmissions; ++attempt) {
+      const MutableBytes samples = link.send(30, 2 + link.random()() % 15);
+      history::fill_payload(link.random()(), samples);
+      if (trial % 5 == 0) std::ranges::fill(samples, samples[0]);
+    }
+    EXPECT_FALSE(link.decode());
+  }
+}
+
+TEST_P(EveryKind, AnotherUsersSamplesFail) {
+  link.start(20, 10);
+  link.send(30);
+  ++link.decoding().receptions[0].allocation.user;
+  EXPECT_FALSE(link.decode());
+}
+
+TEST_P(EveryKind, TwoServersAgree) {
+  const auto other = make_phy(GetParam().config);
+  for (int block = 0; block < 50; ++block) {
+    const bool passed = link.first_try_delivers(4, 12, edge_db(4, 12));
+    Nanos cost = other->prepare(link.decoding());
+    cost += other->decode(link.decoding(), 0);
+    EXPECT_EQ(other->finish(link.decoding()), passed);
+    EXPECT_EQ(cost, link.cost());
+  }
+}
+
+TEST_P(EveryKind, AnEncodingDependsOnEveryByteAndOnTheAllocation) {
+  link.start(2, 13);
+  const auto encode = [&](const Allocation& allocation, std::uint8_t filler = 0) {
+    std::vector<std::uint8_t> out(downlink_bytes(2, 6), filler);
+    EXPECT_GT(link.phy().encode(allocation, link.block(), out), 0);
+    return out;
+  };
+  std::set<std::vector<std::uint8_t>> seen{encode(link.allocation())};
+  EXPECT_TRUE(seen.contains(encode(link.allocation(), 0xFF)));
+  for (std::uint8_t& byte : link.block()) {
+    byte ^= 1;
+    EXPECT_TRUE(seen.insert(encode(link.allocation())).second);
+  }
+  Allocation moved = link.allocation();
+  ++moved.slot;
+  EXPECT_TRUE(seen.insert(encode(moved)).second);
+  ++moved.carrier;
+  EXPECT_TRUE(seen.insert(encode(moved)).second);
+  ++moved.user;
+  EXPECT_TRUE(seen.insert(encode(moved)).second);
+}
+
+}  // namespace
+}  // namespace ranpool::phy

@@ -1,0 +1,65 @@
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <ctime>
+
+#include "phy/carried.h"
+#include "support/phy_link.h"
+
+namespace ranpool::phy {
+namespace {
+
+constexpr Config kTunable{.kind = Config::Kind::kTunable, .us_per_block = 100, .spread = 0.3};
+
+TEST(Tunable, EveryBlockFitsFromTheStatedWidth) {
+  PhyLink link({.phy = {.modelled = true}});
+  for (int prbs = 1; prbs <= kMaxPrbs; ++prbs) {
+    EXPECT_TRUE(link.first_try_delivers(prbs, kMaxMcs, 40, kMinCarryingWidth)) << prbs;
+  }
+}
+
+TEST(Tunable, CostIsProRataWithAFloorOfATenth) {
+  EXPECT_EQ(expected_decode_cost(kTunable, 1, 0), micros(10));
+  EXPECT_NEAR(expected_decode_cost(kTunable, 273, 27), micros(100) * shape(273, 27).bytes * 8 / 8448,
+              micros(20));
+}
+
+TEST(Tunable, CostsAreLogNormalAboutTheMean) {
+  Config config = kTunable;
+  config.modelled = true;
+  PhyLink link({.phy = config});
+  constexpr int kBlocks = 4000;
+  double sum = 0;
+  double squared_logs = 0;
+  for (int block = 0; block < kBlocks; ++block) {
+    link.first_try_delivers(4, 20, 30);
+    const double ratio = static_cast<double>(link.cost()) / expected_decode_cost(config, 4, 20);
+    sum += ratio;
+    squared_logs += std::pow(std::log(ratio), 2);
+  }
+  EXPECT_NEAR(sum / kBlocks, 1, 0.02);
+  EXPECT_NEAR(std::sqrt(squared_logs / kBlocks), config.spread, 0.02);
+}
+
+TEST(Tunable, SpendsTheTimeThatItCharges) {
+  PhyLink link({.phy = kTunable});
+  const std::clock_t start = std::clock();
+  double charged = 0;
+  for (int block = 0; block < 20; ++block) {
+    ASSERT_TRUE(link.first_try_delivers(273, 27, 40));
+    charged += link.cost() / 1e9;
+  }
+  const double spent = static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
+  EXPECT_GT(spent, charged / 2);
+  EXPECT_LT(spent, charged * 2);
+}
+
+TEST(Tunable, OneDamagedByteFailsTheBlock) {
+  PhyLink link({.phy = kTunable});
+  link.start(2, 10);
+  link.send(30)[40] ^= 4;
+  EXPECT_FALSE(link.decode());
+}
+
+}  // namespace
+}  // namespace ranpool::phy

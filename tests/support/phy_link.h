@@ -1,0 +1,117 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <vector>
+
+#include "base/random.h"
+#include "history/digest.h"
+#include "rig/air/air.h"
+
+namespace ranpool {
+
+/// One device, its radio unit and a server's physical layer, with one block at a time between them.
+class PhyLink final : public rig::Devices {
+ public:
+  explicit PhyLink(const rig::AirConfig& config = {})
+      : random_(config.seed), radio_(rig::make_radio(config, *this)), phy_(phy::make_phy(config.phy)) {}
+
+  /// Starts a fresh block, from a new user at a new place.
+  void start(int prbs, int mcs) {
+    allocation_ = {.slot = allocation_.slot,
+                   .carrier = static_cast<CarrierId>(random_() % 960),
+                   .user = static_cast<UserId>(random_() % 61440),
+                   .first_prb = static_cast<std::uint16_t>(random_() % (phy::kMaxPrbs + 1 - prbs)),
+                   .prbs = static_cast<std::uint16_t>(prbs),
+                   .mcs = static_cast<std::uint8_t>(mcs)};
+    block_.resize(phy::shape(prbs, mcs).bytes);
+    history::fill_payload(random_(), block_);
+    decoding_ = {.progress = garbage(progress_, phy::progress_bytes(prbs, mcs)),
+                 .scratch = garbage(scratch_, phy::scratch_bytes(prbs, phy::kMaxTransmissions))};
+  }
+
+  /// Adds the next transmission to the decoding, and returns its samples. Width 0 is adaptive.
+  MutableBytes send(double snr_db, int width = 0) {
+    if (width == 0) width = phy::adaptive_width(allocation_.mcs);
+    snr_db_ = snr_db;
+    ++allocation_.slot;
+    allocation_.transmission = decoding_.reception_count;
+    const MutableBytes samples = hold(phy::bfp_prb_bytes(width) * allocation_.prbs * kSymbolsPerSlot);
+    const ru::UplinkSection section{allocation_, width, samples};
+    radio_->receive({&section, 1});
+    decoding_.receptions[decoding_.reception_count++] = {allocation_, static_cast<std::uint8_t>(width),
+                                                         samples.data()};
+    return samples;
+  }
+
+  /// Replaces the last transmission's samples with its soft bits.
+  void keep_soft_bits() {
+    phy::Reception& reception = decoding_.receptions[decoding_.reception_count - 1];
+    std::vector<std::uint8_t> soft(phy::shape(allocation_.prbs, allocation_.mcs).coded_bits);
+    phy_->soft_bits(reception, soft);
+    soft.resize(soft.size() + phy::kReadPadding);
+    reception.width = phy::Reception::kSoftBits;
+    reception.data = soft.data();
+    held_[decoding_.reception_count - 1] = std::move(soft);
+  }
+
+  /// Whether the CRCs passed. `cost()` is then what the calls charged.
+  bool decode() {
+    cost_ = phy_->prepare(decoding_);
+    for (int left = phy::shape(allocation_.prbs, allocation_.mcs).code_blocks; left > 0; --left) {
+      cost_ += phy_->decode(decoding_, left - 1);
+    }
+    return phy_->finish(decoding_);
+  }
+  bool intact() const { return std::equal(block_.begin(), block_.end(), decoding_.progress); }
+  bool delivers() { return decode() && intact(); }
+
+  bool first_try_delivers(int prbs, int mcs, double snr_db, int width = 0) {
+    start(prbs, mcs);
+    send(snr_db, width);
+    return delivers();
+  }
+
+  Nanos cost() const { return cost_; }
+  const phy::Allocation& allocation() const { return allocation_; }
+  std::vector<std::uint8_t>& block() { return block_; }
+  phy::Decoding& decoding() { return decoding_; }
+  phy::Phy& phy() { return *phy_; }
+  ru::Radio& radio() { return *radio_; }
+  Random& random() { return random_; }
+  std::uint64_t aired() const { return aired_; }
+
+  rig::Transmission transmission(const phy::Allocation& /*allocation*/) override { return {block_, snr_db_}; }
+  void on_aired(CarrierId /*carrier*/, Slot /*slot*/, std::uint64_t digest) override { aired_ = digest; }
+
+ private:
+  struct alignas(64) Line {
+    std::array<std::uint8_t, 64> bytes;
+  };
+
+  // Buffers are allocated afresh at their exact size, so that a sanitizer sees any overrun.
+  static std::uint8_t* garbage(std::vector<Line>& lines, std::size_t bytes) {
+    lines = std::vector<Line>((bytes + 63) / 64);
+    for (Line& line : lines) line.bytes.fill(0xA5);
+    return reinterpret_cast<std::uint8_t*>(lines.data());
+  }
+  MutableBytes hold(std::size_t bytes) {
+    held_[decoding_.reception_count] = std::vector<std::uint8_t>(bytes + phy::kReadPadding);
+    return std::span(held_[decoding_.reception_count]).first(bytes);
+  }
+
+  Random random_;
+  std::unique_ptr<ru::Radio> radio_;
+  std::unique_ptr<phy::Phy> phy_;
+  phy::Allocation allocation_;
+  std::vector<std::uint8_t> block_;
+  double snr_db_ = 0;
+  std::array<std::vector<std::uint8_t>, phy::kMaxTransmissions> held_;
+  std::vector<Line> progress_;
+  std::vector<Line> scratch_;
+  phy::Decoding decoding_;
+  Nanos cost_ = 0;
+  std::uint64_t aired_ = 0;
+};
+
+}  // namespace ranpool
