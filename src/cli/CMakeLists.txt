@@ -6,5 +6,6 @@ target_compile_definitions(ranpool PRIVATE RANPOOL_VERSION="${PROJECT_VERSION}")
 target_link_libraries(ranpool PRIVATE
   CLI11::CLI11
   ranpool::base
+  ranpool::report
   ranpool::nr_coding
 )

@@ -56,6 +56,10 @@ struct RunFacts {
   std::int64_t counter(node::Counter which) const;
 };
 
+std::string_view action_name(Event::Action action);
+/// Replaces a file.
+void write_text(const std::filesystem::path& file, std::string_view text);
+
 /// Writes RUN_DIR/scenario.yaml. Call it at the start, so that a run that is cut short can still be read.
 void write_scenario(const std::filesystem::path& run_dir, const Scenario& scenario);
 /// Writes RUN_DIR/run.json.
@@ -63,6 +67,8 @@ void write_run_facts(const std::filesystem::path& run_dir, const RunFacts& facts
 
 /// These throw InputError.
 Scenario read_scenario(const std::filesystem::path& run_dir);
+/// Nodes that were started by hand leave no run.json: that reads as a live run that is not known to have
+/// drained.
 RunFacts read_run_facts(const std::filesystem::path& run_dir);
 
 }  // namespace ranpool::rig

@@ -1,0 +1,65 @@
+#include "rig/check/downlink_check.h"
+
+#include <algorithm>
+
+namespace ranpool::rig {
+
+void DownlinkCheck::report(Slot slot, std::string_view what) {
+  findings_.of(Rule::kDownlink).add({slot_start(slot), carrier_, std::nullopt, slot, what, {}});
+}
+
+void DownlinkCheck::on(const history::Air& air, NodeId node) {
+  if (node.index() != run_.settings.site_of_carrier(carrier_))
+    return report(air.slot, "aired by another site");
+  if (aired_.empty() || air.slot > aired_.back().slot) return aired_.push_back({air.slot, air.digest});
+  const bool twice = std::ranges::binary_search(aired_, air.slot, {}, &Aired::slot);
+  report(air.slot, twice ? "aired twice" : "aired after a later slot");
+}
+
+void DownlinkCheck::on(const history::Submit& submit, NodeId /*node*/) {
+  if (!submission_.empty() && !continues(submission_.back(), submit)) finish_submission();
+  submission_.push_back(submit);
+}
+
+void DownlinkCheck::finish_submission() {
+  const Slot slot = submission_.front().slot;
+  auto aired = aired_.begin() + next_aired_;
+  if (aired == aired_.end() || aired->slot != slot)
+    aired = std::ranges::lower_bound(aired_, slot, {}, &Aired::slot);
+  if (aired == aired_.end() || aired->slot != slot) {
+    blank_.push_back(slot);
+  } else {
+    next_aired_ = aired - aired_.begin() + 1;
+    aired->submitted = true;
+    // An upper node whose clock went back over a restart may have submitted the slot twice. Either is right.
+    if (!aired->right && encoder_.digest(carrier_, submission_) == aired->digest) {
+      aired->right = true;
+      for (const history::Submit& block : submission_)
+        aired->bytes += phy::shape(block.prbs, block.mcs).bytes;
+    }
+  }
+  submission_.clear();
+}
+
+std::vector<Slot> DownlinkCheck::finish() {
+  if (!submission_.empty()) finish_submission();
+  Tally sums;
+  sums[Tally::kDownlinkSlots] = 1;
+  for (const Aired& aired : aired_) {
+    if (!aired.submitted) {
+      report(aired.slot, "aired, but nothing was submitted for it");
+      continue;
+    }
+    if (!aired.right) report(aired.slot, "aired with other bits than were submitted");
+    sums[Tally::kDownlinkBytes] = aired.bytes;
+    run_.count(findings_, carrier_, aired.slot, sums);
+  }
+  std::ranges::sort(blank_);
+  blank_.erase(std::unique(blank_.begin(), blank_.end()), blank_.end());
+  sums[Tally::kDownlinkBytes] = 0;
+  sums[Tally::kDownlinkBlank] = 1;
+  for (const Slot slot : blank_) run_.count(findings_, carrier_, slot, sums);
+  return std::move(blank_);
+}
+
+}  // namespace ranpool::rig

@@ -1,0 +1,86 @@
+#include "rig/check/event_lines.h"
+
+#include <fmt/compile.h>
+
+namespace ranpool::rig {
+namespace {
+
+constexpr std::array<std::string_view, 4> kEndNames = {"acked", "failed", "refused", "missed"};
+
+/// Rounds down, so that no two times change places.
+std::int64_t us(Nanos time) { return time / micros(1) - (time % micros(1) < 0 ? 1 : 0); }
+
+/// Several times as fast as a format's own padding.
+class Hex {
+ public:
+  explicit Hex(std::uint64_t value) {
+    for (auto digit = digits_.rbegin(); digit != digits_.rend(); ++digit, value >>= 4) {
+      *digit = "0123456789abcdef"[value & 15];
+    }
+  }
+  std::string_view text() const { return {digits_.data(), digits_.size()}; }
+
+ private:
+  std::array<char, 16> digits_{};
+};
+
+}  // namespace
+
+void EventLines::line(std::string_view event, const auto& format, const auto&... values) {
+  std::array<char, 512> text;  // the longest line, with every number at its limit, is under 400
+  char* end = fmt::format_to(text.data(), FMT_COMPILE(R"({{"ev":"{}","node":"{}",)"), event, node_);
+  end = fmt::format_to(end, format, values...);
+  *end++ = '}';
+  *end++ = '\n';
+  out_.append(text.data(), end - text.data());
+}
+
+void EventLines::add(const history::StoredAttempt& event) {
+  line("attempt",
+       FMT_COMPILE(R"("carrier":{},"slot":{},"user":{},"seq":{},"digest":"{}","end":"{}","t_us":{},)"
+                   R"("deadline_us":{},"prbs":{},"mcs":{},"transmission":{},"server":"{}")"),
+       settings_.carrier_of(event.user), event.slot, event.user, event.seq, Hex(event.digest).text(),
+       kEndNames[static_cast<std::size_t>(event.end)], us(event.t),
+       us(settings_.deadline_of(event.slot) - event.clock_offset), event.prbs, event.mcs, event.transmission,
+       event.server.name());
+}
+
+void EventLines::add(const history::Hold& event) {
+  const std::string life = life_ == 0 ? "" : fmt::format(FMT_COMPILE(R"("life":{},)"), life_);
+  line("hold", FMT_COMPILE(R"({}"user":{},"seq":{},"digest":"{}","t_us":{})"), life, event.user, event.seq,
+       Hex(event.digest).text(), us(event.t));
+}
+
+void EventLines::add(const history::Takeover& event) {
+  line("takeover", FMT_COMPILE(R"("slot":{},"user":{},"t_us":{})"), event.slot, event.user, us(event.t));
+}
+
+void EventLines::add(const history::Combine& event) {
+  line("combine", FMT_COMPILE(R"("slot":{},"user":{},"seq":{},"wanted":{},"held":{})"), event.slot,
+       event.user, event.seq, event.wanted, event.held);
+}
+
+void EventLines::add(const history::Deliver& event) {
+  line("deliver", FMT_COMPILE(R"("user":{},"seq":{},"digest":"{}","t_us":{})"), event.user, event.seq,
+       Hex(event.digest).text(), us(event.t));
+}
+
+namespace {
+constexpr auto kSlotFields = [] { return FMT_COMPILE(R"("carrier":{},"slot":{},"digest":"{}")"); };
+}
+
+void EventLines::add(const history::Air& event) {
+  line("air", kSlotFields(), event.carrier, event.slot, Hex(event.digest).text());
+}
+
+void EventLines::add_submission(CarrierId carrier, Slot slot, std::uint64_t digest) {
+  line("submit", kSlotFields(), carrier, slot, Hex(digest).text());
+}
+
+void EventLines::add(const history::Late& event) {
+  line("late", FMT_COMPILE(R"("from_us":{},"to_us":{})"), us(event.from), us(event.to));
+}
+
+void EventLines::add(const history::Start& event) { line("start", FMT_COMPILE(R"("life":{})"), event.life); }
+
+}  // namespace ranpool::rig

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "history/format.h"
+#include "protocol/settings.h"
+
+namespace ranpool::rig {
+
+/// Appends one node's events to a text, as JSON lines.
+class EventLines {
+ public:
+  /// A `life` of 0 is unknown, and left out.
+  EventLines(const protocol::Settings& settings, NodeId node, Life life, std::string& out)
+      : settings_(settings), node_(node.name()), life_(life), out_(out) {}
+
+  void add(const history::StoredAttempt& event);
+  void add(const history::Hold& event);
+  void add(const history::Takeover& event);
+  void add(const history::Combine& event);
+  void add(const history::Deliver& event);
+  void add(const history::Air& event);
+  void add(const history::Late& event);
+  void add(const history::Start& event);
+  /// A whole downlink slot, with the digest that it should have on the air.
+  void add_submission(CarrierId carrier, Slot slot, std::uint64_t digest);
+
+  void set_life(Life life) { life_ = life; }
+
+ private:
+  void line(std::string_view event, const auto& format, const auto&... values);
+
+  const protocol::Settings& settings_;
+  std::string node_;
+  Life life_;
+  std::string& out_;
+};
+
+}  // namespace ranpool::rig

@@ -1,0 +1,74 @@
+#include "rig/check/findings.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace ranpool::rig {
+namespace {
+
+void merge_each(auto& into, const auto& from) {
+  for (std::size_t i = 0; i < into.size(); ++i) into[i].merge(from[i]);
+}
+
+void add_each(auto& into, const auto& from) {
+  for (std::size_t i = 0; i < into.size(); ++i) into[i] += from[i];
+}
+
+bool earlier(const Violation& a, const Violation& b) {
+  return std::tie(a.t, a.carrier, a.block, a.what) < std::tie(b.t, b.carrier, b.block, b.what);
+}
+
+}  // namespace
+
+void Violations::keep(Violation violation) {
+  if (first_.size() == kKept) {
+    if (!earlier(violation, first_.back())) return;
+    first_.pop_back();
+  }
+  const auto place = std::upper_bound(first_.begin(), first_.end(), violation, earlier);
+  first_.insert(place, std::move(violation));
+}
+
+void Violations::add(Violation violation) {
+  ++count_;
+  keep(std::move(violation));
+}
+
+void Violations::merge(const Violations& other) {
+  count_ += other.count_;
+  for (const Violation& violation : other.first_) keep(violation);
+}
+
+void FailoverFindings::merge(const FailoverFindings& other) {
+  in_flight += other.in_flight;
+  on_time += other.on_time;
+  queued += other.queued;
+  never_queued += other.never_queued;
+  reassign = std::max(reassign, other.reassign);
+  soft_buffers += other.soft_buffers;
+  soft_buffers_kept += other.soft_buffers_kept;
+  soft_buffers_passed += other.soft_buffers_passed;
+  affected_carriers += other.affected_carriers;
+  blank_slots += other.blank_slots;
+  add_each(queued_by_step, other.queued_by_step);
+  add_each(verdicts_by_step, other.verdicts_by_step);
+}
+
+void Findings::merge(const Findings& other) {
+  merge_each(violations, other.violations);
+  blocks_behind_a_gap += other.blocks_behind_a_gap;
+  blocks_delivered += other.blocks_delivered;
+  delivered_bytes += other.delivered_bytes;
+  merge_each(timeline, other.timeline);
+  merge_each(surges, other.surges);
+  merge_each(bystanders, other.bystanders);
+  before_surges.merge(other.before_surges);
+  add_each(missed_slots, other.missed_slots);
+  merge_each(failovers, other.failovers);
+  latency.merge(other.latency);
+  release.merge(other.release);
+  delivery.merge(other.delivery);
+  merge_each(stages, other.stages);
+}
+
+}  // namespace ranpool::rig

@@ -1,0 +1,158 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "rig/check/histogram.h"
+
+/// What the checker finds. Each thread fills its own Findings, and merging them in any order gives one
+/// result.
+namespace ranpool::rig {
+
+/// Promises 1 to 4, and progress, which is not a promise. Promise 5 is a share, and has no single violation.
+enum class Rule : std::uint8_t { kOneOutcome, kTwoCopies, kInOrder, kDownlink, kProgress };
+inline constexpr std::array<std::string_view, 5> kRuleNames = {"one_outcome", "two_copies", "in_order",
+                                                               "downlink", "stuck_users"};
+
+struct BlockId {
+  UserId user = 0;
+  Seq seq = 0;
+  auto operator<=>(const BlockId&) const = default;
+};
+
+struct Violation {
+  Nanos t = 0;
+  CarrierId carrier = 0;
+  std::optional<BlockId> block;  ///< empty for a downlink slot
+  Slot slot = 0;                 ///< of a downlink slot
+  std::string_view what;
+  std::vector<std::string> events;  ///< all that was recorded of the block or slot, as JSON lines
+};
+
+/// Counts the violations of one rule, and keeps the earliest few.
+class Violations {
+ public:
+  static constexpr std::size_t kKept = 5;
+
+  void add(Violation violation);
+  void merge(const Violations& other);
+  std::uint64_t count() const { return count_; }
+  std::vector<Violation>& first() { return first_; }
+  const std::vector<Violation>& first() const { return first_; }
+
+ private:
+  void keep(Violation violation);
+
+  std::uint64_t count_ = 0;
+  std::vector<Violation> first_;
+};
+
+/// Why a slot was probably missed. The first that applies is blamed.
+enum class Cause : std::uint8_t {
+  kRig,
+  kSiteDown,
+  kClock,
+  kLink,
+  kServerDown,
+  kServerStall,
+  kNoGrant,
+  kPool
+};
+inline constexpr std::array<std::string_view, 8> kCauseNames = {
+    "rig", "site_down", "clock", "link", "server_down", "server_stall", "no_grant", "pool"};
+
+/// Sums over some carrier-slots.
+class Tally {
+ public:
+  enum Field : std::uint8_t {
+    kAcked,  // these four are in the order of history::End
+    kFailed,
+    kRefused,
+    kMissed,
+    kCodeBlocks,  ///< of admitted attempts
+    kPrbs,
+    kRefusedPrbs,
+    kMissedPrbs,
+    kFirstOfferPrbs,
+    kFirstTryPrbs,
+    kFirstTries,  ///< that were decoded in time, as are the second tries
+    kFirstTryFailures,
+    kSecondTries,
+    kSecondTrySuccesses,
+    kAdmittedBytes,
+    kAckedBytes,
+    kUsefulNanos,  ///< the cost table's time for the attempts that were decoded in time
+    kSlotsAdmitted,
+    kSlotsOnTime,
+    kSlotsRigLate,
+    kDownlinkSlots,
+    kDownlinkBlank,
+    kDownlinkBytes,  ///< that went on the air
+    kFields
+  };
+
+  std::uint64_t& operator[](Field field) { return sums_[field]; }
+  std::uint64_t operator[](Field field) const { return sums_[field]; }
+  std::uint64_t attempts() const { return sums_[kAcked] + sums_[kFailed] + sums_[kRefused] + sums_[kMissed]; }
+  void merge(const Tally& other) {
+    for (std::size_t i = 0; i < sums_.size(); ++i) sums_[i] += other.sums_[i];
+  }
+
+ private:
+  std::array<std::uint64_t, kFields> sums_{};
+};
+
+/// One server kill. Blocks in flight are code blocks; soft buffers are transport blocks.
+struct FailoverFindings {
+  /// The timeline's step, and its length in steps. The last step takes all that is later.
+  static constexpr Nanos kStep = micros(10);
+  static constexpr std::size_t kSteps = 300;
+
+  std::uint64_t in_flight = 0;
+  std::uint64_t on_time = 0;
+  std::uint64_t queued = 0;
+  std::uint64_t never_queued = 0;  ///< and with no verdict either
+  Nanos reassign = 0;
+  std::uint64_t soft_buffers = 0;
+  std::uint64_t soft_buffers_kept = 0;
+  std::uint64_t soft_buffers_passed = 0;  ///< the next decoding passed
+  std::uint64_t affected_carriers = 0;
+  std::uint64_t blank_slots = 0;
+  std::array<std::uint32_t, kSteps> queued_by_step{};
+  std::array<std::uint32_t, kSteps> verdicts_by_step{};
+
+  void merge(const FailoverFindings& other);
+};
+
+/// The parts of an acknowledged attempt's latency.
+enum class Stage : std::uint8_t { kSending, kDecoding, kCopying, kReturning };
+inline constexpr std::array<std::string_view, 4> kStageNames = {"send", "link_and_decode", "copy", "ack"};
+
+struct Findings {
+  std::array<Violations, kRuleNames.size()> violations;
+  std::uint64_t blocks_behind_a_gap = 0;  ///< acknowledged, and rightly not delivered since the user is stuck
+  std::uint64_t blocks_delivered = 0;
+  std::uint64_t delivered_bytes = 0;  ///< of blocks that were sent within the scenario's duration
+
+  std::vector<Tally> timeline;  ///< by RunContext::bin_of; the last is the drain
+  std::vector<Tally> surges;
+  std::vector<Tally> bystanders;  ///< by surge
+  Tally before_surges;
+  std::array<std::uint64_t, kCauseNames.size()> missed_slots{};
+  std::vector<FailoverFindings> failovers;
+
+  Histogram latency;
+  Histogram release;
+  Histogram delivery;
+  std::array<Histogram, kStageNames.size()> stages;
+
+  Violations& of(Rule rule) { return violations[static_cast<std::size_t>(rule)]; }
+  const Violations& of(Rule rule) const { return violations[static_cast<std::size_t>(rule)]; }
+  /// Both come from RunContext::no_findings.
+  void merge(const Findings& other);
+};
+
+}  // namespace ranpool::rig

@@ -1,0 +1,122 @@
+#include "rig/check/run_context.h"
+
+#include <algorithm>
+
+namespace ranpool::rig {
+namespace {
+
+using Action = Event::Action;
+
+constexpr Nanos kMaxBins = 400;
+/// How long after a crash, or a node's return, its effects are still blamed on it.
+constexpr Nanos kAftermath = millis(20);
+
+phy::Config phy_of(const Scenario& scenario, const RunFacts& facts) {
+  phy::Config config = scenario.settings.phy;
+  config.modelled = facts.phy_modelled;
+  return config;
+}
+
+bool stops(Action action) { return action == Action::kKill || action == Action::kPause; }
+
+bool near(Nanos moment, Nanos from, Nanos to) { return moment <= to && from <= moment + kAftermath; }
+
+}  // namespace
+
+RunContext::RunContext(const Scenario& run_scenario, const RunFacts& run_facts,
+                       const SortedHistory& run_history)
+    : scenario(run_scenario),
+      settings(run_scenario.settings),
+      facts(run_facts),
+      history(run_history),
+      phy(phy_of(run_scenario, run_facts)),
+      bin_width(((run_scenario.duration - 1) / (kMaxBins * FronthaulFacts::kInterval) + 1) *
+                FronthaulFacts::kInterval) {
+  for (const Fault& fault : facts.faults) {
+    if (fault.action != Action::kKill || fault.node.kind() != NodeKind::kServer) continue;
+    const std::map<Life, Nanos>& last_acts = history.notes(fault.node).last_acts;
+    const auto found = last_acts.find(fault.life);
+    const bool acted = found != last_acts.end() && found->second != kLongAgo;
+    kills.push_back({fault.node, fault.life, acted ? found->second : fault.start});
+  }
+  for (const Event& event : scenario.events) {
+    if (event.action != Action::kSurge) continue;
+    surges.emplace_back(event).end = std::min(event.end, scenario.duration);
+    first_surge = std::min(first_surge, event.start);
+  }
+}
+
+Findings RunContext::no_findings() const {
+  Findings findings;
+  findings.timeline.resize(bins() + 1);
+  findings.surges.resize(surges.size());
+  findings.bystanders.resize(surges.size());
+  findings.failovers.resize(kills.size());
+  return findings;
+}
+
+void RunContext::count(Findings& findings, CarrierId carrier, Slot slot, const Tally& sums) const {
+  const Nanos time = std::max<Nanos>(slot_start(slot), 0);
+  findings.timeline[time < scenario.duration ? time / bin_width : bins()].merge(sums);
+  if (surges.empty()) return;
+  if (time < first_surge) findings.before_surges.merge(sums);
+  for (std::size_t i = 0; i < surges.size(); ++i) {
+    if (!surges[i].active_at(time)) continue;
+    findings.surges[i].merge(sums);
+    if (!std::ranges::binary_search(surges[i].sites, settings.site_of_carrier(carrier))) {
+      findings.bystanders[i].merge(sums);
+    }
+  }
+}
+
+bool RunContext::link_troubled(Nanos from, Nanos to) const {
+  const std::vector<std::uint64_t>& dropped = facts.fronthaul.dropped_by_interval;
+  for (Nanos i = std::max<Nanos>(from, 0) / FronthaulFacts::kInterval;
+       i <= to / FronthaulFacts::kInterval && i < std::ssize(dropped); ++i) {
+    if (dropped[i] > 0) return true;
+  }
+  return std::ranges::any_of(scenario.events, [&](const Event& event) {
+    const bool hurts = event.action == Action::kImpair || event.action == Action::kPartition ||
+                       (stops(event.action) && event.node == NodeId::the_switch());
+    return hurts && event.start <= to && from <= event.end + kAftermath;
+  });
+}
+
+Cause RunContext::cause_of_miss(CarrierId carrier, Slot slot, NodeId server) const {
+  const NodeId site = NodeId::site(settings.site_of_carrier(carrier));
+  const Nanos from = slot_start(slot - settings.plan_lead_slots);
+  const Nanos to = settings.deadline_of(slot);
+  const auto late = [&](NodeId node) { return history.notes(node).late_during(from, to); };
+  const auto during = [&](const Fault& fault) { return fault.start <= to && from <= fault.end + kAftermath; };
+  const auto any_fault = [&](auto&& test) { return std::ranges::any_of(facts.faults, test); };
+
+  if (late(site) || late(NodeId::the_switch())) return Cause::kRig;
+  if (any_fault([&](const Fault& f) { return stops(f.action) && f.node == site && during(f); })) {
+    return Cause::kSiteDown;
+  }
+  if (any_fault([&](const Fault& f) {
+        const bool involved = f.node == site || f.node == server || !server;
+        return f.action == Action::kClock && involved && during(f);
+      })) {
+    return Cause::kClock;
+  }
+  if (link_troubled(from, to)) return Cause::kLink;
+  if (any_fault([&](const Fault& f) {
+        return f.action != Action::kClock && f.node.kind() == NodeKind::kServer &&
+               (near(f.start, from, to) || near(f.end, from, to));
+      })) {
+    return Cause::kServerDown;
+  }
+  if (!server) return Cause::kNoGrant;
+  return late(server) ? Cause::kServerStall : Cause::kPool;
+}
+
+bool excuses_lateness(const Scenario& scenario) {
+  return std::ranges::any_of(scenario.events, [](const Event& event) {
+    if (event.action == Action::kImpair) return event.loss > 0 || event.corrupt > 0 || event.misroute > 0;
+    if (stops(event.action)) return event.node && event.node.kind() != NodeKind::kServer;
+    return event.action == Action::kPartition;
+  });
+}
+
+}  // namespace ranpool::rig

@@ -1,0 +1,78 @@
+#include "rig/check/slot_count.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace ranpool::rig {
+
+using history::End;
+
+void SlotCount::on(const history::StoredAttempt& attempt, NodeId /*node*/) {
+  // A refusal is only early, and free, if no sample was sent.
+  const End end = attempt.end == End::kRefused && attempt.samples_sent != kNever ? End::kMissed : attempt.end;
+  outcomes_.push_back({attempt.slot, attempt.seq, attempt.user, attempt.server, attempt.prbs, end,
+                       attempt.mcs, attempt.transmission, attempt.first_offer, attempt.first_try});
+}
+
+void SlotCount::add(Tally& sums, const Outcome& outcome) const {
+  ++sums[static_cast<Tally::Field>(outcome.end)];
+  sums[Tally::kPrbs] += outcome.prbs;
+  if (outcome.first_offer) sums[Tally::kFirstOfferPrbs] += outcome.prbs;
+  if (outcome.first_try) sums[Tally::kFirstTryPrbs] += outcome.prbs;
+  if (outcome.end == End::kRefused) {
+    sums[Tally::kRefusedPrbs] += outcome.prbs;
+    return;
+  }
+  const phy::BlockShape& shape = phy::shape(outcome.prbs, outcome.mcs);
+  sums[Tally::kCodeBlocks] += shape.code_blocks;
+  sums[Tally::kAdmittedBytes] += shape.bytes;
+  if (outcome.end == End::kMissed) {
+    sums[Tally::kMissedPrbs] += outcome.prbs;
+    return;
+  }
+  const bool acked = outcome.end == End::kAcked;
+  if (acked) sums[Tally::kAckedBytes] += shape.bytes;
+  sums[Tally::kUsefulNanos] += phy::expected_decode_cost(run_.phy, outcome.prbs, outcome.mcs);
+  if (outcome.first_try) {
+    ++sums[Tally::kFirstTries];
+    if (!acked) ++sums[Tally::kFirstTryFailures];
+  } else if (outcome.transmission == 1) {
+    ++sums[Tally::kSecondTries];
+    if (acked) ++sums[Tally::kSecondTrySuccesses];
+  }
+}
+
+void SlotCount::finish_slot(std::span<const Outcome> outcomes) {
+  const Slot slot = outcomes.front().slot;
+  Tally sums;
+  for (std::size_t i = 0; i < outcomes.size(); ++i) {
+    add(sums, outcomes[i]);
+    if (i == 0 || outcomes[i].user != outcomes[i - 1].user) continue;
+    const BlockId id{outcomes[i].user, outcomes[i].seq};
+    findings_.of(Rule::kOneOutcome).add({slot_end(slot), carrier_, id, 0, "an attempt has two outcomes", {}});
+  }
+  const auto missed = std::ranges::find(outcomes, End::kMissed, &Outcome::end);
+  if (missed != outcomes.end()) {
+    const Cause cause = run_.cause_of_miss(carrier_, slot, missed->server);
+    ++findings_.missed_slots[static_cast<std::size_t>(cause)];
+    sums[Tally::kSlotsAdmitted] = 1;
+    sums[Tally::kSlotsRigLate] = cause == Cause::kRig ? 1 : 0;
+  } else if (sums[Tally::kRefused] < outcomes.size()) {
+    sums[Tally::kSlotsAdmitted] = sums[Tally::kSlotsOnTime] = 1;
+  }
+  run_.count(findings_, carrier_, slot, sums);
+}
+
+void SlotCount::finish() {
+  std::sort(outcomes_.begin(), outcomes_.end(), [](const Outcome& a, const Outcome& b) {
+    return std::tie(a.slot, a.user) < std::tie(b.slot, b.user);
+  });
+  for (auto first = outcomes_.begin(); first != outcomes_.end();) {
+    const auto last =
+        std::find_if(first, outcomes_.end(), [&](const Outcome& o) { return o.slot != first->slot; });
+    finish_slot({first, last});
+    first = last;
+  }
+}
+
+}  // namespace ranpool::rig

@@ -1,0 +1,148 @@
+#include "rig/check/sorted_history.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+#include "base/error.h"
+#include "rig/check/event_range.h"
+#include "rig/check/parallel.h"
+
+namespace ranpool::rig {
+namespace {
+
+constexpr std::size_t kChunkBytes = 60'000;
+
+template <typename Event, typename... Kinds>
+constexpr bool kIsOneOf = (std::is_same_v<Event, Kinds> || ...);
+
+template <typename Event>
+constexpr NodeKind recorded_by() {
+  if (kIsOneOf<Event, history::StoredAttempt, history::Air>) return NodeKind::kSite;
+  return kIsOneOf<Event, history::Deliver, history::Submit> ? NodeKind::kUpper : NodeKind::kServer;
+}
+
+std::vector<history::Late> without_overlap(std::vector<history::Late> spans) {
+  std::ranges::sort(spans, {}, &history::Late::from);
+  std::vector<history::Late> merged;
+  for (const history::Late& span : spans) {
+    if (merged.empty() || span.from > merged.back().to) merged.push_back(span);
+    merged.back().to = std::max(merged.back().to, span.to);
+  }
+  return merged;
+}
+
+}  // namespace
+
+void reject_event(NodeId node) {
+  throw InputError("the history of " + node.name() +
+                   " has an event that is impossible in this scenario: it is damaged, or of another run");
+}
+
+bool NodeNotes::late_during(Nanos from, Nanos to) const {
+  const auto span = std::ranges::lower_bound(late, from, {}, &history::Late::to);
+  return span != late.end() && span->from <= to;
+}
+
+SortedHistory::SortedHistory(const protocol::Settings& settings, std::span<const history::Stream> streams,
+                             int threads, std::size_t memory_bytes)
+    : carriers_(settings.carriers()), memory_left_(memory_bytes) {
+  std::vector<const history::Stream*> longest_first;
+  for (const history::Stream& stream : streams) {
+    notes_[stream.node()];
+    lost_events_ += stream.header().lost;
+    longest_first.push_back(&stream);
+  }
+  for (const auto& [kind, count] :
+       {std::pair{NodeKind::kServer, settings.servers}, std::pair{NodeKind::kSite, settings.sites},
+        std::pair{NodeKind::kUpper, settings.uppers}}) {
+    for (int index = 0; index < count; ++index) {
+      const NodeId node(kind, index);
+      if (!notes_.contains(node)) throw InputError("the history of " + node.name() + " is missing");
+    }
+  }
+  std::ranges::sort(longest_first, std::greater{},
+                    [](const auto* stream) { return stream->header().length; });
+  parallel_for(longest_first.size(), threads,
+               [&](std::size_t item, int) { sort_stream(settings, *longest_first[item]); });
+  for (std::vector<Chunk>& chunks : carriers_) {
+    std::stable_sort(chunks.begin(), chunks.end(), [](const Chunk& a, const Chunk& b) {
+      const auto rank = [](NodeId node) { return std::pair(node.kind() != NodeKind::kSite, node); };
+      return rank(a.stream->node()) < rank(b.stream->node());
+    });
+  }
+}
+
+void SortedHistory::sort_stream(const protocol::Settings& settings, const history::Stream& stream) {
+  const NodeId node = stream.node();
+  NodeNotes& notes = notes_.at(node);
+  std::vector<std::vector<std::uint8_t>> pending(carriers_.size());
+  std::uint64_t events = 0;
+  stream.for_each([&]<typename Event>(const Event& event, Bytes record) {
+    if (!in_range(settings, event)) reject_event(node);
+    if constexpr (std::is_same_v<Event, history::Start>) {
+      notes.last_acts[event.previous_life] = event.previous_last_act;
+    } else if constexpr (std::is_same_v<Event, history::Late>) {
+      notes.late.push_back(event);
+    } else {
+      if (node.kind() != recorded_by<Event>()) reject_event(node);
+      const CarrierId carrier = carrier_of(settings, event);
+      std::vector<std::uint8_t>& bytes = pending[carrier];
+      bytes.insert(bytes.end(), record.begin(), record.end());
+      if (bytes.size() >= kChunkBytes) {
+        store(carrier, stream, bytes);
+        bytes.clear();
+      }
+      ++events;
+    }
+  });
+  for (CarrierId carrier = 0; carrier < pending.size(); ++carrier) {
+    if (!pending[carrier].empty()) store(carrier, stream, pending[carrier]);
+  }
+  notes.last_acts[stream.header().life] = std::clamp(stream.header().last_act, kLongAgo, kNever);
+  notes.late = without_overlap(std::move(notes.late));
+  const std::scoped_lock lock(mutex_);
+  events_ += events;
+}
+
+void SortedHistory::store(CarrierId carrier, const history::Stream& stream, Bytes bytes) {
+  Chunk chunk{&stream, {}, 0, bytes.size()};
+  std::unique_lock lock(mutex_);
+  const bool fits = bytes.size() <= memory_left_;
+  if (fits) {
+    memory_left_ -= bytes.size();
+  } else {
+    if (!spill_) spill_.emplace(history::File::temporary());
+    chunk.offset = std::exchange(spilled_, spilled_ + bytes.size());
+  }
+  lock.unlock();
+  if (fits) {
+    chunk.bytes.assign(bytes.begin(), bytes.end());
+  } else {
+    spill_->write(chunk.offset, bytes);
+  }
+  lock.lock();
+  carriers_[carrier].push_back(std::move(chunk));
+}
+
+Bytes SortedHistory::load(const Chunk& chunk, std::vector<std::uint8_t>& buffer) const {
+  if (!chunk.bytes.empty()) return chunk.bytes;
+  buffer.resize(chunk.size);
+  spill_->read(chunk.offset, buffer);
+  return buffer;
+}
+
+std::vector<CarrierId> SortedHistory::carriers_largest_first() const {
+  std::vector<CarrierId> order(carriers_.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, std::greater{}, [&](CarrierId carrier) { return carriers_[carrier].size(); });
+  return order;
+}
+
+const NodeNotes& SortedHistory::notes(NodeId node) const {
+  static const NodeNotes kNone;
+  const auto found = notes_.find(node);
+  return found == notes_.end() ? kNone : found->second;
+}
+
+}  // namespace ranpool::rig

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <span>
+
+#include "history/file.h"
+#include "history/stream.h"
+#include "protocol/settings.h"
+
+namespace ranpool::rig {
+
+/// What a node recorded about itself rather than about a carrier.
+struct NodeNotes {
+  std::vector<history::Late> late;  ///< in order, without overlap
+  std::map<Life, Nanos> last_acts;
+
+  bool late_during(Nanos from, Nanos to) const;
+};
+
+/// A run's events, sorted by carrier. No promise relates two carriers, so each can be checked alone. What
+/// does not fit in `memory_bytes` waits in a temporary file.
+class SortedHistory {
+ public:
+  static constexpr std::size_t kDefaultMemoryBytes = std::size_t{512} << 20;
+
+  /// Throws InputError if a node's stream is missing, or holds an event that the node cannot have seen.
+  SortedHistory(const protocol::Settings& settings, std::span<const history::Stream> streams, int threads,
+                std::size_t memory_bytes = kDefaultMemoryBytes);
+
+  /// Calls `visit(event, node)`: first for the site's events, then the servers', then the upper layers'. Each
+  /// node's come in the order it wrote them.
+  void for_each(CarrierId carrier, auto&& visit) const {
+    std::vector<std::uint8_t> buffer;
+    for (const Chunk& chunk : carriers_[carrier]) {
+      const NodeId node = chunk.stream->node();
+      chunk.stream->visit_run(load(chunk, buffer), [&](const auto& event, Bytes) { visit(event, node); });
+    }
+  }
+
+  /// So that the longest check does not start last.
+  std::vector<CarrierId> carriers_largest_first() const;
+  const NodeNotes& notes(NodeId node) const;
+  std::uint64_t events() const { return events_; }
+  std::uint64_t lost_events() const { return lost_events_; }
+
+ private:
+  struct Chunk {
+    const history::Stream* stream = nullptr;
+    std::vector<std::uint8_t> bytes;  ///< empty if they are in the file
+    std::uint64_t offset = 0;
+    std::size_t size = 0;
+  };
+
+  void sort_stream(const protocol::Settings& settings, const history::Stream& stream);
+  void store(CarrierId carrier, const history::Stream& stream, Bytes bytes);
+  Bytes load(const Chunk& chunk, std::vector<std::uint8_t>& buffer) const;
+
+  std::vector<std::vector<Chunk>> carriers_;
+  std::map<NodeId, NodeNotes> notes_;
+  std::uint64_t lost_events_ = 0;
+
+  std::mutex mutex_;
+  std::uint64_t events_ = 0;
+  std::size_t memory_left_;
+  std::optional<history::File> spill_;
+  std::uint64_t spilled_ = 0;
+};
+
+}  // namespace ranpool::rig

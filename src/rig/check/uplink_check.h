@@ -1,0 +1,51 @@
+#pragma once
+
+#include "rig/check/run_context.h"
+
+namespace ranpool::rig {
+
+/// Promises 1 to 3 for one carrier, and the times in a block's life. It takes events in SortedHistory's
+/// order, so it knows what the device sent before it hears what anyone else claims.
+class UplinkCheck {
+ public:
+  UplinkCheck(const RunContext& run, CarrierId carrier, Findings& findings);
+
+  void on(const history::StoredAttempt& attempt, NodeId node);
+  void on(const history::Hold& hold, NodeId node);
+  void on(const history::Deliver& deliver, NodeId node);
+  void finish();
+
+ private:
+  struct Block {
+    std::uint64_t digest = 0;  ///< the device's
+    Nanos offered = kNever;    ///< the slot of its first recorded attempt
+    Nanos created = 0;
+    Nanos samples_sent = 0;  ///< of the attempt that was acknowledged
+    Nanos acked = kNever;
+    /// The earliest hold, and the earliest on any other server.
+    Nanos first_hold = kNever;
+    Nanos second_hold = kNever;
+    std::uint32_t counted_bytes = 0;
+    NodeId first_holder;
+    bool delivered = false;
+  };
+  struct User {
+    std::vector<Block> blocks;  ///< by sequence number
+    Seq next_delivery = 0;
+    Nanos latest_delivered_ack = kLongAgo;
+  };
+
+  User& user(UserId id) { return users_[id % users_.size()]; }
+  /// Null unless the site recorded an attempt of it.
+  Block* offered(BlockId id);
+  void on_ack(const history::StoredAttempt& attempt, Block& block);
+  void finish_acked(BlockId id, const Block& block, bool behind_a_gap);
+  void report(Rule rule, Nanos t, BlockId id, std::string_view what);
+
+  const RunContext& run_;
+  CarrierId carrier_;
+  Findings& findings_;
+  std::vector<User> users_;
+};
+
+}  // namespace ranpool::rig

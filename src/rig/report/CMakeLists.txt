@@ -1,0 +1,1 @@
+ranpool_library(report ranpool::check)

@@ -1,0 +1,248 @@
+#include "rig/report/figures.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <numeric>
+
+namespace ranpool::rig {
+namespace {
+
+using Json = Report::Json;
+
+constexpr double kOnTimeShare = 0.999;
+constexpr double kMostLeftOut = 0.01;
+/// A quiet time shorter than this says too little about the usual demand.
+constexpr Nanos kShortestBaseline = millis(50);
+
+int pool_cores(const protocol::Settings& settings) { return settings.servers * settings.cores_per_server; }
+
+double on_time_share(const Tally& sums, std::uint64_t left_out) {
+  const std::uint64_t slots = sums[Tally::kSlotsAdmitted] - left_out;
+  return slots == 0 ? 1 : ratio(sums[Tally::kSlotsOnTime], slots);
+}
+
+double share(const Tally& sums, Tally::Field part, Tally::Field whole) {
+  return ratio(sums[part], sums[whole]);
+}
+
+Json quantiles(const Histogram& times) {
+  return {{"p50", times.quantile_us(0.5)},
+          {"p99", times.quantile_us(0.99)},
+          {"p999", times.quantile_us(0.999)},
+          {"max", times.max_us()}};
+}
+
+Json uplink_figures(const RunContext& run, const Findings& findings, const Tally& all, const Tally& in_time) {
+  Json causes;
+  for (std::size_t i = 0; i < kCauseNames.size(); ++i) causes[kCauseNames[i]] = findings.missed_slots[i];
+  Json stages;
+  for (std::size_t i = 0; i < kStageNames.size(); ++i) {
+    stages[kStageNames[i]] = quantiles(findings.stages[i]);
+    stages[kStageNames[i]]["mean"] = findings.stages[i].mean_us();
+  }
+  return {{"slots_admitted", all[Tally::kSlotsAdmitted]},
+          {"slots_on_time", all[Tally::kSlotsOnTime]},
+          {"on_time_share", on_time_share(all, 0)},
+          {"slots_rig_late", all[Tally::kSlotsRigLate]},
+          {"on_time_share_pool", on_time_share(all, all[Tally::kSlotsRigLate])},
+          {"missed_slots_by_cause", causes},
+          {"attempts", all.attempts()},
+          {"acked", all[Tally::kAcked]},
+          {"failed", all[Tally::kFailed]},
+          {"refused", all[Tally::kRefused]},
+          {"missed", all[Tally::kMissed]},
+          {"code_blocks", all[Tally::kCodeBlocks]},
+          {"delivered", findings.blocks_delivered},
+          {"offered_load", load(run.settings, in_time[Tally::kFirstOfferPrbs], run.scenario.duration)},
+          {"refused_prb_share", share(in_time, Tally::kRefusedPrbs, Tally::kPrbs)},
+          {"first_try_bler", share(in_time, Tally::kFirstTryFailures, Tally::kFirstTries)},
+          {"second_try_success", share(in_time, Tally::kSecondTrySuccesses, Tally::kSecondTries)},
+          {"delivered_mbps", 1000 * gbps(findings.delivered_bytes, run.scenario.duration)},
+          {"deadline_us", run.settings.deadline / micros(1)},
+          {"latency_us", quantiles(findings.latency)},
+          {"stages_us", stages},
+          {"release_us", quantiles(findings.release)},
+          {"delivery_us", quantiles(findings.delivery)}};
+}
+
+Json fronthaul_figures(const RunContext& run) {
+  const FronthaulFacts& link = run.facts.fronthaul;
+  const Nanos duration = run.scenario.duration;
+  const double uplink_bytes = link.uplink_bytes_by_interval.empty()
+                                  ? link.uplink_bytes
+                                  : sum_over(link.uplink_bytes_by_interval, 0, duration);
+  return {{"uplink_gbps", gbps(uplink_bytes, duration)},
+          {"downlink_gbps", gbps(link.downlink_bytes, duration)},
+          {"peak_queue_kb", link.peak_queue_bytes / 1024.0},
+          {"dropped", link.dropped},
+          {"late", run.facts.counter(node::Counter::rx_late)}};
+}
+
+Json failover_figures(const Kill& kill, const FailoverFindings& found) {
+  return {{"node", kill.node.name()},
+          {"life", kill.life},
+          {"at_s", seconds(kill.last_act)},
+          {"in_flight_blocks", found.in_flight},
+          {"on_time_blocks", found.on_time},
+          {"queued_blocks", found.queued},
+          {"never_queued_blocks", found.never_queued},
+          {"reassign_us", ratio(found.reassign, micros(1))},
+          {"soft_buffers", found.soft_buffers},
+          {"soft_buffers_kept", found.soft_buffers_kept},
+          {"soft_buffers_passed", found.soft_buffers_passed},
+          {"affected_carriers", found.affected_carriers},
+          {"blank_slots_per_carrier", ratio(found.blank_slots, found.affected_carriers)}};
+}
+
+Json surge_figures(const RunContext& run, const Findings& findings, std::size_t index) {
+  const Event& surge = run.surges[index];
+  const Tally& sums = findings.surges[index];
+  const Tally& bystanders = findings.bystanders[index];
+  const Nanos length = surge.end - surge.start;
+  const double usual = run.first_surge >= kShortestBaseline
+                           ? load(run.settings, findings.before_surges[Tally::kFirstTryPrbs], run.first_surge)
+                           : run.scenario.traffic.uplink_load;
+  const double link_bytes = sum_over(run.facts.fronthaul.uplink_bytes_by_interval, surge.start, surge.end);
+  const double busy = sum_over(run.facts.pool_busy_ns_by_interval, surge.start, surge.end);
+  return {{"at_s", seconds(surge.start)},
+          {"for_s", seconds(length)},
+          {"demand_ratio", ratio(load(run.settings, sums[Tally::kFirstTryPrbs], length), usual)},
+          {"on_time_share", on_time_share(sums, 0)},
+          {"on_time_share_pool", on_time_share(sums, sums[Tally::kSlotsRigLate])},
+          {"admitted_gbps", gbps(sums[Tally::kAdmittedBytes], length)},
+          {"acked_gbps", gbps(sums[Tally::kAckedBytes], length)},
+          {"refused_prb_share", share(sums, Tally::kRefusedPrbs, Tally::kPrbs)},
+          {"bystander_refused_share", ratio(bystanders[Tally::kRefused], bystanders.attempts())},
+          {"downlink_blank_share", share(sums, Tally::kDownlinkBlank, Tally::kDownlinkSlots)},
+          {"link_fill", gbps(link_bytes, length) / run.settings.link_gbps},
+          {"useful_core_share", core_share(run, sums[Tally::kUsefulNanos], length)},
+          {"busy_core_share",
+           run.facts.pool_busy_ns_by_interval.empty() ? Json() : Json(core_share(run, busy, length))}};
+}
+
+Json violation_figures(const Violations& violations) {
+  Json first = Json::array();
+  for (const Violation& violation : violations.first()) {
+    Json events = Json::array();
+    for (const std::string& line : violation.events) events.push_back(Json::parse(line));
+    const std::string subject =
+        violation.block ? fmt::format("user {} block {}", violation.block->user, violation.block->seq)
+                        : fmt::format("carrier {} slot {}", violation.carrier, violation.slot);
+    first.push_back({{"subject", subject}, {"what", violation.what}, {"events", events}});
+  }
+  return {{"count", violations.count()}, {"first", first}};
+}
+
+std::vector<std::string> why_not_held(const RunContext& run, const Report& report, const Json& uplink,
+                                      const Json& downlink) {
+  std::vector<std::string> reasons;
+  if (!report.complete) return {"the history is not complete"};
+  if (!report.safe || !report.on_time) reasons.emplace_back("a promise did not hold");
+  if (report.stuck_users > 0) reasons.push_back(fmt::format("{} users are stuck", report.stuck_users));
+  const auto limit = [&](double value, double most, std::string_view what) {
+    if (value > most)
+      reasons.push_back(fmt::format("{:.3g}% of {}, over {:.3g}%", 100 * value, what, 100 * most));
+  };
+  limit(uplink["refused_prb_share"], 0.001, "PRBs were refused");
+  limit(ratio(uplink["slots_rig_late"], uplink["slots_admitted"]), 0.002, "admitted slots were rig-late");
+  limit(downlink["blank_share"], 0.005, "downlink slots were blank");
+  limit(uplink["first_try_bler"], 1.3 * run.scenario.traffic.target_bler, "first tries failed");
+  return reasons;
+}
+
+}  // namespace
+
+double load(const protocol::Settings& settings, std::uint64_t prbs, Nanos time) {
+  return ratio(prbs, ratio(time, kSlotTime) * settings.carriers() * settings.prbs);
+}
+
+double sum_over(const std::vector<std::uint64_t>& by_interval, Nanos from, Nanos to) {
+  constexpr Nanos kWidth = FronthaulFacts::kInterval;
+  double sum = 0;
+  for (Nanos i = std::max<Nanos>(from, 0) / kWidth; i * kWidth < to && i < std::ssize(by_interval); ++i) {
+    sum += by_interval[i] * ratio(std::min(to, (i + 1) * kWidth) - std::max(from, i * kWidth), kWidth);
+  }
+  return sum;
+}
+
+double core_share(const RunContext& run, double wall_nanos, Nanos period) {
+  return ratio(wall_nanos, run.facts.time_scale * period * pool_cores(run.settings));
+}
+
+Report judge(const RunContext& run, const Findings& findings) {
+  Tally in_time;
+  for (std::size_t bin = 0; bin + 1 < findings.timeline.size(); ++bin) in_time.merge(findings.timeline[bin]);
+  Tally all = in_time;
+  all.merge(findings.timeline.back());
+
+  Report report;
+  report.complete = run.history.lost_events() == 0;
+  report.stuck_users = findings.of(Rule::kProgress).count();
+  report.safe = report.complete;
+  Json promises;
+  Json violations;
+  for (const Rule rule : {Rule::kOneOutcome, Rule::kTwoCopies, Rule::kInOrder, Rule::kDownlink}) {
+    const std::string_view name = kRuleNames[static_cast<std::size_t>(rule)];
+    promises[name] = report.complete && findings.of(rule).count() == 0;
+    violations[name] = violation_figures(findings.of(rule));
+    report.safe = report.safe && promises[name];
+  }
+  report.on_time = report.complete && on_time_share(all, all[Tally::kSlotsRigLate]) >= kOnTimeShare &&
+                   share(all, Tally::kSlotsRigLate, Tally::kSlotsAdmitted) <= kMostLeftOut;
+  promises["on_time"] = report.on_time;
+  const bool excused = excuses_lateness(run.scenario);
+  report.exit_status = !report.complete ? 3 : report.safe && (report.on_time || excused) ? 0 : 1;
+
+  const Json uplink = uplink_figures(run, findings, all, in_time);
+  const Json downlink = {{"slots_with_data", all[Tally::kDownlinkSlots]},
+                         {"blank", all[Tally::kDownlinkBlank]},
+                         {"blank_share", share(all, Tally::kDownlinkBlank, Tally::kDownlinkSlots)},
+                         {"aired_mbps", 1000 * gbps(in_time[Tally::kDownlinkBytes], run.scenario.duration)}};
+  const std::vector<std::string> reasons = why_not_held(run, report, uplink, downlink);
+  report.held = reasons.empty();
+
+  Json failovers = Json::array();
+  for (std::size_t i = 0; i < run.kills.size(); ++i) {
+    failovers.push_back(failover_figures(run.kills[i], findings.failovers[i]));
+  }
+  Json surges = Json::array();
+  for (std::size_t i = 0; i < run.surges.size(); ++i) surges.push_back(surge_figures(run, findings, i));
+  Json stuck = violation_figures(findings.of(Rule::kProgress));
+  stuck["acked_blocks_waiting"] = findings.blocks_behind_a_gap;
+
+  const RunFacts& facts = run.facts;
+  const int cores = pool_cores(run.settings);
+  const double payload_mbps = uplink["delivered_mbps"].get<double>() + downlink["aired_mbps"].get<double>();
+  report.json = {
+      {"mode", facts.live ? "live" : "simulated"},
+      {"time_scale", facts.time_scale},
+      {"decoder", run.phy.kind == phy::Config::Kind::kLdpc ? "ldpc" : "tunable"},
+      {"phy_modelled", facts.phy_modelled},
+      {"seed", run.scenario.seed},
+      {"duration_s", seconds(run.scenario.duration)},
+      {"carriers", run.settings.carriers()},
+      {"pool_cores", cores},
+      {"carriers_per_core", ratio(run.settings.carriers(), cores)},
+      {"payload_mbps_per_core", ratio(payload_mbps, cores)},
+      {"pool_cpu_s", facts.pool_cpu_s},
+      {"pool_busy_s", std::accumulate(facts.server_busy_s.begin(), facts.server_busy_s.end(), 0.0)},
+      {"rig_cpu_s", facts.rig_cpu_s},
+      {"held", report.held},
+      {"not_held_because", reasons},
+      {"promises", promises},
+      {"lateness_excused", excused},
+      {"uplink", uplink},
+      {"downlink", downlink},
+      {"fronthaul", fronthaul_figures(run)},
+      {"failovers", failovers},
+      {"surges", surges},
+      {"violations", violations},
+      {"stuck_users", stuck},
+      {"drained", facts.drained},
+      {"history", {{"events", run.history.events()}, {"lost_events", run.history.lost_events()}}},
+      {"counters", facts.counters}};
+  return report;
+}
+
+}  // namespace ranpool::rig

@@ -1,0 +1,156 @@
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "rig/report/report.h"
+
+namespace ranpool::rig {
+namespace {
+
+using Json = Report::Json;
+
+/// Of each promise's violations, report.json has more.
+constexpr std::size_t kViolationsShown = 2;
+
+std::string count(const Json& number) {
+  return fmt::format("{}", fmt::group_digits(number.get<std::uint64_t>()));
+}
+double real(const Json& number) { return number.get<double>(); }
+std::string text(const Json& value) { return value.get<std::string>(); }
+std::string percent(const Json& share) { return fmt::format("{:.6g}%", std::floor(1e6 * real(share)) / 1e4); }
+
+class Page {
+ public:
+  template <typename... Values>
+  void row(std::string_view label, fmt::format_string<Values...> format, Values&&... values) {
+    text_ += fmt::format("{:<14}{}\n", label, fmt::format(format, std::forward<Values>(values)...));
+  }
+  void line(const std::string& line = "") { text_ += line + "\n"; }
+  std::string take() { return std::move(text_); }
+
+ private:
+  std::string text_;
+};
+
+void add_heading(Page& page, const Json& json) {
+  std::string mode = json["mode"] == "live" ? "Live" : "Simulated";
+  if (json["time_scale"] != 1)
+    mode += fmt::format(", with time stretched {:.3g} times", real(json["time_scale"]));
+  page.line(fmt::format("{}: {} carriers on {} pool cores ({:.3g} a core), {} decoder{}, {:g} s of air time",
+                        mode, count(json["carriers"]), count(json["pool_cores"]),
+                        real(json["carriers_per_core"]), text(json["decoder"]),
+                        json["phy_modelled"] ? " (modelled)" : "", real(json["duration_s"])));
+  page.line();
+}
+
+void add_promises(Page& page, const Json& json, bool complete) {
+  const Json& uplink = json["uplink"];
+  const Json& downlink = json["downlink"];
+  int number = 0;
+  const auto promise = [&](const std::string& name, const std::string& evidence) {
+    const bool kept = json["promises"][name];
+    const bool excused = name == "on_time" && json["lateness_excused"];
+    const char* verdict = !complete ? "UNKNOWN" : kept ? "kept" : excused ? "excused" : "BROKEN";
+    const bool violated = json["violations"].contains(name) && json["violations"][name]["count"] > 0;
+    page.line(fmt::format("{} {:<12}{:<9}{}", ++number, name, verdict,
+                          violated ? count(json["violations"][name]["count"]) + " violations" : evidence));
+  };
+  promise("one_outcome", count(uplink["attempts"]) + " attempts");
+  promise("two_copies", count(uplink["acked"]) + " blocks acknowledged");
+  promise("in_order", count(uplink["delivered"]) + " blocks delivered");
+  promise("downlink", fmt::format("{} slots with data, {} blank ({})", count(downlink["slots_with_data"]),
+                                  count(downlink["blank"]), percent(downlink["blank_share"])));
+  std::string on_time = fmt::format("{} of {} admitted slots", percent(uplink["on_time_share"]),
+                                    count(uplink["slots_admitted"]));
+  if (uplink["slots_rig_late"] > 0) {
+    on_time += fmt::format("; {} without the {} in which the rig ran late",
+                           percent(uplink["on_time_share_pool"]), count(uplink["slots_rig_late"]));
+  }
+  promise("on_time", on_time);
+  page.line();
+}
+
+void add_figures(Page& page, const Json& json) {
+  const Json& uplink = json["uplink"];
+  page.row("Attempts", "{} acked, {} failed, {} refused, {} missed", count(uplink["acked"]),
+           count(uplink["failed"]), count(uplink["refused"]), count(uplink["missed"]));
+  page.row("Load", "{:.2f}% of PRBs offered, {} of planned PRBs refused; {:.1f}% of first tries failed",
+           100 * real(uplink["offered_load"]), percent(uplink["refused_prb_share"]),
+           100 * real(uplink["first_try_bler"]));
+  page.row("Payload", "{:.1f} Mbit/s up, {:.1f} down, {:.1f} a core", real(uplink["delivered_mbps"]),
+           real(json["downlink"]["aired_mbps"]), real(json["payload_mbps_per_core"]));
+  for (const auto& [label, field] :
+       {std::pair{"Verdict", "latency_us"}, std::pair{"Release", "release_us"}}) {
+    const Json& times = uplink[field];
+    page.row(label, "p50 {} us, p99 {}, p99.9 {}, max {}", count(times["p50"]), count(times["p99"]),
+             count(times["p999"]), count(times["max"]));
+  }
+  std::vector<std::string> causes;
+  for (const auto& cause : uplink["missed_slots_by_cause"].items()) {
+    if (cause.value() > 0) causes.push_back(cause.key() + " " + count(cause.value()));
+  }
+  if (!causes.empty()) page.row("Missed slots", "{}", fmt::join(causes, ", "));
+  const Json& link = json["fronthaul"];
+  page.row("Fronthaul", "{:.2f} Gbit/s up, queue up to {:.0f} kB, {} packets dropped, {} late",
+           real(link["uplink_gbps"]), real(link["peak_queue_kb"]), count(link["dropped"]),
+           count(link["late"]));
+  page.row("CPU", "pool {:.2f} s, of which {:.2f} busy; rig {:.2f} s", real(json["pool_cpu_s"]),
+           real(json["pool_busy_s"]), real(json["rig_cpu_s"]));
+}
+
+void add_events(Page& page, const Json& json) {
+  for (const Json& kill : json["failovers"]) {
+    page.row(
+        "Failover",
+        "{} at {:.3f} s: {} of {} code blocks on time, reassigned in {:.0f} us{}, {} of {} soft buffers kept",
+        text(kill["node"]), real(kill["at_s"]), count(kill["on_time_blocks"]),
+        count(kill["in_flight_blocks"]), real(kill["reassign_us"]),
+        kill["never_queued_blocks"] > 0 ? " (" + count(kill["never_queued_blocks"]) + " NEVER)" : "",
+        count(kill["soft_buffers_kept"]), count(kill["soft_buffers"]));
+  }
+  for (const Json& surge : json["surges"]) {
+    page.row("Surge",
+             "{:.1f} times at {:g} s: {} on time, {:.2f} Gbit/s admitted, link {:.0f}% full, bystanders {} "
+             "refused",
+             real(surge["demand_ratio"]), real(surge["at_s"]), percent(surge["on_time_share"]),
+             real(surge["admitted_gbps"]), 100 * real(surge["link_fill"]),
+             percent(surge["bystander_refused_share"]));
+  }
+}
+
+void add_violations(Page& page, const std::string& name, const Json& violations) {
+  const Json& first = violations["first"];
+  for (std::size_t i = 0; i < std::min(first.size(), kViolationsShown); ++i) {
+    page.line();
+    page.line(fmt::format("{}, {} of {}: {}: {}", name, i + 1, count(violations["count"]),
+                          text(first[i]["subject"]), text(first[i]["what"])));
+    for (const Json& event : first[i]["events"]) page.line("  " + event.dump());
+  }
+}
+
+}  // namespace
+
+std::string Report::summary() const {
+  Page page;
+  add_heading(page, json);
+  add_promises(page, json, complete);
+  add_figures(page, json);
+  add_events(page, json);
+  for (const auto& rule : json["violations"].items()) add_violations(page, rule.key(), rule.value());
+  add_violations(page, "stuck user", json["stuck_users"]);
+  page.line();
+  if (!complete) {
+    page.line(
+        fmt::format("The history lost {} events because it was not written to disk fast enough, so the check "
+                    "proves nothing either way.",
+                    count(json["history"]["lost_events"])));
+  }
+  if (!json["drained"])
+    page.line("The pool was not seen to drain, so work may have been cut off at the end.");
+  const auto reasons = json["not_held_because"].get<std::vector<std::string>>();
+  page.line(held ? "Held: the pool carried this load."
+                 : fmt::format("Not held: {}.", fmt::join(reasons, "; ")));
+  return page.take();
+}
+
+}  // namespace ranpool::rig

@@ -1,0 +1,1 @@
+ranpool_test(history ranpool::history)
