@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "cli/commands.h"
 #include "rig/check/print_history.h"
+#include "rig/report/compare.h"
 #include "rig/report/report.h"
 
 namespace ranpool::cli {
@@ -51,11 +52,31 @@ void add_history(CLI::App& app) {
   });
 }
 
+void add_compare(CLI::App& app) {
+  struct Options {
+    std::string a;
+    std::string b;
+    std::string html;
+  };
+  auto options = std::make_shared<Options>();
+  CLI::App* command = app.add_subcommand("compare", "Set the figures of two runs side by side");
+  command->footer("Example:\n  ranpool compare unpaced paced --html pacing.html");
+  command->add_option("A", options->a, kDirHelp)->required();
+  command->add_option("B", options->b, kDirHelp)->required();
+  command->add_option("--html", options->html, "Also write this page, with both runs' charts on the same axes");
+  command->callback([options] {
+    const std::array runs = {rig::read_reported_run(options->a), rig::read_reported_run(options->b)};
+    write_out(rig::comparison(runs));
+    if (!options->html.empty()) rig::write_text(options->html, rig::html_page(runs));
+  });
+}
+
 }  // namespace
 
 void add_check_commands(CLI::App& app, ExitStatus& status) {
   add_check(app, status);
   add_history(app);
+  add_compare(app);
 }
 
 }  // namespace ranpool::cli

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 namespace ranpool::rig {
@@ -152,6 +153,8 @@ std::vector<std::string> why_not_held(const RunContext& run, const Report& repor
 }
 
 }  // namespace
+
+std::string percent(double share) { return fmt::format("{:.6g}%", std::floor(1e6 * share) / 1e4); }
 
 double load(const protocol::Settings& settings, std::uint64_t prbs, Nanos time) {
   return ratio(prbs, ratio(time, kSlotTime) * settings.carriers() * settings.prbs);

@@ -16,6 +16,9 @@ inline double ratio(double part, double whole) { return whole > 0 ? part / whole
 inline double seconds(Nanos time) { return static_cast<double>(time) / millis(1000); }
 inline double gbps(double bytes, Nanos time) { return ratio(8 * bytes, time); }
 
+/// Rounds down, so that a share with one miss never reads as 100%.
+std::string percent(double share);
+
 /// The share of the pool's PRBs that `prbs` is over this time.
 double load(const protocol::Settings& settings, std::uint64_t prbs, Nanos time);
 /// The sum of a series by FronthaulFacts::kInterval over a period, taking cut intervals pro rata.

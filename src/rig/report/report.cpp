@@ -4,6 +4,7 @@
 
 #include "rig/check/check.h"
 #include "rig/check/parallel.h"
+#include "rig/report/compare.h"
 #include "rig/report/figures.h"
 
 namespace ranpool::rig {
@@ -24,6 +25,10 @@ int report_run(const std::filesystem::path& run_dir) {
   const Report report = check_run(scenario, read_run_facts(run_dir), history::open_streams(run_dir));
   fmt::print("{}", report.summary());
   write_text(run_dir / "report.json", report.json.dump(2) + "\n");
+  write_text(run_dir / "charts.json", report.charts.dump() + "\n");
+  const ReportedRun run{std::filesystem::canonical(run_dir).filename(), report.json, report.charts};
+  write_text(run_dir / "report.html", html_page({&run, 1}));
+  fmt::print("Report: {}\n", (run_dir / "report.html").string());
   return report.exit_status;
 }
 

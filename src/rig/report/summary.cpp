@@ -1,8 +1,6 @@
 #include <fmt/format.h>
 
-#include <cmath>
-
-#include "rig/report/report.h"
+#include "rig/report/figures.h"
 
 namespace ranpool::rig {
 namespace {
@@ -17,7 +15,6 @@ std::string count(const Json& number) {
 }
 double real(const Json& number) { return number.get<double>(); }
 std::string text(const Json& value) { return value.get<std::string>(); }
-std::string percent(const Json& share) { return fmt::format("{:.6g}%", std::floor(1e6 * real(share)) / 1e4); }
 
 class Page {
  public:
@@ -59,12 +56,12 @@ void add_promises(Page& page, const Json& json, bool complete) {
   promise("two_copies", count(uplink["acked"]) + " blocks acknowledged");
   promise("in_order", count(uplink["delivered"]) + " blocks delivered");
   promise("downlink", fmt::format("{} slots with data, {} blank ({})", count(downlink["slots_with_data"]),
-                                  count(downlink["blank"]), percent(downlink["blank_share"])));
-  std::string on_time = fmt::format("{} of {} admitted slots", percent(uplink["on_time_share"]),
+                                  count(downlink["blank"]), percent(real(downlink["blank_share"]))));
+  std::string on_time = fmt::format("{} of {} admitted slots", percent(real(uplink["on_time_share"])),
                                     count(uplink["slots_admitted"]));
   if (uplink["slots_rig_late"] > 0) {
     on_time += fmt::format("; {} without the {} in which the rig ran late",
-                           percent(uplink["on_time_share_pool"]), count(uplink["slots_rig_late"]));
+                           percent(real(uplink["on_time_share_pool"])), count(uplink["slots_rig_late"]));
   }
   promise("on_time", on_time);
   page.line();
@@ -75,7 +72,7 @@ void add_figures(Page& page, const Json& json) {
   page.row("Attempts", "{} acked, {} failed, {} refused, {} missed", count(uplink["acked"]),
            count(uplink["failed"]), count(uplink["refused"]), count(uplink["missed"]));
   page.row("Load", "{:.2f}% of PRBs offered, {} of planned PRBs refused; {:.1f}% of first tries failed",
-           100 * real(uplink["offered_load"]), percent(uplink["refused_prb_share"]),
+           100 * real(uplink["offered_load"]), percent(real(uplink["refused_prb_share"])),
            100 * real(uplink["first_try_bler"]));
   page.row("Payload", "{:.1f} Mbit/s up, {:.1f} down, {:.1f} a core", real(uplink["delivered_mbps"]),
            real(json["downlink"]["aired_mbps"]), real(json["payload_mbps_per_core"]));
@@ -112,9 +109,9 @@ void add_events(Page& page, const Json& json) {
     page.row("Surge",
              "{:.1f} times at {:g} s: {} on time, {:.2f} Gbit/s admitted, link {:.0f}% full, bystanders {} "
              "refused",
-             real(surge["demand_ratio"]), real(surge["at_s"]), percent(surge["on_time_share"]),
+             real(surge["demand_ratio"]), real(surge["at_s"]), percent(real(surge["on_time_share"])),
              real(surge["admitted_gbps"]), 100 * real(surge["link_fill"]),
-             percent(surge["bystander_refused_share"]));
+             percent(real(surge["bystander_refused_share"])));
   }
 }
 
