@@ -63,7 +63,8 @@ void add_compare(CLI::App& app) {
   command->footer("Example:\n  ranpool compare unpaced paced --html pacing.html");
   command->add_option("A", options->a, kDirHelp)->required();
   command->add_option("B", options->b, kDirHelp)->required();
-  command->add_option("--html", options->html, "Also write this page, with both runs' charts on the same axes");
+  command->add_option("--html", options->html,
+                      "Also write this page, with both runs' charts on the same axes");
   command->callback([options] {
     const std::array runs = {rig::read_reported_run(options->a), rig::read_reported_run(options->b)};
     write_out(rig::comparison(runs));

@@ -82,11 +82,13 @@ std::string cell(const Json& report, const Figure& figure) {
 ReportedRun read_reported_run(const std::filesystem::path& run_dir) {
   const auto read = [&](const char* name, const char* key) {
     if (!std::filesystem::is_regular_file(run_dir / name)) {
-      throw InputError(fmt::format("{}: no {} there; give the --out folder of a run", run_dir.string(), name));
+      throw InputError(
+          fmt::format("{}: no {} there; give the --out folder of a run", run_dir.string(), name));
     }
     Json json = Json::parse(std::ifstream(run_dir / name), nullptr, false);
     if (!json.contains(key)) {
-      throw InputError(fmt::format("{}: damaged; `ranpool check` writes it again", (run_dir / name).string()));
+      throw InputError(
+          fmt::format("{}: damaged; `ranpool check` writes it again", (run_dir / name).string()));
     }
     return json;
   };

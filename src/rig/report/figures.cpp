@@ -141,6 +141,10 @@ std::vector<std::string> why_not_held(const RunContext& run, const Report& repor
   if (!report.complete) return {"the history is not complete"};
   if (!report.safe || !report.on_time) reasons.emplace_back("a promise did not hold");
   if (report.stuck_users > 0) reasons.push_back(fmt::format("{} users are stuck", report.stuck_users));
+  const Traffic& traffic = run.scenario.traffic;
+  if (uplink["attempts"] == 0 && (traffic.uplink_load > 0 || !traffic.trace.empty())) {
+    reasons.emplace_back("no uplink block was sent");
+  }
   const auto limit = [&](double value, double most, std::string_view what) {
     if (value > most)
       reasons.push_back(fmt::format("{:.3g}% of {}, over {:.3g}%", 100 * value, what, 100 * most));

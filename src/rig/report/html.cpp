@@ -39,7 +39,8 @@ std::string html_page(std::span<const ReportedRun> runs) {
     data["runs"].push_back({{"name", run.name}, {"report", run.report}, {"charts", run.charts}});
   }
   return fmt::format(fmt::runtime(kPage), fmt::arg("style", kStyle), fmt::arg("data", script_safe(data)),
-                     fmt::arg("library", kChartLibrary), fmt::arg("charts", kCharts), fmt::arg("script", kScript));
+                     fmt::arg("library", kChartLibrary), fmt::arg("charts", kCharts),
+                     fmt::arg("script", kScript));
 }
 
 }  // namespace ranpool::rig

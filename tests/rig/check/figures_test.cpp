@@ -69,6 +69,8 @@ TEST(OnTime, ALateRigCannotHideMuch) {
   }
 }
 
+TEST(Figures, AnEmptyHistoryIsNotHeld) { EXPECT_FALSE(Story().check().held); }
+
 TEST(Figures, ARefusalAfterSamplesLeftIsAMiss) {
   Story story;
   story.end(10, 0, 0, End::kRefused);

@@ -1,0 +1,1 @@
+ranpool_benchmark(check ranpool::report)
