@@ -7,5 +7,6 @@ target_link_libraries(ranpool PRIVATE
   CLI11::CLI11
   ranpool::base
   ranpool::report
+  ranpool::scenario
   ranpool::nr_coding
 )

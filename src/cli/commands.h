@@ -10,11 +10,13 @@ enum ExitStatus : int { kOk = 0, kBroken = 1, kBadInput = 2, kCouldNotRun = 3 };
 void add_codec_commands(CLI::App& app, ExitStatus& status);
 void add_bench_commands(CLI::App& app);
 void add_check_commands(CLI::App& app, ExitStatus& status);
+void add_scenario_command(CLI::App& app);
 
 inline void add_commands(CLI::App& app, ExitStatus& status) {
   add_codec_commands(app, status);
   add_bench_commands(app);
   add_check_commands(app, status);
+  add_scenario_command(app);
 }
 
 }  // namespace ranpool::cli

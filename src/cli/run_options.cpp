@@ -14,12 +14,16 @@ constexpr std::array kRunFiles = {"report.json",   "report.html",  "run.json",  
 
 }  // namespace
 
-void RunOptions::add_to(CLI::App& command) {
+void RunOptions::add_scenario_to(CLI::App& command) {
   command.add_option("SCENARIO", scenario, "The scenario's YAML file")->required();
-  command.add_option("--out", out, "The folder for the results")->required()->type_name("DIR");
   command.add_option("--set", overrides, "Change one value of the scenario; may be repeated")
       ->type_name("KEY.PATH=VALUE")
       ->allow_extra_args(false);
+}
+
+void RunOptions::add_to(CLI::App& command) {
+  add_scenario_to(command);
+  command.add_option("--out", out, "The folder for the results")->required()->type_name("DIR");
   command.add_flag("--force", force, "Replace an earlier run in DIR");
 }
 

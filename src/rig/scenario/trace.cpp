@@ -141,15 +141,14 @@ void Trace::sort_csv(const fs::path& file, const protocol::Settings& settings) {
 
   file_ = temporary_file();
   check_written(std::fseek(file_.get(), static_cast<long>(offset_of(0)), SEEK_SET) == 0);
-  std::uint32_t first_slot = UINT32_MAX;
+  header_.first_slot = UINT32_MAX;
   merge(runs, [&](const TraceRow& row) {
     write(file_, &row, 1);
     ++sites_[row.site].rows;
     sites_[row.site].prbs += row.prbs;
-    first_slot = std::min(first_slot, row.slot);
+    header_.first_slot = std::min(header_.first_slot, row.slot);
     header_.last_slot = std::max(header_.last_slot, row.slot);
   });
-  header_.first_slot = std::min(first_slot, header_.last_slot);
   for (std::size_t site = 1; site < sites_.size(); ++site) {
     sites_[site].first_row = sites_[site - 1].first_row + sites_[site - 1].rows;
   }

@@ -46,8 +46,8 @@ class Trace {
   TraceCursor rows(int site, std::uint64_t first = 0) const;
   /// The share of the site's PRBs that its rows take, up to the trace's last slot.
   double load(int site) const;
-  /// 0 if there are no rows.
   Slot first_slot() const { return header_.first_slot; }
+  Slot last_slot() const { return header_.last_slot; }
 
   void save(const std::filesystem::path& file) const;
 

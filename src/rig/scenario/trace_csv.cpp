@@ -39,6 +39,12 @@ bool split(std::string_view row, char separator, std::vector<std::string_view>& 
   }
 }
 
+/// A spreadsheet's #N/A or #DIV/0! is a bad value, not a comment.
+bool is_comment(std::string_view row) {
+  row = text::trimmed(row);
+  return row.starts_with('#') && (row.size() == 1 || row[1] < 'A' || row[1] > 'Z');
+}
+
 class CsvTrace {
  public:
   CsvTrace(const std::filesystem::path& file, const protocol::Settings& settings)
@@ -54,7 +60,7 @@ class CsvTrace {
 
   bool next(TraceRow& row) {
     while (read_row()) {
-      if (std::ranges::all_of(fields_, &std::string_view::empty) || fields_[0].starts_with('#')) continue;
+      if (std::ranges::all_of(fields_, &std::string_view::empty)) continue;
       if (names_column(0)) continue;  // the header again, as when files are joined
       if (fields_.size() > width_ && !std::all_of(fields_.begin() + width_, fields_.end(),
                                                   [](std::string_view field) { return field.empty(); })) {
@@ -99,11 +105,8 @@ class CsvTrace {
 
   bool read_row() {
     if (!read_line()) return false;
+    if (is_comment(row_)) row_.clear();
     while (!split(row_, separator_, fields_)) {
-      if (row_.starts_with('#')) {
-        fields_.clear();
-        break;
-      }
       row_.push_back('\n');
       if (!append_line()) fail("the file ends inside a quoted value");
     }
@@ -198,7 +201,12 @@ class CsvTrace {
 void read_trace_csv(const std::filesystem::path& file, const protocol::Settings& settings,
                     const std::function<void(const TraceRow&)>& take) {
   CsvTrace trace(file, settings);
-  for (TraceRow row; trace.next(row);) take(row);
+  TraceRow row;
+  if (!trace.next(row))
+    throw InputError(fmt::format("{}: there are no rows under the header", file.string()));
+  do {
+    take(row);
+  } while (trace.next(row));
 }
 
 }  // namespace ranpool::rig

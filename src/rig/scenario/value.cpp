@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cmath>
 
 #include "base/error.h"
@@ -9,22 +10,38 @@
 
 namespace ranpool::rig {
 
+namespace {
+
+/// yaml-cpp does not end a line at a lone CR, so one comment would swallow the whole file.
+std::string with_line_feeds(std::string yaml) {
+  if (yaml.find('\n') == std::string::npos) std::ranges::replace(yaml, '\r', '\n');
+  return yaml;
+}
+
+/// Names the invisible characters that are the likely cause of a syntax error.
+std::string_view syntax_hint(std::string_view yaml) {
+  if (yaml.find("\n\t") != std::string_view::npos) return " (indent with spaces, not tabs)";
+  if (yaml.find("\xC2\xA0") != std::string_view::npos)
+    return " (replace the non-breaking spaces with plain ones)";
+  return "";
+}
+
+}  // namespace
+
 Value Value::parse(const std::string& yaml, std::string source, bool numbered) {
   Value root;
   root.node_ = std::make_shared<YAML::Node>();
   root.source_ = std::move(source);
   root.numbered_ = numbered;
   try {
-    for (const YAML::Node& document : YAML::LoadAll(yaml)) {
+    for (const YAML::Node& document : YAML::LoadAll(with_line_feeds(yaml))) {
       if (document.IsNull()) continue;
       const bool second = !root.is_empty();
       root = root.child(document, document.Mark());
       if (second) root.fail("a second YAML document starts here; a file holds one scenario");
     }
   } catch (const YAML::Exception& error) {
-    const bool tabs = yaml.find("\n\t") != std::string::npos;
-    root.child({}, error.mark)
-        .fail(fmt::format("not valid YAML: {}{}", error.msg, tabs ? " (indent with spaces, not tabs)" : ""));
+    root.child({}, error.mark).fail(fmt::format("not valid YAML: {}{}", error.msg, syntax_hint(yaml)));
   }
   return root;
 }

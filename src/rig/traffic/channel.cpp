@@ -43,7 +43,7 @@ double Channel::snr_db(double mean_db, UserId user, Slot slot) const {
 int Channel::choose_mcs(double mean_db, int prbs, Random& random) const {
   const auto errors = [&](int mcs) { return phy::block_error_rate(mcs, prbs, mean_db, kVariationDb); };
   // MCS n needs about n dB, so the search starts within a step or two of its end.
-  int low = std::clamp(static_cast<int>(mean_db - target_sigmas_ * kVariationDb + 0.5), 0, phy::kMaxMcs - 1);
+  int low = std::clamp(static_cast<int>(mean_db - target_sigmas_ * kVariationDb), 0, phy::kMaxMcs - 1);
   double below = errors(low);
   double above = errors(low + 1);
   while (below > target_bler_) {

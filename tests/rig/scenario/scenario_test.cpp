@@ -117,6 +117,7 @@ TEST(Scenario, ShorteningARunLeavesLaterEventsOut) {
 TEST(Scenario, ReadsAWindowsFileLikeACleanOne) {
   EXPECT_EQ(to_yaml(parse_scenario("\xEF\xBB\xBFSites: 6\r\nPool:\r\n  policy: FIFO \r\n\r\n")),
             to_yaml(parse_scenario("sites: 6\npool: {policy: fifo}")));
+  EXPECT_EQ(parse_scenario("# old line ends\rsites: 6\r").settings.sites, 6);
 }
 
 TEST(Scenario, ErrorsNameThePlaceAndTheCause) {

@@ -76,6 +76,8 @@ TEST_F(TraceFile, ErrorsNameTheLineAndTheCause) {
   EXPECT_THAT(error_of(good + "2.000,0,0,0,4,9"), HasSubstr("thousands separator"));
   EXPECT_THAT(error_of(good + "\"1,0,0,0,4,9"), HasSubstr("inside a quoted value"));
   EXPECT_THAT(error_of("slot,site,carrier,user,prb,mcs\n"), HasSubstr("line 1 needs exactly one of: prbs"));
+  EXPECT_THAT(error_of(good + "#N/A,0,0,0,4,9"), HasSubstr("slot is '#N/A'"));
+  EXPECT_THAT(error_of(kHeader), HasSubstr("no rows"));
   EXPECT_THAT(error_of(""), HasSubstr("found no header"));
   EXPECT_THAT(error_of(std::string("\xFF\xFEs\0l\0", 6)), HasSubstr("not UTF-8"));
   EXPECT_THAT(error_of(std::string(kHeader) + "20000,0,0,0,4,9"), HasSubstr("after the traffic ends"));
