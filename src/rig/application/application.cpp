@@ -4,14 +4,14 @@
 
 namespace ranpool::rig {
 
-ReferenceApplication::State::State(const protocol::Settings& settings, int upper, Layout&& layout)
+ReferenceApplication::State::State(const protocol::Settings& settings, int upper, SurvivingLayout&& layout)
     : totals(layout.take<Totals>()),
       log(layout.take<UndoLog::State>()),
       cursors(layout.take<Seq>(sites_of_upper(settings, upper) * settings.users_per_site())),
       size(layout.size()) {}
 
 std::size_t ReferenceApplication::surviving_bytes(const Scenario& scenario, int upper) {
-  return State(scenario.settings, upper, Layout()).size;
+  return State(scenario.settings, upper, SurvivingLayout()).size;
 }
 
 std::uint64_t ReferenceApplication::blocks_delivered(Bytes surviving) {
@@ -21,7 +21,7 @@ std::uint64_t ReferenceApplication::blocks_delivered(Bytes surviving) {
 ReferenceApplication::ReferenceApplication(const Scenario& scenario, int upper, history::Recorder& history,
                                            MutableBytes surviving)
     : scenario_(scenario),
-      state_(scenario.settings, upper, Layout(surviving)),
+      state_(scenario.settings, upper, SurvivingLayout(surviving)),
       log_(state_.log.front(), history),
       first_slot_(state_.totals.front().next_slot),
       downlink_(scenario, upper, history) {

@@ -28,7 +28,7 @@ class ReferenceApplication final : public upper::Application {
     std::atomic<Slot> next_slot;  ///< no downlink slot from here on has been begun
   };
   struct State {
-    State(const protocol::Settings& settings, int upper, Layout&& layout);
+    State(const protocol::Settings& settings, int upper, SurvivingLayout&& layout);
     std::span<Totals> totals;
     std::span<UndoLog::State> log;
     std::span<Seq> cursors;

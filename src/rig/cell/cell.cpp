@@ -12,7 +12,7 @@ double modelled_load(const Scenario& scenario, int site) {
 
 }  // namespace
 
-Cell::State::State(const Scenario& scenario, Layout&& layout)
+Cell::State::State(const Scenario& scenario, SurvivingLayout&& layout)
     : harq(scenario, layout),
       log(layout.take<UndoLog::State>()),
       next_slot(layout.take<std::atomic<Slot>>()),
@@ -20,7 +20,9 @@ Cell::State::State(const Scenario& scenario, Layout&& layout)
       trace(scenario, layout),
       size(layout.size()) {}
 
-std::size_t Cell::surviving_bytes(const Scenario& scenario) { return State(scenario, Layout()).size; }
+std::size_t Cell::surviving_bytes(const Scenario& scenario) {
+  return State(scenario, SurvivingLayout()).size;
+}
 
 const Harq::Progress& Cell::progress(Bytes surviving) {
   return *reinterpret_cast<const Harq::Progress*>(surviving.data());  // the layout's first piece
@@ -32,7 +34,7 @@ Cell::Cell(const Scenario& scenario, int site, history::Recorder& history, node:
       history_(history),
       first_carrier_(site * scenario.settings.carriers_per_site),
       first_user_(site * scenario.settings.users_per_site()),
-      state_(scenario, Layout(surviving)),
+      state_(scenario, SurvivingLayout(surviving)),
       log_(state_.log.front(), history),
       harq_(scenario, site, state_.harq, log_, counters),
       channel_(scenario, site),

@@ -29,7 +29,7 @@ class Cell final : public ru::Mac, public Devices, private Grid {
 
  private:
   struct State {
-    State(const Scenario& scenario, Layout&& layout);
+    State(const Scenario& scenario, SurvivingLayout&& layout);
     Harq::State harq;
     std::span<UndoLog::State> log;
     std::span<std::atomic<Slot>> next_slot;  ///< every slot below this has had its plan

@@ -35,7 +35,7 @@ void increment(std::atomic<std::uint64_t>& count) {
 
 }  // namespace
 
-Harq::State::State(const Scenario& scenario, Layout& layout)
+Harq::State::State(const Scenario& scenario, SurvivingLayout& layout)
     : progress(layout.take<Progress>()),
       blocks_used(layout.take<std::uint32_t>()),
       windows(layout.take<Window>(scenario.settings.users_per_site())),

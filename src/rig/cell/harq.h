@@ -40,7 +40,7 @@ class Harq {
     std::uint64_t acked;  ///< bit n is block `mark + n`
   };
   struct State {
-    State(const Scenario& scenario, Layout& layout);
+    State(const Scenario& scenario, SurvivingLayout& layout);
     std::span<Progress> progress;
     std::span<std::uint32_t> blocks_used;  ///< no block from here on has ever been used
     std::span<Window> windows;

@@ -9,11 +9,11 @@ namespace ranpool::rig {
 
 /// Cuts a node's surviving memory into typed pieces, the same way in every life. Zeroed bytes must be a valid
 /// first value of each type.
-class Layout {
+class SurvivingLayout {
  public:
   /// Only measures: its pieces are empty.
-  Layout() = default;
-  explicit Layout(MutableBytes memory) : memory_(memory), measuring_(false) {}
+  SurvivingLayout() = default;
+  explicit SurvivingLayout(MutableBytes memory) : memory_(memory), measuring_(false) {}
 
   template <typename T>
   std::span<T> take(std::size_t count = 1) {

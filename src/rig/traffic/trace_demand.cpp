@@ -2,7 +2,7 @@
 
 namespace ranpool::rig {
 
-TraceDemand::State::State(const Scenario& scenario, Layout& layout) {
+TraceDemand::State::State(const Scenario& scenario, SurvivingLayout& layout) {
   if (!scenario.traffic.trace_rows) return;
   rows_read = layout.take<std::uint64_t>();
   queues = layout.take<Queue>(scenario.settings.carriers_per_site);

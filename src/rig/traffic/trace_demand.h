@@ -22,7 +22,7 @@ class TraceDemand {
     std::int64_t prbs;
   };
   struct State {
-    State(const Scenario& scenario, Layout& layout);
+    State(const Scenario& scenario, SurvivingLayout& layout);
     std::span<std::uint64_t> rows_read;
     std::span<Queue> queues;
     std::span<TraceRow> rows;
