@@ -9,7 +9,7 @@
 #include "base/ids.h"
 
 /// Big-endian fields. A field is an integer, an enum, a NodeId, a std::array of fields, or a struct whose
-/// `fields()` ties its members in wire order, so that a layout is written once for both directions.
+/// constexpr `fields()` ties its members in wire order, so that a layout is written once for both directions.
 namespace ranpool {
 
 template <typename T>

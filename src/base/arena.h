@@ -1,0 +1,140 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <memory>
+#include <utility>
+
+#include "base/bytes.h"
+
+namespace ranpool {
+
+class Arena;
+
+/// Counted ownership of 64-byte aligned bytes in an Arena, followed by at least 64 readable ones. Only the
+/// arena's own thread of control may copy or destroy one.
+class Buffer {
+ public:
+  Buffer() = default;
+  Buffer(const Buffer& other) : header_(other.header_) {
+    if (header_ != nullptr) ++header_->owners;
+  }
+  Buffer(Buffer&& other) noexcept : header_(std::exchange(other.header_, nullptr)) {}
+  Buffer& operator=(Buffer other) noexcept {
+    std::swap(header_, other.header_);
+    return *this;
+  }
+  ~Buffer();
+
+  explicit operator bool() const { return header_ != nullptr; }
+  std::uint8_t* data() const { return reinterpret_cast<std::uint8_t*>(header_ + 1); }
+  std::size_t size() const { return header_->size; }
+  MutableBytes bytes() const { return {data(), size()}; }
+
+ private:
+  friend class Arena;
+  struct alignas(64) Header {
+    Arena* arena;
+    std::size_t size;
+    int owners;
+  };
+  static constexpr std::size_t footprint(std::size_t size) { return sizeof(Header) + size + 64; }
+  explicit Buffer(Header* header) : header_(header) {}
+
+  Header* header_ = nullptr;
+};
+
+/// A fixed region that stands in for the heap on the slot path: constant time, no lock, no system call, and
+/// a null result when it is full. Freed memory is reused newest first, while it is still in cache.
+class Arena {
+ public:
+  template <typename T>
+  struct Deleter {
+    Arena* arena = nullptr;
+    void operator()(T* object) const { arena->destroy(object); }
+  };
+  template <typename T>
+  using Ptr = std::unique_ptr<T, Deleter<T>>;
+
+  /// Reserves address space for `capacity` bytes, and touches the first `prefault` of them.
+  Arena(std::size_t capacity, std::size_t prefault);
+  ~Arena();
+  Arena(const Arena&) = delete;
+  Arena& operator=(const Arena&) = delete;
+
+  Buffer buffer(std::size_t size);
+  Buffer copy_of(Bytes bytes);
+
+  template <typename T, typename... Args>
+  T* create(Args&&... args) {
+    static_assert(alignof(T) <= kGrain);
+    void* memory = allocate(sizeof(T));
+    return memory == nullptr ? nullptr : new (memory) T(std::forward<Args>(args)...);
+  }
+  template <typename T>
+  void destroy(T* object) {
+    object->~T();
+    release(object, sizeof(T));
+  }
+  template <typename T, typename... Args>
+  Ptr<T> make(Args&&... args) {
+    return Ptr<T>(create<T>(std::forward<Args>(args)...), Deleter<T>{this});
+  }
+
+  void* allocate(std::size_t size);
+  void release(void* memory, std::size_t size);
+
+ private:
+  static constexpr std::size_t kGrain = 64;
+  struct Free {
+    Free* next;
+  };
+
+  std::size_t capacity_;
+  std::size_t used_ = 0;
+  std::uint8_t* region_;
+  std::array<Free*, 64> free_{};
+};
+
+inline Buffer::~Buffer() {
+  if (header_ != nullptr && --header_->owners == 0) {
+    header_->arena->release(header_, footprint(header_->size));
+  }
+}
+
+/// A run of default-constructed objects in an Arena. Empty if there was no room.
+template <typename T>
+class ArenaArray {
+ public:
+  ArenaArray() = default;
+  ArenaArray(Arena& arena, std::size_t count) : arena_(&arena) {
+    void* memory = count == 0 ? nullptr : arena.allocate(count * sizeof(T));
+    if (memory == nullptr) return;
+    items_ = {static_cast<T*>(memory), count};
+    std::uninitialized_default_construct(items_.begin(), items_.end());
+  }
+  ArenaArray(ArenaArray&& other) noexcept : arena_(other.arena_), items_(std::exchange(other.items_, {})) {}
+  ArenaArray& operator=(ArenaArray&& other) noexcept {
+    std::swap(arena_, other.arena_);
+    std::swap(items_, other.items_);
+    return *this;
+  }
+  ~ArenaArray() {
+    if (items_.empty()) return;
+    std::destroy(items_.begin(), items_.end());
+    arena_->release(items_.data(), items_.size_bytes());
+  }
+
+  std::size_t size() const { return items_.size(); }
+  bool empty() const { return items_.empty(); }
+  T& operator[](std::size_t index) const { return items_[index]; }
+  auto begin() const { return items_.begin(); }
+  auto end() const { return items_.end(); }
+  std::span<T> span() const { return items_; }
+
+ private:
+  Arena* arena_ = nullptr;
+  std::span<T> items_;
+};
+
+}  // namespace ranpool

@@ -1,0 +1,100 @@
+#pragma once
+
+#include "base/arena.h"
+#include "fronthaul/ecpri.h"
+#include "fronthaul/section.h"
+
+/// O-RAN U-plane. A message covers one symbol of one carrier, with a udCompHdr in each section.
+namespace ranpool::fronthaul {
+
+struct SectionData {
+  Section section;
+  const std::uint8_t* data = nullptr;  ///< 14 symbols back to back
+};
+
+/// What a section adds to a stream beyond its samples, if it shares no message with another.
+inline constexpr std::size_t kSectionOverheadBytes =
+    kSymbolsPerSlot * (kEcpriOverheadBytes + wire_size<PlaneHeader>() + 6);
+
+/// Cuts one site's slot into messages: carrier by carrier, so that the first blocks are whole early.
+class UplaneWriter {
+ public:
+  UplaneWriter() = default;
+  /// The sections are grouped by carrier, and outlive the writer.
+  UplaneWriter(Slot slot, std::span<const SectionData> sections);
+
+  /// Writes as much as fits.
+  void fill(EcpriWriter& writer);
+  bool done() const { return group_ == sections_.size(); }
+  /// How many of the first sections are written in full.
+  std::size_t sections_done() const { return symbol_ == kSymbolsPerSlot - 1 ? section_ : group_; }
+  std::size_t bytes_done() const { return bytes_done_; }
+  std::size_t bytes() const { return bytes_; }
+
+ private:
+  /// Whether the current symbol of the current carrier fitted.
+  bool fill_symbol(EcpriWriter& writer);
+
+  Slot slot_ = 0;
+  std::span<const SectionData> sections_;
+  std::size_t bytes_ = 0;
+  std::size_t bytes_done_ = 0;
+  std::size_t group_ = 0;  ///< the current carrier's first section
+  std::size_t section_ = 0;
+  int symbol_ = 0;
+  int prb_ = 0;
+};
+
+/// Some PRBs of one symbol of one section.
+struct Piece {
+  Section part;
+  int symbol = 0;
+  Bytes data;
+};
+
+/// Calls `visit(piece)`, which returns whether it was good. Returns whether the whole message was.
+template <typename Visit>
+bool for_each_piece(Bytes payload, Direction direction, Slot slot, Visit&& visit) {
+  WireReader reader(payload);
+  PlaneHeader plane;
+  if (!reader.get(plane) || plane.direction() != direction || !plane.is_in(slot) ||
+      plane.eaxc >= EcpriWriter::kMaxEaxc) {
+    return false;
+  }
+  while (!reader.rest().empty()) {
+    SectionHeader header;
+    CompressionHeader compression;
+    if (!reader.get(header, compression) || !compression.suits(direction) || header.prbs() == 0) return false;
+    Piece piece{.part = {header.id(), header.first_prb(), header.prbs(),
+                         static_cast<std::uint8_t>(plane.eaxc), compression.width(), direction},
+                .symbol = plane.symbol(),
+                .data = {}};
+    const std::size_t size = header.prbs() * Section::prb_bytes(direction, compression.width());
+    if (!reader.get_bytes(size, piece.data) || !visit(piece)) return false;
+  }
+  return true;
+}
+
+/// Puts one section together from pieces that may come in any order, more than once, and cut differently.
+class Assembly {
+ public:
+  Assembly() = default;
+  /// False afterwards if the arena is full.
+  Assembly(Arena& arena, const Section& section);
+
+  explicit operator bool() const { return static_cast<bool>(buffer_); }
+  /// False if the piece is no part of the section. Once whole, the samples are never written again.
+  bool add(const Piece& piece);
+  bool whole() const { return buffer_ && missing_ == 0; }
+  const Section& section() const { return section_; }
+  /// Starts with the section's 14 symbols.
+  const Buffer& buffer() const { return buffer_; }
+
+ private:
+  Buffer buffer_;
+  std::uint64_t* seen_ = nullptr;  ///< a bit for each PRB of each symbol, in the buffer after the samples
+  Section section_;
+  int missing_ = 0;
+};
+
+}  // namespace ranpool::fronthaul

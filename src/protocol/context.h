@@ -1,0 +1,35 @@
+#pragma once
+
+#include "base/arena.h"
+#include "node/node.h"
+#include "protocol/pool_map.h"
+#include "protocol/settings.h"
+#include "protocol/timing.h"
+
+namespace ranpool::protocol {
+
+/// What all parts of one node share.
+struct Context {
+  Context(const Settings& node_settings, NodeId node, node::Host& node_host, std::size_t arena_bytes,
+          std::size_t prefault_bytes);
+
+  /// Whether the sender is a node of this pool that has the same settings. Counts it if not.
+  bool accepts(const node::Datagram& datagram);
+  bool is_server(NodeId node) const {
+    return node.kind() == NodeKind::kServer && node.index() < settings.servers;
+  }
+  bool planted(PlantedBug bug) const { return settings.planted_bug == bug; }
+  void count(node::Counter counter, std::int64_t amount = 1) { counters.add(counter, amount); }
+
+  const Settings& settings;
+  const Timing timing;
+  const NodeId self;
+  const Life life;
+  const std::uint32_t fingerprint;
+  node::Host& host;
+  node::Counters& counters;
+  Arena arena;
+  Nanos now = kLongAgo;
+};
+
+}  // namespace ranpool::protocol

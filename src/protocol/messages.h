@@ -1,0 +1,292 @@
+#pragma once
+
+#include <array>
+#include <limits>
+
+#include "base/time.h"
+#include "base/wire.h"
+
+/// The pool's own messages. Each is an eCPRI vendor message that holds any number of entries of one type. An
+/// entry with a `length` is followed by that many bytes. All are safe to receive twice, late or out of order.
+namespace ranpool::protocol {
+
+/// Changes whenever a layout or a meaning does.
+inline constexpr std::uint32_t kVersion = 1;
+
+struct Pair {
+  NodeId owner;
+  NodeId standby;
+  constexpr auto fields() { return std::tie(owner, standby); }
+  bool operator==(const Pair&) const = default;
+  bool has(NodeId server) const { return owner == server || standby == server; }
+  NodeId other_than(NodeId server) const { return owner == server ? standby : owner; }
+};
+
+/// One attempt: an entry of a site's plan.
+struct AttemptId {
+  Slot slot = 0;
+  std::uint16_t site = 0;
+  std::uint16_t index = 0;
+  constexpr auto fields() { return std::tie(slot, site, index); }
+};
+
+struct BlockId {
+  UserId user = 0;
+  Seq seq = 0;
+  constexpr auto fields() { return std::tie(user, seq); }
+  bool operator==(const BlockId&) const = default;
+};
+
+// Between a site and a server.
+
+/// The whole slot number, of which O-RAN's headers carry only the last 2.56 s. It covers the C-plane,
+/// U-plane, Refusal and Manifest messages that follow it in the datagram.
+struct SlotContext {
+  static constexpr std::uint8_t kType = 65;
+  Slot slot = 0;
+  Life submitter = 0;  ///< downlink: the upper node's life, so that two submissions are never mixed
+  constexpr auto fields() { return std::tie(slot, submitter); }
+  bool operator==(const SlotContext&) const = default;
+};
+
+/// An uplink section's id is its index in the plan, with this bit if the standby granted it.
+inline constexpr std::uint16_t kGrantedByStandby = 0x800;
+
+/// Site: the PlanEntry entries that follow are numbers `first` and up of `total`. Sent for empty slots too.
+struct PlanHeader {
+  static constexpr std::uint8_t kType = 66;
+  static constexpr std::int32_t kNoDelay = std::numeric_limits<std::int32_t>::max();
+  Slot slot = 0;
+  Pair pair;
+  std::uint16_t total = 0;
+  std::uint16_t first = 0;
+  bool hears_owner = true;
+  bool hears_standby = true;
+  /// The quickest recent trip from the owner, by their two clocks.
+  std::int32_t delay_from_owner = kNoDelay;
+  constexpr auto fields() {
+    return std::tie(slot, pair, total, first, hears_owner, hears_standby, delay_from_owner);
+  }
+};
+
+struct PlanEntry {
+  static constexpr std::uint8_t kType = 67;
+  BlockId block;
+  std::uint16_t first_prb = 0;
+  std::uint16_t prbs = 0;
+  std::uint8_t mcs = 0;
+  std::uint8_t transmission = 0;
+  std::uint8_t waited = 0;
+  std::uint8_t above_mark = 0;  ///< `seq` less the user's mark, up to 255
+  constexpr auto fields() { return std::tie(block, first_prb, prbs, mcs, transmission, waited, above_mark); }
+};
+
+/// Site, to a server outside its pair: asks for a Presence.
+struct Probe {
+  static constexpr std::uint8_t kType = 68;
+  Slot slot = 0;
+  constexpr auto fields() { return std::tie(slot); }
+};
+
+/// Server: echoes the site's latest plan or probe, which proves that the path works both ways, now.
+struct Presence {
+  static constexpr std::uint8_t kType = 69;
+  Slot heard = 0;
+  bool has_partner = false;  ///< it can reach another server, and so can acknowledge
+  bool caught_up = false;    ///< it has the site's soft state, and so may own the site
+  constexpr auto fields() { return std::tie(heard, has_partner, caught_up); }
+};
+
+/// Server. A block is admitted by a C-plane message instead.
+struct Refusal {
+  static constexpr std::uint8_t kType = 70;
+  std::uint16_t index = 0;
+  constexpr auto fields() { return std::tie(index); }
+};
+
+struct Verdict {
+  static constexpr std::uint8_t kType = 71;
+  AttemptId attempt;
+  BlockId block;
+  bool ack = false;
+  constexpr auto fields() { return std::tie(attempt, block, ack); }
+};
+
+/// Server: how many sections make a carrier's downlink slot whole.
+struct Manifest {
+  static constexpr std::uint8_t kType = 72;
+  std::uint8_t eaxc = 0;
+  std::uint16_t sections = 0;
+  constexpr auto fields() { return std::tie(eaxc, sections); }
+};
+
+/// Server, under SampleCopy::kResent: asks for the samples that have no verdict yet.
+struct Resend {
+  static constexpr std::uint8_t kType = 73;
+  Slot slot = 0;
+  constexpr auto fields() { return std::tie(slot); }
+};
+
+// Between servers.
+
+/// Ends each batch, and alone is a heartbeat. An upper node sends it to show that it is there.
+struct Hello {
+  static constexpr std::uint8_t kType = 80;
+  bool hears_you = false;
+  constexpr auto fields() { return std::tie(hears_you); }
+};
+
+/// To the partner: it need not cover this step.
+struct Done {
+  static constexpr std::uint8_t kType = 81;
+  enum class Step : std::uint8_t { kAdmission, kDownlink, kPassed, kFailed };
+  AttemptId attempt;  ///< `index` is 0 for a step that covers the site's whole slot
+  Step step = Step::kAdmission;
+  constexpr auto fields() { return std::tie(attempt, step); }
+};
+
+/// To the standby: the link bytes are paid, but the owner's cores are full. The standby answers the site.
+struct Offer {
+  static constexpr std::uint8_t kType = 82;
+  AttemptId attempt;
+  std::uint8_t level = 0;
+  constexpr auto fields() { return std::tie(attempt, level); }
+};
+
+/// The sender holds this block.
+struct Copy {
+  static constexpr std::uint8_t kType = 83;
+  BlockId block;
+  AttemptId attempt;
+  bool at_mark = false;  ///< it was the user's first unacknowledged block
+  std::uint16_t length = 0;
+  constexpr auto fields() { return std::tie(block, attempt, at_mark, length); }
+};
+
+struct Receipt {
+  static constexpr std::uint8_t kType = 84;
+  BlockId block;
+  constexpr auto fields() { return std::tie(block); }
+};
+
+/// Asks for one earlier transmission of a block.
+struct Fetch {
+  static constexpr std::uint8_t kType = 85;
+  BlockId block;
+  std::uint8_t transmission = 0;
+  constexpr auto fields() { return std::tie(block, transmission); }
+};
+
+/// Part of a kept transmission.
+struct SoftChunk {
+  static constexpr std::uint8_t kType = 86;
+  PlanEntry entry;
+  Slot slot = 0;
+  std::uint8_t width = 0;
+  std::uint32_t offset = 0;
+  std::uint16_t length = 0;
+  constexpr auto fields() { return std::tie(entry, slot, width, offset, length); }
+};
+
+/// Priorities in admission. 0 is served first.
+inline constexpr int kLevels = 32;
+
+/// Up the dealing tree: link bytes that the senders give up for good, and bytes that they still want.
+struct LinkReport {
+  static constexpr std::uint8_t kType = 87;
+  Slot slot = 0;
+  bool downlink = false;
+  std::uint8_t tier = 0;
+  std::uint32_t spare = 0;
+  std::array<std::uint32_t, kLevels> wanted{};
+  constexpr auto fields() { return std::tie(slot, downlink, tier, spare, wanted); }
+};
+
+/// Down the tree: the answer to one LinkReport.
+struct LinkDeal {
+  static constexpr std::uint8_t kType = 88;
+  Slot slot = 0;
+  bool downlink = false;
+  std::uint8_t tier = 0;
+  std::uint32_t bytes = 0;
+  constexpr auto fields() { return std::tie(slot, downlink, tier, bytes); }
+};
+
+// To and from an upper node.
+
+/// Server: a held block.
+struct Release {
+  static constexpr std::uint8_t kType = 96;
+  BlockId block;
+  NodeId other_holder;
+  std::uint16_t length = 0;
+  constexpr auto fields() { return std::tie(block, other_holder, length); }
+};
+
+/// Upper node: the application has the block.
+struct Confirm {
+  static constexpr std::uint8_t kType = 97;
+  BlockId block;
+  constexpr auto fields() { return std::tie(block); }
+};
+
+/// Site: where its downlink should go.
+struct PairNotice {
+  static constexpr std::uint8_t kType = 98;
+  Slot slot = 0;
+  Pair pair;
+  constexpr auto fields() { return std::tie(slot, pair); }
+};
+
+/// Site: all of the user's blocks below `seq` are acknowledged. The upper node echoes it.
+struct Mark {
+  static constexpr std::uint8_t kType = 99;
+  BlockId block;
+  constexpr auto fields() { return std::tie(block); }
+};
+
+/// Upper node: one carrier's downlink slot, as SubmittedBlock entries. A site with no data gets one with
+/// `carriers` 0, so that its share of the link can be lent.
+struct Submission {
+  static constexpr std::uint8_t kType = 100;
+  Slot slot = 0;
+  std::uint16_t site = 0;
+  Pair pair;
+  std::uint8_t carriers = 0;  ///< how many of the site's carriers have data
+  std::uint8_t eaxc = 0;
+  std::uint16_t length = 0;
+  constexpr auto fields() { return std::tie(slot, site, pair, carriers, eaxc, length); }
+};
+
+struct SubmittedBlock {
+  UserId user = 0;
+  std::uint16_t first_prb = 0;
+  std::uint16_t prbs = 0;
+  std::uint8_t mcs = 0;
+  std::uint16_t length = 0;
+  constexpr auto fields() { return std::tie(user, first_prb, prbs, mcs, length); }
+};
+
+/// Calls `visit(entry)`, or `visit(entry, bytes)` if it has a length, which may return whether the
+/// entry was good. Returns whether the whole message was.
+template <typename Entry, typename Visit>
+bool for_each_entry(Bytes payload, Visit&& visit) {
+  WireReader reader(payload);
+  for (Entry entry; !reader.rest().empty();) {
+    if (!reader.get(entry)) return false;
+    if constexpr (requires { entry.length; }) {
+      Bytes bytes;
+      if (!reader.get_bytes(entry.length, bytes) || !visit(entry, bytes)) return false;
+    } else if constexpr (std::is_void_v<decltype(visit(entry))>) {
+      visit(entry);
+    } else {
+      if (!visit(entry)) return false;
+    }
+  }
+  return true;
+}
+
+/// A slot number from the wire that arithmetic on times can safely be done with.
+constexpr bool is_plausible(Slot slot) { return slot > slot_at(kLongAgo) / 2 && slot < slot_at(kNever) / 2; }
+
+}  // namespace ranpool::protocol

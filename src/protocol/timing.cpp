@@ -1,0 +1,55 @@
+#include "protocol/timing.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+
+namespace ranpool::protocol {
+namespace {
+
+constexpr Nanos kGateLead = micros(50);
+constexpr Nanos kCopyHop = micros(40);
+
+Nanos percent(Nanos span, int share) { return std::max<Nanos>(span, 0) * share / 100; }
+
+Timing::Round round_in(Nanos opens, Nanos span) {
+  return {.opens = opens, .reports = opens + percent(span, 15), .step = percent(span, 5)};
+}
+
+}  // namespace
+
+Timing::Timing(const Settings& settings)
+    : plan_sent(-settings.plan_lead_slots * kSlotTime),
+      uplink{},
+      samples_due(2 * kSlotTime + settings.fibre_delay),
+      deadline(kSlotTime + settings.deadline),
+      submitted(-settings.downlink_lead_slots * kSlotTime),
+      downlink{},
+      gate(-kGateLead),
+      heartbeat(settings.silence / 2),
+      beacon(5 * settings.silence),
+      down(15 * settings.silence) {
+  const Nanos fibre = settings.fibre_delay;
+
+  // From the plan's arrival until a grant must leave to be there when the samples are.
+  const Nanos to_admit = kSlotTime - plan_sent - 2 * fibre;
+  uplink = round_in(plan_sent + fibre, to_admit);
+  cover_admission = uplink.opens + percent(to_admit, 65);
+
+  // The owner gets half of the time to decode. The rest is what absorbs a crash or a stalled core.
+  last_result = deadline - fibre - kCopyHop;
+  finish_target = samples_due + percent(last_result - samples_due, 50);
+  hedge = samples_due + percent(last_result - samples_due, 65);
+
+  last_downlink = gate - fibre;
+  const Nanos to_encode = last_downlink - submitted - kSlotTime;
+  downlink = round_in(submitted, last_downlink - submitted);
+  downlink_paced = submitted + percent(to_encode, 60);
+  cover_downlink = last_downlink - percent(to_encode, 22);
+
+  open_slots = (deadline - std::min(plan_sent, submitted)) / kSlotTime + 8;
+}
+
+double phase_of(int site) { return std::fmod(site * std::numbers::phi, 1.0); }
+
+}  // namespace ranpool::protocol

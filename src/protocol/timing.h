@@ -1,0 +1,47 @@
+#pragma once
+
+#include "protocol/settings.h"
+
+namespace ranpool::protocol {
+
+/// Every timing window, derived from the settings. Each time is an offset from the start of its slot.
+struct Timing {
+  explicit Timing(const Settings& settings);
+
+  /// One direction's admission, on the server's clock.
+  struct Round {
+    Nanos opens;    ///< plans or submissions are due
+    Nanos reports;  ///< stop waiting for the rest of them
+    Nanos step;     ///< allowed for each hop in the dealing tree
+  };
+
+  // Uplink.
+  Nanos plan_sent;
+  Round uplink;
+  Nanos cover_admission;  ///< the standby admits if the owner has not
+  Nanos samples_due;      ///< the last paced sample reaches the servers
+  Nanos finish_target;    ///< admission means the work to be done by now
+  Nanos hedge;            ///< the partner decodes whatever has no result
+  Nanos last_result;      ///< a later result could not be copied and reach the site
+  Nanos deadline;
+
+  // Downlink.
+  Nanos submitted;
+  Round downlink;
+  Nanos downlink_paced;  ///< start of the slot-long window in which the owner sends
+  Nanos cover_downlink;  ///< the standby encodes if the owner has not sent
+  Nanos last_downlink;   ///< a later datagram would miss the gate
+  Nanos gate;
+
+  /// Enough slots to cover any slot's whole life, with room for clocks that differ.
+  Slot open_slots;
+
+  Nanos heartbeat;  ///< between servers that share a site
+  Nanos beacon;     ///< between servers that might
+  Nanos down;       ///< a server this silent no longer counts as a holder
+};
+
+/// Where in the slot a site's paced sending starts, in [0, 1). Any run of sites is spread evenly.
+double phase_of(int site);
+
+}  // namespace ranpool::protocol

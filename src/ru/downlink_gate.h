@@ -1,0 +1,42 @@
+#pragma once
+
+#include <vector>
+
+#include "base/slot_ring.h"
+#include "protocol/outbox.h"
+#include "ru/radio.h"
+
+namespace ranpool::ru {
+
+/// Lets a carrier's slot on the air only if it is whole, in time, and of one submission for this very slot.
+/// Owner and standby encode the same bytes, so their datagrams may be mixed.
+class DownlinkGate {
+ public:
+  DownlinkGate(protocol::Context& context, Radio& radio);
+
+  struct Gathering;
+  /// Where the messages under this context go; null if they are early, late or of another submission.
+  Gathering* open(const protocol::SlotContext& slot, Nanos arrived);
+  /// These return whether the message was good.
+  bool on_manifest(Gathering& slot, const protocol::Manifest& manifest);
+  bool on_section(Gathering& slot, const fronthaul::Section& section);
+  static bool on_piece(Gathering& slot, const fronthaul::Piece& piece);
+
+  Nanos on_time();
+
+  struct Gathering {
+    std::optional<protocol::SlotContext> context;
+    std::array<ArenaArray<fronthaul::Assembly>, fronthaul::EcpriWriter::kMaxEaxc> carriers;
+  };
+
+ private:
+  void air(Slot slot, int eaxc, std::span<const fronthaul::Assembly> sections);
+
+  protocol::Context& context_;
+  Radio& radio_;
+  SlotRing<Gathering> slots_;
+  SlotTimer gate_;
+  std::vector<DownlinkSection> sections_;
+};
+
+}  // namespace ranpool::ru

@@ -1,0 +1,83 @@
+#include "ru/pair_chooser.h"
+
+namespace ranpool::ru {
+
+using protocol::PlanHeader;
+
+PairChooser::PairChooser(protocol::Context& context)
+    : context_(context),
+      overdue_(static_cast<int>(4 + 2 * context.settings.fibre_delay / kSlotTime)),
+      gone_(2 * overdue_) {
+  const protocol::PoolMap map(context.settings);
+  for (const NodeId id : map.candidates(context.self.index())) candidates_.push_back({.id = id});
+  // The first two get the benefit of the doubt, and the rest must be heard first.
+  candidates_[owner_].last.has_partner = true;
+  candidates_[standby_].last.has_partner = true;
+}
+
+void PairChooser::on_presence(const node::Datagram& datagram, const protocol::Presence& presence) {
+  const auto candidate = std::ranges::find(candidates_, datagram.envelope.from, &Candidate::id);
+  if (candidate == candidates_.end() || presence.heard > slot_ || presence.heard < slot_ - gone_) return;
+  if (candidate->id == pair().owner) {
+    delay_from_owner_ = std::clamp<Nanos>(datagram.arrived - datagram.envelope.sent, -PlanHeader::kNoDelay,
+                                          std::max<Nanos>(delay_from_owner_, -PlanHeader::kNoDelay));
+  }
+  if (presence.heard <= candidate->last.heard) return;
+  candidate->last = presence;
+  candidate->unanswered = 0;
+}
+
+bool PairChooser::is_fit(std::size_t rank) const {
+  const bool member = rank == owner_ || rank == standby_;
+  return candidates_[rank].last.has_partner && candidates_[rank].unanswered < (member ? gone_ : overdue_);
+}
+
+std::size_t PairChooser::best_except(std::size_t taken, std::size_t otherwise) const {
+  for (std::size_t rank = 0; rank < candidates_.size(); ++rank) {
+    if (rank != taken && is_fit(rank)) return rank;
+  }
+  return otherwise;
+}
+
+void PairChooser::choose() {
+  // The standby has the soft state, so it comes before a better-ranked stranger.
+  const std::size_t owner = is_fit(owner_)     ? owner_
+                            : is_fit(standby_) ? standby_
+                                               : best_except(owner_, owner_);
+  const std::size_t standby = best_except(owner, owner == standby_ ? owner_ : standby_);
+  // A returning server stands by until it has caught up.
+  const bool hand_back =
+      standby == standby_ && standby < owner && is_fit(standby) && candidates_[standby].last.caught_up;
+  owner_ = hand_back ? standby : owner;
+  standby_ = hand_back ? owner : standby;
+}
+
+PlanHeader PairChooser::start_plan(Slot slot, protocol::Outbox& outbox) {
+  const protocol::Pair before = pair();
+  choose();
+  if (pair() != before) {
+    context_.count(node::Counter::pair_changes);
+    delay_from_owner_ = PlanHeader::kNoDelay;
+  }
+  slot_ = slot;
+
+  const PlanHeader header{
+      .slot = slot,
+      .pair = pair(),
+      .hears_owner = candidates_[owner_].unanswered < overdue_,
+      .hears_standby = candidates_[standby_].unanswered < overdue_,
+      .delay_from_owner = static_cast<std::int32_t>(std::exchange(delay_from_owner_, PlanHeader::kNoDelay))};
+  const bool searching = !header.hears_owner || !header.hears_standby || !is_fit(owner_) || !is_fit(standby_);
+  for (std::size_t rank = 0; rank < candidates_.size(); ++rank) {
+    Candidate& candidate = candidates_[rank];
+    candidate.unanswered = std::min(candidate.unanswered + 1, gone_);
+    const bool wanted = searching || rank < std::max(owner_, standby_);
+    if (header.pair.has(candidate.id) || !wanted || (slot + context_.self.index()) % 2 != 0) continue;
+    outbox.readdress(candidate.id);
+    outbox.add(protocol::Probe{slot});
+    outbox.flush();
+  }
+  return header;
+}
+
+}  // namespace ranpool::ru

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/outbox.h"
+
+namespace ranpool::ru {
+
+/// Picks the site's owner and standby by whom it hears. The site alone decides, once a slot, so no two nodes
+/// have to agree. Silence is counted in plans sent, so that the site's own stall accuses nobody.
+class PairChooser {
+ public:
+  explicit PairChooser(protocol::Context& context);
+
+  void on_presence(const node::Datagram& datagram, const protocol::Presence& presence);
+  /// Settles the pair for a new plan, and probes the servers that might join it.
+  protocol::PlanHeader start_plan(Slot slot, protocol::Outbox& outbox);
+  protocol::Pair pair() const { return {candidates_[owner_].id, candidates_[standby_].id}; }
+
+ private:
+  struct Candidate {
+    NodeId id;
+    protocol::Presence last{.heard = slot_at(kLongAgo)};
+    int unanswered = 0;
+  };
+
+  bool is_fit(std::size_t rank) const;
+  /// The best fit server but `taken`, or `otherwise`.
+  std::size_t best_except(std::size_t taken, std::size_t otherwise) const;
+  void choose();
+
+  protocol::Context& context_;
+  std::vector<Candidate> candidates_;
+  int overdue_;  ///< unanswered plans after which the site looks for another server
+  int gone_;     ///< and after which it takes one
+  std::size_t owner_ = 0;
+  std::size_t standby_ = 1;
+  Slot slot_ = slot_at(kLongAgo);
+  Nanos delay_from_owner_ = protocol::PlanHeader::kNoDelay;
+};
+
+}  // namespace ranpool::ru

@@ -1,0 +1,101 @@
+#include "ru/radio_unit.h"
+
+#include "ru/downlink_gate.h"
+#include "ru/uplink.h"
+
+namespace ranpool::ru {
+namespace {
+
+using namespace protocol;  // NOLINT(google-build-using-namespace): this file routes its messages
+
+constexpr std::size_t kMegabyte = std::size_t{1} << 20;
+
+class RadioUnit final : public node::Node {
+ public:
+  RadioUnit(const Settings& settings, int site, node::Host& host, Mac& mac, Radio& radio)
+      : context_(settings, NodeId::site(site), host, 32 * kMegabyte * settings.carriers_per_site,
+                 kMegabyte * settings.carriers_per_site),
+        chooser_(context_),
+        marks_(context_, mac),
+        uplink_(context_, mac, radio, chooser_, marks_),
+        gate_(context_, radio) {}
+
+  void on_datagram(const node::Datagram& datagram, Nanos now) override {
+    context_.now = now;
+    if (!context_.accepts(datagram)) return;
+    const bool good =
+        context_.is_server(datagram.envelope.from) ? from_server(datagram) : marks_.on_datagram(datagram);
+    if (!good) context_.count(node::Counter::bad_messages);
+  }
+
+  Nanos on_time(Nanos now) override {
+    context_.now = now;
+    const Nanos wake = gate_.on_time();
+    return std::min(wake, uplink_.on_time());
+  }
+
+ private:
+  bool from_server(const node::Datagram& datagram) {
+    std::optional<Slot> slot;
+    DownlinkGate::Gathering* gathering = nullptr;
+    return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+      switch (type) {
+        case SlotContext::kType:
+          return for_each_entry<SlotContext>(payload, [&](const SlotContext& context) {
+            if (!is_plausible(context.slot)) return false;
+            slot = context.slot;
+            gathering = context.submitter == 0 ? nullptr : gate_.open(context, datagram.arrived);
+            return true;
+          });
+        case fronthaul::kRealTimeControl: {
+          const auto section = slot ? fronthaul::read_control(payload, *slot) : std::nullopt;
+          if (!section) return false;
+          if (section->direction == fronthaul::Direction::kUplink)
+            return uplink_.on_grant(datagram, *slot, *section);
+          return gathering == nullptr || gate_.on_section(*gathering, *section);
+        }
+        case fronthaul::kIqData:
+          return gathering == nullptr ||
+                 fronthaul::for_each_piece(
+                     payload, fronthaul::Direction::kDownlink, *slot,
+                     [&](const auto& piece) { return DownlinkGate::on_piece(*gathering, piece); });
+        case Manifest::kType:
+          return gathering == nullptr || for_each_entry<Manifest>(payload, [&](const auto& manifest) {
+                   return gate_.on_manifest(*gathering, manifest);
+                 });
+        case Refusal::kType:
+          return slot && for_each_entry<Refusal>(payload, [&](const auto& refusal) {
+                   return uplink_.on_refusal(datagram, *slot, refusal);
+                 });
+        case Verdict::kType:
+          return for_each_entry<Verdict>(payload, [&](const auto& verdict) {
+            return is_plausible(verdict.attempt.slot) && uplink_.on_verdict(datagram, verdict);
+          });
+        case Resend::kType:
+          return for_each_entry<Resend>(payload, [&](const auto& resend) {
+            return is_plausible(resend.slot) && uplink_.on_resend(datagram.envelope.from, resend.slot);
+          });
+        case Presence::kType:
+          return for_each_entry<Presence>(
+              payload, [&](const auto& presence) { chooser_.on_presence(datagram, presence); });
+        default:
+          return false;
+      }
+    });
+  }
+
+  Context context_;
+  PairChooser chooser_;
+  MarkReporter marks_;
+  Uplink uplink_;
+  DownlinkGate gate_;
+};
+
+}  // namespace
+
+std::unique_ptr<node::Node> make_radio_unit(const Settings& settings, int site, node::Host& host, Mac& mac,
+                                            Radio& radio) {
+  return std::make_unique<RadioUnit>(settings, site, host, mac, radio);
+}
+
+}  // namespace ranpool::ru

@@ -1,0 +1,217 @@
+#include "ru/uplink.h"
+
+namespace ranpool::ru {
+
+using history::End;
+using protocol::SampleCopy;
+
+Uplink::Uplink(protocol::Context& context, Mac& mac, Radio& radio, PairChooser& chooser, MarkReporter& marks)
+    : context_(context),
+      mac_(mac),
+      radio_(radio),
+      chooser_(chooser),
+      marks_(marks),
+      outbox_(context, chooser.pair().owner),
+      phase_(static_cast<Nanos>(protocol::phase_of(context.self.index()) * kSlotTime)),
+      slots_(context.timing.open_slots),
+      plans_(context.timing.plan_sent, 1),
+      reports_(phase_, 1) {
+  captures_.reserve(phy::kMaxPrbs);
+}
+
+Uplink::OpenSlot* Uplink::find(Slot slot) { return slots_[slot].slot == slot ? &slots_[slot] : nullptr; }
+
+void Uplink::plan(Slot slot) {
+  if (oldest_ > newest_) oldest_ = slot;
+  newest_ = slot;
+  protocol::PlanHeader header = chooser_.start_plan(slot, outbox_);
+  const std::span<const PlannedBlock> blocks = mac_.plan(slot);
+  OpenSlot& open = slots_[slot];
+  open.slot = slot;
+  open.pair = header.pair;
+  open.attempts = {context_.arena, blocks.size()};
+  open.undecided = open.attempts.size();
+  const Outcome missed{.end = End::kMissed, .t = context_.settings.deadline_of(slot), .server = {}};
+  if (open.attempts.size() < blocks.size()) {
+    context_.count(node::Counter::out_of_memory);
+    for (const PlannedBlock& block : blocks) mac_.on_outcome(block, missed);
+  }
+
+  header.total = static_cast<std::uint16_t>(open.attempts.size());
+  outbox_.readdress(header.pair.owner, header.pair.standby);
+  outbox_.add(header);
+  for (std::uint16_t index = 0; index < header.total; ++index) {
+    const PlannedBlock& block = blocks[index];
+    const phy::Allocation& allocation = block.allocation;
+    open.attempts[index].block = block;
+    open.attempts[index].outcome = missed;
+    if (!outbox_.fits(wire_size<protocol::PlanEntry>())) {
+      outbox_.flush();
+      header.first = index;
+      outbox_.add(header);
+    }
+    const auto above_mark =
+        static_cast<std::uint8_t>(std::min<Seq>(block.seq - mac_.mark(allocation.user), 255));
+    outbox_.add(protocol::PlanEntry{{allocation.user, block.seq},
+                                    allocation.first_prb,
+                                    allocation.prbs,
+                                    allocation.mcs,
+                                    allocation.transmission,
+                                    block.waited,
+                                    above_mark});
+  }
+  outbox_.flush();
+}
+
+bool Uplink::on_grant(const node::Datagram& datagram, Slot slot, const fronthaul::Section& section) {
+  OpenSlot* open = find(slot);
+  if (open == nullptr || open->captured) return true;
+  const NodeId server = datagram.envelope.from;
+  const std::size_t index = section.id & ~protocol::kGrantedByStandby;
+  const bool by_standby = index != section.id;
+  if (index >= open->attempts.size() || server != (by_standby ? open->pair.standby : open->pair.owner))
+    return false;
+  Attempt& attempt = open->attempts[index];
+  const phy::Allocation& allocation = attempt.block.allocation;
+  if (section.first_prb != allocation.first_prb || section.prbs != allocation.prbs ||
+      section.eaxc != allocation.carrier % context_.settings.carriers_per_site) {
+    return false;
+  }
+  if (attempt.ended || attempt.section.width != 0) return true;
+  attempt.section = section;
+  attempt.outcome.server = server;
+  open->to_both |= by_standby;
+  --open->undecided;
+  return true;
+}
+
+bool Uplink::on_refusal(const node::Datagram& datagram, Slot slot, const protocol::Refusal& refusal) {
+  OpenSlot* open = find(slot);
+  if (open == nullptr || datagram.arrived > context_.settings.deadline_of(slot)) return true;
+  if (refusal.index >= open->attempts.size() || !open->pair.has(datagram.envelope.from)) return false;
+  Attempt& attempt = open->attempts[refusal.index];
+  if (attempt.ended || attempt.section.width != 0) return true;
+  attempt.outcome.server = datagram.envelope.from;
+  --open->undecided;
+  end(attempt, End::kRefused, datagram.arrived);
+  return true;
+}
+
+bool Uplink::on_verdict(const node::Datagram& datagram, const protocol::Verdict& verdict) {
+  OpenSlot* open = find(verdict.attempt.slot);
+  if (open == nullptr || datagram.arrived > context_.settings.deadline_of(open->slot)) return true;
+  if (verdict.attempt.index >= open->attempts.size()) return false;
+  Attempt& attempt = open->attempts[verdict.attempt.index];
+  const UserId user = attempt.block.allocation.user;
+  if (verdict.block != protocol::BlockId{user, attempt.block.seq}) return false;
+  if (attempt.ended || attempt.outcome.samples_sent == kNever) return true;
+  if (verdict.ack) {
+    end(attempt, End::kAcked, datagram.arrived);
+    marks_.on_ack(user);
+  } else if (attempt.outcome.end == End::kMissed) {
+    // Not final: the other server may have more soft state, and its ACK beats this.
+    attempt.outcome.end = End::kFailed;
+    attempt.outcome.t = datagram.arrived;
+  }
+  return true;
+}
+
+bool Uplink::on_resend(NodeId server, Slot slot) {
+  OpenSlot* open = find(slot);
+  if (open == nullptr || open->to_both) return true;
+  if (server != open->pair.standby || context_.settings.sample_copy != SampleCopy::kResent) return false;
+  open->to_both = true;
+  if (open->captured) start_stream(*open);
+  return true;
+}
+
+void Uplink::end(Attempt& attempt, End how, Nanos when) {
+  attempt.ended = true;
+  attempt.outcome.end = how;
+  attempt.outcome.t = when;
+  mac_.on_outcome(attempt.block, attempt.outcome);
+}
+
+void Uplink::capture(OpenSlot& open) {
+  open.captured = true;
+  const auto receive = [&] {
+    if (!captures_.empty()) radio_.receive(captures_);
+    captures_.clear();
+  };
+  for (Attempt& attempt : open.attempts) {
+    if (attempt.section.width == 0) continue;
+    attempt.samples = context_.arena.buffer(attempt.section.bytes());
+    if (!attempt.samples) {
+      context_.count(node::Counter::out_of_memory);
+      continue;
+    }
+    const phy::Allocation& allocation = attempt.block.allocation;
+    if (!captures_.empty() && captures_.back().allocation.carrier != allocation.carrier) receive();
+    captures_.push_back({allocation, attempt.section.width, attempt.samples.bytes()});
+  }
+  receive();
+  open.sections = {context_.arena, open.attempts.size()};
+  start_stream(open);
+}
+
+void Uplink::start_stream(OpenSlot& open) {
+  std::size_t count = 0;
+  for (const Attempt& attempt : open.attempts) {
+    if (attempt.samples && !attempt.ended && count < open.sections.size()) {
+      open.sections[count++] = {attempt.section, attempt.samples.data()};
+    }
+  }
+  open.stream = {open.slot, open.sections.span().first(count)};
+}
+
+Nanos Uplink::advance(OpenSlot& open) {
+  const protocol::Settings& settings = context_.settings;
+  const Nanos now = context_.now;
+  if (open.attempts.empty()) return kNever;
+  // After a stall, samples that can no longer be answered would only delay the ones that can.
+  if (now + settings.fibre_delay > slot_start(open.slot) + context_.timing.last_result) return kNever;
+  if (!open.captured) {
+    const Nanos due = open.undecided == 0 ? slot_start(open.slot) + phase_ * 3 / 4 : slot_end(open.slot);
+    if (now < due) return due;
+    capture(open);
+  }
+  const bool mirrored = settings.sample_copy == SampleCopy::kMirrored;
+  while (!open.stream.done()) {
+    const Nanos due = protocol::next_paced(settings, context_.self.index(), slot_end(open.slot), open.stream);
+    if (now < due) return due;
+    std::size_t done = open.stream.sections_done();
+    outbox_.readdress(open.pair.owner, mirrored || open.to_both ? open.pair.standby : NodeId());
+    outbox_.add_samples({open.slot}, open.stream);
+    outbox_.flush();
+    for (; done < open.stream.sections_done(); ++done) {
+      Attempt& attempt = open.attempts[open.sections[done].section.id & ~protocol::kGrantedByStandby];
+      attempt.outcome.samples_sent = std::min(attempt.outcome.samples_sent, now);
+      if (mirrored) attempt.samples = {};
+    }
+  }
+  return kNever;
+}
+
+void Uplink::close(OpenSlot& open) {
+  for (Attempt& attempt : open.attempts) {
+    if (!attempt.ended) end(attempt, attempt.outcome.end, attempt.outcome.t);
+  }
+  open = {};
+}
+
+Nanos Uplink::on_time() {
+  const Nanos now = context_.now;
+  // Outcomes first, so that the plan made at the same instant has the retransmissions.
+  for (; oldest_ <= newest_ && context_.settings.deadline_of(oldest_) <= now; ++oldest_) {
+    if (OpenSlot* open = find(oldest_)) close(*open);
+  }
+  Nanos wake = plans_.advance(now, [&](Slot slot) { plan(slot); });
+  wake = std::min(wake, reports_.advance(now, [&](Slot slot) { marks_.report(slot, chooser_.pair()); }));
+  if (oldest_ <= newest_) wake = std::min(wake, context_.settings.deadline_of(oldest_));
+  for (Slot slot = oldest_; slot <= newest_; ++slot) {
+    if (OpenSlot* open = find(slot)) wake = std::min(wake, advance(*open));
+  }
+  return wake;
+}
+
+}  // namespace ranpool::ru

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <vector>
+
+#include "base/slot_ring.h"
+#include "ru/mark_reporter.h"
+#include "ru/pair_chooser.h"
+#include "ru/radio.h"
+
+namespace ranpool::ru {
+
+/// The radio unit's uplink: sends plans, follows the first grant for each block, paces the samples out, and
+/// latches one outcome for each attempt by its own clock.
+class Uplink {
+ public:
+  Uplink(protocol::Context& context, Mac& mac, Radio& radio, PairChooser& chooser, MarkReporter& marks);
+
+  /// Messages for a slot that is over are ignored. These return whether the message was good.
+  bool on_grant(const node::Datagram& datagram, Slot slot, const fronthaul::Section& section);
+  bool on_refusal(const node::Datagram& datagram, Slot slot, const protocol::Refusal& refusal);
+  bool on_verdict(const node::Datagram& datagram, const protocol::Verdict& verdict);
+  bool on_resend(NodeId server, Slot slot);
+
+  Nanos on_time();
+
+ private:
+  struct Attempt {
+    PlannedBlock block;
+    Outcome outcome;             ///< as it stands if nothing more arrives
+    fronthaul::Section section;  ///< its width is 0 until it is granted
+    Buffer samples;
+    bool ended = false;
+  };
+  struct OpenSlot {
+    Slot slot = slot_at(kLongAgo);
+    protocol::Pair pair;
+    ArenaArray<Attempt> attempts;
+    std::size_t undecided = 0;
+    bool captured = false;
+    ArenaArray<fronthaul::SectionData> sections;
+    fronthaul::UplaneWriter stream;
+    bool to_both = false;
+  };
+
+  OpenSlot* find(Slot slot);
+  void plan(Slot slot);
+  void capture(OpenSlot& open);
+  /// Points the slot's stream at the captured attempts that have not ended.
+  void start_stream(OpenSlot& open);
+  /// Captures and sends what is due, and returns when there is more to do.
+  Nanos advance(OpenSlot& open);
+  void end(Attempt& attempt, history::End how, Nanos when);
+  void close(OpenSlot& open);
+
+  protocol::Context& context_;
+  Mac& mac_;
+  Radio& radio_;
+  PairChooser& chooser_;
+  MarkReporter& marks_;
+  protocol::Outbox outbox_;
+  Nanos phase_;
+  SlotRing<OpenSlot> slots_;
+  SlotTimer plans_;
+  SlotTimer reports_;
+  Slot oldest_ = 0;  ///< slots from here up to `newest_` may be open
+  Slot newest_ = -1;
+  std::vector<UplinkSection> captures_;
+};
+
+}  // namespace ranpool::ru

@@ -1,0 +1,1 @@
+ranpool_library(server ranpool::protocol ranpool::phy)

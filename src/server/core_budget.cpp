@@ -1,0 +1,86 @@
+#include "server/core_budget.h"
+
+namespace ranpool::server {
+namespace {
+
+constexpr double kRateSlots = 8;
+constexpr double kRatioJobs = 256;
+// A job that took this many times its estimate met a stalled core, which says nothing about the next job.
+constexpr double kStallRatio = 4;
+// A server that is swamped by packets must still admit something, or it would never measure again.
+constexpr double kLeastShare = 0.1;
+
+}  // namespace
+
+CoreBudget::CoreBudget(const protocol::Context& context, int lanes)
+    : context_(context), lanes_(lanes, SlotRing<Bucket>(2 * context.timing.open_slots)) {
+  constexpr auto kPrior = static_cast<double>(micros(20));
+  ratios_.fill({kPrior, kPrior});
+}
+
+Nanos CoreBudget::cost(Work work, Nanos by_table) const {
+  const Ratio& ratio = ratios_[static_cast<std::size_t>(work)];
+  return static_cast<Nanos>(static_cast<double>(by_table) * ratio.spent / ratio.by_table);
+}
+
+void CoreBudget::measured(Work work, Nanos by_table, Nanos spent) {
+  const double counted =
+      std::min(static_cast<double>(spent), kStallRatio * static_cast<double>(cost(work, by_table) + 1));
+  Ratio& ratio = ratios_[static_cast<std::size_t>(work)];
+  ratio.spent += counted - ratio.spent / kRatioJobs;
+  ratio.by_table += static_cast<double>(by_table + 1) - ratio.by_table / kRatioJobs;
+  if (work == Work::kEncode) encoding_ += static_cast<Nanos>(counted);
+}
+
+double CoreBudget::cores(int lane) const {
+  const int all = context_.settings.cores_per_server;
+  const int lanes = static_cast<int>(lanes_.size());
+  const int own = all / lanes + (lane < all % lanes ? 1 : 0);
+  return own * std::max(1 - overhead_cores_ / all, kLeastShare);
+}
+
+Nanos CoreBudget::room(int lane, Slot slot, Nanos offset) const {
+  const protocol::Timing& timing = context_.timing;
+  const double rate =
+      std::max(cores(lane) - encoding_cores_ / static_cast<double>(lanes_.size()), kLeastShare * cores(lane));
+  // Play the admitted slots forward. Each one's samples arrive, on average, half a slot before the last.
+  Nanos time = context_.now;
+  double backlog = 0;
+  for (Slot earlier = slot_at(time - timing.last_result) + 1; earlier <= slot; ++earlier) {
+    const Nanos arrival = std::max(time, slot_start(earlier) + timing.samples_due - kSlotTime / 2);
+    backlog = std::max(0.0, backlog - rate * static_cast<double>(arrival - time));
+    time = arrival;
+    const Bucket& bucket = lanes_[lane][earlier];
+    if (bucket.slot == earlier) backlog += static_cast<double>(bucket.cost);
+  }
+  return static_cast<Nanos>(rate * static_cast<double>(slot_start(slot) + offset - time) - backlog);
+}
+
+bool CoreBudget::is_idle(int lane) const {
+  const Slot first = slot_at(context_.now - context_.timing.last_result) + 1;
+  for (Slot slot = first; slot < first + context_.timing.open_slots; ++slot) {
+    if (lanes_[lane][slot].slot == slot && lanes_[lane][slot].cost > 0) return false;
+  }
+  return true;
+}
+
+void CoreBudget::reserve(int lane, Slot slot, Nanos cost) {
+  Bucket& bucket = lanes_[lane][slot];
+  if (bucket.slot < slot) bucket = {slot, 0};
+  if (bucket.slot == slot) bucket.cost += cost;
+}
+
+void CoreBudget::tick() {
+  const auto elapsed = static_cast<double>(std::max(context_.now - last_tick_, kSlotTime / 2));
+  const Nanos overhead = context_.host.overhead_time();
+  const auto cores_of = [&](Nanos spent) {
+    return std::min<double>(static_cast<double>(spent) / elapsed, context_.settings.cores_per_server);
+  };
+  overhead_cores_ += (cores_of(overhead - last_overhead_) - overhead_cores_) / kRateSlots;
+  encoding_cores_ += (cores_of(encoding_) - encoding_cores_) / kRateSlots;
+  last_tick_ = context_.now;
+  last_overhead_ = overhead;
+  encoding_ = 0;
+}
+
+}  // namespace ranpool::server

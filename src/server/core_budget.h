@@ -1,0 +1,56 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "base/slot_ring.h"
+#include "protocol/context.h"
+
+namespace ranpool::server {
+
+/// What work costs on this server, and whether more can be finished in time.
+///
+/// Uplink work is counted slot by slot from the moment it is admitted, so the first slot of a surge is judged
+/// as well as the hundredth. Packets and downlink encoding are a measured rate taken off the cores.
+class CoreBudget {
+ public:
+  enum class Work : std::uint8_t { kFirstTry, kRetry, kEncode };
+
+  CoreBudget(const protocol::Context& context, int lanes);
+
+  /// The cost table's figure, scaled by what such work has lately cost here.
+  Nanos cost(Work work, Nanos by_table) const;
+  void measured(Work work, Nanos by_table, Nanos spent);
+
+  /// How much more decoding for `slot` could be finished by `offset` from its start.
+  Nanos room(int lane, Slot slot, Nanos offset) const;
+  bool is_idle(int lane) const;
+  /// Counts work, or with a negative cost takes it off again.
+  void reserve(int lane, Slot slot, Nanos cost);
+  /// The cores of a lane that are not busy with packets.
+  double cores(int lane) const;
+
+  /// Once a slot.
+  void tick();
+
+ private:
+  struct Bucket {
+    Slot slot = slot_at(kLongAgo);
+    Nanos cost = 0;
+  };
+  struct Ratio {
+    double spent;
+    double by_table;
+  };
+
+  const protocol::Context& context_;
+  std::vector<SlotRing<Bucket>> lanes_;
+  std::array<Ratio, 3> ratios_{};
+  Nanos last_tick_ = kLongAgo;
+  Nanos last_overhead_ = 0;
+  Nanos encoding_ = 0;  ///< since the last tick
+  double overhead_cores_ = 0;
+  double encoding_cores_ = 0;
+};
+
+}  // namespace ranpool::server

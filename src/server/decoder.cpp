@@ -1,0 +1,181 @@
+#include "server/decoder.h"
+
+namespace ranpool::server {
+
+using node::Counter;
+using protocol::Done;
+using protocol::SoftState;
+
+Decoder::Decoder(const Parts& parts, UplinkSlots& slots, Store& store, SoftStore& soft)
+    : parts_(parts), slots_(slots), store_(store), soft_(soft) {
+  parts.context.counters.set(Counter::code_blocks_in_flight, 0);
+}
+
+Nanos Decoder::cost_of(const Attempt& attempt) const {
+  const protocol::PlanEntry& entry = attempt.entry;
+  return parts_.cores.cost(attempt.work(),
+                           phy::expected_decode_cost(parts_.context.settings.phy, entry.prbs, entry.mcs));
+}
+
+Kept Decoder::samples_of(const UplinkSlot& slot, const Attempt& attempt) const {
+  const Buffer& buffer = attempt.samples.buffer();
+  return {{allocation_of(parts_.context.settings, slot.slot, attempt.entry), attempt.samples.section().width,
+           buffer.data()},
+          buffer};
+}
+
+bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& attempt) {
+  protocol::Context& context = parts_.context;
+  const protocol::PlanEntry& entry = attempt.entry;
+  phy::Decoding& decoding = job.decoding;
+  const auto add = [&](const Kept& kept) {
+    job.samples[decoding.reception_count] = kept.buffer;
+    decoding.receptions[decoding.reception_count++] = kept.reception;
+  };
+  if (entry.transmission > 0) {
+    SoftStore::Block* soft = soft_.find(entry.block);
+    for (int transmission = 0; soft != nullptr && transmission < entry.transmission; ++transmission) {
+      if (const Kept* kept = soft->earlier(entry, transmission)) add(*kept);
+    }
+    // Progress was left with the last kept transmission, which vouches for its size.
+    if (decoding.reception_count == entry.transmission) job.progress = std::move(soft->progress);
+    context.host.history().record(history::Combine{slot.slot, entry.block.user, entry.block.seq,
+                                                   entry.transmission,
+                                                   static_cast<std::uint8_t>(decoding.reception_count)});
+  }
+  add(samples_of(slot, attempt));
+
+  const std::size_t progress_bytes = phy::progress_bytes(entry.prbs, entry.mcs);
+  decoding.resume = job.progress && job.progress.size() == progress_bytes;
+  if (!decoding.resume) job.progress = context.arena.buffer(progress_bytes);
+  job.scratch = context.arena.buffer(phy::scratch_bytes(entry.prbs, decoding.reception_count));
+  if (context.settings.soft_state == SoftState::kSoftBits)
+    job.soft_bits = context.arena.buffer(job.shape->coded_bits);
+  if (!job.progress || !job.scratch) return false;
+  decoding.progress = job.progress.data();
+  decoding.scratch = job.scratch.data();
+  return true;
+}
+
+void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
+  protocol::Context& context = parts_.context;
+  const protocol::PlanEntry& entry = attempt.entry;
+  attempt.started = true;
+  if (!attempt.mine) {
+    context.count(Counter::hedged_blocks);
+    context.host.history().record(history::Takeover{slot.slot, entry.block.user, context.now});
+  }
+  // An earlier attempt passed, and its ACK was late or lost.
+  if (entry.waited > 0 && store_.holds(entry.block)) {
+    if (entry.transmission > 0) {
+      context.host.history().record(history::Combine{slot.slot, entry.block.user, entry.block.seq,
+                                                     entry.transmission, entry.transmission});
+    }
+    pass(slot, attempt, {}, 0);
+    return;
+  }
+
+  auto job = parts_.jobs.make<DecodeJob>();
+  if (!job) return;
+  job->attempt = slot.id_of(attempt);
+  job->entry = entry;
+  job->shape = &attempt.shape();
+  if (!gather(*job, slot, attempt)) {
+    context.count(Counter::out_of_memory);
+    return;
+  }
+  job->work = attempt.work();
+  job->by_table = phy::expected_decode_cost(context.settings.phy, entry.prbs, entry.mcs);
+  job->trusts_crc = context.planted(protocol::PlantedBug::kSkipBlockCheck);
+  job->task_count = context.settings.task_per_code_block ? job->shape->code_blocks : 1;
+  if (attempt.reserved == 0) {
+    attempt.reserved = parts_.cores.cost(job->work, job->by_table);
+    parts_.cores.reserve(slot.site->lane, slot.slot, attempt.reserved);
+  }
+  job->reserved = std::exchange(attempt.reserved, 0);
+  if (attempt.mine) {
+    attempt.in_flight = true;
+    context.count(Counter::code_blocks_in_flight, job->shape->code_blocks);
+  }
+  const Nanos start = slot_start(slot.slot);
+  attempt.job = parts_.jobs.submit(std::move(job), slot.site->lane, start + context.timing.finish_target,
+                                   start + context.timing.last_result);
+}
+
+void Decoder::on_job_done(Arena::Ptr<DecodeJob> job) {
+  parts_.cores.reserve(job->lane, job->attempt.slot, -job->reserved);
+  if (job->completed) {
+    parts_.cores.measured(job->work, job->by_table, job->spent);
+    parts_.context.count(Counter::code_blocks_decoded, job->shape->code_blocks);
+  }
+  UplinkSlot* slot = slots_.find(job->attempt.site, job->attempt.slot);
+  if (slot == nullptr || job->attempt.index >= slot->attempts.size()) return;
+  Attempt& attempt = slot->attempts[job->attempt.index];
+  if (attempt.job != job.get()) return;
+  attempt.job = nullptr;
+  if (!job->completed || attempt.passed) return;
+  if (job->passed) {
+    pass(*slot, attempt, job->block(), job->digest);
+  } else {
+    fail(*slot, attempt, *job);
+  }
+}
+
+void Decoder::pass(UplinkSlot& slot, Attempt& attempt, Bytes block, std::uint64_t digest) {
+  const protocol::AttemptId id = slot.id_of(attempt);
+  const Store::Passed passed{
+      {attempt.entry.block, id, attempt.entry.above_mark == 0}, slot.partner, slot.site_hears_partner};
+  if (!store_.on_passed(passed, block, digest))
+    parts_.peers.to(slot.partner).add(Done{id, Done::Step::kPassed});
+  resolve(slot, attempt, true);
+}
+
+void Decoder::fail(UplinkSlot& slot, Attempt& attempt, DecodeJob& job) {
+  const protocol::PlanEntry& entry = attempt.entry;
+  parts_.sites.to(*slot.site).add(protocol::Verdict{job.attempt, entry.block, false});
+  // Having decoded with some soft state missing, leave the partner its chance with what it has.
+  if (job.decoding.reception_count > entry.transmission) {
+    parts_.peers.to(slot.partner).add(Done{job.attempt, Done::Step::kFailed});
+  }
+  Kept kept = samples_of(slot, attempt);
+  if (job.soft_bits)
+    kept = {{kept.reception.allocation, phy::Reception::kSoftBits, job.soft_bits.data()}, job.soft_bits};
+  // CRCs that passed a wrong block must not be believed next time.
+  soft_.keep(entry.block, std::move(kept), job.crc_passed ? Buffer() : std::move(job.progress));
+  if (job.soft_bits) soft_.send(slot.partner, entry.block, entry.transmission);
+  attempt.kept = true;
+  resolve(slot, attempt, false);
+}
+
+void Decoder::unreserve(const UplinkSlot& slot, Attempt& attempt) const {
+  if (attempt.reserved != 0)
+    parts_.cores.reserve(slot.site->lane, slot.slot, -std::exchange(attempt.reserved, 0));
+}
+
+void Decoder::drop_work(const UplinkSlot& slot, Attempt& attempt) {
+  unreserve(slot, attempt);
+  if (attempt.job != nullptr) attempt.job->cancelled.store(true, std::memory_order_relaxed);
+  if (std::exchange(attempt.in_flight, false)) {
+    parts_.context.count(Counter::code_blocks_in_flight, -attempt.shape().code_blocks);
+  }
+}
+
+void Decoder::resolve(UplinkSlot& slot, Attempt& attempt, bool passed) {
+  attempt.resolved = true;
+  drop_work(slot, attempt);
+  if (!passed || std::exchange(attempt.passed, true)) return;
+  attempt.samples = {};
+  if (attempt.entry.transmission > 0 || attempt.entry.waited > 0 || attempt.kept)
+    soft_.forget(attempt.entry.block);
+}
+
+void Decoder::close(UplinkSlot& slot, Attempt& attempt) {
+  if (parts_.is_fifo()) attempt.job = nullptr;
+  drop_work(slot, attempt);
+  // The standby's share of the soft state: samples that it never had to decode.
+  if (attempt.samples.whole() && !attempt.kept && parts_.context.settings.soft_state == SoftState::kSamples) {
+    soft_.keep(attempt.entry.block, samples_of(slot, attempt), {});
+  }
+}
+
+}  // namespace ranpool::server

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "server/store.h"
+#include "server/uplink_slot.h"
+
+namespace ranpool::server {
+
+/// Takes an attempt from whole samples to a result: a held block, or a NACK and kept soft state.
+class Decoder {
+ public:
+  Decoder(const Parts& parts, UplinkSlots& slots, Store& store, SoftStore& soft);
+
+  /// The samples are whole, and nobody has a result.
+  void start(UplinkSlot& slot, Attempt& attempt);
+  void on_job_done(Arena::Ptr<DecodeJob> job);
+  /// Either server has a result, so whatever is left to do here is dropped.
+  void resolve(UplinkSlot& slot, Attempt& attempt, bool passed);
+  /// The slot is over.
+  void close(UplinkSlot& slot, Attempt& attempt);
+  void unreserve(const UplinkSlot& slot, Attempt& attempt) const;
+  Nanos cost_of(const Attempt& attempt) const;
+
+ private:
+  Kept samples_of(const UplinkSlot& slot, const Attempt& attempt) const;
+  bool gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& attempt);
+  void pass(UplinkSlot& slot, Attempt& attempt, Bytes block, std::uint64_t digest);
+  void fail(UplinkSlot& slot, Attempt& attempt, DecodeJob& job);
+  void drop_work(const UplinkSlot& slot, Attempt& attempt);
+
+  Parts parts_;
+  UplinkSlots& slots_;
+  Store& store_;
+  SoftStore& soft_;
+};
+
+}  // namespace ranpool::server

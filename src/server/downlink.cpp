@@ -1,0 +1,271 @@
+#include "server/downlink.h"
+
+namespace ranpool::server {
+namespace {
+
+using node::Counter;
+using protocol::SubmittedBlock;
+
+// Room kept on the link for a site's grants, verdicts and echoes.
+constexpr std::int64_t kMessageBytesPerSite = 1200;
+// Less work than this is not worth handing to several cores.
+constexpr Nanos kWorthSplitting = micros(25);
+
+fronthaul::Section section_of(const SubmittedBlock& block, int id, int eaxc) {
+  return {static_cast<std::uint16_t>(id),
+          block.first_prb,
+          block.prbs,
+          static_cast<std::uint8_t>(eaxc),
+          static_cast<std::uint8_t>(phy::shape(block.prbs, block.mcs).qm / 2),
+          fronthaul::Direction::kDownlink};
+}
+
+}  // namespace
+
+Downlink::Downlink(const Parts& parts)
+    : parts_(parts),
+      slots_(parts),
+      link_(parts.context, parts.peers, parts.sites, parts.governor, fronthaul::Direction::kDownlink,
+            [this](Slot slot, std::span<const Request> requests) { decide(slot, requests); }),
+      encodings_(parts.context.timing.open_slots),
+      covers_(parts.context.timing.cover_downlink, 1),
+      ends_(parts.context.timing.gate + 2 * kSlotTime, 2 * parts.context.timing.open_slots) {
+  decided_.reserve(parts.sites.all().size());
+  sending_.reserve(2 * parts.sites.all().size() * parts.context.timing.open_slots);
+}
+
+bool Downlink::measure(const protocol::Submission& submission, Bytes blocks, Carrier& carrier) const {
+  const protocol::Settings& settings = parts_.context.settings;
+  int next_prb = 0;
+  return protocol::for_each_entry<SubmittedBlock>(blocks, [&](const SubmittedBlock& block, Bytes bytes) {
+    if (block.prbs == 0 || block.first_prb < next_prb || block.first_prb + block.prbs > settings.prbs ||
+        block.mcs > phy::kMaxMcs || bytes.size() != phy::shape(block.prbs, block.mcs).bytes) {
+      return false;
+    }
+    next_prb = block.first_prb + block.prbs;
+    const fronthaul::Section section = section_of(block, carrier.count++, submission.eaxc);
+    carrier.link_bytes += static_cast<std::int32_t>(protocol::link_bytes(settings, section));
+    carrier.symbol_bytes += static_cast<std::int32_t>(section.bytes());
+    carrier.by_table += phy::expected_encode_cost(settings.phy, block.prbs, block.mcs);
+    return true;
+  });
+}
+
+bool Downlink::on_submission(const node::Datagram& datagram, const protocol::Submission& submission,
+                             Bytes blocks) {
+  protocol::Context& context = parts_.context;
+  const int carriers = context.settings.carriers_per_site;
+  Site* site = parts_.sites.find(submission.site);
+  Carrier carrier;
+  if (site == nullptr || !parts_.sites.serves(site->index, submission.pair) || submission.eaxc >= carriers ||
+      submission.carriers > carriers ||
+      context.settings.upper_of_site(site->index) != datagram.envelope.from.index() ||
+      !measure(submission, blocks, carrier)) {
+    return false;
+  }
+  if (submission.slot <= slot_at(context.now - context.timing.last_downlink) ||
+      submission.slot > slot_at(context.now - context.timing.submitted) + kClockSlots) {
+    return true;
+  }
+
+  OpenSlot& slot = slots_.at(*site, submission.slot);
+  if (slot.site == nullptr || slot.slot != submission.slot) {
+    slot = {};
+    slot.site = site;
+    slot.slot = submission.slot;
+    slot.submitter = datagram.envelope.life;
+    slot.partner = submission.pair.other_than(context.self);
+    slot.is_owner = submission.pair.owner == context.self;
+    slot.missing = submission.carriers;
+    if (slot.missing > 0) {
+      slot.carriers = {context.arena, static_cast<std::size_t>(carriers)};
+      parts_.peers.engage(slot.partner, slot_start(slot.slot));
+    }
+  }
+  if (slot.taken || slot.submitter != datagram.envelope.life) return true;
+  if (carrier.count > 0 && !slot.carriers.empty() && !slot.carriers[submission.eaxc].blocks) {
+    carrier.blocks = context.arena.copy_of(blocks);
+    slot.carriers[submission.eaxc] = std::move(carrier);
+    --slot.missing;
+  }
+  if (slot.missing > 0) return true;
+  if (slot.is_owner) link_.add_guarantee(slot.slot, kMessageBytesPerSite);
+  if (slot.is_owner || parts_.peers.is_absent(slot.partner)) request(slot);
+  return true;
+}
+
+void Downlink::request(OpenSlot& slot) {
+  if (std::exchange(slot.taken, true)) return;
+  std::array<Request, protocol::Settings::kMaxCarriersPerSite> requests;
+  std::size_t count = 0;
+  for (std::size_t eaxc = 0; eaxc < slot.carriers.size(); ++eaxc) {
+    const Carrier& carrier = slot.carriers[eaxc];
+    if (carrier.blocks) requests[count++] = {slot.site, carrier.link_bytes, static_cast<std::uint16_t>(eaxc)};
+  }
+  if (!slot.is_owner) parts_.context.count(Counter::hedged_downlink, static_cast<std::int64_t>(count));
+  link_.request(slot.slot, *slot.site, std::span(requests).first(count));
+}
+
+void Downlink::decide(Slot number, std::span<const Request> requests) {
+  const protocol::Context& context = parts_.context;
+  Encoding& encoding = encodings_[number];
+  if (encoding.slot != number) encoding = {number, 0};
+  // Encoding comes before decoding in the queue, so it has the cores to itself until the slot must have left.
+  // It may not take more than a slot's worth, or the next slot would find none.
+  const Nanos time = std::min(slot_start(number) + context.timing.last_downlink - context.now, kSlotTime);
+  const auto room =
+      static_cast<Nanos>(parts_.cores.cores(0) * parts_.sites.lanes() * static_cast<double>(time) * 0.8);
+  for (const Request& request : requests) {
+    OpenSlot* slot = slots_.find(request.site->index, number);
+    if (slot == nullptr || request.index >= slot->carriers.size()) continue;
+    if (!std::exchange(slot->listed, true)) decided_.push_back(slot);
+    Carrier& carrier = slot->carriers[request.index];
+    const Nanos cost = parts_.cores.cost(CoreBudget::Work::kEncode, carrier.by_table);
+    carrier.admitted = request.funded && (encoding.cost + cost <= room || parts_.admits_everything());
+    if (carrier.admitted) {
+      encoding.cost += cost;
+    } else {
+      parts_.context.count(Counter::downlink_shed);
+    }
+  }
+  for (OpenSlot* slot : decided_) encode(*slot);
+  decided_.clear();
+}
+
+void Downlink::encode(OpenSlot& slot) {
+  protocol::Context& context = parts_.context;
+  Carrier sum;
+  for (const Carrier& carrier : slot.carriers) {
+    if (!carrier.admitted) continue;
+    sum.count += carrier.count;
+    sum.symbol_bytes += carrier.symbol_bytes;
+    sum.by_table += carrier.by_table;
+  }
+  if (sum.count == 0) {
+    finish(slot);
+    return;
+  }
+  auto job = parts_.jobs.make<EncodeJob>();
+  if (!job) return;
+  job->symbols = context.arena.buffer(sum.symbol_bytes);
+  job->blocks = {context.arena, static_cast<std::size_t>(sum.count)};
+  job->sections = {context.arena, static_cast<std::size_t>(sum.count)};
+  if (!job->symbols || job->blocks.empty() || job->sections.empty()) {
+    context.count(Counter::out_of_memory);
+    return;
+  }
+
+  std::uint8_t* symbols = job->symbols.data();
+  std::size_t next = 0;
+  int task = 0;
+  for (int eaxc = 0; eaxc < std::ssize(slot.carriers); ++eaxc) {
+    if (!slot.carriers[eaxc].admitted) continue;
+    job->submitted[eaxc] = slot.carriers[eaxc].blocks;
+    const CarrierId carrier = slot.site->index * context.settings.carriers_per_site + eaxc;
+    int id = 0;
+    protocol::for_each_entry<SubmittedBlock>(
+        job->submitted[eaxc].bytes(), [&](const SubmittedBlock& block, Bytes bytes) {
+          const fronthaul::Section section = section_of(block, id++, eaxc);
+          job->sections[next] = {section, symbols};
+          job->blocks[next++] = {{slot.slot, carrier, block.user, block.first_prb, block.prbs, block.mcs},
+                                 bytes,
+                                 {symbols, section.bytes()},
+                                 task};
+          symbols += section.bytes();
+          return true;
+        });
+    ++task;
+  }
+  job->slot = slot.slot;
+  job->site = slot.site->index;
+  job->work = CoreBudget::Work::kEncode;
+  job->by_table = sum.by_table;
+  job->task_count = sum.by_table < kWorthSplitting ? 1 : task;
+  const Nanos start = slot_start(slot.slot);
+  parts_.jobs.submit(std::move(job), slot.site->lane, start + context.timing.downlink_paced,
+                     start + context.timing.last_downlink);
+}
+
+void Downlink::on_job_done(Arena::Ptr<EncodeJob> job) {
+  if (!job->completed) return;
+  parts_.cores.measured(job->work, job->by_table, job->spent);
+  OpenSlot* slot = slots_.find(job->site, job->slot);
+  if (slot == nullptr || slot->carriers.empty()) return;
+  slot->stream = {slot->slot, job->sections.span()};
+  slot->encoded = std::move(job);
+  slot->due = kLongAgo;
+  sending_.push_back(slot);
+  send_due_ = kLongAgo;
+}
+
+bool Downlink::send(OpenSlot& slot) {
+  const protocol::Context& context = parts_.context;
+  if (!slot.encoded) return false;
+  if (context.now < slot.due) return true;
+  const Nanos start = slot_start(slot.slot);
+  const protocol::SlotContext header{slot.slot, slot.submitter};
+  while (!slot.stream.done() && context.now <= start + context.timing.last_downlink) {
+    slot.due = protocol::next_paced(context.settings, slot.site->index, start + context.timing.downlink_paced,
+                                    slot.stream);
+    if (context.now < slot.due) return true;
+    protocol::Outbox& outbox = parts_.sites.to(*slot.site);
+    if (!std::exchange(slot.announced, true)) {
+      for (const auto& [section, data] : slot.encoded->sections) {
+        const auto count = static_cast<std::uint16_t>(slot.carriers[section.eaxc].count);
+        if (section.id == 0) outbox.add_in(header, protocol::Manifest{section.eaxc, count});
+        outbox.add_control(header, section);
+      }
+    }
+    outbox.add_samples(header, slot.stream);
+    if (!slot.stream.done()) outbox.flush();
+  }
+  finish(slot);
+  return false;
+}
+
+void Downlink::finish(OpenSlot& slot) const {
+  slot.encoded.reset();
+  slot.carriers = {};
+  if (!slot.is_owner) return;
+  const protocol::AttemptId id{slot.slot, static_cast<std::uint16_t>(slot.site->index), 0};
+  parts_.peers.to(slot.partner).add(protocol::Done{id, protocol::Done::Step::kDownlink});
+}
+
+void Downlink::on_done(const protocol::Done& done) {
+  if (OpenSlot* slot = slots_.find(done.attempt.site, done.attempt.slot)) {
+    slot->taken = true;
+    slot->encoded.reset();
+    slot->carriers = {};
+  }
+}
+
+void Downlink::on_peer_change(NodeId peer, Peers::Change /*change*/) {
+  const protocol::Context& context = parts_.context;
+  const Slot last = slot_at(context.now - context.timing.submitted) + kClockSlots;
+  for (Slot number = slot_at(context.now - context.timing.last_downlink) + 1; number <= last; ++number) {
+    slots_.for_each_in(number, [&](OpenSlot& slot) {
+      if (slot.partner == peer && slot.missing == 0) request(slot);
+    });
+  }
+}
+
+Nanos Downlink::on_time() {
+  const Nanos now = parts_.context.now;
+  Nanos wake =
+      ends_.advance(now, [&](Slot number) { slots_.for_each_in(number, [](OpenSlot& slot) { slot = {}; }); });
+  wake = std::min(wake, covers_.advance(now, [&](Slot number) {
+    if (!parts_.is_fifo()) slots_.for_each_in(number, [&](OpenSlot& slot) { request(slot); });
+  }));
+  wake = std::min(wake, link_.on_time());
+  if (now >= send_due_) {
+    send_due_ = kNever;
+    std::erase_if(sending_, [&](OpenSlot* slot) {
+      if (!send(*slot)) return true;
+      send_due_ = std::min(send_due_, slot->due);
+      return false;
+    });
+  }
+  return std::min(wake, send_due_);
+}
+
+}  // namespace ranpool::server

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <vector>
+
+#include "server/link_admission.h"
+#include "server/parts.h"
+
+namespace ranpool::server {
+
+/// A server's downlink slots: admits, encodes and paces out what the upper layers hand in. The standby does
+/// so only as a hedge. What cannot be on time is left blank before it costs anything.
+class Downlink {
+ public:
+  explicit Downlink(const Parts& parts);
+
+  /// Whether the message was good.
+  bool on_submission(const node::Datagram& datagram, const protocol::Submission& submission, Bytes blocks);
+  void on_done(const protocol::Done& done);
+  void on_job_done(Arena::Ptr<EncodeJob> job);
+  void on_peer_change(NodeId peer, Peers::Change change);
+  Dealer& dealer() { return link_.dealer(); }
+  Nanos on_time();
+
+ private:
+  struct Carrier {
+    Buffer blocks;  ///< SubmittedBlock entries, already checked
+    std::int32_t link_bytes = 0;
+    std::int32_t symbol_bytes = 0;
+    std::int32_t count = 0;
+    Nanos by_table = 0;
+    bool admitted = false;
+  };
+  struct OpenSlot {
+    Site* site = nullptr;
+    Slot slot = 0;
+    Life submitter = 0;
+    NodeId partner;
+    bool is_owner = false;
+    ArenaArray<Carrier> carriers;
+    int missing = 0;
+    bool taken = false;  ///< this server has it in hand, or the partner has sent it
+    bool listed = false;
+    Arena::Ptr<EncodeJob> encoded;
+    fronthaul::UplaneWriter stream;
+    bool announced = false;  ///< its C-plane messages have gone
+    Nanos due = 0;
+  };
+  struct Encoding {
+    Slot slot = slot_at(kLongAgo);
+    Nanos cost = 0;
+  };
+
+  bool measure(const protocol::Submission& submission, Bytes blocks, Carrier& carrier) const;
+  void request(OpenSlot& slot);
+  void decide(Slot number, std::span<const Request> requests);
+  void encode(OpenSlot& slot);
+  /// Sends what is due. Returns whether there is more.
+  bool send(OpenSlot& slot);
+  void finish(OpenSlot& slot) const;
+
+  Parts parts_;
+  SiteSlots<OpenSlot> slots_;
+  LinkAdmission link_;
+  SlotRing<Encoding> encodings_;
+  SlotTimer covers_;
+  SlotTimer ends_;
+  std::vector<OpenSlot*> decided_;
+  std::vector<OpenSlot*> sending_;
+  Nanos send_due_ = kNever;
+};
+
+}  // namespace ranpool::server

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "server/core_budget.h"
+#include "server/jobs.h"
+#include "server/link_governor.h"
+#include "server/sites.h"
+
+namespace ranpool::server {
+
+/// How far ahead of this server's clock another node's may be.
+inline constexpr Slot kClockSlots = 3;
+
+/// What the uplink and the downlink of one server share.
+struct Parts {
+  protocol::Context& context;
+  Peers& peers;
+  Sites& sites;
+  JobQueue& jobs;
+  CoreBudget& cores;
+  LinkGovernor& governor;
+
+  /// Policy::kFifo has neither admission nor hedging.
+  bool is_fifo() const { return context.settings.policy == protocol::Policy::kFifo; }
+  bool admits_everything() const {
+    return is_fifo() || context.planted(protocol::PlantedBug::kAdmitEverything);
+  }
+};
+
+/// One `T` for each of this server's sites and each open slot. `T` says which slot it holds.
+template <typename T>
+class SiteSlots {
+ public:
+  explicit SiteSlots(const Parts& parts) : sites_(parts.sites) {
+    for (std::size_t place = 0; place < sites_.all().size(); ++place) {
+      rings_.emplace_back(parts.context.timing.open_slots);
+    }
+  }
+
+  T& at(const Site& site, Slot slot) { return rings_[site.place][slot]; }
+  T* find(int site_index, Slot slot) {
+    const Site* site = sites_.find(site_index);
+    return site != nullptr && at(*site, slot).site != nullptr && at(*site, slot).slot == slot
+               ? &at(*site, slot)
+               : nullptr;
+  }
+  template <typename Visit>
+  void for_each_in(Slot slot, Visit&& visit) {
+    for (SlotRing<T>& ring : rings_) {
+      if (ring[slot].site != nullptr && ring[slot].slot == slot) visit(ring[slot]);
+    }
+  }
+
+ private:
+  Sites& sites_;
+  std::vector<SlotRing<T>> rings_;
+};
+
+}  // namespace ranpool::server

@@ -1,0 +1,74 @@
+#include "server/releaser.h"
+
+namespace ranpool::server {
+namespace {
+
+// A release is of no use before the site's mark, which is up to a slot and two fibre trips behind.
+constexpr Nanos kBatchTime = kSlotTime / 2;
+// Long enough for a block that waits behind two retransmissions of an earlier one.
+constexpr Nanos kFirstRepeat = millis(12);
+constexpr Nanos kLaterRepeats = millis(40);
+constexpr Nanos kUpperSilence = millis(5);
+// 2 Gbit/s: a backlog must not flood the upper node, or crowd out the present slot.
+constexpr std::int64_t kRepeatBytesPerBatch = 60'000;
+
+}  // namespace
+
+Releaser::Releaser(protocol::Context& context) : context_(context) {
+  for (int index = 0; index < context.settings.uppers; ++index) uppers_.emplace_back(context, index);
+}
+
+Releaser::Upper& Releaser::upper_of(const HeldBlock& block) {
+  return uppers_[context_.settings.upper_of_site(block.attempt.site)];
+}
+
+void Releaser::track(HeldBlock& block) {
+  block.release_due = context_.now + kFirstRepeat;
+  upper_of(block).recent.push_back(block);
+}
+
+void Releaser::release(const HeldBlock& block) {
+  upper_of(block).outbox.add_with(protocol::Release{block.id, block.partner}, block.bytes.bytes());
+}
+
+bool Releaser::on_datagram(const node::Datagram& datagram) {
+  Upper& upper = uppers_[datagram.envelope.from.index()];
+  if (datagram.envelope.life < upper.life) return false;
+  if (std::exchange(upper.life, datagram.envelope.life) != upper.life) {
+    upper.forgotten.splice(upper.forgotten.end(), upper.old);
+    upper.forgotten.splice(upper.forgotten.end(), upper.recent);
+  }
+  upper.heard = context_.now;
+  return true;
+}
+
+void Releaser::repeat(Upper& upper) {
+  const Nanos now = context_.now;
+  // A silent upper node gets one block now and then, which it answers when it is back.
+  const bool silent = now > upper.heard + kUpperSilence;
+  if (silent && now < upper.repeated + kUpperSilence) return;
+  std::int64_t bytes = silent ? 1 : kRepeatBytesPerBatch;
+  for (Queue* queue : {&upper.forgotten, &upper.recent, &upper.old}) {
+    while (bytes > 0 && !queue->empty() && (queue == &upper.forgotten || queue->front().release_due <= now)) {
+      HeldBlock& block = queue->front();
+      queue->pop_front();
+      release(block);
+      bytes -= std::ssize(block.bytes) + wire_size<protocol::Release>();
+      block.release_due = now + kLaterRepeats;
+      upper.old.push_back(block);
+      upper.repeated = now;
+    }
+  }
+}
+
+Nanos Releaser::on_time() {
+  if (context_.now < due_) return due_;
+  for (Upper& upper : uppers_) {
+    repeat(upper);
+    upper.outbox.flush();
+  }
+  due_ = context_.now + kBatchTime;
+  return due_;
+}
+
+}  // namespace ranpool::server

@@ -1,0 +1,160 @@
+#include "server/server.h"
+
+#include "server/downlink.h"
+#include "server/uplink.h"
+
+namespace ranpool::server {
+namespace {
+
+using namespace protocol;  // NOLINT(google-build-using-namespace): this file routes its messages
+
+constexpr std::size_t kArenaBytes = std::size_t{384} << 20;
+constexpr std::size_t kPrefaultBytes = std::size_t{48} << 20;
+
+class Server final : public node::Node {
+ public:
+  Server(const Settings& settings, int index, node::Host& host)
+      : context_(settings, NodeId::server(index), host, kArenaBytes, kPrefaultBytes),
+        peers_(context_, [this](NodeId peer, Peers::Change change) { on_peer_change(peer, change); }),
+        sites_(context_, peers_),
+        jobs_(context_),
+        cores_(context_, sites_.lanes()),
+        governor_(context_),
+        parts_{context_, peers_, sites_, jobs_, cores_, governor_},
+        releaser_(context_),
+        store_(context_, peers_, sites_, releaser_),
+        soft_(context_, peers_),
+        uplink_(parts_, store_, soft_),
+        downlink_(parts_),
+        ticks_(0, 1) {}
+
+  void on_datagram(const node::Datagram& datagram, Nanos now) override {
+    context_.now = now;
+    if (!context_.accepts(datagram)) return;
+    bool good = true;
+    if (datagram.envelope.from.kind() == NodeKind::kSite) {
+      good = uplink_.on_site_datagram(datagram);
+    } else if (datagram.envelope.from.kind() == NodeKind::kUpper) {
+      good = !releaser_.on_datagram(datagram) || from_upper(datagram);
+    } else {
+      good = !peers_.on_datagram(datagram) || from_server(datagram);
+    }
+    if (!good) context_.count(node::Counter::bad_messages);
+  }
+
+  void on_job_done(node::Job& job, Nanos now) override {
+    context_.now = now;
+    if (static_cast<ServerJob&>(job).work == CoreBudget::Work::kEncode) {
+      downlink_.on_job_done(jobs_.take_back<EncodeJob>(job));
+    } else {
+      uplink_.decoder().on_job_done(jobs_.take_back<DecodeJob>(job));
+    }
+  }
+
+  Nanos on_time(Nanos now) override {
+    context_.now = now;
+    const Nanos tick = ticks_.advance(now, [&](Slot /*slot*/) {
+      cores_.tick();
+      governor_.tick();
+      soft_.tick();
+    });
+    const Nanos wake =
+        std::min({tick, peers_.watch(), uplink_.on_time(), downlink_.on_time(), store_.on_time()});
+    // Sites first: a partner that is told of a verdict or a grant must be able to rely on its having left.
+    sites_.flush();
+    return std::min({wake, peers_.flush(), releaser_.on_time()});
+  }
+
+  int lanes() const override { return sites_.lanes(); }
+
+ private:
+  void on_peer_change(NodeId peer, Peers::Change change) {
+    uplink_.on_peer_change(peer, change);
+    downlink_.on_peer_change(peer, change);
+    store_.on_peer_change(peer, change);
+  }
+
+  Dealer& dealer(bool downlink) { return downlink ? downlink_.dealer() : uplink_.admission().dealer(); }
+
+  bool from_server(const node::Datagram& datagram) {
+    const NodeId from = datagram.envelope.from;
+    return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+      switch (type) {
+        case Hello::kType:
+          return for_each_entry<Hello>(payload,
+                                       [&](const Hello& hello) { peers_.on_hello(datagram, hello); });
+        case Copy::kType:
+          return for_each_entry<Copy>(payload, [&](const Copy& copy, Bytes bytes) {
+            if (!store_.on_copy(from, copy, bytes)) return false;
+            uplink_.on_copy(copy);
+            return true;
+          });
+        case Receipt::kType:
+          return for_each_entry<Receipt>(
+              payload, [&](const Receipt& receipt) { store_.on_receipt(from, receipt.block); });
+        case Done::kType:
+          return for_each_entry<Done>(payload, [&](const Done& done) {
+            if (done.step != Done::Step::kDownlink) return uplink_.on_done(from, done);
+            downlink_.on_done(done);
+            return true;
+          });
+        case Offer::kType:
+          return for_each_entry<Offer>(payload,
+                                       [&](const Offer& offer) { uplink_.admission().on_offer(offer); });
+        case Fetch::kType:
+          return for_each_entry<Fetch>(
+              payload, [&](const Fetch& fetch) { soft_.send(from, fetch.block, fetch.transmission); });
+        case SoftChunk::kType:
+          return for_each_entry<SoftChunk>(
+              payload, [&](const auto& chunk, Bytes bytes) { return soft_.on_chunk(chunk, bytes); });
+        case LinkReport::kType:
+          return for_each_entry<LinkReport>(payload, [&](const LinkReport& report) {
+            return dealer(report.downlink).on_report(from, report);
+          });
+        case LinkDeal::kType:
+          return for_each_entry<LinkDeal>(
+              payload, [&](const LinkDeal& deal) { return dealer(deal.downlink).on_deal(deal); });
+        default:
+          return false;
+      }
+    });
+  }
+
+  bool from_upper(const node::Datagram& datagram) {
+    return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+      switch (type) {
+        case Submission::kType:
+          return for_each_entry<Submission>(payload, [&](const Submission& submission, Bytes blocks) {
+            return downlink_.on_submission(datagram, submission, blocks);
+          });
+        case Confirm::kType:
+          return for_each_entry<Confirm>(payload,
+                                         [&](const Confirm& confirm) { store_.on_confirm(confirm.block); });
+        default:
+          return type == Hello::kType;
+      }
+    });
+  }
+
+  Context context_;
+  Peers peers_;
+  Sites sites_;
+  JobQueue jobs_;
+  CoreBudget cores_;
+  LinkGovernor governor_;
+  Parts parts_;
+  Releaser releaser_;
+  Store store_;
+  SoftStore soft_;
+  Uplink uplink_;
+  Downlink downlink_;
+  SlotTimer ticks_;
+};
+
+}  // namespace
+
+std::unique_ptr<node::Node> make_server(const Settings& settings, int index, node::Host& host) {
+  return std::make_unique<Server>(settings, index, host);
+}
+
+}  // namespace ranpool::server

@@ -1,0 +1,74 @@
+#include "server/sites.h"
+
+namespace ranpool::server {
+namespace {
+
+// A server that has nothing else to say still answers every other plan.
+constexpr Slot kEchoSlots = 2;
+// Longer gaps between plans mean that this server was not in the site's pair.
+constexpr Slot kPlanGapSlots = 4;
+constexpr Slot kQuietSlots = 4;
+
+}  // namespace
+
+Sites::Sites(protocol::Context& context, const Peers& peers)
+    : context_(context), peers_(peers), map_(context.settings), places_(context.settings.sites, -1) {
+  const protocol::Settings& settings = context.settings;
+  int owned = 0;
+  for (int index = 0; index < settings.sites; ++index) {
+    if (std::ranges::count(map_.candidates(index), context.self) == 0) continue;
+    places_[index] = static_cast<int>(sites_.size());
+    const int lane = map_.pair(index).owner == context.self ? owned++ : index;
+    sites_.push_back({index, sites_.size(), lane, protocol::Outbox(context, NodeId::site(index))});
+  }
+  if (settings.policy == protocol::Policy::kDedicated)
+    lanes_ = std::clamp(owned, 1, settings.cores_per_server);
+  for (Site& site : sites_) site.lane %= lanes_;
+  listed_.reserve(sites_.size());
+}
+
+bool Sites::serves(int site, protocol::Pair pair) const {
+  const NodeId partner = pair.other_than(context_.self);
+  return pair.has(context_.self) && partner != context_.self &&
+         std::ranges::count(map_.candidates(site), partner) > 0;
+}
+
+protocol::Outbox& Sites::to(Site& site) {
+  if (!std::exchange(site.listed, true)) listed_.push_back(&site);
+  return site.outbox;
+}
+
+void Sites::on_plan(Site& site, Slot slot, bool answer_follows) {
+  // Every attempt that was open before this server joined is planned again within one round of HARQ.
+  if (slot > site.planned + kPlanGapSlots) site.behind_until = slot + context_.timing.open_slots;
+  site.planned = std::max(site.planned, slot);
+  site.heard = std::max(site.heard, slot);
+  if (site.heard >= site.echoed + kEchoSlots && !answer_follows) to(site);
+}
+
+void Sites::on_probe(Site& site, Slot slot) {
+  site.heard = std::max(site.heard, slot);
+  to(site);
+}
+
+void Sites::on_missing_soft_state(Site& site) {
+  site.behind_until = std::max(site.behind_until, site.planned + kQuietSlots);
+}
+
+void Sites::flush() {
+  if (listed_.empty()) return;
+  const bool has_partner = peers_.any_up();
+  for (Site* site : listed_) {
+    site->listed = false;
+    if (site->heard > site->echoed) {
+      const bool caught_up =
+          site->planned >= site->behind_until && site->heard <= site->planned + kPlanGapSlots;
+      site->outbox.add(protocol::Presence{site->heard, has_partner, caught_up});
+      site->echoed = site->heard;
+    }
+    site->outbox.flush();
+  }
+  listed_.clear();
+}
+
+}  // namespace ranpool::server

@@ -1,0 +1,207 @@
+#include "server/store.h"
+
+#include "history/digest.h"
+#include "protocol/block_check.h"
+
+namespace ranpool::server {
+namespace {
+
+using protocol::PlantedBug;
+
+constexpr std::size_t kMegabyte = std::size_t{1} << 20;
+// Repair runs in the background, in steps small enough not to delay the present slot.
+constexpr std::size_t kRepairWindowBytes = kMegabyte / 2;
+constexpr int kRepairsPerStep = 128;
+
+std::size_t footprint(std::size_t block_bytes) { return block_bytes + sizeof(HeldBlock) + 128; }
+
+std::size_t buckets_for(const protocol::Settings& settings) {
+  return std::bit_ceil(std::clamp<std::size_t>(settings.held_bytes / 4096, 256, 1 << 18));
+}
+
+}  // namespace
+
+Store::Store(protocol::Context& context, Peers& peers, Sites& sites, Releaser& releaser)
+    : context_(context),
+      peers_(peers),
+      sites_(sites),
+      releaser_(releaser),
+      // Admission keeps to `held_bytes`. The rest is for partners' copies and for what is already in flight.
+      arena_(2 * context.settings.held_bytes + 64 * kMegabyte, context.host.prefault() ? 16 * kMegabyte : 0),
+      partners_(peers.size()),
+      blocks_(arena_, buckets_for(context.settings)) {}
+
+bool Store::has_room(const protocol::PlanEntry& entry) {
+  const std::size_t limit = context_.settings.held_bytes;
+  if (entry.above_mark >= protocol::Settings::kWindow) return false;
+  if (bytes_ < limit / 4 * 3) return true;
+  if (context_.planted(PlantedBug::kNoRoomAtTheMark)) return false;
+  // Later blocks wait for the one at the mark, so it has a quarter that they cannot take.
+  return (entry.above_mark == 0 && at_mark_bytes_ < limit / 4) || holds(entry.block);
+}
+
+HeldBlock* Store::hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t digest) {
+  HeldBlock* block = blocks_.find(copy.block);
+  if (block != nullptr) {
+    if (copy.attempt.slot > block->attempt.slot) block->attempt = copy.attempt;
+    return block;
+  }
+  Buffer buffer = arena_.copy_of(bytes);
+  block = buffer ? blocks_.insert(copy.block) : nullptr;
+  if (block == nullptr) {
+    context_.count(node::Counter::out_of_memory);
+    return nullptr;
+  }
+  block->bytes = std::move(buffer);
+  block->attempt = copy.attempt;
+  block->at_mark = copy.at_mark;
+  bytes_ += footprint(bytes.size());
+  if (block->at_mark) at_mark_bytes_ += footprint(bytes.size());
+  releaser_.track(*block);
+  context_.host.history().record(history::Hold{copy.block.user, copy.block.seq, digest, context_.now});
+  return block;
+}
+
+bool Store::is_paired(const HeldBlock& block) const {
+  return block.copy == HeldBlock::Copy::kPaired && block.partner_epoch == peers_.epoch(block.partner);
+}
+
+void Store::detach(HeldBlock& block) {
+  if (block.copy == HeldBlock::Copy::kSent) sent_bytes_ -= footprint(block.bytes.size());
+  if (is_paired(block)) {
+    --partners_[peers_.place(block.partner)].count;
+    --paired_;
+  }
+  block.copy = HeldBlock::Copy::kWanted;
+  block.copy_hook.unlink();
+}
+
+bool Store::pair(HeldBlock& block, NodeId partner) {
+  if (peers_.is_down(partner)) {
+    if (!block.copy_hook.is_linked()) wanted_.push_front(block);
+    return false;
+  }
+  detach(block);
+  block.copy = HeldBlock::Copy::kPaired;
+  block.partner = partner;
+  block.partner_epoch = peers_.epoch(partner);
+  Partner& state = partners_[peers_.place(partner)];
+  state.paired.push_back(block);
+  ++state.count;
+  ++paired_;
+  return true;
+}
+
+void Store::send_copy(HeldBlock& block, NodeId preferred, NodeId avoided) {
+  detach(block);
+  NodeId target = peers_.is_reachable(preferred) ? preferred : NodeId();
+  for (const NodeId candidate : sites_.map().candidates(block.attempt.site)) {
+    if ((!target || target == avoided) && peers_.is_reachable(candidate)) target = candidate;
+  }
+  if (!target) {
+    wanted_.push_back(block);
+    return;
+  }
+  const Nanos since = context_.now - slot_start(block.attempt.slot);
+  const bool urgent = since > context_.timing.finish_target && since < context_.timing.deadline;
+  peers_.to(target, urgent)
+      .add_with(protocol::Copy{block.id, block.attempt, block.at_mark}, block.bytes.bytes());
+  block.ack_on_receipt |= target != preferred;
+  block.copy = HeldBlock::Copy::kSent;
+  block.partner = target;
+  // The copy and its receipt may each wait for a heartbeat.
+  block.copy_due = context_.now + 5 * context_.timing.heartbeat;
+  sent_.push_back(block);
+  sent_bytes_ += footprint(block.bytes.size());
+}
+
+void Store::acknowledge(const HeldBlock& block) {
+  // The site judges by its own clock. This only spares the link, so it allows for this clock being wrong.
+  if (context_.now > context_.settings.deadline_of(block.attempt.slot) + 2 * kSlotTime) return;
+  sites_.to(*sites_.find(block.attempt.site)).add(protocol::Verdict{block.attempt, block.id, true});
+}
+
+bool Store::on_passed(const Passed& passed, Bytes bytes, std::uint64_t digest) {
+  HeldBlock* block = hold(passed.copy, bytes, digest);
+  if (block == nullptr) return false;
+  if (context_.planted(PlantedBug::kAckBeforeCopy)) acknowledge(*block);
+  if (is_paired(*block) && !peers_.is_absent(block->partner)) {
+    acknowledge(*block);
+    return false;
+  }
+  block->ack_on_receipt = !passed.site_hears_partner;
+  send_copy(*block, passed.partner, {});
+  return block->copy == HeldBlock::Copy::kSent && block->partner == passed.partner;
+}
+
+bool Store::on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes) {
+  const protocol::BlockId& id = copy.block;
+  if (sites_.find(copy.attempt.site) == nullptr ||
+      context_.settings.site_of_user(id.user) != copy.attempt.site ||
+      !protocol::is_plausible(copy.attempt.slot)) {
+    return false;
+  }
+  if (!protocol::block_check_passes(id.user, id.seq, bytes) &&
+      !context_.planted(PlantedBug::kSkipBlockCheck)) {
+    return false;
+  }
+  HeldBlock* block = hold(copy, bytes, history::digest(bytes));
+  if (block == nullptr) return true;
+  if (pair(*block, from)) acknowledge(*block);
+  releaser_.release(*block);
+  peers_.to(from).add(protocol::Receipt{id});
+  return true;
+}
+
+void Store::on_receipt(NodeId from, const protocol::BlockId& id) {
+  HeldBlock* block = blocks_.find(id);
+  if (block == nullptr || is_paired(*block) || !pair(*block, from)) return;
+  if (std::exchange(block->ack_on_receipt, false)) acknowledge(*block);
+}
+
+void Store::on_confirm(const protocol::BlockId& id) {
+  HeldBlock* block = blocks_.find(id);
+  if (block == nullptr) return;
+  detach(*block);
+  bytes_ -= footprint(block->bytes.size());
+  if (block->at_mark) at_mark_bytes_ -= footprint(block->bytes.size());
+  blocks_.erase(*block);
+}
+
+void Store::on_peer_change(NodeId peer, Peers::Change change) {
+  Queue unanswered;
+  for (auto next = sent_.begin(); next != sent_.end();) {
+    HeldBlock& block = *next++;
+    if (block.partner != peer) continue;
+    detach(block);
+    unanswered.push_back(block);
+  }
+  while (!unanswered.empty()) send_copy(unanswered.front(), {}, peer);
+  if (change == Peers::Change::kSuspect) return;
+
+  // The peer's epoch has moved on, so these are unpaired without being touched.
+  Partner& lost = partners_[peers_.place(peer)];
+  paired_ -= std::exchange(lost.count, 0);
+  if (!context_.planted(PlantedBug::kNoRepair)) wanted_.splice(wanted_.end(), lost.paired);
+}
+
+Nanos Store::on_time() {
+  const Nanos now = context_.now;
+  while (!sent_.empty() && sent_.front().copy_due <= now) send_copy(sent_.front(), {}, sent_.front().partner);
+  if (!wanted_.empty() && now >= repair_due_) {
+    repair_due_ = now + context_.timing.heartbeat;
+    const HeldBlock* last = &wanted_.back();
+    for (int step = 0; step < kRepairsPerStep && sent_bytes_ < kRepairWindowBytes; ++step) {
+      HeldBlock& block = wanted_.front();
+      send_copy(block, {}, {});
+      if (&block == last) break;
+    }
+  }
+  const auto held = static_cast<std::int64_t>(blocks_.size());
+  context_.counters.set(node::Counter::held_blocks, held);
+  context_.counters.set(node::Counter::held_bytes, static_cast<std::int64_t>(bytes_));
+  context_.counters.set(node::Counter::single_copy_blocks, held - paired_);
+  return std::min(sent_.empty() ? kNever : sent_.front().copy_due, wanted_.empty() ? kNever : repair_due_);
+}
+
+}  // namespace ranpool::server

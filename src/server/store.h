@@ -1,0 +1,70 @@
+#pragma once
+
+#include <vector>
+
+#include "server/releaser.h"
+#include "server/sites.h"
+
+namespace ranpool::server {
+
+/// Holds decoded blocks, keeps a second copy of each on a live partner, and is the only place that sends an
+/// ACK: for a block that it holds and knows another server's present life to hold.
+class Store {
+ public:
+  Store(protocol::Context& context, Peers& peers, Sites& sites, Releaser& releaser);
+
+  bool holds(const protocol::BlockId& id) { return blocks_.find(id) != nullptr; }
+  /// Whether there is memory to admit the block.
+  bool has_room(const protocol::PlanEntry& entry);
+
+  struct Passed {
+    protocol::Copy copy;
+    NodeId partner;  ///< the other server of the attempt's pair
+    bool site_hears_partner = true;
+  };
+  /// An attempt passed here. `bytes` may be empty if the block is held already. Returns whether the partner
+  /// will learn of it from the copy.
+  bool on_passed(const Passed& passed, Bytes bytes, std::uint64_t digest);
+
+  /// Whether the message was good.
+  bool on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes);
+  void on_receipt(NodeId from, const protocol::BlockId& id);
+  void on_confirm(const protocol::BlockId& id);
+  void on_peer_change(NodeId peer, Peers::Change change);
+  Nanos on_time();
+
+ private:
+  using Queue = protocol::List<HeldBlock, &HeldBlock::copy_hook>;
+  struct Partner {
+    Queue paired;
+    std::int64_t count = 0;
+  };
+
+  HeldBlock* hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t digest);
+  bool is_paired(const HeldBlock& block) const;
+  /// Takes the block out of its queue, as one that wants a copy.
+  void detach(HeldBlock& block);
+  /// Counts on the partner's copy, unless the partner has been silent too long. Returns whether it did.
+  bool pair(HeldBlock& block, NodeId partner);
+  /// Sends to `preferred` if it can be reached, and otherwise to the next of the site's servers that can.
+  void send_copy(HeldBlock& block, NodeId preferred, NodeId avoided);
+  void acknowledge(const HeldBlock& block);
+
+  protocol::Context& context_;
+  Peers& peers_;
+  Sites& sites_;
+  Releaser& releaser_;
+  /// Apart from the node's own, so that a long outage of the upper layers cannot starve the slot path.
+  Arena arena_;
+  Queue wanted_;
+  Queue sent_;  ///< in order of `copy_due`
+  std::vector<Partner> partners_;
+  protocol::BlockTable<HeldBlock> blocks_;
+  std::size_t bytes_ = 0;
+  std::size_t at_mark_bytes_ = 0;
+  std::size_t sent_bytes_ = 0;
+  std::int64_t paired_ = 0;
+  Nanos repair_due_ = kLongAgo;
+};
+
+}  // namespace ranpool::server

@@ -1,0 +1,221 @@
+#include "server/uplink.h"
+
+namespace ranpool::server {
+
+using node::Counter;
+using protocol::for_each_entry;
+using protocol::PlanEntry;
+using protocol::PlanHeader;
+
+Uplink::Uplink(const Parts& parts, Store& store, SoftStore& soft)
+    : parts_(parts),
+      soft_(soft),
+      slots_(parts),
+      admission_(parts, slots_, store),
+      decoder_(parts, slots_, store, soft),
+      hedges_(parts.context.timing.hedge, 1),
+      deadlines_(parts.context.timing.deadline, 2 * parts.context.timing.open_slots) {}
+
+bool Uplink::on_site_datagram(const node::Datagram& datagram) {
+  Site* site = parts_.sites.find(datagram.envelope.from.index());
+  if (site == nullptr) return false;
+  UplinkSlot* slot = nullptr;
+  std::size_t next_entry = 0;
+  return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+    switch (type) {
+      case fronthaul::kIqData:
+        return slot == nullptr ||
+               fronthaul::for_each_piece(payload, fronthaul::Direction::kUplink, slot->slot,
+                                         [&](const auto& piece) { return on_piece(*slot, piece); });
+      case protocol::SlotContext::kType:
+        return for_each_entry<protocol::SlotContext>(payload, [&](const auto& context) {
+          if (!protocol::is_plausible(context.slot)) return false;
+          slot = on_samples(datagram, context.slot);
+          return true;
+        });
+      case PlanHeader::kType:
+        return for_each_entry<PlanHeader>(payload, [&](const PlanHeader& header) {
+          if (!protocol::is_plausible(header.slot) || !parts_.sites.serves(site->index, header.pair) ||
+              header.total > protocol::Settings::kMaxBlocksPerPlan) {
+            return false;
+          }
+          slot = on_plan_header(datagram, *site, header);
+          next_entry = header.first;
+          return true;
+        });
+      case PlanEntry::kType:
+        return slot == nullptr || for_each_entry<PlanEntry>(payload, [&](const auto& entry) {
+                 return on_plan_entry(*slot, next_entry++, entry);
+               });
+      case protocol::Probe::kType:
+        return for_each_entry<protocol::Probe>(payload, [&](const auto& probe) {
+          // A server whose clock is too far out to take the site's plans stands aside.
+          if (is_in_window(probe.slot)) parts_.sites.on_probe(*site, probe.slot);
+          return true;
+        });
+      default:
+        return false;
+    }
+  });
+}
+
+bool Uplink::is_in_window(Slot number) const {
+  const Slot due = slot_at(parts_.context.now - parts_.context.timing.plan_sent);
+  return number > slot_at(parts_.context.now - parts_.context.timing.samples_due) &&
+         number <= due + kClockSlots;
+}
+
+UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, const PlanHeader& header) {
+  protocol::Context& context = parts_.context;
+  if (!is_in_window(header.slot)) return nullptr;
+  UplinkSlot& slot = slots_.at(site, header.slot);
+  if (slot.site != nullptr && slot.slot == header.slot) {
+    return slot.site_life == datagram.envelope.life ? &slot : nullptr;
+  }
+  close(slot);
+  const bool is_owner = header.pair.owner == context.self;
+  slot = {.site = &site,
+          .slot = header.slot,
+          .site_life = datagram.envelope.life,
+          .partner = header.pair.other_than(context.self),
+          .is_owner = is_owner,
+          .site_hears_partner = is_owner ? header.hears_standby : header.hears_owner,
+          .attempts = {context.arena, header.total},
+          .missing_entries = header.total};
+  parts_.sites.on_plan(site, header.slot, is_owner && header.total > 0);
+  if (is_owner && header.delay_from_owner != PlanHeader::kNoDelay) {
+    parts_.governor.on_round_trip(header.delay_from_owner + datagram.arrived - datagram.envelope.sent);
+  }
+  if (parts_.peers.is_absent(slot.partner)) ask_for_samples(slot);
+  if (header.total == 0) {
+    admission_.on_plan(slot);
+  } else {
+    parts_.peers.engage(slot.partner, context.settings.deadline_of(header.slot));
+  }
+  return &slot;
+}
+
+bool Uplink::on_plan_entry(UplinkSlot& slot, std::size_t index, const PlanEntry& entry) {
+  const protocol::Settings& settings = parts_.context.settings;
+  if (index >= slot.attempts.size() || !is_valid(settings, entry) ||
+      settings.site_of_user(entry.block.user) != slot.site->index) {
+    return false;
+  }
+  if (slot.attempts[index].entry.prbs != 0) return true;
+  slot.attempts[index].entry = entry;
+  if (entry.transmission > 0 && !soft_.prepare(entry, slot.partner)) Sites::on_missing_soft_state(*slot.site);
+  if (--slot.missing_entries == 0) admission_.on_plan(slot);
+  return true;
+}
+
+UplinkSlot* Uplink::on_samples(const node::Datagram& datagram, Slot number) {
+  const protocol::Timing& timing = parts_.context.timing;
+  const Nanos since = datagram.arrived - slot_start(number);
+  parts_.context.count(since < kSlotTime              ? Counter::rx_early
+                       : since > timing.finish_target ? Counter::rx_late
+                                                      : Counter::rx_on_time);
+  UplinkSlot* slot = slots_.find(datagram.envelope.from.index(), number);
+  return slot != nullptr && slot->site_life == datagram.envelope.life ? slot : nullptr;
+}
+
+bool Uplink::on_piece(UplinkSlot& slot, const fronthaul::Piece& piece) {
+  const std::size_t index = piece.part.id & ~protocol::kGrantedByStandby;
+  if (index >= slot.attempts.size()) return false;
+  Attempt& attempt = slot.attempts[index];
+  if (attempt.entry.prbs == 0 || attempt.passed || attempt.samples.whole()) return true;
+  if (!attempt.samples) {
+    fronthaul::Section section = piece.part;
+    section.first_prb = attempt.entry.first_prb;
+    section.prbs = attempt.entry.prbs;
+    attempt.samples = {parts_.context.arena, section};
+    if (!attempt.samples) {
+      parts_.context.count(Counter::out_of_memory);
+      return true;
+    }
+    attempt.mine = slot.is_owner == (index == piece.part.id);
+    if (!attempt.mine) decoder_.unreserve(slot, attempt);
+  }
+  if (!attempt.samples.add(piece)) return false;
+  if (attempt.samples.whole() && !attempt.resolved && (attempt.mine || is_covering(slot)))
+    decoder_.start(slot, attempt);
+  return true;
+}
+
+bool Uplink::is_covering(const UplinkSlot& slot) const {
+  return slot.partner_restarted || slot.resend_asked || parts_.peers.is_absent(slot.partner) ||
+         parts_.context.settings.hedge == protocol::Hedge::kAlways;
+}
+
+void Uplink::cover(UplinkSlot& slot, Nanos& room) {
+  for (Attempt& attempt : slot.attempts) {
+    if (attempt.started || attempt.resolved || !attempt.samples.whole()) continue;
+    const Nanos cost = decoder_.cost_of(attempt);
+    if (cost > room) continue;
+    room -= cost;
+    decoder_.start(slot, attempt);
+  }
+}
+
+void Uplink::ask_for_samples(UplinkSlot& slot) {
+  if (parts_.context.settings.sample_copy != protocol::SampleCopy::kResent || slot.is_owner ||
+      slot.attempts.empty() || std::exchange(slot.resend_asked, true)) {
+    return;
+  }
+  parts_.sites.to(*slot.site).add(protocol::Resend{slot.slot});
+}
+
+bool Uplink::on_done(NodeId partner, const protocol::Done& done) {
+  using Step = protocol::Done::Step;
+  UplinkSlot* slot = slots_.find(done.attempt.site, done.attempt.slot);
+  if (slot == nullptr || slot->partner != partner) return true;
+  if (done.step == Step::kAdmission) {
+    slot->admitting = true;
+    return true;
+  }
+  if (done.attempt.index >= slot->attempts.size() || done.step > Step::kFailed) return false;
+  decoder_.resolve(*slot, slot->attempts[done.attempt.index], done.step == Step::kPassed);
+  return true;
+}
+
+void Uplink::on_copy(const protocol::Copy& copy) {
+  UplinkSlot* slot = slots_.find(copy.attempt.site, copy.attempt.slot);
+  if (slot == nullptr || copy.attempt.index >= slot->attempts.size()) return;
+  Attempt& attempt = slot->attempts[copy.attempt.index];
+  if (attempt.entry.block == copy.block) decoder_.resolve(*slot, attempt, true);
+}
+
+void Uplink::on_peer_change(NodeId peer, Peers::Change change) {
+  const protocol::Context& context = parts_.context;
+  const Slot first = slot_at(context.now - context.timing.last_result) + 1;
+  for (Slot number = first; number < first + context.timing.open_slots; ++number) {
+    slots_.for_each_in(number, [&](UplinkSlot& slot) {
+      if (slot.partner != peer) return;
+      slot.partner_restarted |= change == Peers::Change::kRestarted;
+      Nanos room = kNever;
+      cover(slot, room);
+      ask_for_samples(slot);
+    });
+  }
+}
+
+void Uplink::close(UplinkSlot& slot) {
+  for (Attempt& attempt : slot.attempts) decoder_.close(slot, attempt);
+  slot = {};
+}
+
+Nanos Uplink::on_time() {
+  const protocol::Context& context = parts_.context;
+  Nanos wake = deadlines_.advance(
+      context.now, [&](Slot number) { slots_.for_each_in(number, [&](UplinkSlot& slot) { close(slot); }); });
+  wake = std::min(wake, hedges_.advance(context.now, [&](Slot number) {
+    if (parts_.is_fifo()) return;
+    // The partner is alive but late. If the whole pool is, repeating all of its work would only make this
+    // server late too, so these hedges get half of the cores at most.
+    const Nanos left = slot_start(number) + context.timing.last_result - context.now;
+    auto room = static_cast<Nanos>(parts_.cores.cores(0) * static_cast<double>(left) / 2);
+    slots_.for_each_in(number, [&](UplinkSlot& slot) { cover(slot, room); });
+  }));
+  return std::min(wake, admission_.on_time());
+}
+
+}  // namespace ranpool::server

@@ -1,0 +1,162 @@
+#include "server/uplink_admission.h"
+
+namespace ranpool::server {
+namespace {
+
+using node::Counter;
+
+// A site's plan, its marks and the headers of its last datagram cross the link whatever is granted.
+constexpr std::int64_t kMessageBytesPerSite = 520;
+constexpr std::int64_t kMessageBytesPerBlock = wire_size<protocol::PlanEntry>() + wire_size<protocol::Mark>();
+constexpr std::size_t kMaxOffers = 8192;
+// From this level on a site is far beyond its usual demand. It may not fill the queue to the brim, so that
+// the next slot has room for a bystander's burst.
+constexpr int kSurgeLevel = 19;
+constexpr int kWaitsBeforeSlack = 8;
+
+}  // namespace
+
+UplinkAdmission::UplinkAdmission(const Parts& parts, UplinkSlots& slots, Store& store)
+    : parts_(parts),
+      slots_(slots),
+      store_(store),
+      link_(parts.context, parts.peers, parts.sites, parts.governor, fronthaul::Direction::kUplink,
+            [this](Slot slot, std::span<const Request> requests) { decide(slot, requests); }),
+      cover_(parts.context.timing.cover_admission, 2) {
+  requests_.reserve(protocol::Settings::kMaxBlocksPerPlan);
+  offers_.reserve(kMaxOffers);
+}
+
+fronthaul::Section UplinkAdmission::section_of(const UplinkSlot& slot, const Attempt& attempt) const {
+  const protocol::Settings& settings = parts_.context.settings;
+  const protocol::PlanEntry& entry = attempt.entry;
+  const int width = settings.fixed_width != 0 ? settings.fixed_width : phy::adaptive_width(entry.mcs);
+  return {static_cast<std::uint16_t>(slot.id_of(attempt).index |
+                                     (slot.is_owner ? 0 : protocol::kGrantedByStandby)),
+          entry.first_prb,
+          entry.prbs,
+          static_cast<std::uint8_t>(settings.carrier_of(entry.block.user) % settings.carriers_per_site),
+          static_cast<std::uint8_t>(width),
+          fronthaul::Direction::kUplink};
+}
+
+void UplinkAdmission::on_plan(UplinkSlot& slot) {
+  if (slot.is_owner) {
+    link_.add_guarantee(slot.slot, kMessageBytesPerSite + kMessageBytesPerBlock * std::ssize(slot.attempts));
+    request(slot);
+  } else if (!slot.admitting && parts_.peers.is_down(slot.partner)) {
+    request(slot);
+  }
+}
+
+void UplinkAdmission::request(UplinkSlot& slot) {
+  slot.admitting = true;
+  requests_.clear();
+  for (Attempt& attempt : slot.attempts) {
+    if (attempt.decided) continue;
+    // With one server left nothing can be acknowledged, so nothing is worth sending.
+    if (!parts_.peers.any_up() || !store_.has_room(attempt.entry)) {
+      refuse(slot, attempt, Counter::refused_memory);
+      continue;
+    }
+    const std::int64_t bytes = protocol::link_bytes(parts_.context.settings, section_of(slot, attempt));
+    requests_.push_back(
+        {slot.site, static_cast<std::int32_t>(bytes), slot.id_of(attempt).index, attempt.entry.waited});
+  }
+  link_.request(slot.slot, *slot.site, requests_);
+}
+
+void UplinkAdmission::decide(Slot number, std::span<const Request> requests) {
+  const protocol::Settings& settings = parts_.context.settings;
+  const bool may_share = settings.share_between_servers && settings.policy == protocol::Policy::kPooled &&
+                         !cover_.passed(number);
+  for (const Request& request : requests) {
+    UplinkSlot* slot = slots_.find(request.site->index, number);
+    if (slot == nullptr || request.index >= slot->attempts.size()) continue;
+    Attempt& attempt = slot->attempts[request.index];
+    if (!std::exchange(slot->announced, true) && slot->is_owner) {
+      parts_.peers.to(slot->partner)
+          .add(protocol::Done{slot->id_of(attempt), protocol::Done::Step::kAdmission});
+    }
+    if (attempt.decided) continue;
+    if (!request.funded) {
+      refuse(*slot, attempt, Counter::refused_link);
+    } else if (try_grant(*slot, attempt, request.level)) {
+      continue;
+    } else if (may_share && slot->is_owner && parts_.peers.is_reachable(slot->partner)) {
+      attempt.offered = true;
+      parts_.peers.to(slot->partner, true).add(protocol::Offer{slot->id_of(attempt), request.level});
+    } else {
+      refuse(*slot, attempt, Counter::refused_cores);
+    }
+  }
+}
+
+bool UplinkAdmission::try_grant(UplinkSlot& slot, Attempt& attempt, int level) {
+  const protocol::Context& context = parts_.context;
+  const protocol::Timing& timing = context.timing;
+  const protocol::PlanEntry& entry = attempt.entry;
+  const int lane = slot.site->lane;
+  const Nanos cost = parts_.cores.cost(
+      attempt.work(), phy::expected_decode_cost(context.settings.phy, entry.prbs, entry.mcs));
+  Nanos finish_by = timing.finish_target;
+  if (level >= kSurgeLevel) finish_by -= (timing.finish_target - timing.samples_due) / 3;
+  // A block too large ever to fit may use the slack when nothing else does, rather than starve.
+  if (entry.waited >= kWaitsBeforeSlack && parts_.cores.is_idle(lane)) finish_by = timing.last_result;
+  if (cost > parts_.cores.room(lane, slot.slot, finish_by) && !parts_.admits_everything()) return false;
+
+  attempt.decided = true;
+  attempt.reserved = cost;
+  parts_.cores.reserve(lane, slot.slot, cost);
+  parts_.sites.to(*slot.site).add_control({slot.slot}, section_of(slot, attempt));
+  return true;
+}
+
+void UplinkAdmission::refuse(UplinkSlot& slot, Attempt& attempt, Counter cause) {
+  attempt.decided = true;
+  if (!attempt.offered) parts_.context.count(cause);
+  parts_.sites.to(*slot.site).add_in({slot.slot}, protocol::Refusal{slot.id_of(attempt).index});
+}
+
+void UplinkAdmission::on_offer(const protocol::Offer& offer) {
+  if (offers_.size() < kMaxOffers && protocol::is_plausible(offer.attempt.slot)) offers_.push_back(offer);
+}
+
+// A server's own sites come first.
+void UplinkAdmission::take_offers() {
+  std::erase_if(offers_, [&](const protocol::Offer& offer) {
+    UplinkSlot* slot = slots_.find(offer.attempt.site, offer.attempt.slot);
+    if (slot == nullptr || slot->missing_entries > 0 || offer.attempt.index >= slot->attempts.size())
+      return true;
+    if (!link_.is_settled(slot->slot) && !cover_.passed(slot->slot)) return false;
+    Attempt& attempt = slot->attempts[offer.attempt.index];
+    if (attempt.decided) return true;
+    if (try_grant(*slot, attempt, offer.level)) {
+      parts_.context.count(Counter::shared_blocks);
+    } else {
+      refuse(*slot, attempt, Counter::refused_cores);
+    }
+    return true;
+  });
+}
+
+void UplinkAdmission::cover(UplinkSlot& slot) {
+  if (slot.missing_entries > 0 || slot.attempts.empty()) return;
+  // Out of this server's own link bytes: the owner may have spent or lent the site's guarantee.
+  if (!slot.admitting) request(slot);
+  // In case the offer was lost. The site ignores this if it has the standby's answer.
+  for (Attempt& attempt : slot.attempts) {
+    if (attempt.offered && !attempt.decided) refuse(slot, attempt, Counter::refused_cores);
+  }
+}
+
+Nanos UplinkAdmission::on_time() {
+  const Nanos wake = cover_.advance(parts_.context.now, [&](Slot number) {
+    slots_.for_each_in(number, [&](UplinkSlot& slot) { cover(slot); });
+  });
+  const Nanos link_wake = link_.on_time();
+  if (!offers_.empty()) take_offers();
+  return std::min(wake, link_wake);
+}
+
+}  // namespace ranpool::server

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "server/parts.h"
+
+namespace ranpool::server {
+
+/// One entry of a plan, as one server of the pair sees it.
+struct Attempt {
+  protocol::PlanEntry entry;  ///< `prbs` is 0 until it arrives
+  fronthaul::Assembly samples;
+  Nanos reserved = 0;  ///< core time set aside here, until a job takes it over
+  DecodeJob* job = nullptr;
+  bool decided = false;  ///< this server has granted or refused it
+  bool offered = false;
+  bool mine = false;  ///< the samples name this server's grant
+  bool started = false;
+  bool resolved = false;  ///< either server has a result
+  bool passed = false;
+  bool kept = false;
+  bool in_flight = false;
+
+  const phy::BlockShape& shape() const { return phy::shape(entry.prbs, entry.mcs); }
+  CoreBudget::Work work() const {
+    return entry.transmission == 0 ? CoreBudget::Work::kFirstTry : CoreBudget::Work::kRetry;
+  }
+};
+
+/// One site's uplink slot, from its plan to its deadline. Its pair stays the one that the plan named.
+struct UplinkSlot {
+  Site* site = nullptr;
+  Slot slot = 0;
+  Life site_life = 0;
+  NodeId partner;
+  bool is_owner = false;
+  bool site_hears_partner = true;
+  ArenaArray<Attempt> attempts;
+  std::size_t missing_entries = 0;
+  bool admitting = false;  ///< this server or its partner has taken the admission in hand
+  bool announced = false;  ///< the partner has been told that it is decided
+  bool partner_restarted = false;
+  bool resend_asked = false;
+
+  protocol::AttemptId id_of(const Attempt& attempt) const {
+    return {slot, static_cast<std::uint16_t>(site->index),
+            static_cast<std::uint16_t>(&attempt - &attempts[0])};
+  }
+};
+
+using UplinkSlots = SiteSlots<UplinkSlot>;
+
+}  // namespace ranpool::server

@@ -1,0 +1,1 @@
+ranpool_library(upper ranpool::protocol ranpool::phy)
