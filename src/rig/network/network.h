@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/random.h"
@@ -71,6 +73,8 @@ class Router {
   std::span<const Delivery> route(const node::Envelope& envelope, std::size_t bytes, Nanos now);
 
   const NetworkStats& stats() const { return stats_; }
+  /// Returns them and starts again from zero.
+  NetworkStats take_stats() { return std::exchange(stats_, {}); }
 
  private:
   Links::Port* port_of(NodeId node);

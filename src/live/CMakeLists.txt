@@ -1,0 +1,2 @@
+find_package(yaml-cpp REQUIRED)
+ranpool_library(live ranpool::node Threads::Threads yaml-cpp)

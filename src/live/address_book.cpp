@@ -1,0 +1,126 @@
+#include "live/address_book.h"
+
+#include <fmt/core.h>
+#include <yaml-cpp/yaml.h>
+
+#include <fstream>
+
+#include "base/error.h"
+
+namespace ranpool::live {
+namespace {
+
+[[noreturn]] void reject(const YAML::Node& node, const std::string& cause) {
+  throw YAML::Exception(node.Mark(), cause);
+}
+
+template <typename T>
+T value_of(const YAML::Node& node, const char* wanted) {
+  T value{};
+  if (!YAML::convert<T>::decode(node, value)) reject(node, fmt::format("expected {}", wanted));
+  return value;
+}
+
+Address address_of(const YAML::Node& node) {
+  const std::optional<Address> address = Address::parse(node.Scalar());
+  if (!address) reject(node, fmt::format("'{}' is not an address such as 127.0.0.1:4000", node.Scalar()));
+  return *address;
+}
+
+std::vector<Address> addresses_of(const YAML::Node& list) {
+  if (!list.IsSequence()) reject(list, "expected a list of addresses");
+  std::vector<Address> addresses;
+  for (const YAML::Node& entry : list) addresses.push_back(address_of(entry));
+  return addresses;
+}
+
+std::map<NodeId, Address> nodes_of(const YAML::Node& map) {
+  if (!map.IsMap()) reject(map, "expected nodes with their addresses");
+  std::map<NodeId, Address> nodes;
+  std::map<Address, NodeId> listeners;
+  for (const auto& entry : map) {
+    const std::optional<NodeId> id = NodeId::parse(entry.first.Scalar());
+    if (!id || id->kind() == NodeKind::kSwitch) {
+      reject(entry.first, fmt::format("'{}' is not server-N, site-N or upper-N", entry.first.Scalar()));
+    }
+    const Address address = address_of(entry.second);
+    if (!nodes.emplace(*id, address).second) reject(entry.first, id->name() + " is listed twice");
+    const auto [other, alone] = listeners.emplace(address, *id);
+    if (!alone && (id->kind() != NodeKind::kSite || other->second.kind() != NodeKind::kSite)) {
+      reject(entry.second, other->second.name() + " has this address too, and only sites can share one");
+    }
+  }
+  return nodes;
+}
+
+void read_key(const YAML::Node& key, const YAML::Node& value, AddressBook& book) {
+  const std::string& name = key.Scalar();
+  if (name == "epoch_ns") {
+    book.epoch = value_of<WallNanos>(value, "nanoseconds since 1970");
+    if (book.epoch < 0) reject(value, "expected nanoseconds since 1970");
+  } else if (name == "time_scale") {
+    book.time_scale = value_of<double>(value, "a number");
+    if (!(book.time_scale >= 0.01 && book.time_scale <= 1e6)) reject(value, "expected 0.01 to 1000000");
+  } else if (name == "bundle") {
+    book.bundle = value_of<bool>(value, "true or false");
+  } else if (name == "office_through_switch") {
+    book.office_through_switch = value_of<bool>(value, "true or false");
+  } else if (name == "switch_uplink") {
+    book.switch_uplink = addresses_of(value);
+  } else if (name == "switch_downlink") {
+    book.switch_downlink = addresses_of(value);
+  } else if (name == "nodes") {
+    book.nodes = nodes_of(value);
+  } else {
+    reject(key, fmt::format("unknown key '{}'", name));
+  }
+}
+
+YAML::Node list_of(const std::vector<Address>& addresses) {
+  YAML::Node list(YAML::NodeType::Sequence);
+  list.SetStyle(YAML::EmitterStyle::Flow);
+  for (const Address& address : addresses) list.push_back(address.text());
+  return list;
+}
+
+}  // namespace
+
+std::vector<NodeId> AddressBook::hosted_with(NodeId node) const {
+  std::vector<NodeId> hosted;
+  for (const auto& [id, address] : nodes) {
+    if (address == nodes.at(node)) hosted.push_back(id);
+  }
+  return hosted;
+}
+
+AddressBook read_address_book(const std::filesystem::path& file) {
+  if (!std::filesystem::is_regular_file(file)) throw InputError(file.string() + ": no such file");
+  try {
+    const YAML::Node root = YAML::LoadFile(file.string());
+    if (!root.IsMap()) reject(root, "expected keys with values");
+    AddressBook book;
+    for (const auto& entry : root) read_key(entry.first, entry.second, book);
+    if (book.switch_uplink.empty() != book.switch_downlink.empty()) {
+      reject(root, "give both switch_uplink and switch_downlink, or neither");
+    }
+    return book;
+  } catch (const YAML::Exception& error) {
+    throw InputError(fmt::format("{}:{}: {}", file.string(), error.mark.line + 1, error.msg));
+  }
+}
+
+void write_address_book(const std::filesystem::path& file, const AddressBook& book) {
+  YAML::Node root;
+  root["epoch_ns"] = book.epoch;
+  root["time_scale"] = book.time_scale;
+  root["bundle"] = book.bundle;
+  root["office_through_switch"] = book.office_through_switch;
+  root["switch_uplink"] = list_of(book.switch_uplink);
+  root["switch_downlink"] = list_of(book.switch_downlink);
+  YAML::Node nodes(YAML::NodeType::Map);
+  for (const auto& [id, address] : book.nodes) nodes.force_insert(id.name(), address.text());
+  root["nodes"] = nodes;
+  if (!(std::ofstream(file) << root << std::endl)) throw std::runtime_error("cannot write " + file.string());
+}
+
+}  // namespace ranpool::live

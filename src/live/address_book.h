@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <vector>
+
+#include "base/ids.h"
+#include "live/socket.h"
+
+namespace ranpool::live {
+
+/// Where the nodes of one network listen, and how they keep time.
+struct AddressBook {
+  WallNanos epoch = 0;  ///< the start of slot 0
+  double time_scale = 1;
+  /// Servers, sites and upper nodes. Sites with one address share a process.
+  std::map<NodeId, Address> nodes;
+  /// The switch's ports for what sites send, and for what the office sends. Without them, all goes direct.
+  std::vector<Address> switch_uplink;
+  std::vector<Address> switch_downlink;
+  /// Whether what stays inside the office crosses the switch too.
+  bool office_through_switch = false;
+  /// See bundle.h.
+  bool bundle = true;
+
+  /// The nodes that listen where `node` does, itself included.
+  std::vector<NodeId> hosted_with(NodeId node) const;
+};
+
+/// YAML. Throws InputError.
+AddressBook read_address_book(const std::filesystem::path& file);
+void write_address_book(const std::filesystem::path& file, const AddressBook& book);
+
+}  // namespace ranpool::live

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "live/routes.h"
+#include "node/keys.h"
+
+namespace ranpool::live {
+
+/// What a runtime needs of its process.
+struct Environment {
+  const Socket* socket = nullptr;
+  const Routes* routes = nullptr;
+  node::Keyring keys;
+  /// A CPU of its own for each thread, which then polls. With none, threads sleep and go anywhere.
+  std::vector<int> cpus;
+
+  bool polls() const { return !cpus.empty(); }
+};
+
+/// Pins the calling thread to `cpus[index]`, or if there are none makes its sleeps end promptly.
+void settle_thread(const std::vector<int>& cpus, std::size_t index, const Timebase& timebase);
+
+/// A sleeping thread looks at its stop flag at least this often.
+inline constexpr WallNanos kLongestSleep = kWallSecond / 5;
+
+}  // namespace ranpool::live

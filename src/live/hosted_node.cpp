@@ -1,0 +1,62 @@
+#include "live/hosted_node.h"
+
+#include <algorithm>
+
+namespace ranpool::live {
+
+using node::Counter;
+
+HostedNode::HostedNode(NodeSetup setup, Outbox& outbox, bool prefault, std::function<Nanos()> overhead_time)
+    : setup_(std::move(setup)),
+      prefault_(prefault),
+      overhead_time_(std::move(overhead_time)),
+      outbox_(&outbox) {
+  // The counters outlive a crash, but what these describe did not.
+  for (const Counter gauge : {Counter::code_blocks_in_flight, Counter::held_blocks, Counter::held_bytes,
+                              Counter::single_copy_blocks}) {
+    setup_.counters->set(gauge, 0);
+  }
+  if (setup_.id.kind() == NodeKind::kServer) submitted_.reserve(kMaxJobs);
+  node_ = setup_.make(*this);
+}
+
+void HostedNode::advance(Nanos time) {
+  if (wake_.load(std::memory_order_relaxed) != kNever) {
+    owed_since_ = now_ == kLongAgo ? time : std::min(wake(), time);
+    wake_.store(kNever, std::memory_order_relaxed);
+  }
+  now_ = std::max(now_, own_time(time));
+  offset_ = now_ - time;
+  setup_.history->set_clock_offset(offset_);
+  setup_.history->set_last_act(time);
+}
+
+void HostedNode::hand_in(node::Datagram datagram) {
+  if (!datagram.envelope.is_for(setup_.id)) return setup_.counters->add(Counter::rejected_datagrams);
+  setup_.counters->add(Counter::datagrams_in);
+  owed_since_ = std::min(owed_since_, datagram.arrived);
+  datagram.arrived = std::min(datagram.arrived + offset_, now_);
+  node_->on_datagram(datagram, now_);
+}
+
+void HostedNode::end_turn(const Timebase& timebase) {
+  const Nanos wanted = node_->on_time(now_);
+  const Nanos end = timebase.now();
+  note_delay(owed_since_, end);
+  // While the node's clock stands still, "at once" is still at once.
+  const Nanos wake = wanted <= now_ ? own_time(now_ - offset_) : std::min(wanted, kNever - 1);
+  owed_since_ = kNever;
+  wake_.store(wake, std::memory_order_relaxed);
+}
+
+void HostedNode::note_delay(Nanos due, Nanos done) {
+  if (const auto late = lateness_.note(due, done)) setup_.history->record(*late);
+}
+
+void HostedNode::send(Bytes datagram) {
+  setup_.counters->add(Counter::datagrams_out);
+  setup_.counters->add(Counter::bytes_out, static_cast<std::int64_t>(datagram.size() + node::kTagBytes));
+  outbox_->add(datagram);
+}
+
+}  // namespace ranpool::live

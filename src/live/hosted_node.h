@@ -1,0 +1,76 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "history/stream_recorder.h"
+#include "live/lateness.h"
+#include "live/outbox.h"
+#include "node/node.h"
+
+namespace ranpool::live {
+
+/// One life of one node. What it points to outlives the runtime.
+struct NodeSetup {
+  NodeId id;
+  Life life = 1;
+  history::StreamRecorder* history = nullptr;
+  node::Counters* counters = nullptr;
+  /// How far the node's clock is ahead of true air time. Anyone may change it.
+  const std::atomic<Nanos>* clock_offset = nullptr;
+  std::function<std::unique_ptr<node::Node>(node::Host&)> make;
+};
+
+/// A node with its own clock, history and counters. Times in and out are true air time. Only the thread that
+/// has the node's turn calls it, but for `own_time` and `wake`.
+class HostedNode final : public node::Host {
+ public:
+  /// What the node sends goes to `outbox` until `send_to` names another.
+  HostedNode(NodeSetup setup, Outbox& outbox, bool prefault, std::function<Nanos()> overhead_time);
+
+  NodeId id() const { return setup_.id; }
+  int lanes() const { return node_->lanes(); }
+  Nanos own_time(Nanos time) const { return time + setup_.clock_offset->load(std::memory_order_relaxed); }
+  /// When the node wants a turn if nothing arrives. kNever during a turn.
+  Nanos wake() const { return wake_.load(std::memory_order_relaxed) - own_time(0); }
+  /// Since when it has been owed a turn, or when it will be.
+  Nanos due() const { return std::min(owed_since_, wake()); }
+
+  void send_to(Outbox& outbox) { outbox_ = &outbox; }
+  /// Sets the time for the calls that follow.
+  void advance(Nanos time);
+  void hand_in(node::Datagram datagram);
+  void hand_back(node::Job& job) { node_->on_job_done(job, now_); }
+  /// Calls Node::on_time.
+  void end_turn(const Timebase& timebase);
+  /// Jobs submitted and not yet taken away.
+  std::vector<node::Job*>& submitted() { return submitted_; }
+  /// Notes that what was due at `due` was done at `done`.
+  void note_delay(Nanos due, Nanos done);
+
+  Life life() const override { return setup_.life; }
+  void send(Bytes datagram) override;
+  void submit(node::Job& job) override { submitted_.push_back(&job); }
+  Nanos overhead_time() const override { return overhead_time_(); }
+  bool prefault() const override { return prefault_; }
+  history::Recorder& history() override { return *setup_.history; }
+  node::Counters& counters() override { return *setup_.counters; }
+
+ private:
+  // What idle cores poll is kept apart from what a turn writes.
+  NodeSetup setup_;
+  bool prefault_;
+  std::function<Nanos()> overhead_time_;
+  alignas(64) std::atomic<Nanos> wake_ = kLongAgo;
+  alignas(64) Outbox* outbox_;
+  Nanos now_ = kLongAgo;  ///< on the node's clock
+  Nanos offset_ = 0;
+  Nanos owed_since_ = kNever;
+  Lateness lateness_;
+  std::vector<node::Job*> submitted_;
+  std::unique_ptr<node::Node> node_;
+};
+
+}  // namespace ranpool::live

@@ -1,0 +1,41 @@
+#include "live/outbox.h"
+
+#include <cstring>
+
+namespace ranpool::live {
+namespace {
+constexpr std::size_t kMemoryBytes = std::size_t{2} << 20;
+constexpr std::size_t kMaxDatagrams = 2048;
+}  // namespace
+
+Outbox::Outbox(const Environment& environment, node::Sealer& sealer)
+    : routes_(environment.routes),
+      sealer_(&sealer),
+      sender_(*environment.socket, *environment.routes),
+      memory_(kMemoryBytes, environment.polls()) {
+  datagrams_.reserve(kMaxDatagrams);
+}
+
+void Outbox::add(Bytes datagram) {
+  const std::size_t size = datagram.size() + node::kTagBytes;
+  if (datagram.size() < node::kEnvelopeBytes || size > node::kMaxDatagramBytes) return;
+  if (used_ + size > kMemoryBytes || datagrams_.size() == kMaxDatagrams) flush();
+  datagrams_.push_back(memory_.bytes().subspan(used_, size));
+  std::memcpy(datagrams_.back().data(), datagram.data(), datagram.size());
+  used_ += size;
+}
+
+void Outbox::flush() {
+  for (const MutableBytes datagram : datagrams_) {
+    const std::optional<node::Envelope> envelope = node::read_envelope(datagram);
+    if (!envelope || !sealer_->seal(datagram)) continue;
+    for (const Routes::Destination hop : routes_->first_hops(*envelope)) {
+      if (hop != Routes::kNowhere) sender_.add(hop, datagram);
+    }
+  }
+  sender_.flush();
+  datagrams_.clear();
+  used_ = 0;
+}
+
+}  // namespace ranpool::live

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <vector>
+
+#include "live/environment.h"
+#include "live/sender.h"
+#include "node/seal.h"
+
+namespace ranpool::live {
+
+/// Keeps what a turn sends, so that sealing and sending can wait until the turn is over.
+class Outbox {
+ public:
+  /// The arguments outlive it.
+  Outbox(const Environment& environment, node::Sealer& sealer);
+
+  /// Copies an envelope and its messages. When full it flushes, rather than lose any.
+  void add(Bytes datagram);
+  void flush();
+  bool empty() const { return datagrams_.empty(); }
+
+ private:
+  const Routes* routes_;
+  node::Sealer* sealer_;
+  Sender sender_;
+  Mapping memory_;
+  std::size_t used_ = 0;
+  std::vector<MutableBytes> datagrams_;
+};
+
+}  // namespace ranpool::live

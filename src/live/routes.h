@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "live/address_book.h"
+#include "node/envelope.h"
+
+namespace ranpool::live {
+
+/// Where one process sends its datagrams.
+class Routes {
+ public:
+  /// Numbers the distinct addresses from 0.
+  using Destination = int;
+  static constexpr Destination kNowhere = -1;
+
+  /// `self` is any node of the process.
+  Routes(const AddressBook& book, NodeId self);
+
+  /// The switch, which copies to both receivers, or else each receiver. Either may be kNowhere.
+  std::array<Destination, 2> first_hops(const node::Envelope& envelope) const;
+  Destination direct(NodeId node) const {
+    const auto& of_kind = by_kind_[static_cast<std::size_t>(node.kind())];
+    return static_cast<std::size_t>(node.index()) < of_kind.size() ? of_kind[node.index()] : kNowhere;
+  }
+
+  std::size_t destinations() const { return addresses_.size(); }
+  const sockaddr_in& address(Destination destination) const { return addresses_[destination].native; }
+  bool bundles(Destination destination) const { return addresses_[destination].bundles; }
+
+ private:
+  struct Entry {
+    sockaddr_in native;
+    bool bundles;
+  };
+
+  std::vector<Entry> addresses_;
+  std::array<std::vector<Destination>, 4> by_kind_;
+  Destination switch_ = kNowhere;
+  bool office_through_switch_;
+};
+
+}  // namespace ranpool::live

@@ -1,0 +1,93 @@
+#include "live/shared_runtime.h"
+
+#include <algorithm>
+
+namespace ranpool::live {
+namespace {
+
+// While other nodes are owed turns, a datagram waits this long for company.
+constexpr Nanos kGatherTime = micros(20);
+// A flood must not keep the nodes from their timers.
+constexpr int kMaxBatchesBeforeTurn = 8;
+constexpr std::size_t kMaxUnsentTurns = 64;
+
+}  // namespace
+
+SharedRuntime::SharedRuntime(const Environment& environment, const std::vector<NodeSetup>& nodes)
+    : environment_(&environment),
+      sealer_(environment.keys),
+      inbox_(environment),
+      outbox_(environment, sealer_) {
+  for (const NodeSetup& setup : nodes) {
+    nodes_.emplace_back(setup, outbox_, environment.polls(), [this] { return busy_; });
+    by_id_.emplace_back(setup.id, &nodes_.back());
+  }
+  std::ranges::sort(by_id_);
+  unsent_.reserve(kMaxUnsentTurns);
+}
+
+HostedNode* SharedRuntime::find(NodeId id) {
+  const auto found = std::ranges::lower_bound(by_id_, id, {}, [](const auto& entry) { return entry.first; });
+  return found != by_id_.end() && found->first == id ? found->second : nullptr;
+}
+
+void SharedRuntime::receive() {
+  for (int batch = 0; batch < kMaxBatchesBeforeTurn && inbox_.fill(sealer_, timebase_); ++batch) {
+    const Nanos now = timebase_.now();
+    int rejected = inbox_.rejected();
+    for (const node::Datagram& datagram : inbox_.datagrams()) {
+      HostedNode* first = find(datagram.envelope.to);
+      HostedNode* second = datagram.envelope.also_to ? find(datagram.envelope.also_to) : nullptr;
+      if (first == nullptr && second == nullptr) ++rejected;
+      for (HostedNode* node : {first, second == first ? nullptr : second}) {
+        if (node == nullptr) continue;
+        node->advance(now);
+        node->hand_in(datagram);
+      }
+    }
+    if (rejected > 0) nodes_.front().counters().add(node::Counter::rejected_datagrams, rejected);
+    if (!inbox_.was_full() && timebase_.now() - now < kGatherTime) break;
+  }
+}
+
+void SharedRuntime::flush() {
+  outbox_.flush();
+  const Nanos now = timebase_.now();
+  for (const auto& [node, due] : unsent_) node->note_delay(due, now);
+  unsent_.clear();
+  first_unsent_ = kNever;
+}
+
+void SharedRuntime::run(const Timebase& timebase, const std::atomic<bool>& stop) {
+  timebase_ = timebase;
+  settle_thread(environment_->cpus, 0, timebase);
+  for (HostedNode& node : nodes_) node.advance(timebase_.now());
+  while (!stop.load(std::memory_order_relaxed)) {
+    const Nanos start = timebase_.now();
+    receive();
+    HostedNode& next = *std::ranges::min_element(nodes_, {}, &HostedNode::due);
+    const Nanos due = next.due();
+    const Nanos now = timebase_.now();
+    const bool has_work = due <= now;
+    if (has_work) {
+      next.advance(now);
+      next.end_turn(timebase_);
+      if (!outbox_.empty()) {
+        unsent_.emplace_back(&next, due);
+        first_unsent_ = std::min(first_unsent_, now);
+      }
+    }
+    if (!has_work && unsent_.empty()) {
+      if (!environment_->polls()) environment_->socket->wait(timebase_.wall_until(due, kLongestSleep));
+      continue;
+    }
+    if (!has_work || timebase_.now() - first_unsent_ >= kGatherTime || unsent_.size() == kMaxUnsentTurns) {
+      flush();
+    }
+    const Nanos spent = timebase_.now() - start;
+    busy_ += spent;
+    next.counters().add(node::Counter::busy_ns, timebase_.wall_span(spent));
+  }
+}
+
+}  // namespace ranpool::live

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <vector>
+
+#include "live/hosted_node.h"
+#include "live/inbox.h"
+
+namespace ranpool::live {
+
+/// Runs nodes that submit no jobs, sites or an upper node, on one thread and one socket. The node that has
+/// been owed a turn longest goes first.
+class SharedRuntime {
+ public:
+  /// Makes the nodes. `environment` outlives it.
+  SharedRuntime(const Environment& environment, const std::vector<NodeSetup>& nodes);
+
+  /// Runs on the calling thread until `stop`.
+  void run(const Timebase& timebase, const std::atomic<bool>& stop);
+
+ private:
+  HostedNode* find(NodeId id);
+  void receive();
+  void flush();
+
+  const Environment* environment_;
+  Timebase timebase_;
+  node::Sealer sealer_;
+  Inbox inbox_;
+  Outbox outbox_;
+  std::deque<HostedNode> nodes_;
+  std::vector<std::pair<NodeId, HostedNode*>> by_id_;  ///< sorted
+  /// The nodes that have had a turn since the last flush, each with when that was due.
+  std::vector<std::pair<HostedNode*, Nanos>> unsent_;
+  Nanos first_unsent_ = kNever;
+  Nanos busy_ = 0;
+};
+
+}  // namespace ranpool::live

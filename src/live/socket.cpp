@@ -1,0 +1,82 @@
+#include "live/socket.h"
+
+#include <arpa/inet.h>
+#include <fmt/core.h>
+#include <linux/sock_diag.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <charconv>
+
+namespace ranpool::live {
+namespace {
+
+constexpr int kBufferBytes = 16 << 20;
+
+template <typename T>
+T option(int socket, int name) {
+  T value{};
+  socklen_t size = sizeof value;
+  getsockopt(socket, SOL_SOCKET, name, &value, &size);
+  return value;
+}
+
+void set_option(int socket, int name, int value) {
+  checked(setsockopt(socket, SOL_SOCKET, name, &value, sizeof value), "setsockopt");
+}
+
+}  // namespace
+
+std::optional<Address> Address::parse(const std::string& text) {
+  const std::size_t colon = text.rfind(':');
+  in_addr host{};
+  if (colon == std::string::npos || inet_pton(AF_INET, text.substr(0, colon).c_str(), &host) != 1) return {};
+  Address address{ntohl(host.s_addr)};
+  const char* last = text.data() + text.size();
+  const auto [end, error] = std::from_chars(text.data() + colon + 1, last, address.port);
+  if (error != std::errc{} || end != last || address.port == 0) return {};
+  return address;
+}
+
+std::string Address::text() const {
+  return fmt::format("{}.{}.{}.{}:{}", host >> 24, host >> 16 & 255, host >> 8 & 255, host & 255, port);
+}
+
+sockaddr_in Address::native() const { return {AF_INET, htons(port), {htonl(host)}, {}}; }
+
+Socket::Socket(Address address)
+    : descriptor_(checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket")) {
+  set_option(number(), SO_RCVBUF, kBufferBytes);
+  set_option(number(), SO_SNDBUF, kBufferBytes);
+  set_option(number(), SO_TIMESTAMPNS, 1);
+  const sockaddr_in native = address.native();
+  const std::string what = "cannot listen on " + address.text();
+  checked(bind(number(), reinterpret_cast<const sockaddr*>(&native), sizeof native), what);
+}
+
+Address Socket::address() const {
+  sockaddr_in native{};
+  socklen_t size = sizeof native;
+  checked(getsockname(number(), reinterpret_cast<sockaddr*>(&native), &size), "getsockname");
+  return {ntohl(native.sin_addr.s_addr), ntohs(native.sin_port)};
+}
+
+std::size_t Socket::receive_buffer_bytes() const { return option<int>(number(), SO_RCVBUF); }
+
+std::uint64_t Socket::overflows() const {
+  return option<std::array<std::uint32_t, SK_MEMINFO_VARS>>(number(), SO_MEMINFO)[SK_MEMINFO_DROPS];
+}
+
+void Socket::wait(WallNanos limit) const {
+  pollfd wanted{number(), POLLIN, 0};
+  const timespec time = to_timespec(limit);
+  if (limit > 0) ppoll(&wanted, 1, &time, nullptr);
+}
+
+void Socket::discard() const {
+  // Bounded, in case senders keep up with us.
+  for (int left = kBufferBytes / 256; left > 0 && recv(number(), nullptr, 0, 0) >= 0;) --left;
+}
+
+}  // namespace ranpool::live

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <netinet/in.h>
+
+#include <compare>
+#include <optional>
+#include <string>
+
+#include "live/system.h"
+
+namespace ranpool::live {
+
+/// An IPv4 address and a UDP port, in host order.
+struct Address {
+  std::uint32_t host = INADDR_LOOPBACK;
+  std::uint16_t port = 0;
+
+  /// Reads `127.0.0.1:4000`.
+  static std::optional<Address> parse(const std::string& text);
+  std::string text() const;
+  sockaddr_in native() const;
+  bool is_loopback() const { return host >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET; }
+
+  auto operator<=>(const Address&) const = default;
+};
+
+/// A bound UDP socket that never blocks. Any threads may use it at once.
+class Socket {
+ public:
+  /// Port 0 takes a free one. Throws std::system_error.
+  explicit Socket(Address address = {});
+  /// One that the parent process bound.
+  explicit Socket(Descriptor inherited) : descriptor_(std::move(inherited)) {}
+
+  int number() const { return descriptor_.number(); }
+  Address address() const;
+  /// What the kernel granted, which net.core.rmem_max limits.
+  std::size_t receive_buffer_bytes() const;
+  /// Packets that found the receive buffer full.
+  std::uint64_t overflows() const;
+
+  /// Returns when there is something to receive, or after `limit`.
+  void wait(WallNanos limit) const;
+  /// Forgets what has arrived so far.
+  void discard() const;
+
+ private:
+  Descriptor descriptor_;
+};
+
+}  // namespace ranpool::live

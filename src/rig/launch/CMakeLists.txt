@@ -1,0 +1,1 @@
+ranpool_library(launch ranpool::assembly ranpool::check ranpool::live ranpool::phy ranpool::switch)

@@ -1,0 +1,114 @@
+#include "rig/launch/fault_player.h"
+
+#include <algorithm>
+#include <csignal>
+
+namespace ranpool::rig {
+namespace {
+
+// A start-up's page faults are kept away from the failover that is being measured.
+constexpr Nanos kQuietAfterKill = millis(10);
+constexpr Nanos kRevivalPoll = millis(1);
+
+}  // namespace
+
+FaultPlayer::FaultPlayer(const Scenario& scenario, Fleet& fleet, const live::Timebase& timebase,
+                         Nanos start_up)
+    : scenario_(&scenario), fleet_(&fleet), timebase_(timebase), start_up_(start_up) {
+  for (const Event& event : scenario.events) {
+    if (event.action == Event::Action::kKill || event.action == Event::Action::kPause ||
+        event.action == Event::Action::kClock) {
+      agenda_.emplace(event.start, [this, &event] { begin(event); });
+    }
+  }
+}
+
+Nanos FaultPlayer::play() {
+  while (!agenda_.empty() && agenda_.begin()->first <= timebase_.now()) {
+    agenda_.extract(agenda_.begin()).mapped()();
+  }
+  return agenda_.empty() ? kNever : agenda_.begin()->first;
+}
+
+void FaultPlayer::begin(const Event& event) {
+  const NodeId node = event.node ? event.node : busiest_server();
+  if (!node) return;
+  if (event.action == Event::Action::kKill) kill(node, event.end);
+  if (event.action == Event::Action::kPause) pause(node, event.end);
+  if (event.action == Event::Action::kClock) shift_clock(node, event.offset, event.end);
+}
+
+NodeId FaultPlayer::busiest_server() const {
+  NodeId busiest;
+  std::int64_t most = -1;
+  for (int index = 0; index < scenario_->settings.servers; ++index) {
+    const NodeId server = NodeId::server(index);
+    const auto blocks = fleet_->memory().ring(server).counters().get(node::Counter::code_blocks_in_flight);
+    if (blocks > most && !is_down(server)) std::tie(busiest, most) = std::pair(server, blocks);
+  }
+  return busiest;
+}
+
+std::size_t FaultPlayer::note(Event::Action action, NodeId node) {
+  faults_.push_back({action, node, fleet_->member(node).life(), timebase_.now()});
+  return faults_.size() - 1;
+}
+
+void FaultPlayer::kill(NodeId node, Nanos until) {
+  Member& member = fleet_->member(node);
+  std::atomic<Nanos>& start_at = fleet_->memory().control(node).start_at;
+  if (is_down(node)) {
+    start_at = std::max(start_at.load(), until);
+    return;
+  }
+  const std::size_t fault = note(Event::Action::kKill, node);
+  member.kill();
+  start_at = until;
+  down_[&member] = false;
+  paused_until_.erase(&member);
+  if (until == kNever) return;
+  agenda_.emplace(std::max(faults_[fault].start + kQuietAfterKill, until - start_up_),
+                  [this, &member, fault] { revive(member, fault); });
+}
+
+// Comes back to itself until the next life runs.
+void FaultPlayer::revive(Member& member, std::size_t fault) {
+  const RunMemory::Control& control = fleet_->memory().control(member.id());
+  bool& spawned = down_.at(&member);
+  if (spawned && fleet_->has_started(member)) {
+    faults_[fault].end = control.started_at;
+    down_.erase(&member);
+    return;
+  }
+  if (control.start_at == kNever) return;
+  // The last life must be gone before the next touches what survives it.
+  member.reap(false);
+  if (!spawned && !member.has_process()) {
+    member.spawn();
+    spawned = true;
+  }
+  agenda_.emplace(timebase_.now() + kRevivalPoll, [this, &member, fault] { revive(member, fault); });
+}
+
+void FaultPlayer::pause(NodeId node, Nanos until) {
+  if (is_down(node)) return;
+  Member& member = fleet_->member(node);
+  const std::size_t fault = note(Event::Action::kPause, node);
+  member.signal(SIGSTOP);
+  paused_until_[&member] = std::max(paused_until_[&member], until);
+  agenda_.emplace(until, [this, &member, fault, until] {
+    if (paused_until_[&member] <= until) member.signal(SIGCONT);
+    faults_[fault].end = timebase_.now();
+  });
+}
+
+void FaultPlayer::shift_clock(NodeId node, Nanos offset, Nanos until) {
+  const std::size_t fault = note(Event::Action::kClock, node);
+  fleet_->memory().control(node).clock_offset += offset;
+  agenda_.emplace(until, [this, node, offset, fault] {
+    fleet_->memory().control(node).clock_offset -= offset;
+    faults_[fault].end = timebase_.now();
+  });
+}
+
+}  // namespace ranpool::rig

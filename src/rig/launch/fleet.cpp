@@ -1,0 +1,111 @@
+#include "rig/launch/fleet.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/error.h"
+#include "rig/launch/deployment.h"
+
+namespace ranpool::rig {
+namespace {
+
+constexpr int kBadInputStatus = 2;
+
+// It has no name in any file system, so nothing can be left behind.
+live::Descriptor memory_file(const char* name) {
+  return live::Descriptor(live::checked(memfd_create(name, MFD_CLOEXEC), "memfd_create"));
+}
+
+std::vector<std::string> arguments_of(NodeId node, const std::filesystem::path& folder, bool polls) {
+  const std::string name = node.name();
+  std::vector<std::string> arguments = {std::filesystem::read_symlink("/proc/self/exe"),
+                                        name.substr(0, name.find('-')), std::filesystem::absolute(folder)};
+  if (node.kind() != NodeKind::kSwitch) arguments.push_back(std::to_string(node.index()));
+  arguments.emplace_back("--supervised");
+  if (polls) arguments.emplace_back("--poll");
+  return arguments;
+}
+
+}  // namespace
+
+Member::Member(const Layout::Process& process, Child::Command command, const node::Key& master)
+    : id_(process.nodes.front()),
+      command_(std::move(command)),
+      keys_(memory_file("ranpool-keys")),
+      sockets_(id_.kind() == NodeKind::kSwitch ? process.threads : 1) {
+  for (const NodeId node : process.nodes) {
+    const std::string text = node.kind() == NodeKind::kSwitch ? "" : key_text(master, node);
+    live::checked(static_cast<int>(write(keys_.number(), text.data(), text.size())),
+                  "cannot hand down a key");
+  }
+  command_.descriptors.push_back(keys_.number());
+  for (const live::Socket& socket : sockets_) command_.descriptors.push_back(socket.number());
+}
+
+void Member::spawn() {
+  child_.emplace(command_);
+  killed_ = false;
+  ++life_;
+}
+
+void Member::signal(int number) const {
+  if (child_) child_->signal(number);
+}
+
+void Member::kill() {
+  signal(SIGKILL);
+  killed_ = true;
+}
+
+void Member::reap(bool wait) {
+  const std::optional<Child::End> end = child_ ? child_->reap(wait) : std::nullopt;
+  if (!end) return;
+  child_.reset();
+  cpu_s_ += end->cpu_s;
+  if (killed_) return;
+  if (end->exit_status == kBadInputStatus) throw InputError(id_.name() + " could not take the scenario");
+  throw std::runtime_error("the process of " + id_.name() + " " + end->how + ", which no event asked for");
+}
+
+Fleet::Fleet(const Scenario& scenario, const Layout& layout, const std::vector<int>& cpus,
+             const std::filesystem::path& folder, bool bundle)
+    : memory_file_(memory_file("ranpool-run")), memory_(scenario, memory_file_) {
+  live::AddressBook book;
+  book.time_scale = layout.time_scale;
+  book.office_through_switch = events_touch_office(scenario);
+  book.bundle = bundle;
+  const node::Key master = node::random_key();
+  auto next_cpu = cpus.begin();
+  for (const Layout::Process& process : layout.processes) {
+    Child::Command command{
+        arguments_of(process.nodes.front(), folder, layout.polls), {memory_file_.number()}, cpus};
+    if (layout.polls) {
+      // Neighbouring numbers tend to share a cache.
+      command.cpus.assign(next_cpu, next_cpu + process.threads);
+      next_cpu += process.threads;
+    }
+    Member& member = members_.emplace_back(process, std::move(command), master);
+    for (const NodeId node : process.nodes) {
+      hosts_[node] = &member;
+      if (node.kind() != NodeKind::kSwitch) book.nodes[node] = member.sockets().front().address();
+    }
+  }
+  for (const live::Socket& socket : member(NodeId::the_switch()).sockets()) {
+    const bool uplink = std::ssize(book.switch_uplink) < layout.switch_uplink_ports;
+    (uplink ? book.switch_uplink : book.switch_downlink).push_back(socket.address());
+  }
+  live::write_address_book(folder / kAddressBookFile, book);
+}
+
+void Fleet::reap() {
+  for (Member& member : members_) member.reap(false);
+}
+
+void Fleet::kill_all() {
+  for (Member& member : members_) member.kill();
+  for (Member& member : members_) member.reap(true);
+}
+
+}  // namespace ranpool::rig

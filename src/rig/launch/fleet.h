@@ -1,0 +1,75 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "live/address_book.h"
+#include "node/keys.h"
+#include "rig/launch/child.h"
+#include "rig/launch/layout.h"
+#include "rig/launch/run_memory.h"
+
+namespace ranpool::rig {
+
+/// One process of a run, through all of its lives. Its sockets stay open here while it is dead, so its ports
+/// stay its own and nobody who sends to it is told of its death.
+class Member {
+ public:
+  /// `command` lacks only the keys and the sockets.
+  Member(const Layout::Process& process, Child::Command command, const node::Key& master);
+
+  NodeId id() const { return id_; }
+  const std::vector<live::Socket>& sockets() const { return sockets_; }
+  /// The newest life that was spawned.
+  Life life() const { return life_; }
+  /// Over the lives that have ended.
+  double cpu_s() const { return cpu_s_; }
+  bool has_process() const { return child_.has_value(); }
+
+  /// Only without a process.
+  void spawn();
+  void signal(int number) const;
+  void kill();
+  /// Collects a process that has ended, and throws if that was not by `kill`.
+  void reap(bool wait);
+
+ private:
+  NodeId id_;
+  Child::Command command_;
+  live::Descriptor keys_;
+  std::vector<live::Socket> sockets_;
+  std::optional<Child> child_;
+  bool killed_ = false;
+  Life life_ = 0;
+  double cpu_s_ = 0;
+};
+
+/// The processes of a run, and the memory that they share.
+class Fleet {
+ public:
+  /// Binds ports and writes the address book to `folder`, but starts nothing. `cpus` has one for each thread
+  /// if they poll, and otherwise those that all share.
+  Fleet(const Scenario& scenario, const Layout& layout, const std::vector<int>& cpus,
+        const std::filesystem::path& folder, bool bundle);
+
+  const RunMemory& memory() const { return memory_; }
+  std::deque<Member>& members() { return members_; }
+  const std::deque<Member>& members() const { return members_; }
+  /// The process that hosts the node.
+  Member& member(NodeId node) const { return *hosts_.at(node); }
+  bool is_ready(const Member& member) const { return memory_.control(member.id()).ready == member.life(); }
+  bool has_started(const Member& member) const {
+    return memory_.control(member.id()).started == member.life();
+  }
+
+  void reap();
+  void kill_all();
+
+ private:
+  live::Descriptor memory_file_;
+  RunMemory memory_;
+  std::deque<Member> members_;
+  std::map<NodeId, Member*> hosts_;
+};
+
+}  // namespace ranpool::rig

@@ -1,0 +1,262 @@
+#include "rig/launch/launcher.h"
+
+#include <fmt/core.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "live/environment.h"
+#include "rig/assembly/assembly.h"
+#include "rig/launch/archivist.h"
+#include "rig/launch/cores.h"
+#include "rig/launch/fault_player.h"
+#include "rig/launch/progress.h"
+#include "rig/launch/stop_signal.h"
+
+namespace ranpool::rig {
+namespace {
+
+using live::kWallSecond;
+using live::WallNanos;
+using node::Counter;
+
+constexpr WallNanos kReadyPoll = kWallSecond / 200;
+constexpr WallNanos kLongestStartUp = 300 * kWallSecond;
+// Time for every process to see the epoch before it is due to start.
+constexpr WallNanos kEpochNotice = kWallSecond / 20;
+// Nodes run this long before slot 0, to hear each other and warm their caches. Stretched time needs less.
+constexpr Nanos kWarmUp = millis(50);
+constexpr Nanos kLeastWarmUp = millis(10);
+// The pool is given up on if it makes no progress for the first, or has not drained after the second.
+constexpr Nanos kLongestStandstill = millis(300);
+constexpr Nanos kLongestDrain = millis(10'000);
+constexpr std::size_t kAmpleSocketBytes = std::size_t{2} << 20;
+
+class Run {
+ public:
+  Run(const Scenario& scenario, const LaunchOptions& options, const Layout& layout,
+      const std::vector<int>& cpus);
+
+  void play();
+  /// Stops every process, and completes the folder.
+  void finish();
+
+ private:
+  Nanos start();
+  void look_around();
+  void sample_busy_time(Nanos now);
+  bool has_ended(Nanos now, const FaultPlayer& player);
+  void gather_facts();
+
+  const std::atomic<bool>& stop_ = stop_signal();
+  const Scenario& scenario_;
+  const LaunchOptions& options_;
+  RunFacts facts_;
+  Fleet fleet_;
+  Archivist archivist_;
+  live::Timebase timebase_;
+  std::optional<FaultPlayer> player_;
+  std::int64_t busy_sampled_ = 0;
+  std::uint64_t drain_progress_ = 0;
+  Nanos drain_start_ = kNever;
+  Nanos drain_progressed_ = 0;
+};
+
+Run::Run(const Scenario& scenario, const LaunchOptions& options, const Layout& layout,
+         const std::vector<int>& cpus)
+    : scenario_(scenario),
+      options_(options),
+      fleet_(scenario, layout, cpus, options.out, options.bundle),
+      archivist_(fleet_.memory(), all_nodes(scenario.settings), options.out) {
+  facts_.live = true;
+  facts_.time_scale = layout.time_scale;
+  const std::size_t socket_bytes = fleet_.members().front().sockets().front().receive_buffer_bytes();
+  if (socket_bytes < kAmpleSocketBytes && !options.quiet) {
+    fmt::print("Sockets hold only {} kB, so bursts may be lost: `sysctl net.core.rmem_max=4194304` helps.\n",
+               socket_bytes >> 10);
+  }
+}
+
+void Run::look_around() {
+  if (stop_) throw std::runtime_error("interrupted; the history so far is in " + options_.out.string());
+  if (archivist_.has_failed()) throw std::runtime_error("cannot write the history");
+  fleet_.reap();
+}
+
+// Returns how long the nodes took to get ready.
+Nanos Run::start() {
+  const WallNanos began = live::wall_now();
+  const Nanos warm_up = std::max(kLeastWarmUp, static_cast<Nanos>(kWarmUp / facts_.time_scale));
+  for (Member& member : fleet_.members()) {
+    fleet_.memory().control(member.id()).start_at = -warm_up;
+    member.spawn();
+  }
+  for (const Member& member : fleet_.members()) {
+    for (; !fleet_.is_ready(member); live::sleep_for(kReadyPoll)) {
+      look_around();
+      if (live::wall_now() - began > kLongestStartUp) {
+        throw std::runtime_error(member.id().name() + " did not start");
+      }
+    }
+  }
+  const WallNanos ready = live::wall_now();
+  const WallNanos epoch = ready + kEpochNotice + live::Timebase(0, facts_.time_scale).wall_span(warm_up);
+  timebase_ = live::Timebase(epoch, facts_.time_scale);
+  fleet_.memory().epoch() = epoch;
+  return timebase_.at(ready) - timebase_.at(began);
+}
+
+void Run::play() {
+  const Nanos start_up = start();
+  FaultPlayer& player = player_.emplace(scenario_, fleet_, timebase_, 2 * start_up);
+  ProgressTable table(scenario_.settings, fleet_.memory(), facts_.time_scale);
+  const Nanos row_interval = timebase_.at(kWallSecond) - timebase_.at(0);
+  Nanos next_row = options_.quiet ? kNever : row_interval;
+  Nanos next_look = 0;
+  live::settle_thread({}, 0, live::Timebase());
+  for (;;) {
+    const Nanos next_fault = player.play();
+    const Nanos now = timebase_.now();
+    if (now >= next_look || stop_) {
+      look_around();
+      sample_busy_time(now);
+      if (has_ended(now, player)) return;
+      next_look = (now / FronthaulFacts::kInterval + 1) * FronthaulFacts::kInterval;
+    }
+    if (now >= next_row) {
+      table.print_row(now, player.faults());
+      next_row = (now / row_interval + 1) * row_interval;
+    }
+    live::sleep_for(timebase_.wall_until(std::min({next_fault, next_look, next_row}), live::kLongestSleep));
+  }
+}
+
+void Run::sample_busy_time(Nanos now) {
+  const std::int64_t busy = total(fleet_.memory(), scenario_.settings, NodeKind::kServer, Counter::busy_ns);
+  std::vector<std::uint64_t>& series = facts_.pool_busy_ns_by_interval;
+  const std::int64_t fresh = now / FronthaulFacts::kInterval - std::ssize(series);
+  if (fresh > 0) series.insert(series.end(), fresh, (busy - busy_sampled_) / fresh);
+  busy_sampled_ = busy;
+}
+
+bool Run::has_ended(Nanos now, const FaultPlayer& player) {
+  const protocol::Settings& settings = scenario_.settings;
+  if (now < settings.deadline_of(slot_at(scenario_.duration)) || !player.is_finished()) return false;
+  const RunMemory& memory = fleet_.memory();
+  SiteProgress sites;
+  std::uint64_t delivered = 0;
+  std::int64_t held = 0;
+  for (const NodeId node : all_nodes(settings)) {
+    if (node.kind() == NodeKind::kSite) {
+      const SiteProgress site = site_progress(memory.surviving(node));
+      sites.blocks_created += site.blocks_created;
+      sites.blocks_acked += site.blocks_acked;
+    } else if (node.kind() == NodeKind::kUpper) {
+      delivered += blocks_delivered(memory.surviving(node));
+    } else if (!player.is_down(node)) {
+      held += memory.ring(node).counters().get(Counter::held_blocks);
+    }
+  }
+  facts_.drained = sites.blocks_created == sites.blocks_acked && sites.blocks_acked == delivered && held == 0;
+  const std::uint64_t progress = sites.blocks_acked + delivered - held;
+  if (std::exchange(drain_progress_, progress) != progress || drain_start_ == kNever) drain_progressed_ = now;
+  drain_start_ = std::min(drain_start_, now);
+  return facts_.drained || now - drain_progressed_ > kLongestStandstill || now - drain_start_ > kLongestDrain;
+}
+
+void Run::gather_facts() {
+  const RunMemory& memory = fleet_.memory();
+  if (player_) facts_.faults = player_->faults();
+  for (const Member& member : fleet_.members()) {
+    (member.id().kind() == NodeKind::kServer ? facts_.pool_cpu_s : facts_.rig_cpu_s) += member.cpu_s();
+    for (const live::Socket& socket : member.sockets()) {
+      facts_.counters["socket_overflows"] += static_cast<std::int64_t>(socket.overflows());
+    }
+  }
+  for (const NodeId node : all_nodes(scenario_.settings)) {
+    const node::Counters& counters = memory.ring(node).counters();
+    const std::int64_t busy = counters.get(Counter::busy_ns);
+    if (node.kind() == NodeKind::kServer) facts_.server_busy_s.push_back(static_cast<double>(busy) / 1e9);
+    // The switch's datagrams are the nodes' over again.
+    if (node.kind() != NodeKind::kSwitch) facts_.add_counters(counters);
+    for (const Counter counter : {Counter::busy_ns, Counter::datagrams_in, Counter::datagrams_out}) {
+      const std::string name = node.name();
+      facts_.counters[fmt::format("{}_{}", name.substr(0, name.find('-')),
+                                  node::kCounterInfo[static_cast<std::size_t>(counter)].name)] +=
+          counters.get(counter);
+    }
+  }
+  NetworkStats network;
+  for (std::size_t port = 0; port < fleet_.member(NodeId::the_switch()).sockets().size(); ++port) {
+    memory.tally(port).report(facts_.fronthaul, network);
+  }
+  facts_.counters["switch_port_dropped"] = static_cast<std::int64_t>(network.port_dropped);
+  facts_.counters["switch_unroutable"] = static_cast<std::int64_t>(network.unroutable);
+  facts_.counters["switch_lost"] = static_cast<std::int64_t>(network.lost);
+}
+
+void Run::finish() {
+  fleet_.kill_all();
+  forget_stop_signal();
+  archivist_.finish();
+  gather_facts();
+  write_run_facts(options_.out, facts_);
+}
+
+void announce(const Scenario& scenario, const Layout& layout, int cores, int free_cores) {
+  const protocol::Settings& settings = scenario.settings;
+  fmt::print("{} carriers at {} sites, on {} servers of {} cores: {} processes.\n", settings.carriers(),
+             settings.sites, settings.servers, settings.cores_per_server, layout.processes.size());
+  if (layout.polls) {
+    fmt::print("Each thread polls on a core of its own, {} of the {} here.\n", layout.threads(), cores);
+  } else if (free_cores < cores_to_poll(scenario)) {
+    fmt::print("Threads sleep when idle: polling takes {} cores at least, and {} are free.\n",
+               cores_to_poll(scenario), free_cores);
+  }
+  if (layout.time_scale != 1) {
+    fmt::print("Time is stretched {} times{}, so these are not real-time figures.\n", layout.time_scale,
+               scenario.time_scale ? "" : " to fit this machine");
+  } else if (!layout.polls) {
+    fmt::print("Slots may be late for want of cores: `--set time_scale=auto` stretches time to fit.\n");
+  }
+  std::fflush(stdout);
+}
+
+// There are three descriptors for a node at most: its history, its keys and its socket.
+void allow_many_files() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+void launch(const Scenario& scenario, const LaunchOptions& options) {
+  allow_many_files();
+  write_scenario(options.out, scenario);
+  const std::vector<int> allowed = live::allowed_cpus();
+  const int cores = usable_cores();
+  const bool might_poll = lay_out(scenario, cores, cores).polls;
+  CoreClaim claim(might_poll ? cores : 0);
+  const int free_cores = might_poll ? static_cast<int>(claim.cpus().size()) : cores;
+  const Layout layout = lay_out(scenario, cores, free_cores);
+  claim.keep(layout.polls ? layout.threads() : 0);
+  if (!options.quiet) announce(scenario, layout, cores, free_cores);
+
+  std::vector<int> cpus = layout.polls ? claim.cpus() : allowed;
+  std::ranges::sort(cpus, std::greater{});
+  if (layout.polls) live::run_on({cpus.back()});
+  Run run(scenario, options, layout, cpus);
+  try {
+    run.play();
+  } catch (const std::exception&) {
+    run.finish();
+    throw;
+  }
+  run.finish();
+  live::run_on(allowed);
+}
+
+}  // namespace ranpool::rig

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+
+#include "rig/scenario/scenario.h"
+
+namespace ranpool::rig {
+
+struct LaunchOptions {
+  /// An empty folder.
+  std::filesystem::path out;
+  /// See live/bundle.h.
+  bool bundle = true;
+  /// Print no progress.
+  bool quiet = false;
+};
+
+/// Plays a scenario on real processes of this program, lets the pool drain, stops them all, and leaves in the
+/// folder what `report_run` needs. Throws if a node dies unasked or the user interrupts, with every process
+/// gone and the history so far written.
+void launch(const Scenario& scenario, const LaunchOptions& options);
+
+}  // namespace ranpool::rig

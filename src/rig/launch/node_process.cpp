@@ -1,0 +1,192 @@
+#include "rig/launch/node_process.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <deque>
+#include <future>
+
+#include "base/error.h"
+#include "live/server_runtime.h"
+#include "live/shared_runtime.h"
+#include "rig/assembly/assembly.h"
+#include "rig/launch/archivist.h"
+#include "rig/launch/deployment.h"
+#include "rig/launch/stop_signal.h"
+#include "rig/switch/switch.h"
+
+namespace ranpool::rig {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr live::WallNanos kGatePoll = live::kWallSecond / 100;
+constexpr Nanos kStartByHand = millis(-50);
+
+live::AddressBook read_book(const NodeOptions& options, const Scenario& scenario) {
+  const fs::path file = options.folder / kAddressBookFile;
+  live::AddressBook book = live::read_address_book(file);
+  const std::vector<NodeId> nodes = all_nodes(scenario.settings);
+  if (!std::ranges::binary_search(nodes, options.node)) {
+    throw InputError("the scenario has no " + options.node.name());
+  }
+  for (const NodeId node : nodes) {
+    const bool needed = node.kind() != NodeKind::kSwitch || node == options.node;
+    const bool listed =
+        node.kind() == NodeKind::kSwitch ? !book.switch_uplink.empty() : book.nodes.contains(node);
+    if (needed && !listed) throw InputError(fmt::format("{}: {} has no address", file.string(), node.name()));
+  }
+  if (book.nodes.size() >= nodes.size())
+    throw InputError(file.string() + ": lists nodes that the scenario lacks");
+  if (book.switch_uplink.size() + book.switch_downlink.size() > kMaxSwitchPorts) {
+    throw InputError(fmt::format("{}: the switch has {} ports at most", file.string(), kMaxSwitchPorts));
+  }
+  return book;
+}
+
+live::Descriptor open_memory(const NodeOptions& options) {
+  if (options.supervised) return live::Descriptor(kInheritedMemory);
+  const fs::path file = options.folder / kStateFile;
+  const std::string what = "cannot open " + file.string();
+  return live::Descriptor(live::checked(open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), what));
+}
+
+class NodeProcess {
+ public:
+  explicit NodeProcess(const NodeOptions& options);
+  void run();
+
+ private:
+  bool is_switch() const { return options_.node.kind() == NodeKind::kSwitch; }
+  void open_sockets();
+  live::Environment environment() const;
+  std::vector<live::NodeSetup> setups();
+  void run_switch();
+  template <typename Make>
+  void make_and_run(Make make);
+  live::Timebase wait_for_start();
+
+  const std::atomic<bool>& stop_ = stop_signal();
+  NodeOptions options_;
+  Scenario scenario_;
+  live::AddressBook book_;
+  live::Routes routes_;
+  RunMemory memory_;
+  std::vector<NodeId> nodes_;
+  std::vector<int> cpus_;
+  std::vector<live::Socket> sockets_;
+  std::deque<history::RingRecorder> recorders_;
+};
+
+NodeProcess::NodeProcess(const NodeOptions& options)
+    : options_(options),
+      scenario_(read_scenario(options.folder)),
+      book_(read_book(options, scenario_)),
+      routes_(book_, options.node),
+      memory_(scenario_, open_memory(options)),
+      nodes_(is_switch() ? std::vector{options.node} : book_.hosted_with(options.node)),
+      cpus_(options.polls ? live::allowed_cpus() : std::vector<int>{}) {
+  // First, since a port that is taken means that the node's last life is still running.
+  open_sockets();
+  const std::size_t threads =
+      options.node.kind() == NodeKind::kServer ? scenario_.settings.cores_per_server : sockets_.size();
+  if (options.polls && cpus_.size() < threads) {
+    throw InputError(fmt::format("--poll needs {} CPUs, and this process may use {}", threads, cpus_.size()));
+  }
+}
+
+void NodeProcess::open_sockets() {
+  std::vector<live::Address> addresses = book_.switch_uplink;
+  addresses.insert(addresses.end(), book_.switch_downlink.begin(), book_.switch_downlink.end());
+  if (!is_switch()) addresses = {book_.nodes.at(options_.node)};
+  for (const live::Address& address : addresses) {
+    const int inherited = kInheritedSocket + static_cast<int>(sockets_.size());
+    sockets_.push_back(options_.supervised ? live::Socket(live::Descriptor(inherited))
+                                           : live::Socket(address));
+  }
+}
+
+live::Environment NodeProcess::environment() const {
+  std::vector<fs::path> files;
+  for (const NodeId node : nodes_) files.push_back(key_file(options_.folder, node));
+  if (options_.supervised) files = {fmt::format("/proc/self/fd/{}", static_cast<int>(kInheritedKeys))};
+  return {&sockets_.front(), &routes_, read_keys(files, nodes_, scenario_.settings.sites), cpus_};
+}
+
+// Begins a life of each node.
+std::vector<live::NodeSetup> NodeProcess::setups() {
+  std::vector<live::NodeSetup> all;
+  for (const NodeId node : nodes_) {
+    const history::Ring ring = memory_.ring(node);
+    const Life life = ring.life() + 1;
+    all.push_back({node, life, &recorders_.emplace_back(ring, life), &ring.counters(),
+                   &memory_.control(node).clock_offset, [this, node](node::Host& host) {
+                     return make_node(scenario_, node, host, memory_.surviving(node));
+                   }});
+  }
+  return all;
+}
+
+void NodeProcess::run() {
+  if (is_switch()) return run_switch();
+  const live::Environment process = environment();
+  if (options_.node.kind() != NodeKind::kServer) {
+    return make_and_run([&] { return std::make_unique<live::SharedRuntime>(process, setups()); });
+  }
+  const live::ServerCores cores{scenario_.settings.cores_per_server, scenario_.network_core,
+                                [this] { return phy::make_phy(scenario_.settings.phy); }};
+  make_and_run([&] { return std::make_unique<live::ServerRuntime>(process, setups().front(), cores); });
+}
+
+void NodeProcess::run_switch() {
+  const live::NodeSetup setup = setups().front();
+  Fabric fabric(scenario_, book_, *setup.history, *setup.counters);
+  std::vector<Switch::Port> ports;
+  for (const live::Socket& socket : sockets_) {
+    ports.push_back({&socket, ports.size() < book_.switch_uplink.size(), memory_.tally(ports.size())});
+  }
+  make_and_run([&] { return std::make_unique<Switch>(fabric, ports, cpus_, setup.life); });
+}
+
+template <typename Make>
+void NodeProcess::make_and_run(Make make) {
+  // Starting up is heavy, and a restarted node must not take CPU from the survivors. It has a thread to
+  // itself because only root can raise a priority again.
+  const auto runtime = std::async(std::launch::async, [&] {
+                         if (!options_.polls && memory_.ring(nodes_.front()).life() > 0)
+                           live::yield_to_others(10);
+                         return make();
+                       }).get();
+  std::optional<Archivist> archivist;
+  if (!options_.supervised) {
+    archivist.emplace(memory_, nodes_, options_.folder);
+    for (const NodeId node : nodes_)
+      fmt::print("{} is up, in life {}\n", node.name(), memory_.ring(node).life());
+    std::fflush(stdout);
+  }
+  runtime->run(wait_for_start(), stop_);
+  if (archivist) archivist->finish();
+}
+
+live::Timebase NodeProcess::wait_for_start() {
+  RunMemory::Control& control = memory_.control(nodes_.front());
+  const Life life = memory_.ring(nodes_.front()).life();
+  control.ready = life;
+  while (options_.supervised && memory_.epoch() == 0 && !stop_) live::sleep_for(kGatePoll);
+  const live::Timebase timebase(options_.supervised ? memory_.epoch().load() : book_.epoch, book_.time_scale);
+  const auto wait_left = [&] {
+    // What was sent to a dead node is lost.
+    for (const live::Socket& socket : sockets_) socket.discard();
+    return timebase.wall_until(options_.supervised ? control.start_at.load() : kStartByHand, kGatePoll);
+  };
+  for (live::WallNanos wait = wait_left(); wait > 0 && !stop_; wait = wait_left()) live::sleep_for(wait);
+  control.started_at = timebase.now();
+  control.started = life;
+  return timebase;
+}
+
+}  // namespace
+
+void run_node(const NodeOptions& options) { NodeProcess(options).run(); }
+
+}  // namespace ranpool::rig

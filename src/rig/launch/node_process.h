@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/ids.h"
+
+namespace ranpool::rig {
+
+struct NodeOptions {
+  /// As `ranpool configure` or `ranpool run` wrote it.
+  std::filesystem::path folder;
+  /// With it run all the sites that share its address.
+  NodeId node;
+  /// Pin each thread to a CPU of the affinity set, and never sleep.
+  bool polls = false;
+  /// Started by `ranpool run`, which hands down memory, keys and sockets, and says when to start.
+  bool supervised = false;
+};
+
+/// Is one life of a node, until SIGINT or SIGTERM. Throws InputError.
+void run_node(const NodeOptions& options);
+
+}  // namespace ranpool::rig

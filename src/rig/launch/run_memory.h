@@ -1,0 +1,59 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+
+#include "history/ring.h"
+#include "live/system.h"
+#include "rig/scenario/scenario.h"
+#include "rig/switch/tally.h"
+
+namespace ranpool::rig {
+
+inline constexpr std::size_t kMaxSwitchPorts = 16;
+
+/// Servers, sites, upper nodes and the switch.
+std::vector<NodeId> all_nodes(const protocol::Settings& settings);
+
+/// All of a live run that must outlive a process: one file that every process maps. It starts zeroed.
+class RunMemory {
+ public:
+  /// Between the launcher and a node. A process uses that of its first node, but for `clock_offset`.
+  struct Control {
+    alignas(64) std::atomic<Nanos> clock_offset;
+    alignas(64) std::atomic<Life> ready;  ///< the newest life that has been made and can start
+    std::atomic<Nanos> start_at;          ///< when it is to
+    std::atomic<Life> started;            ///< the newest life that did
+    std::atomic<Nanos> started_at;
+  };
+
+  /// Sets the size of an empty file. Throws InputError if the file was laid out for another scenario.
+  RunMemory(const Scenario& scenario, const live::Descriptor& file);
+
+  /// 0 until the launcher has chosen one.
+  std::atomic<live::WallNanos>& epoch() const;
+  Control& control(NodeId node) const;
+  history::Ring ring(NodeId node) const;
+  MutableBytes surviving(NodeId node) const;
+  Tally tally(std::size_t port) const;
+
+ private:
+  struct Extent {
+    std::size_t offset = 0;
+    std::size_t size = 0;
+  };
+  struct Parts {
+    Extent control;
+    Extent ring;
+    Extent surviving;
+  };
+
+  MutableBytes bytes(Extent extent) const { return mapping_->bytes().subspan(extent.offset, extent.size); }
+
+  Extent epoch_;
+  std::map<NodeId, Parts> nodes_;
+  std::array<Extent, kMaxSwitchPorts> tallies_;
+  std::unique_ptr<live::Mapping> mapping_;
+};
+
+}  // namespace ranpool::rig

@@ -1,0 +1,1 @@
+ranpool_library(switch ranpool::live ranpool::network)

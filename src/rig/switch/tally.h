@@ -1,0 +1,25 @@
+#pragma once
+
+#include <span>
+
+#include "rig/check/run_facts.h"
+#include "rig/network/network.h"
+
+namespace ranpool::rig {
+
+/// A view of what one thread of the switch has counted, by FronthaulFacts::kInterval. It lives in memory that
+/// outlives the switch, starts zeroed, and is read once the switch has ended.
+class Tally {
+ public:
+  static std::size_t bytes_for(Nanos duration);
+  explicit Tally(MutableBytes memory);
+
+  void add(const NetworkStats& stats, Nanos time);
+  /// Adds this thread's part.
+  void report(FronthaulFacts& facts, NetworkStats& total) const;
+
+ private:
+  std::span<NetworkStats> intervals_;  ///< the last takes all that comes after the others
+};
+
+}  // namespace ranpool::rig

@@ -1,0 +1,1 @@
+ranpool_test(live ranpool::live ranpool::phy)

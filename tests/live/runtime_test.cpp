@@ -1,0 +1,259 @@
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "history/buffer_recorder.h"
+#include "live/server_runtime.h"
+#include "live/shared_runtime.h"
+#include "support/loopback.h"
+
+namespace ranpool::live {
+namespace {
+
+using node::Counter;
+using test::Buffer;
+using test::eventually;
+
+constexpr NodeId kServer = NodeId::server(0);
+constexpr NodeId kPeer = NodeId::server(1);
+
+/// A node made of the test's own functions, which checks the runtime's side of the contract.
+struct Script {
+  std::function<void(const node::Datagram&, Nanos)> on_datagram = [](const node::Datagram&, Nanos) {};
+  std::function<void(node::Job&)> on_job_done = [](node::Job&) {};
+  std::function<Nanos(Nanos)> on_time = [](Nanos) { return kNever; };
+  int lanes = 1;
+
+  node::Host* host = nullptr;
+  history::BufferRecorder history{kServer};
+  node::Counters counters;
+  std::atomic<Nanos> clock_offset = 0;
+
+  NodeSetup setup(NodeId id);
+};
+
+class ScriptedNode final : public node::Node {
+ public:
+  explicit ScriptedNode(Script& script) : script_(&script) {}
+  void on_datagram(const node::Datagram& datagram, Nanos now) override {
+    check(now);
+    EXPECT_LE(datagram.arrived, now);
+    script_->on_datagram(datagram, now);
+  }
+  void on_job_done(node::Job& job, Nanos now) override {
+    check(now);
+    script_->on_job_done(job);
+  }
+  Nanos on_time(Nanos now) override {
+    check(now);
+    return script_->on_time(now);
+  }
+  int lanes() const override { return script_->lanes; }
+
+ private:
+  void check(Nanos now) { EXPECT_LE(std::exchange(last_, now), now); }
+
+  Script* script_;
+  Nanos last_ = kLongAgo;
+};
+
+NodeSetup Script::setup(NodeId id) {
+  history.begin_life(1);
+  return {id, 1, &history, &counters, &clock_offset, [this](node::Host& given) {
+            host = &given;
+            return std::make_unique<ScriptedNode>(*this);
+          }};
+}
+
+struct CountingJob final : node::Job {
+  Nanos prepare(phy::Phy& /*phy*/) override { return 0; }
+  Nanos run_task(int /*task*/, phy::Phy& /*phy*/) override {
+    while (held != nullptr && *held) sleep_for(micros(100));
+    ++tasks_run;
+    return 0;
+  }
+  Nanos finish(phy::Phy& /*phy*/) override {
+    EXPECT_EQ(tasks_run, task_count);
+    return 0;
+  }
+
+  std::uint32_t number = 0;
+  std::atomic<int> tasks_run = 0;
+  const std::atomic<bool>* held = nullptr;
+};
+
+class RuntimeTest : public testing::Test {
+ protected:
+  RuntimeTest() {
+    book.nodes = {{kServer, socket.address()},
+                  {kPeer, peer.socket.address()},
+                  {NodeId::site(0), socket.address()},
+                  {NodeId::site(1), socket.address()}};
+    routes.emplace(book, kServer);
+    environment = {&socket, &*routes, keys, {}};
+  }
+
+  void send(NodeId to, std::uint32_t number, bool damaged = false) {
+    Buffer bytes = test::numbered({kPeer, to, {}}, number);
+    ASSERT_TRUE(sealer.seal(bytes));
+    bytes.back() ^= damaged ? 1 : 0;
+    Sender sender(peer.socket, *routes);
+    sender.add(routes->direct(kServer), bytes);
+    sender.flush();
+  }
+
+  node::Keyring keys = node::Keyring::derive(node::random_key(), 3);
+  node::Sealer sealer{keys};
+  Socket socket;
+  test::Listener peer;
+  AddressBook book;
+  std::optional<Routes> routes;
+  Environment environment;
+  Timebase timebase{wall_now(), 1};
+};
+
+struct Mode {
+  bool polls;
+  bool network_core;
+  int lanes;
+};
+
+/// The server makes a job of each datagram, and answers when that is done.
+class ServerRuntimeTest : public RuntimeTest, public testing::WithParamInterface<Mode> {
+ protected:
+  ServerRuntimeTest() {
+    if (GetParam().polls) environment.cpus = allowed_cpus();
+    script.lanes = GetParam().lanes;
+    script.on_datagram = [this](const node::Datagram& datagram, Nanos now) {
+      CountingJob& job = jobs.emplace_back();
+      job.number = test::number_in(datagram.messages);
+      job.deadline = now;
+      job.task_count = 1 + static_cast<int>(job.number % 5);
+      job.lane = static_cast<int>(job.number) % script.lanes;
+      if (job.number == kHeldJob) job.held = &held;
+      if (job.number == kCancelledJob) job.cancelled = true;
+      script.host->submit(job);
+    };
+    script.on_job_done = [this](node::Job& done) {
+      const auto& job = static_cast<CountingJob&>(done);
+      EXPECT_EQ(job.completed, job.number != kCancelledJob);
+      script.host->send(test::numbered({kServer, kPeer, {}}, job.number));
+    };
+    const auto make_phy = [] { return phy::make_phy({.modelled = true}); };
+    runtime.emplace(environment, script.setup(kServer), ServerCores{3, GetParam().network_core, make_phy});
+  }
+
+  static constexpr std::uint32_t kHeldJob = 1000;
+  static constexpr std::uint32_t kCancelledJob = 7;
+  std::atomic<bool> held = true;
+  Script script;
+  std::deque<CountingJob> jobs;
+  std::optional<ServerRuntime> runtime;
+};
+
+TEST_P(ServerRuntimeTest, EveryJobComesBackOnceAndAnswersAreSealed) {
+  constexpr std::uint32_t kCount = 200;
+  {
+    const test::Running running(*runtime, timebase);
+    send(kServer, 0, true);
+    send(kPeer, 0);
+    for (std::uint32_t number = 0; number < kCount; ++number) send(kServer, number);
+    ASSERT_TRUE(peer.hears(kCount));
+  }
+  std::set<std::uint32_t> numbers;
+  for (const auto& heard : peer.heard) {
+    EXPECT_TRUE(sealer.open(heard.datagram));
+    numbers.insert(heard.number());
+  }
+  EXPECT_EQ(peer.listen(), kCount);
+  EXPECT_EQ(numbers.size(), kCount);
+  EXPECT_EQ(script.counters.get(Counter::rejected_datagrams), 2);
+  EXPECT_GT(script.host->overhead_time(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Modes, ServerRuntimeTest,
+                         testing::Values(Mode{true, false, 1}, Mode{true, true, 1}, Mode{true, false, 3},
+                                         Mode{false, false, 1}, Mode{false, true, 2}, Mode{false, false, 3}));
+
+class StalledCoreTest : public ServerRuntimeTest {};
+
+TEST_P(StalledCoreTest, HoldsUpNeitherTurnsNorOtherJobs) {
+  const test::Running running(*runtime, timebase);
+  send(kServer, kHeldJob);
+  for (std::uint32_t number = 1; number <= 20; ++number) {
+    send(kServer, number);
+    EXPECT_TRUE(peer.hears(number));
+  }
+  held = false;
+  ASSERT_TRUE(peer.hears(21));
+  EXPECT_EQ(peer.heard.back().number(), kHeldJob);
+}
+
+INSTANTIATE_TEST_SUITE_P(Modes, StalledCoreTest,
+                         testing::Values(Mode{true, false, 1}, Mode{true, true, 1}, Mode{false, true, 1}));
+
+TEST_F(RuntimeTest, ANodeThatIsNeverDoneDoesNotStarveItsNeighbour) {
+  Script greedy;
+  greedy.on_time = [](Nanos) { return kLongAgo; };
+  Script modest;
+  modest.on_datagram = [&](const node::Datagram& datagram, Nanos) {
+    modest.host->send(test::numbered({NodeId::site(1), kPeer, {}}, test::number_in(datagram.messages)));
+  };
+  std::atomic<int> timers = 0;
+  modest.on_time = [&](Nanos now) {
+    ++timers;
+    return now + micros(100);
+  };
+  SharedRuntime runtime(environment, {greedy.setup(NodeId::site(0)), modest.setup(NodeId::site(1))});
+  const test::Running running(runtime, timebase);
+  send(NodeId::site(2), 4);
+  send(NodeId::site(1), 5);
+  ASSERT_TRUE(peer.hears(1));
+  EXPECT_EQ(peer.heard[0].number(), 5U);
+  EXPECT_TRUE(eventually([&] { return timers > 20; }));
+  EXPECT_EQ(greedy.counters.get(Counter::datagrams_in), 0);
+  EXPECT_EQ(greedy.counters.get(Counter::rejected_datagrams), 1);
+}
+
+TEST_F(RuntimeTest, AfterAStallDatagramsComeBeforeTheTimerAndTheDelayIsRecorded) {
+  Script script;
+  std::atomic<int> turns = 0;
+  Nanos waited = 0;
+  script.on_datagram = [&](const node::Datagram& datagram, Nanos now) { waited = now - datagram.arrived; };
+  script.on_time = [&](Nanos now) {
+    if (turns == 0) {
+      // The kernel starts stamping packets a moment after the first socket asks for it.
+      sleep_for(millis(100));
+      send(NodeId::site(0), 1);
+      sleep_for(millis(5));
+    } else {
+      EXPECT_GE(waited, millis(4));
+    }
+    return ++turns == 1 ? now : kNever;
+  };
+  SharedRuntime runtime(environment, {script.setup(NodeId::site(0))});
+  {
+    const test::Running running(runtime, timebase);
+    ASSERT_TRUE(eventually([&] { return turns >= 2; }));
+  }
+  EXPECT_GE(script.history.count(), 1U);
+}
+
+TEST_F(RuntimeTest, AClockThatIsSetBackStandsStill) {
+  Script script;
+  script.clock_offset = millis(1'000'000);
+  std::atomic<int> turns = 0;
+  std::atomic<Nanos> latest = 0;
+  script.on_time = [&](Nanos now) {
+    latest = now;
+    if (++turns == 10) script.clock_offset = 0;
+    return now;
+  };
+  SharedRuntime runtime(environment, {script.setup(NodeId::site(0))});
+  const test::Running running(runtime, timebase);
+  ASSERT_TRUE(eventually([&] { return turns > 20; }));
+  EXPECT_GE(latest, millis(1'000'000));
+}
+
+}  // namespace
+}  // namespace ranpool::live

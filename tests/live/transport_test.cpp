@@ -1,0 +1,122 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "base/error.h"
+#include "base/random.h"
+#include "live/lateness.h"
+#include "live/sender.h"
+#include "support/loopback.h"
+#include "support/scratch_folder.h"
+
+namespace ranpool::live {
+namespace {
+
+using test::Buffer;
+
+constexpr NodeId kServer0 = NodeId::server(0);
+constexpr NodeId kServer1 = NodeId::server(1);
+constexpr NodeId kSite = NodeId::site(0);
+
+class SenderTest : public testing::TestWithParam<bool> {};
+
+TEST_P(SenderTest, DatagramsOfAnySizeArriveWholeAndInOrder) {
+  test::Listener listener;
+  const Socket socket;
+  AddressBook book;
+  book.nodes = {{kServer0, socket.address()}, {kServer1, listener.socket.address()}};
+  book.bundle = GetParam();
+  const Routes routes(book, kServer0);
+  Sender sender(socket, routes);
+
+  std::vector<Buffer> sent;
+  sent.reserve(140);
+  for (std::uint32_t i = 0; i < 140; ++i) {
+    const std::size_t size = i < 130 ? 60 + i : i < 138 ? 9000 : node::kMaxDatagramBytes;
+    sender.add(routes.direct(kServer1), sent.emplace_back(test::numbered({kServer0, kServer1, {}}, i, size)));
+    listener.listen();
+  }
+  sender.flush();
+  ASSERT_TRUE(listener.hears(sent.size()));
+  for (std::size_t i = 0; i < sent.size(); ++i) EXPECT_EQ(listener.heard[i].datagram, sent[i]) << i;
+  EXPECT_EQ(listener.packets, book.bundle ? 5 : 140);
+}
+
+INSTANTIATE_TEST_SUITE_P(Bundled, SenderTest, testing::Bool());
+
+TEST(Bundle, AnyBytesYieldPiecesOfThePacketOnly) {
+  Random random(1);
+  for (int round = 0; round < 20'000; ++round) {
+    Buffer packet(4 + random() % 60);
+    for (std::uint8_t& byte : packet) byte = random() % 2 == 0 ? 0 : random() % 16;
+    WireWriter(packet.data()).put(kBundleMark);
+    std::size_t pieces = 0;
+    for_each_datagram(packet, [&](Bytes datagram) {
+      ++pieces;
+      ASSERT_GE(datagram.data(), packet.data());
+      ASSERT_LE(datagram.data() + datagram.size(), packet.data() + packet.size());
+    });
+    ASSERT_GE(pieces, 1U);
+  }
+}
+
+AddressBook small_book() {
+  AddressBook book;
+  book.nodes = {{kServer0, {.port = 1}}, {kServer1, {.port = 2}}, {kSite, {.port = 3}}};
+  book.switch_uplink = {{.port = 4}};
+  book.switch_downlink = {{.port = 5}};
+  return book;
+}
+
+std::vector<int> ports_for(const AddressBook& book, const node::Envelope& envelope) {
+  const Routes routes(book, envelope.from);
+  std::vector<int> ports;
+  for (const Routes::Destination hop : routes.first_hops(envelope)) {
+    if (hop != Routes::kNowhere) ports.push_back(ntohs(routes.address(hop).sin_port));
+  }
+  return ports;
+}
+
+TEST(Routes, OnlyTheFronthaulCrossesTheSwitch) {
+  using testing::ElementsAre;
+  AddressBook book = small_book();
+  EXPECT_THAT(ports_for(book, {kSite, kServer0, kServer1}), ElementsAre(4));
+  EXPECT_THAT(ports_for(book, {kServer0, kSite, {}}), ElementsAre(5));
+  EXPECT_THAT(ports_for(book, {kServer0, kServer1, {}}), ElementsAre(2));
+  EXPECT_THAT(ports_for(book, {kServer0, NodeId::upper(7), {}}), ElementsAre());
+  book.office_through_switch = true;
+  EXPECT_THAT(ports_for(book, {kServer0, kServer1, {}}), ElementsAre(5));
+  book.switch_uplink = book.switch_downlink = {};
+  EXPECT_THAT(ports_for(book, {kSite, kServer0, kServer1}), ElementsAre(1, 2));
+}
+
+TEST(AddressBook, ReadsBackAndNamesTheLineOfAMistake) {
+  const test::ScratchFolder folder;
+  const auto file = folder.path() / "network.yaml";
+  AddressBook book = small_book();
+  book.epoch = wall_now();
+  write_address_book(file, book);
+  const AddressBook read = read_address_book(file);
+  EXPECT_EQ(read.epoch, book.epoch);
+  EXPECT_EQ(read.nodes, book.nodes);
+  EXPECT_EQ(read.switch_downlink, book.switch_downlink);
+
+  for (const char* line : {"nodes: {server-0: localhost}", "nodes: {server-0: '127.0.0.1:70000'}", "epoch: 5",
+                           "nodes: {sever-0: '127.0.0.1:1'}", "time_scale: .nan", "switch_uplink: 5",
+                           "nodes: {server-0: '127.0.0.1:1', site-0: '127.0.0.1:1'}"}) {
+    std::ofstream(file) << "bundle: true\r\n" << line << "\r\n";
+    EXPECT_THAT([&] { read_address_book(file); },
+                testing::ThrowsMessage<InputError>(testing::HasSubstr("network.yaml:2: ")))
+        << line;
+  }
+}
+
+TEST(Lateness, RecordsLongDelaysWithoutOverlap) {
+  Lateness lateness;
+  EXPECT_FALSE(lateness.note(0, micros(250)));
+  EXPECT_EQ(lateness.note(0, micros(400)).value().from, 0);
+  EXPECT_EQ(lateness.note(micros(100), micros(500)).value().from, micros(400));
+}
+
+}  // namespace
+}  // namespace ranpool::live

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <thread>
+#include <vector>
+
+#include "live/bundle.h"
+#include "live/environment.h"
+#include "live/receiver.h"
+#include "node/envelope.h"
+
+/// For tests that play one end of a loopback network.
+namespace ranpool::test {
+
+using Buffer = std::vector<std::uint8_t>;
+
+/// An envelope, then a number, then zeros up to `size`.
+inline Buffer numbered(const node::Envelope& envelope, std::uint32_t number, std::size_t size = 100) {
+  Buffer bytes(size);
+  node::write_envelope(envelope, bytes);
+  WireWriter(&bytes[node::kEnvelopeBytes]).put(number);
+  return bytes;
+}
+
+inline std::uint32_t number_in(Bytes messages) {
+  std::uint32_t number = 0;
+  WireReader(messages).get(number);
+  return number;
+}
+
+/// False if it has not come true after 20 s.
+template <typename Condition>
+bool eventually(Condition condition) {
+  for (int tries = 0; tries < 20'000; ++tries) {
+    if (condition()) return true;
+    live::sleep_for(millis(1));
+  }
+  return false;
+}
+
+/// Keeps all that reaches a socket.
+class Listener {
+ public:
+  struct Heard {
+    Buffer datagram;
+    live::WallNanos arrived;
+    std::uint32_t number() const { return number_in(Bytes(datagram).subspan(node::kEnvelopeBytes)); }
+  };
+
+  Listener() {
+    for (int i = 0; i < live::Receiver::kBatch; ++i) {
+      receiver_.set_buffer(i, &buffers_[i * live::Receiver::kBufferBytes]);
+    }
+  }
+
+  /// Returns how many datagrams there have been.
+  std::size_t listen() {
+    for (int count = receiver_.receive(); count > 0; count = receiver_.receive()) {
+      packets += count;
+      for (int i = 0; i < count; ++i) {
+        live::for_each_datagram(receiver_.packet(i), [&](Bytes datagram) {
+          heard.push_back({Buffer(datagram.begin(), datagram.end()), receiver_.arrival(i)});
+        });
+      }
+    }
+    return heard.size();
+  }
+  bool hears(std::size_t count) {
+    return eventually([&] { return listen() >= count; });
+  }
+
+  live::Socket socket;
+  std::vector<Heard> heard;
+  int packets = 0;
+
+ private:
+  Buffer buffers_ = Buffer(live::Receiver::kBatch * live::Receiver::kBufferBytes);
+  live::Receiver receiver_{socket};
+};
+
+/// Calls `runtime.run` on a thread, until it is destroyed.
+class Running {
+ public:
+  template <typename Runtime>
+  Running(Runtime& runtime, const live::Timebase& timebase)
+      : thread_([this, &runtime, timebase] { runtime.run(timebase, stop_); }) {}
+  ~Running() { stop_ = true; }
+
+ private:
+  std::atomic<bool> stop_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace ranpool::test

@@ -1,0 +1,1 @@
+ranpool_test(switch LIVE ranpool::switch ranpool::scenario)

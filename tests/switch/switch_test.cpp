@@ -1,0 +1,118 @@
+#include "rig/switch/switch.h"
+
+#include <gtest/gtest.h>
+
+#include "history/buffer_recorder.h"
+#include "live/sender.h"
+#include "support/loopback.h"
+
+namespace ranpool::rig {
+namespace {
+
+using test::Buffer;
+
+constexpr NodeId kSite = NodeId::site(0);
+constexpr NodeId kOwner = NodeId::server(0);
+constexpr NodeId kStandby = NodeId::server(1);
+constexpr double kTimeScale = 10;
+
+/// A switch between one site and two servers, all played by the test.
+class SwitchTest : public testing::Test {
+ protected:
+  void start(const std::string& yaml) {
+    scenario = parse_scenario("{sites: 1, duration_s: 100, pool: {servers: 3}, " + yaml + "}");
+    book.nodes = {{kSite, site.socket.address()},
+                  {kOwner, owner.socket.address()},
+                  {kStandby, standby.socket.address()}};
+    book.switch_uplink = {sockets[0].address()};
+    book.switch_downlink = {sockets[1].address()};
+    history.begin_life(1);
+    fabric.emplace(scenario, book, history, counters);
+    const std::vector<Switch::Port> ports = {{sockets.data(), true, Tally(tallies[0].bytes())},
+                                             {&sockets[1], false, Tally(tallies[1].bytes())}};
+    running.emplace(the_switch.emplace(*fabric, ports, std::vector<int>{}, 1), timebase);
+  }
+
+  std::vector<Buffer> send(const node::Envelope& envelope, std::uint32_t count, std::size_t size) {
+    const live::Routes routes(book, envelope.from);
+    live::Sender sender(site.socket, routes);
+    std::vector<Buffer> sent;
+    sent.reserve(count);
+    for (std::uint32_t i = 0; i < count; ++i) {
+      sender.add(routes.first_hops(envelope)[0], sent.emplace_back(test::numbered(envelope, i, size)));
+    }
+    sent_at = timebase.now();
+    sender.flush();
+    return sent;
+  }
+
+  Nanos delay_of(const test::Listener::Heard& heard) const { return timebase.at(heard.arrived) - sent_at; }
+
+  FronthaulFacts stop() {
+    running.reset();
+    FronthaulFacts facts;
+    NetworkStats total;
+    for (const live::Mapping& tally : tallies) Tally(tally.bytes()).report(facts, total);
+    return facts;
+  }
+
+  Scenario scenario;
+  test::Listener site;
+  test::Listener owner;
+  test::Listener standby;
+  std::array<live::Socket, 2> sockets{live::Socket(), live::Socket()};
+  std::array<live::Mapping, 2> tallies{live::Mapping(4096, false), live::Mapping(4096, false)};
+  live::AddressBook book;
+  history::BufferRecorder history{NodeId::the_switch()};
+  node::Counters counters;
+  live::Timebase timebase{live::wall_now(), kTimeScale};
+  Nanos sent_at = 0;
+  std::optional<Fabric> fabric;
+  std::optional<Switch> the_switch;
+  std::optional<test::Running> running;
+};
+
+TEST_F(SwitchTest, CopiesToBothServersAtTheLinksRateAndChargesOnce) {
+  start("fronthaul: {gbps: 1}");
+  const std::vector<Buffer> sent = send({kSite, kOwner, kStandby}, 20, 5000);
+  const std::size_t on_link = 5000 + node::kLinkOverheadBytes;
+  for (test::Listener* server : {&owner, &standby}) {
+    ASSERT_TRUE(server->hears(sent.size()));
+    for (std::size_t i = 0; i < sent.size(); ++i) {
+      EXPECT_EQ(server->heard[i].datagram, sent[i]);
+      EXPECT_GE(delay_of(server->heard[i]), micros(75) + static_cast<Nanos>((i + 1) * on_link * 8) - 1);
+    }
+  }
+  EXPECT_EQ(stop().uplink_bytes, sent.size() * on_link);
+}
+
+TEST_F(SwitchTest, AFullQueueDropsAndCountsEachDatagramOfABundle) {
+  start("fronthaul: {gbps: 1, buffer_kb: 20}");
+  send({kOwner, kSite, {}}, 12, 5000);
+  ASSERT_TRUE(site.hears(4));
+  EXPECT_EQ(stop().dropped, 8U);
+  EXPECT_EQ(site.listen(), 4U);
+}
+
+TEST_F(SwitchTest, DamageToOneCopyLeavesTheOtherWhole) {
+  start("events: [{at_s: 0, do: impair, corrupt: 0.5}]");
+  const std::vector<Buffer> sent = send({kSite, kOwner, kStandby}, 100, 200);
+  ASSERT_TRUE(owner.hears(sent.size()) && standby.hears(sent.size()));
+  int just_one_whole = 0;
+  for (std::size_t i = 0; i < sent.size(); ++i) {
+    just_one_whole += (owner.heard[i].datagram == sent[i]) != (standby.heard[i].datagram == sent[i]) ? 1 : 0;
+  }
+  EXPECT_GT(just_one_whole, 25);
+}
+
+TEST_F(SwitchTest, AReplayedCopyOutlivesItsReceiveBuffer) {
+  start("events: [{at_s: 0, do: replay, age_s: 0.01}]");
+  const Buffer first = send({kSite, kOwner, {}}, 1, 300)[0];
+  ASSERT_TRUE(owner.hears(1));
+  for (int i = 0; i < 40; ++i) send({kSite, kStandby, {}}, 1, 400);
+  ASSERT_TRUE(owner.hears(2));
+  EXPECT_EQ(owner.heard[1].datagram, first);
+}
+
+}  // namespace
+}  // namespace ranpool::rig
