@@ -1,0 +1,32 @@
+#include <memory>
+
+#include "cli/commands.h"
+#include "cli/run_options.h"
+#include "rig/launch/launcher.h"
+#include "rig/report/report.h"
+
+namespace ranpool::cli {
+
+void add_run_command(CLI::App& app, ExitStatus& status) {
+  struct Options {
+    RunOptions run;
+    rig::LaunchOptions launch;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App* command = app.add_subcommand("run", "Play a scenario on real processes, and check the promises");
+  command->footer("Example:\n  ranpool run scenarios/small.yaml --out out/small --set time_scale=auto");
+  options->run.add_to(*command);
+  command->add_flag("--quiet", options->launch.quiet, "Print the summary only");
+  command->add_flag_callback(
+      "--no-bundles", [options] { options->launch.bundle = false; },
+      "Send every datagram as a UDP packet of its own, to measure what bundles save");
+  command->callback([options, &status] {
+    const rig::Scenario scenario = rig::load_scenario(options->run.scenario, options->run.overrides);
+    options->run.prepare_out();
+    options->launch.out = options->run.out;
+    rig::launch(scenario, options->launch);
+    status = static_cast<ExitStatus>(rig::report_run(options->run.out));
+  });
+}
+
+}  // namespace ranpool::cli
