@@ -14,12 +14,24 @@ void expand(const CompressedGrid& grid, int first, int prbs, int gain_shift, nr:
                           gain_shift, out);
 }
 
+/// The samples were written by another core, or long ago, so waiting for them costs more than the arithmetic.
+void prefetch(const CompressedGrid& grid, int first, int prbs) {
+  constexpr std::size_t kLine = 64;
+  constexpr std::size_t kMostBytes = 4096;
+  const std::size_t prb_bytes = compression::bfp_prb_bytes(grid.width);
+  const int end = std::min(first + prbs, grid.placement.prbs * nr::kGridSymbols);
+  const std::size_t limit = std::min(end * prb_bytes, first * prb_bytes + kMostBytes);
+  for (std::size_t at = first * prb_bytes; at < limit; at += kLine) __builtin_prefetch(grid.bytes + at);
+}
+
 }  // namespace
 
 Demodulator::Demodulator() : samples_(nr::kMaxDataElements + nr::kPadding) {}
 
 const nr::Equaliser& Demodulator::estimate(const CompressedGrid& grid, void* memory) {
   const int prbs = grid.placement.prbs;
+  for (const int symbol : nr::kPilotSymbols) prefetch(grid, symbol * prbs, prbs);
+  prefetch(grid, 0, nr::kGridSymbols * prbs);
   nr::Iq* early = samples_.data();
   nr::Iq* late = early + grid.placement.subcarriers();
   expand(grid, nr::kPilotSymbols[0] * prbs, prbs, 0, early);
@@ -34,6 +46,7 @@ void Demodulator::demap(const CompressedGrid& grid, const nr::Equaliser& equalis
   const int begin = first / nr::kSubcarriersPerPrb;
   const int end = nr::divide_up(first + count, nr::kSubcarriersPerPrb);
   int run_start = 0;
+  int next = 0;
   for (const nr::SymbolRun& run : nr::kSymbolRuns) {
     if (run.pilots) continue;
     const int from = std::max(begin, run_start);
@@ -41,9 +54,11 @@ void Demodulator::demap(const CompressedGrid& grid, const nr::Equaliser& equalis
     if (from < to) {
       expand(grid, run.first * prbs + from - run_start, to - from, equaliser.gain_shift,
              &samples_[(from - begin) * nr::kSubcarriersPerPrb]);
+      next = run.first * prbs + to - run_start;
     }
     run_start += run.count * prbs;
   }
+  prefetch(grid, next, end - begin);  // the next code block's, while this one is decoded
   demapper_.demap(grid.placement, grid.qm, equaliser, first,
                   std::span(samples_).subspan(first % nr::kSubcarriersPerPrb, count), planes, stride);
 }

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <vector>
 
+#include "nr/modulation/aligned_vector.h"
 #include "nr/modulation/demapper.h"
 
 namespace ranpool::phy {
@@ -29,7 +29,7 @@ class Demodulator {
  private:
   nr::Estimator estimator_;
   nr::Demapper demapper_;
-  std::vector<nr::Iq> samples_;
+  nr::AlignedVector<nr::Iq> samples_;
 };
 
 }  // namespace ranpool::phy

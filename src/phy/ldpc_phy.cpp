@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <new>
-#include <vector>
 
+#include "nr/modulation/aligned_vector.h"
 #include "nr/coding/decoder.h"
 #include "phy/demodulator.h"
 #include "phy/placement.h"
@@ -110,8 +110,8 @@ class LdpcPhy final : public Phy {
   Demodulator demodulator_;
   nr::Decoder decoder_;
   Transmitter transmitter_;
-  std::vector<std::int8_t> planes_;
-  std::vector<std::uint8_t> equaliser_;
+  nr::AlignedVector<std::int8_t> planes_;
+  nr::AlignedVector<std::uint8_t> equaliser_;
 };
 
 }  // namespace

@@ -2,8 +2,8 @@
 
 #include <cstddef>
 #include <span>
-#include <vector>
 
+#include "nr/modulation/aligned_vector.h"
 #include "nr/modulation/equaliser.h"
 
 namespace ranpool::nr {
@@ -20,9 +20,9 @@ class Demapper {
              std::span<const Iq> samples, std::int8_t* planes, std::size_t stride);
 
  private:
-  std::vector<std::uint64_t> scrambling_;
+  AlignedVector<std::uint64_t> scrambling_;
   /// The equaliser's fields, laid out element by element.
-  std::vector<std::int16_t> fields_;
+  AlignedVector<std::int16_t> fields_;
 };
 
 }  // namespace ranpool::nr

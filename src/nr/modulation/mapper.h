@@ -1,9 +1,9 @@
 #pragma once
 
 #include <span>
-#include <vector>
 
 #include "base/bytes.h"
+#include "nr/modulation/aligned_vector.h"
 #include "nr/coding/format.h"
 #include "nr/modulation/grid.h"
 
@@ -20,9 +20,9 @@ class Mapper {
   std::span<const Point> map(const Placement& placement, const TransportFormat& format, int rv, Bytes block);
 
  private:
-  std::vector<std::uint64_t> coded_;
-  std::vector<std::uint64_t> scrambling_;
-  std::vector<Point> points_;
+  AlignedVector<std::uint64_t> coded_;
+  AlignedVector<std::uint64_t> scrambling_;
+  AlignedVector<Point> points_;
 };
 
 }  // namespace ranpool::nr

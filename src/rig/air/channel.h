@@ -14,11 +14,9 @@ struct Noise {
   std::uint64_t seed = 0;
 };
 
-/// One allocation's 14 symbols as they arrive. `gain` is the amplitude and phase of data.
-void pass_through_channel(std::span<const nr::Point> grid, int qm, nr::Complex gain, Noise noise,
-                          nr::Iq* out);
-
-/// Noise alone.
 void fill_with_noise(Noise noise, std::span<nr::Iq> out);
+
+/// Adds one allocation's 14 symbols. `gain` is the amplitude and phase of data.
+void add_signal(std::span<const nr::Point> grid, int qm, nr::Complex gain, nr::Iq* out);
 
 }  // namespace ranpool::rig

@@ -67,11 +67,11 @@ std::span<const nr::Iq> Uplink::noise(Noise noise, std::size_t count) {
 
 std::span<const nr::Iq> Uplink::send(const phy::Allocation& allocation, Bytes block, nr::Complex gain,
                                      Noise added) {
-  const std::size_t count = nr::grid_elements(allocation.prbs);
-  if (block.empty()) return noise(added, count);
-  pass_through_channel(transmitter_.map(allocation, block), phy::shape(allocation.prbs, allocation.mcs).qm,
-                       gain, added, samples_.data());
-  return std::span(samples_).first(count);
+  const auto samples = noise(added, nr::grid_elements(allocation.prbs));
+  if (!block.empty()) {
+    add_signal(transmitter_.map(allocation, block), phy::shape(allocation.prbs, allocation.mcs).qm, gain, samples_.data());
+  }
+  return samples;
 }
 
 }  // namespace ranpool::rig

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <span>
-#include <vector>
 
+#include "nr/modulation/aligned_vector.h"
 #include "phy/transmitter.h"
 #include "rig/air/air.h"
 #include "rig/air/channel.h"
@@ -31,7 +31,7 @@ class Uplink {
   std::span<const nr::Iq> send(const phy::Allocation& allocation, Bytes block, nr::Complex gain, Noise added);
 
   phy::Transmitter transmitter_;
-  std::vector<nr::Iq> samples_;
+  nr::AlignedVector<nr::Iq> samples_;
 };
 
 /// Differs for every seed, slot and user.
