@@ -26,7 +26,7 @@ class Dealer {
   void report(protocol::LinkReport report);
   /// These return whether the message was good.
   bool on_report(NodeId child, const protocol::LinkReport& report);
-  bool on_deal(const protocol::LinkDeal& deal);
+  bool on_deal(const protocol::LinkDeal& answer);
   Nanos on_time();
 
   /// The offset from a slot's start by which an answer should have come.
