@@ -9,5 +9,7 @@ target_link_libraries(ranpool PRIVATE
   ranpool::launch
   ranpool::report
   ranpool::scenario
+  ranpool::search
+  ranpool::sizing
   ranpool::nr_coding
 )

@@ -13,6 +13,9 @@ void add_codec_commands(CLI::App& app, ExitStatus& status);
 void add_bench_commands(CLI::App& app);
 void add_check_commands(CLI::App& app, ExitStatus& status);
 void add_scenario_command(CLI::App& app);
+void add_simulate(CLI::App& app, ExitStatus& status);
+void add_search(CLI::App& app, ExitStatus& status);
+void add_size(CLI::App& app, ExitStatus& status);
 
 inline void add_commands(CLI::App& app, ExitStatus& status) {
   add_run_command(app, status);
@@ -21,6 +24,9 @@ inline void add_commands(CLI::App& app, ExitStatus& status) {
   add_bench_commands(app);
   add_check_commands(app, status);
   add_scenario_command(app);
+  add_simulate(app, status);
+  add_search(app, status);
+  add_size(app, status);
 }
 
 }  // namespace ranpool::cli

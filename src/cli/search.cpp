@@ -1,0 +1,106 @@
+#include "rig/search/search.h"
+
+#include <fmt/core.h>
+#include <fmt/os.h>
+#include <unistd.h>
+
+#include <array>
+#include <chrono>
+#include <csignal>
+#include <filesystem>
+#include <thread>
+
+#include "cli/commands.h"
+
+namespace ranpool::cli {
+namespace {
+
+namespace search = rig::search;
+
+struct Arguments {
+  search::Options options;
+  std::filesystem::path out = "failures";
+  bool print = false;
+};
+
+// Written before each schedule, since a signal handler may not format text.
+thread_local std::array<char, 128> last_words{};
+thread_local std::size_t last_words_size = 0;
+
+void say_last_words(int signal) {
+  [[maybe_unused]] const auto written = write(STDERR_FILENO, last_words.data(), last_words_size);
+  std::signal(signal, SIG_DFL);
+  std::raise(signal);
+}
+
+void prepare_last_words(std::uint64_t seed) {
+  last_words_size =
+      fmt::format_to_n(last_words.data(), last_words.size(),
+                       "ranpool: crashed in the schedule of `ranpool search --print --seed {}`\n", seed)
+          .size;
+}
+
+void report(const search::Failure& found, const std::filesystem::path& out) {
+  const search::Failure failure = search::shrink(found);
+  const std::uint64_t seed = failure.scenario.seed;
+  std::filesystem::create_directories(out);
+  const std::filesystem::path file = out / fmt::format("seed-{}.yaml", seed);
+  rig::save_scenario(failure.scenario, file);
+  fmt::print("seed {}: {} (needs {} of its {} events). Replay it with\n  ranpool simulate {} --out {}\n",
+             seed, failure.headline, failure.scenario.events.size(), found.scenario.events.size(),
+             file.string(), (out / file.stem()).string());
+}
+
+ExitStatus run_search(Arguments& arguments) {
+  search::Options& options = arguments.options;
+  if (arguments.print) {
+    fmt::print("{}", rig::to_yaml(search::schedule(options.first_seed, options.overrides)));
+    return kOk;
+  }
+  for (const int signal : {SIGSEGV, SIGABRT, SIGFPE, SIGBUS}) std::signal(signal, say_last_words);
+  options.on_begin = prepare_last_words;
+
+  const auto began = std::chrono::steady_clock::now();
+  const search::Result result = search::run(options);
+  const std::chrono::duration<double> took = std::chrono::steady_clock::now() - began;
+  for (const search::Failure& failure : result.failures) report(failure, arguments.out);
+  const search::Coverage& coverage = result.coverage;
+  fmt::print(
+      "{} of {} schedules failed, from seed {}, in {:.1f} s.\n"
+      "They had {} events and {} server crashes; {} blocks were delivered and {} hedged.\n",
+      result.failures.size(), coverage.schedules, options.first_seed, took.count(), coverage.events,
+      coverage.server_crashes, coverage.blocks_delivered, coverage.blocks_hedged);
+  return result.failures.empty() ? kOk : kBroken;
+}
+
+}  // namespace
+
+void add_search(CLI::App& app, ExitStatus& status) {
+  auto arguments = std::make_shared<Arguments>();
+  search::Options& options = arguments->options;
+  options.threads = static_cast<int>(std::max(1U, std::thread::hardware_concurrency()));
+  CLI::App* command = app.add_subcommand(
+      "search", "Simulate random networks under random faults, and check safety and progress in each");
+  command->add_option("--seed", options.first_seed, "The first schedule; the rest count up from it")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
+  command->add_option("--schedules", options.schedules, "How many to play")
+      ->check(CLI::Range(1, 1'000'000'000))
+      ->capture_default_str();
+  command->add_option("--jobs", options.threads, "Threads; all cores unless given")
+      ->check(CLI::Range(1, 1024));
+  command->add_option("--max-failures", options.max_failures, "Stop after this many")
+      ->check(CLI::Range(1, 1'000'000))
+      ->capture_default_str();
+  command->add_option("--set", options.overrides, "key.path=value, in every schedule")
+      ->allow_extra_args(false);
+  command->add_option("--out", arguments->out, "Where failing schedules go, as scenario files")
+      ->capture_default_str();
+  command->add_flag("--print", arguments->print, "Only print the first schedule, as a scenario file");
+  command->footer(
+      "Examples:\n  ranpool search --schedules 10000\n  ranpool search --set planted_bug=no_repair "
+      "--max-failures 1");
+  command->callback([arguments, &status] { status = run_search(*arguments); });
+}
+
+}  // namespace ranpool::cli

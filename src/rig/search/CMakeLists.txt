@@ -1,0 +1,1 @@
+ranpool_library(search ranpool::sim Threads::Threads)

@@ -1,0 +1,230 @@
+#include <algorithm>
+
+#include "rig/search/draw.h"
+
+namespace ranpool::rig::search {
+namespace {
+
+using Action = Event::Action;
+
+/// After this long, O-RAN's frame number repeats.
+constexpr Nanos kFrameNumberPeriod = 256 * kSlotsPerFrame * kSlotTime;
+
+bool is_server(NodeId node) { return !node || node.kind() == NodeKind::kServer; }
+
+/// Whether servers may be unable to copy blocks to each other while this lasts.
+bool hinders_repair(const Event& event) {
+  const auto any_server = [](const std::vector<NodeId>& nodes) {
+    return std::ranges::any_of(nodes, is_server);
+  };
+  switch (event.action) {
+    case Action::kPause:
+    case Action::kClock:
+      return is_server(event.node);
+    case Action::kPartition:
+      return any_server(event.nodes) && (event.from.empty() || any_server(event.from));
+    case Action::kImpair:
+      return event.links != Event::Links::kFronthaul;
+    default:
+      return false;
+  }
+}
+
+class FaultDraw {
+ public:
+  FaultDraw(Scenario& scenario, Dice& dice)
+      : scenario_(scenario), settings_(scenario.settings), events_(scenario.events), dice_(dice) {}
+
+  void draw() {
+    if (dice_.chance(0.005)) return draw_frame_number_replay();
+    // Each schedule uses only some kinds of fault, since one kind can hide what another would show.
+    std::vector<Action> kinds;
+    for (const Action action : {Action::kSurge, Action::kFade, Action::kKill, Action::kPause,
+                                Action::kPartition, Action::kImpair, Action::kReplay, Action::kClock})
+      if (dice_.chance(0.45)) kinds.push_back(action);
+    const bool flurry = dice_.chance(0.25);
+    longest_ = flurry ? millis(2) : scenario_.duration / 2;
+    const int count =
+        kinds.empty() ? 0 : static_cast<int>(flurry ? dice_.between(10, 40) : dice_.between(1, 8));
+    for (int i = 0; i < count; ++i)
+      events_.push_back(draw_fault(kinds[dice_.below(static_cast<int>(kinds.size()))]));
+
+    if (kinds.empty() || dice_.chance(0.6)) draw_crashes();
+    if (dice_.chance(0.25)) draw_long_absence();
+    std::ranges::stable_sort(events_, {}, &Event::start);
+  }
+
+ private:
+  NodeId server() { return NodeId::server(dice_.below(settings_.servers)); }
+  NodeId server_or_busiest() { return dice_.chance(0.4) ? NodeId{} : server(); }
+  NodeId site_or_upper() {
+    return dice_.chance(0.6) ? NodeId::site(dice_.below(settings_.sites))
+                             : NodeId::upper(dice_.below(settings_.uppers));
+  }
+  NodeId any_node() { return dice_.chance(0.6) ? server() : site_or_upper(); }
+  NodeId rig_node() { return dice_.chance(0.15) ? NodeId::the_switch() : site_or_upper(); }
+  double rate(double highest) {
+    return dice_.chance(0.5) ? 0 : std::round(dice_.scaled(0.003, highest) * 1e3) / 1e3;
+  }
+
+  /// Half of all faults begin close to another's start or end, where recovery is under way.
+  Nanos moment() {
+    if (events_.empty() || dice_.chance(0.5)) return micros(dice_.between(0, scenario_.duration / 1000 - 1));
+    const Event& other = events_[dice_.below(static_cast<int>(events_.size()))];
+    const Nanos edge = other.end == kNever || dice_.chance(0.6) ? other.start : other.end;
+    const Nanos offset = dice_.span(micros(1), millis(4));
+    return std::clamp<Nanos>(edge + (dice_.chance(0.75) ? offset : -offset), 0,
+                             scenario_.duration - micros(1));
+  }
+
+  static Event event(Action action, Nanos start, Nanos length) {
+    Event made;
+    made.action = action;
+    made.start = start;
+    made.end = start + length;
+    return made;
+  }
+
+  Event draw_fault(Action action) {
+    const Nanos start = moment();
+    Event fault = event(action, start, dice_.span(dice_.chance(0.5) ? micros(10) : millis(1), longest_));
+    switch (action) {
+      case Action::kSurge:
+        fault.sites = some_sites();
+        fault.uplink_load = dice_.pick({0.5, 1.0});
+        if (dice_.chance(0.3)) fault.downlink_load = dice_.pick({0.5, 1.0});
+        break;
+      case Action::kFade:
+        fault.sites = some_sites();
+        fault.db = dice_.pick({2, 3, 6, 30});
+        break;
+      case Action::kKill:
+        fault.node = rig_node();
+        break;
+      case Action::kPause:
+        fault.node = dice_.chance(0.65) ? server_or_busiest() : rig_node();
+        break;
+      case Action::kPartition:
+        draw_sides(fault);
+        break;
+      case Action::kImpair:
+        draw_impairment(fault);
+        break;
+      case Action::kReplay:
+        fault.age = std::min(dice_.span(micros(50), millis(40)), fault.end);
+        break;
+      case Action::kClock:
+      case Action::kDrain:
+        fault.node = any_node();
+        fault.offset = dice_.span(micros(10), millis(10));
+        if (dice_.chance(0.5)) fault.offset = -fault.offset;
+        break;
+    }
+    return fault;
+  }
+
+  std::vector<int> some_sites() {
+    const int first = dice_.below(settings_.sites);
+    std::vector<int> sites;
+    for (int site = 0; site < settings_.sites; ++site)
+      if (site == first || dice_.chance(0.5)) sites.push_back(site);
+    return sites;
+  }
+
+  void draw_sides(Event& fault) {
+    const auto add = [&](std::vector<NodeId>& side) {
+      const NodeId node = any_node();
+      if (std::ranges::count(fault.nodes, node) + std::ranges::count(fault.from, node) == 0)
+        side.push_back(node);
+    };
+    for (int i = dice_.pick({1, 1, 1, 2, 3}); i > 0; --i) add(fault.nodes);
+    for (int i = dice_.pick({0, 1, 2, 3}); i > 0; --i) add(fault.from);
+    fault.one_way = dice_.chance(0.4);
+  }
+
+  void draw_impairment(Event& fault) {
+    fault.links = dice_.pick({Event::Links::kFronthaul, Event::Links::kPool, Event::Links::kAll});
+    fault.loss = rate(0.7);
+    fault.duplicate = rate(0.7);
+    fault.corrupt = rate(0.3);
+    fault.misroute = rate(0.3);
+    if (dice_.chance(0.6)) fault.jitter = dice_.span(micros(20), millis(5));
+    if (dice_.chance(0.2)) fault.gbps = dice_.pick({0.1, 0.5, 2.0});
+  }
+
+  /// The first moment by which there has been time for repair since `from`.
+  Nanos repaired_after(Nanos from) const {
+    for (bool moved = true; moved;) {
+      moved = false;
+      for (const Event& other : events_) {
+        // A clock that was ahead stands still afterwards, and delayed datagrams are still on their way.
+        const Nanos over = other.end + std::abs(other.offset) + other.jitter;
+        if (!hinders_repair(other) || over <= from || other.start >= from + kRepairTime) continue;
+        from = over;
+        moved = true;
+      }
+    }
+    return from + kRepairTime;
+  }
+
+  /// A restart takes less than kRepairTime, so only servers that stay dead are ever down together.
+  void draw_crashes() {
+    int alive = settings_.servers;
+    Nanos at = moment();
+    for (int left = dice_.pick({1, 1, 2, 2, 3}); left > 0; --left) {
+      Event crash = event(Action::kKill, at, dice_.span(micros(10), millis(20)));
+      crash.node = server_or_busiest();
+      if (alive > 2 && dice_.chance(0.25)) {
+        crash.end = kNever;
+        --alive;
+      }
+      scenario_.duration = std::max(scenario_.duration, at + millis(5));
+      events_.push_back(crash);
+      if (dice_.chance(0.3)) disturb(crash);
+      const bool needs_the_victim = alive == 2 && crash.end != kNever;
+      at = repaired_after(needs_the_victim ? crash.end : at) + dice_.span(micros(1), millis(5));
+    }
+  }
+
+  /// Delays the victim's last words, so that they may arrive after its next life's first.
+  void disturb(const Event& crash) {
+    const Nanos lead = std::min(dice_.span(micros(50), millis(1)), crash.start);
+    Event delay = event(Action::kImpair, crash.start - lead, lead + micros(1));
+    delay.links = dice_.pick({Event::Links::kPool, Event::Links::kAll});
+    delay.jitter = dice_.span(micros(200), millis(3));
+    events_.push_back(delay);
+  }
+
+  /// Blocks are normally held for a millisecond. This leaves them held through the other faults.
+  void draw_long_absence() {
+    const Nanos start = micros(dice_.between(1000, 15'000));
+    Event absence = event(dice_.pick({Action::kKill, Action::kPause}), start, scenario_.duration - start);
+    absence.node = NodeId::upper(dice_.below(settings_.uppers));
+    events_.push_back(absence);
+  }
+
+  /// Old downlink slots with the right frame number, which takes a long run and so a tiny network.
+  void draw_frame_number_replay() {
+    Scenario& s = scenario_;
+    s.settings.sites = s.settings.uppers = s.settings.carriers_per_site = 1;
+    s.settings.servers = 2;
+    s.simulation.phy = Simulation::PhyMode::kModelled;
+    s.traffic.uplink_load = 0.01;
+    s.traffic.downlink_load = 0.06;
+    s.duration = kFrameNumberPeriod + millis(50);
+    events_.push_back(event(Action::kReplay, kFrameNumberPeriod, millis(50)));
+    events_.back().age = kFrameNumberPeriod;
+  }
+
+  Scenario& scenario_;
+  const protocol::Settings& settings_;
+  std::vector<Event>& events_;
+  Dice& dice_;
+  Nanos longest_ = 0;
+};
+
+}  // namespace
+
+void draw_faults(Scenario& scenario, Dice& dice) { FaultDraw(scenario, dice).draw(); }
+
+}  // namespace ranpool::rig::search

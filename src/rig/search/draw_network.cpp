@@ -1,0 +1,79 @@
+#include <algorithm>
+
+#include "rig/search/draw.h"
+
+namespace ranpool::rig::search {
+namespace {
+
+using protocol::Settings;
+
+// Whatever is drawn, the largest block has to be possible once the faults are over: on the link, on the cores
+// and in the held memory. Otherwise a stuck user would be the network's fault and not the protocol's.
+constexpr double kGbpsPerPrb = 14 * phy::bfp_prb_bytes(16) * 8.0 / kSlotTime;
+
+void draw_cluster(Scenario& scenario, Dice& dice) {
+  Settings& s = scenario.settings;
+  s.servers = dice.pick({2, 3, 3, 3, 4, 4, 5, 7});
+  s.sites = dice.pick({1, 1, 2, 2, 3, 4, 6});
+  s.uppers = std::min(s.sites, dice.pick({1, 1, 2}));
+  s.carriers_per_site = dice.pick({1, 1, 2, 3});
+  s.users_per_carrier = dice.pick({1, 2, 4, 8, 16});
+  s.prbs = dice.pick({11, 24, 24, 51, 51, 106, 273});
+  s.cores_per_server = s.prbs > 106 ? dice.pick({4, 8}) : dice.pick({2, 2, 3, 4});
+  scenario.network_core = s.cores_per_server > 2 && dice.chance(0.2);
+
+  s.fibre_delay = micros(dice.pick({5, 75, 75, 75, 150}));
+  s.mtu = dice.pick({1500, 4000, 9000, 9000});
+  if (dice.chance(0.3)) s.link_gbps = std::ceil(kGbpsPerPrb * s.prbs * dice.scaled(2, 10) * 10 + 5) / 10;
+  if (dice.chance(0.2)) s.fixed_width = dice.pick({9, 12, 16});
+}
+
+void draw_protocol(Scenario& scenario, Dice& dice) {
+  Settings& s = scenario.settings;
+  s.deadline = micros(dice.pick({2000, 2000, 2000, 2500, 4000}));
+  s.plan_lead_slots = dice.pick({2, 2, 2, 3});
+  s.downlink_lead_slots = dice.pick({3, 3, 3, 4});
+  scenario.harq_processes = dice.pick({2, 8, 16, 16, 32});
+  if (dice.chance(0.3)) s.silence = micros(dice.pick({100, 150, 300, 600}));
+  if (dice.chance(0.25)) s.held_bytes = std::size_t{1024} * s.prbs * dice.pick({1, 2, 8});
+  s.share_between_servers = dice.chance(0.8);
+  s.task_per_code_block = s.prbs > 51 || dice.chance(0.8);
+  if (dice.chance(0.1)) s.sample_copy = protocol::SampleCopy::kResent;
+  if (dice.chance(0.1)) s.hedge = protocol::Hedge::kAlways;
+  if (dice.chance(0.15))
+    s.soft_state = dice.pick({protocol::SoftState::kSoftBits, protocol::SoftState::kNone});
+}
+
+void draw_work(Scenario& scenario, Dice& dice) {
+  Settings& s = scenario.settings;
+  if (dice.chance(0.5)) {
+    s.phy.kind = phy::Config::Kind::kTunable;
+    s.phy.us_per_block = dice.pick({5, 30, 30, 60});
+  }
+  const bool real = s.phy.kind == phy::Config::Kind::kLdpc && s.prbs <= 51 && dice.chance(0.1);
+  scenario.simulation.phy = real ? Simulation::PhyMode::kReal : Simulation::PhyMode::kModelled;
+  scenario.simulation.core_stalls = dice.chance(0.2);
+
+  Traffic& traffic = scenario.traffic;
+  traffic.uplink_load = dice.pick({0.03, 0.1, 0.2, 0.4});
+  traffic.downlink_load = dice.pick({0.0, 0.02, 0.06, 0.2});
+  traffic.small_share = dice.pick({0.05, 0.2, 0.2, 0.5});
+  traffic.burst_slots = dice.pick({1, 3, 8});
+  traffic.target_bler = dice.pick({0.01, 0.1, 0.1, 0.3});
+  scenario.duration = millis(dice.pick({20, 40, 40, 80}));
+}
+
+}  // namespace
+
+Scenario draw_scenario(std::uint64_t seed) {
+  Dice dice(seed);
+  Scenario scenario;
+  scenario.seed = seed;
+  draw_cluster(scenario, dice);
+  draw_protocol(scenario, dice);
+  draw_work(scenario, dice);
+  draw_faults(scenario, dice);
+  return scenario;
+}
+
+}  // namespace ranpool::rig::search

@@ -1,0 +1,116 @@
+#include "rig/search/search.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <atomic>
+#include <future>
+
+#include "base/error.h"
+#include "rig/search/draw.h"
+#include "rig/sim/simulator.h"
+
+namespace ranpool::rig::search {
+namespace {
+
+using Kind = Failure::Kind;
+
+// One late slot in a run this short would break promise 5, and any real fault may cost that much.
+bool must_be_on_time(const Scenario& scenario) {
+  return !scenario.simulation.core_stalls && std::ranges::all_of(scenario.events, [](const Event& event) {
+    return event.action == Event::Action::kSurge || event.action == Event::Action::kFade;
+  });
+}
+
+std::string broken_promises(const Report& report) {
+  std::vector<std::string> names;
+  for (const char* name : {"one_outcome", "two_copies", "in_order", "downlink"})
+    if (report.json.at("promises").at(name) == false) names.emplace_back(name);
+  return fmt::format("broke {}", fmt::join(names, " and "));
+}
+
+std::optional<Failure> play(const Scenario& scenario, Coverage& coverage) {
+  sim::Simulator simulator(scenario);
+  const RunFacts facts = simulator.finish();
+  const Report report = check_run(simulator.scenario(), facts, simulator.streams(), 1);
+  coverage.blocks_delivered += facts.counter(node::Counter::delivered);
+  coverage.blocks_hedged += facts.counter(node::Counter::hedged_blocks);
+  coverage.server_crashes += std::ranges::count_if(facts.faults, [](const Fault& fault) {
+    return fault.action == Event::Action::kKill && fault.node.kind() == NodeKind::kServer;
+  });
+
+  if (!report.safe) return Failure{Kind::kUnsafe, broken_promises(report), report.summary(), scenario};
+  if (report.stuck_users > 0) return Failure{Kind::kStuck, "left a user stuck", report.summary(), scenario};
+  if (!facts.drained) return Failure{Kind::kStuck, "did not drain", report.summary(), scenario};
+  if (!report.on_time && must_be_on_time(scenario))
+    return Failure{Kind::kLate, "broke on_time", report.summary(), scenario};
+  return std::nullopt;
+}
+
+void merge(Result& into, Result from) {
+  into.coverage.schedules += from.coverage.schedules;
+  into.coverage.events += from.coverage.events;
+  into.coverage.server_crashes += from.coverage.server_crashes;
+  into.coverage.blocks_delivered += from.coverage.blocks_delivered;
+  into.coverage.blocks_hedged += from.coverage.blocks_hedged;
+  std::ranges::move(from.failures, std::back_inserter(into.failures));
+}
+
+}  // namespace
+
+Scenario schedule(std::uint64_t seed, const std::vector<std::string>& overrides) {
+  return parse_scenario(to_yaml(draw_scenario(seed)), overrides);
+}
+
+std::optional<Failure> judge(const Scenario& scenario, Coverage& coverage) {
+  ++coverage.schedules;
+  coverage.events += scenario.events.size();
+  try {
+    return play(scenario, coverage);
+  } catch (const InputError&) {
+    throw;
+  } catch (const std::exception& error) {
+    return Failure{Kind::kError, error.what(), "", scenario};
+  }
+}
+
+Failure shrink(Failure failure) {
+  Coverage unused;
+  for (bool shrunk = true; shrunk;) {
+    shrunk = false;
+    for (std::size_t i = failure.scenario.events.size(); i-- > 0;) {
+      Scenario smaller = failure.scenario;
+      smaller.events.erase(smaller.events.begin() + static_cast<std::ptrdiff_t>(i));
+      std::optional<Failure> again = judge(smaller, unused);
+      if (!again || again->headline != failure.headline) continue;
+      failure = std::move(*again);
+      shrunk = true;
+    }
+  }
+  return failure;
+}
+
+Result run(const Options& options) {
+  std::atomic<std::uint64_t> next = 0;
+  std::atomic<std::size_t> failures = 0;
+  const auto work = [&] {
+    Result result;
+    for (std::uint64_t i = 0; failures < options.max_failures && (i = next++) < options.schedules;) {
+      const std::uint64_t seed = options.first_seed + i;
+      if (options.on_begin) options.on_begin(seed);
+      if (auto failure = judge(schedule(seed, options.overrides), result.coverage)) {
+        result.failures.push_back(std::move(*failure));
+        ++failures;
+      }
+    }
+    return result;
+  };
+  std::vector<std::future<Result>> workers(options.threads);
+  for (auto& worker : workers) worker = std::async(std::launch::async, work);
+  Result total;
+  for (auto& worker : workers) merge(total, worker.get());
+  std::ranges::sort(total.failures, {}, [](const Failure& failure) { return failure.scenario.seed; });
+  return total;
+}
+
+}  // namespace ranpool::rig::search

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/time.h"
+
+/// What a simulated server pays for everything but the physical layer, whose steps bring their own costs.
+/// docs/simulator.md says where each figure comes from.
+namespace ranpool::rig::sim {
+
+struct DatagramCost {
+  Nanos each = 0;
+  double per_byte = 0;
+
+  constexpr Nanos of(std::size_t bytes) const {
+    return each + static_cast<Nanos>(per_byte * static_cast<double>(bytes));
+  }
+};
+
+// On any core.
+inline constexpr DatagramCost kReceiveCost{1200, 0.2};  ///< the system call and the keyed check
+inline constexpr DatagramCost kSendCost{3000, 0.18};    ///< the keyed check and the system call
+inline constexpr Nanos kStepCost = 100;                 ///< taking a step from the queue and completing it
+
+// In the node's turn, which is on one core at a time.
+inline constexpr Nanos kTurnCost = 200;
+inline constexpr DatagramCost kHandleCost{300, 0.1};
+inline constexpr DatagramCost kComposeCost{100, 0.1};
+inline constexpr Nanos kSubmitCost = 80;
+inline constexpr Nanos kJobDoneCost = 200;
+
+/// Datagrams that a core reads at once.
+inline constexpr std::size_t kReceiveBatch = 16;
+/// A socket's buffer, and what the kernel counts for a datagram beyond its bytes.
+inline constexpr std::size_t kSocketBytes = std::size_t{8} << 20;
+inline constexpr std::size_t kSocketOverheadBytes = 576;
+
+}  // namespace ranpool::rig::sim

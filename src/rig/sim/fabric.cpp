@@ -1,0 +1,89 @@
+#include "rig/sim/fabric.h"
+
+#include <algorithm>
+#include <stdexcept>
+
+namespace ranpool::rig::sim {
+namespace {
+
+constexpr std::uint64_t kNetworkSeed = 0x6E6574;
+constexpr std::uint64_t kForged = 1 << 16;
+
+void add_interval(FronthaulFacts& facts, const NetworkStats& stats) {
+  facts.uplink_bytes += stats.uplink_bytes;
+  facts.downlink_bytes += stats.downlink_bytes;
+  facts.peak_queue_bytes = std::max(facts.peak_queue_bytes, stats.peak_queue_bytes);
+  facts.dropped += stats.dropped;
+  facts.uplink_bytes_by_interval.push_back(stats.uplink_bytes);
+  facts.peak_queue_bytes_by_interval.push_back(stats.peak_queue_bytes);
+  facts.dropped_by_interval.push_back(stats.dropped);
+}
+
+}  // namespace
+
+Fabric::Fabric(const Scenario& scenario, Agenda& agenda, Receiver receiver)
+    : scenario_(scenario),
+      agenda_(agenda),
+      receiver_(std::move(receiver)),
+      links_(scenario.settings),
+      router_(scenario, links_, mix(scenario.seed, kNetworkSeed)) {}
+
+void Fabric::send(const PacketRef& packet) {
+  if (!crosses_fronthaul(packet->envelope.from, packet->envelope.to) || (alive_ && !paused_)) {
+    route(packet);
+  } else if (alive_) {
+    while_paused_.push({packet});
+  }
+}
+
+void Fabric::route(const PacketRef& packet) {
+  close_intervals();
+  for (Delivery delivery : router_.route(packet->envelope, packet->size(), agenda_.now())) {
+    if (tap_) tap_(*packet, delivery);
+    if (delivery.at == kNever) continue;
+    const bool authentic = delivery.damage == 0;
+    if (!authentic) verify_rejected(*packet, delivery.damage);
+    agenda_.add({delivery.at, this, delivery.to.raw() | (authentic ? 0 : kForged), packet});
+  }
+}
+
+void Fabric::happen(Happening& happening) {
+  receiver_(NodeId::from_raw(static_cast<std::uint16_t>(happening.tag)),
+            {std::move(happening.packet), happening.at, (happening.tag & kForged) == 0});
+}
+
+// An intact datagram always passes its keyed check, so only damaged ones are worth the arithmetic.
+void Fabric::verify_rejected(const Packet& packet, std::uint64_t damage) {
+  if (!sealer_) sealer_.emplace(node::Keyring::derive(node::Key{}, scenario_.settings.sites), node::Key{});
+  std::vector<std::uint8_t> datagram(packet.size());
+  node::write_envelope(packet.envelope, datagram);
+  std::copy(packet.messages.begin(), packet.messages.end(), datagram.begin() + node::kEnvelopeBytes);
+  sealer_->seal(datagram);
+  apply_damage(damage, datagram);
+  if (sealer_->open(datagram)) throw std::logic_error("a damaged datagram passed its keyed check");
+}
+
+void Fabric::close_intervals() {
+  while (agenda_.now() >= (std::ssize(closed_.dropped_by_interval) + 1) * FronthaulFacts::kInterval)
+    add_interval(closed_, router_.take_stats());
+}
+
+FronthaulFacts Fabric::facts() const {
+  FronthaulFacts facts = closed_;
+  add_interval(facts, router_.stats());
+  return facts;
+}
+
+void Fabric::start() { alive_ = true; }
+
+void Fabric::kill() {
+  alive_ = paused_ = false;
+  while_paused_ = {};
+}
+
+void Fabric::resume() {
+  paused_ = false;
+  while (!while_paused_.empty()) route(while_paused_.pop().packet);
+}
+
+}  // namespace ranpool::rig::sim

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+
+#include "node/seal.h"
+#include "rig/check/run_facts.h"
+#include "rig/network/network.h"
+#include "rig/sim/agenda.h"
+
+namespace ranpool::rig::sim {
+
+/// Sees each copy of a datagram as it leaves its sender, and may change when it arrives; kNever drops it.
+using Tap = std::function<void(const Packet& packet, Delivery& delivery)>;
+
+/// What can be killed and paused.
+class Process {
+ public:
+  virtual ~Process() = default;
+  /// The next life, or the first.
+  virtual void start() = 0;
+  virtual void kill() = 0;
+  virtual void pause() = 0;
+  virtual void resume() = 0;
+};
+
+/// The simulated network. As a process it is the switch, without which the fronthaul carries nothing.
+class Fabric final : public Actor, public Process {
+ public:
+  using Receiver = std::function<void(NodeId to, Arrival arrival)>;
+
+  Fabric(const Scenario& scenario, Agenda& agenda, Receiver receiver);
+
+  void send(const PacketRef& packet);
+  void set_tap(Tap tap) { tap_ = std::move(tap); }
+  FronthaulFacts facts() const;
+
+  void start() override;
+  void kill() override;
+  void pause() override { paused_ = true; }
+  void resume() override;
+
+ private:
+  void happen(Happening& happening) override;
+  void route(const PacketRef& packet);
+  void verify_rejected(const Packet& packet, std::uint64_t damage);
+  void close_intervals();
+
+  const Scenario& scenario_;
+  Agenda& agenda_;
+  Receiver receiver_;
+  Tap tap_;
+  Links links_;
+  Router router_;
+  std::optional<node::Sealer> sealer_;
+  FronthaulFacts closed_;  ///< up to the start of the router's statistics
+
+  bool alive_ = false;
+  bool paused_ = false;
+  Socket while_paused_;
+};
+
+}  // namespace ranpool::rig::sim

@@ -1,0 +1,116 @@
+#include "rig/sim/machine.h"
+
+#include <stdexcept>
+
+#include "rig/assembly/assembly.h"
+
+namespace ranpool::rig::sim {
+namespace {
+
+using node::Counter;
+
+constexpr std::uint32_t kAlarm = ~std::uint32_t{0};
+// A node that asks for its next turn at once must not stop the clock.
+constexpr Nanos kLeastTurnGap = 100;
+
+}  // namespace
+
+Machine::Machine(const World& world, NodeId id)
+    : world_(world),
+      id_(id),
+      recorder_(world.run_dir.empty() ? history::BufferRecorder(id)
+                                      : history::BufferRecorder(id, world.run_dir)),
+      surviving_(surviving_bytes(world.scenario, id)) {}
+
+void Machine::start() {
+  node_.reset();
+  recorder_.begin_life(++life_);
+  alive_ = true;
+  clock_ = timer_ = kLongAgo;
+  begin_turn();
+  node_ = make_node(world_.scenario, id_, *this, surviving_);
+  arm_timer();
+}
+
+// The node itself goes at the next start, since a tap may kill a machine in the middle of its sending.
+void Machine::kill() {
+  alive_ = paused_ = false;
+  ++epoch_;
+  alarm_ = kNever;
+  socket_ = {};
+  for (const Counter gauge : {Counter::code_blocks_in_flight, Counter::held_blocks, Counter::held_bytes,
+                              Counter::single_copy_blocks})
+    counters_.set(gauge, 0);
+}
+
+void Machine::pause() {
+  paused_ = true;
+  ++epoch_;
+  alarm_ = kNever;
+}
+
+void Machine::resume() {
+  paused_ = false;
+  arm_timer();
+  wake();
+}
+
+void Machine::shift_clock(Nanos by) {
+  offset_ += by;
+  if (running()) arm_timer();
+}
+
+void Machine::receive(Arrival arrival) {
+  if (!alive_) return;
+  if (!socket_.push(std::move(arrival))) ++socket_drops_;
+  if (!paused_) wake();
+}
+
+void Machine::expect(Nanos at, std::uint32_t what) {
+  world_.agenda.add({at, this, std::uint64_t{epoch_} << 32 | what, {}});
+}
+
+void Machine::happen(Happening& happening) {
+  if (happening.tag >> 32 != epoch_) return;
+  const auto what = static_cast<std::uint32_t>(happening.tag);
+  if (what != kAlarm) return on_expected(what);
+  if (happening.at != alarm_) return;
+  alarm_ = kNever;
+  timer_due() ? wake() : arm_timer();
+}
+
+void Machine::arm_timer() {
+  const Nanos at = std::max(timer_ - offset_, now() + kLeastTurnGap);
+  if (timer_ >= kNever || at >= alarm_) return;
+  alarm_ = at;
+  expect(at, kAlarm);
+}
+
+void Machine::begin_turn() {
+  clock_ = clock();
+  date_events(0);
+  recorder_.set_last_act(now());
+}
+
+void Machine::hand_in(const Arrival& arrival) {
+  counters_.add(Counter::datagrams_in);
+  const Packet& packet = *arrival.packet;
+  if (!arrival.authentic || !packet.envelope.is_for(id_)) return counters_.add(Counter::rejected_datagrams);
+  node_->on_datagram({packet.envelope, packet.messages, std::min(arrival.at + offset_, clock_)}, clock_);
+}
+
+void Machine::end_turn() {
+  timer_ = node_->on_time(clock_);
+  arm_timer();
+}
+
+void Machine::send(Bytes datagram) {
+  const auto envelope = node::read_envelope(datagram);
+  if (!envelope || datagram.size() + node::kTagBytes > node::kMaxDatagramBytes)
+    throw std::logic_error(id_.name() + " sent a datagram that is too long or has no envelope");
+  outbox_.emplace_back(new Packet(*envelope, datagram.subspan(node::kEnvelopeBytes)));
+  counters_.add(Counter::datagrams_out);
+  counters_.add(Counter::bytes_out, static_cast<std::int64_t>(outbox_.back()->size()));
+}
+
+}  // namespace ranpool::rig::sim

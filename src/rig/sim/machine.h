@@ -1,0 +1,99 @@
+#pragma once
+
+#include <boost/align/aligned_allocator.hpp>
+#include <filesystem>
+#include <memory>
+
+#include "history/buffer_recorder.h"
+#include "node/node.h"
+#include "rig/sim/fabric.h"
+
+namespace ranpool::rig::sim {
+
+/// What all machines of one simulation share.
+struct World {
+  const Scenario& scenario;
+  const std::filesystem::path& run_dir;  ///< empty keeps the histories in memory
+  Agenda& agenda;
+  Fabric& fabric;
+};
+
+/// One node through all of its lives, with its clock, socket, history and surviving state. A subclass
+/// decides when the node gets a turn, and what that costs.
+class Machine : public Actor, public Process, protected node::Host {
+ public:
+  Machine(const World& world, NodeId id);
+
+  void start() override;
+  void kill() override;
+  void pause() override;
+  void resume() override;
+  void shift_clock(Nanos by);
+  void receive(Arrival arrival);
+
+  node::Counters& counters() final { return counters_; }
+  Bytes surviving() const { return surviving_; }
+  history::Stream finish_history() { return recorder_.finish(); }
+  std::uint64_t socket_drops() const { return socket_drops_; }
+
+ protected:
+  /// There may be something to do: a datagram has come, the timer is due or a pause has ended.
+  virtual void wake() = 0;
+  /// A happening that the subclass asked for with `expect`.
+  virtual void on_expected(std::uint32_t what) = 0;
+  /// Forgotten if the machine is killed or paused first.
+  void expect(Nanos at, std::uint32_t what);
+
+  // The parts of a turn, in order.
+  void begin_turn();
+  void hand_in(const Arrival& arrival);
+  void hand_back(node::Job& job) { node_->on_job_done(job, clock_); }
+  void end_turn();
+
+  /// Events that the node records from here on are dated this much later in the turn.
+  void date_events(Nanos elapsed) { recorder_.set_clock_offset(clock_ - now() - elapsed); }
+  bool running() const { return alive_ && !paused_; }
+  bool timer_due() const { return now() + offset_ >= timer_; }
+  Nanos now() const { return world_.agenda.now(); }
+  /// What the node's clock shows.
+  Nanos clock() const { return std::max(clock_, now() + offset_); }
+  const World& world() const { return world_; }
+  NodeId id() const { return id_; }
+  int lanes() const { return node_->lanes(); }
+  Socket& socket() { return socket_; }
+  std::vector<PacketRef>& outbox() { return outbox_; }
+  /// For a subclass's destructor: the node may use its host as it goes.
+  void destroy_node() { node_.reset(); }
+
+  void send(Bytes datagram) override;
+
+ private:
+  Life life() const final { return life_; }
+  bool prefault() const final { return false; }
+  history::Recorder& history() final { return recorder_; }
+  void happen(Happening& happening) final;
+  void arm_timer();
+
+  World world_;
+  NodeId id_;
+  history::BufferRecorder recorder_;
+  node::Counters counters_;
+  std::vector<std::uint8_t, boost::alignment::aligned_allocator<std::uint8_t, 64>> surviving_;
+  Socket socket_;
+  std::uint64_t socket_drops_ = 0;
+  std::vector<PacketRef> outbox_;
+
+  Life life_ = 0;
+  bool alive_ = false;
+  bool paused_ = false;
+  std::uint32_t epoch_ = 0;  ///< of the happenings that still count
+
+  Nanos offset_ = 0;
+  Nanos clock_ = kLongAgo;  ///< the node's time in its latest turn
+  Nanos timer_ = kNever;    ///< by the node's clock
+  Nanos alarm_ = kNever;    ///< the earliest timer happening on the agenda
+
+  std::unique_ptr<node::Node> node_;
+};
+
+}  // namespace ranpool::rig::sim

@@ -1,0 +1,69 @@
+#pragma once
+
+#include "node/task_queue.h"
+#include "rig/sim/machine.h"
+#include "rig/sim/stalls.h"
+
+namespace ranpool::rig::sim {
+
+/// A server on virtual cores, which work as the live runtime's threads do. A free core reads the socket if
+/// anything waits there, takes the node's turn if one is due and no other core has it, sends what that turn
+/// wrote, and otherwise runs the most urgent step. Work is done at its start and has its effect at its end.
+class ServerMachine final : public Machine {
+ public:
+  /// Steps run one at a time, so all servers can share one `phy`.
+  ServerMachine(const World& world, NodeId id, phy::Phy& phy);
+  ~ServerMachine() override { destroy_node(); }
+
+  void start() override;
+  void pause() override;
+  void resume() override;
+
+ private:
+  enum class Activity : std::uint8_t { kIdle, kStalled, kReceiving, kTurn, kSending, kStep };
+
+  struct Core {
+    Activity activity = Activity::kIdle;
+    Nanos began = 0;
+    Nanos ends = 0;
+    node::Step step;
+    std::vector<Arrival> batch;
+    std::vector<PacketRef> sends;
+    std::size_t sent = 0;
+    Stalls stalls;
+  };
+
+  void wake() override;
+  void on_expected(std::uint32_t what) override;
+  void send(Bytes datagram) override;
+  void submit(node::Job& job) override;
+  Nanos overhead_time() const override { return overhead_; }
+
+  bool find_work(Core& core);
+  bool turn_due() const;
+  void begin_receiving(Core& core);
+  void take_turn(Core& core);
+  bool send_next(Core& core);
+  void run(Core& core, const node::Step& step);
+  void occupy(Core& core, Activity activity, Nanos cost);
+  /// Whether the core goes straight on with more of the same work.
+  bool conclude(Core& core);
+  void spend_in_turn(Nanos cost);
+  int index_of(const Core& core) const { return static_cast<int>(&core - cores_.data()); }
+
+  phy::Phy& phy_;
+  bool network_core_;
+  std::vector<Core> cores_;
+  std::vector<Core*> idle_;
+  std::optional<node::TaskQueue> queue_;
+  int lanes_ = 1;
+  std::vector<Arrival> inbox_;
+  std::vector<node::Job*> submitted_;  ///< in the turn in progress
+  int jobs_ = 0;
+  bool in_turn_ = false;
+  Nanos turn_cost_ = 0;
+  Nanos overhead_ = 0;
+  Nanos paused_at_ = 0;
+};
+
+}  // namespace ranpool::rig::sim

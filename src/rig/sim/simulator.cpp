@@ -1,0 +1,220 @@
+#include "rig/sim/simulator.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "rig/assembly/assembly.h"
+
+namespace ranpool::rig::sim {
+namespace {
+
+using node::Counter;
+
+constexpr std::uint64_t kFaultSeed = 0x6661756C74;
+// The real physical layer takes about a tenth of a second for a carrier's second.
+constexpr double kMostRealCarrierSeconds = 50;
+constexpr int kMostRealCarriers = 48;
+// The last slots' verdicts and downlink are still on their way when the traffic ends.
+constexpr Nanos kSettle = millis(5);
+constexpr Nanos kDrainPoll = millis(1);
+
+Scenario prepared(Scenario scenario) {
+  check_simulable(scenario);
+  scenario.settings.phy.modelled = models_phy(scenario);
+  return scenario;
+}
+
+double seconds(Nanos time) { return static_cast<double>(time) * 1e-9; }
+
+}  // namespace
+
+void check_simulable(const Scenario& scenario) {
+  for (const Event& event : scenario.events)
+    if (event.action == Event::Action::kDrain) throw InputError("the simulator has no drain event; use kill");
+  if (models_phy(scenario) && scenario.time_samples)
+    throw InputError("radio.samples: time needs simulation.phy: real or auto, since a model has no waveform");
+}
+
+bool models_phy(const Scenario& scenario) {
+  if (scenario.simulation.phy != Simulation::PhyMode::kAuto)
+    return scenario.simulation.phy == Simulation::PhyMode::kModelled;
+  const int carriers = scenario.settings.carriers();
+  return !scenario.time_samples &&
+         (carriers > kMostRealCarriers || carriers * seconds(scenario.duration) > kMostRealCarrierSeconds);
+}
+
+Simulator::Simulator(Scenario scenario, std::filesystem::path run_dir)
+    : scenario_(prepared(std::move(scenario))),
+      run_dir_(std::move(run_dir)),
+      agenda_(-kWarmUp),
+      fabric_(scenario_, agenda_,
+              [this](NodeId to, Arrival arrival) { machine(to).receive(std::move(arrival)); }),
+      phy_(phy::make_phy(scenario_.settings.phy)),
+      random_(mix(scenario_.seed, kFaultSeed)),
+      quiet_from_(scenario_.duration + scenario_.settings.deadline) {
+  const World world{scenario_, run_dir_, agenda_, fabric_};
+  const protocol::Settings& settings = scenario_.settings;
+  const auto add = [this](NodeId node, std::unique_ptr<Machine> made) {
+    machines_[static_cast<std::size_t>(node.kind())].push_back(std::move(made));
+    // Real processes do not start in step, and their timers would stay in step if these did.
+    at(now() + static_cast<Nanos>(random_() % kSlotTime), [this, node] { start(node); });
+  };
+  for (int i = 0; i < settings.servers; ++i)
+    add(NodeId::server(i), std::make_unique<ServerMachine>(world, NodeId::server(i), *phy_));
+  for (int i = 0; i < settings.sites; ++i)
+    add(NodeId::site(i), std::make_unique<RigMachine>(world, NodeId::site(i)));
+  for (int i = 0; i < settings.uppers; ++i)
+    add(NodeId::upper(i), std::make_unique<RigMachine>(world, NodeId::upper(i)));
+  start(NodeId::the_switch());
+
+  for (const Event& event : scenario_.events) {
+    at(event.start, [this, &event] { begin(event); });
+    if (event.end != kNever) quiet_from_ = std::max(quiet_from_, event.end);
+  }
+  at(0, [this] { note_busy_time(); });
+}
+
+void Simulator::at(Nanos time, std::function<void()> action) {
+  if (time >= kNever) return;
+  agenda_.add({time, this, actions_.size(), {}});
+  actions_.push_back(std::move(action));
+}
+
+void Simulator::happen(Happening& happening) { std::exchange(actions_[happening.tag], {})(); }
+
+Machine& Simulator::machine(NodeId node) {
+  return *machines_.at(static_cast<std::size_t>(node.kind())).at(node.index());
+}
+
+Process& Simulator::process(NodeId node) {
+  if (node.kind() == NodeKind::kSwitch) return fabric_;
+  return machine(node);
+}
+
+void Simulator::start(NodeId node) {
+  State& state = states_[node];
+  state = {.life = state.life + 1, .alive = true};
+  process(node).start();
+}
+
+NodeId Simulator::busiest() {
+  NodeId found = NodeId::server(0);
+  std::int64_t most = -1;
+  for (int i = 0; i < scenario_.settings.servers; ++i) {
+    const NodeId server = NodeId::server(i);
+    const std::int64_t in_flight = counter(server, Counter::code_blocks_in_flight);
+    if (!states_[server].alive || in_flight <= most) continue;
+    found = server;
+    most = in_flight;
+  }
+  return found;
+}
+
+// The other events belong to the network and the cells, which read them from the scenario.
+void Simulator::begin(const Event& event) {
+  const NodeId node = event.node ? event.node : busiest();
+  const bool has_turns_without_time = node.kind() == NodeKind::kSite || node.kind() == NodeKind::kUpper;
+  if (event.action == Event::Action::kKill) {
+    has_turns_without_time ? kill_in_its_turn(node, event.end) : kill(node, event.end);
+  } else if (event.action == Event::Action::kPause) {
+    pause(node, event.end);
+  } else if (event.action == Event::Action::kClock) {
+    shift_clock(node, event.offset, event.end);
+  }
+}
+
+void Simulator::kill(NodeId node, Nanos restart_at) {
+  State& state = states_[node];
+  if (!state.alive) return;
+  state.alive = false;
+  note_fault(Event::Action::kKill, node, restart_at);
+  process(node).kill();
+  at(restart_at, [this, node] { start(node); });
+}
+
+// Half of the kills wait up to a slot for a turn to cut short.
+void Simulator::kill_in_its_turn(NodeId node, Nanos restart_at) {
+  const State& state = states_[node];
+  if (!state.alive || random_() % 2 == 0) return kill(node, restart_at);
+  const auto strike = [this, node, restart_at, &state, life = state.life] {
+    if (state.life == life) kill(node, restart_at);
+  };
+  static_cast<RigMachine&>(machine(node)).cut_next_turn(random_(), strike);
+  at(std::min(now() + kSlotTime, restart_at), strike);
+}
+
+void Simulator::pause(NodeId node, Nanos resume_at) {
+  State& state = states_[node];
+  if (!state.alive) return;
+  note_fault(Event::Action::kPause, node, resume_at);
+  if (state.pauses++ == 0) process(node).pause();
+  at(resume_at, [this, node, &state, life = state.life] {
+    if (state.alive && state.life == life && --state.pauses == 0) process(node).resume();
+  });
+}
+
+void Simulator::shift_clock(NodeId node, Nanos offset, Nanos until) {
+  note_fault(Event::Action::kClock, node, until);
+  if (node.kind() == NodeKind::kSwitch) return;  // it measures only intervals
+  // A clock never goes back, so one that was ahead stands still until true time has caught up.
+  quiet_from_ = std::max(quiet_from_, until + std::abs(offset));
+  machine(node).shift_clock(offset);
+  at(until, [this, node, offset] { machine(node).shift_clock(-offset); });
+}
+
+void Simulator::note_fault(Event::Action action, NodeId node, Nanos end) {
+  facts_.faults.push_back({action, node, states_[node].life, now(), end});
+  if (end != kNever) quiet_from_ = std::max(quiet_from_, end);
+}
+
+void Simulator::note_busy_time() {
+  std::int64_t busy = 0;
+  for (int i = 0; i < scenario_.settings.servers; ++i) busy += counter(NodeId::server(i), Counter::busy_ns);
+  if (now() > 0) facts_.pool_busy_ns_by_interval.push_back(busy - busy_noted_);
+  busy_noted_ = busy;
+  at(now() + FronthaulFacts::kInterval, [this] { note_busy_time(); });
+}
+
+bool Simulator::drained() {
+  const protocol::Settings& settings = scenario_.settings;
+  SiteProgress sites;
+  for (int i = 0; i < settings.sites; ++i) {
+    const SiteProgress site = site_progress(machine(NodeId::site(i)).surviving());
+    sites.blocks_created += site.blocks_created;
+    sites.blocks_acked += site.blocks_acked;
+  }
+  std::uint64_t delivered = 0;
+  for (int i = 0; i < settings.uppers; ++i)
+    delivered += blocks_delivered(machine(NodeId::upper(i)).surviving());
+  for (int i = 0; i < settings.servers; ++i)
+    if (counter(NodeId::server(i), Counter::held_blocks) != 0) return false;
+  return sites.blocks_created == sites.blocks_acked && sites.blocks_acked == delivered;
+}
+
+RunFacts Simulator::finish() {
+  while (now() < quiet_from_ + kSettle || (!drained() && now() < quiet_from_ + kDrainLimit))
+    run_until(now() + kDrainPoll);
+
+  const protocol::Settings& settings = scenario_.settings;
+  facts_.drained = drained();
+  facts_.phy_modelled = settings.phy.modelled;
+  facts_.fronthaul = fabric_.facts();
+  facts_.pool_cpu_s = seconds(now() + kWarmUp) * settings.servers * settings.cores_per_server;
+  for (int i = 0; i < settings.servers; ++i)
+    facts_.server_busy_s.push_back(seconds(counter(NodeId::server(i), Counter::busy_ns)));
+  for (const auto& of_kind : machines_) {
+    for (const auto& one : of_kind) {
+      facts_.add_counters(one->counters());
+      facts_.counters["socket_drops"] += static_cast<std::int64_t>(one->socket_drops());
+      streams_.push_back(one->finish_history());
+    }
+  }
+  return facts_;
+}
+
+Report Simulator::check() {
+  const RunFacts facts = finish();
+  return check_run(scenario_, facts, streams_, 1);
+}
+
+}  // namespace ranpool::rig::sim

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <deque>
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "rig/report/report.h"
+#include "rig/sim/rig_machine.h"
+#include "rig/sim/server_machine.h"
+
+/// The second runtime: the same nodes as in a live run, on a virtual clock and network. One seed, one result.
+namespace ranpool::rig::sim {
+
+/// Plays one scenario. A test may step it, watch and tamper with datagrams, and add faults of its own:
+///
+///     Simulator simulator(parse_scenario("..."));
+///     simulator.set_tap([&](const Packet& packet, Delivery& delivery) { ... simulator.kill(...); });
+///     const Report report = simulator.check();
+class Simulator final : private Actor {
+ public:
+  /// Nodes start this long before slot 0, to find each other.
+  static constexpr Nanos kWarmUp = millis(20);
+  /// How long the pool gets to drain, after the traffic and the last event have ended.
+  static constexpr Nanos kDrainLimit = millis(2000);
+
+  /// Histories go to `run_dir`, or without one stay in memory.
+  explicit Simulator(Scenario scenario, std::filesystem::path run_dir = {});
+
+  Nanos now() const { return agenda_.now(); }
+  void run_until(Nanos time) { agenda_.run_until(time); }
+  /// Plays the rest, lets the pool drain and completes the histories. Call it once.
+  RunFacts finish();
+  /// `finish`, then the check of the histories in memory on this thread.
+  Report check();
+
+  void set_tap(Tap tap) { fabric_.set_tap(std::move(tap)); }
+  void at(Nanos time, std::function<void()> action);
+  /// Now, to the datagram: from a tap, the sender's later datagrams never leave. Ignored for a dead node.
+  void kill(NodeId node, Nanos restart_at = kNever);
+  void pause(NodeId node, Nanos resume_at);
+
+  /// Summed over the node's lives; a dead node's gauges are 0.
+  std::int64_t counter(NodeId node, node::Counter which) { return machine(node).counters().get(which); }
+  /// The living server with the most code blocks in flight.
+  NodeId busiest();
+  const Scenario& scenario() const { return scenario_; }
+  /// After `finish`, and only in memory.
+  const std::vector<history::Stream>& streams() const { return streams_; }
+
+ private:
+  struct State {
+    Life life = 0;
+    bool alive = false;
+    int pauses = 0;
+  };
+
+  void happen(Happening& happening) override;
+  Machine& machine(NodeId node);
+  Process& process(NodeId node);
+  void start(NodeId node);
+  void begin(const Event& event);
+  void kill_in_its_turn(NodeId node, Nanos restart_at);
+  void shift_clock(NodeId node, Nanos offset, Nanos until);
+  void note_fault(Event::Action action, NodeId node, Nanos end);
+  void note_busy_time();
+  bool drained();
+
+  Scenario scenario_;
+  std::filesystem::path run_dir_;
+  Agenda agenda_;
+  Fabric fabric_;
+  std::unique_ptr<phy::Phy> phy_;
+  std::array<std::vector<std::unique_ptr<Machine>>, 3> machines_;  ///< by NodeKind
+  std::map<NodeId, State> states_;
+  std::deque<std::function<void()>> actions_;
+  Random random_;
+  Nanos quiet_from_;  ///< the end of the traffic and of every fault that ends
+  std::int64_t busy_noted_ = 0;
+  RunFacts facts_;
+  std::vector<history::Stream> streams_;
+};
+
+/// Throws InputError for what cannot be simulated.
+void check_simulable(const Scenario& scenario);
+/// Whether the simulator takes outcomes and costs from tables rather than doing the arithmetic.
+bool models_phy(const Scenario& scenario);
+
+}  // namespace ranpool::rig::sim

@@ -1,0 +1,1 @@
+ranpool_library(sizing ranpool::sim Threads::Threads)
