@@ -37,7 +37,7 @@ RunContext::RunContext(const Scenario& run_scenario, const RunFacts& run_facts,
     const std::map<Life, Nanos>& last_acts = history.notes(fault.node).last_acts;
     const auto found = last_acts.find(fault.life);
     const bool acted = found != last_acts.end() && found->second != kLongAgo;
-    kills.push_back({fault.node, fault.life, acted ? found->second : fault.start});
+    kills.push_back({fault.node, fault.life, acted ? found->second : fault.start, fault.end});
   }
   for (const Event& event : scenario.events) {
     if (event.action != Action::kSurge) continue;
@@ -53,6 +53,14 @@ Findings RunContext::no_findings() const {
   findings.bystanders.resize(surges.size());
   findings.failovers.resize(kills.size());
   return findings;
+}
+
+Nanos RunContext::death_of(NodeId server, Nanos time) const {
+  Nanos death = kNever;
+  for (const Kill& kill : kills) {
+    if (kill.node == server && time < kill.restart) death = std::min(death, kill.last_act);
+  }
+  return death;
 }
 
 void RunContext::count(Findings& findings, CarrierId carrier, Slot slot, const Tally& sums) const {

@@ -11,6 +11,7 @@ struct Kill {
   NodeId node;
   Life life = 0;
   Nanos last_act = 0;
+  Nanos restart = kNever;
 };
 
 /// What the checks of all carriers share, and only read. The arguments outlive it.
@@ -30,6 +31,8 @@ class RunContext {
   Nanos first_surge = kNever;
 
   Findings no_findings() const;
+  /// When the life that the server had at `time` was killed; kNever if it was not.
+  Nanos death_of(NodeId server, Nanos time) const;
   /// Adds a carrier's sums for one slot to every period that the slot belongs to.
   void count(Findings& findings, CarrierId carrier, Slot slot, const Tally& sums) const;
   /// `server` is the one whose grant a missed attempt followed.

@@ -12,6 +12,10 @@ using history::End;
 /// Devices offer their blocks nearly in order. This only keeps a damaged number from sizing a table.
 constexpr Seq kMaxSeqJump = 1 << 16;
 
+/// An ACK may rest on a copy whose server has just died, since nobody can know yet: that is the one crash that
+/// two copies are for. After this long, the copy does not count.
+constexpr Nanos kTimeToNoticeADeath = millis(50);
+
 }  // namespace
 
 UplinkCheck::UplinkCheck(const RunContext& run, CarrierId carrier, Findings& findings)
@@ -78,6 +82,7 @@ void UplinkCheck::on(const history::Hold& hold, NodeId node) {
   if (hold.digest != block->digest) {
     return report(Rule::kTwoCopies, hold.t, id, "a server held other bytes than the device sent");
   }
+  if (run_.death_of(node, hold.t) + kTimeToNoticeADeath < block->acked) return;
   if (node != block->first_holder) {
     block->second_hold = std::min(block->second_hold, std::max(block->first_hold, hold.t));
   }

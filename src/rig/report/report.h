@@ -11,7 +11,7 @@
 namespace ranpool::rig {
 
 /// The verdict on a run, and its figures.
-struct Report {
+struct Report {  // NOLINT(bugprone-exception-escape): the JSON library allocates in its destructor
   using Json = nlohmann::ordered_json;
 
   bool safe = false;  ///< promises 1 to 4 held

@@ -118,6 +118,20 @@ TEST_F(Promises, TwoLivesOfOneServerAreOneCopy) {
   EXPECT_THAT(found(), ElementsAre("two_copies: acknowledged before two servers held it"));
 }
 
+TEST_F(Promises, ACopyOnALongDeadLifeDoesNotCount) {
+  for (const UserId user : {1, 2, 3}) save(20, user, 0);
+  kill(0, at(20, 800));
+  facts.faults.back().end = at(300, 0);
+  server(0).begin_life(2);
+  hold(0, 2, 0, at(350, 0));
+  for (const auto& [user, slot] : {std::pair{1, 20}, {2, 400}, {3, 400}}) {
+    ack(slot, user, 0);
+    deliver(user, 0, at(slot, 1300));
+  }
+  EXPECT_THAT(found(), ElementsAre("two_copies: acknowledged before two servers held it"));
+  EXPECT_THAT(check().summary(), HasSubstr("user 3 block 0"));
+}
+
 TEST_F(Promises, WrongCopyEvenAsAThird) {
   server(2).record(history::Hold{9, 0, 123, at(10, 650)});
   EXPECT_THAT(found(), ElementsAre("two_copies: a server held other bytes than the device sent"));
