@@ -17,10 +17,18 @@ struct DatagramCost {
   }
 };
 
+// A round reads the socket, gives the node a turn, and sends. Rounds are this far apart, or as little as that
+// when the node's timer asks.
+inline constexpr Nanos kRoundInterval = micros(30);
+inline constexpr Nanos kShortestInterval = micros(15);
+
 // On any core.
-inline constexpr DatagramCost kReceiveCost{1200, 0.2};  ///< the system call and the keyed check
-inline constexpr DatagramCost kSendCost{3000, 0.18};    ///< the keyed check and the system call
-inline constexpr Nanos kStepCost = 100;                 ///< taking a step from the queue and completing it
+inline constexpr Nanos kPollCost = 400;                ///< a round's call to read the socket
+inline constexpr DatagramCost kReceiveCost{800, 0.2};  ///< the kernel's copy and the keyed check
+inline constexpr DatagramCost kSendCost{100, 0.18};    ///< the same on the way out
+/// For each destination in a round. To a server, the whole fronthaul is one: the switch.
+inline constexpr Nanos kDestinationCost = 3000;
+inline constexpr Nanos kStepCost = 100;  ///< taking a step from the queue and completing it
 
 // In the node's turn, which is on one core at a time.
 inline constexpr Nanos kTurnCost = 200;
@@ -29,8 +37,8 @@ inline constexpr DatagramCost kComposeCost{100, 0.1};
 inline constexpr Nanos kSubmitCost = 80;
 inline constexpr Nanos kJobDoneCost = 200;
 
-/// Datagrams that a core reads at once.
-inline constexpr std::size_t kReceiveBatch = 16;
+/// Datagrams that a core reads in one round.
+inline constexpr std::size_t kReceiveBatch = 256;
 /// A socket's buffer, and what the kernel counts for a datagram beyond its bytes.
 inline constexpr std::size_t kSocketBytes = std::size_t{8} << 20;
 inline constexpr std::size_t kSocketOverheadBytes = 576;

@@ -96,7 +96,7 @@ void Machine::hand_in(const Arrival& arrival) {
   counters_.add(Counter::datagrams_in);
   const Packet& packet = *arrival.packet;
   if (!arrival.authentic || !packet.envelope.is_for(id_)) return counters_.add(Counter::rejected_datagrams);
-  node_->on_datagram({packet.envelope, packet.messages, std::min(arrival.at + offset_, clock_)}, clock_);
+  node_->on_datagram({packet.envelope, packet.messages, clock_ - (now() - arrival.at)}, clock_);
 }
 
 void Machine::end_turn() {

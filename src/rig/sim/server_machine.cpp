@@ -1,16 +1,19 @@
 #include "rig/sim/server_machine.h"
 
+#include <algorithm>
 #include <stdexcept>
 
 namespace ranpool::rig::sim {
 namespace {
 constexpr std::uint64_t kStallSeed = 0x7374616C6C;
-}
+// Any other happening is the end of that core's activity.
+constexpr std::uint32_t kRoundAlarm = 1 << 20;
+}  // namespace
 
 ServerMachine::ServerMachine(const World& world, NodeId id, phy::Phy& phy)
     : Machine(world, id),
       phy_(phy),
-      network_core_(world.scenario.network_core && world.scenario.settings.cores_per_server > 1),
+      network_core_(world.scenario.network_core),
       cores_(world.scenario.settings.cores_per_server) {
   if (!world.scenario.simulation.core_stalls) return;
   Random seeds(mix(mix(world.scenario.seed, kStallSeed), id.raw()));
@@ -21,15 +24,15 @@ void ServerMachine::start() {
   idle_.clear();
   for (Core& core : cores_) {
     core.activity = Activity::kIdle;
-    core.batch.clear();
-    core.sends.clear();
-    core.sent = 0;
+    end_round(core);
     idle_.push_back(&core);
   }
   inbox_.clear();
   submitted_.clear();
   jobs_ = 0;
-  in_turn_ = false;
+  in_turn_ = polling_ = false;
+  round_alarm_ = kNever;
+  last_round_ = now();
   overhead_ = 0;
   Machine::start();
   lanes_ = lanes();
@@ -38,6 +41,8 @@ void ServerMachine::start() {
 
 void ServerMachine::pause() {
   paused_at_ = now();
+  polling_ = false;
+  round_alarm_ = kNever;
   Machine::pause();
 }
 
@@ -51,6 +56,8 @@ void ServerMachine::resume() {
 }
 
 void ServerMachine::wake() {
+  // Rounds that found nothing are not played, but they set when the next one comes.
+  if (polling_) last_round_ += (now() - last_round_) / kRoundInterval * kRoundInterval;
   // Where all cores are alike, one that finds nothing speaks for the rest.
   const bool alike = lanes_ == 1 && !network_core_;
   for (std::size_t i = idle_.size(); i-- > 0;) {
@@ -60,10 +67,19 @@ void ServerMachine::wake() {
       break;
     }
   }
-  // Looking for a step can turn up cancelled jobs, which the node has to be told of.
-  if (!idle_.empty() && !in_turn_ && queue_->has_done() &&
-      (!network_core_ || cores_.back().activity == Activity::kIdle))
-    wake();
+  const bool has_free_core = network_core_ ? cores_[0].activity == Activity::kIdle : !idle_.empty();
+  const Nanos due = round_due();
+  polling_ = has_free_core && due == kNever;
+  if (has_free_core && due < round_alarm_) {
+    round_alarm_ = std::max(due, now());
+    expect(round_alarm_, kRoundAlarm);
+  }
+}
+
+Nanos ServerMachine::round_due() {
+  if (!in_turn_ && timer_due()) return last_round_ + kShortestInterval;
+  const bool wanted = !socket().empty() || (!in_turn_ && (!inbox_.empty() || queue_->has_done()));
+  return wanted ? last_round_ + kRoundInterval : kNever;
 }
 
 bool ServerMachine::find_work(Core& core) {
@@ -73,30 +89,25 @@ bool ServerMachine::find_work(Core& core) {
     expect(back, index_of(core));
     return true;
   }
-  const bool is_network_core = network_core_ && &core == &cores_.back();
-  if (is_network_core || !network_core_) {
-    // What a core has just read goes to the node before it reads more.
-    if (turn_due() && (socket().empty() || !inbox_.empty())) {
-      take_turn(core);
-      return true;
-    }
-    if (!socket().empty()) {
-      begin_receiving(core);
+  const int job_core = index_of(core) - (network_core_ ? 1 : 0);
+  const int lane = job_core % lanes_;
+  const bool may_do_round = !network_core_ || job_core < 0;
+  // However many packets come, a core spends some of its time on the jobs that they bring.
+  if (job_core >= 0 &&
+      (!may_do_round || now() < round_due() || now() < core.round_ended + kShortestInterval)) {
+    if (const auto step = queue_->take(lane, clock())) {
+      run(core, *step);
       return true;
     }
   }
-  if (is_network_core) return false;
-  const auto step = queue_->take(index_of(core) % lanes_, clock());
-  if (step) run(core, *step);
-  return step.has_value();
+  if (!may_do_round || now() < round_due()) return false;
+  begin_round(core);
+  return true;
 }
 
-bool ServerMachine::turn_due() const {
-  return !in_turn_ && (!inbox_.empty() || queue_->has_done() || timer_due());
-}
-
-void ServerMachine::begin_receiving(Core& core) {
-  Nanos cost = 0;
+void ServerMachine::begin_round(Core& core) {
+  last_round_ = now();
+  Nanos cost = kPollCost;
   while (!socket().empty() && core.batch.size() < kReceiveBatch) {
     core.batch.push_back(socket().pop());
     cost += kReceiveCost.of(core.batch.back().packet->size());
@@ -141,12 +152,24 @@ void ServerMachine::submit(node::Job& job) {
 
 bool ServerMachine::send_next(Core& core) {
   if (core.sent < core.sends.size()) {
-    occupy(core, Activity::kSending, kSendCost.of(core.sends[core.sent]->size()));
+    const Packet& packet = *core.sends[core.sent];
+    const NodeId hop =
+        crosses_fronthaul(id(), packet.envelope.to) ? NodeId::the_switch() : packet.envelope.to;
+    const bool is_new = std::ranges::find(core.hops, hop) == core.hops.end();
+    if (is_new) core.hops.push_back(hop);
+    occupy(core, Activity::kSending, kSendCost.of(packet.size()) + (is_new ? kDestinationCost : 0));
     return true;
   }
-  core.sends.clear();
-  core.sent = 0;
+  end_round(core);
   return false;
+}
+
+void ServerMachine::end_round(Core& core) {
+  core.batch.clear();
+  core.sends.clear();
+  core.hops.clear();
+  core.sent = 0;
+  core.round_ended = now();
 }
 
 void ServerMachine::run(Core& core, const node::Step& step) {
@@ -164,10 +187,17 @@ void ServerMachine::occupy(Core& core, Activity activity, Nanos cost) {
 }
 
 void ServerMachine::on_expected(std::uint32_t what) {
+  if (what == kRoundAlarm) {
+    if (now() >= round_alarm_) round_alarm_ = kNever;
+    return wake();
+  }
   Core& core = cores_[what];
+  const bool was_sending = core.activity == Activity::kSending;
   if (!conclude(core)) {
     core.activity = Activity::kIdle;
     idle_.push_back(&core);
+  } else if (was_sending) {
+    return;  // nothing has changed for the other cores
   }
   if (running()) wake();
 }
@@ -176,8 +206,12 @@ bool ServerMachine::conclude(Core& core) {
   switch (core.activity) {
     case Activity::kReceiving:
       std::move(core.batch.begin(), core.batch.end(), std::back_inserter(inbox_));
-      core.batch.clear();
-      return false;
+      if (in_turn_) {
+        end_round(core);
+        return false;
+      }
+      take_turn(core);
+      return true;
     case Activity::kTurn:
       in_turn_ = false;
       for (node::Job* job : submitted_) queue_->push(*job);

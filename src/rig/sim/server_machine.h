@@ -6,9 +6,9 @@
 
 namespace ranpool::rig::sim {
 
-/// A server on virtual cores, which work as the live runtime's threads do. A free core reads the socket if
-/// anything waits there, takes the node's turn if one is due and no other core has it, sends what that turn
-/// wrote, and otherwise runs the most urgent step. Work is done at its start and has its effect at its end.
+/// A server on virtual cores, which work as the live runtime's threads do. When a round is due, a free core
+/// reads the socket, takes the node's turn unless another core has it, and sends what that turn wrote.
+/// Otherwise it runs the most urgent step. Work is done at its start and has its effect at its end.
 class ServerMachine final : public Machine {
  public:
   /// Steps run one at a time, so all servers can share one `phy`.
@@ -30,6 +30,8 @@ class ServerMachine final : public Machine {
     std::vector<Arrival> batch;
     std::vector<PacketRef> sends;
     std::size_t sent = 0;
+    std::vector<NodeId> hops;  ///< where this round has sent to
+    Nanos round_ended = kLongAgo;
     Stalls stalls;
   };
 
@@ -40,8 +42,10 @@ class ServerMachine final : public Machine {
   Nanos overhead_time() const override { return overhead_; }
 
   bool find_work(Core& core);
-  bool turn_due() const;
-  void begin_receiving(Core& core);
+  /// kNever if a round would find nothing to do.
+  Nanos round_due();
+  void begin_round(Core& core);
+  void end_round(Core& core);
   void take_turn(Core& core);
   bool send_next(Core& core);
   void run(Core& core, const node::Step& step);
@@ -61,6 +65,9 @@ class ServerMachine final : public Machine {
   std::vector<node::Job*> submitted_;  ///< in the turn in progress
   int jobs_ = 0;
   bool in_turn_ = false;
+  bool polling_ = false;
+  Nanos last_round_ = 0;
+  Nanos round_alarm_ = kNever;
   Nanos turn_cost_ = 0;
   Nanos overhead_ = 0;
   Nanos paused_at_ = 0;
