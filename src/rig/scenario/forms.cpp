@@ -60,7 +60,7 @@ void TddPattern::read(const Value& value, Tdd& field) {
   for (char& c : field.pattern) c = static_cast<char>(std::toupper(static_cast<unsigned char>(c)));
   if (field.pattern.empty() || field.pattern.size() > Tdd::kLongestPattern ||
       field.pattern.find_first_not_of("DSU") != std::string::npos) {
-    value.fail(fmt::format("expected none, or 1 to {} of the letters D, S and U, as in DDDSU; not {}",
+    value.fail(fmt::format("expected 1 to {} of the letters D, S and U, as in DDDSU; not {}",
                            Tdd::kLongestPattern, text::quote(field.pattern)));
   }
 }

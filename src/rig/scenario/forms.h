@@ -7,6 +7,7 @@
 #include <optional>
 #include <type_traits>
 
+#include "base/error.h"
 #include "rig/scenario/scenario.h"
 #include "rig/scenario/text.h"
 #include "rig/scenario/value.h"
@@ -83,7 +84,12 @@ struct Or {
   template <typename T>
   void read(const Value& value, T& field) const {
     field = T{};
-    if (value.word() != word) other.read(value, field);
+    if (value.word() == word) return;
+    try {
+      other.read(value, field);
+    } catch (const InputError& error) {
+      throw InputError(fmt::format("{} (or write {})", error.what(), word));
+    }
   }
   template <typename T>
   std::string write(const T& field) const {

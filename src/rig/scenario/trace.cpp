@@ -125,14 +125,15 @@ Trace::Trace(const fs::path& file, const protocol::Settings& settings)
 
 void Trace::open_saved(const fs::path& file) {
   file_ = owned(std::fopen(file.c_str(), "rbe"), file.string());
-  const auto wanted = header_.identity;
+  Header found;
   const int descriptor = fileno(file_.get());
-  if (!read_at(descriptor, 0, &header_, 1) || header_.identity != wanted ||
+  if (!read_at(descriptor, 0, &found, 1) || found.identity != header_.identity ||
       !read_at(descriptor, sizeof(Header), sites_.data(), sites_.size()) || fs::file_size(file) != size()) {
     throw InputError(fmt::format(
         "{}: this is not a whole trace saved for a network of this size; name the CSV file instead",
         file.string()));
   }
+  header_ = found;
 }
 
 void Trace::sort_csv(const fs::path& file, const protocol::Settings& settings) {

@@ -1,1 +1,1 @@
-ranpool_test(cell ranpool::cell ranpool::application)
+ranpool_test(cell ranpool::assembly)

@@ -9,7 +9,7 @@
 
 #include "rig/application/application.h"
 #include "rig/cell/fakes.h"
-#include "support/scratch_folder.h"
+#include "support/temp_dir.h"
 
 namespace ranpool::rig {
 namespace {
@@ -124,7 +124,7 @@ void crash_a_site_everywhere(const std::vector<std::string>& overrides, std::opt
 TEST(Crash, EveryAttemptOfASiteEndsExactlyOnce) { crash_a_site_everywhere({}, {}); }
 
 TEST(Crash, EveryTraceRowBecomesExactlyOneBlock) {
-  const test::ScratchFolder folder;
+  const TempDir folder;
   std::string csv = "slot,site,carrier,user,prbs,mcs\n";
   for (int row = 0; row < 12; ++row)
     csv += std::to_string(row / 2) + ",0,0," + std::to_string(row % 3) + ",4,5\n";

@@ -6,7 +6,7 @@
 #include "phy/link_curve.h"
 #include "rig/application/application.h"
 #include "rig/cell/fakes.h"
-#include "support/scratch_folder.h"
+#include "support/temp_dir.h"
 
 namespace ranpool::rig {
 namespace {
@@ -128,7 +128,7 @@ TEST(Traffic, TddPlansUplinkOnlyInUplinkSlots) {
 }
 
 TEST(Traffic, TraceRowsWaitButNeverMergeOrOvertake) {
-  const test::ScratchFolder folder;
+  const TempDir folder;
   const std::string csv = folder.write("t.csv", R"(slot,site,carrier,user,prbs,mcs
 2,0,1,7,200,27
 2,0,1,8,100,3

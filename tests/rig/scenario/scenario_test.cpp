@@ -136,6 +136,7 @@ TEST(Scenario, ErrorsNameThePlaceAndTheCause) {
       {"sites: 1e12", "sites", "outside 1 to 10000"},
       {"sites: 10000\ncarrier: {users: 4096}", "scenario:2", "limit"},
       {"traffic:\n\n  uplink_load: .nan", "scenario:3", "not a finite number"},
+      {"time_scale: fast", "time_scale", "or write auto"},
       {"duration_s: nan", "duration_s", "not a finite number"},
       {"duration_s: 0,5", "duration_s", "decimal point"},
       {"traffic: {snr_db: [9, 3]}", "snr_db", "lowest comes first"},

@@ -6,7 +6,7 @@
 #include "base/error.h"
 #include "base/random.h"
 #include "rig/scenario/scenario.h"
-#include "support/scratch_folder.h"
+#include "support/temp_dir.h"
 
 namespace ranpool::rig {
 namespace {
@@ -41,7 +41,7 @@ class TraceFile : public testing::Test {
     return "accepted";
   }
 
-  test::ScratchFolder folder;
+  TempDir folder;
 };
 
 TEST_F(TraceFile, ReadsTheSameHoweverItWasSaved) {

@@ -1,0 +1,74 @@
+#include "rig/assembly/assembly.h"
+
+#include <gtest/gtest.h>
+
+#include "rig/cell/fakes.h"
+
+namespace ranpool::rig {
+namespace {
+
+/// Runs one node with nobody to talk to.
+class Alone final : public node::Host {
+ public:
+  Alone(const Scenario& scenario, NodeId id)
+      : memory(surviving_bytes(scenario, id)), scenario_(scenario), id_(id) {}
+
+  void live_until(Nanos end) {
+    ++life_;
+    const std::unique_ptr<node::Node> node = make_node(scenario_, id_, *this, memory.bytes());
+    while (now_ < end) now_ = std::max(node->on_time(now_), now_ + micros(1));
+  }
+
+  Life life() const override { return life_; }
+  void send(Bytes /*datagram*/) override { ++sent; }
+  void submit(node::Job& /*job*/) override {}
+  Nanos overhead_time() const override { return 0; }
+  bool prefault() const override { return false; }
+  history::Recorder& history() override { return recorded; }
+  node::Counters& counters() override { return counters_; }
+
+  SurvivingMemory memory;
+  FakeRecorder recorded;
+  int sent = 0;
+
+ private:
+  const Scenario& scenario_;
+  NodeId id_;
+  Life life_ = 0;
+  Nanos now_ = -millis(5);
+  node::Counters counters_;
+};
+
+constexpr const char* kNetwork = "{sites: 4, duration_s: 0.02, pool: {servers: 3, uppers: 2}}";
+
+TEST(Assembly, ASiteWithNoPoolMissesEveryAttemptAndKeepsItsBlocksAcrossLives) {
+  const Scenario scenario = parse_scenario(kNetwork);
+  Alone site(scenario, NodeId::site(3));
+  site.live_until(millis(10));
+  site.live_until(millis(40));
+  std::uint64_t blocks = 0;
+  for (const history::Attempt& attempt : site.recorded.attempts) {
+    ASSERT_EQ(attempt.end, history::End::kMissed);
+    ASSERT_EQ(scenario.settings.site_of_user(attempt.user), 3);
+    blocks += attempt.first_offer ? 1 : 0;
+  }
+  EXPECT_GT(blocks, 20);
+  EXPECT_EQ(site_progress(site.memory.bytes()).blocks_created, blocks);
+  EXPECT_EQ(site_progress(site.memory.bytes()).blocks_acked, 0);
+  EXPECT_GT(site.sent, 0);
+}
+
+TEST(Assembly, AnUpperNodeSubmitsOnlyForItsOwnSitesAndTheTrafficsSlots) {
+  const Scenario scenario = parse_scenario(kNetwork);
+  Alone upper(scenario, NodeId::upper(1));
+  upper.live_until(millis(40));
+  ASSERT_FALSE(upper.recorded.submits.empty());
+  for (const history::Submit& submit : upper.recorded.submits) {
+    ASSERT_EQ(scenario.settings.site_of_user(submit.user) % 2, 1);
+    ASSERT_TRUE(submit.slot >= 0 && submit.slot < 40);
+  }
+  EXPECT_EQ(blocks_delivered(upper.memory.bytes()), 0);
+}
+
+}  // namespace
+}  // namespace ranpool::rig
