@@ -43,21 +43,21 @@ void DownlinkCheck::finish_submission() {
 
 std::vector<Slot> DownlinkCheck::finish() {
   if (!submission_.empty()) finish_submission();
-  Tally sums;
-  sums[Tally::kDownlinkSlots] = 1;
+  Sums sums;
+  sums[Sums::kDownlinkSlots] = 1;
   for (const Aired& aired : aired_) {
     if (!aired.submitted) {
       report(aired.slot, "aired, but nothing was submitted for it");
       continue;
     }
     if (!aired.right) report(aired.slot, "aired with other bits than were submitted");
-    sums[Tally::kDownlinkBytes] = aired.bytes;
+    sums[Sums::kDownlinkBytes] = aired.bytes;
     run_.count(findings_, carrier_, aired.slot, sums);
   }
   std::ranges::sort(blank_);
   blank_.erase(std::unique(blank_.begin(), blank_.end()), blank_.end());
-  sums[Tally::kDownlinkBytes] = 0;
-  sums[Tally::kDownlinkBlank] = 1;
+  sums[Sums::kDownlinkBytes] = 0;
+  sums[Sums::kDownlinkBlank] = 1;
   for (const Slot slot : blank_) run_.count(findings_, carrier_, slot, sums);
   return std::move(blank_);
 }

@@ -65,7 +65,7 @@ inline constexpr std::array<std::string_view, 8> kCauseNames = {
     "rig", "site_down", "clock", "link", "server_down", "server_stall", "no_grant", "pool"};
 
 /// Sums over some carrier-slots.
-class Tally {
+class Sums {
  public:
   enum Field : std::uint8_t {
     kAcked,  // these four are in the order of history::End
@@ -97,7 +97,7 @@ class Tally {
   std::uint64_t& operator[](Field field) { return sums_[field]; }
   std::uint64_t operator[](Field field) const { return sums_[field]; }
   std::uint64_t attempts() const { return sums_[kAcked] + sums_[kFailed] + sums_[kRefused] + sums_[kMissed]; }
-  void merge(const Tally& other) {
+  void merge(const Sums& other) {
     for (std::size_t i = 0; i < sums_.size(); ++i) sums_[i] += other.sums_[i];
   }
 
@@ -137,10 +137,10 @@ struct Findings {
   std::uint64_t blocks_delivered = 0;
   std::uint64_t delivered_bytes = 0;  ///< of blocks that were sent within the scenario's duration
 
-  std::vector<Tally> timeline;  ///< by RunContext::bin_of; the last is the drain
-  std::vector<Tally> surges;
-  std::vector<Tally> bystanders;  ///< by surge
-  Tally before_surges;
+  std::vector<Sums> timeline;  ///< by RunContext::bin_of; the last is the drain
+  std::vector<Sums> surges;
+  std::vector<Sums> bystanders;  ///< by surge
+  Sums before_surges;
   std::array<std::uint64_t, kCauseNames.size()> missed_slots{};
   std::vector<FailoverFindings> failovers;
 

@@ -63,7 +63,7 @@ Nanos RunContext::death_of(NodeId server, Nanos time) const {
   return death;
 }
 
-void RunContext::count(Findings& findings, CarrierId carrier, Slot slot, const Tally& sums) const {
+void RunContext::count(Findings& findings, CarrierId carrier, Slot slot, const Sums& sums) const {
   const Nanos time = std::max<Nanos>(slot_start(slot), 0);
   findings.timeline[time < scenario.duration ? time / bin_width : bins()].merge(sums);
   if (surges.empty()) return;

@@ -34,7 +34,7 @@ class RunContext {
   /// When the life that the server had at `time` was killed; kNever if it was not.
   Nanos death_of(NodeId server, Nanos time) const;
   /// Adds a carrier's sums for one slot to every period that the slot belongs to.
-  void count(Findings& findings, CarrierId carrier, Slot slot, const Tally& sums) const;
+  void count(Findings& findings, CarrierId carrier, Slot slot, const Sums& sums) const;
   /// `server` is the one whose grant a missed attempt followed.
   Cause cause_of_miss(CarrierId carrier, Slot slot, NodeId server) const;
 

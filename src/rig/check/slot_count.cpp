@@ -14,37 +14,37 @@ void SlotCount::on(const history::StoredAttempt& attempt, NodeId /*node*/) {
                        attempt.mcs, attempt.transmission, attempt.first_offer, attempt.first_try});
 }
 
-void SlotCount::add(Tally& sums, const Outcome& outcome) const {
-  ++sums[static_cast<Tally::Field>(outcome.end)];
-  sums[Tally::kPrbs] += outcome.prbs;
-  if (outcome.first_offer) sums[Tally::kFirstOfferPrbs] += outcome.prbs;
-  if (outcome.first_try) sums[Tally::kFirstTryPrbs] += outcome.prbs;
+void SlotCount::add(Sums& sums, const Outcome& outcome) const {
+  ++sums[static_cast<Sums::Field>(outcome.end)];
+  sums[Sums::kPrbs] += outcome.prbs;
+  if (outcome.first_offer) sums[Sums::kFirstOfferPrbs] += outcome.prbs;
+  if (outcome.first_try) sums[Sums::kFirstTryPrbs] += outcome.prbs;
   if (outcome.end == End::kRefused) {
-    sums[Tally::kRefusedPrbs] += outcome.prbs;
+    sums[Sums::kRefusedPrbs] += outcome.prbs;
     return;
   }
   const phy::BlockShape& shape = phy::shape(outcome.prbs, outcome.mcs);
-  sums[Tally::kCodeBlocks] += shape.code_blocks;
-  sums[Tally::kAdmittedBytes] += shape.bytes;
+  sums[Sums::kCodeBlocks] += shape.code_blocks;
+  sums[Sums::kAdmittedBytes] += shape.bytes;
   if (outcome.end == End::kMissed) {
-    sums[Tally::kMissedPrbs] += outcome.prbs;
+    sums[Sums::kMissedPrbs] += outcome.prbs;
     return;
   }
   const bool acked = outcome.end == End::kAcked;
-  if (acked) sums[Tally::kAckedBytes] += shape.bytes;
-  sums[Tally::kUsefulNanos] += phy::expected_decode_cost(run_.phy, outcome.prbs, outcome.mcs);
+  if (acked) sums[Sums::kAckedBytes] += shape.bytes;
+  sums[Sums::kUsefulNanos] += phy::expected_decode_cost(run_.phy, outcome.prbs, outcome.mcs);
   if (outcome.first_try) {
-    ++sums[Tally::kFirstTries];
-    if (!acked) ++sums[Tally::kFirstTryFailures];
+    ++sums[Sums::kFirstTries];
+    if (!acked) ++sums[Sums::kFirstTryFailures];
   } else if (outcome.transmission == 1) {
-    ++sums[Tally::kSecondTries];
-    if (acked) ++sums[Tally::kSecondTrySuccesses];
+    ++sums[Sums::kSecondTries];
+    if (acked) ++sums[Sums::kSecondTrySuccesses];
   }
 }
 
 void SlotCount::finish_slot(std::span<const Outcome> outcomes) {
   const Slot slot = outcomes.front().slot;
-  Tally sums;
+  Sums sums;
   for (std::size_t i = 0; i < outcomes.size(); ++i) {
     add(sums, outcomes[i]);
     if (i == 0 || outcomes[i].user != outcomes[i - 1].user) continue;
@@ -55,10 +55,10 @@ void SlotCount::finish_slot(std::span<const Outcome> outcomes) {
   if (missed != outcomes.end()) {
     const Cause cause = run_.cause_of_miss(carrier_, slot, missed->server);
     ++findings_.missed_slots[static_cast<std::size_t>(cause)];
-    sums[Tally::kSlotsAdmitted] = 1;
-    sums[Tally::kSlotsRigLate] = cause == Cause::kRig ? 1 : 0;
-  } else if (sums[Tally::kRefused] < outcomes.size()) {
-    sums[Tally::kSlotsAdmitted] = sums[Tally::kSlotsOnTime] = 1;
+    sums[Sums::kSlotsAdmitted] = 1;
+    sums[Sums::kSlotsRigLate] = cause == Cause::kRig ? 1 : 0;
+  } else if (sums[Sums::kRefused] < outcomes.size()) {
+    sums[Sums::kSlotsAdmitted] = sums[Sums::kSlotsOnTime] = 1;
   }
   run_.count(findings_, carrier_, slot, sums);
 }

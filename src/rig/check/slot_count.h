@@ -27,7 +27,7 @@ class SlotCount {
     bool first_try = false;
   };
 
-  void add(Tally& sums, const Outcome& outcome) const;
+  void add(Sums& sums, const Outcome& outcome) const;
   void finish_slot(std::span<const Outcome> outcomes);
 
   const RunContext& run_;

@@ -12,8 +12,8 @@ using history::End;
 /// Devices offer their blocks nearly in order. This only keeps a damaged number from sizing a table.
 constexpr Seq kMaxSeqJump = 1 << 16;
 
-/// An ACK may rest on a copy whose server has just died, since nobody can know yet: that is the one crash that
-/// two copies are for. After this long, the copy does not count.
+/// An ACK may rest on a copy whose server has just died, since nobody can know yet: that is the one crash
+/// that two copies are for. After this long, the copy does not count.
 constexpr Nanos kTimeToNoticeADeath = millis(50);
 
 }  // namespace

@@ -26,7 +26,7 @@ Json timeline(const RunContext& run, const Findings& findings) {
   const FronthaulFacts& link = run.facts.fronthaul;
   Json series;
   for (std::size_t bin = 0; bin + 1 < findings.timeline.size(); ++bin) {
-    const Tally& sums = findings.timeline[bin];
+    const Sums& sums = findings.timeline[bin];
     const Nanos from = static_cast<Nanos>(bin) * run.bin_width;
     const Nanos to = std::min(from + run.bin_width, run.scenario.duration);
     const auto add = [&](const char* name, double value) { series[name].push_back(rounded(value)); };
@@ -34,13 +34,15 @@ Json timeline(const RunContext& run, const Findings& findings) {
       add(name, load(run.settings, prbs, to - from));
     };
     add("t_s", seconds(from));
-    add_load("planned", sums[Tally::kPrbs]);
-    add_load("admitted", sums[Tally::kPrbs] - sums[Tally::kRefusedPrbs]);
-    add_load("refused", sums[Tally::kRefusedPrbs]);
-    add("rig_late_slots", sums[Tally::kSlotsRigLate]);
-    add("missed_slots", sums[Tally::kSlotsAdmitted] - sums[Tally::kSlotsOnTime] - sums[Tally::kSlotsRigLate]);
-    add("blank_slots", sums[Tally::kDownlinkBlank]);
-    add("useful", core_share(run, sums[Tally::kUsefulNanos], to - from));
+    add_load("planned", sums[Sums::kPrbs]);
+    add_load("admitted", sums[Sums::kPrbs] - sums[Sums::kRefusedPrbs]);
+    add_load("refused", sums[Sums::kRefusedPrbs]);
+    add("rig_late_slots", sums[Sums::kSlotsRigLate]);
+    add("missed_slots", sums[Sums::kSlotsAdmitted] - sums[Sums::kSlotsOnTime] - sums[Sums::kSlotsRigLate]);
+    add("blank_slots", sums[Sums::kDownlinkBlank]);
+    add("acked_gbps", gbps(sums[Sums::kAckedBytes], to - from));
+    add("aired_gbps", gbps(sums[Sums::kDownlinkBytes], to - from));
+    add("useful", core_share(run, sums[Sums::kUsefulNanos], to - from));
     if (!run.facts.pool_busy_ns_by_interval.empty()) {
       add("busy", core_share(run, sum_over(run.facts.pool_busy_ns_by_interval, from, to), to - from));
     }
@@ -72,7 +74,7 @@ Json marks(const RunContext& run) {
 /// The share of admitted attempts that had no verdict yet, by time since the end of the slot.
 Json latency_tail(const RunContext& run, const Findings& findings) {
   std::uint64_t missed = 0;
-  for (const Tally& sums : findings.timeline) missed += sums[Tally::kMissed];
+  for (const Sums& sums : findings.timeline) missed += sums[Sums::kMissed];
   Json points = Json::array();
   for (int point = 0; point <= kLatencyPoints; ++point) {
     const std::int64_t us = run.settings.deadline * point / kLatencyPoints / micros(1);

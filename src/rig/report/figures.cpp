@@ -18,14 +18,12 @@ constexpr Nanos kShortestBaseline = millis(50);
 
 int pool_cores(const protocol::Settings& settings) { return settings.servers * settings.cores_per_server; }
 
-double on_time_share(const Tally& sums, std::uint64_t left_out) {
-  const std::uint64_t slots = sums[Tally::kSlotsAdmitted] - left_out;
-  return slots == 0 ? 1 : ratio(sums[Tally::kSlotsOnTime], slots);
+double on_time_share(const Sums& sums, std::uint64_t left_out) {
+  const std::uint64_t slots = sums[Sums::kSlotsAdmitted] - left_out;
+  return slots == 0 ? 1 : ratio(sums[Sums::kSlotsOnTime], slots);
 }
 
-double share(const Tally& sums, Tally::Field part, Tally::Field whole) {
-  return ratio(sums[part], sums[whole]);
-}
+double share(const Sums& sums, Sums::Field part, Sums::Field whole) { return ratio(sums[part], sums[whole]); }
 
 Json quantiles(const Histogram& times) {
   return {{"p50", times.quantile_us(0.5)},
@@ -34,7 +32,7 @@ Json quantiles(const Histogram& times) {
           {"max", times.max_us()}};
 }
 
-Json uplink_figures(const RunContext& run, const Findings& findings, const Tally& all, const Tally& in_time) {
+Json uplink_figures(const RunContext& run, const Findings& findings, const Sums& all, const Sums& in_time) {
   Json causes;
   for (std::size_t i = 0; i < kCauseNames.size(); ++i) causes[kCauseNames[i]] = findings.missed_slots[i];
   Json stages;
@@ -42,23 +40,23 @@ Json uplink_figures(const RunContext& run, const Findings& findings, const Tally
     stages[kStageNames[i]] = quantiles(findings.stages[i]);
     stages[kStageNames[i]]["mean"] = findings.stages[i].mean_us();
   }
-  return {{"slots_admitted", all[Tally::kSlotsAdmitted]},
-          {"slots_on_time", all[Tally::kSlotsOnTime]},
+  return {{"slots_admitted", all[Sums::kSlotsAdmitted]},
+          {"slots_on_time", all[Sums::kSlotsOnTime]},
           {"on_time_share", on_time_share(all, 0)},
-          {"slots_rig_late", all[Tally::kSlotsRigLate]},
-          {"on_time_share_pool", on_time_share(all, all[Tally::kSlotsRigLate])},
+          {"slots_rig_late", all[Sums::kSlotsRigLate]},
+          {"on_time_share_pool", on_time_share(all, all[Sums::kSlotsRigLate])},
           {"missed_slots_by_cause", causes},
           {"attempts", all.attempts()},
-          {"acked", all[Tally::kAcked]},
-          {"failed", all[Tally::kFailed]},
-          {"refused", all[Tally::kRefused]},
-          {"missed", all[Tally::kMissed]},
-          {"code_blocks", all[Tally::kCodeBlocks]},
+          {"acked", all[Sums::kAcked]},
+          {"failed", all[Sums::kFailed]},
+          {"refused", all[Sums::kRefused]},
+          {"missed", all[Sums::kMissed]},
+          {"code_blocks", all[Sums::kCodeBlocks]},
           {"delivered", findings.blocks_delivered},
-          {"offered_load", load(run.settings, in_time[Tally::kFirstOfferPrbs], run.scenario.duration)},
-          {"refused_prb_share", share(in_time, Tally::kRefusedPrbs, Tally::kPrbs)},
-          {"first_try_bler", share(in_time, Tally::kFirstTryFailures, Tally::kFirstTries)},
-          {"second_try_success", share(in_time, Tally::kSecondTrySuccesses, Tally::kSecondTries)},
+          {"offered_load", load(run.settings, in_time[Sums::kFirstOfferPrbs], run.scenario.duration)},
+          {"refused_prb_share", share(in_time, Sums::kRefusedPrbs, Sums::kPrbs)},
+          {"first_try_bler", share(in_time, Sums::kFirstTryFailures, Sums::kFirstTries)},
+          {"second_try_success", share(in_time, Sums::kSecondTrySuccesses, Sums::kSecondTries)},
           {"delivered_mbps", 1000 * gbps(findings.delivered_bytes, run.scenario.duration)},
           {"deadline_us", run.settings.deadline / micros(1)},
           {"latency_us", quantiles(findings.latency)},
@@ -98,26 +96,26 @@ Json failover_figures(const Kill& kill, const FailoverFindings& found) {
 
 Json surge_figures(const RunContext& run, const Findings& findings, std::size_t index) {
   const Event& surge = run.surges[index];
-  const Tally& sums = findings.surges[index];
-  const Tally& bystanders = findings.bystanders[index];
+  const Sums& sums = findings.surges[index];
+  const Sums& bystanders = findings.bystanders[index];
   const Nanos length = surge.end - surge.start;
   const double usual = run.first_surge >= kShortestBaseline
-                           ? load(run.settings, findings.before_surges[Tally::kFirstTryPrbs], run.first_surge)
+                           ? load(run.settings, findings.before_surges[Sums::kFirstTryPrbs], run.first_surge)
                            : run.scenario.traffic.uplink_load;
   const double link_bytes = sum_over(run.facts.fronthaul.uplink_bytes_by_interval, surge.start, surge.end);
   const double busy = sum_over(run.facts.pool_busy_ns_by_interval, surge.start, surge.end);
   return {{"at_s", seconds(surge.start)},
           {"for_s", seconds(length)},
-          {"demand_ratio", ratio(load(run.settings, sums[Tally::kFirstTryPrbs], length), usual)},
+          {"demand_ratio", ratio(load(run.settings, sums[Sums::kFirstTryPrbs], length), usual)},
           {"on_time_share", on_time_share(sums, 0)},
-          {"on_time_share_pool", on_time_share(sums, sums[Tally::kSlotsRigLate])},
-          {"admitted_gbps", gbps(sums[Tally::kAdmittedBytes], length)},
-          {"acked_gbps", gbps(sums[Tally::kAckedBytes], length)},
-          {"refused_prb_share", share(sums, Tally::kRefusedPrbs, Tally::kPrbs)},
-          {"bystander_refused_share", ratio(bystanders[Tally::kRefused], bystanders.attempts())},
-          {"downlink_blank_share", share(sums, Tally::kDownlinkBlank, Tally::kDownlinkSlots)},
+          {"on_time_share_pool", on_time_share(sums, sums[Sums::kSlotsRigLate])},
+          {"admitted_gbps", gbps(sums[Sums::kAdmittedBytes], length)},
+          {"acked_gbps", gbps(sums[Sums::kAckedBytes], length)},
+          {"refused_prb_share", share(sums, Sums::kRefusedPrbs, Sums::kPrbs)},
+          {"bystander_refused_share", ratio(bystanders[Sums::kRefused], bystanders.attempts())},
+          {"downlink_blank_share", share(sums, Sums::kDownlinkBlank, Sums::kDownlinkSlots)},
           {"link_fill", gbps(link_bytes, length) / run.settings.link_gbps},
-          {"useful_core_share", core_share(run, sums[Tally::kUsefulNanos], length)},
+          {"useful_core_share", core_share(run, sums[Sums::kUsefulNanos], length)},
           {"busy_core_share",
            run.facts.pool_busy_ns_by_interval.empty() ? Json() : Json(core_share(run, busy, length))}};
 }
@@ -178,9 +176,9 @@ double core_share(const RunContext& run, double wall_nanos, Nanos period) {
 }
 
 Report judge(const RunContext& run, const Findings& findings) {
-  Tally in_time;
+  Sums in_time;
   for (std::size_t bin = 0; bin + 1 < findings.timeline.size(); ++bin) in_time.merge(findings.timeline[bin]);
-  Tally all = in_time;
+  Sums all = in_time;
   all.merge(findings.timeline.back());
 
   Report report;
@@ -195,17 +193,17 @@ Report judge(const RunContext& run, const Findings& findings) {
     violations[name] = violation_figures(findings.of(rule));
     report.safe = report.safe && promises[name];
   }
-  report.on_time = report.complete && on_time_share(all, all[Tally::kSlotsRigLate]) >= kOnTimeShare &&
-                   share(all, Tally::kSlotsRigLate, Tally::kSlotsAdmitted) <= kMostLeftOut;
+  report.on_time = report.complete && on_time_share(all, all[Sums::kSlotsRigLate]) >= kOnTimeShare &&
+                   share(all, Sums::kSlotsRigLate, Sums::kSlotsAdmitted) <= kMostLeftOut;
   promises["on_time"] = report.on_time;
   const bool excused = excuses_lateness(run.scenario);
   report.exit_status = !report.complete ? 3 : report.safe && (report.on_time || excused) ? 0 : 1;
 
   const Json uplink = uplink_figures(run, findings, all, in_time);
-  const Json downlink = {{"slots_with_data", all[Tally::kDownlinkSlots]},
-                         {"blank", all[Tally::kDownlinkBlank]},
-                         {"blank_share", share(all, Tally::kDownlinkBlank, Tally::kDownlinkSlots)},
-                         {"aired_mbps", 1000 * gbps(in_time[Tally::kDownlinkBytes], run.scenario.duration)}};
+  const Json downlink = {{"slots_with_data", all[Sums::kDownlinkSlots]},
+                         {"blank", all[Sums::kDownlinkBlank]},
+                         {"blank_share", share(all, Sums::kDownlinkBlank, Sums::kDownlinkSlots)},
+                         {"aired_mbps", 1000 * gbps(in_time[Sums::kDownlinkBytes], run.scenario.duration)}};
   const std::vector<std::string> reasons = why_not_held(run, report, uplink, downlink);
   report.held = reasons.empty();
 

@@ -51,7 +51,7 @@ std::string rendered(const std::vector<ReportedRun>& runs) {
 TEST(Page, GivesTheVerdictAndDrawsEveryChart) {
   EXPECT_THAT(
       rendered({eventful_run("night", true)}),
-      AllOf(HasSubstr("data-charts=\"10\""), HasSubstr("1. One outcome</h3><b class=\"\">Broken"),
+      AllOf(HasSubstr("data-charts=\"11\""), HasSubstr("1. One outcome</h3><b class=\"\">Broken"),
             HasSubstr("2. Two copies</h3><b class=\"\">Kept"), HasSubstr("user 1 block 0: delivered twice"),
             HasSubstr("server-0 at 0.026 s"), Not(HasSubstr("NaN")), Not(HasSubstr("undefined"))));
 }
@@ -60,7 +60,7 @@ TEST(Page, SetsUnlikeRunsSideBySideAndKeepsNamesAsText) {
   const Report idle = Story().check();
   EXPECT_THAT(
       rendered({eventful_run("</script><img src=x>", false), {"idle", idle.json, idle.charts}}),
-      AllOf(HasSubstr("data-charts=\"13\""), HasSubstr("&lt;/script&gt;&lt;img src=x&gt;"),
+      AllOf(HasSubstr("data-charts=\"15\""), HasSubstr("&lt;/script&gt;&lt;img src=x&gt;"),
             Not(HasSubstr("<img")), HasSubstr("This run had no such failover."), Not(HasSubstr("NaN"))));
 }
 

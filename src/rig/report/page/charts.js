@@ -188,6 +188,12 @@ const PANELS = {
       chart: (run) => overTime(run, [["uplink_gbps", "Carried", COLOUR.blue]], "Gbit/s",
         { limit: limitIfNear("Capacity", run.charts.link_gbps, Math.max(...run.charts.timeline.uplink_gbps ?? [])) }),
     },
+    {
+      title: "Payload",
+      note: ({ report }) => `${whole(report.payload_mbps_per_core)} Mbit/s for each pool core, both directions together.`,
+      chart: (run) => overTime(run, [["acked_gbps", "Uplink acknowledged", COLOUR.blue],
+        ["aired_gbps", "Downlink aired", COLOUR.green]], "Gbit/s"),
+    },
   ],
 };
 
@@ -199,7 +205,8 @@ const failoverPanel = (index) => ({
     const never = kill.never_queued_blocks > 0 ? ` (${whole(kill.never_queued_blocks)} never)` : "";
     return `${kill.node} at ${kill.at_s.toFixed(3)} s. ${whole(kill.on_time_blocks)} of ${whole(kill.in_flight_blocks)} ` +
       `code blocks on time, reassigned in ${whole(kill.reassign_us)} µs${never}, ${whole(kill.soft_buffers_kept)} of ` +
-      `${whole(kill.soft_buffers)} soft buffers kept, ${kill.blank_slots_per_carrier.toFixed(2)} blank slots a carrier.`;
+      `${whole(kill.soft_buffers)} soft buffers kept, ${kill.blank_slots_per_carrier.toFixed(2)} blank slots a carrier. ` +
+      "A block needs no survivor if its verdict was already on the fibre.";
   },
   chart: ({ report, charts }) => {
     const kill = charts.failovers[index];
