@@ -43,10 +43,12 @@ install_packages() {
   "${apt[@]}" install -y --no-install-recommends "${missing[@]}" >&2 || die "could not install packages; $advice"
 }
 
-# install_listed FILE...: the same for files that name one package a line.
+# install_listed FILE...: the same for files that name one package a line. A second word is the only
+# architecture that has the package.
 install_listed() {
   local packages
-  mapfile -t packages < <(grep -hEv '^\s*(#|$)' "$@")
+  mapfile -t packages < <(awk -v here="$(dpkg --print-architecture 2>/dev/null)" \
+    'NF && $1 !~ /^#/ && (NF == 1 || $2 == here) { print $1 }' "$@")
   install_packages "${packages[@]}"
 }
 

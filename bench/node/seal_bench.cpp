@@ -19,9 +19,9 @@ void measure(benchmark::State& state, Mac mac) {
   state.SetBytesProcessed(state.iterations() * state.range(0));
 }
 
-void gmac(benchmark::State& state) {
-  Gmac mac(random_key());
-  measure(state, [&](Bytes data) { return mac.tag(data.first<12>(), data); });
+void gmac(benchmark::State& state, decltype(&make_gmac) make) {
+  const std::unique_ptr<Gmac> mac = make(random_key());
+  measure(state, [&](Bytes data) { return mac->tag(data.first<12>(), data); });
 }
 
 void gmac_evp(benchmark::State& state) {
@@ -57,7 +57,8 @@ void poly1305(benchmark::State& state) {
 
 void sizes(benchmark::internal::Benchmark* bench) { bench->Arg(100)->Arg(500)->Arg(1500)->Arg(9000); }
 
-BENCHMARK(gmac)->Apply(sizes);
+BENCHMARK_CAPTURE(gmac, fastest, make_gmac)->Apply(sizes);
+BENCHMARK_CAPTURE(gmac, openssl, make_openssl_gmac)->Apply(sizes);
 BENCHMARK(gmac_evp)->Apply(sizes);
 BENCHMARK(poly1305)->Apply(sizes);
 

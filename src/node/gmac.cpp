@@ -1,30 +1,91 @@
 #include "node/gmac.h"
 
+#include <openssl/evp.h>
+#include <openssl/modes.h>
+
 #include <stdexcept>
+
+#ifdef RANPOOL_IPSEC_MB
+#define NO_COMPAT_IMB_API_053
+#include <intel-ipsec-mb.h>
+#endif
 
 namespace ranpool::node {
 namespace {
 
-void encrypt_block(const unsigned char* in, unsigned char* out, const void* aes) {
-  EVP_Cipher(static_cast<EVP_CIPHER_CTX*>(const_cast<void*>(aes)), out, in, sizeof(Gmac::Tag));
+// OpenSSL's GCM layer is used directly, because the EVP interface looks parameters up by name on every call,
+// which costs more than checking a small datagram.
+class OpenSslGmac final : public Gmac {
+ public:
+  explicit OpenSslGmac(const Key& key) {
+    if (aes_ && EVP_EncryptInit_ex(aes_.get(), EVP_aes_128_ecb(), nullptr, key.data(), nullptr) == 1) {
+      gcm_.reset(CRYPTO_gcm128_new(aes_.get(), encrypt_block));
+    }
+    if (!gcm_) throw std::runtime_error("OpenSSL could not set up AES-128-GMAC");
+  }
+
+  Tag tag(Nonce nonce, Bytes data) override {
+    Tag tag;
+    CRYPTO_gcm128_setiv(gcm_.get(), nonce.data(), nonce.size());
+    CRYPTO_gcm128_aad(gcm_.get(), data.data(), data.size());
+    CRYPTO_gcm128_tag(gcm_.get(), tag.data(), tag.size());
+    return tag;
+  }
+
+ private:
+  static void encrypt_block(const unsigned char* in, unsigned char* out, const void* aes) {
+    EVP_Cipher(static_cast<EVP_CIPHER_CTX*>(const_cast<void*>(aes)), out, in, sizeof(Tag));
+  }
+
+  std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> aes_{EVP_CIPHER_CTX_new(),
+                                                                       EVP_CIPHER_CTX_free};
+  std::unique_ptr<GCM128_CONTEXT, decltype(&CRYPTO_gcm128_release)> gcm_{nullptr, CRYPTO_gcm128_release};
+};
+
+#ifdef RANPOOL_IPSEC_MB
+// Only its table of functions for this CPU is used, so threads can share it. Null on a CPU without AES-NI.
+const IMB_MGR* multi_buffer_library() {
+  static const IMB_MGR* const library = [] {
+    IMB_MGR* manager = alloc_mb_mgr(0);
+    IMB_ARCH level = IMB_ARCH_NONE;
+    if (manager != nullptr) init_mb_mgr_auto(manager, &level);
+    if (level >= IMB_ARCH_SSE) return manager;
+    free_mb_mgr(manager);
+    return static_cast<IMB_MGR*>(nullptr);
+  }();
+  return library;
 }
+
+class MultiBufferGmac final : public Gmac {
+ public:
+  MultiBufferGmac(const IMB_MGR& library, const Key& key) : encrypt_(library.gcm128_enc) {
+    library.gcm128_pre(key.data(), &key_);
+  }
+
+  Tag tag(Nonce nonce, Bytes data) override {
+    Tag tag;
+    gcm_context_data context;
+    encrypt_(&key_, &context, nullptr, nullptr, 0, nonce.data(), data.data(), data.size(), tag.data(),
+             tag.size());
+    return tag;
+  }
+
+ private:
+  aes_gcm_enc_dec_t encrypt_;
+  alignas(64) gcm_key_data key_{};
+};
+#endif
 
 }  // namespace
 
-Gmac::Gmac(const Key& key)
-    : aes_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free), gcm_(nullptr, CRYPTO_gcm128_release) {
-  if (aes_ && EVP_EncryptInit_ex(aes_.get(), EVP_aes_128_ecb(), nullptr, key.data(), nullptr) == 1) {
-    gcm_.reset(CRYPTO_gcm128_new(aes_.get(), encrypt_block));
-  }
-  if (!gcm_) throw std::runtime_error("OpenSSL could not set up AES-128-GMAC");
-}
+std::unique_ptr<Gmac> make_openssl_gmac(const Key& key) { return std::make_unique<OpenSslGmac>(key); }
 
-Gmac::Tag Gmac::tag(Nonce nonce, Bytes data) {
-  Tag tag;
-  CRYPTO_gcm128_setiv(gcm_.get(), nonce.data(), nonce.size());
-  CRYPTO_gcm128_aad(gcm_.get(), data.data(), data.size());
-  CRYPTO_gcm128_tag(gcm_.get(), tag.data(), tag.size());
-  return tag;
+std::unique_ptr<Gmac> make_gmac(const Key& key) {
+#ifdef RANPOOL_IPSEC_MB
+  if (const IMB_MGR* library = multi_buffer_library())
+    return std::make_unique<MultiBufferGmac>(*library, key);
+#endif
+  return make_openssl_gmac(key);
 }
 
 }  // namespace ranpool::node

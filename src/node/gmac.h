@@ -1,8 +1,5 @@
 #pragma once
 
-#include <openssl/evp.h>
-#include <openssl/modes.h>
-
 #include <memory>
 
 #include "base/bytes.h"
@@ -10,19 +7,19 @@
 
 namespace ranpool::node {
 
-/// AES-128-GMAC (NIST SP 800-38D) under one key. It uses OpenSSL's GCM layer directly, because the EVP
-/// interface looks parameters up by name on every call, which costs more than checking a small datagram.
+/// AES-128-GMAC (NIST SP 800-38D) under one key. One thread at a time uses one.
 class Gmac {
  public:
   using Nonce = std::span<const std::uint8_t, 12>;
   using Tag = std::array<std::uint8_t, 16>;
 
-  explicit Gmac(const Key& key);
-  Tag tag(Nonce nonce, Bytes data);
-
- private:
-  std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> aes_;
-  std::unique_ptr<GCM128_CONTEXT, decltype(&CRYPTO_gcm128_release)> gcm_;
+  virtual ~Gmac() = default;
+  virtual Tag tag(Nonce nonce, Bytes data) = 0;
 };
+
+/// By Intel's Multi-Buffer Crypto library where the build and the CPU have it, since that multiplies 512 bits
+/// at a time and OpenSSL 3.0 does 128. Tags are the same either way.
+std::unique_ptr<Gmac> make_gmac(const Key& key);
+std::unique_ptr<Gmac> make_openssl_gmac(const Key& key);
 
 }  // namespace ranpool::node

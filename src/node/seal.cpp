@@ -22,9 +22,9 @@ std::optional<Envelope> envelope_of_sealed(Bytes datagram) {
 
 Sealer::Sealer(const Keyring& keys, const Key& first_nonce) {
   WireReader(first_nonce).get(nonce_high_, nonce_low_);
-  if (keys.pool) pool_ = std::make_unique<Gmac>(*keys.pool);
+  if (keys.pool) pool_ = make_gmac(*keys.pool);
   if (!keys.sites.empty()) sites_.resize(keys.sites.rbegin()->first + 1);
-  for (const auto& [site, key] : keys.sites) sites_[site] = std::make_unique<Gmac>(key);
+  for (const auto& [site, key] : keys.sites) sites_[site] = make_gmac(key);
 }
 
 Sealer::Sealer(Sealer&&) noexcept = default;

@@ -42,7 +42,9 @@ TEST(Gmac, IsAesGcmWithNothingToEncrypt) {
     std::ranges::generate(key, byte);
     std::ranges::generate(nonce, byte);
     std::ranges::generate(data, byte);
-    ASSERT_EQ(Gmac(key).tag(nonce, data), reference_tag(key, nonce, data)) << size;
+    for (const auto make : {make_gmac, make_openssl_gmac}) {
+      ASSERT_EQ(make(key)->tag(nonce, data), reference_tag(key, nonce, data)) << size;
+    }
   }
 }
 
