@@ -42,6 +42,8 @@ class NodeId {
   constexpr std::uint16_t raw() const { return raw_; }
   constexpr explicit operator bool() const { return raw_ != kNobody; }
   std::string name() const;
+  /// `server`, `site`, `upper` or `switch`.
+  std::string kind_name() const { return name().substr(0, name().find('-')); }
 
   constexpr auto operator<=>(const NodeId&) const = default;
 

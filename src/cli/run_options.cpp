@@ -9,8 +9,8 @@
 namespace ranpool::cli {
 namespace {
 
-constexpr std::array kRunFiles = {"report.json",   "report.html",  "run.json",  "history",
-                                  "scenario.yaml", "network.yaml", "node-keys", "node-state"};
+constexpr std::array kRunFiles = {"report.json",   "report.html",  "run.json",  "history",   "scenario.yaml",
+                                  "scenario.rows", "network.yaml", "node-keys", "node-state"};
 
 }  // namespace
 

@@ -19,9 +19,8 @@ live::Descriptor memory_file(const char* name) {
 }
 
 std::vector<std::string> arguments_of(NodeId node, const std::filesystem::path& folder, bool polls) {
-  const std::string name = node.name();
-  std::vector<std::string> arguments = {std::filesystem::read_symlink("/proc/self/exe"),
-                                        name.substr(0, name.find('-')), std::filesystem::absolute(folder)};
+  std::vector<std::string> arguments = {std::filesystem::read_symlink("/proc/self/exe"), node.kind_name(),
+                                        std::filesystem::absolute(folder)};
   if (node.kind() != NodeKind::kSwitch) arguments.push_back(std::to_string(node.index()));
   arguments.emplace_back("--supervised");
   if (polls) arguments.emplace_back("--poll");

@@ -181,15 +181,14 @@ void Run::gather_facts() {
     // The switch's datagrams are the nodes' over again.
     if (node.kind() != NodeKind::kSwitch) facts_.add_counters(counters);
     for (const Counter counter : {Counter::busy_ns, Counter::datagrams_in, Counter::datagrams_out}) {
-      const std::string name = node.name();
-      facts_.counters[fmt::format("{}_{}", name.substr(0, name.find('-')),
+      facts_.counters[fmt::format("{}_{}", node.kind_name(),
                                   node::kCounterInfo[static_cast<std::size_t>(counter)].name)] +=
           counters.get(counter);
     }
   }
   NetworkStats network;
   for (std::size_t port = 0; port < fleet_.member(NodeId::the_switch()).sockets().size(); ++port) {
-    memory.tally(port).report(facts_.fronthaul, network);
+    memory.port_stats(port).report(facts_.fronthaul, network);
   }
   facts_.counters["switch_port_dropped"] = static_cast<std::int64_t>(network.port_dropped);
   facts_.counters["switch_unroutable"] = static_cast<std::int64_t>(network.unroutable);

@@ -143,7 +143,7 @@ void NodeProcess::run_switch() {
   Fabric fabric(scenario_, book_, *setup.history, *setup.counters);
   std::vector<Switch::Port> ports;
   for (const live::Socket& socket : sockets_) {
-    ports.push_back({&socket, ports.size() < book_.switch_uplink.size(), memory_.tally(ports.size())});
+    ports.push_back({&socket, ports.size() < book_.switch_uplink.size(), memory_.port_stats(ports.size())});
   }
   make_and_run([&] { return std::make_unique<Switch>(fabric, ports, cpus_, setup.life); });
 }

@@ -50,7 +50,7 @@ RunMemory::RunMemory(const Scenario& scenario, const live::Descriptor& file) {
                     next(history::Ring::bytes_for(ring_capacity(scenario.settings, node.kind()))),
                     next(node.kind() == NodeKind::kSwitch ? 0 : surviving_bytes(scenario, node))};
   }
-  for (Extent& tally : tallies_) tally = next(Tally::bytes_for(scenario.duration));
+  for (Extent& stats : port_stats_) stats = next(PortStats::bytes_for(scenario.duration));
 
   struct stat status {};
   live::checked(fstat(file.number(), &status), "fstat");
@@ -71,6 +71,6 @@ RunMemory::Control& RunMemory::control(NodeId node) const {
 
 history::Ring RunMemory::ring(NodeId node) const { return history::Ring(bytes(nodes_.at(node).ring)); }
 MutableBytes RunMemory::surviving(NodeId node) const { return bytes(nodes_.at(node).surviving); }
-Tally RunMemory::tally(std::size_t port) const { return Tally(bytes(tallies_.at(port))); }
+PortStats RunMemory::port_stats(std::size_t port) const { return PortStats(bytes(port_stats_.at(port))); }
 
 }  // namespace ranpool::rig

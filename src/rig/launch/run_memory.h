@@ -6,7 +6,7 @@
 #include "history/ring.h"
 #include "live/system.h"
 #include "rig/scenario/scenario.h"
-#include "rig/switch/tally.h"
+#include "rig/switch/port_stats.h"
 
 namespace ranpool::rig {
 
@@ -35,7 +35,7 @@ class RunMemory {
   Control& control(NodeId node) const;
   history::Ring ring(NodeId node) const;
   MutableBytes surviving(NodeId node) const;
-  Tally tally(std::size_t port) const;
+  PortStats port_stats(std::size_t port) const;
 
  private:
   struct Extent {
@@ -52,7 +52,7 @@ class RunMemory {
 
   Extent epoch_;
   std::map<NodeId, Parts> nodes_;
-  std::array<Extent, kMaxSwitchPorts> tallies_;
+  std::array<Extent, kMaxSwitchPorts> port_stats_;
   std::unique_ptr<live::Mapping> mapping_;
 };
 

@@ -66,7 +66,7 @@ int Forwarder::receive() {
     buffer = store_.take();
     receiver_.set_buffer(i, store_.data(buffer));
   }
-  port_.tally.add(router_.take_stats(), now);
+  port_.stats.add(router_.take_stats(), now);
   note_delay(timebase_.at(receiver_.arrival(0)), timebase_.now());
   return packets;
 }

@@ -7,7 +7,7 @@
 
 #include "history/stream_recorder.h"
 #include "live/routes.h"
-#include "rig/switch/tally.h"
+#include "rig/switch/port_stats.h"
 
 namespace ranpool::rig {
 
@@ -48,7 +48,7 @@ class Switch {
   struct Port {
     const live::Socket* socket;
     bool uplink;
-    Tally tally;
+    PortStats stats;
   };
 
   /// `cpus` is as in live::Environment.

@@ -1,4 +1,4 @@
-#include "rig/switch/tally.h"
+#include "rig/switch/port_stats.h"
 
 #include <algorithm>
 
@@ -7,19 +7,19 @@ namespace {
 constexpr Nanos kLongestCharted = millis(3'600'000);
 }
 
-std::size_t Tally::bytes_for(Nanos duration) {
+std::size_t PortStats::bytes_for(Nanos duration) {
   return (std::min(duration, kLongestCharted) / FronthaulFacts::kInterval + 2) * sizeof(NetworkStats);
 }
 
-Tally::Tally(MutableBytes memory)
+PortStats::PortStats(MutableBytes memory)
     : intervals_(reinterpret_cast<NetworkStats*>(memory.data()), memory.size() / sizeof(NetworkStats)) {}
 
-void Tally::add(const NetworkStats& stats, Nanos time) {
+void PortStats::add(const NetworkStats& stats, Nanos time) {
   const auto interval = static_cast<std::size_t>(std::max<Nanos>(time, 0) / FronthaulFacts::kInterval);
   intervals_[std::min(interval, intervals_.size() - 1)].merge(stats);
 }
 
-void Tally::report(FronthaulFacts& facts, NetworkStats& total) const {
+void PortStats::report(FronthaulFacts& facts, NetworkStats& total) const {
   for (const NetworkStats& stats : intervals_) total.merge(stats);
   facts.uplink_bytes = total.uplink_bytes;
   facts.downlink_bytes = total.downlink_bytes;

@@ -9,10 +9,10 @@ namespace ranpool::rig {
 
 /// A view of what one thread of the switch has counted, by FronthaulFacts::kInterval. It lives in memory that
 /// outlives the switch, starts zeroed, and is read once the switch has ended.
-class Tally {
+class PortStats {
  public:
   static std::size_t bytes_for(Nanos duration);
-  explicit Tally(MutableBytes memory);
+  explicit PortStats(MutableBytes memory);
 
   void add(const NetworkStats& stats, Nanos time);
   /// Adds this thread's part.

@@ -28,8 +28,8 @@ class SwitchTest : public testing::Test {
     book.switch_downlink = {sockets[1].address()};
     history.begin_life(1);
     fabric.emplace(scenario, book, history, counters);
-    const std::vector<Switch::Port> ports = {{sockets.data(), true, Tally(tallies[0].bytes())},
-                                             {&sockets[1], false, Tally(tallies[1].bytes())}};
+    const std::vector<Switch::Port> ports = {{sockets.data(), true, PortStats(all_stats[0].bytes())},
+                                             {&sockets[1], false, PortStats(all_stats[1].bytes())}};
     running.emplace(the_switch.emplace(*fabric, ports, std::vector<int>{}, 1), timebase);
   }
 
@@ -52,7 +52,7 @@ class SwitchTest : public testing::Test {
     running.reset();
     FronthaulFacts facts;
     NetworkStats total;
-    for (const live::Mapping& tally : tallies) Tally(tally.bytes()).report(facts, total);
+    for (const live::Mapping& stats : all_stats) PortStats(stats.bytes()).report(facts, total);
     return facts;
   }
 
@@ -61,7 +61,7 @@ class SwitchTest : public testing::Test {
   test::Listener owner;
   test::Listener standby;
   std::array<live::Socket, 2> sockets{live::Socket(), live::Socket()};
-  std::array<live::Mapping, 2> tallies{live::Mapping(4096, false), live::Mapping(4096, false)};
+  std::array<live::Mapping, 2> all_stats{live::Mapping(4096, false), live::Mapping(4096, false)};
   live::AddressBook book;
   history::BufferRecorder history{NodeId::the_switch()};
   node::Counters counters;

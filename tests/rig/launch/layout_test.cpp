@@ -1,0 +1,69 @@
+#include "rig/launch/layout.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "rig/launch/cores.h"
+#include "rig/launch/deployment.h"
+#include "rig/launch/run_memory.h"
+
+namespace ranpool::rig {
+namespace {
+
+Scenario scenario_with(const std::string& keys) {
+  return parse_scenario("{pool: {servers: 3, cores_per_server: 4}, " + keys + "}");
+}
+
+TEST(Layout, HostsEveryNodeOnceAndNeverPollsOnMoreCoresThanThereAre) {
+  for (const char* sites : {"1", "6", "90", "240"}) {
+    const Scenario scenario = scenario_with(std::string("sites: ") + sites);
+    for (int cores = 1; cores <= 64; ++cores) {
+      const Layout layout = lay_out(scenario, cores, cores);
+      std::vector<NodeId> hosted;
+      for (const Layout::Process& process : layout.processes) {
+        ASSERT_FALSE(process.nodes.empty());
+        hosted.insert(hosted.end(), process.nodes.begin(), process.nodes.end());
+      }
+      std::ranges::sort(hosted);
+      EXPECT_EQ(hosted, all_nodes(scenario.settings));
+      EXPECT_EQ(layout.polls, cores >= cores_to_poll(scenario));
+      EXPECT_TRUE(!layout.polls || layout.threads() <= cores);
+    }
+  }
+}
+
+TEST(Layout, ASiteThatIsKilledHasAProcessToItself) {
+  const Layout layout = lay_out(scenario_with("sites: 6, events: [{at_s: 1, do: kill, node: site-4}]"), 2, 2);
+  EXPECT_THAT(layout.processes,
+              testing::Contains(testing::Field(&Layout::Process::nodes, std::vector{NodeId::site(4)})));
+}
+
+TEST(Layout, AutoStretchesTimeOnlyWithoutFreeCoresAndMoreForMoreWork) {
+  const Scenario small = scenario_with("sites: 6, time_scale: auto");
+  EXPECT_EQ(lay_out(small, 32, 32).time_scale, 1);
+  EXPECT_GT(lay_out(small, 32, 10).time_scale, 1);
+  EXPECT_GT(lay_out(parse_scenario("time_scale: auto"), 2, 2).time_scale,
+            5 * lay_out(small, 2, 2).time_scale);
+}
+
+TEST(CoreClaim, TwoClaimsShareNoCpu) {
+  const CoreClaim first(1);
+  const CoreClaim second(1);
+  EXPECT_THAT(first.cpus(), testing::IsSubsetOf(live::allowed_cpus()));
+  EXPECT_THAT(first.cpus(), testing::Each(testing::Not(testing::AnyOfArray(second.cpus()))));
+}
+
+TEST(Deployment, TheOfficeCrossesTheSwitchOnlyIfAnEventTouchesIt) {
+  const auto touches = [](const std::string& event) {
+    return events_touch_office(scenario_with("sites: 6, events: [{at_s: 1, do: " + event + "}]"));
+  };
+  EXPECT_FALSE(touches("impair, loss: 0.1"));
+  EXPECT_FALSE(touches("partition, nodes: [site-1]"));
+  EXPECT_FALSE(touches("partition, nodes: [server-1], from: [site-1]"));
+  EXPECT_TRUE(touches("impair, loss: 0.1, links: pool"));
+  EXPECT_TRUE(touches("partition, nodes: [server-1]"));
+}
+
+}  // namespace
+}  // namespace ranpool::rig

@@ -1,0 +1,191 @@
+// The program itself, on two cores.
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <deque>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "live/address_book.h"
+#include "rig/check/run_facts.h"
+#include "rig/launch/child.h"
+#include "rig/launch/deployment.h"
+#include "support/loopback.h"
+#include "support/scratch_folder.h"
+
+namespace ranpool::rig {
+namespace {
+
+namespace fs = std::filesystem;
+using node::Counter;
+using test::eventually;
+
+#ifdef RANPOOL_SANITIZED
+constexpr const char* kTimeScale = "time_scale=100";
+#else
+constexpr const char* kTimeScale = "time_scale=auto";
+#endif
+
+std::string contents(const fs::path& file) {
+  std::ostringstream text;
+  text << std::ifstream(file).rdbuf();
+  return text.str();
+}
+
+class RunTest : public testing::Test {
+ protected:
+  static Child::Command command(std::vector<std::string> arguments) {
+    arguments.insert(arguments.begin(), RANPOOL_PROGRAM);
+    std::vector<int> cpus = live::allowed_cpus();
+    if (cpus.size() > 2) cpus.erase(cpus.begin(), cpus.end() - 2);
+    return {arguments, {}, cpus};
+  }
+
+  static std::optional<int> status_of(Child& child) {
+    return child.reap(true).value_or(Child::End{}).exit_status;
+  }
+  static std::optional<int> status_of(const Child::Command& to_run) {
+    Child child(to_run);
+    return status_of(child);
+  }
+
+  Child::Command play(const std::string& keys, const std::string& verb = "run") const {
+    const fs::path file = folder.write(
+        "test.yaml",
+        "{sites: 2, carriers_per_site: 2, pool: {servers: 3, cores_per_server: 2}, " + keys + "}");
+    return command({verb, file, "--out", out, "--set", kTimeScale});
+  }
+
+  /// The run's nodes that exist, by their command lines.
+  std::map<std::string, pid_t> nodes() const {
+    std::map<std::string, pid_t> found;
+    std::error_code gone;
+    for (const auto& entry : fs::directory_iterator("/proc", gone)) {
+      const std::string line = contents(entry.path() / "cmdline");
+      if (line.find(out) != std::string::npos && line.find("--supervised") != std::string::npos) {
+        found[line] = std::stoi(entry.path().filename());
+      }
+    }
+    return found;
+  }
+
+  bool has_a_stopped_node() const {
+    return std::ranges::any_of(nodes(), [](const auto& node) {
+      return contents("/proc/" + std::to_string(node.second) + "/status").find("(stopped)") !=
+             std::string::npos;
+    });
+  }
+
+  nlohmann::json report() const { return nlohmann::json::parse(contents(out + "/report.json")); }
+
+  void expect_safe() const {
+    for (const char* promise : {"one_outcome", "two_copies", "in_order", "downlink"}) {
+      EXPECT_EQ(report()["promises"][promise], true) << promise;
+    }
+    EXPECT_GT(report()["uplink"]["acked"], 100);
+  }
+
+  void TearDown() override { EXPECT_THAT(nodes(), testing::IsEmpty()); }
+
+  test::ScratchFolder folder;
+  std::string out = folder.path() / "out";
+};
+
+TEST_F(RunTest, KeepsThePromisesAndDoesNotOverwriteItsResults) {
+  Child::Command run = play("duration_s: 0.1");
+  ASSERT_EQ(status_of(run), 0);
+  expect_safe();
+  const RunFacts facts = read_run_facts(out);
+  EXPECT_TRUE(facts.drained);
+  EXPECT_GT(facts.time_scale, 1);
+  EXPECT_EQ(facts.counter(Counter::delivered), facts.counter(Counter::acked));
+  EXPECT_EQ(facts.counter(Counter::rejected_datagrams), 0);
+
+  const std::string before = contents(out + "/report.json");
+  EXPECT_EQ(status_of(run), 2);
+  EXPECT_EQ(contents(out + "/report.json"), before);
+  folder.write("out/notes.txt", "mine");
+  run.arguments.insert(run.arguments.end(), {"--force", "--no-bundles", "--set", "seed=2"});
+  EXPECT_EQ(status_of(run), 0);
+  EXPECT_NE(contents(out + "/report.json"), before);
+  EXPECT_EQ(contents(out + "/notes.txt"), "mine");
+}
+
+class FaultTest : public RunTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(FaultTest, CostsNoRightAnswerAndThePoolDrains) {
+  const std::string event = std::string("{at_s: 0.04, for_s: 0.03, do: ") + GetParam() + "}";
+  EXPECT_THAT(status_of(play("duration_s: 0.12, events: [" + event + "]")), testing::AnyOf(0, 1));
+  expect_safe();
+  const RunFacts facts = read_run_facts(out);
+  EXPECT_TRUE(facts.drained);
+  ASSERT_EQ(facts.faults.size(), 1U);
+  EXPECT_GE(facts.faults[0].start, millis(40));
+  EXPECT_GE(facts.faults[0].end, millis(70));
+  EXPECT_LT(facts.faults[0].end, kNever);
+}
+
+INSTANTIATE_TEST_SUITE_P(Events, FaultTest,
+                         testing::Values("kill, node: busiest", "kill, node: site-1", "kill, node: upper-0",
+                                         "kill, node: switch", "pause, node: server-0",
+                                         "clock, node: server-1, offset_us: 700"));
+
+TEST_F(RunTest, DamagedAndMisroutedDatagramsAreCountedAndDropped) {
+  EXPECT_EQ(status_of(play("duration_s: 0.1, events: [{at_s: 0.01, do: impair, links: all, loss: 0.01, "
+                           "corrupt: 0.02, misroute: 0.02, duplicate: 0.02, jitter_us: 100}]")),
+            0);
+  expect_safe();
+  EXPECT_GT(read_run_facts(out).counter(Counter::rejected_datagrams), 10);
+}
+
+class SignalTest : public RunTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SignalTest, LeavesNoProcessBehindNotEvenAStoppedOne) {
+  Child run(play("duration_s: 100, events: [{at_s: 0.001, do: pause, node: server-0}]"));
+  ASSERT_TRUE(eventually([this] { return has_a_stopped_node(); }));
+  run.signal(GetParam());
+  EXPECT_EQ(status_of(run), GetParam() == SIGKILL ? std::nullopt : std::optional(3));
+  EXPECT_TRUE(eventually([this] { return nodes().empty(); }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Signals, SignalTest, testing::Values(SIGINT, SIGKILL));
+
+TEST_F(RunTest, ANodeThatDiesUnaskedEndsTheRun) {
+  Child run(play("duration_s: 100"));
+  ASSERT_TRUE(eventually([this] { return !nodes().empty(); }));
+  kill(nodes().begin()->second, SIGKILL);
+  EXPECT_EQ(status_of(run), 3);
+}
+
+TEST_F(RunTest, NodesStartedByHandFormAPool) {
+  Child::Command configure = play("duration_s: 0.1", "configure");
+  configure.arguments.insert(configure.arguments.end(), {"--start-in", "3"});
+  ASSERT_EQ(status_of(configure), 0);
+  EXPECT_EQ(status_of(command({"server", out, "3"})), 2);
+
+  // Ports that are free now, in place of the fixed ones.
+  const fs::path book_file = fs::path(out) / kAddressBookFile;
+  live::AddressBook book = live::read_address_book(book_file);
+  {
+    std::deque<live::Socket> taken;
+    for (auto& [id, address] : book.nodes) address = taken.emplace_back().address();
+    book.switch_uplink = {taken.emplace_back().address()};
+    book.switch_downlink = {taken.emplace_back().address()};
+  }
+  live::write_address_book(book_file, book);
+
+  std::deque<Child> children;
+  children.emplace_back(command({"switch", out}));
+  for (const auto& [id, address] : book.nodes) {
+    children.emplace_back(command({id.kind_name(), out, std::to_string(id.index())}));
+  }
+  live::sleep_for(live::Timebase(book.epoch, book.time_scale).wall_until(millis(150), kNever));
+  for (const Child& child : children) child.signal(SIGTERM);
+  for (Child& child : children) EXPECT_EQ(status_of(child), 0);
+  EXPECT_THAT(status_of(command({"check", out})), testing::AnyOf(0, 1));
+  expect_safe();
+}
+
+}  // namespace
+}  // namespace ranpool::rig
