@@ -7,7 +7,7 @@
 #include "live/lateness.h"
 #include "live/sender.h"
 #include "support/loopback.h"
-#include "support/scratch_folder.h"
+#include "support/temp_dir.h"
 
 namespace ranpool::live {
 namespace {
@@ -91,7 +91,7 @@ TEST(Routes, OnlyTheFronthaulCrossesTheSwitch) {
 }
 
 TEST(AddressBook, ReadsBackAndNamesTheLineOfAMistake) {
-  const test::ScratchFolder folder;
+  const TempDir folder;
   const auto file = folder.path() / "network.yaml";
   AddressBook book = small_book();
   book.epoch = wall_now();
