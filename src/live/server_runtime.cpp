@@ -11,7 +11,7 @@ namespace {
 
 constexpr auto kRelaxed = std::memory_order_relaxed;
 
-static Nanos knob(const char* name, Nanos us) { return micros(getenv(name) ? atoi(getenv(name)) : us); }
+Nanos knob(const char* name, Nanos us) { return micros(getenv(name) ? atoi(getenv(name)) : us); }
 // A round costs a system call for each destination whatever it carries, so rounds are spaced: this far when
 // only packets and finished jobs wait, and at least that far when the node's timer asks for one.
 const Nanos kRoundInterval = knob("RI", 30);

@@ -12,7 +12,7 @@
 #include "rig/launch/child.h"
 #include "rig/launch/deployment.h"
 #include "support/loopback.h"
-#include "support/scratch_folder.h"
+#include "support/temp_dir.h"
 
 namespace ranpool::rig {
 namespace {
@@ -88,7 +88,7 @@ class RunTest : public testing::Test {
 
   void TearDown() override { EXPECT_THAT(nodes(), testing::IsEmpty()); }
 
-  test::ScratchFolder folder;
+  TempDir folder;
   std::string out = folder.path() / "out";
 };
 
