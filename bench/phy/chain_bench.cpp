@@ -24,8 +24,7 @@ struct Recorded {
   std::vector<std::vector<std::uint8_t>> samples;
   double snr_db = 0;
   bool passed = false;
-
-  const phy::Allocation& allocation() const { return receptions[0].allocation; }
+  phy::Allocation allocation;
 };
 
 const std::vector<Recorded>& recorded(Sizes sizes) {
@@ -47,6 +46,7 @@ const std::vector<Recorded>& recorded(Sizes sizes) {
       block.passed = link.delivers();
       link.decoding().resume = true;
     }
+    block.allocation = block.receptions[0].allocation;
   }
   return blocks;
 }
@@ -60,7 +60,7 @@ void time_mix(benchmark::State& state, Sizes sizes, Work work) {
   for ([[maybe_unused]] auto pass : state) {
     for (const Recorded& block : blocks) {
       const int times = work(block);
-      prbs += times * block.allocation().prbs;
+      prbs += times * block.allocation.prbs;
       handled += times;
     }
   }
@@ -77,7 +77,7 @@ void uplink(benchmark::State& state, Sizes sizes) {
   phy::Phy& phy = link.phy();
   time_mix(state, sizes, [&](const Recorded& block) {
     phy::Decoding decoding = link.decoding();
-    const int code_blocks = phy::shape(block.allocation().prbs, block.allocation().mcs).code_blocks;
+    const int code_blocks = phy::shape(block.allocation.prbs, block.allocation.mcs).code_blocks;
     bool passed = false;
     for (const phy::Reception& reception : block.receptions) {
       decoding.receptions[decoding.reception_count++] = reception;
@@ -100,8 +100,8 @@ void demodulate(benchmark::State& state, Sizes sizes) {
   std::vector<std::int8_t> planes(8 * (nr::kMaxDataElements + nr::kPadding));
   std::vector<std::uint8_t> memory(nr::Equaliser::bytes(phy::kMaxPrbs));
   time_mix(state, sizes, [&](const Recorded& block) {
-    const nr::TransportFormat& format = phy::format(block.allocation());
-    const phy::CompressedGrid grid{phy::placement(block.allocation()), format.qm, block.receptions[0].width,
+    const nr::TransportFormat& format = phy::format(block.allocation);
+    const phy::CompressedGrid grid{phy::placement(block.allocation), format.qm, block.receptions[0].width,
                                    block.receptions[0].data};
     const nr::Equaliser& equaliser = demodulator.estimate(grid, memory.data());
     for (int code_block = 0; code_block < format.code_blocks; ++code_block) {
@@ -118,7 +118,7 @@ void downlink(benchmark::State& state, Sizes sizes) {
   const auto phy = phy::make_phy({});
   std::vector<std::uint8_t> out(phy::downlink_bytes(phy::kMaxPrbs, 8));
   time_mix(state, sizes, [&](const Recorded& block) {
-    phy->encode(block.allocation(), block.block, out);
+    phy->encode(block.allocation, block.block, out);
     return 1;
   });
 }
@@ -134,7 +134,7 @@ void air(benchmark::State& state, Sizes sizes) {
   std::vector<std::uint8_t> out(phy::kMaxPrbs * kSymbolsPerSlot * phy::bfp_prb_bytes(16));
   time_mix(state, sizes, [&](const Recorded& block) {
     devices.next = {block.block, block.snr_db};
-    const ru::UplinkSection section{block.allocation(), block.receptions[0].width,
+    const ru::UplinkSection section{block.allocation, block.receptions[0].width,
                                     std::span(out).first(block.samples[0].size() - phy::kReadPadding)};
     radio->receive({&section, 1});
     return 1;

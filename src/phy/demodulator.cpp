@@ -15,7 +15,8 @@ void expand(const CompressedGrid& grid, int first, int prbs, int gain_shift, nr:
 }
 
 /// The samples were written by another core, or long ago, so waiting for them costs more than the arithmetic.
-void prefetch(const CompressedGrid& grid, int first, int prbs) {
+/// GCC deletes calls of a function that only prefetches, unless it is inlined first.
+[[gnu::always_inline]] inline void prefetch(const CompressedGrid& grid, int first, int prbs) {
   constexpr std::size_t kLine = 64;
   constexpr std::size_t kMostBytes = 4096;
   const std::size_t prb_bytes = compression::bfp_prb_bytes(grid.width);
