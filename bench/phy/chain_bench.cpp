@@ -71,8 +71,9 @@ void time_mix(benchmark::State& state, Sizes sizes, Work work) {
 }
 
 /// Compressed samples to checked bytes, retransmissions included.
+template <bool StopAtFirstFailure>
 void uplink(benchmark::State& state, Sizes sizes) {
-  PhyLink link;
+  PhyLink link({.phy = {.stop_at_first_failure = StopAtFirstFailure}});
   link.start(phy::kMaxPrbs, phy::kMaxMcs);  // for its buffers
   phy::Phy& phy = link.phy();
   time_mix(state, sizes, [&](const Recorded& block) {
@@ -94,15 +95,36 @@ void uplink(benchmark::State& state, Sizes sizes) {
   });
 }
 
+/// The first transmission as if it had come half a microsecond late, which makes the channel far from flat.
+std::vector<std::uint8_t> delayed(const Recorded& block) {
+  const int prbs = block.allocation.prbs;
+  const int width = block.receptions[0].width;
+  std::vector<std::uint8_t> bytes = block.samples[0];
+  std::vector<nr::Iq> samples(nr::grid_elements(prbs) + nr::kPadding);
+  compression::expand_bfp(bytes.data(), width, prbs * kSymbolsPerSlot, 0, samples.data());
+  samples.resize(nr::grid_elements(prbs));
+  for (std::size_t at = 0; at < samples.size(); ++at) {
+    const nr::Complex value =
+        nr::Complex(samples[at].i, samples[at].q) * std::polar(0.7F, -0.094F * (at % (12 * prbs)));
+    samples[at] = {static_cast<std::int16_t>(value.real()), static_cast<std::int16_t>(value.imag())};
+  }
+  compression::compress_bfp(samples, width, bytes);
+  return bytes;
+}
+
 /// The uplink without the decoder.
+template <bool Flat>
 void demodulate(benchmark::State& state, Sizes sizes) {
+  std::vector<std::vector<std::uint8_t>> inputs;
+  for (const Recorded& block : recorded(sizes)) inputs.push_back(Flat ? block.samples[0] : delayed(block));
+  const Recorded* first = recorded(sizes).data();
   phy::Demodulator demodulator;
   std::vector<std::int8_t> planes(8 * (nr::kMaxDataElements + nr::kPadding));
   std::vector<std::uint8_t> memory(nr::Equaliser::bytes(phy::kMaxPrbs));
   time_mix(state, sizes, [&](const Recorded& block) {
     const nr::TransportFormat& format = phy::format(block.allocation);
     const phy::CompressedGrid grid{phy::placement(block.allocation), format.qm, block.receptions[0].width,
-                                   block.receptions[0].data};
+                                   inputs[&block - first].data()};
     const nr::Equaliser& equaliser = demodulator.estimate(grid, memory.data());
     for (int code_block = 0; code_block < format.code_blocks; ++code_block) {
       const int count = format.symbols_of(code_block);
@@ -144,8 +166,12 @@ void air(benchmark::State& state, Sizes sizes) {
 bool register_benchmarks() {
   using Chain = std::pair<std::string, void (*)(benchmark::State&, Sizes)>;
   for (const std::string& target : nr::vector_targets()) {
-    for (const Chain& chain :
-         {Chain{"uplink", uplink}, {"demodulate", demodulate}, {"downlink", downlink}, {"air", air}}) {
+    for (const Chain& chain : {Chain{"uplink", uplink<true>},
+                               {"uplink_every_code_block", uplink<false>},
+                               {"demodulate", demodulate<true>},
+                               {"demodulate_selective", demodulate<false>},
+                               {"downlink", downlink},
+                               {"air", air}}) {
       for (const auto& mix :
            {std::pair{"/all/", Sizes::kAll}, {"/small/", Sizes::kSmall}, {"/large/", Sizes::kLarge}}) {
         benchmark::RegisterBenchmark((chain.first + mix.first + target).c_str(),

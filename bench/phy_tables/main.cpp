@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "nr/simd/vector_target.h"
-#include "phy/tables.h"
+#include "phy/progress.h"
 #include "support/phy_link.h"
 #include "support/reference_curve.h"
 
@@ -93,11 +93,17 @@ float mean_nanos(int trials, Untimed untimed, Timed timed) {
   return static_cast<float>(std::reduce(times.begin(), times.end()) / times.size());
 }
 
-phy::Measurement measure(PhyLink& link, const Options& options, int prbs, int mcs) {
+phy::Waterfall measure_errors(PhyLink& link, const Options& options, int prbs, int mcs) {
   const double half = snr_for(link, options, prbs, mcs, 0.5);
   const double sigma = std::max(0.02, (snr_for(link, options, prbs, mcs, 0.1) - half) / kTenthSigmas);
-  phy::Measurement row{.waterfall = {static_cast<float>(half), static_cast<float>(sigma)}};
+  return {static_cast<float>(half), static_cast<float>(sigma)};
+}
 
+phy::Measurement measure_times(PhyLink& link, const Options& options, int prbs, int mcs,
+                               phy::Waterfall waterfall) {
+  const double half = waterfall.half_db;
+  const double sigma = waterfall.sigma_db;
+  phy::Measurement row{.waterfall = waterfall};
   // Times are taken where a MAC works: the SNR varies by 1 dB, about a mean at which a tenth fail.
   std::normal_distribution<double> usual(half + kTenthSigmas * std::hypot(sigma, 1), 1);
   const auto send_below = [&](double limit_db) {
@@ -113,26 +119,56 @@ phy::Measurement measure(PhyLink& link, const Options& options, int prbs, int mc
   row.demodulate = mean_nanos(trials, send_below(100),
                               [&] { return link.phy().soft_bits(link.decoding().receptions[0], out) >= 0; });
   row.pass = mean_nanos(trials, send_below(100), [&] { return link.decode(); }) - row.demodulate;
-  row.fail = mean_nanos(trials, send_below(half), [&] { return !link.decode(); }) - row.demodulate;
+  const auto first_code_block_fails = [&] {
+    link.phy().prepare(link.decoding());
+    link.phy().decode(link.decoding(), 0);
+    return !phy::Progress(link.decoding()).passed(0);
+  };
+  const float preparing =
+      mean_nanos(trials, send_below(100), [&] { return link.phy().prepare(link.decoding()) >= 0; });
+  row.fail = (mean_nanos(trials, send_below(half), first_code_block_fails) - preparing) *
+                 phy::shape(prbs, mcs).code_blocks +
+             preparing - row.demodulate;
+  const auto send_twice = [&] {
+    send_below(half)();
+    link.send(usual(link.random()), options.width);
+  };
+  row.combined = mean_nanos(trials, send_twice, [&] { return link.decode(); }) - 2 * row.demodulate;
   row.encode = mean_nanos(
       trials, [&] { link.start(prbs, mcs); },
       [&] { return link.phy().encode(link.allocation(), link.block(), out) >= 0; });
   return row;
 }
 
+/// The mean ratio of two rows' times.
+float slowness(const phy::Measurement& a, const phy::Measurement& b) {
+  return (a.demodulate / b.demodulate + a.pass / b.pass + a.fail / b.fail + a.combined / b.combined +
+          a.encode / b.encode) /
+         5;
+}
+
 int print_tables(const Options& options) {
+  constexpr int kRounds = 5;
   constexpr std::size_t kColumns = phy::kMeasuredPrbs.size();
   std::vector<phy::Measurement> rows((phy::kMaxMcs + 1) * kColumns);
   for_each_point(options, rows.size(), [&](PhyLink& link, std::size_t at) {
-    rows[at] = measure(link, options, phy::kMeasuredPrbs[at % kColumns], at / kColumns);
+    rows[at].waterfall = measure_errors(link, options, phy::kMeasuredPrbs[at % kColumns], at / kColumns);
   });
+  // A virtual core's speed drifts over seconds, so each row keeps the fastest of several rounds.
+  for (int round = 0; round < kRounds; ++round) {
+    for_each_point(options, rows.size(), [&](PhyLink& link, std::size_t at) {
+      const phy::Measurement row =
+          measure_times(link, options, phy::kMeasuredPrbs[at % kColumns], at / kColumns, rows[at].waterfall);
+      if (round == 0 || slowness(row, rows[at]) < 1) rows[at] = row;
+    });
+  }
   fmt::print("// Written by `bench_phy_tables tables` on {}. Each row is a phy::Measurement.\n",
              nr::vector_target());
   for (std::size_t at = 0; at < rows.size(); ++at) {
     const phy::Measurement& row = rows[at];
-    fmt::print("{{{{{:.2f}, {:.2f}}}, {:.0f}, {:.0f}, {:.0f}, {:.0f}}},  // MCS {}, PRBs {}\n",
-               row.waterfall.half_db, row.waterfall.sigma_db, row.demodulate, row.pass, row.fail, row.encode,
-               at / kColumns, phy::kMeasuredPrbs[at % kColumns]);
+    fmt::print("{{{{{:.2f}, {:.2f}}}, {:.0f}, {:.0f}, {:.0f}, {:.0f}, {:.0f}}},  // MCS {}, PRBs {}\n",
+               row.waterfall.half_db, row.waterfall.sigma_db, row.demodulate, row.pass, row.fail,
+               row.combined, row.encode, at / kColumns, phy::kMeasuredPrbs[at % kColumns]);
   }
   return 0;
 }

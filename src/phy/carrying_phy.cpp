@@ -78,14 +78,14 @@ class CarryingPhy final : public Phy {
   }
 
   Nanos prepare(Decoding& decoding) override {
-    if (!decoding.resume) Progress(decoding).clear();
+    Progress(decoding).start(decoding.resume);
     new (decoding.scratch) Prospect(assess(decoding));
     return 0;
   }
 
   Nanos decode(Decoding& decoding, int code_block) override {
     const Progress progress(decoding);
-    if (progress.passed(code_block)) return 0;
+    if (!progress.worth_decoding(config_, code_block)) return 0;
     const Prospect& prospect = *std::launder(reinterpret_cast<const Prospect*>(decoding.scratch));
     Random random(mix(prospect.seed, code_block));
     const bool passed = random.uniform() < prospect.chance;
@@ -94,8 +94,8 @@ class CarryingPhy final : public Phy {
       const int start = code_block * format.segment_bytes();
       const int end = std::min(start + format.segment_bytes(), format.bytes);
       std::copy(prospect.block + start, prospect.block + end, &progress.block()[start]);
-      progress.set_passed(code_block);
     }
+    progress.record(code_block, passed);
     if (config_.kind == Config::Kind::kLdpc) {
       return code_block_cost(decoding.receptions[0].allocation, decoding.reception_count, passed);
     }

@@ -1,6 +1,5 @@
 #pragma once
 
-
 #include "nr/modulation/aligned_vector.h"
 #include "nr/modulation/demapper.h"
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <new>
 
-#include "nr/modulation/aligned_vector.h"
 #include "nr/coding/decoder.h"
+#include "nr/modulation/aligned_vector.h"
 #include "phy/demodulator.h"
 #include "phy/placement.h"
 #include "phy/progress.h"
@@ -32,7 +32,7 @@ class LdpcPhy final : public Phy {
 
   Nanos prepare(Decoding& decoding) override {
     const Progress progress(decoding);
-    if (!decoding.resume) progress.clear();
+    progress.start(decoding.resume);
     for (int at = 0; at < decoding.reception_count; ++at) {
       const Reception& reception = decoding.receptions[at];
       if (reception.width == Reception::kSoftBits) continue;
@@ -43,7 +43,7 @@ class LdpcPhy final : public Phy {
 
   Nanos decode(Decoding& decoding, int code_block) override {
     const Progress progress(decoding);
-    if (progress.passed(code_block)) return 0;
+    if (!progress.worth_decoding(config_, code_block)) return 0;
     std::array<nr::SoftBits, kMaxTransmissions> soft;
     for (int at = 0; at < decoding.reception_count; ++at) {
       soft[at] = code_block_soft_bits(decoding, at, progress.format(), code_block);
@@ -51,7 +51,7 @@ class LdpcPhy final : public Phy {
     const nr::DecodeResult result =
         decoder_.decode(progress.format(), code_block, std::span(soft).first(decoding.reception_count),
                         {.max_iterations = config_.max_iterations}, progress.block());
-    if (result.passed) progress.set_passed(code_block);
+    progress.record(code_block, result.passed);
     return code_block_cost(decoding.receptions[0].allocation, decoding.reception_count, result.passed);
   }
 

@@ -47,7 +47,7 @@ const BlockShape& shape(int prbs, int mcs);
 /// The narrowest block-floating-point width that keeps the receiver on its link curve.
 int adaptive_width(int mcs);
 
-using compression::bfp_prb_bytes;
+using compression::bfp_prb_bytes;  // NOLINT(misc-unused-using-decls): for those who include this
 
 /// Bits of I, and of Q, in a modulation-compressed symbol. Pilots are QPSK.
 constexpr int downlink_width(int qm, int symbol) { return is_pilot_symbol(symbol) ? 1 : qm / 2; }
@@ -98,6 +98,9 @@ struct Config {
   /// For the simulator: do no arithmetic. Samples carry the payload, as they do for the tunable decoder, and
   /// outcomes and costs come from tables measured on the decoder that `kind` names.
   bool modelled = false;
+  /// LDPC: one failed code block fails the attempt, so leave the rest for the retransmission, with which
+  /// they decode much faster. False is a baseline.
+  bool stop_at_first_failure = true;
 
   bool samples_carry_payload() const { return modelled || kind == Kind::kTunable; }
 };

@@ -11,7 +11,7 @@ constexpr std::array<Measurement, (kMaxMcs + 1) * kMeasuredPrbs.size()> kMeasure
 #include "phy/measured.inc"
 }};
 
-/// The share of code blocks that fail where the MAC aims, for the mean cost.
+/// The share of blocks that fail where the MAC aims, for the mean cost.
 constexpr float kUsualFailures = 0.1F;
 
 Measurement interpolate(int prbs, int mcs) {
@@ -30,6 +30,7 @@ Measurement interpolate(int prbs, int mcs) {
           .demodulate = std::lerp(a.demodulate, b.demodulate, linear),
           .pass = std::lerp(a.pass, b.pass, linear),
           .fail = std::lerp(a.fail, b.fail, linear),
+          .combined = std::lerp(a.combined, b.combined, linear),
           .encode = std::lerp(a.encode, b.encode, linear)};
 }
 
@@ -75,8 +76,10 @@ int adaptive_width(int mcs) {
 Nanos code_block_cost(const Allocation& allocation, int receptions, bool passed) {
   const Entry& known = entry(allocation.prbs, allocation.mcs);
   const Measurement& costs = known.measurement;
-  return static_cast<Nanos>((receptions * costs.demodulate + (passed ? costs.pass : costs.fail)) /
-                            known.format.code_blocks);
+  // More transmissions mean more parity checks to run, though in fewer iterations.
+  const float decoding = receptions == 1 ? (passed ? costs.pass : costs.fail)
+                                         : costs.combined * (passed ? 1 : costs.fail / costs.pass);
+  return static_cast<Nanos>((receptions * costs.demodulate + decoding) / known.format.code_blocks);
 }
 
 double tunable_nanos(const Config& config, const nr::TransportFormat& format) {
@@ -90,7 +93,8 @@ Nanos expected_decode_cost(const Config& config, int prbs, int mcs) {
     return static_cast<Nanos>(tunable_nanos(config, known.format) * known.format.code_blocks);
   }
   const Measurement& costs = known.measurement;
-  return static_cast<Nanos>(costs.demodulate + std::lerp(costs.pass, costs.fail, kUsualFailures));
+  const float failure = costs.fail / (config.stop_at_first_failure ? known.format.code_blocks : 1);
+  return static_cast<Nanos>(costs.demodulate + std::lerp(costs.pass, failure, kUsualFailures));
 }
 
 Nanos expected_encode_cost(const Config& /*config*/, int prbs, int mcs) {

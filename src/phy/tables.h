@@ -15,6 +15,7 @@ struct Measurement {
   float demodulate = 0;  ///< one reception, from compressed samples to soft bits
   float pass = 0;        ///< decoding, if every code block passes
   float fail = 0;        ///< decoding, if every code block fails
+  float combined = 0;    ///< decoding a failed attempt together with its retransmission
   float encode = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <set>
+#include <thread>
 
 #include "phy/carried.h"
 #include "phy/link_curve.h"
@@ -94,6 +95,33 @@ TEST_P(EveryKind, ResumingSkipsTheCodeBlocksThatPassed) {
   EXPECT_EQ(link.cost(), 0);
   link.decoding().resume = false;
   EXPECT_FALSE(link.decode());
+}
+
+TEST_P(EveryKind, LdpcStopsAtTheFirstFailedCodeBlock) {
+  link.start(100, 20);
+  link.send(10);
+  link.phy().prepare(link.decoding());
+  EXPECT_GT(link.phy().decode(link.decoding(), 3), 0);
+  EXPECT_EQ(link.phy().decode(link.decoding(), 0) == 0, GetParam().config.kind == Config::Kind::kLdpc);
+  EXPECT_FALSE(link.phy().finish(link.decoding()));
+
+  link.send(30);
+  link.decoding().resume = true;
+  EXPECT_TRUE(link.delivers());
+}
+
+TEST_P(EveryKind, WorkersShareABlock) {
+  link.start(kMaxPrbs, 22);
+  link.send(30);
+  link.phy().prepare(link.decoding());
+  const auto work = [&](int first) {
+    const auto worker = make_phy(GetParam().config);
+    for (int at = first; at < shape(kMaxPrbs, 22).code_blocks; at += 2) worker->decode(link.decoding(), at);
+  };
+  std::thread other(work, 0);
+  work(1);
+  other.join();
+  EXPECT_TRUE(link.phy().finish(link.decoding()) && link.intact());
 }
 
 TEST_P(EveryKind, SilenceNeverPasses) {

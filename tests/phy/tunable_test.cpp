@@ -20,7 +20,7 @@ TEST(Tunable, EveryBlockFitsFromTheStatedWidth) {
 
 TEST(Tunable, CostIsProRataWithAFloorOfATenth) {
   EXPECT_EQ(expected_decode_cost(kTunable, 1, 0), micros(10));
-  EXPECT_NEAR(expected_decode_cost(kTunable, 273, 27), micros(100) * shape(273, 27).bytes * 8 / 8448,
+  EXPECT_NEAR(expected_decode_cost(kTunable, 273, 27), micros(100) * shape(273, 27).bytes * 8 / 8448.0,
               micros(20));
 }
 

@@ -3,8 +3,8 @@
 #include <span>
 
 #include "base/bytes.h"
-#include "nr/modulation/aligned_vector.h"
 #include "nr/coding/format.h"
+#include "nr/modulation/aligned_vector.h"
 #include "nr/modulation/grid.h"
 
 namespace ranpool::nr {

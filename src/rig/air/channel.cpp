@@ -24,7 +24,8 @@ HWY_INLINE hn::Vec<Halves> to_samples(hn::Vec<Floats> re, hn::Vec<Floats> im) {
   const auto round = [](hn::Vec<Floats> value) HWY_ATTR {
     // Adding this leaves the nearest integer in the lowest bits.
     const Floats d;
-    return hn::BitCast(Words(), hn::Clamp(value, hn::Set(d, -32767), hn::Set(d, 32767)) + hn::Set(d, 0x1.8p23F));
+    return hn::BitCast(Words(),
+                       hn::Clamp(value, hn::Set(d, -32767), hn::Set(d, 32767)) + hn::Set(d, 0x1.8p23F));
   };
   return hn::BitCast(Halves(), (round(re) & hn::Set(Words(), 0xFFFF)) | hn::ShiftLeft<16>(round(im)));
 }
@@ -78,8 +79,8 @@ void add_points(std::span<const nr::Point> grid, int qm, nr::Complex gain, nr::I
   const std::size_t subcarriers = grid.size() / nr::kGridSymbols;
   for (const nr::SymbolRun& run : nr::kSymbolRuns) {
     const int bits = run.pilots ? 1 : qm / 2;
-    const auto unit = run.pilots ? hn::OddEven(hn::Zero(d), hn::Set(d, nr::kPilotLevel))
-                                 : hn::Set(d, nr::unit_level(qm));
+    const auto unit =
+        run.pilots ? hn::OddEven(hn::Zero(d), hn::Set(d, nr::kPilotLevel)) : hn::Set(d, nr::unit_level(qm));
     const auto re = unit * hn::Set(d, gain.real());
     const auto im = unit * hn::Set(d, gain.imag());
     const auto level = [&](hn::Vec<Words> points, int top) HWY_ATTR {
@@ -91,8 +92,9 @@ void add_points(std::span<const nr::Point> grid, int qm, nr::Complex gain, nr::I
       const auto points = hn::PromoteTo(Words(), hn::LoadU(d8, grid.data() + at));
       const auto i = level(points, 2 * bits);
       const auto q = level(points, bits);
-      const auto signal = hn::IfThenElseZero(hn::FirstN(Halves(), 2 * std::min(end - at, hn::Lanes(d))),
-                                             to_samples(hn::NegMulAdd(q, im, i * re), hn::MulAdd(i, im, q * re)));
+      const auto signal =
+          hn::IfThenElseZero(hn::FirstN(Halves(), 2 * std::min(end - at, hn::Lanes(d))),
+                             to_samples(hn::NegMulAdd(q, im, i * re), hn::MulAdd(i, im, q * re)));
       auto* samples = reinterpret_cast<std::int16_t*>(out + at);
       hn::StoreU(hn::SaturatedAdd(hn::LoadU(Halves(), samples), signal), Halves(), samples);
     }

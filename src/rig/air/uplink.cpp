@@ -69,7 +69,8 @@ std::span<const nr::Iq> Uplink::send(const phy::Allocation& allocation, Bytes bl
                                      Noise added) {
   const auto samples = noise(added, nr::grid_elements(allocation.prbs));
   if (!block.empty()) {
-    add_signal(transmitter_.map(allocation, block), phy::shape(allocation.prbs, allocation.mcs).qm, gain, samples_.data());
+    add_signal(transmitter_.map(allocation, block), phy::shape(allocation.prbs, allocation.mcs).qm, gain,
+               samples_.data());
   }
   return samples;
 }
