@@ -122,7 +122,8 @@ HWY_INLINE std::uint8_t* compress_prbs(const nr::Iq* samples, std::size_t prbs, 
   HWY_ALIGN std::uint8_t packed[kGroups + 1][kBlocks * kBlockBytes];
   hn::Store(hn::BitCast(ByteTag(), exponents), ByteTag(), packed[kGroups]);
   for (std::size_t group = 0; group < kGroups; ++group) {
-    const auto rounded = hn::Min(hn::MulFixedPoint15(groups[group], scale), largest);
+    const auto rounded =
+        hn::Min(hn::MulFixedPoint15(groups[group], hn::IfThenZeroElse(exact, scale)), largest);
     hn::Store(pack(hn::IfThenElse(exact, groups[group], rounded), width), ByteTag(), packed[group]);
   }
   for (std::size_t prb = 0; prb < prbs; ++prb) {
