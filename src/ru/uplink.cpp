@@ -105,13 +105,15 @@ bool Uplink::on_verdict(const node::Datagram& datagram, const protocol::Verdict&
   const UserId user = attempt.block.allocation.user;
   if (verdict.block != protocol::BlockId{user, attempt.block.seq}) return false;
   if (attempt.ended || attempt.outcome.samples_sent == kNever) return true;
+  // If the clock was set back while the datagram waited, its arrival reads earlier than its cause.
+  const Nanos arrived = std::max(datagram.arrived, attempt.outcome.samples_sent);
   if (verdict.ack) {
-    end(attempt, End::kAcked, datagram.arrived);
+    end(attempt, End::kAcked, arrived);
     marks_.on_ack(user);
   } else if (attempt.outcome.end == End::kMissed) {
     // Not final: the other server may have more soft state, and its ACK beats this.
     attempt.outcome.end = End::kFailed;
-    attempt.outcome.t = datagram.arrived;
+    attempt.outcome.t = arrived;
   }
   return true;
 }
