@@ -37,11 +37,13 @@ class FaultDraw {
 
   void draw() {
     if (dice_.chance(0.005)) return draw_frame_number_replay();
+    if (dice_.chance(0.06)) return draw_overload();
+    exposed_ = dice_.chance(0.15);
     // Each schedule uses only some kinds of fault, since one kind can hide what another would show.
     std::vector<Action> kinds;
     for (const Action action : {Action::kSurge, Action::kFade, Action::kKill, Action::kPause,
                                 Action::kPartition, Action::kImpair, Action::kReplay, Action::kClock})
-      if (dice_.chance(0.45)) kinds.push_back(action);
+      if (dice_.chance(exposed_ ? 0.1 : 0.45)) kinds.push_back(action);
     const bool flurry = dice_.chance(0.25);
     longest_ = flurry ? millis(2) : scenario_.duration / 2;
     const int count =
@@ -49,8 +51,8 @@ class FaultDraw {
     for (int i = 0; i < count; ++i)
       events_.push_back(draw_fault(kinds[dice_.below(static_cast<int>(kinds.size()))]));
 
-    if (kinds.empty() || dice_.chance(0.6)) draw_crashes();
-    if (dice_.chance(0.25)) draw_long_absence();
+    if (exposed_ || kinds.empty() || dice_.chance(0.6)) draw_crashes();
+    if (exposed_ || dice_.chance(0.15)) draw_long_absence();
     std::ranges::stable_sort(events_, {}, &Event::start);
   }
 
@@ -171,8 +173,8 @@ class FaultDraw {
   void draw_crashes() {
     int alive = settings_.servers;
     Nanos at = moment();
-    for (int left = dice_.pick({1, 1, 2, 2, 3}); left > 0; --left) {
-      Event crash = event(Action::kKill, at, dice_.span(micros(10), millis(20)));
+    for (int left = dice_.pick({1, 1, 2, 2, 3}) + (exposed_ ? 2 : 0); left > 0; --left) {
+      Event crash = event(Action::kKill, at, dice_.span(micros(10), millis(exposed_ ? 1 : 20)));
       crash.node = server_or_busiest();
       if (alive > 2 && dice_.chance(0.25)) {
         crash.end = kNever;
@@ -180,7 +182,7 @@ class FaultDraw {
       }
       scenario_.duration = std::max(scenario_.duration, at + millis(5));
       events_.push_back(crash);
-      if (dice_.chance(0.3)) disturb(crash);
+      if (exposed_ || dice_.chance(0.3)) disturb(crash);
       const bool needs_the_victim = alive == 2 && crash.end != kNever;
       at = repaired_after(needs_the_victim ? crash.end : at) + dice_.span(micros(1), millis(5));
     }
@@ -192,15 +194,30 @@ class FaultDraw {
     Event delay = event(Action::kImpair, crash.start - lead, lead + micros(1));
     delay.links = dice_.pick({Event::Links::kPool, Event::Links::kAll});
     delay.jitter = dice_.span(micros(200), millis(3));
+    delay.loss = dice_.pick({0.0, 0.2});
     events_.push_back(delay);
   }
 
   /// Blocks are normally held for a millisecond. This leaves them held through the other faults.
   void draw_long_absence() {
-    const Nanos start = micros(dice_.between(1000, 15'000));
-    Event absence = event(dice_.pick({Action::kKill, Action::kPause}), start, scenario_.duration - start);
+    const Nanos start = exposed_ ? 0 : micros(dice_.between(1000, 15'000));
+    Event absence = event(exposed_ ? Action::kKill : dice_.pick({Action::kKill, Action::kPause}), start, scenario_.duration - start);
     absence.node = NodeId::upper(dice_.below(settings_.uppers));
     events_.push_back(absence);
+  }
+
+  /// More work than the cores can do, and nothing else, so that promise 5 is judged.
+  void draw_overload() {
+    protocol::Settings& s = scenario_.settings;
+    s.sites = std::max(s.sites, s.servers);
+    s.carriers_per_site = 4;
+    s.task_per_code_block = true;
+    s.phy.kind = phy::Config::Kind::kTunable;
+    const int largest = phy::shape(s.prbs, phy::kMaxMcs).code_blocks;
+    s.phy.us_per_block = std::min(150, 400 * (s.cores_per_server - 1) / largest);
+    scenario_.simulation = {Simulation::PhyMode::kModelled, false};
+    longest_ = scenario_.duration;
+    for (int i = dice_.pick({1, 2, 4}); i > 0; --i) events_.push_back(draw_fault(Action::kSurge));
   }
 
   /// Old downlink slots with the right frame number, which takes a long run and so a tiny network.
@@ -221,6 +238,9 @@ class FaultDraw {
   std::vector<Event>& events_;
   Dice& dice_;
   Nanos longest_ = 0;
+  /// Nothing is delivered until the end, so a block that any of several quick crashes left with one holder is
+  /// there for the next to lose.
+  bool exposed_ = false;
 };
 
 }  // namespace

@@ -9,8 +9,9 @@
 
 namespace ranpool::rig::sim {
 
-/// Sees each copy of a datagram as it leaves its sender, and may change when it arrives; kNever drops it.
-using Tap = std::function<void(const Packet& packet, Delivery& delivery)>;
+/// Sees each copy of a datagram as it leaves its sender, and may change when it arrives; kNever drops it. A
+/// change to the packet is as if its sender had made it, before the keyed check and for all copies.
+using Tap = std::function<void(Packet& packet, Delivery& delivery)>;
 
 /// What can be killed and paused.
 class Process {

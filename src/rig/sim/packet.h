@@ -22,7 +22,7 @@ struct Packet : boost::intrusive_ref_counter<Packet, boost::thread_unsafe_counte
   std::vector<std::uint8_t> messages;
 };
 
-using PacketRef = boost::intrusive_ptr<const Packet>;
+using PacketRef = boost::intrusive_ptr<Packet>;
 
 struct Arrival {
   PacketRef packet;
