@@ -50,6 +50,8 @@ struct Settings {
 
   int servers = 40;
   int cores_per_server = 16;
+  /// One core of each server does all network work and runs no job.
+  bool network_core = false;
   int uppers = 4;
   Policy policy = Policy::kPooled;
   /// Each site's expected share of the work, in any unit, for placement. Empty means equal shares.
@@ -76,6 +78,7 @@ struct Settings {
   PlantedBug planted_bug = PlantedBug::kNone;
 
   int carriers() const { return sites * carriers_per_site; }
+  int job_cores() const { return cores_per_server - (network_core ? 1 : 0); }
   int users_per_site() const { return carriers_per_site * users_per_carrier; }
   CarrierId carrier_of(UserId user) const { return user / users_per_carrier; }
   int site_of_carrier(CarrierId carrier) const { return static_cast<int>(carrier / carriers_per_site); }

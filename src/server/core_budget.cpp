@@ -33,9 +33,10 @@ void CoreBudget::measured(Work work, Nanos by_table, Nanos spent) {
 }
 
 double CoreBudget::cores(int lane) const {
-  const int all = context_.settings.cores_per_server;
+  const int all = context_.settings.job_cores();
   const int lanes = static_cast<int>(lanes_.size());
   const int own = all / lanes + (lane < all % lanes ? 1 : 0);
+  if (context_.settings.network_core) return own;
   return own * std::max(1 - overhead_cores_ / all, kLeastShare);
 }
 

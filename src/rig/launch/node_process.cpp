@@ -133,7 +133,7 @@ void NodeProcess::run() {
   if (options_.node.kind() != NodeKind::kServer) {
     return make_and_run([&] { return std::make_unique<live::SharedRuntime>(process, setups()); });
   }
-  const live::ServerCores cores{scenario_.settings.cores_per_server, scenario_.network_core,
+  const live::ServerCores cores{scenario_.settings.cores_per_server, scenario_.settings.network_core,
                                 [this] { return phy::make_phy(scenario_.settings.phy); }};
   make_and_run([&] { return std::make_unique<live::ServerRuntime>(process, setups().front(), cores); });
 }

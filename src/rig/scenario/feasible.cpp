@@ -37,7 +37,7 @@ void check_sizes(const Scenario& scenario, const Values& values) {
     fail(values, {"carrier.users", "sites", "carriers_per_site"},
          fmt::format("the network would have {} users, and the limit is {}", users, kMostUsers));
   }
-  const int job_cores = s.cores_per_server - (scenario.network_core ? 1 : 0);
+  const int job_cores = s.job_cores();
   if (job_cores == 0) {
     fail(values, {"pool.network_core"}, "a server needs at least 2 cores to set one aside for the network");
   }

@@ -34,7 +34,7 @@ void scenario_keys(S& s, const Key& key) {
   key("pool.held_mb", pool.held_bytes, Number{0.01, 16'384, 1024 * 1024});
   key("pool.sharing", pool.share_between_servers, Flag{});
   key("pool.tasks", pool.task_per_code_block, Choice{"block", "code_block"});
-  key("pool.network_core", s.network_core, Flag{});
+  key("pool.network_core", pool.network_core, Flag{});
   key("pool.sample_copy", pool.sample_copy, Choice{"mirrored", "resent"});
   key("pool.hedge", pool.hedge, Choice{"silence", "always"});
   key("pool.soft_state", pool.soft_state, Choice{"samples", "soft_bits", "none"});

@@ -94,8 +94,6 @@ struct Scenario {
   bool time_samples = false;
   int harq_processes = 16;
   std::size_t switch_buffer_bytes = std::size_t{1024} * 1024;
-  /// `pool.network_core`: one core of each server does all network work and runs no job.
-  bool network_core = false;
   Traffic traffic;
   Simulation simulation;
   std::vector<Event> events;

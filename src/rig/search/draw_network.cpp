@@ -20,7 +20,7 @@ void draw_cluster(Scenario& scenario, Dice& dice) {
   s.users_per_carrier = dice.pick({1, 2, 4, 8, 16});
   s.prbs = dice.pick({11, 24, 24, 51, 51, 106, 273});
   s.cores_per_server = s.prbs > 106 ? dice.pick({4, 8}) : dice.pick({2, 2, 3, 4});
-  scenario.network_core = s.cores_per_server > 2 && dice.chance(0.2);
+  s.network_core = s.cores_per_server > 2 && dice.chance(0.2);
 
   s.fibre_delay = micros(dice.pick({5, 75, 75, 75, 150}));
   s.mtu = dice.pick({1500, 4000, 9000, 9000});

@@ -13,7 +13,7 @@ constexpr std::uint32_t kRoundAlarm = 1 << 20;
 ServerMachine::ServerMachine(const World& world, NodeId id, phy::Phy& phy)
     : Machine(world, id),
       phy_(phy),
-      network_core_(world.scenario.network_core),
+      network_core_(world.scenario.settings.network_core),
       cores_(world.scenario.settings.cores_per_server) {
   if (!world.scenario.simulation.core_stalls) return;
   Random seeds(mix(mix(world.scenario.seed, kStallSeed), id.raw()));
