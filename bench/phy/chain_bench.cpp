@@ -163,6 +163,20 @@ void air(benchmark::State& state, Sizes sizes) {
   });
 }
 
+/// One 273-PRB carrier's slot with `radio.samples: time`, both ways, the rig's half included.
+void BM_Waveform(benchmark::State& state) {
+  nr::use_vector_target("auto");
+  PhyLink link({.phy = {}, .time_samples = true});
+  const std::vector<std::uint8_t> symbols(phy::downlink_bytes(16, 6) + phy::kReadPadding);
+  const ru::DownlinkSection section{0, 16, 6, symbols};
+  for ([[maybe_unused]] auto slot : state) {
+    link.start(9, 15);
+    link.send(20);
+    link.radio().transmit(0, 0, {&section, 1});
+  }
+}
+BENCHMARK(BM_Waveform)->Unit(benchmark::kMicrosecond);
+
 bool register_benchmarks() {
   using Chain = std::pair<std::string, void (*)(benchmark::State&, Sizes)>;
   for (const std::string& target : nr::vector_targets()) {

@@ -56,6 +56,11 @@ TEST_P(EveryKind, EveryWidthCarriesABlock) {
   EXPECT_FALSE(link.first_try_delivers(7, 27, 40, 2));
 }
 
+TEST_P(EveryKind, NarrowSamplesCostLdpcItsMargin) {
+  EXPECT_EQ(link.first_try_delivers(32, 19, edge_db(32, 19) + 1, 4),
+            GetParam().config.kind == Config::Kind::kTunable);
+}
+
 TEST_P(EveryKind, OnlyTheAttemptsHeldAreCombined) {
   for (const bool soft_bits : {false, true}) {
     for (const int mcs : {1, 8, 17, 26}) {

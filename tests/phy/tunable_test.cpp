@@ -12,7 +12,7 @@ namespace {
 constexpr Config kTunable{.kind = Config::Kind::kTunable, .us_per_block = 100, .spread = 0.3};
 
 TEST(Tunable, EveryBlockFitsFromTheStatedWidth) {
-  PhyLink link({.phy = {.modelled = true}});
+  PhyLink link({.phy = {.kind = Config::Kind::kTunable, .modelled = true}});
   for (int prbs = 1; prbs <= kMaxPrbs; ++prbs) {
     EXPECT_TRUE(link.first_try_delivers(prbs, kMaxMcs, 40, kMinCarryingWidth)) << prbs;
   }

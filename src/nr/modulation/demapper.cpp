@@ -19,7 +19,8 @@ using WordVector = hn::Vec<Words>;
 using Fields = std::array<const std::int16_t*, Equaliser::kFields>;
 
 /// The soft bits of I or of Q, which go to every second plane. Folding the axis about each bit's decision
-/// threshold gives the distance to the next bit's.
+/// threshold gives the distance to the next bit's. The exact max-log ratio is steeper far from a threshold,
+/// but those bits are certain already, and the decoder gains nothing from it.
 template <int Qm>
 HWY_INLINE void demap_axis(WordVector distance, WordVector step, const std::uint8_t* scrambling,
                            std::size_t scrambling_stride, std::int8_t* out, std::size_t stride) {
@@ -27,14 +28,8 @@ HWY_INLINE void demap_axis(WordVector distance, WordVector step, const std::uint
   const hn::Rebind<std::int8_t, Words> d8;
 #pragma GCC unroll 4
   for (int below = Qm / 2 - 1; below >= 0; --below) {
-    WordVector soft = distance;
-    if (below > 0) {
-      // The max-log ratio doubles its slope once the nearest point is no longer next to the threshold. Its
-      // later bends only touch bits that are certain already.
-      soft = hn::SaturatedAdd(distance, distance - hn::Clamp(distance, hn::Neg(step), step));
-      distance = hn::ShiftLeftSame(step, below - 1) - hn::Abs(distance);
-    }
-    soft = hn::MulFixedPoint15(soft, hn::Set(d, 32768 >> kSoftFractionBits));
+    WordVector soft = hn::MulFixedPoint15(distance, hn::Set(d, 32768 >> kSoftFractionBits));
+    if (below > 0) distance = hn::ShiftLeftSame(step, below - 1) - hn::Abs(distance);
     soft = hn::IfThenElse(hn::LoadMaskBits(d, scrambling), hn::Neg(soft), soft);
     hn::StoreU(hn::DemoteTo(d8, soft), d8, out);
     scrambling += 2 * scrambling_stride;

@@ -6,6 +6,7 @@
 #include "history/digest.h"
 #include "nr/modulation/constellation.h"
 #include "phy/carried.h"
+#include "phy/link_curve.h"
 #include "rig/air/uplink.h"
 #include "ru/signal/ofdm.h"
 #include "ru/signal/radios.h"
@@ -31,11 +32,14 @@ Bytes as_sent(const ru::DownlinkSection& section) {
 
 class CarryingRadio final : public ru::Radio {
  public:
-  explicit CarryingRadio(Devices& devices) : devices_(devices) {}
+  CarryingRadio(phy::Config::Kind kind, Devices& devices) : kind_(kind), devices_(devices) {}
 
   void receive(std::span<const ru::UplinkSection> sections) override {
     for (const ru::UplinkSection& section : sections) {
-      const Transmission sent = devices_.transmission(section.allocation);
+      Transmission sent = devices_.transmission(section.allocation);
+      if (kind_ == phy::Config::Kind::kLdpc) {
+        sent.snr_db = phy::snr_at_adaptive_width(section.allocation.mcs, section.width, sent.snr_db);
+      }
       phy::write_carried(section.allocation, sent.block, sent.snr_db, section.samples);
     }
   }
@@ -45,6 +49,7 @@ class CarryingRadio final : public ru::Radio {
   }
 
  private:
+  phy::Config::Kind kind_;
   Devices& devices_;
 };
 
@@ -117,7 +122,7 @@ class WaveformAir final : public ru::WaveformFrontEnd {
 }  // namespace
 
 std::unique_ptr<ru::Radio> make_radio(const AirConfig& config, Devices& devices) {
-  if (config.phy.samples_carry_payload()) return std::make_unique<CarryingRadio>(devices);
+  if (config.phy.samples_carry_payload()) return std::make_unique<CarryingRadio>(config.phy.kind, devices);
   Uplink::of_this_thread();  // allocates now, and not on the slot path
   if (config.time_samples) {
     return ru::make_waveform_radio(config.prbs, std::make_unique<WaveformAir>(config, devices));
