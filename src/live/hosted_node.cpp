@@ -40,6 +40,7 @@ void HostedNode::hand_in(node::Datagram datagram) {
 }
 
 void HostedNode::end_turn(const Timebase& timebase) {
+  timebase_ = &timebase;
   const Nanos wanted = node_->on_time(now_);
   const Nanos end = timebase.now();
   note_delay(owed_since_, end);

@@ -54,6 +54,7 @@ class HostedNode final : public node::Host {
   void send(Bytes datagram) override;
   void submit(node::Job& job) override { submitted_.push_back(&job); }
   Nanos overhead_time() const override { return overhead_time_(); }
+  Nanos time_in_turn() const override { return timebase_ == nullptr ? 0 : timebase_->now() + offset_ - now_; }
   bool prefault() const override { return prefault_; }
   history::Recorder& history() override { return *setup_.history; }
   node::Counters& counters() override { return *setup_.counters; }
@@ -67,6 +68,7 @@ class HostedNode final : public node::Host {
   alignas(64) Outbox* outbox_;
   Nanos now_ = kLongAgo;  ///< on the node's clock
   Nanos offset_ = 0;
+  const Timebase* timebase_ = nullptr;
   Nanos owed_since_ = kNever;
   Lateness lateness_;
   std::vector<node::Job*> submitted_;

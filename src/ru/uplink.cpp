@@ -29,22 +29,27 @@ void Uplink::plan(Slot slot) {
   OpenSlot& open = slots_[slot];
   open.slot = slot;
   open.pair = header.pair;
-  open.attempts = {context_.arena, blocks.size()};
+  const std::span<const std::uint16_t> chosen = limit_.choose(slot, blocks);
+  open.attempts = {context_.arena, chosen.size()};
   open.undecided = open.attempts.size();
-  const Outcome missed{.end = End::kMissed, .t = context_.settings.deadline_of(slot), .server = {}};
-  if (open.attempts.size() < blocks.size()) {
-    context_.count(node::Counter::out_of_memory);
-    for (const PlannedBlock& block : blocks) mac_.on_outcome(block, missed);
+  if (open.attempts.size() < chosen.size()) context_.count(node::Counter::out_of_memory);
+  for (std::size_t index = 0, next = 0; index < blocks.size(); ++index) {
+    if (next < open.attempts.size() && chosen[next] == index) {
+      Attempt& attempt = open.attempts[next++];
+      attempt.block = blocks[index];
+      attempt.outcome.t = context_.settings.deadline_of(slot);
+    } else {
+      mac_.on_outcome(blocks[index], {.end = End::kRefused, .t = context_.now, .server = {}});
+    }
   }
 
   header.total = static_cast<std::uint16_t>(open.attempts.size());
   outbox_.readdress(header.pair.owner, header.pair.standby);
   outbox_.add(header);
   for (std::uint16_t index = 0; index < header.total; ++index) {
-    const PlannedBlock& block = blocks[index];
+    const PlannedBlock& block = open.attempts[index].block;
     const phy::Allocation& allocation = block.allocation;
-    open.attempts[index].block = block;
-    open.attempts[index].outcome = missed;
+
     if (!outbox_.fits(wire_size<protocol::PlanEntry>())) {
       outbox_.flush();
       header.first = index;
@@ -140,8 +145,10 @@ void Uplink::capture(OpenSlot& open) {
     if (!captures_.empty()) radio_.receive(captures_);
     captures_.clear();
   };
+  std::size_t granted = 0;
   for (Attempt& attempt : open.attempts) {
     if (attempt.section.width == 0) continue;
+    ++granted;
     attempt.samples = context_.arena.buffer(attempt.section.bytes());
     if (!attempt.samples) {
       context_.count(node::Counter::out_of_memory);
@@ -152,6 +159,7 @@ void Uplink::capture(OpenSlot& open) {
     captures_.push_back({allocation, attempt.section.width, attempt.samples.bytes()});
   }
   receive();
+  limit_.on_answer(open.attempts.size(), granted);
   open.sections = {context_.arena, open.attempts.size()};
   start_stream(open);
 }

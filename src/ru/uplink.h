@@ -5,6 +5,7 @@
 #include "base/slot_ring.h"
 #include "ru/mark_reporter.h"
 #include "ru/pair_chooser.h"
+#include "ru/plan_limit.h"
 #include "ru/radio.h"
 
 namespace ranpool::ru {
@@ -58,6 +59,7 @@ class Uplink {
   PairChooser& chooser_;
   MarkReporter& marks_;
   protocol::Outbox outbox_;
+  PlanLimit limit_;
   Nanos phase_;
   SlotRing<OpenSlot> slots_;
   SlotTimer plans_;

@@ -35,7 +35,7 @@ void Dealer::report(LinkReport report) {
        ++index) {
     if (index == self) break;
     if (peers_.is_reachable(NodeId::server(index))) {
-      peers_.to(NodeId::server(index), true).add(report);
+      peers_.to(NodeId::server(index), context_.now).add(report);
       return;
     }
   }
@@ -115,7 +115,7 @@ void Dealer::answer(NodeId child, Slot slot, int tier, std::int64_t bytes) {
   if (child == context_.self) {
     on_deal(answer);
   } else {
-    peers_.to(child, true).add(answer);
+    peers_.to(child, context_.now).add(answer);
   }
 }
 

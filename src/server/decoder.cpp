@@ -9,6 +9,18 @@ using protocol::SoftState;
 Decoder::Decoder(const Parts& parts, UplinkSlots& slots, Store& store, SoftStore& soft)
     : parts_(parts), slots_(slots), store_(store), soft_(soft) {
   parts.context.counters.set(Counter::code_blocks_in_flight, 0);
+  takeovers_.reserve(node::Host::kMaxJobs);
+}
+
+void Decoder::record_takeovers() {
+  if (takeovers_.empty()) return;
+  node::Host& host = parts_.context.host;
+  const Nanos queued = parts_.context.now + host.time_in_turn();
+  for (history::Takeover& takeover : takeovers_) {
+    takeover.t = queued;
+    host.history().record(takeover);
+  }
+  takeovers_.clear();
 }
 
 Nanos Decoder::cost_of(const Attempt& attempt) const {
@@ -61,9 +73,11 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
   protocol::Context& context = parts_.context;
   const protocol::PlanEntry& entry = attempt.entry;
   attempt.started = true;
+  attempt.tie = attempt.mine ? parts_.peers.assure(slot.partner) : Peers::Tie();
   if (!attempt.mine) {
     context.count(Counter::hedged_blocks);
-    context.host.history().record(history::Takeover{slot.slot, entry.block.user, context.now});
+    if (takeovers_.size() == takeovers_.capacity()) record_takeovers();
+    takeovers_.push_back({slot.slot, entry.block.user});
   }
   // An earlier attempt passed, and its ACK was late or lost.
   if (entry.waited > 0 && store_.holds(entry.block)) {
@@ -154,10 +168,18 @@ void Decoder::unreserve(const UplinkSlot& slot, Attempt& attempt) const {
 
 void Decoder::drop_work(const UplinkSlot& slot, Attempt& attempt) {
   unreserve(slot, attempt);
+  attempt.tie.reset();
   if (attempt.job != nullptr) attempt.job->cancelled.store(true, std::memory_order_relaxed);
   if (std::exchange(attempt.in_flight, false)) {
     parts_.context.count(Counter::code_blocks_in_flight, -attempt.shape().code_blocks);
   }
+}
+
+void Decoder::withdraw(Attempt& attempt) const {
+  DecodeJob& job = *std::exchange(attempt.job, nullptr);
+  job.cancelled.store(true, std::memory_order_relaxed);
+  parts_.cores.reserve(job.lane, job.attempt.slot, -std::exchange(job.reserved, 0));
+  attempt.started = false;
 }
 
 void Decoder::resolve(UplinkSlot& slot, Attempt& attempt, bool passed) {

@@ -15,10 +15,14 @@ class Decoder {
   void on_job_done(Arena::Ptr<DecodeJob> job);
   /// Either server has a result, so whatever is left to do here is dropped.
   void resolve(UplinkSlot& slot, Attempt& attempt, bool passed);
+  /// Takes a hedge back, so that it can be started again.
+  void withdraw(Attempt& attempt) const;
   /// The slot is over.
   void close(UplinkSlot& slot, Attempt& attempt);
   void unreserve(const UplinkSlot& slot, Attempt& attempt) const;
   Nanos cost_of(const Attempt& attempt) const;
+  /// At the end of a turn, so that the history has the time when its last block was queued.
+  void record_takeovers();
 
  private:
   Kept samples_of(const UplinkSlot& slot, const Attempt& attempt) const;
@@ -31,6 +35,7 @@ class Decoder {
   UplinkSlots& slots_;
   Store& store_;
   SoftStore& soft_;
+  std::vector<history::Takeover> takeovers_;
 };
 
 }  // namespace ranpool::server

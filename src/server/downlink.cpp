@@ -28,6 +28,7 @@ Downlink::Downlink(const Parts& parts)
       link_(parts.context, parts.peers, parts.sites, parts.governor, fronthaul::Direction::kDownlink,
             [this](Slot slot, std::span<const Request> requests) { decide(slot, requests); }),
       encodings_(parts.context.timing.open_slots),
+      early_covers_(parts.context.timing.downlink_paced + kSlotTime / 2, 1),
       covers_(parts.context.timing.cover_downlink, 1),
       ends_(parts.context.timing.gate + 2 * kSlotTime, 2 * parts.context.timing.open_slots) {
   decided_.reserve(parts.sites.all().size());
@@ -79,7 +80,6 @@ bool Downlink::on_submission(const node::Datagram& datagram, const protocol::Sub
     slot.missing = submission.carriers;
     if (slot.missing > 0) {
       slot.carriers = {context.arena, static_cast<std::size_t>(carriers)};
-      parts_.peers.engage(slot.partner, slot_start(slot.slot));
     }
   }
   if (slot.taken || slot.submitter != datagram.envelope.life) return true;
@@ -90,7 +90,7 @@ bool Downlink::on_submission(const node::Datagram& datagram, const protocol::Sub
   }
   if (slot.missing > 0) return true;
   if (slot.is_owner) link_.add_guarantee(slot.slot, kMessageBytesPerSite);
-  if (slot.is_owner || parts_.peers.is_absent(slot.partner)) request(slot);
+  if (slot.is_owner || parts_.peers.is_down(slot.partner)) request(slot);
   return true;
 }
 
@@ -103,7 +103,8 @@ void Downlink::request(OpenSlot& slot) {
     if (carrier.blocks) requests[count++] = {slot.site, carrier.link_bytes, static_cast<std::uint16_t>(eaxc)};
   }
   if (!slot.is_owner) parts_.context.count(Counter::hedged_downlink, static_cast<std::int64_t>(count));
-  link_.request(slot.slot, *slot.site, std::span(requests).first(count));
+  link_.request(slot.slot, *slot.site, std::span(requests).first(count),
+                std::numeric_limits<double>::infinity());
 }
 
 void Downlink::decide(Slot number, std::span<const Request> requests) {
@@ -228,7 +229,8 @@ void Downlink::finish(OpenSlot& slot) const {
   slot.carriers = {};
   if (!slot.is_owner) return;
   const protocol::AttemptId id{slot.slot, static_cast<std::uint16_t>(slot.site->index), 0};
-  parts_.peers.to(slot.partner).add(protocol::Done{id, protocol::Done::Step::kDownlink});
+  parts_.peers.to(slot.partner, parts_.before(covers_.time_of(slot.slot)))
+      .add(protocol::Done{id, protocol::Done::Step::kDownlink});
 }
 
 void Downlink::on_done(const protocol::Done& done) {
@@ -239,20 +241,16 @@ void Downlink::on_done(const protocol::Done& done) {
   }
 }
 
-void Downlink::on_peer_change(NodeId peer, Peers::Change /*change*/) {
-  const protocol::Context& context = parts_.context;
-  const Slot last = slot_at(context.now - context.timing.submitted) + kClockSlots;
-  for (Slot number = slot_at(context.now - context.timing.last_downlink) + 1; number <= last; ++number) {
-    slots_.for_each_in(number, [&](OpenSlot& slot) {
-      if (slot.partner == peer && slot.missing == 0) request(slot);
-    });
-  }
-}
-
 Nanos Downlink::on_time() {
   const Nanos now = parts_.context.now;
   Nanos wake =
       ends_.advance(now, [&](Slot number) { slots_.for_each_in(number, [](OpenSlot& slot) { slot = {}; }); });
+  // A suspect is usually only slow, so its slots are left to it until half of its window has gone.
+  wake = std::min(wake, early_covers_.advance(now, [&](Slot number) {
+    slots_.for_each_in(number, [&](OpenSlot& slot) {
+      if (parts_.peers.is_absent(slot.partner)) request(slot);
+    });
+  }));
   wake = std::min(wake, covers_.advance(now, [&](Slot number) {
     if (!parts_.is_fifo()) slots_.for_each_in(number, [&](OpenSlot& slot) { request(slot); });
   }));

@@ -17,7 +17,7 @@ class Downlink {
   bool on_submission(const node::Datagram& datagram, const protocol::Submission& submission, Bytes blocks);
   void on_done(const protocol::Done& done);
   void on_job_done(Arena::Ptr<EncodeJob> job);
-  void on_peer_change(NodeId peer, Peers::Change change);
+
   Dealer& dealer() { return link_.dealer(); }
   Nanos on_time();
 
@@ -62,6 +62,7 @@ class Downlink {
   SiteSlots<OpenSlot> slots_;
   LinkAdmission link_;
   SlotRing<Encoding> encodings_;
+  SlotTimer early_covers_;
   SlotTimer covers_;
   SlotTimer ends_;
   std::vector<OpenSlot*> decided_;

@@ -56,20 +56,20 @@ void LinkAdmission::add_guarantee(Slot slot, std::int64_t message_bytes) {
       static_cast<std::int64_t>(governor_.bytes_per_slot() / context_.settings.sites) - message_bytes;
 }
 
-void LinkAdmission::request(Slot slot, Site& site, std::span<Request> requests) {
-  rank(site, requests);
+void LinkAdmission::request(Slot slot, Site& site, std::span<Request> requests, double core_share) {
+  rank(site, requests, core_share);
   std::vector<Request>& all = open(slot).requests;
   all.insert(all.end(), requests.begin(), requests.end());
 }
 
 // Weighted max-min fairness: a request ranks by how far beyond its usual demand it takes its site.
-void LinkAdmission::rank(Site& site, std::span<Request> requests) {
+void LinkAdmission::rank(Site& site, std::span<Request> requests, double core_share) {
   const protocol::Settings& settings = context_.settings;
   std::ranges::sort(requests, [](const Request& a, const Request& b) {
     return std::tuple(b.waited, a.bytes, a.index) < std::tuple(a.waited, b.bytes, b.index);
   });
-  const double usual =
-      governor_.bytes_per_slot() / settings.sites * (1 + sites_.map().weight(site.index) / 2);
+  const double usual = std::min(governor_.bytes_per_slot() / settings.sites, core_share) *
+                       (1 + sites_.map().weight(site.index) / 2);
   const double site_link = settings.site_gbps / 8 * kSlotTime;
   double& pressure = pressure_[site.place];
   double total = 0;

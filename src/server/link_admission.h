@@ -33,8 +33,9 @@ class LinkAdmission {
 
   /// Adds a site's guarantee, less what its messages take of the link anyway.
   void add_guarantee(Slot slot, std::int64_t message_bytes);
-  /// Adds all of one site's requests. They are decided in this turn or a later one.
-  void request(Slot slot, Site& site, std::span<Request> requests);
+  /// Adds all of one site's requests. They are decided in this turn or a later one. `core_share` is the bytes
+  /// a slot that an equal share of the pool's cores could work through.
+  void request(Slot slot, Site& site, std::span<Request> requests, double core_share);
   /// Whether this server's own sites have been served.
   bool is_settled(Slot slot) const;
 
@@ -52,7 +53,7 @@ class LinkAdmission {
   };
 
   Round& open(Slot slot);
-  void rank(Site& site, std::span<Request> requests);
+  void rank(Site& site, std::span<Request> requests, double core_share);
   /// Pays for what fits, in order. Returns whether all is paid.
   bool fund(Round& round) const;
   void fund_oversized(Round& round);

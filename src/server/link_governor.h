@@ -12,8 +12,8 @@ class LinkGovernor {
  public:
   explicit LinkGovernor(const protocol::Context& context)
       : context_(context),
-        standing_(2 * context.settings.fibre_delay + micros(70) +
-                  static_cast<Nanos>(2 * 8 * context.settings.mtu / context.settings.link_gbps)) {}
+        empty_trip_(2 * context.settings.fibre_delay + kQueue),
+        standing_(kQueue + static_cast<Nanos>(2 * 8 * context.settings.mtu / context.settings.link_gbps)) {}
 
   void on_round_trip(Nanos time) { quickest_ = std::min(quickest_, time); }
 
@@ -21,12 +21,19 @@ class LinkGovernor {
   void tick() {
     if (++ticks_ % kWindowSlots != 0) return;
     // The quickest trip of several slots: one slow packet is a stall somewhere, and only all is a queue.
-    const bool queue = quickest_ != kNever && quickest_ > standing_;
-    quickest_ = kNever;
+    const Nanos trip = std::exchange(quickest_, kNever);
+    const bool queue = trip != kNever && trip > empty_trip_ + standing_;
+    // A delay that cuts do not remove is the path's own, and is learnt.
+    if (trip != kNever)
+      empty_trip_ = std::clamp(trip, 2 * context_.settings.fibre_delay, empty_trip_ + kCreep);
     // A cut shows only once the slots granted before it have crossed the link.
     cut_last_time_ = queue && !cut_last_time_;
-    if (cut_last_time_) share_ = std::max(kLeast, share_ * kCut);
-    if (!queue) share_ = std::min(kMost, share_ + kRecovery);
+    if (cut_last_time_)
+      share_ = std::max(kLeast, share_ * (trip > empty_trip_ + 3 * standing_ ? kDeepCut : kCut));
+    // Slowly near the rate that last overflowed, then faster: the longer all is well, the less it says.
+    calm_windows_ = queue ? 0 : std::min(calm_windows_ + 1, kPatience * kPatience);
+    const double step = kRecovery * std::max(1, calm_windows_ - kPatience);
+    if (!queue) share_ = std::min(kMost, share_ + step);
   }
 
   /// One slot of the whole link.
@@ -34,16 +41,22 @@ class LinkGovernor {
 
  private:
   static constexpr int kWindowSlots = 4;
+  static constexpr Nanos kQueue = micros(70);
+  static constexpr Nanos kCreep = micros(2);
   static constexpr double kMost = 0.98;
   static constexpr double kLeast = 0.05;
-  static constexpr double kCut = 0.75;
+  static constexpr double kCut = 0.8;
+  static constexpr double kDeepCut = 0.5;
   static constexpr double kRecovery = 0.002;
+  static constexpr int kPatience = 64;
 
   const protocol::Context& context_;
+  Nanos empty_trip_;
   Nanos standing_;
   Nanos quickest_ = kNever;
   std::uint64_t ticks_ = 0;
   bool cut_last_time_ = false;
+  int calm_windows_ = 0;
   double share_ = kMost;
 };
 

@@ -19,6 +19,8 @@ struct Parts {
   CoreBudget& cores;
   LinkGovernor& governor;
 
+  /// When to send a note that must be with the partner at this time.
+  Nanos before(Nanos time) const { return time - 3 * context.timing.heartbeat / 2; }
   /// Policy::kFifo has neither admission nor hedging.
   bool is_fifo() const { return context.settings.policy == protocol::Policy::kFifo; }
   bool admits_everything() const {

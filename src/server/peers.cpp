@@ -29,13 +29,15 @@ bool Peers::on_datagram(const node::Datagram& datagram) {
   const bool restarted = envelope.life > sender.life;
   if (!restarted && envelope.sent <= sender.newest_sent) return true;
 
-  if (sender.down || restarted) to(envelope.from, true);
+  if (sender.down || restarted) to(envelope.from, context_.now);
   if (sender.down || sender.suspect)
     watch_due_ = std::min(watch_due_, context_.now + context_.settings.silence);
   sender.newest_sent = envelope.sent;
   sender.heard = std::max(sender.heard, datagram.arrived);
+  const bool cleared = sender.suspect && !sender.down && !restarted;
   sender.down = false;
   sender.suspect = false;
+  if (cleared) listener_(envelope.from, Change::kCleared);
   if (std::exchange(sender.life, envelope.life) != 0 && restarted) {
     ++sender.epoch;
     sender.hears_me = false;
@@ -49,21 +51,44 @@ void Peers::on_hello(const node::Datagram& datagram, const protocol::Hello& hell
   if (datagram.envelope.sent == sender.newest_sent) sender.hears_me = hello.hears_you;
 }
 
-void Peers::engage(NodeId server, Nanos until) {
+// Heartbeats run only while blocks are in flight. Most are decoded before the first is due, and then the copy
+// takes its place.
+Peers::Tie Peers::assure(NodeId server) {
   Peer& partner = peer(server);
-  if (partner.engaged_until <= context_.now) {
-    partner.engaged_since = context_.now;
-    watch_due_ = std::min(watch_due_, context_.now + context_.settings.silence);
-    flush_due_ = kLongAgo;
-  }
-  partner.engaged_until = std::max(partner.engaged_until, until);
+  const Nanos heartbeat = context_.timing.heartbeat;
+  if (partner.assured++ == 0) to(server, std::max(context_.now + heartbeat / 2, partner.flushed + heartbeat));
+  return Tie(&partner.assured);
 }
 
-protocol::Outbox& Peers::to(NodeId server, bool urgent) {
+Peers::Tie Peers::rely_on(NodeId server) {
+  Peer& partner = peer(server);
+  if (partner.relied++ == 0) {
+    partner.relied_since = context_.now;
+    watch_due_ = std::min(watch_due_, suspect_time(partner));
+  }
+  return Tie(&partner.relied);
+}
+
+Nanos Peers::suspect_time(const Peer& other) const {
+  if (other.suspect || other.down || other.relied == 0) return kNever;
+  return std::max(other.heard, other.relied_since - context_.timing.heartbeat / 2) +
+         context_.settings.silence;
+}
+
+void Peers::doubt(NodeId server, Nanos since) {
+  if (!is_absent(server) && peer(server).heard < since) suspect(server);
+}
+
+void Peers::suspect(NodeId server) {
+  peer(server).suspect = true;
+  context_.count(node::Counter::suspicions);
+  listener_(server, Change::kSuspect);
+}
+
+protocol::Outbox& Peers::to(NodeId server, Nanos by) {
   Peer& receiver = peer(server);
-  receiver.waiting = true;
-  receiver.urgent |= urgent;
-  flush_due_ = std::min(flush_due_, urgent ? kLongAgo : receiver.flushed + context_.timing.heartbeat);
+  receiver.flush_due = std::min(receiver.flush_due, by);
+  flush_due_ = std::min(flush_due_, by);
   return outboxes_[place(server)];
 }
 
@@ -84,20 +109,14 @@ Nanos Peers::watch() {
     Peer& other = peers_[index];
     if (other.down) continue;
     const Nanos down_at = other.heard + context_.timing.down;
-    Nanos suspect_at = std::max(other.heard, other.engaged_since) + silence;
-    if (other.suspect || suspect_at > other.engaged_until)
-      suspect_at = other.suspect ? kNever : now + silence;
     if (now >= down_at) {
       other.down = true;
       ++other.epoch;
       listener_(outboxes_[index].to(), Change::kDown);
-    } else if (now >= suspect_at) {
-      other.suspect = true;
-      context_.count(node::Counter::suspicions);
-      listener_(outboxes_[index].to(), Change::kSuspect);
-    } else {
-      watch_due_ = std::min({watch_due_, down_at, other.engaged_until > now ? suspect_at : kNever});
+      continue;
     }
+    if (now >= suspect_time(other)) suspect(outboxes_[index].to());
+    watch_due_ = std::min({watch_due_, down_at, suspect_time(other)});
   }
   return watch_due_;
 }
@@ -109,18 +128,14 @@ Nanos Peers::flush() {
   const protocol::Timing& timing = context_.timing;
   for (std::size_t index = 0; index < peers_.size(); ++index) {
     Peer& other = peers_[index];
-    const auto period = [&] {
-      return other.waiting || (other.engaged_until > now && !other.down) ? timing.heartbeat : timing.beacon;
-    };
     // One that is nearly due goes too, so that the peers share a turn.
-    if (other.urgent || now >= other.flushed + period() - timing.heartbeat / 8) {
+    if (now >= other.flush_due - timing.heartbeat / 8) {
       outboxes_[index].add(protocol::Hello{!other.down});
       outboxes_[index].flush();
       other.flushed = now;
-      other.waiting = false;
-      other.urgent = false;
+      other.flush_due = now + (other.assured > 0 && !other.down ? timing.heartbeat : timing.beacon);
     }
-    flush_due_ = std::min(flush_due_, other.flushed + period());
+    flush_due_ = std::min(flush_due_, other.flush_due);
   }
   return flush_due_;
 }

@@ -13,7 +13,7 @@ namespace ranpool::server {
 /// was only slow. One that is *lost*, by long silence or a new life, no longer counts as holding anything.
 class Peers {
  public:
-  enum class Change : std::uint8_t { kSuspect, kDown, kRestarted };
+  enum class Change : std::uint8_t { kSuspect, kCleared, kDown, kRestarted };
   using Listener = std::function<void(NodeId, Change)>;
 
   Peers(protocol::Context& context, Listener listener);
@@ -26,10 +26,21 @@ class Peers {
   /// At its very end: sends the batches that are due. Returns when the next is.
   Nanos flush();
 
-  /// Both servers have work for one site until then, and so keep up fast heartbeats.
-  void engage(NodeId server, Nanos until);
-  /// Messages wait for the next heartbeat, unless they are urgent.
-  protocol::Outbox& to(NodeId server, bool urgent = false);
+  /// Lasts until it is destroyed or replaced.
+  struct Untie {
+    void operator()(int* count) const { --*count; }
+  };
+  using Tie = std::unique_ptr<int, Untie>;
+  /// This server has work in flight that the other would have to take over, and so keeps up heartbeats.
+  Tie assure(NodeId server);
+  /// The other way round: the other server becomes a suspect if it falls silent.
+  Tie rely_on(NodeId server);
+  /// It has not answered in time. If it has said nothing else since then either, it is a suspect.
+  void doubt(NodeId server, Nanos since);
+
+  /// Messages wait for company until `by`, or by default until a heartbeat after the last batch.
+  protocol::Outbox& to(NodeId server, Nanos by);
+  protocol::Outbox& to(NodeId server) { return to(server, peer(server).flushed + context_.timing.heartbeat); }
 
   bool knows(NodeId server) const { return context_.is_server(server) && places_[server.index()] >= 0; }
   bool is_down(NodeId server) const { return peer(server).down; }
@@ -52,16 +63,18 @@ class Peers {
     std::uint32_t epoch = 1;
     Nanos newest_sent = kLongAgo;  ///< by its clock, so that a replay does not pass for a sign of life
     Nanos heard = kLongAgo;
-    Nanos engaged_since = kLongAgo;
-    Nanos engaged_until = kLongAgo;
+    Nanos relied_since = kLongAgo;
     Nanos flushed = kLongAgo;
+    Nanos flush_due = kLongAgo;
+    int assured = 0;
+    int relied = 0;
     bool hears_me = false;
     bool suspect = false;
     bool down = true;
-    bool waiting = false;
-    bool urgent = false;
   };
 
+  Nanos suspect_time(const Peer& other) const;
+  void suspect(NodeId server);
   Peer& peer(NodeId server) { return peers_[place(server)]; }
   const Peer& peer(NodeId server) const { return peers_[place(server)]; }
 

@@ -70,8 +70,8 @@ class Server final : public node::Node {
  private:
   void on_peer_change(NodeId peer, Peers::Change change) {
     uplink_.on_peer_change(peer, change);
-    downlink_.on_peer_change(peer, change);
-    store_.on_peer_change(peer, change);
+
+    if (change != Peers::Change::kCleared) store_.on_peer_change(peer, change);
   }
 
   Dealer& dealer(bool downlink) { return downlink ? downlink_.dealer() : uplink_.admission().dealer(); }

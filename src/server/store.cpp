@@ -12,6 +12,8 @@ constexpr std::size_t kMegabyte = std::size_t{1} << 20;
 // Repair runs in the background, in steps small enough not to delay the present slot.
 constexpr std::size_t kRepairWindowBytes = kMegabyte / 2;
 constexpr int kRepairsPerStep = 128;
+// A copy and its receipt may each wait a heartbeat for company.
+constexpr int kReceiptHeartbeats = 4;
 
 std::size_t footprint(std::size_t block_bytes) { return block_bytes + sizeof(HeldBlock) + 128; }
 
@@ -104,13 +106,13 @@ void Store::send_copy(HeldBlock& block, NodeId preferred, NodeId avoided) {
   }
   const Nanos since = context_.now - slot_start(block.attempt.slot);
   const bool urgent = since > context_.timing.finish_target && since < context_.timing.deadline;
-  peers_.to(target, urgent)
+  (urgent ? peers_.to(target, context_.now) : peers_.to(target))
       .add_with(protocol::Copy{block.id, block.attempt, block.at_mark}, block.bytes.bytes());
   block.ack_on_receipt |= target != preferred;
   block.copy = HeldBlock::Copy::kSent;
   block.partner = target;
-  // The copy and its receipt may each wait for a heartbeat.
-  block.copy_due = context_.now + 5 * context_.timing.heartbeat;
+
+  block.copy_due = context_.now + kReceiptHeartbeats * context_.timing.heartbeat;
   sent_.push_back(block);
   sent_bytes_ += footprint(block.bytes.size());
 }
@@ -149,7 +151,7 @@ bool Store::on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes) {
   if (block == nullptr) return true;
   if (pair(*block, from)) acknowledge(*block);
   releaser_.release(*block);
-  peers_.to(from).add(protocol::Receipt{id});
+  peers_.to(from, context_.now + context_.timing.heartbeat).add(protocol::Receipt{id});
   return true;
 }
 
@@ -187,7 +189,11 @@ void Store::on_peer_change(NodeId peer, Peers::Change change) {
 
 Nanos Store::on_time() {
   const Nanos now = context_.now;
-  while (!sent_.empty() && sent_.front().copy_due <= now) send_copy(sent_.front(), {}, sent_.front().partner);
+  while (!sent_.empty() && sent_.front().copy_due <= now) {
+    const NodeId late = sent_.front().partner;
+    send_copy(sent_.front(), {}, late);
+    peers_.doubt(late, now - context_.settings.silence);
+  }
   if (!wanted_.empty() && now >= repair_due_) {
     repair_due_ = now + context_.timing.heartbeat;
     const HeldBlock* last = &wanted_.back();

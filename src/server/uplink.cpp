@@ -83,14 +83,13 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
           .attempts = {context.arena, header.total},
           .missing_entries = header.total};
   parts_.sites.on_plan(site, header.slot, is_owner && header.total > 0);
-  if (is_owner && header.delay_from_owner != PlanHeader::kNoDelay) {
-    parts_.governor.on_round_trip(header.delay_from_owner + datagram.arrived - datagram.envelope.sent);
-  }
+  if (is_owner) slot.delay_to_site = header.delay_from_owner;
+  time_round_trip(slot, datagram);
   if (parts_.peers.is_absent(slot.partner)) ask_for_samples(slot);
   if (header.total == 0) {
     admission_.on_plan(slot);
-  } else {
-    parts_.peers.engage(slot.partner, context.settings.deadline_of(header.slot));
+  } else if (context.settings.sample_copy == protocol::SampleCopy::kResent) {
+    slot.tie = is_owner ? parts_.peers.assure(slot.partner) : parts_.peers.rely_on(slot.partner);
   }
   return &slot;
 }
@@ -115,7 +114,14 @@ UplinkSlot* Uplink::on_samples(const node::Datagram& datagram, Slot number) {
                        : since > timing.finish_target ? Counter::rx_late
                                                       : Counter::rx_on_time);
   UplinkSlot* slot = slots_.find(datagram.envelope.from.index(), number);
-  return slot != nullptr && slot->site_life == datagram.envelope.life ? slot : nullptr;
+  if (slot == nullptr || slot->site_life != datagram.envelope.life) return nullptr;
+  time_round_trip(*slot, datagram);
+  return slot;
+}
+
+void Uplink::time_round_trip(const UplinkSlot& slot, const node::Datagram& datagram) const {
+  if (slot.delay_to_site == PlanHeader::kNoDelay) return;
+  parts_.governor.on_round_trip(slot.delay_to_site + (datagram.arrived - datagram.envelope.sent));
 }
 
 bool Uplink::on_piece(UplinkSlot& slot, const fronthaul::Piece& piece) {
@@ -136,8 +142,12 @@ bool Uplink::on_piece(UplinkSlot& slot, const fronthaul::Piece& piece) {
     if (!attempt.mine) decoder_.unreserve(slot, attempt);
   }
   if (!attempt.samples.add(piece)) return false;
-  if (attempt.samples.whole() && !attempt.resolved && (attempt.mine || is_covering(slot)))
+  if (!attempt.samples.whole() || attempt.resolved) return true;
+  if (attempt.mine || is_covering(slot)) {
     decoder_.start(slot, attempt);
+  } else {
+    attempt.tie = parts_.peers.rely_on(slot.partner);
+  }
   return true;
 }
 
@@ -153,6 +163,16 @@ void Uplink::cover(UplinkSlot& slot, Nanos& room) {
     if (cost > room) continue;
     room -= cost;
     decoder_.start(slot, attempt);
+  }
+}
+
+// The partner was only slow. Under load most hedges are still in the queue, and cost nothing to take back.
+void Uplink::withdraw(UplinkSlot& slot) {
+  if (hedges_.passed(slot.slot) || is_covering(slot)) return;
+  for (Attempt& attempt : slot.attempts) {
+    if (attempt.mine || attempt.resolved || attempt.job == nullptr) continue;
+    decoder_.withdraw(attempt);
+    attempt.tie = parts_.peers.rely_on(slot.partner);
   }
 }
 
@@ -190,6 +210,7 @@ void Uplink::on_peer_change(NodeId peer, Peers::Change change) {
   for (Slot number = first; number < first + context.timing.open_slots; ++number) {
     slots_.for_each_in(number, [&](UplinkSlot& slot) {
       if (slot.partner != peer) return;
+      if (change == Peers::Change::kCleared) return withdraw(slot);
       slot.partner_restarted |= change == Peers::Change::kRestarted;
       Nanos room = kNever;
       cover(slot, room);
@@ -209,12 +230,14 @@ Nanos Uplink::on_time() {
       context.now, [&](Slot number) { slots_.for_each_in(number, [&](UplinkSlot& slot) { close(slot); }); });
   wake = std::min(wake, hedges_.advance(context.now, [&](Slot number) {
     if (parts_.is_fifo()) return;
-    // The partner is alive but late. If the whole pool is, repeating all of its work would only make this
-    // server late too, so these hedges get half of the cores at most.
+    // The partner is alive but late. If the whole pool is, repeating its work would make this server late
+    // too, and the partner would repeat that. So these hedges get only the time that the next slot can spare.
     const Nanos left = slot_start(number) + context.timing.last_result - context.now;
-    auto room = static_cast<Nanos>(parts_.cores.cores(0) * static_cast<double>(left) / 2);
+    Nanos room = std::min(static_cast<Nanos>(parts_.cores.cores(0) * static_cast<double>(left) / 2),
+                          parts_.cores.room(0, number + 1, context.timing.finish_target));
     slots_.for_each_in(number, [&](UplinkSlot& slot) { cover(slot, room); });
   }));
+  decoder_.record_takeovers();
   return std::min(wake, admission_.on_time());
 }
 

@@ -29,10 +29,12 @@ class Uplink {
   UplinkSlot* on_plan_header(const node::Datagram& datagram, Site& site, const protocol::PlanHeader& header);
   bool on_plan_entry(UplinkSlot& slot, std::size_t index, const protocol::PlanEntry& entry);
   UplinkSlot* on_samples(const node::Datagram& datagram, Slot number);
+  void time_round_trip(const UplinkSlot& slot, const node::Datagram& datagram) const;
   bool on_piece(UplinkSlot& slot, const fronthaul::Piece& piece);
   bool is_covering(const UplinkSlot& slot) const;
   /// Starts what has no result yet, while the cost stays within `room`.
   void cover(UplinkSlot& slot, Nanos& room);
+  void withdraw(UplinkSlot& slot);
   void ask_for_samples(UplinkSlot& slot);
   void close(UplinkSlot& slot);
 

@@ -40,6 +40,18 @@ fronthaul::Section UplinkAdmission::section_of(const UplinkSlot& slot, const Att
           fronthaul::Direction::kUplink};
 }
 
+// Judged by a block of middling size and MCS.
+double UplinkAdmission::core_share() const {
+  constexpr int kPrbs = 64;
+  constexpr int kMcs = 15;
+  const protocol::Settings& settings = parts_.context.settings;
+  const Nanos cost =
+      parts_.cores.cost(CoreBudget::Work::kFirstTry, phy::expected_decode_cost(settings.phy, kPrbs, kMcs));
+  const double cores = parts_.cores.cores(0) * parts_.sites.lanes() * settings.servers / settings.sites;
+  const std::size_t bytes = phy::bfp_prb_bytes(phy::adaptive_width(kMcs)) * kSymbolsPerSlot * kPrbs;
+  return cores * kSlotTime / static_cast<double>(cost + 1) * static_cast<double>(bytes);
+}
+
 void UplinkAdmission::on_plan(UplinkSlot& slot) {
   if (slot.is_owner) {
     link_.add_guarantee(slot.slot, kMessageBytesPerSite + kMessageBytesPerBlock * std::ssize(slot.attempts));
@@ -63,7 +75,7 @@ void UplinkAdmission::request(UplinkSlot& slot) {
     requests_.push_back(
         {slot.site, static_cast<std::int32_t>(bytes), slot.id_of(attempt).index, attempt.entry.waited});
   }
-  link_.request(slot.slot, *slot.site, requests_);
+  link_.request(slot.slot, *slot.site, requests_, core_share_);
 }
 
 void UplinkAdmission::decide(Slot number, std::span<const Request> requests) {
@@ -75,7 +87,7 @@ void UplinkAdmission::decide(Slot number, std::span<const Request> requests) {
     if (slot == nullptr || request.index >= slot->attempts.size()) continue;
     Attempt& attempt = slot->attempts[request.index];
     if (!std::exchange(slot->announced, true) && slot->is_owner) {
-      parts_.peers.to(slot->partner)
+      parts_.peers.to(slot->partner, parts_.before(cover_.time_of(number)))
           .add(protocol::Done{slot->id_of(attempt), protocol::Done::Step::kAdmission});
     }
     if (attempt.decided) continue;
@@ -85,7 +97,8 @@ void UplinkAdmission::decide(Slot number, std::span<const Request> requests) {
       continue;
     } else if (may_share && slot->is_owner && parts_.peers.is_reachable(slot->partner)) {
       attempt.offered = true;
-      parts_.peers.to(slot->partner, true).add(protocol::Offer{slot->id_of(attempt), request.level});
+      parts_.peers.to(slot->partner, parts_.context.now)
+          .add(protocol::Offer{slot->id_of(attempt), request.level});
     } else {
       refuse(*slot, attempt, Counter::refused_cores);
     }
@@ -152,6 +165,7 @@ void UplinkAdmission::cover(UplinkSlot& slot) {
 
 Nanos UplinkAdmission::on_time() {
   const Nanos wake = cover_.advance(parts_.context.now, [&](Slot number) {
+    core_share_ = core_share();
     slots_.for_each_in(number, [&](UplinkSlot& slot) { cover(slot); });
   });
   const Nanos link_wake = link_.on_time();

@@ -22,6 +22,7 @@ class UplinkAdmission {
 
  private:
   fronthaul::Section section_of(const UplinkSlot& slot, const Attempt& attempt) const;
+  double core_share() const;
   void request(UplinkSlot& slot);
   void decide(Slot number, std::span<const Request> requests);
   /// Grants the block if the cores have room.
@@ -35,6 +36,7 @@ class UplinkAdmission {
   Store& store_;
   LinkAdmission link_;
   SlotTimer cover_;
+  double core_share_ = core_share();
   std::vector<Request> requests_;
   std::vector<protocol::Offer> offers_;
 };

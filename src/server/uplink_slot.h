@@ -10,6 +10,7 @@ struct Attempt {
   fronthaul::Assembly samples;
   Nanos reserved = 0;  ///< core time set aside here, until a job takes it over
   DecodeJob* job = nullptr;
+  Peers::Tie tie;        ///< from its whole samples to its result
   bool decided = false;  ///< this server has granted or refused it
   bool offered = false;
   bool mine = false;  ///< the samples name this server's grant
@@ -35,6 +36,8 @@ struct UplinkSlot {
   bool site_hears_partner = true;
   ArenaArray<Attempt> attempts;
   std::size_t missing_entries = 0;
+  Peers::Tie tie;  ///< under SampleCopy::kResent, where the standby cannot see what is in flight
+  std::int32_t delay_to_site = protocol::PlanHeader::kNoDelay;
   bool admitting = false;  ///< this server or its partner has taken the admission in hand
   bool announced = false;  ///< the partner has been told that it is decided
   bool partner_restarted = false;

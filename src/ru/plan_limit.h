@@ -1,0 +1,48 @@
+#pragma once
+
+#include <algorithm>
+#include <numeric>
+#include <span>
+#include <vector>
+
+#include "base/random.h"
+#include "protocol/settings.h"
+#include "ru/mac.h"
+
+namespace ranpool::ru {
+
+/// Bounds what a site asks of a pool that is turning it away. Refused blocks are planned again at once, so
+/// without a bound an overloaded server would spend its slot on refusing, and never recover.
+class PlanLimit {
+ public:
+  PlanLimit() { chosen_.reserve(protocol::Settings::kMaxBlocksPerPlan); }
+
+  /// How a plan fared.
+  void on_answer(std::size_t asked, std::size_t granted) {
+    // An odd refusal in a long plan is no overload.
+    const bool turned_away = asked - granted > asked / 8;
+    limit_ = turned_away ? kLeast + granted + granted / 2 : std::min(2 * limit_, kMost);
+  }
+
+  /// The indices of the blocks to ask for, in order: the ones that have waited longest.
+  std::span<const std::uint16_t> choose(Slot slot, std::span<const PlannedBlock> blocks) {
+    chosen_.resize(blocks.size());
+    std::iota(chosen_.begin(), chosen_.end(), 0);
+    if (chosen_.size() <= limit_) return chosen_;
+    const auto claim = [&](std::uint16_t index) { return std::pair(blocks[index].waited, mix(slot, index)); };
+    std::ranges::nth_element(chosen_, chosen_.begin() + static_cast<std::ptrdiff_t>(limit_), std::greater{},
+                             claim);
+    chosen_.resize(limit_);
+    std::ranges::sort(chosen_);
+    return chosen_;
+  }
+
+ private:
+  static constexpr std::size_t kLeast = 12;
+  static constexpr std::size_t kMost = protocol::Settings::kMaxBlocksPerPlan;
+
+  std::size_t limit_ = kMost;
+  std::vector<std::uint16_t> chosen_;
+};
+
+}  // namespace ranpool::ru
