@@ -20,6 +20,8 @@ const Nanos kShortestInterval = knob("SI", 15);
 const Nanos kFirstClaim = knob("FC", 10);
 // After this long, the socket is read again before the node may conclude that anyone is silent.
 constexpr Nanos kFreshFor = micros(50);
+// A sleeping core is woken to help one that has been busy this long. In stretched time few are needed.
+constexpr Nanos kBacklogBeforeHelp = micros(20);
 constexpr int kMaxTurnsPutOff = 2;
 constexpr Nanos kPublishInterval = micros(500);
 
@@ -52,6 +54,7 @@ struct ServerRuntime::Core {
   node::Sealer sealer;
   Outbox outbox;
   Nanos round_ended = kLongAgo;
+  Nanos idle_until = kLongAgo;
   TimeSpent on_rounds;
   TimeSpent on_jobs;
 };
@@ -101,6 +104,7 @@ void ServerRuntime::work(Core& core, const std::atomic<bool>& stop) {
       do_round(core, now);
     } else if (!core.phy || !run_steps(core, now)) {
       polls ? spin_pause() : sleep(core, rings);
+      if (!polls) core.idle_until = timebase_.now();
     }
   }
 }
@@ -215,7 +219,7 @@ bool ServerRuntime::run_steps(Core& core, Nanos now) {
   std::optional<node::Step> step = board_->take(core.lane, node_->own_time(now));
   if (!step) return false;
   while (step) {
-    if (!environment_->polls() && board_->has_waiting(core.lane)) {
+    if (!environment_->polls() && now - core.idle_until > kBacklogBeforeHelp && board_->has_waiting(core.lane)) {
       bell_.ring(sleepers_to_wake_);
       now = timebase_.now();
     }

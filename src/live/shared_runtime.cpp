@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "live/idler.h"
+
 namespace ranpool::live {
 namespace {
 
@@ -62,6 +64,7 @@ void SharedRuntime::run(const Timebase& timebase, const std::atomic<bool>& stop)
   timebase_ = timebase;
   settle_thread(environment_->cpus, 0, timebase);
   for (HostedNode& node : nodes_) node.advance(timebase_.now());
+  Idler idler(*environment_->socket, environment_->polls());
   while (!stop.load(std::memory_order_relaxed)) {
     const Nanos start = timebase_.now();
     receive();
@@ -78,9 +81,10 @@ void SharedRuntime::run(const Timebase& timebase, const std::atomic<bool>& stop)
       }
     }
     if (!has_work && unsent_.empty()) {
-      if (!environment_->polls()) environment_->socket->wait(timebase_.wall_until(due, kLongestSleep));
+      idler.idle(timebase_, due);
       continue;
     }
+    idler.note_work();
     if (!has_work || timebase_.now() - first_unsent_ >= kGatherTime || unsent_.size() == kMaxUnsentTurns) {
       flush();
     }

@@ -16,6 +16,8 @@ constexpr double kSleepsFromScale = 8;
 constexpr double kLeastAutoScale = 20;
 // The share of the cores that stretched time is chosen to use: the rest is for bursts and other programs.
 constexpr double kAutoCoreUse = 0.2;
+// A site process is kept this busy if cores allow, since its load comes in bursts.
+constexpr double kSiteCoreUse = 0.3;
 constexpr int kSitesPerSwitchPort = 40;
 
 // Rough core time for one slot, in microseconds, from runs on the test machine.
@@ -124,13 +126,13 @@ int cores_to_poll(const Scenario& scenario) {
 Layout lay_out(const Scenario& scenario, int cores, int free_cores) {
   const protocol::Settings& settings = scenario.settings;
   int spare = free_cores - cores_to_poll(scenario);
-  const int site_processes_wanted = static_cast<int>(std::ceil(3 * site_cores(scenario)));
 
   Layout layout;
   layout.polls = spare >= 0 && (scenario.time_scale ? *scenario.time_scale < kSleepsFromScale
                                                     : spare + 1 >= 1.5 * site_cores(scenario));
   layout.time_scale = scenario.time_scale.value_or(layout.polls ? 1 : stretched_scale(scenario, cores));
   if (!layout.polls) spare = cores - 1;
+  const int site_processes_wanted = static_cast<int>(std::ceil(site_cores(scenario) / layout.time_scale / kSiteCoreUse));
 
   // The switch gets a third of the spare cores at most.
   const int ports_each_way =

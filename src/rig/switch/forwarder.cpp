@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "live/environment.h"
+#include "live/idler.h"
 
 namespace ranpool::rig {
 namespace {
@@ -37,14 +37,16 @@ Forwarder::Forwarder(Fabric& fabric, const Switch::Port& port, bool polls, std::
 void Forwarder::run(const live::Timebase& timebase, const std::atomic<bool>& stop) {
   timebase_ = timebase;
   Nanos next_count = kLongAgo;
+  live::Idler idler(*port_.socket, polls_);
   while (!stop.load(std::memory_order_relaxed)) {
     const Nanos start = timebase_.now();
     const int received = receive();
     const bool released = release(received > 0 ? timebase_.now() : start);
     if (received > 0 || released) {
       busy_ += timebase_.now() - start;
-    } else if (!polls_) {
-      port_.socket->wait(timebase_.wall_until(next_release(), live::kLongestSleep));
+      idler.note_work();
+    } else {
+      idler.idle(timebase_, next_release());
     }
     if (start >= next_count) {
       fabric_->count(std::exchange(datagrams_in_, 0), std::exchange(datagrams_out_, 0),

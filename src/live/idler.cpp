@@ -1,0 +1,28 @@
+#include "live/idler.h"
+
+#include "live/environment.h"
+
+namespace ranpool::live {
+namespace {
+
+// A look at the socket takes its cache lines from whoever is sending to it, so looks are spaced.
+constexpr WallNanos kPollInterval = 2'000;
+// A wake-up costs more than the work that one packet brings, and so does waking a sleeper cost the sender.
+// While there is traffic, a thread naps without watching the socket, and then takes all that came.
+constexpr Nanos kNap = micros(30);
+
+}  // namespace
+
+void Idler::idle(const Timebase& timebase, Nanos until) {
+  if (polls_) {
+    const WallNanos end = wall_now() + timebase.wall_until(until, kPollInterval);
+    // A clock that is set back ends the wait too.
+    for (WallNanos now = wall_now(); now < end && end - now <= kPollInterval; now = wall_now()) spin_pause();
+  } else if (std::exchange(worked_, false)) {
+    sleep_for(timebase.wall_span(kNap));
+  } else {
+    socket_->wait(timebase.wall_until(until, kLongestSleep));
+  }
+}
+
+}  // namespace ranpool::live
