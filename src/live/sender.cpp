@@ -4,8 +4,8 @@
 
 namespace ranpool::live {
 
-Sender::Sender(const Socket& socket, const Routes& routes)
-    : socket_(socket.number()), routes_(&routes), open_(routes.destinations()) {}
+Sender::Sender(const Socket& listening, const Routes& routes)
+    : socket_(Address{.host = listening.address().host}), routes_(&routes), open_(routes.destinations()) {}
 
 Sender::Packet& Sender::packet_with_room(Routes::Destination destination, std::size_t bytes) {
   Packet* packet = open_[destination];
@@ -43,7 +43,7 @@ void Sender::flush() {
     header.msg_iovlen = alone ? 1 : 1 + packet.count;
   }
   for (int sent = 0; sent < count_;) {
-    sent += std::max(1, sendmmsg(socket_, &headers_[sent], count_ - sent, MSG_DONTWAIT));
+    sent += std::max(1, sendmmsg(socket_.number(), &headers_[sent], count_ - sent, MSG_DONTWAIT));
   }
   count_ = 0;
 }

@@ -14,8 +14,9 @@ namespace ranpool::live {
 /// leave in the order given. What the kernel refuses is lost, as on any network.
 class Sender {
  public:
-  /// The arguments outlive it.
-  Sender(const Socket& socket, const Routes& routes);
+  /// It sends from the host of `listening`, but by a socket of its own, whose cache lines it shares neither
+  /// with other threads nor with those who send to this process. `routes` outlives it.
+  Sender(const Socket& listening, const Routes& routes);
 
   /// `datagram` stays as it is until `flush`.
   void add(Routes::Destination destination, Bytes datagram);
@@ -34,7 +35,7 @@ class Sender {
 
   Packet& packet_with_room(Routes::Destination destination, std::size_t bytes);
 
-  int socket_;
+  Socket socket_;
   const Routes* routes_;
   std::vector<Packet*> open_;  ///< by destination
   std::vector<Packet> packets_{kMaxPackets};

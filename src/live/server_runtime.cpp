@@ -202,10 +202,13 @@ void ServerRuntime::take_turn(Core& core, Nanos received) {
 }
 
 void ServerRuntime::publish_busy_time(Nanos now) {
-  Nanos busy = 0;
-  for (const auto& core : cores_) busy += core->on_rounds.total() + core->on_jobs.total();
-  node_->counters().add(node::Counter::busy_ns, timebase_.wall_span(busy - busy_published_));
-  busy_published_ = busy;
+  const Nanos overhead = overhead_time();
+  Nanos busy = overhead;
+  for (const auto& core : cores_) busy += core->on_jobs.total();
+  node::Counters& counters = node_->counters();
+  counters.add(node::Counter::busy_ns, timebase_.wall_span(busy - std::exchange(busy_published_, busy)));
+  counters.add(node::Counter::overhead_ns,
+               timebase_.wall_span(overhead - std::exchange(overhead_published_, overhead)));
   next_publication_ = now + kPublishInterval;
 }
 
@@ -219,7 +222,8 @@ bool ServerRuntime::run_steps(Core& core, Nanos now) {
   std::optional<node::Step> step = board_->take(core.lane, node_->own_time(now));
   if (!step) return false;
   while (step) {
-    if (!environment_->polls() && now - core.idle_until > kBacklogBeforeHelp && board_->has_waiting(core.lane)) {
+    if (!environment_->polls() && now - core.idle_until > kBacklogBeforeHelp &&
+        board_->has_waiting(core.lane)) {
       bell_.ring(sleepers_to_wake_);
       now = timebase_.now();
     }

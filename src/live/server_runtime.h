@@ -68,6 +68,7 @@ class ServerRuntime {
   int jobs_out_ = 0;
   int turns_put_off_ = 0;
   Nanos busy_published_ = 0;
+  Nanos overhead_published_ = 0;
   Nanos next_publication_ = kLongAgo;
 };
 

@@ -9,6 +9,8 @@ namespace {
 
 // While other nodes are owed turns, a datagram waits this long for company.
 constexpr Nanos kGatherTime = micros(20);
+// Turns that follow each other this closely share one look at the socket.
+constexpr Nanos kFreshFor = micros(10);
 // A flood must not keep the nodes from their timers.
 constexpr int kMaxBatchesBeforeTurn = 8;
 constexpr std::size_t kMaxUnsentTurns = 64;
@@ -65,9 +67,13 @@ void SharedRuntime::run(const Timebase& timebase, const std::atomic<bool>& stop)
   settle_thread(environment_->cpus, 0, timebase);
   for (HostedNode& node : nodes_) node.advance(timebase_.now());
   Idler idler(*environment_->socket, environment_->polls());
+  Nanos received = kLongAgo;
   while (!stop.load(std::memory_order_relaxed)) {
     const Nanos start = timebase_.now();
-    receive();
+    if (start - received >= kFreshFor) {
+      receive();
+      received = timebase_.now();
+    }
     HostedNode& next = *std::ranges::min_element(nodes_, {}, &HostedNode::due);
     const Nanos due = next.due();
     const Nanos now = timebase_.now();
@@ -82,6 +88,7 @@ void SharedRuntime::run(const Timebase& timebase, const std::atomic<bool>& stop)
     }
     if (!has_work && unsent_.empty()) {
       idler.idle(timebase_, due);
+      received = kLongAgo;
       continue;
     }
     idler.note_work();

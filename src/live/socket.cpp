@@ -22,8 +22,8 @@ T option(int socket, int name) {
   return value;
 }
 
-void set_option(int socket, int name, int value) {
-  checked(setsockopt(socket, SOL_SOCKET, name, &value, sizeof value), "setsockopt");
+void set_option(int socket, int name, int value, int level = SOL_SOCKET) {
+  checked(setsockopt(socket, level, name, &value, sizeof value), "setsockopt");
 }
 
 }  // namespace
@@ -50,6 +50,8 @@ Socket::Socket(Address address)
   set_option(number(), SO_RCVBUF, kBufferBytes);
   set_option(number(), SO_SNDBUF, kBufferBytes);
   set_option(number(), SO_TIMESTAMPNS, 1);
+  // What cannot be fragmented needs no IP identifier, which all cores would draw from one counter.
+  if (address.is_loopback()) set_option(number(), IP_MTU_DISCOVER, IP_PMTUDISC_DO, IPPROTO_IP);
   const sockaddr_in native = address.native();
   const std::string what = "cannot listen on " + address.text();
   checked(bind(number(), reinterpret_cast<const sockaddr*>(&native), sizeof native), what);

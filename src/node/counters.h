@@ -41,6 +41,7 @@ namespace ranpool::node {
   X(out_of_memory, "work dropped because the node's arena was full")                           \
   X(delivered, "upper: blocks delivered")                                                      \
   X(delivered_bytes, "upper: bytes delivered")                                                 \
+  X(overhead_ns, "runtime: the part of a server's busy time that was not jobs")                \
   X(busy_ns, "runtime: core time that was not idle polling, in wall nanoseconds")
 
 enum class Counter : std::uint8_t {

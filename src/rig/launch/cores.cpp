@@ -27,14 +27,19 @@ std::map<int, std::int64_t> idle_ticks() {
   return ticks;
 }
 
-std::vector<int> idlest_first(std::vector<int> cpus) {
+std::vector<int> idlest_first(std::vector<int> cpus, bool idle_only) {
   // A tick is 10 ms, so a shorter look would tell nothing.
+  constexpr int kTicks = 10;
   std::map<int, std::int64_t> before = idle_ticks();
-  live::sleep_for(live::kWallSecond / 10);
+  live::sleep_for(kTicks * live::kWallSecond / 100);
   std::map<int, std::int64_t> after = idle_ticks();
+  // Coarse, so that a tick's rounding does not scatter a server's cores.
+  const auto idle_thirds = [&](int cpu) {
+    return std::min<std::int64_t>(2, (after[cpu] - before[cpu]) * 3 / kTicks);
+  };
+  if (idle_only) std::erase_if(cpus, [&](int cpu) { return idle_thirds(cpu) < 2; });
   // Among equals the highest, since the lowest serve most interrupts.
-  std::ranges::sort(cpus, std::greater{},
-                    [&](int cpu) { return std::pair((after[cpu] - before[cpu] + 1) / 4, cpu); });
+  std::ranges::sort(cpus, std::greater{}, [&](int cpu) { return std::pair(idle_thirds(cpu), cpu); });
   return cpus;
 }
 
@@ -56,9 +61,9 @@ int usable_cores() {
   return static_cast<int>(std::clamp<std::int64_t>(quota / period, 1, cores));
 }
 
-CoreClaim::CoreClaim(int wanted) {
+CoreClaim::CoreClaim(int wanted, bool idle_only) {
   if (wanted == 0) return;
-  for (const int cpu : idlest_first(live::allowed_cpus())) {
+  for (const int cpu : idlest_first(live::allowed_cpus(), idle_only)) {
     if (std::optional<live::Descriptor> name = claim(cpu)) {
       cpus_.push_back(cpu);
       names_.push_back(std::move(*name));

@@ -13,8 +13,8 @@ int usable_cores();
 /// kernel's abstract socket space, so it goes with its process, however that ends, and leaves no file.
 class CoreClaim {
  public:
-  /// Up to `wanted` CPUs of the affinity set, the idlest first.
-  explicit CoreClaim(int wanted);
+  /// Up to `wanted` CPUs of the affinity set, the idlest first. With `idle_only`, none that is busy now.
+  explicit CoreClaim(int wanted, bool idle_only = false);
 
   const std::vector<int>& cpus() const { return cpus_; }
   /// Gives back all but the first `count`.

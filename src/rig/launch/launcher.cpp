@@ -238,7 +238,7 @@ void launch(const Scenario& scenario, const LaunchOptions& options) {
   const std::vector<int> allowed = live::allowed_cpus();
   const int cores = usable_cores();
   const bool might_poll = lay_out(scenario, cores, cores).polls;
-  CoreClaim claim(might_poll ? cores : 0);
+  CoreClaim claim(might_poll ? cores : 0, !scenario.time_scale);
   const int free_cores = might_poll ? static_cast<int>(claim.cpus().size()) : cores;
   const Layout layout = lay_out(scenario, cores, free_cores);
   claim.keep(layout.polls ? layout.threads() : 0);

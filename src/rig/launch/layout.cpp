@@ -132,7 +132,8 @@ Layout lay_out(const Scenario& scenario, int cores, int free_cores) {
                                                     : spare + 1 >= 1.5 * site_cores(scenario));
   layout.time_scale = scenario.time_scale.value_or(layout.polls ? 1 : stretched_scale(scenario, cores));
   if (!layout.polls) spare = cores - 1;
-  const int site_processes_wanted = static_cast<int>(std::ceil(site_cores(scenario) / layout.time_scale / kSiteCoreUse));
+  const int site_processes_wanted =
+      static_cast<int>(std::ceil(site_cores(scenario) / layout.time_scale / kSiteCoreUse));
 
   // The switch gets a third of the spare cores at most.
   const int ports_each_way =

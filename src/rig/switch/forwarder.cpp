@@ -9,7 +9,7 @@ namespace ranpool::rig {
 namespace {
 
 // Datagrams leave together, up to this much after their time and never before it.
-constexpr Nanos kReleaseInterval = micros(10);
+constexpr Nanos kReleaseInterval = micros(20);
 // Damaged and replayed datagrams are held as copies. Beyond this much, more are not made.
 constexpr std::size_t kMaxCopiedBytes = std::size_t{1} << 30;
 constexpr std::size_t kUsuallyInFlight = 1 << 14;
