@@ -6,6 +6,7 @@ target_compile_definitions(ranpool PRIVATE RANPOOL_VERSION="${PROJECT_VERSION}")
 target_link_libraries(ranpool PRIVATE
   CLI11::CLI11
   ranpool::base
+  ranpool::capacity
   ranpool::launch
   ranpool::report
   ranpool::scenario

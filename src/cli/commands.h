@@ -16,6 +16,7 @@ void add_scenario_command(CLI::App& app);
 void add_simulate(CLI::App& app, ExitStatus& status);
 void add_search(CLI::App& app, ExitStatus& status);
 void add_size(CLI::App& app, ExitStatus& status);
+void add_capacity(CLI::App& app, ExitStatus& status);
 
 inline void add_commands(CLI::App& app, ExitStatus& status) {
   add_run_command(app, status);
@@ -27,6 +28,7 @@ inline void add_commands(CLI::App& app, ExitStatus& status) {
   add_simulate(app, status);
   add_search(app, status);
   add_size(app, status);
+  add_capacity(app, status);
 }
 
 }  // namespace ranpool::cli

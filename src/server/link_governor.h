@@ -26,20 +26,33 @@ class LinkGovernor {
     // A delay that cuts do not remove is the path's own, and is learnt.
     if (trip != kNever)
       empty_trip_ = std::clamp(trip, 2 * context_.settings.fibre_delay, empty_trip_ + kCreep);
-    // A cut shows only once the slots granted before it have crossed the link.
-    cut_last_time_ = queue && !cut_last_time_;
-    if (cut_last_time_)
-      share_ = std::max(kLeast, share_ * (trip > empty_trip_ + 3 * standing_ ? kDeepCut : kCut));
-    // Slowly near the rate that last overflowed, then faster: the longer all is well, the less it says.
-    calm_windows_ = queue ? 0 : std::min(calm_windows_ + 1, kPatience * kPatience);
-    const double step = kRecovery * std::max(1, calm_windows_ - kPatience);
-    if (!queue) share_ = std::min(kMost, share_ + step);
+    if (queue) {
+      on_queue(trip > empty_trip_ + 3 * standing_ ? kDeepCut : kCut);
+    } else {
+      on_calm();
+    }
   }
 
   /// One slot of the whole link.
   double bytes_per_slot() const { return share_ * context_.settings.link_gbps / 8 * kSlotTime; }
 
  private:
+  // Every second window only: a stall of the switch or of this server leaves a queue for one, and a cut shows
+  // only once the slots granted before it have crossed the link.
+  void on_queue(double cut) {
+    if (calm_windows_ > 0 && share_ < kMost) patience_ = std::min(4 * patience_, kMostPatience);
+    calm_windows_ = 0;
+    if (++queue_windows_ % 2 == 0) share_ = std::max(kLeast, share_ * cut);
+  }
+
+  // The rate comes back quickly after a passing queue, and slowly once taking it back has brought one again.
+  void on_calm() {
+    queue_windows_ = 0;
+    calm_windows_ = std::min(calm_windows_ + 1, kMostPatience * kMostPatience);
+    share_ = std::min(kMost, share_ + kRecovery * std::max(1, calm_windows_ - patience_));
+    if (calm_windows_ > 2 * kMostPatience) patience_ = kLeastPatience;
+  }
+
   static constexpr int kWindowSlots = 4;
   static constexpr Nanos kQueue = micros(70);
   static constexpr Nanos kCreep = micros(2);
@@ -48,14 +61,16 @@ class LinkGovernor {
   static constexpr double kCut = 0.8;
   static constexpr double kDeepCut = 0.5;
   static constexpr double kRecovery = 0.002;
-  static constexpr int kPatience = 64;
+  static constexpr int kLeastPatience = 4;
+  static constexpr int kMostPatience = 64;
 
   const protocol::Context& context_;
   Nanos empty_trip_;
   Nanos standing_;
   Nanos quickest_ = kNever;
   std::uint64_t ticks_ = 0;
-  bool cut_last_time_ = false;
+  std::uint64_t queue_windows_ = 0;
+  int patience_ = kLeastPatience;
   int calm_windows_ = 0;
   double share_ = kMost;
 };

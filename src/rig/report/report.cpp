@@ -20,15 +20,32 @@ Report check_run(const Scenario& scenario, const RunFacts& facts, std::span<cons
   return report;
 }
 
-int report_run(const std::filesystem::path& run_dir) {
+std::string Report::held_figures() const {
+  const auto percent = [&](const char* key) {
+    const Json& value = json.at("uplink").at(key);
+    return value.is_number() ? 100 * value.get<double>() : 0.0;
+  };
+  const Json& downlink = json.at("downlink");
+  return fmt::format("on time {:.3f}%, {} slots rig-late, PRBs refused {:.3f}%, downlink blank {} of {}",
+                     percent("on_time_share"), json.at("uplink").at("slots_rig_late").dump(),
+                     percent("refused_prb_share"), downlink.at("blank").dump(),
+                     downlink.at("slots_with_data").dump());
+}
+
+Report write_report(const std::filesystem::path& run_dir) {
   const Scenario scenario = read_scenario(run_dir);
-  const Report report = check_run(scenario, read_run_facts(run_dir), history::open_streams(run_dir));
-  fmt::print("{}", report.summary());
+  Report report = check_run(scenario, read_run_facts(run_dir), history::open_streams(run_dir));
+
   write_text(run_dir / "report.json", report.json.dump(2) + "\n");
   write_text(run_dir / "charts.json", report.charts.dump() + "\n");
   const ReportedRun run{std::filesystem::canonical(run_dir).filename(), report.json, report.charts};
   write_text(run_dir / "report.html", html_page({&run, 1}));
-  fmt::print("Report: {}\n", (run_dir / "report.html").string());
+  return report;
+}
+
+int report_run(const std::filesystem::path& run_dir) {
+  const Report report = write_report(run_dir);
+  fmt::print("{}Report: {}\n", report.summary(), (run_dir / "report.html").string());
   return report.exit_status;
 }
 

@@ -28,6 +28,8 @@ struct Report {  // NOLINT(bugprone-exception-escape): the JSON library allocate
 
   /// A screen of text for a person, with the first few violations of each promise.
   std::string summary() const;
+  /// One line with the figures that decide `held`.
+  std::string held_figures() const;
 };
 
 /// Checks histories in files or in memory (history::BufferRecorder::finish), and writes nothing. There is one
@@ -36,8 +38,10 @@ struct Report {  // NOLINT(bugprone-exception-escape): the JSON library allocate
 Report check_run(const Scenario& scenario, const RunFacts& facts, std::span<const history::Stream> streams,
                  int threads = 0);
 
-/// Checks RUN_DIR from its scenario.yaml, run.json and history. Writes report.json and report.html there,
-/// prints the summary, and returns the exit status. Throws InputError.
+/// Checks RUN_DIR from its scenario.yaml, run.json and history, and writes report.json and report.html there.
+/// Throws InputError.
+Report write_report(const std::filesystem::path& run_dir);
+/// The same, and prints the summary and returns the exit status.
 int report_run(const std::filesystem::path& run_dir);
 
 }  // namespace ranpool::rig

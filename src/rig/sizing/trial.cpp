@@ -32,17 +32,10 @@ Trial try_size(const Scenario& scenario, const Size& size) {
   sim::Simulator simulator(sized);
   const RunFacts facts = simulator.finish();
   const Report report = check_run(simulator.scenario(), facts, simulator.streams(), 1);
-  const auto percent = [&](const char* key) {
-    const auto& value = report.json.at("uplink").at(key);
-    return value.is_number() ? 100 * value.get<double>() : 0.0;
-  };
-  const auto& downlink = report.json.at("downlink");
   return {size, report.held,
           facts.fronthaul.dropped > 0 ||
               facts.counter(node::Counter::refused_link) > facts.counter(node::Counter::refused_cores),
-          fmt::format("on time {:.3f}%, PRBs refused {:.3f}%, downlink blank {} of {}",
-                      percent("on_time_share"), percent("refused_prb_share"), downlink.at("blank").dump(),
-                      downlink.at("slots_with_data").dump())};
+          report.held_figures()};
 }
 
 }  // namespace ranpool::rig::sizing

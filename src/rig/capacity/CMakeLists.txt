@@ -1,0 +1,1 @@
+ranpool_library(capacity ranpool::launch ranpool::report ranpool::sim)

@@ -1,0 +1,52 @@
+#include "rig/capacity/capacity.h"
+
+#include <fmt/core.h>
+
+#include "rig/sim/simulator.h"
+
+namespace ranpool::rig::capacity {
+
+Scenario with_sites(const Scenario& scenario, int sites, std::uint64_t seed) {
+  const double gbps = scenario.settings.link_gbps * sites / scenario.settings.sites;
+  // By way of its text, so that it gets every check that a user's would.
+  return parse_scenario(to_yaml(scenario),
+                        {fmt::format("sites={}", sites), fmt::format("fronthaul.gbps={}", gbps),
+                         fmt::format("seed={}", seed), "pool.uppers=auto"});
+}
+
+Report play_live(const Scenario& scenario, LaunchOptions options) {
+  options.out /= fmt::format("sites-{}-seed-{}", scenario.settings.sites, scenario.seed);
+  std::filesystem::create_directories(options.out);
+  launch(scenario, options);
+  Report report = write_report(options.out);
+  // Gigabytes a trial. One that broke a safety promise is evidence, and stays.
+  if (report.safe) std::filesystem::remove_all(options.out / "history");
+  return report;
+}
+
+Report play_simulated(const Scenario& scenario) {
+  sim::Simulator simulator(scenario);
+  const RunFacts facts = simulator.finish();
+  return check_run(simulator.scenario(), facts, simulator.streams());
+}
+
+std::optional<int> most_sites(int start, const std::function<bool(int sites)>& holds) {
+  int held = 0;
+  int failed = 0;
+  for (int sites = start; sites > 0 && (held == 0 || failed == 0);) {
+    const int step = std::max(1, sites / 4);
+    if (holds(sites)) {
+      held = std::exchange(sites, sites + step);
+    } else {
+      failed = std::exchange(sites, sites - step);
+    }
+  }
+  if (held == 0) return std::nullopt;
+  while (failed - held > std::max(1, held * 3 / 100)) {
+    const int sites = (held + failed) / 2;
+    (holds(sites) ? held : failed) = sites;
+  }
+  return held;
+}
+
+}  // namespace ranpool::rig::capacity

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "rig/launch/launcher.h"
+#include "rig/report/report.h"
+
+/// Finds the most sites that a pool holds.
+namespace ranpool::rig::capacity {
+
+/// The scenario with this many sites, the fronthaul scaled with them, and another seed. Throws InputError.
+Scenario with_sites(const Scenario& scenario, int sites, std::uint64_t seed);
+
+/// Plays the scenario live in a new folder under `options.out`, and keeps all of it but the history.
+Report play_live(const Scenario& scenario, LaunchOptions options);
+Report play_simulated(const Scenario& scenario);
+
+/// Steps up or down from `start` by a quarter until `holds` changes, then bisects to within 3%. Steps are
+/// small because too few sites fail too: their share of the fronthaul is then narrower than one burst. The
+/// answer was itself tried. Nothing if not even one site holds.
+std::optional<int> most_sites(int start, const std::function<bool(int sites)>& holds);
+
+}  // namespace ranpool::rig::capacity

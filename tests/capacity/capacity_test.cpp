@@ -1,0 +1,43 @@
+#include "rig/capacity/capacity.h"
+
+#include <gtest/gtest.h>
+
+namespace ranpool::rig::capacity {
+namespace {
+
+TEST(MostSites, FindsTheLimitFromAboveAndBelow) {
+  for (const int limit : {1, 7, 48, 90, 1000}) {
+    for (const int start : {1, 40, 300}) {
+      const auto found = most_sites(start, [&](int sites) { return sites <= limit; });
+      EXPECT_LE(found.value_or(0), limit);
+      EXPECT_GE(found.value_or(0), limit - limit * 3 / 100) << "from " << start;
+    }
+  }
+}
+
+TEST(MostSites, GivesNothingIfNothingHolds) {
+  EXPECT_FALSE(most_sites(10, [](int /*sites*/) { return false; }));
+}
+
+TEST(WithSites, ScalesTheFronthaulAndKeepsThePool) {
+  const Scenario scaled =
+      with_sites(parse_scenario("{sites: 48, fronthaul: {gbps: 20}, pool: {servers: 3}}"), 72, 9);
+  EXPECT_EQ(scaled.settings.sites, 72);
+  EXPECT_DOUBLE_EQ(scaled.settings.link_gbps, 30);
+  EXPECT_EQ(scaled.settings.servers, 3);
+  EXPECT_EQ(scaled.settings.uppers, 2);
+  EXPECT_EQ(scaled.seed, 9);
+}
+
+TEST(Capacity, ASlowDecoderHoldsFewSitesAndNotMany) {
+  const Scenario scenario = parse_scenario(
+      "{duration_s: 0.1, sites: 2, pool: {servers: 3, cores_per_server: 4}, decoder: {kind: tunable, "
+      "us_per_block: 40}}");
+  EXPECT_TRUE(play_simulated(with_sites(scenario, 2, 1)).held);
+  const Report overloaded = play_simulated(with_sites(scenario, 60, 1));
+  EXPECT_FALSE(overloaded.held);
+  EXPECT_TRUE(overloaded.safe);
+}
+
+}  // namespace
+}  // namespace ranpool::rig::capacity
