@@ -5,19 +5,18 @@
 
 #include "base/error.h"
 #include "live/inbox.h"
+#include "node/rounds.h"
 
 namespace ranpool::live {
 namespace {
 
 constexpr auto kRelaxed = std::memory_order_relaxed;
 
-Nanos knob(const char* name, Nanos us) { return micros(getenv(name) ? atoi(getenv(name)) : us); }
-// A round costs a system call for each destination whatever it carries, so rounds are spaced: this far when
-// only packets and finished jobs wait, and at least that far when the node's timer asks for one.
-const Nanos kRoundInterval = knob("RI", 30);
-const Nanos kShortestInterval = knob("SI", 15);
+using node::kRoundInterval;
+using node::kShortestInterval;
+
 // How long other cores leave a round to the core that did the last.
-const Nanos kFirstClaim = knob("FC", 10);
+constexpr Nanos kFirstClaim = micros(10);
 // After this long, the socket is read again before the node may conclude that anyone is silent.
 constexpr Nanos kFreshFor = micros(50);
 // A sleeping core is woken to help one that has been busy this long. In stretched time few are needed.

@@ -27,20 +27,23 @@ std::map<int, std::int64_t> idle_ticks() {
   return ticks;
 }
 
-std::vector<int> idlest_first(std::vector<int> cpus, bool idle_only) {
+constexpr int kMostlyIdle = 2;
+
+// The CPUs, each after how many whole thirds of a short time it was idle. Among equals the highest comes
+// first, since the lowest serve most interrupts.
+std::vector<std::pair<std::int64_t, int>> idlest_first(const std::vector<int>& cpus) {
   // A tick is 10 ms, so a shorter look would tell nothing.
   constexpr int kTicks = 10;
   std::map<int, std::int64_t> before = idle_ticks();
   live::sleep_for(kTicks * live::kWallSecond / 100);
   std::map<int, std::int64_t> after = idle_ticks();
-  // Coarse, so that a tick's rounding does not scatter a server's cores.
-  const auto idle_thirds = [&](int cpu) {
-    return std::min<std::int64_t>(2, (after[cpu] - before[cpu]) * 3 / kTicks);
-  };
-  if (idle_only) std::erase_if(cpus, [&](int cpu) { return idle_thirds(cpu) < 2; });
-  // Among equals the highest, since the lowest serve most interrupts.
-  std::ranges::sort(cpus, std::greater{}, [&](int cpu) { return std::pair(idle_thirds(cpu), cpu); });
-  return cpus;
+  std::vector<std::pair<std::int64_t, int>> ranked;
+  ranked.reserve(cpus.size());
+  for (const int cpu : cpus) {
+    ranked.emplace_back(std::min<std::int64_t>(kMostlyIdle, (after[cpu] - before[cpu]) * 3 / kTicks), cpu);
+  }
+  std::ranges::sort(ranked, std::greater{});
+  return ranked;
 }
 
 std::optional<live::Descriptor> claim(int cpu) {
@@ -61,20 +64,26 @@ int usable_cores() {
   return static_cast<int>(std::clamp<std::int64_t>(quota / period, 1, cores));
 }
 
-CoreClaim::CoreClaim(int wanted, bool idle_only) {
+CoreClaim::CoreClaim(int wanted) {
   if (wanted == 0) return;
-  for (const int cpu : idlest_first(live::allowed_cpus(), idle_only)) {
+  for (const auto& [idleness, cpu] : idlest_first(live::allowed_cpus())) {
     if (std::optional<live::Descriptor> name = claim(cpu)) {
       cpus_.push_back(cpu);
-      names_.push_back(std::move(*name));
+      if (idleness == kMostlyIdle) ++idle_;
+      names_.emplace(cpu, std::move(*name));
     }
+    if (std::ssize(cpus_) == wanted) return;
   }
-  keep(wanted);
 }
 
-void CoreClaim::keep(std::size_t count) {
-  cpus_.resize(std::min(count, cpus_.size()));
-  names_.resize(cpus_.size());
+void CoreClaim::keep_idle(std::size_t least) {
+  keep({cpus_.begin(),
+        cpus_.begin() + static_cast<std::ptrdiff_t>(std::min(cpus_.size(), std::max(idle_, least)))});
+}
+
+void CoreClaim::keep(std::vector<int> cpus) {
+  cpus_ = std::move(cpus);
+  std::erase_if(names_, [this](const auto& name) { return std::ranges::count(cpus_, name.first) == 0; });
 }
 
 }  // namespace ranpool::rig

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "live/system.h"
@@ -13,16 +14,19 @@ int usable_cores();
 /// kernel's abstract socket space, so it goes with its process, however that ends, and leaves no file.
 class CoreClaim {
  public:
-  /// Up to `wanted` CPUs of the affinity set, the idlest first. With `idle_only`, none that is busy now.
-  explicit CoreClaim(int wanted, bool idle_only = false);
+  /// Up to `wanted` CPUs of the affinity set, the idlest first.
+  explicit CoreClaim(int wanted);
 
   const std::vector<int>& cpus() const { return cpus_; }
-  /// Gives back all but the first `count`.
-  void keep(std::size_t count);
+  /// Gives back all others.
+  void keep(std::vector<int> cpus);
+  /// Gives back those that other programs were using, as far as `least` are left.
+  void keep_idle(std::size_t least);
 
  private:
   std::vector<int> cpus_;
-  std::vector<live::Descriptor> names_;
+  std::size_t idle_ = 0;
+  std::map<int, live::Descriptor> names_;
 };
 
 }  // namespace ranpool::rig

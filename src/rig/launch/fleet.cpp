@@ -81,7 +81,6 @@ Fleet::Fleet(const Scenario& scenario, const Layout& layout, const std::vector<i
     Child::Command command{
         arguments_of(process.nodes.front(), folder, layout.polls), {memory_file_.number()}, cpus};
     if (layout.polls) {
-      // Neighbouring numbers tend to share a cache.
       command.cpus.assign(next_cpu, next_cpu + process.threads);
       next_cpu += process.threads;
     }

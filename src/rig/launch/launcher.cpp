@@ -9,6 +9,7 @@
 #include "live/environment.h"
 #include "rig/assembly/assembly.h"
 #include "rig/launch/archivist.h"
+#include "rig/launch/core_survey.h"
 #include "rig/launch/cores.h"
 #include "rig/launch/fault_player.h"
 #include "rig/launch/progress.h"
@@ -38,12 +39,12 @@ class Run {
   Run(const Scenario& scenario, const LaunchOptions& options, const Layout& layout,
       const std::vector<int>& cpus);
 
+  void get_ready();
   void play();
   /// Stops every process, and completes the folder.
   void finish();
 
  private:
-  Nanos start();
   void look_around();
   void sample_busy_time(Nanos now);
   bool has_ended(Nanos now, const FaultPlayer& player);
@@ -84,8 +85,8 @@ void Run::look_around() {
   fleet_.reap();
 }
 
-// Returns how long the nodes took to get ready.
-Nanos Run::start() {
+// Returns just before the nodes start.
+void Run::get_ready() {
   const WallNanos began = live::wall_now();
   const Nanos warm_up = std::max(kLeastWarmUp, static_cast<Nanos>(kWarmUp / facts_.time_scale));
   for (Member& member : fleet_.members()) {
@@ -104,12 +105,12 @@ Nanos Run::start() {
   const WallNanos epoch = ready + kEpochNotice + live::Timebase(0, facts_.time_scale).wall_span(warm_up);
   timebase_ = live::Timebase(epoch, facts_.time_scale);
   fleet_.memory().epoch() = epoch;
-  return timebase_.at(ready) - timebase_.at(began);
+  player_.emplace(scenario_, fleet_, timebase_, 2 * (timebase_.at(ready) - timebase_.at(began)));
+  live::sleep_for(timebase_.wall_until(-warm_up, kEpochNotice));
 }
 
 void Run::play() {
-  const Nanos start_up = start();
-  FaultPlayer& player = player_.emplace(scenario_, fleet_, timebase_, 2 * start_up);
+  FaultPlayer& player = *player_;
   ProgressTable table(scenario_.settings, fleet_.memory(), facts_.time_scale);
   const Nanos row_interval = timebase_.at(kWallSecond) - timebase_.at(0);
   Nanos next_row = options_.quiet ? kNever : row_interval;
@@ -238,17 +239,31 @@ void launch(const Scenario& scenario, const LaunchOptions& options) {
   const std::vector<int> allowed = live::allowed_cpus();
   const int cores = usable_cores();
   const bool might_poll = lay_out(scenario, cores, cores).polls;
-  CoreClaim claim(might_poll ? cores : 0, !scenario.time_scale);
+  CoreClaim claim(might_poll ? cores : 0);
+  if (!scenario.time_scale) claim.keep_idle(0);
   const int free_cores = might_poll ? static_cast<int>(claim.cpus().size()) : cores;
   const Layout layout = lay_out(scenario, cores, free_cores);
-  claim.keep(layout.polls ? layout.threads() : 0);
   if (!options.quiet) announce(scenario, layout, cores, free_cores);
 
-  std::vector<int> cpus = layout.polls ? claim.cpus() : allowed;
-  std::ranges::sort(cpus, std::greater{});
-  if (layout.polls) live::run_on({cpus.back()});
+  std::vector<int> cpus = allowed;
+  std::optional<CoreSurvey> survey;
+  if (layout.polls) {
+    claim.keep_idle(layout.threads());
+    // Servers come first in the layout, and the launcher last.
+    const Distances& distances = survey.emplace(claim.cpus()).distances();
+    cpus.clear();
+    for (const int place :
+         close_groups(distances, scenario.settings.servers, scenario.settings.cores_per_server)) {
+      cpus.push_back(claim.cpus()[place]);
+    }
+    cpus.resize(layout.threads());
+    live::run_on({cpus.back()});
+  }
+  claim.keep(layout.polls ? cpus : std::vector<int>{});
   Run run(scenario, options, layout, cpus);
   try {
+    run.get_ready();
+    survey.reset();
     run.play();
   } catch (const std::exception&) {
     run.finish();

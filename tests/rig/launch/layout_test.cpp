@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "rig/launch/core_survey.h"
 #include "rig/launch/cores.h"
 #include "rig/launch/deployment.h"
 #include "rig/launch/run_memory.h"
@@ -52,6 +53,26 @@ TEST(CoreClaim, TwoClaimsShareNoCpu) {
   const CoreClaim second(1);
   EXPECT_THAT(first.cpus(), testing::IsSubsetOf(live::allowed_cpus()));
   EXPECT_THAT(first.cpus(), testing::Each(testing::Not(testing::AnyOfArray(second.cpus()))));
+}
+
+TEST(CoreSurvey, ServersGetCoresThatShareACache) {
+  const std::vector<int> cache_of = {0, 1, 2, 1, 3, 2, 1, 2, 0};
+  Distances distances;
+  for (const int from : cache_of) {
+    distances.emplace_back();
+    for (const int to : cache_of) distances.back().push_back(from == to ? 40 + from : 200);
+  }
+  const std::vector<int> order = close_groups(distances, 2, 3);
+  EXPECT_THAT(order, testing::ElementsAre(1, 3, 6, 2, 5, 7, 0, 4, 8));
+}
+
+TEST(CoreSurvey, MeasuresEachPairBothWaysAlike) {
+  std::vector<int> cpus = live::allowed_cpus();
+  cpus.resize(std::min<std::size_t>(cpus.size(), 3));
+  const Distances distances = CoreSurvey(cpus).distances();
+  ASSERT_EQ(distances.size(), cpus.size());
+  EXPECT_GT(distances.front().back(), 0);
+  EXPECT_EQ(distances.front().back(), distances.back().front());
 }
 
 TEST(Deployment, TheOfficeCrossesTheSwitchOnlyIfAnEventTouchesIt) {
