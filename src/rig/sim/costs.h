@@ -3,6 +3,7 @@
 #include <cstddef>
 
 #include "base/time.h"
+#include "node/rounds.h"
 
 /// What a simulated server pays for everything but the physical layer, whose steps bring their own costs.
 /// docs/simulator.md says where each figure comes from.
@@ -17,10 +18,8 @@ struct DatagramCost {
   }
 };
 
-// A round reads the socket, gives the node a turn, and sends. Rounds are this far apart, or as little as that
-// when the node's timer asks.
-inline constexpr Nanos kRoundInterval = micros(30);
-inline constexpr Nanos kShortestInterval = micros(15);
+using node::kRoundInterval;
+using node::kShortestInterval;
 
 // On any core.
 inline constexpr Nanos kPollCost = 400;                ///< a round's call to read the socket
