@@ -14,12 +14,15 @@ using Distances = std::vector<std::vector<std::int64_t>>;
 std::vector<int> close_groups(const Distances& distances, int groups, int size);
 
 /// Finds which CPUs share a cache by passing a cache line between each two, since a virtual machine is not
-/// told. It then keeps them all busy at the lowest priority until it is destroyed, because the host moves
+/// told. It then keeps them all busy at the lowest priority until `release`, because the host moves
 /// virtual CPUs that go idle.
 class CoreSurvey {
  public:
   explicit CoreSurvey(std::vector<int> cpus);
-  ~CoreSurvey() { ended_ = true; }
+  ~CoreSurvey() { release(); }
+
+  /// Lets the CPUs go. Unlike the destructor it does not wait, which can take long once they are in use.
+  void release() { ended_ = true; }
 
   /// Two hardware threads of one core count as far apart, since they would share its arithmetic too.
   const Distances& distances() const { return distances_; }

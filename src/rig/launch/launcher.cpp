@@ -106,7 +106,7 @@ void Run::get_ready() {
   timebase_ = live::Timebase(epoch, facts_.time_scale);
   fleet_.memory().epoch() = epoch;
   player_.emplace(scenario_, fleet_, timebase_, 2 * (timebase_.at(ready) - timebase_.at(began)));
-  live::sleep_for(timebase_.wall_until(-warm_up, kEpochNotice));
+  live::sleep_for(timebase_.wall_until(-warm_up - kSlotTime, kEpochNotice));
 }
 
 void Run::play() {
@@ -263,7 +263,7 @@ void launch(const Scenario& scenario, const LaunchOptions& options) {
   Run run(scenario, options, layout, cpus);
   try {
     run.get_ready();
-    survey.reset();
+    if (survey) survey->release();
     run.play();
   } catch (const std::exception&) {
     run.finish();

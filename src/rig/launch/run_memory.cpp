@@ -14,16 +14,21 @@ namespace {
 // The largest page size in use.
 constexpr std::size_t kAlignment = 65'536;
 
-// A few seconds of events at the default load, and several drains' worth at the heaviest.
-std::size_t ring_capacity(const protocol::Settings& settings, NodeKind kind) {
-  constexpr std::size_t kPerCarrier = std::size_t{512} << 10;
-  constexpr std::size_t kLeast = std::size_t{4} << 20;
-  constexpr std::size_t kMost = std::size_t{64} << 20;
+// Enough for about a second of overload, in which every user is refused again and again, with no drain.
+// Stretched time fills a ring more slowly.
+std::size_t ring_capacity(const Scenario& scenario, NodeKind kind) {
+  constexpr double kPerCarrier = 2 << 20;
+  constexpr double kLeast = 1 << 20;
+  constexpr double kMost = 64 << 20;
+  // More than one machine carries at true time, so a network this large is stretched or on several.
+  constexpr double kManyCarriers = 512;
+  const protocol::Settings& settings = scenario.settings;
   const int nodes = kind == NodeKind::kServer ? settings.servers : settings.uppers;
   const int carriers = kind == NodeKind::kSite     ? settings.carriers_per_site
                        : kind == NodeKind::kSwitch ? 0
                                                    : settings.carriers() / nodes;
-  return std::clamp(carriers * kPerCarrier, kLeast, kMost);
+  const double slowness = std::max(scenario.time_scale.value_or(1), settings.carriers() / kManyCarriers);
+  return static_cast<std::size_t>(std::clamp(carriers * kPerCarrier / slowness, kLeast, kMost));
 }
 
 }  // namespace
@@ -47,7 +52,7 @@ RunMemory::RunMemory(const Scenario& scenario, const live::Descriptor& file) {
   epoch_ = next(sizeof(live::WallNanos));
   for (const NodeId node : all_nodes(scenario.settings)) {
     nodes_[node] = {next(sizeof(Control)),
-                    next(history::Ring::bytes_for(ring_capacity(scenario.settings, node.kind()))),
+                    next(history::Ring::bytes_for(ring_capacity(scenario, node.kind()))),
                     next(node.kind() == NodeKind::kSwitch ? 0 : surviving_bytes(scenario, node))};
   }
   for (Extent& stats : port_stats_) stats = next(PortStats::bytes_for(scenario.duration));
