@@ -23,18 +23,18 @@ using node::kShortestInterval;
 
 // On any core.
 inline constexpr Nanos kPollCost = 400;                ///< a round's call to read the socket
-inline constexpr DatagramCost kReceiveCost{800, 0.2};  ///< the kernel's copy and the keyed check
-inline constexpr DatagramCost kSendCost{100, 0.18};    ///< the same on the way out
+inline constexpr DatagramCost kReceiveCost{500, 0.11};  ///< the kernel's copy and the keyed check
+inline constexpr DatagramCost kSendCost{100, 0.13};    ///< the same on the way out
 /// For each destination in a round. To a server, the whole fronthaul is one: the switch.
-inline constexpr Nanos kDestinationCost = 3000;
-inline constexpr Nanos kStepCost = 100;  ///< taking a step from the queue and completing it
+inline constexpr Nanos kDestinationCost = 4500;
+inline constexpr Nanos kStepCost = 200;  ///< taking a step from the queue and completing it
 
 // In the node's turn, which is on one core at a time.
-inline constexpr Nanos kTurnCost = 200;
-inline constexpr DatagramCost kHandleCost{300, 0.1};
+inline constexpr Nanos kTurnCost = 4500;
+inline constexpr DatagramCost kHandleCost{1000, 0.13};
 inline constexpr DatagramCost kComposeCost{100, 0.1};
 inline constexpr Nanos kSubmitCost = 80;
-inline constexpr Nanos kJobDoneCost = 200;
+inline constexpr Nanos kJobDoneCost = 230;
 
 /// Datagrams that a core reads in one round.
 inline constexpr std::size_t kReceiveBatch = 256;
