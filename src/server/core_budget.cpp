@@ -54,7 +54,9 @@ Nanos CoreBudget::room(int lane, Slot slot, Nanos offset) const {
     const Bucket& bucket = lanes_[lane][earlier];
     if (bucket.slot == earlier) backlog += static_cast<double>(bucket.cost);
   }
-  return static_cast<Nanos>(rate * static_cast<double>(slot_start(slot) + offset - time) - backlog);
+  const double after_backlog = rate * static_cast<double>(slot_start(slot) + offset - time) - backlog;
+  // However idle the cores are, one block cannot start before the last of its own samples.
+  return static_cast<Nanos>(std::min(after_backlog, rate * static_cast<double>(offset - timing.samples_due)));
 }
 
 bool CoreBudget::is_idle(int lane) const {

@@ -112,8 +112,11 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
     context.count(Counter::code_blocks_in_flight, job->shape->code_blocks);
   }
   const Nanos start = slot_start(slot.slot);
-  attempt.job = parts_.jobs.submit(std::move(job), slot.site->lane, start + context.timing.finish_target,
-                                   start + context.timing.last_result);
+  // Admission never counted the duplicates of a partner that is well, so they wait for all that it did count.
+  const bool spare = !attempt.mine && context.settings.hedge == protocol::Hedge::kAlways &&
+                     !slot.partner_restarted && !parts_.peers.is_absent(slot.partner);
+  const Nanos due = start + context.timing.finish_target + (spare ? context.timing.deadline : 0);
+  attempt.job = parts_.jobs.submit(std::move(job), slot.site->lane, due, start + context.timing.last_result);
 }
 
 void Decoder::on_job_done(Arena::Ptr<DecodeJob> job) {
