@@ -4,7 +4,7 @@
 #include <cstring>
 
 #include "nr/coding/crc.h"
-#include "nr/coding/schedule.h"
+#include "nr/coding/stopping.h"
 #include "nr/coding/workspace.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -65,34 +65,51 @@ std::uint64_t combine(const Code& code, int qm, int symbols, std::span<const Sof
   return rows;
 }
 
-/// Packs the signs of `workspace.soft_message`. Returns false if they are all 0 only for lack of evidence,
-/// for that word would pass every check and CRC.
-bool decide(int bits, Decoder::Workspace& workspace) {
+/// Writes kLanes / 8 bytes, the first bit of each highest.
+HWY_INLINE void pack_signs(Soft beliefs, std::uint8_t* to) {
   alignas(16) static constexpr std::int8_t kFirstHighest[16] = {7,  6,  5,  4,  3,  2,  1, 0,
                                                                 15, 14, 13, 12, 11, 10, 9, 8};
-  const Soft first_highest = hn::LoadDup128(kSoft, kFirstHighest);
-  const std::int8_t* soft = workspace.soft_message.data();
-  std::uint8_t* message = workspace.message.data();
-  for (int at = 0; at < bits; at += kLanes) {
-    const std::uint64_t signs = sign_bits(hn::TableLookupBytes(hn::Load(kSoft, soft + at), first_highest));
-    std::memcpy(message + static_cast<unsigned>(at) / 8, &signs, kLanes / 8);
-  }
-  return std::any_of(message, message + bits / 8, std::identity()) || std::memchr(soft, 0, bits) == nullptr;
+  const std::uint64_t signs = sign_bits(hn::TableLookupBytes(beliefs, hn::LoadDup128(kSoft, kFirstHighest)));
+  std::memcpy(to, &signs, kLanes / 8);
 }
 
-template <class Columns>
-DecodeResult iterate(const Code& code, const Schedule& schedule, const DecodeOptions& options,
+/// Writes `workspace.message`. Returns false if it is all 0 only for lack of evidence, for that word would
+/// pass every check and CRC.
+template <class Rotation>
+bool decide(const Code& code, const Layers<Rotation>& layers, Decoder::Workspace& workspace) {
+  std::int8_t* soft = workspace.soft_message.data();
+  std::uint8_t* message = workspace.message.data();
+  const int bits = code.message_bits;
+  const auto gather = [&]() HWY_ATTR {
+    layers.read_message([soft](unsigned at, Soft beliefs)
+                            HWY_ATTR { hn::StoreU(beliefs, kSoft, soft + at); });
+  };
+  if (code.z % 8 == 0) {
+    layers.read_message([message](unsigned at, Soft beliefs)
+                            HWY_ATTR { pack_signs(beliefs, message + at / 8); });
+  } else {
+    gather();
+    for (int at = 0; at < bits; at += kLanes) pack_signs(hn::Load(kSoft, soft + at), message + at / 8);
+  }
+  if (std::any_of(message, message + bits / 8, std::identity())) return true;
+  gather();
+  return std::memchr(soft, 0, bits) == nullptr;
+}
+
+template <class Rotation>
+DecodeResult iterate(const Code& code, std::uint64_t rows, const DecodeOptions& options,
                      Decoder::Workspace& workspace) {
-  Layers<Columns> layers(code, workspace);
-  DecodeResult result{.layers = static_cast<int>(schedule.rows().size())};
+  Layers<Rotation> layers(code, rows, workspace);
+  DecodeResult result{.layers = std::popcount(rows)};
+  const StoppingRule rule(code.z, result.layers);
   for (bool last = false; !last && !result.passed;) {
-    const int failed = layers.iterate(schedule.rows(), result.iterations == 0);
-    last = ++result.iterations >= options.max_iterations;
-    if (!last && !options.stop_early) continue;
-    layers.gather_message();
-    const Bytes message(workspace.message.data(), workspace.message_bytes);
-    result.passed = decide(code.message_bits, workspace) &&
-                    (code.crc == Crc::kNone ? failed == 0 : nr::crc(code.crc, message) == 0);
+    const int failed = layers.iterate();
+    const int left = options.max_iterations - ++result.iterations;
+    last = left <= 0 || (options.give_up && rule.hopeless(failed, result.iterations, left));
+    if (last || (options.stop_early && rule.promising(failed))) {
+      result.passed = decide(code, layers, workspace) && code.crc != Crc::kNone &&
+                      nr::crc(code.crc, {workspace.message.data(), workspace.message_bytes}) == 0;
+    }
   }
   return result;
 }
@@ -100,13 +117,14 @@ DecodeResult iterate(const Code& code, const Schedule& schedule, const DecodeOpt
 }  // namespace
 
 DecodeResult run_decoder(const Code& code, int qm, int symbols, std::span<const SoftBits> transmissions,
-                         const DecodeOptions& options, Decoder::Workspace& workspace) {
-  const Schedule schedule(code.graph, combine(code, qm, symbols, transmissions, workspace.received.data()));
+                         DecodeOptions options, Decoder::Workspace& workspace) {
+  // Combined transmissions can start slowly and still pass, and seldom fail, so there is little to save.
+  options.give_up &= transmissions.size() <= 1;
+  const std::uint64_t rows = combine(code, qm, symbols, transmissions, workspace.received.data());
 #if HWY_TARGET == HWY_AVX3_DL
-  if (code.z <= kLanes) return iterate<PermutedColumns<1>>(code, schedule, options, workspace);
-  if (code.z <= 2 * kLanes) return iterate<PermutedColumns<2>>(code, schedule, options, workspace);
+  if (code.z <= kLanes) return iterate<ByPermuting>(code, rows, options, workspace);
 #endif
-  return iterate<LoadedColumns>(code, schedule, options, workspace);
+  return iterate<ByLoading>(code, rows, options, workspace);
 }
 
 }  // namespace ranpool::nr::HWY_NAMESPACE

@@ -11,8 +11,8 @@
 namespace ranpool::nr {
 
 /// A soft bit is `round(kLlrScale * ln(P(0) / P(1)))`, saturated to int8. Any value is safe, -128 too. The
-/// decoder's offsets assume this scale, so keep the noise estimate within about 1.5 dB.
-inline constexpr float kLlrScale = 4.0F;
+/// decoder's offsets assume this scale, so keep the noise estimate within about 1 dB.
+inline constexpr float kLlrScale = 5.0F;
 
 /// One transmission of one code block, descrambled, as qm planes: bit j of the code block's symbol i is
 /// `planes[j * stride + i]`. That is the de-interleaved order, so no de-interleaver is run. Planes need no
@@ -28,20 +28,20 @@ struct DecodeOptions {
   int max_iterations = 8;
   /// Stop as soon as the CRC passes.
   bool stop_early = true;
-  /// Stop once the block is very unlikely to pass within `max_iterations`.
+  /// Stop once a first transmission is very unlikely to pass within `max_iterations`.
   bool give_up = true;
 };
 
 struct DecodeResult {
-  /// The CRC passed, and on evidence: an input that leaves message bits undecided never passes.
+  /// The CRC passed, and on evidence: zeros that come from a lack of information never pass.
   bool passed = false;
   int iterations = 0;
   /// The rows of the base graph that received bits, and so were run.
   int layers = 0;
 };
 
-/// Rate recovery, soft combining and LDPC decoding. An instance is one thread's scratch memory and keeps
-/// nothing between calls. Only the constructor allocates.
+/// Rate recovery, soft combining and LDPC decoding. An instance is one thread's scratch memory, of
+/// 1.6 MB, and no call affects the result of another. Only the constructor allocates.
 class Decoder {
  public:
   Decoder();
@@ -58,7 +58,7 @@ class Decoder {
                       const DecodeOptions& options, MutableBytes block);
 
   /// The same for a bare code block. `message()` then holds the decisions, whether or not they passed.
-  /// Without a CRC, passing means that the parity checks hold.
+  /// A code without a CRC never passes.
   DecodeResult decode_code_block(const Code& code, int qm, int symbols,
                                  std::span<const SoftBits> transmissions, const DecodeOptions& options);
   /// The last code block's message with its CRC, until the next call.

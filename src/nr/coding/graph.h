@@ -20,6 +20,7 @@ inline constexpr int kMaxEdges = 274;
 inline constexpr int kMaxSharedColumns = 26;
 
 constexpr int message_columns(BaseGraph graph) { return graph == BaseGraph::k1 ? 22 : 10; }
+constexpr int shared_columns(BaseGraph graph) { return message_columns(graph) + kCoreRows; }
 constexpr int row_count(BaseGraph graph) { return graph == BaseGraph::k1 ? kMaxRows : 42; }
 
 struct BaseEntry {

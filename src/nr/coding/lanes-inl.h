@@ -49,18 +49,14 @@ HWY_INLINE std::uint64_t sign_bits(Soft value) {
 #endif
 }
 
-#if HWY_TARGET == HWY_AVX3_DL
-/// Any lanes of the one or two vectors at `from`.
-template <int kVectors>
-HWY_INLINE Soft pick(const std::int8_t* from, Magnitude lanes) {
-  if constexpr (kVectors == 1) {
-    return Soft{_mm512_maskz_permutexvar_epi8(~0ULL, lanes.raw, hn::Load(kSoft, from).raw)};
-  } else {
-    return Soft{
-        _mm512_permutex2var_epi8(hn::Load(kSoft, from).raw, lanes.raw, hn::Load(kSoft, from + kLanes).raw)};
-  }
-}
+/// Makes the compiler compute `value` here and forget how. Otherwise it reorders a long row's steps, or keeps
+/// what is cheaper to compute again, and runs out of registers.
+template <class Vector>
+HWY_INLINE void pin([[maybe_unused]] Vector& value) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
+  asm("" : "+v"(value.raw));
 #endif
+}
 
 }  // namespace ranpool::nr::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

@@ -5,6 +5,7 @@
 
 #include "nr/coding/circular_buffer.h"
 #include "nr/coding/decoder.h"
+#include "nr/coding/routes.h"
 
 namespace ranpool::nr {
 
@@ -14,14 +15,18 @@ inline constexpr int kVectorRoom = 64;
 struct Decoder::Workspace {
   /// The combined soft bits, by CircularBuffer's positions.
   alignas(kVectorRoom) std::array<std::int8_t, CircularBuffer::kMaxEnd + 2 * kVectorRoom> received;
-  /// The current belief in each bit of the shared columns, with a spare for each column.
-  alignas(kVectorRoom) std::array<std::int8_t, 2 * kMaxSharedColumns*(kMaxLiftingSize + kVectorRoom)> beliefs;
+  /// The current belief in each bit of the shared columns, in Routes' buffers.
+  alignas(kVectorRoom)
+      std::array<std::int8_t, (kMaxLiftingSize + kVectorRoom) * kMaxSharedColumns * Routes::kBuffers> beliefs;
   /// What each check last told each of its bits, in the order of use.
   alignas(kVectorRoom) std::array<std::int8_t, kMaxEdges * kMaxLiftingSize> replies;
   /// The message's beliefs in their natural order, and their signs.
   alignas(kVectorRoom) std::array<std::int8_t, kMaxCodeBlockBits + 2 * kVectorRoom> soft_message;
   alignas(kVectorRoom) std::array<std::uint8_t, kMaxCodeBlockBits / 8 + kVectorRoom> message;
   std::size_t message_bytes = 0;
+  /// Where each edge reads each vector of its rotated column.
+  alignas(kVectorRoom) std::array<Routes::Table, kMaxLiftingSize / 16> sources;
+  RouteCache routes;
 };
 
 }  // namespace ranpool::nr

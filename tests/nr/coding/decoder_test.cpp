@@ -156,6 +156,49 @@ TEST_P(Decoding, RunsOnlyTheLayersThatReceivedBits) {
   EXPECT_EQ(harq.decode(decoder, 0).layers, 10 + 30);
 }
 
+TEST_P(Decoding, GivesUpOnHopelessBlocksAndFewOthers) {
+  Random random(9);
+  Decoder decoder;
+  Harq hopeless(10, 20, random);
+  hopeless.send(0, 6);
+  EXPECT_LE(hopeless.decode(decoder, 0).iterations, 3);
+  EXPECT_EQ(hopeless.decode(decoder, 0, {.give_up = false}).iterations, 8);
+
+  // At 9.34 dB, OCUDU's decoder fails a tenth of these.
+  int failed = 0;
+  int abandoned = 0;
+  for (int i = 0; i < 400; ++i) {
+    Harq harq(10, 2, random);
+    harq.send(0, 9.34);
+    if (harq.delivers(decoder)) continue;
+    ++failed;
+    if (harq.delivers(decoder, {.give_up = false})) ++abandoned;
+  }
+  EXPECT_GE(failed, 10);
+  EXPECT_LE(failed, 40);
+  EXPECT_LE(abandoned, 4);
+}
+
+TEST(Decoder, GivesTheSameAnswerOnEveryTargetWhateverItDecodedBefore) {
+  Random random(10);
+  Decoder decoder;
+  // More codes than the decoder keeps routes for.
+  for (int i = 0; i < 300; ++i) {
+    const int mcs = static_cast<int>(random() % kMcsTable.size());
+    Harq harq(mcs, 1 + static_cast<int>(random() % 6), random);
+    harq.send(0, 1.1 * mcs - 3);
+    if (i % 4 == 0) harq.send(1 + i % 3, 1.1 * mcs - 6);
+    const DecodeResult expected = harq.decode(decoder, 0);
+    const std::vector<std::uint8_t> message(decoder.message().begin(), decoder.message().end());
+    for (const std::string& target : vector_targets()) {
+      use_vector_target(target);
+      EXPECT_EQ(harq.decode(decoder, 0).iterations, expected.iterations) << target;
+      EXPECT_TRUE(std::ranges::equal(decoder.message(), message)) << target;
+    }
+    use_vector_target("auto");
+  }
+}
+
 TEST_P(Decoding, ThreadsShareABlockAndAFailureLeavesItAlone) {
   Random random(8);
   Harq harq(12, 100, random);

@@ -1,0 +1,84 @@
+// Two ways to read a column rotated. Compiled once for each vector target.
+#if defined(RANPOOL_NR_CODING_ROTATION_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef RANPOOL_NR_CODING_ROTATION_INL_H
+#undef RANPOOL_NR_CODING_ROTATION_INL_H
+#else
+#define RANPOOL_NR_CODING_ROTATION_INL_H
+#endif
+
+#include <hwy/highway.h>
+
+#include <array>
+
+#include "nr/coding/lanes-inl.h"
+#include "nr/coding/workspace.h"
+
+// Each is told which turns to `follow`, and then can `read` any vector of any edge. In a column's last
+// vector, the lanes past Z hold garbage.
+
+HWY_BEFORE_NAMESPACE();
+namespace ranpool::nr::HWY_NAMESPACE {
+
+/// For any Z. A column's first vector is repeated after its end, so any rotated vector is one unaligned load.
+class ByLoading {
+ public:
+  static constexpr bool kRepeatsFirstVector = true;
+  static int vectors(int z) { return static_cast<int>(static_cast<unsigned>(z + kLanes - 1) / kLanes); }
+
+  static void follow(const Routes& routes, const Routes::Table& turns, int z, Decoder::Workspace& workspace) {
+    const hn::Repartition<std::uint16_t, decltype(kSoft)> d;
+    const int edges = routes.first_exit + kMaxSharedColumns;
+    for (int vector = 0; vector < vectors(z); ++vector) {
+      for (int edge = 0; edge < edges; edge += kLanes / 2) {
+        const auto at = hn::Add(hn::Load(d, &turns[edge]), hn::Set(d, vector * kLanes));
+        const auto wrapped = hn::Min(at, hn::Sub(at, hn::Set(d, z)));
+        hn::Store(hn::Add(hn::Load(d, &routes.from[edge]), wrapped), d, &workspace.sources[vector][edge]);
+      }
+    }
+  }
+
+  static HWY_INLINE Soft read(const Decoder::Workspace& workspace, std::size_t edge, std::size_t vector) {
+    return hn::LoadU(kSoft, &workspace.beliefs[workspace.sources[vector][edge]]);
+  }
+};
+
+#if HWY_TARGET == HWY_AVX3_DL
+/// For a Z of up to one vector, where a row is short and waits for the one before. A load that straddles two
+/// stores has to wait for the cache. Here each load matches one store, and a byte permutation rotates.
+class ByPermuting {
+ public:
+  static constexpr bool kRepeatsFirstVector = false;
+  static constexpr int vectors(int /*z*/) { return 1; }
+
+  void follow(const Routes& routes, const Routes::Table& turns, int z, Decoder::Workspace& /*workspace*/) {
+    from_ = routes.from.data();
+    turns_ = turns.data();
+    lanes_ = kModulo[z].data();
+  }
+
+  HWY_INLINE Soft read(const Decoder::Workspace& workspace, std::size_t edge, std::size_t /*vector*/) const {
+    const Soft column = hn::Load(kSoft, &workspace.beliefs[from_[edge]]);
+    return Soft{
+        _mm512_maskz_permutexvar_epi8(~0ULL, hn::LoadU(kUnsigned, lanes_ + turns_[edge]).raw, column.raw)};
+  }
+
+ private:
+  /// i mod Z, for each Z.
+  alignas(kLanes) static constexpr auto kModulo = [] {
+    std::array<std::array<std::uint8_t, 2 * kLanes>, kLanes + 1> table{};
+    for (int z = 2; z <= kLanes; ++z) {
+      for (int i = 0; i < 2 * kLanes; ++i) table[z][i] = i % z;
+    }
+    return table;
+  }();
+
+  const std::uint16_t* from_ = nullptr;
+  const std::uint16_t* turns_ = nullptr;
+  const std::uint8_t* lanes_ = nullptr;
+};
+#endif
+
+}  // namespace ranpool::nr::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

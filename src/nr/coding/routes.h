@@ -1,0 +1,64 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "nr/coding/graph.h"
+
+namespace ranpool::nr {
+
+/// One iteration of one code, worked out in advance so that the vector loops only follow it: the rows in
+/// their order, and where each of their edges reads and writes its column.
+///
+/// A row needs its columns rotated by its edges' shifts. It leaves them that way, so a rotation is paid once,
+/// on reading. That cannot be done in place, so a column moves between two buffers. Its last row writes a
+/// third, its *home*, so that every iteration starts from the same place.
+struct Routes {
+  static constexpr int kBuffers = 3;
+  static constexpr int kSize = round_up(kMaxEdges + kMaxSharedColumns, 32);
+  /// By edge, in the order of use. After those, each column has an *exit*, which reads it from its home in
+  /// its natural order.
+  using Table = std::array<std::uint16_t, kSize>;
+
+  struct Row {
+    std::uint8_t index;
+    std::uint8_t edges;
+  };
+
+  /// For the rows whose bits are set in `used`, and buffers `stride` bytes apart. Homes come first, in order.
+  void plan(const Code& code, std::uint64_t used, int stride);
+  std::span<const Row> rows() const { return {row_order.data(), row_total}; }
+
+  std::uint16_t first_exit;
+  std::uint16_t row_total;
+  std::array<Row, kMaxRows> row_order;
+  alignas(64) Table from;  ///< in bytes
+  alignas(64) Table to;
+  alignas(64) Table turn;  ///< the further rotation, below Z
+  /// The same in the first iteration, which finds the columns in their natural order.
+  alignas(64) Table first_turn;
+};
+
+/// Planning takes as long as an iteration of a small block, and traffic keeps to a few hundred codes.
+class RouteCache {
+ public:
+  /// Valid until the next call.
+  const Routes& find(const Code& code, std::uint64_t used, int stride);
+
+ private:
+  static constexpr int kCapacity = 512;
+  static constexpr int kSlotBits = 11;
+
+  struct Slot {
+    std::uint64_t key = 0;
+    std::uint16_t stride = 0;
+    std::uint16_t index = 0;
+  };
+
+  std::array<Slot, 1 << kSlotBits> slots_;
+  std::array<Routes, kCapacity> routes_;
+  std::uint16_t size_ = 0;
+};
+
+}  // namespace ranpool::nr
