@@ -3,16 +3,40 @@
 #include <random>
 
 #include "nr/coding/crc.h"
-#include "nr/coding/traffic.h"
 #include "nr/simd/vector_target.h"
+#include "phy/traffic_mix.h"
+#include "support/awgn_link.h"
 
 namespace ranpool::bench {
 namespace {
 
+struct TrafficBlock {
+  int prbs;
+  nr::TransportFormat format;
+  std::vector<std::uint8_t> sent;
+  AwgnTransmission transmission;
+};
+
+/// First transmissions of the default scenario's blocks, whose SNR varies by 1 dB.
+std::vector<TrafficBlock> make_traffic(Sizes sizes, int total_prbs, Random& random) {
+  // The mix is set for a receiver that has to estimate the channel, and this link is ideal.
+  const double estimation_loss_db = sizes == Sizes::kSmall ? 0.2 : 0.1;
+  std::vector<TrafficBlock> blocks;
+  std::normal_distribution<double> fading;
+  for (const MixBlock& block : traffic_mix(sizes, total_prbs)) {
+    const nr::TransportFormat format = nr::make_format(nr::kMcsTable[block.mcs], block.prbs);
+    std::vector<std::uint8_t> sent = random_bytes(format.bytes, random);
+    AwgnTransmission transmission(format, 0, sent, block.mean_snr_db - estimation_loss_db + fading(random),
+                                  random);
+    blocks.push_back({block.prbs, format, std::move(sent), std::move(transmission)});
+  }
+  return blocks;
+}
+
 const std::vector<TrafficBlock>& traffic(bool small) {
   static Random random(std::random_device{}());
-  static const auto kSmall = make_traffic(true, 4000, random);
-  static const auto kLarge = make_traffic(false, 400, random);
+  static const auto kSmall = make_traffic(Sizes::kSmall, 10'000, random);
+  static const auto kLarge = make_traffic(Sizes::kLarge, 40'000, random);
   return small ? kSmall : kLarge;
 }
 

@@ -19,10 +19,15 @@ inline constexpr int kMaxCertainty = 40;
 
 /// What checks need to know of their bits: the two least sure, and the sign of their product.
 struct Checks {
-  Magnitude least = hn::Set(kUnsigned, kMaxCertainty);
-  Magnitude second = hn::Set(kUnsigned, kMaxCertainty);
+  Magnitude least;
+  Magnitude second;
   /// Negative where a check fails.
-  Soft parity = hn::Zero(kSoft);
+  Soft parity;
+
+  /// Before any bit is heard.
+  static HWY_INLINE Checks open() {
+    return {hn::Set(kUnsigned, kMaxCertainty), hn::Set(kUnsigned, kMaxCertainty), hn::Zero(kSoft)};
+  }
 
   HWY_INLINE void hear(Soft told) {
     const Magnitude size = magnitude(told);

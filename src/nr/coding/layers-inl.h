@@ -147,7 +147,7 @@ class Layers {
     Soft told[kEdges];
 
     const auto begin = [&]() HWY_ATTR {
-      checks = Checks();
+      checks = Checks::open();
       if constexpr (kExtension) checks.hear(hn::LoadU(kSoft, own + vector * kLanes));
     };
     const auto hear = [&](int i) HWY_ATTR {

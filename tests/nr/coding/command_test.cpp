@@ -1,14 +1,13 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <sys/wait.h>
-#include <unistd.h>
 
-#include <filesystem>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "nr/coding/block_codec.h"
 #include "support/awgn_link.h"
+#include "support/temp_dir.h"
 
 namespace ranpool::nr {
 namespace {
@@ -18,19 +17,14 @@ using testing::HasSubstr;
 /// The program, run in a folder of its own.
 class CodecCommand : public testing::Test {
  protected:
-  CodecCommand() { create_directories(folder_); }
-  ~CodecCommand() override { remove_all(folder_); }
-
   int run(const std::string& arguments) const {
     const std::string line =
-        fmt::format("cd '{}' && '{}' {} >printed 2>&1", folder_.string(), RANPOOL_PROGRAM, arguments);
+        fmt::format("cd '{}' && '{}' {} >printed 2>&1", folder_.path().string(), RANPOOL_PROGRAM, arguments);
     return WEXITSTATUS(std::system(line.c_str()));
   }
-  void write(const std::string& name, const std::string& bytes) const {
-    std::ofstream(folder_ / name, std::ios::binary) << bytes;
-  }
+  void write(const std::string& name, const std::string& text) const { folder_.write(name, text); }
   std::string read(const std::string& name) const {
-    std::ifstream file(folder_ / name, std::ios::binary);
+    std::ifstream file(folder_.path() / name, std::ios::binary);
     return {std::istreambuf_iterator<char>(file), {}};
   }
 
@@ -54,8 +48,7 @@ class CodecCommand : public testing::Test {
   const std::string decode = "codec decode --rate 658 --qm 4 --coded-bits 13200 --tbs 8456 ";
 
  private:
-  std::filesystem::path folder_ =
-      std::filesystem::temp_directory_path() / fmt::format("ranpool-codec-{}", getpid());
+  TempDir folder_;
 };
 
 TEST_F(CodecCommand, DecodesWhatItEncodesAtAnyLlrScale) {
