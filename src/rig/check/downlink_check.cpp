@@ -19,6 +19,7 @@ void DownlinkCheck::on(const history::Air& air, NodeId node) {
 void DownlinkCheck::on(const history::Submit& submit, NodeId /*node*/) {
   if (!submission_.empty() && !continues(submission_.back(), submit)) finish_submission();
   submission_.push_back(submit);
+  if (slot_start(submit.slot) < run_.scenario.duration) findings_.submitted_prbs += submit.prbs;
 }
 
 void DownlinkCheck::finish_submission() {

@@ -59,6 +59,7 @@ void Findings::merge(const Findings& other) {
   blocks_behind_a_gap += other.blocks_behind_a_gap;
   blocks_delivered += other.blocks_delivered;
   delivered_bytes += other.delivered_bytes;
+  submitted_prbs += other.submitted_prbs;
   merge_each(timeline, other.timeline);
   merge_each(surges, other.surges);
   merge_each(bystanders, other.bystanders);

@@ -136,6 +136,7 @@ struct Findings {
   std::uint64_t blocks_behind_a_gap = 0;  ///< acknowledged, and rightly not delivered since the user is stuck
   std::uint64_t blocks_delivered = 0;
   std::uint64_t delivered_bytes = 0;  ///< of blocks that were sent within the scenario's duration
+  std::uint64_t submitted_prbs = 0;
 
   std::vector<Sums> timeline;  ///< by RunContext::bin_of; the last is the drain
   std::vector<Sums> surges;

@@ -60,6 +60,10 @@ SortedHistory::SortedHistory(const protocol::Settings& settings, std::span<const
       const NodeId node(kind, index);
       if (!notes_.contains(node)) throw InputError("the history of " + node.name() + " is missing");
     }
+    const auto extra = notes_.lower_bound(NodeId(kind, count));
+    if (extra != notes_.end() && extra->first.kind() == kind) {
+      throw InputError("there is a history of " + extra->first.name() + ", which is not in this scenario");
+    }
   }
   std::ranges::sort(longest_first, std::greater{},
                     [](const auto* stream) { return stream->header().length; });

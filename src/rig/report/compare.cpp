@@ -36,6 +36,7 @@ constexpr auto kFigures = std::to_array<Figure>({
     {"Slots on time", "/uplink/on_time_share", true},
     {"Slots on time, rig-late left out", "/uplink/on_time_share_pool", true},
     {"Uplink load offered", "/uplink/offered_load", true},
+    {"Downlink load offered", "/downlink/offered_load", true},
     {"PRBs refused", "/uplink/refused_prb_share", true},
     {"First tries that failed", "/uplink/first_try_bler", true},
     {"Second tries that passed", "/uplink/second_try_success", true},

@@ -40,29 +40,31 @@ Json uplink_figures(const RunContext& run, const Findings& findings, const Sums&
     stages[kStageNames[i]] = quantiles(findings.stages[i]);
     stages[kStageNames[i]]["mean"] = findings.stages[i].mean_us();
   }
-  return {{"slots_admitted", all[Sums::kSlotsAdmitted]},
-          {"slots_on_time", all[Sums::kSlotsOnTime]},
-          {"on_time_share", on_time_share(all, 0)},
-          {"slots_rig_late", all[Sums::kSlotsRigLate]},
-          {"on_time_share_pool", on_time_share(all, all[Sums::kSlotsRigLate])},
-          {"missed_slots_by_cause", causes},
-          {"attempts", all.attempts()},
-          {"acked", all[Sums::kAcked]},
-          {"failed", all[Sums::kFailed]},
-          {"refused", all[Sums::kRefused]},
-          {"missed", all[Sums::kMissed]},
-          {"code_blocks", all[Sums::kCodeBlocks]},
-          {"delivered", findings.blocks_delivered},
-          {"offered_load", load(run.settings, in_time[Sums::kFirstOfferPrbs], run.scenario.duration)},
-          {"refused_prb_share", share(in_time, Sums::kRefusedPrbs, Sums::kPrbs)},
-          {"first_try_bler", share(in_time, Sums::kFirstTryFailures, Sums::kFirstTries)},
-          {"second_try_success", share(in_time, Sums::kSecondTrySuccesses, Sums::kSecondTries)},
-          {"delivered_mbps", 1000 * gbps(findings.delivered_bytes, run.scenario.duration)},
-          {"deadline_us", run.settings.deadline / micros(1)},
-          {"latency_us", quantiles(findings.latency)},
-          {"stages_us", stages},
-          {"release_us", quantiles(findings.release)},
-          {"delivery_us", quantiles(findings.delivery)}};
+  return {
+      {"slots_admitted", all[Sums::kSlotsAdmitted]},
+      {"slots_on_time", all[Sums::kSlotsOnTime]},
+      {"on_time_share", on_time_share(all, 0)},
+      {"slots_rig_late", all[Sums::kSlotsRigLate]},
+      {"on_time_share_pool", on_time_share(all, all[Sums::kSlotsRigLate])},
+      {"missed_slots_by_cause", causes},
+      {"attempts", all.attempts()},
+      {"acked", all[Sums::kAcked]},
+      {"failed", all[Sums::kFailed]},
+      {"refused", all[Sums::kRefused]},
+      {"missed", all[Sums::kMissed]},
+      {"code_blocks", all[Sums::kCodeBlocks]},
+      {"delivered", findings.blocks_delivered},
+      {"offered_load", load(run.settings, in_time[Sums::kFirstOfferPrbs], run.scenario.duration)},
+      {"scenario_load", run.scenario.traffic.trace.empty() ? Json(run.scenario.traffic.uplink_load) : Json()},
+      {"refused_prb_share", share(in_time, Sums::kRefusedPrbs, Sums::kPrbs)},
+      {"first_try_bler", share(in_time, Sums::kFirstTryFailures, Sums::kFirstTries)},
+      {"second_try_success", share(in_time, Sums::kSecondTrySuccesses, Sums::kSecondTries)},
+      {"delivered_mbps", 1000 * gbps(findings.delivered_bytes, run.scenario.duration)},
+      {"deadline_us", run.settings.deadline / micros(1)},
+      {"latency_us", quantiles(findings.latency)},
+      {"stages_us", stages},
+      {"release_us", quantiles(findings.release)},
+      {"delivery_us", quantiles(findings.delivery)}};
 }
 
 Json fronthaul_figures(const RunContext& run) {
@@ -203,6 +205,8 @@ Report judge(const RunContext& run, const Findings& findings) {
   const Json downlink = {{"slots_with_data", all[Sums::kDownlinkSlots]},
                          {"blank", all[Sums::kDownlinkBlank]},
                          {"blank_share", share(all, Sums::kDownlinkBlank, Sums::kDownlinkSlots)},
+                         {"offered_load", load(run.settings, findings.submitted_prbs, run.scenario.duration)},
+                         {"scenario_load", run.scenario.traffic.downlink_load},
                          {"aired_mbps", 1000 * gbps(in_time[Sums::kDownlinkBytes], run.scenario.duration)}};
   const std::vector<std::string> reasons = why_not_held(run, report, uplink, downlink);
   report.held = reasons.empty();

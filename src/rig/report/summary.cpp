@@ -16,6 +16,14 @@ std::string count(const Json& number) {
 double real(const Json& number) { return number.get<double>(); }
 std::string text(const Json& value) { return value.get<std::string>(); }
 
+/// A rig that falls behind skips slots, which lightens the pool's load. That must show.
+std::string offered(const Json& direction) {
+  const double measured = real(direction["offered_load"]);
+  const Json& asked = direction["scenario_load"];
+  if (asked.is_null() || measured >= 0.9 * real(asked)) return fmt::format("{:.2f}%", 100 * measured);
+  return fmt::format("{:.2f}% (BELOW the scenario's {:.2f}%)", 100 * measured, 100 * real(asked));
+}
+
 class Page {
  public:
   template <typename... Values>
@@ -71,9 +79,9 @@ void add_figures(Page& page, const Json& json) {
   const Json& uplink = json["uplink"];
   page.row("Attempts", "{} acked, {} failed, {} refused, {} missed", count(uplink["acked"]),
            count(uplink["failed"]), count(uplink["refused"]), count(uplink["missed"]));
-  page.row("Load", "{:.2f}% of PRBs offered, {} of planned PRBs refused; {:.1f}% of first tries failed",
-           100 * real(uplink["offered_load"]), percent(real(uplink["refused_prb_share"])),
-           100 * real(uplink["first_try_bler"]));
+  page.row("Load", "{} of PRBs up, {} down", offered(uplink), offered(json["downlink"]));
+  page.row("Retries", "{} of planned PRBs refused; {:.1f}% of first tries failed",
+           percent(real(uplink["refused_prb_share"])), 100 * real(uplink["first_try_bler"]));
   page.row("Payload", "{:.1f} Mbit/s up, {:.1f} down, {:.1f} a core", real(uplink["delivered_mbps"]),
            real(json["downlink"]["aired_mbps"]), real(json["payload_mbps_per_core"]));
   for (const auto& [label, field] :

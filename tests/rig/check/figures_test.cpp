@@ -71,6 +71,12 @@ TEST(OnTime, ALateRigCannotHideMuch) {
 
 TEST(Figures, AnEmptyHistoryIsNotHeld) { EXPECT_FALSE(Story().check().held); }
 
+TEST(Figures, ALoadBelowTheScenariosIsPointedOut) {
+  Story story;
+  for (Slot slot = 0; slot < 2000; ++slot) story.submit(0, slot);
+  EXPECT_THAT(story.check().summary(), testing::HasSubstr("3.25% (BELOW the scenario's 6.00%) down"));
+}
+
 TEST(Figures, ARefusalAfterSamplesLeftIsAMiss) {
   Story story;
   story.end(10, 0, 0, End::kRefused);

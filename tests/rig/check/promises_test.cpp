@@ -217,6 +217,9 @@ TEST_F(Promises, AMissingNodeOrAnotherRunsHistoryIsBadInput) {
   std::vector<history::Stream> all = streams();
   all.erase(all.begin() + 2);
   EXPECT_THROW(check_run(scenario, facts, all), InputError);
+  all = streams();
+  all.emplace_back(history::FileHeader{.node = NodeId::server(3)}, Bytes{});
+  EXPECT_THROW(check_run(scenario, facts, all), InputError);
   hold(0, 16, 0, 0);
   EXPECT_THROW(check(2), InputError);
 }
