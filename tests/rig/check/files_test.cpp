@@ -2,6 +2,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "base/random.h"
 #include "rig/check/print_history.h"
 #include "rig/check/story.h"
 #include "support/temp_dir.h"
@@ -41,6 +42,32 @@ TEST_F(RunFolder, IsAllThatACheckNeeds) {
   write_text(dir.path() / "run.json", "{");
   EXPECT_THROW(report_run(dir.path()), InputError);
   EXPECT_THROW(report_run(dir.path() / "history"), InputError);
+}
+
+TEST(Damage, GivesAVerdictOrAnInputError) {
+  Story story;
+  for (Slot slot = 0; slot < 20; ++slot) {
+    story.good_block(slot, slot % 2, slot / 2);
+    story.air(1, slot, story.submit(1, slot));
+  }
+  story.kill(0, Story::at(10, 650));
+  Random random(1);
+  int noticed = 0;
+  constexpr int kRounds = 300;
+  for (int round = 0; round < kRounds; ++round) {
+    std::vector<history::Stream> streams = story.streams();
+    history::Stream& victim = streams[std::array{0, 3, 5}[round % 3]];
+    std::vector<std::uint8_t> bytes;
+    victim.read_runs([&](Bytes run) { bytes.assign(run.begin(), run.end()); });
+    bytes[random() % bytes.size()] ^= 1 + random() % 255;
+    victim = history::Stream(victim.header(), bytes);
+    try {
+      if (!check_run(story.scenario, story.facts, streams, 1).safe) ++noticed;
+    } catch (const InputError&) {
+      ++noticed;
+    }
+  }
+  EXPECT_GT(noticed, kRounds * 3 / 4);  // the rest hit fields that no promise depends on
 }
 
 TEST_F(RunFolder, PrintsTheFiveKindsOfLine) {

@@ -5,7 +5,6 @@
 
 #include "base/random.h"
 #include "history/buffer_recorder.h"
-#include "history/ring.h"
 #include "rig/report/report.h"
 
 namespace ranpool::rig {
@@ -26,25 +25,6 @@ history::Attempt acked(Slot slot, UserId user, Seq seq, std::uint64_t digest) {
           .first_offer = true,
           .first_try = true};
 }
-
-/// What one attempt costs on the slot path.
-void BM_RecordAttempt(benchmark::State& state) {
-  constexpr int kEvents = 100'000;
-  struct alignas(4096) Page {
-    std::array<std::uint8_t, 4096> bytes;
-  };
-  const std::size_t bytes = history::Ring::bytes_for(64 * kEvents);
-  Random random(1);
-  while (state.KeepRunningBatch(kEvents)) {
-    state.PauseTiming();
-    std::vector<Page> memory(bytes / sizeof(Page));
-    history::RingRecorder recorder(history::Ring({reinterpret_cast<std::uint8_t*>(memory.data()), bytes}), 1);
-    state.ResumeTiming();
-    for (Slot slot = 0; slot < kEvents; ++slot)
-      recorder.record(acked(slot, slot % 20'000, slot / 64, random()));
-  }
-}
-BENCHMARK(BM_RecordAttempt);
 
 /// The uplink check of 24 carriers with one block in each slot, by the number of slots.
 void BM_CheckUplink(benchmark::State& state) {
