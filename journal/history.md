@@ -1,0 +1,76 @@
+# Recording and checking the history
+
+## The problem
+
+A promise is only as good as the evidence for it. The evidence has to survive its node's SIGKILL, because the events that
+matter most are a victim's last ones. It has to cost the slot path nothing that shows at p99.99. And there is a lot of it:
+360 carriers make 106 million events in 30 s.
+
+All figures are from the 32-core development machine while it was busy with other work (load average 10 to 16).
+
+## Where a node writes
+
+`bench_check --benchmark_filter='Ring|Write'`, 2 million events, range of three runs. Times include one reading of the clock.
+
+| option | p50 | p99.9 | p99.99 |
+| --- | --- | --- | --- |
+| a `write` for each event | 580 to 880 ns | 3.3 to 6.9 us | 27 to 49 us |
+| a mapped file | 30 to 40 ns | 2.6 to 3.8 us | 10 to 15 us |
+| **a ring in shared memory, drained by another thread** | 30 to 40 ns | 0.08 to 0.17 us | 0.3 to 0.4 us |
+
+A buffer in the process was never an option, since it dies with the process. The mapped file survives and has the same
+median, but the first write to each page is a fault into the file system. The benchmark is too short to meet write-back,
+so it flatters both losers.
+
+The ring's price is that it can fill. Waiting would let the disk make slots late, so the event is dropped and counted, and
+the check then exits with 3 and calls no promise kept. A lost event can hide a violation as easily as invent one.
+
+Two details make a crash at any instruction safe, and a test kills a writer 60 times to show it:
+
+- The event count and the write position share one 64-bit word, so an event is whole and counted, or absent. A site's
+  devices use that count to learn whether their last step was recorded.
+- A byte's place in the file follows from its place in the stream. A drain that dies and starts again writes the same
+  bytes to the same place.
+
+## The format
+
+Variable-length integers, with an attempt's times relative to its slot: 20.6 bytes an event, against 102 as JSON lines
+(2.2 GB against 10.8 GB for that run). Coding each record against the one before would be smaller, and was not built,
+because records that stand alone can be sorted by copying bytes and need no state to survive a crash. Downlink payloads
+are stored as seeds, and the checker encodes them again.
+
+## How the checker divides the work
+
+No promise relates two carriers. So one pass sorts records by carrier, spilling past 512 MB to a temporary file, and then
+each carrier is checked alone with a table of its blocks. Not built, and why:
+
+- *Merge all nodes by time, and check as a stream.* Memory would not grow with the run at all. But it must forget blocks,
+  and a replayed or repaired copy can come at any age. It would also trust the order of clocks that the faults disturb.
+- *Let each worker read every file and skip other carriers.* An upper node's file serves 240 carriers, and would be read
+  once for each batch of them.
+
+The tables keep no events. For the few violations that are shown, the carrier is read again.
+
+| 106 million events (simulated), 4 cores | wall | CPU | peak memory |
+| --- | --- | --- | --- |
+| `ranpool check`, modelled PHY | 4.9 s | 19 s | 675 MB |
+| the same, encoding every downlink slot with the real encoder | 11.4 s | 42 s | 684 MB |
+| `ranpool history`, modelled PHY, to /dev/null | 9.0 s | 22 s | 47 MB |
+
+The second row is the same history with `phy_modelled` switched off, so it times the work and its digests do not match.
+Memory beyond the sort buffer is about 100 bytes for each block of the carriers being checked, so it does grow with a
+run's length, though not with the network's size. A small history in memory (9,600 events) takes 0.5 to 0.7 ms, which is
+what the fault search pays.
+
+## Wrong guesses
+
+- **That subtracting a clock fault's offset gives true time.** The first eventful run reported an ACK 178 us before its
+  second copy. A node's clock never goes back, so when an offset ends it stands still and its error shrinks from turn to
+  turn. The recorder subtracted that error from an arrival time that did not have it. Arrival times and the recorder now
+  use the same error, set in each turn. The deadline is judged on the site's own clock, so attempts store the offset.
+- **That two holds on two servers are two copies.** A hold by a life that died long ago would pass. Yet a hold by a server
+  that died just now must pass, since that is the one crash that the promise allows. The line is at 50 ms. It is a
+  judgement: a protocol that trusted a dead copy for less than that is caught only if a second crash loses the block.
+- **That a run with no violation has held.** An empty history kept all five promises. So does a rig that falls behind and
+  skips its slots. An empty run is now not held, and the summary points out a load below the scenario's.
+- **That sorting would be the main cost.** With the real encoder, making the downlink again is over half of the check.
