@@ -196,12 +196,20 @@ class FaultDraw {
     delay.jitter = dice_.span(micros(200), millis(3));
     delay.loss = dice_.pick({0.0, 0.2});
     events_.push_back(delay);
+    if (!exposed_ || dice_.chance(0.3)) return;
+    // A server that misses samples has only the victim's word for those blocks.
+    const Nanos before = std::min(millis(1), crash.start);
+    Event deaf = event(Action::kPartition, crash.start - before, before + micros(1));
+    for (int site = 0; site < settings_.sites; ++site) deaf.nodes.push_back(NodeId::site(site));
+    deaf.from = {server()};
+    events_.push_back(deaf);
   }
 
   /// Blocks are normally held for a millisecond. This leaves them held through the other faults.
   void draw_long_absence() {
     const Nanos start = exposed_ ? 0 : micros(dice_.between(1000, 15'000));
-    Event absence = event(exposed_ ? Action::kKill : dice_.pick({Action::kKill, Action::kPause}), start, scenario_.duration - start);
+    Event absence = event(exposed_ ? Action::kKill : dice_.pick({Action::kKill, Action::kPause}), start,
+                          scenario_.duration - start);
     absence.node = NodeId::upper(dice_.below(settings_.uppers));
     events_.push_back(absence);
   }

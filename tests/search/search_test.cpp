@@ -1,0 +1,93 @@
+#include "rig/search/search.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "rig/search/draw.h"
+
+namespace ranpool::rig::search {
+namespace {
+
+Result search(std::uint64_t first_seed, std::uint64_t schedules, std::vector<std::string> overrides = {}) {
+  Options options;
+  options.first_seed = first_seed;
+  options.schedules = schedules;
+  options.max_failures = 1;
+  options.overrides = std::move(overrides);
+  return run(options);
+}
+
+TEST(Draw, UsesEveryKindOfEventAndKeepsServerCrashesApart) {
+  std::set<Event::Action> actions;
+  int second_crashes = 0;
+  for (std::uint64_t seed = 1; seed <= 300; ++seed) {
+    Nanos last_crash = kLongAgo;
+    for (const Event& event : schedule(seed).events) {
+      actions.insert(event.action);
+      if (event.action != Event::Action::kKill || (event.node && event.node.kind() != NodeKind::kServer))
+        continue;
+      EXPECT_GE(event.start - last_crash, kRepairTime) << seed;
+      second_crashes += last_crash == kLongAgo ? 0 : 1;
+      last_crash = event.start;
+    }
+  }
+  EXPECT_EQ(actions.size(), 8U);
+  EXPECT_GT(second_crashes, 50);
+}
+
+class RandomSchedules : public testing::TestWithParam<int> {};
+
+TEST_P(RandomSchedules, KeepThePromisesAndMakeProgress) {
+  constexpr std::uint64_t kEach = 50;
+  const Result result = search(1 + GetParam() * kEach, kEach);
+  for (const Failure& failure : result.failures)
+    ADD_FAILURE() << "seed " << failure.scenario.seed << ": " << failure.headline << "\n" << failure.details;
+  EXPECT_GT(result.coverage.blocks_delivered, 1000U);
+  EXPECT_GT(result.coverage.blocks_hedged, 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Search, RandomSchedules, testing::Range(0, 6));
+
+struct Planted {
+  const char* bug;
+  const char* symptom;
+};
+
+void PrintTo(const Planted& planted, std::ostream* out) { *out << planted.bug; }
+
+class PlantedBugs : public testing::TestWithParam<Planted> {};
+
+// skip_block_check needs a fault that no event makes, so it is among the simulator's named schedules.
+TEST_P(PlantedBugs, AreFoundAndReplayFromAFile) {
+  const Result result = search(1, 2000, {std::string("planted_bug=") + GetParam().bug});
+  ASSERT_EQ(result.failures.size(), 1U);
+  const Failure failure = shrink(result.failures[0]);
+  EXPECT_THAT(failure.headline, testing::HasSubstr(GetParam().symptom));
+
+  Coverage coverage;
+  const std::string file = to_yaml(failure.scenario);
+  EXPECT_EQ(judge(parse_scenario(file), coverage).value_or(Failure{}).details, failure.details);
+  EXPECT_FALSE(judge(parse_scenario(file, {"planted_bug=none"}), coverage));
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Search, PlantedBugs,
+    testing::Values(Planted{"ack_before_copy", "two_copies"}, Planted{"trust_dead_life", "two_copies"},
+                    Planted{"no_repair", "two_copies"}, Planted{"deliver_past_mark", "one_outcome"},
+                    Planted{"skip_gaps", "in_order"}, Planted{"marks_once", "one_outcome"},
+                    Planted{"wrapped_slot", "downlink"}, Planted{"admit_everything", "on_time"},
+                    Planted{"no_room_at_the_mark", "stuck"}));
+
+// Each file is a shrunken schedule that the search once found to fail.
+TEST(Search, OldFailuresStayFixed) {
+  Coverage coverage;
+  for (const auto& file : std::filesystem::directory_iterator(RANPOOL_SOURCE_DIR "/tests/search/fixed")) {
+    const auto failure = judge(load_scenario(file.path()), coverage);
+    EXPECT_FALSE(failure) << file.path() << "\n" << failure.value_or(Failure{}).details;
+  }
+  EXPECT_GE(coverage.schedules, 3U);
+}
+
+}  // namespace
+}  // namespace ranpool::rig::search
