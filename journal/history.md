@@ -73,4 +73,3 @@ what the fault search pays.
   judgement: a protocol that trusted a dead copy for less than that is caught only if a second crash loses the block.
 - **That a run with no violation has held.** An empty history kept all five promises. So does a rig that falls behind and
   skips its slots. An empty run is now not held, and the summary points out a load below the scenario's.
-- **That sorting would be the main cost.** With the real encoder, making the downlink again is over half of the check.
