@@ -32,7 +32,14 @@ Sealer& Sealer::operator=(Sealer&&) noexcept = default;
 Sealer::~Sealer() = default;
 
 Gmac* Sealer::key_of(const Envelope& envelope) const {
-  for (const NodeId node : {envelope.from, envelope.to, envelope.also_to}) {
+  // A site's key covers what it sends to the office, and what is sent to it alone. Otherwise it could sign as
+  // a server, by naming its site as one receiver and its victim as the other.
+  if (envelope.also_to.kind() == NodeKind::kSite ||
+      (envelope.to.kind() == NodeKind::kSite &&
+       (envelope.also_to || envelope.from.kind() == NodeKind::kSite))) {
+    return nullptr;
+  }
+  for (const NodeId node : {envelope.from, envelope.to}) {
     if (node.kind() != NodeKind::kSite) continue;
     const auto site = static_cast<std::size_t>(node.index());
     return site < sites_.size() ? sites_[site].get() : nullptr;

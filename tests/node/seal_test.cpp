@@ -74,6 +74,10 @@ TEST_F(SealTest, ASiteSpeaksForItselfAlone) {
   EXPECT_FALSE(accepted(datagram(NodeId::site(1), NodeId::server(0))));
   EXPECT_FALSE(accepted(datagram(NodeId::server(0), NodeId::site(1))));
   EXPECT_FALSE(accepted(datagram(NodeId::server(0), NodeId::server(1))));
+  EXPECT_FALSE(accepted(datagram(NodeId::server(0), NodeId::site(2), NodeId::server(1))));
+  EXPECT_FALSE(accepted(datagram(NodeId::server(0), NodeId::site(2), NodeId::site(1))));
+  EXPECT_FALSE(accepted(datagram(NodeId::upper(0), NodeId::server(1), NodeId::site(2))));
+  EXPECT_FALSE(accepted(datagram(NodeId::site(2), NodeId::site(1))));
   EXPECT_FALSE(accepted(datagram(NodeId::site(900), NodeId::server(1))));
 }
 
