@@ -7,7 +7,9 @@ target_link_libraries(ranpool PRIVATE
   CLI11::CLI11
   ranpool::base
   ranpool::capacity
+  ranpool::gather
   ranpool::launch
+  ranpool::ops
   ranpool::report
   ranpool::scenario
   ranpool::search

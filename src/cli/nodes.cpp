@@ -5,8 +5,9 @@
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/run_options.h"
+#include "rig/launch/configure.h"
 #include "rig/launch/deployment.h"
-#include "rig/launch/node_process.h"
+#include "rig/launch/preflight.h"
 
 namespace ranpool::cli {
 namespace {
@@ -14,26 +15,53 @@ namespace {
 void add_configure_command(CLI::App& app) {
   struct Options {
     RunOptions run;
+    rig::Hosts hosts;
     int first_port = 21'000;
+    std::optional<std::int64_t> start_at;
     double start_in_s = 30;
   };
   const auto options = std::make_shared<Options>();
   CLI::App* command =
       app.add_subcommand("configure", "Write the addresses and keys for nodes that are started by hand");
-  command->footer("Example:\n  ranpool configure scenarios/small.yaml --out /dev/shm/pool --start-in 60");
+  command->footer(
+      "Example:\n  ranpool configure scenarios/small.yaml --out /dev/shm/pool --start-in 60\n"
+      "  ranpool configure scenarios/small.yaml --out pool --servers pool-{0..2} --sites roof --uppers cu "
+      "--no-switch");
   options->run.add_to(*command);
-  command->add_option("--first-port", options->first_port, "Nodes listen on loopback, from this port up")
+  command->add_option("--first-port", options->first_port, "Processes listen on ports from this one up")
       ->check(CLI::Range(1, 65'535))
       ->capture_default_str();
-  command->add_option("--start-in", options->start_in_s, "Seconds from now to slot 0")->capture_default_str();
+  CLI::Option* start_in = command->add_option("--start-in", options->start_in_s, "Seconds from now to slot 0")
+                              ->capture_default_str();
+  command->add_option("--start-at", options->start_at, "Slot 0 in seconds since 1970, as from `date +%s`")
+      ->check(CLI::Range(std::int64_t{0}, std::int64_t{9'000'000'000}))
+      ->excludes(start_in);
+  rig::Hosts& hosts = options->hosts;
+  const auto add_hosts = [&](const char* name, std::vector<std::string>& list, const char* help) {
+    command->add_option(name, list, help)->delimiter(',')->type_name("HOST");
+  };
+  add_hosts("--servers", hosts.servers,
+            "The servers' hosts, dealt in turn. Without hosts, all is on loopback");
+  add_hosts("--sites", hosts.sites,
+            "A host for each process of sites; the sites are split evenly among them");
+  add_hosts("--uppers", hosts.uppers, "The upper nodes' hosts, dealt in turn");
+  CLI::Option* with_switch =
+      command->add_option("--switch", hosts.the_switch, "The switch emulator's host")->type_name("HOST");
+  command->add_flag("--no-switch", hosts.no_switch, "No switch emulator: a site sends to both of its servers")
+      ->excludes(with_switch);
   command->callback([options] {
     if (!(options->start_in_s >= 0 && options->start_in_s <= 86'400)) {
       throw InputError("--start-in is 0 to 86400 seconds");
     }
     const rig::Scenario scenario = rig::load_scenario(options->run.scenario, options->run.overrides);
     options->run.prepare_out();
-    rig::configure(scenario, options->run.out, options->first_port, options->start_in_s);
-    fmt::print("Slot 0 starts in {} s. Addresses are in {}.\n", options->start_in_s,
+    const live::WallNanos now = live::wall_now();
+    const live::WallNanos epoch =
+        options->start_at ? *options->start_at * live::kWallSecond
+                          : now + static_cast<live::WallNanos>(options->start_in_s * live::kWallSecond);
+    rig::configure(scenario, options->run.out, options->hosts, options->first_port, epoch);
+    fmt::print("Slot 0 starts in {:.1f} s. Addresses are in {}.\n",
+               static_cast<double>(epoch - now) / live::kWallSecond,
                (options->run.out / rig::kAddressBookFile).string());
   });
 }
@@ -42,6 +70,7 @@ void add_node_command(CLI::App& app, NodeKind kind, const std::string& name, con
   struct Options {
     rig::NodeOptions node;
     int index = 0;
+    bool dry_run = false;
   };
   const auto options = std::make_shared<Options>();
   const bool numbered = kind != NodeKind::kSwitch;
@@ -55,9 +84,19 @@ void add_node_command(CLI::App& app, NodeKind kind, const std::string& name, con
   }
   command->add_flag("--poll", options->node.polls,
                     "Pin each thread to a CPU that this process may use (see taskset), and never sleep");
+  command->add_option("--keys", options->node.keys, "A folder from `ranpool keygen`; needed beyond loopback")
+      ->check(CLI::ExistingDirectory);
+  command
+      ->add_option("--state", options->node.state,
+                   "A folder in memory, such as /run/ranpool, for what outlives a crash; by default DIR")
+      ->check(CLI::ExistingDirectory);
+  command->add_flag("!--no-metrics", options->node.metrics,
+                    "Do not serve metrics on the node's port over TCP");
+  command->add_flag("--dry-run", options->dry_run, "Check the configuration and the keys, and start nothing");
   command->add_flag("--supervised", options->node.supervised)->group("");
   command->callback([options, kind] {
     options->node.node = NodeId(kind, options->index);
+    if (options->dry_run) return fmt::print("{}", rig::dry_run(options->node));
     rig::run_node(options->node);
   });
 }

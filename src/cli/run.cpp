@@ -17,6 +17,17 @@ void add_run_command(CLI::App& app, ExitStatus& status) {
   command->footer("Example:\n  ranpool run scenarios/small.yaml --out out/small --set time_scale=auto");
   options->run.add_to(*command);
   command->add_flag("--quiet", options->launch.quiet, "Print the summary only");
+  CLI::Option* metrics =
+      command
+          ->add_option("--metrics", options->launch.metrics_port,
+                       "Serve metrics on this loopback port (0: any), and write DIR/prometheus.yml")
+          ->type_name("PORT");
+  command
+      ->add_option("--metrics-wait", options->launch.last_scrape_s,
+                   "Seconds to wait for a scrape of the final totals")
+      ->check(CLI::Range(0, 3600))
+      ->needs(metrics)
+      ->capture_default_str();
   command->add_flag_callback(
       "--no-bundles", [options] { options->launch.bundle = false; },
       "Send every datagram as a UDP packet of its own, to measure what bundles save");

@@ -9,8 +9,10 @@
 namespace ranpool::cli {
 namespace {
 
-constexpr std::array kRunFiles = {"report.json",   "report.html",  "run.json",  "history",   "scenario.yaml",
-                                  "scenario.rows", "network.yaml", "node-keys", "node-state"};
+constexpr std::array kRunFiles = {"report.json",   "report.html",   "run.json",     "history",
+                                  "scenario.yaml", "scenario.rows", "network.yaml", "node-keys",
+                                  "node-state",    "facts",         "ranpool.log",  "prometheus.yml",
+                                  "alerts.yml"};
 
 }  // namespace
 
@@ -23,6 +25,10 @@ void RunOptions::add_scenario_to(CLI::App& command) {
 
 void RunOptions::add_to(CLI::App& command) {
   add_scenario_to(command);
+  add_out_to(command);
+}
+
+void RunOptions::add_out_to(CLI::App& command) {
   command.add_option("--out", out, "The folder for the results")->required()->type_name("DIR");
   command.add_flag("--force", force, "Replace an earlier run in DIR");
 }

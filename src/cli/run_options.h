@@ -17,6 +17,8 @@ struct RunOptions {
   void add_to(CLI::App& command);
   /// SCENARIO and --set alone.
   void add_scenario_to(CLI::App& command);
+  /// --out and --force only.
+  void add_out_to(CLI::App& command);
   /// Makes `out`. Throws InputError if an earlier run is there, unless `force` lets that run's files, and
   /// no others, be removed. Call it after loading the scenario, so that a typing error costs no results.
   void prepare_out() const;

@@ -71,4 +71,8 @@ void File::write(std::uint64_t offset, Bytes bytes) const {
   }
 }
 
+void File::sync() const {
+  if (::fdatasync(descriptor_) != 0) fail("sync", name_);
+}
+
 }  // namespace ranpool::history

@@ -29,6 +29,8 @@ class File {
   /// Fills `out`, unless the file ends first. Returns the bytes read.
   std::size_t read(std::uint64_t offset, MutableBytes out) const;
   void write(std::uint64_t offset, Bytes bytes) const;
+  /// Returns once what was written would outlast a power cut.
+  void sync() const;
 
  private:
   File(int descriptor, std::string name);

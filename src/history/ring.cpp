@@ -84,9 +84,10 @@ void RingRecorder::put(Bytes record, std::uint64_t events) {
   shared.count.store(count_, std::memory_order_release);
 }
 
-RingDrain::RingDrain(Ring ring, const std::filesystem::path& run_dir, NodeId node)
+RingDrain::RingDrain(Ring ring, const std::filesystem::path& run_dir, NodeId node, bool durable)
     : ring_(ring),
       node_(node),
+      durable_(durable),
       file_(File::of_node(run_dir, node,
                           ring.shared_->tail.load() == 0 ? File::Mode::kReplace : File::Mode::kWrite)) {
   drain();
@@ -95,6 +96,8 @@ RingDrain::RingDrain(Ring ring, const std::filesystem::path& run_dir, NodeId nod
 std::size_t RingDrain::drain() {
   Ring::Shared& shared = *ring_.shared_;
   const Bytes data = ring_.data_;
+  // Read first, so that the file has every event from before it.
+  const Nanos last_act = ring_.last_act();
   const std::uint64_t tail = shared.tail.load(kRelaxed);
   const std::uint64_t head = widen(tail, shared.commit.load(std::memory_order_acquire));
   // A byte's place in the file follows from its place in the stream, so writing it twice is harmless.
@@ -104,12 +107,11 @@ std::size_t RingDrain::drain() {
     file_.write(sizeof(FileHeader) + at, piece);
     at += piece.size();
   }
-  const FileHeader header{.node = node_,
-                          .life = ring_.life(),
-                          .last_act = ring_.last_act(),
-                          .lost = ring_.lost(),
-                          .length = head};
+  if (durable_ && head != tail) file_.sync();
+  const FileHeader header{
+      .node = node_, .life = ring_.life(), .last_act = last_act, .lost = ring_.lost(), .length = head};
   file_.write(0, std::bit_cast<std::array<std::uint8_t, sizeof header>>(header));
+  if (durable_) file_.sync();
   shared.tail.store(head, std::memory_order_release);
   return head - tail;
 }

@@ -61,7 +61,8 @@ class RingRecorder final : public StreamRecorder {
 /// with nothing lost or repeated. A fresh ring starts the file afresh.
 class RingDrain {
  public:
-  RingDrain(Ring ring, const std::filesystem::path& run_dir, NodeId node);
+  /// With `durable`, a power cut leaves the file as some recent `drain` did.
+  RingDrain(Ring ring, const std::filesystem::path& run_dir, NodeId node, bool durable = false);
 
   /// Call it every few tens of milliseconds, and once more after the node's end. Returns the bytes moved.
   std::size_t drain();
@@ -69,6 +70,7 @@ class RingDrain {
  private:
   Ring ring_;
   NodeId node_;
+  bool durable_;
   File file_;
 };
 

@@ -1,6 +1,7 @@
 #include "live/address_book.h"
 
 #include <fmt/core.h>
+#include <netdb.h>
 #include <yaml-cpp/yaml.h>
 
 #include <fstream>
@@ -22,9 +23,27 @@ T value_of(const YAML::Node& node, const char* wanted) {
 }
 
 Address address_of(const YAML::Node& node) {
-  const std::optional<Address> address = Address::parse(node.Scalar());
-  if (!address) reject(node, fmt::format("'{}' is not an address such as 127.0.0.1:4000", node.Scalar()));
+  const std::string& text = node.Scalar();
+  const std::size_t colon = text.rfind(':');
+  // The port first, so that a mistake in it costs no look-up.
+  std::optional<Address> address;
+  if (colon != std::string::npos && colon > 0) address = Address::parse("127.0.0.1" + text.substr(colon));
+  if (!address) reject(node, fmt::format("'{}' is not a host and a port, such as pool-3:4000", text));
+
+  addrinfo wanted{};
+  wanted.ai_family = AF_INET;
+  addrinfo* found = nullptr;
+  if (const int error = getaddrinfo(text.substr(0, colon).c_str(), nullptr, &wanted, &found); error != 0) {
+    reject(node, fmt::format("cannot resolve '{}': {}", text.substr(0, colon), gai_strerror(error)));
+  }
+  address->host = ntohl(reinterpret_cast<const sockaddr_in*>(found->ai_addr)->sin_addr.s_addr);
+  freeaddrinfo(found);
   return *address;
+}
+
+std::string text_of(const Address& address, const HostsByPort& hosts) {
+  const auto host = hosts.find(address.port);
+  return host == hosts.end() ? address.text() : fmt::format("{}:{}", host->second, address.port);
 }
 
 std::vector<Address> addresses_of(const YAML::Node& list) {
@@ -76,10 +95,10 @@ void read_key(const YAML::Node& key, const YAML::Node& value, AddressBook& book)
   }
 }
 
-YAML::Node list_of(const std::vector<Address>& addresses) {
+YAML::Node list_of(const std::vector<Address>& addresses, const HostsByPort& hosts) {
   YAML::Node list(YAML::NodeType::Sequence);
   list.SetStyle(YAML::EmitterStyle::Flow);
-  for (const Address& address : addresses) list.push_back(address.text());
+  for (const Address& address : addresses) list.push_back(text_of(address, hosts));
   return list;
 }
 
@@ -109,16 +128,17 @@ AddressBook read_address_book(const std::filesystem::path& file) {
   }
 }
 
-void write_address_book(const std::filesystem::path& file, const AddressBook& book) {
+void write_address_book(const std::filesystem::path& file, const AddressBook& book,
+                        const HostsByPort& hosts) {
   YAML::Node root;
   root["epoch_ns"] = book.epoch;
   root["time_scale"] = book.time_scale;
   root["bundle"] = book.bundle;
   root["office_through_switch"] = book.office_through_switch;
-  root["switch_uplink"] = list_of(book.switch_uplink);
-  root["switch_downlink"] = list_of(book.switch_downlink);
+  root["switch_uplink"] = list_of(book.switch_uplink, hosts);
+  root["switch_downlink"] = list_of(book.switch_downlink, hosts);
   YAML::Node nodes(YAML::NodeType::Map);
-  for (const auto& [id, address] : book.nodes) nodes.force_insert(id.name(), address.text());
+  for (const auto& [id, address] : book.nodes) nodes.force_insert(id.name(), text_of(address, hosts));
   root["nodes"] = nodes;
   if (!(std::ofstream(file) << root << std::endl)) throw std::runtime_error("cannot write " + file.string());
 }

@@ -27,8 +27,12 @@ struct AddressBook {
   std::vector<NodeId> hosted_with(NodeId node) const;
 };
 
-/// YAML. Throws InputError.
+/// Names to write in place of the hosts of addresses with these ports.
+using HostsByPort = std::map<std::uint16_t, std::string>;
+
+/// YAML. Host names are resolved now, once. Throws InputError.
 AddressBook read_address_book(const std::filesystem::path& file);
-void write_address_book(const std::filesystem::path& file, const AddressBook& book);
+void write_address_book(const std::filesystem::path& file, const AddressBook& book,
+                        const HostsByPort& hosts = {});
 
 }  // namespace ranpool::live

@@ -33,6 +33,9 @@ void HostedNode::advance(Nanos time) {
 
 void HostedNode::hand_in(node::Datagram datagram) {
   if (!datagram.envelope.is_for(setup_.id)) return setup_.counters->add(Counter::rejected_datagrams);
+  if (setup_.senders != nullptr && !setup_.senders->admit(datagram)) {
+    return setup_.counters->add(Counter::replayed_datagrams);
+  }
   setup_.counters->add(Counter::datagrams_in);
   owed_since_ = std::min(owed_since_, datagram.arrived);
   datagram.arrived = std::min(datagram.arrived + offset_, now_);
@@ -51,7 +54,11 @@ void HostedNode::end_turn(const Timebase& timebase) {
 }
 
 void HostedNode::note_delay(Nanos due, Nanos done) {
-  if (const auto late = lateness_.note(due, done)) setup_.history->record(*late);
+  const auto late = lateness_.note(due, done);
+  if (!late) return;
+  setup_.history->record(*late);
+  setup_.counters->add(Counter::stalls);
+  setup_.counters->add(Counter::stalled_ns, late->to - late->from);
 }
 
 void HostedNode::send(Bytes datagram) {

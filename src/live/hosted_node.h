@@ -8,6 +8,7 @@
 #include "history/stream_recorder.h"
 #include "live/lateness.h"
 #include "live/outbox.h"
+#include "live/senders.h"
 #include "node/node.h"
 
 namespace ranpool::live {
@@ -21,6 +22,8 @@ struct NodeSetup {
   /// How far the node's clock is ahead of true air time. Anyone may change it.
   const std::atomic<Nanos>* clock_offset = nullptr;
   std::function<std::unique_ptr<node::Node>(node::Host&)> make;
+  /// Shared by the nodes of a process. Without it, replays are left to the protocol.
+  Senders* senders = nullptr;
 };
 
 /// A node with its own clock, history and counters. Times in and out are true air time. Only the thread that

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/ids.h"
+
 namespace ranpool::node {
 
 // Name, and what it counts. Gauges say "now".
@@ -14,6 +16,7 @@ namespace ranpool::node {
   X(bytes_out, "bytes sent")                                                                   \
   X(rejected_datagrams, "datagrams with a wrong keyed check, or meant for another node")       \
   X(mismatched_datagrams, "datagrams from a node with other settings or another version")      \
+  X(replayed_datagrams, "datagrams far older than the newest from their sender")               \
   X(bad_messages, "messages that were malformed or impossible")                                \
   X(rx_on_time, "sample datagrams that came in their window")                                  \
   X(rx_early, "sample datagrams that came before their window")                                \
@@ -22,6 +25,9 @@ namespace ranpool::node {
   X(failed, "site: attempts decoded in time that did not pass")                                \
   X(refused, "site: attempts refused")                                                         \
   X(missed, "site: attempts with no verdict by the deadline")                                  \
+  X(missed_no_grant, "site: missed attempts that no server admitted or refused")               \
+  X(missed_unsent, "site: missed attempts whose samples the site did not send in time")        \
+  X(missed_no_verdict, "site: missed attempts whose samples were sent")                        \
   X(slots_aired, "site: downlink slots transmitted")                                           \
   X(pair_changes, "site: changes of owner or standby")                                         \
   X(code_blocks_in_flight, "server: code blocks it admitted, with samples and no result, now") \
@@ -42,6 +48,8 @@ namespace ranpool::node {
   X(delivered, "upper: blocks delivered")                                                      \
   X(delivered_bytes, "upper: bytes delivered")                                                 \
   X(overhead_ns, "runtime: the part of a server's busy time that was not jobs")                \
+  X(stalls, "runtime: times the node ran over 250 us behind its schedule")                     \
+  X(stalled_ns, "runtime: the length of those times, in air nanoseconds")                      \
   X(busy_ns, "runtime: core time that was not idle polling, in wall nanoseconds")
 
 enum class Counter : std::uint8_t {
@@ -53,12 +61,20 @@ enum class Counter : std::uint8_t {
 struct CounterInfo {
   std::string_view name;
   std::string_view help;
+
+  constexpr bool is_gauge() const { return help.ends_with(" now"); }
 };
 
 inline constexpr std::array kCounterInfo = {
 #define RANPOOL_COUNTER_INFO(name, help) CounterInfo{#name, help},
     RANPOOL_COUNTERS(RANPOOL_COUNTER_INFO)
 #undef RANPOOL_COUNTER_INFO
+};
+
+/// A datagram that was dropped for the sender's settings or version.
+struct Mismatch {
+  NodeId sender;
+  std::uint32_t fingerprint = 0;
 };
 
 /// One writer at a time for each counter, and any readers. Valid as zeroed shared memory.
@@ -70,9 +86,20 @@ class Counters {
   }
   void add(Counter counter, std::int64_t amount = 1) { set(counter, get(counter) + amount); }
 
+  void add_mismatch(Mismatch mismatch) {
+    last_mismatch_.store(std::uint64_t{mismatch.sender.raw()} << 32 | mismatch.fingerprint);
+    add(Counter::mismatched_datagrams);
+  }
+  /// Only once `mismatched_datagrams` is above 0.
+  Mismatch last_mismatch() const {
+    const std::uint64_t both = last_mismatch_.load();
+    return {NodeId::from_raw(static_cast<std::uint16_t>(both >> 32)), static_cast<std::uint32_t>(both)};
+  }
+
  private:
   static constexpr std::size_t index(Counter counter) { return static_cast<std::size_t>(counter); }
   std::array<std::atomic<std::int64_t>, kCounterInfo.size()> values_{};
+  std::atomic<std::uint64_t> last_mismatch_ = 0;
 };
 
 }  // namespace ranpool::node

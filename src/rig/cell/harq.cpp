@@ -29,6 +29,12 @@ node::Counter counter_of(End end) {
   return kCounters.at(static_cast<std::size_t>(end));
 }
 
+node::Counter cause_of_miss(const ru::Outcome& outcome) {
+  using node::Counter;
+  if (!outcome.server) return Counter::missed_no_grant;
+  return outcome.samples_sent == kNever ? Counter::missed_unsent : Counter::missed_no_verdict;
+}
+
 void increment(std::atomic<std::uint64_t>& count) {
   count.store(count.load(std::memory_order_relaxed) + 1, std::memory_order_release);
 }
@@ -188,6 +194,7 @@ void Harq::end_attempt(Block& block, const ru::Outcome& outcome) {
   log_.commit(attempt);
 
   counters_.add(counter_of(outcome.end));
+  if (outcome.end == End::kMissed) counters_.add(cause_of_miss(outcome));
   if (outcome.end == End::kAcked) {
     increment(state_.progress.front().acked);
     unlink(block);

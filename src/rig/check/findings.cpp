@@ -57,6 +57,7 @@ void FailoverFindings::merge(const FailoverFindings& other) {
 void Findings::merge(const Findings& other) {
   merge_each(violations, other.violations);
   blocks_behind_a_gap += other.blocks_behind_a_gap;
+  copies_unverified += other.copies_unverified;
   blocks_delivered += other.blocks_delivered;
   delivered_bytes += other.delivered_bytes;
   submitted_prbs += other.submitted_prbs;

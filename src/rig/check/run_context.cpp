@@ -37,7 +37,10 @@ RunContext::RunContext(const Scenario& run_scenario, const RunFacts& run_facts,
     const std::map<Life, Nanos>& last_acts = history.notes(fault.node).last_acts;
     const auto found = last_acts.find(fault.life);
     const bool acted = found != last_acts.end() && found->second != kLongAgo;
-    kills.push_back({fault.node, fault.life, acted ? found->second : fault.start, fault.end});
+    const bool cut_short = std::ranges::any_of(facts.history_gaps, [&](const HistoryGap& gap) {
+      return gap.node == fault.node && gap.life == fault.life;
+    });
+    kills.push_back({fault.node, fault.life, acted && !cut_short ? found->second : fault.start, fault.end});
   }
   for (const Event& event : scenario.events) {
     if (event.action != Action::kSurge) continue;
@@ -61,6 +64,10 @@ Nanos RunContext::death_of(NodeId server, Nanos time) const {
     if (kill.node == server && time < kill.restart) death = std::min(death, kill.last_act);
   }
   return death;
+}
+
+bool RunContext::may_serve(NodeId server, CarrierId carrier) const {
+  return std::ranges::count(map_.candidates(settings.site_of_carrier(carrier)), server) > 0;
 }
 
 void RunContext::count(Findings& findings, CarrierId carrier, Slot slot, const Sums& sums) const {

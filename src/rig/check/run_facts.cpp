@@ -4,10 +4,10 @@
 
 #include <algorithm>
 #include <fstream>
-#include <nlohmann/json.hpp>
 
 #include "base/error.h"
 #include "history/file.h"
+#include "rig/check/facts_json.h"
 
 namespace ranpool {
 
@@ -38,12 +38,11 @@ void from_json(const nlohmann::json& json, Event::Action& action) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fault, action, node, life, start, end)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FronthaulFacts, uplink_bytes, downlink_bytes, peak_queue_bytes, dropped,
-                                   uplink_bytes_by_interval, peak_queue_bytes_by_interval,
-                                   dropped_by_interval)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClockOffset, node, life, offset, doubt)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryGap, node, life, from, to)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunFacts, live, time_scale, phy_modelled, pool_cpu_s, rig_cpu_s,
-                                   server_busy_s, pool_busy_ns_by_interval, fronthaul, faults, counters,
-                                   drained)
+                                   server_busy_s, pool_busy_ns_by_interval, fronthaul, faults, clocks,
+                                   history_gaps, counters, drained)
 
 void RunFacts::add_counters(const node::Counters& of_one_node) {
   for (std::size_t i = 0; i < node::kCounterInfo.size(); ++i) {

@@ -19,6 +19,22 @@ struct Fault {
   Nanos end = kNever;  ///< when the node was started again, continued or put back
 };
 
+/// How far one life's clock was ahead of the run's, and was corrected for when its history was gathered.
+struct ClockOffset {
+  NodeId node;  ///< the first of its process
+  Life life = 0;
+  Nanos offset = 0;
+  Nanos doubt = 0;  ///< either way, even if paths are as unequal as they can be
+};
+
+/// A life was heard until `to`, but what it recorded from `from` on went with its machine.
+struct HistoryGap {
+  NodeId node;
+  Life life = 0;
+  Nanos from = 0;
+  Nanos to = 0;
+};
+
 /// The shared link, as the switch saw it.
 struct FronthaulFacts {
   /// The width of the intervals below. Interval 0 starts at time 0.
@@ -48,6 +64,8 @@ struct RunFacts {
   std::vector<std::uint64_t> pool_busy_ns_by_interval;
   FronthaulFacts fronthaul;
   std::vector<Fault> faults;
+  std::vector<ClockOffset> clocks;
+  std::vector<HistoryGap> history_gaps;
   std::map<std::string, std::int64_t> counters;  ///< by name, summed over nodes and lives
   bool drained = false;                          ///< the pool drained before the runtime gave up waiting
 

@@ -121,8 +121,20 @@ void UplinkCheck::on(const history::Deliver& deliver, NodeId node) {
   }
 }
 
+bool UplinkCheck::may_have_lost_a_hold(const Block& block) const {
+  const bool has_one = block.first_hold <= block.acked;
+  const auto holders = std::ranges::count_if(run_.facts.history_gaps, [&](const HistoryGap& gap) {
+    return gap.from <= block.acked && block.offered <= gap.to &&
+           block.acked <= gap.to + kTimeToNoticeADeath && !(has_one && gap.node == block.first_holder) &&
+           run_.may_serve(gap.node, carrier_);
+  });
+  return holders >= (has_one ? 1 : 2);
+}
+
 void UplinkCheck::finish_acked(BlockId id, const Block& block, bool behind_a_gap) {
-  if (block.second_hold > block.acked) {
+  if (block.second_hold > block.acked && may_have_lost_a_hold(block)) {
+    ++findings_.copies_unverified;
+  } else if (block.second_hold > block.acked) {
     report(Rule::kTwoCopies, block.acked, id, "acknowledged before two servers held it");
   } else {
     const auto add = [&](Stage stage, Nanos time) { findings_.stages[static_cast<int>(stage)].add(time); };

@@ -39,6 +39,7 @@ class UplinkCheck {
   /// Null unless the site recorded an attempt of it.
   Block* offered(BlockId id);
   void on_ack(const history::StoredAttempt& attempt, Block& block);
+  bool may_have_lost_a_hold(const Block& block) const;
   void finish_acked(BlockId id, const Block& block, bool behind_a_gap);
   void report(Rule rule, Nanos t, BlockId id, std::string_view what);
 

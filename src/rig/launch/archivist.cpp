@@ -6,9 +6,9 @@ constexpr live::WallNanos kInterval = live::kWallSecond / 50;
 }
 
 Archivist::Archivist(const RunMemory& memory, const std::vector<NodeId>& nodes,
-                     const std::filesystem::path& run_dir) {
+                     const std::filesystem::path& run_dir, bool durable) {
   drains_.reserve(nodes.size());
-  for (const NodeId node : nodes) drains_.emplace_back(memory.ring(node), run_dir, node);
+  for (const NodeId node : nodes) drains_.emplace_back(memory.ring(node), run_dir, node, durable);
   thread_ = std::async(std::launch::async, [this] {
     // It may share a core with the thread that plays faults on time.
     live::yield_to_others(5);

@@ -10,7 +10,8 @@ namespace ranpool::rig {
 /// A thread that moves some nodes' histories from their rings to RUN_DIR/history.
 class Archivist {
  public:
-  Archivist(const RunMemory& memory, const std::vector<NodeId>& nodes, const std::filesystem::path& run_dir);
+  Archivist(const RunMemory& memory, const std::vector<NodeId>& nodes, const std::filesystem::path& run_dir,
+            bool durable = false);
   ~Archivist() { stop_ = true; }
 
   /// Whether it has given up, on a full disk for one. `finish` throws the cause.

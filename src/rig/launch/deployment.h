@@ -19,17 +19,11 @@ enum Inherited : int { kInheritedMemory = 3, kInheritedKeys, kInheritedSocket };
 
 /// A site's own key, or for a server or an upper node the master key, in hex and with a line's end.
 std::string key_text(const node::Key& master, NodeId node);
-std::filesystem::path key_file(const std::filesystem::path& folder, NodeId node);
 /// `files` hold the `key_text` of each of `nodes`, in turn. Throws InputError.
 node::Keyring read_keys(std::span<const std::filesystem::path> files, std::span<const NodeId> nodes,
                         int site_count);
 
 /// Whether any event touches the links inside the office, so that they must cross the switch.
 bool events_touch_office(const Scenario& scenario);
-
-/// Fills a folder for nodes that are started by hand: each on a loopback port of its own from `first_port`
-/// up, with fresh keys, and slot 0 `start_in_s` from now. Throws InputError.
-void configure(const Scenario& scenario, const std::filesystem::path& folder, int first_port,
-               double start_in_s);
 
 }  // namespace ranpool::rig

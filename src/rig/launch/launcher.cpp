@@ -8,7 +8,7 @@
 
 #include "live/environment.h"
 #include "rig/assembly/assembly.h"
-#include "rig/launch/archivist.h"
+#include "rig/launch/attendant.h"
 #include "rig/launch/core_survey.h"
 #include "rig/launch/cores.h"
 #include "rig/launch/fault_player.h"
@@ -56,6 +56,7 @@ class Run {
   RunFacts facts_;
   Fleet fleet_;
   Archivist archivist_;
+  ops::Monitor monitor_;
   live::Timebase timebase_;
   std::optional<FaultPlayer> player_;
   std::int64_t busy_sampled_ = 0;
@@ -69,7 +70,13 @@ Run::Run(const Scenario& scenario, const LaunchOptions& options, const Layout& l
     : scenario_(scenario),
       options_(options),
       fleet_(scenario, layout, cpus, options.out, options.bundle),
-      archivist_(fleet_.memory(), all_nodes(scenario.settings), options.out) {
+      archivist_(fleet_.memory(), all_nodes(scenario.settings), options.out),
+      monitor_(scenario.settings, watch(fleet_.memory(), all_nodes(scenario.settings)),
+               {options.out / kLogFile, options.metrics_port}) {
+  if (const ops::MetricsServer* metrics = monitor_.metrics()) {
+    ops::write_scrape_configuration(options.out, {metrics->address().text()});
+    if (!options.quiet) fmt::print("Metrics: http://{}/metrics\n", metrics->address().text());
+  }
   facts_.live = true;
   facts_.time_scale = layout.time_scale;
   const std::size_t socket_bytes = fleet_.members().front().sockets().front().receive_buffer_bytes();
@@ -202,6 +209,7 @@ void Run::finish() {
   archivist_.finish();
   gather_facts();
   write_run_facts(options_.out, facts_);
+  if (monitor_.metrics() != nullptr && !stop_) monitor_.metrics()->wait_for_scrape(options_.last_scrape_s);
 }
 
 void announce(const Scenario& scenario, const Layout& layout, int cores, int free_cores) {

@@ -6,6 +6,8 @@
 
 namespace ranpool::rig {
 
+inline constexpr const char* kLogFile = "ranpool.log";
+
 struct LaunchOptions {
   /// An empty folder.
   std::filesystem::path out;
@@ -13,6 +15,10 @@ struct LaunchOptions {
   bool bundle = true;
   /// Print no progress.
   bool quiet = false;
+  /// Serve all nodes' metrics on this loopback port; 0 takes a free one.
+  std::optional<std::uint16_t> metrics_port;
+  /// How long to wait at the end for a scrape of the final totals.
+  double last_scrape_s = 5;
 };
 
 /// Plays a scenario on real processes of this program, lets the pool drain, stops them all, and leaves in the

@@ -10,8 +10,9 @@
 #include "live/server_runtime.h"
 #include "live/shared_runtime.h"
 #include "rig/assembly/assembly.h"
-#include "rig/launch/archivist.h"
+#include "rig/launch/attendant.h"
 #include "rig/launch/deployment.h"
+#include "rig/launch/preflight.h"
 #include "rig/launch/stop_signal.h"
 #include "rig/switch/switch.h"
 
@@ -23,30 +24,9 @@ namespace fs = std::filesystem;
 constexpr live::WallNanos kGatePoll = live::kWallSecond / 100;
 constexpr Nanos kStartByHand = millis(-50);
 
-live::AddressBook read_book(const NodeOptions& options, const Scenario& scenario) {
-  const fs::path file = options.folder / kAddressBookFile;
-  live::AddressBook book = live::read_address_book(file);
-  const std::vector<NodeId> nodes = all_nodes(scenario.settings);
-  if (!std::ranges::binary_search(nodes, options.node)) {
-    throw InputError("the scenario has no " + options.node.name());
-  }
-  for (const NodeId node : nodes) {
-    const bool needed = node.kind() != NodeKind::kSwitch || node == options.node;
-    const bool listed =
-        node.kind() == NodeKind::kSwitch ? !book.switch_uplink.empty() : book.nodes.contains(node);
-    if (needed && !listed) throw InputError(fmt::format("{}: {} has no address", file.string(), node.name()));
-  }
-  if (book.nodes.size() >= nodes.size())
-    throw InputError(file.string() + ": lists nodes that the scenario lacks");
-  if (book.switch_uplink.size() + book.switch_downlink.size() > kMaxSwitchPorts) {
-    throw InputError(fmt::format("{}: the switch has {} ports at most", file.string(), kMaxSwitchPorts));
-  }
-  return book;
-}
-
 live::Descriptor open_memory(const NodeOptions& options) {
   if (options.supervised) return live::Descriptor(kInheritedMemory);
-  const fs::path file = options.folder / kStateFile;
+  const fs::path file = (options.state.empty() ? options.folder : options.state) / kStateFile;
   const std::string what = "cannot open " + file.string();
   return live::Descriptor(live::checked(open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), what));
 }
@@ -58,6 +38,9 @@ class NodeProcess {
 
  private:
   bool is_switch() const { return options_.node.kind() == NodeKind::kSwitch; }
+  std::size_t threads() const {
+    return options_.node.kind() == NodeKind::kServer ? scenario_.settings.cores_per_server : sockets_.size();
+  }
   void open_sockets();
   live::Environment environment() const;
   std::vector<live::NodeSetup> setups();
@@ -70,36 +53,41 @@ class NodeProcess {
   NodeOptions options_;
   Scenario scenario_;
   live::AddressBook book_;
+  node::Keyring keys_;
   live::Routes routes_;
   RunMemory memory_;
   std::vector<NodeId> nodes_;
   std::vector<int> cpus_;
   std::vector<live::Socket> sockets_;
   std::deque<history::RingRecorder> recorders_;
+  live::Senders senders_;
 };
 
 NodeProcess::NodeProcess(const NodeOptions& options)
     : options_(options),
       scenario_(read_scenario(options.folder)),
       book_(read_book(options, scenario_)),
+      keys_(options.supervised ? node::Keyring{} : keys_by_hand(options, scenario_, book_)),
       routes_(book_, options.node),
       memory_(scenario_, open_memory(options)),
-      nodes_(is_switch() ? std::vector{options.node} : book_.hosted_with(options.node)),
+      nodes_(hosted_nodes(book_, options.node)),
       cpus_(options.polls ? live::allowed_cpus() : std::vector<int>{}) {
   // First, since a port that is taken means that the node's last life is still running.
   open_sockets();
-  const std::size_t threads =
-      options.node.kind() == NodeKind::kServer ? scenario_.settings.cores_per_server : sockets_.size();
-  if (options.polls && cpus_.size() < threads) {
-    throw InputError(fmt::format("--poll needs {} CPUs, and this process may use {}", threads, cpus_.size()));
+  if (live::WallNanos epoch = 0; !options.supervised &&
+                                 !memory_.epoch().compare_exchange_strong(epoch, book_.epoch) &&
+                                 epoch != book_.epoch) {
+    throw InputError(
+        fmt::format("the file {} is left from a run with another epoch_ns: remove it", kStateFile));
+  }
+  if (options.polls && cpus_.size() < threads()) {
+    throw InputError(
+        fmt::format("--poll needs {} CPUs, and this process may use {}", threads(), cpus_.size()));
   }
 }
 
 void NodeProcess::open_sockets() {
-  std::vector<live::Address> addresses = book_.switch_uplink;
-  addresses.insert(addresses.end(), book_.switch_downlink.begin(), book_.switch_downlink.end());
-  if (!is_switch()) addresses = {book_.nodes.at(options_.node)};
-  for (const live::Address& address : addresses) {
+  for (const live::Address& address : listening_addresses(book_, options_.node)) {
     const int inherited = kInheritedSocket + static_cast<int>(sockets_.size());
     sockets_.push_back(options_.supervised ? live::Socket(live::Descriptor(inherited))
                                            : live::Socket(address));
@@ -107,22 +95,25 @@ void NodeProcess::open_sockets() {
 }
 
 live::Environment NodeProcess::environment() const {
-  std::vector<fs::path> files;
-  for (const NodeId node : nodes_) files.push_back(key_file(options_.folder, node));
-  if (options_.supervised) files = {fmt::format("/proc/self/fd/{}", static_cast<int>(kInheritedKeys))};
+  if (!options_.supervised) return {&sockets_.front(), &routes_, keys_, cpus_};
+  const std::array<fs::path, 1> files = {fmt::format("/proc/self/fd/{}", static_cast<int>(kInheritedKeys))};
   return {&sockets_.front(), &routes_, read_keys(files, nodes_, scenario_.settings.sites), cpus_};
 }
 
 // Begins a life of each node.
 std::vector<live::NodeSetup> NodeProcess::setups() {
   std::vector<live::NodeSetup> all;
+  Life life = memory_.ring(nodes_.front()).life() + 1;
+  for (const NodeId node : nodes_) {
+    if (!options_.supervised) life = std::max(life, next_life_by_hand(memory_, options_.folder, book_, node));
+  }
   for (const NodeId node : nodes_) {
     const history::Ring ring = memory_.ring(node);
-    const Life life = ring.life() + 1;
-    all.push_back({node, life, &recorders_.emplace_back(ring, life), &ring.counters(),
-                   &memory_.control(node).clock_offset, [this, node](node::Host& host) {
-                     return make_node(scenario_, node, host, memory_.surviving(node));
-                   }});
+    all.push_back(
+        {node, life, &recorders_.emplace_back(ring, life), &ring.counters(),
+         &memory_.control(node).clock_offset,
+         [this, node](node::Host& host) { return make_node(scenario_, node, host, memory_.surviving(node)); },
+         &senders_});
   }
   return all;
 }
@@ -157,15 +148,16 @@ void NodeProcess::make_and_run(Make make) {
                            live::yield_to_others(10);
                          return make();
                        }).get();
-  std::optional<Archivist> archivist;
+  std::optional<Attendant> attendant;
   if (!options_.supervised) {
-    archivist.emplace(memory_, nodes_, options_.folder);
-    for (const NodeId node : nodes_)
-      fmt::print("{} is up, in life {}\n", node.name(), memory_.ring(node).life());
-    std::fflush(stdout);
+    // Its threads keep off the polling cores, if the process has others.
+    if (options_.polls && cpus_.size() > threads()) live::run_on({cpus_.back()});
+    attendant.emplace(
+        Attendant::Process{scenario_, book_, memory_, senders_, nodes_, sockets_, options_.folder},
+        options_.metrics);
   }
   runtime->run(wait_for_start(), stop_);
-  if (archivist) archivist->finish();
+  if (attendant) attendant->finish();
 }
 
 live::Timebase NodeProcess::wait_for_start() {

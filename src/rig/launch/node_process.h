@@ -15,6 +15,10 @@ struct NodeOptions {
   bool polls = false;
   /// Started by `ranpool run`, which hands down memory, keys and sockets, and says when to start.
   bool supervised = false;
+  /// The folders of the keys, and of what outlives the process. Empty means inside `folder`.
+  std::filesystem::path keys;
+  std::filesystem::path state;
+  bool metrics = true;
 };
 
 /// Is one life of a node, until SIGINT or SIGTERM. Throws InputError.

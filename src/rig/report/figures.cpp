@@ -249,7 +249,11 @@ Report judge(const RunContext& run, const Findings& findings) {
       {"violations", violations},
       {"stuck_users", stuck},
       {"drained", facts.drained},
-      {"history", {{"events", run.history.events()}, {"lost_events", run.history.lost_events()}}},
+      {"history",
+       {{"events", run.history.events()},
+        {"lost_events", run.history.lost_events()},
+        {"gaps", facts.history_gaps.size()},
+        {"copies_unverified", findings.copies_unverified}}},
       {"counters", facts.counters}};
   return report;
 }

@@ -150,6 +150,12 @@ std::string Report::summary() const {
                     "proves nothing either way.",
                     count(json["history"]["lost_events"])));
   }
+  if (json["history"]["gaps"] > 0) {
+    page.line(
+        fmt::format("The last moments of {} lives went unrecorded, so the second copies of {} acknowledged "
+                    "blocks could not be verified.",
+                    count(json["history"]["gaps"]), count(json["history"]["copies_unverified"])));
+  }
   if (!json["drained"])
     page.line("The pool was not seen to drain, so work may have been cut off at the end.");
   const auto reasons = json["not_held_because"].get<std::vector<std::string>>();

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "live/system.h"
+#include "node/node.h"
+
+namespace ranpool::live {
+
+/// What one process has heard from each node. It tells replays from fresh datagrams, and bounds the offsets
+/// between clocks. One thread at a time calls `admit`, and any may call `heard`.
+class Senders {
+ public:
+  /// Younger copies cannot be told from a network's duplicates, which the protocol absorbs.
+  static constexpr Nanos kReplayAge = millis(100);
+
+  struct Heard {
+    NodeId sender;
+    Life life = 0;
+    Nanos last_sent = 0;  ///< on the sender's clock
+    /// Arrival on our clock minus sending on its clock: the shortest trip, plus how far our clock is ahead.
+    Nanos least_delay = 0;
+  };
+
+  /// False for a datagram of an earlier life, or one sent kReplayAge before the sender's newest. Only the
+  /// sender's clock is compared with itself, so clocks need not agree.
+  bool admit(const node::Datagram& datagram);
+  /// The last two lives of each sender.
+  std::vector<Heard> heard() const;
+
+ private:
+  struct OfLife {
+    std::atomic<Life> life;
+    std::atomic<Nanos> last_sent;
+    std::atomic<Nanos> least_delay;
+  };
+  struct alignas(64) Entry {
+    std::array<OfLife, 2> lives;
+    std::size_t newest;
+  };
+  static constexpr std::size_t kEntries = 1 << 16;
+
+  Entry& entry(std::size_t raw_id) const { return reinterpret_cast<Entry*>(memory_.bytes().data())[raw_id]; }
+
+  Mapping memory_{kEntries * sizeof(Entry), false};
+};
+
+}  // namespace ranpool::live

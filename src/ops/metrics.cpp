@@ -1,0 +1,126 @@
+#include "ops/metrics.h"
+
+#include <fmt/core.h>
+#include <prometheus/collectable.h>
+#include <prometheus/exposer.h>
+#include <prometheus/metric_family.h>
+
+#include <fstream>
+
+namespace ranpool::ops {
+namespace {
+
+constexpr std::string_view kAlerts =
+#include "alerts.inc"
+    ;
+
+constexpr std::string_view kMissedPrefix = "missed_";
+
+// A counter's help starts with the kinds of node that keep it, unless all do.
+bool is_kept_by(const node::CounterInfo& info, NodeId node) {
+  const std::size_t colon = info.help.find(':');
+  const std::string_view kinds = info.help.substr(0, colon);
+  return colon == std::string_view::npos || kinds == "runtime" ||
+         kinds.find(node.kind_name()) != std::string_view::npos;
+}
+
+/// How a counter is spelt by Prometheus's conventions.
+struct Spelling {
+  std::string name;
+  std::string help;
+  std::string cause;
+  double divisor = 1;
+};
+
+Spelling spell(const node::CounterInfo& info) {
+  const std::string_view name = info.name;
+  std::string help(info.help);
+  if (name.starts_with(kMissedPrefix)) {
+    return {"ranpool_missed_by_cause_total", "site: missed attempts, by how far they got",
+            std::string(name.substr(kMissedPrefix.size()))};
+  }
+  if (name.ends_with("_ns")) {
+    if (const std::size_t nano = help.rfind("nano"); nano != std::string::npos) help.erase(nano, 4);
+    return {fmt::format("ranpool_{}_seconds_total", name.substr(0, name.size() - 3)), help, "", 1e9};
+  }
+  return {fmt::format("ranpool_{}{}", name, info.is_gauge() ? "" : "_total"), help, ""};
+}
+
+void write_file(const std::filesystem::path& file, std::string_view text) {
+  if (!(std::ofstream(file) << text << std::flush)) throw std::runtime_error("cannot write " + file.string());
+}
+
+}  // namespace
+
+class MetricsServer::Collector final : public prometheus::Collectable {
+ public:
+  explicit Collector(std::vector<Watched> nodes) : nodes_(std::move(nodes)) {}
+
+  std::uint64_t scrapes() const { return scrapes_; }
+
+  std::vector<prometheus::MetricFamily> Collect() const override {
+    ++scrapes_;
+    std::vector<prometheus::MetricFamily> families;
+    for (std::size_t index = 0; index < node::kCounterInfo.size(); ++index) {
+      const node::CounterInfo& info = node::kCounterInfo[index];
+      const Spelling spelling = spell(info);
+      if (families.empty() || families.back().name != spelling.name) {
+        const auto type = info.is_gauge() ? prometheus::MetricType::Gauge : prometheus::MetricType::Counter;
+        families.push_back({spelling.name, spelling.help, type, {}});
+      }
+      for (const Watched& node : nodes_) {
+        if (!is_kept_by(info, node.id)) continue;
+        prometheus::ClientMetric& metric = families.back().metric.emplace_back();
+        metric.label = {{"kind", std::string(node.id.kind_name())}, {"node", node.id.name()}};
+        if (!spelling.cause.empty()) metric.label.push_back({"cause", spelling.cause});
+        const std::int64_t value = node.counters->get(static_cast<node::Counter>(index));
+        metric.counter.value = metric.gauge.value = static_cast<double>(value) / spelling.divisor;
+      }
+    }
+    std::erase_if(families, [](const auto& family) { return family.metric.empty(); });
+    return families;
+  }
+
+ private:
+  std::vector<Watched> nodes_;
+  mutable std::atomic<std::uint64_t> scrapes_ = 0;
+};
+
+MetricsServer::MetricsServer(live::Address address, std::vector<Watched> nodes)
+    : address_(address), collector_(std::make_shared<Collector>(std::move(nodes))) {
+  try {
+    exposer_ = std::make_unique<prometheus::Exposer>(address.text());
+  } catch (const std::exception&) {
+    throw std::runtime_error("cannot serve metrics on " + address.text() + ": is that TCP port taken?");
+  }
+  address_.port = static_cast<std::uint16_t>(exposer_->GetListeningPorts().front());
+  exposer_->RegisterCollectable(collector_);
+}
+
+MetricsServer::~MetricsServer() = default;
+
+void MetricsServer::wait_for_scrape(double seconds) const {
+  constexpr live::WallNanos kPoll = live::kWallSecond / 20;
+  const std::uint64_t before = collector_->scrapes();
+  const live::WallNanos end = live::wall_now() + static_cast<live::WallNanos>(seconds * live::kWallSecond);
+  while (collector_->scrapes() == before && live::wall_now() < end) live::sleep_for(kPoll);
+  // For the answer to be sent.
+  live::sleep_for(kPoll);
+}
+
+void write_scrape_configuration(const std::filesystem::path& folder,
+                                const std::vector<std::string>& targets) {
+  std::string text = fmt::format(
+      "global: {{scrape_interval: 1s, evaluation_interval: 5s}}\n"
+      "rule_files: [{}]\n"
+      "scrape_configs:\n"
+      "  - job_name: ranpool\n"
+      "    static_configs:\n"
+      "      - targets:\n",
+      kAlertsFile);
+  for (const std::string& target : targets) text += fmt::format("          - \"{}\"\n", target);
+  write_file(folder / kAlertsFile, kAlerts);
+  write_file(folder / kScrapeFile, text);
+}
+
+}  // namespace ranpool::ops

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <vector>
+
+#include "live/socket.h"
+#include "ops/watched.h"
+
+namespace prometheus {
+class Exposer;
+}
+
+namespace ranpool::ops {
+
+inline constexpr const char* kScrapeFile = "prometheus.yml";
+inline constexpr const char* kAlertsFile = "alerts.yml";
+
+/// Serves nodes' counters to Prometheus at http://ADDRESS/metrics. Its threads take the CPUs and the priority
+/// of the thread that makes it.
+class MetricsServer {
+ public:
+  /// Port 0 takes a free one. Throws std::runtime_error if it cannot listen.
+  MetricsServer(live::Address address, std::vector<Watched> nodes);
+  ~MetricsServer();
+
+  live::Address address() const { return address_; }
+  /// Returns when a scrape has begun since the call, or after this long.
+  void wait_for_scrape(double seconds) const;
+
+ private:
+  class Collector;
+
+  live::Address address_;
+  std::shared_ptr<Collector> collector_;
+  std::unique_ptr<prometheus::Exposer> exposer_;
+};
+
+/// Writes a Prometheus configuration for these `host:port` targets into `folder`, and the alert rules.
+void write_scrape_configuration(const std::filesystem::path& folder, const std::vector<std::string>& targets);
+
+}  // namespace ranpool::ops

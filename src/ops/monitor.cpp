@@ -1,0 +1,50 @@
+#include "ops/monitor.h"
+
+#include <spdlog/logger.h>
+#include <spdlog/sinks/basic_file_sink.h>
+#include <spdlog/sinks/stdout_sinks.h>
+
+#include <csignal>
+#include <future>
+
+namespace ranpool::ops {
+namespace {
+
+std::shared_ptr<spdlog::logger> make_logger(const std::filesystem::path& file) {
+  spdlog::sink_ptr sink;
+  if (file.empty()) {
+    // A log reader that goes away must not take the node with it.
+    std::signal(SIGPIPE, SIG_IGN);
+    sink = std::make_shared<spdlog::sinks::stderr_sink_mt>();
+  } else {
+    sink = std::make_shared<spdlog::sinks::basic_file_sink_mt>(file.string());
+  }
+  auto logger = std::make_shared<spdlog::logger>("ranpool", std::move(sink));
+  logger->set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
+  logger->flush_on(spdlog::level::info);
+  return logger;
+}
+
+// On a thread of its own, whose low priority the server's threads inherit.
+std::unique_ptr<MetricsServer> serve(live::Address address, const std::vector<Watched>& nodes) {
+  const auto make = [&] {
+    live::yield_to_others(Chore::kNiceness);
+    return std::make_unique<MetricsServer>(address, nodes);
+  };
+  return std::async(std::launch::async, make).get();
+}
+
+}  // namespace
+
+Monitor::Monitor(const protocol::Settings& settings, const std::vector<Watched>& nodes,
+                 const Options& options)
+    : logger_(make_logger(options.log_file)),
+      metrics_(options.metrics_port ? serve({options.metrics_host, *options.metrics_port}, nodes) : nullptr),
+      notices_(settings, nodes),
+      logging_([this](bool last) {
+        for (const Notice& notice : notices_.look(last)) log(notice.level, notice.text);
+      }) {}
+
+void Monitor::log(spdlog::level::level_enum level, std::string_view text) const { logger_->log(level, text); }
+
+}  // namespace ranpool::ops

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <spdlog/fwd.h>
+
+#include <optional>
+
+#include "ops/chore.h"
+#include "ops/metrics.h"
+#include "ops/notices.h"
+
+namespace ranpool::ops {
+
+/// The log and the metrics of some nodes.
+class Monitor {
+ public:
+  struct Options {
+    std::filesystem::path log_file;  ///< empty for standard error
+    std::optional<std::uint16_t> metrics_port;
+    std::uint32_t metrics_host = INADDR_LOOPBACK;
+  };
+
+  /// `settings` and the counters outlive it. Its threads may use the CPUs that the calling thread may.
+  Monitor(const protocol::Settings& settings, const std::vector<Watched>& nodes, const Options& options);
+
+  /// Never from the slot path: it waits for the file or the pipe.
+  void log(spdlog::level::level_enum level, std::string_view text) const;
+  /// Null if none are served.
+  const MetricsServer* metrics() const { return metrics_.get(); }
+
+ private:
+  std::shared_ptr<spdlog::logger> logger_;
+  std::unique_ptr<MetricsServer> metrics_;
+  Notices notices_;
+  Chore logging_;
+};
+
+}  // namespace ranpool::ops

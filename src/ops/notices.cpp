@@ -1,0 +1,84 @@
+#include "ops/notices.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "protocol/fingerprint.h"
+
+namespace ranpool::ops {
+
+using node::Counter;
+using spdlog::level::err;
+using spdlog::level::info;
+using spdlog::level::warn;
+
+Notices::Notices(const protocol::Settings& settings, std::vector<Watched> nodes)
+    : settings_(&settings),
+      nodes_(std::move(nodes)),
+      topics_{
+          {Counter::mismatched_datagrams, err, "datagrams dropped for other settings"},
+          {Counter::rejected_datagrams, warn, "datagrams dropped as damaged, misrouted or under another key"},
+          {Counter::replayed_datagrams, warn, "datagrams dropped as replays"},
+          {Counter::bad_messages, warn, "malformed messages dropped"},
+          {Counter::out_of_memory, err, "pieces of work dropped for lack of memory"},
+          {Counter::missed_no_grant, warn, "attempts missed: no server answered the plan"},
+          {Counter::missed_unsent, warn, "attempts missed: the site did not send their samples in time"},
+          {Counter::missed_no_verdict, warn, "attempts missed: no verdict by the deadline"},
+          {Counter::rx_late, warn, "sample datagrams came late"},
+          {Counter::rx_early, warn, "sample datagrams came early: compare the clocks"},
+          {Counter::stalls, warn, "stalls of over 250 us: see `ranpool doctor`"},
+          {Counter::refused_memory, warn, "blocks refused for held memory: are the upper layers confirming?"},
+          {Counter::refused_link, info, "blocks refused for link bytes"},
+          {Counter::refused_cores, info, "blocks refused for core time"},
+          {Counter::downlink_shed, info, "downlink slots left blank at admission"},
+          {Counter::suspicions, info, "times a partner fell silent"},
+          {Counter::pair_changes, info, "changes of owner or standby"}} {
+  // Counters can outlive a process, and an earlier life has told its own.
+  for (Topic& topic : topics_) {
+    for (const Watched& node : nodes_) topic.told.push_back(node.counters->get(topic.counter));
+  }
+}
+
+// Empty if there is nothing new.
+std::string Notices::describe(Topic& topic) {
+  std::int64_t total = 0;
+  std::int64_t most = 0;
+  int troubled = 0;
+  const Watched* worst = nullptr;
+  for (std::size_t i = 0; i < nodes_.size(); ++i) {
+    const std::int64_t count = nodes_[i].counters->get(topic.counter);
+    const std::int64_t fresh = count - std::exchange(topic.told[i], count);
+    if (fresh <= 0) continue;
+    total += fresh;
+    ++troubled;
+    if (fresh > most) worst = &nodes_[i];
+    most = std::max(most, fresh);
+  }
+  if (worst == nullptr) return {};
+  const std::string others = troubled == 1 ? "" : fmt::format(" and {} more", troubled - 1);
+  std::string text = fmt::format("{}{}: {} {}", worst->id.name(), others, total, topic.what);
+  if (topic.counter == Counter::mismatched_datagrams) {
+    const node::Mismatch last = worst->counters->last_mismatch();
+    text += fmt::format(", the last from {}: {}", last.sender.name(),
+                        protocol::explain_fingerprint(*settings_, last.fingerprint));
+  }
+  return text;
+}
+
+std::vector<Notice> Notices::look(bool last) {
+  std::vector<Notice> notices;
+  for (Topic& topic : topics_) {
+    topic.waited = std::min(topic.waited + 1, 2 * kLongestWait);
+    if (topic.waited < topic.wait && !last) continue;
+    std::string text = describe(topic);
+    if (text.empty()) continue;
+    notices.push_back({topic.level, std::move(text)});
+    const bool was_quiet = topic.waited == 2 * kLongestWait;
+    topic.wait = was_quiet ? 2 : std::min(2 * topic.wait, kLongestWait);
+    topic.waited = 0;
+  }
+  return notices;
+}
+
+}  // namespace ranpool::ops

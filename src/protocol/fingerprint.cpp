@@ -1,0 +1,84 @@
+#include "protocol/fingerprint.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <cmath>
+
+#include "base/random.h"
+
+namespace ranpool::protocol {
+namespace {
+
+struct Term {
+  std::string_view name;
+  std::int64_t value;
+  std::int64_t most;  ///< a greater value is taken for chance, when explaining
+  double per_unit = 1;
+  std::array<std::string_view, 3> words = {};
+
+  std::string text(std::int64_t other) const {
+    if (!words[0].empty()) return std::string(words.at(other));
+    return fmt::format("{:g}", static_cast<double>(other) / per_unit);
+  }
+};
+
+// Add new terms at the end: a term's place gives its weight.
+auto terms_of(const Settings& s, std::uint32_t version) {
+  return std::array{
+      Term{"protocol version", version, 1000},
+      Term{"sites", s.sites, 10'000},
+      Term{"carriers_per_site", s.carriers_per_site, Settings::kMaxCarriersPerSite},
+      Term{"carrier.prbs", s.prbs, phy::kMaxPrbs},
+      Term{"carrier.users", s.users_per_carrier, 4096},
+      Term{"harq.deadline_us", s.deadline / micros(1), 20'000},
+      Term{"harq.plan_lead_slots", s.plan_lead_slots, 16},
+      Term{"downlink.lead_slots", s.downlink_lead_slots, 16},
+      Term{"pool.servers", s.servers, 2000},
+      Term{"pool.uppers", s.uppers, 1000},
+      Term{"pool.silence_us", s.silence / micros(1), 100'000},
+      Term{"fronthaul.gbps", std::llround(s.link_gbps * 1000), 1'000'000, 1000},
+      Term{"fronthaul.distance_km", s.fibre_delay / micros(1), 10'000, 5},
+      Term{"fronthaul.mtu", s.mtu, 65'000},
+      Term{"decoder.kind", static_cast<int>(s.phy.kind), 1, 1, {"ldpc", "tunable"}},
+      Term{"pool.sample_copy", static_cast<int>(s.sample_copy), 1, 1, {"mirrored", "resent"}},
+      Term{"pool.soft_state", static_cast<int>(s.soft_state), 2, 1, {"samples", "soft_bits", "none"}}};
+}
+
+// Odd, so that it has an inverse: a change of one term always shows, and can be read back.
+std::uint32_t weight(std::size_t term) { return static_cast<std::uint32_t>(mix(0, term)) | 1; }
+
+// Modulo 2^32, by Newton's method: each step doubles the bits that are right, from three.
+std::uint32_t inverse(std::uint32_t odd) {
+  std::uint32_t result = odd;
+  for (int step = 0; step < 4; ++step) result *= 2 - odd * result;
+  return result;
+}
+
+}  // namespace
+
+std::uint32_t fingerprint_of(const Settings& settings, std::uint32_t version) {
+  const auto terms = terms_of(settings, version);
+  std::uint32_t sum = 0;
+  for (std::size_t i = 0; i < terms.size(); ++i)
+    sum += weight(i) * static_cast<std::uint32_t>(terms[i].value);
+  return sum;
+}
+
+std::string explain_fingerprint(const Settings& ours, std::uint32_t theirs) {
+  const std::uint32_t difference = theirs - fingerprint_of(ours);
+  if (difference == 0) return "its settings agree, but its name or its time is impossible in this pool";
+  const auto terms = terms_of(ours, kVersion);
+  std::vector<std::string_view> names;
+  for (std::size_t i = 0; i < terms.size(); ++i) {
+    const Term& term = terms[i];
+    const std::uint32_t value = static_cast<std::uint32_t>(term.value) + difference * inverse(weight(i));
+    if (value <= term.most) {
+      return fmt::format("its {} is {}, and ours is {}", term.name, term.text(value), term.text(term.value));
+    }
+    names.push_back(term.name);
+  }
+  return fmt::format("it differs in several of: {}", fmt::join(names, ", "));
+}
+
+}  // namespace ranpool::protocol

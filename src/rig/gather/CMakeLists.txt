@@ -1,0 +1,1 @@
+ranpool_library(gather ranpool::check ranpool::live)

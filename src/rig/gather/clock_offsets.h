@@ -1,0 +1,28 @@
+#pragma once
+
+#include <span>
+
+#include "rig/gather/process_facts.h"
+
+namespace ranpool::rig {
+
+/// How far each process's clock was ahead of the first server's, from the datagrams that they exchanged
+/// anyway. As in NTP, the quickest trip each way bounds an offset, whatever the two paths are. Each life is
+/// measured by itself, since a machine may have rebooted between two.
+class ClockOffsets {
+ public:
+  explicit ClockOffsets(std::span<const ProcessFacts> processes);
+
+  /// Of that life, or else of the node's next or last life that was measured. Nothing if none was.
+  std::optional<ClockOffset> of(NodeId node, Life life) const;
+  /// One for each life of each process that was measured.
+  std::vector<ClockOffset> all() const;
+
+ private:
+  using Clock = std::pair<NodeId, Life>;
+
+  std::map<NodeId, NodeId> first_of_process_;
+  std::map<Clock, ClockOffset> offsets_;
+};
+
+}  // namespace ranpool::rig

@@ -1,0 +1,143 @@
+#include "rig/gather/gather.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "rig/gather/clock_offsets.h"
+#include "rig/gather/history_pieces.h"
+
+namespace ranpool::rig {
+namespace {
+
+namespace fs = std::filesystem;
+using OneLife = std::pair<NodeId, Life>;
+
+// The newest copy for each life of each process, in the order of nodes and then lives.
+std::vector<ProcessFacts> newest_facts(std::span<const fs::path> folders) {
+  std::map<OneLife, ProcessFacts> newest;
+  for (const fs::path& folder : folders) {
+    if (!fs::is_directory(folder)) throw InputError(folder.string() + ": no such folder");
+    for (const ProcessFacts& facts : read_process_facts(folder)) {
+      if (!newest.empty() && newest.begin()->second.epoch != facts.epoch) {
+        throw InputError(fmt::format("{}: {} ran with another epoch_ns than {}, so these are different runs",
+                                     folder.string(), facts.nodes.front().name(),
+                                     newest.begin()->first.first.name()));
+      }
+      ProcessFacts& kept = newest.try_emplace({facts.nodes.front(), facts.life}, facts).first->second;
+      if (facts.written > kept.written) kept = facts;
+    }
+  }
+  if (newest.empty()) throw InputError("no node that was started by hand has run in these folders");
+  std::vector<ProcessFacts> all;
+  all.reserve(newest.size());
+  for (auto& entry : newest) all.push_back(std::move(entry.second));
+  return all;
+}
+
+RunFacts sum_up(const Scenario& scenario, std::span<const ProcessFacts> processes) {
+  RunFacts run;
+  run.live = true;
+  run.time_scale = processes.front().time_scale;
+  run.server_busy_s.resize(scenario.settings.servers);
+  std::map<NodeId, const ProcessFacts*> last_lives;
+  for (const ProcessFacts& process : processes) {
+    const NodeId node = process.nodes.front();
+    last_lives[node] = &process;
+    (node.kind() == NodeKind::kServer ? run.pool_cpu_s : run.rig_cpu_s) += process.cpu_s;
+    if (node.kind() == NodeKind::kSwitch) {
+      run.fronthaul = process.fronthaul;
+      continue;
+    }
+    for (const auto& [name, count] : process.counters) {
+      run.counters[name] += count;
+      if (name == "busy_ns" && node.kind() == NodeKind::kServer && node.index() < scenario.settings.servers) {
+        run.server_busy_s[node.index()] += static_cast<double>(count) / 1e9;
+      }
+    }
+  }
+  std::array<std::uint64_t, 3> blocks{};
+  for (const auto& [node, process] : last_lives) {
+    blocks[0] += process->blocks_created;
+    blocks[1] += process->blocks_acked;
+    blocks[2] += process->blocks_delivered;
+  }
+  run.drained = blocks[0] == blocks[1] && blocks[1] == blocks[2];
+  return run;
+}
+
+class Gathering {
+ public:
+  Gathering(const Scenario& scenario, std::vector<ProcessFacts> processes)
+      : duration_(scenario.duration), clocks_(processes), facts_(sum_up(scenario, processes)) {
+    facts_.clocks = clocks_.all();
+    for (const ProcessFacts& process : processes) {
+      for (const NodeId node : process.nodes) {
+        started_[{node, process.life}] = process.started - offset_of(node, process.life);
+      }
+      for (const live::Senders::Heard& heard : process.heard) {
+        Nanos& last = last_heard_.try_emplace({heard.sender, heard.life}, kLongAgo).first->second;
+        last = std::max(last, heard.last_sent - offset_of(heard.sender, heard.life));
+      }
+    }
+  }
+
+  void add(NodeId node, std::span<const history::Stream> pieces, const fs::path& run_dir) {
+    const std::vector<RecordedLife> lives = join_pieces(
+        pieces, [&](Life life) { return offset_of(node, life); }, run_dir);
+    if (node.kind() == NodeKind::kSwitch) return;
+    for (std::size_t i = 0; i < lives.size(); ++i) {
+      const auto [life, last_act] = lives[i];
+      const auto heard = last_heard_.find({node, life});
+      const Nanos death = heard == last_heard_.end() ? last_act : std::max(last_act, heard->second);
+      if (death > last_act) facts_.history_gaps.push_back({node, life, last_act, death});
+      Nanos restart = kNever;
+      if (i + 1 < lives.size()) {
+        const auto next = started_.find({node, lives[i + 1].life});
+        restart = std::max(death + 1, next == started_.end() ? kLongAgo : next->second);
+      }
+      if (death != kLongAgo && (restart != kNever || death < duration_)) {
+        facts_.faults.push_back({Event::Action::kKill, node, life, death, restart});
+      }
+    }
+  }
+
+  RunFacts finish() {
+    std::ranges::sort(facts_.faults, {}, &Fault::start);
+    return facts_;
+  }
+
+ private:
+  Nanos offset_of(NodeId node, Life life) const {
+    return clocks_.of(node, life).value_or(ClockOffset{}).offset;
+  }
+
+  Nanos duration_;
+  ClockOffsets clocks_;
+  RunFacts facts_;
+  std::map<OneLife, Nanos> started_;
+  std::map<OneLife, Nanos> last_heard_;
+};
+
+}  // namespace
+
+RunFacts gather(std::span<const fs::path> folders, const std::vector<std::string>& events,
+                const fs::path& run_dir) {
+  std::vector<ProcessFacts> processes = newest_facts(folders);
+  Scenario scenario = read_scenario(folders.front());
+  if (!events.empty()) {
+    const std::string list = fmt::format("events=[{}]", fmt::join(events, ", "));
+    for (const Event& event : parse_scenario(to_yaml(scenario), {list}).events)
+      scenario.events.push_back(event);
+  }
+  const auto pieces = find_pieces(folders);
+  Gathering gathering(scenario, std::move(processes));
+  for (const auto& [node, of_node] : pieces) gathering.add(node, of_node, run_dir);
+  RunFacts facts = gathering.finish();
+  write_scenario(run_dir, scenario);
+  write_run_facts(run_dir, facts);
+  return facts;
+}
+
+}  // namespace ranpool::rig

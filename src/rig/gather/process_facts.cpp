@@ -1,0 +1,47 @@
+#include "rig/gather/process_facts.h"
+
+#include <fmt/core.h>
+
+#include <fstream>
+
+#include "base/error.h"
+#include "history/file.h"
+#include "rig/check/facts_json.h"
+
+namespace ranpool::live {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Senders::Heard, sender, life, last_sent, least_delay)
+}
+
+namespace ranpool::rig {
+
+namespace fs = std::filesystem;
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessFacts, epoch, time_scale, nodes, life, started, written, cpu_s,
+                                   counters, heard, blocks_created, blocks_acked, blocks_delivered, fronthaul)
+
+void write_process_facts(const fs::path& folder, const ProcessFacts& facts) {
+  fs::create_directories(folder / kFactsFolder);
+  const fs::path file =
+      folder / kFactsFolder / fmt::format("{}.{}.json", facts.nodes.front().name(), facts.life);
+  const fs::path draft = fs::path(file).replace_extension("draft");
+  write_text(draft, nlohmann::json(facts).dump() + "\n");
+  history::File(draft, history::File::Mode::kWrite).sync();
+  fs::rename(draft, file);
+}
+
+std::vector<ProcessFacts> read_process_facts(const fs::path& folder) {
+  std::vector<ProcessFacts> all;
+  if (!fs::is_directory(folder / kFactsFolder)) return all;
+  for (const fs::path& file : fs::directory_iterator(folder / kFactsFolder)) {
+    if (file.extension() != ".json") continue;
+    try {
+      all.push_back(nlohmann::json::parse(std::ifstream(file)).get<ProcessFacts>());
+    } catch (const nlohmann::json::exception& error) {
+      throw InputError(fmt::format("{}: {}", file.string(), error.what()));
+    }
+    if (all.back().nodes.empty()) throw InputError(file.string() + ": names no node");
+  }
+  return all;
+}
+
+}  // namespace ranpool::rig

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "live/senders.h"
+#include "rig/check/run_facts.h"
+
+namespace ranpool::rig {
+
+inline constexpr const char* kFactsFolder = "facts";
+
+/// What one life of a process that was started by hand knows of the run. Times are on its own clock.
+struct ProcessFacts {
+  live::WallNanos epoch = 0;
+  double time_scale = 1;
+  std::vector<NodeId> nodes;
+  Life life = 0;
+  Nanos started = 0;
+  Nanos written = 0;
+  double cpu_s = 0;
+  std::map<std::string, std::int64_t> counters;  ///< summed over its nodes, in this life; no gauges
+  std::vector<live::Senders::Heard> heard;
+  /// Over all lives.
+  std::uint64_t blocks_created = 0;
+  std::uint64_t blocks_acked = 0;
+  std::uint64_t blocks_delivered = 0;
+  FronthaulFacts fronthaul;
+};
+
+/// Replaces FOLDER/facts/NODE.LIFE.json, so that a reader or a power cut finds the old file or the new.
+void write_process_facts(const std::filesystem::path& folder, const ProcessFacts& facts);
+/// All in FOLDER/facts. Throws InputError.
+std::vector<ProcessFacts> read_process_facts(const std::filesystem::path& folder);
+
+}  // namespace ranpool::rig

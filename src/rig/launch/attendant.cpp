@@ -1,0 +1,114 @@
+#include "rig/launch/attendant.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <ctime>
+
+#include "protocol/fingerprint.h"
+#include "rig/assembly/assembly.h"
+#include "rig/gather/history_pieces.h"
+
+namespace ranpool::rig {
+
+std::vector<ops::Watched> watch(const RunMemory& memory, const std::vector<NodeId>& nodes) {
+  std::vector<ops::Watched> watched;
+  watched.reserve(nodes.size());
+  for (const NodeId node : nodes) watched.push_back({node, &memory.ring(node).counters()});
+  return watched;
+}
+
+Life next_life_by_hand(const RunMemory& memory, const std::filesystem::path& folder,
+                       const live::AddressBook& book, NodeId node) {
+  Life last = memory.ring(node).life();
+  if (last == 0) last = set_history_aside(folder, node);
+  // With no record, it may be a replacement. No node has restarted more than once a second.
+  if (last == 0) last = std::max<live::WallNanos>(live::wall_now() - book.epoch, 0) / live::kWallSecond;
+  return last + 1;
+}
+
+Attendant::Attendant(const Process& process, bool serve_metrics)
+    : process_(process),
+      timebase_(process.book.epoch, process.book.time_scale),
+      started_(timebase_.now()),
+      counters_at_start_(counters()),
+      monitor_(process.scenario.settings, watch(process.memory, process.nodes),
+               {{},
+                serve_metrics ? std::optional(process.sockets.front().address().port) : std::nullopt,
+                process.sockets.front().address().host}),
+      // Only a server's history must outlast a power cut: the rig's devices and cursors do not.
+      archivist_(process.memory, process.nodes, process.folder,
+                 process.nodes.front().kind() == NodeKind::kServer) {
+  const std::size_t others = process.nodes.size() - 1;
+  monitor_.log(
+      spdlog::level::info,
+      fmt::format("{}{} is up in life {} on {}, at air time {:.3f} s, with fingerprint {:08x}",
+                  process.nodes.front().name(), others == 0 ? "" : fmt::format(" with {} more", others),
+                  process.memory.ring(process.nodes.front()).life(), process.sockets.front().address().text(),
+                  static_cast<double>(started_) / 1e9, protocol::fingerprint_of(process.scenario.settings)));
+  saving_.emplace([this](bool last) {
+    // The records are for checking the run, and the node carries on without them.
+    std::string trouble = archivist_.has_failed() ? "cannot write the history" : "";
+    try {
+      save_facts(last);
+    } catch (const std::exception& error) {
+      trouble = error.what();
+    }
+    if (!trouble.empty() && !told_of_disk_) monitor_.log(spdlog::level::err, trouble);
+    told_of_disk_ = !trouble.empty();
+  });
+}
+
+void Attendant::finish() {
+  saving_.reset();
+  archivist_.finish();
+  monitor_.log(spdlog::level::info,
+               fmt::format("{} has stopped, at air time {:.3f} s", process_.nodes.front().name(),
+                           static_cast<double>(timebase_.now()) / 1e9));
+}
+
+std::map<std::string, std::int64_t> Attendant::counters() const {
+  RunFacts sums;
+  for (const NodeId node : process_.nodes) sums.add_counters(process_.memory.ring(node).counters());
+  for (const node::CounterInfo& info : node::kCounterInfo) {
+    if (info.is_gauge()) sums.counters.erase(std::string(info.name));
+  }
+  for (const live::Socket& socket : process_.sockets) {
+    sums.counters["socket_overflows"] += static_cast<std::int64_t>(socket.overflows());
+  }
+  return sums.counters;
+}
+
+void Attendant::save_facts(bool stopped) {
+  const RunMemory& memory = process_.memory;
+  ProcessFacts facts;
+  facts.epoch = process_.book.epoch;
+  facts.time_scale = process_.book.time_scale;
+  facts.nodes = process_.nodes;
+  facts.life = memory.ring(facts.nodes.front()).life();
+  facts.started = started_;
+  facts.written = timebase_.now();
+  facts.cpu_s = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+  facts.heard = process_.senders.heard();
+  facts.counters = counters();
+  for (auto& [name, count] : facts.counters) count -= counters_at_start_.at(name);
+  for (const NodeId node : facts.nodes) {
+    if (node.kind() == NodeKind::kSite) {
+      const SiteProgress progress = site_progress(memory.surviving(node));
+      facts.blocks_created += progress.blocks_created;
+      facts.blocks_acked += progress.blocks_acked;
+    } else if (node.kind() == NodeKind::kUpper) {
+      facts.blocks_delivered += blocks_delivered(memory.surviving(node));
+    }
+  }
+  // A port's figures can be read only once its thread has ended.
+  if (facts.nodes.front().kind() == NodeKind::kSwitch && stopped) {
+    NetworkStats total;
+    for (std::size_t port = 0; port < process_.sockets.size(); ++port) {
+      memory.port_stats(port).report(facts.fronthaul, total);
+    }
+  }
+  write_process_facts(process_.folder, facts);
+}
+
+}  // namespace ranpool::rig

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "live/address_book.h"
+#include "ops/monitor.h"
+#include "rig/gather/process_facts.h"
+#include "rig/launch/archivist.h"
+
+namespace ranpool::rig {
+
+std::vector<ops::Watched> watch(const RunMemory& memory, const std::vector<NodeId>& nodes);
+
+/// The life that a node begins when it is started by hand. It is above all earlier ones even if the machine
+/// has lost its memory, or its disk too, since peers ignore a life that they have seen end.
+Life next_life_by_hand(const RunMemory& memory, const std::filesystem::path& folder,
+                       const live::AddressBook& book, NodeId node);
+
+/// Does for a process that was started by hand what `ranpool run` does for its own: the log, the metrics, the
+/// history, and the facts that `ranpool gather` needs.
+class Attendant {
+ public:
+  /// All outlive it.
+  struct Process {
+    const Scenario& scenario;
+    const live::AddressBook& book;
+    const RunMemory& memory;
+    const live::Senders& senders;
+    const std::vector<NodeId>& nodes;
+    const std::vector<live::Socket>& sockets;
+    const std::filesystem::path& folder;
+  };
+
+  /// Metrics are served over TCP, at the address and port number of the process's first socket.
+  Attendant(const Process& process, bool serve_metrics);
+  /// Once the nodes have stopped.
+  void finish();
+
+ private:
+  void save_facts(bool stopped);
+  std::map<std::string, std::int64_t> counters() const;
+
+  Process process_;
+  live::Timebase timebase_;
+  Nanos started_;
+  std::map<std::string, std::int64_t> counters_at_start_;
+  ops::Monitor monitor_;
+  Archivist archivist_;
+  bool told_of_disk_ = false;
+  std::optional<ops::Chore> saving_;
+};
+
+}  // namespace ranpool::rig

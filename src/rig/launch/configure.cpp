@@ -1,0 +1,101 @@
+#include "rig/launch/configure.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "ops/key_files.h"
+#include "ops/metrics.h"
+#include "rig/check/run_facts.h"
+#include "rig/launch/cores.h"
+#include "rig/launch/deployment.h"
+#include "rig/launch/layout.h"
+
+namespace ranpool::rig {
+namespace {
+
+void check_names(std::string_view option, const std::vector<std::string>& names, int nodes) {
+  if (names.empty())
+    throw InputError(fmt::format("{} is missing: name hosts for every kind of node", option));
+  if (std::ssize(names) > nodes) {
+    throw InputError(fmt::format("{} names {} hosts, but the scenario has {}", option, names.size(), nodes));
+  }
+  const auto fits = [](unsigned char c) { return std::isalnum(c) != 0 || c == '.' || c == '-' || c == '_'; };
+  for (const std::string& name : names) {
+    if (name.empty() || !std::ranges::all_of(name, fits)) {
+      throw InputError(fmt::format("{}: '{}' is not a host name or an IPv4 address", option, name));
+    }
+  }
+}
+
+Hosts checked_hosts(const Scenario& scenario, Hosts hosts) {
+  const protocol::Settings& settings = scenario.settings;
+  if (!hosts.any()) {
+    const std::string loopback = "127.0.0.1";
+    return {{loopback},
+            std::vector<std::string>(settings.sites, loopback),
+            {loopback},
+            loopback,
+            hosts.no_switch};
+  }
+  if (!scenario.time_scale) throw InputError("time_scale: auto fits one machine: give --set time_scale=N");
+  check_names("--servers", hosts.servers, settings.servers);
+  check_names("--sites", hosts.sites, settings.sites);
+  check_names("--uppers", hosts.uppers, settings.uppers);
+  if (!hosts.no_switch) {
+    if (hosts.the_switch.empty()) throw InputError("name a host with --switch, or give --no-switch");
+    check_names("--switch", {hosts.the_switch}, 1);
+  }
+  return hosts;
+}
+
+}  // namespace
+
+void configure(const Scenario& scenario, const std::filesystem::path& folder, const Hosts& hosts,
+               int first_port, live::WallNanos epoch) {
+  const protocol::Settings& settings = scenario.settings;
+  const Hosts named = checked_hosts(scenario, hosts);
+  live::HostsByPort host_of;
+  std::vector<std::string> targets;
+  const auto next_address = [&](const std::string& host) {
+    const int port = first_port + static_cast<int>(host_of.size());
+    if (port > UINT16_MAX) throw InputError(fmt::format("too few ports are left from {} up", first_port));
+    host_of[static_cast<std::uint16_t>(port)] = host;
+    targets.push_back(fmt::format("{}:{}", host, port));
+    return live::Address{.port = static_cast<std::uint16_t>(port)};
+  };
+
+  live::AddressBook book;
+  book.epoch = epoch;
+  book.time_scale = lay_out(scenario, usable_cores(), 0).time_scale;
+  if (!named.no_switch) {
+    book.office_through_switch = events_touch_office(scenario);
+    book.switch_uplink = {next_address(named.the_switch)};
+    book.switch_downlink = {next_address(named.the_switch)};
+    targets.pop_back();
+  }
+  for (int index = 0; index < settings.servers; ++index) {
+    book.nodes[NodeId::server(index)] = next_address(named.servers[index % named.servers.size()]);
+  }
+  const int processes = static_cast<int>(named.sites.size());
+  for (int process = 0, site = 0; process < processes; ++process) {
+    const live::Address address = next_address(named.sites[process]);
+    for (; site < settings.sites * (process + 1) / processes; ++site)
+      book.nodes[NodeId::site(site)] = address;
+  }
+  for (int index = 0; index < settings.uppers; ++index) {
+    book.nodes[NodeId::upper(index)] = next_address(named.uppers[index % named.uppers.size()]);
+  }
+
+  if (!hosts.any()) ops::generate_keys(folder / kKeyFolder, settings.sites);
+  live::write_address_book(folder / kAddressBookFile, book, host_of);
+  ops::write_scrape_configuration(folder, targets);
+  write_scenario(folder, scenario);
+  RunFacts facts;
+  facts.live = true;
+  facts.time_scale = book.time_scale;
+  write_run_facts(folder, facts);
+}
+
+}  // namespace ranpool::rig

@@ -1,0 +1,99 @@
+#include "rig/launch/preflight.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "ops/key_files.h"
+#include "protocol/fingerprint.h"
+#include "rig/check/run_facts.h"
+#include "rig/launch/deployment.h"
+#include "rig/launch/run_memory.h"
+
+namespace ranpool::rig {
+
+namespace fs = std::filesystem;
+
+live::AddressBook read_book(const NodeOptions& options, const Scenario& scenario) {
+  const fs::path file = options.folder / kAddressBookFile;
+  live::AddressBook book = live::read_address_book(file);
+  const std::vector<NodeId> nodes = all_nodes(scenario.settings);
+  if (!std::ranges::binary_search(nodes, options.node)) {
+    throw InputError("the scenario has no " + options.node.name());
+  }
+  for (const NodeId node : nodes) {
+    const bool needed = node.kind() != NodeKind::kSwitch || node == options.node;
+    const bool listed =
+        node.kind() == NodeKind::kSwitch ? !book.switch_uplink.empty() : book.nodes.contains(node);
+    if (needed && !listed) throw InputError(fmt::format("{}: {} has no address", file.string(), node.name()));
+  }
+  if (book.nodes.size() >= nodes.size())
+    throw InputError(file.string() + ": lists nodes that the scenario lacks");
+  if (book.switch_uplink.size() + book.switch_downlink.size() > kMaxSwitchPorts) {
+    throw InputError(fmt::format("{}: the switch has {} ports at most", file.string(), kMaxSwitchPorts));
+  }
+  const auto on_loopback = [](const auto& entry) { return entry.second.is_loopback(); };
+  const auto local = std::ranges::find_if(book.nodes, on_loopback);
+  if (local != book.nodes.end() && !std::ranges::all_of(book.nodes, on_loopback)) {
+    throw InputError(fmt::format("{}: {} is at {}, where other machines cannot reach it: see /etc/hosts",
+                                 file.string(), local->first.name(), local->second.text()));
+  }
+  return book;
+}
+
+std::vector<NodeId> hosted_nodes(const live::AddressBook& book, NodeId node) {
+  return node.kind() == NodeKind::kSwitch ? std::vector{node} : book.hosted_with(node);
+}
+
+std::vector<live::Address> listening_addresses(const live::AddressBook& book, NodeId node) {
+  if (node.kind() != NodeKind::kSwitch) return {book.nodes.at(node)};
+  std::vector<live::Address> addresses = book.switch_uplink;
+  addresses.insert(addresses.end(), book.switch_downlink.begin(), book.switch_downlink.end());
+  return addresses;
+}
+
+node::Keyring keys_by_hand(const NodeOptions& options, const Scenario& scenario,
+                           const live::AddressBook& book) {
+  const std::vector<live::Address> addresses = listening_addresses(book, options.node);
+  const auto exposed = std::ranges::find_if_not(addresses, &live::Address::is_loopback);
+  if (exposed != addresses.end() && options.keys.empty()) {
+    throw InputError(
+        fmt::format("{} would listen on {}, which is not loopback: make keys with `ranpool keygen`, "
+                    "and name their folder with --keys",
+                    options.node.name(), exposed->text()));
+  }
+  // The switch passes on sealed datagrams, and reads no key.
+  if (options.node.kind() == NodeKind::kSwitch) return {};
+  const std::vector<NodeId> nodes = hosted_nodes(book, options.node);
+  std::vector<fs::path> files;
+  for (const NodeId node : nodes) {
+    files.push_back(ops::key_file(options.keys.empty() ? options.folder / kKeyFolder : options.keys, node));
+    if (exposed != addresses.end()) ops::require_private(files.back());
+  }
+  return read_keys(files, nodes, scenario.settings.sites);
+}
+
+std::string dry_run(const NodeOptions& options) {
+  const Scenario scenario = read_scenario(options.folder);
+  const live::AddressBook book = read_book(options, scenario);
+  keys_by_hand(options, scenario, book);
+  std::vector<std::string> names;
+  for (const NodeId node : hosted_nodes(book, options.node)) names.push_back(node.name());
+  std::vector<std::string> addresses;
+  for (const live::Address address : listening_addresses(book, options.node))
+    addresses.push_back(address.text());
+  const double since = static_cast<double>(live::wall_now() - book.epoch) / live::kWallSecond;
+  return fmt::format(
+      "nodes:       {}\nlistens on:  {} (UDP)\nmetrics:     {}\nfronthaul:   {}\n"
+      "slot 0:      {:.0f} s {}, with time_scale {}\nfingerprint: {:08x}, which all nodes must share\n"
+      "The configuration and the keys are in order. Nothing was started.\n",
+      fmt::join(names, " "), fmt::join(addresses, " "),
+      options.metrics ? "http://" + addresses.front() + "/metrics" : "none",
+      book.switch_uplink.empty() ? "direct; a site sends to both of its servers"
+                                 : "through the switch emulator",
+      std::abs(since), since < 0 ? "from now" : "ago", book.time_scale,
+      protocol::fingerprint_of(scenario.settings));
+}
+
+}  // namespace ranpool::rig
