@@ -257,7 +257,7 @@ void launch(const Scenario& scenario, const LaunchOptions& options) {
   std::optional<CoreSurvey> survey;
   if (layout.polls) {
     claim.keep_idle(layout.threads());
-    // Servers come first in the layout, and the launcher last.
+    // Servers come first in the layout, and the launcher gets the last and whatever is left.
     const Distances& distances = survey.emplace(claim.cpus()).distances();
     cpus.clear();
     for (const int place :
@@ -265,7 +265,10 @@ void launch(const Scenario& scenario, const LaunchOptions& options) {
       cpus.push_back(claim.cpus()[place]);
     }
     cpus.resize(layout.threads());
-    live::run_on({cpus.back()});
+    std::vector<int> rest = allowed;
+    std::erase_if(rest,
+                  [&](int cpu) { return std::find(cpus.begin(), cpus.end() - 1, cpu) != cpus.end() - 1; });
+    live::run_on(rest);
   }
   claim.keep(layout.polls ? cpus : std::vector<int>{});
   Run run(scenario, options, layout, cpus);
