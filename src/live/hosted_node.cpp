@@ -20,12 +20,12 @@ HostedNode::HostedNode(NodeSetup setup, Outbox& outbox, bool prefault, std::func
   node_ = setup_.make(*this);
 }
 
-void HostedNode::advance(Nanos time) {
+void HostedNode::advance(Nanos time, Nanos limit) {
   if (wake_.load(std::memory_order_relaxed) != kNever) {
     owed_since_ = now_ == kLongAgo ? time : std::min(wake(), time);
     wake_.store(kNever, std::memory_order_relaxed);
   }
-  now_ = std::max(now_, own_time(time));
+  now_ = std::max(now_, own_time(std::min(time, limit)));
   offset_ = now_ - time;
   setup_.history->set_clock_offset(offset_);
   setup_.history->set_last_act(time);
@@ -38,7 +38,7 @@ void HostedNode::hand_in(node::Datagram datagram) {
   }
   setup_.counters->add(Counter::datagrams_in);
   owed_since_ = std::min(owed_since_, datagram.arrived);
-  datagram.arrived = std::min(datagram.arrived + offset_, now_);
+  datagram.arrived = std::min(own_time(datagram.arrived), now_);
   node_->on_datagram(datagram, now_);
 }
 

@@ -42,8 +42,9 @@ class HostedNode final : public node::Host {
   Nanos due() const { return std::min(owed_since_, wake()); }
 
   void send_to(Outbox& outbox) { outbox_ = &outbox; }
-  /// Sets the time for the calls that follow.
-  void advance(Nanos time);
+  /// Sets the time for the calls that follow. The node's clock stands still at `limit`; its history's does
+  /// not.
+  void advance(Nanos time, Nanos limit = kNever);
   void hand_in(node::Datagram datagram);
   void hand_back(node::Job& job) { node_->on_job_done(job, now_); }
   /// Calls Node::on_time.

@@ -4,22 +4,21 @@
 
 namespace ranpool::live {
 namespace {
-constexpr std::size_t kMemoryBytes = std::size_t{2} << 20;
 constexpr std::size_t kMaxDatagrams = 2048;
 }  // namespace
 
-Outbox::Outbox(const Environment& environment, node::Sealer& sealer)
+Outbox::Outbox(const Environment& environment, node::Sealer& sealer, std::size_t capacity)
     : routes_(environment.routes),
       sealer_(&sealer),
       sender_(*environment.socket, *environment.routes),
-      memory_(kMemoryBytes, environment.polls()) {
+      memory_(capacity, environment.polls()) {
   datagrams_.reserve(kMaxDatagrams);
 }
 
 void Outbox::add(Bytes datagram) {
   const std::size_t size = datagram.size() + node::kTagBytes;
   if (datagram.size() < node::kEnvelopeBytes || size > node::kMaxDatagramBytes) return;
-  if (used_ + size > kMemoryBytes || datagrams_.size() == kMaxDatagrams) flush();
+  if (used_ + size > memory_.bytes().size() || datagrams_.size() == kMaxDatagrams) flush();
   datagrams_.push_back(memory_.bytes().subspan(used_, size));
   std::memcpy(datagrams_.back().data(), datagram.data(), datagram.size());
   used_ += size;

@@ -11,8 +11,8 @@ namespace ranpool::live {
 /// Keeps what a turn sends, so that sealing and sending can wait until the turn is over.
 class Outbox {
  public:
-  /// The arguments outlive it.
-  Outbox(const Environment& environment, node::Sealer& sealer);
+  /// It holds `capacity` bytes, at least kMaxDatagramBytes. The other arguments outlive it.
+  Outbox(const Environment& environment, node::Sealer& sealer, std::size_t capacity);
 
   /// Copies an envelope and its messages. When full it flushes, rather than lose any.
   void add(Bytes datagram);

@@ -17,11 +17,14 @@ using node::kShortestInterval;
 
 // How long other cores leave a round to the core that did the last.
 constexpr Nanos kFirstClaim = micros(10);
-// After this long, the socket is read again before the node may conclude that anyone is silent.
+// The node's clock goes no further than this past the last reading of the socket, so that a long turn or a
+// stall does not look like another's silence.
 constexpr Nanos kFreshFor = micros(50);
 // A sleeping core is woken to help one that has been busy this long. In stretched time few are needed.
 constexpr Nanos kBacklogBeforeHelp = micros(20);
+// For the same reason its timers wait while the socket has a backlog, but a flood must not stop them.
 constexpr int kMaxTurnsPutOff = 2;
+constexpr std::size_t kOutboxBytes = std::size_t{2} << 20;
 constexpr Nanos kPublishInterval = micros(500);
 
 /// Air time that one thread adds to and others read.
@@ -45,7 +48,8 @@ struct ServerRuntime::Batch {
 };
 
 struct ServerRuntime::Core {
-  explicit Core(const Environment& environment) : sealer(environment.keys), outbox(environment, sealer) {}
+  explicit Core(const Environment& environment)
+      : sealer(environment.keys), outbox(environment, sealer, kOutboxBytes) {}
 
   int lane = 0;
   std::unique_ptr<phy::Phy> phy;                ///< null if it runs no jobs
@@ -180,7 +184,7 @@ void ServerRuntime::take_turn(Core& core, Nanos received) {
     if (!environment_->polls() && (!core.phy || sleepers_to_wake_ > 1)) bell_.ring(sleepers_to_wake_);
   };
   node_->send_to(core.outbox);
-  node_->advance(timebase_.now());
+  node_->advance(timebase_.now(), received + kFreshFor);
   const bool emptied = hand_in_batches();
   post_jobs();
   board_->collect(done_);
@@ -189,11 +193,11 @@ void ServerRuntime::take_turn(Core& core, Nanos received) {
   done_.clear();
 
   const Nanos now = timebase_.now();
-  const bool put_off = (!emptied || now - received > kFreshFor) && turns_put_off_ < kMaxTurnsPutOff;
+  const bool put_off = !emptied && turns_put_off_ < kMaxTurnsPutOff;
   turns_put_off_ = put_off ? turns_put_off_ + 1 : 0;
   put_off_.store(put_off, kRelaxed);
   if (!put_off) {
-    node_->advance(now);
+    node_->advance(now, received + kFreshFor);
     node_->end_turn(timebase_);
   }
   post_jobs();

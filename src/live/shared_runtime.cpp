@@ -11,6 +11,8 @@ namespace {
 constexpr Nanos kGatherTime = micros(20);
 // Turns that follow each other this closely share one look at the socket.
 constexpr Nanos kFreshFor = micros(10);
+// Small, so that what a long turn sends leaves as it is made, and does not reach a server all at once.
+constexpr std::size_t kOutboxBytes = 65'536;
 // A flood must not keep the nodes from their timers.
 constexpr int kMaxBatchesBeforeTurn = 8;
 constexpr std::size_t kMaxUnsentTurns = 64;
@@ -21,7 +23,7 @@ SharedRuntime::SharedRuntime(const Environment& environment, const std::vector<N
     : environment_(&environment),
       sealer_(environment.keys),
       inbox_(environment),
-      outbox_(environment, sealer_) {
+      outbox_(environment, sealer_, kOutboxBytes) {
   for (const NodeSetup& setup : nodes) {
     nodes_.emplace_back(setup, outbox_, environment.polls(), [this] { return busy_; });
     by_id_.emplace_back(setup.id, &nodes_.back());

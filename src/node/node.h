@@ -21,7 +21,7 @@ class Host {
   virtual ~Host() = default;
 
   virtual Life life() const = 0;
-  /// Copies a datagram (envelope and messages, no tag), to be sealed and sent after the node's turn, in the
+  /// Copies a datagram (envelope and messages, no tag), to be sealed and sent by the end of the turn, in the
   /// order given. It may be lost.
   virtual void send(Bytes datagram) = 0;
   /// Node::on_job_done follows exactly once. A node has at most kMaxJobs outstanding.

@@ -65,6 +65,8 @@ NodeSetup Script::setup(NodeId id) {
           }};
 }
 
+std::unique_ptr<phy::Phy> make_modelled_phy() { return phy::make_phy({.modelled = true}); }
+
 struct CountingJob final : node::Job {
   Nanos prepare(phy::Phy& /*phy*/) override { return 0; }
   Nanos run_task(int /*task*/, phy::Phy& /*phy*/) override {
@@ -139,8 +141,8 @@ class ServerRuntimeTest : public RuntimeTest, public testing::WithParamInterface
       EXPECT_EQ(job.completed, job.number != kCancelledJob);
       script.host->send(test::numbered({kServer, kPeer, {}}, job.number));
     };
-    const auto make_phy = [] { return phy::make_phy({.modelled = true}); };
-    runtime.emplace(environment, script.setup(kServer), ServerCores{3, GetParam().network_core, make_phy});
+    runtime.emplace(environment, script.setup(kServer),
+                    ServerCores{3, GetParam().network_core, make_modelled_phy});
   }
 
   static constexpr std::uint32_t kHeldJob = 1000;
@@ -191,6 +193,25 @@ TEST_P(StalledCoreTest, HoldsUpNeitherTurnsNorOtherJobs) {
 
 INSTANTIATE_TEST_SUITE_P(Modes, StalledCoreTest,
                          testing::Values(Mode{true, false, 1}, Mode{true, true, 1}, Mode{false, true, 1}));
+
+TEST_F(RuntimeTest, AServersLongTurnDoesNotLookLikeSilence) {
+  Script script;
+  Nanos heard = kNever;
+  std::atomic<Nanos> silence = kNever;
+  script.on_datagram = [&](const node::Datagram&, Nanos now) {
+    heard = now;
+    sleep_for(millis(5));
+  };
+  script.on_time = [&](Nanos now) {
+    if (heard != kNever && silence == kNever) silence = now - heard;
+    return kNever;
+  };
+  ServerRuntime runtime(environment, script.setup(kServer), {1, false, make_modelled_phy});
+  const test::Running running(runtime, timebase);
+  send(kServer, 1);
+  ASSERT_TRUE(eventually([&] { return silence != kNever; }));
+  EXPECT_LT(silence, micros(100));
+}
 
 TEST_F(RuntimeTest, ANodeThatIsNeverDoneDoesNotStarveItsNeighbour) {
   Script greedy;

@@ -120,6 +120,8 @@ std::vector<live::NodeSetup> NodeProcess::setups() {
 
 void NodeProcess::run() {
   if (is_switch()) return run_switch();
+  // The first look-up builds the tables, which would make the first slot late.
+  phy::shape(1, 0);
   const live::Environment process = environment();
   if (options_.node.kind() != NodeKind::kServer) {
     return make_and_run([&] { return std::make_unique<live::SharedRuntime>(process, setups()); });
