@@ -18,6 +18,7 @@ struct SizeClass {
 
 // 1, 2, 3, 4, 6, 8, 12, ... grains: at most a third of a block is waste.
 SizeClass class_of(std::size_t grains) {
+  if (grains <= 1) return {1, 1};
   if (grains <= 4) return {grains, grains};
   const std::size_t shift = std::bit_width(grains - 1) - 2;
   const std::size_t steps = ((grains - 1) >> shift) + 1;
@@ -46,13 +47,18 @@ void* Arena::allocate(std::size_t size) {
   if (size > capacity_) return nullptr;
   const SizeClass size_class = class_of((size + kGrain - 1) / kGrain);
   const std::size_t bytes = size_class.grains * kGrain;
-  if (Free* block = free_[size_class.index]) {
-    ASAN_UNPOISON_MEMORY_REGION(block, bytes);
-    free_[size_class.index] = block->next;
-    return block;
+  void* memory = free_[size_class.index];
+  if (memory != nullptr) {
+    ASAN_UNPOISON_MEMORY_REGION(memory, sizeof(Free));
+    free_[size_class.index] = free_[size_class.index]->next;
+  } else {
+    if (bytes > capacity_ - used_) return nullptr;
+    memory = region_ + std::exchange(used_, used_ + bytes);
   }
-  if (bytes > capacity_ - used_) return nullptr;
-  return region_ + std::exchange(used_, used_ + bytes);
+  // What the size class adds is nobody's, so that the sanitizer sees an overrun into it.
+  ASAN_POISON_MEMORY_REGION(memory, bytes);
+  ASAN_UNPOISON_MEMORY_REGION(memory, std::max(size, sizeof(Free)));
+  return memory;
 }
 
 void Arena::release(void* memory, std::size_t size) {
