@@ -243,8 +243,8 @@ void Downlink::on_done(const protocol::Done& done) {
 
 Nanos Downlink::on_time() {
   const Nanos now = parts_.context.now;
-  Nanos wake =
-      ends_.advance(now, [&](Slot number) { slots_.for_each_in(number, [](OpenSlot& slot) { slot = {}; }); });
+  Nanos wake = ends_.advance(
+      now, [&](Slot number) { slots_.for_each_ending(number, [](OpenSlot& slot) { slot = {}; }); });
   // A suspect is usually only slow, so its slots are left to it until half of its window has gone.
   wake = std::min(wake, early_covers_.advance(now, [&](Slot number) {
     slots_.for_each_in(number, [&](OpenSlot& slot) {

@@ -51,6 +51,13 @@ class SiteSlots {
       if (ring[slot].site != nullptr && ring[slot].slot == slot) visit(ring[slot]);
     }
   }
+  /// The slot, and any older one that a stall left in its place.
+  template <typename Visit>
+  void for_each_ending(Slot slot, Visit&& visit) {
+    for (SlotRing<T>& ring : rings_) {
+      if (ring[slot].site != nullptr && ring[slot].slot <= slot) visit(ring[slot]);
+    }
+  }
 
  private:
   Sites& sites_;

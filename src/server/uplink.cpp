@@ -226,8 +226,9 @@ void Uplink::close(UplinkSlot& slot) {
 
 Nanos Uplink::on_time() {
   const protocol::Context& context = parts_.context;
-  Nanos wake = deadlines_.advance(
-      context.now, [&](Slot number) { slots_.for_each_in(number, [&](UplinkSlot& slot) { close(slot); }); });
+  Nanos wake = deadlines_.advance(context.now, [&](Slot number) {
+    slots_.for_each_ending(number, [&](UplinkSlot& slot) { close(slot); });
+  });
   wake = std::min(wake, hedges_.advance(context.now, [&](Slot number) {
     if (parts_.is_fifo()) return;
     // The partner is alive but late. If the whole pool is, repeating its work would make this server late
