@@ -24,7 +24,16 @@ Dealer::Dealer(protocol::Context& context, Peers& peers, bool downlink, protocol
       timing_(timing),
       listener_(std::move(listener)),
       tree_(context.settings.servers),
-      tiers_(tree_.tiers(), SlotRing<Table>(kOpenTables)) {}
+      tiers_(tree_.tiers(), SlotRing<Table>(kOpenTables)),
+      asked_(peers.size(), kLongAgo) {}
+
+// A dead dealer takes the spare bytes of every report with it, and is not given up as down for milliseconds.
+bool Dealer::try_asking(NodeId dealer) {
+  if (!peers_.is_reachable(dealer)) return false;
+  Nanos& asked = asked_[peers_.place(dealer)];
+  if (peers_.heard(dealer) >= asked) asked = context_.now;
+  return context_.now - asked < answer_due() - timing_.opens;
+}
 
 // NOLINTBEGIN(misc-no-recursion): a server may deal at several tiers, and recurses once for each
 
@@ -34,7 +43,7 @@ void Dealer::report(LinkReport report) {
   for (int index = DealingTree::first_dealer(self, report.tier); index < tree_.end_dealer(self, report.tier);
        ++index) {
     if (index == self) break;
-    if (peers_.is_reachable(NodeId::server(index))) {
+    if (try_asking(NodeId::server(index))) {
       peers_.to(NodeId::server(index), context_.now).add(report);
       return;
     }

@@ -48,6 +48,8 @@ class Dealer {
   Nanos closes(const Table& table, int tier) const {
     return slot_start(table.slot) + timing_.reports + (tier + 1) * timing_.step;
   }
+  /// Whether to report to this dealer: not if it has said nothing since a report whose answer is overdue.
+  bool try_asking(NodeId dealer);
   void close(Table& table, int tier);
   void deal(Table& table, int tier, std::int64_t bytes);
   void answer(NodeId child, Slot slot, int tier, std::int64_t bytes);
@@ -59,6 +61,7 @@ class Dealer {
   Listener listener_;
   DealingTree tree_;
   std::vector<SlotRing<Table>> tiers_;
+  std::vector<Nanos> asked_;  ///< by peer: the first report since it was last heard
   Nanos due_ = kNever;
 };
 

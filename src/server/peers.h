@@ -50,6 +50,7 @@ class Peers {
     return knows(server) && !is_absent(server) && peer(server).hears_me;
   }
   bool any_up() const;
+  Nanos heard(NodeId server) const { return peer(server).heard; }
   /// Changes whenever the peer is lost.
   std::uint32_t epoch(NodeId server) const { return peer(server).epoch; }
 
