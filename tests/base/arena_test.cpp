@@ -1,0 +1,107 @@
+#include "base/arena.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "base/random.h"
+#include "base/slot_ring.h"
+
+namespace ranpool {
+namespace {
+
+TEST(Arena, LiveBuffersAreAlignedAndNeverOverlap) {
+  Arena arena(64 << 20, 0);
+  Random random(1);
+  std::vector<Buffer> buffers(200);
+  for (int step = 0; step < 5000; ++step) {
+    const auto index = static_cast<std::uint8_t>(random() % buffers.size());
+    Buffer& buffer = buffers[index];
+    if (buffer) {
+      ASSERT_EQ(std::ranges::count(buffer.bytes(), index), std::ssize(buffer));
+    }
+    const std::size_t size = random() % (std::size_t{1} << random() % 17);
+    buffer = arena.buffer(size);
+    ASSERT_EQ(buffer.size(), size);
+    ASSERT_EQ(reinterpret_cast<std::uintptr_t>(buffer.data()) % 64, 0);
+    std::ranges::fill(buffer.bytes(), index);
+  }
+}
+
+TEST(Arena, WastesAtMostAThirdAndReusesWhatWasFreed) {
+  constexpr std::size_t kCapacity = 1 << 20;
+  for (const std::size_t size : {200, 257, 1025, 3000, 4097, 6145, 33'000}) {
+    Arena arena(kCapacity, 0);
+    std::vector<void*> all;
+    while (void* memory = arena.allocate(size)) all.push_back(memory);
+    EXPECT_GE((all.size() + 1) * size, kCapacity * 2 / 3) << size;
+    EXPECT_LE(all.size() * size, kCapacity) << size;
+    arena.release(all[1], size);
+    EXPECT_EQ(arena.allocate(size), all[1]);
+    EXPECT_EQ(arena.allocate(size), nullptr);
+  }
+}
+
+TEST(Arena, GivesNothingRatherThanFailWhenFull) {
+  Arena arena(4096, 4096);
+  EXPECT_FALSE(arena.buffer(4096));
+  EXPECT_FALSE(arena.copy_of(std::vector<std::uint8_t>(5000)));
+  EXPECT_TRUE(ArenaArray<int>(arena, 2000).empty());
+  EXPECT_EQ(arena.allocate(std::size_t{1} << 60), nullptr);
+  EXPECT_TRUE(arena.buffer(100));
+}
+
+TEST(Arena, AnEmptyAllocationIsStillItsOwn) {
+  Arena arena(4096, 0);
+  const void* empty = arena.allocate(0);
+  EXPECT_NE(empty, arena.allocate(8));
+}
+
+TEST(Arena, ABufferLivesUntilItsLastOwnerLetsGo) {
+  Arena arena(4096, 0);
+  Buffer first = arena.buffer(2500);
+  Buffer second = first;
+  first = {};
+  EXPECT_FALSE(arena.buffer(2500));
+  first = std::move(second);
+  EXPECT_FALSE(arena.buffer(2500));
+  first = {};
+  EXPECT_TRUE(arena.buffer(2500));
+}
+
+TEST(Arena, ArraysAndObjectsDestroyWhatTheyHold) {
+  Arena arena(4096, 0);
+  ArenaArray<Buffer> array(arena, 3);
+  array[2] = arena.buffer(2500);
+  EXPECT_FALSE(arena.buffer(2500));
+  array = {};
+  Arena::Ptr<Buffer> object = arena.make<Buffer>(arena.buffer(2500));
+  EXPECT_TRUE(*object);
+  object.reset();
+  EXPECT_TRUE(arena.buffer(2500));
+}
+
+TEST(SlotRing, GivesEachSlotOfAWindowItsOwnPlaceAcrossZero) {
+  SlotRing<Slot> ring(5);
+  for (Slot slot = -2; slot < 3; ++slot) ring[slot] = slot;
+  for (Slot slot = -2; slot < 3; ++slot) EXPECT_EQ(ring[slot], slot);
+}
+
+TEST(SlotTimer, VisitsEachSlotOnceAndSkipsToThePresentAfterAStall) {
+  SlotTimer timer(micros(100), 2);
+  std::vector<Slot> visited;
+  const auto advance = [&](Nanos now) {
+    return timer.advance(now, [&](Slot slot) { visited.push_back(slot); });
+  };
+  EXPECT_EQ(advance(micros(99)), micros(100));
+  EXPECT_FALSE(timer.passed(0));
+  EXPECT_EQ(advance(micros(100)), micros(600));
+  advance(micros(599));
+  advance(slot_end(100));
+  EXPECT_EQ(visited, (std::vector<Slot>{-2, -1, 0, 99, 100}));
+  EXPECT_TRUE(timer.passed(50));
+}
+
+}  // namespace
+}  // namespace ranpool

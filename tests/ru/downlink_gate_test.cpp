@@ -1,0 +1,147 @@
+#include "ru/played_pool.h"
+
+namespace ranpool::ru {
+namespace {
+
+using fake::Packet;
+using Aired = std::vector<fake::Cell::Aired>;
+
+constexpr Slot kSlot = 6000;
+
+/// One carrier's slot of two sections, as a server would send it.
+struct Encoded {
+  protocol::SlotContext context{kSlot, 1};
+  std::uint8_t eaxc = 1;
+  std::uint16_t second_prb = 173;
+
+  std::array<fronthaul::Section, 2> sections() const {
+    return {{{0, 0, 170, eaxc, 4, fronthaul::Direction::kDownlink},
+             {1, second_prb, 100, eaxc, 2, fronthaul::Direction::kDownlink}}};
+  }
+  fake::Block symbols() const {
+    return fake::random_bytes(mix(context.slot, context.submitter),
+                              sections()[0].bytes() + sections()[1].bytes());
+  }
+  void write(protocol::Outbox& outbox) const {
+    const fake::Block bytes = symbols();
+    const auto [first, second] = sections();
+    const std::array<fronthaul::SectionData, 2> data{
+        {{first, bytes.data()}, {second, &bytes[first.bytes()]}}};
+    outbox.add_in(context, protocol::Manifest{eaxc, 2});
+    outbox.add_control(context, first);
+    outbox.add_control(context, second);
+    for (fronthaul::UplaneWriter stream(context.slot, data); !stream.done(); outbox.flush())
+      outbox.add_samples(context, stream);
+  }
+};
+
+class Gate : public PlayedPool {
+ protected:
+  Gate() {
+    stage.stall(kSite, slot_start(kSlot - 4));
+    stage.run_until(slot_start(kSlot - 2));
+  }
+  std::vector<Packet> packets(const Encoded& encoded = {}, NodeId server = kOwner) {
+    return fake::compose(stage.settings, {server}, kSite, stage.now(),
+                         [&](auto& out) { encoded.write(out); });
+  }
+  void send(std::span<const Packet> all) {
+    for (const Packet& packet : all) stage.deliver(packet, kSite);
+  }
+  Aired aired() {
+    stage.run_until(slot_start(kSlot + 40));
+    return cell.aired;
+  }
+
+  const Aired right = {{1, kSlot, Encoded().symbols()}};
+  const Nanos gate = slot_start(kSlot) + protocol::Timing(stage.settings).gate;
+};
+
+TEST_F(Gate, AWholeSlotGoesOnTheAirOnceAndAtItsTime) {
+  send(packets());
+  send(packets({}, kStandby));
+  stage.run_until(gate - 1);
+  EXPECT_TRUE(cell.aired.empty());
+  stage.run_until(slot_start(kSlot));
+  EXPECT_EQ(cell.aired, right);
+  send(packets());
+  EXPECT_EQ(aired(), right);
+}
+
+TEST_F(Gate, AnyMissingDatagramBlanksTheSlot) {
+  ASSERT_GE(packets().size(), 4);
+  for (std::size_t lost = 0; lost < packets().size(); ++lost) {
+    std::vector<Packet> all = packets({.context = {kSlot + static_cast<Slot>(lost), 1}});
+    all.erase(all.begin() + lost);
+    send(all);
+    send(all);
+    stage.run_for(kSlotTime);
+  }
+  EXPECT_EQ(aired(), Aired());
+}
+
+TEST_F(Gate, SamplesMayOvertakeEachOther) {
+  std::vector<Packet> all = packets();
+  std::reverse(all.begin() + 1, all.end());
+  send(all);
+  EXPECT_EQ(aired(), right);
+}
+
+TEST_F(Gate, TheStandbyCompletesWhatTheOwnerBegan) {
+  send(std::span<const Packet>(packets()).first(2));
+  send(std::span<const Packet>(packets({}, kStandby)).subspan(2));
+  EXPECT_EQ(aired(), right);
+}
+
+TEST_F(Gate, TwoSubmissionsAreNeverMixed) {
+  send(std::span<const Packet>(packets()).first(2));
+  send(std::span<const Packet>(packets({.context = {kSlot, 2}}, kStandby)).subspan(2));
+  EXPECT_EQ(aired(), Aired());
+}
+
+TEST_F(Gate, ASecondSubmissionDoesNotSpoilTheFirst) {
+  send(std::span<const Packet>(packets()).first(2));
+  send(packets({.context = {kSlot, 2}}, kStandby));
+  send(std::span<const Packet>(packets()).subspan(2));
+  EXPECT_EQ(aired(), right);
+}
+
+TEST_F(Gate, OtherSlotsWithTheSameFrameNumberOrPlaceAreNeitherAiredNorInTheWay) {
+  send(std::span<const Packet>(packets()).first(2));
+  for (const Slot apart : {-5120, -32, -16, 16, 32, 5120}) send(packets({.context = {kSlot + apart, 1}}));
+  send(std::span<const Packet>(packets()).subspan(2));
+  EXPECT_EQ(aired(), right);
+  EXPECT_GT(stage.counter(kSite, node::Counter::rx_late), 0);
+  EXPECT_GT(stage.counter(kSite, node::Counter::rx_early), 0);
+}
+
+TEST_F(Gate, ALateLastDatagramBlanksTheSlotEvenIfTheUnitIsBehind) {
+  const std::vector<Packet> all = packets();
+  send(std::span(all).first(all.size() - 1));
+  stage.stall(kSite, gate + micros(20));
+  stage.run_until(gate + 1);
+  send(std::span(all).last(1));
+  EXPECT_EQ(aired(), Aired());
+}
+
+TEST_F(Gate, ASlotThatPassedDuringAStallIsNotAired) {
+  send(packets());
+  stage.run_for(1);
+  stage.stall(kSite, slot_end(kSlot));
+  EXPECT_EQ(aired(), Aired());
+}
+
+TEST_F(Gate, AForeignCarrierAndOverlappingSectionsAreNotAired) {
+  send(packets({.eaxc = 2}));
+  send(packets({.eaxc = 0, .second_prb = 169}));
+  send(packets());
+  EXPECT_EQ(aired(), right);
+}
+
+TEST_F(Gate, OnlyServersAreListenedTo) {
+  send(packets({}, kUpper));
+  EXPECT_EQ(aired(), Aired());
+}
+
+}  // namespace
+}  // namespace ranpool::ru

@@ -1,0 +1,248 @@
+#include "ru/played_pool.h"
+
+namespace ranpool::ru {
+namespace {
+
+using history::End;
+using protocol::Outbox;
+
+constexpr Slot kSlot = 4;
+constexpr protocol::BlockId kBlock{1, 5};
+
+class Uplink : public PlayedPool {
+ protected:
+  using PlayedPool::PlayedPool;
+
+  void plan(int prbs = 4) {
+    cell.marks[kBlock.user] = kBlock.seq;
+    prbs_ = cell.add(kSlot, kBlock.user, kBlock.seq, prbs).allocation.prbs;
+    stage.run_until(slot_start(kSlot - 1));
+  }
+  void grant(NodeId server = kOwner, std::uint8_t width = 9) {
+    const std::uint16_t id = server == kStandby ? protocol::kGrantedByStandby : 0;
+    stage.play({server}, kSite, [&](Outbox& out) { out.add_control({kSlot}, {id, 0, prbs_, 0, width}); });
+  }
+  void refuse(NodeId server) {
+    stage.play({server}, kSite, [&](Outbox& out) { out.add_in({kSlot}, protocol::Refusal{0}); });
+  }
+  void verdict_at(Nanos time, bool ack, NodeId server = kStandby) {
+    stage.run_until(time);
+    stage.say({server}, kSite, protocol::Verdict{{kSlot, 0, 0}, kBlock, ack});
+  }
+  Outcome only_outcome() {
+    stage.run_until(deadline + millis(5));
+    EXPECT_EQ(cell.ended.size(), 1);
+    return cell.ended.at(0).outcome;
+  }
+  std::vector<fake::Packet> samples() const {
+    std::vector<fake::Packet> all = stage.log;
+    std::erase_if(all, [](const fake::Packet& packet) { return !packet.has(fronthaul::kIqData); });
+    return all;
+  }
+
+  const Nanos deadline = stage.settings.deadline_of(kSlot);
+
+ private:
+  std::uint16_t prbs_ = 0;
+};
+
+class Latch : public Uplink {
+ protected:
+  Latch() { plan(); }
+};
+
+TEST_F(Latch, AnAckStandsAtOnceAndOnlyOnce) {
+  grant();
+  verdict_at(deadline - micros(900), true);
+  EXPECT_EQ(cell.ended.size(), 1);
+  verdict_at(deadline - micros(800), true, kOwner);
+  verdict_at(deadline - micros(700), false);
+  const Outcome outcome = only_outcome();
+  EXPECT_EQ(std::tuple(outcome.end, outcome.t, outcome.server),
+            std::tuple(End::kAcked, deadline - micros(900), kOwner));
+}
+
+TEST_F(Latch, AnAckBeatsAnEarlierNack) {
+  grant();
+  verdict_at(deadline - micros(900), false, kOwner);
+  verdict_at(deadline - 1, true, kSpare);
+  EXPECT_EQ(only_outcome().end, End::kAcked);
+}
+
+TEST_F(Latch, ANackAloneIsAFailureAtItsArrival) {
+  grant();
+  verdict_at(deadline - micros(900), false);
+  verdict_at(deadline + 1, true);
+  const Outcome outcome = only_outcome();
+  EXPECT_EQ(std::tuple(outcome.end, outcome.t), std::tuple(End::kFailed, deadline - micros(900)));
+}
+
+TEST_F(Latch, SilenceIsAMissAtTheDeadline) {
+  grant();
+  stage.run_until(deadline - 1);
+  EXPECT_TRUE(cell.ended.empty());
+  stage.run_until(deadline);
+  EXPECT_EQ(cell.ended.size(), 1);
+  EXPECT_EQ(only_outcome().end, End::kMissed);
+}
+
+TEST_F(Latch, AStalledUnitCountsAnAckThatArrivedInTime) {
+  grant();
+  stage.run_until(deadline - micros(500));
+  stage.stall(kSite, deadline + millis(1));
+  verdict_at(deadline - 1, true);
+  EXPECT_EQ(only_outcome().end, End::kAcked);
+}
+
+TEST_F(Latch, AStalledUnitDoesNotCountAnAckThatArrivedLate) {
+  grant();
+  stage.run_until(deadline - micros(500));
+  stage.stall(kSite, deadline + millis(1));
+  verdict_at(deadline + 1, true);
+  EXPECT_EQ(only_outcome().end, End::kMissed);
+}
+
+TEST_F(Latch, AnAckForAnythingElseIsIgnored) {
+  grant();
+  verdict_at(stage.now(), true);  // before any sample has left
+  stage.run_until(deadline - micros(500));
+  for (const Slot other : {kSlot - 5120, kSlot - 16, kSlot - 1, kSlot + 16, kSlot + 5120})
+    stage.say({kOwner}, kSite, protocol::Verdict{{other, 0, 0}, kBlock, true});
+  stage.say({kOwner}, kSite, protocol::Verdict{{kSlot, 0, 1}, kBlock, true});
+  stage.say({kOwner}, kSite, protocol::Verdict{{kSlot, 0, 0}, {kBlock.user, kBlock.seq - 1}, true});
+  stage.say({kOwner}, kSite, protocol::Verdict{{kSlot, 0, 0}, {kBlock.user + 1, kBlock.seq}, true});
+  stage.say({kUpper}, kSite, protocol::Verdict{{kSlot, 0, 0}, kBlock, true});
+  EXPECT_EQ(only_outcome().end, End::kMissed);
+}
+
+TEST_F(Latch, ARefusedBlockCostsNoSamplesWhateverFollows) {
+  refuse(kOwner);
+  grant(kStandby);
+  verdict_at(deadline - micros(500), true);
+  EXPECT_EQ(only_outcome().end, End::kRefused);
+  EXPECT_TRUE(samples().empty());
+}
+
+TEST_F(Latch, TheFirstGrantStands) {
+  grant(kStandby, 6);
+  refuse(kOwner);
+  grant(kOwner, 9);
+  EXPECT_EQ(only_outcome().server, kStandby);
+  ASSERT_FALSE(samples().empty());
+  samples()[0].for_each(fronthaul::kIqData, [](Bytes payload, Slot slot) {
+    EXPECT_TRUE(
+        fronthaul::for_each_piece(payload, fronthaul::Direction::kUplink, slot, [](const auto& piece) {
+          return piece.part.width == 6 && piece.part.id == protocol::kGrantedByStandby;
+        }));
+  });
+}
+
+TEST_F(Latch, NothingIsSentWithoutAGrantFromThePairInTime) {
+  grant(kSpare);
+  stage.run_until(slot_end(kSlot) + 1);
+  grant(kOwner);
+  EXPECT_EQ(only_outcome().end, End::kMissed);
+  EXPECT_TRUE(samples().empty());
+}
+
+TEST_F(Latch, AfterAStallOldSamplesStayAndPlansSkipToThePresent) {
+  grant();
+  stage.stall(kSite, deadline + millis(1));
+  EXPECT_EQ(only_outcome().end, End::kMissed);
+  EXPECT_TRUE(samples().empty());
+  for (const fake::Packet& packet : stage.log) {
+    for (const auto& plan : packet.entries<protocol::PlanHeader>())
+      EXPECT_GT(slot_start(plan.slot), packet.envelope.sent);
+  }
+}
+
+TEST_F(Uplink, SamplesGoToBothServersSpreadEvenlyOverTheNextSlot) {
+  plan(273);
+  grant();
+  const Nanos last_left = only_outcome().samples_sent;
+  const std::vector<fake::Packet> packets = samples();
+  ASSERT_GE(packets.size(), 12);
+  for (std::size_t index = 0; index < packets.size(); ++index) {
+    const node::Envelope& envelope = packets[index].envelope;
+    EXPECT_TRUE(envelope.is_for(kOwner) && envelope.is_for(kStandby));
+    const double step = static_cast<double>(kSlotTime) / packets.size();
+    EXPECT_NEAR(envelope.sent - slot_end(kSlot), (index + 0.5) * step, step);
+    EXPECT_EQ(slot_at(envelope.sent), kSlot + 1);
+  }
+  EXPECT_EQ(last_left, packets.back().envelope.sent);
+}
+
+template <typename Change>
+protocol::Settings small_pool_with(Change change) {
+  protocol::Settings settings = fake::small_pool();
+  change(settings);
+  return settings;
+}
+
+struct Unpaced : Uplink {
+  Unpaced() : Uplink(small_pool_with([](auto& settings) { settings.pacing = false; })) {}
+};
+
+TEST_F(Unpaced, AllSamplesLeaveOnTheSlotBoundary) {
+  plan(273);
+  grant();
+  EXPECT_EQ(only_outcome().samples_sent, slot_end(kSlot));
+}
+
+struct ManyUsers : PlayedPool {
+  ManyUsers()
+      : PlayedPool(small_pool_with([](auto& settings) {
+          settings.mtu = 1500;
+          settings.users_per_carrier = 200;
+        })) {}
+};
+
+TEST_F(ManyUsers, EachDatagramOfALongPlanSaysWhereItBelongs) {
+  for (UserId user = 0; user < 400; ++user) cell.add(kSlot, user, 0, 1);
+  stage.run_until(slot_start(kSlot));
+  std::size_t next = 0;
+  for (const fake::Packet& packet : stage.log) {
+    for (const auto& header : packet.entries<protocol::PlanHeader>()) {
+      if (header.slot != kSlot) continue;
+      EXPECT_EQ(std::tuple(header.first, header.total), std::tuple(next, 400));
+      for (const auto& entry : packet.entries<protocol::PlanEntry>()) EXPECT_EQ(entry.block.user, next++);
+    }
+  }
+  EXPECT_EQ(next, 400);
+}
+
+class Marks : public Latch {
+ protected:
+  std::vector<Seq> reported_in_the_next(Nanos span) {
+    stage.log.clear();
+    stage.run_for(span);
+    std::vector<Seq> marks;
+    for (const auto& mark : stage.sent<protocol::Mark>(kSite, kUpper)) marks.push_back(mark.block.seq);
+    return marks;
+  }
+};
+
+TEST_F(Marks, FollowAnAckWithinASlotAndRepeatUntilThePresentLifeEchoesThem) {
+  grant();
+  verdict_at(deadline - micros(900), true);
+  EXPECT_EQ(reported_in_the_next(kSlotTime), std::vector{kBlock.seq + 1});
+  stage.say({kUpper, 1}, kSite, protocol::Mark{kBlock});
+  EXPECT_GT(reported_in_the_next(millis(10)).size(), 1);
+  const protocol::Mark echo{{kBlock.user, kBlock.seq + 1}};
+  stage.say({kUpper, 1}, kSite, echo);
+  EXPECT_TRUE(reported_in_the_next(millis(10)).empty());
+
+  stage.say({kUpper, 2}, kSite, protocol::Hello{});
+  stage.say({kUpper, 1}, kSite, echo);
+  EXPECT_GT(reported_in_the_next(millis(10)).size(), 1);
+}
+
+TEST_F(Marks, OutliveAUnitThatDiedBeforeReportingThem) {
+  grant();
+  verdict_at(deadline - micros(900), true);
+  stage.start(kSite);
+  EXPECT_EQ(reported_in_the_next(kSlotTime).at(0), kBlock.seq + 1);
+}
+
+}  // namespace
+}  // namespace ranpool::ru

@@ -1,0 +1,90 @@
+#include "server/small_pool.h"
+
+namespace ranpool::server {
+namespace {
+
+using history::End;
+using node::Counter;
+
+using Admission = SmallPool;
+
+TEST_F(Admission, OnlyAWindowAboveTheMarkIsAdmitted) {
+  cell.add(kSlot, 0, protocol::Settings::kWindow - 1);
+  cell.add(kSlot, kUser, protocol::Settings::kWindow);
+  EXPECT_EQ(end_of(kSlot, 0), End::kAcked);
+  EXPECT_EQ(end_of(kSlot, kUser), End::kRefused);
+}
+
+TEST_F(Admission, FullMemoryRefusesLaterBlocksButNotTheOneAtTheMark) {
+  for (Slot slot = 0; slot < 60; ++slot) cell.add(slot, kUser, slot + 1, 200, 27);
+  EXPECT_EQ(end_of(59), End::kRefused);
+  EXPECT_GT(stage.counter(kOwner, Counter::refused_memory), 0);
+  EXPECT_LE(stage.counter(kOwner, Counter::held_bytes), stage.settings.held_bytes);
+  cell.add(70, kUser, 0, 200, 27);
+  EXPECT_EQ(end_of(70), End::kAcked);
+}
+
+TEST_F(Admission, TheStandbyAdmitsWhenThePlanMissesTheOwner) {
+  cell.add(kSlot, kUser, 0);
+  stage.passes = [](const fake::Packet& packet, NodeId to) {
+    return to != kOwner || !packet.has(protocol::PlanEntry::kType);
+  };
+  EXPECT_EQ(end_of(kSlot), End::kAcked);
+  EXPECT_EQ(cell.ended.at(0).outcome.server, kStandby);
+}
+
+TEST_F(Admission, AHealthyPairDecodesEachBlockOnceThoughEveryDatagramComesTwice) {
+  stage.passes = [&](const fake::Packet& packet, NodeId to) {
+    stage.deliver(packet, to, micros(90));
+    return true;
+  };
+  for (Slot slot = 0; slot < 40; ++slot) cell.add(slot, kUser, slot);
+  for (Slot slot = 0; slot < 40; ++slot) EXPECT_EQ(end_of(slot), End::kAcked);
+  EXPECT_EQ(stage.counter(kOwner, Counter::code_blocks_decoded), 40);
+  EXPECT_EQ(stage.counter(kStandby, Counter::code_blocks_decoded), 0);
+  EXPECT_EQ(stage.counter(kStandby, Counter::suspicions), 0);
+}
+
+TEST_F(Admission, AStallOfAnyLengthLeavesNothingInFlight) {
+  cell.add(kSlot, kUser, 0);
+  while (stage.counter(kOwner, Counter::code_blocks_in_flight) == 0 && stage.now() < millis(10))
+    stage.run_for(micros(5));
+  ASSERT_EQ(stage.counter(kOwner, Counter::code_blocks_in_flight), 1);
+  stage.kill(kSite);
+  stage.kill(kStandby);
+  stage.stall(kOwner, millis(100));
+  stage.run_until(millis(110));
+  EXPECT_EQ(stage.counter(kOwner, Counter::code_blocks_in_flight), 0);
+}
+
+protocol::Settings slow_cores() {
+  protocol::Settings settings = fake::small_pool();
+  settings.cores_per_server = 1;
+  settings.phy = {.kind = phy::Config::Kind::kTunable, .us_per_block = 500, .modelled = true};
+  return settings;
+}
+
+struct SlowCores : SmallPool {
+  SlowCores() : SmallPool(slow_cores()) {}
+};
+
+TEST_F(SlowCores, WhatFitsNeitherServerIsRefusedBeforeItIsSent) {
+  for (UserId user = 0; user < 8; ++user) cell.add(kSlot, user, 0, 20);
+  end_of(kSlot);
+  std::map<NodeId, int> acked;
+  int refused = 0;
+  for (const auto& [block, outcome] : cell.ended) {
+    if (outcome.end == End::kAcked) {
+      ++acked[outcome.server];
+    } else {
+      EXPECT_EQ(std::tuple(outcome.end, outcome.samples_sent), std::tuple(End::kRefused, kNever));
+      ++refused;
+    }
+  }
+  EXPECT_GT(acked[kOwner], 0);
+  EXPECT_GT(acked[kStandby], 0);
+  EXPECT_GT(refused, 0);
+}
+
+}  // namespace
+}  // namespace ranpool::server

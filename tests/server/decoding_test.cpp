@@ -1,0 +1,127 @@
+#include "server/small_pool.h"
+
+namespace ranpool::server {
+namespace {
+
+using history::End;
+
+protocol::Settings with_ldpc() {
+  protocol::Settings settings = a_site_each();
+  settings.phy = {};
+  return settings;
+}
+
+/// With the real receiver and LDPC decoder.
+class RealDecoding : public SmallPool {
+ protected:
+  RealDecoding() : SmallPool(with_ldpc()) {}
+
+  /// Four transmissions each of a block of one code block, and of one of several.
+  void expect_never_acknowledged() {
+    for (std::uint8_t transmission = 0; transmission < phy::kMaxTransmissions; ++transmission) {
+      const Slot slot = kSlot + 8 * transmission;
+      cell.add(slot, 0, 0, 2).allocation.transmission = transmission;
+      cell.add(slot, kUser, 0, 60).allocation.transmission = transmission;
+      EXPECT_EQ(end_of(slot, 0), End::kFailed);
+      EXPECT_EQ(end_of(slot, kUser), End::kFailed);
+    }
+    EXPECT_EQ(holders(), 0);
+    EXPECT_EQ(acks_sent(), 0);
+  }
+  /// One transmission is too weak, and two together are enough.
+  void fail_once() {
+    cell.on_air = [](const auto& /*block*/, auto& /*bytes*/, double& snr_db) { snr_db = 7; };
+    cell.add(kSlot, kUser, 0, 40);
+    ASSERT_EQ(end_of(kSlot), End::kFailed);
+  }
+  End retransmit(Slot slot) {
+    cell.add(slot, kUser, 0, 40).allocation.transmission = 1;
+    return end_of(slot);
+  }
+};
+
+TEST_F(RealDecoding, AFullCarrierArrivesByteForByte) {
+  stage.start(kUpper);
+  cell.add(kSlot, kUser, 0, 273, 20);
+  EXPECT_EQ(end_of(kSlot), End::kAcked);
+  stage.run_for(millis(2));
+  EXPECT_EQ(stage.application.delivered.at(0).bytes, fake::block_of(kUser, 0, phy::shape(273, 20).bytes));
+}
+
+// The device computes the CRCs over what it is given, so in these three they are all valid.
+TEST_F(RealDecoding, WrongBytesWithAValidCrcAreNeverAcknowledged) {
+  cell.on_air = [](const auto& /*block*/, fake::Block& bytes, double& /*snr_db*/) { bytes[0] ^= 1; };
+  expect_never_acknowledged();
+}
+
+TEST_F(RealDecoding, AnAllZeroBlockIsNeverAcknowledged) {
+  cell.on_air = [](const auto& /*block*/, fake::Block& bytes, double& /*snr_db*/) {
+    std::ranges::fill(bytes, 0);
+  };
+  expect_never_acknowledged();
+}
+
+TEST_F(RealDecoding, TheUsersNextBlockDoesNotPassForThisOne) {
+  cell.on_air = [](const ru::PlannedBlock& block, fake::Block& bytes, double& /*snr_db*/) {
+    bytes = fake::block_of(block.allocation.user, block.seq + 1, bytes.size());
+  };
+  expect_never_acknowledged();
+}
+
+TEST_F(RealDecoding, SilenceIsNeverAcknowledged) {
+  cell.on_air = [](const auto& /*block*/, fake::Block& bytes, double& /*snr_db*/) { bytes.clear(); };
+  expect_never_acknowledged();
+}
+
+TEST_F(RealDecoding, ARetransmissionAloneIsNotEnough) {
+  fail_once();
+  for (const NodeId server : {kOwner, kStandby}) stage.start(server);
+  EXPECT_EQ(retransmit(kSlot + 16), End::kFailed);
+}
+
+TEST_F(RealDecoding, ARetransmissionIsCombined) {
+  fail_once();
+  EXPECT_EQ(retransmit(kSlot + 8), End::kAcked);
+}
+
+TEST_F(RealDecoding, TheStandbyCombinesAfterTheOwnersCrash) {
+  fail_once();
+  cell.before_plan = [&](Slot slot) {
+    if (slot == kSlot + 10) stage.kill(kOwner);
+  };
+  EXPECT_EQ(retransmit(kSlot + 8), End::kAcked);
+  EXPECT_EQ(stage.host(kStandby).combines.at(0).held, 1);
+}
+
+TEST_F(RealDecoding, ARestartedOwnerFetchesTheSoftStateThatItLost) {
+  fail_once();
+  stage.start(kOwner);
+  EXPECT_EQ(retransmit(kSlot + 12), End::kAcked);
+  EXPECT_GT(stage.counter(kStandby, node::Counter::repair_bytes), 0);
+}
+
+TEST_F(RealDecoding, TheDownlinkIsTheEncodersOutputWhicheverServerSendsIt) {
+  stage.start(kUpper);
+  std::vector<fake::Cell::Aired> expected;
+  for (Slot slot = 0; slot < 30; ++slot) {
+    const upper::DownlinkBlock block = stage.application.add(1, slot, 5, 3, 9 * (slot + 1), slot % 28);
+    fake::Block symbols(phy::downlink_bytes(block.prbs, phy::shape(block.prbs, block.mcs).qm));
+    fake::Block padded(block.bytes.begin(), block.bytes.end());
+    padded.resize(padded.size() + phy::kReadPadding);
+    phy::make_phy({})->encode({slot, 1, block.user, block.first_prb, block.prbs, block.mcs},
+                              Bytes(padded).first(block.bytes.size()), symbols);
+    expected.push_back({1, slot, symbols});
+  }
+  stage.run_until(slot_start(8) + micros(130));
+  EXPECT_EQ(stage.counter(kStandby, node::Counter::hedged_downlink), 0);
+  stage.kill(kOwner);
+  stage.run_until(slot_start(31));
+  EXPECT_GT(stage.counter(kStandby, node::Counter::hedged_downlink), 0);
+  for (const fake::Cell::Aired& aired : cell.aired)
+    EXPECT_TRUE(aired == expected.at(aired.slot)) << aired.slot;
+  // The owner was the dealer too, and took one slot's spare link bytes with it.
+  EXPECT_GE(cell.aired.size(), expected.size() - 1);
+}
+
+}  // namespace
+}  // namespace ranpool::server

@@ -1,0 +1,151 @@
+#include "server/small_pool.h"
+
+namespace ranpool::server {
+namespace {
+
+using history::End;
+using node::Counter;
+using protocol::Copy;
+
+class TwoCopies : public SmallPool {
+ protected:
+  TwoCopies() { cell.add(kSlot, kUser, 0); }
+  std::int64_t held(NodeId server) { return stage.counter(server, Counter::held_blocks); }
+};
+
+TEST_F(TwoCopies, AnAckLeavesOnlyWhenTwoServersHoldTheBlock) {
+  stage.passes = [&](const fake::Packet& packet, NodeId /*to*/) {
+    if (packet.has(protocol::Verdict::kType)) {
+      EXPECT_EQ(holders(), 2);
+    }
+    return true;
+  };
+  EXPECT_EQ(end_of(kSlot), End::kAcked);
+}
+
+TEST_F(TwoCopies, NothingIsAcknowledgedWhileEveryCopyIsLost) {
+  lose<Copy>();
+  EXPECT_EQ(end_of(kSlot), End::kMissed);
+  EXPECT_GE(holders(), 1);
+  EXPECT_EQ(acks_sent(), 0);
+}
+
+TEST_F(TwoCopies, ALostCopyIsSentAgainInTime) {
+  int copies = 0;
+  stage.passes = [&](const fake::Packet& packet, NodeId /*to*/) {
+    return !packet.has(Copy::kType) || ++copies > 1;
+  };
+  EXPECT_EQ(end_of(kSlot), End::kAcked);
+  EXPECT_GE(holders(), 2);
+}
+
+TEST_F(TwoCopies, TheLastServerAcknowledgesNothingAndThenAdmitsNothing) {
+  cell.add(kSlot + 20, kUser, 0);
+  stage.run_until(slot_end(kSlot));
+  stage.kill(kStandby);
+  stage.kill(kSpare);
+  EXPECT_EQ(end_of(kSlot), End::kMissed);
+  EXPECT_EQ(held(kOwner), 1);
+  EXPECT_EQ(end_of(kSlot + 20), End::kRefused);
+  EXPECT_EQ(acks_sent(), 0);
+}
+
+TEST_F(TwoCopies, ACrashAtAnyMomentLeavesTheAttemptAcknowledgedOnTwoServers) {
+  for (const NodeId victim : {kOwner, kStandby}) {
+    for (Nanos at = slot_start(kSlot - 1); at < slot_end(kSlot + 3); at += micros(23)) {
+      fake::Stage pool;
+      pool.start_servers();
+      pool.start(kSite);
+      pool.cell().add(kSlot, kUser, 0, 100);
+      pool.run_until(at);
+      pool.kill(victim);
+      pool.run_until(millis(12));
+      SCOPED_TRACE(victim.name() + " killed at " + std::to_string(at));
+      ASSERT_EQ(pool.cell().ended.at(0).outcome.end, End::kAcked);
+      ASSERT_EQ(pool.counter(victim == kOwner ? kStandby : kOwner, Counter::held_blocks), 1);
+      ASSERT_EQ(pool.counter(kSpare, Counter::held_blocks), 1);
+    }
+  }
+}
+
+TEST_F(TwoCopies, ABlockOutlivesEveryServerThatCrashesInTurn) {
+  ASSERT_EQ(end_of(kSlot), End::kAcked);
+  for (const NodeId server : {kOwner, kStandby, kSpare, kOwner, kStandby}) {
+    stage.start(server);
+    stage.run_for(millis(3));
+    EXPECT_GE(held(kOwner) + held(kStandby) + held(kSpare), 2) << "after " << server.name();
+  }
+  stage.start(kUpper);
+  stage.run_for(millis(100));
+  EXPECT_EQ(stage.application.delivered.size(), 1);
+  EXPECT_EQ(held(kOwner) + held(kStandby) + held(kSpare), 0);
+}
+
+TEST_F(TwoCopies, BlocksAreHeldUntilAConfirmationGetsThrough) {
+  stage.start(kUpper);
+  lose<protocol::Confirm>();
+  stage.run_for(millis(100));
+  EXPECT_EQ(held(kOwner) + held(kStandby), 2);
+  stage.passes = nullptr;
+  stage.run_for(millis(100));
+  EXPECT_EQ(held(kOwner) + held(kStandby), 0);
+  EXPECT_EQ(stage.application.delivered.size(), 1);
+}
+
+TEST_F(TwoCopies, ARetryAfterALostAckIsAcknowledgedAndDeliveredOnce) {
+  stage.start(kUpper);
+  lose<protocol::Verdict>();
+  ASSERT_EQ(end_of(kSlot), End::kMissed);
+  EXPECT_TRUE(stage.application.delivered.empty());
+  stage.passes = nullptr;
+  cell.add(kSlot + 8, kUser, 0).waited = 1;
+  EXPECT_EQ(end_of(kSlot + 8), End::kAcked);
+  stage.run_for(millis(100));
+  EXPECT_EQ(stage.application.delivered.size(), 1);
+}
+
+/// The standby alone is real, and the test plays its partner.
+class PlayedPartner : public testing::Test {
+ protected:
+  PlayedPartner() { stage.start(kStandby); }
+  void hello(Life life) {
+    stage.run_for(micros(10));
+    stage.say({kOwner, life}, kStandby, protocol::Hello{true});
+  }
+  /// Whether an ACK follows.
+  bool copy(Life life, const fake::Block& bytes = fake::block_of(kUser, 0)) {
+    stage.run_for(micros(10));
+    const Copy copy{{kUser, 0}, {slot_at(stage.now()) - 2, 0, 0}};
+    stage.play({kOwner, life}, kStandby, [&](auto& outbox) { outbox.add_with(copy, bytes); });
+    stage.run_for(micros(150));
+    return !stage.sent<protocol::Verdict>().empty();
+  }
+  fake::Stage stage;
+};
+
+TEST_F(PlayedPartner, ACopyFromALifeKnownToBeDeadDoesNotCount) {
+  hello(1);
+  hello(2);
+  EXPECT_FALSE(copy(1));
+  EXPECT_TRUE(copy(2));
+}
+
+TEST_F(PlayedPartner, ADamagedCopyIsNeitherHeldNorReceipted) {
+  hello(1);
+  EXPECT_FALSE(copy(1, fake::block_of(kUser, 1)));
+  EXPECT_TRUE(stage.host(kStandby).holds.empty());
+  EXPECT_TRUE(stage.sent<protocol::Receipt>().empty());
+}
+
+TEST_F(PlayedPartner, AConfirmationFromAnEarlierLifeFreesNothing) {
+  ASSERT_TRUE(copy(1));
+  stage.say({kUpper, 2}, kStandby, protocol::Hello{true});
+  stage.say({kUpper, 1}, kStandby, protocol::Confirm{{kUser, 0}});
+  stage.say({kSite}, kStandby, protocol::Confirm{{kUser, 0}});
+  EXPECT_EQ(stage.counter(kStandby, Counter::held_blocks), 1);
+  stage.say({kUpper, 2}, kStandby, protocol::Confirm{{kUser, 0}});
+  EXPECT_EQ(stage.counter(kStandby, Counter::held_blocks), 0);
+}
+
+}  // namespace
+}  // namespace ranpool::server

@@ -1,0 +1,142 @@
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "base/random.h"
+#include "history/digest.h"
+#include "protocol/block_check.h"
+#include "protocol/settings.h"
+#include "rig/air/air.h"
+#include "ru/mac.h"
+#include "upper/endpoint.h"
+
+/// The two ends of the pool: a site's cells and the upper layers' application.
+namespace ranpool::fake {
+
+using Block = std::vector<std::uint8_t>;
+
+inline Block random_bytes(std::uint64_t seed, std::size_t size) {
+  Block bytes(size);
+  history::fill_payload(seed, bytes);
+  return bytes;
+}
+
+/// The one right content of a user's block, with its check.
+inline Block block_of(UserId user, Seq seq, std::size_t size = 40) {
+  Block block = random_bytes(mix(user, seq), size);
+  protocol::write_block_check(user, seq, block);
+  return block;
+}
+
+/// Plans what the test tells it to, and notes every outcome and every slot that goes on the air.
+class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
+ public:
+  struct Ended {
+    ru::PlannedBlock block;
+    ru::Outcome outcome;
+  };
+  struct Aired {
+    CarrierId carrier;
+    Slot slot;
+    Block symbols;  ///< of all sections, back to back
+    bool operator==(const Aired&) const = default;
+  };
+
+  explicit Cell(const protocol::Settings& settings)
+      : settings_(settings), radio_(rig::make_radio({.phy = settings.phy, .prbs = settings.prbs}, *this)) {}
+
+  /// Adds a block after the last of its carrier. Users are added in order.
+  ru::PlannedBlock& add(Slot slot, UserId user, Seq seq, int prbs = 4, int mcs = 10) {
+    std::vector<ru::PlannedBlock>& blocks = plans_[slot];
+    phy::Allocation allocation{slot, settings_.carrier_of(user),       user,
+                               0,    static_cast<std::uint16_t>(prbs), static_cast<std::uint8_t>(mcs)};
+    if (!blocks.empty() && blocks.back().allocation.carrier == allocation.carrier)
+      allocation.first_prb = blocks.back().allocation.first_prb + blocks.back().allocation.prbs;
+    blocks.push_back({allocation, seq});
+    return blocks.back();
+  }
+
+  std::span<const ru::PlannedBlock> plan(Slot slot) override {
+    if (before_plan) before_plan(slot);
+    planned += plans_[slot].size();
+    return plans_[slot];
+  }
+  void on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) override {
+    ended.push_back({block, outcome});
+    Seq& mark = marks[block.allocation.user];
+    if (outcome.end == history::End::kAcked && block.seq == mark) ++mark;
+  }
+  Seq mark(UserId user) const override { return marks.contains(user) ? marks.at(user) : 0; }
+  void receive(std::span<const ru::UplinkSection> sections) override { radio_->receive(sections); }
+  void transmit(CarrierId carrier, Slot slot, std::span<const ru::DownlinkSection> sections) override {
+    Block symbols;
+    for (const ru::DownlinkSection& section : sections)
+      symbols.insert(symbols.end(), section.symbols.begin(), section.symbols.end());
+    aired.push_back({carrier, slot, std::move(symbols)});
+  }
+
+  std::function<void(Slot)> before_plan;
+  /// May change what a device is about to send.
+  std::function<void(const ru::PlannedBlock&, Block& bytes, double& snr_db)> on_air;
+  std::map<UserId, Seq> marks;
+  std::size_t planned = 0;
+  std::vector<Ended> ended;
+  std::vector<Aired> aired;
+
+ private:
+  rig::Transmission transmission(const phy::Allocation& allocation) override {
+    const ru::PlannedBlock& block = *std::ranges::find(plans_[allocation.slot], allocation.user,
+                                                       [](const auto& one) { return one.allocation.user; });
+    sending_ = block_of(allocation.user, block.seq, phy::shape(allocation.prbs, allocation.mcs).bytes);
+    double snr_db = 35;
+    if (on_air) on_air(block, sending_, snr_db);
+    return {sending_, snr_db};
+  }
+  void on_aired(CarrierId /*carrier*/, Slot /*slot*/, std::uint64_t /*digest*/) override {}
+
+  const protocol::Settings& settings_;
+  std::unique_ptr<ru::Radio> radio_;
+  std::map<Slot, std::vector<ru::PlannedBlock>> plans_;
+  Block sending_;
+};
+
+/// Keeps what it is given, across restarts of its endpoint, and submits what the test tells it to.
+class Application final : public upper::Application {
+ public:
+  struct Delivered {
+    UserId user;
+    Seq seq;
+    Block bytes;
+    bool operator==(const Delivered&) const = default;
+  };
+
+  const upper::DownlinkBlock& add(CarrierId carrier, Slot slot, UserId user, int first_prb, int prbs,
+                                  int mcs) {
+    const Block& bytes = payloads_.emplace_back(random_bytes(mix(slot, user), phy::shape(prbs, mcs).bytes));
+    std::vector<upper::DownlinkBlock>& blocks = downlink_[{carrier, slot}];
+    blocks.push_back({user, static_cast<std::uint16_t>(first_prb), static_cast<std::uint16_t>(prbs),
+                      static_cast<std::uint8_t>(mcs), bytes});
+    return blocks.back();
+  }
+
+  Seq cursor(UserId user) const override { return std::ranges::count(delivered, user, &Delivered::user); }
+  void deliver(UserId user, Seq seq, Bytes block, Nanos /*now*/) override {
+    delivered.push_back({user, seq, {block.begin(), block.end()}});
+  }
+  std::span<const upper::DownlinkBlock> downlink(CarrierId carrier, Slot slot) override {
+    const auto found = downlink_.find({carrier, slot});
+    if (found == downlink_.end()) return {};
+    return found->second;
+  }
+
+  std::vector<Delivered> delivered;
+
+ private:
+  std::vector<Block> payloads_;
+  std::map<std::pair<CarrierId, Slot>, std::vector<upper::DownlinkBlock>> downlink_;
+};
+
+}  // namespace ranpool::fake

@@ -1,0 +1,168 @@
+#pragma once
+
+#include <queue>
+
+#include "ru/radio_unit.h"
+#include "server/server.h"
+#include "support/fake_ends.h"
+#include "support/fake_host.h"
+
+namespace ranpool::fake {
+
+/// Runs any few real nodes on a virtual clock, while the test plays the others and decides the fate of each
+/// datagram. Unlike the simulator it has no link rates, queues or core time, so every time is predictable.
+class Stage {
+ public:
+  static constexpr Nanos kStart = millis(-4);
+  static constexpr Nanos kOfficeDelay = micros(5);
+  static constexpr Nanos kJobTime = micros(20);
+
+  explicit Stage(protocol::Settings of_pool = small_pool())
+      : settings(std::move(of_pool)), phy_(phy::make_phy(settings.phy)) {}
+
+  /// Begins the node's next life.
+  void start(NodeId id) {
+    Actor& actor = actors_[id];
+    actor.node.reset();
+    actor.host = std::make_unique<Host>(actor.host ? actor.host->life() + 1 : 1);
+    actor.node = make(id, *actor.host);
+    actor.wake = now_;
+    add({.at = now_, .node = id});
+  }
+  void start_servers() {
+    for (int index = 0; index < settings.servers; ++index) start(NodeId::server(index));
+  }
+  void start_all() {
+    start_servers();
+    for (int index = 0; index < settings.sites; ++index) start(NodeId::site(index));
+    for (int index = 0; index < settings.uppers; ++index) start(NodeId::upper(index));
+  }
+  void kill(NodeId id) { actors_[id].node.reset(); }
+  /// The node gets no turn until then, and finds its datagrams waiting.
+  void stall(NodeId id, Nanos until) {
+    actors_[id].stalled_until = until;
+    add({.at = until, .node = id});
+  }
+  std::unique_ptr<node::Node> make(NodeId id, Host& host) {
+    if (id.kind() == NodeKind::kServer) return server::make_server(settings, id.index(), host);
+    if (id.kind() == NodeKind::kUpper) return upper::make_endpoint(settings, id.index(), host, application);
+    return ru::make_radio_unit(settings, id.index(), host, cell(id.index()), cell(id.index()));
+  }
+
+  void run_until(Nanos time) {
+    while (!events_.empty() && events_.top().at <= time) {
+      const Event event = events_.top();
+      events_.pop();
+      now_ = event.at;
+      happen(event);
+    }
+    now_ = std::max(now_, time);
+  }
+  void run_for(Nanos span) { run_until(now_ + span); }
+
+  /// Makes the datagram arrive, at once or after a delay.
+  void deliver(const Packet& packet, NodeId to, Nanos delay = 0) {
+    add({.at = now_ + delay, .node = to, .packet = std::make_shared<Packet>(packet)});
+  }
+  /// What `write(outbox)` adds arrives now.
+  template <typename Write>
+  void play(Role from, NodeId to, Write&& write) {
+    for (const Packet& packet : compose(settings, from, to, now_, write)) deliver(packet, to);
+    run_until(now_);
+  }
+  template <typename Entry>
+  void say(Role from, NodeId to, const Entry& entry) {
+    play(from, to, [&](protocol::Outbox& outbox) { outbox.add(entry); });
+  }
+
+  /// The entries of one type in the log. "Nobody" matches any node.
+  template <typename Entry>
+  std::vector<Entry> sent(NodeId from = {}, NodeId to = {}) const {
+    std::vector<Entry> all;
+    for (const Packet& packet : log) {
+      if ((from && packet.envelope.from != from) || (to && !packet.envelope.is_for(to))) continue;
+      for (const Entry& entry : packet.entries<Entry>()) all.push_back(entry);
+    }
+    return all;
+  }
+
+  Nanos now() const { return now_; }
+  Host& host(NodeId id) { return *actors_.at(id).host; }
+  std::int64_t counter(NodeId id, node::Counter which) { return host(id).counters().get(which); }
+  Cell& cell(int site = 0) { return cells_.try_emplace(site, settings).first->second; }
+
+  const protocol::Settings settings;
+  Application application;
+  /// Sees each datagram once for each receiver, and returns whether it gets there after the usual delay.
+  std::function<bool(const Packet&, NodeId to)> passes;
+  /// Sees each datagram that a living node is handed.
+  std::function<void(const Packet&, NodeId to)> on_arrival;
+  bool logging = true;
+  std::vector<Packet> log;  ///< all that real nodes sent
+
+ private:
+  struct Event {
+    Nanos at = 0;
+    std::uint64_t order = 0;
+    NodeId node;
+    std::shared_ptr<const Packet> packet;
+    bool operator<(const Event& other) const { return std::tie(at, order) > std::tie(other.at, other.order); }
+  };
+  struct Actor {
+    std::unique_ptr<Host> host;
+    std::unique_ptr<node::Node> node;
+    std::vector<Event> inbox;
+    Nanos wake = kNever;
+    Nanos jobs_due = kNever;
+    Nanos stalled_until = kLongAgo;
+  };
+
+  void add(Event event) {
+    event.order = next_order_++;
+    events_.push(std::move(event));
+  }
+
+  void happen(const Event& event) {
+    const auto found = actors_.find(event.node);
+    if (found == actors_.end() || !found->second.node) return;
+    Actor& actor = found->second;
+    if (event.packet) actor.inbox.push_back(event);
+    if (now_ < actor.stalled_until || (actor.inbox.empty() && now_ < actor.wake)) return;
+    take_turn(event.node, actor);
+    for (Packet& packet : std::exchange(actor.host->sent, {})) send(std::move(packet));
+  }
+
+  void take_turn(NodeId id, Actor& actor) {
+    for (const Event& arrival : std::exchange(actor.inbox, {})) {
+      if (on_arrival) on_arrival(*arrival.packet, id);
+      actor.node->on_datagram({arrival.packet->envelope, arrival.packet->messages(), arrival.at}, now_);
+    }
+    if (now_ >= actor.jobs_due) {
+      actor.host->run_jobs(*actor.node, *phy_, now_);
+      actor.jobs_due = kNever;
+    }
+    const Nanos wanted = actor.node->on_time(now_);
+    if (!actor.host->jobs.empty()) actor.jobs_due = std::min(actor.jobs_due, now_ + kJobTime);
+    const Nanos wake = std::max(std::min(wanted, actor.jobs_due), now_ + 1);
+    if (std::exchange(actor.wake, wake) != wake) add({.at = wake, .node = id});
+  }
+
+  void send(Packet packet) {
+    const NodeId from = packet.envelope.from;
+    for (const NodeId to : {packet.envelope.to, packet.envelope.also_to}) {
+      if (!to || (passes && !passes(packet, to))) continue;
+      const bool fronthaul = from.kind() == NodeKind::kSite || to.kind() == NodeKind::kSite;
+      deliver(packet, to, fronthaul ? settings.fibre_delay : kOfficeDelay);
+    }
+    if (logging) log.push_back(std::move(packet));
+  }
+
+  std::unique_ptr<phy::Phy> phy_;
+  std::map<int, Cell> cells_;
+  std::map<NodeId, Actor> actors_;
+  std::priority_queue<Event> events_;
+  std::uint64_t next_order_ = 0;
+  Nanos now_ = kStart;
+};
+
+}  // namespace ranpool::fake

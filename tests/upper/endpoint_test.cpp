@@ -1,0 +1,199 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "support/stage.h"
+
+namespace ranpool::upper {
+namespace {
+
+using node::Counter;
+using protocol::Confirm;
+using protocol::Mark;
+using protocol::Submission;
+using Seqs = std::vector<Seq>;
+
+constexpr NodeId kUpper = NodeId::upper(1);
+// Sites 1 and 3 are this node's, with users 8 to 15 and 24 to 31.
+constexpr NodeId kSite = NodeId::site(1);
+constexpr UserId kUser = 9;
+
+protocol::Settings two_uppers() {
+  protocol::Settings settings = fake::small_pool();
+  settings.sites = 4;
+  settings.uppers = 2;
+  return settings;
+}
+
+class Endpoint : public testing::Test {
+ protected:
+  Endpoint() { stage.start(kUpper); }
+
+  void release(protocol::BlockId id, const fake::Block& bytes, int server = 0, int other = 1) {
+    stage.play({NodeId::server(server)}, kUpper, [&](auto& outbox) {
+      outbox.add_with(protocol::Release{id, NodeId::server(other)}, bytes);
+    });
+  }
+  void release(Seq seq, int server = 0, int other = 1) {
+    release({kUser, seq}, fake::block_of(kUser, seq), server, other);
+  }
+  void mark(Seq seq, UserId user = kUser) {
+    stage.say({NodeId::site(stage.settings.site_of_user(user))}, kUpper, Mark{{user, seq}});
+  }
+  Seqs delivered(UserId of_user = kUser) {
+    Seqs seqs;
+    for (const auto& [user, seq, bytes] : stage.application.delivered) {
+      EXPECT_EQ(bytes, fake::block_of(user, seq));
+      if (user == of_user) seqs.push_back(seq);
+    }
+    return seqs;
+  }
+  Seqs confirmed_to(int server) {
+    stage.run_for(millis(1));
+    Seqs seqs;
+    for (const Confirm& confirm : stage.sent<Confirm>(kUpper, NodeId::server(server)))
+      seqs.push_back(confirm.block.seq);
+    return seqs;
+  }
+
+  fake::Stage stage{two_uppers()};
+};
+
+TEST_F(Endpoint, DeliversOnlyBelowTheMarkAndConfirmsOnlyWhatItDelivered) {
+  for (const Seq seq : {0, 1, 2}) release(seq);
+  stage.run_for(millis(100));
+  EXPECT_EQ(delivered(), Seqs());
+  EXPECT_EQ(confirmed_to(0), Seqs());
+  mark(2);
+  EXPECT_EQ(delivered(), (Seqs{0, 1}));
+  EXPECT_EQ(confirmed_to(0), (Seqs{0, 1}));
+  EXPECT_EQ(confirmed_to(1), (Seqs{0, 1}));
+  EXPECT_EQ(stage.counter(kUpper, Counter::held_blocks), 1);
+}
+
+TEST_F(Endpoint, SilenceNeverSkipsAGapAndOneUsersGapStopsNoOther) {
+  mark(3);
+  release(2);
+  release(1);
+  mark(1, 24);
+  release({24, 0}, fake::block_of(24, 0));
+  stage.run_for(millis(3000));
+  EXPECT_EQ(delivered(), Seqs());
+  EXPECT_EQ(delivered(24), Seqs{0});
+  release(0);
+  EXPECT_EQ(delivered(), (Seqs{0, 1, 2}));
+}
+
+TEST_F(Endpoint, EveryHolderThatAsksIsConfirmed) {
+  release(0, 0, 1);
+  release(0, 2, 1);
+  mark(1);
+  for (const int server : {0, 1, 2}) EXPECT_EQ(confirmed_to(server), Seqs{0});
+  release(0, 2, 1);  // its confirmation was lost
+  EXPECT_EQ(confirmed_to(2), (Seqs{0, 0}));
+  EXPECT_EQ(delivered(), Seqs{0});
+}
+
+TEST_F(Endpoint, ADamagedOrMislabelledBlockDoesNotTakeTheRightOnesPlace) {
+  fake::Block damaged = fake::block_of(kUser, 0);
+  damaged[3] ^= 1;
+  for (const fake::Block& wrong :
+       {damaged, fake::block_of(kUser, 1), fake::block_of(kUser + 1, 0), fake::Block(40), {}})
+    release({kUser, 0}, wrong);
+  mark(1);
+  EXPECT_EQ(delivered(), Seqs());
+  EXPECT_EQ(stage.counter(kUpper, Counter::bad_messages), 5);
+  release(0);
+  EXPECT_EQ(delivered(), Seqs{0});
+}
+
+TEST_F(Endpoint, OnlyTheUsersOwnSiteMovesItsMarkAndOnlyForward) {
+  release(0);
+  for (const NodeId other : {NodeId::site(3), NodeId::site(0), NodeId::server(0), NodeId::upper(0)})
+    stage.say({other}, kUpper, Mark{{kUser, 1}});
+  EXPECT_EQ(delivered(), Seqs());
+  mark(2);
+  mark(1);
+  release(1);
+  EXPECT_EQ(delivered(), (Seqs{0, 1}));
+}
+
+TEST_F(Endpoint, AnotherNodesUsersAreNotTaken) {
+  for (const UserId user : {0U, 16U, 32U, 40U, ~0U}) release({user, 0}, fake::block_of(user, 0));
+  EXPECT_EQ(stage.counter(kUpper, Counter::bad_messages), 5);
+  EXPECT_EQ(stage.counter(kUpper, Counter::held_blocks), 0);
+}
+
+TEST_F(Endpoint, EchoesMarksAndShowsASiteItsNewLife) {
+  mark(4);
+  stage.run_for(millis(3));
+  EXPECT_EQ(stage.sent<Mark>(kUpper, kSite).at(0).block, (protocol::BlockId{kUser, 4}));
+  stage.start(kUpper);
+  stage.say({kSite}, kUpper, protocol::PairNotice{0, {NodeId::server(0), NodeId::server(1)}});
+  stage.run_for(millis(3));
+  EXPECT_TRUE(std::ranges::any_of(stage.log, [](const fake::Packet& packet) {
+    return packet.envelope.to == kSite && packet.envelope.life == 2;
+  }));
+}
+
+TEST_F(Endpoint, ARestartResumesAtTheApplicationsCursorAndWaitsForAFreshMark) {
+  mark(3);
+  release(0);
+  release(2);
+  stage.start(kUpper);
+  for (const Seq seq : {0, 1, 2}) release(seq);
+  EXPECT_EQ(delivered(), Seqs{0});
+  EXPECT_EQ(confirmed_to(0), Seqs{0});
+  mark(3);
+  EXPECT_EQ(delivered(), (Seqs{0, 1, 2}));
+}
+
+TEST_F(Endpoint, AnyOrderOfReleasesMarksAndRestartsGivesEachBlockOnce) {
+  Random random(5);
+  Seq highest_mark = 0;
+  for (int step = 0; step < 3000; ++step) {
+    const Seq near = std::max<Seq>(delivered().size() + random() % 8, 3) - 3;
+    if (random() % 100 == 0) {
+      stage.start(kUpper);
+    } else if (random() % 4 == 0) {
+      mark(near);
+      highest_mark = std::max(highest_mark, near);
+    } else {
+      release(near, static_cast<int>(random() % 2), 2);
+    }
+    ASSERT_LE(delivered().size(), highest_mark);
+    stage.run_for(micros(50));
+  }
+  const Seqs seqs = delivered();
+  ASSERT_GT(seqs.size(), 200);
+  for (Seq seq = 0; seq < seqs.size(); ++seq) ASSERT_EQ(seqs[seq], seq);
+  for (const Seq seq : confirmed_to(2)) ASSERT_LT(seq, seqs.size());
+}
+
+TEST_F(Endpoint, SubmitsToBothServersOfTheSitesLatestPair) {
+  const protocol::Pair pair{NodeId::server(2), NodeId::server(0)};
+  stage.say({kSite}, kUpper, protocol::PairNotice{-7, pair});
+  stage.say({kSite}, kUpper, protocol::PairNotice{-8, {NodeId::server(1), NodeId::server(0)}});
+  stage.application.add(3, 5, 12, 0, 273, 27);
+  stage.run_until(slot_start(5));
+  std::set<NodeId> receivers;
+  for (const fake::Packet& packet : stage.log) {
+    for (const Submission& submission : packet.entries<Submission>()) {
+      if (submission.carriers == 0) continue;
+      EXPECT_EQ(std::tuple(submission.slot, submission.site, submission.eaxc, submission.pair),
+                std::tuple(5, 1, 1, pair));
+      EXPECT_EQ(packet.envelope.sent, slot_start(5 - stage.settings.downlink_lead_slots));
+      receivers.insert(packet.envelope.to);
+    }
+  }
+  EXPECT_EQ(receivers, (std::set{pair.owner, pair.standby}));
+}
+
+TEST_F(Endpoint, TellsTheApplicationOfOverlappingBlocks) {
+  stage.application.add(3, 5, 12, 0, 10, 5);
+  stage.application.add(3, 5, 13, 9, 10, 5);
+  EXPECT_THROW(stage.run_until(slot_start(5)), std::invalid_argument);
+}
+
+}  // namespace
+}  // namespace ranpool::upper
