@@ -1,0 +1,154 @@
+#pragma once
+
+#include <set>
+#include <stdexcept>
+
+#include "fuzz/traffic.h"
+
+namespace ranpool::fuzz {
+
+/// Plays a script to one real node, as if each datagram had passed its keyed check, and throws if the node
+/// does what no input may make it do.
+class Player {
+ public:
+  Player(NodeKind kind, const Script& script)
+      : stage_(script.settings()),
+        self_(script.node(kind)),
+        phy_(phy::make_phy(stage_.settings.phy)),
+        fingerprint_(protocol::Context(stage_.settings, self_, host_, 4096, 0).fingerprint) {
+    keep_busy(stage_, kRecordedSlots);
+    node_ = stage_.make(self_, host_);
+    for (const Step& step : script.steps) {
+      wait(step.wait(), step.flags);
+      receive(step.datagram);
+      if ((step.flags & Step::kSameTurn) == 0) end_turn();
+    }
+    // Long enough for every deadline, and then for every repeat and expiry.
+    turns_left_ = kMostTurns;
+    wait(millis(5), 0);
+    wait(millis(50), Step::kStall);
+    end_turn();
+    if (kind == NodeKind::kSite) check_outcomes();
+    if (kind == NodeKind::kUpper) check_deliveries();
+  }
+
+  /// ACKs sent or latched, or blocks delivered: whether the script got as far as the node's real work.
+  std::size_t successes() const { return successes_; }
+
+ private:
+  using BlockKey = std::pair<UserId, Seq>;
+  /// After this many, waits are stalls, so that a long script is no slow one.
+  static constexpr int kMostTurns = 1500;
+
+  static void require(bool holds, const char* what) {
+    if (!holds) throw std::logic_error(what);
+  }
+
+  void wait(Nanos span, std::uint8_t flags) {
+    const Nanos until = now_ + span;
+    const auto run_jobs = [&] {
+      if ((flags & Step::kSlowJobs) == 0) host_.run_jobs(*node_, *phy_, now_);
+    };
+    while ((flags & Step::kStall) == 0 && wake_ <= until && --turns_left_ > 0) {
+      now_ = std::max(now_, wake_);
+      run_jobs();
+      end_turn();
+    }
+    now_ = until;
+    run_jobs();
+  }
+
+  void receive(Bytes datagram) {
+    std::optional<node::Envelope> envelope = node::read_envelope(datagram);
+    if (!envelope || datagram.size() + node::kTagBytes > node::kMaxDatagramBytes) return;
+    envelope->fingerprint = fingerprint_;
+    const fake::Packet packet(datagram);
+    if (envelope->from.kind() == NodeKind::kServer && envelope->from != self_) {
+      for (const auto& copy : packet.entries<protocol::Copy>())
+        elsewhere_.emplace(copy.block.user, copy.block.seq);
+      for (const auto& [block] : packet.entries<protocol::Receipt>())
+        elsewhere_.emplace(block.user, block.seq);
+    }
+    for (const auto& [block] : packet.entries<protocol::Mark>())
+      marks_[block.user] = std::max(marks_[block.user], block.seq);
+    node_->on_datagram({*envelope, packet.messages(), now_}, now_);
+  }
+
+  void end_turn() {
+    const std::size_t aired = stage_.cell().aired.size();
+    for (int turns = 0; (wake_ = node_->on_time(now_)) <= now_; ++turns)
+      require(turns < 100, "the node asks for turns without end");
+    if (!host_.jobs.empty()) wake_ = std::min(wake_, now_ + fake::Stage::kJobTime);
+    for (const fake::Packet& packet : std::exchange(host_.sent, {})) check_sent(packet);
+    for (const fake::Cell::Aired& slot : std::span(stage_.cell().aired).subspan(aired)) {
+      require(now_ > slot_start(slot.slot - 1) && now_ < slot_end(slot.slot), "aired at the wrong time");
+      require(stage_.settings.site_of_carrier(slot.carrier) == self_.index(), "aired a foreign carrier");
+      require(aired_.emplace(slot.carrier, slot.slot).second, "aired twice");
+    }
+  }
+
+  void check_sent(const fake::Packet& packet) {
+    const bool fronthaul = self_.kind() == NodeKind::kSite || packet.envelope.to.kind() == NodeKind::kSite;
+    const std::size_t limit = fronthaul ? stage_.settings.mtu - node::kIpUdpBytes : node::kMaxDatagramBytes;
+    require(packet.bytes.size() + node::kTagBytes <= limit, "sent a datagram that is too long");
+    require(fronthaul::for_each_message(packet.messages(), [](auto... /*message*/) { return true; }),
+            "sent a malformed datagram");
+    for (const protocol::Verdict& verdict : packet.entries<protocol::Verdict>()) {
+      if (!verdict.ack) continue;
+      const BlockKey block{verdict.block.user, verdict.block.seq};
+      require(elsewhere_.contains(block), "acknowledged without word of a second copy");
+      require(std::ranges::any_of(host_.holds,
+                                  [&](auto hold) {
+                                    return BlockKey{hold.user, hold.seq} == block;
+                                  }),
+              "acknowledged a block that it never held");
+      ++successes_;
+    }
+  }
+
+  void check_outcomes() {
+    std::set<std::pair<Slot, UserId>> seen;
+    fake::Cell& cell = stage_.cell();
+    for (const auto& [block, outcome] : cell.ended) {
+      const Slot slot = block.allocation.slot;
+      require(seen.emplace(slot, block.allocation.user).second, "an attempt ended twice");
+      require(outcome.t <= stage_.settings.deadline_of(slot), "an attempt ended after its deadline");
+      const bool sent = outcome.samples_sent != kNever;
+      require(outcome.end != history::End::kRefused || !sent, "a refused attempt was sent");
+      if (outcome.end != history::End::kAcked) continue;
+      require(sent, "an attempt was acknowledged before it was sent");
+      ++successes_;
+    }
+    // Only the plan made after the last stall is still open.
+    const Slot last = slot_at(now_) + stage_.settings.plan_lead_slots;
+    cell.before_plan = nullptr;
+    const std::size_t planned = cell.planned;
+    require(cell.ended.size() + cell.plan(last).size() == planned, "an attempt never ended");
+  }
+
+  void check_deliveries() {
+    std::map<UserId, Seq> next;
+    for (const auto& [user, seq, bytes] : stage_.application.delivered) {
+      require(seq == next[user]++, "delivered out of order");
+      require(seq < marks_[user], "delivered past the mark");
+      require(protocol::block_check_passes(user, seq, bytes), "delivered a damaged block");
+      ++successes_;
+    }
+  }
+
+  fake::Stage stage_;
+  NodeId self_;
+  fake::Host host_;
+  std::unique_ptr<phy::Phy> phy_;
+  std::uint32_t fingerprint_;
+  std::unique_ptr<node::Node> node_;
+  Nanos now_ = fake::Stage::kStart;
+  Nanos wake_ = fake::Stage::kStart;
+  int turns_left_ = kMostTurns;
+  std::set<BlockKey> elsewhere_;
+  std::map<UserId, Seq> marks_;
+  std::set<std::pair<CarrierId, Slot>> aired_;
+  std::size_t successes_ = 0;
+};
+
+}  // namespace ranpool::fuzz

@@ -1,0 +1,1 @@
+ranpool_test(mutated_traffic ranpool::stage)
