@@ -4,6 +4,7 @@
 from pilots carries noise of its own, and smoothing trades that against following the channel. The rig's channel is flat, so
 one mean would score best here and be useless on a real radio.
 
+The decoder has since gained about 0.17 dB on every row.
 Loss against the reference at 10% errors, as the mean over 28 MCSs; negative is better. From
 `bench_phy_tables curve --blocks 15000 --seed 21`, with the choice forced in `Estimator::estimate` and `fit_channel`. Times are
 `bench_phy`'s whole demodulation, on a busy machine.

@@ -15,4 +15,5 @@ Loss against OCUDU's uncompressed receiver at 10% errors, over 28 MCSs at 2 and 
 | One bit less than that everywhere | +0.14 | +0.52 |
 
 Going by MCS rather than by modulation saves a bit on 11 of the 28 MCSs for 0.02 dB. The next bit costs a quarter of a decibel
-and breaks the 0.2 dB limit. Compression rounds to nearest, in the same multiply that scales.
+and breaks the 0.2 dB limit. The decoder has since gained about 0.17 dB on every row, which would still leave that worst case
+outside. Compression rounds to nearest, in the same multiply that scales.
