@@ -206,6 +206,7 @@ TEST_P(Decoding, ThreadsShareABlockAndAFailureLeavesItAlone) {
   ASSERT_GT(harq.format.code_blocks, 4);
   {
     std::vector<std::jthread> threads;
+    threads.reserve(harq.format.code_blocks);
     for (int index = 0; index < harq.format.code_blocks; ++index) {
       threads.emplace_back([&harq, index] {
         Decoder decoder;
