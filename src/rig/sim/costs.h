@@ -3,7 +3,6 @@
 #include <cstddef>
 
 #include "base/time.h"
-#include "node/rounds.h"
 
 /// What a simulated server pays for everything but the physical layer, whose steps bring their own costs.
 /// docs/simulator.md says where each figure comes from.
@@ -18,13 +17,10 @@ struct DatagramCost {
   }
 };
 
-using node::kRoundInterval;
-using node::kShortestInterval;
-
 // On any core.
-inline constexpr Nanos kPollCost = 400;                ///< a round's call to read the socket
+inline constexpr Nanos kPollCost = 400;                 ///< a round's call to read the socket
 inline constexpr DatagramCost kReceiveCost{500, 0.11};  ///< the kernel's copy and the keyed check
-inline constexpr DatagramCost kSendCost{100, 0.13};    ///< the same on the way out
+inline constexpr DatagramCost kSendCost{100, 0.13};     ///< the same on the way out
 /// For each destination in a round. To a server, the whole fronthaul is one: the switch.
 inline constexpr Nanos kDestinationCost = 4500;
 inline constexpr Nanos kStepCost = 200;  ///< taking a step from the queue and completing it

@@ -7,7 +7,6 @@ namespace ranpool::rig::sim {
 namespace {
 
 constexpr std::uint64_t kNetworkSeed = 0x6E6574;
-constexpr std::uint64_t kForged = 1 << 16;
 
 void add_interval(FronthaulFacts& facts, const NetworkStats& stats) {
   facts.uplink_bytes += stats.uplink_bytes;
@@ -43,13 +42,8 @@ void Fabric::route(const PacketRef& packet) {
     if (delivery.at == kNever) continue;
     const bool authentic = delivery.damage == 0;
     if (!authentic) verify_rejected(*packet, delivery.damage);
-    agenda_.add({delivery.at, this, delivery.to.raw() | (authentic ? 0 : kForged), packet});
+    agenda_.add({delivery.at, &receiver_(delivery.to), authentic ? 0 : kDamaged, packet});
   }
-}
-
-void Fabric::happen(Happening& happening) {
-  receiver_(NodeId::from_raw(static_cast<std::uint16_t>(happening.tag)),
-            {std::move(happening.packet), happening.at, (happening.tag & kForged) == 0});
 }
 
 // An intact datagram always passes its keyed check, so only damaged ones are worth the arithmetic.

@@ -25,9 +25,11 @@ class Process {
 };
 
 /// The simulated network. As a process it is the switch, without which the fronthaul carries nothing.
-class Fabric final : public Actor, public Process {
+class Fabric final : public Process {
  public:
-  using Receiver = std::function<void(NodeId to, Arrival arrival)>;
+  /// A datagram reaches a node as a happening with the packet, and this tag if it fails its keyed check.
+  static constexpr std::uint64_t kDamaged = 1;
+  using Receiver = std::function<Actor&(NodeId to)>;
 
   Fabric(const Scenario& scenario, Agenda& agenda, Receiver receiver);
 
@@ -41,7 +43,6 @@ class Fabric final : public Actor, public Process {
   void resume() override;
 
  private:
-  void happen(Happening& happening) override;
   void route(const PacketRef& packet);
   void verify_rejected(const Packet& packet, std::uint64_t damage);
   void close_intervals();

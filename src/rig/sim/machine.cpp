@@ -71,6 +71,8 @@ void Machine::expect(Nanos at, std::uint32_t what) {
 }
 
 void Machine::happen(Happening& happening) {
+  if (happening.packet)
+    return receive({std::move(happening.packet), happening.at, happening.tag != Fabric::kDamaged});
   if (happening.tag >> 32 != epoch_) return;
   const auto what = static_cast<std::uint32_t>(happening.tag);
   if (what != kAlarm) return on_expected(what);

@@ -29,7 +29,6 @@ class Machine : public Actor, public Process, protected node::Host {
   void pause() override;
   void resume() override;
   void shift_clock(Nanos by);
-  void receive(Arrival arrival);
 
   node::Counters& counters() final { return counters_; }
   Bytes surviving() const { return surviving_; }
@@ -72,6 +71,7 @@ class Machine : public Actor, public Process, protected node::Host {
   bool prefault() const final { return false; }
   history::Recorder& history() final { return recorder_; }
   void happen(Happening& happening) final;
+  void receive(Arrival arrival);
   void arm_timer();
 
   World world_;

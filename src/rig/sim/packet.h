@@ -2,7 +2,6 @@
 
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
-#include <deque>
 #include <vector>
 
 #include "node/envelope.h"
@@ -42,15 +41,19 @@ class Socket {
     return true;
   }
   Arrival pop() {
-    Arrival arrival = std::move(waiting_.front());
-    waiting_.pop_front();
+    Arrival arrival = std::move(waiting_[read_++]);
+    if (2 * read_ >= waiting_.size()) {
+      waiting_.erase(waiting_.begin(), waiting_.begin() + static_cast<std::ptrdiff_t>(read_));
+      read_ = 0;
+    }
     bytes_ -= arrival.packet->size() + kSocketOverheadBytes;
     return arrival;
   }
   bool empty() const { return waiting_.empty(); }
 
  private:
-  std::deque<Arrival> waiting_;
+  std::vector<Arrival> waiting_;
+  std::size_t read_ = 0;
   std::size_t bytes_ = 0;
 };
 

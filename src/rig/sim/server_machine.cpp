@@ -3,8 +3,13 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "node/rounds.h"
+
 namespace ranpool::rig::sim {
 namespace {
+using node::kRoundInterval;
+using node::kShortestInterval;
+
 constexpr std::uint64_t kStallSeed = 0x7374616C6C;
 // Any other happening is the end of that core's activity.
 constexpr std::uint32_t kRoundAlarm = 1 << 20;

@@ -47,8 +47,7 @@ Simulator::Simulator(Scenario scenario, std::filesystem::path run_dir)
     : scenario_(prepared(std::move(scenario))),
       run_dir_(std::move(run_dir)),
       agenda_(-kWarmUp),
-      fabric_(scenario_, agenda_,
-              [this](NodeId to, Arrival arrival) { machine(to).receive(std::move(arrival)); }),
+      fabric_(scenario_, agenda_, [this](NodeId to) -> Actor& { return machine(to); }),
       phy_(phy::make_phy(scenario_.settings.phy)),
       random_(mix(scenario_.seed, kFaultSeed)),
       quiet_from_(scenario_.duration + scenario_.settings.deadline) {
