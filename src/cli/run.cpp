@@ -1,5 +1,6 @@
 #include <memory>
 
+#include "cli/capture_options.h"
 #include "cli/commands.h"
 #include "cli/run_options.h"
 #include "rig/launch/launcher.h"
@@ -10,12 +11,14 @@ namespace ranpool::cli {
 void add_run_command(CLI::App& app, ExitStatus& status) {
   struct Options {
     RunOptions run;
+    CaptureFlags capture;
     rig::LaunchOptions launch;
   };
   const auto options = std::make_shared<Options>();
   CLI::App* command = app.add_subcommand("run", "Play a scenario on real processes, and check the promises");
   command->footer("Example:\n  ranpool run scenarios/small.yaml --out out/small --set time_scale=auto");
   options->run.add_to(*command);
+  options->capture.add_to(*command);
   command->add_flag("--quiet", options->launch.quiet, "Print the summary only");
   CLI::Option* metrics =
       command
@@ -33,6 +36,7 @@ void add_run_command(CLI::App& app, ExitStatus& status) {
       "Send every datagram as a UDP packet of its own, to measure what bundles save");
   command->callback([options, &status] {
     const rig::Scenario scenario = rig::load_scenario(options->run.scenario, options->run.overrides);
+    options->launch.capture = options->capture.for_scenario(scenario);
     options->run.prepare_out();
     options->launch.out = options->run.out;
     rig::launch(scenario, options->launch);

@@ -12,7 +12,7 @@ namespace {
 constexpr std::array kRunFiles = {"report.json",   "report.html",   "run.json",     "history",
                                   "scenario.yaml", "scenario.rows", "network.yaml", "node-keys",
                                   "node-state",    "facts",         "ranpool.log",  "prometheus.yml",
-                                  "alerts.yml"};
+                                  "alerts.yml",    "fronthaul.pcap"};
 
 }  // namespace
 

@@ -147,7 +147,8 @@ TEST_P(Framing, LinkBytesBoundsASectionSentAlone) {
   for (const Direction direction : {Direction::kUplink, Direction::kDownlink}) {
     SiteSlot slot(random, direction);
     const bool up = direction == Direction::kUplink;
-    for (std::uint8_t width = up ? 2 : 1; width <= (up ? 16 : 4); ++width) {
+    const std::uint8_t widest = up ? 16 : 4;
+    for (std::uint8_t width = up ? 2 : 1; width <= widest; ++width) {
       for (const std::uint16_t prbs : {1, 2, 7, 29, 100, 255, 256, 273}) {
         slot.sections = {{{.prbs = prbs, .width = width, .direction = direction}, samples.data()}};
         std::int64_t carried = 0;

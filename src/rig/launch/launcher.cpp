@@ -1,4 +1,5 @@
 #include "rig/launch/launcher.h"
+#include "rig/capture/pcap.h"
 
 #include <fmt/core.h>
 #include <sys/resource.h>
@@ -77,6 +78,7 @@ Run::Run(const Scenario& scenario, const LaunchOptions& options, const Layout& l
     ops::write_scrape_configuration(options.out, {metrics->address().text()});
     if (!options.quiet) fmt::print("Metrics: http://{}/metrics\n", metrics->address().text());
   }
+  if (options.capture) fleet_.memory().capture().turn_on(*options.capture);
   facts_.live = true;
   facts_.time_scale = layout.time_scale;
   const std::size_t socket_bytes = fleet_.members().front().sockets().front().receive_buffer_bytes();
@@ -209,6 +211,7 @@ void Run::finish() {
   archivist_.finish();
   gather_facts();
   write_run_facts(options_.out, facts_);
+  if (options_.capture) fmt::print("{}\n", write_pcap(options_.out, fleet_.memory().capture()));
   if (monitor_.metrics() != nullptr && !stop_) monitor_.metrics()->wait_for_scrape(options_.last_scrape_s);
 }
 

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "rig/capture/buffer.h"
 #include "rig/scenario/scenario.h"
 
 namespace ranpool::rig {
@@ -19,6 +20,7 @@ struct LaunchOptions {
   std::optional<std::uint16_t> metrics_port;
   /// How long to wait at the end for a scrape of the final totals.
   double last_scrape_s = 5;
+  std::optional<CaptureOptions> capture;
 };
 
 /// Plays a scenario on real processes of this program, lets the pool drain, stops them all, and leaves in the

@@ -134,6 +134,7 @@ void NodeProcess::run() {
 void NodeProcess::run_switch() {
   const live::NodeSetup setup = setups().front();
   Fabric fabric(scenario_, book_, *setup.history, *setup.counters);
+  if (memory_.capture().is_on()) fabric.capture = memory_.capture();
   std::vector<Switch::Port> ports;
   for (const live::Socket& socket : sockets_) {
     ports.push_back({&socket, ports.size() < book_.switch_uplink.size(), memory_.port_stats(ports.size())});

@@ -56,6 +56,7 @@ RunMemory::RunMemory(const Scenario& scenario, const live::Descriptor& file) {
                     next(node.kind() == NodeKind::kSwitch ? 0 : surviving_bytes(scenario, node))};
   }
   for (Extent& stats : port_stats_) stats = next(PortStats::bytes_for(scenario.duration));
+  capture_ = next(CaptureBuffer::memory_for(CaptureOptions::kMostBytes));
 
   struct stat status {};
   live::checked(fstat(file.number(), &status), "fstat");

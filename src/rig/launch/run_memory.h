@@ -5,6 +5,7 @@
 
 #include "history/ring.h"
 #include "live/system.h"
+#include "rig/capture/buffer.h"
 #include "rig/scenario/scenario.h"
 #include "rig/switch/port_stats.h"
 
@@ -36,6 +37,7 @@ class RunMemory {
   history::Ring ring(NodeId node) const;
   MutableBytes surviving(NodeId node) const;
   PortStats port_stats(std::size_t port) const;
+  CaptureBuffer capture() const { return CaptureBuffer(bytes(capture_)); }
 
  private:
   struct Extent {
@@ -53,6 +55,7 @@ class RunMemory {
   Extent epoch_;
   std::map<NodeId, Parts> nodes_;
   std::array<Extent, kMaxSwitchPorts> port_stats_;
+  Extent capture_;
   std::unique_ptr<live::Mapping> mapping_;
 };
 

@@ -18,6 +18,13 @@ void add_interval(FronthaulFacts& facts, const NetworkStats& stats) {
   facts.dropped_by_interval.push_back(stats.dropped);
 }
 
+std::vector<std::uint8_t> unsealed(const Packet& packet) {
+  std::vector<std::uint8_t> datagram(packet.size());
+  node::write_envelope(packet.envelope, datagram);
+  std::copy(packet.messages.begin(), packet.messages.end(), datagram.begin() + node::kEnvelopeBytes);
+  return datagram;
+}
+
 }  // namespace
 
 Fabric::Fabric(const Scenario& scenario, Agenda& agenda, Receiver receiver)
@@ -37,6 +44,8 @@ void Fabric::send(const PacketRef& packet) {
 
 void Fabric::route(const PacketRef& packet) {
   close_intervals();
+  if (capture_ && capture_->wants(packet->envelope, agenda_.now()))
+    capture_->add(unsealed(*packet), agenda_.now());
   for (Delivery delivery : router_.route(packet->envelope, packet->size(), agenda_.now())) {
     if (tap_) tap_(*packet, delivery);
     if (delivery.at == kNever) continue;
@@ -49,9 +58,7 @@ void Fabric::route(const PacketRef& packet) {
 // An intact datagram always passes its keyed check, so only damaged ones are worth the arithmetic.
 void Fabric::verify_rejected(const Packet& packet, std::uint64_t damage) {
   if (!sealer_) sealer_.emplace(node::Keyring::derive(node::Key{}, scenario_.settings.sites), node::Key{});
-  std::vector<std::uint8_t> datagram(packet.size());
-  node::write_envelope(packet.envelope, datagram);
-  std::copy(packet.messages.begin(), packet.messages.end(), datagram.begin() + node::kEnvelopeBytes);
+  std::vector<std::uint8_t> datagram = unsealed(packet);
   sealer_->seal(datagram);
   apply_damage(damage, datagram);
   if (sealer_->open(datagram)) throw std::logic_error("a damaged datagram passed its keyed check");

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "node/seal.h"
+#include "rig/capture/buffer.h"
 #include "rig/check/run_facts.h"
 #include "rig/network/network.h"
 #include "rig/sim/agenda.h"
@@ -35,6 +36,7 @@ class Fabric final : public Process {
 
   void send(const PacketRef& packet);
   void set_tap(Tap tap) { tap_ = std::move(tap); }
+  void capture_to(CaptureBuffer capture) { capture_ = capture; }
   FronthaulFacts facts() const;
 
   void start() override;
@@ -51,6 +53,7 @@ class Fabric final : public Process {
   Agenda& agenda_;
   Receiver receiver_;
   Tap tap_;
+  std::optional<CaptureBuffer> capture_;
   Links links_;
   Router router_;
   std::optional<node::Sealer> sealer_;

@@ -36,6 +36,7 @@ class Simulator final : private Actor {
   Report check();
 
   void set_tap(Tap tap) { fabric_.set_tap(std::move(tap)); }
+  void capture_to(CaptureBuffer capture) { fabric_.capture_to(capture); }
   void at(Nanos time, std::function<void()> action);
   /// Now, to the datagram: from a tap, the sender's later datagrams never leave. Ignored for a dead node.
   void kill(NodeId node, Nanos restart_at = kNever);

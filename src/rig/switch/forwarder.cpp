@@ -77,6 +77,8 @@ void Forwarder::route(Bytes datagram, PacketStore::Index buffer, Nanos now) {
   ++datagrams_in_;
   const std::optional<node::Envelope> envelope = node::read_envelope(datagram);
   if (!envelope) return;
+  if (auto& capture = fabric_->capture; capture && capture->wants(*envelope, now))
+    capture->add(datagram, now);
   for (const Delivery& delivery : router_.route(*envelope, datagram.size(), now)) {
     InFlight flight{delivery.at, next_order_++, datagram, fabric_->routes.direct(delivery.to), buffer, {}};
     if (flight.destination == live::Routes::kNowhere) continue;

@@ -7,6 +7,7 @@
 
 #include "history/stream_recorder.h"
 #include "live/routes.h"
+#include "rig/capture/buffer.h"
 #include "rig/switch/port_stats.h"
 
 namespace ranpool::rig {
@@ -29,6 +30,7 @@ class Fabric {
   const Scenario* const scenario;
   const live::Routes routes;
   Links links;
+  std::optional<CaptureBuffer> capture;
 
  private:
   struct alignas(64) Latest {

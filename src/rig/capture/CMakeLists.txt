@@ -1,0 +1,1 @@
+ranpool_library(capture ranpool::protocol fmt::fmt)

@@ -1,0 +1,47 @@
+#include "rig/capture/widen.h"
+
+#include "fronthaul/uplane.h"
+
+namespace ranpool::rig {
+namespace {
+
+using namespace fronthaul;  // NOLINT(google-build-using-namespace): this file rewrites its messages
+
+constexpr int kWide = 16;
+
+void put_values(WireWriter& out, Bytes packed, int width) {
+  std::uint32_t bits = 0;
+  int held = 0;
+  for (const std::uint8_t byte : packed) {
+    bits = bits << 8 | byte;
+    for (held += 8; held >= width; held -= width)
+      out.put(static_cast<std::int16_t>(static_cast<std::int32_t>(bits << (32 - held)) >> (32 - width)));
+  }
+}
+
+}  // namespace
+
+std::vector<std::uint8_t> widened(Bytes payload, Slot slot) {
+  PlaneHeader plane;
+  WireReader(payload).get(plane);
+  const Direction direction = plane.direction();
+  const std::size_t exponent_bytes = direction == Direction::kUplink ? 1 : 0;
+  std::vector<std::uint8_t> wide(wire_size<PlaneHeader>() + payload.size() * kWide);
+  WireWriter out(wide.data());
+  out.put(plane);
+  const bool good = for_each_piece(payload, direction, slot, [&](const Piece& piece) {
+    const Section& part = piece.part;
+    out.put(SectionHeader::of(part.id, part.first_prb, part.prbs), CompressionHeader::of(direction, kWide));
+    const std::size_t prb_bytes = Section::prb_bytes(direction, part.width);
+    for (Bytes rest = piece.data; !rest.empty(); rest = rest.subspan(prb_bytes)) {
+      out.put_bytes(rest.first(exponent_bytes));
+      put_values(out, rest.first(prb_bytes).subspan(exponent_bytes), part.width);
+    }
+    return true;
+  });
+  wide.resize(out.at() - wide.data());
+  if (!good || wide.size() > UINT16_MAX) return {payload.begin(), payload.end()};
+  return wide;
+}
+
+}  // namespace ranpool::rig

@@ -1,0 +1,191 @@
+// Real nodes send a slot whose every field the test chose, and tshark must read those values back.
+#include <fmt/format.h>
+
+#include "rig/capture/tshark.h"
+#include "support/stage.h"
+
+namespace ranpool::rig {
+namespace {
+
+using fronthaul::Direction;
+
+// Past the wrap of the frame number: frame 3, subframe 7, slot 1.
+constexpr Slot kSlot = 5120 + 3 * 20 + 15;
+
+struct Sent {
+  Direction direction;
+  int eaxc;
+  int id;
+  int first_prb;
+  int prbs;
+  int mcs;
+};
+
+/// The bits of one PRB, one by one, as values of 16 bits.
+std::string widened_hex(Bytes packed, int width) {
+  std::string hex;
+  for (int first = 0; first < 24 * width; first += width) {
+    int value = 0;
+    for (int bit = first; bit < first + width; ++bit) {
+      const int one = packed[bit / 8] >> (7 - bit % 8) & 1;
+      value = bit == first ? -one : 2 * value + one;
+    }
+    hex += fmt::format("{:04x}", value & 0xFFFF);
+  }
+  return hex;
+}
+
+class Dissection : public testing::TestWithParam<int> {
+ protected:
+  /// Direction, eAxC, section, symbol and PRB.
+  using Place = std::array<int, 5>;
+  /// A PRB's exponent, if it has one, and its values in hex.
+  using Prbs = std::map<Place, std::pair<std::string, std::string>>;
+
+  void play(const std::vector<Sent>& blocks, int fixed_width, bool widen) {
+    protocol::Settings settings = fake::small_pool();
+    settings.phy = {};
+    settings.cores_per_server = 16;
+    settings.mtu = GetParam();
+    settings.fixed_width = fixed_width;
+    fake::Stage stage(settings);
+    for (const Sent& block : blocks) {
+      const UserId user = 4 * block.eaxc + block.id % 4;
+      if (block.direction == Direction::kUplink) {
+        stage.cell().add(kSlot, user, 0, block.prbs, block.mcs).allocation.first_prb = block.first_prb;
+      } else {
+        stage.application.add(block.eaxc, kSlot, user, block.first_prb, block.prbs, block.mcs);
+      }
+    }
+    stage.run_until(slot_start(kSlot - 10));
+    stage.start_all();
+    stage.run_until(slot_start(kSlot + 10));
+
+    std::vector<std::uint8_t> memory(CaptureBuffer::memory_for(8 << 20));
+    CaptureBuffer buffer(memory);
+    buffer.turn_on({.bytes = 8 << 20, .widen = widen});
+    for (fake::Packet packet : stage.log) {
+      note_samples(packet, widen);
+      packet.bytes.resize(packet.bytes.size() + node::kTagBytes, 0xEE);
+      if (buffer.wants(packet.envelope, packet.envelope.sent)) buffer.add(packet.bytes, packet.envelope.sent);
+    }
+    write_pcap(dir.path(), buffer);
+  }
+
+  void expect_control_plane(const Tshark& tshark, const std::vector<Sent>& blocks, int fixed_width) {
+    std::set<Row> expected;
+    for (const Sent& block : blocks) {
+      const bool up = block.direction == Direction::kUplink;
+      const int width = !up               ? phy::shape(1, block.mcs).qm / 2
+                        : fixed_width > 0 ? fixed_width
+                                          : phy::adaptive_width(block.mcs);
+      const auto each = [&](int first, int second) {
+        return block.prbs > 255 ? fmt::format("{},{}", first, second) : std::to_string(first);
+      };
+      expected.insert({"02:00:00:00:00:00", "02:00:00:01:00:00", up ? "0" : "1", std::to_string(block.eaxc),
+                       "3", "7", "1", "1", up ? "1" : "4", std::to_string(width), each(block.id, block.id),
+                       each(block.first_prb, block.first_prb + 255),
+                       each(std::min(block.prbs, 255), block.prbs - 255), each(14, 14)});
+    }
+    Row fields = {"eth.src", "eth.dst"};
+    for (const char* name :
+         {"data_direction", "ru_port_id", "frameId", "subframe_id", "slotId", "sectionType", "udCompHdrMeth",
+          "udCompHdrWidth", "sectionId", "startPrbc", "numPrbc", "numSymbol"}) {
+      fields.push_back(std::string("oran_fh_cus.") + name);
+    }
+    const std::vector<Row> rows = tshark.rows("ecpri.type == 2", fields);
+    EXPECT_EQ(std::set(rows.begin(), rows.end()), expected);
+    EXPECT_EQ(rows.size(), blocks.size());
+  }
+
+  void expect_user_plane(const Tshark& tshark, const std::vector<Sent>& blocks) {
+    Row fields;
+    for (const char* name : {"data_direction", "ru_port_id", "startSymbolId", "sectionId", "startPrbu",
+                             "numPrbu", "iq_user_data", "exponent", "refa", "sequence_id"}) {
+      fields.push_back(std::string("oran_fh_cus.") + name);
+    }
+    Prbs read;
+    std::map<std::pair<int, int>, int> sequences;
+    for (const Row& row : tshark.rows("ecpri.type == 0", fields)) {
+      const int direction = std::stoi(row[0]);
+      const int eaxc = std::stoi(row[1]);
+      EXPECT_EQ(row[8], "3-7-1");
+      EXPECT_EQ(std::stoi(row[9]), sequences[std::pair(direction, eaxc)]++ % 256);
+      const auto [ids, firsts, counts, values, exponents] = std::array{
+          split(row[3], ","), split(row[4], ","), split(row[5], ","), split(row[6], ","), split(row[7], ",")};
+      for (std::size_t section = 0, next = 0; section < ids.size(); ++section) {
+        for (int prb = 0; prb < std::stoi(counts[section]); ++prb, ++next) {
+          read[{direction, eaxc, std::stoi(ids[section]), std::stoi(row[2]),
+                std::stoi(firsts[section]) + prb}] = {exponents.empty() ? "" : exponents.at(next),
+                                                      values.at(next)};
+        }
+      }
+    }
+    std::size_t prbs = 0;
+    for (const Sent& block : blocks) {
+      prbs += kSymbolsPerSlot * block.prbs;
+      EXPECT_TRUE(read.contains(
+          {static_cast<int>(block.direction), block.eaxc, block.id, 13, block.first_prb + block.prbs - 1}));
+    }
+    EXPECT_EQ(read.size(), prbs);
+    EXPECT_TRUE(read == sent_);
+  }
+
+  TempDir dir;
+
+ private:
+  void note_samples(const fake::Packet& packet, bool widen) {
+    const bool up = packet.envelope.from.kind() == NodeKind::kSite;
+    packet.for_each(fronthaul::kIqData, [&](Bytes payload, Slot slot) {
+      for_each_piece(
+          payload, up ? Direction::kUplink : Direction::kDownlink, slot, [&](const fronthaul::Piece& piece) {
+            const fronthaul::Section& part = piece.part;
+            const std::size_t size = piece.data.size() / part.prbs;
+            for (int prb = 0; prb < part.prbs; ++prb) {
+              const Bytes bytes = piece.data.subspan(prb * size, size);
+              const Bytes values = bytes.subspan(up ? 1 : 0);
+              sent_[{up ? 0 : 1, part.eaxc, part.id, piece.symbol, part.first_prb + prb}] = {
+                  up ? std::to_string(bytes[0]) : "",
+                  widen ? widened_hex(values, part.width) : fmt::format("{:02x}", fmt::join(values, ""))};
+            }
+            return true;
+          });
+    });
+  }
+
+  Prbs sent_;
+};
+
+TEST_P(Dissection, EveryWidthIsReadOnceWidened) {
+  const std::vector<Sent> blocks = {
+      {Direction::kUplink, 0, 0, 0, 273, 12},  {Direction::kUplink, 1, 1, 3, 2, 0},
+      {Direction::kUplink, 1, 2, 40, 17, 27},  {Direction::kDownlink, 0, 0, 7, 1, 2},
+      {Direction::kDownlink, 0, 1, 8, 30, 7},  {Direction::kDownlink, 0, 2, 100, 9, 15},
+      {Direction::kDownlink, 1, 0, 1, 272, 27}};
+  play(blocks, 0, true);
+  const Tshark tshark(dir.path());
+  tshark.expect_both_planes_both_ways_and_nothing_malformed();
+  expect_control_plane(tshark, blocks, 0);
+  expect_user_plane(tshark, blocks);
+}
+
+// Nine bits up and QPSK down, so that each direction has the one width that Wireshark 4.0 can be told.
+TEST_P(Dissection, TheBytesAsSentAreReadWhereTheWidthIsFixed) {
+  const std::vector<Sent> blocks = {{Direction::kUplink, 0, 0, 0, 273, 12},
+                                    {Direction::kUplink, 1, 1, 3, 2, 0},
+                                    {Direction::kUplink, 1, 2, 40, 17, 27},
+                                    {Direction::kDownlink, 0, 0, 7, 1, 2},
+                                    {Direction::kDownlink, 0, 1, 8, 260, 4}};
+  play(blocks, 9, false);
+  const Tshark tshark(dir.path(),
+                      std::string(kWiresharkOptions) +
+                          " -o oran_fh_cus.oran.iq_bitwidth_up:9 -o oran_fh_cus.oran.iq_bitwidth_down:1");
+  tshark.expect_both_planes_both_ways_and_nothing_malformed();
+  expect_control_plane(tshark, blocks, 9);
+  expect_user_plane(tshark, blocks);
+}
+
+INSTANTIATE_TEST_SUITE_P(Mtu, Dissection, testing::Values(1500, 9000), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace ranpool::rig
