@@ -51,6 +51,7 @@ class HostedNode final : public node::Host {
   void end_turn(const Timebase& timebase);
   /// Jobs submitted and not yet taken away.
   std::vector<node::Job*>& submitted() { return submitted_; }
+  void add_turn_time(Nanos span) { turn_time_ += span; }
   /// Notes that what was due at `due` was done at `done`.
   void note_delay(Nanos due, Nanos done);
 
@@ -59,6 +60,7 @@ class HostedNode final : public node::Host {
   void submit(node::Job& job) override { submitted_.push_back(&job); }
   Nanos overhead_time() const override { return overhead_time_(); }
   Nanos time_in_turn() const override { return timebase_ == nullptr ? 0 : timebase_->now() + offset_ - now_; }
+  Nanos turn_time() const override { return turn_time_; }
   bool prefault() const override { return prefault_; }
   history::Recorder& history() override { return *setup_.history; }
   node::Counters& counters() override { return *setup_.counters; }
@@ -72,6 +74,7 @@ class HostedNode final : public node::Host {
   alignas(64) Outbox* outbox_;
   Nanos now_ = kLongAgo;  ///< on the node's clock
   Nanos offset_ = 0;
+  Nanos turn_time_ = 0;
   const Timebase* timebase_ = nullptr;
   Nanos owed_since_ = kNever;
   Lateness lateness_;

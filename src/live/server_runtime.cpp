@@ -184,7 +184,8 @@ void ServerRuntime::take_turn(Core& core, Nanos received) {
     if (!environment_->polls() && (!core.phy || sleepers_to_wake_ > 1)) bell_.ring(sleepers_to_wake_);
   };
   node_->send_to(core.outbox);
-  node_->advance(timebase_.now(), received + kFreshFor);
+  const Nanos start = timebase_.now();
+  node_->advance(start, received + kFreshFor);
   const bool emptied = hand_in_batches();
   post_jobs();
   board_->collect(done_);
@@ -201,6 +202,7 @@ void ServerRuntime::take_turn(Core& core, Nanos received) {
     node_->end_turn(timebase_);
   }
   post_jobs();
+  node_->add_turn_time(timebase_.now() - start);
   if (now >= next_publication_) publish_busy_time(now);
 }
 

@@ -29,6 +29,8 @@ class Host {
   /// Core time spent so far on everything but jobs and idling: packets, checks and the node's own turns. In
   /// air time, summed over cores.
   virtual Nanos overhead_time() const = 0;
+  /// The part of that which was the node's own turns.
+  virtual Nanos turn_time() const { return 0; }
   /// How far the clock has moved past `now`. 0 in a runtime that dates recorded events itself.
   virtual Nanos time_in_turn() const { return 0; }
   /// Whether memory should be touched at start rather than on the slot path. The simulator says no.

@@ -44,7 +44,7 @@ Timing::Timing(const Settings& settings)
   last_downlink = gate - fibre;
   const Nanos to_encode = last_downlink - submitted - kSlotTime;
   downlink = round_in(submitted, last_downlink - submitted);
-  downlink_paced = submitted + percent(to_encode, 60);
+  downlink_paced = submitted + percent(to_encode, 42);
   cover_downlink = last_downlink - percent(to_encode, 22);
 
   open_slots = (deadline - std::min(plan_sent, submitted)) / kSlotTime + 8;

@@ -9,6 +9,10 @@ constexpr double kRatioJobs = 256;
 constexpr double kStallRatio = 4;
 // A server that is swamped by packets must still admit something, or it would never measure again.
 constexpr double kLeastShare = 0.1;
+// A stalled core makes one slot late, which costs a tenth of the cores for ten slots.
+constexpr double kDistrust = 0.9;
+constexpr double kRegained = 0.01;
+constexpr double kLeastTrust = 0.3;
 
 }  // namespace
 
@@ -32,6 +36,11 @@ void CoreBudget::measured(Work work, Nanos by_table, Nanos spent) {
   if (work == Work::kEncode) encoding_ += static_cast<Nanos>(counted);
 }
 
+void CoreBudget::expect_encoding(Nanos cost) {
+  // One carrier's burst is ordinary, and the slack absorbs it.
+  encoding_cores_ = std::max(encoding_cores_, 0.8 * static_cast<double>(cost) / kSlotTime);
+}
+
 double CoreBudget::cores(int lane) const {
   const int all = context_.settings.job_cores();
   const int lanes = static_cast<int>(lanes_.size());
@@ -42,8 +51,8 @@ double CoreBudget::cores(int lane) const {
 
 Nanos CoreBudget::room(int lane, Slot slot, Nanos offset) const {
   const protocol::Timing& timing = context_.timing;
-  const double rate =
-      std::max(cores(lane) - encoding_cores_ / static_cast<double>(lanes_.size()), kLeastShare * cores(lane));
+  const double rate = trust_ * std::max(cores(lane) - encoding_cores_ / static_cast<double>(lanes_.size()),
+                                        kLeastShare * cores(lane));
   // Play the admitted slots forward. Each one's samples arrive, on average, half a slot before the last.
   Nanos time = context_.now;
   double backlog = 0;
@@ -81,6 +90,8 @@ void CoreBudget::tick() {
   };
   overhead_cores_ += (cores_of(overhead - last_overhead_) - overhead_cores_) / kRateSlots;
   encoding_cores_ += (cores_of(encoding_) - encoding_cores_) / kRateSlots;
+  trust_ =
+      std::clamp(std::exchange(late_, false) ? trust_ * kDistrust : trust_ + kRegained, kLeastTrust, 1.0);
   last_tick_ = context_.now;
   last_overhead_ = overhead;
   encoding_ = 0;

@@ -22,6 +22,12 @@ class CoreBudget {
   Nanos cost(Work work, Nanos by_table) const;
   void measured(Work work, Nanos by_table, Nanos spent);
 
+  /// A slot's downlink work so far. A rise counts at once, since more like it will come before the uplink is
+  /// done.
+  void expect_encoding(Nanos cost);
+  /// Admitted work ended after the partner's hedge time, so the estimates are missing something.
+  void on_late() { late_ = true; }
+
   /// How much more decoding for `slot` could be finished by `offset` from its start.
   Nanos room(int lane, Slot slot, Nanos offset) const;
   bool is_idle(int lane) const;
@@ -51,6 +57,8 @@ class CoreBudget {
   Nanos encoding_ = 0;  ///< since the last tick
   double overhead_cores_ = 0;
   double encoding_cores_ = 0;
+  bool late_ = false;
+  double trust_ = 1;  ///< the share of the free cores that admission counts on
 };
 
 }  // namespace ranpool::server

@@ -130,6 +130,8 @@ void Decoder::on_job_done(Arena::Ptr<DecodeJob> job) {
   Attempt& attempt = slot->attempts[job->attempt.index];
   if (attempt.job != job.get()) return;
   attempt.job = nullptr;
+  if (attempt.mine && parts_.context.now > slot_start(slot->slot) + parts_.context.timing.hedge)
+    parts_.cores.on_late();
   if (!job->completed || attempt.passed) return;
   if (job->passed) {
     pass(*slot, attempt, job->block(), job->digest);

@@ -129,6 +129,7 @@ void Downlink::decide(Slot number, std::span<const Request> requests) {
       parts_.context.count(Counter::downlink_shed);
     }
   }
+  parts_.cores.expect_encoding(encoding.cost);
   for (OpenSlot* slot : decided_) encode(*slot);
   decided_.clear();
 }

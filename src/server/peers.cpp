@@ -123,13 +123,18 @@ Nanos Peers::watch() {
 
 Nanos Peers::flush() {
   const Nanos now = context_.now;
-  if (now < flush_due_) return flush_due_;
+  // A batch that would fall due during the next turn goes now: under load a turn is much of a heartbeat.
+  const Nanos spent = context_.host.turn_time();
+  turn_length_ +=
+      (std::min(spent - std::exchange(turn_time_, spent), context_.timing.heartbeat) - turn_length_) / 4;
+  const Nanos soon = now + context_.timing.heartbeat / 8 + turn_length_;
+  if (soon < flush_due_) return flush_due_;
   flush_due_ = kNever;
   const protocol::Timing& timing = context_.timing;
   for (std::size_t index = 0; index < peers_.size(); ++index) {
     Peer& other = peers_[index];
-    // One that is nearly due goes too, so that the peers share a turn.
-    if (now >= other.flush_due - timing.heartbeat / 8) {
+
+    if (soon >= other.flush_due) {
       outboxes_[index].add(protocol::Hello{!other.down});
       outboxes_[index].flush();
       other.flushed = now;

@@ -22,6 +22,7 @@ UplinkAdmission::UplinkAdmission(const Parts& parts, UplinkSlots& slots, Store& 
       store_(store),
       link_(parts.context, parts.peers, parts.sites, parts.governor, fronthaul::Direction::kUplink,
             [this](Slot slot, std::span<const Request> requests) { decide(slot, requests); }),
+      turn_(parts.context, parts.cores),
       cover_(parts.context.timing.cover_admission, 2) {
   requests_.reserve(protocol::Settings::kMaxBlocksPerPlan);
   offers_.reserve(kMaxOffers);
@@ -93,10 +94,15 @@ void UplinkAdmission::decide(Slot number, std::span<const Request> requests) {
     if (attempt.decided) continue;
     if (!request.funded) {
       refuse(*slot, attempt, Counter::refused_link);
-    } else if (try_grant(*slot, attempt, request.level)) {
       continue;
+    }
+    if (!turn_.has_room(number, request.bytes) && !parts_.admits_everything()) {
+      refuse(*slot, attempt, Counter::refused_cores);
+    } else if (try_grant(*slot, attempt, request.level)) {
+      turn_.take(number, request.bytes);
     } else if (may_share && slot->is_owner && parts_.peers.is_reachable(slot->partner)) {
       attempt.offered = true;
+      turn_.take(number, request.bytes);
       parts_.peers.to(slot->partner, parts_.context.now)
           .add(protocol::Offer{slot->id_of(attempt), request.level});
     } else {
@@ -116,7 +122,11 @@ bool UplinkAdmission::try_grant(UplinkSlot& slot, Attempt& attempt, int level) {
   if (level >= kSurgeLevel) finish_by -= (timing.finish_target - timing.samples_due) / 3;
   // A block too large ever to fit may use the slack when nothing else does, rather than starve.
   if (entry.waited >= kWaitsBeforeSlack && parts_.cores.is_idle(lane)) finish_by = timing.last_result;
-  if (cost > parts_.cores.room(lane, slot.slot, finish_by) && !parts_.admits_everything()) return false;
+  // However many cores are free, one code block runs on one.
+  const Nanos longest_task = cost / (context.settings.task_per_code_block ? attempt.shape().code_blocks : 1);
+  const bool fits =
+      cost <= parts_.cores.room(lane, slot.slot, finish_by) && longest_task <= finish_by - timing.samples_due;
+  if (!fits && !parts_.admits_everything()) return false;
 
   attempt.decided = true;
   attempt.reserved = cost;
@@ -166,6 +176,7 @@ void UplinkAdmission::cover(UplinkSlot& slot) {
 Nanos UplinkAdmission::on_time() {
   const Nanos wake = cover_.advance(parts_.context.now, [&](Slot number) {
     core_share_ = core_share();
+    turn_.tick();
     slots_.for_each_in(number, [&](UplinkSlot& slot) { cover(slot); });
   });
   const Nanos link_wake = link_.on_time();

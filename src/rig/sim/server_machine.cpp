@@ -38,7 +38,7 @@ void ServerMachine::start() {
   in_turn_ = polling_ = false;
   round_alarm_ = kNever;
   last_round_ = now();
-  overhead_ = 0;
+  overhead_ = turn_time_ = 0;
   Machine::start();
   lanes_ = lanes();
   queue_.emplace(lanes_, kMaxJobs);
@@ -187,6 +187,7 @@ void ServerMachine::occupy(Core& core, Activity activity, Nanos cost) {
   core.activity = activity;
   core.ends = core.stalls.end_of(core.stalls.next_running(now()), cost);
   if (activity != Activity::kStep) overhead_ += cost;
+  if (activity == Activity::kTurn) turn_time_ += cost;
   counters().add(node::Counter::busy_ns, cost);
   expect(core.ends, index_of(core));
 }

@@ -40,6 +40,7 @@ class ServerMachine final : public Machine {
   void send(Bytes datagram) override;
   void submit(node::Job& job) override;
   Nanos overhead_time() const override { return overhead_; }
+  Nanos turn_time() const override { return turn_time_; }
 
   bool find_work(Core& core);
   /// kNever if a round would find nothing to do.
@@ -70,6 +71,7 @@ class ServerMachine final : public Machine {
   Nanos round_alarm_ = kNever;
   Nanos turn_cost_ = 0;
   Nanos overhead_ = 0;
+  Nanos turn_time_ = 0;
   Nanos paused_at_ = 0;
 };
 
