@@ -1,5 +1,7 @@
 #include "server/core_budget.h"
 
+#include <algorithm>
+
 namespace ranpool::server {
 namespace {
 
