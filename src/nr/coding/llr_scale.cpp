@@ -24,7 +24,7 @@ double useful_llr_scale(const TransportFormat& format, std::span<const std::int8
   const double informative = static_cast<double>(soft_bits.size()) - counts[0];
   const double rate = format.code_blocks * format.code.message_bits / std::max(1.0, informative);
   // These codes need a little more than their rate. The floor keeps weak soft bits clear of rounding.
-  const double wanted = std::clamp(rate + 0.1, 0.2, 0.975) * informative;
+  const double wanted = std::clamp(rate + std::min(0.09, 0.4 * (1 - rate)), 0.2, 0.975) * informative;
 
   double low = 0.01;
   double high = 1000;
