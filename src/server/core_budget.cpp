@@ -38,6 +38,21 @@ void CoreBudget::measured(Work work, Nanos by_table, Nanos spent) {
   if (work == Work::kEncode) encoding_ += static_cast<Nanos>(counted);
 }
 
+// As measured on the test machine, and scaled as decoding is for this one.
+Nanos CoreBudget::turn_cost(std::int64_t link_bytes) const {
+  constexpr Nanos kPerBlock = 500;
+  constexpr Nanos kPerDatagram = 1500;
+  constexpr std::int64_t kBytesPerNano = 4;
+  const protocol::Settings& settings = context_.settings;
+  const Nanos turns = kPerBlock + link_bytes / kBytesPerNano + link_bytes * kPerDatagram / settings.mtu;
+  // A network core receives and sends one at a time too.
+  return cost(Work::kFirstTry, settings.network_core ? 2 * turns : turns);
+}
+
+Nanos CoreBudget::packet_cost(std::int64_t link_bytes) const {
+  return context_.settings.network_core ? 0 : turn_cost(link_bytes) * 3 / 2;
+}
+
 void CoreBudget::expect_encoding(Nanos cost) {
   // One carrier's burst is ordinary, and the slack absorbs it.
   encoding_cores_ = std::max(encoding_cores_, 0.8 * static_cast<double>(cost) / kSlotTime);
@@ -53,8 +68,10 @@ double CoreBudget::cores(int lane) const {
 
 Nanos CoreBudget::room(int lane, Slot slot, Nanos offset) const {
   const protocol::Timing& timing = context_.timing;
-  const double rate = trust_ * std::max(cores(lane) - encoding_cores_ / static_cast<double>(lanes_.size()),
-                                        kLeastShare * cores(lane));
+  const double counted = std::min(packet_cores_, overhead_cores_);
+  const double rate =
+      trust_ * std::max(cores(lane) + (counted - encoding_cores_) / static_cast<double>(lanes_.size()),
+                        kLeastShare * cores(lane));
   // Play the admitted slots forward. Each one's samples arrive, on average, half a slot before the last.
   Nanos time = context_.now;
   double backlog = 0;
@@ -91,6 +108,7 @@ void CoreBudget::tick() {
     return std::min<double>(static_cast<double>(spent) / elapsed, context_.settings.cores_per_server);
   };
   overhead_cores_ += (cores_of(overhead - last_overhead_) - overhead_cores_) / kRateSlots;
+  packet_cores_ += (cores_of(std::exchange(packets_, 0)) - packet_cores_) / kRateSlots;
   encoding_cores_ += (cores_of(encoding_) - encoding_cores_) / kRateSlots;
   trust_ =
       std::clamp(std::exchange(late_, false) ? trust_ * kDistrust : trust_ + kRegained, kLeastTrust, 1.0);

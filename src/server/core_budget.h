@@ -22,6 +22,12 @@ class CoreBudget {
   Nanos cost(Work work, Nanos by_table) const;
   void measured(Work work, Nanos by_table, Nanos spent);
 
+  /// What a block's packets take of turns: twice what the owner pays, since it stands by for as much again.
+  Nanos turn_cost(std::int64_t link_bytes) const;
+  /// What they take of the cores, in turns and outside them.
+  Nanos packet_cost(std::int64_t link_bytes) const;
+  /// This much of the measured overhead was counted with its blocks, and is not to be counted again.
+  void packets_done(Nanos cost) { packets_ += cost; }
   /// A slot's downlink work so far. A rise counts at once, since more like it will come before the uplink is
   /// done.
   void expect_encoding(Nanos cost);
@@ -55,7 +61,9 @@ class CoreBudget {
   Nanos last_tick_ = kLongAgo;
   Nanos last_overhead_ = 0;
   Nanos encoding_ = 0;  ///< since the last tick
+  Nanos packets_ = 0;   ///< the same
   double overhead_cores_ = 0;
+  double packet_cores_ = 0;
   double encoding_cores_ = 0;
   bool late_ = false;
   double trust_ = 1;  ///< the share of the free cores that admission counts on

@@ -107,6 +107,8 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
     parts_.cores.reserve(slot.site->lane, slot.slot, attempt.reserved);
   }
   job->reserved = std::exchange(attempt.reserved, 0);
+  parts_.cores.packets_done(attempt.packets);
+  unreserve(slot, attempt);
   if (attempt.mine) {
     attempt.in_flight = true;
     context.count(Counter::code_blocks_in_flight, job->shape->code_blocks);
@@ -167,8 +169,8 @@ void Decoder::fail(UplinkSlot& slot, Attempt& attempt, DecodeJob& job) {
 }
 
 void Decoder::unreserve(const UplinkSlot& slot, Attempt& attempt) const {
-  if (attempt.reserved != 0)
-    parts_.cores.reserve(slot.site->lane, slot.slot, -std::exchange(attempt.reserved, 0));
+  const Nanos cost = std::exchange(attempt.reserved, 0) + std::exchange(attempt.packets, 0);
+  if (cost != 0) parts_.cores.reserve(slot.site->lane, slot.slot, -cost);
 }
 
 void Decoder::drop_work(const UplinkSlot& slot, Attempt& attempt) {

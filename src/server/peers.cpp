@@ -3,6 +3,11 @@
 #include "server/dealing_tree.h"
 
 namespace ranpool::server {
+namespace {
+// Patience fades by 1 us in this many.
+constexpr Nanos kPatienceFade = 32;
+constexpr int kMostPatientHeartbeats = 4;
+}  // namespace
 
 Peers::Peers(protocol::Context& context, Listener listener)
     : context_(context), listener_(std::move(listener)), places_(context.settings.servers, -1) {
@@ -37,7 +42,12 @@ bool Peers::on_datagram(const node::Datagram& datagram) {
   const bool cleared = sender.suspect && !sender.down && !restarted;
   sender.down = false;
   sender.suspect = false;
-  if (cleared) listener_(envelope.from, Change::kCleared);
+  if (cleared) {
+    const Nanos step = context_.timing.heartbeat * kPatienceFade;
+    sender.wary_until = std::min(std::max(sender.wary_until, context_.now) + step,
+                                 context_.now + kMostPatientHeartbeats * step);
+    listener_(envelope.from, Change::kCleared);
+  }
   if (std::exchange(sender.life, envelope.life) != 0 && restarted) {
     ++sender.epoch;
     sender.hears_me = false;
@@ -69,14 +79,18 @@ Peers::Tie Peers::rely_on(NodeId server) {
   return Tie(&partner.relied);
 }
 
+Nanos Peers::patience(const Peer& other) const {
+  return std::max<Nanos>(other.wary_until - context_.now, 0) / kPatienceFade;
+}
+
 Nanos Peers::suspect_time(const Peer& other) const {
   if (other.suspect || other.down || other.relied == 0) return kNever;
   return std::max(other.heard, other.relied_since - context_.timing.heartbeat / 2) +
-         context_.settings.silence;
+         context_.settings.silence + patience(other);
 }
 
 void Peers::doubt(NodeId server, Nanos since) {
-  if (!is_absent(server) && peer(server).heard < since) suspect(server);
+  if (!is_absent(server) && peer(server).heard < since - patience(server)) suspect(server);
 }
 
 void Peers::suspect(NodeId server) {

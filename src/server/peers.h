@@ -50,6 +50,9 @@ class Peers {
     return knows(server) && !is_absent(server) && peer(server).hears_me;
   }
   bool any_up() const;
+  /// How much longer than usual to wait for it. Wrong suspicions raise this for a few milliseconds, since
+  /// covering for a busy partner makes both busier.
+  Nanos patience(NodeId server) const { return patience(peer(server)); }
   Nanos heard(NodeId server) const { return peer(server).heard; }
   /// Changes whenever the peer is lost.
   std::uint32_t epoch(NodeId server) const { return peer(server).epoch; }
@@ -65,6 +68,7 @@ class Peers {
     Nanos newest_sent = kLongAgo;  ///< by its clock, so that a replay does not pass for a sign of life
     Nanos heard = kLongAgo;
     Nanos relied_since = kLongAgo;
+    Nanos wary_until = kLongAgo;  ///< of suspecting it wrongly again
     Nanos flushed = kLongAgo;
     Nanos flush_due = kLongAgo;
     int assured = 0;
@@ -74,6 +78,7 @@ class Peers {
     bool down = true;
   };
 
+  Nanos patience(const Peer& other) const;
   Nanos suspect_time(const Peer& other) const;
   void suspect(NodeId server);
   Peer& peer(NodeId server) { return peers_[place(server)]; }

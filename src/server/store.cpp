@@ -112,7 +112,7 @@ void Store::send_copy(HeldBlock& block, NodeId preferred, NodeId avoided) {
   block.copy = HeldBlock::Copy::kSent;
   block.partner = target;
 
-  block.copy_due = context_.now + kReceiptHeartbeats * context_.timing.heartbeat;
+  block.copy_due = context_.now + kReceiptHeartbeats * context_.timing.heartbeat + peers_.patience(target);
   sent_.push_back(block);
   sent_bytes_ += footprint(block.bytes.size());
 }

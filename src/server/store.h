@@ -57,7 +57,7 @@ class Store {
   /// Apart from the node's own, so that a long outage of the upper layers cannot starve the slot path.
   Arena arena_;
   Queue wanted_;
-  Queue sent_;  ///< in order of `copy_due`
+  Queue sent_;  ///< in the order sent
   std::vector<Partner> partners_;
   protocol::BlockTable<HeldBlock> blocks_;
   std::size_t bytes_ = 0;

@@ -14,16 +14,17 @@ class TurnBudget {
 
   bool has_room(Slot slot, std::int64_t bytes) const {
     const Nanos used = slots_[slot].slot == slot ? slots_[slot].used : 0;
-    return used == 0 || static_cast<double>(used + cost_of(bytes)) <= share_ * kSlotTime;
+    return used == 0 || static_cast<double>(used + cores_.turn_cost(bytes)) <= share_ * kSlotTime;
   }
   void take(Slot slot, std::int64_t bytes) {
     if (slots_[slot].slot != slot) slots_[slot] = {slot, 0};
-    slots_[slot].used += cost_of(bytes);
+    slots_[slot].used += cores_.turn_cost(bytes);
   }
 
   /// Once a slot. The estimate protects the first slots of a surge, and the measured time corrects it.
   void tick() {
-    const Nanos spent = context_.host.turn_time();
+    const node::Host& host = context_.host;
+    const Nanos spent = context_.settings.network_core ? host.overhead_time() : host.turn_time();
     const Nanos elapsed = context_.now - std::exchange(last_tick_, context_.now);
     const bool full = spent - std::exchange(last_spent_, spent) > elapsed / 10 * 8;
     full_slots_ = full ? full_slots_ + 1 : 0;
@@ -42,15 +43,8 @@ class TurnBudget {
     Nanos used = 0;
   };
 
-  // Twice what the owner pays, since it stands by for as much again. Scaled as decoding is, for this machine.
-  Nanos cost_of(std::int64_t bytes) const {
-    return cores_.cost(CoreBudget::Work::kFirstTry, kPerBlock + bytes / kBytesPerNano);
-  }
-
-  static constexpr Nanos kPerBlock = 500;
-  static constexpr std::int64_t kBytesPerNano = 4;
   static constexpr int kSlotsToCut = 4;
-  static constexpr double kMost = 0.8;
+  static constexpr double kMost = 1;
   static constexpr double kLeast = 0.05;
   static constexpr double kCut = 0.85;
   static constexpr double kRecovery = 0.01;

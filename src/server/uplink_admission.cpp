@@ -124,13 +124,16 @@ bool UplinkAdmission::try_grant(UplinkSlot& slot, Attempt& attempt, int level) {
   if (entry.waited >= kWaitsBeforeSlack && parts_.cores.is_idle(lane)) finish_by = timing.last_result;
   // However many cores are free, one code block runs on one.
   const Nanos longest_task = cost / (context.settings.task_per_code_block ? attempt.shape().code_blocks : 1);
-  const bool fits =
-      cost <= parts_.cores.room(lane, slot.slot, finish_by) && longest_task <= finish_by - timing.samples_due;
+  const Nanos packets =
+      parts_.cores.packet_cost(protocol::link_bytes(context.settings, section_of(slot, attempt)));
+  const bool fits = cost + packets <= parts_.cores.room(lane, slot.slot, finish_by) &&
+                    longest_task <= finish_by - timing.samples_due;
   if (!fits && !parts_.admits_everything()) return false;
 
   attempt.decided = true;
   attempt.reserved = cost;
-  parts_.cores.reserve(lane, slot.slot, cost);
+  attempt.packets = packets;
+  parts_.cores.reserve(lane, slot.slot, cost + packets);
   parts_.sites.to(*slot.site).add_control({slot.slot}, section_of(slot, attempt));
   return true;
 }

@@ -9,6 +9,7 @@ struct Attempt {
   protocol::PlanEntry entry;  ///< `prbs` is 0 until it arrives
   fronthaul::Assembly samples;
   Nanos reserved = 0;  ///< core time set aside here, until a job takes it over
+  Nanos packets = 0;   ///< and for its packets, until they have come
   DecodeJob* job = nullptr;
   Peers::Tie tie;        ///< from its whole samples to its result
   bool decided = false;  ///< this server has granted or refused it
