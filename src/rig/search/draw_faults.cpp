@@ -118,7 +118,7 @@ class FaultDraw {
       case Action::kClock:
       case Action::kDrain:
         fault.node = any_node();
-        fault.offset = dice_.span(micros(10), millis(10));
+        fault.offset = dice_.span(micros(10), std::max(millis(10), scenario_.duration / 8));
         if (dice_.chance(0.5)) fault.offset = -fault.offset;
         break;
     }

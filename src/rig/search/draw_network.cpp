@@ -72,6 +72,14 @@ Scenario draw_scenario(std::uint64_t seed) {
   draw_cluster(scenario, dice);
   draw_protocol(scenario, dice);
   draw_work(scenario, dice);
+  // These cost ten times as much, so they are rare. Long faults outlast the protocol's slowest timers, and a
+  // large pool has servers that do not know each other, and more tiers of dealing.
+  Dice rarely(mix(seed, 1));
+  if (rarely.chance(0.02)) scenario.duration = millis(400);
+  if (rarely.chance(0.02)) {
+    scenario.settings.servers = rarely.pick({13, 20});
+    scenario.settings.sites = 12;
+  }
   draw_faults(scenario, dice);
   return scenario;
 }
