@@ -42,10 +42,17 @@ bool Releaser::on_datagram(const node::Datagram& datagram) {
   return true;
 }
 
+bool Releaser::is_silent(const Upper& upper) const { return context_.now > upper.heard + kUpperSilence; }
+
+bool Releaser::hears_upper_of(UserId user) const {
+  const protocol::Settings& settings = context_.settings;
+  return !is_silent(uppers_[settings.upper_of_site(settings.site_of_user(user))]);
+}
+
 void Releaser::repeat(Upper& upper) {
   const Nanos now = context_.now;
   // A silent upper node gets one block now and then, which it answers when it is back.
-  const bool silent = now > upper.heard + kUpperSilence;
+  const bool silent = is_silent(upper);
   if (silent && now < upper.repeated + kUpperSilence) return;
   std::int64_t bytes = silent ? 1 : kRepeatBytesPerBatch;
   for (Queue* queue : {&upper.forgotten, &upper.recent, &upper.old}) {

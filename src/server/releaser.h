@@ -18,6 +18,7 @@ class Releaser {
   void release(const HeldBlock& block);
   /// Whether to read the datagram: not if it is from an earlier life.
   bool on_datagram(const node::Datagram& datagram);
+  bool hears_upper_of(UserId user) const;
   Nanos on_time();
 
  private:
@@ -35,6 +36,7 @@ class Releaser {
   };
 
   Upper& upper_of(const HeldBlock& block);
+  bool is_silent(const Upper& upper) const;
   void repeat(Upper& upper);
 
   protocol::Context& context_;

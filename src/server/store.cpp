@@ -39,7 +39,12 @@ bool Store::has_room(const protocol::PlanEntry& entry) {
   if (bytes_ < limit / 4 * 3) return true;
   if (context_.planted(PlantedBug::kNoRoomAtTheMark)) return false;
   // Later blocks wait for the one at the mark, so it has a quarter that they cannot take.
-  return (entry.above_mark == 0 && at_mark_bytes_ < limit / 4) || holds(entry.block);
+  if (holds(entry.block)) return true;
+  if (entry.above_mark != 0) return false;
+  if (at_mark_bytes_ < limit / 4) return true;
+  // That quarter can fill with blocks whose ACKs were lost, while refused ones keep their retries out of the
+  // plans. So a block that the upper layers would take at once always gets in: at most one for each user.
+  return releaser_.hears_upper_of(entry.block.user) && !holds({entry.block.user, entry.block.seq - 1});
 }
 
 HeldBlock* Store::hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t digest) {
