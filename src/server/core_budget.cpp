@@ -107,7 +107,9 @@ void CoreBudget::tick() {
   const auto cores_of = [&](Nanos spent) {
     return std::min<double>(static_cast<double>(spent) / elapsed, context_.settings.cores_per_server);
   };
-  overhead_cores_ += (cores_of(overhead - last_overhead_) - overhead_cores_) / kRateSlots;
+  // A partner's surge shows here first, as mirrored samples, so a rise is followed faster than a fall.
+  const double change = cores_of(overhead - last_overhead_) - overhead_cores_;
+  overhead_cores_ += change / (change > 0 ? kRateSlots / 2 : kRateSlots);
   packet_cores_ += (cores_of(std::exchange(packets_, 0)) - packet_cores_) / kRateSlots;
   encoding_cores_ += (cores_of(encoding_) - encoding_cores_) / kRateSlots;
   trust_ =

@@ -69,6 +69,16 @@ bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& atte
   return true;
 }
 
+// Admission never counted hedges. One that is a mere duplicate, or that would make the next slot's admitted
+// blocks late, waits for all that admission did count.
+bool Decoder::is_urgent_hedge(const UplinkSlot& slot) const {
+  const protocol::Context& context = parts_.context;
+  if (context.settings.hedge == protocol::Hedge::kAlways && !slot.partner_restarted &&
+      !parts_.peers.is_absent(slot.partner))
+    return false;
+  return parts_.cores.room(slot.site->lane, slot.slot + 1, context.timing.hedge) > 0;
+}
+
 void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
   protocol::Context& context = parts_.context;
   const protocol::PlanEntry& entry = attempt.entry;
@@ -114,10 +124,8 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
     context.count(Counter::code_blocks_in_flight, job->shape->code_blocks);
   }
   const Nanos start = slot_start(slot.slot);
-  // Admission never counted the duplicates of a partner that is well, so they wait for all that it did count.
-  const bool spare = !attempt.mine && context.settings.hedge == protocol::Hedge::kAlways &&
-                     !slot.partner_restarted && !parts_.peers.is_absent(slot.partner);
-  const Nanos due = start + context.timing.finish_target + (spare ? context.timing.deadline : 0);
+  const Nanos due = start + context.timing.finish_target +
+                    (attempt.mine || is_urgent_hedge(slot) ? 0 : context.timing.deadline);
   attempt.job = parts_.jobs.submit(std::move(job), slot.site->lane, due, start + context.timing.last_result);
 }
 

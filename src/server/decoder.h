@@ -26,6 +26,7 @@ class Decoder {
 
  private:
   Kept samples_of(const UplinkSlot& slot, const Attempt& attempt) const;
+  bool is_urgent_hedge(const UplinkSlot& slot) const;
   bool gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& attempt);
   void pass(UplinkSlot& slot, Attempt& attempt, Bytes block, std::uint64_t digest);
   void fail(UplinkSlot& slot, Attempt& attempt, DecodeJob& job);

@@ -152,7 +152,7 @@ bool Uplink::on_piece(UplinkSlot& slot, const fronthaul::Piece& piece) {
 }
 
 bool Uplink::is_covering(const UplinkSlot& slot) const {
-  return slot.partner_restarted || slot.resend_asked || parts_.peers.is_absent(slot.partner) ||
+  return slot.partner_restarted || parts_.peers.is_absent(slot.partner) ||
          parts_.context.settings.hedge == protocol::Hedge::kAlways;
 }
 
