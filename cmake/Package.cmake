@@ -3,6 +3,9 @@
 include(GNUInstallDirs)
 install(TARGETS ranpool)
 install(DIRECTORY scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/ranpool)
+install(FILES deploy/alerts.yml deploy/dashboard.json DESTINATION ${CMAKE_INSTALL_DATADIR}/ranpool)
+install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system)
+install(FILES deploy/sysusers.conf DESTINATION lib/sysusers.d RENAME ranpool.conf)
 install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})
 
 set(CPACK_GENERATOR DEB)

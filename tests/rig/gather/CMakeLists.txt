@@ -1,0 +1,1 @@
+ranpool_test(gather ranpool::gather ranpool::report)

@@ -1,0 +1,132 @@
+#include "rig/gather/gather.h"
+
+#include "base/error.h"
+#include "rig/check/story.h"
+#include "rig/gather/clock_offsets.h"
+#include "rig/gather/history_pieces.h"
+#include "support/temp_dir.h"
+
+namespace ranpool::rig {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+
+/// Machines whose clocks differ, with a trip of 20 us between any two.
+class GatherTest : public testing::Test {
+ protected:
+  static constexpr Nanos kEnd = millis(1100);
+
+  void write_facts() {
+    story.finish_files();
+    for (const auto& [node, offset] : ahead) {
+      ProcessFacts facts;
+      facts.nodes = {node};
+      facts.life = 1;
+      for (const auto& [sender, its_offset] : ahead) {
+        const Nanos last = last_heard.contains(sender) ? last_heard[sender] : kEnd;
+        if (sender != node)
+          facts.heard.push_back({sender, 1, last + its_offset, micros(20) + offset - its_offset});
+      }
+      write_process_facts(machines.path(), facts);
+    }
+  }
+
+  void SetUp() override {
+    for (const auto& [node, offset] : ahead) story.node(node).set_last_act(kEnd + offset);
+  }
+
+  Report gather_and_check() {
+    write_facts();
+    facts = gather(std::array{machines.path()}, {}, out.path());
+    facts.phy_modelled = true;
+    return check_run(story.scenario, facts, history::open_streams(out.path()), 1);
+  }
+
+  /// Held by servers 0 and 1, the second at `copied_us` on the true clock, or never. The ACK is at 900.
+  void block(Slot slot, Seq seq, std::optional<int> copied_us) {
+    story.hold(0, 0, seq, Story::at(slot, 600));
+    if (copied_us) story.hold(1, 0, seq, Story::at(slot, *copied_us) + ahead[NodeId::server(1)]);
+    story.ack(slot, 0, seq);
+    story.deliver(0, seq, Story::at(slot, 1300) + ahead[NodeId::upper(0)]);
+  }
+
+  TempDir machines;
+  TempDir out;
+  Story story{"[]", machines.path()};
+  std::map<NodeId, Nanos> ahead = {{NodeId::server(0), 0},       {NodeId::server(1), millis(3)},
+                                   {NodeId::server(2), 0},       {NodeId::site(0), 0},
+                                   {NodeId::site(1), micros(7)}, {NodeId::upper(0), millis(-2)}};
+  std::map<NodeId, Nanos> last_heard;
+  RunFacts facts;
+};
+
+TEST_F(GatherTest, ARightRunOnWrongClocksPassesOnceTheyAreCorrected) {
+  block(10, 0, 700);
+  EXPECT_THAT(violations(gather_and_check()), testing::IsEmpty());
+  EXPECT_THAT(facts.faults, testing::IsEmpty());
+  EXPECT_THAT(facts.history_gaps, testing::IsEmpty());
+  ASSERT_EQ(facts.clocks.size(), ahead.size());
+  for (const ClockOffset& clock : facts.clocks) EXPECT_EQ(clock.offset, ahead[clock.node]);
+  EXPECT_EQ(violations(story.check()).size(), 2) << "uncorrected";
+}
+
+TEST_F(GatherTest, CorrectingClocksDoesNotHideAnEarlyAck) {
+  block(10, 0, 901);
+  EXPECT_THAT(violations(gather_and_check()),
+              ElementsAre("two_copies: acknowledged before two servers held it"));
+}
+
+TEST_F(GatherTest, OnlyTheMomentsThatALostMachineTookAreExcusedAndTheyAreCounted) {
+  story.server(1).set_last_act(slot_start(100) + ahead[NodeId::server(1)]);
+  last_heard[NodeId::server(1)] = slot_start(110);
+  block(90, 0, std::nullopt);
+  block(105, 1, std::nullopt);
+  block(120, 2, std::nullopt);
+  const Report report = gather_and_check();
+  EXPECT_EQ(report.json["violations"]["two_copies"]["count"], 2);
+  EXPECT_EQ(report.json["history"]["copies_unverified"], 1);
+  EXPECT_THAT(facts.faults, ElementsAre(testing::FieldsAre(Event::Action::kKill, NodeId::server(1), 1,
+                                                           slot_start(110), kNever)));
+}
+
+TEST_F(GatherTest, RefusesFoldersOfDifferentRuns) {
+  write_facts();
+  const TempDir other;
+  ProcessFacts stranger;
+  stranger.epoch = 5;
+  stranger.nodes = {NodeId::server(2)};
+  write_process_facts(other.path(), stranger);
+  EXPECT_THROW(gather(std::array{machines.path(), other.path()}, {}, out.path()), InputError);
+}
+
+TEST(HistoryPieces, TakesTheLongestCopyOfEachPieceAndJoinsThemInOrder) {
+  const TempDir early;
+  const TempDir late;
+  const TempDir out;
+  const NodeId node = NodeId::server(0);
+  const auto live = [&](const TempDir& folder, Life life, Seq holds) {
+    history::BufferRecorder recorder(node, folder.path());
+    recorder.begin_life(life);
+    for (Seq seq = 0; seq < holds; ++seq) recorder.record(history::Hold{life, seq, 0, 0});
+    recorder.set_last_act(millis(life));
+    recorder.finish();
+  };
+  live(early, 1, 2);
+  live(late, 1, 5);
+  EXPECT_EQ(set_history_aside(late.path(), node), 1);
+  live(late, 40, 1);
+
+  const auto pieces = find_pieces(std::array{early.path(), late.path()});
+  EXPECT_THAT(join_pieces(
+                  pieces.at(node), [](Life life) { return Nanos{life}; }, out.path()),
+              ElementsAre(testing::FieldsAre(1, millis(1) - 1), testing::FieldsAre(40, millis(40) - 40)));
+  std::vector<Nanos> times;
+  history::open_streams(out.path()).front().for_each([&]<typename Kind>(const Kind& event, Bytes) {
+    if constexpr (std::is_same_v<Kind, history::Hold>) times.push_back(event.t);
+  });
+  EXPECT_THAT(times, ElementsAre(-1, -1, -1, -1, -1, -40));
+}
+
+}  // namespace
+}  // namespace ranpool::rig

@@ -1,0 +1,29 @@
+rule_files: [../../../deploy/alerts.yml]
+evaluation_interval: 5s
+tests:
+  - name: a busy, healthy pool raises nothing
+    interval: 5s
+    input_series:
+      - {series: 'ranpool_acked_total{node="site-0"}', values: 0+100000x200}
+      - {series: 'ranpool_failed_total{node="site-0"}', values: 0+10000x200}
+      - {series: 'ranpool_missed_total{node="site-0"}', values: 0+10x200}
+      - {series: 'ranpool_refused_total{node="site-0"}', values: 0+100x200}
+      - {series: 'ranpool_single_copy_blocks{node="server-0"}', values: 3+0x200}
+      - {series: 'ranpool_code_blocks_decoded_total{node="server-0"}', values: 0+100000x200}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 15m, exp_samples: []}
+  - name: a last server, and a site that nobody answers
+    interval: 5s
+    input_series:
+      - {series: 'ranpool_acked_total{node="site-0"}', values: 500+0x50}
+      - {series: 'ranpool_failed_total{node="site-0"}', values: 50+0x50}
+      - {series: 'ranpool_missed_total{node="site-0"}', values: 0+1000x50}
+      - {series: 'ranpool_single_copy_blocks{node="server-0"}', values: 3+0x50}
+      - {series: 'ranpool_code_blocks_decoded_total{node="server-0"}', values: 900+0x50}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="RanpoolMissingDeadlines"}', value: 1}
+          - {labels: '{alertname="RanpoolSingleCopy"}', value: 1}
+          - {labels: '{alertname="RanpoolSiteUnserved"}', value: 1}

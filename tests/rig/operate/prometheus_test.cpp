@@ -1,0 +1,85 @@
+// Needs Prometheus and its promtool.
+#include <regex>
+
+#include "rig/operate/operator.h"
+
+namespace ranpool::rig {
+namespace {
+
+using test::eventually;
+
+class PrometheusTest : public OperatorTest {
+ protected:
+  /// The sum of what an expression gives; nothing if it fails or gives none.
+  std::optional<double> query(const std::string& expression) const {
+    if (run({"promtool", "query", "instant", "-o", "json", url, expression}) != 0) return std::nullopt;
+    std::optional<double> sum;
+    for (const auto& sample : json("output")) {
+      sum = sum.value_or(0) + std::stod(sample["value"][1].get<std::string>());
+    }
+    return sum;
+  }
+
+  std::string url;
+};
+
+TEST_F(PrometheusTest, ScrapesARunAndAgreesWithItsReport) {
+  // Loss, so that no total that is compared is zero.
+  Child ranpool(command({"ranpool", "run", scenario, "--out", path("out"), "--set", kTimeScale, "--set",
+                         "events=[{at_s: 0.02, do: impair, loss: 0.05, corrupt: 0.01, for_s: 0.05}]",
+                         "--metrics", "0", "--metrics-wait", "60"},
+                        "run.log"));
+  ASSERT_TRUE(eventually([&] { return !text("out/prometheus.yml").empty(); })) << text("run.log");
+  Child prometheus(command({"prometheus", "--config.file", path("out/prometheus.yml"), "--storage.tsdb.path",
+                            path("data"), "--web.listen-address", "127.0.0.1:0"},
+                           "prometheus.log"));
+  ASSERT_EQ(status_of(ranpool), 0) << text("run.log");
+  const std::string log = text("prometheus.log");
+  std::smatch listening;
+  ASSERT_TRUE(std::regex_search(log, listening, std::regex(R"(Listening on" address=(127\.0\.0\.1:\d+))")))
+      << log;
+  url = "http://" + listening.str(1);
+
+  const nlohmann::json report = json("out/report.json");
+  const auto total = [&](const std::string& name) {
+    return query("last_over_time(ranpool_" + name + "[5m])");
+  };
+  EXPECT_GT(report["uplink"]["missed"], 0);
+  EXPECT_TRUE(eventually([&] { return total("acked_total") == report["uplink"]["acked"].get<double>(); }));
+  for (const std::string name : {"failed", "refused", "missed", "delivered"}) {
+    EXPECT_EQ(total(name + "_total"), report["uplink"][name].get<double>()) << name;
+  }
+  EXPECT_EQ(total("missed_by_cause_total"), report["uplink"]["missed"].get<double>());
+  for (const std::string name : {"rx_on_time", "rx_early", "rx_late", "rejected_datagrams"}) {
+    EXPECT_EQ(total(name + "_total"), report["counters"][name].get<double>()) << name;
+  }
+  EXPECT_EQ(total("single_copy_blocks"), 0);
+  EXPECT_THAT(text("out/ranpool.log"), testing::HasSubstr("attempts missed"));
+
+  // The dashboard and the rules ask only for what exists, and in a way that Prometheus takes.
+  std::filesystem::copy_file(RANPOOL_SOURCE_DIR "/deploy/dashboard.json", path("dashboard.json"));
+  const std::string uses = text("dashboard.json") + text("out/alerts.yml");
+  const std::regex metric(R"(ranpool_(\w+))");
+  std::set<std::string> names;
+  for (auto use = std::sregex_iterator(uses.begin(), uses.end(), metric); use != std::sregex_iterator();
+       ++use) {
+    names.insert(use->str(1));
+  }
+  for (const std::string& name : names) EXPECT_TRUE(total(name)) << name;
+  const nlohmann::json dashboard = json("dashboard.json");
+  for (const auto& panel : dashboard["panels"]) {
+    for (const auto& target : panel["targets"]) {
+      EXPECT_EQ(run({"promtool", "query", "instant", url, target["expr"]}), 0) << text();
+    }
+  }
+  EXPECT_EQ(run({"promtool", "check", "config", path("out/prometheus.yml")}), 0) << text();
+}
+
+TEST_F(PrometheusTest, TheRulesFireWhenTheyShould) {
+  EXPECT_EQ(run({"promtool", "check", "rules", RANPOOL_SOURCE_DIR "/deploy/alerts.yml"}), 0) << text();
+  EXPECT_EQ(run({"promtool", "test", "rules", RANPOOL_SOURCE_DIR "/tests/rig/operate/alerts_test.yml"}), 0)
+      << text();
+}
+
+}  // namespace
+}  // namespace ranpool::rig
