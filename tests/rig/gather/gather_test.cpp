@@ -20,15 +20,15 @@ class GatherTest : public testing::Test {
   void write_facts() {
     story.finish_files();
     for (const auto& [node, offset] : ahead) {
-      ProcessFacts facts;
-      facts.nodes = {node};
-      facts.life = 1;
+      ProcessFacts own;
+      own.nodes = {node};
+      own.life = 1;
       for (const auto& [sender, its_offset] : ahead) {
         const Nanos last = last_heard.contains(sender) ? last_heard[sender] : kEnd;
         if (sender != node)
-          facts.heard.push_back({sender, 1, last + its_offset, micros(20) + offset - its_offset});
+          own.heard.push_back({sender, 1, last + its_offset, micros(20) + offset - its_offset});
       }
-      write_process_facts(machines.path(), facts);
+      write_process_facts(machines.path(), own);
     }
   }
 
