@@ -59,7 +59,7 @@ struct Script {
     protocol::Settings settings = fake::small_pool();
     settings.sites = 2;
     settings.prbs = 24;
-    settings.servers = is_set(0x0004) ? 10 : 3;
+    settings.servers = is_set(0x0004) ? 20 : 3;
     settings.mtu = is_set(0x0008) ? 1500 : 9000;
     settings.phy.modelled = !is_set(0x0030);
     if (is_set(0x00C0)) settings.sample_copy = protocol::SampleCopy::kResent;
@@ -67,11 +67,12 @@ struct Script {
     if (is_set(0x0500)) settings.hedge = protocol::Hedge::kAlways;
     if (is_set(0x0C40)) settings.policy = protocol::Policy::kFifo;
     if (is_set(0x0A80)) settings.policy = protocol::Policy::kDedicated;
-    if (is_set(0x3000)) settings.link_gbps = 0.08;
+    if (is_set(0x3000)) settings.link_gbps = is_set(0x0001) ? 0.01 : 0.08;
     if (is_set(0x5000)) settings.held_bytes = 2000;
     if (is_set(0x8000)) settings.cores_per_server = 1;
     if (is_set(0xC000))
       settings.phy = {.kind = phy::Config::Kind::kTunable, .us_per_block = 3000, .modelled = true};
+    settings.planted_bug = planted_bug;
     return settings;
   }
   NodeId node(NodeKind kind) const { return {kind, kind == NodeKind::kServer ? variant % 4 % 3 : 0}; }
@@ -109,6 +110,8 @@ struct Script {
 
   std::uint16_t variant = 0;
   std::vector<Step> steps;
+  /// No part of the bytes.
+  protocol::PlantedBug planted_bug = protocol::PlantedBug::kNone;
 };
 
 }  // namespace ranpool::fuzz

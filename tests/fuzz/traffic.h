@@ -41,7 +41,8 @@ inline void keep_busy(fake::Stage& stage, Slot slots) {
 
 inline constexpr Slot kRecordedSlots = 22;
 
-/// What one node of a busy pool receives, with settings, losses and a crash that follow from the seed.
+/// What one node of a busy pool receives, with settings, losses, and stalls or a crash that follow from the
+/// seed.
 inline Script record(NodeKind kind, std::uint64_t seed) {
   Random random(seed);
   Script script{.variant = static_cast<std::uint16_t>(random())};
@@ -61,7 +62,12 @@ inline Script record(NodeKind kind, std::uint64_t seed) {
 
   const NodeId victim = random() % 4 == 0 ? NodeId::upper(0) : NodeId::server(static_cast<int>(random() % 3));
   stage.run_until(micros(static_cast<std::int64_t>(random() % 6000)));
-  if (victim != script.node(kind)) {
+  if (victim != script.node(kind) && random() % 2 == 0) {
+    for (int stalls = 0; stalls < 4; ++stalls) {
+      stage.stall(victim, stage.now() + micros(static_cast<std::int64_t>(random() % 600)));
+      stage.run_for(micros(700));
+    }
+  } else if (victim != script.node(kind)) {
     stage.kill(victim);
     stage.run_for(micros(static_cast<std::int64_t>(random() % 5000)));
     stage.start(victim);

@@ -34,6 +34,25 @@ TEST_P(MutatedTraffic, BreaksNoRule) {
   }
 }
 
+TEST(FuzzHarness, NoticesPlantedBugs) {
+  using protocol::PlantedBug;
+  for (const auto& [kind, bug] : {std::pair(NodeKind::kServer, PlantedBug::kAckBeforeCopy),
+                                  std::pair(NodeKind::kUpper, PlantedBug::kDeliverPastMark),
+                                  std::pair(NodeKind::kUpper, PlantedBug::kSkipGaps)}) {
+    int noticed = 0;
+    for (int seed = 0; seed < kRecordings && noticed == 0; ++seed) {
+      Script script = record(kind, seed);
+      script.planted_bug = bug;
+      try {
+        const Player player(kind, script);
+      } catch (const std::logic_error&) {
+        ++noticed;
+      }
+    }
+    EXPECT_EQ(noticed, 1) << static_cast<int>(bug);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(, MutatedTraffic,
                          testing::Values(NodeKind::kServer, NodeKind::kSite, NodeKind::kUpper),
                          [](const auto& kind) {

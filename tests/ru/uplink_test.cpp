@@ -211,6 +211,20 @@ TEST_F(ManyUsers, EachDatagramOfALongPlanSaysWhereItBelongs) {
   EXPECT_EQ(next, 400);
 }
 
+TEST_F(ManyUsers, ASiteThatIsTurnedAwayAsksOnlyForItsOldestBlocks) {
+  for (UserId user = 0; user < 200; ++user) {
+    cell.add(kSlot, user, 0, 1);
+    cell.add(kSlot + 8, user, 0, 1).waited = user % 50 == 7 ? 9 : 1;
+  }
+  stage.run_until(slot_start(kSlot));
+  stage.log.clear();
+  stage.run_until(stage.settings.deadline_of(kSlot + 8));
+  const auto asked = stage.sent<protocol::PlanEntry>();
+  EXPECT_LT(asked.size(), 50);
+  EXPECT_EQ(std::ranges::count(asked, 9, &protocol::PlanEntry::waited), 4);
+  EXPECT_EQ(cell.ended.size(), 400);
+}
+
 class Marks : public Latch {
  protected:
   std::vector<Seq> reported_in_the_next(Nanos span) {

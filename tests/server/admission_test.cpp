@@ -86,5 +86,38 @@ TEST_F(SlowCores, WhatFitsNeitherServerIsRefusedBeforeItIsSent) {
   EXPECT_GT(refused, 0);
 }
 
+protocol::Settings thin_link() {
+  protocol::Settings settings = a_site_each();
+  settings.link_gbps = 1;
+  return settings;
+}
+
+struct ThinLink : SmallPool {
+  ThinLink() : SmallPool(thin_link()) {}
+};
+
+TEST_F(ThinLink, ABlockLargerThanASlotOfTheLinkGoesOnCreditThatIsRepaid) {
+  constexpr Slot kSlots = 200;
+  for (int site = 0; site < 3; ++site) {
+    fake::Cell& one = stage.cell(site);
+    one.before_plan = [&one, site](Slot slot) {
+      if (slot >= 0 && slot < kSlots) one.add(slot, 8 * site, one.mark(8 * site), 273, 27).waited = 10;
+    };
+  }
+  stage.start(kUpper);
+  stage.run_until(stage.settings.deadline_of(kSlots));
+  std::int64_t sent = 0;
+  for (const fake::Packet& packet : stage.log) {
+    if (packet.envelope.from.kind() == NodeKind::kSite) sent += packet.link_bytes();
+  }
+  const std::int64_t block = protocol::link_bytes(stage.settings, {.prbs = 273, .width = 9});
+  const std::int64_t slot_of_link = kSlotTime / 8;
+  ASSERT_GT(block, slot_of_link);
+  // Each server may owe for one block.
+  EXPECT_LE(sent, kSlots * slot_of_link + 3 * block);
+  EXPECT_GT(sent, kSlots * slot_of_link / 2);
+  for (int site = 0; site < 3; ++site) EXPECT_GT(stage.cell(site).mark(8 * site), 5);
+}
+
 }  // namespace
 }  // namespace ranpool::server

@@ -68,6 +68,24 @@ TEST_F(TwoCopies, ACrashAtAnyMomentLeavesTheAttemptAcknowledgedOnTwoServers) {
   }
 }
 
+TEST_F(TwoCopies, AStallOfEitherServerAtAnyMomentCostsNothing) {
+  for (const NodeId victim : {kOwner, kStandby}) {
+    for (const Nanos span : {micros(120), micros(210), micros(260), micros(900), micros(5000)}) {
+      for (Nanos at = slot_start(kSlot - 1); at < slot_end(kSlot + 3); at += micros(47)) {
+        fake::Stage pool;
+        pool.start_all();
+        pool.cell().add(kSlot, kUser, 0, 100);
+        pool.run_until(at);
+        pool.stall(victim, at + span);
+        pool.run_until(millis(12));
+        SCOPED_TRACE(victim.name() + " stalled at " + std::to_string(at) + " for " + std::to_string(span));
+        ASSERT_EQ(pool.cell().ended.at(0).outcome.end, End::kAcked);
+        ASSERT_EQ(pool.application.delivered.size(), 1);
+      }
+    }
+  }
+}
+
 TEST_F(TwoCopies, ABlockOutlivesEveryServerThatCrashesInTurn) {
   ASSERT_EQ(end_of(kSlot), End::kAcked);
   for (const NodeId server : {kOwner, kStandby, kSpare, kOwner, kStandby}) {
