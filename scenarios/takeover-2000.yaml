@@ -3,9 +3,9 @@
 # admission allows. For `ranpool simulate`.
 duration_s: 0.06
 sites: 60
-pool: {servers: 6, cores_per_server: 256, placement: even, sharing: false}
-decoder: {kind: tunable, us_per_block: 95, spread: 0.1}
-fronthaul: {compression: 3}
+pool: {servers: 6, cores_per_server: 200, placement: even, sharing: false}
+decoder: {kind: tunable, us_per_block: 100, spread: 0.1}
+fronthaul: {compression: 3, mtu: 60000}
 traffic: {uplink_load: 0.001, downlink_load: 0.001, small_share: 0, snr_db: [27, 28], target_bler: 0.3}
 events:
   - {at_s: 0.01, do: surge, sites: [0, 6, 12, 18, 24, 30, 36, 42, 48, 54], uplink_load: 1}

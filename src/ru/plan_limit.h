@@ -17,11 +17,10 @@ class PlanLimit {
  public:
   PlanLimit() { chosen_.reserve(protocol::Settings::kMaxBlocksPerPlan); }
 
-  /// How a plan fared.
-  void on_answer(std::size_t asked, std::size_t granted) {
+  /// How a plan fared. A grant that came too late to use counts as turning its block away; silence does not.
+  void on_answer(std::size_t asked, std::size_t granted, std::size_t turned_away) {
     // An odd refusal in a long plan is no overload.
-    const bool turned_away = asked - granted > asked / 8;
-    limit_ = turned_away ? kLeast + granted + granted / 2 : std::min(2 * limit_, kMost);
+    limit_ = turned_away > asked / 8 ? kLeast + granted + granted / 2 : std::min(2 * limit_, kMost);
   }
 
   /// The indices of the blocks to ask for, in order: the ones that have waited longest.

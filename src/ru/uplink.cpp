@@ -70,7 +70,7 @@ void Uplink::plan(Slot slot) {
 
 bool Uplink::on_grant(const node::Datagram& datagram, Slot slot, const fronthaul::Section& section) {
   OpenSlot* open = find(slot);
-  if (open == nullptr || open->captured) return true;
+  if (open == nullptr) return true;
   const NodeId server = datagram.envelope.from;
   const std::size_t index = section.id & ~protocol::kGrantedByStandby;
   const bool by_standby = index != section.id;
@@ -83,7 +83,12 @@ bool Uplink::on_grant(const node::Datagram& datagram, Slot slot, const fronthaul
     return false;
   }
   if (attempt.ended || attempt.section.width != 0) return true;
-  attempt.section = section;
+  if (open->captured) {
+++open->turned_away;
+return true;
+}
+++open->granted;
+attempt.section = section;
   attempt.outcome.server = server;
   open->to_both |= by_standby;
   --open->undecided;
@@ -98,7 +103,8 @@ bool Uplink::on_refusal(const node::Datagram& datagram, Slot slot, const protoco
   if (attempt.ended || attempt.section.width != 0) return true;
   attempt.outcome.server = datagram.envelope.from;
   --open->undecided;
-  end(attempt, End::kRefused, datagram.arrived);
+  ++open->turned_away;
+end(attempt, End::kRefused, datagram.arrived);
   return true;
 }
 
@@ -145,10 +151,10 @@ void Uplink::capture(OpenSlot& open) {
     if (!captures_.empty()) radio_.receive(captures_);
     captures_.clear();
   };
-  std::size_t granted = 0;
+  
   for (Attempt& attempt : open.attempts) {
     if (attempt.section.width == 0) continue;
-    ++granted;
+    
     attempt.samples = context_.arena.buffer(attempt.section.bytes());
     if (!attempt.samples) {
       context_.count(node::Counter::out_of_memory);
@@ -159,7 +165,7 @@ void Uplink::capture(OpenSlot& open) {
     captures_.push_back({allocation, attempt.section.width, attempt.samples.bytes()});
   }
   receive();
-  limit_.on_answer(open.attempts.size(), granted);
+  
   open.sections = {context_.arena, open.attempts.size()};
   start_stream(open);
 }
@@ -206,7 +212,8 @@ void Uplink::close(OpenSlot& open) {
   for (Attempt& attempt : open.attempts) {
     if (!attempt.ended) end(attempt, attempt.outcome.end, attempt.outcome.t);
   }
-  open = {};
+  if (!open.attempts.empty()) limit_.on_answer(open.attempts.size(), open.granted, open.turned_away);
+open = {};
 }
 
 Nanos Uplink::on_time() {

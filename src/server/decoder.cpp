@@ -153,7 +153,10 @@ void Decoder::on_job_done(Arena::Ptr<DecodeJob> job) {
 void Decoder::pass(UplinkSlot& slot, Attempt& attempt, Bytes block, std::uint64_t digest) {
   const protocol::AttemptId id = slot.id_of(attempt);
   const Store::Passed passed{
-      {attempt.entry.block, id, attempt.entry.above_mark == 0}, slot.partner, slot.site_hears_partner};
+      {attempt.entry.block, id, attempt.entry.above_mark == 0},
+      slot.partner,
+      slot.site_hears_partner,
+      !attempt.mine && parts_.context.now > slot_start(slot.slot) + parts_.context.timing.hedge};
   if (!store_.on_passed(passed, block, digest))
     parts_.peers.to(slot.partner).add(Done{id, Done::Step::kPassed});
   resolve(slot, attempt, true);

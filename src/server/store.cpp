@@ -137,7 +137,7 @@ bool Store::on_passed(const Passed& passed, Bytes bytes, std::uint64_t digest) {
     return false;
   }
   block->ack_on_receipt = !passed.site_hears_partner;
-  send_copy(*block, passed.partner, {});
+  send_copy(*block, passed.partner, passed.partner_is_late ? passed.partner : NodeId());
   return block->copy == HeldBlock::Copy::kSent && block->partner == passed.partner;
 }
 

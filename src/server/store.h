@@ -21,6 +21,7 @@ class Store {
     protocol::Copy copy;
     NodeId partner;  ///< the other server of the attempt's pair
     bool site_hears_partner = true;
+    bool partner_is_late = false;  ///< with this very block, so a spare would answer sooner
   };
   /// An attempt passed here. `bytes` may be empty if the block is held already. Returns whether the partner
   /// will learn of it from the copy.
