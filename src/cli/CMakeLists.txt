@@ -9,6 +9,7 @@ target_link_libraries(ranpool PRIVATE
   ranpool::capacity
   ranpool::gather
   ranpool::launch
+  ranpool::membership
   ranpool::ops
   ranpool::report
   ranpool::scenario

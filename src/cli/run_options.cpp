@@ -9,10 +9,10 @@
 namespace ranpool::cli {
 namespace {
 
-constexpr std::array kRunFiles = {"report.json",   "report.html",   "run.json",     "history",
-                                  "scenario.yaml", "scenario.rows", "network.yaml", "node-keys",
-                                  "node-state",    "facts",         "ranpool.log",  "prometheus.yml",
-                                  "alerts.yml",    "fronthaul.pcap"};
+constexpr std::array kRunFiles = {"report.json",   "report.html",   "run.json",      "history",
+                                  "scenario.yaml", "scenario.rows", "network.yaml",  "node-keys",
+                                  "node-state",    "facts",         "ranpool.log",   "prometheus.yml",
+                                  "alerts.yml",    "pool-map.json", "fronthaul.pcap"};
 
 }  // namespace
 

@@ -67,9 +67,10 @@ ExitStatus run_search(Arguments& arguments) {
   const search::Coverage& coverage = result.coverage;
   fmt::print(
       "{} of {} schedules failed, from seed {}, in {:.1f} s.\n"
-      "They had {} events and {} server crashes; {} blocks were delivered and {} hedged.\n",
+      "They had {} events, {} server crashes and {} finished drains; {} blocks were delivered and {} "
+      "hedged.\n",
       result.failures.size(), coverage.schedules, options.first_seed, took.count(), coverage.events,
-      coverage.server_crashes, coverage.blocks_delivered, coverage.blocks_hedged);
+      coverage.server_crashes, coverage.drains, coverage.blocks_delivered, coverage.blocks_hedged);
   return result.failures.empty() ? kOk : kBroken;
 }
 

@@ -24,6 +24,7 @@ struct NodeSetup {
   std::function<std::unique_ptr<node::Node>(node::Host&)> make;
   /// Shared by the nodes of a process. Without it, replays are left to the protocol.
   Senders* senders = nullptr;
+  std::function<node::Duty&(NodeId)> duty = {};
 };
 
 /// A node with its own clock, history and counters. Times in and out are true air time. Only the thread that
@@ -64,6 +65,7 @@ class HostedNode final : public node::Host {
   bool prefault() const override { return prefault_; }
   history::Recorder& history() override { return *setup_.history; }
   node::Counters& counters() override { return *setup_.counters; }
+  node::Duty& duty(NodeId node) override { return setup_.duty(node); }
 
  private:
   // What idle cores poll is kept apart from what a turn writes.

@@ -45,6 +45,10 @@ namespace ranpool::node {
   X(held_bytes, "server or upper: bytes held now")                                             \
   X(single_copy_blocks, "server: blocks held with no known second copy, now")                  \
   X(out_of_memory, "work dropped because the node's arena was full")                           \
+  X(draining, "server or site: 1 if it is handing over its work now")                          \
+  X(out_of_service, "server or site: 1 if it has drained and can be stopped now")              \
+  X(map_version, "the version of the pool map that the node follows now")                      \
+  X(map_unreachable, "1 if the pool map cannot be read or written now")                        \
   X(delivered, "upper: blocks delivered")                                                      \
   X(delivered_bytes, "upper: bytes delivered")                                                 \
   X(overhead_ns, "runtime: the part of a server's busy time that was not jobs")                \

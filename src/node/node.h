@@ -2,6 +2,7 @@
 
 #include "history/events.h"
 #include "node/counters.h"
+#include "node/duty.h"
 #include "node/envelope.h"
 #include "node/job.h"
 
@@ -38,6 +39,8 @@ class Host {
 
   virtual history::Recorder& history() = 0;
   virtual Counters& counters() = 0;
+  /// A server's or a site's, by the newest pool map that this process has. It outlives the node.
+  virtual Duty& duty(NodeId node) = 0;
 
   static constexpr int kMaxJobs = 1 << 16;
 };

@@ -51,6 +51,8 @@ class BlockTable {
     set_.erase(set_.iterator_to(entry));
     arena_.destroy(&entry);
   }
+  auto begin() const { return set_.begin(); }
+  auto end() const { return set_.end(); }
   std::size_t size() const { return set_.size(); }
 
  private:

@@ -15,17 +15,22 @@ struct Context {
 
   /// Whether the sender is a node of this pool that has the same settings. Counts it if not.
   bool accepts(const node::Datagram& datagram);
+  /// A node that is not listening accepts nothing.
+  void set_listening(bool listening) { accepted_fingerprint = listening ? fingerprint : kNoFingerprint; }
   bool is_server(NodeId node) const {
     return node.kind() == NodeKind::kServer && node.index() < settings.servers;
   }
   bool planted(PlantedBug bug) const { return settings.planted_bug == bug; }
   void count(node::Counter counter, std::int64_t amount = 1) { counters.add(counter, amount); }
 
+  static constexpr std::uint64_t kNoFingerprint = std::uint64_t{1} << 32;
+
   const Settings& settings;
   const Timing timing;
   const NodeId self;
   const Life life;
   const std::uint32_t fingerprint;
+  std::uint64_t accepted_fingerprint = fingerprint;
   node::Host& host;
   node::Counters& counters;
   Arena arena;

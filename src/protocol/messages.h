@@ -94,7 +94,8 @@ struct Presence {
   Slot heard = 0;
   bool has_partner = false;  ///< it can reach another server, and so can acknowledge
   bool caught_up = false;    ///< it has the site's soft state, and so may own the site
-  constexpr auto fields() { return std::tie(heard, has_partner, caught_up); }
+  bool leaving = false;      ///< it is draining, and should be named only if there is no other
+  constexpr auto fields() { return std::tie(heard, has_partner, caught_up, leaving); }
 };
 
 /// Server. A block is admitted by a C-plane message instead.
@@ -265,6 +266,25 @@ struct SubmittedBlock {
   std::uint8_t mcs = 0;
   std::uint16_t length = 0;
   constexpr auto fields() { return std::tie(user, first_prb, prbs, mcs, length); }
+};
+
+// For draining.
+
+/// A server asks another whether it holds the block, and a site asks its upper node whether it has delivered
+/// it.
+struct Question {
+  static constexpr std::uint8_t kType = 112;
+  BlockId block;
+  std::uint64_t round = 0;
+  constexpr auto fields() { return std::tie(block, round); }
+};
+
+/// Yes. Silence is no.
+struct Answer {
+  static constexpr std::uint8_t kType = 113;
+  BlockId block;
+  std::uint64_t round = 0;
+  constexpr auto fields() { return std::tie(block, round); }
 };
 
 /// Calls `visit(entry)`, or `visit(entry, bytes)` if it has a length, which may return whether the

@@ -29,6 +29,7 @@ enum class PlantedBug : std::uint8_t {
   kWrappedSlot,      ///< the downlink gate compares O-RAN's frame number only; breaks 4
   kAdmitEverything,  ///< breaks 5
   kNoRoomAtTheMark,  ///< lets later blocks fill the held memory; leaves a user stuck
+  kLeaveAtOnce,      ///< a draining server does not wait for other holders; breaks 2
 };
 
 /// What all nodes of one pool agree on. The defaults are Kestrel Mobile's network.

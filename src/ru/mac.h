@@ -38,6 +38,11 @@ class Mac {
   virtual void on_outcome(const PlannedBlock& block, const Outcome& outcome) = 0;
   /// All of the user's blocks below this one have been acknowledged.
   virtual Seq mark(UserId user) const = 0;
+
+  /// While the cells are barred, plans hold only blocks that have been planned before.
+  virtual void set_barred(bool barred) = 0;
+  /// Whether any block has been planned and not yet acknowledged.
+  virtual bool has_open_blocks() const = 0;
 };
 
 }  // namespace ranpool::ru

@@ -33,21 +33,31 @@ bool PairChooser::is_fit(std::size_t rank) const {
 }
 
 std::size_t PairChooser::best_except(std::size_t taken, std::size_t otherwise) const {
-  for (std::size_t rank = 0; rank < candidates_.size(); ++rank) {
-    if (rank != taken && is_fit(rank)) return rank;
+  for (const bool leaving : {false, true}) {
+    for (std::size_t rank = 0; rank < candidates_.size(); ++rank) {
+      if (rank != taken && is_fit(rank) && is_leaving(rank) == leaving) return rank;
+    }
   }
   return otherwise;
 }
 
+// One server at a time, and only while the one that stays has all of the soft state.
+void PairChooser::move_off() {
+  if (!is_leaving(standby_) && candidates_[standby_].last.caught_up) std::swap(owner_, standby_);
+  const std::size_t spare = best_except(owner_, standby_);
+  if (is_leaving(standby_) && !is_leaving(spare) && candidates_[owner_].last.caught_up) standby_ = spare;
+}
+
 void PairChooser::choose() {
+  if ((is_leaving(owner_) || is_leaving(standby_)) && is_fit(owner_) && is_fit(standby_)) return move_off();
   // The standby has the soft state, so it comes before a better-ranked stranger.
   const std::size_t owner = is_fit(owner_)     ? owner_
                             : is_fit(standby_) ? standby_
                                                : best_except(owner_, owner_);
   const std::size_t standby = best_except(owner, owner == standby_ ? owner_ : standby_);
   // A returning server stands by until it has caught up.
-  const bool hand_back =
-      standby == standby_ && standby < owner && is_fit(standby) && candidates_[standby].last.caught_up;
+  const bool hand_back = standby == standby_ && standby < owner && is_fit(standby) && !is_leaving(standby) &&
+                         candidates_[standby].last.caught_up;
   owner_ = hand_back ? standby : owner;
   standby_ = hand_back ? owner : standby;
 }
@@ -67,7 +77,8 @@ PlanHeader PairChooser::start_plan(Slot slot, protocol::Outbox& outbox) {
       .hears_owner = candidates_[owner_].unanswered < overdue_,
       .hears_standby = candidates_[standby_].unanswered < overdue_,
       .delay_from_owner = static_cast<std::int32_t>(std::exchange(delay_from_owner_, PlanHeader::kNoDelay))};
-  const bool searching = !header.hears_owner || !header.hears_standby || !is_fit(owner_) || !is_fit(standby_);
+  const bool searching = !header.hears_owner || !header.hears_standby || !is_fit(owner_) ||
+                         !is_fit(standby_) || is_leaving(owner_) || is_leaving(standby_);
   for (std::size_t rank = 0; rank < candidates_.size(); ++rank) {
     Candidate& candidate = candidates_[rank];
     candidate.unanswered = std::min(candidate.unanswered + 1, gone_);

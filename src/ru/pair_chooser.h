@@ -25,8 +25,10 @@ class PairChooser {
   };
 
   bool is_fit(std::size_t rank) const;
-  /// The best fit server but `taken`, or `otherwise`.
+  bool is_leaving(std::size_t rank) const { return candidates_[rank].last.leaving; }
+  /// The best fit server but `taken`, or `otherwise`. One that is leaving comes last.
   std::size_t best_except(std::size_t taken, std::size_t otherwise) const;
+  void move_off();
   void choose();
 
   protocol::Context& context_;

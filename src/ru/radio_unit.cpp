@@ -1,6 +1,7 @@
 #include "ru/radio_unit.h"
 
 #include "ru/downlink_gate.h"
+#include "ru/site_drain.h"
 #include "ru/uplink.h"
 
 namespace ranpool::ru {
@@ -18,18 +19,21 @@ class RadioUnit final : public node::Node {
         chooser_(context_),
         marks_(context_, mac),
         uplink_(context_, mac, radio, chooser_, marks_),
-        gate_(context_, radio) {}
+        gate_(context_, radio),
+        drain_(context_, mac),
+        ticks_(context_.timing.plan_sent, 1) {}
 
   void on_datagram(const node::Datagram& datagram, Nanos now) override {
     context_.now = now;
     if (!context_.accepts(datagram)) return;
     const bool good =
         context_.is_server(datagram.envelope.from) ? from_server(datagram) : marks_.on_datagram(datagram);
-    if (!good) context_.count(node::Counter::bad_messages);
+    if (!good && !drain_.on_datagram(datagram)) context_.count(node::Counter::bad_messages);
   }
 
   Nanos on_time(Nanos now) override {
     context_.now = now;
+    ticks_.advance(now, [&](Slot /*slot*/) { drain_.tick(); });  // the plan asks for this turn
     const Nanos wake = gate_.on_time();
     return std::min(wake, uplink_.on_time());
   }
@@ -89,6 +93,8 @@ class RadioUnit final : public node::Node {
   MarkReporter marks_;
   Uplink uplink_;
   DownlinkGate gate_;
+  SiteDrain drain_;
+  SlotTimer ticks_;
 };
 
 }  // namespace

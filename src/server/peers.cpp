@@ -149,7 +149,7 @@ Nanos Peers::flush() {
     Peer& other = peers_[index];
 
     if (soon >= other.flush_due) {
-      outboxes_[index].add(protocol::Hello{!other.down});
+      outboxes_[index].add(protocol::Hello{!other.down && !retiring_});
       outboxes_[index].flush();
       other.flushed = now;
       other.flush_due = now + (other.assured > 0 && !other.down ? timing.heartbeat : timing.beacon);

@@ -42,6 +42,9 @@ class Peers {
   protocol::Outbox& to(NodeId server, Nanos by);
   protocol::Outbox& to(NodeId server) { return to(server, peer(server).flushed + context_.timing.heartbeat); }
 
+  /// A retiring server says that it hears nobody, so that its peers look elsewhere for a holder or a dealer.
+  void set_retiring(bool retiring) { retiring_ = retiring; }
+
   bool knows(NodeId server) const { return context_.is_server(server) && places_[server.index()] >= 0; }
   bool is_down(NodeId server) const { return peer(server).down; }
   bool is_absent(NodeId server) const { return peer(server).down || peer(server).suspect; }
@@ -89,6 +92,7 @@ class Peers {
   std::vector<int> places_;
   std::vector<Peer> peers_;
   std::vector<protocol::Outbox> outboxes_;
+  bool retiring_ = false;
   Nanos last_turn_ = kLongAgo;
   Nanos watch_due_ = kLongAgo;
   Nanos flush_due_ = kLongAgo;

@@ -1,6 +1,7 @@
 #include "server/server.h"
 
 #include "server/downlink.h"
+#include "server/drain.h"
 #include "server/uplink.h"
 
 namespace ranpool::server {
@@ -26,6 +27,7 @@ class Server final : public node::Node {
         soft_(context_, peers_),
         uplink_(parts_, store_, soft_),
         downlink_(parts_),
+        drain_(context_, peers_, sites_, store_),
         ticks_(0, 1) {}
 
   void on_datagram(const node::Datagram& datagram, Nanos now) override {
@@ -57,7 +59,9 @@ class Server final : public node::Node {
       cores_.tick();
       governor_.tick();
       soft_.tick();
+      drain_.tick();
     });
+    if (drain_.has_left()) return tick;
     const Nanos wake =
         std::min({tick, peers_.watch(), uplink_.on_time(), downlink_.on_time(), store_.on_time()});
     // Sites first: a partner that is told of a verdict or a grant must be able to rely on its having left.
@@ -114,6 +118,11 @@ class Server final : public node::Node {
         case LinkDeal::kType:
           return for_each_entry<LinkDeal>(
               payload, [&](const LinkDeal& deal) { return dealer(deal.downlink).on_deal(deal); });
+        case Question::kType:
+          return for_each_entry<Question>(payload,
+                                          [&](const auto& asked) { drain_.on_question(from, asked); });
+        case Answer::kType:
+          return for_each_entry<Answer>(payload, [&](const auto& answer) { drain_.on_answer(from, answer); });
         default:
           return false;
       }
@@ -148,6 +157,7 @@ class Server final : public node::Node {
   SoftStore soft_;
   Uplink uplink_;
   Downlink downlink_;
+  Drain drain_;
   SlotTimer ticks_;
 };
 

@@ -62,7 +62,7 @@ void Sites::flush() {
     if (site->heard > site->echoed) {
       const bool caught_up =
           site->planned >= site->behind_until && site->heard <= site->planned + kPlanGapSlots;
-      site->outbox.add(protocol::Presence{site->heard, has_partner, caught_up});
+      site->outbox.add(protocol::Presence{site->heard, has_partner, caught_up, leaving_});
       site->echoed = site->heard;
     }
     site->outbox.flush();

@@ -41,6 +41,7 @@ class Sites {
   void on_probe(Site& site, Slot slot);
   /// A plan named soft state that is not here.
   static void on_missing_soft_state(Site& site);
+  void set_leaving(bool leaving) { leaving_ = leaving; }
   void flush();
 
  private:
@@ -51,6 +52,7 @@ class Sites {
   std::vector<Site> sites_;
   std::vector<Site*> listed_;
   int lanes_ = 1;
+  bool leaving_ = false;
 };
 
 }  // namespace ranpool::server

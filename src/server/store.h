@@ -14,6 +14,8 @@ class Store {
   Store(protocol::Context& context, Peers& peers, Sites& sites, Releaser& releaser);
 
   bool holds(const protocol::BlockId& id) { return blocks_.find(id) != nullptr; }
+  const HeldBlock* find(const protocol::BlockId& id) { return blocks_.find(id); }
+  const protocol::BlockTable<HeldBlock>& blocks() const { return blocks_; }
   /// Whether there is memory to admit the block.
   bool has_room(const protocol::PlanEntry& entry);
 

@@ -26,7 +26,9 @@ class Endpoint final : public node::Node {
         echoes_(kSlotTime / 2, 1) {
     const PoolMap map(settings);
     for (int site = index; site < settings.sites; site += settings.uppers) {
-      sites_.push_back({Outbox(context_, NodeId::site(site)), {slot_at(kLongAgo), map.pair(site)}});
+      sites_.push_back({Outbox(context_, NodeId::site(site)),
+                        {slot_at(kLongAgo), map.pair(site)},
+                        &host.duty(NodeId::site(site))});
     }
     for (std::vector<std::uint8_t>& bytes : packed_) bytes.resize(node::kMaxDatagramBytes);
   }
@@ -54,6 +56,7 @@ class Endpoint final : public node::Node {
   struct Site {
     Outbox outbox;
     PairNotice notice;
+    const node::Duty* duty;
     bool heard = false;
   };
 
@@ -82,12 +85,26 @@ class Endpoint final : public node::Node {
           return true;
         });
       }
+      if (type == Question::kType) return answer(site, payload);
       return type == Mark::kType && for_each_entry<Mark>(payload, [&](const Mark& mark) {
                if (!reorder_.on_mark(from.index(), mark)) return false;
                site.outbox.add(mark);
                return true;
              });
     });
+  }
+
+  /// In datagrams of their own.
+  bool answer(Site& site, Bytes questions) {
+    site.outbox.flush();
+    const bool good = for_each_entry<Question>(questions, [&](const Question& question) {
+      if (context_.settings.site_of_user(question.block.user) != site.outbox.to().index()) return false;
+      if (application_.cursor(question.block.user) > question.block.seq)
+        site.outbox.add(Answer{question.block});
+      return true;
+    });
+    site.outbox.flush();
+    return good;
   }
 
   void echo(Slot slot) {
@@ -127,7 +144,8 @@ class Endpoint final : public node::Node {
     const Pair pair = site.notice.pair;
     Submission submission{.slot = slot, .site = static_cast<std::uint16_t>(index), .pair = pair};
     std::array<Bytes, Settings::kMaxCarriersPerSite> carriers;
-    for (int eaxc = 0; eaxc < count; ++eaxc) {
+    const int in_service = site.duty->is_leaving() ? 0 : count;
+    for (int eaxc = 0; eaxc < in_service; ++eaxc) {
       carriers[eaxc] = pack(index * count + eaxc, slot, packed_[eaxc]);
       if (!carriers[eaxc].empty()) ++submission.carriers;
     }

@@ -22,8 +22,8 @@ class Application {
  public:
   virtual ~Application() = default;
 
-  /// The user's first block that the application does not have. Asked once for each user, at start. A block
-  /// comes exactly once if the application saves this together with the block.
+  /// The user's first block that the application does not have. Asked at start, and while its site drains. A
+  /// block comes exactly once if the application saves this together with the block.
   virtual Seq cursor(UserId user) const = 0;
   /// The user's next block; its last protocol::kBlockCheckBytes are the check, already verified. The pool
   /// may forget the block as soon as this returns.

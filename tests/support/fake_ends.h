@@ -69,6 +69,8 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
     Seq& mark = marks[block.allocation.user];
     if (outcome.end == history::End::kAcked && block.seq == mark) ++mark;
   }
+  void set_barred(bool /*barred*/) override {}
+  bool has_open_blocks() const override { return false; }
   Seq mark(UserId user) const override { return marks.contains(user) ? marks.at(user) : 0; }
   void receive(std::span<const ru::UplinkSection> sections) override { radio_->receive(sections); }
   void transmit(CarrierId carrier, Slot slot, std::span<const ru::DownlinkSection> sections) override {

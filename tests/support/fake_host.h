@@ -71,6 +71,7 @@ class Host final : public node::Host, private history::Recorder {
   Nanos overhead_time() const override { return 0; }
   bool prefault() const override { return false; }
   history::Recorder& history() override { return *this; }
+  node::Duty& duty(NodeId /*node*/) override { return duty_; }
   node::Counters& counters() override { return counters_; }
 
   std::vector<Packet> sent;
@@ -90,6 +91,7 @@ class Host final : public node::Host, private history::Recorder {
   std::uint64_t count() const override { return holds.size() + combines.size(); }
 
   Life life_;
+  node::Duty duty_;
   node::Counters counters_;
 };
 

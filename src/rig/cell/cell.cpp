@@ -78,7 +78,7 @@ void Cell::plan_carrier(int carrier) {
   most_blocks_ = plan_.size() + (protocol::Settings::kMaxBlocksPerPlan - plan_.size()) / carriers_left;
 
   plan_retransmissions(carrier);
-  if (slot_start(slot_) >= scenario_.duration) return;
+  if (barred_ || slot_start(slot_) >= scenario_.duration) return;
   if (trace_) trace_->serve(carrier, *this);
   if (!demands_.empty()) demands_[carrier].serve(*this);
 }

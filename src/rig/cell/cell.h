@@ -23,6 +23,10 @@ class Cell final : public ru::Mac, public Devices, private Grid {
   std::span<const ru::PlannedBlock> plan(Slot slot) override;
   void on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) override;
   Seq mark(UserId user) const override { return harq_.mark(user); }
+  void set_barred(bool barred) override { barred_ = barred; }
+  bool has_open_blocks() const override {
+    return state_.harq.progress.front().created != state_.harq.progress.front().acked;
+  }
 
   Transmission transmission(const phy::Allocation& allocation) override;
   void on_aired(CarrierId carrier, Slot slot, std::uint64_t digest) override;
@@ -59,6 +63,7 @@ class Cell final : public ru::Mac, public Devices, private Grid {
   TrafficModel model_;
   std::vector<ModelDemand> demands_;  ///< by carrier; none if the model is silent
   std::optional<TraceDemand> trace_;
+  bool barred_ = false;
 
   // The plan being made.
   std::vector<ru::PlannedBlock> plan_;

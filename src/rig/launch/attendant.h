@@ -4,6 +4,7 @@
 #include "ops/monitor.h"
 #include "rig/gather/process_facts.h"
 #include "rig/launch/archivist.h"
+#include "rig/launch/map_following.h"
 
 namespace ranpool::rig {
 
@@ -43,6 +44,8 @@ class Attendant {
   Nanos started_;
   std::map<std::string, std::int64_t> counters_at_start_;
   ops::Monitor monitor_;
+  membership::Follower follower_ =
+      follow_map(process_.scenario.settings, process_.folder, process_.memory, process_.nodes, monitor_);
   Archivist archivist_;
   bool told_of_disk_ = false;
   std::optional<ops::Chore> saving_;

@@ -17,7 +17,7 @@ FaultPlayer::FaultPlayer(const Scenario& scenario, Fleet& fleet, const live::Tim
     : scenario_(&scenario), fleet_(&fleet), timebase_(timebase), start_up_(start_up) {
   for (const Event& event : scenario.events) {
     if (event.action == Event::Action::kKill || event.action == Event::Action::kPause ||
-        event.action == Event::Action::kClock) {
+        event.action == Event::Action::kClock || event.action == Event::Action::kDrain) {
       agenda_.emplace(event.start, [this, &event] { begin(event); });
     }
   }
@@ -36,6 +36,7 @@ void FaultPlayer::begin(const Event& event) {
   if (event.action == Event::Action::kKill) kill(node, event.end);
   if (event.action == Event::Action::kPause) pause(node, event.end);
   if (event.action == Event::Action::kClock) shift_clock(node, event.offset, event.end);
+  if (event.action == Event::Action::kDrain) drain(node, event.end);
 }
 
 NodeId FaultPlayer::busiest_server() const {
@@ -61,13 +62,16 @@ void FaultPlayer::kill(NodeId node, Nanos until) {
     start_at = std::max(start_at.load(), until);
     return;
   }
-  const std::size_t fault = note(Event::Action::kKill, node);
+  stop(member, note(Event::Action::kKill, node), until);
+}
+
+void FaultPlayer::stop(Member& member, std::size_t fault, Nanos until) {
   member.kill();
-  start_at = until;
+  fleet_->memory().control(member.id()).start_at = until;
   down_[&member] = false;
   paused_until_.erase(&member);
   if (until == kNever) return;
-  agenda_.emplace(std::max(faults_[fault].start + kQuietAfterKill, until - start_up_),
+  agenda_.emplace(std::max(timebase_.now() + kQuietAfterKill, until - start_up_),
                   [this, &member, fault] { revive(member, fault); });
 }
 
@@ -100,6 +104,29 @@ void FaultPlayer::pause(NodeId node, Nanos until) {
     if (paused_until_[&member] <= until) member.signal(SIGCONT);
     faults_[fault].end = timebase_.now();
   });
+}
+
+void FaultPlayer::drain(NodeId node, Nanos until) {
+  node::Duty& duty = fleet_->memory().control(node).duty;
+  if (duty.is_leaving()) return;
+  const std::size_t fault = note(Event::Action::kDrain, node);
+  duty.set_leaving(true);
+  agenda_.emplace(until, [this, &duty, fault] {
+    duty.set_leaving(false);
+    faults_[fault].end = timebase_.now();
+  });
+  stop_once_drained(node, fault, until);
+}
+
+void FaultPlayer::stop_once_drained(NodeId node, std::size_t fault, Nanos until) {
+  if (timebase_.now() >= until) return;
+  if (is_down(node) || !fleet_->memory().control(node).duty.has_left()) {
+    agenda_.emplace(timebase_.now() + kRevivalPoll,
+                    [this, node, fault, until] { stop_once_drained(node, fault, until); });
+    return;
+  }
+  ++drains_completed_;
+  stop(fleet_->member(node), fault, until);
 }
 
 void FaultPlayer::shift_clock(NodeId node, Nanos offset, Nanos until) {

@@ -13,6 +13,7 @@
 #include "rig/launch/core_survey.h"
 #include "rig/launch/cores.h"
 #include "rig/launch/fault_player.h"
+#include "rig/launch/map_following.h"
 #include "rig/launch/progress.h"
 #include "rig/launch/stop_signal.h"
 
@@ -58,6 +59,8 @@ class Run {
   Fleet fleet_;
   Archivist archivist_;
   ops::Monitor monitor_;
+  membership::Follower follower_ =
+      follow_map(scenario_.settings, options_.out, fleet_.memory(), all_nodes(scenario_.settings), monitor_);
   live::Timebase timebase_;
   std::optional<FaultPlayer> player_;
   std::int64_t busy_sampled_ = 0;
@@ -178,6 +181,7 @@ bool Run::has_ended(Nanos now, const FaultPlayer& player) {
 void Run::gather_facts() {
   const RunMemory& memory = fleet_.memory();
   if (player_) facts_.faults = player_->faults();
+  if (player_) facts_.counters["drains_completed"] = player_->drains_completed();
   for (const Member& member : fleet_.members()) {
     (member.id().kind() == NodeKind::kServer ? facts_.pool_cpu_s : facts_.rig_cpu_s) += member.cpu_s();
     for (const live::Socket& socket : member.sockets()) {

@@ -114,6 +114,7 @@ std::vector<live::NodeSetup> NodeProcess::setups() {
          &memory_.control(node).clock_offset,
          [this, node](node::Host& host) { return make_node(scenario_, node, host, memory_.surviving(node)); },
          &senders_});
+    all.back().duty = [this](NodeId of) -> node::Duty& { return memory_.control(of).duty; };
   }
   return all;
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "membership/map_store.h"
 #include "ops/key_files.h"
 #include "protocol/fingerprint.h"
 #include "rig/check/run_facts.h"
@@ -78,6 +79,7 @@ std::string dry_run(const NodeOptions& options) {
   const Scenario scenario = read_scenario(options.folder);
   const live::AddressBook book = read_book(options, scenario);
   keys_by_hand(options, scenario, book);
+  const std::string map = membership::open_store(options.folder)->name();
   std::vector<std::string> names;
   for (const NodeId node : hosted_nodes(book, options.node)) names.push_back(node.name());
   std::vector<std::string> addresses;
@@ -85,14 +87,14 @@ std::string dry_run(const NodeOptions& options) {
     addresses.push_back(address.text());
   const double since = static_cast<double>(live::wall_now() - book.epoch) / live::kWallSecond;
   return fmt::format(
-      "nodes:       {}\nlistens on:  {} (UDP)\nmetrics:     {}\nfronthaul:   {}\n"
+      "nodes:       {}\nlistens on:  {} (UDP)\nmetrics:     {}\nfronthaul:   {}\npool map:    {}\n"
       "slot 0:      {:.0f} s {}, with time_scale {}\nfingerprint: {:08x}, which all nodes must share\n"
       "The configuration and the keys are in order. Nothing was started.\n",
       fmt::join(names, " "), fmt::join(addresses, " "),
       options.metrics ? "http://" + addresses.front() + "/metrics" : "none",
       book.switch_uplink.empty() ? "direct; a site sends to both of its servers"
                                  : "through the switch emulator",
-      std::abs(since), since < 0 ? "from now" : "ago", book.time_scale,
+      map, std::abs(since), since < 0 ? "from now" : "ago", book.time_scale,
       protocol::fingerprint_of(scenario.settings));
 }
 

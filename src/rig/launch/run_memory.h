@@ -5,6 +5,7 @@
 
 #include "history/ring.h"
 #include "live/system.h"
+#include "node/duty.h"
 #include "rig/capture/buffer.h"
 #include "rig/scenario/scenario.h"
 #include "rig/switch/port_stats.h"
@@ -19,13 +20,15 @@ std::vector<NodeId> all_nodes(const protocol::Settings& settings);
 /// All of a live run that must outlive a process: one file that every process maps. It starts zeroed.
 class RunMemory {
  public:
-  /// Between the launcher and a node. A process uses that of its first node, but for `clock_offset`.
+  /// Between the launcher and a node. A process uses that of its first node, but for `clock_offset` and
+  /// `duty`.
   struct Control {
     alignas(64) std::atomic<Nanos> clock_offset;
     alignas(64) std::atomic<Life> ready;  ///< the newest life that has been made and can start
     std::atomic<Nanos> start_at;          ///< when it is to
     std::atomic<Life> started;            ///< the newest life that did
     std::atomic<Nanos> started_at;
+    alignas(64) node::Duty duty;
   };
 
   /// Sets the size of an empty file. Throws InputError if the file was laid out for another scenario.

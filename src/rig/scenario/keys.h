@@ -63,7 +63,7 @@ void scenario_keys(S& s, const Key& key) {
   key("planted_bug", pool.planted_bug,
       Choice{"none", "ack_before_copy", "trust_dead_life", "no_repair", "deliver_past_mark",
              "skip_block_check", "skip_gaps", "marks_once", "wrapped_slot", "admit_everything",
-             "no_room_at_the_mark"});
+             "no_room_at_the_mark", "leave_at_once"});
 }
 
 }  // namespace ranpool::rig

@@ -10,6 +10,9 @@ using Action = Event::Action;
 /// After this long, O-RAN's frame number repeats.
 constexpr Nanos kFrameNumberPeriod = 256 * kSlotsPerFrame * kSlotTime;
 
+/// What an undisturbed drain takes, and a little more.
+constexpr Nanos kDrainTime = millis(20);
+
 bool is_server(NodeId node) { return !node || node.kind() == NodeKind::kServer; }
 
 /// Whether servers may be unable to copy blocks to each other while this lasts.
@@ -51,6 +54,7 @@ class FaultDraw {
     for (int i = 0; i < count; ++i)
       events_.push_back(draw_fault(kinds[dice_.below(static_cast<int>(kinds.size()))]));
 
+    if (dice_.chance(0.3)) draw_drains();
     if (exposed_ || kinds.empty() || dice_.chance(0.6)) draw_crashes();
     if (exposed_ || dice_.chance(0.15)) draw_long_absence();
     std::ranges::stable_sort(events_, {}, &Event::start);
@@ -169,10 +173,24 @@ class FaultDraw {
     return from + kRepairTime;
   }
 
+  /// Some overlap, some are called off half way, and some ask for more than the pool can spare.
+  void draw_drains() {
+    drains_ = dice_.pick({1, 1, 2, 3});
+    for (int i = 0; i < drains_; ++i) {
+      const Nanos start =
+          i > 0 && dice_.chance(0.5) ? events_.back().start + dice_.span(1, millis(2)) : moment();
+      Event drain = event(Action::kDrain, start, micros(dice_.between(2000, 3 * kDrainTime / 1000)));
+      drain.node = server_or_busiest();
+      scenario_.duration = std::max(scenario_.duration, start + kDrainTime);
+      events_.push_back(drain);
+    }
+  }
+
   /// A restart takes less than kRepairTime, so only servers that stay dead are ever down together.
   void draw_crashes() {
-    int alive = settings_.servers;
-    Nanos at = moment();
+    int alive = std::max(2, settings_.servers - drains_);
+    const bool mid_drain = drains_ > 0 && dice_.chance(0.6);
+    Nanos at = mid_drain ? events_.back().start + micros(dice_.between(0, kDrainTime / 1000)) : moment();
     for (int left = dice_.pick({1, 1, 2, 2, 3}) + (exposed_ ? 2 : 0); left > 0; --left) {
       Event crash = event(Action::kKill, at, dice_.span(micros(10), millis(exposed_ ? 1 : 20)));
       crash.node = server_or_busiest();
@@ -246,6 +264,7 @@ class FaultDraw {
   std::vector<Event>& events_;
   Dice& dice_;
   Nanos longest_ = 0;
+  int drains_ = 0;
   /// Nothing is delivered until the end, so a block that any of several quick crashes left with one holder is
   /// there for the next to lose.
   bool exposed_ = false;

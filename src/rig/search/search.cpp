@@ -35,6 +35,8 @@ std::optional<Failure> play(const Scenario& scenario, Coverage& coverage) {
   const Report report = check_run(simulator.scenario(), facts, simulator.streams(), 1);
   coverage.blocks_delivered += facts.counter(node::Counter::delivered);
   coverage.blocks_hedged += facts.counter(node::Counter::hedged_blocks);
+  if (const auto drains = facts.counters.find("drains_completed"); drains != facts.counters.end())
+    coverage.drains += drains->second;
   coverage.server_crashes += std::ranges::count_if(facts.faults, [](const Fault& fault) {
     return fault.action == Event::Action::kKill && fault.node.kind() == NodeKind::kServer;
   });
@@ -50,6 +52,7 @@ std::optional<Failure> play(const Scenario& scenario, Coverage& coverage) {
 void merge(Result& into, Result from) {
   into.coverage.schedules += from.coverage.schedules;
   into.coverage.events += from.coverage.events;
+  into.coverage.drains += from.coverage.drains;
   into.coverage.server_crashes += from.coverage.server_crashes;
   into.coverage.blocks_delivered += from.coverage.blocks_delivered;
   into.coverage.blocks_hedged += from.coverage.blocks_hedged;

@@ -29,6 +29,7 @@ struct Coverage {
   std::uint64_t schedules = 0;
   std::uint64_t events = 0;
   std::uint64_t server_crashes = 0;
+  std::uint64_t drains = 0;  ///< that ran to their end
   std::uint64_t blocks_delivered = 0;
   std::uint64_t blocks_hedged = 0;
 };

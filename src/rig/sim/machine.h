@@ -2,6 +2,7 @@
 
 #include <boost/align/aligned_allocator.hpp>
 #include <filesystem>
+#include <map>
 #include <memory>
 
 #include "history/buffer_recorder.h"
@@ -16,6 +17,7 @@ struct World {
   const std::filesystem::path& run_dir;  ///< empty keeps the histories in memory
   Agenda& agenda;
   Fabric& fabric;
+  std::map<NodeId, node::Duty>& duties;
 };
 
 /// One node through all of its lives, with its clock, socket, history and surviving state. A subclass
@@ -70,6 +72,7 @@ class Machine : public Actor, public Process, protected node::Host {
   Life life() const final { return life_; }
   bool prefault() const final { return false; }
   history::Recorder& history() final { return recorder_; }
+  node::Duty& duty(NodeId node) final { return world_.duties[node]; }
   void happen(Happening& happening) final;
   void receive(Arrival arrival);
   void arm_timer();

@@ -29,8 +29,6 @@ double seconds(Nanos time) { return static_cast<double>(time) * 1e-9; }
 }  // namespace
 
 void check_simulable(const Scenario& scenario) {
-  for (const Event& event : scenario.events)
-    if (event.action == Event::Action::kDrain) throw InputError("the simulator has no drain event; use kill");
   if (models_phy(scenario) && scenario.time_samples)
     throw InputError("radio.samples: time needs simulation.phy: real or auto, since a model has no waveform");
 }
@@ -51,7 +49,7 @@ Simulator::Simulator(Scenario scenario, std::filesystem::path run_dir)
       phy_(phy::make_phy(scenario_.settings.phy)),
       random_(mix(scenario_.seed, kFaultSeed)),
       quiet_from_(scenario_.duration + scenario_.settings.deadline) {
-  const World world{scenario_, run_dir_, agenda_, fabric_};
+  const World world{scenario_, run_dir_, agenda_, fabric_, duties_};
   const protocol::Settings& settings = scenario_.settings;
   const auto add = [this](NodeId node, std::unique_ptr<Machine> made) {
     machines_[static_cast<std::size_t>(node.kind())].push_back(std::move(made));
@@ -119,6 +117,8 @@ void Simulator::begin(const Event& event) {
     pause(node, event.end);
   } else if (event.action == Event::Action::kClock) {
     shift_clock(node, event.offset, event.end);
+  } else if (event.action == Event::Action::kDrain) {
+    drain(node, event.end);
   }
 }
 
@@ -150,6 +150,26 @@ void Simulator::pause(NodeId node, Nanos resume_at) {
   at(resume_at, [this, node, &state, life = state.life] {
     if (state.alive && state.life == life && --state.pauses == 0) process(node).resume();
   });
+}
+
+void Simulator::drain(NodeId node, Nanos return_at) {
+  if (duty(node).is_leaving()) return;
+  note_fault(Event::Action::kDrain, node, return_at);
+  duty(node).set_leaving(true);
+  at(return_at, [this, node] { duty(node).set_leaving(false); });
+  stop_once_drained(node, return_at);
+}
+
+void Simulator::stop_once_drained(NodeId node, Nanos return_at) {
+  if (now() >= return_at) return;
+  State& state = states_[node];
+  if (!state.alive || !duty(node).has_left()) {
+    return at(now() + kSlotTime, [this, node, return_at] { stop_once_drained(node, return_at); });
+  }
+  facts_.counters["drains_completed"] += 1;
+  state.alive = false;
+  process(node).kill();
+  at(return_at, [this, node] { start(node); });
 }
 
 void Simulator::shift_clock(NodeId node, Nanos offset, Nanos until) {

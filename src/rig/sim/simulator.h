@@ -41,6 +41,10 @@ class Simulator final : private Actor {
   /// Now, to the datagram: from a tap, the sender's later datagrams never leave. Ignored for a dead node.
   void kill(NodeId node, Nanos restart_at = kNever);
   void pause(NodeId node, Nanos resume_at);
+  /// Orders the server out, stops it once it has left, and has it back in service at `return_at`.
+  void drain(NodeId node, Nanos return_at);
+  /// For a test that gives the orders itself.
+  node::Duty& duty(NodeId node) { return duties_[node]; }
 
   /// Summed over the node's lives; a dead node's gauges are 0.
   std::int64_t counter(NodeId node, node::Counter which) { return machine(node).counters().get(which); }
@@ -63,6 +67,7 @@ class Simulator final : private Actor {
   void start(NodeId node);
   void begin(const Event& event);
   void kill_in_its_turn(NodeId node, Nanos restart_at);
+  void stop_once_drained(NodeId node, Nanos return_at);
   void shift_clock(NodeId node, Nanos offset, Nanos until);
   void note_fault(Event::Action action, NodeId node, Nanos end);
   void note_busy_time();
@@ -72,6 +77,7 @@ class Simulator final : private Actor {
   std::filesystem::path run_dir_;
   Agenda agenda_;
   Fabric fabric_;
+  std::map<NodeId, node::Duty> duties_;
   std::unique_ptr<phy::Phy> phy_;
   std::array<std::vector<std::unique_ptr<Machine>>, 3> machines_;  ///< by NodeKind
   std::map<NodeId, State> states_;

@@ -26,6 +26,7 @@ class Alone final : public node::Host {
   bool prefault() const override { return false; }
   history::Recorder& history() override { return recorded; }
   node::Counters& counters() override { return counters_; }
+  node::Duty& duty(NodeId /*node*/) override { return duty_; }
 
   SurvivingMemory memory;
   FakeRecorder recorded;
@@ -37,6 +38,7 @@ class Alone final : public node::Host {
   Life life_ = 0;
   Nanos now_ = -millis(5);
   node::Counters counters_;
+  node::Duty duty_;
 };
 
 constexpr const char* kNetwork = "{sites: 4, duration_s: 0.02, pool: {servers: 3, uppers: 2}}";

@@ -131,6 +131,17 @@ INSTANTIATE_TEST_SUITE_P(Events, FaultTest,
                                          "kill, node: switch", "pause, node: server-0",
                                          "clock, node: server-1, offset_us: 700"));
 
+TEST_F(RunTest, ADrainedServerIsStoppedAndReturns) {
+  EXPECT_THAT(
+      status_of(play("duration_s: 0.25, events: [{at_s: 0.02, do: drain, node: server-0, for_s: 0.2}]")),
+      testing::AnyOf(0, 1));
+  expect_safe();
+  const RunFacts facts = read_run_facts(out);
+  EXPECT_TRUE(facts.drained);
+  EXPECT_EQ(facts.counters.at("drains_completed"), 1);
+  EXPECT_EQ(facts.counter(Counter::out_of_service), 0);
+}
+
 TEST_F(RunTest, DamagedAndMisroutedDatagramsAreCountedAndDropped) {
   EXPECT_EQ(status_of(play("duration_s: 0.1, events: [{at_s: 0.01, do: impair, links: all, loss: 0.01, "
                            "corrupt: 0.02, misroute: 0.02, duplicate: 0.02, jitter_us: 100}]")),

@@ -1,0 +1,147 @@
+#include <fmt/format.h>
+
+#include <memory>
+
+#include "base/error.h"
+#include "cli/commands.h"
+#include "membership/map_store.h"
+#include "rig/check/run_facts.h"
+
+namespace ranpool::cli {
+namespace {
+
+using membership::Change;
+using membership::Roster;
+using membership::State;
+
+constexpr double kLongestWaitSeconds = 86'400;
+
+struct Options {
+  std::filesystem::path folder;
+  std::vector<std::string> nodes;
+  std::optional<std::int64_t> if_version;
+  std::optional<double> wait_s;
+  bool force = false;
+  bool json = false;
+};
+
+/// As `0-3, 7`.
+std::string numbers_in(const Roster& roster, NodeKind kind, State state) {
+  const auto is_in = [&](int index) {
+    return index < roster.count(kind) && roster.state({kind, index}) == state;
+  };
+  std::vector<std::string> runs;
+  for (int last = 0; last < roster.count(kind); ++last) {
+    if (!is_in(last)) continue;
+    const int first = last;
+    while (is_in(last + 1)) ++last;
+    runs.push_back(first == last ? std::to_string(first) : fmt::format("{}-{}", first, last));
+  }
+  return fmt::format("{}", fmt::join(runs, ", "));
+}
+
+void print_status(const membership::MapStore& store, const Roster& roster) {
+  fmt::print("Version {}, in {}\n", roster.version(), store.name());
+  for (const NodeKind kind : {NodeKind::kServer, NodeKind::kSite}) {
+    for (const State state : {State::kIn, State::kDraining, State::kDrained, State::kOut}) {
+      const std::string numbers = numbers_in(roster, kind, state);
+      if (numbers.empty()) continue;
+      fmt::print("{:<8} {:<9} {}\n", NodeId(kind, 0).kind_name() + "s", name_of(state), numbers);
+    }
+  }
+  if (const auto cover = roster.thinnest_cover(); cover && cover->servers <= 2) {
+    fmt::print("{} has only {} of its servers in service: a crash of one would stop its uplink.\n",
+               cover->site.name(), cover->servers);
+  }
+}
+
+Roster wait_until_drained(membership::MapStore& store, const protocol::Settings& settings,
+                          const std::vector<NodeId>& nodes, double seconds) {
+  using Clock = std::chrono::steady_clock;
+  const auto end = Clock::now() + std::chrono::duration<double>(seconds);
+  for (;;) {
+    const membership::MapStore::Stored stored = store.read({});
+    Roster roster = roster_of(store, stored, settings);
+    const auto slowest = std::ranges::min(nodes, {}, [&](NodeId node) { return roster.state(node); });
+    if (roster.state(slowest) >= State::kDrained) return roster;
+    if (roster.state(slowest) == State::kIn) {
+      throw std::runtime_error(
+          fmt::format("{} was put back in service by version {}", slowest.name(), roster.version()));
+    }
+    if (Clock::now() >= end) {
+      throw std::runtime_error(
+          fmt::format("{} is still draining after {} s, and the order stands. It may be dead, cut off from "
+                      "the map, or needed "
+                      "because others are down",
+                      slowest.name(), seconds));
+    }
+    membership::pause_for(membership::Millis(20), {});
+    store.wait(stored, membership::Millis(500), {});
+  }
+}
+
+void change_map(const Options& options, Change change) {
+  if (options.wait_s && !(*options.wait_s >= 0 && *options.wait_s <= kLongestWaitSeconds)) {
+    throw InputError(fmt::format("--wait is 0 to {} seconds", kLongestWaitSeconds));
+  }
+  const rig::Scenario scenario = rig::read_scenario(options.folder);
+  const auto store = membership::open_store(options.folder);
+  std::vector<NodeId> nodes;
+  for (const std::string& name : options.nodes) nodes.push_back(Roster(scenario.settings).node_named(name));
+
+  Roster roster = update(*store, scenario.settings, [&](Roster& newest) {
+    if (options.if_version && newest.version() != *options.if_version) {
+      throw InputError(
+          fmt::format("the map is at version {}, not {}", newest.version(), *options.if_version));
+    }
+    apply(newest, options.force ? Change::kRemoveUndrained : change, nodes);
+  });
+  if (options.wait_s) roster = wait_until_drained(*store, scenario.settings, nodes, *options.wait_s);
+  print_status(*store, roster);
+}
+
+CLI::App* add_verb(CLI::App& pool, Options& options, const std::string& name, const std::string& what,
+                   const std::string& example) {
+  CLI::App* command = pool.add_subcommand(name, what);
+  command->footer(fmt::format("Example:\n  ranpool pool {} /etc/ranpool{}", name, example));
+  command->add_option("DIR", options.folder, "The folder of `ranpool configure`, or of a `ranpool run`")
+      ->required();
+  return command;
+}
+
+}  // namespace
+
+void add_pool_commands(CLI::App& app) {
+  CLI::App* pool = app.add_subcommand("pool", "Show or change which servers and sites are in service");
+  pool->require_subcommand(1);
+  pool->footer("Example:\n  ranpool pool drain /etc/ranpool server-4 --wait 30");
+  const auto options = std::make_shared<Options>();
+
+  CLI::App* status = add_verb(*pool, *options, "status", "Show the pool map", "");
+  status->add_flag("--json", options->json, "Print it as it is stored");
+  status->callback([options] {
+    const rig::Scenario scenario = rig::read_scenario(options->folder);
+    const auto store = membership::open_store(options->folder);
+    const Roster roster = roster_of(*store, store->read({}), scenario.settings);
+    options->json ? fmt::print("{}", roster.json()) : print_status(*store, roster);
+  });
+
+  const auto add_change = [&](Change change, const char* name, const char* what, const char* example) {
+    CLI::App* command = add_verb(*pool, *options, name, what, example);
+    command->add_option("NODE", options->nodes, "server-N or site-N; all change in one version")->required();
+    command->add_option("--if-version", options->if_version,
+                        "Change nothing unless the map is at this version");
+    command->callback([options, change] { change_map(*options, change); });
+    return command;
+  };
+  add_change(Change::kAdd, "add", "Put servers or sites into service, or call off a drain",
+             " server-4 site-17");
+  add_change(Change::kDrain, "drain", "Have servers or sites hand over their work", " server-4 --wait 30")
+      ->add_option("--wait", options->wait_s, "Wait this long at most, until they can be stopped")
+      ->type_name("SECONDS");
+  add_change(Change::kRemove, "remove", "Mark drained servers or sites as gone", " server-4")
+      ->add_flag("--force", options->force,
+                 "Also one that has not drained: it is dead, or not installed yet");
+}
+
+}  // namespace ranpool::cli

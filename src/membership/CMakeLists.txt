@@ -1,0 +1,6 @@
+find_package(CURL REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(OpenSSL REQUIRED)
+find_package(yaml-cpp REQUIRED)
+ranpool_library(membership ranpool::live ranpool::protocol nlohmann_json::nlohmann_json)
+target_link_libraries(ranpool_membership PRIVATE CURL::libcurl OpenSSL::Crypto yaml-cpp)

@@ -1,0 +1,108 @@
+#include "membership/etcd_store.h"
+
+#include <fmt/core.h>
+#include <openssl/evp.h>
+
+#include <nlohmann/json.hpp>
+
+namespace ranpool::membership {
+namespace {
+
+using nlohmann::json;
+
+constexpr Millis kRequestLimit{3000};
+constexpr int kHttpOk = 200;
+constexpr std::size_t kMostOfAnError = 200;
+
+const unsigned char* bytes_of(const std::string& text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
+
+std::string to_base64(const std::string& text) {
+  std::vector<unsigned char> out(text.size() / 3 * 4 + 5);
+  return {out.begin(),
+          out.begin() + EVP_EncodeBlock(out.data(), bytes_of(text), static_cast<int>(text.size()))};
+}
+
+std::string from_base64(const std::string& text) {
+  std::vector<unsigned char> out(text.size());
+  const int padding = text.ends_with("==") ? 2 : static_cast<int>(text.ends_with('='));
+  const int size = EVP_DecodeBlock(out.data(), bytes_of(text), static_cast<int>(text.size())) - padding;
+  if (size < 0) throw std::runtime_error("etcd sent a value that is not base64");
+  return {out.begin(), out.begin() + size};
+}
+
+// The gateway writes 64-bit numbers as strings.
+std::int64_t revision(const json& object, const char* key) {
+  return std::stoll(object.at(key).get<std::string>());
+}
+
+}  // namespace
+
+json EtcdStore::call_once(const std::string& method, const json& request, const std::stop_token& stop) {
+  const HttpClient::Reply reply = http_.post({url(method), request.dump(), token_, kRequestLimit}, stop);
+  json body = json::parse(reply.body, nullptr, false);
+  if (reply.status == kHttpOk && body.contains("header")) return body;
+  std::string cause = body.is_object() ? body.value("message", reply.body) : reply.body;
+  cause.resize(std::min(cause.size(), kMostOfAnError));
+  std::erase_if(cause, [](unsigned char c) { return std::iscntrl(c) != 0; });
+  throw std::runtime_error(fmt::format("status {}, {}", reply.status, cause));
+}
+
+json EtcdStore::call(const std::string& method, const json& request, const std::stop_token& stop) {
+  std::string causes;
+  // A token expires, so the endpoint that issued it gets a second try with a new one.
+  for (std::size_t tries = config_.endpoints.size() + (token_.empty() ? 0 : 1); tries > 0; --tries) {
+    const bool old_token = !token_.empty();
+    try {
+      if (!old_token && !config_.user.empty()) {
+        const json credentials = {{"name", config_.user}, {"password", config_.password}};
+        token_ = call_once("auth/authenticate", credentials, stop).at("token");
+      }
+      return call_once(method, request, stop);
+    } catch (const std::exception& error) {
+      token_.clear();
+      if (old_token) continue;
+      causes +=
+          fmt::format("{}{}: {}", causes.empty() ? "" : "; ", config_.endpoints[endpoint_], error.what());
+      endpoint_ = (endpoint_ + 1) % config_.endpoints.size();
+    }
+  }
+  throw std::runtime_error("cannot use etcd at " + causes);
+}
+
+MapStore::Stored EtcdStore::read(const std::stop_token& stop) {
+  const json reply = call("kv/range", {{"key", to_base64(config_.key)}}, stop);
+  const std::int64_t seen = revision(reply.at("header"), "revision");
+  if (!reply.contains("kvs")) return {std::nullopt, 0, seen};
+  const json& entry = reply.at("kvs").at(0);
+  return {from_base64(entry.value("value", "")), revision(entry, "mod_revision"), seen};
+}
+
+bool EtcdStore::replace(const Stored& expected, const std::string& text, const std::stop_token& stop) {
+  const std::string key = to_base64(config_.key);
+  // A key that does not exist has revision 0.
+  const json compare = {{"key", key},
+                        {"target", "MOD"},
+                        {"result", "EQUAL"},
+                        {"mod_revision", std::to_string(expected.written)}};
+  const json put = {{"request_put", {{"key", key}, {"value", to_base64(text)}}}};
+  return call("kv/txn", {{"compare", json::array({compare})}, {"success", json::array({put})}}, stop)
+      .value("succeeded", false);
+}
+
+// The watch only says when to read again, so nothing depends on its being complete.
+void EtcdStore::wait(const Stored& known, Millis limit, const std::stop_token& stop) {
+  const json watch = {
+      {"create_request",
+       {{"key", to_base64(config_.key)}, {"start_revision", std::to_string(known.seen + 1)}}}};
+  // One message a line, and the first only says that the watch exists.
+  const auto has_news = [](const std::string& body) { return std::ranges::count(body, '\n') > 1; };
+  try {
+    http_.post({url("watch"), watch.dump(), token_, limit, has_news}, stop);
+  } catch (const std::runtime_error&) {
+    // The read that follows tries the other endpoints, and says what is wrong.
+  }
+}
+
+}  // namespace ranpool::membership

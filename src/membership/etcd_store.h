@@ -1,0 +1,34 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "membership/http_client.h"
+
+namespace ranpool::membership {
+
+/// The map as one key of an etcd cluster, version 3.4 or later.
+class EtcdStore final : public MapStore {
+ public:
+  explicit EtcdStore(EtcdConfig config) : config_(std::move(config)), http_(config_) {}
+  EtcdStore(const EtcdStore&) = delete;
+  EtcdStore& operator=(const EtcdStore&) = delete;
+
+  std::string name() const override { return "etcd key " + config_.key; }
+  Stored read(const std::stop_token& stop) override;
+  bool replace(const Stored& expected, const std::string& text, const std::stop_token& stop) override;
+  void wait(const Stored& known, Millis limit, const std::stop_token& stop) override;
+
+ private:
+  /// Tries each endpoint once, from the one that answered last.
+  nlohmann::json call(const std::string& method, const nlohmann::json& request, const std::stop_token& stop);
+  nlohmann::json call_once(const std::string& method, const nlohmann::json& request,
+                           const std::stop_token& stop);
+  std::string url(const std::string& method) const { return config_.endpoints[endpoint_] + "/v3/" + method; }
+
+  EtcdConfig config_;
+  HttpClient http_;
+  std::size_t endpoint_ = 0;
+  std::string token_;
+};
+
+}  // namespace ranpool::membership

@@ -1,0 +1,64 @@
+#include "membership/file_store.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "base/error.h"
+#include "live/system.h"
+
+namespace ranpool::membership {
+namespace {
+
+// Polled, since a user gets only 128 inotify instances and one machine may run more nodes than that.
+constexpr Millis kPoll{200};
+constexpr Millis kLockPoll{2};
+constexpr Millis kLongestLockWait{10'000};
+
+live::Descriptor open_or_throw(const std::filesystem::path& path, int flags) {
+  return live::Descriptor(
+      live::checked(open(path.c_str(), flags | O_CLOEXEC, 0644), "cannot open " + path.string()));
+}
+
+}  // namespace
+
+MapStore::Stored FileStore::read(const std::stop_token& /*stop*/) {
+  if (!exists(file_)) return {};
+  if (!is_regular_file(file_) || file_size(file_) > kMaxMapBytes) {
+    throw InputError(name() + ": a pool map is a file of 4 MB at most");
+  }
+  const std::ifstream file(file_);
+  if (!file) throw std::runtime_error("cannot read " + name());
+  std::ostringstream text;
+  text << file.rdbuf();
+  return {text.str()};
+}
+
+bool FileStore::replace(const Stored& expected, const std::string& text, const std::stop_token& stop) {
+  const live::Descriptor folder = open_or_throw(file_.parent_path(), O_RDONLY | O_DIRECTORY);
+  for (Millis waited{}; flock(folder.number(), LOCK_EX | LOCK_NB) != 0; waited += kLockPoll) {
+    if (errno != EWOULDBLOCK || waited > kLongestLockWait || stop.stop_requested()) {
+      live::checked(-1, "cannot lock the folder of " + name());
+    }
+    pause_for(kLockPoll, stop);
+  }
+  if (read(stop).text != expected.text) return false;
+
+  const std::filesystem::path next = name() + ".next";
+  // One that a crashed writer left may belong to another user.
+  remove(next);
+  if (!(std::ofstream(next) << text << std::flush)) throw std::runtime_error("cannot write " + next.string());
+  live::checked(fsync(open_or_throw(next, O_RDONLY).number()), "cannot write " + next.string());
+  rename(next, file_);
+  live::checked(fsync(folder.number()), "cannot write " + name());
+  return true;
+}
+
+void FileStore::wait(const Stored& /*known*/, Millis limit, const std::stop_token& stop) {
+  pause_for(std::min(limit, kPoll), stop);
+}
+
+}  // namespace ranpool::membership

@@ -1,0 +1,126 @@
+#include "membership/roster.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "protocol/pool_map.h"
+
+namespace ranpool::membership {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr int kFormat = 1;
+constexpr std::int64_t kMaxVersion = std::int64_t{1} << 53;
+
+std::int64_t number(const Json& document, const char* key) {
+  const auto found = document.find(key);
+  if (found == document.end() || !found->is_number_unsigned() || found->get<std::uint64_t>() > kMaxVersion) {
+    throw InputError(fmt::format("'{}' must be a whole number", key));
+  }
+  return found->get<std::int64_t>();
+}
+
+}  // namespace
+
+Roster::Roster(const protocol::Settings& settings, const std::string& json) : Roster(settings) {
+  Json document;
+  try {
+    document = Json::parse(json);
+  } catch (const Json::exception& error) {
+    throw InputError(error.what());
+  }
+  if (number(document, "format") != kFormat) {
+    throw InputError(
+        fmt::format("it has format {}, and this program reads {}", number(document, "format"), kFormat));
+  }
+  if (number(document, "servers") != settings.servers || number(document, "sites") != settings.sites) {
+    throw InputError(fmt::format("it is for {} servers and {} sites, and this pool has {} and {}",
+                                 number(document, "servers"), number(document, "sites"), settings.servers,
+                                 settings.sites));
+  }
+  version_ = number(document, "version");
+  if (!document["nodes"].is_object()) throw InputError("'nodes' must give nodes with their states");
+  for (const auto& [name, value] : document["nodes"].items()) {
+    const auto* state = std::ranges::find(kStateNames, value.is_string() ? value.get<std::string>() : "");
+    if (state == kStateNames.end()) throw InputError(name + " must be in, draining, drained or out");
+    set(node_named(name), static_cast<State>(state - kStateNames.begin()));
+  }
+}
+
+std::string Roster::json() const {
+  Json nodes = Json::object();
+  for (const auto& [node, state] : exceptions_) nodes[node.name()] = name_of(state);
+  return Json{{"format", kFormat},
+              {"version", version_},
+              {"servers", settings_->servers},
+              {"sites", settings_->sites},
+              {"nodes", nodes}}
+             .dump(2) +
+         '\n';
+}
+
+State Roster::state(NodeId node) const {
+  const auto found = exceptions_.find(node);
+  return found == exceptions_.end() ? State::kIn : found->second;
+}
+
+void Roster::set(NodeId node, State state) {
+  exceptions_[node] = state;
+  if (state == State::kIn) exceptions_.erase(node);
+}
+
+NodeId Roster::node_named(std::string_view name) const {
+  const std::optional<NodeId> node = NodeId::parse(name);
+  if (!node || (node->kind() != NodeKind::kServer && node->kind() != NodeKind::kSite)) {
+    throw InputError(fmt::format("'{}' is not server-N or site-N", name));
+  }
+  if (node->index() >= count(node->kind())) {
+    throw InputError(fmt::format("{} is beyond this pool, whose configuration has room for {}s 0 to {}", name,
+                                 node->kind_name(), count(node->kind()) - 1));
+  }
+  return *node;
+}
+
+std::optional<Roster::Cover> Roster::thinnest_cover() const {
+  const protocol::PoolMap map(*settings_);
+  std::optional<Cover> thinnest;
+  for (int site = 0; site < settings_->sites; ++site) {
+    if (state(NodeId::site(site)) > State::kDraining) continue;
+    const auto servers = static_cast<int>(
+        std::ranges::count(map.candidates(site), State::kIn, [&](NodeId server) { return state(server); }));
+    if (!thinnest || servers < thinnest->servers) thinnest = {NodeId::site(site), servers};
+  }
+  return thinnest;
+}
+
+void apply(Roster& roster, Change change, std::span<const NodeId> nodes) {
+  bool thins_cover = false;
+  for (const NodeId node : nodes) {
+    const State was = roster.state(node);
+    if (change == Change::kRemove && was < State::kDrained) {
+      throw InputError(
+          fmt::format("{} has not drained: drain it first, or give --force if it is dead", node.name()));
+    }
+    if (change == Change::kAdd) {
+      roster.set(node, State::kIn);
+    } else if (change != Change::kDrain) {
+      roster.set(node, State::kOut);
+    } else if (was == State::kIn) {
+      roster.set(node, State::kDraining);
+    }
+    const bool is_server = node.kind() == NodeKind::kServer;
+    thins_cover |= change == Change::kAdd ? !is_server && was != State::kIn : is_server && was == State::kIn;
+  }
+  const std::optional<Roster::Cover> cover = roster.thinnest_cover();
+  if (thins_cover && cover && cover->servers < 2) {
+    throw InputError(
+        fmt::format("{} would have {} of its servers in service, and needs 2 to acknowledge anything",
+                    cover->site.name(), cover->servers));
+  }
+}
+
+}  // namespace ranpool::membership

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <span>
+#include <string>
+
+#include "protocol/settings.h"
+
+/// The part of the pool map that changes while traffic flows: which servers and sites are in service. Where
+/// each site's candidates lie is fixed by the settings, in protocol::PoolMap.
+namespace ranpool::membership {
+
+enum class State : std::uint8_t {
+  kIn,
+  kDraining,  ///< ordered out by an operator
+  kDrained,   ///< the node itself has said that it can be stopped
+  kOut        ///< not expected back
+};
+inline constexpr std::array<std::string_view, 4> kStateNames = {"in", "draining", "drained", "out"};
+constexpr std::string_view name_of(State state) { return kStateNames.at(static_cast<std::size_t>(state)); }
+
+/// One version of the map. Version 0, which is never stored, has everything in service.
+class Roster {
+ public:
+  /// `settings` outlives it.
+  explicit Roster(const protocol::Settings& settings) : settings_(&settings) {}
+  /// Throws InputError, also for the map of a pool of another size.
+  Roster(const protocol::Settings& settings, const std::string& json);
+  std::string json() const;
+
+  std::int64_t version() const { return version_; }
+  void next_version() { ++version_; }
+  State state(NodeId node) const;
+  void set(NodeId node, State state);
+  bool operator==(const Roster&) const = default;
+
+  /// Reads `server-N` or `site-N` of this pool. Throws InputError.
+  NodeId node_named(std::string_view name) const;
+  /// Of the servers, or of the sites.
+  int count(NodeKind kind) const { return kind == NodeKind::kServer ? settings_->servers : settings_->sites; }
+
+  struct Cover {
+    NodeId site;
+    int servers = 0;
+  };
+  /// The site that has the fewest of its candidates in service, among those that still carry traffic.
+  std::optional<Cover> thinnest_cover() const;
+
+ private:
+  const protocol::Settings* settings_;
+  std::int64_t version_ = 0;
+  std::map<NodeId, State> exceptions_;  ///< all but those that are in
+};
+
+enum class Change : std::uint8_t { kAdd, kDrain, kRemove, kRemoveUndrained };
+
+/// An operator's change. Asking twice is the same as asking once. Throws InputError if it is refused.
+void apply(Roster& roster, Change change, std::span<const NodeId> nodes);
+
+}  // namespace ranpool::membership

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "membership/follower.h"
+#include "ops/monitor.h"
+#include "rig/launch/run_memory.h"
+
+namespace ranpool::rig {
+
+/// Follows the folder's pool map for these nodes. The other arguments outlive it.
+inline membership::Follower follow_map(const protocol::Settings& settings,
+                                       const std::filesystem::path& folder, const RunMemory& memory,
+                                       const std::vector<NodeId>& nodes, const ops::Monitor& monitor) {
+  membership::Follower::Process process{
+      {},
+      [&memory](NodeId node) -> node::Duty& { return memory.control(node).duty; },
+      [&monitor](bool trouble, const std::string& text) {
+        monitor.log(trouble ? spdlog::level::warn : spdlog::level::info, text);
+      }};
+  for (const NodeId node : nodes) process.nodes.push_back({node, &memory.ring(node).counters()});
+  return {settings, membership::open_store(folder), std::move(process)};
+}
+
+}  // namespace ranpool::rig

@@ -1,0 +1,78 @@
+#include "server/handover.h"
+
+namespace ranpool::server {
+namespace {
+
+constexpr int kHoldersWanted = 2;
+// The receivers are carrying traffic: 2 Gbit/s, and few enough blocks not to delay their turns.
+constexpr std::size_t kBytesPerSlot = 125'000;
+constexpr std::size_t kBlocksPerSlot = 64;
+constexpr Nanos kRepeat = 2 * kSlotTime;
+
+}  // namespace
+
+void Handover::start_afresh() {
+  // An answer may outlast the life that asked.
+  round_ = std::max(round_, std::uint64_t{context_.life} << 32) + 1;
+  progress_.clear();
+  pending_.clear();
+}
+
+int Handover::missing(Progress& progress) const {
+  const auto lost = std::ranges::remove_if(progress.holders, [&](const Holder& holder) {
+    return peers_.epoch(holder.server) != holder.epoch || !peers_.is_reachable(holder.server);
+  });
+  progress.holders.erase(lost.begin(), lost.end());
+  return std::max(0, kHoldersWanted - static_cast<int>(progress.holders.size()));
+}
+
+// In the site's own order, which is where the new holders' repair will look for each other.
+std::size_t Handover::ask(const HeldBlock& block, Progress& progress, int servers) {
+  const bool first_try = std::exchange(progress.asked, context_.now) == kLongAgo;
+  std::size_t sent = 0;
+  for (const NodeId server : sites_.map().candidates(block.attempt.site)) {
+    if (!peers_.is_reachable(server) || std::ranges::count(progress.holders, server, &Holder::server) > 0) {
+      continue;
+    }
+    // Its partner has most likely got the bytes.
+    if (!first_try || server != block.partner) {
+      peers_.to(server).add_with(protocol::Copy{block.id, block.attempt, block.at_mark}, block.bytes.bytes());
+      sent += block.bytes.size();
+    }
+    peers_.to(server).add(protocol::Question{block.id, round_});
+    if (--servers == 0) break;
+  }
+  return sent;
+}
+
+bool Handover::advance() {
+  std::size_t sent = 0;
+  for (std::size_t left = std::min(pending_.size(), kBlocksPerSlot); left > 0 && sent < kBytesPerSlot;
+       --left) {
+    const protocol::BlockId id = pending_.front();
+    pending_.pop_front();
+    const HeldBlock* block = store_.find(id);
+    Progress& progress = progress_of(id);
+    const int servers = missing(progress);
+    if (block == nullptr || servers == 0) continue;
+    if (context_.now >= progress.asked + kRepeat) sent += ask(*block, progress, servers);
+    pending_.push_back(id);
+  }
+  if (!pending_.empty()) return false;
+  // All in one turn, which also finds new blocks, and holders that have been lost since they answered.
+  for (const HeldBlock& block : store_.blocks()) {
+    if (missing(progress_of(block.id)) > 0) pending_.push_back(block.id);
+  }
+  return pending_.empty() || context_.planted(protocol::PlantedBug::kLeaveAtOnce);
+}
+
+void Handover::on_answer(NodeId from, const protocol::Answer& answer) {
+  const auto found = progress_.find({answer.block.user, answer.block.seq});
+  if (answer.round != round_ || found == progress_.end()) return;
+  auto& holders = found->second.holders;
+  if (holders.size() < holders.capacity() && std::ranges::count(holders, from, &Holder::server) == 0) {
+    holders.push_back({from, peers_.epoch(from)});
+  }
+}
+
+}  // namespace ranpool::server

@@ -1,0 +1,1 @@
+ranpool_test(drain ranpool::sim)
