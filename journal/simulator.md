@@ -1,0 +1,33 @@
+# How the simulator charges time
+
+**Problem.** Takeover in 300 us and a pool of 40 servers cannot be tested at true timing on one machine, and a race that needs three
+events within 100 us cannot be tested live at all. A simulator is of use only if a takeover or an overload costs there what it costs
+on real cores.
+
+| choice | options | why |
+| --- | --- | --- |
+| A server's time | one cost for each block; virtual cores that do what the live threads do | Virtual cores. The node's turn is serial, and that turned out to be the limit that admission misses (see `fault-search.md`) |
+| A link | an event at each hop; one "busy until" for each link | The second, so that the live switch's threads can share the model without a lock. Booking a later hop for the future would make one site's burst block every other site, so all hops are charged at once and the slowest decides. This overstates the shared queue when one slow site bursts alone |
+| The agenda | a heap; a timing wheel | A wheel with a heap for the present 128 ns. The plain heap was not built. The agenda is 3 to 5% of a profile |
+| The keyed check | compute it; charge it | Charged, and computed only for damaged datagrams |
+
+**Wrong guesses.**
+
+- The first model read the socket as each datagram came. Live servers space their rounds, since a round costs a system call
+  for each destination. With rounds of 30 us, Kestrel's p99 verdict went from 772 to 846 us. With the measured costs and rounds of 60 us
+  it was 867 us.
+- The first costs were guessed from single system calls. A live server measured 4.5 us for a turn (guessed 0.2), 1 us to handle a
+  datagram (0.3) and 4.5 us for a destination (3).
+- Arrival times were converted with the clock event's offset. While a clock stands still so as not to go back, its true
+  offset is another, and 15 of the first 400 schedules showed ACKs "before" their copies. The fault was the simulator's.
+
+**Ten times the size costs more than ten times as much.** The profile is flat: copying is 5 to 9%, and nothing else is over 3.2%. The
+functions that grow most are the first to touch a node's state, so the cause is taken to be cache and TLB misses; the machine has no
+counters to confirm it. Each variant ran once or a few times, side by side on a busy machine:
+
+| tried | Kestrel | ten times | kept |
+| --- | --- | --- | --- |
+| Prefetching the next happening's machine, node and packet | no change | 8% less, within the noise | no |
+| Huge pages for the heap | the same CPU time, 2.4 times the memory | not run | no |
+
+Running groups of nodes on separate threads, in windows of the office's 5 us delay, is the untried option that could help.
