@@ -34,8 +34,8 @@ after. It stays, since it is right.
 
 ## Still open
 
-Overloads that break promise 5 (`docs/simulator.md` has the count). Most have a small MTU, and those examined have many false
-suspicions or late samples, which points to the serial turn: a site with four full carriers is about 300 datagrams a slot at an MTU of
-1500, each over 1 us at both servers of its pair. Not every one was traced. A standby cannot refuse mirrored samples, so a fix needs a budget
-of datagrams that the owner shares with it. A fixed cap was not tried, since one low enough would also bind at 30 carriers a core.
+After those fixes 19 of 15,000 schedules were overloads that broke promise 5. Most had a small MTU, with many false suspicions or late
+samples, which points to the serial turn: a site with four full carriers is about 300 datagrams a slot at an MTU of 1500, each over 1 us
+at both servers of its pair. Admission has since learnt to count a block's packets, and hedges to yield. That removed about two thirds
+(`docs/simulator.md` has the count). The rest all have a small MTU, and were not traced further.
 The search still counts these as failures.
