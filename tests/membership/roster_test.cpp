@@ -1,0 +1,100 @@
+#include <gmock/gmock.h>
+
+#include "base/error.h"
+#include "membership/etcd_config.h"
+#include "membership/roster.h"
+#include "support/temp_dir.h"
+
+namespace ranpool::membership {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class RosterTest : public testing::Test {
+ protected:
+  RosterTest() {
+    settings.servers = 3;
+    settings.sites = 2;
+  }
+  /// As `update` does: nothing of a refused change is kept.
+  void change(Change what, const std::vector<const char*>& names) {
+    std::vector<NodeId> nodes;
+    nodes.reserve(names.size());
+    for (const char* name : names) nodes.push_back(roster.node_named(name));
+    Roster next = roster;
+    apply(next, what, nodes);
+    roster = next;
+  }
+
+  protocol::Settings settings;
+  Roster roster{settings};
+};
+
+TEST_F(RosterTest, ANodeIsRemovedOnlyOnceDrainedOrByForce) {
+  const NodeId server = NodeId::server(1);
+  change(Change::kDrain, {"server-1"});
+  EXPECT_THAT([&] { change(Change::kRemove, {"server-1"}); },
+              ThrowsMessage<InputError>(HasSubstr("--force")));
+  roster.set(server, State::kDrained);
+  change(Change::kDrain, {"server-1"});
+  EXPECT_EQ(roster.state(server), State::kDrained);
+  change(Change::kRemove, {"server-1"});
+  change(Change::kRemoveUndrained, {"site-0"});
+  EXPECT_EQ(roster.state(server), State::kOut);
+  EXPECT_EQ(Roster(settings, roster.json()), roster);
+  change(Change::kAdd, {"server-1", "site-0"});
+  EXPECT_EQ(roster, Roster(settings));
+}
+
+TEST_F(RosterTest, EverySiteThatCarriesTrafficKeepsTwoServers) {
+  change(Change::kDrain, {"server-0"});
+  const auto refused = ThrowsMessage<InputError>(HasSubstr("needs 2"));
+  EXPECT_THAT([&] { change(Change::kDrain, {"server-1"}); }, refused);
+  EXPECT_THAT([&] { change(Change::kRemoveUndrained, {"server-1"}); }, refused);
+  change(Change::kRemoveUndrained, {"site-0", "site-1", "server-1"});
+  EXPECT_THAT([&] { change(Change::kAdd, {"site-0"}); }, refused);
+  change(Change::kAdd, {"site-0", "server-0"});
+  EXPECT_EQ(roster.state(NodeId::site(0)), State::kIn);
+}
+
+TEST_F(RosterTest, ABadMapNamesItsFault) {
+  const std::string head = R"({"format": 1, "version": 4, "servers": 3, "sites": 2, )";
+  EXPECT_EQ(Roster(settings, "\xEF\xBB\xBF" + head + "\r\n\"nodes\": {}}").version(), 4);
+  for (const auto& bad : std::vector<std::pair<std::string, std::string>>{
+           {"", "parse error"},
+           {"[]", "'format'"},
+           {R"({"format": 2})", "format 2"},
+           {R"({"format": 1, "servers": 4, "sites": 2})", "4 servers"},
+           {R"({"format": 1, "servers": 3, "sites": 2, "version": -1})", "'version'"},
+           {head + R"("nodes": []})", "'nodes'"},
+           {head + R"("nodes": {"server-3": "out"}})", "0 to 2"},
+           {head + R"("nodes": {"upper-0": "out"}})", "not server-N or site-N"},
+           {head + R"("nodes": {"site-0": 1}})", "must be in, draining"}}) {
+    EXPECT_THAT([&] { Roster(settings, bad.first); }, ThrowsMessage<InputError>(HasSubstr(bad.second)));
+  }
+}
+
+// Reading a configuration opens no connection.
+TEST(EtcdConfig, ABadOneNamesItsFault) {
+  const TempDir folder;
+  folder.write("secret", "word\n");
+  EXPECT_THAT(read_etcd_config(folder.write("a", "endpoints: https://etcd.invalid:2379/")).endpoints,
+              testing::ElementsAre("https://etcd.invalid:2379"));
+  for (const auto& bad : std::vector<std::pair<std::string, std::string>>{
+           {"", "expected keys"},
+           {"endpoints: []", "give 1 to"},
+           {"endpoints: {a: b}", "characters of text"},
+           {"endpoints: [etcd.invalid:2379]", "looks like"},
+           {"endpoints: [http://etcd.invalid:1]\nca_file: none", "a:2: cannot read"},
+           {"endpoints: [http://etcd.invalid:1]\ncert_file: secret", "both cert_file and key_file"},
+           {"endpoints: [http://etcd.invalid:1]\nuser: me", "password_file"},
+           {"endpoints: [http://etcd.invalid:1]\nuser: me\npassword_file: secret", "only over https"},
+           {"password: word", "unknown key"}}) {
+    EXPECT_THAT([&] { read_etcd_config(folder.write("a", bad.first)); },
+                ThrowsMessage<InputError>(HasSubstr(bad.second)));
+  }
+}
+
+}  // namespace
+}  // namespace ranpool::membership

@@ -1,0 +1,151 @@
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "membership/etcd_server.h"
+#include "membership/follower.h"
+
+namespace ranpool::membership {
+namespace {
+
+using node::Counter;
+using test::eventually;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr NodeId kServer = NodeId::server(1);
+
+class StoreTest : public testing::TestWithParam<std::string> {
+ protected:
+  StoreTest() {
+    if (GetParam() != "file") etcd.emplace(GetParam() == "secure_etcd").write_config(folder);
+  }
+  Roster set(NodeId node, State state) const {
+    return update(*open_store(folder.path()), settings, [&](Roster& roster) { roster.set(node, state); });
+  }
+  Roster stored() const {
+    return update(*open_store(folder.path()), settings, [](Roster&) {});
+  }
+  Follower follow() {
+    return {settings,
+            open_store(folder.path()),
+            {{{kServer, &counters}},
+             [this](NodeId /*node*/) -> node::Duty& { return duty; },
+             [this](bool trouble, const std::string& /*text*/) { warnings += trouble ? 1 : 0; }}};
+  }
+  bool shows(Counter gauge, std::int64_t value) const {
+    return eventually([&] { return counters.get(gauge) == value; });
+  }
+
+  protocol::Settings settings;
+  TempDir folder;
+  std::optional<EtcdServer> etcd;
+  node::Counters counters;
+  node::Duty duty;
+  std::atomic<int> warnings = 0;
+};
+
+TEST_P(StoreTest, AWriteOverAnOlderVersionIsRefused) {
+  const auto store = open_store(folder.path());
+  for (const char* text : {"a", "bc", "def"}) {
+    const MapStore::Stored before = store->read({});
+    EXPECT_TRUE(store->replace(before, text, {}));
+    EXPECT_FALSE(store->replace(before, "late", {}));
+    EXPECT_EQ(store->read({}).text, text);
+  }
+}
+
+TEST_P(StoreTest, RacingWritersLoseNoChange) {
+  constexpr int kWriters = 4;
+  constexpr int kChanges = 24;
+  std::vector<std::future<void>> writers(kWriters);
+  for (int first = 0; first < kWriters; ++first) {
+    writers[first] = std::async(std::launch::async, [this, first] {
+      for (int site = first; site < kChanges; site += kWriters) set(NodeId::site(site), State::kOut);
+    });
+  }
+  for (auto& writer : writers) writer.get();
+  const Roster roster = stored();
+  EXPECT_EQ(roster.version(), kChanges);
+  for (int site = 0; site < kChanges; ++site) EXPECT_EQ(roster.state(NodeId::site(site)), State::kOut);
+}
+
+TEST_P(StoreTest, ANodeGetsItsOrdersAndItsAnswerGetsBack) {
+  set(kServer, State::kDraining);
+  const Follower follower = follow();
+  EXPECT_TRUE(duty.is_leaving());
+  const node::Duty::Order called_off = duty.order();
+  ASSERT_TRUE(shows(Counter::map_version, set(kServer, State::kIn).version()));
+  EXPECT_FALSE(duty.is_leaving());
+
+  duty.report_left(called_off);
+  set(kServer, State::kDraining);
+  ASSERT_TRUE(shows(Counter::map_version, set(NodeId::site(0), State::kOut).version()));
+  EXPECT_EQ(stored().state(kServer), State::kDraining);
+  duty.report_left(duty.order());
+  EXPECT_TRUE(eventually([&] { return stored().state(kServer) == State::kDrained; }));
+  EXPECT_EQ(warnings, 0);
+}
+
+TEST_P(StoreTest, ADamagedMapLeavesTheLastOrdersStanding) {
+  const std::string good = set(kServer, State::kOut).json();
+  const Follower follower = follow();
+  const auto store = open_store(folder.path());
+  ASSERT_TRUE(store->replace(store->read({}), good.substr(0, 30), {}));
+  ASSERT_TRUE(shows(Counter::map_unreachable, 1));
+  EXPECT_TRUE(duty.is_leaving());
+  ASSERT_TRUE(store->replace(store->read({}), good, {}));
+  EXPECT_TRUE(shows(Counter::map_unreachable, 0));
+  EXPECT_EQ(warnings, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Stores, StoreTest, testing::Values("file", "etcd", "secure_etcd"));
+
+class EtcdTest : public StoreTest {};
+
+TEST_P(EtcdTest, AWatchEndsAtAChangeAndNotBefore) {
+  const auto store = open_store(folder.path());
+  auto waiting = std::async(std::launch::async,
+                            [&, known = store->read({})] { store->wait(known, Millis(60'000), {}); });
+  EXPECT_EQ(waiting.wait_for(Millis(300)), std::future_status::timeout);
+  set(kServer, State::kOut);
+  EXPECT_EQ(waiting.wait_for(Millis(20'000)), std::future_status::ready);
+}
+
+TEST_P(EtcdTest, AFollowerOutlastsACrashOfEtcd) {
+  set(kServer, State::kOut);
+  const Follower follower = follow();
+  etcd->kill();
+  ASSERT_TRUE(shows(Counter::map_unreachable, 1));
+  EXPECT_TRUE(duty.is_leaving());
+  etcd->start();
+  EXPECT_TRUE(shows(Counter::map_version, set(kServer, State::kIn).version()));
+  EXPECT_FALSE(duty.is_leaving());
+  EXPECT_EQ(warnings, 1);
+}
+
+TEST_P(EtcdTest, ADeadEndpointIsPassedOver) {
+  const Port dead;
+  EtcdConfig config = etcd->config();
+  config.endpoints.insert(config.endpoints.begin(), dead.url());
+  set(kServer, State::kOut);
+  EXPECT_TRUE(EtcdStore(config).read({}).text);
+}
+
+INSTANTIATE_TEST_SUITE_P(Stores, EtcdTest, testing::Values("etcd", "secure_etcd"));
+
+TEST(SecureEtcd, AWrongPasswordKeyOrCertificateIsRefused) {
+  const EtcdServer etcd(true);
+  const auto expect_refusal = [&](auto spoil, const char* cause) {
+    EtcdConfig config = etcd.config();
+    spoil(config);
+    EXPECT_THAT([&] { EtcdStore(config).read({}); }, ThrowsMessage<std::runtime_error>(HasSubstr(cause)));
+  };
+  expect_refusal([](EtcdConfig& config) { config.password = "wrong"; }, "authentication failed");
+  expect_refusal([](EtcdConfig& config) { config.key = "another/map"; }, "permission denied");
+  expect_refusal([&](EtcdConfig& config) { config.ca_file = etcd.make_certificate("other"); }, "certificate");
+  expect_refusal([](EtcdConfig& config) { config.cert_file = config.key_file = ""; }, "cannot use etcd");
+}
+
+}  // namespace
+}  // namespace ranpool::membership
