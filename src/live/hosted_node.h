@@ -20,7 +20,7 @@ struct NodeSetup {
   history::StreamRecorder* history = nullptr;
   node::Counters* counters = nullptr;
   /// How far the node's clock is ahead of true air time. Anyone may change it.
-  const std::atomic<Nanos>* clock_offset = nullptr;
+  std::atomic<Nanos>* clock_offset = nullptr;
   std::function<std::unique_ptr<node::Node>(node::Host&)> make;
   /// Shared by the nodes of a process. Without it, replays are left to the protocol.
   Senders* senders = nullptr;
@@ -62,6 +62,7 @@ class HostedNode final : public node::Host {
   Nanos overhead_time() const override { return overhead_time_(); }
   Nanos time_in_turn() const override { return timebase_ == nullptr ? 0 : timebase_->now() + offset_ - now_; }
   Nanos turn_time() const override { return turn_time_; }
+  void step_clock(Nanos by) override { *setup_.clock_offset += by; }
   bool prefault() const override { return prefault_; }
   history::Recorder& history() override { return *setup_.history; }
   node::Counters& counters() override { return *setup_.counters; }

@@ -34,6 +34,8 @@ class Host {
   virtual Nanos turn_time() const { return 0; }
   /// How far the clock has moved past `now`. 0 in a runtime that dates recorded events itself.
   virtual Nanos time_in_turn() const { return 0; }
+  /// Moves this node's clock from its next turn on, for later lives too. One moved back stands still instead.
+  virtual void step_clock(Nanos /*by*/) {}
   /// Whether memory should be touched at start rather than on the slot path. The simulator says no.
   virtual bool prefault() const = 0;
 

@@ -41,7 +41,9 @@ Spelling spell(const node::CounterInfo& info) {
   }
   if (name.ends_with("_ns")) {
     if (const std::size_t nano = help.rfind("nano"); nano != std::string::npos) help.erase(nano, 4);
-    return {fmt::format("ranpool_{}_seconds_total", name.substr(0, name.size() - 3)), help, "", 1e9};
+    return {
+        fmt::format("ranpool_{}_seconds{}", name.substr(0, name.size() - 3), info.is_gauge() ? "" : "_total"),
+        help, "", 1e9};
   }
   return {fmt::format("ranpool_{}{}", name, info.is_gauge() ? "" : "_total"), help, ""};
 }

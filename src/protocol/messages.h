@@ -287,6 +287,21 @@ struct Answer {
   constexpr auto fields() { return std::tie(block, round); }
 };
 
+// For measuring clocks, between a site and a server or an upper node.
+
+struct Ping {
+  static constexpr std::uint8_t kType = 114;
+  Nanos asked = 0;
+  constexpr auto fields() { return std::tie(asked); }
+};
+
+struct Pong {
+  static constexpr std::uint8_t kType = 115;
+  Nanos asked = 0;
+  Nanos arrived = 0;  ///< of the ping, on the clock of the node that answers
+  constexpr auto fields() { return std::tie(asked, arrived); }
+};
+
 /// Calls `visit(entry)`, or `visit(entry, bytes)` if it has a length, which may return whether the
 /// entry was good. Returns whether the whole message was.
 template <typename Entry, typename Visit>

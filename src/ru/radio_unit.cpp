@@ -1,5 +1,6 @@
 #include "ru/radio_unit.h"
 
+#include "protocol/clock_check.h"
 #include "ru/downlink_gate.h"
 #include "ru/site_drain.h"
 #include "ru/uplink.h"
@@ -21,6 +22,7 @@ class RadioUnit final : public node::Node {
         uplink_(context_, mac, radio, chooser_, marks_),
         gate_(context_, radio),
         drain_(context_, mac),
+        clock_(context_),
         ticks_(context_.timing.plan_sent, 1) {}
 
   void on_datagram(const node::Datagram& datagram, Nanos now) override {
@@ -28,12 +30,17 @@ class RadioUnit final : public node::Node {
     if (!context_.accepts(datagram)) return;
     const bool good =
         context_.is_server(datagram.envelope.from) ? from_server(datagram) : marks_.on_datagram(datagram);
-    if (!good && !drain_.on_datagram(datagram)) context_.count(node::Counter::bad_messages);
+    if (!good && !drain_.on_datagram(datagram) && !clock_.on_datagram(datagram))
+      context_.count(node::Counter::bad_messages);
   }
 
   Nanos on_time(Nanos now) override {
     context_.now = now;
-    ticks_.advance(now, [&](Slot /*slot*/) { drain_.tick(); });  // the plan asks for this turn
+    // The plan asks for a turn at these times.
+    ticks_.advance(now, [&](Slot /*slot*/) {
+      drain_.tick();
+      clock_.tick();
+    });
     const Nanos wake = gate_.on_time();
     return std::min(wake, uplink_.on_time());
   }
@@ -94,6 +101,7 @@ class RadioUnit final : public node::Node {
   Uplink uplink_;
   DownlinkGate gate_;
   SiteDrain drain_;
+  ClockCheck clock_;
   SlotTimer ticks_;
 };
 

@@ -1,5 +1,6 @@
 #include "server/server.h"
 
+#include "protocol/clock_check.h"
 #include "server/downlink.h"
 #include "server/drain.h"
 #include "server/uplink.h"
@@ -28,6 +29,7 @@ class Server final : public node::Node {
         uplink_(parts_, store_, soft_),
         downlink_(parts_),
         drain_(context_, peers_, sites_, store_),
+        clock_(context_),
         ticks_(0, 1) {}
 
   void on_datagram(const node::Datagram& datagram, Nanos now) override {
@@ -35,7 +37,7 @@ class Server final : public node::Node {
     if (!context_.accepts(datagram)) return;
     bool good = true;
     if (datagram.envelope.from.kind() == NodeKind::kSite) {
-      good = uplink_.on_site_datagram(datagram);
+      good = uplink_.on_site_datagram(datagram) || clock_.on_datagram(datagram);
     } else if (datagram.envelope.from.kind() == NodeKind::kUpper) {
       good = !releaser_.on_datagram(datagram) || from_upper(datagram);
     } else {
@@ -60,6 +62,7 @@ class Server final : public node::Node {
       governor_.tick();
       soft_.tick();
       drain_.tick();
+      if (!drain_.has_left()) clock_.tick();
     });
     if (drain_.has_left()) return tick;
     const Nanos wake =
@@ -158,6 +161,7 @@ class Server final : public node::Node {
   Uplink uplink_;
   Downlink downlink_;
   Drain drain_;
+  ClockCheck clock_;
   SlotTimer ticks_;
 };
 

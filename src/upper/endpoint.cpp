@@ -3,6 +3,7 @@
 #include <stdexcept>
 
 #include "base/slot_ring.h"
+#include "protocol/clock_check.h"
 #include "upper/reorder.h"
 
 namespace ranpool::upper {
@@ -22,6 +23,7 @@ class Endpoint final : public node::Node {
         application_(application),
         servers_(context_),
         reorder_(context_, application, servers_),
+        clock_(context_),
         submissions_(context_.timing.submitted, 2),
         echoes_(kSlotTime / 2, 1) {
     const PoolMap map(settings);
@@ -38,7 +40,7 @@ class Endpoint final : public node::Node {
     if (!context_.accepts(datagram)) return;
     const NodeId from = datagram.envelope.from;
     if (!(context_.is_server(from) ? from_server(from, datagram.messages)
-                                   : from_site(from, datagram.messages))) {
+                                   : from_site(from, datagram.messages) || clock_.on_datagram(datagram))) {
       context_.count(node::Counter::bad_messages);
     }
   }
@@ -49,7 +51,10 @@ class Endpoint final : public node::Node {
       for (const Site& site : sites_) submit(site, slot);
       servers_.flush();
     });
-    return std::min(wake, echoes_.advance(now, [&](Slot slot) { echo(slot); }));
+    return std::min(wake, echoes_.advance(now, [&](Slot slot) {
+      echo(slot);
+      clock_.tick();
+    }));
   }
 
  private:
@@ -162,6 +167,7 @@ class Endpoint final : public node::Node {
   ServerLinks servers_;
   Reorder reorder_;
   std::vector<Site> sites_;
+  ClockCheck clock_;
   SlotTimer submissions_;
   SlotTimer echoes_;
   std::array<std::vector<std::uint8_t>, Settings::kMaxCarriersPerSite> packed_;

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "protocol/clock_check.h"
 #include "rig/search/draw.h"
 
 namespace ranpool::rig::search {
@@ -22,8 +23,9 @@ bool hinders_repair(const Event& event) {
   };
   switch (event.action) {
     case Action::kPause:
-    case Action::kClock:
       return is_server(event.node);
+    case Action::kClock:  // servers follow their sites' clocks
+      return is_server(event.node) || event.node.kind() == NodeKind::kSite;
     case Action::kPartition:
       return any_server(event.nodes) && (event.from.empty() || any_server(event.from));
     case Action::kImpair:
@@ -164,7 +166,8 @@ class FaultDraw {
       moved = false;
       for (const Event& other : events_) {
         // A clock that was ahead stands still afterwards, and delayed datagrams are still on their way.
-        const Nanos over = other.end + std::abs(other.offset) + other.jitter;
+        const Nanos over = other.end + std::abs(other.offset) + other.jitter +
+                           (other.action == Action::kClock ? protocol::ClockCheck::kPeriod : 0);
         if (!hinders_repair(other) || over <= from || other.start >= from + kRepairTime) continue;
         from = over;
         moved = true;

@@ -70,6 +70,7 @@ class Machine : public Actor, public Process, protected node::Host {
 
  private:
   Life life() const final { return life_; }
+  void step_clock(Nanos by) final { offset_ += by; }
   bool prefault() const final { return false; }
   history::Recorder& history() final { return recorder_; }
   node::Duty& duty(NodeId node) final { return world_.duties[node]; }
