@@ -100,15 +100,15 @@ class EtcdServer {
   void signal(int number) const { process_->signal(number); }
 
   const EtcdConfig& config() const { return config_; }
-  void write_config(const TempDir& folder) const {
+  void write_config(const TempDir& folder, const std::string& inside = "") const {
     std::string text = fmt::format("endpoints: [{}]\n", config_.endpoints[0]);
     if (!config_.user.empty()) {
-      folder.write("password", config_.password + "\r\n");
+      folder.write(inside + "password", config_.password + "\r\n");
       text +=
           fmt::format("ca_file: {0}\ncert_file: {0}\nkey_file: {1}\nuser: pool\npassword_file: password\n",
                       config_.cert_file, config_.key_file);
     }
-    folder.write(kEtcdFile, text);
+    folder.write(inside + kEtcdFile, text);
   }
   /// Returns its path.
   std::string make_certificate(const std::string& name) const {

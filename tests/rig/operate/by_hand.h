@@ -1,0 +1,53 @@
+#pragma once
+
+#include <csignal>
+
+#include "live/address_book.h"
+#include "rig/operate/operator.h"
+
+namespace ranpool::rig {
+
+class ByHandTest : public OperatorTest {
+ protected:
+  /// Every node on `localhost`, at a port that `sockets` holds until the node starts.
+  void configure() {
+    ASSERT_EQ(run({"ranpool", "keygen", "--out", path("keys"), "--sites", "2"}), 0) << text();
+    ASSERT_EQ(run({"ranpool", "configure", scenario, "--out", path("pool"), "--set", kTimeScale, "--servers",
+                   "localhost", "--sites", "localhost,localhost", "--uppers", "localhost", "--no-switch",
+                   "--start-in", "3"}),
+              0)
+        << text();
+    book = live::read_address_book(path("pool/network.yaml"));
+    live::HostsByPort hosts;
+    for (auto& [id, address] : book.nodes) {
+      address = sockets[id].address();
+      hosts[address.port] = "localhost";
+    }
+    live::write_address_book(path("pool/network.yaml"), book, hosts);
+  }
+
+  /// On a machine of its own, as far as its files go.
+  void start(NodeId node) {
+    const std::string name = node.name();
+    if (!std::filesystem::exists(path(name))) std::filesystem::copy(path("pool"), path(name));
+    sockets.erase(node);
+    children.try_emplace(node, command({"ranpool", node.kind_name(), path(name), std::to_string(node.index()),
+                                        "--keys", path("keys")},
+                                       name + ".log"));
+  }
+
+  void stop_all() {
+    for (const auto& [node, child] : children) child.signal(SIGTERM);
+    for (auto& [node, child] : children) EXPECT_EQ(status_of(child), 0) << text(node.name() + ".log");
+  }
+
+  void sleep_until(Nanos time) const {
+    live::sleep_for(live::Timebase(book.epoch, book.time_scale).wall_until(time, kNever));
+  }
+
+  live::AddressBook book;
+  std::map<NodeId, live::Socket> sockets;
+  std::map<NodeId, Child> children;
+};
+
+}  // namespace ranpool::rig
