@@ -64,7 +64,7 @@ void HostedNode::note_delay(Nanos due, Nanos done) {
 void HostedNode::send(Bytes datagram) {
   setup_.counters->add(Counter::datagrams_out);
   setup_.counters->add(Counter::bytes_out, static_cast<std::int64_t>(datagram.size() + node::kTagBytes));
-  outbox_->add(datagram);
+  outbox_->add(datagram, own_time(0));
 }
 
 }  // namespace ranpool::live

@@ -15,19 +15,22 @@ Outbox::Outbox(const Environment& environment, node::Sealer& sealer, std::size_t
   datagrams_.reserve(kMaxDatagrams);
 }
 
-void Outbox::add(Bytes datagram) {
+void Outbox::add(Bytes datagram, Nanos clock_offset) {
   const std::size_t size = datagram.size() + node::kTagBytes;
   if (datagram.size() < node::kEnvelopeBytes || size > node::kMaxDatagramBytes) return;
   if (used_ + size > memory_.bytes().size() || datagrams_.size() == kMaxDatagrams) flush();
-  datagrams_.push_back(memory_.bytes().subspan(used_, size));
-  std::memcpy(datagrams_.back().data(), datagram.data(), datagram.size());
+  datagrams_.emplace_back(memory_.bytes().subspan(used_, size), clock_offset);
+  std::memcpy(datagrams_.back().first.data(), datagram.data(), datagram.size());
   used_ += size;
 }
 
-void Outbox::flush() {
-  for (const MutableBytes datagram : datagrams_) {
-    const std::optional<node::Envelope> envelope = node::read_envelope(datagram);
-    if (!envelope || !sealer_->seal(datagram)) continue;
+void Outbox::flush(std::optional<Nanos> now) {
+  for (const auto& [datagram, clock_offset] : datagrams_) {
+    std::optional<node::Envelope> envelope = node::read_envelope(datagram);
+    if (!envelope) continue;
+    if (now) envelope->sent = std::max(envelope->sent, *now + clock_offset);
+    node::write_envelope(*envelope, datagram);
+    if (!sealer_->seal(datagram)) continue;
     for (const Routes::Destination hop : routes_->first_hops(*envelope)) {
       if (hop != Routes::kNowhere) sender_.add(hop, datagram);
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "live/environment.h"
@@ -15,8 +16,11 @@ class Outbox {
   Outbox(const Environment& environment, node::Sealer& sealer, std::size_t capacity);
 
   /// Copies an envelope and its messages. When full it flushes, rather than lose any.
-  void add(Bytes datagram);
-  void flush();
+  /// `clock_offset` is how far the sender's clock is ahead of true air time.
+  void add(Bytes datagram, Nanos clock_offset = 0);
+  /// Given the true time, it dates each envelope anew, so that a long turn is not taken for a queue on the
+  /// link.
+  void flush(std::optional<Nanos> now = {});
   bool empty() const { return datagrams_.empty(); }
 
  private:
@@ -25,7 +29,7 @@ class Outbox {
   Sender sender_;
   Mapping memory_;
   std::size_t used_ = 0;
-  std::vector<MutableBytes> datagrams_;
+  std::vector<std::pair<MutableBytes, Nanos>> datagrams_;
 };
 
 }  // namespace ranpool::live

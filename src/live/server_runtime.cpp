@@ -136,7 +136,7 @@ void ServerRuntime::do_round(Core& core, Nanos start) {
   if (!turn_taken_.exchange(true, std::memory_order_acquire)) {
     take_turn(core, start);
     turn_taken_.store(false, std::memory_order_release);
-    core.outbox.flush();
+    core.outbox.flush(timebase_.now());
   }
   core.round_ended = timebase_.now();
   core.on_rounds.add(core.round_ended - start);

@@ -57,7 +57,7 @@ void SharedRuntime::receive() {
 }
 
 void SharedRuntime::flush() {
-  outbox_.flush();
+  outbox_.flush(timebase_.now());
   const Nanos now = timebase_.now();
   for (const auto& [node, due] : unsent_) node->note_delay(due, now);
   unsent_.clear();

@@ -35,6 +35,7 @@ namespace ranpool::node {
   X(hedged_blocks, "server: blocks decoded in place of the partner")                               \
   X(hedged_downlink, "server: downlink slots encoded in place of the partner")                     \
   X(shared_blocks, "server: blocks admitted for a busy partner")                                   \
+  X(link_cuts, "server: times it cut its share of the link for a standing queue")                  \
   X(refused_link, "server: blocks refused for link bytes")                                         \
   X(refused_cores, "server: blocks refused for core time")                                         \
   X(refused_memory, "server: blocks refused for held memory")                                      \

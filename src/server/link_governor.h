@@ -10,7 +10,7 @@ namespace ranpool::server {
 /// measure is the round trip to a site, which needs no agreement between clocks.
 class LinkGovernor {
  public:
-  explicit LinkGovernor(const protocol::Context& context)
+  explicit LinkGovernor(protocol::Context& context)
       : context_(context),
         empty_trip_(2 * context.settings.fibre_delay + kQueue),
         standing_(kQueue + static_cast<Nanos>(2 * 8 * context.settings.mtu / context.settings.link_gbps)) {}
@@ -27,7 +27,7 @@ class LinkGovernor {
     if (trip != kNever)
       empty_trip_ = std::clamp(trip, 2 * context_.settings.fibre_delay, empty_trip_ + kCreep);
     if (queue) {
-      on_queue(trip > empty_trip_ + 3 * standing_ ? kDeepCut : kCut);
+      on_queue(trip);
     } else {
       on_calm();
     }
@@ -39,10 +39,19 @@ class LinkGovernor {
  private:
   // Every second window only: a stall of the switch or of this server leaves a queue for one, and a cut shows
   // only once the slots granted before it have crossed the link.
-  void on_queue(double cut) {
+  void on_queue(Nanos trip) {
     if (calm_windows_ > 0 && share_ < kMost) patience_ = std::min(4 * patience_, kMostPatience);
     calm_windows_ = 0;
-    if (++queue_windows_ % 2 == 0) share_ = std::max(kLeast, share_ * cut);
+    if (queue_windows_ == 0) before_cuts_ = share_;
+    if (++queue_windows_ % 2 != 0) return;
+    if (share_ > kLeast) {
+      context_.count(node::Counter::link_cuts);
+      share_ = std::max(kLeast, share_ * (trip > empty_trip_ + 3 * standing_ ? kDeepCut : kCut));
+    } else {
+      // No cut has helped, so the delay is not of this pool's making.
+      empty_trip_ = trip;
+      share_ = before_cuts_;
+    }
   }
 
   // The rate comes back quickly after a passing queue, and slowly once taking it back has brought one again.
@@ -54,7 +63,7 @@ class LinkGovernor {
   }
 
   static constexpr int kWindowSlots = 4;
-  static constexpr Nanos kQueue = micros(70);
+  static constexpr Nanos kQueue = micros(90);
   static constexpr Nanos kCreep = micros(2);
   static constexpr double kMost = 0.98;
   static constexpr double kLeast = 0.05;
@@ -64,7 +73,7 @@ class LinkGovernor {
   static constexpr int kLeastPatience = 4;
   static constexpr int kMostPatience = 64;
 
-  const protocol::Context& context_;
+  protocol::Context& context_;
   Nanos empty_trip_;
   Nanos standing_;
   Nanos quickest_ = kNever;
@@ -73,6 +82,7 @@ class LinkGovernor {
   int patience_ = kLeastPatience;
   int calm_windows_ = 0;
   double share_ = kMost;
+  double before_cuts_ = kMost;
 };
 
 }  // namespace ranpool::server

@@ -18,7 +18,7 @@ constexpr double kLeastAutoScale = 20;
 constexpr double kAutoCoreUse = 0.2;
 // A site process is kept this busy if cores allow, since its load comes in bursts.
 constexpr double kSiteCoreUse = 0.3;
-constexpr int kSitesPerSwitchPort = 25;
+constexpr int kSitesPerSwitchPort = 20;
 
 // Rough core time for one slot, in microseconds, from runs on the test machine.
 constexpr double kPerCarrier = 4;
