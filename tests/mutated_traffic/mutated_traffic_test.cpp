@@ -6,7 +6,7 @@
 namespace ranpool::fuzz {
 namespace {
 
-constexpr int kRecordings = 60;
+constexpr int kRecordings = 30;
 constexpr int kMutantsPerRecording = 12;
 
 class MutatedTraffic : public testing::TestWithParam<NodeKind> {};

@@ -81,7 +81,7 @@ std::string write_pcap(const std::filesystem::path& folder, const CaptureBuffer&
   if (count == 0) return fmt::format("{} is empty: no datagram was selected.", path.string());
   const auto seconds = [](Nanos time) { return static_cast<double>(time) / kSecond; };
   const bool cut = count < all.size() || buffer.overflowed();
-  const std::string holds =
+  std::string holds =
       fmt::format("{}: {} datagrams, from {:.4f} to {:.4f} s{}.", path.string(), count, seconds(all[0].time),
                   seconds(all[count - 1].time), cut ? ", where it reached --pcap-mb" : "");
   if (!buffer.options().widen) return holds;
