@@ -217,6 +217,9 @@ TEST_F(ManyUsers, ASiteThatIsTurnedAwayAsksOnlyForItsOldestBlocks) {
     cell.add(kSlot + 8, user, 0, 1).waited = user % 50 == 7 ? 9 : 1;
   }
   stage.run_until(slot_start(kSlot));
+  stage.play({kOwner}, kSite, [](Outbox& out) {
+    for (std::uint16_t index = 0; index < 200; ++index) out.add_in({kSlot}, protocol::Refusal{index});
+  });
   stage.log.clear();
   stage.run_until(stage.settings.deadline_of(kSlot + 8));
   const auto asked = stage.sent<protocol::PlanEntry>();
