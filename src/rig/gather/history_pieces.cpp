@@ -54,7 +54,10 @@ void shift_times(Event& event, Nanos offset) {
 Life set_history_aside(const fs::path& folder, NodeId node) {
   const fs::path file = history::folder_of(folder) / node.name();
   if (!fs::exists(file) || is_empty_piece(file)) return 0;
-  const Life life = history::Stream(file).header().life;
+  // Not through a Stream: a file that a power cut tore must not keep its node from starting.
+  std::array<std::uint8_t, sizeof(FileHeader)> header{};
+  File(file, File::Mode::kRead).read(0, header);
+  const Life life = std::bit_cast<FileHeader>(header).life;
   fs::rename(file, fmt::format("{}.{}", file.string(), life));
   return life;
 }

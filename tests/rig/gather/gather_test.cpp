@@ -128,5 +128,16 @@ TEST(HistoryPieces, TakesTheLongestCopyOfEachPieceAndJoinsThemInOrder) {
   EXPECT_THAT(times, ElementsAre(-1, -1, -1, -1, -1, -40));
 }
 
+TEST(HistoryPieces, ATornHistoryDoesNotKeepItsNodeFromStarting) {
+  const TempDir folder;
+  history::BufferRecorder recorder(NodeId::site(0), folder.path());
+  recorder.begin_life(7);
+  recorder.finish();
+  const fs::path file = folder.path() / "history/site-0";
+  fs::resize_file(file, fs::file_size(file) - 1);
+  EXPECT_EQ(set_history_aside(folder.path(), NodeId::site(0)), 7);
+  EXPECT_THROW(find_pieces(std::array{folder.path()}), InputError);
+}
+
 }  // namespace
 }  // namespace ranpool::rig

@@ -1,0 +1,1 @@
+ranpool_benchmark(ops ranpool::ops)
