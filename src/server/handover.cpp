@@ -19,10 +19,11 @@ void Handover::start_afresh() {
 }
 
 int Handover::missing(Progress& progress) const {
-  const auto lost = std::ranges::remove_if(progress.holders, [&](const Holder& holder) {
-    return peers_.epoch(holder.server) != holder.epoch || !peers_.is_reachable(holder.server);
-  });
-  progress.holders.erase(lost.begin(), lost.end());
+  const auto lost =
+      std::remove_if(progress.holders.begin(), progress.holders.end(), [&](const Holder& holder) {
+        return peers_.epoch(holder.server) != holder.epoch || !peers_.is_reachable(holder.server);
+      });
+  progress.holders.erase(lost, progress.holders.end());
   return std::max(0, kHoldersWanted - static_cast<int>(progress.holders.size()));
 }
 
