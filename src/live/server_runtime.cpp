@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/prefetch.h"
 #include "live/inbox.h"
 #include "node/rounds.h"
 
@@ -15,8 +16,17 @@ constexpr auto kRelaxed = std::memory_order_relaxed;
 using node::kRoundInterval;
 using node::kShortestInterval;
 
-// How long other cores leave a round to the core that did the last.
-constexpr Nanos kFirstClaim = micros(10);
+// How long the others leave a turn to the home, and the home leaves sending to the others.
+constexpr Nanos kTurnPatience = micros(40);
+constexpr Nanos kSendPatience = micros(12);
+// A read starts this long before its turn, and serves a turn for this long after it started.
+constexpr Nanos kReadAhead = micros(15);
+constexpr Nanos kReadLasts = micros(30);
+// The home starts no task this close to a turn.
+constexpr Nanos kHomeMargin = micros(5);
+constexpr std::size_t kParcels = 3;
+// About the size of a server's jobs.
+constexpr std::size_t kJobBytes = 448;
 // The node's clock goes no further than this past the last reading of the socket, so that a long turn or a
 // stall does not look like another's silence.
 constexpr Nanos kFreshFor = micros(50);
@@ -47,15 +57,21 @@ struct ServerRuntime::Batch {
   std::atomic<bool> waiting = false;
 };
 
-struct ServerRuntime::Core {
-  explicit Core(const Environment& environment)
+struct ServerRuntime::Parcel {
+  explicit Parcel(const Environment& environment)
       : sealer(environment.keys), outbox(environment, sealer, kOutboxBytes) {}
+
+  node::Sealer sealer;
+  Outbox outbox;
+};
+
+struct ServerRuntime::Core {
+  explicit Core(const Environment& environment) : sealer(environment.keys) {}
 
   int lane = 0;
   std::unique_ptr<phy::Phy> phy;                ///< null if it runs no jobs
   std::vector<std::unique_ptr<Batch>> batches;  ///< empty if it does no rounds
   node::Sealer sealer;
-  Outbox outbox;
   Nanos round_ended = kLongAgo;
   Nanos idle_until = kLongAgo;
   TimeSpent on_rounds;
@@ -71,7 +87,11 @@ ServerRuntime::ServerRuntime(const Environment& environment, const NodeSetup& se
     if (index > 0 && (cores.network_core || !environment.polls())) continue;
     for (int i = 0; i < 2; ++i) core.batches.push_back(std::make_unique<Batch>(environment));
   }
-  node_.emplace(setup, cores_[0]->outbox, environment.polls(), [this] { return overhead_time(); });
+  has_helpers_ = !cores_.back()->batches.empty() && cores.count > 1;
+  home_ = cores_[0].get();
+  for (std::size_t i = 0; i < (has_helpers_ ? kParcels : 1); ++i)
+    parcels_.push_back(std::make_unique<Parcel>(environment));
+  node_.emplace(setup, parcels_[0]->outbox, environment.polls(), [this] { return overhead_time(); });
 
   const int lanes = node_->lanes();
   int job_cores = 0;
@@ -88,6 +108,7 @@ ServerRuntime::~ServerRuntime() = default;
 
 void ServerRuntime::run(const Timebase& timebase, const std::atomic<bool>& stop) {
   timebase_ = timebase;
+  read_up_to_ = timebase.now();
   const auto be_core = [&](std::size_t index) {
     settle_thread(environment_->cpus, index, timebase_);
     work(*cores_[index], stop);
@@ -102,50 +123,102 @@ void ServerRuntime::work(Core& core, const std::atomic<bool>& stop) {
   const bool polls = environment_->polls();
   while (!stop.load(kRelaxed)) {
     const std::uint32_t rings = polls ? 0 : bell_.rings();
-    const Nanos now = timebase_.now();
-    if (claim_round(core, now)) {
-      do_round(core, now);
-    } else if (!core.phy || !run_steps(core, now)) {
+    const Nanos start = timebase_.now();
+    Nanos now = start;
+    if (now >= stage_due(core)) {
+      bool worked = now >= send_due(core) && try_send();
+      if (worked) now = timebase_.now();
+      if (now >= read_due(core)) worked |= read(core, now);
+      if (now >= turn_due(core)) worked |= try_turn(core, now);
+      if (!has_helpers_) try_send();
+      now = timebase_.now();
+      if (worked) {
+        core.round_ended = now;
+        core.on_rounds.add(now - start);
+      }
+    }
+    // However many packets come, the others run at least one task between stages.
+    const bool turn_is_near = has_helpers_ && is_home(core) && now + kHomeMargin >= stage_due(core);
+    if (!core.phy || turn_is_near || !run_steps(core, now)) {
       polls ? spin_pause() : sleep(core, rings);
       if (!polls) core.idle_until = timebase_.now();
     }
   }
 }
 
-Nanos ServerRuntime::round_due(const Core& core, Nanos last_round) const {
+Nanos ServerRuntime::round_due() const {
+  const Nanos last = last_round_.load(kRelaxed);
+  return std::clamp(node_->wake(), last + kShortestInterval, last + kRoundInterval);
+}
+
+Nanos ServerRuntime::turn_due(const Core& core) const {
   if (core.batches.empty()) return kNever;
-  Nanos due = std::clamp(node_->wake(), last_round + kShortestInterval, last_round + kRoundInterval);
-  if (last_core_.load(kRelaxed) != &core) due += kFirstClaim;
-  // However many packets come, a core spends some of its time on the jobs that they bring.
-  if (core.phy && board_->has_waiting(core.lane)) due = std::max(due, core.round_ended + kShortestInterval);
-  return due;
+  if (has_helpers_)
+    return is_home(core)                ? round_due()
+           : turn_taken_.load(kRelaxed) ? kNever
+                                        : std::max(round_due(), filled_at_.load(kRelaxed)) + kTurnPatience;
+  // However many packets come, a lone core spends some of its time on the jobs that they bring.
+  return core.phy && board_->has_waiting(core.lane)
+             ? std::max(round_due(), core.round_ended + kShortestInterval)
+             : round_due();
 }
 
-bool ServerRuntime::claim_round(const Core& core, Nanos now) {
-  Nanos last = last_round_.load(kRelaxed);
-  if (now < round_due(core, last) || !last_round_.compare_exchange_strong(last, now, kRelaxed)) return false;
-  last_core_.store(&core, kRelaxed);
-  return true;
+Nanos ServerRuntime::read_due(const Core& core) const {
+  if (!has_helpers_) return turn_due(core);
+  return std::max(round_due() - (is_home(core) ? 0 : kReadAhead), read_started_.load(kRelaxed) + kReadLasts);
 }
 
-void ServerRuntime::do_round(Core& core, Nanos start) {
-  const bool received = receive(core);
-  const bool wanted = batches_.load(kRelaxed) != nullptr || board_->has_done() || node_->wake() <= start ||
-                      put_off_.load(kRelaxed);
-  if (!received && !wanted) return;
-  if (!turn_taken_.exchange(true, std::memory_order_acquire)) {
-    take_turn(core, start);
-    turn_taken_.store(false, std::memory_order_release);
-    core.outbox.flush(timebase_.now());
+Nanos ServerRuntime::send_due(const Core& core) const {
+  if (!has_helpers_ || parcels_filled_.load(kRelaxed) == parcels_sent_.load(kRelaxed) ||
+      sending_.load(kRelaxed))
+    return kNever;
+  return is_home(core) ? filled_at_.load(kRelaxed) + kSendPatience : kLongAgo;
+}
+
+Nanos ServerRuntime::stage_due(const Core& core) const {
+  return std::min({read_due(core), turn_due(core), send_due(core)});
+}
+
+bool ServerRuntime::try_turn(Core& core, Nanos now) {
+  if (turn_taken_.exchange(true, std::memory_order_acquire)) return false;
+  last_round_.store(now, kRelaxed);
+  home_.store(&core, kRelaxed);
+  const std::size_t filled = parcels_filled_.load(kRelaxed);
+  const bool wanted = (batches_.load(kRelaxed) != nullptr || board_->has_done() || node_->wake() <= now ||
+                       put_off_.load(kRelaxed)) &&
+                      filled - parcels_sent_.load(std::memory_order_acquire) < parcels_.size();
+  if (wanted) {
+    Parcel& parcel = *parcels_[filled % parcels_.size()];
+    take_turn(core, parcel);
+    if (!parcel.outbox.empty()) parcels_filled_.store(filled + 1, std::memory_order_release);
   }
-  core.round_ended = timebase_.now();
-  core.on_rounds.add(core.round_ended - start);
+  turn_taken_.store(false, std::memory_order_release);
+  return wanted;
 }
 
-bool ServerRuntime::receive(Core& core) {
+// One core at a time, because a site cannot place samples that overtake their C-plane message.
+bool ServerRuntime::try_send() {
+  if (sending_.exchange(true, std::memory_order_acquire)) return false;
+  const std::size_t sent = parcels_sent_.load(kRelaxed);
+  const bool waiting = sent != parcels_filled_.load(std::memory_order_acquire);
+  if (waiting) {
+    parcels_[sent % parcels_.size()]->outbox.flush(timebase_.now());
+    parcels_sent_.store(sent + 1, std::memory_order_release);
+  }
+  sending_.store(false, std::memory_order_release);
+  return waiting;
+}
+
+bool ServerRuntime::read(Core& core, Nanos now) {
+  Nanos last = read_started_.load(kRelaxed);
+  if (has_helpers_ &&
+      (now < last + kReadLasts || !read_started_.compare_exchange_strong(last, now, kRelaxed)))
+    return false;
+  bool looked = false;
   bool received = false;
   for (const auto& batch : core.batches) {
     if (batch->waiting.load(std::memory_order_acquire)) continue;
+    looked = true;
     if (!batch->inbox.fill(core.sealer, timebase_)) break;
     received = true;
     const bool more = batch->inbox.was_full();
@@ -155,6 +228,7 @@ bool ServerRuntime::receive(Core& core) {
     }
     if (!more) break;
   }
+  if (looked && now > read_up_to_.load(kRelaxed)) read_up_to_.store(now, std::memory_order_release);
   return received;
 }
 
@@ -168,7 +242,10 @@ bool ServerRuntime::hand_in_batches() {
   bool emptied = true;
   while (oldest != nullptr) {
     Batch& batch = *std::exchange(oldest, oldest->next);
-    for (const node::Datagram& datagram : batch.inbox.datagrams()) node_->hand_in(datagram);
+    for (const node::Datagram& datagram : batch.inbox.datagrams()) {
+      prefetch(datagram.messages);
+      node_->hand_in(datagram);
+    }
     node_->counters().add(node::Counter::rejected_datagrams, batch.inbox.rejected());
     emptied = !batch.inbox.was_full();
     batch.waiting.store(false, std::memory_order_release);
@@ -176,19 +253,21 @@ bool ServerRuntime::hand_in_batches() {
   return emptied;
 }
 
-void ServerRuntime::take_turn(Core& core, Nanos received) {
+void ServerRuntime::take_turn(Core& core, Parcel& parcel) {
+  const Nanos received = read_up_to_.load(std::memory_order_acquire);
   const auto post_jobs = [&] {
     if (node_->submitted().empty()) return;
     jobs_out_ += static_cast<int>(node_->submitted().size());
     board_->post(node_->submitted());
     if (!environment_->polls() && (!core.phy || sleepers_to_wake_ > 1)) bell_.ring(sleepers_to_wake_);
   };
-  node_->send_to(core.outbox);
+  node_->send_to(parcel.outbox);
   const Nanos start = timebase_.now();
   node_->advance(start, received + kFreshFor);
   const bool emptied = hand_in_batches();
   post_jobs();
   board_->collect(done_);
+  for (const node::Job* job : done_) prefetch({reinterpret_cast<const std::uint8_t*>(job), kJobBytes});
   for (node::Job* job : done_) node_->hand_back(*job);
   jobs_out_ -= static_cast<int>(done_.size());
   done_.clear();
@@ -202,7 +281,10 @@ void ServerRuntime::take_turn(Core& core, Nanos received) {
     node_->end_turn(timebase_);
   }
   post_jobs();
-  node_->add_turn_time(timebase_.now() - start);
+  const Nanos end = timebase_.now();
+  node_->add_turn_time(end - start);
+  node_->counters().add(node::Counter::turn_ns, timebase_.wall_span(end - start));
+  filled_at_.store(end, kRelaxed);
   if (now >= next_publication_) publish_busy_time(now);
 }
 
@@ -236,7 +318,7 @@ bool ServerRuntime::run_steps(Core& core, Nanos now) {
     const Nanos spent = timebase_.now() - now;
     now += spent;
     core.on_jobs.add(spent);
-    const bool take_more = now < round_due(core, last_round_.load(kRelaxed));
+    const bool take_more = now + (is_home(core) ? kHomeMargin : 0) < stage_due(core);
     step = board_->complete(*step, spent, node_->own_time(now), take_more);
   }
   return true;
@@ -245,7 +327,7 @@ bool ServerRuntime::run_steps(Core& core, Nanos now) {
 void ServerRuntime::sleep(const Core& core, std::uint32_t rings_seen) {
   if (core.phy && board_->has_waiting(core.lane)) return std::this_thread::yield();
   if (core.batches.empty()) return bell_.wait(rings_seen, kLongestSleep);
-  sleep_for(timebase_.wall_until(round_due(core, last_round_.load(kRelaxed)), kLongestSleep));
+  sleep_for(timebase_.wall_until(turn_due(core), kLongestSleep));
   // A job's end wakes nobody, so only a server with none can wait for the network.
   if (jobs_out_ == 0 && turns_put_off_ == 0) {
     environment_->socket->wait(timebase_.wall_until(node_->wake(), kLongestSleep));

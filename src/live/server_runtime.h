@@ -19,10 +19,10 @@ struct ServerCores {
   std::function<std::unique_ptr<phy::Phy>()> make_phy;
 };
 
-/// Runs one server on its cores. Between tasks, a core looks whether a *round* is due: receive and verify,
-/// take the node's turn, seal and send. Only the turn is exclusive, and no core waits for it: one that finds
-/// it taken leaves its datagrams for the next. The core that did the last round has the first claim on the
-/// next, since the node's state is in its cache.
+/// Runs one server on its cores. A *round* has three stages: read and verify, the node's turn, seal and send.
+/// One core, the *home*, takes the turns, so that the node's state stays in its cache. The others read just
+/// before a turn and send just after it, between their tasks. No core waits for another: whoever finds a
+/// stage overdue does it, and one that takes a turn becomes the home.
 class ServerRuntime {
  public:
   /// Makes the node. `environment` outlives it.
@@ -35,13 +35,21 @@ class ServerRuntime {
  private:
   struct Batch;
   struct Core;
+  struct Parcel;
 
   void work(Core& core, const std::atomic<bool>& stop);
-  Nanos round_due(const Core& core, Nanos last_round) const;
-  bool claim_round(const Core& core, Nanos now);
-  void do_round(Core& core, Nanos start);
-  bool receive(Core& core);
-  void take_turn(Core& core, Nanos received);
+  bool is_home(const Core& core) const { return home_.load(std::memory_order_relaxed) == &core; }
+  Nanos round_due() const;
+  /// When this core should start each stage. kNever if it should not.
+  Nanos read_due(const Core& core) const;
+  Nanos turn_due(const Core& core) const;
+  Nanos send_due(const Core& core) const;
+  Nanos stage_due(const Core& core) const;
+  /// These return whether there was anything to do.
+  bool read(Core& core, Nanos now);
+  bool try_turn(Core& core, Nanos now);
+  bool try_send();
+  void take_turn(Core& core, Parcel& parcel);
   bool hand_in_batches();
   void publish_busy_time(Nanos now);
   bool run_steps(Core& core, Nanos now);
@@ -52,12 +60,20 @@ class ServerRuntime {
   const Environment* environment_;
   Timebase timebase_;
   std::vector<std::unique_ptr<Core>> cores_;
+  std::vector<std::unique_ptr<Parcel>> parcels_;  ///< a ring: what turns have sent, until it leaves
+  bool has_helpers_ = false;                      ///< cores other than the home take part in rounds
   std::optional<HostedNode> node_;
   std::optional<JobBoard> board_;
   int sleepers_to_wake_ = 1;
 
   alignas(64) std::atomic<Nanos> last_round_ = kLongAgo;
-  std::atomic<const Core*> last_core_ = nullptr;
+  std::atomic<const Core*> home_ = nullptr;
+  std::atomic<Nanos> read_started_ = kLongAgo;
+  std::atomic<Nanos> read_up_to_ = kLongAgo;  ///< the start of the latest read that has ended
+  alignas(64) std::atomic<std::size_t> parcels_filled_ = 0;
+  std::atomic<std::size_t> parcels_sent_ = 0;
+  std::atomic<Nanos> filled_at_ = kLongAgo;
+  std::atomic<bool> sending_ = false;
   alignas(64) Bell bell_;
   alignas(64) std::atomic<Batch*> batches_ = nullptr;  ///< waiting for a turn, newest first
   std::atomic<bool> turn_taken_ = false;

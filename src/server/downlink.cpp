@@ -1,5 +1,7 @@
 #include "server/downlink.h"
 
+#include "base/prefetch.h"
+
 namespace ranpool::server {
 namespace {
 
@@ -211,6 +213,7 @@ bool Downlink::send(OpenSlot& slot) {
                                     slot.stream);
     if (context.now < slot.due) return true;
     protocol::Outbox& outbox = parts_.sites.to(*slot.site);
+    prefetch(slot.encoded->symbols.bytes().subspan(slot.stream.bytes_done()));
     if (!std::exchange(slot.announced, true)) {
       for (const auto& [section, data] : slot.encoded->sections) {
         const auto count = static_cast<std::uint16_t>(slot.carriers[section.eaxc].count);
@@ -253,7 +256,9 @@ Nanos Downlink::on_time() {
     });
   }));
   wake = std::min(wake, covers_.advance(now, [&](Slot number) {
-    if (!parts_.is_fifo()) slots_.for_each_in(number, [&](OpenSlot& slot) { request(slot); });
+    slots_.for_each_in(number, [&](OpenSlot& slot) {
+      if (parts_.hedges_on_lateness() || parts_.peers.is_absent(slot.partner)) request(slot);
+    });
   }));
   wake = std::min(wake, link_.on_time());
   if (now >= send_due_) {

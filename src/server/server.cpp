@@ -22,7 +22,8 @@ class Server final : public node::Node {
         jobs_(context_),
         cores_(context_, sites_.lanes()),
         governor_(context_),
-        parts_{context_, peers_, sites_, jobs_, cores_, governor_},
+        turn_(context_, cores_),
+        parts_{context_, peers_, sites_, jobs_, cores_, governor_, turn_},
         releaser_(context_),
         store_(context_, peers_, sites_, releaser_),
         soft_(context_, peers_),
@@ -60,6 +61,7 @@ class Server final : public node::Node {
     const Nanos tick = ticks_.advance(now, [&](Slot /*slot*/) {
       cores_.tick();
       governor_.tick();
+      turn_.tick();
       soft_.tick();
       drain_.tick();
       if (!drain_.has_left()) clock_.tick();
@@ -154,6 +156,7 @@ class Server final : public node::Node {
   JobQueue jobs_;
   CoreBudget cores_;
   LinkGovernor governor_;
+  TurnBudget turn_;
   Parts parts_;
   Releaser releaser_;
   Store store_;

@@ -18,7 +18,7 @@ constexpr int kReceiptHeartbeats = 4;
 std::size_t footprint(std::size_t block_bytes) { return block_bytes + sizeof(HeldBlock) + 128; }
 
 std::size_t buckets_for(const protocol::Settings& settings) {
-  return std::bit_ceil(std::clamp<std::size_t>(settings.held_bytes / 4096, 256, 1 << 18));
+  return std::bit_ceil(std::clamp<std::size_t>(settings.held_bytes / 16384, 256, 1 << 18));
 }
 
 }  // namespace

@@ -21,6 +21,9 @@ class TurnBudget {
     slots_[slot].used += cores_.turn_cost(bytes);
   }
 
+  /// Whether the last slot left the turn no time for work that can be done without.
+  bool is_full() const { return full_slots_ > 1; }
+
   /// Once a slot. The estimate protects the first slots of a surge, and the measured time corrects it.
   void tick() {
     const node::Host& host = context_.host;

@@ -230,7 +230,7 @@ Nanos Uplink::on_time() {
     slots_.for_each_ending(number, [&](UplinkSlot& slot) { close(slot); });
   });
   wake = std::min(wake, hedges_.advance(context.now, [&](Slot number) {
-    if (parts_.is_fifo()) return;
+    if (!parts_.hedges_on_lateness()) return;
     // The partner is alive but late. If the whole pool is, repeating its work would make this server late
     // too, and the partner would repeat that. So these hedges get only the time that the next slot can spare.
     const Nanos left = slot_start(number) + context.timing.last_result - context.now;

@@ -22,7 +22,7 @@ UplinkAdmission::UplinkAdmission(const Parts& parts, UplinkSlots& slots, Store& 
       store_(store),
       link_(parts.context, parts.peers, parts.sites, parts.governor, fronthaul::Direction::kUplink,
             [this](Slot slot, std::span<const Request> requests) { decide(slot, requests); }),
-      turn_(parts.context, parts.cores),
+
       cover_(parts.context.timing.cover_admission, 2) {
   requests_.reserve(protocol::Settings::kMaxBlocksPerPlan);
   offers_.reserve(kMaxOffers);
@@ -96,13 +96,13 @@ void UplinkAdmission::decide(Slot number, std::span<const Request> requests) {
       refuse(*slot, attempt, Counter::refused_link);
       continue;
     }
-    if (!turn_.has_room(number, request.bytes) && !parts_.admits_everything()) {
+    if (!parts_.turn.has_room(number, request.bytes) && !parts_.admits_everything()) {
       refuse(*slot, attempt, Counter::refused_cores);
     } else if (try_grant(*slot, attempt, request.level)) {
-      turn_.take(number, request.bytes);
+      parts_.turn.take(number, request.bytes);
     } else if (may_share && slot->is_owner && parts_.peers.is_reachable(slot->partner)) {
       attempt.offered = true;
-      turn_.take(number, request.bytes);
+      parts_.turn.take(number, request.bytes);
       parts_.peers.to(slot->partner, parts_.context.now)
           .add(protocol::Offer{slot->id_of(attempt), request.level});
     } else {
@@ -179,7 +179,7 @@ void UplinkAdmission::cover(UplinkSlot& slot) {
 Nanos UplinkAdmission::on_time() {
   const Nanos wake = cover_.advance(parts_.context.now, [&](Slot number) {
     core_share_ = core_share();
-    turn_.tick();
+
     slots_.for_each_in(number, [&](UplinkSlot& slot) { cover(slot); });
   });
   const Nanos link_wake = link_.on_time();

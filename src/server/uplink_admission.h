@@ -4,7 +4,6 @@
 
 #include "server/link_admission.h"
 #include "server/store.h"
-#include "server/turn_budget.h"
 #include "server/uplink_slot.h"
 
 namespace ranpool::server {
@@ -36,7 +35,7 @@ class UplinkAdmission {
   UplinkSlots& slots_;
   Store& store_;
   LinkAdmission link_;
-  TurnBudget turn_;
+
   SlotTimer cover_;
   double core_share_ = core_share();
   std::vector<Request> requests_;
