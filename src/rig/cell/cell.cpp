@@ -79,6 +79,7 @@ void Cell::plan_carrier(int carrier) {
 
   plan_retransmissions(carrier);
   if (barred_ || slot_start(slot_) >= scenario_.duration) return;
+  plan_upload();
   if (trace_) trace_->serve(carrier, *this);
   if (!demands_.empty()) demands_[carrier].serve(*this);
 }
@@ -98,6 +99,18 @@ void Cell::plan_retransmissions(int carrier) {
     }
   }
   waiting.erase(kept, next);
+}
+
+void Cell::plan_upload() {
+  const Upload& upload = harq_.upload();
+  if (upload.blocks() == 0) return;
+  const NewBlock block = upload.block(slot_);
+  if (scenario_.settings.carrier_of(block.user) != carrier_ ||
+      harq_.next_seq(block.user) >= upload.blocks() || !may_start(block.user) || block.prbs > free_prbs()) {
+    return;
+  }
+  add_to_plan(harq_.start(block, slot_));
+  log_.commit();
 }
 
 int Cell::free_prbs() const {

@@ -44,12 +44,17 @@ class Cell final : public ru::Mac, public Devices, private Grid {
 
   void plan_carrier(int carrier);
   void plan_retransmissions(int carrier);
+  void plan_upload();
   void add_to_plan(const Harq::Block& block);
 
   int free_prbs() const override;
-  bool accepts(UserId user) const override { return !served(user) && harq_.may_start(user); }
+  // The device with a file sends nothing else, so its other data is taken and dropped.
+  bool accepts(UserId user) const override { return harq_.upload().is_from(user) || may_start(user); }
   void pass_over(UserId user) override { served_in_[user - first_user_] = slot_; }
-  void place(const NewBlock& block) override { add_to_plan(harq_.start(block, slot_)); }
+  void place(const NewBlock& block) override {
+    if (!harq_.upload().is_from(block.user)) add_to_plan(harq_.start(block, slot_));
+  }
+  bool may_start(UserId user) const { return !served(user) && harq_.may_start(user); }
   bool served(UserId user) const { return served_in_[user - first_user_] == slot_; }
 
   const Scenario& scenario_;

@@ -50,6 +50,7 @@ Harq::State::State(const Scenario& scenario, SurvivingLayout& layout)
 Harq::Harq(const Scenario& scenario, int site, const State& state, UndoLog& log, node::Counters& counters)
     : settings_(scenario.settings),
       payload_seed_(mix(scenario.seed, kPayloadLabel)),
+      upload_(scenario, site),
       most_processes_(scenario.harq_processes),
       first_user_(site * settings_.users_per_site()),
       state_(state),
@@ -157,7 +158,11 @@ Bytes Harq::bytes(Block& block) const {
   // One buffer for all of a thread's sites stays in its cache.
   alignas(64) thread_local std::array<std::uint8_t, kMostBlockBytes + phy::kReadPadding> buffer;
   const MutableBytes bytes(buffer.data(), phy::shape(block.prbs, block.mcs).bytes);
-  history::fill_payload(mix(mix(payload_seed_, block.user), block.seq), bytes);
+  if (upload_.is_from(block.user)) {
+    upload_.fill(block.seq, bytes);
+  } else {
+    history::fill_payload(mix(mix(payload_seed_, block.user), block.seq), bytes);
+  }
   protocol::write_block_check(block.user, block.seq, bytes);
   if (block.digest == 0)
     std::atomic_ref(block.digest).store(history::digest(bytes), std::memory_order_relaxed);

@@ -5,6 +5,7 @@
 #include "rig/surviving/layout.h"
 #include "rig/surviving/undo_log.h"
 #include "rig/traffic/demand.h"
+#include "rig/traffic/upload.h"
 #include "ru/mac.h"
 
 namespace ranpool::rig {
@@ -51,6 +52,8 @@ class Harq {
   Harq(const Scenario& scenario, int site, const State& state, UndoLog& log, node::Counters& counters);
 
   Seq mark(UserId user) const { return state_.windows[user - first_user_].mark; }
+  Seq next_seq(UserId user) const { return state_.windows[user - first_user_].next; }
+  const Upload& upload() const { return upload_; }
   bool has_room() const { return !free_.empty() || state_.blocks_used.front() < state_.blocks.size(); }
   /// Whether the user has a free process and room in its window.
   bool may_start(UserId user) const;
@@ -84,6 +87,7 @@ class Harq {
 
   const protocol::Settings& settings_;
   std::uint64_t payload_seed_;
+  Upload upload_;
   int most_processes_;
   UserId first_user_;
   State state_;

@@ -58,6 +58,9 @@ void scenario_keys(S& s, const Key& key) {
   key("traffic.snr_db", s.traffic, SnrRange{});
   key("traffic.target_bler", s.traffic.target_bler, Number{1e-6, 0.99});
   key("traffic.trace", s.traffic.trace, Path{});
+  key("traffic.file", s.traffic.file, Path{});
+  key("traffic.file_user", s.traffic.file_user, Whole{0, 4'000'000});
+  key("traffic.file_prbs", s.traffic.file_prbs, Whole{4, phy::kMaxPrbs});
   key("simulation.phy", s.simulation.phy, Choice{"auto", "real", "modelled"});
   key("simulation.core_stalls", s.simulation.core_stalls, Flag{});
   key("planted_bug", pool.planted_bug,

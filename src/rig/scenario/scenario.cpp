@@ -16,6 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kLargestFile = std::size_t{4} << 20;
+constexpr std::size_t kLargestUpload = std::size_t{1} << 30;
 constexpr int kSitesPerUpper = 60;
 
 void read_events(const Document& document, Scenario& scenario) {
@@ -36,13 +37,31 @@ void read_events(const Document& document, Scenario& scenario) {
   }
 }
 
-void read_trace(const Value& written, const fs::path& folder, Scenario& scenario) {
-  fs::path& trace = scenario.traffic.trace;
+void find_file(const Value& written, const fs::path& folder, fs::path& file) {
   std::error_code error;
   // A path on the command line is relative to where the command was typed, if the file is there.
-  if (written.from_file() || !fs::exists(trace, error)) trace = folder / trace;
-  trace = fs::absolute(trace).lexically_normal();
-  if (!fs::is_regular_file(trace, error)) written.fail(fmt::format("there is no file {}", trace.string()));
+  if (written.from_file() || !fs::exists(file, error)) file = folder / file;
+  file = fs::absolute(file).lexically_normal();
+  if (!fs::is_regular_file(file, error)) written.fail(fmt::format("there is no file {}", file.string()));
+}
+
+void check_upload(const Values& values, const fs::path& folder, Scenario& scenario) {
+  Traffic& traffic = scenario.traffic;
+  const Value& written = values.at("traffic.file");
+  find_file(written, folder, traffic.file);
+  if (!std::ifstream(traffic.file)) written.fail(fmt::format("cannot read {}", traffic.file.string()));
+  if (fs::file_size(traffic.file) > kLargestUpload) {
+    written.fail(fmt::format("a device's file is at most {} MB", kLargestUpload >> 20));
+  }
+  const auto users = static_cast<UserId>(scenario.settings.sites * scenario.settings.users_per_site());
+  if (traffic.file_user >= users) {
+    values.at("traffic.file_user").fail(fmt::format("the users are numbered 0 to {}", users - 1));
+  }
+}
+
+void read_trace(const Value& written, const fs::path& folder, Scenario& scenario) {
+  fs::path& trace = scenario.traffic.trace;
+  find_file(written, folder, trace);
   scenario.traffic.trace_rows = std::make_shared<Trace>(trace, scenario.settings);
   if (const Slot first = scenario.traffic.trace_rows->first_slot(); slot_start(first) >= scenario.duration) {
     written.fail(fmt::format(
@@ -62,6 +81,7 @@ Scenario read(const Value& root, const fs::path& folder, const std::vector<std::
   check_feasible(scenario, document.values());
   read_events(document, scenario);
   if (!scenario.traffic.trace.empty()) read_trace(document.values().at("traffic.trace"), folder, scenario);
+  if (!scenario.traffic.file.empty()) check_upload(document.values(), folder, scenario);
   settings.site_weights = site_weights(scenario);
   return scenario;
 }
@@ -112,6 +132,11 @@ void save_scenario(const Scenario& scenario, const fs::path& file) {
   if (scenario.traffic.trace_rows) {
     saved.traffic.trace = file.filename().replace_extension(Trace::kSavedExtension);
     scenario.traffic.trace_rows->save(file.parent_path() / saved.traffic.trace);
+  }
+  if (!scenario.traffic.file.empty()) {
+    saved.traffic.file = file.filename().replace_extension(".upload");
+    fs::copy_file(scenario.traffic.file, file.parent_path() / saved.traffic.file,
+                  fs::copy_options::overwrite_existing);
   }
   std::ofstream out(file);
   if (!(out << to_yaml(saved) << std::flush)) throw std::runtime_error("cannot write " + file.string());

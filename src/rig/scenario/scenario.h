@@ -25,6 +25,9 @@ struct Traffic {
   double target_bler = 0.1;
   std::filesystem::path trace;              ///< absolute; empty for the model
   std::shared_ptr<const Trace> trace_rows;  ///< what was read from it
+  std::filesystem::path file;               ///< absolute; what `file_user` sends, if not empty
+  UserId file_user = 0;
+  int file_prbs = 16;
 };
 
 /// Something that happens to the network. Each action reads only its own fields.
