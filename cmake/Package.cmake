@@ -1,8 +1,9 @@
 # `cmake --install` and, through `cpack`, a Debian package.
 
-include(GNUInstallDirs)
 install(TARGETS ranpool)
-install(DIRECTORY scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/ranpool)
+# The program looks for them at this place, relative to itself, and in a build folder beside itself.
+install(DIRECTORY scenarios examples DESTINATION share/ranpool)
+file(CREATE_LINK ${PROJECT_SOURCE_DIR}/scenarios ${PROJECT_BINARY_DIR}/scenarios SYMBOLIC)
 install(FILES deploy/alerts.yml deploy/dashboard.json DESTINATION ${CMAKE_INSTALL_DATADIR}/ranpool)
 install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system)
 install(FILES deploy/sysusers.conf DESTINATION lib/sysusers.d RENAME ranpool.conf)
@@ -17,4 +18,9 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "Shared servers decode and encode 5G NR code blocks against a deadline.")
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+# What linking against the library takes.
+file(STRINGS scripts/packages.txt packages REGEX "-dev( |$)")
+list(TRANSFORM packages REPLACE " .*" "")
+list(FILTER packages EXCLUDE REGEX "boost|cli11|nlohmann|xxhash")
+list(JOIN packages ", " CPACK_DEBIAN_PACKAGE_RECOMMENDS)
 include(CPack)

@@ -22,6 +22,29 @@ function(ranpool_library name)
   add_library(ranpool::${name} ALIAS ranpool_${name})
   target_include_directories(ranpool_${name} ${scope} $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
   target_link_libraries(ranpool_${name} ${scope} ${ARGN})
+  cmake_language(EVAL CODE "cmake_language(DEFER CALL ranpool_note_needs ${name})")
+endfunction()
+
+# Sets the global property RANPOOL_NEEDS_name to the ranpool:: targets and the system's library files that
+# ranpool_name links to, for cmake/Library.cmake.
+function(ranpool_note_needs name)
+  get_property(waiting TARGET ranpool_${name} PROPERTY INTERFACE_LINK_LIBRARIES)
+  while(waiting)
+    list(POP_FRONT waiting needed)
+    string(REGEX REPLACE "^\\$<LINK_ONLY:(.*)>$" "\\1" needed "${needed}")
+    if(TARGET ${needed} AND NOT needed MATCHES "^ranpool::")
+      get_property(more TARGET ${needed} PROPERTY INTERFACE_LINK_LIBRARIES)
+      list(APPEND waiting ${more})
+      get_target_property(type ${needed} TYPE)
+      if(type STREQUAL "INTERFACE_LIBRARY")
+        continue()
+      endif()
+      get_target_property(needed ${needed} LOCATION)
+    endif()
+    # The name without a version outlasts the library's updates.
+    string(REGEX REPLACE "\\.so[.0-9]*$" ".so" needed "${needed}")
+    set_property(GLOBAL APPEND PROPERTY RANPOOL_NEEDS_${name} ${needed})
+  endwhile()
 endfunction()
 
 # ranpool_test(name [LIVE] [TIMEOUT seconds] dependencies...): this folder's sources as the GoogleTest program

@@ -13,6 +13,8 @@ int main(int argc, char** argv) {
     app.require_subcommand(1);
     ExitStatus status = kOk;
     add_commands(app, status);
+    // Last, or the commands would inherit it.
+    app.footer("Example:\n  ranpool simulate crash --out runs/crash");
     try {
       app.parse(argc, argv);
     } catch (const CLI::ParseError& error) {

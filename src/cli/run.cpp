@@ -3,6 +3,7 @@
 #include "cli/capture_options.h"
 #include "cli/commands.h"
 #include "cli/run_options.h"
+#include "rig/launch/door.h"
 #include "rig/launch/launcher.h"
 #include "rig/report/report.h"
 
@@ -13,6 +14,7 @@ void add_run_command(CLI::App& app, ExitStatus& status) {
     RunOptions run;
     CaptureFlags capture;
     rig::LaunchOptions launch;
+    std::vector<std::string> outside;
   };
   const auto options = std::make_shared<Options>();
   CLI::App* command = app.add_subcommand("run", "Play a scenario on real processes, and check the promises");
@@ -34,9 +36,15 @@ void add_run_command(CLI::App& app, ExitStatus& status) {
   command->add_flag_callback(
       "--no-bundles", [options] { options->launch.bundle = false; },
       "Send every datagram as a UDP packet of its own, to measure what bundles save");
+  command
+      ->add_option("--outside", options->outside,
+                   "Leave this server or upper node to a program of your own; may be repeated")
+      ->type_name("NODE")
+      ->allow_extra_args(false);
   command->callback([options, &status] {
     const rig::Scenario scenario = rig::load_scenario(options->run.scenario, options->run.overrides);
     options->launch.capture = options->capture.for_scenario(scenario);
+    options->launch.outside = rig::outside_nodes(scenario, options->outside);
     options->run.prepare_out();
     options->launch.out = options->run.out;
     rig::launch(scenario, options->launch);

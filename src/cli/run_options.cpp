@@ -5,19 +5,20 @@
 #include <array>
 
 #include "base/error.h"
+#include "cli/scenario_argument.h"
 
 namespace ranpool::cli {
 namespace {
 
-constexpr std::array kRunFiles = {"report.json",   "report.html",   "run.json",      "history",
-                                  "scenario.yaml", "scenario.rows", "network.yaml",  "node-keys",
-                                  "node-state",    "facts",         "ranpool.log",   "prometheus.yml",
-                                  "alerts.yml",    "pool-map.json", "fronthaul.pcap"};
+constexpr std::array kRunFiles = {
+    "report.json",  "report.html",   "run.json",       "history",         "scenario.yaml", "scenario.rows",
+    "network.yaml", "node-keys",     "node-state",     "facts",           "ranpool.log",   "prometheus.yml",
+    "alerts.yml",   "pool-map.json", "fronthaul.pcap", "scenario.upload", "outside"};
 
 }  // namespace
 
 void RunOptions::add_scenario_to(CLI::App& command) {
-  command.add_option("SCENARIO", scenario, "The scenario's YAML file")->required();
+  add_scenario_argument(command, scenario);
   command.add_option("--set", overrides, "Change one value of the scenario; may be repeated")
       ->type_name("KEY.PATH=VALUE")
       ->allow_extra_args(false);

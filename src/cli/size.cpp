@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "cli/scenario_argument.h"
 #include "rig/sizing/sizing.h"
 
 namespace ranpool::cli {
@@ -52,7 +53,7 @@ void add_size(CLI::App& app, ExitStatus& status) {
   CLI::App* command = app.add_subcommand(
       "size",
       "Find by simulation the fewest cores and least fronthaul that hold a scenario with one server lost");
-  command->add_option("SCENARIO", arguments->scenario, "The scenario file")->required();
+  add_scenario_argument(*command, arguments->scenario);
   command->add_option("--set", arguments->overrides, "key.path=value")->allow_extra_args(false);
   command->add_option("--jobs", arguments->options.threads, "Sizes to try at once, each with its own memory")
       ->check(CLI::Range(1, 64))

@@ -68,6 +68,8 @@ struct Submit {
   std::uint16_t prbs = 0;
   std::uint8_t mcs = 0;
   std::uint64_t payload_seed = 0;
+  /// No seed stands for an outside program's bytes, so `payload_seed` is the digest of their symbols.
+  bool digested = false;
 };
 
 /// Site: a downlink slot went on the air.

@@ -16,7 +16,7 @@ static_assert(std::endian::native == std::endian::little);
 
 struct FileHeader {
   static constexpr std::array<char, 8> kMagic = {'R', 'A', 'N', 'P', 'H', 'I', 'S', 'T'};
-  static constexpr std::uint16_t kVersion = 1;
+  static constexpr std::uint16_t kVersion = 2;
 
   std::array<char, 8> magic = kMagic;
   std::uint16_t version = kVersion;
@@ -64,7 +64,7 @@ void fields(auto& io, Deliver& e) {
   io.word(e.digest);
 }
 void fields(auto& io, Submit& e) {
-  io.numbers(e.slot, e.user, e.first_prb, e.prbs, e.mcs);
+  io.numbers(e.slot, e.user, e.first_prb, e.prbs, e.mcs, e.digested);
   io.word(e.payload_seed);
 }
 void fields(auto& io, Air& e) {

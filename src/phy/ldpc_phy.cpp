@@ -25,8 +25,9 @@ void* equaliser_memory(const Decoding& decoding, int reception) {
 
 class LdpcPhy final : public Phy {
  public:
-  explicit LdpcPhy(const Config& config)
+  LdpcPhy(const Config& config, std::unique_ptr<nr::CodeBlockDecoder> decoder)
       : config_(config),
+        decoder_(decoder ? std::move(decoder) : std::make_unique<nr::BuiltInDecoder>()),
         planes_(kMaxTransmissions * 8 * plane_stride(nr::kMaxDataElements)),
         equaliser_(ldpc_scratch_bytes(kMaxPrbs)) {}
 
@@ -49,8 +50,8 @@ class LdpcPhy final : public Phy {
       soft[at] = code_block_soft_bits(decoding, at, progress.format(), code_block);
     }
     const nr::DecodeResult result =
-        decoder_.decode(progress.format(), code_block, std::span(soft).first(decoding.reception_count),
-                        {.max_iterations = config_.max_iterations}, progress.block());
+        decoder_->decode(progress.format(), code_block, std::span(soft).first(decoding.reception_count),
+                         {.max_iterations = config_.max_iterations}, progress.block());
     progress.record(code_block, result.passed);
     return code_block_cost(decoding.receptions[0].allocation, decoding.reception_count, result.passed);
   }
@@ -107,8 +108,8 @@ class LdpcPhy final : public Phy {
   }
 
   Config config_;
+  std::unique_ptr<nr::CodeBlockDecoder> decoder_;
   Demodulator demodulator_;
-  nr::Decoder decoder_;
   Transmitter transmitter_;
   nr::AlignedVector<std::int8_t> planes_;
   nr::AlignedVector<std::uint8_t> equaliser_;
@@ -116,7 +117,9 @@ class LdpcPhy final : public Phy {
 
 }  // namespace
 
-std::unique_ptr<Phy> make_ldpc_phy(const Config& config) { return std::make_unique<LdpcPhy>(config); }
+std::unique_ptr<Phy> make_ldpc_phy(const Config& config, std::unique_ptr<nr::CodeBlockDecoder> decoder) {
+  return std::make_unique<LdpcPhy>(config, std::move(decoder));
+}
 
 std::size_t ldpc_scratch_bytes(int prbs) { return nr::round_up(nr::Equaliser::bytes(prbs), 64); }
 

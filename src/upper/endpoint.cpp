@@ -124,18 +124,10 @@ class Endpoint final : public node::Node {
 
   /// Writes a carrier's blocks as SubmittedBlock entries.
   Bytes pack(CarrierId carrier, Slot slot, MutableBytes out) {
-    const Settings& settings = context_.settings;
+    const std::span<const DownlinkBlock> blocks = application_.downlink(carrier, slot);
+    check_downlink(context_.settings, carrier, blocks);
     WireWriter writer(out.data());
-    int next_prb = 0;
-    for (const DownlinkBlock& block : application_.downlink(carrier, slot)) {
-      if (block.prbs == 0 || block.first_prb < next_prb || block.first_prb + block.prbs > settings.prbs ||
-          block.mcs > phy::kMaxMcs || settings.carrier_of(block.user) != carrier ||
-          block.bytes.size() != phy::shape(block.prbs, block.mcs).bytes) {
-        throw std::invalid_argument(
-            "downlink blocks must be for the carrier's users, in PRB order within it, and of their block "
-            "size");
-      }
-      next_prb = block.first_prb + block.prbs;
+    for (const DownlinkBlock& block : blocks) {
       writer.put(SubmittedBlock{block.user, block.first_prb, block.prbs, block.mcs,
                                 static_cast<std::uint16_t>(block.bytes.size())});
       writer.put_bytes(block.bytes);
@@ -174,6 +166,20 @@ class Endpoint final : public node::Node {
 };
 
 }  // namespace
+
+void check_downlink(const Settings& settings, CarrierId carrier, std::span<const DownlinkBlock> blocks) {
+  int next_prb = 0;
+  for (const DownlinkBlock& block : blocks) {
+    if (block.prbs == 0 || block.first_prb < next_prb || block.first_prb + block.prbs > settings.prbs ||
+        block.mcs > phy::kMaxMcs || settings.carrier_of(block.user) != carrier ||
+        block.bytes.size() != phy::shape(block.prbs, block.mcs).bytes) {
+      throw std::invalid_argument(
+          "downlink blocks must be for the carrier's users, in PRB order within it, and of their block "
+          "size");
+    }
+    next_prb = block.first_prb + block.prbs;
+  }
+}
 
 std::unique_ptr<node::Node> make_endpoint(const Settings& settings, int index, node::Host& host,
                                           Application& application) {

@@ -1,38 +1,17 @@
 #pragma once
 
 #include <memory>
-#include <span>
 
 #include "node/node.h"
 #include "protocol/settings.h"
+#include "upper/application.h"
 
 /// The upper layers' end of the pool: uplink blocks in order and exactly once, and downlink slots in.
 namespace ranpool::upper {
 
-struct DownlinkBlock {
-  UserId user = 0;
-  std::uint16_t first_prb = 0;
-  std::uint16_t prbs = 0;
-  std::uint8_t mcs = 0;
-  Bytes bytes;  ///< phy::shape(prbs, mcs).bytes long
-};
-
-/// What the upper layers implement.
-class Application {
- public:
-  virtual ~Application() = default;
-
-  /// The user's first block that the application does not have. Asked at start, and while its site drains. A
-  /// block comes exactly once if the application saves this together with the block.
-  virtual Seq cursor(UserId user) const = 0;
-  /// The user's next block; its last protocol::kBlockCheckBytes are the check, already verified. The pool
-  /// may forget the block as soon as this returns.
-  virtual void deliver(UserId user, Seq seq, Bytes block, Nanos now) = 0;
-  /// The carrier's downlink blocks for the slot, in PRB order without overlap. Valid until the next call.
-  /// Asked `downlink_lead_slots` ahead, once for each of this node's carriers. Slots only go up, and are
-  /// skipped after a stall.
-  virtual std::span<const DownlinkBlock> downlink(CarrierId carrier, Slot slot) = 0;
-};
+/// Throws std::invalid_argument unless these are as Application::downlink must return them.
+void check_downlink(const protocol::Settings& settings, CarrierId carrier,
+                    std::span<const DownlinkBlock> blocks);
 
 /// The endpoint for the sites that are dealt to upper node `index`. The arguments outlive it.
 std::unique_ptr<node::Node> make_endpoint(const protocol::Settings& settings, int index, node::Host& host,

@@ -10,5 +10,7 @@ target_compile_definitions(ranpool_highway INTERFACE HWY_WANT_AVX3_DL HWY_BROKEN
                                                      "HWY_DISABLED_TARGETS=(HWY_SSSE3|HWY_SSE4)")
 target_compile_options(ranpool_highway INTERFACE -fno-strict-aliasing)
 
+ranpool_note_needs(highway)
+
 ranpool_library(nr_simd ranpool::base)
 target_link_libraries(ranpool_nr_simd PRIVATE ranpool::highway)

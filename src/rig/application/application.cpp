@@ -43,9 +43,14 @@ void ReferenceApplication::deliver(UserId user, Seq seq, Bytes block, Nanos now)
 }
 
 std::span<const upper::DownlinkBlock> ReferenceApplication::downlink(CarrierId carrier, Slot slot) {
-  if (slot < first_slot_ || slot_start(slot) >= scenario_.duration) return {};
-  state_.totals.front().next_slot.store(slot + 1, std::memory_order_relaxed);
+  if (!begin_slot(slot)) return {};
   return downlink_.blocks(carrier, slot);
+}
+
+bool ReferenceApplication::begin_slot(Slot slot) {
+  if (slot < first_slot_ || slot_start(slot) >= scenario_.duration) return false;
+  state_.totals.front().next_slot.store(slot + 1, std::memory_order_relaxed);
+  return true;
 }
 
 }  // namespace ranpool::rig

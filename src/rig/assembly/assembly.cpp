@@ -1,6 +1,7 @@
 #include "rig/assembly/assembly.h"
 
 #include "rig/application/application.h"
+#include "rig/application/recorded_application.h"
 #include "rig/cell/cell.h"
 #include "ru/radio_unit.h"
 #include "server/server.h"
@@ -20,12 +21,13 @@ struct SiteRig {
   std::unique_ptr<node::Node> product;
 };
 
+template <typename Application>
 struct UpperRig {
-  UpperRig(const Scenario& scenario, int index, node::Host& host, MutableBytes surviving)
-      : application(scenario, index, host.history(), surviving),
+  UpperRig(const Scenario& scenario, int index, node::Host& host, MutableBytes surviving, auto&... more)
+      : application(scenario, index, host.history(), surviving, more...),
         product(upper::make_endpoint(scenario.settings, index, host, application)) {}
 
-  ReferenceApplication application;
+  Application application;
   std::unique_ptr<node::Node> product;
 };
 
@@ -33,8 +35,8 @@ struct UpperRig {
 template <typename Rig>
 class Rigged final : public node::Node {
  public:
-  Rigged(const Scenario& scenario, int index, node::Host& host, MutableBytes surviving)
-      : rig_(scenario, index, host, surviving) {}
+  Rigged(const Scenario& scenario, int index, node::Host& host, MutableBytes surviving, auto&... more)
+      : rig_(scenario, index, host, surviving, more...) {}
 
   void on_datagram(const node::Datagram& datagram, Nanos now) override {
     rig_.product->on_datagram(datagram, now);
@@ -70,11 +72,18 @@ std::unique_ptr<node::Node> make_node(const Scenario& scenario, NodeId id, node:
     case NodeKind::kSite:
       return std::make_unique<Rigged<SiteRig>>(scenario, id.index(), host, surviving);
     case NodeKind::kUpper:
-      return std::make_unique<Rigged<UpperRig>>(scenario, id.index(), host, surviving);
+      return std::make_unique<Rigged<UpperRig<ReferenceApplication>>>(scenario, id.index(), host, surviving);
     case NodeKind::kSwitch:
       break;
   }
   throw std::logic_error("the switch belongs to the runtime");
+}
+
+std::unique_ptr<node::Node> make_outside_upper(const Scenario& scenario, int index, node::Host& host,
+                                               MutableBytes surviving, upper::Application& application,
+                                               bool history_is_whole) {
+  return std::make_unique<Rigged<UpperRig<RecordedApplication>>>(scenario, index, host, surviving,
+                                                                 application, history_is_whole);
 }
 
 SiteProgress site_progress(Bytes surviving) {

@@ -4,6 +4,7 @@
 
 #include "node/node.h"
 #include "rig/scenario/scenario.h"
+#include "upper/application.h"
 
 /// Puts product nodes together with the rig around them, the same way for both runtimes.
 namespace ranpool::rig {
@@ -16,6 +17,10 @@ std::size_t surviving_bytes(const Scenario& scenario, NodeId id);
 /// The runtime records no event in a life before this call: the history's count settles the last life's work.
 std::unique_ptr<node::Node> make_node(const Scenario& scenario, NodeId id, node::Host& host,
                                       MutableBytes surviving);
+/// The same for an upper node whose application is an outside program's; see RecordedApplication.
+std::unique_ptr<node::Node> make_outside_upper(const Scenario& scenario, int index, node::Host& host,
+                                               MutableBytes surviving, upper::Application& application,
+                                               bool history_is_whole);
 
 /// What a site's surviving state says of its devices. Safe to call from another process while the site runs.
 struct SiteProgress {

@@ -16,6 +16,10 @@ std::uint64_t SlotEncoder::digest(CarrierId carrier, std::span<const history::Su
   if (!phy_) phy_ = phy::make_phy(config_);
   std::uint64_t so_far = 0;
   for (const history::Submit& block : blocks) {
+    if (block.digested) {
+      so_far = history::add_to_slot_digest(so_far, block.first_prb, block.prbs, block.payload_seed);
+      continue;
+    }
     const phy::BlockShape& shape = phy::shape(block.prbs, block.mcs);
     const MutableBytes payload = room(payload_, shape.bytes);
     const MutableBytes symbols = room(symbols_, phy::downlink_bytes(block.prbs, shape.qm));

@@ -15,7 +15,11 @@ inline constexpr const char* kStateFile = "node-state";
 inline constexpr const char* kKeyFolder = "node-keys";
 
 /// The descriptors that `ranpool run` hands down. The process's sockets follow the first.
-enum Inherited : int { kInheritedMemory = 3, kInheritedKeys, kInheritedSocket };
+struct Handed {
+  int memory = 3;
+  int keys = 4;
+  int socket = 5;
+};
 
 /// A site's own key, or for a server or an upper node the master key, in hex and with a line's end.
 std::string key_text(const node::Key& master, NodeId node);

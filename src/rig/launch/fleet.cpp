@@ -43,8 +43,13 @@ Member::Member(const Layout::Process& process, Child::Command command, const nod
   for (const live::Socket& socket : sockets_) command_.descriptors.push_back(socket.number());
 }
 
+void Member::leave_outside(const std::filesystem::path& folder, bool polls) {
+  door_.emplace(folder, id_, Handed{command_.descriptors.front(), keys_.number(), sockets_.front().number()},
+                polls ? command_.cpus : std::vector<int>{});
+}
+
 void Member::spawn() {
-  child_.emplace(command_);
+  if (!door_) child_.emplace(command_);
   killed_ = false;
   ++life_;
 }
@@ -55,10 +60,12 @@ void Member::signal(int number) const {
 
 void Member::kill() {
   signal(SIGKILL);
+  door_.reset();
   killed_ = true;
 }
 
 void Member::reap(bool wait) {
+  if (door_) door_->answer();
   const std::optional<Child::End> end = child_ ? child_->reap(wait) : std::nullopt;
   if (!end) return;
   child_.reset();
@@ -69,7 +76,7 @@ void Member::reap(bool wait) {
 }
 
 Fleet::Fleet(const Scenario& scenario, const Layout& layout, const std::vector<int>& cpus,
-             const std::filesystem::path& folder, bool bundle)
+             const std::filesystem::path& folder, bool bundle, const std::vector<NodeId>& outside)
     : memory_file_(memory_file("ranpool-run")), memory_(scenario, memory_file_) {
   live::AddressBook book;
   book.time_scale = layout.time_scale;
@@ -94,6 +101,8 @@ Fleet::Fleet(const Scenario& scenario, const Layout& layout, const std::vector<i
     const bool uplink = std::ssize(book.switch_uplink) < layout.switch_uplink_ports;
     (uplink ? book.switch_uplink : book.switch_downlink).push_back(socket.address());
   }
+  // Outside programs wait for the address book, and then look for their doors.
+  for (const NodeId node : outside) member(node).leave_outside(folder, layout.polls);
   live::write_address_book(folder / kAddressBookFile, book);
 }
 

@@ -6,6 +6,7 @@
 #include "live/address_book.h"
 #include "node/keys.h"
 #include "rig/launch/child.h"
+#include "rig/launch/door.h"
 #include "rig/launch/layout.h"
 #include "rig/launch/run_memory.h"
 
@@ -26,11 +27,13 @@ class Member {
   double cpu_s() const { return cpu_s_; }
   bool has_process() const { return child_.has_value(); }
 
+  /// No process will be started: an outside program is to attach instead, as often as it likes.
+  void leave_outside(const std::filesystem::path& folder, bool polls);
   /// Only without a process.
   void spawn();
   void signal(int number) const;
   void kill();
-  /// Collects a process that has ended, and throws if that was not by `kill`.
+  /// Collects a process that has ended, and throws if that was not by `kill`. Lets an outside program in.
   void reap(bool wait);
 
  private:
@@ -39,6 +42,7 @@ class Member {
   live::Descriptor keys_;
   std::vector<live::Socket> sockets_;
   std::optional<Child> child_;
+  std::optional<Door> door_;
   bool killed_ = false;
   Life life_ = 0;
   double cpu_s_ = 0;
@@ -50,14 +54,14 @@ class Fleet {
   /// Binds ports and writes the address book to `folder`, but starts nothing. `cpus` has one for each thread
   /// if they poll, and otherwise those that all share.
   Fleet(const Scenario& scenario, const Layout& layout, const std::vector<int>& cpus,
-        const std::filesystem::path& folder, bool bundle);
+        const std::filesystem::path& folder, bool bundle, const std::vector<NodeId>& outside);
 
   const RunMemory& memory() const { return memory_; }
   std::deque<Member>& members() { return members_; }
   const std::deque<Member>& members() const { return members_; }
   /// The process that hosts the node.
   Member& member(NodeId node) const { return *hosts_.at(node); }
-  bool is_ready(const Member& member) const { return memory_.control(member.id()).ready == member.life(); }
+  bool is_ready(const Member& member) const { return memory_.control(member.id()).ready >= member.life(); }
   bool has_started(const Member& member) const {
     return memory_.control(member.id()).started == member.life();
   }

@@ -73,7 +73,7 @@ Run::Run(const Scenario& scenario, const LaunchOptions& options, const Layout& l
          const std::vector<int>& cpus)
     : scenario_(scenario),
       options_(options),
-      fleet_(scenario, layout, cpus, options.out, options.bundle),
+      fleet_(scenario, layout, cpus, options.out, options.bundle, options.outside),
       archivist_(fleet_.memory(), all_nodes(scenario.settings), options.out),
       monitor_(scenario.settings, watch(fleet_.memory(), all_nodes(scenario.settings)),
                {options.out / kLogFile, options.metrics_port}) {
@@ -104,6 +104,9 @@ void Run::get_ready() {
   for (Member& member : fleet_.members()) {
     fleet_.memory().control(member.id()).start_at = -warm_up;
     member.spawn();
+  }
+  for (const NodeId node : options_.outside) {
+    fmt::print(stderr, "Waiting for a program to attach to {} as {}.\n", options_.out.string(), node.name());
   }
   for (const Member& member : fleet_.members()) {
     for (; !fleet_.is_ready(member); live::sleep_for(kReadyPoll)) {

@@ -21,6 +21,8 @@ struct LaunchOptions {
   /// How long to wait at the end for a scrape of the final totals.
   double last_scrape_s = 5;
   std::optional<CaptureOptions> capture;
+  /// Servers and upper nodes that outside programs play; see `outside_nodes`.
+  std::vector<NodeId> outside;
 };
 
 /// Plays a scenario on real processes of this program, lets the pool drain, stops them all, and leaves in the

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "live/server_runtime.h"
 #include "live/shared_runtime.h"
+#include "phy/ldpc_phy.h"
 #include "rig/assembly/assembly.h"
 #include "rig/launch/attendant.h"
 #include "rig/launch/deployment.h"
@@ -25,7 +26,7 @@ constexpr live::WallNanos kGatePoll = live::kWallSecond / 100;
 constexpr Nanos kStartByHand = millis(-50);
 
 live::Descriptor open_memory(const NodeOptions& options) {
-  if (options.supervised) return live::Descriptor(kInheritedMemory);
+  if (options.supervised) return live::Descriptor(options.handed.memory);
   const fs::path file = (options.state.empty() ? options.folder : options.state) / kStateFile;
   const std::string what = "cannot open " + file.string();
   return live::Descriptor(live::checked(open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), what));
@@ -44,12 +45,14 @@ class NodeProcess {
   void open_sockets();
   live::Environment environment() const;
   std::vector<live::NodeSetup> setups();
+  std::unique_ptr<node::Node> make_life(NodeId node, node::Host& host) const;
+  std::unique_ptr<phy::Phy> make_phy() const;
   void run_switch();
   template <typename Make>
   void make_and_run(Make make);
   live::Timebase wait_for_start();
 
-  const std::atomic<bool>& stop_ = stop_signal();
+  const std::atomic<bool>& stop_;
   NodeOptions options_;
   Scenario scenario_;
   live::AddressBook book_;
@@ -64,7 +67,8 @@ class NodeProcess {
 };
 
 NodeProcess::NodeProcess(const NodeOptions& options)
-    : options_(options),
+    : stop_(options.stop != nullptr ? *options.stop : stop_signal()),
+      options_(options),
       scenario_(read_scenario(options.folder)),
       book_(read_book(options, scenario_)),
       keys_(options.supervised ? node::Keyring{} : keys_by_hand(options, scenario_, book_)),
@@ -88,7 +92,7 @@ NodeProcess::NodeProcess(const NodeOptions& options)
 
 void NodeProcess::open_sockets() {
   for (const live::Address& address : listening_addresses(book_, options_.node)) {
-    const int inherited = kInheritedSocket + static_cast<int>(sockets_.size());
+    const int inherited = options_.handed.socket + static_cast<int>(sockets_.size());
     sockets_.push_back(options_.supervised ? live::Socket(live::Descriptor(inherited))
                                            : live::Socket(address));
   }
@@ -96,7 +100,7 @@ void NodeProcess::open_sockets() {
 
 live::Environment NodeProcess::environment() const {
   if (!options_.supervised) return {&sockets_.front(), &routes_, keys_, cpus_};
-  const std::array<fs::path, 1> files = {fmt::format("/proc/self/fd/{}", static_cast<int>(kInheritedKeys))};
+  const std::array<fs::path, 1> files = {fmt::format("/proc/self/fd/{}", options_.handed.keys)};
   return {&sockets_.front(), &routes_, read_keys(files, nodes_, scenario_.settings.sites), cpus_};
 }
 
@@ -109,14 +113,24 @@ std::vector<live::NodeSetup> NodeProcess::setups() {
   }
   for (const NodeId node : nodes_) {
     const history::Ring ring = memory_.ring(node);
-    all.push_back(
-        {node, life, &recorders_.emplace_back(ring, life), &ring.counters(),
-         &memory_.control(node).clock_offset,
-         [this, node](node::Host& host) { return make_node(scenario_, node, host, memory_.surviving(node)); },
-         &senders_});
+    all.push_back({node, life, &recorders_.emplace_back(ring, life), &ring.counters(),
+                   &memory_.control(node).clock_offset,
+                   [this, node](node::Host& host) { return make_life(node, host); }, &senders_});
     all.back().duty = [this](NodeId of) -> node::Duty& { return memory_.control(of).duty; };
   }
   return all;
+}
+
+std::unique_ptr<node::Node> NodeProcess::make_life(NodeId node, node::Host& host) const {
+  const MutableBytes surviving = memory_.surviving(node);
+  if (options_.application == nullptr) return make_node(scenario_, node, host, surviving);
+  return make_outside_upper(scenario_, node.index(), host, surviving, *options_.application,
+                            options_.supervised);
+}
+
+std::unique_ptr<phy::Phy> NodeProcess::make_phy() const {
+  const phy::Config& config = scenario_.settings.phy;
+  return options_.make_decoder ? phy::make_ldpc_phy(config, options_.make_decoder()) : phy::make_phy(config);
 }
 
 void NodeProcess::run() {
@@ -128,7 +142,7 @@ void NodeProcess::run() {
     return make_and_run([&] { return std::make_unique<live::SharedRuntime>(process, setups()); });
   }
   const live::ServerCores cores{scenario_.settings.cores_per_server, scenario_.settings.network_core,
-                                [this] { return phy::make_phy(scenario_.settings.phy); }};
+                                [this] { return make_phy(); }};
   make_and_run([&] { return std::make_unique<live::ServerRuntime>(process, setups().front(), cores); });
 }
 

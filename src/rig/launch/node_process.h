@@ -1,8 +1,13 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
+#include <functional>
 
 #include "base/ids.h"
+#include "nr/coding/code_block_decoder.h"
+#include "rig/launch/deployment.h"
+#include "upper/application.h"
 
 namespace ranpool::rig {
 
@@ -19,9 +24,15 @@ struct NodeOptions {
   std::filesystem::path keys;
   std::filesystem::path state;
   bool metrics = true;
+
+  // For an outside program, which has its own signals, application and decoder.
+  Handed handed;
+  const std::atomic<bool>* stop = nullptr;
+  upper::Application* application = nullptr;
+  std::function<std::unique_ptr<nr::CodeBlockDecoder>()> make_decoder;
 };
 
-/// Is one life of a node, until SIGINT or SIGTERM. Throws InputError.
+/// Is one life of a node, until `stop`, or without one until SIGINT or SIGTERM. Throws InputError.
 void run_node(const NodeOptions& options);
 
 }  // namespace ranpool::rig

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <stop_token>
+
+#include "base/error.h"  // IWYU pragma: export
+#include "nr/coding/code_block_decoder.h"
+#include "upper/application.h"
+
+/// How a program of your own takes the place of an upper node or a server. See docs/library.md.
+namespace ranpool {
+
+/// The end of every delivered block is a check that has already been verified.
+inline constexpr std::size_t kCheckBytes = 8;
+
+/// The size of a transport block of 1 to 273 PRBs at MCS 0 to 27. Throws InputError.
+std::size_t block_bytes(int prbs, int mcs);
+
+struct Network {
+  int sites = 0;
+  int carriers_per_site = 0;
+  int users_per_carrier = 0;
+  int prbs = 0;
+  int servers = 0;
+  /// Upper node `n` has the sites whose number leaves `n` when divided by this.
+  int uppers = 0;
+
+  int users() const { return sites * carriers_per_site * users_per_carrier; }
+};
+
+struct AttachOptions {
+  std::stop_token stop;
+  /// As --poll, --keys and --state of `ranpool upper`. Under `ranpool run`, the run decides these.
+  bool poll = false;
+  std::filesystem::path keys;
+  std::filesystem::path state;
+};
+
+using MakeDecoder = std::function<std::unique_ptr<nr::CodeBlockDecoder>()>;
+
+/// A pool, by the folder that `ranpool configure` or `ranpool run --outside NODE` wrote. Whatever is wrong
+/// with the folder or the arguments throws InputError.
+class Pool {
+ public:
+  /// Waits this long for the folder, so that the program may be started together with the run.
+  explicit Pool(std::filesystem::path folder, std::chrono::milliseconds wait = std::chrono::seconds(10));
+
+  const Network& network() const { return network_; }
+
+  /// These are one life of the node. They return when a stop is requested or `ranpool run` ends, and may
+  /// change the calling thread's affinity. The application is never called from two threads at once, and
+  /// what it throws comes out here.
+  void run_upper(int index, upper::Application& application, const AttachOptions& options = {}) const;
+  /// `make_decoder` is called once for each of the server's cores.
+  void run_server(int index, const MakeDecoder& make_decoder, const AttachOptions& options = {}) const;
+
+ private:
+  std::filesystem::path folder_;
+  Network network_;
+  bool decodes_ = false;
+};
+
+}  // namespace ranpool

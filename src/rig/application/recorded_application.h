@@ -1,0 +1,33 @@
+#pragma once
+
+#include "rig/application/application.h"
+
+namespace ranpool::rig {
+
+/// Stands between the endpoint and an outside program's application, and records what passes, so that a run
+/// with that program is checked like any other.
+class RecordedApplication final : public upper::Application {
+ public:
+  /// The arguments outlive it. With `history_is_whole`, `surviving` has seen every life of the run, and an
+  /// InputError is thrown if the application's cursors contradict it.
+  RecordedApplication(const Scenario& scenario, int upper, history::Recorder& history, MutableBytes surviving,
+                      upper::Application& outside, bool history_is_whole);
+
+  Seq cursor(UserId user) const override;
+  void deliver(UserId user, Seq seq, Bytes block, Nanos now) override;
+  std::span<const upper::DownlinkBlock> downlink(CarrierId carrier, Slot slot) override;
+
+ private:
+  void record(CarrierId carrier, Slot slot, const upper::DownlinkBlock& block);
+
+  const Scenario& scenario_;
+  history::Recorder& history_;
+  upper::Application& outside_;
+  bool history_is_whole_;
+  ReferenceApplication recorded_;
+  std::unique_ptr<phy::Phy> phy_;
+  std::vector<std::uint8_t> padded_;
+  std::vector<std::uint8_t> symbols_;
+};
+
+}  // namespace ranpool::rig

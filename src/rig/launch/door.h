@@ -1,0 +1,59 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "live/system.h"
+#include "rig/launch/deployment.h"
+
+/// How `ranpool run` hands an outside program what its own children inherit: through a Unix socket,
+/// DIR/outside/NODE, that only the folder's owner can reach. Keys stay off the disk, the node's port stays
+/// bound through the program's crashes, and each side sees the other's end as the connection's.
+namespace ranpool::rig {
+
+/// Reads the names given to --outside. Throws InputError unless each is a server or an upper node of the
+/// scenario that no event would signal.
+std::vector<NodeId> outside_nodes(const Scenario& scenario, const std::vector<std::string>& names);
+
+/// The launcher's side.
+class Door {
+ public:
+  /// The descriptors outlive it. `cpus` are those kept for the node to poll on, if any.
+  Door(const std::filesystem::path& folder, NodeId node, const Handed& handed, std::vector<int> cpus);
+  Door(const Door&) = delete;
+  Door& operator=(const Door&) = delete;
+  ~Door();
+
+  /// Lets a waiting program in, unless the last one is still there. Never blocks.
+  void answer();
+
+ private:
+  std::filesystem::path path_;
+  Handed handed_;
+  std::vector<int> cpus_;
+  live::Descriptor listener_;
+  std::optional<live::Descriptor> guest_;
+};
+
+/// The program's side.
+class Visit {
+ public:
+  static bool has_door(const std::filesystem::path& folder, NodeId node);
+
+  /// Throws InputError if the run is over, or another program plays the node.
+  Visit(const std::filesystem::path& folder, NodeId node);
+
+  /// The memory's and the socket's descriptors are the caller's to close.
+  const Handed& handed() const { return handed_; }
+  const std::vector<int>& cpus() const { return cpus_; }
+  /// Waits this long for the run to end.
+  bool has_ended(int wait_ms) const;
+
+ private:
+  live::Descriptor connection_;
+  Handed handed_;
+  std::optional<live::Descriptor> keys_;
+  std::vector<int> cpus_;
+};
+
+}  // namespace ranpool::rig

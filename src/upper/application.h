@@ -1,0 +1,36 @@
+#pragma once
+
+#include <span>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace ranpool::upper {
+
+struct DownlinkBlock {
+  UserId user = 0;
+  std::uint16_t first_prb = 0;
+  std::uint16_t prbs = 0;
+  std::uint8_t mcs = 0;
+  Bytes bytes;  ///< as long as the transport block of these PRBs and this MCS
+};
+
+/// What the upper layers implement.
+class Application {
+ public:
+  virtual ~Application() = default;
+
+  /// The user's first block that the application does not have. Asked at start, and while its site drains. A
+  /// block comes exactly once if the application saves this together with the block.
+  virtual Seq cursor(UserId user) const = 0;
+  /// The user's next block; its last 8 bytes are the check, already verified. The pool
+  /// may forget the block as soon as this returns.
+  virtual void deliver(UserId user, Seq seq, Bytes block, Nanos now) = 0;
+  /// The carrier's downlink blocks for the slot, in PRB order without overlap. Valid until the next call.
+  /// Asked `downlink_lead_slots` ahead, once for each of this node's carriers. Slots only go up, and are
+  /// skipped after a stall.
+  virtual std::span<const DownlinkBlock> downlink(CarrierId carrier, Slot slot) = 0;
+};
+
+}  // namespace ranpool::upper
