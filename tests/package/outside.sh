@@ -1,0 +1,56 @@
+#!/usr/bin/env bash
+# Programs built against the installed package alone, in a live pool. docs/library.md has the plain cases.
+# shellcheck source=tests/package/common.sh
+source "$(dirname "$0")/common.sh"
+
+cmake -S "$prefix/share/ranpool/examples" -B examples -G Ninja -DCMAKE_BUILD_TYPE=Release >/dev/null
+cmake --build examples --parallel 2
+seq 1 20000 >sent
+receive=examples/receive_file
+
+expect 2 'expected server-N or upper-N' ranpool run outside --out no --outside site-0
+expect 2 'has no upper-1' ranpool run outside --out no --outside upper-1
+expect 2 'could stop it' ranpool run outside --out no --outside server-0
+expect 2 'there is no file' ranpool run outside --out no --set traffic.file=missing
+expect 2 'numbered 0 to 191' ranpool run outside --out no --set traffic.file=sent --set traffic.file_user=192
+
+# While the file is on its way a server, the sender's site and the receiver (twice) all crash. The folder's
+# path is longer than a socket's address can be.
+pool=$(printf 'pool%.0s' {1..30})
+ranpool run outside --out "$pool" --outside upper-0 --set traffic.file=sent --set duration_s=0.6 \
+  --set 'events.1={at_s: 0.06, do: kill, node: site-0, for_s: 0.02}' >summary &
+run=$!
+expect 137 'starting at byte 0' $receive "$pool" received 20000
+expect 2 'was not saved with every block' $receive "$pool" forgetful
+expect 2 'was not started with --outside server-1' examples/own_decoder "$pool" 1 8
+expect 137 'starting at byte 1' $receive "$pool" received 60000
+$receive "$pool" received 2>log &
+receiver=$!
+until (($(stat -c %s received) > 70000)); do kill -0 $receiver && sleep 0.05; done
+expect 2 'another program is attached' $receive "$pool" second
+wait $receiver || fail "$(cat log)"
+wait $run || fail "$(cat summary)"
+cmp sent received
+grep -E '^4 downlink +kept +[1-9]' summary || fail "nothing was aired: $(cat summary)"
+grep -E '^Failover +server-0' summary
+expect 2 'the run is over' $receive "$pool" received
+
+# State from another run is refused, and a program ends with its run even if that is killed.
+ranpool run outside --out again --outside upper-0 --set traffic.file=sent --set duration_s=60 >/dev/null &
+run=$!
+expect 2 'is from another run' $receive again received
+$receive again fresh 2>log &
+receiver=$!
+until [[ -s fresh ]]; do kill -0 $receiver && sleep 0.05; done
+kill -KILL $run
+wait $receiver || (($? == 1))
+
+# The same program among nodes that are started by hand.
+seq 1 1000 >short
+ranpool configure outside --out by-hand --set 'events=[]' --set sites=1 --set time_scale=40 --set traffic.file=short \
+  --no-switch --first-port 23100 --start-in 1
+for server in 0 1 2; do ranpool server by-hand $server & done
+ranpool site by-hand 0 &
+expect 137 'starting at byte 0' $receive by-hand by-hand.out 2000
+$receive by-hand by-hand.out &
+until cmp -s short by-hand.out; do kill -0 $! && sleep 0.05; done

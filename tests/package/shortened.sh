@@ -1,0 +1,41 @@
+#!/usr/bin/env bash
+# Stands in for the program while page.sh runs a page. SHORTEN holds the options to add, or "auto".
+# shellcheck disable=SC2154 # prefix is exported by common.sh
+set -euo pipefail
+
+arguments=("$@")
+# Replaces an option's value, since only --set may be repeated.
+set_option() {
+  local at
+  for at in "${!arguments[@]}"; do
+    [[ ${arguments[at]} != "$1" ]] || { arguments[at + 1]=$2 && return; }
+  done
+  arguments+=("$1" "$2")
+}
+
+# Events that were given with --set may lie beyond a shorter run's end.
+shorten_to() { [[ ${arguments[*]} == *at_s* ]] || arguments+=(--set "duration_s=$1"); }
+
+if [[ " $* " == *" --help "* ]]; then
+  :
+elif [[ $SHORTEN != auto ]]; then
+  read -ra added <<<"$SHORTEN"
+  [[ ! ${1:-} =~ ^(run|simulate|size|search|capacity)$ ]] || arguments+=("${added[@]}")
+else
+  case ${1:-} in
+    run)
+      shorten_to 0.03
+      arguments+=(--set time_scale=auto --set pool.cores_per_server=2)
+      sites=$("$prefix/bin/ranpool" scenario "$2" | awk '/^sites:/ { print $2 }')
+      ((sites <= 12)) || arguments+=(--set sites=12 --set pool.servers=4 --set 'events=[]')
+      ;;
+    simulate) shorten_to 0.03 ;;
+    size) shorten_to 0.02 && arguments+=(--set sites=12 --set pool.servers=4 --set simulation.phy=modelled) ;;
+    capacity)
+      shorten_to 0.02
+      arguments+=(--simulated --set sites=4 --set pool.cores_per_server=1 --set simulation.phy=modelled)
+      ;;
+    search) [[ $* == *planted_bug* ]] || set_option --schedules 20 ;;
+  esac
+fi
+exec "$prefix/bin/ranpool" "${arguments[@]}"
