@@ -17,7 +17,13 @@ HostedNode::HostedNode(NodeSetup setup, Outbox& outbox, bool prefault, std::func
     setup_.counters->set(gauge, 0);
   }
   if (setup_.id.kind() == NodeKind::kServer) submitted_.reserve(kMaxJobs);
+  step_clock(0);
   node_ = setup_.make(*this);
+}
+
+void HostedNode::step_clock(Nanos by) {
+  const Nanos total = *setup_.clock_offset += by;
+  if (setup_.senders != nullptr) setup_.senders->note_correction(total);
 }
 
 void HostedNode::advance(Nanos time, Nanos limit) {

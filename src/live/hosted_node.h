@@ -62,7 +62,7 @@ class HostedNode final : public node::Host {
   Nanos overhead_time() const override { return overhead_time_(); }
   Nanos time_in_turn() const override { return timebase_ == nullptr ? 0 : timebase_->now() + offset_ - now_; }
   Nanos turn_time() const override { return turn_time_; }
-  void step_clock(Nanos by) override { *setup_.clock_offset += by; }
+  void step_clock(Nanos by) override;
   bool prefault() const override { return prefault_; }
   history::Recorder& history() override { return *setup_.history; }
   node::Counters& counters() override { return *setup_.counters; }

@@ -29,6 +29,17 @@ class Senders {
   /// The last two lives of each sender.
   std::vector<Heard> heard() const;
 
+  /// What this process adds to the host's clock. It dates its datagrams so, but not its history.
+  struct Correction {
+    Nanos last = 0;
+    Nanos most = 0;  ///< others find its least delay shorter by this
+  };
+  void note_correction(Nanos total) {
+    last_correction_ = total;
+    most_correction_ = std::max(most_correction_.load(), total);
+  }
+  Correction correction() const { return {last_correction_, most_correction_}; }
+
  private:
   struct OfLife {
     std::atomic<Life> life;
@@ -43,6 +54,8 @@ class Senders {
 
   Entry& entry(std::size_t raw_id) const { return reinterpret_cast<Entry*>(memory_.bytes().data())[raw_id]; }
 
+  std::atomic<Nanos> last_correction_ = 0;
+  std::atomic<Nanos> most_correction_ = kLongAgo;
   Mapping memory_{kEntries * sizeof(Entry), false};
 };
 

@@ -6,7 +6,10 @@
 namespace ranpool::rig {
 
 ClockOffsets::ClockOffsets(std::span<const ProcessFacts> processes) {
+  // Histories are dated by the hosts' own clocks, so corrections are taken back out of the delays.
+  std::map<Clock, Nanos> corrections;
   for (const ProcessFacts& process : processes) {
+    corrections[{process.nodes.front(), process.life}] = process.correction.most;
     for (const NodeId node : process.nodes) first_of_process_[node] = process.nodes.front();
   }
   // By receiver, then by sender.
@@ -17,7 +20,7 @@ ClockOffsets::ClockOffsets(std::span<const ProcessFacts> processes) {
       if (sender == first_of_process_.end()) continue;
       auto& by_sender = delays[{process.nodes.front(), process.life}];
       Nanos& least = by_sender.try_emplace({sender->second, heard.life}, kNever).first->second;
-      least = std::min(least, heard.least_delay);
+      least = std::min(least, heard.least_delay + corrections[{sender->second, heard.life}]);
     }
   }
   if (delays.empty()) return;

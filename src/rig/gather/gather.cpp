@@ -81,6 +81,10 @@ class Gathering {
         last = std::max(last, heard.last_sent - offset_of(heard.sender, heard.life));
       }
     }
+    for (const ProcessFacts& process : processes) {
+      const auto heard = last_heard_.find({process.nodes.front(), process.life});
+      if (heard != last_heard_.end()) heard->second -= process.correction.last;
+    }
   }
 
   void add(NodeId node, std::span<const history::Stream> pieces, const fs::path& run_dir) {

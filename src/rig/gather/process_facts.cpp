@@ -10,14 +10,16 @@
 
 namespace ranpool::live {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Senders::Heard, sender, life, last_sent, least_delay)
-}
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Senders::Correction, last, most)
+}  // namespace ranpool::live
 
 namespace ranpool::rig {
 
 namespace fs = std::filesystem;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessFacts, epoch, time_scale, nodes, life, started, written, cpu_s,
-                                   counters, heard, blocks_created, blocks_acked, blocks_delivered, fronthaul)
+                                   counters, heard, correction, blocks_created, blocks_acked,
+                                   blocks_delivered, fronthaul)
 
 void write_process_facts(const fs::path& folder, const ProcessFacts& facts) {
   fs::create_directories(folder / kFactsFolder);

@@ -18,6 +18,7 @@ struct ProcessFacts {
   double cpu_s = 0;
   std::map<std::string, std::int64_t> counters;  ///< summed over its nodes, in this life; no gauges
   std::vector<live::Senders::Heard> heard;
+  live::Senders::Correction correction;
   /// Over all lives.
   std::uint64_t blocks_created = 0;
   std::uint64_t blocks_acked = 0;

@@ -90,6 +90,7 @@ void Attendant::save_facts(bool stopped) {
   facts.written = timebase_.now();
   facts.cpu_s = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
   facts.heard = process_.senders.heard();
+  facts.correction = process_.senders.correction();
   facts.counters = counters();
   for (auto& [name, count] : facts.counters) count -= counters_at_start_.at(name);
   for (const NodeId node : facts.nodes) {
