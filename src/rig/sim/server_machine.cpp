@@ -189,6 +189,8 @@ void ServerMachine::occupy(Core& core, Activity activity, Nanos cost) {
   if (activity != Activity::kStep) overhead_ += cost;
   if (activity == Activity::kTurn) turn_time_ += cost;
   counters().add(node::Counter::busy_ns, cost);
+  if (activity != Activity::kStep) counters().add(node::Counter::overhead_ns, cost);
+  if (activity == Activity::kTurn) counters().add(node::Counter::turn_ns, cost);
   expect(core.ends, index_of(core));
 }
 
