@@ -1,6 +1,6 @@
 # The stadium surge on a pool whose cores run out before its link does.
 duration_s: 0.5
-pool: {servers: 10, cores_per_server: 10}
+pool: {servers: 40, cores_per_server: 3}
 decoder: {kind: tunable}
 fronthaul: {gbps: 400}
 events:

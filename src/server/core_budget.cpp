@@ -38,15 +38,17 @@ void CoreBudget::measured(Work work, Nanos by_table, Nanos spent) {
   if (work == Work::kEncode) encoding_ += static_cast<Nanos>(counted);
 }
 
-// As measured on the test machine, and scaled as decoding is for this one.
+// As measured on the test machine. Where decoding is quicker than its table, as in stretched time, so is
+// this.
 Nanos CoreBudget::turn_cost(std::int64_t link_bytes) const {
-  constexpr Nanos kPerBlock = 500;
-  constexpr Nanos kPerDatagram = 1500;
-  constexpr std::int64_t kBytesPerNano = 4;
+  constexpr Nanos kPerBlock = 700;
+  constexpr Nanos kPerDatagram = 1600;
+  constexpr std::int64_t kBytesPerNano = 3;
   const protocol::Settings& settings = context_.settings;
   const Nanos turns = kPerBlock + link_bytes / kBytesPerNano + link_bytes * kPerDatagram / settings.mtu;
   // A network core receives and sends one at a time too.
-  return cost(Work::kFirstTry, settings.network_core ? 2 * turns : turns);
+  const Nanos serial = settings.network_core ? 2 * turns : turns;
+  return std::min(serial, cost(Work::kFirstTry, serial));
 }
 
 Nanos CoreBudget::packet_cost(std::int64_t link_bytes) const {

@@ -127,11 +127,13 @@ void Downlink::decide(Slot number, std::span<const Request> requests) {
     carrier.admitted = request.funded && (encoding.cost + cost <= room || parts_.admits_everything());
     if (carrier.admitted) {
       encoding.cost += cost;
+      encoding.bytes += request.bytes;
     } else {
       parts_.context.count(Counter::downlink_shed);
     }
   }
   parts_.cores.expect_encoding(encoding.cost);
+  parts_.turn.expect_downlink(encoding.bytes);
   for (OpenSlot* slot : decided_) encode(*slot);
   decided_.clear();
 }

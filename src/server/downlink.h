@@ -48,6 +48,7 @@ class Downlink {
   struct Encoding {
     Slot slot = slot_at(kLongAgo);
     Nanos cost = 0;
+    std::int64_t bytes = 0;
   };
 
   bool measure(const protocol::Submission& submission, Bytes blocks, Carrier& carrier) const;

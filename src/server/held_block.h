@@ -7,6 +7,8 @@ namespace ranpool::server {
 /// A decoded block that stays in memory until the upper layers confirm it.
 struct HeldBlock : protocol::BlockEntry {
   enum class Copy : std::uint8_t { kWanted, kSent, kPaired };
+  /// Who answers the site. This server does on the receipt if the site may not hear the partner.
+  enum class Ack : std::uint8_t { kByPartner, kOnReceipt, kSent };
 
   Buffer bytes;
   protocol::AttemptId attempt;  ///< its latest
@@ -17,7 +19,7 @@ struct HeldBlock : protocol::BlockEntry {
   NodeId partner;
   std::uint32_t partner_epoch = 0;  ///< kPaired holds only while this is the partner's epoch
   Nanos copy_due = 0;
-  bool ack_on_receipt = false;  ///< the site may not hear the partner
+  Ack ack = Ack::kByPartner;
 
   protocol::ListHook release_hook;
   Nanos release_due = 0;

@@ -113,7 +113,7 @@ void Store::send_copy(HeldBlock& block, NodeId preferred, NodeId avoided) {
   const bool urgent = since > context_.timing.finish_target && since < context_.timing.deadline;
   (urgent ? peers_.to(target, context_.now) : peers_.to(target))
       .add_with(protocol::Copy{block.id, block.attempt, block.at_mark}, block.bytes.bytes());
-  block.ack_on_receipt |= target != preferred;
+  if (target != preferred) block.ack = HeldBlock::Ack::kOnReceipt;
   block.copy = HeldBlock::Copy::kSent;
   block.partner = target;
 
@@ -122,7 +122,8 @@ void Store::send_copy(HeldBlock& block, NodeId preferred, NodeId avoided) {
   sent_bytes_ += footprint(block.bytes.size());
 }
 
-void Store::acknowledge(const HeldBlock& block) {
+void Store::acknowledge(HeldBlock& block) {
+  block.ack = HeldBlock::Ack::kSent;
   // The site judges by its own clock. This only spares the link, so it allows for this clock being wrong.
   if (context_.now > context_.settings.deadline_of(block.attempt.slot) + 2 * kSlotTime) return;
   sites_.to(*sites_.find(block.attempt.site)).add(protocol::Verdict{block.attempt, block.id, true});
@@ -136,7 +137,7 @@ bool Store::on_passed(const Passed& passed, Bytes bytes, std::uint64_t digest) {
     acknowledge(*block);
     return false;
   }
-  block->ack_on_receipt = !passed.site_hears_partner;
+  block->ack = passed.site_hears_partner ? HeldBlock::Ack::kByPartner : HeldBlock::Ack::kOnReceipt;
   send_copy(*block, passed.partner, passed.partner_is_late ? passed.partner : NodeId());
   return block->copy == HeldBlock::Copy::kSent && block->partner == passed.partner;
 }
@@ -163,7 +164,7 @@ bool Store::on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes) {
 void Store::on_receipt(NodeId from, const protocol::BlockId& id) {
   HeldBlock* block = blocks_.find(id);
   if (block == nullptr || is_paired(*block) || !pair(*block, from)) return;
-  if (std::exchange(block->ack_on_receipt, false)) acknowledge(*block);
+  if (block->ack == HeldBlock::Ack::kOnReceipt) acknowledge(*block);
 }
 
 void Store::on_confirm(const protocol::BlockId& id) {
@@ -184,7 +185,16 @@ void Store::on_peer_change(NodeId peer, Peers::Change change) {
     unanswered.push_back(block);
   }
   while (!unanswered.empty()) send_copy(unanswered.front(), {}, peer);
-  if (change == Peers::Change::kSuspect) return;
+  if (change == Peers::Change::kSuspect) {
+    // A dying machine's receipts may have got out while its ACKs did not.
+    Queue& paired = partners_[peers_.place(peer)].paired;
+    for (auto block = paired.rbegin();
+         block != paired.rend() && context_.now < context_.settings.deadline_of(block->attempt.slot);
+         ++block) {
+      if (block->ack == HeldBlock::Ack::kByPartner && is_paired(*block)) acknowledge(*block);
+    }
+    return;
+  }
 
   // The peer's epoch has moved on, so these are unpaired without being touched.
   Partner& lost = partners_[peers_.place(peer)];

@@ -51,7 +51,7 @@ class Store {
   bool pair(HeldBlock& block, NodeId partner);
   /// Sends to `preferred` if it can be reached, and otherwise to the next of the site's servers that can.
   void send_copy(HeldBlock& block, NodeId preferred, NodeId avoided);
-  void acknowledge(const HeldBlock& block);
+  void acknowledge(HeldBlock& block);
 
   protocol::Context& context_;
   Peers& peers_;

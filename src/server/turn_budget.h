@@ -14,12 +14,16 @@ class TurnBudget {
 
   bool has_room(Slot slot, std::int64_t bytes) const {
     const Nanos used = slots_[slot].slot == slot ? slots_[slot].used : 0;
-    return used == 0 || static_cast<double>(used + cores_.turn_cost(bytes)) <= share_ * kSlotTime;
+    return used == 0 || static_cast<double>(used + cores_.turn_cost(bytes)) <=
+                            share_ * kSlotTime - static_cast<double>(downlink_);
   }
   void take(Slot slot, std::int64_t bytes) {
     if (slots_[slot].slot != slot) slots_[slot] = {slot, 0};
     slots_[slot].used += cores_.turn_cost(bytes);
   }
+
+  /// A slot's downlink so far, whose packets take turns too, though on one server only.
+  void expect_downlink(std::int64_t bytes) { downlink_ = std::max(downlink_, cores_.turn_cost(bytes) / 3); }
 
   /// Whether the last slot left the turn no time for work that can be done without.
   bool is_full() const { return full_slots_ > 1; }
@@ -37,6 +41,7 @@ class TurnBudget {
       for (const Used& slot : slots_) most = std::max(most, slot.used);
       share_ = std::max(kLeast, std::min(share_, static_cast<double>(most) / kSlotTime) * kCut);
     }
+    downlink_ -= downlink_ / 4;
     if (!full) share_ = std::min(kMost, share_ + kRecovery);
   }
 
@@ -47,7 +52,7 @@ class TurnBudget {
   };
 
   static constexpr int kSlotsToCut = 4;
-  static constexpr double kMost = 1;
+  static constexpr double kMost = 0.85;
   static constexpr double kLeast = 0.05;
   static constexpr double kCut = 0.85;
   static constexpr double kRecovery = 0.01;
@@ -58,6 +63,7 @@ class TurnBudget {
   double share_ = kMost;
   Nanos last_tick_ = kLongAgo;
   Nanos last_spent_ = 0;
+  Nanos downlink_ = 0;
   std::uint64_t full_slots_ = 0;
 };
 

@@ -19,18 +19,35 @@ class alignas(64) Link {
     std::size_t queued = 0;  ///< bytes that were ahead of it
   };
 
+  /// A link that is slowed gets its rate back at a known time, and what is queued then goes at that rate.
+  struct Rate {
+    double gbps = 0;
+    Nanos until = kNever;
+    double later_gbps = gbps;
+  };
+
   /// Nothing if more than `buffer_bytes` would be waiting.
-  std::optional<Passage> carry(std::size_t bytes, Nanos now, double gbps, std::size_t buffer_bytes) {
-    const double picos_per_byte = 8 * kPicosPerNano / gbps;
-    const auto own = static_cast<std::int64_t>(static_cast<double>(bytes) * picos_per_byte);
+  std::optional<Passage> carry(std::size_t bytes, Nanos now, const Rate& rate, std::size_t buffer_bytes) {
+    const double picos_per_byte = 8 * kPicosPerNano / rate.gbps;
+    const double later_picos_per_byte = 8 * kPicosPerNano / rate.later_gbps;
+    const std::int64_t change = std::min(rate.until, kNever / kPicosPerNano) * kPicosPerNano;
     const std::int64_t arrival = now * kPicosPerNano;
+    const auto bytes_between = [&](std::int64_t from, std::int64_t to) {
+      const std::int64_t middle = std::clamp(change, from, to);
+      return static_cast<double>(middle - from) / picos_per_byte +
+             static_cast<double>(to - middle) / later_picos_per_byte;
+    };
     std::int64_t busy = busy_until_.load(std::memory_order_relaxed);
     for (;;) {
       const std::int64_t start = std::max(busy, arrival);
-      const auto queued = static_cast<std::size_t>(static_cast<double>(start - arrival) / picos_per_byte);
+      const auto queued = static_cast<std::size_t>(bytes_between(arrival, start));
       if (queued > 0 && queued + bytes > buffer_bytes) return std::nullopt;
-      if (busy_until_.compare_exchange_weak(busy, start + own, std::memory_order_relaxed))
-        return Passage{(start + own) / kPicosPerNano, queued};
+      const auto size = static_cast<double>(bytes);
+      const double before = std::min(size, bytes_between(start, std::max(start, change)));
+      const std::int64_t end =
+          start + static_cast<std::int64_t>(before * picos_per_byte + (size - before) * later_picos_per_byte);
+      if (busy_until_.compare_exchange_weak(busy, end, std::memory_order_relaxed))
+        return Passage{end / kPicosPerNano, queued};
     }
   }
 

@@ -94,24 +94,29 @@ Links::Port* Router::port_of(NodeId node) {
   return static_cast<std::size_t>(node.index()) < ports.size() ? &ports[node.index()] : nullptr;
 }
 
-std::optional<Nanos> Router::cross_port(Link& link, NodeId node, std::size_t bytes, Nanos now) {
-  double gbps = scenario_->settings.site_gbps;
-  if (node.kind() != NodeKind::kSite) {
-    gbps = kOfficeGbps;
-    for (const Event* event : impairments_)
-      if (event->gbps && event->active_at(now) && hits(*event, false)) gbps = std::min(gbps, *event->gbps);
+Link::Rate Router::rate_of(double gbps, bool fronthaul, Nanos now) const {
+  Link::Rate rate{gbps};
+  for (const Event* event : impairments_) {
+    if (!event->gbps || !event->active_at(now) || !hits(*event, fronthaul) || *event->gbps >= rate.gbps)
+      continue;
+    rate.gbps = *event->gbps;
+    rate.until = event->end;
   }
-  if (const auto passage = link.carry(bytes, now, gbps, kPortBufferBytes)) return passage->leaves;
+  return rate;
+}
+
+std::optional<Nanos> Router::cross_port(Link& link, NodeId node, std::size_t bytes, Nanos now) {
+  const Link::Rate rate = node.kind() == NodeKind::kSite ? Link::Rate{scenario_->settings.site_gbps}
+                                                         : rate_of(kOfficeGbps, false, now);
+  if (const auto passage = link.carry(bytes, now, rate, kPortBufferBytes)) return passage->leaves;
   ++stats_.port_dropped;
   return std::nullopt;
 }
 
 std::optional<Nanos> Router::cross_shared(bool uplink, std::size_t bytes, Nanos now) {
-  double gbps = scenario_->settings.link_gbps;
-  for (const Event* event : impairments_)
-    if (event->gbps && event->active_at(now) && hits(*event, true)) gbps = std::min(gbps, *event->gbps);
+  const Link::Rate rate = rate_of(scenario_->settings.link_gbps, true, now);
   Link& link = uplink ? links_->uplink_ : links_->downlink_;
-  const auto passage = link.carry(bytes, now, gbps, scenario_->switch_buffer_bytes);
+  const auto passage = link.carry(bytes, now, rate, scenario_->switch_buffer_bytes);
   if (!passage) {
     ++stats_.dropped;
     return std::nullopt;

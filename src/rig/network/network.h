@@ -78,6 +78,7 @@ class Router {
 
  private:
   Links::Port* port_of(NodeId node);
+  Link::Rate rate_of(double gbps, bool fronthaul, Nanos now) const;
   std::optional<Nanos> cross_port(Link& link, NodeId node, std::size_t bytes, Nanos now);
   std::optional<Nanos> cross_shared(bool uplink, std::size_t bytes, Nanos now);
   void deliver(NodeId from, NodeId to, Nanos now, Nanos at);

@@ -22,15 +22,19 @@ inline constexpr Nanos kPollCost = 400;                 ///< a round's call to r
 inline constexpr DatagramCost kReceiveCost{500, 0.11};  ///< the kernel's copy and the keyed check
 inline constexpr DatagramCost kSendCost{100, 0.13};     ///< the same on the way out
 /// For each destination in a round. To a server, the whole fronthaul is one: the switch.
-inline constexpr Nanos kDestinationCost = 4500;
-inline constexpr Nanos kStepCost = 200;  ///< taking a step from the queue and completing it
+inline constexpr Nanos kDestinationCost = 5000;
+/// Taking a step from the queue, fetching its job from another core's cache, and completing it.
+inline constexpr Nanos kStepCost = 1000;
+/// The LDPC cost table is for warm caches and a core to itself. In a running server the work takes this much
+/// longer.
+inline constexpr double kLdpcSlowdown = 1.65;
 
 // In the node's turn, which is on one core at a time.
-inline constexpr Nanos kTurnCost = 4500;
-inline constexpr DatagramCost kHandleCost{1000, 0.13};
-inline constexpr DatagramCost kComposeCost{100, 0.1};
+inline constexpr Nanos kTurnCost = 500;
+inline constexpr DatagramCost kHandleCost{800, 0.17};
+inline constexpr DatagramCost kComposeCost{100, 0.15};
 inline constexpr Nanos kSubmitCost = 80;
-inline constexpr Nanos kJobDoneCost = 230;
+inline constexpr Nanos kJobDoneCost = 350;
 
 /// Datagrams that a core reads in one round.
 inline constexpr std::size_t kReceiveBatch = 256;

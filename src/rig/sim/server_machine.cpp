@@ -180,7 +180,9 @@ void ServerMachine::end_round(Core& core) {
 void ServerMachine::run(Core& core, const node::Step& step) {
   core.step = step;
   core.began = now();
-  occupy(core, Activity::kStep, kStepCost + step.run(phy_));
+  const bool ldpc = world().scenario.settings.phy.kind == phy::Config::Kind::kLdpc;
+  const auto cost = static_cast<double>(step.run(phy_)) * (ldpc ? kLdpcSlowdown : 1);
+  occupy(core, Activity::kStep, kStepCost + static_cast<Nanos>(cost));
 }
 
 void ServerMachine::occupy(Core& core, Activity activity, Nanos cost) {
