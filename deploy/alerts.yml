@@ -67,3 +67,15 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} drops work for lack of memory"
+      - alert: RanpoolClockOffset
+        expr: abs(ranpool_clock_offset_seconds) > 0.0001
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }}'s clock is {{ $value | humanizeDuration }} ahead of its peers'"
+      - alert: RanpoolMapUnreachable
+        expr: ranpool_map_unreachable > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} cannot follow the pool map"

@@ -103,7 +103,7 @@ void change_map(const Options& options, Change change) {
 CLI::App* add_verb(CLI::App& pool, Options& options, const std::string& name, const std::string& what,
                    const std::string& example) {
   CLI::App* command = pool.add_subcommand(name, what);
-  command->footer(fmt::format("Example:\n  ranpool pool {} /etc/ranpool{}", name, example));
+  command->footer(fmt::format("Example:\n  ranpool pool {} /var/lib/ranpool{}", name, example));
   command->add_option("DIR", options.folder, "The folder of `ranpool configure`, or of a `ranpool run`")
       ->required();
   return command;
@@ -114,7 +114,7 @@ CLI::App* add_verb(CLI::App& pool, Options& options, const std::string& name, co
 void add_pool_commands(CLI::App& app) {
   CLI::App* pool = app.add_subcommand("pool", "Show or change which servers and sites are in service");
   pool->require_subcommand(1);
-  pool->footer("Example:\n  ranpool pool drain /etc/ranpool server-4 --wait 30");
+  pool->footer("Example:\n  ranpool pool drain /var/lib/ranpool server-4 --wait 30");
   const auto options = std::make_shared<Options>();
 
   CLI::App* status = add_verb(*pool, *options, "status", "Show the pool map", "");
