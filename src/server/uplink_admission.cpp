@@ -12,6 +12,8 @@ constexpr std::size_t kMaxOffers = 8192;
 // From this level on a site is far beyond its usual demand. It may not fill the queue to the brim, so that
 // the next slot has room for a bystander's burst.
 constexpr int kSurgeLevel = 19;
+// Once a bystander has found no room, a surge leaves twice as much, for about as long as bursts last.
+constexpr Slot kYieldSlots = 32;
 constexpr int kWaitsBeforeSlack = 8;
 
 }  // namespace
@@ -119,7 +121,8 @@ bool UplinkAdmission::try_grant(UplinkSlot& slot, Attempt& attempt, int level) {
   const Nanos cost = parts_.cores.cost(
       attempt.work(), phy::expected_decode_cost(context.settings.phy, entry.prbs, entry.mcs));
   Nanos finish_by = timing.finish_target;
-  if (level >= kSurgeLevel) finish_by -= (timing.finish_target - timing.samples_due) / 3;
+  const Nanos window = timing.finish_target - timing.samples_due;
+  if (level >= kSurgeLevel) finish_by -= slot.slot < surge_yields_until_ ? window * 2 / 3 : window / 3;
   // A block too large ever to fit may use the slack when nothing else does, rather than starve.
   if (entry.waited >= kWaitsBeforeSlack && parts_.cores.is_idle(lane)) finish_by = timing.last_result;
   // However many cores are free, one code block runs on one.
@@ -128,7 +131,10 @@ bool UplinkAdmission::try_grant(UplinkSlot& slot, Attempt& attempt, int level) {
       parts_.cores.packet_cost(protocol::link_bytes(context.settings, section_of(slot, attempt)));
   const bool fits = cost + packets <= parts_.cores.room(lane, slot.slot, finish_by) &&
                     longest_task <= finish_by - timing.samples_due;
-  if (!fits && !parts_.admits_everything()) return false;
+  if (!fits && !parts_.admits_everything()) {
+    if (level < kSurgeLevel) surge_yields_until_ = slot.slot + kYieldSlots;
+    return false;
+  }
 
   attempt.decided = true;
   attempt.reserved = cost;

@@ -37,6 +37,7 @@ class UplinkAdmission {
   LinkAdmission link_;
 
   SlotTimer cover_;
+  Slot surge_yields_until_ = slot_at(kLongAgo);
   double core_share_ = core_share();
   std::vector<Request> requests_;
   std::vector<protocol::Offer> offers_;
