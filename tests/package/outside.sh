@@ -32,7 +32,8 @@ wait $receiver || fail "$(cat log)"
 wait $run || fail "$(cat summary)"
 cmp sent received
 grep -E '^4 downlink +kept +[1-9]' summary || fail "nothing was aired: $(cat summary)"
-grep -E '^Failover +server-0' summary
+servers=$(ranpool history "$pool" --user 0 | grep -oP '"server":"\Kserver-[0-9]' | uniq | xargs)
+[[ $servers == server-0\ server-[12]* ]] || fail "the sender did not fail over from server-0: $servers"
 expect 2 'the run is over' $receive "$pool" received
 
 # State from another run is refused, and a program ends with its run even if that is killed.

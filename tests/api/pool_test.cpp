@@ -1,0 +1,118 @@
+// This process as a node of a live run, with applications and decoders that misbehave.
+#include "api/pool.h"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "live/system.h"
+#include "rig/launch/child.h"
+#include "support/temp_dir.h"
+
+namespace ranpool {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+#ifdef RANPOOL_SANITIZED
+constexpr const char* kTimeScale = "time_scale=100";
+#else
+constexpr const char* kTimeScale = "time_scale=auto";
+#endif
+
+class PoolTest : public testing::Test {
+ protected:
+  Pool start(const std::string& node, const std::string& setting = "seed=1") {
+    run.emplace(rig::Child::Command{
+        {RANPOOL_PROGRAM, "run", "outside", "--quiet", "--out", folder.path(), "--outside", node, "--set",
+         "events=[]", "--set", "duration_s=0.08", "--set", kTimeScale, "--set", setting},
+        {},
+        live::allowed_cpus()});
+    return Pool(folder.path(), std::chrono::seconds(60));
+  }
+
+  nlohmann::json report() {
+    if (run) run->reap(true);
+    return nlohmann::json::parse(std::ifstream(folder.path() / "report.json"));
+  }
+
+  TempDir folder;
+  std::optional<rig::Child> run;
+};
+
+class Counting : public upper::Application {
+ public:
+  Seq cursor(UserId user) const override { return cursors.at(user); }
+  void deliver(UserId user, Seq seq, Bytes /*block*/, Nanos /*now*/) override {
+    EXPECT_EQ(seq, cursors.at(user)++);
+    if (++blocks == 50) stop.request_stop();
+  }
+  std::span<const upper::DownlinkBlock> downlink(CarrierId /*carrier*/, Slot /*slot*/) override {
+    return sent;
+  }
+
+  std::vector<Seq> cursors = std::vector<Seq>(std::size_t{3} * 64);
+  std::vector<upper::DownlinkBlock> sent;
+  std::stop_source stop;
+  int blocks = 0;
+};
+
+TEST_F(PoolTest, AProgramStopsOnRequestOrWithItsErrorAndComesBack) {
+  const Pool pool = start("upper-0");
+  Counting application;
+  ASSERT_EQ(pool.network().users(), std::ssize(application.cursors));
+  pool.run_upper(0, application, {.stop = application.stop.get_token()});
+  EXPECT_GE(application.blocks, 50);
+
+  application.sent = {{.prbs = 300}};
+  EXPECT_THROW(pool.run_upper(0, application), std::invalid_argument);
+
+  application.sent.clear();
+  pool.run_upper(0, application);
+  const nlohmann::json result = report();
+  EXPECT_EQ(result.at("uplink").at("delivered"), application.blocks);
+  for (const char* promise : {"one_outcome", "two_copies", "in_order"}) {
+    EXPECT_EQ(result.at("promises").at(promise), true) << promise;
+  }
+}
+
+TEST_F(PoolTest, ADecoderThatLiesDeliversNothingWrong) {
+  // Zeros are the one wrong answer that every CRC accepts.
+  class Liar final : public nr::CodeBlockDecoder {
+   public:
+    explicit Liar(std::atomic<int>& calls) : calls_(calls) {}
+    nr::DecodeResult decode(const nr::TransportFormat& format, int code_block,
+                            std::span<const nr::SoftBits> transmissions, const nr::DecodeOptions& options,
+                            MutableBytes block) override {
+      if (++calls_ % 4 != 0) return honest_.decode(format, code_block, transmissions, options, block);
+      const std::size_t bytes = format.segment_bytes();
+      std::ranges::fill(block.subspan(code_block * bytes, bytes), 0);
+      return {.passed = true};
+    }
+
+   private:
+    std::atomic<int>& calls_;
+    nr::Decoder honest_;
+  };
+  std::atomic<int> calls = 0;
+  start("server-0").run_server(0, [&] { return std::make_unique<Liar>(calls); });
+  EXPECT_GT(calls, 20);
+  const nlohmann::json result = report();
+  for (const char* promise : {"one_outcome", "two_copies", "in_order"}) {
+    EXPECT_EQ(result.at("promises").at(promise), true) << promise;
+  }
+}
+
+TEST_F(PoolTest, BadArgumentsAreNamed) {
+  EXPECT_THAT([&] { Pool(folder.path(), std::chrono::seconds(0)).network(); },
+              ThrowsMessage<InputError>(HasSubstr("has no network.yaml")));
+  const Pool pool = start("server-0", "decoder.kind=tunable");
+  Counting application;
+  EXPECT_THAT([&] { pool.run_upper(-1, application); }, ThrowsMessage<InputError>(HasSubstr("no upper--1")));
+  EXPECT_THAT([&] { pool.run_server(0, {}); }, ThrowsMessage<InputError>(HasSubstr("decoder.kind: ldpc")));
+  EXPECT_THROW(block_bytes(274, 0), InputError);
+}
+
+}  // namespace
+}  // namespace ranpool
