@@ -20,7 +20,14 @@ class PlanLimit {
   /// How a plan fared. A grant that came too late to use counts as turning its block away; silence does not.
   void on_answer(std::size_t asked, std::size_t granted, std::size_t turned_away) {
     // An odd refusal in a long plan is no overload.
-    limit_ = turned_away > asked / 8 ? kLeast + granted + granted / 2 : std::min(2 * limit_, kMost);
+    const bool overloaded = turned_away > asked / 8;
+    // Nor is one bad slot, which a stall explains.
+    bad_slots_ = overloaded ? bad_slots_ + 1 : 0;
+    if (bad_slots_ >= kBadSlots || (overloaded && limit_ < kMost)) {
+      limit_ = kLeast + granted + granted / 4;
+    } else if (!overloaded) {
+      limit_ = std::min(asked < limit_ ? 2 * limit_ : limit_ + 1 + limit_ / 2, kMost);
+    }
   }
 
   /// The indices of the blocks to ask for, in order: the ones that have waited longest.
@@ -37,10 +44,12 @@ class PlanLimit {
   }
 
  private:
-  static constexpr std::size_t kLeast = 12;
+  static constexpr std::size_t kLeast = 3;
+  static constexpr std::uint64_t kBadSlots = 4;
   static constexpr std::size_t kMost = protocol::Settings::kMaxBlocksPerPlan;
 
   std::size_t limit_ = kMost;
+  std::uint64_t bad_slots_ = 0;
   std::vector<std::uint16_t> chosen_;
 };
 

@@ -58,8 +58,9 @@ void LinkAdmission::add_guarantee(Slot slot, std::int64_t message_bytes) {
 
 void LinkAdmission::request(Slot slot, Site& site, std::span<Request> requests, double core_share) {
   rank(site, requests, core_share);
-  std::vector<Request>& all = open(slot).requests;
-  all.insert(all.end(), requests.begin(), requests.end());
+  Round& round = open(slot);
+  round.requests.insert(round.requests.end(), requests.begin(), requests.end());
+  round.sorted = false;
 }
 
 // Weighted max-min fairness: a request ranks by how far beyond its usual demand it takes its site.
@@ -75,7 +76,8 @@ void LinkAdmission::rank(Site& site, std::span<Request> requests, double core_sh
   double total = 0;
   for (Request& request : requests) {
     total += request.bytes;
-    const auto beyond = static_cast<int>(kLevelsPerDoubling * std::log2(1 + (total + pressure) / usual));
+    const auto beyond =
+        static_cast<int>(kLevelsPerDoubling * std::log2(static_cast<float>(1 + (total + pressure) / usual)));
     const int level = std::min(kFreshLevel + beyond, protocol::kLevels - 1) - request.waited / kWaitsPerLevel;
     const bool barred = total > site_link && &request != requests.data();
     request.level = static_cast<std::uint8_t>(barred ? protocol::kLevels : std::max(level, 0));
@@ -89,10 +91,12 @@ bool LinkAdmission::is_settled(Slot slot) const {
 }
 
 bool LinkAdmission::fund(Round& round) const {
-  std::ranges::sort(round.requests, [](const Request& a, const Request& b) {
-    return std::tuple(a.level, b.waited, a.site->index, a.index) <
-           std::tuple(b.level, a.waited, b.site->index, b.index);
-  });
+  if (!std::exchange(round.sorted, true)) {
+    std::ranges::sort(round.requests, {}, [](const Request& request) {
+      return std::uint64_t{request.level} << 48 | std::uint64_t{255U - request.waited} << 40 |
+             request.site->place << 16 | request.index;
+    });
+  }
   bool all = true;
   for (Request& request : round.requests) {
     if (request.funded || (request.level == protocol::kLevels && !unlimited_)) continue;

@@ -48,6 +48,7 @@ class LinkAdmission {
     std::vector<Request> requests;
     int guarantees = 0;
     std::int64_t bytes = 0;
+    bool sorted = true;
     bool reported = false;
     bool answered = false;
   };

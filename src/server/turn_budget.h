@@ -33,7 +33,7 @@ class TurnBudget {
     const node::Host& host = context_.host;
     const Nanos spent = context_.settings.network_core ? host.overhead_time() : host.turn_time();
     const Nanos elapsed = context_.now - std::exchange(last_tick_, context_.now);
-    const bool full = spent - std::exchange(last_spent_, spent) > elapsed / 10 * 8;
+    const bool full = spent - std::exchange(last_spent_, spent) > elapsed / 4 * 3;
     full_slots_ = full ? full_slots_ + 1 : 0;
     // A stall fills a slot or two. And a cut shows only once the slots granted before it have passed.
     if (full && full_slots_ % kSlotsToCut == 0) {
