@@ -16,6 +16,7 @@ std::string describe(const std::vector<Fault>& faults, Nanos from, Nanos to) {
   for (const Fault& fault : faults) {
     const char* what = fault.action == Event::Action::kKill    ? "killed"
                        : fault.action == Event::Action::kPause ? "paused"
+                       : fault.action == Event::Action::kDrain ? "draining"
                                                                : "clock off";
     if (from <= fault.start && fault.start < to) text += fmt::format("  {} {}", fault.node.name(), what);
     if (from <= fault.end && fault.end < to) text += fmt::format("  {} back", fault.node.name());
