@@ -1,0 +1,123 @@
+#!/usr/bin/env python3
+"""A second checker of the five promises. It shares no code with `ranpool check`, and compares answers.
+
+Example: tests/audit/audit.py out/small
+"""
+
+import argparse
+import gc
+import os
+import subprocess
+import sys
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import record
+from rules import RULES, CarrierAudit, Findings
+
+DEFAULT_PROGRAM = Path(__file__).resolve().parent.parent.parent / "build" / "ranpool"
+SAFETY = ("one_outcome", "two_copies", "in_order", "downlink")
+# Calm slots outnumber the overloaded ones, and would hide their misses.
+SLOT_SETS = {"covered": "that promise 5 covers", "surge": "of those within a surge"}
+COMPARED = {
+    "uplink": ("acked", "failed", "refused", "missed", "delivered", "slots_admitted", "slots_on_time"),
+    "downlink": ("slots_with_data", "blank"),
+}
+
+
+def audit_carrier(program: Path, folder: Path, setting: record.Setting, carrier: int) -> Findings:
+    gc.disable()  # Nothing here has cycles, and looking for them among millions of blocks is slow.
+    return CarrierAudit(setting, carrier).run(record.carrier_lines(program, folder, carrier))
+
+
+def audit_run(program: Path, folder: Path) -> Findings:
+    """Carriers share nothing, so they are judged one by one: that bounds the memory and uses every core."""
+    setting = record.read_setting(folder)
+    nodes = sorted(path.name for path in (folder / "history").iterdir())
+    found = Findings()
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        for lines, others in pool.map(partial(record.node_lines, program, folder), nodes):
+            found.counts["lines_recorded"] += others
+            for line in lines:
+                if line["ev"] == "start":
+                    setting.lives.add((line["node"], line["life"]))
+                else:
+                    setting.late.setdefault(line["node"], []).append((line["from_us"], line["to_us"]))
+        for part in pool.map(partial(audit_carrier, program, folder, setting), range(setting.carriers)):
+            found.merge(part)
+    return found
+
+
+def disagreements(found: Findings, folder: Path) -> list[str]:
+    report = record.read_json(folder / "report.json")
+    pairs = [("lines", found.counts["lines"], found.counts["lines_recorded"])]
+    pairs += [("lost events", 0, report["history"]["lost_events"])]
+    pairs += [(key, found.counts[key], report[part][key]) for part, keys in COMPARED.items() for key in keys]
+    pairs += [(name, name not in found.promises_broken(), report["promises"][name]) for name in SAFETY]
+    return [f"{name}: {ours} here, {theirs} by ranpool" for name, ours, theirs in pairs if ours != theirs]
+
+
+def lateness(found: Findings, slots: str = "covered") -> tuple[str, bool]:
+    on_time, rig_late, missed = (found.counts[f"{slots}_{end}"] for end in ("on_time", "rig_late", "missed"))
+    total = on_time + rig_late + missed
+    share = on_time / (on_time + missed) if missed else 1
+    text = (
+        f"{on_time / max(total, 1):.4%} of the {total:,} admitted slots {SLOT_SETS[slots]} were on time; "
+        f"{share:.4%} without the {rig_late:,} in which the rig ran late"
+    )
+    return text, share >= 0.999 and rig_late <= 0.01 * total
+
+
+def judge(program: Path, folder: Path, on_time: bool) -> list[str]:
+    """Prints the figures, and returns the problems."""
+    found = audit_run(program, folder)
+    print("; ".join(f"{name} {count:,}" for name, count in sorted(found.counts.items())))
+    for name, (time_us, where) in sorted(found.worst_us.items()):
+        print(f"Longest from {name}: {time_us / 1000:,.1f} ms ({where})")
+    problems = []
+    for rule, count in found.broken.items():
+        text = "\n  ".join([f"{RULES[rule]}: {rule}, {count:,} times", *found.examples[rule]])
+        if on_time or RULES[rule] != "on_time":
+            problems.append(text)
+        else:
+            print(text)
+    for slots in SLOT_SETS:
+        text, kept = lateness(found, slots)
+        print(text)
+        if on_time and not kept:
+            problems.append(f"on_time: {text}")
+    return problems + disagreements(found, folder)
+
+
+def conclude(problems: list[str]) -> int:
+    print("\n".join(f"FOUND {problem}" for problem in problems) or "The audit found nothing.")
+    return 1 if problems else 0
+
+
+def common_options(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument(
+        "--program",
+        type=lambda text: Path(text).absolute(),
+        default=DEFAULT_PROGRAM,
+        help="default: build/ranpool",
+    )
+    parser.add_argument(
+        "--on-time", action="store_true", help="fail on promise 5 too, which needs idle cores"
+    )
+    return parser
+
+
+def main() -> int:
+    parser = common_options(__doc__)
+    parser.add_argument("folder", type=Path, help="the --out folder of a run")
+    options = parser.parse_args()
+    try:
+        return conclude(judge(options.program, options.folder, options.on_time))
+    except (OSError, subprocess.CalledProcessError) as error:
+        parser.error(str(error))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

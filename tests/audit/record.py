@@ -1,0 +1,128 @@
+"""What a run's folder says: its history lines, its sizes, and its faults as they really happened."""
+
+import json
+import math
+import re
+import subprocess
+from bisect import bisect_right
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, NamedTuple
+
+Line = dict[str, Any]
+Life = tuple[str, int]
+SLOT_US = 500
+BATCH_BYTES = 1 << 18
+
+
+class Fault(NamedTuple):
+    action: str
+    node: str
+    start_us: float
+    end_us: float
+    life: int = 1
+
+
+class Spans:
+    """A set of moments, given as intervals."""
+
+    def __init__(self, spans: Iterable[tuple[float, float]]) -> None:
+        self.starts: list[float] = []
+        self.ends: list[float] = []
+        for start, end in sorted(spans):
+            if self.ends and start <= self.ends[-1]:
+                self.ends[-1] = max(self.ends[-1], end)
+            else:
+                self.starts.append(start)
+                self.ends.append(end)
+
+    def touch(self, start: float, end: float) -> bool:
+        index = bisect_right(self.starts, end) - 1
+        return index >= 0 and self.ends[index] >= start
+
+
+@dataclass
+class Setting:
+    """All that the rules need besides one carrier's lines."""
+
+    carriers: int = 1
+    carriers_per_site: int = 4
+    deadline_us: int = 2000
+    plan_lead_slots: int = 2
+    faults: list[Fault] = field(default_factory=list)
+    lives: set[Life] = field(default_factory=set)
+    late: dict[str, list[tuple[float, float]]] = field(default_factory=dict)
+
+    def site_of(self, carrier: int) -> str:
+        return f"site-{carrier // self.carriers_per_site}"
+
+    def deadline_of(self, slot: int) -> int:
+        return (slot + 1) * SLOT_US + self.deadline_us
+
+    def plan_to_deadline(self, slot: int) -> tuple[int, int]:
+        return (slot - self.plan_lead_slots) * SLOT_US, self.deadline_of(slot)
+
+    def during(self, node: str, actions: tuple[str, ...], widen_us: float) -> Spans:
+        hits = (fault for fault in self.faults if fault.node == node and fault.action in actions)
+        spans = ((fault.start_us - widen_us, fault.end_us + widen_us) for fault in hits)
+        return Spans((start, end) for start, end in spans if start < end)
+
+    def deaths(self) -> dict[Life, Fault]:
+        """The fault that ended each server's life. A drain ends one only if the next life began."""
+        ended = {}
+        for fault in sorted(self.faults, key=lambda fault: fault.start_us):
+            drained = fault.action == "drain" and (fault.node, fault.life + 1) in self.lives
+            if fault.node.startswith("server") and (fault.action == "kill" or drained):
+                ended[fault.node, fault.life] = fault
+        return ended
+
+
+def read_json(path: Path) -> Any:
+    return json.loads(path.read_bytes())
+
+
+def read_setting(folder: Path) -> Setting:
+    # The run spells its scenario out, one key a line.
+    numbers = dict(re.findall(r"^ *(\w+): (\d+)$", (folder / "scenario.yaml").read_text(), re.MULTILINE))
+    per_site = int(numbers["carriers_per_site"])
+    setting = Setting(
+        int(numbers["sites"]) * per_site, per_site, plan_lead_slots=int(numbers["plan_lead_slots"])
+    )
+    setting.deadline_us = read_json(folder / "report.json")["uplink"]["deadline_us"]
+    for fault in read_json(folder / "run.json")["faults"]:
+        end = (fault.get("end") or math.inf) / 1000
+        setting.faults.append(
+            Fault(fault["action"], fault["node"], fault["start"] / 1000, end, fault["life"])
+        )
+    # Events that hit no one node are played at their stated times.
+    pattern = r"at_s: ([\d.e+-]+), do: (partition|impair|replay|surge)\b.*?(?:for_s: ([\d.e+-]+))?}$"
+    for at_s, action, for_s in re.findall(pattern, (folder / "scenario.yaml").read_text(), re.MULTILINE):
+        start = float(at_s) * 1e6
+        setting.faults.append(Fault(action, "", start, start + float(for_s or math.inf) * 1e6))
+    return setting
+
+
+def batches(program: Path, folder: Path, *options: str) -> Iterator[list[bytes]]:
+    command = [str(program), "history", str(folder), "--all", *options]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        assert process.stdout is not None
+        while batch := process.stdout.readlines(BATCH_BYTES):
+            yield batch
+    if process.returncode != 0:
+        raise subprocess.CalledProcessError(process.returncode, command)
+
+
+def carrier_lines(program: Path, folder: Path, carrier: int) -> Iterator[Line]:
+    for batch in batches(program, folder, "--carrier", str(carrier)):
+        yield from json.loads(b"[" + b",".join(batch) + b"]")
+
+
+def node_lines(program: Path, folder: Path, node: str) -> tuple[list[Line], int]:
+    """A node's lines that belong to no carrier, and the number of its others."""
+    own: list[Line] = []
+    total = 0
+    for batch in batches(program, folder, "--node", node):
+        total += len(batch)
+        own += map(json.loads, re.findall(rb'{"ev":"(?:late|start)".*', b"".join(batch)))
+    return own, total - len(own)

@@ -1,0 +1,154 @@
+"""Each rule finds its violation, planted in a small history that is otherwise clean."""
+
+import math
+import unittest
+from collections.abc import Callable
+
+import audit
+from record import Fault, Line, Setting
+from rules import RULES, CarrierAudit, Findings
+
+
+def attempt(slot: int, seq: int, end: str) -> Line:
+    deadline = Setting().deadline_of(slot)
+    times = {"t_us": deadline - (2400 if end == "refused" else 1000), "deadline_us": deadline}
+    return (
+        {"ev": "attempt", "node": "site-0", "slot": slot, "user": 7, "seq": seq, "end": end}
+        | times
+        | data(seq)
+    )
+
+
+def data(seq: int) -> Line:
+    return {"digest": f"bytes of {seq}"}
+
+
+def hold(server: int, seq: int, t_us: int) -> Line:
+    return {"ev": "hold", "node": f"server-{server}", "life": 1, "user": 7, "seq": seq, "t_us": t_us} | data(
+        seq
+    )
+
+
+def deliver(seq: int, t_us: int) -> Line:
+    return {"ev": "deliver", "node": "upper-0", "user": 7, "seq": seq, "t_us": t_us} | data(seq)
+
+
+def downlink(ev: str, node: str, slot: int) -> Line:
+    return {"ev": ev, "node": node, "slot": slot, "digest": f"symbols of {slot}"}
+
+
+class History:
+    """Two blocks, acknowledged at 56.5 and 57 ms and delivered after 500 ms, and three downlink slots."""
+
+    def __init__(self) -> None:
+        self.setting = Setting(lives={(f"server-{index}", 1) for index in range(3)})
+        self.lines = {
+            "refused": attempt(90, 0, "refused"),
+            "failed": attempt(100, 0, "failed"),
+            "ack 0": attempt(110, 0, "acked"),
+            "ack 1": attempt(111, 1, "acked"),
+            "hold 0": hold(0, 0, 30_000),
+            "copy 0": hold(1, 0, 30_100),
+            "hold 1": hold(0, 1, 56_600),
+            "copy 1": hold(2, 1, 56_700),
+            "deliver 0": deliver(0, 500_000),
+            "deliver 1": deliver(1, 500_001),
+            **{f"submit {slot}": downlink("submit", "upper-0", slot) for slot in (100, 101, 102)},
+            **{f"air {slot}": downlink("air", "site-0", slot) for slot in (100, 101)},
+        }
+
+    def change(self, name: str, **values: object) -> "History":
+        self.lines[name] |= values
+        return self
+
+    def add(self, *lines: Line) -> "History":
+        self.lines |= {f"added {len(self.lines)} {index}": line for index, line in enumerate(lines)}
+        return self
+
+    def drop(self, *names: str) -> "History":
+        self.lines = {name: line for name, line in self.lines.items() if name not in names}
+        return self
+
+    def fault(self, action: str, node: str, start_us: float, end_us: float = math.inf) -> "History":
+        self.setting.faults.append(Fault(action, node, start_us, end_us))
+        return self
+
+    def judge(self) -> Findings:
+        return CarrierAudit(self.setting, 0).run(self.lines.values())
+
+
+PLANTED: list[tuple[str, Callable[[History], History]]] = [
+    ("two_outcomes", lambda h: h.change("failed", **attempt(110, 0, "missed"))),
+    ("outcome_after_deadline", lambda h: h.change("ack 1", t_us=58_001)),
+    ("deadline_moved", lambda h: h.change("ack 1", t_us=58_001, deadline_us=58_500)),
+    ("resent_with_other_bytes", lambda h: h.change("failed", digest="other")),
+    ("sent_after_ack", lambda h: h.add(attempt(120, 0, "acked"))),
+    ("sent_after_ack", lambda h: h.add(attempt(120, 0, "failed"))),
+    ("block_without_outcome", lambda h: h.add(hold(0, 2, 60_000))),
+    ("block_without_outcome", lambda h: h.add(attempt(120, 3, "failed"))),
+    ("delivered_twice", lambda h: h.add(deliver(1, 600_000))),
+    ("delivered_corrupt", lambda h: h.change("deliver 1", digest="other")),
+    ("delivered_without_ack", lambda h: h.change("ack 1", end="missed")),
+    ("delivered_before_ack", lambda h: h.change("deliver 0", t_us=56_499)),
+    ("held_corrupt", lambda h: h.add(hold(2, 0, 70_000) | {"digest": "other"})),
+    ("ack_before_two_copies", lambda h: h.drop("copy 0")),
+    ("ack_before_two_copies", lambda h: h.change("copy 0", t_us=56_501)),
+    ("ack_before_two_copies", lambda h: h.change("copy 0", node="server-0", life=2)),
+    ("ack_on_dead_copy", lambda h: h.fault("kill", "server-1", 40_000)),
+    ("last_copy_crashed", lambda h: h.fault("kill", "server-1", 60_000).fault("kill", "server-0", 300_000)),
+    ("not_repaired", lambda h: h.fault("kill", "server-1", 60_000)),
+    ("not_repaired", lambda h: h.fault("kill", "server-1", 60_000).add(hold(2, 0, 200_000))),
+    ("acked_block_lost", lambda h: h.drop("deliver 1")),
+    ("out_of_order", lambda h: h.drop("deliver 0")),
+    ("out_of_order", lambda h: h.drop("deliver 0").add(deliver(0, 600_000))),
+    ("aired_by_another_site", lambda h: h.change("air 100", node="site-1")),
+    ("aired_twice_or_backwards", lambda h: h.add(downlink("air", "site-0", 101))),
+    ("aired_wrong_data", lambda h: h.change("air 101", digest="symbols of 100")),
+    ("aired_wrong_data", lambda h: h.add(downlink("air", "site-0", 103))),
+    ("aired_while_stopped", lambda h: h.fault("pause", "site-0", 20_000, 80_000)),
+    ("refused_late", lambda h: h.change("refused", t_us=46_001)),
+    ("never_acked", lambda h: h.add(attempt(120, 2, "failed"))),
+]
+
+
+class Rules(unittest.TestCase):
+    def test_a_clean_history_is_counted_and_passes(self) -> None:
+        found = History().judge()
+        self.assertEqual(found.broken, {})
+        self.assertEqual([found.counts[key] for key in ("acked", "slots_admitted", "blank")], [2, 3, 1])
+
+    def test_each_planted_violation_is_found(self) -> None:
+        self.assertEqual({rule for rule, _ in PLANTED}, set(RULES))
+        for index, (rule, plant) in enumerate(PLANTED):
+            with self.subTest(index=index, rule=rule):
+                self.assertIn(rule, plant(History()).judge().broken)
+
+    def test_a_repaired_crash_passes(self) -> None:
+        found = History().fault("kill", "server-1", 60_000).add(hold(2, 0, 63_500)).judge()
+        self.assertEqual(found.broken, {})
+        self.assertEqual(found.worst_us["a crash to two copies or delivery"][0], 3500)
+
+    def test_a_block_that_waits_for_an_unacknowledged_one_is_not_lost(self) -> None:
+        found = History().drop("ack 0", "deliver 0", "deliver 1").judge()
+        self.assertEqual(set(found.broken), {"never_acked"})
+
+    def test_a_server_fault_excuses_no_miss_and_a_partition_only_its_own(self) -> None:
+        def on_time(action: str, node: str, start_us: float, end_us: float) -> bool:
+            history = History().change("failed", end="missed").fault(action, node, start_us, end_us)
+            return history.judge().counts["covered_missed"] == 0
+
+        self.assertFalse(on_time("pause", "server-0", 49_000, 53_000))
+        self.assertTrue(on_time("partition", "", 49_000, 53_000))
+        self.assertFalse(on_time("partition", "", 60_000, 70_000))
+
+    def test_a_miss_in_a_surge_counts_twice(self) -> None:
+        counts = History().change("failed", end="missed").fault("surge", "", 49_000, 51_000).judge().counts
+        self.assertEqual(
+            [counts[key] for key in ("covered_missed", "surge_missed", "surge_on_time")], [1, 1, 0]
+        )
+
+    def test_lateness_allows_one_slot_in_a_thousand(self) -> None:
+        for missed, rig_late, kept in ((1, 0, True), (2, 0, False), (0, 10, True), (0, 11, False)):
+            found = Findings()
+            found.counts.update(covered_on_time=1000, covered_missed=missed, covered_rig_late=rig_late)
+            self.assertEqual(audit.lateness(found)[1], kept)

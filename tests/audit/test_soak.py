@@ -1,0 +1,76 @@
+"""The schedule, the memory verdict, and the audit of whole runs. RANPOOL_PROGRAM names the program."""
+
+import os
+import tempfile
+import unittest
+from collections.abc import Callable
+from pathlib import Path
+
+import audit
+import memory
+import schedule
+import soak
+from rules import Findings
+
+PROGRAM = Path(os.environ.get("RANPOOL_PROGRAM", audit.DEFAULT_PROGRAM)).absolute()
+SMALL = ("carriers_per_site=2", "carrier.prbs=51", "carrier.users=8", "traffic.uplink_load=0.1")
+
+
+class Schedule(unittest.TestCase):
+    def test_one_seed_gives_one_scenario(self) -> None:
+        first, again, other = (schedule.scenario_text(schedule.Plan(seed)) for seed in (1, 1, 2))
+        self.assertEqual(first, again)
+        self.assertNotEqual(first.split("events")[1], other.split("events")[1])
+
+    def test_every_kind_comes_and_crashes_stay_apart(self) -> None:
+        events = schedule.draw_events(schedule.Plan(kill_any=True))
+        actions = {"surge", "fade", "kill", "pause", "drain", "partition", "impair", "replay", "clock"}
+        self.assertEqual({event["do"] for event in events}, actions)
+        crashes = [e for e in events if e["do"] == "kill" and str(e["node"]).startswith("server")]
+        self.assertGreater(len(crashes), 20)
+        for one, following in zip(crashes, crashes[1:], strict=False):
+            ended = float(str(one["at_s"])) + float(str(one["for_s"]))
+            self.assertGreater(float(str(following["at_s"])), ended + 1)
+
+
+class Memory(unittest.TestCase):
+    def test_a_leak_and_the_limit_are_found_and_warming_up_is_not(self) -> None:
+        def problems(size: Callable[[int], float]) -> list[str]:
+            return memory.judge([memory.Sample(t, "server-0", 9, size(t), size(t)) for t in range(600)])[1]
+
+        self.assertEqual(problems(lambda t: min(50 + t, 150)), [])
+        self.assertEqual(problems(lambda t: 100 + t / 10), ["server-0 grew from 130 to 160 MB"])
+        self.assertEqual(problems(lambda t: 1000), ["server-0 reached 1000 MB"])
+
+
+class Run(unittest.TestCase):
+    def audited(self, mode: str, plan: schedule.Plan, *settings: str) -> Findings:
+        with tempfile.TemporaryDirectory() as name:
+            self.assertEqual(soak.play(PROGRAM, mode, plan, (*SMALL, *settings), Path(name)), [])
+            found = audit.audit_run(PROGRAM, Path(name))
+            self.assertEqual(audit.disagreements(found, Path(name)), [])
+        self.assertGreater(found.counts["delivered"], 200)
+        return found
+
+
+class Simulated(Run):
+    def test_every_fault_leaves_the_promises_kept(self) -> None:
+        found = self.audited("simulate", schedule.Plan(duration_s=3, every_s=0.2, sites=2, kill_any=True))
+        self.assertEqual(found.examples, {})
+        self.assertGreater(found.counts["missed"], 0)
+        self.assertTrue(audit.lateness(found)[1])
+
+    def test_a_bug_in_the_protocol_is_found(self) -> None:
+        plan = schedule.Plan(duration_s=0.2, every_s=0.1, sites=2, faults=["kill_server"])
+        self.assertIn(
+            "ack_before_two_copies", self.audited("simulate", plan, "planted_bug=ack_before_copy").broken
+        )
+
+
+class Live(Run):
+    def test_every_fault_leaves_promises_1_to_4_kept(self) -> None:
+        plan = schedule.Plan(duration_s=0.5, every_s=0.05, sites=2)
+        self.assertGreaterEqual(len(schedule.draw_events(plan)), len(schedule.kinds()))
+        found = self.audited("run", plan, "time_scale=auto")
+        self.assertFalse(found.promises_broken() & set(audit.SAFETY), found.examples)
+        self.assertGreater(found.counts["missed"], 0)
