@@ -13,7 +13,7 @@ constexpr Nanos kCopyHop = micros(40);
 Nanos percent(Nanos span, int share) { return std::max<Nanos>(span, 0) * share / 100; }
 
 Timing::Round round_in(Nanos opens, Nanos span) {
-  return {.opens = opens, .reports = opens + percent(span, 15), .step = percent(span, 5)};
+  return {.opens = opens, .reports = opens + percent(span, 20), .dealt = opens + percent(span, 60)};
 }
 
 }  // namespace
@@ -34,12 +34,12 @@ Timing::Timing(const Settings& settings)
   // From the plan's arrival until a grant must leave to be there when the samples are.
   const Nanos to_admit = kSlotTime - plan_sent - 2 * fibre;
   uplink = round_in(plan_sent + fibre, to_admit);
-  cover_admission = uplink.opens + percent(to_admit, 65);
+  cover_admission = uplink.opens + percent(to_admit, 76);
 
-  // The owner gets half of the time to decode. The rest is what absorbs a crash or a stalled core.
+  // The owner gets most of the time to decode. The rest is what absorbs a crash or a stalled core.
   last_result = deadline - fibre - kCopyHop;
-  finish_target = samples_due + percent(last_result - samples_due, 50);
-  hedge = samples_due + percent(last_result - samples_due, 65);
+  finish_target = samples_due + percent(last_result - samples_due, 60);
+  hedge = samples_due + percent(last_result - samples_due, 73);
 
   last_downlink = gate - fibre;
   const Nanos to_encode = last_downlink - submitted - kSlotTime;

@@ -12,7 +12,7 @@ struct Timing {
   struct Round {
     Nanos opens;    ///< plans or submissions are due
     Nanos reports;  ///< stop waiting for the rest of them
-    Nanos step;     ///< allowed for each hop in the dealing tree
+    Nanos dealt;    ///< stop waiting for the dealing tree
   };
 
   // Uplink.

@@ -62,6 +62,7 @@ bool Dealer::on_report(NodeId child, const LinkReport& report) {
     table.children.clear();
     table.in_time = 0;
     table.dealt = false;
+    table.for_the_late = 0;
   }
   if (table.children.size() == table.children.capacity() ||
       std::ranges::count(table.children, child, &Child::id) > 0) {
@@ -69,7 +70,7 @@ bool Dealer::on_report(NodeId child, const LinkReport& report) {
   }
   table.children.push_back({child, report});
   if (table.in_time > 0) {
-    answer(child, report.slot, report.tier, report.spare);
+    answer(child, report.slot, report.tier, report.spare + std::exchange(table.for_the_late, 0));
     return true;
   }
   // Whoever reported for the last slot is worth waiting for.
@@ -112,6 +113,11 @@ void Dealer::deal(Table& table, int tier, std::int64_t bytes) {
       given[child] += share;
       bytes -= share;
     }
+  }
+  const Table& last = tiers_[tier][table.slot - 1];
+  if (last.slot == table.slot - 1 && last.children.size() > table.children.size()) {
+    table.for_the_late = bytes / (count + 1);
+    bytes -= table.for_the_late;
   }
   // What nobody wants goes back too, for late plans and for covering a partner.
   for (std::int64_t child = 0; child < count; ++child) {

@@ -30,7 +30,7 @@ class Dealer {
   Nanos on_time();
 
   /// The offset from a slot's start by which an answer should have come.
-  Nanos answer_due() const { return timing_.reports + (2 * tree_.tiers() + 1) * timing_.step; }
+  Nanos answer_due() const { return timing_.dealt; }
 
  private:
   struct Child {
@@ -43,10 +43,12 @@ class Dealer {
     boost::container::static_vector<Child, DealingTree::kFanOut * DealingTree::kDealersPerSpan> children;
     std::size_t in_time = 0;  ///< children in the sum that went up; 0 until it has
     bool dealt = false;
+    std::int64_t for_the_late = 0;  ///< set aside for a child that usually reports, and has not
   };
 
   Nanos closes(const Table& table, int tier) const {
-    return slot_start(table.slot) + timing_.reports + (tier + 1) * timing_.step;
+    const Nanos hop = (timing_.dealt - timing_.reports) / (2 * tree_.tiers());
+    return slot_start(table.slot) + timing_.reports + (tier + 1) * hop;
   }
   /// Whether to report to this dealer: not if it has said nothing since a report whose answer is overdue.
   bool try_asking(NodeId dealer);
