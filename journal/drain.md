@@ -27,6 +27,10 @@ partner's crash 30 ms later lost acknowledged blocks. A new life now takes every
 in which server-0, the root of the dealing tree, came back. The likely cause is that servers switch dealer as they hear it, so that for
 one slot the spare bytes are in two pots. Switching at an announced slot would need a field in every heartbeat.
 
+**Live, on a busy machine.** At a stretch of 6, on six cores shared with other work, four of five rolling restarts missed 0.5% to 10% of their
+slots, in three of them mostly with the rig itself late. Of five runs without drains, one missed 9% and the rest almost none. That does not separate the
+cost of starting a process on shared cores from the machine's noise. At a stretch of 20 neither kind missed any.
+
 ## The map
 
 | What the map holds | Verdict |
