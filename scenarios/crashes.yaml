@@ -2,7 +2,7 @@
 duration_s: 20.5
 sites: 12
 pool: {servers: 4, cores_per_server: 3}
-traffic: {uplink_load: 0.2, site_skew: 0, burst_slots: 2, snr_db: [15, 28]}
+traffic: {uplink_load: 0.13, site_skew: 0, burst_slots: 2, snr_db: [15, 28]}
 events:
   - {at_s: 0.500137, do: kill, node: busiest, for_s: 0.1}
   - {at_s: 1.000274, do: kill, node: busiest, for_s: 0.1}

@@ -134,7 +134,8 @@ struct Resend {
 struct Hello {
   static constexpr std::uint8_t kType = 80;
   bool hears_you = false;
-  constexpr auto fields() { return std::tie(hears_you); }
+  bool more_follow = false;  ///< the next comes within a heartbeat
+  constexpr auto fields() { return std::tie(hears_you, more_follow); }
 };
 
 /// To the partner: it need not cover this step.

@@ -6,7 +6,7 @@ namespace ranpool::server {
 namespace {
 // Patience fades by 1 us in this many.
 constexpr Nanos kPatienceFade = 32;
-constexpr int kMostPatientHeartbeats = 4;
+constexpr int kMostPatientHeartbeats = 5;
 }  // namespace
 
 Peers::Peers(protocol::Context& context, Listener listener)
@@ -58,7 +58,10 @@ bool Peers::on_datagram(const node::Datagram& datagram) {
 
 void Peers::on_hello(const node::Datagram& datagram, const protocol::Hello& hello) {
   Peer& sender = peer(datagram.envelope.from);
-  if (datagram.envelope.sent == sender.newest_sent) sender.hears_me = hello.hears_you;
+  if (datagram.envelope.sent != sender.newest_sent) return;
+  sender.hears_me = hello.hears_you;
+  sender.more_follow = hello.more_follow;
+  watch_due_ = std::min(watch_due_, suspect_time(sender));
 }
 
 // Heartbeats run only while blocks are in flight. Most are decoded before the first is due, and then the copy
@@ -80,13 +83,14 @@ Peers::Tie Peers::rely_on(NodeId server) {
 }
 
 Nanos Peers::patience(const Peer& other) const {
-  return std::max<Nanos>(other.wary_until - context_.now, 0) / kPatienceFade;
+  // One wrong suspicion is only a stall.
+  return std::max<Nanos>((other.wary_until - context_.now) / kPatienceFade - context_.timing.heartbeat, 0);
 }
 
 Nanos Peers::suspect_time(const Peer& other) const {
   if (other.suspect || other.down || other.relied == 0) return kNever;
-  return std::max(other.heard, other.relied_since - context_.timing.heartbeat / 2) +
-         context_.settings.silence + patience(other);
+  const Nanos started = other.more_follow ? kLongAgo : other.relied_since - context_.timing.heartbeat / 2;
+  return std::max(other.heard, started) + context_.settings.silence + patience(other);
 }
 
 void Peers::doubt(NodeId server, Nanos since) {
@@ -149,7 +153,7 @@ Nanos Peers::flush() {
     Peer& other = peers_[index];
 
     if (soon >= other.flush_due) {
-      outboxes_[index].add(protocol::Hello{!other.down && !retiring_});
+      outboxes_[index].add(protocol::Hello{!other.down && !retiring_, other.assured > 0 && !other.down});
       outboxes_[index].flush();
       other.flushed = now;
       other.flush_due = now + (other.assured > 0 && !other.down ? timing.heartbeat : timing.beacon);

@@ -77,6 +77,7 @@ class Peers {
     int assured = 0;
     int relied = 0;
     bool hears_me = false;
+    bool more_follow = false;
     bool suspect = false;
     bool down = true;
   };

@@ -12,6 +12,7 @@ constexpr std::size_t kMaxOffers = 8192;
 // From this level on a site is far beyond its usual demand. It may not fill the queue to the brim, so that
 // the next slot has room for a bystander's burst.
 constexpr int kSurgeLevel = 19;
+constexpr int kLargeCodeBlocks = 4;
 // Once a bystander has found no room, a surge leaves twice as much, for about as long as bursts last.
 constexpr Slot kYieldSlots = 32;
 constexpr int kWaitsBeforeSlack = 8;
@@ -139,6 +140,9 @@ bool UplinkAdmission::try_grant(UplinkSlot& slot, Attempt& attempt, int level) {
   attempt.decided = true;
   attempt.reserved = cost;
   attempt.packets = packets;
+  // Heartbeats that are already running when the samples come show a crash sooner. They are worth it for a
+  // large block.
+  if (attempt.shape().code_blocks >= kLargeCodeBlocks) attempt.tie = parts_.peers.assure(slot.partner);
   parts_.cores.reserve(lane, slot.slot, cost + packets);
   parts_.sites.to(*slot.site).add_control({slot.slot}, section_of(slot, attempt));
   return true;

@@ -11,7 +11,7 @@ struct Attempt {
   Nanos reserved = 0;  ///< core time set aside here, until a job takes it over
   Nanos packets = 0;   ///< and for its packets, until they have come
   DecodeJob* job = nullptr;
-  Peers::Tie tie;        ///< from its whole samples to its result
+  Peers::Tie tie;        ///< until its result
   bool decided = false;  ///< this server has granted or refused it
   bool offered = false;
   bool mine = false;  ///< the samples name this server's grant
