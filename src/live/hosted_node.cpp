@@ -44,7 +44,8 @@ void HostedNode::hand_in(node::Datagram datagram) {
   }
   setup_.counters->add(Counter::datagrams_in);
   owed_since_ = std::min(owed_since_, datagram.arrived);
-  datagram.arrived = std::min(own_time(datagram.arrived), now_);
+  // A clock that stands still is further ahead than it is set to be, and the history takes out all of that.
+  datagram.arrived = std::min(std::max(own_time(datagram.arrived), datagram.arrived + offset_), now_);
   node_->on_datagram(datagram, now_);
 }
 

@@ -276,5 +276,25 @@ TEST_F(RuntimeTest, AClockThatIsSetBackStandsStill) {
   EXPECT_GE(latest, millis(1'000'000));
 }
 
+TEST_F(RuntimeTest, WhatArrivesWhileTheClockStandsStillIsRecordedAtItsTrueTime) {
+  Script script;
+  script.on_datagram = [&](const node::Datagram& datagram, Nanos) {
+    script.history.record(history::Hold{.t = datagram.arrived});
+  };
+  Outbox outbox(environment, sealer, 1 << 20);
+  HostedNode node(script.setup(kServer), outbox, false, [] { return Nanos{0}; });
+  script.clock_offset = millis(5);
+  node.advance(millis(10));
+  script.clock_offset = 0;
+  node.advance(millis(12));
+  node.hand_in({{kPeer, kServer, {}}, {}, millis(11)});
+
+  std::vector<Nanos> times;
+  script.history.finish().for_each([&]<typename Event>(const Event& event, Bytes) {
+    if constexpr (std::is_same_v<Event, history::Hold>) times.push_back(event.t);
+  });
+  EXPECT_THAT(times, testing::ElementsAre(millis(11)));
+}
+
 }  // namespace
 }  // namespace ranpool::live
