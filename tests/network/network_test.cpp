@@ -46,6 +46,17 @@ TEST(Network, ADatagramTakesItsSlowestLinkPlusTheDelay) {
   EXPECT_EQ(net.send(kOwner, kStandby).at(0).at, 500 + kOfficeDelay);
 }
 
+TEST(Network, WhatIsQueuedOnASlowedLinkGoesAtFullRateOnceItIsBack) {
+  Event slow = during_first_second(Event::Action::kImpair);
+  slow.links = Event::Links::kPool;
+  slow.gbps = 0.1;
+  slow.end = millis(1);
+  Net net({slow});
+  EXPECT_NEAR(net.send(kOwner, kStandby).at(0).at, micros(500) + kOfficeDelay, 10);
+  EXPECT_NEAR(net.send(kOwner, kStandby).at(0).at, micros(1000) + kOfficeDelay, 10);
+  EXPECT_NEAR(net.send(kOwner, kStandby).at(0).at, micros(1000) + 500 + kOfficeDelay, 10);
+}
+
 TEST(Network, TheSecondCopyTakesNothingOfTheSharedLink) {
   Net net;
   const auto copies = net.send(kSite, kOwner, 0, kStandby);
