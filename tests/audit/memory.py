@@ -1,6 +1,7 @@
 """Samples the resident memory of a run's servers from /proc, and judges whether it stays flat."""
 
 import csv
+import os
 import subprocess
 import time
 from collections import defaultdict
@@ -23,27 +24,28 @@ class Sample(NamedTuple):
 
 
 def servers_of(launcher: int, t_s: float) -> Iterator[Sample]:
-    for process in Path("/proc").glob("[0-9]*"):
+    for pid in Path(f"/proc/{launcher}/task/{launcher}/children").read_text().split():
         try:
-            status = dict(line.split(":", 1) for line in (process / "status").read_text().splitlines())
-            if int(status["PPid"]) != launcher:
+            _, kind, _, index, *_ = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+            if kind != "server":
                 continue
-            _, kind, _, index, *_ = (process / "cmdline").read_text().split("\0")
+            status = dict(line.split(":", 1) for line in Path(f"/proc/{pid}/status").read_text().splitlines())
             resident, peak = (int(status[key].split()[0]) * 1024 / 1e6 for key in ("VmRSS", "VmHWM"))
         except (OSError, KeyError, ValueError):  # It ended, or has not yet begun, while we looked.
             continue
-        if kind == "server":
-            yield Sample(
-                round(t_s, 1), f"server-{index}", int(process.name), round(resident, 1), round(peak, 1)
-            )
+        yield Sample(round(t_s, 1), f"server-{index}", int(pid), round(resident, 1), round(peak, 1))
 
 
 def watch(launcher: subprocess.Popen[bytes], every_s: float = 1) -> list[Sample]:
+    """Works on the launcher's core: on any other it would stall a polling node, and make slots late."""
+    own_cores = os.sched_getaffinity(0)
     start = time.monotonic()
     samples: list[Sample] = []
     while launcher.poll() is None:
+        os.sched_setaffinity(0, os.sched_getaffinity(launcher.pid))
         samples += servers_of(launcher.pid, time.monotonic() - start)
         time.sleep(every_s)
+    os.sched_setaffinity(0, own_cores)
     return samples
 
 

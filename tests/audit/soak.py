@@ -17,6 +17,7 @@ FAULT_SETS = {
     "all": (),
     "no-site-stops": tuple(kind for kind in schedule.kinds() if kind not in schedule.SITE_STOPS),
     "covered": schedule.COVERED,
+    "surges": ("surge",),
 }
 
 
