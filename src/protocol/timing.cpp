@@ -36,10 +36,10 @@ Timing::Timing(const Settings& settings)
   uplink = round_in(plan_sent + fibre, to_admit);
   cover_admission = uplink.opens + percent(to_admit, 76);
 
-  // The owner gets most of the time to decode. The rest is what absorbs a crash or a stalled core.
+  // The owner gets half of the time to decode. The rest is what absorbs a crash or a stalled core.
   last_result = deadline - fibre - kCopyHop;
-  finish_target = samples_due + percent(last_result - samples_due, 60);
-  hedge = samples_due + percent(last_result - samples_due, 73);
+  finish_target = samples_due + percent(last_result - samples_due, 50);
+  hedge = samples_due + percent(last_result - samples_due, 65);
 
   last_downlink = gate - fibre;
   const Nanos to_encode = last_downlink - submitted - kSlotTime;

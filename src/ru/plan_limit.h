@@ -21,9 +21,9 @@ class PlanLimit {
   void on_answer(std::size_t asked, std::size_t granted, std::size_t turned_away) {
     // An odd refusal in a long plan is no overload.
     const bool overloaded = turned_away > asked / 8;
-    // Nor is one bad slot, which a stall explains.
+    // Nor is one bad slot of a few blocks, which a stall explains.
     bad_slots_ = overloaded ? bad_slots_ + 1 : 0;
-    if (bad_slots_ >= kBadSlots || (overloaded && limit_ < kMost)) {
+    if (overloaded && (bad_slots_ >= kBadSlots || turned_away >= kFlood || limit_ < kMost)) {
       limit_ = kLeast + granted + granted / 4;
     } else if (!overloaded) {
       limit_ = std::min(asked < limit_ ? 2 * limit_ : limit_ + 1 + limit_ / 2, kMost);
@@ -46,7 +46,8 @@ class PlanLimit {
  private:
   static constexpr std::size_t kLeast = 3;
   static constexpr std::uint64_t kBadSlots = 4;
-  static constexpr std::size_t kMost = protocol::Settings::kMaxBlocksPerPlan;
+  static constexpr std::size_t kFlood = 32;
+static constexpr std::size_t kMost = protocol::Settings::kMaxBlocksPerPlan;
 
   std::size_t limit_ = kMost;
   std::uint64_t bad_slots_ = 0;

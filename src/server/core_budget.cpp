@@ -68,12 +68,15 @@ double CoreBudget::cores(int lane) const {
   return own * std::max(1 - overhead_cores_ / all, kLeastShare);
 }
 
+double CoreBudget::rate(int lane) const {
+  const double counted = std::min(packet_cores_, overhead_cores_);
+  return trust_ * std::max(cores(lane) + (counted - encoding_cores_) / static_cast<double>(lanes_.size()),
+                           kLeastShare * cores(lane));
+}
+
 Nanos CoreBudget::room(int lane, Slot slot, Nanos offset) const {
   const protocol::Timing& timing = context_.timing;
-  const double counted = std::min(packet_cores_, overhead_cores_);
-  const double rate =
-      trust_ * std::max(cores(lane) + (counted - encoding_cores_) / static_cast<double>(lanes_.size()),
-                        kLeastShare * cores(lane));
+  const double rate = this->rate(lane);
   // Play the admitted slots forward. Each one's samples arrive, on average, half a slot before the last.
   Nanos time = context_.now;
   double backlog = 0;
@@ -84,17 +87,7 @@ Nanos CoreBudget::room(int lane, Slot slot, Nanos offset) const {
     const Bucket& bucket = lanes_[lane][earlier];
     if (bucket.slot == earlier) backlog += static_cast<double>(bucket.cost);
   }
-  const double after_backlog = rate * static_cast<double>(slot_start(slot) + offset - time) - backlog;
-  // However idle the cores are, one block cannot start before the last of its own samples.
-  return static_cast<Nanos>(std::min(after_backlog, rate * static_cast<double>(offset - timing.samples_due)));
-}
-
-bool CoreBudget::is_idle(int lane) const {
-  const Slot first = slot_at(context_.now - context_.timing.last_result) + 1;
-  for (Slot slot = first; slot < first + context_.timing.open_slots; ++slot) {
-    if (lanes_[lane][slot].slot == slot && lanes_[lane][slot].cost > 0) return false;
-  }
-  return true;
+  return static_cast<Nanos>(rate * static_cast<double>(slot_start(slot) + offset - time) - backlog);
 }
 
 void CoreBudget::reserve(int lane, Slot slot, Nanos cost) {

@@ -36,7 +36,10 @@ class CoreBudget {
 
   /// How much more decoding for `slot` could be finished by `offset` from its start.
   Nanos room(int lane, Slot slot, Nanos offset) const;
-  bool is_idle(int lane) const;
+  /// How long this much work would take if there were no other decoding.
+  Nanos time_alone(int lane, Nanos cost) const {
+    return static_cast<Nanos>(static_cast<double>(cost) / rate(lane));
+  }
   /// Counts work, or with a negative cost takes it off again.
   void reserve(int lane, Slot slot, Nanos cost);
   /// The cores of a lane that are not busy with packets.
@@ -54,6 +57,9 @@ class CoreBudget {
     double spent;
     double by_table;
   };
+
+  /// The cores that decoding can count on.
+  double rate(int lane) const;
 
   const protocol::Context& context_;
   std::vector<SlotRing<Bucket>> lanes_;

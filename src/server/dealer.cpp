@@ -32,7 +32,7 @@ bool Dealer::try_asking(NodeId dealer) {
   if (!peers_.is_reachable(dealer)) return false;
   Nanos& asked = asked_[peers_.place(dealer)];
   if (peers_.heard(dealer) >= asked) asked = context_.now;
-  return context_.now - asked < answer_due() - timing_.opens;
+  return context_.now - asked < std::min(answer_due() - timing_.opens, tree_.tiers() * kSlotTime * 9 / 10);
 }
 
 // NOLINTBEGIN(misc-no-recursion): a server may deal at several tiers, and recurses once for each

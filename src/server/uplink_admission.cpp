@@ -114,6 +114,16 @@ void UplinkAdmission::decide(Slot number, std::span<const Request> requests) {
   }
 }
 
+Nanos UplinkAdmission::window_for(Slot slot, const protocol::PlanEntry& entry, int level, Nanos alone) const {
+  const protocol::Timing& timing = parts_.context.timing;
+  const Nanos window = timing.finish_target - timing.samples_due;
+  // A block too large ever to fit may use most of the slack, rather than starve.
+  if (entry.waited >= kWaitsBeforeSlack && alone > window)
+    return (timing.last_result - timing.samples_due) / 8 * 7;
+  if (level < kSurgeLevel) return window;
+  return slot < surge_yields_until_ ? window / 3 : window * 2 / 3;
+}
+
 bool UplinkAdmission::try_grant(UplinkSlot& slot, Attempt& attempt, int level) {
   const protocol::Context& context = parts_.context;
   const protocol::Timing& timing = context.timing;
@@ -121,19 +131,18 @@ bool UplinkAdmission::try_grant(UplinkSlot& slot, Attempt& attempt, int level) {
   const int lane = slot.site->lane;
   const Nanos cost = parts_.cores.cost(
       attempt.work(), phy::expected_decode_cost(context.settings.phy, entry.prbs, entry.mcs));
-  Nanos finish_by = timing.finish_target;
-  const Nanos window = timing.finish_target - timing.samples_due;
-  if (level >= kSurgeLevel) finish_by -= slot.slot < surge_yields_until_ ? window * 2 / 3 : window / 3;
-  // A block too large ever to fit may use the slack when nothing else does, rather than starve.
-  if (entry.waited >= kWaitsBeforeSlack && parts_.cores.is_idle(lane)) finish_by = timing.last_result;
-  // However many cores are free, one code block runs on one.
-  const Nanos longest_task = cost / (context.settings.task_per_code_block ? attempt.shape().code_blocks : 1);
   const Nanos packets =
       parts_.cores.packet_cost(protocol::link_bytes(context.settings, section_of(slot, attempt)));
-  const bool fits = cost + packets <= parts_.cores.room(lane, slot.slot, finish_by) &&
-                    longest_task <= finish_by - timing.samples_due;
-  if (!fits && !parts_.admits_everything()) {
+  // However many cores are free, one code block runs on one.
+  const Nanos longest_task = cost / (context.settings.task_per_code_block ? attempt.shape().code_blocks : 1);
+  const Nanos alone = std::max(longest_task, parts_.cores.time_alone(lane, cost + packets));
+  const Nanos window = window_for(slot.slot, entry, level, alone);
+  const bool fits =
+      alone <= window && cost + packets <= parts_.cores.room(lane, slot.slot, timing.samples_due + window);
+  if ((!fits || slot.slot == cleared_slot_) && !parts_.admits_everything()) {
     if (level < kSurgeLevel) surge_yields_until_ = slot.slot + kYieldSlots;
+    // Smaller blocks would keep the queue too long for this one for ever, so they wait until it has gone.
+    if (entry.waited >= kWaitsBeforeSlack && alone > kSlotTime && alone <= window) cleared_slot_ = slot.slot;
     return false;
   }
 

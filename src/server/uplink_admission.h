@@ -25,6 +25,8 @@ class UplinkAdmission {
   double core_share() const;
   void request(UplinkSlot& slot);
   void decide(Slot number, std::span<const Request> requests);
+  /// How long after the slot's last sample a block may end, which takes `alone` on an idle server.
+  Nanos window_for(Slot slot, const protocol::PlanEntry& entry, int level, Nanos alone) const;
   /// Grants the block if the cores have room.
   bool try_grant(UplinkSlot& slot, Attempt& attempt, int level);
   void refuse(UplinkSlot& slot, Attempt& attempt, node::Counter cause);
@@ -37,6 +39,7 @@ class UplinkAdmission {
   LinkAdmission link_;
 
   SlotTimer cover_;
+  Slot cleared_slot_ = slot_at(kLongAgo);  ///< nothing more is granted in it, to make way for a large block
   Slot surge_yields_until_ = slot_at(kLongAgo);
   double core_share_ = core_share();
   std::vector<Request> requests_;
