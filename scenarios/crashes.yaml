@@ -1,5 +1,5 @@
-# Forty crashes in real time, each of the server with the most code blocks in flight. Needs about 24 cores.
-duration_s: 20.5
+# Fifty crashes in real time, each of the server with the most code blocks in flight. Needs about 24 cores.
+duration_s: 25.5
 sites: 12
 pool: {servers: 4, cores_per_server: 3}
 traffic: {uplink_load: 0.13, site_skew: 0, burst_slots: 2, snr_db: [15, 28]}
@@ -44,3 +44,13 @@ events:
   - {at_s: 19.000206, do: kill, node: busiest, for_s: 0.1}
   - {at_s: 19.500343, do: kill, node: busiest, for_s: 0.1}
   - {at_s: 20.000480, do: kill, node: busiest, for_s: 0.1}
+  - {at_s: 20.500117, do: kill, node: busiest, for_s: 0.1}
+  - {at_s: 21.000254, do: kill, node: busiest, for_s: 0.1}
+  - {at_s: 21.500391, do: kill, node: busiest, for_s: 0.1}
+  - {at_s: 22.000028, do: kill, node: busiest, for_s: 0.1}
+  - {at_s: 22.500165, do: kill, node: busiest, for_s: 0.1}
+  - {at_s: 23.000302, do: kill, node: busiest, for_s: 0.1}
+  - {at_s: 23.500439, do: kill, node: busiest, for_s: 0.1}
+  - {at_s: 24.000076, do: kill, node: busiest, for_s: 0.1}
+  - {at_s: 24.500213, do: kill, node: busiest, for_s: 0.1}
+  - {at_s: 25.000350, do: kill, node: busiest, for_s: 0.1}

@@ -44,10 +44,10 @@ class PlanLimit {
   }
 
  private:
-  static constexpr std::size_t kLeast = 3;
+  static constexpr std::size_t kLeast = 4;
   static constexpr std::uint64_t kBadSlots = 4;
   static constexpr std::size_t kFlood = 32;
-static constexpr std::size_t kMost = protocol::Settings::kMaxBlocksPerPlan;
+  static constexpr std::size_t kMost = protocol::Settings::kMaxBlocksPerPlan;
 
   std::size_t limit_ = kMost;
   std::uint64_t bad_slots_ = 0;

@@ -84,11 +84,11 @@ bool Uplink::on_grant(const node::Datagram& datagram, Slot slot, const fronthaul
   }
   if (attempt.ended || attempt.section.width != 0) return true;
   if (open->captured) {
-++open->turned_away;
-return true;
-}
-++open->granted;
-attempt.section = section;
+    ++open->turned_away;
+    return true;
+  }
+  ++open->granted;
+  attempt.section = section;
   attempt.outcome.server = server;
   open->to_both |= by_standby;
   --open->undecided;
@@ -104,7 +104,7 @@ bool Uplink::on_refusal(const node::Datagram& datagram, Slot slot, const protoco
   attempt.outcome.server = datagram.envelope.from;
   --open->undecided;
   ++open->turned_away;
-end(attempt, End::kRefused, datagram.arrived);
+  end(attempt, End::kRefused, datagram.arrived);
   return true;
 }
 
@@ -151,10 +151,10 @@ void Uplink::capture(OpenSlot& open) {
     if (!captures_.empty()) radio_.receive(captures_);
     captures_.clear();
   };
-  
+
   for (Attempt& attempt : open.attempts) {
     if (attempt.section.width == 0) continue;
-    
+
     attempt.samples = context_.arena.buffer(attempt.section.bytes());
     if (!attempt.samples) {
       context_.count(node::Counter::out_of_memory);
@@ -165,7 +165,7 @@ void Uplink::capture(OpenSlot& open) {
     captures_.push_back({allocation, attempt.section.width, attempt.samples.bytes()});
   }
   receive();
-  
+
   open.sections = {context_.arena, open.attempts.size()};
   start_stream(open);
 }
@@ -213,7 +213,7 @@ void Uplink::close(OpenSlot& open) {
     if (!attempt.ended) end(attempt, attempt.outcome.end, attempt.outcome.t);
   }
   if (!open.attempts.empty()) limit_.on_answer(open.attempts.size(), open.granted, open.turned_away);
-open = {};
+  open = {};
 }
 
 Nanos Uplink::on_time() {

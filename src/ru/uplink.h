@@ -37,8 +37,8 @@ class Uplink {
     protocol::Pair pair;
     ArenaArray<Attempt> attempts;
     std::size_t undecided = 0;
-std::size_t granted = 0;
-std::size_t turned_away = 0;
+    std::size_t granted = 0;
+    std::size_t turned_away = 0;
     bool captured = false;
     ArenaArray<fronthaul::SectionData> sections;
     fronthaul::UplaneWriter stream;

@@ -73,6 +73,8 @@ bool Dealer::on_report(NodeId child, const LinkReport& report) {
     answer(child, report.slot, report.tier, report.spare + std::exchange(table.for_the_late, 0));
     return true;
   }
+  // If the answer is slow to come, a heartbeat tells the child that its dealer is still there.
+  if (child != context_.self) peers_.to(child, context_.now + kSlotTime / 2);
   // Whoever reported for the last slot is worth waiting for.
   const Table& last = tables[report.slot - 1];
   if (last.slot == report.slot - 1 && table.children.size() >= last.children.size()) {
