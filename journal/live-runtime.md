@@ -26,6 +26,8 @@ that could be told from noise (759 and 738 before, 812 and 661 after, at 12 site
 
 ## Rounds
 
+This is the first arrangement. [the-turn.md](the-turn.md) says why a round is now split between cores.
+
 A core that finds a round due receives and verifies, takes the turn if it is free, then seals and sends. Nothing waits for
 the turn: datagrams are left in a list for whoever has it next. Spacing the rounds fills the bundles.
 

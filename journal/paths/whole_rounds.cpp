@@ -1,3 +1,6 @@
+// The server runtime in which one core did a whole round, and any core the next. It lost to the one in
+// src/live: see journal/the-turn.md. Kept for reading; it is not built.
+
 #include "live/server_runtime.h"
 
 #include <algorithm>

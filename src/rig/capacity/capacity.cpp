@@ -8,8 +8,9 @@ namespace ranpool::rig::capacity {
 
 Scenario with_sites(const Scenario& scenario, int sites, std::uint64_t seed) {
   const double gbps = scenario.settings.link_gbps * sites / scenario.settings.sites;
-  const int uppers = (scenario.settings.uppers * sites + scenario.settings.sites - 1) / scenario.settings.sites;
-// By way of its text, so that it gets every check that a user's would.
+  const int uppers =
+      (scenario.settings.uppers * sites + scenario.settings.sites - 1) / scenario.settings.sites;
+  // By way of its text, so that it gets every check that a user's would.
   return parse_scenario(to_yaml(scenario),
                         {fmt::format("sites={}", sites), fmt::format("fronthaul.gbps={}", gbps),
                          fmt::format("seed={}", seed), fmt::format("pool.uppers={}", uppers)});

@@ -9,7 +9,8 @@
 /// Finds the most sites that a pool holds.
 namespace ranpool::rig::capacity {
 
-/// The scenario with this many sites, the fronthaul and the upper nodes scaled with them, and another seed. Throws InputError.
+/// The scenario with this many sites, the fronthaul and the upper nodes scaled with them, and another seed.
+/// Throws InputError.
 Scenario with_sites(const Scenario& scenario, int sites, std::uint64_t seed);
 
 /// Plays the scenario live in a new folder under `options.out`, and keeps all of it but the history.
