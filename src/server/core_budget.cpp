@@ -90,6 +90,18 @@ Nanos CoreBudget::room(int lane, Slot slot, Nanos offset) const {
   return static_cast<Nanos>(rate * static_cast<double>(slot_start(slot) + offset - time) - backlog);
 }
 
+Nanos CoreBudget::encoding_room() const {
+  const protocol::Timing& timing = context_.timing;
+  const Slot newest = slot_at(context_.now - timing.plan_sent);
+  Nanos slack = 0;
+  for (int lane = 0; lane < std::ssize(lanes_); ++lane) {
+    slack += std::max<Nanos>(room(lane, newest, (timing.hedge + timing.last_result) / 2), 0);
+  }
+  // The present rate is allowed for. A rise goes on for about this many slots before that work is done.
+  constexpr int kSlotsAhead = 4;
+  return static_cast<Nanos>(encoding_cores_ * kSlotTime) + slack / kSlotsAhead;
+}
+
 void CoreBudget::reserve(int lane, Slot slot, Nanos cost) {
   Bucket& bucket = lanes_[lane][slot];
   if (bucket.slot < slot) bucket = {slot, 0};

@@ -36,6 +36,8 @@ class CoreBudget {
 
   /// How much more decoding for `slot` could be finished by `offset` from its start.
   Nanos room(int lane, Slot slot, Nanos offset) const;
+  /// What one slot's downlink may take without making admitted uplink blocks late.
+  Nanos encoding_room() const;
   /// How long this much work would take if there were no other decoding.
   Nanos time_alone(int lane, Nanos cost) const {
     return static_cast<Nanos>(static_cast<double>(cost) / rate(lane));

@@ -116,14 +116,17 @@ void Downlink::decide(Slot number, std::span<const Request> requests) {
   // Encoding comes before decoding in the queue, so it has the cores to itself until the slot must have left.
   // It may not take more than a slot's worth, or the next slot would find none.
   const Nanos time = std::min(slot_start(number) + context.timing.last_downlink - context.now, kSlotTime);
-  const auto room =
-      static_cast<Nanos>(parts_.cores.cores(0) * parts_.sites.lanes() * static_cast<double>(time) * 0.8);
+  const auto room = std::min(
+      static_cast<Nanos>(parts_.cores.cores(0) * parts_.sites.lanes() * static_cast<double>(time) * 0.8),
+      std::max(parts_.cores.encoding_room(), encoding.allowed));
+  encoding.allowed = room;
   for (const Request& request : requests) {
     OpenSlot* slot = slots_.find(request.site->index, number);
     if (slot == nullptr || request.index >= slot->carriers.size()) continue;
     if (!std::exchange(slot->listed, true)) decided_.push_back(slot);
     Carrier& carrier = slot->carriers[request.index];
-    const Nanos cost = parts_.cores.cost(CoreBudget::Work::kEncode, carrier.by_table);
+    const Nanos cost = parts_.cores.cost(CoreBudget::Work::kEncode, carrier.by_table) +
+                       parts_.cores.packet_cost(request.bytes) / 3;
     carrier.admitted = request.funded && (encoding.cost + cost <= room || parts_.admits_everything());
     if (carrier.admitted) {
       encoding.cost += cost;

@@ -49,6 +49,7 @@ class Downlink {
     Slot slot = slot_at(kLongAgo);
     Nanos cost = 0;
     std::int64_t bytes = 0;
+    Nanos allowed = 0;
   };
 
   bool measure(const protocol::Submission& submission, Bytes blocks, Carrier& carrier) const;
