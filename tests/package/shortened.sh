@@ -25,7 +25,7 @@ else
   case ${1:-} in
     run)
       shorten_to 0.03
-      arguments+=(--set time_scale=auto --set pool.cores_per_server=2)
+      arguments+=(--set pool.cores_per_server=2)
       sites=$("$prefix/bin/ranpool" scenario "$2" | awk '/^sites:/ { print $2 }')
       ((sites <= 12)) || arguments+=(--set sites=12 --set pool.servers=4 --set 'events=[]')
       ;;
@@ -38,4 +38,6 @@ else
     search) [[ $* == *planted_bug* ]] || set_option --schedules 20 ;;
   esac
 fi
+# A page expects status 0, which in so short a run one stall of the host would turn into 1.
+[[ ${1:-} != run || " $* " == *" --help "* ]] || arguments+=(--set time_scale=40)
 exec "$prefix/bin/ranpool" "${arguments[@]}"
