@@ -1,0 +1,106 @@
+# A second checker, and ten minutes of faults
+
+## The problem
+
+Every claim that the promises hold rested on one checker, and on runs of seconds. A rule that it left out, or an error that takes
+minutes to show, would pass unseen. So a second checker was written from the promises, `docs/guarantees.md` and the documented
+history format, without reading `src/rig/check`. It is in `tests/audit`, in Python, so that it can share nothing by accident.
+
+## What is promised, and the rule for each
+
+| promise | claim | rules in `rules.py` |
+| --- | --- | --- |
+| 1 | An attempt ends once, by a deadline that only the site's clock can move | `two_outcomes`, `outcome_after_deadline`, `deadline_moved`, `block_without_outcome` |
+| 1 | A block is sent unchanged until its ACK, and never after | `resent_with_other_bytes`, `sent_after_ack` |
+| 1 | It is delivered once, intact, and only after its ACK | `delivered_twice`, `delivered_corrupt`, `delivered_without_ack`, `delivered_before_ack` |
+| 2 | At the ACK, two servers hold the device's bytes; a life dead for 10 ms does not count | `ack_before_two_copies`, `ack_on_dead_copy`, `held_corrupt` |
+| 2 | No crash takes the last copy of an undelivered block, and none is lost | `last_copy_crashed`, `acked_block_lost` |
+| 2 | Unless another fault hinders it, a crash is repaired (100 ms is allowed) | `not_repaired` |
+| 3 | A user's blocks come as 0, 1, 2, across restarts too | `out_of_order` |
+| 4 | A running site airs only its own carrier's slots, once, in order, as submitted | `aired_by_another_site`, `aired_twice_or_backwards`, `aired_wrong_data`, `aired_while_stopped` |
+| 5 | A refusal comes before the slot's samples are due to have left | `refused_late` |
+| 5 | 99.9% of admitted slots are on time, through overload and server faults | the share outside other faults, and the share within surges |
+| | Every block is acknowledged in the end; memory is flat and under 1 GB | `never_acked`; `memory.py` |
+
+Each rule has a planted violation in the tests. Nine counts and four verdicts must also equal those of `ranpool check`.
+That checker excuses a whole run's lateness for one partition; this one excuses only the fault and the 50 ms after it.
+
+**What neither checker can see.** The history has no line for a freed copy, so one that is freed too early shows only if it is then
+missed. It has no time for a refused block's samples. Both trust the nodes' records, the history printer, and its digest of a submission.
+
+## Method
+
+`soak.py` draws an episode every 3 s: one to three overlapping faults of 1 ms to 1.35 s, dealt from a shuffled deck of 15 kinds, with at
+most one server crash. Server 0 is never restarted unless `--kill-any` is given, since a restart would hide a leak.
+
+All live runs were at `time_scale: 1` on idle 8-core AMD EPYC virtual machines, with 3 servers of 1 core, default traffic, and 4 sites
+unless stated. Polling with a site that can be stopped takes 9 cores, so the soak was run in four ways that between them cover it.
+
+## Ten minutes
+
+On 375ea70 with the fix of finding 1. Promises 1 to 4 held by both checkers in all four, and no user was stuck.
+
+| `soak.py` options | events | server kills | blocks delivered | peak MB | longest life's MB, by quarter |
+| --- | --- | --- | --- | --- | --- |
+| `--seed 101 --faults no-site-stops` | 401 | 31 | 13,302,070 | 294 | 137, 197, 197, 197 |
+| `--seed 102 --sites 1 --set carriers_per_site=12` | 375 | 25 | 9,548,094 | 186 | 158, 160, 160, 186 |
+| `--seed 103 --kill-any` (threads sleep) | 374 | 25 | 12,827,718 | 119 | 92, 100, 117, 119 (157 s) |
+| `--seed 104 --faults no-site-stops --set decoder.kind=tunable` | 391 | 30 | 6,673,951 | 135 | 125, 130, 135, 135 |
+
+The longest that a block stayed on one server after an unhindered crash was 10.6 ms. In the three runs that polled, 99.96% to 99.997%
+of the slots that promise 5 covers were on time, or 99.88% to 99.96% with rig-late slots counted.
+
+## Findings
+
+**1. Promise 2 read as broken in all four soaks at first** (13, 3, 7 and 2 blocks), by both checkers alike. Each case traced was at the
+instant that a site's clock was set back. The live runtime converted an arrival with the new offset, and the history converted it back with
+the larger offset of a clock that stands still, so the ACK was dated before its copies. The simulator did it right, so no search could find
+it. The runtime was fixed, with a test; the checkers and seeds stayed as they were.
+
+**2. Large blocks starved in a pool that was mostly idle**, with all five promises reported as kept, because the drain acknowledged them.
+One waited 448 s in a soak. Such a block is its carrier's oldest and takes its PRBs in every plan, so the other users suffer too.
+
+```yaml
+{duration_s: 2, sites: 4, pool: {servers: 3, cores_per_server: 1}, decoder: {kind: tunable}}
+```
+
+Admission now makes way for a block that has waited (11225c2). Simulated, with 4 cores and `us_per_block: 100`, the longest wait fell from
+the whole run to 14 ms. It is no cure where the block is too large for a server: on fe85a37 the scenario above leaves 12 users stuck,
+where it left none before, and 2 cores at 100 us leave 19.
+
+**3. Giving admission 60% of the decoding time broke promise 5.** Live, 20 s of surges alone with the tunable decoder at 10 us, the same
+six seeds (641, 642, 651, 652, 661, 662) on the same three machines, without rig-late slots:
+
+| commit | admission's share | on time, whole run | runs broken | within surges |
+| --- | --- | --- | --- | --- |
+| 5e64600 | 50% | 99.93% to 99.98% | 0 | 99.77% to 99.93% |
+| 375ea70 | 60% | 99.85% to 99.94% | 2 | 99.53% to 99.71% |
+| fe85a37 | 50% | 99.93% to 99.99% | 0 | 99.78% to 99.95% |
+
+**4. Within surges, one-core servers miss 99.9%**, which the whole run's share hides: five of the six last runs above. With server
+faults too, one 30 s run in two on 5e64600 broke the promise outright (`--faults covered --kill-any --every 2 --seed 424`, 99.89%); those
+schedules sometimes stop two servers at once, which is more than it covers. With LDPC, surges alone gave 99.98% to 100% in four runs,
+and with server faults 99.73% to 100% in eight. Simulated, 10 of 40 schedules on 5e64600 were below 99.9% within their surges of under
+0.1 s. The rig also runs late in up to 2% of a surge's slots on machines this small, and those are left out of these figures.
+
+**5. A refusal can come up to 2 ms after its slot** when a server is behind. No sample has left, so the guarantee's words hold, but the slot
+counts as refused rather than missed. It was seen in most overload runs until the pool was asked for less (69fde35), and rarely since.
+
+**6. Memory is bounded, but is a high-water mark.** The rule for flat, fixed beforehand, is that a life's last quarter is within 10% of its
+second. Seeds 102 and 103 fail it. In seeds 101 and 102 every step came while the upper node was away, the largest with a surge on top, and
+nothing grew between steps. Seed 103 starts lower and ends at about the size at which polling servers start.
+
+## A change to the rig, reviewed
+
+The fault search's seed 703524 lost blocks across two crashes, and the link model was changed (0722579) rather than the protocol. That was
+right: a link slowed for 1.8 ms stayed blocked for 70 ms, which the event does not ask for, and the search had spaced the crashes by the
+event's stated end. The search's code is untouched, and it still finds `no_repair` (14 of 148 schedules). Two remarks:
+
+- The saved schedule keeps promises 1 to 4 even with the change undone, though it then acknowledges a quarter as much. A unit test now pins it.
+- When slowdowns overlap, what is queued at the end of the slowest goes at full rate, not at the other's. That is slightly lenient.
+
+## Wrong guesses
+
+- The first sampler scanned all of `/proc` from any core. Slots were missed every 1.03 s, its own period. It now reads only the launcher's
+  children, on the launcher's core, and the on-time figures above were all taken since.
+- `refused_late` first counted slots in which the site itself was behind, or a link was impaired. Those are now left out, as for lateness.
