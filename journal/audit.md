@@ -47,8 +47,11 @@ On 375ea70 with the fix of finding 1. Promises 1 to 4 held by both checkers in a
 | `--seed 103 --kill-any` (threads sleep) | 374 | 25 | 12,827,718 | 119 | 92, 100, 117, 119 (157 s) |
 | `--seed 104 --faults no-site-stops --set decoder.kind=tunable` | 391 | 30 | 6,673,951 | 135 | 125, 130, 135, 135 |
 
-The longest that a block stayed on one server after an unhindered crash was 10.6 ms. In the three runs that polled, 99.96% to 99.997%
+The longest that a block stayed on one server after an unhindered crash was 10.8 ms. In the three runs that polled, 99.96% to 99.997%
 of the slots that promise 5 covers were on time, or 99.88% to 99.96% with rig-late slots counted.
+
+Three more runs on fe85a37, of 4 to 5 minutes (seeds 701 to 703), also kept promises 1 to 4. Seed 703 had only surges, fades and server
+faults: 99.98% of its slots were on time without rig-late ones, and server 0 stayed at 118 MB throughout.
 
 ## Findings
 
@@ -66,7 +69,9 @@ One waited 448 s in a soak. Such a block is its carrier's oldest and takes its P
 
 Admission now makes way for a block that has waited (11225c2). Simulated, with 4 cores and `us_per_block: 100`, the longest wait fell from
 the whole run to 14 ms. It is no cure where the block is too large for a server: on fe85a37 the scenario above leaves 12 users stuck,
-where it left none before, and 2 cores at 100 us leave 19.
+where it left none before, and 2 cores at 100 us leave 19. `docs/guarantees.md` now states that limit. With all of the slack for such a
+block (992e872), the first scenario has no stuck user, though 97.5% of its PRBs are refused. The second has 12, and now breaks promise 5
+with no fault (99.86%, against 99.99% on fe85a37).
 
 **3. Giving admission 60% of the decoding time broke promise 5.** Live, 20 s of surges alone with the tunable decoder at 10 us, the same
 six seeds (641, 642, 651, 652, 661, 662) on the same three machines, without rig-late slots:
@@ -81,10 +86,12 @@ six seeds (641, 642, 651, 652, 661, 662) on the same three machines, without rig
 faults too, one 30 s run in two on 5e64600 broke the promise outright (`--faults covered --kill-any --every 2 --seed 424`, 99.89%); those
 schedules sometimes stop two servers at once, which is more than it covers. With LDPC, surges alone gave 99.98% to 100% in four runs,
 and with server faults 99.73% to 100% in eight. Simulated, 10 of 40 schedules on 5e64600 were below 99.9% within their surges of under
-0.1 s. The rig also runs late in up to 2% of a surge's slots on machines this small, and those are left out of these figures.
+0.1 s. The rig also runs late in up to about 2% of a surge's slots on machines this small, and those are left out of these figures.
+On 2953315, in 15 s runs with server faults, LDPC kept the promise in both (99.96%, 99.97%) and the tunable decoder in one of two
+(99.93%; 99.88% with `--faults covered --kill-any --seconds 15 --every 1.5 --seed 11986`).
 
 **5. A refusal can come up to 2 ms after its slot** when a server is behind. No sample has left, so the guarantee's words hold, but the slot
-counts as refused rather than missed. It was seen in most overload runs until the pool was asked for less (69fde35), and rarely since.
+counts as refused rather than missed. It was seen in most overload runs before 5e64600, and rarely since.
 
 **6. Memory is bounded, but is a high-water mark.** The rule for flat, fixed beforehand, is that a life's last quarter is within 10% of its
 second. Seeds 102 and 103 fail it. In seeds 101 and 102 every step came while the upper node was away, the largest with a surge on top, and
