@@ -16,7 +16,6 @@ constexpr int kLargeCodeBlocks = 4;
 // Once a bystander has found no room, a surge leaves twice as much, for about as long as bursts last.
 constexpr Slot kYieldSlots = 32;
 constexpr int kWaitsBeforeSlack = 8;
-constexpr int kWaitsBeforeAllSlack = 128;
 
 }  // namespace
 
@@ -118,10 +117,9 @@ void UplinkAdmission::decide(Slot number, std::span<const Request> requests) {
 Nanos UplinkAdmission::window_for(Slot slot, const protocol::PlanEntry& entry, int level, Nanos alone) const {
   const protocol::Timing& timing = parts_.context.timing;
   const Nanos window = timing.finish_target - timing.samples_due;
-  // A block too large ever to fit may use most of the slack, and in the end all of it, rather than starve.
-  const Nanos all = timing.last_result - timing.samples_due;
+  // A block too large ever to fit may use most of the slack, rather than starve.
   if (entry.waited >= kWaitsBeforeSlack && alone > window)
-    return entry.waited >= kWaitsBeforeAllSlack ? all : all / 8 * 7;
+    return (timing.last_result - timing.samples_due) / 8 * 7;
   if (level < kSurgeLevel) return window;
   return slot < surge_yields_until_ ? window / 3 : window * 2 / 3;
 }
