@@ -1,10 +1,11 @@
 # In a fade so deep that first tries fail and blocks pass only by combining, servers are killed in turn. Compare
-# `uplink.second_try_success` and the failovers' soft buffers with `--set pool.soft_state=none` and `--set events=...`.
+# `uplink.second_try_success` with each failover's `soft_buffers_passed`, and again with `--set pool.soft_state=none`.
 duration_s: 1
 sites: 12
 pool: {servers: 4, cores_per_server: 3}
+simulation: {phy: real}
 events:
-  - {at_s: 0, do: fade, db: 2.5}
+  - {at_s: 0, do: fade, db: 4}
   - {at_s: 0.1, do: kill, node: server-0, for_s: 0.05}
   - {at_s: 0.2, do: kill, node: server-1, for_s: 0.05}
   - {at_s: 0.3, do: kill, node: server-2, for_s: 0.05}

@@ -1,0 +1,56 @@
+# Taking over from a dead server
+
+**Problem.** A server's blocks must be queued on survivors within 300 us of its last act, with their HARQ soft state. Cores here stall for
+over 100 us several times a second, so the detector will often be wrong, and being wrong must cost little.
+
+## Three trade-offs
+
+All are built, as scenario keys. Figures are simulated: `scenarios/crashes.yaml` for 3.2 s, with the five kills that had at least 50 code blocks in flight.
+
+| variant | shared link, Gbit/s | extra bytes in the office | pool CPU, s | reassigned in, us | blocks on time | soft buffers kept |
+| --- | --- | --- | --- | --- | --- | --- |
+| **default** | 10.07 | 2 MB | 20.8 | 207 to 278 | 493 of 493 | 106 of 106 |
+| `sample_copy: resent` | 10.07 | 323 MB | 19.2 | 514 to 582 | 489 of 489 | 106 of 142 |
+| `hedge: always` | 10.07 | 990 MB | 29.1 | 87 to 148 | 478 of 478 | 111 of 111 |
+| `soft_state: soft_bits` | 10.07 | 1,111 MB | 21.6 | 199 to 332 | 565 of 565 | 124 of 124 |
+| `soft_state: none` | 10.07 | 0 | 20.8 | 146 to 241 | 500 of 500 | 0 of 106 |
+
+**Mirrored samples, against sending them again.** Resending saves 8% of the CPU, more than we expected, and the 3.2 GB that the switch copies to
+standbys' ports. At this load every block was still on time. But it takes two more trips over the fibre, and a quarter of the soft state dies with the
+owner, since the standby fetches it only when a retransmission is planned. Mirroring stays.
+
+**Hedging on silence, against always decoding twice.** Always is 130 us quicker and costs 40% more CPU. It saved no block that silence lost.
+
+**Kept samples, against soft bits.** Soft bits must be computed and shipped for every failure: 600 times the bytes, for nothing. Kept samples are
+already on the standby.
+
+Soft state matters only in a fade. With the usual 10% of errors, 95 of 106 retransmissions passed without it. In a 4 dB fade, with the real decoder,
+436 of 440 passed with it and none of 441 without.
+
+## Heartbeats
+
+| scheme | what it cost |
+| --- | --- |
+| Every 100 us between any two servers that share a site | 40 servers have 10 such partners each: 50 datagrams a slot, a third of a core. Simulated Kestrel's pool was busy for 17.1 s in 0.3 s of air time |
+| Only while blocks are in flight | About 12 s. But the wait for silence could start only when the samples came, up to 170 us after the death. Live, 3 of 8 kills were under 300 us |
+| **The same, and from the grant on for a block of 4 code blocks or more** | Live, 15 of 15, at a lower load that also keeps the survivors out of overload |
+
+The first two CPU figures are from different cost fits, so take the direction only. Most small blocks are decoded before their first heartbeat is due, and then the copy is the heartbeat.
+
+## Wrong suspicions
+
+They are harmless to the promises, as designed. They were not harmless to capacity.
+
+- A suspicion first made the standby encode every open downlink slot of the suspect. With ten busy servers a tenth of the downlink was encoded twice. The
+  standby now waits until half of the owner's window has gone.
+- Covering lengthens a server's turn, which delays its own heartbeat, which makes it a suspect. Simulated at 75 sites, such storms lasted ten slots and missed 0.4% of all slots.
+  Each wrong suspicion after the first now adds 100 us of patience, fading over 3 ms: 0.01%.
+- A block that a partner was late with was copied back to that partner, and waited there. It now goes to a spare.
+
+## Two thousand blocks
+
+We expected the takeover's own cost to be the difficulty, and it is not: a block of 35 code blocks is one job. The difficulty is to get 2,000 in flight.
+Admission keeps the queue under 650 us, and a server's turn handles about 30 full carriers a slot, so at the default deadline no setting that we tried passed about 1,700. The
+simulated scenario has a deadline of 3 ms and the live one 6 ms.
+
+The history first dated a takeover by the start of its turn, which would have hidden the time spent queueing. It is now dated when the turn's last block has been queued.
