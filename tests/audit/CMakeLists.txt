@@ -7,3 +7,6 @@ foreach(name IN ITEMS rules.Rules soak.Schedule soak.Memory soak.Simulated soak.
                                                 ENVIRONMENT RANPOOL_PROGRAM=${PROJECT_BINARY_DIR}/ranpool)
 endforeach()
 set_tests_properties(audit.soak.Live PROPERTIES LABELS live RUN_SERIAL ON)
+if(RANPOOL_SANITIZE)
+  set_property(TEST audit.soak.Live APPEND PROPERTY ENVIRONMENT RANPOOL_TIME_SCALE=50)
+endif()

@@ -13,6 +13,8 @@ import soak
 from rules import Findings
 
 PROGRAM = Path(os.environ.get("RANPOOL_PROGRAM", audit.DEFAULT_PROGRAM)).absolute()
+# A sanitized program is too slow for real time, which is what `auto` picks on a large machine.
+TIME_SCALE = os.environ.get("RANPOOL_TIME_SCALE", "auto")
 SMALL = ("carriers_per_site=2", "carrier.prbs=51", "carrier.users=8", "traffic.uplink_load=0.1")
 
 
@@ -71,6 +73,6 @@ class Live(Run):
     def test_every_fault_leaves_promises_1_to_4_kept(self) -> None:
         plan = schedule.Plan(duration_s=0.5, every_s=0.05, sites=2)
         self.assertGreaterEqual(len(schedule.draw_events(plan)), len(schedule.kinds()))
-        found = self.audited("run", plan, "time_scale=auto")
+        found = self.audited("run", plan, f"time_scale={TIME_SCALE}")
         self.assertFalse(found.promises_broken() & set(audit.SAFETY), found.examples)
         self.assertGreater(found.counts["missed"], 0)
