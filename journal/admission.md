@@ -38,7 +38,13 @@ pool in overload for over a second after the surge had ended. It is now 4.
 
 A second checker found blocks refused for seconds in a pool that was 20% busy. A block that needs most of the window fits only into an empty queue, and
 smaller ones never let it empty. The first rule, to lend it the slack when the server is idle, never fired. Now nothing more is granted in a slot in which such a block
-has waited and does not fit. With 4 cores and 100 us a code block, where one block had waited 2.9 s, the whole offered load is now carried. A block that cannot fit on one server at all is still refused for good.
+has waited and does not fit. With 4 cores and 100 us a code block, where one block had waited 2.9 s, the whole offered load is now carried. A block that cannot fit on one server is still refused for good. Giving such a block all of the slack after 128 refusals
+freed the stuck users of a 1-core server, but made 0.14% of slots late on 2 cores, so it was taken out again: the promise comes first.
+
+## Still open
+
+Four of 10,000 fresh schedules are late in the first slots of a surge, at small MTUs. The server is standby for a site that surges in the same slot, and the estimate
+assumes that it stands by for only as much as it owns. Starting each surge at 60% of the turn's budget cured one of the four and was dropped. Counting the partner's granted bytes is the likely fix.
 
 ## Sharing between servers
 

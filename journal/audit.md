@@ -97,6 +97,9 @@ counts as refused rather than missed. It was seen in most overload runs before 5
 second. Seeds 102 and 103 fail it. In seeds 101 and 102 every step came while the upper node was away, the largest with a surge on top, and
 nothing grew between steps. Seed 103 starts lower and ends at about the size at which polling servers start.
 
+**Repeated on 4bb7313**, which takes 992e872 out again, with seed 2918 on the development machine: 30 s of every fault, and 15 s each of overload with LDPC and with the tunable decoder.
+Promises 1 to 4 held by both checkers. Promise 5 held over each overload run (99.93%), and was missed within the surges (99.83%).
+
 ## A change to the rig, reviewed
 
 The fault search's seed 703524 lost blocks across two crashes, and the link model was changed (0722579) rather than the protocol. That was

@@ -44,8 +44,8 @@ def watch(launcher: subprocess.Popen[bytes], every_s: float = 1) -> list[Sample]
     while launcher.poll() is None:
         os.sched_setaffinity(0, os.sched_getaffinity(launcher.pid))
         samples += servers_of(launcher.pid, time.monotonic() - start)
-        # A short run could end before a second look, and the servers start just after the first.
-        time.sleep(every_s if samples else every_s / 20)
+        # A short run could be over before a second look.
+        time.sleep(every_s if time.monotonic() - start > 2 * every_s else every_s / 10)
     os.sched_setaffinity(0, own_cores)
     return samples
 
