@@ -32,6 +32,11 @@ TEST(Sizing, GrowsANetworkThatIsTooSmall) {
   EXPECT_NEAR(size.gbps, 37, 1);
 }
 
+TEST(Sizing, AddsServersWhenCoresDoNotHelp) {
+  const auto needs_ten_servers = [](const Size& size) { return Trial{size, size.servers >= 10, false, ""}; };
+  EXPECT_EQ(smallest_size({3, 4, 1}, needs_ten_servers, {}).value_or(Size{}).servers, 10);
+}
+
 TEST(Sizing, GivesUpWhenNothingHolds) {
   EXPECT_FALSE(smallest_size({3, 1, 1}, [](const Size& size) { return Trial{size, false, false, ""}; }, {}));
 }

@@ -11,6 +11,7 @@ namespace {
 // Two copies have to be possible after the loss.
 constexpr int kFewestServers = 3;
 constexpr int kMostDoublings = 8;
+constexpr int kManyCores = 16;
 constexpr double kLinkStep = 1.02;
 constexpr int kLinkSteps = 350;  // a thousandth of the rate that held
 
@@ -47,8 +48,11 @@ std::optional<Size> grown(Size size, const Trier& trial, const Options& options)
     if (result.held) return size;
     if (result.short_of_link) {
       size.gbps *= 2;
-    } else {
+    } else if (options.keep_servers || size.cores_per_server < kManyCores) {
       size.cores_per_server *= 2;
+    } else {
+      // A server's turns are taken one at a time, and no number of cores makes up for too few of them.
+      size.servers *= 2;
     }
   }
   return std::nullopt;
