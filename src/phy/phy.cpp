@@ -14,6 +14,12 @@ std::size_t scratch_bytes(int prbs, int reception_count) {
   return std::max(kCarryingScratchBytes, reception_count * ldpc_scratch_bytes(prbs));
 }
 
+std::size_t scratch_bytes(const Config& config, int prbs, int reception_count) {
+  return scratch_bytes(prbs, reception_count * config.streams());
+}
+
+int adaptive_width(const Config& /*config*/, int mcs) { return adaptive_width(mcs); }
+
 std::unique_ptr<Phy> make_phy(const Config& config) {
   shape(1, 0);  // builds the tables now, and not on the slot path
   return config.samples_carry_payload() ? make_carrying_phy(config) : make_ldpc_phy(config);

@@ -67,7 +67,8 @@ struct Reception {
   static constexpr std::uint8_t kSoftBits = 0;
 
   Allocation allocation;
-  /// 2 to 16: `data` is 14 symbols back to back, each `prbs * bfp_prb_bytes(width)` long, as on the wire.
+  /// 2 to 16: `data` is each stream's 14 symbols in turn, each `prbs * bfp_prb_bytes(width)` long, as on the
+  /// wire.
   std::uint8_t width = 0;
   const std::uint8_t* data = nullptr;
 };
@@ -101,9 +102,22 @@ struct Config {
   /// LDPC: one failed code block fails the attempt, so leave the rest for the retransmission, with which
   /// they decode much faster. False is a baseline.
   bool stop_at_first_failure = true;
+  /// Of each carrier's uplink: 1, 2 or 4.
+  int antennas = 1;
+  /// The radio unit combines its antennas, and sends one stream.
+  bool combine_at_radio = false;
 
   bool samples_carry_payload() const { return modelled || kind == Kind::kTunable; }
+  /// How many cross the fronthaul.
+  int streams() const { return combine_at_radio ? 1 : antennas; }
 };
+
+/// The size of Reception::data, unless it holds soft bits.
+inline std::size_t sample_bytes(const Config& config, int prbs, int width) {
+  return bfp_prb_bytes(width) * prbs * kSymbolsPerSlot * config.streams();
+}
+std::size_t scratch_bytes(const Config& config, int prbs, int reception_count);
+int adaptive_width(const Config& config, int mcs);
 
 /// One worker's physical layer, with its private scratch memory. No call allocates, and any sample bytes are
 /// safe input. Calls that return Nanos return the CPU time that the cost table gives for the work just done,
