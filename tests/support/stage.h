@@ -21,10 +21,11 @@ class Stage {
       : settings(std::move(of_pool)), phy_(phy::make_phy(settings.phy)) {}
 
   /// Begins the node's next life.
-  void start(NodeId id) {
+  void start(NodeId id, node::Disk* disk = nullptr) {
     Actor& actor = actors_[id];
     actor.node.reset();
     actor.host = std::make_unique<Host>(actor.host ? actor.host->life() + 1 : 1);
+    actor.host->its_disk = disk;
     actor.node = make(id, *actor.host);
     actor.wake = now_;
     add({.at = now_, .node = id});

@@ -1,0 +1,138 @@
+#include <fmt/core.h>
+
+#include <csignal>
+#include <deque>
+#include <set>
+
+#include "live/address_book.h"
+#include "live/file_disk.h"
+#include "ops/key_files.h"
+#include "rig/check/run_facts.h"
+#include "rig/gather/process_facts.h"
+#include "rig/launch/deployment.h"
+#include "rig/operate/by_hand.h"
+#include "support/stage.h"
+
+namespace ranpool::rig {
+namespace {
+
+namespace fs = std::filesystem;
+using Json = nlohmann::json;
+using testing::HasSubstr;
+
+/// Works on a copy of what release 0.1.0 wrote.
+class Released : public ByHandTest {
+ protected:
+  Released() {
+    fs::copy(fs::path(RANPOOL_SOURCE_DIR) / "tests/released/0.1.0", folder.path(),
+             fs::copy_options::recursive);
+  }
+
+  std::vector<Json> lines(const std::string& name) const {
+    std::vector<Json> all;
+    std::istringstream stream(text(name));
+    for (std::string line; std::getline(stream, line);) all.push_back(Json::parse(line));
+    return all;
+  }
+};
+
+TEST_F(Released, HistoriesPrintEveryFieldOfEveryLine) {
+  for (const std::string name : {"run", "by-hand"}) {
+    ASSERT_EQ(run({"ranpool", "history", path(name)}), 0) << text();
+    const std::vector<Json> then = lines(name + ".jsonl");
+    const std::vector<Json> now = lines("output");
+    ASSERT_EQ(now.size(), then.size());
+    for (std::size_t i = 0; i < then.size(); ++i) {
+      for (const auto& [key, value] : then[i].items()) EXPECT_EQ(now[i].value(key, Json()), value) << now[i];
+    }
+  }
+}
+
+TEST_F(Released, ARunIsCheckedWithTheSameResult) {
+  const Json then = json("run/report.json");
+  ASSERT_EQ(run({"ranpool", "check", path("run")}), 0) << text();
+  const Json now = json("run/report.json");
+  EXPECT_EQ(now["promises"], then["promises"]);
+  for (const char* count : {"attempts", "acked", "failed", "delivered", "slots_admitted", "latency_us"}) {
+    EXPECT_EQ(now["uplink"][count], then["uplink"][count]) << count;
+  }
+  EXPECT_EQ(now["downlink"]["slots_with_data"], then["downlink"]["slots_with_data"]);
+  EXPECT_EQ(now["failovers"][0]["node"], "server-1");
+}
+
+TEST_F(Released, RecordsOfNodesStartedByHandAreGathered) {
+  ASSERT_EQ(run({"ranpool", "gather", path("by-hand"), "--out", path("gathered")}), 0) << text();
+  ASSERT_EQ(run({"ranpool", "history", path("gathered")}), 0) << text();
+  EXPECT_EQ(lines("output").size(), lines("by-hand.jsonl").size());
+}
+
+TEST_F(Released, ThePoolMapKeepsItsOrdersAndTakesNewOnes) {
+  ASSERT_EQ(run({"ranpool", "pool", "add", path("by-hand"), "site-1", "--if-version", "2"}), 0) << text();
+  ASSERT_EQ(run({"ranpool", "pool", "status", path("by-hand"), "--json"}), 0) << text();
+  EXPECT_EQ(json("output")["version"], 3);
+  EXPECT_EQ(json("output")["nodes"], Json({{"server-2", "out"}}));
+}
+
+TEST_F(Released, TheMasterKeyStillGivesTheSitesKeys) {
+  const std::string key = text("by-hand/node-keys/site-1");
+  fs::remove(path("by-hand/node-keys/site-1"));
+  EXPECT_EQ(ops::generate_keys(path("by-hand/node-keys"), 2), 1);
+  EXPECT_EQ(text("by-hand/node-keys/site-1"), key);
+}
+
+TEST_F(Released, EverySpooledBlockIsRestoredAndDelivered) {
+  fake::Stage stage(read_scenario(path("by-hand")).settings);
+  std::set<std::tuple<UserId, Seq, std::string>> acked;
+  for (const Json& line : lines("by-hand.jsonl")) {
+    if (line.value("end", "") != "acked") continue;
+    const UserId user = line["user"];
+    acked.emplace(user, line["seq"], line["digest"]);
+    ++stage.cell(stage.settings.site_of_user(user)).marks[user];
+  }
+  ASSERT_EQ(acked.size(), 19);
+
+  stage.run_until(millis(200));
+  const live::WallNanos epoch = live::read_address_book(path("by-hand/network.yaml")).epoch;
+  std::deque<live::FileDisk> disks;
+  for (const NodeId server : {NodeId::server(0), NodeId::server(1), NodeId::server(2)}) {
+    stage.start(server,
+                &disks.emplace_back(live::FileDisk::Options{path("by-hand/spool/" + server.name()), epoch}));
+  }
+  for (const NodeId node : {NodeId::site(0), NodeId::site(1), NodeId::upper(0)}) stage.start(node);
+  stage.run_for(millis(300));
+
+  std::set<std::tuple<UserId, Seq, std::string>> delivered;
+  for (const auto& block : stage.application.delivered) {
+    delivered.emplace(block.user, block.seq, fmt::format("{:016x}", history::digest(block.bytes)));
+  }
+  EXPECT_EQ(delivered, acked);
+  EXPECT_EQ(stage.application.delivered.size(), acked.size());
+  for (int index = 0; index < 3; ++index) stage.kill(NodeId::server(index));  // before their disks go
+}
+
+// Only the ports and the time of slot 0 are new, since the folder's traffic ended long ago.
+TEST_F(Released, TheNodesOfAConfiguredFolderStartAndCarryTraffic) {
+  fs::rename(path("by-hand"), path("pool"));
+  fs::rename(path("pool/node-keys"), path("keys"));
+  for (const char* output : {"history", "facts", "spool", "pool-map.json"})
+    fs::remove_all(path("pool/") + output);
+  book = live::read_address_book(path("pool/network.yaml"));
+  book.epoch = live::wall_now() + 3 * live::kWallSecond;
+  book.switch_uplink.clear();
+  book.switch_downlink.clear();
+  for (auto& [id, address] : book.nodes) address = sockets[id].address();
+  live::write_address_book(path("pool/network.yaml"), book, {});
+
+  for (const auto& entry : book.nodes) start(entry.first);
+  EXPECT_TRUE(test::eventually([&] {
+    const std::vector<ProcessFacts> facts = read_process_facts(path("upper-0"));
+    return !facts.empty() && facts.front().blocks_delivered >= 10;
+  }));
+  stop_all();
+  ASSERT_EQ(run({"ranpool", "history", path("site-0")}), 0) << text();
+  EXPECT_THAT(text(), HasSubstr(R"("end":"acked")"));
+  EXPECT_THAT(text(), HasSubstr(R"("ev":"air")"));
+}
+
+}  // namespace
+}  // namespace ranpool::rig
