@@ -1,5 +1,5 @@
 # A tenth of Kestrel, whose busiest server dies. The defence is a standby that has the samples and listens for silence:
-# compare with `--set 'pool={sample_copy: resent, silence_us: 50000, soft_state: none}'`.
+# compare with `--set 'pool={silence_us: 50000, soft_state: none}'`.
 duration_s: 0.2
 time_scale: auto
 sites: 24

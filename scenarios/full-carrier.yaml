@@ -1,5 +1,4 @@
-# One user fills one carrier at the highest MCS: a block of 35 code blocks in every slot. Compare its latency with
-# `--set pool.tasks=block`, where a block is one task.
+# One user fills one carrier at the highest MCS: a block of 35 code blocks in every slot.
 duration_s: 3
 sites: 1
 carriers_per_site: 1

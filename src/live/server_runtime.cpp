@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <thread>
 
-#include "base/error.h"
 #include "base/prefetch.h"
 #include "live/inbox.h"
 
@@ -74,7 +73,7 @@ struct ServerRuntime::Core {
   explicit Core(const Environment& environment) : sealer(environment.keys) {}
 
   int lane = 0;
-  std::unique_ptr<phy::Phy> phy;                ///< null if it runs no jobs
+  std::unique_ptr<phy::Phy> phy;
   std::vector<std::unique_ptr<Batch>> batches;  ///< empty if it does no rounds
   node::Sealer sealer;
   Nanos round_ended = kLongAgo;
@@ -89,9 +88,9 @@ ServerRuntime::ServerRuntime(const Environment& environment, const NodeSetup& se
       load_(cores.count) {
   for (int index = 0; index < cores.count; ++index) {
     Core& core = *cores_.emplace_back(std::make_unique<Core>(environment));
-    if (index > 0 || !cores.network_core) core.phy = cores.make_phy();
+    core.phy = cores.make_phy();
     // Sleeping threads have no cache worth following, and each hand-over would cost a wake-up.
-    if (index > 0 && (cores.network_core || !environment.polls())) continue;
+    if (index > 0 && !environment.polls()) continue;
     for (int i = 0; i < kBatchesPerCore; ++i)
       core.batches.push_back(std::make_unique<Batch>(environment, packets_));
   }
@@ -102,11 +101,7 @@ ServerRuntime::ServerRuntime(const Environment& environment, const NodeSetup& se
   node_.emplace(setup, parcels_[0]->outbox, environment.polls(), [this] { return overhead_time(); });
 
   const int lanes = node_->lanes();
-  int job_cores = 0;
-  for (const auto& core : cores_) {
-    if (core->phy) core->lane = job_cores++ % lanes;
-  }
-  if (job_cores < lanes) throw InputError("pool.network_core leaves a server too few cores for its jobs");
+  for (int index = 0; index < cores.count; ++index) cores_[index]->lane = index % lanes;
   if (lanes > 1) sleepers_to_wake_ = cores.count;
   board_.emplace(lanes);
   done_.reserve(node::Host::kMaxJobs);
@@ -149,7 +144,7 @@ void ServerRuntime::work(Core& core, const std::atomic<bool>& stop) {
     }
     // However many packets come, the others run at least one task between stages.
     const bool turn_is_near = has_helpers_ && is_home(core) && now + kHomeMargin >= stage_due(core);
-    if (!core.phy || turn_is_near || !run_steps(core, now)) {
+    if (turn_is_near || !run_steps(core, now)) {
       polls ? spin_pause() : sleep(core, rings);
       if (!polls) core.idle_until = timebase_.now();
     }
@@ -169,9 +164,8 @@ Nanos ServerRuntime::turn_due(const Core& core) const {
            : turn_taken_.load(kRelaxed) ? kNever
                                         : std::max(round_due(), filled_at_.load(kRelaxed)) + kTurnPatience;
   // However many packets come, a lone core spends some of its time on the jobs that they bring.
-  return core.phy && board_->has_waiting(core.lane)
-             ? std::max(round_due(), core.round_ended + kShortestInterval)
-             : round_due();
+  return board_->has_waiting(core.lane) ? std::max(round_due(), core.round_ended + kShortestInterval)
+                                        : round_due();
 }
 
 Nanos ServerRuntime::read_due(const Core& core) const {
@@ -200,7 +194,7 @@ bool ServerRuntime::try_turn(Core& core, Nanos now) {
                       filled - parcels_sent_.load(std::memory_order_acquire) < parcels_.size();
   if (wanted) {
     Parcel& parcel = *parcels_[filled % parcels_.size()];
-    take_turn(core, parcel);
+    take_turn(parcel);
     if (!parcel.outbox.empty()) parcels_filled_.store(filled + 1, std::memory_order_release);
   }
   turn_taken_.store(false, std::memory_order_release);
@@ -275,13 +269,13 @@ bool ServerRuntime::hand_in_batches(Nanos until) {
   return emptied;
 }
 
-void ServerRuntime::take_turn(Core& core, Parcel& parcel) {
+void ServerRuntime::take_turn(Parcel& parcel) {
   Nanos received = read_up_to_.load(std::memory_order_acquire);
   const auto post_jobs = [&] {
     if (node_->submitted().empty()) return;
     jobs_out_ += static_cast<int>(node_->submitted().size());
     board_->post(node_->submitted());
-    if (!environment_->polls() && (!core.phy || sleepers_to_wake_ > 1)) bell_.ring(sleepers_to_wake_);
+    if (!environment_->polls() && sleepers_to_wake_ > 1) bell_.ring(sleepers_to_wake_);
   };
   parcel.outbox.let_go();
   node_->send_to(parcel.outbox);
@@ -368,7 +362,7 @@ bool ServerRuntime::run_steps(Core& core, Nanos now) {
 }
 
 void ServerRuntime::sleep(const Core& core, std::uint32_t rings_seen) {
-  if (core.phy && board_->has_waiting(core.lane)) return std::this_thread::yield();
+  if (board_->has_waiting(core.lane)) return std::this_thread::yield();
   if (core.batches.empty()) return bell_.wait(rings_seen, kLongestSleep);
   sleep_for(timebase_.wall_until(turn_due(core), kLongestSleep));
   // A job's end wakes nobody, so only a server with none can wait for the network.

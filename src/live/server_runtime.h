@@ -14,8 +14,6 @@ namespace ranpool::live {
 
 struct ServerCores {
   int count = 1;
-  /// Core 0 does every round and no job, and the others only jobs.
-  bool network_core = false;
   /// Called once for each core.
   std::function<std::unique_ptr<phy::Phy>()> make_phy;
 };
@@ -50,7 +48,7 @@ class ServerRuntime {
   bool read(Core& core, Nanos now);
   bool try_turn(Core& core, Nanos now);
   bool try_send();
-  void take_turn(Core& core, Parcel& parcel);
+  void take_turn(Parcel& parcel);
   void collect_batches();
   bool hand_in_batches(Nanos until);
   void publish_busy_time(Nanos now);

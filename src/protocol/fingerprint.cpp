@@ -25,24 +25,22 @@ struct Term {
 
 // Add new terms at the end: a term's place gives its weight.
 auto terms_of(const Settings& s, std::uint32_t version) {
-  return std::array{
-      Term{"protocol version", version, 1000},
-      Term{"sites", s.sites, 10'000},
-      Term{"carriers_per_site", s.carriers_per_site, Settings::kMaxCarriersPerSite},
-      Term{"carrier.prbs", s.prbs, phy::kMaxPrbs},
-      Term{"carrier.users", s.users_per_carrier, 4096},
-      Term{"harq.deadline_us", s.deadline / micros(1), 20'000},
-      Term{"harq.plan_lead_slots", s.plan_lead_slots, 16},
-      Term{"downlink.lead_slots", s.downlink_lead_slots, 16},
-      Term{"pool.servers", s.servers, 2000},
-      Term{"pool.uppers", s.uppers, 1000},
-      Term{"pool.silence_us", s.silence / micros(1), 100'000},
-      Term{"fronthaul.gbps", std::llround(s.link_gbps * 1000), 1'000'000, 1000},
-      Term{"fronthaul.distance_km", s.fibre_delay / micros(1), 10'000, 5},
-      Term{"fronthaul.mtu", s.mtu, 65'000},
-      Term{"decoder.kind", static_cast<int>(s.phy.kind), 1, 1, {"ldpc", "tunable"}},
-      Term{"pool.sample_copy", static_cast<int>(s.sample_copy), 1, 1, {"mirrored", "resent"}},
-      Term{"pool.soft_state", static_cast<int>(s.soft_state), 2, 1, {"samples", "soft_bits", "none"}}};
+  return std::array{Term{"protocol version", version, 1000},
+                    Term{"sites", s.sites, 10'000},
+                    Term{"carriers_per_site", s.carriers_per_site, Settings::kMaxCarriersPerSite},
+                    Term{"carrier.prbs", s.prbs, phy::kMaxPrbs},
+                    Term{"carrier.users", s.users_per_carrier, 4096},
+                    Term{"harq.deadline_us", s.deadline / micros(1), 20'000},
+                    Term{"harq.plan_lead_slots", s.plan_lead_slots, 16},
+                    Term{"downlink.lead_slots", s.downlink_lead_slots, 16},
+                    Term{"pool.servers", s.servers, 2000},
+                    Term{"pool.uppers", s.uppers, 1000},
+                    Term{"pool.silence_us", s.silence / micros(1), 100'000},
+                    Term{"fronthaul.gbps", std::llround(s.link_gbps * 1000), 1'000'000, 1000},
+                    Term{"fronthaul.distance_km", s.fibre_delay / micros(1), 10'000, 5},
+                    Term{"fronthaul.mtu", s.mtu, 65'000},
+                    Term{"decoder.kind", static_cast<int>(s.phy.kind), 1, 1, {"ldpc", "tunable"}},
+                    Term{"pool.soft_state", static_cast<int>(s.soft_state), 1, 1, {"samples", "none"}}};
 }
 
 // Odd, so that it has an inverse: a change of one term always shows, and can be read back.

@@ -121,13 +121,6 @@ struct Manifest {
   constexpr auto fields() { return std::tie(eaxc, sections); }
 };
 
-/// Server, under SampleCopy::kResent: asks for the samples that have no verdict yet.
-struct Resend {
-  static constexpr std::uint8_t kType = 73;
-  Slot slot = 0;
-  constexpr auto fields() { return std::tie(slot); }
-};
-
 // Between servers.
 
 /// Ends each batch, and alone is a heartbeat. An upper node sends it to show that it is there.

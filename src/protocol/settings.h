@@ -9,12 +9,8 @@
 namespace ranpool::protocol {
 
 enum class Policy : std::uint8_t { kPooled, kDedicated, kFifo };
-/// How the standby comes by a slot's samples.
-enum class SampleCopy : std::uint8_t { kMirrored, kResent };
-/// When the standby decodes.
-enum class Hedge : std::uint8_t { kOnSilence, kAlways };
 /// What the standby keeps of a failed attempt.
-enum class SoftState : std::uint8_t { kSamples, kSoftBits, kNone };
+enum class SoftState : std::uint8_t { kSamples, kNone };
 
 /// Protocol errors that can be switched on, to show that the checker and the fault search find them.
 enum class PlantedBug : std::uint8_t {
@@ -53,8 +49,6 @@ struct Settings {
 
   int servers = 40;
   int cores_per_server = 16;
-  /// One core of each server does all network work and runs no job.
-  bool network_core = false;
   int uppers = 4;
   Policy policy = Policy::kPooled;
   /// Each site's expected share of the work, in any unit, for placement. Empty means equal shares.
@@ -80,14 +74,10 @@ struct Settings {
     Nanos bound = millis(50);
   } spool = {};
   bool share_between_servers = true;
-  bool task_per_code_block = true;
-  SampleCopy sample_copy = SampleCopy::kMirrored;
-  Hedge hedge = Hedge::kOnSilence;
   SoftState soft_state = SoftState::kSamples;
   PlantedBug planted_bug = PlantedBug::kNone;
 
   int carriers() const { return sites * carriers_per_site; }
-  int job_cores() const { return cores_per_server - (network_core ? 1 : 0); }
   int users_per_site() const { return carriers_per_site * users_per_carrier; }
   int users() const { return sites * users_per_site(); }
   CarrierId carrier_of(UserId user) const { return user / users_per_carrier; }

@@ -82,10 +82,6 @@ class RadioUnit final : public node::Node {
           return for_each_entry<Verdict>(payload, [&](const auto& verdict) {
             return is_plausible(verdict.attempt.slot) && uplink_.on_verdict(datagram, verdict);
           });
-        case Resend::kType:
-          return for_each_entry<Resend>(payload, [&](const auto& resend) {
-            return is_plausible(resend.slot) && uplink_.on_resend(datagram.envelope.from, resend.slot);
-          });
         case Presence::kType:
           return for_each_entry<Presence>(
               payload, [&](const auto& presence) { chooser_.on_presence(datagram, presence); });

@@ -3,7 +3,6 @@
 namespace ranpool::ru {
 
 using history::End;
-using protocol::SampleCopy;
 
 Uplink::Uplink(protocol::Context& context, Mac& mac, Radio& radio, PairChooser& chooser, MarkReporter& marks)
     : context_(context),
@@ -90,7 +89,6 @@ bool Uplink::on_grant(const node::Datagram& datagram, Slot slot, const fronthaul
   ++open->granted;
   attempt.section = section;
   attempt.outcome.server = server;
-  open->to_both |= by_standby;
   --open->undecided;
   return true;
 }
@@ -129,15 +127,6 @@ bool Uplink::on_verdict(const node::Datagram& datagram, const protocol::Verdict&
   return true;
 }
 
-bool Uplink::on_resend(NodeId server, Slot slot) {
-  OpenSlot* open = find(slot);
-  if (open == nullptr || open->to_both) return true;
-  if (server != open->pair.standby || context_.settings.sample_copy != SampleCopy::kResent) return false;
-  open->to_both = true;
-  if (open->captured) start_stream(*open);
-  return true;
-}
-
 void Uplink::end(Attempt& attempt, End how, Nanos when) {
   attempt.ended = true;
   attempt.outcome.end = how;
@@ -167,10 +156,6 @@ void Uplink::capture(OpenSlot& open) {
   receive();
 
   open.sections = {context_.arena, open.attempts.size()};
-  start_stream(open);
-}
-
-void Uplink::start_stream(OpenSlot& open) {
   std::size_t count = 0;
   for (const Attempt& attempt : open.attempts) {
     if (attempt.samples && !attempt.ended && count < open.sections.size()) {
@@ -193,19 +178,18 @@ Nanos Uplink::advance(OpenSlot& open) {
     if (now < due) return due;
     capture(open);
   }
-  const bool mirrored = settings.sample_copy == SampleCopy::kMirrored;
   while (!open.stream.done()) {
     const Nanos due = protocol::next_paced(settings, context_.self.index(), slot_end(open.slot),
                                            open.stream.bytes_done(), open.stream.bytes());
     if (now < due) return due;
     std::size_t done = open.stream.sections_done();
-    outbox_.readdress(open.pair.owner, mirrored || open.to_both ? open.pair.standby : NodeId());
+    outbox_.readdress(open.pair.owner, open.pair.standby);
     outbox_.add_samples({open.slot}, open.stream);
     outbox_.flush();
     for (; done < open.stream.sections_done(); ++done) {
       Attempt& attempt = open.attempts[open.sections[done].section.id & ~protocol::kGrantedByStandby];
       attempt.outcome.samples_sent = std::min(attempt.outcome.samples_sent, now);
-      if (mirrored) attempt.samples = {};
+      attempt.samples = {};
     }
   }
   return kNever;

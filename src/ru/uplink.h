@@ -20,7 +20,6 @@ class Uplink {
   bool on_grant(const node::Datagram& datagram, Slot slot, const fronthaul::Section& section);
   bool on_refusal(const node::Datagram& datagram, Slot slot, const protocol::Refusal& refusal);
   bool on_verdict(const node::Datagram& datagram, const protocol::Verdict& verdict);
-  bool on_resend(NodeId server, Slot slot);
 
   Nanos on_time();
 
@@ -43,14 +42,11 @@ class Uplink {
     bool captured = false;
     ArenaArray<fronthaul::SectionData> sections;
     fronthaul::UplaneWriter stream;
-    bool to_both = false;
   };
 
   OpenSlot* find(Slot slot);
   void plan(Slot slot);
   void capture(OpenSlot& open);
-  /// Points the slot's stream at the captured attempts that have not ended.
-  void start_stream(OpenSlot& open);
   /// Captures and sends what is due, and returns when there is more to do.
   Nanos advance(OpenSlot& open);
   void end(Attempt& attempt, history::End how, Nanos when);

@@ -50,9 +50,7 @@ void CoreBudget::measured(Work work, Nanos by_table, Nanos spent) {
   if (work == Work::kEncode) encoding_ += static_cast<Nanos>(counted);
 }
 
-Nanos CoreBudget::packet_cost(PacketBudget::Work packets) const {
-  return context_.settings.network_core ? 0 : packets_.core_time(packets);
-}
+Nanos CoreBudget::packet_cost(PacketBudget::Work packets) const { return packets_.core_time(packets); }
 
 void CoreBudget::expect_encoding(Nanos cost) {
   // One carrier's burst is ordinary, and the slack absorbs it.
@@ -60,19 +58,16 @@ void CoreBudget::expect_encoding(Nanos cost) {
 }
 
 double CoreBudget::cores_beside(int lane, double busy_cores) const {
-  const int all = context_.settings.job_cores();
+  const int all = context_.settings.cores_per_server;
   const int lanes = static_cast<int>(lanes_.size());
   const int own = all / lanes + (lane < all % lanes ? 1 : 0);
   return own * std::max(1 - busy_cores / all, kLeastShare);
 }
 
-double CoreBudget::cores(int lane) const {
-  return cores_beside(lane, context_.settings.network_core ? 0 : packets_.recent_cores());
-}
+double CoreBudget::cores(int lane) const { return cores_beside(lane, packets_.recent_cores()); }
 
 double CoreBudget::rate(int lane, double packet_cores) const {
-  return trust_.value() *
-         cores_beside(lane, (context_.settings.network_core ? 0 : packet_cores) + encoding_cores_);
+  return trust_.value() * cores_beside(lane, packet_cores + encoding_cores_);
 }
 
 Nanos CoreBudget::time_alone(int lane, Nanos cost, PacketBudget::Work packets) const {

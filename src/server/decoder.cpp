@@ -62,20 +62,15 @@ bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& atte
   const bool is_small =
       job.task_count == 1 && std::max(scratch_bytes, latest.buffer.size()) <= DecodeJob::kOwnBytes;
   if (!is_small) job.scratch = context.arena.buffer(scratch_bytes);
-  if (context.settings.soft_state == SoftState::kSoftBits)
-    job.soft_bits = context.arena.buffer(job.shape->coded_bits);
   if (!job.progress || (!is_small && !job.scratch)) return false;
   decoding.progress = job.progress.data();
   return true;
 }
 
-// Admission never counted hedges. One that is a mere duplicate, or that would make the next slot's admitted
-// blocks late, waits for all that admission did count.
+// Admission never counted hedges. One that would make the next slot's admitted blocks late waits for all that
+// admission did count.
 bool Decoder::is_urgent_hedge(const UplinkSlot& slot) const {
   const protocol::Context& context = parts_.context;
-  if (context.settings.hedge == protocol::Hedge::kAlways && !slot.partner_restarted &&
-      !parts_.peers.is_absent(slot.partner))
-    return false;
   return parts_.cores.room(slot.site->lane, slot.slot + 1, context.timing.hedge) > 0;
 }
 
@@ -104,7 +99,7 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
   job->attempt = slot.id_of(attempt);
   job->entry = entry;
   job->shape = &attempt.shape();
-  job->task_count = context.settings.task_per_code_block ? job->shape->code_blocks : 1;
+  job->task_count = job->shape->code_blocks;
   if (!gather(*job, slot, attempt)) {
     context.count(Counter::out_of_memory);
     return;
@@ -171,11 +166,8 @@ void Decoder::fail(UplinkSlot& slot, Attempt& attempt, DecodeJob& job) {
   }
   const int latest = job.decoding.reception_count - 1;
   Kept kept{job.decoding.receptions[latest], job.samples[latest]};
-  if (job.soft_bits)
-    kept = {{kept.reception.allocation, phy::Reception::kSoftBits, job.soft_bits.data()}, job.soft_bits};
   // CRCs that passed a wrong block must not be believed next time.
   soft_.keep(entry.block, std::move(kept), job.crc_passed ? Buffer() : std::move(job.progress));
-  if (job.soft_bits) soft_.send(slot.partner, entry.block, entry.transmission);
   attempt.kept = true;
   resolve(slot, attempt, false);
 }

@@ -21,13 +21,13 @@ Nanos DecodeJob::prepare(phy::Phy& phy) {
 }
 
 Nanos DecodeJob::run_task(int task, phy::Phy& phy) {
-  if (scratch) return decode(task, phy);
+  if (scratch) return phy.decode(decoding, task);
   // All three steps at once and on the stack, which is always in this core's cache.
   alignas(64) std::array<std::uint8_t, kOwnBytes + phy::kReadPadding> own_samples;
   alignas(64) std::array<std::uint8_t, kOwnBytes + phy::kReadPadding> own_scratch;
   Nanos cost = prepare_in(phy, own_samples.data(), own_scratch.data());
-  cost += decode(task, phy);
-  cost += conclude(phy);
+  cost += phy.decode(decoding, task);
+  conclude(phy);
   // The samples of a failure are soft state.
   const int latest = decoding.reception_count - 1;
   if (!passed) std::memcpy(samples[latest].data(), own_samples.data(), runs.section().bytes());
@@ -36,7 +36,10 @@ Nanos DecodeJob::run_task(int task, phy::Phy& phy) {
   return cost;
 }
 
-Nanos DecodeJob::finish(phy::Phy& phy) { return scratch ? conclude(phy) : 0; }
+Nanos DecodeJob::finish(phy::Phy& phy) {
+  if (scratch) conclude(phy);
+  return 0;
+}
 
 Nanos DecodeJob::prepare_in(phy::Phy& phy, std::uint8_t* symbols, std::uint8_t* memory) {
   runs.copy_to(attempt.slot, symbols);
@@ -45,21 +48,11 @@ Nanos DecodeJob::prepare_in(phy::Phy& phy, std::uint8_t* symbols, std::uint8_t* 
   return phy.prepare(decoding);
 }
 
-Nanos DecodeJob::decode(int task, phy::Phy& phy) {
-  Nanos cost = 0;
-  for (int code_block = task; code_block < shape->code_blocks; code_block += task_count) {
-    cost += phy.decode(decoding, code_block);
-  }
-  return cost;
-}
-
-Nanos DecodeJob::conclude(phy::Phy& phy) {
+void DecodeJob::conclude(phy::Phy& phy) {
   crc_passed = phy.finish(decoding);
   passed =
       crc_passed && (trusts_crc || protocol::block_check_passes(entry.block.user, entry.block.seq, block()));
   if (passed) digest = history::digest(block());
-  if (passed || !soft_bits) return 0;
-  return phy.soft_bits(decoding.receptions[decoding.reception_count - 1], soft_bits.bytes());
 }
 
 fronthaul::Section section_of(const protocol::SubmittedBlock& block, int id, int eaxc) {

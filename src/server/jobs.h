@@ -34,8 +34,7 @@ struct DecodeJob final : ServerJob {
   std::array<Buffer, phy::kMaxTransmissions> samples;  ///< the last is filled from `runs`
   fronthaul::SampleRuns runs;
   Buffer progress;
-  Buffer scratch;    ///< none if the job is small enough to use its core's own memory
-  Buffer soft_bits;  ///< if there is one, a failure fills it
+  Buffer scratch;  ///< none if the job is small enough to use its core's own memory
 
   bool crc_passed = false;
   bool passed = false;
@@ -43,8 +42,7 @@ struct DecodeJob final : ServerJob {
 
  private:
   Nanos prepare_in(phy::Phy& phy, std::uint8_t* symbols, std::uint8_t* memory);
-  Nanos decode(int task, phy::Phy& phy);
-  Nanos conclude(phy::Phy& phy);
+  void conclude(phy::Phy& phy);
 };
 
 fronthaul::Section section_of(const protocol::SubmittedBlock& block, int id, int eaxc);

@@ -21,8 +21,6 @@ constexpr double kDelayPerTurnTime = 3;
 constexpr double kMostOfCores = 0.7;
 // A server that is swamped by packets must still admit something, or it would never measure again.
 constexpr double kLeastOfTurns = 0.1;
-// Samples that are resent on a suspicion, and soft bits, come in bursts that no plan shows.
-constexpr double kBesideBursts = 0.6;
 constexpr double kRecentSlots = 8;
 // A limit is repeated each slot while it binds, and outlasts the loss of one.
 constexpr Slot kLimitSlots = 3;
@@ -38,8 +36,7 @@ PacketBudget::PacketBudget(const protocol::Context& context, Peers& peers)
       peers_(peers),
       rows_(2 * context.timing.open_slots),
       limits_(context.timing.uplink.reports, 1),
-      // A network core receives and sends one at a time too.
-      turns_(context.settings.network_core ? kCoresPerTurn : 1),
+      turns_(1),
       cores_(kCoresPerTurn),
       budget_(static_cast<Work>(turns_.work_in(kMostOfTurns * kSlotTime))) {}
 
@@ -228,16 +225,14 @@ void PacketBudget::tick() {
     return static_cast<double>(total - std::exchange(last, total)) * kSlotTime / static_cast<double>(elapsed);
   };
   const double overhead = in_a_slot(host.overhead_time(), last_overhead_);
-  const double turns = context_.settings.network_core ? overhead : in_a_slot(host.turn_time(), last_turns_);
+  const double turns = in_a_slot(host.turn_time(), last_turns_);
   // After a stall these times are the stall's, and the work that was expected was never done.
   if (elapsed > 3 * kSlotTime) return;
   full_slots_ = turns > 0.75 * kSlotTime ? full_slots_ + 1 : 0;
 
   const Row& up = seen(slot_at(context_.now - timing.samples_due + kSlotTime / 2));
   const Work down = seen(slot_at(context_.now - timing.downlink_paced - kSlotTime / 2)).downlink;
-  // Samples that are only resent seldom come to the standby.
-  const bool mirrored = context_.settings.sample_copy == protocol::SampleCopy::kMirrored;
-  const auto work = static_cast<double>(up.ours + (mirrored ? up.theirs : up.theirs / 4) + down);
+  const auto work = static_cast<double>(up.ours + up.theirs + down);
   turns_.measured(work, turns);
   const double with_heartbeats = work + static_cast<double>(up.heartbeats());
   cores_.measured(with_heartbeats, overhead);
@@ -245,12 +240,10 @@ void PacketBudget::tick() {
   entries_ += (seen(slot_at(context_.now - timing.plan_sent) - 1).entries - entries_) / kRecentSlots;
   downlink_ += (down - downlink_) / 4;
 
-  const bool copies_soft_bits = context_.settings.soft_state == protocol::SoftState::kSoftBits;
   const double most = std::min(turns_.work_in(kMostOfTurns * kSlotTime),
                                cores_.work_in(kMostOfCores * context_.settings.cores_per_server * kSlotTime));
   budget_ = static_cast<Work>(
-      std::max((most - static_cast<double>(downlink_)) * (mirrored && !copies_soft_bits ? 1 : kBesideBursts),
-               kLeastOfTurns * kSlotTime / turns_.slope()));
+      std::max(most - static_cast<double>(downlink_), kLeastOfTurns * kSlotTime / turns_.slope()));
 }
 
 Nanos PacketBudget::on_time() {

@@ -21,7 +21,8 @@ Sites::Sites(protocol::Context& context, const Peers& peers)
     const int lane = map_.pair(index).owner == context.self ? owned++ : index;
     sites_.push_back({index, sites_.size(), lane, protocol::Outbox(context, NodeId::site(index))});
   }
-  if (settings.policy == protocol::Policy::kDedicated) lanes_ = std::clamp(owned, 1, settings.job_cores());
+  if (settings.policy == protocol::Policy::kDedicated)
+    lanes_ = std::clamp(owned, 1, settings.cores_per_server);
   for (Site& site : sites_) site.lane %= lanes_;
   listed_.reserve(sites_.size());
 }

@@ -8,8 +8,7 @@ constexpr Nanos kLifetime = millis(40);
 constexpr std::size_t kChunkBytes = 56'000;
 
 std::size_t size_of(const phy::Allocation& allocation, int width) {
-  return width == phy::Reception::kSoftBits ? phy::shape(allocation.prbs, allocation.mcs).coded_bits
-                                            : kSymbolsPerSlot * phy::bfp_prb_bytes(width) * allocation.prbs;
+  return kSymbolsPerSlot * phy::bfp_prb_bytes(width) * allocation.prbs;
 }
 
 std::size_t size_of(const phy::Reception& reception) {
@@ -107,7 +106,7 @@ void SoftStore::send(NodeId partner, const protocol::BlockId& id, int transmissi
 bool SoftStore::on_chunk(const protocol::SoftChunk& chunk, Bytes bytes) {
   const protocol::PlanEntry& entry = chunk.entry;
   if (!is_valid(context_.settings, entry) || entry.transmission + 1 == phy::kMaxTransmissions ||
-      chunk.width == 1 || chunk.width > 16 || !protocol::is_plausible(chunk.slot)) {
+      chunk.width < 2 || chunk.width > 16 || !protocol::is_plausible(chunk.slot)) {
     return false;
   }
   const phy::Allocation allocation = allocation_of(context_.settings, chunk.slot, entry);

@@ -94,12 +94,7 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
   parts_.sites.on_plan(site, header.slot, is_owner && header.total > 0);
   if (is_owner) slot.delay_to_site = header.delay_from_owner;
   time_round_trip(slot, datagram);
-  if (parts_.peers.is_absent(slot.partner)) ask_for_samples(slot);
-  if (header.total == 0) {
-    admission_.on_plan(slot);
-  } else if (context.settings.sample_copy == protocol::SampleCopy::kResent) {
-    slot.tie = is_owner ? parts_.peers.assure(slot.partner) : parts_.peers.rely_on(slot.partner);
-  }
+  if (header.total == 0) admission_.on_plan(slot);
   return &slot;
 }
 
@@ -169,8 +164,7 @@ bool Uplink::on_run(UplinkSlot& slot, const node::Datagram& datagram, const fron
 }
 
 bool Uplink::is_covering(const UplinkSlot& slot) const {
-  return slot.partner_restarted || parts_.peers.is_absent(slot.partner) ||
-         parts_.context.settings.hedge == protocol::Hedge::kAlways;
+  return slot.partner_restarted || parts_.peers.is_absent(slot.partner);
 }
 
 void Uplink::cover(UplinkSlot& slot, Nanos& room, Nanos dearest) {
@@ -209,14 +203,6 @@ void Uplink::withdraw(UplinkSlot& slot) {
   }
 }
 
-void Uplink::ask_for_samples(UplinkSlot& slot) {
-  if (parts_.context.settings.sample_copy != protocol::SampleCopy::kResent || slot.is_owner ||
-      slot.attempts.empty() || std::exchange(slot.resend_asked, true)) {
-    return;
-  }
-  parts_.sites.to(*slot.site).add(protocol::Resend{slot.slot});
-}
-
 bool Uplink::on_done(NodeId partner, const protocol::Done& done) {
   using Step = protocol::Done::Step;
   UplinkSlot* slot = slots_.find(done.attempt.site, done.attempt.slot);
@@ -247,7 +233,6 @@ void Uplink::on_peer_change(NodeId peer, Peers::Change change) {
       slot.partner_restarted |= change == Peers::Change::kRestarted;
       Nanos room = kNever;
       cover(slot, room);
-      ask_for_samples(slot);
     });
   }
 }

@@ -37,7 +37,6 @@ class Uplink {
   void cover(UplinkSlot& slot, Nanos& room, Nanos dearest = kNever);
   void hedge(Slot number);
   void withdraw(UplinkSlot& slot);
-  void ask_for_samples(UplinkSlot& slot);
   void close(UplinkSlot& slot);
 
   Parts parts_;

@@ -182,7 +182,7 @@ bool UplinkAdmission::try_grant(UplinkSlot& slot, Attempt& attempt) {
     return false;
   const Nanos cost = attempt.cost(parts_);
   // However many cores are free, one code block runs on one.
-  const Nanos longest_task = cost / (context.settings.task_per_code_block ? attempt.shape().code_blocks : 1);
+  const Nanos longest_task = cost / attempt.shape().code_blocks;
   const Nanos alone = std::max(longest_task, parts_.cores.time_alone(lane, cost, attempt.packets));
   const Nanos window = window_for(slot.slot, entry, attempt.surging, alone);
   const bool fits = alone <= window &&

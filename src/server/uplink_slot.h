@@ -47,13 +47,11 @@ struct UplinkSlot {
   std::size_t missing_entries = 0;
   PacketBudget::Work packets = 0;  ///< of all of its attempts
   Nanos largest = 0;               ///< the core time of the largest block granted here
-  Peers::Tie tie;  ///< under SampleCopy::kResent, where the standby cannot see what is in flight
   std::int32_t delay_to_site = protocol::PlanHeader::kNoDelay;
   bool admitting = false;    ///< this server or its partner has taken the admission in hand
   bool announced = false;    ///< the partner has been told that it is decided
   bool turned_away = false;  ///< a block was refused for cores, or has waited long
   bool partner_restarted = false;
-  bool resend_asked = false;
   bool refusals_wait = false;
 
   /// Leaves the answer to the partner. A refusal follows once no grant can be in time, in case the partner's

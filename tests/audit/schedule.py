@@ -163,13 +163,12 @@ def draw_events(plan: Plan) -> list[Event]:
 
 
 def draw_settings(seed: int) -> list[str]:
-    """Users always come and go. Any eight seeds in a row have every mix of the other three."""
+    """Users always come and go. Any four seeds in a row have every mix of the other two."""
     dice = random.Random(seed)
     return [
         f"traffic.user_stay_s={dice.choice([0.05, 0.5, 2])}",
         f"fronthaul.mtu={1500 if seed & 1 else 9000}",
-        f"pool.sample_copy={'resent' if seed & 2 else 'mirrored'}",
-        f"spool.after_ms={0 if seed & 4 else 20}",
+        f"spool.after_ms={0 if seed & 2 else 20}",
     ]
 
 

@@ -60,7 +60,7 @@ def main() -> int:
     parser.add_argument("--kill-any", action="store_true", help="server-0 may be killed and drained too")
     parser.add_argument("--power-cuts", action="store_true", help="every fifth episode kills all servers")
     parser.add_argument(
-        "--vary", action="store_true", help="the seed also picks churn, MTU, sample_copy and spool.after_ms"
+        "--vary", action="store_true", help="the seed also picks churn, MTU and spool.after_ms"
     )
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="as for ranpool run")
     options = parser.parse_args()

@@ -62,9 +62,7 @@ struct Script {
     settings.servers = is_set(0x0004) ? 20 : 3;
     settings.mtu = is_set(0x0008) ? 1500 : 9000;
     settings.phy.modelled = !is_set(0x0030);
-    if (is_set(0x00C0)) settings.sample_copy = protocol::SampleCopy::kResent;
-    if (is_set(0x0300)) settings.soft_state = protocol::SoftState::kSoftBits;
-    if (is_set(0x0500)) settings.hedge = protocol::Hedge::kAlways;
+    if (is_set(0x0300)) settings.soft_state = protocol::SoftState::kNone;
     if (is_set(0x0C40)) settings.policy = protocol::Policy::kFifo;
     if (is_set(0x0A80)) settings.policy = protocol::Policy::kDedicated;
     if (is_set(0x3000)) settings.link_gbps = is_set(0x0001) ? 0.01 : 0.08;

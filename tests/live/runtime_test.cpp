@@ -120,7 +120,6 @@ class RuntimeTest : public testing::Test {
 
 struct Mode {
   bool polls;
-  bool network_core;
   int lanes;
 };
 
@@ -146,8 +145,7 @@ class ServerRuntimeTest : public RuntimeTest, public testing::WithParamInterface
       EXPECT_EQ(job.completed, job.number != kCancelledJob);
       script.host->send(test::numbered({kServer, kPeer, {}}, job.number));
     };
-    runtime.emplace(environment, script.setup(kServer),
-                    ServerCores{3, GetParam().network_core, make_modelled_phy});
+    runtime.emplace(environment, script.setup(kServer), ServerCores{3, make_modelled_phy});
   }
 
   static constexpr std::uint32_t kHeldJob = 1000;
@@ -192,15 +190,14 @@ TEST_P(ServerRuntimeTest, RefusedSendsAreCountedWhicheverCoreSends) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Modes, ServerRuntimeTest,
-                         testing::Values(Mode{true, false, 1}, Mode{true, true, 1}, Mode{true, false, 3},
-                                         Mode{false, false, 1}, Mode{false, true, 2}, Mode{false, false, 3}));
+                         testing::Values(Mode{true, 1}, Mode{true, 3}, Mode{false, 1}, Mode{false, 3}));
 
 // More than the runtime can lend, so that it must go back to letting the node copy.
 TEST_F(RuntimeTest, DatagramsThatAServerKeepsAreNeverOverwritten) {
   constexpr std::uint32_t kCount = 600;
   Script script;
   std::optional<ServerRuntime> runtime(std::in_place, environment, script.setup(kServer),
-                                       ServerCores{1, false, make_modelled_phy});
+                                       ServerCores{1, make_modelled_phy});
   std::vector<Slice> kept;
   std::atomic<std::uint32_t> heard = 0;
   script.on_datagram = [&](const node::Datagram& datagram, Nanos /*now*/) {
@@ -236,8 +233,7 @@ TEST_P(StalledCoreTest, HoldsUpNeitherTurnsNorOtherJobs) {
   EXPECT_EQ(peer.heard.back().number(), kHeldJob);
 }
 
-INSTANTIATE_TEST_SUITE_P(Modes, StalledCoreTest,
-                         testing::Values(Mode{true, false, 1}, Mode{true, true, 1}, Mode{false, true, 1}));
+INSTANTIATE_TEST_SUITE_P(Modes, StalledCoreTest, testing::Values(Mode{true, 1}));
 
 TEST_F(RuntimeTest, AServersLongTurnDoesNotLookLikeSilence) {
   Script script;
@@ -251,7 +247,7 @@ TEST_F(RuntimeTest, AServersLongTurnDoesNotLookLikeSilence) {
     if (heard != kNever && silence == kNever) silence = now - heard;
     return kNever;
   };
-  ServerRuntime runtime(environment, script.setup(kServer), {1, false, make_modelled_phy});
+  ServerRuntime runtime(environment, script.setup(kServer), {1, make_modelled_phy});
   const test::Running running(runtime, timebase);
   send(kServer, 1);
   ASSERT_TRUE(eventually([&] { return silence != kNever; }));

@@ -146,8 +146,7 @@ void NodeProcess::run() {
   if (options_.node.kind() != NodeKind::kServer) {
     return make_and_run([&] { return std::make_unique<live::SharedRuntime>(process, setups()); });
   }
-  const live::ServerCores cores{scenario_.settings.cores_per_server, scenario_.settings.network_core,
-                                [this] { return make_phy(); }};
+  const live::ServerCores cores{scenario_.settings.cores_per_server, [this] { return make_phy(); }};
   make_and_run([&] { return std::make_unique<live::ServerRuntime>(process, setups().front(), cores); });
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "rig/scenario/keys.h"
+#include "rig/scenario/retired.h"
 
 namespace ranpool::rig {
 namespace {
@@ -27,7 +28,8 @@ Document::Document(const Value& root) {
 }
 
 void Document::add(const Value& value, Values& into) const {
-  if (std::ranges::find(names_, value.key()) != names_.end()) return add_once(into, value);
+  if (std::ranges::find(names_, value.key()) != names_.end() || is_retired(value.key()))
+    return add_once(into, value);
   const std::string prefix = value.key().empty() ? "" : value.key() + ".";
   if (std::ranges::none_of(names_, [&](const std::string& name) { return name.starts_with(prefix); })) {
     value.with_key("").fail(
@@ -45,6 +47,7 @@ void Document::add(const Value& value, Values& into) const {
 void Document::take(const Value& value) {
   Values taken;
   add(value, taken);
+  drop_retired(taken);
   for (const auto& [key, member] : taken) values_.insert_or_assign(key, member);
   const auto events = taken.find(kEvents);
   if (events == taken.end()) return;

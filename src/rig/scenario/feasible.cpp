@@ -37,16 +37,12 @@ void check_sizes(const Scenario& scenario, const Values& values) {
     fail(values, {"carrier.users", "sites", "carriers_per_site"},
          fmt::format("the network would have {} users, and the limit is {}", users, kMostUsers));
   }
-  const int job_cores = s.job_cores();
-  if (job_cores == 0) {
-    fail(values, {"pool.network_core"}, "a server needs at least 2 cores to set one aside for the network");
-  }
   if (const int sites = (s.sites + s.servers - 1) / s.servers;
-      s.policy == protocol::Policy::kDedicated && job_cores < sites) {
+      s.policy == protocol::Policy::kDedicated && s.cores_per_server < sites) {
     fail(values, {"pool.policy"},
          fmt::format("dedicated gives each site cores of its own, but a server has {} sites and {} cores for "
                      "them; raise pool.cores_per_server or pool.servers",
-                     sites, job_cores));
+                     sites, s.cores_per_server));
   }
   if (scenario.switch_buffer_bytes < static_cast<std::size_t>(s.mtu)) {
     fail(values, {"fronthaul.buffer_kb", "fronthaul.mtu"},

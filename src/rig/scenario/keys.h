@@ -33,11 +33,7 @@ void scenario_keys(S& s, const Key& key) {
   key("pool.silence_us", pool.silence, Number{10, 1'000'000, kMicros});
   key("pool.held_mb", pool.held_bytes, Number{0.01, 16'384, 1024 * 1024});
   key("pool.sharing", pool.share_between_servers, Flag{});
-  key("pool.tasks", pool.task_per_code_block, Choice{"block", "code_block"});
-  key("pool.network_core", pool.network_core, Flag{});
-  key("pool.sample_copy", pool.sample_copy, Choice{"mirrored", "resent"});
-  key("pool.hedge", pool.hedge, Choice{"silence", "always"});
-  key("pool.soft_state", pool.soft_state, Choice{"samples", "soft_bits", "none"});
+  key("pool.soft_state", pool.soft_state, Choice{"samples", "none"});
   key("spool.mb", pool.spool.bytes, Or<Number>{"off", {0.25, 65'536, 1024 * 1024}});
   key("spool.after_ms", pool.spool.after, Number{0, 1000, 1000 * kMicros});
   key("spool.bound_ms", pool.spool.bound, Number{1, 60'000, 1000 * kMicros});

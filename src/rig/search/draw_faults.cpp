@@ -240,7 +240,6 @@ class FaultDraw {
     protocol::Settings& s = scenario_.settings;
     s.sites = std::max(s.sites, s.servers);
     s.carriers_per_site = 4;
-    s.task_per_code_block = true;
     s.phy.kind = phy::Config::Kind::kTunable;
     const int largest = phy::shape(s.prbs, phy::kMaxMcs).code_blocks;
     s.phy.us_per_block = std::min(150, 400 * (s.cores_per_server - 1) / largest);

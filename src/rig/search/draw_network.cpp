@@ -20,7 +20,6 @@ void draw_cluster(Scenario& scenario, Dice& dice) {
   s.users_per_carrier = dice.pick({1, 2, 4, 8, 16});
   s.prbs = dice.pick({11, 24, 24, 51, 51, 106, 273});
   s.cores_per_server = s.prbs > 106 ? dice.pick({4, 8}) : dice.pick({2, 2, 3, 4});
-  s.network_core = s.cores_per_server > 2 && dice.chance(0.2);
 
   s.fibre_delay = micros(dice.pick({5, 75, 75, 75, 150}));
   s.mtu = dice.pick({1500, 4000, 9000, 9000});
@@ -37,11 +36,7 @@ void draw_protocol(Scenario& scenario, Dice& dice) {
   if (dice.chance(0.3)) s.silence = micros(dice.pick({100, 150, 300, 600}));
   if (dice.chance(0.25)) s.held_bytes = std::size_t{1024} * s.prbs * dice.pick({1, 2, 8});
   s.share_between_servers = dice.chance(0.8);
-  s.task_per_code_block = s.prbs > 51 || dice.chance(0.8);
-  if (dice.chance(0.1)) s.sample_copy = protocol::SampleCopy::kResent;
-  if (dice.chance(0.1)) s.hedge = protocol::Hedge::kAlways;
-  if (dice.chance(0.15))
-    s.soft_state = dice.pick({protocol::SoftState::kSoftBits, protocol::SoftState::kNone});
+  if (dice.chance(0.08)) s.soft_state = protocol::SoftState::kNone;
 }
 
 void draw_work(Scenario& scenario, Dice& dice) {

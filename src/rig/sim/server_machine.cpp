@@ -16,7 +16,6 @@ constexpr std::uint32_t kRoundAlarm = 1 << 20;
 ServerMachine::ServerMachine(const World& world, NodeId id, phy::Phy& phy)
     : Machine(world, id),
       phy_(phy),
-      network_core_(world.scenario.settings.network_core),
       cores_(world.scenario.settings.cores_per_server),
       load_(world.scenario.settings.cores_per_server) {
   if (!world.scenario.simulation.core_stalls) return;
@@ -63,7 +62,7 @@ void ServerMachine::wake() {
   // Rounds that found nothing are not played, but they set when the next one comes.
   if (polling_) last_round_ += (now() - last_round_) / kRoundInterval * kRoundInterval;
   // Where all cores are alike, one that finds nothing speaks for the rest.
-  const bool alike = lanes_ == 1 && !network_core_;
+  const bool alike = lanes_ == 1;
   for (std::size_t i = idle_.size(); i-- > 0;) {
     if (find_work(*idle_[i])) {
       idle_.erase(idle_.begin() + static_cast<std::ptrdiff_t>(i));
@@ -71,7 +70,7 @@ void ServerMachine::wake() {
       break;
     }
   }
-  const bool has_free_core = network_core_ ? cores_[0].activity == Activity::kIdle : !idle_.empty();
+  const bool has_free_core = !idle_.empty();
   const Nanos due = round_due();
   polling_ = has_free_core && due == kNever;
   if (has_free_core && due < round_alarm_) {
@@ -93,18 +92,15 @@ bool ServerMachine::find_work(Core& core) {
     expect(back, index_of(core));
     return true;
   }
-  const int job_core = index_of(core) - (network_core_ ? 1 : 0);
-  const int lane = job_core % lanes_;
-  const bool may_do_round = !network_core_ || job_core < 0;
+  const int lane = index_of(core) % lanes_;
   // However many packets come, a core spends some of its time on the jobs that they bring.
-  if (job_core >= 0 &&
-      (!may_do_round || now() < round_due() || now() < core.round_ended + kShortestInterval)) {
+  if (now() < round_due() || now() < core.round_ended + kShortestInterval) {
     if (const auto step = queue_->take(lane, clock())) {
       run(core, *step);
       return true;
     }
   }
-  if (!may_do_round || now() < round_due()) return false;
+  if (now() < round_due()) return false;
   begin_round(core);
   return true;
 }

@@ -61,7 +61,6 @@ class ServerMachine final : public Machine {
   int index_of(const Core& core) const { return static_cast<int>(&core - cores_.data()); }
 
   phy::Phy& phy_;
-  bool network_core_;
   std::vector<Core> cores_;
   node::Load load_;
   std::vector<Core*> idle_;

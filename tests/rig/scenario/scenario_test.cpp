@@ -51,7 +51,7 @@ duration_s: 0.25
 time_scale: auto
 sites: 61
 carrier: {tdd: dddsu}
-pool: {held_mb: 2, tasks: block, sharing: no, placement: even, soft_state: soft_bits}
+pool: {held_mb: 2, sharing: no, placement: even, soft_state: none}
 fronthaul: {distance_km: 10, compression: 9, buffer_kb: 64}
 traffic: {snr_db: 12}
 planted_bug: no_room_at_the_mark
@@ -62,10 +62,9 @@ planted_bug: no_room_at_the_mark
   EXPECT_EQ(s.settings.uppers, 2);
   EXPECT_EQ(s.tdd.pattern, "DDDSU");
   EXPECT_EQ(s.settings.held_bytes, 2 << 20);
-  EXPECT_FALSE(s.settings.task_per_code_block);
   EXPECT_FALSE(s.settings.share_between_servers);
   EXPECT_TRUE(s.settings.site_weights.empty());
-  EXPECT_EQ(s.settings.soft_state, protocol::SoftState::kSoftBits);
+  EXPECT_EQ(s.settings.soft_state, protocol::SoftState::kNone);
   EXPECT_EQ(s.settings.fibre_delay, micros(50));
   EXPECT_EQ(s.settings.fixed_width, 9);
   EXPECT_EQ(s.switch_buffer_bytes, 65536);
@@ -166,6 +165,18 @@ TEST(Scenario, ErrorsNameThePlaceAndTheCause) {
   EXPECT_THAT(error_of("", {"pool.srvers=3"}), AllOf(HasSubstr("--set"), HasSubstr("pool.servers?")));
   EXPECT_THAT(error_of("", {"events.2.at_s=3"}), HasSubstr("no event 2"));
   EXPECT_THROW(load_scenario("/"), InputError);
+}
+
+TEST(Scenario, ARemovedOptionIsNamedButASavedFolderStillOpens) {
+  for (const char* option : {"tasks: block", "network_core: true", "sample_copy: resent", "hedge: always",
+                             "soft_state: soft_bits"}) {
+    EXPECT_THAT(error_of(std::string("pool: {") + option + "}"), HasSubstr("has been removed")) << option;
+  }
+  const std::string saved =
+      "pool: {tasks: block, network_core: true, sample_copy: resent, hedge: always, soft_state: soft_bits}";
+  EXPECT_EQ(to_yaml(parse_scenario(saved)), to_yaml(Scenario{}));
+  EXPECT_THAT(error_of(saved, {"pool.hedge=always"}), HasSubstr("has been removed"));
+  EXPECT_EQ(error_of("pool: {hedge: silence}"), "accepted");
 }
 
 TEST(SiteLoads, KeepTheMeanAndShareOutTheExcess) {

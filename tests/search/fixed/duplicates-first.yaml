@@ -4,7 +4,7 @@ duration_s: 0.02
 sites: 6
 carrier: {prbs: 51, users: 2}
 harq: {deadline_us: 4000, processes: 2, plan_lead_slots: 3}
-pool: {servers: 2, cores_per_server: 2, uppers: 1, hedge: always}
+pool: {servers: 2, cores_per_server: 2, uppers: 1}
 decoder: {kind: tunable, us_per_block: 57}
 fronthaul: {mtu: 4000}
 traffic: {uplink_load: 0.4, downlink_load: 0.2, burst_slots: 3, target_bler: 0.01}

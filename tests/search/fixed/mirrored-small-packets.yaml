@@ -25,11 +25,7 @@ pool:
   silence_us: 150
   held_mb: 256
   sharing: true
-  tasks: code_block
-  network_core: false
-  sample_copy: mirrored
-  hedge: silence
-  soft_state: soft_bits
+  soft_state: samples
 decoder:
   kind: tunable
   max_iterations: 8

@@ -4,7 +4,7 @@ duration_s: 0.04
 sites: 4
 carrier: {prbs: 51, users: 1}
 harq: {plan_lead_slots: 3}
-pool: {servers: 4, cores_per_server: 4, uppers: 1, silence_us: 300, network_core: true}
+pool: {servers: 4, cores_per_server: 4, uppers: 1, silence_us: 300}
 decoder: {kind: tunable, us_per_block: 150}
 fronthaul: {gbps: 5.8, mtu: 1500}
 traffic: {downlink_load: 0, burst_slots: 3}

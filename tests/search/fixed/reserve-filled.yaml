@@ -5,7 +5,7 @@ sites: 4
 carriers_per_site: 1
 carrier: {users: 16}
 harq: {deadline_us: 4000, processes: 2, plan_lead_slots: 3}
-pool: {servers: 3, cores_per_server: 8, uppers: 1, held_mb: 0.2666015625, soft_state: soft_bits}
+pool: {servers: 3, cores_per_server: 8, uppers: 1, held_mb: 0.2666015625}
 decoder: {kind: tunable}
 traffic: {uplink_load: 0.4, downlink_load: 0.02, burst_slots: 1}
 simulation: {phy: modelled}

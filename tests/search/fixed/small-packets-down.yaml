@@ -25,10 +25,6 @@ pool:
   silence_us: 300
   held_mb: 256
   sharing: true
-  tasks: code_block
-  network_core: true
-  sample_copy: mirrored
-  hedge: silence
   soft_state: samples
 decoder:
   kind: tunable

@@ -25,10 +25,6 @@ pool:
   silence_us: 200
   held_mb: 0.828125
   sharing: true
-  tasks: code_block
-  network_core: false
-  sample_copy: mirrored
-  hedge: silence
   soft_state: samples
 decoder:
   kind: tunable

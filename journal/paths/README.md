@@ -1,0 +1,9 @@
+# Paths not taken
+
+Code that was built, measured and left out. The files here are not compiled.
+
+| option | its code | why it lost |
+| --- | --- | --- |
+| `pool.sample_copy: resent`, `pool.hedge: always`, `pool.soft_state: soft_bits` | commit fe01d04 | [takeover](../takeover.md) |
+| `pool.network_core: true` | commit fe01d04 | [the live runtime](../live-runtime.md) |
+| `pool.tasks: block` | commit fe01d04 | [code-block parallelism](../code-block-parallelism.md) |
