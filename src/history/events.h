@@ -57,6 +57,28 @@ struct Deliver {
   Seq seq = 0;
   std::uint64_t digest = 0;
   Nanos t = 0;
+  bool in_doubt = false;  ///< nobody can vouch for its ACK, and the application was told so
+};
+
+/// Upper layers: the blocks from `seq` up to but not including `next` are named to the application as lost.
+struct Gap {
+  UserId user = 0;
+  Seq seq = 0;
+  Seq next = 0;
+  Nanos t = 0;
+};
+
+/// Upper layers: after a reboot, the application's cursor of this place went back to `seq`. Deliveries, gaps
+/// and ends from there on are repeats, and count once.
+struct Rewind {
+  UserId user = 0;
+  Seq seq = 0;
+  Nanos t = 0;
+};
+
+/// Site: it starts without its devices' state and its kept samples.
+struct Forgot {
+  Nanos t = 0;
 };
 
 /// A step in a user's end.
@@ -108,6 +130,9 @@ class Recorder {
   virtual void record(const Takeover& event) = 0;
   virtual void record(const Combine& event) = 0;
   virtual void record(const Deliver& event) = 0;
+  virtual void record(const Gap& event) = 0;
+  virtual void record(const Rewind& event) = 0;
+  virtual void record(const Forgot& event) = 0;
   virtual void record(const Ending& event) = 0;
   virtual void record(const Submit& event) = 0;
   virtual void record(const Air& event) = 0;

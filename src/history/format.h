@@ -40,7 +40,8 @@ struct Start {
 };
 
 /// A record's kind is its place here.
-using Kinds = std::tuple<StoredAttempt, Hold, Takeover, Combine, Deliver, Submit, Air, Late, Start, Ending>;
+using Kinds = std::tuple<StoredAttempt, Hold, Takeover, Combine, Deliver, Submit, Air, Late, Start, Ending,
+                         Gap, Rewind, Forgot>;
 
 inline constexpr std::size_t kRecordPrefixBytes = 2;
 inline constexpr std::size_t kMaxRecordBytes = 128;
@@ -62,7 +63,11 @@ void fields(auto& io, Combine& e) { io.numbers(e.slot, e.user, e.seq, e.wanted, 
 void fields(auto& io, Deliver& e) {
   io.numbers(e.user, e.seq, e.t);
   io.word(e.digest);
+  io.last_flag(e.in_doubt);
 }
+void fields(auto& io, Gap& e) { io.numbers(e.user, e.seq, e.next, e.t); }
+void fields(auto& io, Rewind& e) { io.numbers(e.user, e.seq, e.t); }
+void fields(auto& io, Forgot& e) { io.numbers(e.t); }
 void fields(auto& io, Ending& e) { io.numbers(e.user, e.seq, e.step, e.t); }
 void fields(auto& io, Submit& e) {
   io.numbers(e.slot, e.user, e.first_prb, e.prbs, e.mcs, e.digested);
@@ -89,6 +94,10 @@ class FieldWriter {
   void word(std::uint64_t value) {
     std::memcpy(at_, &value, sizeof value);
     at_ += sizeof value;
+  }
+  /// Takes no room unless it is set, so records from before it existed read as they are.
+  void last_flag(bool set) {
+    if (set) number(set);
   }
   void time_near(Slot slot, Nanos time) { number(static_cast<Nanos>(time - origin_of(slot))); }
 
@@ -118,6 +127,9 @@ class FieldReader {
     if (cut_) return;
     std::memcpy(&value, at_, sizeof value);
     at_ += sizeof value;
+  }
+  void last_flag(bool& set) {
+    if (at_ != end_) number(set);
   }
   void time_near(Slot slot, Nanos& time) {
     number(time);

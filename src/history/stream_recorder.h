@@ -13,6 +13,9 @@ class StreamRecorder : public Recorder {
   void record(const Takeover& event) final;
   void record(const Combine& event) final;
   void record(const Deliver& event) final;
+  void record(const Gap& event) final;
+  void record(const Rewind& event) final;
+  void record(const Forgot& event) final;
   void record(const Ending& event) final;
   void record(const Submit& event) final;
   void record(const Air& event) final;

@@ -87,6 +87,9 @@ class Host final : public node::Host, private history::Recorder {
   void record(const history::Attempt& /*event*/) override {}
   void record(const history::Takeover& /*event*/) override {}
   void record(const history::Deliver& /*event*/) override {}
+  void record(const history::Gap& /*event*/) override {}
+  void record(const history::Rewind& /*event*/) override {}
+  void record(const history::Forgot& /*event*/) override {}
   void record(const history::Ending& /*event*/) override {}
   void record(const history::Submit& /*event*/) override {}
   void record(const history::Air& /*event*/) override {}

@@ -1,5 +1,7 @@
 #include "rig/assembly/assembly.h"
 
+#include <algorithm>
+
 #include "rig/application/application.h"
 #include "rig/application/recorded_application.h"
 #include "rig/cell/cell.h"
@@ -61,6 +63,10 @@ std::size_t surviving_bytes(const Scenario& scenario, NodeId id) {
   if (id.kind() == NodeKind::kSite) return Cell::surviving_bytes(scenario);
   if (id.kind() == NodeKind::kUpper) return ReferenceApplication::surviving_bytes(scenario, id.index());
   return 0;
+}
+
+void after_reboot(const Scenario& /*scenario*/, NodeId /*id*/, MutableBytes surviving) {
+  std::ranges::fill(surviving, 0);
 }
 
 std::unique_ptr<node::Node> make_node(const Scenario& scenario, NodeId id, node::Host& host,

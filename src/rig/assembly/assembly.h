@@ -12,6 +12,9 @@ namespace ranpool::rig {
 /// The size of what outlives the node's crashes: a site's devices, an application's cursors. 0 for a server.
 std::size_t surviving_bytes(const Scenario& scenario, NodeId id);
 
+/// Leaves in `surviving` what outlives the node's host too.
+void after_reboot(const Scenario& scenario, NodeId id, MutableBytes surviving);
+
 /// One life of a server, site or upper node. `surviving` is 64-byte aligned, zeroed before the first life,
 /// and otherwise as the last life left it, at whatever instruction it died. The arguments outlive the node.
 /// The runtime records no event in a life before this call: the history's count settles the last life's work.

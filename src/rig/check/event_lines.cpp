@@ -68,8 +68,23 @@ void EventLines::add(const history::Combine& event) {
 }
 
 void EventLines::add(const history::Deliver& event) {
-  line("deliver", FMT_COMPILE(R"("user":{},"seq":{},"digest":"{}","t_us":{})"), user_of(event),
-       count_of(event.seq), Hex(event.digest).text(), us(event.t));
+  line("deliver", FMT_COMPILE(R"("user":{},"seq":{},"digest":"{}","t_us":{}{})"), user_of(event),
+       count_of(event.seq), Hex(event.digest).text(), us(event.t),
+       std::string_view(event.in_doubt ? R"(,"in_doubt":true)" : ""));
+}
+
+void EventLines::add(const history::Gap& event) {
+  line("gap", FMT_COMPILE(R"("user":{},"seq":{},"next":{},"t_us":{})"), user_of(event), count_of(event.seq),
+       count_of(event.next), us(event.t));
+}
+
+void EventLines::add(const history::Rewind& event) {
+  line("rewind", FMT_COMPILE(R"("user":{},"place":{},"seq":{},"t_us":{})"), user_of(event), event.user,
+       count_of(event.seq), us(event.t));
+}
+
+void EventLines::add(const history::Forgot& event) {
+  line("forgot", FMT_COMPILE(R"("t_us":{})"), us(event.t));
 }
 
 void EventLines::add(const history::Ending& event) {

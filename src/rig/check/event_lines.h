@@ -20,6 +20,9 @@ class EventLines {
   void add(const history::Takeover& event);
   void add(const history::Combine& event);
   void add(const history::Deliver& event);
+  void add(const history::Gap& event);
+  void add(const history::Rewind& event);
+  void add(const history::Forgot& event);
   void add(const history::Ending& event);
   void add(const history::Air& event);
   void add(const history::Late& event);

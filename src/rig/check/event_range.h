@@ -5,6 +5,9 @@
 
 namespace ranpool::rig {
 
+template <typename Event, typename... Kinds>
+constexpr bool kIsOneOf = (std::is_same_v<Event, Kinds> || ...);
+
 /// The carrier that an event is about.
 template <typename Event>
 CarrierId carrier_of(const protocol::Settings& settings, const Event& event) {

@@ -36,8 +36,8 @@ bool wanted(const protocol::Settings& settings, const HistoryFilter& filter, con
   &&!requires { event.payload_seed; };
   constexpr bool kPromised = requires { event.digest; }
   || requires { event.payload_seed; }
-  || std::is_same_v<Event, history::Ending>;
-  if (!kPromised && !filter.all_kinds) return false;
+  || kIsOneOf<Event, history::Ending, history::Gap, history::Rewind>;
+  if (!kPromised && !std::is_same_v<Event, history::Forgot> && !filter.all_kinds) return false;
   if constexpr (kUplink || kPromised) {
     if (filter.carrier && carrier_of(settings, event) != *filter.carrier) return false;
   } else if (filter.carrier) {

@@ -18,7 +18,7 @@ phy::Config phy_of(const Scenario& scenario, const RunFacts& facts) {
   return config;
 }
 
-bool stops(Action action) { return action == Action::kKill || action == Action::kPause; }
+bool stops(Action action) { return ends_a_life(action) || action == Action::kPause; }
 
 bool near(Nanos moment, Nanos from, Nanos to) { return moment <= to && from <= moment + kAftermath; }
 
@@ -52,7 +52,7 @@ RunContext::RunContext(const Scenario& run_scenario, const RunFacts& run_facts,
       bin_width(((run_scenario.duration - 1) / (kMaxBins * FronthaulFacts::kInterval) + 1) *
                 FronthaulFacts::kInterval) {
   for (const Fault& fault : facts.faults) {
-    if (fault.action != Action::kKill || fault.node.kind() != NodeKind::kServer) continue;
+    if (!ends_a_life(fault.action) || fault.node.kind() != NodeKind::kServer) continue;
     const std::map<Life, Nanos>& last_acts = history.notes(fault.node).last_acts;
     const auto found = last_acts.find(fault.life);
     const bool acted = found != last_acts.end() && found->second != kLongAgo;

@@ -21,8 +21,8 @@ void from_json(const nlohmann::json& json, NodeId& id) {
 namespace rig {
 namespace {
 
-constexpr std::array<std::string_view, 9> kActionNames = {"surge",  "fade",   "kill",  "pause", "partition",
-                                                          "impair", "replay", "clock", "drain"};
+constexpr std::array<std::string_view, 10> kActionNames = {"surge",  "fade",   "kill",  "pause", "partition",
+                                                           "impair", "replay", "clock", "drain", "reboot"};
 
 }  // namespace
 

@@ -10,7 +10,7 @@
 
 namespace ranpool::rig {
 
-/// A kill, pause, clock or drain event as it really happened.
+/// A kill, reboot, pause, clock or drain event as it really happened.
 struct Fault {
   Event::Action action = Event::Action::kKill;
   NodeId node;         ///< `busiest` resolved

@@ -13,16 +13,15 @@ namespace {
 
 constexpr std::size_t kChunkBytes = 60'000;
 
-template <typename Event, typename... Kinds>
-constexpr bool kIsOneOf = (std::is_same_v<Event, Kinds> || ...);
-
 template <typename Event>
 constexpr NodeKind recorded_by([[maybe_unused]] const Event& event) {
   if constexpr (kIsOneOf<Event, history::Ending>) {
     return event.step < history::Ending::Step::kOrphaned ? NodeKind::kSite : NodeKind::kUpper;
   }
   if (kIsOneOf<Event, history::StoredAttempt, history::Air>) return NodeKind::kSite;
-  return kIsOneOf<Event, history::Deliver, history::Submit> ? NodeKind::kUpper : NodeKind::kServer;
+  return kIsOneOf<Event, history::Deliver, history::Gap, history::Rewind, history::Submit>
+             ? NodeKind::kUpper
+             : NodeKind::kServer;
 }
 
 std::vector<history::Late> without_overlap(std::vector<history::Late> spans) {
@@ -91,6 +90,9 @@ void SortedHistory::sort_stream(const protocol::Settings& settings, const histor
       notes.last_acts[event.previous_life] = event.previous_last_act;
     } else if constexpr (std::is_same_v<Event, history::Late>) {
       notes.late.push_back(event);
+    } else if constexpr (std::is_same_v<Event, history::Forgot>) {
+      if (node.kind() != NodeKind::kSite) reject_event(node);
+      notes.forgot.push_back(event.t);
     } else {
       if (node.kind() != recorded_by(event)) reject_event(node);
       const CarrierId carrier = carrier_of(settings, event);

@@ -15,6 +15,7 @@ namespace ranpool::rig {
 struct NodeNotes {
   std::vector<history::Late> late;  ///< in order, without overlap
   std::map<Life, Nanos> last_acts;
+  std::vector<Nanos> forgot;  ///< when a site started without its memory, in order
 
   bool late_during(Nanos from, Nanos to) const;
 };

@@ -64,8 +64,8 @@ Json marks(const RunContext& run) {
     add(fault.action, " " + fault.node.name(), fault.start, fault.end);
   for (const Event& event : run.scenario.events) {
     using enum Event::Action;
-    const bool is_fault =
-        event.action == kKill || event.action == kPause || event.action == kClock || event.action == kDrain;
+    const bool is_fault = ends_a_life(event.action) || event.action == kPause || event.action == kClock ||
+                          event.action == kDrain;
     if (!is_fault) add(event.action, "", event.start, event.end);
   }
   return all;

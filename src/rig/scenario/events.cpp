@@ -8,7 +8,7 @@ namespace {
 using Action = Event::Action;
 
 form::Choice actions() {
-  return {"surge", "fade", "kill", "pause", "partition", "impair", "replay", "clock", "drain"};
+  return {"surge", "fade", "kill", "pause", "partition", "impair", "replay", "clock", "drain", "reboot"};
 }
 
 /// The table of one event's keys, as scenario_keys is of the rest. `length` is `for_s`; negative leaves it
@@ -36,6 +36,11 @@ void event_keys(Event& e, Nanos& length, const protocol::Settings& settings, con
     case Action::kPause:
     case Action::kDrain:
       key("node", e.node, Or<Nodes>{"busiest", nodes});
+      break;
+    case Action::kReboot:
+      key("node", e.node, Or<Nodes>{"busiest", nodes});
+      key("state", e.state, Choice{"empty", "old"});
+      if (e.state == Event::State::kOld) key("age_s", e.age, Number{1e-6, kLongestSeconds, kSeconds});
       break;
     case Action::kPartition:
       key("nodes", e.nodes, nodes);
@@ -84,6 +89,7 @@ void need_any(const EventValues& written, const std::vector<std::string_view>& k
 void check_keys(const EventValues& written, Event event, const protocol::Settings& settings) {
   std::vector<std::string> names;
   Nanos length = 0;
+  event.state = Event::State::kOld;  // which has the most keys
   event_keys(event, length, settings, form::lister(names));
   for (const auto& [name, value] : written.values) {
     if (std::ranges::find(names, name) != names.end()) continue;
@@ -98,8 +104,7 @@ void check_keys(const EventValues& written, Event event, const protocol::Setting
 bool on_a_server(const Event& event) { return !event.node || event.node.kind() == NodeKind::kServer; }
 
 Nanos end_without_length(const Event& event, const Scenario& scenario) {
-  return event.action == Action::kKill && on_a_server(event) ? kNever
-                                                             : std::max(event.start, scenario.duration);
+  return ends_a_life(event.action) && on_a_server(event) ? kNever : std::max(event.start, scenario.duration);
 }
 
 }  // namespace
@@ -118,6 +123,10 @@ Event read_event(const EventValues& written, const Scenario& scenario) {
   event_keys(event, length, scenario.settings, form::reader(values));
   event.end = length > 0 ? event.start + length : end_without_length(event, scenario);
 
+  if (event.action == Action::kReboot && event.state == Event::State::kOld) need_any(written, {"age_s"});
+  if (event.action == Action::kReboot && event.state == Event::State::kEmpty && values.contains("age_s")) {
+    values.at("age_s").fail("only `state: old` has an age");
+  }
   if (event.action == Action::kDrain && !on_a_server(event)) {
     values.at("node").fail("only a server can be drained");
   }

@@ -42,8 +42,11 @@ struct Event {
     kImpair,
     kReplay,
     kClock,
-    kDrain
+    kDrain,
+    kReboot
   };
+  /// What a rebooted host finds in its state folder.
+  enum class State : std::uint8_t { kEmpty, kOld };
   enum class Links : std::uint8_t { kFronthaul, kPool, kAll };
 
   Action action = Action::kSurge;
@@ -56,7 +59,7 @@ struct Event {
   std::optional<double> downlink_load;
   double db = 0;
 
-  NodeId node;  ///< kill, pause, clock, drain; nobody means the busiest server
+  NodeId node;  ///< kill, reboot, pause, clock, drain; nobody means the busiest server
   Nanos offset = 0;
 
   std::vector<NodeId> nodes;  ///< partition
@@ -71,10 +74,15 @@ struct Event {
   Nanos jitter = 0;
   std::optional<double> gbps;
 
-  Nanos age = 0;  ///< replay
+  State state = State::kEmpty;  ///< reboot
+  Nanos age = 0;                ///< replay, and a reboot with old state
 
   bool active_at(Nanos time) const { return start <= time && time < end; }
 };
+
+constexpr bool ends_a_life(Event::Action action) {
+  return action == Event::Action::kKill || action == Event::Action::kReboot;
+}
 
 /// The `simulation` keys, which live runs ignore.
 struct Simulation {

@@ -107,6 +107,7 @@ class FaultDraw {
         fault.db = dice_.pick({2, 3, 6, 30});
         break;
       case Action::kKill:
+      case Action::kReboot:
         fault.node = rig_node();
         break;
       case Action::kPause:

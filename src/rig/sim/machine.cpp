@@ -23,7 +23,8 @@ Machine::Machine(const World& world, NodeId id)
       id_(id),
       recorder_(world.run_dir.empty() ? history::BufferRecorder(id)
                                       : history::BufferRecorder(id, world.run_dir)),
-      surviving_(surviving_bytes(world.scenario, id)),
+      pages_(surviving_bytes(world.scenario, id) + 1, false),  // a server has none, and no mapping is empty
+      surviving_(pages_.bytes().first(pages_.bytes().size() - 1)),
       disk_([this] { return now(); }, world.scenario.disk,
             mix(mix(world.scenario.seed, kDiskSeed), id.raw())) {}
 
@@ -31,7 +32,8 @@ void Machine::start_at(Nanos time) { expect(time, kFirstStart); }
 
 void Machine::start() {
   node_.reset();
-  recorder_.begin_life(++life_);
+  recorder_.begin_life(++starts_);
+  ++life_;
   alive_ = true;
   clock_ = timer_ = kLongAgo;
   begin_turn();
@@ -47,6 +49,13 @@ void Machine::kill() {
   socket_ = {};
   disk_.lose_power();
   counters_.end_life();
+}
+
+void Machine::reboot(const StateFolder& found) {
+  node_.reset();
+  life_ = found.life;
+  if (found.spool) disk_.put_back(*found.spool);
+  after_reboot(world_.scenario, id_, surviving_);
 }
 
 void Machine::pause() {

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <boost/align/aligned_allocator.hpp>
 #include <filesystem>
 #include <map>
 #include <memory>
 
 #include "history/buffer_recorder.h"
+#include "live/system.h"
 #include "node/node.h"
 #include "rig/sim/lane.h"
 #include "rig/sim/modelled_disk.h"
@@ -24,6 +24,12 @@ struct World {
 /// decides when the node gets a turn, and what that costs.
 class Machine : public Actor, public Process, protected node::Host {
  public:
+  /// What a host finds on its disk after a reboot.
+  struct StateFolder {
+    Life life = 0;
+    std::optional<ModelledDisk::Files> spool{};  ///< empty leaves the spool as it is
+  };
+
   Machine(const World& world, NodeId id);
 
   void start() override;
@@ -31,6 +37,9 @@ class Machine : public Actor, public Process, protected node::Host {
   void pause() override;
   void resume() override;
   void shift_clock(Nanos by);
+  StateFolder state_folder() const { return {life_, disk_.snapshot()}; }
+  /// For a dead machine: its host comes back with this.
+  void reboot(const StateFolder& found);
   /// The first life, on its own lane: making thousands of nodes takes seconds.
   void start_at(Nanos time);
 
@@ -85,13 +94,15 @@ class Machine : public Actor, public Process, protected node::Host {
   NodeId id_;
   history::BufferRecorder recorder_;
   node::Counters counters_;
-  std::vector<std::uint8_t, boost::alignment::aligned_allocator<std::uint8_t, 64>> surviving_;
+  live::Mapping pages_;  ///< which cost nothing until they are touched
+  MutableBytes surviving_;
   ModelledDisk disk_;
   Socket socket_;
   std::uint64_t socket_drops_ = 0;
   std::vector<PacketRef> outbox_;
 
-  Life life_ = 0;
+  Life life_ = 0;    ///< as the node has it, from its state folder
+  Life starts_ = 0;  ///< as the history has it, which is the rig's and outlives reboots
   bool alive_ = false;
   bool paused_ = false;
   std::uint32_t epoch_ = 0;  ///< of the happenings that still count

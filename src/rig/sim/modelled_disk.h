@@ -12,10 +12,15 @@ namespace ranpool::rig::sim {
 /// was not synced.
 class ModelledDisk final : public node::Disk {
  public:
+  using Files = std::map<FileNumber, std::vector<std::uint8_t>>;
+
   ModelledDisk(std::function<Nanos()> now, DiskFaults faults, std::uint64_t seed)
       : now_(std::move(now)), faults_(faults), random_(seed) {}
 
   void lose_power();
+  const Files& snapshot() const { return files_; }
+  /// After `lose_power`: the disk is swapped for an older one.
+  void put_back(Files files) { files_ = std::move(files); }
 
   std::int64_t epoch() const override { return 0; }
   std::map<FileNumber, std::size_t> files() override;
@@ -25,8 +30,6 @@ class ModelledDisk final : public node::Disk {
   State state() override { return now_() < ends_ ? State::kBusy : outcome_; }
 
  private:
-  using Files = std::map<FileNumber, std::vector<std::uint8_t>>;
-
   /// Of the latest order's write.
   void tear();
 

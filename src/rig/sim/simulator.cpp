@@ -72,6 +72,8 @@ Simulator::Simulator(Scenario scenario, std::filesystem::path run_dir, int threa
   start(NodeId::the_switch());
 
   for (const Event& event : scenario_.events) {
+    if (event.action == Event::Action::kReboot && event.state == Event::State::kOld)
+      at(std::max(now(), event.start - event.age), [this, &event] { keep_state_for(event); });
     at(event.start, [this, &event] { begin(event); });
     if (event.end != kNever) quiet_from_ = std::max(quiet_from_, event.end);
   }
@@ -97,6 +99,7 @@ Process& Simulator::process(NodeId node) {
 
 void Simulator::start(NodeId node) {
   State& state = states_[node];
+  if (state.after_reboot) machine(node).reboot(*state.after_reboot);
   state = {.life = state.life + 1, .alive = true};
   process(node).start();
 }
@@ -117,9 +120,12 @@ NodeId Simulator::busiest() {
 // The other events belong to the network and the cells, which read them from the scenario.
 void Simulator::begin(const Event& event) {
   const NodeId node = event.node ? event.node : busiest();
-  const bool has_turns_without_time = node.kind() == NodeKind::kSite || node.kind() == NodeKind::kUpper;
   if (event.action == Event::Action::kKill) {
-    has_turns_without_time ? kill_in_its_turn(node, event.end) : kill(node, event.end);
+    in_its_turn(node, event.end, [this, node, &event] { kill(node, event.end); });
+  } else if (event.action == Event::Action::kReboot) {
+    in_its_turn(node, event.end, [this, node, &event] {
+      reboot(node, event.end, std::move(old_states_[{&event, node}]));
+    });
   } else if (event.action == Event::Action::kPause) {
     pause(node, event.end);
   } else if (event.action == Event::Action::kClock) {
@@ -129,25 +135,41 @@ void Simulator::begin(const Event& event) {
   }
 }
 
-void Simulator::kill(NodeId node, Nanos restart_at) {
+void Simulator::keep_state_for(const Event& reboot) {
+  const auto keep = [&](NodeId node) { old_states_[{&reboot, node}] = machine(node).state_folder(); };
+  if (reboot.node == NodeId::the_switch()) return;
+  if (reboot.node) return keep(reboot.node);
+  for (int i = 0; i < scenario_.settings.servers; ++i) keep(NodeId::server(i));  // any may be the busiest
+}
+
+void Simulator::kill(NodeId node, Nanos restart_at) { stop(Event::Action::kKill, node, restart_at); }
+
+void Simulator::reboot(NodeId node, Nanos restart_at, Machine::StateFolder found) {
+  stop(Event::Action::kReboot, node, restart_at);
+  if (node != NodeId::the_switch()) states_[node].after_reboot = std::move(found);
+}
+
+void Simulator::stop(Event::Action action, NodeId node, Nanos restart_at) {
   State& state = states_[node];
   if (!state.alive) return;
   state.alive = false;
-  note_fault(Event::Action::kKill, node, restart_at);
+  note_fault(action, node, restart_at);
   process(node).kill();
   at(restart_at, [this, node] { start(node); });
 }
 
-// Half of the kills wait up to a slot for a turn to cut short.
-void Simulator::kill_in_its_turn(NodeId node, Nanos restart_at) {
+// The turns of sites and upper nodes take no time, so half of the blows wait up to a slot for one to cut
+// short.
+void Simulator::in_its_turn(NodeId node, Nanos latest, const std::function<void()>& strike) {
   const State& state = states_[node];
-  if (!state.alive || random_() % 2 == 0) return kill(node, restart_at);
-  const auto strike = [this, node, restart_at, &state, life = state.life] {
-    if (state.life == life) kill(node, restart_at);
+  const bool has_turns_without_time = node.kind() == NodeKind::kSite || node.kind() == NodeKind::kUpper;
+  if (!has_turns_without_time || !state.alive || random_() % 2 == 0) return strike();
+  const auto once = [strike, &state, life = state.life, struck = std::make_shared<bool>()] {
+    if (state.life == life && !std::exchange(*struck, true)) strike();
   };
   crew_.keep_together_until(now() + kSlotTime);
-  static_cast<RigMachine&>(machine(node)).cut_next_turn(random_(), strike);
-  at(std::min(now() + kSlotTime, restart_at), strike);
+  static_cast<RigMachine&>(machine(node)).cut_next_turn(random_(), once);
+  at(std::min(now() + kSlotTime, latest), once);
 }
 
 void Simulator::pause(NodeId node, Nanos resume_at) {

@@ -44,6 +44,9 @@ class Simulator final : private Actor {
   void at(Nanos time, std::function<void()> action);
   /// Now, to the datagram: from a tap, the sender's later datagrams never leave. Ignored for a dead node.
   void kill(NodeId node, Nanos restart_at = kNever);
+  /// As `kill`, and its host comes back with `found` as its state. A node that is dead already loses its
+  /// state too, and starts when it was going to.
+  void reboot(NodeId node, Nanos restart_at, Machine::StateFolder found = {});
   void pause(NodeId node, Nanos resume_at);
   /// Orders the server out, stops it once it has left, and has it back in service at `return_at`.
   void drain(NodeId node, Nanos return_at);
@@ -63,6 +66,7 @@ class Simulator final : private Actor {
     Life life = 0;
     bool alive = false;
     int pauses = 0;
+    std::optional<Machine::StateFolder> after_reboot{};  ///< for its next start
   };
 
   void happen(Happening& happening) override;
@@ -70,7 +74,10 @@ class Simulator final : private Actor {
   Process& process(NodeId node);
   void start(NodeId node);
   void begin(const Event& event);
-  void kill_in_its_turn(NodeId node, Nanos restart_at);
+  void keep_state_for(const Event& reboot);
+  void stop(Event::Action action, NodeId node, Nanos restart_at);
+  /// Calls `strike` unless the node's life has ended first.
+  void in_its_turn(NodeId node, Nanos latest, const std::function<void()>& strike);
   void stop_once_drained(NodeId node, Nanos return_at);
   void shift_clock(NodeId node, Nanos offset, Nanos until);
   void note_fault(Event::Action action, NodeId node, Nanos end);
@@ -86,6 +93,7 @@ class Simulator final : private Actor {
   std::vector<std::unique_ptr<phy::Phy>> phys_;                    ///< by lane
   std::array<std::vector<std::unique_ptr<Machine>>, 3> machines_;  ///< by NodeKind
   std::map<NodeId, State> states_;
+  std::map<std::pair<const Event*, NodeId>, Machine::StateFolder> old_states_;
   std::deque<std::function<void()>> actions_;
   Random random_;
   Nanos quiet_from_;  ///< the end of the traffic and of every fault that ends

@@ -12,6 +12,9 @@ class FakeRecorder final : public history::Recorder {
  public:
   void record(const history::Attempt& event) override { add(attempts, event); }
   void record(const history::Deliver& event) override { add(deliveries, event); }
+  void record(const history::Gap& event) override { add(gaps, event); }
+  void record(const history::Rewind& event) override { add(rewinds, event); }
+  void record(const history::Forgot& event) override { add(forgettings, event); }
   void record(const history::Ending& event) override { add(endings, event); }
   void record(const history::Submit& event) override { add(submits, event); }
   void record(const history::Air& event) override { add(aired, event); }
@@ -24,6 +27,9 @@ class FakeRecorder final : public history::Recorder {
   std::vector<history::Attempt> attempts;
   std::vector<history::Ending> endings;
   std::vector<history::Deliver> deliveries;
+  std::vector<history::Gap> gaps;
+  std::vector<history::Rewind> rewinds;
+  std::vector<history::Forgot> forgettings;
   std::vector<history::Submit> submits;
   std::vector<history::Air> aired;
   std::atomic<std::uint64_t> counted = 0;
