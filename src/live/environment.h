@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "live/port.h"
 #include "live/routes.h"
 #include "node/counters.h"
 #include "node/keys.h"
@@ -19,6 +20,8 @@ struct Environment {
   node::Keyring keys;
   /// A CPU of its own for each thread, which then polls. With none, threads sleep and go anywhere.
   std::vector<int> cpus;
+  /// One for each of a server's queues, and otherwise one.
+  std::vector<Port*> ports = {};
   std::shared_ptr<node::NonceSource> nonces = std::make_shared<node::NonceSource>();
 
   bool polls() const { return !cpus.empty(); }

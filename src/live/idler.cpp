@@ -21,7 +21,7 @@ void Idler::idle(const Timebase& timebase, Nanos until) {
   } else if (std::exchange(worked_, false)) {
     sleep_for(timebase.wall_span(kNap));
   } else {
-    socket_->wait(timebase.wall_until(until, kLongestSleep));
+    port_->wait(timebase.wall_until(until, kLongestSleep));
   }
 }
 

@@ -7,11 +7,8 @@ namespace {
 constexpr std::size_t kMaxDatagrams = 2048;
 }  // namespace
 
-Outbox::Outbox(const Environment& environment, node::Sealer& sealer, std::size_t capacity)
-    : routes_(environment.routes),
-      sealer_(&sealer),
-      sender_(*environment.socket, *environment.routes, *environment.counters),
-      memory_(capacity, environment.polls()) {
+Outbox::Outbox(const Environment& environment, Port& port, node::Sealer& sealer, std::size_t capacity)
+    : port_(&port), sealer_(&sealer), memory_(capacity, environment.polls()) {
   datagrams_.reserve(kMaxDatagrams);
   held_.reserve(kMaxDatagrams);
 }
@@ -40,12 +37,9 @@ void Outbox::flush(std::optional<Nanos> now) {
     if (!envelope) continue;
     if (now) envelope->sent = std::max(envelope->sent, *now + clock_offset);
     node::write_envelope(*envelope, datagram);
-    if (!sealer_->seal(datagram)) continue;
-    for (const Routes::Destination hop : routes_->first_hops(*envelope)) {
-      if (hop != Routes::kNowhere) sender_.add(hop, datagram);
-    }
+    if (sealer_->seal(datagram)) port_->send(*envelope, datagram);
   }
-  sender_.flush();
+  port_->flush();
   datagrams_.clear();
   used_ = 0;
 }

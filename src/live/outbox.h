@@ -5,7 +5,6 @@
 
 #include "base/arena.h"
 #include "live/environment.h"
-#include "live/sender.h"
 #include "node/seal.h"
 
 namespace ranpool::live {
@@ -14,7 +13,7 @@ namespace ranpool::live {
 class Outbox {
  public:
   /// It holds `capacity` bytes, at least kMaxDatagramBytes. The other arguments outlive it.
-  Outbox(const Environment& environment, node::Sealer& sealer, std::size_t capacity);
+  Outbox(const Environment& environment, Port& port, node::Sealer& sealer, std::size_t capacity);
 
   /// Copies an envelope and its messages. When full it flushes, rather than lose any.
   /// `clock_offset` is how far the sender's clock is ahead of true air time.
@@ -29,9 +28,8 @@ class Outbox {
   bool empty() const { return datagrams_.empty(); }
 
  private:
-  const Routes* routes_;
+  Port* port_;
   node::Sealer* sealer_;
-  Sender sender_;
   Mapping memory_;
   std::size_t used_ = 0;
   std::vector<std::pair<MutableBytes, Nanos>> datagrams_;

@@ -1,15 +1,31 @@
 #include "live/receiver.h"
 
-#include <algorithm>
+#include <netinet/udp.h>
+
 #include <cstring>
 
 namespace ranpool::live {
+namespace {
+
+template <typename T>
+std::optional<T> control_value(msghdr header, int level, int type) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
+       control = CMSG_NXTHDR(&header, control)) {
+    if (control->cmsg_level != level || control->cmsg_type != type) continue;
+    T value{};
+    std::memcpy(&value, CMSG_DATA(control), sizeof value);
+    return value;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 Receiver::Receiver(const Socket& socket) : socket_(socket.number()) {
   for (int i = 0; i < kBatch; ++i) {
     msghdr& header = headers_[i].msg_hdr;
-    header.msg_iov = &vectors_[i];
-    header.msg_iovlen = 1;
+    header.msg_iov = vectors_[i].data();
+    header.msg_iovlen = vectors_[i].size();
     header.msg_control = &controls_[i];
   }
 }
@@ -21,11 +37,13 @@ int Receiver::receive() {
 }
 
 WallNanos Receiver::arrival(int index) const {
-  const cmsghdr* control = CMSG_FIRSTHDR(&headers_[index].msg_hdr);
-  if (control == nullptr || control->cmsg_type != SCM_TIMESTAMPNS) return wall_now();
-  timespec time{};
-  std::memcpy(&time, CMSG_DATA(control), sizeof time);
-  return from_timespec(time);
+  const auto time = control_value<timespec>(headers_[index].msg_hdr, SOL_SOCKET, SCM_TIMESTAMPNS);
+  return time ? from_timespec(*time) : wall_now();
+}
+
+std::size_t Receiver::segment_bytes(int index) const {
+  const auto bytes = control_value<int>(headers_[index].msg_hdr, IPPROTO_UDP, UDP_GRO);
+  return bytes > 0 ? *bytes : size(index);
 }
 
 }  // namespace ranpool::live

@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 
 #include "live/socket.h"
@@ -20,25 +21,34 @@ class Receiver {
   Receiver& operator=(const Receiver&) = delete;
 
   /// Every index needs one before the first `receive`.
-  void set_buffer(int index, std::uint8_t* buffer) { vectors_[index] = {buffer, kBufferBytes}; }
+  void set_buffer(int index, std::uint8_t* buffer, std::size_t bytes = kBufferBytes) {
+    vectors_[index][0] = {buffer, bytes};
+  }
+  /// Where the rest of a packet goes that is longer than its buffer.
+  void set_overflow(int index, MutableBytes memory) { vectors_[index][1] = {memory.data(), memory.size()}; }
   /// Returns how many packets there were, without waiting.
   int receive();
 
+  std::size_t size(int index) const { return headers_[index].msg_len; }
+  /// As much of it as its buffer holds.
   Bytes packet(int index) const {
-    return {static_cast<const std::uint8_t*>(vectors_[index].iov_base), headers_[index].msg_len};
+    const iovec& buffer = vectors_[index][0];
+    return {static_cast<const std::uint8_t*>(buffer.iov_base), std::min(size(index), buffer.iov_len)};
   }
+  /// If the packet is a train, the size of each segment but the last. Otherwise its own size.
+  std::size_t segment_bytes(int index) const;
   /// When the kernel got it.
   WallNanos arrival(int index) const;
 
  private:
   struct alignas(cmsghdr) Control {
-    std::array<char, CMSG_SPACE(sizeof(timespec))> bytes;
+    std::array<char, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))> bytes;
   };
 
   int socket_;
   int count_ = kBatch;
   std::array<mmsghdr, kBatch> headers_{};
-  std::array<iovec, kBatch> vectors_{};
+  std::array<std::array<iovec, 2>, kBatch> vectors_{};
   std::array<Control, kBatch> controls_{};
 };
 

@@ -15,8 +15,8 @@ class Routes {
   using Destination = int;
   static constexpr Destination kNowhere = -1;
 
-  /// `self` is any node of the process.
-  Routes(const AddressBook& book, NodeId self);
+  /// `self` is any node of the process. No packet but a bundle is longer than `mtu`, with its IP header.
+  Routes(const AddressBook& book, NodeId self, std::size_t mtu = UINT16_MAX);
 
   /// The switch, which copies to both receivers, or else each receiver. Either may be kNowhere.
   std::array<Destination, 2> first_hops(const node::Envelope& envelope) const;
@@ -28,17 +28,25 @@ class Routes {
   std::size_t destinations() const { return addresses_.size(); }
   const sockaddr_in& address(Destination destination) const { return addresses_[destination].native; }
   bool bundles(Destination destination) const { return addresses_[destination].bundles; }
+  bool has_shards(Destination destination) const { return addresses_[destination].has_shards; }
+  /// Whether others may send bundles to this process.
+  bool gets_bundles() const { return gets_bundles_; }
+  /// The longest packet, without its IP and UDP headers.
+  std::size_t packet_bytes() const { return packet_bytes_; }
 
  private:
   struct Entry {
     sockaddr_in native;
     bool bundles;
+    bool has_shards;
   };
 
   std::vector<Entry> addresses_;
   std::array<std::vector<Destination>, 4> by_kind_;
   Destination switch_ = kNowhere;
   bool office_through_switch_;
+  bool gets_bundles_;
+  std::size_t packet_bytes_;
 };
 
 }  // namespace ranpool::live

@@ -6,40 +6,63 @@
 #include <vector>
 
 #include "live/bundle.h"
+#include "live/pieces.h"
 #include "live/routes.h"
 #include "node/counters.h"
 
 namespace ranpool::live {
 
-/// Gathers datagrams without copying them, and sends them with one system call. Those for one destination
-/// leave in the order given. What the kernel refuses is counted and lost, as on any network.
+/// Gathers datagrams without copying them, and sends them with one system call. Those for one shard of one
+/// destination leave in the order given. What the kernel refuses is counted and lost, as on any network.
+///
+/// The pieces of one long datagram are handed over as a train (UDP GSO), which the kernel or the NIC cuts up.
 class Sender {
  public:
   /// It sends from the host of `listening`, but by a socket of its own, whose cache lines it shares neither
   /// with other threads nor with those who send to this process. `routes` and `counters` outlive it.
   Sender(const Socket& listening, const Routes& routes, node::Counters& counters);
 
-  /// `datagram` stays as it is until `flush`.
+  /// `datagram` starts with an envelope, or is a piece. It stays as it is until `flush`.
   void add(Routes::Destination destination, Bytes datagram);
   void flush();
 
  private:
   static constexpr int kMaxPackets = 64;
+  static constexpr std::size_t kMaxSegments = kMaxBundled / 2;
 
   struct Packet {
+    enum class Kind : std::uint8_t { kPlain, kBundle, kTrain };
+
+    void append(Bytes part) {
+      parts[++count] = {const_cast<std::uint8_t*>(part.data()), part.size()};
+      bytes += part.size();
+    }
+
+    Kind kind = Kind::kPlain;
     Routes::Destination destination = 0;
+    std::uint8_t shard = 0;
+    Packet* older = nullptr;  ///< the bundle before it for this destination
     std::size_t count = 0;
     std::size_t bytes = 0;
+    std::array<iovec, 1 + kMaxBundled> parts{};  ///< the first is for a bundle's header
     std::array<std::uint8_t, kMaxBundleHeaderBytes> header{};
-    std::array<iovec, 1 + kMaxBundled> pieces{};  ///< the header, then the datagrams
+    std::array<PieceHeader, kMaxSegments> piece_headers{};
+  };
+  struct alignas(cmsghdr) Control {
+    std::array<char, CMSG_SPACE(sizeof(std::uint16_t))> bytes;
   };
 
-  Packet& packet_with_room(Routes::Destination destination, std::size_t bytes);
+  Packet& start(Packet::Kind kind, Routes::Destination destination);
+  void add_to_bundle(Routes::Destination destination, Bytes datagram);
+  void add_pieces(Routes::Destination destination, Bytes datagram);
+  void describe(Packet& packet, msghdr& header);
 
   Socket socket_;
   const Routes* routes_;
   node::Counters* counters_;
-  std::vector<Packet*> open_;  ///< by destination
+  Control segment_size_{};
+  bool sends_trains_ = true;
+  std::vector<Packet*> newest_bundle_;  ///< by destination
   std::vector<Packet> packets_{kMaxPackets};
   std::array<mmsghdr, kMaxPackets> headers_{};
   int count_ = 0;

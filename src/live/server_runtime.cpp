@@ -5,6 +5,7 @@
 
 #include "base/prefetch.h"
 #include "live/inbox.h"
+#include "live/udp_port.h"
 
 namespace ranpool::live {
 namespace {
@@ -63,9 +64,12 @@ struct ServerRuntime::Batch {
 
 struct ServerRuntime::Parcel {
   explicit Parcel(const Environment& environment)
-      : sealer(environment.keys, environment.nonces), outbox(environment, sealer, kOutboxBytes) {}
+      : sealer(environment.keys, environment.nonces),
+        port(*environment.socket, *environment.routes, *environment.counters, false),
+        outbox(environment, port, sealer, kOutboxBytes) {}
 
   node::Sealer sealer;
+  UdpPort port;
   Outbox outbox;
 };
 

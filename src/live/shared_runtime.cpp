@@ -21,10 +21,9 @@ constexpr std::size_t kMaxUnsentTurns = 64;
 
 SharedRuntime::SharedRuntime(const Environment& environment, const std::vector<NodeSetup>& nodes)
     : environment_(&environment),
+      port_(environment.ports.front()),
       sealer_(environment.keys, environment.nonces),
-      packets_(make_packet_arena(environment, Receiver::kBatch)),
-      inbox_(environment, packets_),
-      outbox_(environment, sealer_, kOutboxBytes) {
+      outbox_(environment, *port_, sealer_, kOutboxBytes) {
   for (const NodeSetup& setup : nodes) {
     nodes_.emplace_back(setup, outbox_, environment.polls(), [this] { return busy_; });
     by_id_.emplace_back(setup.id, &nodes_.back());
@@ -38,23 +37,28 @@ HostedNode* SharedRuntime::find(NodeId id) {
   return found != by_id_.end() && found->first == id ? found->second : nullptr;
 }
 
+bool SharedRuntime::hand_in(const Received& received, Nanos now) {
+  const std::optional<node::Envelope> envelope = sealer_.open(received.datagram);
+  if (!envelope) return false;
+  HostedNode* first = find(envelope->to);
+  HostedNode* second = envelope->also_to ? find(envelope->also_to) : nullptr;
+  for (HostedNode* node : {first, second == first ? nullptr : second}) {
+    if (node == nullptr) continue;
+    node->advance(now);
+    node->hand_in({*envelope, node::messages_of(received.datagram), timebase_.at(received.arrived)});
+  }
+  return first != nullptr || second != nullptr;
+}
+
 void SharedRuntime::receive() {
-  for (int batch = 0; batch < kMaxBatchesBeforeTurn && inbox_.fill(sealer_, timebase_); ++batch) {
+  for (int batch = 0; batch < kMaxBatchesBeforeTurn; ++batch) {
+    const std::span<const Received> burst = port_->receive();
+    if (burst.empty() && !port_->has_more()) return;
     const Nanos now = timebase_.now();
-    int rejected = inbox_.rejected();
-    const auto hand_in = [&](const node::Datagram& datagram) {
-      HostedNode* first = find(datagram.envelope.to);
-      HostedNode* second = datagram.envelope.also_to ? find(datagram.envelope.also_to) : nullptr;
-      if (first == nullptr && second == nullptr) ++rejected;
-      for (HostedNode* node : {first, second == first ? nullptr : second}) {
-        if (node == nullptr) continue;
-        node->advance(now);
-        node->hand_in(datagram);
-      }
-    };
-    while (!inbox_.is_lent()) inbox_.lend_packet(hand_in);
-    if (rejected > 0) nodes_.front().counters().add(node::Counter::rejected_datagrams, rejected);
-    if (!inbox_.was_full() && timebase_.now() - now < kGatherTime) break;
+    for (const Received& received : burst) {
+      if (!hand_in(received, now)) nodes_.front().counters().add(node::Counter::rejected_datagrams);
+    }
+    if (!port_->has_more() && timebase_.now() - now < kGatherTime) return;
   }
 }
 
@@ -70,7 +74,7 @@ void SharedRuntime::run(const Timebase& timebase, const std::atomic<bool>& stop)
   timebase_ = timebase;
   settle_thread(environment_->cpus, 0, timebase);
   for (HostedNode& node : nodes_) node.advance(timebase_.now());
-  Idler idler(*environment_->socket, environment_->polls());
+  Idler idler(*port_, environment_->polls());
   Nanos received = kLongAgo;
   while (!stop.load(std::memory_order_relaxed)) {
     const Nanos start = timebase_.now();

@@ -5,11 +5,10 @@
 #include <vector>
 
 #include "live/hosted_node.h"
-#include "live/inbox.h"
 
 namespace ranpool::live {
 
-/// Runs nodes that submit no jobs, sites or an upper node, on one thread and one socket. The node that has
+/// Runs nodes that submit no jobs, sites or an upper node, on one thread and one port. The node that has
 /// been owed a turn longest goes first.
 class SharedRuntime {
  public:
@@ -22,13 +21,13 @@ class SharedRuntime {
  private:
   HostedNode* find(NodeId id);
   void receive();
+  bool hand_in(const Received& received, Nanos now);
   void flush();
 
   const Environment* environment_;
+  Port* port_;
   Timebase timebase_;
   node::Sealer sealer_;
-  Arena packets_;
-  Inbox inbox_;
   Outbox outbox_;
   std::deque<HostedNode> nodes_;
   std::vector<std::pair<NodeId, HostedNode*>> by_id_;  ///< sorted

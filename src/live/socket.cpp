@@ -2,8 +2,10 @@
 
 #include <arpa/inet.h>
 #include <fmt/core.h>
+#include <linux/filter.h>
 #include <linux/sock_diag.h>
 #include <net/if.h>
+#include <netinet/udp.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -11,6 +13,9 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+
+#include "live/bundle.h"
+#include "node/envelope.h"
 
 namespace ranpool::live {
 namespace {
@@ -55,7 +60,7 @@ std::string Address::text() const {
 
 sockaddr_in Address::native() const { return {AF_INET, htons(port), {htonl(host)}, {}}; }
 
-Socket::Socket(Address address)
+Socket::Socket(Address address, bool shares_address)
     : descriptor_(checked(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket")) {
   set_option(number(), SO_RCVBUF, kBufferBytes);
   set_option(number(), SO_SNDBUF, kBufferBytes);
@@ -63,10 +68,33 @@ Socket::Socket(Address address)
   // What cannot be fragmented needs no IP identifier, which all cores would draw from one counter.
   if (address.is_loopback() && loopback_takes_any_packet(number()))
     set_option(number(), IP_MTU_DISCOVER, IP_PMTUDISC_DO, IPPROTO_IP);
+  if (shares_address) set_option(number(), SO_REUSEPORT, 1);
   const sockaddr_in native = address.native();
   const std::string what = "cannot listen on " + address.text();
   checked(bind(number(), reinterpret_cast<const sockaddr*>(&native), sizeof native), what);
 }
+
+std::vector<Socket> Socket::for_shards(Address address, int count) {
+  std::vector<Socket> sockets;
+  // The first shares its address only once it has it, so that a port that is taken is still an error.
+  address = sockets.emplace_back(address).address();
+  if (count == 1) return sockets;
+  set_option(sockets.front().number(), SO_REUSEPORT, 1);
+  while (std::ssize(sockets) < count) sockets.push_back(Socket(address, true));
+
+  // The kernel numbers them in the order in which they were bound.
+  std::array<sock_filter, 6> steps = {
+      {BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kBundleMark, 0, 2),
+       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kBundleShardOffset), BPF_STMT(BPF_RET | BPF_A, 0),
+       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, node::kShardOffset), BPF_STMT(BPF_RET | BPF_A, 0)}};
+  const sock_fprog program{steps.size(), steps.data()};
+  checked(
+      setsockopt(sockets.front().number(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program),
+      "cannot steer packets to shards");
+  return sockets;
+}
+
+void Socket::accept_trains() const { set_option(number(), UDP_GRO, 1, IPPROTO_UDP); }
 
 Address Socket::address() const {
   sockaddr_in native{};

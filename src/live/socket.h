@@ -5,6 +5,7 @@
 #include <compare>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "live/system.h"
 
@@ -28,9 +29,12 @@ struct Address {
 class Socket {
  public:
   /// Port 0 takes a free one. Throws std::system_error.
-  explicit Socket(Address address = {});
+  explicit Socket(Address address = {}) : Socket(address, false) {}
   /// One that the parent process bound.
   explicit Socket(Descriptor inherited) : descriptor_(std::move(inherited)) {}
+
+  /// Sockets with one address, of which number k gets what is for shard k. Port 0 takes a free one.
+  static std::vector<Socket> for_shards(Address address, int count);
 
   int number() const { return descriptor_.number(); }
   Address address() const;
@@ -39,12 +43,17 @@ class Socket {
   /// Packets that found the receive buffer full.
   std::uint64_t overflows() const;
 
+  /// From now on a train of equal segments may come as one packet. See Receiver::segment_bytes.
+  void accept_trains() const;
+
   /// Returns when there is something to receive, or after `limit`.
   void wait(WallNanos limit) const;
   /// Forgets what has arrived so far.
   void discard() const;
 
  private:
+  Socket(Address address, bool shares_address);
+
   Descriptor descriptor_;
 };
 

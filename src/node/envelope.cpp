@@ -14,7 +14,8 @@ void write_envelope(const Envelope& envelope, MutableBytes out) {
   WireWriter writer(out.data());
   writer.put(kEcpriStart, std::uint16_t{kEnvelopeBytes - 4}, envelope.from, envelope.to, envelope.also_to,
              std::uint16_t{0}, envelope.life, envelope.fingerprint, envelope.sent);
-  std::fill_n(&out[kNonceOffset], kNonceBytes, 0);
+  std::fill_n(&out[kNonceOffset], kEnvelopeBytes - kNonceOffset, 0);
+  out[kShardOffset] = envelope.shard;
 }
 
 std::optional<Envelope> read_envelope(Bytes datagram) {
@@ -28,6 +29,7 @@ std::optional<Envelope> read_envelope(Bytes datagram) {
              envelope.fingerprint, envelope.sent);
   if (start != kEcpriStart || size != kEnvelopeBytes - 4 || !envelope.from || !envelope.to)
     return std::nullopt;
+  envelope.shard = datagram[kShardOffset];
   return envelope;
 }
 

@@ -19,15 +19,18 @@ struct Envelope {
   Life life = 0;
   std::uint32_t fingerprint = 0;  ///< of the sender's protocol version and settings
   Nanos sent = 0;
+  std::uint8_t shard = 0;  ///< which of a server's queues it goes to, at either receiver
 
   bool is_for(NodeId node) const { return to == node || also_to == node; }
 };
 
-inline constexpr std::size_t kEnvelopeBytes = 40;
+inline constexpr std::size_t kEnvelopeBytes = 44;
 /// Where a Nonce lies: its series, and then its salt and count.
 inline constexpr std::size_t kSeriesOffset = 10;
 inline constexpr std::size_t kNonceOffset = 28;
 inline constexpr std::size_t kNonceBytes = 12;
+/// Where the kernel or a NIC finds the shard. Three reserved bytes follow it.
+inline constexpr std::size_t kShardOffset = 40;
 inline constexpr std::size_t kTagBytes = 16;
 
 /// The longest datagram, tag included. Only links inside the office carry any longer than the MTU allows.

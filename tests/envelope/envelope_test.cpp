@@ -12,7 +12,8 @@ constexpr Envelope kSample{.from = NodeId::site(3),
                            .also_to = NodeId::server(2),
                            .life = 7,
                            .fingerprint = 0xA1B2C3D4,
-                           .sent = -2};
+                           .sent = -2,
+                           .shard = 5};
 constexpr std::uint8_t kUnwritten = 0xEE;
 
 std::vector<std::uint8_t> datagram(const Envelope& envelope) {
@@ -23,14 +24,14 @@ std::vector<std::uint8_t> datagram(const Envelope& envelope) {
 
 TEST(Envelope, HasAFixedLayoutAndAClearNonce) {
   std::vector<std::uint8_t> expected = {
-      0x11, 0x40, 0x00, 0x24,                          // eCPRI common header
+      0x11, 0x40, 0x00, 0x28,                          // eCPRI common header
       0x40, 0x03, 0x00, 0x01, 0x00, 0x02, 0x00, 0x00,  // from, to, also to, reserved
       0x00, 0x00, 0x00, 0x07, 0xA1, 0xB2, 0xC3, 0xD4,  // life, fingerprint
       0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFE,  // sent
   };
   EXPECT_EQ(expected.size(), kNonceOffset);
   expected.resize(kNonceOffset + kNonceBytes, 0);
-  expected.push_back(kUnwritten);
+  expected.insert(expected.end(), {5, 0, 0, 0, kUnwritten});
   EXPECT_THAT(datagram(kSample), testing::ElementsAreArray(expected));
 }
 
@@ -43,6 +44,7 @@ TEST(Envelope, ReadsWhatWasWritten) {
   EXPECT_EQ(read->life, kSample.life);
   EXPECT_EQ(read->fingerprint, kSample.fingerprint);
   EXPECT_EQ(read->sent, kSample.sent);
+  EXPECT_EQ(read->shard, kSample.shard);
 }
 
 TEST(Envelope, IsForItsTwoReceiversOnly) {

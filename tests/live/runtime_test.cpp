@@ -5,6 +5,7 @@
 #include "history/buffer_recorder.h"
 #include "live/server_runtime.h"
 #include "live/shared_runtime.h"
+#include "live/udp_port.h"
 #include "support/loopback.h"
 
 namespace ranpool::live {
@@ -94,7 +95,8 @@ class RuntimeTest : public testing::Test {
                   {NodeId::site(0), socket.address()},
                   {NodeId::site(1), socket.address()}};
     routes.emplace(book, kServer);
-    environment = {&socket, &*routes, &of_process, keys, {}};
+    environment = {&socket, &*routes, &of_process,
+                   keys,    {},       {&port.emplace(socket, *routes, of_process, false)}};
   }
 
   void send(NodeId to, std::uint32_t number, bool damaged = false, std::size_t size = 100) {
@@ -114,6 +116,7 @@ class RuntimeTest : public testing::Test {
   std::optional<Routes> routes;
   node::Counters of_process;
   node::Counters of_peer;
+  std::optional<UdpPort> port;
   Environment environment;
   Timebase timebase{wall_now(), 1};
 };
@@ -322,7 +325,7 @@ TEST_F(RuntimeTest, WhatArrivesWhileTheClockStandsStillIsRecordedAtItsTrueTime) 
   script.on_datagram = [&](const node::Datagram& datagram, Nanos) {
     script.history.record(history::Hold{.t = datagram.arrived});
   };
-  Outbox outbox(environment, sealer, 1 << 20);
+  Outbox outbox(environment, *port, sealer, 1 << 20);
   HostedNode node(script.setup(kServer), outbox, false, [] { return Nanos{0}; });
   script.clock_offset = millis(5);
   node.advance(millis(10));

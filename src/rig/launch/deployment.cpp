@@ -30,6 +30,8 @@ node::Keyring read_keys(std::span<const fs::path> files, std::span<const NodeId>
   return keys;
 }
 
+int queues_of(const protocol::Settings& /*settings*/, NodeId /*node*/) { return 1; }
+
 bool events_touch_office(const Scenario& scenario) {
   const auto has_office_node = [](const std::vector<NodeId>& nodes) {
     return std::ranges::any_of(nodes, [](NodeId node) { return node.kind() != NodeKind::kSite; });

@@ -27,6 +27,9 @@ std::string key_text(const node::Key& master, NodeId node);
 node::Keyring read_keys(std::span<const std::filesystem::path> files, std::span<const NodeId> nodes,
                         int site_count);
 
+/// How many ports the process of this node has at its address.
+int queues_of(const protocol::Settings& settings, NodeId node);
+
 /// Whether any event touches the links inside the office, so that they must cross the switch.
 bool events_touch_office(const Scenario& scenario);
 

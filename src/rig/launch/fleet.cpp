@@ -29,11 +29,12 @@ std::vector<std::string> arguments_of(NodeId node, const std::filesystem::path& 
 
 }  // namespace
 
-Member::Member(const Layout::Process& process, Child::Command command, const node::Key& master)
+Member::Member(const Layout::Process& process, Child::Command command, const node::Key& master, int queues)
     : id_(process.nodes.front()),
       command_(std::move(command)),
       keys_(memory_file("ranpool-keys")),
-      sockets_(id_.kind() == NodeKind::kSwitch ? process.threads : 1) {
+      sockets_(id_.kind() == NodeKind::kSwitch ? std::vector<live::Socket>(process.threads)
+                                               : live::Socket::for_shards({}, queues)) {
   for (const NodeId node : process.nodes) {
     const std::string text = node.kind() == NodeKind::kSwitch ? "" : key_text(master, node);
     live::checked(static_cast<int>(write(keys_.number(), text.data(), text.size())),
@@ -91,7 +92,8 @@ Fleet::Fleet(const Scenario& scenario, const Layout& layout, const std::vector<i
       command.cpus.assign(next_cpu, next_cpu + process.threads);
       next_cpu += process.threads;
     }
-    Member& member = members_.emplace_back(process, std::move(command), master);
+    Member& member = members_.emplace_back(process, std::move(command), master,
+                                           queues_of(scenario.settings, process.nodes.front()));
     for (const NodeId node : process.nodes) {
       hosts_[node] = &member;
       if (node.kind() != NodeKind::kSwitch) book.nodes[node] = member.sockets().front().address();

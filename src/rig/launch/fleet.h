@@ -18,7 +18,7 @@ namespace ranpool::rig {
 class Member {
  public:
   /// `command` lacks only the keys and the sockets.
-  Member(const Layout::Process& process, Child::Command command, const node::Key& master);
+  Member(const Layout::Process& process, Child::Command command, const node::Key& master, int queues);
 
   NodeId id() const { return id_; }
   const std::vector<live::Socket>& sockets() const { return sockets_; }

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "live/server_runtime.h"
 #include "live/shared_runtime.h"
+#include "live/udp_port.h"
 #include "phy/ldpc_phy.h"
 #include "rig/assembly/assembly.h"
 #include "rig/launch/attendant.h"
@@ -44,7 +45,7 @@ class NodeProcess {
     return options_.node.kind() == NodeKind::kServer ? scenario_.settings.cores_per_server : sockets_.size();
   }
   void open_sockets();
-  live::Environment environment() const;
+  live::Environment environment();
   std::vector<live::NodeSetup> setups();
   std::unique_ptr<node::Node> make_life(NodeId node, node::Host& host) const;
   std::unique_ptr<phy::Phy> make_phy() const;
@@ -63,6 +64,7 @@ class NodeProcess {
   std::vector<NodeId> nodes_;
   std::vector<int> cpus_;
   std::vector<live::Socket> sockets_;
+  std::vector<std::unique_ptr<live::Port>> ports_;
   std::deque<history::RingRecorder> recorders_;
   live::Senders senders_;
   std::unique_ptr<live::FileDisk> disk_;
@@ -95,18 +97,28 @@ NodeProcess::NodeProcess(const NodeOptions& options)
 }
 
 void NodeProcess::open_sockets() {
+  const int queues = queues_of(scenario_.settings, options_.node);
   for (const live::Address& address : listening_addresses(book_, options_.node)) {
-    const int inherited = options_.handed.socket + static_cast<int>(sockets_.size());
-    sockets_.push_back(options_.supervised ? live::Socket(live::Descriptor(inherited))
-                                           : live::Socket(address));
+    if (!options_.supervised) {
+      std::ranges::move(live::Socket::for_shards(address, queues), std::back_inserter(sockets_));
+      continue;
+    }
+    for (int queue = 0; queue < queues; ++queue)
+      sockets_.emplace_back(live::Descriptor(options_.handed.socket + static_cast<int>(sockets_.size())));
   }
 }
 
-live::Environment NodeProcess::environment() const {
-  node::Counters* counters = &memory_.counters(nodes_.front());
-  if (!options_.supervised) return {&sockets_.front(), &routes_, counters, keys_, cpus_};
-  const std::array<fs::path, 1> files = {fmt::format("/proc/self/fd/{}", options_.handed.keys)};
-  return {&sockets_.front(), &routes_, counters, read_keys(files, nodes_, scenario_.settings.sites), cpus_};
+live::Environment NodeProcess::environment() {
+  live::Environment process{&sockets_.front(), &routes_, &memory_.counters(nodes_.front()), keys_, cpus_};
+  for (const live::Socket& socket : sockets_) {
+    ports_.push_back(std::make_unique<live::UdpPort>(socket, routes_, *process.counters, options_.polls));
+    process.ports.push_back(ports_.back().get());
+  }
+  if (options_.supervised) {
+    const std::array<fs::path, 1> files = {fmt::format("/proc/self/fd/{}", options_.handed.keys)};
+    process.keys = read_keys(files, nodes_, scenario_.settings.sites);
+  }
+  return process;
 }
 
 // Begins a life of each node.

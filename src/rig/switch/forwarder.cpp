@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "live/idler.h"
+#include "live/udp_port.h"
 
 namespace ranpool::rig {
 namespace {
@@ -37,7 +38,8 @@ Forwarder::Forwarder(Fabric& fabric, const Switch::Port& port, bool polls, std::
 void Forwarder::run(const live::Timebase& timebase, const std::atomic<bool>& stop) {
   timebase_ = timebase;
   Nanos next_count = kLongAgo;
-  live::Idler idler(*port_.socket, polls_);
+  live::UdpPort waiter(*port_.socket, fabric_->routes, fabric_->counters(), false);
+  live::Idler idler(waiter, polls_);
   while (!stop.load(std::memory_order_relaxed)) {
     const Nanos start = timebase_.now();
     const int received = receive();

@@ -1,0 +1,30 @@
+#include "live/burst.h"
+
+#include "live/bundle.h"
+
+namespace ranpool::live {
+namespace {
+
+constexpr std::size_t kMaxDatagrams = 4096;
+constexpr std::size_t kArenaBytes = std::size_t{256} << 20;
+constexpr std::size_t kPrefaultBytes = std::size_t{4} << 20;
+
+}  // namespace
+
+Burst::Burst(bool prefault) : arena_(kArenaBytes, prefault ? kPrefaultBytes : 0) {
+  datagrams_.reserve(kMaxDatagrams);
+  joined_.reserve(kMaxDatagrams);
+}
+
+void Burst::add(Bytes packet, WallNanos arrived, const Buffer* memory) {
+  for_each_datagram(packet, [&](Bytes datagram) {
+    if (datagrams_.size() == kMaxDatagrams) return;
+    if (!is_piece(datagram)) return datagrams_.push_back({datagram, arrived, memory});
+    if (Buffer whole = joiner_.add(datagram)) {
+      const Buffer& kept = joined_.emplace_back(std::move(whole));
+      datagrams_.push_back({kept.bytes(), arrived, &kept});
+    }
+  });
+}
+
+}  // namespace ranpool::live
