@@ -21,7 +21,7 @@ struct Arguments {
   int coded_bits = 0;
   std::vector<int> rvs = {0};
   int block_bits = 0;
-  double llr_scale = 0;
+  std::optional<double> llr_scale;
   // One answer is wanted here, not the least time over many blocks.
   nr::DecodeOptions options{.give_up = false};
   std::string in;
@@ -66,6 +66,23 @@ void encode(const Arguments& arguments) {
   write_file(arguments.out, nr::encode_block(format, arguments.rvs[0], block));
 }
 
+/// Without a negative value the input says that every bit is 0, and that word passes every CRC. A block of
+/// zeros looks so too, but it has one value or, with noise, many.
+void check_signs(const std::string& path, std::span<const std::int8_t> soft_bits) {
+  const auto [least, most] = std::ranges::minmax(soft_bits);
+  if (least < 0 || most == 0) return;
+  const auto is_either = [low = least, high = most](std::int8_t value) {
+    return value == low || value == high;
+  };
+  if (least != most && std::ranges::all_of(soft_bits, is_either)) {
+    throw InputError(fmt::format(
+        "no value in {} is negative, and all are {} or {}: these are hard bits, not LLRs. Give a positive "
+        "byte for each 0 and a negative one for each 1",
+        path, least, most));
+  }
+  fmt::print(stderr, "ranpool: no value in {} is negative, so it can only be a block of zeros\n", path);
+}
+
 ExitStatus decode(const Arguments& arguments) {
   const auto format = nr::make_format(arguments.block_bits, arguments.mcs, arguments.coded_bits);
   if (arguments.rvs.size() > kMaxTransmissions) {
@@ -73,16 +90,16 @@ ExitStatus decode(const Arguments& arguments) {
         fmt::format("--rv names {} transmissions; the most is {}", arguments.rvs.size(), kMaxTransmissions));
   }
   const std::size_t expected = arguments.rvs.size() * arguments.coded_bits;
-  auto soft_bits = read_file<std::int8_t>(arguments.in, expected);
+  const auto soft_bits = read_file<std::int8_t>(arguments.in, expected);
   if (soft_bits.size() != expected) {
     throw InputError(
         fmt::format("{} has {} bytes, but {} transmission(s) of {} coded bits need {}, one for each bit",
                     arguments.in, soft_bits.size() > expected ? "too many" : std::to_string(soft_bits.size()),
                     arguments.rvs.size(), arguments.coded_bits, expected));
   }
-  nr::rescale(soft_bits,
-              arguments.llr_scale > 0 ? arguments.llr_scale : nr::useful_llr_scale(format, soft_bits));
-  const auto block = nr::decode_block(format, arguments.rvs, soft_bits, arguments.options);
+  check_signs(arguments.in, soft_bits);
+  const auto block =
+      nr::decode_at_scale(format, arguments.rvs, soft_bits, arguments.llr_scale, arguments.options);
   if (!block) {
     fmt::print(stderr, "ranpool: the block does not decode within {} iterations\n",
                arguments.options.max_iterations);

@@ -108,7 +108,8 @@ DecodeResult decode_by(const Code& code, int qm, int symbols, std::span<const So
     const int failed = layers.iterate();
     const int left = options.max_iterations - ++result.iterations;
     last = left <= 0 || (options.give_up && rule.hopeless(failed, result.iterations, left));
-    if (last || (options.stop_early && rule.promising(failed))) {
+    result.converged = rule.promising(failed);
+    if (last || (options.stop_early && result.converged)) {
       result.passed = decide(code, layers, workspace) && code.crc != Crc::kNone &&
                       nr::crc(code.crc, {workspace.message.data(), workspace.message_bytes}) == 0;
     }

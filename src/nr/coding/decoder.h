@@ -38,6 +38,8 @@ struct DecodeResult {
   int iterations = 0;
   /// The rows of the base graph that received bits, and so were run.
   int layers = 0;
+  /// Nearly all checks held at the end, which is evidence beyond the CRC's.
+  bool converged = false;
 };
 
 /// Rate recovery, soft combining and LDPC decoding. An instance is one thread's scratch memory, of

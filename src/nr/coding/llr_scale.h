@@ -1,18 +1,20 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
+#include <vector>
 
-#include "nr/coding/format.h"
+#include "nr/coding/decoder.h"
 
-/// For soft bits from elsewhere, which seldom come at kLlrScale.
 namespace ranpool::nr {
 
-/// The scale at which `soft_bits` would hold just enough information to decode the block. If the block is
-/// near the edge of decoding, that is close to their true scale. If it is not, the scale matters little.
-double useful_llr_scale(const TransportFormat& format, std::span<const std::int8_t> soft_bits);
-
-/// From `scale` units a nat to kLlrScale.
-void rescale(std::span<std::int8_t> soft_bits, double scale);
+/// As `decode_block`, for soft bits from elsewhere, which seldom come at kLlrScale. `scale` is their units a
+/// nat. Without it the scale is estimated, and others near the estimate are tried if that fails.
+std::optional<std::vector<std::uint8_t>> decode_at_scale(const TransportFormat& format,
+                                                         std::span<const int> rvs,
+                                                         std::span<const std::int8_t> soft_bits,
+                                                         std::optional<double> scale,
+                                                         const DecodeOptions& options);
 
 }  // namespace ranpool::nr

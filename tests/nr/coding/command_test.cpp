@@ -76,6 +76,27 @@ TEST_F(CodecCommand, CombinesTransmissionsThatFailAlone) {
   EXPECT_TRUE(read("out") == block);
 }
 
+TEST_F(CodecCommand, HardBitsAreRefusedAndABlockOfZerosIsNot) {
+  write("block", block);
+  ASSERT_EQ(run(encode + "--rv 0 block coded"), 0);
+  for (const char zero : {'\0', '0'}) {
+    std::string hard = soft_bits(1, 0);
+    for (char& bit : hard) bit = static_cast<char>(bit == 1 ? zero : zero + 1);
+    write("hard", hard);
+    EXPECT_EQ(run(decode + "--rv 0 hard out"), 2);
+    EXPECT_THAT(read("printed"), HasSubstr("no value in hard is negative"));
+  }
+  const std::string zeros(block.size(), 0);
+  write("block", zeros);
+  ASSERT_EQ(run(encode + "--rv 0 block coded"), 0);
+  for (const double sigma : {0.0, 0.1}) {
+    write("soft", soft_bits(32, sigma));
+    write("out", "");
+    EXPECT_EQ(run(decode + "--rv 0 soft out"), 0);
+    EXPECT_TRUE(read("out") == zeros);
+  }
+}
+
 TEST_F(CodecCommand, SilenceFailsAndBadInputIsNamed) {
   write("silence", std::string(13200, 0));
   write("empty", "");
