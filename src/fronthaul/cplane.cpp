@@ -4,64 +4,119 @@ namespace ranpool::fronthaul {
 namespace {
 
 constexpr std::uint8_t kSectionType = 1;
-constexpr std::uint16_t kAllResAndSymbols = 0xFFF << 4 | kSymbolsPerSlot;
 constexpr std::uint16_t kHasExtension = 0x8000;
+constexpr nr::SymbolRun kWholeSlot{0, kSymbolsPerSlot, false};
 
-// Section extension 4, one word long, with the constellation shift on. The scaler is the amplitude that
-// gives each constellation the same mean power, 6 dB under full scale, in 11 fractional bits.
-std::uint32_t modulation_extension(int width) {
-  constexpr std::array<std::uint32_t, 5> kScalers = {0, 1448, 1295, 1264, 1257};
-  return 4U << 24 | 1U << 16 | 1U << 15 | kScalers[width];
+// modCompScaler, in 11 fractional bits. By width, it gives each constellation the same mean power, 6 dB under
+// full scale. Pilots are QPSK, 3 dB up.
+constexpr std::array<std::uint16_t, 4> kDataScalers = {1448, 1295, 1264, 1257};
+constexpr std::uint16_t kPilotScaler = 2046;
+// Section extension 4, one word long, with the constellation shift on.
+constexpr std::uint32_t kModulationExtension = 4U << 24 | 1U << 16 | 1U << 15;
+
+/// One of O-RAN's sections, as the C-plane gives it.
+struct Description {
+  SectionHeader header;
+  std::uint16_t coverage = 0;  ///< reMask and numSymbol
+  std::uint32_t extension = 0;
+};
+
+/// Calls `visit(description)` for each, until it returns false.
+template <typename Visit>
+bool describe(const Section& section, Visit&& visit) {
+  const bool downlink = section.direction == Direction::kDownlink;
+  const int head = section.has_tail() ? kMaxPrbsPerHeader : section.prbs;
+  const auto in_symbols = [&](const nr::SymbolRun& run) {
+    const auto coverage = static_cast<std::uint16_t>((run.pilots ? 0xAAA : 0xFFF) << 4 | run.count);
+    const std::uint32_t extension =
+        downlink ? kModulationExtension | (run.pilots ? kPilotScaler : kDataScalers[section.width - 1]) : 0;
+    const auto part = [&](int prb, int prbs) {
+      const bool next_symbols = run.first > 0 && prb == 0;
+      return visit(Description{
+          SectionHeader::of(section.id_at(run.first, prb), section.first_prb + prb, prbs, next_symbols),
+          coverage, extension});
+    };
+    return part(0, head) && (head == section.prbs || part(head, section.prbs - head));
+  };
+  return downlink ? std::ranges::all_of(nr::kSymbolRuns, in_symbols) : in_symbols(kWholeSlot);
+}
+
+std::uint8_t description_count(const Section& section) {
+  return (section.direction == Direction::kDownlink ? nr::kSymbolRuns.size() : 1) *
+         (section.has_tail() ? 2 : 1);
+}
+
+bool read_description(WireReader& reader, int carrier_prbs, Description& description) {
+  std::uint16_t beam = 0;
+  SectionHeader& header = description.header;
+  if (!reader.get(header, description.coverage, beam) || header.skips_prbs()) return false;
+  const auto [first_prb, prbs] = header.range(carrier_prbs);
+  header = SectionHeader::of(header.id(), first_prb, prbs, header.next_symbols());
+  return (beam & kHasExtension) == 0 || reader.get(description.extension);
+}
+
+/// The block that the first descriptions suggest. `section` has its eAxC and direction, and an uplink's
+/// width.
+bool outline(WireReader reader, int carrier_prbs, Section& section) {
+  Description head;
+  if (!read_description(reader, carrier_prbs, head)) return false;
+  section.id = head.header.id();
+  std::tie(section.first_prb, section.prbs) = head.header.range(carrier_prbs);
+  if (Description tail; section.prbs == kMaxPrbsPerHeader && read_description(reader, carrier_prbs, tail) &&
+                        !tail.header.next_symbols()) {
+    section.prbs += tail.header.prbs();
+  }
+  if (section.direction == Direction::kUplink) return true;
+  // The radio airs each constellation at one power, so it has no use for any other scaler.
+  const auto* scaler = std::ranges::find(kDataScalers, head.extension ^ kModulationExtension);
+  section.id /= Section::kIdsPerDownlinkBlock;
+  section.width = static_cast<std::uint8_t>(scaler - kDataScalers.begin() + 1);
+  return scaler != kDataScalers.end();
 }
 
 }  // namespace
 
 void write_control(EcpriWriter& writer, Slot slot, const Section& section) {
   const bool downlink = section.direction == Direction::kDownlink;
-  const std::uint8_t parts = section.prbs > kMaxPrbsPerHeader ? 2 : 1;
   writer.open(kRealTimeControl);
-  writer.extend(12).put(PlaneHeader{.eaxc = section.eaxc,
-                                    .sequence = writer.sequence(section.eaxc).control++,
-                                    .timing = PlaneHeader::timing_of(section.direction, slot, 0)},
-                        parts, kSectionType, CompressionHeader::of(section.direction, section.width));
-  for (int done = 0; done < section.prbs; done += kMaxPrbsPerHeader) {
-    const int prbs = std::min(section.prbs - done, kMaxPrbsPerHeader);
-    writer.extend(8).put(SectionHeader::of(section.id, section.first_prb + done, prbs), kAllResAndSymbols,
-                         static_cast<std::uint16_t>(downlink ? kHasExtension : 0));
-    if (downlink) writer.extend(4).put(modulation_extension(section.width));
-  }
+  WireWriter out = writer.extend(control_bytes(section) - kEcpriOverheadBytes);
+  // udCompHdr tells the radio unit how to compress, so O-RAN has it 0 on the downlink.
+  out.put(PlaneHeader{.eaxc = section.eaxc,
+                      .sequence = writer.sequence(section.eaxc).control++,
+                      .timing = PlaneHeader::timing_of(section.direction, slot, 0)},
+          description_count(section), kSectionType,
+          downlink ? CompressionHeader() : CompressionHeader::of(section.direction, section.width));
+  describe(section, [&](const Description& description) {
+    out.put(description.header, description.coverage,
+            static_cast<std::uint16_t>(downlink ? kHasExtension : 0));
+    if (downlink) out.put(description.extension);
+    return true;
+  });
 }
 
-std::optional<Section> read_control(Bytes payload, Slot slot) {
+std::optional<Section> read_control(Bytes payload, Slot slot, int carrier_prbs) {
   WireReader reader(payload);
   PlaneHeader plane;
-  std::uint8_t parts = 0;
+  std::uint8_t count = 0;
   std::uint8_t type = 0;
   CompressionHeader compression;
-  if (!reader.get(plane, parts, type, compression) || !plane.is_in(slot) || type != kSectionType ||
-      !compression.suits(plane.direction()) || plane.eaxc >= EcpriWriter::kMaxEaxc || parts < 1 ||
-      parts > 2) {
+  if (!reader.get(plane, count, type, compression) || !plane.is_in(slot) || plane.symbol() != 0 ||
+      type != kSectionType || plane.eaxc >= EcpriWriter::kMaxEaxc ||
+      (plane.direction() == Direction::kUplink && !compression.suits(Direction::kUplink))) {
     return std::nullopt;
   }
   Section section{.eaxc = static_cast<std::uint8_t>(plane.eaxc),
                   .width = compression.width(),
                   .direction = plane.direction()};
-  for (int part = 0; part < parts; ++part) {
-    SectionHeader header;
-    std::uint16_t coverage = 0;
-    std::uint16_t beam = 0;
-    std::uint32_t extension = 0;
-    if (!reader.get(header, coverage, beam) || header.prbs() == 0) return std::nullopt;
-    if ((beam & kHasExtension) != 0 && !reader.get(extension)) return std::nullopt;
-    if (part == 0) {
-      section.id = header.id();
-      section.first_prb = header.first_prb();
-    }
-    if (header.id() != section.id || header.first_prb() != section.first_prb + section.prbs)
-      return std::nullopt;
-    section.prbs += header.prbs();
+  const auto comes_next = [&](const Description& expected) {
+    Description next;
+    return read_description(reader, carrier_prbs, next) && next.header.word == expected.header.word &&
+           next.coverage == expected.coverage && next.extension == expected.extension;
+  };
+  if (!outline(reader, carrier_prbs, section) || section.first_prb + section.prbs > carrier_prbs ||
+      count != description_count(section) || !describe(section, comes_next)) {
+    return std::nullopt;
   }
-  if (section.first_prb + section.prbs > phy::kMaxPrbs) return std::nullopt;
   return section;
 }
 

@@ -5,15 +5,19 @@
 #include "fronthaul/ecpri.h"
 #include "fronthaul/section.h"
 
-/// O-RAN C-plane, section type 1. A message has one udCompHdr and widths differ by block, so each block
-/// gets a message of its own.
+/// O-RAN C-plane, section type 1. A message has one udCompHdr and uplink widths differ by block, so each
+/// block gets a message of its own.
 namespace ranpool::fronthaul {
 
-/// The most room that write_control needs.
-inline constexpr std::size_t kMaxControlBytes = kEcpriOverheadBytes + 12 + 2 * 12;
+/// The room that write_control needs.
+inline std::size_t control_bytes(const Section& section) {
+  const std::size_t descriptions = section.direction == Direction::kUplink ? 8 : 12 * nr::kSymbolRuns.size();
+  return kEcpriOverheadBytes + 12 + (section.has_tail() ? 2 : 1) * descriptions;
+}
 
 void write_control(EcpriWriter& writer, Slot slot, const Section& section);
-/// Nothing if the message is malformed or for another slot.
-std::optional<Section> read_control(Bytes payload, Slot slot);
+/// Nothing if the message is malformed, is for another slot, or describes anything but one block as the radio
+/// sends and receives them.
+std::optional<Section> read_control(Bytes payload, Slot slot, int carrier_prbs = phy::kMaxPrbs);
 
 }  // namespace ranpool::fronthaul

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/wire.h"
+#include "nr/modulation/grid.h"
 #include "phy/phy.h"
 
 /// What O-RAN's C-plane and U-plane have in common.
@@ -10,8 +11,19 @@ namespace ranpool::fronthaul {
 
 enum class Direction : std::uint8_t { kUplink, kDownlink };
 
+/// A section header's PRB count is one byte, and 0 there means the whole carrier.
+inline constexpr int kMaxPrbsPerHeader = 255;
+
 /// One block's PRBs in all 14 symbols: block floating point up, modulation compression down.
+///
+/// On the wire it may be several of O-RAN's sections, each with its own sectionId. On the downlink there is
+/// one for each of nr::kSymbolRuns, since pilots and data differ in scale and in the subcarriers that they
+/// fill. And PRBs that a header cannot count are cut into a head and a tail.
 struct Section {
+  static constexpr int kIdsPerDownlinkBlock = 2 * nr::kSymbolRuns.size();
+  /// Far enough from the head's id that no other block of the carrier has it.
+  static constexpr int kUplinkTail = 0x400;
+
   std::uint16_t id = 0;
   std::uint16_t first_prb = 0;
   std::uint16_t prbs = 0;
@@ -19,6 +31,15 @@ struct Section {
   std::uint8_t width = 0;  ///< bits of I and of Q in a data symbol
   Direction direction = Direction::kUplink;
 
+  /// Only a carrier of the greatest width is sure to be whole.
+  bool has_tail() const { return prbs > kMaxPrbsPerHeader && prbs != phy::kMaxPrbs; }
+  /// The sectionId of a symbol, at `prb` PRBs from the first.
+  int id_at(int symbol, int prb) const {
+    constexpr std::array<std::uint8_t, kSymbolsPerSlot> kRunOf = {0, 0, 1, 2, 2, 2, 2, 2, 2, 2, 2, 3, 4, 4};
+    const int tail = prb >= kMaxPrbsPerHeader && has_tail() ? 1 : 0;
+    if (direction == Direction::kUplink) return id ^ (tail * kUplinkTail);
+    return id * kIdsPerDownlinkBlock + 2 * kRunOf[symbol] + tail;
+  }
   int width_at(int symbol) const {
     return direction == Direction::kUplink ? width : phy::downlink_width(2 * width, symbol);
   }
@@ -36,9 +57,6 @@ struct Section {
     return direction == Direction::kUplink ? phy::bfp_prb_bytes(width) : phy::downlink_prb_bytes(width);
   }
 };
-
-/// A section header's PRB count is one byte, so a wider section goes as two with the same id.
-inline constexpr int kMaxPrbsPerHeader = 255;
 
 /// eAxC, sequence and the timing header, which start every message of both planes.
 struct PlaneHeader {
@@ -67,9 +85,20 @@ struct SectionHeader {
   std::uint32_t word = 0;
   constexpr auto fields() { return std::tie(word); }
 
-  static SectionHeader of(int id, int first_prb, int prbs) {
-    return {static_cast<std::uint32_t>(id) << 20 | static_cast<std::uint32_t>(first_prb << 8 | prbs)};
+  /// More than kMaxPrbsPerHeader must be the whole carrier. `next_symbols` starts after the symbols of the
+  /// section before.
+  static SectionHeader of(int id, int first_prb, int prbs, bool next_symbols = false) {
+    const int count = prbs > kMaxPrbsPerHeader ? 0 : prbs;
+    return {static_cast<std::uint32_t>(id) << 20 |
+            static_cast<std::uint32_t>((next_symbols ? 1 << 18 : 0) | first_prb << 8 | count)};
   }
+  /// With a count of 0, which O-RAN reads as every PRB whatever the first, spelt out.
+  std::pair<std::uint16_t, std::uint16_t> range(std::size_t carrier_prbs) const {
+    if (prbs() == 0) return {0, static_cast<std::uint16_t>(carrier_prbs)};
+    return {first_prb(), prbs()};
+  }
+  bool skips_prbs() const { return (word >> 19 & 1) != 0; }
+  bool next_symbols() const { return (word >> 18 & 1) != 0; }
   std::uint16_t id() const { return static_cast<std::uint16_t>(word >> 20); }
   std::uint16_t first_prb() const { return (word >> 8) & 0x3FF; }
   std::uint16_t prbs() const { return word & 0xFF; }

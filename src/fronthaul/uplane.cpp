@@ -59,31 +59,28 @@ bool UplaneWriter::fill_section(EcpriWriter& shared) {
   const std::uint8_t* const first = data + section.offset_of(symbol) +
                                     prb * Section::prb_bytes(section.direction, section.width_at(symbol));
   const std::uint8_t* next = first;
-  constexpr std::size_t kHeaders = wire_size<SectionHeader>() + wire_size<CompressionHeader>();
-  for (bool opened = false; symbol < kSymbolsPerSlot;) {
+  constexpr std::size_t kHeaders = kUplaneOverheadBytes - kEcpriOverheadBytes;
+  while (symbol < kSymbolsPerSlot) {
     const int width = section.width_at(symbol);
     const std::size_t prb_bytes = Section::prb_bytes(section.direction, width);
-    const std::size_t headers = opened ? kHeaders : kUplaneOverheadBytes;
-    if (writer.room() < headers + prb_bytes) break;
-    int prbs = std::min(section.prbs - prb, kMaxPrbsPerHeader);
-    if (writer.room() < headers + prbs * prb_bytes)
-      prbs = static_cast<int>((writer.room() - headers) / prb_bytes);
+    if (writer.room() < kUplaneOverheadBytes + prb_bytes) break;
+    const std::size_t room = writer.room() - kUplaneOverheadBytes;
+    int prbs = (section.has_tail() && prb < kMaxPrbsPerHeader ? kMaxPrbsPerHeader : section.prbs) - prb;
+    if (room < prbs * prb_bytes) prbs = static_cast<int>(room / prb_bytes);
+    if (prbs != phy::kMaxPrbs) prbs = std::min(prbs, kMaxPrbsPerHeader);
 
     const std::size_t size = prbs * prb_bytes;
-    if (!opened) writer.open(kIqData);
-    WireWriter out = writer.extend((opened ? 0 : wire_size<PlaneHeader>()) + kHeaders + size);
-    if (!opened) {
-      out.put(PlaneHeader{.eaxc = section.eaxc,
-                          .sequence = writer.sequence(section.eaxc).user++,
-                          .timing = timing | static_cast<std::uint32_t>(symbol)});
-    }
-    out.put(SectionHeader::of(section.id, section.first_prb + prb, prbs),
+    writer.open(kIqData);
+    WireWriter out = writer.extend(kHeaders + size);
+    out.put(PlaneHeader{.eaxc = section.eaxc,
+                        .sequence = writer.sequence(section.eaxc).user++,
+                        .timing = timing | static_cast<std::uint32_t>(symbol)},
+            SectionHeader::of(section.id_at(symbol, prb), section.first_prb + prb, prbs),
             CompressionHeader::of(section.direction, width));
     out.put_bytes({next, size});
     next += size;
     prb += prbs;
-    opened = prb < section.prbs;
-    if (!opened) {
+    if (prb == section.prbs) {
       prb = 0;
       ++symbol;
     }

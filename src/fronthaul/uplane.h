@@ -6,7 +6,7 @@
 #include "fronthaul/ecpri.h"
 #include "fronthaul/section.h"
 
-/// O-RAN U-plane. A message covers one symbol of one section, and has a udCompHdr.
+/// O-RAN U-plane. A message has one section header, which is all that some receivers read, and a udCompHdr.
 namespace ranpool::fronthaul {
 
 struct SectionData {
@@ -32,7 +32,9 @@ inline constexpr std::size_t kUplaneOverheadBytes = kEcpriOverheadBytes + wire_s
                                                     wire_size<SectionHeader>() +
                                                     wire_size<CompressionHeader>();
 /// What a section adds to a stream beyond its samples.
-inline constexpr std::size_t kSectionOverheadBytes = kSampleRunBytes + kSymbolsPerSlot * kUplaneOverheadBytes;
+inline std::size_t uplane_overhead_bytes(const Section& section) {
+  return kSampleRunBytes + (section.has_tail() ? 2 : 1) * kSymbolsPerSlot * kUplaneOverheadBytes;
+}
 
 /// Cuts one site's slot into messages: section by section, so that the first blocks are whole early.
 class UplaneWriter {
@@ -69,16 +71,18 @@ struct Piece {
   std::optional<int> place_in(const Section& section) const;
   /// To its place among the section's 14 symbols.
   void copy_to(const Section& section, std::uint8_t* symbols) const;
+  /// The Section::id of the downlink block that it claims to be part of.
+  std::size_t downlink_block() const { return part.id / Section::kIdsPerDownlinkBlock; }
 
-  Section part;
+  Section part;  ///< its `id` is the sectionId on the wire
   int symbol = 0;
   Bytes data;
 };
 
 inline std::optional<int> Piece::place_in(const Section& section) const {
   const int prb = part.first_prb - section.first_prb;
-  if (part.id != section.id || part.eaxc != section.eaxc || part.width != section.width_at(symbol) ||
-      prb < 0 || prb + part.prbs > section.prbs) {
+  if (part.id != section.id_at(symbol, prb) || part.eaxc != section.eaxc ||
+      part.width != section.width_at(symbol) || prb < 0 || prb + part.prbs > section.prbs) {
     return std::nullopt;
   }
   return symbol * section.prbs + prb;
@@ -102,13 +106,16 @@ bool for_each_piece(Bytes payload, Direction direction, Slot slot, Visit&& visit
   while (!reader.rest().empty()) {
     SectionHeader header;
     CompressionHeader compression;
-    if (!reader.get(header, compression) || !compression.suits(direction) || header.prbs() == 0) return false;
-    Piece piece{.part = {header.id(), header.first_prb(), header.prbs(),
-                         static_cast<std::uint8_t>(plane.eaxc), compression.width(), direction},
+    if (!reader.get(header, compression) || !compression.suits(direction)) return false;
+    // A section of every PRB leaves none for another, so it is the rest of the message.
+    const std::size_t prb_bytes = Section::prb_bytes(direction, compression.width());
+    const auto [first_prb, prbs] = header.range(header.prbs() == 0 ? reader.rest().size() / prb_bytes : 0);
+    if (prbs == 0 || header.skips_prbs() || header.next_symbols()) return false;
+    Piece piece{.part = {header.id(), first_prb, prbs, static_cast<std::uint8_t>(plane.eaxc),
+                         compression.width(), direction},
                 .symbol = plane.symbol(),
                 .data = {}};
-    const std::size_t size = header.prbs() * Section::prb_bytes(direction, compression.width());
-    if (!reader.get_bytes(size, piece.data) || !visit(piece)) return false;
+    if (!reader.get_bytes(prbs * prb_bytes, piece.data) || !visit(piece)) return false;
   }
   return true;
 }

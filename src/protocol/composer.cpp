@@ -25,7 +25,7 @@ void Composer::enter(const SlotContext& slot, std::size_t bytes) {
 }
 
 void Composer::add_control(const SlotContext& slot, const fronthaul::Section& section) {
-  enter(slot, fronthaul::kMaxControlBytes);
+  enter(slot, fronthaul::control_bytes(section));
   fronthaul::write_control(writer_, slot.slot, section);
 }
 
@@ -50,7 +50,8 @@ std::int64_t link_bytes(const Settings& settings, const fronthaul::Section& sect
   constexpr std::size_t kLost =
       node::kIpUdpBytes + node::kEnvelopeBytes + node::kTagBytes + kContextBytes + kLeastSampleRoom;
   const std::size_t mtu = std::min<std::size_t>(settings.mtu, node::kMaxDatagramBytes);
-  const std::size_t bytes = section.bytes() + fronthaul::kSectionOverheadBytes + fronthaul::kMaxControlBytes;
+  const std::size_t bytes =
+      section.bytes() + fronthaul::uplane_overhead_bytes(section) + fronthaul::control_bytes(section);
   return static_cast<std::int64_t>(bytes * (mtu + node::kLinkOverheadBytes - node::kIpUdpBytes) /
                                    (mtu - kLost));
 }

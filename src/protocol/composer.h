@@ -16,7 +16,6 @@ class Composer {
   /// Ends the datagram that is being written, if there is one.
   void flush();
   bool empty() const { return writer_.empty(); }
-  fronthaul::EcpriWriter::Sequence& sequence(int eaxc) { return writer_.sequence(eaxc); }
 
   /// Flushes unless a message of this size still fits.
   void make_room(std::size_t bytes) {

@@ -1,8 +1,16 @@
 #include "ru/downlink_gate.h"
 
 namespace ranpool::ru {
+namespace {
 
 using node::Counter;
+
+fronthaul::Assembly* home_of(const fronthaul::Piece& piece, const DownlinkGate::Carrier& carrier) {
+  const std::size_t block = piece.downlink_block();
+  return block < carrier.sections.size() && carrier.sections[block] ? &carrier.sections[block] : nullptr;
+}
+
+}  // namespace
 
 DownlinkGate::DownlinkGate(protocol::Context& context, Radio& radio)
     : context_(context),
@@ -39,24 +47,33 @@ DownlinkGate::Gathering* DownlinkGate::open(const protocol::SlotContext& slot, N
 bool DownlinkGate::on_manifest(Gathering& slot, const protocol::Manifest& manifest) {
   if (manifest.eaxc >= context_.settings.carriers_per_site || manifest.sections > context_.settings.prbs)
     return false;
-  auto& sections = slot.carriers[manifest.eaxc];
+  auto& sections = slot.carriers[manifest.eaxc].sections;
   if (sections.empty()) sections = {context_.arena, manifest.sections};
   return sections.size() == manifest.sections;
 }
 
-// Without its manifest or its C-plane message, which were lost or overtaken, a part has nowhere to go.
-
 bool DownlinkGate::on_section(Gathering& slot, const fronthaul::Section& section) {
-  if (section.first_prb + section.prbs > context_.settings.prbs) return false;
-  const auto& sections = slot.carriers[section.eaxc];
-  if (section.id < sections.size() && !sections[section.id]) sections[section.id] = {context_.arena, section};
+  if (section.eaxc >= context_.settings.carriers_per_site ||
+      section.first_prb + section.prbs > context_.settings.prbs) {
+    return false;
+  }
+  Carrier& carrier = slot.carriers[section.eaxc];
+  if (carrier.sections.empty()) carrier.early.add(context_.arena, section);
+  start(carrier, section);
   return true;
 }
 
+void DownlinkGate::start(Carrier& carrier, const fronthaul::Section& section) {
+  if (section.id < carrier.sections.size() && !carrier.sections[section.id])
+    carrier.sections[section.id] = {context_.arena, section};
+}
+
 bool DownlinkGate::on_piece(Gathering& slot, const fronthaul::Piece& piece) {
-  const auto& sections = slot.carriers[piece.part.eaxc];
-  if (piece.part.id >= sections.size() || !sections[piece.part.id]) return true;
-  return sections[piece.part.id].add(piece);
+  if (piece.part.eaxc >= context_.settings.carriers_per_site) return false;
+  Carrier& carrier = slot.carriers[piece.part.eaxc];
+  if (fronthaul::Assembly* assembly = home_of(piece, carrier)) return assembly->add(piece);
+  carrier.early.add(context_.arena, piece);
+  return true;
 }
 
 Nanos DownlinkGate::on_time() {
@@ -66,18 +83,22 @@ Nanos DownlinkGate::on_time() {
     // Once the slot is over, what was meant for it is stale.
     if (context_.now < slot_end(slot)) {
       for (int eaxc = 0; eaxc < context_.settings.carriers_per_site; ++eaxc) {
-        air(slot, eaxc, gathering.carriers[eaxc].span());
+        air(slot, eaxc, gathering.carriers[eaxc]);
       }
     }
     gathering = {};
   });
 }
 
-void DownlinkGate::air(Slot slot, int eaxc, std::span<const fronthaul::Assembly> sections) {
-  if (sections.empty()) return;
+void DownlinkGate::air(Slot slot, int eaxc, Carrier& carrier) {
+  if (carrier.sections.empty()) return;
+  carrier.early.replay([&](const fronthaul::Section& section) { start(carrier, section); },
+                       [&](const fronthaul::Piece& piece) {
+                         if (fronthaul::Assembly* assembly = home_of(piece, carrier)) assembly->add(piece);
+                       });
   sections_.clear();
   int next_prb = 0;
-  for (const fronthaul::Assembly& assembly : sections) {
+  for (const fronthaul::Assembly& assembly : carrier.sections) {
     const fronthaul::Section& section = assembly.section();
     if (!assembly.whole() || section.first_prb < next_prb) return;
     next_prb = section.first_prb + section.prbs;

@@ -3,13 +3,14 @@
 #include <vector>
 
 #include "base/slot_ring.h"
+#include "fronthaul/early_parts.h"
 #include "protocol/outbox.h"
 #include "ru/radio.h"
 
 namespace ranpool::ru {
 
 /// Lets a carrier's slot on the air only if it is whole, in time, and of one submission for this very slot.
-/// Owner and standby encode the same bytes, so their datagrams may be mixed.
+/// Owner and standby encode the same bytes, so their datagrams may be mixed, and come in any order.
 class DownlinkGate {
  public:
   DownlinkGate(protocol::Context& context, Radio& radio);
@@ -20,17 +21,22 @@ class DownlinkGate {
   /// These return whether the message was good.
   bool on_manifest(Gathering& slot, const protocol::Manifest& manifest);
   bool on_section(Gathering& slot, const fronthaul::Section& section);
-  static bool on_piece(Gathering& slot, const fronthaul::Piece& piece);
+  bool on_piece(Gathering& slot, const fronthaul::Piece& piece);
 
   Nanos on_time();
 
+  struct Carrier {
+    ArenaArray<fronthaul::Assembly> sections;  ///< empty until the manifest has come
+    fronthaul::EarlyParts early;
+  };
   struct Gathering {
     std::optional<protocol::SlotContext> context;
-    std::array<ArenaArray<fronthaul::Assembly>, fronthaul::EcpriWriter::kMaxEaxc> carriers;
+    std::array<Carrier, fronthaul::EcpriWriter::kMaxEaxc> carriers;
   };
 
  private:
-  void air(Slot slot, int eaxc, std::span<const fronthaul::Assembly> sections);
+  void start(Carrier& carrier, const fronthaul::Section& section);
+  void air(Slot slot, int eaxc, Carrier& carrier);
 
   protocol::Context& context_;
   Radio& radio_;

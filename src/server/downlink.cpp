@@ -171,7 +171,7 @@ void Downlink::encode(OpenSlot& slot) {
     if (!carrier.admitted) continue;
     const std::size_t size = job->task_count == 1 ? memory.size() : carrier.link_bytes + spare;
     *next++ = {carrier.blocks, memory.first(size), static_cast<std::uint16_t>(carrier.count),
-               static_cast<std::uint8_t>(eaxc), sequences_[slot.site->place][eaxc]};
+               static_cast<std::uint8_t>(eaxc)};
     memory = memory.subspan(size);
   }
   job->settings = &context.settings;
@@ -190,7 +190,6 @@ void Downlink::on_job_done(Arena::Ptr<EncodeJob> job) {
   OpenSlot* slot = slots_.find(job->site, job->context.slot);
   if (slot == nullptr || slot->carriers.empty()) return;
   for (const EncodeJob::Carrier& carrier : job->carriers) {
-    sequences_[slot->site->place][carrier.eaxc] = carrier.sequence;
     slot->bytes += carrier.datagrams.size();
     __builtin_prefetch(carrier.datagrams.data());
   }
@@ -213,6 +212,7 @@ bool Downlink::send(OpenSlot& slot) {
       const MutableBytes datagram = protocol::Train::pop(carrier.datagrams);
       __builtin_prefetch(carrier.datagrams.data());
       slot.bytes_sent += datagram.size() + node::kTagBytes;
+      sequences_[slot.site->place].stamp(datagram.subspan(node::kEnvelopeBytes));
       node::write_envelope(context.envelope(slot.site->outbox.to()), datagram);
       context.host.send_in_place(datagram, slot.encoded->memory);
     }

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "fronthaul/sequence.h"
 #include "server/link_admission.h"
 #include "server/parts.h"
 
@@ -67,10 +68,7 @@ class Downlink {
   SlotTimer early_covers_;
   SlotTimer covers_;
   SlotTimer ends_;
-  /// By site and carrier, as the last job left them. A job that starts before the last has ended repeats
-  /// some.
-  std::vector<std::array<fronthaul::EcpriWriter::Sequence, protocol::Settings::kMaxCarriersPerSite>>
-      sequences_;
+  std::vector<fronthaul::SequenceCounter> sequences_;  ///< by site
   std::vector<OpenSlot*> decided_;
   std::vector<OpenSlot*> sending_;
   Nanos send_due_ = kNever;

@@ -75,7 +75,6 @@ Nanos EncodeJob::run_task(int task, phy::Phy& phy) {
   Nanos cost = 0;
   for (Carrier& carrier : own) {
     const CarrierId id = site * settings->carriers_per_site + carrier.eaxc;
-    train.sequence(carrier.eaxc) = carrier.sequence;
     train.add_in(context, protocol::Manifest{carrier.eaxc, carrier.count});
     int next = 0;
     protocol::for_each_entry<protocol::SubmittedBlock>(
@@ -88,7 +87,6 @@ Nanos EncodeJob::run_task(int task, phy::Phy& phy) {
             train.add_samples(context, stream);
           return true;
         });
-    carrier.sequence = train.sequence(carrier.eaxc);
   }
   own.front().datagrams = train.finish();
   return cost;

@@ -56,7 +56,6 @@ struct EncodeJob final : ServerJob {
     MutableBytes datagrams;
     std::uint16_t count = 0;
     std::uint8_t eaxc = 0;
-    fronthaul::EcpriWriter::Sequence sequence;
   };
 
   Nanos prepare(phy::Phy& /*phy*/) override { return 0; }

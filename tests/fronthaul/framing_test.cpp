@@ -64,7 +64,7 @@ class Gatherer {
     packet.for_each(kIqData, [&](Bytes payload, Slot slot) {
       EXPECT_EQ(slot, sent_.slot);
       EXPECT_TRUE(for_each_piece(payload, sent_.direction, slot, [&](const Piece& piece) {
-        return assemblies_.at(piece.part.id).add(piece);
+        return std::ranges::any_of(assemblies_, [&](Assembly& assembly) { return assembly.add(piece); });
       }));
     });
   }
@@ -188,7 +188,7 @@ INSTANTIATE_TEST_SUITE_P(Mtu, Framing, testing::Values(1500, 1501, 1502, 1503, 4
                          testing::PrintToStringParamName());
 
 fake::Block control_payload(Slot slot, const Section& section) {
-  fake::Block memory(kMaxControlBytes);
+  fake::Block memory(control_bytes(section));
   EcpriWriter writer(0, memory);
   write_control(writer, slot, section);
   return {writer.bytes().begin() + kEcpriHeaderBytes, writer.bytes().end()};
@@ -198,7 +198,8 @@ TEST(ControlPlane, CarriesEverySectionSize) {
   for (std::uint16_t prbs = 1; prbs <= phy::kMaxPrbs; ++prbs) {
     for (const Direction direction : {Direction::kUplink, Direction::kDownlink}) {
       const std::uint8_t width = direction == Direction::kUplink ? 2 + prbs % 15 : 1 + prbs % 4;
-      const Section sent{0xFFF, static_cast<std::uint16_t>(phy::kMaxPrbs - prbs), prbs, 11, width, direction};
+      const std::uint16_t id = direction == Direction::kUplink ? 0xFFF : phy::kMaxPrbs - 1;
+      const Section sent{id, static_cast<std::uint16_t>(phy::kMaxPrbs - prbs), prbs, 11, width, direction};
       const Slot slot = 37 * prbs - 50;
       const std::optional<Section> got = read_control(control_payload(slot, sent), slot);
       ASSERT_TRUE(got);
@@ -214,6 +215,30 @@ TEST(ControlPlane, RejectsAnotherSlotACutMessageAndPrbsOffTheCarrier) {
   for (std::size_t size = 0; size < payload.size(); ++size)
     EXPECT_FALSE(read_control(Bytes(payload).first(size), 7));
   EXPECT_FALSE(read_control(control_payload(7, {1, 270, 4, 0, 9}), 7));
+}
+
+TEST(ControlPlane, ACountOfZeroIsEveryPrbOfTheCarrier) {
+  constexpr std::size_t kFirstPrbAt = 14;
+  for (const Direction direction : {Direction::kUplink, Direction::kDownlink}) {
+    const Section sent{3, 0, 106, 1, 4, direction};
+    fake::Block payload = control_payload(7, sent);
+    for (std::size_t at = kFirstPrbAt; at < payload.size(); at += 12) {
+      payload[at] = 9;
+      payload[at + 1] = 0;
+    }
+    EXPECT_EQ(fields_of(read_control(payload, 7, 106).value()), fields_of(sent));
+  }
+}
+
+TEST(ControlPlane, ADownlinkThatTheRadioWouldAirOtherwiseThanDescribedIsRejected) {
+  const Section sent{3, 20, 10, 1, 3, Direction::kDownlink};
+  const fake::Block good = control_payload(7, sent);
+  for (std::size_t bit = 8 * 12; bit < 8 * good.size(); ++bit) {
+    fake::Block payload = good;
+    payload[bit / 8] ^= 0x80 >> bit % 8;
+    const bool in_beam_id = bit % 96 > 48 && bit % 96 < 64;
+    EXPECT_EQ(read_control(payload, 7).has_value(), in_beam_id) << bit;
+  }
 }
 
 TEST(Assembly, TakesOnlyItsOwnPiecesAndIsNeverRewrittenOnceWhole) {

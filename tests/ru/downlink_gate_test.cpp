@@ -13,6 +13,7 @@ struct Encoded {
   protocol::SlotContext context{kSlot, 1};
   std::uint8_t eaxc = 1;
   std::uint16_t second_prb = 173;
+  bool apart = false;  ///< the manifest and each C-plane message have a datagram of their own
 
   std::array<fronthaul::Section, 2> sections() const {
     return {{{0, 0, 170, eaxc, 4, fronthaul::Direction::kDownlink},
@@ -28,8 +29,11 @@ struct Encoded {
     const std::array<fronthaul::SectionData, 2> data{
         {{first, bytes.data()}, {second, &bytes[first.bytes()]}}};
     outbox.add_in(context, protocol::Manifest{eaxc, 2});
-    outbox.add_control(context, first);
-    outbox.add_control(context, second);
+    for (const fronthaul::Section& section : sections()) {
+      if (apart) outbox.flush();
+      outbox.add_control(context, section);
+    }
+    if (apart) outbox.flush();
     for (fronthaul::UplaneWriter stream(context.slot, data); !stream.done(); outbox.flush())
       outbox.add_samples(context, stream);
   }
@@ -83,6 +87,29 @@ TEST_F(Gate, AnyMissingDatagramBlanksTheSlot) {
 TEST_F(Gate, SamplesMayOvertakeEachOther) {
   std::vector<Packet> all = packets();
   std::reverse(all.begin() + 1, all.end());
+  send(all);
+  EXPECT_EQ(aired(), right);
+}
+
+TEST_F(Gate, SamplesMayOvertakeTheirControlMessageAndThatItsManifest) {
+  constexpr int kSlots = 20;
+  Random random(1);
+  Aired expected;
+  for (Slot slot = kSlot; slot < kSlot + kSlots; ++slot) {
+    const Encoded encoded{.context = {slot, 1}, .apart = true};
+    std::vector<Packet> all = packets(encoded);
+    std::ranges::reverse(all);
+    if (slot > kSlot) std::ranges::shuffle(all, random);
+    send(all);
+    expected.push_back({1, slot, encoded.symbols()});
+    stage.run_for(kSlotTime);
+  }
+  EXPECT_EQ(aired(), expected);
+}
+
+TEST_F(Gate, AFloodOfEarlySamplesSpoilsNothingThatComesInOrder) {
+  const std::vector<Packet> all = packets();
+  for (int round = 0; round < 100; ++round) send(std::span(all).subspan(1));
   send(all);
   EXPECT_EQ(aired(), right);
 }

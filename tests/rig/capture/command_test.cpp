@@ -42,6 +42,24 @@ TEST_F(PcapOption, ASimulatedRunIsCapturedWithoutChangingIt) {
   EXPECT_FALSE(std::filesystem::exists(out / kPcapFile));
 }
 
+// A takeover encodes several slots at once.
+TEST_F(PcapOption, EachSendersSequenceNumbersRunOnThroughACrash) {
+  ASSERT_EQ(play("simulate", "--pcap --set 'events=[{at_s: 0.0052, do: kill, node: server-0}]'"), 0)
+      << said();
+  std::map<Row, int> last;
+  for (Row row : tshark.rows("oran_fh_cus && eth.src[3] == 0",
+                             {"eth.src", "eth.dst", "ecpri.type", "oran_fh_cus.data_direction",
+                              "oran_fh_cus.ru_port_id", "oran_fh_cus.sequence_id"})) {
+    const int sequence = std::stoi(row.back());
+    row.pop_back();
+    int& before = last.try_emplace(row, sequence - 1).first->second;
+    ASSERT_EQ(sequence, (before + 1) % 256) << boost::join(row, " ");
+    before = sequence;
+  }
+  // Three streams for each of 12 carriers, and more from the server that took over.
+  EXPECT_GT(last.size(), 36);
+}
+
 TEST_F(PcapOption, ALiveRunIsCapturedAtTheSwitch) {
   // Whether a busy machine kept its slots on time is not the question here.
   ASSERT_THAT(play("run", "--pcap --set time_scale=100"), testing::AnyOf(0, 1)) << said();

@@ -72,25 +72,59 @@ class Dissection : public testing::TestWithParam<int> {
     write_pcap(dir.path(), buffer);
   }
 
+  /// What tshark lists for the sections of one block's C-plane message: sectionId, symInc, startPrbc,
+  /// numPrbc, reMask, numSymbol and modCompScaler.
+  static Row descriptions_of(const Sent& block) {
+    const bool up = block.direction == Direction::kUplink;
+    const bool cut = block.prbs > 255 && block.prbs < 273;
+    const std::vector<int> runs = up ? std::vector{14} : std::vector{2, 1, 8, 1, 2};
+    std::array<std::vector<int>, 7> columns;
+    for (int run = 0; run < std::ssize(runs); ++run) {
+      const bool pilots = runs[run] == 1;
+      // The scaler times half a step of the constellation is its level 1, at a quarter of full power.
+      const int width = pilots ? 1 : phy::shape(1, block.mcs).qm / 2;
+      const double level = pilots ? nr::kPilotLevel : nr::unit_level(2 * width);
+      for (int tail = 0; tail <= (cut ? 1 : 0); ++tail) {
+        const int prbs = cut ? std::array{255, block.prbs - 255}[tail] : block.prbs % 273;
+        const std::array values = {up ? block.id + 1024 * tail : 10 * block.id + 2 * run + tail,
+                                   run > 0 && tail == 0 ? 1 : 0,
+                                   block.first_prb + 255 * tail,
+                                   prbs,
+                                   pilots ? 0xAAA : 0xFFF,
+                                   runs[run],
+                                   static_cast<int>(std::lround(level * (1024 << width)))};
+        for (std::size_t column = 0; column < (up ? 6 : 7); ++column)
+          columns[column].push_back(values[column]);
+      }
+    }
+    Row row;
+    for (const auto& column : columns) row.push_back(fmt::format("{}", fmt::join(column, ",")));
+    row[4] = fmt::format("{:#06x}", fmt::join(columns[4], ","));
+    return row;
+  }
+
   void expect_control_plane(const Tshark& tshark, const std::vector<Sent>& blocks, int fixed_width) {
     std::set<Row> expected;
     for (const Sent& block : blocks) {
       const bool up = block.direction == Direction::kUplink;
-      const int width = !up               ? phy::shape(1, block.mcs).qm / 2
-                        : fixed_width > 0 ? fixed_width
-                                          : phy::adaptive_width(block.mcs);
-      const auto each = [&](int first, int second) {
-        return block.prbs > 255 ? fmt::format("{},{}", first, second) : std::to_string(first);
-      };
-      expected.insert({"02:00:00:00:00:00", "02:00:00:01:00:00", up ? "0" : "1", std::to_string(block.eaxc),
-                       "3", "7", "1", "1", up ? "1" : "4", std::to_string(width), each(block.id, block.id),
-                       each(block.first_prb, block.first_prb + 255),
-                       each(std::min(block.prbs, 255), block.prbs - 255), each(14, 14)});
+      const int width = fixed_width > 0 ? fixed_width : phy::adaptive_width(block.mcs);
+      Row row = {"02:00:00:00:00:00",
+                 "02:00:00:01:00:00",
+                 up ? "0" : "1",
+                 std::to_string(block.eaxc),
+                 "3",
+                 "7",
+                 "1",
+                 "1",
+                 up ? "1" : "0",
+                 std::to_string(up ? width : 0)};
+      std::ranges::copy(descriptions_of(block), std::back_inserter(row));
+      expected.insert(row);
     }
     Row fields = {"eth.src", "eth.dst"};
-    for (const char* name :
-         {"data_direction", "ru_port_id", "frameId", "subframe_id", "slotId", "sectionType", "udCompHdrMeth",
-          "udCompHdrWidth", "sectionId", "startPrbc", "numPrbc", "numSymbol"}) {
+    for (const char* name : {"data_direction", "ru_port_id", "frameId", "subframe_id", "slotId",
+                             "sectionType", "udCompHdrMeth", "udCompHdrWidth", "sectionId", "symInc",
+                             "startPrbc", "numPrbc", "reMask", "numSymbol", "modcompscaler"}) {
       fields.push_back(std::string("oran_fh_cus.") + name);
     }
     const std::vector<Row> rows = tshark.rows("ecpri.type == 2", fields);
@@ -111,21 +145,29 @@ class Dissection : public testing::TestWithParam<int> {
       const int eaxc = std::stoi(row[1]);
       EXPECT_EQ(row[8], "3-7-1");
       EXPECT_EQ(std::stoi(row[9]), sequences[std::pair(direction, eaxc)]++ % 256);
-      const auto [ids, firsts, counts, values, exponents] = std::array{
-          split(row[3], ","), split(row[4], ","), split(row[5], ","), split(row[6], ","), split(row[7], ",")};
-      for (std::size_t section = 0, next = 0; section < ids.size(); ++section) {
-        for (int prb = 0; prb < std::stoi(counts[section]); ++prb, ++next) {
-          read[{direction, eaxc, std::stoi(ids[section]), std::stoi(row[2]),
-                std::stoi(firsts[section]) + prb}] = {exponents.empty() ? "" : exponents.at(next),
-                                                      values.at(next)};
-        }
+      ASSERT_EQ(split(row[3], ",").size(), 1) << "OCUDU drops a message with a second section";
+      const Row values = split(row[6], ",");
+      const Row exponents = split(row[7], ",");
+      for (int prb = 0; prb < (row[5] == "0" ? 273 : std::stoi(row[5])); ++prb) {
+        read[{direction, eaxc, std::stoi(row[3]), std::stoi(row[2]), std::stoi(row[4]) + prb}] = {
+            exponents.empty() ? "" : exponents.at(prb), values.at(prb)};
       }
     }
+    // Every PRB of every symbol comes under the sectionId that the C-plane gave it.
     std::size_t prbs = 0;
     for (const Sent& block : blocks) {
-      prbs += kSymbolsPerSlot * block.prbs;
-      EXPECT_TRUE(read.contains(
-          {static_cast<int>(block.direction), block.eaxc, block.id, 13, block.first_prb + block.prbs - 1}));
+      const Row described = descriptions_of(block);
+      const auto column = [&](int index, std::size_t at) {
+        return std::stoi(split(described[index], ",")[at]);
+      };
+      for (int at = 0, symbol = 0; at < std::ssize(split(described[0], ",")); ++at) {
+        if (column(1, at) == 1) symbol += column(5, at - 1);
+        const int count = column(3, at) == 0 ? 273 : column(3, at);
+        for (int place = 0; place < count * column(5, at); ++place, ++prbs) {
+          ASSERT_TRUE(read.contains({static_cast<int>(block.direction), block.eaxc, column(0, at),
+                                     symbol + place / count, column(2, at) + place % count}));
+        }
+      }
     }
     EXPECT_EQ(read.size(), prbs);
     EXPECT_TRUE(read == sent_);
@@ -171,11 +213,10 @@ TEST_P(Dissection, EveryWidthIsReadOnceWidened) {
 
 // Nine bits up and QPSK down, so that each direction has the one width that Wireshark 4.0 can be told.
 TEST_P(Dissection, TheBytesAsSentAreReadWhereTheWidthIsFixed) {
-  const std::vector<Sent> blocks = {{Direction::kUplink, 0, 0, 0, 273, 12},
-                                    {Direction::kUplink, 1, 1, 3, 2, 0},
-                                    {Direction::kUplink, 1, 2, 40, 17, 27},
-                                    {Direction::kDownlink, 0, 0, 7, 1, 2},
-                                    {Direction::kDownlink, 0, 1, 8, 260, 4}};
+  const std::vector<Sent> blocks = {
+      {Direction::kUplink, 0, 0, 2, 256, 12},  {Direction::kUplink, 1, 1, 3, 2, 0},
+      {Direction::kUplink, 1, 2, 40, 17, 27},  {Direction::kDownlink, 0, 0, 7, 1, 2},
+      {Direction::kDownlink, 0, 1, 8, 260, 4}, {Direction::kDownlink, 1, 0, 0, 273, 4}};
   play(blocks, 9, false);
   const Tshark tshark(dir.path(),
                       std::string(kWiresharkOptions) +
