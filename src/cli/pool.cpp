@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "membership/map_store.h"
 #include "rig/check/run_facts.h"
+#include "rig/launch/deployment.h"
 
 namespace ranpool::cli {
 namespace {
@@ -24,6 +25,13 @@ struct Options {
   bool force = false;
   bool json = false;
 };
+
+rig::Scenario read_pool(const std::filesystem::path& folder) {
+  rig::Scenario scenario = rig::read_scenario(folder);
+  if (const auto book = folder / rig::kAddressBookFile; std::filesystem::exists(book))
+    rig::place_on_hosts(scenario.settings, live::read_address_book(book));
+  return scenario;
+}
 
 /// As `0-3, 7`.
 std::string numbers_in(const Roster& roster, NodeKind kind, State state) {
@@ -49,9 +57,9 @@ void print_status(const membership::MapStore& store, const Roster& roster) {
       fmt::print("{:<8} {:<9} {}\n", NodeId(kind, 0).kind_name() + "s", name_of(state), numbers);
     }
   }
-  if (const auto cover = roster.thinnest_cover(); cover && cover->servers <= 2) {
-    fmt::print("{} has only {} of its servers in service: a crash of one would stop its uplink.\n",
-               cover->site.name(), cover->servers);
+  if (const auto domains = roster.domains_in_service(); domains && *domains <= 2) {
+    fmt::print("Only {} failure domains have servers in service: the loss of one would stop the uplink.\n",
+               *domains);
   }
 }
 
@@ -84,7 +92,7 @@ void change_map(const Options& options, Change change) {
   if (options.wait_s && !(*options.wait_s >= 0 && *options.wait_s <= kLongestWaitSeconds)) {
     throw InputError(fmt::format("--wait is 0 to {} seconds", kLongestWaitSeconds));
   }
-  const rig::Scenario scenario = rig::read_scenario(options.folder);
+  const rig::Scenario scenario = read_pool(options.folder);
   const auto store = membership::open_store(options.folder);
   std::vector<NodeId> nodes;
   for (const std::string& name : options.nodes) nodes.push_back(Roster(scenario.settings).node_named(name));
@@ -120,7 +128,7 @@ void add_pool_commands(CLI::App& app) {
   CLI::App* status = add_verb(*pool, *options, "status", "Show the pool map", "");
   status->add_flag("--json", options->json, "Print it as it is stored");
   status->callback([options] {
-    const rig::Scenario scenario = rig::read_scenario(options->folder);
+    const rig::Scenario scenario = read_pool(options->folder);
     const auto store = membership::open_store(options->folder);
     const Roster roster = roster_of(*store, store->read({}), scenario.settings);
     options->json ? fmt::print("{}", roster.json()) : print_status(*store, roster);

@@ -6,7 +6,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "protocol/pool_map.h"
 
 namespace ranpool::membership {
 namespace {
@@ -85,16 +84,19 @@ NodeId Roster::node_named(std::string_view name) const {
   return *node;
 }
 
-std::optional<Roster::Cover> Roster::thinnest_cover() const {
-  const protocol::PoolMap map(*settings_);
-  std::optional<Cover> thinnest;
-  for (int site = 0; site < settings_->sites; ++site) {
-    if (state(NodeId::site(site)) > State::kDraining) continue;
-    const auto servers = static_cast<int>(
-        std::ranges::count(map.candidates(site), State::kIn, [&](NodeId server) { return state(server); }));
-    if (!thinnest || servers < thinnest->servers) thinnest = {NodeId::site(site), servers};
+std::optional<int> Roster::domains_in_service() const {
+  bool any_site = false;
+  for (int site = 0; site < settings_->sites; ++site)
+    any_site |= state(NodeId::site(site)) <= State::kDraining;
+  if (!any_site) return std::nullopt;
+  std::vector<NodeId> apart;
+  for (int index = 0; index < settings_->servers; ++index) {
+    const NodeId server = NodeId::server(index);
+    if (state(server) == State::kIn &&
+        std::ranges::all_of(apart, [&](NodeId other) { return settings_->apart(server, other); }))
+      apart.push_back(server);
   }
-  return thinnest;
+  return static_cast<int>(apart.size());
 }
 
 void apply(Roster& roster, Change change, std::span<const NodeId> nodes) {
@@ -115,11 +117,11 @@ void apply(Roster& roster, Change change, std::span<const NodeId> nodes) {
     const bool is_server = node.kind() == NodeKind::kServer;
     thins_cover |= change == Change::kAdd ? !is_server && was != State::kIn : is_server && was == State::kIn;
   }
-  const std::optional<Roster::Cover> cover = roster.thinnest_cover();
-  if (thins_cover && cover && cover->servers < 2) {
-    throw InputError(
-        fmt::format("{} would have {} of its servers in service, and needs 2 to acknowledge anything",
-                    cover->site.name(), cover->servers));
+  if (const std::optional<int> domains = roster.domains_in_service();
+      thins_cover && domains && *domains < 2) {
+    throw InputError(fmt::format(
+        "the pool would have servers in service in {} failure domains, and needs 2 to acknowledge anything",
+        *domains));
   }
 }
 

@@ -8,7 +8,7 @@
 #include "protocol/settings.h"
 
 /// The part of the pool map that changes while traffic flows: which servers and sites are in service. Where
-/// each site's candidates lie is fixed by the settings, in protocol::PoolMap.
+/// each site's pair lies is fixed by the settings, in protocol::PoolMap.
 namespace ranpool::membership {
 
 enum class State : std::uint8_t {
@@ -40,12 +40,8 @@ class Roster {
   /// Of the servers, or of the sites.
   int count(NodeKind kind) const { return kind == NodeKind::kServer ? settings_->servers : settings_->sites; }
 
-  struct Cover {
-    NodeId site;
-    int servers = 0;
-  };
-  /// The site that has the fewest of its candidates in service, among those that still carry traffic.
-  std::optional<Cover> thinnest_cover() const;
+  /// How many servers in service share no host or rack with each other. Nothing if no site carries traffic.
+  std::optional<int> domains_in_service() const;
 
  private:
   const protocol::Settings* settings_;

@@ -11,17 +11,21 @@ using node::Counter;
 constexpr Nanos kSitePeriod = millis(500);
 // Bounds further apart than the fibre and this explain say too little to act on or to report.
 constexpr Nanos kMostQueueing = micros(400);
+constexpr std::size_t kServersAsked = 6;
 
 std::vector<NodeId> peers_of(const Settings& settings, NodeId self) {
-  const PoolMap map(settings);
-  if (self.kind() == NodeKind::kSite)
-    return {map.candidates(self.index()).begin(), map.candidates(self.index()).end()};
+  if (self.kind() == NodeKind::kSite) {
+    std::vector<NodeId> servers = PoolMap(settings).ranking(self.index());
+    servers.resize(std::min(servers.size(), kServersAsked));
+    return servers;
+  }
   std::vector<NodeId> sites;
   for (int site = 0; site < settings.sites; ++site) {
-    const bool ours = self.kind() == NodeKind::kUpper ? settings.upper_of_site(site) == self.index()
-                                                      : std::ranges::count(map.candidates(site), self) > 0;
-    if (ours) sites.push_back(NodeId::site(site));
+    if (self.kind() != NodeKind::kUpper || settings.upper_of_site(site) == self.index())
+      sites.push_back(NodeId::site(site));
   }
+  // So that servers do not all ask the same few.
+  if (!sites.empty()) std::ranges::rotate(sites, sites.begin() + self.index() % std::ssize(sites));
   return sites;
 }
 

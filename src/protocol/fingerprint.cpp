@@ -23,6 +23,12 @@ struct Term {
   }
 };
 
+std::int64_t digest_of(const std::vector<int>& hosts) {
+  std::uint64_t digest = 0;
+  for (const int host : hosts) digest = mix(digest, host);
+  return static_cast<std::uint32_t>(digest);
+}
+
 // Add new terms at the end: a term's place gives its weight.
 auto terms_of(const Settings& s, std::uint32_t version) {
   return std::array{Term{"protocol version", version, 1000},
@@ -40,7 +46,10 @@ auto terms_of(const Settings& s, std::uint32_t version) {
                     Term{"fronthaul.distance_km", s.fibre_delay / micros(1), 10'000, 5},
                     Term{"fronthaul.mtu", s.mtu, 65'000},
                     Term{"decoder.kind", static_cast<int>(s.phy.kind), 1, 1, {"ldpc", "tunable"}},
-                    Term{"pool.soft_state", static_cast<int>(s.soft_state), 1, 1, {"samples", "none"}}};
+                    Term{"pool.soft_state", static_cast<int>(s.soft_state), 1, 1, {"samples", "none"}},
+                    Term{"pool.domains", s.domains, 2000},
+                    Term{"pool.shards", s.shards, 255},
+                    Term{"servers' hosts", digest_of(s.server_hosts), 0}};
 }
 
 // Odd, so that it has an inverse: a change of one term always shows, and can be read back.

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <span>
 #include <vector>
 
 #include "protocol/messages.h"
@@ -11,24 +10,24 @@ namespace ranpool::protocol {
 /// Which servers work for which site. It decides who does the work, and never what is safe.
 class PoolMap {
  public:
-  /// A site's servers are its owner and the next few on the ring of servers, so a server has a bounded
-  /// number of partners however large the pool.
-  static constexpr int kMaxCandidates = 6;
-
+  /// `settings` outlives it.
   explicit PoolMap(const Settings& settings);
 
-  /// Owner, standby, then spares.
-  std::span<const NodeId> candidates(int site) const {
-    return std::span(servers_).subspan(static_cast<std::size_t>(site) * count_, count_);
-  }
-  Pair pair(int site) const { return {candidates(site)[0], candidates(site)[1]}; }
+  /// The site's owner and standby while all servers live. They are in different failure domains.
+  Pair pair(int site) const { return pairs_[site]; }
+  /// All servers in the order in which the site wants them: its pair, then the spares by rendezvous hashing.
+  std::vector<NodeId> ranking(int site) const;
+  /// The site's rank for a server outside its pair. The lowest comes first.
+  std::uint64_t spare_rank(int site, NodeId server) const;
+  /// The few servers that stand by for this one's sites, so that a crash scatters and batches stay large.
+  std::vector<NodeId> standbys_of(NodeId owner) const;
   /// The site's expected work, where the mean site has 1.
   double weight(int site) const { return weights_[site]; }
 
  private:
-  std::size_t count_;
+  const Settings& settings_;
   std::vector<double> weights_;
-  std::vector<NodeId> servers_;
+  std::vector<Pair> pairs_;
 };
 
 }  // namespace ranpool::protocol

@@ -49,6 +49,12 @@ struct Settings {
 
   int servers = 40;
   int cores_per_server = 16;
+  /// Parts of a server that each run a share of its sites on one core at a time. All servers have as many.
+  int shards = 1;
+  /// Racks, to which servers are dealt in turn. 0 if none are given.
+  int domains = 0;
+  /// A number for each server's host. Empty if each has its own.
+  std::vector<int> server_hosts;
   int uppers = 4;
   Policy policy = Policy::kPooled;
   /// Each site's expected share of the work, in any unit, for placement. Empty means equal shares.
@@ -84,6 +90,16 @@ struct Settings {
   int site_of_carrier(CarrierId carrier) const { return static_cast<int>(carrier / carriers_per_site); }
   int site_of_user(UserId user) const { return static_cast<int>(user / users_per_site()); }
   int upper_of_site(int site) const { return site % uppers; }
+  /// Each run of as many sites as there are servers has one for each server, so this splits their sites
+  /// evenly.
+  int shard_of_site(int site) const { return site / servers % shards; }
+  /// Whether two servers are in different failure domains, and so may hold the two copies of a block.
+  bool apart(NodeId one, NodeId other) const {
+    const int a = one.index();
+    const int b = other.index();
+    return a != b && (domains == 0 || a % domains != b % domains) &&
+           (server_hosts.empty() || server_hosts[a] != server_hosts[b]);
+  }
   Nanos deadline_of(Slot slot) const { return slot_end(slot) + deadline; }
 };
 

@@ -6,13 +6,16 @@ using protocol::PlanHeader;
 
 // Servers echo, and are probed, in every other slot.
 constexpr Slot kEchoSlots = 2;
+// A site that lacks a server probes its first few at every chance, and as many of the rest in turn.
+constexpr std::size_t kFirstFew = 6;
 
 PairChooser::PairChooser(protocol::Context& context)
     : context_(context),
       overdue_(static_cast<int>(4 + 2 * context.settings.fibre_delay / kSlotTime)),
       gone_(2 * overdue_) {
   const protocol::PoolMap map(context.settings);
-  for (const NodeId id : map.candidates(context.self.index())) candidates_.push_back({.id = id});
+  for (const NodeId id : map.ranking(context.self.index())) candidates_.push_back({.id = id});
+  for (std::size_t rank = kFirstFew; rank < candidates_.size(); ++rank) candidates_[rank].unanswered = gone_;
   // The first two get the benefit of the doubt, and the rest must be heard first.
   candidates_[owner_].last.has_partner = true;
   candidates_[standby_].last.has_partner = true;
@@ -35,10 +38,14 @@ bool PairChooser::is_fit(std::size_t rank) const {
   return candidates_[rank].last.has_partner && candidates_[rank].unanswered < (member ? gone_ : overdue_);
 }
 
-std::size_t PairChooser::best_except(std::size_t taken, std::size_t otherwise) const {
+bool PairChooser::is_apart(std::size_t rank, std::size_t other) const {
+  return context_.settings.apart(candidates_[rank].id, candidates_[other].id);
+}
+
+std::size_t PairChooser::best_beside(std::size_t taken, std::size_t otherwise) const {
   for (const bool leaving : {false, true}) {
     for (std::size_t rank = 0; rank < candidates_.size(); ++rank) {
-      if (rank != taken && is_fit(rank) && is_leaving(rank) == leaving) return rank;
+      if (is_fit(rank) && is_leaving(rank) == leaving && is_apart(rank, taken)) return rank;
     }
   }
   return otherwise;
@@ -47,22 +54,35 @@ std::size_t PairChooser::best_except(std::size_t taken, std::size_t otherwise) c
 // One server at a time, and only while the one that stays has all of the soft state.
 void PairChooser::move_off() {
   if (!is_leaving(standby_) && candidates_[standby_].last.caught_up) std::swap(owner_, standby_);
-  const std::size_t spare = best_except(owner_, standby_);
+  const std::size_t spare = best_beside(owner_, standby_);
   if (is_leaving(standby_) && !is_leaving(spare) && candidates_[owner_].last.caught_up) standby_ = spare;
 }
 
 void PairChooser::choose() {
   if ((is_leaving(owner_) || is_leaving(standby_)) && is_fit(owner_) && is_fit(standby_)) return move_off();
+  std::size_t best = 0;
+  while (best < candidates_.size() && !is_fit(best)) ++best;
+  if (best == candidates_.size()) return;
   // The standby has the soft state, so it comes before a better-ranked stranger.
-  const std::size_t owner = is_fit(owner_)     ? owner_
-                            : is_fit(standby_) ? standby_
-                                               : best_except(owner_, owner_);
-  const std::size_t standby = best_except(owner, owner == standby_ ? owner_ : standby_);
-  // A returning server stands by until it has caught up.
-  const bool hand_back = standby == standby_ && standby < owner && is_fit(standby) && !is_leaving(standby) &&
-                         candidates_[standby].last.caught_up;
-  owner_ = hand_back ? standby : owner;
-  standby_ = hand_back ? owner : standby;
+  const std::size_t owner = is_fit(owner_) ? owner_ : is_fit(standby_) ? standby_ : best_beside(owner_, best);
+  std::size_t unheard = owner == standby_ ? owner_ : standby_;
+  for (std::size_t rank = 0; !is_apart(owner, unheard); ++rank) unheard = rank;
+  const std::size_t standby = best_beside(owner, unheard);
+  // A returning server stands by until it has caught up. If it shares the owner's domain, the owner makes
+  // way.
+  const bool makes_way =
+      best < owner && !is_leaving(best) && !is_apart(best, owner) && is_apart(best, standby);
+  const bool hand_over = standby == standby_ && (standby < owner || makes_way) && is_fit(standby) &&
+                         !is_leaving(standby) && candidates_[standby].last.caught_up;
+  owner_ = hand_over ? standby : owner;
+  standby_ = hand_over ? owner : standby;
+}
+
+void PairChooser::probe(std::size_t rank, protocol::Outbox& outbox) const {
+  if (rank == owner_ || rank == standby_) return;
+  outbox.readdress(candidates_[rank].id);
+  outbox.add(protocol::Probe{slot_});
+  outbox.flush();
 }
 
 PlanHeader PairChooser::start_plan(Slot slot, protocol::Outbox& outbox) {
@@ -86,16 +106,21 @@ PlanHeader PairChooser::start_plan(Slot slot, protocol::Outbox& outbox) {
       .delay_from_owner = static_cast<std::int32_t>(std::exchange(delay_from_owner_, PlanHeader::kNoDelay))};
   const bool searching = !header.hears_owner || !header.hears_standby || !is_fit(owner_) ||
                          !is_fit(standby_) || is_leaving(owner_) || is_leaving(standby_);
-  for (std::size_t rank = 0; rank < candidates_.size(); ++rank) {
-    Candidate& candidate = candidates_[rank];
-    candidate.unanswered = std::min(candidate.unanswered + 1, gone_);
-    const bool wanted = searching || rank < std::max(owner_, standby_);
-    if (header.pair.has(candidate.id) || !wanted || (slot + context_.self.index()) % kEchoSlots != 0)
-      continue;
-    outbox.readdress(candidate.id);
-    outbox.add(protocol::Probe{slot});
-    outbox.flush();
+  for (Candidate& candidate : candidates_) candidate.unanswered = std::min(candidate.unanswered + 1, gone_);
+  if ((slot + context_.self.index()) % kEchoSlots != 0) return header;
+  const std::size_t first_few = std::min(kFirstFew, candidates_.size());
+  const std::size_t rest = candidates_.size() - first_few;
+  for (std::size_t rank = 0; rank < first_few; ++rank) {
+    if (searching || rank < std::max(owner_, standby_)) probe(rank, outbox);
   }
+  if (!searching || rest == 0) return header;
+  // One that has answered is asked again, and so stays fit until it is taken.
+  for (std::size_t place = 0, kept = 0; place < rest; ++place) {
+    const bool in_turn = (place + rest - swept_) % rest < kFirstFew;
+    if (in_turn || (candidates_[first_few + place].unanswered < gone_ && ++kept <= kFirstFew))
+      probe(first_few + place, outbox);
+  }
+  swept_ = (swept_ + kFirstFew) % rest;
   return header;
 }
 

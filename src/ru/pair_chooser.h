@@ -26,17 +26,20 @@ class PairChooser {
 
   bool is_fit(std::size_t rank) const;
   bool is_leaving(std::size_t rank) const { return candidates_[rank].last.leaving; }
-  /// The best fit server but `taken`, or `otherwise`. One that is leaving comes last.
-  std::size_t best_except(std::size_t taken, std::size_t otherwise) const;
+  bool is_apart(std::size_t rank, std::size_t other) const;
+  /// The best fit server outside the domain of `taken`, or `otherwise`. One that is leaving comes last.
+  std::size_t best_beside(std::size_t taken, std::size_t otherwise) const;
   void move_off();
   void choose();
+  void probe(std::size_t rank, protocol::Outbox& outbox) const;
 
   protocol::Context& context_;
-  std::vector<Candidate> candidates_;
-  int overdue_;  ///< unanswered plans after which the site looks for another server
-  int gone_;     ///< and after which it takes one
+  std::vector<Candidate> candidates_;  ///< all servers, by rank
+  int overdue_;                        ///< unanswered plans after which the site looks for another server
+  int gone_;                           ///< and after which it takes one
   std::size_t owner_ = 0;
   std::size_t standby_ = 1;
+  std::size_t swept_ = 0;
   Slot slot_ = slot_at(kLongAgo);
   Slot settled_from_ = slot_at(kLongAgo);
   Nanos delay_from_owner_ = protocol::PlanHeader::kNoDelay;

@@ -26,7 +26,7 @@ Downlink::Downlink(const Parts& parts)
       early_covers_(parts.context.timing.downlink_paced + kSlotTime / 2, 1),
       covers_(parts.context.timing.cover_downlink, 1),
       ends_(parts.context.timing.gate + 2 * kSlotTime, 2 * parts.context.timing.open_slots),
-      sequences_(parts.sites.all().size()) {
+      sequences_(parts.context.settings.sites) {
   decided_.reserve(parts.sites.all().size());
   sending_.reserve(2 * parts.sites.all().size() * parts.context.timing.open_slots);
 }
@@ -53,7 +53,7 @@ bool Downlink::on_submission(const node::Datagram& datagram, const protocol::Sub
   protocol::Context& context = parts_.context;
   const int carriers = context.settings.carriers_per_site;
   Site* site = parts_.sites.find(submission.site);
-  if (site == nullptr || !parts_.sites.serves(site->index, submission.pair) || submission.eaxc >= carriers ||
+  if (site == nullptr || !parts_.sites.serves(submission.pair) || submission.eaxc >= carriers ||
       submission.carriers > carriers ||
       context.settings.upper_of_site(site->index) != datagram.envelope.from.index()) {
     return false;
@@ -212,7 +212,7 @@ bool Downlink::send(OpenSlot& slot) {
       const MutableBytes datagram = protocol::Train::pop(carrier.datagrams);
       __builtin_prefetch(carrier.datagrams.data());
       slot.bytes_sent += datagram.size() + node::kTagBytes;
-      sequences_[slot.site->place].stamp(datagram.subspan(node::kEnvelopeBytes));
+      sequences_[slot.site->index].stamp(datagram.subspan(node::kEnvelopeBytes));
       node::write_envelope(context.envelope(slot.site->outbox.to()), datagram);
       context.host.send_in_place(datagram, slot.encoded->memory);
     }

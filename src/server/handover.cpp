@@ -27,14 +27,30 @@ int Handover::missing(Progress& progress) const {
   return std::max(0, kHoldersWanted - static_cast<int>(progress.holders.size()));
 }
 
+bool Handover::is_apart_from_holders(const Progress& progress, NodeId server) const {
+  return std::ranges::all_of(
+      progress.holders, [&](const Holder& holder) { return context_.settings.apart(holder.server, server); });
+}
+
 // In the site's own order, which is where the new holders' repair will look for each other.
+std::vector<NodeId> Handover::servers_for(const HeldBlock& block) const {
+  std::vector<NodeId> servers;
+  std::ranges::copy_if(peers_.contacts(), std::back_inserter(servers),
+                       [&](NodeId server) { return peers_.is_reachable(server); });
+  std::ranges::sort(servers, {}, [&](NodeId server) {
+    return std::pair(server != block.partner, sites_.map().spare_rank(block.attempt.site, server));
+  });
+  return servers;
+}
+
 std::size_t Handover::ask(const HeldBlock& block, Progress& progress, int servers) {
   const bool first_try = std::exchange(progress.asked, context_.now) == kLongAgo;
   std::size_t sent = 0;
-  for (const NodeId server : sites_.map().candidates(block.attempt.site)) {
-    if (!peers_.is_reachable(server) || std::ranges::count(progress.holders, server, &Holder::server) > 0) {
+  NodeId asked;
+  for (const NodeId server : servers_for(block)) {
+    if (!is_apart_from_holders(progress, server) || (asked && !context_.settings.apart(asked, server)))
       continue;
-    }
+    asked = server;
     // Its partner has most likely got the bytes.
     if (!first_try || server != block.partner) {
       peers_.to(server).add_with(block.as_copy(), block.bytes.bytes());
@@ -71,7 +87,7 @@ void Handover::on_answer(NodeId from, const protocol::Answer& answer) {
   const auto found = progress_.find({answer.block.user, answer.block.seq});
   if (answer.round != round_ || found == progress_.end()) return;
   auto& holders = found->second.holders;
-  if (holders.size() < holders.capacity() && std::ranges::count(holders, from, &Holder::server) == 0) {
+  if (holders.size() < holders.capacity() && is_apart_from_holders(found->second, from)) {
     holders.push_back({from, peers_.epoch(from)});
   }
 }

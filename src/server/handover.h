@@ -27,13 +27,15 @@ class Handover {
     std::uint32_t epoch = 0;
   };
   struct Progress {
-    boost::container::static_vector<Holder, protocol::PoolMap::kMaxCandidates> holders;
+    boost::container::static_vector<Holder, 4> holders;
     Nanos asked = kLongAgo;
   };
   using Key = std::pair<UserId, Seq>;
 
   Progress& progress_of(const protocol::BlockId& id) { return progress_[{id.user, id.seq}]; }
   /// Drops the holders that have been lost, and returns how many more are needed.
+  bool is_apart_from_holders(const Progress& progress, NodeId server) const;
+  std::vector<NodeId> servers_for(const HeldBlock& block) const;
   int missing(Progress& progress) const;
   /// Returns the bytes sent.
   std::size_t ask(const HeldBlock& block, Progress& progress, int servers);

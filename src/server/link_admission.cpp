@@ -37,7 +37,7 @@ LinkAdmission::LinkAdmission(protocol::Context& context, Peers& peers, Sites& si
               }),
       rounds_(context.timing.open_slots),
       opener_(timing_.opens, 1),
-      pressure_(sites.all().size()) {
+      pressure_(context.settings.sites) {
   const int most = std::min(context.settings.users_per_site(), protocol::Settings::kMaxBlocksPerPlan);
   for (Round& round : rounds_) round.requests.reserve(sites.all().size() * most);
 }
@@ -75,7 +75,7 @@ void LinkAdmission::rank(Site& site, std::span<Request> requests, double core_sh
   const double usual = std::min(governor_.bytes_per_slot() / settings.sites, core_share) *
                        (1 + sites_.map().weight(site.index) / 2);
   const double site_link = settings.site_gbps / 8 * kSlotTime;
-  double& pressure = pressure_[site.place];
+  double& pressure = pressure_[site.index];
   double total = 0;
   for (Request& request : requests) {
     total += request.bytes;

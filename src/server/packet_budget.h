@@ -71,7 +71,7 @@ class PacketBudget {
   };
   struct Row {
     Slot slot = slot_at(kLongAgo);
-    boost::container::static_vector<Flow, 2 * protocol::PoolMap::kMaxCandidates> flows;
+    boost::container::static_vector<Flow, 24> flows;
     Work asked = 0;  ///< by all plans
     double entries = 0;
     Work ours = 0;

@@ -36,13 +36,14 @@ struct Parts {
 template <typename T>
 class SiteSlots {
  public:
-  explicit SiteSlots(const Parts& parts) : sites_(parts.sites) {
-    for (std::size_t place = 0; place < sites_.all().size(); ++place) {
-      rings_.emplace_back(parts.context.timing.open_slots);
-    }
+  explicit SiteSlots(const Parts& parts) : sites_(parts.sites), open_slots_(parts.context.timing.open_slots) {
+    for (const Site& site : sites_.all()) at(site, 0);
   }
 
-  T& at(const Site& site, Slot slot) { return rings_[site.place][slot]; }
+  T& at(const Site& site, Slot slot) {
+    while (rings_.size() <= site.place) rings_.emplace_back(open_slots_);
+    return rings_[site.place][slot];
+  }
   T* find(int site_index, Slot slot) {
     const Site* site = sites_.find(site_index);
     return site != nullptr && at(*site, slot).site != nullptr && at(*site, slot).slot == slot
@@ -65,7 +66,8 @@ class SiteSlots {
 
  private:
   Sites& sites_;
-  std::vector<SlotRing<T>> rings_;
+  Slot open_slots_;
+  std::deque<SlotRing<T>> rings_;
 };
 
 }  // namespace ranpool::server

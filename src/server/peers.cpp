@@ -10,23 +10,63 @@ constexpr Nanos kWaryFor = micros(3200);
 constexpr Nanos kWaryWhenBusyFor = millis(200);
 constexpr double kBusy = 0.55;
 constexpr double kMostWariness = 5;
+constexpr int kAllKnowAll = 8;
+// With fewer, a server looks for more: a drain needs two, and one may fail.
+constexpr int kHoldersAtHand = 3;
 }  // namespace
 
 Peers::Peers(protocol::Context& context, Listener listener)
-    : context_(context), listener_(std::move(listener)), places_(context.settings.servers, -1) {
-  const int servers = context.settings.servers;
+    : context_(context),
+      listener_(std::move(listener)),
+      map_(context.settings),
+      peers_(context.settings.servers) {
+  const protocol::Settings& settings = context.settings;
   const int self = context.self.index();
-  const DealingTree tree(servers);
-  for (int other = 0; other < servers; ++other) {
-    const int distance = std::min((other - self + servers) % servers, (self - other + servers) % servers);
-    const bool shares_sites = distance < protocol::PoolMap::kMaxCandidates;
-    if (other == self ||
-        !(shares_sites || tree.may_report_to(self, other) || tree.may_report_to(other, self)))
-      continue;
-    places_[other] = static_cast<int>(peers_.size());
-    peers_.emplace_back();
-    outboxes_.emplace_back(context, NodeId::server(other));
+  const DealingTree tree(settings.servers);
+  contacts_.reserve(settings.servers);
+  for (int other = 0; other < settings.servers; ++other) {
+    if (other != self && (settings.servers <= kAllKnowAll || tree.may_report_to(self, other) ||
+                          tree.may_report_to(other, self)))
+      outbox(NodeId::server(other));
   }
+  for (const NodeId standby : map_.standbys_of(context.self)) outbox(standby);
+  stranger_ = self;
+}
+
+protocol::Outbox& Peers::outbox(NodeId server) {
+  Peer& other = peer(server);
+  if (!other.outbox) {
+    other.outbox = std::make_unique<protocol::Outbox>(context_, server);
+    contacts_.push_back(server);
+    flush_due_ = kLongAgo;
+  }
+  return *other.outbox;
+}
+
+// A stranger that lives answers, and so becomes a contact.
+void Peers::greet_a_stranger() {
+  if (context_.now < greeted_ + context_.timing.heartbeat) return;
+  greeted_ = context_.now;
+  if (std::ranges::count_if(contacts_, [&](NodeId server) { return can_hold(server); }) >= kHoldersAtHand)
+    return;
+  stranger_ = (stranger_ + 1) % context_.settings.servers;
+  const NodeId server = NodeId::server(stranger_);
+  if (!knows(server) || peer(server).outbox) return;
+  protocol::Outbox greeting(context_, server);
+  greeting.add(protocol::Hello{});
+  greeting.flush();
+}
+
+NodeId Peers::holder_for(int site, NodeId preferred, NodeId avoided) const {
+  if (preferred != avoided && can_hold(preferred)) return preferred;
+  const auto rank = [&](NodeId server) {
+    return std::tuple(server == avoided, !map_.pair(site).has(server), map_.spare_rank(site, server));
+  };
+  NodeId best;
+  for (const NodeId server : contacts_) {
+    if (can_hold(server) && (!best || rank(server) < rank(best))) best = server;
+  }
+  return best;
 }
 
 bool Peers::on_datagram(const node::Datagram& datagram) {
@@ -92,7 +132,7 @@ Nanos Peers::patience(const Peer& other) const {
 void Peers::calm_down() {
   const auto elapsed = static_cast<double>(context_.now - std::exchange(calmed_, context_.now));
   const double fading = elapsed / (context_.host.load() > kBusy ? kWaryWhenBusyFor : kWaryFor);
-  for (Peer& other : peers_) other.wariness = std::max(other.wariness - fading, 0.0);
+  for (const NodeId server : contacts_) peer(server).wariness = std::max(peer(server).wariness - fading, 0.0);
 }
 
 Nanos Peers::suspect_time(const Peer& other) const {
@@ -115,11 +155,13 @@ protocol::Outbox& Peers::to(NodeId server, Nanos by) {
   Peer& receiver = peer(server);
   receiver.flush_due = std::min(receiver.flush_due, by);
   flush_due_ = std::min(flush_due_, by);
-  return outboxes_[place(server)];
+  return outbox(server);
 }
 
 bool Peers::any_up() const {
-  return std::ranges::any_of(peers_, [](const Peer& other) { return !other.down && other.hears_me; });
+  return std::ranges::any_of(contacts_, [&](NodeId server) {
+    return !is_down(server) && peer(server).hears_me && context_.settings.apart(context_.self, server);
+  });
 }
 
 Nanos Peers::watch() {
@@ -128,21 +170,23 @@ Nanos Peers::watch() {
   // What stalled this server may have stalled its peers too, so they get one heartbeat's grace.
   if (now > watch_due_ + silence && now > last_turn_ + silence) watch_due_ = now + context_.timing.heartbeat;
   last_turn_ = now;
+  greet_a_stranger();
   if (now < watch_due_) return watch_due_;
 
   calm_down();
   watch_due_ = now + context_.timing.beacon;
-  for (std::size_t index = 0; index < peers_.size(); ++index) {
-    Peer& other = peers_[index];
+  for (std::size_t index = 0; index < contacts_.size(); ++index) {
+    const NodeId server = contacts_[index];
+    Peer& other = peer(server);
     if (other.down) continue;
     const Nanos down_at = other.heard + context_.timing.down;
     if (now >= down_at) {
       other.down = true;
       ++other.epoch;
-      listener_(outboxes_[index].to(), Change::kDown);
+      listener_(server, Change::kDown);
       continue;
     }
-    if (now - context_.host.unread_time() >= suspect_time(other)) suspect(outboxes_[index].to());
+    if (now - context_.host.unread_time() >= suspect_time(other)) suspect(server);
     watch_due_ = std::min({watch_due_, down_at, suspect_time(other)});
   }
   return watch_due_;
@@ -157,12 +201,11 @@ Nanos Peers::flush() {
   if (soon < flush_due_) return flush_due_;
   flush_due_ = kNever;
   const protocol::Timing& timing = context_.timing;
-  for (std::size_t index = 0; index < peers_.size(); ++index) {
-    Peer& other = peers_[index];
-
+  for (const NodeId server : contacts_) {
+    Peer& other = peer(server);
     if (soon >= other.flush_due) {
-      outboxes_[index].add(protocol::Hello{!other.down && !retiring_, other.assured > 0 && !other.down});
-      outboxes_[index].flush();
+      other.outbox->add(protocol::Hello{!other.down && !retiring_, other.assured > 0 && !other.down});
+      other.outbox->flush();
       other.flushed = now;
       other.flush_due = now + (other.assured > 0 && !other.down ? timing.heartbeat : timing.beacon);
     }

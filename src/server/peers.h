@@ -18,6 +18,12 @@ class Peers {
 
   Peers(protocol::Context& context, Listener listener);
 
+  const protocol::PoolMap& map() const { return map_; }
+  /// The servers that get beacons: this one's partners and dealers, and any other that it has dealt with.
+  std::span<const NodeId> contacts() const { return contacts_; }
+  /// A plan has named the other server beside this one.
+  void work_with(NodeId server) { outbox(server); }
+
   /// Whether to read the datagram: not if it is from a life known to be dead.
   bool on_datagram(const node::Datagram& datagram);
   void on_hello(const node::Datagram& datagram, const protocol::Hello& hello);
@@ -45,14 +51,20 @@ class Peers {
   /// A retiring server says that it hears nobody, so that its peers look elsewhere for a holder or a dealer.
   void set_retiring(bool retiring) { retiring_ = retiring; }
 
-  bool knows(NodeId server) const { return context_.is_server(server) && places_[server.index()] >= 0; }
+  bool knows(NodeId server) const { return context_.is_server(server) && server != context_.self; }
   bool is_down(NodeId server) const { return peer(server).down; }
   bool is_absent(NodeId server) const { return peer(server).down || peer(server).suspect; }
   /// Heard from, and hearing this server.
   bool is_reachable(NodeId server) const {
     return knows(server) && !is_absent(server) && peer(server).hears_me;
   }
+  /// Reachable, and in another failure domain.
+  bool can_hold(NodeId server) const {
+    return is_reachable(server) && context_.settings.apart(context_.self, server);
+  }
   bool any_up() const;
+  /// Where a block's second copy should go: `preferred` if it can, and `avoided` only if no other can.
+  NodeId holder_for(int site, NodeId preferred, NodeId avoided) const;
   /// How much longer than usual to wait for it. Wrong suspicions raise this for a while, since covering
   /// for a busy partner makes both busier.
   Nanos patience(NodeId server) const { return patience(peer(server)); }
@@ -61,11 +73,12 @@ class Peers {
   std::uint32_t epoch(NodeId server) const { return peer(server).epoch; }
 
   /// A dense number for each known server.
-  std::size_t place(NodeId server) const { return places_[server.index()]; }
+  static std::size_t place(NodeId server) { return server.index(); }
   std::size_t size() const { return peers_.size(); }
 
  private:
   struct Peer {
+    std::unique_ptr<protocol::Outbox> outbox;
     Life life = 0;
     std::uint32_t epoch = 1;
     Nanos newest_sent = kLongAgo;  ///< by its clock, so that a replay does not pass for a sign of life
@@ -86,14 +99,19 @@ class Peers {
   Nanos suspect_time(const Peer& other) const;
   void suspect(NodeId server);
   void calm_down();
+  /// Makes it a contact.
+  protocol::Outbox& outbox(NodeId server);
+  void greet_a_stranger();
   Peer& peer(NodeId server) { return peers_[place(server)]; }
   const Peer& peer(NodeId server) const { return peers_[place(server)]; }
 
   protocol::Context& context_;
   Listener listener_;
-  std::vector<int> places_;
+  protocol::PoolMap map_;
   std::vector<Peer> peers_;
-  std::vector<protocol::Outbox> outboxes_;
+  std::vector<NodeId> contacts_;
+  int stranger_ = 0;
+  Nanos greeted_ = kLongAgo;
   bool retiring_ = false;
   Nanos last_turn_ = kLongAgo;
   Nanos calmed_ = kLongAgo;

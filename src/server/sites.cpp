@@ -12,25 +12,29 @@ constexpr Slot kQuietSlots = 4;
 }  // namespace
 
 Sites::Sites(protocol::Context& context, const Peers& peers)
-    : context_(context), peers_(peers), map_(context.settings), places_(context.settings.sites, -1) {
+    : context_(context), peers_(peers), by_index_(context.settings.sites) {
   const protocol::Settings& settings = context.settings;
   int owned = 0;
-  for (int index = 0; index < settings.sites; ++index) {
-    if (std::ranges::count(map_.candidates(index), context.self) == 0) continue;
-    places_[index] = static_cast<int>(sites_.size());
-    const int lane = map_.pair(index).owner == context.self ? owned++ : index;
-    sites_.push_back({index, sites_.size(), lane, protocol::Outbox(context, NodeId::site(index))});
-  }
+  for (int index = 0; index < settings.sites; ++index)
+    owned += map().pair(index).owner == context.self ? 1 : 0;
   if (settings.policy == protocol::Policy::kDedicated)
     lanes_ = std::clamp(owned, 1, settings.cores_per_server);
-  for (Site& site : sites_) site.lane %= lanes_;
-  listed_.reserve(sites_.size());
+  for (int index = 0, next_lane = 0; index < settings.sites; ++index) {
+    const protocol::Pair pair = map().pair(index);
+    if (pair.has(context.self)) add(index, pair.owner == context.self ? next_lane++ : index);
+  }
+  listed_.reserve(settings.sites);
 }
 
-bool Sites::serves(int site, protocol::Pair pair) const {
+Site* Sites::add(int index, int lane) {
+  sites_.push_back({index, sites_.size(), lane % lanes_, protocol::Outbox(context_, NodeId::site(index))});
+  return by_index_[index] = &sites_.back();
+}
+
+bool Sites::serves(protocol::Pair pair) const {
   const NodeId partner = pair.other_than(context_.self);
-  return pair.has(context_.self) && partner != context_.self &&
-         std::ranges::count(map_.candidates(site), partner) > 0;
+  return pair.has(context_.self) && context_.is_server(partner) &&
+         context_.settings.apart(context_.self, partner);
 }
 
 protocol::Outbox& Sites::to(Site& site) {

@@ -1,12 +1,13 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "server/peers.h"
 
 namespace ranpool::server {
 
-/// A site that the pool map lets this server work for.
+/// A site that this server works for, or has been asked to.
 struct Site {
   int index;
   std::size_t place;  ///< a dense number among this server's sites
@@ -24,17 +25,18 @@ class Sites {
  public:
   Sites(protocol::Context& context, const Peers& peers);
 
-  /// Null for a site that is not this server's.
+  /// Null for a site of another shard. Any server may be asked to serve a site, so `all` can grow.
   Site* find(int index) {
-    return index < std::ssize(places_) && places_[index] >= 0 ? &sites_[places_[index]] : nullptr;
+    if (index >= std::ssize(by_index_)) return nullptr;
+    return by_index_[index] != nullptr ? by_index_[index] : add(index, index);
   }
-  std::span<Site> all() { return sites_; }
-  const protocol::PoolMap& map() const { return map_; }
+  std::deque<Site>& all() { return sites_; }
+  const protocol::PoolMap& map() const { return peers_.map(); }
   /// Under Policy::kDedicated each site that the map gives this server has a lane of its own.
   int lanes() const { return lanes_; }
 
-  /// Whether the pair is two of the site's servers, this one among them.
-  bool serves(int site, protocol::Pair pair) const;
+  /// Whether the pair is this server and one in another failure domain.
+  bool serves(protocol::Pair pair) const;
   protocol::Outbox& to(Site& site);
   /// `answer_follows` if the echo can wait for a grant or a refusal.
   void on_plan(Site& site, Slot slot, bool answer_follows);
@@ -45,11 +47,12 @@ class Sites {
   void flush();
 
  private:
+  Site* add(int index, int lane);
+
   protocol::Context& context_;
   const Peers& peers_;
-  protocol::PoolMap map_;
-  std::vector<int> places_;
-  std::vector<Site> sites_;
+  std::vector<Site*> by_index_;
+  std::deque<Site> sites_;
   std::vector<Site*> listed_;
   int lanes_ = 1;
   bool leaving_ = false;

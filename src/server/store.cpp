@@ -138,7 +138,7 @@ void Store::detach(HeldBlock& block) {
 }
 
 bool Store::pair(HeldBlock& block, NodeId partner) {
-  if (peers_.is_down(partner)) {
+  if (peers_.is_down(partner) || !context_.settings.apart(context_.self, partner)) {
     if (!block.copy_hook.is_linked()) wanted_.push_front(block);
     return false;
   }
@@ -155,10 +155,7 @@ bool Store::pair(HeldBlock& block, NodeId partner) {
 
 void Store::send_copy(HeldBlock& block, NodeId preferred, NodeId avoided) {
   detach(block);
-  NodeId target = peers_.is_reachable(preferred) ? preferred : NodeId();
-  for (const NodeId candidate : sites_.map().candidates(block.attempt.site)) {
-    if ((!target || target == avoided) && peers_.is_reachable(candidate)) target = candidate;
-  }
+  const NodeId target = peers_.holder_for(block.attempt.site, preferred, avoided);
   if (!target) {
     wanted_.push_back(block);
     return;

@@ -44,7 +44,7 @@ bool Uplink::on_site_datagram(const node::Datagram& datagram) {
         });
       case PlanHeader::kType:
         return for_each_entry<PlanHeader>(payload, [&](const PlanHeader& header) {
-          if (!protocol::is_plausible(header.slot) || !parts_.sites.serves(site->index, header.pair) ||
+          if (!protocol::is_plausible(header.slot) || !parts_.sites.serves(header.pair) ||
               header.total > protocol::Settings::kMaxBlocksPerPlan) {
             return false;
           }
@@ -91,6 +91,7 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
           .site_hears_partner = is_owner ? header.hears_standby : header.hears_owner,
           .attempts = {context.arena, header.total},
           .missing_entries = header.total};
+  parts_.peers.work_with(slot.partner);
   parts_.sites.on_plan(site, header.slot, is_owner && header.total > 0);
   if (is_owner) slot.delay_to_site = header.delay_from_owner;
   time_round_trip(slot, datagram);

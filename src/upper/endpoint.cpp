@@ -32,7 +32,7 @@ class Endpoint final : public node::Node {
       sites_.push_back({Outbox(context_, NodeId::site(site)),
                         {slot_at(kLongAgo), map_.pair(site)},
                         &host.duty(NodeId::site(site)),
-                        {context_, site, map_.candidates(site), reorder_, servers_}});
+                        {context_, site, reorder_, servers_}});
     }
     for (std::vector<std::uint8_t>& bytes : packed_) bytes.resize(node::kMaxDatagramBytes);
   }

@@ -6,12 +6,10 @@ namespace {
 constexpr Slot kRoundSlots = 20;
 }  // namespace
 
-SiteRemoval::SiteRemoval(protocol::Context& context, int site, std::span<const NodeId> candidates,
-                         Reorder& reorder, ServerLinks& servers)
+SiteRemoval::SiteRemoval(protocol::Context& context, int site, Reorder& reorder, ServerLinks& servers)
     : context_(context),
       reorder_(reorder),
       servers_(servers),
-      candidates_(candidates),
       duty_(context.host.duty(NodeId::site(site))),
       first_user_(site * context.settings.users_per_site()),
       orphans_(context.settings.users_per_site()),
@@ -50,17 +48,19 @@ void SiteRemoval::set_left(std::int64_t users) {
 
 void SiteRemoval::ask() {
   ++round_;
-  for (std::size_t server = 0; server < candidates_.size(); ++server) {
-    asked_[server] = !context_.host.duty(candidates_[server]).is_removed();
+  const int servers = context_.settings.servers;
+  asked_.resize(servers);
+  for (int server = 0; server < servers; ++server) {
+    asked_[server] = !context_.host.duty(NodeId::server(server)).is_removed();
   }
   std::int64_t left = 0;
   for (UserId index = 0; index < orphans_.size(); ++index) {
     if (has_ended(index)) continue;
     ++left;
     const protocol::BlockId next{first_user_ + index, reorder_.cursor(first_user_ + index)};
-    orphans_[index].denied.reset();
-    for (std::size_t server = 0; server < candidates_.size(); ++server) {
-      if (asked_[server]) servers_.to(candidates_[server]).add(protocol::Question{next, round_});
+    orphans_[index].denied = Servers(servers);
+    for (int server = 0; server < servers; ++server) {
+      if (asked_[server]) servers_.to(NodeId::server(server)).add(protocol::Question{next, round_});
     }
     if (asked_.none()) reorder_.end(next.user);
   }
@@ -70,13 +70,12 @@ void SiteRemoval::ask() {
 void SiteRemoval::on_denial(NodeId server, const protocol::Denial& denial) {
   const UserId user = denial.block.user;
   Orphan& orphan = orphans_[user - first_user_];
-  const auto candidate = std::ranges::find(candidates_, server);
-  if (silent_slots_ < kSilentSlots || denial.round != round_ || candidate == candidates_.end() ||
+  if (silent_slots_ < kSilentSlots || denial.round != round_ || orphan.denied.empty() ||
       has_ended(user - first_user_) || denial.block.seq != reorder_.cursor(user)) {
     return;
   }
-  orphan.denied.set(candidate - candidates_.begin());
-  if ((asked_ & ~orphan.denied).none()) reorder_.end(user);
+  orphan.denied.set(server.index());
+  if (asked_.is_subset_of(orphan.denied)) reorder_.end(user);
 }
 
 }  // namespace ranpool::upper

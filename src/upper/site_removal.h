@@ -1,6 +1,6 @@
 #pragma once
 
-#include <bitset>
+#include <boost/dynamic_bitset.hpp>
 #include <vector>
 
 #include "upper/reorder.h"
@@ -8,15 +8,14 @@
 namespace ranpool::upper {
 
 /// Ends the users of one site once an operator has removed it and it has fallen silent. Its last marks may
-/// have died with it, so a user ends only when every one of the site's servers denies holding its next block.
+/// have died with it, so a user ends only when every server denies holding its next block.
 class SiteRemoval {
  public:
   /// A site that is removed while it runs reports until it has drained, and is left to do so.
   static constexpr Slot kSilentSlots = 200;
 
   /// The arguments outlive it.
-  SiteRemoval(protocol::Context& context, int site, std::span<const NodeId> candidates, Reorder& reorder,
-              ServerLinks& servers);
+  SiteRemoval(protocol::Context& context, int site, Reorder& reorder, ServerLinks& servers);
 
   void on_report() { silent_slots_ = 0; }
   /// Once a slot.
@@ -25,8 +24,8 @@ class SiteRemoval {
   void on_denial(NodeId server, const protocol::Denial& denial);
 
  private:
-  /// A bit for each candidate.
-  using Servers = std::bitset<protocol::PoolMap::kMaxCandidates>;
+  /// A bit for each server.
+  using Servers = boost::dynamic_bitset<>;
   struct Orphan {
     Generation generation = 0;
     Servers denied;
@@ -43,7 +42,6 @@ class SiteRemoval {
   protocol::Context& context_;
   Reorder& reorder_;
   ServerLinks& servers_;
-  std::span<const NodeId> candidates_;
   const node::Duty& duty_;
   UserId first_user_;
   std::vector<Orphan> orphans_;  ///< by place

@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "base/error.h"
 #include "base/random.h"
 
 namespace ranpool::protocol {
@@ -25,15 +26,29 @@ class PoolMapOf : public testing::TestWithParam<std::pair<int, int>> {
   const PoolMap map{settings};
 };
 
-TEST_P(PoolMapOf, EachSiteHasDistinctServersNearItsOwner) {
-  for (int site = 0; site < settings.sites; ++site) {
-    const auto candidates = map.candidates(site);
-    EXPECT_EQ(std::set(candidates.begin(), candidates.end()).size(),
-              std::min(settings.servers, PoolMap::kMaxCandidates));
-    for (const NodeId server : candidates) {
-      ASSERT_LT(server.index(), settings.servers);
-      EXPECT_LT((server.index() - candidates[0].index() + settings.servers) % settings.servers,
-                PoolMap::kMaxCandidates);
+TEST_P(PoolMapOf, EachSiteRanksEveryServerOnceAndItsPairFirst) {
+  for (int site = 0; site < settings.sites; site += 1 + settings.sites / 50) {
+    const std::vector<NodeId> ranking = map.ranking(site);
+    ASSERT_EQ(ranking.size(), settings.servers);
+    EXPECT_EQ(std::set(ranking.begin(), ranking.end()).size(), settings.servers);
+    EXPECT_EQ((Pair{ranking[0], ranking[1]}), map.pair(site));
+    EXPECT_LT(std::ranges::max(ranking).index(), settings.servers);
+  }
+}
+
+TEST_P(PoolMapOf, NoPairSharesARackOrAHost) {
+  for (const int racks : {0, 2, 3}) {
+    Settings placed = settings;
+    placed.domains = racks;
+    placed.shards = 1 + racks;
+    for (int server = 0; placed.servers > 6 && server < placed.servers; ++server)
+      placed.server_hosts.push_back(server / 2);
+    const PoolMap placed_map(placed);
+    for (int site = 0; site < placed.sites; ++site) {
+      const auto [owner, standby] = placed_map.pair(site);
+      EXPECT_NE(owner, standby);
+      EXPECT_TRUE(racks == 0 || owner.index() % racks != standby.index() % racks);
+      EXPECT_TRUE(placed.server_hosts.empty() || owner.index() / 2 != standby.index() / 2);
     }
   }
 }
@@ -51,7 +66,8 @@ TEST_P(PoolMapOf, ACrashScatters) {
   for (int site = 0; site < settings.sites; ++site)
     standbys[map.pair(site).owner].push_back(map.pair(site).standby);
   for (const auto& [owner, all] : standbys) {
-    EXPECT_EQ(std::set(all.begin(), all.end()).size(), std::min(all.size(), map.candidates(0).size() - 1));
+    EXPECT_EQ(std::set(all.begin(), all.end()).size(),
+              std::min(all.size(), std::min<std::size_t>(settings.servers - 1, 5)));
   }
 }
 
@@ -71,6 +87,22 @@ TEST_P(PoolMapOf, NoServerOwnsMoreThanItsShareAndOneSite) {
 INSTANTIATE_TEST_SUITE_P(SitesAndServers, PoolMapOf,
                          testing::Values(std::pair(1, 2), std::pair(7, 2), std::pair(90, 3), std::pair(5, 40),
                                          std::pair(100, 7), std::pair(240, 40), std::pair(2400, 400)));
+
+TEST(PoolMap, ServersOnOneHostAreRefused) {
+  EXPECT_THROW(PoolMap(Settings{.servers = 3, .server_hosts = {0, 0, 0}}), InputError);
+}
+
+TEST(PoolMap, EachShardHasOnePartnerAndIsItsPartnerInTurn) {
+  const Settings settings{.servers = 40, .shards = 6};
+  const PoolMap map(settings);
+  std::map<std::pair<NodeId, int>, std::set<NodeId>> partners;
+  for (int site = 0; site < settings.sites; ++site) {
+    const auto [owner, standby] = map.pair(site);
+    partners[{owner, settings.shard_of_site(site)}].insert(standby);
+    partners[{standby, settings.shard_of_site(site)}].insert(owner);
+  }
+  for (const auto& [shard, all] : partners) EXPECT_EQ(all.size(), 1U);
+}
 
 TEST(PoolMap, EqualSitesAreDealtEvenly) {
   const PoolMap map(Settings{});

@@ -86,10 +86,6 @@ Nanos RunContext::death_of(NodeId server, Nanos time) const {
   return death;
 }
 
-bool RunContext::may_serve(NodeId server, CarrierId carrier) const {
-  return std::ranges::count(map_.candidates(settings.site_of_carrier(carrier)), server) > 0;
-}
-
 void RunContext::count(Findings& findings, CarrierId carrier, Slot slot, const Sums& sums) const {
   const Nanos time = std::max<Nanos>(slot_start(slot), 0);
   findings.timeline[time < scenario.duration ? time / bin_width : bins()].merge(sums);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "protocol/pool_map.h"
 #include "rig/check/findings.h"
 #include "rig/check/run_facts.h"
 #include "rig/check/sorted_history.h"
@@ -41,7 +40,6 @@ class RunContext {
   Findings no_findings() const;
   /// When the life that the server had at `time` was killed; kNever if it was not.
   Nanos death_of(NodeId server, Nanos time) const;
-  bool may_serve(NodeId server, CarrierId carrier) const;
   /// Adds a carrier's sums for one slot to every period that the slot belongs to.
   void count(Findings& findings, CarrierId carrier, Slot slot, const Sums& sums) const;
   /// `server` is the one whose grant a missed attempt followed.
@@ -50,8 +48,6 @@ class RunContext {
  private:
   std::size_t bins() const { return (scenario.duration + bin_width - 1) / bin_width; }
   bool link_troubled(Nanos from, Nanos to) const;
-
-  protocol::PoolMap map_{settings};
 };
 
 /// Whether the scenario loses packets, partitions, or stops a node other than a server. Lateness is then

@@ -170,7 +170,7 @@ bool UplinkCheck::may_have_lost_a_hold(const Block& block) const {
   const auto holders = std::ranges::count_if(run_.facts.history_gaps, [&](const HistoryGap& gap) {
     return gap.from <= block.acked && block.offered <= gap.to &&
            block.acked <= gap.to + kTimeToNoticeADeath && !(has_one && gap.node == block.first_holder) &&
-           run_.may_serve(gap.node, carrier_);
+           gap.node.kind() == NodeKind::kServer;
   });
   return holders >= (has_one ? 1 : 2);
 }

@@ -47,6 +47,11 @@ Hosts checked_hosts(const Scenario& scenario, Hosts hosts) {
     if (hosts.the_switch.empty()) throw InputError("name a host with --switch, or give --no-switch");
     check_names("--switch", {hosts.the_switch}, 1);
   }
+  protocol::Settings placed = settings;
+  std::vector<std::string> of_servers(settings.servers);
+  for (std::size_t index = 0; index < of_servers.size(); ++index)
+    of_servers[index] = hosts.servers[index % hosts.servers.size()];
+  place_on_hosts(placed, of_servers);
   return hosts;
 }
 

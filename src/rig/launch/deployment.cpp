@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <fstream>
+#include <set>
 
 #include "base/error.h"
+#include "protocol/pool_map.h"
 
 namespace ranpool::rig {
 
@@ -31,6 +33,25 @@ node::Keyring read_keys(std::span<const fs::path> files, std::span<const NodeId>
 }
 
 int queues_of(const protocol::Settings& /*settings*/, NodeId /*node*/) { return 1; }
+
+void place_on_hosts(protocol::Settings& settings, const std::vector<std::string>& hosts) {
+  settings.server_hosts.clear();
+  const auto distinct = std::set(hosts.begin(), hosts.end()).size();
+  const bool is_trial = distinct == 1 && (hosts[0] == "localhost" || hosts[0].starts_with("127."));
+  if (is_trial || distinct == hosts.size()) return;
+  for (const std::string& host : hosts)
+    settings.server_hosts.push_back(static_cast<int>(std::ranges::find(hosts, host) - hosts.begin()));
+  const protocol::PoolMap map(settings);
+  for (int server = 0; server < settings.servers; ++server) map.standbys_of(NodeId::server(server));
+}
+
+void place_on_hosts(protocol::Settings& settings, const live::AddressBook& book) {
+  std::vector<std::string> hosts;
+  for (const auto& [node, address] : book.nodes) {
+    if (node.kind() == NodeKind::kServer) hosts.push_back(live::Address{address.host, 0}.text());
+  }
+  place_on_hosts(settings, hosts);
+}
 
 bool events_touch_office(const Scenario& scenario) {
   const auto has_office_node = [](const std::vector<NodeId>& nodes) {

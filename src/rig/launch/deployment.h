@@ -27,6 +27,12 @@ std::string key_text(const node::Key& master, NodeId node);
 node::Keyring read_keys(std::span<const std::filesystem::path> files, std::span<const NodeId> nodes,
                         int site_count);
 
+/// Notes which servers share a host, from a name or an address for each. Servers that all share the loopback
+/// address are a trial on one machine, in which each stands for a host. Throws InputError if no pair is
+/// apart.
+void place_on_hosts(protocol::Settings& settings, const std::vector<std::string>& hosts);
+void place_on_hosts(protocol::Settings& settings, const live::AddressBook& book);
+
 /// How many ports the process of this node has at its address.
 int queues_of(const protocol::Settings& settings, NodeId node);
 

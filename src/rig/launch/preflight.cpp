@@ -17,7 +17,7 @@ namespace ranpool::rig {
 
 namespace fs = std::filesystem;
 
-live::AddressBook read_book(const NodeOptions& options, const Scenario& scenario) {
+live::AddressBook read_book(const NodeOptions& options, Scenario& scenario) {
   const fs::path file = options.folder / kAddressBookFile;
   live::AddressBook book = live::read_address_book(file);
   const std::vector<NodeId> nodes = all_nodes(scenario.settings);
@@ -41,6 +41,7 @@ live::AddressBook read_book(const NodeOptions& options, const Scenario& scenario
     throw InputError(fmt::format("{}: {} is at {}, where other machines cannot reach it: see /etc/hosts",
                                  file.string(), local->first.name(), local->second.text()));
   }
+  if (!options.supervised) place_on_hosts(scenario.settings, book);
   return book;
 }
 
@@ -77,7 +78,7 @@ node::Keyring keys_by_hand(const NodeOptions& options, const Scenario& scenario,
 }
 
 std::string dry_run(const NodeOptions& options) {
-  const Scenario scenario = read_scenario(options.folder);
+  Scenario scenario = read_scenario(options.folder);
   const live::AddressBook book = read_book(options, scenario);
   keys_by_hand(options, scenario, book);
   const std::string map = membership::open_store(options.folder)->name();

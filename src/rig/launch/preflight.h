@@ -9,7 +9,7 @@
 namespace ranpool::rig {
 
 /// Reads the address book, and checks it against the scenario.
-live::AddressBook read_book(const NodeOptions& options, const Scenario& scenario);
+live::AddressBook read_book(const NodeOptions& options, Scenario& scenario);
 /// The nodes of the process, and where it listens.
 std::vector<NodeId> hosted_nodes(const live::AddressBook& book, NodeId node);
 std::vector<live::Address> listening_addresses(const live::AddressBook& book, NodeId node);

@@ -21,12 +21,12 @@ void event_keys(Event& e, Nanos& length, const protocol::Settings& settings, con
   key("do", e.action, actions());
   switch (e.action) {
     case Action::kSurge:
-      key("sites", e.sites, Sites{settings.sites});
+      key("sites", e.sites, Sites{settings});
       key("uplink_load", e.uplink_load, kShare);
       key("downlink_load", e.downlink_load, kShare);
       break;
     case Action::kFade:
-      key("sites", e.sites, Sites{settings.sites});
+      key("sites", e.sites, Sites{settings});
       key("db", e.db, Number{-100, 100});
       break;
     case Action::kClock:

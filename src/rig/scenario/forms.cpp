@@ -1,5 +1,7 @@
 #include "rig/scenario/forms.h"
 
+#include "protocol/pool_map.h"
+
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
 #include <charconv>
@@ -67,19 +69,29 @@ void TddPattern::read(const Value& value, Tdd& field) {
 std::string TddPattern::write(const Tdd& field) { return field.pattern; }
 
 void Sites::read(const Value& value, std::vector<int>& field) const {
+  const int count = settings.sites;
   std::vector<bool> chosen(count);
   for (const Value& item : value.items()) {
     std::vector<std::string> ranges;
     boost::split(ranges, item.word(), boost::is_any_of(","));
     for (const std::string_view range : ranges) {
+      if (range.starts_with("server")) {
+        NodeId owner;
+        Nodes{settings}.read(item.with_text(std::string(range)), owner);
+        const protocol::PoolMap map(settings);
+        for (int site = 0; site < count; ++site) chosen[site] = chosen[site] || map.pair(site).owner == owner;
+        continue;
+      }
       int first = 0;
       int last = count - 1;
       const std::size_t dash = range.find('-');
       // Without a dash, both ends are the whole text.
       if (range != "all" && (!read_digits(range.substr(0, dash), first) ||
                              !read_digits(range.substr(dash + 1), last) || first > last)) {
-        item.fail(fmt::format("expected a site such as 7, a range such as 100-129, or all; not {}",
-                              text::quote(range)));
+        item.fail(
+            fmt::format("expected a site such as 7, a range such as 100-129, server-3 for the sites that it "
+                        "owns, or all; not {}",
+                        text::quote(range)));
       }
       if (last >= count) item.fail(fmt::format("there is no site {}: sites are 0 to {}", last, count - 1));
       std::fill(chosen.begin() + first, chosen.begin() + last + 1, true);

@@ -125,7 +125,7 @@ struct TddPattern {
 
 /// `7`, `100-129`, `all`, or a list of those.
 struct Sites {
-  int count = 0;
+  const protocol::Settings& settings;
 
   void read(const Value& value, std::vector<int>& field) const;
   static std::string write(const std::vector<int>& field);

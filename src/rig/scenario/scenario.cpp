@@ -91,10 +91,10 @@ Scenario read(const Value& root, const fs::path& folder, const std::vector<std::
   scenario_keys(scenario, form::reader(document.values()));
   if (settings.uppers == 0) settings.uppers = (settings.sites + kSitesPerUpper - 1) / kSitesPerUpper;
   check_feasible(scenario, document.values());
-  read_events(document, scenario);
   if (!scenario.traffic.trace.empty()) read_trace(document.values().at("traffic.trace"), folder, scenario);
   if (!scenario.traffic.file.empty()) check_upload(document.values(), folder, scenario);
   settings.site_weights = site_weights(scenario);
+  read_events(document, scenario);
   return scenario;
 }
 

@@ -145,8 +145,8 @@ TEST_F(ByHandTest, WrongForgedAndReplayedDatagramsAreCountedAndDropped) {
 // Dry runs only, so nothing binds or sends to these addresses, which are reserved for documentation.
 TEST_F(ByHandTest, OtherAddressesThanLoopbackNeedPrivateKeys) {
   const auto configure_for = [&](const std::string& site_host) {
-    return run({"ranpool", "configure", scenario, "--out", path("pool"), "--force", "--servers", "192.0.2.1",
-                "--sites", site_host, "--uppers", "192.0.2.3", "--no-switch"});
+    return run({"ranpool", "configure", scenario, "--out", path("pool"), "--force", "--servers",
+                "192.0.2.1,192.0.2.4", "--sites", site_host, "--uppers", "192.0.2.3", "--no-switch"});
   };
   ASSERT_EQ(configure_for("192.0.2.2"), 0) << text();
   Words dry_run = {"ranpool", "site", path("pool"), "1", "--dry-run"};

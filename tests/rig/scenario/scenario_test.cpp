@@ -179,6 +179,14 @@ TEST(Scenario, ARemovedOptionIsNamedButASavedFolderStillOpens) {
   EXPECT_EQ(error_of("pool: {hedge: silence}"), "accepted");
 }
 
+TEST(Scenario, AServersNameStandsForTheSitesThatItOwns) {
+  const std::string pool = "sites: 7\npool: {servers: 3, placement: even}\n";
+  EXPECT_THAT(parse_scenario(pool + "events: [{at_s: 0, do: fade, db: 1, sites: server-0}]").events[0].sites,
+              testing::AllOf(testing::SizeIs(3), testing::Contains(0)));
+  EXPECT_THAT(error_of(pool + "events: [{at_s: 0, do: fade, db: 1, sites: server-3}]"),
+              HasSubstr("no server-3"));
+}
+
 TEST(SiteLoads, KeepTheMeanAndShareOutTheExcess) {
   const Scenario skewed = parse_scenario("traffic: {site_skew: 2, uplink_load: 0.1}");
   const std::vector<double> loads = site_loads(skewed, Direction::kUplink);
