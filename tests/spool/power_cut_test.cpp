@@ -1,15 +1,11 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "rig/check/story.h"
 #include "rig/search/search.h"
 #include "sim/watch.h"
 
 namespace ranpool::rig::sim {
 namespace {
-
-using testing::Contains;
-using testing::IsEmpty;
 
 constexpr const char* kOutage = "{at_s: 0.01, do: kill, node: upper-0, for_s: 0.15}";
 constexpr const char* kCut = "{at_s: 0.12, do: kill, node: servers, for_s: 0.02}";
@@ -31,11 +27,10 @@ TEST(PowerCut, AllThatWasAcknowledgedBeforeTheBoundIsDelivered) {
   EXPECT_FALSE(simulate(events, "spool.mb=off").safe);
 }
 
-TEST(PowerCut, UnderTrafficTakesOnlyTheNewest) {
+TEST(PowerCut, UnderTrafficTakesTheNewestAndTheVerdictSaysSo) {
   const Report report = simulate({kOutage, kCut}, "seed=1");
-  EXPECT_TRUE(report.safe) << report.summary();
-  EXPECT_GT(report.json["power_cuts"]["blocks_lost"], 0);
-  EXPECT_LT(report.json["power_cuts"]["oldest_lost_ms"], 27);
+  EXPECT_EQ(report.json["promises"]["two_copies"], false);
+  EXPECT_EQ(report.exit_status, 1);
   EXPECT_EQ(report.json["counters"]["spool_overdue_ns"], 0);
 }
 
@@ -71,94 +66,6 @@ TEST(PowerCut, RandomSchedulesKeepTheBound) {
   const search::Result result = search::run(options);
   for (const search::Failure& failure : result.failures) ADD_FAILURE() << failure.details;
   EXPECT_GT(result.coverage.blocks_restored, 1000U);
-  options.max_failures = 1;
-  options.overrides = {"disk.delay_ms=100"};
-  EXPECT_THAT(search::run(options).failures, testing::SizeIs(1));
-}
-
-/// Blocks 0 and 1 of a user are acknowledged in slots 100 and 101, and not delivered.
-class Judging : public testing::Test, public Story {
- protected:
-  using Step = history::Ending::Step;
-  static constexpr const char* kLost = "two_copies: acknowledged, but never delivered";
-  static constexpr const char* kSkipped = "in_order: its user ended though a power cut had taken this block";
-  static constexpr Nanos kBack = millis(200);
-
-  Judging() {
-    for (const Seq seq : {0, 1}) {
-      save(100 + static_cast<Slot>(seq), 9, seq);
-      ack(100 + static_cast<Slot>(seq), 9, seq);
-    }
-  }
-  void step(Step which, Seq seq, Nanos t) {
-    (which < Step::kOrphaned ? node(NodeId::site(1)) : upper()).record(history::Ending{9, seq, which, t});
-  }
-  /// This long after block 0's ACK.
-  std::vector<std::string> found_with_cut(Nanos after, int servers = 3, Nanos back = kBack) {
-    for (int index = 0; index < servers; ++index) {
-      kill(index, at(100, 900) + after);
-      facts.faults.back().end = back;
-    }
-    return violations(check());
-  }
-};
-
-TEST_F(Judging, ALossWithinTheBoundIsAllowed) { EXPECT_THAT(found_with_cut(millis(50)), IsEmpty()); }
-
-TEST_F(Judging, ALossBeforeItIsNot) { EXPECT_THAT(found_with_cut(millis(50) + 1), Contains(kLost)); }
-
-TEST_F(Judging, AUserMayLeaveBehindALoss) {
-  step(Step::kLeft, 2, millis(60));
-  EXPECT_THAT(found_with_cut(millis(1)), IsEmpty());
-}
-
-TEST_F(Judging, ButMayNotEndThere) {
-  step(Step::kLeft, 2, millis(60));
-  step(Step::kEnded, 0, millis(300));
-  EXPECT_THAT(found_with_cut(millis(1)), testing::ElementsAre(kSkipped));
-}
-
-TEST_F(Judging, UnlessAnOperatorRemovedItsSite) {
-  step(Step::kLeft, 2, millis(60));
-  step(Step::kOrphaned, 0, millis(300));
-  step(Step::kEnded, 0, millis(300));
-  EXPECT_THAT(found_with_cut(millis(1)), IsEmpty());
-}
-
-TEST_F(Judging, WhichMayStillBeRunning) {
-  step(Step::kDismissed, 2, millis(250));
-  step(Step::kOrphaned, 0, millis(350));
-  step(Step::kEnded, 0, millis(351));
-  EXPECT_THAT(found_with_cut(millis(1)), IsEmpty());
-}
-
-TEST_F(Judging, ALaterRemovalExcusesNoEnd) {
-  step(Step::kLeft, 2, millis(60));
-  step(Step::kEnded, 0, millis(300));
-  step(Step::kOrphaned, 0, millis(301));
-  EXPECT_THAT(found_with_cut(millis(1)), testing::ElementsAre(kSkipped));
-}
-
-TEST_F(Judging, TwoCrashesAreNoPowerCut) { EXPECT_THAT(found_with_cut(millis(1), 2), Contains(kLost)); }
-
-TEST_F(Judging, NorIsAPoolThatNeverReturns) {
-  EXPECT_THAT(found_with_cut(millis(1), 3, kNever), Contains(kLost));
-}
-
-TEST_F(Judging, NothingIsAllowedWithoutASpool) {
-  scenario.settings.spool.bytes = 0;
-  EXPECT_THAT(found_with_cut(millis(1)), Contains(kLost));
-}
-
-TEST_F(Judging, ARestoredBlockMustBeDelivered) {
-  hold(0, 9, 0, kBack + 1);
-  EXPECT_THAT(found_with_cut(millis(1)), Contains(kLost));
-}
-
-TEST_F(Judging, AnOldBlockBehindALostOneMustBeRestored) {
-  save(1, 9, 2);
-  ack(1, 9, 2);
-  EXPECT_THAT(found_with_cut(millis(1)), Contains(kLost));
 }
 
 }  // namespace

@@ -1,7 +1,9 @@
 #include "rig/check/check.h"
 
+#include "rig/check/delivery_check.h"
 #include "rig/check/downlink_check.h"
 #include "rig/check/event_lines.h"
+#include "rig/check/event_range.h"
 #include "rig/check/failover_count.h"
 #include "rig/check/parallel.h"
 #include "rig/check/slot_count.h"
@@ -18,17 +20,21 @@ void offer(auto& check, const auto& event, NodeId node) {
 }
 
 void check_carrier(const RunContext& run, CarrierId carrier, Findings& findings, SlotEncoder& encoder) {
-  UplinkCheck uplink(run, carrier, findings);
+  Ledger ledger(run, carrier, findings);
+  UplinkCheck uplink(run, ledger, findings);
+  DeliveryCheck delivery(run, ledger, findings);
   SlotCount slots(run, carrier, findings);
   DownlinkCheck downlink(run, carrier, findings, encoder);
   FailoverCount failovers(run, findings);
   run.history.for_each(carrier, [&](const auto& event, NodeId node) {
     offer(uplink, event, node);
+    offer(delivery, event, node);
     offer(slots, event, node);
     offer(downlink, event, node);
     offer(failovers, event, node);
   });
   uplink.finish();
+  delivery.finish();
   slots.finish();
   failovers.finish(downlink.finish());
 }
@@ -43,7 +49,9 @@ void attach_events(const RunContext& run, Violation& violation, SlotEncoder& enc
   std::vector<history::Submit> submitted;
   NodeId submitter;
   run.history.for_each(violation.carrier, [&]<typename Event>(const Event& event, NodeId node) {
-    if constexpr (std::is_same_v<Event, history::Ending>) {
+    if constexpr (std::is_same_v<Event, history::Forgot>) {
+      if (violation.block && event.t >= 0) new_line(node).add(event);
+    } else if constexpr (kIsOneOf<Event, history::Ending, history::Gap, history::Rewind>) {
       if (violation.block && violation.block->user == event.user &&
           generation_of(violation.block->seq) == generation_of(event.seq)) {
         new_line(node).add(event);

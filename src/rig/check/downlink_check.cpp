@@ -5,7 +5,7 @@
 namespace ranpool::rig {
 
 void DownlinkCheck::report(Slot slot, std::string_view what) {
-  findings_.of(Rule::kDownlink).add({slot_start(slot), carrier_, std::nullopt, slot, what, {}});
+  findings_.of(Rule::kDownlink).add({slot_start(slot), carrier_, std::nullopt, slot, std::string(what), {}});
 }
 
 void DownlinkCheck::on(const history::Air& air, NodeId node) {
@@ -19,7 +19,7 @@ void DownlinkCheck::on(const history::Air& air, NodeId node) {
 void DownlinkCheck::on(const history::Submit& submit, NodeId /*node*/) {
   if (!submission_.empty() && !continues(submission_.back(), submit)) finish_submission();
   submission_.push_back(submit);
-  if (slot_start(submit.slot) < run_.scenario.duration) findings_.submitted_prbs += submit.prbs;
+  if (slot_start(submit.slot) < run_.scenario.duration) submitted_prbs_ += submit.prbs;
 }
 
 void DownlinkCheck::finish_submission() {
@@ -44,6 +44,8 @@ void DownlinkCheck::finish_submission() {
 
 std::vector<Slot> DownlinkCheck::finish() {
   if (!submission_.empty()) finish_submission();
+  findings_.submitted_prbs += submitted_prbs_;
+  run_.count_load(findings_, Direction::kDownlink, carrier_, submitted_prbs_);
   Sums sums;
   sums[Sums::kDownlinkSlots] = 1;
   for (const Aired& aired : aired_) {

@@ -37,6 +37,7 @@ class DownlinkCheck {
   std::size_t next_aired_ = 0;
   std::vector<history::Submit> submission_;
   std::vector<Slot> blank_;
+  std::uint64_t submitted_prbs_ = 0;  ///< within the scenario's duration
 };
 
 }  // namespace ranpool::rig

@@ -54,17 +54,26 @@ void FailoverFindings::merge(const FailoverFindings& other) {
   add_each(verdicts_by_step, other.verdicts_by_step);
 }
 
+void LossFindings::merge(const LossFindings& other) {
+  named += other.named;
+  with_every_copy += other.with_every_copy;
+  unnamed += other.unnamed;
+  of_orphans += other.of_orphans;
+  before_a_power_cut += other.before_a_power_cut;
+  users += other.users;
+  sites.insert(other.sites.begin(), other.sites.end());
+}
+
 void Findings::merge(const Findings& other) {
   merge_each(violations, other.violations);
   blocks_behind_a_gap += other.blocks_behind_a_gap;
   copies_unverified += other.copies_unverified;
   users_ended += other.users_ended;
-  delivered_in_doubt += other.delivered_in_doubt;
-  dropped_with_orphans += other.dropped_with_orphans;
-  power_cuts.lost += other.power_cuts.lost;
-  power_cuts.oldest_lost = std::max(power_cuts.oldest_lost, other.power_cuts.oldest_lost);
-  power_cuts.waiting += other.power_cuts.waiting;
-  power_cuts.waiting_from_before += other.power_cuts.waiting_from_before;
+  in_doubt += other.in_doubt;
+  delivered_without_ack += other.delivered_without_ack;
+  loss.merge(other.loss);
+  merge_each(load, other.load);
+  merge_each(outage_bystanders, other.outage_bystanders);
   blocks_delivered += other.blocks_delivered;
   delivered_bytes += other.delivered_bytes;
   submitted_prbs += other.submitted_prbs;

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,7 +29,7 @@ struct Violation {
   CarrierId carrier = 0;
   std::optional<BlockId> block;  ///< empty for a downlink slot
   Slot slot = 0;                 ///< of a downlink slot
-  std::string_view what;
+  std::string what;
   std::vector<std::string> events;  ///< all that was recorded of the block or slot, as JSON lines
 };
 
@@ -76,18 +77,22 @@ class Sums {
     kPrbs,
     kRefusedPrbs,
     kMissedPrbs,
+    kUnansweredPrbs,  ///< of the missed ones: no server admitted or refused them
     kFirstOfferPrbs,
     kFirstTryPrbs,
     kFirstTries,  ///< that were decoded in time, as are the second tries
     kFirstTryFailures,
     kSecondTries,
     kSecondTrySuccesses,
-    kAdmittedBytes,
+    kAdmittedBytes,  ///< that a server granted
     kAckedBytes,
     kUsefulNanos,  ///< the cost table's time for the attempts that were decoded in time
     kSlotsAdmitted,
     kSlotsOnTime,
     kSlotsRigLate,
+    kSlotsInOutages,  ///< these three part the missed slots that have an excuse
+    kSlotsOnlyRigLate,
+    kSlotsOnLossyLinks,
     kDownlinkSlots,
     kDownlinkBlank,
     kDownlinkBytes,  ///< that went on the air
@@ -127,12 +132,30 @@ struct FailoverFindings {
   void merge(const FailoverFindings& other);
 };
 
-/// Acknowledged blocks that power cuts of the whole pool kept from the application, within the spool's bound.
-struct PowerCutFindings {
-  std::uint64_t lost = 0;
-  Nanos oldest_lost = 0;                  ///< from its ACK to the cut
-  std::uint64_t waiting = 0;              ///< still held, behind a lost block of their user
-  std::uint64_t waiting_from_before = 0;  ///< of those, acknowledged before the bound: ahead of the lost one
+/// Acknowledged blocks that the application does not have at the end.
+struct LossFindings {
+  std::uint64_t named = 0;  ///< to the application, as lost
+  /// Of those: their site had lost its memory, and every server that held them had died.
+  std::uint64_t with_every_copy = 0;
+  std::uint64_t unnamed = 0;  ///< lost in silence, or stuck
+  std::uint64_t of_orphans = 0;
+  std::uint64_t before_a_power_cut = 0;
+  std::uint64_t users = 0;
+  std::set<int> sites;
+
+  std::uint64_t blocks() const { return named + unnamed; }
+  void merge(const LossFindings& other);
+};
+
+/// One direction's new data, in PRBs.
+struct PlayedLoad {
+  std::uint64_t wanted = 0;
+  std::uint64_t played = 0;
+
+  void merge(const PlayedLoad& other) {
+    wanted += other.wanted;
+    played += other.played;
+  }
 };
 
 /// The parts of an acknowledged attempt's latency.
@@ -141,19 +164,21 @@ inline constexpr std::array<std::string_view, 4> kStageNames = {"send", "link_an
 
 struct Findings {
   std::array<Violations, kRuleNames.size()> violations;
-  std::uint64_t blocks_behind_a_gap = 0;  ///< acknowledged, and rightly not delivered since the user is stuck
+  LossFindings loss;
+  std::uint64_t blocks_behind_a_gap = 0;  ///< acknowledged, and not delivered since the user is stuck
   std::uint64_t copies_unverified = 0;    ///< acknowledged blocks whose second hold may be in a HistoryGap
   std::uint64_t users_ended = 0;
-  std::uint64_t delivered_in_doubt = 0;    ///< blocks of orphans that their sites had not acknowledged
-  std::uint64_t dropped_with_orphans = 0;  ///< acknowledged behind a gap, or after the site was given up
-  PowerCutFindings power_cuts;
+  std::uint64_t in_doubt = 0;
+  std::uint64_t delivered_without_ack = 0;  ///< of those
   std::uint64_t blocks_delivered = 0;
   std::uint64_t delivered_bytes = 0;  ///< of blocks that were sent within the scenario's duration
+  std::array<PlayedLoad, 2> load;     ///< by Direction
   std::uint64_t submitted_prbs = 0;
 
   std::vector<Sums> timeline;  ///< by RunContext::bin_of; the last is the drain
   std::vector<Sums> surges;
-  std::vector<Sums> bystanders;  ///< by surge
+  std::vector<Sums> bystanders;         ///< by surge
+  std::vector<Sums> outage_bystanders;  ///< by RunContext::outages
   Sums before_surges;
   std::array<std::uint64_t, kCauseNames.size()> missed_slots{};
   std::vector<FailoverFindings> failovers;

@@ -9,8 +9,6 @@ namespace {
 using Action = Event::Action;
 
 constexpr Nanos kMaxBins = 400;
-/// How long after a crash, or a node's return, its effects are still blamed on it.
-constexpr Nanos kAftermath = millis(20);
 
 phy::Config phy_of(const Scenario& scenario, const RunFacts& facts) {
   phy::Config config = scenario.settings.phy;
@@ -18,11 +16,10 @@ phy::Config phy_of(const Scenario& scenario, const RunFacts& facts) {
   return config;
 }
 
-bool stops(Action action) { return ends_a_life(action) || action == Action::kPause; }
-
 bool near(Nanos moment, Nanos from, Nanos to) { return moment <= to && from <= moment + kAftermath; }
 
-std::vector<PowerCut> power_cuts_among(const std::vector<Kill>& kills, int servers) {
+/// From each last death to the first restart.
+std::map<Nanos, Nanos> power_cuts_among(const std::vector<Kill>& kills, int servers) {
   std::map<Nanos, Nanos> ends;
   for (const Kill& last : kills) {
     std::set<NodeId> dead;
@@ -34,10 +31,7 @@ std::vector<PowerCut> power_cuts_among(const std::vector<Kill>& kills, int serve
     }
     if (std::ssize(dead) == servers && end != kNever) ends[last.last_act] = end;
   }
-  std::vector<PowerCut> cuts;
-  cuts.reserve(ends.size());
-  for (const auto& [start, end] : ends) cuts.push_back({start, end});
-  return cuts;
+  return ends;
 }
 
 }  // namespace
@@ -50,8 +44,11 @@ RunContext::RunContext(const Scenario& run_scenario, const RunFacts& run_facts,
       history(run_history),
       phy(phy_of(run_scenario, run_facts)),
       bin_width(((run_scenario.duration - 1) / (kMaxBins * FronthaulFacts::kInterval) + 1) *
-                FronthaulFacts::kInterval) {
+                FronthaulFacts::kInterval),
+      wanted_{WantedLoad(scenario, Direction::kUplink), WantedLoad(scenario, Direction::kDownlink)} {
   for (const Fault& fault : facts.faults) {
+    if (stops(fault.action) && fault.node.kind() == NodeKind::kUpper)
+      outages.emplace_back(fault).end = std::max(fault.start, std::min(fault.end, scenario.duration));
     if (!ends_a_life(fault.action) || fault.node.kind() != NodeKind::kServer) continue;
     const std::map<Life, Nanos>& last_acts = history.notes(fault.node).last_acts;
     const auto found = last_acts.find(fault.life);
@@ -61,7 +58,10 @@ RunContext::RunContext(const Scenario& run_scenario, const RunFacts& run_facts,
     });
     kills.push_back({fault.node, fault.life, acted && !cut_short ? found->second : fault.start, fault.end});
   }
-  if (settings.spool.bytes > 0) power_cuts = power_cuts_among(kills, settings.servers);
+  for (const auto& [start, end] : power_cuts_among(kills, settings.servers)) {
+    ++power_cuts;
+    last_power_cut_end = end;
+  }
   for (const Event& event : scenario.events) {
     if (event.action != Action::kSurge) continue;
     surges.emplace_back(event).end = std::min(event.end, scenario.duration);
@@ -74,6 +74,7 @@ Findings RunContext::no_findings() const {
   findings.timeline.resize(bins() + 1);
   findings.surges.resize(surges.size());
   findings.bystanders.resize(surges.size());
+  findings.outage_bystanders.resize(outages.size());
   findings.failovers.resize(kills.size());
   return findings;
 }
@@ -86,9 +87,32 @@ Nanos RunContext::death_of(NodeId server, Nanos time) const {
   return death;
 }
 
+Nanos RunContext::holds_until(NodeId server, Nanos time) const {
+  Nanos until = death_of(server, time);
+  for (const Fault& fault : facts.faults) {
+    if (fault.action == Action::kDrain && fault.node == server && time < fault.end)
+      until = std::min(until, fault.start);
+  }
+  return until;
+}
+
+void RunContext::count_load(Findings& findings, Direction direction, CarrierId carrier,
+                            std::uint64_t prbs) const {
+  const auto index = static_cast<std::size_t>(direction);
+  const WantedLoad::OfCarrier wanted = wanted_[index].of(carrier);
+  findings.load[index].merge({wanted.prbs, wanted.surged ? std::min(prbs, wanted.prbs) : prbs});
+}
+
 void RunContext::count(Findings& findings, CarrierId carrier, Slot slot, const Sums& sums) const {
   const Nanos time = std::max<Nanos>(slot_start(slot), 0);
   findings.timeline[time < scenario.duration ? time / bin_width : bins()].merge(sums);
+  for (std::size_t i = 0; i < outages.size(); ++i) {
+    const Fault& outage = outages[i];
+    if (outage.start <= time && time < outage.end &&
+        settings.upper_of_site(settings.site_of_carrier(carrier)) != outage.node.index()) {
+      findings.outage_bystanders[i].merge(sums);
+    }
+  }
   if (surges.empty()) return;
   if (time < first_surge) findings.before_surges.merge(sums);
   for (std::size_t i = 0; i < surges.size(); ++i) {
@@ -142,12 +166,9 @@ Cause RunContext::cause_of_miss(CarrierId carrier, Slot slot, NodeId server) con
   return late(server) ? Cause::kServerStall : Cause::kPool;
 }
 
-bool excuses_lateness(const Scenario& scenario) {
-  return std::ranges::any_of(scenario.events, [](const Event& event) {
-    if (event.action == Action::kImpair) return event.loss > 0 || event.corrupt > 0 || event.misroute > 0;
-    if (stops(event.action)) return event.node && event.node.kind() != NodeKind::kServer;
-    return event.action == Action::kPartition;
-  });
+Excuse RunContext::excuse_of_miss(CarrierId carrier, Slot slot) const {
+  return excuse_for(scenario, facts, NodeId::site(settings.site_of_carrier(carrier)),
+                    slot_start(slot - settings.plan_lead_slots), settings.deadline_of(slot));
 }
 
 }  // namespace ranpool::rig

@@ -1,8 +1,9 @@
 #pragma once
 
-#include "rig/check/findings.h"
+#include "rig/check/excuses.h"
 #include "rig/check/run_facts.h"
 #include "rig/check/sorted_history.h"
+#include "rig/check/wanted_load.h"
 
 namespace ranpool::rig {
 
@@ -12,12 +13,6 @@ struct Kill {
   Life life = 0;
   Nanos last_act = 0;
   Nanos restart = kNever;
-};
-
-/// A time with every server dead, in a pool that has a spool.
-struct PowerCut {
-  Nanos start = 0;  ///< the last death
-  Nanos end = 0;    ///< the first restart
 };
 
 /// What the checks of all carriers share, and only read. The arguments outlive it.
@@ -33,25 +28,30 @@ class RunContext {
   /// The timeline's step: a multiple of FronthaulFacts::kInterval.
   const Nanos bin_width;
   std::vector<Kill> kills;
-  std::vector<PowerCut> power_cuts;  ///< in order
-  std::vector<Event> surges;         ///< ending with the traffic at the latest
+  std::size_t power_cuts = 0;  ///< times with every server dead
+  Nanos last_power_cut_end = kLongAgo;
+  std::vector<Fault> outages;  ///< of upper nodes; they and the surges end with the traffic at the latest
+  std::vector<Event> surges;
   Nanos first_surge = kNever;
 
   Findings no_findings() const;
   /// When the life that the server had at `time` was killed; kNever if it was not.
   Nanos death_of(NodeId server, Nanos time) const;
+  /// The same, or when it next began to drain: after that it need not have what it held at `time`.
+  Nanos holds_until(NodeId server, Nanos time) const;
+  /// Adds what a carrier played of one direction, and what the scenario wanted of it.
+  void count_load(Findings& findings, Direction direction, CarrierId carrier, std::uint64_t prbs) const;
   /// Adds a carrier's sums for one slot to every period that the slot belongs to.
   void count(Findings& findings, CarrierId carrier, Slot slot, const Sums& sums) const;
   /// `server` is the one whose grant a missed attempt followed.
   Cause cause_of_miss(CarrierId carrier, Slot slot, NodeId server) const;
+  Excuse excuse_of_miss(CarrierId carrier, Slot slot) const;
 
  private:
   std::size_t bins() const { return (scenario.duration + bin_width - 1) / bin_width; }
   bool link_troubled(Nanos from, Nanos to) const;
-};
 
-/// Whether the scenario loses packets, partitions, or stops a node other than a server. Lateness is then
-/// expected, and does not by itself fail the run.
-bool excuses_lateness(const Scenario& scenario);
+  std::array<WantedLoad, 2> wanted_;  ///< by Direction
+};
 
 }  // namespace ranpool::rig

@@ -25,9 +25,11 @@ void SlotCount::add(Sums& sums, const Outcome& outcome) const {
   }
   const phy::BlockShape& shape = phy::shape(outcome.prbs, outcome.mcs);
   sums[Sums::kCodeBlocks] += shape.code_blocks;
-  sums[Sums::kAdmittedBytes] += shape.bytes;
+  const bool unanswered = outcome.end == End::kMissed && !outcome.server;
+  if (!unanswered) sums[Sums::kAdmittedBytes] += shape.bytes;
   if (outcome.end == End::kMissed) {
     sums[Sums::kMissedPrbs] += outcome.prbs;
+    if (unanswered) sums[Sums::kUnansweredPrbs] += outcome.prbs;
     return;
   }
   const bool acked = outcome.end == End::kAcked;
@@ -57,9 +59,18 @@ void SlotCount::finish_slot(std::span<const Outcome> outcomes) {
     ++findings_.missed_slots[static_cast<std::size_t>(cause)];
     sums[Sums::kSlotsAdmitted] = 1;
     sums[Sums::kSlotsRigLate] = cause == Cause::kRig ? 1 : 0;
+    const Excuse excuse = run_.excuse_of_miss(carrier_, slot);
+    if (excuse == Excuse::kOutage) {
+      sums[Sums::kSlotsInOutages] = 1;
+    } else if (cause == Cause::kRig) {
+      sums[Sums::kSlotsOnlyRigLate] = 1;
+    } else if (excuse == Excuse::kLossyLink) {
+      sums[Sums::kSlotsOnLossyLinks] = 1;
+    }
   } else if (sums[Sums::kRefused] < outcomes.size()) {
     sums[Sums::kSlotsAdmitted] = sums[Sums::kSlotsOnTime] = 1;
   }
+  if (slot_start(slot) < run_.scenario.duration) new_prbs_ += sums[Sums::kFirstOfferPrbs];
   run_.count(findings_, carrier_, slot, sums);
 }
 
@@ -73,6 +84,7 @@ void SlotCount::finish() {
     finish_slot({first, last});
     first = last;
   }
+  run_.count_load(findings_, Direction::kUplink, carrier_, new_prbs_);
 }
 
 }  // namespace ranpool::rig

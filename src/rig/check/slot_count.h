@@ -34,6 +34,7 @@ class SlotCount {
   CarrierId carrier_;
   Findings& findings_;
   std::vector<Outcome> outcomes_;
+  std::uint64_t new_prbs_ = 0;  ///< within the scenario's duration
 };
 
 }  // namespace ranpool::rig

@@ -84,6 +84,14 @@ void SortedHistory::sort_stream(const protocol::Settings& settings, const histor
   NodeNotes& notes = notes_.at(node);
   std::vector<std::vector<std::uint8_t>> pending(carriers_.size());
   std::uint64_t events = 0;
+  const auto add = [&](CarrierId carrier, Bytes record) {
+    std::vector<std::uint8_t>& bytes = pending[carrier];
+    bytes.insert(bytes.end(), record.begin(), record.end());
+    if (bytes.size() < kChunkBytes) return;
+    store(carrier, stream, bytes);
+    bytes.clear();
+  };
+  notes.marks_doubt = false;
   stream.for_each([&]<typename Event>(const Event& event, Bytes record) {
     if (!in_range(settings, event)) reject_event(node);
     if constexpr (std::is_same_v<Event, history::Start>) {
@@ -93,15 +101,11 @@ void SortedHistory::sort_stream(const protocol::Settings& settings, const histor
     } else if constexpr (std::is_same_v<Event, history::Forgot>) {
       if (node.kind() != NodeKind::kSite) reject_event(node);
       notes.forgot.push_back(event.t);
+      for (int index = 0; index < settings.carriers_per_site; ++index)
+        add(node.index() * settings.carriers_per_site + index, record);
     } else {
       if (node.kind() != recorded_by(event)) reject_event(node);
-      const CarrierId carrier = carrier_of(settings, event);
-      std::vector<std::uint8_t>& bytes = pending[carrier];
-      bytes.insert(bytes.end(), record.begin(), record.end());
-      if (bytes.size() >= kChunkBytes) {
-        store(carrier, stream, bytes);
-        bytes.clear();
-      }
+      add(carrier_of(settings, event), record);
       ++events;
     }
   });

@@ -16,6 +16,7 @@ struct NodeNotes {
   std::vector<history::Late> late;  ///< in order, without overlap
   std::map<Life, Nanos> last_acts;
   std::vector<Nanos> forgot;  ///< when a site started without its memory, in order
+  bool marks_doubt = true;    ///< release 0.1.0 did not
 
   bool late_during(Nanos from, Nanos to) const;
 };

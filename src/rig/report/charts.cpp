@@ -9,6 +9,7 @@ namespace {
 using Json = Report::Json;
 
 constexpr int kLatencyPoints = 200;
+constexpr int kMostMarksOfAKind = 25;
 
 /// Keeps the page small: no chart shows more.
 double rounded(double value) { return std::round(value * 1e5) / 1e5; }
@@ -35,7 +36,8 @@ Json timeline(const RunContext& run, const Findings& findings) {
     };
     add("t_s", seconds(from));
     add_load("planned", sums[Sums::kPrbs]);
-    add_load("admitted", sums[Sums::kPrbs] - sums[Sums::kRefusedPrbs]);
+    add_load("admitted", sums[Sums::kPrbs] - sums[Sums::kRefusedPrbs] - sums[Sums::kUnansweredPrbs]);
+    add_load("unanswered", sums[Sums::kUnansweredPrbs]);
     add_load("refused", sums[Sums::kRefusedPrbs]);
     add("rig_late_slots", sums[Sums::kSlotsRigLate]);
     add("missed_slots", sums[Sums::kSlotsAdmitted] - sums[Sums::kSlotsOnTime] - sums[Sums::kSlotsRigLate]);
@@ -53,22 +55,34 @@ Json timeline(const RunContext& run, const Findings& findings) {
   return series;
 }
 
+/// Events of one kind that start close together are one mark, or a surge for each site would cover the chart.
 Json marks(const RunContext& run) {
-  Json all = Json::array();
-  const auto add = [&](Event::Action action, const std::string& subject, Nanos start, Nanos end) {
-    all.push_back({{"label", std::string(action_name(action)) + subject},
-                   {"from_s", seconds(start)},
-                   {"to_s", seconds(std::min(end, run.scenario.duration))}});
-  };
-  for (const Fault& fault : run.facts.faults)
-    add(fault.action, " " + fault.node.name(), fault.start, fault.end);
+  std::vector<Fault> all = run.facts.faults;
   for (const Event& event : run.scenario.events) {
     using enum Event::Action;
-    const bool is_fault = ends_a_life(event.action) || event.action == kPause || event.action == kClock ||
-                          event.action == kDrain;
-    if (!is_fault) add(event.action, "", event.start, event.end);
+    const bool is_fault = stops(event.action) || event.action == kClock || event.action == kDrain;
+    if (!is_fault) all.push_back({event.action, NodeId{}, 0, event.start, event.end});
   }
-  return all;
+  std::ranges::stable_sort(all, {}, [](const Fault& one) { return std::pair(one.action, one.start); });
+  Json merged = Json::array();
+  for (auto first = all.begin(); first != all.end();) {
+    const auto last = std::find_if(first, all.end(), [&](const Fault& one) {
+      return one.action != first->action ||
+             one.start - first->start > run.scenario.duration / kMostMarksOfAKind;
+    });
+    const Nanos end = std::ranges::max_element(first, last, {}, &Fault::end)->end;
+    std::string label(action_name(first->action));
+    if (last - first > 1) {
+      label += " ×" + std::to_string(last - first);
+    } else if (first->node) {
+      label += " " + first->node.name();
+    }
+    merged.push_back({{"label", label},
+                      {"from_s", seconds(first->start)},
+                      {"to_s", seconds(std::min(end, run.scenario.duration))}});
+    first = last;
+  }
+  return merged;
 }
 
 /// The share of admitted attempts that had no verdict yet, by time since the end of the slot.
@@ -101,7 +115,7 @@ Json chart_data(const RunContext& run, const Findings& findings) {
           {"marks", marks(run)},
           {"latency_tail", latency_tail(run, findings)},
           {"server_busy", servers},
-          {"link_gbps", run.settings.link_gbps},
+          {"link_gbps", uplink_capacity_gbps(run.scenario)},
           {"buffer_kb", run.scenario.switch_buffer_bytes / 1024.0},
           {"failover_step_us", FailoverFindings::kStep / micros(1)},
           {"failovers", failovers}};

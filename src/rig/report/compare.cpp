@@ -21,6 +21,7 @@ struct Figure {
 };
 
 constexpr auto kFigures = std::to_array<Figure>({
+    {"Acknowledged blocks not delivered", "/loss/blocks"},
     {"Mode", "/mode"},
     {"Time scale", "/time_scale"},
     {"Decoder", "/decoder"},

@@ -26,6 +26,33 @@ double on_time_share(const Sums& sums, std::uint64_t left_out) {
 
 double share(const Sums& sums, Sums::Field part, Sums::Field whole) { return ratio(sums[part], sums[whole]); }
 
+/// Whether promise 5 holds once the missed slots that have an excuse are left out.
+bool is_on_time_but_for_excuses(const RunContext& run, const Sums& sums) {
+  const double lossy = std::min<double>(sums[Sums::kSlotsOnLossyLinks],
+                                        most_slots_lost_to_packets(run.scenario, run.facts, sums.attempts()));
+  const std::uint64_t excused = sums[Sums::kSlotsInOutages] + static_cast<std::uint64_t>(lossy);
+  return on_time_share(sums, excused + sums[Sums::kSlotsOnlyRigLate]) >= kOnTimeShare &&
+         share(sums, Sums::kSlotsOnlyRigLate, Sums::kSlotsAdmitted) <= kMostLeftOut;
+}
+
+double played_share(const Findings& findings, Direction direction) {
+  const PlayedLoad& load = findings.load[static_cast<std::size_t>(direction)];
+  return load.played >= load.wanted ? 1 : ratio(load.played, load.wanted);
+}
+
+Json loss_figures(const LossFindings& loss) {
+  return {
+      {"blocks", loss.blocks()}, {"named", loss.named}, {"named_with_every_copy_gone", loss.with_every_copy},
+      {"unnamed", loss.unnamed}, {"users", loss.users}, {"sites", loss.sites}};
+}
+
+Json outage_figures(const Fault& outage, const Sums& bystanders) {
+  return {{"node", outage.node.name()},
+          {"at_s", seconds(outage.start)},
+          {"for_s", seconds(outage.end - outage.start)},
+          {"bystander_refused_share", ratio(bystanders[Sums::kRefused], bystanders.attempts())}};
+}
+
 Json quantiles(const Histogram& times) {
   return {{"p50", times.quantile_us(0.5)},
           {"p99", times.quantile_us(0.99)},
@@ -55,6 +82,9 @@ Json uplink_figures(const RunContext& run, const Findings& findings, const Sums&
       {"missed", all[Sums::kMissed]},
       {"code_blocks", all[Sums::kCodeBlocks]},
       {"delivered", findings.blocks_delivered},
+      {"lost", findings.loss.named},
+      {"in_doubt", findings.in_doubt},
+      {"played_share", played_share(findings, Direction::kUplink)},
       {"offered_load", load(run.settings, in_time[Sums::kFirstOfferPrbs], run.scenario.duration)},
       {"scenario_load", run.scenario.traffic.trace.empty() ? Json(run.scenario.traffic.uplink_load) : Json()},
       {"refused_prb_share", share(in_time, Sums::kRefusedPrbs, Sums::kPrbs)},
@@ -117,7 +147,7 @@ Json surge_figures(const RunContext& run, const Findings& findings, std::size_t 
           {"refused_prb_share", share(sums, Sums::kRefusedPrbs, Sums::kPrbs)},
           {"bystander_refused_share", ratio(bystanders[Sums::kRefused], bystanders.attempts())},
           {"downlink_blank_share", share(sums, Sums::kDownlinkBlank, Sums::kDownlinkSlots)},
-          {"link_fill", gbps(link_bytes, length) / run.settings.link_gbps},
+          {"link_fill", ratio(gbps(link_bytes, length), uplink_capacity_gbps(run.scenario))},
           {"useful_core_share", core_share(run, sums[Sums::kUsefulNanos], length)},
           {"busy_core_share",
            run.facts.pool_busy_ns_by_interval.empty() ? Json() : Json(core_share(run, busy, length))}};
@@ -142,11 +172,17 @@ std::vector<std::string> why_not_held(const RunContext& run, const Report& repor
                                       const Json& downlink) {
   std::vector<std::string> reasons;
   if (!report.complete) return {"the history is not complete"};
+  if (report.lost_blocks > 0)
+    reasons.push_back(fmt::format("{} acknowledged blocks were not delivered", report.lost_blocks));
   if (!report.safe || !report.on_time) reasons.emplace_back("a promise did not hold");
   if (report.stuck_users > 0) reasons.push_back(fmt::format("{} users are stuck", report.stuck_users));
   const Traffic& traffic = run.scenario.traffic;
   if (uplink["attempts"] == 0 && (traffic.uplink_load > 0 || !traffic.trace.empty())) {
     reasons.emplace_back("no uplink block was sent");
+  }
+  for (const auto& [figures, name] : {std::pair{&uplink, "uplink"}, std::pair{&downlink, "downlink"}}) {
+    if (const double played = figures->at("played_share"); played < kLeastLoadPlayed)
+      reasons.push_back(fmt::format("only {:.3g}% of the {} load was played", 100 * played, name));
   }
   const auto limit = [&](double value, double most, std::string_view what) {
     if (value > most)
@@ -189,6 +225,7 @@ Report judge(const RunContext& run, const Findings& findings) {
   Report report;
   report.complete = run.history.lost_events() == 0;
   report.stuck_users = findings.of(Rule::kProgress).count();
+  report.lost_blocks = report.complete ? findings.loss.blocks() : 0;
   report.safe = report.complete;
   Json promises;
   Json violations;
@@ -201,7 +238,7 @@ Report judge(const RunContext& run, const Findings& findings) {
   report.on_time = report.complete && on_time_share(all, all[Sums::kSlotsRigLate]) >= kOnTimeShare &&
                    share(all, Sums::kSlotsRigLate, Sums::kSlotsAdmitted) <= kMostLeftOut;
   promises["on_time"] = report.on_time;
-  const bool excused = excuses_lateness(run.scenario);
+  const bool excused = report.complete && !report.on_time && is_on_time_but_for_excuses(run, all);
   report.exit_status = !report.complete ? 3 : report.safe && (report.on_time || excused) ? 0 : 1;
 
   const Json uplink = uplink_figures(run, findings, all, in_time);
@@ -210,6 +247,7 @@ Report judge(const RunContext& run, const Findings& findings) {
                          {"blank_share", share(all, Sums::kDownlinkBlank, Sums::kDownlinkSlots)},
                          {"offered_load", load(run.settings, findings.submitted_prbs, run.scenario.duration)},
                          {"scenario_load", run.scenario.traffic.downlink_load},
+                         {"played_share", played_share(findings, Direction::kDownlink)},
                          {"aired_mbps", 1000 * gbps(in_time[Sums::kDownlinkBytes], run.scenario.duration)}};
   const std::vector<std::string> reasons = why_not_held(run, report, uplink, downlink);
   report.held = reasons.empty();
@@ -220,6 +258,9 @@ Report judge(const RunContext& run, const Findings& findings) {
   }
   Json surges = Json::array();
   for (std::size_t i = 0; i < run.surges.size(); ++i) surges.push_back(surge_figures(run, findings, i));
+  Json outages = Json::array();
+  for (std::size_t i = 0; i < run.outages.size(); ++i)
+    outages.push_back(outage_figures(run.outages[i], findings.outage_bystanders[i]));
   Json stuck = violation_figures(run, findings.of(Rule::kProgress));
   stuck["acked_blocks_waiting"] = findings.blocks_behind_a_gap;
 
@@ -227,6 +268,7 @@ Report judge(const RunContext& run, const Findings& findings) {
   const int cores = pool_cores(run.settings);
   const double payload_mbps = uplink["delivered_mbps"].get<double>() + downlink["aired_mbps"].get<double>();
   report.json = {
+      {"loss", loss_figures(findings.loss)},
       {"mode", facts.live ? "live" : "simulated"},
       {"time_scale", facts.time_scale},
       {"decoder", run.phy.kind == phy::Config::Kind::kLdpc ? "ldpc" : "tunable"},
@@ -249,18 +291,13 @@ Report judge(const RunContext& run, const Findings& findings) {
       {"fronthaul", fronthaul_figures(run)},
       {"failovers", failovers},
       {"surges", surges},
+      {"outages", outages},
       {"users",
        {{"places", run.settings.users()},
         {"ended", findings.users_ended},
-        {"delivered_in_doubt", findings.delivered_in_doubt},
-        {"dropped_with_orphans", findings.dropped_with_orphans}}},
-      {"power_cuts",
-       {{"count", run.power_cuts.size()},
-        {"bound_ms", 1000 * seconds(run.settings.spool.bound)},
-        {"blocks_lost", findings.power_cuts.lost},
-        {"oldest_lost_ms", 1000 * seconds(findings.power_cuts.oldest_lost)},
-        {"blocks_waiting", findings.power_cuts.waiting},
-        {"blocks_waiting_from_before", findings.power_cuts.waiting_from_before}}},
+        {"delivered_in_doubt", findings.delivered_without_ack},
+        {"dropped_with_orphans", findings.loss.of_orphans}}},
+      {"power_cuts", {{"count", run.power_cuts}, {"blocks_lost", findings.loss.before_a_power_cut}}},
       {"violations", violations},
       {"stuck_users", stuck},
       {"drained", facts.drained},

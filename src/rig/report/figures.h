@@ -5,6 +5,10 @@
 
 namespace ranpool::rig {
 
+/// Of the scenario's load, for a run to be held. The rest may be waiting in the devices when the traffic
+/// ends.
+inline constexpr double kLeastLoadPlayed = 0.95;
+
 /// Judges the findings, and fills in all of a Report but its charts.
 Report judge(const RunContext& run, const Findings& findings);
 
@@ -15,6 +19,11 @@ Report::Json chart_data(const RunContext& run, const Findings& findings);
 inline double ratio(double part, double whole) { return whole > 0 ? part / whole : 0; }
 inline double seconds(Nanos time) { return static_cast<double>(time) / millis(1000); }
 inline double gbps(double bytes, Nanos time) { return ratio(8 * bytes, time); }
+
+/// What the shared link can carry up, on average: under TDD, samples come only from uplink slots.
+inline double uplink_capacity_gbps(const Scenario& scenario) {
+  return scenario.settings.link_gbps * scenario.tdd.share(Direction::kUplink);
+}
 
 /// Rounds down, so that a share with one miss never reads as 100%.
 std::string percent(double share);

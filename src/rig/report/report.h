@@ -17,9 +17,9 @@ struct Report {  // NOLINT(bugprone-exception-escape): the JSON library allocate
   bool safe = false;  ///< promises 1 to 4 held
   bool on_time = false;
   bool held = false;
-  bool complete = false;  ///< no event was lost, so the verdict can be trusted
-  /// Users with a block that was planned and never acknowledged. No promise is broken, but nor is progress
-  /// made.
+  bool complete = false;          ///< no event was lost, so the verdict can be trusted
+  std::uint64_t lost_blocks = 0;  ///< acknowledged and not delivered, for whatever reason
+  /// Users with a block that was never acknowledged, or that went and were never ended.
   std::uint64_t stuck_users = 0;
   /// 0 if the promises held, 1 if one broke, 3 if the history is not complete.
   int exit_status = 0;

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "rig/report/figures.h"
 
 namespace ranpool::rig {
@@ -9,6 +11,7 @@ using Json = Report::Json;
 
 /// Of each promise's violations, report.json has more.
 constexpr std::size_t kViolationsShown = 2;
+constexpr std::size_t kEventsShown = 8;
 
 std::string count(const Json& number) {
   return fmt::format("{}", fmt::group_digits(number.get<std::uint64_t>()));
@@ -18,10 +21,11 @@ std::string text(const Json& value) { return value.get<std::string>(); }
 
 /// A rig that falls behind skips slots, which lightens the pool's load. That must show.
 std::string offered(const Json& direction) {
-  const double measured = real(direction["offered_load"]);
-  const Json& asked = direction["scenario_load"];
-  if (asked.is_null() || measured >= 0.9 * real(asked)) return fmt::format("{:.2f}%", 100 * measured);
-  return fmt::format("{:.2f}% (BELOW the scenario's {:.2f}%)", 100 * measured, 100 * real(asked));
+  const std::string measured = fmt::format("{:.2f}%", 100 * real(direction["offered_load"]));
+  const double played = real(direction["played_share"]);
+  return played >= kLeastLoadPlayed
+             ? measured
+             : fmt::format("{} (ONLY {:.0f}% of the scenario's)", measured, 100 * played);
 }
 
 class Page {
@@ -36,6 +40,14 @@ class Page {
  private:
   std::string text_;
 };
+
+void add_loss(Page& page, const Json& loss) {
+  page.line(fmt::format("DATA LOST: {} acknowledged blocks, of {} users at {} sites, were not delivered.",
+                        count(loss["blocks"]), count(loss["users"]), loss["sites"].size()));
+  page.line(fmt::format("The application was told of {}. The other {} were lost in silence, or are stuck.",
+                        count(loss["named"]), count(loss["unnamed"])));
+  page.line();
+}
 
 void add_heading(Page& page, const Json& json) {
   std::string mode = json["mode"] == "live" ? "Live" : "Simulated";
@@ -62,7 +74,9 @@ void add_promises(Page& page, const Json& json, bool complete) {
   };
   promise("one_outcome", count(uplink["attempts"]) + " attempts");
   promise("two_copies", count(uplink["acked"]) + " blocks acknowledged");
-  promise("in_order", count(uplink["delivered"]) + " blocks delivered");
+  promise("in_order",
+          count(uplink["delivered"]) + " blocks delivered" +
+              (uplink["in_doubt"] > 0 ? "; " + count(uplink["in_doubt"]) + " handed over in doubt" : ""));
   promise("downlink", fmt::format("{} slots with data, {} blank ({})", count(downlink["slots_with_data"]),
                                   count(downlink["blank"]), percent(real(downlink["blank_share"]))));
   std::string on_time = fmt::format("{} of {} admitted slots", percent(real(uplink["on_time_share"])),
@@ -82,6 +96,13 @@ void add_figures(Page& page, const Json& json) {
   page.row("Load", "{} of PRBs up, {} down", offered(uplink), offered(json["downlink"]));
   page.row("Retries", "{} of planned PRBs refused; {:.1f}% of first tries failed",
            percent(real(uplink["refused_prb_share"])), 100 * real(uplink["first_try_bler"]));
+  std::vector<std::string> limits;
+  for (const auto& counter : json["counters"].items()) {
+    constexpr std::string_view kPrefix = "refused_";
+    if (counter.key().starts_with(kPrefix) && counter.value() > 0)
+      limits.push_back(counter.key().substr(kPrefix.size()) + " " + count(counter.value()));
+  }
+  if (!limits.empty()) page.row("Refused for", "{}", fmt::join(limits, ", "));
   page.row("Payload", "{:.1f} Mbit/s up, {:.1f} down, {:.1f} a core", real(uplink["delivered_mbps"]),
            real(json["downlink"]["aired_mbps"]), real(json["payload_mbps_per_core"]));
   for (const auto& [label, field] :
@@ -103,8 +124,19 @@ void add_figures(Page& page, const Json& json) {
            real(json["pool_busy_s"]), real(json["rig_cpu_s"]));
 }
 
+/// All of a short list. Of a long one, the worst by `field`, after a row that says so.
+std::vector<Json> worst(Page& page, std::string_view label, const Json& list, const char* field,
+                        auto is_worse) {
+  std::vector<Json> shown(list.begin(), list.end());
+  if (shown.size() <= kEventsShown) return shown;
+  page.row(label, "{} in all; the worst {} by {} follow", shown.size(), kEventsShown, field);
+  std::ranges::stable_sort(shown, is_worse, [&](const Json& entry) { return real(entry[field]); });
+  shown.resize(kEventsShown);
+  return shown;
+}
+
 void add_events(Page& page, const Json& json) {
-  for (const Json& kill : json["failovers"]) {
+  for (const Json& kill : worst(page, "Failover", json["failovers"], "reassign_us", std::greater{})) {
     page.row(
         "Failover",
         "{} at {:.3f} s: {} of {} code blocks on time, reassigned in {:.0f} us{}, {} of {} soft buffers kept",
@@ -113,13 +145,12 @@ void add_events(Page& page, const Json& json) {
         kill["never_queued_blocks"] > 0 ? " (" + count(kill["never_queued_blocks"]) + " NEVER)" : "",
         count(kill["soft_buffers_kept"]), count(kill["soft_buffers"]));
   }
-  if (const Json& cuts = json["power_cuts"]; cuts["count"] > 0) {
-    page.row("Power cut",
-             "{} blocks lost within the bound of {:g} ms, the oldest by {:.1f} ms; {} wait behind them",
-             count(cuts["blocks_lost"]), real(cuts["bound_ms"]), real(cuts["oldest_lost_ms"]),
-             count(cuts["blocks_waiting"]));
+  for (const Json& outage :
+       worst(page, "Outage", json["outages"], "bystander_refused_share", std::greater{})) {
+    page.row("Outage", "{} at {:.3f} s for {:.3f} s: bystanders {} refused", text(outage["node"]),
+             real(outage["at_s"]), real(outage["for_s"]), percent(real(outage["bystander_refused_share"])));
   }
-  for (const Json& surge : json["surges"]) {
+  for (const Json& surge : worst(page, "Surge", json["surges"], "on_time_share", std::less{})) {
     page.row("Surge",
              "{:.1f} times at {:g} s: {} on time, {:.2f} Gbit/s admitted, link {:.0f}% full, bystanders {} "
              "refused",
@@ -143,6 +174,7 @@ void add_violations(Page& page, const std::string& name, const Json& violations)
 
 std::string Report::summary() const {
   Page page;
+  if (lost_blocks > 0) add_loss(page, json["loss"]);
   add_heading(page, json);
   add_promises(page, json, complete);
   add_figures(page, json);
@@ -164,11 +196,6 @@ std::string Report::summary() const {
   }
   if (const Json& users = json["users"]; users["ended"] > 0) {
     page.line(fmt::format("{} users ended, in {} places.", count(users["ended"]), count(users["places"])));
-    if (users["delivered_in_doubt"] > 0 || users["dropped_with_orphans"] > 0) {
-      page.line(fmt::format(
-          "Removed sites: {} blocks were delivered without an ACK, and {} that had one were dropped.",
-          count(users["delivered_in_doubt"]), count(users["dropped_with_orphans"])));
-    }
   }
   if (!json["drained"])
     page.line("The pool was not seen to drain, so work may have been cut off at the end.");

@@ -28,17 +28,39 @@ TEST(OnTime, NeedsThreeNines) {
   EXPECT_EQ(two.json["uplink"]["missed_slots_by_cause"]["pool"], 2);
 }
 
-TEST(OnTime, IsExcusedOnlyByFaultsOutsideThePool) {
-  for (const auto& [event, status] : {std::pair{"do: impair, loss: 0.01", 0},
-                                      {"do: partition, nodes: [server-1]", 0},
-                                      {"do: pause, node: switch", 0},
-                                      {"do: kill, node: site-1", 0},
-                                      {"do: kill, node: busiest", 1},
-                                      {"do: impair, jitter_us: 200", 1}}) {
-    const Report report = story_with_misses(1000, 2, std::string("[{at_s: 0.5, ") + event + "}]").check();
+// The misses are of site 0, at 0.050 and 0.055 s.
+TEST(OnTime, IsExcusedOnlyByWhatCanHaveCausedTheMiss) {
+  for (const auto& [event, status] : {std::pair{"at_s: 0, do: impair, loss: 0.01", 0},
+                                      {"at_s: 0.06, do: impair, loss: 0.01", 1},
+                                      {"at_s: 0, do: impair, loss: 0.01, for_s: 0.02", 1},
+                                      {"at_s: 0, do: impair, jitter_us: 200", 1},
+                                      {"at_s: 0, do: partition, nodes: [server-1]", 0},
+                                      {"at_s: 0, do: partition, nodes: [site-0]", 0},
+                                      {"at_s: 0, do: partition, nodes: [server-1], from: [site-0]", 0},
+                                      {"at_s: 0, do: partition, nodes: [server-1], from: [site-1]", 1},
+                                      {"at_s: 0, do: partition, nodes: [site-1]", 1},
+                                      {"at_s: 0, do: partition, nodes: [upper-0]", 1},
+                                      {"at_s: 0.06, do: partition, nodes: [site-0]", 1},
+                                      {"at_s: 0, do: pause, node: switch", 0},
+                                      {"at_s: 0, do: kill, node: site-0", 0},
+                                      {"at_s: 0, do: reboot, node: site-0", 0},
+                                      {"at_s: 0.06, do: kill, node: site-0", 1},
+                                      {"at_s: 0, do: kill, node: site-1", 1},
+                                      {"at_s: 0, do: kill, node: upper-0", 1},
+                                      {"at_s: 0, do: kill, node: server-2", 1}}) {
+    Story story = story_with_misses(1000, 2, std::string("[{") + event + "}]");
+    if (const Event& only = story.scenario.events[0]; only.node)
+      story.facts.faults.push_back({only.action, only.node, 1, only.start, only.end});
+    const Report report = story.check();
     EXPECT_FALSE(report.on_time);
     EXPECT_EQ(report.exit_status, status) << event;
+    EXPECT_EQ(report.json["lateness_excused"], status == 0) << event;
   }
+}
+
+TEST(OnTime, RareLossExcusesFewSlotsHoweverLongItLasts) {
+  EXPECT_EQ(story_with_misses(1000, 80, "[{at_s: 0, do: impair, loss: 0.000001}]").check().exit_status, 1);
+  EXPECT_EQ(story_with_misses(1000, 80, "[{at_s: 0, do: impair, loss: 0.01}]").check().exit_status, 0);
 }
 
 TEST(OnTime, LeavesOutOnlySlotsThatTheirOwnSiteOrTheSwitchMadeLate) {
@@ -69,12 +91,58 @@ TEST(OnTime, ALateRigCannotHideMuch) {
   }
 }
 
-TEST(Figures, AnEmptyHistoryIsNotHeld) { EXPECT_FALSE(Story().check().held); }
+TEST(Held, NeedsTheUplinkLoadPlayed) {
+  Story story = story_with_misses(1000, 0);  // 1.25% of the PRBs
+  story.scenario.traffic.uplink_load = 0.005;
+  EXPECT_TRUE(story.check().held);
+  story.scenario.traffic.uplink_load = 0.03;
+  EXPECT_THAT(story.check().json["not_held_because"].dump(),
+              testing::HasSubstr("of the uplink load was played"));
+}
 
-TEST(Figures, ALoadBelowTheScenariosIsPointedOut) {
+TEST(Held, NeedsTheDownlinkLoadPlayed) {
   Story story;
-  for (Slot slot = 0; slot < 2000; ++slot) story.submit(0, slot);
-  EXPECT_THAT(story.check().summary(), testing::HasSubstr("3.25% (BELOW the scenario's 6.00%) down"));
+  for (Slot slot = 0; slot < 2000; ++slot) story.air(0, slot, story.submit(0, slot));  // 3.25% of the PRBs
+  story.scenario.traffic.downlink_load = 0.02;
+  EXPECT_TRUE(story.check().held);
+  story.scenario.traffic.downlink_load = 0.06;
+  const Report report = story.check();
+  EXPECT_FALSE(report.held);
+  EXPECT_THAT(report.summary(), testing::ContainsRegex("3.25% \\(ONLY [456].% of the scenario's\\) down"));
+}
+
+TEST(Outage, CountsRefusalsAtTheOtherUpperNodesSitesMeanwhile) {
+  Story story;
+  story.scenario.settings.uppers = 2;
+  story.add_node(NodeId::upper(1));
+  story.facts.faults.push_back({Event::Action::kKill, NodeId::upper(0), 1, slot_start(100), slot_start(200)});
+  for (Slot slot = 0; slot < 300; ++slot) {
+    story.end(slot, 0, 0, End::kRefused);
+    story.end(slot, 8, 0, slot < 110 || slot >= 200 ? End::kRefused : End::kFailed);
+  }
+  EXPECT_DOUBLE_EQ(story.check().json["outages"].at(0)["bystander_refused_share"], 0.1);
+}
+
+TEST(Figures, WhatNoServerAnsweredIsNotChartedAsAdmitted) {
+  Story story("[{at_s: 0, do: surge, uplink_load: 1}]");
+  history::Attempt unanswered = Story::attempt(1, 0, 0, End::kMissed);
+  unanswered.server = {};
+  story.record(unanswered);
+  const Report report = story.check();
+  EXPECT_EQ(report.charts["timeline"]["admitted"][0], 0);
+  EXPECT_GT(report.charts["timeline"]["unanswered"][0], 0);
+  EXPECT_EQ(report.json["surges"][0]["admitted_gbps"], 0);
+  EXPECT_EQ(report.json["uplink"]["on_time_share"], 0);
+}
+
+TEST(Surge, OneForEachSiteIsOneMarkAndAFewLines) {
+  std::string events = "[";
+  for (int i = 0; i < 200; ++i) events += "{at_s: 0.1, do: surge, sites: 1, uplink_load: 1},";
+  const Report report = Story(events + "]").check();
+  EXPECT_EQ(report.json["surges"].size(), 200);
+  ASSERT_EQ(report.charts["marks"].size(), 1);
+  EXPECT_EQ(report.charts["marks"][0]["label"], "surge ×200");
+  EXPECT_LT(std::ranges::count(report.summary(), '\n'), 40);
 }
 
 TEST(Figures, ARefusalAfterSamplesLeftIsAMiss) {
@@ -188,6 +256,8 @@ TEST(Surge, IsMeasuredOverItsOwnWindow) {
   EXPECT_DOUBLE_EQ(surge["bystander_refused_share"], 0.1);
   EXPECT_DOUBLE_EQ(surge["admitted_gbps"], 980 * 8e-8 * phy::shape(Story::kPrbs, Story::kMcs).bytes);
   EXPECT_DOUBLE_EQ(surge["link_fill"], 0.5);
+  story.scenario.tdd.pattern = "DU";
+  EXPECT_DOUBLE_EQ(story.check().json["surges"].at(0)["link_fill"], 1);
 }
 
 TEST(Histogram, IsExactWhereDeadlinesAreAndCloseAbove) {

@@ -56,6 +56,15 @@ TEST(Page, GivesTheVerdictAndDrawsEveryChart) {
             HasSubstr("server-0 at 0.026 s"), Not(HasSubstr("NaN")), Not(HasSubstr("undefined"))));
 }
 
+TEST(Page, BeginsWithAnyLoss) {
+  Story story;
+  story.save(10, 9, 0);
+  story.ack(10, 9, 0);
+  const Report report = story.check();
+  const std::string page = rendered({{"night", report.json, report.charts}});
+  EXPECT_LT(page.find("Data lost: 1 acknowledged blocks"), page.find("<h1"));
+}
+
 TEST(Page, SetsUnlikeRunsSideBySideAndKeepsNamesAsText) {
   const Report idle = Story().check();
   EXPECT_THAT(

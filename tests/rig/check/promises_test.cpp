@@ -76,7 +76,7 @@ TEST_F(Ends, AnOrphanMayHaveMoreDeliveredThanWasAcknowledgedButNotLess) {
   save(12, 9, 2);
   ack(12, 9, 2);
   step(Step::kOrphaned, 1, 300);
-  deliver(9, 1, at(301, 0));
+  deliver(9, 1, at(301, 0), true);
   step(Step::kEnded, 2, 302);
   EXPECT_THAT(found(), ElementsAre("one_outcome: acknowledged, but never delivered",
                                    "two_copies: acknowledged, but never delivered"));
@@ -176,6 +176,14 @@ TEST_F(Promises, TwoLivesOfOneServerAreOneCopy) {
   EXPECT_THAT(found(), ElementsAre("two_copies: acknowledged before two servers held it"));
 }
 
+TEST_F(Promises, TwoServersOfOneRackAreOneCopy) {
+  scenario = parse_scenario(to_yaml(scenario), {"pool.domains=2"});
+  for (const int server : {0, 2}) hold(server, 9, 1, at(20, 600));
+  ack(20, 9, 1);
+  deliver(9, 1, at(20, 1300));
+  EXPECT_THAT(found(), ElementsAre("two_copies: acknowledged before two servers held it"));
+}
+
 TEST_F(Promises, ACopyOnALongDeadLifeDoesNotCount) {
   for (const UserId user : {1, 2, 3}) save(20, user, 0);
   kill(0, at(20, 800));
@@ -220,12 +228,13 @@ TEST_F(Promises, StaleForeignRepeatedAndUnaskedSlots) {
                   "downlink: aired, but nothing was submitted for it", "downlink: aired by another site"));
 }
 
-TEST_F(Promises, AStuckUserBreaksNoPromiseButIsNamed) {
+TEST_F(Promises, AStuckUsersAcknowledgedBlocksAreNotDelivered) {
   end(20, 9, 1, End::kRefused);
   save(21, 9, 2);
   ack(21, 9, 2);
   const Report report = check();
-  EXPECT_THAT(violations(report), IsEmpty());
+  EXPECT_THAT(violations(report),
+              ElementsAre("two_copies: acknowledged, but waits behind a block that never was"));
   EXPECT_EQ(report.stuck_users, 1);
   EXPECT_EQ(report.json["stuck_users"]["acked_blocks_waiting"], 1);
   EXPECT_FALSE(report.held);

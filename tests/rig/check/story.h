@@ -20,21 +20,25 @@ class Story {
   explicit Story(const std::string& events = "[]", const std::filesystem::path& dir = {})
       : scenario(
             parse_scenario("duration_s: 1\nsites: 2\ncarriers_per_site: 2\ncarrier: {prbs: 100, users: 4}\n"
-                           "pool: {servers: 3, cores_per_server: 2}\nevents: " +
+                           "pool: {servers: 3, cores_per_server: 2}\n"
+                           "traffic: {uplink_load: 0, downlink_load: 0}\nevents: " +
                            events)),
         dir_(dir) {
     facts.phy_modelled = true;
     facts.drained = true;
     for (const NodeId id : {NodeId::site(0), NodeId::site(1), NodeId::server(0), NodeId::server(1),
                             NodeId::server(2), NodeId::upper(0), NodeId::the_switch()}) {
-      nodes_.emplace(id, dir.empty() ? history::BufferRecorder(id) : history::BufferRecorder(id, dir));
-      node(id).begin_life(1);
+      add_node(id);
     }
   }
 
   Scenario scenario;
   RunFacts facts;
 
+  void add_node(NodeId id) {
+    nodes_.emplace(id, dir_.empty() ? history::BufferRecorder(id) : history::BufferRecorder(id, dir_));
+    node(id).begin_life(1);
+  }
   history::BufferRecorder& node(NodeId id) { return nodes_.at(id); }
   history::BufferRecorder& server(int index) { return node(NodeId::server(index)); }
   history::BufferRecorder& upper() { return node(NodeId::upper(0)); }
@@ -74,8 +78,8 @@ class Story {
     hold(0, user, seq, at(slot, 600));
     hold(1, user, seq, at(slot, 700));
   }
-  void deliver(UserId user, Seq seq, Nanos t) {
-    upper().record(history::Deliver{user, seq, digest(user, seq), t});
+  void deliver(UserId user, Seq seq, Nanos t, bool in_doubt = false) {
+    upper().record(history::Deliver{user, seq, digest(user, seq), t, in_doubt});
   }
   /// A block's whole life, as it should be.
   void good_block(Slot slot, UserId user, Seq seq) {

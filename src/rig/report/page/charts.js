@@ -37,10 +37,13 @@ const eventMarks = (marks) => ({
     const rowEnds = [0, 0];
     ctx.save();
     ctx.font = "11px sans-serif";
+    let shadedTo = 0; // Overlapping events are shaded once, or many would add up to black.
     for (const mark of [...marks].sort((a, b) => a.from_s - b.from_s)) {
       const [from, to] = [mark.from_s, mark.to_s].map((s) => Math.min(scales.x.getPixelForValue(s), area.right));
       ctx.fillStyle = "#1c25300d";
-      ctx.fillRect(from, area.top, to - from, area.height);
+      const unshaded = Math.max(from, shadedTo);
+      shadedTo = Math.max(unshaded, to);
+      ctx.fillRect(unshaded, area.top, shadedTo - unshaded, area.height);
       ctx.fillStyle = COLOUR.grey;
       ctx.fillRect(from, area.top, 1, area.height);
       const width = ctx.measureText(mark.label).width;
@@ -102,7 +105,7 @@ const PANELS = {
       title: "Uplink work asked for, admitted and refused",
       note: () => "Retransmissions included. A refused block costs neither link nor core, and asks again.",
       chart: (run) => overTime(run, [["admitted", "Admitted", COLOUR.blue], ["refused", "Refused", COLOUR.orange],
-        ["planned", "Asked for", COLOUR.grey]], "% of all PRBs", { scale: 100 }),
+        ["unanswered", "No server answered", COLOUR.red], ["planned", "Asked for", COLOUR.grey]], "% of all PRBs", { scale: 100 }),
     },
     {
       title: "Missed and blank slots",
@@ -184,7 +187,7 @@ const PANELS = {
     },
     {
       title: "Shared link, uplink",
-      note: ({ charts }) => `Its capacity is ${charts.link_gbps} Gbit/s.`,
+      note: ({ charts }) => `It can carry ${+charts.link_gbps.toPrecision(4)} Gbit/s, counting only uplink slots.`,
       chart: (run) => overTime(run, [["uplink_gbps", "Carried", COLOUR.blue]], "Gbit/s",
         { limit: limitIfNear("Capacity", run.charts.link_gbps, Math.max(...run.charts.timeline.uplink_gbps ?? [])) }),
     },

@@ -35,6 +35,11 @@ function standing(report, key) {
 
 function addVerdict(grid, { name, report }) {
   const card = add(grid, "section", comparing ? "card" : "card wide");
+  const { loss } = report;
+  if (loss?.blocks > 0 && report.history.lost_events === 0) {
+    add(card, "p", "verdict bad", `Data lost: ${whole(loss.blocks)} acknowledged blocks, of ${whole(loss.users)} users at ` +
+      `${loss.sites.length} sites, were not delivered. The application was told of ${whole(loss.named)}.`);
+  }
   add(card, "h1", "", name);
   const mode = (report.mode === "live" ? "Live" : "Simulated") +
     (report.time_scale === 1 ? "" : `, with time stretched ${+report.time_scale.toPrecision(3)} times`);

@@ -1,0 +1,189 @@
+#include "rig/check/delivery_check.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "rig/check/event_range.h"
+
+namespace ranpool::rig {
+
+DeliveryCheck::DeliveryCheck(const RunContext& run, Ledger& ledger, Findings& findings)
+    : run_(run),
+      ledger_(ledger),
+      findings_(findings),
+      site_(run.settings.site_of_carrier(ledger.carrier())),
+      upper_(NodeId::upper(run.settings.upper_of_site(site_))) {}
+
+Ledger::User& DeliveryCheck::user_at(BlockId id, Nanos t) {
+  User& user = ledger_.user(id);
+  // The site's history cannot place a user that it recorded no attempt of, so any start afresh may be its
+  // end.
+  const std::vector<Nanos>& forgot = run_.history.notes(NodeId::site(site_)).forgot;
+  if (user.blocks.empty() && !forgot.empty() && forgot.front() <= t) user.forgotten = forgot.front();
+  return user;
+}
+
+std::string_view DeliveryCheck::step(BlockId id, Seq next) {
+  Seq& cursor = ledger_.place(id.user).cursor;
+  const Generation generation = generation_of(id.seq);
+  if (generation < generation_of(cursor)) return "after its user had ended";
+  if (generation > generation_of(cursor)) {
+    // An end may skip generations.
+    if (cursor == 0 || count_of(cursor) > 0) return "before its place's last user had ended";
+    cursor = first_seq(generation);
+  }
+  const Seq expected = std::exchange(cursor, std::max(cursor, next));
+  if (id.seq == expected) return {};
+  return id.seq > expected ? "while an earlier block was missing" : "after its turn";
+}
+
+void DeliveryCheck::on(const history::Deliver& deliver, NodeId node) {
+  const BlockId id{deliver.user, deliver.seq};
+  const auto broke = [&](std::string_view what) { ledger_.report(Rule::kOneOutcome, deliver.t, id, what); };
+  if (node != upper_) return broke("delivered at an upper node that does not serve its site");
+  if (const std::string_view when = step(id, id.seq + 1); !when.empty())
+    ledger_.report(Rule::kInOrder, deliver.t, id, "delivered " + std::string(when));
+
+  User& user = user_at(id, deliver.t);
+  Block* block = user.offered(id.seq);
+  const bool unacked = block == nullptr || deliver.t < block->acked;
+  const bool in_doubt =
+      deliver.in_doubt || (unacked && user.is_orphan() && !run_.history.notes(node).marks_doubt);
+  if (in_doubt && deliver.t < user.forgotten && !user.is_orphan())
+    broke("delivered in doubt, though its site could say whether it was acknowledged");
+  if (in_doubt && count_of(id.seq) >= user.doubted_up_to) {
+    user.doubted_up_to = count_of(id.seq) + 1;
+    ++findings_.in_doubt;
+    if (unacked) ++findings_.delivered_without_ack;
+  }
+  if (block == nullptr) {
+    if (!in_doubt) broke("delivered, but no device sent it");
+    return;
+  }
+  if (deliver.digest != block->digest) broke("delivered with other bytes than the device sent");
+  if (std::exchange(block->fate, Fate::kDelivered) == Fate::kDelivered) return broke("delivered twice");
+  if (!unacked && !std::exchange(block->ever_delivered, true)) time_delivery(user, *block, deliver.t);
+  if (!unacked || in_doubt) return;
+  broke(block->acked == kNever ? "delivered, but never acknowledged"
+                               : "delivered before it was acknowledged");
+}
+
+void DeliveryCheck::time_delivery(User& user, const Block& block, Nanos t) {
+  findings_.delivery.add(t - block.created);
+  if (block.acked < user.latest_delivered_ack) return;
+  findings_.release.add(t - block.acked);
+  user.latest_delivered_ack = block.acked;
+}
+
+void DeliveryCheck::on(const history::Gap& gap, NodeId node) {
+  if (node != upper_) reject_event(node);
+  const BlockId id{gap.user, gap.seq};
+  if (gap.next <= gap.seq || generation_of(gap.next) != generation_of(gap.seq))
+    return ledger_.report(Rule::kInOrder, gap.t, id, "a gap that is empty, or runs into the next user");
+  if (const std::string_view when = step(id, gap.next); !when.empty())
+    ledger_.report(Rule::kInOrder, gap.t, id, "named as lost " + std::string(when));
+  std::vector<Block>& blocks = user_at(id, gap.t).blocks;
+  for (Seq count = count_of(gap.seq); count < std::min<Seq>(count_of(gap.next), blocks.size()); ++count) {
+    if (blocks[count].fate != Fate::kOpen) continue;
+    blocks[count].fate = Fate::kNamedLost;
+    blocks[count].named = gap.t;
+  }
+}
+
+// What the application had from there on went with its host, and is owed to it again.
+void DeliveryCheck::on(const history::Rewind& rewind, NodeId node) {
+  if (node != upper_) reject_event(node);
+  Ledger::Place& place = ledger_.place(rewind.user);
+  if (rewind.seq > place.cursor) {
+    if (count_of(rewind.seq) > 0 || !step({rewind.user, rewind.seq}, rewind.seq).empty())
+      ledger_.report(Rule::kInOrder, rewind.t, {rewind.user, rewind.seq}, "a reboot moved its cursor on");
+    return;
+  }
+  place.cursor = rewind.seq;
+  for (auto at = place.users.lower_bound(generation_of(rewind.seq)); at != place.users.end(); ++at) {
+    auto& [generation, user] = *at;
+    user.ended = kNever;
+    const Seq first = generation == generation_of(rewind.seq) ? count_of(rewind.seq) : 0;
+    for (Seq count = first; count < user.blocks.size(); ++count) user.blocks[count].fate = Fate::kOpen;
+  }
+}
+
+void DeliveryCheck::on(const history::Ending& ending, NodeId node) {
+  if (node.kind() == NodeKind::kSite) return;
+  if (node != upper_) reject_event(node);
+  const BlockId id{ending.user, ending.seq};
+  User& user = user_at(id, ending.t);
+  if (ending.step == history::Ending::Step::kEnded) return on_end(id, user, ending.t);
+  user.orphaned = std::min(user.orphaned, ending.t);
+}
+
+void DeliveryCheck::on_end(BlockId id, User& user, Nanos t) {
+  const Seq next = first_seq(generation_of(id.seq) + 1);
+  if (!step(id, next).empty()) ledger_.report(Rule::kInOrder, t, id, "its user ended twice, or out of turn");
+  Seq& cursor = ledger_.place(id.user).cursor;
+  cursor = std::max(cursor, next);
+  if (t < user.left && t < user.forgotten && user.orphaned == kNever)
+    ledger_.report(Rule::kInOrder, t, id, "its user ended without its site's word");
+  user.ended = t;
+}
+
+void DeliveryCheck::count_loss(BlockId id, const User& user, const Block& block,
+                               bool behind_an_unacked_block) {
+  LossFindings& loss = findings_.loss;
+  loss.sites.insert(site_);
+  if (user.is_orphan()) ++loss.of_orphans;
+  if (block.acked < run_.last_power_cut_end) ++loss.before_a_power_cut;
+  const auto broke = [&](Rule rule, std::string_view what) { ledger_.report(rule, block.acked, id, what); };
+  if (block.fate == Fate::kNamedLost) {
+    ++loss.named;
+    if (!user.has_lost_its_site()) return broke(Rule::kTwoCopies, "named as lost, though its site had it");
+    if (block.held_until > block.named)
+      return broke(Rule::kTwoCopies, "named as lost, though a server had it");
+    ++loss.with_every_copy;
+    return broke(Rule::kTwoCopies, "lost with its site and its servers, and named to the application");
+  }
+  ++loss.unnamed;
+  if (behind_an_unacked_block && user.ended == kNever) {
+    ++findings_.blocks_behind_a_gap;
+    return broke(Rule::kTwoCopies, "acknowledged, but waits behind a block that never was");
+  }
+  for (const Rule rule : {Rule::kOneOutcome, Rule::kTwoCopies})
+    broke(rule, "acknowledged, but never delivered");
+}
+
+void DeliveryCheck::finish_user(BlockId first, const User& user) {
+  if (user.ended != kNever) ++findings_.users_ended;
+  const bool is_over = generation_of(ledger_.place(first.user).cursor) > generation_of(first.seq);
+  if (!is_over && user.left != kNever && !user.dismissed) {
+    ledger_.report(Rule::kProgress, user.left, {first.user, first.seq + user.last_mark},
+                   "left, but never ended");
+  } else if (!is_over && user.forgotten != kNever && !user.blocks.empty()) {
+    ledger_.report(Rule::kProgress, user.forgotten, first, "its site forgot it, but it never ended");
+  }
+  const bool device_has_gone = user.forgotten != kNever || (user.is_orphan() && is_over);
+  bool stuck = false;
+  bool has_loss = false;
+  for (Seq count = 0; count < user.blocks.size(); ++count) {
+    const Block& block = user.blocks[count];
+    const BlockId id{first.user, first.seq + count};
+    if (block.acked == kNever) {
+      if (stuck || device_has_gone || (user.left != kNever && count >= user.last_mark)) continue;
+      stuck = true;
+      ledger_.report(Rule::kProgress, std::min(block.offered, user.blocks.back().offered), id,
+                     "never acknowledged");
+    } else if (block.fate == Fate::kDelivered) {
+      ++findings_.blocks_delivered;
+      findings_.delivered_bytes += block.counted_bytes;
+    } else {
+      has_loss = true;
+      count_loss(id, user, block, stuck);
+    }
+  }
+  if (has_loss) ++findings_.loss.users;
+}
+
+void DeliveryCheck::finish() {
+  ledger_.for_each_user([this](BlockId first, const User& user) { finish_user(first, user); });
+}
+
+}  // namespace ranpool::rig

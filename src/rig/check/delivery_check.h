@@ -1,0 +1,40 @@
+#pragma once
+
+#include "rig/check/ledger.h"
+
+namespace ranpool::rig {
+
+/// What one carrier's users' application was given: each acknowledged block once and in order, and otherwise
+/// word of its loss. The ledger already has the site's and the servers' events.
+class DeliveryCheck {
+ public:
+  DeliveryCheck(const RunContext& run, Ledger& ledger, Findings& findings);
+
+  void on(const history::Deliver& deliver, NodeId node);
+  void on(const history::Gap& gap, NodeId node);
+  void on(const history::Rewind& rewind, NodeId node);
+  void on(const history::Ending& ending, NodeId node);
+  void finish();
+
+ private:
+  using Block = Ledger::Block;
+  using Fate = Ledger::Fate;
+  using User = Ledger::User;
+
+  /// The user that an event of the upper layers is about.
+  User& user_at(BlockId id, Nanos t);
+  /// Moves the place's cursor from `id` to `next`, and says what is out of order about that, if anything.
+  std::string_view step(BlockId id, Seq next);
+  void on_end(BlockId id, User& user, Nanos t);
+  void time_delivery(User& user, const Block& block, Nanos t);
+  void count_loss(BlockId id, const User& user, const Block& block, bool behind_an_unacked_block);
+  void finish_user(BlockId first, const User& user);
+
+  const RunContext& run_;
+  Ledger& ledger_;
+  Findings& findings_;
+  int site_;
+  NodeId upper_;
+};
+
+}  // namespace ranpool::rig

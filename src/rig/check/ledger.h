@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+
+#include "rig/check/run_context.h"
+
+namespace ranpool::rig {
+
+/// What is known of one carrier's users and their blocks. UplinkCheck fills in the site's and the servers'
+/// side, and DeliveryCheck the application's.
+class Ledger {
+ public:
+  /// What the application has of a block now. Its reboot can take that back.
+  enum class Fate : std::uint8_t { kOpen, kDelivered, kNamedLost };
+
+  struct Block {
+    std::uint64_t digest = 0;  ///< the device's
+    Nanos offered = kNever;    ///< the slot of its first recorded attempt
+    Nanos created = 0;
+    Nanos samples_sent = 0;  ///< of the attempt that was acknowledged
+    Nanos acked = kNever;
+    /// The earliest hold, and the earliest in any other failure domain.
+    Nanos first_hold = kNever;
+    Nanos second_hold = kNever;
+    Nanos held_until = kLongAgo;  ///< when the last of its holders died or began to drain
+    Nanos named = kNever;
+    std::uint32_t counted_bytes = 0;
+    NodeId first_holder;
+    Fate fate = Fate::kOpen;
+    bool ever_delivered = false;
+  };
+
+  struct User {
+    std::vector<Block> blocks;  ///< by count
+    Nanos latest_delivered_ack = kLongAgo;
+    Seq last_mark = 0;      ///< a count
+    Seq doubted_up_to = 0;  ///< the count after the last block that was handed over in doubt
+    Nanos left = kNever;
+    bool dismissed = false;
+    Nanos forgotten = kNever;  ///< when its site started without it
+    Nanos orphaned = kNever;   ///< the first time
+    Nanos ended = kNever;
+    std::optional<history::Hold> unsent;  ///< the first hold of a block that has no recorded attempt
+
+    /// A site that dismissed the user in time has said exactly which blocks were acknowledged.
+    bool is_orphan() const { return orphaned != kNever && !(dismissed && left <= orphaned); }
+    bool has_lost_its_site() const { return forgotten != kNever || is_orphan(); }
+    /// Null unless the site recorded an attempt of it.
+    Block* offered(Seq seq) {
+      const Seq count = count_of(seq);
+      return count < blocks.size() && blocks[count].offered != kNever ? &blocks[count] : nullptr;
+    }
+  };
+
+  struct Place {
+    std::map<Generation, User> users;
+    Seq cursor = 0;  ///< the application's
+  };
+
+  Ledger(const RunContext& run, CarrierId carrier, Findings& findings)
+      : carrier_(carrier), findings_(findings), places_(run.settings.users_per_carrier) {}
+
+  CarrierId carrier() const { return carrier_; }
+  Place& place(UserId id) { return places_[id % places_.size()]; }
+  User& user(BlockId id) { return place(id.user).users[generation_of(id.seq)]; }
+  /// Calls `visit` with the id of each user's first block, and the user.
+  void for_each_user(const auto& visit) {
+    for (std::size_t index = 0; index < places_.size(); ++index) {
+      const auto id = static_cast<UserId>(carrier_ * places_.size() + index);
+      for (auto& [generation, user] : places_[index].users) visit(BlockId{id, first_seq(generation)}, user);
+    }
+  }
+  void report(Rule rule, Nanos t, BlockId id, std::string_view what) {
+    findings_.of(rule).add({t, carrier_, id, 0, std::string(what), {}});
+  }
+
+ private:
+  CarrierId carrier_;
+  Findings& findings_;
+  std::vector<Place> places_;
+};
+
+}  // namespace ranpool::rig

@@ -1,0 +1,59 @@
+#include "rig/check/wanted_load.h"
+
+#include "rig/scenario/site_loads.h"
+#include "rig/scenario/trace.h"
+#include "rig/traffic/arrivals.h"
+
+namespace ranpool::rig {
+namespace {
+
+constexpr Slot kSlotsToBePlayedIn = 10;
+/// A surge asks for all that the air can carry, on purpose, and retransmissions come on top.
+constexpr double kSurgeShareOfTheAir = 0.5;
+
+}  // namespace
+
+WantedLoad::WantedLoad(const Scenario& scenario, Direction direction)
+    : scenario_(scenario),
+      direction_(direction),
+      site_loads_(site_loads(scenario, direction)),
+      end_(slot_at(scenario.duration) - kSlotsToBePlayedIn - std::ssize(scenario.tdd.pattern)) {}
+
+std::uint64_t WantedLoad::traced_prbs(CarrierId carrier) const {
+  const protocol::Settings& settings = scenario_.settings;
+  TraceCursor rows = scenario_.traffic.trace_rows->rows(settings.site_of_carrier(carrier));
+  std::uint64_t prbs = 0;
+  for (const TraceRow* row = rows.peek(); row != nullptr && row->slot < end_; rows.pop(), row = rows.peek()) {
+    if (row->carrier == carrier % settings.carriers_per_site) prbs += row->prbs;
+  }
+  return prbs;
+}
+
+WantedLoad::OfCarrier WantedLoad::of(CarrierId carrier) const {
+  const int site = scenario_.settings.site_of_carrier(carrier);
+  const bool traced = direction_ == Direction::kUplink && scenario_.traffic.trace_rows;
+  OfCarrier wanted{.prbs = traced ? traced_prbs(carrier) : 0};
+
+  std::vector<const Event*> surges;
+  for (const Event& event : scenario_.events) {
+    const auto& load = direction_ == Direction::kUplink ? event.uplink_load : event.downlink_load;
+    if (load && std::ranges::binary_search(event.sites, site)) surges.push_back(&event);
+  }
+  const TrafficModel model(scenario_, site, direction_, traced ? 0 : site_loads_[site]);
+  if (model.silent()) return wanted;
+  std::uint64_t surge_prbs = 0;
+  double surge_slots = 0;
+  for (Arrivals arrivals(model, carrier, 0); arrivals.slot() < end_;) {
+    const Nanos now = slot_start(arrivals.slot());
+    const bool surging =
+        std::ranges::any_of(surges, [&](const Event* surge) { return surge->active_at(now); });
+    surge_slots += surging ? 1 : 0;
+    arrivals.step([&](const Arrivals::Arrival& one) { (surging ? surge_prbs : wanted.prbs) += one.prbs; });
+  }
+  const double air = surge_slots * scenario_.settings.prbs * scenario_.tdd.share(direction_);
+  wanted.prbs += std::min(surge_prbs, static_cast<std::uint64_t>(kSurgeShareOfTheAir * air));
+  wanted.surged = surge_slots > 0;
+  return wanted;
+}
+
+}  // namespace ranpool::rig

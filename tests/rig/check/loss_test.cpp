@@ -1,0 +1,158 @@
+#include "rig/check/story.h"
+
+namespace ranpool::rig {
+namespace {
+
+using history::End;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::StartsWith;
+
+constexpr const char* kSilent = "two_copies: acknowledged, but never delivered";
+
+/// Blocks 0 to 2 of user 9, at site 1, are held by servers 0 and 1 and acknowledged. Block 0 is delivered.
+class Loss : public testing::Test, public Story {
+ protected:
+  Loss() {
+    for (const Slot count : {0, 1, 2}) {
+      save(10 + count, 9, count);
+      ack(10 + count, 9, count);
+    }
+    deliver(9, 0, millis(10));
+  }
+  std::vector<std::string> found() { return violations(check()); }
+  void forget() { node(NodeId::site(1)).record(history::Forgot{millis(50)}); }
+  void kill_holders() {
+    for (const int index : {0, 1}) kill(index, millis(20));
+  }
+  void gap(Seq seq, Seq next) { upper().record(history::Gap{9, seq, next, millis(60)}); }
+  void rewind(Seq seq) { upper().record(history::Rewind{9, seq, millis(60)}); }
+  void hand_over(std::initializer_list<Seq> seqs, bool in_doubt = false) {
+    for (const Seq seq : seqs) deliver(9, seq, millis(60), in_doubt);
+  }
+  void end_user(Seq seq) {
+    upper().record(history::Ending{9, seq, history::Ending::Step::kEnded, millis(60)});
+  }
+};
+
+TEST_F(Loss, APowerCutExcusesNoneAndTheReportBeginsWithIt) {
+  for (const int index : {0, 1, 2}) {
+    kill(index, millis(8));
+    facts.faults.back().end = millis(30);
+  }
+  const Report report = check();
+  EXPECT_THAT(violations(report), Contains(kSilent).Times(2));
+  EXPECT_THAT(report.summary(), StartsWith("DATA LOST: 2 acknowledged blocks"));
+  EXPECT_THAT(report.json.dump(), StartsWith(R"({"loss":{"blocks":2,"named":0,)"));
+  EXPECT_EQ(report.json["power_cuts"]["blocks_lost"], 2);
+  EXPECT_EQ(report.json["uplink"]["lost"], 0);
+}
+
+TEST_F(Loss, NorDoesARemovalByForce) {
+  upper().record(history::Ending{9, 1, history::Ending::Step::kOrphaned, at(10, 0)});
+  end_user(1);
+  EXPECT_THAT(found(), Contains(kSilent).Times(2));
+}
+
+TEST_F(Loss, ANamedOneBreaksOnlyPromise2AndTheStreamGoesOn) {
+  gap(1, 2);
+  hand_over({2});
+  const Report report = check();
+  EXPECT_THAT(violations(report), ElementsAre("two_copies: named as lost, though its site had it"));
+  EXPECT_EQ(report.json["uplink"]["lost"], 1);
+  EXPECT_EQ(report.json["uplink"]["delivered"], 2);
+  EXPECT_EQ(report.json["loss"]["named_with_every_copy_gone"], 0);
+}
+
+TEST_F(Loss, WithEveryCopyGoneIsToldApart) {
+  forget();
+  gap(1, first_seq(1) - 1);
+  end_user(first_seq(1) - 1);
+  EXPECT_THAT(found(), Contains("two_copies: named as lost, though a server had it").Times(2));
+  kill_holders();
+  const Report report = check();
+  EXPECT_EQ(violations(report).size(), 2);
+  EXPECT_EQ(report.json["loss"]["named_with_every_copy_gone"], 2);
+  EXPECT_EQ(report.stuck_users, 0);
+}
+
+TEST_F(Loss, AnEndAloneNamesNothing) {
+  forget();
+  kill_holders();
+  end_user(1);
+  EXPECT_THAT(found(), Contains(kSilent).Times(2));
+}
+
+TEST_F(Loss, AGapKeepsOrder) {
+  gap(2, 3);
+  hand_over({1});
+  gap(3, 3);
+  EXPECT_THAT(found(), testing::IsSupersetOf({"in_order: named as lost while an earlier block was missing",
+                                              "in_order: delivered after its turn",
+                                              "in_order: a gap that is empty, or runs into the next user"}));
+}
+
+TEST_F(Loss, ARebootedSitesUsersEndAndNewOnesBegin) {
+  end(13, 9, 3, End::kFailed);
+  end(14, 9, 4, End::kMissed);
+  hold(0, 9, 5, at(15, 600));  // its attempt had not ended
+  forget();
+  hand_over({1});
+  hand_over({2}, true);
+  gap(3, 4);
+  hand_over({4, 5}, true);
+  EXPECT_EQ(check().stuck_users, 1);
+  end_user(6);
+  good_block(200, 9, first_seq(3));
+  const Report report = check();
+  EXPECT_THAT(violations(report), IsEmpty());
+  EXPECT_EQ(report.stuck_users, 0);
+  EXPECT_EQ(report.json["uplink"]["delivered"], report.json["uplink"]["acked"]);
+  EXPECT_EQ(report.json["uplink"]["in_doubt"], 3);
+  EXPECT_EQ(report.json["uplink"]["lost"], 0);
+}
+
+TEST_F(Loss, ABlockWithoutAnAckNeedsTheMark) {
+  end(13, 9, 3, End::kMissed);
+  forget();
+  hand_over({1, 2, 3});
+  EXPECT_THAT(found(), ElementsAre("one_outcome: delivered, but never acknowledged"));
+}
+
+TEST_F(Loss, TheMarkNeedsASiteThatCannotVouch) {
+  hand_over({1});
+  hand_over({2}, true);
+  EXPECT_THAT(found(), ElementsAre(StartsWith("one_outcome: delivered in doubt, though")));
+}
+
+TEST_F(Loss, ARebootedSiteMayNotUseAnOldUsersNumbers) {
+  hand_over({1, 2});
+  forget();
+  good_block(200, 9, 3);
+  EXPECT_THAT(found(), ElementsAre("one_outcome: sent as a user that its site had forgotten"));
+}
+
+TEST_F(Loss, WhatTheApplicationLostInARebootIsOwedAgainAndCountsOnce) {
+  hand_over({1, 2});
+  node(NodeId::site(1)).record(history::Ending{9, 3, history::Ending::Step::kLeft, millis(20)});
+  end_user(3);
+  rewind(1);
+  hand_over({1});
+  EXPECT_THAT(found(), Contains(kSilent).Times(1));
+  hand_over({2});
+  end_user(3);
+  const Report report = check();
+  EXPECT_THAT(violations(report), IsEmpty());
+  EXPECT_EQ(report.json["uplink"]["delivered"], 3);
+  EXPECT_EQ(report.json["users"]["ended"], 1);
+}
+
+TEST_F(Loss, ARewindSkipsNothing) {
+  rewind(2);
+  hand_over({1, 2});
+  EXPECT_THAT(found(), ElementsAre("in_order: a reboot moved its cursor on"));
+}
+
+}  // namespace
+}  // namespace ranpool::rig
