@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <chrono>
 
+#include "history/file.h"
 #include "history/ring.h"
 
 // Three ways to record events that survive SIGKILL, by what the slot path pays for each event.

@@ -25,46 +25,137 @@ SizeClass class_of(std::size_t grains) {
   return {2 * shift + steps, steps << shift};
 }
 
+std::size_t largest_class_in(std::size_t grains) { return class_of(grains + 1).index - 1; }
+
+// Ample for what a few slots allocate and free, so that they seldom join or split a run.
+constexpr std::size_t kMostRecentBytes = std::size_t{4} << 20;
+constexpr std::size_t kRecentShare = 64;
+
+constexpr std::size_t edge_bytes(std::size_t grains) { return grains / 8 + 1; }
+
 }  // namespace
 
-Arena::Arena(std::size_t capacity, std::size_t prefault) : capacity_(capacity) {
-  void* region =
-      mmap(nullptr, capacity, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+// Free memory is poisoned, and holds the lists.
+#define RANPOOL_READS_FREE_MEMORY __attribute__((no_sanitize("address")))
+
+Arena::Arena(std::size_t capacity, std::size_t prefault)
+    : capacity_(capacity / kGrain),
+      most_recent_(std::min(capacity / kRecentShare, kMostRecentBytes) / kGrain) {
+  void* region = mmap(nullptr, capacity_ * kGrain + edge_bytes(capacity_), PROT_READ | PROT_WRITE,
+                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (region == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "reserving memory");
   region_ = static_cast<std::uint8_t*>(region);
-  prefault = std::min(prefault, capacity);
+  edges_ = region_ + capacity_ * kGrain;
+  prefault = std::min(prefault, capacity_ * kGrain);
+  if (prefault == 0) return;
   // Huge pages only where they are touched now: clearing one later would stall a slot for 100 us.
-  if (prefault > 0) madvise(region_, prefault, MADV_HUGEPAGE);
+  madvise(region_, prefault, MADV_HUGEPAGE);
   std::memset(region_, 0, prefault);
+  std::memset(edges_, 0, edge_bytes(prefault / kGrain));
 }
 
 Arena::~Arena() {
-  ASAN_UNPOISON_MEMORY_REGION(region_, used_);
-  munmap(region_, capacity_);
+  ASAN_UNPOISON_MEMORY_REGION(region_, touched_ * kGrain);
+  munmap(region_, capacity_ * kGrain + edge_bytes(capacity_));
 }
 
-void* Arena::allocate(std::size_t size) {
-  if (size > capacity_) return nullptr;
-  const SizeClass size_class = class_of((size + kGrain - 1) / kGrain);
-  const std::size_t bytes = size_class.grains * kGrain;
-  void* memory = free_[size_class.index];
+RANPOOL_READS_FREE_MEMORY void* Arena::allocate(std::size_t size) {
+  if (size > capacity_ * kGrain) return nullptr;
+  const auto [index, grains] = class_of((size + kGrain - 1) / kGrain);
+  Recent& recent = recent_[index];
+  void* memory = recent.newest;
   if (memory != nullptr) {
-    ASAN_UNPOISON_MEMORY_REGION(memory, sizeof(Free));
-    free_[size_class.index] = free_[size_class.index]->next;
+    recent = {recent.newest->next, recent.grains - grains};
   } else {
-    if (bytes > capacity_ - used_) return nullptr;
-    memory = region_ + std::exchange(used_, used_ + bytes);
+    memory = carve(index, grains);
+    // The one step that is not constant in time, and it is taken only in place of a failure.
+    if (memory == nullptr && give_back_recent()) memory = carve(index, grains);
+    if (memory == nullptr) return nullptr;
   }
   // What the size class adds is nobody's, so that the sanitizer sees an overrun into it.
-  ASAN_POISON_MEMORY_REGION(memory, bytes);
-  ASAN_UNPOISON_MEMORY_REGION(memory, std::max(size, sizeof(Free)));
+  ASAN_POISON_MEMORY_REGION(memory, grains * kGrain);
+  ASAN_UNPOISON_MEMORY_REGION(memory, size);
   return memory;
 }
 
-void Arena::release(void* memory, std::size_t size) {
-  const SizeClass size_class = class_of((size + kGrain - 1) / kGrain);
-  free_[size_class.index] = new (memory) Free{free_[size_class.index]};
-  ASAN_POISON_MEMORY_REGION(memory, size_class.grains * kGrain);
+RANPOOL_READS_FREE_MEMORY void Arena::release(void* memory, std::size_t size) {
+  const auto [index, grains] = class_of((size + kGrain - 1) / kGrain);
+  ASAN_POISON_MEMORY_REGION(memory, grains * kGrain);
+  Recent& recent = recent_[index];
+  if (recent.grains > most_recent_) return give_back(memory, grains);
+  static_cast<Free*>(memory)->next = recent.newest;
+  recent = {static_cast<Free*>(memory), recent.grains + grains};
+}
+
+RANPOOL_READS_FREE_MEMORY void* Arena::carve(std::size_t size_class, std::size_t grains) {
+  const std::uint64_t fitting = classes_with_runs_ >> size_class;
+  if (fitting == 0) {
+    if (grains > capacity_ - used_) return nullptr;
+    touched_ = std::max(touched_, used_ + grains);
+    return run_at(std::exchange(used_, used_ + grains));
+  }
+  Run* run = runs_[size_class + std::countr_zero(fitting)];
+  const std::size_t rest = run->grains - grains;
+  unlink(grain_of(run), run->grains);
+  if (rest > 0) link(grain_of(run) + grains, rest);
+  return run;
+}
+
+RANPOOL_READS_FREE_MEMORY void Arena::give_back(const void* memory, std::size_t grains) {
+  std::size_t first = grain_of(memory);
+  std::size_t end = first + grains;
+  if (first > 0 && is_edge(first - 1)) {
+    const std::size_t before = run_at(first - 1)->grains;
+    first -= before;
+    unlink(first, before);
+  }
+  if (end == used_) {
+    used_ = first;
+    return;
+  }
+  if (is_edge(end)) {
+    const std::size_t after = run_at(end)->grains;
+    unlink(end, after);
+    end += after;
+  }
+  link(first, end - first);
+}
+
+RANPOOL_READS_FREE_MEMORY bool Arena::give_back_recent() {
+  bool any = false;
+  for (std::size_t index = 1, grains = 1; index < kClasses; ++index, grains = class_of(grains + 1).grains) {
+    for (const Free* next = std::exchange(recent_[index], {}).newest; next != nullptr; any = true) {
+      const Free* memory = next;
+      next = memory->next;
+      give_back(memory, grains);
+    }
+  }
+  return any;
+}
+
+RANPOOL_READS_FREE_MEMORY void Arena::link(std::size_t first, std::size_t grains) {
+  const std::size_t index = largest_class_in(grains);
+  Run* run = run_at(first);
+  run->grains = run_at(first + grains - 1)->grains = grains;
+  run->previous = nullptr;
+  run->next = std::exchange(runs_[index], run);
+  if (run->next != nullptr) run->next->previous = run;
+  classes_with_runs_ |= std::uint64_t{1} << index;
+  flip_edges(first, grains);
+}
+
+RANPOOL_READS_FREE_MEMORY void Arena::unlink(std::size_t first, std::size_t grains) {
+  const std::size_t index = largest_class_in(grains);
+  const Run* run = run_at(first);
+  (run->previous != nullptr ? run->previous->next : runs_[index]) = run->next;
+  if (run->next != nullptr) run->next->previous = run->previous;
+  if (runs_[index] == nullptr) classes_with_runs_ &= ~(std::uint64_t{1} << index);
+  flip_edges(first, grains);
+}
+
+void Arena::flip_edges(std::size_t first, std::size_t grains) {
+  edges_[first / 8] ^= 1U << first % 8;
+  if (const std::size_t last = first + grains - 1; last != first) edges_[last / 8] ^= 1U << last % 8;
 }
 
 std::size_t Arena::footprint_of_buffer(std::size_t size) {

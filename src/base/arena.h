@@ -54,7 +54,8 @@ struct Slice {
 };
 
 /// A fixed region that stands in for the heap on the slot path: constant time, no lock, no system call, and
-/// a null result when it is full. Freed memory is reused newest first, while it is still in cache.
+/// a null result when it is full. Freed memory is reused newest first, while it is still in cache. Each size
+/// keeps only a little of it: the rest is joined to its free neighbours, as in TLSF, and serves any size.
 class Arena {
  public:
   template <typename T>
@@ -97,14 +98,42 @@ class Arena {
 
  private:
   static constexpr std::size_t kGrain = 64;
+  static constexpr std::size_t kClasses = 64;
   struct Free {
     Free* next;
   };
+  struct Recent {
+    Free* newest = nullptr;
+    std::size_t grains = 0;
+  };
+  /// The first grain of a run of free ones. The last repeats `grains`.
+  struct Run {
+    std::size_t grains;
+    Run* next;
+    Run* previous;
+  };
 
-  std::size_t capacity_;
-  std::size_t used_ = 0;
+  void* carve(std::size_t size_class, std::size_t grains);
+  void give_back(const void* memory, std::size_t grains);
+  bool give_back_recent();
+  void link(std::size_t first, std::size_t grains);
+  void unlink(std::size_t first, std::size_t grains);
+  Run* run_at(std::size_t grain) const { return reinterpret_cast<Run*>(region_ + grain * kGrain); }
+  std::size_t grain_of(const void* memory) const {
+    return static_cast<std::size_t>(static_cast<const std::uint8_t*>(memory) - region_) / kGrain;
+  }
+  bool is_edge(std::size_t grain) const { return (edges_[grain / 8] >> grain % 8 & 1) != 0; }
+  void flip_edges(std::size_t first, std::size_t grains);
+
+  std::size_t capacity_;  ///< in grains, as are the next three
+  std::size_t most_recent_;
+  std::size_t used_ = 0;  ///< no run ends here
+  std::size_t touched_ = 0;
   std::uint8_t* region_;
-  std::array<Free*, 64> free_{};
+  std::uint8_t* edges_;  ///< a bit for each grain: whether it is the first or last of a run
+  std::array<Recent, kClasses> recent_{};
+  std::array<Run*, kClasses> runs_{};  ///< by the largest class that fits in them
+  std::uint64_t classes_with_runs_ = 0;
 };
 
 inline Buffer::~Buffer() {

@@ -21,7 +21,7 @@ struct Arguments {
 };
 
 ExitStatus find_capacity(Arguments& arguments) {
-  const rig::Scenario scenario = rig::load_scenario(arguments.run.scenario, arguments.run.overrides);
+  const rig::Scenario scenario = rig::load_playable_scenario(arguments.run.scenario, arguments.run.overrides);
   std::filesystem::path& out = arguments.launch.out;
   if (!arguments.simulated && std::filesystem::exists(out) && !std::filesystem::is_empty(out)) {
     throw InputError(fmt::format("{} is not empty: choose another --out", out.string()));

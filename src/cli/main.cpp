@@ -1,11 +1,12 @@
-#include <fmt/core.h>
-
 #include <CLI/CLI.hpp>
+#include <cstdio>
 
 #include "base/error.h"
 #include "cli/commands.h"
 
-int main(int argc, char** argv) {
+namespace {
+
+int run(int argc, char** argv) {
   using namespace ranpool::cli;
   try {
     CLI::App app("A Cloud-RAN baseband pool, with the rig that tests it.", "ranpool");
@@ -22,10 +23,20 @@ int main(int argc, char** argv) {
     }
     return status;
   } catch (const ranpool::InputError& error) {
-    fmt::print(stderr, "ranpool: {}\n", error.what());
+    std::fprintf(stderr, "ranpool: %s\n", error.what());
     return kBadInput;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "ranpool: {}\n", error.what());
+    std::fprintf(stderr, "ranpool: %s\n", error.what());
     return kCouldNotRun;
   }
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const int status = run(argc, argv);
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return status;
+  if (status != ranpool::cli::kOk) return status;
+  std::fputs("ranpool: cannot write the output\n", stderr);
+  return ranpool::cli::kCouldNotRun;
 }

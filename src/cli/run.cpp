@@ -42,7 +42,7 @@ void add_run_command(CLI::App& app, ExitStatus& status) {
       ->type_name("NODE")
       ->allow_extra_args(false);
   command->callback([options, &status] {
-    const rig::Scenario scenario = rig::load_scenario(options->run.scenario, options->run.overrides);
+    const rig::Scenario scenario = rig::load_playable_scenario(options->run.scenario, options->run.overrides);
     options->launch.capture = options->capture.for_scenario(scenario);
     options->launch.outside = rig::outside_nodes(scenario, options->outside);
     options->run.prepare_out();

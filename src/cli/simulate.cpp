@@ -36,7 +36,7 @@ void play(rig::sim::Simulator& simulator) {
 }
 
 ExitStatus simulate(const RunOptions& options, const CaptureFlags& flags, int threads) {
-  const rig::Scenario scenario = rig::load_scenario(options.scenario, options.overrides);
+  const rig::Scenario scenario = rig::load_playable_scenario(options.scenario, options.overrides);
   rig::sim::check_simulable(scenario);
   const std::optional<rig::CaptureOptions> wanted = flags.for_scenario(scenario);
   options.prepare_out();

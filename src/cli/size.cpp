@@ -24,7 +24,7 @@ void show(const sizing::Trial& trial) {
 }
 
 ExitStatus run_size(Arguments& arguments) {
-  const rig::Scenario scenario = rig::load_scenario(arguments.scenario, arguments.overrides);
+  const rig::Scenario scenario = rig::load_playable_scenario(arguments.scenario, arguments.overrides);
   const protocol::Settings& settings = scenario.settings;
   arguments.options.on_trial = show;
   const auto size = sizing::smallest_size(

@@ -10,7 +10,7 @@ constexpr std::size_t kFlushBytes = 60'000;
 BufferRecorder::BufferRecorder(NodeId node) : header_{.node = node} {}
 
 BufferRecorder::BufferRecorder(NodeId node, std::filesystem::path run_dir)
-    : header_{.node = node}, run_dir_(std::move(run_dir)) {
+    : header_{.node = node}, run_dir_(std::move(run_dir)), writer_(std::in_place, run_dir_, node) {
   flush();
 }
 
@@ -24,7 +24,7 @@ void BufferRecorder::begin_life(Life life) {
 Stream BufferRecorder::finish() {
   if (run_dir_.empty()) return {header_, buffer_};
   flush();
-  return Stream(folder_of(run_dir_) / header_.node.name());
+  return Stream({Piece(folder_of(run_dir_) / header_.node.name())});
 }
 
 void BufferRecorder::append(Bytes record) {
@@ -39,11 +39,9 @@ void BufferRecorder::put(Bytes record) {
 }
 
 void BufferRecorder::flush() {
-  const std::uint64_t written = header_.length - buffer_.size();
-  const File file =
-      File::of_node(run_dir_, header_.node, written == 0 ? File::Mode::kReplace : File::Mode::kWrite);
-  file.write(sizeof header_ + written, buffer_);
-  file.write(0, std::bit_cast<std::array<std::uint8_t, sizeof header_>>(header_));
+  writer_->header.life = header_.life;
+  writer_->header.last_act = header_.last_act;
+  writer_->append(buffer_);
   buffer_.clear();
 }
 

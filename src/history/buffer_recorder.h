@@ -32,6 +32,7 @@ class BufferRecorder final : public StreamRecorder {
 
   FileHeader header_;
   std::filesystem::path run_dir_;
+  std::optional<PieceWriter> writer_;
   std::vector<std::uint8_t> buffer_;
   std::uint64_t count_ = 0;
 };

@@ -8,7 +8,7 @@
 #include "base/bytes.h"
 #include "history/events.h"
 
-/// A history file: a FileHeader, then records. A record is its kind, its length, and its fields as
+/// A history file: a FileHeader, a Seal, then records. A record is its kind, its length, and its fields as
 /// variable-length integers. It depends on no other record, so records can be sorted without being recoded.
 namespace ranpool::history {
 
@@ -16,7 +16,7 @@ static_assert(std::endian::native == std::endian::little);
 
 struct FileHeader {
   static constexpr std::array<char, 8> kMagic = {'R', 'A', 'N', 'P', 'H', 'I', 'S', 'T'};
-  static constexpr std::uint16_t kVersion = 2;
+  static constexpr std::uint16_t kVersion = 3;
 
   std::array<char, 8> magic = kMagic;
   std::uint16_t version = kVersion;

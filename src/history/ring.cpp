@@ -25,9 +25,12 @@ struct Ring::Shared {
   /// an event, and no SIGKILL can come between its being whole and its being counted.
   alignas(64) std::atomic<std::uint64_t> commit;
   std::atomic<std::uint64_t> count;  ///< in full, but one behind after a crash
-  std::atomic<std::uint64_t> lost;
+  std::atomic<std::uint64_t> lost;   ///< events that did not fit, and that no file tells of yet
   std::atomic<Nanos> last_act;
   std::atomic<Life> life;
+  std::atomic<Life> first_life;
+  std::atomic<Life> previous_life;
+  std::atomic<std::uint64_t> life_began;        ///< bytes written before the newest life
   alignas(64) std::atomic<std::uint64_t> tail;  ///< bytes that are in the file
 };
 
@@ -41,8 +44,8 @@ Ring::Ring(MutableBytes memory)
       data_(memory.subspan(kPageBytes, std::bit_floor(memory.size() - kPageBytes))) {}
 
 Life Ring::life() const { return shared_->life.load(); }
+Life Ring::first_life() const { return shared_->first_life.load(); }
 Nanos Ring::last_act() const { return life() == 0 ? kLongAgo : shared_->last_act.load(kRelaxed); }
-std::uint64_t Ring::lost() const { return shared_->lost.load(kRelaxed); }
 
 RingRecorder::RingRecorder(Ring ring, Life life) : ring_(ring) {
   // Reading a page of shared memory maps it for writing too.
@@ -54,6 +57,9 @@ RingRecorder::RingRecorder(Ring ring, Life life) : ring_(ring) {
   head_ = widen(shared.tail.load(), commit);
   count_ = widen(shared.count.load(), commit >> 32);
 
+  if (shared.first_life == 0) shared.first_life = life;
+  shared.previous_life = ring_.life();
+  shared.life_began = head_;
   std::array<std::uint8_t, kMaxRecordBytes> buffer;
   put(encode(Start{life, ring_.life(), ring_.last_act()}, buffer), 0);
   shared.last_act.store(kLongAgo);
@@ -82,36 +88,47 @@ void RingRecorder::put(Bytes record, std::uint64_t events) {
   shared.count.store(count_, std::memory_order_release);
 }
 
-RingDrain::RingDrain(Ring ring, const std::filesystem::path& run_dir, NodeId node, bool durable)
-    : ring_(ring),
-      node_(node),
-      durable_(durable),
-      file_(File::of_node(run_dir, node,
-                          ring.shared_->tail.load() == 0 ? File::Mode::kReplace : File::Mode::kWrite)) {
-  drain();
+RingDrain::RingDrain(Ring ring, const std::filesystem::path& run_dir, NodeId node, Archive::Options options)
+    : ring_(ring), archive_(run_dir, node, options) {
+  Ring::Shared& shared = *ring_.shared_;
+  const std::optional<Piece>& found = archive_.found();
+  if (!found) {
+    if (shared.tail > 0) archive_.note_hole();
+    return;
+  }
+  // The last drain may have died between its write and its note of it, or the ring may be an old copy.
+  const Life life = found->header().life;
+  const std::uint64_t end = found->seal().ring == shared.first_life ? found->seal().ring_end : 0;
+  std::uint64_t written = std::min(end, life == ring_.life() ? head() : shared.life_began.load());
+  if (life > shared.previous_life && life < ring_.life()) written = shared.life_began;
+  shared.tail = std::max(shared.tail.load(), written);
 }
 
-std::size_t RingDrain::drain() {
+std::uint64_t RingDrain::head() const {
+  return widen(ring_.shared_->tail.load(kRelaxed), ring_.shared_->commit.load(std::memory_order_acquire));
+}
+
+void RingDrain::drain() {
   Ring::Shared& shared = *ring_.shared_;
-  const Bytes data = ring_.data_;
   // Read first, so that the file has every event from before it.
   const Nanos last_act = ring_.last_act();
   const std::uint64_t tail = shared.tail.load(kRelaxed);
-  const std::uint64_t head = widen(tail, shared.commit.load(std::memory_order_acquire));
-  // A byte's place in the file follows from its place in the stream, so writing it twice is harmless.
-  for (std::uint64_t at = tail; at < head;) {
-    const Bytes rest = data.subspan(at & (data.size() - 1));
-    const Bytes piece = rest.first(std::min<std::size_t>(rest.size(), head - at));
-    file_.write(sizeof(FileHeader) + at, piece);
-    at += piece.size();
-  }
-  if (durable_ && head != tail) file_.sync();
-  const FileHeader header{
-      .node = node_, .life = ring_.life(), .last_act = last_act, .lost = ring_.lost(), .length = head};
-  file_.write(0, std::bit_cast<std::array<std::uint8_t, sizeof header>>(header));
-  if (durable_) file_.sync();
-  shared.tail.store(head, std::memory_order_release);
-  return head - tail;
+  const std::uint64_t end = head();
+  const std::uint64_t lost = shared.lost.load(kRelaxed);
+  const Bytes data = ring_.data_;
+  const Bytes rest = data.subspan(tail & (data.size() - 1));
+  const Bytes records = rest.first(std::min<std::size_t>(rest.size(), end - tail));
+  archive_.append({records, data.first(end - tail - records.size()), ring_.life(), last_act, lost,
+                   shared.first_life, end});
+  shared.lost.fetch_sub(lost, kRelaxed);
+  shared.tail.store(end, std::memory_order_release);
+}
+
+std::size_t RingDrain::discard() {
+  const std::uint64_t end = head();
+  const std::size_t bytes = end - ring_.shared_->tail.exchange(end, std::memory_order_acq_rel);
+  if (bytes > 0) archive_.note_hole();
+  return bytes;
 }
 
 }  // namespace ranpool::history

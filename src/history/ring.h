@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "history/file.h"
+#include "history/archive.h"
 #include "history/stream_recorder.h"
 
 /// A live node's history. The node writes to a ring in shared memory, which outlives it, and another thread
@@ -22,10 +22,10 @@ class Ring {
 
   /// The newest life, or 0 before the first.
   Life life() const;
+  /// The one that found the ring empty.
+  Life first_life() const;
   /// Of the newest life, in true air time; kLongAgo if there was none.
   Nanos last_act() const;
-  /// Events that did not fit.
-  std::uint64_t lost() const;
 
  private:
   friend class RingRecorder;
@@ -55,21 +55,24 @@ class RingRecorder final : public StreamRecorder {
   std::uint64_t count_ = 0;
 };
 
-/// Moves a ring's events to RUN_DIR/history/NODE. One at a time for a ring; if it is killed, the next goes on
-/// with nothing lost or repeated. A fresh ring starts the file afresh.
+/// Moves a ring's events to RUN_DIR/history. One at a time for a ring; if it is killed, the next goes on with
+/// nothing lost or repeated.
 class RingDrain {
  public:
-  /// With `durable`, a power cut leaves the file as some recent `drain` did.
-  RingDrain(Ring ring, const std::filesystem::path& run_dir, NodeId node, bool durable = false);
+  /// Touches no file yet, so no state of the disk keeps a node from starting.
+  RingDrain(Ring ring, const std::filesystem::path& run_dir, NodeId node, Archive::Options options = {});
 
-  /// Call it every few tens of milliseconds, and once more after the node's end. Returns the bytes moved.
-  std::size_t drain();
+  /// Call it every few tens of milliseconds, and once more after the node's end. Throws std::system_error.
+  void drain();
+  /// In place of `drain`, or after its failure. Returns the bytes thrown away.
+  std::size_t discard();
+  Archive& archive() { return archive_; }
 
  private:
+  std::uint64_t head() const;
+
   Ring ring_;
-  NodeId node_;
-  bool durable_;
-  File file_;
+  Archive archive_;
 };
 
 }  // namespace ranpool::history

@@ -31,17 +31,24 @@ void make_folder(const fs::path& folder) {
   sync_folder(folder.parent_path());
 }
 
+void prepare_folder(const fs::path& folder) {
+  make_folder(fs::absolute(folder));
+  // Blocks are users' data, and are not encrypted.
+  fs::permissions(folder, fs::perms::owner_all);
+  checked(access(folder.c_str(), W_OK), "access");
+  sync_folder(folder);
+}
+
 }  // namespace
 
 FileDisk::FileDisk(Options options) : options_(std::move(options)) {
   try {
-    make_folder(fs::absolute(options_.folder));
-    // Blocks are users' data, and are not encrypted.
-    fs::permissions(options_.folder, fs::perms::owner_all);
-    checked(access(options_.folder.c_str(), W_OK), "access");
-    sync_folder(options_.folder);
+    prepare_folder(options_.folder);
   } catch (const std::system_error& error) {
-    throw InputError("cannot keep the spool in " + options_.folder.string() + ": " + error.code().message());
+    // A full disk costs the spool, whose writes then fail and are counted, and not the server.
+    if (error.code().value() != ENOSPC && error.code().value() != EDQUOT)
+      throw InputError("cannot keep the spool in " + options_.folder.string() + ": " +
+                       error.code().message());
   }
   thread_ = std::thread([this] { work(); });
 }
@@ -111,6 +118,7 @@ void FileDisk::work() {
 void FileDisk::carry_out(const Order& order) const {
   if (order.remove) fs::remove(path_of(options_.folder, *order.remove));
   if (order.bytes.empty()) return;
+  if (order.offset == 0 && !fs::is_directory(options_.folder)) prepare_folder(options_.folder);
   const File file(path_of(options_.folder, order.file), File::Mode::kWrite);
   // This thread may share a CPU with one that polls. Copying a large write into the cache, or freeing a
   // file's pages, would take that CPU for milliseconds.

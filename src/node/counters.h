@@ -55,6 +55,9 @@ namespace ranpool::node {
   X(spool_restored_blocks, "server: blocks read back from the spool at a start")                      \
   X(spool_torn_files, "server: spool files that ended in a torn or damaged record")                   \
   X(spool_foreign_files, "server: spool files that it cannot use and leaves alone, now")              \
+  X(history_bytes, "the size of its history on the disk now")                                         \
+  X(history_dropped_bytes, "history that was not kept, because its disk was full or failing")         \
+  X(state_unsaved, "1 if its state folder had no room, so that a crash is as a reboot now")           \
   X(out_of_memory, "work dropped because the node's arena was full")                                  \
   X(draining, "server or site: 1 if it is handing over its work now")                                 \
   X(out_of_service, "server or site: 1 if it has drained and can be stopped now")                     \

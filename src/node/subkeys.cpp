@@ -1,6 +1,5 @@
 #include "node/subkeys.h"
 
-#include <openssl/core_names.h>
 #include <openssl/evp.h>
 
 #include <bit>
@@ -11,30 +10,35 @@
 
 namespace ranpool::node {
 
-ParentKey::ParentKey(const Key& key) : cmac_(nullptr, EVP_MAC_CTX_free) {
-  const std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> kind(EVP_MAC_fetch(nullptr, "CMAC", nullptr),
-                                                               EVP_MAC_free);
-  if (kind) cmac_.reset(EVP_MAC_CTX_new(kind.get()));
-  std::string cipher = "AES-128-CBC";
-  const std::array parameters = {OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_CIPHER, cipher.data(), 0),
-                                 OSSL_PARAM_construct_end()};
-  if (!cmac_ || EVP_MAC_init(cmac_.get(), key.data(), key.size(), parameters.data()) != 1) {
-    throw std::runtime_error("OpenSSL could not set up AES-128-CMAC");
+// The CMAC of one whole block is AES(block ^ K1) (SP 800-38B, 6.2). OpenSSL's own CMAC allocates when it is
+// given its key again, and up to 3.0.2 does not start afresh when it is not.
+ParentKey::ParentKey(const Key& key) : aes_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
+  if (!aes_ || EVP_EncryptInit_ex(aes_.get(), EVP_aes_128_ecb(), nullptr, key.data(), nullptr) != 1) {
+    throw std::runtime_error("OpenSSL could not set up AES-128");
   }
+  std::uint64_t high = 0;
+  std::uint64_t low = 0;
+  const Key of_zeros = encrypt({});
+  WireReader(of_zeros).get(high, low);
+  WireWriter(k1_.data()).put(high << 1 | low >> 63, low << 1 ^ (high >> 63) * 0x87);
+}
+
+Key ParentKey::encrypt(const Key& block) {
+  Key result{};
+  int size = 0;
+  if (EVP_EncryptUpdate(aes_.get(), result.data(), &size, block.data(), static_cast<int>(block.size())) !=
+      1) {
+    throw std::runtime_error("OpenSSL could not derive a subkey");
+  }
+  return result;
 }
 
 Key ParentKey::derive(NodeId sender, Life life, std::uint64_t salt) {
   // The counter, a label and the context fill one block, so two contexts never give the same subkey.
-  std::array<std::uint8_t, 16> input{};
+  Key input{};
   WireWriter(input.data()).put(std::uint8_t{1}, std::uint8_t{'G'}, sender, life, salt);
-  Key subkey{};
-  std::size_t size = 0;
-  if (EVP_MAC_init(cmac_.get(), nullptr, 0, nullptr) != 1 ||
-      EVP_MAC_update(cmac_.get(), input.data(), input.size()) != 1 ||
-      EVP_MAC_final(cmac_.get(), subkey.data(), &size, subkey.size()) != 1) {
-    throw std::runtime_error("OpenSSL could not derive a subkey");
-  }
-  return subkey;
+  for (std::size_t i = 0; i < input.size(); ++i) input[i] ^= k1_[i];
+  return encrypt(input);
 }
 
 SubkeyCache::SubkeyCache(std::size_t capacity)

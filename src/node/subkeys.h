@@ -19,7 +19,10 @@ class ParentKey {
   Key derive(NodeId sender, Life life, std::uint64_t salt);
 
  private:
-  std::unique_ptr<EVP_MAC_CTX, void (*)(EVP_MAC_CTX*)> cmac_;
+  Key encrypt(const Key& block);
+
+  std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> aes_;
+  Key k1_{};
 };
 
 /// The subkeys that one thread has lately used, expanded. The oldest makes way, and is derived again if it is

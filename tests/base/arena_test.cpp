@@ -12,7 +12,7 @@ namespace ranpool {
 namespace {
 
 TEST(Arena, LiveBuffersAreAlignedAndNeverOverlap) {
-  Arena arena(64 << 20, 0);
+  Arena arena(4 << 20, 0);
   Random random(1);
   std::vector<Buffer> buffers(200);
   for (int step = 0; step < 5000; ++step) {
@@ -41,6 +41,23 @@ TEST(Arena, WastesAtMostAThirdAndReusesWhatWasFreed) {
     EXPECT_EQ(arena.allocate(size), all[1]);
     EXPECT_EQ(arena.allocate(size), nullptr);
   }
+}
+
+// As outages of the upper layers do, each with blocks of another size, and a few that are held through all.
+TEST(Arena, MemoryThatOneSizeFreedServesAnyOther) {
+  constexpr std::size_t kCapacity = 16 << 20;
+  Arena arena(kCapacity, 0);
+  Random random(2);
+  std::vector<Buffer> survivors;
+  for (const std::size_t size : {50, 33'000, 700, 9000, 100, 60'000, 2000}) {
+    std::vector<Buffer> held;
+    while (Buffer buffer = arena.buffer(size)) held.push_back(std::move(buffer));
+    EXPECT_GE(held.size() * Arena::footprint_of_buffer(size), kCapacity * 9 / 10) << size;
+    std::ranges::shuffle(held, random);
+    survivors.insert(survivors.end(), held.begin(), held.begin() + 3);
+  }
+  survivors.clear();
+  EXPECT_NE(arena.allocate(kCapacity), nullptr);
 }
 
 TEST(Arena, GivesNothingRatherThanFailWhenFull) {

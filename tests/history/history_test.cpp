@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/random.h"
 #include "history/buffer_recorder.h"
+#include "history/file.h"
 #include "history/ring.h"
 #include "support/temp_dir.h"
 
@@ -79,7 +80,7 @@ TEST_F(Files, ALongHistoryReadsBackAndDamageIsNamed) {
   const auto poke = [&](std::size_t offset) {
     File(file, File::Mode::kWrite).write(offset, std::array<std::uint8_t, 1>{99});
   };
-  poke(sizeof(FileHeader));
+  poke(PieceWriter::kRecordsAt);
   fails_with("server-1: a record is damaged");
   std::filesystem::resize_file(file, 1000);
   fails_with("cut short");
@@ -87,6 +88,23 @@ TEST_F(Files, ALongHistoryReadsBackAndDamageIsNamed) {
   fails_with("history format 99");
   poke(0);
   fails_with("not a history file");
+}
+
+TEST_F(Files, EveryFlippedBitIsNoticed) {
+  BufferRecorder recorder(kNode, dir.path());
+  recorder.begin_life(1);
+  for (Seq seq = 0; seq < 10; ++seq) recorder.record(Hold{7, seq, seq, millis(1)});
+  recorder.finish();
+  const std::filesystem::path path = folder_of(dir.path()) / kNode.name();
+  const File file(path, File::Mode::kWrite);
+  for (std::size_t bit = 0; bit < 8 * std::filesystem::file_size(path); ++bit) {
+    std::array<std::uint8_t, 1> byte{};
+    file.read(bit / 8, byte);
+    file.write(bit / 8, std::array{static_cast<std::uint8_t>(byte[0] ^ 1 << bit % 8)});
+    EXPECT_THROW(events_of<Hold>(stream()), InputError) << "bit " << bit;
+    file.write(bit / 8, byte);
+  }
+  EXPECT_TRUE(holds_count_up(stream(), 10));
 }
 
 class Rings : public Files {
@@ -99,12 +117,21 @@ class Rings : public Files {
                                         MAP_SHARED | MAP_ANONYMOUS, -1, 0)),
       Ring::bytes_for(kCapacity)};
   Ring ring{memory};
+
+  void record(RingRecorder& recorder, int count) {
+    for (int i = 0; i < count; ++i) recorder.record(Hold{7, next++, 0, 0});
+  }
+  void expect_refused_as_trimmed() {
+    EXPECT_THAT([&] { stream(); }, testing::ThrowsMessage<InputError>(testing::HasSubstr("trimmed")));
+  }
+  Seq next = 0;
 };
 
 TEST_F(Rings, OverflowIsRecordedAndRecordingGoesOn) {
   RingRecorder recorder(ring, 1);
   for (Seq seq = 0; seq < 10'000; ++seq) recorder.record(Hold{7, seq, seq, 0});
   RingDrain drain(ring, dir.path(), kNode);
+  drain.drain();
   recorder.record(Hold{8, 0, 0, 0});
   drain.drain();
   const std::vector<Hold> holds = events_of<Hold>(stream());
@@ -119,6 +146,85 @@ TEST_F(Rings, EachLifesLastActIsKept) {
   RingDrain(ring, dir.path(), kNode).drain();
   EXPECT_EQ(events_of<Start>(stream()).at(1).previous_last_act, 111);
   EXPECT_EQ(stream().header().last_act, 222);
+}
+
+TEST_F(Rings, ABoundedHistoryKeepsItsNewestRecordsAndIsNeverTakenForWhole) {
+  constexpr std::uint64_t kBound = 256 << 10;
+  const TempDir copies;
+  for (Life life = 1; life <= 20; ++life) {
+    RingRecorder recorder(ring, life);
+    RingDrain drain(ring, dir.path(), kNode, {kBound});
+    for (int batch = 0; batch < 10; ++batch) {
+      record(recorder, 500);
+      drain.drain();
+      std::uint64_t used = 0;
+      for (const auto& file : std::filesystem::directory_iterator(folder_of(dir.path())))
+        used += file.file_size();
+      ASSERT_LE(used, kBound);
+    }
+    std::filesystem::copy(
+        folder_of(dir.path()), folder_of(copies.path()),
+        std::filesystem::copy_options::overwrite_existing | std::filesystem::copy_options::recursive);
+  }
+  expect_refused_as_trimmed();
+  const Stream kept = open_streams(dir.path(), Trimmed::kAllowed).at(0);
+  const std::vector<Hold> holds = events_of<Hold>(kept);
+  EXPECT_GT(kept.header().length, kBound * 3 / 4);
+  EXPECT_EQ(holds.back().seq, next - 1);
+  EXPECT_EQ(holds.front().seq, next - holds.size());
+  EXPECT_TRUE(holds_count_up(open_streams(copies.path()).at(0), next))
+      << "frequent copies add up to all of it";
+}
+
+TEST_F(Rings, DiscardedRecordsShowWhetherOrNotMoreFollow) {
+  RingRecorder recorder(ring, 1);
+  RingDrain drain(ring, dir.path(), kNode);
+  record(recorder, 5);
+  drain.drain();
+  record(recorder, 5);
+  EXPECT_GT(drain.discard(), 0);
+  EXPECT_GT(stream().header().lost, 0);
+  record(recorder, 5);
+  drain.drain();
+  expect_refused_as_trimmed();
+}
+
+TEST_F(Rings, AFolderThatIsClearedUnderItsWriterIsNotTakenForWhole) {
+  RingRecorder recorder(ring, 1);
+  RingDrain drain(ring, dir.path(), kNode);
+  drain.drain();
+  std::filesystem::remove_all(folder_of(dir.path()));
+  record(recorder, 5);
+  drain.drain();
+  expect_refused_as_trimmed();
+  EXPECT_TRUE(holds_count_up(open_streams(dir.path(), Trimmed::kAllowed).at(0), 5));
+}
+
+TEST_F(Rings, ATornHistoryDoesNotKeepItsNodeFromStarting) {
+  RingRecorder first(ring, 7);
+  RingDrain(ring, dir.path(), kNode).drain();
+  const std::filesystem::path file = folder_of(dir.path()) / kNode.name();
+  std::filesystem::resize_file(file, std::filesystem::file_size(file) - 1);
+  RingRecorder second(ring, 8);
+  RingDrain(ring, dir.path(), kNode).drain();
+  EXPECT_EQ(Piece(file).header().life, 8);
+  EXPECT_THAT([&] { stream(); }, testing::ThrowsMessage<InputError>(testing::HasSubstr("cut short")));
+}
+
+TEST_F(Rings, AnOldCopyOfTheRingOrANewRingRepeatsNothing) {
+  std::vector<std::uint8_t> old;
+  for (Life life = 1; life <= 5; ++life) {
+    if (life == 2 || life == 4) std::ranges::copy(old, memory.begin());
+    if (life == 5) std::ranges::fill(memory, 0);
+    RingRecorder recorder(ring, life);
+    RingDrain drain(ring, dir.path(), kNode);
+    record(recorder, 5);
+    if (life == 1) old.assign(memory.begin(), memory.end());
+    record(recorder, 5);
+    drain.drain();
+  }
+  EXPECT_TRUE(holds_count_up(stream(), next));
+  EXPECT_EQ(events_of<Start>(stream()).size(), 5);
 }
 
 TEST_F(Rings, SigkillAtAnyMomentNeitherLosesNorRepeatsAnEvent) {

@@ -125,7 +125,7 @@ void print_history(const std::filesystem::path& run_dir, const HistoryFilter& fi
                    const std::function<void(std::string_view)>& write) {
   protocol::Settings settings = read_scenario(run_dir).settings;
   settings.phy.modelled = read_run_facts(run_dir).phy_modelled;
-  const std::vector<history::Stream> streams = history::open_streams(run_dir);
+  const std::vector<history::Stream> streams = history::open_streams(run_dir, history::Trimmed::kAllowed);
   check_filter(settings, filter, streams);
 
   const std::size_t threads = thread_count(0);

@@ -15,8 +15,7 @@ ClockOffsets::ClockOffsets(std::span<const ProcessFacts> processes, Nanos fibre_
     for (const NodeId node : process.nodes) first_of_process_[node] = process.nodes.front();
   }
   if (!first_of_process_.contains(NodeId::the_switch())) fibre_delay = 0;
-  // By receiver, then by sender.
-  std::map<Clock, std::map<Clock, Nanos>> delays;
+  Delays delays;
   for (const ProcessFacts& process : processes) {
     for (const live::Senders::Heard& heard : process.heard) {
       const auto sender = first_of_process_.find(heard.sender);
@@ -27,27 +26,52 @@ ClockOffsets::ClockOffsets(std::span<const ProcessFacts> processes, Nanos fibre_
       least = std::min(least, heard.least_delay + corrections[{sender->second, heard.life}] - known);
     }
   }
-  if (delays.empty()) return;
 
-  // Dijkstra's search, for the chain of round trips that leaves the least doubt.
-  const Clock reference = delays.begin()->first;
-  offsets_[reference] = {reference.first, reference.second, 0, 0};
+  // Lives that never overlapped, as after a trial start or a power cut, form groups that heard nothing of
+  // each other. The largest gives the run's clock.
+  std::vector<Offsets> groups;
+  for (const auto& [clock, heard] : delays) {
+    if (std::ranges::none_of(groups,
+                             [&clock = clock](const Offsets& group) { return group.contains(clock); }))
+      groups.push_back(relative_to(clock, delays));
+  }
+  std::ranges::stable_sort(groups, std::greater{}, &Offsets::size);
+  for (const Offsets& group : groups) join(group);
+}
+
+// Dijkstra's search, for the chains of round trips that leave the least doubt.
+ClockOffsets::Offsets ClockOffsets::relative_to(Clock reference, const Delays& delays) {
+  Offsets offsets = {{reference, {reference.first, reference.second, 0, 0}}};
   std::set<std::pair<Nanos, Clock>> frontier = {{0, reference}};
   while (!frontier.empty()) {
     const Clock here = frontier.extract(frontier.begin()).value().second;
-    const ClockOffset known = offsets_.at(here);
+    const ClockOffset known = offsets.at(here);
     for (const auto& [there, inward] : delays.at(here)) {
       if (!delays.contains(there) || !delays.at(there).contains(here)) continue;
       const Nanos outward = delays.at(there).at(here);
       // A round trip below zero means that the clocks drifted by that much during the run.
       const ClockOffset found{there.first, there.second, known.offset + (outward - inward) / 2,
                               known.doubt + std::abs(outward + inward) / 2};
-      const auto [entry, is_new] = offsets_.try_emplace(there, found);
+      const auto [entry, is_new] = offsets.try_emplace(there, found);
       if (!is_new && entry->second.doubt <= found.doubt) continue;
       entry->second = found;
       frontier.emplace(found.doubt, there);
     }
   }
+  return offsets;
+}
+
+// Through a process that is known from another of its lives, whose host's clock is taken to have stayed.
+void ClockOffsets::join(const Offsets& group) {
+  std::optional<ClockOffset> shift;
+  if (offsets_.empty()) shift.emplace();
+  for (const auto& [clock, within] : group) {
+    if (const std::optional<ClockOffset> known = of(clock.first, clock.second); known && !shift)
+      shift = {.offset = known->offset - within.offset, .doubt = known->doubt + within.doubt};
+  }
+  if (!shift) return;
+  for (const auto& [clock, within] : group)
+    offsets_[clock] = {within.node, within.life, within.offset + shift->offset, within.doubt + shift->doubt};
 }
 
 std::optional<ClockOffset> ClockOffsets::of(NodeId node, Life life) const {

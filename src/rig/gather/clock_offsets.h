@@ -24,9 +24,14 @@ class ClockOffsets {
 
  private:
   using Clock = std::pair<NodeId, Life>;
+  using Offsets = std::map<Clock, ClockOffset>;
+  using Delays = std::map<Clock, std::map<Clock, Nanos>>;  ///< by receiver, then by sender
+
+  static Offsets relative_to(Clock reference, const Delays& delays);
+  void join(const Offsets& group);
 
   std::map<NodeId, NodeId> first_of_process_;
-  std::map<Clock, ClockOffset> offsets_;
+  Offsets offsets_;
 };
 
 }  // namespace ranpool::rig

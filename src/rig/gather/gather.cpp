@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
+#include <sstream>
 
 #include "base/error.h"
 #include "rig/gather/clock_offsets.h"
@@ -37,6 +39,37 @@ std::vector<ProcessFacts> newest_facts(std::span<const fs::path> folders) {
   all.reserve(newest.size());
   for (auto& entry : newest) all.push_back(std::move(entry.second));
   return all;
+}
+
+// The scenario's lines that all machines must share: each may have its own cores, memory and disk.
+std::vector<std::string> shared_lines(Scenario scenario) {
+  const Scenario defaults;
+  scenario.settings.cores_per_server = defaults.settings.cores_per_server;
+  scenario.settings.held_bytes = defaults.settings.held_bytes;
+  scenario.settings.spool = defaults.settings.spool;
+  scenario.history_bytes = defaults.history_bytes;
+  scenario.disk = defaults.disk;
+  scenario.traffic.trace = scenario.traffic.trace.filename();
+  scenario.traffic.file = scenario.traffic.file.filename();
+  std::vector<std::string> lines;
+  std::istringstream yaml(to_yaml(scenario));
+  for (std::string line; std::getline(yaml >> std::ws, line);) lines.push_back(line);
+  lines.emplace_back();
+  return lines;
+}
+
+Scenario common_scenario(std::span<const fs::path> folders) {
+  Scenario first = read_scenario(folders.front());
+  const std::vector<std::string> ours = shared_lines(first);
+  for (const fs::path& folder : folders.subspan(1)) {
+    if (!fs::exists(folder / "scenario.yaml")) continue;
+    const std::vector<std::string> theirs = shared_lines(read_scenario(folder));
+    if (const auto [our, their] = std::ranges::mismatch(ours, theirs); our != ours.end()) {
+      throw InputError(fmt::format("{} has '{}' where {} has '{}', so their nodes were not one pool",
+                                   folder.string(), *their, folders.front().string(), *our));
+    }
+  }
+  return first;
 }
 
 RunFacts sum_up(const Scenario& scenario, std::span<const ProcessFacts> processes) {
@@ -80,6 +113,7 @@ class Gathering {
     for (const ProcessFacts& process : processes) {
       for (const NodeId node : process.nodes) {
         started_[{node, process.life}] = process.started - offset_of(node, process.life);
+        if (process.without_state) rebooted_.insert({node, process.life});
       }
       for (const live::Senders::Heard& heard : process.heard) {
         Nanos& last = last_heard_.try_emplace({heard.sender, heard.life}, kLongAgo).first->second;
@@ -92,9 +126,10 @@ class Gathering {
     }
   }
 
-  void add(NodeId node, std::span<const history::Stream> pieces, const fs::path& run_dir) {
+  void add(const history::Stream& stream, const fs::path& run_dir) {
+    const NodeId node = stream.node();
     const std::vector<RecordedLife> lives = join_pieces(
-        pieces, [&](Life life) { return offset_of(node, life); }, run_dir);
+        stream, [&](Life life) { return offset_of(node, life); }, run_dir);
     if (node.kind() == NodeKind::kSwitch) return;
     for (std::size_t i = 0; i < lives.size(); ++i) {
       const auto [life, last_act] = lives[i];
@@ -107,7 +142,10 @@ class Gathering {
         restart = std::max(death + 1, next == started_.end() ? kLongAgo : next->second);
       }
       if (death != kLongAgo && (restart != kNever || death < duration_)) {
-        facts_.faults.push_back({Event::Action::kKill, node, life, death, restart});
+        const bool reboot = restart != kNever && node.kind() != NodeKind::kServer &&
+                            rebooted_.contains({node, lives[i + 1].life});
+        facts_.faults.push_back(
+            {reboot ? Event::Action::kReboot : Event::Action::kKill, node, life, death, restart});
       }
     }
   }
@@ -144,6 +182,7 @@ class Gathering {
   ClockOffsets clocks_;
   RunFacts facts_;
   std::map<OneLife, Nanos> started_;
+  std::set<OneLife> rebooted_;  ///< lives that began without state
   std::map<OneLife, Nanos> last_heard_;
 };
 
@@ -152,15 +191,19 @@ class Gathering {
 RunFacts gather(std::span<const fs::path> folders, const std::vector<std::string>& events,
                 const fs::path& run_dir) {
   std::vector<ProcessFacts> processes = newest_facts(folders);
-  Scenario scenario = read_scenario(folders.front());
+  Scenario scenario = common_scenario(folders);
+  // The report's figures are over a span of time.
+  if (scenario.duration == kNever)
+    scenario.duration = std::max(kSlotTime, std::ranges::max(processes, {}, &ProcessFacts::written).written);
   if (!events.empty()) {
     const std::string list = fmt::format("events=[{}]", fmt::join(events, ", "));
     for (const Event& event : parse_scenario(to_yaml(scenario), {list}).events)
       scenario.events.push_back(event);
   }
-  const auto pieces = find_pieces(folders);
+  const std::vector<history::Stream> streams = history::find_streams(folders);
+  for (const history::Stream& stream : streams) stream.require_whole();
   Gathering gathering(scenario, std::move(processes));
-  for (const auto& [node, of_node] : pieces) gathering.add(node, of_node, run_dir);
+  for (const history::Stream& stream : streams) gathering.add(stream, run_dir);
   RunFacts facts = gathering.finish();
   write_scenario(run_dir, scenario);
   write_run_facts(run_dir, facts);

@@ -17,9 +17,22 @@ namespace ranpool::rig {
 
 namespace fs = std::filesystem;
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessFacts, epoch, time_scale, nodes, life, started, written, cpu_s,
-                                   counters, heard, correction, blocks_created, blocks_acked,
-                                   blocks_delivered, fronthaul)
+// With defaults, for the files of earlier versions.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProcessFacts, epoch, time_scale, nodes, life, without_state,
+                                                started, written, cpu_s, counters, heard, correction,
+                                                blocks_created, blocks_acked, blocks_delivered, fronthaul)
+
+void forget_old_facts(const fs::path& folder, NodeId node) {
+  constexpr std::size_t kLivesKept = 500;
+  std::multimap<unsigned long, fs::path> by_life;
+  std::error_code ignored;
+  const std::string prefix = node.name() + '.';
+  for (const fs::path& file : fs::directory_iterator(folder / kFactsFolder, ignored)) {
+    if (const std::string name = file.filename(); name.starts_with(prefix))
+      by_life.emplace(std::strtoul(&name[prefix.size()], nullptr, 10), file);
+  }
+  while (by_life.size() > kLivesKept) fs::remove(by_life.extract(by_life.begin()).mapped(), ignored);
+}
 
 void write_process_facts(const fs::path& folder, const ProcessFacts& facts) {
   fs::create_directories(folder / kFactsFolder);

@@ -13,6 +13,7 @@ struct ProcessFacts {
   double time_scale = 1;
   std::vector<NodeId> nodes;
   Life life = 0;
+  bool without_state = false;  ///< it found no state of an earlier life
   Nanos started = 0;
   Nanos written = 0;
   double cpu_s = 0;
@@ -30,5 +31,8 @@ struct ProcessFacts {
 void write_process_facts(const std::filesystem::path& folder, const ProcessFacts& facts);
 /// All in FOLDER/facts. Throws InputError.
 std::vector<ProcessFacts> read_process_facts(const std::filesystem::path& folder);
+
+/// So that a process that restarts again and again does not fill its disk. `node` is its first.
+void forget_old_facts(const std::filesystem::path& folder, NodeId node);
 
 }  // namespace ranpool::rig

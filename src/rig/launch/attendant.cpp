@@ -7,9 +7,17 @@
 
 #include "protocol/fingerprint.h"
 #include "rig/assembly/assembly.h"
-#include "rig/gather/history_pieces.h"
+#include "rig/launch/preflight.h"
+#include "rig/launch/spool_folder.h"
 
 namespace ranpool::rig {
+
+namespace {
+
+// For the log, the pool map and the facts, and for what all of a host's nodes write between two looks.
+constexpr std::uint64_t kDiskMargin = std::uint64_t{16} << 20;
+
+}  // namespace
 
 std::vector<ops::Watched> watch(const RunMemory& memory, const std::vector<NodeId>& nodes) {
   std::vector<ops::Watched> watched;
@@ -20,25 +28,40 @@ std::vector<ops::Watched> watch(const RunMemory& memory, const std::vector<NodeI
 
 Life next_life_by_hand(const RunMemory& memory, const std::filesystem::path& folder,
                        const live::AddressBook& book, NodeId node) {
-  Life last = memory.ring(node).life();
-  if (last == 0) last = set_history_aside(folder, node);
-  // With no record, it may be a replacement. No node has restarted more than once a second.
-  if (last == 0) last = std::max<live::WallNanos>(live::wall_now() - book.epoch, 0) / live::kWallSecond;
-  return last + 1;
+  const history::Archive archive(folder, node, {});
+  const Life recorded =
+      std::max(memory.ring(node).life(), archive.found() ? archive.found()->header().life : 0);
+  // The records may be gone, or old. Few nodes restart more than once a second.
+  const auto seconds = std::max<live::WallNanos>(live::wall_now() - book.epoch, 0) / live::kWallSecond;
+  return std::max(recorded, static_cast<Life>(seconds)) + 1;
 }
 
-Attendant::Attendant(const Process& process, bool serve_metrics)
+Attendant::Attendant(const Process& process)
     : process_(process),
       timebase_(process.book.epoch, process.book.time_scale),
       started_(timebase_.now()),
       counters_at_start_(counters()),
-      monitor_(process.scenario.settings, watch(process.memory, process.nodes),
-               {{},
-                serve_metrics ? std::optional(process.sockets.front().address().port) : std::nullopt,
-                process.sockets.front().address().host}),
-      // Only a server's history must outlast a power cut: the rig's devices and cursors do not.
-      archivist_(process.memory, process.nodes, process.folder,
-                 process.nodes.front().kind() == NodeKind::kServer) {
+      monitor_(
+          process.scenario.settings, watch(process.memory, process.nodes),
+          {{},
+           process.options.metrics ? std::optional(process.sockets.front().address().port) : std::nullopt,
+           process.sockets.front().address().host}),
+      archivist_(process.memory, process.nodes, process.options.folder, history_limits()) {
+  tell_of_start();
+  forget_old_facts(process.options.folder, process.nodes.front());
+  saving_.emplace([this](bool last) { look_after(last); });
+}
+
+Archivist::Limits Attendant::history_limits() const {
+  return {process_.scenario.history_limit(),
+          [spools = SpoolRoom(process_.options, process_.scenario, process_.book)]() mutable {
+            return kDiskMargin + spools.unused();
+          },
+          [this](const std::string& trouble) { monitor_.log(spdlog::level::err, trouble); }};
+}
+
+void Attendant::tell_of_start() {
+  const Process& process = process_;
   const std::size_t others = process.nodes.size() - 1;
   monitor_.log(
       spdlog::level::info,
@@ -46,17 +69,25 @@ Attendant::Attendant(const Process& process, bool serve_metrics)
                   process.nodes.front().name(), others == 0 ? "" : fmt::format(" with {} more", others),
                   process.memory.ring(process.nodes.front()).life(), process.sockets.front().address().text(),
                   static_cast<double>(started_) / 1e9, protocol::fingerprint_of(process.scenario.settings)));
-  saving_.emplace([this](bool last) {
-    // The records are for checking the run, and the node carries on without them.
-    std::string trouble = archivist_.has_failed() ? "cannot write the history" : "";
-    try {
-      save_facts(last);
-    } catch (const std::exception& error) {
-      trouble = error.what();
-    }
-    if (!trouble.empty() && !told_of_disk_) monitor_.log(spdlog::level::err, trouble);
-    told_of_disk_ = !trouble.empty();
-  });
+  if (!process.state.note.empty())
+    monitor_.log(process.state.saved ? spdlog::level::warn : spdlog::level::err, process.state.note);
+  for (const NodeId node : process.nodes)
+    process.memory.counters(node).set(node::Counter::state_unsaved, process.state.saved ? 0 : 1);
+}
+
+void Attendant::look_after(bool stopped) {
+  if (timebase_.now() >= process_.scenario.duration && !std::exchange(told_of_end_, true)) {
+    monitor_.log(spdlog::level::warn,
+                 "new traffic has ended: it was to last " + describe_duration(process_.scenario));
+  }
+  if (process_.scenario.history_limit() == 0) return;
+  // The facts are for checking the run, and the node carries on without them.
+  try {
+    save_facts(stopped);
+    told_of_disk_ = false;
+  } catch (const std::exception& error) {
+    if (!std::exchange(told_of_disk_, true)) monitor_.log(spdlog::level::err, error.what());
+  }
 }
 
 void Attendant::finish() {
@@ -86,6 +117,7 @@ void Attendant::save_facts(bool stopped) {
   facts.time_scale = process_.book.time_scale;
   facts.nodes = process_.nodes;
   facts.life = memory.ring(facts.nodes.front()).life();
+  facts.without_state = memory.ring(facts.nodes.front()).first_life() == facts.life;
   facts.started = started_;
   facts.written = timebase_.now();
   facts.cpu_s = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
@@ -109,7 +141,7 @@ void Attendant::save_facts(bool stopped) {
       memory.port_stats(port).report(facts.fronthaul, total);
     }
   }
-  write_process_facts(process_.folder, facts);
+  write_process_facts(process_.options.folder, facts);
 }
 
 }  // namespace ranpool::rig

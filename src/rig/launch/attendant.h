@@ -5,6 +5,7 @@
 #include "rig/gather/process_facts.h"
 #include "rig/launch/archivist.h"
 #include "rig/launch/map_following.h"
+#include "rig/launch/state_file.h"
 
 namespace ranpool::rig {
 
@@ -27,15 +28,19 @@ class Attendant {
     const live::Senders& senders;
     const std::vector<NodeId>& nodes;
     const std::vector<live::Socket>& sockets;
-    const std::filesystem::path& folder;
+    const NodeOptions& options;
+    const StateFile& state;
   };
 
   /// Metrics are served over TCP, at the address and port number of the process's first socket.
-  Attendant(const Process& process, bool serve_metrics);
+  explicit Attendant(const Process& process);
   /// Once the nodes have stopped.
   void finish();
 
  private:
+  Archivist::Limits history_limits() const;
+  void tell_of_start();
+  void look_after(bool stopped);
   void save_facts(bool stopped);
   std::map<std::string, std::int64_t> counters() const;
 
@@ -44,10 +49,11 @@ class Attendant {
   Nanos started_;
   std::map<std::string, std::int64_t> counters_at_start_;
   ops::Monitor monitor_;
-  membership::Follower follower_ =
-      follow_map(process_.scenario.settings, process_.folder, process_.memory, process_.nodes, monitor_);
+  membership::Follower follower_ = follow_map(process_.scenario.settings, process_.options.folder,
+                                              process_.memory, process_.nodes, monitor_);
   Archivist archivist_;
   bool told_of_disk_ = false;
+  bool told_of_end_ = false;
   std::optional<ops::Chore> saving_;
 };
 

@@ -55,7 +55,7 @@ void check_unsignalled(const Scenario& scenario, NodeId node) {
   using Action = Event::Action;
   for (const Event& event : scenario.events) {
     const bool signals =
-        event.action == Action::kKill || event.action == Action::kPause || event.action == Action::kDrain;
+        ends_a_life(event.action) || event.action == Action::kPause || event.action == Action::kDrain;
     if (signals && (event.node ? event.node == node : node.kind() == NodeKind::kServer)) {
       throw InputError(fmt::format(
           "--outside {}: the event at {} s could stop it, and `run` signals only its own processes",

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <ranges>
 
 namespace ranpool::rig {
 namespace {
@@ -12,11 +13,17 @@ constexpr Nanos kRevivalPoll = millis(1);
 
 }  // namespace
 
-FaultPlayer::FaultPlayer(const Scenario& scenario, Fleet& fleet, const live::Timebase& timebase,
-                         Nanos start_up)
-    : scenario_(&scenario), fleet_(&fleet), timebase_(timebase), start_up_(start_up) {
+FaultPlayer::FaultPlayer(const Scenario& scenario, Fleet& fleet, const std::filesystem::path& run_dir,
+                         const live::Timebase& timebase, Nanos start_up)
+    : scenario_(&scenario),
+      fleet_(&fleet),
+      reboots_(scenario, fleet.memory(), run_dir),
+      timebase_(timebase),
+      start_up_(start_up) {
   for (const Event& event : scenario.events) {
-    if (event.action == Event::Action::kKill || event.action == Event::Action::kPause ||
+    if (event.action == Event::Action::kReboot && event.state == Event::State::kOld)
+      agenda_.emplace(event.start - event.age, [this, &event] { reboots_.keep_state_for(event); });
+    if (ends_a_life(event.action) || event.action == Event::Action::kPause ||
         event.action == Event::Action::kClock || event.action == Event::Action::kDrain) {
       agenda_.emplace(event.start, [this, &event] { begin(event); });
     }
@@ -33,7 +40,7 @@ Nanos FaultPlayer::play() {
 void FaultPlayer::begin(const Event& event) {
   const NodeId node = event.node ? event.node : busiest_server();
   if (!node) return;
-  if (event.action == Event::Action::kKill) kill(node, event.end);
+  if (ends_a_life(event.action)) kill(event, node);
   if (event.action == Event::Action::kPause) pause(node, event.end);
   if (event.action == Event::Action::kClock) shift_clock(node, event.offset, event.end);
   if (event.action == Event::Action::kDrain) drain(node, event.end);
@@ -55,14 +62,16 @@ std::size_t FaultPlayer::note(Event::Action action, NodeId node) {
   return faults_.size() - 1;
 }
 
-void FaultPlayer::kill(NodeId node, Nanos until) {
+void FaultPlayer::kill(const Event& event, NodeId node) {
   Member& member = fleet_->member(node);
   std::atomic<Nanos>& start_at = fleet_->memory().control(node).start_at;
-  if (is_down(node)) {
-    start_at = std::max(start_at.load(), until);
-    return;
-  }
-  stop(member, note(Event::Action::kKill, node), until);
+  if (event.action == Event::Action::kReboot) reboots_.begin(event, node);
+  if (!is_down(node)) return stop(member, note(event.action, node), event.end);
+  start_at = std::max(start_at.load(), event.end);
+  if (event.action != Event::Action::kReboot) return;
+  std::ranges::find(faults_ | std::views::reverse, node, &Fault::node)->action = event.action;
+  // A life that is waiting to start has read the state that is to be lost.
+  if (std::exchange(down_.at(&member), false)) member.kill();
 }
 
 void FaultPlayer::stop(Member& member, std::size_t fault, Nanos until) {
@@ -88,6 +97,7 @@ void FaultPlayer::revive(Member& member, std::size_t fault) {
   // The last life must be gone before the next touches what survives it.
   member.reap(false);
   if (!spawned && !member.has_process()) {
+    reboots_.finish(member.id());
     member.spawn();
     spawned = true;
   }

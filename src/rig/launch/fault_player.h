@@ -7,15 +7,17 @@
 
 #include "rig/check/run_facts.h"
 #include "rig/launch/fleet.h"
+#include "rig/launch/reboots.h"
 
 namespace ranpool::rig {
 
-/// Plays the events that happen to a process: kill, pause, clock and drain. Sites and the switch play the
-/// others.
+/// Plays the events that happen to a process: kill, reboot, pause, clock and drain. Sites and the switch play
+/// the others.
 class FaultPlayer {
  public:
   /// A killed node's next life is spawned `start_up` ahead, and held until the event ends.
-  FaultPlayer(const Scenario& scenario, Fleet& fleet, const live::Timebase& timebase, Nanos start_up);
+  FaultPlayer(const Scenario& scenario, Fleet& fleet, const std::filesystem::path& run_dir,
+              const live::Timebase& timebase, Nanos start_up);
 
   /// Does what is due, and returns when more will be.
   Nanos play();
@@ -29,7 +31,7 @@ class FaultPlayer {
  private:
   void begin(const Event& event);
   NodeId busiest_server() const;
-  void kill(NodeId node, Nanos until);
+  void kill(const Event& event, NodeId node);
   void stop(Member& member, std::size_t fault, Nanos until);
   void revive(Member& member, std::size_t fault);
   void pause(NodeId node, Nanos until);
@@ -40,6 +42,7 @@ class FaultPlayer {
 
   const Scenario* scenario_;
   Fleet* fleet_;
+  Reboots reboots_;
   live::Timebase timebase_;
   Nanos start_up_;
   std::multimap<Nanos, std::function<void()>> agenda_;

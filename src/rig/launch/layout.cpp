@@ -84,7 +84,7 @@ int switch_ports_wanted(const Scenario& scenario) {
 std::set<int> sites_alone(const Scenario& scenario) {
   std::set<int> sites;
   for (const Event& event : scenario.events) {
-    const bool signalled = event.action == Event::Action::kKill || event.action == Event::Action::kPause;
+    const bool signalled = ends_a_life(event.action) || event.action == Event::Action::kPause;
     if (signalled && event.node.kind() == NodeKind::kSite) sites.insert(event.node.index());
   }
   return sites;

@@ -1,6 +1,5 @@
 #include "rig/launch/node_process.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <deque>
@@ -16,6 +15,7 @@
 #include "rig/launch/deployment.h"
 #include "rig/launch/preflight.h"
 #include "rig/launch/spool_folder.h"
+#include "rig/launch/state_file.h"
 #include "rig/launch/stop_signal.h"
 #include "rig/switch/switch.h"
 
@@ -26,13 +26,6 @@ namespace fs = std::filesystem;
 
 constexpr live::WallNanos kGatePoll = live::kWallSecond / 100;
 constexpr Nanos kStartByHand = millis(-50);
-
-live::Descriptor open_memory(const NodeOptions& options) {
-  if (options.supervised) return live::Descriptor(options.handed.memory);
-  const fs::path file = (options.state.empty() ? options.folder : options.state) / kStateFile;
-  const std::string what = "cannot open " + file.string();
-  return live::Descriptor(live::checked(open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), what));
-}
 
 class NodeProcess {
  public:
@@ -60,6 +53,7 @@ class NodeProcess {
   live::AddressBook book_;
   node::Keyring keys_;
   live::Routes routes_;
+  StateFile state_;
   RunMemory memory_;
   std::vector<NodeId> nodes_;
   std::vector<int> cpus_;
@@ -77,17 +71,13 @@ NodeProcess::NodeProcess(const NodeOptions& options)
       book_(read_book(options, scenario_)),
       keys_(options.supervised ? node::Keyring{} : keys_by_hand(options, scenario_, book_)),
       routes_(book_, options.node),
-      memory_(scenario_, open_memory(options)),
+      state_(options.supervised ? StateFile{live::Descriptor(options.handed.memory)}
+                                : open_state(options, scenario_, book_)),
+      memory_(scenario_, state_.file),
       nodes_(hosted_nodes(book_, options.node)),
       cpus_(options.polls ? live::allowed_cpus() : std::vector<int>{}) {
   // First, since a port that is taken means that the node's last life is still running.
   open_sockets();
-  if (live::WallNanos epoch = 0; !options.supervised &&
-                                 !memory_.epoch().compare_exchange_strong(epoch, book_.epoch) &&
-                                 epoch != book_.epoch) {
-    throw InputError(
-        fmt::format("the file {} is left from a run with another epoch_ns: remove it", kStateFile));
-  }
   if (options.polls && cpus_.size() < threads()) {
     throw InputError(
         fmt::format("--poll needs {} CPUs, and this process may use {}", threads(), cpus_.size()));
@@ -129,7 +119,8 @@ std::vector<live::NodeSetup> NodeProcess::setups() {
     if (!options_.supervised) life = std::max(life, next_life_by_hand(memory_, options_.folder, book_, node));
   }
   for (const NodeId node : nodes_) {
-    all.push_back({node, life, &recorders_.emplace_back(memory_.ring(node), life), &memory_.counters(node),
+    all.push_back({node, life - memory_.control(node).lives_forgotten,
+                   &recorders_.emplace_back(memory_.ring(node), life), &memory_.counters(node),
                    &memory_.control(node).clock_offset,
                    [this, node](node::Host& host) { return make_life(node, host); }, &senders_});
     all.back().duty = [this](NodeId of) -> node::Duty& { return memory_.control(of).duty; };
@@ -187,8 +178,7 @@ void NodeProcess::make_and_run(Make make) {
     // Its threads keep off the polling cores, if the process has others.
     if (options_.polls && cpus_.size() > threads()) live::run_on({cpus_.back()});
     attendant.emplace(
-        Attendant::Process{scenario_, book_, memory_, senders_, nodes_, sockets_, options_.folder},
-        options_.metrics);
+        Attendant::Process{scenario_, book_, memory_, senders_, nodes_, sockets_, options_, state_});
   }
   runtime->run(wait_for_start(), stop_);
   if (attendant) attendant->finish();

@@ -12,6 +12,7 @@
 #include "rig/launch/deployment.h"
 #include "rig/launch/run_memory.h"
 #include "rig/launch/spool_folder.h"
+#include "rig/launch/state_file.h"
 
 namespace ranpool::rig {
 
@@ -77,6 +78,12 @@ node::Keyring keys_by_hand(const NodeOptions& options, const Scenario& scenario,
   return read_keys(files, nodes, scenario.settings.sites);
 }
 
+std::string describe_duration(const Scenario& scenario) {
+  if (scenario.duration == kNever) return "until the nodes are stopped";
+  return fmt::format("until {:g} s of air time; for service, configure with duration_s=forever",
+                     static_cast<double>(scenario.duration) / 1e9);
+}
+
 std::string dry_run(const NodeOptions& options) {
   Scenario scenario = read_scenario(options.folder);
   const live::AddressBook book = read_book(options, scenario);
@@ -87,18 +94,22 @@ std::string dry_run(const NodeOptions& options) {
   std::vector<std::string> addresses;
   for (const live::Address address : listening_addresses(book, options.node))
     addresses.push_back(address.text());
+  const std::uint64_t history = scenario.history_limit();
   const double since = static_cast<double>(live::wall_now() - book.epoch) / live::kWallSecond;
   return fmt::format(
       "nodes:       {}\nlistens on:  {} (UDP)\nmetrics:     {}\nfronthaul:   {}\npool map:    {}\n"
-      "spool:       {}\nslot 0:      {:.0f} s {}, with time_scale {}\nfingerprint: {:08x}, which all nodes "
-      "must share\n"
+      "spool:       {}\nstate:       {}\nhistory:     {}\nslot 0:      {:.0f} s {}, with time_scale {}\n"
+      "traffic:     {}\nfingerprint: {:08x}, which all nodes must share\n"
       "The configuration and the keys are in order. Nothing was started.\n",
       fmt::join(names, " "), fmt::join(addresses, " "),
       options.metrics ? "http://" + addresses.front() + "/metrics" : "none",
       book.switch_uplink.empty() ? "direct; a site sends to both of its servers"
                                  : "through the switch emulator",
-      map, describe_spool(options, scenario, book.epoch), std::abs(since), since < 0 ? "from now" : "ago",
-      book.time_scale, protocol::fingerprint_of(scenario.settings));
+      map, describe_spool(options, scenario, book.epoch), describe_state(options, scenario, book),
+      history == 0 ? "off"
+                   : fmt::format("the last {:g} MB of each node", static_cast<double>(history) / (1 << 20)),
+      std::abs(since), since < 0 ? "from now" : "ago", book.time_scale, describe_duration(scenario),
+      protocol::fingerprint_of(scenario.settings));
 }
 
 }  // namespace ranpool::rig

@@ -20,4 +20,7 @@ node::Keyring keys_by_hand(const NodeOptions& options, const Scenario& scenario,
 /// Makes those checks, and says what the node would do. It binds, sends and writes nothing.
 std::string dry_run(const NodeOptions& options);
 
+/// How long new traffic is carried.
+std::string describe_duration(const Scenario& scenario);
+
 }  // namespace ranpool::rig

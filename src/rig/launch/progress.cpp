@@ -14,10 +14,11 @@ constexpr int kRowsBetweenHeadings = 40;
 std::string describe(const std::vector<Fault>& faults, Nanos from, Nanos to) {
   std::string text;
   for (const Fault& fault : faults) {
-    const char* what = fault.action == Event::Action::kKill    ? "killed"
-                       : fault.action == Event::Action::kPause ? "paused"
-                       : fault.action == Event::Action::kDrain ? "draining"
-                                                               : "clock off";
+    const char* what = fault.action == Event::Action::kKill     ? "killed"
+                       : fault.action == Event::Action::kReboot ? "rebooting"
+                       : fault.action == Event::Action::kPause  ? "paused"
+                       : fault.action == Event::Action::kDrain  ? "draining"
+                                                                : "clock off";
     if (from <= fault.start && fault.start < to) text += fmt::format("  {} {}", fault.node.name(), what);
     if (from <= fault.end && fault.end < to) text += fmt::format("  {} back", fault.node.name());
   }

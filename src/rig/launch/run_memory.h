@@ -18,6 +18,39 @@ inline constexpr std::size_t kMaxSwitchPorts = 16;
 /// Servers, sites, upper nodes and the switch.
 std::vector<NodeId> all_nodes(const protocol::Settings& settings);
 
+/// Where each part of a RunMemory is.
+struct MemoryLayout {
+  struct Extent {
+    std::size_t offset = 0;
+    std::size_t size = 0;
+  };
+  struct Parts {
+    Extent control;
+    Extent counters;
+    Extent ring;
+    Extent surviving;
+  };
+  /// The first bytes of a saved one, which say who can use it.
+  struct Stamp {
+    live::WallNanos epoch = 0;
+    std::uint64_t program = 0;
+    std::uint64_t boot = 0;  ///< of the host: what a disk kept through a power cut may be a mix of any ages
+    std::uint64_t network = 0;
+    bool operator==(const Stamp&) const = default;
+  };
+
+  explicit MemoryLayout(const Scenario& scenario);
+  Stamp stamp(live::WallNanos epoch) const;
+  /// All that the process of these nodes reads or writes, unless it captures packets.
+  std::vector<Extent> touched_by(const std::vector<NodeId>& hosted) const;
+
+  Extent front;
+  std::map<NodeId, Parts> nodes;
+  std::array<Extent, kMaxSwitchPorts> port_stats;
+  Extent capture;
+  std::size_t size = 0;
+};
+
 /// All of a live run that must outlive a process: one file that every process maps. It starts zeroed.
 class RunMemory {
  public:
@@ -29,10 +62,11 @@ class RunMemory {
     std::atomic<Nanos> start_at;          ///< when it is to
     std::atomic<Life> started;            ///< the newest life that did
     std::atomic<Nanos> started_at;
+    std::atomic<Life> lives_forgotten;  ///< by reboots: the protocol's count is behind the history's
     alignas(64) node::Duty duty;
   };
 
-  /// Sets the size of an empty file. Throws InputError if the file was laid out for another scenario.
+  /// Lengthens the file if need be.
   RunMemory(const Scenario& scenario, const live::Descriptor& file);
 
   /// 0 until the launcher has chosen one.
@@ -42,26 +76,14 @@ class RunMemory {
   history::Ring ring(NodeId node) const;
   MutableBytes surviving(NodeId node) const;
   PortStats port_stats(std::size_t port) const;
-  CaptureBuffer capture() const { return CaptureBuffer(bytes(capture_)); }
+  CaptureBuffer capture() const { return CaptureBuffer(bytes(layout_.capture)); }
 
  private:
-  struct Extent {
-    std::size_t offset = 0;
-    std::size_t size = 0;
-  };
-  struct Parts {
-    Extent control;
-    Extent counters;
-    Extent ring;
-    Extent surviving;
-  };
+  MutableBytes bytes(MemoryLayout::Extent extent) const {
+    return mapping_->bytes().subspan(extent.offset, extent.size);
+  }
 
-  MutableBytes bytes(Extent extent) const { return mapping_->bytes().subspan(extent.offset, extent.size); }
-
-  Extent epoch_;
-  std::map<NodeId, Parts> nodes_;
-  std::array<Extent, kMaxSwitchPorts> port_stats_;
-  Extent capture_;
+  MemoryLayout layout_;
   std::unique_ptr<live::Mapping> mapping_;
 };
 

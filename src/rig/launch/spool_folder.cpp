@@ -2,12 +2,14 @@
 
 #include <fmt/core.h>
 #include <linux/magic.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
 #include "base/error.h"
 #include "base/random.h"
 #include "history/file.h"
+#include "rig/launch/preflight.h"
 #include "spool/format.h"
 
 namespace ranpool::rig {
@@ -26,6 +28,12 @@ bool is_foreign(const fs::path& file, const spool::Format& format) {
   std::array<std::uint8_t, spool::Format::kHeaderBytes> header{};
   const std::size_t size = history::File(file, history::File::Mode::kRead).read(0, header);
   return format.read(Bytes(header).first(size), {}) == spool::Reading::kForeign;
+}
+
+bool on_one_disk(const fs::path& one, const fs::path& other) {
+  struct stat first {};
+  struct stat second {};
+  return stat(one.c_str(), &first) != 0 || stat(other.c_str(), &second) != 0 || first.st_dev == second.st_dev;
 }
 
 }  // namespace
@@ -79,6 +87,33 @@ std::string describe_spool(const NodeOptions& options, const Scenario& scenario,
     text += "; it is in memory, and will not outlast a power cut";
   }
   return text;
+}
+
+SpoolRoom::SpoolRoom(const NodeOptions& options, const Scenario& scenario, const live::AddressBook& book)
+    : limit_(scenario.settings.spool.bytes) {
+  if (!options.spool.empty() && !on_one_disk(options.spool, options.folder)) return;
+  const live::Address own = listening_addresses(book, options.node).front();
+  NodeOptions server = options;
+  for (const auto& [node, address] : book.nodes) {
+    server.node = node;
+    if (has_spool(server, scenario) && address.host == own.host) folders_.push_back(spool_folder(server));
+  }
+}
+
+std::uint64_t SpoolRoom::unused() {
+  const auto now = std::chrono::steady_clock::now();
+  if (now < next_look_) return unused_;
+  next_look_ = now + std::chrono::milliseconds(100);
+  unused_ = 0;
+  for (const fs::path& folder : folders_) {
+    std::uint64_t used = 0;
+    std::error_code gone;
+    for (const fs::directory_entry& file : fs::directory_iterator(folder, gone)) {
+      if (const std::uint64_t size = file.file_size(gone); !gone) used += size;
+    }
+    unused_ += limit_ - std::min(used, limit_);
+  }
+  return unused_;
 }
 
 void remove_spools(const fs::path& run_dir, const protocol::Settings& settings) {

@@ -19,4 +19,19 @@ std::string describe_spool(const NodeOptions& options, const Scenario& scenario,
 /// files.
 void remove_spools(const std::filesystem::path& run_dir, const protocol::Settings& settings);
 
+/// The room that the spools of a process's host may still need. Another process may keep its spool elsewhere,
+/// but this one cannot know.
+class SpoolRoom {
+ public:
+  SpoolRoom(const NodeOptions& options, const Scenario& scenario, const live::AddressBook& book);
+  /// On the disk of the process's folder. Throws std::system_error.
+  std::uint64_t unused();
+
+ private:
+  std::uint64_t limit_;
+  std::vector<std::filesystem::path> folders_;
+  std::uint64_t unused_ = 0;
+  std::chrono::steady_clock::time_point next_look_;
+};
+
 }  // namespace ranpool::rig

@@ -51,7 +51,8 @@ struct Number {
 
 inline constexpr double kSeconds = 1e9;
 inline constexpr double kMicros = 1e3;
-inline constexpr double kLongestSeconds = 86'400;
+/// Two of them still add up to less than kNever.
+inline constexpr double kLongestSeconds = 1e9;
 inline constexpr Number kShare{0, 1};
 inline constexpr Number kGbps{0.001, 100'000};
 
@@ -75,15 +76,21 @@ struct Choice {
   }
 };
 
-/// Another form, or a word that stands for the field's zero or empty value.
+/// Another form, or a word that stands for the field's zero or empty value, or for an integer's `meaning`.
 template <typename Form>
 struct Or {
   std::string_view word;
   Form other;
+  std::int64_t meaning = 0;
 
   template <typename T>
+  T meant() const {
+    if constexpr (std::is_integral_v<T>) return static_cast<T>(meaning);
+    return T{};
+  }
+  template <typename T>
   void read(const Value& value, T& field) const {
-    field = T{};
+    field = meant<T>();
     if (value.word() == word) return;
     try {
       other.read(value, field);
@@ -93,7 +100,7 @@ struct Or {
   }
   template <typename T>
   std::string write(const T& field) const {
-    return field == T{} ? std::string(word) : other.write(field);
+    return field == meant<T>() ? std::string(word) : other.write(field);
   }
 };
 

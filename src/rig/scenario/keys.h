@@ -13,7 +13,7 @@ void scenario_keys(S& s, const Key& key) {
   using namespace form;
   auto& pool = s.settings;
   key("seed", s.seed, Seed{});
-  key("duration_s", s.duration, Number{0.0005, kLongestSeconds, kSeconds});
+  key("duration_s", s.duration, Or<Number>{"forever", {0.0005, kLongestSeconds, kSeconds}, kNever});
   key("time_scale", s.time_scale, Or<Number>{"auto", {0.1, 10'000}});
   key("sites", pool.sites, Whole{1, 10'000});
   key("carriers_per_site", pool.carriers_per_site, Whole{1, protocol::Settings::kMaxCarriersPerSite});
@@ -38,6 +38,7 @@ void scenario_keys(S& s, const Key& key) {
   key("spool.mb", pool.spool.bytes, Or<Number>{"off", {0.25, 65'536, 1024 * 1024}});
   key("spool.after_ms", pool.spool.after, Number{0, 1000, 1000 * kMicros});
   key("spool.bound_ms", pool.spool.bound, Number{1, 60'000, 1000 * kMicros});
+  key("history.mb", s.history_bytes, Or<Or<Number>>{"auto", {"off", {0.1, 1e7, 1024 * 1024}}, -1});
   key("disk.delay_ms", s.disk.delay, Number{0, 10'000, 1000 * kMicros});
   key("disk.errors", s.disk.errors, kShare);
   key("decoder.kind", pool.phy.kind, Choice{"ldpc", "tunable"});
@@ -48,7 +49,7 @@ void scenario_keys(S& s, const Key& key) {
   key("fronthaul.site_gbps", pool.site_gbps, kGbps);
   key("fronthaul.distance_km", pool.fibre_delay, Number{0, 2000, 5 * kMicros});
   key("fronthaul.buffer_kb", s.switch_buffer_bytes, Number{1, 1024 * 1024, 1024});
-  key("fronthaul.mtu", pool.mtu, Whole{1500, 65'000});
+  key("fronthaul.mtu", pool.mtu, Whole{1280, 65'000});
   key("fronthaul.pacing", pool.pacing, Flag{});
   key("fronthaul.compression", pool.fixed_width, Or<Whole>{"adaptive", {phy::kMinCarryingWidth, 16}});
   key("traffic.uplink_load", s.traffic.uplink_load, kShare);

@@ -118,6 +118,21 @@ Scenario load_scenario(const fs::path& file, const std::vector<std::string>& ove
   return read(Value::parse(read_file(file), file.string(), true), file.parent_path(), overrides);
 }
 
+Scenario load_playable_scenario(const fs::path& file, const std::vector<std::string>& overrides) {
+  constexpr Nanos kDay = millis(86'400'000);
+  Scenario scenario = load_scenario(file, overrides);
+  if (scenario.duration > kDay) {
+    throw InputError(
+        "duration_s is at most 86400 here, since the run is checked when it ends. Longer ones, and forever, "
+        "are for `ranpool configure`");
+  }
+  for (const Event& event : scenario.events) {
+    if (event.end != kNever && event.end - event.start > kDay)
+      throw InputError("for_s is at most 86400 here");
+  }
+  return scenario;
+}
+
 Scenario parse_scenario(const std::string& yaml, const std::vector<std::string>& overrides) {
   return read(Value::parse(yaml, "scenario", true), {}, overrides);
 }

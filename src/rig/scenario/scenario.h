@@ -103,7 +103,7 @@ enum class Placement : std::uint8_t { kByLoad, kEven };
 /// A network, its traffic and what happens to it.
 struct Scenario {
   std::uint64_t seed = 1;
-  Nanos duration = millis(10'000);
+  Nanos duration = millis(10'000);         ///< kNever for nodes that serve until they are stopped
   std::optional<double> time_scale = 1.0;  ///< empty means auto
 
   protocol::Settings settings;
@@ -112,14 +112,22 @@ struct Scenario {
   bool time_samples = false;
   int harq_processes = 16;
   std::size_t switch_buffer_bytes = std::size_t{1024} * 1024;
+  std::int64_t history_bytes = -1;  ///< -1 means auto
   DiskFaults disk;
   Traffic traffic;
   Simulation simulation;
   std::vector<Event> events;
+
+  /// For each node that is started by hand. A run with an end is likely to be checked, and so keeps more.
+  std::uint64_t history_limit() const {
+    return history_bytes >= 0 ? history_bytes : std::int64_t{duration == kNever ? 32 : 1024} << 20;
+  }
 };
 
 /// Reads and checks a scenario file. Each override is `key.path=value`. Throws InputError.
 Scenario load_scenario(const std::filesystem::path& file, const std::vector<std::string>& overrides = {});
+/// The same for a run that is played to its end, which must then come within a day.
+Scenario load_playable_scenario(const std::filesystem::path& file, const std::vector<std::string>& overrides);
 /// The same from text, for tests and generated scenarios.
 Scenario parse_scenario(const std::string& yaml, const std::vector<std::string>& overrides = {});
 /// YAML with every key spelt out, which reads back to the same scenario.

@@ -1,9 +1,12 @@
 #include "rig/scenario/value.h"
 
 #include <fmt/core.h>
+#include <yaml-cpp/eventhandler.h>
 
 #include <algorithm>
 #include <cmath>
+#include <sstream>
+#include <utility>
 
 #include "base/error.h"
 #include "rig/scenario/text.h"
@@ -26,6 +29,32 @@ std::string_view syntax_hint(std::string_view yaml) {
   return "";
 }
 
+/// At a stray token, as the comma in `{a: 1},`, yaml-cpp reads empty documents for ever without moving on.
+void require_progress(const std::string& yaml) {
+  struct Starts final : YAML::EventHandler {
+    void OnDocumentStart(const YAML::Mark& mark) override {
+      if (std::exchange(last, mark.pos) == mark.pos)
+        throw YAML::ParserException(mark, "a comma or bracket is out of place");
+    }
+    void OnDocumentEnd() override {}
+    void OnNull(const YAML::Mark& /*at*/, YAML::anchor_t /*anchor*/) override {}
+    void OnAlias(const YAML::Mark& /*at*/, YAML::anchor_t /*anchor*/) override {}
+    void OnScalar(const YAML::Mark& /*at*/, const std::string& /*tag*/, YAML::anchor_t /*anchor*/,
+                  const std::string& /*value*/) override {}
+    void OnSequenceStart(const YAML::Mark& /*at*/, const std::string& /*tag*/, YAML::anchor_t /*anchor*/,
+                         YAML::EmitterStyle::value /*style*/) override {}
+    void OnSequenceEnd() override {}
+    void OnMapStart(const YAML::Mark& /*at*/, const std::string& /*tag*/, YAML::anchor_t /*anchor*/,
+                    YAML::EmitterStyle::value /*style*/) override {}
+    void OnMapEnd() override {}
+    int last = -1;
+  } starts;
+  std::istringstream stream(yaml);
+  YAML::Parser parser(stream);
+  while (parser.HandleNextDocument(starts)) {
+  }
+}
+
 }  // namespace
 
 Value Value::parse(const std::string& yaml, std::string source, bool numbered) {
@@ -34,7 +63,9 @@ Value Value::parse(const std::string& yaml, std::string source, bool numbered) {
   root.source_ = std::move(source);
   root.numbered_ = numbered;
   try {
-    for (const YAML::Node& document : YAML::LoadAll(with_line_feeds(yaml))) {
+    const std::string text = with_line_feeds(yaml);
+    require_progress(text);
+    for (const YAML::Node& document : YAML::LoadAll(text)) {
       if (document.IsNull()) continue;
       const bool second = !root.is_empty();
       root = root.child(document, document.Mark());

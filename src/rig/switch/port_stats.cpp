@@ -4,11 +4,13 @@
 
 namespace ranpool::rig {
 namespace {
+// A longer run gets totals only, so that its memory does not grow.
 constexpr Nanos kLongestCharted = millis(3'600'000);
-}
+}  // namespace
 
 std::size_t PortStats::bytes_for(Nanos duration) {
-  return (std::min(duration, kLongestCharted) / FronthaulFacts::kInterval + 2) * sizeof(NetworkStats);
+  const Nanos charted = duration > kLongestCharted ? 0 : duration;
+  return (charted / FronthaulFacts::kInterval + 2) * sizeof(NetworkStats);
 }
 
 PortStats::PortStats(MutableBytes memory)

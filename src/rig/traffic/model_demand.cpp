@@ -3,7 +3,9 @@
 namespace ranpool::rig {
 namespace {
 constexpr std::uint64_t kMcsLabel = 0x6D6373;
-}
+// Devices give up on a cell that was away for longer, and one that starts years after slot 0 has no backlog.
+constexpr Slot kLongestAbsence = slot_at(millis(10'000));
+}  // namespace
 
 ModelDemand::ModelDemand(const Scenario& scenario, const TrafficModel& model, const Channel& channel,
                          CarrierId carrier, Slot first, std::span<Backlog> backlogs, UndoLog& log)
@@ -23,6 +25,7 @@ ModelDemand::ModelDemand(const Scenario& scenario, const TrafficModel& model, co
 }
 
 void ModelDemand::advance(Slot slot) {
+  if (slot - arrivals_.slot() > kLongestAbsence) arrivals_.skip_to(slot);
   while (arrivals_.slot() <= slot) {
     if (arrivals_.slot() < slot && waiting_prbs_ >= most_waiting_prbs_) arrivals_.skip_to(slot);
     arrivals_.step([this, now = arrivals_.slot()](const Arrivals::Arrival& arrival) { add(arrival, now); });

@@ -110,6 +110,42 @@ TEST_F(GatherTest, RefusesFoldersOfDifferentRuns) {
   EXPECT_THROW(gather(std::array{machines.path(), other.path()}, {}, out.path()), InputError);
 }
 
+TEST_F(GatherTest, RefusesFoldersWithOtherSettingsButForEachMachinesOwn) {
+  write_facts();
+  const TempDir other;
+  Scenario changed = story.scenario;
+  changed.history_bytes = 1 << 20;
+  changed.settings.spool.bytes = 0;
+  write_scenario(other.path(), changed);
+  gather(std::array{machines.path(), other.path()}, {}, out.path());
+  changed.settings.deadline = micros(3000);
+  write_scenario(other.path(), changed);
+  EXPECT_THAT(
+      [&] {
+        gather(std::array{machines.path(), other.path()}, {}, out.path());
+      },
+      testing::ThrowsMessage<InputError>(testing::HasSubstr("deadline_us: 3000")));
+}
+
+// Nine machines, each 1 ms ahead of the last. Two had a trial start, and later all lost power together.
+TEST(ClockOffsets, LivesThatNeverHeardEachOtherAreAllCorrected) {
+  std::vector<ProcessFacts> processes;
+  for (const auto& [life, machines] : {std::pair<Life, int>{1, 2}, {2, 9}, {3, 9}}) {
+    for (int own = 0; own < machines; ++own) {
+      ProcessFacts& facts = processes.emplace_back();
+      facts.nodes = {NodeId::server(own)};
+      facts.life = life;
+      for (int other = 0; other < machines; ++other) {
+        if (other != own)
+          facts.heard.push_back({NodeId::server(other), life, 0, micros(20) + millis(own - other)});
+      }
+    }
+  }
+  const std::vector<ClockOffset> clocks = ClockOffsets(processes, 0).all();
+  EXPECT_EQ(clocks.size(), processes.size());
+  for (const ClockOffset& clock : clocks) EXPECT_EQ(clock.offset, millis(clock.node.index()));
+}
+
 // The server is 200 us ahead of the site and the upper node 300, and both have stepped back to its time.
 TEST(ClockOffsets, APairThatFirstSpokeAfterAStepIsMeasuredThroughASite) {
   const NodeId server = NodeId::server(0);
@@ -150,29 +186,18 @@ TEST(HistoryPieces, TakesTheLongestCopyOfEachPieceAndJoinsThemInOrder) {
   };
   live(early, 1, 2);
   live(late, 1, 5);
-  EXPECT_EQ(set_history_aside(late.path(), node), 1);
+  fs::rename(late.path() / "history/server-0", late.path() / "history/server-0.1");
   live(late, 40, 1);
 
-  const auto pieces = find_pieces(std::array{early.path(), late.path()});
+  const auto pieces = history::find_streams(std::array{early.path(), late.path()});
   EXPECT_THAT(join_pieces(
-                  pieces.at(node), [](Life life) { return Nanos{life}; }, out.path()),
+                  pieces.at(0), [](Life life) { return Nanos{life}; }, out.path()),
               ElementsAre(testing::FieldsAre(1, millis(1) - 1), testing::FieldsAre(40, millis(40) - 40)));
   std::vector<Nanos> times;
   history::open_streams(out.path()).front().for_each([&]<typename Kind>(const Kind& event, Bytes) {
     if constexpr (std::is_same_v<Kind, history::Hold>) times.push_back(event.t);
   });
   EXPECT_THAT(times, ElementsAre(-1, -1, -1, -1, -1, -40));
-}
-
-TEST(HistoryPieces, ATornHistoryDoesNotKeepItsNodeFromStarting) {
-  const TempDir folder;
-  history::BufferRecorder recorder(NodeId::site(0), folder.path());
-  recorder.begin_life(7);
-  recorder.finish();
-  const fs::path file = folder.path() / "history/site-0";
-  fs::resize_file(file, fs::file_size(file) - 1);
-  EXPECT_EQ(set_history_aside(folder.path(), NodeId::site(0)), 7);
-  EXPECT_THROW(find_pieces(std::array{folder.path()}), InputError);
 }
 
 }  // namespace

@@ -44,6 +44,22 @@ TEST(Scenario, AnEmptyFileIsKestrel) {
   EXPECT_EQ(to_yaml(scenario), to_yaml(Scenario{}));
 }
 
+TEST(Scenario, ServiceHasNoEndAndABoundedHistory) {
+  const Scenario service = parse_scenario(to_yaml(parse_scenario("duration_s: forever")));
+  EXPECT_EQ(service.duration, kNever);
+  EXPECT_EQ(service.history_limit(), 32 << 20);
+  EXPECT_EQ(parse_scenario("").history_limit(), 1 << 30);
+  EXPECT_EQ(parse_scenario("history: {mb: 5}").history_limit(), 5 << 20);
+  EXPECT_EQ(parse_scenario(to_yaml(parse_scenario("history: {mb: off}"))).history_limit(), 0);
+}
+
+TEST(Scenario, AStrayTokenAfterTheEndIsAnError) {
+  for (const char* yaml : {"{sites: 3},", "[1],", ",", "sites: 3\n---\n{seed: 1} ,\n", "'a',"}) {
+    EXPECT_THAT(error_of(yaml), HasSubstr("not valid YAML")) << yaml;
+  }
+  EXPECT_THAT(error_of("", {"pool={servers: 4},"}), HasSubstr("not valid YAML"));
+}
+
 TEST(Scenario, ConvertsUnitsAndWords) {
   const Scenario s = parse_scenario(R"(
 seed: 18446744073709551615
