@@ -69,7 +69,7 @@ namespace ranpool::node {
   X(delivered_bytes, "upper: bytes delivered")                                                        \
   X(users_ended, "upper: users that the application has been told have ended")                        \
   X(orphaned_users, "upper: users of removed sites that have not ended yet, now")                     \
-  X(turn_ns, "server: the part of overhead_ns that was its own turns, which are taken one at a time") \
+  X(turn_ns, "server: the part of overhead_ns that was its shards' own turns") \
   X(overhead_ns, "runtime: the part of a server's busy time that was not jobs")                       \
   X(stalls, "runtime: times the node ran over 250 us behind its schedule")                            \
   X(stalled_ns, "runtime: the length of those times, in air nanoseconds")                             \
@@ -109,15 +109,23 @@ class Counters {
   }
   void add(Counter counter, std::int64_t amount = 1) { set(counter, get(counter) + amount); }
 
-  /// The counters outlive a crash, but what these gauges describe does not.
-  void end_life() {
-    for (const Counter gauge : {Counter::code_blocks_in_flight, Counter::held_blocks, Counter::held_bytes,
-                                Counter::single_copy_blocks})
-      set(gauge, 0);
+  /// Any threads may call it at once.
+  void add_shared(Counter counter, std::int64_t amount) {
+    values_[index(counter)].fetch_add(amount, std::memory_order_relaxed);
   }
 
-  void add_mismatch(Mismatch mismatch) {
+  /// The counters outlive a crash, but what these gauges describe does not.
+  static constexpr std::array kOfOneLife = {Counter::code_blocks_in_flight, Counter::held_blocks,
+                                            Counter::held_bytes, Counter::single_copy_blocks};
+  void end_life() {
+    for (const Counter gauge : kOfOneLife) set(gauge, 0);
+  }
+
+  void set_last_mismatch(Mismatch mismatch) {
     last_mismatch_.store(std::uint64_t{mismatch.sender.raw()} << 32 | mismatch.fingerprint);
+  }
+  void add_mismatch(Mismatch mismatch) {
+    set_last_mismatch(mismatch);
     add(Counter::mismatched_datagrams);
   }
   /// Only once `mismatched_datagrams` is above 0.
