@@ -60,9 +60,10 @@ void add_configure_command(CLI::App& app) {
         options->start_at ? *options->start_at * live::kWallSecond
                           : now + static_cast<live::WallNanos>(options->start_in_s * live::kWallSecond);
     rig::configure(scenario, options->run.out, options->hosts, options->first_port, epoch);
-    fmt::print("Slot 0 starts in {:.1f} s. Traffic lasts {}.\nAddresses are in {}.\n",
-               static_cast<double>(epoch - now) / live::kWallSecond, rig::describe_duration(scenario),
-               (options->run.out / rig::kAddressBookFile).string());
+    fmt::print("Slot 0 {} {:.1f} s{}. Traffic lasts {}.\nAddresses are in {}.\n",
+               epoch < now ? "was" : "starts in",
+               std::abs(static_cast<double>(epoch - now)) / live::kWallSecond, epoch < now ? " ago" : "",
+               rig::describe_duration(scenario), (options->run.out / rig::kAddressBookFile).string());
   });
 }
 

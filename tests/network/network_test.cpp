@@ -40,6 +40,19 @@ Event during_first_second(Event::Action action) {
   return event;
 }
 
+TEST(Link, QueuesAlikeAtAnyAge) {
+  // The last two are where picoseconds pass 63 and 64 bits.
+  for (const Nanos now : {Nanos{-5000}, millis(400LL * 86'400'000), Nanos{9'223'372'036'854'000},
+                          Nanos{18'446'744'073'709'000}}) {
+    Link link;
+    const Link::Rate rate{8};
+    EXPECT_EQ(link.carry(1000, now, rate, 2500).value_or(Link::Passage{}).leaves, now + 1000);
+    EXPECT_EQ(link.carry(1000, now, rate, 2500).value_or(Link::Passage{}).leaves, now + 2000);
+    EXPECT_FALSE(link.carry(1000, now, rate, 2500));
+    EXPECT_EQ(link.carry(1000, now + 5000, rate, 2500).value_or(Link::Passage{}).leaves, now + 6000);
+  }
+}
+
 TEST(Network, ADatagramTakesItsSlowestLinkPlusTheDelay) {
   Net net;
   EXPECT_EQ(net.send(kSite, kOwner).at(0).at, micros(2 + 75));

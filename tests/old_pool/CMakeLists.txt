@@ -1,0 +1,1 @@
+ranpool_test(old_pool ONE_THREAD ranpool::stage)

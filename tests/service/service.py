@@ -1,0 +1,181 @@
+#!/usr/bin/env python3
+"""Runs a pool whose slot 0 was 400 days ago, with nodes started by hand, on a small disk of its own.
+
+It must carry traffic both ways all the while, its disk and memory use must be flat over the second half of the
+time, and every node must then restart on a full disk, with its state and without. Exits with 1 if not.
+
+The disk is a tmpfs in a private mount namespace. Where the kernel allows none, the full disk is left out.
+"""
+
+import argparse
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from by_hand import NODES, SITES, Failure, Pool
+
+DAY_S = 86_400
+DEFAULT_HISTORY_MB = 32
+DISK = "2g"
+IN_NAMESPACE = "RANPOOL_SERVICE_IN_NAMESPACE"
+MOST_GROWTH_MB, MOST_GROWTH_SHARE = 1, 0.02
+FLOWS = [
+    *((f"site-{n}", name) for n in range(SITES) for name in ("acked_total", "slots_aired_total")),
+    ("upper-0", "delivered_total"),
+]
+
+
+def require_traffic(pool: Pool, when: str) -> None:
+    """Each site's blocks are acknowledged and its slots aired, and the application gets blocks."""
+    pool.wait_until(f"metrics {when}", lambda: all(pool.metric(node, "map_version") >= 0 for node in pool.ports))
+    before = {flow: pool.metric(*flow) for flow in FLOWS}
+    pool.wait_until(f"traffic {when}", lambda: all(pool.metric(*flow) > before[flow] + 20 for flow in FLOWS))
+
+
+def watch(pool: Pool, seconds: float) -> dict[str, list[float]]:
+    """Twenty samples of each use, in MB."""
+    use: dict[str, list[float]] = {name: [] for name in ["disk", *NODES]}
+    print(f"{'s':>6}", *(f"{name:>9}" for name in use), f"{'delivered':>10}")
+    began = time.monotonic()
+    for sample in range(1, 21):
+        require_traffic(pool, "in service")
+        time.sleep(max(0, began + seconds * sample / 20 - time.monotonic()))
+        use["disk"].append(pool.disk_mb())
+        for node in NODES:
+            use[node].append(pool.resident_mb(node))
+        figures = (f"{samples[-1]:9.1f}" for samples in use.values())
+        print(f"{time.monotonic() - began:6.0f}", *figures, f"{pool.metric('upper-0', 'delivered_total'):10.0f}", flush=True)
+    return use
+
+
+def require_flat(use: dict[str, list[float]]) -> None:
+    for name, samples in use.items():
+        earlier, later = max(samples[:10]), max(samples[10:])
+        if later > earlier + max(MOST_GROWTH_MB, MOST_GROWTH_SHARE * earlier):
+            raise Failure(f"{name} grew from {earlier:.1f} to {later:.1f} MB in the second half")
+
+
+def require_clean_stop(pool: Pool) -> None:
+    if statuses := {node: status for node, status in pool.stop().items() if status != 0}:
+        raise Failure(f"exit statuses: {statuses}")
+
+
+def require_bounded(pool: Pool, history_mb: float) -> None:
+    for node in NODES:
+        if (used := sum(path.stat().st_size for path in pool.folder.glob(f"history/{node}*")) / 2**20) > history_mb:
+            raise Failure(f"the history of {node} is {used:.2f} MB")
+
+
+def require_trimmed_and_unchecked(pool: Pool) -> None:
+    with tempfile.TemporaryDirectory() as out:
+        gather = subprocess.run([pool.program, "gather", pool.folder, "--out", out], capture_output=True, check=False)
+    if gather.returncode != 2 or b"trimmed" not in gather.stderr:
+        raise Failure(f"gather took a trimmed history: {gather.returncode}, {gather.stderr.decode()}")
+
+
+def fill(disk: Path) -> None:
+    """Until nothing more comes free, since histories give their room back."""
+    with (disk / "filler").open("ab", buffering=0) as filler:
+        for _ in range(5):
+            while free := shutil.disk_usage(disk).free:
+                try:
+                    os.posix_fallocate(filler.fileno(), filler.seek(0, os.SEEK_END), max(4096, free // 2))
+                except OSError:
+                    break
+            time.sleep(0.05)
+
+
+def restart_on_a_full_disk(pool: Pool, disk: Path) -> None:
+    for node in NODES:
+        pool.kill(node)
+        fill(disk)
+        pool.start(node)
+        require_traffic(pool, f"after {node} restarted on a full disk")
+        print(f"{node} restarted on a full disk", flush=True)
+    if not all(pool.metric(node, "history_dropped_bytes_total") > 0 for node in pool.ports):
+        raise Failure("a node does not count the history that it drops")
+
+    for node in NODES:
+        pool.kill(node)
+    (pool.folder / "node-state").unlink()
+    for name in ("history", "facts", "spool"):
+        shutil.rmtree(pool.folder / name)
+    fill(disk)
+    for node in NODES:
+        pool.start(node)
+    require_traffic(pool, "after all restarted on a full disk with no state")
+    if not all(pool.metric(node, "state_unsaved") == 1 for node in pool.ports):
+        raise Failure("a node does not say that its state is not saved")
+    print("all restarted on a full disk, with no state", flush=True)
+
+    (disk / "filler").unlink()
+    pool.wait_until("histories resume", lambda: all(pool.metric(node, "history_bytes") > 4096 for node in pool.ports))
+
+
+def serve(options: argparse.Namespace, work: Path) -> None:
+    disk = work / "disk"
+    disk.mkdir()
+    own_disk = IN_NAMESPACE in os.environ
+    if own_disk:
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={DISK}", "none", disk], check=True)
+    start_at = int(time.time() - options.days * DAY_S * options.time_scale)
+    settings = ["duration_s=forever", f"time_scale={options.time_scale}", "carriers_per_site=2"]
+    settings += ["pool.cores_per_server=1", "spool.mb=64", "traffic.user_stay_s=5", *options.set]
+    if options.history_mb:
+        settings.append(f"history.mb={options.history_mb}")
+    pool = Pool(options.program, disk / "pool", work, start_at, settings)
+    try:
+        for node in NODES:
+            pool.start(node)
+        use = watch(pool, options.seconds)
+        require_flat({"disk": use["disk"]} if options.no_trend else use)
+        require_clean_stop(pool)
+        require_bounded(pool, options.history_mb or DEFAULT_HISTORY_MB)
+        require_trimmed_and_unchecked(pool)
+        if not own_disk:
+            print("No mount namespace is allowed here, so the full disk was NOT tried.")
+            return
+        for node in NODES:
+            pool.start(node)
+        require_traffic(pool, "after a stop")
+        restart_on_a_full_disk(pool, disk)
+    except Failure:
+        for node in NODES:
+            print(*(work / node).read_text().splitlines()[-8:], sep="\n")
+        raise
+    finally:
+        pool.stop()
+        if own_disk:
+            subprocess.run(["umount", disk], check=True)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--program", type=Path, default=Path(__file__).parents[2] / "build/ranpool")
+    parser.add_argument("--seconds", type=float, default=1200, help="wall time; the histories must fill in half of it")
+    parser.add_argument("--days", type=float, default=400, help="air time since slot 0")
+    parser.add_argument("--time-scale", type=float, default=1)
+    parser.add_argument("--history-mb", type=float, help="in place of the default")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="as for ranpool configure")
+    parser.add_argument("--no-trend", action="store_true", help="too short a time to judge memory by")
+    options = parser.parse_args()
+
+    unshare = ["unshare", "--map-root-user", "--mount"]
+    if IN_NAMESPACE not in os.environ and subprocess.run([*unshare, "true"], check=False).returncode == 0:
+        os.execvpe(unshare[0], [*unshare, sys.executable, "-B", *sys.argv], os.environ | {IN_NAMESPACE: "1"})
+    try:
+        with tempfile.TemporaryDirectory() as work:
+            serve(options, Path(work))
+    except Failure as failure:
+        print(f"FAILED: {failure}")
+        return 1
+    print("Passed.")
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
