@@ -23,33 +23,43 @@ struct Term {
   }
 };
 
-std::int64_t digest_of(const std::vector<int>& hosts) {
+// Short enough that a difference in it can be told from one in another term.
+constexpr std::int64_t kMostDigest = (1 << 16) - 1;
+
+template <typename Values>
+Term digest_term(std::string_view name, const Values& values) {
+  // Rounded, since libraries differ in a power's last bit.
+  constexpr double kPrecision = 1e6;
   std::uint64_t digest = 0;
-  for (const int host : hosts) digest = mix(digest, host);
-  return static_cast<std::uint32_t>(digest);
+  for (const auto value : values) digest = mix(digest + 1, std::llround(value * kPrecision));
+  return {name, static_cast<std::int64_t>(digest & kMostDigest), kMostDigest};
 }
 
 // Add new terms at the end: a term's place gives its weight.
 auto terms_of(const Settings& s, std::uint32_t version) {
-  return std::array{Term{"protocol version", version, 1000},
-                    Term{"sites", s.sites, 10'000},
-                    Term{"carriers_per_site", s.carriers_per_site, Settings::kMaxCarriersPerSite},
-                    Term{"carrier.prbs", s.prbs, phy::kMaxPrbs},
-                    Term{"carrier.users", s.users_per_carrier, 4096},
-                    Term{"harq.deadline_us", s.deadline / micros(1), 20'000},
-                    Term{"harq.plan_lead_slots", s.plan_lead_slots, 16},
-                    Term{"downlink.lead_slots", s.downlink_lead_slots, 16},
-                    Term{"pool.servers", s.servers, 2000},
-                    Term{"pool.uppers", s.uppers, 1000},
-                    Term{"pool.silence_us", s.silence / micros(1), 100'000},
-                    Term{"fronthaul.gbps", std::llround(s.link_gbps * 1000), 1'000'000, 1000},
-                    Term{"fronthaul.distance_km", s.fibre_delay / micros(1), 10'000, 5},
-                    Term{"fronthaul.mtu", s.mtu, 65'000},
-                    Term{"decoder.kind", static_cast<int>(s.phy.kind), 1, 1, {"ldpc", "tunable"}},
-                    Term{"pool.soft_state", static_cast<int>(s.soft_state), 1, 1, {"samples", "none"}},
-                    Term{"pool.domains", s.domains, 2000},
-                    Term{"pool.shards", s.shards, 255},
-                    Term{"servers' hosts", digest_of(s.server_hosts), 0}};
+  return std::array{
+      Term{"protocol version", version, 1000},
+      Term{"sites", s.sites, 10'000},
+      Term{"carriers_per_site", s.carriers_per_site, Settings::kMaxCarriersPerSite},
+      Term{"carrier.prbs", s.prbs, phy::kMaxPrbs},
+      Term{"carrier.users", s.users_per_carrier, 4096},
+      Term{"harq.deadline_us", s.deadline / micros(1), 20'000},
+      Term{"harq.plan_lead_slots", s.plan_lead_slots, 16},
+      Term{"downlink.lead_slots", s.downlink_lead_slots, 16},
+      Term{"pool.servers", s.servers, 2000},
+      Term{"pool.uppers", s.uppers, 1000},
+      Term{"pool.silence_us", s.silence / micros(1), 100'000},
+      Term{"fronthaul.gbps", std::llround(s.link_gbps * 1000), 1'000'000, 1000},
+      Term{"fronthaul.distance_km", s.fibre_delay / micros(1), 10'000, 5},
+      Term{"fronthaul.mtu", s.mtu, 65'000},
+      Term{"decoder.kind", static_cast<int>(s.phy.kind), 1, 1, {"ldpc", "tunable"}},
+      Term{"pool.soft_state", static_cast<int>(s.soft_state), 1, 1, {"samples", "none"}},
+      Term{"pool.domains", s.domains, 2000},
+      Term{"pool.shards", s.shards, 255},
+      digest_term("dealing of servers to hosts", s.server_hosts),
+      Term{"fronthaul.site_gbps", std::llround(s.site_gbps * 1000), 100'000, 1000},
+      digest_term("carrier.tdd", s.tdd_pattern),
+      digest_term("placement of sites (from seed, traffic and pool.placement)", s.site_weights)};
 }
 
 // Odd, so that it has an inverse: a change of one term always shows, and can be read back.
@@ -81,6 +91,7 @@ std::string explain_fingerprint(const Settings& ours, std::uint32_t theirs) {
     const Term& term = terms[i];
     const std::uint32_t value = static_cast<std::uint32_t>(term.value) + difference * inverse(weight(i));
     if (value <= term.most) {
+      if (term.most == kMostDigest) return fmt::format("its {} differs from ours", term.name);
       return fmt::format("its {} is {}, and ours is {}", term.name, term.text(value), term.text(term.value));
     }
     names.push_back(term.name);

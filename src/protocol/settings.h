@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "base/ids.h"
@@ -42,6 +43,7 @@ struct Settings {
   int carriers_per_site = 4;
   int prbs = 273;
   int users_per_carrier = 64;
+  std::string tdd_pattern;  ///< the MAC and the application keep to it, and the pool only compares it
 
   Nanos deadline = micros(2000);
   int plan_lead_slots = 2;

@@ -80,8 +80,11 @@ TEST_F(Released, TheMasterKeyStillGivesTheSitesKeys) {
   EXPECT_EQ(text("by-hand/node-keys/site-1"), key);
 }
 
-TEST_F(Released, EverySpooledBlockIsRestoredAndDelivered) {
-  fake::Stage stage(read_scenario(path("by-hand")).settings);
+/// With these changes to the scenario. More servers and another seed move the sites.
+class ReleasedSpool : public Released, public testing::WithParamInterface<std::vector<std::string>> {};
+
+TEST_P(ReleasedSpool, EveryBlockIsRestoredAndDelivered) {
+  fake::Stage stage(load_scenario(path("by-hand/scenario.yaml"), GetParam()).settings);
   std::set<std::tuple<UserId, Seq, std::string>> acked;
   for (const Json& line : lines("by-hand.jsonl")) {
     if (line.value("end", "") != "acked") continue;
@@ -98,6 +101,7 @@ TEST_F(Released, EverySpooledBlockIsRestoredAndDelivered) {
     stage.start(server,
                 &disks.emplace_back(live::FileDisk::Options{path("by-hand/spool/" + server.name()), epoch}));
   }
+  for (int index = 3; index < stage.settings.servers; ++index) stage.start(NodeId::server(index));
   for (const NodeId node : {NodeId::site(0), NodeId::site(1), NodeId::upper(0)}) stage.start(node);
   stage.run_for(millis(300));
 
@@ -109,6 +113,11 @@ TEST_F(Released, EverySpooledBlockIsRestoredAndDelivered) {
   EXPECT_EQ(stage.application.delivered.size(), acked.size());
   for (int index = 0; index < 3; ++index) stage.kill(NodeId::server(index));  // before their disks go
 }
+
+INSTANTIATE_TEST_SUITE_P(Placements, ReleasedSpool,
+                         testing::Values(std::vector<std::string>{},
+                                         std::vector<std::string>{"seed=6", "sites=12", "pool.servers=12"},
+                                         std::vector<std::string>{"seed=7", "sites=12", "pool.servers=12"}));
 
 // Only the ports and the time of slot 0 are new, since the folder's traffic ended long ago.
 TEST_F(Released, TheNodesOfAConfiguredFolderStartAndCarryTraffic) {

@@ -32,7 +32,9 @@ def first_of_free_ports(count: int) -> int:
 
 
 class Pool:
-    def __init__(self, program: Path, folder: Path, logs: Path, start_at: int, settings: Iterable[str]) -> None:
+    def __init__(
+        self, program: Path, folder: Path, logs: Path, start_at: int, settings: Iterable[str]
+    ) -> None:
         self.program, self.folder, self.logs = program, folder, logs
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         first_port = first_of_free_ports(len(NODES) + 1)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs a pool whose slot 0 was 400 days ago, with nodes started by hand, on a small disk of its own.
 
-It must carry traffic both ways all the while, its disk and memory use must be flat over the second half of the
+It must carry traffic both ways throughout, its disk and memory use must be flat over the second half of the
 time, and every node must then restart on a full disk, with its state and without. Exits with 1 if not.
 
 The disk is a tmpfs in a private mount namespace. Where the kernel allows none, the full disk is left out.
@@ -31,7 +31,9 @@ FLOWS = [
 
 def require_traffic(pool: Pool, when: str) -> None:
     """Each site's blocks are acknowledged and its slots aired, and the application gets blocks."""
-    pool.wait_until(f"metrics {when}", lambda: all(pool.metric(node, "map_version") >= 0 for node in pool.ports))
+    pool.wait_until(
+        f"metrics {when}", lambda: all(pool.metric(node, "map_version") >= 0 for node in pool.ports)
+    )
     before = {flow: pool.metric(*flow) for flow in FLOWS}
     pool.wait_until(f"traffic {when}", lambda: all(pool.metric(*flow) > before[flow] + 20 for flow in FLOWS))
 
@@ -48,7 +50,12 @@ def watch(pool: Pool, seconds: float) -> dict[str, list[float]]:
         for node in NODES:
             use[node].append(pool.resident_mb(node))
         figures = (f"{samples[-1]:9.1f}" for samples in use.values())
-        print(f"{time.monotonic() - began:6.0f}", *figures, f"{pool.metric('upper-0', 'delivered_total'):10.0f}", flush=True)
+        print(
+            f"{time.monotonic() - began:6.0f}",
+            *figures,
+            f"{pool.metric('upper-0', 'delivered_total'):10.0f}",
+            flush=True,
+        )
     return use
 
 
@@ -66,13 +73,17 @@ def require_clean_stop(pool: Pool) -> None:
 
 def require_bounded(pool: Pool, history_mb: float) -> None:
     for node in NODES:
-        if (used := sum(path.stat().st_size for path in pool.folder.glob(f"history/{node}*")) / 2**20) > history_mb:
+        if (
+            used := sum(path.stat().st_size for path in pool.folder.glob(f"history/{node}*")) / 2**20
+        ) > history_mb:
             raise Failure(f"the history of {node} is {used:.2f} MB")
 
 
 def require_trimmed_and_unchecked(pool: Pool) -> None:
     with tempfile.TemporaryDirectory() as out:
-        gather = subprocess.run([pool.program, "gather", pool.folder, "--out", out], capture_output=True, check=False)
+        gather = subprocess.run(
+            [pool.program, "gather", pool.folder, "--out", out], capture_output=True, check=False
+        )
     if gather.returncode != 2 or b"trimmed" not in gather.stderr:
         raise Failure(f"gather took a trimmed history: {gather.returncode}, {gather.stderr.decode()}")
 
@@ -113,7 +124,9 @@ def restart_on_a_full_disk(pool: Pool, disk: Path) -> None:
     print("all restarted on a full disk, with no state", flush=True)
 
     (disk / "filler").unlink()
-    pool.wait_until("histories resume", lambda: all(pool.metric(node, "history_bytes") > 4096 for node in pool.ports))
+    pool.wait_until(
+        "histories resume", lambda: all(pool.metric(node, "history_bytes") > 4096 for node in pool.ports)
+    )
 
 
 def serve(options: argparse.Namespace, work: Path) -> None:
@@ -154,13 +167,19 @@ def serve(options: argparse.Namespace, work: Path) -> None:
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("--program", type=Path, default=Path(__file__).parents[2] / "build/ranpool")
-    parser.add_argument("--seconds", type=float, default=1200, help="wall time; the histories must fill in half of it")
+    parser.add_argument(
+        "--seconds", type=float, default=1200, help="wall time; the histories must fill in half of it"
+    )
     parser.add_argument("--days", type=float, default=400, help="air time since slot 0")
     parser.add_argument("--time-scale", type=float, default=1)
     parser.add_argument("--history-mb", type=float, help="in place of the default")
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="as for ranpool configure")
+    parser.add_argument(
+        "--set", action="append", default=[], metavar="KEY=VALUE", help="as for ranpool configure"
+    )
     parser.add_argument("--no-trend", action="store_true", help="too short a time to judge memory by")
     options = parser.parse_args()
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <ranges>
 
 namespace ranpool::rig {
 namespace {
@@ -69,7 +68,7 @@ void FaultPlayer::kill(const Event& event, NodeId node) {
   if (!is_down(node)) return stop(member, note(event.action, node), event.end);
   start_at = std::max(start_at.load(), event.end);
   if (event.action != Event::Action::kReboot) return;
-  std::ranges::find(faults_ | std::views::reverse, node, &Fault::node)->action = event.action;
+  std::ranges::find(faults_.rbegin(), faults_.rend(), node, &Fault::node)->action = event.action;
   // A life that is waiting to start has read the state that is to be lost.
   if (std::exchange(down_.at(&member), false)) member.kill();
 }

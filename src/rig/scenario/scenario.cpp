@@ -93,6 +93,7 @@ Scenario read(const Value& root, const fs::path& folder, const std::vector<std::
   check_feasible(scenario, document.values());
   if (!scenario.traffic.trace.empty()) read_trace(document.values().at("traffic.trace"), folder, scenario);
   if (!scenario.traffic.file.empty()) check_upload(document.values(), folder, scenario);
+  settings.tdd_pattern = scenario.tdd.pattern;
   settings.site_weights = site_weights(scenario);
   read_events(document, scenario);
   return scenario;

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/error.h"
+#include "protocol/fingerprint.h"
 #include "rig/scenario/site_loads.h"
 
 namespace ranpool::rig {
@@ -51,6 +52,21 @@ TEST(Scenario, ServiceHasNoEndAndABoundedHistory) {
   EXPECT_EQ(parse_scenario("").history_limit(), 1 << 30);
   EXPECT_EQ(parse_scenario("history: {mb: 5}").history_limit(), 5 << 20);
   EXPECT_EQ(parse_scenario(to_yaml(parse_scenario("history: {mb: off}"))).history_limit(), 0);
+}
+
+TEST(Scenario, WhatNodesMustAgreeOnIsInTheFingerprintAndIsNamed) {
+  const auto difference = [](const std::string& change) {
+    const std::string yaml = "carrier: {tdd: DDDSU}\npool: {placement: even}";
+    const std::string placed = change.starts_with("carrier") ? yaml : "";
+    return protocol::explain_fingerprint(parse_scenario(placed).settings,
+                                         protocol::fingerprint_of(parse_scenario(placed, {change}).settings));
+  };
+  EXPECT_EQ(difference("carrier.tdd=DDSUD"), "its carrier.tdd differs from ours");
+  EXPECT_EQ(difference("fronthaul.site_gbps=10"), "its fronthaul.site_gbps is 10, and ours is 25");
+  for (const char* change : {"seed=2", "pool.placement=even", "traffic.site_skew=1"})
+    EXPECT_THAT(difference(change), HasSubstr("its placement of sites")) << change;
+  for (const char* own : {"history.mb=off", "spool.mb=5", "duration_s=forever"})
+    EXPECT_THAT(difference(own), HasSubstr("settings agree")) << own;
 }
 
 TEST(Scenario, AStrayTokenAfterTheEndIsAnError) {
