@@ -1,4 +1,5 @@
 option(RANPOOL_TESTS "Build the tests and benchmarks" ON)
+option(RANPOOL_DPDK "Build the DPDK transport (needs libdpdk-dev)" OFF)
 option(RANPOOL_FUZZ "Link the libFuzzer targets (needs clang)" OFF)
 set(RANPOOL_SANITIZE "" CACHE STRING "Sanitizers to build with: address,undefined or thread")
 

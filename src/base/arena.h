@@ -26,6 +26,15 @@ class Buffer {
   }
   ~Buffer();
 
+  /// One in memory that is not an arena's, such as a NIC's. It takes the first kHeaderBytes of `memory`,
+  /// which is 64-byte aligned, and leaves the last 64 unused. `release(memory, context)` is called when the
+  /// last copy goes.
+  using Release = void (*)(void* memory, void* context);
+  static constexpr std::size_t kHeaderBytes = 64;
+  static Buffer over(void* memory, std::size_t bytes, Release release, void* context) {
+    return Buffer(new (memory) Header{nullptr, bytes - footprint(0), 1, release, context});
+  }
+
   explicit operator bool() const { return header_ != nullptr; }
   std::uint8_t* data() const { return reinterpret_cast<std::uint8_t*>(header_ + 1); }
   std::size_t size() const { return header_->size; }
@@ -38,7 +47,10 @@ class Buffer {
     Arena* arena;
     std::size_t size;
     int owners;
+    Release release = nullptr;
+    void* context = nullptr;
   };
+  static_assert(sizeof(Header) == kHeaderBytes);
   static constexpr std::size_t footprint(std::size_t size) { return sizeof(Header) + size + 64; }
   explicit Buffer(Header* header) : header_(header) {}
 
@@ -137,7 +149,10 @@ class Arena {
 };
 
 inline Buffer::~Buffer() {
-  if (header_ != nullptr && --header_->owners == 0) {
+  if (header_ == nullptr || --header_->owners > 0) return;
+  if (header_->arena == nullptr) {
+    header_->release(header_, header_->context);
+  } else {
     header_->arena->release(header_, footprint(header_->size));
   }
 }

@@ -47,8 +47,15 @@ void add_configure_command(CLI::App& app) {
   add_hosts("--uppers", hosts.uppers, "The upper nodes' hosts, dealt in turn");
   CLI::Option* with_switch =
       command->add_option("--switch", hosts.the_switch, "The switch emulator's host")->type_name("HOST");
-  command->add_flag("--no-switch", hosts.no_switch, "No switch emulator: a site sends to both of its servers")
-      ->excludes(with_switch);
+  CLI::Option* no_switch = command
+                               ->add_flag("--no-switch", hosts.no_switch,
+                                          "No switch emulator: a site sends to both of its servers")
+                               ->excludes(with_switch);
+  command
+      ->add_option("--multicast", hosts.multicast,
+                   "Send once to both instead, by groups from this one up, such as 239.192.0.0:20000")
+      ->type_name("GROUP:PORT")
+      ->needs(no_switch);
   command->callback([options] {
     if (!(options->start_in_s >= 0 && options->start_in_s <= 86'400)) {
       throw InputError("--start-in is 0 to 86400 seconds");
@@ -97,6 +104,11 @@ void add_node_command(CLI::App& app, NodeKind kind, const std::string& name, con
             "--spool", options->node.spool,
             "A folder on a disk, for blocks that the upper layers leave unconfirmed; by default DIR/spool")
         ->check(CLI::ExistingDirectory);
+  }
+  if (numbered) {
+    command->add_option_function<std::string>(
+        "--dpdk", [options](const std::string& text) { options->node.dpdk = CLI::detail::split_up(text); },
+        "With fronthaul.transport=dpdk, DPDK's arguments as one word, such as --dpdk='-a 0000:3b:00.0'");
   }
   command->add_flag("!--no-metrics", options->node.metrics,
                     "Do not serve metrics on the node's port over TCP");

@@ -4,6 +4,7 @@
 #include <netdb.h>
 #include <yaml-cpp/yaml.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "base/error.h"
@@ -82,6 +83,10 @@ void read_key(const YAML::Node& key, const YAML::Node& value, AddressBook& book)
     if (!(book.time_scale >= 0.01 && book.time_scale <= 1e6)) reject(value, "expected 0.01 to 1000000");
   } else if (name == "bundle") {
     book.bundle = value_of<bool>(value, "true or false");
+  } else if (name == "multicast") {
+    book.multicast = Address::parse(value.Scalar());
+    if (!book.multicast || !book.multicast->is_multicast())
+      reject(value, "expected a multicast group and a port, such as 239.192.0.0:20000");
   } else if (name == "office_through_switch") {
     book.office_through_switch = value_of<bool>(value, "true or false");
   } else if (name == "switch_uplink") {
@@ -122,6 +127,11 @@ AddressBook read_address_book(const std::filesystem::path& file) {
     if (book.switch_uplink.empty() != book.switch_downlink.empty()) {
       reject(root, "give both switch_uplink and switch_downlink, or neither");
     }
+    const auto on_loopback = [](const auto& node) { return node.second.is_loopback(); };
+    if (book.multicast && (!book.switch_uplink.empty() || std::ranges::any_of(book.nodes, on_loopback))) {
+      reject(root["multicast"],
+             "multicast is for a real network, with neither the switch emulator nor loopback");
+    }
     return book;
   } catch (const YAML::Exception& error) {
     throw InputError(fmt::format("{}:{}: {}", file.string(), error.mark.line + 1, error.msg));
@@ -134,6 +144,7 @@ void write_address_book(const std::filesystem::path& file, const AddressBook& bo
   root["epoch_ns"] = book.epoch;
   root["time_scale"] = book.time_scale;
   root["bundle"] = book.bundle;
+  if (book.multicast) root["multicast"] = book.multicast->text();
   root["office_through_switch"] = book.office_through_switch;
   root["switch_uplink"] = list_of(book.switch_uplink, hosts);
   root["switch_downlink"] = list_of(book.switch_downlink, hosts);

@@ -20,9 +20,14 @@ struct AddressBook {
   std::vector<Address> switch_downlink;
   /// Whether what stays inside the office crosses the switch too.
   bool office_through_switch = false;
+  /// Without a switch, the first of the groups and ports by which one packet reaches a pair of servers. See
+  /// Routes::group_of. With DPDK it only says that the network passes multicast.
+  std::optional<Address> multicast;
   /// See bundle.h.
   bool bundle = true;
 
+  /// How often what a site sends to both of its servers crosses its link.
+  int uplink_copies() const { return switch_uplink.empty() && !multicast ? 2 : 1; }
   /// The nodes that listen where `node` does, itself included.
   std::vector<NodeId> hosted_with(NodeId node) const;
 };

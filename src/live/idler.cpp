@@ -7,9 +7,6 @@ namespace {
 
 // A look at the socket takes its cache lines from whoever is sending to it, so looks are spaced.
 constexpr WallNanos kPollInterval = 2'000;
-// A wake-up costs more than the work that one packet brings, and so does waking a sleeper cost the sender.
-// While there is traffic, a thread naps without watching the socket, and then takes all that came.
-constexpr Nanos kNap = micros(30);
 
 }  // namespace
 
@@ -21,7 +18,7 @@ void Idler::idle(const Timebase& timebase, Nanos until) {
   } else if (std::exchange(worked_, false)) {
     sleep_for(timebase.wall_span(kNap));
   } else {
-    port_->wait(timebase.wall_until(until, kLongestSleep));
+    wait_(timebase.wall_until(until, kLongestSleep));
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "live/port.h"
 
 namespace ranpool::live {
@@ -7,15 +9,21 @@ namespace ranpool::live {
 /// How a thread with one port passes the time when it has nothing to do.
 class Idler {
  public:
+  /// A wake-up costs more than the work that one packet brings, and so does waking a sleeper cost the sender.
+  /// While there is traffic, a thread naps this long without watching its port, and then takes all that came.
+  static constexpr Nanos kNap = micros(30);
+
+  /// `wait` is as Port::wait.
+  Idler(std::function<void(WallNanos)> wait, bool polls) : wait_(std::move(wait)), polls_(polls) {}
   /// `port` outlives it.
-  Idler(Port& port, bool polls) : port_(&port), polls_(polls) {}
+  Idler(Port& port, bool polls) : Idler([&port](WallNanos limit) { port.wait(limit); }, polls) {}
 
   void note_work() { worked_ = true; }
   /// Returns by about `until`, or soon after a packet comes.
   void idle(const Timebase& timebase, Nanos until);
 
  private:
-  Port* port_;
+  std::function<void(WallNanos)> wait_;
   bool polls_;
   bool worked_ = false;
 };

@@ -9,35 +9,41 @@ Arena make_packet_arena(const Environment& environment, std::size_t packets) {
   return {bytes, environment.polls() ? bytes : 0};
 }
 
-Inbox::Inbox(const Environment& environment, Arena& packets)
-    : packets_(&packets), receiver_(*environment.socket) {
-  for (int i = 0; i < Receiver::kBatch; ++i) set_buffer(i, packets.buffer(Receiver::kBufferBytes));
+Inbox::Inbox(Port& port, std::mutex& port_mutex, Arena& packets)
+    : port_(&port), port_mutex_(&port_mutex), packets_(&packets) {
+  for (Buffer& buffer : buffers_) buffer = packets.buffer(Receiver::kBufferBytes);
   datagrams_.reserve(Receiver::kBatch * kMaxBundled);
 }
 
-void Inbox::set_buffer(int index, Buffer buffer) {
-  receiver_.set_buffer(index, buffer.data());
-  buffers_[index] = std::move(buffer);
-}
-
 bool Inbox::fill(node::Sealer& sealer, const Timebase& timebase) {
-  const int packets = receiver_.receive();
   datagrams_.clear();
   next_ = 0;
-  rejected_ = 0;
-  was_full_ = packets == Receiver::kBatch;
-  for (int i = 0; i < packets; ++i) {
-    const Nanos arrived = timebase.at(receiver_.arrival(i));
-    for_each_datagram(receiver_.packet(i), [&](Bytes datagram) {
-      if (const auto envelope = sealer.open(datagram)) {
-        datagrams_.push_back(
-            {{*envelope, node::messages_of(datagram), arrived}, static_cast<std::size_t>(i)});
-      } else {
-        ++rejected_;
-      }
-    });
+  used_.fill(0);
+  std::unique_lock lock(*port_mutex_);
+  std::size_t packet = 0;
+  WallNanos last = 0;
+  for (const Received& received : port_->receive()) {
+    if (used_[packet] >= kWorthLending && received.arrived != last && 2 * packet < buffers_.size()) ++packet;
+    last = received.arrived;
+    if (used_[packet] + received.datagram.size() > Receiver::kBufferBytes && ++packet == buffers_.size())
+      break;
+    const MutableBytes copy = buffers_[packet].bytes().subspan(used_[packet], received.datagram.size());
+    copy_bytes(received.datagram, copy.data());
+    used_[packet] += copy.size();
+    datagrams_.push_back({{{}, copy, timebase.at(received.arrived)}, packet});
   }
-  return packets > 0;
+  was_full_ = port_->has_more();
+  lock.unlock();
+
+  const auto fails = [&](Entry& entry) {
+    const auto envelope = sealer.open(entry.datagram.messages);
+    if (envelope)
+      entry.datagram = {*envelope, node::messages_of(entry.datagram.messages), entry.datagram.arrived};
+    return !envelope;
+  };
+  const bool received = was_full_ || !datagrams_.empty();
+  rejected_ = static_cast<int>(std::erase_if(datagrams_, fails));
+  return received;
 }
 
 }  // namespace ranpool::live

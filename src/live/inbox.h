@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <mutex>
 #include <vector>
 
 #include "live/environment.h"
@@ -17,7 +18,7 @@ Arena make_packet_arena(const Environment& environment, std::size_t packets);
 class Inbox {
  public:
   /// It takes Receiver::kBatch buffers from `packets`, which outlives it.
-  Inbox(const Environment& environment, Arena& packets);
+  Inbox(Port& port, std::mutex& port_mutex, Arena& packets);
 
   /// False if nothing had arrived. Arrival times are true air time.
   bool fill(node::Sealer& sealer, const Timebase& timebase);
@@ -27,7 +28,7 @@ class Inbox {
   template <typename Visit>
   void lend_packet(Visit&& visit) {
     const std::size_t packet = datagrams_[next_].packet;
-    const bool is_long = receiver_.packet(static_cast<int>(packet)).size() >= kWorthLending;
+    const bool is_long = used_[packet] >= kWorthLending;
     Buffer spare = is_long ? packets_->buffer(Receiver::kBufferBytes) : Buffer();
     for (; !is_lent() && datagrams_[next_].packet == packet; ++next_) {
       if (next_ + 1 < datagrams_.size()) __builtin_prefetch(datagrams_[next_ + 1].datagram.messages.data());
@@ -35,7 +36,7 @@ class Inbox {
       if (spare) datagram.memory = &buffers_[packet];
       visit(datagram);
     }
-    if (spare && buffers_[packet].is_shared()) set_buffer(static_cast<int>(packet), std::move(spare));
+    if (spare && buffers_[packet].is_shared()) buffers_[packet] = std::move(spare);
   }
   bool is_lent() const { return next_ == datagrams_.size(); }
   Nanos next_arrival() const { return datagrams_[next_].datagram.arrived; }
@@ -51,11 +52,11 @@ class Inbox {
   /// A shorter packet is cheaper to copy from than to pin a whole buffer for.
   static constexpr std::size_t kWorthLending = 2048;
 
-  void set_buffer(int index, Buffer buffer);
-
+  Port* port_;
+  std::mutex* port_mutex_;
   Arena* packets_;
   std::array<Buffer, Receiver::kBatch> buffers_;
-  Receiver receiver_;
+  std::array<std::size_t, Receiver::kBatch> used_{};
   std::vector<Entry> datagrams_;
   std::size_t next_ = 0;
   int rejected_ = 0;

@@ -3,16 +3,29 @@
 #include <algorithm>
 
 namespace ranpool::live {
+namespace {
+
+// A container's loopback may have a small MTU.
+bool is_on_roomy_loopback(const AddressBook& book) {
+  return !book.nodes.empty() && book.nodes.begin()->second.is_loopback() &&
+         mtu_towards(book.nodes.begin()->second) >= UINT16_MAX;
+}
+
+}  // namespace
 
 Routes::Routes(const AddressBook& book, NodeId self, std::size_t mtu)
-    : office_through_switch_(book.office_through_switch),
-      gets_bundles_(book.bundle || self.kind() != NodeKind::kServer),
+    : multicast_(book.multicast),
+      office_through_switch_(book.office_through_switch),
+      gets_bundles_((book.bundle || self.kind() != NodeKind::kServer) && is_on_roomy_loopback(book)),
       packet_bytes_(mtu - node::kIpUdpBytes) {
   std::map<Address, Destination> known;
   const auto destination_of = [&](Address address, NodeKind kind) {
     const auto [entry, is_new] = known.emplace(address, static_cast<Destination>(known.size()));
     const bool bundles = gets_bundles_ && (book.bundle || kind != NodeKind::kServer) && address.is_loopback();
-    if (is_new) addresses_.push_back({address.native(), bundles, kind == NodeKind::kServer});
+    if (!is_new) return entry->second;
+    addresses_.push_back({address.native(), bundles, kind == NodeKind::kServer});
+    if (const auto route = mtu_towards(address))
+      packet_bytes_ = std::min(packet_bytes_, *route - node::kIpUdpBytes);
     return entry->second;
   };
   for (const auto& [id, address] : book.nodes) {
@@ -24,6 +37,25 @@ Routes::Routes(const AddressBook& book, NodeId self, std::size_t mtu)
   const auto& ports = self.kind() == NodeKind::kSite ? book.switch_uplink : book.switch_downlink;
   if (!ports.empty() && direct(self) != kNowhere)
     switch_ = destination_of(ports[direct(self) % ports.size()], NodeKind::kSwitch);
+}
+
+std::optional<Address> Routes::group_of(const node::Envelope& envelope) const {
+  if (!multicast_ || !envelope.is_for_two_servers()) return std::nullopt;
+  // Numbered so that a server that joins later changes no other pair's.
+  const int low = std::min(envelope.to, envelope.also_to).index();
+  const int high = std::max(envelope.to, envelope.also_to).index();
+  return Address{multicast_->host + high * (high - 1) / 2 + low,
+                 static_cast<std::uint16_t>(multicast_->port + envelope.shard)};
+}
+
+std::vector<Address> Routes::groups_with(NodeId server, int shard) const {
+  std::vector<Address> groups;
+  for (int other = 0; other < std::ssize(by_kind_[static_cast<std::size_t>(NodeKind::kServer)]); ++other) {
+    const node::Envelope envelope{
+        .to = server, .also_to = NodeId::server(other), .shard = static_cast<std::uint8_t>(shard)};
+    if (const auto group = group_of(envelope)) groups.push_back(*group);
+  }
+  return groups;
 }
 
 std::array<Routes::Destination, 2> Routes::first_hops(const node::Envelope& envelope) const {

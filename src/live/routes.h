@@ -15,11 +15,17 @@ class Routes {
   using Destination = int;
   static constexpr Destination kNowhere = -1;
 
-  /// `self` is any node of the process. No packet but a bundle is longer than `mtu`, with its IP header.
+  /// `self` is any node of the process. No packet but a bundle is longer than `mtu`, with its IP header, or
+  /// than any of the routes takes.
   Routes(const AddressBook& book, NodeId self, std::size_t mtu = UINT16_MAX);
 
   /// The switch, which copies to both receivers, or else each receiver. Either may be kNowhere.
   std::array<Destination, 2> first_hops(const node::Envelope& envelope) const;
+  /// Where the network has multicast and the datagram is for two servers, it goes here instead. Each pair has
+  /// a group, and each shard a port.
+  std::optional<Address> group_of(const node::Envelope& envelope) const;
+  /// Those of every pair that this server is in.
+  std::vector<Address> groups_with(NodeId server, int shard) const;
   Destination direct(NodeId node) const {
     const auto& of_kind = by_kind_[static_cast<std::size_t>(node.kind())];
     return static_cast<std::size_t>(node.index()) < of_kind.size() ? of_kind[node.index()] : kNowhere;
@@ -44,6 +50,7 @@ class Routes {
   std::vector<Entry> addresses_;
   std::array<std::vector<Destination>, 4> by_kind_;
   Destination switch_ = kNowhere;
+  std::optional<Address> multicast_;
   bool office_through_switch_;
   bool gets_bundles_;
   std::size_t packet_bytes_;

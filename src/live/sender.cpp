@@ -18,11 +18,11 @@ Sender::Sender(const Socket& listening, const Routes& routes, node::Counters& co
   std::memcpy(CMSG_DATA(control), &segment, sizeof segment);
 }
 
-Sender::Packet& Sender::start(Packet::Kind kind, Routes::Destination destination) {
+Sender::Packet& Sender::start(Packet::Kind kind, const sockaddr_in& address) {
   if (count_ == kMaxPackets) flush();
   Packet& packet = packets_[count_++];
   packet.kind = kind;
-  packet.destination = destination;
+  packet.address = address;
   packet.count = 0;
   packet.bytes = 0;
   return packet;
@@ -30,8 +30,12 @@ Sender::Packet& Sender::start(Packet::Kind kind, Routes::Destination destination
 
 void Sender::add(Routes::Destination destination, Bytes datagram) {
   if (routes_->bundles(destination)) return add_to_bundle(destination, datagram);
-  if (datagram.size() > routes_->packet_bytes()) return add_pieces(destination, datagram);
-  start(Packet::Kind::kPlain, destination).append(datagram);
+  add(routes_->address(destination), datagram);
+}
+
+void Sender::add(const sockaddr_in& address, Bytes datagram) {
+  if (datagram.size() > routes_->packet_bytes()) return add_pieces(address, datagram);
+  start(Packet::Kind::kPlain, address).append(datagram);
 }
 
 void Sender::add_to_bundle(Routes::Destination destination, Bytes datagram) {
@@ -40,7 +44,8 @@ void Sender::add_to_bundle(Routes::Destination destination, Bytes datagram) {
   while (packet != nullptr && packet->shard != shard) packet = packet->older;
   if (packet == nullptr || packet->count == kMaxBundled ||
       kMaxBundleHeaderBytes + packet->bytes + datagram.size() > kMaxPacketBytes) {
-    packet = &start(Packet::Kind::kBundle, destination);
+    packet = &start(Packet::Kind::kBundle, routes_->address(destination));
+    packet->destination = destination;
     packet->shard = shard;
     packet->older = std::exchange(newest_bundle_[destination], packet);
   }
@@ -48,12 +53,12 @@ void Sender::add_to_bundle(Routes::Destination destination, Bytes datagram) {
   packet->append(datagram);
 }
 
-void Sender::add_pieces(Routes::Destination destination, Bytes datagram) {
+void Sender::add_pieces(const sockaddr_in& address, Bytes datagram) {
   Packet* train = nullptr;
   for_each_piece(datagram, routes_->packet_bytes(), [&](const PieceHeader& header, Bytes part) {
     if (train == nullptr || !sends_trains_ || train->count == 2 * kMaxSegments ||
         train->bytes + header.size() + part.size() > kMaxPacketBytes) {
-      train = &start(Packet::Kind::kPlain, destination);
+      train = &start(Packet::Kind::kPlain, address);
     } else {
       train->kind = Packet::Kind::kTrain;
     }
@@ -63,7 +68,7 @@ void Sender::add_pieces(Routes::Destination destination, Bytes datagram) {
 }
 
 void Sender::describe(Packet& packet, msghdr& header) {
-  header = {.msg_name = const_cast<sockaddr_in*>(&routes_->address(packet.destination)),
+  header = {.msg_name = &packet.address,
             .msg_namelen = sizeof(sockaddr_in),
             .msg_iov = &packet.parts[1],
             .msg_iovlen = packet.count};

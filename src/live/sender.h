@@ -24,6 +24,8 @@ class Sender {
 
   /// `datagram` starts with an envelope, or is a piece. It stays as it is until `flush`.
   void add(Routes::Destination destination, Bytes datagram);
+  /// The same, and never in a bundle.
+  void add(const sockaddr_in& address, Bytes datagram);
   void flush();
 
  private:
@@ -39,7 +41,8 @@ class Sender {
     }
 
     Kind kind = Kind::kPlain;
-    Routes::Destination destination = 0;
+    sockaddr_in address{};
+    Routes::Destination destination = 0;  ///< of a bundle, as is the shard
     std::uint8_t shard = 0;
     Packet* older = nullptr;  ///< the bundle before it for this destination
     std::size_t count = 0;
@@ -52,9 +55,9 @@ class Sender {
     std::array<char, CMSG_SPACE(sizeof(std::uint16_t))> bytes;
   };
 
-  Packet& start(Packet::Kind kind, Routes::Destination destination);
+  Packet& start(Packet::Kind kind, const sockaddr_in& address);
   void add_to_bundle(Routes::Destination destination, Bytes datagram);
-  void add_pieces(Routes::Destination destination, Bytes datagram);
+  void add_pieces(const sockaddr_in& address, Bytes datagram);
   void describe(Packet& packet, msghdr& header);
 
   Socket socket_;

@@ -5,7 +5,6 @@
 
 #include "base/prefetch.h"
 #include "live/inbox.h"
-#include "live/udp_port.h"
 
 namespace ranpool::live {
 namespace {
@@ -55,7 +54,7 @@ class TimeSpent {
 }  // namespace
 
 struct ServerRuntime::Batch {
-  Batch(const Environment& environment, Arena& packets) : inbox(environment, packets) {}
+  Batch(Port& port, std::mutex& reading, Arena& packets) : inbox(port, reading, packets) {}
 
   Inbox inbox;
   Batch* next = nullptr;
@@ -63,13 +62,11 @@ struct ServerRuntime::Batch {
 };
 
 struct ServerRuntime::Parcel {
-  explicit Parcel(const Environment& environment)
+  Parcel(const Environment& environment, std::mutex& writing)
       : sealer(environment.keys, environment.nonces),
-        port(*environment.socket, *environment.routes, *environment.counters, false),
-        outbox(environment, port, sealer, kOutboxBytes) {}
+        outbox(environment, *environment.ports[0], sealer, kOutboxBytes, &writing) {}
 
   node::Sealer sealer;
-  UdpPort port;
   Outbox outbox;
 };
 
@@ -96,12 +93,12 @@ ServerRuntime::ServerRuntime(const Environment& environment, const NodeSetup& se
     // Sleeping threads have no cache worth following, and each hand-over would cost a wake-up.
     if (index > 0 && !environment.polls()) continue;
     for (int i = 0; i < kBatchesPerCore; ++i)
-      core.batches.push_back(std::make_unique<Batch>(environment, packets_));
+      core.batches.push_back(std::make_unique<Batch>(*environment.ports[0], reading_, packets_));
   }
   has_helpers_ = !cores_.back()->batches.empty() && cores.count > 1;
   home_ = cores_[0].get();
   for (std::size_t i = 0; i < (has_helpers_ ? kParcels : 1); ++i)
-    parcels_.push_back(std::make_unique<Parcel>(environment));
+    parcels_.push_back(std::make_unique<Parcel>(environment, writing_));
   node_.emplace(setup, parcels_[0]->outbox, environment.polls(), [this] { return overhead_time(); });
 
   const int lanes = node_->lanes();
@@ -371,7 +368,7 @@ void ServerRuntime::sleep(const Core& core, std::uint32_t rings_seen) {
   sleep_for(timebase_.wall_until(turn_due(core), kLongestSleep));
   // A job's end wakes nobody, so only a server with none can wait for the network.
   if (jobs_out_ == 0 && turns_put_off_ == 0) {
-    environment_->socket->wait(timebase_.wall_until(node_->wake(), kLongestSleep));
+    environment_->ports[0]->wait(timebase_.wall_until(node_->wake(), kLongestSleep));
   }
 }
 

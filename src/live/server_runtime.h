@@ -59,6 +59,8 @@ class ServerRuntime {
   // Fixed while running.
   const Environment* environment_;
   Timebase timebase_;
+  std::mutex reading_;
+  std::mutex writing_;
   Arena packets_;  ///< the turn's
   std::vector<std::unique_ptr<Core>> cores_;
   std::vector<std::unique_ptr<Parcel>> parcels_;  ///< a ring: what turns have sent, until it leaves

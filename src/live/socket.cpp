@@ -4,10 +4,8 @@
 #include <fmt/core.h>
 #include <linux/filter.h>
 #include <linux/sock_diag.h>
-#include <net/if.h>
 #include <netinet/udp.h>
 #include <poll.h>
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -21,24 +19,18 @@ namespace ranpool::live {
 namespace {
 
 constexpr int kBufferBytes = 16 << 20;
+constexpr int kMulticastHops = 32;
 
 template <typename T>
-T option(int socket, int name) {
+T option(int socket, int name, int level = SOL_SOCKET) {
   T value{};
   socklen_t size = sizeof value;
-  getsockopt(socket, SOL_SOCKET, name, &value, &size);
+  getsockopt(socket, level, name, &value, &size);
   return value;
 }
 
 void set_option(int socket, int name, int value, int level = SOL_SOCKET) {
   checked(setsockopt(socket, level, name, &value, sizeof value), "setsockopt");
-}
-
-// A container's may not, and the kernel would then refuse what it is forbidden to fragment.
-bool loopback_takes_any_packet(int socket) {
-  ifreq request{};
-  std::ranges::copy(std::string_view("lo"), request.ifr_name);
-  return ioctl(socket, SIOCGIFMTU, &request) == 0 && request.ifr_mtu >= UINT16_MAX;
 }
 
 }  // namespace
@@ -65,9 +57,8 @@ Socket::Socket(Address address, bool shares_address)
   set_option(number(), SO_RCVBUF, kBufferBytes);
   set_option(number(), SO_SNDBUF, kBufferBytes);
   set_option(number(), SO_TIMESTAMPNS, 1);
-  // What cannot be fragmented needs no IP identifier, which all cores would draw from one counter.
-  if (address.is_loopback() && loopback_takes_any_packet(number()))
-    set_option(number(), IP_MTU_DISCOVER, IP_PMTUDISC_DO, IPPROTO_IP);
+  set_option(number(), IP_MTU_DISCOVER, IP_PMTUDISC_DO, IPPROTO_IP);
+  set_option(number(), IP_MULTICAST_TTL, kMulticastHops, IPPROTO_IP);
   if (shares_address) set_option(number(), SO_REUSEPORT, 1);
   const sockaddr_in native = address.native();
   const std::string what = "cannot listen on " + address.text();
@@ -94,13 +85,34 @@ std::vector<Socket> Socket::for_shards(Address address, int count) {
   return sockets;
 }
 
+Socket Socket::for_groups(std::span<const Address> groups, Address own) {
+  // Servers on one host share the port, and each gets only its own groups.
+  Socket socket({INADDR_ANY, groups.empty() ? std::uint16_t{0} : groups.front().port}, true);
+  set_option(socket.number(), IP_MULTICAST_ALL, 0, IPPROTO_IP);
+  for (const Address& group : groups) {
+    const ip_mreq request{group.native().sin_addr, own.native().sin_addr};
+    checked(
+        setsockopt(socket.number(), IPPROTO_IP, IP_ADD_MEMBERSHIP, &request, sizeof request),
+        fmt::format("cannot join {} multicast groups (see net.ipv4.igmp_max_memberships)", groups.size()));
+  }
+  return socket;
+}
+
+std::optional<int> mtu_towards(Address address) {
+  const Descriptor probe(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+  const sockaddr_in native = address.native();
+  if (connect(probe.number(), reinterpret_cast<const sockaddr*>(&native), sizeof native) != 0)
+    return std::nullopt;
+  return option<int>(probe.number(), IP_MTU, IPPROTO_IP);
+}
+
 void Socket::accept_trains() const { set_option(number(), UDP_GRO, 1, IPPROTO_UDP); }
 
 Address Socket::address() const {
   sockaddr_in native{};
   socklen_t size = sizeof native;
   checked(getsockname(number(), reinterpret_cast<sockaddr*>(&native), &size), "getsockname");
-  return {ntohl(native.sin_addr.s_addr), ntohs(native.sin_port)};
+  return Address::of(native);
 }
 
 std::size_t Socket::receive_buffer_bytes() const { return option<int>(number(), SO_RCVBUF); }
@@ -109,10 +121,11 @@ std::uint64_t Socket::overflows() const {
   return option<std::array<std::uint32_t, SK_MEMINFO_VARS>>(number(), SO_MEMINFO)[SK_MEMINFO_DROPS];
 }
 
-void Socket::wait(WallNanos limit) const {
-  pollfd wanted{number(), POLLIN, 0};
+void Socket::wait(WallNanos limit, const Socket* other) const {
+  std::array<pollfd, 2> wanted = {
+      {{number(), POLLIN, 0}, {other != nullptr ? other->number() : -1, POLLIN, 0}}};
   const timespec time = to_timespec(limit);
-  if (limit > 0) ppoll(&wanted, 1, &time, nullptr);
+  if (limit > 0) ppoll(wanted.data(), wanted.size(), &time, nullptr);
 }
 
 void Socket::discard() const {

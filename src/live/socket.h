@@ -4,6 +4,7 @@
 
 #include <compare>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -18,14 +19,22 @@ struct Address {
 
   /// Reads `127.0.0.1:4000`.
   static std::optional<Address> parse(const std::string& text);
+  static Address of(const sockaddr_in& native) {
+    return {ntohl(native.sin_addr.s_addr), ntohs(native.sin_port)};
+  }
   std::string text() const;
   sockaddr_in native() const;
+  bool is_multicast() const { return IN_MULTICAST(host); }
   bool is_loopback() const { return host >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET; }
 
   auto operator<=>(const Address&) const = default;
 };
 
-/// A bound UDP socket that never blocks. Any threads may use it at once.
+/// What the kernel knows of the route there, if there is one. It sends nothing.
+std::optional<int> mtu_towards(Address address);
+
+/// A bound UDP socket that never blocks, and whose packets are never fragmented. Any threads may use it at
+/// once.
 class Socket {
  public:
   /// Port 0 takes a free one. Throws std::system_error.
@@ -35,6 +44,8 @@ class Socket {
 
   /// Sockets with one address, of which number k gets what is for shard k. Port 0 takes a free one.
   static std::vector<Socket> for_shards(Address address, int count);
+  /// One that gets what is sent to these multicast groups, which have one port, by the interface of `own`.
+  static Socket for_groups(std::span<const Address> groups, Address own);
 
   int number() const { return descriptor_.number(); }
   Address address() const;
@@ -46,8 +57,8 @@ class Socket {
   /// From now on a train of equal segments may come as one packet. See Receiver::segment_bytes.
   void accept_trains() const;
 
-  /// Returns when there is something to receive, or after `limit`.
-  void wait(WallNanos limit) const;
+  /// Returns when there is something to receive, here or at `other`, or after `limit`.
+  void wait(WallNanos limit, const Socket* other = nullptr) const;
   /// Forgets what has arrived so far.
   void discard() const;
 

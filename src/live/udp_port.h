@@ -1,39 +1,33 @@
 #pragma once
 
-#include "live/burst.h"
-#include "live/receiver.h"
+#include <deque>
+
 #include "live/sender.h"
+#include "live/udp_intake.h"
 
 namespace ranpool::live {
 
 /// A port on the kernel's UDP, which needs no privilege.
 class UdpPort final : public Port {
  public:
-  /// The arguments outlive it. With `prefault` its memory is touched now.
-  UdpPort(const Socket& socket, const Routes& routes, node::Counters& counters, bool prefault);
+  /// `groups` gets what is multicast to this shard, if anything is. The arguments outlive it. With `prefault`
+  /// its memory is touched now.
+  UdpPort(const Socket& socket, const Routes& routes, node::Counters& counters, bool prefault,
+          const Socket* groups = nullptr);
 
   std::span<const Received> receive() override;
-  bool has_more() const override { return packets_ == Receiver::kBatch; }
+  bool has_more() const override { return std::ranges::any_of(intakes_, &UdpIntake::has_more); }
   void send(const node::Envelope& envelope, Bytes datagram) override;
   void flush() override { sender_.flush(); }
-  void wait(WallNanos limit) override { socket_->wait(limit); }
-  void discard() override { socket_->discard(); }
+  void wait(WallNanos limit) override { socket_->wait(limit, groups_); }
+  void discard() override;
 
  private:
-  void set_buffer(int index, Buffer buffer);
-  MutableBytes overflow(int index) const;
-  void unpack(int index);
-
   const Socket* socket_;
+  const Socket* groups_;
   const Routes* routes_;
-  std::size_t buffer_bytes_;
   Arena arena_;
-  Mapping overflow_;
-  std::array<Buffer, Receiver::kBatch> buffers_;
-  /// Each takes the place of a buffer that a node has kept. Without one, the buffer is not lent.
-  std::array<Buffer, Receiver::kBatch> spares_;
-  Receiver receiver_;
-  int packets_ = 0;
+  std::deque<UdpIntake> intakes_;
   Burst burst_;
   Sender sender_;
 };

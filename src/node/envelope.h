@@ -22,6 +22,9 @@ struct Envelope {
   std::uint8_t shard = 0;  ///< which of a server's queues it goes to, at either receiver
 
   bool is_for(NodeId node) const { return to == node || also_to == node; }
+  bool is_for_two_servers() const {
+    return to.kind() == NodeKind::kServer && also_to.kind() == NodeKind::kServer && to != also_to;
+  }
 };
 
 inline constexpr std::size_t kEnvelopeBytes = 44;

@@ -26,7 +26,6 @@ test::Buffer datagram_for(std::uint8_t shard, std::size_t size, Random& random) 
 struct Wire {
   bool bundle;
   std::size_t mtu;
-  bool trains;
 };
 
 class UdpPortTest : public testing::TestWithParam<Wire> {
@@ -38,7 +37,6 @@ class UdpPortTest : public testing::TestWithParam<Wire> {
     sender.emplace(source, routes.emplace_back(book, kFrom, GetParam().mtu), counters, false);
     routes.emplace_back(book, kTo, GetParam().mtu);
     for (const Socket& socket : sockets) {
-      if (GetParam().trains) socket.accept_trains();
       shards.emplace_back(socket, routes.back(), counters, false);
     }
   }
@@ -82,9 +80,8 @@ TEST_P(UdpPortTest, DatagramsOfAnySizeReachTheirShardWholeAndInOrderAndCanBeKept
 }
 
 INSTANTIATE_TEST_SUITE_P(Wires, UdpPortTest,
-                         testing::Values(Wire{true, 9000, true}, Wire{false, 9000, true},
-                                         Wire{false, 1500, true}, Wire{false, 1500, false},
-                                         Wire{false, 576, true}));
+                         testing::Values(Wire{true, 9000}, Wire{false, 9000}, Wire{false, 1500},
+                                         Wire{false, 1280}));
 
 TEST(ShardSockets, AnAddressThatIsTakenIsStillAnError) {
   const std::vector<Socket> first = Socket::for_shards({}, 2);

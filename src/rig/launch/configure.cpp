@@ -74,6 +74,15 @@ void configure(const Scenario& scenario, const std::filesystem::path& folder, co
   live::AddressBook book;
   book.epoch = epoch;
   book.time_scale = lay_out(scenario, usable_cores(), 0).time_scale;
+  if (scenario.transport == Transport::kDpdk && !named.no_switch) {
+    throw InputError("nodes started by hand use DPDK on a real switch: give --no-switch");
+  }
+  if (!hosts.multicast.empty()) {
+    book.multicast = live::Address::parse(hosts.multicast);
+    if (!book.multicast || !book.multicast->is_multicast())
+      throw InputError("--multicast takes a multicast group and a port, such as 239.192.0.0:20000");
+    if (!hosts.any()) throw InputError("--multicast is for a real network: name the hosts");
+  }
   if (!named.no_switch) {
     book.office_through_switch = events_touch_office(scenario);
     book.switch_uplink = {next_address(named.the_switch)};

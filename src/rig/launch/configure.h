@@ -13,6 +13,8 @@ struct Hosts {
   std::vector<std::string> uppers;   ///< dealt in turn
   std::string the_switch;
   bool no_switch = false;
+  /// The first group and port, on a network that passes multicast.
+  std::string multicast = {};
 
   bool any() const { return !servers.empty() || !sites.empty() || !uppers.empty() || !the_switch.empty(); }
 };

@@ -14,11 +14,17 @@ inline constexpr const char* kAddressBookFile = "network.yaml";
 inline constexpr const char* kStateFile = "node-state";
 inline constexpr const char* kKeyFolder = "node-keys";
 
-/// The descriptors that `ranpool run` hands down. The process's sockets follow the first.
+/// The descriptors that `ranpool run` hands down.
 struct Handed {
   int memory = 3;
   int keys = 4;
-  int socket = 5;
+  int wire = 5;
+  /// Empty if they follow the wire's, as a child's do.
+  std::vector<int> sockets = {};
+
+  int socket(std::size_t index) const {
+    return sockets.empty() ? wire + 1 + static_cast<int>(index) : sockets.at(index);
+  }
 };
 
 /// A site's own key, or for a server or an upper node the master key, in hex and with a line's end.

@@ -1,15 +1,13 @@
 #include "rig/launch/door.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 #include <poll.h>
 #include <sys/socket.h>
-#include <sys/un.h>
 
 #include <algorithm>
-#include <cstring>
 
 #include "base/error.h"
+#include "live/unix_socket.h"
 #include "rig/launch/run_memory.h"
 
 namespace ranpool::rig {
@@ -23,33 +21,14 @@ constexpr int kWelcome = 1;
 
 fs::path door_of(const fs::path& folder, NodeId node) { return folder / "outside" / node.name(); }
 
-live::Descriptor unix_socket(int flags) {
-  return live::Descriptor(live::checked(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | flags, 0), "socket"));
-}
-
-// Calls bind or connect. The path goes by its folder's descriptor, since an address holds only 107 bytes.
-int at_path(decltype(&connect) call, const live::Descriptor& socket, const fs::path& path) {
-  const live::Descriptor folder(live::checked(open(path.parent_path().c_str(), O_PATH | O_CLOEXEC),
-                                              "cannot open " + path.parent_path().string()));
-  sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to_n(address.sun_path, sizeof address.sun_path - 1, "/proc/self/fd/{}/{}", folder.number(),
-                   path.filename().string());
-  return call(socket.number(), reinterpret_cast<const sockaddr*>(&address), sizeof address);
-}
-
 bool has_hung_up(const live::Descriptor& connection, int wait_ms) {
   pollfd watched{.fd = connection.number(), .events = POLLRDHUP};
   return poll(&watched, 1, wait_ms) > 0;
 }
 
-struct Message {
-  explicit Message(std::vector<int>& numbers) : data{numbers.data(), numbers.size() * sizeof(int)} {}
-
-  iovec data;
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(Handed))> control{};
-  msghdr header{
-      .msg_iov = &data, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
-};
+MutableBytes bytes_of(std::vector<int>& numbers) {
+  return {reinterpret_cast<std::uint8_t*>(numbers.data()), numbers.size() * sizeof(int)};
+}
 
 void check_unsignalled(const Scenario& scenario, NodeId node) {
   using Action = Event::Action;
@@ -81,14 +60,14 @@ std::vector<NodeId> outside_nodes(const Scenario& scenario, const std::vector<st
   return nodes;
 }
 
-Door::Door(const fs::path& folder, NodeId node, const Handed& handed, std::vector<int> cpus)
+Door::Door(const fs::path& folder, NodeId node, std::vector<int> descriptors, std::vector<int> cpus)
     : path_(door_of(folder, node)),
-      handed_(handed),
+      descriptors_(std::move(descriptors)),
       cpus_(std::move(cpus)),
-      listener_(unix_socket(SOCK_NONBLOCK)) {
+      listener_(live::unix_socket(SOCK_NONBLOCK)) {
   fs::create_directory(path_.parent_path());
   fs::permissions(path_.parent_path(), fs::perms::owner_all);
-  live::checked(at_path(bind, listener_, path_), "cannot make " + path_.string());
+  live::checked(live::bind_to(listener_, path_) ? 0 : -1, "cannot make " + path_.string());
   live::checked(listen(listener_.number(), 1), "listen");
 }
 
@@ -106,27 +85,22 @@ void Door::answer() {
 
   std::vector<int> numbers = {kWelcome};
   numbers.insert(numbers.end(), cpus_.begin(), cpus_.end());
-  Message message(numbers);
-  cmsghdr* rights = CMSG_FIRSTHDR(&message.header);
-  *rights = {.cmsg_len = CMSG_LEN(sizeof(Handed)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
-  std::memcpy(CMSG_DATA(rights), &handed_, sizeof(Handed));
-  if (sendmsg(accepted, &message.header, MSG_NOSIGNAL | MSG_DONTWAIT) > 0) guest_.emplace(std::move(caller));
+  if (live::send_with(caller, bytes_of(numbers), descriptors_)) guest_.emplace(std::move(caller));
 }
 
 bool Visit::has_door(const fs::path& folder, NodeId node) { return fs::exists(door_of(folder, node)); }
 
-Visit::Visit(const fs::path& folder, NodeId node) : connection_(unix_socket(0)), cpus_(1 + kMostCpus) {
-  if (at_path(connect, connection_, door_of(folder, node)) != 0) {
+Visit::Visit(const fs::path& folder, NodeId node) : connection_(live::unix_socket()), cpus_(1 + kMostCpus) {
+  if (!live::connect_to(connection_, door_of(folder, node))) {
     throw InputError(folder.string() + ": the run is over");
   }
-  Message message(cpus_);
-  const ssize_t bytes = TEMP_FAILURE_RETRY(recvmsg(connection_.number(), &message.header, MSG_CMSG_CLOEXEC));
-  const cmsghdr* rights = bytes > 0 ? CMSG_FIRSTHDR(&message.header) : nullptr;
-  if (rights == nullptr || rights->cmsg_len != CMSG_LEN(sizeof(Handed))) {
+  std::vector<int> files;
+  const ssize_t bytes = live::receive_with(connection_, bytes_of(cpus_), files);
+  if (files.size() < 4) {
     throw InputError(folder.string() +
                      (bytes < 0 ? ": the run is over" : ": another program is attached as " + node.name()));
   }
-  std::memcpy(static_cast<void*>(&handed_), CMSG_DATA(rights), sizeof(Handed));
+  handed_ = {files[0], files[1], files[2], {files.begin() + 3, files.end()}};
   keys_.emplace(handed_.keys);
   cpus_.resize(bytes / sizeof(int));
   cpus_.erase(cpus_.begin());

@@ -18,8 +18,8 @@ std::vector<NodeId> outside_nodes(const Scenario& scenario, const std::vector<st
 /// The launcher's side.
 class Door {
  public:
-  /// The descriptors outlive it. `cpus` are those kept for the node to poll on, if any.
-  Door(const std::filesystem::path& folder, NodeId node, const Handed& handed, std::vector<int> cpus);
+  /// The descriptors, in a child's order, outlive it. `cpus` are those kept for the node to poll on, if any.
+  Door(const std::filesystem::path& folder, NodeId node, std::vector<int> descriptors, std::vector<int> cpus);
   Door(const Door&) = delete;
   Door& operator=(const Door&) = delete;
   ~Door();
@@ -29,7 +29,7 @@ class Door {
 
  private:
   std::filesystem::path path_;
-  Handed handed_;
+  std::vector<int> descriptors_;
   std::vector<int> cpus_;
   live::Descriptor listener_;
   std::optional<live::Descriptor> guest_;
@@ -43,7 +43,7 @@ class Visit {
   /// Throws InputError if the run is over, or another program plays the node.
   Visit(const std::filesystem::path& folder, NodeId node);
 
-  /// The memory's and the socket's descriptors are the caller's to close.
+  /// All descriptors but the keys' are the caller's to close.
   const Handed& handed() const { return handed_; }
   const std::vector<int>& cpus() const { return cpus_; }
   /// Waits this long for the run to end.

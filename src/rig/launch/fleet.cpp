@@ -6,6 +6,8 @@
 #include <csignal>
 
 #include "base/error.h"
+#include "live/dpdk/dpdk.h"
+#include "rig/launch/attachment.h"
 #include "rig/launch/deployment.h"
 
 namespace ranpool::rig {
@@ -40,13 +42,12 @@ Member::Member(const Layout::Process& process, Child::Command command, const nod
     live::checked(static_cast<int>(write(keys_.number(), text.data(), text.size())),
                   "cannot hand down a key");
   }
-  command_.descriptors.push_back(keys_.number());
+  command_.descriptors.insert(command_.descriptors.begin() + 1, keys_.number());
   for (const live::Socket& socket : sockets_) command_.descriptors.push_back(socket.number());
 }
 
 void Member::leave_outside(const std::filesystem::path& folder, bool polls) {
-  door_.emplace(folder, id_, Handed{command_.descriptors.front(), keys_.number(), sockets_.front().number()},
-                polls ? command_.cpus : std::vector<int>{});
+  door_.emplace(folder, id_, command_.descriptors, polls ? command_.cpus : std::vector<int>{});
 }
 
 void Member::spawn() {
@@ -78,7 +79,11 @@ void Member::reap(bool wait) {
 
 Fleet::Fleet(const Scenario& scenario, const Layout& layout, const std::vector<int>& cpus,
              const std::filesystem::path& folder, bool bundle, const std::vector<NodeId>& outside)
-    : memory_file_(memory_file("ranpool-run")), memory_(scenario, memory_file_) {
+    : memory_file_(memory_file("ranpool-run")),
+      memory_(scenario, memory_file_),
+      wire_file_(memory_file(Wire::kFileName)) {
+  const bool dpdk = scenario.transport == Transport::kDpdk;
+  if (dpdk) live::require_dpdk();
   live::AddressBook book;
   book.time_scale = layout.time_scale;
   book.office_through_switch = events_touch_office(scenario);
@@ -86,8 +91,9 @@ Fleet::Fleet(const Scenario& scenario, const Layout& layout, const std::vector<i
   const node::Key master = node::random_key();
   auto next_cpu = cpus.begin();
   for (const Layout::Process& process : layout.processes) {
-    Child::Command command{
-        arguments_of(process.nodes.front(), folder, layout.polls), {memory_file_.number()}, cpus};
+    Child::Command command{arguments_of(process.nodes.front(), folder, layout.polls),
+                           {memory_file_.number(), wire_file_.number()},
+                           cpus};
     if (layout.polls) {
       command.cpus.assign(next_cpu, next_cpu + process.threads);
       next_cpu += process.threads;
@@ -103,6 +109,8 @@ Fleet::Fleet(const Scenario& scenario, const Layout& layout, const std::vector<i
     const bool uplink = std::ssize(book.switch_uplink) < layout.switch_uplink_ports;
     (uplink ? book.switch_uplink : book.switch_downlink).push_back(socket.address());
   }
+  wire_.emplace(book, wire_shape(scenario, book), wire_file_);
+  if (dpdk) memif_.emplace(*wire_, wire_file_, folder);
   // Outside programs wait for the address book, and then look for their doors.
   for (const NodeId node : outside) member(node).leave_outside(folder, layout.polls);
   live::write_address_book(folder / kAddressBookFile, book);

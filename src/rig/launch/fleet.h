@@ -10,6 +10,7 @@
 #include "rig/launch/door.h"
 #include "rig/launch/layout.h"
 #include "rig/launch/run_memory.h"
+#include "rig/wire/memif_peer.h"
 
 namespace ranpool::rig {
 
@@ -78,6 +79,9 @@ class Fleet {
  private:
   live::Descriptor memory_file_;
   RunMemory memory_;
+  live::Descriptor wire_file_;
+  std::optional<Wire> wire_;
+  std::optional<MemifPeer> memif_;
   std::deque<Member> members_;
   std::map<NodeId, Member*> hosts_;
 };

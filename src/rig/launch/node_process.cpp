@@ -8,9 +8,9 @@
 #include "base/error.h"
 #include "live/server_runtime.h"
 #include "live/shared_runtime.h"
-#include "live/udp_port.h"
 #include "phy/ldpc_phy.h"
 #include "rig/assembly/assembly.h"
+#include "rig/launch/attachment.h"
 #include "rig/launch/attendant.h"
 #include "rig/launch/deployment.h"
 #include "rig/launch/preflight.h"
@@ -35,9 +35,9 @@ class NodeProcess {
  private:
   bool is_switch() const { return options_.node.kind() == NodeKind::kSwitch; }
   std::size_t threads() const {
-    return options_.node.kind() == NodeKind::kServer ? scenario_.settings.cores_per_server : sockets_.size();
+    return options_.node.kind() == NodeKind::kServer ? scenario_.settings.cores_per_server
+                                                     : attachment_.sockets().size();
   }
-  void open_sockets();
   live::Environment environment();
   std::vector<live::NodeSetup> setups();
   std::unique_ptr<node::Node> make_life(NodeId node, node::Host& host) const;
@@ -45,20 +45,18 @@ class NodeProcess {
   void run_switch();
   template <typename Make>
   void make_and_run(Make make);
-  live::Timebase wait_for_start();
+  live::Timebase wait_for_start(const std::function<void()>& discard);
 
   const std::atomic<bool>& stop_;
   NodeOptions options_;
   Scenario scenario_;
   live::AddressBook book_;
   node::Keyring keys_;
-  live::Routes routes_;
+  Attachment attachment_;
   StateFile state_;
   RunMemory memory_;
   std::vector<NodeId> nodes_;
   std::vector<int> cpus_;
-  std::vector<live::Socket> sockets_;
-  std::vector<std::unique_ptr<live::Port>> ports_;
   std::deque<history::RingRecorder> recorders_;
   live::Senders senders_;
   std::unique_ptr<live::FileDisk> disk_;
@@ -70,14 +68,12 @@ NodeProcess::NodeProcess(const NodeOptions& options)
       scenario_(read_scenario(options.folder)),
       book_(read_book(options, scenario_)),
       keys_(options.supervised ? node::Keyring{} : keys_by_hand(options, scenario_, book_)),
-      routes_(book_, options.node),
+      attachment_(options_, scenario_, book_),
       state_(options.supervised ? StateFile{live::Descriptor(options.handed.memory)}
                                 : open_state(options, scenario_, book_)),
       memory_(scenario_, state_.file),
       nodes_(hosted_nodes(book_, options.node)),
       cpus_(options.polls ? live::allowed_cpus() : std::vector<int>{}) {
-  // First, since a port that is taken means that the node's last life is still running.
-  open_sockets();
   if (options.polls && cpus_.size() < threads()) {
     throw InputError(
         fmt::format("--poll needs {} CPUs, and this process may use {}", threads(), cpus_.size()));
@@ -86,24 +82,10 @@ NodeProcess::NodeProcess(const NodeOptions& options)
   disk_ = open_disk(options, scenario_, book_, options.polls ? std::vector{cpus_.back()} : cpus_);
 }
 
-void NodeProcess::open_sockets() {
-  const int queues = queues_of(scenario_.settings, options_.node);
-  for (const live::Address& address : listening_addresses(book_, options_.node)) {
-    if (!options_.supervised) {
-      std::ranges::move(live::Socket::for_shards(address, queues), std::back_inserter(sockets_));
-      continue;
-    }
-    for (int queue = 0; queue < queues; ++queue)
-      sockets_.emplace_back(live::Descriptor(options_.handed.socket + static_cast<int>(sockets_.size())));
-  }
-}
-
 live::Environment NodeProcess::environment() {
-  live::Environment process{&sockets_.front(), &routes_, &memory_.counters(nodes_.front()), keys_, cpus_};
-  for (const live::Socket& socket : sockets_) {
-    ports_.push_back(std::make_unique<live::UdpPort>(socket, routes_, *process.counters, options_.polls));
-    process.ports.push_back(ports_.back().get());
-  }
+  live::Environment process{&attachment_.sockets().front(), &attachment_.routes(),
+                            &memory_.counters(nodes_.front()), keys_, cpus_};
+  process.ports = attachment_.open_ports(*process.counters);
   if (options_.supervised) {
     const std::array<fs::path, 1> files = {fmt::format("/proc/self/fd/{}", options_.handed.keys)};
     process.keys = read_keys(files, nodes_, scenario_.settings.sites);
@@ -155,10 +137,10 @@ void NodeProcess::run() {
 
 void NodeProcess::run_switch() {
   const live::NodeSetup setup = setups().front();
-  Fabric fabric(scenario_, book_, *setup.history, *setup.counters);
+  Fabric fabric(scenario_, book_, *setup.history, *setup.counters, attachment_.wire());
   if (memory_.capture().is_on()) fabric.capture = memory_.capture();
   std::vector<Switch::Port> ports;
-  for (const live::Socket& socket : sockets_) {
+  for (const live::Socket& socket : attachment_.sockets()) {
     ports.push_back({&socket, ports.size() < book_.switch_uplink.size(), memory_.port_stats(ports.size())});
   }
   make_and_run([&] { return std::make_unique<Switch>(fabric, ports, cpus_, setup.life); });
@@ -177,14 +159,18 @@ void NodeProcess::make_and_run(Make make) {
   if (!options_.supervised) {
     // Its threads keep off the polling cores, if the process has others.
     if (options_.polls && cpus_.size() > threads()) live::run_on({cpus_.back()});
-    attendant.emplace(
-        Attendant::Process{scenario_, book_, memory_, senders_, nodes_, sockets_, options_, state_});
+    attendant.emplace(Attendant::Process{scenario_, book_, memory_, senders_, nodes_, attachment_.sockets(),
+                                         options_, state_});
   }
-  runtime->run(wait_for_start(), stop_);
+  const auto discard = [&] {
+    if constexpr (requires { runtime->discard(); }) runtime->discard();
+    attachment_.discard();
+  };
+  runtime->run(wait_for_start(discard), stop_);
   if (attendant) attendant->finish();
 }
 
-live::Timebase NodeProcess::wait_for_start() {
+live::Timebase NodeProcess::wait_for_start(const std::function<void()>& discard) {
   RunMemory::Control& control = memory_.control(nodes_.front());
   const Life life = memory_.ring(nodes_.front()).life();
   control.ready = life;
@@ -192,7 +178,7 @@ live::Timebase NodeProcess::wait_for_start() {
   const live::Timebase timebase(options_.supervised ? memory_.epoch().load() : book_.epoch, book_.time_scale);
   const auto wait_left = [&] {
     // What was sent to a dead node is lost.
-    for (const live::Socket& socket : sockets_) socket.discard();
+    discard();
     return timebase.wall_until(options_.supervised ? control.start_at.load() : kStartByHand, kGatePoll);
   };
   for (live::WallNanos wait = wait_left(); wait > 0 && !stop_; wait = wait_left()) live::sleep_for(wait);

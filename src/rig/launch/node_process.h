@@ -25,6 +25,8 @@ struct NodeOptions {
   std::filesystem::path state;
   std::filesystem::path spool;  ///< the same, for what outlives a power cut
   bool metrics = true;
+  /// DPDK's own arguments, which name the device.
+  std::vector<std::string> dpdk;
 
   // For an outside program, which has its own signals, application and decoder.
   Handed handed;

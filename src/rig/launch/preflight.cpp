@@ -9,6 +9,7 @@
 #include "ops/key_files.h"
 #include "protocol/fingerprint.h"
 #include "rig/check/run_facts.h"
+#include "rig/launch/attachment.h"
 #include "rig/launch/deployment.h"
 #include "rig/launch/run_memory.h"
 #include "rig/launch/spool_folder.h"
@@ -88,6 +89,7 @@ std::string dry_run(const NodeOptions& options) {
   Scenario scenario = read_scenario(options.folder);
   const live::AddressBook book = read_book(options, scenario);
   keys_by_hand(options, scenario, book);
+  check_transport(options, scenario, book);
   const std::string map = membership::open_store(options.folder)->name();
   std::vector<std::string> names;
   for (const NodeId node : hosted_nodes(book, options.node)) names.push_back(node.name());
@@ -103,8 +105,9 @@ std::string dry_run(const NodeOptions& options) {
       "The configuration and the keys are in order. Nothing was started.\n",
       fmt::join(names, " "), fmt::join(addresses, " "),
       options.metrics ? "http://" + addresses.front() + "/metrics" : "none",
-      book.switch_uplink.empty() ? "direct; a site sends to both of its servers"
-                                 : "through the switch emulator",
+      book.multicast               ? "direct, by multicast"
+      : book.switch_uplink.empty() ? "direct; a site sends to both of its servers"
+                                   : "through the switch emulator",
       map, describe_spool(options, scenario, book.epoch), describe_state(options, scenario, book),
       history == 0 ? "off"
                    : fmt::format("the last {:g} MB of each node", static_cast<double>(history) / (1 << 20)),

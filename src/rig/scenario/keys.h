@@ -50,6 +50,7 @@ void scenario_keys(S& s, const Key& key) {
   key("fronthaul.distance_km", pool.fibre_delay, Number{0, 2000, 5 * kMicros});
   key("fronthaul.buffer_kb", s.switch_buffer_bytes, Number{1, 1024 * 1024, 1024});
   key("fronthaul.mtu", pool.mtu, Whole{1280, 65'000});
+  key("fronthaul.transport", s.transport, Choice{"udp", "dpdk"});
   key("fronthaul.pacing", pool.pacing, Flag{});
   key("fronthaul.compression", pool.fixed_width, Or<Whole>{"adaptive", {phy::kMinCarryingWidth, 16}});
   key("traffic.uplink_load", s.traffic.uplink_load, kShare);

@@ -98,6 +98,7 @@ struct DiskFaults {
 };
 
 /// Whether sites are dealt to servers by their expected load, or by count.
+enum class Transport : std::uint8_t { kUdp, kDpdk };
 enum class Placement : std::uint8_t { kByLoad, kEven };
 
 /// A network, its traffic and what happens to it.
@@ -111,6 +112,7 @@ struct Scenario {
   Placement placement = Placement::kByLoad;
   bool time_samples = false;
   int harq_processes = 16;
+  Transport transport = Transport::kUdp;
   std::size_t switch_buffer_bytes = std::size_t{1024} * 1024;
   std::int64_t history_bytes = -1;  ///< -1 means auto
   DiskFaults disk;

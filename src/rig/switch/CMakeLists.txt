@@ -1,1 +1,1 @@
-ranpool_library(switch ranpool::capture ranpool::live ranpool::network)
+ranpool_library(switch ranpool::capture ranpool::live ranpool::network ranpool::wire)

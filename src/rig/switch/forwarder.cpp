@@ -3,15 +3,19 @@
 #include <algorithm>
 #include <functional>
 
+#include "live/ethernet.h"
 #include "live/idler.h"
-#include "live/udp_port.h"
 
 namespace ranpool::rig {
 namespace {
 
-// Datagrams leave together, up to this much after their time and never before it.
-constexpr Nanos kReleaseInterval = micros(20);
-// Damaged and replayed datagrams are held as copies. Beyond this much, more are not made.
+// Packets leave together, up to this much after their time and never before it. Only bundles gain by more.
+constexpr Nanos kReleaseInterval = micros(5);
+constexpr Nanos kBundleReleaseInterval = micros(20);
+// A frame that must wait longer than this beyond the fibre's delay is copied, before its sender overwrites
+// it.
+constexpr Nanos kLongestInWire = micros(300);
+// Damaged, replayed and long-delayed packets are held as copies. Beyond this much, more are not made.
 constexpr std::size_t kMaxCopiedBytes = std::size_t{1} << 30;
 constexpr std::size_t kUsuallyInFlight = 1 << 14;
 constexpr std::size_t kMaxLeaving = 1024;
@@ -19,12 +23,15 @@ constexpr Nanos kCountInterval = millis(10);
 
 }  // namespace
 
-Forwarder::Forwarder(Fabric& fabric, const Switch::Port& port, bool polls, std::uint64_t seed)
+Forwarder::Forwarder(Fabric& fabric, const Switch::Port& port, std::optional<WireSide> wire, bool polls,
+                     std::uint64_t seed)
     : fabric_(&fabric),
       port_(port),
+      wire_(std::move(wire)),
       polls_(polls),
+      release_interval_(fabric.sends_bundles ? kBundleReleaseInterval : kReleaseInterval),
       router_(*fabric.scenario, fabric.links, seed),
-      store_(polls),
+      store_(polls && reads_socket()),
       receiver_(*port.socket),
       sender_(*port.socket, fabric.routes, fabric.counters()) {
   for (int i = 0; i < live::Receiver::kBatch; ++i) {
@@ -35,16 +42,21 @@ Forwarder::Forwarder(Fabric& fabric, const Switch::Port& port, bool polls, std::
   leaving_.reserve(kMaxLeaving);
 }
 
+void Forwarder::discard() { reads_socket() ? port_.socket->discard() : wire_->discard(); }
+
 void Forwarder::run(const live::Timebase& timebase, const std::atomic<bool>& stop) {
   timebase_ = timebase;
   Nanos next_count = kLongAgo;
-  live::UdpPort waiter(*port_.socket, fabric_->routes, fabric_->counters(), false);
-  live::Idler idler(waiter, polls_);
+  const auto wait = [this](live::WallNanos limit) {
+    if (reads_socket()) return port_.socket->wait(limit);
+    live::sleep_for(std::min(limit, timebase_.wall_span(live::Idler::kNap)));
+  };
+  live::Idler idler(wait, polls_);
   while (!stop.load(std::memory_order_relaxed)) {
     const Nanos start = timebase_.now();
-    const int received = receive();
-    const bool released = release(received > 0 ? timebase_.now() : start);
-    if (received > 0 || released) {
+    const bool received = reads_socket() ? read_socket() : read_wire();
+    const bool released = release(received ? timebase_.now() : start);
+    if (received || released) {
       busy_ += timebase_.now() - start;
       idler.note_work();
     } else {
@@ -58,73 +70,117 @@ void Forwarder::run(const live::Timebase& timebase, const std::atomic<bool>& sto
   }
 }
 
-int Forwarder::receive() {
+bool Forwarder::read_socket() {
   const int packets = receiver_.receive();
-  if (packets == 0) return 0;
+  if (packets == 0) return false;
   Nanos now = 0;
   for (int i = 0; i < packets; ++i) {
     now = fabric_->in_order(port_.uplink, timebase_.at(receiver_.arrival(i)));
     PacketStore::Index& buffer = receiving_into_[i];
-    live::for_each_datagram(receiver_.packet(i), [&](Bytes datagram) { route(datagram, buffer, now); });
+    live::for_each_datagram(receiver_.packet(i), [&](Bytes datagram) {
+      route({datagram, Held::In::kStore, static_cast<std::uint32_t>(buffer)}, now);
+    });
     store_.release(buffer);
     buffer = store_.take();
     receiver_.set_buffer(i, store_.data(buffer));
   }
   port_.stats.add(router_.take_stats(), now);
   note_delay(timebase_.at(receiver_.arrival(0)), timebase_.now());
-  return packets;
+  return true;
 }
 
-void Forwarder::route(Bytes datagram, PacketStore::Index buffer, Nanos now) {
+bool Forwarder::read_wire() {
+  const std::span<const WireSide::Arrival> arrivals = wire_->receive();
+  if (arrivals.empty()) return false;
+  Nanos now = 0;
+  live::WallNanos stamp = 0;
+  live::WallNanos earliest = arrivals.front().time;
+  for (const WireSide::Arrival& arrival : arrivals) {
+    if (std::exchange(stamp, arrival.time) != arrival.time)
+      now = fabric_->in_order(port_.uplink, timebase_.at(stamp));
+    earliest = std::min(earliest, stamp);
+    route({arrival.packet, Held::In::kWire, arrival.frame.offset}, now);
+  }
+  port_.stats.add(router_.take_stats(), now);
+  note_delay(timebase_.at(earliest), timebase_.now());
+  return true;
+}
+
+void Forwarder::route(const Held& packet, Nanos now) {
   ++datagrams_in_;
-  const std::optional<node::Envelope> envelope = node::read_envelope(datagram);
+  const std::optional<node::Envelope> envelope = live::envelope_of_packet(packet.bytes);
   if (!envelope) return;
-  if (auto& capture = fabric_->capture; capture && capture->wants(*envelope, now))
-    capture->add(datagram, now);
-  for (const Delivery& delivery : router_.route(*envelope, datagram.size(), now)) {
-    InFlight flight{delivery.at, next_order_++, datagram, fabric_->routes.direct(delivery.to), buffer, {}};
-    if (flight.destination == live::Routes::kNowhere) continue;
-    if (delivery.damage != 0 || delivery.replayed || store_.is_short()) {
-      if (copied_bytes_ > kMaxCopiedBytes) continue;
-      copied_bytes_ += datagram.size();
-      flight.copy = std::make_unique<std::uint8_t[]>(datagram.size());
-      const MutableBytes copy(flight.copy.get(), datagram.size());
-      copy_bytes(datagram, copy.data());
-      apply_damage(delivery.damage, copy);
-      flight.datagram = copy;
-    } else {
-      store_.retain(buffer);
-    }
-    in_flight_.push_back(std::move(flight));
+  if (auto& capture = fabric_->capture;
+      capture && !live::is_piece(packet.bytes) && capture->wants(*envelope, now))
+    capture->add(packet.bytes, now);
+  const Nanos kept_until = now + fabric_->scenario->settings.fibre_delay + kLongestInWire;
+  for (const Delivery& delivery : router_.route(*envelope, packet.bytes.size(), now)) {
+    const bool stays = packet.in == Held::In::kWire ? delivery.at <= kept_until : !store_.is_short();
+    const std::optional<Held> held =
+        stays && delivery.damage == 0 && !delivery.replayed ? packet : copy_of(packet.bytes, delivery.damage);
+    if (!held) continue;
+    if (held->in == Held::In::kStore) store_.retain(static_cast<PacketStore::Index>(held->place));
+    in_flight_.push_back({delivery.at, next_order_++, *held, delivery.to, envelope->shard});
     std::push_heap(in_flight_.begin(), in_flight_.end(), std::greater{});
   }
 }
 
+std::optional<Forwarder::Held> Forwarder::copy_of(Bytes bytes, std::uint64_t damage) {
+  if (copied_bytes_ > kMaxCopiedBytes) return std::nullopt;
+  copied_bytes_ += bytes.size();
+  if (unused_copies_.empty()) {
+    unused_copies_.push_back(static_cast<std::uint32_t>(copies_.size()));
+    copies_.emplace_back();
+  }
+  const std::uint32_t number = unused_copies_.back();
+  unused_copies_.pop_back();
+  copies_[number].assign(bytes.begin(), bytes.end());
+  apply_damage(damage, copies_[number]);
+  return Held{copies_[number], Held::In::kCopy, number};
+}
+
 Nanos Forwarder::next_release() const {
-  return in_flight_.empty() ? kNever : std::max(in_flight_.front().at, last_release_ + kReleaseInterval);
+  return in_flight_.empty() ? kNever : std::max(in_flight_.front().at, last_release_ + release_interval_);
 }
 
 bool Forwarder::release(Nanos now) {
   if (now < next_release()) return false;
   last_release_ = now;
+  const Nanos due = in_flight_.front().at;
   while (!in_flight_.empty() && in_flight_.front().at <= now && leaving_.size() < kMaxLeaving) {
     std::pop_heap(in_flight_.begin(), in_flight_.end(), std::greater{});
-    const InFlight& flight = leaving_.emplace_back(std::move(in_flight_.back()));
+    send(in_flight_.back());
+    leaving_.push_back(in_flight_.back().packet);
     in_flight_.pop_back();
-    sender_.add(flight.destination, flight.datagram);
   }
+  const auto overflows = static_cast<std::int64_t>(wire_ ? wire_->flush() : 0);
   sender_.flush();
-  note_delay(leaving_.front().at, timebase_.now());
-  for (const InFlight& flight : leaving_) {
-    if (flight.copy) {
-      copied_bytes_ -= flight.datagram.size();
-    } else {
-      store_.release(flight.buffer);
-    }
-  }
+  if (overflows > 0) fabric_->counters().add_unsent(overflows, ENOBUFS);
+  note_delay(due, timebase_.now());
+  for (const Held& packet : leaving_) let_go(packet);
   datagrams_out_ += static_cast<std::int64_t>(leaving_.size());
   leaving_.clear();
   return true;
+}
+
+void Forwarder::send(const InFlight& flight) {
+  const Held& packet = flight.packet;
+  if (const auto queue = wire_ ? fabric_->wire->queue_of(flight.to, flight.shard) : std::nullopt) {
+    if (packet.in != Held::In::kWire) return wire_->copy(*queue, packet.bytes);
+    const auto length = static_cast<std::uint32_t>(live::kEthernetHeaderBytes + packet.bytes.size());
+    wire_->pass(*queue, {.length = length, .offset = packet.place});
+  } else if (const auto destination = fabric_->routes.direct(flight.to);
+             destination != live::Routes::kNowhere) {
+    sender_.add(destination, packet.bytes);
+  }
+}
+
+void Forwarder::let_go(const Held& packet) {
+  if (packet.in == Held::In::kStore) store_.release(static_cast<PacketStore::Index>(packet.place));
+  if (packet.in != Held::In::kCopy) return;
+  copied_bytes_ -= packet.bytes.size();
+  copies_[packet.place] = std::vector<std::uint8_t>();
+  unused_copies_.push_back(packet.place);
 }
 
 void Forwarder::note_delay(Nanos due, Nanos done) {

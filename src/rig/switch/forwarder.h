@@ -10,37 +10,55 @@
 
 namespace ranpool::rig {
 
-/// One thread of the switch: what comes in on its port leaves by it too.
+/// One thread of the switch. It takes packets from its rings of the wire, or if it has none from its socket,
+/// and sends each on by whichever its receiver is attached to.
 class Forwarder {
  public:
-  Forwarder(Fabric& fabric, const Switch::Port& port, bool polls, std::uint64_t seed);
+  Forwarder(Fabric& fabric, const Switch::Port& port, std::optional<WireSide> wire, bool polls,
+            std::uint64_t seed);
 
+  /// Forgets what has arrived so far.
+  void discard();
   void run(const live::Timebase& timebase, const std::atomic<bool>& stop);
 
  private:
-  /// A datagram on its way to one receiver.
+  /// A packet, and the memory that it is in.
+  struct Held {
+    enum class In : std::uint8_t { kWire, kStore, kCopy };
+
+    Bytes bytes;
+    In in = In::kWire;
+    std::uint32_t place = 0;  ///< the frame's offset, the store's buffer, or the number of the copy
+  };
+  /// A packet on its way to one receiver.
   struct InFlight {
     Nanos at = 0;
     std::uint64_t order = 0;
-    Bytes datagram;
-    live::Routes::Destination destination = 0;
-    PacketStore::Index buffer = 0;
-    std::unique_ptr<std::uint8_t[]> copy;  ///< holds `datagram` in place of `buffer`
+    Held packet;
+    NodeId to;
+    std::uint8_t shard = 0;
 
     bool operator>(const InFlight& other) const {
       return at != other.at ? at > other.at : order > other.order;
     }
   };
 
-  int receive();
-  void route(Bytes datagram, PacketStore::Index buffer, Nanos now);
+  bool reads_socket() const { return !wire_ || !wire_->reads(); }
+  bool read_socket();
+  bool read_wire();
+  void route(const Held& packet, Nanos now);
+  std::optional<Held> copy_of(Bytes bytes, std::uint64_t damage);
   bool release(Nanos now);
+  void send(const InFlight& flight);
+  void let_go(const Held& packet);
   void note_delay(Nanos due, Nanos done);
   Nanos next_release() const;
 
   Fabric* fabric_;
   Switch::Port port_;
+  std::optional<WireSide> wire_;
   bool polls_;
+  Nanos release_interval_;
   live::Timebase timebase_;
   Router router_;
   PacketStore store_;
@@ -49,7 +67,9 @@ class Forwarder {
   live::Sender sender_;
 
   std::vector<InFlight> in_flight_;  ///< a heap
-  std::vector<InFlight> leaving_;
+  std::vector<Held> leaving_;
+  std::vector<std::vector<std::uint8_t>> copies_;
+  std::vector<std::uint32_t> unused_copies_;
   std::size_t copied_bytes_ = 0;
   std::uint64_t next_order_ = 0;
   Nanos last_release_ = kLongAgo;

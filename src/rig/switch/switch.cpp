@@ -8,9 +8,11 @@
 namespace ranpool::rig {
 
 Fabric::Fabric(const Scenario& of_run, const live::AddressBook& book, history::StreamRecorder& history,
-               node::Counters& counters)
+               node::Counters& counters, const Wire* of_processes)
     : scenario(&of_run),
-      routes(book, NodeId::the_switch()),
+      routes(book, NodeId::the_switch(), of_run.settings.mtu),
+      wire(of_processes),
+      sends_bundles(book.bundle && (wire == nullptr || !wire->shape().dpdk)),
       links(of_run.settings),
       history_(&history),
       counters_(&counters) {}
@@ -37,10 +39,27 @@ void Fabric::count(std::int64_t in, std::int64_t out, live::WallNanos busy) {
 
 Switch::Switch(Fabric& fabric, const std::vector<Port>& ports, std::vector<int> cpus, Life life)
     : cpus_(std::move(cpus)) {
-  for (const Port& port : ports) {
-    const std::uint64_t seed = mix(mix(fabric.scenario->seed, life), forwarders_.size());
-    forwarders_.push_back(std::make_unique<Forwarder>(fabric, port, !cpus_.empty(), seed));
+  // A queue keeps to one thread, so that what it sends is not reordered.
+  std::vector<std::vector<std::size_t>> queues(ports.size());
+  std::array<std::size_t, 2> turns{};
+  for (std::size_t queue = 0; fabric.wire != nullptr && queue < fabric.wire->queues().size(); ++queue) {
+    locks_.emplace_back();
+    const bool uplink = fabric.wire->queues()[queue].node.kind() == NodeKind::kSite;
+    std::size_t& turn = turns[uplink ? 1 : 0];
+    while (ports[turn % ports.size()].uplink != uplink) ++turn;
+    queues[turn++ % ports.size()].push_back(queue);
   }
+  for (std::size_t index = 0; index < ports.size(); ++index) {
+    std::optional<WireSide> wire;
+    if (fabric.wire != nullptr) wire.emplace(*fabric.wire, locks_, index, queues[index]);
+    const std::uint64_t seed = mix(mix(fabric.scenario->seed, life), index);
+    forwarders_.push_back(
+        std::make_unique<Forwarder>(fabric, ports[index], std::move(wire), !cpus_.empty(), seed));
+  }
+}
+
+void Switch::discard() {
+  for (const auto& forwarder : forwarders_) forwarder->discard();
 }
 
 Switch::~Switch() = default;

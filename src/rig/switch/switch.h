@@ -9,6 +9,7 @@
 #include "live/routes.h"
 #include "rig/capture/buffer.h"
 #include "rig/switch/port_stats.h"
+#include "rig/switch/wire_side.h"
 
 namespace ranpool::rig {
 
@@ -19,7 +20,7 @@ class Fabric {
  public:
   /// The arguments outlive it.
   Fabric(const Scenario& of_run, const live::AddressBook& book, history::StreamRecorder& history,
-         node::Counters& counters);
+         node::Counters& counters, const Wire* of_processes = nullptr);
 
   /// The links serve datagrams in the order in which threads bring them. One that a slow thread brings after
   /// later ones must not be charged for those as a queue, so it counts as arriving with the latest.
@@ -31,6 +32,8 @@ class Fabric {
 
   const Scenario* const scenario;
   const live::Routes routes;
+  const Wire* const wire;
+  const bool sends_bundles;
   Links links;
   std::optional<CaptureBuffer> capture;
 
@@ -46,7 +49,7 @@ class Fabric {
 };
 
 /// The network as a process: it holds each datagram for as long as rig::Router says, and then sends it on.
-/// Each port has a socket and a thread.
+/// Each port has a thread, with a socket and a share of the wire's rings.
 class Switch {
  public:
   struct Port {
@@ -59,11 +62,14 @@ class Switch {
   Switch(Fabric& fabric, const std::vector<Port>& ports, std::vector<int> cpus, Life life);
   ~Switch();
 
+  /// Forgets what has arrived so far.
+  void discard();
   /// Runs until `stop`, with the calling thread on the first port.
   void run(const live::Timebase& timebase, const std::atomic<bool>& stop);
 
  private:
   std::vector<int> cpus_;
+  std::deque<WireSide::Lock> locks_;
   std::vector<std::unique_ptr<Forwarder>> forwarders_;
 };
 

@@ -1,0 +1,112 @@
+#include "live/dpdk/queue.h"
+
+#include <rte_ethdev.h>
+
+#include <algorithm>
+
+#include "live/system.h"
+
+namespace ranpool::live {
+namespace {
+
+// DPDK keeps freed buffers in a cache only for the threads that it knows.
+void introduce_thread() {
+  if (rte_lcore_id() == LCORE_ID_ANY) rte_thread_register();
+}
+
+// An mbuf's buffer follows its header, and starts with headroom that the driver leaves alone.
+static_assert(RTE_PKTMBUF_HEADROOM >= Buffer::kHeaderBytes);
+void free_frame(void* buffer, void* frames_held) {
+  --*static_cast<int*>(frames_held);
+  rte_pktmbuf_free(static_cast<rte_mbuf*>(buffer) - 1);
+}
+
+}  // namespace
+
+DpdkQueue::DpdkQueue(DpdkDevice device, int queue, const DpdkOptions& options, node::Counters& counters)
+    : EthernetPort(options.ethernet, queue),
+      device_(std::move(device)),
+      queue_(static_cast<std::uint16_t>(queue)),
+      nodes_(options.nodes),
+      nap_(options.nap),
+      counters_(&counters),
+      burst_(options.prefault) {
+  received_.reserve(std::size_t{2} * kBurst);
+}
+
+std::optional<int> DpdkQueue::shard_of(const rte_mbuf& frame) const {
+  const auto* header = rte_pktmbuf_mtod(&frame, const rte_ether_hdr*);
+  if (frame.nb_segs != 1 || frame.data_len < kEthernetHeaderBytes ||
+      rte_be_to_cpu_16(header->ether_type) != kEcpriEtherType) {
+    return std::nullopt;
+  }
+  if (nodes_.empty()) return queue_;
+  Mac to;
+  std::ranges::copy(header->dst_addr.addr_bytes, to.bytes.begin());
+  const auto is_here = [&](NodeId node) { return std::ranges::binary_search(nodes_, node); };
+  if (to.shard() >= device_.strays.size() || std::ranges::none_of(to.nodes(), is_here)) return std::nullopt;
+  return to.shard();
+}
+
+void DpdkQueue::take(rte_mbuf* frame, WallNanos now) {
+  const Buffer& memory =
+      received_.emplace_back(Buffer::over(frame->buf_addr, frame->buf_len, free_frame, &frames_held_));
+  const Bytes bytes(rte_pktmbuf_mtod(frame, const std::uint8_t*), frame->data_len);
+  burst_.add(bytes.subspan(kEthernetHeaderBytes), now, ++frames_held_ <= kMaxLent ? &memory : nullptr);
+}
+
+std::span<const Received> DpdkQueue::receive() {
+  introduce_thread();
+  burst_.clear();
+  received_.clear();
+  std::array<rte_mbuf*, 2 * kBurst> frames;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  const unsigned strays = rte_ring_sc_dequeue_burst(device_.strays[queue_],
+                                                    reinterpret_cast<void**>(frames.data()), kBurst, nullptr);
+  const unsigned fresh = rte_eth_rx_burst(device_.id, queue_, &frames[strays], kBurst);
+  has_more_ = strays == kBurst || fresh == kBurst;
+  if (strays + fresh == 0) return {};
+
+  const WallNanos now = wall_now();
+  for (rte_mbuf* frame : std::span(frames).first(strays + fresh)) {
+    const std::optional<int> shard = shard_of(*frame);
+    if (shard == queue_) {
+      take(frame, now);
+    } else if (!shard || rte_ring_mp_enqueue(device_.strays[*shard], frame) != 0) {
+      rte_pktmbuf_free(frame);
+    }
+  }
+  return burst_.datagrams();
+}
+
+std::uint8_t* DpdkQueue::add_frame(std::size_t bytes) {
+  introduce_thread();
+  if (unsent_count_ == kBurst) flush();
+  rte_mbuf* frame = rte_pktmbuf_alloc(device_.pool);
+  if (frame == nullptr) {
+    counters_->add_unsent(1, ENOBUFS);
+    return nullptr;
+  }
+  unsent_[unsent_count_++] = frame;
+  return reinterpret_cast<std::uint8_t*>(rte_pktmbuf_append(frame, static_cast<std::uint16_t>(bytes)));
+}
+
+void DpdkQueue::flush() {
+  const std::uint16_t count = std::exchange(unsent_count_, 0);
+  if (count == 0) return;
+  const std::uint16_t sent = rte_eth_tx_burst(device_.id, queue_, unsent_.data(), count);
+  if (sent == count) return;
+  counters_->add_unsent(count - sent, ENOBUFS);
+  rte_pktmbuf_free_bulk(&unsent_[sent], count - sent);
+}
+
+void DpdkQueue::wait(WallNanos limit) { sleep_for(std::min(limit, nap_)); }
+
+void DpdkQueue::discard() {
+  // Bounded, in case senders keep up with us.
+  for (int left = UINT16_MAX / kBurst; left > 0; --left) {
+    receive();
+    if (!has_more_) return;
+  }
+}
+
+}  // namespace ranpool::live

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <rte_mbuf.h>
+#include <rte_ring.h>
+
+#include "live/burst.h"
+#include "live/dpdk/dpdk.h"
+
+namespace ranpool::live {
+
+/// A started device. It lasts as long as the process.
+struct DpdkDevice {
+  std::uint16_t id = 0;
+  rte_mempool* pool = nullptr;
+  /// By shard, the frames that came in on another's queue, as they do where the driver cannot steer.
+  std::vector<rte_ring*> strays;
+};
+
+/// One receive queue and one transmit queue of a device.
+class DpdkQueue final : public EthernetPort {
+ public:
+  static constexpr int kBurst = 32;
+  /// Frames that a node may keep at one time. Beyond that it copies what it needs.
+  static constexpr int kMaxLent = 1024;
+
+  DpdkQueue(DpdkDevice device, int queue, const DpdkOptions& options, node::Counters& counters);
+
+  std::span<const Received> receive() override;
+  bool has_more() const override { return has_more_; }
+  void flush() override;
+  void wait(WallNanos limit) override;
+  void discard() override;
+
+ private:
+  std::uint8_t* add_frame(std::size_t bytes) override;
+  /// The shard that a frame is for, if it is for this process.
+  std::optional<int> shard_of(const rte_mbuf& frame) const;
+  void take(rte_mbuf* frame, WallNanos now);
+
+  DpdkDevice device_;
+  std::uint16_t queue_;
+  std::vector<NodeId> nodes_;
+  WallNanos nap_;
+  node::Counters* counters_;
+  int frames_held_ = 0;  ///< by `received_` and by the node
+  std::vector<Buffer> received_;
+  Burst burst_;
+  bool has_more_ = false;
+  std::array<rte_mbuf*, kBurst> unsent_{};
+  std::uint16_t unsent_count_ = 0;
+};
+
+}  // namespace ranpool::live

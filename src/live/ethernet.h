@@ -1,0 +1,53 @@
+#pragma once
+
+#include <array>
+
+#include "base/wire.h"
+#include "live/port.h"
+
+/// eCPRI straight on Ethernet. Addresses follow from the nodes' names, so nothing is looked up.
+namespace ranpool::live {
+
+inline constexpr std::uint16_t kEcpriEtherType = 0xAEFE;
+inline constexpr std::size_t kEthernetHeaderBytes = 14;
+
+/// `02:00:SS:KK:NN:NN` is shard SS of the node of kind KK and number NNNN. `03:SS:AA:AA:BB:BB` is the group
+/// of shard SS of servers AAAA and BBBB, the lower first.
+struct Mac {
+  static Mac of(NodeId node, std::uint8_t shard);
+  static Mac of_pair(NodeId one, NodeId other, std::uint8_t shard);
+
+  bool is_group() const { return bytes[0] == 3; }
+  std::uint8_t shard() const { return bytes[is_group() ? 1 : 2]; }
+  /// Whom it names. Either may be nobody.
+  std::array<NodeId, 2> nodes() const;
+
+  std::array<std::uint8_t, 6> bytes{};
+};
+
+/// The sending half of a port whose packets are Ethernet frames.
+class EthernetPort : public Port {
+ public:
+  struct Options {
+    std::size_t mtu = 1500;
+    /// The switch emulator copies any frame to both receivers. A real switch does so only for a group, and
+    /// only if it passes multicast.
+    enum class Copies : std::uint8_t { kNone, kToGroups, kAll } copies = Copies::kAll;
+  };
+
+  void send(const node::Envelope& envelope, Bytes datagram) final;
+
+ protected:
+  EthernetPort(const Options& options, int queue) : options_(options), queue_(queue) {}
+
+  /// Room for a frame that the next `flush` sends, or null if there is none.
+  virtual std::uint8_t* add_frame(std::size_t bytes) = 0;
+
+ private:
+  void send_to(const Mac& to, NodeId from, Bytes datagram);
+
+  Options options_;
+  int queue_;
+};
+
+}  // namespace ranpool::live

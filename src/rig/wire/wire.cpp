@@ -1,0 +1,77 @@
+#include "rig/wire/wire.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "base/error.h"
+#include "live/ethernet.h"
+
+namespace ranpool::rig {
+namespace {
+
+// A sender's memory lasts about 10 ms at the most that one thread sends. Many senders each send less.
+constexpr std::size_t kMostPerStore = std::size_t{20} << 20;
+constexpr std::size_t kInAllStores = std::size_t{1} << 30;
+constexpr std::size_t kLeastFrames = 64;
+constexpr std::size_t kMostFrames = 8192;
+
+}  // namespace
+
+Wire::Wire(const live::AddressBook& book, const Shape& shape, const live::Descriptor& file)
+    : shape_(shape), frame_bytes_((shape.mtu + live::kEthernetHeaderBytes + 63) / 64 * 64) {
+  std::map<live::Address, int> first_of_process;
+  for (const auto& [node, address] : book.nodes) {
+    if (!shape.dpdk && node.kind() != NodeKind::kSite) continue;
+    const auto [first, is_new] = first_of_process.emplace(address, queues_.size());
+    if (is_new)
+      queues_.insert(queues_.end(), node.kind() == NodeKind::kServer ? shape.server_queues : 1, {node});
+    auto& of_kind = first_queue_[static_cast<std::size_t>(node.kind())];
+    of_kind.resize(node.index() + 1, -1);
+    of_kind.back() = first->second;
+  }
+
+  const std::size_t stores = queues_.size() + shape.switch_threads;
+  const std::size_t frames = std::bit_floor(
+      std::clamp(std::min(kMostPerStore, kInAllStores / stores) / frame_bytes_, kLeastFrames, kMostFrames));
+  log2_ring_size_ = std::countr_zero(frames);
+  store_bytes_ = frames * frame_bytes_;
+  std::size_t total = 0;
+  for (Queue& queue : queues_) {
+    queue.to_switch = std::exchange(total, total + Ring::bytes_for(log2_ring_size_));
+    queue.from_switch = std::exchange(total, total + Ring::bytes_for(log2_ring_size_));
+  }
+  for (Queue& queue : queues_) queue.store = std::exchange(total, total + store_bytes_);
+  switch_stores_ = std::exchange(total, total + shape.switch_threads * store_bytes_);
+  if (total > UINT32_MAX) throw InputError("too many servers and shards for DPDK on one machine");
+
+  live::checked(ftruncate(file.number(), static_cast<off_t>(total)), "cannot size the wire");
+  mapping_ = std::make_unique<live::Mapping>(total, file);
+}
+
+Bytes Wire::bytes(const Frame& frame) const {
+  const bool fits = frame.length >= live::kEthernetHeaderBytes && frame.length <= frame_bytes_ &&
+                    std::size_t{frame.offset} + frame.length <= bytes().size();
+  return fits ? bytes().subspan(frame.offset, frame.length) : Bytes();
+}
+
+void Wire::prefault() const { madvise(bytes().data(), bytes().size(), MADV_POPULATE_WRITE); }
+
+std::optional<std::size_t> Wire::queue_of(NodeId node, int shard) const {
+  const auto& of_kind = first_queue_[static_cast<std::size_t>(node.kind())];
+  if (node.index() >= std::ssize(of_kind) || of_kind[node.index()] < 0) return std::nullopt;
+  return of_kind[node.index()] + (node.kind() == NodeKind::kServer ? shard % shape_.server_queues : 0);
+}
+
+Ring Wire::to_switch(const Queue& queue) const {
+  const auto writer = queue.node.kind() == NodeKind::kServer ? Ring::Writer::kDpdk : Ring::Writer::kRig;
+  return {&bytes()[queue.to_switch], log2_ring_size_, writer, static_cast<std::uint32_t>(frame_bytes_)};
+}
+
+Ring Wire::from_switch(const Queue& queue) const {
+  return {&bytes()[queue.from_switch], log2_ring_size_, Ring::Writer::kRig};
+}
+
+}  // namespace ranpool::rig
