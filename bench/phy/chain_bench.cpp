@@ -2,12 +2,14 @@
 
 #include <benchmark/benchmark.h>
 
+#include <chrono>
 #include <map>
 
 #include "nr/simd/vector_target.h"
-#include "phy/demodulator.h"
 #include "phy/placement.h"
-#include "phy/tables.h"
+#include "phy/uplink_compression.h"
+#include "rig/air/uplink.h"
+#include "support/demodulation.h"
 #include "support/phy_link.h"
 #include "traffic_mix.h"
 
@@ -16,6 +18,12 @@ namespace {
 
 /// About 15 MB of samples, so that they come from beyond a core's own cache, as they do from a socket.
 constexpr int kMixPrbs = 50'000;
+
+struct Mix {
+  std::string name;
+  Sizes sizes;
+  rig::AirConfig air;
+};
 
 /// A block with every transmission that it took to pass.
 struct Recorded {
@@ -27,13 +35,13 @@ struct Recorded {
   phy::Allocation allocation;
 };
 
-const std::vector<Recorded>& recorded(Sizes sizes) {
-  static std::map<Sizes, std::vector<Recorded>> mixes;
-  std::vector<Recorded>& blocks = mixes[sizes];
+const std::vector<Recorded>& recorded(const Mix& mix) {
+  static std::map<std::string, std::vector<Recorded>> mixes;
+  std::vector<Recorded>& blocks = mixes[mix.name];
   if (!blocks.empty()) return blocks;
-  PhyLink link;
+  PhyLink link(mix.air);
   std::normal_distribution<double> fading;
-  for (const MixBlock& planned : traffic_mix(sizes, kMixPrbs)) {
+  for (const MixBlock& planned : traffic_mix(mix.sizes, kMixPrbs, {mix.air.phy, mix.air.propagation})) {
     link.start(planned.prbs, planned.mcs);
     Recorded& block = blocks.emplace_back();
     block.block = link.block();
@@ -53,8 +61,8 @@ const std::vector<Recorded>& recorded(Sizes sizes) {
 
 /// Times `work(block)`, which returns how many times it handled the block's PRBs.
 template <class Work>
-void time_mix(benchmark::State& state, Sizes sizes, Work work) {
-  const std::vector<Recorded>& blocks = recorded(sizes);
+void time_mix(benchmark::State& state, const Mix& mix, Work work) {
+  const std::vector<Recorded>& blocks = recorded(mix);
   double prbs = 0;
   double handled = 0;
   for ([[maybe_unused]] auto pass : state) {
@@ -72,11 +80,13 @@ void time_mix(benchmark::State& state, Sizes sizes, Work work) {
 
 /// Compressed samples to checked bytes, retransmissions included.
 template <bool StopAtFirstFailure>
-void uplink(benchmark::State& state, Sizes sizes) {
-  PhyLink link({.phy = {.stop_at_first_failure = StopAtFirstFailure}});
+void uplink(benchmark::State& state, const Mix& mix) {
+  phy::Config config = mix.air.phy;
+  config.stop_at_first_failure = StopAtFirstFailure;
+  PhyLink link({.phy = config});
   link.start(phy::kMaxPrbs, phy::kMaxMcs);  // for its buffers
   phy::Phy& phy = link.phy();
-  time_mix(state, sizes, [&](const Recorded& block) {
+  time_mix(state, mix, [&](const Recorded& block) {
     phy::Decoding decoding = link.decoding();
     const int code_blocks = phy::shape(block.allocation.prbs, block.allocation.mcs).code_blocks;
     bool passed = false;
@@ -95,66 +105,57 @@ void uplink(benchmark::State& state, Sizes sizes) {
   });
 }
 
-/// The first transmission as if it had come half a microsecond late, which makes the channel far from flat.
-std::vector<std::uint8_t> delayed(const Recorded& block) {
-  const int prbs = block.allocation.prbs;
-  const int width = block.receptions[0].width;
-  std::vector<std::uint8_t> bytes = block.samples[0];
-  std::vector<nr::Iq> samples(nr::grid_elements(prbs) + nr::kPadding);
-  compression::expand_bfp(bytes.data(), width, prbs * kSymbolsPerSlot, 0, samples.data());
-  samples.resize(nr::grid_elements(prbs));
-  for (std::size_t at = 0; at < samples.size(); ++at) {
-    const nr::Complex value =
-        nr::Complex(samples[at].i, samples[at].q) * std::polar(0.7F, -0.094F * (at % (12 * prbs)));
-    samples[at] = {static_cast<std::int16_t>(value.real()), static_cast<std::int16_t>(value.imag())};
-  }
-  compression::compress_bfp(samples, width, bytes);
-  return bytes;
-}
-
 /// The uplink without the decoder.
-template <bool Flat>
-void demodulate(benchmark::State& state, Sizes sizes) {
-  std::vector<std::vector<std::uint8_t>> inputs;
-  for (const Recorded& block : recorded(sizes)) inputs.push_back(Flat ? block.samples[0] : delayed(block));
-  const Recorded* first = recorded(sizes).data();
-  phy::Demodulator demodulator;
-  std::vector<std::int8_t> planes(8 * (nr::kMaxDataElements + nr::kPadding));
-  std::vector<std::uint8_t> memory(nr::Equaliser::bytes(phy::kMaxPrbs));
-  time_mix(state, sizes, [&](const Recorded& block) {
-    const nr::TransportFormat& format = phy::format(block.allocation);
-    const phy::CompressedGrid grid{phy::placement(block.allocation), format.qm, block.receptions[0].width,
-                                   inputs[&block - first].data()};
-    const nr::Equaliser& equaliser = demodulator.estimate(grid, memory.data());
-    for (int code_block = 0; code_block < format.code_blocks; ++code_block) {
-      const int count = format.symbols_of(code_block);
-      demodulator.demap(grid, equaliser, format.first_symbol(code_block), count, planes.data(),
-                        nr::round_up(count, 64) + nr::kPadding);
-    }
+void demodulate(benchmark::State& state, const Mix& mix) {
+  Demodulation demodulation;
+  time_mix(state, mix, [&](const Recorded& block) {
+    demodulation(block.receptions[0], mix.air.phy.streams());
     return 1;
   });
 }
 
+/// The radio unit's own part. Its input is in the cache, as after a transform.
+void radio_unit(benchmark::State& state, const Mix& mix) {
+  std::vector<std::uint8_t> out(phy::sample_bytes(mix.air.phy, phy::kMaxPrbs, 16));
+  using Clock = std::chrono::steady_clock;
+  Clock::duration taken{};
+  double prbs = 0;
+  double bytes = 0;
+  time_mix(state, mix, [&](const Recorded& block) {
+    const auto samples =
+        rig::Uplink::of_this_thread().arrive(mix.air, block.allocation, {block.block, block.snr_db});
+    const auto start = Clock::now();
+    phy::compress_uplink(mix.air.phy, phy::placement(block.allocation), samples, block.receptions[0].width,
+                         out);
+    taken += Clock::now() - start;
+    prbs += block.allocation.prbs;
+    bytes += phy::sample_bytes(mix.air.phy, block.allocation.prbs, block.receptions[0].width);
+    return 1;
+  });
+  state.counters = {{"per_prb", std::chrono::duration<double>(taken).count() / prbs},
+                    {"bytes_per_prb", bytes / prbs}};
+}
+
 /// Bytes to modulation-compressed symbols.
-void downlink(benchmark::State& state, Sizes sizes) {
+void downlink(benchmark::State& state, const Mix& mix) {
   const auto phy = phy::make_phy({});
   std::vector<std::uint8_t> out(phy::downlink_bytes(phy::kMaxPrbs, 8));
-  time_mix(state, sizes, [&](const Recorded& block) {
+  time_mix(state, mix, [&](const Recorded& block) {
     phy->encode(block.allocation, block.block, out);
     return 1;
   });
 }
 
 /// The rig's device and channel, and the radio unit's compression.
-void air(benchmark::State& state, Sizes sizes) {
+void air(benchmark::State& state, const Mix& mix) {
   struct : rig::Devices {
     rig::Transmission transmission(const phy::Allocation& /*allocation*/) override { return next; }
     void on_aired(CarrierId /*carrier*/, Slot /*slot*/, std::uint64_t /*digest*/) override {}
     rig::Transmission next;
   } devices;
-  const auto radio = rig::make_radio({}, devices);
-  std::vector<std::uint8_t> out(phy::kMaxPrbs * kSymbolsPerSlot * phy::bfp_prb_bytes(16));
-  time_mix(state, sizes, [&](const Recorded& block) {
+  const auto radio = rig::make_radio(mix.air, devices);
+  std::vector<std::uint8_t> out(phy::sample_bytes(mix.air.phy, phy::kMaxPrbs, 16));
+  time_mix(state, mix, [&](const Recorded& block) {
     devices.next = {block.block, block.snr_db};
     const ru::UplinkSection section{block.allocation, block.receptions[0].width,
                                     std::span(out).first(block.samples[0].size() - phy::kReadPadding)};
@@ -177,24 +178,40 @@ void BM_Waveform(benchmark::State& state) {
 }
 BENCHMARK(BM_Waveform)->Unit(benchmark::kMicrosecond);
 
+/// Such as `all`, on the default channel, and `all-tdla30-4to1`, for four antennas and one stream.
+std::vector<Mix> mixes() {
+  std::vector<Mix> all;
+  for (const Mix& still : {Mix{"all", Sizes::kAll},
+                           {"small", Sizes::kSmall},
+                           {"large", Sizes::kLarge},
+                           {"edge", Sizes::kCellEdge}}) {
+    all.push_back(still);
+    for (const auto [antennas, combine] : rig::LinkModel::kReceivers) {
+      const phy::Config config{.antennas = antennas, .combine_at_radio = combine};
+      all.push_back(
+          {still.name + "-tdla30-" + std::to_string(antennas) + "to" + std::to_string(config.streams()),
+           still.sizes,
+           {.phy = config, .propagation = {rig::Propagation::Model::kTdlA30, 10, 200, 200}}});
+    }
+  }
+  return all;
+}
+
 bool register_benchmarks() {
-  using Chain = std::pair<std::string, void (*)(benchmark::State&, Sizes)>;
+  using Chain = std::pair<std::string, void (*)(benchmark::State&, const Mix&)>;
   for (const std::string& target : nr::vector_targets()) {
     for (const Chain& chain : {Chain{"uplink", uplink<true>},
                                {"uplink_every_code_block", uplink<false>},
-                               {"demodulate", demodulate<true>},
-                               {"demodulate_selective", demodulate<false>},
+                               {"demodulate", demodulate},
+                               {"radio_unit", radio_unit},
                                {"downlink", downlink},
                                {"air", air}}) {
-      for (const auto& mix : {std::pair{"/all/", Sizes::kAll},
-                              {"/small/", Sizes::kSmall},
-                              {"/large/", Sizes::kLarge},
-                              {"/edge/", Sizes::kCellEdge}}) {
-        benchmark::RegisterBenchmark((chain.first + mix.first + target).c_str(),
+      for (const Mix& mix : mixes()) {
+        benchmark::RegisterBenchmark((chain.first + "/" + mix.name + "/" + target).c_str(),
                                      [=](benchmark::State& state) {
-                                       recorded(mix.second);
+                                       recorded(mix);
                                        nr::use_vector_target(target);
-                                       chain.second(state, mix.second);
+                                       chain.second(state, mix);
                                      })
             ->Unit(benchmark::kMillisecond);
       }

@@ -3,61 +3,20 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
-#include <atomic>
 #include <chrono>
 #include <numeric>
 #include <random>
-#include <thread>
 
 #include "nr/simd/vector_target.h"
 #include "phy/progress.h"
-#include "support/phy_link.h"
+#include "points.h"
+#include "support/demodulation.h"
 #include "support/reference_curve.h"
 
 namespace ranpool {
 namespace {
 
-struct Options {
-  std::uint64_t seed = 1;
-  int threads = 4;
-  int blocks = 3000;
-  int width = 0;
-};
-
-/// Standard deviations from the median to the last tenth of a normal distribution.
-constexpr double kTenthSigmas = 1.2816;
 constexpr double kToleranceDb = 0.2;
-
-/// Runs `work(link, index)` for every index, each with a seed of its own.
-template <class Work>
-void for_each_point(const Options& options, std::size_t count, Work work) {
-  std::atomic<std::size_t> next = 0;
-  std::vector<std::jthread> threads(options.threads);
-  for (std::jthread& thread : threads) {
-    thread = std::jthread([&] {
-      for (std::size_t index = next++; index < count; index = next++) {
-        PhyLink link({.phy = {}, .seed = mix(options.seed, index)});
-        work(link, index);
-      }
-    });
-  }
-}
-
-/// A staircase whose steps up and down balance where this share fails (Robbins and Monro).
-double snr_for(PhyLink& link, const Options& options, int prbs, int mcs, double share) {
-  constexpr int kSettling = 300;
-  // Long blocks have steep curves, so they need fewer trials and smaller steps.
-  const int trials = static_cast<int>(options.blocks / std::cbrt(prbs));
-  const double step = 0.15 / std::sqrt(prbs);
-  double snr_db = phy::waterfall(mcs, prbs).half_db;
-  double sum = 0;
-  for (int trial = -kSettling; trial < trials; ++trial) {
-    const bool failed = !link.first_try_delivers(prbs, mcs, snr_db, options.width);
-    snr_db += ((failed ? 1 : 0) - share) * (trial < 0 ? step - 0.3 * trial / kSettling : step);
-    if (trial >= 0) sum += snr_db;
-  }
-  return sum / trials;
-}
 
 int compare_with_reference(const Options& options) {
   const std::vector<ReferencePoint> points = reference_curve();
@@ -116,8 +75,11 @@ phy::Measurement measure_times(PhyLink& link, const Options& options, int prbs, 
   };
   const int trials = std::max(40, options.blocks / 4 / prbs);
   std::vector<std::uint8_t> out(phy::shape(prbs, mcs).coded_bits);
-  row.demodulate = mean_nanos(trials, send_below(100),
-                              [&] { return link.phy().soft_bits(link.decoding().receptions[0], out) >= 0; });
+  Demodulation demodulate;
+  row.demodulate = mean_nanos(trials, send_below(100), [&] {
+    demodulate(link.decoding().receptions[0], 1);
+    return true;
+  });
   row.pass = mean_nanos(trials, send_below(100), [&] { return link.decode(); }) - row.demodulate;
   const auto first_code_block_fails = [&] {
     link.phy().prepare(link.decoding());
@@ -185,8 +147,15 @@ int run(int argc, char** argv) {
   app.require_subcommand(1)->fallthrough();
   const CLI::App* curve =
       app.add_subcommand("curve", "the loss against OCUDU's receiver; exits 1 over 0.2 dB");
+  const CLI::App* fading = app.add_subcommand("fading", "the same on fading channels; exits 1 over 0.3 dB");
+  const CLI::App* conformance =
+      app.add_subcommand("conformance", "TS 38.104's throughput; exits 1 under 70%");
+  const CLI::App* losses = app.add_subcommand("losses", "the table of what channels and antennas change");
   app.add_subcommand("tables", "the error and cost tables");
   CLI11_PARSE(app, argc, argv);
+  if (fading->parsed()) return compare_on_fading(options);
+  if (conformance->parsed()) return check_conformance(options);
+  if (losses->parsed()) return print_losses(options);
   return curve->parsed() ? compare_with_reference(options) : print_tables(options);
 }
 

@@ -1,12 +1,10 @@
 #include <fmt/core.h>
 
-#include <cerrno>
-#include <cstdio>
 #include <memory>
-#include <system_error>
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "cli/files.h"
 #include "cli/vector_option.h"
 #include "nr/coding/block_codec.h"
 #include "nr/coding/llr_scale.h"
@@ -27,32 +25,6 @@ struct Arguments {
   std::string in;
   std::string out;
 };
-
-using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
-
-std::string cannot(std::string_view verb, const std::string& path) {
-  return fmt::format("cannot {} {}: {}", verb, path, std::generic_category().message(errno));
-}
-
-/// Stops one byte past `limit`, so that an endless input is an error too.
-template <typename Byte>
-std::vector<Byte> read_file(const std::string& path, std::size_t limit) {
-  const File file(std::fopen(path.c_str(), "rb"), std::fclose);
-  if (!file) throw InputError(cannot("read", path));
-  std::vector<Byte> bytes(limit + 1);
-  bytes.resize(std::fread(bytes.data(), 1, bytes.size(), file.get()));
-  if (std::ferror(file.get()) != 0) throw InputError(cannot("read", path));
-  return bytes;
-}
-
-void write_file(const std::string& path, Bytes bytes) {
-  const File file(std::fopen(path.c_str(), "wb"), std::fclose);
-  if (!file) throw InputError(cannot("write", path));
-  if (std::fwrite(bytes.data(), 1, bytes.size(), file.get()) != bytes.size() ||
-      std::fflush(file.get()) != 0) {
-    throw std::runtime_error(cannot("write", path));
-  }
-}
 
 void encode(const Arguments& arguments) {
   constexpr std::size_t kLimit = nr::kMaxTransportBlockBits / 8;
@@ -121,7 +93,8 @@ void add_code_options(CLI::App& command, Arguments& arguments) {
 
 void add_codec_commands(CLI::App& app, ExitStatus& status) {
   const auto arguments = std::make_shared<Arguments>();
-  CLI::App* codec = app.add_subcommand("codec", "Encode or decode one transport block (TS 38.212)");
+  CLI::App* codec =
+      app.add_subcommand("codec", "Encode, decode or receive one transport block (TS 38.211 and 38.212)");
   codec->require_subcommand(1);
   const std::string encode_example =
       "\n  ranpool codec encode --rate 658 --qm 4 --coded-bits 5760 --rv 0 block.bin coded.bin";
@@ -158,6 +131,8 @@ void add_codec_commands(CLI::App& app, ExitStatus& status) {
   decoder->add_option("IN", arguments->in, "One int8 LLR for each coded bit; positive means 0")->required();
   decoder->add_option("OUT", arguments->out, "The transport block")->required();
   decoder->callback([arguments, &status] { status = decode(*arguments); });
+
+  add_receive_command(*codec, status);
 }
 
 }  // namespace ranpool::cli

@@ -12,6 +12,9 @@ namespace ranpool::compression {
 
 constexpr std::size_t bfp_prb_bytes(int width) { return 1 + 3 * static_cast<std::size_t>(width); }
 
+/// Roughly the share of the samples' power that compression turns to noise.
+constexpr float bfp_noise_share(int width) { return 2.5F / static_cast<float>(1ULL << 2 * width); }
+
 /// Compresses whole PRBs, rounding to nearest: truncation would cost a bit of width. Touches nothing outside
 /// the two spans.
 void compress_bfp(std::span<const nr::Iq> samples, int width, MutableBytes out);

@@ -14,6 +14,12 @@ constexpr std::uint16_t kPilotScaler = 2046;
 // Section extension 4, one word long, with the constellation shift on.
 constexpr std::uint32_t kModulationExtension = 4U << 24 | 1U << 16 | 1U << 15;
 
+/// Section extension 10, which gives a section to the following ports too, with a common beam. One port needs
+/// none.
+constexpr std::uint32_t ports_extension(int antennas) {
+  return antennas == 1 ? 0 : 10U << 24 | 1U << 16 | static_cast<std::uint32_t>(antennas - 1) << 8;
+}
+
 /// One of O-RAN's sections, as the C-plane gives it.
 struct Description {
   SectionHeader header;
@@ -29,7 +35,8 @@ bool describe(const Section& section, Visit&& visit) {
   const auto in_symbols = [&](const nr::SymbolRun& run) {
     const auto coverage = static_cast<std::uint16_t>((run.pilots ? 0xAAA : 0xFFF) << 4 | run.count);
     const std::uint32_t extension =
-        downlink ? kModulationExtension | (run.pilots ? kPilotScaler : kDataScalers[section.width - 1]) : 0;
+        downlink ? kModulationExtension | (run.pilots ? kPilotScaler : kDataScalers[section.width - 1])
+                 : ports_extension(section.antennas);
     const auto part = [&](int prb, int prbs) {
       const bool next_symbols = run.first > 0 && prb == 0;
       return visit(Description{
@@ -66,7 +73,10 @@ bool outline(WireReader reader, int carrier_prbs, Section& section) {
                         !tail.header.next_symbols()) {
     section.prbs += tail.header.prbs();
   }
-  if (section.direction == Direction::kUplink) return true;
+  if (section.direction == Direction::kUplink) {
+    section.antennas = (head.extension >> 8 & 0x3F) + 1;
+    return section.antennas <= nr::kMaxAntennas;
+  }
   // The radio airs each constellation at one power, so it has no use for any other scaler.
   const auto* scaler = std::ranges::find(kDataScalers, head.extension ^ kModulationExtension);
   section.id /= Section::kIdsPerDownlinkBlock;
@@ -88,8 +98,8 @@ void write_control(EcpriWriter& writer, Slot slot, const Section& section) {
           downlink ? CompressionHeader() : CompressionHeader::of(section.direction, section.width));
   describe(section, [&](const Description& description) {
     out.put(description.header, description.coverage,
-            static_cast<std::uint16_t>(downlink ? kHasExtension : 0));
-    if (downlink) out.put(description.extension);
+            static_cast<std::uint16_t>(description.extension != 0 ? kHasExtension : 0));
+    if (description.extension != 0) out.put(description.extension);
     return true;
   });
 }

@@ -11,7 +11,8 @@ namespace ranpool::fronthaul {
 
 /// The room that write_control needs.
 inline std::size_t control_bytes(const Section& section) {
-  const std::size_t descriptions = section.direction == Direction::kUplink ? 8 : 12 * nr::kSymbolRuns.size();
+  const std::size_t descriptions =
+      section.direction == Direction::kUplink ? (section.antennas > 1 ? 12 : 8) : 12 * nr::kSymbolRuns.size();
   return kEcpriOverheadBytes + 12 + (section.has_tail() ? 2 : 1) * descriptions;
 }
 

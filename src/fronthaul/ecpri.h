@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/wire.h"
+#include "nr/modulation/grid.h"
 
 /// eCPRI common headers. A datagram is a chain of messages, each starting on a 4-byte boundary.
 namespace ranpool::fronthaul {
@@ -46,6 +47,7 @@ bool for_each_message(Bytes messages, Visit&& visit) {
 /// Builds a chain of messages in the caller's memory, behind a prefix that the caller fills in.
 class EcpriWriter {
  public:
+  /// Of one antenna.
   static constexpr int kMaxEaxc = 16;
   /// O-RAN counts messages for each eAxC and plane.
   struct Sequence {
@@ -90,7 +92,7 @@ class EcpriWriter {
   std::size_t prefix_;
   std::size_t size_;
   std::size_t header_ = 0;
-  std::array<Sequence, kMaxEaxc> sequences_{};
+  std::array<Sequence, kMaxEaxc * nr::kMaxAntennas> sequences_{};
 };
 
 }  // namespace ranpool::fronthaul

@@ -14,6 +14,9 @@ enum class Direction : std::uint8_t { kUplink, kDownlink };
 /// A section header's PRB count is one byte, and 0 there means the whole carrier.
 inline constexpr int kMaxPrbsPerHeader = 255;
 
+/// An eAxC is a carrier's index within its site, with the antenna above it.
+inline constexpr int kCarrierBits = 4;
+
 /// One block's PRBs in all 14 symbols: block floating point up, modulation compression down.
 ///
 /// On the wire it may be several of O-RAN's sections, each with its own sectionId. On the downlink there is
@@ -30,6 +33,8 @@ struct Section {
   std::uint8_t eaxc = 0;   ///< the carrier's index within its site
   std::uint8_t width = 0;  ///< bits of I and of Q in a data symbol
   Direction direction = Direction::kUplink;
+  /// Uplink streams: 1, 2 or 4. Each has an eAxC of its own, and their symbols lie one after the other.
+  std::uint8_t antennas = 1;
 
   /// Only a carrier of the greatest width is sure to be whole.
   bool has_tail() const { return prbs > kMaxPrbsPerHeader && prbs != phy::kMaxPrbs; }
@@ -49,9 +54,10 @@ struct Section {
     return prbs *
            ((symbol - pilots) * prb_bytes(direction, width) + pilots * prb_bytes(direction, width_at(2)));
   }
-  /// How many PRBs it has in all symbols together.
-  int places() const { return kSymbolsPerSlot * prbs; }
-  std::size_t bytes() const { return offset_of(kSymbolsPerSlot); }
+  /// How many PRBs it has in all symbols of all antennas together.
+  int places() const { return antennas * kSymbolsPerSlot * prbs; }
+  std::size_t antenna_bytes() const { return offset_of(kSymbolsPerSlot); }
+  std::size_t bytes() const { return antennas * antenna_bytes(); }
 
   static std::size_t prb_bytes(Direction direction, int width) {
     return direction == Direction::kUplink ? phy::bfp_prb_bytes(width) : phy::downlink_prb_bytes(width);

@@ -28,7 +28,7 @@ UplaneWriter::UplaneWriter(Slot slot, std::span<const SectionData> sections)
 }
 
 void UplaneWriter::fill(EcpriWriter& writer) {
-  for (; !done(); ++section_, symbol_ = 0) {
+  for (; !done(); ++section_, row_ = 0) {
     const bool uplink = sections_[section_].section.direction == Direction::kUplink;
     if (!(uplink ? fill_run(writer) : fill_section(writer))) return;
   }
@@ -41,10 +41,10 @@ bool UplaneWriter::fill_run(EcpriWriter& writer) {
   writer.open(SampleRun::kType);
   WireWriter run = writer.extend(wire_size<SampleRun>());
   const std::size_t start = (writer.bytes().size() + 3) / 4 * 4;
-  const int first = symbol_ * section.prbs + prb_;
+  const int first = row_ * section.prbs + prb_;
   const bool fitted = fill_section(writer);
   run.put(SampleRun{section.id, section.width, static_cast<std::uint16_t>(first),
-                    static_cast<std::uint16_t>(symbol_ * section.prbs + prb_ - first),
+                    static_cast<std::uint16_t>(row_ * section.prbs + prb_ - first),
                     static_cast<std::uint16_t>(writer.bytes().size() - start)});
   return fitted;
 }
@@ -54,13 +54,17 @@ bool UplaneWriter::fill_section(EcpriWriter& shared) {
   EcpriWriter writer = shared;
   const auto [section, data] = sections_[section_];
   const std::uint32_t timing = PlaneHeader::timing_of(section.direction, slot_, 0);
-  int symbol = symbol_;
+  const int rows = section.antennas * kSymbolsPerSlot;
+  int row = row_;
   int prb = prb_;
-  const std::uint8_t* const first = data + section.offset_of(symbol) +
-                                    prb * Section::prb_bytes(section.direction, section.width_at(symbol));
+  const std::uint8_t* const first =
+      data + row / kSymbolsPerSlot * section.antenna_bytes() + section.offset_of(row % kSymbolsPerSlot) +
+      prb * Section::prb_bytes(section.direction, section.width_at(row % kSymbolsPerSlot));
   const std::uint8_t* next = first;
   constexpr std::size_t kHeaders = kUplaneOverheadBytes - kEcpriOverheadBytes;
-  while (symbol < kSymbolsPerSlot) {
+  while (row < rows) {
+    const int symbol = row % kSymbolsPerSlot;
+    const auto eaxc = static_cast<std::uint16_t>(row / kSymbolsPerSlot << kCarrierBits | section.eaxc);
     const int width = section.width_at(symbol);
     const std::size_t prb_bytes = Section::prb_bytes(section.direction, width);
     if (writer.room() < kUplaneOverheadBytes + prb_bytes) break;
@@ -72,8 +76,8 @@ bool UplaneWriter::fill_section(EcpriWriter& shared) {
     const std::size_t size = prbs * prb_bytes;
     writer.open(kIqData);
     WireWriter out = writer.extend(kHeaders + size);
-    out.put(PlaneHeader{.eaxc = section.eaxc,
-                        .sequence = writer.sequence(section.eaxc).user++,
+    out.put(PlaneHeader{.eaxc = eaxc,
+                        .sequence = writer.sequence(eaxc).user++,
                         .timing = timing | static_cast<std::uint32_t>(symbol)},
             SectionHeader::of(section.id_at(symbol, prb), section.first_prb + prb, prbs),
             CompressionHeader::of(section.direction, width));
@@ -82,14 +86,14 @@ bool UplaneWriter::fill_section(EcpriWriter& shared) {
     prb += prbs;
     if (prb == section.prbs) {
       prb = 0;
-      ++symbol;
+      ++row;
     }
   }
   shared = writer;
-  symbol_ = symbol;
+  row_ = row;
   prb_ = prb;
   bytes_done_ += next - first;
-  return symbol == kSymbolsPerSlot;
+  return row == rows;
 }
 
 Assembly::Assembly(Arena& arena, const Section& section) : section_(section), missing_(section.places()) {

@@ -11,7 +11,7 @@ namespace ranpool::fronthaul {
 
 struct SectionData {
   Section section;
-  const std::uint8_t* data = nullptr;  ///< 14 symbols back to back
+  const std::uint8_t* data = nullptr;  ///< each antenna's 14 symbols in turn
 };
 
 /// A vendor message before each uplink section's messages in a datagram. It lets a server see that a block is
@@ -20,7 +20,7 @@ struct SampleRun {
   static constexpr std::uint8_t kType = 74;
   std::uint16_t section = 0;
   std::uint8_t width = 0;
-  std::uint16_t first = 0;  ///< counts PRBs from the start of symbol 0, through all symbols
+  std::uint16_t first = 0;  ///< counts PRBs from the start of symbol 0, through all symbols and antennas
   std::uint16_t count = 0;
   std::uint16_t bytes = 0;  ///< of the messages
   constexpr auto fields() { return std::tie(section, width, first, count, bytes); }
@@ -33,7 +33,8 @@ inline constexpr std::size_t kUplaneOverheadBytes = kEcpriOverheadBytes + wire_s
                                                     wire_size<CompressionHeader>();
 /// What a section adds to a stream beyond its samples.
 inline std::size_t uplane_overhead_bytes(const Section& section) {
-  return kSampleRunBytes + (section.has_tail() ? 2 : 1) * kSymbolsPerSlot * kUplaneOverheadBytes;
+  return kSampleRunBytes +
+         (section.has_tail() ? 2 : 1) * section.antennas * kSymbolsPerSlot * kUplaneOverheadBytes;
 }
 
 /// Cuts one site's slot into messages: section by section, so that the first blocks are whole early.
@@ -61,7 +62,7 @@ class UplaneWriter {
   std::size_t bytes_ = 0;
   std::size_t bytes_done_ = 0;
   std::size_t section_ = 0;
-  int symbol_ = 0;
+  int row_ = 0;  ///< counts symbols through all antennas
   int prb_ = 0;
 };
 
@@ -69,7 +70,7 @@ class UplaneWriter {
 struct Piece {
   /// Where it starts in `section`, as SampleRun::first counts. Nothing if it is no part of that.
   std::optional<int> place_in(const Section& section) const;
-  /// To its place among the section's 14 symbols.
+  /// To its place among the section's symbols.
   void copy_to(const Section& section, std::uint8_t* symbols) const;
   /// The Section::id of the downlink block that it claims to be part of.
   std::size_t downlink_block() const { return part.id / Section::kIdsPerDownlinkBlock; }
@@ -77,21 +78,23 @@ struct Piece {
   Section part;  ///< its `id` is the sectionId on the wire
   int symbol = 0;
   Bytes data;
+  int antenna = 0;
 };
 
 inline std::optional<int> Piece::place_in(const Section& section) const {
   const int prb = part.first_prb - section.first_prb;
-  if (part.id != section.id_at(symbol, prb) || part.eaxc != section.eaxc ||
+  if (part.id != section.id_at(symbol, prb) || part.eaxc != section.eaxc || antenna >= section.antennas ||
       part.width != section.width_at(symbol) || prb < 0 || prb + part.prbs > section.prbs) {
     return std::nullopt;
   }
-  return symbol * section.prbs + prb;
+  return (antenna * kSymbolsPerSlot + symbol) * section.prbs + prb;
 }
 
 inline void Piece::copy_to(const Section& section, std::uint8_t* symbols) const {
   const std::size_t before =
       (part.first_prb - section.first_prb) * Section::prb_bytes(part.direction, part.width);
-  std::memcpy(symbols + section.offset_of(symbol) + before, data.data(), data.size());
+  std::memcpy(symbols + antenna * section.antenna_bytes() + section.offset_of(symbol) + before, data.data(),
+              data.size());
 }
 
 /// Calls `visit(piece)`, which returns whether it was good. Returns whether the whole message was.
@@ -99,8 +102,9 @@ template <typename Visit>
 bool for_each_piece(Bytes payload, Direction direction, Slot slot, Visit&& visit) {
   WireReader reader(payload);
   PlaneHeader plane;
+  const int antennas = direction == Direction::kUplink ? nr::kMaxAntennas : 1;
   if (!reader.get(plane) || plane.direction() != direction || !plane.is_in(slot) ||
-      plane.eaxc >= EcpriWriter::kMaxEaxc) {
+      plane.eaxc >> kCarrierBits >= antennas) {
     return false;
   }
   while (!reader.rest().empty()) {
@@ -111,10 +115,12 @@ bool for_each_piece(Bytes payload, Direction direction, Slot slot, Visit&& visit
     const std::size_t prb_bytes = Section::prb_bytes(direction, compression.width());
     const auto [first_prb, prbs] = header.range(header.prbs() == 0 ? reader.rest().size() / prb_bytes : 0);
     if (prbs == 0 || header.skips_prbs() || header.next_symbols()) return false;
-    Piece piece{.part = {header.id(), first_prb, prbs, static_cast<std::uint8_t>(plane.eaxc),
-                         compression.width(), direction},
-                .symbol = plane.symbol(),
-                .data = {}};
+    Piece piece{
+        .part = {header.id(), first_prb, prbs, static_cast<std::uint8_t>(plane.eaxc % EcpriWriter::kMaxEaxc),
+                 compression.width(), direction},
+        .symbol = plane.symbol(),
+        .data = {},
+        .antenna = plane.eaxc >> kCarrierBits};
     if (!reader.get_bytes(prbs * prb_bytes, piece.data) || !visit(piece)) return false;
   }
   return true;

@@ -11,27 +11,30 @@
 namespace ranpool::phy {
 namespace {
 
-// The layout: a check that plays the CRC's part, the SNR, the block, and zeros.
+// The layout: a check that plays the CRC's part, the channel, the block, and zeros.
 using Check = std::uint32_t;
-using CentiDb = std::int16_t;
-constexpr std::size_t kHeaderBytes = sizeof(Check) + sizeof(CentiDb);
+/// The SNR in hundredths of a decibel, above a bit that says whether it is flat.
+using Channel = std::int16_t;
+constexpr std::size_t kHeaderBytes = sizeof(Check) + sizeof(Channel);
 
 std::uint32_t hash_of(Bytes block) { return XXH3_64bits(block.data(), block.size()); }
 
 /// Never 0, so silence never passes.
-Check check_of(const Allocation& allocation, std::uint32_t block_hash, CentiDb snr) {
-  return mix(mix(mix(block_hash, snr), allocation.slot), allocation.user) | 1;
+Check check_of(const Allocation& allocation, std::uint32_t block_hash, Channel channel) {
+  return mix(mix(mix(block_hash, channel), allocation.slot), allocation.user) | 1;
 }
 
 }  // namespace
 
-void write_carried(const Allocation& allocation, Bytes block, double snr_db, MutableBytes samples) {
+void write_carried(const Allocation& allocation, Bytes block, double snr_db, bool flat,
+                   MutableBytes samples) {
   std::size_t used = 0;
   if (!block.empty() && kHeaderBytes + block.size() <= samples.size()) {
-    const auto snr = static_cast<CentiDb>(std::lround(std::clamp(snr_db, -300.0, 300.0) * 100));
-    const Check check = check_of(allocation, hash_of(block), snr);
+    const auto channel =
+        static_cast<Channel>(2 * std::lround(std::clamp(snr_db, -150.0, 150.0) * 100) + (flat ? 1 : 0));
+    const Check check = check_of(allocation, hash_of(block), channel);
     std::memcpy(samples.data(), &check, sizeof check);
-    std::memcpy(&samples[sizeof check], &snr, sizeof snr);
+    std::memcpy(&samples[sizeof check], &channel, sizeof channel);
     copy_bytes(block, &samples[kHeaderBytes]);
     used = kHeaderBytes + block.size();
   }
@@ -41,20 +44,17 @@ void write_carried(const Allocation& allocation, Bytes block, double snr_db, Mut
 std::optional<Carried> read_carried(const Reception& reception) {
   const Allocation& allocation = reception.allocation;
   const BlockShape& known = shape(allocation.prbs, allocation.mcs);
-  const std::size_t held = reception.width == Reception::kSoftBits
-                               ? known.coded_bits
-                               : bfp_prb_bytes(reception.width) * allocation.prbs * kSymbolsPerSlot;
+  const std::size_t held = bfp_prb_bytes(reception.width) * allocation.prbs * kSymbolsPerSlot;
   if (kHeaderBytes + known.bytes > held) return std::nullopt;
 
   Check check = 0;
-  CentiDb snr = 0;
+  Channel channel = 0;
   std::memcpy(&check, reception.data, sizeof check);
-  std::memcpy(&snr, reception.data + sizeof check, sizeof snr);
-  const Bytes whole(reception.data, kHeaderBytes + known.bytes);
-  const Bytes block = whole.subspan(kHeaderBytes);
+  std::memcpy(&channel, reception.data + sizeof check, sizeof channel);
+  const Bytes block(reception.data + kHeaderBytes, known.bytes);
   const std::uint32_t block_hash = hash_of(block);
-  if (check != check_of(allocation, block_hash, snr)) return std::nullopt;
-  return Carried{block, snr / 100.0, block_hash, whole};
+  if (check != check_of(allocation, block_hash, channel)) return std::nullopt;
+  return Carried{block, (channel >> 1) / 100.0, block_hash, (channel & 1) != 0};
 }
 
 }  // namespace ranpool::phy

@@ -11,15 +11,15 @@ namespace ranpool::phy {
 inline constexpr int kMinCarryingWidth = 3;
 
 /// Fills all of `samples`. An empty block, or one that does not fit, leaves silence.
-void write_carried(const Allocation& allocation, Bytes block, double snr_db, MutableBytes samples);
+void write_carried(const Allocation& allocation, Bytes block, double snr_db, bool flat, MutableBytes samples);
 
 struct Carried {
   Bytes block;
   double snr_db = 0;
   /// Equal for all attempts at one block.
   std::uint32_t block_hash = 0;
-  /// The bytes that stand for this attempt, in samples and in soft bits alike.
-  Bytes whole;
+  /// Whether a real signal would have taken the receiver's flat path.
+  bool flat = true;
 };
 
 /// Nothing for silence, for damaged samples and for those of another user, slot or MCS.

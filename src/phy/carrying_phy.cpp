@@ -26,6 +26,7 @@ struct Prospect {
   double chance = 0;
   /// Of every draw. It follows from the receptions alone, so two servers that hold the same ones agree.
   std::uint64_t seed = 0;
+  bool flat = true;
 };
 static_assert(sizeof(Prospect) <= kCarryingScratchBytes);
 
@@ -40,6 +41,7 @@ Prospect assess(const Decoding& decoding) {
     if (prospect.block == nullptr) {
       prospect.block = carried->block.data();
       block_hash = carried->block_hash;
+      prospect.flat = carried->flat;
       prospect.seed = mix(mix(block_hash, reception.allocation.slot), reception.allocation.user);
     }
     if (carried->block_hash == block_hash) snr += std::pow(10.0, carried->snr_db / 10);
@@ -97,7 +99,8 @@ class CarryingPhy final : public Phy {
     }
     progress.record(code_block, passed);
     if (config_.kind == Config::Kind::kLdpc) {
-      return code_block_cost(decoding.receptions[0].allocation, decoding.reception_count, passed);
+      return code_block_cost(decoding.receptions[0].allocation, decoding.reception_count,
+                             prospect.flat && config_.streams() == 1 ? 0 : config_.streams(), passed);
     }
     const double nanos = tunable_nanos(config_, progress.format()) * log_normal(random, config_.spread);
     if (load_) load_->run(nanos);
@@ -105,13 +108,6 @@ class CarryingPhy final : public Phy {
   }
 
   bool finish(Decoding& decoding) override { return Progress(decoding).all_passed(); }
-
-  Nanos soft_bits(const Reception& reception, MutableBytes out) override {
-    const std::optional<Carried> carried = read_carried(reception);
-    const Bytes kept = carried ? carried->whole : Bytes{};
-    std::fill(copy_bytes(kept, out.data()), out.data() + out.size(), 0);
-    return static_cast<Nanos>(measurement(reception.allocation.prbs, reception.allocation.mcs).demodulate);
-  }
 
   Nanos encode(const Allocation& allocation, Bytes block, MutableBytes out) override {
     if (transmitter_) {

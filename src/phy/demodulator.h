@@ -5,19 +5,21 @@
 
 namespace ranpool::phy {
 
-/// One allocation's 14 symbols in block floating point.
+/// One allocation in block floating point: each antenna's 14 symbols in turn.
 struct CompressedGrid {
   nr::Placement placement;
   int qm = 0;
   int width = 0;
   const std::uint8_t* bytes = nullptr;
+  int antennas = 1;
 };
 
 /// From compressed samples to soft bits. Only the stretch that is asked for is expanded, so it stays in the
 /// first-level cache. An instance is one thread's scratch memory.
 class Demodulator {
  public:
-  Demodulator();
+  /// For grids of up to this many antennas.
+  explicit Demodulator(int antennas);
 
   /// `memory` is as for nr::Estimator::estimate.
   const nr::Equaliser& estimate(const CompressedGrid& grid, void* memory);

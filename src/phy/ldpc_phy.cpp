@@ -16,28 +16,20 @@ namespace {
 
 constexpr std::size_t plane_stride(int symbols) { return nr::round_up(symbols, 64) + nr::kPadding; }
 
-CompressedGrid grid_of(const Reception& reception, const nr::TransportFormat& format) {
-  return {placement(reception.allocation), format.qm, reception.width, reception.data};
-}
-
-void* equaliser_memory(const Decoding& decoding, int reception) {
-  return decoding.scratch + reception * ldpc_scratch_bytes(decoding.receptions[0].allocation.prbs);
-}
-
 class LdpcPhy final : public Phy {
  public:
-  LdpcPhy(const Config& config, std::unique_ptr<nr::CodeBlockDecoder> decoder)
+  LdpcPhy(const Config& config, std::unique_ptr<nr::CodeBlockDecoder> decoder, PlacementRule place)
       : config_(config),
+        place_(place),
         decoder_(decoder ? std::move(decoder) : std::make_unique<nr::BuiltInDecoder>()),
-        planes_(kMaxTransmissions * 8 * plane_stride(nr::kMaxDataElements)),
-        equaliser_(ldpc_scratch_bytes(kMaxPrbs)) {}
+        demodulator_(config.streams()),
+        planes_(kMaxTransmissions * 8 * plane_stride(nr::kMaxDataElements)) {}
 
   Nanos prepare(Decoding& decoding) override {
     const Progress progress(decoding);
     progress.start(decoding.resume);
     for (int at = 0; at < decoding.reception_count; ++at) {
       const Reception& reception = decoding.receptions[at];
-      if (reception.width == Reception::kSoftBits) continue;
       demodulator_.estimate(grid_of(reception, progress.format()), equaliser_memory(decoding, at));
     }
     return 0;  // the table counts it with the code blocks
@@ -56,7 +48,9 @@ class LdpcPhy final : public Phy {
         decoder_->decode(progress.format(), code_block, std::span(soft).first(decoding.reception_count),
                          {.max_iterations = config_.max_iterations}, progress.block());
     progress.record(code_block, result.passed);
-    return code_block_cost(decoding.receptions[0].allocation, decoding.reception_count, result.passed);
+    const int tracked = equaliser_of(decoding, 0).is_flat ? 0 : config_.streams();
+    return code_block_cost(decoding.receptions[0].allocation, decoding.reception_count, tracked,
+                           result.passed);
   }
 
   bool finish(Decoding& decoding) override {
@@ -68,25 +62,6 @@ class LdpcPhy final : public Phy {
     return false;
   }
 
-  Nanos soft_bits(const Reception& reception, MutableBytes out) override {
-    const nr::TransportFormat& known = format(reception.allocation);
-    if (reception.width == Reception::kSoftBits) {
-      std::copy_n(reception.data, known.coded_bits(), out.begin());
-      return 0;
-    }
-    const CompressedGrid grid = grid_of(reception, known);
-    const nr::Equaliser& equaliser = demodulator_.estimate(grid, equaliser_.data());
-    for (int code_block = 0; code_block < known.code_blocks; ++code_block) {
-      const int first = known.first_symbol(code_block);
-      const int count = known.symbols_of(code_block);
-      demodulator_.demap(grid, equaliser, first, count, planes_.data(), plane_stride(count));
-      for (int plane = 0; plane < known.qm; ++plane) {
-        std::copy_n(&planes_[plane * plane_stride(count)], count, &out[plane * known.symbols + first]);
-      }
-    }
-    return static_cast<Nanos>(measurement(reception.allocation.prbs, reception.allocation.mcs).demodulate);
-  }
-
   Nanos encode(const Allocation& allocation, Bytes block, MutableBytes out) override {
     constexpr std::size_t kFirstBytes = 1024;
     prefetch(block.data(), std::min(block.size(), kFirstBytes));
@@ -96,37 +71,48 @@ class LdpcPhy final : public Phy {
   }
 
  private:
+  CompressedGrid grid_of(const Reception& reception, const nr::TransportFormat& format) const {
+    return {place_(reception.allocation), format.qm, reception.width, reception.data, config_.streams()};
+  }
+
+  void* equaliser_memory(const Decoding& decoding, int reception) const {
+    return decoding.scratch +
+           reception * ldpc_scratch_bytes(decoding.receptions[0].allocation.prbs, config_.streams());
+  }
+
+  const nr::Equaliser& equaliser_of(const Decoding& decoding, int reception) const {
+    return *std::launder(static_cast<const nr::Equaliser*>(equaliser_memory(decoding, reception)));
+  }
+
   nr::SoftBits code_block_soft_bits(const Decoding& decoding, int at, const nr::TransportFormat& format,
                                     int code_block) {
     const Reception& reception = decoding.receptions[at];
     const int rv = kRedundancyVersions[reception.allocation.transmission % kMaxTransmissions];
     const int first = format.first_symbol(code_block);
-    if (reception.width == Reception::kSoftBits) {
-      return {reinterpret_cast<const std::int8_t*>(reception.data) + first,
-              static_cast<std::size_t>(format.symbols), rv};
-    }
     const int count = format.symbols_of(code_block);
     const std::size_t stride = plane_stride(count);
     std::int8_t* planes = &planes_[at * format.qm * stride];
-    const auto* equaliser = std::launder(static_cast<const nr::Equaliser*>(equaliser_memory(decoding, at)));
-    demodulator_.demap(grid_of(reception, format), *equaliser, first, count, planes, stride);
+    demodulator_.demap(grid_of(reception, format), equaliser_of(decoding, at), first, count, planes, stride);
     return {planes, stride, rv};
   }
 
   Config config_;
+  PlacementRule place_;
   std::unique_ptr<nr::CodeBlockDecoder> decoder_;
   Demodulator demodulator_;
   Transmitter transmitter_;
   nr::AlignedVector<std::int8_t> planes_;
-  nr::AlignedVector<std::uint8_t> equaliser_;
 };
 
 }  // namespace
 
-std::unique_ptr<Phy> make_ldpc_phy(const Config& config, std::unique_ptr<nr::CodeBlockDecoder> decoder) {
-  return std::make_unique<LdpcPhy>(config, std::move(decoder));
+std::unique_ptr<Phy> make_ldpc_phy(const Config& config, std::unique_ptr<nr::CodeBlockDecoder> decoder,
+                                   PlacementRule place) {
+  return std::make_unique<LdpcPhy>(config, std::move(decoder), place);
 }
 
-std::size_t ldpc_scratch_bytes(int prbs) { return nr::round_up(nr::Equaliser::bytes(prbs), 64); }
+std::size_t ldpc_scratch_bytes(int prbs, int streams) {
+  return nr::round_up(nr::Equaliser::bytes(prbs, streams), 64);
+}
 
 }  // namespace ranpool::phy

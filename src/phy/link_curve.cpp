@@ -16,12 +16,11 @@ double block_error_rate(int mcs, int prbs, double snr_db, double fading_db) {
   return 0.5 * std::erfc((snr_db - curve.half_db) / (sigma * std::numbers::sqrt2));
 }
 
-double snr_at_adaptive_width(int mcs, int width, double snr_db) {
-  if (width == adaptive_width(mcs)) return snr_db;
-  // Quantisation noise as a share of all the power that was compressed.
-  const auto quantisation = [](int bits) { return std::ldexp(2.5, -2 * bits); };
+double snr_at_adaptive_width(int adaptive, int width, double snr_db) {
+  if (width == adaptive) return snr_db;
   const double noise = std::pow(10.0, -snr_db / 10);
-  const double added = (1 + noise) * (quantisation(width) - quantisation(adaptive_width(mcs)));
+  const double added =
+      (1 + noise) * (compression::bfp_noise_share(width) - compression::bfp_noise_share(adaptive));
   return -10 * std::log10(std::max(noise + added, noise / 2));
 }
 

@@ -18,7 +18,8 @@ Waterfall waterfall(int mcs, int prbs);
 /// the standard deviation `fading_db`.
 double block_error_rate(int mcs, int prbs, double snr_db, double fading_db = 0);
 
-/// The table holds for `adaptive_width`. This is the SNR that does as well there as `snr_db` does at `width`.
-double snr_at_adaptive_width(int mcs, int width, double snr_db);
+/// The table holds for the `adaptive` width. This is the SNR that does as well there as `snr_db` does at
+/// `width`.
+double snr_at_adaptive_width(int adaptive, int width, double snr_db);
 
 }  // namespace ranpool::phy

@@ -63,9 +63,6 @@ inline constexpr std::size_t kReadPadding = 64;
 
 /// One transmission of a block as the pool holds it.
 struct Reception {
-  /// The `width` of data that holds one int8 soft bit per coded bit, as Phy::soft_bits writes them.
-  static constexpr std::uint8_t kSoftBits = 0;
-
   Allocation allocation;
   /// 2 to 16: `data` is each stream's 14 symbols in turn, each `prbs * bfp_prb_bytes(width)` long, as on the
   /// wire.
@@ -112,7 +109,7 @@ struct Config {
   int streams() const { return combine_at_radio ? 1 : antennas; }
 };
 
-/// The size of Reception::data, unless it holds soft bits.
+/// The size of Reception::data.
 inline std::size_t sample_bytes(const Config& config, int prbs, int width) {
   return bfp_prb_bytes(width) * prbs * kSymbolsPerSlot * config.streams();
 }
@@ -132,9 +129,6 @@ class Phy {
   virtual Nanos decode(Decoding& decoding, int code_block) = 0;
   /// Once, after every `decode`. Whether all CRCs passed.
   virtual bool finish(Decoding& decoding) = 0;
-
-  /// Demaps one transmission to `coded_bits` bytes.
-  virtual Nanos soft_bits(const Reception& reception, MutableBytes out) = 0;
 
   /// Encodes, scrambles and maps a downlink block to `downlink_bytes` of modulation-compressed symbols.
   virtual Nanos encode(const Allocation& allocation, Bytes block, MutableBytes out) = 0;

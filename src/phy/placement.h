@@ -5,6 +5,8 @@
 
 namespace ranpool::phy {
 
+using PlacementRule = nr::Placement (*)(const Allocation&);
+
 /// Gives a user its C-RNTI, and a carrier its cell identity, which also seeds its scrambling and its pilots.
 constexpr nr::Placement placement(const Allocation& allocation) {
   constexpr unsigned kRntis = 65519;

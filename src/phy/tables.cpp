@@ -14,6 +14,11 @@ constexpr std::array<Measurement, (kMaxMcs + 1) * kMeasuredPrbs.size()> kMeasure
 /// The share of blocks that fail where the MAC aims, for the mean cost.
 constexpr float kUsualFailures = 0.1F;
 
+/// What following a channel adds to Measurement::demodulate, by `bench_phy`'s `demodulate` rows.
+float tracking_nanos(int streams, int prbs) {
+  return streams == 0 ? 0 : 250.0F + 150.0F * streams + 50.0F * streams * prbs;
+}
+
 Measurement interpolate(int prbs, int mcs) {
   std::size_t above = 1;
   while (kMeasuredPrbs[above] < prbs) ++above;
@@ -73,13 +78,15 @@ int adaptive_width(int mcs) {
   return 4 + static_cast<int>(std::ranges::count_if(kLastMcs, [mcs](int last) { return mcs > last; }));
 }
 
-Nanos code_block_cost(const Allocation& allocation, int receptions, bool passed) {
+Nanos code_block_cost(const Allocation& allocation, int receptions, int tracked, bool passed) {
   const Entry& known = entry(allocation.prbs, allocation.mcs);
   const Measurement& costs = known.measurement;
   // More transmissions mean more parity checks to run, though in fewer iterations.
   const float decoding = receptions == 1 ? (passed ? costs.pass : costs.fail)
                                          : costs.combined * (passed ? 1 : costs.fail / costs.pass);
-  return static_cast<Nanos>((receptions * costs.demodulate + decoding) / known.format.code_blocks);
+  return static_cast<Nanos>(
+      (receptions * (costs.demodulate + tracking_nanos(tracked, allocation.prbs)) + decoding) /
+      known.format.code_blocks);
 }
 
 double tunable_nanos(const Config& config, const nr::TransportFormat& format) {
@@ -93,8 +100,10 @@ Nanos expected_decode_cost(const Config& config, int prbs, int mcs) {
     return static_cast<Nanos>(tunable_nanos(config, known.format) * known.format.code_blocks);
   }
   const Measurement& costs = known.measurement;
+  // One stream may be flat or not, which only the pilots will tell.
+  const float tracking = tracking_nanos(config.streams() == 1 ? 0 : config.streams(), prbs);
   const float failure = costs.fail / (config.stop_at_first_failure ? known.format.code_blocks : 1);
-  return static_cast<Nanos>(costs.demodulate + std::lerp(costs.pass, failure, kUsualFailures));
+  return static_cast<Nanos>(costs.demodulate + tracking + std::lerp(costs.pass, failure, kUsualFailures));
 }
 
 Nanos expected_encode_cost(const Config& /*config*/, int prbs, int mcs) {

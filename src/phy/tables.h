@@ -12,7 +12,7 @@ namespace ranpool::phy {
 /// The real physical layer on one whole block. Times are CPU nanoseconds.
 struct Measurement {
   Waterfall waterfall;
-  float demodulate = 0;  ///< one reception, from compressed samples to soft bits
+  float demodulate = 0;  ///< one reception of a flat channel, from compressed samples to soft bits
   float pass = 0;        ///< decoding, if every code block passes
   float fail = 0;        ///< decoding, if every code block fails
   float combined = 0;    ///< decoding a failed attempt together with its retransmission
@@ -30,8 +30,9 @@ inline const nr::TransportFormat& format(const Allocation& allocation) {
 /// Interpolated between the measured PRB counts.
 const Measurement& measurement(int prbs, int mcs);
 
-/// By the table: demodulating and decoding one code block.
-Nanos code_block_cost(const Allocation& allocation, int receptions, bool passed);
+/// By the table: demodulating and decoding one code block. `tracked` counts the streams, or is 0 on the flat
+/// path.
+Nanos code_block_cost(const Allocation& allocation, int receptions, int tracked, bool passed);
 
 /// The tunable decoder's mean time for one code block.
 double tunable_nanos(const Config& config, const nr::TransportFormat& format);

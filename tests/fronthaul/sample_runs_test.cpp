@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
+#include "fronthaul/cplane.h"
 #include "support/fake_ends.h"
 #include "support/fake_host.h"
 
@@ -45,8 +48,8 @@ class Runs : public testing::Test {
   }
 
   Arena arena{8 << 20, 0};
-  const Section section{.id = 3, .first_prb = 2, .prbs = 271, .eaxc = 1, .width = 7};
-  const fake::Block samples = fake::random_bytes(1, section.bytes());
+  Section section{.id = 3, .first_prb = 2, .prbs = 271, .eaxc = 1, .width = 7};
+  fake::Block samples = fake::random_bytes(1, section.bytes());
 };
 
 TEST_F(Runs, AreWholeOnlyWithEveryRunInAnyOrderAndWithDuplicates) {
@@ -64,6 +67,41 @@ TEST_F(Runs, AreWholeOnlyWithEveryRunInAnyOrderAndWithDuplicates) {
       ASSERT_TRUE(runs.whole());
       EXPECT_EQ(read(runs), samples);
     }
+  }
+}
+
+TEST_F(Runs, CarryEveryAntennaOnAnEaxcOfItsOwn) {
+  for (const auto [antennas, prbs, mtu] : {std::array{2, 1, 9000}, {4, 3, 1500}, {4, 271, 1500}}) {
+    section.antennas = antennas;
+    section.prbs = prbs;
+    samples = fake::random_bytes(2, antennas * prbs * 14 * 22);
+    ASSERT_EQ(section.bytes(), samples.size());
+    SampleRuns runs(arena, section, mtu);
+    Section narrower = section;
+    narrower.antennas /= 2;
+    SampleRuns too_few(arena, narrower, mtu);
+    bool fitted = true;
+    std::set<int> eaxcs;
+    for (const Cut& one : cut(mtu)) {
+      EXPECT_FALSE(runs.whole());
+      EXPECT_TRUE(add(runs, one));
+      fitted &= add(too_few, one);
+      for_each_message(one.messages, [&](std::uint8_t, Bytes payload) {
+        eaxcs.insert(payload[0] << 8 | payload[1]);
+        return true;
+      });
+    }
+    ASSERT_TRUE(runs.whole());
+    EXPECT_EQ(read(runs), samples);
+    EXPECT_FALSE(fitted);
+    EXPECT_EQ(eaxcs, (antennas == 2 ? std::set{1, 17} : std::set{1, 17, 33, 49}));
+
+    std::array<std::uint8_t, 64> memory{};
+    EcpriWriter writer(0, memory);
+    write_control(writer, kSlot, section);
+    const auto granted = read_control(writer.bytes().subspan(kEcpriHeaderBytes), kSlot);
+    ASSERT_TRUE(granted);
+    EXPECT_EQ(granted->bytes(), section.bytes());
   }
 }
 

@@ -62,19 +62,16 @@ TEST_P(EveryKind, NarrowSamplesCostLdpcItsMargin) {
 }
 
 TEST_P(EveryKind, OnlyTheAttemptsHeldAreCombined) {
-  for (const bool soft_bits : {false, true}) {
-    for (const int mcs : {1, 8, 17, 26}) {
-      link.start(40, mcs);
-      link.send(edge_db(40, mcs) - 2);
-      EXPECT_FALSE(link.decode());
-      if (soft_bits) link.keep_soft_bits();
-      link.send(edge_db(40, mcs) - 2, 9);
-      EXPECT_TRUE(link.delivers()) << mcs;
+  for (const int mcs : {1, 8, 17, 26}) {
+    link.start(40, mcs);
+    link.send(edge_db(40, mcs) - 2);
+    EXPECT_FALSE(link.decode());
+    link.send(edge_db(40, mcs) - 2, 9);
+    EXPECT_TRUE(link.delivers()) << mcs;
 
-      link.decoding().receptions[0] = link.decoding().receptions[1];
-      link.decoding().reception_count = 1;
-      EXPECT_FALSE(link.decode()) << mcs;
-    }
+    link.decoding().receptions[0] = link.decoding().receptions[1];
+    link.decoding().reception_count = 1;
+    EXPECT_FALSE(link.decode()) << mcs;
   }
 }
 
@@ -134,8 +131,6 @@ TEST_P(EveryKind, SilenceNeverPasses) {
     for (const int prbs : {1, 2, 30}) {
       link.start(prbs, mcs);
       std::ranges::fill(link.send(30), 0);
-      EXPECT_FALSE(link.decode());
-      link.keep_soft_bits();
       EXPECT_FALSE(link.decode());
 
       link.start(prbs, mcs);

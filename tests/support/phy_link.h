@@ -14,7 +14,10 @@ namespace ranpool {
 class PhyLink final : public rig::Devices {
  public:
   explicit PhyLink(const rig::AirConfig& config = {})
-      : random_(config.seed), radio_(rig::make_radio(config, *this)), phy_(phy::make_phy(config.phy)) {}
+      : config_(config.phy),
+        random_(config.seed),
+        radio_(rig::make_radio(config, *this)),
+        phy_(phy::make_phy(config.phy)) {}
 
   /// Starts a fresh block, from a new user at a new place.
   void start(int prbs, int mcs) {
@@ -27,32 +30,21 @@ class PhyLink final : public rig::Devices {
     block_.resize(phy::shape(prbs, mcs).bytes);
     history::fill_payload(random_(), block_);
     decoding_ = {.progress = garbage(progress_, phy::progress_bytes(prbs, mcs)),
-                 .scratch = garbage(scratch_, phy::scratch_bytes(prbs, phy::kMaxTransmissions))};
+                 .scratch = garbage(scratch_, phy::scratch_bytes(config_, prbs, phy::kMaxTransmissions))};
   }
 
   /// Adds the next transmission to the decoding, and returns its samples. Width 0 is adaptive.
-  MutableBytes send(double snr_db, int width = 0) {
-    if (width == 0) width = phy::adaptive_width(allocation_.mcs);
+  MutableBytes send(double snr_db, int width = 0, int slots_later = 1) {
+    if (width == 0) width = phy::adaptive_width(config_, allocation_.mcs);
     snr_db_ = snr_db;
-    ++allocation_.slot;
+    allocation_.slot += slots_later;
     allocation_.transmission = decoding_.reception_count;
-    const MutableBytes samples = hold(phy::bfp_prb_bytes(width) * allocation_.prbs * kSymbolsPerSlot);
+    const MutableBytes samples = hold(phy::sample_bytes(config_, allocation_.prbs, width));
     const ru::UplinkSection section{allocation_, width, samples};
     radio_->receive({&section, 1});
     decoding_.receptions[decoding_.reception_count++] = {allocation_, static_cast<std::uint8_t>(width),
                                                          samples.data()};
     return samples;
-  }
-
-  /// Replaces the last transmission's samples with its soft bits.
-  void keep_soft_bits() {
-    phy::Reception& reception = decoding_.receptions[decoding_.reception_count - 1];
-    std::vector<std::uint8_t> soft(phy::shape(allocation_.prbs, allocation_.mcs).coded_bits);
-    phy_->soft_bits(reception, soft);
-    soft.resize(soft.size() + phy::kReadPadding);
-    reception.width = phy::Reception::kSoftBits;
-    reception.data = soft.data();
-    held_[decoding_.reception_count - 1] = std::move(soft);
   }
 
   /// Whether the CRCs passed. `cost()` is then what the calls charged.
@@ -72,6 +64,7 @@ class PhyLink final : public rig::Devices {
     return delivers();
   }
 
+  const phy::Config& config() const { return config_; }
   Nanos cost() const { return cost_; }
   const phy::Allocation& allocation() const { return allocation_; }
   std::vector<std::uint8_t>& block() { return block_; }
@@ -100,6 +93,7 @@ class PhyLink final : public rig::Devices {
     return std::span(held_[decoding_.reception_count]).first(bytes);
   }
 
+  phy::Config config_;
   Random random_;
   std::unique_ptr<ru::Radio> radio_;
   std::unique_ptr<phy::Phy> phy_;

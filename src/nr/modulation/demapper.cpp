@@ -9,14 +9,26 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "nr/modulation/combining-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace ranpool::nr::HWY_NAMESPACE {
-namespace hn = hwy::HWY_NAMESPACE;
 
 using Words = hn::ScalableTag<std::int16_t>;
 using WordVector = hn::Vec<Words>;
-/// Each of the equaliser's fields: one value, or one for every element.
-using Fields = std::array<const std::int16_t*, Equaliser::kFields>;
+
+/// The largest soft bit for a symbol at level 1, on a channel that is not flat. It limits each element alone:
+/// scaling all by the strongest would leave faded ones too small for the decoder, however clean they are.
+constexpr float kMaxTrackedSoftBit = 63;
+/// By modulation. Folding understates the soft bits of outer points, which tells on faded elements, where few
+/// are certain. Fitted to errors on TDL channels.
+constexpr std::array<float, 4> kTrackedConfidence = {0.95F, 1.1F, 1.2F, 1.4F};
+
+struct Output {
+  BitPlanes scrambling;
+  std::int8_t* planes;
+  std::size_t stride;
+};
 
 /// The soft bits of I or of Q, which go to every second plane. Folding the axis about each bit's decision
 /// threshold gives the distance to the next bit's. The exact max-log ratio is steeper far from a threshold,
@@ -37,39 +49,79 @@ HWY_INLINE void demap_axis(WordVector distance, WordVector step, const std::uint
   }
 }
 
-template <int Qm, bool Flat>
-void demap_of(std::span<const Iq> samples, Fields fields, BitPlanes scrambling, std::int8_t* planes,
-              std::size_t stride) {
+template <int Qm>
+HWY_INLINE void demap_vector(WordVector i, WordVector q, WordVector step, std::size_t at, Output out) {
+  const auto* bits = reinterpret_cast<const std::uint8_t*>(out.scrambling.words) + at / 8;
+  const std::size_t bits_stride = out.scrambling.stride * sizeof *out.scrambling.words;
+  demap_axis<Qm>(i, step, bits, bits_stride, out.planes + at, out.stride);
+  demap_axis<Qm>(q, step, bits + bits_stride, bits_stride, out.planes + out.stride + at, out.stride);
+}
+
+/// One pass, in 16-bit integers.
+template <int Qm>
+void demap_flat(const Equaliser::Flat& flat, const DataElements& elements, Output out) {
   const Words d;
-  const auto* values = reinterpret_cast<const std::int16_t*>(samples.data());
-  const auto* bits = reinterpret_cast<const std::uint8_t*>(scrambling.words);
-  const std::size_t bits_stride = scrambling.stride * sizeof *scrambling.words;
-  WordVector re = hn::Set(d, *fields[Equaliser::kRe]);
-  WordVector im = hn::Set(d, *fields[Equaliser::kIm]);
-  WordVector step = hn::Set(d, *fields[Equaliser::kStep]);
-  for (std::size_t at = 0; at < samples.size(); at += hn::Lanes(d)) {
-    if (!Flat) {
-      re = hn::LoadU(d, fields[Equaliser::kRe] + at);
-      im = hn::LoadU(d, fields[Equaliser::kIm] + at);
-      step = hn::LoadU(d, fields[Equaliser::kStep] + at);
-    }
+  const auto* values = reinterpret_cast<const std::int16_t*>(elements.samples);
+  const WordVector re = hn::Set(d, flat.re);
+  const WordVector im = hn::Set(d, flat.im);
+  const WordVector step = hn::Set(d, flat.step);
+  for (std::size_t at = 0, count = elements.count; at < count; at += hn::Lanes(d)) {
     const WordVector low = hn::LoadU(d, values + 2 * at);
     const WordVector high = hn::LoadU(d, values + 2 * at + hn::Lanes(d));
     const WordVector i = hn::ConcatEven(d, high, low);
     const WordVector q = hn::ConcatOdd(d, high, low);
-    demap_axis<Qm>(hn::SaturatedAdd(hn::MulFixedPoint15(i, re), hn::MulFixedPoint15(q, im)), step,
-                   bits + at / 8, bits_stride, planes + at, stride);
-    demap_axis<Qm>(hn::SaturatedSub(hn::MulFixedPoint15(q, re), hn::MulFixedPoint15(i, im)), step,
-                   bits + bits_stride + at / 8, bits_stride, planes + stride + at, stride);
+    demap_vector<Qm>(hn::SaturatedAdd(hn::MulFixedPoint15(i, re), hn::MulFixedPoint15(q, im)),
+                     hn::SaturatedSub(hn::MulFixedPoint15(q, re), hn::MulFixedPoint15(i, im)), step, at, out);
   }
 }
 
-void demap_elements(int qm, bool flat, std::span<const Iq> samples, const Fields& fields,
+/// Writes three planes: I, Q and the distance between levels.
+void equalise(const Track& track, int qm, const DataElements& elements, std::int16_t* out,
+              std::size_t stride) {
+  const float level = unit_level(qm);
+  const float slope = kTrackedConfidence[qm / 2 - 1] * soft_slope(qm) * (1 << kSoftFractionBits);
+  const FloatVector least = all(track.noise / slope);
+  const FloatVector per_power = all(level / (kMaxTrackedSoftBit * (1 << kSoftFractionBits)));
+  const FloatVector spacing = all(2 * level);
+  const auto put = [](FloatVector value, std::int16_t* to) HWY_ATTR {
+    const hn::Rebind<std::int16_t, Floats> d16;
+    hn::StoreU(hn::DemoteTo(d16, hn::NearestInt(value)), d16, to);
+  };
+  const int subcarriers = track.subcarriers;
+  int data_symbol = elements.first / subcarriers;
+  for (int at = 0, from = elements.first % subcarriers; at < elements.count; from = 0, ++data_symbol) {
+    const int count = std::min(elements.count - at, subcarriers - from);
+    const ComplexVector back = all(std::conj(track.rotation[kDataSymbols[data_symbol]]));
+    std::int16_t* first = out + at;
+    combine(track, kDataSymbols[data_symbol], from, count, elements.samples + at, elements.stride,
+            [=](int index, ComplexVector matched, FloatVector gain) HWY_ATTR {
+              const FloatVector weight = hn::ApproximateReciprocal(hn::Max(least, gain * per_power));
+              const ComplexVector value = matched * back * weight;
+              put(value.re, first + index);
+              put(value.im, first + stride + index);
+              put(gain * spacing * weight, first + 2 * stride + index);
+            });
+    at += count;
+  }
+}
+
+template <int Qm>
+void demap_of(const Equaliser& equaliser, const DataElements& elements, std::int16_t* equalised, Output out) {
+  if (equaliser.is_flat) return demap_flat<Qm>(equaliser.flat, elements, out);
+  const Words d;
+  const std::size_t count = elements.count;
+  const std::size_t stride = round_up(count, kPadding) + kPadding;
+  equalise(equaliser.track, Qm, elements, equalised, stride);
+  for (std::size_t at = 0; at < count; at += hn::Lanes(d)) {
+    demap_vector<Qm>(hn::Load(d, equalised + at), hn::Load(d, equalised + stride + at),
+                     hn::Load(d, equalised + 2 * stride + at), at, out);
+  }
+}
+
+void demap_elements(int qm, const Equaliser& equaliser, const DataElements& elements, std::int16_t* equalised,
                     BitPlanes scrambling, std::int8_t* planes, std::size_t stride) {
-  static constexpr std::array kKernels = {demap_of<2, false>, demap_of<2, true>,  demap_of<4, false>,
-                                          demap_of<4, true>,  demap_of<6, false>, demap_of<6, true>,
-                                          demap_of<8, false>, demap_of<8, true>};
-  kKernels[qm - (flat ? 1 : 2)](samples, fields, scrambling, planes, stride);
+  static constexpr std::array kByQm = {demap_of<2>, demap_of<4>, demap_of<6>, demap_of<8>};
+  kByQm[qm / 2 - 1](equaliser, elements, equalised, {scrambling, planes, stride});
 }
 
 }  // namespace ranpool::nr::HWY_NAMESPACE
@@ -81,28 +133,16 @@ namespace ranpool::nr {
 HWY_EXPORT(demap_elements);
 
 Demapper::Demapper()
-    : scrambling_(8 * plane_words(kMaxDataElements)),
-      fields_(Equaliser::kFields * kMaxDataElements + kPadding) {
+    : scrambling_(8 * plane_words(kMaxDataElements)), equalised_(3 * (kMaxDataElements + 2 * kPadding)) {
   prepare_gold_tables();
 }
 
-void Demapper::demap(const Placement& placement, int qm, const Equaliser& equaliser, int first,
-                     std::span<const Iq> samples, std::int8_t* planes, std::size_t stride) {
-  const int count = samples.size();
-  const BitPlanes scrambling{scrambling_.data(), plane_words(count)};
-  gold_planes(placement.scrambling_seed(), qm, first, count, scrambling);
-
-  std::array<const std::int16_t*, Equaliser::kFields> fields{};
-  for (int field = 0; field < Equaliser::kFields; ++field) {
-    fields[field] = equaliser.flat ? &equaliser.common[field] : &fields_[field * count];
-    if (equaliser.flat) continue;
-    for (int at = 0, subcarrier = first % equaliser.subcarriers; at < count; subcarrier = 0) {
-      const int run = std::min(count - at, equaliser.subcarriers - subcarrier);
-      std::copy_n(equaliser.by_subcarrier(field) + subcarrier, run, &fields_[field * count + at]);
-      at += run;
-    }
-  }
-  HWY_DYNAMIC_DISPATCH(demap_elements)(qm, equaliser.flat, samples, fields, scrambling, planes, stride);
+void Demapper::demap(const Placement& placement, int qm, const Equaliser& equaliser,
+                     const DataElements& elements, std::int8_t* planes, std::size_t stride) {
+  const BitPlanes scrambling{scrambling_.data(), plane_words(elements.count)};
+  gold_planes(placement.scrambling_seed(), qm, elements.first, elements.count, scrambling);
+  HWY_DYNAMIC_DISPATCH(demap_elements)
+  (qm, equaliser, elements, equalised_.data(), scrambling, planes, stride);
 }
 
 }  // namespace ranpool::nr

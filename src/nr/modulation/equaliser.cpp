@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <bit>
+#include <cassert>
 #include <cmath>
 #include <new>
 
-#include "nr/coding/decoder.h"
-#include "nr/modulation/channel_fit.h"
 #include "nr/modulation/gold.h"
+#include "nr/modulation/whitening.h"
 
 namespace ranpool::nr {
 namespace {
@@ -15,71 +15,61 @@ namespace {
 /// The largest soft bit for a symbol at level 1. A cleaner signal is treated as if it had this much noise,
 /// which keeps every coefficient within 16 bits and costs nothing, since such a block passes anyway.
 constexpr float kMaxUnitSoftBit = 36;
-/// No estimate is trusted to be closer than this share of the signal's power.
-constexpr float kLeastNoise = 1e-4F;
 
-/// Turns channel estimates into an Equaliser's fields.
-class Scaling {
- public:
-  Scaling(int qm, float peak_power, float noise) {
-    const auto amplitude = static_cast<unsigned>(std::sqrt(peak_power + noise));
-    gain_shift_ = std::max(0, 13 - static_cast<int>(std::bit_width(amplitude | 1)));
-    // The max-log ratio of a sample y between the levels -a and a is 4 a Re(y conj(h)) / noise.
-    const float level = unit_level(qm);
-    const float slope = 4 * kLlrScale * level;
-    const float limited = std::max({noise, slope * level * peak_power / kMaxUnitSoftBit, 1.0F});
-    const float weight = slope * (1 << kSoftFractionBits) / limited;
-    coefficient_ = weight * static_cast<float>(32768 >> gain_shift_);
-    step_ = 2 * level * weight;
-  }
+/// Whether `noise` alone explains how the readings differ from their mean: in scatter, in slope across the
+/// band, and from one symbol to the other. A flat channel fails about twice in a hundred times, which only
+/// costs time.
+bool looks_flat(const PilotReadings& readings, float noise) {
+  const float count = readings.count;
+  // The mean of two symbols, each 3 dB up.
+  const float mean_noise = noise / 4;
+  const float scatter = (readings.energy - power(readings.sum) / count) / (count - 1);
+  const float squared_distances = count * (count * count - 1) / 12;
+  // In a narrow, weak block even half a microsecond of delay hardly stands out, so less evidence must do.
+  const float slope_of_a_delay = 0.04F * squared_distances * readings.energy / (count * mean_noise);
+  const float slope_limit = std::min(6.0F, 1.4F + slope_of_a_delay / 12);
+  return scatter <= mean_noise * (1 + 3.5F / std::sqrt(count) + 3 / count) &&
+         power(readings.moment) <= slope_limit * mean_noise * squared_distances &&
+         power(readings.change) <= 5 * mean_noise * count;
+}
 
-  int gain_shift() const { return gain_shift_; }
-  std::array<std::int16_t, Equaliser::kFields> fields(Complex channel) const {
-    return {nearest(channel.real() * coefficient_), nearest(channel.imag() * coefficient_),
-            nearest(std::norm(channel) * step_)};
-  }
-
- private:
-  /// Every value is within range by the choice of scale.
-  static std::int16_t nearest(float value) {
+void make_flat(int qm, Complex channel, float noise, Equaliser& out) {
+  // Every value is within range by the choice of scale.
+  const auto nearest = [](float value) {
     return static_cast<std::int16_t>(static_cast<int>(value + 32768.5F) - 32768);
-  }
-
-  int gain_shift_;
-  float coefficient_;
-  float step_;
-};
+  };
+  const auto amplitude = static_cast<unsigned>(std::sqrt(power(channel) + noise));
+  out.gain_shift = std::max(0, 13 - static_cast<int>(std::bit_width(amplitude | 1)));
+  const float level = unit_level(qm);
+  const float limited = std::max(noise, soft_slope(qm) * level * power(channel) / kMaxUnitSoftBit);
+  const float weight = soft_slope(qm) * (1 << kSoftFractionBits) / limited;
+  const Complex coefficient = channel * (weight * static_cast<float>(32768 >> out.gain_shift));
+  out.flat = {nearest(coefficient.real()), nearest(coefficient.imag()),
+              nearest(2 * level * weight * power(channel))};
+}
 
 }  // namespace
 
-Estimator::Estimator() : channel_(kMaxSubcarriers) { prepare_gold_tables(); }
+Estimator::Estimator() : readings_(kMaxAntennas) { prepare_gold_tables(); }
 
-const Equaliser& Estimator::estimate(const Placement& placement, int qm, std::array<const Iq*, 2> symbols,
+const Equaliser& Estimator::estimate(const Placement& placement, int qm,
+                                     std::span<const PilotSymbols> antennas, float quantisation,
                                      void* memory) {
-  read_pilots(placement, symbols, readings_);
-  readings_.noise = std::max(readings_.noise, kLeastNoise * readings_.energy / readings_.count);
-
-  const std::span channel(channel_.data(), placement.subcarriers());
+  assert(std::has_single_bit(antennas.size()) && antennas.size() <= kMaxAntennas);
+  read_pilots(placement, antennas, readings_.data());
   auto* equaliser = new (memory) Equaliser;
-  equaliser->subcarriers = channel.size();
-  equaliser->flat = looks_flat(readings_) || !fit_channel(readings_, channel);
-  if (equaliser->flat) {
-    const Complex mean = readings_.sum / static_cast<float>(readings_.count);
-    const Scaling scaling(qm, std::norm(mean), readings_.noise);
-    equaliser->gain_shift = scaling.gain_shift();
-    equaliser->common = scaling.fields(mean);
-    return *equaliser;
-  }
 
-  float peak_power = 0;
-  for (const Complex value : channel) peak_power = std::max(peak_power, std::norm(value));
-  const Scaling scaling(qm, peak_power, readings_.noise);
-  equaliser->gain_shift = scaling.gain_shift();
-  auto* table = reinterpret_cast<std::int16_t*>(equaliser + 1);
-  for (std::size_t at = 0; at < channel.size(); ++at) {
-    const auto fields = scaling.fields(channel[at]);
-    for (int field = 0; field < Equaliser::kFields; ++field)
-      table[field * channel.size() + at] = fields[field];
+  // If the channel is still, what the two symbols disagree on is noise too.
+  const PilotReadings& first = readings_[0];
+  const float noise = std::max((2 * first.empty_noise + 4 * first.change_energy / first.count) / 3,
+                               least_noise(first, quantisation));
+  equaliser->is_flat = antennas.size() == 1 && looks_flat(first, noise);
+  if (equaliser->is_flat) {
+    make_flat(qm, first.sum / static_cast<float>(first.count), noise, *equaliser);
+  } else {
+    equaliser->gain_shift = 0;
+    equaliser->track.planes = reinterpret_cast<float*>(equaliser + 1);
+    tracker_.follow(std::span(readings_).first(antennas.size()), quantisation, equaliser->track);
   }
   return *equaliser;
 }

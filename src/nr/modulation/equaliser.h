@@ -1,50 +1,57 @@
 #pragma once
 
-#include <array>
 #include <cstddef>
-#include <vector>
+#include <span>
 
-#include "nr/modulation/pilots.h"
+#include "nr/coding/decoder.h"
+#include "nr/modulation/tracker.h"
 
 namespace ranpool::nr {
 
 /// The demapper works with this many fractional bits below a soft bit's unit.
 inline constexpr int kSoftFractionBits = 3;
 
-/// What the demapper needs to know of the channel and the noise. It starts a region of `bytes(prbs)`, and for
-/// a channel that is not flat the rest holds the same three values for every subcarrier.
-struct Equaliser {
-  enum Field : std::uint8_t { kRe, kIm, kStep, kFields };
+/// The soft bit of a sample y between the two innermost levels is this times `Re(y conj(h)) / noise`.
+constexpr float soft_slope(int qm) { return 4 * kLlrScale * unit_level(qm); }
 
-  /// Samples are to be shifted left by this much, which brings any signal to about 13 bits.
-  std::int16_t gain_shift = 0;
-  bool flat = true;
-  std::int16_t subcarriers = 0;
-  /// A sample times the conjugate of (kRe, kIm), in Q15, is in the units of soft bits, and there neighbouring
-  /// levels are kStep apart.
-  std::array<std::int16_t, kFields> common{};
+/// What the demapper needs to know of the channel and the noise. It starts a region of `bytes`, whose rest
+/// holds the track's planes.
+struct alignas(64) Equaliser {
+  /// A sample times the conjugate of (re, im), in Q15, is in the units of soft bits, and there neighbouring
+  /// levels are `step` apart.
+  struct Flat {
+    std::int16_t re;
+    std::int16_t im;
+    std::int16_t step;
+  };
 
-  static constexpr std::size_t bytes(int prbs) {
-    return sizeof(Equaliser) + kFields * sizeof(std::int16_t) * prbs * kSubcarriersPerPrb;
-  }
-  const std::int16_t* by_subcarrier(int field) const {
-    return reinterpret_cast<const std::int16_t*>(this + 1) + field * subcarriers;
+  /// Samples are to be shifted left by this much, which brings a flat channel's to about 13 bits.
+  std::int16_t gain_shift;
+  /// One antenna, whose channel is the same on every element: `flat` holds, and otherwise `track`.
+  bool is_flat;
+  Flat flat;
+  Track track;
+
+  static constexpr std::size_t bytes(int prbs, int antennas) {
+    return sizeof(Equaliser) + sizeof(float) * Track::floats(prbs, antennas);
   }
 };
 
-/// Estimates the channel and the noise from the pilots, and takes them to hold for the whole slot. An
-/// instance is one thread's scratch memory, and only the constructor allocates.
+/// Estimates the channel and the noise from the pilots, and from them alone chooses between the flat path and
+/// the tracker. An instance is one thread's scratch memory, and only the constructor allocates.
 class Estimator {
  public:
   Estimator();
 
-  /// `symbols` are as for `read_pilots`. `memory` is `Equaliser::bytes(prbs)` long and aligned for one.
-  const Equaliser& estimate(const Placement& placement, int qm, std::array<const Iq*, 2> symbols,
-                            void* memory);
+  /// There are 1, 2 or 4 `antennas`. `quantisation` is the share of the samples' power that their compression
+  /// turned to noise, which empty subcarriers do not show if they were rounded to 0. `memory` is
+  /// `Equaliser::bytes` long and aligned for one.
+  const Equaliser& estimate(const Placement& placement, int qm, std::span<const PilotSymbols> antennas,
+                            float quantisation, void* memory);
 
  private:
-  PilotReadings readings_{};
-  std::vector<Complex> channel_;
+  AlignedVector<PilotReadings> readings_;
+  Tracker tracker_;
 };
 
 }  // namespace ranpool::nr

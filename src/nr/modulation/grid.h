@@ -11,18 +11,29 @@
 namespace ranpool::nr {
 
 inline constexpr int kSubcarriersPerPrb = 12;
+inline constexpr double kSubcarrierHertz = 30e3;
 inline constexpr int kPilotsPerPrb = 6;
 inline constexpr int kGridSymbols = 14;
 inline constexpr int kMaxGridPrbs = 275;
 inline constexpr int kMaxSubcarriers = kMaxGridPrbs * kSubcarriersPerPrb;
 inline constexpr int kMaxDataElements = kMaxSubcarriers * (kGridSymbols - 2);
+inline constexpr int kMaxAntennas = 4;
 inline constexpr std::array<int, 2> kPilotSymbols = {2, 11};
+inline constexpr std::array<int, 12> kDataSymbols = {0, 1, 3, 4, 5, 6, 7, 8, 9, 10, 12, 13};
+
+/// A symbol's time in the slot: -1 at the early pilots, and 1 at the late ones.
+constexpr float pilot_time(int symbol) {
+  return static_cast<float>(2 * symbol - kPilotSymbols[0] - kPilotSymbols[1]) /
+         (kPilotSymbols[1] - kPilotSymbols[0]);
+}
 
 constexpr int grid_elements(int prbs) { return prbs * kSubcarriersPerPrb * kGridSymbols; }
 
 /// Vector loops read and write whole vectors, so buffers of samples, points and soft bits extend this many
 /// elements past their last.
 inline constexpr int kPadding = 64;
+/// The same for buffers of floats.
+inline constexpr int kMaxFloatLanes = 16;
 
 /// Neighbouring symbols of one kind.
 struct SymbolRun {
@@ -34,6 +45,12 @@ inline constexpr std::array<SymbolRun, 5> kSymbolRuns = {
     {{0, 2, false}, {2, 1, true}, {3, 8, false}, {11, 1, true}, {12, 2, false}}};
 
 using Complex = std::complex<float>;
+
+/// Without the care for infinities that makes std::complex's own slow.
+constexpr Complex times(Complex a, Complex b) {
+  return {a.real() * b.real() - a.imag() * b.imag(), a.real() * b.imag() + a.imag() * b.real()};
+}
+constexpr float power(Complex value) { return value.real() * value.real() + value.imag() * value.imag(); }
 
 struct Iq {
   std::int16_t i;

@@ -1,5 +1,6 @@
 #include "rig/air/air.h"
 
+#include <deque>
 #include <vector>
 
 #include "compression/modulation.h"
@@ -7,6 +8,8 @@
 #include "nr/modulation/constellation.h"
 #include "phy/carried.h"
 #include "phy/link_curve.h"
+#include "rig/air/delay_lines.h"
+#include "rig/air/link_model.h"
 #include "rig/air/uplink.h"
 #include "ru/signal/ofdm.h"
 #include "ru/signal/radios.h"
@@ -32,15 +35,19 @@ Bytes as_sent(const ru::DownlinkSection& section) {
 
 class CarryingRadio final : public ru::Radio {
  public:
-  CarryingRadio(phy::Config::Kind kind, Devices& devices) : kind_(kind), devices_(devices) {}
+  CarryingRadio(const AirConfig& config, Devices& devices)
+      : config_(config), link_(config.phy, config.propagation), devices_(devices) {}
 
   void receive(std::span<const ru::UplinkSection> sections) override {
     for (const ru::UplinkSection& section : sections) {
       Transmission sent = devices_.transmission(section.allocation);
-      if (kind_ == phy::Config::Kind::kLdpc) {
-        sent.snr_db = phy::snr_at_adaptive_width(section.allocation.mcs, section.width, sent.snr_db);
+      if (config_.phy.kind == phy::Config::Kind::kLdpc) {
+        sent.snr_db = phy::snr_at_adaptive_width(phy::adaptive_width(config_.phy, section.allocation.mcs),
+                                                 section.width, sent.snr_db);
       }
-      phy::write_carried(section.allocation, sent.block, sent.snr_db, section.samples);
+      phy::write_carried(section.allocation, sent.block,
+                         link_.equivalent_snr_db(config_.seed, section.allocation, sent.snr_db),
+                         config_.propagation.is_still(), section.samples);
     }
   }
 
@@ -49,16 +56,17 @@ class CarryingRadio final : public ru::Radio {
   }
 
  private:
-  phy::Config::Kind kind_;
+  AirConfig config_;
+  LinkModel link_;
   Devices& devices_;
 };
 
 class SubcarrierAir final : public ru::SubcarrierFrontEnd {
  public:
-  SubcarrierAir(std::uint64_t seed, Devices& devices) : seed_(seed), devices_(devices) {}
+  SubcarrierAir(const AirConfig& config, Devices& devices) : config_(config), devices_(devices) {}
 
   std::span<const nr::Iq> receive(const phy::Allocation& allocation) override {
-    return Uplink::of_this_thread().arrive(seed_, allocation, devices_.transmission(allocation));
+    return Uplink::of_this_thread().arrive(config_, allocation, devices_.transmission(allocation));
   }
 
   void transmit(CarrierId carrier, Slot slot, DownlinkSections sections) override {
@@ -66,7 +74,7 @@ class SubcarrierAir final : public ru::SubcarrierFrontEnd {
   }
 
  private:
-  std::uint64_t seed_;
+  AirConfig config_;
   Devices& devices_;
 };
 
@@ -74,35 +82,40 @@ class SubcarrierAir final : public ru::SubcarrierFrontEnd {
 class WaveformAir final : public ru::WaveformFrontEnd {
  public:
   WaveformAir(const AirConfig& config, Devices& devices)
-      : seed_(config.seed),
+      : config_(config),
         devices_(devices),
-        ofdm_(config.prbs),
         points_(nr::grid_elements(config.prbs) + nr::kPadding),
-        symbols_(phy::downlink_bytes(config.prbs, 8)) {}
+        symbols_(phy::downlink_bytes(config.prbs, 8)) {
+    for (int antenna = 0; antenna < config.phy.antennas; ++antenna) ofdm_.emplace_back(config.prbs);
+  }
 
   void receive(std::span<const ru::UplinkSection> sections, std::span<nr::Complex> waveform) override {
     Uplink& uplink = Uplink::of_this_thread();
-    ofdm_.clear_grid();
+    for (ru::Ofdm& ofdm : ofdm_) ofdm.clear_grid();
     for (const ru::UplinkSection& section : sections) {
       const phy::Allocation& allocation = section.allocation;
-      ofdm_.write_samples(
-          allocation.first_prb,
-          uplink.arrive_clean(seed_, allocation, devices_.transmission(allocation), kNoiseFloor));
+      const auto samples =
+          uplink.arrive_clean(config_, allocation, devices_.transmission(allocation), kNoiseFloor);
+      const std::size_t count = nr::grid_elements(allocation.prbs);
+      for (std::size_t antenna = 0; antenna < ofdm_.size(); ++antenna)
+        ofdm_[antenna].write_samples(allocation.first_prb, samples.subspan(antenna * count, count));
     }
-    ofdm_.modulate(waveform);
+    const std::size_t length = ofdm_[0].slot_samples();
+    for (std::size_t antenna = 0; antenna < ofdm_.size(); ++antenna)
+      ofdm_[antenna].modulate(waveform.subspan(antenna * length, length));
     const auto noise =
-        uplink.noise({kNoiseFloor, noise_seed(seed_, sections[0].allocation)}, waveform.size());
+        uplink.noise({kNoiseFloor, noise_seed(config_.seed, sections[0].allocation)}, waveform.size());
     for (std::size_t at = 0; at < waveform.size(); ++at)
       waveform[at] += nr::Complex(noise[at].i, noise[at].q);
   }
 
   void transmit(CarrierId carrier, Slot slot, DownlinkSections sections,
                 std::span<const nr::Complex> waveform) override {
-    ofdm_.demodulate(waveform);
+    ofdm_[0].demodulate(waveform);
     const auto heard = [this](const ru::DownlinkSection& section) {
       const auto points = std::span(points_).first(nr::grid_elements(section.prbs));
       const auto symbols = std::span(symbols_).first(phy::downlink_bytes(section.prbs, section.qm));
-      nr::values_to_points(ofdm_.grid(section.first_prb), ofdm_.stride(), section.qm, points);
+      nr::values_to_points(ofdm_[0].grid(section.first_prb), ofdm_[0].stride(), section.qm, points);
       compression::compress_modulation(points, section.qm, symbols);
       return symbols;
     };
@@ -112,9 +125,10 @@ class WaveformAir final : public ru::WaveformFrontEnd {
  private:
   static constexpr float kNoiseFloor = 48;
 
-  std::uint64_t seed_;
+  AirConfig config_;
   Devices& devices_;
-  ru::Ofdm ofdm_;
+  /// One for each antenna. The first also listens to the downlink.
+  std::deque<ru::Ofdm> ofdm_;
   std::vector<nr::Point> points_;
   std::vector<std::uint8_t> symbols_;
 };
@@ -122,12 +136,14 @@ class WaveformAir final : public ru::WaveformFrontEnd {
 }  // namespace
 
 std::unique_ptr<ru::Radio> make_radio(const AirConfig& config, Devices& devices) {
-  if (config.phy.samples_carry_payload()) return std::make_unique<CarryingRadio>(config.phy.kind, devices);
-  Uplink::of_this_thread();  // allocates now, and not on the slot path
+  if (config.phy.samples_carry_payload()) return std::make_unique<CarryingRadio>(config, devices);
+  // These allocate now, and not on the slot path.
+  Uplink::of_this_thread();
+  delay_line(config.propagation.model);
   if (config.time_samples) {
-    return ru::make_waveform_radio(config.prbs, std::make_unique<WaveformAir>(config, devices));
+    return ru::make_waveform_radio(config.phy, config.prbs, std::make_unique<WaveformAir>(config, devices));
   }
-  return ru::make_subcarrier_radio(std::make_unique<SubcarrierAir>(config.seed, devices));
+  return ru::make_subcarrier_radio(config.phy, std::make_unique<SubcarrierAir>(config, devices));
 }
 
 }  // namespace ranpool::rig

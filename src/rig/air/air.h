@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "phy/phy.h"
+#include "rig/air/propagation.h"
 #include "ru/radio.h"
 
 /// The air between one site's devices and its antenna: device transmitters, the channel, and a listener for
@@ -13,7 +14,7 @@ namespace ranpool::rig {
 struct Transmission {
   /// `phy::shape(prbs, mcs).bytes` long, and valid until the next call. Empty if the device stays silent.
   Bytes block;
-  /// Of this attempt: signal to noise on a data subcarrier.
+  /// Of this attempt: signal to noise on a data subcarrier of one antenna, in the mean over fades.
   double snr_db = 0;
 };
 
@@ -36,6 +37,7 @@ struct AirConfig {
   bool time_samples = false;
   /// The scenario's. Noise and each user's gain and phase follow from it and from the allocation.
   std::uint64_t seed = 1;
+  Propagation propagation = {};
 };
 
 /// A radio for one site. `devices` must outlive it. Working memory belongs to the calling thread, so a radio

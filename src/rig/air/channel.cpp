@@ -1,7 +1,6 @@
 #include "rig/air/channel.h"
 
 #include <algorithm>
-#include <array>
 #include <numbers>
 
 #undef HWY_TARGET_INCLUDE
@@ -9,37 +8,13 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "rig/air/draws-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace ranpool::rig::HWY_NAMESPACE {
-namespace hn = hwy::HWY_NAMESPACE;
 
 using Floats = hn::ScalableTag<float>;
 using Integers = hn::ScalableTag<std::int32_t>;
-using Words = hn::ScalableTag<std::uint32_t>;
-using Halves = hn::ScalableTag<std::int16_t>;
-
-/// A vector of Halves is samples: I in the even lanes and Q in the odd ones.
-HWY_INLINE hn::Vec<Halves> pairs_of(int i, int q) {
-  return hn::BitCast(Halves(), hn::Set(Words(), static_cast<std::uint32_t>(q) << 16 | (i & 0xFFFF)));
-}
-
-/// Each sample becomes these two of its own halves, where 0 is I and 1 is Q.
-template <int kFirst, int kSecond, class Vector>
-HWY_INLINE hn::Vec<Halves> pick_halves(Vector samples) {
-  alignas(16) static constexpr auto kOrder = [] {
-    std::array<std::uint8_t, 16> order{};
-    for (int at = 0; at < 16; ++at) order[at] = at / 4 * 4 + 2 * (at % 4 < 2 ? kFirst : kSecond) + at % 2;
-    return order;
-  }();
-  const hn::ScalableTag<std::uint8_t> d8;
-  return hn::BitCast(Halves(),
-                     hn::TableLookupBytes(hn::BitCast(d8, samples), hn::LoadDup128(d8, kOrder.data())));
-}
-
-HWY_INLINE hn::Vec<Words> stir(hn::Vec<Words> bits, std::uint32_t odd) {
-  const auto product = bits * hn::Set(Words(), odd);
-  return product ^ hn::ShiftRight<15>(product);
-}
 
 /// Minus the binary logarithm of `bits` as a fraction of 1, within 0.005%. Its 31 bits take noise to 6.5
 /// standard deviations.
@@ -57,19 +32,6 @@ HWY_INLINE hn::Vec<Floats> minus_log2(hn::Vec<Words> bits) {
   return hn::Abs(hn::MulAdd(slope, gap, octaves));
 }
 
-/// Points on the unit circle in Q15, within 0.02%, at the angles in the upper halves of `bits`.
-HWY_INLINE hn::Vec<Halves> on_circle(hn::Vec<Words> bits) {
-  const Halves d;
-  const auto angles = pick_halves<1, 1>(bits) + pairs_of(0, 1 << 14);
-  // A triangle wave from -1 to 1, which a polynomial bends into a sine.
-  const auto folded = hn::Abs(angles) - hn::Set(d, 1 << 14);
-  const auto wave = hn::Max(hn::SaturatedAdd(folded, folded), hn::Set(d, -32767));
-  const auto square = hn::MulFixedPoint15(wave, wave);
-  const auto bend = hn::MulFixedPoint15(square, hn::Set(d, 2390)) + hn::Set(d, -21085);
-  const auto excess = hn::MulFixedPoint15(square, bend) + hn::Set(d, 51467 - 32768);
-  return hn::SaturatedAdd(wave, hn::MulFixedPoint15(wave, excess));
-}
-
 /// Box and Muller's method over a keyed hash of each sample's position. As one loop it is a single long chain
 /// of dependent instructions, so it runs as short loops over a batch, whose iterations overlap.
 void draw_noise(Noise noise, std::span<nr::Iq> out) {
@@ -83,7 +45,7 @@ void draw_noise(Noise noise, std::span<nr::Iq> out) {
   for (std::size_t start = 0; start < out.size(); start += kBatch) {
     const std::size_t count = std::min(kBatch, out.size() - start);
     for (std::size_t at = 0; at < count; at += hn::Lanes(d), counter += hn::Set(dw, hn::Lanes(d))) {
-      hn::Store(stir(stir(counter, 0x21F0AAAD) ^ hn::Set(dw, noise.seed >> 32), 0x735A2D97), dw, keyed + at);
+      hn::Store(keyed_hash(counter, noise.seed >> 32), dw, keyed + at);
     }
     for (std::size_t at = 0; at < count; at += hn::Lanes(d)) {
       hn::Store(minus_log2(hn::Load(dw, keyed + at) * hn::Set(dw, 0x7FEB352D)) * power, d, radii + at);

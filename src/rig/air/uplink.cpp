@@ -5,16 +5,18 @@
 #include <numbers>
 
 #include "base/random.h"
+#include "rig/air/fading.h"
 
 namespace ranpool::rig {
 namespace {
 
-constexpr std::size_t kMaxSamples = 61'440;
+constexpr std::size_t kMaxSamples = nr::kMaxAntennas * 61'440;
 /// Users' amplitudes at the converter span 18 dB. Signal and noise each stay under the ceiling, which leaves
 /// room for their peaks.
 constexpr float kWeakestAmplitude = 500;
 constexpr float kAmplitudeOctaves = 3;
 constexpr float kCeiling = 7000;
+constexpr std::uint64_t kFadingLabel = 0xFADE;
 
 struct Path {
   float amplitude;
@@ -37,26 +39,29 @@ std::uint64_t noise_seed(std::uint64_t seed, const phy::Allocation& allocation) 
   return mix(mix(seed, allocation.slot), allocation.user);
 }
 
-Uplink::Uplink() : samples_(kMaxSamples + nr::kPadding) {}
+Uplink::Uplink()
+    : samples_(kMaxSamples + nr::kPadding),
+      faded_(nr::kMaxAntennas * nr::grid_elements(phy::kMaxPrbs) + nr::kPadding) {}
 
 Uplink& Uplink::of_this_thread() {
   thread_local Uplink uplink;
   return uplink;
 }
 
-std::span<const nr::Iq> Uplink::arrive(std::uint64_t seed, const phy::Allocation& allocation,
+std::span<const nr::Iq> Uplink::arrive(const AirConfig& config, const phy::Allocation& allocation,
                                        Transmission sent) {
-  const Path path = path_of(seed, allocation.user);
+  const Path path = path_of(config.seed, allocation.user);
   const float ratio = amplitude_ratio(sent.snr_db);
   const float rms = std::min(path.amplitude / ratio, kCeiling);
-  return send(allocation, sent.block, std::polar(rms * ratio, path.phase),
-              {rms, noise_seed(seed, allocation)});
+  return send(config, allocation, sent.block, std::polar(rms * ratio, path.phase),
+              {rms, noise_seed(config.seed, allocation)});
 }
 
-std::span<const nr::Iq> Uplink::arrive_clean(std::uint64_t seed, const phy::Allocation& allocation,
+std::span<const nr::Iq> Uplink::arrive_clean(const AirConfig& config, const phy::Allocation& allocation,
                                              Transmission sent, float noise_rms) {
   const float amplitude = std::min(noise_rms * amplitude_ratio(sent.snr_db), kCeiling);
-  return send(allocation, sent.block, std::polar(amplitude, path_of(seed, allocation.user).phase), {});
+  return send(config, allocation, sent.block,
+              std::polar(amplitude, path_of(config.seed, allocation.user).phase), {});
 }
 
 std::span<const nr::Iq> Uplink::noise(Noise noise, std::size_t count) {
@@ -65,14 +70,20 @@ std::span<const nr::Iq> Uplink::noise(Noise noise, std::size_t count) {
   return out;
 }
 
-std::span<const nr::Iq> Uplink::send(const phy::Allocation& allocation, Bytes block, nr::Complex gain,
-                                     Noise added) {
-  const auto samples = noise(added, nr::grid_elements(allocation.prbs));
-  if (!block.empty()) {
-    add_signal(transmitter_.map(allocation, block), phy::shape(allocation.prbs, allocation.mcs).qm, gain,
-               samples_.data());
+std::span<const nr::Iq> Uplink::send(const AirConfig& config, const phy::Allocation& allocation, Bytes block,
+                                     nr::Complex gain, Noise added) {
+  const int antennas = config.phy.antennas;
+  const auto samples = noise(added, antennas * nr::grid_elements(allocation.prbs));
+  if (block.empty()) return samples;
+  const auto grid = transmitter_.map(allocation, block);
+  if (antennas == 1 && config.propagation.is_still()) {
+    add_signal(grid, phy::shape(allocation.prbs, allocation.mcs).qm, gain, samples_.data());
+    return samples;
   }
-  return samples;
+  const FadingPath path{config.propagation, antennas, mix(mix(config.seed, kFadingLabel), allocation.user),
+                        std::abs(gain)};
+  fade(path, allocation, grid, samples.data(), faded_.data());
+  return {faded_.data(), samples.size()};
 }
 
 }  // namespace ranpool::rig

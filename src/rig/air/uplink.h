@@ -9,29 +9,33 @@
 
 namespace ranpool::rig {
 
-/// A device's transmitter and its way to the antenna. An instance is one thread's scratch memory, and what it
-/// returns lasts until the next call.
+/// A device's transmitter and its way to the antennas. An instance is one thread's scratch memory, and what
+/// it returns lasts until the next call.
 class Uplink {
  public:
   Uplink();
   /// Shared by all sites on the calling thread, so that it stays in the cache.
   static Uplink& of_this_thread();
 
-  /// The user's own gain and phase, and the noise that makes this attempt's SNR.
-  std::span<const nr::Iq> arrive(std::uint64_t seed, const phy::Allocation& allocation, Transmission sent);
+  /// Each antenna's 14 symbols in turn: the user's own gain and channel, and the noise that makes this
+  /// attempt's SNR.
+  std::span<const nr::Iq> arrive(const AirConfig& config, const phy::Allocation& allocation,
+                                 Transmission sent);
 
-  /// The user's own phase and no noise, at the power that makes this attempt's SNR over `noise_rms`.
-  std::span<const nr::Iq> arrive_clean(std::uint64_t seed, const phy::Allocation& allocation,
+  /// The user's own channel and no noise, at the power that makes this attempt's SNR over `noise_rms`.
+  std::span<const nr::Iq> arrive_clean(const AirConfig& config, const phy::Allocation& allocation,
                                        Transmission sent, float noise_rms);
 
-  /// Up to a whole slot's waveform.
+  /// Up to a whole slot's waveform for every antenna.
   std::span<const nr::Iq> noise(Noise noise, std::size_t count);
 
  private:
-  std::span<const nr::Iq> send(const phy::Allocation& allocation, Bytes block, nr::Complex gain, Noise added);
+  std::span<const nr::Iq> send(const AirConfig& config, const phy::Allocation& allocation, Bytes block,
+                               nr::Complex gain, Noise added);
 
   phy::Transmitter transmitter_;
   nr::AlignedVector<nr::Iq> samples_;
+  nr::AlignedVector<nr::Iq> faded_;
 };
 
 /// Differs for every seed, slot and user.

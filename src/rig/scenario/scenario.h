@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/settings.h"
+#include "rig/air/propagation.h"
 #include "rig/scenario/tdd.h"
 
 namespace ranpool::rig {
@@ -111,6 +112,7 @@ struct Scenario {
   Tdd tdd;
   Placement placement = Placement::kByLoad;
   bool time_samples = false;
+  Propagation propagation;
   int harq_processes = 16;
   Transport transport = Transport::kUdp;
   std::size_t switch_buffer_bytes = std::size_t{1024} * 1024;

@@ -1,1 +1,1 @@
-ranpool_library(traffic ranpool::scenario ranpool::surviving ranpool::phy)
+ranpool_library(traffic ranpool::scenario ranpool::surviving ranpool::air)

@@ -5,7 +5,6 @@
 #include <numbers>
 #include <utility>
 
-#include "phy/link_curve.h"
 #include "protocol/block_check.h"
 
 namespace ranpool::rig {
@@ -19,7 +18,8 @@ Channel::Channel(const Scenario& scenario, int site)
       low_db_(scenario.traffic.snr_low_db),
       high_db_(scenario.traffic.snr_high_db),
       target_bler_(scenario.traffic.target_bler),
-      target_sigmas_(std::numbers::sqrt2 * boost::math::erfc_inv(2 * target_bler_)) {
+      target_sigmas_(std::numbers::sqrt2 * boost::math::erfc_inv(2 * target_bler_)),
+      link_(scenario.settings.phy, scenario.propagation) {
   for (const Event& event : scenario.events) {
     if (event.action == Event::Action::kFade && std::ranges::binary_search(event.sites, site)) {
       fades_.push_back({event.start, event.end, event.db});
@@ -41,9 +41,10 @@ double Channel::snr_db(double mean_db, UserId user, Slot slot) const {
 }
 
 int Channel::choose_mcs(double mean_db, int prbs, Random& random) const {
-  const auto errors = [&](int mcs) { return phy::block_error_rate(mcs, prbs, mean_db, kVariationDb); };
+  const auto errors = [&](int mcs) { return link_.block_error_rate(mcs, prbs, mean_db, kVariationDb); };
   // MCS n needs about n dB, so the search starts within a step or two of its end.
-  int low = std::clamp(static_cast<int>(mean_db - target_sigmas_ * kVariationDb), 0, phy::kMaxMcs - 1);
+  int low = std::clamp(static_cast<int>(mean_db - link_.usual_loss_db() - target_sigmas_ * kVariationDb), 0,
+                       phy::kMaxMcs - 1);
   double below = errors(low);
   double above = errors(low + 1);
   while (below > target_bler_) {
@@ -58,9 +59,7 @@ int Channel::choose_mcs(double mean_db, int prbs, Random& random) const {
 }
 
 double Channel::snr_needed_db(int mcs, int prbs) const {
-  const phy::Waterfall curve = phy::waterfall(mcs, prbs);
-  return curve.half_db +
-         target_sigmas_ * std::sqrt(curve.sigma_db * curve.sigma_db + kVariationDb * kVariationDb);
+  return link_.snr_needed_db(mcs, prbs, target_bler_, kVariationDb);
 }
 
 int widened(int prbs, int mcs) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/random.h"
+#include "rig/air/link_model.h"
 #include "rig/scenario/scenario.h"
 
 namespace ranpool::rig {
@@ -32,6 +33,7 @@ class Channel {
   double high_db_;
   double target_bler_;
   double target_sigmas_;
+  LinkModel link_;
   std::vector<Fade> fades_;
 };
 

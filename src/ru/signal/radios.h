@@ -14,7 +14,8 @@ class SubcarrierFrontEnd {
  public:
   virtual ~SubcarrierFrontEnd() = default;
 
-  /// The allocation's 14 symbols back to back, valid until the next call.
+  /// Each antenna's 14 symbols of the allocation in turn, followed by nr::kPadding, and valid until the next
+  /// call.
   virtual std::span<const nr::Iq> receive(const phy::Allocation& allocation) = 0;
   /// As Radio::transmit.
   virtual void transmit(CarrierId carrier, Slot slot, std::span<const DownlinkSection> sections) = 0;
@@ -25,14 +26,17 @@ class WaveformFrontEnd {
  public:
   virtual ~WaveformFrontEnd() = default;
 
-  /// `sections` say who was told to send. A subcarrier's full scale is that of nr::Iq.
+  /// `sections` say who was told to send, and `waveform` has room for each antenna's in turn. A subcarrier's
+  /// full scale is that of nr::Iq.
   virtual void receive(std::span<const UplinkSection> sections, std::span<nr::Complex> waveform) = 0;
   /// `sections` say where the blocks lie, as the control channel would. Data has unit mean power.
   virtual void transmit(CarrierId carrier, Slot slot, std::span<const DownlinkSection> sections,
                         std::span<const nr::Complex> waveform) = 0;
 };
 
-std::unique_ptr<Radio> make_subcarrier_radio(std::unique_ptr<SubcarrierFrontEnd> front_end);
-std::unique_ptr<Radio> make_waveform_radio(int prbs, std::unique_ptr<WaveformFrontEnd> front_end);
+std::unique_ptr<Radio> make_subcarrier_radio(const phy::Config& config,
+                                             std::unique_ptr<SubcarrierFrontEnd> front_end);
+std::unique_ptr<Radio> make_waveform_radio(const phy::Config& config, int prbs,
+                                           std::unique_ptr<WaveformFrontEnd> front_end);
 
 }  // namespace ranpool::ru

@@ -67,19 +67,20 @@ TEST_P(ReferenceGrids, TheReceiverDecodesThem) {
   for (const ReferenceGrid& grid : reference_grids()) {
     const int row = grid.placement.subcarriers();
     const TransportFormat& format = grid.format;
-    std::vector<std::int16_t> memory(Equaliser::bytes(grid.placement.prbs));
+    AlignedVector<std::uint8_t> memory(Equaliser::bytes(grid.placement.prbs, 1));
     std::vector<Iq> data = grid.samples;
     data.resize(data.size() + kPadding);
+    const PilotSymbols pilots = {&data[2 * row], &data[11 * row]};
     const Equaliser& equaliser =
-        estimator.estimate(grid.placement, format.qm, {&data[2 * row], &data[11 * row]}, memory.data());
+        estimator.estimate(grid.placement, format.qm, {&pilots, 1}, 0, memory.data());
     ASSERT_EQ(equaliser.gain_shift, 0);
     data.erase(data.begin() + 11 * row, data.begin() + 12 * row);
     data.erase(data.begin() + 2 * row, data.begin() + 3 * row);
 
     const std::size_t stride = format.symbols + kPadding;
     std::vector<std::int8_t> planes(format.qm * stride);
-    demapper.demap(grid.placement, format.qm, equaliser, 0, std::span(data).first(format.symbols),
-                   planes.data(), stride);
+    demapper.demap(grid.placement, format.qm, equaliser, {0, format.symbols, data.data()}, planes.data(),
+                   stride);
     std::vector<std::uint8_t> block(format.decoded_bytes());
     for (int code_block = 0; code_block < format.code_blocks; ++code_block) {
       const SoftBits soft{&planes[format.first_symbol(code_block)], stride, 0};

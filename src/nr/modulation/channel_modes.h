@@ -1,0 +1,36 @@
+#pragma once
+
+#include <array>
+
+#include "nr/modulation/aligned_vector.h"
+#include "nr/modulation/grid.h"
+
+/// The shapes that a channel can take across a window of PRBs, if its delays have a given spread: the
+/// eigenvectors of its covariance at the pilots. In them, a Wiener filter for any SNR is one gain a mode.
+namespace ranpool::nr {
+
+struct DelaySpread {
+  double rms_nanos;
+  /// The longest window. A longer one averages more noise away, but needs more modes.
+  int window_prbs;
+};
+/// Narrowest first.
+inline constexpr std::array<DelaySpread, 5> kDelaySpreads = {
+    {{15, 16}, {45, 12}, {130, 8}, {380, 6}, {1100, 6}}};
+
+struct ChannelModes {
+  static constexpr int kMost = 16;
+
+  /// Each mode's energy at the pilots of a channel of unit power, greatest first.
+  alignas(64) std::array<float, kMost> energy{};
+  /// For each pilot, its value in every mode. The modes are orthonormal here.
+  AlignedVector<float> at_pilots;
+  /// For each mode, its value on every subcarrier, padded to `stride`.
+  AlignedVector<float> at_subcarriers;
+  int stride = 0;
+};
+
+/// `spread` is an index into kDelaySpreads, and `prbs` at most its window. The first call builds all.
+const ChannelModes& channel_modes(int spread, int prbs);
+
+}  // namespace ranpool::nr

@@ -1,0 +1,116 @@
+// Vectors of complex floats. Compiled once for each vector target.
+#if defined(RANPOOL_NR_MODULATION_COMPLEX_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef RANPOOL_NR_MODULATION_COMPLEX_INL_H
+#undef RANPOOL_NR_MODULATION_COMPLEX_INL_H
+#else
+#define RANPOOL_NR_MODULATION_COMPLEX_INL_H
+#endif
+
+#include <hwy/highway.h>
+
+#include "nr/modulation/grid.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace ranpool::nr::HWY_NAMESPACE {
+namespace hn = hwy::HWY_NAMESPACE;
+
+using Floats = hn::CappedTag<float, kMaxFloatLanes>;
+using FloatVector = hn::Vec<Floats>;
+/// A lane holds one Iq.
+using Pairs = hn::Rebind<std::int32_t, Floats>;
+inline constexpr int kFloatLanes = hn::MaxLanes(Floats());
+
+struct ComplexVector {
+  FloatVector re;
+  FloatVector im;
+};
+
+HWY_INLINE FloatVector all(float value) { return hn::Set(Floats(), value); }
+HWY_INLINE ComplexVector all(Complex value) { return {all(value.real()), all(value.imag())}; }
+HWY_INLINE float total(FloatVector lanes) { return hn::GetLane(hn::SumOfLanes(Floats(), lanes)); }
+HWY_INLINE Complex total(ComplexVector lanes) { return {total(lanes.re), total(lanes.im)}; }
+
+/// The imaginary parts lie `stride` after the real ones.
+HWY_INLINE ComplexVector load(const float* re, std::size_t stride) {
+  return {hn::LoadU(Floats(), re), hn::LoadU(Floats(), re + stride)};
+}
+HWY_INLINE void store(ComplexVector value, float* re, std::size_t stride) {
+  hn::StoreU(value.re, Floats(), re);
+  hn::StoreU(value.im, Floats(), re + stride);
+}
+
+HWY_INLINE hn::Vec<Pairs> load_pairs(const Iq* samples) {
+  const hn::Repartition<std::int16_t, Pairs> d16;
+  return hn::BitCast(Pairs(), hn::LoadU(d16, reinterpret_cast<const std::int16_t*>(samples)));
+}
+HWY_INLINE ComplexVector widen(hn::Vec<Pairs> samples) {
+  return {hn::ConvertTo(Floats(), hn::ShiftRight<16>(hn::ShiftLeft<16>(samples))),
+          hn::ConvertTo(Floats(), hn::ShiftRight<16>(samples))};
+}
+/// Rounds and saturates.
+HWY_INLINE void store(ComplexVector value, Iq* samples) {
+  const hn::Repartition<std::int16_t, Pairs> d16;
+  // Adding this leaves the nearest integer in the lowest bits.
+  const auto whole = [](FloatVector part) HWY_ATTR {
+    return hn::BitCast(Pairs(), hn::Clamp(part, all(-32767.0F), all(32767.0F)) + all(0x1.8p23F));
+  };
+  const auto pairs =
+      hn::OddEven(hn::BitCast(d16, hn::ShiftLeft<16>(whole(value.im))), hn::BitCast(d16, whole(value.re)));
+  hn::StoreU(pairs, d16, reinterpret_cast<std::int16_t*>(samples));
+}
+
+HWY_INLINE ComplexVector operator+(ComplexVector a, ComplexVector b) { return {a.re + b.re, a.im + b.im}; }
+HWY_INLINE ComplexVector operator-(ComplexVector a, ComplexVector b) { return {a.re - b.re, a.im - b.im}; }
+HWY_INLINE ComplexVector operator*(ComplexVector a, FloatVector b) { return {a.re * b, a.im * b}; }
+HWY_INLINE ComplexVector operator*(ComplexVector a, ComplexVector b) {
+  return {hn::NegMulAdd(a.im, b.im, a.re * b.re), hn::MulAdd(a.im, b.re, a.re * b.im)};
+}
+
+/// Each adds to `sum`.
+HWY_INLINE ComplexVector add_product(ComplexVector sum, ComplexVector a, FloatVector b) {
+  return {hn::MulAdd(a.re, b, sum.re), hn::MulAdd(a.im, b, sum.im)};
+}
+HWY_INLINE ComplexVector add_product(ComplexVector sum, ComplexVector a, ComplexVector b) {
+  return add_product({hn::NegMulAdd(a.im, b.im, sum.re), hn::MulAdd(a.re, b.im, sum.im)}, a, b.re);
+}
+/// `a` times the conjugate of `b`.
+HWY_INLINE ComplexVector add_correlation(ComplexVector sum, ComplexVector a, ComplexVector b) {
+  return add_product({hn::MulAdd(a.im, b.im, sum.re), hn::NegMulAdd(a.re, b.im, sum.im)}, a, b.re);
+}
+HWY_INLINE FloatVector add_power(FloatVector sum, ComplexVector a) {
+  return hn::MulAdd(a.re, a.re, hn::MulAdd(a.im, a.im, sum));
+}
+
+/// `exp(j step n)` for n from 0, a vector at a time.
+class Ramp {
+ public:
+  explicit Ramp(float step) {
+    HWY_ALIGN float lanes[2 * kFloatLanes] = {1};
+    Complex turn = std::polar(1.0F, step);
+    for (int known = 1; known < kFloatLanes; known *= 2, turn = times(turn, turn)) {
+      for (int lane = 0; lane < known; ++lane) {
+        const Complex value = times({lanes[lane], lanes[kFloatLanes + lane]}, turn);
+        lanes[known + lane] = value.real();
+        lanes[kFloatLanes + known + lane] = value.imag();
+      }
+    }
+    value_ = load(lanes, kFloatLanes);
+    // Not `turn`, whose rounding errors would add up along a whole carrier.
+    step_ = all(std::polar(1.0F, step * kFloatLanes));
+  }
+
+  HWY_INLINE ComplexVector next() {
+    const ComplexVector value = value_;
+    value_ = value * step_;
+    return value;
+  }
+
+ private:
+  ComplexVector value_;
+  ComplexVector step_;
+};
+
+}  // namespace ranpool::nr::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -1,0 +1,121 @@
+// From the pilots' readings to the modes of one delay spread, and from there to every subcarrier. Compiled
+// once for each vector target.
+#if defined(RANPOOL_NR_MODULATION_PROJECTION_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef RANPOOL_NR_MODULATION_PROJECTION_INL_H
+#undef RANPOOL_NR_MODULATION_PROJECTION_INL_H
+#else
+#define RANPOOL_NR_MODULATION_PROJECTION_INL_H
+#endif
+
+#include "nr/modulation/channel_modes.h"
+#include "nr/modulation/complex-inl.h"
+#include "nr/modulation/tracker.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace ranpool::nr::HWY_NAMESPACE {
+
+inline constexpr int kModes = ChannelModes::kMost;
+/// One antenna's coefficients in one window: the early symbol's real and imaginary parts, then the late
+/// one's.
+inline constexpr int kWindowFloats = 4 * kModes;
+
+/// Windows of one length, which lie side by side.
+struct Windows {
+  const ChannelModes* modes;
+  int first_prb;
+  int prbs;
+  int count;
+  float* coefficients;
+  /// For each mode, over all windows and antennas: both symbols' energy, and the late one times the conjugate
+  /// of the early one.
+  alignas(64) float energy[kModes];
+  alignas(64) float cross[2 * kModes];
+};
+
+/// The whitened readings in one delay spread's modes. The allocation is cut into nearly equal windows.
+class Projection {
+ public:
+  void project(std::span<const PilotReadings> antennas, const float* whitening, int spread, float* memory) {
+    const int prbs = antennas[0].count / kPilotsPerPrb;
+    const int count = divide_up(prbs, kDelaySpreads[spread].window_prbs);
+    const int length = prbs / count;
+    const int longer = prbs % count;
+    lengths_ = longer == 0 ? 1 : 2;
+    for (int at = 0; at < lengths_; ++at) {
+      Windows& windows = windows_[at];
+      windows.modes = &channel_modes(spread, length + at);
+      windows.first_prb = at * (count - longer) * length;
+      windows.prbs = length + at;
+      windows.count = at == 0 ? count - longer : longer;
+      windows.coefficients = memory;
+      memory += windows.count * antennas.size() * kWindowFloats;
+      for (int mode = 0; mode < kModes; mode += kFloatLanes) project(antennas, whitening, mode, windows);
+    }
+  }
+
+  std::span<const Windows> lengths() const { return {windows_.data(), static_cast<std::size_t>(lengths_)}; }
+
+ private:
+  static void project(std::span<const PilotReadings> antennas, const float* whitening, int mode,
+                      Windows& windows) {
+    const int pilots = windows.prbs * kPilotsPerPrb;
+    const float* values = &windows.modes->at_pilots[mode];
+    float* out = windows.coefficients + mode;
+    FloatVector energy = all(0.0F);
+    ComplexVector cross = all(Complex());
+    for (int window = 0; window < windows.count; ++window) {
+      for (std::size_t antenna = 0; antenna < antennas.size(); ++antenna, out += kWindowFloats) {
+        const float* readings =
+            antennas[antenna].symbol(0) + windows.first_prb * kPilotsPerPrb + window * pilots;
+        const auto reading = [readings](int symbol, int at) HWY_ATTR {
+          const float* re = readings + 2 * symbol * PilotReadings::kStride + at;
+          return ComplexVector{all(re[0]), all(re[PilotReadings::kStride])};
+        };
+        // Even and odd pilots apart, so that more additions are in flight.
+        ComplexVector sums[2][2] = {{all(Complex()), all(Complex())}, {all(Complex()), all(Complex())}};
+        for (int at = 0; at < pilots; at += 2) {
+          for (int odd = 0; odd < 2; ++odd) {
+            const FloatVector value = hn::Load(Floats(), values + (at + odd) * kModes);
+            sums[0][odd] = add_product(sums[0][odd], reading(0, at + odd), value);
+            sums[1][odd] = add_product(sums[1][odd], reading(1, at + odd), value);
+          }
+        }
+        const ComplexVector early = (sums[0][0] + sums[0][1]) * all(whitening[antenna]);
+        const ComplexVector late = (sums[1][0] + sums[1][1]) * all(whitening[antenna]);
+        store(early, out, kModes);
+        store(late, out + 2 * kModes, kModes);
+        energy = add_power(add_power(energy, early), late);
+        cross = add_correlation(cross, late, early);
+      }
+    }
+    hn::Store(energy, Floats(), windows.energy + mode);
+    store(cross, windows.cross + mode, kModes);
+  }
+
+  std::array<Windows, 2> windows_;
+  int lengths_;
+};
+
+/// Adds up the first `used` modes on every subcarrier of one window, for `Planes` planes of coefficients.
+/// Writes whole vectors.
+template <int Planes>
+HWY_INLINE void add_up_modes(const Windows& windows, int used, const float* coefficients, float* out,
+                             std::size_t stride) {
+  const int mode_stride = windows.modes->stride;
+  const float* values = windows.modes->at_subcarriers.data();
+  for (int at = 0; at < windows.prbs * kSubcarriersPerPrb; at += kFloatLanes) {
+    FloatVector sums[Planes];
+    for (FloatVector& sum : sums) sum = all(0.0F);
+    for (int mode = 0; mode < used; ++mode) {
+      const FloatVector value = hn::Load(Floats(), values + mode * mode_stride + at);
+      for (int plane = 0; plane < Planes; ++plane)
+        sums[plane] = hn::MulAdd(value, all(coefficients[plane * kModes + mode]), sums[plane]);
+    }
+    for (int plane = 0; plane < Planes; ++plane) hn::StoreU(sums[plane], Floats(), out + plane * stride + at);
+  }
+}
+
+}  // namespace ranpool::nr::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -1,0 +1,251 @@
+#include "nr/modulation/tracker.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "nr/modulation/channel_modes.h"
+#include "nr/modulation/whitening.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "nr/modulation/tracker.cpp"
+#include <hwy/foreach_target.h>
+// After foreach_target.h.
+#include <hwy/contrib/math/math-inl.h>
+#include <hwy/highway.h>
+
+#include "nr/modulation/projection-inl.h"
+#include "nr/modulation/timing-inl.h"
+
+// All powers here are of whitened readings, whose noise is 1. Each mode's two coefficients are split into
+// their mean and their drift, after the turn between the pilot symbols is taken out.
+HWY_BEFORE_NAMESPACE();
+namespace ranpool::nr::HWY_NAMESPACE {
+namespace {
+
+/// A mode with a smaller gain is left out.
+constexpr float kLeastGain = 0.03F;
+
+/// A vector of modes, in all the windows of one length.
+struct ModeVector {
+  /// How many coefficients of each symbol are summed in `energy` and `cross`.
+  FloatVector count;
+  /// What both symbols bring of a channel of unit power.
+  FloatVector strength;
+  FloatVector energy;
+  ComplexVector cross;
+
+  /// Wiener's, for a mean or a drift of this power.
+  HWY_INLINE FloatVector gain(float snr) const {
+    return strength * all(snr) / hn::MulAdd(strength, all(snr), all(1.0F));
+  }
+  /// The drift's share of `energy`. The rest is the mean's.
+  HWY_INLINE FloatVector drift_energy(Complex turn) const {
+    return energy * all(0.5F) - cross.re * all(turn.real()) - cross.im * all(turn.imag());
+  }
+};
+
+HWY_INLINE ModeVector modes_at(const Windows& windows, int antennas, int mode) {
+  return {all(static_cast<float>(windows.count * antennas)),
+          hn::Load(Floats(), &windows.modes->energy[mode]) * all(2.0F),
+          hn::Load(Floats(), windows.energy + mode), load(windows.cross + mode, kModes)};
+}
+
+template <class Visit>
+HWY_INLINE void for_each_mode(const Projection& projection, int antennas, Visit visit) {
+  for (const Windows& windows : projection.lengths()) {
+    for (int mode = 0; mode < kModes; mode += kFloatLanes) visit(modes_at(windows, antennas, mode));
+  }
+}
+
+/// How well a delay spread explains the readings.
+struct Fit {
+  /// The logarithm, but for a term that all spreads share.
+  float likelihood = -std::numeric_limits<float>::infinity();
+  float explained = 0;
+  /// Its angle is the turn from the early pilots to the late ones.
+  Complex cross;
+};
+
+Fit fit_of(const Projection& projection, int antennas, float snr) {
+  FloatVector explained = all(0.0F);
+  FloatVector price = explained;
+  ComplexVector cross = all(Complex());
+  for_each_mode(projection, antennas, [&](const ModeVector& modes) HWY_ATTR {
+    const FloatVector gain = modes.gain(snr);
+    explained = hn::MulAdd(gain, modes.energy, explained);
+    cross = add_product(cross, modes.cross, gain);
+    price =
+        hn::MulAdd(modes.count, hn::Log(Floats(), hn::MulAdd(modes.strength, all(snr), all(1.0F))), price);
+  });
+  Fit fit{.explained = total(explained), .cross = total(cross)};
+  fit.likelihood = fit.explained / 2 + std::sqrt(power(fit.cross)) - total(price);
+  return fit;
+}
+
+/// The angle of `cross`, shrunk towards 0 as far as noise could have caused it.
+float trusted_angle(Complex cross) {
+  const float angle = std::arg(cross);
+  const float evidence = angle * angle * std::sqrt(power(cross));
+  return angle * evidence / (evidence + 1);
+}
+
+/// The drift's power. It is 0 unless it stands a standard deviation above the noise.
+float drift_snr_of(const Projection& projection, int antennas, float snr, Complex turn) {
+  FloatVector excess = all(0.0F);
+  FloatVector variance = excess;
+  FloatVector per_power = excess;
+  for_each_mode(projection, antennas, [&](const ModeVector& modes) HWY_ATTR {
+    const FloatVector gain = modes.gain(snr);
+    excess = hn::MulAdd(gain, modes.drift_energy(turn) - modes.count, excess);
+    variance = hn::MulAdd(gain * gain, modes.count, variance);
+    per_power = hn::MulAdd(gain * modes.strength, modes.count, per_power);
+  });
+  return std::max(0.0F, total(excess) - std::sqrt(total(variance))) / total(per_power);
+}
+
+struct Filter {
+  float snr;
+  float drift_snr;
+  /// From the middle of the slot to the late pilots.
+  Complex half_turn;
+};
+
+/// The noise on a data element. What the filter leaves of the readings' `energy` is a second measure of it,
+/// beside the empty subcarriers, and the estimate's own error comes on top.
+float noise_of(const Projection& projection, int antennas, const Filter& filter, float energy,
+               float readings) {
+  const Complex turn = times(filter.half_turn, filter.half_turn);
+  FloatVector removed = all(0.0F);
+  FloatVector fitted = removed;
+  for_each_mode(projection, antennas, [&](const ModeVector& modes) HWY_ATTR {
+    const FloatVector mean = modes.gain(filter.snr);
+    const FloatVector drift = modes.gain(filter.drift_snr);
+    const FloatVector drift_energy = modes.drift_energy(turn);
+    removed += mean * (all(2.0F) - mean) * (modes.energy - drift_energy) +
+               drift * (all(2.0F) - drift) * drift_energy;
+    fitted = hn::MulAdd(modes.count, mean + drift, fitted);
+  });
+  const float unknowns = total(fitted);
+  const float reading_noise =
+      (readings + std::max(0.0F, energy - total(removed))) / (2 * readings - unknowns);
+  return reading_noise * (2 + unknowns / readings);
+}
+
+void write_planes(const Windows& windows, const Filter& filter, const Track& out) {
+  alignas(64) float gains[2 * kModes];
+  for (int mode = 0; mode < kModes; mode += kFloatLanes) {
+    const ModeVector modes = modes_at(windows, out.antennas, mode);
+    store({modes.gain(filter.snr), modes.gain(filter.drift_snr)}, gains + mode, kModes);
+  }
+  int used = 0;
+  while (used < kModes && gains[used] > kLeastGain) ++used;
+
+  const std::size_t stride = Track::plane_floats(out.subcarriers);
+  const ComplexVector forward = all(filter.half_turn / 2.0F);
+  const ComplexVector back = all(std::conj(filter.half_turn) / 2.0F);
+  const float* coefficients = windows.coefficients;
+  for (int window = 0; window < windows.count; ++window) {
+    float* first = out.planes + (windows.first_prb + window * windows.prbs) * kSubcarriersPerPrb;
+    for (int antenna = 0; antenna < out.antennas; ++antenna, coefficients += kWindowFloats) {
+      alignas(64) float filtered[kWindowFloats];
+      for (int mode = 0; mode < used; mode += kFloatLanes) {
+        const ComplexVector early = load(coefficients + mode, kModes) * forward;
+        const ComplexVector late = load(coefficients + 2 * kModes + mode, kModes) * back;
+        store((late + early) * hn::Load(Floats(), gains + mode), filtered + mode, kModes);
+        store((late - early) * hn::Load(Floats(), gains + kModes + mode), filtered + 2 * kModes + mode,
+              kModes);
+      }
+      if (out.drifts) {
+        add_up_modes<4>(windows, used, filtered, first + 4 * antenna * stride, stride);
+      } else {
+        add_up_modes<2>(windows, used, filtered, first + 2 * antenna * stride, stride);
+      }
+    }
+  }
+}
+
+/// Fills in the rotation of every symbol, and returns that of the late pilots.
+Complex write_rotation(float angle, Track& out) {
+  const Complex half_step = std::polar(1.0F, angle / (2 * (kPilotSymbols[1] - kPilotSymbols[0])));
+  const Complex step = times(half_step, half_step);
+  Complex rotation = half_step;
+  for (int symbol = kGridSymbols / 2; symbol < kGridSymbols; ++symbol, rotation = times(rotation, step)) {
+    out.rotation[symbol] = rotation;
+    out.rotation[kGridSymbols - 1 - symbol] = std::conj(rotation);
+  }
+  return out.rotation[kPilotSymbols[1]];
+}
+
+}  // namespace
+
+void follow_channel(std::span<PilotReadings> antennas, std::array<float*, 2> memory, Track& out) {
+  const float* whitening = out.whitening.data();
+  const int count = antennas[0].count;
+  const float readings = 2.0F * count * out.antennas;
+  float energy = 0;
+  for (int at = 0; at < out.antennas; ++at)
+    energy += 2 * count * antennas[at].mean_power() * whitening[at] * whitening[at];
+  const float snr = std::max(energy / readings - 1, 0.1F);
+
+  const float ramp = find_ramp(antennas, whitening, snr);
+  if (ramp != 0) {
+    apply_ramp(-ramp, 2 * out.antennas, count, PilotReadings::kStride,
+               [&](int row) { return antennas[row / 2].symbol(row % 2); });
+  }
+
+  // Wider spreads are tried while they do better, or while more is left over than noise: a far echo shows
+  // only in the widest.
+  const float most_noise = readings + 3 * std::sqrt(readings);
+  std::array<Projection, 2> projections;
+  int best = 0;
+  Fit fit;
+  for (int spread = 0; spread < std::ssize(kDelaySpreads); ++spread) {
+    projections[1 - best].project(antennas, whitening, spread, memory[1 - best]);
+    const Fit next = fit_of(projections[1 - best], out.antennas, snr);
+    if (next.likelihood > fit.likelihood) {
+      fit = next;
+      best = 1 - best;
+    } else if (energy - fit.explained < most_noise) {
+      break;
+    }
+  }
+
+  const Projection& projection = projections[best];
+  const Complex half_turn = write_rotation(trusted_angle(fit.cross), out);
+  const Filter filter{snr, drift_snr_of(projection, out.antennas, snr, times(half_turn, half_turn)),
+                      half_turn};
+  out.drifts = filter.drift_snr > 0;
+  out.noise = noise_of(projection, out.antennas, filter, energy, readings);
+  for (const Windows& windows : projection.lengths()) write_planes(windows, filter, out);
+  if (ramp != 0) {
+    const std::size_t stride = Track::plane_floats(out.subcarriers);
+    apply_ramp(ramp / 2, (out.drifts ? 2 : 1) * out.antennas, out.subcarriers, stride,
+               [planes = out.planes, stride](int row) { return planes + 2 * row * stride; });
+  }
+}
+
+}  // namespace ranpool::nr::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace ranpool::nr {
+
+HWY_EXPORT(follow_channel);
+
+Tracker::Tracker() {
+  channel_modes(0, 1);  // builds the tables now, and not on the slot path
+  const int most_windows = divide_up(kMaxGridPrbs, kDelaySpreads.back().window_prbs);
+  for (AlignedVector<float>& memory : coefficients_)
+    memory.resize(most_windows * kMaxAntennas * 4 * ChannelModes::kMost);
+}
+
+void Tracker::follow(std::span<PilotReadings> antennas, float quantisation, Track& out) {
+  out.antennas = antennas.size();
+  out.subcarriers = 2 * antennas[0].count;
+  out.whitening = whitening_of(antennas, quantisation);
+  HWY_DYNAMIC_DISPATCH(follow_channel)(antennas, {coefficients_[0].data(), coefficients_[1].data()}, out);
+}
+
+}  // namespace ranpool::nr
+#endif

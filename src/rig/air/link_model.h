@@ -1,0 +1,63 @@
+#pragma once
+
+#include <array>
+
+#include "phy/link_curve.h"
+#include "phy/phy.h"
+#include "rig/air/propagation.h"
+
+namespace ranpool::rig {
+
+/// How often first transmissions fail on one kind of channel with one kind of receiver. Its SNRs are one
+/// antenna's, in the mean over fades. It adds measured losses to phy::waterfall, which is for a still channel
+/// and one antenna.
+class LinkModel {
+ public:
+  struct Receiver {
+    int antennas;
+    bool combine_at_radio;
+  };
+  /// link_losses.inc has a row for each model, for each of these receivers, for each of these MCSs. A row has
+  /// a Loss for each of these PRB counts.
+  static constexpr std::array<Receiver, 5> kReceivers = {
+      {{1, false}, {2, false}, {4, false}, {2, true}, {4, true}}};
+  static constexpr std::array<int, 10> kMcss = {0, 4, 5, 10, 11, 15, 19, 20, 24, 27};
+  static constexpr std::array<int, 5> kPrbs = {1, 4, 16, 64, 273};
+  /// The shift of the waterfall's middle, and the standard deviation that fades add to it.
+  struct Loss {
+    float shift_db;
+    float sigma_db;
+  };
+  using Row = std::array<Loss, kPrbs.size()>;
+
+  LinkModel(const phy::Config& config, const Propagation& propagation);
+
+  /// As phy::block_error_rate.
+  double block_error_rate(int mcs, int prbs, double snr_db, double variation_db) const;
+  /// Its inverse. Where Doppler keeps errors above `error_rate` at any SNR, one beyond which little is
+  /// gained.
+  double snr_needed_db(int mcs, int prbs, double error_rate, double variation_db) const;
+  /// About what the channel and the antennas cost a middling block.
+  double usual_loss_db() const { return usual_loss_db_; }
+
+  /// For decoders that pass or fail by phy::waterfall: draws this attempt's fade, and gives the SNR that does
+  /// as well there.
+  double equivalent_snr_db(std::uint64_t seed, const phy::Allocation& allocation, double snr_db) const;
+
+ private:
+  Loss loss(int mcs, int prbs) const;
+  /// With the slot's variation in it.
+  phy::Waterfall curve(int mcs, int prbs, double variation_db) const;
+  double with_doppler_db(double snr_db) const;
+
+  /// Null for a still channel and one antenna.
+  const Row* rows_ = nullptr;
+  bool fades_ = false;
+  /// What the receiver cannot follow through the slot, as a share of the signal's power.
+  double doppler_noise_ = 0;
+  /// A user keeps its fade for this long.
+  Slot coherent_slots_ = 1;
+  double usual_loss_db_ = 0;
+};
+
+}  // namespace ranpool::rig
