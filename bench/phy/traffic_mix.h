@@ -21,7 +21,7 @@ enum class Sizes : std::uint8_t { kAll, kSmall, kLarge, kCellEdge };
 /// The default scenario's blocks: a fifth of PRBs in blocks of 1 to 4, and the rest log-uniform from 16 to
 /// the whole carrier. Mean SNRs are uniform from 5 to 28 dB, and the MCS is the one nearest to 10% errors.
 /// kCellEdge has all sizes, at -7 to 3 dB, where even MCS 0 often needs retransmissions.
-inline std::vector<MixBlock> traffic_mix(Sizes sizes, int total_prbs, const rig::LinkModel& link) {
+inline std::vector<MixBlock> traffic_mix(Sizes sizes, int total_prbs, const rig::LinkModel& link = {{}, {}}) {
   Random random(7);
   std::vector<MixBlock> blocks;
   std::array<int, 2> prbs_by_size{};

@@ -1,1 +1,1 @@
-ranpool_benchmark(nr_coding ranpool::nr_coding ranpool::phy)
+ranpool_benchmark(nr_coding ranpool::nr_coding ranpool::air)
