@@ -1,6 +1,6 @@
 #include "rig/search/search.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <fmt/os.h>
 #include <unistd.h>
 
@@ -11,11 +11,15 @@
 #include <thread>
 
 #include "cli/commands.h"
+#include "rig/check/parallel.h"
 
 namespace ranpool::cli {
 namespace {
 
 namespace search = rig::search;
+
+/// Shrinking plays a schedule many times over.
+constexpr int kShrunkOfEachSymptom = 4;
 
 struct Arguments {
   search::Options options;
@@ -40,22 +44,38 @@ void prepare_last_words(std::uint64_t seed) {
           .size;
 }
 
-void report(const search::Failure& found, const std::filesystem::path& out) {
-  const search::Failure failure = search::shrink(found);
+void report(const search::Failure& found, const search::Failure& failure, const std::filesystem::path& out) {
   const std::uint64_t seed = failure.scenario.seed;
   std::filesystem::create_directories(out);
   const std::filesystem::path file = out / fmt::format("seed-{}.yaml", seed);
   rig::save_scenario(failure.scenario, file);
-  fmt::print("seed {}: {} (needs {} of its {} events). Replay it with\n  ranpool simulate {} --out {}\n",
+  fmt::print("seed {}: {} (saved with {} of its {} events). Replay it with\n  ranpool simulate {} --out {}\n",
              seed, failure.headline, failure.scenario.events.size(), found.scenario.events.size(),
              file.string(), (out / file.stem()).string());
+}
+
+void print_totals(const search::Result& result, std::uint64_t first_seed, double seconds) {
+  std::vector<std::string> kinds;
+  for (const std::string_view name : search::Failure::kKindNames) {
+    const auto kind = static_cast<search::Failure::Kind>(kinds.size());
+    kinds.push_back(
+        fmt::format("{} {}", name, std::ranges::count(result.failures, kind, &search::Failure::kind)));
+  }
+  const search::Coverage& c = result.coverage;
+  fmt::print(
+      "{} of {} schedules failed, from seed {}, in {:.1f} s: {}.\n"
+      "They had {} events: {} server crashes, {} reboots, {} power cuts, {} finished drains and {} judged "
+      "surges.\n"
+      "{} blocks were delivered, {} hedged, {} restored from spools, {} in doubt and {} named as lost.\n",
+      result.failures.size(), c.schedules, first_seed, seconds, fmt::join(kinds, ", "), c.events,
+      c.server_crashes, c.reboots, c.power_cuts, c.drains, c.surges_judged, c.blocks_delivered,
+      c.blocks_hedged, c.blocks_restored, c.blocks_in_doubt, c.blocks_named_lost);
 }
 
 ExitStatus run_search(Arguments& arguments) {
   search::Options& options = arguments.options;
   if (arguments.print) {
-    fmt::print("{}",
-               rig::to_yaml(search::schedule(options.first_seed, options.overrides, options.power_cuts)));
+    fmt::print("{}", rig::to_yaml(search::schedule(options.first_seed, options)));
     return kOk;
   }
   for (const int signal : {SIGSEGV, SIGABRT, SIGFPE, SIGBUS}) std::signal(signal, say_last_words);
@@ -64,15 +84,17 @@ ExitStatus run_search(Arguments& arguments) {
   const auto began = std::chrono::steady_clock::now();
   const search::Result result = search::run(options);
   const std::chrono::duration<double> took = std::chrono::steady_clock::now() - began;
-  for (const search::Failure& failure : result.failures) report(failure, arguments.out);
-  const search::Coverage& coverage = result.coverage;
-  fmt::print(
-      "{} of {} schedules failed, from seed {}, in {:.1f} s.\n"
-      "They had {} events, {} server crashes and {} finished drains; {} blocks were delivered, {} "
-      "hedged and {} restored from spools.\n",
-      result.failures.size(), coverage.schedules, options.first_seed, took.count(), coverage.events,
-      coverage.server_crashes, coverage.drains, coverage.blocks_delivered, coverage.blocks_hedged,
-      coverage.blocks_restored);
+  std::vector<search::Failure> shrunk = result.failures;
+  rig::parallel_for(shrunk.size(), options.threads, [&](std::size_t item, int) {
+    const auto earlier = std::span(result.failures).first(item);
+    if (std::ranges::count(earlier, shrunk[item].headline, &search::Failure::headline) >=
+        kShrunkOfEachSymptom)
+      return;
+    prepare_last_words(shrunk[item].scenario.seed);
+    shrunk[item] = search::shrink(shrunk[item]);
+  });
+  for (std::size_t i = 0; i < shrunk.size(); ++i) report(result.failures[i], shrunk[i], arguments.out);
+  print_totals(result, options.first_seed, took.count());
   return result.failures.empty() ? kOk : kBroken;
 }
 
@@ -99,6 +121,13 @@ void add_search(CLI::App& app, ExitStatus& status) {
       ->allow_extra_args(false);
   command->add_option("--out", arguments->out, "Where failing schedules go, as scenario files")
       ->capture_default_str();
+  std::map<std::string, search::Family> families;
+  for (const std::string_view name : search::kFamilyNames)
+    families.emplace(name, static_cast<search::Family>(families.size()));
+  command->add_option("--kinds", options.families, "Which schedules to draw; faults unless given")
+      ->transform(CLI::CheckedTransformer(families).description(""))
+      ->type_name("faults,disasters,surges")
+      ->delimiter(',');
   command->add_flag("--power-cuts", options.power_cuts,
                     "End each schedule with the upper layers stopped and a power cut of every server");
   command->add_flag("--print", arguments->print, "Only print the first schedule, as a scenario file");

@@ -77,7 +77,7 @@ INSTANTIATE_TEST_SUITE_P(
                     Planted{"no_repair", "two_copies"}, Planted{"deliver_past_mark", "one_outcome"},
                     Planted{"skip_gaps", "in_order"}, Planted{"marks_once", "one_outcome"},
                     Planted{"wrapped_slot", "downlink"}, Planted{"admit_everything", "on_time"},
-                    Planted{"no_room_at_the_mark", "two_copies"}, Planted{"leave_at_once", "two_copies"},
+                    Planted{"no_room_at_the_mark", "stuck"}, Planted{"leave_at_once", "two_copies"},
                     Planted{"end_at_once", "two_copies"}, Planted{"trust_old_leave", "in_order"}));
 
 // Each file is a shrunken schedule that the search once found to fail.

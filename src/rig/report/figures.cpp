@@ -12,7 +12,6 @@ namespace {
 
 using Json = Report::Json;
 
-constexpr double kOnTimeShare = 0.999;
 constexpr double kMostLeftOut = 0.01;
 /// A quiet time shorter than this says too little about the usual demand.
 constexpr Nanos kShortestBaseline = millis(50);

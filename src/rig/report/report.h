@@ -10,6 +10,9 @@
 
 namespace ranpool::rig {
 
+/// Of admitted slots, for promise 5.
+inline constexpr double kOnTimeShare = 0.999;
+
 /// The verdict on a run, and its figures.
 struct Report {  // NOLINT(bugprone-exception-escape): the JSON library allocates in its destructor
   using Json = nlohmann::ordered_json;

@@ -1,23 +1,26 @@
 #pragma once
 
-#include "rig/scenario/scenario.h"
-#include "rig/search/dice.h"
+#include "rig/search/timeline.h"
 
 namespace ranpool::rig::search {
 
-/// A small random network with a random schedule of faults, all of which the promises cover.
-Scenario draw_scenario(std::uint64_t seed);
+inline constexpr int kLeastMtu = 1500;
 
-/// The events for a network that is already drawn. May lengthen the scenario to fit them.
+/// A small random network, with no events. Its largest block is always possible.
+Scenario draw_small_network(std::uint64_t seed, Dice& dice);
+
+/// Events of every kind, with server crashes one at a time. May lengthen the scenario to fit them.
 void draw_faults(Scenario& scenario, Dice& dice);
+/// Reboots, crashes together, power cuts, full disks and large steps of clocks, on top of any other events.
+/// Ends with traffic at every site, a while after the last of them.
+void draw_disasters(Scenario& scenario, Dice& dice);
 
 /// Often no spool, since one can hide the loss of a block's last copy; otherwise often a bad disk.
 void draw_spool(Scenario& scenario, Dice& dice);
 /// Adds an outage of the upper layers, and in it a power cut of every server, after all other faults.
 void draw_power_cut(Scenario& scenario, Dice& dice);
 
-/// How long a pool is left in peace between two server crashes. The promises cover a single crash, so the
-/// second has to wait until the first could have been repaired.
-inline constexpr Nanos kRepairTime = millis(30);
+/// A network from the whole documented range with surges, and often the death of a server or rack in one.
+Scenario draw_surges(std::uint64_t seed, Dice& dice);
 
 }  // namespace ranpool::rig::search

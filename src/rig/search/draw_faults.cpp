@@ -1,6 +1,5 @@
 #include <algorithm>
 
-#include "protocol/clock_check.h"
 #include "rig/search/draw.h"
 
 namespace ranpool::rig::search {
@@ -13,27 +12,6 @@ constexpr Nanos kFrameNumberPeriod = 256 * kSlotsPerFrame * kSlotTime;
 
 /// What an undisturbed drain takes, and a little more.
 constexpr Nanos kDrainTime = millis(20);
-
-bool is_server(NodeId node) { return !node || node.kind() == NodeKind::kServer; }
-
-/// Whether servers may be unable to copy blocks to each other while this lasts.
-bool hinders_repair(const Event& event) {
-  const auto any_server = [](const std::vector<NodeId>& nodes) {
-    return std::ranges::any_of(nodes, is_server);
-  };
-  switch (event.action) {
-    case Action::kPause:
-      return is_server(event.node);
-    case Action::kClock:  // servers follow their sites' clocks
-      return is_server(event.node) || event.node.kind() == NodeKind::kSite;
-    case Action::kPartition:
-      return any_server(event.nodes) && (event.from.empty() || any_server(event.from));
-    case Action::kImpair:
-      return event.links != Event::Links::kFronthaul;
-    default:
-      return false;
-  }
-}
 
 class FaultDraw {
  public:
@@ -75,22 +53,9 @@ class FaultDraw {
     return dice_.chance(0.5) ? 0 : std::round(dice_.scaled(0.003, highest) * 1e3) / 1e3;
   }
 
-  /// Half of all faults begin close to another's start or end, where recovery is under way.
-  Nanos moment() {
-    if (events_.empty() || dice_.chance(0.5)) return micros(dice_.between(0, scenario_.duration / 1000 - 1));
-    const Event& other = events_[dice_.below(static_cast<int>(events_.size()))];
-    const Nanos edge = other.end == kNever || dice_.chance(0.6) ? other.start : other.end;
-    const Nanos offset = dice_.span(micros(1), millis(4));
-    return std::clamp<Nanos>(edge + (dice_.chance(0.75) ? offset : -offset), 0,
-                             scenario_.duration - micros(1));
-  }
-
+  Nanos moment() { return draw_moment(scenario_, dice_); }
   static Event event(Action action, Nanos start, Nanos length) {
-    Event made;
-    made.action = action;
-    made.start = start;
-    made.end = start + length;
-    return made;
+    return make_event(action, {}, start, length);
   }
 
   Event draw_fault(Action action) {
@@ -161,22 +126,6 @@ class FaultDraw {
     if (dice_.chance(0.2)) fault.gbps = dice_.pick({0.1, 0.5, 2.0});
   }
 
-  /// The first moment by which there has been time for repair since `from`.
-  Nanos repaired_after(Nanos from) const {
-    for (bool moved = true; moved;) {
-      moved = false;
-      for (const Event& other : events_) {
-        // A clock that was ahead stands still afterwards, and delayed datagrams are still on their way.
-        const Nanos over = other.end + std::abs(other.offset) + other.jitter +
-                           (other.action == Action::kClock ? protocol::ClockCheck::kPeriod : 0);
-        if (!hinders_repair(other) || over <= from || other.start >= from + kRepairTime) continue;
-        from = over;
-        moved = true;
-      }
-    }
-    return from + kRepairTime;
-  }
-
   /// Some overlap, some are called off half way, and some ask for more than the pool can spare.
   void draw_drains() {
     drains_ = dice_.pick({1, 1, 2, 3});
@@ -206,7 +155,7 @@ class FaultDraw {
       events_.push_back(crash);
       if (exposed_ || dice_.chance(0.3)) disturb(crash);
       const bool needs_the_victim = alive == 2 && crash.end != kNever;
-      at = repaired_after(needs_the_victim ? crash.end : at) + dice_.span(micros(1), millis(5));
+      at = repaired_after(events_, needs_the_victim ? crash.end : at) + dice_.span(micros(1), millis(5));
     }
   }
 

@@ -60,8 +60,7 @@ void draw_work(Scenario& scenario, Dice& dice) {
 
 }  // namespace
 
-Scenario draw_scenario(std::uint64_t seed) {
-  Dice dice(seed);
+Scenario draw_small_network(std::uint64_t seed, Dice& dice) {
   Scenario scenario;
   scenario.seed = seed;
   draw_cluster(scenario, dice);
@@ -77,8 +76,6 @@ Scenario draw_scenario(std::uint64_t seed) {
   }
   if (Dice churn(mix(seed, 0x7573657273)); churn.chance(0.3))
     scenario.traffic.user_stay = churn.span(millis(2), millis(100));
-  draw_faults(scenario, dice);
-  draw_spool(scenario, dice);
   return scenario;
 }
 

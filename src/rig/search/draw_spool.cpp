@@ -10,12 +10,7 @@ using Action = Event::Action;
 constexpr std::size_t kMegabyte = std::size_t{1} << 20;
 
 Event kill(NodeId node, Nanos start, Nanos end) {
-  Event event;
-  event.action = Action::kKill;
-  event.node = node;
-  event.start = start;
-  event.end = end;
-  return event;
+  return make_event(Action::kKill, node, start, end - start);
 }
 
 /// Servers die and return a little apart. Returns when the last is back.

@@ -1,0 +1,120 @@
+#include <algorithm>
+
+#include "rig/search/draw.h"
+
+namespace ranpool::rig::search {
+namespace {
+
+using Action = Event::Action;
+
+class DisasterDraw {
+ public:
+  DisasterDraw(Scenario& scenario, Dice& dice)
+      : scenario_(scenario), settings_(scenario.settings), events_(scenario.events), dice_(dice) {}
+
+  void draw() {
+    for (int left = dice_.pick({1, 1, 2, 2, 3, 5}); left > 0; --left) {
+      at_ = draw_moment(scenario_, dice_);
+      spread_ = dice_.chance(0.4) ? 0 : dice_.span(micros(1), millis(4));
+      using Self = DisasterDraw;
+      (this->*dice_.pick({&Self::reboot_one, &Self::reboot_one, &Self::reboot_several, &Self::crash_servers,
+                          &Self::cut_power, &Self::cut_power, &Self::restart_again_and_again,
+                          &Self::step_clock}))();
+    }
+    if (dice_.chance(0.3)) stop_upper_first();
+    if (dice_.chance(0.1)) scenario_.disk.errors = 1;
+    bring_back_the_dead();
+    const Nanos probe = calm_from(scenario_) + kRecovery;
+    events_.push_back(make_surge(scenario_, 0.5, probe, kProbe));
+    scenario_.duration = probe + kProbe;
+    std::ranges::stable_sort(events_, {}, &Event::start);
+  }
+
+ private:
+  NodeId server() { return NodeId::server(dice_.below(settings_.servers)); }
+  NodeId site() { return NodeId::site(dice_.below(settings_.sites)); }
+  NodeId upper() { return NodeId::upper(dice_.below(settings_.uppers)); }
+  NodeId any_node() {
+    const int kind = dice_.below(3);
+    return kind == 0 ? server() : kind == 1 ? site() : upper();
+  }
+  Nanos downtime() { return dice_.span(dice_.chance(0.3) ? micros(10) : millis(1), millis(50)); }
+
+  /// Returns when the node is back.
+  Nanos strike(NodeId node, double reboot_chance, Nanos at) {
+    Event blow = make_event(dice_.chance(reboot_chance) ? Action::kReboot : Action::kKill, node,
+                            at + micros(dice_.between(0, spread_ / 1000)), spread_ + downtime());
+    if (blow.action == Action::kReboot && dice_.chance(0.4)) {
+      blow.state = Event::State::kOld;
+      blow.age = dice_.span(micros(500), blow.start + millis(5));
+    }
+    events_.push_back(blow);
+    return blow.end;
+  }
+
+  void reboot_one() { strike(any_node(), 1, at_); }
+  void reboot_several() {
+    for (int left = dice_.pick({2, 2, 3, 5}); left > 0; --left) strike(any_node(), 0.8, at_);
+  }
+  /// Neighbours, or a rack.
+  void crash_servers() {
+    const int stride = settings_.domains > 0 && dice_.chance(0.5) ? settings_.domains : 1;
+    const int first = dice_.below(settings_.servers);
+    for (int i = 0, count = static_cast<int>(dice_.between(2, settings_.servers)); i < count; ++i)
+      strike(NodeId::server((first + i * stride) % settings_.servers), 0.3, at_);
+  }
+  /// Of the servers, often of the whole office, and sometimes of sites too.
+  void cut_power() {
+    for (int index = 0; index < settings_.servers; ++index) strike(NodeId::server(index), 0.8, at_);
+    for (int index = 0, uppers = dice_.chance(0.6) ? settings_.uppers : 0; index < uppers; ++index)
+      strike(NodeId::upper(index), 0.8, at_);
+    const double share = dice_.pick({0.0, 0.0, 0.4, 1.0});
+    for (int index = 0; index < settings_.sites; ++index) {
+      if (dice_.chance(share)) strike(NodeId::site(index), 0.8, at_);
+    }
+  }
+  /// So that a life's number has somewhere to go back from, and recovery is itself cut short.
+  void restart_again_and_again() {
+    const NodeId node = any_node();
+    for (int left = dice_.pick({2, 3, 4}); left > 0; --left)
+      at_ = strike(node, left == 1 ? 1 : 0.4, at_) + dice_.span(micros(10), millis(20));
+  }
+  /// Beyond what a node corrects. A step forward is shorter, since the clock then stands still for as long.
+  void step_clock() {
+    Event step = make_event(Action::kClock, any_node(), at_, downtime());
+    step.offset =
+        dice_.chance(0.5) ? dice_.span(millis(5), millis(150)) : -dice_.span(millis(5), millis(60'000));
+    events_.push_back(step);
+    if (dice_.chance(0.5)) strike(step.node, 0.6, at_ + micros(dice_.between(0, (step.end - at_) / 1000)));
+  }
+
+  /// Blocks are normally held for a millisecond. This leaves many held when the rest strikes.
+  void stop_upper_first() {
+    const Nanos start = micros(dice_.between(0, at_ / 1000));
+    const Action action = dice_.pick({Action::kKill, Action::kPause, Action::kReboot});
+    events_.push_back(make_event(action, upper(), start, at_ - start + downtime()));
+  }
+
+  /// A site's lost users end only on proof that no server has more of their blocks, and the dead give none.
+  void bring_back_the_dead() {
+    const bool site_reboots = std::ranges::any_of(events_, is_site_reboot);
+    if (!site_reboots || std::ranges::count_if(events_, is_server_crash) < 2) return;
+    const Nanos calm = calm_from(scenario_);
+    for (Event& event : events_) {
+      if (event.end == kNever) event.end = calm + micros(1);
+    }
+  }
+
+  Scenario& scenario_;
+  const protocol::Settings& settings_;
+  std::vector<Event>& events_;
+  Dice& dice_;
+  Nanos at_ = 0;
+  Nanos spread_ = 0;  ///< over which the nodes of one disaster die
+};
+
+}  // namespace
+
+void draw_disasters(Scenario& scenario, Dice& dice) { DisasterDraw(scenario, dice).draw(); }
+
+}  // namespace ranpool::rig::search

@@ -1,0 +1,112 @@
+#include <algorithm>
+
+#include "rig/search/draw.h"
+
+namespace ranpool::rig::search {
+namespace {
+
+using protocol::Settings;
+
+/// What bounds a schedule's cost.
+constexpr int kMostCarrierSlots = 30'000;
+/// How far demand may exceed the link or the cores, so that what waits in the devices drains soon.
+constexpr double kMostOverload = 20;
+constexpr double kLdpcMicrosPerBlock = 8;
+
+double rounded(double value) { return std::round(value * 10) / 10; }
+int largest_code_blocks(const Settings& s) { return phy::shape(s.prbs, phy::kMaxMcs).code_blocks; }
+
+void draw_pool(Scenario& scenario, Dice& dice) {
+  Settings& s = scenario.settings;
+  s.servers = dice.pick({2, 3, 3, 3, 4, 4, 5, 6, 6, 8, 12});
+  s.cores_per_server = static_cast<int>(dice.scaled(1, 97));
+  if (s.servers >= 6 && dice.chance(0.6)) s.domains = static_cast<int>(dice.between(3, s.servers / 2));
+  s.prbs = dice.pick({24, 51, 106, 162, 273, 273, 273});
+  s.carriers_per_site = dice.pick({1, 2, 3, 4, 4, 6, 12});
+  s.users_per_carrier = dice.pick({4, 16, 64, 64});
+  s.mtu = dice.chance(0.6) ? dice.pick({kLeastMtu, 1500, 9000})
+                           : static_cast<int>(dice.scaled(kLeastMtu, 65'000));
+  s.link_gbps = rounded(dice.scaled(1, 400));
+  s.fibre_delay = micros(dice.pick({5, 75, 75, 75, 150}));
+  s.deadline = micros(dice.pick({2000, 2000, 2000, 2000, 3000}));
+  if (dice.chance(0.3)) scenario.tdd.pattern = dice.pick({"DDDSU", "DDDDDDDSUU", "DSUUU", "DU"});
+  if (dice.chance(0.5)) {
+    s.phy.kind = phy::Config::Kind::kTunable;
+    // The largest block takes one server at most 1.5 ms.
+    const double slowest = std::min(300.0, 1500.0 * s.cores_per_server / largest_code_blocks(s));
+    s.phy.us_per_block = rounded(dice.scaled(2, slowest));
+  }
+  scenario.simulation.phy = Simulation::PhyMode::kModelled;
+}
+
+void draw_traffic(Scenario& scenario, Dice& dice) {
+  Traffic& traffic = scenario.traffic;
+  traffic.uplink_load = dice.pick({0.01, 0.03, 0.03, 0.1});
+  traffic.downlink_load = dice.pick({0.0, 0.06, 0.06, 0.15});
+  traffic.site_skew = dice.pick({0.0, 0.6, 0.6, 1.2});
+  traffic.small_share = dice.pick({0.0, 0.05, 0.2, 0.2, 0.5});
+  if (dice.chance(0.3)) traffic.snr_low_db = dice.pick({15, 26});
+  scenario.duration = millis(dice.pick({30, 50, 50, 80, 150}));
+}
+
+/// Up to as many as overload the link or the cores many times over when all are full.
+void draw_sites(Scenario& scenario, Dice& dice) {
+  Settings& s = scenario.settings;
+  const double carrier_gbps = 14 * 8.0 * phy::bfp_prb_bytes(9) * s.prbs / kSlotTime;
+  const double us = s.phy.kind == phy::Config::Kind::kTunable ? s.phy.us_per_block : kLdpcMicrosPerBlock;
+  const double carrier_cores = us * largest_code_blocks(s) * micros(1) / kSlotTime;
+  const double carried = std::min(s.link_gbps / carrier_gbps, s.servers * s.cores_per_server / carrier_cores);
+  const double carriers = std::min(carried * dice.scaled(0.5, kMostOverload),
+                                   1.0 * kMostCarrierSlots / static_cast<double>(slot_at(scenario.duration)));
+  s.carriers_per_site = std::clamp(static_cast<int>(carriers / 2), 1, s.carriers_per_site);
+  s.sites = std::max(2, static_cast<int>(carriers / s.carriers_per_site));
+  s.uppers = 1 + (s.sites - 1) / 60;
+}
+
+Event draw_surge(const Scenario& scenario, Dice& dice) {
+  const Nanos start = micros(dice.between(2000, scenario.duration / 2000));
+  Event surge = make_surge(scenario, dice.pick({0.5, 1.0, 1.0}), start,
+                           dice.span(millis(5), scenario.duration - start));
+  const int direction = dice.below(5);
+  if (direction < 2) surge.downlink_load.reset();
+  if (direction == 2) surge.uplink_load.reset();
+  if (dice.chance(0.3)) return surge;
+  const int sites = static_cast<int>(dice.between(1, scenario.settings.sites));
+  surge.sites.erase(surge.sites.begin(),
+                    surge.sites.begin() + dice.between(0, scenario.settings.sites - sites));
+  surge.sites.resize(sites);
+  return surge;
+}
+
+/// In a surge, or just before it.
+void draw_death(Scenario& scenario, Dice& dice) {
+  const Settings& s = scenario.settings;
+  const Event& surge = scenario.events.front();
+  const Nanos at = micros(dice.between(surge.start / 1000 - 1500, surge.end / 1000 - 1));
+  Event death = make_event(Event::Action::kKill, {}, at, dice.span(millis(1), millis(50)));
+  if (dice.chance(0.6)) death.end = kNever;
+  if (s.domains == 0 || dice.chance(0.3)) {
+    if (dice.chance(0.4)) death.node = NodeId::server(dice.below(s.servers));
+    return scenario.events.push_back(death);
+  }
+  for (int index = dice.below(s.domains); index < s.servers; index += s.domains) {
+    death.node = NodeId::server(index);
+    scenario.events.push_back(death);
+  }
+}
+
+}  // namespace
+
+Scenario draw_surges(std::uint64_t seed, Dice& dice) {
+  Scenario scenario;
+  scenario.seed = seed;
+  draw_pool(scenario, dice);
+  draw_traffic(scenario, dice);
+  draw_sites(scenario, dice);
+  for (int i = dice.pick({1, 1, 2, 3}); i > 0; --i) scenario.events.push_back(draw_surge(scenario, dice));
+  if (scenario.settings.servers > 2 && dice.chance(0.5)) draw_death(scenario, dice);
+  std::ranges::stable_sort(scenario.events, {}, &Event::start);
+  return scenario;
+}
+
+}  // namespace ranpool::rig::search

@@ -1,0 +1,186 @@
+#include "rig/search/verdict.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "rig/search/timeline.h"
+#include "rig/sim/simulator.h"
+
+namespace ranpool::rig::search {
+namespace {
+
+using Action = Event::Action;
+using Json = Report::Json;
+using Kind = Failure::Kind;
+using node::Counter;
+
+int failure_domains(const protocol::Settings& s) {
+  return s.domains > 0 ? std::min(s.domains, s.servers) : s.servers;
+}
+
+/// Whether a server may have died before the pool could repair another's death.
+bool crashes_overlap(const Scenario& scenario) {
+  const std::vector<Event>& events = scenario.events;
+  const auto absent = std::ranges::count_if(
+      events, [](const Event& event) { return event.end == kNever || event.action == Action::kDrain; });
+  const bool needs_the_victim = failure_domains(scenario.settings) - absent <= 2;
+  for (const Event& first : events) {
+    if (!is_server_crash(first)) continue;
+    const Nanos repaired =
+        repaired_after(events, needs_the_victim && first.end != kNever ? first.end : first.start);
+    const auto too_soon = [&](const Event& second) {
+      return &second != &first && is_server_crash(second) && first.start <= second.start &&
+             second.start < repaired;
+    };
+    if (std::ranges::any_of(events, too_soon)) return true;
+  }
+  return false;
+}
+
+/// Promise 5 covers load, fading and the death of one failure domain. In runs this short one late slot breaks
+/// it, so a death counts only in a pool that is made to bear it, and that has a surge to judge.
+bool must_be_on_time(const Scenario& scenario) {
+  const protocol::Settings& settings = scenario.settings;
+  const auto death = std::ranges::find_if(scenario.events, is_server_crash);
+  const bool bears_a_death = failure_domains(settings) > 2 &&
+                             settings.silence == protocol::Settings{}.silence &&
+                             std::ranges::count(scenario.events, Action::kSurge, &Event::action) > 0;
+  const auto is_covered = [&](const Event& event) {
+    if (event.action == Action::kSurge || event.action == Action::kFade) return true;
+    if (!bears_a_death || !is_server_crash(event)) return false;
+    return &event == &*death || (event.start == death->start && event.node && death->node &&
+                                 !settings.apart(event.node, death->node));
+  };
+  return !scenario.simulation.core_stalls && std::ranges::all_of(scenario.events, is_covered);
+}
+
+/// A surge of half the load or more both ways, long after all else: each of its sites must be served in it.
+const Event* probe_of(const Scenario& scenario) {
+  if (scenario.events.size() < 2) return nullptr;
+  const Event& last = scenario.events.back();
+  const auto is_long_over = [&](const Event& event) {
+    return (event.end == kNever ? event.start : over_at(event)) + kRecovery <= last.start;
+  };
+  const bool is_probe =
+      last.uplink_load >= 0.5 && last.downlink_load >= 0.5 && last.end - last.start >= kProbe;
+  return is_probe && std::all_of(scenario.events.begin(), scenario.events.end() - 1, is_long_over) ? &last
+                                                                                                   : nullptr;
+}
+
+/// Plays up to the end of the probe, if there is one, and says what some site did not get in it.
+std::string play_probe(sim::Simulator& simulator) {
+  const Event* probe = probe_of(simulator.scenario());
+  if (probe == nullptr) return {};
+  const auto counts = [&](Nanos at) {
+    simulator.run_until(at);
+    std::vector<std::pair<std::int64_t, std::int64_t>> all;
+    for (const int site : probe->sites) {
+      all.emplace_back(simulator.counter(NodeId::site(site), Counter::acked),
+                       simulator.counter(NodeId::site(site), Counter::slots_aired));
+    }
+    return all;
+  };
+  const auto before = counts(probe->start);
+  const auto after = counts(probe->end);
+  for (std::size_t i = 0; i < before.size(); ++i) {
+    if (after[i].first == before[i].first) return "left a site without uplink";
+    if (after[i].second == before[i].second) return "left a site without downlink";
+  }
+  return {};
+}
+
+std::string first_of(const Json& violations) { return violations.at("first").at(0).at("what"); }
+
+/// Empty if nothing broke but what no pool could help, and what comes of a user that is stuck.
+std::string breach(const Scenario& scenario, const Json& json) {
+  const std::uint64_t beyond_help =
+      crashes_overlap(scenario) ? json.at("loss").at("named_with_every_copy_gone").get<std::uint64_t>() : 0;
+  const std::uint64_t waiting = json.at("stuck_users").at("acked_blocks_waiting");
+  std::vector<std::string> broken;
+  for (const auto& [name, violations] : json.at("violations").items()) {
+    if (violations.at("count") <= (name == "two_copies" ? beyond_help + waiting : 0)) continue;
+    broken.push_back(fmt::format("{} ({})", name, first_of(violations)));
+  }
+  if (!broken.empty()) return fmt::format("broke {}", fmt::join(broken, " and "));
+  // The checker takes the upper node's word that a site was removed, and no schedule removes one.
+  const bool site_reboots = std::ranges::any_of(scenario.events, is_site_reboot);
+  return json.at("uplink").at("in_doubt") > 0 && !site_reboots ? "gave up a site that had not gone" : "";
+}
+
+std::string lateness(const Scenario& scenario, const Report& report, Coverage& coverage) {
+  if (!must_be_on_time(scenario)) return {};
+  const Json& surges = report.json.at("surges");
+  coverage.surges_judged += surges.size();
+  const char* death = std::ranges::any_of(scenario.events, is_server_crash) ? ", with a crash" : "";
+  if (!report.on_time) return fmt::format("broke on_time{}", death);
+  const auto is_late = [](const Json& surge) { return surge.at("on_time_share") < kOnTimeShare; };
+  return std::any_of(surges.begin(), surges.end(), is_late) ? fmt::format("broke on_time in a surge{}", death)
+                                                            : "";
+}
+
+void add(Coverage& coverage, const RunFacts& facts, const Json& json) {
+  const auto drains = facts.counters.find("drains_completed");
+  coverage.merge(
+      {.server_crashes = json.at("failovers").size(),
+       .reboots =
+           static_cast<std::uint64_t>(std::ranges::count(facts.faults, Action::kReboot, &Fault::action)),
+       .power_cuts = json.at("power_cuts").at("count"),
+       .drains = drains == facts.counters.end() ? 0 : static_cast<std::uint64_t>(drains->second),
+       .blocks_delivered = json.at("uplink").at("delivered"),
+       .blocks_hedged = static_cast<std::uint64_t>(facts.counter(Counter::hedged_blocks)),
+       .blocks_restored = static_cast<std::uint64_t>(facts.counter(Counter::spool_restored_blocks)),
+       .blocks_in_doubt = json.at("uplink").at("in_doubt"),
+       .blocks_named_lost = json.at("uplink").at("lost")});
+}
+
+std::optional<Failure> play(const Scenario& scenario, Coverage& coverage) {
+  sim::Simulator simulator(scenario);
+  const std::string unserved = play_probe(simulator);
+  const RunFacts facts = simulator.finish();
+  const Report report = check_run(simulator.scenario(), facts, simulator.streams(), 1);
+  add(coverage, facts, report.json);
+  const auto failure = [&](Kind kind, const std::string& headline) {
+    return Failure{kind, headline, report.summary(), scenario};
+  };
+
+  // The spool promises nothing for the newest blocks.
+  const bool site_reboots = std::ranges::any_of(scenario.events, is_site_reboot);
+  if (!probe_of(scenario) && !site_reboots && report.json.at("power_cuts").at("blocks_lost") > 0)
+    return std::nullopt;
+  if (const std::string broke = breach(scenario, report.json); !broke.empty())
+    return failure(Kind::kUnsafe, broke);
+  if (report.stuck_users > 0)
+    return failure(Kind::kStuck,
+                   fmt::format("left a user stuck ({})", first_of(report.json.at("stuck_users"))));
+  if (!unserved.empty()) return failure(Kind::kStuck, unserved);
+  if (!facts.drained) return failure(Kind::kStuck, "did not drain");
+  if (const std::string late = lateness(scenario, report, coverage); !late.empty())
+    return failure(Kind::kLate, late);
+  return std::nullopt;
+}
+
+}  // namespace
+
+void Coverage::merge(const Coverage& other) {
+  using C = Coverage;
+  for (const auto field : {&C::schedules, &C::events, &C::server_crashes, &C::reboots, &C::power_cuts,
+                           &C::drains, &C::surges_judged, &C::blocks_delivered, &C::blocks_hedged,
+                           &C::blocks_restored, &C::blocks_in_doubt, &C::blocks_named_lost}) {
+    this->*field += other.*field;
+  }
+}
+
+std::optional<Failure> judge(const Scenario& scenario, Coverage& coverage) {
+  coverage.merge({.schedules = 1, .events = scenario.events.size()});
+  try {
+    return play(scenario, coverage);
+  } catch (const InputError&) {
+    throw;
+  } catch (const std::exception& error) {
+    return Failure{Kind::kError, error.what(), "", scenario};
+  }
+}
+
+}  // namespace ranpool::rig::search
