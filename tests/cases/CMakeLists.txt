@@ -1,0 +1,18 @@
+# They judge the simulated cost of work, on large pools. A sanitizer would only slow them.
+if(RANPOOL_SANITIZE)
+  return()
+endif()
+find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
+
+foreach(name IN ITEMS
+    sim-loss-no-downlink
+    sim-loss-unplayed-rows
+    sim-server-one-spare-is-enough
+)
+  add_test(NAME cases.${name} COMMAND Python3::Interpreter -B expect.py --program $<TARGET_FILE:ranpool> ${name}.yaml
+           WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(cases.${name} PROPERTIES LABELS cases TIMEOUT 300 COST 300)
+  if(name MATCHES "^live-")
+    set_tests_properties(cases.${name} PROPERTIES LABELS live RUN_SERIAL ON)
+  endif()
+endforeach()
