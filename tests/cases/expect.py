@@ -1,6 +1,7 @@
 """Plays scenarios, and holds each one's report against its `# expect:` lines.
 
-A line is a Python expression over the fields of report.json. Files named sim-* are simulated, and others run live.
+A line is a Python expression over the fields of report.json.
+Files named sim-* are simulated, and others run live.
 """
 
 import argparse

@@ -11,6 +11,7 @@
 #include "rig/launch/cores.h"
 #include "rig/launch/deployment.h"
 #include "rig/launch/layout.h"
+#include "rig/launch/preflight.h"
 
 namespace ranpool::rig {
 namespace {
@@ -59,6 +60,7 @@ Hosts checked_hosts(const Scenario& scenario, Hosts hosts) {
 
 void configure(const Scenario& scenario, const std::filesystem::path& folder, const Hosts& hosts,
                int first_port, live::WallNanos epoch) {
+  refuse_planted_bug(scenario);
   const protocol::Settings& settings = scenario.settings;
   const Hosts named = checked_hosts(scenario, hosts);
   live::HostsByPort host_of;

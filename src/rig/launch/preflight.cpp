@@ -19,7 +19,13 @@ namespace ranpool::rig {
 
 namespace fs = std::filesystem;
 
+void refuse_planted_bug(const Scenario& scenario) {
+  if (scenario.settings.planted_bug != protocol::PlantedBug::kNone)
+    throw InputError("planted_bug breaks the promises on purpose, and cannot be deployed: set it to none");
+}
+
 live::AddressBook read_book(const NodeOptions& options, Scenario& scenario) {
+  if (!options.supervised) refuse_planted_bug(scenario);
   const fs::path file = options.folder / kAddressBookFile;
   live::AddressBook book = live::read_address_book(file);
   const std::vector<NodeId> nodes = all_nodes(scenario.settings);

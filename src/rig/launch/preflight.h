@@ -8,6 +8,8 @@
 /// What is checked before a node that is started by hand opens a socket. All throw InputError.
 namespace ranpool::rig {
 
+/// A planted bug is for `simulate`, `search` and `run`, whose nodes carry only the rig's own data.
+void refuse_planted_bug(const Scenario& scenario);
 /// Reads the address book, and checks it against the scenario.
 live::AddressBook read_book(const NodeOptions& options, Scenario& scenario);
 /// The nodes of the process, and where it listens.

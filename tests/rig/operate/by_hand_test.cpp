@@ -143,6 +143,20 @@ TEST_F(ByHandTest, WrongForgedAndReplayedDatagramsAreCountedAndDropped) {
 }
 
 // Dry runs only, so nothing binds or sends to these addresses, which are reserved for documentation.
+TEST_F(ByHandTest, APlantedBugCanBeNeitherConfiguredNorStarted) {
+  constexpr const char* kBug = "planted_bug=ack_before_copy";
+  EXPECT_EQ(run({"ranpool", "configure", scenario, "--out", path("refused"), "--set", kBug}), 2);
+  EXPECT_THAT(text(), HasSubstr("cannot be deployed"));
+  configure();
+  const std::string file = path("pool/scenario.yaml");
+  save_scenario(load_scenario(file, {kBug}), file);
+  Words start = {"ranpool", "server", path("pool"), "0", "--keys", path("keys"), "--dry-run"};
+  for (int with_dry_run = 1; with_dry_run >= 0; --with_dry_run, start.pop_back()) {
+    EXPECT_EQ(run(start), 2);
+    EXPECT_THAT(text(), HasSubstr("cannot be deployed"));
+  }
+}
+
 TEST_F(ByHandTest, OtherAddressesThanLoopbackNeedPrivateKeys) {
   const auto configure_for = [&](const std::string& site_host) {
     return run({"ranpool", "configure", scenario, "--out", path("pool"), "--force", "--servers",
