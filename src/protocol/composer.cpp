@@ -56,4 +56,14 @@ std::int64_t link_bytes(const Settings& settings, const fronthaul::Section& sect
                                    (mtu - kLost));
 }
 
+int uplink_width(const Settings& settings, int mcs) {
+  return settings.fixed_width != 0 ? settings.fixed_width : phy::adaptive_width(settings.phy, mcs);
+}
+
+std::int64_t uplink_bytes(const Settings& settings, int prbs, int mcs) {
+  const fronthaul::Section section{.prbs = static_cast<std::uint16_t>(prbs),
+                                   .width = static_cast<std::uint8_t>(uplink_width(settings, mcs))};
+  return settings.uplink_copies * link_bytes(settings, section);
+}
+
 }  // namespace ranpool::protocol

@@ -73,5 +73,9 @@ Nanos next_paced(const Settings& settings, int site, Nanos start, std::size_t do
 
 /// The most that a section takes of the shared link, with its part of every header around it.
 std::int64_t link_bytes(const Settings& settings, const fronthaul::Section& section);
+/// The same for the samples of an uplink block, with every copy of them that crosses.
+std::int64_t uplink_bytes(const Settings& settings, int prbs, int mcs);
+/// The bits of each I and Q that a block is granted.
+int uplink_width(const Settings& settings, int mcs);
 
 }  // namespace ranpool::protocol

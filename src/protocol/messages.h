@@ -62,7 +62,7 @@ struct PlanHeader {
   std::uint16_t first = 0;
   bool hears_owner = true;
   bool hears_standby = true;
-  /// The quickest recent trip from the owner, by their two clocks.
+  /// The latest trip from the owner, by their two clocks.
   std::int32_t delay_from_owner = kNoDelay;
   constexpr auto fields() {
     return std::tie(slot, pair, total, first, hears_owner, hears_standby, delay_from_owner);
@@ -134,21 +134,20 @@ struct Hello {
 /// To the partner: it need not cover this step.
 struct Done {
   static constexpr std::uint8_t kType = 81;
-  enum class Step : std::uint8_t { kAdmission, kDownlink, kPassed, kFailed };
+  enum class Step : std::uint8_t { kDownlink, kPassed, kFailed };
   AttemptId attempt;  ///< `index` is 0 for a step that covers the site's whole slot
-  Step step = Step::kAdmission;
+  Step step = Step::kDownlink;
   constexpr auto fields() { return std::tie(attempt, step); }
 };
 
-/// To the standby: the link bytes are paid, but the owner's cores are full. The standby grants the block or
-/// not, and sends the offer back with its answer.
+/// To the standby: the link bytes are paid, but the owner's cores are busy. The standby grants the block, or
+/// sends the offer back as declined.
 struct Offer {
   static constexpr std::uint8_t kType = 82;
-  enum class Answer : std::uint8_t { kNone, kTaken, kDeclined };
   AttemptId attempt;
-  bool surging = false;
-  Answer answer = Answer::kNone;
-  constexpr auto fields() { return std::tie(attempt, surging, answer); }
+  std::uint8_t tokens = 0;  ///< how full its site's token bucket is, up to 255
+  bool declined = false;
+  constexpr auto fields() { return std::tie(attempt, tokens, declined); }
 };
 
 /// The sender holds this block.
@@ -186,9 +185,6 @@ struct SoftChunk {
   constexpr auto fields() { return std::tie(entry, slot, width, offset, length); }
 };
 
-/// Priorities in admission. 0 is served first.
-inline constexpr int kLevels = 32;
-
 /// Up the dealing tree: link bytes that the senders give up for good, and bytes that they still want.
 struct LinkReport {
   static constexpr std::uint8_t kType = 87;
@@ -196,8 +192,10 @@ struct LinkReport {
   bool downlink = false;
   std::uint8_t tier = 0;
   std::uint32_t spare = 0;
-  std::array<std::uint32_t, kLevels> wanted{};
-  constexpr auto fields() { return std::tie(slot, downlink, tier, spare, wanted); }
+  std::uint32_t overdue = 0;  ///< for one block, which is of no use in part
+  std::uint32_t conforming = 0;
+  std::uint32_t excess = 0;
+  constexpr auto fields() { return std::tie(slot, downlink, tier, spare, overdue, conforming, excess); }
 };
 
 /// Down the tree: the answer to one LinkReport.
@@ -210,21 +208,17 @@ struct LinkDeal {
   constexpr auto fields() { return std::tie(slot, downlink, tier, bytes); }
 };
 
-/// To a partner: the packet work of all that the sender has granted in this slot and that comes to both.
-struct Granted {
+/// To the partner: all that the sender has granted of a site's slot, in nanoseconds by the cost tables. From
+/// the owner, it also says that the standby need not admit.
+struct SlotLoad {
   static constexpr std::uint8_t kType = 89;
   Slot slot = 0;
-  std::uint32_t work = 0;
-  std::uint32_t spare = 0;  ///< the core time that it had left, in nanoseconds
-  constexpr auto fields() { return std::tie(slot, work, spare); }
-};
-
-/// To a partner: the most packet work that it should grant so, in this slot and the next few.
-struct GrantLimit {
-  static constexpr std::uint8_t kType = 90;
-  Slot slot = 0;
-  std::uint32_t work = 0;
-  constexpr auto fields() { return std::tie(slot, work); }
+  std::uint16_t site = 0;
+  std::int32_t jobs = 0;
+  std::int32_t packets = 0;
+  std::int32_t room = 0;          ///< what its cores had left for the slot
+  std::int32_t most_packets = 0;  ///< what it can take as standby, in each of the site's next slots
+  constexpr auto fields() { return std::tie(slot, site, jobs, packets, room, most_packets); }
 };
 
 // To and from an upper node.

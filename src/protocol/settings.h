@@ -66,6 +66,9 @@ struct Settings {
   double site_gbps = 25;
   Nanos fibre_delay = micros(75);
   int mtu = 9000;
+  /// How often a site's datagram for both of its servers crosses the link: 2 where nothing copies it on the
+  /// way.
+  int uplink_copies = 1;
   bool pacing = true;
   int fixed_width = 0;  ///< 0 is adaptive
 

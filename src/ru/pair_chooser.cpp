@@ -23,12 +23,14 @@ PairChooser::PairChooser(protocol::Context& context)
 
 void PairChooser::on_presence(const node::Datagram& datagram, const protocol::Presence& presence) {
   const auto candidate = std::ranges::find(candidates_, datagram.envelope.from, &Candidate::id);
-  if (candidate == candidates_.end() || presence.heard > slot_ || presence.heard < slot_ - gone_) return;
+  if (candidate == candidates_.end() || presence.heard > slot_ || presence.heard <= candidate->last.heard)
+    return;
+  // An echo that a queue has made too old to count tells the most about that queue.
   if (candidate->id == pair().owner) {
     delay_from_owner_ = std::clamp<Nanos>(datagram.arrived - datagram.envelope.sent, -PlanHeader::kNoDelay,
-                                          std::max<Nanos>(delay_from_owner_, -PlanHeader::kNoDelay));
+                                          PlanHeader::kNoDelay);
   }
-  if (presence.heard <= candidate->last.heard) return;
+  if (presence.heard < slot_ - gone_) return;
   candidate->last = presence;
   candidate->unanswered = 0;
 }
@@ -98,12 +100,11 @@ PlanHeader PairChooser::start_plan(Slot slot, protocol::Outbox& outbox) {
   }
   slot_ = slot;
 
-  const PlanHeader header{
-      .slot = slot,
-      .pair = pair(),
-      .hears_owner = candidates_[owner_].unanswered < overdue_,
-      .hears_standby = candidates_[standby_].unanswered < overdue_,
-      .delay_from_owner = static_cast<std::int32_t>(std::exchange(delay_from_owner_, PlanHeader::kNoDelay))};
+  const PlanHeader header{.slot = slot,
+                          .pair = pair(),
+                          .hears_owner = candidates_[owner_].unanswered < overdue_,
+                          .hears_standby = candidates_[standby_].unanswered < overdue_,
+                          .delay_from_owner = static_cast<std::int32_t>(delay_from_owner_)};
   const bool searching = !header.hears_owner || !header.hears_standby || !is_fit(owner_) ||
                          !is_fit(standby_) || is_leaving(owner_) || is_leaving(standby_);
   for (Candidate& candidate : candidates_) candidate.unanswered = std::min(candidate.unanswered + 1, gone_);

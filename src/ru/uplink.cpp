@@ -11,6 +11,7 @@ Uplink::Uplink(protocol::Context& context, Mac& mac, Radio& radio, PairChooser& 
       chooser_(chooser),
       marks_(marks),
       outbox_(context, chooser.pair().owner),
+      limit_(context.settings),
       phase_(static_cast<Nanos>(protocol::phase_of(context.self.index()) * kSlotTime)),
       slots_(context.timing.open_slots),
       plans_(context.timing.plan_sent, 1),
@@ -196,8 +197,7 @@ Nanos Uplink::advance(OpenSlot& open) {
 }
 
 void Uplink::tell_limit(OpenSlot& open) {
-  if (!std::exchange(open.limit_told, true))
-    limit_.on_answer(open.attempts.size(), open.granted, open.turned_away);
+  if (!std::exchange(open.limit_told, true)) limit_.on_answer(open.granted, open.turned_away);
 }
 
 void Uplink::close(OpenSlot& open) {

@@ -23,6 +23,7 @@ Dealer::Dealer(protocol::Context& context, Peers& peers, bool downlink, protocol
       downlink_(downlink),
       timing_(timing),
       listener_(std::move(listener)),
+      largest_block_(protocol::uplink_bytes(context.settings, context.settings.prbs, phy::kMaxMcs)),
       tree_(context.settings.servers),
       tiers_(tree_.tiers(), SlotRing<Table>(kOpenTables)),
       asked_(peers.size(), kLongAgo) {}
@@ -40,13 +41,17 @@ bool Dealer::try_asking(NodeId dealer) {
 void Dealer::report(LinkReport report) {
   report.downlink = downlink_;
   const int self = context_.self.index();
-  for (int index = DealingTree::first_dealer(self, report.tier); index < tree_.end_dealer(self, report.tier);
-       ++index) {
-    if (index == self) break;
-    if (try_asking(NodeId::server(index))) {
-      peers_.to(NodeId::server(index), context_.now).add(report);
+  const int first = DealingTree::first_dealer(self, report.tier);
+  bool has_lost_one = false;
+  for (int index = first; index < std::min(self, first + DealingTree::kFanOut); ++index) {
+    const NodeId dealer = NodeId::server(index);
+    if (try_asking(dealer)) {
+      peers_.to(dealer, context_.now).add(report);
       return;
     }
+    // Those after the first few are strangers until they are needed.
+    if (has_lost_one) peers_.work_with(dealer);
+    has_lost_one |= peers_.heard(dealer) != kLongAgo;
   }
   on_report(context_.self, report);
 }
@@ -87,33 +92,55 @@ bool Dealer::on_report(NodeId child, const LinkReport& report) {
 
 void Dealer::close(Table& table, int tier) {
   table.in_time = table.children.size();
+  // Each child is as likely as any other to be served first.
+  const auto first = static_cast<std::ptrdiff_t>(mix(table.slot, tier) % table.in_time);
+  std::ranges::rotate(table.children, table.children.begin() + first);
   LinkReport sum{.slot = table.slot, .tier = static_cast<std::uint8_t>(tier + 1)};
-  for (const Child& child : table.children) {
-    sum.spare = saturate(std::int64_t{sum.spare} + child.report.spare);
-    for (int level = 0; level < protocol::kLevels; ++level) {
-      sum.wanted[level] = saturate(std::int64_t{sum.wanted[level]} + child.report.wanted[level]);
-    }
+  for (Child& child : table.children) {
+    LinkReport& report = child.report;
+    if (sum.overdue > 0)
+      report.conforming = saturate(std::int64_t{report.conforming} + std::exchange(report.overdue, 0));
+    sum.overdue += report.overdue;
+    sum.spare = saturate(std::int64_t{sum.spare} + report.spare);
+    sum.conforming = saturate(std::int64_t{sum.conforming} + report.conforming);
+    sum.excess = saturate(std::int64_t{sum.excess} + report.excess);
   }
   if (sum.tier == tiers_.size()) {
-    deal(table, tier, sum.spare);
+    deal(table, tier, with_credit(sum));
   } else {
     report(sum);
   }
+}
+
+// A block that is most of one slot of the whole link would never be paid for. It goes on credit, waits in the
+// switch's queue, and later slots repay it. Only the top dealer lends, so the queue is one block at most.
+std::int64_t Dealer::with_credit(const LinkReport& sum) {
+  if (debt_ == 0 && sum.spare < sum.overdue) {
+    debt_ = sum.overdue - sum.spare;
+    return sum.overdue;
+  }
+  const std::int64_t repaid = std::min<std::int64_t>(debt_, sum.spare);
+  debt_ -= repaid;
+  return sum.spare - repaid;
 }
 
 void Dealer::deal(Table& table, int tier, std::int64_t bytes) {
   table.dealt = true;
   const auto count = static_cast<std::int64_t>(table.in_time);
   std::array<std::int64_t, decltype(table.children)::static_capacity> given{};
-  // At the level where the bytes run out, children are served whole and in turn: a share too small for a
-  // block would be wasted.
-  const auto first = static_cast<std::int64_t>(mix(table.slot, tier) % count);
-  for (int level = 0; level < protocol::kLevels && bytes > 0; ++level) {
-    for (std::int64_t turn = first; turn < first + count; ++turn) {
-      const std::int64_t child = turn < count ? turn : turn - count;
-      const std::int64_t share = std::min<std::int64_t>(bytes, table.children[child].report.wanted[level]);
-      given[child] += share;
-      bytes -= share;
+  // Where the bytes run out, children get equal parts in turn. A part too small for a block would be wasted.
+  const std::int64_t part = std::max(largest_block_, bytes / count / DealingTree::kFanOut);
+  for (const auto level : {&LinkReport::overdue, &LinkReport::conforming, &LinkReport::excess}) {
+    for (bool wanted = true; wanted && bytes > 0;) {
+      wanted = false;
+      for (std::int64_t child = 0; child < count; ++child) {
+        std::uint32_t& wants = table.children[child].report.*level;
+        const std::int64_t share = std::min({bytes, part, std::int64_t{wants}});
+        given[child] += share;
+        bytes -= share;
+        wants -= static_cast<std::uint32_t>(share);
+        wanted |= wants > 0;
+      }
     }
   }
   const Table& last = tiers_[tier][table.slot - 1];

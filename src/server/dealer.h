@@ -13,7 +13,8 @@ namespace ranpool::server {
 /// This server's part in dealing out one direction's spare link bytes, each slot.
 ///
 /// A dealer hands down only what was given up to it, and a server that reports has given its spare bytes up
-/// for good. So the bytes granted never exceed the link, whoever deals and whatever is lost.
+/// for good. So the bytes granted never exceed the link by more than the one block that the top dealer may
+/// lend, whoever deals and whatever is lost.
 class Dealer {
  public:
   /// Takes the answer to this server's own report.
@@ -53,6 +54,8 @@ class Dealer {
   /// Whether to report to this dealer: not if it has said nothing since a report whose answer is overdue.
   bool try_asking(NodeId dealer);
   void close(Table& table, int tier);
+  /// What the top dealer hands down.
+  std::int64_t with_credit(const protocol::LinkReport& sum);
   void deal(Table& table, int tier, std::int64_t bytes);
   void answer(NodeId child, Slot slot, int tier, std::int64_t bytes);
 
@@ -61,6 +64,8 @@ class Dealer {
   bool downlink_;
   protocol::Timing::Round timing_;
   Listener listener_;
+  std::int64_t largest_block_;
+  std::int64_t debt_ = 0;
   DealingTree tree_;
   std::vector<SlotRing<Table>> tiers_;
   std::vector<Nanos> asked_;  ///< by peer: the first report since it was last heard

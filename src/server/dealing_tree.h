@@ -5,7 +5,8 @@
 namespace ranpool::server {
 
 /// The shape of the tree up which servers report their link demand. A span of tier t is 8^(t+1) consecutive
-/// servers, and its dealer is the first of its first three that can be reached.
+/// servers, and its dealer is the first of its first eight that can be reached. The first three are known in
+/// advance.
 class DealingTree {
  public:
   static constexpr int kFanOut = 8;

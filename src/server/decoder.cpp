@@ -50,6 +50,9 @@ bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& atte
                                                    entry.transmission,
                                                    static_cast<std::uint8_t>(decoding.reception_count)});
   }
+  // A block that is decoded in parts may need more attempts than HARQ has before it starts afresh.
+  if (SoftStore::Block* soft = attempt.is_cut() && !job.progress ? soft_.find(entry.block) : nullptr)
+    job.progress = std::move(soft->progress);
   const Kept latest = room_for_samples(slot, attempt);
   job.runs = {context.arena, attempt.samples};
   if (!latest.buffer || !job.runs) return false;
@@ -64,14 +67,8 @@ bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& atte
   if (!is_small) job.scratch = context.arena.buffer(scratch_bytes);
   if (!job.progress || (!is_small && !job.scratch)) return false;
   decoding.progress = job.progress.data();
+  if (attempt.is_cut() && decoding.resume) job.skip_passed();
   return true;
-}
-
-// Admission never counted hedges. One that would make the next slot's admitted blocks late waits for all that
-// admission did count.
-bool Decoder::is_urgent_hedge(const UplinkSlot& slot) const {
-  const protocol::Context& context = parts_.context;
-  return parts_.cores.room(slot.site->lane, slot.slot + 1, context.timing.hedge) > 0;
 }
 
 void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
@@ -99,44 +96,36 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
   job->attempt = slot.id_of(attempt);
   job->entry = entry;
   job->shape = &attempt.shape();
-  job->task_count = job->shape->code_blocks;
+  job->task_count = attempt.code_blocks;
   if (!gather(*job, slot, attempt)) {
     context.count(Counter::out_of_memory);
     return;
   }
-  job->work = attempt.work();
-  job->by_table = phy::expected_decode_cost(context.settings.phy, entry.prbs, entry.mcs);
+  job->by_table = attempt.work.jobs - kPerJob;
   job->trusts_crc = context.planted(protocol::PlantedBug::kSkipBlockCheck);
-  if (attempt.reserved == 0) {
-    attempt.reserved = parts_.cores.cost(job->work, job->by_table);
-    parts_.cores.reserve(slot.site->lane, slot.slot, attempt.reserved);
-  }
-  job->reserved = std::exchange(attempt.reserved, 0);
   if (attempt.mine) {
     attempt.in_flight = true;
     context.count(Counter::code_blocks_in_flight, job->shape->code_blocks);
+  } else {
+    parts_.admission.host().add_unplanned(slot.site->lane, attempt.work.jobs);
   }
   const Nanos start = slot_start(slot.slot);
   // Within a slot the cheapest go first, so that an overrun costs a few large blocks rather than every
   // carrier.
-  const Nanos due = start + context.timing.finish_target + std::min(job->by_table, kSlotTime / 2) +
-                    (attempt.mine || is_urgent_hedge(slot) ? 0 : context.timing.deadline);
+  const Nanos due = start + context.timing.finish_target + std::min(job->by_table, kSlotTime / 2);
   attempt.job = parts_.jobs.submit(std::move(job), slot.site->lane, due, start + context.timing.last_result);
 }
 
 void Decoder::on_job_done(Arena::Ptr<DecodeJob> job) {
-  parts_.cores.reserve(job->lane, job->attempt.slot, -job->reserved);
   if (job->completed) {
-    parts_.cores.measured(job->work, job->by_table, job->spent);
-    parts_.context.count(Counter::code_blocks_decoded, job->shape->code_blocks);
+    parts_.admission.on_job(*job, job->crc_passed && !job->decoding.resume);
+    parts_.context.count(Counter::code_blocks_decoded, job->task_count);
   }
   UplinkSlot* slot = slots_.find(job->attempt.site, job->attempt.slot);
   if (slot == nullptr || job->attempt.index >= slot->attempts.size()) return;
   Attempt& attempt = slot->attempts[job->attempt.index];
   if (attempt.job != job.get()) return;
   attempt.job = nullptr;
-  if (attempt.mine && parts_.context.now > slot_start(slot->slot) + parts_.context.timing.hedge)
-    parts_.cores.on_late();
   if (!job->completed || attempt.passed) return;
   if (job->passed) {
     pass(*slot, attempt, job->block(), job->digest);
@@ -154,7 +143,7 @@ void Decoder::pass(UplinkSlot& slot, Attempt& attempt, Bytes block, std::uint64_
       !attempt.mine && parts_.context.now > slot_start(slot.slot) + parts_.context.timing.hedge};
   if (!store_.on_passed(passed, block, digest))
     parts_.peers.to(slot.partner).add(Done{id, Done::Step::kPassed});
-  resolve(slot, attempt, true);
+  resolve(attempt, true);
 }
 
 void Decoder::fail(UplinkSlot& slot, Attempt& attempt, DecodeJob& job) {
@@ -169,16 +158,10 @@ void Decoder::fail(UplinkSlot& slot, Attempt& attempt, DecodeJob& job) {
   // CRCs that passed a wrong block must not be believed next time.
   soft_.keep(entry.block, std::move(kept), job.crc_passed ? Buffer() : std::move(job.progress));
   attempt.kept = true;
-  resolve(slot, attempt, false);
+  resolve(attempt, false);
 }
 
-void Decoder::unreserve(const UplinkSlot& slot, Attempt& attempt) const {
-  const Nanos cost = std::exchange(attempt.reserved, 0);
-  if (cost != 0) parts_.cores.reserve(slot.site->lane, slot.slot, -cost);
-}
-
-void Decoder::drop_work(const UplinkSlot& slot, Attempt& attempt) {
-  unreserve(slot, attempt);
+void Decoder::drop_work(Attempt& attempt) {
   attempt.tie.reset();
   if (attempt.job != nullptr) attempt.job->cancelled.store(true, std::memory_order_relaxed);
   if (std::exchange(attempt.in_flight, false)) {
@@ -186,16 +169,16 @@ void Decoder::drop_work(const UplinkSlot& slot, Attempt& attempt) {
   }
 }
 
-void Decoder::withdraw(Attempt& attempt) const {
+void Decoder::withdraw(const UplinkSlot& slot, Attempt& attempt) const {
   DecodeJob& job = *std::exchange(attempt.job, nullptr);
   job.cancelled.store(true, std::memory_order_relaxed);
-  parts_.cores.reserve(job.lane, job.attempt.slot, -std::exchange(job.reserved, 0));
+  parts_.admission.host().add_unplanned(slot.site->lane, -attempt.work.jobs);
   attempt.started = false;
 }
 
-void Decoder::resolve(UplinkSlot& slot, Attempt& attempt, bool passed) {
+void Decoder::resolve(Attempt& attempt, bool passed) {
   attempt.resolved = true;
-  drop_work(slot, attempt);
+  drop_work(attempt);
   if (!passed || std::exchange(attempt.passed, true)) return;
   attempt.samples = {};
   if (attempt.entry.transmission > 0 || attempt.entry.waited > 0 || attempt.kept)
@@ -205,7 +188,7 @@ void Decoder::resolve(UplinkSlot& slot, Attempt& attempt, bool passed) {
 void Decoder::close(UplinkSlot& slot, Attempt& attempt) {
   // Without deadlines, a job runs however late it is.
   if (parts_.is_fifo()) attempt.job = nullptr;
-  drop_work(slot, attempt);
+  drop_work(attempt);
   // The standby's share of the soft state: samples that it never had to decode.
   if (!attempt.samples.whole() || attempt.kept || parts_.context.settings.soft_state != SoftState::kSamples)
     return;

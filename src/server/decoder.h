@@ -14,23 +14,21 @@ class Decoder {
   void start(UplinkSlot& slot, Attempt& attempt);
   void on_job_done(Arena::Ptr<DecodeJob> job);
   /// Either server has a result, so whatever is left to do here is dropped.
-  void resolve(UplinkSlot& slot, Attempt& attempt, bool passed);
+  void resolve(Attempt& attempt, bool passed);
   /// Takes a hedge back, so that it can be started again.
-  void withdraw(Attempt& attempt) const;
+  void withdraw(const UplinkSlot& slot, Attempt& attempt) const;
   /// The slot is over.
   void close(UplinkSlot& slot, Attempt& attempt);
-  void unreserve(const UplinkSlot& slot, Attempt& attempt) const;
   /// At the end of a turn, so that the history has the time when its last block was queued.
   void record_takeovers();
 
  private:
   /// With no buffer if the arena is full.
   Kept room_for_samples(const UplinkSlot& slot, const Attempt& attempt) const;
-  bool is_urgent_hedge(const UplinkSlot& slot) const;
   bool gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& attempt);
   void pass(UplinkSlot& slot, Attempt& attempt, Bytes block, std::uint64_t digest);
   void fail(UplinkSlot& slot, Attempt& attempt, DecodeJob& job);
-  void drop_work(const UplinkSlot& slot, Attempt& attempt);
+  void drop_work(Attempt& attempt);
 
   Parts parts_;
   UplinkSlots& slots_;

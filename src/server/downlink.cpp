@@ -20,14 +20,10 @@ constexpr Nanos kWorthSplitting = micros(25);
 Downlink::Downlink(const Parts& parts)
     : parts_(parts),
       slots_(parts),
-      link_(parts.context, parts.peers, parts.sites, parts.governor, fronthaul::Direction::kDownlink,
-            [this](Slot slot, std::span<const Request> requests) { decide(slot, requests); }),
-      encodings_(parts.context.timing.open_slots),
       early_covers_(parts.context.timing.downlink_paced + kSlotTime / 2, 1),
       covers_(parts.context.timing.cover_downlink, 1),
       ends_(parts.context.timing.gate + 2 * kSlotTime, 2 * parts.context.timing.open_slots),
       sequences_(parts.context.settings.sites) {
-  decided_.reserve(parts.sites.all().size());
   sending_.reserve(2 * parts.sites.all().size() * parts.context.timing.open_slots);
 }
 
@@ -84,60 +80,43 @@ bool Downlink::on_submission(const node::Datagram& datagram, const protocol::Sub
     --slot.missing;
   }
   if (slot.missing > 0) return true;
-  if (slot.is_owner) link_.add_guarantee(slot.slot, kMessageBytesPerSite);
   if (slot.is_owner || parts_.peers.is_down(slot.partner)) request(slot);
   return true;
 }
 
 void Downlink::request(OpenSlot& slot) {
   if (std::exchange(slot.taken, true)) return;
+  HostAdmission::Posting posting{.direction = Direction::kDownlink,
+                                 .place = parts_.place(*slot.site, slot.slot, slot.partner)};
+  if (slot.is_owner) posting.message_bytes = kMessageBytesPerSite;
   std::array<Request, protocol::Settings::kMaxCarriersPerSite> requests;
   std::size_t count = 0;
   for (std::size_t eaxc = 0; eaxc < slot.carriers.size(); ++eaxc) {
     Carrier& carrier = slot.carriers[eaxc];
     if (!carrier.blocks) continue;
     if (measure(carrier, static_cast<int>(eaxc))) {
-      requests[count++] = {slot.site, carrier.link_bytes, static_cast<std::uint16_t>(eaxc)};
+      requests[count++] = {
+          .place = posting.place,
+          .work = {carrier.by_table + kPerJob, downlink_packets(parts_.context.settings, carrier.link_bytes)},
+          .bytes = carrier.link_bytes,
+          .index = static_cast<std::uint16_t>(eaxc)};
     } else {
       parts_.context.count(Counter::bad_messages);
     }
   }
   if (!slot.is_owner) parts_.context.count(Counter::hedged_downlink, static_cast<std::int64_t>(count));
-  link_.request(slot.slot, *slot.site, std::span(requests).first(count),
-                std::numeric_limits<double>::infinity());
+  slot.unanswered = count;
+  parts_.admission.post(posting, std::span(requests).first(count));
 }
 
-void Downlink::decide(Slot number, std::span<const Request> requests) {
-  const protocol::Context& context = parts_.context;
-  Encoding& encoding = encodings_[number];
-  if (encoding.slot != number) encoding = {number, 0};
-  // Encoding comes before decoding in the queue, so it has the cores to itself until the slot must have left.
-  // It may not take more than a slot's worth, or the next slot would find none.
-  const Nanos time = std::min(slot_start(number) + context.timing.last_downlink - context.now, kSlotTime);
-  const auto room = std::min(
-      static_cast<Nanos>(parts_.cores.cores(0) * parts_.sites.lanes() * static_cast<double>(time) * 0.8),
-      std::max(parts_.cores.encoding_room(), encoding.allowed));
-  encoding.allowed = room;
-  for (const Request& request : requests) {
-    OpenSlot* slot = slots_.find(request.site->index, number);
+void Downlink::on_answers(std::span<const Request> answers) {
+  for (const Request& request : answers) {
+    OpenSlot* slot = slots_.find(request.place.site, request.place.slot);
     if (slot == nullptr || request.index >= slot->carriers.size()) continue;
-    if (!std::exchange(slot->listed, true)) decided_.push_back(slot);
-    Carrier& carrier = slot->carriers[request.index];
-    const PacketBudget::Work packets = parts_.packets.downlink_work(request.bytes);
-    const Nanos encode = parts_.cores.cost(CoreBudget::Work::kEncode, carrier.by_table);
-    const Nanos cost = encode + parts_.cores.packet_cost(packets);
-    carrier.admitted = request.funded && (encoding.cost + cost <= room || parts_.admits_everything());
-    if (carrier.admitted) {
-      encoding.cost += cost;
-      encoding.encode += encode;
-      parts_.packets.take_downlink(number, packets);
-    } else {
-      parts_.context.count(Counter::downlink_shed);
-    }
+    slot->carriers[request.index].admitted = request.answer == Request::Answer::kGranted;
+    if (request.answer != Request::Answer::kGranted) parts_.context.count(Counter::downlink_shed);
+    if (--slot->unanswered == 0) encode(*slot);
   }
-  parts_.cores.expect_encoding(encoding.encode);
-  for (OpenSlot* slot : decided_) encode(*slot);
-  decided_.clear();
 }
 
 void Downlink::encode(OpenSlot& slot) {
@@ -177,7 +156,7 @@ void Downlink::encode(OpenSlot& slot) {
   job->settings = &context.settings;
   job->context = {slot.slot, slot.submitter};
   job->site = slot.site->index;
-  job->work = CoreBudget::Work::kEncode;
+  job->is_downlink = true;
   job->by_table = sum.by_table;
   const Nanos start = slot_start(slot.slot);
   parts_.jobs.submit(std::move(job), slot.site->lane, start + context.timing.downlink_paced,
@@ -186,7 +165,7 @@ void Downlink::encode(OpenSlot& slot) {
 
 void Downlink::on_job_done(Arena::Ptr<EncodeJob> job) {
   if (!job->completed) return;
-  parts_.cores.measured(job->work, job->by_table, job->spent);
+  parts_.admission.on_job(*job, true);
   OpenSlot* slot = slots_.find(job->site, job->context.slot);
   if (slot == nullptr || slot->carriers.empty()) return;
   for (const EncodeJob::Carrier& carrier : job->carriers) {
@@ -194,6 +173,11 @@ void Downlink::on_job_done(Arena::Ptr<EncodeJob> job) {
     __builtin_prefetch(carrier.datagrams.data());
   }
   slot->encoded = std::move(job);
+  // One that is late is sent later, as far as there is time. Catching up would flood the switch.
+  const protocol::Timing& timing = parts_.context.timing;
+  const Nanos start = slot_start(slot->slot);
+  slot->paced_from = std::max(start + timing.downlink_paced,
+                              std::min(parts_.context.now, start + timing.cover_downlink - kSlotTime));
   slot->due = kLongAgo;
   sending_.push_back(slot);
   send_due_ = kLongAgo;
@@ -206,8 +190,8 @@ bool Downlink::send(OpenSlot& slot) {
   const Nanos start = slot_start(slot.slot);
   for (EncodeJob::Carrier& carrier : slot.encoded->carriers) {
     while (!carrier.datagrams.empty() && context.now <= start + context.timing.last_downlink) {
-      slot.due = protocol::next_paced(context.settings, slot.site->index,
-                                      start + context.timing.downlink_paced, slot.bytes_sent, slot.bytes);
+      slot.due = protocol::next_paced(context.settings, slot.site->index, slot.paced_from, slot.bytes_sent,
+                                      slot.bytes);
       if (context.now < slot.due) return true;
       const MutableBytes datagram = protocol::Train::pop(carrier.datagrams);
       __builtin_prefetch(carrier.datagrams.data());
@@ -249,11 +233,14 @@ Nanos Downlink::on_time() {
     });
   }));
   wake = std::min(wake, covers_.advance(now, [&](Slot number) {
+    // Covering for a partner that is merely late is a luxury.
+    const bool has_slack = parts_.admission.host().has_spare_time() && parts_.admission.host().slack(0) > 0;
     slots_.for_each_in(number, [&](OpenSlot& slot) {
-      if (parts_.hedges_on_lateness() || parts_.peers.is_absent(slot.partner)) request(slot);
+      if (has_slack || parts_.peers.is_absent(slot.partner)) request(slot);
     });
   }));
-  wake = std::min(wake, link_.on_time());
+  wake = std::min(wake,
+                  parts_.admission.collect(Direction::kDownlink, [&](auto answers) { on_answers(answers); }));
   if (now >= send_due_) {
     send_due_ = kNever;
     std::erase_if(sending_, [&](OpenSlot* slot) {

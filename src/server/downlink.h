@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "fronthaul/sequence.h"
-#include "server/link_admission.h"
 #include "server/parts.h"
 
 namespace ranpool::server {
@@ -19,7 +18,6 @@ class Downlink {
   void on_done(const protocol::Done& done);
   void on_job_done(Arena::Ptr<EncodeJob> job);
 
-  Dealer& dealer() { return link_.dealer(); }
   Nanos on_time();
 
  private:
@@ -38,24 +36,19 @@ class Downlink {
     bool is_owner = false;
     ArenaArray<Carrier> carriers;
     int missing = 0;
-    bool taken = false;  ///< this server has it in hand, or the partner has sent it
-    bool listed = false;
+    bool taken = false;          ///< this server has it in hand, or the partner has sent it
+    std::size_t unanswered = 0;  ///< of its requests
     Arena::Ptr<EncodeJob> encoded;
     std::size_t bytes = 0;  ///< of its datagrams
     std::size_t bytes_sent = 0;
+    Nanos paced_from = 0;
     Nanos due = 0;
-  };
-  struct Encoding {
-    Slot slot = slot_at(kLongAgo);
-    Nanos cost = 0;
-    Nanos encode = 0;  ///< the part of `cost` that is not packets
-    Nanos allowed = 0;
   };
 
   /// Whether the blocks are good.
   bool measure(Carrier& carrier, int eaxc) const;
   void request(OpenSlot& slot);
-  void decide(Slot number, std::span<const Request> requests);
+  void on_answers(std::span<const Request> answers);
   void encode(OpenSlot& slot);
   /// Sends what is due. Returns whether there is more.
   bool send(OpenSlot& slot);
@@ -63,13 +56,10 @@ class Downlink {
 
   Parts parts_;
   SiteSlots<OpenSlot> slots_;
-  LinkAdmission link_;
-  SlotRing<Encoding> encodings_;
   SlotTimer early_covers_;
   SlotTimer covers_;
   SlotTimer ends_;
   std::vector<fronthaul::SequenceCounter> sequences_;  ///< by site
-  std::vector<OpenSlot*> decided_;
   std::vector<OpenSlot*> sending_;
   Nanos send_due_ = kNever;
 };

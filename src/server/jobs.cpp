@@ -1,7 +1,10 @@
 #include "server/jobs.h"
 
+#include <bit>
+
 #include "base/prefetch.h"
 #include "history/digest.h"
+#include "phy/progress.h"
 #include "protocol/block_check.h"
 #include "protocol/train.h"
 
@@ -21,12 +24,12 @@ Nanos DecodeJob::prepare(phy::Phy& phy) {
 }
 
 Nanos DecodeJob::run_task(int task, phy::Phy& phy) {
-  if (scratch) return phy.decode(decoding, task);
+  if (scratch) return phy.decode(decoding, code_block_of(task));
   // All three steps at once and on the stack, which is always in this core's cache.
   alignas(64) std::array<std::uint8_t, kOwnBytes + phy::kReadPadding> own_samples;
   alignas(64) std::array<std::uint8_t, kOwnBytes + phy::kReadPadding> own_scratch;
   Nanos cost = prepare_in(phy, own_samples.data(), own_scratch.data());
-  cost += phy.decode(decoding, task);
+  cost += phy.decode(decoding, code_block_of(task));
   conclude(phy);
   // The samples of a failure are soft state.
   const int latest = decoding.reception_count - 1;
@@ -39,6 +42,22 @@ Nanos DecodeJob::run_task(int task, phy::Phy& phy) {
 Nanos DecodeJob::finish(phy::Phy& phy) {
   if (scratch) conclude(phy);
   return 0;
+}
+
+void DecodeJob::skip_passed() {
+  const phy::Progress earlier(decoding);
+  if (earlier.all_passed()) return;
+  code_blocks = 0;
+  for (int index = 0; index < shape->code_blocks; ++index) {
+    if (!earlier.passed(index)) code_blocks |= std::uint64_t{1} << index;
+  }
+  task_count = std::min(task_count, std::popcount(code_blocks));
+}
+
+int DecodeJob::code_block_of(int task) const {
+  std::uint64_t later = code_blocks;
+  for (; task > 0; --task) later &= later - 1;
+  return std::countr_zero(later);
 }
 
 Nanos DecodeJob::prepare_in(phy::Phy& phy, std::uint8_t* symbols, std::uint8_t* memory) {

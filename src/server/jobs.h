@@ -3,14 +3,13 @@
 #include <array>
 
 #include "fronthaul/sample_runs.h"
-#include "server/core_budget.h"
 #include "server/soft_store.h"
 
 /// The work that a server hands to its cores. A job owns all that it touches, so it may outlive its slot.
 namespace ranpool::server {
 
 struct ServerJob : node::Job {
-  CoreBudget::Work work = CoreBudget::Work::kFirstTry;
+  bool is_downlink = false;
 };
 
 /// Decodes one attempt, one task to a code block, and checks the whole block.
@@ -20,6 +19,8 @@ struct DecodeJob final : ServerJob {
   Nanos finish(phy::Phy& phy) override;
   void fetch_inputs() const override;
   void fetch_results() const override;
+  /// Gives its tasks to the first code blocks that an earlier decoding has not passed.
+  void skip_passed();
   Bytes block() const { return {progress.data(), shape->bytes}; }
 
   /// A job of one task runs on one core, and if it needs no more than this it stays in that core's cache.
@@ -28,7 +29,8 @@ struct DecodeJob final : ServerJob {
   protocol::AttemptId attempt;
   protocol::PlanEntry entry;
   const phy::BlockShape* shape = nullptr;
-  Nanos reserved = 0;
+  /// The code blocks that its tasks decode, in order, as bits.
+  std::uint64_t code_blocks = ~std::uint64_t{0};
   bool trusts_crc = false;  ///< PlantedBug::kSkipBlockCheck
   phy::Decoding decoding;
   std::array<Buffer, phy::kMaxTransmissions> samples;  ///< the last is filled from `runs`
@@ -41,6 +43,7 @@ struct DecodeJob final : ServerJob {
   std::uint64_t digest = 0;
 
  private:
+  int code_block_of(int task) const;
   Nanos prepare_in(phy::Phy& phy, std::uint8_t* symbols, std::uint8_t* memory);
   void conclude(phy::Phy& phy);
 };

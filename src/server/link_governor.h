@@ -1,89 +1,76 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
-#include "protocol/context.h"
-#include "server/share.h"
+#include "protocol/settings.h"
+#include "server/admission_constants.h"
 
 namespace ranpool::server {
 
-/// How much of the fronthaul's stated rate may be granted. It shrinks while a queue stands on the link. The
+/// How much of the fronthaul's stated rate may be granted. It shrinks while a queue grows on the link. The
 /// measure is the round trip to a site, which needs no agreement between clocks.
 class LinkGovernor {
  public:
-  explicit LinkGovernor(protocol::Context& context)
-      : context_(context),
-        empty_trip_(2 * context.settings.fibre_delay + kQueue),
-        standing_(kQueue + static_cast<Nanos>(2 * 8 * context.settings.mtu / context.settings.link_gbps)) {}
+  explicit LinkGovernor(const protocol::Settings& settings)
+      : stated_(settings.link_gbps / 8 * kSlotTime),
+        fibre_(2 * settings.fibre_delay),
+        harmless_(kLinkQueue + static_cast<Nanos>(2 * 8 * settings.mtu / settings.link_gbps)),
+        empty_trip_(fibre_ + kLinkQueue) {}
 
-  void on_round_trip(Nanos time) { quickest_ = std::min(quickest_, time); }
-
-  /// Once a slot.
-  void tick() {
-    if (++ticks_ % kWindowSlots != 0) return;
-    // The quickest trip of several slots: one slow packet is a stall somewhere, and only all is a queue.
-    const Nanos trip = std::exchange(quickest_, kNever);
-    const bool queue = trip != kNever && trip > empty_trip_ + standing_;
-    // A delay that cuts do not remove is the path's own, and is learnt.
-    if (trip != kNever)
-      empty_trip_ = std::clamp(trip, 2 * context_.settings.fibre_delay, empty_trip_ + kCreep);
-    if (queue) {
-      on_queue(trip);
-    } else {
-      on_calm();
+  /// Once a slot, with its quickest round trip or kNever: one slow packet is a stall somewhere, and only all
+  /// is a queue. `used` is the bytes that all servers would have granted, had they done as this one did.
+  /// Returns whether it cut the share.
+  bool tick(Nanos trip, double used) {
+    used_ += (used / stated_ - used_) / (2 * kLoadSlots);
+    ++rising_for_;
+    if (trip == kNever) {
+      queue_ -= std::min(queue_, kSlotTime / 2);
+      return false;
     }
+    // A delay that lasts, whatever is granted, is the path's own.
+    empty_trip_ = std::max(std::min(trip, empty_trip_ + kCreep), fibre_);
+    queue_ = std::max<Nanos>(trip - empty_trip_ - harmless_, 0);
+    if (queue_ == 0) share_ = std::min(share_ * (1 + kLinkRegain), kLinkUse);
+    if (trip < std::exchange(last_trip_, trip) || queue_ == 0) {
+      rises_ = rising_for_ = 0;
+      rose_from_ = trip;
+    } else {
+      ++rises_;
+    }
+    // A stall leaves a queue that shrinks. It can show as two rises, one for each direction.
+    if (rises_ <= 2) return false;
+    // The link carries this much of what is sent. A cut shows only several slots later, so the cuts that
+    // follow it stop at half of what the link was seen to carry.
+    const double growth =
+        static_cast<double>(trip - rose_from_) / static_cast<double>(rising_for_ * kSlotTime);
+    const double carried = std::max(1 - growth - kMostError * kLinkRegain, 1 / kMostError);
+    share_ = std::max({share_ * carried, std::min(share_, used_ * carried / 2), kLeastShare});
+    return true;
   }
 
   /// One slot of the whole link.
-  double bytes_per_slot() const { return share_.value() * context_.settings.link_gbps / 8 * kSlotTime; }
+  double bytes_per_slot() const { return share_ * stated_; }
+  /// The part of that which may be granted now. Behind a queue of a slot, all would be late.
+  double open_share() const { return std::max(1 - static_cast<double>(queue_) / kSlotTime, 0.0); }
 
  private:
-  // Every second window only: a stall of the switch or of this server leaves a queue for one, and a cut shows
-  // only once the slots granted before it have crossed the link.
-  void on_queue(Nanos trip) {
-    if (calm_windows_ > 0 && !share_.is_whole()) patience_ = std::min(4 * patience_, kMostPatience);
-    calm_windows_ = 0;
-    if (queue_windows_ == 0) before_cuts_ = share_;
-    if (++queue_windows_ % 2 != 0) return;
-    if (!share_.is_least()) {
-      context_.count(node::Counter::link_cuts);
-      share_.cut(trip > empty_trip_ + 3 * standing_ ? kDeepCut : kCut);
-    } else {
-      // No cut has helped, so the delay is not of this pool's making.
-      empty_trip_ = trip;
-      share_ = before_cuts_;
-    }
-  }
+  // The slowest link under the fastest.
+  static constexpr double kLeastShare = 0.001;
+  static constexpr auto kCreep = static_cast<Nanos>(kLinkQueue / kMachineSlots);
 
-  // The rate comes back quickly after a passing queue, and slowly once taking it back has brought one again.
-  void on_calm() {
-    queue_windows_ = 0;
-    calm_windows_ = std::min(calm_windows_ + 1, kMostPatience * kMostPatience);
-    share_.recover(kRecovery * std::max(1, calm_windows_ - patience_));
-    if (calm_windows_ > 2 * kMostPatience) patience_ = kLeastPatience;
-  }
-
-  static constexpr int kWindowSlots = 4;
-  static constexpr Nanos kQueue = micros(90);
-  static constexpr Nanos kCreep = micros(2);
-  static constexpr double kMost = 0.98;
-  static constexpr double kLeast = 0.05;
-  static constexpr double kCut = 0.8;
-  static constexpr double kDeepCut = 0.5;
-  static constexpr double kRecovery = 0.002;
-  static constexpr int kLeastPatience = 4;
-  static constexpr int kMostPatience = 64;
-
-  protocol::Context& context_;
+  double stated_;
+  Nanos fibre_;
+  Nanos harmless_;
   Nanos empty_trip_;
-  Nanos standing_;
-  Nanos quickest_ = kNever;
-  std::uint64_t ticks_ = 0;
-  std::uint64_t queue_windows_ = 0;
-  int patience_ = kLeastPatience;
-  int calm_windows_ = 0;
-  Share share_{kLeast, kMost};
-  Share before_cuts_ = share_;
+  Nanos last_trip_ = 0;
+  Nanos queue_ = 0;
+  // Of the trips that have risen one after the other.
+  Nanos rose_from_ = 0;
+  Slot rising_for_ = 0;
+  std::int64_t rises_ = 0;
+  double used_ = 0;
+  double share_ = kLinkUse;
 };
 
 }  // namespace ranpool::server

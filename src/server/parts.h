@@ -1,9 +1,7 @@
 #pragma once
 
-#include "server/core_budget.h"
 #include "server/jobs.h"
-#include "server/link_governor.h"
-#include "server/packet_budget.h"
+#include "server/shard_admission.h"
 #include "server/sites.h"
 
 namespace ranpool::server {
@@ -17,18 +15,15 @@ struct Parts {
   Peers& peers;
   Sites& sites;
   JobQueue& jobs;
-  CoreBudget& cores;
-  LinkGovernor& governor;
-  PacketBudget& packets;
+  ShardAdmission& admission;
 
   /// When to send a note that must be with the partner at this time.
   Nanos before(Nanos time) const { return time - 3 * context.timing.heartbeat / 2; }
-  /// Policy::kFifo has neither admission nor hedging.
+  /// Policy::kFifo has no deadlines.
   bool is_fifo() const { return context.settings.policy == protocol::Policy::kFifo; }
-  /// Covering for a partner that is merely late is a luxury.
-  bool hedges_on_lateness() const { return !is_fifo() && !packets.is_full(); }
-  bool admits_everything() const {
-    return is_fifo() || context.planted(protocol::PlantedBug::kAdmitEverything);
+  Place place(const Site& site, Slot slot, NodeId partner) const {
+    return {slot, static_cast<std::uint16_t>(site.index), static_cast<std::uint16_t>(admission.shard()),
+            static_cast<std::uint16_t>(site.lane), partner};
   }
 };
 

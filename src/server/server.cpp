@@ -20,10 +20,9 @@ class Server final : public node::Node {
         peers_(context_, [this](NodeId peer, Peers::Change change) { on_peer_change(peer, change); }),
         sites_(context_, peers_),
         jobs_(context_),
-        packets_(context_, peers_),
-        cores_(context_, packets_, sites_.lanes()),
-        governor_(context_),
-        parts_{context_, peers_, sites_, jobs_, cores_, governor_, packets_},
+        host_admission_(make_host_admission(settings, peers_.map(), {context_.self, 1, sites_.lanes()})),
+        admission_(context_, peers_, *host_admission_, 0),
+        parts_{context_, peers_, sites_, jobs_, admission_},
         releaser_(context_),
         store_(context_, peers_, sites_, releaser_),
         soft_(context_, peers_),
@@ -49,7 +48,7 @@ class Server final : public node::Node {
 
   void on_job_done(node::Job& job, Nanos now) override {
     context_.now = now;
-    if (static_cast<ServerJob&>(job).work == CoreBudget::Work::kEncode) {
+    if (static_cast<ServerJob&>(job).is_downlink) {
       downlink_.on_job_done(jobs_.take_back<EncodeJob>(job));
     } else {
       uplink_.decoder().on_job_done(jobs_.take_back<DecodeJob>(job));
@@ -60,9 +59,7 @@ class Server final : public node::Node {
     context_.now = now;
     if (store_.is_catching_up()) return store_.catch_up();
     const Nanos tick = ticks_.advance(now, [&](Slot /*slot*/) {
-      packets_.tick();
-      cores_.tick();
-      governor_.tick();
+      admission_.tick();
       soft_.tick();
       drain_.tick();
       if (!drain_.has_left()) clock_.tick();
@@ -83,8 +80,6 @@ class Server final : public node::Node {
 
     if (change != Peers::Change::kCleared) store_.on_peer_change(peer, change);
   }
-
-  Dealer& dealer(bool downlink) { return downlink ? downlink_.dealer() : uplink_.admission().dealer(); }
 
   bool from_server(const node::Datagram& datagram) {
     const NodeId from = datagram.envelope.from;
@@ -111,12 +106,9 @@ class Server final : public node::Node {
         case Offer::kType:
           return for_each_entry<Offer>(payload,
                                        [&](const Offer& offer) { uplink_.admission().on_offer(offer); });
-        case Granted::kType:
-          return for_each_entry<Granted>(
-              payload, [&](const auto& said) { uplink_.admission().on_granted(from, said); });
-        case GrantLimit::kType:
-          return for_each_entry<GrantLimit>(payload,
-                                            [&](const auto& said) { packets_.on_limit(from, said); });
+        case SlotLoad::kType:
+          return for_each_entry<SlotLoad>(payload,
+                                          [&](const auto& load) { uplink_.admission().on_load(from, load); });
         case Fetch::kType:
           return for_each_entry<Fetch>(
               payload, [&](const Fetch& fetch) { soft_.send(from, fetch.block, fetch.transmission); });
@@ -124,12 +116,11 @@ class Server final : public node::Node {
           return for_each_entry<SoftChunk>(
               payload, [&](const auto& chunk, Bytes bytes) { return soft_.on_chunk(chunk, bytes); });
         case LinkReport::kType:
-          return for_each_entry<LinkReport>(payload, [&](const LinkReport& report) {
-            return dealer(report.downlink).on_report(from, report);
-          });
+          return for_each_entry<LinkReport>(
+              payload, [&](const LinkReport& report) { return admission_.on_report(from, report); });
         case LinkDeal::kType:
-          return for_each_entry<LinkDeal>(
-              payload, [&](const LinkDeal& deal) { return dealer(deal.downlink).on_deal(deal); });
+          return for_each_entry<LinkDeal>(payload,
+                                          [&](const LinkDeal& deal) { return admission_.on_deal(deal); });
         case Question::kType:
           return for_each_entry<Question>(payload,
                                           [&](const auto& asked) { drain_.on_question(from, asked); });
@@ -173,9 +164,8 @@ class Server final : public node::Node {
   Peers peers_;
   Sites sites_;
   JobQueue jobs_;
-  PacketBudget packets_;
-  CoreBudget cores_;
-  LinkGovernor governor_;
+  std::unique_ptr<HostAdmission> host_admission_;
+  ShardAdmission admission_;
   Parts parts_;
   Releaser releaser_;
   Store store_;

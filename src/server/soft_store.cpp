@@ -59,6 +59,7 @@ void SoftStore::keep(const protocol::BlockId& id, Kept kept, Buffer progress) {
   const std::size_t transmission = kept.reception.allocation.transmission;
   if (transmission + 1 == phy::kMaxTransmissions) {
     forget(id);
+    if (Block* afresh = progress ? touch(id) : nullptr) afresh->progress = std::move(progress);
     return;
   }
   Block* block = touch(id);

@@ -58,6 +58,7 @@ bool Uplink::on_site_datagram(const node::Datagram& datagram) {
                });
       case protocol::Probe::kType:
         return for_each_entry<protocol::Probe>(payload, [&](const auto& probe) {
+          parts_.admission.host().hear(site->index, slot_at(parts_.context.now));
           // A server whose clock is too far out to take the site's plans stands aside.
           if (is_in_window(probe.slot)) parts_.sites.on_probe(*site, probe.slot);
           return true;
@@ -76,6 +77,9 @@ bool Uplink::is_in_window(Slot number) const {
 
 UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, const PlanHeader& header) {
   protocol::Context& context = parts_.context;
+  // Plans that a queue has made too late tell the most about it.
+  if (header.pair.owner == context.self && header.delay_from_owner != PlanHeader::kNoDelay)
+    parts_.admission.on_round_trip(header.delay_from_owner + (datagram.arrived - datagram.envelope.sent));
   if (!is_in_window(header.slot)) return nullptr;
   UplinkSlot& slot = slots_.at(site, header.slot);
   if (slot.site != nullptr && slot.slot == header.slot) {
@@ -93,8 +97,6 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
           .missing_entries = header.total};
   parts_.peers.work_with(slot.partner);
   parts_.sites.on_plan(site, header.slot, is_owner && header.total > 0);
-  if (is_owner) slot.delay_to_site = header.delay_from_owner;
-  time_round_trip(slot, datagram);
   if (header.total == 0) admission_.on_plan(slot);
   return &slot;
 }
@@ -107,6 +109,7 @@ bool Uplink::on_plan_entry(UplinkSlot& slot, std::size_t index, const PlanEntry&
   }
   if (slot.attempts[index].entry.prbs != 0) return true;
   slot.attempts[index].entry = entry;
+  admission_.measure(slot.attempts[index]);
   if (entry.transmission > 0 && !soft_.prepare(entry, slot.partner)) Sites::on_missing_soft_state(*slot.site);
   if (--slot.missing_entries == 0) admission_.on_plan(slot);
   return true;
@@ -120,13 +123,7 @@ UplinkSlot* Uplink::on_samples(const node::Datagram& datagram, Slot number) {
                                                       : Counter::rx_on_time);
   UplinkSlot* slot = slots_.find(datagram.envelope.from.index(), number);
   if (slot == nullptr || slot->site_life != datagram.envelope.life) return nullptr;
-  time_round_trip(*slot, datagram);
   return slot;
-}
-
-void Uplink::time_round_trip(const UplinkSlot& slot, const node::Datagram& datagram) const {
-  if (slot.delay_to_site == PlanHeader::kNoDelay) return;
-  parts_.governor.on_round_trip(slot.delay_to_site + (datagram.arrived - datagram.envelope.sent));
 }
 
 bool Uplink::on_run(UplinkSlot& slot, const node::Datagram& datagram, const fronthaul::SampleRun& run,
@@ -146,7 +143,6 @@ bool Uplink::on_run(UplinkSlot& slot, const node::Datagram& datagram, const fron
                        {run.section, entry.first_prb, entry.prbs, eaxc, run.width},
                        protocol::fronthaul_limit(context.settings)};
     attempt.mine = slot.is_owner == (index == run.section);
-    if (!attempt.mine) decoder_.unreserve(slot, attempt);
   }
   Slice kept = context.keep(datagram, messages);
   if (!attempt.samples || !kept) {
@@ -171,7 +167,7 @@ bool Uplink::is_covering(const UplinkSlot& slot) const {
 void Uplink::cover(UplinkSlot& slot, Nanos& room, Nanos dearest) {
   for (Attempt& attempt : slot.attempts) {
     if (attempt.started || attempt.resolved || !attempt.samples.whole()) continue;
-    const Nanos cost = attempt.cost(parts_);
+    const Nanos cost = attempt.work.jobs;
     if (cost > std::min(room, dearest)) continue;
     room -= cost;
     decoder_.start(slot, attempt);
@@ -179,19 +175,17 @@ void Uplink::cover(UplinkSlot& slot, Nanos& room, Nanos dearest) {
 }
 
 // The partner is alive but late. If the whole pool is, repeating its work would make this server late too,
-// and the partner would repeat that. So these hedges get only the time that the next slot can spare. Cheap
-// ones come first and may use some of its slack, since they save the most slots.
+// and the partner would repeat that. So these hedges get only the ledger's slack. Cheap ones come first,
+// since they save the most slots, and the rest only while some core time is wanted by nobody.
 void Uplink::hedge(Slot number) {
-  if (!parts_.hedges_on_lateness()) return;
-  const protocol::Timing& timing = parts_.context.timing;
-  const Nanos left = slot_start(number) + timing.last_result - parts_.context.now;
-  auto in_time = static_cast<Nanos>(parts_.cores.cores(0) * static_cast<double>(left) / 2);
-  for (const auto& pass : {std::pair(kCheapBlock, timing.hedge), std::pair(kNever, timing.finish_target)}) {
-    const Nanos allowed = std::min(in_time, parts_.cores.room(0, number + 1, pass.second));
-    Nanos room = allowed;
-    slots_.for_each_in(number, [&](UplinkSlot& slot) { cover(slot, room, pass.first); });
-    in_time -= allowed - room;
-  }
+  const protocol::Context& context = parts_.context;
+  HostAdmission& host = parts_.admission.host();
+  const auto left = static_cast<double>(slot_start(number) + context.timing.last_result - context.now);
+  const auto in_time =
+      static_cast<Nanos>(context.settings.cores_per_server * left / 2 / parts_.admission.outlook().scale);
+  Nanos room = std::min(in_time, host.slack(0));
+  slots_.for_each_in(number, [&](UplinkSlot& slot) { cover(slot, room, kCheapBlock); });
+  if (host.has_spare_time()) slots_.for_each_in(number, [&](UplinkSlot& slot) { cover(slot, room); });
 }
 
 // The partner was only slow. Under load most hedges are still in the queue, and cost nothing to take back.
@@ -199,7 +193,7 @@ void Uplink::withdraw(UplinkSlot& slot) {
   if (hedges_.passed(slot.slot) || is_covering(slot)) return;
   for (Attempt& attempt : slot.attempts) {
     if (attempt.mine || attempt.resolved || attempt.job == nullptr) continue;
-    decoder_.withdraw(attempt);
+    decoder_.withdraw(slot, attempt);
     attempt.tie = parts_.peers.rely_on(slot.partner);
   }
 }
@@ -208,12 +202,8 @@ bool Uplink::on_done(NodeId partner, const protocol::Done& done) {
   using Step = protocol::Done::Step;
   UplinkSlot* slot = slots_.find(done.attempt.site, done.attempt.slot);
   if (slot == nullptr || slot->partner != partner) return true;
-  if (done.step == Step::kAdmission) {
-    slot->admitting = true;
-    return true;
-  }
   if (done.attempt.index >= slot->attempts.size() || done.step > Step::kFailed) return false;
-  decoder_.resolve(*slot, slot->attempts[done.attempt.index], done.step == Step::kPassed);
+  decoder_.resolve(slot->attempts[done.attempt.index], done.step == Step::kPassed);
   return true;
 }
 
@@ -221,7 +211,7 @@ void Uplink::on_copy(const protocol::Copy& copy) {
   UplinkSlot* slot = slots_.find(copy.attempt.site, copy.attempt.slot);
   if (slot == nullptr || copy.attempt.index >= slot->attempts.size()) return;
   Attempt& attempt = slot->attempts[copy.attempt.index];
-  if (attempt.entry.block == copy.block) decoder_.resolve(*slot, attempt, true);
+  if (attempt.entry.block == copy.block) decoder_.resolve(attempt, true);
 }
 
 void Uplink::on_peer_change(NodeId peer, Peers::Change change) {

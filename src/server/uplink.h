@@ -29,7 +29,6 @@ class Uplink {
   UplinkSlot* on_plan_header(const node::Datagram& datagram, Site& site, const protocol::PlanHeader& header);
   bool on_plan_entry(UplinkSlot& slot, std::size_t index, const protocol::PlanEntry& entry);
   UplinkSlot* on_samples(const node::Datagram& datagram, Slot number);
-  void time_round_trip(const UplinkSlot& slot, const node::Datagram& datagram) const;
   bool on_run(UplinkSlot& slot, const node::Datagram& datagram, const fronthaul::SampleRun& run,
               Bytes messages);
   bool is_covering(const UplinkSlot& slot) const;

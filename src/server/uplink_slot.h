@@ -8,13 +8,13 @@ namespace ranpool::server {
 struct Attempt {
   protocol::PlanEntry entry;  ///< `prbs` is 0 until it arrives
   fronthaul::SampleRuns samples;
-  Nanos reserved = 0;  ///< core time set aside here, until a job takes it over
-  PacketBudget::Work packets = 0;
+  Work work;
+  std::int32_t link_bytes = 0;
+  /// How many are decoded in this attempt. The rest of a block that is too large wait for the next.
+  std::uint8_t code_blocks = 0;
   DecodeJob* job = nullptr;
   Peers::Tie tie;        ///< until its result
   bool decided = false;  ///< this server has granted or refused it
-  bool surging = false;  ///< as Request::surging
-  bool better_offered = false;
   bool offered = false;
   bool refusal_waits = false;
   bool mine = false;  ///< the samples name this server's grant
@@ -25,14 +25,7 @@ struct Attempt {
   bool in_flight = false;
 
   const phy::BlockShape& shape() const { return phy::shape(entry.prbs, entry.mcs); }
-  CoreBudget::Work work() const {
-    return entry.transmission == 0 ? CoreBudget::Work::kFirstTry : CoreBudget::Work::kRetry;
-  }
-  /// What decoding it is expected to take on this server.
-  Nanos cost(const Parts& parts) const {
-    return parts.cores.cost(work(),
-                            phy::expected_decode_cost(parts.context.settings.phy, entry.prbs, entry.mcs));
-  }
+  bool is_cut() const { return code_blocks < shape().code_blocks; }
 };
 
 /// One site's uplink slot, from its plan to its deadline. Its pair stays the one that the plan named.
@@ -45,12 +38,12 @@ struct UplinkSlot {
   bool site_hears_partner = true;
   ArenaArray<Attempt> attempts;
   std::size_t missing_entries = 0;
-  PacketBudget::Work packets = 0;  ///< of all of its attempts
-  Nanos largest = 0;               ///< the core time of the largest block granted here
-  std::int32_t delay_to_site = protocol::PlanHeader::kNoDelay;
-  bool admitting = false;    ///< this server or its partner has taken the admission in hand
-  bool announced = false;    ///< the partner has been told that it is decided
-  bool turned_away = false;  ///< a block was refused for cores, or has waited long
+  Work asked;              ///< by all of its attempts
+  Work granted;            ///< by this server
+  Work partners;           ///< granted by the partner; an estimate until `told`
+  bool admitting = false;  ///< this server or its partner has taken the admission in hand
+  bool told = false;
+  bool listed = false;  ///< the partner is about to be told
   bool partner_restarted = false;
   bool refusals_wait = false;
 
@@ -58,6 +51,7 @@ struct UplinkSlot {
   /// answer does not reach the site.
   void refuse_later(Attempt& attempt) { attempt.decided = attempt.refusal_waits = refusals_wait = true; }
 
+  Place place(const Parts& parts) const { return parts.place(*site, slot, partner); }
   protocol::AttemptId id_of(const Attempt& attempt) const {
     return {slot, static_cast<std::uint16_t>(site->index),
             static_cast<std::uint16_t>(&attempt - &attempts[0])};

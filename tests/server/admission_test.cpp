@@ -111,8 +111,8 @@ struct TwoStandbys : SmallPool {
   TwoStandbys() : SmallPool(two_standbys_each()) {}
 };
 
-// Each block takes most of a slot of one server. Sites 0 and 3 share an owner, and the standby of site 3 is
-// busy with site 2. The owner would come to site 0 first, and have site 3 left over.
+// Each block takes over half of a slot of one server. Sites 0 and 3 share an owner, and the standby of site 3
+// is busy with site 2. The owner would come to site 0 first, and have site 3 left over.
 TEST_F(TwoStandbys, ABusyOwnerOffersToTheOneWithCoresToSpare) {
   const protocol::PoolMap map(stage.settings);
   ASSERT_EQ(map.pair(0), (protocol::Pair{kOwner, kStandby}));
@@ -120,7 +120,7 @@ TEST_F(TwoStandbys, ABusyOwnerOffersToTheOneWithCoresToSpare) {
   ASSERT_EQ(map.pair(2).owner, kSpare);
   constexpr Slot kSlots = 40;
   for (const int site : {0, 1, 2, 3}) {
-    for (Slot slot = 0; slot < kSlots; ++slot) stage.cell(site).add(slot, 8 * site, slot, site == 1 ? 1 : 16);
+    for (Slot slot = 0; slot < kSlots; ++slot) stage.cell(site).add(slot, 8 * site, slot, site == 1 ? 1 : 11);
   }
   stage.run_until(stage.settings.deadline_of(kSlots));
   for (const int site : {0, 1, 2, 3}) {
@@ -130,6 +130,7 @@ TEST_F(TwoStandbys, ABusyOwnerOffersToTheOneWithCoresToSpare) {
       EXPECT_EQ(outcome.end, End::kAcked) << "site " << site << ", slot " << block.allocation.slot;
     }
   }
+  EXPECT_GT(stage.counter(kStandby, Counter::shared_blocks), stage.counter(kSpare, Counter::shared_blocks));
 }
 
 protocol::Settings one_core() {

@@ -1,0 +1,109 @@
+#include "server/host_cores.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace ranpool::server {
+namespace {
+
+// Packets do not queue: a slot's are handled within it.
+constexpr CoreLedger::Windows kNoQueue{kSlotTime, kSlotTime, kSlotTime};
+// The cores that one shard can use for packets: receiving and sending run beside its turn.
+constexpr double kShardCores = 2.5;
+
+}  // namespace
+
+HostCores::HostCores(const protocol::Settings& settings, HostShape shape)
+    : settings_(settings),
+      timing_(settings),
+      lanes_(shape.lanes, CoreLedger(kNoQueue, timing_.open_slots)),
+      shards_(shape.shards, Shard{CoreLedger(kNoQueue, timing_.open_slots)}) {}
+
+void HostCores::measure(int index, Nanos now, const Measurements& measured) {
+  scale_.add(measured.jobs);
+  Shard& shard = shards_[index];
+  const auto elapsed =
+      static_cast<double>(std::max(now - std::exchange(shard.measured_at, now), kSlotTime / 2));
+  const auto spent =
+      static_cast<double>(measured.overhead - std::exchange(shard.overhead, measured.overhead));
+  const double booked = scale() * static_cast<double>(shard.ledger.booked(present_)) / kSlotTime;
+  const double unbooked = std::clamp(spent / elapsed, 0.0, kShardCores) - std::min(booked, kShardCores);
+  shard.unbooked += (unbooked - shard.unbooked) / kLoadSlots;
+}
+
+void HostCores::advance(Nanos now, Nanos lag) {
+  scale_.tick();
+  present_ = competing_at(now);
+  // A host that is swamped by packets must still admit something, or its sites would never be served.
+  const auto rate_of = [&](double cores, double unbooked) {
+    return std::max(cores - unbooked, cores / kLoadSlots) / scale();
+  };
+  double unbooked = 0;
+  for (Shard& shard : shards_) {
+    unbooked += shard.unbooked;
+    shard.rate =
+        rate_of(kShardUse * std::min<double>(kShardCores, settings_.cores_per_server), shard.unbooked);
+    shard.ledger.advance(present_, shard.rate, kNoQueue);
+  }
+
+  const int cores = settings_.cores_per_server;
+  rate_ = rate_of(kCoreUse * cores, unbooked);
+  const Nanos whole = timing_.last_result - timing_.samples_due;
+  const Nanos time = std::max(whole - lag, whole / 2);
+  const auto queue = static_cast<Nanos>(kQueueShare * static_cast<double>(time));
+  const CoreLedger::Windows windows{queue, std::max(time - settings_.silence, queue), time};
+  const auto lanes = static_cast<int>(lanes_.size());
+  for (int lane = 0; lane < lanes; ++lane) {
+    const int own = cores / lanes + (lane < cores % lanes ? 1 : 0);
+    lanes_[lane].advance(present_, rate_ * own / cores, windows);
+  }
+}
+
+bool HostCores::fits_packets(const Request& request) const {
+  return request.work.packets <= shards_[request.place.shard].ledger.room(request.place.slot);
+}
+
+bool HostCores::try_uplink(const Request& request) {
+  const Place& place = request.place;
+  CoreLedger& lane = lanes_[place.lane];
+  CoreLedger& shard = shards_[place.shard].ledger;
+  // Blocks are cut to half of what an empty queue takes, so this one goes whatever a partner is asking.
+  const bool has_waited_enough =
+      request.tokens >= 1 && request.is_overdue() && lane.is_clear(place.slot) &&
+      scale() * static_cast<double>(request.code_block) <
+          kCoreUse * static_cast<double>(timing_.last_result - timing_.samples_due);
+  const CoreLedger::Block all{place.slot,     request.work.all(), request.code_block,
+                              request.tokens, backer(place),      request.work.packets};
+  const CoreLedger::Block packets{place.slot, request.work.packets, 0, request.tokens};
+  if (!has_waited_enough && !(lane.fits(all) && shard.fits(packets))) return false;
+  lane.add_block(all);
+  shard.add_block(packets);
+  return true;
+}
+
+bool HostCores::try_downlink(const Request& request) {
+  const Slot slot = competing_at(slot_start(request.place.slot) + timing_.submitted);
+  CoreLedger& lane = lanes_[request.place.lane];
+  CoreLedger& shard = shards_[request.place.shard].ledger;
+  const bool fits = request.funded && request.work.all() <= lane.downlink_room(slot, request.tokens) &&
+                    request.work.packets <= shard.downlink_room(slot, request.tokens);
+  if (request.funded) {
+    lane.add_downlink(slot, request.work.all(), request.is_conforming(), fits);
+    shard.add_downlink(slot, request.work.packets, request.is_conforming(), fits);
+  }
+  return fits;
+}
+
+// Whichever server of a pair decodes a block, both handle its packets.
+void HostCores::expect(const Place& place, Work more) {
+  lanes_[place.lane].add(place.slot, more.packets);
+  if (backer(place)) lanes_[place.lane].add_takeover(place.slot, place.partner, more.jobs);
+  shards_[place.shard].ledger.add(place.slot, more.packets);
+}
+
+Nanos HostCores::uplink_packets(int shard) const {
+  const Shard& of = shards_[shard];
+  return static_cast<Nanos>(std::min(of.rate, rate_) * kSlotTime - of.ledger.downlink_forecast());
+}
+
+}  // namespace ranpool::server

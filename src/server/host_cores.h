@@ -1,0 +1,64 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/timing.h"
+#include "server/core_ledger.h"
+#include "server/host_admission.h"
+
+namespace ranpool::server {
+
+/// A host's cores as admission sees them. All work goes in the ledger of its lane, of which a pooled host has
+/// one. Packets also go in their shard's, since a shard's poll loop runs on one core at a time.
+class HostCores {
+ public:
+  HostCores(const protocol::Settings& settings, HostShape shape);
+
+  /// Once a slot for each shard.
+  void measure(int shard, Nanos now, const Measurements& measured);
+  /// Once a slot. Samples may come `lag` late, behind a block on the link.
+  void advance(Nanos now, Nanos lag);
+
+  /// Books the uplink block if it would end in time.
+  bool try_uplink(const Request& request);
+  /// Whether the shard could handle its packets, with the partner decoding.
+  bool fits_packets(const Request& request) const;
+  bool try_downlink(const Request& request);
+  void expect(const Place& place, Work more);
+
+  CoreLedger& lane(int index) { return lanes_[index]; }
+  /// The slot whose samples are coming in.
+  Slot present() const { return present_; }
+  double scale() const { return scale_.value(); }
+  /// The work that all of the cores get through in a slot.
+  double work_in_a_slot() const { return rate_ * kSlotTime; }
+  /// As Outlook::packets.
+  Nanos uplink_packets(int shard) const;
+
+ private:
+  struct Shard {
+    CoreLedger ledger;
+    /// The cores that it takes beyond what is booked: for polling, heartbeats, plans and repair. It is
+    /// negative where packets are cheaper than the table says.
+    double unbooked = 0;
+    double rate = 1;
+    Nanos measured_at = kLongAgo;
+    Nanos overhead = 0;
+  };
+
+  /// Cores that are one site's own keep no time for a partner's.
+  NodeId backer(const Place& place) const {
+    return settings_.policy == protocol::Policy::kDedicated ? NodeId() : place.partner;
+  }
+  Slot competing_at(Nanos time) const { return slot_at(time - timing_.samples_due + kSlotTime); }
+
+  const protocol::Settings& settings_;
+  const protocol::Timing timing_;
+  std::vector<CoreLedger> lanes_;
+  std::vector<Shard> shards_;
+  CostScale scale_;
+  double rate_ = 1;
+  Slot present_ = slot_at(kLongAgo);
+};
+
+}  // namespace ranpool::server

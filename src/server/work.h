@@ -1,0 +1,25 @@
+#pragma once
+
+#include "protocol/settings.h"
+
+namespace ranpool::server {
+
+/// Core time by the cost tables, in nanoseconds of the machine that they were measured on.
+struct Work {
+  Nanos jobs = 0;     ///< decoding or encoding, which any core can do
+  Nanos packets = 0;  ///< all else, which is for one shard's poll loop
+
+  Nanos all() const { return jobs + packets; }
+  Work& operator+=(const Work& other) { return *this = {jobs + other.jobs, packets + other.packets}; }
+  Work operator-(const Work& other) const { return {jobs - other.jobs, packets - other.packets}; }
+};
+
+/// Fetching a job from another core's cache. Without it, slots of many small blocks would be underestimated.
+inline constexpr Nanos kPerJob = 500;
+
+/// What an uplink block costs each server of its pair: its samples, its copy, its ACK and its release.
+Nanos uplink_packets(const protocol::Settings& settings, std::int64_t link_bytes, std::int64_t block_bytes);
+/// What sending a carrier's downlink slot costs.
+Nanos downlink_packets(const protocol::Settings& settings, std::int64_t link_bytes);
+
+}  // namespace ranpool::server
