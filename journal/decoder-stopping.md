@@ -3,7 +3,7 @@
 **Problem.** Trying the CRC after every iteration cost an eighth of each, and the tenth of blocks that fail ran all 8.
 
 The sign product of each check is computed anyway. Counting the failed ones in the last three rows costs almost nothing. I recorded
-that count for 150,000 decodings over every MCS, a tenth of them combined, and fitted the rules in `stopping.h` offline.
+that count for 150,000 decodings over every MCS, a tenth of them combined, and fitted the rules in `schedule.h` offline.
 
 ## Trying the CRC
 

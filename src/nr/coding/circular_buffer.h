@@ -45,7 +45,7 @@ class CircularBuffer {
 
   /// A bit for each core row, and for each extension row of whose parity the transmission carries any.
   constexpr std::uint64_t rows_used(int rv, int bits) const {
-    std::uint64_t rows = (1U << kCoreRows) - 1;
+    std::uint64_t rows = kCoreRowBits;
     walk(start(rv), std::min(bits, end()), [&](int position, int, int count) {
       const int first = std::max(0, position - parity(0)) / code_.z;
       const int last = divide_up(std::max(0, position + count - parity(0)), code_.z);

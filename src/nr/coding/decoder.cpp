@@ -4,7 +4,7 @@
 #include <cstring>
 
 #include "nr/coding/crc.h"
-#include "nr/coding/stopping.h"
+#include "nr/coding/schedule.h"
 #include "nr/coding/workspace.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -96,24 +96,27 @@ template <class Rotation>
 DecodeResult decode_by(const Code& code, int qm, int symbols, std::span<const SoftBits> transmissions,
                        const DecodeOptions& options, Decoder::Workspace& workspace) {
   const CircularBuffer buffer(code);
-  std::uint64_t rows = buffer.rows_used(0, 0);
+  std::uint64_t rows = kCoreRowBits;
   for (const SoftBits& transmission : transmissions) rows |= buffer.rows_used(transmission.rv, qm * symbols);
+  // Combined transmissions mostly pass in their first iteration, which priming cannot shorten.
+  const bool primes = options.stop_early && transmissions.size() == 1;
   // First, so that its routes are on their way during rate recovery.
-  Layers<Rotation> layers(code, rows, workspace);
+  workspace.routes.start_block();
+  Layers<Rotation> layers(code, rows, primes, workspace);
   combine(code, rows, qm, symbols, transmissions, workspace.received.data());
   layers.load_beliefs();
+  layers.prime();
   DecodeResult result{.layers = std::popcount(rows)};
-  const StoppingRule rule(code.z, result.layers);
-  for (bool last = false; !last && !result.passed;) {
-    const int failed = layers.iterate();
-    const int left = options.max_iterations - ++result.iterations;
-    last = left <= 0 || (options.give_up && rule.hopeless(failed, result.iterations, left));
-    result.converged = rule.promising(failed);
-    if (last || (options.stop_early && result.converged)) {
+  Schedule schedule(code.z, result.layers, layers.edges(), layers.core_edges(), options);
+  while (!schedule.over() && !result.passed) {
+    schedule.record(layers.iterate(schedule.core_only()));
+    if (schedule.over() || (options.stop_early && schedule.promising())) {
       result.passed = decide(code, layers, workspace) && code.crc != Crc::kNone &&
                       nr::crc(code.crc, {workspace.message.data(), workspace.message_bytes}) == 0;
     }
   }
+  result.iterations = schedule.iterations();
+  result.converged = schedule.promising();
   return result;
 }
 

@@ -25,8 +25,10 @@ struct SoftBits {
 };
 
 struct DecodeOptions {
+  /// A limit on work: an iteration that runs only the core rows counts by its share of the edges.
   int max_iterations = 8;
-  /// Stop as soon as the CRC passes.
+  /// Stop as soon as the CRC passes, and run the rows that get there soonest. Otherwise every iteration runs
+  /// every row.
   bool stop_early = true;
   /// Stop once a first transmission is very unlikely to pass within `max_iterations`.
   bool give_up = true;

@@ -12,6 +12,7 @@ namespace ranpool::nr {
 /// The first rows, which tie the message to as many parity columns. Every later *extension* row adds a
 /// parity column that no other row uses.
 inline constexpr int kCoreRows = 4;
+inline constexpr std::uint64_t kCoreRowBits = (1U << kCoreRows) - 1;
 /// The first message columns are never sent.
 inline constexpr int kPuncturedColumns = 2;
 inline constexpr int kMaxRows = 46;

@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <utility>
 
 #include "nr/coding/checks-inl.h"
 #include "nr/coding/rotation-inl.h"
@@ -25,11 +26,12 @@ inline constexpr int kMaxReceived = 63;
 template <class Rotation>
 class Layers {
  public:
-  /// For the rows whose bits are set in `rows`.
-  Layers(const Code& code, std::uint64_t rows, Decoder::Workspace& workspace)
+  /// For the rows whose bits are set in `rows`. Unless it `primes`, `prime` does nothing.
+  Layers(const Code& code, std::uint64_t rows, bool primes, Decoder::Workspace& workspace)
       : code_(code),
         workspace_(workspace),
-        routes_(workspace.routes.find(code, rows, stride())),
+        all_(workspace.routes.find(code, rows, primes, stride())),
+        core_(workspace.routes.find(code, kCoreRowBits, false, stride())),
         last_lanes_(~std::uint64_t{0} >> (64 - code.z + last_vector() * kLanes)) {}
 
   /// Takes the first beliefs from `workspace.received`.
@@ -40,21 +42,36 @@ class Layers {
     load_vector<Rotation::kRepeatsFirstVector>(code, received, 0);
   }
 
-  /// Runs each row once. Returns how many checks of the last three, which are core rows, failed as their row
-  /// found them.
-  int iterate() {
-    if (iterations_ < 2)
-      rotation_.follow(routes_, iterations_ == 0 ? routes_.first_turn : routes_.turn, code_.z, workspace_);
-    int failed = 0;
-    const Routes::Row* counted = routes_.rows().last(3).data();
+  /// The punctured columns start with no information, and until they have some no row can tell any other
+  /// column anything. So a first pass answers only them, at a third of an iteration's cost.
+  void prime() {
+    rotation_.follow(all_.priming_from, all_.priming_turn, all_.priming_edges, code_.z, workspace_);
     std::size_t edge = 0;
-    std::int8_t* replies = workspace_.replies.data();
-    const std::size_t edge_bytes = (last_vector() + 1) * kLanes;
-    for (const Routes::Row& row : routes_.rows()) {
+    for (const Routes::Primer& primer : all_.primers()) {
+      primer.row.primed == 1 ? prime<1>(primer, edge) : prime<2>(primer, edge);
+      edge += primer.row.edges;
+    }
+  }
+
+  int edges() const { return all_.first_exit; }
+  int core_edges() const { return core_.first_exit; }
+
+  /// Runs each row once, or after that only the core rows. Returns how many checks of the last three, which
+  /// are core rows, failed as their row found them.
+  int iterate(bool core_only) {
+    routes_ = core_only ? &core_ : &all_;
+    const Routes::Table* turns = iterations_ == 0 ? &routes_->first_turn : &routes_->turn;
+    if (std::exchange(followed_, turns) != turns)
+      rotation_.follow(routes_->from, *turns, routes_->first_exit + kMaxSharedColumns, code_.z, workspace_);
+    int failed = 0;
+    const Routes::Row* counted = routes_->rows().last(3).data();
+    std::size_t edge = 0;
+    std::int8_t* replies = replies_of(edges() - routes_->first_exit);
+    for (const Routes::Row& row : routes_->rows()) {
       const int row_failed = run(row, edge, replies);
       if (&row >= counted) failed += row_failed;
       edge += row.edges;
-      replies += row.edges * edge_bytes;
+      replies += row.edges * edge_bytes();
     }
     ++iterations_;
     return failed;
@@ -67,7 +84,7 @@ class Layers {
     const int z = code_.z;
     const int bits = code_.message_bits;
     for (int vector = last_vector(); vector >= 0; --vector) {
-      const auto read = rotation_.reader(workspace_, routes_.first_exit, vector);
+      const auto read = rotation_.reader(workspace_, routes_->first_exit, vector);
       for (int exit = 0, at = 0; at < bits; ++exit, at += z) use(at + vector * kLanes, read(exit));
     }
   }
@@ -76,6 +93,8 @@ class Layers {
   alignas(kVectorRoom) static constexpr std::array<std::int8_t, kMaxDegree * kLanes> kNoReplies{};
 
   int last_vector() const { return Rotation::vectors(code_.z) - 1; }
+  std::size_t edge_bytes() const { return (last_vector() + 1) * kLanes; }
+  std::int8_t* replies_of(std::size_t edge) const { return &workspace_.replies[edge * edge_bytes()]; }
   int stride() const { return (last_vector() + (Rotation::kRepeatsFirstVector ? 2 : 1)) * kLanes; }
 
   template <bool kRepeat>
@@ -101,29 +120,65 @@ class Layers {
     for (int row = 0; row < kCoreRows; ++row) put(load(CircularBuffer(code).parity(row)));
   }
 
+  /// To the punctured columns a row is a check of three bits at most: the others count as their weakest.
+  template <int kPunctured>
+  HWY_INLINE void prime(Routes::Primer primer, std::size_t edge) const {
+    Decoder::Workspace& workspace = workspace_;
+    const Rotation rotation = rotation_;
+    const std::size_t z = code_.z;
+    const std::size_t edges = primer.row.edges;
+    const bool extension = primer.row.index >= kCoreRows;
+    const std::int8_t* own = &workspace.received[CircularBuffer(code_).parity(primer.row.index)];
+    const int offset = edges >= 4 ? 2 : 1;
+    std::int8_t* replies = replies_of(primer.first_edge);
+    for (int vector = last_vector(); vector >= 0; --vector, replies += edges * kLanes) {
+      const auto read = rotation.reader(workspace, edge, vector);
+      Soft parity = extension ? hn::LoadU(kSoft, own + vector * kLanes) : hn::Set(kSoft, kMaxCertainty);
+      Magnitude least = hn::Min(magnitude(parity), hn::Set(kUnsigned, kMaxCertainty));
+      for (std::size_t i = kPunctured; i < edges; ++i) {
+        const Soft told = read(i);
+        least = hn::Min(least, magnitude(told));
+        parity = hn::Xor(parity, told);
+      }
+      const Soft told[2] = {read(0), kPunctured == 2 ? read(1) : hn::Set(kSoft, kMaxCertainty)};
+      HWY_UNROLL(2)
+      for (int i = 0; i < kPunctured; ++i) {
+        const Magnitude size = less(hn::Min(least, magnitude(told[1 - i])), offset);
+        const Soft reply = flip(hn::BitCast(kSoft, size), hn::Xor(parity, told[1 - i]));
+        const Soft beliefs = hn::SaturatedAdd(told[i], reply);
+        std::int8_t* column = &workspace.beliefs[primer.to[i]];
+        hn::Store(reply, kSoft, replies + i * kLanes);
+        hn::Store(beliefs, kSoft, column + vector * kLanes);
+        if (Rotation::kRepeatsFirstVector && vector == 0) hn::StoreU(beliefs, kSoft, column + z);
+      }
+      if constexpr (kPunctured == 1) hn::Store(hn::Zero(kSoft), kSoft, replies + kLanes);
+    }
+  }
+
   HWY_INLINE int run(Routes::Row row, std::size_t edge, std::int8_t* replies) const {
     if (row.index < kCoreRows) {
-      if (row.edges == kMaxDegree) return run<kMaxDegree, false>(edge, replies, nullptr);
-      return row.edges == 8 ? run<8, false>(edge, replies, nullptr) : run<10, false>(edge, replies, nullptr);
+      if (row.edges == kMaxDegree) return run<kMaxDegree, false>(row, edge, replies, nullptr);
+      return row.edges == 8 ? run<8, false>(row, edge, replies, nullptr)
+                            : run<10, false>(row, edge, replies, nullptr);
     }
     const std::int8_t* own = &workspace_.received[CircularBuffer(code_).parity(row.index)];
     switch (row.edges) {
       case 2:
-        return run<2, true>(edge, replies, own);
+        return run<2, true>(row, edge, replies, own);
       case 3:
-        return run<3, true>(edge, replies, own);
+        return run<3, true>(row, edge, replies, own);
       case 4:
-        return run<4, true>(edge, replies, own);
+        return run<4, true>(row, edge, replies, own);
       case 5:
-        return run<5, true>(edge, replies, own);
+        return run<5, true>(row, edge, replies, own);
       case 6:
-        return run<6, true>(edge, replies, own);
+        return run<6, true>(row, edge, replies, own);
       case 7:
-        return run<7, true>(edge, replies, own);
+        return run<7, true>(row, edge, replies, own);
       case 8:
-        return run<8, true>(edge, replies, own);
+        return run<8, true>(row, edge, replies, own);
       default:
-        return run<9, true>(edge, replies, own);
+        return run<9, true>(row, edge, replies, own);
     }
   }
 
@@ -133,13 +188,17 @@ class Layers {
   /// An extension row's `own` parity bits are in no other row, so they always tell it what was received, and
   /// need no reply. Their errors are never mended, so only a core row counts its failed checks.
   template <int kEdges, bool kExtension>
-  HWY_NOINLINE HWY_FLATTEN int run(std::size_t edge, std::int8_t* replies, const std::int8_t* own) const {
+  HWY_NOINLINE HWY_FLATTEN int run(Routes::Row row, std::size_t edge, std::int8_t* replies,
+                                   const std::int8_t* own) const {
     Decoder::Workspace& workspace = workspace_;
     const Rotation rotation = rotation_;
-    const std::uint16_t* to = pinned(&routes_.to[edge]);
+    const std::uint16_t* to = pinned(&routes_->to[edge]);
     const std::size_t z = code_.z;
     const std::int8_t* earlier = iterations_ == 0 ? kNoReplies.data() : replies;
     const std::size_t earlier_step = iterations_ == 0 ? 0 : kEdges * kLanes;
+    // Before the first iteration only priming has replied, and it wrote the first two edges' replies.
+    const std::int8_t* first_two = row.primed > 0 ? replies : earlier;
+    const std::size_t first_two_step = row.primed > 0 ? kEdges * kLanes : earlier_step;
     std::size_t vector = last_vector();
     std::uint64_t lanes = last_lanes_;
     int failed = 0;
@@ -152,7 +211,8 @@ class Layers {
       return rotation.reader(workspace, edge, vector);
     };
     const auto hear = [&](const auto& read, int i) HWY_ATTR {
-      told[i] = hn::SaturatedSub(read(i), hn::Load(kSoft, earlier + i * kLanes));
+      told[i] = hn::SaturatedSub(read(i),
+                                 hn::Load(kSoft, (i < kPuncturedColumns ? first_two : earlier) + i * kLanes));
       checks.hear(i, told[i]);
       if constexpr (kEdges > 10) pin(told[i]);
     };
@@ -175,6 +235,7 @@ class Layers {
       const auto closed = close();
       std::int8_t* beliefs = &workspace.beliefs[vector-- * kLanes];
       earlier += earlier_step;
+      first_two += first_two_step;
       const auto read = begin();
       HWY_UNROLL(19)
       for (int i = 0; i < kEdges; ++i) {
@@ -195,7 +256,10 @@ class Layers {
 
   Code code_;
   Decoder::Workspace& workspace_;
-  const Routes& routes_;
+  const Routes& all_;
+  const Routes& core_;
+  const Routes* routes_ = nullptr;  ///< of the latest iteration
+  const Routes::Table* followed_ = nullptr;
   Rotation rotation_;
   std::uint64_t last_lanes_;  ///< those of a column's last vector that are below Z
   int iterations_ = 0;

@@ -25,14 +25,14 @@ class ByLoading {
   static constexpr bool kRepeatsFirstVector = true;
   static int vectors(int z) { return static_cast<int>(static_cast<unsigned>(z + kLanes - 1) / kLanes); }
 
-  static void follow(const Routes& routes, const Routes::Table& turns, int z, Decoder::Workspace& workspace) {
+  static void follow(const Routes::Table& from, const Routes::Table& turns, int edges, int z,
+                     Decoder::Workspace& workspace) {
     const hn::Repartition<std::uint16_t, decltype(kSoft)> d;
-    const int edges = routes.first_exit + kMaxSharedColumns;
     for (int vector = 0; vector < vectors(z); ++vector) {
       for (int edge = 0; edge < edges; edge += kLanes / 2) {
         const auto at = hn::Add(hn::Load(d, &turns[edge]), hn::Set(d, vector * kLanes));
         const auto wrapped = hn::Min(at, hn::Sub(at, hn::Set(d, z)));
-        hn::Store(hn::Add(hn::Load(d, &routes.from[edge]), wrapped), d, &workspace.sources[vector][edge]);
+        hn::Store(hn::Add(hn::Load(d, &from[edge]), wrapped), d, &workspace.sources[vector][edge]);
       }
     }
   }
@@ -51,8 +51,9 @@ class ByPermuting {
   static constexpr bool kRepeatsFirstVector = false;
   static constexpr int vectors(int /*z*/) { return 1; }
 
-  void follow(const Routes& routes, const Routes::Table& turns, int z, Decoder::Workspace& /*workspace*/) {
-    from_ = routes.from.data();
+  void follow(const Routes::Table& from, const Routes::Table& turns, int /*edges*/, int z,
+              Decoder::Workspace& /*workspace*/) {
+    from_ = from.data();
     turns_ = turns.data();
     lanes_ = kModulo[z].data();
   }

@@ -10,7 +10,8 @@ namespace {
 
 // The punctured columns start with no information, and a row that holds both can do nothing until others
 // have given them some. So those rows wait, and the core rows, which have the last word on the message, go
-// last. This saves about a fifth of the iterations of the standard's order.
+// last. This saves about a fifth of the iterations of the standard's order. Row 1 of graph 1 holds only one
+// of them, so it primes early, and then iterates with the other core rows.
 constexpr std::array<std::uint8_t, row_count(BaseGraph::k1)> kOrder1 = {
     45, 44, 43, 42, 41, 40, 39, 38, 37, 36, 35, 34, 33, 32, 31, 30, 29, 28, 27, 26, 25, 24, 23,
     22, 21, 20, 18, 17, 16, 14, 13, 10, 6,  1,  4,  19, 7,  15, 5,  12, 11, 9,  8,  3,  2,  0};
@@ -21,6 +22,19 @@ constexpr std::array<std::uint8_t, row_count(BaseGraph::k2)> kOrder2 = {
 std::span<const std::uint8_t> order_of(BaseGraph graph) {
   if (graph == BaseGraph::k1) return kOrder1;
   return kOrder2;
+}
+
+int between(int rotation, int shift, int z) { return shift - rotation + (shift < rotation ? z : 0); }
+
+int punctured_in(std::span<const Edge> row) {
+  return static_cast<int>(
+      std::ranges::count_if(row, [](Edge edge) { return edge.column < kPuncturedColumns; }));
+}
+
+/// Graph 1's long core rows are worth priming with only if there are few others.
+std::uint64_t rows_to_prime(const Code& code, std::uint64_t used) {
+  constexpr std::uint64_t kLastThree = 0b1101;
+  return code.graph == BaseGraph::k1 && std::popcount(used) > 7 ? used & ~kLastThree : used;
 }
 
 /// Hands out the buffer that was read last. A home is lent only if it is free again before it is due.
@@ -51,17 +65,52 @@ class Buffers {
 
 }  // namespace
 
-void Routes::plan(const Code& code, std::uint64_t used, int stride) {
+// A punctured column goes back and forth between two spare buffers, and its last row writes its home.
+std::array<int, kPuncturedColumns> Routes::plan_priming(const Code& code, std::uint64_t primed, int stride) {
+  const Graph& graph = lifted_graph(code);
+  std::array<int, kPuncturedColumns> rotation{};
+  std::array<int, kPuncturedColumns> writes{};
+  std::array<std::uint16_t*, kPuncturedColumns> last_to{};
+  const auto spare = [&](int column) {
+    return (kMaxSharedColumns + 2 * column + writes[column] % 2) * stride;
+  };
+  priming_edges = primer_total = 0;
+  for (const std::uint8_t index : order_of(code.graph)) {
+    const std::span<const Edge> edges = graph.row(index);
+    const auto punctured = static_cast<std::uint8_t>(punctured_in(edges));
+    if ((primed >> index & 1) == 0 || punctured == 0) continue;
+    Primer& primer = primer_order[primer_total++];
+    primer.row = {index, static_cast<std::uint8_t>(edges.size()), punctured};
+    for (std::size_t i = 0; i < edges.size(); ++i, ++priming_edges) {
+      const auto [shift, column] = edges[i];
+      const bool moved = column < kPuncturedColumns && writes[column] > 0;
+      priming_from[priming_edges] = moved ? *last_to[column] : column * stride;
+      priming_turn[priming_edges] = between(moved ? rotation[column] : 0, shift, code.z);
+      if (column >= kPuncturedColumns) continue;
+      rotation[column] = shift;
+      primer.to[i] = spare(column);
+      last_to[column] = &primer.to[i];
+      ++writes[column];
+    }
+  }
+  // No row can read and write one buffer, so a column needs two rows to get home.
+  for (int column = 0; column < kPuncturedColumns; ++column) {
+    if (writes[column] == 1) return plan_priming(code, 0, stride);
+    if (writes[column] > 1) *last_to[column] = column * stride;
+  }
+  return rotation;
+}
+
+void Routes::plan(const Code& code, std::uint64_t used, std::uint64_t primed, int stride) {
   const Graph& graph = lifted_graph(code);
   const int column_total = shared_columns(code.graph);
-  const auto between = [z = code.z](int rotation, int shift) {
-    return shift - rotation + (shift < rotation ? z : 0);
-  };
+  const int z = code.z;
 
   struct Column {
     int buffer = 0;
     int rotation = 0;
     int first_use = -1;
+    int first_shift = 0;
     int last_use = 0;
     int last_step = 0;
   };
@@ -70,21 +119,35 @@ void Routes::plan(const Code& code, std::uint64_t used, int stride) {
   std::array<std::uint8_t, kMaxEdges> read_at{};
   int index = 0;
   row_total = 0;
-  for (const std::uint8_t row : order_of(code.graph)) {
-    if ((used >> row & 1) == 0) continue;
+  const std::array<int, kPuncturedColumns> rotations = plan_priming(code, primed, stride);
+  for (int i = 0; i < kPuncturedColumns; ++i) columns[i].rotation = rotations[i];
+  const auto add_row = [&](std::uint8_t row) {
+    if ((used >> row & 1) == 0) return;
+    std::uint8_t answered = 0;
+    for (Primer& primer : std::span(primer_order).first(primer_total)) {
+      if (primer.row.index != row) continue;
+      primer.first_edge = index;
+      answered = primer.row.primed;
+    }
     for (const Edge edge : graph.row(row)) {
       Column& column = columns[edge.column];
-      first_turn[index] = turn[index] = between(column.rotation, edge.shift);
+      first_turn[index] = turn[index] = between(column.rotation, edge.shift, z);
       column.rotation = edge.shift;
       if (column.first_use < 0) {
         column.first_use = index;
+        column.first_shift = edge.shift;
       } else {
         read_at[column.last_use] = row_total;
       }
       column.last_use = index++;
       column.last_step = row_total;
     }
-    row_order[row_total++] = {row, static_cast<std::uint8_t>(graph.row(row).size())};
+    row_order[row_total++] = {row, static_cast<std::uint8_t>(graph.row(row).size()), answered};
+  };
+  for (const bool core : {false, true}) {
+    for (const std::uint8_t row : order_of(code.graph)) {
+      if ((row < kCoreRows) == core) add_row(row);
+    }
   }
 
   Buffers buffers;
@@ -94,8 +157,8 @@ void Routes::plan(const Code& code, std::uint64_t used, int stride) {
     column.buffer = i;
     buffers.reserve(i, column.last_step);
     from[index] = i * stride;
-    turn[column.first_use] = between(column.rotation, first_turn[column.first_use]);
-    first_turn[index] = turn[index] = between(column.rotation, 0);
+    turn[column.first_use] = between(column.rotation, column.first_shift, z);
+    first_turn[index] = turn[index] = between(column.rotation, 0, z);
   }
 
   index = 0;
@@ -112,22 +175,29 @@ void Routes::plan(const Code& code, std::uint64_t used, int stride) {
   }
 }
 
-const Routes& RouteCache::find(const Code& code, std::uint64_t used, int stride) {
-  if (size_ == kCapacity) {
-    slots_.fill({});
-    size_ = 0;
-  }
-  const std::uint64_t key = used << 16 | code.z << 2 | static_cast<int>(code.graph);
+void RouteCache::start_block() {
+  if (size_ + 2 <= kCapacity) return;
+  slots_.fill({});
+  size_ = 0;
+}
+
+const Routes& RouteCache::find(const Code& code, std::uint64_t used, bool primes, int stride) {
+  const std::uint64_t key = used << 16 | code.z << 3 | (primes ? 4 : 0) | static_cast<int>(code.graph);
   for (std::size_t at = key * 0x9E3779B97F4A7C15ULL >> (64 - kSlotBits);; at = (at + 1) % slots_.size()) {
     Slot& slot = slots_[at];
     if (slot.key == 0) {
       slot = {key, static_cast<std::uint16_t>(stride), size_++};
-      routes_[slot.index].plan(code, used, stride);
+      routes_[slot.index].plan(code, used, primes ? rows_to_prime(code, used) : 0, stride);
+      slot.priming_entries = routes_[slot.index].priming_edges;
       slot.entries = routes_[slot.index].first_exit + kMaxSharedColumns;
     }
     if (slot.key != key || slot.stride != stride) continue;
     const Routes& routes = routes_[slot.index];
     prefetch(&routes, sizeof routes.row_order);
+    prefetch(&routes.primer_order, std::popcount(used) * sizeof(Routes::Primer));
+    for (const Routes::Table* table : {&routes.priming_from, &routes.priming_turn}) {
+      prefetch(table, slot.priming_entries * sizeof(std::uint16_t));
+    }
     for (const Routes::Table* table : {&routes.first_turn, &routes.from, &routes.to, &routes.turn}) {
       prefetch(table, slot.entries * sizeof(std::uint16_t));
     }

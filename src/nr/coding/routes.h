@@ -15,6 +15,9 @@ namespace ranpool::nr {
 /// on reading. That cannot be done in place, so a row writes to the buffers that were last read, which are
 /// still in the first-level cache. A column's last row writes its *home*, so that every iteration starts from
 /// the same place.
+///
+/// The core rows go last, and the last three of them cover every column. So an iteration of all rows and one
+/// of the core rows alone leave the same rotations, and either can follow the other.
 struct Routes {
   /// The homes, and at most as many others, and those that the longest row is writing.
   static constexpr int kBuffers = 2 * kMaxSharedColumns + kMaxDegree;
@@ -26,27 +29,47 @@ struct Routes {
   struct Row {
     std::uint8_t index;
     std::uint8_t edges;
+    std::uint8_t primed;  ///< how many of its first edges, those of punctured columns, priming answers
+  };
+  /// A row's part in *priming*, a pass before the first iteration that writes only the punctured columns.
+  struct Primer {
+    Row row;
+    std::uint16_t first_edge;  ///< of the row in an iteration
+    std::array<std::uint16_t, kPuncturedColumns> to;
   };
 
-  /// For the rows whose bits are set in `used`, and buffers `stride` bytes apart. Homes come first, in order.
-  void plan(const Code& code, std::uint64_t used, int stride);
+  /// For the rows whose bits are set in `used`, of which those in `primed` prime, and buffers `stride` bytes
+  /// apart. Homes come first, in order.
+  void plan(const Code& code, std::uint64_t used, std::uint64_t primed, int stride);
   std::span<const Row> rows() const { return {row_order.data(), row_total}; }
+  std::span<const Primer> primers() const { return {primer_order.data(), primer_total}; }
 
   std::uint16_t first_exit;
-  std::uint16_t row_total;
+  std::uint16_t priming_edges;
+  std::uint8_t row_total;
+  std::uint8_t primer_total;
   std::array<Row, kMaxRows> row_order;
+  std::array<Primer, kMaxRows> primer_order;
   alignas(64) Table from;  ///< in bytes
   alignas(64) Table to;
   alignas(64) Table turn;  ///< the further rotation, below Z
-  /// The same in the first iteration, which finds the columns in their natural order.
+  /// The same in the first iteration, which finds the columns in their natural order or as priming left them.
   alignas(64) Table first_turn;
+  alignas(64) Table priming_from;
+  alignas(64) Table priming_turn;
+
+ private:
+  /// Returns the rotations that it leaves.
+  std::array<int, kPuncturedColumns> plan_priming(const Code& code, std::uint64_t primed, int stride);
 };
 
 /// Planning takes as long as decoding a small block, and traffic keeps to under a thousand codes.
 class RouteCache {
  public:
-  /// Valid until the next call. It is likely to be far from the core, so this starts to fetch it.
-  const Routes& find(const Code& code, std::uint64_t used, int stride);
+  /// Ends the life of what `find` returned, and makes room for two more.
+  void start_block();
+  /// It is likely to be far from the core, so this starts to fetch it.
+  const Routes& find(const Code& code, std::uint64_t used, bool primes, int stride);
 
  private:
   static constexpr int kCapacity = 1024;
@@ -57,6 +80,7 @@ class RouteCache {
     std::uint16_t stride = 0;
     std::uint16_t index = 0;
     std::uint16_t entries = 0;  ///< of each table
+    std::uint16_t priming_entries = 0;
   };
 
   std::array<Slot, 1 << kSlotBits> slots_;

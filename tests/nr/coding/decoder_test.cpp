@@ -179,6 +179,26 @@ TEST_P(Decoding, GivesUpOnHopelessBlocksAndFewOthers) {
   EXPECT_LE(abandoned, 4);
 }
 
+TEST(Decoder, ChoosingItsRowsFailsLessForTheSameWorkThanRunningThemAll) {
+  Random random(11);
+  Decoder decoder;
+  // Both graphs, with few rows and with many, a little above the SNR at which a tenth fail.
+  for (const auto& [mcs, prbs, snr_db] :
+       {std::tuple{4, 8, 3.1}, {11, 8, 10.5}, {16, 4, 15.1}, {27, 2, 25.8}}) {
+    int chosen = 0;
+    int plain = 0;
+    for (int i = 0; i < 200; ++i) {
+      Harq harq(mcs, prbs, random);
+      harq.send(0, snr_db);
+      const DecodeResult result = harq.decode(decoder, 0, {.max_iterations = 5, .give_up = false});
+      EXPECT_LE(result.iterations, 5);
+      chosen += result.passed ? 1 : 0;
+      plain += harq.delivers(decoder, {.max_iterations = 5, .stop_early = false, .give_up = false}) ? 1 : 0;
+    }
+    EXPECT_GT(chosen, plain + 5) << "MCS " << mcs;
+  }
+}
+
 TEST(Decoder, GivesTheSameAnswerOnEveryTargetWhateverItDecodedBefore) {
   Random random(10);
   Decoder decoder;
