@@ -4,6 +4,8 @@
 
 #include "base/error.h"
 
+#include "sim/watch.h"
+
 namespace ranpool::rig::sim {
 namespace {
 
@@ -29,6 +31,21 @@ std::vector<std::uint8_t> history_of(const Scenario& scenario, int threads = 1) 
   for (const auto& stream : simulator.streams())
     stream.read_runs([&](Bytes run) { all.insert(all.end(), run.begin(), run.end()); });
   return all;
+}
+
+TEST(Simulator, ASpoolsWritesFailWhileItsDiskIsFull) {
+  Simulator simulator(
+      one_site("{at_s: 0, do: kill, node: upper-0}, {at_s: 0.05, do: full_disk, node: server-0, for_s: 0.02}",
+               {"duration_s=0.15"}));
+  const auto errors_by = [&](int ms) {
+    simulator.run_until(millis(ms));
+    return simulator.counter(kOwner, node::Counter::spool_errors);
+  };
+  EXPECT_EQ(errors_by(50), 0);
+  const std::int64_t errors = errors_by(80);
+  EXPECT_GT(errors, 0);
+  EXPECT_EQ(errors_by(150), errors);
+  EXPECT_TRUE(simulator.check().safe);
 }
 
 TEST(Simulator, OneSeedGivesOneHistory) {

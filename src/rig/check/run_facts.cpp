@@ -21,8 +21,9 @@ void from_json(const nlohmann::json& json, NodeId& id) {
 namespace rig {
 namespace {
 
-constexpr std::array<std::string_view, 10> kActionNames = {"surge",  "fade",   "kill",  "pause", "partition",
-                                                           "impair", "replay", "clock", "drain", "reboot"};
+constexpr std::array<std::string_view, 11> kActionNames = {"surge",     "fade",   "kill",     "pause",
+                                                           "partition", "impair", "replay",   "clock",
+                                                           "drain",     "reboot", "full_disk"};
 
 }  // namespace
 

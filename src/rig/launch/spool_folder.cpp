@@ -45,11 +45,14 @@ fs::path spool_folder(const NodeOptions& options) {
 std::unique_ptr<live::FileDisk> open_disk(const NodeOptions& options, const Scenario& scenario,
                                           const live::AddressBook& book, std::vector<int> cpus) {
   if (!has_spool(options, scenario)) return nullptr;
-  const live::WallNanos delay = live::Timebase(0, book.time_scale).wall_span(scenario.disk.delay);
-  auto misbehave = [delay, errors = scenario.disk.errors,
+  const live::Timebase timebase(book.epoch, book.time_scale);
+  const live::WallNanos delay = timebase.wall_span(scenario.disk.delay);
+  auto misbehave = [delay, faults = disk_faults(scenario, options.node), timebase,
                     random = Random(mix(scenario.seed, options.node.raw()))]() mutable {
     live::sleep_for(delay);
-    if (random.uniform() < errors) throw std::system_error(std::make_error_code(std::errc::io_error));
+    if (faults.is_full(timebase.now()))
+      throw std::system_error(std::make_error_code(std::errc::no_space_on_device));
+    if (random.uniform() < faults.errors) throw std::system_error(std::make_error_code(std::errc::io_error));
   };
   return std::make_unique<live::FileDisk>(
       live::FileDisk::Options{spool_folder(options), book.epoch, std::move(cpus), misbehave});

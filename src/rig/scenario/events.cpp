@@ -8,7 +8,8 @@ namespace {
 using Action = Event::Action;
 
 form::Choice actions() {
-  return {"surge", "fade", "kill", "pause", "partition", "impair", "replay", "clock", "drain", "reboot"};
+  return {"surge",  "fade",  "kill",  "pause",  "partition", "impair",
+          "replay", "clock", "drain", "reboot", "full_disk"};
 }
 
 /// The table of one event's keys, as scenario_keys is of the rest. `length` is `for_s`; negative leaves it
@@ -36,6 +37,9 @@ void event_keys(Event& e, Nanos& length, const protocol::Settings& settings, con
     case Action::kPause:
     case Action::kDrain:
       key("node", e.node, Or<Nodes>{"busiest", nodes});
+      break;
+    case Action::kFullDisk:
+      key("node", e.node, nodes);
       break;
     case Action::kReboot:
       key("node", e.node, Or<Nodes>{"busiest", nodes});
@@ -127,6 +131,9 @@ Event read_event(const EventValues& written, const Scenario& scenario) {
   if (event.action == Action::kReboot && event.state == Event::State::kEmpty && values.contains("age_s")) {
     values.at("age_s").fail("only `state: old` has an age");
   }
+  if (event.action == Action::kFullDisk && !on_a_server(event) && event.node.kind() != NodeKind::kUpper) {
+    values.at("node").fail("only servers and upper nodes keep data on a disk");
+  }
   if (event.action == Action::kDrain && !on_a_server(event)) {
     values.at("node").fail("only a server can be drained");
   }
@@ -135,6 +142,20 @@ Event read_event(const EventValues& written, const Scenario& scenario) {
     values.at("from").fail(fmt::format("{} is on both sides of the partition", node.name()));
   }
   return event;
+}
+
+bool DiskFaults::is_full(Nanos time) const {
+  return std::ranges::any_of(full,
+                             [&](const auto& span) { return span.first <= time && time < span.second; });
+}
+
+DiskFaults disk_faults(const Scenario& scenario, NodeId node) {
+  DiskFaults faults = scenario.disk;
+  for (const Event& event : scenario.events) {
+    if (event.action == Action::kFullDisk && event.node == node)
+      faults.full.emplace_back(event.start, event.end);
+  }
+  return faults;
 }
 
 std::string write_event(const Event& event, const Scenario& scenario) {

@@ -44,7 +44,8 @@ struct Event {
     kReplay,
     kClock,
     kDrain,
-    kReboot
+    kReboot,
+    kFullDisk
   };
   /// What a rebooted host finds in its state folder.
   enum class State : std::uint8_t { kEmpty, kOld };
@@ -60,7 +61,7 @@ struct Event {
   std::optional<double> downlink_load;
   double db = 0;
 
-  NodeId node;  ///< kill, reboot, pause, clock, drain; nobody means the busiest server
+  NodeId node;  ///< kill, reboot, pause, clock, drain, full_disk; nobody means the busiest server
   Nanos offset = 0;
 
   std::vector<NodeId> nodes;  ///< partition
@@ -92,10 +93,13 @@ struct Simulation {
   bool core_stalls = false;
 };
 
-/// What is wrong with every server's disk, live or simulated.
+/// What is wrong with a disk, live or simulated.
 struct DiskFaults {
-  Nanos delay = 0;    ///< added to each sync
-  double errors = 0;  ///< the share of writes that fail
+  Nanos delay = 0;                              ///< added to each sync
+  double errors = 0;                            ///< the share of writes that fail
+  std::vector<std::pair<Nanos, Nanos>> full{};  ///< from and to: every write fails
+
+  bool is_full(Nanos time) const;
 };
 
 /// Whether sites are dealt to servers by their expected load, or by count.
@@ -127,6 +131,9 @@ struct Scenario {
     return history_bytes >= 0 ? history_bytes : std::int64_t{duration == kNever ? 32 : 1024} << 20;
   }
 };
+
+/// The scenario's `disk`, with the node's own `full_disk` events.
+DiskFaults disk_faults(const Scenario& scenario, NodeId node);
 
 /// Reads and checks a scenario file. Each override is `key.path=value`. Throws InputError.
 Scenario load_scenario(const std::filesystem::path& file, const std::vector<std::string>& overrides = {});

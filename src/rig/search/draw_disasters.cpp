@@ -22,7 +22,7 @@ class DisasterDraw {
                           &Self::step_clock}))();
     }
     if (dice_.chance(0.3)) stop_upper_first();
-    if (dice_.chance(0.1)) scenario_.disk.errors = 1;
+    if (dice_.chance(0.25)) fill_disks();
     bring_back_the_dead();
     const Nanos probe = calm_from(scenario_) + kRecovery;
     events_.push_back(make_surge(scenario_, 0.5, probe, kProbe));
@@ -93,6 +93,18 @@ class DisasterDraw {
     const Nanos start = micros(dice_.between(0, at_ / 1000));
     const Action action = dice_.pick({Action::kKill, Action::kPause, Action::kReboot});
     events_.push_back(make_event(action, upper(), start, at_ - start + downtime()));
+  }
+
+  /// Of one node, or of the whole office, through the last disaster and the restarts after it.
+  void fill_disks() {
+    const Nanos start = micros(dice_.between(0, at_ / 1000));
+    const Nanos length = at_ - start + downtime() + downtime();
+    const auto fill = [&](NodeId node) {
+      events_.push_back(make_event(Action::kFullDisk, node, start, length));
+    };
+    if (dice_.chance(0.5)) return fill(dice_.chance(0.5) ? server() : upper());
+    for (int index = 0; index < settings_.servers; ++index) fill(NodeId::server(index));
+    if (dice_.chance(0.5)) fill(upper());
   }
 
   /// A site's lost users end only on proof that no server has more of their blocks, and the dead give none.

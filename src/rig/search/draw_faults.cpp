@@ -89,6 +89,7 @@ class FaultDraw {
         break;
       case Action::kClock:
       case Action::kDrain:
+      case Action::kFullDisk:
         fault.node = any_node();
         fault.offset = dice_.span(micros(10), std::max(millis(10), scenario_.duration / 8));
         if (dice_.chance(0.5)) fault.offset = -fault.offset;

@@ -25,7 +25,7 @@ Machine::Machine(const World& world, NodeId id)
                                       : history::BufferRecorder(id, world.run_dir)),
       pages_(surviving_bytes(world.scenario, id) + 1, false),  // a server has none, and no mapping is empty
       surviving_(pages_.bytes().first(pages_.bytes().size() - 1)),
-      disk_([this] { return now(); }, world.scenario.disk,
+      disk_([this] { return now(); }, disk_faults(world.scenario, id),
             mix(mix(world.scenario.seed, kDiskSeed), id.raw())) {}
 
 void Machine::start_at(Nanos time) { expect(time, kFirstStart); }

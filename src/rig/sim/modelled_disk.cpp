@@ -31,7 +31,7 @@ void ModelledDisk::start(const Order& order) {
   std::vector<std::uint8_t>& file = files_[order.file];
   file.resize(order.offset);
   file.insert(file.end(), order.bytes.begin(), order.bytes.end());
-  if (random_.uniform() >= faults_.errors) return;
+  if (random_.uniform() >= faults_.errors && !faults_.is_full(now_())) return;
   outcome_ = State::kFailed;
   tear();
 }

@@ -15,7 +15,7 @@ class ModelledDisk final : public node::Disk {
   using Files = std::map<FileNumber, std::vector<std::uint8_t>>;
 
   ModelledDisk(std::function<Nanos()> now, DiskFaults faults, std::uint64_t seed)
-      : now_(std::move(now)), faults_(faults), random_(seed) {}
+      : now_(std::move(now)), faults_(std::move(faults)), random_(seed) {}
 
   void lose_power();
   const Files& snapshot() const { return files_; }

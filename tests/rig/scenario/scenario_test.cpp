@@ -37,6 +37,27 @@ std::string error_of(const std::string& yaml, const std::vector<std::string>& ov
   return "accepted";
 }
 
+TEST(Events, RebootsAndFullDisksReadBackAndRefuseWhatMakesNoSense) {
+  const auto with = [](const std::string& event) {
+    return parse_scenario("events: [{at_s: 1, " + event + "}]");
+  };
+  const Event old =
+      parse_scenario(to_yaml(with("do: reboot, node: upper-1, state: old, age_s: 0.5"))).events.at(0);
+  EXPECT_EQ(old.state, Event::State::kOld);
+  EXPECT_EQ(old.age, millis(500));
+  EXPECT_EQ(with("do: reboot, node: servers").events.at(39).end, kNever);
+
+  const Scenario full = parse_scenario(to_yaml(with("do: full_disk, node: server-2, for_s: 1")));
+  EXPECT_TRUE(disk_faults(full, NodeId::server(2)).is_full(millis(1000)));
+  EXPECT_FALSE(disk_faults(full, NodeId::server(2)).is_full(millis(2000)));
+  EXPECT_FALSE(disk_faults(full, NodeId::server(1)).is_full(millis(1000)));
+
+  for (const char* bad : {"do: reboot, node: site-0, state: old", "do: reboot, node: site-0, age_s: 1",
+                          "do: full_disk, node: site-0", "do: full_disk, node: busiest"}) {
+    EXPECT_THROW(with(bad), InputError) << bad;
+  }
+}
+
 TEST(Scenario, AnEmptyFileIsKestrel) {
   const Scenario scenario = parse_scenario("# nothing\n");
   EXPECT_EQ(scenario.settings.carriers(), 960);
