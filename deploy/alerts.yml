@@ -3,7 +3,7 @@ groups:
   - name: ranpool
     rules:
       - alert: RanpoolNodeDown
-        expr: up{job="ranpool"} == 0
+        expr: up{job="ranpool"} == 0 unless on (member) label_replace(ranpool_spare, "member", "$1", "spare", "(.+)")
         for: 10s
         labels: {severity: page}
         annotations:
@@ -90,3 +90,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} cannot follow the pool map"
+      - alert: RanpoolStateUnsaved
+        expr: ranpool_state_unsaved > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} found its state folder full, so its next crash is as a reboot"
+      - alert: RanpoolHistoryDropped
+        expr: rate(ranpool_history_dropped_bytes_total[5m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} keeps no history: its disk is nearly full, or failing"

@@ -323,7 +323,7 @@ Each run was played once, on a seed fixed beforehand. **Promises 1 to 4 held in 
 | 10001 | 96, 9000 | `covered` | all 2,445,650 | | 99.95% (99.94%) | **99.82%** (**99.79%**) |
 | 9404 | 84, 1500 | `no-site-stops --power-cuts` | 1,851,884 | 3,052, at most 22.4 ms old | 99.99% (**99.07%**) | 100% (**45.8%**) |
 | 10014 to 10017 | the four soaks, 120 s each | | 9,395,277 | 444, at most 22.3 ms old | 99.98% to 99.998% (**99.72%** to 99.95%) | 99.902% to 100% (**99.19%** to 99.98%) |
-| 10050 | [Kestrel](../docs/operations.md#measured-kestrel-on-42-machines), time stretched 300 times | | all 610,551; 138 second copies unverified | none | **99.79%** | 100% |
+| 10050 | [Kestrel](operating.md#kestrel-on-42-machines-with-010), time stretched 300 times | | all 610,551; 138 second copies unverified | none | **99.79%** | 100% |
 
 The second checker also objects to the surge of seed 9404, where over half of 2,746 covered slots were rig-late, and to late refusals (finding 5) in 48 slots of seed 10001. No server of a soak passed 241 MB.
 Simulated, `ranpool search` failed none of 10,000 schedules from seed 10100000, and none of 3,000 with `--power-cuts` from seed 10200000. No test changed since 870dc73.

@@ -1,7 +1,7 @@
 # Draining a server
 
 **Problem.** Failover already made a kill cheap: a rolling kill of Kestrel's 40 servers missed no uplink slot. But it blanked downlink slots,
-refused blocks (figures in docs/pool-map.md), and left blocks with one holder for over 3 ms, so that an upgrade spent the one crash that
+refused blocks ([figures](#rolling-restarts-with-010)), and left blocks with one holder for over 3 ms, so that an upgrade spent the one crash that
 two copies allow, 40 times.
 
 | Who moves the sites | Verdict |
@@ -40,3 +40,18 @@ cost of starting a process on shared cores from the machine's noise. At a stretc
 
 etcd's watch only says when to read again. Nothing parses its events, so a compacted revision, an expired token and a dropped stream all
 end the same way, in a fresh read. The file is polled, since a user gets 128 inotify instances and a machine may run 240 sites.
+
+## Rolling restarts, with 0.1.0
+
+Rolling restarts, simulated with `ranpool simulate`. No uplink slot was missed in any of them:
+
+| Pool | Each server is | Admitted slots | Refused blocks | Blank downlink slots |
+| --- | --- | --- | --- | --- |
+| `scenarios/rolling-restart.yaml`, seeds 21 to 23 together | drained | 279,165 | 0 | 0 |
+| | killed | 279,149 | 58 | 17 |
+| Kestrel, 40 servers, one every 50 ms, seed 11 | drained | 1,902,481 | 29 | 3 |
+| | killed | 1,902,421 | 267 | 102 |
+
+A drain is not quite free at Kestrel's size: when a server that deals out the link returns, a few blocks can be refused in that slot.
+
+Live at true time, with `--set time_scale=1 --set pool.cores_per_server=3` on seeds 9731 to 9733, the three rolling restarts missed no slot, refused no block and left no slot blank.

@@ -73,3 +73,34 @@ what the fault search pays.
   judgement: a protocol that trusted a dead copy for less than that is caught only if a second crash loses the block.
 - **That a run with no violation has held.** An empty history kept all five promises. So does a rig that falls behind and
   skips its slots. An empty run is now not held, and the summary points out a load below the scenario's.
+
+## A history for years
+
+**Problem.** A server's history grew by about 100 GB a day on the spool's disk. Once that was full the spool failed, and a crashed
+server could not restart. One flipped bit read as a broken promise in 138 of 250 tries, and as nothing in 52.
+
+| To bound it | Verdict |
+| --- | --- |
+| One file as a ring | not built: a copy that is taken while it is written is torn, and room cannot be given back |
+| Pieces, the oldest deleted | chosen. Each names the piece before it and that piece's length, so a reader knows whether it has them all, and frequent copies add up to a whole history |
+
+| To keep the spool's room | Verdict |
+| --- | --- |
+| Give way as the spool grows | not built: the spool grows when the upper node is dead, and a dead node deletes nothing |
+| Leave free all that the host's spools may need | chosen. A small disk with the default `spool.mb` then keeps no history, and the log says so |
+
+| To check a trimmed history | Verdict |
+| --- | --- |
+| Judge the window that all nodes still have | not built: a block that was acknowledged before the window and never delivered would pass, and that is the fault that matters most |
+| Refuse it, with exit 2 | chosen |
+
+The checksum is one running XXH3 for a piece, in its header. A checksum for each write would need framing, and could not tell a flipped
+bit in the last write from a torn one. A running sum cannot be resumed from a file, so each start begins a piece. A version number is one
+bit away from the last, which had no checksum, so the new header goes on with bytes that no old record begins with.
+
+`node-state` was a sparse file, and a page that found no room was a silent SIGBUS. A process now takes its pages at the start. Refusing
+to start without them was the first plan, but a node with no state is only a rebooted node, so it runs on anonymous memory and raises an alert.
+
+**Wrong guess.** At 400 days we expected a slot number cut to 32 bits in the protocol, and the nodes alone passed at every age up to 30 years.
+It was the switch emulator, whose links counted picoseconds in 63 bits and passed nothing after 106 days. The traffic model also replayed arrivals
+from slot 0, so a new site began with a full backlog that was 400 days old.

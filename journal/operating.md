@@ -107,10 +107,22 @@ did sockets overflow: the servers fell behind during the outage, and dropped 232
 
 Wrong guess: that a `fronthaul.mtu` that fits the path would soften it. The office's datagrams alone fill the memory.
 
+### With and without the kernel settings
+
+Measured with 8 s of 3% loss in a 60 s run, on five virtual machines with an MTU of 1500: 48 carriers, **in time stretched 40 times**.
+
+| | Linux's defaults | with the file |
+| --- | --- | --- |
+| each server got no long datagram for | 27 to 28 s | under 0.5 s, if at all |
+| admitted slots on time, outside the loss and the 2 s after it | 39% | 100% |
+| downlink slots blank, over the whole run | 52% | 5.5% |
+
+At true time the same loss breaks 40 times as many datagrams a second, and may fill even 256 MB. That memory is free again a second after the loss ends.
+
 ## Kestrel's late slots on 44 machines
 
 On c969362 with the mended `gather`, stretched 300 times, seed 8421 missed promise 5 (99.884% by the second checker), and seed 8422 escaped only because its misses fell just after
-the partition. Promises 1 to 4 held in all three runs below, by both checkers. The scenario and faults were those of [Operations](../docs/operations.md#measured-kestrel-on-42-machines),
+the partition. Promises 1 to 4 held in all three runs below, by both checkers. The scenario and faults were those of [Operations](operating.md#kestrel-on-42-machines-with-010),
 except that the first run's power cut lasted 3 ms, at 0.36 s. In the first two, the sites had two machines of their own.
 
 | | seed 8421 | seed 8422 | seed 8421, sites on the switch's machine |
@@ -145,7 +157,7 @@ between a site and the emulator, so these slots are not rig-late, and they were 
 
 ## Kestrel on ecaa524
 
-The scenario, machines and faults were those of [Operations](../docs/operations.md#measured-kestrel-on-42-machines), which now has a later run. Time was stretched 300 times.
+The scenario, machines and faults were those of [Operations](operating.md#kestrel-on-42-machines-with-010), which now has a later run. Time was stretched 300 times.
 All five promises held in both runs, by both checkers.
 
 | | seed 9601 | seed 9602 |
@@ -175,3 +187,37 @@ As above, with time stretched 300 times. All five promises held, by both checker
 | code blocks in flight, all of them on time: lost machine, power cut | 32, 17 |
 | downlink slots blank, of 511,290 | 36 |
 | spread of the clocks, in air time | 237 us |
+
+## Kestrel on 42 machines, with 0.1.0
+
+960 carriers with the LDPC decoder, **in time stretched 300 times**: 0.4 s of air time took 120 s. Each of the 40 servers ran its 16
+threads on an AMD EPYC virtual machine with one core, with keys, a spool on its disk and [the kernel settings](../docs/operations.md#the-network). One more machine (8 cores) ran
+the switch and the sites, and one (4 cores) the upper nodes. The network had an MTU of 9000 and was tunnelled through user space, and no daemon kept the clocks.
+This shows the protocol across machines, and nothing about speed.
+
+```sh
+ranpool configure scenarios/kestrel.yaml --set seed=10050 --set time_scale=300 --set duration_s=0.4 --set traffic.user_stay_s=1 \
+    --set 'events=[{at_s: 0.05, do: surge, sites: 100-129, uplink_load: 1.0, for_s: 0.1}]' ...
+```
+
+`server-7`'s machine was destroyed during the surge, and its folder had been copied about once a wall second. `server-20` and `server-21` were cut
+off from 0.2 to 0.25 s. `server-30`'s machine lost power from 0.31 to 0.34 s.
+
+**Promises 1 to 4 held, by both checkers, and promise 5 did not.** Slots on many servers were late for 5 ms from 0.367 s, with no fault in force and for a reason that is not known.
+`ranpool check` excuses the whole run for its partition. The second checker excuses only the partition and the 50 ms after it. [Three other seeds](#kestrel-on-ecaa524), on earlier commits, kept all five.
+
+| | seed 10050 |
+| --- | --- |
+| admitted slots on time | 99.83% of 384,801 |
+| of those that promise 5 covers | **99.79%** of 283,515 |
+| late slots: in the partition, from 0.367 s | 46, 595 |
+| blocks acknowledged, all of them delivered | 610,551 |
+| of those, second copy unverified | 138 |
+| users that left and ended | 24,148 |
+| surge of 4.8 times the usual demand: on time, link fill | 100%, 95% |
+| code blocks in flight, all of them on time: lost machine, power cut | 34, 7 |
+| downlink slots blank, of 512,034 | 824 |
+| spread of the clocks, in air time | 550 us |
+
+The surge is refused in part, which alone keeps the run from being `held`. The sites share the switch's machine because the tunnel from another machine held their samples up for 0.1 wall seconds at a time.
+Such bunching overflows the queue in front of a nearly full link, and [has broken promise 5](#kestrels-late-slots-on-44-machines).

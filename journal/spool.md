@@ -48,3 +48,38 @@ now lets a server have lived as long as those that died with it. The third run p
 A user that loses a block within the bound stops for good, and under default traffic that is the busiest ones: ten times as many blocks wait as were lost,
 and more with every slot. Skipping the gap would break promise 3, so the way out is an operator's, a whole site at a time. Ending only those users, once all
 of their servers deny holding the next block, would be better.
+
+## A power cut of every server, with 0.1.0
+
+The upper node is stopped, later every server loses power, and all come back. Default traffic and LDPC. Each row passed `ranpool check`, but for
+those without a spool, which must fail. No block from before the bound was lost or left waiting.
+
+```sh
+ranpool simulate scenarios/power-cut.yaml --set seed=201 --set simulation.phy=modelled --out runs/cut
+ranpool run scenarios/power-cut.yaml --set seed=201 --out runs/live-cut
+```
+
+| run | acknowledged | delivered | lost, and the oldest of them | waiting behind those |
+| --- | --- | --- | --- | --- |
+| Simulated, 24 carriers, seeds 201 to 203 | 32,733 to 32,858 | 24,373 to 24,852 | 730 to 782, 24.2 ms | 7,224 to 7,630 |
+| the same, seed 201, `spool.mb: off` | 32,918 | 6,708 | 26,210 lost or waiting | |
+| Simulated, Kestrel for 0.3 s, seed 301 | 382,150 | 278,880 | 29,540, 24.7 ms | 73,730 |
+| One machine, true time, SIGKILL, 24 carriers, seeds 201 to 203 | 32,739 to 32,833 | 24,442 to 25,233 | 685 to 734, 23.5 ms | 6,915 to 7,578 |
+| the same, seed 201, `spool.mb: off` | 32,907 | 6,705 | 26,202 lost or waiting | |
+| the same, 80 carriers, cut after 2.5 s, when `pool.held_mb` had filled | 335,181 | 335,181 | 0 | 0 |
+| Six machines that lose their unsynced writes, 48 carriers, **stretched 100 times**, seeds 101 and 102 | 45,602; 45,521 | 38,677; 36,815 | 1,432; 1,350, 23.0 ms | 5,493; 7,356 |
+| the same, `spool.mb: off` | 45,709; 45,618 | 7,556; 7,427 | 38,153; 38,191 lost or waiting | |
+| the same, with the spool, cut after the traffic had ended | 20,514; 20,451 | 20,514; 20,451 | 0 | 0 |
+
+SIGKILL leaves the disk as it is, so the runs on one machine test timing and the others test syncs. In stretched time any disk is fast.
+
+A bad disk, at true time: 80 carriers on 3 servers of 4 cores for 3 s, with the upper node stopped for 2 s of them, and the writer sharing a polling core.
+Each run had about 244,000 admitted slots, and refused nothing.
+
+| disk | late slots | p99.9 of verdicts |
+| --- | --- | --- |
+| no spool, seed 31 | 0, and 242 rig-late | 998 us |
+| healthy, seeds 11, 12, 13 and 31 | 0 | 1,011 to 1,026 us |
+| `disk.delay_ms: 200`, seeds 12 and 31 | 0 | 1,007 and 1,028 us |
+| full, with `spool.mb: 8`, seeds 12 and 31 | 0; in one, 1,682 rig-late | 1,008 and 1,024 us |
+| `disk.errors: 1`, seed 31 | 0 | 1,005 us |

@@ -12,7 +12,21 @@ using nlohmann::json;
 
 constexpr Millis kRequestLimit{3000};
 constexpr int kHttpOk = 200;
+constexpr int kHttpUnauthorized = 401;
+constexpr int kHttpForbidden = 403;
 constexpr std::size_t kMostOfAnError = 200;
+
+/// etcd itself answered.
+struct Refusal : std::runtime_error {
+  Refusal(int http_status, const std::string& cause)
+      : std::runtime_error(fmt::format("status {}, {}", http_status, cause)),
+        of_token(http_status == kHttpUnauthorized || cause.find("auth token") != std::string::npos ||
+                 cause.find("auth store is old") != std::string::npos ||
+                 cause.find("revision in header is old") != std::string::npos),
+        of_user(http_status == kHttpForbidden || cause.find("authentication failed") != std::string::npos) {}
+  bool of_token;  ///< a new login will help
+  bool of_user;   ///< every member would say the same
+};
 
 const unsigned char* bytes_of(const std::string& text) {
   return reinterpret_cast<const unsigned char*>(text.data());
@@ -46,25 +60,36 @@ json EtcdStore::call_once(const std::string& method, const json& request, const 
   std::string cause = body.is_object() ? body.value("message", reply.body) : reply.body;
   cause.resize(std::min(cause.size(), kMostOfAnError));
   std::erase_if(cause, [](unsigned char c) { return std::iscntrl(c) != 0; });
-  throw std::runtime_error(fmt::format("status {}, {}", reply.status, cause));
+  throw Refusal(reply.status, cause);
+}
+
+// A token is good on every member, until it expires.
+json EtcdStore::call_as_user(const std::string& method, const json& request, const std::stop_token& stop) {
+  if (!token_.empty()) {
+    try {
+      return call_once(method, request, stop);
+    } catch (const Refusal& refusal) {
+      if (!refusal.of_token) throw;
+      token_.clear();
+    }
+  }
+  if (!config_.user.empty()) {
+    const json credentials = {{"name", config_.user}, {"password", config_.password}};
+    token_ = call_once("auth/authenticate", credentials, stop).at("token");
+  }
+  return call_once(method, request, stop);
 }
 
 json EtcdStore::call(const std::string& method, const json& request, const std::stop_token& stop) {
   std::string causes;
-  // A token expires, so the endpoint that issued it gets a second try with a new one.
-  for (std::size_t tries = config_.endpoints.size() + (token_.empty() ? 0 : 1); tries > 0; --tries) {
-    const bool old_token = !token_.empty();
+  for (std::size_t tries = config_.endpoints.size(); tries > 0; --tries) {
     try {
-      if (!old_token && !config_.user.empty()) {
-        const json credentials = {{"name", config_.user}, {"password", config_.password}};
-        token_ = call_once("auth/authenticate", credentials, stop).at("token");
-      }
-      return call_once(method, request, stop);
+      return call_as_user(method, request, stop);
     } catch (const std::exception& error) {
-      token_.clear();
-      if (old_token) continue;
       causes +=
           fmt::format("{}{}: {}", causes.empty() ? "" : "; ", config_.endpoints[endpoint_], error.what());
+      if (const auto* refusal = dynamic_cast<const Refusal*>(&error); refusal != nullptr && refusal->of_user)
+        break;
       endpoint_ = (endpoint_ + 1) % config_.endpoints.size();
     }
   }

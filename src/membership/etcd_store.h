@@ -21,6 +21,8 @@ class EtcdStore final : public MapStore {
  private:
   /// Tries each endpoint once, from the one that answered last.
   nlohmann::json call(const std::string& method, const nlohmann::json& request, const std::stop_token& stop);
+  nlohmann::json call_as_user(const std::string& method, const nlohmann::json& request,
+                              const std::stop_token& stop);
   nlohmann::json call_once(const std::string& method, const nlohmann::json& request,
                            const std::stop_token& stop);
   std::string url(const std::string& method) const { return config_.endpoints[endpoint_] + "/v3/" + method; }

@@ -12,7 +12,9 @@ namespace {
 constexpr int kNiceness = 10;
 constexpr Millis kLeastGap{20};
 constexpr Millis kWhileDraining{50};
-constexpr Millis kRetry{500};
+// A login costs etcd tens of milliseconds, even one that it refuses.
+constexpr Millis kFirstRetry{250};
+constexpr Millis kLongestRetry{8000};
 // Also how long an etcd member that has silently gone can hide a change.
 constexpr Millis kLongestWatch{5000};
 
@@ -36,13 +38,21 @@ Follower::Follower(const protocol::Settings& settings, std::unique_ptr<MapStore>
       store_(std::move(store)),
       process_(std::move(process)),
       followed_(followed_by(settings, process_.nodes)) {
-  thread_ = std::jthread([this, first = look({})](const std::stop_token& stop) { follow(first, stop); });
+  set_gauge(node::Counter::map_unreachable, 1);
+  std::promise<void> looked;
+  const std::future<void> first = looked.get_future();
+  thread_ = std::jthread(
+      [this, looked = std::move(looked)](const std::stop_token& stop) mutable { follow(looked, stop); });
+  first.wait_for(process_.first_wait);
 }
 
-void Follower::follow(std::optional<MapStore::Stored> known, const std::stop_token& stop) {
+void Follower::follow(std::promise<void>& looked, const std::stop_token& stop) {
+  std::optional<MapStore::Stored> known = look(stop);
+  looked.set_value();
   live::yield_to_others(kNiceness);
-  for (;; known = look(stop)) {
-    pause_for(known ? kLeastGap : kRetry, stop);
+  for (Millis retry = kFirstRetry;; known = look(stop)) {
+    pause_for(known ? kLeastGap : retry, stop);
+    retry = known ? kFirstRetry : std::min(2 * retry, kLongestRetry);
     if (known) store_->wait(*known, draining_ ? kWhileDraining : kLongestWatch, stop);
     if (stop.stop_requested()) return;
   }
@@ -85,6 +95,7 @@ void Follower::obey(const Roster& roster) {
     process_.duty(server).set_removed(roster.state(server) == State::kOut);
   }
   obeyed_ = roster;
+  if (process_.on_roster) process_.on_roster(roster);
   set_gauge(node::Counter::map_version, roster.version());
   if (changes == 0) return;
   process_.log(false, fmt::format("pool map version {}: {}{}", roster.version(), news,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <thread>
 #include <vector>
 
@@ -23,15 +24,19 @@ class Follower {
     std::function<node::Duty&(NodeId)> duty;
     /// Called for each version that changes a followed node, and when the store goes or comes back.
     std::function<void(bool trouble, const std::string& text)> log;
+    /// Called with each new version.
+    std::function<void(const Roster&)> on_roster = {};
+    /// A node that starts should know its orders, but a store that hangs must not keep it from serving.
+    Millis first_wait{250};
   };
 
-  /// Has tried to read the map once by the time that it returns. `settings` outlives it.
+  /// Returns once it has tried to read the map, or after `first_wait`. `settings` outlives it.
   Follower(const protocol::Settings& settings, std::unique_ptr<MapStore> store, Process process);
 
  private:
   /// Returns what it read, unless it failed.
   std::optional<MapStore::Stored> look(const std::stop_token& stop);
-  void follow(std::optional<MapStore::Stored> known, const std::stop_token& stop);
+  void follow(std::promise<void>& looked, const std::stop_token& stop);
   void obey(const Roster& roster);
   void report_drained(const MapStore::Stored& stored, Roster roster, const std::stop_token& stop);
   void set_gauge(node::Counter gauge, std::int64_t value) const;

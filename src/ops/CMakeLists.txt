@@ -4,6 +4,7 @@ find_package(PkgConfig REQUIRED)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-pull)
 ranpool_library(ops ranpool::live ranpool::protocol spdlog::spdlog)
 target_link_libraries(ranpool_ops PRIVATE PkgConfig::prometheus ranpool::nr_simd)
+target_compile_definitions(ranpool_ops PRIVATE RANPOOL_VERSION="${PROJECT_VERSION}")
 
 # Compiled in, so that a scrape configuration can always be written with its rules beside it.
 set(rules ${PROJECT_SOURCE_DIR}/deploy/alerts.yml)

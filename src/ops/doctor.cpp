@@ -10,9 +10,6 @@ namespace {
 // One slot in a thousand may be late, and a core that is away for that share of the time uses it all up.
 constexpr double kMostLostShare = 0.001;
 constexpr std::size_t kAmpleBufferBytes = std::size_t{4} << 20;
-// A datagram that lost a fragment keeps its memory until it times out, and once that memory is full the
-// kernel drops every fragment. This allows for about 500 of the longest a second.
-constexpr std::size_t kAmpleFragmentBytesPerSecond = std::size_t{64} << 20;
 constexpr double kSlowClockReadNs = 150;
 // A radio unit's downlink gate closes 50 us before its slot.
 constexpr Nanos kMostClockError = micros(25);
@@ -45,16 +42,22 @@ Diagnosis diagnose_stalls(const HostFacts& host) {
   return stalls;
 }
 
-Diagnosis diagnose_clock(const HostFacts& host) {
-  Diagnosis clock{"clock", "no daemon keeps it", ""};
-  if (host.clock_error) clock.found = fmt::format("kept to about {} us", *host.clock_error / micros(1));
-  if (host.clock_error.value_or(kNever) > kMostClockError) {
-    clock.advice = fmt::format(
-        "on several machines in real time, keep clocks within {} us with PTP (ptp4l and "
-        "phc2sys). One machine needs nothing",
-        kMostClockError / micros(1));
+Diagnosis diagnose_clock(const ClockKeeping& clock) {
+  const std::string advice = fmt::format(
+      "on several machines in real time, keep clocks within {} us with PTP (ptp4l and phc2sys). One machine "
+      "needs nothing",
+      kMostClockError / micros(1));
+  if (!clock.kept) return {"clock", "no daemon keeps it", advice};
+  if (clock.error > 0 && clock.error < ClockKeeping::kNoEstimate) {
+    return {"clock", fmt::format("kept to about {} us, by its daemon's estimate", clock.error / micros(1)),
+            clock.error > kMostClockError ? advice : ""};
   }
-  return clock;
+  // A container hides the daemon, but only linuxptp leaves the estimate untouched.
+  if (clock.by_ptp || clock.error > 0)
+    return {"clock", "kept by PTP; ranpool_clock_offset_seconds will show how well", ""};
+  return {"clock",
+          "kept by a daemon that gives no error, as systemd-timesyncd, which can be milliseconds off",
+          advice};
 }
 
 std::string advise(bool needed, std::string_view advice) { return std::string(needed ? advice : ""); }
@@ -70,10 +73,6 @@ std::vector<Diagnosis> diagnose(const HostFacts& host) {
                    host.send_buffer_bytes >> 10),
        advise(std::min(host.receive_buffer_bytes, host.send_buffer_bytes) < kAmpleBufferBytes,
               "bursts may be lost: sysctl net.core.rmem_max=16777216 net.core.wmem_max=16777216")},
-      {"fragments", fmt::format("{} kB, kept for {} s", host.fragment_bytes >> 10, host.fragment_seconds),
-       advise(host.fragment_bytes < kAmpleFragmentBytesPerSecond * host.fragment_seconds,
-              "on several machines, a little loss can stop all long datagrams for that time: sysctl "
-              "net.ipv4.ipfrag_time=1 net.ipv4.ipfrag_high_thresh=268435456. One machine needs nothing")},
       {"vectors", host.vectors,
        advise(host.vectors == "portable",
               "decoding is several times slower without vector instructions. In a virtual machine, pass the "
@@ -83,7 +82,7 @@ std::vector<Diagnosis> diagnose(const HostFacts& host) {
        advise(host.clock_read_ns > kSlowClockReadNs,
               "nodes read the clock at every step: boot with clocksource=tsc, or kvm-clock in a virtual "
               "machine")},
-      diagnose_clock(host),
+      diagnose_clock(host.clock),
       {"governor", or_unknown(host.governor),
        advise(!host.governor.empty() && host.governor != "performance",
               "admission goes by measured cost, which a changing frequency upsets: cpupower frequency-set -g "

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,6 +16,15 @@ struct CoreStalls {
   Nanos lost = 0;  ///< in stalls of over 100 us
 };
 
+struct ClockKeeping {
+  bool kept = false;  ///< some daemon says that it has the clock
+  /// Its estimate. chrony and ntpd give one; linuxptp leaves the kernel's, and systemd-timesyncd writes zero.
+  Nanos error = kNoEstimate;
+  bool by_ptp = false;  ///< linuxptp is seen to run
+
+  static constexpr Nanos kNoEstimate = millis(16'000);
+};
+
 struct HostFacts {
   Nanos measured_for = 0;
   std::vector<CoreStalls> cores;
@@ -25,11 +33,9 @@ struct HostFacts {
   std::string vectors;
   std::string clock_source;
   double clock_read_ns = 0;
-  std::optional<Nanos> clock_error;  ///< the kernel's estimate; nothing if no daemon keeps the clock
-  std::string governor;              ///< empty if the kernel does not set the frequency
-  std::string huge_pages;            ///< the kernel's list, with the choice in brackets
-  std::size_t fragment_bytes = 0;    ///< of IP fragments that may wait for the rest of their datagrams
-  int fragment_seconds = 0;          ///< how long they wait; 0 if the kernel does not say
+  ClockKeeping clock;
+  std::string governor;    ///< empty if the kernel does not set the frequency
+  std::string huge_pages;  ///< the kernel's list, with the choice in brackets
 };
 
 struct Diagnosis {

@@ -2,6 +2,7 @@
 #include <sys/timex.h>
 
 #include <chrono>
+#include <filesystem>
 #include <fstream>
 #include <latch>
 #include <thread>
@@ -51,6 +52,18 @@ std::string first_line(const std::string& file) {
   return line;
 }
 
+ClockKeeping clock_keeping() {
+  timex discipline{};
+  const int state = adjtimex(&discipline);
+  ClockKeeping clock{state >= 0 && state != TIME_ERROR, micros(discipline.esterror)};
+  std::error_code hidden;
+  for (const std::filesystem::path& process : std::filesystem::directory_iterator("/proc", hidden)) {
+    const std::string name = first_line(process / "comm");
+    clock.by_ptp |= name == "phc2sys" || name == "ptp4l";
+  }
+  return clock;
+}
+
 }  // namespace
 
 HostFacts measure_host(const std::vector<int>& cpus, Nanos span) {
@@ -75,16 +88,10 @@ HostFacts measure_host(const std::vector<int>& cpus, Nanos span) {
   getsockopt(socket.number(), SOL_SOCKET, SO_SNDBUF, &send_bytes, &size);
   host.send_buffer_bytes = send_bytes;
 
-  std::ifstream("/proc/sys/net/ipv4/ipfrag_high_thresh") >> host.fragment_bytes;
-  std::ifstream("/proc/sys/net/ipv4/ipfrag_time") >> host.fragment_seconds;
-
   host.vectors = nr::vector_target();
   host.clock_source = first_line("/sys/devices/system/clocksource/clocksource0/current_clocksource");
   host.clock_read_ns = clock_read_ns();
-  timex discipline{};
-  if (const int state = adjtimex(&discipline); state >= 0 && state != TIME_ERROR) {
-    host.clock_error = micros(discipline.esterror);
-  }
+  host.clock = clock_keeping();
   host.governor =
       first_line("/sys/devices/system/cpu/cpu" + std::to_string(cpus.front()) + "/cpufreq/scaling_governor");
   host.huge_pages = first_line("/sys/kernel/mm/transparent_hugepage/enabled");

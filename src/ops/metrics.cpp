@@ -6,6 +6,9 @@
 #include <prometheus/metric_family.h>
 
 #include <fstream>
+#include <mutex>
+
+#include "protocol/fingerprint.h"
 
 namespace ranpool::ops {
 namespace {
@@ -48,6 +51,16 @@ Spelling spell(const node::CounterInfo& info) {
   return {fmt::format("ranpool_{}{}", name, info.is_gauge() ? "" : "_total"), help, ""};
 }
 
+prometheus::MetricFamily flags(std::string name, std::string help) {
+  return {std::move(name), std::move(help), prometheus::MetricType::Gauge, {}};
+}
+
+void raise(prometheus::MetricFamily& family, std::vector<prometheus::ClientMetric::Label> labels) {
+  prometheus::ClientMetric& metric = family.metric.emplace_back();
+  metric.label = std::move(labels);
+  metric.gauge.value = 1;
+}
+
 void write_file(const std::filesystem::path& file, std::string_view text) {
   if (!(std::ofstream(file) << text << std::flush)) throw std::runtime_error("cannot write " + file.string());
 }
@@ -59,6 +72,10 @@ class MetricsServer::Collector final : public prometheus::Collectable {
   explicit Collector(std::vector<Watched> nodes) : nodes_(std::move(nodes)) {}
 
   std::uint64_t scrapes() const { return scrapes_; }
+  void set_spares(std::vector<NodeId> spares) {
+    const std::scoped_lock lock(mutex_);
+    spares_ = std::move(spares);
+  }
 
   std::vector<prometheus::MetricFamily> Collect() const override {
     ++scrapes_;
@@ -79,19 +96,32 @@ class MetricsServer::Collector final : public prometheus::Collectable {
         metric.counter.value = metric.gauge.value = static_cast<double>(value) / spelling.divisor;
       }
     }
+    families.push_back(flags("ranpool_build_info", "1, with the program's release and protocol version"));
+    for (const Watched& node : nodes_) {
+      raise(families.back(), {{"node", node.id.name()},
+                              {"protocol", std::to_string(protocol::kVersion)},
+                              {"version", std::string(version())}});
+    }
+    families.push_back(flags("ranpool_spare", "1 for each process that the pool map does not expect to run"));
+    const std::scoped_lock lock(mutex_);
+    for (const NodeId spare : spares_) raise(families.back(), {{"spare", spare.name()}});
     std::erase_if(families, [](const auto& family) { return family.metric.empty(); });
     return families;
   }
 
  private:
   std::vector<Watched> nodes_;
+  mutable std::mutex mutex_;
+  std::vector<NodeId> spares_;
   mutable std::atomic<std::uint64_t> scrapes_ = 0;
 };
 
 MetricsServer::MetricsServer(live::Address address, std::vector<Watched> nodes)
     : address_(address), collector_(std::make_shared<Collector>(std::move(nodes))) {
   try {
-    exposer_ = std::make_unique<prometheus::Exposer>(address.text());
+    // A client that connects and says nothing has a thread until it times out.
+    exposer_ = std::make_unique<prometheus::Exposer>(std::vector<std::string>{
+        "listening_ports", address.text(), "num_threads", "8", "request_timeout_ms", "500"});
   } catch (const std::exception&) {
     throw std::runtime_error("cannot serve metrics on " + address.text() + ": is that TCP port taken?");
   }
@@ -100,6 +130,12 @@ MetricsServer::MetricsServer(live::Address address, std::vector<Watched> nodes)
 }
 
 MetricsServer::~MetricsServer() = default;
+
+void MetricsServer::set_spares(std::vector<NodeId> spares) const {
+  collector_->set_spares(std::move(spares));
+}
+
+std::string_view version() { return RANPOOL_VERSION; }
 
 void MetricsServer::wait_for_scrape(double seconds) const {
   constexpr live::WallNanos kPoll = live::kWallSecond / 20;
@@ -111,16 +147,18 @@ void MetricsServer::wait_for_scrape(double seconds) const {
 }
 
 void write_scrape_configuration(const std::filesystem::path& folder,
-                                const std::vector<std::string>& targets) {
+                                const std::vector<ScrapeTarget>& targets) {
   std::string text = fmt::format(
       "global: {{scrape_interval: 1s, evaluation_interval: 5s}}\n"
       "rule_files: [{}]\n"
       "scrape_configs:\n"
       "  - job_name: ranpool\n"
-      "    static_configs:\n"
-      "      - targets:\n",
+      "    static_configs:\n",
       kAlertsFile);
-  for (const std::string& target : targets) text += fmt::format("          - \"{}\"\n", target);
+  for (const auto& [address, member] : targets) {
+    text += fmt::format("      - {{targets: [\"{}\"]{}}}\n", address,
+                        member ? fmt::format(", labels: {{member: {}}}", member.name()) : "");
+  }
   write_file(folder / kAlertsFile, kAlerts);
   write_file(folder / kScrapeFile, text);
 }

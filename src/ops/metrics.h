@@ -25,6 +25,8 @@ class MetricsServer {
   ~MetricsServer();
 
   live::Address address() const { return address_; }
+  /// The first node of each process that the pool map does not expect to run. From any thread.
+  void set_spares(std::vector<NodeId> spares) const;
   /// Returns when a scrape has begun since the call, or after this long.
   void wait_for_scrape(double seconds) const;
 
@@ -36,7 +38,15 @@ class MetricsServer {
   std::unique_ptr<prometheus::Exposer> exposer_;
 };
 
-/// Writes a Prometheus configuration for these `host:port` targets into `folder`, and the alert rules.
-void write_scrape_configuration(const std::filesystem::path& folder, const std::vector<std::string>& targets);
+struct ScrapeTarget {
+  std::string address;  ///< `host:port`
+  NodeId member = {};   ///< the first node of its process, if it has one of its own
+};
+/// Writes a Prometheus configuration for these targets into `folder`, and the alert rules.
+void write_scrape_configuration(const std::filesystem::path& folder,
+                                const std::vector<ScrapeTarget>& targets);
+
+/// The program's release.
+std::string_view version();
 
 }  // namespace ranpool::ops

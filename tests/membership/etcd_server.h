@@ -102,6 +102,20 @@ class EtcdServer {
   /// Forgets all revisions before this one. Not for a secure server.
   void compact(std::int64_t revision) const { admin("kv/compaction", {{"revision", revision}}); }
 
+  /// So far, as etcd counts them.
+  int logins() const {
+    const std::string text =
+        HttpClient(config_).post({config_.endpoints[0] + "/metrics", "", "", Millis(10'000)}, {}).body;
+    const std::size_t line = text.find(R"(grpc_server_started_total{grpc_method="Authenticate")");
+    return std::stoi(text.substr(text.find("} ", line) + 2, 10));
+  }
+  /// Which ends its user's tokens.
+  void set_password_again() const {
+    const nlohmann::json root = {{"name", "root"}, {"password", "for the test only"}};
+    const std::string token = nlohmann::json::parse(admin("auth/authenticate", root)).at("token");
+    admin("auth/user/changepw", {{"name", "pool"}, {"password", kPassword}}, token);
+  }
+
   const EtcdConfig& config() const { return config_; }
   void write_config(const TempDir& folder, const std::string& inside = "") const {
     std::string text = fmt::format("endpoints: [{}]\n", config_.endpoints[0]);
@@ -128,10 +142,12 @@ class EtcdServer {
   static constexpr const char* kKeyInBase64 = "cmFucG9vbC9tYXA=";
 
   std::string path(const std::string& name) const { return folder_.path() / name; }
-  void admin(const std::string& method, const nlohmann::json& request) const {
+  std::string admin(const std::string& method, const nlohmann::json& request,
+                    const std::string& token = "") const {
     const HttpClient::Reply reply = HttpClient(config_).post(
-        {config_.endpoints[0] + "/v3/" + method, request.dump(), "", Millis(10'000)}, {});
+        {config_.endpoints[0] + "/v3/" + method, request.dump(), token, Millis(10'000)}, {});
     EXPECT_EQ(reply.status, 200) << method << ": " << reply.body;
+    return reply.body;
   }
 
   TempDir folder_;

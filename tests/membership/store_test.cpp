@@ -26,12 +26,14 @@ class StoreTest : public testing::TestWithParam<std::string> {
   Roster stored() const {
     return update(*open_store(folder.path()), settings, [](Roster&) {});
   }
-  Follower follow() {
+  Follower follow(Millis first_wait = Millis(60'000)) {
     return {settings,
             open_store(folder.path()),
             {{{kServer, &counters}},
              [this](NodeId /*node*/) -> node::Duty& { return duty; },
-             [this](bool trouble, const std::string& /*text*/) { warnings += trouble ? 1 : 0; }}};
+             [this](bool trouble, const std::string& /*text*/) { warnings += trouble ? 1 : 0; },
+             {},
+             first_wait}};
   }
   bool shows(Counter gauge, std::int64_t value) const {
     return eventually([&] { return counters.get(gauge) == value; });
@@ -124,6 +126,15 @@ TEST_P(EtcdTest, AFollowerOutlastsACrashOfEtcd) {
   EXPECT_EQ(warnings, 1);
 }
 
+TEST_P(EtcdTest, AHungMemberDoesNotHoldUpAStart) {
+  set(kServer, State::kOut);
+  etcd->signal(SIGSTOP);
+  const Follower follower = follow(Follower::Process{}.first_wait);
+  EXPECT_EQ(warnings, 0) << "it waited for its request to time out";
+  etcd->signal(SIGCONT);
+  EXPECT_TRUE(eventually([&] { return duty.is_leaving(); }));
+}
+
 TEST_P(EtcdTest, ADeadEndpointIsPassedOver) {
   const Port dead;
   EtcdConfig config = etcd->config();
@@ -154,6 +165,22 @@ TEST(Etcd, AWatchFromACompactedRevisionEndsAtOnce) {
   auto waiting = std::async(std::launch::async, [&] { store.wait(known, Millis(60'000), {}); });
   ASSERT_EQ(waiting.wait_for(Millis(20'000)), std::future_status::ready);
   EXPECT_EQ(store.read({}).text, "3");
+}
+
+TEST(SecureEtcd, OnlyATokenThatHasExpiredCostsANewLogin) {
+  EtcdServer etcd(true);
+  EtcdConfig config = etcd.config();
+  config.key = "another/map";
+  config.endpoints.push_back(config.endpoints.front());
+  EtcdStore forbidden(config);
+  const int before = etcd.logins();
+  for (int i = 0; i < 5; ++i) EXPECT_THROW(forbidden.read({}), std::runtime_error);
+  EXPECT_EQ(etcd.logins(), before + 1);
+
+  EtcdStore store(etcd.config());
+  store.read({});
+  etcd.set_password_again();
+  EXPECT_GT(store.read({}).seen, 0);
 }
 
 TEST(SecureEtcd, AWrongPasswordKeyOrCertificateIsRefused) {

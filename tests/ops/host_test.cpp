@@ -76,20 +76,30 @@ TEST(Doctor, AdvisesOnlyOnWhatIsWrong) {
                        "avx2",
                        "tsc",
                        20,
-                       micros(1),
+                       {true, micros(1)},
                        "performance",
-                       "always [madvise] never",
-                       256 << 20,
-                       1};
+                       "always [madvise] never"};
   EXPECT_THAT(subjects_to_change(good), testing::IsEmpty());
   const HostFacts bad{millis(3000), {good.cores[0], {5, 9, 4, millis(4), millis(9)}},
                       425'984,      425'984,
                       "portable",   "hpet",
                       900,          {},
-                      "powersave",  "always madvise [never]",
-                      4 << 20,      30};
+                      "powersave",  "always madvise [never]"};
   EXPECT_EQ(subjects_to_change(bad).size(), diagnose(bad).size());
   EXPECT_THAT(diagnose(bad).front().advice, testing::HasSubstr("on CPU 5."));
+}
+
+TEST(Doctor, KnowsWhatEachTimeDaemonLeavesInTheKernel) {
+  const auto passes = [](ClockKeeping clock) {
+    return std::ranges::count(subjects_to_change({.measured_for = 1, .clock = clock}), "clock") == 0;
+  };
+  EXPECT_TRUE(passes({true, ClockKeeping::kNoEstimate, true})) << "linuxptp";
+  EXPECT_TRUE(passes({true, ClockKeeping::kNoEstimate, false})) << "linuxptp, seen from a container";
+  EXPECT_TRUE(passes({true, 0, true})) << "linuxptp, after timesyncd had run";
+  EXPECT_FALSE(passes({false, ClockKeeping::kNoEstimate, true})) << "linuxptp, not yet locked";
+  EXPECT_FALSE(passes({true, 0, false})) << "timesyncd";
+  EXPECT_TRUE(passes({true, micros(4), false})) << "chrony";
+  EXPECT_FALSE(passes({true, millis(30), true})) << "chrony, far off";
 }
 
 TEST(Doctor, SeesTheStallsOfTwoThreadsThatShareACpu) {

@@ -60,15 +60,31 @@ Archivist::Limits Attendant::history_limits() const {
           [this](const std::string& trouble) { monitor_.log(spdlog::level::err, trouble); }};
 }
 
+void Attendant::publish_spares(const membership::Roster& roster) const {
+  if (monitor_.metrics() == nullptr) return;
+  // By address: the process's first node, or nobody once one of its nodes is expected to run.
+  std::map<std::string, NodeId> processes;
+  for (const auto& [node, address] : process_.book.nodes) {
+    NodeId& first = processes.try_emplace(address.text(), node).first->second;
+    if (roster.state(node) < membership::State::kDrained) first = {};
+  }
+  std::vector<NodeId> spares;
+  for (const auto& [address, first] : processes) {
+    if (first) spares.push_back(first);
+  }
+  monitor_.metrics()->set_spares(std::move(spares));
+}
+
 void Attendant::tell_of_start() {
   const Process& process = process_;
   const std::size_t others = process.nodes.size() - 1;
   monitor_.log(
       spdlog::level::info,
-      fmt::format("{}{} is up in life {} on {}, at air time {:.3f} s, with fingerprint {:08x}",
+      fmt::format("{}{} is up in life {} on {}, at air time {:.3f} s, with version {} and fingerprint {:08x}",
                   process.nodes.front().name(), others == 0 ? "" : fmt::format(" with {} more", others),
                   process.memory.ring(process.nodes.front()).life(), process.sockets.front().address().text(),
-                  static_cast<double>(started_) / 1e9, protocol::fingerprint_of(process.scenario.settings)));
+                  static_cast<double>(started_) / 1e9, ops::version(),
+                  protocol::fingerprint_of(process.scenario.settings)));
   if (!process.state.note.empty())
     monitor_.log(process.state.saved ? spdlog::level::warn : spdlog::level::err, process.state.note);
   for (const NodeId node : process.nodes)

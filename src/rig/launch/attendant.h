@@ -39,6 +39,7 @@ class Attendant {
 
  private:
   Archivist::Limits history_limits() const;
+  void publish_spares(const membership::Roster& roster) const;
   void tell_of_start();
   void look_after(bool stopped);
   void save_facts(bool stopped);
@@ -49,8 +50,9 @@ class Attendant {
   Nanos started_;
   std::map<std::string, std::int64_t> counters_at_start_;
   ops::Monitor monitor_;
-  membership::Follower follower_ = follow_map(process_.scenario.settings, process_.options.folder,
-                                              process_.memory, process_.nodes, monitor_);
+  membership::Follower follower_ =
+      follow_map(process_.scenario.settings, process_.options.folder, process_.memory, process_.nodes,
+                 monitor_, [this](const membership::Roster& roster) { publish_spares(roster); });
   Archivist archivist_;
   bool told_of_disk_ = false;
   bool told_of_end_ = false;

@@ -56,6 +56,18 @@ Hosts checked_hosts(const Scenario& scenario, Hosts hosts) {
   return hosts;
 }
 
+std::vector<ops::ScrapeTarget> scrape_targets(const live::AddressBook& book,
+                                              const live::HostsByPort& host_of) {
+  std::map<std::uint16_t, NodeId> first_on_port;
+  if (!book.switch_uplink.empty()) first_on_port[book.switch_uplink.front().port] = NodeId::the_switch();
+  for (const auto& [node, address] : book.nodes) first_on_port.try_emplace(address.port, node);
+  std::vector<ops::ScrapeTarget> targets;
+  targets.reserve(first_on_port.size());
+  for (const auto& [port, node] : first_on_port)
+    targets.push_back({fmt::format("{}:{}", host_of.at(port), port), node});
+  return targets;
+}
+
 }  // namespace
 
 void configure(const Scenario& scenario, const std::filesystem::path& folder, const Hosts& hosts,
@@ -64,12 +76,10 @@ void configure(const Scenario& scenario, const std::filesystem::path& folder, co
   const protocol::Settings& settings = scenario.settings;
   const Hosts named = checked_hosts(scenario, hosts);
   live::HostsByPort host_of;
-  std::vector<std::string> targets;
   const auto next_address = [&](const std::string& host) {
     const int port = first_port + static_cast<int>(host_of.size());
     if (port > UINT16_MAX) throw InputError(fmt::format("too few ports are left from {} up", first_port));
     host_of[static_cast<std::uint16_t>(port)] = host;
-    targets.push_back(fmt::format("{}:{}", host, port));
     return live::Address{.port = static_cast<std::uint16_t>(port)};
   };
 
@@ -89,7 +99,6 @@ void configure(const Scenario& scenario, const std::filesystem::path& folder, co
     book.office_through_switch = events_touch_office(scenario);
     book.switch_uplink = {next_address(named.the_switch)};
     book.switch_downlink = {next_address(named.the_switch)};
-    targets.pop_back();
   }
   for (int index = 0; index < settings.servers; ++index) {
     book.nodes[NodeId::server(index)] = next_address(named.servers[index % named.servers.size()]);
@@ -106,7 +115,7 @@ void configure(const Scenario& scenario, const std::filesystem::path& folder, co
 
   if (!hosts.any()) ops::generate_keys(folder / kKeyFolder, settings.sites);
   live::write_address_book(folder / kAddressBookFile, book, host_of);
-  ops::write_scrape_configuration(folder, targets);
+  ops::write_scrape_configuration(folder, scrape_targets(book, host_of));
   write_scenario(folder, scenario);
   RunFacts facts;
   facts.live = true;

@@ -54,14 +54,39 @@ std::optional<live::Descriptor> claim(int cpu) {
   return name;
 }
 
+std::optional<double> quota_of(const std::filesystem::path& group) {
+  double quota = 0;
+  double period = 0;
+  if (!(std::ifstream(group / "cpu.max") >> quota >> period)) {
+    std::ifstream(group / "cpu.cfs_quota_us") >> quota;
+    std::ifstream(group / "cpu.cfs_period_us") >> period;
+  }
+  return quota > 0 && period > 0 ? std::optional(quota / period) : std::nullopt;
+}
+
 }  // namespace
 
+std::optional<double> cpu_quota(const std::filesystem::path& root) {
+  std::optional<double> least;
+  std::ifstream groups(root / "proc/self/cgroup");
+  for (std::string id, controllers, path; std::getline(groups, id, ':') &&
+                                          std::getline(groups, controllers, ':') &&
+                                          std::getline(groups, path);) {
+    if (!controllers.empty() && ("," + controllers + ",").find(",cpu,") == std::string::npos) continue;
+    // Up to the top, which in a container may be where its own group is mounted.
+    for (std::filesystem::path group = path;; group = group.parent_path()) {
+      const auto quota =
+          quota_of(root / "sys/fs/cgroup" / (controllers.empty() ? "" : "cpu") / group.relative_path());
+      if (quota) least = std::min(*quota, least.value_or(*quota));
+      if (!group.has_relative_path()) break;
+    }
+  }
+  return least;
+}
+
 int usable_cores() {
-  const auto cores = static_cast<int>(live::allowed_cpus().size());
-  std::int64_t quota = 0;
-  std::int64_t period = 0;
-  if (!(std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period) || period <= 0) return cores;
-  return static_cast<int>(std::clamp<std::int64_t>(quota / period, 1, cores));
+  const auto cores = static_cast<double>(live::allowed_cpus().size());
+  return static_cast<int>(std::clamp(cpu_quota().value_or(cores), 1.0, cores));
 }
 
 CoreClaim::CoreClaim(int wanted) {

@@ -1,12 +1,16 @@
 #pragma once
 
+#include <filesystem>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "live/system.h"
 
 namespace ranpool::rig {
 
+/// In cores: the least quota of this process's cgroups, version 1 or 2, and of those above them.
+std::optional<double> cpu_quota(const std::filesystem::path& root = "/");
 /// How many cores this process can use at once: its affinity set, or its cgroup's quota if that is less.
 int usable_cores();
 

@@ -82,7 +82,7 @@ Run::Run(const Scenario& scenario, const LaunchOptions& options, const Layout& l
       monitor_(scenario.settings, watch(fleet_.memory(), all_nodes(scenario.settings)),
                {options.out / kLogFile, options.metrics_port}) {
   if (const ops::MetricsServer* metrics = monitor_.metrics()) {
-    ops::write_scrape_configuration(options.out, {metrics->address().text()});
+    ops::write_scrape_configuration(options.out, {{metrics->address().text()}});
     if (!options.quiet) fmt::print("Metrics: http://{}/metrics\n", metrics->address().text());
   }
   if (options.capture) fleet_.memory().capture().turn_on(*options.capture);

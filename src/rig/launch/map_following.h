@@ -9,13 +9,15 @@ namespace ranpool::rig {
 /// Follows the folder's pool map for these nodes. The other arguments outlive it.
 inline membership::Follower follow_map(const protocol::Settings& settings,
                                        const std::filesystem::path& folder, const RunMemory& memory,
-                                       const std::vector<NodeId>& nodes, const ops::Monitor& monitor) {
+                                       const std::vector<NodeId>& nodes, const ops::Monitor& monitor,
+                                       std::function<void(const membership::Roster&)> on_roster = {}) {
   membership::Follower::Process process{
       {},
       [&memory](NodeId node) -> node::Duty& { return memory.control(node).duty; },
       [&monitor](bool trouble, const std::string& text) {
         monitor.log(trouble ? spdlog::level::warn : spdlog::level::info, text);
-      }};
+      },
+      std::move(on_roster)};
   for (const NodeId node : nodes) process.nodes.push_back({node, &memory.counters(node)});
   return {settings, membership::open_store(folder), std::move(process)};
 }

@@ -1,6 +1,7 @@
 #include "rig/launch/preflight.h"
 
 #include <fmt/format.h>
+#include <ifaddrs.h>
 
 #include <algorithm>
 
@@ -17,7 +18,25 @@
 
 namespace ranpool::rig {
 
+namespace {
+
 namespace fs = std::filesystem;
+
+void require_own(live::Address address) {
+  ifaddrs* first = nullptr;
+  if (address.is_loopback() || getifaddrs(&first) != 0) return;
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owned(first, freeifaddrs);
+  for (const ifaddrs* one = first; one != nullptr; one = one->ifa_next) {
+    const auto* own = reinterpret_cast<const sockaddr_in*>(one->ifa_addr);
+    if (own != nullptr && own->sin_family == AF_INET &&
+        own->sin_addr.s_addr == address.native().sin_addr.s_addr)
+      return;
+  }
+  throw InputError(fmt::format("the keys are in order, but this host has no interface with the address of {}",
+                               address.text()));
+}
+
+}  // namespace
 
 void refuse_planted_bug(const Scenario& scenario) {
   if (scenario.settings.planted_bug != protocol::PlantedBug::kNone)
@@ -100,8 +119,10 @@ std::string dry_run(const NodeOptions& options) {
   std::vector<std::string> names;
   for (const NodeId node : hosted_nodes(book, options.node)) names.push_back(node.name());
   std::vector<std::string> addresses;
-  for (const live::Address address : listening_addresses(book, options.node))
+  for (const live::Address address : listening_addresses(book, options.node)) {
+    require_own(address);
     addresses.push_back(address.text());
+  }
   const std::uint64_t history = scenario.history_limit();
   const double since = static_cast<double>(live::wall_now() - book.epoch) / live::kWallSecond;
   return fmt::format(

@@ -9,11 +9,16 @@
 #include "base/error.h"
 #include "rig/scenario/text.h"
 #include "rig/scenario/trace_row.h"
+#include "rig/scenario/trace_users.h"
 
 namespace ranpool::rig {
 namespace {
 
 constexpr std::array<std::string_view, 6> kColumns = {"slot", "site", "carrier", "user", "prbs", "mcs"};
+constexpr std::size_t kUser = 3;
+constexpr std::string_view kRnti = "rnti";
+// In TS 38.214 table 5.1.3.1-2 the rest give only a retransmission's modulation.
+constexpr int kLastMcsIndex = 31;
 constexpr std::string_view kSeparators = ",;\t| ";
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::size_t kLongestRow = 1 << 16;
@@ -51,9 +56,9 @@ class CsvTrace {
       : name_(file.string()),
         in_(file, std::ios::binary),
         least_{0, 0, 0, 0, 1, 0},
-        most_{
-            UINT32_MAX,    settings.sites - 1, settings.carriers_per_site - 1, settings.users_per_carrier - 1,
-            settings.prbs, phy::kMaxMcs} {
+        most_{UINT32_MAX, settings.sites - 1, settings.carriers_per_site - 1,
+              UINT32_MAX, settings.prbs,      kLastMcsIndex},
+        users_(settings) {
     if (!in_) throw InputError(fmt::format("{}: {}", name_, std::generic_category().message(errno)));
     find_header();
   }
@@ -69,13 +74,22 @@ class CsvTrace {
       row.slot = value(0);
       row.site = value(1);
       row.carrier = value(2);
-      row.user = value(3);
+      const auto user = static_cast<std::uint32_t>(value(kUser));
       row.prbs = value(4);
       row.mcs = value(5);
+      if (row.mcs > phy::kMaxMcs) {
+        ++retransmissions_;
+        continue;
+      }
+      const std::optional<int> place = users_.place_of(row, user);
+      if (!place) fail("more users send in this carrier's slot than carrier.users allows");
+      row.user = *place;
       return true;
     }
     return false;
   }
+
+  std::int64_t retransmissions() const { return retransmissions_; }
 
  private:
   [[noreturn]] void fail(std::string_view cause) const {
@@ -122,8 +136,13 @@ class CsvTrace {
   /// Looks for the columns among `fields_`, and returns those that are not there.
   std::vector<std::string_view> place_columns() {
     std::vector<std::string_view> missing;
+    const auto has = [&](std::string_view name) {
+      return std::ranges::any_of(fields_, [&](std::string_view field) { return text::lower(field) == name; });
+    };
+    by_rnti_ = !has(kColumns[kUser]) && has(kRnti);
     for (std::size_t column = 0; column < kColumns.size(); ++column) {
-      const auto matches = [&](std::string_view field) { return text::lower(field) == kColumns[column]; };
+      const std::string_view name = column == kUser && by_rnti_ ? kRnti : kColumns[column];
+      const auto matches = [&](std::string_view field) { return text::lower(field) == name; };
       const auto count = std::ranges::count_if(fields_, matches);
       if (count != 1) missing.push_back(kColumns[column]);
       places_[column] = std::ranges::find_if(fields_, matches) - fields_.begin();
@@ -158,7 +177,11 @@ class CsvTrace {
   std::int64_t value(std::size_t column) const {
     const std::string_view field = places_[column] < fields_.size() ? fields_[places_[column]] : "";
     std::int64_t number = 0;
-    const auto [end, error] = std::from_chars(field.begin(), field.end(), number);
+    // Logs often leave out an RNTI's 0x. It only tells users apart, so a decimal one may be misread.
+    const bool prefixed = column == kUser && (field.starts_with("0x") || field.starts_with("0X"));
+    const bool hex = prefixed || (column == kUser && by_rnti_);
+    const auto [end, error] =
+        std::from_chars(field.begin() + (prefixed ? 2 : 0), field.end(), number, hex ? 16 : 10);
     if (error != std::errc{} || end != field.end()) number = spreadsheet_number(kColumns[column], field);
     if (number < least_[column] || number > most_[column]) {
       fail(fmt::format("{} is {}, but this scenario allows {} to {}", kColumns[column], field, least_[column],
@@ -188,7 +211,10 @@ class CsvTrace {
   std::ifstream in_;
   std::array<std::int64_t, kColumns.size()> least_;
   std::array<std::int64_t, kColumns.size()> most_;
+  TraceUsers users_;
   std::array<std::size_t, kColumns.size()> places_{};
+  bool by_rnti_ = false;
+  std::int64_t retransmissions_ = 0;
   char separator_ = ',';
   std::size_t width_ = 0;
   std::int64_t line_number_ = 0;
@@ -202,11 +228,18 @@ void read_trace_csv(const std::filesystem::path& file, const protocol::Settings&
                     const std::function<void(const TraceRow&)>& take) {
   CsvTrace trace(file, settings);
   TraceRow row;
-  if (!trace.next(row))
-    throw InputError(fmt::format("{}: there are no rows under the header", file.string()));
+  if (!trace.next(row)) {
+    throw InputError(fmt::format("{}: there are no rows under the header{}", file.string(),
+                                 trace.retransmissions() > 0 ? " but retransmissions" : ""));
+  }
   do {
     take(row);
   } while (trace.next(row));
+  if (trace.retransmissions() > 0) {
+    fmt::print(stderr,
+               "ranpool: {}: left out {} retransmissions (MCS 28 to 31), since devices make their own\n",
+               file.string(), trace.retransmissions());
+  }
 }
 
 }  // namespace ranpool::rig

@@ -39,3 +39,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="RanpoolSpoolBehind", node="server-0"}', value: 1}
           - {labels: '{alertname="RanpoolSpoolTrouble", node="server-1"}', value: 1}
+  - name: a spare that is not installed, a server that is down, and a full disk
+    interval: 5s
+    input_series:
+      - {series: 'up{job="ranpool", member="server-0"}', values: 1+0x50}
+      - {series: 'up{job="ranpool", member="server-1"}', values: 0+0x50}
+      - {series: 'up{job="ranpool", member="server-2"}', values: 0+0x50}
+      - {series: 'ranpool_spare{member="server-0", spare="server-2"}', values: 1+0x50}
+      - {series: 'ranpool_state_unsaved{member="server-0"}', values: 1+0x50}
+      - {series: 'ranpool_history_dropped_bytes_total{member="server-0"}', values: 0+500x50}
+    promql_expr_test:
+      - expr: count by (alertname, member) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="RanpoolNodeDown", member="server-1"}', value: 1}
+          - {labels: '{alertname="RanpoolStateUnsaved", member="server-0"}', value: 1}
+          - {labels: '{alertname="RanpoolHistoryDropped", member="server-0"}', value: 1}

@@ -160,9 +160,9 @@ TEST_F(ByHandTest, APlantedBugCanBeNeitherConfiguredNorStarted) {
 TEST_F(ByHandTest, OtherAddressesThanLoopbackNeedPrivateKeys) {
   const auto configure_for = [&](const std::string& site_host) {
     return run({"ranpool", "configure", scenario, "--out", path("pool"), "--force", "--servers",
-                "192.0.2.1,192.0.2.4", "--sites", site_host, "--uppers", "192.0.2.3", "--no-switch"});
+                "203.0.113.1,203.0.113.4", "--sites", site_host, "--uppers", "203.0.113.3", "--no-switch"});
   };
-  ASSERT_EQ(configure_for("192.0.2.2"), 0) << text();
+  ASSERT_EQ(configure_for("203.0.113.2"), 0) << text();
   Words dry_run = {"ranpool", "site", path("pool"), "1", "--dry-run"};
   EXPECT_EQ(run(dry_run), 2);
   EXPECT_THAT(text(), HasSubstr("ranpool keygen"));
@@ -170,8 +170,10 @@ TEST_F(ByHandTest, OtherAddressesThanLoopbackNeedPrivateKeys) {
   ASSERT_EQ(run({"ranpool", "keygen", "--out", path("keys"), "--sites", "2"}), 0);
   fs::remove(path("keys/master"));
   dry_run.insert(dry_run.end(), {"--keys", path("keys")});
-  EXPECT_EQ(run(dry_run), 0) << text();
-  EXPECT_THAT(text(), HasSubstr("site-0 site-1"));
+  EXPECT_EQ(run(dry_run), 2) << text();
+  EXPECT_THAT(
+      text(),
+      HasSubstr("the keys are in order, but this host has no interface with the address of 203.0.113.2"));
   EXPECT_FALSE(fs::exists(path("pool") + "/" + kStateFile));
 
   fs::permissions(path("keys/site-1"), fs::perms::others_read, fs::perm_options::add);

@@ -66,6 +66,7 @@ TEST_F(PrometheusTest, ScrapesARunAndAgreesWithItsReport) {
        ++use) {
     names.insert(use->str(1));
   }
+  names.erase("spare");  // a run has none; ByHandTest has
   for (const std::string& name : names) EXPECT_TRUE(total(name)) << name;
   const nlohmann::json dashboard = json("dashboard.json");
   for (const auto& panel : dashboard["panels"]) {

@@ -63,6 +63,35 @@ TEST_F(TraceFile, ReadsTheSameHoweverItWasSaved) {
   }
 }
 
+TEST_F(TraceFile, TakesASchedulersRntisAndLeavesOutItsRetransmissions) {
+  const std::vector<TraceRow> expected = {{.slot = 1, .user = 0, .prbs = 4, .mcs = 9},
+                                          {.slot = 1, .user = 1, .prbs = 5, .mcs = 27},
+                                          {.slot = 9, .user = 0, .prbs = 6, .mcs = 0},
+                                          {.slot = 9, .user = 0, .prbs = 7, .carrier = 1, .mcs = 3}};
+  for (const auto& [name, a, b] :
+       {std::tuple{"user", "17921", "17930"}, {"user", "0x4601", "0X460a"}, {"RNTI", "4601", "460a"}}) {
+    const std::string csv = fmt::format(
+        "slot,site,carrier,{0},prbs,mcs\n1,0,0,{1},4,9\n1,0,0,{2},5,27\n5,0,0,{1},4,28\n6,0,0,{2},5,31\n"
+        "9,0,0,{1},6,0\n9,0,1,{2},7,3\n",
+        name, a, b);
+    EXPECT_EQ(rows_of(load(csv)), expected) << csv;
+  }
+  EXPECT_THAT(error_of(std::string(kHeader) + "1,0,0,0,4,32"), HasSubstr("mcs is 32"));
+}
+
+TEST_F(TraceFile, ANewRntiTakesThePlaceThatHasBeenIdleLongest) {
+  std::string passing = kHeader;
+  std::string at_once = kHeader;
+  for (int i = 0; i < 200; ++i) {
+    passing += fmt::format("{0},0,0,{1},4,9\n{0},0,0,5,4,9\n", i, 20'000 + i);
+    at_once += fmt::format("0,0,0,{},1,9\n", 20'000 + i);
+  }
+  const std::vector<TraceRow> rows = rows_of(load(passing));
+  EXPECT_EQ(std::ranges::count(rows, 5, &TraceRow::user), 200);
+  EXPECT_EQ(std::ranges::max(rows, {}, &TraceRow::user).user, 63);
+  EXPECT_THAT(error_of(at_once), HasSubstr(":66: more users send"));
+}
+
 TEST_F(TraceFile, ErrorsNameTheLineAndTheCause) {
   const std::string good = std::string(kHeader) + "0,0,0,0,4,9\n";
   EXPECT_THAT(error_of(good + "1,3,0,0,4,9"),

@@ -1,0 +1,148 @@
+#include <sys/socket.h>
+
+#include "rig/launch/cores.h"
+#include "rig/launch/deployment.h"
+#include "rig/operate/by_hand.h"
+
+namespace ranpool::rig {
+namespace {
+
+namespace fs = std::filesystem;
+using test::eventually;
+using testing::HasSubstr;
+
+class Guards : public ByHandTest {
+ protected:
+  int dry_run(const std::string& machine) const {
+    return run({"ranpool", "site", path(machine), "0", "--keys", path("keys"), "--dry-run"});
+  }
+  void replace_in(const std::string& file, const std::string& from, const std::string& to) const {
+    std::string all = text(file);
+    folder.write(file, all.replace(all.find(from), from.size(), to));
+  }
+  void wait_for_log(NodeId node, const std::string& words) const {
+    EXPECT_TRUE(eventually([&] { return text(node.name() + ".log").find(words) != std::string::npos; }))
+        << text(node.name() + ".log");
+  }
+  live::Descriptor connect_to(NodeId node) const {
+    live::Descriptor client(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    const sockaddr_in address = book.nodes.at(node).native();
+    EXPECT_EQ(connect(client.number(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+    return client;
+  }
+  /// As much as comes in 10 s.
+  std::string scrape(NodeId node) const {
+    const live::Descriptor client = connect_to(node);
+    const timeval limit{10, 0};
+    setsockopt(client.number(), SOL_SOCKET, SO_RCVTIMEO, &limit, sizeof limit);
+    const std::string_view request = "GET /metrics HTTP/1.0\r\n\r\n";
+    send(client.number(), request.data(), request.size(), 0);
+    std::string reply(1 << 20, 0);
+    reply.resize(std::max<ssize_t>(recv(client.number(), reply.data(), reply.size(), MSG_WAITALL), 0));
+    return reply;
+  }
+
+  static constexpr NodeId kSite = NodeId::site(0);
+};
+
+TEST_F(Guards, AStaleStateIsReplacedButOneThatAMistakeWouldLoseIsKept) {
+  configure();
+  start(kSite);
+  wait_for_log(kSite, "is up");
+  children.clear();
+  ASSERT_EQ(dry_run("site-0"), 0) << text();
+  EXPECT_THAT(text(), HasSubstr("node-state, "));
+
+  replace_in("site-0/scenario.yaml", "users: 64", "users: 640");
+  EXPECT_EQ(dry_run("site-0"), 2);
+  EXPECT_THAT(text(), HasSubstr("Put the scenario back"));
+
+  replace_in("site-0/network.yaml", std::to_string(book.epoch), std::to_string(book.epoch + 1));
+  EXPECT_EQ(dry_run("site-0"), 0);
+  EXPECT_THAT(text(), HasSubstr("in place of one left from a pool with another epoch_ns"));
+  start(kSite);
+  wait_for_log(kSite, "starting as after a reboot");
+  stop_all();
+}
+
+TEST_F(Guards, AFullStateFolderFailsADryRun) {
+  if (run({"unshare", "--map-root-user", "--mount", "true"}) != 0) GTEST_SKIP() << text();
+  configure();
+  fs::create_directory(path("state"));
+  EXPECT_EQ(run({"unshare", "--map-root-user", "--mount", "sh", "-c",
+                 R"(mount -t tmpfs -o size=64k none "$0" && exec "$@" --state "$0")", path("state"),
+                 RANPOOL_PROGRAM, "site", path("pool"), "0", "--keys", path("keys"), "--dry-run"}),
+            2);
+  EXPECT_THAT(text(), HasSubstr("MB left"));
+}
+
+TEST_F(Guards, WithItsHistoryOffANodeWritesNoRecords) {
+  configure();
+  replace_in("pool/scenario.yaml", "mb: auto", "mb: off");
+  start(kSite);
+  wait_for_log(kSite, "is up");
+  stop_all();
+  EXPECT_FALSE(fs::exists(path("site-0/history")));
+  EXPECT_FALSE(fs::exists(path("site-0/facts")));
+}
+
+TEST_F(Guards, AHistoryLeavesTheSpoolsTheirRoom) {
+  // Three of the largest spools, unless the disk has room even for those.
+  if (fs::space(folder.path()).available > std::uintmax_t{192} << 30) GTEST_SKIP() << "the disk is too empty";
+  configure();
+  replace_in("pool/scenario.yaml", "mb: 1024", "mb: 65536");
+  start(kSite);
+  wait_for_log(kSite, "kept for this host's spools");
+  stop_all();
+  EXPECT_FALSE(fs::exists(path("site-0/history/site-0")));
+}
+
+TEST_F(Guards, OnlyConfigureTakesARunWithNoEnd) {
+  for (const char* command : {"run", "simulate"}) {
+    EXPECT_EQ(run({"ranpool", command, scenario, "--out", path("out"), "--set", "duration_s=forever"}), 2);
+    EXPECT_THAT(text(), HasSubstr("ranpool configure"));
+  }
+}
+
+TEST_F(Guards, OutputThatCannotBeWrittenIsAFailure) {
+  EXPECT_EQ(run({"sh", "-c", R"("$0" scenario small >/dev/full)", RANPOOL_PROGRAM}), 3);
+  EXPECT_THAT(text(), HasSubstr("cannot write"));
+}
+
+TEST_F(Guards, MetricsGiveTheVersionAndTheSparesWhileIdleClientsWait) {
+  configure();
+  ASSERT_EQ(run({"ranpool", "pool", "remove", "--force", path("pool"), "server-2"}), 0) << text();
+  start(kSite);
+  wait_for_log(kSite, "with version ");
+  std::vector<live::Descriptor> idle(20);
+  for (live::Descriptor& client : idle) client = connect_to(kSite);
+  const std::string reply = scrape(kSite);
+  EXPECT_THAT(reply, HasSubstr(R"(ranpool_build_info{node="site-0")"));
+  EXPECT_THAT(reply, HasSubstr(R"(ranpool_spare{spare="server-2"} 1)"));
+  EXPECT_THAT(text("pool/prometheus.yml"), HasSubstr("member: server-2"));
+  stop_all();
+}
+
+TEST_F(Guards, TheLeastCpuQuotaIsFoundInEitherVersionOfCgroups) {
+  const auto write = [&](const std::string& file, const std::string& content) {
+    fs::create_directories(fs::path(path(file)).parent_path());
+    folder.write(file, content);
+  };
+  write("proc/self/cgroup", "0::/a.slice/b.slice/c.scope\n");
+  write("sys/fs/cgroup/a.slice/b.slice/c.scope/cpu.max", "max 100000\n");
+  EXPECT_EQ(cpu_quota(folder.path()), std::nullopt);
+  write("sys/fs/cgroup/a.slice/b.slice/cpu.max", "800000 100000\n");
+  write("sys/fs/cgroup/a.slice/cpu.max", "250000 100000\n");
+  EXPECT_EQ(cpu_quota(folder.path()), 2.5);
+
+  // A container, whose own group is the top of its mount.
+  write("proc/self/cgroup", "5:cpuset:/x\n4:cpu,cpuacct:/docker/1f\n0::/docker/1f\n");
+  write("sys/fs/cgroup/cpu/cpu.cfs_period_us", "100000\n");
+  write("sys/fs/cgroup/cpu/cpu.cfs_quota_us", "-1\n");
+  EXPECT_EQ(cpu_quota(folder.path()), std::nullopt);
+  write("sys/fs/cgroup/cpu/cpu.cfs_quota_us", "400000\n");
+  EXPECT_EQ(cpu_quota(folder.path()), 4);
+}
+
+}  // namespace
+}  // namespace ranpool::rig
