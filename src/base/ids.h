@@ -18,14 +18,20 @@ using Generation = std::uint32_t;
 /// An uplink block's number in its place: its user's generation, above the count of that user's earlier
 /// blocks. So no number is used twice, and all of an earlier user's are below any of a later one's.
 using Seq = std::uint64_t;
-/// Counts one node's starts from 1.
+/// A node's incarnation number: it rises with each start, from 1.
 using Life = std::uint32_t;
+/// Random for each start of a node, so that two starts that claim the same life are told apart.
+using Boot = std::uint32_t;
+inline constexpr Boot kMaxBoot = 0xFF'FFFF;
+constexpr Boot boot_from(std::uint64_t random) { return static_cast<Boot>(1 + random % kMaxBoot); }
 
 /// A block in every slot for 397 days, and 268 million users a place.
 inline constexpr int kCountBits = 36;
 constexpr Generation generation_of(Seq seq) { return static_cast<Generation>(seq >> kCountBits); }
 constexpr Seq first_seq(Generation generation) { return Seq{generation} << kCountBits; }
 constexpr Seq count_of(Seq seq) { return seq - first_seq(generation_of(seq)); }
+/// The highest number that the block's user could have, which no block is given.
+constexpr Seq last_seq_of(Seq seq) { return first_seq(generation_of(seq) + 1) - 1; }
 
 enum class NodeKind : std::uint8_t { kServer, kSite, kUpper, kSwitch };
 

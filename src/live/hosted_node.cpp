@@ -1,6 +1,7 @@
 #include "live/hosted_node.h"
 
 #include <algorithm>
+#include <random>
 
 namespace ranpool::live {
 
@@ -8,6 +9,7 @@ using node::Counter;
 
 HostedNode::HostedNode(NodeSetup setup, Outbox& outbox, bool prefault, std::function<Nanos()> overhead_time)
     : setup_(std::move(setup)),
+      boot_(boot_from(std::random_device()())),
       prefault_(prefault),
       overhead_time_(std::move(overhead_time)),
       outbox_(&outbox) {

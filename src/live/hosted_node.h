@@ -61,6 +61,8 @@ class HostedNode final : public node::Host {
   void note_delay(Nanos due, Nanos done);
 
   Life life() const override { return setup_.life; }
+  void raise_life(Life to) override { setup_.life = to; }
+  Boot boot() const override { return boot_; }
   void send(Bytes datagram) override;
   void send_in_place(MutableBytes datagram, const Buffer& memory) override;
   void submit(node::Job& job) override { submitted_.push_back(&job); }
@@ -81,6 +83,7 @@ class HostedNode final : public node::Host {
 
   // What idle cores poll is kept apart from what a turn writes.
   NodeSetup setup_;
+  Boot boot_;
   bool prefault_;
   std::function<Nanos()> overhead_time_;
   alignas(64) std::atomic<Nanos> wake_ = kLongAgo;

@@ -15,11 +15,13 @@ bool Senders::admit(const node::Datagram& datagram) {
   if (envelope.life > life) {
     OfLife& next = sender.lives[sender.newest ^= 1];
     next.life = 0;
+    sender.boot = envelope.boot;
     next.last_sent = envelope.sent;
     next.least_delay = delay;
     next.life = envelope.life;
     return true;
   }
+  if (envelope.boot != sender.boot) return true;
   const Nanos last_sent = newest.last_sent.load(kRelaxed);
   if (envelope.life < life || envelope.sent < last_sent - kReplayAge) return false;
   if (envelope.sent > last_sent) newest.last_sent.store(envelope.sent, kRelaxed);

@@ -23,8 +23,8 @@ class Senders {
     Nanos least_delay = 0;
   };
 
-  /// False for a datagram of an earlier life, or one sent kReplayAge before the sender's newest. Only the
-  /// sender's clock is compared with itself, so clocks need not agree.
+  /// False for a datagram sent kReplayAge before the sender's newest. Only the sender's clock is compared
+  /// with itself, so clocks need not agree. One from another start is left to the node, which answers it.
   bool admit(const node::Datagram& datagram);
   /// The last two lives of each sender.
   std::vector<Heard> heard() const;
@@ -49,6 +49,7 @@ class Senders {
   struct alignas(64) Entry {
     std::array<OfLife, 2> lives;
     std::size_t newest;
+    Boot boot;  ///< of the newest
   };
   static constexpr std::size_t kEntries = 1 << 16;
 

@@ -19,6 +19,7 @@ namespace ranpool::node {
   X(mismatched_datagrams, "datagrams from a node with other settings or another version")          \
   X(replayed_datagrams, "datagrams far older than the newest from their sender")                   \
   X(bad_messages, "messages that were malformed or impossible")                                    \
+  X(lives_raised, "times a peer had known its incarnation number before, and it took the next")    \
   X(rx_on_time, "sample datagrams that came in their window")                                      \
   X(rx_early, "sample datagrams that came before their window")                                    \
   X(rx_late, "sample datagrams that came after their window")                                      \
@@ -31,6 +32,11 @@ namespace ranpool::node {
   X(missed_no_verdict, "site: missed attempts whose samples were sent")                            \
   X(slots_aired, "site: downlink slots transmitted")                                               \
   X(pair_changes, "site: changes of owner or standby")                                             \
+  X(joining, "site: 1 if it waits for its upper node to welcome it now")                           \
+  X(kept_bytes, "site: memory that holds the third copy now")                                      \
+  X(unsafe_users, "site: users with acknowledged blocks that the application has not synced, now") \
+  X(refused_kept, "site: attempts refused because the kept memory was full")                       \
+  X(attempts_not_kept, "site: attempts sent with no room for their third copy")                    \
   X(code_blocks_in_flight, "server: code blocks it admitted, with samples and no result, now")     \
   X(code_blocks_decoded, "server: code blocks of finished decodings")                              \
   X(hedged_blocks, "server: blocks decoded in place of the partner")                               \
@@ -44,6 +50,7 @@ namespace ranpool::node {
   X(downlink_shed, "server: downlink slots left blank at admission")                               \
   X(suspicions, "server: times a partner fell silent")                                             \
   X(repair_bytes, "server: bytes of soft state sent to a partner")                                 \
+  X(redecoded_blocks, "server: blocks decoded again from the samples that a site kept")            \
   X(held_blocks, "server or upper: blocks held now")                                               \
   X(held_bytes, "server or upper: bytes held now")                                                 \
   X(single_copy_blocks, "server: blocks held with no known second copy, now")                      \
@@ -68,9 +75,14 @@ namespace ranpool::node {
   X(clock_correction_ns, "server or upper: what it adds to the host's clock, in nanoseconds, now") \
   X(delivered, "upper: blocks delivered")                                                          \
   X(delivered_bytes, "upper: bytes delivered")                                                     \
+  X(delivered_in_doubt, "upper: blocks delivered whose ACK nobody can vouch for")                  \
+  X(unsynced_blocks, "upper: blocks, gaps and ends that the application has not synced, now")      \
+  X(gaps, "upper: gaps named to the application")                                                  \
+  X(lost_blocks, "upper: acknowledged blocks named to the application as lost")                    \
+  X(users_cut_short, "upper: users whose last blocks may have been lost")                          \
   X(users_ended, "upper: users that the application has been told have ended")                     \
-  X(orphaned_users, "upper: users of removed sites that have not ended yet, now")                  \
   X(turn_ns, "server: the part of overhead_ns that was its shards' own turns")                     \
+  X(orphaned_users, "upper: users that have lost their site and not ended yet, now")               \
   X(overhead_ns, "runtime: the part of a server's busy time that was not jobs")                    \
   X(stalls, "runtime: times the node ran over 250 us behind its schedule")                         \
   X(stalled_ns, "runtime: the length of those times, in air nanoseconds")                          \

@@ -14,8 +14,8 @@ void write_envelope(const Envelope& envelope, MutableBytes out) {
   WireWriter writer(out.data());
   writer.put(kEcpriStart, std::uint16_t{kEnvelopeBytes - 4}, envelope.from, envelope.to, envelope.also_to,
              std::uint16_t{0}, envelope.life, envelope.fingerprint, envelope.sent);
-  std::fill_n(&out[kNonceOffset], kEnvelopeBytes - kNonceOffset, 0);
-  out[kShardOffset] = envelope.shard;
+  std::fill_n(&out[kNonceOffset], kNonceBytes, 0);
+  WireWriter(&out[kShardOffset]).put(std::uint32_t{envelope.shard} << 24 | envelope.boot);
 }
 
 std::optional<Envelope> read_envelope(Bytes datagram) {
@@ -30,6 +30,8 @@ std::optional<Envelope> read_envelope(Bytes datagram) {
   if (start != kEcpriStart || size != kEnvelopeBytes - 4 || !envelope.from || !envelope.to)
     return std::nullopt;
   envelope.shard = datagram[kShardOffset];
+  WireReader(datagram.subspan(kShardOffset)).get(envelope.boot);
+  envelope.boot &= kMaxBoot;
   return envelope;
 }
 

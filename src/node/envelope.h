@@ -20,6 +20,7 @@ struct Envelope {
   std::uint32_t fingerprint = 0;  ///< of the sender's protocol version and settings
   Nanos sent = 0;
   std::uint8_t shard = 0;  ///< which of a server's queues it goes to, at either receiver
+  Boot boot = 0;
 
   bool is_for(NodeId node) const { return to == node || also_to == node; }
   bool is_for_two_servers() const {
@@ -32,7 +33,7 @@ inline constexpr std::size_t kEnvelopeBytes = 44;
 inline constexpr std::size_t kSeriesOffset = 10;
 inline constexpr std::size_t kNonceOffset = 28;
 inline constexpr std::size_t kNonceBytes = 12;
-/// Where the kernel or a NIC finds the shard. Three reserved bytes follow it.
+/// Where the kernel or a NIC finds the shard. The three bytes of the boot follow it.
 inline constexpr std::size_t kShardOffset = 40;
 inline constexpr std::size_t kTagBytes = 16;
 

@@ -24,7 +24,10 @@ class Host {
  public:
   virtual ~Host() = default;
 
+  /// The host's guess at first, which the node raises if its peers have known it before.
   virtual Life life() const = 0;
+  virtual void raise_life(Life to) = 0;
+  virtual Boot boot() const = 0;
   /// Copies a datagram (envelope and messages, no tag), to be sealed and sent by the end of the turn, in the
   /// order given. It may be lost.
   virtual void send(Bytes datagram) = 0;

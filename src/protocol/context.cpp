@@ -10,11 +10,12 @@ Context::Context(const Settings& node_settings, NodeId node, node::Host& node_ho
     : settings(node_settings),
       timing(settings),
       self(node),
-      life(node_host.life()),
+      boot(node_host.boot()),
       fingerprint(fingerprint_of(settings)),
       host(node_host),
       counters(host.counters()),
-      arena(arena_bytes, host.prefault() ? prefault_bytes : 0) {}
+      arena(arena_bytes, host.prefault() ? prefault_bytes : 0),
+      incarnations(settings, self) {}
 
 Slice Context::keep(const node::Datagram& datagram, Bytes part) {
   if (datagram.memory != nullptr) return {part, *datagram.memory};
@@ -31,7 +32,7 @@ bool Context::accepts(const node::Datagram& datagram) {
                      (from.kind() == NodeKind::kUpper && from.index() < settings.uppers);
   if (known && from != self && envelope.fingerprint == accepted_fingerprint &&
       is_plausible(slot_at(envelope.sent))) {
-    return true;
+    return incarnations.is_current(*this, datagram);
   }
   if (accepted_fingerprint == kNoFingerprint) return false;
   counters.add_mismatch({from, envelope.fingerprint});

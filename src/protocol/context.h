@@ -2,6 +2,7 @@
 
 #include "base/arena.h"
 #include "node/node.h"
+#include "protocol/incarnations.h"
 #include "protocol/pool_map.h"
 #include "protocol/settings.h"
 #include "protocol/timing.h"
@@ -13,7 +14,8 @@ struct Context {
   Context(const Settings& node_settings, NodeId node, node::Host& node_host, std::size_t arena_bytes,
           std::size_t prefault_bytes);
 
-  /// Whether the sender is a node of this pool that has the same settings. Counts it if not.
+  /// Whether the sender is the present life of a node of this pool that has the same settings. Counts it if
+  /// its settings differ.
   bool accepts(const node::Datagram& datagram);
   /// A node that is not listening accepts nothing.
   void set_listening(bool listening) { accepted_fingerprint = listening ? fingerprint : kNoFingerprint; }
@@ -24,7 +26,7 @@ struct Context {
   Slice keep(const node::Datagram& datagram, Bytes part);
   /// For a datagram that this node sends now.
   node::Envelope envelope(NodeId to, NodeId also_to = {}) const {
-    return {self, to, also_to, life, fingerprint, now};
+    return {self, to, also_to, host.life(), fingerprint, now, 0, boot};
   }
   bool planted(PlantedBug bug) const { return settings.planted_bug == bug; }
   void count(node::Counter counter, std::int64_t amount = 1) { counters.add(counter, amount); }
@@ -34,12 +36,13 @@ struct Context {
   const Settings& settings;
   const Timing timing;
   const NodeId self;
-  const Life life;
+  const Boot boot;
   const std::uint32_t fingerprint;
   std::uint64_t accepted_fingerprint = fingerprint;
   node::Host& host;
   node::Counters& counters;
   Arena arena;
+  Incarnations incarnations;
   Nanos now = kLongAgo;
 };
 

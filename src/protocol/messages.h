@@ -11,7 +11,7 @@
 namespace ranpool::protocol {
 
 /// Changes whenever a layout or a meaning does.
-inline constexpr std::uint32_t kVersion = 3;
+inline constexpr std::uint32_t kVersion = 4;
 
 struct Pair {
   NodeId owner;

@@ -78,6 +78,8 @@ struct Settings {
   Nanos silence = micros(200);
   /// Acknowledged blocks that one server holds while the upper layers are away.
   std::size_t held_bytes = std::size_t{256} << 20;
+  /// For the samples that a radio unit keeps until their blocks are safe, for each carrier and stream.
+  std::size_t kept_bytes = std::size_t{16} << 20;
   struct Spool {
     std::size_t bytes = std::size_t{1024} << 20;  ///< of one server's disk; 0 turns the spool off
     /// From the end of a block's slot until it is due on disk, and until it must be synced there.

@@ -13,7 +13,7 @@ constexpr Nanos kRepeat = 2 * kSlotTime;
 
 void Handover::start_afresh() {
   // An answer may outlast the life that asked.
-  round_ = std::max(round_, std::uint64_t{context_.life} << 32) + 1;
+  round_ = std::max(round_, std::uint64_t{context_.boot} << 32) + 1;
   progress_.clear();
   pending_.clear();
 }

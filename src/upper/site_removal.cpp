@@ -13,7 +13,7 @@ SiteRemoval::SiteRemoval(protocol::Context& context, int site, Reorder& reorder,
       duty_(context.host.duty(NodeId::site(site))),
       first_user_(site * context.settings.users_per_site()),
       orphans_(context.settings.users_per_site()),
-      round_(std::uint64_t{context.life} << 32) {}
+      round_(std::uint64_t{context.boot} << 32) {}
 
 void SiteRemoval::tick() {
   silent_slots_ = duty_.is_removed() ? silent_slots_ + 1 : 0;

@@ -50,7 +50,7 @@ struct Packet {
 
 class Host final : public node::Host, private history::Recorder {
  public:
-  explicit Host(Life life = 1) : life_(life) {}
+  explicit Host(Life life = 1, Boot boot = 0) : life_(life), boot_(boot == 0 ? life : boot) {}
 
   /// Hands back every job, run in full unless it is cancelled or too late.
   void run_jobs(node::Node& node, phy::Phy& phy, Nanos now) {
@@ -66,6 +66,8 @@ class Host final : public node::Host, private history::Recorder {
   }
 
   Life life() const override { return life_; }
+  void raise_life(Life to) override { life_ = to; }
+  Boot boot() const override { return boot_; }
   void send(Bytes datagram) override { sent.emplace_back(datagram); }
   void submit(node::Job& job) override { jobs.push_back(&job); }
   Nanos overhead_time() const override { return 0; }
@@ -97,6 +99,7 @@ class Host final : public node::Host, private history::Recorder {
   std::uint64_t count() const override { return holds.size() + combines.size(); }
 
   Life life_;
+  Boot boot_;
   node::Duty duty_;
   node::Counters counters_;
 };

@@ -20,11 +20,12 @@ class Stage {
   explicit Stage(protocol::Settings of_pool = small_pool())
       : settings(std::move(of_pool)), phy_(phy::make_phy(settings.phy)) {}
 
-  /// Begins the node's next life.
-  void start(NodeId id, node::Disk* disk = nullptr) {
+  /// Begins the node's next life, or the one that it claims.
+  void start(NodeId id, node::Disk* disk = nullptr, Life claimed = 0) {
     Actor& actor = actors_[id];
     actor.node.reset();
-    actor.host = std::make_unique<Host>(actor.host ? actor.host->life() + 1 : 1);
+    const Life next = actor.host ? actor.host->life() + 1 : 1;
+    actor.host = std::make_unique<Host>(claimed != 0 ? claimed : next, ++actor.starts);
     actor.host->its_disk = disk;
     actor.node = make(id, *actor.host);
     actor.wake = now_;
@@ -112,6 +113,7 @@ class Stage {
   struct Actor {
     std::unique_ptr<Host> host;
     std::unique_ptr<node::Node> node;
+    Boot starts = 0;
     std::vector<Event> inbox;
     Nanos wake = kNever;
     Nanos jobs_due = kNever;

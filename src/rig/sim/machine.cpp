@@ -34,6 +34,7 @@ void Machine::start() {
   node_.reset();
   recorder_.begin_life(++starts_);
   ++life_;
+  boot_ = boot_from(mix(mix(world_.scenario.seed, id_.raw()), starts_));
   alive_ = true;
   clock_ = timer_ = kLongAgo;
   begin_turn();

@@ -81,6 +81,8 @@ class Machine : public Actor, public Process, protected node::Host {
 
  private:
   Life life() const final { return life_; }
+  void raise_life(Life to) final { life_ = to; }
+  Boot boot() const final { return boot_; }
   void step_clock(Nanos by) final { offset_ += by; }
   bool prefault() const final { return false; }
   history::Recorder& history() final { return recorder_; }
@@ -103,6 +105,7 @@ class Machine : public Actor, public Process, protected node::Host {
 
   Life life_ = 0;    ///< as the node has it, from its state folder
   Life starts_ = 0;  ///< as the history has it, which is the rig's and outlives reboots
+  Boot boot_ = 0;
   bool alive_ = false;
   bool paused_ = false;
   std::uint32_t epoch_ = 0;  ///< of the happenings that still count

@@ -20,6 +20,8 @@ class Alone final : public node::Host {
   }
 
   Life life() const override { return life_; }
+  void raise_life(Life to) override { life_ = to; }
+  Boot boot() const override { return life_; }
   void send(Bytes /*datagram*/) override { ++sent; }
   void submit(node::Job& /*job*/) override {}
   Nanos overhead_time() const override { return 0; }

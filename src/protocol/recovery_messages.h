@@ -1,0 +1,139 @@
+#pragma once
+
+#include "protocol/messages.h"
+
+/// The messages that keep an acknowledged block until the application has it safely, and that let a node
+/// catch up after it has lost its state. The rules of messages.h hold for them too.
+namespace ranpool::protocol {
+
+/// To a node whose start, `boot`, has a life that is not above one that it has had before. Alone in its
+/// datagram.
+struct Superseded {
+  static constexpr std::uint8_t kType = 120;
+  Boot boot = 0;
+  Life life = 0;
+  constexpr auto fields() { return std::tie(boot, life); }
+};
+
+// Between a site and its upper node.
+
+/// Site, from its start until it has been welcomed to all of its places.
+struct Join {
+  static constexpr std::uint8_t kType = 121;
+  Boot upper = 0;           ///< so that a later life of the upper node never acts on a replay
+  std::uint32_t first = 0;  ///< the first place that it still lacks, counted within the site
+  bool fresh = false;       ///< it has lost its users, or never had any
+  bool early = false;       ///< it started before slot 0, so no earlier start of it can have had an ACK
+  constexpr auto fields() { return std::tie(upper, first, fresh, early); }
+};
+
+/// Upper node: where places `first` up to `next` stand, as Place entries. One with no entry is unused.
+struct Welcome {
+  static constexpr std::uint8_t kType = 122;
+  Boot site = 0;
+  bool fresh = false;  ///< of the Join that it answers
+  std::uint32_t first = 0;
+  std::uint32_t next = 0;
+  std::uint16_t length = 0;
+  constexpr auto fields() { return std::tie(site, fresh, first, next, length); }
+};
+
+struct Place {
+  BlockId safe;   ///< as in Safe
+  Seq mark = 0;   ///< the furthest that the upper node knows the place to have been acknowledged
+  Seq after = 0;  ///< one more than the highest number that it has seen on a block
+  constexpr auto fields() { return std::tie(safe, mark, after); }
+};
+
+/// Upper node: the application has synced all of the user's blocks below `seq`.
+struct Safe {
+  static constexpr std::uint8_t kType = 123;
+  BlockId block;
+  constexpr auto fields() { return std::tie(block); }
+};
+
+/// Upper node: it lacks block `seq + n`, which is below the mark, for each bit n.
+struct Want {
+  static constexpr std::uint8_t kType = 124;
+  BlockId block;
+  std::uint64_t missing = 0;
+  constexpr auto fields() { return std::tie(block, missing); }
+};
+
+/// Site: it has no samples of the blocks from `seq` up to `next`.
+struct Gone {
+  static constexpr std::uint8_t kType = 125;
+  BlockId block;
+  Seq next = 0;
+  constexpr auto fields() { return std::tie(block, next); }
+};
+
+// Between a site and a server, for decoding an acknowledged block again.
+
+/// One attempt as a radio unit keeps it. A block's *record* is each of these and its samples, oldest first.
+struct KeptAttempt {
+  static constexpr std::size_t kMostPerBlock = 12;
+  Slot slot = 0;
+  std::uint16_t first_prb = 0;
+  std::uint16_t prbs = 0;
+  std::uint8_t mcs = 0;
+  std::uint8_t transmission = 0;
+  std::uint8_t width = 0;
+  constexpr auto fields() { return std::tie(slot, first_prb, prbs, mcs, transmission, width); }
+};
+
+/// Site: the upper node wants this block, whose record is this long.
+struct Recall {
+  static constexpr std::uint8_t kType = 126;
+  BlockId block;
+  std::uint32_t bytes = 0;
+  constexpr auto fields() { return std::tie(block, bytes); }
+};
+
+/// Server: it does not hold the block, and has link and cores to spare for it.
+struct Pull {
+  static constexpr std::uint8_t kType = 127;
+  BlockId block;
+  std::uint32_t bytes_per_slot = 0;
+  constexpr auto fields() { return std::tie(block, bytes_per_slot); }
+};
+
+/// Site: a part of a record.
+struct RecordPart {
+  static constexpr std::uint8_t kType = 128;
+  /// Of all parts but the last. One fits the smallest MTU.
+  static constexpr std::size_t kBytes = 1024;
+  BlockId block;
+  std::uint32_t index = 0;
+  std::uint16_t length = 0;
+  constexpr auto fields() { return std::tie(block, index, length); }
+};
+
+/// Server: no combination of the record's attempts decodes.
+struct Undecodable {
+  static constexpr std::uint8_t kType = 129;
+  BlockId block;
+  constexpr auto fields() { return std::tie(block); }
+};
+
+// Between an upper node and a server, for proving that no copy is left.
+
+/// Upper node: which is the first block of this place, from `seq` on, that you hold?
+struct Census {
+  static constexpr std::uint8_t kType = 130;
+  BlockId block;
+  std::uint64_t round = 0;
+  constexpr auto fields() { return std::tie(block, round); }
+};
+
+struct Holding {
+  static constexpr std::uint8_t kType = 131;
+  static constexpr Seq kNone = std::numeric_limits<Seq>::max();
+  Census asked;
+  Seq first = kNone;
+  Nanos up_for = 0;     ///< this life, or kNever if it began before slot 0
+  bool served = false;  ///< this life has held a block of the site
+  constexpr auto fields() { return std::tie(asked, first, up_for, served); }
+};
+
+}  // namespace ranpool::protocol

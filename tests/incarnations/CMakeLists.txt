@@ -1,0 +1,1 @@
+ranpool_test(incarnations ONE_THREAD ranpool::stage)

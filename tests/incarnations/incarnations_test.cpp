@@ -1,0 +1,56 @@
+#include <gtest/gtest.h>
+
+#include "support/stage.h"
+
+namespace ranpool::protocol {
+namespace {
+
+using node::Counter;
+
+class Incarnations : public testing::TestWithParam<std::tuple<NodeId, Life>> {};
+
+TEST_P(Incarnations, ALifeThatGoesBackOrRepeatsIsRaisedAboveAllEarlierOnes) {
+  const auto [node, claimed] = GetParam();
+  fake::Stage stage;
+  stage.start_all();
+  for (int restart = 0; restart < 2; ++restart) {
+    stage.run_for(millis(5));
+    stage.start(node);
+  }
+  stage.run_for(millis(5));
+  ASSERT_EQ(stage.host(node).life(), 3);
+  EXPECT_EQ(stage.counter(node, Counter::lives_raised), 0);
+
+  stage.start(node, nullptr, claimed);
+  stage.run_for(millis(10));
+  EXPECT_EQ(stage.host(node).life(), 4);
+  const Slot slot = slot_at(stage.now()) + 5;
+  stage.cell().add(slot, 0, 0);
+  stage.application.add(0, slot, 0, 0, 4, 4);
+  stage.run_for(millis(10));
+  EXPECT_EQ(stage.application.delivered.size(), 1);
+  EXPECT_EQ(stage.cell().aired.size(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(EveryKind, Incarnations,
+                         testing::Combine(testing::Values(NodeId::server(0), NodeId::site(0),
+                                                          NodeId::upper(0)),
+                                          testing::Values<Life>(1, 2, 3)));
+
+TEST(Replays, OfAnEarlierLifeChangeNothing) {
+  fake::Stage stage;
+  stage.start_all();
+  stage.run_for(millis(5));
+  const std::vector<fake::Packet> old = stage.log;
+  stage.start_all();
+  stage.run_for(millis(5));
+  for (const fake::Packet& packet : old) {
+    stage.deliver(packet, packet.envelope.to);
+    stage.run_for(micros(200));
+  }
+  for (const NodeId node : {NodeId::server(0), NodeId::server(1), NodeId::site(0), NodeId::upper(0)})
+    EXPECT_EQ(stage.host(node).life(), 2);
+}
+
+}  // namespace
+}  // namespace ranpool::protocol
