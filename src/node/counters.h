@@ -77,7 +77,7 @@ namespace ranpool::node {
   X(delivered_bytes, "upper: bytes delivered")                                                     \
   X(delivered_in_doubt, "upper: blocks delivered whose ACK nobody can vouch for")                  \
   X(unsynced_blocks, "upper: blocks, gaps and ends that the application has not synced, now")      \
-  X(gaps, "upper: gaps named to the application")                                                  \
+  X(gaps, "upper: gaps of known length named to the application")                                  \
   X(lost_blocks, "upper: acknowledged blocks named to the application as lost")                    \
   X(users_cut_short, "upper: users whose last blocks may have been lost")                          \
   X(users_ended, "upper: users that the application has been told have ended")                     \

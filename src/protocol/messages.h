@@ -232,7 +232,7 @@ struct Release {
   constexpr auto fields() { return std::tie(block, other_holder, length); }
 };
 
-/// Upper node: the application has the block.
+/// Upper node: the application has synced the block.
 struct Confirm {
   static constexpr std::uint8_t kType = 97;
   BlockId block;
@@ -242,9 +242,11 @@ struct Confirm {
 /// Site: where its downlink should go.
 struct PairNotice {
   static constexpr std::uint8_t kType = 98;
+  static constexpr Slot kUnknown = -1;
   Slot slot = 0;
   Pair pair;
-  constexpr auto fields() { return std::tie(slot, pair); }
+  Slot unsafe_slots = kUnknown;  ///< the age of the oldest attempt that it keeps
+  constexpr auto fields() { return std::tie(slot, pair, unsafe_slots); }
 };
 
 /// Site: all of the user's blocks below `seq` are acknowledged. The upper node echoes it.
@@ -266,14 +268,6 @@ struct Vacancy {
   static constexpr std::uint8_t kType = 102;
   BlockId block;
   constexpr auto fields() { return std::tie(block); }
-};
-
-/// Server, to an upper node's Question: it does not have the block.
-struct Denial {
-  static constexpr std::uint8_t kType = 103;
-  BlockId block;
-  std::uint64_t round = 0;
-  constexpr auto fields() { return std::tie(block, round); }
 };
 
 /// Upper node: one carrier's downlink slot, as SubmittedBlock entries. A site with no data gets one with
@@ -300,8 +294,7 @@ struct SubmittedBlock {
 
 // For draining.
 
-/// A server or an upper node asks a server whether it holds the block, and a site asks its upper node whether
-/// it has delivered it.
+/// A server asks another whether it holds the block.
 struct Question {
   static constexpr std::uint8_t kType = 112;
   BlockId block;

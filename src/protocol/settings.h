@@ -29,6 +29,9 @@ enum class PlantedBug : std::uint8_t {
   kLeaveAtOnce,      ///< a draining server does not wait for other holders; breaks 2
   kEndAtOnce,        ///< ends a user before its last blocks are delivered; breaks 2
   kTrustOldLeave,    ///< takes an earlier user's Leave for the present one's; breaks 3
+  kNoThirdCopy,      ///< a site never supplies a lost block; breaks 2 if both holders crash
+  kConfirmUnsynced,  ///< frees what the application has not synced; breaks 2
+  kReuseNumbers,     ///< a rebooted site keeps its generations; breaks 2
 };
 
 /// What all nodes of one pool agree on. The defaults are Kestrel Mobile's network.

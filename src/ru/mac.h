@@ -24,7 +24,8 @@ struct Outcome {
 };
 
 /// A site's MAC schedulers and the devices behind them. They are outside the pool, and outlive the radio
-/// unit.
+/// unit's crash. If they start afresh, they get a vacancy for each place that has had users, before they
+/// plan.
 class Mac {
  public:
   virtual ~Mac() = default;

@@ -3,17 +3,20 @@
 namespace ranpool::ru {
 namespace {
 constexpr Slot kRepeatSlots = 4;
-}
+constexpr Slot kSweepSlots = 32;
+}  // namespace
 
-MarkReporter::MarkReporter(protocol::Context& context, Mac& mac)
+MarkReporter::MarkReporter(protocol::Context& context, Mac& mac, KeptSamples& kept)
     : context_(context),
       mac_(mac),
+      kept_(kept),
       duty_(context.host.duty(context.self)),
       outbox_(context, NodeId::upper(context.settings.upper_of_site(context.self.index()))),
       first_user_(context.self.index() * context.settings.users_per_site()),
       users_(context.settings.users_per_site()) {
   unechoed_.reserve(users_.size());
   list_all();
+  for (UserId index = 0; index < users_.size(); ++index) update_safety(first_user_ + index);
 }
 
 void MarkReporter::list(UserId user) {
@@ -27,47 +30,70 @@ void MarkReporter::list_all() {
   }
 }
 
+void MarkReporter::update_safety(UserId id) {
+  User& user = users_[id - first_user_];
+  const Seq mark = mac_.mark(id);
+  const bool unsafe = mark > user.safe && count_of(mark) > 0;
+  unsafe_users_ += (unsafe ? 1 : 0) - (std::exchange(user.unsafe, unsafe) ? 1 : 0);
+  context_.counters.set(node::Counter::unsafe_users, unsafe_users_);
+}
+
 void MarkReporter::on_ack(UserId user) {
   list(user);
+  update_safety(user);
   news_ = true;
 }
 
-bool MarkReporter::on_datagram(const node::Datagram& datagram) {
-  if (datagram.envelope.from != outbox_.to()) return false;
-  if (datagram.envelope.life < upper_life_) return true;
-  if (std::exchange(upper_life_, datagram.envelope.life) != upper_life_) list_all();
-  return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
-    if (type == protocol::Vacancy::kType) {
-      return protocol::for_each_entry<protocol::Vacancy>(payload, [&](const protocol::Vacancy& vacancy) {
-        const auto& [user, first] = vacancy.block;
-        if (user - first_user_ >= users_.size() || count_of(first) != 0) return false;
-        mac_.on_vacancy(user, first);
-        return true;
-      });
-    }
-    if (type != protocol::Mark::kType) return type == protocol::Hello::kType;
-    return protocol::for_each_entry<protocol::Mark>(payload, [&](const protocol::Mark& echo) {
-      const UserId index = echo.block.user - first_user_;
-      if (index >= users_.size()) return false;
-      users_[index].echoed = std::max(users_[index].echoed, echo.block.seq);
-      return true;
-    });
-  });
+void MarkReporter::on_upper(Life life) {
+  if (std::exchange(upper_life_, life) != life) list_all();
 }
 
-void MarkReporter::report(Slot slot, protocol::Pair pair) {
+bool MarkReporter::on_echo(const protocol::BlockId& mark) {
+  const UserId index = mark.user - first_user_;
+  if (index >= users_.size()) return false;
+  users_[index].echoed = std::max(users_[index].echoed, mark.seq);
+  return true;
+}
+
+bool MarkReporter::on_safe(const protocol::BlockId& safe) {
+  if (safe.user - first_user_ >= users_.size()) return false;
+  User& user = users_[safe.user - first_user_];
+  if (count_of(safe.seq) == 0) mac_.on_vacancy(safe.user, safe.seq);
+  user.safe = std::max(user.safe, safe.seq);
+  user.stalled = false;
+  kept_.release(safe);
+  update_safety(safe.user);
+  return true;
+}
+
+// The upper node says only once that a block is safe, unless it hears the mark again.
+void MarkReporter::sweep() {
+  for (UserId index = 0; index < users_.size(); ++index) {
+    User& user = users_[index];
+    if (!std::exchange(user.stalled, user.unsafe) || !user.unsafe) continue;
+    // One that has not been echoed is being repeated already.
+    if (user.echoed < mac_.mark(first_user_ + index)) continue;
+    user.echoed = 0;
+    list(first_user_ + index);
+  }
+}
+
+void MarkReporter::report(Slot slot, protocol::Pair pair, bool joining) {
+  if (++reports_ % kSweepSlots == 0 && unsafe_users_ > 0) sweep();
   if (!news_ && pair == notice_.pair && slot < notice_.slot + kRepeatSlots) return;
   // Its silence is what lets the upper node end its users.
   if (duty_.is_removed() && duty_.has_left()) return;
-  news_ = false;
-  notice_ = {slot, pair};
+  news_ = joining;
+  notice_ = {slot, pair,
+             joining ? protocol::PairNotice::kUnknown : std::max<Slot>(slot - kept_.oldest(slot), 0)};
   outbox_.add(notice_);
+  if (joining) return outbox_.flush();
   std::erase_if(unechoed_, [&](UserId id) {
     User& user = users_[id - first_user_];
     const Seq mark = mac_.mark(id);
     user.listed = mark > user.echoed && count_of(mark) > 0;
     if (user.listed) outbox_.add(protocol::Mark{{id, mark}});
-    if (context_.planted(protocol::PlantedBug::kMarksOnce)) user.echoed = mark;
+    if (context_.planted(protocol::PlantedBug::kMarksOnce)) user.listed = false;
     return !user.listed;
   });
   for (const UserId user : mac_.departures()) outbox_.add(protocol::Leave{{user, mac_.mark(user)}});

@@ -3,41 +3,57 @@
 #include <vector>
 
 #include "protocol/outbox.h"
+#include "ru/kept_samples.h"
 #include "ru/mac.h"
 
 namespace ranpool::ru {
 
-/// Tells the upper node how far each user is acknowledged. Marks come from the devices, which outlive the
-/// radio unit, and repeat until the upper node's present life has echoed them. Those of users that have
-/// left repeat until it has ended them.
+/// Tells the upper node how far each user is acknowledged, and learns how far it is safe. Marks come from the
+/// devices, which outlive the radio unit, and repeat until the upper node's present life has echoed them.
+/// Those of users that have left repeat until it has ended them.
 class MarkReporter {
  public:
-  MarkReporter(protocol::Context& context, Mac& mac);
+  MarkReporter(protocol::Context& context, Mac& mac, KeptSamples& kept);
 
   void on_ack(UserId user);
-  /// Whether the datagram was good.
-  bool on_datagram(const node::Datagram& datagram);
-  /// Once a slot.
-  void report(Slot slot, protocol::Pair pair);
+  /// For any datagram from the upper node.
+  void on_upper(Life life);
+  /// These return whether the message was good.
+  bool on_echo(const protocol::BlockId& mark);
+  /// At the start of a generation, it also makes the place vacant.
+  bool on_safe(const protocol::BlockId& safe);
+
+  /// Whether the application has synced every block that is below a mark.
+  bool is_all_safe() const { return unsafe_users_ == 0; }
+  /// Once a slot. A site that is joining cannot trust its marks yet, and names only its pair.
+  void report(Slot slot, protocol::Pair pair, bool joining);
 
  private:
   struct User {
     Seq echoed = 0;
+    Seq safe = 0;
     bool listed = false;
+    bool unsafe = false;
+    bool stalled = false;  ///< it was unsafe at the last sweep, and has heard nothing since
   };
 
   void list(UserId user);
   void list_all();
+  void update_safety(UserId id);
+  void sweep();
 
   protocol::Context& context_;
   Mac& mac_;
+  KeptSamples& kept_;
   const node::Duty& duty_;
   protocol::Outbox outbox_;
   UserId first_user_;
   std::vector<User> users_;
   std::vector<UserId> unechoed_;
+  std::int64_t unsafe_users_ = 0;
   Life upper_life_ = 0;
   bool news_ = false;
+  Slot reports_ = 0;
   protocol::PairNotice notice_{.slot = slot_at(kLongAgo), .pair = {}};
 };
 

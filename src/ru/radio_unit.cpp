@@ -14,14 +14,14 @@ constexpr std::size_t kMegabyte = std::size_t{1} << 20;
 
 class RadioUnit final : public node::Node {
  public:
-  RadioUnit(const Settings& settings, int site, node::Host& host, Mac& mac, Radio& radio)
+  RadioUnit(const Settings& settings, int site, node::Host& host, Mac& mac, Radio& radio, MutableBytes kept)
       : context_(settings, NodeId::site(site), host, 32 * kMegabyte * settings.carriers_per_site,
                  kMegabyte * settings.carriers_per_site),
         chooser_(context_),
-        marks_(context_, mac),
-        uplink_(context_, mac, radio, chooser_, marks_),
+        custody_(context_, mac, kept),
+        uplink_(context_, mac, radio, chooser_, custody_),
         gate_(context_, radio),
-        drain_(context_, mac),
+        drain_(context_, mac, custody_),
         clock_(context_),
         ticks_(context_.timing.plan_sent, 1) {}
 
@@ -29,9 +29,8 @@ class RadioUnit final : public node::Node {
     context_.now = now;
     if (!context_.accepts(datagram)) return;
     const bool good =
-        context_.is_server(datagram.envelope.from) ? from_server(datagram) : marks_.on_datagram(datagram);
-    if (!good && !drain_.on_datagram(datagram) && !clock_.on_datagram(datagram))
-      context_.count(node::Counter::bad_messages);
+        context_.is_server(datagram.envelope.from) ? from_server(datagram) : custody_.from_upper(datagram);
+    if (!good && !clock_.on_datagram(datagram)) context_.count(node::Counter::bad_messages);
   }
 
   Nanos on_time(Nanos now) override {
@@ -87,14 +86,14 @@ class RadioUnit final : public node::Node {
           return for_each_entry<Presence>(
               payload, [&](const auto& presence) { chooser_.on_presence(datagram, presence); });
         default:
-          return false;
+          return custody_.from_server(datagram.envelope.from, type, payload);
       }
     });
   }
 
   Context context_;
   PairChooser chooser_;
-  MarkReporter marks_;
+  Custody custody_;
   Uplink uplink_;
   DownlinkGate gate_;
   SiteDrain drain_;
@@ -104,9 +103,15 @@ class RadioUnit final : public node::Node {
 
 }  // namespace
 
+std::size_t kept_memory_bytes(const Settings& settings) { return KeptSamples::memory_bytes(settings); }
+
+void forget_kept_memory(const Settings& settings, MutableBytes kept) {
+  std::ranges::fill(kept.first(KeptSamples::index_bytes(settings)), 0);
+}
+
 std::unique_ptr<node::Node> make_radio_unit(const Settings& settings, int site, node::Host& host, Mac& mac,
-                                            Radio& radio) {
-  return std::make_unique<RadioUnit>(settings, site, host, mac, radio);
+                                            Radio& radio, MutableBytes kept) {
+  return std::make_unique<RadioUnit>(settings, site, host, mac, radio, kept);
 }
 
 }  // namespace ranpool::ru

@@ -4,12 +4,12 @@ namespace ranpool::ru {
 
 using history::End;
 
-Uplink::Uplink(protocol::Context& context, Mac& mac, Radio& radio, PairChooser& chooser, MarkReporter& marks)
+Uplink::Uplink(protocol::Context& context, Mac& mac, Radio& radio, PairChooser& chooser, Custody& custody)
     : context_(context),
       mac_(mac),
       radio_(radio),
       chooser_(chooser),
-      marks_(marks),
+      custody_(custody),
       outbox_(context, chooser.pair().owner),
       limit_(context.settings),
       phase_(static_cast<Nanos>(protocol::phase_of(context.self.index()) * kSlotTime)),
@@ -25,7 +25,7 @@ void Uplink::plan(Slot slot) {
   if (oldest_ > newest_) oldest_ = slot;
   newest_ = slot;
   protocol::PlanHeader header = chooser_.start_plan(slot, outbox_);
-  const std::span<const PlannedBlock> blocks = mac_.plan(slot);
+  const std::span<const PlannedBlock> blocks = custody_.plan(slot);
   OpenSlot& open = slots_[slot];
   open.slot = slot;
   open.pair = header.pair;
@@ -119,7 +119,7 @@ bool Uplink::on_verdict(const node::Datagram& datagram, const protocol::Verdict&
   const Nanos arrived = std::max(datagram.arrived, attempt.outcome.samples_sent);
   if (verdict.ack) {
     end(attempt, End::kAcked, arrived);
-    marks_.on_ack(user);
+    custody_.on_ack(user);
   } else if (attempt.outcome.end == End::kMissed) {
     // Not final: the other server may have more soft state, and its ACK beats this.
     attempt.outcome.end = End::kFailed;
@@ -159,7 +159,8 @@ void Uplink::capture(OpenSlot& open) {
   open.sections = {context_.arena, open.attempts.size()};
   std::size_t count = 0;
   for (const Attempt& attempt : open.attempts) {
-    if (attempt.samples && !attempt.ended && count < open.sections.size()) {
+    if (attempt.samples && !attempt.ended && count < open.sections.size() &&
+        custody_.keep(attempt.block, attempt.section.width, attempt.samples.bytes())) {
       open.sections[count++] = {attempt.section, attempt.samples.data()};
     }
   }
@@ -215,7 +216,7 @@ Nanos Uplink::on_time() {
     if (OpenSlot* open = find(oldest_)) close(*open);
   }
   Nanos wake = plans_.advance(now, [&](Slot slot) { plan(slot); });
-  wake = std::min(wake, reports_.advance(now, [&](Slot slot) { marks_.report(slot, chooser_.pair()); }));
+  wake = std::min(wake, reports_.advance(now, [&](Slot slot) { custody_.report(slot, chooser_.pair()); }));
   if (oldest_ <= newest_) wake = std::min(wake, context_.settings.deadline_of(oldest_));
   for (Slot slot = oldest_; slot <= newest_; ++slot) {
     if (OpenSlot* open = find(slot)) wake = std::min(wake, advance(*open));

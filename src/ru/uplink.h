@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/slot_ring.h"
-#include "ru/mark_reporter.h"
+#include "ru/custody.h"
 #include "ru/pair_chooser.h"
 #include "ru/plan_limit.h"
 #include "ru/radio.h"
@@ -14,7 +14,7 @@ namespace ranpool::ru {
 /// latches one outcome for each attempt by its own clock.
 class Uplink {
  public:
-  Uplink(protocol::Context& context, Mac& mac, Radio& radio, PairChooser& chooser, MarkReporter& marks);
+  Uplink(protocol::Context& context, Mac& mac, Radio& radio, PairChooser& chooser, Custody& custody);
 
   /// Messages for a slot that is over are ignored. These return whether the message was good.
   bool on_grant(const node::Datagram& datagram, Slot slot, const fronthaul::Section& section);
@@ -57,7 +57,7 @@ class Uplink {
   Mac& mac_;
   Radio& radio_;
   PairChooser& chooser_;
-  MarkReporter& marks_;
+  Custody& custody_;
   protocol::Outbox outbox_;
   PlanLimit limit_;
   Nanos phase_;

@@ -1,5 +1,7 @@
 #include "server/decoder.h"
 
+#include "protocol/recovery_messages.h"
+
 namespace ranpool::server {
 
 using node::Counter;
@@ -81,8 +83,9 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
     if (takeovers_.size() == takeovers_.capacity()) record_takeovers();
     takeovers_.push_back({slot.slot, entry.block.user});
   }
-  // An earlier attempt passed, and its ACK was late or lost.
-  if (entry.waited > 0 && store_.holds(entry.block)) {
+  // An earlier attempt passed, and its ACK was late or lost. The radio unit must still have that attempt.
+  if (entry.waited > 0 && entry.waited <= protocol::KeptAttempt::kMostPerBlock / 2 &&
+      store_.holds(entry.block)) {
     if (entry.transmission > 0) {
       context.host.history().record(history::Combine{slot.slot, entry.block.user, entry.block.seq,
                                                      entry.transmission, entry.transmission});
@@ -141,8 +144,10 @@ void Decoder::pass(UplinkSlot& slot, Attempt& attempt, Bytes block, std::uint64_
       slot.partner,
       slot.site_hears_partner,
       !attempt.mine && parts_.context.now > slot_start(slot.slot) + parts_.context.timing.hedge};
-  if (!store_.on_passed(passed, block, digest))
-    parts_.peers.to(slot.partner).add(Done{id, Done::Step::kPassed});
+  const Store::Held held = store_.on_passed(passed, block, digest);
+  // With no result here, the partner covers for it.
+  if (held == Store::Held::kNoMemory) return drop_work(attempt);
+  if (held == Store::Held::kPartnerUnaware) parts_.peers.to(slot.partner).add(Done{id, Done::Step::kPassed});
   resolve(attempt, true);
 }
 

@@ -10,11 +10,13 @@ struct HeldBlock : spool::Entry {
   /// Who answers the site. This server does on the receipt if the site may not hear the partner.
   enum class Ack : std::uint8_t { kByPartner, kOnReceipt, kSent };
 
+  protocol::ListHook user_hook;
+
   protocol::ListHook copy_hook;
   Copy copy = Copy::kWanted;
   NodeId partner;
   std::uint32_t partner_epoch = 0;  ///< kPaired holds only while this is the partner's epoch
-  Nanos copy_due = 0;
+  Nanos copy_time = 0;              ///< when it was last sent, or paired
   Ack ack = Ack::kByPartner;
 
   protocol::ListHook release_hook;

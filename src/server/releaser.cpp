@@ -9,14 +9,12 @@ constexpr Nanos kBatchTime = kSlotTime / 2;
 constexpr Nanos kFirstRepeat = millis(12);
 constexpr Nanos kLaterRepeats = millis(40);
 constexpr Nanos kUpperSilence = millis(5);
-// 2 Gbit/s: a backlog must not flood the upper node, or crowd out the present slot.
-constexpr std::int64_t kRepeatBytesPerBatch = 60'000;
-// An old block and its confirmation cost the turn as much as this many bytes do: both find its memory cold.
-constexpr std::int64_t kRepeatCostOfABlock = 1500;
+// 2 Gbit/s: a backlog must not flood the upper nodes, or crowd out the present slot.
+constexpr std::int64_t kRepeatBytesPerSlot = 120'000;
 
 }  // namespace
 
-Releaser::Releaser(protocol::Context& context) : context_(context) {
+Releaser::Releaser(protocol::Context& context) : context_(context), allowance_(kRepeatBytesPerSlot) {
   for (int index = 0; index < context.settings.uppers; ++index) uppers_.emplace_back(context, index);
 }
 
@@ -31,6 +29,11 @@ void Releaser::track(HeldBlock& block) {
 
 void Releaser::release(const HeldBlock& block) {
   upper_of(block).outbox.add_with(protocol::Release{block.id, block.partner}, block.bytes.bytes());
+}
+
+void Releaser::hurry(HeldBlock& block) {
+  block.release_hook.unlink();
+  upper_of(block).wanted.push_back(block);
 }
 
 bool Releaser::on_datagram(const node::Datagram& datagram) {
@@ -56,23 +59,27 @@ void Releaser::repeat(Upper& upper) {
   // A silent upper node gets one block now and then, which it answers when it is back.
   const bool silent = is_silent(upper);
   if (silent && now < upper.repeated + kUpperSilence) return;
-  std::int64_t bytes = silent ? 1 : kRepeatBytesPerBatch;
-  for (Queue* queue : {&upper.forgotten, &upper.recent, &upper.old}) {
-    while (bytes > 0 && !queue->empty() && (queue == &upper.forgotten || queue->front().release_due <= now)) {
+  for (Queue* queue : {&upper.wanted, &upper.forgotten, &upper.recent, &upper.old}) {
+    const bool at_once = queue == &upper.wanted || queue == &upper.forgotten;
+    while (allowance_.has_room() && !queue->empty() && (at_once || queue->front().release_due <= now)) {
       HeldBlock& block = queue->front();
       queue->pop_front();
       release(block);
-      bytes -= std::ssize(block.bytes) + kRepeatCostOfABlock;
+      allowance_.spend_on_block(block.bytes.size());
       block.release_due = now + kLaterRepeats;
       upper.old.push_back(block);
       upper.repeated = now;
+      if (silent) return;
     }
   }
 }
 
-Nanos Releaser::on_time() {
+Nanos Releaser::on_time(bool has_spare_time) {
   if (context_.now < due_) return due_;
-  for (Upper& upper : uppers_) {
+  allowance_.refill(context_.now, has_spare_time);
+  ++first_upper_;
+  for (std::size_t index = 0; index < uppers_.size(); ++index) {
+    Upper& upper = uppers_[(first_upper_ + index) % uppers_.size()];
     repeat(upper);
     upper.outbox.flush();
   }

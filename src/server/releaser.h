@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "protocol/outbox.h"
+#include "server/allowance.h"
 #include "server/held_block.h"
 
 namespace ranpool::server {
@@ -16,10 +17,12 @@ class Releaser {
   /// Starts the block's timer. The holder that acknowledges it also sends it at once.
   void track(HeldBlock& block);
   void release(const HeldBlock& block);
+  /// The upper node waits for it, so it is the next to be repeated.
+  void hurry(HeldBlock& block);
   /// Whether to read the datagram: not if it is from an earlier life.
   bool on_datagram(const node::Datagram& datagram);
   bool hears_upper_of(UserId user) const;
-  Nanos on_time();
+  Nanos on_time(bool has_spare_time);
 
  private:
   using Queue = protocol::List<HeldBlock, &HeldBlock::release_hook>;
@@ -30,6 +33,7 @@ class Releaser {
     Life life = 0;
     Nanos heard = kLongAgo;
     Nanos repeated = kLongAgo;
+    Queue wanted;
     Queue forgotten;  ///< the upper node restarted since these were sent
     Queue recent;     ///< in order of `release_due`
     Queue old;        ///< the same, and repeated at least once
@@ -41,6 +45,8 @@ class Releaser {
 
   protocol::Context& context_;
   std::deque<Upper> uppers_;
+  Allowance allowance_;
+  std::size_t first_upper_ = 0;
   Nanos due_ = kLongAgo;
 };
 

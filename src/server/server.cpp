@@ -3,6 +3,7 @@
 #include "protocol/clock_check.h"
 #include "server/downlink.h"
 #include "server/drain.h"
+#include "server/recovery.h"
 #include "server/uplink.h"
 
 namespace ranpool::server {
@@ -29,6 +30,7 @@ class Server final : public node::Node {
         uplink_(parts_, store_, soft_),
         downlink_(parts_),
         drain_(context_, peers_, sites_, store_),
+        recovery_(context_, sites_, jobs_, store_, releaser_),
         clock_(context_),
         ticks_(0, 1) {}
 
@@ -37,7 +39,8 @@ class Server final : public node::Node {
     if (store_.is_catching_up() || !context_.accepts(datagram)) return;
     bool good = true;
     if (datagram.envelope.from.kind() == NodeKind::kSite) {
-      good = uplink_.on_site_datagram(datagram) || clock_.on_datagram(datagram);
+      good = uplink_.on_site_datagram(datagram) || clock_.on_datagram(datagram) ||
+             recovery_.on_site_datagram(datagram);
     } else if (datagram.envelope.from.kind() == NodeKind::kUpper) {
       good = !releaser_.on_datagram(datagram) || from_upper(datagram);
     } else {
@@ -48,6 +51,7 @@ class Server final : public node::Node {
 
   void on_job_done(node::Job& job, Nanos now) override {
     context_.now = now;
+    if (recovery_.on_job_done(job)) return;
     if (static_cast<ServerJob&>(job).is_downlink) {
       downlink_.on_job_done(jobs_.take_back<EncodeJob>(job));
     } else {
@@ -58,18 +62,20 @@ class Server final : public node::Node {
   Nanos on_time(Nanos now) override {
     context_.now = now;
     if (store_.is_catching_up()) return store_.catch_up();
+    const bool spare = admission_.host().has_spare_time();
     const Nanos tick = ticks_.advance(now, [&](Slot /*slot*/) {
       admission_.tick();
       soft_.tick();
       drain_.tick();
+      recovery_.tick(spare);
       if (!drain_.has_left()) clock_.tick();
     });
     if (drain_.has_left()) return tick;
     const Nanos wake =
-        std::min({tick, peers_.watch(), uplink_.on_time(), downlink_.on_time(), store_.on_time()});
+        std::min({tick, peers_.watch(), uplink_.on_time(), downlink_.on_time(), store_.on_time(spare)});
     // Sites first: a partner that is told of a verdict or a grant must be able to rely on its having left.
     sites_.flush();
-    return std::min({wake, peers_.flush(), releaser_.on_time()});
+    return std::min({wake, peers_.flush(), releaser_.on_time(spare)});
   }
 
   int lanes() const override { return sites_.lanes(); }
@@ -142,22 +148,12 @@ class Server final : public node::Node {
         case Confirm::kType:
           return for_each_entry<Confirm>(payload,
                                          [&](const Confirm& confirm) { store_.on_confirm(confirm.block); });
-        case Question::kType:
-          return deny_missing(datagram.envelope.from, payload);
+        case Census::kType:
+          return recovery_.on_census(datagram.envelope.from, payload);
         default:
           return type == Hello::kType;
       }
     });
-  }
-
-  /// What it does hold is released in its turn.
-  bool deny_missing(NodeId upper, Bytes questions) {
-    denials_.readdress(upper);
-    const bool good = for_each_entry<Question>(questions, [&](const Question& question) {
-      if (!store_.holds(question.block)) denials_.add(Denial{question.block, question.round});
-    });
-    denials_.flush();
-    return good;
   }
 
   Context context_;
@@ -173,9 +169,9 @@ class Server final : public node::Node {
   Uplink uplink_;
   Downlink downlink_;
   Drain drain_;
+  Recovery recovery_;
   ClockCheck clock_;
   SlotTimer ticks_;
-  Outbox denials_{context_, NodeId::upper(0)};
 };
 
 }  // namespace

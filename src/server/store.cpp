@@ -9,15 +9,17 @@ namespace {
 using protocol::PlantedBug;
 
 constexpr std::size_t kMegabyte = std::size_t{1} << 20;
-// Repair runs in the background, in steps small enough not to delay the present slot.
+// Repair need not hurry, since the radio unit has a third copy.
+constexpr std::int64_t kRepairBytesPerSlot = 64'000;
 constexpr std::size_t kRepairWindowBytes = kMegabyte / 2;
-constexpr int kRepairsPerStep = 128;
+// For a repair's receipt. It doubles while none comes.
+constexpr Nanos kShortestRepairWait = millis(2);
+constexpr Nanos kLongestRepairWait = millis(32);
+constexpr std::size_t kUserLists = 4093;
 // A copy and its receipt may each wait a heartbeat for company.
 constexpr int kReceiptHeartbeats = 4;
 // Slow enough for the history to keep up.
 constexpr int kRestoredPerStep = 256;
-// After a power cut every server copies at once, and what it copies is safe on disk meanwhile.
-constexpr std::int64_t kRestoredBytesPerSlot = 30'000;
 // The smallest block takes this many times more of the arena than of the disk.
 constexpr std::size_t kMostGrowthOnRestore = 10;
 
@@ -41,14 +43,21 @@ Store::Store(protocol::Context& context, Peers& peers, Sites& sites, Releaser& r
       arena_(2 * context.settings.held_bytes + 64 * kMegabyte + kMostGrowthOnRestore * spool_.bytes_found(),
              context.host.prefault() ? 16 * kMegabyte : 0),
       partners_(peers.size()),
-      blocks_(arena_, buckets_for(context)) {
+      by_user_(kUserLists),
+      served_(context.settings.sites),
+      blocks_(arena_, buckets_for(context)),
+      bytes_by_upper_(context.settings.uppers),
+      repair_allowance_(kRepairBytesPerSlot),
+      repair_wait_(kShortestRepairWait) {
   spool_.restore([this](const protocol::Copy& copy, Bytes bytes) { return restore(copy, bytes); });
 }
 
 bool Store::has_room(const protocol::PlanEntry& entry) {
   const std::size_t limit = context_.settings.held_bytes;
   if (entry.above_mark >= protocol::Settings::kWindow) return false;
-  if (bytes_ < limit / 4 * 3) return true;
+  // One upper node's absence must not take the others' room.
+  if (bytes_ < limit / 4 * 3 || bytes_of_upper(entry.block.user) < limit / 2 / bytes_by_upper_.size())
+    return true;
   if (context_.planted(PlantedBug::kNoRoomAtTheMark)) return false;
   // Later blocks wait for the one at the mark, so it has a quarter that they cannot take.
   if (holds(entry.block)) return true;
@@ -57,6 +66,21 @@ bool Store::has_room(const protocol::PlanEntry& entry) {
   // That quarter can fill with blocks whose ACKs were lost, while refused ones keep their retries out of the
   // plans. So a block that the upper layers would take at once always gets in: at most one for each user.
   return releaser_.hears_upper_of(entry.block.user) && !holds({entry.block.user, entry.block.seq - 1});
+}
+
+std::size_t& Store::bytes_of_upper(UserId user) {
+  return bytes_by_upper_[context_.settings.upper_of_site(context_.settings.site_of_user(user))];
+}
+
+HeldBlock* Store::first_from(const protocol::BlockId& id) {
+  HeldBlock* first = blocks_.find(id);
+  if (first != nullptr) return first;
+  for (HeldBlock& block : of_user(id.user)) {
+    if (block.id.user == id.user && block.id.seq > id.seq &&
+        (first == nullptr || block.id.seq < first->id.seq))
+      first = &block;
+  }
+  return first;
 }
 
 bool Store::is_sound(const protocol::Copy& copy, Bytes bytes) {
@@ -78,7 +102,10 @@ HeldBlock* Store::insert(const protocol::Copy& copy, Bytes bytes) {
   block->bytes = std::move(buffer);
   block->attempt = copy.attempt;
   block->at_mark = copy.at_mark;
+  of_user(copy.block.user).push_back(*block);
+  served_[copy.attempt.site] = true;
   bytes_ += footprint(bytes.size());
+  bytes_of_upper(copy.block.user) += footprint(bytes.size());
   if (block->at_mark) at_mark_bytes_ += footprint(bytes.size());
   return block;
 }
@@ -115,7 +142,7 @@ Nanos Store::catch_up() {
   for (int step = 0; step < kRestoredPerStep && !restored_.empty(); ++step) {
     HeldBlock& block = restored_.front();
     restored_.pop_front();
-    unshared_.push_back(block);
+    wanted_.push_back(block);
     announce(block, history::digest(block.bytes.bytes()));
     context_.count(node::Counter::spool_restored_blocks);
   }
@@ -146,6 +173,7 @@ bool Store::pair(HeldBlock& block, NodeId partner) {
   block.copy = HeldBlock::Copy::kPaired;
   block.partner = partner;
   block.partner_epoch = peers_.epoch(partner);
+  block.copy_time = context_.now;
   Partner& state = partners_[peers_.place(partner)];
   state.paired.push_back(block);
   ++state.count;
@@ -167,30 +195,45 @@ void Store::send_copy(HeldBlock& block, NodeId preferred, NodeId avoided) {
   if (target != preferred) block.ack = HeldBlock::Ack::kOnReceipt;
   block.copy = HeldBlock::Copy::kSent;
   block.partner = target;
-
-  block.copy_due = context_.now + kReceiptHeartbeats * context_.timing.heartbeat + peers_.patience(target);
-  sent_.push_back(block);
+  block.copy_time = context_.now;
+  (is_fresh(block) ? sent_ : repairing_).push_back(block);
   sent_bytes_ += footprint(block.bytes.size());
+}
+
+// The site judges by its own clock. This only spares the link, so it allows for this clock being wrong.
+bool Store::is_fresh(const HeldBlock& block) const {
+  return context_.now <= context_.settings.deadline_of(block.attempt.slot) + 2 * kSlotTime;
+}
+
+Nanos Store::receipt_due(const HeldBlock& block) const {
+  return block.copy_time + kReceiptHeartbeats * context_.timing.heartbeat + peers_.patience(block.partner);
 }
 
 void Store::acknowledge(HeldBlock& block) {
   block.ack = HeldBlock::Ack::kSent;
-  // The site judges by its own clock. This only spares the link, so it allows for this clock being wrong.
-  if (context_.now > context_.settings.deadline_of(block.attempt.slot) + 2 * kSlotTime) return;
-  sites_.to(*sites_.find(block.attempt.site)).add(protocol::Verdict{block.attempt, block.id, true});
+  if (is_fresh(block))
+    sites_.to(*sites_.find(block.attempt.site)).add(protocol::Verdict{block.attempt, block.id, true});
 }
 
-bool Store::on_passed(const Passed& passed, Bytes bytes, std::uint64_t digest) {
+Store::Held Store::on_passed(const Passed& passed, Bytes bytes, std::uint64_t digest) {
   HeldBlock* block = hold(passed.copy, bytes, digest);
-  if (block == nullptr) return false;
+  if (block == nullptr) return Held::kNoMemory;
   if (context_.planted(PlantedBug::kAckBeforeCopy)) acknowledge(*block);
   if (is_paired(*block) && !peers_.is_absent(block->partner)) {
     acknowledge(*block);
-    return false;
+    return Held::kPartnerUnaware;
   }
   block->ack = passed.site_hears_partner ? HeldBlock::Ack::kByPartner : HeldBlock::Ack::kOnReceipt;
   send_copy(*block, passed.partner, passed.partner_is_late ? passed.partner : NodeId());
-  return block->copy == HeldBlock::Copy::kSent && block->partner == passed.partner;
+  const bool copied = block->copy == HeldBlock::Copy::kSent && block->partner == passed.partner;
+  return copied ? Held::kCopiedToPartner : Held::kPartnerUnaware;
+}
+
+void Store::on_recovered(const protocol::Copy& copy, Bytes bytes) {
+  HeldBlock* block = hold(copy, bytes, history::digest(bytes));
+  if (block == nullptr) return;
+  releaser_.release(*block);
+  if (!block->copy_hook.is_linked()) wanted_.push_back(*block);
 }
 
 bool Store::on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes) {
@@ -205,6 +248,7 @@ bool Store::on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes) {
 
 void Store::on_receipt(NodeId from, const protocol::BlockId& id) {
   HeldBlock* block = blocks_.find(id);
+  repair_wait_ = kShortestRepairWait;
   if (block == nullptr || is_paired(*block) || !pair(*block, from)) return;
   if (block->ack == HeldBlock::Ack::kOnReceipt) acknowledge(*block);
 }
@@ -214,6 +258,7 @@ void Store::on_confirm(const protocol::BlockId& id) {
   if (block == nullptr) return;
   detach(*block);
   bytes_ -= footprint(block->bytes.size());
+  bytes_of_upper(id.user) -= footprint(block->bytes.size());
   if (block->at_mark) at_mark_bytes_ -= footprint(block->bytes.size());
   blocks_.erase(*block);
 }
@@ -230,9 +275,8 @@ void Store::on_peer_change(NodeId peer, Peers::Change change) {
   if (change == Peers::Change::kSuspect) {
     // A dying machine's receipts may have got out while its ACKs did not.
     Queue& paired = partners_[peers_.place(peer)].paired;
-    for (auto block = paired.rbegin();
-         block != paired.rend() && context_.now < context_.settings.deadline_of(block->attempt.slot);
-         ++block) {
+    const Nanos since = context_.now - context_.timing.deadline;
+    for (auto block = paired.rbegin(); block != paired.rend() && block->copy_time > since; ++block) {
       if (block->ack == HeldBlock::Ack::kByPartner && is_paired(*block)) acknowledge(*block);
     }
     return;
@@ -244,37 +288,39 @@ void Store::on_peer_change(NodeId peer, Peers::Change change) {
   if (!context_.planted(PlantedBug::kNoRepair)) wanted_.splice(wanted_.end(), lost.paired);
 }
 
-void Store::share_restored() {
-  if (unshared_.empty() || !wanted_.empty() || context_.now < sharing_due_) return;
-  sharing_due_ = context_.now + kSlotTime;
-  for (std::int64_t left = kRestoredBytesPerSlot; left > 0 && !unshared_.empty();) {
-    left -= static_cast<std::int64_t>(footprint(unshared_.front().bytes.size()));
-    send_copy(unshared_.front(), {}, {});
+void Store::repair(bool has_spare_time) {
+  const Nanos now = context_.now;
+  repair_due_ = now + kSlotTime / 2;
+  const Nanos sent_before = now - repair_wait_;
+  if (!repairing_.empty() && repairing_.front().copy_time <= sent_before)
+    repair_wait_ = std::min(2 * repair_wait_, kLongestRepairWait);
+  while (!repairing_.empty() && repairing_.front().copy_time <= sent_before) {
+    HeldBlock& block = repairing_.front();
+    detach(block);
+    wanted_.push_back(block);
+  }
+  repair_allowance_.refill(now, has_spare_time);
+  while (!wanted_.empty() && repair_allowance_.has_room() && sent_bytes_ < kRepairWindowBytes) {
+    HeldBlock& block = wanted_.front();
+    repair_allowance_.spend_on_block(block.bytes.size());
+    send_copy(block, {}, block.partner);
   }
 }
 
-Nanos Store::on_time() {
+Nanos Store::on_time(bool has_spare_time) {
   const Nanos now = context_.now;
-  share_restored();
-  while (!sent_.empty() && sent_.front().copy_due <= now) {
+  while (!sent_.empty() && receipt_due(sent_.front()) <= now) {
     const NodeId late = sent_.front().partner;
     send_copy(sent_.front(), {}, late);
     peers_.doubt(late, now - context_.settings.silence);
   }
-  if (!wanted_.empty() && now >= repair_due_) {
-    repair_due_ = now + context_.timing.heartbeat;
-    const HeldBlock* last = &wanted_.back();
-    for (int step = 0; step < kRepairsPerStep && sent_bytes_ < kRepairWindowBytes; ++step) {
-      HeldBlock& block = wanted_.front();
-      send_copy(block, {}, {});
-      if (&block == last) break;
-    }
-  }
+  const bool repairs = !wanted_.empty() || !repairing_.empty();
+  if (repairs && now >= repair_due_) repair(has_spare_time);
   const auto held = static_cast<std::int64_t>(blocks_.size());
   context_.counters.set(node::Counter::held_blocks, held);
   context_.counters.set(node::Counter::held_bytes, static_cast<std::int64_t>(bytes_));
   context_.counters.set(node::Counter::single_copy_blocks, held - paired_);
-  return std::min({sent_.empty() ? kNever : sent_.front().copy_due, wanted_.empty() ? kNever : repair_due_,
+  return std::min({sent_.empty() ? kNever : receipt_due(sent_.front()), repairs ? repair_due_ : kNever,
                    spool_.on_time(bytes_)});
 }
 

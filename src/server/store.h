@@ -21,7 +21,11 @@ class Store {
   Nanos catch_up();
 
   bool holds(const protocol::BlockId& id) { return blocks_.find(id) != nullptr; }
-  const HeldBlock* find(const protocol::BlockId& id) { return blocks_.find(id); }
+  HeldBlock* find(const protocol::BlockId& id) { return blocks_.find(id); }
+  /// The user's lowest-numbered block from this one on, or null.
+  HeldBlock* first_from(const protocol::BlockId& id);
+  /// Whether this life has held a block of the site.
+  bool has_served(int site) const { return served_[site]; }
   const protocol::BlockTable<HeldBlock>& blocks() const { return blocks_; }
   /// Whether there is memory to admit the block.
   bool has_room(const protocol::PlanEntry& entry);
@@ -32,21 +36,24 @@ class Store {
     bool site_hears_partner = true;
     bool partner_is_late = false;  ///< with this very block, so a spare would answer sooner
   };
-  /// An attempt passed here. `bytes` may be empty if the block is held already. Returns whether the partner
-  /// will learn of it from the copy.
-  bool on_passed(const Passed& passed, Bytes bytes, std::uint64_t digest);
+  enum class Held : std::uint8_t { kNoMemory, kPartnerUnaware, kCopiedToPartner };
+  /// An attempt passed here. `bytes` may be empty if the block is held already.
+  Held on_passed(const Passed& passed, Bytes bytes, std::uint64_t digest);
+  /// The block was acknowledged long ago, and has been decoded again.
+  void on_recovered(const protocol::Copy& copy, Bytes bytes);
 
   /// Whether the message was good.
   bool on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes);
   void on_receipt(NodeId from, const protocol::BlockId& id);
   void on_confirm(const protocol::BlockId& id);
   void on_peer_change(NodeId peer, Peers::Change change);
-  Nanos on_time();
+  Nanos on_time(bool has_spare_time);
 
  private:
   using Queue = protocol::List<HeldBlock, &HeldBlock::copy_hook>;
+  using OfUsers = protocol::List<HeldBlock, &HeldBlock::user_hook>;
   struct Partner {
-    Queue paired;
+    Queue paired;  ///< in the order paired
     std::int64_t count = 0;
   };
 
@@ -62,7 +69,12 @@ class Store {
   bool pair(HeldBlock& block, NodeId partner);
   /// Sends to `preferred` if it can be reached, and otherwise to the next of the site's servers that can.
   void send_copy(HeldBlock& block, NodeId preferred, NodeId avoided);
-  void share_restored();
+  /// An ACK may still wait for its copy.
+  bool is_fresh(const HeldBlock& block) const;
+  Nanos receipt_due(const HeldBlock& block) const;
+  void repair(bool has_spare_time);
+  std::size_t& bytes_of_upper(UserId user);
+  OfUsers& of_user(UserId user) { return by_user_[user % by_user_.size()]; }
   void acknowledge(HeldBlock& block);
 
   protocol::Context& context_;
@@ -73,17 +85,21 @@ class Store {
   /// Apart from the node's own, so that a long outage of the upper layers cannot starve the slot path.
   Arena arena_;
   Queue restored_;
-  Queue unshared_;  ///< restored and announced, and not yet sent for a second copy
   Queue wanted_;
-  Queue sent_;  ///< in the order sent
+  Queue sent_;       ///< fresh blocks, in the order sent
+  Queue repairing_;  ///< the others
   std::vector<Partner> partners_;
+  std::vector<OfUsers> by_user_;  ///< users share these
+  std::vector<bool> served_;
   protocol::BlockTable<HeldBlock> blocks_;
   std::size_t bytes_ = 0;
+  std::vector<std::size_t> bytes_by_upper_;
   std::size_t at_mark_bytes_ = 0;
   std::size_t sent_bytes_ = 0;
   std::int64_t paired_ = 0;
+  Allowance repair_allowance_;
+  Nanos repair_wait_;
   Nanos repair_due_ = kLongAgo;
-  Nanos sharing_due_ = kLongAgo;
 };
 
 }  // namespace ranpool::server

@@ -21,15 +21,25 @@ class Application {
  public:
   virtual ~Application() = default;
 
-  /// The place's first block that the application does not have. Asked at start, and while its site drains. A
-  /// block comes exactly once if the application saves this together with the block.
+  /// The place's first block that the application does not have safely. Asked at start. A block comes
+  /// exactly once if the application saves this together with the block.
   virtual Seq cursor(UserId user) const = 0;
-  /// The user's next block; its last 8 bytes are the check, already verified. The pool
-  /// may forget the block as soon as this returns.
+  /// The user's next block, which its device has had acknowledged. Its last 8 bytes are the check, already
+  /// verified.
   virtual void deliver(UserId user, Seq seq, Bytes block, Nanos now) = 0;
+  /// The same for an intact block whose ACK nobody can vouch for, because its site has gone.
+  virtual void deliver_in_doubt(UserId user, Seq seq, Bytes block, Nanos now) {
+    deliver(user, seq, block, now);
+  }
+  /// No copy is left of the user's blocks from `seq` up to `next`, and its stream goes on there. Save `next`
+  /// as the cursor. If that is `last_seq_of` the user, nobody knows how many there were, if any.
+  virtual void gap(UserId /*user*/, Seq /*seq*/, Seq /*next*/, Nanos /*now*/) {}
   /// The place's user has ended, and no more of its blocks will come. It may have sent none. This is said
   /// exactly once if the application saves `next` as the place's cursor together with dropping the user.
   virtual void end(UserId user, Seq next, Nanos now) = 0;
+  /// How many of the latest deliveries, gaps and ends would be lost with the application's host. The pool
+  /// keeps what they need until they are no longer counted here. Asked once a slot.
+  virtual std::size_t unsynced(Nanos /*now*/) { return 0; }
   /// The carrier's downlink blocks for the slot, in PRB order without overlap. Valid until the next call.
   /// Asked `downlink_lead_slots` ahead, once for each of this node's carriers. Slots only go up, and are
   /// skipped after a stall.

@@ -1,10 +1,11 @@
 #include "upper/endpoint.h"
 
+#include <deque>
 #include <stdexcept>
 
 #include "base/slot_ring.h"
 #include "protocol/clock_check.h"
-#include "upper/site_removal.h"
+#include "upper/site_link.h"
 
 namespace ranpool::upper {
 namespace {
@@ -13,8 +14,6 @@ using namespace protocol;  // NOLINT(google-build-using-namespace): this file ro
 
 constexpr std::size_t kArenaBytes = std::size_t{768} << 20;
 constexpr std::size_t kPrefaultBytes = std::size_t{32} << 20;
-/// Echoes only spare the site from repeating itself, so they can wait to share a datagram.
-constexpr Slot kEchoSlots = 4;
 
 class Endpoint final : public node::Node {
  public:
@@ -23,72 +22,57 @@ class Endpoint final : public node::Node {
         application_(application),
         map_(settings),
         servers_(context_),
-        reorder_(context_, application, servers_),
+        reorder_(context_, application, servers_, [this](UserId user) { site_of(user)->on_safe(user); }),
         clock_(context_),
         submissions_(context_.timing.submitted, 2),
-        echoes_(kSlotTime / 2, 1) {
-    context_.counters.set(node::Counter::orphaned_users, 0);
-    for (int site = index; site < settings.sites; site += settings.uppers) {
-      sites_.push_back({Outbox(context_, NodeId::site(site)),
-                        {slot_at(kLongAgo), map_.pair(site)},
-                        &host.duty(NodeId::site(site)),
-                        {context_, site, reorder_, servers_}});
-    }
+        ticks_(kSlotTime / 2, 1) {
+    for (int site = index; site < settings.sites; site += settings.uppers)
+      sites_.emplace_back(context_, site, map_.pair(site), reorder_, servers_);
     for (std::vector<std::uint8_t>& bytes : packed_) bytes.resize(node::kMaxDatagramBytes);
   }
 
   void on_datagram(const node::Datagram& datagram, Nanos now) override {
-    context_.now = now;
+    set_time(now);
     if (!context_.accepts(datagram)) return;
     const NodeId from = datagram.envelope.from;
-    if (!(context_.is_server(from) ? from_server(from, datagram.messages)
-                                   : from_site(datagram) || clock_.on_datagram(datagram))) {
+    if (!(context_.is_server(from) ? from_server(from, datagram.messages) : from_site(datagram)))
       context_.count(node::Counter::bad_messages);
-    }
   }
 
   Nanos on_time(Nanos now) override {
-    context_.now = now;
+    set_time(now);
     const Nanos wake = submissions_.advance(now, [&](Slot slot) {
-      for (Site& site : sites_) {
-        submit(site, slot);
-        site.removal.tick();
-        site.owed_vacancies |= site.duty->is_removed();
-      }
+      for (const SiteLink& site : sites_) submit(site, slot);
+      reorder_.confirm_synced();
       servers_.flush();
     });
-    return std::min(wake, echoes_.advance(now, [&](Slot slot) {
-      echo(slot);
+    return std::min(wake, ticks_.advance(now, [&](Slot /*slot*/) {
+      for (SiteLink& site : sites_) site.tick();
       clock_.tick();
     }));
   }
 
  private:
-  struct Site {
-    Outbox outbox;
-    PairNotice notice;
-    const node::Duty* duty;
-    SiteRemoval removal;
-    Life life = 0;
-    bool heard = false;
-    bool owed_vacancies = false;  ///< its users may have been ended without its knowing
-  };
-
-  Site* find(int site) {
-    const Settings& settings = context_.settings;
-    const bool ours = site < settings.sites && settings.upper_of_site(site) == context_.self.index();
-    return ours ? &sites_[site / settings.uppers] : nullptr;
+  void set_time(Nanos now) {
+    context_.now = now;
+    started_ = std::min(started_, now);
   }
 
+  SiteLink* find(int site) {
+    const Settings& settings = context_.settings;
+    const bool ours =
+        site >= 0 && site < settings.sites && settings.upper_of_site(site) == context_.self.index();
+    return ours ? &sites_[site / settings.uppers] : nullptr;
+  }
+  SiteLink* site_of(UserId user) { return find(context_.settings.site_of_user(user)); }
+
   bool from_server(NodeId server, Bytes messages) {
-    servers_.to(server);  // a holder keeps releasing only while it hears from this node
+    servers_.note_sign(server, context_.now);
     return fronthaul::for_each_message(messages, [&](std::uint8_t type, Bytes payload) {
-      if (type == Denial::kType) {
-        return for_each_entry<Denial>(payload, [&](const Denial& denial) {
-          Site* site = denial.block.user < static_cast<UserId>(context_.settings.users())
-                           ? find(context_.settings.site_of_user(denial.block.user))
-                           : nullptr;
-          if (site != nullptr) site->removal.on_denial(server, denial);
+      if (type == Holding::kType) {
+        return for_each_entry<Holding>(payload, [&](const Holding& holding) {
+          SiteLink* site = site_of(holding.asked.block.user);
+          if (site != nullptr) site->census().on_holding(server, holding);
           return site != nullptr;
         });
       }
@@ -101,81 +85,9 @@ class Endpoint final : public node::Node {
 
   bool from_site(const node::Datagram& datagram) {
     const NodeId from = datagram.envelope.from;
-    if (from.kind() != NodeKind::kSite || find(from.index()) == nullptr) return false;
-    Site& site = *find(from.index());
-    site.heard = true;
-    site.owed_vacancies |= datagram.envelope.life > site.life;
-    site.life = std::max(site.life, datagram.envelope.life);
-    if (site.owed_vacancies && !site.duty->is_removed()) offer_all(site);
-    return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
-      if (type == PairNotice::kType) {
-        return for_each_entry<PairNotice>(payload, [&](const PairNotice& notice) {
-          const auto& [owner, standby] = notice.pair;
-          if (!context_.is_server(owner) || !context_.is_server(standby) || owner == standby) return false;
-          if (notice.slot <= site.notice.slot) return true;
-          site.notice = notice;
-          site.removal.on_report();
-          return true;
-        });
-      }
-      if (type == Question::kType) return answer(site, payload);
-      if (type == Leave::kType) {
-        return for_each_entry<Leave>(payload, [&](const Leave& leave) {
-          if (!reorder_.on_leave(from.index(), leave.block)) return false;
-          if (has_ended(leave.block)) offer(site, leave.block.user);
-          return true;
-        });
-      }
-      return type == Mark::kType && for_each_entry<Mark>(payload, [&](const Mark& mark) {
-               if (!reorder_.on_mark(from.index(), mark.block)) return false;
-               if (has_ended(mark.block)) {
-                 offer(site, mark.block.user);
-               } else {
-                 site.outbox.add(mark);
-               }
-               return true;
-             });
-    });
-  }
-
-  bool has_ended(const BlockId& block) {
-    return generation_of(block.seq) < generation_of(reorder_.cursor(block.user));
-  }
-
-  /// Not to a removed site, whose places may yet move on again.
-  void offer(Site& site, UserId user) {
-    const Seq cursor = reorder_.cursor(user);
-    if (cursor > 0 && count_of(cursor) == 0 && !site.duty->is_removed())
-      site.outbox.add(Vacancy{{user, cursor}});
-  }
-
-  void offer_all(Site& site) {
-    site.owed_vacancies = false;
-    const UserId users = context_.settings.users_per_site();
-    for (UserId index = 0; index < users; ++index) offer(site, site.outbox.to().index() * users + index);
-  }
-
-  /// In datagrams of their own.
-  bool answer(Site& site, Bytes questions) {
-    site.outbox.flush();
-    const bool good = for_each_entry<Question>(questions, [&](const Question& question) {
-      if (context_.settings.site_of_user(question.block.user) != site.outbox.to().index()) return false;
-      if (application_.cursor(question.block.user) > question.block.seq)
-        site.outbox.add(Answer{question.block});
-      return true;
-    });
-    site.outbox.flush();
-    return good;
-  }
-
-  void echo(Slot slot) {
-    for (auto index = static_cast<std::size_t>(slot & (kEchoSlots - 1)); index < sites_.size();
-         index += kEchoSlots) {
-      Site& site = sites_[index];
-      // Even with nothing to echo, the site must learn of a new life.
-      if (std::exchange(site.heard, false) && site.outbox.empty()) site.outbox.add(Hello{true});
-      site.outbox.flush();
-    }
+    SiteLink* site = from.kind() == NodeKind::kSite ? find(from.index()) : nullptr;
+    return site != nullptr && (site->on_datagram(datagram, started_ < 0 && context_.host.life() == 1) ||
+                               clock_.on_datagram(datagram));
   }
 
   /// Writes a carrier's blocks as SubmittedBlock entries.
@@ -191,22 +103,22 @@ class Endpoint final : public node::Node {
     return out.first(writer.at() - out.data());
   }
 
-  void submit(const Site& site, Slot slot) {
+  void submit(const SiteLink& site, Slot slot) {
     const int count = context_.settings.carriers_per_site;
-    const int index = site.outbox.to().index();
-    const Pair pair = site.notice.pair;
+    const int index = site.index();
+    const Pair pair = site.pair();
     Submission submission{.slot = slot, .site = static_cast<std::uint16_t>(index), .pair = pair};
     std::array<Bytes, Settings::kMaxCarriersPerSite> carriers;
-    const int in_service = site.duty->is_leaving() ? 0 : count;
+    const int in_service = site.is_leaving() ? 0 : count;
     for (int eaxc = 0; eaxc < in_service; ++eaxc) {
       carriers[eaxc] = pack(index * count + eaxc, slot, packed_[eaxc]);
       if (!carriers[eaxc].empty()) ++submission.carriers;
     }
-    if (submission.carriers == 0) servers_.to(pair.owner).add(submission);
+    if (submission.carriers == 0) servers_.to(pair.owner, index).add(submission);
     for (submission.eaxc = 0; submission.eaxc < count; ++submission.eaxc) {
       if (carriers[submission.eaxc].empty()) continue;
-      servers_.to(pair.owner).add_with(submission, carriers[submission.eaxc]);
-      servers_.to(pair.standby).add_with(submission, carriers[submission.eaxc]);
+      servers_.to(pair.owner, index).add_with(submission, carriers[submission.eaxc]);
+      servers_.to(pair.standby, index).add_with(submission, carriers[submission.eaxc]);
     }
   }
 
@@ -215,10 +127,11 @@ class Endpoint final : public node::Node {
   PoolMap map_;
   ServerLinks servers_;
   Reorder reorder_;
-  std::vector<Site> sites_;
+  std::deque<SiteLink> sites_;
   ClockCheck clock_;
   SlotTimer submissions_;
-  SlotTimer echoes_;
+  SlotTimer ticks_;
+  Nanos started_ = kNever;
   std::array<std::vector<std::uint8_t>, Settings::kMaxCarriersPerSite> packed_;
 };
 

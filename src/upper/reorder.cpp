@@ -1,21 +1,30 @@
 #include "upper/reorder.h"
 
+#include <cassert>
+
 #include "protocol/block_check.h"
+#include "protocol/recovery_messages.h"
 
 namespace ranpool::upper {
 
 using node::Counter;
 using protocol::PlantedBug;
 
-Reorder::Reorder(protocol::Context& context, Application& application, ServerLinks& servers)
-    : context_(context), application_(application), servers_(servers), waiting_(context.arena, 1 << 16) {
+Reorder::Reorder(protocol::Context& context, Application& application, ServerLinks& servers,
+                 std::function<void(UserId)> on_safe)
+    : context_(context),
+      application_(application),
+      servers_(servers),
+      on_safe_(std::move(on_safe)),
+      waiting_(context.arena, 1 << 16) {
   const protocol::Settings& settings = context.settings;
   for (int site = context.self.index(); site < settings.sites; site += settings.uppers) {
     for (int index = 0; index < settings.users_per_site(); ++index) {
-      users_.push_back(
-          {.cursor = application.cursor(site * settings.users_per_site() + index), .waiting = {}});
+      const Seq cursor = application.cursor(site * settings.users_per_site() + index);
+      users_.push_back({{.safe = cursor, .cursor = cursor}, {}});
     }
   }
+  context_.counters.set(Counter::orphaned_users, 0);
 }
 
 Reorder::User* Reorder::find(UserId user) {
@@ -35,11 +44,11 @@ bool Reorder::on_release(NodeId server, const protocol::Release& release, Bytes 
   const protocol::BlockId& id = release.block;
   User* user = find(id.user);
   if (user == nullptr || (release.other_holder && !context_.is_server(release.other_holder))) return false;
+  // A holder keeps releasing only while it hears from this node.
+  servers_.to(server, context_.settings.site_of_user(id.user));
   const Holders holders = {server, release.other_holder};
-  if (id.seq < user->cursor) {
-    confirm(id, holders);
-    return true;
-  }
+  if (id.seq < user->safe) confirm(id, holders);
+  if (id.seq < user->cursor) return true;
   if (Waiting* waiting = user->waiting.empty() ? nullptr : waiting_.find(id)) {
     for (const NodeId holder : holders) {
       const auto place =
@@ -52,6 +61,7 @@ bool Reorder::on_release(NodeId server, const protocol::Release& release, Bytes 
       !context_.planted(PlantedBug::kSkipBlockCheck)) {
     return false;
   }
+  user->after = std::max(user->after, id.seq + 1);
   if (context_.planted(PlantedBug::kSkipGaps)) {
     user->cursor = id.seq;
     user->mark = id.seq + 1;
@@ -80,8 +90,10 @@ bool Reorder::on_release(NodeId server, const protocol::Release& release, Bytes 
 bool Reorder::on_mark(int site, const protocol::BlockId& mark) {
   User* user = find(mark.user);
   if (user == nullptr || context_.settings.site_of_user(mark.user) != site) return false;
-  // A later user's mark would pass for an ACK of all of this one's blocks.
-  if (generation_of(mark.seq) > generation_of(user->cursor)) return false;
+  // A site takes a generation only once the application has synced the last one's end. So the application
+  // has lost what it had synced, and the pool has long freed it.
+  if (generation_of(mark.seq) > generation_of(user->cursor))
+    end(mark.user, *user, generation_of(mark.seq), Tail::kMayBeLost);
   if (mark.seq > user->mark) {
     user->mark = mark.seq;
     deliver_waiting(mark.user, *user);
@@ -102,22 +114,56 @@ bool Reorder::on_leave(int site, const protocol::BlockId& mark) {
   return true;
 }
 
-void Reorder::set_orphaned(UserId id, bool orphaned) {
+void Reorder::orphan(UserId id) {
   User& user = *find(id);
-  user.orphaned = orphaned;
+  if (std::exchange(user.orphaned, true)) return;
+  context_.count(Counter::orphaned_users);
+  context_.host.history().record(
+      history::Ending{id, user.cursor, history::Ending::Step::kOrphaned, context_.now});
   deliver_waiting(id, user);
 }
 
-void Reorder::end(UserId id) {
+void Reorder::skip_to(UserId id, Seq next) {
   User& user = *find(id);
-  const Seq next = first_seq(generation_of(user.cursor) + 1);
-  application_.end(id, next, context_.now);
+  for (const Waiting& waiting : user.waiting) next = std::min(next, waiting.id.seq);
+  name_gap(id, user, next);
+  deliver_waiting(id, user);
+}
+
+void Reorder::skip_or_end(UserId id, Seq next, Tail tail) {
+  User& user = *find(id);
+  for (const Waiting& waiting : user.waiting) next = std::min(next, waiting.id.seq);
+  if (next < last_seq_of(user.cursor)) return skip_to(id, next);
+  name_gap(id, user, user.mark);
+  if (next == protocol::Holding::kNone) return end(id, user, generation_of(user.cursor) + 1, tail);
+  // A later user has blocks, so the application has lost its own state too.
+  end(id, user, std::max(generation_of(next), generation_of(user.cursor) + 1), Tail::kMayBeLost);
+  orphan(id);
+}
+
+void Reorder::name_gap(UserId id, User& user, Seq next) {
+  if (next <= user.cursor) return;
+  application_.gap(id, user.cursor, next, context_.now);
+  if (next != last_seq_of(next)) context_.count(Counter::gaps);
+  if (user.mark > user.cursor)
+    context_.count(Counter::lost_blocks, static_cast<std::int64_t>(std::min(next, user.mark) - user.cursor));
+  move_cursor(id, user, next);
+}
+
+void Reorder::end(UserId id, User& user, Generation next, Tail tail) {
+  if (tail != Tail::kNone && user.cursor < last_seq_of(user.cursor)) {
+    name_gap(id, user, last_seq_of(user.cursor));
+    if (tail == Tail::kMayBeLost) context_.count(Counter::users_cut_short);
+  }
+  application_.end(id, first_seq(next), context_.now);
   context_.count(Counter::users_ended);
-  user.cursor = next;
-  user.has_left = user.orphaned = false;
-  while (!user.waiting.empty()) {
-    Waiting& leftover = user.waiting.front();
-    if (leftover.id.seq < next) confirm(leftover.id, leftover.holders);
+  move_cursor(id, user, first_seq(next));
+  user.has_left = false;
+  if (std::exchange(user.orphaned, false)) context_.count(Counter::orphaned_users, -1);
+  for (auto waiting = user.waiting.begin(); waiting != user.waiting.end();) {
+    Waiting& leftover = *waiting++;
+    if (leftover.id.seq >= user.cursor) continue;
+    confirm(leftover.id, leftover.holders);
     forget(leftover);
   }
 }
@@ -129,7 +175,7 @@ void Reorder::deliver_waiting(UserId id, User& user) {
     deliver(waiting->id, user, waiting->bytes.bytes(), waiting->holders);
     forget(*waiting);
   }
-  if (user.has_left && user.cursor >= user.mark) end(id);
+  if (user.has_left && user.cursor >= user.mark) end(id, user, generation_of(user.cursor) + 1, Tail::kNone);
 }
 
 void Reorder::forget(Waiting& waiting) {
@@ -139,16 +185,38 @@ void Reorder::forget(Waiting& waiting) {
 }
 
 void Reorder::deliver(const protocol::BlockId& id, User& user, Bytes block, const Holders& holders) {
-  application_.deliver(id.user, id.seq, block, context_.now);
-  ++user.cursor;
+  if (user.orphaned && id.seq >= user.mark) {
+    application_.deliver_in_doubt(id.user, id.seq, block, context_.now);
+    context_.count(Counter::delivered_in_doubt);
+  } else {
+    application_.deliver(id.user, id.seq, block, context_.now);
+  }
   context_.count(Counter::delivered);
   context_.count(Counter::delivered_bytes, std::ssize(block));
-  confirm(id, holders);
+  move_cursor(id.user, user, id.seq + 1, holders);
+}
+
+void Reorder::move_cursor(UserId id, User& user, Seq cursor, const Holders& holders) {
+  assert(cursor > user.cursor);
+  user.cursor = cursor;
+  unsynced_.push_back({{id, cursor}, holders});
+}
+
+void Reorder::confirm_synced() {
+  const std::size_t unsynced = application_.unsynced(context_.now);
+  const std::size_t left = context_.planted(PlantedBug::kConfirmUnsynced) ? 0 : unsynced;
+  for (; unsynced_.size() > left; unsynced_.pop_front()) {
+    const auto& [cursor, holders] = unsynced_.front();
+    find(cursor.user)->safe = cursor.seq;
+    confirm({cursor.user, cursor.seq - 1}, holders);
+    on_safe_(cursor.user);
+  }
+  context_.counters.set(Counter::unsynced_blocks, std::ssize(unsynced_));
 }
 
 void Reorder::confirm(const protocol::BlockId& id, const Holders& holders) {
   for (const NodeId holder : holders) {
-    if (holder) servers_.to(holder).add(protocol::Confirm{id});
+    if (holder) servers_.to(holder, context_.settings.site_of_user(id.user)).add(protocol::Confirm{id});
   }
 }
 

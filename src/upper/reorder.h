@@ -1,33 +1,55 @@
 #pragma once
 
 #include <array>
+#include <deque>
+#include <functional>
 #include <vector>
 
 #include "protocol/block_table.h"
-#include "upper/endpoint.h"
+#include "upper/application.h"
 #include "upper/server_links.h"
 
 namespace ranpool::upper {
 
 /// Turns released blocks, which come from any holder, in any order and any number of times, into each user's
-/// one stream. A block is delivered when it is next and the site has acknowledged it. A place's cursor passes
-/// from one user to the next, so whatever still comes of an ended user is a duplicate like any other.
+/// one stream. A block is delivered when it is next and the site has acknowledged it, and confirmed when the
+/// application has synced it. A place's cursor passes from one user to the next, so whatever still comes of
+/// an ended user is a duplicate like any other.
 class Reorder {
  public:
-  Reorder(protocol::Context& context, Application& application, ServerLinks& servers);
+  struct Place {
+    Seq safe = 0;  ///< the cursor that the application has synced
+    Seq cursor = 0;
+    Seq mark = 0;
+    Seq after = 0;  ///< one more than the highest number that has been released
+    bool has_left = false;
+    bool orphaned = false;
+  };
+
+  /// `on_safe(user)` is called when a place's `safe` has moved.
+  Reorder(protocol::Context& context, Application& application, ServerLinks& servers,
+          std::function<void(UserId)> on_safe);
 
   /// These return whether the message was good.
   bool on_release(NodeId server, const protocol::Release& release, Bytes block);
   bool on_mark(int site, const protocol::BlockId& mark);
   /// The user ends once its blocks below this last mark are delivered.
   bool on_leave(int site, const protocol::BlockId& mark);
+  /// Once a slot: confirms what the application has synced.
+  void confirm_synced();
 
   // These are for this node's own users.
-  Seq cursor(UserId user) { return find(user)->cursor; }
-  /// An orphan's site cannot say which blocks were acknowledged, so each is delivered once it is next.
-  void set_orphaned(UserId id, bool orphaned);
-  /// Drops the user's blocks that still wait.
-  void end(UserId id);
+  const Place& place(UserId user) { return *find(user); }
+  bool has(const protocol::BlockId& id) { return waiting_.find(id) != nullptr; }
+  /// An orphan's site cannot say which blocks were acknowledged, so each is delivered once it is next. That
+  /// lasts until the user ends.
+  void orphan(UserId id);
+  /// No copy is left of the blocks from the cursor up to `next`, but for those that wait here.
+  void skip_to(UserId id, Seq next);
+  /// Whether blocks after a user's last known one may have been acknowledged and lost.
+  enum class Tail : std::uint8_t { kNone, kMayBeLost, kOfUnknownUser };
+  /// The same for an orphan, which ends if nothing is left of it.
+  void skip_or_end(UserId id, Seq next, Tail tail);
 
  private:
   /// A holder that finds no place here releases the block again, and is answered then.
@@ -37,26 +59,33 @@ class Reorder {
     Holders holders;
     protocol::ListHook hook;
   };
-  struct User {
-    Seq cursor = 0;
-    Seq mark = 0;
-    bool has_left = false;
-    bool orphaned = false;
+  struct User : Place {
     protocol::List<Waiting, &Waiting::hook> waiting;
+  };
+  /// One call to the application.
+  struct Unsynced {
+    protocol::BlockId cursor;  ///< after it
+    Holders holders;           ///< of the block before that, if it was a delivery
   };
 
   User* find(UserId user);
   bool may_deliver(const User& user) const;
   void deliver(const protocol::BlockId& id, User& user, Bytes block, const Holders& holders);
   void deliver_waiting(UserId id, User& user);
+  void name_gap(UserId id, User& user, Seq next);
+  void end(UserId id, User& user, Generation next, Tail tail);
+  void move_cursor(UserId id, User& user, Seq cursor, const Holders& holders = {});
   void forget(Waiting& waiting);
   void confirm(const protocol::BlockId& id, const Holders& holders);
 
   protocol::Context& context_;
   Application& application_;
   ServerLinks& servers_;
+  std::function<void(UserId)> on_safe_;
   std::vector<User> users_;
   protocol::BlockTable<Waiting> waiting_;
+  /// Bounded by the sites' kept memory, which each of these takes a part of.
+  std::deque<Unsynced> unsynced_;
 };
 
 }  // namespace ranpool::upper

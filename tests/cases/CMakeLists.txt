@@ -6,6 +6,12 @@ find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 
 foreach(name IN ITEMS
     sim-loss-no-downlink
+    sim-loss-office-dies-at-once
+    sim-loss-power-cut
+    sim-loss-reboots
+    sim-loss-stale-pair
+    sim-loss-two-crashes
+    sim-server-one-upper-away
     sim-loss-unplayed-rows
     sim-server-one-spare-is-enough
 )

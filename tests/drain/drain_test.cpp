@@ -13,8 +13,8 @@ constexpr NodeId kSecond = NodeId::server(1);
 constexpr Nanos kOrdered = millis(20);
 constexpr const char* kUpperAway = "{at_s: 0, do: kill, node: upper-0}";
 
-/// Site 0 starts with server-0 as its owner and server-1 as its standby. There is no spool, since a server
-/// that came back with one could hide a failed handover.
+/// Site 0 starts with server-0 as its owner and server-1 as its standby. There is no spool and no third copy,
+/// since either could hide a failed handover.
 Scenario pool(int servers, const std::string& events = "", const std::vector<std::string>& overrides = {}) {
   return parse_scenario(fmt::format(R"(
 sites: 1
@@ -24,6 +24,7 @@ carrier: {{prbs: 51, users: 16}}
 pool: {{servers: {}, cores_per_server: 3}}
 traffic: {{uplink_load: 0.3, target_bler: 0.3}}
 spool: {{mb: off}}
+planted_bug: no_third_copy
 simulation: {{phy: modelled}}
 events: [{}])",
                                     servers, events),

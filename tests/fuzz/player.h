@@ -79,6 +79,10 @@ class Player {
       note_mark(block);
       leaves_.emplace(block.user, block.seq);
     }
+    for (const protocol::Join& join : packet.entries<protocol::Join>()) {
+      if (join.fresh) started_afresh_.insert(envelope->from.index());
+    }
+    for (const auto& [block, next] : packet.entries<protocol::Gone>()) gone_.insert(block.user);
     node_->on_datagram({*envelope, packet.messages(), now_}, now_);
   }
 
@@ -131,20 +135,45 @@ class Player {
     const Slot last = slot_at(now_) + stage_.settings.plan_lead_slots;
     cell.before_plan = nullptr;
     const std::size_t planned = cell.planned;
-    require(cell.ended.size() + cell.plan(last).size() == planned, "an attempt never ended");
+    const auto earlier = std::ranges::count_if(
+        cell.ended, [&](const auto& ended) { return ended.block.allocation.slot != last; });
+    require(earlier + cell.plan(last).size() == planned, "an attempt never ended");
+  }
+
+  /// Whether the site has said that it no longer has the user of this block.
+  bool is_forgotten(UserId user, Seq seq) const {
+    const auto later = marks_.upper_bound({user, generation_of(seq)});
+    return started_afresh_.contains(stage_.settings.site_of_user(user)) ||
+           (later != marks_.end() && later->first.first == user);
   }
 
   void check_deliveries() {
+    const fake::Application& application = stage_.application;
     std::map<UserId, Seq> next;
-    for (const auto& [user, seq, bytes] : stage_.application.delivered) {
-      if (std::ranges::count(stage_.application.ends, protocol::BlockId{user, next[user]}) > 0)
+    for (const auto& [user, seq, bytes] : application.delivered) {
+      for (const fake::Application::Gap& gap : application.gaps) {
+        if (gap.user == user && gap.seq == next[user] && gap.seq < seq) next[user] = gap.next;
+        if (gap.user == user && gap.seq == first_seq(generation_of(seq)) && next[user] < gap.seq &&
+            std::ranges::count(application.ends, protocol::BlockId{user, next[user]}) > 0) {
+          next[user] = gap.next;
+        }
+      }
+      if (std::ranges::count(application.ends, protocol::BlockId{user, next[user]}) > 0)
         next[user] = std::max(first_seq(generation_of(next[user]) + 1), first_seq(generation_of(seq)));
       require(seq == next[user]++, "delivered out of order");
-      require(seq < marks_[{user, generation_of(seq)}], "delivered past the mark");
+      if (std::ranges::count(application.in_doubt, protocol::BlockId{user, seq}) > 0) {
+        require(started_afresh_.contains(stage_.settings.site_of_user(user)),
+                "in doubt while its site serves");
+      } else {
+        require(seq < marks_[{user, generation_of(seq)}], "delivered past the mark");
+      }
       require(protocol::block_check_passes(user, seq, bytes), "delivered a damaged block");
       ++successes_;
     }
-    for (const auto& [user, cursor] : stage_.application.ends) {
+    for (const auto& [user, seq, after] : application.gaps)
+      require(gone_.contains(user) || is_forgotten(user, seq), "a gap without its site's word");
+    for (const auto& [user, cursor] : application.ends) {
+      if (is_forgotten(user, cursor)) continue;
       const auto leave = leaves_.lower_bound({user, first_seq(generation_of(cursor))});
       require(leave != leaves_.end() && leave->first == user, "ended without its site's word");
       require(leave->second <= cursor, "ended before its last block");
@@ -162,6 +191,8 @@ class Player {
   int turns_left_ = kMostTurns;
   std::set<BlockKey> elsewhere_;
   std::set<BlockKey> leaves_;
+  std::set<int> started_afresh_;
+  std::set<UserId> gone_;
   std::map<std::pair<UserId, Generation>, Seq> marks_;
   std::set<std::pair<CarrierId, Slot>> aired_;
   std::size_t successes_ = 0;

@@ -258,7 +258,8 @@ TEST_F(Marks, OutliveAUnitThatDiedBeforeReportingThem) {
   grant();
   verdict_at(deadline - micros(900), true);
   stage.start(kSite);
-  EXPECT_EQ(reported_in_the_next(kSlotTime).at(0), kBlock.seq + 1);
+  // It joins in one slot, and reports in the next.
+  EXPECT_EQ(reported_in_the_next(2 * kSlotTime).at(0), kBlock.seq + 1);
 }
 
 }  // namespace

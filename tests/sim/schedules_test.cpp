@@ -40,7 +40,7 @@ Report delayed_copy_from_a_dead_life(const std::string& bug) {
 }
 
 TEST(Schedules, ACopyArrivesAfterItsSenderHasRestarted) {
-  EXPECT_TRUE(safe_and_finished(delayed_copy_from_a_dead_life("none")));
+  EXPECT_TRUE(safe_and_finished(delayed_copy_from_a_dead_life("no_third_copy")));
   EXPECT_EQ(delayed_copy_from_a_dead_life("trust_dead_life").json["promises"]["two_copies"], false);
 }
 

@@ -10,8 +10,11 @@ namespace {
 constexpr const char* kOutage = "{at_s: 0.01, do: kill, node: upper-0, for_s: 0.15}";
 constexpr const char* kCut = "{at_s: 0.12, do: kill, node: servers, for_s: 0.02}";
 
-Report simulate(const std::vector<std::string>& events, const std::string& setting) {
-  return Simulator(one_site(fmt::format("{}", fmt::join(events, ", ")), {"duration_s=0.17", setting}))
+// By default with no third copy, which would hide what the spool loses.
+Report simulate(const std::vector<std::string>& events, const std::string& setting,
+                const std::string& bug = "no_third_copy") {
+  return Simulator(one_site(fmt::format("{}", fmt::join(events, ", ")),
+                            {"duration_s=0.17", setting, "planted_bug=" + bug}))
       .check();
 }
 
@@ -34,6 +37,15 @@ TEST(PowerCut, UnderTrafficTakesTheNewestAndTheVerdictSaysSo) {
   EXPECT_EQ(report.json["counters"]["spool_overdue_ns"], 0);
 }
 
+TEST(PowerCut, LosesNothingWithTheThirdCopyWhateverTheDisks) {
+  for (const char* setting : {"seed=1", "spool.mb=off", "disk.delay_ms=200", "disk.errors=1"}) {
+    const Report report = simulate({kOutage, kCut}, setting, "none");
+    EXPECT_TRUE(report.safe) << setting << report.summary();
+    EXPECT_EQ(report.json["uplink"]["delivered"], report.json["uplink"]["acked"]) << setting;
+    EXPECT_GT(report.json["counters"]["redecoded_blocks"], 20) << setting;
+  }
+}
+
 TEST(PowerCut, ABadDiskCostsTheBoundAndSaysSoButNoSlot) {
   for (const char* setting : {"disk.delay_ms=200", "disk.errors=1"}) {
     const Report outage = simulate({kOutage}, setting);
@@ -48,7 +60,8 @@ TEST(PowerCut, ABadDiskCostsTheBoundAndSaysSoButNoSlot) {
 
 TEST(PowerCut, RestoredBlocksGetASecondCopy) {
   // Only the owner comes back, and later it goes for good.
-  Simulator simulator(one_site("{at_s: 0, do: kill, node: upper-0, for_s: 0.2}"));
+  Simulator simulator(
+      one_site("{at_s: 0, do: kill, node: upper-0, for_s: 0.2}", {"planted_bug=no_third_copy"}));
   simulator.run_until(millis(120));
   simulator.kill(kOwner, millis(125));
   simulator.kill(kStandby);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdlib>
 #include <functional>
 #include <map>
 #include <vector>
@@ -11,7 +12,7 @@
 #include "protocol/messages.h"
 #include "protocol/settings.h"
 #include "rig/air/air.h"
-#include "ru/mac.h"
+#include "ru/radio_unit.h"
 #include "upper/endpoint.h"
 
 /// The two ends of the pool: a site's cells and the upper layers' application.
@@ -47,7 +48,20 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
   };
 
   explicit Cell(const protocol::Settings& settings)
-      : settings_(settings), radio_(rig::make_radio({.phy = settings.phy, .prbs = settings.prbs}, *this)) {}
+      : settings_(settings), radio_(rig::make_radio({.phy = settings.phy, .prbs = settings.prbs}, *this)) {
+    forget();
+  }
+
+  /// As when its host reboots.
+  void forget() {
+    // Unlike a vector's, these pages cost nothing until they are used.
+    std::size_t room = ru::kept_memory_bytes(settings_) + 64;
+    pages_.reset(std::calloc(room, 1));
+    void* start = pages_.get();
+    kept = {static_cast<std::uint8_t*>(std::align(64, room - 64, start, room)),
+            ru::kept_memory_bytes(settings_)};
+    marks.clear();
+  }
 
   /// Adds a block after the last of its carrier. Users are added in order.
   ru::PlannedBlock& add(Slot slot, UserId user, Seq seq, int prbs = 4, int mcs = 10) {
@@ -91,6 +105,7 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
   std::function<void(Slot)> before_plan;
   /// May change what a device is about to send.
   std::function<void(const ru::PlannedBlock&, Block& bytes, double& snr_db)> on_air;
+  MutableBytes kept;
   std::map<UserId, Seq> marks;
   std::vector<UserId> departed;
   std::size_t planned = 0;
@@ -112,6 +127,7 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
   std::unique_ptr<ru::Radio> radio_;
   std::map<Slot, std::vector<ru::PlannedBlock>> plans_;
   Block sending_;
+  std::unique_ptr<void, decltype(&std::free)> pages_{nullptr, &std::free};
 };
 
 /// Keeps what it is given, across restarts of its endpoint, and submits what the test tells it to.
@@ -123,6 +139,12 @@ class Application final : public upper::Application {
     Block bytes;
     bool operator==(const Delivered&) const = default;
   };
+  struct Gap {
+    UserId user;
+    Seq seq;
+    Seq next;
+    bool operator==(const Gap&) const = default;
+  };
 
   const upper::DownlinkBlock& add(CarrierId carrier, Slot slot, UserId user, int first_prb, int prbs,
                                   int mcs) {
@@ -133,13 +155,25 @@ class Application final : public upper::Application {
     return blocks.back();
   }
 
-  Seq cursor(UserId user) const override { return cursors_.contains(user) ? cursors_.at(user) : 0; }
+  Seq cursor(UserId user) const override { return cursors.contains(user) ? cursors.at(user) : 0; }
   void deliver(UserId user, Seq seq, Bytes block, Nanos /*now*/) override {
     delivered.push_back({user, seq, {block.begin(), block.end()}});
-    ++cursors_[user];
+    ++cursors[user];
+    ++unsynced_;
   }
+  void deliver_in_doubt(UserId user, Seq seq, Bytes block, Nanos now) override {
+    in_doubt.push_back({user, seq});
+    deliver(user, seq, block, now);
+  }
+  void gap(UserId user, Seq seq, Seq next, Nanos /*now*/) override {
+    gaps.push_back({user, seq, next});
+    cursors[user] = next;
+    ++unsynced_;
+  }
+  std::size_t unsynced(Nanos /*now*/) override { return syncs ? unsynced_ = 0 : unsynced_; }
   void end(UserId user, Seq next, Nanos /*now*/) override {
-    ends.push_back({user, std::exchange(cursors_[user], next)});
+    ends.push_back({user, std::exchange(cursors[user], next)});
+    ++unsynced_;
   }
   std::span<const upper::DownlinkBlock> downlink(CarrierId carrier, Slot slot) override {
     const auto found = downlink_.find({carrier, slot});
@@ -149,9 +183,13 @@ class Application final : public upper::Application {
 
   std::vector<Delivered> delivered;
   std::vector<protocol::BlockId> ends;  ///< with the cursor that each user had come to
+  std::vector<protocol::BlockId> in_doubt;
+  std::vector<Gap> gaps;
+  std::map<UserId, Seq> cursors;
+  bool syncs = true;
 
  private:
-  std::map<UserId, Seq> cursors_;
+  std::size_t unsynced_ = 0;
   std::vector<Block> payloads_;
   std::map<std::pair<CarrierId, Slot>, std::vector<upper::DownlinkBlock>> downlink_;
 };

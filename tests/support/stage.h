@@ -2,7 +2,7 @@
 
 #include <queue>
 
-#include "ru/radio_unit.h"
+#include "protocol/recovery_messages.h"
 #include "server/server.h"
 #include "support/fake_ends.h"
 #include "support/fake_host.h"
@@ -48,7 +48,8 @@ class Stage {
   std::unique_ptr<node::Node> make(NodeId id, Host& host) {
     if (id.kind() == NodeKind::kServer) return server::make_server(settings, id.index(), host);
     if (id.kind() == NodeKind::kUpper) return upper::make_endpoint(settings, id.index(), host, application);
-    return ru::make_radio_unit(settings, id.index(), host, cell(id.index()), cell(id.index()));
+    return ru::make_radio_unit(settings, id.index(), host, cell(id.index()), cell(id.index()),
+                               cell(id.index()).kept);
   }
 
   void run_until(Nanos time) {
@@ -150,7 +151,21 @@ class Stage {
     if (std::exchange(actor.wake, wake) != wake) add({.at = wake, .node = id});
   }
 
+  /// In place of an upper node that the test never starts, so that a site serves.
+  void welcome(const Packet& packet) {
+    if (actors_.contains(packet.envelope.to)) return;
+    for (const protocol::Join& join : packet.entries<protocol::Join>()) {
+      const auto places = static_cast<std::uint32_t>(settings.users_per_site());
+      const auto write = [&](protocol::Outbox& outbox) {
+        outbox.add(protocol::Welcome{packet.envelope.boot, join.fresh, 0, places});
+      };
+      deliver(compose(settings, {packet.envelope.to}, packet.envelope.from, now_, write).at(0),
+              packet.envelope.from);
+    }
+  }
+
   void send(Packet packet) {
+    welcome(packet);
     const NodeId from = packet.envelope.from;
     for (const NodeId to : {packet.envelope.to, packet.envelope.also_to}) {
       if (!to || (passes && !passes(packet, to))) continue;

@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <set>
 
@@ -179,9 +179,10 @@ TEST_F(Endpoint, AUserEndsRightAfterItsLastBlockAndItsLeftoversAreFreed) {
   EXPECT_TRUE(stage.sent<protocol::Vacancy>(kUpper, kSite).empty());
   release(0);
   EXPECT_EQ(stage.application.ends, std::vector{leave.block});
+  stage.run_for(kSlotTime);
   release(3);
   EXPECT_EQ(delivered(), (Seqs{0, 1}));
-  EXPECT_EQ(confirmed_to(0), (Seqs{0, 1, 2, 3}));
+  EXPECT_THAT(confirmed_to(0), testing::UnorderedElementsAre(0, 1, 2, 3));
   EXPECT_EQ(stage.counter(kUpper, Counter::held_blocks), 0);
   stage.say({kSite}, kUpper, leave);
   stage.run_for(millis(3));
@@ -197,7 +198,6 @@ TEST_F(Endpoint, NothingOfAnEarlierUserIsTakenForALaterOnesEvenAfterARestart) {
   release(0);
   release({kUser, first + 1}, fake::block_of(kUser, 1));
   mark(5);
-  mark(first_seq(2) + 1);
   stage.say({kSite}, kUpper, leave);
   stage.say({NodeId::site(3)}, kUpper, protocol::Leave{{kUser, first}});
   EXPECT_EQ(delivered(), Seqs());

@@ -40,12 +40,8 @@ std::int64_t held(Simulator& simulator) {
 
 Report expect_kept(Simulator& simulator) {
   Report report = simulator.check();
-  // A removal by force drops what is behind a missing block, and the verdict says so.
-  for (const char* promise : {"one_outcome", "two_copies"})
-    EXPECT_EQ(report.json["violations"][promise]["count"], report.json["users"]["dropped_with_orphans"]);
-  EXPECT_TRUE(report.json["promises"]["in_order"] && report.json["promises"]["downlink"] &&
-              report.stuck_users == 0)
-      << report.summary();
+  EXPECT_TRUE(report.safe) << report.summary();
+  EXPECT_EQ(report.stuck_users, 0);
   EXPECT_EQ(held(simulator), 0);
   return report;
 }
@@ -95,7 +91,7 @@ TEST(Removal, OfADeadSiteFirstDeliversWhatItAcknowledgedButNeverReported) {
   simulator.at(millis(175), [&] { simulator.kill(kUpper, millis(180)); });
   const Report report = expect_kept(simulator);
   EXPECT_GT(simulator.counter(kSite, Counter::acked), 100);
-  EXPECT_LT(report.json["users"]["dropped_with_orphans"], kPlacesOfASite);
+  EXPECT_EQ(report.json["uplink"]["delivered"], report.json["uplink"]["acked"]);
   EXPECT_GE(report.json["users"]["ended"], kPlacesOfASite);
 }
 
@@ -108,18 +104,28 @@ TEST(Removal, DeliversFromTheSpoolAfterAPowerCut) {
   simulator.at(millis(60), [&] { set_removed(simulator, kSite, true); });
   const Report report = expect_kept(simulator);
   EXPECT_GT(report.json["counters"]["spool_restored_blocks"], 50);
-  EXPECT_EQ(report.json["power_cuts"]["blocks_lost"], report.json["users"]["dropped_with_orphans"]);
+  EXPECT_EQ(report.json["uplink"]["delivered"], report.json["uplink"]["acked"]);
   EXPECT_EQ(simulator.counter(kUpper, Counter::orphaned_users), 0);
 }
 
-TEST(Removal, WaitsForASilentServerUntilThatIsRemovedToo) {
-  Simulator simulator(pool("{at_s: 0.02, do: kill, node: server-3}"));
+TEST(Removal, WaitsWhileTwoSilentServersMayHoldABlockUntilTheyAreRemovedToo) {
+  Simulator simulator(pool(""));
   simulator.at(millis(50), [&] { simulator.kill(kSite); });
+  simulator.at(millis(55), [&] {
+    for (const NodeId server : {NodeId::server(0), NodeId::server(1)}) simulator.kill(server);
+  });
   simulator.at(millis(60), [&] { set_removed(simulator, kSite, true); });
   simulator.run_until(millis(250));
   EXPECT_EQ(simulator.counter(kUpper, Counter::users_ended), 0);
   EXPECT_EQ(simulator.counter(kUpper, Counter::orphaned_users), kPlacesOfASite);
-  set_removed(simulator, NodeId::server(3), true);
+  for (const NodeId server : {NodeId::server(0), NodeId::server(1)}) set_removed(simulator, server, true);
+  EXPECT_EQ(expect_kept(simulator).json["users"]["ended"], kPlacesOfASite);
+}
+
+TEST(Removal, DoesNotWaitForServersThatHadDiedLongBefore) {
+  Simulator simulator(pool("{at_s: 0.01, do: kill, node: server-0}, {at_s: 0.01, do: kill, node: server-1}"));
+  simulator.at(millis(100), [&] { simulator.kill(kSite); });
+  simulator.at(millis(110), [&] { set_removed(simulator, kSite, true); });
   EXPECT_EQ(expect_kept(simulator).json["users"]["ended"], kPlacesOfASite);
 }
 

@@ -1,51 +1,58 @@
 #pragma once
 
+#include "rig/application/delivery_log.h"
 #include "rig/application/downlink_source.h"
-#include "rig/surviving/layout.h"
 
 namespace ranpool::rig {
 
-/// One life of the reference application. It records each uplink block and moves the user's cursor in one
-/// step, which is all that exactly-once delivery asks of an application, and sends the model's downlink.
+/// One life of the reference application. It records each uplink block, syncs in batches to a modelled disk,
+/// and sends the model's downlink.
 class ReferenceApplication final : public upper::Application {
  public:
+  /// Of one sync. The next begins when it ends.
+  static constexpr Nanos kSyncTime = millis(2);
+
+  /// What outlives the node's crashes.
+  struct State {
+    State(const protocol::Settings& settings, int upper, SurvivingLayout&& layout);
+    /// Whether a life that began at `first` may hand in the slot, which it then is taken to have done. An
+    /// earlier life may have handed in other bytes for the slots before.
+    bool begin_slot(const Scenario& scenario, Slot first, Slot slot) const;
+
+    DeliveryLog::State log;
+    std::span<std::atomic<Slot>> next_slot;  ///< no downlink slot from here on has been begun
+    std::size_t size;
+  };
+
   static std::size_t surviving_bytes(const Scenario& scenario, int upper);
-  /// Safe to call from another process.
+  static void after_reboot(const Scenario& scenario, int upper, MutableBytes surviving);
+  /// Repeats after a reboot count again. Safe to call from another process.
   static std::uint64_t blocks_delivered(Bytes surviving);
 
   /// The arguments outlive it. This life must not have recorded anything yet.
   ReferenceApplication(const Scenario& scenario, int upper, history::Recorder& history,
                        MutableBytes surviving);
 
-  Seq cursor(UserId user) const override { return cursor_of(user); }
-  void deliver(UserId user, Seq seq, Bytes block, Nanos now) override;
-  void end(UserId user, Seq next, Nanos now) override;
+  Seq cursor(UserId user) const override { return log_.synced(user); }
+  void deliver(UserId user, Seq seq, Bytes block, Nanos now) override {
+    log_.deliver(user, seq, block, now, false);
+  }
+  void deliver_in_doubt(UserId user, Seq seq, Bytes block, Nanos now) override {
+    log_.deliver(user, seq, block, now, true);
+  }
+  void gap(UserId user, Seq seq, Seq next, Nanos now) override { log_.gap(user, seq, next, now); }
+  void end(UserId user, Seq next, Nanos now) override { log_.end(user, next, now); }
+  std::size_t unsynced(Nanos now) override;
   std::span<const upper::DownlinkBlock> downlink(CarrierId carrier, Slot slot) override;
-  /// Whether this life may hand in the slot, which it then is taken to have done.
-  bool begin_slot(Slot slot);
 
  private:
-  struct Totals {
-    std::atomic<std::uint64_t> published;  ///< `delivered`, once it is committed
-    std::uint64_t delivered;
-    std::atomic<Slot> next_slot;  ///< no downlink slot from here on has been begun
-  };
-  struct State {
-    State(const protocol::Settings& settings, int upper, SurvivingLayout&& layout);
-    std::span<Totals> totals;
-    std::span<UndoLog::State> log;
-    std::span<Seq> cursors;
-    std::size_t size;
-  };
-
-  Seq& cursor_of(UserId user) const;
-
   const Scenario& scenario_;
   State state_;
-  UndoLog log_;
-  /// An earlier life may have handed in other bytes for the slots below this.
+  DeliveryLog log_;
   Slot first_slot_;
   DownlinkSource downlink_;
+  std::size_t syncing_ = 0;
+  Nanos sync_ends_ = kLongAgo;
 };
 
 }  // namespace ranpool::rig

@@ -15,40 +15,56 @@ RecordedApplication::RecordedApplication(const Scenario& scenario, int upper, hi
     : scenario_(scenario),
       history_(history),
       outside_(outside),
-      history_is_whole_(history_is_whole),
-      recorded_(scenario, upper, history, surviving),
+      state_(scenario.settings, upper, SurvivingLayout(surviving)),
+      log_(scenario.settings, upper, state_.log, history),
+      first_slot_(state_.next_slot.front()),
       phy_(phy::make_phy(scenario.settings.phy)),
       padded_(kMostBlockBytes + phy::kReadPadding),
-      symbols_(phy::downlink_bytes(phy::kMaxPrbs, phy::shape(1, phy::kMaxMcs).qm) + phy::kReadPadding) {}
-
-Seq RecordedApplication::cursor(UserId user) const {
-  const Seq saved = outside_.cursor(user);
-  const Seq handed_over = recorded_.cursor(user);
-  const bool one_step_behind = saved + 1 == handed_over || first_seq(generation_of(saved) + 1) == handed_over;
-  // Beyond these, blocks would be skipped in silence, or waited for in vain.
-  if (history_is_whole_ && saved != handed_over && !one_step_behind) {
-    throw InputError(fmt::format(
-        "the application's cursor for user {} is {}, but this run has handed over {} blocks: its state {}",
-        user, saved, handed_over,
-        saved > handed_over ? "is from another run" : "was not saved with every block and every end"));
-  }
-  return saved;
+      symbols_(phy::downlink_bytes(phy::kMaxPrbs, phy::shape(1, phy::kMaxMcs).qm) + phy::kReadPadding) {
+  log_.start_from([&](UserId user) {
+    const Seq saved = outside.cursor(user);
+    const Seq handed_over = log_.handed_over(user);
+    if (history_is_whole && (saved > handed_over || saved < log_.synced(user))) {
+      throw InputError(fmt::format(
+          "the application's cursor for user {} is {}, but this run has handed over {} blocks: its state {}",
+          user, saved, handed_over,
+          saved > handed_over ? "is from another run" : "was not saved with every block and every end"));
+    }
+    return saved;
+  });
 }
 
-// Recorded first: after a crash in between, the block comes again and only the application takes it. The
-// other order would leave a delivered block out of the history for good.
+// Recorded first: after a crash in between, the history goes back and has the block again. The other order
+// would leave a delivered block out of the history for good.
 void RecordedApplication::deliver(UserId user, Seq seq, Bytes block, Nanos now) {
-  if (seq >= recorded_.cursor(user)) recorded_.deliver(user, seq, block, now);
+  log_.deliver(user, seq, block, now, false);
   outside_.deliver(user, seq, block, now);
 }
 
+void RecordedApplication::deliver_in_doubt(UserId user, Seq seq, Bytes block, Nanos now) {
+  log_.deliver(user, seq, block, now, true);
+  outside_.deliver_in_doubt(user, seq, block, now);
+}
+
+void RecordedApplication::gap(UserId user, Seq seq, Seq next, Nanos now) {
+  log_.gap(user, seq, next, now);
+  outside_.gap(user, seq, next, now);
+}
+
 void RecordedApplication::end(UserId user, Seq next, Nanos now) {
-  if (next > recorded_.cursor(user)) recorded_.end(user, next, now);
+  log_.end(user, next, now);
   outside_.end(user, next, now);
 }
 
+std::size_t RecordedApplication::unsynced(Nanos now) {
+  const std::size_t count = outside_.unsynced(now);
+  log_.sync(count, now);
+  return count;
+}
+
 std::span<const upper::DownlinkBlock> RecordedApplication::downlink(CarrierId carrier, Slot slot) {
-  if (!recorded_.begin_slot(slot) || !scenario_.tdd.carries(Direction::kDownlink, slot)) return {};
+  if (!state_.begin_slot(scenario_, first_slot_, slot) || !scenario_.tdd.carries(Direction::kDownlink, slot))
+    return {};
   const std::span<const upper::DownlinkBlock> blocks = outside_.downlink(carrier, slot);
   upper::check_downlink(scenario_.settings, carrier, blocks);
   for (const upper::DownlinkBlock& block : blocks) record(carrier, slot, block);

@@ -13,8 +13,11 @@ class RecordedApplication final : public upper::Application {
   RecordedApplication(const Scenario& scenario, int upper, history::Recorder& history, MutableBytes surviving,
                       upper::Application& outside, bool history_is_whole);
 
-  Seq cursor(UserId user) const override;
+  Seq cursor(UserId user) const override { return log_.synced(user); }
   void deliver(UserId user, Seq seq, Bytes block, Nanos now) override;
+  void deliver_in_doubt(UserId user, Seq seq, Bytes block, Nanos now) override;
+  void gap(UserId user, Seq seq, Seq next, Nanos now) override;
+  std::size_t unsynced(Nanos now) override;
   void end(UserId user, Seq next, Nanos now) override;
   std::span<const upper::DownlinkBlock> downlink(CarrierId carrier, Slot slot) override;
 
@@ -24,8 +27,9 @@ class RecordedApplication final : public upper::Application {
   const Scenario& scenario_;
   history::Recorder& history_;
   upper::Application& outside_;
-  bool history_is_whole_;
-  ReferenceApplication recorded_;
+  ReferenceApplication::State state_;
+  DeliveryLog log_;
+  Slot first_slot_;
   std::unique_ptr<phy::Phy> phy_;
   std::vector<std::uint8_t> padded_;
   std::vector<std::uint8_t> symbols_;

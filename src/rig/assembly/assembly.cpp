@@ -14,13 +14,23 @@ namespace {
 struct SiteRig {
   SiteRig(const Scenario& scenario, int site, node::Host& host, MutableBytes surviving)
       : cell(scenario, site, host.history(), host.counters(), surviving),
-        radio(make_radio(
-            {scenario.settings.phy, scenario.settings.prbs, scenario.time_samples, scenario.seed}, cell)),
-        product(ru::make_radio_unit(scenario.settings, site, host, cell, *radio)) {}
+        radio(make_radio({scenario.settings.phy, scenario.settings.prbs, scenario.time_samples, scenario.seed,
+                          scenario.propagation},
+                         cell)),
+        product(ru::make_radio_unit(scenario.settings, site, host, cell, *radio,
+                                    surviving.subspan(Cell::surviving_bytes(scenario)))),
+        counters(host.counters()) {}
+
+  void after_turn() {
+    using node::Counter;
+    cell.set_waiting(counters.get(Counter::unsafe_users) > 0 ||
+                     counters.get(Counter::joining) > counters.get(Counter::out_of_service));
+  }
 
   Cell cell;
   std::unique_ptr<ru::Radio> radio;
   std::unique_ptr<node::Node> product;
+  const node::Counters& counters;
 };
 
 template <typename Application>
@@ -28,6 +38,8 @@ struct UpperRig {
   UpperRig(const Scenario& scenario, int index, node::Host& host, MutableBytes surviving, auto&... more)
       : application(scenario, index, host.history(), surviving, more...),
         product(upper::make_endpoint(scenario.settings, index, host, application)) {}
+
+  void after_turn() {}
 
   Application application;
   std::unique_ptr<node::Node> product;
@@ -44,7 +56,11 @@ class Rigged final : public node::Node {
     rig_.product->on_datagram(datagram, now);
   }
   void on_job_done(node::Job& job, Nanos now) override { rig_.product->on_job_done(job, now); }
-  Nanos on_time(Nanos now) override { return rig_.product->on_time(now); }
+  Nanos on_time(Nanos now) override {
+    const Nanos wake = rig_.product->on_time(now);
+    rig_.after_turn();
+    return wake;
+  }
   int lanes() const override { return rig_.product->lanes(); }
 
  private:
@@ -60,18 +76,24 @@ void touch_pages(Bytes memory) {
 }  // namespace
 
 std::size_t surviving_bytes(const Scenario& scenario, NodeId id) {
-  if (id.kind() == NodeKind::kSite) return Cell::surviving_bytes(scenario);
+  if (id.kind() == NodeKind::kSite)
+    return Cell::surviving_bytes(scenario) + ru::kept_memory_bytes(scenario.settings);
   if (id.kind() == NodeKind::kUpper) return ReferenceApplication::surviving_bytes(scenario, id.index());
   return 0;
 }
 
-void after_reboot(const Scenario& /*scenario*/, NodeId /*id*/, MutableBytes surviving) {
-  std::ranges::fill(surviving, 0);
+void after_reboot(const Scenario& scenario, NodeId id, MutableBytes surviving) {
+  if (id.kind() == NodeKind::kUpper) ReferenceApplication::after_reboot(scenario, id.index(), surviving);
+  if (id.kind() != NodeKind::kSite) return;
+  std::ranges::fill(surviving.first(Cell::surviving_bytes(scenario)), 0);
+  ru::forget_kept_memory(scenario.settings, surviving.subspan(Cell::surviving_bytes(scenario)));
 }
 
 std::unique_ptr<node::Node> make_node(const Scenario& scenario, NodeId id, node::Host& host,
                                       MutableBytes surviving) {
-  if (host.prefault()) touch_pages(surviving);
+  // The radio unit touches as much of its kept memory as it expects to use.
+  if (host.prefault())
+    touch_pages(id.kind() == NodeKind::kSite ? surviving.first(Cell::surviving_bytes(scenario)) : surviving);
   switch (id.kind()) {
     case NodeKind::kServer:
       return server::make_server(scenario.settings, id.index(), host);
@@ -97,7 +119,7 @@ SiteProgress site_progress(Bytes surviving) {
   // Read first, so that it is never the greater.
   const std::uint64_t acked = progress.acked;
   const std::uint64_t created = progress.created;
-  return {created + progress.leaving, acked};
+  return {created + progress.leaving + progress.waiting, acked};
 }
 
 std::uint64_t blocks_delivered(Bytes surviving) { return ReferenceApplication::blocks_delivered(surviving); }

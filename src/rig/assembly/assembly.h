@@ -27,11 +27,11 @@ std::unique_ptr<node::Node> make_outside_upper(const Scenario& scenario, int ind
 
 /// What a site's surviving state says of its devices. Safe to call from another process while the site runs.
 struct SiteProgress {
-  std::uint64_t blocks_created = 0;  ///< numbered and not given up; one more for each end under way
+  std::uint64_t blocks_created = 0;  ///< numbered and not given up; more while it waits for its upper node
   std::uint64_t blocks_acked = 0;
 };
 /// New blocks stop at `duration`, but retransmissions go on. The pool has drained when, over all sites, the
-/// blocks created, acknowledged and delivered are equal in number, and no server holds any.
+/// blocks created and acknowledged are equal in number, and no server holds any.
 SiteProgress site_progress(Bytes surviving);
 /// Blocks that an upper node's application has been given. Safe to call from another process.
 std::uint64_t blocks_delivered(Bytes surviving);

@@ -60,6 +60,7 @@ std::span<const ru::PlannedBlock> Cell::plan(Slot slot) {
   harq_.expire_orphans(time_of_plan(slot));
   std::atomic<Slot>& next_slot = state_.next_slot.front();
   if (slot < next_slot.load(std::memory_order_relaxed)) return {};
+  if (next_slot.load(std::memory_order_relaxed) == 0 && slot > 0) start_late(slot);
   next_slot.store(slot + 1, std::memory_order_relaxed);
   slot_ = slot;
   if (churn_) churn_->advance(slot, time_of_plan(slot));
@@ -71,6 +72,12 @@ std::span<const ru::PlannedBlock> Cell::plan(Slot slot) {
   if (!scenario_.tdd.carries(Direction::kUplink, slot)) return {};
   for (int carrier = 0; carrier < settings.carriers_per_site; ++carrier) plan_carrier(carrier);
   return plan_;
+}
+
+// Whatever devices there were before are unknown to this MAC.
+void Cell::start_late(Slot slot) {
+  history_.record(history::Forgot{time_of_plan(slot)});
+  if (trace_) trace_->skip_to(slot);
 }
 
 void Cell::plan_carrier(int carrier) {
@@ -108,7 +115,8 @@ void Cell::plan_upload() {
   if (upload.blocks() == 0) return;
   const NewBlock block = upload.block(slot_);
   if (scenario_.settings.carrier_of(block.user) != carrier_ ||
-      harq_.next_seq(block.user) >= upload.blocks() || !may_start(block.user) || block.prbs > free_prbs()) {
+      count_of(harq_.next_seq(block.user)) >= upload.blocks() || !may_start(block.user) ||
+      block.prbs > free_prbs()) {
     return;
   }
   add_to_plan(harq_.start(block, slot_));

@@ -31,6 +31,10 @@ class Cell final : public ru::Mac, public Devices, private Grid {
     return state_.harq.progress.front().created != state_.harq.progress.front().acked;
   }
 
+  void set_waiting(bool waiting) const {
+    state_.harq.progress.front().waiting.store(waiting ? 1 : 0, std::memory_order_relaxed);
+  }
+
   Transmission transmission(const phy::Allocation& allocation) override;
   void on_aired(CarrierId carrier, Slot slot, std::uint64_t digest) override;
 
@@ -47,6 +51,7 @@ class Cell final : public ru::Mac, public Devices, private Grid {
 
   /// A MAC's only clock is the slot that it plans.
   Nanos time_of_plan(Slot slot) const { return slot_start(slot - scenario_.settings.plan_lead_slots); }
+  void start_late(Slot slot);
   void plan_carrier(int carrier);
   void plan_retransmissions(int carrier);
   void plan_upload();

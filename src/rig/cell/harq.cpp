@@ -179,7 +179,7 @@ Bytes Harq::bytes(Block& block) const {
   thread_local nr::AlignedVector<std::uint8_t> buffer(kMostBlockBytes + phy::kReadPadding);
   const MutableBytes bytes(buffer.data(), phy::shape(block.prbs, block.mcs).bytes);
   if (upload_.is_from(block.user)) {
-    upload_.fill(block.seq, bytes);
+    upload_.fill(count_of(block.seq), bytes);
   } else {
     history::fill_payload(mix(mix(payload_seed_, block.user), block.seq), bytes);
   }

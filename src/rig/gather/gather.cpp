@@ -93,13 +93,12 @@ RunFacts sum_up(const Scenario& scenario, std::span<const ProcessFacts> processe
       }
     }
   }
-  std::array<std::uint64_t, 3> blocks{};
+  std::array<std::uint64_t, 2> blocks{};
   for (const auto& [node, process] : last_lives) {
     blocks[0] += process->blocks_created;
     blocks[1] += process->blocks_acked;
-    blocks[2] += process->blocks_delivered;
   }
-  run.drained = blocks[0] == blocks[1] && blocks[1] == blocks[2];
+  run.drained = blocks[0] == blocks[1];
   return run;
 }
 

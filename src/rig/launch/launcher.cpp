@@ -199,7 +199,7 @@ bool Run::has_ended(Nanos now, const FaultPlayer& player) {
       held += memory.counters(node).get(Counter::held_blocks);
     }
   }
-  facts_.drained = sites.blocks_created == sites.blocks_acked && sites.blocks_acked == delivered && held == 0;
+  facts_.drained = sites.blocks_created == sites.blocks_acked && held == 0;
   const std::uint64_t progress = sites.blocks_acked + delivered - held;
   if (std::exchange(drain_progress_, progress) != progress || drain_start_ == kNever) drain_progressed_ = now;
   drain_start_ = std::min(drain_start_, now);

@@ -21,6 +21,7 @@ void scenario_keys(S& s, const Key& key) {
   key("carrier.users", pool.users_per_carrier, Whole{1, 4096});
   key("carrier.tdd", s.tdd, Or<TddPattern>{"none", {}});
   key("radio.samples", s.time_samples, Choice{"frequency", "time"});
+  key("radio.kept_mb", pool.kept_bytes, Number{1, 4096, 1024 * 1024});
   key("harq.deadline_us", pool.deadline, Number{1, 20'000, kMicros});
   key("harq.processes", s.harq_processes, Whole{1, 32});
   key("harq.plan_lead_slots", pool.plan_lead_slots, Whole{0, 16});
@@ -71,7 +72,8 @@ void scenario_keys(S& s, const Key& key) {
   key("planted_bug", pool.planted_bug,
       Choice{"none", "ack_before_copy", "trust_dead_life", "no_repair", "deliver_past_mark",
              "skip_block_check", "skip_gaps", "marks_once", "wrapped_slot", "admit_everything",
-             "no_room_at_the_mark", "leave_at_once", "end_at_once", "trust_old_leave"});
+             "no_room_at_the_mark", "leave_at_once", "end_at_once", "trust_old_leave", "no_third_copy",
+             "confirm_unsynced", "reuse_numbers"});
 }
 
 }  // namespace ranpool::rig

@@ -232,12 +232,9 @@ bool Simulator::drained() {
     sites.blocks_created += site.blocks_created;
     sites.blocks_acked += site.blocks_acked;
   }
-  std::uint64_t delivered = 0;
-  for (int i = 0; i < settings.uppers; ++i)
-    delivered += blocks_delivered(machine(NodeId::upper(i)).surviving());
   for (int i = 0; i < settings.servers; ++i)
     if (counter(NodeId::server(i), Counter::held_blocks) != 0) return false;
-  return sites.blocks_created == sites.blocks_acked && sites.blocks_acked == delivered;
+  return sites.blocks_created == sites.blocks_acked;
 }
 
 RunFacts Simulator::finish() {

@@ -33,6 +33,10 @@ void TraceDemand::advance(Slot slot) {
   }
 }
 
+void TraceDemand::skip_to(Slot slot) {
+  for (; cursor_.peek() != nullptr && cursor_.peek()->slot < slot; cursor_.pop()) ++state_.rows_read.front();
+}
+
 void TraceDemand::serve(int carrier, Grid& grid) {
   Queue& queue = state_.queues[carrier];
   const UserId first_user = first_user_ + carrier * settings_.users_per_carrier;

@@ -33,6 +33,8 @@ class TraceDemand {
 
   /// Takes in the rows up to and including the slot's.
   void advance(Slot slot);
+  /// Drops the rows before the slot.
+  void skip_to(Slot slot);
   void serve(int carrier, Grid& grid);
 
  private:

@@ -2,12 +2,14 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/recovery_messages.h"
 #include "rig/cell/fakes.h"
+#include "support/fake_host.h"
 
 namespace ranpool::rig {
 namespace {
 
-/// Runs one node with nobody to talk to.
+/// Runs one node with nobody to talk to, but for a welcome to a site.
 class Alone final : public node::Host {
  public:
   Alone(const Scenario& scenario, NodeId id)
@@ -16,6 +18,14 @@ class Alone final : public node::Host {
   void live_until(Nanos end) {
     ++life_;
     const std::unique_ptr<node::Node> node = make_node(scenario_, id_, *this, memory.bytes());
+    if (id_.kind() == NodeKind::kSite) {
+      const NodeId upper = NodeId::upper(scenario_.settings.upper_of_site(id_.index()));
+      const auto places = static_cast<std::uint32_t>(scenario_.settings.users_per_site());
+      const fake::Packet welcome = fake::compose(scenario_.settings, {upper}, id_, now_, [&](auto& outbox) {
+                                     outbox.add(protocol::Welcome{boot(), life_ == 1, 0, places});
+                                   }).at(0);
+      node->on_datagram({welcome.envelope, welcome.messages(), now_}, now_);
+    }
     while (now_ < end) now_ = std::max(node->on_time(now_), now_ + micros(1));
   }
 

@@ -1,0 +1,99 @@
+#include "ru/custody.h"
+
+namespace ranpool::ru {
+namespace {
+
+using namespace protocol;  // NOLINT(google-build-using-namespace): this file routes its messages
+
+// Shares of the kept memory. Later blocks wait for the one at the mark, so it has room that they cannot take.
+// The rest is for attempts that are planned and not yet received.
+constexpr double kFullForLaterBlocks = 0.75;
+constexpr double kFull = 0.9;
+
+}  // namespace
+
+Custody::Custody(Context& context, Mac& mac, MutableBytes memory)
+    : context_(context),
+      mac_(mac),
+      kept_(context, memory),
+      marks_(context, mac, kept_),
+      joiner_(context, mac, kept_, marks_),
+      recaller_(context, mac, kept_) {
+  allowed_.reserve(Settings::kMaxBlocksPerPlan);
+}
+
+// Memory that is full while all is safe holds only blocks that wait for an ACK or behind one that does. It
+// would never be freed unless a block at the mark could still go.
+bool Custody::has_room(const PlannedBlock& block) const {
+  return block.seq == mac_.mark(block.allocation.user) && (kept_.fullness() < kFull || is_all_safe());
+}
+
+std::span<const PlannedBlock> Custody::plan(Slot slot) {
+  const std::span<const PlannedBlock> blocks = mac_.plan(slot);
+  if (!is_joining() && kept_.fullness() < kFullForLaterBlocks) return blocks;
+  allowed_.clear();
+  for (const PlannedBlock& block : blocks) {
+    if (!is_joining() && has_room(block)) {
+      allowed_.push_back(block);
+      continue;
+    }
+    if (!is_joining()) context_.count(node::Counter::refused_kept);
+    mac_.on_outcome(block, {.end = history::End::kRefused, .t = context_.now, .server = {}});
+  }
+  return allowed_;
+}
+
+bool Custody::keep(const PlannedBlock& block, int width, Bytes samples) {
+  const phy::Allocation& at = block.allocation;
+  const KeptAttempt attempt{at.slot, at.first_prb,    at.prbs,
+                            at.mcs,  at.transmission, static_cast<std::uint8_t>(width)};
+  if (kept_.keep({at.user, block.seq}, attempt, samples)) return true;
+  if (!has_room(block) || !is_all_safe()) return false;
+  context_.count(node::Counter::attempts_not_kept);
+  return true;
+}
+
+void Custody::report(Slot slot, Pair pair) {
+  pair_ = pair;
+  joiner_.tick();
+  marks_.report(slot, pair, is_joining());
+  recaller_.tick();
+}
+
+bool Custody::from_upper(const node::Datagram& datagram) {
+  if (datagram.envelope.from != NodeId::upper(context_.settings.upper_of_site(context_.self.index())))
+    return false;
+  marks_.on_upper(datagram.envelope.life);
+  joiner_.on_upper(datagram.envelope.boot);
+  return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+    switch (type) {
+      case Mark::kType:
+        return for_each_entry<Mark>(payload, [&](const Mark& echo) { return marks_.on_echo(echo.block); });
+      case Safe::kType:
+        return for_each_entry<Safe>(payload, [&](const Safe& safe) { return marks_.on_safe(safe.block); });
+      case Vacancy::kType:
+        return for_each_entry<Vacancy>(payload, [&](const Vacancy& vacancy) {
+          return count_of(vacancy.block.seq) == 0 && marks_.on_safe(vacancy.block);
+        });
+      case Welcome::kType:
+        return for_each_entry<Welcome>(payload, [&](const Welcome& welcome, Bytes places) {
+          return joiner_.on_welcome(welcome, places);
+        });
+      case Want::kType:
+        return is_joining() || for_each_entry<Want>(
+                                   payload, [&](const Want& want) { return recaller_.on_want(want, pair_); });
+      default:
+        return type == Hello::kType;
+    }
+  });
+}
+
+bool Custody::from_server(NodeId server, std::uint8_t type, Bytes payload) {
+  if (type == Pull::kType)
+    return for_each_entry<Pull>(payload, [&](const Pull& pull) { return recaller_.on_pull(server, pull); });
+  return type == Undecodable::kType && for_each_entry<Undecodable>(payload, [&](const Undecodable& said) {
+           recaller_.on_undecodable(said);
+         });
+}
+
+}  // namespace ranpool::ru

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "ru/joiner.h"
+#include "ru/recaller.h"
+
+namespace ranpool::ru {
+
+/// The radio unit's part in "acknowledged means delivered", and its end of the talk with the upper node. It
+/// lets an attempt go only if the upper node would take the block, and its samples can be kept until then.
+class Custody {
+ public:
+  /// `memory` is as for KeptSamples.
+  Custody(protocol::Context& context, Mac& mac, MutableBytes memory);
+
+  /// The MAC's plan, less what has been refused here. Valid until the next call.
+  std::span<const PlannedBlock> plan(Slot slot);
+  /// Whether the samples may be sent.
+  bool keep(const PlannedBlock& block, int width, Bytes samples);
+  void on_ack(UserId user) { marks_.on_ack(user); }
+  /// Once a slot.
+  void report(Slot slot, protocol::Pair pair);
+
+  /// Whether the datagram was good.
+  bool from_upper(const node::Datagram& datagram);
+  /// The same for one message.
+  bool from_server(NodeId server, std::uint8_t type, Bytes payload);
+
+  bool is_joining() const { return joiner_.is_joining(); }
+  bool is_all_safe() const { return marks_.is_all_safe(); }
+
+ private:
+  bool has_room(const PlannedBlock& block) const;
+
+  protocol::Context& context_;
+  Mac& mac_;
+  KeptSamples kept_;
+  MarkReporter marks_;
+  Joiner joiner_;
+  Recaller recaller_;
+  protocol::Pair pair_;
+  std::vector<PlannedBlock> allowed_;
+};
+
+}  // namespace ranpool::ru

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "ru/mark_reporter.h"
+
+namespace ranpool::ru {
+
+/// Learns from the upper node where each place stands, before the site serves anybody. A site that has lost
+/// its users, or finds that what it remembers is out of date, is given new generations, so that no block's
+/// number is ever used twice.
+class Joiner {
+ public:
+  Joiner(protocol::Context& context, Mac& mac, KeptSamples& kept, MarkReporter& marks);
+
+  bool is_joining() const { return next_place_ < places_; }
+  /// For any datagram from the upper node.
+  void on_upper(Boot boot);
+  /// Whether the message was good.
+  bool on_welcome(const protocol::Welcome& welcome, Bytes places);
+  /// Once a slot.
+  void tick();
+
+ private:
+  void ask();
+  bool is_behind(const protocol::Place& place);
+
+  protocol::Context& context_;
+  Mac& mac_;
+  KeptSamples& kept_;
+  MarkReporter& marks_;
+  const node::Duty& duty_;
+  protocol::Outbox outbox_;
+  std::uint32_t places_;
+  std::uint32_t next_place_ = 0;
+  Boot upper_ = 0;
+  std::optional<bool> early_;
+  Slot ticks_ = 0;
+};
+
+}  // namespace ranpool::ru

@@ -1,0 +1,175 @@
+#include "ru/kept_samples.h"
+
+#include <algorithm>
+#include <cassert>
+
+namespace ranpool::ru {
+
+using protocol::KeptAttempt;
+
+// The links fill whole cache lines, so that the pages are aligned.
+std::size_t KeptSamples::page_count(const protocol::Settings& settings) {
+  return settings.kept_bytes * settings.carriers_per_site * settings.phy.streams() / kPageBytes / 8 * 8;
+}
+
+std::size_t KeptSamples::memory_bytes(const protocol::Settings& settings) {
+  return index_bytes(settings) + page_count(settings) * kPageBytes;
+}
+
+std::size_t KeptSamples::index_bytes(const protocol::Settings& settings) {
+  return sizeof(Header) + page_count(settings) * sizeof(Link);
+}
+
+KeptSamples::KeptSamples(protocol::Context& context, MutableBytes memory)
+    : context_(context),
+      header_(*reinterpret_cast<Header*>(memory.data())),
+      links_(reinterpret_cast<Link*>(&memory[sizeof(Header)]), page_count(context.settings)),
+      pages_(&memory[index_bytes(context.settings)]),
+      first_user_(context.self.index() * context.settings.users_per_site()),
+      users_(context.settings.users_per_site()) {
+  assert(memory.size() >= memory_bytes(context.settings));
+  rebuild();
+}
+
+KeptSamples::~KeptSamples() {
+  while (!by_age_.empty()) context_.arena.destroy(&by_age_.front());
+}
+
+void KeptSamples::rebuild() {
+  // Pages that are in the free list are touched here, and not on the slot path.
+  const std::size_t warm = context_.host.prefault() ? links_.size() / 32 : 0;
+  header_.pages_touched = std::max<std::uint32_t>(header_.pages_touched, warm);
+  std::vector<std::uint32_t> attempts;
+  std::vector<bool> in_use(header_.pages_touched);
+  for (std::uint32_t first = 0; first < in_use.size(); ++first) {
+    if (links_[first].starts_attempt == 0) continue;
+    attempts.push_back(first);
+    for (std::uint32_t at = first; at != kNone; at = links_[at].next) in_use[at] = true;
+  }
+  pages_in_use_ = std::ranges::count(in_use, true);
+  for (auto at = static_cast<std::uint32_t>(in_use.size()); at-- > 0;) {
+    if (in_use[at]) continue;
+    if (at < warm) *page(at) = 0;
+    links_[at].next = std::exchange(free_, at);
+  }
+  std::ranges::sort(attempts, {}, [&](std::uint32_t first) { return label(first).attempt.slot; });
+  for (const std::uint32_t first : attempts) index(first);
+  context_.counters.set(node::Counter::kept_bytes, static_cast<std::int64_t>(pages_in_use_ * kPageBytes));
+}
+
+template <typename Visit>
+void KeptSamples::for_each_part(std::uint32_t first, Visit&& visit) const {
+  const std::size_t bytes = label(first).bytes;
+  std::size_t skip = sizeof(Label);
+  for (std::size_t offset = 0, at = first; offset < bytes; at = links_[at].next, skip = 0) {
+    const MutableBytes part(page(at) + skip, std::min(kPageBytes - skip, bytes - offset));
+    visit(part, offset);
+    offset += part.size();
+  }
+}
+
+std::uint32_t KeptSamples::take_page() {
+  if (free_ != kNone) return std::exchange(free_, links_[free_].next);
+  const std::uint32_t fresh = header_.pages_touched.load(std::memory_order_relaxed);
+  header_.pages_touched.store(fresh + 1, std::memory_order_relaxed);
+  return fresh;
+}
+
+bool KeptSamples::keep(const protocol::BlockId& id, const KeptAttempt& attempt, Bytes samples) {
+  const std::size_t count = pages_for(samples.size());
+  if (pages_in_use_ + count > links_.size()) return false;
+  pages_in_use_ += count;
+  context_.count(node::Counter::kept_bytes, static_cast<std::int64_t>(count * kPageBytes));
+  const std::uint32_t first = take_page();
+  std::uint32_t last = first;
+  for (std::size_t taken = 1; taken < count; ++taken) last = links_[last].next = take_page();
+  links_[last].next = kNone;
+
+  label(first) = {id, attempt, samples.size()};
+  for_each_part(first, [&](MutableBytes part, std::size_t offset) {
+    std::memcpy(part.data(), &samples[offset], part.size());
+  });
+  links_[first].starts_attempt.store(1, std::memory_order_release);
+  return index(first);
+}
+
+bool KeptSamples::index(std::uint32_t first) {
+  const Label& kept = label(first);
+  OfUser& blocks = users_[kept.id.user - first_user_];
+  auto after = blocks.end();
+  while (after != blocks.begin() && std::prev(after)->id.seq >= kept.id.seq) --after;
+  Block* block = after != blocks.end() && after->id == kept.id ? &*after : nullptr;
+  if (block == nullptr) {
+    block = context_.arena.create<Block>();
+    if (block == nullptr) {
+      free_attempt(first);
+      return false;
+    }
+    block->id = kept.id;
+    block->first_slot = kept.attempt.slot;
+    blocks.insert(after, *block);
+    by_age_.push_back(*block);
+  }
+  if (block->attempts.size() == block->attempts.capacity()) forget_one(*block);
+  block->attempts.push_back(first);
+  return true;
+}
+
+// A block in a long fade must not fill the memory. Servers combine only the latest of each transmission, so
+// the oldest one that has been sent again goes.
+void KeptSamples::forget_one(Block& block) {
+  const auto transmission = [&](std::uint32_t first) { return label(first).attempt.transmission; };
+  auto oldest = block.attempts.begin();
+  while (std::ranges::count(block.attempts, transmission(*oldest), transmission) == 1) ++oldest;
+  free_attempt(*oldest);
+  block.attempts.erase(oldest);
+}
+
+void KeptSamples::free_attempt(std::uint32_t first) {
+  links_[first].starts_attempt.store(0, std::memory_order_relaxed);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  std::uint32_t last = first;
+  std::size_t count = 1;
+  for (; links_[last].next != kNone; ++count) last = links_[last].next;
+  links_[last].next = std::exchange(free_, first);
+  pages_in_use_ -= count;
+  context_.count(node::Counter::kept_bytes, -static_cast<std::int64_t>(count * kPageBytes));
+}
+
+void KeptSamples::drop(Block& block) {
+  for (const std::uint32_t first : block.attempts) free_attempt(first);
+  context_.arena.destroy(&block);
+}
+
+void KeptSamples::release(const protocol::BlockId& safe) {
+  OfUser& blocks = users_[safe.user - first_user_];
+  while (!blocks.empty() && blocks.front().id.seq < safe.seq) drop(blocks.front());
+}
+
+KeptSamples::Block* KeptSamples::first_from(const protocol::BlockId& id) {
+  if (id.user - first_user_ >= users_.size()) return nullptr;
+  OfUser& blocks = users_[id.user - first_user_];
+  const auto found = std::ranges::find_if(blocks, [&](const Block& block) { return block.id.seq >= id.seq; });
+  return found == blocks.end() ? nullptr : &*found;
+}
+
+KeptSamples::Block* KeptSamples::find(const protocol::BlockId& id) {
+  Block* block = first_from(id);
+  return block != nullptr && block->id == id ? block : nullptr;
+}
+
+std::size_t KeptSamples::record_bytes(const Block& block) const {
+  std::size_t bytes = 0;
+  for (const std::uint32_t first : block.attempts) bytes += wire_size<KeptAttempt>() + label(first).bytes;
+  return bytes;
+}
+
+void KeptSamples::write_record(const Block& block, std::uint8_t* out) const {
+  WireWriter writer(out);
+  for (const std::uint32_t first : block.attempts) {
+    writer.put(label(first).attempt);
+    for_each_part(first, [&](Bytes part, std::size_t /*offset*/) { writer.put_bytes(part); });
+  }
+}
+
+}  // namespace ranpool::ru

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <atomic>
+#include <boost/container/static_vector.hpp>
+#include <vector>
+
+#include "protocol/block_table.h"
+#include "protocol/context.h"
+#include "protocol/recovery_messages.h"
+
+namespace ranpool::ru {
+
+/// The third copy: the samples of every attempt, until the application has the block safely. They lie in
+/// memory that outlives the radio unit's crash, at whatever instruction, but not its host's.
+class KeptSamples {
+ public:
+  static std::size_t memory_bytes(const protocol::Settings& settings);
+  /// The first part of that. Nothing else is read while this is zero.
+  static std::size_t index_bytes(const protocol::Settings& settings);
+
+  /// `memory` is 64-byte aligned, and zeroed or as an earlier life left it.
+  KeptSamples(protocol::Context& context, MutableBytes memory);
+  ~KeptSamples();
+  KeptSamples(const KeptSamples&) = delete;
+  KeptSamples& operator=(const KeptSamples&) = delete;
+
+  /// Whether an upper node has welcomed the users that this memory belongs with.
+  bool has_joined() const { return header_.joined != 0; }
+  void set_joined(bool joined) { header_.joined = joined ? 1 : 0; }
+
+  struct Block {
+    protocol::BlockId id;
+    Slot first_slot = 0;
+    /// The first page of each, oldest first.
+    boost::container::static_vector<std::uint32_t, protocol::KeptAttempt::kMostPerBlock> attempts;
+    std::uint8_t failures = 0;  ///< of decoding it again
+    protocol::ListHook of_user;
+    protocol::ListHook by_age;
+  };
+
+  /// The share of the memory that is in use.
+  double fullness() const { return static_cast<double>(pages_in_use_) / static_cast<double>(links_.size()); }
+  /// False if there is no room.
+  bool keep(const protocol::BlockId& id, const protocol::KeptAttempt& attempt, Bytes samples);
+  /// Frees the user's blocks below this one.
+  void release(const protocol::BlockId& safe);
+  void drop(Block& block);
+
+  /// The user's first block from this one on, or null.
+  Block* first_from(const protocol::BlockId& id);
+  Block* find(const protocol::BlockId& id);
+  /// The slot of the oldest attempt, or `otherwise`.
+  Slot oldest(Slot otherwise) const { return by_age_.empty() ? otherwise : by_age_.front().first_slot; }
+
+  std::size_t record_bytes(const Block& block) const;
+  /// `out` is `record_bytes` long.
+  void write_record(const Block& block, std::uint8_t* out) const;
+
+ private:
+  static constexpr std::size_t kPageBytes = 1024;
+  static constexpr std::uint32_t kNone = UINT32_MAX;
+
+  struct alignas(64) Header {
+    std::atomic<std::uint32_t> joined;
+    std::atomic<std::uint32_t> pages_touched;
+  };
+  /// Apart from the pages, so that freeing them does not fetch them.
+  struct Link {
+    std::uint32_t next;
+    std::atomic<std::uint32_t> starts_attempt;  ///< set last and cleared first
+  };
+  /// At the start of an attempt's first page.
+  struct Label {
+    protocol::BlockId id;
+    protocol::KeptAttempt attempt;
+    std::size_t bytes = 0;
+  };
+  using OfUser = protocol::List<Block, &Block::of_user>;
+
+  static std::size_t page_count(const protocol::Settings& settings);
+  static std::size_t pages_for(std::size_t bytes) { return (sizeof(Label) + bytes - 1) / kPageBytes + 1; }
+  std::uint8_t* page(std::uint32_t index) const { return pages_ + index * kPageBytes; }
+  Label& label(std::uint32_t first) const { return *reinterpret_cast<Label*>(page(first)); }
+  /// Calls `visit(part, offset)` for the attempt's samples, page by page.
+  template <typename Visit>
+  void for_each_part(std::uint32_t first, Visit&& visit) const;
+
+  void rebuild();
+  bool index(std::uint32_t first);
+  std::uint32_t take_page();
+  void free_attempt(std::uint32_t first);
+  void forget_one(Block& block);
+
+  protocol::Context& context_;
+  Header& header_;
+  std::span<Link> links_;
+  std::uint8_t* pages_;
+  std::uint32_t free_ = kNone;
+  std::size_t pages_in_use_ = 0;
+  UserId first_user_;
+  std::vector<OfUser> users_;  ///< each in order of number
+  protocol::List<Block, &Block::by_age> by_age_;
+};
+
+}  // namespace ranpool::ru

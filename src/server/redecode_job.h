@@ -1,0 +1,40 @@
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+
+#include "protocol/context.h"
+#include "protocol/recovery_messages.h"
+
+namespace ranpool::server {
+
+/// Decodes a block from its radio unit's record. Nobody knows any longer which of the attempts the first
+/// decoding combined, so the job is run for one possible combination after another, the likeliest first. Code
+/// blocks that pass stay passed, as they did then.
+struct RedecodeJob final : node::Job {
+  /// False if the record is malformed, or there is no memory.
+  bool load(protocol::Context& context, const protocol::BlockId& of_block, Buffer of_record);
+  /// False if there is none left.
+  bool next_combination();
+  Bytes block() const { return {progress.data(), shape->bytes}; }
+
+  Nanos prepare(phy::Phy& phy) override { return phy.prepare(decoding); }
+  Nanos run_task(int task, phy::Phy& phy) override { return phy.decode(decoding, task); }
+  Nanos finish(phy::Phy& phy) override;
+
+  protocol::BlockId id;
+  boost::container::static_vector<phy::Reception, protocol::KeptAttempt::kMostPerBlock> attempts;
+  const phy::BlockShape* shape = nullptr;
+  phy::Decoding decoding;
+  Buffer record;
+  Buffer progress;
+  Buffer scratch;
+  unsigned combination = 0;  ///< a bit for each attempt
+  /// A decoder may stop at a code block that only a later combination passes, so there is one for each.
+  int sweeps_left = 0;
+  bool passed = false;
+
+ private:
+  bool combine();
+};
+
+}  // namespace ranpool::server

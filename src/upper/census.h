@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "protocol/recovery_messages.h"
+#include "upper/reorder.h"
+
+namespace ranpool::upper {
+
+/// Proves that no copy is left of a block that one site can no longer supply, so that its stream may go on.
+/// It asks every server. It runs only after a fault, so it is off the slot path and may allocate.
+///
+/// An acknowledged block has holders in two failure domains. So the answers are proof if every server that
+/// may hold it has answered, or if those that are silent or have restarted all lie in one domain.
+class Census {
+ public:
+  /// The arguments outlive it.
+  Census(protocol::Context& context, int site, Reorder& reorder, ServerLinks& servers);
+
+  /// The site's word: all that it had acknowledged before this time is safe.
+  void set_safe_until(Nanos time) { safe_until_ = time; }
+  /// Ends all of the site's users, each after the last of its blocks that is left. With `unknown`, nothing
+  /// here shows that the site has ever served.
+  void end_users(bool unknown);
+  /// Skips the user's blocks below `next` that no server holds.
+  void skip(UserId user, Seq next);
+  bool is_ending_users() const { return orphans_ > 0; }
+
+  void on_holding(NodeId server, const protocol::Holding& holding);
+  /// Once a slot.
+  void tick();
+
+ private:
+  struct Question {
+    Seq limit = 0;  ///< of the gap; Holding::kNone for an orphan
+    Seq seq = 0;    ///< as asked in this round
+    Seq first_held = protocol::Holding::kNone;
+    std::vector<bool> answered;  ///< by server; empty if it was not asked in this round
+  };
+  struct Proof {
+    bool holds = false;
+    Reorder::Tail tail = Reorder::Tail::kNone;
+  };
+
+  void ask();
+  /// Returns whether any stream moved on.
+  bool judge();
+  Proof weigh(const Question& question) const;
+
+  protocol::Context& context_;
+  int site_;
+  Reorder& reorder_;
+  ServerLinks& servers_;
+  std::map<UserId, Question> questions_;
+  std::size_t orphans_ = 0;
+  bool never_served_ = false;
+  std::optional<Nanos> safe_until_;
+  std::vector<Nanos> started_;  ///< by server, as it last answered
+  std::uint64_t round_;         ///< an answer may outlast the life that asked
+  Slot round_slots_ = 0;
+  Slot slots_left_ = 0;
+  UserId next_asked_ = 0;
+};
+
+}  // namespace ranpool::upper

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <vector>
+
+#include "upper/census.h"
+
+namespace ranpool::upper {
+
+/// The upper node's end of the talk with one site: its joining, its marks and pair, what is safe, what is
+/// missing, and its users' end if it loses them or is removed.
+class SiteLink {
+ public:
+  /// A site that is removed while it runs reports until it has drained, and is left to do so.
+  static constexpr Slot kSilentSlots = 200;
+
+  /// The arguments outlive it.
+  SiteLink(protocol::Context& context, int site, protocol::Pair pair, Reorder& reorder, ServerLinks& servers);
+
+  int index() const { return outbox_.to().index(); }
+  protocol::Pair pair() const { return notice_.pair; }
+  bool is_leaving() const { return duty_.is_leaving(); }
+  Census& census() { return census_; }
+
+  /// Whether the datagram was good. `early` if this node started before slot 0.
+  bool on_datagram(const node::Datagram& datagram, bool early);
+  /// The site is owed the place's synced cursor.
+  void on_safe(UserId user);
+  /// Once a slot.
+  void tick();
+
+ private:
+  struct Flags {
+    bool owed_safe = false;
+    bool lagging = false;
+  };
+  /// A user whose cursor was below its mark.
+  struct Lagging {
+    UserId user = 0;
+    Seq cursor = 0;  ///< at the last look
+    bool looked = false;
+  };
+
+  bool on_notice(const protocol::PairNotice& notice);
+  bool on_mark(const protocol::BlockId& mark, bool last);
+  bool on_gone(const protocol::Gone& gone);
+  bool on_join(const protocol::Join& join, Boot boot, bool early);
+  void welcome(const protocol::Join& join, Boot boot);
+  bool has_trace();
+  void watch_removal();
+  void want_missing();
+  void tell_safe();
+
+  protocol::Context& context_;
+  Reorder& reorder_;
+  ServerLinks& servers_;
+  const node::Duty& duty_;
+  protocol::Outbox outbox_;
+  Census census_;
+  UserId first_user_;
+  std::vector<Flags> flags_;
+  std::vector<UserId> owed_safe_;
+  std::vector<Lagging> lagging_;
+
+  protocol::PairNotice notice_;
+  Life life_ = 0;
+  bool heard_ = false;
+  std::optional<Boot> renewed_for_;  ///< the start of the site that its present generations are meant for
+  bool has_served_ = false;
+  Slot ticks_;
+  Slot silent_slots_ = 0;
+  bool owed_vacancies_ = false;  ///< its users may have been ended without its knowing
+};
+
+}  // namespace ranpool::upper
