@@ -1,1 +1,4 @@
-ranpool_test(phy ranpool::air)
+find_package(nlohmann_json REQUIRED)
+find_package(OpenSSL REQUIRED)
+ranpool_test(phy ranpool::air nlohmann_json::nlohmann_json OpenSSL::Crypto)
+add_dependencies(test_phy ranpool)

@@ -30,6 +30,7 @@ using Taps = float[nr::kMaxAntennas][kTerms][2 * kTapLanes];
 /// In slots, from the middle of this one.
 constexpr float time_of(int symbol) { return (symbol + 0.5F) / nr::kGridSymbols - 0.5F; }
 
+/// Turns clockwise.
 HWY_INLINE ComplexVector phasor(hn::Vec<Words> turns) {
   return widen(hn::BitCast(Pairs(), on_circle(turns))) * all(1.0F / 32768);
 }
@@ -69,7 +70,7 @@ void draw_taps(const FadingPath& path, const DelayLine& line, Slot slot, Taps& t
         bend = add_product(bend, one, radians[wave] * radians[wave]);
       }
       store(value * scale, &taps[antenna][0][tap], kTapLanes);
-      store(slope * all(nr::Complex(0, 1)) * scale, &taps[antenna][1][tap], kTapLanes);
+      store(slope * all(nr::Complex(0, -1)) * scale, &taps[antenna][1][tap], kTapLanes);
       store(bend * (scale * all(-0.5F)), &taps[antenna][2][tap], kTapLanes);
     }
   }

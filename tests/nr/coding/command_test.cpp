@@ -1,33 +1,20 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <sys/wait.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "nr/coding/block_codec.h"
 #include "support/awgn_link.h"
-#include "support/temp_dir.h"
+#include "support/command.h"
 
 namespace ranpool::nr {
 namespace {
 
 using testing::HasSubstr;
 
-/// The program, run in a folder of its own.
-class CodecCommand : public testing::Test {
+class CodecCommand : public Command {
  protected:
-  int run(const std::string& arguments) const {
-    const std::string line =
-        fmt::format("cd '{}' && '{}' {} >printed 2>&1", folder_.path().string(), RANPOOL_PROGRAM, arguments);
-    return WEXITSTATUS(std::system(line.c_str()));
-  }
-  void write(const std::string& name, const std::string& text) const { folder_.write(name, text); }
-  std::string read(const std::string& name) const {
-    std::ifstream file(folder_.path() / name, std::ios::binary);
-    return {std::istreambuf_iterator<char>(file), {}};
-  }
-
   /// The file "coded" as soft bits: `scale` times BPSK with noise of deviation `sigma`.
   std::string soft_bits(double scale, double sigma) {
     std::string soft;
@@ -46,9 +33,6 @@ class CodecCommand : public testing::Test {
   const std::string block{bytes.begin(), bytes.end()};
   const std::string encode = "codec encode --rate 658 --qm 4 --coded-bits 13200 ";
   const std::string decode = "codec decode --rate 658 --qm 4 --coded-bits 13200 --tbs 8456 ";
-
- private:
-  TempDir folder_;
 };
 
 TEST_F(CodecCommand, DecodesWhatItEncodesAtAnyLlrScale) {
