@@ -62,7 +62,8 @@ int uplink_width(const Settings& settings, int mcs) {
 
 std::int64_t uplink_bytes(const Settings& settings, int prbs, int mcs) {
   const fronthaul::Section section{.prbs = static_cast<std::uint16_t>(prbs),
-                                   .width = static_cast<std::uint8_t>(uplink_width(settings, mcs))};
+                                   .width = static_cast<std::uint8_t>(uplink_width(settings, mcs)),
+                                   .antennas = static_cast<std::uint8_t>(settings.phy.streams())};
   return settings.uplink_copies * link_bytes(settings, section);
 }
 

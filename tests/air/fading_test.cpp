@@ -23,8 +23,8 @@ class Response {
   Response(const Propagation& propagation, std::uint64_t user, Slot slot, std::uint16_t first_prb = 0) {
     const std::vector<nr::Point> grid(nr::grid_elements(kPrbs) + nr::kPadding);
     const std::vector<nr::Iq> silence(samples_.size());
-    fade({propagation, 2, mix(user, 1), kAmplitude}, {.slot = slot, .first_prb = first_prb, .prbs = kPrbs}, grid,
-         silence.data(), samples_.data());
+    fade({propagation, 2, mix(user, 1), kAmplitude}, {.slot = slot, .first_prb = first_prb, .prbs = kPrbs},
+         grid, silence.data(), samples_.data());
   }
   Wide at(int symbol, int subcarrier, int antenna = 0) const {
     const nr::Iq sample = samples_[(antenna * nr::kGridSymbols + symbol) * kRow + subcarrier];
@@ -49,7 +49,9 @@ RANPOOL_EVERY_TARGET_SUITE(Fading);
 TEST_P(Fading, HasUnitPowerRayleighsFadesAndUncorrelatedAntennas) {
   const auto response = [](int user) { return Response({Model::kTdlA30, 10}, user, 5); };
   EXPECT_NEAR(mean_over_users([&](int user) { return std::norm(response(user).at(6, 83)); }).real(), 1, 0.08);
-  EXPECT_NEAR(mean_over_users([&](int user) { return std::norm(response(user).at(6, 0, 1)) < 0.1 ? 1.0 : 0.0; }).real(),
+  EXPECT_NEAR(mean_over_users([&](int user) {
+                return std::norm(response(user).at(6, 0, 1)) < 0.1 ? 1.0 : 0.0;
+              }).real(),
               1 - std::exp(-0.1), 0.025);
   const auto across = [&](int user) {
     const Response both = response(user);
@@ -59,14 +61,16 @@ TEST_P(Fading, HasUnitPowerRayleighsFadesAndUncorrelatedAntennas) {
 }
 
 TEST_P(Fading, HasTheDelaySpreadOfItsName) {
-  for (const auto& [model, nanos] : {std::pair{Model::kTdlA30, 30}, {Model::kTdlB100, 100}, {Model::kTdlC300, 300}}) {
+  for (const auto& [model, nanos] :
+       {std::pair{Model::kTdlA30, 30}, {Model::kTdlB100, 100}, {Model::kTdlC300, 300}}) {
     // The first and second moments of the delays, from the difference of neighbouring subcarriers.
     const Propagation propagation{model};
     Wide first;
     double second = 0;
     const double power = mean_over_users([&](int user) {
                            const Response response(propagation, user, 0, 100);
-                           const Wide slope = (response.at(0, 41) - response.at(0, 40)) / (2e-9 * std::numbers::pi * 30e3);
+                           const Wide slope =
+                               (response.at(0, 41) - response.at(0, 40)) / (2e-9 * std::numbers::pi * 30e3);
                            first += slope * std::conj(response.at(0, 40)) / 1500.0;
                            second += std::norm(slope) / 1500;
                            return std::norm(response.at(0, 40));
@@ -82,7 +86,9 @@ TEST_P(Fading, FollowsClarkesModelWithinAndBetweenSlotsHoweverLongTheRun) {
       return Response({Model::kTdlB100, 400}, user, kLate + slots).at(13, 5) *
              std::conj(Response({Model::kTdlB100, 400}, user, kLate).at(0, 5));
     });
-    EXPECT_NEAR(correlation.real(), std::cyl_bessel_j(0, 2 * std::numbers::pi * 400 * 0.5e-3 * (slots + 13.0 / 14)), 0.08) << slots;
+    EXPECT_NEAR(correlation.real(),
+                std::cyl_bessel_j(0, 2 * std::numbers::pi * 400 * 0.5e-3 * (slots + 13.0 / 14)), 0.08)
+        << slots;
   }
 }
 
@@ -96,7 +102,9 @@ TEST_P(Fading, OffsetsTurnSymbolsAndSubcarriers) {
   const Response response({Model::kFlat, 0, 300, 200}, 1, 3);
   for (const auto [symbol, subcarrier] : {std::array{0, 83}, {13, 0}, {7, 41}}) {
     const double turns = 300 * 0.5e-3 * symbol / 14 - 30e3 * 200e-9 * subcarrier;
-    EXPECT_LT(std::abs(response.at(symbol, subcarrier) / response.at(0, 0) - std::polar(1.0, 2 * std::numbers::pi * turns)), 2e-3);
+    EXPECT_LT(std::abs(response.at(symbol, subcarrier) / response.at(0, 0) -
+                       std::polar(1.0, 2 * std::numbers::pi * turns)),
+              2e-3);
   }
 }
 
@@ -121,7 +129,8 @@ TEST(LinkModel, PredictsTheRealReceiverAndTheModelledOne) {
       PhyLink link(config);
       std::normal_distribution<double> varied(snr_db, 1);
       int failed = 0;
-      for (int block = 0; block < 1500; ++block) failed += !link.first_try_delivers(one.prbs, one.mcs, varied(link.random()));
+      for (int block = 0; block < 1500; ++block)
+        failed += !link.first_try_delivers(one.prbs, one.mcs, varied(link.random()));
       EXPECT_NEAR(failed, 150, 45) << one.mcs << ", " << modelled;
     }
   }

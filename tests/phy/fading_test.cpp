@@ -19,14 +19,18 @@ int failures(PhyLink& link, int prbs, int mcs, double snr_db, int blocks) {
 }
 
 /// Three standard deviations above the mean.
-double most_failures(double share, int blocks) { return share * blocks + 3 * std::sqrt(share * (1 - share) * blocks); }
+double most_failures(double share, int blocks) {
+  return share * blocks + 3 * std::sqrt(share * (1 - share) * blocks);
+}
 
 TEST(Conformance, EveryRowOfTheStandardsTablePasses) {
   for (const ConformanceRow& row : kConformanceRows) {
     for (const bool combine : {false, true}) {
-      PhyLink link({.phy = {.antennas = row.antennas, .combine_at_radio = combine}, .propagation = row.propagation});
+      PhyLink link(
+          {.phy = {.antennas = row.antennas, .combine_at_radio = combine}, .propagation = row.propagation});
       // 40 blocks leave a standard deviation of 0.05. Every row's limit is above the standard's 0.7.
-      EXPECT_GE(throughput(link, row, 40), row.peer_throughput - 0.12) << row.mcs << ", " << row.antennas << ", " << combine;
+      EXPECT_GE(throughput(link, row, 40), row.peer_throughput - 0.12)
+          << row.mcs << ", " << row.antennas << ", " << combine;
     }
   }
 }
@@ -41,9 +45,13 @@ TEST(FadingCurve, IsCloseToTheReferenceAndHasNoHigherFloor) {
     // The reference's fading points are themselves uncertain by half a decibel.
     const double margin_db = point.propagation.model == Model::kFlat ? 0.3 : 0.8;
     if (point.snr_db) {
-      EXPECT_LE(failures(link, point.prbs, point.mcs, *point.snr_db + margin_db, blocks), most_failures(0.1, blocks)) << point.name;
+      EXPECT_LE(failures(link, point.prbs, point.mcs, *point.snr_db + margin_db, blocks),
+                most_failures(0.1, blocks))
+          << point.name;
     }
-    EXPECT_LE(failures(link, point.prbs, point.mcs, 50, blocks / 2), 1 + most_failures(std::min(point.errors_at_50_db, 0.01), blocks / 2)) << point.name;
+    EXPECT_LE(failures(link, point.prbs, point.mcs, 50, blocks / 2),
+              1 + most_failures(std::min(point.errors_at_50_db, 0.01), blocks / 2))
+        << point.name;
   }
 }
 
@@ -51,7 +59,8 @@ RANPOOL_EVERY_TARGET_SUITE(Tracker);
 
 TEST_P(Tracker, DecodesEveryWidthOfAllocationWithOffsetsAndDoppler) {
   for (const auto [antennas, combine] : rig::LinkModel::kReceivers) {
-    PhyLink link({.phy = {.antennas = antennas, .combine_at_radio = combine}, .propagation = {Model::kTdlC300, 100, -900, 1500}});
+    PhyLink link({.phy = {.antennas = antennas, .combine_at_radio = combine},
+                  .propagation = {Model::kTdlC300, 100, -900, 1500}});
     for (const int prbs : {1, 2, 3, 4, 5, 6, 7, 9, 13, 16, 17, 37, 273}) {
       const int mcs = (prbs * 7 + antennas) % 25;
       EXPECT_TRUE(link.first_try_delivers(prbs, mcs, 55)) << antennas << ", " << combine << ", " << prbs;
@@ -61,7 +70,8 @@ TEST_P(Tracker, DecodesEveryWidthOfAllocationWithOffsetsAndDoppler) {
 
 TEST_P(Tracker, GainsThreeDecibelsForTwiceTheAntennas) {
   for (const auto [antennas, combine] : rig::LinkModel::kReceivers) {
-    PhyLink link({.phy = {.antennas = antennas, .combine_at_radio = combine}, .propagation = {Model::kFlat, 0, 350, -500}});
+    PhyLink link({.phy = {.antennas = antennas, .combine_at_radio = combine},
+                  .propagation = {Model::kFlat, 0, 350, -500}});
     for (const int mcs : {3, 8, 15, 26}) {
       const double edge_db = waterfall(mcs, 20).half_db - 10 * std::log10(antennas);
       EXPECT_EQ(failures(link, 20, mcs, edge_db + 0.9, 4), 0) << antennas << ", " << combine << ", " << mcs;
@@ -109,7 +119,9 @@ TEST(Antennas, GarbageAndSilenceAreSafeAndFail) {
 
 TEST(Antennas, EachHasItsOwnWaveform) {
   for (const bool combine : {false, true}) {
-    PhyLink link({.phy = {.antennas = 4, .combine_at_radio = combine}, .time_samples = true, .propagation = {Model::kFlat, 0, 200}});
+    PhyLink link({.phy = {.antennas = 4, .combine_at_radio = combine},
+                  .time_samples = true,
+                  .propagation = {Model::kFlat, 0, 200}});
     const double edge_db = waterfall(12, 32).half_db - 6;
     EXPECT_TRUE(link.first_try_delivers(32, 12, edge_db + 1));
     EXPECT_FALSE(link.first_try_delivers(32, 12, edge_db - 1));

@@ -1,4 +1,5 @@
-// `ranpool codec receive`, on grids that OCUDU's receiver decodes and through a channel that is not the rig's.
+// `ranpool codec receive`, on grids that OCUDU's receiver decodes and through a channel that is not the
+// rig's.
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
@@ -23,7 +24,8 @@ using testing::HasSubstr;
 class ReceiveCommand : public Command {
  protected:
   /// Two echoes that differ by antenna, 300 Hz of offset, and noise.
-  std::string through_the_air(std::span<const nr::Complex> grid, int antennas, double amplitude, double snr_db) {
+  std::string through_the_air(std::span<const nr::Complex> grid, int antennas, double amplitude,
+                              double snr_db) {
     std::normal_distribution<double> noise(0, amplitude * std::pow(10, -snr_db / 20) / std::numbers::sqrt2);
     const std::size_t row = grid.size() / nr::kGridSymbols;
     std::string file;
@@ -70,9 +72,10 @@ TEST_F(ReceiveCommand, DecodesTheReferenceGrids) {
     for (std::size_t at = 0; at < row["iq"].size(); at += 2)
       grid.push_back(nr::Complex(row["iq"][at], row["iq"][at + 1]) / row["scale"].get<float>());
     write("in", through_the_air(grid, 2, 1000, 40));
-    ASSERT_EQ(run(fmt::format("codec receive --prbs {} --mcs {} --first-prb {} --rnti {} --n-id {} --antennas 2 --slots {} in out",
-                              row["prbs"].dump(), row["mcs"].dump(), row["first_prb"].dump(), row["rnti"].dump(),
-                              row["n_id"].dump(), row["slot"].dump())),
+    ASSERT_EQ(run(fmt::format("codec receive --prbs {} --mcs {} --first-prb {} --rnti {} --n-id {} "
+                              "--antennas 2 --slots {} in out",
+                              row["prbs"].dump(), row["mcs"].dump(), row["first_prb"].dump(),
+                              row["rnti"].dump(), row["n_id"].dump(), row["slot"].dump())),
               0);
     const auto expected = shake128(row["seed"].dump(), row["tbs"].get<int>() / 8);
     EXPECT_TRUE(read("out") == std::string(expected.begin(), expected.end()));
@@ -83,10 +86,12 @@ TEST_F(ReceiveCommand, DecodesTheReferenceGrids) {
 
 TEST_F(ReceiveCommand, TakesAnyLevelAndAnySnr) {
   for (const int antennas : {1, 4}) {
-    for (const auto& [amplitude, snr_db] : {std::pair{8.0, 16.0}, {8.0, 200.0}, {12000.0, 14.0}, {12000.0, 200.0}}) {
+    for (const auto& [amplitude, snr_db] :
+         {std::pair{8.0, 16.0}, {8.0, 200.0}, {12000.0, 14.0}, {12000.0, 200.0}}) {
       write("in", transmission(0, 7, antennas, amplitude, snr_db));
       write("out", "");
-      EXPECT_EQ(run(receive + fmt::format("--antennas {} --slots 7 in out", antennas)), 0) << amplitude << ", " << snr_db;
+      EXPECT_EQ(run(receive + fmt::format("--antennas {} --slots 7 in out", antennas)), 0)
+          << amplitude << ", " << snr_db;
       EXPECT_TRUE(read("out") == block);
     }
   }
@@ -96,7 +101,8 @@ TEST_F(ReceiveCommand, CombinesTransmissionsThatFailAlone) {
   std::string all = transmission(0, 19, 2, 500, -1);
   write("in", all);
   EXPECT_EQ(run(receive + "--antennas 2 --slots 19 in out"), 1);
-  all += transmission(2, 29, 2, 5000, -1) + transmission(3, 39, 2, 50, -1) + transmission(1, 1049, 2, 500, -1);
+  all +=
+      transmission(2, 29, 2, 5000, -1) + transmission(3, 39, 2, 50, -1) + transmission(1, 1049, 2, 500, -1);
   write("in", all);
   EXPECT_EQ(run(receive + "--antennas 2 --slots 19,29,39,1049 in out"), 0);
   EXPECT_TRUE(read("out") == block);
@@ -105,12 +111,13 @@ TEST_F(ReceiveCommand, CombinesTransmissionsThatFailAlone) {
 TEST_F(ReceiveCommand, NamesWhatIsWrong) {
   write("in", std::string(4 * nr::grid_elements(11), 0));
   EXPECT_EQ(run(receive + "--slots 0 in out"), 1);
-  for (const auto& [arguments, cause] : {std::pair{receive + "--antennas 2 --slots 0 in out", "need 14784"},
-                                         {receive + "--antennas 3 --slots 0 in out", "--antennas"},
-                                         {receive + "--slots 0,1,2,3,4 in out", "the most is 4"},
-                                         {receive + "--slots -1 in out", "--slots"},
-                                         {receive + "--slots 0 absent out", "cannot read absent"},
-                                         {"codec receive --prbs 11 --mcs 9 --first-prb 265 --rnti 1 --n-id 1 --slots 0 in out", "275 PRBs"}}) {
+  for (const auto& [arguments, cause] :
+       {std::pair{receive + "--antennas 2 --slots 0 in out", "need 14784"},
+        {receive + "--antennas 3 --slots 0 in out", "--antennas"},
+        {receive + "--slots 0,1,2,3,4 in out", "the most is 4"},
+        {receive + "--slots -1 in out", "--slots"},
+        {receive + "--slots 0 absent out", "cannot read absent"},
+        {"codec receive --prbs 11 --mcs 9 --first-prb 265 --rnti 1 --n-id 1 --slots 0 in out", "275 PRBs"}}) {
     EXPECT_EQ(run(arguments), 2) << arguments;
     EXPECT_THAT(read("printed"), HasSubstr(cause));
   }

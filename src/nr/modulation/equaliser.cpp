@@ -5,6 +5,7 @@
 #include <cassert>
 #include <cmath>
 #include <new>
+#include <optional>
 
 #include "nr/modulation/gold.h"
 #include "nr/modulation/whitening.h"
@@ -15,6 +16,17 @@ namespace {
 /// The largest soft bit for a symbol at level 1. A cleaner signal is treated as if it had this much noise,
 /// which keeps every coefficient within 16 bits and costs nothing, since such a block passes anyway.
 constexpr float kMaxUnitSoftBit = 36;
+
+/// The noise on an element, if the two symbols disagree by no more than the empty subcarriers explain. Then
+/// their difference measures it too.
+std::optional<float> noise_if_still(const PilotReadings& readings, float quantisation) {
+  const float count = readings.count;
+  const float least = least_noise(readings, quantisation);
+  const float by_change = 4 * readings.change_energy / count;
+  if (by_change > (readings.empty_noise + least) * (1 + 4.3F / std::sqrt(count) + 8 / count))
+    return std::nullopt;
+  return std::max((2 * readings.empty_noise + by_change) / 3, least);
+}
 
 /// Whether `noise` alone explains how the readings differ from their mean: in scatter, in slope across the
 /// band, and from one symbol to the other. A flat channel fails about twice in a hundred times, which only
@@ -59,13 +71,12 @@ const Equaliser& Estimator::estimate(const Placement& placement, int qm,
   read_pilots(placement, antennas, readings_.data());
   auto* equaliser = new (memory) Equaliser;
 
-  // If the channel is still, what the two symbols disagree on is noise too.
   const PilotReadings& first = readings_[0];
-  const float noise = std::max((2 * first.empty_noise + 4 * first.change_energy / first.count) / 3,
-                               least_noise(first, quantisation));
-  equaliser->is_flat = antennas.size() == 1 && looks_flat(first, noise);
+  const std::optional<float> noise =
+      antennas.size() == 1 ? noise_if_still(first, quantisation) : std::nullopt;
+  equaliser->is_flat = noise && looks_flat(first, *noise);
   if (equaliser->is_flat) {
-    make_flat(qm, first.sum / static_cast<float>(first.count), noise, *equaliser);
+    make_flat(qm, first.sum / static_cast<float>(first.count), *noise, *equaliser);
   } else {
     equaliser->gain_shift = 0;
     equaliser->track.planes = reinterpret_cast<float*>(equaliser + 1);
