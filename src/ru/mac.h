@@ -50,7 +50,7 @@ class Mac {
   /// All users leave. No block is open.
   virtual void dismiss_users() = 0;
 
-  /// While the cells are barred, plans hold only blocks that have been planned before.
+  /// While the cells are barred, no user comes or goes, and plans hold only blocks that were planned before.
   virtual void set_barred(bool barred) = 0;
   /// Whether any block has been planned and not yet acknowledged.
   virtual bool has_open_blocks() const = 0;

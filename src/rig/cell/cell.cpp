@@ -63,7 +63,7 @@ std::span<const ru::PlannedBlock> Cell::plan(Slot slot) {
   if (next_slot.load(std::memory_order_relaxed) == 0 && slot > 0) start_late(slot);
   next_slot.store(slot + 1, std::memory_order_relaxed);
   slot_ = slot;
-  if (churn_) churn_->advance(slot, time_of_plan(slot));
+  if (churn_ && !barred_) churn_->advance(slot, time_of_plan(slot));
 
   if (slot_start(slot) < scenario_.duration) {
     for (ModelDemand& demand : demands_) demand.advance(slot);
