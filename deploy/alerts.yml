@@ -2,6 +2,35 @@
 groups:
   - name: ranpool
     rules:
+      # A loss often comes just after a start, before any scrape has seen the counter at zero.
+      - alert: RanpoolDataLost
+        expr: increase(ranpool_lost_blocks_total[15m]) > 0 or (ranpool_lost_blocks_total > 0 unless ranpool_lost_blocks_total offset 15m)
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has named acknowledged blocks to its application as lost"
+      - alert: RanpoolUsersCutShort
+        expr: increase(ranpool_users_cut_short_total[15m]) > 0 or (ranpool_users_cut_short_total > 0 unless ranpool_users_cut_short_total offset 15m)
+        labels: {severity: page}
+        annotations:
+          summary: "Users of {{ $labels.node }} may have lost their last blocks with their site"
+      - alert: RanpoolUsersWaiting
+        expr: ranpool_orphaned_users > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Users of {{ $labels.node }} wait for a silent server, which may hold their last copies"
+      - alert: RanpoolSiteJoining
+        expr: ranpool_joining > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} carries no uplink until its upper node answers"
+      - alert: RanpoolKeptMemoryFull
+        expr: rate(ranpool_refused_kept_total[30s]) + rate(ranpool_attempts_not_kept_total[30s]) > 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has no room for the third copy of new blocks"
       - alert: RanpoolNodeDown
         expr: up{job="ranpool"} == 0 unless on (member) label_replace(ranpool_spare, "member", "$1", "spare", "(.+)")
         for: 10s

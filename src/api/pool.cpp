@@ -42,7 +42,8 @@ void attach(rig::NodeOptions node, const std::stop_token& token) {
       throw InputError(fmt::format("{}: the run is over, or was not started with --outside {}",
                                    node.folder.string(), node.node.name()));
     }
-    return rig::run_node(node);
+    rig::run_node(node);
+    return;
   }
 
   const rig::Visit visit(node.folder, node.node);

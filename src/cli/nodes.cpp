@@ -74,7 +74,8 @@ void add_configure_command(CLI::App& app) {
   });
 }
 
-void add_node_command(CLI::App& app, NodeKind kind, const std::string& name, const std::string& what) {
+void add_node_command(CLI::App& app, ExitStatus& status, NodeKind kind, const std::string& name,
+                      const std::string& what) {
   struct Options {
     rig::NodeOptions node;
     int index = 0;
@@ -114,21 +115,21 @@ void add_node_command(CLI::App& app, NodeKind kind, const std::string& name, con
                     "Do not serve metrics on the node's port over TCP");
   command->add_flag("--dry-run", options->dry_run, "Check the configuration and the keys, and start nothing");
   command->add_flag("--supervised", options->node.supervised)->group("");
-  command->callback([options, kind] {
+  command->callback([options, kind, &status] {
     options->node.node = NodeId(kind, options->index);
     if (options->dry_run) return fmt::print("{}", rig::dry_run(options->node));
-    rig::run_node(options->node);
+    if (!rig::run_node(options->node)) status = kBroken;
   });
 }
 
 }  // namespace
 
-void add_node_commands(CLI::App& app) {
+void add_node_commands(CLI::App& app, ExitStatus& status) {
   add_configure_command(app);
-  add_node_command(app, NodeKind::kServer, "server", "one pool server");
-  add_node_command(app, NodeKind::kSite, "site", "one site, and any that share its address");
-  add_node_command(app, NodeKind::kUpper, "upper", "one node of the upper layers");
-  add_node_command(app, NodeKind::kSwitch, "switch", "the fronthaul switch");
+  add_node_command(app, status, NodeKind::kServer, "server", "one pool server");
+  add_node_command(app, status, NodeKind::kSite, "site", "one site, and any that share its address");
+  add_node_command(app, status, NodeKind::kUpper, "upper", "one node of the upper layers");
+  add_node_command(app, status, NodeKind::kSwitch, "switch", "the fronthaul switch");
 }
 
 }  // namespace ranpool::cli

@@ -115,7 +115,8 @@ PieceWriter& PieceWriter::operator=(PieceWriter&&) noexcept = default;
 PieceWriter::~PieceWriter() = default;
 
 void PieceWriter::append(Bytes records, Bytes more) {
-  const File file = File::of_node(run_dir_, header.node, sum_ ? File::Mode::kWrite : File::Mode::kReplace);
+  const File file = sum_ ? File(folder_of(run_dir_) / header.node.name(), File::Mode::kWrite)
+                         : File::of_node(run_dir_, header.node, File::Mode::kReplace);
   const auto write_front = [&](std::uint64_t length, const Sum& sum) {
     Front front{header, seal};
     front.header.length = length;

@@ -10,6 +10,7 @@
 namespace ranpool::ops {
 
 using node::Counter;
+using spdlog::level::critical;
 using spdlog::level::err;
 using spdlog::level::info;
 using spdlog::level::warn;
@@ -18,6 +19,13 @@ Notices::Notices(const protocol::Settings& settings, std::vector<Watched> nodes)
     : settings_(&settings),
       nodes_(std::move(nodes)),
       topics_{
+          {Counter::lost_blocks, critical, "acknowledged blocks are LOST, and were named to the application"},
+          {Counter::users_cut_short, critical, "users may have LOST their last blocks with their site"},
+          {Counter::delivered_in_doubt, warn, "blocks delivered in doubt: nobody can vouch for their ACKs"},
+          {Counter::attempts_not_kept, warn, "attempts sent with no third copy: see radio.kept_mb"},
+          {Counter::refused_kept, warn, "attempts refused for kept memory: is the application syncing?"},
+          {Counter::redecoded_blocks, info, "blocks decoded again from a site's kept samples"},
+          {Counter::lives_raised, info, "times it took a higher life number than its peers had seen"},
           {Counter::mismatched_datagrams, err, "datagrams dropped for other settings"},
           {Counter::rejected_datagrams, warn, "datagrams dropped as damaged, misrouted or under another key"},
           {Counter::replayed_datagrams, warn, "datagrams dropped as replays"},

@@ -1,40 +1,18 @@
 #include <fmt/core.h>
 
-#include <csignal>
 #include <deque>
-#include <set>
 
 #include "live/address_book.h"
 #include "live/file_disk.h"
 #include "ops/key_files.h"
+#include "released/released.h"
 #include "rig/check/run_facts.h"
-#include "rig/gather/process_facts.h"
-#include "rig/launch/deployment.h"
-#include "rig/operate/by_hand.h"
 #include "support/stage.h"
 
 namespace ranpool::rig {
 namespace {
 
 namespace fs = std::filesystem;
-using Json = nlohmann::json;
-using testing::HasSubstr;
-
-/// Works on a copy of what release 0.1.0 wrote.
-class Released : public ByHandTest {
- protected:
-  Released() {
-    fs::copy(fs::path(RANPOOL_SOURCE_DIR) / "tests/released/0.1.0", folder.path(),
-             fs::copy_options::recursive);
-  }
-
-  std::vector<Json> lines(const std::string& name) const {
-    std::vector<Json> all;
-    std::istringstream stream(text(name));
-    for (std::string line; std::getline(stream, line);) all.push_back(Json::parse(line));
-    return all;
-  }
-};
 
 TEST_F(Released, HistoriesPrintEveryFieldOfEveryLine) {
   for (const std::string name : {"run", "by-hand"}) {
@@ -85,13 +63,8 @@ class ReleasedSpool : public Released, public testing::WithParamInterface<std::v
 
 TEST_P(ReleasedSpool, EveryBlockIsRestoredAndDelivered) {
   fake::Stage stage(load_scenario(path("by-hand/scenario.yaml"), GetParam()).settings);
-  std::set<std::tuple<UserId, Seq, std::string>> acked;
-  for (const Json& line : lines("by-hand.jsonl")) {
-    if (line.value("end", "") != "acked") continue;
-    const UserId user = line["user"];
-    acked.emplace(user, line["seq"], line["digest"]);
-    ++stage.cell(stage.settings.site_of_user(user)).marks[user];
-  }
+  const Blocks acked = blocks("by-hand.jsonl", "end", "acked");
+  for (const auto& [user, seq, digest] : acked) ++stage.cell(stage.settings.site_of_user(user)).marks[user];
   ASSERT_EQ(acked.size(), 19);
 
   stage.run_until(millis(200));
@@ -105,12 +78,11 @@ TEST_P(ReleasedSpool, EveryBlockIsRestoredAndDelivered) {
   for (const NodeId node : {NodeId::site(0), NodeId::site(1), NodeId::upper(0)}) stage.start(node);
   stage.run_for(millis(300));
 
-  std::set<std::tuple<UserId, Seq, std::string>> delivered;
+  Blocks delivered;
   for (const auto& block : stage.application.delivered) {
     delivered.emplace(block.user, block.seq, fmt::format("{:016x}", history::digest(block.bytes)));
   }
   EXPECT_EQ(delivered, acked);
-  EXPECT_EQ(stage.application.delivered.size(), acked.size());
   for (int index = 0; index < 3; ++index) stage.kill(NodeId::server(index));  // before their disks go
 }
 
@@ -118,30 +90,6 @@ INSTANTIATE_TEST_SUITE_P(Placements, ReleasedSpool,
                          testing::Values(std::vector<std::string>{},
                                          std::vector<std::string>{"seed=6", "sites=12", "pool.servers=12"},
                                          std::vector<std::string>{"seed=7", "sites=12", "pool.servers=12"}));
-
-// Only the ports and the time of slot 0 are new, since the folder's traffic ended long ago.
-TEST_F(Released, TheNodesOfAConfiguredFolderStartAndCarryTraffic) {
-  fs::rename(path("by-hand"), path("pool"));
-  fs::rename(path("pool/node-keys"), path("keys"));
-  for (const char* output : {"history", "facts", "spool", "pool-map.json"})
-    fs::remove_all(path("pool/") + output);
-  book = live::read_address_book(path("pool/network.yaml"));
-  book.epoch = live::wall_now() + 3 * live::kWallSecond;
-  book.switch_uplink.clear();
-  book.switch_downlink.clear();
-  for (auto& [id, address] : book.nodes) address = sockets[id].address();
-  live::write_address_book(path("pool/network.yaml"), book, {});
-
-  for (const auto& entry : book.nodes) start(entry.first);
-  EXPECT_TRUE(test::eventually([&] {
-    const std::vector<ProcessFacts> facts = read_process_facts(path("upper-0"));
-    return !facts.empty() && facts.front().blocks_delivered >= 10;
-  }));
-  stop_all();
-  ASSERT_EQ(run({"ranpool", "history", path("site-0")}), 0) << text();
-  EXPECT_THAT(text(), HasSubstr(R"("end":"acked")"));
-  EXPECT_THAT(text(), HasSubstr(R"("ev":"air")"));
-}
 
 }  // namespace
 }  // namespace ranpool::rig

@@ -8,6 +8,7 @@ The disk is a tmpfs in a private mount namespace. Where the kernel allows none, 
 """
 
 import argparse
+import contextlib
 import os
 import shutil
 import subprocess
@@ -20,7 +21,7 @@ from by_hand import NODES, SITES, Failure, Pool
 
 DAY_S = 86_400
 DEFAULT_HISTORY_MB = 32
-DISK = "2g"
+DISK = "size=2g,nr_inodes=1000"
 IN_NAMESPACE = "RANPOOL_SERVICE_IN_NAMESPACE"
 MOST_GROWTH_MB, MOST_GROWTH_SHARE = 1, 0.02
 FLOWS = [
@@ -89,14 +90,17 @@ def require_trimmed_and_unchecked(pool: Pool) -> None:
 
 
 def fill(disk: Path) -> None:
-    """Until nothing more comes free, since histories give their room back."""
-    with (disk / "filler").open("ab", buffering=0) as filler:
+    """Takes every block and every inode, again and again, since histories give their room back."""
+    filler = disk / "filler"
+    filler.mkdir(exist_ok=True)
+    with (filler / "blocks").open("ab", buffering=0) as blocks:
         for _ in range(5):
-            while free := shutil.disk_usage(disk).free:
-                try:
-                    os.posix_fallocate(filler.fileno(), filler.seek(0, os.SEEK_END), max(4096, free // 2))
-                except OSError:
-                    break
+            with contextlib.suppress(OSError):
+                while free := shutil.disk_usage(disk).free:
+                    os.posix_fallocate(blocks.fileno(), blocks.seek(0, os.SEEK_END), max(4096, free // 2))
+            with contextlib.suppress(OSError):
+                while True:
+                    tempfile.mkdtemp(dir=filler)
             time.sleep(0.05)
 
 
@@ -123,7 +127,7 @@ def restart_on_a_full_disk(pool: Pool, disk: Path) -> None:
         raise Failure("a node does not say that its state is not saved")
     print("all restarted on a full disk, with no state", flush=True)
 
-    (disk / "filler").unlink()
+    shutil.rmtree(disk / "filler")
     pool.wait_until(
         "histories resume", lambda: all(pool.metric(node, "history_bytes") > 4096 for node in pool.ports)
     )
@@ -134,7 +138,7 @@ def serve(options: argparse.Namespace, work: Path) -> None:
     disk.mkdir()
     own_disk = IN_NAMESPACE in os.environ
     if own_disk:
-        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={DISK}", "none", disk], check=True)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", DISK, "none", disk], check=True)
     start_at = int(time.time() - options.days * DAY_S * options.time_scale)
     settings = ["duration_s=forever", f"time_scale={options.time_scale}", "carriers_per_site=2"]
     settings += ["pool.cores_per_server=1", "spool.mb=64", "traffic.user_stay_s=5", *options.set]

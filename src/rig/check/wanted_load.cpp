@@ -8,6 +8,9 @@ namespace ranpool::rig {
 namespace {
 
 constexpr Slot kSlotsToBePlayedIn = 10;
+/// The mean load serves for the rest, which may be years for nodes that were started by hand.
+constexpr Slot kMostSlotsDrawn = slot_at(millis(1'000'000));
+constexpr Nanos kLastSurgeDrawn = millis(86'400'000);
 /// A surge asks for all that the air can carry, on purpose, and retransmissions come on top.
 constexpr double kSurgeShareOfTheAir = 0.5;
 
@@ -43,12 +46,19 @@ WantedLoad::OfCarrier WantedLoad::of(CarrierId carrier) const {
   if (model.silent()) return wanted;
   std::uint64_t surge_prbs = 0;
   double surge_slots = 0;
-  for (Arrivals arrivals(model, carrier, 0); arrivals.slot() < end_;) {
+  Slot drawn = kMostSlotsDrawn;
+  for (const Event* surge : surges) drawn = std::max(drawn, slot_at(std::min(surge->end, kLastSurgeDrawn)));
+  drawn = std::min(drawn, end_);
+  for (Arrivals arrivals(model, carrier, 0); arrivals.slot() < drawn;) {
     const Nanos now = slot_start(arrivals.slot());
     const bool surging =
         std::ranges::any_of(surges, [&](const Event* surge) { return surge->active_at(now); });
     surge_slots += surging ? 1 : 0;
     arrivals.step([&](const Arrivals::Arrival& one) { (surging ? surge_prbs : wanted.prbs) += one.prbs; });
+  }
+  if (!traced) {
+    wanted.prbs += static_cast<std::uint64_t>(static_cast<double>(end_ - drawn) * site_loads_[site] *
+                                              scenario_.settings.prbs);
   }
   const double air = surge_slots * scenario_.settings.prbs * scenario_.tdd.share(direction_);
   wanted.prbs += std::min(surge_prbs, static_cast<std::uint64_t>(kSurgeShareOfTheAir * air));

@@ -19,6 +19,8 @@ using OneLife = std::pair<NodeId, Life>;
 // Twice the interval at which a server syncs its history.
 constexpr double kMostUnsyncedWallTime = millis(40);
 
+constexpr double kStoppingWallTime = millis(1000);
+
 // The newest copy for each life of each process, in the order of nodes and then lives.
 std::vector<ProcessFacts> newest_facts(std::span<const fs::path> folders) {
   std::map<OneLife, ProcessFacts> newest;
@@ -191,9 +193,12 @@ RunFacts gather(std::span<const fs::path> folders, const std::vector<std::string
                 const fs::path& run_dir) {
   std::vector<ProcessFacts> processes = newest_facts(folders);
   Scenario scenario = common_scenario(folders);
-  // The report's figures are over a span of time.
-  if (scenario.duration == kNever)
-    scenario.duration = std::max(kSlotTime, std::ranges::max(processes, {}, &ProcessFacts::written).written);
+  if (scenario.duration == kNever) {
+    // Service ended when its nodes were stopped, which takes a moment and is no fault.
+    const ProcessFacts& last = *std::ranges::max_element(processes, {}, &ProcessFacts::written);
+    scenario.duration =
+        std::max(kSlotTime, last.written - static_cast<Nanos>(kStoppingWallTime / last.time_scale));
+  }
   if (!events.empty()) {
     const std::string list = fmt::format("events=[{}]", fmt::join(events, ", "));
     for (const Event& event : parse_scenario(to_yaml(scenario), {list}).events)

@@ -244,6 +244,7 @@ void Run::finish() {
   forget_stop_signal();
   archivist_.finish();
   gather_facts();
+  player_.reset();
   write_run_facts(options_.out, facts_);
   if (facts_.drained) remove_spools(options_.out, scenario_.settings);
   if (options_.capture) fmt::print("{}\n", write_pcap(options_.out, fleet_.memory().capture()));

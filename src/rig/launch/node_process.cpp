@@ -31,6 +31,11 @@ class NodeProcess {
  public:
   explicit NodeProcess(const NodeOptions& options);
   void run();
+  /// Over all the lives that the state has seen.
+  std::int64_t losses() const {
+    const node::Counters& counters = memory_.counters(options_.node);
+    return counters.get(node::Counter::lost_blocks) + counters.get(node::Counter::users_cut_short);
+  }
 
  private:
   bool is_switch() const { return options_.node.kind() == NodeKind::kSwitch; }
@@ -189,6 +194,11 @@ live::Timebase NodeProcess::wait_for_start(const std::function<void()>& discard)
 
 }  // namespace
 
-void run_node(const NodeOptions& options) { NodeProcess(options).run(); }
+bool run_node(const NodeOptions& options) {
+  NodeProcess process(options);
+  const std::int64_t before = process.losses();
+  process.run();
+  return process.losses() == before;
+}
 
 }  // namespace ranpool::rig

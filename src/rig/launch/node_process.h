@@ -35,7 +35,8 @@ struct NodeOptions {
   std::function<std::unique_ptr<nr::CodeBlockDecoder>()> make_decoder;
 };
 
-/// Is one life of a node, until `stop`, or without one until SIGINT or SIGTERM. Throws InputError.
-void run_node(const NodeOptions& options);
+/// Is one life of a node, until `stop`, or without one until SIGINT or SIGTERM. False if it named a loss to
+/// its application. Throws InputError.
+bool run_node(const NodeOptions& options);
 
 }  // namespace ranpool::rig

@@ -92,6 +92,23 @@ class RunTest : public testing::Test {
   std::string out = folder.path() / "out";
 };
 
+TEST_F(RunTest, EveryKindOfNodeRebootsAndAllThatWasAcknowledgedIsDelivered) {
+  status_of(
+      play("duration_s: 0.3, events: [{at_s: 0.03, do: reboot, node: site-1, for_s: 0.02},"
+           "{at_s: 0.08, do: reboot, node: upper-0, for_s: 0.06},"
+           "{at_s: 0.13, do: reboot, node: servers, state: old, age_s: 0.01, for_s: 0.03},"
+           "{at_s: 0.22, do: kill, node: server-2, for_s: 0.03}, {at_s: 0.24, do: reboot, node: server-2, "
+           "for_s: 0.02}]"));
+  expect_safe();
+  EXPECT_EQ(report()["uplink"]["delivered"], report()["uplink"]["acked"]);
+  const RunFacts facts = read_run_facts(out);
+  EXPECT_TRUE(facts.drained);
+  EXPECT_EQ(std::ranges::count(facts.faults, Event::Action::kReboot, &Fault::action), 6);
+  EXPECT_GT(facts.counter(Counter::redecoded_blocks), 0) << "the old spools lack the newest blocks";
+  EXPECT_GT(facts.counter(Counter::lives_raised), 0);
+  EXPECT_FALSE(fs::exists(out + "/spool"));
+}
+
 TEST_F(RunTest, KeepsThePromisesAndDoesNotOverwriteItsResults) {
   Child::Command run = play("duration_s: 0.1");
   ASSERT_EQ(status_of(run), 0);

@@ -55,3 +55,23 @@ tests:
           - {labels: '{alertname="RanpoolNodeDown", member="server-1"}', value: 1}
           - {labels: '{alertname="RanpoolStateUnsaved", member="server-0"}', value: 1}
           - {labels: '{alertname="RanpoolHistoryDropped", member="server-0"}', value: 1}
+  - name: a loss in service, one before the first scrape, and waits that stay
+    interval: 5s
+    input_series:
+      - {series: 'ranpool_lost_blocks_total{node="upper-0"}', values: 0+0x10 1+0x400}
+      - {series: 'ranpool_users_cut_short_total{node="upper-1"}', values: 4+0x400}
+      - {series: 'ranpool_lost_blocks_total{node="upper-2"}', values: 0+0x400}
+      - {series: 'ranpool_orphaned_users{node="upper-2"}', values: 9+0x50 0+0x350}
+      - {series: 'ranpool_joining{node="site-0"}', values: 1+0x50 0+0x350}
+      - {series: 'ranpool_refused_kept_total{node="site-1"}', values: 0+10x50}
+      - {series: 'ranpool_attempts_not_kept_total{node="site-1"}', values: 0+0x50}
+    promql_expr_test:
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="RanpoolDataLost", node="upper-0"}', value: 1}
+          - {labels: '{alertname="RanpoolUsersCutShort", node="upper-1"}', value: 1}
+          - {labels: '{alertname="RanpoolUsersWaiting", node="upper-2"}', value: 1}
+          - {labels: '{alertname="RanpoolSiteJoining", node="site-0"}', value: 1}
+          - {labels: '{alertname="RanpoolKeptMemoryFull", node="site-1"}', value: 1}
+      - {expr: ALERTS, eval_time: 25m, exp_samples: []}
