@@ -142,7 +142,7 @@ class FaultDraw {
 
   /// A restart takes less than kRepairTime, so only servers that stay dead are ever down together.
   void draw_crashes() {
-    int alive = std::max(2, settings_.servers - drains_);
+    int alive = std::max(2, failure_domains(settings_) - drains_);
     const bool mid_drain = drains_ > 0 && dice_.chance(0.6);
     Nanos at = mid_drain ? events_.back().start + micros(dice_.between(0, kDrainTime / 1000)) : moment();
     for (int left = dice_.pick({1, 1, 2, 2, 3}) + (exposed_ ? 2 : 0); left > 0; --left) {
@@ -191,9 +191,10 @@ class FaultDraw {
     protocol::Settings& s = scenario_.settings;
     s.sites = std::max(s.sites, s.servers);
     s.carriers_per_site = 4;
+    s.cores_per_server = std::min(s.cores_per_server, 8);
     s.phy.kind = phy::Config::Kind::kTunable;
     const int largest = phy::shape(s.prbs, phy::kMaxMcs).code_blocks;
-    s.phy.us_per_block = std::min(150, 400 * (s.cores_per_server - 1) / largest);
+    s.phy.us_per_block = std::min(150, 400 * std::max(1, s.cores_per_server - 1) / largest);
     scenario_.simulation = {Simulation::PhyMode::kModelled, false};
     longest_ = scenario_.duration;
     for (int i = dice_.pick({1, 2, 4}); i > 0; --i) events_.push_back(draw_fault(Action::kSurge));
@@ -205,6 +206,7 @@ class FaultDraw {
     s.settings.sites = s.settings.uppers = s.settings.carriers_per_site = 1;
     s.settings.servers = 2;
     s.simulation.phy = Simulation::PhyMode::kModelled;
+    s.tdd = {};
     s.traffic.uplink_load = 0.01;
     s.traffic.downlink_load = 0.06;
     s.duration = kFrameNumberPeriod + millis(50);

@@ -19,10 +19,12 @@ void draw_cluster(Scenario& scenario, Dice& dice) {
   s.carriers_per_site = dice.pick({1, 1, 2, 3});
   s.users_per_carrier = dice.pick({1, 2, 4, 8, 16});
   s.prbs = dice.pick({11, 24, 24, 51, 51, 106, 273});
-  s.cores_per_server = s.prbs > 106 ? dice.pick({4, 8}) : dice.pick({2, 2, 3, 4});
+  s.cores_per_server = s.prbs > 106 ? dice.pick({4, 4, 8, 96}) : dice.pick({1, 2, 2, 3, 4, 32});
+  if (s.servers > 3 && dice.chance(0.3)) s.domains = dice.pick({2, 3});
+  if (dice.chance(0.15)) scenario.tdd.pattern = dice.pick({"DDDSU", "DSUUU", "DU"});
 
   s.fibre_delay = micros(dice.pick({5, 75, 75, 75, 150}));
-  s.mtu = dice.pick({1500, 4000, 9000, 9000});
+  s.mtu = dice.pick({kLeastMtu, 1500, 4000, 9000, 9000, 60'000});
   if (dice.chance(0.3)) s.link_gbps = std::ceil(kGbpsPerPrb * s.prbs * dice.scaled(2, 10) * 10 + 5) / 10;
   if (dice.chance(0.2)) s.fixed_width = dice.pick({9, 12, 16});
 }
@@ -50,8 +52,8 @@ void draw_work(Scenario& scenario, Dice& dice) {
   scenario.simulation.core_stalls = dice.chance(0.2);
 
   Traffic& traffic = scenario.traffic;
-  traffic.uplink_load = dice.pick({0.03, 0.1, 0.2, 0.4});
-  traffic.downlink_load = dice.pick({0.0, 0.02, 0.06, 0.2});
+  traffic.uplink_load = dice.pick({0.03, 0.1, 0.2, 0.4}) * scenario.tdd.share(Direction::kUplink);
+  traffic.downlink_load = dice.pick({0.0, 0.02, 0.06, 0.2}) * scenario.tdd.share(Direction::kDownlink);
   traffic.small_share = dice.pick({0.05, 0.2, 0.2, 0.5});
   traffic.burst_slots = dice.pick({1, 3, 8});
   traffic.target_bler = dice.pick({0.01, 0.1, 0.1, 0.3});

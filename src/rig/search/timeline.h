@@ -16,6 +16,10 @@ Event make_event(Event::Action action, NodeId node, Nanos start, Nanos length);
 /// Of every site, with the same load both ways.
 Event make_surge(const Scenario& scenario, double load, Nanos start, Nanos length);
 
+inline int failure_domains(const protocol::Settings& s) {
+  return s.domains > 0 ? std::min(s.domains, s.servers) : s.servers;
+}
+
 /// Nobody stands for the busiest server.
 inline bool is_server(NodeId node) { return !node || node.kind() == NodeKind::kServer; }
 inline bool is_server_crash(const Event& event) { return ends_a_life(event.action) && is_server(event.node); }

@@ -16,10 +16,6 @@ using Json = Report::Json;
 using Kind = Failure::Kind;
 using node::Counter;
 
-int failure_domains(const protocol::Settings& s) {
-  return s.domains > 0 ? std::min(s.domains, s.servers) : s.servers;
-}
-
 /// Whether a server may have died before the pool could repair another's death.
 bool crashes_overlap(const Scenario& scenario) {
   const std::vector<Event>& events = scenario.events;
