@@ -124,7 +124,8 @@ void add_search(CLI::App& app, ExitStatus& status) {
   std::map<std::string, search::Family> families;
   for (const std::string_view name : search::kFamilyNames)
     families.emplace(name, static_cast<search::Family>(families.size()));
-  command->add_option("--kinds", options.families, "Which schedules to draw; faults unless given")
+  command
+      ->add_option("--kinds", options.families, "Which schedules to draw; faults and disasters unless given")
       ->transform(CLI::CheckedTransformer(families).description(""))
       ->type_name("faults,disasters,surges")
       ->delimiter(',');
@@ -132,7 +133,7 @@ void add_search(CLI::App& app, ExitStatus& status) {
                     "End each schedule with the upper layers stopped and a power cut of every server");
   command->add_flag("--print", arguments->print, "Only print the first schedule, as a scenario file");
   command->footer(
-      "Examples:\n  ranpool search --schedules 10000\n  ranpool search --set planted_bug=no_repair "
+      "Examples:\n  ranpool search --schedules 10000\n  ranpool search --set planted_bug=ack_before_copy "
       "--max-failures 1");
   command->callback([arguments, &status] { status = run_search(*arguments); });
 }

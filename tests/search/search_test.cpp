@@ -9,8 +9,15 @@
 namespace ranpool::rig::search {
 namespace {
 
-Result search(std::uint64_t first_seed, std::uint64_t schedules, std::vector<std::string> overrides = {}) {
+Options only(Family family) {
   Options options;
+  options.families = {family};
+  return options;
+}
+
+Result search(Family family, std::uint64_t first_seed, std::uint64_t schedules,
+              std::vector<std::string> overrides = {}) {
+  Options options = only(family);
   options.first_seed = first_seed;
   options.schedules = schedules;
   options.max_failures = 1;
@@ -23,7 +30,7 @@ TEST(Draw, UsesEveryKindOfEventAndKeepsServerCrashesApart) {
   int second_crashes = 0;
   for (std::uint64_t seed = 1; seed <= 300; ++seed) {
     Nanos last_crash = kLongAgo;
-    for (const Event& event : schedule(seed).events) {
+    for (const Event& event : schedule(seed, only(Family::kFaults)).events) {
       actions.insert(event.action);
       if (event.action != Event::Action::kKill || (event.node && event.node.kind() != NodeKind::kServer))
         continue;
@@ -36,15 +43,52 @@ TEST(Draw, UsesEveryKindOfEventAndKeepsServerCrashesApart) {
   EXPECT_GT(second_crashes, 50);
 }
 
+TEST(Draw, RebootsEveryKindOfNodeWithEitherStateAndFillsDisks) {
+  std::set<std::pair<NodeKind, Event::State>> reboots;
+  std::set<NodeKind> full_disks;
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+    for (const Event& event : schedule(seed, only(Family::kDisasters)).events) {
+      if (event.action == Event::Action::kReboot) reboots.emplace(event.node.kind(), event.state);
+      if (event.action == Event::Action::kFullDisk) full_disks.insert(event.node.kind());
+    }
+  }
+  EXPECT_EQ(reboots.size(), 6U);
+  EXPECT_EQ(full_disks.size(), 2U);
+}
+
+TEST(Draw, SurgesSpanTheDocumentedRange) {
+  std::set<int> cores;
+  std::set<int> mtus;
+  std::set<double> links;
+  for (std::uint64_t seed = 1; seed <= 300; ++seed) {
+    const protocol::Settings settings = schedule(seed, only(Family::kSurges)).settings;
+    cores.insert(settings.cores_per_server);
+    mtus.insert(settings.mtu);
+    links.insert(settings.link_gbps);
+  }
+  EXPECT_TRUE(*cores.begin() == 1 && *cores.rbegin() > 85);
+  EXPECT_TRUE(*mtus.begin() == 1280 && *mtus.rbegin() > 50'000);
+  EXPECT_TRUE(*links.begin() < 1.2 && *links.rbegin() > 350);
+}
+
 class RandomSchedules : public testing::TestWithParam<int> {};
 
 TEST_P(RandomSchedules, KeepThePromisesAndMakeProgress) {
   constexpr std::uint64_t kEach = 50;
-  const Result result = search(1 + GetParam() * kEach, kEach);
+  const Result result = search(Family::kFaults, 1 + GetParam() * kEach, kEach);
   for (const Failure& failure : result.failures)
     ADD_FAILURE() << "seed " << failure.scenario.seed << ": " << failure.headline << "\n" << failure.details;
   EXPECT_GT(result.coverage.blocks_delivered, 1000U);
   EXPECT_GT(result.coverage.blocks_hedged, 0U);
+}
+
+TEST_P(RandomSchedules, LoseNothingInDisastersThatCouldHaveBeenSaved) {
+  constexpr std::uint64_t kEach = 25;
+  const Result result = search(Family::kDisasters, 1 + GetParam() * kEach, kEach);
+  for (const Failure& failure : result.failures)
+    ADD_FAILURE() << "seed " << failure.scenario.seed << ": " << failure.headline << "\n" << failure.details;
+  EXPECT_GT(result.coverage.reboots, kEach);
+  EXPECT_GT(result.coverage.power_cuts, 0U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Search, RandomSchedules, testing::Range(0, 6));
@@ -52,6 +96,7 @@ INSTANTIATE_TEST_SUITE_P(Search, RandomSchedules, testing::Range(0, 6));
 struct Planted {
   const char* bug;
   const char* symptom;
+  Family family = Family::kFaults;
 };
 
 void PrintTo(const Planted& planted, std::ostream* out) { *out << planted.bug; }
@@ -60,7 +105,7 @@ class PlantedBugs : public testing::TestWithParam<Planted> {};
 
 // skip_block_check needs a fault that no event makes, so it is among the simulator's named schedules.
 TEST_P(PlantedBugs, AreFoundAndReplayFromAFile) {
-  const Result result = search(1, 2000, {std::string("planted_bug=") + GetParam().bug});
+  const Result result = search(GetParam().family, 1, 2000, {std::string("planted_bug=") + GetParam().bug});
   ASSERT_EQ(result.failures.size(), 1U);
   const Failure failure = shrink(result.failures[0]);
   EXPECT_THAT(failure.headline, testing::HasSubstr(GetParam().symptom));
@@ -78,7 +123,10 @@ INSTANTIATE_TEST_SUITE_P(
                     Planted{"skip_gaps", "in_order"}, Planted{"marks_once", "did not drain"},
                     Planted{"wrapped_slot", "downlink"}, Planted{"admit_everything", "on_time"},
                     Planted{"no_room_at_the_mark", "stuck"}, Planted{"leave_at_once", "two_copies"},
-                    Planted{"end_at_once", "two_copies"}, Planted{"trust_old_leave", "in_order"}));
+                    Planted{"end_at_once", "two_copies"}, Planted{"trust_old_leave", "in_order"},
+                    Planted{"no_third_copy", "two_copies", Family::kDisasters},
+                    Planted{"confirm_unsynced", "two_copies", Family::kDisasters},
+                    Planted{"reuse_numbers", "one_outcome", Family::kDisasters}));
 
 // Each file is a shrunken schedule that the search once found to fail.
 TEST(Search, OldFailuresStayFixed) {

@@ -131,7 +131,7 @@ void DeliveryCheck::count_loss(BlockId id, const User& user, const Block& block,
                                bool behind_an_unacked_block) {
   LossFindings& loss = findings_.loss;
   loss.sites.insert(site_);
-  if (user.is_orphan()) ++loss.of_orphans;
+  if (user.was_given_up()) ++loss.of_orphans;
   if (block.acked < run_.last_power_cut_end) ++loss.before_a_power_cut;
   const auto broke = [&](Rule rule, std::string_view what) { ledger_.report(rule, block.acked, id, what); };
   if (block.fate == Fate::kNamedLost) {
@@ -153,6 +153,7 @@ void DeliveryCheck::count_loss(BlockId id, const User& user, const Block& block,
 
 void DeliveryCheck::finish_user(BlockId first, const User& user) {
   if (user.ended != kNever) ++findings_.users_ended;
+  if (user.was_given_up()) ++findings_.users_given_up;
   const bool is_over = generation_of(ledger_.place(first.user).cursor) > generation_of(first.seq);
   if (!is_over && user.left != kNever && !user.dismissed) {
     ledger_.report(Rule::kProgress, user.left, {first.user, first.seq + user.last_mark},

@@ -69,6 +69,7 @@ void Findings::merge(const Findings& other) {
   blocks_behind_a_gap += other.blocks_behind_a_gap;
   copies_unverified += other.copies_unverified;
   users_ended += other.users_ended;
+  users_given_up += other.users_given_up;
   in_doubt += other.in_doubt;
   delivered_without_ack += other.delivered_without_ack;
   loss.merge(other.loss);

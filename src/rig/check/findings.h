@@ -168,6 +168,7 @@ struct Findings {
   std::uint64_t blocks_behind_a_gap = 0;  ///< acknowledged, and not delivered since the user is stuck
   std::uint64_t copies_unverified = 0;    ///< acknowledged blocks whose second hold may be in a HistoryGap
   std::uint64_t users_ended = 0;
+  std::uint64_t users_given_up = 0;
   std::uint64_t in_doubt = 0;
   std::uint64_t delivered_without_ack = 0;  ///< of those
   std::uint64_t blocks_delivered = 0;

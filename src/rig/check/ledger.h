@@ -44,6 +44,8 @@ class Ledger {
 
     /// A site that dismissed the user in time has said exactly which blocks were acknowledged.
     bool is_orphan() const { return orphaned != kNever && !(dismissed && left <= orphaned); }
+    /// By an operator's order, as far as the history can tell.
+    bool was_given_up() const { return is_orphan() && forgotten == kNever && !blocks.empty(); }
     bool has_lost_its_site() const { return forgotten != kNever || is_orphan(); }
     /// Null unless the site recorded an attempt of it.
     Block* offered(Seq seq) {

@@ -91,7 +91,7 @@ void SortedHistory::sort_stream(const protocol::Settings& settings, const histor
     store(carrier, stream, bytes);
     bytes.clear();
   };
-  notes.marks_doubt = false;
+  notes.marks_doubt = stream.header().version > 2;
   stream.for_each([&]<typename Event>(const Event& event, Bytes record) {
     if (!in_range(settings, event)) reject_event(node);
     if constexpr (std::is_same_v<Event, history::Start>) {

@@ -294,6 +294,7 @@ Report judge(const RunContext& run, const Findings& findings) {
       {"users",
        {{"places", run.settings.users()},
         {"ended", findings.users_ended},
+        {"given_up", findings.users_given_up},
         {"delivered_in_doubt", findings.delivered_without_ack},
         {"dropped_with_orphans", findings.loss.of_orphans}}},
       {"power_cuts", {{"count", run.power_cuts}, {"blocks_lost", findings.loss.before_a_power_cut}}},

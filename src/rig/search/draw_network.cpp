@@ -37,6 +37,7 @@ void draw_protocol(Scenario& scenario, Dice& dice) {
   scenario.harq_processes = dice.pick({2, 8, 16, 16, 32});
   if (dice.chance(0.3)) s.silence = micros(dice.pick({100, 150, 300, 600}));
   if (dice.chance(0.25)) s.held_bytes = std::size_t{1024} * s.prbs * dice.pick({1, 2, 8});
+  if (dice.chance(0.25)) s.kept_bytes = std::size_t{1} << 20;
   s.share_between_servers = dice.chance(0.8);
   if (dice.chance(0.08)) s.soft_state = protocol::SoftState::kNone;
 }

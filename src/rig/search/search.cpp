@@ -10,7 +10,7 @@
 namespace ranpool::rig::search {
 namespace {
 
-Scenario draw(std::uint64_t seed, Family family) {
+Scenario draw(std::uint64_t seed, Family family, bool power_cut) {
   Dice dice(seed);
   if (family == Family::kSurges) return draw_surges(seed, dice);
   Scenario scenario = draw_small_network(seed, dice);
@@ -18,6 +18,12 @@ Scenario draw(std::uint64_t seed, Family family) {
   if (family == Family::kFaults || dice.chance(0.5)) draw_faults(scenario, dice);
   draw_spool(scenario, dice);
   if (family == Family::kDisasters) draw_disasters(scenario, dice);
+  if (Dice last(mix(seed, 2)); power_cut) {
+    draw_power_cut(scenario, last);
+  } else if (family == Family::kFaults && dice.chance(0.4)) {
+    // The servers alone must bear a single crash, and the site's copy would hide it if they did not.
+    scenario.settings.planted_bug = protocol::PlantedBug::kNoThirdCopy;
+  }
   return scenario;
 }
 
@@ -29,8 +35,7 @@ void merge(Result& into, Result from) {
 }  // namespace
 
 Scenario schedule(std::uint64_t seed, const Options& options) {
-  Scenario scenario = draw(seed, options.families.at(seed % options.families.size()));
-  if (Dice dice(mix(seed, 2)); options.power_cuts) draw_power_cut(scenario, dice);
+  Scenario scenario = draw(seed, options.families.at(seed % options.families.size()), options.power_cuts);
   return parse_scenario(to_yaml(scenario), options.overrides);
 }
 

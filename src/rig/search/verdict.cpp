@@ -101,8 +101,7 @@ std::string breach(const Scenario& scenario, const Json& json) {
   }
   if (!broken.empty()) return fmt::format("broke {}", fmt::join(broken, " and "));
   // The checker takes the upper node's word that a site was removed, and no schedule removes one.
-  const bool site_reboots = std::ranges::any_of(scenario.events, is_site_reboot);
-  return json.at("uplink").at("in_doubt") > 0 && !site_reboots ? "gave up a site that had not gone" : "";
+  return json.at("users").at("given_up") > 0 ? "gave up a site that had not gone" : "";
 }
 
 std::string lateness(const Scenario& scenario, const Report& report, Coverage& coverage) {
@@ -141,10 +140,6 @@ std::optional<Failure> play(const Scenario& scenario, Coverage& coverage) {
     return Failure{kind, headline, report.summary(), scenario};
   };
 
-  // The spool promises nothing for the newest blocks.
-  const bool site_reboots = std::ranges::any_of(scenario.events, is_site_reboot);
-  if (!probe_of(scenario) && !site_reboots && report.json.at("power_cuts").at("blocks_lost") > 0)
-    return std::nullopt;
   if (const std::string broke = breach(scenario, report.json); !broke.empty())
     return failure(Kind::kUnsafe, broke);
   if (report.stuck_users > 0)
