@@ -120,7 +120,7 @@ INSTANTIATE_TEST_SUITE_P(
     Search, PlantedBugs,
     testing::Values(Planted{"ack_before_copy", "two_copies"}, Planted{"trust_dead_life", "two_copies"},
                     Planted{"no_repair", "two_copies"}, Planted{"deliver_past_mark", "one_outcome"},
-                    Planted{"skip_gaps", "in_order"}, Planted{"marks_once", "did not drain"},
+                    Planted{"skip_gaps", "in_order"}, Planted{"marks_once", "one_outcome"},
                     Planted{"wrapped_slot", "downlink"}, Planted{"admit_everything", "on_time"},
                     Planted{"no_room_at_the_mark", "stuck"}, Planted{"leave_at_once", "two_copies"},
                     Planted{"end_at_once", "two_copies"}, Planted{"trust_old_leave", "in_order"},

@@ -1,7 +1,6 @@
 #include "rig/check/slot_count.h"
 
 #include <algorithm>
-#include <tuple>
 
 namespace ranpool::rig {
 
@@ -49,7 +48,7 @@ void SlotCount::finish_slot(std::span<const Outcome> outcomes) {
   Sums sums;
   for (std::size_t i = 0; i < outcomes.size(); ++i) {
     add(sums, outcomes[i]);
-    if (i == 0 || outcomes[i].user != outcomes[i - 1].user) continue;
+    if (i == 0 || outcomes[i].sender() != outcomes[i - 1].sender()) continue;
     const BlockId id{outcomes[i].user, outcomes[i].seq};
     findings_.of(Rule::kOneOutcome).add({slot_end(slot), carrier_, id, 0, "an attempt has two outcomes", {}});
   }
@@ -76,7 +75,7 @@ void SlotCount::finish_slot(std::span<const Outcome> outcomes) {
 
 void SlotCount::finish() {
   std::sort(outcomes_.begin(), outcomes_.end(), [](const Outcome& a, const Outcome& b) {
-    return std::tie(a.slot, a.user) < std::tie(b.slot, b.user);
+    return std::pair(a.slot, a.sender()) < std::pair(b.slot, b.sender());
   });
   for (auto first = outcomes_.begin(); first != outcomes_.end();) {
     const auto last =

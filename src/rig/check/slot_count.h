@@ -25,6 +25,9 @@ class SlotCount {
     std::uint8_t transmission = 0;
     bool first_offer = false;
     bool first_try = false;
+
+    /// A site that rebooted while its clock was ahead plans those slots again, for new users.
+    std::pair<UserId, Generation> sender() const { return {user, generation_of(seq)}; }
   };
 
   void add(Sums& sums, const Outcome& outcome) const;

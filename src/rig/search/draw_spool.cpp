@@ -42,10 +42,7 @@ void draw_power_cut(Scenario& scenario, Dice& dice) {
   scenario.disk = {millis(dice.pick({0, 2, 6})), 0};
 
   // The bound is for servers that run, on a right clock.
-  Nanos calm = scenario.duration;
-  for (const Event& event : scenario.events) {
-    if (event.end != kNever) calm = std::max(calm, event.end + 2 * std::abs(event.offset) + event.jitter);
-  }
+  const Nanos calm = calm_from(scenario);
   const Nanos cut = calm + settings.spool.bound + kRepairTime + micros(dice.between(0, 20'000));
   const std::size_t earlier_events = scenario.events.size();
   Nanos back = cut_power(scenario, dice, cut);

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "protocol/clock_check.h"
+#include "rig/sim/simulator.h"
 
 namespace ranpool::rig::search {
 namespace {
@@ -61,9 +62,7 @@ Nanos draw_moment(const Scenario& scenario, Dice& dice) {
 Nanos over_at(const Event& event) {
   if (event.end == kNever) return kNever;
   if (event.action != Action::kClock) return event.end + event.jitter;
-  // A clock that was ahead stands still afterwards. One that was behind is ahead by what it had corrected.
-  const Nanos ahead = event.offset > 0 ? event.offset : std::min(-event.offset, ClockCheck::kMostCorrection);
-  return event.end + ahead + ClockCheck::kPeriod;
+  return event.end + sim::standstill_after(event.offset) + ClockCheck::kPeriod;
 }
 
 Nanos repaired_after(const std::vector<Event>& events, Nanos from) {

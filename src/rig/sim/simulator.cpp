@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "protocol/clock_check.h"
 #include "rig/assembly/assembly.h"
 
 namespace ranpool::rig::sim {
@@ -31,6 +32,11 @@ double seconds(Nanos time) { return static_cast<double>(time) * 1e-9; }
 void check_simulable(const Scenario& scenario) {
   if (models_phy(scenario) && scenario.time_samples)
     throw InputError("radio.samples: time needs simulation.phy: real or auto, since a model has no waveform");
+}
+
+// One that was behind is ahead by no more than it had corrected.
+Nanos standstill_after(Nanos offset) {
+  return offset > 0 ? offset : std::min(-offset, protocol::ClockCheck::kMostCorrection);
 }
 
 bool models_phy(const Scenario& scenario) {
@@ -206,7 +212,7 @@ void Simulator::shift_clock(NodeId node, Nanos offset, Nanos until) {
   note_fault(Event::Action::kClock, node, until);
   if (node.kind() == NodeKind::kSwitch) return;  // it measures only intervals
   // A clock never goes back, so one that was ahead stands still until true time has caught up.
-  quiet_from_ = std::max(quiet_from_, until + std::abs(offset));
+  quiet_from_ = std::max(quiet_from_, until + standstill_after(offset));
   machine(node).shift_clock(offset);
   at(until, [this, node, offset] { machine(node).shift_clock(-offset); });
 }

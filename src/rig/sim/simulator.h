@@ -104,6 +104,8 @@ class Simulator final : private Actor {
 
 /// Throws InputError for what cannot be simulated.
 void check_simulable(const Scenario& scenario);
+/// How long a node's clock may stand still after a `clock` event with this offset has ended.
+Nanos standstill_after(Nanos offset);
 /// Whether the simulator takes outcomes and costs from tables rather than doing the arithmetic.
 bool models_phy(const Scenario& scenario);
 
