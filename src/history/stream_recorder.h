@@ -27,8 +27,11 @@ class StreamRecorder : public Recorder {
   void set_clock_offset(Nanos offset) { clock_offset_ = offset; }
   /// The current life did something at this true air time. One store, for every turn.
   virtual void set_last_act(Nanos time) = 0;
+  /// Makes what has been recorded survive a crash. It is called before anything is sent.
+  virtual void commit() {}
 
  protected:
+  friend class PartRecorder;
   virtual void append(Bytes record) = 0;
 
  private:

@@ -21,6 +21,13 @@ inline WallNanos wall_now() {
   return from_timespec(time);
 }
 
+/// For lengths of time, since the host may step its real-time clock.
+inline WallNanos monotonic_now() {
+  timespec time{};
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return from_timespec(time);
+}
+
 /// True air time, which all nodes share.
 class Timebase {
  public:
@@ -29,6 +36,8 @@ class Timebase {
   Timebase(WallNanos epoch, double time_scale) : epoch_(epoch), scale_(time_scale), rate_(1 / time_scale) {}
 
   Nanos now() const { return at(wall_now()); }
+  /// Runs at the rate of air time, from any start, and is never stepped.
+  Nanos steady() const { return static_cast<Nanos>(static_cast<double>(monotonic_now()) * rate_); }
   Nanos at(WallNanos time) const { return static_cast<Nanos>(static_cast<double>(time - epoch_) * rate_); }
   WallNanos wall_span(Nanos span) const { return static_cast<WallNanos>(static_cast<double>(span) * scale_); }
   /// How long to sleep for `time`: never negative, and at most `limit`.

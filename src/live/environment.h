@@ -14,8 +14,6 @@ namespace ranpool::live {
 
 /// What a runtime needs of its process.
 struct Environment {
-  const Socket* socket = nullptr;
-  const Routes* routes = nullptr;
   node::Counters* counters = nullptr;  ///< its first node's, which count what the kernel refuses to send
   node::Keyring keys;
   /// A CPU of its own for each thread, which then polls. With none, threads sleep and go anywhere.

@@ -10,13 +10,20 @@ using node::Counter;
 HostedNode::HostedNode(NodeSetup setup, Outbox& outbox, bool prefault, std::function<Nanos()> overhead_time)
     : setup_(std::move(setup)),
       boot_(boot_from(std::random_device()())),
+      life_(setup_.life),
       prefault_(prefault),
       overhead_time_(std::move(overhead_time)),
       outbox_(&outbox) {
   setup_.counters->end_life();
   if (setup_.id.kind() == NodeKind::kServer) submitted_.reserve(kMaxJobs);
   step_clock(0);
-  node_ = setup_.make(*this);
+  if (setup_.make) made_ = setup_.make(*this);
+  node_ = made_.get();
+}
+
+void HostedNode::raise_life(Life to) {
+  for (Life was = life(); was < to && !first_->life_.compare_exchange_weak(was, to);) {
+  }
 }
 
 void HostedNode::step_clock(Nanos by) {
@@ -25,9 +32,9 @@ void HostedNode::step_clock(Nanos by) {
 }
 
 void HostedNode::advance(Nanos time, Nanos limit) {
-  if (wake_.load(std::memory_order_relaxed) != kNever) {
+  if (wake_ != kNever) {
     owed_since_ = now_ == kLongAgo ? time : std::min(wake(), time);
-    wake_.store(kNever, std::memory_order_relaxed);
+    wake_ = kNever;
   }
   now_ = std::max(now_, own_time(std::min(time, limit)));
   offset_ = now_ - time;
@@ -53,9 +60,8 @@ void HostedNode::end_turn(const Timebase& timebase) {
   const Nanos end = timebase.now();
   note_delay(owed_since_, end);
   // While the node's clock stands still, "at once" is still at once.
-  const Nanos wake = wanted <= now_ ? own_time(now_ - offset_) : std::min(wanted, kNever - 1);
+  wake_ = wanted <= now_ ? own_time(now_ - offset_) : std::min(wanted, kNever - 1);
   owed_since_ = kNever;
-  wake_.store(wake, std::memory_order_relaxed);
 }
 
 void HostedNode::note_delay(Nanos due, Nanos done) {
@@ -66,18 +72,19 @@ void HostedNode::note_delay(Nanos due, Nanos done) {
   setup_.counters->add(Counter::stalled_ns, late->to - late->from);
 }
 
-void HostedNode::count_sent(Bytes datagram) const {
+void HostedNode::before_sending(Bytes datagram) const {
+  setup_.history->commit();
   setup_.counters->add(Counter::datagrams_out);
   setup_.counters->add(Counter::bytes_out, static_cast<std::int64_t>(datagram.size() + node::kTagBytes));
 }
 
 void HostedNode::send(Bytes datagram) {
-  count_sent(datagram);
+  before_sending(datagram);
   outbox_->add(datagram, own_time(0));
 }
 
 void HostedNode::send_in_place(MutableBytes datagram, const Buffer& memory) {
-  count_sent(datagram);
+  before_sending(datagram);
   outbox_->add_in_place(datagram, memory, own_time(0));
 }
 

@@ -7,9 +7,8 @@ namespace {
 constexpr std::size_t kMaxDatagrams = 2048;
 }  // namespace
 
-Outbox::Outbox(const Environment& environment, Port& port, node::Sealer& sealer, std::size_t capacity,
-               std::mutex* port_mutex)
-    : port_(&port), port_mutex_(port_mutex), sealer_(&sealer), memory_(capacity, environment.polls()) {
+Outbox::Outbox(const Environment& environment, Port& port, node::Sealer& sealer, std::size_t capacity)
+    : port_(&port), sealer_(&sealer), memory_(capacity, environment.polls()) {
   datagrams_.reserve(kMaxDatagrams);
   held_.reserve(kMaxDatagrams);
 }
@@ -33,7 +32,6 @@ void Outbox::add_in_place(MutableBytes datagram, const Buffer& memory, Nanos clo
 }
 
 void Outbox::flush(std::optional<Nanos> now) {
-  const auto lock = port_mutex_ != nullptr ? std::unique_lock(*port_mutex_) : std::unique_lock<std::mutex>();
   for (const auto& [datagram, clock_offset] : datagrams_) {
     std::optional<node::Envelope> envelope = node::read_envelope(datagram);
     if (!envelope) continue;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -14,8 +13,7 @@ namespace ranpool::live {
 class Outbox {
  public:
   /// It holds `capacity` bytes, at least kMaxDatagramBytes. The other arguments outlive it.
-  Outbox(const Environment& environment, Port& port, node::Sealer& sealer, std::size_t capacity,
-         std::mutex* port_mutex = nullptr);
+  Outbox(const Environment& environment, Port& port, node::Sealer& sealer, std::size_t capacity);
 
   /// Copies an envelope and its messages. When full it flushes, rather than lose any.
   /// `clock_offset` is how far the sender's clock is ahead of true air time.
@@ -31,7 +29,6 @@ class Outbox {
 
  private:
   Port* port_;
-  std::mutex* port_mutex_;
   node::Sealer* sealer_;
   Mapping memory_;
   std::size_t used_ = 0;

@@ -1,5 +1,7 @@
 #include "live/senders.h"
 
+#include <mutex>
+
 namespace ranpool::live {
 namespace {
 constexpr auto kRelaxed = std::memory_order_relaxed;
@@ -13,12 +15,15 @@ bool Senders::admit(const node::Datagram& datagram) {
   OfLife& newest = sender.lives[sender.newest];
   const Life life = newest.life.load(kRelaxed);
   if (envelope.life > life) {
-    OfLife& next = sender.lives[sender.newest ^= 1];
+    const std::scoped_lock lock(new_lives_);
+    if (envelope.life <= sender.lives[sender.newest].life) return true;
+    OfLife& next = sender.lives[sender.newest ^ 1];
     next.life = 0;
     sender.boot = envelope.boot;
     next.last_sent = envelope.sent;
     next.least_delay = delay;
     next.life = envelope.life;
+    sender.newest ^= 1;
     return true;
   }
   if (envelope.boot != sender.boot) return true;

@@ -9,7 +9,7 @@
 namespace ranpool::live {
 
 /// What one process has heard from each node. It tells replays from fresh datagrams, and bounds the offsets
-/// between clocks. One thread at a time calls `admit`, and any may call `heard`.
+/// between clocks. Any thread may call it.
 class Senders {
  public:
   /// Younger copies cannot be told from a network's duplicates, which the protocol absorbs.
@@ -48,8 +48,8 @@ class Senders {
   };
   struct alignas(64) Entry {
     std::array<OfLife, 2> lives;
-    std::size_t newest;
-    Boot boot;  ///< of the newest
+    std::atomic<std::size_t> newest;
+    std::atomic<Boot> boot;  ///< of the newest
   };
   static constexpr std::size_t kEntries = 1 << 16;
 
@@ -57,6 +57,7 @@ class Senders {
 
   std::atomic<Nanos> last_correction_ = 0;
   std::atomic<Nanos> most_correction_ = kLongAgo;
+  SpinLock new_lives_;
   Mapping memory_{kEntries * sizeof(Entry), false};
 };
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/spin_lock.h"
 #include "live/clock.h"
 
 /// Thin wrappers around Linux.
@@ -56,14 +57,6 @@ void run_on(const std::vector<int>& cpus, pid_t thread = 0);
 /// Lowers the calling thread's priority for good.
 void yield_to_others(int niceness);
 void sleep_for(WallNanos span);
-
-inline void spin_pause() {
-#if defined(__x86_64__)
-  __builtin_ia32_pause();
-#elif defined(__aarch64__)
-  asm volatile("yield");
-#endif
-}
 
 /// Lets threads sleep until there may be work. Read `rings`, look for work, then `wait`.
 class Bell {

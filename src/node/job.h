@@ -33,6 +33,7 @@ class Job {
   Nanos drop_after = kNever;  ///< no step starts after this
   Nanos by_table = 0;         ///< the cost of all its steps, if known
   int task_count = 1;
+  int shard = 0;
   int lane = 0;  ///< below Node::lanes()
   std::atomic<bool> cancelled = false;
 

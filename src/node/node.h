@@ -36,15 +36,14 @@ class Host {
   virtual void send_in_place(MutableBytes datagram, const Buffer& /*memory*/) { send(datagram); }
   /// Node::on_job_done follows exactly once. A node has at most kMaxJobs outstanding.
   virtual void submit(Job& job) = 0;
-  /// Core time spent so far on everything but jobs and idling: packets, checks and the node's own turns. In
-  /// air time, summed over cores.
+  /// The host of one of a server's parts, which may run beside the others on another thread.
+  virtual Host& part(int /*index*/) { return *this; }
+  /// Gives this part a turn as soon as can be. Unlike the rest, any part may call it.
+  virtual void hurry() {}
+  /// Core time spent so far on this part's packets, checks and turns. In air time, by a monotonic clock.
   virtual Nanos overhead_time() const = 0;
-  /// The part of that which was the node's own turns.
-  virtual Nanos turn_time() const { return 0; }
   /// How far the clock has moved past `now`. 0 in a runtime that dates recorded events itself.
   virtual Nanos time_in_turn() const { return 0; }
-  /// The share of a server's cores that has lately been busy.
-  virtual double load() const { return 0; }
   /// For how long before `now` datagrams may have come that this turn was not handed.
   virtual Nanos unread_time() const { return 0; }
   /// Moves this node's clock from its next turn on, for later lives too. One moved back stands still instead.
@@ -74,6 +73,9 @@ class Node {
   /// Returns when it wants its next turn if nothing arrives; `now` or earlier means at once.
   virtual Nanos on_time(Nanos now) = 0;
 
+  /// A server is its shards and then its heartbeats. A runtime with several cores drives these in place of
+  /// the whole, each with the datagrams whose envelope names it.
+  virtual Node& part(int /*index*/) { return *this; }
   /// Core c runs only the jobs of lane `c % lanes()`.
   virtual int lanes() const { return 1; }
 };

@@ -13,17 +13,7 @@ bool is_unwanted(const Job& job, Nanos now) {
   return now > job.drop_after || job.cancelled.load(std::memory_order_relaxed);
 }
 
-template <typename Heap>
-void pop(Heap& heap) {
-  std::pop_heap(heap.begin(), heap.end(), std::greater{});
-  heap.pop_back();
-}
-
 }  // namespace
-
-void Step::drop_if_unwanted(Nanos now) {
-  if (kind == Kind::kWhole && is_unwanted(*job, now)) kind = Kind::kDropped;
-}
 
 Nanos Step::run(phy::Phy& phy) const {
   switch (kind) {
@@ -33,8 +23,6 @@ Nanos Step::run(phy::Phy& phy) const {
       return job->run_task(task, phy);
     case Kind::kFinish:
       return job->finish(phy);
-    case Kind::kDropped:
-      return 0;
     case Kind::kWhole:
       break;
   }
@@ -57,9 +45,10 @@ void TaskQueue::push(Job& job) {
 
 void TaskQueue::enqueue(Job& job, std::uint64_t order, bool prepared) {
   auto& heap = lanes_[job.lane];
-  const auto whole_cost =
-      static_cast<std::int32_t>(job.task_count == 1 ? std::min(job.by_table, millis(1)) : 0);
-  heap.push_back({job.deadline, order, &job, whole_cost, prepared});
+  const auto cost =
+      static_cast<std::int32_t>(job.by_table > 0 ? std::min(job.by_table, millis(1)) : millis(1));
+  backlog_ += cost;
+  heap.push_back({job.deadline, order, &job, cost, prepared});
   std::push_heap(heap.begin(), heap.end(), std::greater{});
 }
 
@@ -87,14 +76,10 @@ std::optional<Step> TaskQueue::take(int lane, Nanos now) {
   return std::nullopt;
 }
 
-std::optional<Step> TaskQueue::take_small(int lane, Nanos& time) {
-  auto& heap = lanes_[lane];
-  if (heap.empty() || heap.front().whole_cost == 0 || heap.front().whole_cost > time) return std::nullopt;
-  const Entry entry = heap.front();
-  entry.job->warm();
-  pop(heap);
-  time -= entry.whole_cost;
-  return Step{entry.job, Step::Kind::kWhole, 0, entry.order};
+void TaskQueue::pop(std::vector<Entry>& heap) {
+  backlog_ -= heap.front().cost;
+  std::pop_heap(heap.begin(), heap.end(), std::greater{});
+  heap.pop_back();
 }
 
 std::optional<Step> TaskQueue::complete(const Step& step, Nanos spent, Nanos now) {
@@ -109,7 +94,7 @@ std::optional<Step> TaskQueue::complete(const Step& step, Nanos spent, Nanos now
     if (--job.tasks_running > 0 || (!all_started && job.next_task != kAbandoned)) return std::nullopt;
     if (all_started && !is_unwanted(job, now)) return Step{&job, Step::Kind::kFinish, 0, step.order};
   } else {
-    job.completed = step.kind != Step::Kind::kDropped;
+    job.completed = true;
   }
   done_.push_back(&job);
   return std::nullopt;

@@ -21,7 +21,9 @@ std::vector<NodeId> peers_of(const Settings& settings, NodeId self) {
   }
   std::vector<NodeId> sites;
   for (int site = 0; site < settings.sites; ++site) {
-    if (self.kind() != NodeKind::kUpper || settings.upper_of_site(site) == self.index())
+    // A server's first shard asks, and a site answers to its own.
+    if (self.kind() == NodeKind::kUpper ? settings.upper_of_site(site) == self.index()
+                                        : settings.shard_of_site(site) == 0)
       sites.push_back(NodeId::site(site));
   }
   // So that servers do not all ask the same few.

@@ -6,10 +6,12 @@
 namespace ranpool::protocol {
 
 Context::Context(const Settings& node_settings, NodeId node, node::Host& node_host, std::size_t arena_bytes,
-                 std::size_t prefault_bytes)
+                 std::size_t prefault_bytes, int server_shard)
     : settings(node_settings),
       timing(settings),
       self(node),
+      shard(static_cast<std::uint8_t>(node.kind() == NodeKind::kSite ? settings.shard_of_site(node.index())
+                                                                     : server_shard)),
       boot(node_host.boot()),
       fingerprint(fingerprint_of(settings)),
       host(node_host),

@@ -12,7 +12,7 @@ namespace ranpool::protocol {
 /// What all parts of one node share.
 struct Context {
   Context(const Settings& node_settings, NodeId node, node::Host& node_host, std::size_t arena_bytes,
-          std::size_t prefault_bytes);
+          std::size_t prefault_bytes, int server_shard = 0);
 
   /// Whether the sender is the present life of a node of this pool that has the same settings. Counts it if
   /// its settings differ.
@@ -26,7 +26,7 @@ struct Context {
   Slice keep(const node::Datagram& datagram, Bytes part);
   /// For a datagram that this node sends now.
   node::Envelope envelope(NodeId to, NodeId also_to = {}) const {
-    return {self, to, also_to, host.life(), fingerprint, now, 0, boot};
+    return {self, to, also_to, host.life(), fingerprint, now, shard, boot};
   }
   bool planted(PlantedBug bug) const { return settings.planted_bug == bug; }
   void count(node::Counter counter, std::int64_t amount = 1) { counters.add(counter, amount); }
@@ -36,6 +36,8 @@ struct Context {
   const Settings& settings;
   const Timing timing;
   const NodeId self;
+  /// The part of a server that this is, or that a site belongs to.
+  const std::uint8_t shard;
   const Boot boot;
   const std::uint32_t fingerprint;
   std::uint64_t accepted_fingerprint = fingerprint;

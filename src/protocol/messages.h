@@ -123,7 +123,7 @@ struct Manifest {
 
 // Between servers.
 
-/// Ends each batch, and alone is a heartbeat. An upper node sends it to show that it is there.
+/// A host's heartbeat or beacon. A shard or an upper node sends it only to show that it is there.
 struct Hello {
   static constexpr std::uint8_t kType = 80;
   bool hears_you = false;

@@ -17,6 +17,7 @@ Outbox::Outbox(Context& context, NodeId to, std::size_t limit, Memory memory)
     : Composer({memory.get(), limit}),
       context_(context),
       to_(to),
+      shard_(context.shard),
       limit_(limit),
       memory_(std::move(memory)) {}
 
@@ -27,7 +28,9 @@ void Outbox::readdress(NodeId to, NodeId also_to) {
 }
 
 MutableBytes Outbox::take(MutableBytes datagram) {
-  node::write_envelope(context_.envelope(to_, also_to_), datagram);
+  node::Envelope envelope = context_.envelope(to_, also_to_);
+  envelope.shard = shard_;
+  node::write_envelope(envelope, datagram);
   context_.host.send(datagram);
   return {memory_.get(), limit_};
 }

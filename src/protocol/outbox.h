@@ -11,6 +11,8 @@ class Outbox final : public Composer {
   Outbox(Context& context, NodeId to);
 
   NodeId to() const { return to_; }
+  /// For an upper node, which talks to all shards of a server.
+  void set_shard(int shard) { shard_ = static_cast<std::uint8_t>(shard); }
   /// Sends what is waiting first.
   void readdress(NodeId to, NodeId also_to = {});
 
@@ -24,6 +26,7 @@ class Outbox final : public Composer {
   Context& context_;
   NodeId to_;
   NodeId also_to_;
+  std::uint8_t shard_;
   std::size_t limit_;
   Memory memory_;
 };

@@ -37,6 +37,7 @@ enum class PlantedBug : std::uint8_t {
 /// What all nodes of one pool agree on. The defaults are Kestrel Mobile's network.
 struct Settings {
   static constexpr int kMaxCarriersPerSite = 12;
+  static constexpr int kMaxShards = 64;
   /// Uplink blocks of one site in one slot.
   static constexpr int kMaxBlocksPerPlan = 1024;
   /// A user's blocks are admitted only this far above its mark.

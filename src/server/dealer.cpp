@@ -80,9 +80,11 @@ bool Dealer::on_report(NodeId child, const LinkReport& report) {
   }
   // If the answer is slow to come, a heartbeat tells the child that its dealer is still there.
   if (child != context_.self) peers_.to(child, context_.now + kSlotTime / 2);
-  // Whoever reported for the last slot is worth waiting for.
+  // Whoever reported for the last slot is worth waiting for. A dealer that has just taken over has seen only
+  // some.
   const Table& last = tables[report.slot - 1];
-  if (last.slot == report.slot - 1 && table.children.size() >= last.children.size()) {
+  if (last.slot == report.slot - 1 && table.children.size() >= last.children.size() &&
+      tables[report.slot - 2].slot == report.slot - 2) {
     close(table, report.tier);
   } else {
     due_ = std::min(due_, closes(table, report.tier));

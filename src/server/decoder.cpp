@@ -63,7 +63,8 @@ bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& atte
   const std::size_t progress_bytes = phy::progress_bytes(entry.prbs, entry.mcs);
   decoding.resume = job.progress && job.progress.size() == progress_bytes;
   if (!decoding.resume) job.progress = context.arena.buffer(progress_bytes);
-  const std::size_t scratch_bytes = phy::scratch_bytes(entry.prbs, decoding.reception_count);
+  const std::size_t scratch_bytes =
+      phy::scratch_bytes(context.settings.phy, entry.prbs, decoding.reception_count);
   const bool is_small =
       job.task_count == 1 && std::max(scratch_bytes, latest.buffer.size()) <= DecodeJob::kOwnBytes;
   if (!is_small) job.scratch = context.arena.buffer(scratch_bytes);
@@ -77,7 +78,6 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
   protocol::Context& context = parts_.context;
   const protocol::PlanEntry& entry = attempt.entry;
   attempt.started = true;
-  attempt.tie = attempt.mine ? parts_.peers.assure(slot.partner) : Peers::Tie();
   if (!attempt.mine) {
     context.count(Counter::hedged_blocks);
     if (takeovers_.size() == takeovers_.capacity()) record_takeovers();
@@ -167,7 +167,6 @@ void Decoder::fail(UplinkSlot& slot, Attempt& attempt, DecodeJob& job) {
 }
 
 void Decoder::drop_work(Attempt& attempt) {
-  attempt.tie.reset();
   if (attempt.job != nullptr) attempt.job->cancelled.store(true, std::memory_order_relaxed);
   if (std::exchange(attempt.in_flight, false)) {
     parts_.context.count(Counter::code_blocks_in_flight, -attempt.shape().code_blocks);

@@ -69,6 +69,7 @@ bool Downlink::on_submission(const node::Datagram& datagram, const protocol::Sub
     slot.is_owner = submission.pair.owner == context.self;
     slot.missing = submission.carriers;
     if (slot.missing > 0) {
+      parts_.peers.assure(slot.partner);
       slot.carriers = {context.arena, static_cast<std::size_t>(carriers)};
     }
   }

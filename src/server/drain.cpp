@@ -25,10 +25,7 @@ void Drain::enter(Step step) {
   quiet_ticks_ = 0;
   handover_.start_afresh();
   sites_.set_leaving(step != Step::kServing);
-  peers_.set_retiring(step == Step::kHandingOver);
   context_.set_listening(step != Step::kLeft);
-  context_.counters.set(node::Counter::draining, step != Step::kServing && step != Step::kLeft ? 1 : 0);
-  context_.counters.set(node::Counter::out_of_service, step == Step::kLeft ? 1 : 0);
   if (step != Step::kLeft) return;
   // It keeps its blocks, since peers may count on them again if it returns, but they are no longer its care.
   using node::Counter;
@@ -44,17 +41,30 @@ bool Drain::was_named() {
 }
 
 void Drain::tick() {
-  const node::Duty::Order order = duty_.order();
-  if (!node::Duty::is_to_leave(order)) {
+  advance();
+  using Stage = Liveness::Stage;
+  peers_.host().set_stage(context_.shard, step_ == Step::kLeft          ? Stage::kLeft
+                                          : step_ == Step::kHandingOver ? Stage::kRetiring
+                                                                        : Stage::kServing);
+  const bool all_have_left = peers_.host().stage() == Stage::kLeft;
+  context_.counters.set(node::Counter::draining, step_ != Step::kServing && !all_have_left ? 1 : 0);
+  context_.counters.set(node::Counter::out_of_service, all_have_left ? 1 : 0);
+  if (all_have_left) duty_.report_left(order_);
+}
+
+void Drain::advance() {
+  order_ = duty_.order();
+  if (!node::Duty::is_to_leave(order_)) {
     if (step_ != Step::kServing) enter(Step::kServing);
     return;
   }
   // A site that has lost its other servers may come back.
   if (step_ != Step::kLeft && (was_named() || step_ == Step::kServing)) enter(Step::kSheddingSites);
+  // Peers are told only once all shards are handing over.
+  if (step_ == Step::kHandingOver && peers_.host().stage() < Liveness::Stage::kRetiring) quiet_ticks_ = 0;
   ++quiet_ticks_;
   if (step_ == Step::kSheddingSites && quiet_ticks_ > context_.timing.open_slots) enter(Step::kHandingOver);
   if (step_ == Step::kHandingOver && quiet_ticks_ > kNoticeTicks && handover_.advance()) enter(Step::kLeft);
-  if (step_ == Step::kLeft) duty_.report_left(order);
 }
 
 // Two servers that are handing over must not count on each other. Whoever answers has yet to begin, and so

@@ -26,6 +26,7 @@ class Drain {
     kLeft
   };
 
+  void advance();
   void enter(Step step);
   /// Whether any site has sent a plan since the last call.
   bool was_named();
@@ -38,6 +39,7 @@ class Drain {
   Handover handover_;
   Step step_ = Step::kServing;
   /// Counted in turns and not by the clock, so that this server's own stall does not pass for quiet.
+  node::Duty::Order order_ = 0;
   Slot quiet_ticks_ = 0;
   std::uint64_t plans_seen_ = 0;
 };

@@ -64,8 +64,9 @@ std::size_t Handover::ask(const HeldBlock& block, Progress& progress, int server
 
 bool Handover::advance() {
   std::size_t sent = 0;
-  for (std::size_t left = std::min(pending_.size(), kBlocksPerSlot); left > 0 && sent < kBytesPerSlot;
-       --left) {
+  const std::size_t shards = context_.settings.shards;
+  for (std::size_t left = std::min(pending_.size(), kBlocksPerSlot / shards);
+       left > 0 && sent < kBytesPerSlot / shards; --left) {
     const protocol::BlockId id = pending_.front();
     pending_.pop_front();
     const HeldBlock* block = store_.find(id);

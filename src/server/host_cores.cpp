@@ -8,8 +8,6 @@ namespace {
 
 // Packets do not queue: a slot's are handled within it.
 constexpr CoreLedger::Windows kNoQueue{kSlotTime, kSlotTime, kSlotTime};
-// The cores that one shard can use for packets: receiving and sending run beside its turn.
-constexpr double kShardCores = 2.5;
 
 }  // namespace
 
@@ -27,7 +25,7 @@ void HostCores::measure(int index, Nanos now, const Measurements& measured) {
   const auto spent =
       static_cast<double>(measured.overhead - std::exchange(shard.overhead, measured.overhead));
   const double booked = scale() * static_cast<double>(shard.ledger.booked(present_)) / kSlotTime;
-  const double unbooked = std::clamp(spent / elapsed, 0.0, kShardCores) - std::min(booked, kShardCores);
+  const double unbooked = std::clamp(spent / elapsed, 0.0, 1.0) - std::min(booked, 1.0);
   shard.unbooked += (unbooked - shard.unbooked) / kLoadSlots;
 }
 
@@ -41,8 +39,7 @@ void HostCores::advance(Nanos now, Nanos lag) {
   double unbooked = 0;
   for (Shard& shard : shards_) {
     unbooked += shard.unbooked;
-    shard.rate =
-        rate_of(kShardUse * std::min<double>(kShardCores, settings_.cores_per_server), shard.unbooked);
+    shard.rate = rate_of(kShardUse, shard.unbooked);
     shard.ledger.advance(present_, shard.rate, kNoQueue);
   }
 

@@ -92,6 +92,7 @@ class JobQueue {
   template <typename T>
   T* submit(Arena::Ptr<T> job, int lane, Nanos deadline, Nanos drop_after) {
     const bool fifo = context_.settings.policy == protocol::Policy::kFifo;
+    job->shard = context_.shard;
     job->lane = lane;
     job->deadline = fifo ? context_.now : deadline;
     job->drop_after = fifo ? kNever : drop_after;

@@ -18,7 +18,9 @@ constexpr Nanos kDeadline = millis(1000);
 
 std::int64_t link_bytes_per_slot(const Settings& settings) {
   const int owners = std::min(settings.servers, settings.sites);
-  return static_cast<std::int64_t>(settings.link_gbps * kShareOfLink * kSlotTime / 8 / owners) + 1;
+  return static_cast<std::int64_t>(settings.link_gbps * kShareOfLink * kSlotTime / 8 / owners /
+                                   settings.shards) +
+         1;
 }
 
 }  // namespace

@@ -14,7 +14,8 @@ constexpr std::int64_t kRepeatBytesPerSlot = 120'000;
 
 }  // namespace
 
-Releaser::Releaser(protocol::Context& context) : context_(context), allowance_(kRepeatBytesPerSlot) {
+Releaser::Releaser(protocol::Context& context)
+    : context_(context), allowance_(kRepeatBytesPerSlot / context.settings.shards) {
   for (int index = 0; index < context.settings.uppers; ++index) uppers_.emplace_back(context, index);
 }
 

@@ -1,4 +1,4 @@
-#include "server/server.h"
+#include "server/shard.h"
 
 #include "protocol/clock_check.h"
 #include "server/downlink.h"
@@ -14,18 +14,19 @@ using namespace protocol;  // NOLINT(google-build-using-namespace): this file ro
 constexpr std::size_t kArenaBytes = std::size_t{384} << 20;
 constexpr std::size_t kPrefaultBytes = std::size_t{48} << 20;
 
-class Server final : public node::Node {
+class Shard final : public node::Node {
  public:
-  Server(const Settings& settings, int index, node::Host& host)
-      : context_(settings, NodeId::server(index), host, kArenaBytes, kPrefaultBytes),
-        peers_(context_, [this](NodeId peer, Peers::Change change) { on_peer_change(peer, change); }),
-        sites_(context_, peers_),
+  Shard(const Settings& settings, int shard, node::Host& host, Shared& shared)
+      : context_(settings, shared.self, host, kArenaBytes,
+                 std::max(kPrefaultBytes / settings.shards, kPrefaultBytes / 4), shard),
+        peers_(context_, shared.liveness,
+               [this](NodeId peer, Peers::Change change) { on_peer_change(peer, change); }),
+        sites_(context_, peers_, shared.lanes),
         jobs_(context_),
-        host_admission_(make_host_admission(settings, peers_.map(), {context_.self, 1, sites_.lanes()})),
-        admission_(context_, peers_, *host_admission_, 0),
+        admission_(context_, peers_, *shared.admission, shard),
         parts_{context_, peers_, sites_, jobs_, admission_},
         releaser_(context_),
-        store_(context_, peers_, sites_, releaser_),
+        store_(context_, peers_, sites_, releaser_, shared.spool),
         soft_(context_, peers_),
         uplink_(parts_, store_, soft_),
         downlink_(parts_),
@@ -39,6 +40,7 @@ class Server final : public node::Node {
     if (store_.is_catching_up() || !context_.accepts(datagram)) return;
     bool good = true;
     if (datagram.envelope.from.kind() == NodeKind::kSite) {
+      peers_.look();
       good = uplink_.on_site_datagram(datagram) || clock_.on_datagram(datagram) ||
              recovery_.on_site_datagram(datagram);
     } else if (datagram.envelope.from.kind() == NodeKind::kUpper) {
@@ -63,22 +65,20 @@ class Server final : public node::Node {
     context_.now = now;
     if (store_.is_catching_up()) return store_.catch_up();
     const bool spare = admission_.host().has_spare_time();
+    peers_.look();
     const Nanos tick = ticks_.advance(now, [&](Slot /*slot*/) {
       admission_.tick();
       soft_.tick();
       drain_.tick();
       recovery_.tick(spare);
-      if (!drain_.has_left()) clock_.tick();
+      if (context_.shard == 0 && !drain_.has_left()) clock_.tick();
     });
     if (drain_.has_left()) return tick;
-    const Nanos wake =
-        std::min({tick, peers_.watch(), uplink_.on_time(), downlink_.on_time(), store_.on_time(spare)});
+    const Nanos wake = std::min({tick, uplink_.on_time(), downlink_.on_time(), store_.on_time(spare)});
     // Sites first: a partner that is told of a verdict or a grant must be able to rely on its having left.
     sites_.flush();
     return std::min({wake, peers_.flush(), releaser_.on_time(spare)});
   }
-
-  int lanes() const override { return sites_.lanes(); }
 
  private:
   void on_peer_change(NodeId peer, Peers::Change change) {
@@ -92,8 +92,7 @@ class Server final : public node::Node {
     return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
       switch (type) {
         case Hello::kType:
-          return for_each_entry<Hello>(payload,
-                                       [&](const Hello& hello) { peers_.on_hello(datagram, hello); });
+          return true;
         case Copy::kType:
           return for_each_entry<Copy>(payload, [&](const Copy& copy, Bytes bytes) {
             if (!store_.on_copy(from, copy, bytes)) return false;
@@ -160,7 +159,6 @@ class Server final : public node::Node {
   Peers peers_;
   Sites sites_;
   JobQueue jobs_;
-  std::unique_ptr<HostAdmission> host_admission_;
   ShardAdmission admission_;
   Parts parts_;
   Releaser releaser_;
@@ -176,8 +174,9 @@ class Server final : public node::Node {
 
 }  // namespace
 
-std::unique_ptr<node::Node> make_server(const Settings& settings, int index, node::Host& host) {
-  return std::make_unique<Server>(settings, index, host);
+std::unique_ptr<node::Node> make_shard(const Settings& settings, int shard, node::Host& host,
+                                       Shared& shared) {
+  return std::make_unique<Shard>(settings, shard, host, shared);
 }
 
 }  // namespace ranpool::server

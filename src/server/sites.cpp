@@ -11,22 +11,19 @@ constexpr Slot kQuietSlots = 4;
 
 }  // namespace
 
-Sites::Sites(protocol::Context& context, const Peers& peers)
-    : context_(context), peers_(peers), by_index_(context.settings.sites) {
+Sites::Sites(protocol::Context& context, const Peers& peers, int lanes)
+    : context_(context), peers_(peers), by_index_(context.settings.sites), lanes_(lanes) {
   const protocol::Settings& settings = context.settings;
-  int owned = 0;
-  for (int index = 0; index < settings.sites; ++index)
-    owned += map().pair(index).owner == context.self ? 1 : 0;
-  if (settings.policy == protocol::Policy::kDedicated)
-    lanes_ = std::clamp(owned, 1, settings.cores_per_server);
   for (int index = 0, next_lane = 0; index < settings.sites; ++index) {
     const protocol::Pair pair = map().pair(index);
-    if (pair.has(context.self)) add(index, pair.owner == context.self ? next_lane++ : index);
+    const int lane = pair.owner == context.self ? next_lane++ : index;
+    if (pair.has(context.self)) add(index, lane);
   }
   listed_.reserve(settings.sites);
 }
 
 Site* Sites::add(int index, int lane) {
+  if (context_.settings.shard_of_site(index) != context_.shard) return nullptr;
   sites_.push_back({index, sites_.size(), lane % lanes_, protocol::Outbox(context_, NodeId::site(index))});
   return by_index_[index] = &sites_.back();
 }

@@ -23,7 +23,7 @@ struct Site {
 /// This server's sites, and the batches that go to them at the end of each turn.
 class Sites {
  public:
-  Sites(protocol::Context& context, const Peers& peers);
+  Sites(protocol::Context& context, const Peers& peers, int lanes);
 
   /// Null for a site of another shard. Any server may be asked to serve a site, so `all` can grow.
   Site* find(int index) {
@@ -32,8 +32,6 @@ class Sites {
   }
   std::deque<Site>& all() { return sites_; }
   const protocol::PoolMap& map() const { return peers_.map(); }
-  /// Under Policy::kDedicated each site that the map gives this server has a lane of its own.
-  int lanes() const { return lanes_; }
 
   /// Whether the pair is this server and one in another failure domain.
   bool serves(protocol::Pair pair) const;
@@ -54,7 +52,7 @@ class Sites {
   std::vector<Site*> by_index_;
   std::deque<Site> sites_;
   std::vector<Site*> listed_;
-  int lanes_ = 1;
+  int lanes_;
   bool leaving_ = false;
 };
 

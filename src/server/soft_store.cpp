@@ -7,14 +7,6 @@ namespace {
 constexpr Nanos kLifetime = millis(40);
 constexpr std::size_t kChunkBytes = 56'000;
 
-std::size_t size_of(const phy::Allocation& allocation, int width) {
-  return kSymbolsPerSlot * phy::bfp_prb_bytes(width) * allocation.prbs;
-}
-
-std::size_t size_of(const phy::Reception& reception) {
-  return size_of(reception.allocation, reception.width);
-}
-
 }  // namespace
 
 phy::Allocation allocation_of(const protocol::Settings& settings, Slot slot,
@@ -38,7 +30,7 @@ const Kept* SoftStore::Block::earlier(const protocol::PlanEntry& entry, int tran
   const Kept& candidate = kept[transmission];
   const phy::Allocation& allocation = candidate.reception.allocation;
   const bool usable = candidate.buffer && allocation.prbs == entry.prbs && allocation.mcs == entry.mcs &&
-                      arrived[transmission] == size_of(candidate.reception);
+                      arrived[transmission] == candidate.buffer.size();
   return usable ? &candidate : nullptr;
 }
 
@@ -65,7 +57,7 @@ void SoftStore::keep(const protocol::BlockId& id, Kept kept, Buffer progress) {
   Block* block = touch(id);
   if (block == nullptr) return;
   for (std::size_t later = transmission; later < block->kept.size(); ++later) block->kept[later] = {};
-  block->arrived[transmission] = size_of(kept.reception);
+  block->arrived[transmission] = kept.buffer.size();
   block->kept[transmission] = std::move(kept);
   block->progress = std::move(progress);
 }
@@ -90,13 +82,13 @@ void SoftStore::send(NodeId partner, const protocol::BlockId& id, int transmissi
   const Block* block = blocks_.find(id);
   if (block == nullptr || transmission >= std::ssize(block->kept)) return;
   const auto& [reception, buffer] = block->kept[transmission];
-  if (!buffer || block->arrived[transmission] != size_of(reception)) return;
+  if (!buffer || block->arrived[transmission] != buffer.size()) return;
   const phy::Allocation& allocation = reception.allocation;
   protocol::SoftChunk chunk{
       .entry = {id, allocation.first_prb, allocation.prbs, allocation.mcs, allocation.transmission},
       .slot = allocation.slot,
       .width = reception.width};
-  const Bytes all(reception.data, size_of(reception));
+  const Bytes all(reception.data, buffer.size());
   for (; chunk.offset < all.size(); chunk.offset += kChunkBytes) {
     peers_.to(partner).add_with(chunk,
                                 all.subspan(chunk.offset, std::min(kChunkBytes, all.size() - chunk.offset)));
@@ -111,14 +103,13 @@ bool SoftStore::on_chunk(const protocol::SoftChunk& chunk, Bytes bytes) {
     return false;
   }
   const phy::Allocation allocation = allocation_of(context_.settings, chunk.slot, entry);
-  const std::size_t size = size_of(allocation, chunk.width);
+  const std::size_t size = phy::sample_bytes(context_.settings.phy, allocation.prbs, chunk.width);
   if (chunk.offset + bytes.size() > size) return false;
   Block* block = touch(entry.block);
   if (block == nullptr) return true;
   Kept& kept = block->kept[entry.transmission];
   std::size_t& arrived = block->arrived[entry.transmission];
-  const bool same =
-      kept.buffer && kept.reception.allocation.slot == chunk.slot && size_of(kept.reception) == size;
+  const bool same = kept.buffer && kept.reception.allocation.slot == chunk.slot && kept.buffer.size() == size;
   if (!same) {
     if (chunk.offset != 0) return true;
     kept.buffer = context_.arena.buffer(size);

@@ -28,26 +28,28 @@ std::size_t footprint(std::size_t block_bytes) { return block_bytes + sizeof(Hel
 // A full store must not have long chains of cold blocks. The simulator has no caches, and many servers.
 std::size_t buckets_for(const protocol::Context& context) {
   const std::size_t bytes_a_bucket = context.host.prefault() ? 1024 : 16384;
-  return std::bit_ceil(std::clamp<std::size_t>(context.settings.held_bytes / bytes_a_bucket, 256, 1 << 18));
+  return std::bit_ceil(std::clamp<std::size_t>(
+      context.settings.held_bytes / context.settings.shards / bytes_a_bucket, 256, 1 << 18));
 }
 
 }  // namespace
 
-Store::Store(protocol::Context& context, Peers& peers, Sites& sites, Releaser& releaser)
+Store::Store(protocol::Context& context, Peers& peers, Sites& sites, Releaser& releaser,
+             spool::HostSpool& spool)
     : context_(context),
       peers_(peers),
       sites_(sites),
       releaser_(releaser),
-      spool_(context),
+      spool_(context, spool),
       // Admission keeps to `held_bytes`. The rest is for partners' copies and for what is already in flight.
       arena_(2 * context.settings.held_bytes + 64 * kMegabyte + kMostGrowthOnRestore * spool_.bytes_found(),
-             context.host.prefault() ? 16 * kMegabyte : 0),
+             context.host.prefault() ? 16 * kMegabyte / context.settings.shards : 0),
       partners_(peers.size()),
       by_user_(kUserLists),
       served_(context.settings.sites),
       blocks_(arena_, buckets_for(context)),
       bytes_by_upper_(context.settings.uppers),
-      repair_allowance_(kRepairBytesPerSlot),
+      repair_allowance_(kRepairBytesPerSlot / context.settings.shards),
       repair_wait_(kShortestRepairWait) {
   spool_.restore([this](const protocol::Copy& copy, Bytes bytes) { return restore(copy, bytes); });
 }
@@ -56,13 +58,14 @@ bool Store::has_room(const protocol::PlanEntry& entry) {
   const std::size_t limit = context_.settings.held_bytes;
   if (entry.above_mark >= protocol::Settings::kWindow) return false;
   // One upper node's absence must not take the others' room.
-  if (bytes_ < limit / 4 * 3 || bytes_of_upper(entry.block.user) < limit / 2 / bytes_by_upper_.size())
+  if (bytes_ + spool_.held_by_others() < limit / 4 * 3 ||
+      bytes_of_upper(entry.block.user) < limit / 2 / bytes_by_upper_.size() / context_.settings.shards)
     return true;
   if (context_.planted(PlantedBug::kNoRoomAtTheMark)) return false;
   // Later blocks wait for the one at the mark, so it has a quarter that they cannot take.
   if (holds(entry.block)) return true;
   if (entry.above_mark != 0) return false;
-  if (at_mark_bytes_ < limit / 4) return true;
+  if (at_mark_bytes_ < limit / 4 / context_.settings.shards) return true;
   // That quarter can fill with blocks whose ACKs were lost, while refused ones keep their retries out of the
   // plans. So a block that the upper layers would take at once always gets in: at most one for each user.
   return releaser_.hears_upper_of(entry.block.user) && !holds({entry.block.user, entry.block.seq - 1});
@@ -118,6 +121,7 @@ void Store::announce(HeldBlock& block, std::uint64_t digest) {
 HeldBlock* Store::hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t digest) {
   HeldBlock* block = blocks_.find(copy.block);
   if (block != nullptr) {
+    const auto lock = spool_.lock(*block);
     if (copy.attempt.slot > block->attempt.slot) block->attempt = copy.attempt;
     return block;
   }
@@ -206,7 +210,7 @@ bool Store::is_fresh(const HeldBlock& block) const {
 }
 
 Nanos Store::receipt_due(const HeldBlock& block) const {
-  return block.copy_time + kReceiptHeartbeats * context_.timing.heartbeat + peers_.patience(block.partner);
+  return block.copy_time + kReceiptHeartbeats * context_.timing.heartbeat;
 }
 
 void Store::acknowledge(HeldBlock& block) {
@@ -260,6 +264,7 @@ void Store::on_confirm(const protocol::BlockId& id) {
   bytes_ -= footprint(block->bytes.size());
   bytes_of_upper(id.user) -= footprint(block->bytes.size());
   if (block->at_mark) at_mark_bytes_ -= footprint(block->bytes.size());
+  spool_.forget(*block);
   blocks_.erase(*block);
 }
 
@@ -312,7 +317,6 @@ Nanos Store::on_time(bool has_spare_time) {
   while (!sent_.empty() && receipt_due(sent_.front()) <= now) {
     const NodeId late = sent_.front().partner;
     send_copy(sent_.front(), {}, late);
-    peers_.doubt(late, now - context_.settings.silence);
   }
   const bool repairs = !wanted_.empty() || !repairing_.empty();
   if (repairs && now >= repair_due_) repair(has_spare_time);

@@ -13,7 +13,7 @@ namespace ranpool::server {
 class Store {
  public:
   /// Reads back what earlier lives spooled.
-  Store(protocol::Context& context, Peers& peers, Sites& sites, Releaser& releaser);
+  Store(protocol::Context& context, Peers& peers, Sites& sites, Releaser& releaser, spool::HostSpool& spool);
 
   /// While it is, the server must be silent, and call only `catch_up`.
   bool is_catching_up() const { return !restored_.empty(); }

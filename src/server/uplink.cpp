@@ -96,6 +96,7 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
           .attempts = {context.arena, header.total},
           .missing_entries = header.total};
   parts_.peers.work_with(slot.partner);
+  if (header.total > 0) parts_.peers.assure(slot.partner);
   parts_.sites.on_plan(site, header.slot, is_owner && header.total > 0);
   if (header.total == 0) admission_.on_plan(slot);
   return &slot;
@@ -139,9 +140,11 @@ bool Uplink::on_run(UplinkSlot& slot, const node::Datagram& datagram, const fron
   if (!attempt.samples) {
     const auto eaxc = static_cast<std::uint8_t>(context.settings.carrier_of(entry.block.user) %
                                                 context.settings.carriers_per_site);
-    attempt.samples = {context.arena,
-                       {run.section, entry.first_prb, entry.prbs, eaxc, run.width},
-                       protocol::fronthaul_limit(context.settings)};
+    attempt.samples = {
+        context.arena,
+        {run.section, entry.first_prb, entry.prbs, eaxc, run.width, fronthaul::Direction::kUplink,
+         static_cast<std::uint8_t>(context.settings.phy.streams())},
+        protocol::fronthaul_limit(context.settings)};
     attempt.mine = slot.is_owner == (index == run.section);
   }
   Slice kept = context.keep(datagram, messages);
@@ -152,11 +155,7 @@ bool Uplink::on_run(UplinkSlot& slot, const node::Datagram& datagram, const fron
   if (!attempt.samples.add(run, std::move(kept))) return false;
   if (!attempt.samples.whole() || attempt.resolved) return true;
   store_.blocks().warm(entry.block);
-  if (attempt.mine || is_covering(slot)) {
-    decoder_.start(slot, attempt);
-  } else {
-    attempt.tie = parts_.peers.rely_on(slot.partner);
-  }
+  if (attempt.mine || is_covering(slot)) decoder_.start(slot, attempt);
   return true;
 }
 
@@ -194,7 +193,6 @@ void Uplink::withdraw(UplinkSlot& slot) {
   for (Attempt& attempt : slot.attempts) {
     if (attempt.mine || attempt.resolved || attempt.job == nullptr) continue;
     decoder_.withdraw(slot, attempt);
-    attempt.tie = parts_.peers.rely_on(slot.partner);
   }
 }
 

@@ -12,7 +12,6 @@ using Answer = Request::Answer;
 constexpr std::int64_t kMessageBytesPerSite = 520;
 constexpr std::int64_t kMessageBytesPerBlock = wire_size<protocol::PlanEntry>() + wire_size<protocol::Mark>();
 constexpr std::size_t kMaxOffers = 8192;
-constexpr int kLargeCodeBlocks = 4;
 
 }  // namespace
 
@@ -38,7 +37,8 @@ fronthaul::Section UplinkAdmission::section_of(const UplinkSlot& slot, const Att
           entry.prbs,
           static_cast<std::uint8_t>(settings.carrier_of(entry.block.user) % settings.carriers_per_site),
           static_cast<std::uint8_t>(protocol::uplink_width(settings, entry.mcs)),
-          fronthaul::Direction::kUplink};
+          fronthaul::Direction::kUplink,
+          static_cast<std::uint8_t>(settings.phy.streams())};
 }
 
 void UplinkAdmission::measure(Attempt& attempt) const {
@@ -135,7 +135,6 @@ void UplinkAdmission::grant(UplinkSlot& slot, Attempt& attempt) {
   parts_.sites.to(*slot.site).add_control({slot.slot}, section_of(slot, attempt));
   // Heartbeats that are already running when the samples come show a crash sooner. They are worth it for a
   // large block.
-  if (attempt.shape().code_blocks >= kLargeCodeBlocks) attempt.tie = parts_.peers.assure(slot.partner);
 }
 
 void UplinkAdmission::refuse(UplinkSlot& slot, Attempt& attempt, Counter cause) {

@@ -13,7 +13,6 @@ struct Attempt {
   /// How many are decoded in this attempt. The rest of a block that is too large wait for the next.
   std::uint8_t code_blocks = 0;
   DecodeJob* job = nullptr;
-  Peers::Tie tie;        ///< until its result
   bool decided = false;  ///< this server has granted or refused it
   bool offered = false;
   bool refusal_waits = false;

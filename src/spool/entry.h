@@ -4,8 +4,7 @@
 
 namespace ranpool::spool {
 
-/// What the spool knows of a held block. Destroying it is all that it takes to tell the spool that the block
-/// is confirmed.
+/// What the spool knows of a held block.
 struct Entry : protocol::BlockEntry {
   Buffer bytes;
   protocol::AttemptId attempt;  ///< its latest
@@ -13,6 +12,7 @@ struct Entry : protocol::BlockEntry {
 
   protocol::ListHook spool_hook;
   Nanos spool_due = 0;
+  bool is_hosts = false;  ///< it is in one of the host's queues, and changes only under their lock
 
   protocol::Copy as_copy() const { return {id, attempt, at_mark}; }
 };

@@ -6,20 +6,23 @@
 
 namespace ranpool::upper {
 
-/// An upper node's outboxes to the servers, and when there was last a sign of each.
+/// An upper node's outboxes to the servers' shards, and when there was last a sign of each.
 class ServerLinks {
  public:
-  explicit ServerLinks(protocol::Context& context) : signs_(context.settings.servers, kLongAgo) {
-    links_.reserve(context.settings.servers);
-    used_.reserve(context.settings.servers);
-    for (int server = 0; server < context.settings.servers; ++server) {
-      links_.push_back({protocol::Outbox(context, NodeId::server(server))});
+  explicit ServerLinks(protocol::Context& context)
+      : settings_(context.settings), signs_(context.settings.servers, kLongAgo) {
+    const int count = settings_.servers * settings_.shards;
+    links_.reserve(count);
+    used_.reserve(count);
+    for (int index = 0; index < count; ++index) {
+      links_.push_back({protocol::Outbox(context, NodeId::server(index / settings_.shards))});
+      links_.back().outbox.set_shard(index % settings_.shards);
     }
   }
 
   /// For messages about the site. The server gets a datagram at the next flush, even if nothing is added.
-  protocol::Outbox& to(NodeId server, int /*site*/) {
-    Link& link = links_[server.index()];
+  protocol::Outbox& to(NodeId server, int site) {
+    Link& link = links_[server.index() * settings_.shards + settings_.shard_of_site(site)];
     if (!std::exchange(link.used, true)) used_.push_back(&link);
     return link.outbox;
   }
@@ -42,6 +45,7 @@ class ServerLinks {
     protocol::Outbox outbox;
     bool used = false;
   };
+  const protocol::Settings& settings_;
   std::vector<Link> links_;
   std::vector<Link*> used_;
   std::vector<Nanos> signs_;

@@ -1,3 +1,4 @@
+#include <dlfcn.h>
 #include <gmock/gmock.h>
 
 #include <deque>
@@ -7,6 +8,21 @@
 #include "live/shared_runtime.h"
 #include "live/udp_port.h"
 #include "support/loopback.h"
+
+#ifndef RANPOOL_SANITIZED
+namespace {
+std::atomic<time_t> seconds_stepped = 0;
+}  // namespace
+
+// Stands in for the C library's, so that a test can step the host's clock for this process alone.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
+  static const auto real = reinterpret_cast<int (*)(clockid_t, timespec*)>(dlsym(RTLD_NEXT, "clock_gettime"));
+  const int result = real(clock, time);
+  if (clock == CLOCK_REALTIME) time->tv_sec += seconds_stepped;
+  return result;
+}
+#endif
 
 namespace ranpool::live {
 namespace {
@@ -95,8 +111,7 @@ class RuntimeTest : public testing::Test {
                   {NodeId::site(0), socket.address()},
                   {NodeId::site(1), socket.address()}};
     routes.emplace(book, kServer);
-    environment = {&socket, &*routes, &of_process,
-                   keys,    {},       {&port.emplace(socket, *routes, of_process, false)}};
+    environment = {&of_process, keys, {}, {&port.emplace(socket, *routes, of_process, false)}};
   }
 
   void send(NodeId to, std::uint32_t number, bool damaged = false, std::size_t size = 100) {
@@ -237,6 +252,32 @@ TEST_P(StalledCoreTest, HoldsUpNeitherTurnsNorOtherJobs) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Modes, StalledCoreTest, testing::Values(Mode{true, 1}));
+
+#ifndef RANPOOL_SANITIZED  // the sanitizers stand in for clock_gettime themselves
+TEST_F(RuntimeTest, AStepOfTheHostsClockChangesNoMeasuredTime) {
+  struct SteppingJob final : node::Job {
+    Nanos prepare(phy::Phy& /*phy*/) override { return seconds_stepped -= 100; }
+    Nanos run_task(int /*task*/, phy::Phy& /*phy*/) override { return 0; }
+    Nanos finish(phy::Phy& /*phy*/) override { return 0; }
+  } job;
+  Script script;
+  std::atomic<bool> done = false;
+  script.on_datagram = [&](const node::Datagram&, Nanos) {
+    seconds_stepped -= 100;
+    script.host->submit(job);
+  };
+  script.on_job_done = [&](node::Job&) { done = true; };
+  ServerRuntime runtime(environment, script.setup(kServer), {1, make_modelled_phy});
+  {
+    const test::Running running(runtime, timebase);
+    send(kServer, 1);
+    EXPECT_TRUE(eventually([&] { return done.load(); }));
+  }
+  seconds_stepped = 0;
+  for (const Nanos span : {job.spent, script.host->overhead_time(), script.counters.get(Counter::busy_ns)})
+    EXPECT_THAT(span, testing::AllOf(testing::Ge(0), testing::Lt(millis(20'000))));
+}
+#endif
 
 TEST_F(RuntimeTest, AServersLongTurnDoesNotLookLikeSilence) {
   Script script;

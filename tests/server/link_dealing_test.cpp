@@ -121,13 +121,7 @@ TEST_P(LinkDealing, SpareBytesFlowAgainSoonAfterTheTopDealersCrash) {
 }
 
 TEST_P(LinkDealing, WithNoDealsEachSiteStillHasItsGuarantee) {
-  // The heartbeat in the same datagram gets through, or the servers would give each other up for dead.
-  disturb = [&](const fake::Packet& packet, NodeId to) {
-    const auto heartbeat = [&](auto& outbox) { outbox.add(packet.entries<protocol::Hello>().at(0)); };
-    stage.deliver(fake::compose(stage.settings, {packet.envelope.from}, to, stage.now(), heartbeat).at(0),
-                  to);
-    return false;
-  };
+  disturb = [](const fake::Packet& /*packet*/, NodeId /*to*/) { return false; };
   const std::vector<double> shares = play();
   EXPECT_LE(std::ranges::max(shares), 1);
   EXPECT_GT(std::ranges::min(shares), 0.2) << testing::PrintToString(shares);

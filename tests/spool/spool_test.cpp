@@ -37,6 +37,7 @@ struct Holder {
   }
   void confirm(Seq seq) {
     held_bytes -= held.at(seq).bytes.size() + Format::kRecordOverheadBytes;
+    spool->forget(held.at(seq));
     held.erase(seq);
   }
   void run(Nanos span) {
@@ -49,12 +50,14 @@ struct Holder {
     held.clear();
     held_bytes = 0;
     spool.reset();
+    host_spool.reset();
     disk.lose_power();
     context.emplace(settings, NodeId::server(0), host, 16 * kLimit, 0).now = now();
-    spool.emplace(*context).restore([&](const protocol::Copy& copy, Bytes bytes) {
-      EXPECT_TRUE(std::ranges::equal(bytes, payload(copy.block.seq, bytes.size())));
-      return keep(copy, bytes);
-    });
+    spool.emplace(*context, host_spool.emplace(settings, context->self, host))
+        .restore([&](const protocol::Copy& copy, Bytes bytes) {
+          EXPECT_TRUE(std::ranges::equal(bytes, payload(copy.block.seq, bytes.size())));
+          return keep(copy, bytes);
+        });
   }
 
   static std::vector<std::uint8_t> payload(Seq seq, std::size_t size) {
@@ -77,6 +80,7 @@ struct Holder {
   rig::sim::ModelledDisk disk;
   fake::Host host;
   std::optional<protocol::Context> context;
+  std::optional<HostSpool> host_spool;
   std::optional<Spool> spool;
   std::map<Seq, Entry> held;
   std::size_t held_bytes = 0;

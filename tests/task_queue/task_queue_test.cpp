@@ -45,40 +45,6 @@ TEST(TaskQueue, AJobOfOneTaskIsOneStep) {
   EXPECT_EQ(job.spent, 7);
 }
 
-TEST(TaskQueue, SmallJobsAreTakenInOrderWhileThereIsTime) {
-  TaskQueue queue(1, 8);
-  std::array<IdleJob, 5> jobs = {IdleJob(2), IdleJob(1), IdleJob(3), IdleJob(4, 2), IdleJob(5)};
-  for (auto& job : jobs) {
-    job.by_table = 4;
-    queue.push(job);
-  }
-  Nanos time = 11;
-  for (const int expected : {1, 0})
-    EXPECT_EQ(queue.take_small(0, time).value_or(Step{}).job, &jobs[expected]);
-  EXPECT_FALSE(queue.take_small(0, time));
-  time = 100;
-  EXPECT_EQ(queue.take_small(0, time).value_or(Step{}).job, &jobs[2]);
-  EXPECT_FALSE(queue.take_small(0, time)) << "a small job overtook a more urgent large one";
-}
-
-TEST(TaskQueue, ASmallJobThatIsCancelledOrOverdueComesBackUndone) {
-  TaskQueue queue(1, 8);
-  std::array<IdleJob, 3> jobs;
-  jobs[0].cancelled = true;
-  jobs[1].drop_after = 9;
-  for (auto& job : jobs) {
-    job.by_table = 1;
-    queue.push(job);
-    Nanos time = 1;
-    Step step = queue.take_small(0, time).value_or(Step{});
-    ASSERT_EQ(step.job, &job);
-    step.drop_if_unwanted(10);
-    queue.complete(step, 0, 10);
-    EXPECT_EQ(queue.pop_done(), &job);
-    EXPECT_EQ(job.completed, &job == &jobs[2]);
-  }
-}
-
 TEST(TaskQueue, TasksWaitForPrepareAndTheLastToEndFinishes) {
   TaskQueue queue(1, 8);
   IdleJob job(0, 2);

@@ -103,7 +103,7 @@ void CoreSurvey::take_part(int place) {
   for (std::size_t pair = 0; pair < pairs_.size() && !given_up_; ++pair) {
     const auto [server, receiver] = pairs_[pair];
     if (place != server && place != receiver) continue;
-    while (pairs_done_ < pair && !given_up_) live::spin_pause();
+    while (pairs_done_ < pair && !given_up_) spin_pause();
     // The ball counts up through all pairs: the server makes it odd, and the receiver even.
     std::int64_t ball = static_cast<std::int64_t>(pair) * kTries * kRoundTrips * 2;
     std::int64_t best = kFar;

@@ -32,7 +32,9 @@ node::Keyring read_keys(std::span<const fs::path> files, std::span<const NodeId>
   return keys;
 }
 
-int queues_of(const protocol::Settings& /*settings*/, NodeId /*node*/) { return 1; }
+int queues_of(const protocol::Settings& settings, NodeId node) {
+  return node.kind() == NodeKind::kServer ? settings.shards + 1 : 1;
+}
 
 void place_on_hosts(protocol::Settings& settings, const std::vector<std::string>& hosts) {
   settings.server_hosts.clear();

@@ -88,8 +88,7 @@ NodeProcess::NodeProcess(const NodeOptions& options)
 }
 
 live::Environment NodeProcess::environment() {
-  live::Environment process{&attachment_.sockets().front(), &attachment_.routes(),
-                            &memory_.counters(nodes_.front()), keys_, cpus_};
+  live::Environment process{&memory_.counters(nodes_.front()), keys_, cpus_};
   process.ports = attachment_.open_ports(*process.counters);
   if (options_.supervised) {
     const std::array<fs::path, 1> files = {fmt::format("/proc/self/fd/{}", options_.handed.keys)};

@@ -81,6 +81,11 @@ void read_trace(const Value& written, const fs::path& folder, Scenario& scenario
   }
 }
 
+int usual_shards(const protocol::Settings& settings) {
+  const int sites_each = (settings.sites + settings.servers - 1) / settings.servers;
+  return std::min({settings.cores_per_server, sites_each, protocol::Settings::kMaxShards});
+}
+
 Scenario read(const Value& root, const fs::path& folder, const std::vector<std::string>& overrides) {
   Document document(root);
   for (const std::string& assignment : overrides) document.override_with(assignment);
@@ -90,6 +95,7 @@ Scenario read(const Value& root, const fs::path& folder, const std::vector<std::
   settings.uppers = 0;
   scenario_keys(scenario, form::reader(document.values()));
   if (settings.uppers == 0) settings.uppers = (settings.sites + kSitesPerUpper - 1) / kSitesPerUpper;
+  settings.shards = scenario.shards > 0 ? scenario.shards : usual_shards(settings);
   check_feasible(scenario, document.values());
   if (!scenario.traffic.trace.empty()) read_trace(document.values().at("traffic.trace"), folder, scenario);
   if (!scenario.traffic.file.empty()) check_upload(document.values(), folder, scenario);

@@ -114,6 +114,7 @@ struct Scenario {
 
   protocol::Settings settings;
   Tdd tdd;
+  int shards = 0;  ///< as written, where 0 leaves `settings.shards` to follow the cores and the sites
   Placement placement = Placement::kByLoad;
   bool time_samples = false;
   Propagation propagation;

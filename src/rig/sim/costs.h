@@ -29,7 +29,7 @@ inline constexpr Nanos kStepCost = 500;
 /// longer.
 inline constexpr double kLdpcSlowdown = 1.08;
 
-// In the node's turn, which is on one core at a time.
+// In the node's turn, which is on one core at a time for each shard.
 inline constexpr Nanos kTurnCost = 500;
 inline constexpr DatagramCost kHandleCost{700, 0.2};  ///< from a server
 /// From a site or an upper node. Its samples and blocks stay where they are.
@@ -40,8 +40,6 @@ inline constexpr Nanos kJobDoneCost = 280;
 /// Reading, ranking and refusing a plan's entry, and reading one as standby.
 inline constexpr Nanos kRefusalCost = 300;
 
-/// Datagrams that a core reads in one round.
-inline constexpr std::size_t kReceiveBatch = 256;
 /// A socket's buffer, and what the kernel counts for a datagram beyond its bytes.
 inline constexpr std::size_t kSocketBytes = std::size_t{8} << 20;
 inline constexpr std::size_t kSocketOverheadBytes = 576;

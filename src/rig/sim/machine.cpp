@@ -78,7 +78,7 @@ void Machine::shift_clock(Nanos by) {
 
 void Machine::receive(Arrival arrival) {
   if (!alive_) return;
-  if (!socket_.push(std::move(arrival))) ++socket_drops_;
+  if (!enqueue(std::move(arrival))) ++socket_drops_;
   if (!paused_) wake();
 }
 
@@ -111,11 +111,11 @@ void Machine::begin_turn() {
   recorder_.set_last_act(now());
 }
 
-void Machine::hand_in(const Arrival& arrival) {
+void Machine::hand_in(const Arrival& arrival, node::Node& node) {
   counters_.add(Counter::datagrams_in);
   const Packet& packet = *arrival.packet;
   if (!arrival.authentic || !packet.envelope.is_for(id_)) return counters_.add(Counter::rejected_datagrams);
-  node_->on_datagram({packet.envelope, packet.messages, clock_ - (now() - arrival.at)}, clock_);
+  node.on_datagram({packet.envelope, packet.messages, clock_ - (now() - arrival.at)}, clock_);
 }
 
 void Machine::end_turn() {

@@ -56,10 +56,12 @@ class Machine : public Actor, public Process, protected node::Host {
   /// Forgotten if the machine is killed or paused first.
   void expect(Nanos at, std::uint32_t what);
 
+  /// False if there is no room for it.
+  virtual bool enqueue(Arrival arrival) { return socket_.push(std::move(arrival)); }
+
   // The parts of a turn, in order.
   void begin_turn();
-  void hand_in(const Arrival& arrival);
-  void hand_back(node::Job& job) { node_->on_job_done(job, clock_); }
+  void hand_in(const Arrival& arrival, node::Node& node);
   void end_turn();
 
   /// Events that the node records from here on are dated this much later in the turn.
@@ -71,7 +73,8 @@ class Machine : public Actor, public Process, protected node::Host {
   Nanos clock() const { return std::max(clock_, now() + offset_); }
   const World& world() const { return world_; }
   NodeId id() const { return id_; }
-  int lanes() const { return node_->lanes(); }
+  node::Node& node() { return *node_; }
+  Nanos clock_offset() const { return offset_; }
   Socket& socket() { return socket_; }
   std::vector<PacketRef>& outbox() { return outbox_; }
   /// For a subclass's destructor: the node may use its host as it goes.

@@ -49,6 +49,7 @@ class Socket {
     bytes_ -= arrival.packet->size() + kSocketOverheadBytes;
     return arrival;
   }
+  Nanos oldest() const { return waiting_[read_].at; }
   bool empty() const { return waiting_.empty(); }
 
  private:

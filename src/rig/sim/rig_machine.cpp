@@ -17,7 +17,7 @@ void RigMachine::kill() {
 
 void RigMachine::wake() {
   begin_turn();
-  while (!socket().empty()) hand_in(socket().pop());
+  while (!socket().empty()) hand_in(socket().pop(), node());
   end_turn();
 
   const bool cut = after_cut_ && !outbox().empty();

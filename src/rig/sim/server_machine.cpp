@@ -5,46 +5,48 @@
 
 namespace ranpool::rig::sim {
 namespace {
-using node::kRoundInterval;
-using node::kShortestInterval;
+
+using node::Counter;
+using node::Scheduler;
 
 constexpr std::uint64_t kStallSeed = 0x7374616C6C;
 // Any other happening is the end of that core's activity.
 constexpr std::uint32_t kRoundAlarm = 1 << 20;
+
+DatagramCost cost_in_turn(const Packet& packet) {
+  return packet.envelope.from.kind() == NodeKind::kServer ? kHandleCost : kKeepCost;
+}
+
+std::int64_t refusals(const node::Counters& counters) {
+  return counters.get(Counter::refused_link) + counters.get(Counter::refused_cores);
+}
+
 }  // namespace
 
 ServerMachine::ServerMachine(const World& world, NodeId id, phy::Phy& phy)
-    : Machine(world, id),
-      phy_(phy),
-      cores_(world.scenario.settings.cores_per_server),
-      load_(world.scenario.settings.cores_per_server) {
+    : Machine(world, id), phy_(phy), cores_(world.scenario.settings.cores_per_server) {
   if (!world.scenario.simulation.core_stalls) return;
   Random seeds(mix(mix(world.scenario.seed, kStallSeed), id.raw()));
   for (Core& core : cores_) core.stalls = Stalls(seeds(), now());
 }
 
 void ServerMachine::start() {
+  const protocol::Settings& settings = world().scenario.settings;
+  destroy_node();
   idle_.clear();
   for (Core& core : cores_) {
     core.activity = Activity::kIdle;
-    end_round(core);
     idle_.push_back(&core);
   }
-  inbox_.clear();
-  submitted_.clear();
-  jobs_ = 0;
-  in_turn_ = polling_ = false;
+  parts_.clear();
+  for (int index = 0; index <= settings.shards; ++index) parts_.emplace_back(*this, index);
   round_alarm_ = kNever;
-  last_round_ = now();
-  overhead_ = turn_time_ = 0;
   Machine::start();
-  lanes_ = lanes();
-  queue_.emplace(lanes_, kMaxJobs);
+  scheduler_.emplace(Scheduler::Shape{settings.cores_per_server, settings.shards, node().lanes()});
 }
 
 void ServerMachine::pause() {
   paused_at_ = now();
-  polling_ = false;
   round_alarm_ = kNever;
   Machine::pause();
 }
@@ -58,31 +60,51 @@ void ServerMachine::resume() {
   Machine::resume();
 }
 
-void ServerMachine::wake() {
-  // Rounds that found nothing are not played, but they set when the next one comes.
-  if (polling_) last_round_ += (now() - last_round_) / kRoundInterval * kRoundInterval;
-  // Where all cores are alike, one that finds nothing speaks for the rest.
-  const bool alike = lanes_ == 1;
-  for (std::size_t i = idle_.size(); i-- > 0;) {
-    if (find_work(*idle_[i])) {
-      idle_.erase(idle_.begin() + static_cast<std::ptrdiff_t>(i));
-    } else if (alike) {
-      break;
-    }
-  }
-  const bool has_free_core = !idle_.empty();
-  const Nanos due = round_due();
-  polling_ = has_free_core && due == kNever;
-  if (has_free_core && due < round_alarm_) {
-    round_alarm_ = std::max(due, now());
-    expect(round_alarm_, kRoundAlarm);
-  }
+// The kernel hashes a datagram that names no queue, and the part that gets it drops it.
+bool ServerMachine::enqueue(Arrival arrival) {
+  Part& part = parts_[arrival.packet->envelope.shard % parts_.size()];
+  const bool room = part.socket.push(std::move(arrival));
+  poll_if_needed(part);
+  return room;
 }
 
-Nanos ServerMachine::round_due() {
-  if (!in_turn_ && timer_due()) return last_round_ + load_.shortest_interval();
-  const bool wanted = !socket().empty() || (!in_turn_ && (!inbox_.empty() || queue_->has_done()));
-  return wanted ? last_round_ + kRoundInterval : kNever;
+void ServerMachine::poll_if_needed(const Part& part) {
+  if (scheduler_->is_shard(part.index) && (!part.socket.empty() || scheduler_->has_done(part.index)))
+    scheduler_->poll(part.index, now());
+}
+
+void ServerMachine::wake() {
+  if (std::exchange(offset_seen_, clock_offset()) != clock_offset()) {
+    for (const Part& part : parts_) scheduler_->poll(part.index, now());
+  }
+  const auto employ = [&](Core& core) {
+    if (!find_work(core)) return false;
+    std::erase(idle_, &core);
+    return true;
+  };
+  for (int part = 0; part < scheduler_->parts() && !idle_.empty(); ++part) {
+    Core& home = cores_[scheduler_->home_of(part)];
+    if (home.activity == Activity::kIdle && now() >= scheduler_->due(part, true)) employ(home);
+  }
+  // Away from home all cores of a lane are alike, so one that finds nothing speaks for the rest.
+  for (std::size_t index = idle_.size(); index-- > 0;) {
+    if (!employ(*idle_[index]) && node().lanes() == 1) break;
+  }
+  set_alarm();
+}
+
+void ServerMachine::set_alarm() {
+  // Jobs also end by being dropped.
+  for (const Part& part : parts_) {
+    if (scheduler_->has_done(part.index)) poll_if_needed(part);
+  }
+  if (idle_.empty()) return;
+  Nanos due = kNever;
+  for (int part = 0; part < scheduler_->parts(); ++part)
+    due = std::min(due, scheduler_->due(part, cores_[scheduler_->home_of(part)].activity == Activity::kIdle));
+  if (due >= round_alarm_ || due > kNever / 4) return;
+  round_alarm_ = std::max(due, now());
+  expect(round_alarm_, kRoundAlarm);
 }
 
 bool ServerMachine::find_work(Core& core) {
@@ -92,54 +114,48 @@ bool ServerMachine::find_work(Core& core) {
     expect(back, index_of(core));
     return true;
   }
-  const int lane = index_of(core) % lanes_;
-  // However many packets come, a core spends some of its time on the jobs that they bring.
-  if (now() < round_due() || now() < core.round_ended + kShortestInterval) {
-    if (const auto step = queue_->take(lane, clock())) {
-      run(core, *step);
-      return true;
-    }
-  }
-  if (now() < round_due()) return false;
-  begin_round(core);
+  const std::optional<Scheduler::Work> work = scheduler_->next(index_of(core), now(), clock());
+  if (!work) return false;
+  core.work = *work;
+  work->step ? run(core) : begin_round(core);
   return true;
 }
 
 void ServerMachine::begin_round(Core& core) {
-  last_round_ = now();
+  Part& part = parts_[core.work.part];
   Nanos cost = kPollCost;
-  while (!socket().empty() && core.batch.size() < kReceiveBatch) {
-    core.batch.push_back(socket().pop());
-    cost += kReceiveCost.of(core.batch.back().packet->size());
+  for (Nanos to_handle = 0; !part.socket.empty() && cost + to_handle < Scheduler::kLongestRead;) {
+    const Packet& packet = *part.batch.emplace_back(part.socket.pop()).packet;
+    cost += kReceiveCost.of(packet.size());
+    to_handle += cost_in_turn(packet).of(packet.size());
   }
   occupy(core, Activity::kReceiving, cost);
 }
 
 void ServerMachine::take_turn(Core& core) {
-  in_turn_ = true;
-  load_.update(now(), counters().get(node::Counter::busy_ns));
+  Part& part = parts_[core.work.part];
+  node::Node& driven = node().part(part.index);
   turn_cost_ = kTurnCost;
   begin_turn();
-  const std::int64_t refused = refusals();
-  for (const Arrival& arrival : inbox_) {
-    const bool is_read = arrival.packet->envelope.from.kind() == NodeKind::kServer;
-    spend_in_turn((is_read ? kHandleCost : kKeepCost).of(arrival.packet->size()));
-    hand_in(arrival);
+  const Nanos time = clock();
+  const std::int64_t refused = refusals(part.counters());
+  for (const Arrival& arrival : part.batch) {
+    spend_in_turn(cost_in_turn(*arrival.packet).of(arrival.packet->size()));
+    hand_in(arrival, driven);
   }
-  inbox_.clear();
-  while (node::Job* job = queue_->pop_done()) {
+  part.batch.clear();
+  scheduler_->collect(part.index, done_);
+  for (node::Job* job : done_) {
     spend_in_turn(kJobDoneCost);
-    --jobs_;
-    hand_back(*job);
+    --part.jobs;
+    driven.on_job_done(*job, time);
   }
-  end_turn();
-  spend_in_turn((refusals() - refused) * kRefusalCost);
-  core.sends.swap(outbox());
+  done_.clear();
+  part.timer = driven.on_time(time);
+  spend_in_turn((refusals(part.counters()) - refused) * kRefusalCost);
+  part.own_counters.fold();
+  part.sends.swap(outbox());
   occupy(core, Activity::kTurn, turn_cost_);
-}
-
-std::int64_t ServerMachine::refusals() {
-  return counters().get(node::Counter::refused_link) + counters().get(node::Counter::refused_cores);
 }
 
 void ServerMachine::spend_in_turn(Nanos cost) {
@@ -147,60 +163,62 @@ void ServerMachine::spend_in_turn(Nanos cost) {
   date_events(turn_cost_);
 }
 
-void ServerMachine::send(Bytes datagram) {
-  spend_in_turn(kComposeCost.of(datagram.size()));
-  Machine::send(datagram);
+void ServerMachine::Part::send(Bytes datagram) {
+  machine.spend_in_turn(kComposeCost.of(datagram.size()));
+  whole.send(datagram);
 }
 
-void ServerMachine::send_in_place(MutableBytes datagram, const Buffer& /*memory*/) {
-  spend_in_turn(kComposeCost.each);
-  Machine::send(datagram);
+void ServerMachine::Part::send_in_place(MutableBytes datagram, const Buffer& /*memory*/) {
+  machine.spend_in_turn(kComposeCost.each);
+  whole.send(datagram);
 }
 
-void ServerMachine::submit(node::Job& job) {
-  if (++jobs_ > kMaxJobs) throw std::logic_error(id().name() + " has more jobs than its runtime holds");
-  spend_in_turn(kSubmitCost);
-  submitted_.push_back(&job);
+void ServerMachine::Part::submit(node::Job& job) {
+  if (++jobs > kMaxJobs)
+    throw std::logic_error(machine.id().name() + " has more jobs than its runtime holds");
+  machine.spend_in_turn(kSubmitCost);
+  submitted.push_back(&job);
+}
+
+Nanos ServerMachine::Part::unread_time() const {
+  return socket.empty() ? 0 : machine.now() - socket.oldest();
 }
 
 bool ServerMachine::send_next(Core& core) {
-  if (core.sent < core.sends.size()) {
-    const Packet& packet = *core.sends[core.sent];
+  Part& part = parts_[core.work.part];
+  if (part.sent < part.sends.size()) {
+    const Packet& packet = *part.sends[part.sent];
     const NodeId hop =
         crosses_fronthaul(id(), packet.envelope.to) ? NodeId::the_switch() : packet.envelope.to;
-    const bool is_new = std::ranges::find(core.hops, hop) == core.hops.end();
-    if (is_new) core.hops.push_back(hop);
+    const bool is_new = std::ranges::find(part.hops, hop) == part.hops.end();
+    if (is_new) part.hops.push_back(hop);
     occupy(core, Activity::kSending, kSendCost.of(packet.size()) + (is_new ? kDestinationCost : 0));
     return true;
   }
-  end_round(core);
+  part.sends.clear();
+  part.hops.clear();
+  part.sent = 0;
+  scheduler_->end_round(index_of(core), part.index, now(), std::min(part.timer, kNever / 2) - clock_offset());
+  poll_if_needed(part);
   return false;
 }
 
-void ServerMachine::end_round(Core& core) {
-  core.batch.clear();
-  core.sends.clear();
-  core.hops.clear();
-  core.sent = 0;
-  core.round_ended = now();
-}
-
-void ServerMachine::run(Core& core, const node::Step& step) {
-  core.step = step;
+void ServerMachine::run(Core& core) {
   core.began = now();
   const bool ldpc = world().scenario.settings.phy.kind == phy::Config::Kind::kLdpc;
-  const auto cost = static_cast<double>(step.run(phy_)) * (ldpc ? kLdpcSlowdown : 1);
+  const auto cost = static_cast<double>(core.work.step.value().run(phy_)) * (ldpc ? kLdpcSlowdown : 1);
   occupy(core, Activity::kStep, kStepCost + static_cast<Nanos>(cost));
 }
 
 void ServerMachine::occupy(Core& core, Activity activity, Nanos cost) {
   core.activity = activity;
   core.ends = core.stalls.end_of(core.stalls.next_running(now()), cost);
-  if (activity != Activity::kStep) overhead_ += cost;
-  if (activity == Activity::kTurn) turn_time_ += cost;
-  counters().add(node::Counter::busy_ns, cost);
-  if (activity != Activity::kStep) counters().add(node::Counter::overhead_ns, cost);
-  if (activity == Activity::kTurn) counters().add(node::Counter::turn_ns, cost);
+  counters().add(Counter::busy_ns, cost);
+  if (activity != Activity::kStep) {
+    parts_[core.work.part].overhead += cost;
+    counters().add(Counter::overhead_ns, cost);
+  }
+  if (activity == Activity::kTurn) counters().add(Counter::turn_ns, cost);
   expect(core.ends, index_of(core));
 }
 
@@ -211,38 +229,34 @@ void ServerMachine::on_expected(std::uint32_t what) {
   }
   Core& core = cores_[what];
   const bool was_sending = core.activity == Activity::kSending;
-  if (!conclude(core)) {
+  if (conclude(core)) {
+    if (was_sending) return;  // nothing has changed for the other cores
+  } else if (!running() || !find_work(core)) {
     core.activity = Activity::kIdle;
     idle_.push_back(&core);
-  } else if (was_sending) {
-    return;  // nothing has changed for the other cores
   }
   if (running()) wake();
 }
 
 bool ServerMachine::conclude(Core& core) {
+  Part& part = parts_[core.work.part];
   switch (core.activity) {
     case Activity::kReceiving:
-      std::move(core.batch.begin(), core.batch.end(), std::back_inserter(inbox_));
-      if (in_turn_) {
-        end_round(core);
-        return false;
-      }
       take_turn(core);
       return true;
     case Activity::kTurn:
-      in_turn_ = false;
-      for (node::Job* job : submitted_) queue_->push(*job);
-      submitted_.clear();
+      scheduler_->post(part.index, part.submitted);
       return send_next(core);
     case Activity::kSending:
-      world().lane.send(core.sends[core.sent++]);
+      world().lane.send(part.sends[part.sent++]);
       return running() && send_next(core);
     case Activity::kStep: {
       // As on a real core, a stall or a pause counts as time spent on the step.
-      const auto next = queue_->complete(core.step, now() - core.began, clock());
-      if (next) run(core, *next);
-      return next.has_value();
+      const auto finish = scheduler_->end_step(core.work, now() - core.began, clock());
+      if (!finish) return false;
+      core.work = *finish;
+      run(core);
+      return true;
     }
     case Activity::kIdle:
     case Activity::kStalled:

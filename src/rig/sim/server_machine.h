@@ -1,15 +1,16 @@
 #pragma once
 
-#include "node/rounds.h"
-#include "node/task_queue.h"
+#include <deque>
+
+#include "node/part_counters.h"
+#include "node/scheduler.h"
 #include "rig/sim/machine.h"
 #include "rig/sim/stalls.h"
 
 namespace ranpool::rig::sim {
 
-/// A server on virtual cores, which work as the live runtime's threads do. When a round is due, a free core
-/// reads the socket, takes the node's turn unless another core has it, and sends what that turn wrote.
-/// Otherwise it runs the most urgent step. Work is done at its start and has its effect at its end.
+/// A server on virtual cores, which do what node::Scheduler says, as the live runtime's threads do. Work is
+/// done at its start and has its effect at its end.
 class ServerMachine final : public Machine {
  public:
   /// Steps run one at a time, so all servers can share one `phy`.
@@ -27,55 +28,78 @@ class ServerMachine final : public Machine {
     Activity activity = Activity::kIdle;
     Nanos began = 0;
     Nanos ends = 0;
-    node::Step step;
+    node::Scheduler::Work work;
+    Stalls stalls;
+  };
+
+  /// One shard, or the heartbeats.
+  struct Part final : node::Host {
+    Part(ServerMachine& its_machine, int its_index)
+        : machine(its_machine), whole(its_machine), index(its_index), own_counters(its_machine.counters()) {}
+
+    Life life() const override { return whole.life(); }
+    void raise_life(Life to) override { whole.raise_life(to); }
+    Boot boot() const override { return whole.boot(); }
+    void send(Bytes datagram) override;
+    void send_in_place(MutableBytes datagram, const Buffer& memory) override;
+    void submit(node::Job& job) override;
+    void hurry() override { machine.scheduler_->hurry(index); }
+    Nanos overhead_time() const override { return overhead; }
+    Nanos unread_time() const override;
+    void step_clock(Nanos by) override { whole.step_clock(by); }
+    bool prefault() const override { return false; }
+    history::Recorder& history() override { return whole.history(); }
+    node::Counters& counters() override { return own_counters.own(); }
+    node::Duty& duty(NodeId node) override { return whole.duty(node); }
+    node::Disk* disk() override { return whole.disk(); }
+
+    ServerMachine& machine;
+    node::Host& whole;
+    int index;
+    node::PartCounters own_counters;
+    Socket socket;
+    Nanos timer = kLongAgo;  ///< by the node's clock
+    Nanos overhead = 0;
+    int jobs = 0;
+
+    // Of the round in progress.
     std::vector<Arrival> batch;
+    std::vector<node::Job*> submitted;
     std::vector<PacketRef> sends;
     std::size_t sent = 0;
-    std::vector<NodeId> hops;  ///< where this round has sent to
-    Nanos round_ended = kLongAgo;
-    Stalls stalls;
+    std::vector<NodeId> hops;  ///< where it has sent to
   };
 
   void wake() override;
   void on_expected(std::uint32_t what) override;
-  void send(Bytes datagram) override;
-  void send_in_place(MutableBytes datagram, const Buffer& memory) override;
-  double load() const override { return load_.share(); }
-  void submit(node::Job& job) override;
-  Nanos overhead_time() const override { return overhead_; }
-  Nanos turn_time() const override { return turn_time_; }
+  bool enqueue(Arrival arrival) override;
+  Host& part(int index) override { return parts_.at(index); }
+  void submit(node::Job& job) override { parts_.front().submit(job); }
+  Nanos overhead_time() const override { return parts_.front().overhead; }
 
   bool find_work(Core& core);
-  /// kNever if a round would find nothing to do.
-  Nanos round_due();
   void begin_round(Core& core);
-  void end_round(Core& core);
   void take_turn(Core& core);
   bool send_next(Core& core);
-  void run(Core& core, const node::Step& step);
+  void run(Core& core);
   void occupy(Core& core, Activity activity, Nanos cost);
   /// Whether the core goes straight on with more of the same work.
   bool conclude(Core& core);
-  std::int64_t refusals();
+  /// Polls that would find nothing are not played.
+  void poll_if_needed(const Part& part);
+  void set_alarm();
   void spend_in_turn(Nanos cost);
   int index_of(const Core& core) const { return static_cast<int>(&core - cores_.data()); }
 
   phy::Phy& phy_;
   std::vector<Core> cores_;
-  node::Load load_;
   std::vector<Core*> idle_;
-  std::optional<node::TaskQueue> queue_;
-  int lanes_ = 1;
-  std::vector<Arrival> inbox_;
-  std::vector<node::Job*> submitted_;  ///< in the turn in progress
-  int jobs_ = 0;
-  bool in_turn_ = false;
-  bool polling_ = false;
-  Nanos last_round_ = 0;
+  std::deque<Part> parts_;
+  std::optional<node::Scheduler> scheduler_;
+  std::vector<node::Job*> done_;
   Nanos round_alarm_ = kNever;
+  Nanos offset_seen_ = 0;
   Nanos turn_cost_ = 0;
-  Nanos overhead_ = 0;
-  Nanos turn_time_ = 0;
   Nanos paused_at_ = 0;
 };
 

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <algorithm>
+
+#include "node/counters.h"
+
+namespace ranpool::node {
+
+/// The counters of one part of a server. It counts in its own cache lines, and adds them to the server's
+/// after each round.
+class PartCounters {
+ public:
+  explicit PartCounters(Counters& total) : total_(total) {
+    for (std::size_t index = 0; index < folded_.size(); ++index) {
+      const auto counter = static_cast<Counter>(index);
+      if (!is_sum(counter)) own_.set(counter, folded_[index] = total.get(counter));
+    }
+  }
+
+  Counters& own() { return own_; }
+  void fold() {
+    for (std::size_t index = 0; index < folded_.size(); ++index) {
+      const auto counter = static_cast<Counter>(index);
+      const std::int64_t value = own_.get(counter);
+      if (value == folded_[index]) continue;
+      if (counter == Counter::mismatched_datagrams) total_.set_last_mismatch(own_.last_mismatch());
+      is_sum(counter) ? total_.add_shared(counter, value - folded_[index]) : total_.set(counter, value);
+      folded_[index] = value;
+    }
+  }
+
+ private:
+  /// The other gauges describe the whole server, and the latest value stands.
+  static bool is_sum(Counter counter) {
+    return !kCounterInfo[static_cast<std::size_t>(counter)].is_gauge() ||
+           std::ranges::count(Counters::kOfOneLife, counter) > 0;
+  }
+
+  Counters& total_;
+  Counters own_;
+  std::array<std::int64_t, kCounterInfo.size()> folded_{};
+};
+
+}  // namespace ranpool::node

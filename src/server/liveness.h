@@ -1,0 +1,92 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <vector>
+
+#include "base/spin_lock.h"
+#include "node/node.h"
+#include "protocol/pool_map.h"
+
+namespace ranpool::server {
+
+/// What one host knows of the other servers, and says of itself. Its heartbeats keep it, and all of its
+/// shards use it, from any threads at once.
+///
+/// Nothing here is a fence. A *suspect* has missed two heartbeats and is covered for, which is harmless if it
+/// was only slow. One that is *lost*, by long silence or a new life, no longer counts as holding anything.
+class Liveness {
+ public:
+  struct State {
+    std::uint32_t epoch = 1;  ///< changes whenever the peer is lost
+    std::uint32_t restarts = 0;
+    bool down = true;
+    bool suspect = false;
+    bool hears_me = false;
+    bool operator==(const State&) const = default;
+  };
+  /// In the order in which a shard goes through them.
+  enum class Stage : std::uint8_t { kStarting, kServing, kRetiring, kLeft };
+
+  /// `hurry(part)` gives a shard, or after the last of them the heartbeats, a turn at once.
+  Liveness(const protocol::Settings& settings, NodeId self, std::function<void(int)> hurry);
+
+  const protocol::PoolMap& map() const { return map_; }
+
+  /// The servers that get beacons: this one's partners and dealers, and any other that it has dealt with.
+  std::span<const NodeId> contacts() const { return {contacts_.data(), contact_count_.load()}; }
+  bool is_contact(NodeId server) const { return peer(server).is_contact.load(std::memory_order_relaxed); }
+  void add_contact(NodeId server);
+
+  /// Changes with any peer's state.
+  std::uint64_t version() const { return version_.load(std::memory_order_acquire); }
+  State state(NodeId server) const;
+  Life life(NodeId server) const { return peer(server).life; }
+  Nanos heard(NodeId server) const { return peer(server).heard.load(std::memory_order_relaxed); }
+  /// Returns whether to read the datagram: not if it is from a life known to be dead.
+  bool hear(const node::Datagram& datagram, Nanos now);
+  void set_hears_me(NodeId server, bool hears_me);
+  /// These do nothing if the server has been heard after `since`. They return whether anything changed.
+  bool suspect(NodeId server, Nanos since);
+  bool lose(NodeId server, Nanos since);
+
+  /// The other server may have to take over from this one until then, and so gets heartbeats.
+  void assure(NodeId server, Nanos until);
+  Nanos assured_until(NodeId server) const {
+    return peer(server).assured_until.load(std::memory_order_relaxed);
+  }
+
+  void set_stage(int shard, Stage stage) { stages_[shard] = stage; }
+  /// The earliest of the shards'.
+  Stage stage() const;
+
+ private:
+  struct Peer {
+    alignas(64) std::atomic<Nanos> newest_sent =
+        kLongAgo;  ///< by its clock, so that a replay is no sign of life
+    std::atomic<Nanos> heard = kLongAgo;
+    std::atomic<Nanos> assured_until = kLongAgo;
+    std::atomic<Life> life = 0;
+    std::atomic<bool> is_absent = true;
+    std::atomic<bool> is_contact = false;
+    State state;  ///< under the lock
+  };
+
+  Peer& peer(NodeId server) { return peers_[server.index()]; }
+  const Peer& peer(NodeId server) const { return peers_[server.index()]; }
+  /// Calls `edit(state)` under the lock, and tells the shards if that changed it.
+  template <typename Edit>
+  bool change(Peer& other, Edit&& edit);
+
+  const protocol::Settings& settings_;
+  protocol::PoolMap map_;
+  std::function<void(int)> hurry_;
+  std::vector<Peer> peers_;
+  std::vector<NodeId> contacts_;
+  std::vector<std::atomic<Stage>> stages_;
+  std::atomic<std::size_t> contact_count_ = 0;
+  std::atomic<std::uint64_t> version_ = 0;
+  alignas(64) mutable SpinLock lock_;
+};
+
+}  // namespace ranpool::server

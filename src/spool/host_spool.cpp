@@ -1,0 +1,57 @@
+#include "spool/host_spool.h"
+
+namespace ranpool::spool {
+
+using node::Counter;
+
+HostSpool::HostSpool(const protocol::Settings& settings, NodeId server, node::Host& host)
+    : context_(settings, server, host, 4096, 0), held_(settings.shards) {
+  node::Disk* disk = host.disk();
+  if (disk != nullptr && settings.spool.bytes > 0) log_.emplace(context_, *disk);
+}
+
+void HostSpool::restore(Log::Keep keep) {
+  keepers_.push_back(std::move(keep));
+  if (!log_ || std::ssize(keepers_) < context_.settings.shards) return;
+  log_->restore([this](const protocol::Copy& copy, Bytes bytes) {
+    Entry* entry = keepers_[context_.settings.shard_of_site(copy.attempt.site)](copy, bytes);
+    if (entry != nullptr) entry->is_hosts = true;
+    return entry;
+  });
+}
+
+void HostSpool::take(Queue& blocks) {
+  if (blocks.empty()) return;
+  for (Entry& entry : blocks) entry.is_hosts = true;
+  const std::scoped_lock lock(lock_);
+  due_.splice(due_.end(), blocks);
+}
+
+std::size_t HostSpool::note_held(int shard, std::size_t bytes) {
+  held_[shard].store(bytes, std::memory_order_relaxed);
+  std::size_t sum = 0;
+  for (const std::atomic<std::size_t>& held : held_) sum += held.load(std::memory_order_relaxed);
+  return sum - bytes;
+}
+
+bool HostSpool::step(Nanos now, std::size_t held_bytes) {
+  if (!log_) return false;
+  context_.now = now;
+  const std::scoped_lock lock(lock_);
+  watch_the_bound();
+  const bool more = log_->step(due_, held_bytes);
+  context_.counters.set(Counter::spool_bytes, static_cast<std::int64_t>(log_->bytes()));
+  return more;
+}
+
+void HostSpool::watch_the_bound() {
+  const Nanos now = context_.now;
+  const protocol::Settings::Spool& settings = context_.settings.spool;
+  const Nanos oldest =
+      std::min({log_ ? log_->oldest() : kNever, due_.empty() ? kNever : due_.front().spool_due, now});
+  context_.counters.set(Counter::spool_lag_ns, now - oldest);
+  const Nanos overdue_from = std::max(std::exchange(watched_, now), oldest + settings.bound - settings.after);
+  if (now > overdue_from) context_.count(Counter::spool_overdue_ns, now - overdue_from);
+}
+
+}  // namespace ranpool::spool

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <mutex>
+
+#include "base/spin_lock.h"
+#include "spool/log.h"
+
+namespace ranpool::spool {
+
+/// A server's one log, whatever the number of its shards. They hand it the blocks that fall due, which is
+/// seldom while the upper layers run, and the first of them writes.
+class HostSpool {
+ public:
+  /// It does nothing if the host has no disk or the settings allow no space. `host` is the first shard's.
+  HostSpool(const protocol::Settings& settings, NodeId server, node::Host& host);
+
+  bool is_on() const { return log_.has_value(); }
+  /// What is on the disk at the start.
+  std::size_t bytes_found() const { return log_ ? log_->bytes_found() : 0; }
+  /// Each shard calls it once, in order. The last call reads the disk, and gives each block to its site's
+  /// shard.
+  void restore(Log::Keep keep);
+
+  std::unique_lock<SpinLock> lock() { return std::unique_lock(lock_); }
+  /// Empties `blocks`.
+  void take(Queue& blocks);
+  /// Returns the memory that all other shards hold.
+  std::size_t note_held(int shard, std::size_t bytes);
+  /// For the first shard. Returns whether there is more to do at once.
+  bool step(Nanos now, std::size_t held_bytes);
+
+ private:
+  void watch_the_bound();
+
+  protocol::Context context_;
+  std::vector<Log::Keep> keepers_;
+  std::vector<std::atomic<std::size_t>> held_;
+  SpinLock lock_;
+  std::optional<Log> log_;
+  Queue due_;
+  Nanos watched_ = kNever;
+};
+
+}  // namespace ranpool::spool
