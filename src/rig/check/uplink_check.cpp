@@ -92,8 +92,6 @@ void UplinkCheck::on(const history::Ending& ending, NodeId node) {
   if (node.index() != run_.settings.site_of_carrier(ledger_.carrier())) reject_event(node);
   const BlockId id{ending.user, ending.seq};
   User& state = ledger_.user(id);
-  // Until a site that has forgotten learns its generations, its places hold nobody who could leave.
-  if (state.forgotten != kNever) return;
   if (state.left != kNever) ledger_.report(Rule::kInOrder, ending.t, id, "its user left twice");
   state.left = ending.t;
   state.last_mark = count_of(id.seq);
