@@ -13,6 +13,10 @@ constexpr Slot kMostSlotsDrawn = slot_at(millis(1'000'000));
 constexpr Nanos kLastSurgeDrawn = millis(86'400'000);
 /// A surge asks for all that the air can carry, on purpose, and retransmissions come on top.
 constexpr double kSurgeShareOfTheAir = 0.5;
+/// A busy carrier's own bursts queue for the air, whatever the pool does. It is let off what would still wait
+/// if new data had this share of the air, up to this many slots of it.
+constexpr double kNewDataShareOfTheAir = 0.8;
+constexpr double kMostSlotsLetOff = 25;
 
 }  // namespace
 
@@ -44,24 +48,25 @@ WantedLoad::OfCarrier WantedLoad::of(CarrierId carrier) const {
   }
   const TrafficModel model(scenario_, site, direction_, traced ? 0 : site_loads_[site]);
   if (model.silent()) return wanted;
-  std::uint64_t surge_prbs = 0;
+  const double air = scenario_.settings.prbs * scenario_.tdd.share(direction_);
+  double usual_prbs = 0;
+  double waiting = 0;
+  double surge_prbs = 0;
   double surge_slots = 0;
-  Slot drawn = kMostSlotsDrawn;
-  for (const Event* surge : surges) drawn = std::max(drawn, slot_at(std::min(surge->end, kLastSurgeDrawn)));
-  drawn = std::min(drawn, end_);
-  for (Arrivals arrivals(model, carrier, 0); arrivals.slot() < drawn;) {
+  for (Arrivals arrivals(model, carrier, 0); arrivals.slot() < end_;) {
     const Nanos now = slot_start(arrivals.slot());
-    const bool surging =
-        std::ranges::any_of(surges, [&](const Event* surge) { return surge->active_at(now); });
-    surge_slots += surging ? 1 : 0;
-    arrivals.step([&](const Arrivals::Arrival& one) { (surging ? surge_prbs : wanted.prbs) += one.prbs; });
+    int prbs = 0;
+    arrivals.step([&](const Arrivals::Arrival& one) { prbs += one.prbs; });
+    if (std::ranges::any_of(surges, [&](const Event* surge) { return surge->active_at(now); })) {
+      surge_prbs += prbs;
+      ++surge_slots;
+    } else {
+      usual_prbs += prbs;
+      waiting = std::max(0.0, waiting + prbs - kNewDataShareOfTheAir * air);
+    }
   }
-  if (!traced) {
-    wanted.prbs += static_cast<std::uint64_t>(static_cast<double>(end_ - drawn) * site_loads_[site] *
-                                              scenario_.settings.prbs);
-  }
-  const double air = surge_slots * scenario_.settings.prbs * scenario_.tdd.share(direction_);
-  wanted.prbs += std::min(surge_prbs, static_cast<std::uint64_t>(kSurgeShareOfTheAir * air));
+  wanted.prbs += static_cast<std::uint64_t>(usual_prbs - std::min(waiting, kMostSlotsLetOff * air) +
+                                            std::min(surge_prbs, kSurgeShareOfTheAir * air * surge_slots));
   wanted.surged = surge_slots > 0;
   return wanted;
 }
