@@ -24,6 +24,9 @@ class DisasterDraw {
     if (dice_.chance(0.3)) stop_upper_first();
     if (dice_.chance(0.25)) fill_disks();
     bring_back_the_dead();
+    // A place is empty for a while between two users, so a few that hardly stay may have nothing to send.
+    if (Nanos& stay = scenario_.traffic.user_stay; stay > 0 && settings_.users_per_site() < 8)
+      stay = std::max(stay, kProbe / 2);
     const Nanos probe = calm_from(scenario_) + kRecovery;
     events_.push_back(make_surge(scenario_, 0.5, probe, kProbe));
     scenario_.duration = probe + kProbe;
