@@ -1,14 +1,13 @@
 // Plays upper node 0 of a running pool: receives the file that user 0 sends (`traffic.file`), and sends that
-// user its progress on the downlink. Killed at any moment and started again, it carries on where it was.
-// With CRASH_AT it kills itself at that many bytes, at the worst moment: a block written but not yet counted.
+// user its progress on the downlink. Killed at any moment, or after a power cut, it carries on from its last
+// sync. With CRASH_AT it kills itself at that many bytes, with a block written but not yet synced.
 #include <fcntl.h>
 #include <ranpool/api/pool.h>
-#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <atomic>
 #include <csignal>
+#include <future>
 #include <iostream>
 #include <system_error>
 #include <vector>
@@ -16,6 +15,7 @@
 namespace {
 
 using ranpool::Bytes;
+using ranpool::Nanos;
 using ranpool::Seq;
 using ranpool::UserId;
 using ranpool::upper::DownlinkBlock;
@@ -27,53 +27,79 @@ void require(bool done, const std::string& what) {
   if (!done) throw std::system_error(errno, std::generic_category(), what);
 }
 
-int open_file(const std::string& path) {
-  const int file = open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644);
+int open_file(const std::string& path, int flags = O_RDWR | O_CREAT) {
+  const int file = open(path.c_str(), flags | O_CLOEXEC, 0644);
   require(file >= 0, path);
   return file;
 }
 
 struct Progress {
-  std::size_t blocks;
-  std::size_t bytes;
-  bool whole;
+  std::size_t blocks = 0;
+  std::size_t bytes = 0;
+  bool whole = false;
 };
 
-// A mapped file outlives the process. To outlive the machine too, `deliver` would have to sync.
-template <typename T>
-std::span<T> map_file(const std::string& path, std::size_t count) {
-  const int file = open_file(path);
-  const std::size_t bytes = count * sizeof(T);
-  require(ftruncate(file, static_cast<off_t>(bytes)) == 0, path);
-  void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
-  require(memory != MAP_FAILED, path);
-  close(file);
-  return {static_cast<T*>(memory), count};
-}
+/// All that must be saved beside the file's bytes. It is replaced in one step, once those are on the disk.
+struct Checkpoint {
+  void load(const std::string& path) {
+    const int file = open_file(path);
+    const bool read_all =
+        read(file, &progress, sizeof progress) == 0 || read(file, cursors.data(), size()) == size();
+    close(file);
+    if (!read_all) throw ranpool::InputError(path + " is of another network");
+  }
+
+  void save(const std::string& path) const {
+    const int file = open_file(path + ".new");
+    require(write(file, &progress, sizeof progress) == sizeof progress &&
+                write(file, cursors.data(), size()) == size() && fdatasync(file) == 0 && close(file) == 0,
+            path);
+    std::filesystem::rename(path + ".new", path);
+    const int folder = open_file(std::filesystem::absolute(path).parent_path(), O_RDONLY);
+    require(fsync(folder) == 0 && close(folder) == 0, path);
+  }
+
+  ssize_t size() const { return std::ssize(std::as_bytes(std::span(cursors))); }
+
+  Progress progress;
+  std::vector<Seq> cursors;
+};
 
 class Receiver final : public ranpool::upper::Application {
  public:
   Receiver(const ranpool::Network& network, const std::string& path, std::size_t crash_at)
-      : file_(open_file(path)),
-        cursors_(map_file<std::atomic<Seq>>(path + ".cursors", network.users())),
-        progress_(map_file<Progress>(path + ".progress", 3)),
-        crash_at_(crash_at) {
-    require(ftruncate(file_, static_cast<off_t>(progress().bytes)) == 0, path);
+      : file_(open_file(path)), checkpoint_path_(path + ".checkpoint"), crash_at_(crash_at) {
+    now_.cursors.resize(network.users());
+    now_.load(checkpoint_path_);
+    // The last life may have died before this was on the disk, and `cursor` must give only what is.
+    sync(now_);
+    require(ftruncate(file_, static_cast<off_t>(now_.progress.bytes)) == 0, path);
   }
 
-  Progress progress() const { return progress_at(cursors_[kSender]); }
+  Progress progress() const { return now_.progress; }
 
-  Seq cursor(UserId user) const override { return cursors_[user]; }
+  Seq cursor(UserId user) const override { return now_.cursors[user]; }
 
-  void deliver(UserId user, Seq seq, Bytes block, ranpool::Nanos /*now*/) override {
-    if (user == kSender && ranpool::generation_of(seq) == 0) progress_at(seq + 1) = append(block);
-    cursors_[user] = seq + 1;
+  void deliver(UserId user, Seq seq, Bytes block, Nanos /*now*/) override {
+    if (user == kSender && !now_.progress.whole) append(seq, block);
+    move(user, seq + 1);
   }
 
-  // Only the sender has any state beyond its cursor. Whoever takes its place is a stranger.
-  void end(UserId user, Seq next, ranpool::Nanos /*now*/) override {
-    if (user == kSender) progress_at(next) = progress();
-    cursors_[user] = next;
+  void gap(UserId user, Seq /*seq*/, Seq next, Nanos /*now*/) override { move(user, next); }
+
+  void end(UserId user, Seq next, Nanos /*now*/) override { move(user, next); }
+
+  // A sync takes longer than a slot, so it runs beside the pool's thread and takes a batch at a time.
+  std::size_t unsynced(Nanos /*now*/) override {
+    if (syncing_.valid() && syncing_.wait_for(std::chrono::seconds(0)) == std::future_status::ready)
+      unsynced_ -= syncing_.get();
+    if (!syncing_.valid() && unsynced_ > 0) {
+      syncing_ = std::async(std::launch::async, [this, checkpoint = now_, batch = unsynced_] {
+        sync(checkpoint);
+        return batch;
+      });
+    }
+    return unsynced_;
   }
 
   std::span<const DownlinkBlock> downlink(ranpool::CarrierId carrier, ranpool::Slot /*slot*/) override {
@@ -84,33 +110,46 @@ class Receiver final : public ranpool::upper::Application {
   }
 
  private:
-  // The cursor picks the record, so the one store that moves it also saves what the block did.
-  Progress& progress_at(Seq cursor) const {
-    return progress_[ranpool::generation_of(cursor) > 0 ? 2 : cursor % 2];
+  void move(UserId user, Seq cursor) {
+    now_.cursors[user] = cursor;
+    ++unsynced_;
   }
 
-  Progress append(Bytes block) const {
-    Progress next = progress();
-    if (next.whole || block.size() <= kHeaderBytes + ranpool::kCheckBytes) {
+  void sync(const Checkpoint& checkpoint) const {
+    require(fdatasync(file_) == 0, "sync");
+    checkpoint.save(checkpoint_path_);
+  }
+
+  void append(Seq seq, Bytes block) {
+    if (block.size() <= kHeaderBytes + ranpool::kCheckBytes)
       throw ranpool::InputError("user 0 is not sending a file: set traffic.file");
-    }
+    // A device that starts afresh, as after its site's reboot, sends the file again from its start.
+    if (ranpool::count_of(seq) != now_.progress.blocks) return;
     std::size_t left = 0;
     for (const std::uint8_t byte : block.first(kHeaderBytes)) left = left << 8 | byte;
     const std::size_t count = std::min(left, block.size() - kHeaderBytes - ranpool::kCheckBytes);
-    require(pwrite(file_, &block[kHeaderBytes], count, static_cast<off_t>(next.bytes)) ==
-                static_cast<ssize_t>(count),
-            "write");
-    next = {next.blocks + 1, next.bytes + count, count == left};
-    if (next.bytes >= crash_at_) require(std::raise(SIGKILL) == 0, "raise");
-    return next;
+    const std::size_t bytes = now_.progress.bytes;
+    require(
+        pwrite(file_, &block[kHeaderBytes], count, static_cast<off_t>(bytes)) == static_cast<ssize_t>(count),
+        "write");
+    if (bytes + count >= crash_at_) crash();
+    now_.progress = {now_.progress.blocks + 1, bytes + count, count == left};
+  }
+
+  void crash() {
+    if (syncing_.valid()) syncing_.wait();
+    sync(now_);
+    require(std::raise(SIGKILL) == 0, "raise");
   }
 
   int file_;
-  std::span<std::atomic<Seq>> cursors_;
-  std::span<Progress> progress_;
+  std::string checkpoint_path_;
   std::size_t crash_at_;
+  Checkpoint now_;
+  std::size_t unsynced_ = 0;
   std::vector<std::uint8_t> reply_bytes_ = std::vector<std::uint8_t>(ranpool::block_bytes(4, 4));
   DownlinkBlock reply_{.user = kSender, .first_prb = 0, .prbs = 4, .mcs = 4, .bytes = reply_bytes_};
+  std::future<std::size_t> syncing_;
 };
 
 }  // namespace

@@ -28,6 +28,7 @@ struct Context {
   node::Envelope envelope(NodeId to, NodeId also_to = {}) const {
     return {self, to, also_to, host.life(), fingerprint, now, shard, boot};
   }
+  bool is_original() const { return incarnations.is_original(host); }
   bool planted(PlantedBug bug) const { return settings.planted_bug == bug; }
   void count(node::Counter counter, std::int64_t amount = 1) { counters.add(counter, amount); }
 

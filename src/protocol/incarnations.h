@@ -19,6 +19,9 @@ class Incarnations {
 
   /// Whether the datagram is from the newest known life of its sender, and is for the node to read.
   bool is_current(Context& context, const node::Datagram& datagram);
+  /// Whether this life has run since before slot 0, so that it has missed nothing. One clock is not trusted
+  /// for that: another node's must have agreed.
+  bool is_original(const node::Host& host) const { return heard_before_slot_0_ && host.life() == 1; }
 
  private:
   struct Known {
@@ -30,6 +33,7 @@ class Incarnations {
 
   /// By kind and index. A site hears no sites.
   std::array<std::vector<Known>, 3> known_;
+  bool heard_before_slot_0_ = false;
   Nanos corrected_ = kLongAgo;
 };
 

@@ -242,11 +242,11 @@ struct Confirm {
 /// Site: where its downlink should go.
 struct PairNotice {
   static constexpr std::uint8_t kType = 98;
-  static constexpr Slot kUnknown = -1;
+  static constexpr Slot kUnknown = slot_at(kLongAgo);
   Slot slot = 0;
   Pair pair;
-  Slot unsafe_slots = kUnknown;  ///< the age of the oldest attempt that it keeps
-  constexpr auto fields() { return std::tie(slot, pair, unsafe_slots); }
+  Slot unsafe_from = kUnknown;  ///< all that was acknowledged in earlier slots is safe
+  constexpr auto fields() { return std::tie(slot, pair, unsafe_from); }
 };
 
 /// Site: all of the user's blocks below `seq` are acknowledged. The upper node echoes it.

@@ -23,7 +23,7 @@ struct Join {
   Boot upper = 0;           ///< so that a later life of the upper node never acts on a replay
   std::uint32_t first = 0;  ///< the first place that it still lacks, counted within the site
   bool fresh = false;       ///< it has lost its users, or never had any
-  bool early = false;       ///< it started before slot 0, so no earlier start of it can have had an ACK
+  bool early = false;       ///< its life began before slot 0, so no earlier start of it can have had an ACK
   constexpr auto fields() { return std::tie(upper, first, fresh, early); }
 };
 
@@ -131,9 +131,9 @@ struct Holding {
   static constexpr Seq kNone = std::numeric_limits<Seq>::max();
   Census asked;
   Seq first = kNone;
-  Nanos up_for = 0;     ///< this life, or kNever if it began before slot 0
-  bool served = false;  ///< this life has held a block of the site
-  constexpr auto fields() { return std::tie(asked, first, up_for, served); }
+  bool original = false;  ///< this life began before slot 0
+  bool served = false;    ///< this life has held a block of the site
+  constexpr auto fields() { return std::tie(asked, first, original, served); }
 };
 
 }  // namespace ranpool::protocol

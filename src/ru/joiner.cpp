@@ -21,9 +21,8 @@ void Joiner::tick() {
 }
 
 void Joiner::ask() {
-  if (!early_) early_ = context_.now < 0;
   if (duty_.is_removed() && duty_.has_left()) return;
-  outbox_.add(protocol::Join{upper_, next_place_, !kept_.has_joined(), *early_ && context_.host.life() == 1});
+  outbox_.add(protocol::Join{upper_, next_place_, !kept_.has_joined(), context_.is_original()});
   outbox_.flush();
 }
 

@@ -32,7 +32,6 @@ class Joiner {
   std::uint32_t places_;
   std::uint32_t next_place_ = 0;
   Boot upper_ = 0;
-  std::optional<bool> early_;
   Slot ticks_ = 0;
 };
 

@@ -84,8 +84,7 @@ void MarkReporter::report(Slot slot, protocol::Pair pair, bool joining) {
   // Its silence is what lets the upper node end its users.
   if (duty_.is_removed() && duty_.has_left()) return;
   news_ = joining;
-  notice_ = {slot, pair,
-             joining ? protocol::PairNotice::kUnknown : std::max<Slot>(slot - kept_.oldest(slot), 0)};
+  notice_ = {slot, pair, joining ? protocol::PairNotice::kUnknown : kept_.oldest(slot)};
   outbox_.add(notice_);
   if (joining) return outbox_.flush();
   std::erase_if(unechoed_, [&](UserId id) {

@@ -151,7 +151,6 @@ void Recovery::forget(Wanted& wanted) {
 }
 
 void Recovery::tick(bool has_spare_time) {
-  started_ = std::min(started_, context_.now);
   link_.refill(context_.now, true);
   most_running_ = has_spare_time ? kMostRunning : 1;
   while (!pulled_.empty() && context_.now > pulled_.front().heard + kGiveUp) forget(pulled_.front());
@@ -164,14 +163,13 @@ void Recovery::tick(bool has_spare_time) {
 
 bool Recovery::on_census(NodeId upper, Bytes payload) {
   answers_.readdress(upper);
-  const Nanos up_for = started_ < 0 ? kNever : std::max<Nanos>(context_.now - started_, 0);
   const bool good = for_each_entry<Census>(payload, [&](const Census& census) {
     const int site = context_.settings.site_of_user(census.block.user);
     if (site < 0 || site >= context_.settings.sites) return false;
     HeldBlock* first = store_.first_from(census.block);
     if (first != nullptr) releaser_.hurry(*first);
-    answers_.add(
-        Holding{census, first != nullptr ? first->id.seq : Holding::kNone, up_for, store_.has_served(site)});
+    answers_.add(Holding{census, first != nullptr ? first->id.seq : Holding::kNone, context_.is_original(),
+                         store_.has_served(site)});
     return true;
   });
   answers_.flush();

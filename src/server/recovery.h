@@ -54,7 +54,6 @@ class Recovery {
   std::vector<const node::Job*> running_;
   std::size_t most_running_ = 1;
   protocol::Outbox answers_;
-  Nanos started_ = kNever;
 };
 
 }  // namespace ranpool::server

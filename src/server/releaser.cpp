@@ -9,6 +9,8 @@ constexpr Nanos kBatchTime = kSlotTime / 2;
 constexpr Nanos kFirstRepeat = millis(12);
 constexpr Nanos kLaterRepeats = millis(40);
 constexpr Nanos kUpperSilence = millis(5);
+// So that an upper node knows since when an idle server has run.
+constexpr Nanos kGreetEvery = millis(50);
 // 2 Gbit/s: a backlog must not flood the upper nodes, or crowd out the present slot.
 constexpr std::int64_t kRepeatBytesPerSlot = 120'000;
 
@@ -82,6 +84,10 @@ Nanos Releaser::on_time(bool has_spare_time) {
   for (std::size_t index = 0; index < uppers_.size(); ++index) {
     Upper& upper = uppers_[(first_upper_ + index) % uppers_.size()];
     repeat(upper);
+    if (context_.now >= upper.greeted + kGreetEvery) {
+      upper.outbox.add(protocol::Hello{true});
+      upper.greeted = context_.now;
+    }
     upper.outbox.flush();
   }
   due_ = context_.now + kBatchTime;

@@ -33,6 +33,7 @@ class Releaser {
     Life life = 0;
     Nanos heard = kLongAgo;
     Nanos repeated = kLongAgo;
+    Nanos greeted = kLongAgo;
     Queue wanted;
     Queue forgotten;  ///< the upper node restarted since these were sent
     Queue recent;     ///< in order of `release_due`

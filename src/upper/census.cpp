@@ -12,11 +12,13 @@ constexpr std::size_t kQuestionsPerRound = 256;
 
 }  // namespace
 
-Census::Census(protocol::Context& context, int site, Reorder& reorder, ServerLinks& servers)
+Census::Census(protocol::Context& context, int site, Reorder& reorder, ServerLinks& servers,
+               const ServerSigns& signs)
     : context_(context),
       site_(site),
       reorder_(reorder),
       servers_(servers),
+      signs_(signs),
       round_(std::uint64_t{context.boot} << 32) {}
 
 void Census::end_users(bool unknown) {
@@ -45,7 +47,7 @@ void Census::tick() {
 
 void Census::ask() {
   const int servers = context_.settings.servers;
-  started_.resize(servers, kLongAgo);
+  original_.resize(servers);
   ++round_;
   auto next = questions_.lower_bound(next_asked_);
   for (std::size_t left = std::min(questions_.size(), kQuestionsPerRound); left > 0; --left, ++next) {
@@ -64,7 +66,7 @@ void Census::on_holding(NodeId server, const Holding& holding) {
   Question& question = found->second;
   question.answered[server.index()] = true;
   question.first_held = std::min(question.first_held, holding.first);
-  started_[server.index()] = context_.now - std::clamp<Nanos>(holding.up_for, 0, kNever);
+  original_[server.index()] = holding.original;
   never_served_ &= !holding.served;
 }
 
@@ -77,8 +79,9 @@ Census::Proof Census::weigh(const Question& question) const {
   for (int index = 0; index < context_.settings.servers; ++index) {
     const NodeId server = NodeId::server(index);
     const bool answered = question.answered[index];
-    const bool was_gone = safe_until_ && servers_.last_sign(server) < *safe_until_;
-    if (answered ? started_[index] < safe_until_.value_or(0) : was_gone) continue;
+    if (answered ? original_[index] || signs_.has_run_since(server, safe_until_)
+                 : signs_.was_gone_by(server, safe_until_))
+      continue;
     // Removal is an operator's word that it will not come back.
     all_answered &= answered || context_.host.duty(server).is_removed();
     two_domains |= harmed && context_.settings.apart(harmed, server);

@@ -5,6 +5,7 @@
 
 #include "protocol/recovery_messages.h"
 #include "upper/reorder.h"
+#include "upper/server_signs.h"
 
 namespace ranpool::upper {
 
@@ -16,7 +17,8 @@ namespace ranpool::upper {
 class Census {
  public:
   /// The arguments outlive it.
-  Census(protocol::Context& context, int site, Reorder& reorder, ServerLinks& servers);
+  Census(protocol::Context& context, int site, Reorder& reorder, ServerLinks& servers,
+         const ServerSigns& signs);
 
   /// The site's word: all that it had acknowledged before this time is safe.
   void set_safe_until(Nanos time) { safe_until_ = time; }
@@ -52,11 +54,12 @@ class Census {
   int site_;
   Reorder& reorder_;
   ServerLinks& servers_;
+  const ServerSigns& signs_;
   std::map<UserId, Question> questions_;
   std::size_t orphans_ = 0;
   bool never_served_ = false;
-  std::optional<Nanos> safe_until_;
-  std::vector<Nanos> started_;  ///< by server, as it last answered
+  Nanos safe_until_ = kLongAgo;
+  std::vector<bool> original_;  ///< by server, as it last answered
   std::uint64_t round_;         ///< an answer may outlast the life that asked
   Slot round_slots_ = 0;
   Slot slots_left_ = 0;

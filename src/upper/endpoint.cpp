@@ -22,25 +22,26 @@ class Endpoint final : public node::Node {
         application_(application),
         map_(settings),
         servers_(context_),
+        signs_(settings.servers),
         reorder_(context_, application, servers_, [this](UserId user) { site_of(user)->on_safe(user); }),
         clock_(context_),
         submissions_(context_.timing.submitted, 2),
         ticks_(kSlotTime / 2, 1) {
     for (int site = index; site < settings.sites; site += settings.uppers)
-      sites_.emplace_back(context_, site, map_.pair(site), reorder_, servers_);
+      sites_.emplace_back(context_, site, map_.pair(site), reorder_, servers_, signs_);
     for (std::vector<std::uint8_t>& bytes : packed_) bytes.resize(node::kMaxDatagramBytes);
   }
 
   void on_datagram(const node::Datagram& datagram, Nanos now) override {
-    set_time(now);
+    context_.now = now;
     if (!context_.accepts(datagram)) return;
     const NodeId from = datagram.envelope.from;
-    if (!(context_.is_server(from) ? from_server(from, datagram.messages) : from_site(datagram)))
+    if (!(context_.is_server(from) ? from_server(datagram) : from_site(datagram)))
       context_.count(node::Counter::bad_messages);
   }
 
   Nanos on_time(Nanos now) override {
-    set_time(now);
+    context_.now = now;
     const Nanos wake = submissions_.advance(now, [&](Slot slot) {
       for (const SiteLink& site : sites_) submit(site, slot);
       reorder_.confirm_synced();
@@ -53,11 +54,6 @@ class Endpoint final : public node::Node {
   }
 
  private:
-  void set_time(Nanos now) {
-    context_.now = now;
-    started_ = std::min(started_, now);
-  }
-
   SiteLink* find(int site) {
     const Settings& settings = context_.settings;
     const bool ours =
@@ -66,9 +62,11 @@ class Endpoint final : public node::Node {
   }
   SiteLink* site_of(UserId user) { return find(context_.settings.site_of_user(user)); }
 
-  bool from_server(NodeId server, Bytes messages) {
-    servers_.note_sign(server, context_.now);
-    return fronthaul::for_each_message(messages, [&](std::uint8_t type, Bytes payload) {
+  bool from_server(const node::Datagram& datagram) {
+    const NodeId server = datagram.envelope.from;
+    signs_.on_datagram(server, datagram.envelope.life, context_.now);
+    return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+      if (type == Hello::kType) return true;
       if (type == Holding::kType) {
         return for_each_entry<Holding>(payload, [&](const Holding& holding) {
           SiteLink* site = site_of(holding.asked.block.user);
@@ -86,8 +84,7 @@ class Endpoint final : public node::Node {
   bool from_site(const node::Datagram& datagram) {
     const NodeId from = datagram.envelope.from;
     SiteLink* site = from.kind() == NodeKind::kSite ? find(from.index()) : nullptr;
-    return site != nullptr && (site->on_datagram(datagram, started_ < 0 && context_.host.life() == 1) ||
-                               clock_.on_datagram(datagram));
+    return site != nullptr && (site->on_datagram(datagram) || clock_.on_datagram(datagram));
   }
 
   /// Writes a carrier's blocks as SubmittedBlock entries.
@@ -126,12 +123,12 @@ class Endpoint final : public node::Node {
   Application& application_;
   PoolMap map_;
   ServerLinks servers_;
+  ServerSigns signs_;
   Reorder reorder_;
   std::deque<SiteLink> sites_;
   ClockCheck clock_;
   SlotTimer submissions_;
   SlotTimer ticks_;
-  Nanos started_ = kNever;
   std::array<std::vector<std::uint8_t>, Settings::kMaxCarriersPerSite> packed_;
 };
 

@@ -6,11 +6,10 @@
 
 namespace ranpool::upper {
 
-/// An upper node's outboxes to the servers' shards, and when there was last a sign of each.
+/// An upper node's outboxes to the servers' shards.
 class ServerLinks {
  public:
-  explicit ServerLinks(protocol::Context& context)
-      : settings_(context.settings), signs_(context.settings.servers, kLongAgo) {
+  explicit ServerLinks(protocol::Context& context) : settings_(context.settings) {
     const int count = settings_.servers * settings_.shards;
     links_.reserve(count);
     used_.reserve(count);
@@ -36,10 +35,6 @@ class ServerLinks {
     used_.clear();
   }
 
-  /// The server was heard, or a site named it.
-  void note_sign(NodeId server, Nanos now) { signs_[server.index()] = now; }
-  Nanos last_sign(NodeId server) const { return signs_[server.index()]; }
-
  private:
   struct Link {
     protocol::Outbox outbox;
@@ -48,7 +43,6 @@ class ServerLinks {
   const protocol::Settings& settings_;
   std::vector<Link> links_;
   std::vector<Link*> used_;
-  std::vector<Nanos> signs_;
 };
 
 }  // namespace ranpool::upper

@@ -15,18 +15,19 @@ constexpr Slot kWantSlots = 8;
 constexpr int kWantedPerRound = 128;
 // One datagram at the smallest MTU.
 constexpr std::size_t kPlacesPerWelcome = 36;
-// For a report's trip, and for the clocks of the two ends.
+// For a report's trip.
 constexpr Nanos kReportMargin = millis(5);
 
 }  // namespace
 
-SiteLink::SiteLink(Context& context, int site, Pair pair, Reorder& reorder, ServerLinks& servers)
+SiteLink::SiteLink(Context& context, int site, Pair pair, Reorder& reorder, ServerLinks& servers,
+                   ServerSigns& signs)
     : context_(context),
       reorder_(reorder),
-      servers_(servers),
+      signs_(signs),
       duty_(context.host.duty(NodeId::site(site))),
       outbox_(context, NodeId::site(site)),
-      census_(context, site, reorder, servers),
+      census_(context, site, reorder, servers, signs),
       first_user_(site * context.settings.users_per_site()),
       flags_(context.settings.users_per_site()),
       notice_{slot_at(kLongAgo), pair},
@@ -36,10 +37,13 @@ SiteLink::SiteLink(Context& context, int site, Pair pair, Reorder& reorder, Serv
   lagging_.reserve(flags_.size());
 }
 
-bool SiteLink::on_datagram(const node::Datagram& datagram, bool early) {
+bool SiteLink::on_datagram(const node::Datagram& datagram) {
   heard_ = true;
   // Its last life's clock may have been ahead.
-  if (std::exchange(life_, datagram.envelope.life) != life_) notice_.slot = slot_at(kLongAgo);
+  if (std::exchange(life_, datagram.envelope.life) != life_) {
+    notice_.slot = slot_at(kLongAgo);
+    checkpoint_ = slot_at(kNever);
+  }
   return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
     switch (type) {
       case PairNotice::kType:
@@ -53,7 +57,7 @@ bool SiteLink::on_datagram(const node::Datagram& datagram, bool early) {
       case Join::kType:
         // One to a datagram, so that the answers are bounded too.
         return payload.size() == wire_size<Join>() && for_each_entry<Join>(payload, [&](const Join& join) {
-                 return on_join(join, datagram.envelope.boot, early);
+                 return on_join(join, datagram.envelope.boot);
                });
       default:
         return false;
@@ -63,18 +67,20 @@ bool SiteLink::on_datagram(const node::Datagram& datagram, bool early) {
 
 bool SiteLink::on_notice(const PairNotice& notice) {
   const auto& [owner, standby] = notice.pair;
-  if (!context_.is_server(owner) || !context_.is_server(standby) || owner == standby ||
-      !is_plausible(notice.unsafe_slots)) {
-    return false;
-  }
+  if (!context_.is_server(owner) || !context_.is_server(standby) || owner == standby) return false;
   if (notice.slot <= notice_.slot) return true;
   notice_ = notice;
   silent_slots_ = 0;
-  servers_.note_sign(owner, context_.now);
-  servers_.note_sign(standby, context_.now);
-  if (notice.unsafe_slots < 0) return true;
+  signs_.on_named(owner, context_.now);
+  signs_.on_named(standby, context_.now);
+  if (notice.unsafe_from == PairNotice::kUnknown) return true;
   has_served_ = true;
-  census_.set_safe_until(context_.now - notice.unsafe_slots * kSlotTime - kReportMargin);
+  const bool passed = notice.unsafe_from > checkpoint_;
+  if (passed) census_.set_safe_until(checkpoint_heard_ - kReportMargin);
+  if (passed || checkpoint_ == slot_at(kNever)) {
+    checkpoint_ = notice.slot;
+    checkpoint_heard_ = context_.now;
+  }
   return true;
 }
 
@@ -104,7 +110,7 @@ bool SiteLink::has_trace() {
   return has_served_;
 }
 
-bool SiteLink::on_join(const Join& join, Boot boot, bool early) {
+bool SiteLink::on_join(const Join& join, Boot boot) {
   if (join.first >= flags_.size()) return false;
   if (join.upper != context_.boot) {
     outbox_.add(Hello{true});
@@ -115,7 +121,7 @@ bool SiteLink::on_join(const Join& join, Boot boot, bool early) {
       std::exchange(renewed_for_, boot) != boot) {
     // The first generation is for a site that one of the two ends knows never to have served.
     const bool unknown = !has_trace();
-    if (!unknown || !(early || join.early)) census_.end_users(unknown);
+    if (!unknown || !(context_.is_original() || join.early)) census_.end_users(unknown);
   }
   if (!census_.is_ending_users()) welcome(join, boot);
   return true;

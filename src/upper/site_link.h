@@ -14,15 +14,16 @@ class SiteLink {
   static constexpr Slot kSilentSlots = 200;
 
   /// The arguments outlive it.
-  SiteLink(protocol::Context& context, int site, protocol::Pair pair, Reorder& reorder, ServerLinks& servers);
+  SiteLink(protocol::Context& context, int site, protocol::Pair pair, Reorder& reorder, ServerLinks& servers,
+           ServerSigns& signs);
 
   int index() const { return outbox_.to().index(); }
   protocol::Pair pair() const { return notice_.pair; }
   bool is_leaving() const { return duty_.is_leaving(); }
   Census& census() { return census_; }
 
-  /// Whether the datagram was good. `early` if this node started before slot 0.
-  bool on_datagram(const node::Datagram& datagram, bool early);
+  /// Whether the datagram was good.
+  bool on_datagram(const node::Datagram& datagram);
   /// The site is owed the place's synced cursor.
   void on_safe(UserId user);
   /// Once a slot.
@@ -43,7 +44,7 @@ class SiteLink {
   bool on_notice(const protocol::PairNotice& notice);
   bool on_mark(const protocol::BlockId& mark, bool last);
   bool on_gone(const protocol::Gone& gone);
-  bool on_join(const protocol::Join& join, Boot boot, bool early);
+  bool on_join(const protocol::Join& join, Boot boot);
   void welcome(const protocol::Join& join, Boot boot);
   bool has_trace();
   void watch_removal();
@@ -52,7 +53,7 @@ class SiteLink {
 
   protocol::Context& context_;
   Reorder& reorder_;
-  ServerLinks& servers_;
+  ServerSigns& signs_;
   const node::Duty& duty_;
   protocol::Outbox outbox_;
   Census census_;
@@ -62,6 +63,10 @@ class SiteLink {
   std::vector<Lagging> lagging_;
 
   protocol::PairNotice notice_;
+  /// A report, and when it was heard. Once its slot is safe, so is all that was acknowledged before that
+  /// time.
+  Slot checkpoint_ = slot_at(kNever);
+  Nanos checkpoint_heard_ = 0;
   Life life_ = 0;
   bool heard_ = false;
   std::optional<Boot> renewed_for_;  ///< the start of the site that its present generations are meant for
