@@ -62,7 +62,7 @@ set(config_folder ${CMAKE_INSTALL_LIBDIR}/cmake/ranpool)
 configure_package_config_file(cmake/ranpoolConfig.cmake.in ${staged}/ranpoolConfig.cmake
                               INSTALL_DESTINATION ${config_folder}
                               PATH_VARS CMAKE_INSTALL_LIBDIR CMAKE_INSTALL_INCLUDEDIR)
-write_basic_package_version_file(${staged}/ranpoolConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(${staged}/ranpoolConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(TARGETS ranpool_archive)
 install(DIRECTORY ${staged}/include/ranpool TYPE INCLUDE)
 install(FILES ${staged}/ranpoolConfig.cmake ${staged}/ranpoolConfigVersion.cmake DESTINATION ${config_folder})

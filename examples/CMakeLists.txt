@@ -2,7 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(ranpool_examples LANGUAGES CXX)
 
 if(PROJECT_IS_TOP_LEVEL)
-  find_package(ranpool 0.1 REQUIRED)
+  find_package(ranpool 0.2 REQUIRED)
 endif()
 
 foreach(name IN ITEMS codec own_decoder receive_file)
