@@ -9,6 +9,9 @@ using protocol::Holding;
 constexpr Slot kShortestRound = 4;
 constexpr Slot kLongestRound = 64;
 constexpr std::size_t kQuestionsPerRound = 256;
+// A site of which neither the application nor any server that answers has a trace is almost surely new, and
+// must not wait for ever for a server that was never installed.
+constexpr Slot kUnknownSitePatience = slot_at(millis(1000));
 
 }  // namespace
 
@@ -23,6 +26,7 @@ Census::Census(protocol::Context& context, int site, Reorder& reorder, ServerLin
 
 void Census::end_users(bool unknown) {
   never_served_ = unknown;
+  slots_asking_ = 0;
   const UserId users = context_.settings.users_per_site();
   for (UserId user = site_ * users; user < (site_ + 1) * users; ++user) {
     questions_[user] = {.limit = Holding::kNone, .answered = {}};
@@ -38,6 +42,7 @@ void Census::skip(UserId user, Seq next) {
 }
 
 void Census::tick() {
+  ++slots_asking_;
   if (questions_.empty() || --slots_left_ > 0) return;
   round_slots_ = judge() ? kShortestRound : std::clamp(2 * round_slots_, kShortestRound, kLongestRound);
   slots_left_ = round_slots_;
@@ -71,8 +76,6 @@ void Census::on_holding(NodeId server, const Holding& holding) {
 }
 
 Census::Proof Census::weigh(const Question& question) const {
-  // A pool that is started for the first time need not have all of its servers yet.
-  if (never_served_) return {std::ranges::count(question.answered, true) >= 2, Reorder::Tail::kOfUnknownUser};
   bool all_answered = true;
   bool two_domains = false;
   NodeId harmed;
@@ -86,6 +89,11 @@ Census::Proof Census::weigh(const Question& question) const {
     all_answered &= answered || context_.host.duty(server).is_removed();
     two_domains |= harmed && context_.settings.apart(harmed, server);
     if (!harmed) harmed = server;
+  }
+  if (never_served_) {
+    const bool waited =
+        slots_asking_ > kUnknownSitePatience && std::ranges::count(question.answered, true) >= 2;
+    return {all_answered || !two_domains || waited, Reorder::Tail::kOfUnknownUser};
   }
   return {all_answered || !two_domains, two_domains ? Reorder::Tail::kMayBeLost : Reorder::Tail::kNone};
 }

@@ -61,6 +61,7 @@ class Census {
   Nanos safe_until_ = kLongAgo;
   std::vector<bool> original_;  ///< by server, as it last answered
   std::uint64_t round_;         ///< an answer may outlast the life that asked
+  Slot slots_asking_ = 0;
   Slot round_slots_ = 0;
   Slot slots_left_ = 0;
   UserId next_asked_ = 0;

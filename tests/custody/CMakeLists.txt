@@ -1,0 +1,1 @@
+ranpool_test(custody ONE_THREAD ranpool::sim ranpool::stage)

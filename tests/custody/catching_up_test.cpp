@@ -1,0 +1,170 @@
+// A whole small pool, in which the ends lose what they knew.
+#include <gmock/gmock.h>
+
+#include "support/stage.h"
+
+namespace ranpool {
+namespace {
+
+using node::Counter;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Gap = fake::Application::Gap;
+
+constexpr NodeId kSite = NodeId::site(0);
+constexpr NodeId kUpper = NodeId::upper(0);
+constexpr UserId kUser = 1;
+
+class CatchingUp : public testing::Test {
+ protected:
+  CatchingUp() {
+    stage.start_all();
+    stage.run_until(millis(20));
+  }
+
+  /// The user's next blocks, which are acknowledged.
+  void send(int count) {
+    const Seq first = cell.mark(kUser);
+    for (int block = 0; block < count; ++block)
+      cell.add(slot_at(stage.now()) + 4 + block, kUser, first + block);
+    stage.run_for(millis(15));
+    ASSERT_EQ(cell.mark(kUser), first + count);
+  }
+  std::vector<Seq> delivered() const {
+    std::vector<Seq> seqs;
+    for (const auto& [user, seq, bytes] : application.delivered) {
+      EXPECT_EQ(bytes, fake::block_of(user, seq, bytes.size()));
+      seqs.push_back(seq);
+    }
+    return seqs;
+  }
+  std::int64_t held() {
+    std::int64_t blocks = 0;
+    for (int index = 0; index < 3; ++index)
+      blocks += stage.counter(NodeId::server(index), Counter::held_blocks);
+    return blocks;
+  }
+  void reboot_site() {
+    stage.kill(kSite);
+    cell.forget();
+    stage.start(kSite, nullptr, 1);
+  }
+
+  fake::Stage stage;
+  fake::Cell& cell = stage.cell();
+  fake::Application& application = stage.application;
+};
+
+TEST_F(CatchingUp, NothingIsFreedBeforeTheApplicationHasSynced) {
+  application.syncs = false;
+  send(3);
+  stage.run_for(millis(100));
+  EXPECT_THAT(delivered(), ElementsAre(0, 1, 2));
+  EXPECT_EQ(held(), 6);
+  EXPECT_GT(stage.counter(kSite, Counter::kept_bytes), 0);
+  application.syncs = true;
+  stage.run_for(millis(5));
+  EXPECT_EQ(held(), 0);
+  EXPECT_EQ(stage.counter(kSite, Counter::kept_bytes), 0);
+}
+
+TEST_F(CatchingUp, WhatWasNotSyncedComesAgainFromARestartedSiteAlone) {
+  send(1);
+  application.syncs = false;
+  send(2);
+  application.cursors[kUser] = 1;
+  application.syncs = true;
+  stage.start_all();
+  stage.run_for(millis(50));
+  EXPECT_THAT(delivered(), ElementsAre(0, 1, 2, 1, 2));
+  EXPECT_THAT(application.gaps, IsEmpty());
+  EXPECT_THAT(application.ends, IsEmpty());
+}
+
+TEST_F(CatchingUp, AnApplicationThatLostWhatItHadSyncedIsToldAndGoesOn) {
+  send(3);
+  application.cursors.clear();
+  stage.start(kUpper, nullptr, 1);
+  send(1);
+  stage.run_for(millis(20));
+  EXPECT_THAT(delivered(), ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(application.gaps, ElementsAre(Gap{kUser, 0, 3}));
+  EXPECT_EQ(stage.counter(kUpper, Counter::lost_blocks), 3);
+}
+
+TEST_F(CatchingUp, ThatHoldsAcrossGenerationsToo) {
+  reboot_site();
+  stage.run_for(millis(20));
+  send(1);
+  application.cursors.clear();
+  stage.start(kUpper);
+  send(1);
+  stage.run_for(millis(20));
+  const Seq first = first_seq(1);
+  EXPECT_THAT(delivered(), ElementsAre(first, first + 1));
+  EXPECT_THAT(application.gaps, ElementsAre(Gap{kUser, 0, last_seq_of(0)}, Gap{kUser, first, first + 1}));
+}
+
+TEST_F(CatchingUp, ARebootedSitesLastBlocksComeInDoubtAndItsNumbersAreNew) {
+  send(1);
+  stage.passes = [](const fake::Packet& packet, NodeId to) {
+    return packet.envelope.from != kSite || to != kUpper;
+  };
+  send(2);
+  stage.passes = {};
+  reboot_site();
+  stage.run_for(millis(20));
+  send(1);
+  EXPECT_THAT(delivered(), ElementsAre(0, 1, 2, first_seq(1)));
+  EXPECT_THAT(application.in_doubt, ElementsAre(protocol::BlockId{kUser, 1}, protocol::BlockId{kUser, 2}));
+  EXPECT_THAT(application.gaps, IsEmpty());
+  EXPECT_EQ(application.ends.size(), stage.settings.users_per_site());
+}
+
+TEST_F(CatchingUp, ASiteRestoredFromACopyFindsOutBeforeItServes) {
+  send(1);
+  const auto old_marks = cell.marks;
+  send(2);
+  cell.marks = old_marks;
+  stage.start(kSite);
+  stage.run_for(millis(20));
+  EXPECT_EQ(cell.mark(kUser), first_seq(1));
+}
+
+TEST_F(CatchingUp, ANewGenerationWaitsForTheSyncOfTheLastOnesEnd) {
+  application.syncs = false;
+  reboot_site();
+  cell.add(slot_at(stage.now()) + 30, kUser, 0);
+  stage.run_for(millis(50));
+  EXPECT_EQ(stage.counter(kSite, Counter::joining), 1);
+  EXPECT_EQ(cell.ended.at(0).outcome.end, history::End::kRefused);
+  application.syncs = true;
+  stage.run_for(millis(5));
+  EXPECT_EQ(stage.counter(kSite, Counter::joining), 0);
+}
+
+TEST_F(CatchingUp, AReplayedJoinEndsNobody) {
+  send(1);
+  const std::vector<fake::Packet> old = stage.log;
+  stage.start(kUpper);
+  for (const fake::Packet& packet : old) {
+    if (packet.has(protocol::Join::kType)) stage.deliver(packet, kUpper);
+  }
+  send(1);
+  EXPECT_THAT(application.ends, IsEmpty());
+}
+
+TEST(FirstStart, AfterSlot0AndWithAServerMissingRaisesNoAlarm) {
+  fake::Stage stage;
+  stage.logging = false;
+  stage.run_until(millis(100));
+  for (const NodeId node : {NodeId::server(0), NodeId::server(1), kSite, kUpper}) stage.start(node);
+  stage.run_for(millis(1100));
+  EXPECT_EQ(stage.counter(kSite, Counter::joining), 0);
+  EXPECT_EQ(stage.cell().mark(kUser), first_seq(1));
+  for (const Counter alarm : {Counter::gaps, Counter::lost_blocks, Counter::users_cut_short})
+    EXPECT_EQ(stage.counter(kUpper, alarm), 0);
+}
+
+}  // namespace
+}  // namespace ranpool
