@@ -16,12 +16,18 @@ Cell::State::State(const Scenario& scenario, SurvivingLayout&& layout)
     : harq(scenario, layout),
       log(layout.take<UndoLog::State>()),
       next_slot(layout.take<std::atomic<Slot>>()),
+      origin(layout.take<Origin>()),
       backlogs(layout.take<ModelDemand::Backlog>(scenario.settings.users_per_site())),
       trace(scenario, layout),
       size(layout.size()) {}
 
 std::size_t Cell::surviving_bytes(const Scenario& scenario) {
   return State(scenario, SurvivingLayout()).size;
+}
+
+void Cell::after_reboot(const Scenario& scenario, MutableBytes surviving) {
+  std::ranges::fill(surviving.first(surviving_bytes(scenario)), 0);
+  State(scenario, SurvivingLayout(surviving)).origin.front() = Origin::kRebooted;
 }
 
 const Harq::Progress& Cell::progress(Bytes surviving) {
@@ -57,10 +63,10 @@ Cell::Cell(const Scenario& scenario, int site, history::Recorder& history, node:
 std::span<const ru::PlannedBlock> Cell::plan(Slot slot) {
   const protocol::Settings& settings = scenario_.settings;
   plan_.clear();
+  if (state_.origin.front() != Origin::kHasPlanned) begin(slot);
   harq_.expire_orphans(time_of_plan(slot));
   std::atomic<Slot>& next_slot = state_.next_slot.front();
   if (slot < next_slot.load(std::memory_order_relaxed)) return {};
-  if (next_slot.load(std::memory_order_relaxed) == 0 && slot > 0) start_late(slot);
   next_slot.store(slot + 1, std::memory_order_relaxed);
   slot_ = slot;
   if (churn_ && !barred_) churn_->advance(slot, time_of_plan(slot));
@@ -74,10 +80,13 @@ std::span<const ru::PlannedBlock> Cell::plan(Slot slot) {
   return plan_;
 }
 
-// Whatever devices there were before are unknown to this MAC.
-void Cell::start_late(Slot slot) {
-  history_.record(history::Forgot{time_of_plan(slot)});
-  if (trace_) trace_->skip_to(slot);
+void Cell::begin(Slot slot) {
+  // One that starts late may have had devices before, for all it knows.
+  if (state_.origin.front() == Origin::kRebooted || slot > 0) {
+    history_.record(history::Forgot{time_of_plan(slot)});
+    if (trace_) trace_->skip_to(slot);
+  }
+  state_.origin.front() = Origin::kHasPlanned;
 }
 
 void Cell::plan_carrier(int carrier) {

@@ -12,6 +12,7 @@ namespace ranpool::rig {
 class Cell final : public ru::Mac, public Devices, private Grid {
  public:
   static std::size_t surviving_bytes(const Scenario& scenario);
+  static void after_reboot(const Scenario& scenario, MutableBytes surviving);
   static const Harq::Progress& progress(Bytes surviving);
 
   /// The arguments outlive it. This life must not have recorded anything yet.
@@ -39,11 +40,13 @@ class Cell final : public ru::Mac, public Devices, private Grid {
   void on_aired(CarrierId carrier, Slot slot, std::uint64_t digest) override;
 
  private:
+  enum class Origin : std::uint8_t { kNew, kRebooted, kHasPlanned };
   struct State {
     State(const Scenario& scenario, SurvivingLayout&& layout);
     Harq::State harq;
     std::span<UndoLog::State> log;
     std::span<std::atomic<Slot>> next_slot;  ///< every slot below this has had its plan
+    std::span<Origin> origin;
     std::span<ModelDemand::Backlog> backlogs;
     TraceDemand::State trace;
     std::size_t size;
@@ -51,7 +54,7 @@ class Cell final : public ru::Mac, public Devices, private Grid {
 
   /// A MAC's only clock is the slot that it plans.
   Nanos time_of_plan(Slot slot) const { return slot_start(slot - scenario_.settings.plan_lead_slots); }
-  void start_late(Slot slot);
+  void begin(Slot slot);
   void plan_carrier(int carrier);
   void plan_retransmissions(int carrier);
   void plan_upload();
