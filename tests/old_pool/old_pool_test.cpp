@@ -16,8 +16,9 @@ TEST_P(OldPool, CarriesEveryBlockBothWays) {
   const Slot first = GetParam();
   stage.run_until(slot_start(first - 40));
   stage.start_all();
+  stage.run_until(slot_start(first - 5));
   for (Slot slot = first; slot < first + kSlotsPlayed; ++slot) {
-    stage.cell().add(slot, 1, slot - first);
+    stage.cell().add(slot, 1, stage.cell().mark(1) + slot - first);
     stage.application.add(0, slot, 2, 0, 4, 10);
   }
   stage.run_until(slot_start(first + kSlotsPlayed + 100));
