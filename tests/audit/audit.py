@@ -15,14 +15,16 @@ from functools import partial
 from pathlib import Path
 
 import record
-from rules import RULES, CarrierAudit, Findings
+from findings import RULES, Findings
+from rules import CarrierAudit
 
 DEFAULT_PROGRAM = Path(__file__).resolve().parent.parent.parent / "build" / "ranpool"
 SAFETY = ("one_outcome", "two_copies", "in_order", "downlink")
 # Calm slots outnumber the overloaded ones, and would hide their misses.
 SLOT_SETS = {"covered": "that promise 5 covers", "surge": "of those within a surge"}
+OUTCOMES = ("acked", "failed", "refused", "missed")
 COMPARED = {
-    "uplink": ("acked", "failed", "refused", "missed", "delivered", "slots_admitted", "slots_on_time"),
+    "uplink": (*OUTCOMES, "delivered", "lost", "in_doubt", "slots_admitted", "slots_on_time"),
     "downlink": ("slots_with_data", "blank"),
     "history": ("copies_unverified",),
     "users": ("ended", "delivered_in_doubt"),
@@ -32,6 +34,18 @@ COMPARED = {
 def audit_carrier(program: Path, folder: Path, setting: record.Setting, carrier: int) -> Findings:
     gc.disable()  # Nothing here has cycles, and looking for them among millions of blocks is slow.
     return CarrierAudit(setting, carrier).run(record.carrier_lines(program, folder, carrier))
+
+
+def take_node_line(line: record.Line, setting: record.Setting, found: Findings) -> None:
+    node = line["node"]
+    if line["ev"] == "start":
+        setting.lives.add((node, line["life"]))
+    elif line["ev"] == "late":
+        setting.late.setdefault(node, []).append((line["from_us"], line["to_us"]))
+    elif setting.follows_a_reboot(node, line["t_us"]):
+        setting.forgot_us.setdefault(node, []).append(line["t_us"])
+    else:
+        found.add("forgot_without_reboot", str(line))
 
 
 def audit_run(program: Path, folder: Path, removed: Sequence[str] = ()) -> Findings:
@@ -44,10 +58,7 @@ def audit_run(program: Path, folder: Path, removed: Sequence[str] = ()) -> Findi
         for lines, others in pool.map(partial(record.node_lines, program, folder), nodes):
             found.counts["lines_recorded"] += others
             for line in lines:
-                if line["ev"] == "start":
-                    setting.lives.add((line["node"], line["life"]))
-                else:
-                    setting.late.setdefault(line["node"], []).append((line["from_us"], line["to_us"]))
+                take_node_line(line, setting, found)
         for part in pool.map(partial(audit_carrier, program, folder, setting), range(setting.carriers)):
             found.merge(part)
     return found
@@ -56,6 +67,7 @@ def audit_run(program: Path, folder: Path, removed: Sequence[str] = ()) -> Findi
 def disagreements(found: Findings, folder: Path) -> list[str]:
     report = record.read_json(folder / "report.json")
     pairs = [("lines", found.counts["lines"], found.counts["lines_recorded"])]
+    pairs += [("lost in silence", found.broken["lost_in_silence"], report["loss"]["unnamed"])]
     pairs += [("lost events", 0, report["history"]["lost_events"])]
     pairs += [(key, found.counts[key], report[part][key]) for part, keys in COMPARED.items() for key in keys]
     pairs += [(name, name not in found.promises_broken(), report["promises"][name]) for name in SAFETY]

@@ -13,8 +13,11 @@ from typing import Any, NamedTuple
 Line = dict[str, Any]
 Life = tuple[str, int]
 SLOT_US = 500
-# What run.json has for the end of a fault that did not end is above this.
-NEVER_US = 1e15
+CRASHES = ("kill", "reboot")
+# Above the largest clock offset that is drawn, and the time that a signal takes.
+FAULT_MARGIN_US = 10_000
+# After a fault that promise 5 does not cover, sites must find their servers again.
+SETTLE_US = 50_000
 BATCH_BYTES = 1 << 18
 
 
@@ -53,10 +56,11 @@ class Setting:
     places: int = 256
     deadline_us: int = 2000
     plan_lead_slots: int = 2
-    spool_bound_us: float | None = None  # None for a pool with no spool
+    domains: dict[str, str] = field(default_factory=dict)  # of servers; by default each is its own
     removed: tuple[str, ...] = ()  # the sites that an operator removed
     faults: list[Fault] = field(default_factory=list)
     lives: set[Life] = field(default_factory=set)
+    forgot_us: dict[str, list[float]] = field(default_factory=dict)  # by site
     # Only of a run on separate machines: how far ahead a node's host was, and a life's unrecorded end.
     clocks_us: dict[str, list[float]] = field(default_factory=dict)
     unrecorded_us: list[tuple[str, float, float]] = field(default_factory=list)
@@ -81,22 +85,21 @@ class Setting:
         ended = {}
         for fault in sorted(self.faults, key=lambda fault: fault.start_us):
             drained = fault.action == "drain" and (fault.node, fault.life + 1) in self.lives
-            if fault.node.startswith("server") and (fault.action == "kill" or drained):
+            if fault.node.startswith("server") and (fault.action in CRASHES or drained):
                 ended[fault.node, fault.life] = fault
         return ended
 
-    def power_cuts(self) -> list[tuple[float, float]]:
-        """From the last death to the first restart, each time that a pool with a spool had no server."""
-        if self.spool_bound_us is None:
-            return []
-        servers = {node for node, _ in self.lives if node.startswith("server")}
-        kills = [fault for fault in self.faults if fault.action == "kill" and fault.node in servers]
-        cuts = set()
-        for last in kills:
-            dead = [kill for kill in kills if kill.start_us <= last.start_us < kill.end_us]
-            if {kill.node for kill in dead} == servers:
-                cuts.add((last.start_us, min(kill.end_us for kill in dead)))
-        return sorted(cut for cut in cuts if cut[1] < NEVER_US)
+    def death_times(self) -> dict[Life, float]:
+        """When in a drain the server stops is not recorded, so it counts as alive to the end."""
+        return {
+            life: fault.start_us if fault.action in CRASHES else fault.end_us
+            for life, fault in self.deaths().items()
+        }
+
+    def follows_a_reboot(self, node: str, t_us: float) -> bool:
+        """The node's latest life before then began on a host that had lost its memory."""
+        crashes = [f for f in self.faults if f.node == node and f.action in CRASHES and f.start_us <= t_us]
+        return bool(crashes) and max(crashes, key=lambda fault: fault.start_us).action == "reboot"
 
 
 def read_json(path: Path) -> Any:
@@ -113,8 +116,8 @@ def read_setting(folder: Path) -> Setting:
     )
     setting.places = setting.carriers * int(numbers["users"])
     setting.deadline_us = read_json(folder / "report.json")["uplink"]["deadline_us"]
-    if spool := re.search(r"^  mb: [\d.]+\n.*\n  bound_ms: (.+)$", scenario, re.MULTILINE):
-        setting.spool_bound_us = float(spool[1]) * 1000
+    if racks := int(numbers.get("domains", 0)):
+        setting.domains = {f"server-{n}": f"rack {n % racks}" for n in range(int(numbers["servers"]))}
     run = read_json(folder / "run.json")
     for clock in run.get("clocks", []):
         setting.clocks_us.setdefault(clock["node"], []).append(clock["offset"] / 1000)
@@ -157,5 +160,5 @@ def node_lines(program: Path, folder: Path, node: str) -> tuple[list[Line], int]
     total = 0
     for batch in batches(program, folder, "--node", node):
         total += len(batch)
-        own += map(json.loads, re.findall(rb'{"ev":"(?:late|start)".*', b"".join(batch)))
+        own += map(json.loads, re.findall(rb'{"ev":"(?:late|start|forgot)".*', b"".join(batch)))
     return own, total - len(own)

@@ -7,16 +7,21 @@ from dataclasses import dataclass
 
 Event = dict[str, object]
 
-SITE_STOPS = ("kill_site", "pause_site")
+SITE_STOPS = ("kill_site", "pause_site", "reboot_site")
 # What promise 5 covers, so that a run of these alone has no excuse for lateness.
-COVERED = ("surge", "fade", "kill_server", "pause_server", "drain")
+COVERED = ("surge", "fade", "kill_server", "pause_server", "drain", "kill_upper", "reboot_upper")
 MOST_FAULTS_AT_ONCE = 3
-# The spool's bound is for servers that run on a right clock, so only these go with a power cut.
-WITH_A_POWER_CUT = ("surge", "fade", "impair", "replay")
-EPISODES_PER_POWER_CUT = 5
-# Room for the spool's bound of 50 ms before a cut.
-SHORTEST_POWER_CUT_EPISODE_S = 0.4
-SHORT_OUTAGE_S = 0.08
+EPISODES_PER_DISASTER = 3
+# Who stops together. Each leaves a copy of every block: at the site, or on the servers.
+DISASTERS = {
+    "power cut": {"servers": "kill", "upper-0": "kill"},
+    "power cut that takes the state": {"servers": "reboot", "upper-0": "reboot"},
+    "two servers": {"server-1": "reboot", "server-0": "kill", "upper-0": "pause"},
+    "crash everywhere": {"servers": "reboot", "upper-0": "reboot", "site-0": "kill"},
+    "both ends": {"upper-0": "reboot", "site-0": "reboot"},
+}
+# This one leaves none of the newest blocks, which must then be named as lost.
+BLACKOUT = {"servers": "reboot", "upper-0": "reboot", "site-0": "reboot"}
 
 
 @dataclass(frozen=True)
@@ -30,6 +35,7 @@ class Plan:
     # A restart would hide a leak, so server-0 normally lives through the whole run.
     kill_any: bool = False
     power_cuts: bool = False
+    blackouts: bool = False
 
 
 class Faults:
@@ -53,6 +59,10 @@ class Faults:
             "pause_site": lambda: {"do": "pause", "node": "site-0"},
             "kill_upper": lambda: {"do": "kill", "node": "upper-0"},
             "pause_upper": lambda: {"do": "pause", "node": "upper-0"},
+            "reboot_server": lambda: self.stop("reboot", dice.choice(self.mortal)),
+            "reboot_site": lambda: self.stop("reboot", "site-0"),
+            "reboot_upper": lambda: self.stop("reboot", "upper-0"),
+            "full_disk": lambda: {"do": "full_disk", "node": dice.choice([*self.servers, "upper-0"])},
             "kill_switch": lambda: {"do": "kill", "node": "switch"},
             "pause_switch": lambda: {"do": "pause", "node": "switch"},
             "partition": self.partition,
@@ -90,26 +100,23 @@ class Faults:
         links = self.dice.choice(["fronthaul", "pool", "all"])
         return {"do": "impair", "links": links} | {harm: self.dice.choice(harms[harm]) for harm in chosen}
 
-    def power_cut(self, episode: int, in_traffic: bool) -> list[Event]:
-        """Every server dies while the upper node is away. Unless `in_traffic`, nothing may be lost."""
+    def stop(self, action: str, node: str) -> Event:
+        event: Event = {"do": action, "node": node}
+        if action == "reboot" and self.dice.random() < 0.5:
+            event |= {"state": "old", "age_s": round(self.dice.uniform(0.01, 0.2) * self.plan.every_s, 6)}
+        return event
 
-        def timed(event: Event, start: float, end: float) -> Event:
-            every_s = self.plan.every_s
-            at_s, for_s = (episode + start) * every_s, (end - start) * every_s
-            return {"at_s": round(at_s, 6), **event, "for_s": round(for_s, 6)}
-
-        cut = self.dice.uniform(0.45, 0.5)
-        power = timed({"do": "kill", "node": "servers"}, cut, cut + self.dice.uniform(0.01, 0.15))
-        upper: Event = {"do": "kill", "node": "upper-0"}
-        if in_traffic:
-            # Late, since the place of a user who leaves during the outage stays empty.
-            return [timed(upper, cut - SHORT_OUTAGE_S / self.plan.every_s, 0.7), power]
-        return [
-            timed(upper, 0.15, 0.7),
-            timed(self.kinds[self.dice.choice(WITH_A_POWER_CUT)](), 0.2, 0.7),
-            timed({"do": "partition", "nodes": self.sites}, 0.3, 0.55),
-            power,
-        ]
+    def disaster(self, episode: int, stops: dict[str, str]) -> list[Event]:
+        """In the midst of traffic. The upper node may go first, so that blocks pile up."""
+        every_s = self.plan.every_s
+        events: list[Event] = []
+        for node, action in stops.items():
+            start = self.dice.choice([0.2, 0.35]) if node == "upper-0" else 0.35
+            times = (episode + start) * every_s, (self.dice.uniform(0.36, 0.6) - start) * every_s
+            events.append(
+                {"at_s": round(times[0], 6), **self.stop(action, node), "for_s": round(times[1], 6)}
+            )
+        return events
 
     def replay_age(self) -> float:
         # O-RAN's frame number wraps after 2.56 s, and a frame lasts 10 ms.
@@ -132,26 +139,26 @@ def shuffled_rounds(names: Sequence[str], dice: random.Random) -> Iterator[str]:
 
 
 def draw_events(plan: Plan) -> list[Event]:
-    """An episode has at most one server crash or power cut, and is over well before the next begins."""
+    """An episode has at most one server crash or one disaster, and is over well before the next."""
     dice = random.Random(plan.seed)
     faults = Faults(plan, dice)
     deck = shuffled_rounds(list(plan.faults) or kinds(), dice)
     events: list[Event] = []
     upcoming = next(deck)
-    episodes = int(plan.duration_s / plan.every_s)
-    for episode in range(episodes):
-        # A user that loses a block stops for good, so only the last cut comes in the midst of traffic.
-        if plan.power_cuts and (episodes - 1 - episode) % EPISODES_PER_POWER_CUT == 0:
-            events += faults.power_cut(episode, in_traffic=episode == episodes - 1)
+    disasters = shuffled_rounds(list(DISASTERS), dice)
+    for episode in range(int(plan.duration_s / plan.every_s)):
+        if (plan.power_cuts or plan.blackouts) and episode % EPISODES_PER_DISASTER == 0:
+            events += faults.disaster(episode, BLACKOUT if plan.blackouts else DISASTERS[next(disasters)])
             continue
         drawn: set[str] = set()
         targets: set[object] = set()
         for _ in range(dice.randint(1, MOST_FAULTS_AT_ONCE)):
             event = faults.kinds[upcoming]()
             target = event.get("node", upcoming)
-            if upcoming in drawn or target in targets:
+            kind = upcoming.replace("reboot", "kill")
+            if kind in drawn or target in targets:
                 break
-            drawn.add(upcoming)
+            drawn.add(kind)
             targets.add(target)
             at_s = (episode + dice.uniform(0.2, 0.35)) * plan.every_s
             share = dice.uniform(0.15, 0.45) if dice.random() < 0.7 else 10 ** dice.uniform(-3.5, -1)

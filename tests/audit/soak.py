@@ -58,7 +58,8 @@ def main() -> int:
         help="no-site-stops needs one core fewer; covered: only what promise 5 covers",
     )
     parser.add_argument("--kill-any", action="store_true", help="server-0 may be killed and drained too")
-    parser.add_argument("--power-cuts", action="store_true", help="every fifth episode kills all servers")
+    parser.add_argument("--power-cuts", action="store_true", help="every third episode stops several hosts")
+    parser.add_argument("--blackouts", action="store_true", help="or all of them, which loses blocks")
     parser.add_argument(
         "--vary", action="store_true", help="the seed also picks churn, MTU and spool.after_ms"
     )
@@ -66,8 +67,6 @@ def main() -> int:
     options = parser.parse_args()
     if not (options.sites >= 1 and options.servers >= 2 and 0 < options.every <= options.seconds):
         parser.error("it takes a site, two servers, and 0 < --every <= --seconds")
-    if options.power_cuts and options.every < schedule.SHORTEST_POWER_CUT_EPISODE_S:
-        parser.error(f"--power-cuts takes an --every of {schedule.SHORTEST_POWER_CUT_EPISODE_S} or more")
     settings = (schedule.draw_settings(options.seed) if options.vary else []) + options.set
     print("Settings:", " ".join(settings) or "the defaults", flush=True)
     plan = schedule.Plan(
@@ -79,6 +78,7 @@ def main() -> int:
         FAULT_SETS[options.faults],
         options.kill_any,
         options.power_cuts,
+        options.blackouts,
     )
     try:
         problems = play(

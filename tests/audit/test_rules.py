@@ -5,8 +5,9 @@ import unittest
 from collections.abc import Callable
 
 import audit
+from findings import RULES, Findings
 from record import Fault, Line, Setting
-from rules import RULES, CarrierAudit, Findings
+from rules import CarrierAudit
 
 
 def attempt(slot: int, seq: int, end: str) -> Line:
@@ -31,6 +32,10 @@ def hold(server: int, seq: int, t_us: int) -> Line:
 
 def deliver(seq: int, t_us: int) -> Line:
     return {"ev": "deliver", "node": "upper-0", "user": 7, "seq": seq, "t_us": t_us} | data(seq)
+
+
+def gap(seq: int, t_us: int) -> Line:
+    return {"ev": "gap", "node": "upper-0", "user": 7, "seq": seq, "next": 2, "t_us": t_us}
 
 
 def ending(ev: str, t_us: int, user: int = 7, seq: int = 2) -> Line:
@@ -82,12 +87,26 @@ class History:
         self.setting.faults.append(Fault(action, node, start_us, end_us))
         return self
 
-    def power_cut(self, start_us: float, servers: int = 3, bound_us: float | None = 50_000) -> "History":
-        """It lasts until 200 ms, and nothing is delivered."""
-        self.setting.spool_bound_us = bound_us
-        for index in range(servers):
+    def power_cut(self, start_us: float = 60_000) -> "History":
+        for index in range(3):
             self.fault("kill", f"server-{index}", start_us, 200_000)
-        return self.drop("deliver 0", "deliver 1")
+        return self
+
+    def site_reboots(self) -> "History":
+        """It is back at 400 ms."""
+        self.fault("reboot", "site-0", 70_000, 400_000)
+        audit.take_node_line({"ev": "forgot", "node": "site-0", "t_us": 400_000}, self.setting, Findings())
+        return self
+
+    def upper_reboots(self) -> "History":
+        return self.fault("reboot", "upper-0", 510_000, 520_000).add(ending("rewind", 520_000, seq=1))
+
+    def name_as_lost(self) -> "History":
+        return self.drop("deliver 1").add(gap(1, 550_000), END)
+
+    def share_a_rack(self, *servers: str) -> "History":
+        self.setting.domains = dict.fromkeys(servers, "rack 0")
+        return self
 
     def remove_site(self, t_us: int) -> "History":
         self.setting.removed = ("site-0",)
@@ -118,11 +137,29 @@ PLANTED: list[tuple[str, Callable[[History], History]]] = [
     ("last_copy_crashed", lambda h: h.fault("kill", "server-1", 60_000).fault("kill", "server-0", 300_000)),
     ("not_repaired", lambda h: h.fault("kill", "server-1", 60_000)),
     ("not_repaired", lambda h: h.fault("kill", "server-1", 60_000).add(hold(2, 0, 200_000))),
-    ("acked_block_lost", lambda h: h.drop("deliver 1")),
-    ("acked_block_lost", lambda h: h.power_cut(60_000, servers=2)),
-    ("acked_block_lost", lambda h: h.power_cut(60_000, bound_us=None)),
-    ("acked_block_lost", lambda h: h.power_cut(60_000).add(hold(0, 0, 200_001) | {"life": 2})),
-    ("lost_before_spool_bound", lambda h: h.power_cut(106_501)),
+    ("not_repaired", lambda h: h.fault("reboot", "server-1", 60_000)),
+    ("ack_in_one_domain", lambda h: h.share_a_rack("server-0", "server-1")),
+    ("lost_in_silence", lambda h: h.drop("deliver 1")),
+    ("lost_in_silence", lambda h: h.power_cut().drop("deliver 1")),
+    ("lost_in_silence", lambda h: h.drop("ack 0", "deliver 0", "deliver 1")),
+    ("lost_in_silence", lambda h: h.upper_reboots()),
+    ("lost_in_silence", lambda h: h.power_cut().site_reboots().drop("deliver 1").add(END | {"seq": 1})),
+    ("lost_while_site_remembered", lambda h: h.power_cut().name_as_lost()),
+    ("lost_with_a_copy_left", lambda h: h.site_reboots().name_as_lost()),
+    (
+        "lost_with_a_copy_left",
+        lambda h: h.power_cut().site_reboots().name_as_lost().add(hold(0, 1, 700_000) | {"life": 2}),
+    ),
+    ("lost_with_every_copy", lambda h: h.power_cut().site_reboots().name_as_lost()),
+    ("gap_without_cause", lambda h: h.change("ack 1", end="failed").name_as_lost()),
+    ("doubted_without_cause", lambda h: h.change("deliver 1", in_doubt=True)),
+    ("delivered_without_ack", lambda h: h.site_reboots().change("ack 1", end="missed")),
+    ("delivered_corrupt", lambda h: h.upper_reboots().add(deliver(1, 530_000) | {"digest": "other"})),
+    ("delivered_twice", lambda h: h.upper_reboots().add(deliver(0, 530_000))),
+    ("rewound_without_reboot", lambda h: h.add(ending("rewind", 520_000, seq=1), deliver(1, 530_000))),
+    ("sent_after_ack", lambda h: h.site_reboots().add(attempt(900, 0, "acked"))),
+    ("never_ended", lambda h: h.site_reboots()),
+    ("out_of_order", lambda h: h.site_reboots().drop("deliver 1").add(gap(0, 550_000))),
     ("out_of_order", lambda h: h.drop("deliver 0")),
     ("out_of_order", lambda h: h.drop("deliver 0").add(deliver(0, 600_000))),
     ("aired_by_another_site", lambda h: h.change("air 100", node="site-1")),
@@ -132,19 +169,21 @@ PLANTED: list[tuple[str, Callable[[History], History]]] = [
     ("aired_while_stopped", lambda h: h.fault("pause", "site-0", 20_000, 80_000)),
     ("refused_late", lambda h: h.change("refused", t_us=46_001)),
     ("sent_after_leaving", lambda h: h.add(LEAVE, END, attempt(200, 2, "failed"))),
-    ("acked_block_lost", lambda h: h.drop("deliver 1").add(LEAVE, END)),
-    ("acked_block_lost", lambda h: h.drop("deliver 1").remove_site(550_000)),
-    ("orphaned_without_removal", lambda h: h.add(ending("orphan", 550_000), END)),
+    ("lost_in_silence", lambda h: h.drop("deliver 1").add(LEAVE, END)),
+    ("lost_in_silence", lambda h: h.drop("deliver 1").remove_site(550_000)),
+    ("orphaned_without_cause", lambda h: h.add(ending("orphan", 550_000), END)),
     (
         "delivered_without_ack",
         lambda h: h.change("ack 1", end="missed").add(ending("dismiss", 70_000, seq=1)).remove_site(400_000),
     ),
+    (
+        "doubted_without_cause",
+        lambda h: h.change("deliver 1", in_doubt=True).add(ending("dismiss", 70_000)).remove_site(400_000),
+    ),
     ("delivered_after_end", lambda h: h.drop("deliver 1").add(LEAVE, END, deliver(1, 700_000))),
     ("ended_without_word", lambda h: h.add(END)),
     ("ended_without_word", lambda h: h.add(ending("leave", 600_001), END)),
-    ("ended_behind_a_loss", lambda h: h.power_cut(106_500).add(LEAVE, END)),
-    ("ended_behind_a_loss", lambda h: h.power_cut(106_500).add(LEAVE).remove_site(600_001)),
-    ("orphaned_without_removal", lambda h: h.power_cut(106_500).add(LEAVE, ending("orphan", 550_000), END)),
+    ("ended_out_of_turn", lambda h: h.add(LEAVE, END | {"seq": 1})),
     ("ended_out_of_turn", lambda h: h.add(LEAVE, END, END)),
     ("place_taken_early", lambda h: h.add(deliver(0, 700_000) | NEXT_USER)),
     ("never_ended", lambda h: h.add(LEAVE)),
@@ -159,7 +198,7 @@ class Rules(unittest.TestCase):
         self.assertEqual([found.counts[key] for key in ("acked", "slots_admitted", "blank")], [2, 3, 1])
 
     def test_each_planted_violation_is_found(self) -> None:
-        self.assertEqual({rule for rule, _ in PLANTED}, set(RULES))
+        self.assertEqual({rule for rule, _ in PLANTED} | {"forgot_without_reboot"}, set(RULES))
         for index, (rule, plant) in enumerate(PLANTED):
             with self.subTest(index=index, rule=rule):
                 self.assertIn(rule, plant(History()).judge().broken)
@@ -186,25 +225,32 @@ class Rules(unittest.TestCase):
         self.assertEqual(History().add(attempt(120, 2, "failed"), LEAVE, END).judge().broken, {})
 
     def test_an_orphans_blocks_may_be_delivered_without_an_ack(self) -> None:
-        found = History().change("ack 1", end="missed").remove_site(400_000).judge()
+        history = History().change("ack 1", end="missed").change("deliver 1", in_doubt=True)
+        found = history.remove_site(400_000).judge()
         self.assertEqual((found.broken, found.counts["delivered_in_doubt"]), ({}, 1))
 
-    def test_a_block_that_waits_for_an_unacknowledged_one_is_not_lost(self) -> None:
-        found = History().drop("ack 0", "deliver 0", "deliver 1").judge()
-        self.assertEqual(set(found.broken), {"never_acked"})
+    def test_only_a_reboot_lets_a_site_forget(self) -> None:
+        setting, found = History().site_reboots().fault("kill", "site-0", 500_000).setting, Findings()
+        audit.take_node_line({"ev": "forgot", "node": "site-0", "t_us": 600_000}, setting, found)
+        self.assertEqual(
+            (set(found.broken), setting.forgot_us), ({"forgot_without_reboot"}, {"site-0": [400_000]})
+        )
 
-    def test_a_power_cut_may_take_what_is_within_the_spools_bound(self) -> None:
-        found = History().power_cut(106_500).judge()
-        self.assertEqual(found.broken, {})
-        self.assertEqual(found.counts["lost within the spool's bound"], 2)
+    def test_what_a_reboot_took_from_the_application_comes_again_and_counts_once(self) -> None:
+        found = History().upper_reboots().add(deliver(1, 530_000)).judge()
+        self.assertEqual((found.broken, found.counts["delivered"]), ({}, 2))
 
-    def test_a_user_behind_a_permitted_loss_waits_until_an_operator_ends_it(self) -> None:
-        self.assertEqual(History().power_cut(106_500).add(LEAVE).judge().broken, {})
-        for word in ((), (LEAVE,), (ending("dismiss", 300_000),)):
-            with self.subTest(word=word):
-                self.assertEqual(
-                    History().power_cut(106_500).add(*word).remove_site(550_000).judge().broken, {}
-                )
+    def test_a_power_cut_passes_if_everything_is_delivered(self) -> None:
+        self.assertEqual(History().power_cut().judge().broken, {})
+
+    def test_a_forgotten_users_unacknowledged_block_may_be_a_gap(self) -> None:
+        self.assertEqual(
+            History().change("ack 1", end="failed").site_reboots().name_as_lost().judge().broken, {}
+        )
+
+    def test_a_loss_breaks_promise_2_whatever_its_cause(self) -> None:
+        found = History().power_cut().site_reboots().name_as_lost().judge()
+        self.assertEqual((found.broken.total(), found.promises_broken()), (1, {"two_copies"}))
 
     def test_a_server_fault_excuses_no_miss_and_a_partition_only_its_own(self) -> None:
         def on_time(action: str, node: str, start_us: float, end_us: float) -> bool:
@@ -212,6 +258,7 @@ class Rules(unittest.TestCase):
             return history.judge().counts["covered_missed"] == 0
 
         self.assertFalse(on_time("pause", "server-0", 49_000, 53_000))
+        self.assertFalse(on_time("kill", "upper-0", 49_000, 53_000))
         self.assertTrue(on_time("partition", "", 49_000, 53_000))
         self.assertFalse(on_time("partition", "", 60_000, 70_000))
 

@@ -10,7 +10,7 @@ import audit
 import memory
 import schedule
 import soak
-from rules import Findings
+from findings import Findings
 
 PROGRAM = Path(os.environ.get("RANPOOL_PROGRAM", audit.DEFAULT_PROGRAM)).absolute()
 # A sanitized program is too slow for real time, which is what `auto` picks on a large machine.
@@ -27,8 +27,9 @@ class Schedule(unittest.TestCase):
     def test_every_kind_comes_and_crashes_stay_apart(self) -> None:
         events = schedule.draw_events(schedule.Plan(kill_any=True))
         actions = {"surge", "fade", "kill", "pause", "drain", "partition", "impair", "replay", "clock"}
+        actions |= {"reboot", "full_disk"}
         self.assertEqual({event["do"] for event in events}, actions)
-        crashes = [e for e in events if e["do"] == "kill" and str(e["node"]).startswith("server")]
+        crashes = [e for e in events if e["do"] in ("kill", "reboot") and str(e["node"]).startswith("server")]
         self.assertGreater(len(crashes), 20)
         for one, following in zip(crashes, crashes[1:], strict=False):
             ended = float(str(one["at_s"])) + float(str(one["for_s"]))
@@ -68,12 +69,28 @@ class Simulated(Run):
         self.assertEqual(found.examples, {})
         self.assertGreater(found.counts["ended"], 500)
 
-    def test_a_power_cut_loses_only_what_the_spool_has_not_had_time_for(self) -> None:
-        plan = schedule.Plan(duration_s=2.41, every_s=0.4, sites=2, power_cuts=True)
-        self.assertEqual([event.get("node") for event in schedule.draw_events(plan)].count("servers"), 2)
-        found = self.audited("simulate", plan, *schedule.draw_settings(3))
-        self.assertFalse(found.promises_broken() & set(audit.SAFETY), found.examples)
-        self.assertGreater(found.counts["lost within the spool's bound"], 0)
+    def test_no_disaster_that_leaves_a_copy_loses_a_block(self) -> None:
+        plan = schedule.Plan(duration_s=3.01, every_s=0.2, sites=2, power_cuts=True)
+        self.assertEqual([event.get("node") for event in schedule.draw_events(plan)].count("servers"), 3)
+        found = self.audited("simulate", plan, *schedule.draw_settings(1))
+        self.assertFalse(found.promises_broken() - {"on_time"}, found.examples)
+        for count in ("left to a spool or the site", "undone by a reboot", "in_doubt"):
+            self.assertGreater(found.counts[count], 0, count)
+
+    def test_a_blackout_loses_only_blocks_with_no_copy_left_and_names_each(self) -> None:
+        plan = schedule.Plan(duration_s=1, every_s=0.2, sites=2, servers=4, blackouts=True)
+        found = self.audited("simulate", plan, "pool.domains=2", "traffic.user_stay_s=0.1")
+        self.assertEqual(set(found.broken), {"lost_with_every_copy"}, found.examples)
+
+    def test_a_bug_that_loses_blocks_is_found(self) -> None:
+        plan = schedule.Plan(duration_s=1.3, every_s=0.1, sites=2, faults=["fade"], power_cuts=True)
+        for bug in ("no_third_copy", "confirm_unsynced", "reuse_numbers"):
+            with self.subTest(bug), tempfile.TemporaryDirectory() as name:
+                soak.play(PROGRAM, "simulate", plan, (*SMALL, f"planted_bug={bug}"), Path(name))
+                broken = audit.audit_run(PROGRAM, Path(name)).broken
+                self.assertTrue(
+                    broken.keys() & {"lost_in_silence", "lost_while_site_remembered", "sent_after_ack"}
+                )
 
     def test_a_bug_in_the_protocol_is_found(self) -> None:
         plan = schedule.Plan(duration_s=0.2, every_s=0.1, sites=2, faults=["kill_server"])
@@ -84,7 +101,7 @@ class Simulated(Run):
 
 class Live(Run):
     def test_every_fault_leaves_promises_1_to_4_kept(self) -> None:
-        plan = schedule.Plan(duration_s=0.5, every_s=0.05, sites=2)
+        plan = schedule.Plan(duration_s=0.66, every_s=0.05, sites=2)
         self.assertGreaterEqual(len(schedule.draw_events(plan)), len(schedule.kinds()))
         found = self.audited("run", plan, f"time_scale={TIME_SCALE}")
         self.assertFalse(found.promises_broken() & set(audit.SAFETY), found.examples)

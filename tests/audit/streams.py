@@ -1,0 +1,212 @@
+"""Each user's blocks, from its device to the application: once, intact and in order, or named as lost."""
+
+import math
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+from findings import Findings
+from record import FAULT_MARGIN_US, SLOT_US, Life, Line, Setting
+
+
+@dataclass(slots=True)
+class Block:
+    user: int
+    seq: int
+    digest: str = ""  # as its device sent it
+    first_slot: int = -1
+    acked_us: float | None = None
+    deliveries: list[Line] = field(default_factory=list)  # those that a reboot undid too
+    kept: Line | None = None  # the one that the application still has
+    holds: list[tuple[Life, float, str]] = field(default_factory=list)
+
+    def __str__(self) -> str:
+        holds = ", ".join(f"{node}/{life} at {t_us}" for (node, life), t_us, _ in self.holds)
+        ends = f"acked {self.acked_us}, delivered {[line['t_us'] for line in self.deliveries]}"
+        return f"user {self.user} seq {self.seq}: {ends}, held by [{holds}]"
+
+
+class Streams:
+    def __init__(self, setting: Setting, site: str, found: Findings) -> None:
+        self.setting = setting
+        self.site = site
+        self.found = found
+        self.blocks: dict[tuple[int, int], Block] = {}
+        self.first_seen_us: dict[int, float] = {}
+        self.left: dict[int, Line] = {}
+        self.orphans: list[Line] = []
+        self.orphaned_us: dict[int, float] = {}
+        self.words: list[Line] = []  # every gap and end
+        # What the application has. A reboot takes some of it back.
+        self.cursors: Counter[int] = Counter()
+        self.taken: dict[int, list[Line]] = defaultdict(list)  # by place
+        self.gaps: dict[int, list[Line]] = defaultdict(list)
+        self.ended: set[int] = set()
+        self.forgot_us = setting.forgot_us.get(site, [])
+        self.deaths = setting.death_times()
+
+    def block(self, line: Line) -> Block:
+        key = line["user"], line["seq"]
+        block = self.blocks.get(key)
+        if block is None:
+            block = self.blocks[key] = Block(*key)
+        return block
+
+    def attempt(self, line: Line) -> None:
+        if line["user"] in self.left:
+            self.found.add("sent_after_leaving", str(line))
+        self.first_seen_us.setdefault(line["user"], line["slot"] * SLOT_US)
+        block = self.block(line)
+        if not block.digest:
+            block.digest, block.first_slot = line["digest"], line["slot"]
+        elif block.digest != line["digest"]:
+            self.found.add("resent_with_other_bytes", str(line))
+        if block.acked_us is not None:
+            self.found.add("sent_after_ack", str(line))
+        elif line["end"] == "acked":
+            block.acked_us = line["t_us"]
+
+    def leave(self, line: Line) -> None:
+        self.first_seen_us.setdefault(line["user"], line["t_us"])
+        self.left[line["user"]] = line
+
+    def hold(self, line: Line) -> None:
+        self.block(line).holds.append(((line["node"], line["life"]), line["t_us"], line["digest"]))
+
+    def orphan(self, line: Line) -> None:
+        self.orphans.append(line)
+        self.orphaned_us.setdefault(line["user"], line["t_us"])
+
+    def has_place(self, user: int) -> bool:
+        return user < self.setting.places or user - self.setting.places in self.ended
+
+    def advance(self, line: Line, to: int) -> None:
+        user = line["user"]
+        if user in self.ended:
+            self.found.add("delivered_after_end", str(line))
+        if not self.has_place(user):
+            self.found.add("place_taken_early", str(line))
+        if line["seq"] != self.cursors[user] or to <= line["seq"]:
+            self.found.add("out_of_order", f"{line} while the cursor was {self.cursors[user]}")
+        self.cursors[user] = to
+        self.taken[user % self.setting.places].append(line)
+
+    def deliver(self, line: Line) -> None:
+        self.advance(line, line["seq"] + 1)
+        block = self.block(line)
+        if block.kept:
+            self.found.add("delivered_twice", str(line))
+        block.kept = line
+        block.deliveries.append(line)
+
+    def gap(self, line: Line) -> None:
+        self.advance(line, line["next"])
+        self.gaps[line["user"]].append(line)
+        self.words.append(line)
+
+    def end(self, line: Line) -> None:
+        user = line["user"]
+        if user in self.ended or not self.has_place(user) or line["seq"] != self.cursors[user]:
+            self.found.add("ended_out_of_turn", f"{line} while the cursor was {self.cursors[user]}")
+        self.ended.add(user)
+        self.taken[user % self.setting.places].append(line)
+        self.words.append(line)
+
+    def rewind(self, line: Line) -> None:
+        """Whatever the application lost is owed to it again."""
+        if not self.setting.follows_a_reboot(line["node"], line["t_us"]):
+            self.found.add("rewound_without_reboot", str(line))
+        taken = self.taken[line["user"] % self.setting.places]
+        while taken and (taken[-1]["user"], taken[-1]["seq"]) >= (line["user"], line["seq"]):
+            undone = taken.pop()
+            self.cursors[undone["user"]] = undone["seq"]
+            if undone["ev"] == "deliver":
+                self.block(undone).kept = None
+                self.found.counts["undone by a reboot"] += 1
+            elif undone["ev"] == "gap":
+                self.gaps[undone["user"]].pop()
+            else:
+                self.ended.discard(undone["user"])
+
+    def abandoned_us(self, user: int) -> float:
+        """When its site could no longer speak for the user: it lost its memory, or was removed."""
+        seen_us = self.first_seen_us.get(user, -math.inf)
+        times = [t_us - FAULT_MARGIN_US for t_us in self.forgot_us if t_us > seen_us]
+        if self.site in self.setting.removed and user in self.orphaned_us:
+            # A site that still ran has said which blocks were acknowledged.
+            word = self.left.get(user)
+            if not (word and word["ev"] == "dismiss" and word["t_us"] <= self.orphaned_us[user]):
+                times.append(self.orphaned_us[user])
+        return min(times, default=math.inf)
+
+    def judge(self) -> None:
+        self.judge_users()
+        users = {user for user, _ in self.blocks}
+        abandoned_us = {user: self.abandoned_us(user) for user in users}
+        for block in self.blocks.values():
+            self.judge_sending(block, abandoned_us[block.user] < math.inf)
+            for line in block.deliveries:
+                self.judge_delivery(block, line, abandoned_us[block.user])
+            if block.kept:
+                self.found.counts["in_doubt"] += block.kept.get("in_doubt", False)
+                self.found.counts["delivered_in_doubt" if block.acked_us is None else "delivered"] += 1
+            elif block.acked_us is not None:
+                self.judge_loss(block, abandoned_us[block.user])
+
+    def judge_users(self) -> None:
+        found = self.found
+        found.counts["ended"] += len(self.ended)
+        # The line is the product's own word, and excuses much, so a reboot or the operator must bear it out.
+        for line in self.orphans:
+            if self.site not in self.setting.removed and line["t_us"] < self.abandoned_us(line["user"]):
+                found.add("orphaned_without_cause", str(line))
+        for line in self.words:
+            if line["t_us"] >= self.abandoned_us(line["user"]):
+                continue
+            if line["ev"] == "gap":
+                found.add("gap_without_cause", str(line))
+            elif line["user"] not in self.left or line["t_us"] < self.left[line["user"]]["t_us"]:
+                found.add("ended_without_word", str(line))
+        for user in self.first_seen_us.keys() - self.ended:
+            if user in self.left or self.abandoned_us(user) < math.inf:
+                found.add("never_ended", f"user {user}, at seq {self.cursors[user]}")
+
+    def judge_sending(self, block: Block, abandoned: bool) -> None:
+        if block.digest and any(digest != block.digest for _, _, digest in block.holds):
+            self.found.add("held_corrupt", str(block))
+        if block.acked_us is not None:
+            self.found.measure("first offer to ACK", block.acked_us - block.first_slot * SLOT_US, block)
+        # Attempts that were open when a site lost its memory have no line, and nobody sends them again.
+        if abandoned:
+            return
+        if not block.digest or (block.seq > 0 and (block.user, block.seq - 1) not in self.blocks):
+            self.found.add("block_without_outcome", f"at or just before {block}")
+        word = self.left.get(block.user)
+        if block.digest and block.acked_us is None and not (word and block.seq >= word["seq"]):
+            self.found.add("never_acked", str(block))
+
+    def judge_delivery(self, block: Block, line: Line, abandoned_us: float) -> None:
+        sent = [block.digest] if block.digest else [digest for _, _, digest in block.holds]
+        if any(digest != line["digest"] for digest in sent):
+            self.found.add("delivered_corrupt", str(block))
+        if line.get("in_doubt"):
+            if line["t_us"] < abandoned_us:
+                self.found.add("doubted_without_cause", str(block))
+        elif block.acked_us is None:
+            self.found.add("delivered_without_ack", str(block))
+        elif line["t_us"] < block.acked_us:
+            self.found.add("delivered_before_ack", str(block))
+
+    def judge_loss(self, block: Block, abandoned_us: float) -> None:
+        """Every loss breaks promise 2. The rule only says whether the pool could have done better."""
+        gap = next((gap for gap in self.gaps[block.user] if gap["seq"] <= block.seq < gap["next"]), None)
+        if gap is None:
+            self.found.add("lost_in_silence", str(block))
+            return
+        self.found.counts["lost"] += 1
+        if gap["t_us"] < abandoned_us:
+            rule = "lost_while_site_remembered"
+        elif any(self.deaths.get(life, math.inf) > gap["t_us"] for life, _, _ in block.holds):
+            rule = "lost_with_a_copy_left"
+        else:
+            rule = "lost_with_every_copy"
+        self.found.add(rule, f"{block}, named at {gap['t_us']}")
