@@ -1,11 +1,17 @@
 #include <fmt/core.h>
+#include <unistd.h>
 
-#include <cstdio>
-#include <nlohmann/json.hpp>
+#include <chrono>
+#include <cmath>
 
+#include "base/error.h"
 #include "cli/commands.h"
 #include "cli/scenario_argument.h"
-#include "rig/sizing/sizing.h"
+#include "rig/check/run_facts.h"
+#include "rig/launch/cores.h"
+#include "rig/report/figures.h"
+#include "rig/sim/simulator.h"
+#include "rig/sizing/summary.h"
 
 namespace ranpool::cli {
 namespace {
@@ -15,35 +21,115 @@ namespace sizing = rig::sizing;
 struct Arguments {
   std::filesystem::path scenario;
   std::vector<std::string> overrides;
-  sizing::Options options;
+  std::filesystem::path out;
+  int server_cores = 0;
+  bool keep_servers = false;
+  double margin_percent = 20;
+  int runs = 60;
+  double seconds = 0;
+  int jobs = 0;
 };
 
-void show(const sizing::Trial& trial) {
-  fmt::print(stderr, "{:4} servers x {:3} cores, {:7.4g} Gbit/s: {:6}  {}\n", trial.size.servers,
-             trial.size.cores_per_server, trial.size.gbps, trial.held ? "holds" : "fails", trial.note);
+sizing::Options options_for(const rig::Scenario& scenario, const Arguments& arguments) {
+  const protocol::Settings& settings = scenario.settings;
+  if (settings.domains == 2) {
+    throw InputError(
+        "pool.domains is 2, but after the loss of a rack two more are needed for a block's two copies");
+  }
+  sizing::Options options;
+  options.shapes = {
+      .most_cores = arguments.server_cores > 0 ? arguments.server_cores : settings.cores_per_server,
+      .whole_only = arguments.server_cores > 0,
+      .fixed_servers =
+          arguments.keep_servers ? std::max(settings.servers, sizing::Shapes::kFewestServers) : 0,
+      .racks = settings.domains};
+  options.carriers = settings.carriers();
+  options.site_gbps = settings.site_gbps;
+  options.margin = arguments.margin_percent / 100;
+  options.final_runs = arguments.runs;
+  options.search_runs = (arguments.runs * 4 + 14) / 15;
+  return options;
 }
 
-ExitStatus run_size(Arguments& arguments) {
-  const rig::Scenario scenario = rig::load_playable_scenario(arguments.scenario, arguments.overrides);
-  const protocol::Settings& settings = scenario.settings;
-  arguments.options.on_trial = show;
-  const auto size = sizing::smallest_size(
-      {settings.servers, settings.cores_per_server, settings.link_gbps},
-      [&](const sizing::Size& tried) { return sizing::try_size(scenario, tried); }, arguments.options);
-  if (!size) {
-    fmt::print(stderr, "No size held, so something other than cores and link rate is in the way.\n");
+/// One a core, as far as half of the memory holds their histories.
+int default_jobs(const rig::Scenario& scenario) {
+  constexpr double kBytesPerCarrierSecond = 2e6;
+  const double each =
+      50e6 + kBytesPerCarrierSecond * scenario.settings.carriers() * rig::seconds(scenario.duration);
+  const double memory =
+      static_cast<double>(sysconf(_SC_PHYS_PAGES)) * static_cast<double>(sysconf(_SC_PAGESIZE));
+  return static_cast<int>(std::clamp(memory / 2 / each, 1.0, static_cast<double>(rig::usable_cores())));
+}
+
+void make_folder(const std::filesystem::path& folder) {
+  std::error_code error;
+  std::filesystem::create_directories(folder, error);
+  if (!error && access(folder.c_str(), W_OK) != 0) error.assign(errno, std::generic_category());
+  if (error) throw InputError(fmt::format("cannot write to {}: {}", folder.string(), error.message()));
+}
+
+ExitStatus status_of(const rig::Scenario& scenario, const sizing::Verdict& check) {
+  if (!check.held) {
+    fmt::print(stderr, "This size failed {} of {} runs, and more did not help: {}.\n", check.failures,
+               check.runs, check.note);
     return kBroken;
   }
-  const nlohmann::ordered_json answer = {
-      {"mode", "simulated"},
-      {"carriers", settings.carriers()},
-      {"servers", size->servers},
-      {"cores_per_server", size->cores_per_server},
-      {"pool_cores", size->cores()},
-      {"carriers_per_core", static_cast<double>(settings.carriers()) / size->cores()},
-      {"fronthaul_gbps", size->gbps}};
-  fmt::print("{}\n", answer.dump(2));
-  return kOk;
+  if (check.size.site_gbps == scenario.settings.site_gbps) return kOk;
+  fmt::print(
+      stderr,
+      "One site's link is the limit: this size holds only if fronthaul.site_gbps rises from {:g} to {:g}.\n",
+      scenario.settings.site_gbps, check.size.site_gbps);
+  return kBroken;
+}
+
+ExitStatus run_size(const Arguments& arguments) {
+  rig::Scenario whole = rig::load_playable_scenario(arguments.scenario, arguments.overrides);
+  rig::sim::check_simulable(whole);
+  rig::Scenario scenario = whole;
+  scenario.duration = sizing::run_length(whole, millis(std::llround(1000 * arguments.seconds)));
+  whole.duration = std::max(whole.duration, scenario.duration);
+  sizing::Options options = options_for(scenario, arguments);
+  if (!arguments.out.empty()) make_folder(arguments.out);
+  const int jobs = arguments.jobs > 0 ? arguments.jobs : default_jobs(scenario);
+  fmt::print(
+      stderr,
+      "Sizing {} carriers in runs of {:g} s, {} at a time: about 12 steps of {} runs, then {} final ones.\n",
+      options.carriers, rig::seconds(scenario.duration), jobs, options.search_runs, options.final_runs);
+
+  std::vector<sizing::Step> steps;
+  options.on_verdict = [&, start = std::chrono::steady_clock::now()](std::string_view step,
+                                                                     const sizing::Verdict& verdict) {
+    steps.push_back({std::string(step), verdict});
+    fmt::print(stderr, "{:4.0f} s  {:11}  {}: {} {} of {}{}\n",
+               std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count(), step,
+               sizing::describe(verdict.size), verdict.held ? "holds in" : "fails in",
+               verdict.held ? verdict.runs - verdict.failures : verdict.failures, verdict.runs,
+               verdict.held ? "" : " (" + verdict.note + ")");
+  };
+  sizing::Runs runs([&](const sizing::Size& size,
+                        int run) { return sizing::play(sizing::with_a_loss(scenario, size, run)); },
+                    jobs);
+  const sizing::Answer answer = sizing::find_size(runs, options);
+  if (!answer.size) {
+    fmt::print(stderr, "No size held, so something other than cores and link rates is in the way: {}.\n",
+               answer.check.note);
+    return kBroken;
+  }
+  fmt::print(stderr, "Sizing a box for each of {} sites, to compare.\n", scenario.settings.sites);
+  const std::vector<int> boxes = sizing::size_boxes(
+      runs, scenario.settings.sites, (options.search_runs + 1) / 2, [&](int site, int cores, int run) {
+        return sizing::play(sizing::site_alone(scenario, site, cores, run));
+      });
+
+  const auto summary = sizing::summarise(scenario, options, answer, boxes);
+  fmt::print("{}\n", summary.dump(2));
+  if (!arguments.out.empty()) {
+    rig::write_text(arguments.out / "size.json", summary.dump(2) + "\n");
+    rig::write_text(arguments.out / "size.html", sizing::page(summary, steps));
+    rig::write_text(arguments.out / "sized.yaml", rig::to_yaml(sizing::at_size(whole, *answer.size)));
+    fmt::print(stderr, "Page: {}\n", (arguments.out / "size.html").string());
+  }
+  return status_of(scenario, answer.check);
 }
 
 }  // namespace
@@ -52,14 +138,41 @@ void add_size(CLI::App& app, ExitStatus& status) {
   auto arguments = std::make_shared<Arguments>();
   CLI::App* command = app.add_subcommand(
       "size",
-      "Find by simulation the fewest cores and least fronthaul that hold a scenario with one server lost");
+      "Find by simulation the servers and fronthaul that hold a scenario with any one server or rack lost");
   add_scenario_argument(*command, arguments->scenario);
   command->add_option("--set", arguments->overrides, "key.path=value")->allow_extra_args(false);
-  command->add_option("--jobs", arguments->options.threads, "Sizes to try at once, each with its own memory")
-      ->check(CLI::Range(1, 64))
+  command
+      ->add_option("--out", arguments->out,
+                   "Write the page size.html, size.json and the scenario sized.yaml here")
+      ->type_name("DIR");
+  CLI::Option* type =
+      command
+          ->add_option("--server-cores", arguments->server_cores,
+                       "The server type: its cores. By default any up to pool.cores_per_server")
+          ->check(CLI::Range(1, 512));
+  command->add_flag("--keep-servers", arguments->keep_servers, "Keep pool.servers, and find their cores")
+      ->excludes(type);
+  command
+      ->add_option("--margin", arguments->margin_percent,
+                   "Percent of cores and link above the least that hold")
+      ->check([](const std::string& text) {
+        const double percent = std::strtod(text.c_str(), nullptr);
+        return percent == 0 || (percent >= 1 && percent <= 400) ? "" : "is a percentage: 0, or 1 to 400";
+      })
       ->capture_default_str();
-  command->add_flag("--keep-servers", arguments->options.keep_servers, "Do not try fewer servers");
-  command->footer("Example:\n  ranpool size scenarios/kestrel.yaml --set duration_s=0.2 --jobs 3");
+  command
+      ->add_option("--runs", arguments->runs,
+                   "Fresh runs that the answer must hold in; the search's go with it")
+      ->check(CLI::Range(1, 10'000))
+      ->capture_default_str();
+  command
+      ->add_option("--seconds", arguments->seconds,
+                   "Air time of each run; by default 0.2 to 2, by the carriers")
+      ->check(CLI::Range(0.01, 600.0));
+  command->add_option("--jobs", arguments->jobs, "Runs at once; by default as many as cores and memory allow")
+      ->check(CLI::Range(1, 1024));
+  command->footer(
+      "Example:\n  ranpool size scenarios/kestrel.yaml --server-cores 16 --margin 25 --out runs/size");
   command->callback([arguments, &status] { status = run_size(*arguments); });
 }
 

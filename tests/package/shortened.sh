@@ -30,7 +30,7 @@ else
       ((sites <= 12)) || arguments+=(--set sites=12 --set pool.servers=4 --set 'events=[]')
       ;;
     simulate) shorten_to 0.03 ;;
-    size) shorten_to 0.02 && arguments+=(--set sites=12 --set pool.servers=4 --set simulation.phy=modelled) ;;
+    size) arguments+=(--runs 2 --seconds 0.2 --set sites=3 --set traffic.small_share=1) ;;
     capacity)
       shorten_to 0.02
       arguments+=(--simulated --set sites=4 --set pool.cores_per_server=1 --set simulation.phy=modelled)

@@ -1,61 +1,163 @@
-#include "rig/sizing/sizing.h"
+#include <gmock/gmock.h>
 
-#include <gtest/gtest.h>
+#include <set>
+
+#include "base/error.h"
+#include "base/random.h"
+#include "rig/sizing/summary.h"
 
 namespace ranpool::rig::sizing {
 namespace {
 
-Trial needs_100_cores_after_a_loss_and_37_gbps(const Size& size) {
-  const bool link = size.gbps >= 37;
-  return {size, link && size.cores() - size.cores_per_server >= 100, !link, ""};
-}
+using testing::HasSubstr;
 
-Size smallest(const Size& start, int threads) {
-  Options options;
-  options.threads = threads;
-  return smallest_size(start, needs_100_cores_after_a_loss_and_37_gbps, options).value_or(Size{});
-}
+/// A network whose needs are known. Each run needs up to `spread` more of both.
+struct Network {
+  double cores = 100;
+  double gbps = 37;
+  double site_gbps = 5;
+  double spread = 0;
+  Options options{.carriers = 400, .site_gbps = 25};
 
-TEST(Sizing, FindsTheLeastThatHoldsWithAnyNumberOfThreads) {
-  for (const int threads : {1, 2, 5}) {
-    const Size size = smallest({40, 16, 100}, threads);
-    EXPECT_EQ(size.cores_per_server, 3);
-    EXPECT_EQ(size.servers, 35);
-    EXPECT_GE(size.gbps, 37);
-    EXPECT_LE(size.gbps, 37 * 1.025);
+  Trial play(const Size& size, int run) const {
+    Random random(mix(run, 1));
+    const double more = 1 + spread * std::pow(random.uniform(), 8);
+    if (options.shapes.surviving_cores(size) < cores * more) return {false, "few cores"};
+    if (size.gbps < gbps * more) return {false, "slow link"};
+    return {size.site_gbps >= site_gbps, "slow site", cores / 2, gbps / 2};
+  }
+  Answer answer(int jobs = 1) const {
+    Runs runs([this](const Size& size, int run) { return play(size, run); }, jobs);
+    return find_size(runs, options);
+  }
+};
+
+TEST(Sizing, FindsTheLeastAndAddsTheMargin) {
+  for (const double margin : {0.0, 0.2, 1.0}) {
+    for (const double scale : {0.2, 1.0, 7.0}) {
+      Network network{.cores = 100 * scale, .gbps = 37 * scale};
+      network.options.margin = margin;
+      const Answer answer = network.answer();
+      const Size size = answer.size.value();
+      EXPECT_NEAR(network.options.shapes.surviving_cores(size) / network.cores / (1 + margin), 1.07, 0.07);
+      EXPECT_NEAR(size.gbps / network.gbps / (1 + margin), 1.02, 0.025);
+      EXPECT_LE(size.cores_per_server, 16);
+      EXPECT_EQ(answer.cores.too_small.value().note, "few cores");
+      EXPECT_EQ(answer.link.too_small.value().note, "slow link");
+      EXPECT_FALSE(answer.site_link);
+    }
   }
 }
 
-TEST(Sizing, GrowsANetworkThatIsTooSmall) {
-  const Size size = smallest({11, 1, 10}, 1);
-  EXPECT_EQ(size.cores(), 110);
-  EXPECT_NEAR(size.gbps, 37, 1);
+TEST(Sizing, KeepsToTheServerTypeTheServersOrTheRacks) {
+  const auto pool = [](const Shapes& shapes, double cores) {
+    Network network{.cores = cores};
+    network.options.shapes = shapes;
+    const Size size = network.answer().size.value();
+    return std::pair(size.servers, size.cores_per_server);
+  };
+  EXPECT_EQ(pool({.most_cores = 32, .whole_only = true}, 100), std::pair(5, 32));
+  EXPECT_EQ(pool({.most_cores = 32, .whole_only = true}, 40), std::pair(3, 32));
+  EXPECT_EQ(pool({.fixed_servers = 5}, 100), std::pair(5, 30));
+  EXPECT_EQ(pool({.most_cores = 16, .whole_only = true, .racks = 3}, 100), std::pair(12, 16));
+  EXPECT_EQ(pool({}, 1), std::pair(3, 1));
 }
 
-TEST(Sizing, AddsServersWhenCoresDoNotHelp) {
-  const auto needs_ten_servers = [](const Size& size) { return Trial{size, size.servers >= 10, false, ""}; };
-  EXPECT_EQ(smallest_size({3, 4, 1}, needs_ten_servers, {}).value_or(Size{}).servers, 10);
+TEST(Sizing, GrowsUntilRareRunsHoldWithAnyNumberOfJobs) {
+  const Network network{.spread = 0.6};
+  const Answer answer = network.answer();
+  EXPECT_EQ(answer.check.failures, 0);
+  EXPECT_GT(answer.assured_share(), 0.95);
+  int failed = 0;
+  for (int run = 10'000; run < 11'000; ++run) failed += network.play(answer.size.value(), run).held ? 0 : 1;
+  EXPECT_LT(failed, 50);
+  EXPECT_EQ(network.answer(5).size, answer.size);
 }
 
-TEST(Sizing, GivesUpWhenNothingHolds) {
-  EXPECT_FALSE(smallest_size({3, 1, 1}, [](const Size& size) { return Trial{size, false, false, ""}; }, {}));
+TEST(Sizing, NamesOneSitesLinkWhenThatIsTheLimit) {
+  const Scenario scenario = parse_scenario("sites: 100");
+  for (const double needed : {23.0, 40.0}) {
+    const Network network{.site_gbps = needed};
+    const Answer answer = network.answer();
+    const auto summary = summarise(scenario, network.options, answer, {1, 2});
+    EXPECT_EQ(summary["limits"]["site_gbps"]["by"], "one site's link");
+    EXPECT_NEAR(summary["site_gbps"].get<double>(), needed < 25 ? 25 : 49, 1.1);
+  }
 }
 
-TEST(Sizing, LosesOneServerAndNoMore) {
-  const Size size{4, 2, 10};
-  const Scenario once = with_one_server_lost(parse_scenario("sites: 4"), size);
-  ASSERT_EQ(once.events.size(), 1U);
-  EXPECT_EQ(once.events[0].end, kNever);
-  EXPECT_EQ(with_one_server_lost(once, size).events.size(), 1U);
+TEST(Sizing, SaysWhatNoSizeMends) {
+  Runs never([](const Size&, int) -> Trial { throw InputError("impossible"); }, 2);
+  const Answer none = find_size(never, {});
+  EXPECT_FALSE(none.size);
+  EXPECT_EQ(none.check.note, "impossible");
+
+  const Network network;
+  Runs flawed(
+      [&](const Size& size, int run) {
+        return run % 10 == 9 ? Trial{false, "<flaw>"} : network.play(size, run);
+      },
+      2);
+  const Answer answer = find_size(flawed, network.options);
+  EXPECT_FALSE(answer.check.held);
+  EXPECT_EQ(answer.check.failures, 6);
+  EXPECT_EQ(answer.size, network.answer().size);
+  EXPECT_THAT(page(summarise(parse_scenario("{}"), network.options, answer, {100, 200}), {}),
+              testing::AllOf(HasSubstr("54 of 60"), HasSubstr("&lt;flaw>"), HasSubstr("fewer cores")));
 }
 
-TEST(Sizing, TellsEnoughFromTooLittleInTheSimulator) {
-  const Scenario scenario = parse_scenario("{sites: 3, duration_s: 0.4, simulation: {phy: modelled}}");
-  const Trial ample = try_size(scenario, {3, 8, 100});
+TEST(Sizing, EachSiteGetsABoxForItsOwnLoad) {
+  Runs runs({}, 2);
+  EXPECT_THAT(size_boxes(runs, 4, 8,
+                         [](int site, int cores, int) { return Trial{cores > site * site * site * site}; }),
+              testing::ElementsAre(1, 2, testing::AllOf(testing::Ge(17), testing::Le(19)), 0));
+}
+
+TEST(Trials, LoseEveryServerOrRackInTurnOnSeedsOfTheirOwn) {
+  const Size size{7, 2, 10, 25};
+  std::set<NodeId> lost;
+  std::set<std::uint64_t> seeds;
+  for (int run = 16; run < 28; ++run) {
+    const Scenario scenario = with_a_loss(parse_scenario("sites: 4"), size, run);
+    ASSERT_EQ(scenario.events.size(), 1);
+    EXPECT_EQ(scenario.events[0].end, kNever);
+    EXPECT_EQ(with_a_loss(scenario, size, run).events.size(), 1);
+    lost.insert(scenario.events[0].node);
+    seeds.insert(scenario.seed);
+  }
+  EXPECT_EQ(lost.size(), 7 + 1) << "each by name, and the busiest";
+  EXPECT_EQ(seeds.size(), 12);
+
+  std::vector<int> rack;
+  for (const Event& event : with_a_loss(parse_scenario("pool: {domains: 3}"), size, 3).events)
+    rack.push_back(event.node.index());
+  EXPECT_THAT(rack, testing::ElementsAre(0, 3, 6));
+}
+
+TEST(Trials, TellEnoughFromTooLittleInTheSimulator) {
+  const Scenario scenario = parse_scenario("{sites: 3, duration_s: 0.4}");
+  const Trial ample = play(with_a_loss(scenario, {3, 8, 100, 25}, 0));
   EXPECT_TRUE(ample.held) << ample.note;
-  const Trial narrow = try_size(scenario, {3, 8, 0.5});
-  EXPECT_FALSE(narrow.held);
-  EXPECT_TRUE(narrow.short_of_link);
+  EXPECT_THAT(play(with_a_loss(scenario, {3, 8, 0.5, 25}, 0)).note, HasSubstr("refused"));
+}
+
+TEST(Trials, BlameNoSizeForTheChannel) {
+  const Scenario faded =
+      parse_scenario("{sites: 1, duration_s: 0.2, events: [{at_s: 0, do: fade, sites: 0, db: 2}]}");
+  const Trial trial = play(site_alone(faded, 0, 4, 0));
+  EXPECT_TRUE(trial.held) << trial.note;
+}
+
+TEST(Trials, ASiteAloneHasItsOwnLoadAndItsOwnSurges) {
+  const Scenario scenario = parse_scenario(
+      "{sites: 8, duration_s: 0.1, events: [{at_s: 0, do: surge, sites: 2-3, uplink_load: 1}]}");
+  double load = 0;
+  for (int site = 0; site < 8; ++site) {
+    const Scenario alone = site_alone(scenario, site, 1, 0);
+    load += alone.traffic.uplink_load;
+    EXPECT_EQ(alone.events.size(), site == 2 || site == 3 ? 1 : 0);
+  }
+  EXPECT_NEAR(load / 8, scenario.traffic.uplink_load, 1e-6);
+  EXPECT_FALSE(play(site_alone(scenario, 2, 1, 0)).held);
 }
 
 }  // namespace

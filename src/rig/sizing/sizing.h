@@ -1,45 +1,55 @@
 #pragma once
 
-#include <functional>
 #include <optional>
-#include <string>
+#include <string_view>
+#include <vector>
 
-#include "rig/scenario/scenario.h"
+#include "rig/sizing/runs.h"
+#include "rig/sizing/shapes.h"
 
-/// Finds, in the simulator, the smallest pool and fronthaul that hold a scenario with one server lost.
+/// Finds the pool and fronthaul that hold a scenario through the loss of any one server or rack.
 namespace ranpool::rig::sizing {
 
-struct Size {
-  int servers = 0;
-  int cores_per_server = 0;
-  double gbps = 0;
-
-  int cores() const { return servers * cores_per_server; }
-};
-
-struct Trial {
-  Size size;
-  bool held = false;
-  bool short_of_link = false;  ///< the link refused or dropped more than the cores did
-  std::string note;            ///< the figures that decide, or why this size is not possible
-};
-
-/// The scenario at this size. Unless it already has a server that stays dead, the busiest one dies a tenth of
-/// the way in. Throws InputError if the size is not possible.
-Scenario with_one_server_lost(Scenario scenario, const Size& size);
-
-Trial try_size(const Scenario& scenario, const Size& size);
-
 struct Options {
-  int threads = 1;  ///< sizes tried at once
-  bool keep_servers = false;
-  std::function<void(const Trial&)> on_trial;  ///< called on the caller's thread
+  Shapes shapes;
+  int carriers = 1;
+  double site_gbps = 0;  ///< what the sites have
+  double margin = 0.2;
+  /// Runs that judge each step of the search, and fresh ones that the answer must hold in.
+  int search_runs = 16;
+  int final_runs = 60;
+  /// With the name of the step. Called on several threads, one at a time.
+  std::function<void(std::string_view, const Verdict&)> on_verdict;
 };
 
-/// Grows `start` until it holds. Then takes away cores from each server, whole servers, and last link rate,
-/// to within 2%. Each search is a bisection, which assumes that more never holds less; whatever that misses,
-/// the answer itself was tried and held. Nothing if no size held.
-std::optional<Size> smallest_size(const Size& start, const std::function<Trial(const Size&)>& trial,
-                                  const Options& options);
+/// One resource, with plenty of the others.
+struct Need {
+  double least = 0;
+  /// The largest size that was too small. None if the least possible one held.
+  std::optional<Verdict> too_small;
+};
+
+struct Answer {
+  /// None if no size held. `check` then says why.
+  std::optional<Size> size;
+  Need cores;  ///< those left after the loss
+  Need link;
+  /// Only searched for if the sites' links, less the margin, are too slow.
+  std::optional<Need> site_link;
+  /// The final runs, none of which had a part in choosing the size.
+  Verdict check;
+
+  /// The share of runs that the size holds in is at least this, with 95% confidence.
+  double assured_share() const;
+};
+
+/// Bisects the cores and the link apart, to within 4%, for sizes that hold in three runs of four: a quantile
+/// repeats better than the worst case. Adds the margin. Then grows whatever makes a final run fail, until all
+/// of a fresh set hold. A search assumes that more never holds less, but the final runs do not.
+Answer find_size(Runs& runs, const Options& options);
+
+/// For each site, the cores of a box of its own that holds in three runs of four, or 0 if none does.
+std::vector<int> size_boxes(Runs& runs, int sites, int count,
+                            const std::function<Trial(int site, int cores, int run)>& play_box);
 
 }  // namespace ranpool::rig::sizing

@@ -1,41 +1,122 @@
-#include <fmt/core.h>
+#include "rig/sizing/trial.h"
+
+#include <fmt/format.h>
 
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/random.h"
+#include "rig/report/figures.h"
+#include "rig/scenario/site_loads.h"
+#include "rig/scenario/trace.h"
 #include "rig/sim/simulator.h"
-#include "rig/sizing/sizing.h"
 
 namespace ranpool::rig::sizing {
+namespace {
 
-Scenario with_one_server_lost(Scenario scenario, const Size& size) {
-  if (std::ranges::none_of(scenario.events, [](const Event& event) { return event.end == kNever; })) {
-    Event crash;
-    crash.action = Event::Action::kKill;
-    crash.start = scenario.duration / 10;
-    crash.end = kNever;
-    scenario.events.push_back(crash);
-  }
-  // By way of its text, so that the size gets every check that a user's would.
-  return parse_scenario(to_yaml(scenario), {fmt::format("pool.servers={}", size.servers),
-                                            fmt::format("pool.cores_per_server={}", size.cores_per_server),
-                                            fmt::format("fronthaul.gbps={}", size.gbps)});
+constexpr Nanos kCarrierTime = millis(30'000);
+constexpr std::uint64_t kRunLabel = 0x73697A65;
+
+/// By way of its text, so that it gets every check that a user's would.
+Scenario checked(const Scenario& scenario) { return parse_scenario(to_yaml(scenario)); }
+
+Scenario for_run(Scenario scenario, int run) {
+  scenario.seed = mix(mix(scenario.seed, kRunLabel), run) >> 32;
+  if (scenario.simulation.phy == Simulation::PhyMode::kAuto && !scenario.time_samples)
+    scenario.simulation.phy = Simulation::PhyMode::kModelled;
+  return scenario;
 }
 
-Trial try_size(const Scenario& scenario, const Size& size) {
-  Scenario sized;
-  try {
-    sized = with_one_server_lost(scenario, size);
-  } catch (const InputError& error) {
-    return {size, false, false, error.what()};
+void resize(protocol::Settings& settings, const Size& size) {
+  settings.servers = size.servers;
+  settings.cores_per_server = size.cores_per_server;
+  settings.link_gbps = size.gbps;
+  settings.site_gbps = size.site_gbps;
+}
+
+std::vector<NodeId> victims(const protocol::Settings& settings, int run) {
+  if (settings.domains == 0)
+    return {run % 4 == 0 ? NodeId() : NodeId::server((run - run / 4) % settings.servers)};
+  std::vector<NodeId> rack;
+  const int first = run % std::min(settings.domains, settings.servers);
+  for (int server = first; server < settings.servers; server += settings.domains)
+    rack.push_back(NodeId::server(server));
+  return rack;
+}
+
+}  // namespace
+
+Nanos run_length(const Scenario& scenario, Nanos wanted) {
+  if (!scenario.events.empty() || !scenario.traffic.trace.empty()) {
+    if (wanted > 0)
+      throw InputError("events and traces are played whole, so set duration_s and not --seconds");
+    return scenario.duration;
   }
-  sim::Simulator simulator(sized);
-  const RunFacts facts = simulator.finish();
-  const Report report = check_run(simulator.scenario(), facts, simulator.streams(), 1);
-  return {size, report.held,
-          facts.fronthaul.dropped > 0 ||
-              facts.counter(node::Counter::refused_link) > facts.counter(node::Counter::refused_cores),
-          report.held_figures()};
+  if (wanted > 0) return wanted;
+  const Nanos enough = kCarrierTime / scenario.settings.carriers() / millis(100) * millis(100);
+  return std::clamp(enough, millis(200), millis(2000));
+}
+
+Scenario at_size(const Scenario& scenario, const Size& size) {
+  Scenario sized = scenario;
+  resize(sized.settings, size);
+  return checked(sized);
+}
+
+Scenario with_a_loss(const Scenario& scenario, const Size& size, int run) {
+  Scenario sized = for_run(scenario, run);
+  resize(sized.settings, size);
+  if (std::ranges::none_of(sized.events, [](const Event& event) { return event.end == kNever; })) {
+    Event crash;
+    crash.action = Event::Action::kKill;
+    // At any moment of a slot, and early, so that most of the run is without it.
+    crash.start = sized.duration / 10 + micros(sized.seed % 500) % (sized.duration / 2);
+    crash.end = kNever;
+    for (const NodeId victim : victims(sized.settings, run)) {
+      crash.node = victim;
+      sized.events.push_back(crash);
+    }
+  }
+  return checked(sized);
+}
+
+Scenario site_alone(const Scenario& scenario, int site, int cores, int run) {
+  Scenario alone = for_run(scenario, run);
+  alone.seed += site;
+  Traffic& traffic = alone.traffic;
+  traffic.uplink_load =
+      traffic.trace_rows ? traffic.trace_rows->load(site) : site_loads(scenario, Direction::kUplink)[site];
+  traffic.downlink_load = site_loads(scenario, Direction::kDownlink)[site];
+  traffic.trace = traffic.file = "";
+  traffic.file_user = 0;
+  std::erase_if(alone.events,
+                [&](const Event& event) { return !std::ranges::binary_search(event.sites, site); });
+  for (Event& event : alone.events) event.sites = {0};
+
+  // The protocol needs a second server for its copies. Its cores are not counted, and it takes no load.
+  constexpr double kNoLink = 1000;
+  protocol::Settings& settings = alone.settings;
+  resize(settings, {2, cores, kNoLink, kNoLink});
+  settings.sites = settings.uppers = 1;
+  settings.domains = 0;
+  settings.fibre_delay = 0;
+  settings.policy = protocol::Policy::kPooled;
+  settings.share_between_servers = false;
+  return checked(alone);
+}
+
+Trial play(const Scenario& scenario) {
+  sim::Simulator simulator(scenario);
+  const Report report = simulator.check();
+  auto reasons = report.json.at("not_held_because").get<std::vector<std::string>>();
+  // These are up to the channel and the traffic, and a short run of a small network meets them by chance.
+  std::erase_if(reasons, [](const std::string& reason) {
+    return reason.find("first tries") != std::string::npos || reason.starts_with("no uplink block");
+  });
+  if (!report.on_time) reasons.push_back(report.held_figures());
+  return {reasons.empty(), fmt::format("{}", fmt::join(reasons, "; ")),
+          report.json.at("pool_busy_s").get<double>() / seconds(scenario.duration),
+          report.json.at("fronthaul").at("uplink_gbps").get<double>()};
 }
 
 }  // namespace ranpool::rig::sizing

@@ -1,0 +1,104 @@
+#include <fmt/core.h>
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "rig/sizing/summary.h"
+
+namespace ranpool::rig::sizing {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr const char* kStyle =
+#include "page_css.inc"
+    ;
+
+constexpr const char* kPage = R"(<!DOCTYPE html>
+<html lang="en"><head><meta charset="utf-8"><meta name="viewport" content="width=device-width, initial-scale=1">
+<meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
+<title>ranpool size</title><style>{style} th, td {{ text-align: left; }}</style></head><body>
+<h1>{servers} servers of {cores} cores, and {gbps:g} Gbit/s of fronthaul</h1>
+<p class="verdict">For {carriers} carriers, with {survives} lost and a margin of {margin:g}%. Each site needs a link of {site_gbps:g} Gbit/s.</p>
+<p class="note">Simulated. Play sized.yaml live on your own servers before you buy.</p>
+<h2>Confidence</h2><div class="card">{confidence}</div>
+<h2>What limits each figure</h2><div class="card"><table>
+<tr><th>figure</th><th>answer</th><th>least, without margin</th><th>limited by</th><th>evidence</th></tr>{limits}</table></div>
+<h2>Against a box at each site</h2><div class="card">{saving}</div>
+<details><summary>Every size that was tried</summary><div class="card"><table>
+<tr><th>step</th><th>size</th><th>runs held</th><th>first failure</th></tr>{steps}</table></div></details>
+</body></html>
+)";
+
+std::string escaped(std::string text) {
+  boost::replace_all(text, "&", "&amp;");
+  boost::replace_all(text, "<", "&lt;");
+  return text;
+}
+
+std::string row(std::initializer_list<std::string> cells) {
+  std::string html = "<tr>";
+  for (const std::string& cell : cells) html += "<td>" + escaped(cell) + "</td>";
+  return html + "</tr>\n";
+}
+
+std::string confidence_of(const Json& confidence) {
+  std::string html = fmt::format(
+      "<p>It held in <b>{} of {}</b> runs of {:g} s that had no part in choosing it, each with its own seed "
+      "and loss. "
+      "So with 95% confidence it holds in at least {:.1f}% of such runs.</p>",
+      confidence["held"].get<int>(), confidence["runs"].get<int>(), confidence["run_s"].get<double>(),
+      100 * confidence["assured_share"].get<double>());
+  if (confidence.contains("failure"))
+    html += "<p class=\"bad\">No larger size mended this: " + escaped(confidence["failure"]) + ".</p>";
+  return html;
+}
+
+std::string limits_of(const Json& summary) {
+  const auto line = [&](const char* name, const char* key, const char* unit) {
+    const Json& limit = summary["limits"][key];
+    const std::string least =
+        limit.contains("least") ? fmt::format("{:g}{}", limit["least"].get<double>(), unit) : "";
+    return row({name, fmt::format("{:g}", summary[key].get<double>()), least, limit["by"], limit["because"]});
+  };
+  return line("Pool cores", "pool_cores", " after the loss") +
+         line("Shared link, Gbit/s", "fronthaul_gbps", "") +
+         line("Each site's link, Gbit/s", "site_gbps", "");
+}
+
+std::string saving_of(const Json& summary) {
+  const Json& boxes = summary["box_at_each_site"];
+  if (boxes.is_null()) return "<p>No box could carry one of the sites by itself.</p>";
+  const int saved = boxes["cores_saved"];
+  const auto gain = [&](const char* key) { return fmt::format("{:.2f}", boxes[key].get<double>()); };
+  return fmt::format(
+      "<p>The pool has <b>{} {} cores</b> than boxes that are each sized for their own site, of {} to {} "
+      "cores. "
+      "The boxes have no margin and no spare, and need no fronthaul.</p>"
+      "<table><tr><th></th><th>cores</th><th>gain</th></tr>{}{}{}</table>",
+      std::abs(saved), saved >= 0 ? "fewer" : "more", boxes["smallest_box"].dump(),
+      boxes["largest_box"].dump(), row({"A box at each site", boxes["cores"].dump(), ""}),
+      row({"The pool", summary["pool_cores"].dump(), gain("gain")}),
+      row({"The pool without its spare", boxes["pool_cores_without_spare"].dump(),
+           gain("gain_without_spare")}));
+}
+
+}  // namespace
+
+std::string page(const Json& summary, const std::vector<Step>& steps) {
+  std::string tried;
+  for (const auto& [name, verdict] : steps) {
+    tried += row({name, describe(verdict.size),
+                  fmt::format("{} of {}", verdict.runs - verdict.failures, verdict.runs), verdict.note});
+  }
+  using fmt::arg;
+  return fmt::format(
+      fmt::runtime(kPage), arg("style", kStyle), arg("servers", summary["servers"].dump()),
+      arg("cores", summary["cores_per_server"].dump()), arg("gbps", summary["fronthaul_gbps"].get<double>()),
+      arg("carriers", summary["carriers"].dump()), arg("survives", summary["survives"].get<std::string>()),
+      arg("margin", 100 * summary["margin"].get<double>()),
+      arg("site_gbps", summary["site_gbps"].get<double>()),
+      arg("confidence", confidence_of(summary["confidence"])), arg("limits", limits_of(summary)),
+      arg("saving", saving_of(summary)), arg("steps", tried));
+}
+
+}  // namespace ranpool::rig::sizing

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "rig/sizing/sizing.h"
+
+namespace ranpool::rig::sizing {
+
+/// What `ranpool size` prints. The scenario lasts one run, the answer has a size, and `boxes` is from
+/// `size_boxes`.
+nlohmann::ordered_json summarise(const Scenario& scenario, const Options& options, const Answer& answer,
+                                 const std::vector<int>& boxes);
+
+struct Step {
+  std::string name;
+  Verdict verdict;
+};
+
+/// The summary for a person, with every size that was tried: one HTML file that needs no other.
+std::string page(const nlohmann::ordered_json& summary, const std::vector<Step>& steps);
+
+/// "3 servers x 4 cores, 10 Gbit/s, 25 a site"
+std::string describe(const Size& size);
+
+}  // namespace ranpool::rig::sizing
