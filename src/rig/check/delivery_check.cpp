@@ -103,6 +103,8 @@ void DeliveryCheck::on(const history::Rewind& rewind, NodeId node) {
   for (auto at = place.users.lower_bound(generation_of(rewind.seq)); at != place.users.end(); ++at) {
     auto& [generation, user] = *at;
     user.ended = kNever;
+    // No site has been given a generation whose start was not synced, so it may yet get a real user.
+    if (generation > generation_of(rewind.seq)) user.orphaned = kNever;
     const Seq first = generation == generation_of(rewind.seq) ? count_of(rewind.seq) : 0;
     for (Seq count = first; count < user.blocks.size(); ++count) user.blocks[count].fate = Fate::kOpen;
   }
