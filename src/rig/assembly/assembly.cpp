@@ -85,7 +85,7 @@ std::size_t surviving_bytes(const Scenario& scenario, NodeId id) {
 void after_reboot(const Scenario& scenario, NodeId id, MutableBytes surviving) {
   if (id.kind() == NodeKind::kUpper) ReferenceApplication::after_reboot(scenario, id.index(), surviving);
   if (id.kind() != NodeKind::kSite) return;
-  std::ranges::fill(surviving.first(Cell::surviving_bytes(scenario)), 0);
+  Cell::after_reboot(scenario, surviving);
   ru::forget_kept_memory(scenario.settings, surviving.subspan(Cell::surviving_bytes(scenario)));
 }
 
