@@ -104,3 +104,14 @@ to start without them was the first plan, but a node with no state is only a reb
 **Wrong guess.** At 400 days we expected a slot number cut to 32 bits in the protocol, and the nodes alone passed at every age up to 30 years.
 It was the switch emulator, whose links counted picoseconds in 63 bits and passed nothing after 106 days. The traffic model also replayed arrivals
 from slot 0, so a new site began with a full backlog that was 400 days old.
+
+## Real reboots of sites and upper nodes
+
+A `reboot` under `run` keeps the history and models the application's disk, and passed. The same by hand, with SIGKILL and emptied or restored
+state folders, broke three promises in four runs of four, and raised a false alarm of lost blocks. All three causes were in the rig:
+
+| Cause | Mend |
+| --- | --- |
+| The reference application's "synced" cursors were in `node-state`, so it told the pool that blocks were safe and then forgot them | By hand it syncs them to a file, in place |
+| The history's last 20 ms go with the host, so it can be ahead of the cursors or behind | Each start records every cursor. What falls in a gap that `gather` has dated is counted as unverified, as a server's holds already were. Syncing the history before the cursors was not built: a history that is off or failing would then stop deliveries |
+| A restored state brought back devices that had since been acknowledged | A state that is behind the node's history counts as lost |

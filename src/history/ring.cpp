@@ -44,7 +44,10 @@ Ring::Ring(MutableBytes memory)
       data_(memory.subspan(kPageBytes, std::bit_floor(memory.size() - kPageBytes))) {}
 
 Life Ring::life() const { return shared_->life.load(); }
-Life Ring::first_life() const { return shared_->first_life.load(); }
+bool Ring::is_behind(const Piece& piece) const {
+  return std::pair(life(), widen(shared_->tail, shared_->commit)) <
+         std::pair(piece.header().life, piece.seal().ring_end);
+}
 Nanos Ring::last_act() const { return life() == 0 ? kLongAgo : shared_->last_act.load(kRelaxed); }
 
 RingRecorder::RingRecorder(Ring ring, Life life) : ring_(ring) {

@@ -22,8 +22,8 @@ class Ring {
 
   /// The newest life, or 0 before the first.
   Life life() const;
-  /// The one that found the ring empty.
-  Life first_life() const;
+  /// Whether the piece has events that this ring has not: it is then an old copy, or a new ring.
+  bool is_behind(const Piece& piece) const;
   /// Of the newest life, in true air time; kLongAgo if there was none.
   Nanos last_act() const;
 

@@ -216,6 +216,9 @@ TEST_F(Rings, AnOldCopyOfTheRingOrANewRingRepeatsNothing) {
   for (Life life = 1; life <= 5; ++life) {
     if (life == 2 || life == 4) std::ranges::copy(old, memory.begin());
     if (life == 5) std::ranges::fill(memory, 0);
+    if (life > 1) {
+      EXPECT_EQ(ring.is_behind(stream().pieces().back()), life != 3) << life;
+    }
     RingRecorder recorder(ring, life);
     RingDrain drain(ring, dir.path(), kNode);
     record(recorder, 5);

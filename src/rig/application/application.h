@@ -1,15 +1,18 @@
 #pragma once
 
+#include <optional>
+
+#include "rig/application/cursor_file.h"
 #include "rig/application/delivery_log.h"
 #include "rig/application/downlink_source.h"
 
 namespace ranpool::rig {
 
-/// One life of the reference application. It records each uplink block, syncs in batches to a modelled disk,
-/// and sends the model's downlink.
+/// One life of the reference application. It records each uplink block, syncs in batches to a disk or a model
+/// of one, and sends the model's downlink.
 class ReferenceApplication final : public upper::Application {
  public:
-  /// Of one sync. The next begins when it ends.
+  /// Of one sync, at least. The next begins when it ends.
   static constexpr Nanos kSyncTime = millis(2);
 
   /// What outlives the node's crashes.
@@ -32,6 +35,9 @@ class ReferenceApplication final : public upper::Application {
   /// The arguments outlive it. This life must not have recorded anything yet.
   ReferenceApplication(const Scenario& scenario, int upper, history::Recorder& history,
                        MutableBytes surviving);
+  /// For a host that can really lose `surviving`.
+  ReferenceApplication(const Scenario& scenario, int upper, history::Recorder& history,
+                       MutableBytes surviving, node::Disk& disk, node::Counters& counters);
 
   Seq cursor(UserId user) const override { return log_.synced(user); }
   void deliver(UserId user, Seq seq, Bytes block, Nanos now) override {
@@ -47,10 +53,12 @@ class ReferenceApplication final : public upper::Application {
 
  private:
   const Scenario& scenario_;
+  DiskFaults faults_;
   State state_;
   DeliveryLog log_;
   Slot first_slot_;
   DownlinkSource downlink_;
+  std::optional<CursorFile> file_;
   std::size_t syncing_ = 0;
   Nanos sync_ends_ = kLongAgo;
 };

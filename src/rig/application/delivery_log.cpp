@@ -38,13 +38,17 @@ void DeliveryLog::start() {
   if (!state_.totals.front().rewinding) start_from([&](UserId user) { return handed_over(user); });
 }
 
+void DeliveryLog::start_from_disk(std::span<const Seq> saved) {
+  start_from([&](UserId user) { return std::max(saved[place_of(user)], synced(user)); });
+}
+
 // Not at the start, when there is no time to date it by.
 void DeliveryLog::rewind(Nanos now) {
   Totals& totals = state_.totals.front();
   if (!totals.rewinding.load(std::memory_order_relaxed)) return;
   for (std::size_t place = 0; place < state_.synced.size(); ++place) {
     const Seq synced = state_.synced[place];
-    if (state_.cursors[place] <= synced) {
+    if (state_.cursors[place] <= synced && !records_start_) {
       state_.cursors[place] = synced;
       continue;
     }

@@ -35,6 +35,11 @@ class DeliveryLog {
   void start_from(const std::function<Seq(UserId)>& cursor);
   /// The same, from its own.
   void start();
+  /// The same, from what was synced: by place, to a disk, or by its own account if that is further.
+  void start_from_disk(std::span<const Seq> saved);
+  /// The history will be told where every cursor starts, since its files may be ahead of this state or
+  /// behind.
+  void record_start() { records_start_ = true; }
 
   Seq handed_over(UserId user) const { return state_.cursors[place_of(user)]; }
   Seq synced(UserId user) const { return state_.synced[place_of(user)]; }
@@ -59,6 +64,7 @@ class DeliveryLog {
   State state_;
   UndoLog log_;
   std::deque<protocol::BlockId> unsynced_;
+  bool records_start_ = false;
 };
 
 }  // namespace ranpool::rig

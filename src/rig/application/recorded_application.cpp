@@ -32,6 +32,7 @@ RecordedApplication::RecordedApplication(const Scenario& scenario, int upper, hi
     }
     return saved;
   });
+  if (!history_is_whole) log_.record_start();
 }
 
 // Recorded first: after a crash in between, the history goes back and has the block again. The other order

@@ -107,6 +107,12 @@ std::unique_ptr<node::Node> make_node(const Scenario& scenario, NodeId id, node:
   throw std::logic_error("the switch belongs to the runtime");
 }
 
+std::unique_ptr<node::Node> make_upper_on_disk(const Scenario& scenario, int index, node::Host& host,
+                                               MutableBytes surviving) {
+  return std::make_unique<Rigged<UpperRig<ReferenceApplication>>>(scenario, index, host, surviving,
+                                                                  *host.disk(), host.counters());
+}
+
 std::unique_ptr<node::Node> make_outside_upper(const Scenario& scenario, int index, node::Host& host,
                                                MutableBytes surviving, upper::Application& application,
                                                bool history_is_whole) {

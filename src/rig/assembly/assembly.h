@@ -20,6 +20,9 @@ void after_reboot(const Scenario& scenario, NodeId id, MutableBytes surviving);
 /// The runtime records no event in a life before this call: the history's count settles the last life's work.
 std::unique_ptr<node::Node> make_node(const Scenario& scenario, NodeId id, node::Host& host,
                                       MutableBytes surviving);
+/// The same for an upper node that is started by hand, whose application syncs to the host's real disk.
+std::unique_ptr<node::Node> make_upper_on_disk(const Scenario& scenario, int index, node::Host& host,
+                                               MutableBytes surviving);
 /// The same for an upper node whose application is an outside program's; see RecordedApplication.
 std::unique_ptr<node::Node> make_outside_upper(const Scenario& scenario, int index, node::Host& host,
                                                MutableBytes surviving, upper::Application& application,

@@ -56,16 +56,29 @@ void DeliveryCheck::on(const history::Deliver& deliver, NodeId node) {
     ++findings_.in_doubt;
     if (unacked) ++findings_.delivered_without_ack;
   }
+  const bool unverified =
+      !in_doubt && (block == nullptr || block->acked == kNever) && may_have_lost_an_ack(user, deliver.t);
+  if (unverified) ++findings_.deliveries_unverified;
   if (block == nullptr) {
-    if (!in_doubt) broke("delivered, but no device sent it");
+    if (!in_doubt && !unverified) broke("delivered, but no device sent it");
     return;
   }
   if (deliver.digest != block->digest) broke("delivered with other bytes than the device sent");
   if (std::exchange(block->fate, Fate::kDelivered) == Fate::kDelivered) return broke("delivered twice");
   if (!unacked && !std::exchange(block->ever_delivered, true)) time_delivery(user, *block, deliver.t);
-  if (!unacked || in_doubt) return;
+  if (!unacked || in_doubt || unverified) return;
   broke(block->acked == kNever ? "delivered, but never acknowledged"
                                : "delivered before it was acknowledged");
+}
+
+bool DeliveryCheck::may_have_lost_an_ack(const User& user, Nanos delivered) const {
+  const NodeId site = NodeId::site(site_);
+  const std::vector<Nanos>& forgot = run_.history.notes(site).forgot;
+  const Nanos until = run_.unrecorded_until(site, delivered);
+  const auto next_start = std::ranges::lower_bound(forgot, until);
+  // The history cannot say which start afresh ended a user that it has no attempt of.
+  return until != kLongAgo && next_start != forgot.end() &&
+         (user.blocks.empty() || user.forgotten <= *next_start);
 }
 
 void DeliveryCheck::time_delivery(User& user, const Block& block, Nanos t) {
@@ -95,6 +108,8 @@ void DeliveryCheck::on(const history::Rewind& rewind, NodeId node) {
   if (node != upper_) reject_event(node);
   Ledger::Place& place = ledger_.place(rewind.user);
   if (rewind.seq > place.cursor) {
+    const Nanos until = run_.unrecorded_until(node, rewind.t);
+    if (until != kLongAgo) return skip_unrecorded(rewind, until);
     if (count_of(rewind.seq) > 0 || !step({rewind.user, rewind.seq}, rewind.seq).empty())
       ledger_.report(Rule::kInOrder, rewind.t, {rewind.user, rewind.seq}, "a reboot moved its cursor on");
     return;
@@ -108,6 +123,21 @@ void DeliveryCheck::on(const history::Rewind& rewind, NodeId node) {
     const Seq first = generation == generation_of(rewind.seq) ? count_of(rewind.seq) : 0;
     for (Seq count = first; count < user.blocks.size(); ++count) user.blocks[count].fate = Fate::kOpen;
   }
+}
+
+// The application had synced more than its history had. Only what was acknowledged by then can be among it.
+void DeliveryCheck::skip_unrecorded(const history::Rewind& rewind, Nanos until) {
+  Ledger::Place& place = ledger_.place(rewind.user);
+  for (auto& [generation, user] : place.users) {
+    for (Seq count = 0; count < user.blocks.size(); ++count) {
+      const Seq seq = first_seq(generation) + count;
+      Block& block = user.blocks[count];
+      if (seq < place.cursor || seq >= rewind.seq || block.acked > until) continue;
+      block.fate = Fate::kDelivered;
+      ++findings_.deliveries_unverified;
+    }
+  }
+  place.cursor = rewind.seq;
 }
 
 void DeliveryCheck::on(const history::Ending& ending, NodeId node) {

@@ -25,6 +25,9 @@ class DeliveryCheck {
   User& user_at(BlockId id, Nanos t);
   /// Moves the place's cursor from `id` to `next`, and says what is out of order about that, if anything.
   std::string_view step(BlockId id, Seq next);
+  /// Whether the user was there when its site's host took the last of its history with it.
+  bool may_have_lost_an_ack(const User& user, Nanos delivered) const;
+  void skip_unrecorded(const history::Rewind& rewind, Nanos until);
   void on_end(BlockId id, User& user, Nanos t);
   void time_delivery(User& user, const Block& block, Nanos t);
   void count_loss(BlockId id, const User& user, const Block& block, bool behind_an_unacked_block);

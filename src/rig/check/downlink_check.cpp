@@ -42,6 +42,13 @@ void DownlinkCheck::finish_submission() {
   submission_.clear();
 }
 
+bool DownlinkCheck::may_have_lost_submission(Slot slot) const {
+  const protocol::Settings& settings = run_.settings;
+  const NodeId upper = NodeId::upper(settings.upper_of_site(settings.site_of_carrier(carrier_)));
+  return run_.unrecorded_until(upper, slot_start(slot)) >=
+         slot_start(slot - settings.downlink_lead_slots - 1);
+}
+
 std::vector<Slot> DownlinkCheck::finish() {
   if (!submission_.empty()) finish_submission();
   findings_.submitted_prbs += submitted_prbs_;
@@ -49,6 +56,10 @@ std::vector<Slot> DownlinkCheck::finish() {
   Sums sums;
   sums[Sums::kDownlinkSlots] = 1;
   for (const Aired& aired : aired_) {
+    if (!aired.submitted && may_have_lost_submission(aired.slot)) {
+      ++findings_.slots_unverified;
+      continue;
+    }
     if (!aired.submitted) {
       report(aired.slot, "aired, but nothing was submitted for it");
       continue;

@@ -27,6 +27,7 @@ class DownlinkCheck {
   };
 
   void finish_submission();
+  bool may_have_lost_submission(Slot slot) const;
   void report(Slot slot, std::string_view what);
 
   const RunContext& run_;

@@ -67,6 +67,8 @@ void LossFindings::merge(const LossFindings& other) {
 void Findings::merge(const Findings& other) {
   merge_each(violations, other.violations);
   blocks_behind_a_gap += other.blocks_behind_a_gap;
+  deliveries_unverified += other.deliveries_unverified;
+  slots_unverified += other.slots_unverified;
   copies_unverified += other.copies_unverified;
   users_ended += other.users_ended;
   users_given_up += other.users_given_up;

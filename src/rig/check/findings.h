@@ -165,8 +165,10 @@ inline constexpr std::array<std::string_view, 4> kStageNames = {"send", "link_an
 struct Findings {
   std::array<Violations, kRuleNames.size()> violations;
   LossFindings loss;
-  std::uint64_t blocks_behind_a_gap = 0;  ///< acknowledged, and not delivered since the user is stuck
-  std::uint64_t copies_unverified = 0;    ///< acknowledged blocks whose second hold may be in a HistoryGap
+  std::uint64_t blocks_behind_a_gap = 0;    ///< acknowledged, and not delivered since the user is stuck
+  std::uint64_t deliveries_unverified = 0;  ///< whose ACK or delivery may be in a HistoryGap
+  std::uint64_t slots_unverified = 0;       ///< aired, and perhaps submitted in one
+  std::uint64_t copies_unverified = 0;      ///< acknowledged blocks whose second hold may be in a HistoryGap
   std::uint64_t users_ended = 0;
   std::uint64_t users_given_up = 0;
   std::uint64_t in_doubt = 0;

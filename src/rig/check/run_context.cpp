@@ -96,6 +96,14 @@ Nanos RunContext::holds_until(NodeId server, Nanos time) const {
   return until;
 }
 
+Nanos RunContext::unrecorded_until(NodeId node, Nanos time) const {
+  Nanos until = kLongAgo;
+  for (const HistoryGap& gap : facts.history_gaps) {
+    if (gap.node == node && gap.from <= time) until = std::max(until, gap.to);
+  }
+  return until;
+}
+
 void RunContext::count_load(Findings& findings, Direction direction, CarrierId carrier,
                             std::uint64_t prbs) const {
   const auto index = static_cast<std::size_t>(direction);

@@ -39,6 +39,8 @@ class RunContext {
   Nanos death_of(NodeId server, Nanos time) const;
   /// The same, or when it next began to drain: after that it need not have what it held at `time`.
   Nanos holds_until(NodeId server, Nanos time) const;
+  /// The end of the node's last unrecorded moments that began by `time`; kLongAgo if there were none.
+  Nanos unrecorded_until(NodeId node, Nanos time) const;
   /// Adds what a carrier played of one direction, and what the scenario wanted of it.
   void count_load(Findings& findings, Direction direction, CarrierId carrier, std::uint64_t prbs) const;
   /// Adds a carrier's sums for one slot to every period that the slot belongs to.

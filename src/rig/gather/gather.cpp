@@ -136,15 +136,17 @@ class Gathering {
       const auto [life, last_act] = lives[i];
       const auto heard = last_heard_.find({node, life});
       const Nanos death = heard == last_heard_.end() ? last_act : std::max(last_act, heard->second);
-      ends_.push_back({node, life, last_act, death});
       Nanos restart = kNever;
       if (i + 1 < lives.size()) {
         const auto next = started_.find({node, lives[i + 1].life});
         restart = std::max(death + 1, next == started_.end() ? kLongAgo : next->second);
       }
+      const bool lost_state = restart != kNever && rebooted_.contains({node, lives[i + 1].life});
+      // Those that heard it last may have forgotten that: they lost power too, or saw two more of its lives.
+      const Nanos latest = lost_state ? std::clamp(last_act + unsynced(), death, restart) : death;
+      ends_.push_back({node, life, last_act, latest});
+      const bool reboot = lost_state && node.kind() != NodeKind::kServer;
       if (death != kLongAgo && (restart != kNever || death < duration_)) {
-        const bool reboot = restart != kNever && node.kind() != NodeKind::kServer &&
-                            rebooted_.contains({node, lives[i + 1].life});
         facts_.faults.push_back(
             {reboot ? Event::Action::kReboot : Event::Action::kKill, node, life, death, restart});
       }
@@ -165,14 +167,15 @@ class Gathering {
     return clocks_.of(node, life).value_or(ClockOffset{}).offset;
   }
 
+  Nanos unsynced() const { return static_cast<Nanos>(kMostUnsyncedWallTime / facts_.time_scale); }
+
   // When servers lose power together, the only ones that heard a life's last words may be among them.
   Nanos last_of_those_lost_with(const HistoryGap& end) const {
     const auto is_this = [&](const Fault& death) { return death.node == end.node && death.life == end.life; };
     Nanos last = end.to;
     if (end.node.kind() != NodeKind::kServer || std::ranges::none_of(facts_.faults, is_this)) return last;
-    const auto unsynced = static_cast<Nanos>(kMostUnsyncedWallTime / facts_.time_scale);
     for (const Fault& death : facts_.faults) {
-      if (death.node.kind() == NodeKind::kServer && death.start <= end.from + unsynced)
+      if (death.node.kind() == NodeKind::kServer && death.start <= end.from + unsynced())
         last = std::max(last, death.start);
     }
     return last;

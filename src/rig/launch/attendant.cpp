@@ -133,7 +133,7 @@ void Attendant::save_facts(bool stopped) {
   facts.time_scale = process_.book.time_scale;
   facts.nodes = process_.nodes;
   facts.life = memory.ring(facts.nodes.front()).life();
-  facts.without_state = memory.ring(facts.nodes.front()).first_life() == facts.life;
+  facts.without_state = process_.state.lost;
   facts.started = started_;
   facts.written = timebase_.now();
   facts.cpu_s = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;

@@ -79,6 +79,7 @@ NodeProcess::NodeProcess(const NodeOptions& options)
       memory_(scenario_, state_.file),
       nodes_(hosted_nodes(book_, options.node)),
       cpus_(options.polls ? live::allowed_cpus() : std::vector<int>{}) {
+  if (!options.supervised) drop_if_old(state_, memory_, options, scenario_, nodes_);
   if (options.polls && cpus_.size() < threads()) {
     throw InputError(
         fmt::format("--poll needs {} CPUs, and this process may use {}", threads(), cpus_.size()));
@@ -117,6 +118,8 @@ std::vector<live::NodeSetup> NodeProcess::setups() {
 
 std::unique_ptr<node::Node> NodeProcess::make_life(NodeId node, node::Host& host) const {
   const MutableBytes surviving = memory_.surviving(node);
+  if (node.kind() == NodeKind::kUpper && disk_)
+    return make_upper_on_disk(scenario_, node.index(), host, surviving);
   if (options_.application == nullptr) return make_node(scenario_, node, host, surviving);
   return make_outside_upper(scenario_, node.index(), host, surviving, *options_.application,
                             options_.supervised);

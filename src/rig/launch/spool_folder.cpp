@@ -44,6 +44,10 @@ fs::path spool_folder(const NodeOptions& options) {
 
 std::unique_ptr<live::FileDisk> open_disk(const NodeOptions& options, const Scenario& scenario,
                                           const live::AddressBook& book, std::vector<int> cpus) {
+  // For the reference application's cursors. Under `run` no reboot is real, and a model serves.
+  if (options.node.kind() == NodeKind::kUpper && !options.supervised && options.application == nullptr)
+    return std::make_unique<live::FileDisk>(
+        live::FileDisk::Options{spool_folder(options), book.epoch, std::move(cpus)});
   if (!has_spool(options, scenario)) return nullptr;
   const live::Timebase timebase(book.epoch, book.time_scale);
   const live::WallNanos delay = timebase.wall_span(scenario.disk.delay);

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include "base/error.h"
+#include "rig/assembly/assembly.h"
 #include "rig/launch/preflight.h"
 
 namespace ranpool::rig {
@@ -87,9 +88,25 @@ StateFile open_state(const NodeOptions& options, const Scenario& scenario, const
   } catch (const std::system_error& error) {
     if (!is_lack_of_room(error)) throw;
     state = {live::Descriptor(live::checked(memfd_create("ranpool-state", MFD_CLOEXEC), "memfd_create")),
-             false, fmt::format("{}. Running without it, so a crash will be as a reboot", error.what())};
+             false, true,
+             fmt::format("{}. Running without it, so a crash will be as a reboot", error.what())};
   }
   return state;
+}
+
+void drop_if_old(StateFile& state, const RunMemory& memory, const NodeOptions& options,
+                 const Scenario& scenario, const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
+    const history::Ring ring = memory.ring(node);
+    const history::Archive archive(options.folder, node, {});
+    const std::optional<history::Piece>& newest = archive.found();
+    const bool is_old = ring.life() != 0 && newest && ring.is_behind(*newest);
+    state.lost |= is_old || ring.life() == 0;
+    if (!is_old) continue;
+    after_reboot(scenario, node, memory.surviving(node));
+    state.note =
+        fmt::format("the state of {} is older than its history: starting as after a reboot", node.name());
+  }
 }
 
 std::string describe_state(const NodeOptions& options, const Scenario& scenario,

@@ -305,7 +305,9 @@ Report judge(const RunContext& run, const Findings& findings) {
        {{"events", run.history.events()},
         {"lost_events", run.history.lost_events()},
         {"gaps", facts.history_gaps.size()},
-        {"copies_unverified", findings.copies_unverified}}},
+        {"copies_unverified", findings.copies_unverified},
+        {"deliveries_unverified", findings.deliveries_unverified},
+        {"slots_unverified", findings.slots_unverified}}},
       {"counters", facts.counters}};
   return report;
 }

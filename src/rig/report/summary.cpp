@@ -189,10 +189,11 @@ std::string Report::summary() const {
                     count(json["history"]["lost_events"])));
   }
   if (json["history"]["gaps"] > 0) {
-    page.line(
-        fmt::format("The last moments of {} lives went unrecorded, so the second copies of {} acknowledged "
-                    "blocks could not be verified.",
-                    count(json["history"]["gaps"]), count(json["history"]["copies_unverified"])));
+    page.line(fmt::format(
+        "The last moments of {} lives went unrecorded, so the second copies of {} acknowledged "
+        "blocks, {} deliveries and {} downlink slots could not be verified.",
+        count(json["history"]["gaps"]), count(json["history"]["copies_unverified"]),
+        count(json["history"]["deliveries_unverified"]), count(json["history"]["slots_unverified"])));
   }
   if (const Json& users = json["users"]; users["ended"] > 0) {
     page.line(fmt::format("{} users ended, in {} places.", count(users["ended"]), count(users["places"])));

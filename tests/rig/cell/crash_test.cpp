@@ -191,5 +191,16 @@ TEST(Crash, OpenAttemptsEndAsMissedAtTheirDeadlinesAndGoAgain) {
   EXPECT_TRUE(site.drained());
 }
 
+TEST(ReferenceApplication, SyncsNothingWhileItsDiskIsFull) {
+  const Scenario scenario =
+      parse_scenario("{sites: 1, events: [{at_s: 0, do: full_disk, node: upper-0, for_s: 0.1}]}");
+  FakeRecorder history;
+  SurvivingMemory memory(ReferenceApplication::surviving_bytes(scenario, 0));
+  ReferenceApplication application(scenario, 0, history, memory.bytes());
+  application.deliver(1, 0, std::array<std::uint8_t, 9>{}, 0);
+  for (Nanos now = 0; now <= millis(100); now += millis(1)) ASSERT_EQ(application.unsynced(now), 1);
+  EXPECT_EQ(application.unsynced(millis(100) + ReferenceApplication::kSyncTime), 0);
+}
+
 }  // namespace
 }  // namespace ranpool::rig

@@ -90,6 +90,43 @@ TEST_F(GatherTest, OnlyTheMomentsThatALostMachineTookAreExcusedAndTheyAreCounted
                                                            slot_start(110), kNever)));
 }
 
+TEST_F(GatherTest, WhatAnUpperNodesHostTookIsUnverifiedAndNothingElse) {
+  const NodeId upper = NodeId::upper(0);
+  const auto held_and_acked = [&](Slot slot, UserId user) {
+    for (const int server : {0, 2}) story.hold(server, user, 0, Story::at(slot, 600));
+    story.ack(slot, user, 0);
+  };
+  held_and_acked(105, 0);
+  held_and_acked(150, 1);
+  story.air(0, 108, 1);
+  story.air(0, 140, 1);
+  story.node(upper).set_last_act(slot_start(100) + ahead[upper]);
+  last_heard[upper] = slot_start(110);
+  story.node(upper).begin_life(2);
+  for (const UserId user : {0, 1}) story.node(upper).record(history::Rewind{user, 1, slot_start(200)});
+  story.node(upper).set_last_act(kEnd);
+  const Report report = gather_and_check();
+  EXPECT_EQ(report.json["history"]["deliveries_unverified"], 1);
+  EXPECT_EQ(report.json["history"]["slots_unverified"], 1);
+  EXPECT_EQ(report.json["violations"]["two_copies"]["count"], 1)
+      << "the block that came after the host had gone";
+  EXPECT_EQ(report.json["violations"]["downlink"]["count"], 1);
+}
+
+TEST_F(GatherTest, ADeliveryNeedsARecordedAckUnlessItsSitesHostTookThat) {
+  const NodeId site = NodeId::site(0);
+  story.deliver(0, 0, slot_start(90) + ahead[NodeId::upper(0)]);
+  story.deliver(1, 0, slot_start(105) + ahead[NodeId::upper(0)]);
+  story.node(site).set_last_act(slot_start(100));
+  last_heard[site] = slot_start(110);
+  story.node(site).begin_life(2);
+  story.node(site).record(history::Forgot{slot_start(200)});
+  story.node(site).set_last_act(kEnd);
+  const Report report = gather_and_check();
+  EXPECT_EQ(report.json["history"]["deliveries_unverified"], 1);
+  EXPECT_THAT(violations(report), ElementsAre("one_outcome: delivered, but no device sent it"));
+}
+
 TEST_F(GatherTest, AServerThatOnlyTheDeadHeardMayHaveLivedAsLongAsThey) {
   for (const auto& [index, slot] : {std::pair{2, 10}, {1, 100}, {0, 110}}) {
     story.server(index).set_last_act(slot_start(slot) + ahead[NodeId::server(index)]);

@@ -58,6 +58,20 @@ TEST_F(LossByHand, EveryServerIsReplacedAndNothingIsLost) {
   EXPECT_THAT(text("upper-0.log"), testing::Not(HasSubstr("critical")));
 }
 
+TEST_F(LossByHand, TheUpperNodesHostRebootsAndItsApplicationGoesOnFromItsDisk) {
+  std::filesystem::remove(path("upper-0/node-state"));
+  start(kUpper);
+  wait_for(kUpper, "delivered", 500);
+  stop_all();
+  Words gather = {"ranpool", "gather", "--out", path("run")};
+  for (const auto& entry : book.nodes) gather.push_back(path(entry.first.name()));
+  ASSERT_EQ(run(gather), 0) << text();
+  run({"ranpool", "check", path("run")});
+  const nlohmann::json report = json("run/report.json");
+  for (const char* promise : {"in_order", "downlink"}) EXPECT_EQ(report["promises"][promise], true) << text();
+  EXPECT_EQ(report["uplink"]["lost"], 0);
+}
+
 TEST_F(LossByHand, ASiteGoesWithThemAndItsUpperNodeSaysSo) {
   replace({NodeId::server(0), NodeId::server(1), NodeId::server(2), NodeId::site(0)});
   wait_for(kUpper, "users_cut_short", 1);
