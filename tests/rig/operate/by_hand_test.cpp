@@ -54,9 +54,10 @@ TEST_F(ByHandTest, APoolWithNoSwitchOutlivesAPowerCutAndAReplacedMachine) {
 TEST_F(ByHandTest, EveryServerLosesPowerWhileTheUpperLayersAreStopped) {
   configure();
   const std::array servers = {NodeId::server(0), NodeId::server(1), NodeId::server(2)};
-  for (const auto& entry : book.nodes) {
-    if (entry.first.kind() != NodeKind::kUpper) start(entry.first);
-  }
+  for (const auto& entry : book.nodes) start(entry.first);
+  // A site serves only once its upper node has welcomed it.
+  sleep_until(millis(30));
+  children.erase(NodeId::upper(0));
   // The traffic has ended, and so nothing is within the bound.
   sleep_until(millis(270));
   for (const NodeId server : servers) children.erase(server);
@@ -68,13 +69,11 @@ TEST_F(ByHandTest, EveryServerLosesPowerWhileTheUpperLayersAreStopped) {
   }
   start(NodeId::upper(0));
   EXPECT_TRUE(eventually([&] {
-    std::uint64_t undelivered = 0;
-    for (const char* name : {"site-0", "site-1", "upper-0"}) {
-      for (const ProcessFacts& facts : read_process_facts(path(name))) {
-        undelivered += facts.blocks_acked - facts.blocks_delivered;
-      }
-    }
-    return undelivered == 0;
+    // A site counts more blocks as created than acknowledged until the application has synced them all.
+    return std::ranges::all_of(std::array{"site-0", "site-1"}, [&](const char* name) {
+      const ProcessFacts facts = read_process_facts(path(name)).at(0);
+      return facts.blocks_created == facts.blocks_acked;
+    });
   }));
   stop_all();
 
