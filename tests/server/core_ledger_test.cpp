@@ -1,0 +1,155 @@
+#include "server/core_ledger.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "base/random.h"
+#include "server/cost_scale.h"
+
+namespace ranpool::server {
+namespace {
+
+constexpr CoreLedger::Windows kWindows{micros(900), micros(1100), micros(1300)};
+constexpr double kCores = 2;
+constexpr Nanos kSlotOfWork = 2 * kSlotTime;
+constexpr Slot kLead = 4;
+constexpr Nanos kSmall = micros(10);
+constexpr NodeId kPartner = NodeId::server(1);
+constexpr NodeId kOther = NodeId::server(2);
+
+class Ledger : public testing::Test {
+ protected:
+  Ledger() { ledger.advance(0, kCores, kWindows); }
+
+  /// Admits blocks like this one until one is refused, and returns their work.
+  Nanos fill(const CoreLedger::Block& block) {
+    Nanos work = 0;
+    for (; ledger.fits(block); work += block.work) ledger.add_block(block);
+    return work;
+  }
+
+  CoreLedger ledger{kWindows, 16};
+};
+
+TEST_F(Ledger, ABurstFillsTheQueueAndThenOnlyWhatDrainsIsAdmitted) {
+  EXPECT_EQ(fill({kLead, kSmall}), 2 * kWindows.queue);
+  for (Slot slot = 1; slot < 100; ++slot) {
+    ledger.advance(slot, kCores, kWindows);
+    EXPECT_EQ(fill({slot + kLead, kSmall}), kSlotOfWork) << slot;
+  }
+}
+
+TEST_F(Ledger, ExcessLeavesTheQueueEmptyForABystander) {
+  for (Slot slot = 0; slot < 20; ++slot) {
+    ledger.advance(slot, kCores, kWindows);
+    EXPECT_EQ(fill({.slot = slot + kLead, .work = kSmall, .tokens = 0}), kSlotOfWork);
+  }
+  EXPECT_EQ(fill({20 + kLead, kSmall}), 2 * kWindows.queue);
+}
+
+TEST_F(Ledger, TimeIsKeptForTheLargestShareOfOnePartnerAndNotForAllTogether) {
+  for (Slot slot = 0; slot <= kLead; ++slot) {
+    if (slot < kLead) ledger.add(slot, kSlotOfWork);
+    ledger.add_takeover(slot, kPartner, micros(400));
+    ledger.add_takeover(slot, kOther, micros(300));
+  }
+  EXPECT_EQ(ledger.room(kLead), 2 * kWindows.crash - 5 * micros(400));
+  ledger.add_takeover(0, kPartner, -micros(400));
+  EXPECT_EQ(ledger.room(kLead), 2 * kWindows.crash - 4 * micros(400) - micros(300));
+}
+
+TEST_F(Ledger, OnePartnerIsLeftHalfOfItsTimeForItsOwnSites) {
+  Nanos all = 0;
+  for (Slot slot = 0; slot <= kLead; ++slot) all += fill({.slot = slot, .work = kSmall, .partner = kPartner});
+  EXPECT_EQ(all, kLead * kSlotTime + kWindows.crash);
+  EXPECT_TRUE(ledger.fits({.slot = kLead, .work = kSmall, .partner = kOther}));
+}
+
+TEST_F(Ledger, ALargeBlockEndsSoonEnoughToBeRepeated) {
+  const CoreLedger::Block large{kLead, micros(800), micros(30)};
+  ledger.add_block(large);
+  EXPECT_EQ(fill({kLead, kSmall, kSmall}), 2 * kWindows.repeat - 2 * large.work);
+  EXPECT_EQ(ledger.largest_block(), kWindows.repeat);
+}
+
+TEST_F(Ledger, TheDownlinkKeepsItsUsualTimeBesideAFullUplink) {
+  constexpr Nanos kDownlink = micros(300);
+  Nanos uplink = 0;
+  for (Slot slot = 0; slot < 100; ++slot) {
+    ledger.advance(slot, kCores, kWindows);
+    ASSERT_GE(ledger.downlink_room(slot, 1), kDownlink) << slot;
+    ledger.add_downlink(slot, kDownlink, true, true);
+    if (slot > 20) uplink = fill({slot + kLead, kSmall});
+  }
+  EXPECT_NEAR(static_cast<double>(uplink), kSlotOfWork - kDownlink, kSmall);
+}
+
+// Plays what is admitted on ideal cores, with a partner that dies in some slot.
+TEST_F(Ledger, WhateverIsAskedAllThatIsAdmittedEndsInTimeThroughACrash) {
+  constexpr Slot kSlots = 400;
+  Random random(1);
+  std::vector<Nanos> own(kSlots + kLead);
+  std::vector<Nanos> partners(kSlots + kLead);
+  for (Slot slot = 0; slot < kSlots; ++slot) {
+    ledger.advance(slot, kCores, kWindows);
+    partners[slot + kLead] = static_cast<Nanos>(random() % (kSlotOfWork / 2));
+    ledger.add_takeover(slot + kLead, kPartner, partners[slot + kLead]);
+    own[slot + kLead] = fill({.slot = slot + kLead,
+                              .work = micros(1 + static_cast<Nanos>(random() % 400)),
+                              .tokens = random.uniform()});
+  }
+  EXPECT_GT(std::reduce(own.begin(), own.end()), kSlots * kSlotOfWork * 3 / 4);
+  for (Slot crash = 0; crash < kSlots; ++crash) {
+    Nanos backlog = 0;
+    for (Slot slot = 0; slot <= crash + kLead; ++slot) {
+      backlog += own[slot] + (slot >= crash ? partners[slot] : 0);
+      ASSERT_LE(backlog, 2 * (slot < crash ? kWindows.queue : kWindows.crash)) << crash << ", " << slot;
+      backlog = std::max<Nanos>(backlog - kSlotOfWork, 0);
+    }
+  }
+}
+
+/// Plays slots of 20 jobs that the table gives 10 us each.
+void run_jobs(CostScale& scale, int slots, Nanos spent, bool is_whole = true) {
+  for (int slot = 0; slot < slots; ++slot) {
+    JobTimes times;
+    for (int job = 0; job < 20; ++job) times.add(spent, kSmall, scale.value(), is_whole);
+    scale.add(times);
+    scale.tick();
+  }
+}
+
+TEST(CostScale, FollowsASlowerAndAFasterMachine) {
+  CostScale scale;
+  run_jobs(scale, 1000, 3 * kSmall);
+  EXPECT_NEAR(scale.value(), 3, 0.05);
+  run_jobs(scale, 2000, kSmall / 20);
+  EXPECT_NEAR(scale.value(), 0.05, 0.005);
+}
+
+TEST(CostScale, AStepOfTheClockEitherWayBarelyMovesIt) {
+  for (const Nanos step : {-millis(1000), millis(1000), -kNever, kNever}) {
+    CostScale scale;
+    run_jobs(scale, 500, kSmall);
+    run_jobs(scale, 1, step);
+    EXPECT_NEAR(scale.value(), 1, 0.03) << step;
+  }
+}
+
+TEST(CostScale, JobsThatSkipCodeBlocksDoNotPassForAFasterMachine) {
+  CostScale scale;
+  run_jobs(scale, 1000, kSmall / 10, false);
+  EXPECT_NEAR(scale.value(), 1, 0.01);
+}
+
+TEST(CostScale, IsBoundedAndReturnsToTheTableWhenNothingIsAdmitted) {
+  CostScale scale;
+  run_jobs(scale, 2000, millis(1000));
+  EXPECT_LE(scale.value(), 16);
+  for (int slot = 0; slot < 2000; ++slot) scale.tick();
+  EXPECT_NEAR(scale.value(), 1, 0.01);
+}
+
+}  // namespace
+}  // namespace ranpool::server

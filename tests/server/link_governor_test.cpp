@@ -1,0 +1,71 @@
+#include "server/link_governor.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+namespace ranpool::server {
+namespace {
+
+/// A link on which all that is granted arrives three slots later, and waits in one queue.
+class GovernedLink : public testing::Test {
+ protected:
+  /// `carried` and `wanted` are shares of the stated rate. Returns the share that was granted, on average.
+  double play(int slots, double carried, double wanted, Nanos path = 0) {
+    double all = 0;
+    for (int slot = 0; slot < slots; ++slot) {
+      granted_.push_back(std::min(governor.open_share() * governor.bytes_per_slot() / stated_, wanted));
+      all += granted_.back();
+      waiting_ = std::max(waiting_ + granted_.front() - carried, 0.0);
+      granted_.pop_front();
+      const auto queue = static_cast<Nanos>(waiting_ / carried * kSlotTime);
+      late_slots += queue > 2 * kSlotTime ? 1 : 0;
+      governor.tick(2 * settings.fibre_delay + path + queue, granted_.back() * stated_);
+    }
+    return all / slots;
+  }
+  double share() const { return governor.bytes_per_slot() / stated_; }
+
+  const protocol::Settings settings;
+  LinkGovernor governor{settings};
+  int late_slots = 0;
+
+ private:
+  const double stated_ = settings.link_gbps / 8 * kSlotTime;
+  std::deque<double> granted_ = {0, 0, 0};
+  double waiting_ = 0;
+};
+
+TEST_F(GovernedLink, AHealthyLinkIsFilled) {
+  EXPECT_GT(play(1000, 1, 2), 0.97);
+  EXPECT_EQ(late_slots, 0);
+}
+
+TEST_F(GovernedLink, ALinkThatFallsIsFollowedDownAndBackUp) {
+  for (const double carried : {0.5, 0.1, 0.0025}) {
+    play(100, 1, 0.6);
+    play(2000, carried, 0.6);
+    late_slots = 0;
+    EXPECT_GT(play(2000, carried, 0.6), 0.6 * carried) << carried;
+    EXPECT_EQ(late_slots, 0) << carried;
+    play(1000, 1, 0.6);
+    EXPECT_GT(share(), 0.97) << carried;
+  }
+}
+
+TEST_F(GovernedLink, AStallCostsNothingOnceItsQueueHasGone) {
+  play(100, 1, 0.5);
+  for (const int trip_us : {3000, 6000, 4000, 2000, 500})
+    EXPECT_FALSE(governor.tick(micros(trip_us), 0)) << trip_us;
+  play(1, 1, 0.5);
+  EXPECT_EQ(governor.open_share(), 1);
+  EXPECT_GT(share(), 0.97);
+}
+
+TEST_F(GovernedLink, ADelayThatIsThePathsOwnIsLearnt) {
+  play(2000, 1, 2, micros(600));
+  EXPECT_GT(play(100, 1, 2, micros(600)), 0.97);
+}
+
+}  // namespace
+}  // namespace ranpool::server
