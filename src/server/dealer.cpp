@@ -96,7 +96,7 @@ void Dealer::close(Table& table, int tier) {
   table.in_time = table.children.size();
   // Each child is as likely as any other to be served first.
   const auto first = static_cast<std::ptrdiff_t>(mix(table.slot, tier) % table.in_time);
-  std::ranges::rotate(table.children, table.children.begin() + first);
+  std::rotate(table.children.begin(), table.children.begin() + first, table.children.end());
   LinkReport sum{.slot = table.slot, .tier = static_cast<std::uint8_t>(tier + 1)};
   for (Child& child : table.children) {
     LinkReport& report = child.report;

@@ -176,8 +176,8 @@ class PooledAdmission final : public HostAdmission {
   };
 
   Way way(Direction direction, const protocol::PoolMap& map) {
-    std::vector<double> weights;
-    for (int site = 0; site < settings_.sites; ++site) weights.push_back(map.weight(site));
+    std::vector<double> weights(settings_.sites);
+    for (int site = 0; site < settings_.sites; ++site) weights[site] = map.weight(site);
     if (direction == Direction::kUplink) {
       return {{timing_.uplink, timing_.open_slots, usual_requests(settings_),
                [this](std::span<Request> requests) { decide_uplink(requests); }},

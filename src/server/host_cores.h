@@ -15,7 +15,7 @@ class HostCores {
   HostCores(const protocol::Settings& settings, HostShape shape);
 
   /// Once a slot for each shard.
-  void measure(int shard, Nanos now, const Measurements& measured);
+  void measure(int index, Nanos now, const Measurements& measured);
   /// Once a slot. Samples may come `lag` late, behind a block on the link.
   void advance(Nanos now, Nanos lag);
 

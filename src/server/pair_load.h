@@ -37,8 +37,8 @@ class PairLoad {
   Nanos room_after(Slot slot) const;
   void tell(const UplinkSlot& slot, Nanos by, Nanos room, Nanos most_packets) const;
   /// The max-min fair share of the shard's packets, for each site that it stands by for.
-  Nanos fair_share(Slot slot);
-  void tell_owners(Slot slot);
+  Nanos fair_share(Slot number);
+  void tell_owners(Slot number);
 
   Parts parts_;
   UplinkSlots& slots_;

@@ -6,7 +6,7 @@
 
 namespace ranpool::server {
 
-using fronthaul::Direction;
+using Direction = fronthaul::Direction;
 
 /// One site's slot, and where on this host its work falls.
 struct Place {

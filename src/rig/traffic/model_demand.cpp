@@ -1,5 +1,7 @@
 #include "rig/traffic/model_demand.h"
 
+#include "protocol/block_limit.h"
+
 namespace ranpool::rig {
 namespace {
 constexpr std::uint64_t kMcsLabel = 0x6D6373;
@@ -10,6 +12,7 @@ constexpr Slot kLongestAbsence = slot_at(millis(10'000));
 ModelDemand::ModelDemand(const Scenario& scenario, const TrafficModel& model, const Channel& channel,
                          CarrierId carrier, Slot first, std::span<Backlog> backlogs, UndoLog& log)
     : most_waiting_prbs_(kMostSlotsWaiting * scenario.settings.prbs),
+      most_block_prbs_(protocol::most_block_prbs(scenario.settings)),
       first_user_(carrier * scenario.settings.users_per_carrier),
       backlogs_(backlogs),
       log_(log),
@@ -70,7 +73,7 @@ void ModelDemand::serve(Grid& grid) {
 
 void ModelDemand::place(int user, Grid& grid) {
   const int free = grid.free_prbs();
-  const auto taken = static_cast<int>(std::min<std::int64_t>(backlogs_[user].prbs, free));
+  const auto taken = static_cast<int>(std::min<std::int64_t>(backlogs_[user].prbs, std::min(free, most_block_prbs_)));
   const double snr_db = channel_.mean_snr_db(first_user_ + user);
   const int mcs = channel_.choose_mcs(snr_db, taken, random_);
   const int prbs = widened(taken, mcs);

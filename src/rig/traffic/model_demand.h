@@ -35,6 +35,7 @@ class ModelDemand {
   std::vector<std::uint16_t> queue_;  ///< users with a backlog
   std::int64_t waiting_prbs_ = 0;
   std::int64_t most_waiting_prbs_;
+  int most_block_prbs_;
   /// PRBs that widening added. Later small arrivals pay them back, so that the load is as stated.
   int widened_prbs_ = 0;
   UserId first_user_;
