@@ -9,7 +9,7 @@ namespace ranpool::server {
 /// The share of the cores that the ledger hands out. The rest makes errors of estimate die away.
 inline constexpr double kCoreUse = 0.95;
 /// The same of one shard's core, for packets. A fuller poll loop delays every hop of every block.
-inline constexpr double kShardUse = 0.75;
+inline constexpr double kShardUse = 0.85;
 /// The same of the link.
 inline constexpr double kLinkUse = 0.98;
 /// Admitted work ends within this share of the time from a slot's last sample to its last useful result.

@@ -8,6 +8,8 @@ namespace {
 
 double real(Nanos work) { return static_cast<double>(work); }
 
+double later_slots(Nanos time) { return real(std::max<Nanos>(time - kSlotTime, 0)) / kSlotTime; }
+
 void follow(double& forecast, Nanos seen) { forecast += (real(seen) - forecast) / kLoadSlots; }
 
 }  // namespace
@@ -39,18 +41,18 @@ CoreLedger::Bucket& CoreLedger::edit(Slot slot) {
   return found;
 }
 
-// Encoding has the earlier deadline, so the downlink of later slots comes before this slot's decoding too.
+// Later slots' packets and encoding come before this slot's decoding. They are most likely to be like its own.
 double CoreLedger::supply(Slot slot, Nanos time) const {
   const Bucket& in = bucket(slot);
   const double own = in.downlink_known ? real(in.downlink) : downlink_forecast_;
   return rate_ * real(time) - own * real(std::min(time, kSlotTime)) / kSlotTime -
-         downlink_forecast_ * real(std::max<Nanos>(time - kSlotTime, 0)) / kSlotTime;
+         (downlink_forecast_ + real(in.packets)) * later_slots(time);
 }
 
 double CoreLedger::crash_supply(Slot slot, Nanos time) const {
   const Bucket& in = bucket(slot);
   const double downlink = in.downlink_known ? real(in.downlink) : slot == first_ ? downlink_forecast_ : 0;
-  return rate_ * real(time) - downlink;
+  return rate_ * real(time) - downlink - real(in.packets) * later_slots(time);
 }
 
 // A plan may ask for any amount, but the partner's ledger is like this one.
@@ -90,11 +92,6 @@ Nanos CoreLedger::free(Slot slot) const {
   return static_cast<Nanos>(supply(slot, kSlotTime) - ahead_of(slot).backlog) - bucket(slot).uplink;
 }
 
-// However many cores there are, one code block runs on one, and may well take twice its mean.
-Nanos CoreLedger::longest(const Block& block) const {
-  return std::max(block.work, static_cast<Nanos>(2 * real(block.code_block) * rate_));
-}
-
 Nanos CoreLedger::largest_block() const {
   return static_cast<Nanos>((rate_ - downlink_forecast_ / kSlotTime) * real(windows_.repeat) / 2);
 }
@@ -126,8 +123,8 @@ bool CoreLedger::fits(const Block& block) const {
     return false;
   // If this host dies just before it ends a block, the partner does all of that block again.
   const Bucket& in = bucket(block.slot);
-  const Nanos work = in.uplink + block.work + std::max(in.longest, longest(block));
-  return block.code_block == 0 || is_clear(block.slot) ||
+  const Nanos work = in.uplink + block.work + std::max(in.longest, block.repeat);
+  return block.repeat == 0 || is_clear(block.slot) ||
          ahead_of(block.slot).backlog + real(work) <= supply(block.slot, windows_.repeat);
 }
 
@@ -141,7 +138,8 @@ CoreLedger::Takeover& CoreLedger::takeover_with(Bucket& bucket, NodeId partner) 
 void CoreLedger::add_block(const Block& block) {
   Bucket& in = edit(block.slot);
   in.uplink += block.work;
-  in.longest = std::max(in.longest, longest(block));
+  in.packets += block.packets;
+  in.longest = std::max(in.longest, block.repeat);
   if (block.tokens <= 0) in.excess += block.work;
   if (block.partner) takeover_with(in, block.partner).ours += block.work - block.packets;
 }
@@ -149,6 +147,12 @@ void CoreLedger::add_block(const Block& block) {
 void CoreLedger::add(Slot slot, Nanos work) {
   Bucket& in = edit(slot);
   in.uplink = std::max<Nanos>(in.uplink + work, 0);
+}
+
+void CoreLedger::add_packets(Slot slot, Nanos work) {
+  add(slot, work);
+  Bucket& in = edit(slot);
+  in.packets = std::max<Nanos>(in.packets + work, 0);
 }
 
 void CoreLedger::add_takeover(Slot slot, NodeId partner, Nanos work) {

@@ -29,11 +29,17 @@ class CoreLedger {
   /// Slots before `first` are over. The cores get through `rate` of work in a nanosecond.
   void advance(Slot first, double rate, Windows windows);
 
+  /// What the slots that are over have left undone, where that is known better than by the books.
+  void set_backlog(Nanos work) {
+    backlog_ = static_cast<double>(work);
+    ahead_ = {};
+  }
+
   /// Uplink work that wants a place.
   struct Block {
     Slot slot = 0;
     Nanos work = 0;
-    Nanos code_block = 0;  ///< the part that cannot be spread over cores; 0 if it is never repeated
+    Nanos repeat = 0;  ///< what doing it again would take of all the cores; 0 if it never is
     double tokens = 1;     ///< as Request::tokens
     NodeId partner = {};   ///< who would take it over
     Nanos packets = 0;     ///< the part that the partner has anyway
@@ -54,6 +60,8 @@ class CoreLedger {
   void add_block(const Block& block);
   /// Work that is not this ledger's to refuse. It may be negative, to correct an estimate.
   void add(Slot slot, Nanos work);
+  /// The same for packets, which come before any job.
+  void add_packets(Slot slot, Nanos work);
   /// The same for work that would come here if `partner` crashed.
   void add_takeover(Slot slot, NodeId partner, Nanos work);
 
@@ -76,7 +84,8 @@ class CoreLedger {
   struct Bucket {
     Slot slot = slot_at(kLongAgo);
     Nanos uplink = 0;
-    Nanos excess = 0;   ///< the part of `uplink` that is
+    Nanos packets = 0;  ///< the part of `uplink` that is
+    Nanos excess = 0;   ///< the same
     Nanos longest = 0;  ///< what repeating its slowest block would take of all the cores
     Nanos takeover = 0;
     Nanos downlink = 0;
@@ -106,7 +115,6 @@ class CoreLedger {
   double crash_room(Slot slot) const;
   bool fits_as_excess(const Block& block) const;
   bool fits_partner(const Block& block) const;
-  Nanos longest(const Block& block) const;
   /// The least room of any slot from this one on, with or without a crash.
   double slack_from(Slot slot) const;
 

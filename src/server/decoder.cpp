@@ -116,10 +116,12 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
   // Within a slot the cheapest go first, so that an overrun costs a few large blocks rather than every
   // carrier.
   const Nanos due = start + context.timing.finish_target + std::min(job->by_table, kSlotTime / 2);
+  parts_.admission.on_queued(slot.slot, job->by_table);
   attempt.job = parts_.jobs.submit(std::move(job), slot.site->lane, due, start + context.timing.last_result);
 }
 
 void Decoder::on_job_done(Arena::Ptr<DecodeJob> job) {
+  parts_.admission.on_queued(job->attempt.slot, -job->by_table);
   if (job->completed) {
     parts_.admission.on_job(*job, job->crc_passed && !job->decoding.resume);
     parts_.context.count(Counter::code_blocks_decoded, job->task_count);

@@ -16,9 +16,10 @@ constexpr int kMostDoubts = 4;
 
 }  // namespace
 
-Heartbeats::Heartbeats(const protocol::Settings& settings, NodeId self, node::Host& host, Liveness& liveness)
+Heartbeats::Heartbeats(const protocol::Settings& settings, NodeId self, node::Host& host, Liveness& liveness, HostAdmission& admission)
     : context_(settings, self, host, 4096, 0, settings.shards),
       liveness_(liveness),
+      admission_(admission),
       contacts_(settings.servers),
       outbox_(context_, self),
       stranger_(self.index()) {}
@@ -131,6 +132,7 @@ void Heartbeats::greet_a_stranger() {
 
 Nanos Heartbeats::on_time(Nanos now) {
   context_.now = now;
+  admission_.on_heartbeats(context_.host.overhead_time());
   if (is_silent()) return now + kLongestNap;
   update();
   const Nanos watch_due = watch();

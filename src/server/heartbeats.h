@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/outbox.h"
+#include "server/host_admission.h"
 #include "server/liveness.h"
 
 namespace ranpool::server {
@@ -10,7 +11,7 @@ namespace ranpool::server {
 /// another's silence.
 class Heartbeats final : public node::Node {
  public:
-  Heartbeats(const protocol::Settings& settings, NodeId self, node::Host& host, Liveness& liveness);
+  Heartbeats(const protocol::Settings& settings, NodeId self, node::Host& host, Liveness& liveness, HostAdmission& admission);
 
   void on_datagram(const node::Datagram& datagram, Nanos now) override;
   Nanos on_time(Nanos now) override;
@@ -35,6 +36,7 @@ class Heartbeats final : public node::Node {
 
   protocol::Context context_;
   Liveness& liveness_;
+  HostAdmission& admission_;
   std::vector<Contact> contacts_;  ///< by server
   protocol::Outbox outbox_;
   std::uint64_t version_ = 0;

@@ -100,9 +100,12 @@ class PooledAdmission final : public HostAdmission {
     cores_.measure(shard, now, measured);
     quickest_trip_ = std::min(quickest_trip_, measured.quickest_trip);
     const bool cut = slot_at(now) > ticked_ && advance(now);
+    cores_.set_backlog();
+    look_for_spare_time();
     return {cores_.scale(), cores_.lane(0).largest_block(), cores_.uplink_packets(shard), cut};
   }
 
+  void on_heartbeats(Nanos overhead) override { heartbeats_.store(overhead, std::memory_order_relaxed); }
   void expect(const Place& place, Work more) override {
     const Lock lock(lock_);
     cores_.expect(place, more);
@@ -204,8 +207,7 @@ class PooledAdmission final : public HostAdmission {
     }
     const bool cut = governor_.tick(std::exchange(quickest_trip_, kNever), used);
     const double link = governor_.bytes_per_slot();
-    cores_.advance(now, static_cast<Nanos>(std::min(largest_bytes_ / link, 1.0) * kSlotTime));
-    look_for_spare_time();
+    cores_.advance(now, heartbeats_.load(std::memory_order_relaxed), static_cast<Nanos>(std::min(largest_bytes_ / link, 1.0) * kSlotTime));
 
     for (Way& way : ways_) {
       way.tokens.set_rate({link / settings_.sites * kRateShare,
@@ -305,6 +307,7 @@ class PooledAdmission final : public HostAdmission {
   Slot ticked_ = slot_at(kLongAgo);
   Slot listening_since_ = 0;
   Nanos quickest_trip_ = kNever;
+  std::atomic<Nanos> heartbeats_ = 0;
   std::atomic<bool> has_spare_time_ = true;
 };
 

@@ -18,6 +18,8 @@ struct Measurements {
   Nanos quickest_trip = kNever;  ///< to a site and back
   /// All of its core time so far that was not jobs, by a monotonic clock.
   Nanos overhead = 0;
+  /// The decoding that is not done yet, of slots whose samples have all come.
+  Nanos unfinished = 0;
 };
 
 /// What a shard needs of its host on the slot path. It is a slot old at most.
@@ -52,6 +54,8 @@ class HostAdmission {
 
   // A baseline needs none of the rest.
 
+  /// All of the core time that the host's heartbeats have taken so far. This takes no lock.
+  virtual void on_heartbeats(Nanos /*overhead*/) {}
   /// The uplink work that the partner is expected to have granted has changed by this much.
   virtual void expect(const Place& /*place*/, Work /*more*/) {}
   /// The site is running, whichever servers it uses.

@@ -17,29 +17,40 @@ HostCores::HostCores(const protocol::Settings& settings, HostShape shape)
       lanes_(shape.lanes, CoreLedger(kNoQueue, timing_.open_slots)),
       shards_(shape.shards, Shard{CoreLedger(kNoQueue, timing_.open_slots)}) {}
 
+void HostCores::Unbooked::measure(Nanos now, Nanos spent, double booked_cores) {
+  const auto elapsed = static_cast<double>(std::max(now - std::exchange(measured_at_, now), kSlotTime / 2));
+  const auto more = static_cast<double>(spent - std::exchange(spent_, spent));
+  cores_ += (std::clamp(more / elapsed, 0.0, 1.0) - std::min(booked_cores, 1.0) - cores_) / kLoadSlots;
+}
+
 void HostCores::measure(int index, Nanos now, const Measurements& measured) {
   scale_.add(measured.jobs);
   Shard& shard = shards_[index];
-  const auto elapsed =
-      static_cast<double>(std::max(now - std::exchange(shard.measured_at, now), kSlotTime / 2));
-  const auto spent =
-      static_cast<double>(measured.overhead - std::exchange(shard.overhead, measured.overhead));
-  const double booked = scale() * static_cast<double>(shard.ledger.booked(present_)) / kSlotTime;
-  const double unbooked = std::clamp(spent / elapsed, 0.0, 1.0) - std::min(booked, 1.0);
-  shard.unbooked += (unbooked - shard.unbooked) / kLoadSlots;
+  shard.unbooked.measure(now, measured.overhead,
+                         scale() * static_cast<double>(shard.ledger.booked(present_)) / kSlotTime);
+  shard.unfinished = measured.unfinished;
 }
 
-void HostCores::advance(Nanos now, Nanos lag) {
+// Shards do not count by lane, so lanes of their own go by what they have booked.
+void HostCores::set_backlog() {
+  if (lanes_.size() > 1) return;
+  Nanos unfinished = 0;
+  for (const Shard& shard : shards_) unfinished += shard.unfinished;
+  lanes_.front().set_backlog(unfinished);
+}
+
+void HostCores::advance(Nanos now, Nanos heartbeats, Nanos lag) {
   scale_.tick();
-  present_ = competing_at(now);
+  present_ = competing_at(slot_start(slot_at(now)));
   // A host that is swamped by packets must still admit something, or its sites would never be served.
   const auto rate_of = [&](double cores, double unbooked) {
     return std::max(cores - unbooked, cores / kLoadSlots) / scale();
   };
-  double unbooked = 0;
+  heartbeats_.measure(now, heartbeats, 0);
+  double unbooked = heartbeats_.cores();
   for (Shard& shard : shards_) {
-    unbooked += shard.unbooked;
-    shard.rate = rate_of(kShardUse, shard.unbooked);
+    unbooked += shard.unbooked.cores();
+    shard.rate = rate_of(kShardUse, shard.unbooked.cores());
     shard.ledger.advance(present_, shard.rate, kNoQueue);
   }
 
@@ -69,7 +80,8 @@ bool HostCores::try_uplink(const Request& request) {
       request.tokens >= 1 && request.is_overdue() && lane.is_clear(place.slot) &&
       scale() * static_cast<double>(request.code_block) <
           kCoreUse * static_cast<double>(timing_.last_result - timing_.samples_due);
-  const CoreLedger::Block all{place.slot,     request.work.all(), request.code_block,
+  const Nanos repeat = request.work.all() + 2 * idle_beside(settings_, request.code_block);
+  const CoreLedger::Block all{place.slot,     request.work.all(), repeat,
                               request.tokens, backer(place),      request.work.packets};
   const CoreLedger::Block packets{place.slot, request.work.packets, 0, request.tokens};
   if (!has_waited_enough && !(lane.fits(all) && shard.fits(packets))) return false;
@@ -93,7 +105,7 @@ bool HostCores::try_downlink(const Request& request) {
 
 // Whichever server of a pair decodes a block, both handle its packets.
 void HostCores::expect(const Place& place, Work more) {
-  lanes_[place.lane].add(place.slot, more.packets);
+  lanes_[place.lane].add_packets(place.slot, more.packets);
   if (backer(place)) lanes_[place.lane].add_takeover(place.slot, place.partner, more.jobs);
   shards_[place.shard].ledger.add(place.slot, more.packets);
 }

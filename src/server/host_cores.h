@@ -16,8 +16,11 @@ class HostCores {
 
   /// Once a slot for each shard.
   void measure(int index, Nanos now, const Measurements& measured);
-  /// Once a slot. Samples may come `lag` late, behind a block on the link.
-  void advance(Nanos now, Nanos lag);
+  /// Once a slot, with the time that heartbeats have taken so far. Samples may come `lag` late, behind a block
+  /// on the link.
+  void advance(Nanos now, Nanos heartbeats, Nanos lag);
+  /// Starts the ledger from what the shards have really left undone, so that its errors do not add up.
+  void set_backlog();
 
   /// Books the uplink block if it would end in time.
   bool try_uplink(const Request& request);
@@ -36,14 +39,24 @@ class HostCores {
   Nanos uplink_packets(int shard) const;
 
  private:
+  /// The cores that a poll loop takes beyond what is booked: for polling, plans and repair. It is negative where
+  /// packets are cheaper than the table says.
+  class Unbooked {
+   public:
+    /// `spent` is all of the loop's time so far.
+    void measure(Nanos now, Nanos spent, double booked_cores);
+    double cores() const { return cores_; }
+
+   private:
+    double cores_ = 0;
+    Nanos measured_at_ = kLongAgo;
+    Nanos spent_ = 0;
+  };
   struct Shard {
     CoreLedger ledger;
-    /// The cores that it takes beyond what is booked: for polling, heartbeats, plans and repair. It is
-    /// negative where packets are cheaper than the table says.
-    double unbooked = 0;
+    Unbooked unbooked = {};
     double rate = 1;
-    Nanos measured_at = kLongAgo;
-    Nanos overhead = 0;
+    Nanos unfinished = 0;
   };
 
   /// Cores that are one site's own keep no time for a partner's.
@@ -56,6 +69,7 @@ class HostCores {
   const protocol::Timing timing_;
   std::vector<CoreLedger> lanes_;
   std::vector<Shard> shards_;
+  Unbooked heartbeats_;
   CostScale scale_;
   double rate_ = 1;
   Slot present_ = slot_at(kLongAgo);

@@ -6,6 +6,7 @@ ShardAdmission::ShardAdmission(protocol::Context& context, Peers& peers, HostAdm
     : context_(context),
       host_(host),
       shard_(shard),
+      queued_(context.timing.open_slots),
       dealers_{dealer(peers, Direction::kUplink), dealer(peers, Direction::kDownlink)} {}
 
 Dealer ShardAdmission::dealer(Peers& peers, Direction direction) {
@@ -27,6 +28,10 @@ Nanos ShardAdmission::deal() {
 
 void ShardAdmission::tick() {
   measured_.overhead = context_.host.overhead_time();
+  for (const Queued& queued : queued_) {
+    const Nanos since = slot_start(slot_at(context_.now) - queued.slot);
+    if (since >= context_.timing.samples_due && since < context_.timing.last_result) measured_.unfinished += queued.work;
+  }
   outlook_ = host_.tick(shard_, context_.now, std::exchange(measured_, {}));
   if (outlook_.cut_link) context_.count(node::Counter::link_cuts);
 }

@@ -17,6 +17,12 @@ class ShardAdmission {
   int shard() const { return shard_; }
   const Outlook& outlook() const { return outlook_; }
 
+  /// A slot has this much more decoding queued, or less.
+  void on_queued(Slot slot, Nanos work) {
+    Queued& queued = queued_[slot];
+    if (queued.slot < slot) queued = {slot, 0};
+    if (queued.slot == slot) queued.work += work;
+  }
   /// As JobTimes::add.
   void on_job(const node::Job& job, bool is_whole) {
     measured_.jobs.add(job.spent, job.by_table + kPerJob, outlook_.scale, is_whole);
@@ -51,6 +57,11 @@ class ShardAdmission {
   void tick();
 
  private:
+  struct Queued {
+    Slot slot = slot_at(kLongAgo);
+    Nanos work = 0;
+  };
+
   Dealer dealer(Peers& peers, Direction direction);
   Nanos deal();
 
@@ -58,6 +69,7 @@ class ShardAdmission {
   HostAdmission& host_;
   int shard_;
   Measurements measured_;
+  SlotRing<Queued> queued_;
   Outlook outlook_;
   std::array<Dealer, 2> dealers_;
   std::array<std::size_t, 2> unanswered_{};

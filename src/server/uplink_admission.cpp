@@ -49,9 +49,11 @@ void UplinkAdmission::measure(Attempt& attempt) const {
   attempt.work = {phy::expected_decode_cost(settings.phy, attempt.entry.prbs, attempt.entry.mcs),
                   uplink_packets(settings, attempt.link_bytes / settings.uplink_copies, shape.bytes)};
   attempt.code_blocks = shape.code_blocks;
-  if (const Nanos most = parts_.admission.outlook().largest_block; attempt.work.jobs > most) {
-    const Nanos each = attempt.work.jobs / shape.code_blocks;
-    attempt.code_blocks = static_cast<std::uint8_t>(std::max<Nanos>(most / each, 1));
+  const Nanos each = attempt.work.jobs / shape.code_blocks;
+  const Nanos most = parts_.admission.outlook().largest_block - attempt.work.packets - idle_beside(settings, each);
+  // Code blocks that all run at once take no longer than one.
+  if (attempt.work.jobs > most && shape.code_blocks > settings.cores_per_server / 2) {
+    attempt.code_blocks = static_cast<std::uint8_t>(std::max<Nanos>(most / each, std::max(settings.cores_per_server / 2, 1)));
     attempt.work.jobs = each * attempt.code_blocks;
   }
   attempt.work.jobs += kPerJob;
@@ -102,14 +104,17 @@ void UplinkAdmission::request(UplinkSlot& slot) {
                             (kMessageBytesPerSite + kMessageBytesPerBlock * std::ssize(slot.attempts));
     posting.most_packets = pair_.most_packets(slot);
   }
+  slot.unanswered = requests_.size();
   parts_.admission.post(posting, requests_);
 }
 
 void UplinkAdmission::on_answers(std::span<const Request> answers) {
   for (const Request& request : answers) {
     const auto [slot, attempt] = find_attempt(slots_, request.place.site, request.place.slot, request.index);
-    if (attempt == nullptr || attempt->decided) continue;
-    on_decided(*slot);
+    if (attempt == nullptr) continue;
+    // The standby covers until it is told, so it is told only of a whole answer.
+    if (--slot->unanswered == 0) on_decided(*slot);
+    if (attempt->decided) continue;
     if (request.answer == Answer::kGranted) {
       grant(*slot, *attempt);
     } else if (request.answer == Answer::kOffered) {
@@ -133,8 +138,6 @@ void UplinkAdmission::grant(UplinkSlot& slot, Attempt& attempt) {
   attempt.decided = true;
   slot.granted += attempt.work;
   parts_.sites.to(*slot.site).add_control({slot.slot}, section_of(slot, attempt));
-  // Heartbeats that are already running when the samples come show a crash sooner. They are worth it for a
-  // large block.
 }
 
 void UplinkAdmission::refuse(UplinkSlot& slot, Attempt& attempt, Counter cause) {

@@ -37,6 +37,7 @@ struct UplinkSlot {
   bool site_hears_partner = true;
   ArenaArray<Attempt> attempts;
   std::size_t missing_entries = 0;
+  std::size_t unanswered = 0;  ///< of this server's requests
   Work asked;              ///< by all of its attempts
   Work granted;            ///< by this server
   Work partners;           ///< granted by the partner; an estimate until `told`

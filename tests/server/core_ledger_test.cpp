@@ -67,7 +67,7 @@ TEST_F(Ledger, OnePartnerIsLeftHalfOfItsTimeForItsOwnSites) {
 }
 
 TEST_F(Ledger, ALargeBlockEndsSoonEnoughToBeRepeated) {
-  const CoreLedger::Block large{kLead, micros(800), micros(30)};
+  const CoreLedger::Block large{kLead, micros(800), micros(800)};
   ledger.add_block(large);
   EXPECT_EQ(fill({kLead, kSmall, kSmall}), 2 * kWindows.repeat - 2 * large.work);
   EXPECT_EQ(ledger.largest_block(), kWindows.repeat);
