@@ -68,6 +68,7 @@ struct Settings {
 
   double link_gbps = 100;
   double site_gbps = 25;
+  double port_gbps = 100;  ///< of each machine in the office
   Nanos fibre_delay = micros(75);
   int mtu = 9000;
   /// How often a site's datagram for both of its servers crosses the link: 2 where nothing copies it on the

@@ -10,7 +10,10 @@ namespace ranpool::server {
 inline constexpr double kCoreUse = 0.95;
 /// The same of one shard's core, for packets. A fuller poll loop delays every hop of every block.
 inline constexpr double kShardUse = 0.85;
-/// The same of the link.
+/// Heartbeats and polling grow by up to this many cores when a quiet host gets work, before that can be
+/// measured.
+inline constexpr double kWakingCores = 0.4;
+/// The share of the link that is handed out.
 inline constexpr double kLinkUse = 0.98;
 /// Admitted work ends within this share of the time from a slot's last sample to its last useful result.
 inline constexpr double kQueueShare = 0.75;

@@ -41,7 +41,8 @@ CoreLedger::Bucket& CoreLedger::edit(Slot slot) {
   return found;
 }
 
-// Later slots' packets and encoding come before this slot's decoding. They are most likely to be like its own.
+// Later slots' packets and encoding come before this slot's decoding. They are most likely to be like its
+// own.
 double CoreLedger::supply(Slot slot, Nanos time) const {
   const Bucket& in = bucket(slot);
   const double own = in.downlink_known ? real(in.downlink) : downlink_forecast_;

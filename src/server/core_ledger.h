@@ -39,10 +39,10 @@ class CoreLedger {
   struct Block {
     Slot slot = 0;
     Nanos work = 0;
-    Nanos repeat = 0;  ///< what doing it again would take of all the cores; 0 if it never is
-    double tokens = 1;     ///< as Request::tokens
-    NodeId partner = {};   ///< who would take it over
-    Nanos packets = 0;     ///< the part that the partner has anyway
+    Nanos repeat = 0;     ///< what doing it again would take of all the cores; 0 if it never is
+    double tokens = 1;    ///< as Request::tokens
+    NodeId partner = {};  ///< who would take it over
+    Nanos packets = 0;    ///< the part that the partner has anyway
   };
 
   /// Whether it would end in time, and leave time for all else that is booked.

@@ -174,11 +174,13 @@ void Downlink::on_job_done(Arena::Ptr<EncodeJob> job) {
     __builtin_prefetch(carrier.datagrams.data());
   }
   slot->encoded = std::move(job);
-  // One that is late is sent later, as far as there is time. Catching up would flood the switch.
+  // One that is late is sent later, and faster if it must be. Catching up at once would flood the switch.
   const protocol::Timing& timing = parts_.context.timing;
   const Nanos start = slot_start(slot->slot);
-  slot->paced_from = std::max(start + timing.downlink_paced,
-                              std::min(parts_.context.now, start + timing.cover_downlink - kSlotTime));
+  slot->paced_from = std::max(start + timing.downlink_paced, parts_.context.now);
+  const Nanos before_cover = parts_.before(start + timing.cover_downlink) - slot->paced_from;
+  const Nanos most = (start + timing.last_downlink - slot->paced_from) / 2;
+  slot->paced_for = std::clamp(std::max(before_cover, most), Nanos{0}, kSlotTime);
   slot->due = kLongAgo;
   sending_.push_back(slot);
   send_due_ = kLongAgo;
@@ -191,8 +193,9 @@ bool Downlink::send(OpenSlot& slot) {
   const Nanos start = slot_start(slot.slot);
   for (EncodeJob::Carrier& carrier : slot.encoded->carriers) {
     while (!carrier.datagrams.empty() && context.now <= start + context.timing.last_downlink) {
-      slot.due = protocol::next_paced(context.settings, slot.site->index, slot.paced_from, slot.bytes_sent,
-                                      slot.bytes);
+      slot.due = slot.paced_from +
+                 protocol::next_paced(context.settings, slot.site->index, 0, slot.bytes_sent, slot.bytes) *
+                     slot.paced_for / kSlotTime;
       if (context.now < slot.due) return true;
       const MutableBytes datagram = protocol::Train::pop(carrier.datagrams);
       __builtin_prefetch(carrier.datagrams.data());

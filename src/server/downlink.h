@@ -42,6 +42,7 @@ class Downlink {
     std::size_t bytes = 0;  ///< of its datagrams
     std::size_t bytes_sent = 0;
     Nanos paced_from = 0;
+    Nanos paced_for = 0;
     Nanos due = 0;
   };
 

@@ -16,7 +16,8 @@ constexpr int kMostDoubts = 4;
 
 }  // namespace
 
-Heartbeats::Heartbeats(const protocol::Settings& settings, NodeId self, node::Host& host, Liveness& liveness, HostAdmission& admission)
+Heartbeats::Heartbeats(const protocol::Settings& settings, NodeId self, node::Host& host, Liveness& liveness,
+                       HostAdmission& admission)
     : context_(settings, self, host, 4096, 0, settings.shards),
       liveness_(liveness),
       admission_(admission),

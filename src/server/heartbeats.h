@@ -11,7 +11,8 @@ namespace ranpool::server {
 /// another's silence.
 class Heartbeats final : public node::Node {
  public:
-  Heartbeats(const protocol::Settings& settings, NodeId self, node::Host& host, Liveness& liveness, HostAdmission& admission);
+  Heartbeats(const protocol::Settings& settings, NodeId self, node::Host& host, Liveness& liveness,
+             HostAdmission& admission);
 
   void on_datagram(const node::Datagram& datagram, Nanos now) override;
   Nanos on_time(Nanos now) override;

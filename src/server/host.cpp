@@ -19,8 +19,8 @@ class Server final : public node::Node {
   Server(const protocol::Settings& settings, NodeId self, node::Host& host) : shared_(settings, self, host) {
     for (int shard = 0; shard < settings.shards; ++shard)
       parts_.push_back(make_shard(settings, shard, host.part(shard), shared_));
-    parts_.push_back(
-        std::make_unique<Heartbeats>(settings, self, host.part(settings.shards), shared_.liveness, *shared_.admission));
+    parts_.push_back(std::make_unique<Heartbeats>(settings, self, host.part(settings.shards),
+                                                  shared_.liveness, *shared_.admission));
   }
 
   Node& part(int index) override { return *parts_.at(index); }

@@ -207,7 +207,8 @@ class PooledAdmission final : public HostAdmission {
     }
     const bool cut = governor_.tick(std::exchange(quickest_trip_, kNever), used);
     const double link = governor_.bytes_per_slot();
-    cores_.advance(now, heartbeats_.load(std::memory_order_relaxed), static_cast<Nanos>(std::min(largest_bytes_ / link, 1.0) * kSlotTime));
+    cores_.advance(now, heartbeats_.load(std::memory_order_relaxed),
+                   static_cast<Nanos>(std::min(largest_bytes_ / link, 1.0) * kSlotTime));
 
     for (Way& way : ways_) {
       way.tokens.set_rate({link / settings_.sites * kRateShare,

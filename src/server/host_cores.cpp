@@ -15,7 +15,8 @@ HostCores::HostCores(const protocol::Settings& settings, HostShape shape)
     : settings_(settings),
       timing_(settings),
       lanes_(shape.lanes, CoreLedger(kNoQueue, timing_.open_slots)),
-      shards_(shape.shards, Shard{CoreLedger(kNoQueue, timing_.open_slots)}) {}
+      shards_(shape.shards, Shard{CoreLedger(kNoQueue, timing_.open_slots)}),
+      port_(settings, timing_.open_slots) {}
 
 void HostCores::Unbooked::measure(Nanos now, Nanos spent, double booked_cores) {
   const auto elapsed = static_cast<double>(std::max(now - std::exchange(measured_at_, now), kSlotTime / 2));
@@ -41,6 +42,10 @@ void HostCores::set_backlog() {
 
 void HostCores::advance(Nanos now, Nanos heartbeats, Nanos lag) {
   scale_.tick();
+  double booked = 0;
+  for (const CoreLedger& lane : lanes_)
+    booked += scale() * static_cast<double>(lane.booked(present_)) / kSlotTime;
+  busy_cores_ += (booked - busy_cores_) / kLoadSlots;
   present_ = competing_at(slot_start(slot_at(now)));
   // A host that is swamped by packets must still admit something, or its sites would never be served.
   const auto rate_of = [&](double cores, double unbooked) {
@@ -54,6 +59,8 @@ void HostCores::advance(Nanos now, Nanos heartbeats, Nanos lag) {
     shard.ledger.advance(present_, shard.rate, kNoQueue);
   }
 
+  // A quiet host has yet to show what its polling costs when it has work.
+  unbooked += std::max(std::min(kWakingCores, kMostError * unbooked) - busy_cores_, 0.0);
   const int cores = settings_.cores_per_server;
   rate_ = rate_of(kCoreUse * cores, unbooked);
   const Nanos whole = timing_.last_result - timing_.samples_due;
@@ -67,8 +74,9 @@ void HostCores::advance(Nanos now, Nanos heartbeats, Nanos lag) {
   }
 }
 
-bool HostCores::fits_packets(const Request& request) const {
-  return request.work.packets <= shards_[request.place.shard].ledger.room(request.place.slot);
+bool HostCores::fits_packets(const Request& request) {
+  return port_.fits_uplink(request) &&
+         request.work.packets <= shards_[request.place.shard].ledger.room(request.place.slot);
 }
 
 bool HostCores::try_uplink(const Request& request) {
@@ -84,9 +92,11 @@ bool HostCores::try_uplink(const Request& request) {
   const CoreLedger::Block all{place.slot,     request.work.all(), repeat,
                               request.tokens, backer(place),      request.work.packets};
   const CoreLedger::Block packets{place.slot, request.work.packets, 0, request.tokens};
-  if (!has_waited_enough && !(lane.fits(all) && shard.fits(packets))) return false;
+  if (!has_waited_enough && !(lane.fits(all) && shard.fits(packets) && port_.fits_uplink(request)))
+    return false;
   lane.add_block(all);
   shard.add_block(packets);
+  port_.add_uplink(request);
   return true;
 }
 
@@ -94,12 +104,14 @@ bool HostCores::try_downlink(const Request& request) {
   const Slot slot = competing_at(slot_start(request.place.slot) + timing_.submitted);
   CoreLedger& lane = lanes_[request.place.lane];
   CoreLedger& shard = shards_[request.place.shard].ledger;
-  const bool fits = request.funded && request.work.all() <= lane.downlink_room(slot, request.tokens) &&
+  const bool fits = request.funded && port_.fits_downlink(request) &&
+                    request.work.all() <= lane.downlink_room(slot, request.tokens) &&
                     request.work.packets <= shard.downlink_room(slot, request.tokens);
   if (request.funded) {
     lane.add_downlink(slot, request.work.all(), request.is_conforming(), fits);
     shard.add_downlink(slot, request.work.packets, request.is_conforming(), fits);
   }
+  if (fits) port_.add_downlink(request);
   return fits;
 }
 
@@ -108,6 +120,7 @@ void HostCores::expect(const Place& place, Work more) {
   lanes_[place.lane].add_packets(place.slot, more.packets);
   if (backer(place)) lanes_[place.lane].add_takeover(place.slot, place.partner, more.jobs);
   shards_[place.shard].ledger.add(place.slot, more.packets);
+  port_.expect(place.slot, more.bytes);
 }
 
 Nanos HostCores::uplink_packets(int shard) const {

@@ -5,6 +5,7 @@
 #include "protocol/timing.h"
 #include "server/core_ledger.h"
 #include "server/host_admission.h"
+#include "server/port_budget.h"
 
 namespace ranpool::server {
 
@@ -16,16 +17,16 @@ class HostCores {
 
   /// Once a slot for each shard.
   void measure(int index, Nanos now, const Measurements& measured);
-  /// Once a slot, with the time that heartbeats have taken so far. Samples may come `lag` late, behind a block
-  /// on the link.
+  /// Once a slot, with the time that heartbeats have taken so far. Samples may come `lag` late, behind a
+  /// block on the link.
   void advance(Nanos now, Nanos heartbeats, Nanos lag);
   /// Starts the ledger from what the shards have really left undone, so that its errors do not add up.
   void set_backlog();
 
   /// Books the uplink block if it would end in time.
   bool try_uplink(const Request& request);
-  /// Whether the shard could handle its packets, with the partner decoding.
-  bool fits_packets(const Request& request) const;
+  /// Whether the shard and the port could handle its packets, with the partner decoding.
+  bool fits_packets(const Request& request);
   bool try_downlink(const Request& request);
   void expect(const Place& place, Work more);
 
@@ -39,8 +40,8 @@ class HostCores {
   Nanos uplink_packets(int shard) const;
 
  private:
-  /// The cores that a poll loop takes beyond what is booked: for polling, plans and repair. It is negative where
-  /// packets are cheaper than the table says.
+  /// The cores that a poll loop takes beyond what is booked: for polling, plans and repair. It is negative
+  /// where packets are cheaper than the table says.
   class Unbooked {
    public:
     /// `spent` is all of the loop's time so far.
@@ -69,8 +70,10 @@ class HostCores {
   const protocol::Timing timing_;
   std::vector<CoreLedger> lanes_;
   std::vector<Shard> shards_;
+  PortBudget port_;
   Unbooked heartbeats_;
   CostScale scale_;
+  double busy_cores_ = 0;  ///< lately, by the books
   double rate_ = 1;
   Slot present_ = slot_at(kLongAgo);
 };

@@ -62,6 +62,7 @@ std::optional<protocol::LinkReport> LinkArbiter::take_report() {
 // has.
 void LinkArbiter::report(Round& round) {
   sort(round.requests);
+  round.brought = round.bytes;
   protocol::LinkReport report{.slot = round.slot};
   for (Request& request : round.requests) {
     request.funded = request.is_conforming() && report.overdue == 0 && request.bytes <= round.bytes;
@@ -74,7 +75,11 @@ void LinkArbiter::report(Round& round) {
       (request.is_conforming() ? report.conforming : report.excess) += request.bytes;
     }
   }
-  report.spare = static_cast<std::uint32_t>(std::clamp<std::int64_t>(round.bytes, 0, INT32_MAX));
+  // While over half of the link is idle, some is kept back for covering a partner, which may be the dealer.
+  const Round& last = rounds_[round.slot - 1];
+  const std::int64_t kept =
+      last.slot == round.slot - 1 ? std::max<std::int64_t>(last.bytes - last.brought / 2, 0) / 2 : 0;
+  report.spare = static_cast<std::uint32_t>(std::clamp<std::int64_t>(round.bytes - kept, 0, INT32_MAX));
   round.bytes -= report.spare;
   round.reported = true;
   if (std::ssize(reports_) < rounds_.size()) reports_.push_back(report);

@@ -50,6 +50,7 @@ class LinkArbiter {
     Slot slot = slot_at(kLongAgo);
     std::vector<Request> requests;
     int guarantees = 0;
+    std::int64_t brought = 0;  ///< by them
     std::int64_t bytes = 0;
     bool reported = false;
     bool answered = false;

@@ -14,6 +14,7 @@ class LinkGovernor {
  public:
   explicit LinkGovernor(const protocol::Settings& settings)
       : stated_(settings.link_gbps / 8 * kSlotTime),
+        least_share_(kLeastGbps / std::max(settings.link_gbps, 1.0)),
         fibre_(2 * settings.fibre_delay),
         harmless_(kLinkQueue + static_cast<Nanos>(2 * 8 * settings.mtu / settings.link_gbps)),
         empty_trip_(fibre_ + kLinkQueue) {}
@@ -30,7 +31,10 @@ class LinkGovernor {
     }
     // A delay that lasts, whatever is granted, is the path's own.
     empty_trip_ = std::max(std::min(trip, empty_trip_ + kCreep), fibre_);
-    queue_ = std::max<Nanos>(trip - empty_trip_ - harmless_, 0);
+    // Only jitter makes trips fall again and again, so the falls measure it.
+    jitter_ += (static_cast<double>(std::clamp<Nanos>(last_trip_ - trip, 0, 2 * kLinkQueue)) - jitter_) /
+               (2 * kLoadSlots);
+    queue_ = std::max<Nanos>(trip - empty_trip_ - harmless_ - static_cast<Nanos>(kMostError * jitter_), 0);
     if (queue_ == 0) share_ = std::min(share_ * (1 + kLinkRegain), kLinkUse);
     if (trip < std::exchange(last_trip_, trip) || queue_ == 0) {
       rises_ = rising_for_ = 0;
@@ -45,7 +49,7 @@ class LinkGovernor {
     const double growth =
         static_cast<double>(trip - rose_from_) / static_cast<double>(rising_for_ * kSlotTime);
     const double carried = std::max(1 - growth - kMostError * kLinkRegain, 1 / kMostError);
-    share_ = std::max({share_ * carried, std::min(share_, used_ * carried / 2), kLeastShare});
+    share_ = std::max({share_ * carried, std::min(share_, used_ * carried / 2), least_share_});
     return true;
   }
 
@@ -55,11 +59,12 @@ class LinkGovernor {
   double open_share() const { return std::max(1 - static_cast<double>(queue_) / kSlotTime, 0.0); }
 
  private:
-  // The slowest link under the fastest.
-  static constexpr double kLeastShare = 0.001;
+  // A slower link would not even carry plans, and the way back from a false alarm would be long.
+  static constexpr double kLeastGbps = 0.25;
   static constexpr auto kCreep = static_cast<Nanos>(kLinkQueue / kMachineSlots);
 
   double stated_;
+  double least_share_;
   Nanos fibre_;
   Nanos harmless_;
   Nanos empty_trip_;
@@ -69,6 +74,7 @@ class LinkGovernor {
   Nanos rose_from_ = 0;
   Slot rising_for_ = 0;
   std::int64_t rises_ = 0;
+  double jitter_ = 0;
   double used_ = 0;
   double share_ = kLinkUse;
 };

@@ -15,16 +15,22 @@ PairLoad::SiteLoad& PairLoad::of(const UplinkSlot& slot) {
   return sites_[slot.site->place];
 }
 
-void PairLoad::expect(UplinkSlot& slot, Work work) const {
+void PairLoad::expect(UplinkSlot& slot, Nanos jobs, Nanos packets) const {
+  const Work work{jobs, packets,
+                  slot.asked.bytes * std::min(packets, slot.asked.packets) / (slot.asked.packets + 1)};
   const Work more = work - std::exchange(slot.partners, work);
   if (more.jobs != 0 || more.packets != 0) parts_.admission.host().expect(slot.place(parts_), more);
 }
 
+// Its decoding will be granted as the last plan's was. So will its packets, but if both servers went by that
+// they would take turns at granting all and nothing. So the site is sure of its part of the standby's half.
 void PairLoad::on_plan(UplinkSlot& slot) {
+  ++plans_;
   if (slot.told) return;
-  const double share = of(slot).granted_share;
-  expect(slot, {static_cast<Nanos>(share * static_cast<double>(slot.asked.jobs)),
-                static_cast<Nanos>(share * static_cast<double>(slot.asked.packets))});
+  const SiteLoad& site = of(slot);
+  const Nanos sure = parts_.admission.outlook().packets / 2 / std::max(last_plans_, 1);
+  expect(slot, static_cast<Nanos>(site.granted_share * static_cast<double>(slot.asked.jobs)),
+         std::min(slot.asked.packets, std::max(site.packets, sure)));
 }
 
 // A limit is repeated in each slot in which it binds. It outlasts a TDD period, and the loss of a message.
@@ -48,10 +54,13 @@ void PairLoad::on_load(NodeId partner, const protocol::SlotLoad& load) {
   parts_.admission.host().on_room(partner, load.slot, load.room);
   // Its grants only add up, so a message that says less is an old one.
   const Work told = std::exchange(slot->told, true) ? slot->partners : Work{};
-  expect(*slot, {std::max<Nanos>(load.jobs, told.jobs), std::max<Nanos>(load.packets, told.packets)});
+  expect(*slot, std::max<Nanos>(load.jobs, told.jobs), std::max<Nanos>(load.packets, told.packets));
   SiteLoad& site = of(*slot);
   if (!slot->is_owner) {
     slot->admitting = true;
+    site.packets =
+        std::max(slot->partners.packets,
+                 site.packets - static_cast<Nanos>(static_cast<double>(site.packets) / kLoadSlots));
     site.granted_share = std::min(
         static_cast<double>(slot->partners.all() + 1) / static_cast<double>(slot->asked.all() + 1), 1.0);
   } else if (load.slot > site.limited_in || load.most_packets < site.most_packets) {
@@ -84,6 +93,7 @@ Nanos PairLoad::fair_share(Slot number) {
 }
 
 void PairLoad::tell_owners(Slot number) {
+  last_plans_ = std::exchange(plans_, 0);
   const Nanos share = fair_share(number);
   const Nanos room = room_after(number);
   // News of room can wait for company. A limit must be there for the next plan.

@@ -15,7 +15,7 @@ class PairLoad {
   /// As standby: books what the owner will probably grant, until it says.
   void on_plan(UplinkSlot& slot);
   /// This server decides the slot after all.
-  void take_over(UplinkSlot& slot) { expect(slot, {}); }
+  void take_over(UplinkSlot& slot) { expect(slot, 0, 0); }
   /// As owner: the most packets that the standby has lately said it can take of the site's.
   Nanos most_packets(const UplinkSlot& slot);
 
@@ -28,12 +28,13 @@ class PairLoad {
   /// What outlasts a slot.
   struct SiteLoad {
     double granted_share = 1;  ///< of what its last plan asked of its owner
+    Nanos packets = 0;         ///< the most that its owner has lately granted
     Nanos most_packets = kNever;
     Slot limited_in = slot_at(kLongAgo);
   };
 
   SiteLoad& of(const UplinkSlot& slot);
-  void expect(UplinkSlot& slot, Work work) const;
+  void expect(UplinkSlot& slot, Nanos jobs, Nanos packets) const;
   Nanos room_after(Slot slot) const;
   void tell(const UplinkSlot& slot, Nanos by, Nanos room, Nanos most_packets) const;
   /// The max-min fair share of the shard's packets, for each site that it stands by for.
@@ -45,6 +46,9 @@ class PairLoad {
   SlotTimer reports_;
   std::vector<SiteLoad> sites_;
   std::vector<Nanos> asked_;
+  /// As standby, in this slot and the last.
+  int plans_ = 0;
+  int last_plans_ = 0;
 };
 
 }  // namespace ranpool::server

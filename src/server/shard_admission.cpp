@@ -30,7 +30,8 @@ void ShardAdmission::tick() {
   measured_.overhead = context_.host.overhead_time();
   for (const Queued& queued : queued_) {
     const Nanos since = slot_start(slot_at(context_.now) - queued.slot);
-    if (since >= context_.timing.samples_due && since < context_.timing.last_result) measured_.unfinished += queued.work;
+    if (since >= context_.timing.samples_due && since < context_.timing.last_result)
+      measured_.unfinished += queued.work;
   }
   outlook_ = host_.tick(shard_, context_.now, std::exchange(measured_, {}));
   if (outlook_.cut_link) context_.count(node::Counter::link_cuts);

@@ -77,8 +77,9 @@ bool Uplink::is_in_window(Slot number) const {
 
 UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, const PlanHeader& header) {
   protocol::Context& context = parts_.context;
-  // Plans that a queue has made too late tell the most about it.
-  if (header.pair.owner == context.self && header.delay_from_owner != PlanHeader::kNoDelay)
+  // Plans that a queue has made too late tell the most about it. Replayed ones tell nothing.
+  if (header.pair.owner == context.self && header.slot > site.planned &&
+      header.delay_from_owner != PlanHeader::kNoDelay)
     parts_.admission.on_round_trip(header.delay_from_owner + (datagram.arrived - datagram.envelope.sent));
   if (!is_in_window(header.slot)) return nullptr;
   UplinkSlot& slot = slots_.at(site, header.slot);

@@ -46,14 +46,18 @@ void UplinkAdmission::measure(Attempt& attempt) const {
   const phy::BlockShape& shape = attempt.shape();
   attempt.link_bytes =
       static_cast<std::int32_t>(protocol::uplink_bytes(settings, attempt.entry.prbs, attempt.entry.mcs));
+  const std::int64_t samples = attempt.link_bytes / settings.uplink_copies;
+  // The block itself goes to one of the two.
   attempt.work = {phy::expected_decode_cost(settings.phy, attempt.entry.prbs, attempt.entry.mcs),
-                  uplink_packets(settings, attempt.link_bytes / settings.uplink_copies, shape.bytes)};
+                  uplink_packets(settings, samples, shape.bytes), samples + shape.bytes / 2};
   attempt.code_blocks = shape.code_blocks;
   const Nanos each = attempt.work.jobs / shape.code_blocks;
-  const Nanos most = parts_.admission.outlook().largest_block - attempt.work.packets - idle_beside(settings, each);
+  const Nanos most =
+      parts_.admission.outlook().largest_block - attempt.work.packets - idle_beside(settings, each);
   // Code blocks that all run at once take no longer than one.
   if (attempt.work.jobs > most && shape.code_blocks > settings.cores_per_server / 2) {
-    attempt.code_blocks = static_cast<std::uint8_t>(std::max<Nanos>(most / each, std::max(settings.cores_per_server / 2, 1)));
+    attempt.code_blocks =
+        static_cast<std::uint8_t>(std::max<Nanos>(most / each, std::max(settings.cores_per_server / 2, 1)));
     attempt.work.jobs = each * attempt.code_blocks;
   }
   attempt.work.jobs += kPerJob;

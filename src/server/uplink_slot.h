@@ -38,10 +38,10 @@ struct UplinkSlot {
   ArenaArray<Attempt> attempts;
   std::size_t missing_entries = 0;
   std::size_t unanswered = 0;  ///< of this server's requests
-  Work asked;              ///< by all of its attempts
-  Work granted;            ///< by this server
-  Work partners;           ///< granted by the partner; an estimate until `told`
-  bool admitting = false;  ///< this server or its partner has taken the admission in hand
+  Work asked;                  ///< by all of its attempts
+  Work granted;                ///< by this server
+  Work partners;               ///< granted by the partner; an estimate until `told`
+  bool admitting = false;      ///< this server or its partner has taken the admission in hand
   bool told = false;
   bool listed = false;  ///< the partner is about to be told
   bool partner_restarted = false;

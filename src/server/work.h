@@ -6,18 +6,24 @@ namespace ranpool::server {
 
 /// Core time by the cost tables, in nanoseconds of the machine that they were measured on.
 struct Work {
-  Nanos jobs = 0;     ///< decoding or encoding, which any core can do
-  Nanos packets = 0;  ///< all else, which is for one shard's poll loop
+  Nanos jobs = 0;          ///< decoding or encoding, which any core can do
+  Nanos packets = 0;       ///< all else, which is for one shard's poll loop
+  std::int64_t bytes = 0;  ///< of an uplink block, through the port of each server of its pair
 
   Nanos all() const { return jobs + packets; }
-  Work& operator+=(const Work& other) { return *this = {jobs + other.jobs, packets + other.packets}; }
-  Work operator-(const Work& other) const { return {jobs - other.jobs, packets - other.packets}; }
+  Work& operator+=(const Work& other) {
+    return *this = {jobs + other.jobs, packets + other.packets, bytes + other.bytes};
+  }
+  Work operator-(const Work& other) const {
+    return {jobs - other.jobs, packets - other.packets, bytes - other.bytes};
+  }
 };
 
 /// Fetching a job from another core's cache. Without it, slots of many small blocks would be underestimated.
 inline constexpr Nanos kPerJob = 500;
 
-/// However many cores there are, one code block runs on one. This is what the others could have done meanwhile.
+/// However many cores there are, one code block runs on one. This is what the others could have done
+/// meanwhile.
 inline Nanos idle_beside(const protocol::Settings& settings, Nanos code_block) {
   return code_block * (settings.cores_per_server - 1);
 }

@@ -6,6 +6,7 @@
 #include "base/slot_ring.h"
 #include "protocol/clock_check.h"
 #include "upper/site_link.h"
+#include "upper/submission_limit.h"
 
 namespace ranpool::upper {
 namespace {
@@ -106,10 +107,17 @@ class Endpoint final : public node::Node {
     const Pair pair = site.pair();
     Submission submission{.slot = slot, .site = static_cast<std::uint16_t>(index), .pair = pair};
     std::array<Bytes, Settings::kMaxCarriersPerSite> carriers;
+    limit_.on_site(slot, pair);
     const int in_service = site.is_leaving() ? 0 : count;
     for (int eaxc = 0; eaxc < in_service; ++eaxc) {
       carriers[eaxc] = pack(index * count + eaxc, slot, packed_[eaxc]);
-      if (!carriers[eaxc].empty()) ++submission.carriers;
+      if (carriers[eaxc].empty()) continue;
+      if (limit_.admits(pair, carriers[eaxc].size())) {
+        ++submission.carriers;
+      } else {
+        carriers[eaxc] = {};
+        context_.count(node::Counter::downlink_shed);
+      }
     }
     if (submission.carriers == 0) servers_.to(pair.owner, index).add(submission);
     for (submission.eaxc = 0; submission.eaxc < count; ++submission.eaxc) {
@@ -128,6 +136,7 @@ class Endpoint final : public node::Node {
   std::deque<SiteLink> sites_;
   ClockCheck clock_;
   SlotTimer submissions_;
+  SubmissionLimit limit_{context_.settings};
   SlotTimer ticks_;
   std::array<std::vector<std::uint8_t>, Settings::kMaxCarriersPerSite> packed_;
 };

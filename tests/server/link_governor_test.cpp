@@ -4,6 +4,8 @@
 
 #include <deque>
 
+#include "base/random.h"
+
 namespace ranpool::server {
 namespace {
 
@@ -60,6 +62,14 @@ TEST_F(GovernedLink, AStallCostsNothingOnceItsQueueHasGone) {
   play(1, 1, 0.5);
   EXPECT_EQ(governor.open_share(), 1);
   EXPECT_GT(share(), 0.97);
+}
+
+TEST_F(GovernedLink, JitterIsNotTakenForAQueue) {
+  Random random(1);
+  double granted = 0;
+  for (int slot = 0; slot < 2000; ++slot)
+    granted += play(1, 1, 0.5, static_cast<Nanos>(random() % micros(300) + random() % micros(300)));
+  EXPECT_GT(granted / 2000, 0.49);
 }
 
 TEST_F(GovernedLink, ADelayThatIsThePathsOwnIsLearnt) {

@@ -107,7 +107,7 @@ Link::Rate Router::rate_of(double gbps, bool fronthaul, Nanos now) const {
 
 std::optional<Nanos> Router::cross_port(Link& link, NodeId node, std::size_t bytes, Nanos now) {
   const Link::Rate rate = node.kind() == NodeKind::kSite ? Link::Rate{scenario_->settings.site_gbps}
-                                                         : rate_of(kOfficeGbps, false, now);
+                                                         : rate_of(scenario_->settings.port_gbps, false, now);
   if (const auto passage = link.carry(bytes, now, rate, kPortBufferBytes)) return passage->leaves;
   ++stats_.port_dropped;
   return std::nullopt;

@@ -14,7 +14,6 @@
 namespace ranpool::rig {
 
 inline constexpr Nanos kOfficeDelay = micros(5);
-inline constexpr double kOfficeGbps = 100;
 
 /// Whether a datagram crosses the fronthaul, or stays inside the office.
 constexpr bool crosses_fronthaul(NodeId from, NodeId to) {

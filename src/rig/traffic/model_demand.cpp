@@ -73,7 +73,8 @@ void ModelDemand::serve(Grid& grid) {
 
 void ModelDemand::place(int user, Grid& grid) {
   const int free = grid.free_prbs();
-  const auto taken = static_cast<int>(std::min<std::int64_t>(backlogs_[user].prbs, std::min(free, most_block_prbs_)));
+  const auto taken =
+      static_cast<int>(std::min<std::int64_t>(backlogs_[user].prbs, std::min(free, most_block_prbs_)));
   const double snr_db = channel_.mean_snr_db(first_user_ + user);
   const int mcs = channel_.choose_mcs(snr_db, taken, random_);
   const int prbs = widened(taken, mcs);

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "protocol/messages.h"
+#include "protocol/port_shares.h"
+
+namespace ranpool::upper {
+
+/// Bounds the downlink that an endpoint hands to one server. A server has to receive it before it can refuse
+/// it, so a flood would make admitted uplink blocks late. What is over the bound is left blank here.
+///
+/// Each site brings an equal part of its servers' bound. What it leaves is for the endpoint's other sites on
+/// those servers, in this slot or the next.
+class SubmissionLimit {
+ public:
+  explicit SubmissionLimit(const protocol::Settings& settings)
+      : part_(
+            std::min(protocol::PortShares(settings).submissions, kBytesPerCore * settings.cores_per_server) *
+            settings.servers / (2 * settings.sites)),
+        servers_(settings.servers) {}
+
+  /// Once for each site and slot, before `admits`.
+  void on_site(Slot slot, protocol::Pair pair) {
+    for (const NodeId id : {pair.owner, pair.standby}) {
+      Server& server = servers_[id.index()];
+      if (server.slot != slot) server = {slot, 0, std::min(server.left, server.brought)};
+      server.brought += part_;
+      server.left += part_;
+    }
+  }
+  /// One carrier's slot. It may run into debt, or a large one would never go.
+  bool admits(protocol::Pair pair, std::size_t bytes) {
+    Server& owner = servers_[pair.owner.index()];
+    Server& standby = servers_[pair.standby.index()];
+    if (std::min(owner.left, standby.left) <= 0) return false;
+    owner.left -= static_cast<std::int64_t>(bytes);
+    standby.left -= static_cast<std::int64_t>(bytes);
+    return true;
+  }
+
+ private:
+  /// Receiving this in a slot takes about a tenth of a core.
+  static constexpr std::int64_t kBytesPerCore = 400'000;
+
+  struct Server {
+    Slot slot = slot_at(kLongAgo);
+    std::int64_t brought = 0;
+    std::int64_t left = 0;
+  };
+
+  std::int64_t part_;
+  std::vector<Server> servers_;
+};
+
+}  // namespace ranpool::upper
