@@ -16,6 +16,8 @@ constexpr std::size_t kOutboxBytes = 65'536;
 // A flood must not keep the nodes from their timers.
 constexpr int kMaxBatchesBeforeTurn = 8;
 constexpr std::size_t kMaxUnsentTurns = 64;
+// Anyone may step a node's clock, which moves its timers.
+constexpr Nanos kDuesLast = micros(50);
 
 }  // namespace
 
@@ -26,28 +28,30 @@ SharedRuntime::SharedRuntime(const Environment& environment, const std::vector<N
       outbox_(environment, *port_, sealer_, kOutboxBytes) {
   for (const NodeSetup& setup : nodes) {
     nodes_.emplace_back(setup, outbox_, environment.polls(), [this] { return busy_; });
-    by_id_.emplace_back(setup.id, &nodes_.back());
+    by_id_.emplace_back(setup.id, nodes_.size() - 1);
   }
   std::ranges::sort(by_id_);
+  dues_.resize(nodes_.size());
   unsent_.reserve(kMaxUnsentTurns);
 }
 
-HostedNode* SharedRuntime::find(NodeId id) {
+std::optional<std::size_t> SharedRuntime::find(NodeId id) const {
   const auto found = std::ranges::lower_bound(by_id_, id, {}, [](const auto& entry) { return entry.first; });
-  return found != by_id_.end() && found->first == id ? found->second : nullptr;
+  return found != by_id_.end() && found->first == id ? std::optional(found->second) : std::nullopt;
 }
 
 bool SharedRuntime::hand_in(const Received& received, Nanos now) {
   const std::optional<node::Envelope> envelope = sealer_.open(received.datagram);
   if (!envelope) return false;
-  HostedNode* first = find(envelope->to);
-  HostedNode* second = envelope->also_to ? find(envelope->also_to) : nullptr;
-  for (HostedNode* node : {first, second == first ? nullptr : second}) {
-    if (node == nullptr) continue;
-    node->advance(now);
-    node->hand_in({*envelope, node::messages_of(received.datagram), timebase_.at(received.arrived)});
-  }
-  return first != nullptr || second != nullptr;
+  // No datagram is for two sites, or for two upper nodes.
+  std::optional<std::size_t> index = find(envelope->to);
+  if (!index) index = find(envelope->also_to);
+  if (!index) return false;
+  HostedNode& node = nodes_[*index];
+  node.advance(now);
+  node.hand_in({*envelope, node::messages_of(received.datagram), timebase_.at(received.arrived)});
+  dues_[*index] = node.due();
+  return true;
 }
 
 void SharedRuntime::receive() {
@@ -62,12 +66,13 @@ void SharedRuntime::receive() {
   }
 }
 
-void SharedRuntime::flush() {
-  outbox_.flush(timebase_.now());
+Nanos SharedRuntime::flush(Nanos start) {
+  outbox_.flush(start);
   const Nanos now = timebase_.now();
   for (const auto& [node, due] : unsent_) node->note_delay(due, now);
   unsent_.clear();
   first_unsent_ = kNever;
+  return now;
 }
 
 void SharedRuntime::run(const Timebase& timebase, const std::atomic<bool>& stop) {
@@ -76,36 +81,42 @@ void SharedRuntime::run(const Timebase& timebase, const std::atomic<bool>& stop)
   for (HostedNode& node : nodes_) node.advance(timebase_.now());
   Idler idler(*port_, environment_->polls());
   Nanos received = kLongAgo;
-  while (!stop.load(std::memory_order_relaxed)) {
-    const Nanos start = timebase_.now();
-    if (start - received >= kFreshFor) {
-      receive();
-      received = timebase_.now();
+  Nanos dues_read = kLongAgo;
+  for (Nanos now = timebase_.now(); !stop.load(std::memory_order_relaxed);) {
+    const Nanos start = now;
+    if (std::abs(now - dues_read) >= kDuesLast) {
+      std::ranges::transform(nodes_, dues_.begin(), &HostedNode::due);
+      dues_read = now;
     }
-    HostedNode& next = *std::ranges::min_element(nodes_, {}, &HostedNode::due);
-    const Nanos due = next.due();
-    const Nanos now = timebase_.now();
+    if (std::abs(now - received) >= kFreshFor) {
+      receive();
+      received = now = timebase_.now();
+    }
+    const auto least = std::ranges::min_element(dues_);
+    HostedNode& next = nodes_[least - dues_.begin()];
+    const Nanos due = *least;
     const bool has_work = due <= now;
     if (has_work) {
       next.advance(now);
       next.end_turn(timebase_);
+      *least = next.due();
       if (!outbox_.empty()) {
         unsent_.emplace_back(&next, due);
         first_unsent_ = std::min(first_unsent_, now);
       }
+      now = timebase_.now();
     }
     if (!has_work && unsent_.empty()) {
       idler.idle(timebase_, due);
       received = kLongAgo;
+      now = timebase_.now();
       continue;
     }
     idler.note_work();
-    if (!has_work || timebase_.now() - first_unsent_ >= kGatherTime || unsent_.size() == kMaxUnsentTurns) {
-      flush();
-    }
-    const Nanos spent = timebase_.now() - start;
-    busy_ += spent;
-    next.counters().add(node::Counter::busy_ns, timebase_.wall_span(spent));
+    if (!has_work || now - first_unsent_ >= kGatherTime || unsent_.size() == kMaxUnsentTurns)
+      now = flush(now);
+    busy_ += now - start;
+    next.counters().add(node::Counter::busy_ns, timebase_.wall_span(now - start));
   }
 }
 

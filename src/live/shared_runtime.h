@@ -19,10 +19,11 @@ class SharedRuntime {
   void run(const Timebase& timebase, const std::atomic<bool>& stop);
 
  private:
-  HostedNode* find(NodeId id);
+  std::optional<std::size_t> find(NodeId id) const;
   void receive();
   bool hand_in(const Received& received, Nanos now);
-  void flush();
+  /// Returns the time at its end.
+  Nanos flush(Nanos start);
 
   const Environment* environment_;
   Port* port_;
@@ -30,7 +31,9 @@ class SharedRuntime {
   node::Sealer sealer_;
   Outbox outbox_;
   std::deque<HostedNode> nodes_;
-  std::vector<std::pair<NodeId, HostedNode*>> by_id_;  ///< sorted
+  std::vector<std::pair<NodeId, std::size_t>> by_id_;  ///< sorted
+  /// Each node's HostedNode::due, side by side, because every turn looks for the least.
+  std::vector<Nanos> dues_;
   /// The nodes that have had a turn since the last flush, each with when that was due.
   std::vector<std::pair<HostedNode*, Nanos>> unsent_;
   Nanos first_unsent_ = kNever;

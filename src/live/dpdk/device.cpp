@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "live/dpdk/queue.h"
+#include "live/huge_pages.h"
 #include "live/system.h"
 
 namespace ranpool::live {
@@ -60,11 +61,12 @@ rte_mempool* make_pool(const DpdkOptions& options) {
       check(rte_pktmbuf_pool_create("frames", frame_count(options), kThreadCache, 0,
                                     static_cast<std::uint16_t>(frame_room(options)), SOCKET_ID_ANY),
             fmt::format("cannot get {} MiB for frames", dpdk_megabytes(options)));
-  const auto touch = [](rte_mempool*, void*, void* object, unsigned) {
-    auto* frame = static_cast<rte_mbuf*>(object);
-    std::memset(frame->buf_addr, 0, frame->buf_len);
+  const auto touch = [](rte_mempool*, void*, rte_mempool_memhdr* chunk, unsigned) {
+    const std::size_t lead = reinterpret_cast<std::uintptr_t>(chunk->addr) % kHugePageBytes;
+    populate(
+        {static_cast<std::uint8_t*>(chunk->addr) - lead, RTE_ALIGN_CEIL(lead + chunk->len, kHugePageBytes)});
   };
-  if (options.prefault) rte_mempool_obj_iter(pool, touch, nullptr);
+  if (options.prefault) rte_mempool_mem_iter(pool, touch, nullptr);
   return pool;
 }
 
@@ -96,7 +98,9 @@ DpdkDevice start_device(const DpdkOptions& options) {
   const auto queues = static_cast<std::uint16_t>(options.queues);
   rte_eth_dev_info info{};
   check(rte_eth_dev_info_get(device.id, &info), "cannot ask the device");
-  if (const int most = std::min(info.max_rx_queues, info.max_tx_queues); most < queues) {
+  const int most = std::min(info.max_rx_queues, info.max_tx_queues);
+  // AF_PACKET spreads frames over all the queues that it was made with, read or not.
+  if (most < queues || (most > queues && std::string_view(info.driver_name) == "net_af_packet")) {
     throw InputError(fmt::format("DPDK: the node needs {} queues, and the device has {}", queues, most));
   }
   rte_eth_conf config{};

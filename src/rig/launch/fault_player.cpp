@@ -97,7 +97,7 @@ void FaultPlayer::revive(Member& member, std::size_t fault) {
   member.reap(false);
   if (!spawned && !member.has_process()) {
     reboots_.finish(member.id());
-    member.spawn();
+    member.spawn(fleet_->memory());
     spawned = true;
   }
   agenda_.emplace(timebase_.now() + kRevivalPoll, [this, &member, fault] { revive(member, fault); });

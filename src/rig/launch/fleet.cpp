@@ -50,10 +50,11 @@ void Member::leave_outside(const std::filesystem::path& folder, bool polls) {
   door_.emplace(folder, id_, command_.descriptors, polls ? command_.cpus : std::vector<int>{});
 }
 
-void Member::spawn() {
+void Member::spawn(const RunMemory& memory) {
+  // Not by counting: a process that is killed while it starts may have begun no life.
+  life_ = memory.ring(id_).life() + 1;
   if (!door_) child_.emplace(command_);
   killed_ = false;
-  ++life_;
 }
 
 void Member::signal(int number) const {
@@ -110,6 +111,7 @@ Fleet::Fleet(const Scenario& scenario, const Layout& layout, const std::vector<i
     (uplink ? book.switch_uplink : book.switch_downlink).push_back(socket.address());
   }
   wire_.emplace(book, wire_shape(scenario, book), wire_file_);
+  if (layout.polls) wire_->prefault();
   if (dpdk) memif_.emplace(*wire_, wire_file_, folder);
   // Outside programs wait for the address book, and then look for their doors.
   for (const NodeId node : outside) member(node).leave_outside(folder, layout.polls);

@@ -32,7 +32,7 @@ class Member {
   /// No process will be started: an outside program is to attach instead, as often as it likes.
   void leave_outside(const std::filesystem::path& folder, bool polls);
   /// Only without a process.
-  void spawn();
+  void spawn(const RunMemory& memory);
   void signal(int number) const;
   void kill();
   /// Nothing without a process. Its later lives follow a change of its CPUs too.

@@ -108,7 +108,7 @@ void Run::get_ready() {
   const Nanos warm_up = std::max(kLeastWarmUp, static_cast<Nanos>(kWarmUp / facts_.time_scale));
   for (Member& member : fleet_.members()) {
     fleet_.memory().control(member.id()).start_at = -warm_up;
-    member.spawn();
+    member.spawn(fleet_.memory());
   }
   for (const NodeId node : options_.outside) {
     fmt::print(stderr, "Waiting for a program to attach to {} as {}.\n", options_.out.string(), node.name());
@@ -290,7 +290,7 @@ void launch(const Scenario& scenario, const LaunchOptions& options) {
   CoreClaim claim(might_poll ? cores : 0);
   if (!scenario.time_scale) claim.keep_idle(0);
   const int free_cores = might_poll ? static_cast<int>(claim.cpus().size()) : cores;
-  const Layout layout = lay_out(scenario, cores, free_cores);
+  const Layout layout = lay_out(scenario, cores, free_cores, options.bundle);
   if (!options.quiet) announce(scenario, layout, cores, free_cores);
 
   std::vector<int> cpus = allowed;

@@ -16,10 +16,8 @@ constexpr double kSleepsFromScale = 8;
 constexpr double kLeastAutoScale = 20;
 // The share of the cores that stretched time is chosen to use: the rest is for bursts and other programs.
 constexpr double kAutoCoreUse = 0.2;
-// A site process is kept this busy if cores allow, since its load comes in bursts.
-constexpr double kSiteCoreUse = 0.3;
-constexpr int kSitesPerSwitchPort = 20;
-constexpr double kFullUplinksPerSwitchPort = 4;
+// A thread of the rig is kept this busy if cores allow, since its load comes in bursts.
+constexpr double kRigCoreUse = 0.25;
 
 // Rough core time for one slot, in microseconds, from runs on the test machine.
 constexpr double kPerCarrier = 4;
@@ -28,6 +26,11 @@ constexpr double kPerFullDownlink = 60;
 constexpr double kPerWaveform = 700;
 constexpr double kPoolPerFullUplink = 700;
 constexpr double kPerWakeUp = 8;
+
+// What crosses the fronthaul each way in one slot.
+constexpr double kPacketsPerSite = 2;
+constexpr double kFullUplinkKilobytes = 80;
+constexpr double kFullDownlinkKilobytes = 20;
 
 struct Loads {
   double uplink = 0;
@@ -72,12 +75,38 @@ double stretched_scale(const Scenario& scenario, int cores) {
   return std::ceil(std::max(kLeastAutoScale, needed / (cores * kAutoCoreUse)));
 }
 
-int switch_ports_wanted(const Scenario& scenario) {
+// The cores that each way of the switch keeps busy at true time.
+std::array<double, 2> switch_cores(const Scenario& scenario, bool bundles) {
+  // Microseconds for each packet in or out, and for each kilobyte.
+  struct Price {
+    double packet;
+    double kilobyte;
+  };
+  const bool dpdk = scenario.transport == Transport::kDpdk;
+  const Price sending = dpdk ? Price{0.1, 0} : Price{bundles ? 0.6 : 3.3, 0.15};
+  const Price receiving = dpdk ? Price{0.35, 0} : Price{bundles ? 0.6 : 1.2, 0.15};
   const protocol::Settings& settings = scenario.settings;
-  const double full_uplinks =
-      settings.carriers() * scenario.traffic.uplink_load * settings.prbs / phy::kMaxPrbs;
-  return std::max((settings.sites - 1) / kSitesPerSwitchPort + 1,
-                  static_cast<int>(std::ceil(full_uplinks / kFullUplinksPerSwitchPort)));
+  const Loads loads = peak_loads(scenario);
+  const auto cost = [&](const Price& price, double kilobytes) {
+    kilobytes *= settings.carriers();
+    return (kPacketsPerSite * settings.sites + kilobytes * 1000 / settings.mtu) * price.packet +
+           kilobytes * price.kilobyte;
+  };
+  // Samples go to both servers.
+  return {in_cores(2 * cost(sending, loads.uplink * kFullUplinkKilobytes * settings.phy.streams())),
+          in_cores(cost(receiving, loads.downlink * kFullDownlinkKilobytes))};
+}
+
+// Each kind has a thread, and each further one goes to the kind whose threads are busiest.
+std::array<int, 3> share_out(int spare, const std::array<double, 3>& cores, const std::array<int, 3>& most) {
+  std::array<int, 3> threads = {1, 1, 1};
+  const auto use = [&](int kind) { return threads[kind] < most[kind] ? cores[kind] / threads[kind] : 0; };
+  for (; spare > 0; --spare) {
+    const int busiest = std::max({0, 1, 2}, [&](int a, int b) { return use(a) < use(b); });
+    if (use(busiest) <= kRigCoreUse) break;
+    ++threads[busiest];
+  }
+  return threads;
 }
 
 // A signal hits a whole process, so these cannot share one.
@@ -132,7 +161,7 @@ int cores_to_poll(const Scenario& scenario) {
          (alone < settings.sites ? 1 : 0) + kSwitchAndLauncher;
 }
 
-Layout lay_out(const Scenario& scenario, int cores, int free_cores) {
+Layout lay_out(const Scenario& scenario, int cores, int free_cores, bool bundles) {
   const protocol::Settings& settings = scenario.settings;
   int spare = free_cores - cores_to_poll(scenario);
 
@@ -141,22 +170,23 @@ Layout lay_out(const Scenario& scenario, int cores, int free_cores) {
                                                     : spare + 1 >= 1.5 * site_cores(scenario));
   layout.time_scale = scenario.time_scale.value_or(layout.polls ? 1 : stretched_scale(scenario, cores));
   if (!layout.polls) spare = cores - 1;
-  const int site_processes_wanted =
-      static_cast<int>(std::ceil(site_cores(scenario) / layout.time_scale / kSiteCoreUse));
-
-  // The switch gets a third of the spare cores at most.
-  const int ports_each_way = std::clamp(std::min(switch_ports_wanted(scenario), 1 + spare / 6), 1,
-                                        static_cast<int>(kMaxSwitchPorts / 2));
-  layout.switch_uplink_ports = ports_each_way;
-  layout.switch_downlink_ports = std::min(ports_each_way, settings.servers);
+  const auto [uplink, downlink] = switch_cores(scenario, bundles);
+  // Sites are uneven, and have more to do at some moments of a slot than at others.
+  std::array<double, 3> wanted = {1.25 * site_cores(scenario), uplink, downlink};
+  for (double& one : wanted) one /= layout.time_scale;
+  constexpr int kMostPorts = kMaxSwitchPorts / 2;
+  const auto [site_processes, uplink_ports, downlink_ports] = share_out(
+      spare, wanted,
+      {settings.sites, std::min(kMostPorts, settings.sites), std::min(kMostPorts, settings.servers)});
+  // A process keeps to one port.
+  layout.switch_uplink_ports = std::min(uplink_ports, site_processes);
+  layout.switch_downlink_ports = downlink_ports;
   const int switch_threads = layout.switch_uplink_ports + layout.switch_downlink_ports;
-  spare -= switch_threads - 2;
 
   for (int index = 0; index < settings.servers; ++index) {
     layout.processes.push_back({{NodeId::server(index)}, settings.cores_per_server});
   }
-  std::ranges::move(group_sites(scenario, std::clamp(site_processes_wanted, 1, spare + 1)),
-                    std::back_inserter(layout.processes));
+  std::ranges::move(group_sites(scenario, site_processes), std::back_inserter(layout.processes));
   for (int index = 0; index < settings.uppers; ++index) layout.processes.push_back({{NodeId::upper(index)}});
   layout.processes.push_back({{NodeId::the_switch()}, switch_threads});
   return layout;

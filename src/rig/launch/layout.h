@@ -29,6 +29,6 @@ struct Layout {
 int cores_to_poll(const Scenario& scenario);
 /// Chooses the time scale too, if the scenario leaves that open. `free_cores` are those of the `cores` on
 /// which no other run polls.
-Layout lay_out(const Scenario& scenario, int cores, int free_cores);
+Layout lay_out(const Scenario& scenario, int cores, int free_cores, bool bundles = true);
 
 }  // namespace ranpool::rig

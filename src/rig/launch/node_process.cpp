@@ -1,6 +1,7 @@
 #include "rig/launch/node_process.h"
 
 #include <fmt/core.h>
+#include <sys/prctl.h>
 
 #include <deque>
 #include <future>
@@ -80,6 +81,7 @@ NodeProcess::NodeProcess(const NodeOptions& options)
       nodes_(hosted_nodes(book_, options.node)),
       cpus_(options.polls ? live::allowed_cpus() : std::vector<int>{}) {
   if (!options.supervised) drop_if_old(state_, memory_, options, scenario_, nodes_);
+  scenario_.settings.uplink_copies = book_.uplink_copies();
   if (options.polls && cpus_.size() < threads()) {
     throw InputError(
         fmt::format("--poll needs {} CPUs, and this process may use {}", threads(), cpus_.size()));
@@ -131,6 +133,8 @@ std::unique_ptr<phy::Phy> NodeProcess::make_phy() const {
 }
 
 void NodeProcess::run() {
+  // So that top and perf tell the nodes apart.
+  if (options_.stop == nullptr) prctl(PR_SET_NAME, ("ranpool-" + options_.node.kind_name()).c_str());
   if (is_switch()) return run_switch();
   // The first look-up builds the tables, which would make the first slot late.
   phy::shape(1, 0);

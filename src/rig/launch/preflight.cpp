@@ -126,11 +126,14 @@ std::string dry_run(const NodeOptions& options) {
   const std::uint64_t history = scenario.history_limit();
   const double since = static_cast<double>(live::wall_now() - book.epoch) / live::kWallSecond;
   return fmt::format(
-      "nodes:       {}\nlistens on:  {} (UDP)\nmetrics:     {}\nfronthaul:   {}\npool map:    {}\n"
+      "nodes:       {}\nlistens on:  {} ({})\nmetrics:     {}\nfronthaul:   {}\npool map:    {}\n"
       "spool:       {}\nstate:       {}\nhistory:     {}\nslot 0:      {:.0f} s {}, with time_scale {}\n"
       "traffic:     {}\nfingerprint: {:08x}, which all nodes must share\n"
       "The configuration and the keys are in order. Nothing was started.\n",
       fmt::join(names, " "), fmt::join(addresses, " "),
+      scenario.transport == Transport::kUdp
+          ? "UDP"
+          : fmt::format("DPDK with {} queues", queues_of(scenario.settings, options.node)),
       options.metrics ? "http://" + addresses.front() + "/metrics" : "none",
       book.multicast               ? "direct, by multicast"
       : book.switch_uplink.empty() ? "direct; a site sends to both of its servers"

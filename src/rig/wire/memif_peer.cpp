@@ -4,13 +4,13 @@
 #include <fmt/core.h>
 #include <poll.h>
 #include <sys/eventfd.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstring>
 #include <fstream>
 
+#include "live/huge_pages.h"
 #include "live/unix_socket.h"
 
 namespace ranpool::rig {
@@ -120,17 +120,20 @@ MemifEnd::MemifEnd(const Wire& wire, NodeId server, const fs::path& run_folder)
       server_(server),
       folder_(live::checked(open((run_folder / kFolder).c_str(), O_PATH | O_CLOEXEC),
                             "cannot open the memif folder")) {
-  unlinkat(folder_.number(), server.name().c_str(), 0);
+  unlinkat(folder_.number(), first_name().c_str(), 0);
 }
 
 std::vector<std::string> MemifEnd::arguments(int megabytes) const {
   // By the folder's descriptor, since a socket's address holds only 107 bytes.
   return {"--no-huge", "--no-pci", fmt::format("-m{}", megabytes),
           fmt::format("--vdev=net_memif0,role=server,socket-abstract=no,socket=/proc/self/fd/{}/{}",
-                      folder_.number(), server_.name())};
+                      folder_.number(), first_name())};
 }
 
 void MemifEnd::wait_for_peer(bool prefault) const {
+  const live::AlignedGap gap(wire_->bytes().size());
+  live::checked(renameat(folder_.number(), first_name().c_str(), folder_.number(), server_.name().c_str()),
+                "cannot name the memif socket");
   const std::size_t last = wire_->queue_of(server_, wire_->shape().server_queues - 1).value();
   while (!wire_->to_switch(wire_->queues()[last]).is_connected()) live::sleep_for(millis(1));
   if (!prefault) return;
@@ -139,8 +142,8 @@ void MemifEnd::wait_for_peer(bool prefault) const {
   for (std::string line; std::getline(maps, line);) {
     if (line.find(Wire::kFileName) == std::string::npos) continue;
     auto* start =
-        reinterpret_cast<void*>(std::stoull(line, nullptr, 16));  // NOLINT(performance-no-int-to-ptr)
-    if (start != wire_->bytes().data()) madvise(start, wire_->bytes().size(), MADV_POPULATE_WRITE);
+        reinterpret_cast<std::uint8_t*>(std::stoull(line, nullptr, 16));  // NOLINT(performance-no-int-to-ptr)
+    if (start != wire_->bytes().data()) live::populate({start, wire_->bytes().size()});
   }
 }
 

@@ -55,6 +55,9 @@ class MemifEnd {
   void wait_for_peer(bool prefault) const;
 
  private:
+  /// The socket has this name until the server is ready for the peer to find it.
+  std::string first_name() const { return server_.name() + ".new"; }
+
   const Wire* wire_;
   NodeId server_;
   live::Descriptor folder_;

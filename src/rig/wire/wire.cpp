@@ -1,6 +1,5 @@
 #include "rig/wire/wire.h"
 
-#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,6 +7,7 @@
 
 #include "base/error.h"
 #include "live/ethernet.h"
+#include "live/huge_pages.h"
 
 namespace ranpool::rig {
 namespace {
@@ -45,9 +45,11 @@ Wire::Wire(const live::AddressBook& book, const Shape& shape, const live::Descri
   }
   for (Queue& queue : queues_) queue.store = std::exchange(total, total + store_bytes_);
   switch_stores_ = std::exchange(total, total + shape.switch_threads * store_bytes_);
+  total = (total + live::kHugePageBytes - 1) / live::kHugePageBytes * live::kHugePageBytes;
   if (total > UINT32_MAX) throw InputError("too many servers and shards for DPDK on one machine");
 
   live::checked(ftruncate(file.number(), static_cast<off_t>(total)), "cannot size the wire");
+  const live::AlignedGap gap(total);
   mapping_ = std::make_unique<live::Mapping>(total, file);
 }
 
@@ -57,7 +59,7 @@ Bytes Wire::bytes(const Frame& frame) const {
   return fits ? bytes().subspan(frame.offset, frame.length) : Bytes();
 }
 
-void Wire::prefault() const { madvise(bytes().data(), bytes().size(), MADV_POPULATE_WRITE); }
+void Wire::prefault() const { live::populate(bytes()); }
 
 std::optional<std::size_t> Wire::queue_of(NodeId node, int shard) const {
   const auto& of_kind = first_queue_[static_cast<std::size_t>(node.kind())];

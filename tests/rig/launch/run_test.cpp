@@ -27,6 +27,12 @@ constexpr const char* kTimeScale = "time_scale=100";
 constexpr const char* kTimeScale = "time_scale=auto";
 #endif
 
+// CTest plays the faults a second time with DPDK, where the build has it.
+std::string transport() {
+  const char* name = std::getenv("RANPOOL_TEST_TRANSPORT");  // NOLINT(concurrency-mt-unsafe)
+  return name != nullptr ? name : "udp";
+}
+
 std::string contents(const fs::path& file) {
   std::ostringstream text;
   text << std::ifstream(file).rdbuf();
@@ -54,7 +60,8 @@ class RunTest : public testing::Test {
     const fs::path file = folder.write(
         "test.yaml",
         "{sites: 2, carriers_per_site: 2, pool: {servers: 3, cores_per_server: 2}, " + keys + "}");
-    return command({verb, file, "--out", out, "--set", kTimeScale});
+    return command(
+        {verb, file, "--out", out, "--set", kTimeScale, "--set", "fronthaul.transport=" + transport()});
   }
 
   /// The run's nodes that exist, by their command lines.

@@ -1,0 +1,20 @@
+find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
+
+set(cases UdpByMulticast UdpTwice)
+if(RANPOOL_DPDK AND NOT RANPOOL_SANITIZE)
+  list(APPEND cases DpdkOverAfPacket)
+endif()
+set(time_scale 25)
+if(RANPOOL_SANITIZE)
+  set(time_scale 100)
+endif()
+
+# Inside a user namespace, which needs no root. Skipped where that is not allowed.
+foreach(case IN LISTS cases)
+  add_test(NAME namespaces.${case}
+           COMMAND sh -c "unshare -rnm sh -c 'mount -t tmpfs none /run && ip link add probe type bridge' || exit 77
+                          exec unshare -rnm \"$0\" -B -m unittest test_namespaces.${case}" ${Python3_EXECUTABLE}
+           WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(namespaces.${case} PROPERTIES SKIP_RETURN_CODE 77 LABELS live RUN_SERIAL ON TIMEOUT 300
+                       ENVIRONMENT "RANPOOL=${PROJECT_BINARY_DIR}/ranpool;TIME_SCALE=${time_scale}")
+endforeach()

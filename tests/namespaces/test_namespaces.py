@@ -1,0 +1,162 @@
+"""A pool whose hosts are network namespaces on a Linux bridge, with MTU 1500 and no offloads.
+
+CTest starts it in namespaces of its own, so none of its packets can leave.
+"""
+
+import json
+import os
+import re
+import signal
+import subprocess
+import tempfile
+import time
+import unittest
+from pathlib import Path
+from typing import Any
+
+RANPOOL = os.environ["RANPOOL"]
+TIME_SCALE = int(os.environ["TIME_SCALE"])
+NODES = ["server-0", "server-1", "server-2", "site-0", "site-1", "upper-0"]
+DURATION_S = 0.16
+START_IN_S = 3
+SCENARIO = f"""
+duration_s: {DURATION_S}
+time_scale: {TIME_SCALE}
+sites: 2
+carriers_per_site: 2
+pool: {{servers: 3, cores_per_server: 2}}
+fronthaul: {{mtu: 1500}}
+traffic: {{uplink_load: 0.2, downlink_load: 0.2}}
+"""
+# Ethernet's check, preamble and gap, which an interface does not count.
+FRAMING_BYTES = 24
+
+
+def run(command: str) -> str:
+    done = subprocess.run(command, shell=True, capture_output=True, text=True)
+    assert done.returncode == 0, f"{command}: {done.stdout}{done.stderr}"
+    return done.stdout
+
+
+def hosts(kind: str) -> str:
+    return ",".join(f"10.9.0.{NODES.index(node) + 1}" for node in NODES if node.startswith(kind))
+
+
+def setUpModule() -> None:
+    assert [link["ifname"] for link in json.loads(run("ip -j link")) if "UP" in link["flags"]] == []
+    run("mount -t tmpfs none /run && ip link add br0 up type bridge")
+    for number, node in enumerate(NODES, 1):
+        offloads = "tx off sg off tso off gso off gro off tx-udp-segmentation off"
+        run(f"ip netns add {node} && ip link add {node} up master br0 type veth peer eth0 netns {node}")
+        run(f"ip -n {node} addr add 10.9.0.{number}/24 dev eth0 && ip -n {node} link set eth0 up mtu 1500")
+        run(f"ip -n {node} link set lo up && ip netns exec {node} ethtool -K eth0 {offloads}")
+        run(f"ethtool -K {node} {offloads}")
+
+
+def sent_by(node: str) -> Any:
+    return json.loads(run(f"ip -n {node} -s -j link show eth0"))[0]["stats64"]["tx"]
+
+
+def ip_counters(node: str) -> dict[str, int]:
+    names, values = (
+        line.split()[1:] for line in run(f"ip netns exec {node} head -2 /proc/net/snmp").splitlines()
+    )
+    return dict(zip(names, map(int, values), strict=True))
+
+
+class Pool(unittest.TestCase):
+    def setUp(self) -> None:
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    def tearDown(self) -> None:
+        for process in self.processes.values():
+            process.kill()
+            process.wait()
+
+    def arguments(self, node: str) -> list[str]:
+        return []
+
+    def start(self, node: str) -> None:
+        kind, number = node.split("-")
+        command = [RANPOOL, kind, str(self.folder / node), number, "--keys", str(self.folder / "keys")]
+        self.processes[node] = subprocess.Popen(
+            ["ip", "netns", "exec", node, *command, *self.arguments(node)]
+        )
+
+    def play_through_a_kill(self, options: str) -> None:
+        (self.folder / "scenario.yaml").write_text(SCENARIO)
+        os.chdir(self.folder)
+        run(f"{RANPOOL} keygen --out keys --sites 2")
+        epoch = int(time.time()) + 1 + START_IN_S
+        run(
+            f"{RANPOOL} configure scenario.yaml --out pool --servers {hosts('server')} "
+            f"--sites {hosts('site')} --uppers {hosts('upper')} --no-switch --start-at {epoch} {options}"
+        )
+        for node in NODES:
+            run(f"cp -r pool {node}")
+            self.start(node)
+        time.sleep(epoch + DURATION_S / 4 * TIME_SCALE - time.time())
+        self.processes["server-0"].kill()
+        self.processes["server-0"].wait()
+        self.start("server-0")
+        time.sleep(epoch + (DURATION_S + 0.06) * TIME_SCALE - time.time())
+        for process in self.processes.values():
+            process.send_signal(signal.SIGTERM)
+        self.assertEqual([process.wait() for process in self.processes.values()], [0] * len(NODES))
+
+        run(f"{RANPOOL} gather --out run {' '.join(NODES)}")
+        summary = run(f"{RANPOOL} check run || [ $? = 1 ]")
+        report = json.loads(Path("run/report.json").read_text())
+        for promise in ["one_outcome", "two_copies", "in_order", "downlink"]:
+            self.assertTrue(report["promises"][promise], summary)
+        self.assertGreater(report["uplink"]["acked"], 100, summary)
+        self.assertGreater(report["uplink"]["on_time_share"], 0.9, summary)
+        self.assertLess(report["downlink"]["blank"], report["downlink"]["slots_with_data"] / 10, summary)
+        self.assertEqual(len(report["failovers"]), 1, summary)
+        print(summary)
+        for node in NODES:
+            counters = ip_counters(node)
+            self.assertEqual(
+                (counters["FragCreates"], counters["FragFails"], counters["ReasmReqds"]), (0, 0, 0)
+            )
+
+    def copies_sent(self) -> float:
+        """The packets that left the sites' hosts, for each datagram that the sites made."""
+        lives = [json.loads(file.read_text()) for file in Path().glob("site-*/facts/*.json")]
+        made = sum(life["counters"]["datagrams_out"] for life in lives)
+        return float(sum(sent_by(node)["packets"] for node in NODES if node.startswith("site")) / made)
+
+
+class UdpByMulticast(Pool):
+    def test_samples_cross_once(self) -> None:
+        self.play_through_a_kill("--multicast 239.192.0.0:20000")
+        self.assertAlmostEqual(self.copies_sent(), 1, delta=0.03)
+
+
+class UdpTwice(Pool):
+    def test_a_link_that_carries_both_copies_is_not_overfilled(self) -> None:
+        gbps = 1
+        self.play_through_a_kill(
+            f"--set fronthaul.gbps={gbps} --set traffic.uplink_load=0.5 --set traffic.downlink_load=0.05"
+        )
+        self.assertGreater(self.copies_sent(), 1.5)
+        sent = [sent_by(node) for node in NODES if node.startswith("site")]
+        bits = sum(8 * (one["bytes"] + FRAMING_BYTES * one["packets"]) for one in sent)
+        # Blocks that were refused go on being sent until the nodes stop.
+        print(f"{bits / (gbps * 1e9 * (DURATION_S + 0.06)):.0%} of the link")
+        self.assertGreater(bits, 0.5 * gbps * 1e9 * DURATION_S)
+        self.assertLess(bits, gbps * 1e9 * (DURATION_S + 0.06))
+
+
+class DpdkOverAfPacket(Pool):
+    def arguments(self, node: str) -> list[str]:
+        plan = run(
+            f"ip netns exec {node} {RANPOOL} {node.replace('-', ' pool ')} --keys keys --dry-run --dpdk=none"
+        )
+        queues = re.findall(r"DPDK with (\d+) queue", plan)[0]
+        return [f"--dpdk=--no-huge --no-pci -m 256 --vdev net_af_packet0,iface=eth0,qpairs={queues}"]
+
+    def test_samples_cross_once(self) -> None:
+        self.play_through_a_kill("--multicast 239.192.0.0:20000 --set fronthaul.transport=dpdk")
+        self.assertAlmostEqual(self.copies_sent(), 1, delta=0.03)
