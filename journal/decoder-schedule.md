@@ -45,3 +45,7 @@ Giving up sooner would have turned that into 1% more speed, but a retransmission
 
 Two things went wrong on the way. Leaving the extension rows out at up to 25% failed checks cost combined high-rate blocks 0.06 dB, so the limit is 20%. And more
 tries of the CRC give a wrong word more chances at 16 bits, so short codes now wait for fewer failed checks.
+
+**The price.** A block that would have passed in one iteration now pays for priming too. With every SNR raised by 1.5 dB the decoder is still 8% faster, at 3 dB
+it is level, and from 4.5 dB it is a fifth to a quarter slower, on blocks that take half the usual time. Sampling the soft bits first, to spare clean blocks the
+priming, won back half of that and cost the default traffic 1.5 to 3%, so it was dropped. Link adaptation keeps blocks near the edge.
