@@ -84,6 +84,9 @@ server could not restart. One flipped bit read as a broken promise in 138 of 250
 | One file as a ring | not built: a copy that is taken while it is written is torn, and room cannot be given back |
 | Pieces, the oldest deleted | chosen. Each names the piece before it and that piece's length, so a reader knows whether it has them all, and frequent copies add up to a whole history |
 
+A bound on size alone was not flat over 20 minutes: the switch records little, and was still filling its 32 MB at 0.9 MB a minute. So in service the
+default also drops what is five minutes old.
+
 | To keep the spool's room | Verdict |
 | --- | --- |
 | Give way as the spool grows | not built: the spool grows when the upper node is dead, and a dead node deletes nothing |

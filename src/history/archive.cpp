@@ -14,7 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 // So the size stays within a sixteenth of the bound.
-constexpr std::uint64_t kPieces = 16;
+constexpr int kPieces = 16;
 
 // A node that restarts again and again leaves many small files.
 std::uint64_t on_disk(std::uint64_t bytes) {
@@ -59,6 +59,10 @@ Archive::Archive(fs::path run_dir, NodeId node, Options options)
 
 fs::path Archive::current_file() const { return folder_of(run_dir_) / node_.name(); }
 
+bool Archive::is_older(const Closed& piece, int share_of_most_age) const {
+  return options_.most_age.count() > 0 && Clock::now() - piece.begun > options_.most_age / share_of_most_age;
+}
+
 std::uint64_t Archive::bytes() const {
   std::uint64_t sum = current_ ? current_->bytes : 0;
   for (const Closed& piece : closed_) sum += piece.bytes;
@@ -80,7 +84,8 @@ void Archive::append(const Batch& batch) {
     writer_.reset();
     current_.reset();
   }
-  if (!writer_ || current_->bytes > options_.most_bytes / kPieces) {
+  if (!writer_ || current_->bytes > options_.most_bytes / kPieces ||
+      (writer_->header.length > 0 && is_older(*current_, kPieces))) {
     close_current();
     const PieceId id{batch.life,
                      batch.life == last_.piece.life && last_.length > 0 ? last_.piece.part + 1 : 0};
@@ -95,6 +100,7 @@ void Archive::append(const Batch& batch) {
   if (current_->bytes != before) {
     while (!closed_.empty() && bytes() > options_.most_bytes) drop_oldest();
   }
+  while (!closed_.empty() && is_older(closed_.front(), 1)) drop_oldest();
   writer_->header.life = batch.life;
   writer_->header.last_act = batch.last_act;
   writer_->header.lost += batch.lost;

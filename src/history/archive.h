@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <deque>
 
 #include "history/piece.h"
@@ -10,9 +11,12 @@ namespace ranpool::history {
 class Archive {
  public:
   static constexpr std::uint64_t kUnbounded = ~std::uint64_t{0};
+  using Clock = std::chrono::steady_clock;
   struct Options {
     std::uint64_t most_bytes = kUnbounded;
     bool durable = false;
+    /// Records go once they are this old, or were found at a start this long ago. Zero keeps them.
+    Clock::duration most_age = {};
   };
   /// Records, and the state of their ring after them.
   struct Batch {
@@ -45,8 +49,10 @@ class Archive {
     PieceId id;
     std::filesystem::path file;
     std::uint64_t bytes = 0;
+    Clock::time_point begun = Clock::now();
   };
 
+  bool is_older(const Closed& piece, int share_of_most_age) const;
   std::filesystem::path current_file() const;
   void close_current();
 

@@ -176,6 +176,18 @@ TEST_F(Rings, ABoundedHistoryKeepsItsNewestRecordsAndIsNeverTakenForWhole) {
       << "frequent copies add up to all of it";
 }
 
+TEST_F(Rings, OldRecordsGoThoughThereIsRoomForThem) {
+  RingRecorder recorder(ring, 1);
+  RingDrain drain(ring, dir.path(), kNode, {.most_age = std::chrono::milliseconds(20)});
+  record(recorder, 5);
+  drain.drain();
+  ::usleep(21'000);
+  record(recorder, 3);
+  drain.drain();
+  expect_refused_as_trimmed();
+  EXPECT_EQ(events_of<Hold>(open_streams(dir.path(), Trimmed::kAllowed).at(0)).size(), 3);
+}
+
 TEST_F(Rings, DiscardedRecordsShowWhetherOrNotMoreFollow) {
   RingRecorder recorder(ring, 1);
   RingDrain drain(ring, dir.path(), kNode);

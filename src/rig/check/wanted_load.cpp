@@ -53,7 +53,11 @@ WantedLoad::OfCarrier WantedLoad::of(CarrierId carrier) const {
   double waiting = 0;
   double surge_prbs = 0;
   double surge_slots = 0;
-  for (Arrivals arrivals(model, carrier, 0); arrivals.slot() < end_;) {
+  Slot drawn = kMostSlotsDrawn;
+  for (const Event* surge : surges) drawn = std::max(drawn, slot_at(std::min(surge->end, kLastSurgeDrawn)));
+  drawn = std::min(drawn, end_);
+  if (!traced) usual_prbs = static_cast<double>(end_ - drawn) * site_loads_[site] * scenario_.settings.prbs;
+  for (Arrivals arrivals(model, carrier, 0); arrivals.slot() < drawn;) {
     const Nanos now = slot_start(arrivals.slot());
     int prbs = 0;
     arrivals.step([&](const Arrivals::Arrival& one) { prbs += one.prbs; });

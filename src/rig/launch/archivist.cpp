@@ -14,7 +14,7 @@ Archivist::Archivist(const RunMemory& memory, const std::vector<NodeId>& nodes,
                      const std::filesystem::path& run_dir, std::optional<Limits> limits)
     : run_dir_(run_dir), limits_(std::move(limits)) {
   const auto options =
-      limits_ ? history::Archive::Options{limits_->bytes, true} : history::Archive::Options{};
+      limits_ ? history::Archive::Options{limits_->bytes, true, limits_->age} : history::Archive::Options{};
   nodes_.reserve(nodes.size());
   for (const NodeId node : nodes)
     nodes_.push_back({{memory.ring(node), run_dir, node, options}, &memory.counters(node)});

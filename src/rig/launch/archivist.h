@@ -13,7 +13,8 @@ class Archivist {
  public:
   /// For nodes in service, whose history comes second to everything else.
   struct Limits {
-    std::uint64_t bytes = 0;  ///< for each node; 0 keeps none
+    std::uint64_t bytes = 0;     ///< for each node; 0 keeps none
+    std::chrono::seconds age{};  ///< 0 for any
     /// What to leave free on the disk. Histories are deleted for it, oldest first.
     std::function<std::uint64_t()> keep_free;
     /// Told why records are being dropped, at most once a minute.

@@ -16,6 +16,8 @@ namespace {
 
 // For the log, the pool map and the facts, and for what all of a host's nodes write between two looks.
 constexpr std::uint64_t kDiskMargin = std::uint64_t{16} << 20;
+// By default, so that the disk of a quiet node stops filling as soon as a busy one's.
+constexpr std::chrono::minutes kHistoryInService(5);
 
 }  // namespace
 
@@ -53,7 +55,9 @@ Attendant::Attendant(const Process& process)
 }
 
 Archivist::Limits Attendant::history_limits() const {
-  return {process_.scenario.history_limit(),
+  const Scenario& scenario = process_.scenario;
+  const bool in_service = scenario.history_bytes < 0 && scenario.duration == kNever;
+  return {scenario.history_limit(), in_service ? kHistoryInService : std::chrono::seconds(0),
           [spools = SpoolRoom(process_.options, process_.scenario, process_.book)]() mutable {
             return kDiskMargin + spools.unused();
           },

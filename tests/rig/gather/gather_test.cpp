@@ -137,6 +137,15 @@ TEST_F(GatherTest, AServerThatOnlyTheDeadHeardMayHaveLivedAsLongAsThey) {
               ElementsAre(testing::FieldsAre(NodeId::server(1), 1, slot_start(100), slot_start(110))));
 }
 
+TEST_F(GatherTest, APoolThatIsYearsOldIsCheckedAsQuickly) {
+  story.scenario.duration = millis(400LL * 86'400'000);
+  story.scenario.traffic.uplink_load = 0.03;
+  block(10, 0, 700);
+  const Report report = gather_and_check();
+  EXPECT_THAT(violations(report), testing::IsEmpty());
+  EXPECT_FALSE(report.held);
+}
+
 TEST_F(GatherTest, RefusesFoldersOfDifferentRuns) {
   write_facts();
   const TempDir other;
