@@ -59,7 +59,8 @@ auto terms_of(const Settings& s, std::uint32_t version) {
       digest_term("dealing of servers to hosts", s.server_hosts),
       Term{"fronthaul.site_gbps", std::llround(s.site_gbps * 1000), 100'000, 1000},
       digest_term("carrier.tdd", s.tdd_pattern),
-      digest_term("placement of sites (from seed, traffic and pool.placement)", s.site_weights)};
+      digest_term("placement of sites (from seed, traffic and pool.placement)", s.site_weights),
+      Term{"count of uplink streams (from carrier.antennas and radio.combining)", s.phy.streams(), nr::kMaxAntennas}};
 }
 
 // Odd, so that it has an inverse: a change of one term always shows, and can be read back.

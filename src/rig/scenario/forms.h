@@ -27,6 +27,13 @@ struct Whole {
   static std::string write(std::int64_t field) { return std::to_string(field); }
 };
 
+struct Antennas : Whole {
+  static void read(const Value& value, int& field) {
+    field = static_cast<int>(value.whole(1, nr::kMaxAntennas));
+    if (field == 3) value.fail("expected 1, 2 or 4");
+  }
+};
+
 /// A number, which an integer field holds in a smaller unit: seconds as nanoseconds, say.
 struct Number {
   double least = 0;

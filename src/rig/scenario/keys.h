@@ -19,7 +19,13 @@ void scenario_keys(S& s, const Key& key) {
   key("carriers_per_site", pool.carriers_per_site, Whole{1, protocol::Settings::kMaxCarriersPerSite});
   key("carrier.prbs", pool.prbs, Whole{4, phy::kMaxPrbs});
   key("carrier.users", pool.users_per_carrier, Whole{1, 4096});
+  key("carrier.antennas", pool.phy.antennas, Antennas{});
   key("carrier.tdd", s.tdd, Or<TddPattern>{"none", {}});
+  key("channel.model", s.propagation.model, Choice{"flat", "tdla30", "tdlb100", "tdlc300"});
+  key("channel.doppler_hz", s.propagation.doppler_hz, Number{0, 600});
+  key("channel.offset_hz", s.propagation.offset_hz, Number{-800, 800});
+  key("channel.delay_ns", s.propagation.delay_ns, Number{-2000, 2000});
+  key("radio.combining", pool.phy.combine_at_radio, Choice{"pool", "radio"});
   key("radio.samples", s.time_samples, Choice{"frequency", "time"});
   key("radio.kept_mb", pool.kept_bytes, Number{1, 4096, 1024 * 1024});
   key("harq.deadline_us", pool.deadline, Number{1, 20'000, kMicros});
