@@ -19,12 +19,17 @@ inline constexpr int kModes = ChannelModes::kMost;
 /// one's.
 inline constexpr int kWindowFloats = 4 * kModes;
 
+/// A weaker mode is left out.
+inline constexpr float kLeastModeSnr = 0.03F;
+
 /// Windows of one length, which lie side by side.
 struct Windows {
   const ChannelModes* modes;
   int first_prb;
   int prbs;
   int count;
+  /// The first modes, which alone stand out of the noise.
+  int used;
   float* coefficients;
   /// For each mode, over all windows and antennas: both symbols' energy, and the late one times the conjugate
   /// of the early one.
@@ -35,7 +40,7 @@ struct Windows {
 /// The whitened readings in one delay spread's modes. The allocation is cut into nearly equal windows.
 class Projection {
  public:
-  void project(std::span<const PilotReadings> antennas, const float* whitening, int spread, float* memory) {
+  void project(std::span<const PilotReadings> antennas, const float* whitening, int spread, float snr, float* memory) {
     const int prbs = antennas[0].count / kPilotsPerPrb;
     const int count = divide_up(prbs, kDelaySpreads[spread].window_prbs);
     const int length = prbs / count;
@@ -49,7 +54,9 @@ class Projection {
       windows.count = at == 0 ? count - longer : longer;
       windows.coefficients = memory;
       memory += windows.count * antennas.size() * kWindowFloats;
-      for (int mode = 0; mode < kModes; mode += kFloatLanes) project(antennas, whitening, mode, windows);
+      windows.used = 1;
+      while (windows.used < kModes && 2 * snr * windows.modes->energy[windows.used] > kLeastModeSnr) ++windows.used;
+      for (int mode = 0; mode < windows.used; mode += kFloatLanes) project(antennas, whitening, mode, windows);
     }
   }
 
@@ -96,11 +103,12 @@ class Projection {
   int lengths_;
 };
 
-/// Adds up the first `used` modes on every subcarrier of one window, for `Planes` planes of coefficients.
+/// Adds up the modes on every subcarrier of one window, for `Planes` planes of coefficients.
 /// Writes whole vectors.
 template <int Planes>
-HWY_INLINE void add_up_modes(const Windows& windows, int used, const float* coefficients, float* out,
+HWY_INLINE void add_up_modes(const Windows& windows, const float* coefficients, float* out,
                              std::size_t stride) {
+  const int used = windows.used;
   const int mode_stride = windows.modes->stride;
   const float* values = windows.modes->at_subcarriers.data();
   for (int at = 0; at < windows.prbs * kSubcarriersPerPrb; at += kFloatLanes) {

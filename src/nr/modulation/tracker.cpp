@@ -23,9 +23,6 @@ HWY_BEFORE_NAMESPACE();
 namespace ranpool::nr::HWY_NAMESPACE {
 namespace {
 
-/// A mode with a smaller gain is left out.
-constexpr float kLeastGain = 0.03F;
-
 /// A vector of modes, in all the windows of one length.
 struct ModeVector {
   /// How many coefficients of each symbol are summed in `energy` and `cross`.
@@ -54,7 +51,7 @@ HWY_INLINE ModeVector modes_at(const Windows& windows, int antennas, int mode) {
 template <class Visit>
 HWY_INLINE void for_each_mode(const Projection& projection, int antennas, Visit visit) {
   for (const Windows& windows : projection.lengths()) {
-    for (int mode = 0; mode < kModes; mode += kFloatLanes) visit(modes_at(windows, antennas, mode));
+    for (int mode = 0; mode < windows.used; mode += kFloatLanes) visit(modes_at(windows, antennas, mode));
   }
 }
 
@@ -134,12 +131,10 @@ float noise_of(const Projection& projection, int antennas, const Filter& filter,
 
 void write_planes(const Windows& windows, const Filter& filter, const Track& out) {
   alignas(64) float gains[2 * kModes];
-  for (int mode = 0; mode < kModes; mode += kFloatLanes) {
+  for (int mode = 0; mode < windows.used; mode += kFloatLanes) {
     const ModeVector modes = modes_at(windows, out.antennas, mode);
     store({modes.gain(filter.snr), modes.gain(filter.drift_snr)}, gains + mode, kModes);
   }
-  int used = 0;
-  while (used < kModes && gains[used] > kLeastGain) ++used;
 
   const std::size_t stride = Track::plane_floats(out.subcarriers);
   const ComplexVector forward = all(filter.half_turn / 2.0F);
@@ -149,7 +144,7 @@ void write_planes(const Windows& windows, const Filter& filter, const Track& out
     float* first = out.planes + (windows.first_prb + window * windows.prbs) * kSubcarriersPerPrb;
     for (int antenna = 0; antenna < out.antennas; ++antenna, coefficients += kWindowFloats) {
       alignas(64) float filtered[kWindowFloats];
-      for (int mode = 0; mode < used; mode += kFloatLanes) {
+      for (int mode = 0; mode < windows.used; mode += kFloatLanes) {
         const ComplexVector early = load(coefficients + mode, kModes) * forward;
         const ComplexVector late = load(coefficients + 2 * kModes + mode, kModes) * back;
         store((late + early) * hn::Load(Floats(), gains + mode), filtered + mode, kModes);
@@ -157,9 +152,9 @@ void write_planes(const Windows& windows, const Filter& filter, const Track& out
               kModes);
       }
       if (out.drifts) {
-        add_up_modes<4>(windows, used, filtered, first + 4 * antenna * stride, stride);
+        add_up_modes<4>(windows, filtered, first + 4 * antenna * stride, stride);
       } else {
-        add_up_modes<2>(windows, used, filtered, first + 2 * antenna * stride, stride);
+        add_up_modes<2>(windows, filtered, first + 2 * antenna * stride, stride);
       }
     }
   }
@@ -201,7 +196,7 @@ void follow_channel(std::span<PilotReadings> antennas, std::array<float*, 2> mem
   int best = 0;
   Fit fit;
   for (int spread = 0; spread < std::ssize(kDelaySpreads); ++spread) {
-    projections[1 - best].project(antennas, whitening, spread, memory[1 - best]);
+    projections[1 - best].project(antennas, whitening, spread, snr, memory[1 - best]);
     const Fit next = fit_of(projections[1 - best], out.antennas, snr);
     if (next.likelihood > fit.likelihood) {
       fit = next;

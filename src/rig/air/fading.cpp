@@ -52,7 +52,7 @@ void draw_taps(const FadingPath& path, const DelayLine& line, Slot slot, Taps& t
     hn::Vec<Words> phases[kWaves];
     for (int wave = 0; wave < kWaves; ++wave) {
       const auto angle = first_angle + hn::Set(d, static_cast<std::uint32_t>(wave) << 28);
-      const FloatVector turns = phasor(angle).im * all(most_turns);
+      const FloatVector turns = phasor(angle).re * all(most_turns);
       radians[wave] = turns * all(float{kTurn});
       phases[wave] = hn::BitCast(d, hn::NearestInt(turns * all(0x1p31F))) *
                      hn::Set(d, 2 * static_cast<std::uint32_t>(slot));
