@@ -1,7 +1,5 @@
 #include "phy/phy.h"
 
-#include <algorithm>
-
 #include "phy/carrying_phy.h"
 #include "phy/ldpc_phy.h"
 #include "phy/progress.h"
@@ -10,16 +8,9 @@ namespace ranpool::phy {
 
 std::size_t progress_bytes(int prbs, int mcs) { return Progress::bytes(format(prbs, mcs)); }
 
-std::size_t scratch_bytes(int prbs, int reception_count) { return scratch_bytes({}, prbs, reception_count); }
-
 std::size_t scratch_bytes(const Config& config, int prbs, int reception_count) {
   if (config.samples_carry_payload()) return kCarryingScratchBytes;
   return reception_count * ldpc_scratch_bytes(prbs, config.streams());
-}
-
-int adaptive_width(const Config& config, int mcs) {
-  // Four streams average the quantisation noise down by a bit's worth. Under 4 bits that no longer holds.
-  return std::max(4, adaptive_width(mcs) - (config.streams() == 4 ? 1 : 0));
 }
 
 std::unique_ptr<Phy> make_phy(const Config& config) {

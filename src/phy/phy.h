@@ -44,9 +44,6 @@ struct BlockShape {
 /// A table look-up. `prbs` is 1 to kMaxPrbs and `mcs` 0 to kMaxMcs.
 const BlockShape& shape(int prbs, int mcs);
 
-/// The narrowest block-floating-point width that keeps the receiver on its link curve.
-int adaptive_width(int mcs);
-
 using compression::bfp_prb_bytes;  // NOLINT(misc-unused-using-decls): for those who include this
 
 /// Bits of I, and of Q, in a modulation-compressed symbol. Pilots are QPSK.
@@ -85,7 +82,6 @@ struct Decoding {
 };
 
 std::size_t progress_bytes(int prbs, int mcs);
-std::size_t scratch_bytes(int prbs, int reception_count);
 
 struct Config {
   enum class Kind : std::uint8_t { kLdpc, kTunable };
@@ -114,6 +110,7 @@ inline std::size_t sample_bytes(const Config& config, int prbs, int width) {
   return bfp_prb_bytes(width) * prbs * kSymbolsPerSlot * config.streams();
 }
 std::size_t scratch_bytes(const Config& config, int prbs, int reception_count);
+/// The narrowest block-floating-point width that keeps the receiver on its link curve.
 int adaptive_width(const Config& config, int mcs);
 
 /// One worker's physical layer, with its private scratch memory. No call allocates, and any sample bytes are

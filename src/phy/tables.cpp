@@ -16,7 +16,7 @@ constexpr float kUsualFailures = 0.1F;
 
 /// What following a channel adds to Measurement::demodulate, by `bench_phy`'s `demodulate` rows.
 float tracking_nanos(int streams, int prbs) {
-  return streams == 0 ? 0 : 250.0F + 150.0F * streams + 50.0F * streams * prbs;
+  return streams == 0 ? 0 : 200.0F + 70.0F * streams + (70.0F * streams - 15) * prbs;
 }
 
 Measurement interpolate(int prbs, int mcs) {
@@ -72,10 +72,12 @@ const BlockShape& shape(int prbs, int mcs) { return entry(prbs, mcs).shape; }
 const nr::TransportFormat& format(int prbs, int mcs) { return entry(prbs, mcs).format; }
 const Measurement& measurement(int prbs, int mcs) { return entry(prbs, mcs).measurement; }
 
-int adaptive_width(int mcs) {
+int adaptive_width(const Config& config, int mcs) {
   // Each width serves up to the MCS at whose SNR its quantisation noise costs about 0.15 dB.
   constexpr std::array<int, 4> kLastMcs = {4, 10, 17, 23};
-  return 4 + static_cast<int>(std::ranges::count_if(kLastMcs, [mcs](int last) { return mcs > last; }));
+  const auto more = static_cast<int>(std::ranges::count_if(kLastMcs, [mcs](int last) { return mcs > last; }));
+  // Four streams average that noise down by a bit's worth. Under 4 bits they no longer do.
+  return 4 + std::max(0, more - (config.streams() == 4 ? 1 : 0));
 }
 
 Nanos code_block_cost(const Allocation& allocation, int receptions, int tracked, bool passed) {

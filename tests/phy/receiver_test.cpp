@@ -26,7 +26,7 @@ int failures_through(const Response& response, int prbs, int mcs, double snr_db,
                      int width = 0) {
   PhyLink link;
   Transmitter transmitter;
-  if (width == 0) width = adaptive_width(mcs);
+  if (width == 0) width = adaptive_width({}, mcs);
   const std::size_t count = nr::grid_elements(prbs);
   std::vector<nr::Complex> gains(12 * prbs);
   for (std::size_t at = 0; at < gains.size(); ++at) gains[at] = amplitude * response(30e3 * at);

@@ -36,7 +36,7 @@ HWY_INLINE void combine_of(const Track& track, int symbol, int from, int count, 
 }
 
 /// Calls `use(index, matched, gain)` for vectors that cover `count` subcarriers from `from` on. `matched` is
-/// what was sent times `gain` and the track's rotation, with `gain` times the track's noise. `samples` are
+/// what was sent times `gain` over the track's correction, with `gain` times the track's noise. `samples` are
 /// the first antenna's, and each next one's are `stride` later.
 template <class Use>
 HWY_INLINE void combine(const Track& track, int symbol, int from, int count, const Iq* samples,

@@ -80,7 +80,6 @@ void equalise(const Track& track, int qm, const DataElements& elements, std::int
               std::size_t stride) {
   const float level = unit_level(qm);
   const float slope = kTrackedConfidence[qm / 2 - 1] * soft_slope(qm) * (1 << kSoftFractionBits);
-  const FloatVector least = all(track.noise / slope);
   const FloatVector per_power = all(level / (kMaxTrackedSoftBit * (1 << kSoftFractionBits)));
   const FloatVector spacing = all(2 * level);
   const auto put = [](FloatVector value, std::int16_t* to) HWY_ATTR {
@@ -91,9 +90,11 @@ void equalise(const Track& track, int qm, const DataElements& elements, std::int
   int data_symbol = elements.first / subcarriers;
   for (int at = 0, from = elements.first % subcarriers; at < elements.count; from = 0, ++data_symbol) {
     const int count = std::min(elements.count - at, subcarriers - from);
-    const ComplexVector back = all(std::conj(track.rotation[kDataSymbols[data_symbol]]));
+    const int symbol = kDataSymbols[data_symbol];
+    const ComplexVector back = all(track.correction[symbol]);
+    const FloatVector least = all(track.noise[symbol] / slope);
     std::int16_t* first = out + at;
-    combine(track, kDataSymbols[data_symbol], from, count, elements.samples + at, elements.stride,
+    combine(track, symbol, from, count, elements.samples + at, elements.stride,
             [=](int index, ComplexVector matched, FloatVector gain) HWY_ATTR {
               const FloatVector weight = hn::ApproximateReciprocal(hn::Max(least, gain * per_power));
               const ComplexVector value = matched * back * weight;

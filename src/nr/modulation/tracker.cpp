@@ -104,6 +104,8 @@ float drift_snr_of(const Projection& projection, int antennas, float snr, Comple
 struct Filter {
   float snr;
   float drift_snr;
+  /// The turn from the early pilots to the late ones.
+  float angle;
   /// From the middle of the slot to the late pilots.
   Complex half_turn;
 };
@@ -160,16 +162,34 @@ void write_planes(const Windows& windows, const Filter& filter, const Track& out
   }
 }
 
-/// Fills in the rotation of every symbol, and returns that of the late pilots.
-Complex write_rotation(float angle, Track& out) {
-  const Complex half_step = std::polar(1.0F, angle / (2 * (kPilotSymbols[1] - kPilotSymbols[0])));
+/// Chooses the turn and the drift. In a deep fade the phase swings without any frequency offset, and a straight
+/// line follows that better than an arc, so a large drift weakens the turn.
+Filter filter_of(const Projection& projection, int antennas, float snr, Complex cross) {
+  const auto turned_by = [&](float angle) HWY_ATTR {
+    const Complex half_turn = std::polar(1.0F, angle / 2);
+    return Filter{snr, drift_snr_of(projection, antennas, snr, times(half_turn, half_turn)), angle, half_turn};
+  };
+  const Filter whole = turned_by(trusted_angle(cross));
+  const float doubt = 7 * whole.drift_snr / snr;
+  return doubt < 0.2F ? whole : turned_by(whole.angle / (1 + doubt * doubt));
+}
+
+/// Two pilots cannot show a bend, but a channel that drifts by this much has one, which counts as noise.
+/// By Clarke's model its power is about a third of the drift's squared, over the channel's.
+void write_symbols(const Filter& filter, float noise, Track& out) {
+  // That of about 550 Hz. More is a fade, and no sign of speed.
+  constexpr float kMostDrift = 0.15F;
+  const float drift = std::min(filter.drift_snr / filter.snr, kMostDrift);
+  const Complex half_step = std::polar(1.0F, -filter.angle / (2 * (kPilotSymbols[1] - kPilotSymbols[0])));
   const Complex step = times(half_step, half_step);
-  Complex rotation = half_step;
-  for (int symbol = kGridSymbols / 2; symbol < kGridSymbols; ++symbol, rotation = times(rotation, step)) {
-    out.rotation[symbol] = rotation;
-    out.rotation[kGridSymbols - 1 - symbol] = std::conj(rotation);
+  Complex back = half_step;
+  for (int late = kGridSymbols / 2; late < kGridSymbols; ++late, back = times(back, step)) {
+    const int early = kGridSymbols - 1 - late;
+    const float bend = 1 - pilot_time(late) * pilot_time(late);
+    out.correction[late] = back;
+    out.correction[early] = std::conj(out.correction[late]);
+    out.noise[late] = out.noise[early] = noise + 0.3F * bend * bend * drift * filter.drift_snr;
   }
-  return out.rotation[kPilotSymbols[1]];
 }
 
 }  // namespace
@@ -207,11 +227,9 @@ void follow_channel(std::span<PilotReadings> antennas, std::array<float*, 2> mem
   }
 
   const Projection& projection = projections[best];
-  const Complex half_turn = write_rotation(trusted_angle(fit.cross), out);
-  const Filter filter{snr, drift_snr_of(projection, out.antennas, snr, times(half_turn, half_turn)),
-                      half_turn};
+  const Filter filter = filter_of(projection, out.antennas, snr, fit.cross);
   out.drifts = filter.drift_snr > 0;
-  out.noise = noise_of(projection, out.antennas, filter, energy, readings);
+  write_symbols(filter, noise_of(projection, out.antennas, filter, energy, readings), out);
   for (const Windows& windows : projection.lengths()) write_planes(windows, filter, out);
   if (ramp != 0) {
     const std::size_t stride = Track::plane_floats(out.subcarriers);

@@ -9,17 +9,17 @@
 
 namespace ranpool::nr {
 
-/// Every antenna's channel on every resource element: `rotation[symbol] (mean + pilot_time(symbol) drift)`.
+/// Every antenna's channel on every resource element: `(mean + pilot_time(symbol) drift) / correction[symbol]`.
 /// It is that of the samples times `whitening`, which gives all antennas the same noise.
 struct Track {
   int antennas;
   int subcarriers;
   bool drifts;
-  /// On one element, the estimate's own error included.
-  float noise;
+  /// On one element of each symbol, the estimate's own error included.
+  std::array<float, kGridSymbols> noise;
   std::array<float, kMaxAntennas> whitening;
-  /// What a frequency offset does.
-  std::array<Complex, kGridSymbols> rotation;
+  /// Takes a frequency offset's turn out of each symbol.
+  std::array<Complex, kGridSymbols> correction;
   /// For each antenna, the mean's real and imaginary parts by subcarrier, and then the drift's if it
   /// `drifts`.
   float* planes;

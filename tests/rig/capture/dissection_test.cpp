@@ -107,7 +107,7 @@ class Dissection : public testing::TestWithParam<int> {
     std::set<Row> expected;
     for (const Sent& block : blocks) {
       const bool up = block.direction == Direction::kUplink;
-      const int width = fixed_width > 0 ? fixed_width : phy::adaptive_width(block.mcs);
+      const int width = fixed_width > 0 ? fixed_width : phy::adaptive_width({}, block.mcs);
       Row row = {"02:00:00:00:00:00",
                  "02:00:00:01:00:00",
                  up ? "0" : "1",
