@@ -78,7 +78,8 @@ bool Uplink::on_grant(const node::Datagram& datagram, Slot slot, const fronthaul
     return false;
   Attempt& attempt = open->attempts[index];
   const phy::Allocation& allocation = attempt.block.allocation;
-  if (section.first_prb != allocation.first_prb || section.prbs != allocation.prbs || section.antennas != context_.settings.phy.streams() ||
+  if (section.first_prb != allocation.first_prb || section.prbs != allocation.prbs ||
+      section.antennas != context_.settings.phy.streams() ||
       section.eaxc != allocation.carrier % context_.settings.carriers_per_site) {
     return false;
   }

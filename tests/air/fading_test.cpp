@@ -86,7 +86,8 @@ TEST_P(Fading, FollowsClarkesModelWithinAndBetweenSlotsHoweverLongTheRun) {
       return Response({Model::kTdlB100, 400}, user, kLate + slots).at(13, 5) *
              std::conj(Response({Model::kTdlB100, 400}, user, kLate).at(0, 5));
     });
-    // Waves come from behind as often as from ahead, so there is no mean shift that a receiver could take out.
+    // Waves come from behind as often as from ahead, so there is no mean shift that a receiver could take
+    // out.
     EXPECT_NEAR(correlation.imag(), 0, 0.08) << slots;
     EXPECT_NEAR(correlation.real(),
                 std::cyl_bessel_j(0, 2 * std::numbers::pi * 400 * 0.5e-3 * (slots + 13.0 / 14)), 0.08)

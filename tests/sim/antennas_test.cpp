@@ -26,11 +26,13 @@ TEST(Antennas, TheChoiceOfMcsMeetsTheTargetAndTheLinkCarriesEveryStream) {
   for (const char* phy : {"simulation.phy=real", "simulation.phy=modelled"}) {
     std::vector<double> gbps;
     std::vector<double> mbps;
-    for (const char* receiver : {"carrier.antennas=1", "carrier.antennas=2", "carrier.antennas=4", "radio.combining=radio"}) {
+    for (const char* receiver :
+         {"carrier.antennas=1", "carrier.antennas=2", "carrier.antennas=4", "radio.combining=radio"}) {
       const Report report = play("", {phy, receiver});
       EXPECT_TRUE(report.safe && report.on_time) << report.summary();
       EXPECT_EQ(report.json["uplink"]["missed"], 0);
-      EXPECT_NEAR(report.json["uplink"]["first_try_bler"].get<double>(), 0.1, 0.03) << phy << ", " << receiver;
+      EXPECT_NEAR(report.json["uplink"]["first_try_bler"].get<double>(), 0.1, 0.03)
+          << phy << ", " << receiver;
       gbps.push_back(report.json["fronthaul"]["uplink_gbps"]);
       mbps.push_back(report.json["uplink"]["delivered_mbps"]);
     }
@@ -43,7 +45,8 @@ TEST(Antennas, TheChoiceOfMcsMeetsTheTargetAndTheLinkCarriesEveryStream) {
 }
 
 TEST(Antennas, EveryStreamsSoftStateSurvivesATakeover) {
-  const Report report = play("{at_s: 0.05, do: kill, node: busiest}", {"traffic.target_bler=0.5", "fronthaul.mtu=1500"});
+  const Report report =
+      play("{at_s: 0.05, do: kill, node: busiest}", {"traffic.target_bler=0.5", "fronthaul.mtu=1500"});
   EXPECT_TRUE(report.safe) << report.summary();
   const auto& failover = report.json["failovers"][0];
   EXPECT_GE(failover["soft_buffers"], 5);
@@ -53,7 +56,8 @@ TEST(Antennas, EveryStreamsSoftStateSurvivesATakeover) {
 TEST(Antennas, TheRadioUnitsCopyDecodesAgainAfterEveryServerIsLost) {
   const Report report = play(
       "{at_s: 0.05, do: reboot, node: server-0, for_s: 0.005},"
-      "{at_s: 0.05, do: reboot, node: server-1, for_s: 0.005}, {at_s: 0.05, do: reboot, node: server-2, for_s: 0.005},"
+      "{at_s: 0.05, do: reboot, node: server-1, for_s: 0.005}, {at_s: 0.05, do: reboot, node: server-2, "
+      "for_s: 0.005},"
       "{at_s: 0.04, do: partition, nodes: [upper-0], for_s: 0.02}",
       {});
   EXPECT_TRUE(report.safe) << report.summary();

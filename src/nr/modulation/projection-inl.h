@@ -40,7 +40,8 @@ struct Windows {
 /// The whitened readings in one delay spread's modes. The allocation is cut into nearly equal windows.
 class Projection {
  public:
-  void project(std::span<const PilotReadings> antennas, const float* whitening, int spread, float snr, float* memory) {
+  void project(std::span<const PilotReadings> antennas, const float* whitening, int spread, float snr,
+               float* memory) {
     const int prbs = antennas[0].count / kPilotsPerPrb;
     const int count = divide_up(prbs, kDelaySpreads[spread].window_prbs);
     const int length = prbs / count;
@@ -55,8 +56,10 @@ class Projection {
       windows.coefficients = memory;
       memory += windows.count * antennas.size() * kWindowFloats;
       windows.used = 1;
-      while (windows.used < kModes && 2 * snr * windows.modes->energy[windows.used] > kLeastModeSnr) ++windows.used;
-      for (int mode = 0; mode < windows.used; mode += kFloatLanes) project(antennas, whitening, mode, windows);
+      while (windows.used < kModes && 2 * snr * windows.modes->energy[windows.used] > kLeastModeSnr)
+        ++windows.used;
+      for (int mode = 0; mode < windows.used; mode += kFloatLanes)
+        project(antennas, whitening, mode, windows);
     }
   }
 

@@ -162,12 +162,13 @@ void write_planes(const Windows& windows, const Filter& filter, const Track& out
   }
 }
 
-/// Chooses the turn and the drift. In a deep fade the phase swings without any frequency offset, and a straight
-/// line follows that better than an arc, so a large drift weakens the turn.
+/// Chooses the turn and the drift. In a deep fade the phase swings without any frequency offset, and a
+/// straight line follows that better than an arc, so a large drift weakens the turn.
 Filter filter_of(const Projection& projection, int antennas, float snr, Complex cross) {
   const auto turned_by = [&](float angle) HWY_ATTR {
     const Complex half_turn = std::polar(1.0F, angle / 2);
-    return Filter{snr, drift_snr_of(projection, antennas, snr, times(half_turn, half_turn)), angle, half_turn};
+    return Filter{snr, drift_snr_of(projection, antennas, snr, times(half_turn, half_turn)), angle,
+                  half_turn};
   };
   const Filter whole = turned_by(trusted_angle(cross));
   const float doubt = 7 * whole.drift_snr / snr;

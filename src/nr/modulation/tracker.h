@@ -9,8 +9,8 @@
 
 namespace ranpool::nr {
 
-/// Every antenna's channel on every resource element: `(mean + pilot_time(symbol) drift) / correction[symbol]`.
-/// It is that of the samples times `whitening`, which gives all antennas the same noise.
+/// Every antenna's channel on every resource element: `(mean + pilot_time(symbol) drift) /
+/// correction[symbol]`. It is that of the samples times `whitening`, which gives all antennas the same noise.
 struct Track {
   int antennas;
   int subcarriers;

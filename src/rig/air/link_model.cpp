@@ -53,7 +53,7 @@ LinkModel::LinkModel(const phy::Config& config, const Propagation& propagation)
   if (fades_ && propagation.doppler_hz > 0) {
     // The receiver follows a straight line, so it misses a bend that grows as the square of the Doppler
     // shift.
-    constexpr double kBendAt400Hz = 2.6e-3;
+    constexpr double kBendAt400Hz = 2.0e-3;
     doppler_noise_ = kBendAt400Hz * std::pow(propagation.doppler_hz / 400, 4);
     coherent_slots_ = std::llround(std::clamp(0.25e9 / (propagation.doppler_hz * kSlotTime), 1.0, 1e9));
   }
