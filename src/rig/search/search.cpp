@@ -10,13 +10,6 @@
 namespace ranpool::rig::search {
 namespace {
 
-/// Repair is paced, so a large backlog needs more than kRepairTime.
-bool is_repaired_in_time(const Scenario& scenario) {
-  constexpr double kMostPrbsASlot = 60;
-  return scenario.settings.carriers() * scenario.settings.prbs * scenario.traffic.uplink_load <=
-         kMostPrbsASlot;
-}
-
 Scenario draw(std::uint64_t seed, Family family, bool power_cut) {
   Dice dice(seed);
   if (family == Family::kSurges) return draw_surges(seed, dice);
@@ -27,7 +20,7 @@ Scenario draw(std::uint64_t seed, Family family, bool power_cut) {
   if (family == Family::kDisasters) draw_disasters(scenario, dice);
   if (Dice last(mix(seed, 2)); power_cut) {
     draw_power_cut(scenario, last);
-  } else if (family == Family::kFaults && dice.chance(0.6) && is_repaired_in_time(scenario)) {
+  } else if (family == Family::kFaults && dice.chance(0.6) && extra_repair_time(scenario) == 0) {
     // The servers alone must bear a single crash, and the site's copy would hide it if they did not.
     scenario.settings.planted_bug = protocol::PlantedBug::kNoThirdCopy;
   }

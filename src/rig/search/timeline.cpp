@@ -77,6 +77,12 @@ Nanos repaired_after(const std::vector<Event>& events, Nanos from) {
   return from + kRepairTime;
 }
 
+Nanos extra_repair_time(const Scenario& scenario) {
+  constexpr double kLightPrbsASlot = 60;
+  const double prbs = scenario.settings.carriers() * scenario.settings.prbs * scenario.traffic.uplink_load;
+  return static_cast<Nanos>(std::max(0.0, prbs / kLightPrbsASlot - 1) * kRepairTime);
+}
+
 Nanos calm_from(const Scenario& scenario) {
   Nanos calm = scenario.duration;
   for (const Event& event : scenario.events) {

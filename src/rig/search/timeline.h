@@ -34,6 +34,8 @@ Nanos draw_moment(const Scenario& scenario, Dice& dice);
 Nanos over_at(const Event& event);
 /// The first moment by which there has been time for repair since `from`.
 Nanos repaired_after(const std::vector<Event>& events, Nanos from);
+/// Repair is paced, so the backlog of a heavy load needs this much more than kRepairTime.
+Nanos extra_repair_time(const Scenario& scenario);
 /// The end of the traffic and of every event that ends.
 Nanos calm_from(const Scenario& scenario);
 

@@ -25,7 +25,8 @@ bool crashes_overlap(const Scenario& scenario) {
   for (const Event& first : events) {
     if (!is_server_crash(first)) continue;
     const Nanos repaired =
-        repaired_after(events, needs_the_victim && first.end != kNever ? first.end : first.start);
+        repaired_after(events, needs_the_victim && first.end != kNever ? first.end : first.start) +
+        extra_repair_time(scenario);
     const auto too_soon = [&](const Event& second) {
       return &second != &first && is_server_crash(second) && first.start <= second.start &&
              second.start < repaired;
