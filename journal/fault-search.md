@@ -38,3 +38,26 @@ After those fixes 19 of 15,000 schedules were overloads that broke promise 5. Mo
 samples, which points to the serial turn: a site with four full carriers is about 300 datagrams a slot at an MTU of 1500, each over 1 us
 at both servers of its pair. Admission has since learnt to count a block's packets, and hedges to yield. That removed about two thirds.
 Counting the samples that a server gets as standby removed nearly all of the rest ([admission.md](admission.md#packets)).
+
+## Three kinds of schedule
+
+The first search kept server crashes 30 ms apart, never rebooted a host, and judged lateness on pools of 2 to 8 cores a server. It passed 20,000 schedules
+while a site's reboot lost data and a surge on default servers was 92% on time. It now deals its seeds to three kinds. One kind with everything in it was not built: a disaster
+excuses the lateness that a surge should show, and the large pools of `surges` cost over ten times as much a schedule.
+
+| kind | CPU time a schedule | failed when first run |
+| --- | --- | --- |
+| `faults` | 0.04 s | 0 of 1,000 |
+| `disasters` | 0.15 s | 88 of 100, all unsafe, before the third copy; 2 of 1,000 with it and the checker's own errors mended |
+| `surges` | 0.5 s | 12 of 100, before the ledger; 12 of 400 with its first version |
+
+**A site that stops is invisible to the checker,** since one that plans nothing has no stuck block. So a disaster ends with 60 ms of peace and then 40 ms of traffic
+at every site, and each must get an ACK and air a slot. That found what no promise covers: recovery at a fixed 5% of an idle link, and a link governor that
+a replay had left near zero. Its one false alarm was a site whose only user stayed for 2 ms at a time, and had nothing to send.
+
+**The third copy hides bugs.** With it, a pool that never repairs loses nothing in a single crash. Light schedules therefore often do without it.
+Heavy ones cannot: repair is paced at 1 Gbit/s, and 2 of 6,000 schedules had a second crash before a backlog of some 750 and 5,000 blocks had been copied.
+
+**The checker was wrong three times,** each about a reboot. A site whose clock was ahead plans the same slots again for new users, which read as two outcomes of one attempt.
+A generation that the upper node had begun to end, and then lost with its host, may still get a real user. And a rebooted site's empty places seemed to leave twice,
+which was the devices' error after all: the checker's excuse for it was taken out again.

@@ -25,6 +25,11 @@ Result search(Family family, std::uint64_t first_seed, std::uint64_t schedules,
   return run(options);
 }
 
+void expect_no_failure(const Result& result) {
+  for (const Failure& failure : result.failures)
+    ADD_FAILURE() << "seed " << failure.scenario.seed << ": " << failure.headline << "\n" << failure.details;
+}
+
 TEST(Draw, UsesEveryKindOfEventAndKeepsServerCrashesApart) {
   std::set<Event::Action> actions;
   int second_crashes = 0;
@@ -76,8 +81,7 @@ class RandomSchedules : public testing::TestWithParam<int> {};
 TEST_P(RandomSchedules, KeepThePromisesAndMakeProgress) {
   constexpr std::uint64_t kEach = 50;
   const Result result = search(Family::kFaults, 1 + GetParam() * kEach, kEach);
-  for (const Failure& failure : result.failures)
-    ADD_FAILURE() << "seed " << failure.scenario.seed << ": " << failure.headline << "\n" << failure.details;
+  expect_no_failure(result);
   EXPECT_GT(result.coverage.blocks_delivered, 1000U);
   EXPECT_GT(result.coverage.blocks_hedged, 0U);
 }
@@ -85,13 +89,46 @@ TEST_P(RandomSchedules, KeepThePromisesAndMakeProgress) {
 TEST_P(RandomSchedules, LoseNothingInDisastersThatCouldHaveBeenSaved) {
   constexpr std::uint64_t kEach = 25;
   const Result result = search(Family::kDisasters, 1 + GetParam() * kEach, kEach);
-  for (const Failure& failure : result.failures)
-    ADD_FAILURE() << "seed " << failure.scenario.seed << ": " << failure.headline << "\n" << failure.details;
+  expect_no_failure(result);
   EXPECT_GT(result.coverage.reboots, kEach);
   EXPECT_GT(result.coverage.power_cuts, 0U);
 }
 
+TEST_P(RandomSchedules, AreOnTimeWithinEachSurge) {
+  constexpr std::uint64_t kEach = 5;
+  const Result result = search(Family::kSurges, 1 + GetParam() * kEach, kEach);
+  expect_no_failure(result);
+  EXPECT_GE(result.coverage.surges_judged, kEach);
+}
+
 INSTANTIATE_TEST_SUITE_P(Search, RandomSchedules, testing::Range(0, 6));
+
+Scenario small_pool(const std::string& events) {
+  return parse_scenario(
+      "{duration_s: 0.2, sites: 2, carriers_per_site: 1, carrier: {prbs: 51}, traffic: {uplink_load: 0.2},"
+      "pool: {servers: 3, cores_per_server: 2}, spool: {mb: off}, events: [" +
+      events + "]}");
+}
+
+TEST(Verdict, PassesALossThatIsNamedOnceEveryCopyHasGone) {
+  Coverage coverage;
+  const Scenario scenario = small_pool(
+      "{at_s: 0.02, do: kill, node: upper-0, for_s: 0.05}, {at_s: 0.05, do: reboot, node: site-0, for_s: "
+      "0.01},"
+      "{at_s: 0.05, do: reboot, node: servers, for_s: 0.01}");
+  EXPECT_EQ(judge(scenario, coverage).value_or(Failure{}).details, "");
+  EXPECT_GT(coverage.blocks_named_lost, 0U);
+}
+
+TEST(Verdict, FailsASiteThatIsNotServedLongAfterTheLastFault) {
+  Coverage coverage;
+  const std::string probe = "{at_s: 0.15, do: surge, uplink_load: 0.5, downlink_load: 0.5}";
+  EXPECT_FALSE(judge(small_pool("{at_s: 0.01, do: kill, node: server-0}," + probe), coverage));
+  Scenario cut_off = small_pool("{at_s: 0.01, do: kill, node: server-0}," + probe);
+  cut_off.tdd.pattern = "U";
+  cut_off.traffic.downlink_load = 0;
+  EXPECT_EQ(judge(cut_off, coverage).value_or(Failure{}).headline, "left a site without downlink");
+}
 
 struct Planted {
   const char* bug;

@@ -75,7 +75,7 @@ TEST(PowerCut, RestoredBlocksGetASecondCopy) {
 }
 
 TEST(PowerCut, RandomSchedulesKeepTheBound) {
-  search::Options options{.schedules = 20, .power_cuts = true};
+  search::Options options{.schedules = 20, .families = {search::Family::kFaults}, .power_cuts = true};
   const search::Result result = search::run(options);
   for (const search::Failure& failure : result.failures) ADD_FAILURE() << failure.details;
   EXPECT_GT(result.coverage.blocks_restored, 1000U);

@@ -27,8 +27,9 @@ struct Options {
   int threads = 1;
   std::size_t max_failures = 10;  ///< no schedule is begun after this many
   std::vector<std::string> overrides;
-  std::vector<Family> families = {Family::kFaults, Family::kDisasters};  ///< seeds are dealt to them in turn
-  bool power_cuts = false;                                               ///< every schedule ends in one
+  std::vector<Family> families = {Family::kFaults, Family::kDisasters,
+                                  Family::kSurges};  ///< seeds are dealt to them in turn
+  bool power_cuts = false;                           ///< every schedule ends in one
   /// Called on the schedule's own thread, before it is played.
   std::function<void(std::uint64_t seed)> on_begin;
 };

@@ -8,8 +8,8 @@ namespace ranpool::rig::search {
 namespace {
 
 TEST(Search, ThreadsChangeNoResult) {
-  const Result shared = run({.schedules = 4, .threads = 3});
-  const Result alone = run({.schedules = 4, .threads = 1});
+  const Result shared = run({.schedules = 4, .threads = 3, .families = {Family::kFaults}});
+  const Result alone = run({.schedules = 4, .threads = 1, .families = {Family::kFaults}});
   EXPECT_TRUE(shared.failures.empty());
   EXPECT_EQ(shared.coverage.schedules, 4U);
   EXPECT_EQ(shared.coverage.blocks_delivered, alone.coverage.blocks_delivered);
