@@ -33,6 +33,7 @@ class Mac {
   /// The slot's uplink blocks, by carrier and then by PRB, at most one a user and
   /// Settings::kMaxBlocksPerPlan in all. Valid until the next call. Slots only go up, and are skipped
   /// after a stall.
+  /// A new block should be no wider than protocol::most_block_prbs.
   virtual std::span<const PlannedBlock> plan(Slot slot) = 0;
   /// Exactly once for each planned block, unless the radio unit dies first. An ACK or a refusal is reported
   /// when it arrives. A failure is reported at the deadline, because an ACK beats it until then.
