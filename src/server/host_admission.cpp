@@ -110,6 +110,10 @@ class PooledAdmission final : public HostAdmission {
     const Lock lock(lock_);
     cores_.expect(place, more);
   }
+  void on_partners_plan(Slot slot) override {
+    const Lock lock(lock_);
+    way_of(Direction::kUplink).link.add_guarantee(slot, 0);
+  }
   void hear(int site, Slot slot) override { heard_[site].store(slot, std::memory_order_relaxed); }
 
   std::optional<Nanos> room_after(Slot slot) override {

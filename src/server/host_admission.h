@@ -58,6 +58,8 @@ class HostAdmission {
   virtual void on_heartbeats(Nanos /*overhead*/) {}
   /// The uplink work that the partner is expected to have granted has changed by this much.
   virtual void expect(const Place& /*place*/, Work /*more*/) {}
+  /// A plan for a partner has come, and its work is expected. A slot's own requests wait for these.
+  virtual void on_partners_plan(Slot /*slot*/) {}
   /// The site is running, whichever servers it uses.
   virtual void hear(int /*site*/, Slot /*slot*/) {}
 

@@ -27,7 +27,7 @@ class LinkArbiter {
   /// `most_requests` is how many one slot is expected to have at most.
   LinkArbiter(protocol::Timing::Round timing, Slot open_slots, std::size_t most_requests, Decide decide);
 
-  /// A site's share, less what its messages take of the link anyway.
+  /// A site's share, less what its messages take of the link anyway. A partner's site brings none.
   void add_guarantee(Slot slot, std::int64_t bytes);
   /// The shares of sites that have stopped. They are added to each slot in which any other site is heard.
   void set_unclaimed(std::int64_t bytes) { unclaimed_ = bytes; }

@@ -71,6 +71,7 @@ void UplinkAdmission::on_plan(UplinkSlot& slot) {
   } else {
     pair_.on_plan(slot);
   }
+  if (!slot.is_owner) parts_.admission.host().on_partners_plan(slot.slot);
 }
 
 Request UplinkAdmission::request_for(const UplinkSlot& slot, const Attempt& attempt) const {
