@@ -42,19 +42,18 @@ void EthernetPort::send(const node::Envelope& envelope, Bytes datagram) {
 void EthernetPort::send_to(const Mac& to, NodeId from, Bytes datagram) {
   // From the shard's own address, so that switches learn where it is.
   const Mac own = Mac::of(from, static_cast<std::uint8_t>(queue_));
-  const auto add = [&](Bytes header, Bytes rest) {
-    std::uint8_t* frame = add_frame(kEthernetHeaderBytes + header.size() + rest.size());
-    if (frame == nullptr) return;
-    WireWriter out(frame);
-    out.put_bytes(to.bytes);
-    out.put_bytes(own.bytes);
-    out.put(kEcpriEtherType);
-    out.put_bytes(header);
-    out.put_bytes(rest);
-  };
+  std::array<std::uint8_t, kEthernetHeaderBytes + kPieceHeaderBytes> headers{};
+  WireWriter out(headers.data());
+  out.put_bytes(to.bytes);
+  out.put_bytes(own.bytes);
+  out.put(kEcpriEtherType);
   // As long as over UDP, so that the switch emulator can pass it on by either.
   const std::size_t limit = options_.mtu - node::kIpUdpBytes;
-  datagram.size() <= limit ? add({}, datagram) : for_each_piece(datagram, limit, add);
+  if (datagram.size() <= limit) return add_frame(Bytes(headers).first(kEthernetHeaderBytes), datagram);
+  for_each_piece(datagram, limit, [&](const PieceHeader& piece, Bytes part) {
+    std::ranges::copy(piece, &headers[kEthernetHeaderBytes]);
+    add_frame(headers, part);
+  });
 }
 
 }  // namespace ranpool::live

@@ -40,8 +40,8 @@ class EthernetPort : public Port {
  protected:
   EthernetPort(const Options& options, int queue) : options_(options), queue_(queue) {}
 
-  /// Room for a frame that the next `flush` sends, or null if there is none.
-  virtual std::uint8_t* add_frame(std::size_t bytes) = 0;
+  /// Copies a frame, in its two parts, for the next `flush` to send.
+  virtual void add_frame(Bytes headers, Bytes rest) = 0;
 
  private:
   void send_to(const Mac& to, NodeId from, Bytes datagram);

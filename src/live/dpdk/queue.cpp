@@ -78,16 +78,16 @@ std::span<const Received> DpdkQueue::receive() {
   return burst_.datagrams();
 }
 
-std::uint8_t* DpdkQueue::add_frame(std::size_t bytes) {
+void DpdkQueue::add_frame(Bytes headers, Bytes rest) {
   introduce_thread();
   if (unsent_count_ == kBurst) flush();
   rte_mbuf* frame = rte_pktmbuf_alloc(device_.pool);
-  if (frame == nullptr) {
-    counters_->add_unsent(1, ENOBUFS);
-    return nullptr;
-  }
+  if (frame == nullptr) return counters_->add_unsent(1, ENOBUFS);
   unsent_[unsent_count_++] = frame;
-  return reinterpret_cast<std::uint8_t*>(rte_pktmbuf_append(frame, static_cast<std::uint16_t>(bytes)));
+  const auto bytes = static_cast<std::uint16_t>(headers.size() + rest.size());
+  WireWriter out(reinterpret_cast<std::uint8_t*>(rte_pktmbuf_append(frame, bytes)));
+  out.put_bytes(headers);
+  out.put_bytes(rest);
 }
 
 void DpdkQueue::flush() {

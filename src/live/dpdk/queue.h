@@ -32,7 +32,7 @@ class DpdkQueue final : public EthernetPort {
   void discard() override;
 
  private:
-  std::uint8_t* add_frame(std::size_t bytes) override;
+  void add_frame(Bytes headers, Bytes rest) override;
   /// The shard that a frame is for, if it is for this process.
   std::optional<int> shard_of(const rte_mbuf& frame) const;
   void take(rte_mbuf* frame, WallNanos now);

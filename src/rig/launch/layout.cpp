@@ -70,7 +70,7 @@ double stretched_scale(const Scenario& scenario, int cores) {
   }
   const double pool =
       settings.carriers() * (loads.uplink * per_full_uplink + loads.downlink * kPerFullDownlink);
-  const double wake_ups = kPerWakeUp * (20 * settings.servers + 10 * settings.sites + 100);
+  const double wake_ups = kPerWakeUp * (20 * settings.servers * settings.shards + 10 * settings.sites + 100);
   const double needed = site_cores(scenario) + in_cores(pool + wake_ups);
   return std::ceil(std::max(kLeastAutoScale, needed / (cores * kAutoCoreUse)));
 }

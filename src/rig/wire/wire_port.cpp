@@ -1,5 +1,7 @@
 #include "rig/wire/wire_port.h"
 
+#include "rig/wire/stream_copy.h"
+
 namespace ranpool::rig {
 
 WirePort::WirePort(const Wire& wire, NodeId node, node::Counters& counters, live::WallNanos nap,
@@ -45,15 +47,19 @@ std::span<const live::Received> WirePort::receive() {
   return burst_.datagrams();
 }
 
-std::uint8_t* WirePort::add_frame(std::size_t bytes) {
+void WirePort::add_frame(Bytes headers, Bytes rest) {
   if (unsent_.size() == kBurst) flush();
-  return store_.data(unsent_.emplace_back(store_.allocate(bytes)));
+  std::uint8_t* frame = store_.data(unsent_.emplace_back(store_.allocate(headers.size() + rest.size())));
+  copy_bytes(headers, frame);
+  // To memory, as a NIC would write it. Two servers read it sooner from there than from this core's cache.
+  stream_bytes(rest, frame + headers.size());
 }
 
 void WirePort::flush() {
   if (unsent_.empty()) return;
   const auto now = static_cast<std::uint32_t>(live::wall_now());
   for (Frame& frame : unsent_) frame.stamp = now;
+  finish_streaming();
   const std::size_t refused = unsent_.size() - outgoing_.write(unsent_);
   if (refused > 0) counters_->add_unsent(static_cast<std::int64_t>(refused), ENOBUFS);
   unsent_.clear();

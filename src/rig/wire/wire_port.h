@@ -24,7 +24,7 @@ class WirePort final : public live::EthernetPort {
 
   WirePort(const Wire& wire, const Wire::Queue& queue, node::Counters& counters, live::WallNanos nap,
            bool prefault);
-  std::uint8_t* add_frame(std::size_t bytes) override;
+  void add_frame(Bytes headers, Bytes rest) override;
 
   const Wire* wire_;
   node::Counters* counters_;

@@ -1,0 +1,62 @@
+# Packets as a network carries them
+
+**Problem.** 0.1.0's capacity needed loopback bundles of up to 64 kB for many sites at once, which no network card gives. Between
+machines it needed IP fragments and two kernel settings, and without the switch emulator a site sent twice what admission charged. The rig
+cost twice what the pool did, and fell behind first.
+
+## How a packet finds its shard
+
+| option | |
+| --- | --- |
+| a UDP port for each shard | every address book and firewall rule would change, and 0.1.0's folders give servers neighbouring ports |
+| `SO_REUSEPORT` with the kernel's hash | a site's shard would depend on its source port |
+| **`SO_REUSEPORT` with a six-step filter on one byte of the envelope** | one address for a server, no privilege |
+
+With `SO_REUSEPORT` a second life could bind beside the first, which is how a node knew that it was already running. So the first socket binds
+without the option and sets it afterwards. Multicast ignores the filter, since every socket gets a clone, so there a shard does have its own port.
+
+## Long datagrams
+
+Limiting every office datagram to the MTU would have meant splitting blocks in each message that carries one, and packets of unequal size, which GSO
+cannot take. Pieces are cut below the nodes instead, all of one size, so a datagram is still one system call and one keyed check. They cost 48 bytes a
+packet and one copy at the receiver. The simulator does not model them: it loses a datagram as often whatever its size.
+
+The first version refused to start wherever a route took less than `fronthaul.mtu`. That broke a container with a small loopback, and an office with
+smaller frames than its fronthaul, both of which had worked by fragments. Pieces now follow the smallest route, and only a site refuses.
+
+## DPDK over memif
+
+| who is the other end | |
+| --- | --- |
+| DPDK in the switch | two more copies of every frame. A killed switch disconnects every server, which tells them of a death, and the driver unmaps the region on a disconnection with no lock against a polling thread |
+| a mesh between servers | a server would see its partner's link go down, and a real one has one NIC |
+| **the launcher, as memif's client** | it outlives every node, and the client owns the memory. So the region is fixed for the run, and a descriptor can point anywhere in it |
+
+That last point made the switch nearly free: sites write their frames in the region, and it forwards 16-byte descriptors. The client's side of the
+protocol is about 100 lines. Both ring positions are in the shared memory, so the switch has no state to lose.
+
+Nothing counts references to a frame. That would be an atomic operation between cores for each receiver, and a killed receiver would never
+give its frames back. A sender just overwrites them about 20 MB later. A receiver copies before it checks, so a late one sees loss and never a wrong answer.
+
+**Wrong guess.** Between two processes with the payload unread, memif had measured 0.1 to 0.5 us a frame, which suggested 0.5 us a carrier-slot. In
+a run the driver took 2.8 to 3.5: it copies every frame, the standby's too, and every line comes from another core or from memory. A NIC would do that by DMA.
+memif's zero-copy mode would move the copy to the switch, as a NIC's, but needs the server to be the client. It was not built.
+
+| tried on the wire | memif in the servers | copying in the sites | |
+| --- | --- | --- | --- |
+| 4 kB pages | 3.48, 2.78 | 2.30, 2.52 | |
+| **huge pages, by `MADV_COLLAPSE`** | 2.42, 2.46 | 1.94, 1.92 | the mappings had to be aligned by leaving a gap for them |
+| and the writer prefetches 16 kB ahead | 2.12, 2.26 | 1.82, 2.07 | within the noise; dropped |
+
+Microseconds a carrier-slot by `perf`, two runs each of 16 sites with time stretched 6 times, on a busy 32-vCPU virtual machine.
+
+The sites now write frames with non-temporal stores. In four pairs of runs at 90 sites (time stretched 4 times) that made the servers 1 to 12% cheaper, and the
+sites no cheaper, though they were what it was meant for. The same for the samples that a radio unit keeps gained nothing, and was dropped.
+
+Playing the fault tests over DPDK found a fault in the launcher. It counted lives by spawns, and DPDK starts slowly enough that a server was killed
+before it had begun one. The launcher then waited for ever.
+
+## Without multicast
+
+Across namespaces, with a 1 Gbit/s link and more load than fits, the sites' interfaces carried 120% of the link when admission charged one copy, and
+62% when it charged both (`tests/namespaces`, time stretched 25 times; the run includes 60 ms after the traffic ends).
