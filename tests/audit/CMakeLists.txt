@@ -10,3 +10,17 @@ set_tests_properties(audit.soak.Live PROPERTIES LABELS live RUN_SERIAL ON)
 if(RANPOOL_SANITIZE)
   set_property(TEST audit.soak.Live APPEND PROPERTY ENVIRONMENT RANPOOL_TIME_SCALE=50)
 endif()
+
+# Its application is built against the installation, of which a sanitized build makes none.
+if(NOT RANPOOL_SANITIZE)
+  # A disk can be filled only where a test may mount one.
+  execute_process(COMMAND unshare -rm mount -t tmpfs disk ${CMAKE_CURRENT_BINARY_DIR} RESULT_VARIABLE refused
+                  ERROR_QUIET)
+  if(refused EQUAL 0)
+    set(with_mounts unshare -rm env RANPOOL_MAY_MOUNT=1)
+  endif()
+  add_test(NAME audit.drill COMMAND ${with_mounts} ${Python3_EXECUTABLE} -B -m unittest test_drill
+           WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(audit.drill PROPERTIES LABELS live RUN_SERIAL ON TIMEOUT 600 FIXTURES_REQUIRED installed
+                                              ENVIRONMENT RANPOOL_PREFIX=${PROJECT_BINARY_DIR}/tests/package/prefix)
+endif()

@@ -9,8 +9,9 @@ import gc
 import os
 import subprocess
 import sys
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -31,9 +32,25 @@ COMPARED = {
 }
 
 
-def audit_carrier(program: Path, folder: Path, setting: record.Setting, carrier: int) -> Findings:
+class Sources:
+    """Where the audit's facts come from."""
+
+    def __init__(self, program: Path, folder: Path, removed: Sequence[str] = ()) -> None:
+        self.program, self.folder, self.removed = program, folder, tuple(removed)
+
+    def read_setting(self) -> record.Setting:
+        return replace(record.read_setting(self.folder), removed=self.removed)
+
+    def node_lines(self, node: str) -> tuple[list[record.Line], int]:
+        return record.node_lines(self.program, self.folder, node)
+
+    def carrier_lines(self, carrier: int) -> Iterator[record.Line]:
+        return record.carrier_lines(self.program, self.folder, carrier)
+
+
+def audit_carrier(sources: Sources, setting: record.Setting, carrier: int) -> Findings:
     gc.disable()  # Nothing here has cycles, and looking for them among millions of blocks is slow.
-    return CarrierAudit(setting, carrier).run(record.carrier_lines(program, folder, carrier))
+    return CarrierAudit(setting, carrier).run(sources.carrier_lines(carrier))
 
 
 def take_node_line(line: record.Line, setting: record.Setting, found: Findings) -> None:
@@ -48,18 +65,17 @@ def take_node_line(line: record.Line, setting: record.Setting, found: Findings) 
         found.add("forgot_without_reboot", str(line))
 
 
-def audit_run(program: Path, folder: Path, removed: Sequence[str] = ()) -> Findings:
+def audit(sources: Sources) -> Findings:
     """Carriers share nothing, so they are judged one by one: that bounds the memory and uses every core."""
-    setting = record.read_setting(folder)
-    setting.removed = tuple(removed)
-    nodes = sorted(path.name for path in (folder / "history").iterdir())
+    setting = sources.read_setting()
+    nodes = sorted(path.name for path in (sources.folder / "history").iterdir())
     found = Findings()
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        for lines, others in pool.map(partial(record.node_lines, program, folder), nodes):
+        for lines, others in pool.map(sources.node_lines, nodes):
             found.counts["lines_recorded"] += others
             for line in lines:
                 take_node_line(line, setting, found)
-        for part in pool.map(partial(audit_carrier, program, folder, setting), range(setting.carriers)):
+        for part in pool.map(partial(audit_carrier, sources, setting), range(setting.carriers)):
             found.merge(part)
     return found
 
@@ -85,9 +101,8 @@ def lateness(found: Findings, slots: str = "covered") -> tuple[str, bool]:
     return text, share >= 0.999 and rig_late <= 0.01 * total
 
 
-def judge(program: Path, folder: Path, on_time: bool, removed: Sequence[str] = ()) -> list[str]:
+def describe(found: Findings, on_time: bool) -> list[str]:
     """Prints the figures, and returns the problems."""
-    found = audit_run(program, folder, removed)
     print("; ".join(f"{name} {count:,}" for name, count in sorted(found.counts.items())))
     for name, (time_us, where) in sorted(found.worst_us.items()):
         print(f"Longest from {name}: {time_us / 1000:,.1f} ms ({where})")
@@ -103,7 +118,12 @@ def judge(program: Path, folder: Path, on_time: bool, removed: Sequence[str] = (
         print(text)
         if on_time and not kept:
             problems.append(f"on_time: {text}")
-    return problems + disagreements(found, folder)
+    return problems
+
+
+def judge(program: Path, folder: Path, on_time: bool, removed: Sequence[str] = ()) -> list[str]:
+    found = audit(Sources(program, folder, removed))
+    return describe(found, on_time) + disagreements(found, folder)
 
 
 def conclude(problems: list[str]) -> int:
@@ -111,14 +131,13 @@ def conclude(problems: list[str]) -> int:
     return 1 if problems else 0
 
 
+def absolute(text: str) -> Path:
+    return Path(text).absolute()
+
+
 def common_options(description: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument(
-        "--program",
-        type=lambda text: Path(text).absolute(),
-        default=DEFAULT_PROGRAM,
-        help="default: build/ranpool",
-    )
+    parser.add_argument("--program", type=absolute, default=DEFAULT_PROGRAM, help="default: build/ranpool")
     parser.add_argument(
         "--on-time", action="store_true", help="fail on promise 5 too, which needs idle cores"
     )

@@ -97,9 +97,9 @@ class Setting:
         }
 
     def follows_a_reboot(self, node: str, t_us: float) -> bool:
-        """The node's latest life before then began on a host that had lost its memory."""
+        """The life that began about then did so on a host that had lost its memory."""
         crashes = [f for f in self.faults if f.node == node and f.action in CRASHES and f.start_us <= t_us]
-        return bool(crashes) and max(crashes, key=lambda fault: fault.start_us).action == "reboot"
+        return bool(crashes) and min(crashes, key=lambda fault: abs(fault.end_us - t_us)).action == "reboot"
 
 
 def read_json(path: Path) -> Any:

@@ -66,7 +66,6 @@ class Streams:
             block.acked_us = line["t_us"]
 
     def leave(self, line: Line) -> None:
-        self.first_seen_us.setdefault(line["user"], line["t_us"])
         self.left[line["user"]] = line
 
     def hold(self, line: Line) -> None:
@@ -166,7 +165,7 @@ class Streams:
                 found.add("gap_without_cause", str(line))
             elif line["user"] not in self.left or line["t_us"] < self.left[line["user"]]["t_us"]:
                 found.add("ended_without_word", str(line))
-        for user in self.first_seen_us.keys() - self.ended:
+        for user in (self.first_seen_us.keys() | self.left.keys()) - self.ended:
             if user in self.left or self.abandoned_us(user) < math.inf:
                 found.add("never_ended", f"user {user}, at seq {self.cursors[user]}")
 
@@ -186,7 +185,7 @@ class Streams:
 
     def judge_delivery(self, block: Block, line: Line, abandoned_us: float) -> None:
         sent = [block.digest] if block.digest else [digest for _, _, digest in block.holds]
-        if any(digest != line["digest"] for digest in sent):
+        if line.get("differs") or any(digest != line["digest"] for digest in sent):
             self.found.add("delivered_corrupt", str(block))
         if line.get("in_doubt"):
             if line["t_us"] < abandoned_us:

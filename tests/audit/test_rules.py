@@ -230,7 +230,10 @@ class Rules(unittest.TestCase):
         self.assertEqual((found.broken, found.counts["delivered_in_doubt"]), ({}, 1))
 
     def test_only_a_reboot_lets_a_site_forget(self) -> None:
-        setting, found = History().site_reboots().fault("kill", "site-0", 500_000).setting, Findings()
+        setting, found = (
+            History().site_reboots().fault("kill", "site-0", 500_000, 600_000).setting,
+            Findings(),
+        )
         audit.take_node_line({"ev": "forgot", "node": "site-0", "t_us": 600_000}, setting, found)
         self.assertEqual(
             (set(found.broken), setting.forgot_us), ({"forgot_without_reboot"}, {"site-0": [400_000]})

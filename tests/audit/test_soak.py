@@ -50,7 +50,7 @@ class Run(unittest.TestCase):
     def audited(self, mode: str, plan: schedule.Plan, *settings: str) -> Findings:
         with tempfile.TemporaryDirectory() as name:
             self.assertEqual(soak.play(PROGRAM, mode, plan, (*SMALL, *settings), Path(name)), [])
-            found = audit.audit_run(PROGRAM, Path(name))
+            found = audit.audit(audit.Sources(PROGRAM, Path(name)))
             self.assertEqual(audit.disagreements(found, Path(name)), [])
         self.assertGreater(found.counts["delivered"], 200)
         return found
@@ -87,7 +87,7 @@ class Simulated(Run):
         for bug in ("no_third_copy", "confirm_unsynced", "reuse_numbers"):
             with self.subTest(bug), tempfile.TemporaryDirectory() as name:
                 soak.play(PROGRAM, "simulate", plan, (*SMALL, f"planted_bug={bug}"), Path(name))
-                broken = audit.audit_run(PROGRAM, Path(name)).broken
+                broken = audit.audit(audit.Sources(PROGRAM, Path(name))).broken
                 self.assertTrue(
                     broken.keys() & {"lost_in_silence", "lost_while_site_remembered", "sent_after_ack"}
                 )
