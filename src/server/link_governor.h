@@ -35,15 +35,16 @@ class LinkGovernor {
     jitter_ += (static_cast<double>(std::clamp<Nanos>(last_trip_ - trip, 0, 2 * kLinkQueue)) - jitter_) /
                (2 * kLoadSlots);
     queue_ = std::max<Nanos>(trip - empty_trip_ - harmless_ - static_cast<Nanos>(kMostError * jitter_), 0);
-    if (queue_ == 0) share_ = std::min(share_ * (1 + kLinkRegain), kLinkUse);
-    if (trip < std::exchange(last_trip_, trip) || queue_ == 0) {
+    last_trip_ = trip;
+    if (queue_ == 0) {
+      share_ = std::min(share_ * (1 + kLinkRegain), kLinkUse);
       rises_ = rising_for_ = 0;
-      rose_from_ = trip;
-    } else {
-      ++rises_;
+      highest_ = rose_from_ = trip;
     }
+    if (trip <= highest_) return false;
+    highest_ = trip;
     // A stall leaves a queue that shrinks. It can show as two rises, one for each direction.
-    if (rises_ <= 2) return false;
+    if (++rises_ <= 2) return false;
     // The link carries this much of what is sent. A cut shows only several slots later, so the cuts that
     // follow it stop at half of what the link was seen to carry.
     const double growth =
@@ -70,7 +71,8 @@ class LinkGovernor {
   Nanos empty_trip_;
   Nanos last_trip_ = 0;
   Nanos queue_ = 0;
-  // Of the trips that have risen one after the other.
+  // Since there was last no queue.
+  Nanos highest_ = 0;
   Nanos rose_from_ = 0;
   Slot rising_for_ = 0;
   std::int64_t rises_ = 0;

@@ -15,9 +15,7 @@ PairLoad::SiteLoad& PairLoad::of(const UplinkSlot& slot) {
   return sites_[slot.site->place];
 }
 
-void PairLoad::expect(UplinkSlot& slot, Nanos jobs, Nanos packets) const {
-  const Work work{jobs, packets,
-                  slot.asked.bytes * std::min(packets, slot.asked.packets) / (slot.asked.packets + 1)};
+void PairLoad::expect(UplinkSlot& slot, Work work) const {
   const Work more = work - std::exchange(slot.partners, work);
   if (more.jobs != 0 || more.packets != 0) parts_.admission.host().expect(slot.place(parts_), more);
 }
@@ -29,8 +27,8 @@ void PairLoad::on_plan(UplinkSlot& slot) {
   if (slot.told) return;
   const SiteLoad& site = of(slot);
   const Nanos sure = parts_.admission.outlook().packets / 2 / std::max(last_plans_, 1);
-  expect(slot, static_cast<Nanos>(site.granted_share * static_cast<double>(slot.asked.jobs)),
-         std::min(slot.asked.packets, std::max(site.packets, sure)));
+  expect(slot, {static_cast<Nanos>(site.granted_share * static_cast<double>(slot.asked.jobs)),
+                std::min(slot.asked.packets, std::max(site.packets, sure)), slot.asked.bytes});
 }
 
 // A limit is repeated in each slot in which it binds. It outlasts a TDD period, and the loss of a message.
@@ -54,7 +52,9 @@ void PairLoad::on_load(NodeId partner, const protocol::SlotLoad& load) {
   parts_.admission.host().on_room(partner, load.slot, load.room);
   // Its grants only add up, so a message that says less is an old one.
   const Work told = std::exchange(slot->told, true) ? slot->partners : Work{};
-  expect(*slot, std::max<Nanos>(load.jobs, told.jobs), std::max<Nanos>(load.packets, told.packets));
+  const Nanos packets = std::max<Nanos>(load.packets, told.packets);
+  expect(*slot, {std::max<Nanos>(load.jobs, told.jobs), packets,
+                 slot->asked.bytes * std::min(packets, slot->asked.packets) / (slot->asked.packets + 1)});
   SiteLoad& site = of(*slot);
   if (!slot->is_owner) {
     slot->admitting = true;

@@ -15,7 +15,7 @@ class PairLoad {
   /// As standby: books what the owner will probably grant, until it says.
   void on_plan(UplinkSlot& slot);
   /// This server decides the slot after all.
-  void take_over(UplinkSlot& slot) { expect(slot, 0, 0); }
+  void take_over(UplinkSlot& slot) { expect(slot, {}); }
   /// As owner: the most packets that the standby has lately said it can take of the site's.
   Nanos most_packets(const UplinkSlot& slot);
 
@@ -34,7 +34,7 @@ class PairLoad {
   };
 
   SiteLoad& of(const UplinkSlot& slot);
-  void expect(UplinkSlot& slot, Nanos jobs, Nanos packets) const;
+  void expect(UplinkSlot& slot, Work work) const;
   Nanos room_after(Slot slot) const;
   void tell(const UplinkSlot& slot, Nanos by, Nanos room, Nanos most_packets) const;
   /// The max-min fair share of the shard's packets, for each site that it stands by for.
