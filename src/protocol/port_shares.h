@@ -8,11 +8,11 @@ namespace ranpool::protocol {
 /// downlink unasked, after the uplink beside it has been granted.
 struct PortShares {
   explicit PortShares(const Settings& settings)
-      : submissions(static_cast<std::int64_t>(settings.port_gbps / 8 * kSlotTime / 4)),
-        uplink(3 * submissions),
-        downlink(2 * submissions) {}
+      : submissions(static_cast<std::int64_t>(settings.port_gbps / 8 * kSlotTime / 5)),
+        uplink(13 * submissions / 4),
+        downlink(5 * submissions / 2) {}
 
-  std::int64_t submissions;  ///< in, from the upper layers
+  std::int64_t submissions;  ///< in, from the upper layers; half as much again in a surge's first slot
   std::int64_t uplink;       ///< in: samples, and copies of blocks
   std::int64_t downlink;     ///< out, beside copies and releases
 };

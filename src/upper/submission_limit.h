@@ -12,7 +12,7 @@ namespace ranpool::upper {
 /// it, so a flood would make admitted uplink blocks late. What is over the bound is left blank here.
 ///
 /// Each site brings an equal part of its servers' bound. What it leaves is for the endpoint's other sites on
-/// those servers, in this slot or the next.
+/// those servers, and up to half of it is kept for the next slot.
 class SubmissionLimit {
  public:
   explicit SubmissionLimit(const protocol::Settings& settings)
@@ -25,7 +25,7 @@ class SubmissionLimit {
   void on_site(Slot slot, protocol::Pair pair) {
     for (const NodeId id : {pair.owner, pair.standby}) {
       Server& server = servers_[id.index()];
-      if (server.slot != slot) server = {slot, 0, std::min(server.left, server.brought)};
+      if (server.slot != slot) server = {slot, 0, std::min(server.left, server.brought / 2)};
       server.brought += part_;
       server.left += part_;
     }
