@@ -1,5 +1,7 @@
 # Admitting against cores
 
+This is the admission of release 0.1.0 (commit fe01d04). [One ledger](one-ledger.md) has replaced it; the failures here are still the ones to test for.
+
 **Problem.** A block must be refused 1.5 ms before its samples exist, and if it is admitted it must be on time even when a partner then
 dies. Recent averages cannot do this: the first slot of a surge looks like any other.
 

@@ -1,5 +1,7 @@
 # Sharing the link without a master
 
+The guarantee and the dealing tree are still in use. [One ledger](one-ledger.md) has replaced the 32 levels, the credit and the governor.
+
 **Problem.** Forty servers admit blocks onto one link, each slot, with about 900 us to agree. Together they must not grant more
 than the link carries, whatever messages are lost, and a surge must neither waste the link nor push bystanders off it.
 

@@ -11,6 +11,9 @@ foreach(name IN ITEMS
     sim-loss-reboots
     sim-loss-stale-pair
     sim-loss-two-crashes
+    sim-server-gigabit-link
+    sim-server-large-blocks
+    sim-server-link-falls
     sim-server-one-upper-away
     sim-loss-unplayed-rows
     sim-server-one-spare-is-enough

@@ -45,6 +45,15 @@ TEST_F(Admission, AHealthyPairDecodesEachBlockOnceThoughEveryDatagramComesTwice)
   EXPECT_EQ(stage.counter(kStandby, Counter::suspicions), 0);
 }
 
+TEST_F(Admission, AServerLeftAloneRefusesAndSaysWhy) {
+  stage.kill(kStandby);
+  stage.kill(kSpare);
+  cell.add(20, kUser, 0);
+  EXPECT_EQ(end_of(20), End::kRefused);
+  EXPECT_EQ(stage.counter(kOwner, Counter::refused_alone), 1);
+  EXPECT_EQ(stage.counter(kOwner, Counter::refused_memory), 0);
+}
+
 TEST_F(Admission, AStallOfAnyLengthLeavesNothingInFlight) {
   cell.add(kSlot, kUser, 0);
   while (stage.counter(kOwner, Counter::code_blocks_in_flight) == 0 && stage.now() < millis(10))
@@ -99,6 +108,21 @@ TEST_F(SlowCores, AGrantByTheStandbyStandsThoughItsAnswerToTheOwnerIsLost) {
     shared += outcome.end == End::kAcked && outcome.server == kStandby ? 1 : 0;
   }
   EXPECT_GT(shared, 0);
+}
+
+TEST_F(SlowCores, ABlockTooLargeForOneServerIsDecodedOverMoreAttemptsThanHarqHas) {
+  constexpr int kPrbs = 60;
+  constexpr int kMcs = 27;
+  ASSERT_GT(phy::shape(kPrbs, kMcs).code_blocks, phy::kMaxTransmissions);
+  int attempts = 0;
+  for (End end = End::kFailed; end != End::kAcked; ++attempts) {
+    ASSERT_EQ(end, End::kFailed);
+    ASSERT_LE(attempts, phy::shape(kPrbs, kMcs).code_blocks);
+    const Slot slot = kSlot + 8 * attempts;
+    cell.add(slot, kUser, 0, kPrbs, kMcs).allocation.transmission = attempts % phy::kMaxTransmissions;
+    end = end_of(slot);
+  }
+  EXPECT_GT(attempts, phy::kMaxTransmissions);
 }
 
 protocol::Settings two_standbys_each() {

@@ -1,0 +1,79 @@
+# One ledger
+
+**Problem.** The [first admission](admission.md) had 17 adaptive mechanisms and 67 constants. Each had mended one scenario, and nobody could say why
+the whole was on time. It was not, outside the range that it had been tuned in: a port that came up at a tenth of its rate was 8% on time, a block too
+large for one server was refused for ever, and a search over the whole documented range found 12 late schedules in 100.
+
+**Choice.** One demand test with a crash term, token buckets, and four loops ([docs](../docs/admission.md)). All figures here are simulated, on one seed unless
+they say otherwise. "The search" is `ranpool search --kinds surges`, which judges each surge's own window, and has a crash in half of its schedules.
+
+## What a crash costs
+
+`capacity.yaml` at 114 sites, which the first admission holds, before shards:
+
+| rule for a partner's crash | PRBs refused | downlink blank |
+| --- | --- | --- |
+| Its share must fit beside everything, after the silence | 22% | 0.2% |
+| **Downlink that is not yet admitted gives way**; the silence counts only against repeating a block | 14%, nearly all as excess | 0 |
+| And a token rate that grows with the site's load (1 + weight, for max(1, weight)) | 1.1% | 0.6% |
+| And the queue used in proportion to the tokens; more of the cores and of W | 0.15% | 0 |
+
+The downlink is about 30% of the cores, as much as one partner of three would add, and it may be left blank. So the reserve is nearly free where there is
+downlink. It is not free with a slow decoder on few servers: in `surge-cores.yaml` the surge carries 1.7 Gbit/s where it carried 2.5, and a crash there used to be late.
+
+**Wrong guess:** that the survivor's test is enough. A partner may fill a whole slot for one standby, which then has no room for its own sites: 42% of bystanders'
+attempts were refused. An owner now keeps to half of each partner's time, and offers the rest, which makes the partner consent: 2.8%.
+
+## Conforming or excess
+
+With two classes and one threshold, a surging site hovers at it, and its conforming blocks fill the queue. In the stadium in both directions, on 11 servers of 3 cores:
+
+| | bystanders' attempts refused |
+| --- | --- |
+| Two classes; conforming downlink may use the crash window | 9 to 12% |
+| It may use only the uplink's window | 1.5%, but 0.6% of the downlink is blank at capacity |
+| **Each block's window grows with its site's tokens** | 0.5%, and none blank at capacity |
+
+## What the model missed
+
+The search found each of these. The same 300 schedules, on the server with shards:
+
+| missed | now | late schedules |
+| --- | --- | --- |
+| | | 26 |
+| Heartbeats were in no ledger. The books drifted from the real queue | Heartbeats are measured. The sum starts from the jobs that are unfinished | 16 |
+| Later slots' packets come before this slot's jobs. A tick that was 75 us late moved the ledger by a slot | Counted as a rate; ticks are dated by their slot | 4 |
+| The last code block runs alone. A standby was told "admitted" when only a part was answered | Twice the idle time is added. It is told once all is answered | 1 |
+
+And on 700 fresh ones, of which 11 were late:
+
+| missed | now |
+| --- | --- |
+| A fronthaul of 280 Gbit/s into three ports of 100 | A fixed split of the port |
+| The upper layers hand in 10 MB a slot, which costs the port and the cores before anything can refuse it | The endpoint bounds it |
+| Downlink that was encoded late caught up at once, and overflowed the switch | It is paced over the time that is left |
+| A quiet 1-core server's fixed costs go from 0.15 to 0.55 cores within a few slots of getting work | A quiet host holds back 0.4 cores |
+| Both servers expected of each other what was last granted, and took turns at granting all and nothing | A site is sure of its part of the standby's half |
+
+## The link governor
+
+A 10 Gbit/s link that falls to 1, for 0.9 s. The first governor was 8% on time, and so was the new one at first, for the same reason: **neither had a measurement.**
+Round trips were taken only from plans that were still in time, and echoes that were still fresh.
+
+| | late slots of about 26,000 |
+| --- | --- |
+| Late plans and echoes count too; cut by the queue's growth after three rises in a row | 1,048 |
+| And nothing is granted behind a queue of a slot | 347; 709 once plans came in bunches, which broke the run of rises |
+| **Cut at each new height of the queue, from the third** | 318, 264 and 506 on three seeds |
+
+Most of those are the 6 ms in which slots that were already granted cross. Cuts compound for as long as the queue hides their effect, which took the
+share to its floor, so they stop at half of what the link was seen to carry. Jitter of 300 us and replayed plans each passed for a queue. The falls between
+trips now measure jitter, and only a site's newest plan counts.
+
+Credit for a block larger than a slot of the link was each server's own, so three could queue at once (99.69% on time at 1 Gbit/s). Only the top dealer lends now.
+
+## Blocks too large for one server
+
+Splitting one between the pair needs the halves joined, a second hop, and a rule for a crash of either. Decoding it over several attempts needed only a mask
+of code blocks, since progress was already kept for retransmissions. It costs the link each attempt's samples, and counts as a failed first try.
+The split was not built.

@@ -1,0 +1,168 @@
+#include "server/host_admission.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "protocol/timing.h"
+
+namespace ranpool::server {
+namespace {
+
+using Answer = Request::Answer;
+
+constexpr NodeId kSelf = NodeId::server(0);
+
+/// One host that owns every third of twelve sites, and is its own dealer.
+class OneHost : public testing::Test {
+ protected:
+  struct Asked {
+    int site = 0;
+    Nanos jobs = 0;
+    std::int32_t bytes = 1000;
+    std::uint8_t waited = 0;
+  };
+
+  void start(int shards = 1) {
+    map_.emplace(settings);
+    host = make_host_admission(settings, *map_, {kSelf, shards});
+    for (int site = 0; site < settings.sites; ++site) {
+      if (map_->pair(site).owner == kSelf) sites.push_back(site);
+    }
+  }
+
+  /// Plays the next slot, in which the first `running` sites plan. Returns the answers in the same order.
+  std::vector<Answer> play(const std::vector<Asked>& asked, std::size_t running = 4) {
+    const protocol::Timing timing(settings);
+    host->tick(0, slot_start(++slot_) + timing.plan_sent, {});
+    for (std::size_t site = 0; site < running; ++site) {
+      const Place place{.slot = slot_, .site = static_cast<std::uint16_t>(sites[site]), .partner = {}};
+      std::vector<Request> requests;
+      for (std::size_t index = 0; index < asked.size(); ++index) {
+        const Asked& one = asked[index];
+        if (one.site != static_cast<int>(site)) continue;
+        requests.push_back({place,
+                            {one.jobs, 0, one.bytes},
+                            micros(1),
+                            one.bytes,
+                            static_cast<std::uint16_t>(index),
+                            one.waited});
+      }
+      host->hear(sites[site], slot_);
+      host->post({.place = place, .message_bytes = 0}, requests);
+    }
+    const Nanos now = slot_start(slot_) + timing.uplink.reports;
+    Nanos wake = kNever;
+    while (const auto report = host->take_report(now, wake)) {
+      if (!report->downlink) host->on_deal(Direction::kUplink, report->slot, report->spare);
+    }
+    std::vector<Request> answered;
+    host->collect(Direction::kUplink, 0, now, answered);
+    std::vector<Answer> answers(asked.size());
+    for (const Request& request : answered) answers.at(request.index) = request.answer;
+    return answers;
+  }
+  std::ptrdiff_t granted(const std::vector<Asked>& asked, std::size_t running = 4) {
+    return std::ranges::count(play(asked, running), Answer::kGranted);
+  }
+
+  protocol::Settings settings{.sites = 12, .servers = 3, .cores_per_server = 2, .uppers = 1, .phy = {}};
+  std::unique_ptr<HostAdmission> host;
+  std::vector<int> sites;
+
+ private:
+  std::optional<protocol::PoolMap> map_;
+  Slot slot_ = 0;
+};
+
+TEST_F(OneHost, ABystandersBurstGoesBeforeASurge) {
+  start();
+  std::vector<Asked> asked(40, {0, micros(50)});
+  for (int slot = 0; slot < 400; ++slot) play(asked);
+  EXPECT_GE(granted(asked), 17) << "the surge has the cores while nobody else wants them";
+  asked.push_back({1, micros(600)});
+  for (int slot = 0; slot < 8; ++slot) EXPECT_EQ(play(asked).back(), Answer::kGranted) << slot;
+}
+
+TEST_F(OneHost, SitesThatSurgeTogetherShareTheCoresWhateverTheirBlocksSizes) {
+  start();
+  std::vector<Asked> asked(100, {0, micros(10)});
+  asked.insert(asked.end(), 4, {1, micros(300)});
+  std::array<double, 2> work{};
+  for (int slot = 0; slot < 2000; ++slot) {
+    const std::vector<Answer> answers = play(asked);
+    for (std::size_t index = 0; index < asked.size(); ++index) {
+      if (answers[index] == Answer::kGranted)
+        work[asked[index].site] += static_cast<double>(asked[index].jobs);
+    }
+  }
+  // Small blocks also fill the gaps that large ones leave.
+  EXPECT_NEAR(work[1] / (work[0] + work[1]), 0.5, 0.1);
+}
+
+TEST_F(OneHost, AStreamOfSmallBlocksCannotStarveALargeOneOfCoresOrOfLink) {
+  settings.link_gbps = 12;
+  for (const Asked large : {Asked{0, micros(1000)}, Asked{0, micros(1), 200'000}}) {
+    sites.clear();
+    start();
+    std::vector<Asked> asked;
+    for (int site = 0; site < 4; ++site) asked.insert(asked.end(), 50, {site, micros(20), 5000});
+    for (int slot = 0; slot < 300; ++slot) play(asked);
+    asked.push_back(large);
+    while (play(asked).back() != Answer::kGranted) ASSERT_LT(++asked.back().waited, UINT8_MAX) << large.bytes;
+  }
+}
+
+TEST_F(OneHost, TheLinkShareOfSitesThatHaveStoppedIsUsed) {
+  settings.link_gbps = 12;
+  start();
+  const std::vector<Asked> asked(100, {0, micros(1), 10'000});
+  EXPECT_EQ(granted(asked, 1), 6);
+  for (int slot = 0; slot < 200; ++slot) play(asked, 1);
+  EXPECT_EQ(granted(asked, 1), 24);
+}
+
+TEST_F(OneHost, AWideLinkDoesNotSwampThePort) {
+  settings.link_gbps = settings.site_gbps = 1000;
+  start();
+  const std::ptrdiff_t blocks = granted(std::vector<Asked>(100, {0, micros(1), 100'000}));
+  EXPECT_GT(blocks, 30);
+  EXPECT_LT(static_cast<double>(blocks) * 100'000, settings.port_gbps / 8 * kSlotTime * 3 / 4);
+}
+
+TEST_F(OneHost, HasSpareTimeOnlyWhileItsCoresAreNotAllWanted) {
+  start();
+  play({});
+  EXPECT_TRUE(host->has_spare_time());
+  host->add_unplanned(0, 2 * kSlotTime);
+  EXPECT_FALSE(host->has_spare_time());
+  for (int slot = 0; slot < 4; ++slot) play({});
+  EXPECT_TRUE(host->has_spare_time());
+}
+
+TEST_F(OneHost, TheBaselineGrantsEverything) {
+  settings.policy = protocol::Policy::kFifo;
+  start();
+  EXPECT_EQ(granted(std::vector<Asked>(100, {0, millis(1), 1'000'000})), 100);
+}
+
+TEST_F(OneHost, ShardsThatBookAtOnceShareOneLedger) {
+  constexpr int kShards = 2;
+  start(kShards);
+  host->tick(0, 0, {});
+  std::atomic<Nanos> booked = 0;
+  std::vector<std::jthread> shards;
+  for (std::uint16_t shard = 0; shard < kShards; ++shard) {
+    shards.emplace_back([&, shard] {
+      const Request request{.place = {.slot = 2, .shard = shard, .partner = {}}, .work = {100}, .tokens = 1};
+      while (host->try_take(request)) booked += request.work.jobs;
+    });
+  }
+  shards.clear();
+  const protocol::Timing timing(settings);
+  EXPECT_GT(booked, 2 * kSlotTime);
+  EXPECT_LT(booked, 2 * (timing.last_result - timing.samples_due) * 3 / 4);
+}
+
+}  // namespace
+}  // namespace ranpool::server

@@ -1,0 +1,43 @@
+#include "upper/submission_limit.h"
+
+#include <gtest/gtest.h>
+
+namespace ranpool::upper {
+namespace {
+
+constexpr protocol::Pair kPair{NodeId::server(0), NodeId::server(1)};
+
+class Submissions : public testing::Test {
+ protected:
+  /// Every site has four carriers of its size. Returns the bytes that were handed in.
+  std::size_t play(const std::vector<std::size_t>& carrier_bytes) {
+    std::size_t all = 0;
+    ++slot_;
+    for (const std::size_t bytes : carrier_bytes) {
+      limit_.on_site(slot_, kPair);
+      for (int carrier = 0; carrier < 4; ++carrier) all += limit_.admits(kPair, bytes) ? bytes : 0;
+    }
+    return all;
+  }
+
+ private:
+  SubmissionLimit limit_{{.sites = 20, .servers = 2, .cores_per_server = 1, .phy = {}}};
+  Slot slot_ = 0;
+};
+
+TEST_F(Submissions, AFloodIsCutToWhatOneCoreCanReceive) {
+  play(std::vector<std::size_t>(20, 0));
+  const std::vector<std::size_t> flood(20, 30'000);
+  EXPECT_LE(play(flood), 630'000);
+  for (int slot = 0; slot < 10; ++slot) EXPECT_NEAR(static_cast<double>(play(flood)), 400'000, 30'000);
+}
+
+TEST_F(Submissions, AFullSiteUsesWhatQuietOnesLeave) {
+  std::vector<std::size_t> sites(20, 1000);
+  play(sites);
+  sites.front() = 35'000;
+  for (int slot = 0; slot < 10; ++slot) EXPECT_EQ(play(sites), 4 * (35'000 + 19 * 1000));
+}
+
+}  // namespace
+}  // namespace ranpool::upper
