@@ -82,20 +82,25 @@ struct KeptAttempt {
   constexpr auto fields() { return std::tie(slot, first_prb, prbs, mcs, transmission, width); }
 };
 
-/// Site: the upper node wants this block, whose record is this long.
+/// Site: the upper node wants this block.
 struct Recall {
   static constexpr std::uint8_t kType = 126;
   BlockId block;
-  std::uint32_t bytes = 0;
-  constexpr auto fields() { return std::tie(block, bytes); }
+  constexpr auto fields() { return std::tie(block); }
 };
 
-/// Server: it does not hold the block, and has link and cores to spare for it.
+/// Server: it does not hold the block, and needs the record.
 struct Pull {
   static constexpr std::uint8_t kType = 127;
   BlockId block;
-  std::uint32_t bytes_per_slot = 0;
-  constexpr auto fields() { return std::tie(block, bytes_per_slot); }
+  constexpr auto fields() { return std::tie(block); }
+};
+
+/// Site: it asks its owner to admit this many bytes of records in one slot. The owner echoes what it grants.
+struct RecordBytes {
+  static constexpr std::uint8_t kType = 132;
+  std::uint32_t bytes = 0;
+  constexpr auto fields() { return std::tie(bytes); }
 };
 
 /// Site: a part of a record.
@@ -104,9 +109,10 @@ struct RecordPart {
   /// Of all parts but the last. One fits the smallest MTU.
   static constexpr std::size_t kBytes = 1024;
   BlockId block;
+  std::uint32_t total = 0;
   std::uint32_t index = 0;
   std::uint16_t length = 0;
-  constexpr auto fields() { return std::tie(block, index, length); }
+  constexpr auto fields() { return std::tie(block, total, index, length); }
 };
 
 /// Server: no combination of the record's attempts decodes.

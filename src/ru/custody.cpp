@@ -5,10 +5,9 @@ namespace {
 
 using namespace protocol;  // NOLINT(google-build-using-namespace): this file routes its messages
 
-// Shares of the kept memory. Later blocks wait for the one at the mark, so it has room that they cannot take.
-// The rest is for attempts that are planned and not yet received.
+// A share of the kept memory. Later blocks wait for the one at the mark, so it has room that they cannot
+// take.
 constexpr double kFullForLaterBlocks = 0.75;
-constexpr double kFull = 0.9;
 
 }  // namespace
 
@@ -25,7 +24,7 @@ Custody::Custody(Context& context, Mac& mac, MutableBytes memory)
 // Memory that is full while all is safe holds only blocks that wait for an ACK or behind one that does. It
 // would never be freed unless a block at the mark could still go.
 bool Custody::has_room(const PlannedBlock& block) const {
-  return block.seq == mac_.mark(block.allocation.user) && (kept_.fullness() < kFull || is_all_safe());
+  return block.seq == mac_.mark(block.allocation.user) && (kept_.fullness() < 1 || is_all_safe());
 }
 
 std::span<const PlannedBlock> Custody::plan(Slot slot) {
@@ -57,7 +56,7 @@ void Custody::report(Slot slot, Pair pair) {
   pair_ = pair;
   joiner_.tick();
   marks_.report(slot, pair, is_joining());
-  recaller_.tick();
+  recaller_.tick(pair.owner);
 }
 
 bool Custody::from_upper(const node::Datagram& datagram) {
@@ -90,7 +89,9 @@ bool Custody::from_upper(const node::Datagram& datagram) {
 
 bool Custody::from_server(NodeId server, std::uint8_t type, Bytes payload) {
   if (type == Pull::kType)
-    return for_each_entry<Pull>(payload, [&](const Pull& pull) { return recaller_.on_pull(server, pull); });
+    return for_each_entry<Pull>(payload, [&](const Pull& pull) { recaller_.on_pull(server, pull); });
+  if (type == RecordBytes::kType)
+    return for_each_entry<RecordBytes>(payload, [&](const RecordBytes& grant) { recaller_.on_grant(grant); });
   return type == Undecodable::kType && for_each_entry<Undecodable>(payload, [&](const Undecodable& said) {
            recaller_.on_undecodable(said);
          });

@@ -19,6 +19,7 @@ class Custody {
   void on_ack(UserId user) { marks_.on_ack(user); }
   /// Once a slot.
   void report(Slot slot, protocol::Pair pair);
+  Nanos on_time() { return recaller_.on_time(); }
 
   /// Whether the datagram was good.
   bool from_upper(const node::Datagram& datagram);

@@ -7,9 +7,17 @@ namespace ranpool::ru {
 
 using protocol::KeptAttempt;
 
-// The links fill whole cache lines, so that the pages are aligned.
+std::size_t KeptSamples::stated_pages(const protocol::Settings& settings) {
+  return settings.kept_bytes * settings.carriers_per_site * settings.phy.streams() / kPageBytes;
+}
+
 std::size_t KeptSamples::page_count(const protocol::Settings& settings) {
-  return settings.kept_bytes * settings.carriers_per_site * settings.phy.streams() / kPageBytes / 8 * 8;
+  constexpr int kWidest = 16;
+  // Each PRB may be a block, and each block rounds up to a page.
+  const std::size_t of_a_slot = settings.prbs * pages_for(phy::sample_bytes(settings.phy, 1, kWidest));
+  const std::size_t planned = of_a_slot * settings.carriers_per_site * (settings.plan_lead_slots + 2);
+  // The links fill whole cache lines, so that the pages are aligned.
+  return (stated_pages(settings) + planned + 7) / 8 * 8;
 }
 
 std::size_t KeptSamples::memory_bytes(const protocol::Settings& settings) {
@@ -25,6 +33,7 @@ KeptSamples::KeptSamples(protocol::Context& context, MutableBytes memory)
       header_(*reinterpret_cast<Header*>(memory.data())),
       links_(reinterpret_cast<Link*>(&memory[sizeof(Header)]), page_count(context.settings)),
       pages_(&memory[index_bytes(context.settings)]),
+      stated_pages_(stated_pages(context.settings)),
       first_user_(context.self.index() * context.settings.users_per_site()),
       users_(context.settings.users_per_site()) {
   assert(memory.size() >= memory_bytes(context.settings));

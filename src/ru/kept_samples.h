@@ -38,8 +38,9 @@ class KeptSamples {
     protocol::ListHook by_age;
   };
 
-  /// The share of the memory that is in use.
-  double fullness() const { return static_cast<double>(pages_in_use_) / static_cast<double>(links_.size()); }
+  /// The share of the stated memory that is in use. Beyond that, there is room for all that is already
+  /// planned.
+  double fullness() const { return static_cast<double>(pages_in_use_) / static_cast<double>(stated_pages_); }
   /// False if there is no room.
   bool keep(const protocol::BlockId& id, const protocol::KeptAttempt& attempt, Bytes samples);
   /// Frees the user's blocks below this one.
@@ -77,6 +78,7 @@ class KeptSamples {
   };
   using OfUser = protocol::List<Block, &Block::of_user>;
 
+  static std::size_t stated_pages(const protocol::Settings& settings);
   static std::size_t page_count(const protocol::Settings& settings);
   static std::size_t pages_for(std::size_t bytes) { return (sizeof(Label) + bytes - 1) / kPageBytes + 1; }
   std::uint8_t* page(std::uint32_t index) const { return pages_ + index * kPageBytes; }
@@ -95,6 +97,7 @@ class KeptSamples {
   Header& header_;
   std::span<Link> links_;
   std::uint8_t* pages_;
+  std::size_t stated_pages_;
   std::uint32_t free_ = kNone;
   std::size_t pages_in_use_ = 0;
   UserId first_user_;

@@ -41,7 +41,7 @@ class RadioUnit final : public node::Node {
       clock_.tick();
     });
     const Nanos wake = gate_.on_time();
-    return std::min(wake, uplink_.on_time());
+    return std::min({wake, uplink_.on_time(), custody_.on_time()});
   }
 
  private:

@@ -8,6 +8,8 @@ namespace {
 using protocol::RecordPart;
 
 constexpr std::size_t kMostTransfers = 256;
+// A slot's grant is spread over the slot.
+constexpr int kStepsPerSlot = 8;
 // Twice on each server of the pair, whose decoders may differ.
 constexpr std::uint8_t kMostFailures = 4;
 
@@ -26,7 +28,9 @@ Recaller::Recaller(protocol::Context& context, const Mac& mac, KeptSamples& kept
       kept_(kept),
       outbox_(context, NodeId::upper(context.settings.upper_of_site(context.self.index()))),
       upper_(outbox_.to()),
-      transfers_(kMostTransfers) {}
+      transfers_(kMostTransfers),
+      most_bytes_(static_cast<std::int64_t>(std::min(context.settings.site_gbps, context.settings.link_gbps) *
+                                            kSlotTime / 8 / 2)) {}
 
 protocol::Outbox& Recaller::to(NodeId node) {
   if (outbox_.to() != node) outbox_.readdress(node);
@@ -44,21 +48,22 @@ bool Recaller::on_want(const protocol::Want& want, protocol::Pair pair) {
   for (std::uint64_t missing = want.missing; missing != 0; missing &= missing - 1) {
     const KeptSamples::Block* block = kept_.find({user, first + std::countr_zero(missing)});
     if (block == nullptr || block->id.seq >= mark) continue;
-    to(block->failures % 2 == 0 ? pair.owner : pair.standby)
-        .add(protocol::Recall{block->id, static_cast<std::uint32_t>(kept_.record_bytes(*block))});
+    to(block->failures % 2 == 0 ? pair.owner : pair.standby).add(protocol::Recall{block->id});
   }
   return true;
 }
 
-bool Recaller::on_pull(NodeId server, const protocol::Pull& pull) {
-  if (pull.bytes_per_slot == 0) return false;
-  // A slot's part goes at once, so it must be short beside a slot of the site's own link.
-  const auto most = static_cast<std::int64_t>(context_.settings.site_gbps * kSlotTime / 8 / 10);
-  bytes_per_slot_ = std::min<std::int64_t>(pull.bytes_per_slot, most);
+void Recaller::on_pull(NodeId server, const protocol::Pull& pull) {
   const bool under_way = std::ranges::any_of(
       transfers_, [&](const Transfer& other) { return other.id == pull.block && other.server == server; });
   if (!under_way && !transfers_.full()) transfers_.push_back({pull.block, server, {}});
-  return true;
+}
+
+void Recaller::on_grant(const protocol::RecordBytes& grant) {
+  granted_ = true;
+  const std::int64_t bytes = std::min<std::int64_t>(grant.bytes, most_bytes_);
+  credit_ = std::min<std::int64_t>(credit_ + bytes, 2 * bytes);
+  step_bytes_ = bytes / kStepsPerSlot + 1;
 }
 
 void Recaller::on_undecodable(const protocol::Undecodable& said) {
@@ -66,7 +71,7 @@ void Recaller::on_undecodable(const protocol::Undecodable& said) {
   if (block != nullptr && ++block->failures == kMostFailures) kept_.drop(*block);
 }
 
-bool Recaller::advance(Transfer& transfer) {
+bool Recaller::advance(Transfer& transfer, std::int64_t& room) {
   const KeptSamples::Block* block = kept_.find(transfer.id);
   if (block == nullptr) return true;
   if (!transfer.record) {
@@ -77,18 +82,40 @@ bool Recaller::advance(Transfer& transfer) {
   const Bytes record = transfer.record.bytes();
   for (std::size_t at = transfer.next_part * RecordPart::kBytes; at < record.size();
        at += RecordPart::kBytes) {
-    if (credit_ <= 0) return false;
+    if (room <= 0) return false;
     const Bytes part = record.subspan(at, std::min(RecordPart::kBytes, record.size() - at));
-    to(transfer.server).add_with(RecordPart{transfer.id, transfer.next_part++}, part);
-    credit_ -= std::ssize(part);
+    to(transfer.server)
+        .add_with(RecordPart{transfer.id, static_cast<std::uint32_t>(record.size()), transfer.next_part++},
+                  part);
+    room -= std::ssize(part);
   }
   return true;
 }
 
-void Recaller::tick() {
-  credit_ = std::min(credit_ + bytes_per_slot_, bytes_per_slot_);
-  while (!transfers_.empty() && advance(transfers_.front())) transfers_.pop_front();
+void Recaller::tick(NodeId owner) {
+  asked_ = std::exchange(granted_, false) ? 2 * asked_ : asked_ / 2;
+  asked_ = std::max<std::int64_t>(std::min(asked_, most_bytes_), RecordPart::kBytes);
+  std::int64_t waiting = -credit_;
+  for (auto next = transfers_.begin(); next != transfers_.end() && waiting < asked_; ++next) {
+    if (const KeptSamples::Block* block = kept_.find(next->id))
+      waiting += static_cast<std::int64_t>(kept_.record_bytes(*block) - next->next_part * RecordPart::kBytes);
+  }
+  if (waiting > 0)
+    to(owner).add(protocol::RecordBytes{static_cast<std::uint32_t>(std::min(waiting, asked_))});
   outbox_.flush();
+}
+
+Nanos Recaller::on_time() {
+  if (transfers_.empty()) credit_ = 0;
+  if (credit_ <= 0) return kNever;
+  if (context_.now < next_step_) return next_step_;
+  next_step_ = context_.now + kSlotTime / kStepsPerSlot;
+  std::int64_t room = std::min(credit_, step_bytes_);
+  credit_ -= room;
+  while (!transfers_.empty() && advance(transfers_.front(), room)) transfers_.pop_front();
+  credit_ += room;
+  outbox_.flush();
+  return next_step_;
 }
 
 }  // namespace ranpool::ru

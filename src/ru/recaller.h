@@ -8,18 +8,21 @@
 
 namespace ranpool::ru {
 
-/// Has the pool decode a block again, from its kept samples, when the upper node wants it. The upper node
-/// repeats what it wants, so nothing here is repeated or remembered for long.
+/// Has the pool decode a block again, from its kept samples, when the upper node wants it. Its record is
+/// sent only as admission grants. The upper node repeats what it wants, so nothing is repeated here.
 class Recaller {
  public:
   Recaller(protocol::Context& context, const Mac& mac, KeptSamples& kept);
 
-  /// These return whether the message was good.
+  /// Whether the message was good.
   bool on_want(const protocol::Want& want, protocol::Pair pair);
-  bool on_pull(NodeId server, const protocol::Pull& pull);
+  void on_pull(NodeId server, const protocol::Pull& pull);
   void on_undecodable(const protocol::Undecodable& said);
+  void on_grant(const protocol::RecordBytes& grant);
   /// Once a slot.
-  void tick();
+  void tick(NodeId owner);
+  /// Sends what is due, and returns when more is.
+  Nanos on_time();
 
  private:
   struct Transfer {
@@ -30,7 +33,7 @@ class Recaller {
   };
 
   /// Returns whether it is over.
-  bool advance(Transfer& transfer);
+  bool advance(Transfer& transfer, std::int64_t& room);
   protocol::Outbox& to(NodeId node);
 
   protocol::Context& context_;
@@ -39,8 +42,12 @@ class Recaller {
   protocol::Outbox outbox_;
   NodeId upper_;
   boost::circular_buffer<Transfer> transfers_;
-  std::int64_t bytes_per_slot_ = 0;
+  std::int64_t most_bytes_;  ///< in one slot
+  std::int64_t asked_ = 0;   ///< it doubles while it is granted, and halves while it is not
+  bool granted_ = false;
   std::int64_t credit_ = 0;
+  std::int64_t step_bytes_ = 0;
+  Nanos next_step_ = kLongAgo;
 };
 
 }  // namespace ranpool::ru

@@ -8,7 +8,7 @@
 
 namespace ranpool::server {
 
-/// Paces work that can wait: repair, the release of a backlog, and decoding blocks again. It gets a small
+/// Paces work that can wait: repair, and the release of a backlog. It gets a small
 /// part of each slot, and less while the cores are wanted, so that it ends without making any slot late.
 class Allowance {
  public:
@@ -25,9 +25,7 @@ class Allowance {
     left_ = std::min(left_ + rate * elapsed / kSlotTime, rate);
   }
   bool has_room() const { return left_ > 0; }
-  void spend(std::size_t bytes) { left_ -= static_cast<std::int64_t>(bytes); }
-  void spend_on_block(std::size_t bytes) { spend(bytes + kCostOfABlock); }
-  std::int64_t bytes_per_slot() const { return bytes_per_slot_; }
+  void spend_on_block(std::size_t bytes) { left_ -= static_cast<std::int64_t>(bytes) + kCostOfABlock; }
 
  private:
   std::int64_t bytes_per_slot_;

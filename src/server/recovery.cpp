@@ -5,23 +5,12 @@ namespace {
 
 using namespace protocol;  // NOLINT(google-build-using-namespace): this file routes its messages
 
-// Admission leaves about this much of the link unused.
-constexpr double kShareOfLink = 0.05;
 constexpr std::size_t kMostWanted = 1024;
 constexpr std::size_t kMostRecordBytes = std::size_t{16} << 20;
-constexpr int kPullsPerSlot = 32;
 constexpr std::size_t kMostRunning = 8;
-constexpr Nanos kPullAgain = millis(4);
 constexpr Nanos kGiveUp = millis(50);
 // Behind everything that has a real deadline.
 constexpr Nanos kDeadline = millis(1000);
-
-std::int64_t link_bytes_per_slot(const Settings& settings) {
-  const int owners = std::min(settings.servers, settings.sites);
-  return static_cast<std::int64_t>(settings.link_gbps * kShareOfLink * kSlotTime / 8 / owners /
-                                   settings.shards) +
-         1;
-}
 
 }  // namespace
 
@@ -31,7 +20,6 @@ Recovery::Recovery(Context& context, Sites& sites, JobQueue& jobs, Store& store,
       jobs_(jobs),
       store_(store),
       releaser_(releaser),
-      link_(link_bytes_per_slot(context.settings)),
       wanted_(context.arena, kMostWanted),
       answers_(context, NodeId::upper(0)) {
   running_.reserve(kMostRunning);
@@ -45,62 +33,59 @@ bool Recovery::on_site_datagram(const node::Datagram& datagram) {
   };
   return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
     if (type == Recall::kType) {
-      return for_each_entry<Recall>(
-          payload, [&](const Recall& recall) { return is_its(recall.block) && on_recall(*site, recall); });
+      return for_each_entry<Recall>(payload, [&](const Recall& recall) {
+        if (is_its(recall.block)) on_recall(*site, recall);
+        return is_its(recall.block);
+      });
     }
+    if (type == RecordBytes::kType)
+      return for_each_entry<RecordBytes>(payload,
+                                         [&](const RecordBytes& asked) { site->record_bytes = asked.bytes; });
     return type == RecordPart::kType &&
            for_each_entry<RecordPart>(payload, [&](const auto& part, Bytes bytes) {
-             return is_its(part.block) && on_part(part, bytes);
+             return is_its(part.block) && on_part(*site, part, bytes);
            });
   });
 }
 
-bool Recovery::on_recall(Site& site, const Recall& recall) {
-  if (recall.bytes == 0 || recall.bytes > kMostRecordBytes) return false;
-  if (HeldBlock* held = store_.find(recall.block)) {
-    releaser_.hurry(*held);
-  } else if (Wanted* known = wanted_.find(recall.block)) {
-    // Parts that have come are kept, so that a large record gets through a lossy link.
-    if (known->parts_missing > 0 && context_.now > known->heard + kPullAgain) {
-      known->hook.unlink();
-      recalled_.push_front(*known);
-    }
-  } else if (Wanted* wanted = wanted_.size() < kMostWanted ? wanted_.insert(recall.block) : nullptr) {
-    wanted->site = &site;
-    wanted->bytes = recall.bytes;
-    recalled_.push_back(*wanted);
-  }
-  return true;
+void Recovery::on_recall(Site& site, const Recall& recall) {
+  if (HeldBlock* held = store_.find(recall.block)) return releaser_.hurry(*held);
+  // Parts that have come are kept, so that a large record gets through a lossy link.
+  const Wanted* known = wanted_.find(recall.block);
+  if (known == nullptr || known->parts_missing > 0) sites_.to(site).add(Pull{recall.block});
 }
 
-void Recovery::pull(Wanted& wanted) {
-  if (!wanted.record) {
-    wanted.parts_missing = (wanted.bytes - 1) / RecordPart::kBytes + 1;
-    wanted.arrived = {context_.arena, wanted.parts_missing};
-    if (!wanted.arrived.empty()) wanted.record = context_.arena.buffer(wanted.bytes);
-    if (!wanted.record) return forget(wanted);
-    std::ranges::fill(wanted.arrived, false);
-    record_bytes_ += wanted.bytes;
-  }
-  wanted.hook.unlink();
-  pulled_.push_back(wanted);
-  wanted.heard = context_.now;
-  link_.spend(wanted.bytes);
-  sites_.to(*wanted.site).add(Pull{wanted.id, static_cast<std::uint32_t>(link_.bytes_per_slot())});
+Recovery::Wanted* Recovery::begin(Site& site, const RecordPart& part) {
+  if (wanted_.size() >= kMostWanted || record_bytes_ >= kMostRecordBytes || store_.holds(part.block))
+    return nullptr;
+  ArenaArray<bool> arrived(context_.arena, (part.total - 1) / RecordPart::kBytes + 1);
+  Buffer record = context_.arena.buffer(part.total);
+  Wanted* wanted = record && !arrived.empty() ? wanted_.insert(part.block) : nullptr;
+  if (wanted == nullptr) return nullptr;
+  std::ranges::fill(arrived, false);
+  wanted->site = &site;
+  wanted->parts_missing = arrived.size();
+  wanted->arrived = std::move(arrived);
+  wanted->record = std::move(record);
+  record_bytes_ += part.total;
+  return wanted;
 }
 
-bool Recovery::on_part(const RecordPart& part, Bytes bytes) {
-  Wanted* wanted = wanted_.find(part.block);
-  if (wanted == nullptr || wanted->parts_missing == 0) return true;
+bool Recovery::on_part(Site& site, const RecordPart& part, Bytes bytes) {
   const std::size_t at = part.index * RecordPart::kBytes;
-  if (at >= wanted->bytes || bytes.size() != std::min(RecordPart::kBytes, wanted->bytes - at)) return false;
+  if (part.total > kMostRecordBytes || at >= part.total ||
+      bytes.size() != std::min(RecordPart::kBytes, part.total - at))
+    return false;
+  Wanted* wanted = wanted_.find(part.block);
+  if (wanted == nullptr) wanted = begin(site, part);
+  if (wanted == nullptr || wanted->parts_missing == 0 || wanted->record.size() != part.total) return true;
   wanted->heard = context_.now;
   if (!std::exchange(wanted->arrived[part.index], true)) {
     copy_bytes(bytes, wanted->record.data() + at);
     --wanted->parts_missing;
   }
   wanted->hook.unlink();
-  (wanted->parts_missing == 0 ? whole_ : pulled_).push_back(*wanted);
+  (wanted->parts_missing == 0 ? whole_ : arriving_).push_back(*wanted);
   return true;
 }
 
@@ -146,19 +131,14 @@ bool Recovery::on_job_done(node::Job& done) {
 }
 
 void Recovery::forget(Wanted& wanted) {
-  if (wanted.record) record_bytes_ -= wanted.bytes;
+  record_bytes_ -= wanted.record.size();
   wanted_.erase(wanted);
 }
 
 void Recovery::tick(bool has_spare_time) {
-  link_.refill(context_.now, true);
   most_running_ = has_spare_time ? kMostRunning : 1;
-  while (!pulled_.empty() && context_.now > pulled_.front().heard + kGiveUp) forget(pulled_.front());
+  while (!arriving_.empty() && context_.now > arriving_.front().heard + kGiveUp) forget(arriving_.front());
   start_jobs();
-  for (int pulls = 0; pulls < kPullsPerSlot && !recalled_.empty() && link_.has_room(); ++pulls) {
-    if (!recalled_.front().record && record_bytes_ >= kMostRecordBytes) break;
-    pull(recalled_.front());
-  }
 }
 
 bool Recovery::on_census(NodeId upper, Bytes payload) {

@@ -24,8 +24,7 @@ class Recovery {
  private:
   struct Wanted : protocol::BlockEntry {
     Site* site = nullptr;
-    std::size_t bytes = 0;
-    Buffer record;  ///< once it is pulled
+    Buffer record;
     ArenaArray<bool> arrived;
     std::size_t parts_missing = 0;
     Nanos heard = 0;
@@ -33,9 +32,9 @@ class Recovery {
   };
   using Queue = protocol::List<Wanted, &Wanted::hook>;
 
-  bool on_recall(Site& site, const protocol::Recall& recall);
-  bool on_part(const protocol::RecordPart& part, Bytes bytes);
-  void pull(Wanted& wanted);
+  void on_recall(Site& site, const protocol::Recall& recall);
+  bool on_part(Site& site, const protocol::RecordPart& part, Bytes bytes);
+  Wanted* begin(Site& site, const protocol::RecordPart& part);
   void start_jobs();
   void submit(Arena::Ptr<RedecodeJob> job);
   void forget(Wanted& wanted);
@@ -45,10 +44,8 @@ class Recovery {
   JobQueue& jobs_;
   Store& store_;
   Releaser& releaser_;
-  Allowance link_;
   protocol::BlockTable<Wanted> wanted_;
-  Queue recalled_;
-  Queue pulled_;  ///< longest silent first
+  Queue arriving_;  ///< longest silent first
   Queue whole_;
   std::size_t record_bytes_ = 0;
   std::vector<const node::Job*> running_;

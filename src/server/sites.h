@@ -13,6 +13,7 @@ struct Site {
   std::size_t place;  ///< a dense number among this server's sites
   int lane;
   protocol::Outbox outbox;
+  std::uint32_t record_bytes = 0;       ///< that it has asked to send, for its next plan
   Slot heard = slot_at(kLongAgo);       ///< its latest plan or probe
   Slot echoed = slot_at(kLongAgo);      ///< what it was last told of that
   Slot planned = slot_at(kLongAgo);     ///< its latest plan

@@ -1,10 +1,15 @@
 #include "server/uplink_admission.h"
 
+#include "protocol/recovery_messages.h"
+
 #include <cmath>
 
 namespace ranpool::server {
 namespace {
 
+// The index of a request that is for no attempt.
+constexpr std::uint16_t kRecords = UINT16_MAX;
+constexpr std::uint32_t kMostRecordBytes = 1 << 20;
 using node::Counter;
 using Answer = Request::Answer;
 
@@ -83,6 +88,20 @@ Request UplinkAdmission::request_for(const UplinkSlot& slot, const Attempt& atte
           .waited = attempt.entry.waited};
 }
 
+// Blocks that are decoded again compete as the site's own traffic, so they get only what is left for it.
+Request UplinkAdmission::request_for_records(const UplinkSlot& slot) const {
+  constexpr int kTypicalPrbs = 32;
+  constexpr int kTypicalMcs = 14;
+  const protocol::Settings& settings = parts_.context.settings;
+  const std::int64_t bytes = std::min(std::exchange(slot.site->record_bytes, 0), kMostRecordBytes);
+  const Nanos jobs = phy::expected_decode_cost(settings.phy, kTypicalPrbs, kTypicalMcs) * bytes /
+                     protocol::uplink_bytes(settings, kTypicalPrbs, kTypicalMcs);
+  return {.place = slot.place(parts_),
+          .work = {jobs, uplink_packets(settings, bytes, 0), bytes},
+          .bytes = static_cast<std::int32_t>(bytes),
+          .index = kRecords};
+}
+
 void UplinkAdmission::request(UplinkSlot& slot) {
   slot.admitting = true;
   if (!slot.is_owner) pair_.take_over(slot);
@@ -110,11 +129,16 @@ void UplinkAdmission::request(UplinkSlot& slot) {
     posting.most_packets = pair_.most_packets(slot);
   }
   slot.unanswered = requests_.size();
+  if (slot.is_owner && slot.site->record_bytes > 0) requests_.push_back(request_for_records(slot));
   parts_.admission.post(posting, requests_);
 }
 
 void UplinkAdmission::on_answers(std::span<const Request> answers) {
   for (const Request& request : answers) {
+    if (request.index == kRecords && request.answer == Answer::kGranted) {
+      parts_.sites.to(*parts_.sites.find(request.place.site))
+          .add(protocol::RecordBytes{static_cast<std::uint32_t>(request.bytes)});
+    }
     const auto [slot, attempt] = find_attempt(slots_, request.place.site, request.place.slot, request.index);
     if (attempt == nullptr) continue;
     // The standby covers until it is told, so it is told only of a whole answer.

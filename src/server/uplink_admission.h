@@ -25,6 +25,7 @@ class UplinkAdmission {
  private:
   fronthaul::Section section_of(const UplinkSlot& slot, const Attempt& attempt) const;
   Request request_for(const UplinkSlot& slot, const Attempt& attempt) const;
+  Request request_for_records(const UplinkSlot& slot) const;
   void request(UplinkSlot& slot);
   void on_answers(std::span<const Request> answers);
   void grant(UplinkSlot& slot, Attempt& attempt);
