@@ -23,7 +23,5 @@ power to see a tilt that would already hurt 256QAM.
 The noise estimate must not depend on the fit, or a bad fit would pass for noise and justify itself. It comes from the
 difference between the two pilot symbols and from the empty subcarriers, which is 18 samples even in one PRB.
 
-**What this hides.** Capacity figures from the rig use the fast path. A network whose every channel is selective pays the
-difference, which `docs/phy.md` gives. The fit is plain scalar code and has not been tuned.
-
-**Not built.** Tracking a channel that turns within the slot. The difference between the pilot symbols is counted as noise.
+**What came of it.** The flat test stayed. The straight pieces, and counting the difference between the pilot symbols as noise, failed on
+fading channels and were replaced: see [fading.md](fading.md).

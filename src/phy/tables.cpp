@@ -14,9 +14,10 @@ constexpr std::array<Measurement, (kMaxMcs + 1) * kMeasuredPrbs.size()> kMeasure
 /// The share of blocks that fail where the MAC aims, for the mean cost.
 constexpr float kUsualFailures = 0.1F;
 
-/// What following a channel adds to Measurement::demodulate, by `bench_phy`'s `demodulate` rows.
+/// What following a channel adds to Measurement::demodulate, by `bench_phy`'s `demodulate` rows, at the speed
+/// of the host that measured.inc is from.
 float tracking_nanos(int streams, int prbs) {
-  return streams == 0 ? 0 : 200.0F + 70.0F * streams + (70.0F * streams - 15) * prbs;
+  return streams == 0 ? 0 : 200.0F + 80.0F * streams + (55.0F * streams - 10) * prbs;
 }
 
 Measurement interpolate(int prbs, int mcs) {

@@ -87,7 +87,8 @@ float trusted_angle(Complex cross) {
   return angle * evidence / (evidence + 1);
 }
 
-/// The drift's power. It is 0 unless it stands a standard deviation above the noise.
+/// The drift's power. It is 0 unless it stands a standard deviation above the noise and is worth following,
+/// which doubles the work.
 float drift_snr_of(const Projection& projection, int antennas, float snr, Complex turn) {
   FloatVector excess = all(0.0F);
   FloatVector variance = excess;
@@ -98,7 +99,10 @@ float drift_snr_of(const Projection& projection, int antennas, float snr, Comple
     variance = hn::MulAdd(gain * gain, modes.count, variance);
     per_power = hn::MulAdd(gain * modes.strength, modes.count, per_power);
   });
-  return std::max(0.0F, total(excess) - std::sqrt(total(variance))) / total(per_power);
+  // Leaving out this much costs 0.04 dB.
+  constexpr float kLeastDrift = 0.025F;
+  const float drift = (total(excess) - std::sqrt(total(variance))) / total(per_power);
+  return drift < kLeastDrift ? 0 : drift;
 }
 
 struct Filter {
