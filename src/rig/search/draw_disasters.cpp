@@ -113,7 +113,10 @@ class DisasterDraw {
   /// A site's lost users end only on proof that no server has more of their blocks, and the dead give none.
   void bring_back_the_dead() {
     const bool site_reboots = std::ranges::any_of(events_, is_site_reboot);
-    if (!site_reboots || std::ranges::count_if(events_, is_server_crash) < 2) return;
+    const auto empties_a_server = [](const Event& event) {
+      return is_server_crash(event) || event.action == Action::kDrain;
+    };
+    if (!site_reboots || std::ranges::count_if(events_, empties_a_server) < 2) return;
     const Nanos calm = calm_from(scenario_);
     for (Event& event : events_) {
       if (event.end == kNever) event.end = calm + micros(1);

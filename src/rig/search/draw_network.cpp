@@ -61,6 +61,17 @@ void draw_work(Scenario& scenario, Dice& dice) {
   scenario.duration = millis(dice.pick({20, 40, 40, 80}));
 }
 
+/// A block that is decoded again from its site's samples must pass as it did at first, on any channel.
+void draw_radio(Scenario& scenario, Dice& dice) {
+  Settings& s = scenario.settings;
+  if (s.phy.kind != phy::Config::Kind::kLdpc || s.prbs > 106 || dice.chance(0.8)) return;
+  s.phy.antennas = dice.pick({2, 4});
+  s.link_gbps *= s.phy.antennas;
+  if (dice.chance(0.5)) return;
+  using Model = Propagation::Model;
+  scenario.propagation = {dice.pick({Model::kTdlA30, Model::kTdlC300}), dice.pick({10.0, 100.0})};
+}
+
 }  // namespace
 
 Scenario draw_small_network(std::uint64_t seed, Dice& dice) {
@@ -77,6 +88,8 @@ Scenario draw_small_network(std::uint64_t seed, Dice& dice) {
     scenario.settings.servers = rarely.pick({13, 20});
     scenario.settings.sites = 12;
   }
+  Dice radio(mix(seed, 3));
+  draw_radio(scenario, radio);
   if (Dice churn(mix(seed, 0x7573657273)); churn.chance(0.3))
     scenario.traffic.user_stay = churn.span(millis(2), millis(100));
   return scenario;

@@ -52,7 +52,7 @@ void draw_traffic(Scenario& scenario, Dice& dice) {
 /// Up to as many as overload the link or the cores many times over when all are full.
 void draw_sites(Scenario& scenario, Dice& dice) {
   Settings& s = scenario.settings;
-  const double carrier_gbps = 14 * 8.0 * phy::bfp_prb_bytes(9) * s.prbs / kSlotTime;
+  const double carrier_gbps = 14 * 8.0 * phy::bfp_prb_bytes(9) * s.prbs * s.phy.streams() / kSlotTime;
   const double us = s.phy.kind == phy::Config::Kind::kTunable ? s.phy.us_per_block : kLdpcMicrosPerBlock;
   const double carrier_cores = us * largest_code_blocks(s) * micros(1) / kSlotTime;
   const double carried = std::min(s.link_gbps / carrier_gbps, s.servers * s.cores_per_server / carrier_cores);
@@ -102,6 +102,12 @@ Scenario draw_surges(std::uint64_t seed, Dice& dice) {
   scenario.seed = seed;
   draw_pool(scenario, dice);
   draw_traffic(scenario, dice);
+  if (Dice radio(mix(seed, 3)); scenario.settings.phy.kind == phy::Config::Kind::kLdpc && radio.chance(0.2)) {
+    scenario.settings.phy.antennas = radio.pick({2, 4});
+    // So that the link can carry one full carrier's slot in time.
+    scenario.settings.link_gbps =
+        std::max<double>(scenario.settings.link_gbps, scenario.settings.phy.antennas);
+  }
   draw_sites(scenario, dice);
   for (int i = dice.pick({1, 1, 2, 3}); i > 0; --i) scenario.events.push_back(draw_surge(scenario, dice));
   if (scenario.settings.servers > 2 && dice.chance(0.5)) draw_death(scenario, dice);
