@@ -56,6 +56,38 @@ sites no cheaper, though they were what it was meant for. The same for the sampl
 Playing the fault tests over DPDK found a fault in the launcher. It counted lives by spawns, and DPDK starts slowly enough that a server was killed
 before it had begun one. The launcher then waited for ever.
 
+## What it gained
+
+Busy microseconds a carrier-slot at 90 sites, seeds 71 to 73, run in turn on a 32-vCPU EPYC virtual machine without AVX-512. Time was stretched 4 times, and 6 without
+bundles, because that machine did not hold even 48 carriers at true time with any version. The servers had a shard for each core.
+
+| | servers | sites | switch | upper nodes | the rig in all |
+| --- | --- | --- | --- | --- | --- |
+| 0.1.0, bundled | 40.0, 36.9, 33.8 | 22.9, 21.3, 18.9 | 12.9, 13.2, 11.6 | 5.6, 5.7, 4.1 | 41.5, 40.1, 34.5 |
+| DPDK over memif | 38.2, 28.8, 31.1 | 19.0, 14.3, 13.2 | 2.1, 1.8, 2.1 | 4.5, 3.8, 3.5 | 25.6, 19.9, 18.8 |
+| UDP, bundled | 46.6, 34.8, 41.8 | 18.7, 12.0, 14.5 | 9.6, 7.9, 9.2 | 6.6, 4.7, 5.8 | 34.9, 24.6, 29.5 |
+| UDP, real packets | 49.8, 39.5, 44.5 | 18.1, 12.8, 14.6 | 15.7, 14.0, 14.0 | 6.8, 4.6, 5.7 | 40.6, 31.3, 34.3 |
+
+The aims were a rig three times cheaper, and a pool 1.4 times cheaper on real UDP packets and twice on DPDK. **All three were missed.** With DPDK the switch is 5 to 7 times cheaper,
+the rig 1.6 to 2.0 times and the pool 1.05 to 1.3. Real UDP packets cost the pool more than 0.1.0's bundles did, so bundles remain the default on loopback.
+
+A server sends 1.5 datagrams a carrier-slot and gets 1.9, and the kernel charges by the packet. Shards made that worse, since each has its own partner, upper nodes
+and rounds. The way to cheaper UDP is fewer datagrams, not a cheaper call.
+
+The sites are what is left of the rig, and have no large part. By `perf` on a busy Zen 5 machine, of 14 us a carrier-slot:
+
+| us | |
+| --- | --- |
+| 2.7 | copying frames to and from the wire, and their keyed check |
+| 2.1 | encoding, noise, modulation and compression |
+| about 2 | the runtime: finding the next site, and reading the clock. It now keeps the sites' due times in one array, and reads the clock less often |
+| 1.5 | keeping the third copy, and the arena |
+| 1.6 | parsing and gathering the downlink, and the gate |
+| 0.8 | digests |
+| 1.0 | HARQ and traffic |
+
+The rest is in parts of under 0.15 us. Drawing noise from a table would have saved 0.7, and the noise would no longer have been fresh.
+
 ## Without multicast
 
 Across namespaces, with a 1 Gbit/s link and more load than fits, the sites' interfaces carried 120% of the link when admission charged one copy, and

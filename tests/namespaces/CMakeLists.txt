@@ -1,12 +1,12 @@
+# The sanitizers see the same code in tests/live, in a tenth of the time.
+if(RANPOOL_SANITIZE)
+  return()
+endif()
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 
 set(cases UdpByMulticast UdpTwice)
-if(RANPOOL_DPDK AND NOT RANPOOL_SANITIZE)
+if(RANPOOL_DPDK)
   list(APPEND cases DpdkOverAfPacket)
-endif()
-set(time_scale 25)
-if(RANPOOL_SANITIZE)
-  set(time_scale 100)
 endif()
 
 # Inside a user namespace, which needs no root. Skipped where that is not allowed.
@@ -16,5 +16,5 @@ foreach(case IN LISTS cases)
                           exec unshare -rnm \"$0\" -B -m unittest test_namespaces.${case}" ${Python3_EXECUTABLE}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   set_tests_properties(namespaces.${case} PROPERTIES SKIP_RETURN_CODE 77 LABELS live RUN_SERIAL ON TIMEOUT 300
-                       ENVIRONMENT "RANPOOL=${PROJECT_BINARY_DIR}/ranpool;TIME_SCALE=${time_scale}")
+                       ENVIRONMENT "RANPOOL=${PROJECT_BINARY_DIR}/ranpool")
 endforeach()

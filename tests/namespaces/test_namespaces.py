@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any
 
 RANPOOL = os.environ["RANPOOL"]
-TIME_SCALE = int(os.environ["TIME_SCALE"])
+TIME_SCALE = 25
 NODES = ["server-0", "server-1", "server-2", "site-0", "site-1", "upper-0"]
 DURATION_S = 0.16
 START_IN_S = 3
