@@ -14,6 +14,7 @@ target_link_libraries(ranpool PRIVATE
   ranpool::report
   ranpool::scenario
   ranpool::search
+  ranpool::server_bench
   ranpool::sizing
   ranpool::nr_coding
 )

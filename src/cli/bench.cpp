@@ -85,7 +85,7 @@ void bench_decode(const Arguments& arguments) {
 
 void add_bench_commands(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
-  CLI::App* bench = app.add_subcommand("bench", "Time a part of the physical layer");
+  CLI::App* bench = app.add_subcommand("bench", "Time the decoder, or a whole server");
   bench->require_subcommand(1);
   bench->footer("Example:\n  ranpool bench decode --bg 1 --z 384 --coded-bits 12672 --iterations 6");
 
@@ -104,6 +104,7 @@ void add_bench_commands(CLI::App& app) {
       ->capture_default_str();
   add_vector_option(*decode);
   decode->callback([arguments] { bench_decode(*arguments); });
+  add_bench_server_command(*bench);
 }
 
 }  // namespace ranpool::cli

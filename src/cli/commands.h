@@ -14,6 +14,7 @@ void add_operator_commands(CLI::App& app);
 void add_codec_commands(CLI::App& app, ExitStatus& status);
 void add_receive_command(CLI::App& codec, ExitStatus& status);
 void add_bench_commands(CLI::App& app);
+void add_bench_server_command(CLI::App& bench);
 void add_check_commands(CLI::App& app, ExitStatus& status);
 void add_scenario_command(CLI::App& app);
 void add_simulate(CLI::App& app, ExitStatus& status);

@@ -77,6 +77,12 @@ class EcpriWriter {
     WireWriter(&bytes_[header_ + 2]).put(static_cast<std::uint16_t>(size_ - header_ - kEcpriHeaderBytes));
     return writer;
   }
+  /// Ends the chain with messages that another writer made. Needs their size and kEcpriOverheadBytes of room.
+  void end_with(Bytes messages) {
+    open(0);
+    size_ = header_ + messages.size();
+    copy_bytes(messages, &bytes_[header_]);
+  }
   Sequence& sequence(int eaxc) { return sequences_[eaxc]; }
 
   MutableBytes bytes() { return bytes_.first(size_); }

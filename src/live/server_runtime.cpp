@@ -170,9 +170,9 @@ void ServerRuntime::round(int core, int index, Nanos start) {
     part.counters.fold();
   }
   // A step of either clock shows at the next poll.
-  const Nanos poll = start + (scheduler_->is_shard(index) ? Scheduler::kRoundInterval : kSlotTime);
-  const Nanos wake = part.port.has_more() ? end : end + std::clamp<Nanos>(node.wake() - now, 0, kSlotTime);
-  scheduler_->end_round(core, index, end, std::min(wake, poll));
+  const Nanos wait = std::clamp<Nanos>(node.wake() - now, 0, kSlotTime);
+  scheduler_->end_round(core, index, end, end + wait, part.port.has_more());
+  if (scheduler_->is_shard(index)) scheduler_->poll(index, start);
 }
 
 void ServerRuntime::sleep(int core, std::uint32_t rings_seen) {

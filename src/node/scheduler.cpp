@@ -21,6 +21,11 @@ constexpr Nanos kWorthStealing = micros(12);
 constexpr Nanos kMuchEarlier = kSlotTime / 2;
 // Each look at another shard is a cache miss, so a core that has work looks at only a few between steps.
 constexpr int kLooksWhenBusy = 3;
+// A busy shard takes fewer rounds, which saves their fixed cost when cores are scarce and latency when they
+// are not.
+constexpr Nanos kIntervalPerLength = 4;
+constexpr Nanos kLongestInterval = micros(100);
+constexpr Nanos kRoundsAveraged = 8;
 
 }  // namespace
 
@@ -125,12 +130,15 @@ std::optional<Scheduler::Work> Scheduler::end_step(const Work& work, Nanos spent
   return finish ? std::optional(Work{work.part, finish}) : std::nullopt;
 }
 
-void Scheduler::end_round(int core, int part, Nanos now, Nanos wake) {
+void Scheduler::end_round(int core, int part, Nanos now, Nanos wake, bool has_backlog) {
   Part& ended = parts_[part];
   const Nanos started = ended.started.load(kRelaxed);
   if (is_shard(part)) cores_[core].rests_until = now + std::min(now - started, kLongestRest);
-  const Nanos soonest = started + (is_shard(part) ? kShortestInterval : kHeartbeatPatience);
-  ended.due = std::clamp(wake, soonest, kNever - kSlotTime);
+  ended.length += (std::min(now - started, kLongestInterval) - ended.length) / kRoundsAveraged;
+  const Nanos interval = std::clamp(kIntervalPerLength * ended.length, kShortestInterval, kLongestInterval);
+  ended.interval.store(interval, kRelaxed);
+  const Nanos soonest = started + (is_shard(part) ? interval : kHeartbeatPatience);
+  ended.due = has_backlog ? now : std::clamp(wake, soonest, kNever - kSlotTime);
   if (ended.hurried) lower_due(ended, kLongAgo);
 }
 
@@ -143,8 +151,8 @@ void Scheduler::lower_due(Part& part, Nanos due) {
 // Polls that find nothing still set when the next one comes, even in the simulator, which skips them.
 void Scheduler::poll(int part, Nanos now) {
   const Nanos started = parts_[part].started.load(kRelaxed);
-  const Nanos polls = std::max<Nanos>((now - started + kRoundInterval - 1) / kRoundInterval, 1);
-  lower_due(parts_[part], started + polls * kRoundInterval);
+  const Nanos interval = std::max(parts_[part].interval.load(kRelaxed), kRoundInterval);
+  lower_due(parts_[part], started + std::max<Nanos>((now - started + interval - 1) / interval, 1) * interval);
 }
 
 void Scheduler::hurry(int part) {

@@ -21,7 +21,7 @@ namespace ranpool::node {
 class Scheduler {
  public:
   /// A round costs a system call for each destination whatever it carries, so packets and finished jobs wait
-  /// this long from the start of the last one.
+  /// this long from the start of the last one, or longer if the shard is busy.
   static constexpr Nanos kRoundInterval = micros(60);
   /// The same for a shard's timer.
   static constexpr Nanos kShortestInterval = micros(35);
@@ -52,7 +52,7 @@ class Scheduler {
   /// The core then owes `end_round` or `end_step`.
   std::optional<Work> next(int core, Nanos now, Nanos clock);
   /// `wake` is when the part wants its next turn if nothing arrives.
-  void end_round(int core, int part, Nanos now, Nanos wake);
+  void end_round(int core, int part, Nanos now, Nanos wake, bool has_backlog = false);
   /// Returns the job's `finish` if this was its last task. The same core runs that next.
   std::optional<Work> end_step(const Work& work, Nanos spent, Nanos clock);
 
@@ -90,6 +90,8 @@ class Scheduler {
     alignas(64) std::atomic<Nanos> due = kLongAgo;
     std::atomic<bool> hurried = false;
     std::atomic<Nanos> started = kLongAgo;
+    std::atomic<Nanos> interval = 0;
+    Nanos length = 0;  ///< of its recent rounds
     alignas(64) SpinLock lock;
     std::atomic<bool> has_done = false;
     TaskQueue queue;

@@ -15,6 +15,11 @@ class Composer {
  public:
   /// Ends the datagram that is being written, if there is one.
   void flush();
+  /// The same, after adding whole messages that were written elsewhere. They must fit.
+  void flush_with(Bytes messages) {
+    writer_.end_with(messages);
+    flush();
+  }
   bool empty() const { return writer_.empty(); }
 
   /// Flushes unless a message of this size still fits.

@@ -128,7 +128,9 @@ struct Hello {
   static constexpr std::uint8_t kType = 80;
   bool hears_you = false;
   bool more_follow = false;  ///< the next comes within a heartbeat
-  constexpr auto fields() { return std::tie(hears_you, more_follow); }
+  bool wants_own = false;    ///< the batches of the receiver's shards are not to stand in for its heartbeats
+  constexpr auto fields() { return std::tie(hears_you, more_follow, wants_own); }
+  bool operator==(const Hello&) const = default;
 };
 
 /// To the partner: it need not cover this step.

@@ -10,8 +10,11 @@ namespace ranpool::protocol {
 namespace {
 
 // More standbys make a crash lighter on each, and each costs its owner a stream of heartbeats.
-constexpr int kFewestStandbys = 5;
+constexpr int kFewestStandbys = 3;
 constexpr int kMostStandbys = 8;
+// In sites of mean weight: the packets of one that is idle, and what it is worth to keep neighbours apart.
+constexpr double kIdleSite = 0.5;
+constexpr double kBesideANeighbour = 8;
 constexpr std::uint64_t kRendezvousLabel = 0x72656E64;
 
 std::vector<double> relative_weights(const Settings& settings) {
@@ -67,34 +70,59 @@ int opponent(int server, int round, int servers) {
   return other == server && circle < servers ? circle : other;
 }
 
+// Each shard has its own stretch of the owner's standbys. Returns a place among all of them.
+int lightest_standby(const Settings& settings, const std::vector<NodeId>& standbys,
+                     const std::vector<double>& loads, int owner, int shard) {
+  const auto count = static_cast<int>(standbys.size());
+  const auto rank = [&](int place) {
+    return std::pair(loads[place], (standbys[place].index() - owner + settings.servers) % settings.servers);
+  };
+  int best = shard * count / settings.shards;
+  for (int place = best + 1; place * settings.shards < (shard + 1) * count; ++place) {
+    if (rank(place) < rank(best)) best = place;
+  }
+  return best;
+}
+
 }  // namespace
 
+// A site's packets are work for one shard on each server of its pair. The heaviest site goes first, to the
+// two that have the least.
 PoolMap::PoolMap(const Settings& settings)
-    : settings_(settings), weights_(relative_weights(settings)), pairs_(settings.sites) {
+    : settings_(settings),
+      weights_(relative_weights(settings)),
+      pairs_(settings.sites),
+      shards_(settings.sites) {
   const int servers = settings.servers;
+  const int shards = settings.shards;
   const std::vector<int> owners = choose_owners(weights_, servers);
-  struct Standby {
-    NodeId id;
-    double load = 0;
-  };
-  std::vector<std::vector<Standby>> standbys(servers);
+  std::vector<std::vector<NodeId>> standbys(servers);
+  std::vector<std::vector<double>> standing_by(servers);
+  std::vector<std::vector<double>> packets(servers, std::vector<double>(shards));
+  // The shards that already have one of the owner's neighbouring sites, which may well surge with this one.
+  std::vector<std::vector<std::uint64_t>> taken(
+      servers, std::vector<std::uint64_t>(settings.sites / servers / shards + 1));
   for (const int site :
        sorted_range(0, settings.sites, [&](int a, int b) { return weights_[a] > weights_[b]; })) {
     const int owner = owners[site];
-    std::vector<Standby>& all = standbys[owner];
-    if (all.empty()) {
-      for (const NodeId id : standbys_of(NodeId::server(owner))) all.push_back({id});
+    if (standbys[owner].empty()) standbys[owner] = standbys_of(NodeId::server(owner));
+    standing_by[owner].resize(standbys[owner].size());
+    std::uint64_t& near = taken[owner][site / servers / shards];
+    std::tuple best(std::numeric_limits<double>::infinity(), 0, 0);
+    for (int shard = 0; shard < shards; ++shard) {
+      if (!settings.site_shards.empty() && shard != settings.site_shards[site]) continue;
+      const int place = lightest_standby(settings, standbys[owner], standing_by[owner], owner, shard);
+      const double load = packets[owner][shard] + packets[standbys[owner][place].index()][shard] +
+                          ((near >> shard & 1) != 0 ? kBesideANeighbour : 0);
+      best = std::min(best, std::tuple(load, shard, place));
     }
-    // Each shard has its own stretch of them, and within that the sites are spread by weight.
-    const auto count = static_cast<int>(all.size());
-    const int shard = settings.shard_of_site(site);
-    const int first = shard * count / settings.shards;
-    const int end = std::max(first + 1, ((shard + 1) * count + settings.shards - 1) / settings.shards);
-    Standby& standby = *std::ranges::min_element(
-        all.begin() + first, all.begin() + end, {},
-        [&](const auto& one) { return std::pair(one.load, (one.id.index() - owner + servers) % servers); });
-    standby.load += weights_[site];
-    pairs_[site] = {NodeId::server(owner), standby.id};
+    const auto [load, shard, place] = best;
+    pairs_[site] = {NodeId::server(owner), standbys[owner][place]};
+    shards_[site] = static_cast<std::uint8_t>(shard);
+    near |= std::uint64_t{1} << shard;
+    standing_by[owner][place] += weights_[site];
+    packets[owner][shard] += weights_[site] + kIdleSite;
+    packets[pairs_[site].standby.index()][shard] += weights_[site] + kIdleSite;
   }
 }
 

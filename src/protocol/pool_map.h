@@ -15,6 +15,8 @@ class PoolMap {
 
   /// The site's owner and standby while all servers live. They are in different failure domains.
   Pair pair(int site) const { return pairs_[site]; }
+  /// For Settings::site_shards. Once that is filled in, the map keeps to it.
+  const std::vector<std::uint8_t>& shards() const { return shards_; }
   /// All servers in the order in which the site wants them: its pair, then the spares by rendezvous hashing.
   std::vector<NodeId> ranking(int site) const;
   /// The site's rank for a server outside its pair. The lowest comes first.
@@ -28,6 +30,7 @@ class PoolMap {
   const Settings& settings_;
   std::vector<double> weights_;
   std::vector<Pair> pairs_;
+  std::vector<std::uint8_t> shards_;
 };
 
 }  // namespace ranpool::protocol

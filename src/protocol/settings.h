@@ -57,6 +57,8 @@ struct Settings {
   int cores_per_server = 16;
   /// Parts of a server that each run a share of its sites on one core at a time. All servers have as many.
   int shards = 1;
+  /// Each site's shard, the same on every server, from PoolMap::shards. It may be empty if there is only one.
+  std::vector<std::uint8_t> site_shards;
   /// Racks, to which servers are dealt in turn. 0 if none are given.
   int domains = 0;
   /// A number for each server's host. Empty if each has its own.
@@ -102,9 +104,7 @@ struct Settings {
   int site_of_carrier(CarrierId carrier) const { return static_cast<int>(carrier / carriers_per_site); }
   int site_of_user(UserId user) const { return static_cast<int>(user / users_per_site()); }
   int upper_of_site(int site) const { return site % uppers; }
-  /// Each run of as many sites as there are servers has one for each server, so this splits their sites
-  /// evenly.
-  int shard_of_site(int site) const { return site / servers % shards; }
+  int shard_of_site(int site) const { return site < std::ssize(site_shards) ? site_shards[site] : 0; }
   /// Whether two servers are in different failure domains, and so may hold the two copies of a block.
   bool apart(NodeId one, NodeId other) const {
     const int a = one.index();

@@ -36,9 +36,13 @@ Timing::Timing(const Settings& settings)
   uplink = round_in(plan_sent + fibre, to_admit);
   cover_admission = uplink.opens + percent(to_admit, 76);
 
+  // An owner that dies before its grants have left is a suspect by the time that the standby covers.
+  grants = cover_admission - settings.silence - heartbeat;
+
   // The owner gets half of the time to decode. The rest is what absorbs a crash or a stalled core.
   last_result = deadline - fibre - kCopyHop;
   finish_target = samples_due + percent(last_result - samples_due, 50);
+  verdicts = samples_due + percent(last_result - samples_due, 15);
   hedge = samples_due + percent(last_result - samples_due, 65);
 
   last_downlink = gate - fibre;

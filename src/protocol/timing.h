@@ -18,8 +18,10 @@ struct Timing {
   // Uplink.
   Nanos plan_sent;
   Round uplink;
+  Nanos grants;           ///< the owner's wait no longer for a downlink datagram to ride with
   Nanos cover_admission;  ///< the standby admits if the owner has not
   Nanos samples_due;      ///< the last paced sample reaches the servers
+  Nanos verdicts;         ///< ACKs wait no longer for the rest of their site's
   Nanos finish_target;    ///< admission means the work to be done by now
   Nanos hedge;            ///< the partner decodes whatever has no result
   Nanos last_result;      ///< a later result could not be copied and reach the site

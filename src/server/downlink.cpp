@@ -201,8 +201,7 @@ bool Downlink::send(OpenSlot& slot) {
       __builtin_prefetch(carrier.datagrams.data());
       slot.bytes_sent += datagram.size() + node::kTagBytes;
       sequences_[slot.site->index].stamp(datagram.subspan(node::kEnvelopeBytes));
-      node::write_envelope(context.envelope(slot.site->outbox.to()), datagram);
-      context.host.send_in_place(datagram, slot.encoded->memory);
+      parts_.sites.send(*slot.site, datagram, slot.encoded->memory);
     }
   }
   finish(slot);

@@ -13,6 +13,10 @@ constexpr int kHoldersAtHand = 3;
 // those adds a heartbeat to the silence that it takes.
 constexpr Nanos kDoubtLasts = millis(3);
 constexpr int kMostDoubts = 4;
+// A server with more shards can afford heartbeats of their own. So must one whose shards have lagged this
+// lately.
+constexpr int kFewShards = 4;
+constexpr Nanos kLagLasts = millis(5);
 
 }  // namespace
 
@@ -41,6 +45,7 @@ void Heartbeats::on_datagram(const node::Datagram& datagram, Nanos now) {
     if (datagram.envelope.sent <= sender.newest_sent) return;
     sender.newest_sent = datagram.envelope.sent;
     sender.promised = hello.more_follow;
+    sender.wants_own = hello.wants_own;
     if (hello.hears_you != sender.state.hears_me) liveness_.set_hears_me(from, hello.hears_you);
   };
   const bool good = context_.is_server(from) &&
@@ -64,6 +69,20 @@ void Heartbeats::update() {
   }
 }
 
+// A batch that stands in for a heartbeat may be lying unread. The shards look just before the silence is
+// over, and are waited for a little longer.
+Nanos Heartbeats::judge(NodeId server, Nanos heard, Nanos patience) {
+  const Nanos now = context_.now;
+  const Nanos margin = context_.timing.heartbeat / 3;
+  const Nanos over = heard + patience;
+  const bool has_own = contacts_[server.index()].said.wants_own;
+  if (!has_own && now < over - margin) return over - margin;
+  const bool is_read = has_own || liveness_.have_read(server, over - margin) || now >= over + 2 * margin;
+  if (!is_read || now - context_.host.unread_time() < over) return now < over ? over : now + margin / 2;
+  if (liveness_.suspect(server, heard)) context_.count(node::Counter::suspicions);
+  return kNever;
+}
+
 Nanos Heartbeats::watch() {
   const Nanos now = context_.now;
   const Nanos silence = context_.settings.silence;
@@ -81,10 +100,9 @@ Nanos Heartbeats::watch() {
     const Nanos patience = silence + doubts * context_.timing.heartbeat;
     if (read_until >= heard + context_.timing.down) {
       liveness_.lose(server, heard);
-    } else if (is_watched && read_until >= heard + patience) {
-      if (liveness_.suspect(server, heard)) context_.count(node::Counter::suspicions);
     } else {
-      due = std::min(due, heard + (is_watched ? patience : context_.timing.down));
+      due =
+          std::min({due, heard + context_.timing.down, is_watched ? judge(server, heard, patience) : kNever});
     }
   }
   return due;
@@ -101,20 +119,25 @@ Nanos Heartbeats::greet() {
   const Nanos now = context_.now;
   const protocol::Timing& timing = context_.timing;
   const bool retiring = liveness_.stage() == Liveness::Stage::kRetiring;
+  const bool wants_own = context_.settings.shards > kFewShards || now < liveness_.lagged() + kLagLasts;
   Nanos due = kNever;
   for (const NodeId server : liveness_.contacts()) {
     Contact& contact = contacts_[server.index()];
     const bool is_up = !contact.state.down;
-    const Hello hello{is_up && !retiring, is_up && now < liveness_.assured_until(server)};
-    const Nanos interval = hello.more_follow ? timing.heartbeat : timing.beacon;
-    const bool is_news =
-        hello.hears_you != contact.said.hears_you || hello.more_follow != contact.said.more_follow;
+    const Hello hello{is_up && !retiring, is_up && now < liveness_.assured_until(server), wants_own};
+    const auto next = [&] {
+      const Nanos beacon = contact.greeted + timing.beacon;
+      if (!hello.more_follow) return beacon;
+      const Nanos after_batch =
+          contact.wants_own ? kLongAgo : liveness_.batch_sent(server) + timing.heartbeat * 5 / 4;
+      return std::min(beacon, std::max(contact.greeted + timing.heartbeat, after_batch));
+    };
     // One that is nearly due goes now, and saves a round.
-    if (is_news || now + timing.heartbeat / 8 >= contact.greeted + interval) {
+    if (hello != contact.said || now + timing.heartbeat / 8 >= next()) {
       say(server, contact.said = hello);
       contact.greeted = now;
     }
-    due = std::min(due, contact.greeted + interval);
+    due = std::min(due, next());
   }
   return due;
 }

@@ -9,6 +9,9 @@ namespace ranpool::server {
 /// Sends a host's heartbeats and beacons, reads those of the others, and finds who has fallen silent. It has
 /// a queue of its own and does nothing else, so a shard's backlog neither delays a heartbeat nor looks like
 /// another's silence.
+///
+/// A heartbeat costs a small server a few hundredths of its cores for each partner. So there the shards'
+/// batches stand in for them, for as long as the receiver's shards read promptly.
 class Heartbeats final : public node::Node {
  public:
   Heartbeats(const protocol::Settings& settings, NodeId self, node::Host& host, Liveness& liveness,
@@ -20,8 +23,9 @@ class Heartbeats final : public node::Node {
  private:
   struct Contact {
     Liveness::State state;
-    Nanos newest_sent = kLongAgo;   ///< of its Hellos, by its clock
-    bool promised = false;          ///< that its next comes within a heartbeat
+    Nanos newest_sent = kLongAgo;  ///< of its Hellos, by its clock
+    bool promised = false;         ///< that its next comes within a heartbeat
+    bool wants_own = false;
     Nanos trusted_from = kLongAgo;  ///< when its wrong suspicions are forgotten
     Nanos greeted = kLongAgo;
     protocol::Hello said;
@@ -31,6 +35,7 @@ class Heartbeats final : public node::Node {
   void update();
   /// These return when there is more to do.
   Nanos watch();
+  Nanos judge(NodeId server, Nanos heard, Nanos patience);
   Nanos greet();
   void greet_a_stranger();
   void say(NodeId server, protocol::Hello hello);

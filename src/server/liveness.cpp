@@ -17,7 +17,8 @@ Liveness::Liveness(const protocol::Settings& settings, NodeId self, std::functio
       map_(settings),
       peers_(settings.servers),
       contacts_(settings.servers),
-      stages_(settings.shards) {
+      stages_(settings.shards),
+      read_until_(settings.shards) {
   const DealingTree tree(settings.servers);
   for (int other = 0; other < settings.servers; ++other) {
     if (other != self.index() &&
@@ -101,6 +102,24 @@ void Liveness::assure(NodeId server, Nanos until) {
   add_contact(server);
   // With some to spare, so that the shards seldom write it.
   if (until > assured_until(server)) peer(server).assured_until.store(until + kSlotTime, kRelaxed);
+}
+
+void Liveness::note_read(const node::Datagram& datagram, Nanos now) {
+  std::atomic<std::uint64_t>& readers = peer(datagram.envelope.from).readers;
+  const std::uint64_t reader = std::uint64_t{1} << datagram.envelope.shard % settings_.shards;
+  if ((readers.load(kRelaxed) & reader) == 0) readers |= reader;
+  if (now - datagram.arrived > settings_.silence * 3 / 4) lagged_.store(now, kRelaxed);
+}
+
+bool Liveness::have_read(NodeId server, Nanos time) {
+  const std::uint64_t readers = peer(server).readers.load(kRelaxed);
+  bool all = true;
+  for (int shard = 0; shard < settings_.shards; ++shard) {
+    if ((readers >> shard & 1) == 0 || read_until_[shard].time.load(kRelaxed) >= time) continue;
+    hurry_(shard);
+    all = false;
+  }
+  return all;
 }
 
 Liveness::Stage Liveness::stage() const {

@@ -56,6 +56,19 @@ class Liveness {
     return peer(server).assured_until.load(std::memory_order_relaxed);
   }
 
+  /// A shard's batch has left, or has been read. It can stand in for a heartbeat.
+  void note_sent(NodeId server, Nanos now) { peer(server).batch_sent.store(now, std::memory_order_relaxed); }
+  void note_read(const node::Datagram& datagram, Nanos now);
+  Nanos batch_sent(NodeId server) const { return peer(server).batch_sent.load(std::memory_order_relaxed); }
+  /// When a batch last lay unread for too long to do so.
+  Nanos lagged() const { return lagged_.load(std::memory_order_relaxed); }
+  /// The shard has been handed all that arrived before this time.
+  void note_read_until(int shard, Nanos time) {
+    read_until_[shard].time.store(time, std::memory_order_relaxed);
+  }
+  /// Whether all shards that the server sends to have read as far as `time`. Any that has not is hurried.
+  bool have_read(NodeId server, Nanos time);
+
   void set_stage(int shard, Stage stage) { stages_[shard] = stage; }
   /// The earliest of the shards'.
   Stage stage() const;
@@ -66,10 +79,16 @@ class Liveness {
         kLongAgo;  ///< by its clock, so that a replay is no sign of life
     std::atomic<Nanos> heard = kLongAgo;
     std::atomic<Nanos> assured_until = kLongAgo;
+    std::atomic<Nanos> batch_sent = kLongAgo;
+    std::atomic<std::uint64_t> readers = 0;  ///< a bit for each shard
     std::atomic<Life> life = 0;
     std::atomic<bool> is_absent = true;
     std::atomic<bool> is_contact = false;
     State state;  ///< under the lock
+  };
+
+  struct alignas(64) ReadUntil {
+    std::atomic<Nanos> time = kLongAgo;
   };
 
   Peer& peer(NodeId server) { return peers_[server.index()]; }
@@ -84,8 +103,10 @@ class Liveness {
   std::vector<Peer> peers_;
   std::vector<NodeId> contacts_;
   std::vector<std::atomic<Stage>> stages_;
+  std::vector<ReadUntil> read_until_;
   std::atomic<std::size_t> contact_count_ = 0;
   std::atomic<std::uint64_t> version_ = 0;
+  std::atomic<Nanos> lagged_ = kLongAgo;
   alignas(64) mutable SpinLock lock_;
 };
 

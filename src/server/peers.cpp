@@ -1,7 +1,5 @@
 #include "server/peers.h"
 
-#include "node/scheduler.h"
-
 namespace ranpool::server {
 
 Peers::Peers(protocol::Context& context, Liveness& liveness, Listener listener)
@@ -14,6 +12,7 @@ Peers::Peers(protocol::Context& context, Liveness& liveness, Listener listener)
 
 bool Peers::on_datagram(const node::Datagram& datagram) {
   const bool is_current = liveness_.hear(datagram, context_.now);
+  liveness_.note_read(datagram, context_.now);
   look();
   // Another shard may have met a newer life meanwhile, whose epoch this datagram must not be given.
   return (is_current && liveness_.life(datagram.envelope.from) == datagram.envelope.life) ||
@@ -60,8 +59,8 @@ protocol::Outbox& Peers::to(NodeId server, Nanos by) {
 }
 
 Nanos Peers::flush() {
-  // A batch goes now if the next round would be well past its time.
-  const Nanos soon = context_.now + node::Scheduler::kShortestInterval / 2;
+  liveness_.note_read_until(context_.shard, context_.now - context_.host.unread_time());
+  const Nanos soon = context_.now + kSoon;
   Nanos due = kNever;
   std::erase_if(waiting_, [&](Peer* other) {
     if (other->flush_due > soon) {
@@ -70,6 +69,7 @@ Nanos Peers::flush() {
     }
     if (other->outbox->empty()) other->outbox->add(protocol::Hello{});
     other->outbox->flush();
+    liveness_.note_sent(other->outbox->to(), context_.now);
     other->flushed = context_.now;
     other->flush_due = kNever;
     return true;

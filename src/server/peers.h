@@ -3,6 +3,7 @@
 #include <functional>
 #include <vector>
 
+#include "node/scheduler.h"
 #include "protocol/outbox.h"
 #include "server/liveness.h"
 
@@ -14,6 +15,9 @@ class Peers {
  public:
   enum class Change : std::uint8_t { kSuspect, kCleared, kDown, kRestarted };
   using Listener = std::function<void(NodeId, Change)>;
+
+  /// A batch that is due this soon goes now, since the next round would be well past its time.
+  static constexpr Nanos kSoon = node::Scheduler::kShortestInterval / 2;
 
   Peers(protocol::Context& context, Liveness& liveness, Listener listener);
 

@@ -4,7 +4,7 @@ namespace ranpool::server {
 namespace {
 
 // A release is of no use before the site's mark, which is up to a slot and two fibre trips behind.
-constexpr Nanos kBatchTime = kSlotTime / 2;
+constexpr Nanos kBatchTime = kSlotTime;
 // Long enough for a block that waits behind two retransmissions of an earlier one.
 constexpr Nanos kFirstRepeat = millis(12);
 constexpr Nanos kLaterRepeats = millis(40);

@@ -8,6 +8,7 @@ constexpr Slot kEchoSlots = 2;
 // Longer gaps between plans mean that this server was not in the site's pair.
 constexpr Slot kPlanGapSlots = 4;
 constexpr Slot kQuietSlots = 4;
+constexpr std::size_t kEchoBytes = wire_size<protocol::Presence>() + fronthaul::kEcpriOverheadBytes;
 
 }  // namespace
 
@@ -34,17 +35,31 @@ bool Sites::serves(protocol::Pair pair) const {
          context_.settings.apart(context_.self, partner);
 }
 
-protocol::Outbox& Sites::to(Site& site) {
+protocol::Outbox& Sites::to(Site& site, Nanos by) {
   if (!std::exchange(site.listed, true)) listed_.push_back(&site);
+  site.due = std::min(site.due, by);
+  due_ = std::min(due_, by);
   return site.outbox;
 }
 
-void Sites::on_plan(Site& site, Slot slot, bool answer_follows) {
+void Sites::send(Site& site, MutableBytes datagram, const Buffer& memory) {
+  const Bytes messages = datagram.subspan(node::kEnvelopeBytes);
+  if (site.due != kNever && site.outbox.fits(messages.size() + kEchoBytes)) {
+    echo(site);
+    site.outbox.flush_with(messages);
+    site.due = kNever;
+    return;
+  }
+  node::write_envelope(context_.envelope(site.outbox.to()), datagram);
+  context_.host.send_in_place(datagram, memory);
+}
+
+void Sites::on_plan(Site& site, Slot slot) {
   // Every attempt that was open before this server joined is planned again within one round of HARQ.
   if (slot > site.planned + kPlanGapSlots) site.behind_until = slot + context_.timing.open_slots;
   site.planned = std::max(site.planned, slot);
   site.heard = std::max(site.heard, slot);
-  if (site.heard >= site.echoed + kEchoSlots && !answer_follows) to(site);
+  if (site.heard >= site.echoed + kEchoSlots) to(site, context_.now + kSlotTime / 2);
 }
 
 void Sites::on_probe(Site& site, Slot slot) {
@@ -56,20 +71,28 @@ void Sites::on_missing_soft_state(Site& site) {
   site.behind_until = std::max(site.behind_until, site.planned + kQuietSlots);
 }
 
-void Sites::flush() {
-  if (listed_.empty()) return;
-  const bool has_partner = peers_.any_up();
-  for (Site* site : listed_) {
-    site->listed = false;
-    if (site->heard > site->echoed) {
-      const bool caught_up =
-          site->planned >= site->behind_until && site->heard <= site->planned + kPlanGapSlots;
-      site->outbox.add(protocol::Presence{site->heard, has_partner, caught_up, leaving_});
-      site->echoed = site->heard;
+void Sites::echo(Site& site) const {
+  if (site.heard <= site.echoed) return;
+  const bool caught_up = site.planned >= site.behind_until && site.heard <= site.planned + kPlanGapSlots;
+  site.outbox.add(protocol::Presence{site.heard, peers_.any_up(), caught_up, leaving_});
+  site.echoed = site.heard;
+}
+
+Nanos Sites::flush() {
+  const Nanos soon = context_.now + Peers::kSoon;
+  if (soon < due_) return due_;
+  due_ = kNever;
+  std::erase_if(listed_, [&](Site* site) {
+    if (site->due <= soon) {
+      echo(*site);
+      site->outbox.flush();
+      site->due = kNever;
     }
-    site->outbox.flush();
-  }
-  listed_.clear();
+    due_ = std::min(due_, site->due);
+    site->listed = site->due != kNever;
+    return !site->listed;
+  });
+  return due_;
 }
 
 }  // namespace ranpool::server

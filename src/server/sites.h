@@ -13,15 +13,17 @@ struct Site {
   std::size_t place;  ///< a dense number among this server's sites
   int lane;
   protocol::Outbox outbox;
-  std::uint32_t record_bytes = 0;       ///< that it has asked to send, for its next plan
+  std::uint32_t record_bytes = 0;  ///< that it has asked to send, for its next plan
+  bool listed = false;
   Slot heard = slot_at(kLongAgo);       ///< its latest plan or probe
   Slot echoed = slot_at(kLongAgo);      ///< what it was last told of that
   Slot planned = slot_at(kLongAgo);     ///< its latest plan
   Slot behind_until = slot_at(kNever);  ///< until this plan, the partner may have soft state that is not here
-  bool listed = false;
+  Nanos due = kNever;                   ///< when what waits for it must leave
 };
 
-/// This server's sites, and the batches that go to them at the end of each turn.
+/// This server's sites, and the batches that go to them. A datagram costs more than all that a site's slot
+/// has to say, so messages wait for company for as long as they can.
 class Sites {
  public:
   Sites(protocol::Context& context, const Peers& peers, int lanes);
@@ -36,16 +38,24 @@ class Sites {
 
   /// Whether the pair is this server and one in another failure domain.
   bool serves(protocol::Pair pair) const;
-  protocol::Outbox& to(Site& site);
-  /// `answer_follows` if the echo can wait for a grant or a refusal.
-  void on_plan(Site& site, Slot slot, bool answer_follows);
+  /// What is added leaves by then, or by default at the end of this turn.
+  protocol::Outbox& to(Site& site, Nanos by = kLongAgo);
+  /// Nothing more is coming for what waits.
+  void hurry(Site& site) {
+    if (site.due != kNever) to(site);
+  }
+  /// Sends a downlink datagram that a job has written, and with it what waits, if there is room.
+  void send(Site& site, MutableBytes datagram, const Buffer& memory);
+  void on_plan(Site& site, Slot slot);
   void on_probe(Site& site, Slot slot);
   /// A plan named soft state that is not here.
   static void on_missing_soft_state(Site& site);
   void set_leaving(bool leaving) { leaving_ = leaving; }
-  void flush();
+  /// Returns when the next batch is due.
+  Nanos flush();
 
  private:
+  void echo(Site& site) const;
   Site* add(int index, int lane);
 
   protocol::Context& context_;
@@ -53,6 +63,7 @@ class Sites {
   std::vector<Site*> by_index_;
   std::deque<Site> sites_;
   std::vector<Site*> listed_;
+  Nanos due_ = kNever;
   int lanes_;
   bool leaving_ = false;
 };

@@ -216,7 +216,8 @@ Nanos Store::receipt_due(const HeldBlock& block) const {
 void Store::acknowledge(HeldBlock& block) {
   block.ack = HeldBlock::Ack::kSent;
   if (is_fresh(block))
-    sites_.to(*sites_.find(block.attempt.site)).add(protocol::Verdict{block.attempt, block.id, true});
+    sites_.to(*sites_.find(block.attempt.site), slot_start(block.attempt.slot) + context_.timing.verdicts)
+        .add(protocol::Verdict{block.attempt, block.id, true});
 }
 
 Store::Held Store::on_passed(const Passed& passed, Bytes bytes, std::uint64_t digest) {

@@ -1,5 +1,7 @@
 #include "server/uplink.h"
 
+#include <ranges>
+
 namespace ranpool::server {
 namespace {
 // Four blocks in five cost less than this, and together a quarter of the time.
@@ -98,7 +100,7 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
           .missing_entries = header.total};
   parts_.peers.work_with(slot.partner);
   if (header.total > 0) parts_.peers.assure(slot.partner);
-  parts_.sites.on_plan(site, header.slot, is_owner && header.total > 0);
+  parts_.sites.on_plan(site, header.slot);
   if (header.total == 0) admission_.on_plan(slot);
   return &slot;
 }
@@ -197,20 +199,32 @@ void Uplink::withdraw(UplinkSlot& slot) {
   }
 }
 
+void Uplink::send_verdicts_if_all(UplinkSlot& slot) const {
+  // From the end, since the last to be sent is mostly the last to be decoded.
+  if (std::ranges::all_of(slot.attempts.span() | std::views::reverse, &Attempt::resolved))
+    parts_.sites.hurry(*slot.site);
+}
+
 bool Uplink::on_done(NodeId partner, const protocol::Done& done) {
   using Step = protocol::Done::Step;
   UplinkSlot* slot = slots_.find(done.attempt.site, done.attempt.slot);
   if (slot == nullptr || slot->partner != partner) return true;
   if (done.attempt.index >= slot->attempts.size() || done.step > Step::kFailed) return false;
   decoder_.resolve(slot->attempts[done.attempt.index], done.step == Step::kPassed);
+  send_verdicts_if_all(*slot);
   return true;
 }
 
 void Uplink::on_copy(const protocol::Copy& copy) {
   UplinkSlot* slot = slots_.find(copy.attempt.site, copy.attempt.slot);
-  if (slot == nullptr || copy.attempt.index >= slot->attempts.size()) return;
+  // A spare holder has no plan, and cannot tell whether more ACKs will follow.
+  if (slot == nullptr || copy.attempt.index >= slot->attempts.size()) {
+    if (Site* site = parts_.sites.find(copy.attempt.site)) parts_.sites.hurry(*site);
+    return;
+  }
   Attempt& attempt = slot->attempts[copy.attempt.index];
   if (attempt.entry.block == copy.block) decoder_.resolve(attempt, true);
+  send_verdicts_if_all(*slot);
 }
 
 void Uplink::on_peer_change(NodeId peer, Peers::Change change) {

@@ -36,6 +36,7 @@ class Uplink {
   void cover(UplinkSlot& slot, Nanos& room, Nanos dearest = kNever);
   void hedge(Slot number);
   void withdraw(UplinkSlot& slot);
+  void send_verdicts_if_all(UplinkSlot& slot) const;
   void close(UplinkSlot& slot);
 
   Parts parts_;

@@ -166,7 +166,8 @@ void UplinkAdmission::on_decided(UplinkSlot& slot) {
 void UplinkAdmission::grant(UplinkSlot& slot, Attempt& attempt) {
   attempt.decided = true;
   slot.granted += attempt.work;
-  parts_.sites.to(*slot.site).add_control({slot.slot}, section_of(slot, attempt));
+  const Nanos by = slot.is_owner ? slot_start(slot.slot) + parts_.context.timing.grants : kLongAgo;
+  parts_.sites.to(*slot.site, by).add_control({slot.slot}, section_of(slot, attempt));
 }
 
 void UplinkAdmission::refuse(UplinkSlot& slot, Attempt& attempt, Counter cause) {
@@ -229,7 +230,12 @@ Nanos UplinkAdmission::on_time() {
   // Out of this server's own link bytes: the owner may have spent or lent the site's guarantee.
   const Nanos cover_wake = cover_.advance(now, [&](Slot number) {
     slots_.for_each_in(number, [&](UplinkSlot& slot) {
-      if (!slot.admitting && slot.missing_entries == 0 && !slot.attempts.empty()) request(slot);
+      // A silent owner's grants may have been waiting for company.
+      const bool is_silent =
+          slot.partner_restarted || parts_.peers.is_absent(slot.partner) ||
+          parts_.peers.heard(slot.partner) < slot_start(number) + parts_.context.timing.grants;
+      const bool is_open = !slot.admitting || (!slot.is_owner && is_silent);
+      if (is_open && slot.missing_entries == 0 && !slot.attempts.empty()) request(slot);
     });
   });
   const Nanos answers_wake = parts_.admission.collect(

@@ -43,6 +43,7 @@ TEST_P(PoolMapOf, NoPairSharesARackOrAHost) {
     placed.shards = 1 + racks;
     for (int server = 0; placed.servers > 6 && server < placed.servers; ++server)
       placed.server_hosts.push_back(server / 2);
+    placed.site_shards = PoolMap(placed).shards();
     const PoolMap placed_map(placed);
     for (int site = 0; site < placed.sites; ++site) {
       const auto [owner, standby] = placed_map.pair(site);
@@ -67,7 +68,7 @@ TEST_P(PoolMapOf, ACrashScatters) {
     standbys[map.pair(site).owner].push_back(map.pair(site).standby);
   for (const auto& [owner, all] : standbys) {
     EXPECT_EQ(std::set(all.begin(), all.end()).size(),
-              std::min(all.size(), std::min<std::size_t>(settings.servers - 1, 5)));
+              std::min(all.size(), std::min<std::size_t>(settings.servers - 1, 3)));
   }
 }
 
@@ -93,7 +94,8 @@ TEST(PoolMap, ServersOnOneHostAreRefused) {
 }
 
 TEST(PoolMap, EachShardHasOnePartnerAndIsItsPartnerInTurn) {
-  const Settings settings{.servers = 40, .shards = 6};
+  Settings settings{.servers = 40, .shards = 6};
+  settings.site_shards = PoolMap(settings).shards();
   const PoolMap map(settings);
   std::map<std::pair<NodeId, int>, std::set<NodeId>> partners;
   for (int site = 0; site < settings.sites; ++site) {

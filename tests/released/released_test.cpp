@@ -58,7 +58,7 @@ TEST_F(Released, TheMasterKeyStillGivesTheSitesKeys) {
   EXPECT_EQ(text("by-hand/node-keys/site-1"), key);
 }
 
-/// With these changes to the scenario. More servers and another seed move the sites.
+/// With these changes to the scenario. More servers, shards and another seed move the sites.
 class ReleasedSpool : public Released, public testing::WithParamInterface<std::vector<std::string>> {};
 
 TEST_P(ReleasedSpool, EveryBlockIsRestoredAndDelivered) {
@@ -89,7 +89,9 @@ TEST_P(ReleasedSpool, EveryBlockIsRestoredAndDelivered) {
 INSTANTIATE_TEST_SUITE_P(Placements, ReleasedSpool,
                          testing::Values(std::vector<std::string>{},
                                          std::vector<std::string>{"seed=6", "sites=12", "pool.servers=12"},
-                                         std::vector<std::string>{"seed=7", "sites=12", "pool.servers=12"}));
+                                         std::vector<std::string>{"seed=7", "sites=12", "pool.servers=12"},
+                                         std::vector<std::string>{"sites=12", "pool.shards=2"},
+                                         std::vector<std::string>{"seed=7", "sites=12", "pool.shards=4"}));
 
 }  // namespace
 }  // namespace ranpool::rig

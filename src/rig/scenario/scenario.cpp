@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "protocol/pool_map.h"
 #include "rig/scenario/document.h"
 #include "rig/scenario/feasible.h"
 #include "rig/scenario/keys.h"
@@ -101,6 +102,7 @@ Scenario read(const Value& root, const fs::path& folder, const std::vector<std::
   if (!scenario.traffic.file.empty()) check_upload(document.values(), folder, scenario);
   settings.tdd_pattern = scenario.tdd.pattern;
   settings.site_weights = site_weights(scenario);
+  settings.site_shards = protocol::PoolMap(settings).shards();
   read_events(document, scenario);
   return scenario;
 }

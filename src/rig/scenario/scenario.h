@@ -90,6 +90,7 @@ constexpr bool ends_a_life(Event::Action action) {
 struct Simulation {
   enum class PhyMode : std::uint8_t { kAuto, kReal, kModelled };
   PhyMode phy = PhyMode::kAuto;
+  bool bundles = true;
   bool core_stalls = false;
 };
 

@@ -17,12 +17,18 @@ struct DatagramCost {
   }
 };
 
-// On any core.
-inline constexpr Nanos kPollCost = 400;                 ///< a round's call to read the socket
-inline constexpr DatagramCost kReceiveCost{330, 0.09};  ///< the kernel's copy and the keyed check
-inline constexpr DatagramCost kSendCost{100, 0.13};     ///< the same on the way out
-/// For each destination in a round. To a server, the whole fronthaul is one: the switch.
-inline constexpr Nanos kDestinationCost = 4300;
+/// What a round pays outside its turn.
+struct TransportCost {
+  Nanos poll = 0;
+  DatagramCost receive;  ///< the copy, if there is one, and the keyed check
+  DatagramCost send;
+  /// For each packet. With bundles that is one for each destination in a round, and the whole fronthaul is
+  /// one.
+  Nanos packet = 0;
+};
+inline constexpr TransportCost kUdpCost{400, {330, 0.09}, {100, 0.13}, 3500};
+inline constexpr TransportCost kDpdkCost{50, {130, 0.05}, {140, 0.06}, 0};
+
 /// Taking a step from the queue, fetching its job from another core's cache, and completing it.
 inline constexpr Nanos kStepCost = 500;
 /// The LDPC cost table is for warm caches and a core to itself. In a running server the work takes this much

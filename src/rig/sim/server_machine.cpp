@@ -24,7 +24,10 @@ std::int64_t refusals(const node::Counters& counters) {
 }  // namespace
 
 ServerMachine::ServerMachine(const World& world, NodeId id, phy::Phy& phy)
-    : Machine(world, id), phy_(phy), cores_(world.scenario.settings.cores_per_server) {
+    : Machine(world, id),
+      phy_(phy),
+      transport_(world.scenario.transport == Transport::kDpdk ? kDpdkCost : kUdpCost),
+      cores_(world.scenario.settings.cores_per_server) {
   if (!world.scenario.simulation.core_stalls) return;
   Random seeds(mix(mix(world.scenario.seed, kStallSeed), id.raw()));
   for (Core& core : cores_) core.stalls = Stalls(seeds(), now());
@@ -64,13 +67,13 @@ void ServerMachine::resume() {
 bool ServerMachine::enqueue(Arrival arrival) {
   Part& part = parts_[arrival.packet->envelope.shard % parts_.size()];
   const bool room = part.socket.push(std::move(arrival));
-  poll_if_needed(part);
+  poll_if_needed(part, now());
   return room;
 }
 
-void ServerMachine::poll_if_needed(const Part& part) {
+void ServerMachine::poll_if_needed(const Part& part, Nanos since) {
   if (scheduler_->is_shard(part.index) && (!part.socket.empty() || scheduler_->has_done(part.index)))
-    scheduler_->poll(part.index, now());
+    scheduler_->poll(part.index, since);
 }
 
 void ServerMachine::wake() {
@@ -96,7 +99,7 @@ void ServerMachine::wake() {
 void ServerMachine::set_alarm() {
   // Jobs also end by being dropped.
   for (const Part& part : parts_) {
-    if (scheduler_->has_done(part.index)) poll_if_needed(part);
+    if (scheduler_->has_done(part.index)) poll_if_needed(part, now());
   }
   if (idle_.empty()) return;
   Nanos due = kNever;
@@ -123,12 +126,14 @@ bool ServerMachine::find_work(Core& core) {
 
 void ServerMachine::begin_round(Core& core) {
   Part& part = parts_[core.work.part];
-  Nanos cost = kPollCost;
+  Nanos cost = transport_.poll;
   for (Nanos to_handle = 0; !part.socket.empty() && cost + to_handle < Scheduler::kLongestRead;) {
     const Packet& packet = *part.batch.emplace_back(part.socket.pop()).packet;
-    cost += kReceiveCost.of(packet.size());
+    cost += transport_.receive.of(packet.size());
     to_handle += cost_in_turn(packet).of(packet.size());
   }
+  part.started = now();
+  part.has_backlog = !part.socket.empty();
   occupy(core, Activity::kReceiving, cost);
 }
 
@@ -188,18 +193,20 @@ bool ServerMachine::send_next(Core& core) {
   Part& part = parts_[core.work.part];
   if (part.sent < part.sends.size()) {
     const Packet& packet = *part.sends[part.sent];
-    const NodeId hop =
-        crosses_fronthaul(id(), packet.envelope.to) ? NodeId::the_switch() : packet.envelope.to;
-    const bool is_new = std::ranges::find(part.hops, hop) == part.hops.end();
+    const bool by_switch = crosses_fronthaul(id(), packet.envelope.to);
+    const NodeId hop = by_switch ? NodeId::the_switch() : packet.envelope.to;
+    const bool is_new =
+        !world().scenario.simulation.bundles || std::ranges::find(part.hops, hop) == part.hops.end();
     if (is_new) part.hops.push_back(hop);
-    occupy(core, Activity::kSending, kSendCost.of(packet.size()) + (is_new ? kDestinationCost : 0));
+    occupy(core, Activity::kSending, transport_.send.of(packet.size()) + (is_new ? transport_.packet : 0));
     return true;
   }
   part.sends.clear();
   part.hops.clear();
   part.sent = 0;
-  scheduler_->end_round(index_of(core), part.index, now(), std::min(part.timer, kNever / 2) - clock_offset());
-  poll_if_needed(part);
+  scheduler_->end_round(index_of(core), part.index, now(), std::min(part.timer, kNever / 2) - clock_offset(),
+                        part.has_backlog);
+  poll_if_needed(part, part.started);
   return false;
 }
 

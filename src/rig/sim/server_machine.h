@@ -63,6 +63,8 @@ class ServerMachine final : public Machine {
     int jobs = 0;
 
     // Of the round in progress.
+    Nanos started = 0;
+    bool has_backlog = false;
     std::vector<Arrival> batch;
     std::vector<node::Job*> submitted;
     std::vector<PacketRef> sends;
@@ -86,12 +88,13 @@ class ServerMachine final : public Machine {
   /// Whether the core goes straight on with more of the same work.
   bool conclude(Core& core);
   /// Polls that would find nothing are not played.
-  void poll_if_needed(const Part& part);
+  void poll_if_needed(const Part& part, Nanos since);
   void set_alarm();
   void spend_in_turn(Nanos cost);
   int index_of(const Core& core) const { return static_cast<int>(&core - cores_.data()); }
 
   phy::Phy& phy_;
+  TransportCost transport_;
   std::vector<Core> cores_;
   std::vector<Core*> idle_;
   std::deque<Part> parts_;

@@ -1,0 +1,1 @@
+ranpool_library(server_bench ranpool::sim ranpool::live Threads::Threads)

@@ -1,0 +1,181 @@
+#include "server/shard.h"
+
+#include "protocol/clock_check.h"
+#include "server/downlink.h"
+#include "server/drain.h"
+#include "server/recovery.h"
+#include "server/uplink.h"
+
+namespace ranpool::server {
+namespace {
+
+using namespace protocol;  // NOLINT(google-build-using-namespace): this file routes its messages
+
+constexpr std::size_t kArenaBytes = std::size_t{384} << 20;
+constexpr std::size_t kPrefaultBytes = std::size_t{48} << 20;
+
+class Shard final : public node::Node {
+ public:
+  Shard(const Settings& settings, int shard, node::Host& host, Shared& shared)
+      : context_(settings, shared.self, host, kArenaBytes,
+                 std::max(kPrefaultBytes / settings.shards, kPrefaultBytes / 4), shard),
+        peers_(context_, shared.liveness,
+               [this](NodeId peer, Peers::Change change) { on_peer_change(peer, change); }),
+        sites_(context_, peers_, shared.lanes),
+        jobs_(context_),
+        admission_(context_, peers_, *shared.admission, shard),
+        parts_{context_, peers_, sites_, jobs_, admission_},
+        releaser_(context_),
+        store_(context_, peers_, sites_, releaser_, shared.spool),
+        soft_(context_, peers_),
+        uplink_(parts_, store_, soft_),
+        downlink_(parts_),
+        drain_(context_, peers_, sites_, store_),
+        recovery_(context_, sites_, jobs_, store_, releaser_),
+        clock_(context_),
+        ticks_(0, 1) {}
+
+  void on_datagram(const node::Datagram& datagram, Nanos now) override {
+    context_.now = now;
+    if (store_.is_catching_up() || !context_.accepts(datagram)) return;
+    bool good = true;
+    if (datagram.envelope.from.kind() == NodeKind::kSite) {
+      peers_.look();
+      good = uplink_.on_site_datagram(datagram) || clock_.on_datagram(datagram) ||
+             recovery_.on_site_datagram(datagram);
+    } else if (datagram.envelope.from.kind() == NodeKind::kUpper) {
+      good = !releaser_.on_datagram(datagram) || from_upper(datagram);
+    } else {
+      good = !peers_.on_datagram(datagram) || from_server(datagram);
+    }
+    if (!good) context_.count(node::Counter::bad_messages);
+  }
+
+  void on_job_done(node::Job& job, Nanos now) override {
+    context_.now = now;
+    if (recovery_.on_job_done(job)) return;
+    if (static_cast<ServerJob&>(job).is_downlink) {
+      downlink_.on_job_done(jobs_.take_back<EncodeJob>(job));
+    } else {
+      uplink_.decoder().on_job_done(jobs_.take_back<DecodeJob>(job));
+    }
+  }
+
+  Nanos on_time(Nanos now) override {
+    context_.now = now;
+    if (store_.is_catching_up()) return store_.catch_up();
+    const bool spare = admission_.host().has_spare_time();
+    peers_.look();
+    const Nanos tick = ticks_.advance(now, [&](Slot /*slot*/) {
+      admission_.tick();
+      soft_.tick();
+      drain_.tick();
+      recovery_.tick(spare);
+      if (context_.shard == 0 && !drain_.has_left()) clock_.tick();
+    });
+    if (drain_.has_left()) return tick;
+    const Nanos wake = std::min({tick, uplink_.on_time(), downlink_.on_time(), store_.on_time(spare)});
+    // Sites first: a partner that is told of a NACK must be able to rely on its having left.
+    return std::min({wake, sites_.flush(), peers_.flush(), releaser_.on_time(spare)});
+  }
+
+ private:
+  void on_peer_change(NodeId peer, Peers::Change change) {
+    uplink_.on_peer_change(peer, change);
+
+    if (change != Peers::Change::kCleared) store_.on_peer_change(peer, change);
+  }
+
+  bool from_server(const node::Datagram& datagram) {
+    const NodeId from = datagram.envelope.from;
+    return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+      switch (type) {
+        case Hello::kType:
+          return true;
+        case Copy::kType:
+          return for_each_entry<Copy>(payload, [&](const Copy& copy, Bytes bytes) {
+            if (!store_.on_copy(from, copy, bytes)) return false;
+            uplink_.on_copy(copy);
+            return true;
+          });
+        case Receipt::kType:
+          return for_each_entry<Receipt>(
+              payload, [&](const Receipt& receipt) { store_.on_receipt(from, receipt.block); });
+        case Done::kType:
+          return for_each_entry<Done>(payload, [&](const Done& done) {
+            if (done.step != Done::Step::kDownlink) return uplink_.on_done(from, done);
+            downlink_.on_done(done);
+            return true;
+          });
+        case Offer::kType:
+          return for_each_entry<Offer>(payload,
+                                       [&](const Offer& offer) { uplink_.admission().on_offer(offer); });
+        case SlotLoad::kType:
+          return for_each_entry<SlotLoad>(payload,
+                                          [&](const auto& load) { uplink_.admission().on_load(from, load); });
+        case Fetch::kType:
+          return for_each_entry<Fetch>(
+              payload, [&](const Fetch& fetch) { soft_.send(from, fetch.block, fetch.transmission); });
+        case SoftChunk::kType:
+          return for_each_entry<SoftChunk>(
+              payload, [&](const auto& chunk, Bytes bytes) { return soft_.on_chunk(chunk, bytes); });
+        case LinkReport::kType:
+          return for_each_entry<LinkReport>(
+              payload, [&](const LinkReport& report) { return admission_.on_report(from, report); });
+        case LinkDeal::kType:
+          return for_each_entry<LinkDeal>(payload,
+                                          [&](const LinkDeal& deal) { return admission_.on_deal(deal); });
+        case Question::kType:
+          return for_each_entry<Question>(payload,
+                                          [&](const auto& asked) { drain_.on_question(from, asked); });
+        case Answer::kType:
+          return for_each_entry<Answer>(payload, [&](const auto& answer) { drain_.on_answer(from, answer); });
+        default:
+          return false;
+      }
+    });
+  }
+
+  bool from_upper(const node::Datagram& datagram) {
+    return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+      switch (type) {
+        case Submission::kType:
+          return for_each_entry<Submission>(payload, [&](const Submission& submission, Bytes blocks) {
+            return downlink_.on_submission(datagram, submission, blocks);
+          });
+        case Confirm::kType:
+          return for_each_entry<Confirm>(payload,
+                                         [&](const Confirm& confirm) { store_.on_confirm(confirm.block); });
+        case Census::kType:
+          return recovery_.on_census(datagram.envelope.from, payload);
+        default:
+          return type == Hello::kType;
+      }
+    });
+  }
+
+  Context context_;
+  Peers peers_;
+  Sites sites_;
+  JobQueue jobs_;
+  ShardAdmission admission_;
+  Parts parts_;
+  Releaser releaser_;
+  Store store_;
+  SoftStore soft_;
+  Uplink uplink_;
+  Downlink downlink_;
+  Drain drain_;
+  Recovery recovery_;
+  ClockCheck clock_;
+  SlotTimer ticks_;
+};
+
+}  // namespace
+
+std::unique_ptr<node::Node> make_shard(const Settings& settings, int shard, node::Host& host,
+                                       Shared& shared) {
+  return std::make_unique<Shard>(settings, shard, host, shared);
+}
+
+}  // namespace ranpool::server

@@ -1,0 +1,1 @@
+ranpool_test(server_bench LIVE ranpool::server_bench)
