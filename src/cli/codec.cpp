@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <cmath>
+
 #include <memory>
 
 #include "base/error.h"
@@ -69,6 +71,7 @@ ExitStatus decode(const Arguments& arguments) {
                     arguments.in, soft_bits.size() > expected ? "too many" : std::to_string(soft_bits.size()),
                     arguments.rvs.size(), arguments.coded_bits, expected));
   }
+  if (std::isnan(arguments.llr_scale.value_or(0))) throw InputError("--llr-scale is not a number");
   check_signs(arguments.in, soft_bits);
   const auto block =
       nr::decode_at_scale(format, arguments.rvs, soft_bits, arguments.llr_scale, arguments.options);

@@ -47,7 +47,8 @@ sizing::Options options_for(const rig::Scenario& scenario, const Arguments& argu
   options.site_gbps = settings.site_gbps;
   options.margin = arguments.margin_percent / 100;
   options.final_runs = arguments.runs;
-  options.search_runs = (arguments.runs * 4 + 14) / 15;
+  // A large network's runs cost more, and differ less.
+  options.search_runs = (arguments.runs * (options.carriers < 400 ? 4 : 2) + 14) / 15;
   return options;
 }
 
@@ -83,6 +84,7 @@ ExitStatus status_of(const rig::Scenario& scenario, const sizing::Verdict& check
 }
 
 ExitStatus run_size(const Arguments& arguments) {
+  if (std::isnan(arguments.seconds)) throw InputError("--seconds is not a number");
   rig::Scenario whole = rig::load_playable_scenario(arguments.scenario, arguments.overrides);
   rig::sim::check_simulable(whole);
   rig::Scenario scenario = whole;

@@ -18,7 +18,7 @@ constexpr const char* kPage = R"(<!DOCTYPE html>
 <meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
 <title>ranpool size</title><style>{style} th, td {{ text-align: left; }}</style></head><body>
 <h1>{servers} servers of {cores} cores, and {gbps:g} Gbit/s of fronthaul</h1>
-<p class="verdict">For {carriers} carriers, with {survives} lost and a margin of {margin:g}%. Each site needs a link of {site_gbps:g} Gbit/s.</p>
+<p class="verdict">For {carriers} carriers, with {survives} lost and a margin of {margin:g}%. Each site's own link is {site_gbps:g} Gbit/s.</p>
 <p class="note">Simulated. Play sized.yaml live on your own servers before you buy.</p>
 <h2>Confidence</h2><div class="card">{confidence}</div>
 <h2>What limits each figure</h2><div class="card"><table>
@@ -71,12 +71,12 @@ std::string saving_of(const Json& summary) {
   const int saved = boxes["cores_saved"];
   const auto gain = [&](const char* key) { return fmt::format("{:.2f}", boxes[key].get<double>()); };
   return fmt::format(
-      "<p>The pool has <b>{} {} cores</b> than boxes that are each sized for their own site, of {} to {} "
-      "cores. "
+      "<p>The pool has <b>{} {} cores</b> than boxes that are each sized for their own site. The largest has "
+      "{}. "
       "The boxes have no margin and no spare, and need no fronthaul.</p>"
       "<table><tr><th></th><th>cores</th><th>gain</th></tr>{}{}{}</table>",
-      std::abs(saved), saved >= 0 ? "fewer" : "more", boxes["smallest_box"].dump(),
-      boxes["largest_box"].dump(), row({"A box at each site", boxes["cores"].dump(), ""}),
+      std::abs(saved), saved >= 0 ? "fewer" : "more", boxes["largest_box"].dump(),
+      row({"A box at each site", boxes["cores"].dump(), ""}),
       row({"The pool", summary["pool_cores"].dump(), gain("gain")}),
       row({"The pool without its spare", boxes["pool_cores_without_spare"].dump(),
            gain("gain_without_spare")}));

@@ -1,0 +1,28 @@
+# Sizes that can be defended
+
+**Problem.** `ranpool size` bisected on one run of the scenario as it stood. For the tutorial's 30 carriers and 0.1 s it said "No size held" on three seeds
+of ten, and 3 to 9 cores on the others.
+
+I expected bursts to be the cause, and they were only half of it. With a link ten times too fast, 6 runs of 60 still failed: a crash refused 12 to 20 blocks for
+want of link bytes, and in so short a run one large block is over 0.1% of all PRBs. So a search could never tell "too small" from "unlucky". Admission now keeps
+bytes back for that, and the same 60 runs all hold.
+
+| option, on that network | link found, Gbit/s | |
+| --- | --- | --- |
+| Runs of 0.2 s, 32 a step, seven in eight must hold | 18.2, after 11 rounds of growth, and still 2 failures in 60 | single refusals decide every run |
+| Runs of 1 s, 16 a step, seven in eight | 12.8, 10.9 and 9.9 on three seeds | the tail is flat, so a high quantile of 16 runs is noisy |
+| **Runs of 1 s, three in four**, then margin and final runs | 9.0 and 9.5 | also with the change to admission |
+| The same seeds whatever the scenario's | not built | it would repeat exactly, and only hide the doubt |
+
+The search only has to land near the answer, so it uses a steep part of the curve. The guarantee comes from the final runs, which are fresh each time the
+size grows: reusing the ones that failed would fit the size to them. Trying again until a set passes still flatters the stated confidence a little, which
+is why the answers were also played on seeds from outside ([Sizing](../docs/sizing.md#results)).
+
+**What limits a size is found by experiment,** by replaying a failed run with plenty of one thing. The servers' counters of refusals by cause were the first idea, but they
+called the refusals above "link", and they know nothing of a site's own link or of late slots.
+
+**Cores are searched as one number,** those left after the loss, and turned into servers afterwards. The old search took cores from each server first, and ended at
+many small ones. The margin is added before rounding up to whole servers of a type, or a network that needs a tenth of the least pool would get a fourth server.
+
+**The boxes get the benefit of the doubt:** no margin, no spare, no fibre, and a standby whose cores are not counted. Rounding a margin up to whole cores would have
+doubled most of them, and the gain with it.
