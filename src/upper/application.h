@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <string_view>
 
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -44,6 +45,8 @@ class Application {
   /// Asked `downlink_lead_slots` ahead, once for each of this node's carriers. Slots only go up, and are
   /// skipped after a stall.
   virtual std::span<const DownlinkBlock> downlink(CarrierId carrier, Slot slot) = 0;
+  /// What `downlink` returned cannot be sent, so the slot is blank.
+  virtual void downlink_rejected(CarrierId /*carrier*/, Slot /*slot*/, std::string_view /*reason*/) {}
 };
 
 }  // namespace ranpool::upper

@@ -1,7 +1,6 @@
 #include "upper/endpoint.h"
 
 #include <deque>
-#include <stdexcept>
 
 #include "base/slot_ring.h"
 #include "protocol/clock_check.h"
@@ -91,7 +90,11 @@ class Endpoint final : public node::Node {
   /// Writes a carrier's blocks as SubmittedBlock entries.
   Bytes pack(CarrierId carrier, Slot slot, MutableBytes out) {
     const std::span<const DownlinkBlock> blocks = application_.downlink(carrier, slot);
-    check_downlink(context_.settings, carrier, blocks);
+    if (const std::string_view fault = downlink_fault(context_.settings, carrier, blocks); !fault.empty()) {
+      context_.count(node::Counter::downlink_rejected);
+      application_.downlink_rejected(carrier, slot, fault);
+      return {};
+    }
     WireWriter writer(out.data());
     for (const DownlinkBlock& block : blocks) {
       writer.put(SubmittedBlock{block.user, block.first_prb, block.prbs, block.mcs,
@@ -143,18 +146,20 @@ class Endpoint final : public node::Node {
 
 }  // namespace
 
-void check_downlink(const Settings& settings, CarrierId carrier, std::span<const DownlinkBlock> blocks) {
+std::string_view downlink_fault(const Settings& settings, CarrierId carrier,
+                                std::span<const DownlinkBlock> blocks) {
   int next_prb = 0;
   for (const DownlinkBlock& block : blocks) {
-    if (block.prbs == 0 || block.first_prb < next_prb || block.first_prb + block.prbs > settings.prbs ||
-        block.mcs > phy::kMaxMcs || settings.carrier_of(block.user) != carrier ||
-        block.bytes.size() != phy::shape(block.prbs, block.mcs).bytes) {
-      throw std::invalid_argument(
-          "downlink blocks must be for the carrier's users, in PRB order within it, and of their block "
-          "size");
-    }
+    if (settings.carrier_of(block.user) != carrier) return "a block is for a user of another carrier";
+    if (block.prbs == 0 || block.first_prb + block.prbs > settings.prbs)
+      return "a block has no PRBs, or some beyond the carrier";
+    if (block.first_prb < next_prb) return "the blocks overlap, or are not in PRB order";
+    if (block.mcs > phy::kMaxMcs) return "a block's MCS is above 27";
+    if (block.bytes.size() != phy::shape(block.prbs, block.mcs).bytes)
+      return "a block is not block_bytes(prbs, mcs) long";
     next_prb = block.first_prb + block.prbs;
   }
+  return {};
 }
 
 std::unique_ptr<node::Node> make_endpoint(const Settings& settings, int index, node::Host& host,

@@ -52,6 +52,9 @@ class Counting : public upper::Application {
   std::span<const upper::DownlinkBlock> downlink(CarrierId /*carrier*/, Slot /*slot*/) override {
     return sent;
   }
+  void downlink_rejected(CarrierId /*carrier*/, Slot /*slot*/, std::string_view reason) override {
+    throw std::invalid_argument(std::string(reason));
+  }
 
   std::vector<Seq> cursors = std::vector<Seq>(std::size_t{3} * 64);
   std::vector<upper::DownlinkBlock> sent;
@@ -100,9 +103,12 @@ TEST_F(PoolTest, ADecoderThatLiesDeliversNothingWrong) {
   start("server-0").run_server(0, [&] { return std::make_unique<Liar>(calls); });
   EXPECT_GT(calls, 20);
   const nlohmann::json result = report();
-  for (const char* promise : {"one_outcome", "two_copies", "in_order"}) {
+  for (const char* promise : {"one_outcome", "in_order"}) {
     EXPECT_EQ(result.at("promises").at(promise), true) << promise;
   }
+  // It spoils every attempt of four code blocks or more, and that user's later blocks must wait.
+  EXPECT_EQ(result.at("violations").at("two_copies").at("count"),
+            result.at("stuck_users").at("acked_blocks_waiting"));
 }
 
 TEST_F(PoolTest, BadArgumentsAreNamed) {

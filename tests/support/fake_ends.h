@@ -181,6 +181,11 @@ class Application final : public upper::Application {
     return found->second;
   }
 
+  void downlink_rejected(CarrierId carrier, Slot slot, std::string_view reason) override {
+    rejected.emplace_back(carrier, slot, reason);
+  }
+
+  std::vector<std::tuple<CarrierId, Slot, std::string>> rejected;
   std::vector<Delivered> delivered;
   std::vector<protocol::BlockId> ends;  ///< with the cursor that each user had come to
   std::vector<protocol::BlockId> in_doubt;

@@ -228,7 +228,16 @@ TEST_F(Endpoint, SubmitsToBothServersOfTheSitesLatestPair) {
 TEST_F(Endpoint, TellsTheApplicationOfOverlappingBlocks) {
   stage.application.add(3, 5, 12, 0, 10, 5);
   stage.application.add(3, 5, 13, 9, 10, 5);
-  EXPECT_THROW(stage.run_until(slot_start(5)), std::invalid_argument);
+  stage.application.add(3, 6, 13, 9, 10, 5);
+  stage.run_until(slot_start(6));
+  EXPECT_THAT(stage.application.rejected,
+              testing::ElementsAre(testing::FieldsAre(3, 5, testing::HasSubstr("overlap"))));
+  EXPECT_EQ(stage.counter(kUpper, Counter::downlink_rejected), 1);
+  std::set<Slot> submitted;
+  for (const Submission& submission : stage.sent<Submission>()) {
+    if (submission.carriers > 0) submitted.insert(submission.slot);
+  }
+  EXPECT_EQ(submitted, std::set<Slot>{6});
 }
 
 }  // namespace

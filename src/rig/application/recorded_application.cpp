@@ -67,7 +67,7 @@ std::span<const upper::DownlinkBlock> RecordedApplication::downlink(CarrierId ca
   if (!state_.begin_slot(scenario_, first_slot_, slot) || !scenario_.tdd.carries(Direction::kDownlink, slot))
     return {};
   const std::span<const upper::DownlinkBlock> blocks = outside_.downlink(carrier, slot);
-  upper::check_downlink(scenario_.settings, carrier, blocks);
+  if (!upper::downlink_fault(scenario_.settings, carrier, blocks).empty()) return blocks;
   for (const upper::DownlinkBlock& block : blocks) record(carrier, slot, block);
   return blocks;
 }

@@ -20,6 +20,9 @@ class RecordedApplication final : public upper::Application {
   std::size_t unsynced(Nanos now) override;
   void end(UserId user, Seq next, Nanos now) override;
   std::span<const upper::DownlinkBlock> downlink(CarrierId carrier, Slot slot) override;
+  void downlink_rejected(CarrierId carrier, Slot slot, std::string_view reason) override {
+    outside_.downlink_rejected(carrier, slot, reason);
+  }
 
  private:
   void record(CarrierId carrier, Slot slot, const upper::DownlinkBlock& block);

@@ -1,0 +1,40 @@
+# Catching up after lost state
+
+**Problem.** At 0.1.0 a site that rebooted numbered its blocks from 0 again, and the pool acknowledged them and dropped them as duplicates: 1,696 acknowledged,
+195 delivered. A node whose life number went back was ignored for good. A user with a lost block stopped for ever.
+
+## Incarnation numbers
+
+| Option | Verdict |
+| --- | --- |
+| From the clock | rejected. 32 bits give 0.1 s steps for 13 years, restarts can be closer than that, and a clock can go back |
+| Ask the peers at start | rejected. A peer that is cut off then would later take the new start for the old life |
+| A random boot number beside the life, and any peer corrects one that it has seen | chosen. It used three spare bytes of the envelope |
+
+A life that *repeats* is worse than one that goes back: peers go on counting copies on a server that has lost them. Only the boot number shows it.
+
+## Which generation a site starts with
+
+A fresh site cannot tell its first start from a reboot. Always starting a new generation is the simplest rule, but 0.1.0's programs expect generation 0.
+So generation 0 needs a witness that has run since before slot 0. The first witness trusted its own clock, and the search found a rebooted upper node whose clock had gone
+back before slot 0 (1 schedule in 1,500). Now another node's clock must have agreed.
+
+Old state cannot be told from a crash by looking at it. The state file carries the kernel's boot id, which settles reboots. A copy that is restored within one boot is
+found when the upper node knows of a later mark or block. If the upper node was away all the while too, no witness is left.
+
+## Proof that no copy is left
+
+Asking every server is proof, but then one dead server keeps every rebooted site out of service. A block has two holders in two domains, so one silent domain can be excused, if
+no other server has restarted since the block could exist. The site's reports say since when that is.
+
+What failed, each found by the search:
+
+| Rule | Fault |
+| --- | --- |
+| Servers say how long they have been up, and the site how old its oldest attempt is | An upper node whose clock stood still took restarted servers for unharmed, and ended a user without naming its loss. Now it compares only the order in which it heard things |
+| A site of which there is no trace needs only two answers | 3 in 4,000 schedules named blocks as lost that a restarting server had in its spool. Now it needs the usual proof, or a second's wait as well |
+| The rig's users came and went while their site was joining | Users of generation 0 left a second time |
+
+**What is left.** If a site is down, one server is dead and another restarts meanwhile, the site's old users wait for the dead server or for its removal, although repair has
+probably made that needless. If two servers restart meanwhile, the users end with a gap of unknown length, which is an alarm that may be false. A census while the site is still away would
+move the horizon on and cure both. It was not built: asked by place, it costs 10,000 questions a site, and a cut fronthaul silences every site at once.
