@@ -28,8 +28,8 @@ class PlanLimit {
   void on_answer(std::size_t granted, std::size_t turned_away) {
     // An odd refusal in a long plan is no overload.
     if (turned_away > granted / 8) {
-      headroom_ = std::clamp<std::size_t>(headroom_ / 2, 1, kLeastBurst);
-      granted_ = granted;
+      headroom_ = std::clamp<std::size_t>(headroom_ - (headroom_ + 7) / 8, 1, kLeastBurst);
+      granted_ = std::max(granted, granted_ / 2);
     } else {
       headroom_ = std::min(headroom_ + 1 + headroom_ / 8, most_headroom_);
       granted_ = std::max(granted, granted_ - granted_ / 8);

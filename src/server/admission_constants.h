@@ -7,9 +7,9 @@
 namespace ranpool::server {
 
 /// The share of the cores that the ledger hands out. The rest makes errors of estimate die away.
-inline constexpr double kCoreUse = 0.95;
+inline constexpr double kCoreUse = 0.98;
 /// The same of one shard's core, for packets. A fuller poll loop delays every hop of every block.
-inline constexpr double kShardUse = 0.85;
+inline constexpr double kShardUse = 0.88;
 /// Heartbeats and polling grow by up to this many cores when a quiet host gets work, before that can be
 /// measured.
 inline constexpr double kWakingCores = 0.4;
@@ -31,8 +31,8 @@ inline constexpr double kBucketSlots = 128;
 /// A block that has been refused this often is overdue, and smaller ones no longer pass it.
 inline constexpr int kOverdue = 8;
 
-/// A round trip this much longer than the path's own shows a queue on the link.
-inline constexpr Nanos kLinkQueue = micros(90);
+/// A longer wait than this, on the link or before a shard, shows a queue.
+inline constexpr Nanos kShortWait = micros(90);
 /// What the link's share regains in a slot without one.
 inline constexpr double kLinkRegain = 0.01;
 

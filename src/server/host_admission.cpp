@@ -67,6 +67,7 @@ class PooledAdmission final : public HostAdmission {
   void post(const Posting& posting, std::span<Request> requests) override {
     const Lock lock(lock_);
     Way& way = way_of(posting.direction);
+    governor_.on_trip(posting.quickest_trip);
     if (posting.message_bytes) {
       ++way.sites;
       way.link.add_guarantee(posting.place.slot, guarantee() - *posting.message_bytes);

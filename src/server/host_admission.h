@@ -20,6 +20,7 @@ struct Measurements {
   Nanos overhead = 0;
   /// The decoding that is not done yet, of slots whose samples have all come.
   Nanos unfinished = 0;
+  Nanos shortest_wait = kNever;  ///< of a plan, in its queue
 };
 
 /// What a shard needs of its host on the slot path. It is a slot old at most.
@@ -40,7 +41,8 @@ class HostAdmission {
     Place place;
     /// If this server is the site's owner, and so has its share of the link: what its messages take of that.
     std::optional<std::int64_t> message_bytes;
-    Nanos most_packets = kNever;  ///< what the standby can take
+    Nanos most_packets = kNever;   ///< what the standby can take
+    Nanos quickest_trip = kNever;  ///< as in Measurements
   };
 
   virtual ~HostAdmission() = default;

@@ -6,34 +6,43 @@
 namespace ranpool::server {
 namespace {
 
-// Packets do not queue: a slot's are handled within it.
-constexpr CoreLedger::Windows kNoQueue{kSlotTime, kSlotTime, kSlotTime};
+// A burst's packets may take the time that the jobs' window leaves over, and no more.
+CoreLedger::Windows packet_windows(CoreLedger::Windows jobs) {
+  const Nanos time = kSlotTime + jobs.crash - jobs.queue;
+  return {time, time, time};
+}
 
 }  // namespace
 
 HostCores::HostCores(const protocol::Settings& settings, HostShape shape)
     : settings_(settings),
       timing_(settings),
-      lanes_(shape.lanes, CoreLedger(kNoQueue, timing_.open_slots)),
-      shards_(shape.shards, Shard{CoreLedger(kNoQueue, timing_.open_slots)}),
+      lanes_(shape.lanes, CoreLedger({}, timing_.open_slots)),
+      shards_(shape.shards, Shard{CoreLedger({}, timing_.open_slots)}),
       port_(settings, timing_.open_slots) {}
 
 void HostCores::Unbooked::measure(Nanos now, Nanos spent, double booked_cores) {
   const auto elapsed = static_cast<double>(std::max(now - std::exchange(measured_at_, now), kSlotTime / 2));
   const auto more = static_cast<double>(spent - std::exchange(spent_, spent));
-  cores_ += (std::clamp(more / elapsed, 0.0, 1.0) - std::min(booked_cores, 1.0) - cores_) / kLoadSlots;
+  cores_ += (std::clamp(more / elapsed, 0.0, 1.0) - std::min(booked_cores, 2.0) - cores_) / kLoadSlots;
 }
 
 void HostCores::measure(int index, Nanos now, const Measurements& measured) {
   scale_.add(measured.jobs);
   Shard& shard = shards_[index];
+  // A poll loop that is behind is wanted for longer than it runs. A stall shows in one slot only.
+  const Nanos wait = measured.shortest_wait == kNever ? 0 : measured.shortest_wait;
+  shard.behind = std::max<Nanos>(std::min(wait, std::exchange(shard.last_wait, wait)) - kShortWait, 0);
+  const double behind = std::min(static_cast<double>(shard.behind) / kSlotTime, 1.0) / 2;
   shard.unbooked.measure(now, measured.overhead,
-                         scale() * static_cast<double>(shard.ledger.booked(present_)) / kSlotTime);
+                         scale() * static_cast<double>(shard.ledger.booked(present_)) / kSlotTime - behind);
   shard.unfinished = measured.unfinished;
 }
 
 // Shards do not count by lane, so lanes of their own go by what they have booked.
 void HostCores::set_backlog() {
+  for (Shard& shard : shards_)
+    shard.ledger.set_backlog(static_cast<Nanos>(static_cast<double>(shard.behind) * shard.rate));
   if (lanes_.size() > 1) return;
   Nanos unfinished = 0;
   for (const Shard& shard : shards_) unfinished += shard.unfinished;
@@ -56,7 +65,6 @@ void HostCores::advance(Nanos now, Nanos heartbeats, Nanos lag) {
   for (Shard& shard : shards_) {
     unbooked += shard.unbooked.cores();
     shard.rate = rate_of(kShardUse, shard.unbooked.cores());
-    shard.ledger.advance(present_, shard.rate, kNoQueue);
   }
 
   // A quiet host has yet to show what its polling costs when it has work.
@@ -67,6 +75,7 @@ void HostCores::advance(Nanos now, Nanos heartbeats, Nanos lag) {
   const Nanos time = std::max(whole - lag, whole / 2);
   const auto queue = static_cast<Nanos>(kQueueShare * static_cast<double>(time));
   const CoreLedger::Windows windows{queue, std::max(time - settings_.silence, queue), time};
+  for (Shard& shard : shards_) shard.ledger.advance(present_, shard.rate, packet_windows(windows));
   const auto lanes = static_cast<int>(lanes_.size());
   for (int lane = 0; lane < lanes; ++lane) {
     const int own = cores / lanes + (lane < cores % lanes ? 1 : 0);

@@ -58,6 +58,8 @@ class HostCores {
     Unbooked unbooked = {};
     double rate = 1;
     Nanos unfinished = 0;
+    Nanos last_wait = 0;
+    Nanos behind = 0;  ///< by its queue
   };
 
   /// Cores that are one site's own keep no time for a partner's.

@@ -16,8 +16,8 @@ class LinkGovernor {
       : stated_(settings.link_gbps / 8 * kSlotTime),
         least_share_(kLeastGbps / std::max(settings.link_gbps, 1.0)),
         fibre_(2 * settings.fibre_delay),
-        harmless_(kLinkQueue + static_cast<Nanos>(2 * 8 * settings.mtu / settings.link_gbps)),
-        empty_trip_(fibre_ + kLinkQueue) {}
+        harmless_(kShortWait + static_cast<Nanos>(2 * 8 * settings.mtu / settings.link_gbps)),
+        empty_trip_(fibre_ + kShortWait) {}
 
   /// Once a slot, with its quickest round trip or kNever: one slow packet is a stall somewhere, and only all
   /// is a queue. `used` is the bytes that all servers would have granted, had they done as this one did.
@@ -32,9 +32,9 @@ class LinkGovernor {
     // A delay that lasts, whatever is granted, is the path's own.
     empty_trip_ = std::max(std::min(trip, empty_trip_ + kCreep), fibre_);
     // Only jitter makes trips fall again and again, so the falls measure it.
-    jitter_ += (static_cast<double>(std::clamp<Nanos>(last_trip_ - trip, 0, 2 * kLinkQueue)) - jitter_) /
+    jitter_ += (static_cast<double>(std::clamp<Nanos>(last_trip_ - trip, 0, 2 * kShortWait)) - jitter_) /
                (2 * kLoadSlots);
-    queue_ = std::max<Nanos>(trip - empty_trip_ - harmless_ - static_cast<Nanos>(kMostError * jitter_), 0);
+    queue_ = queue_in(trip);
     last_trip_ = trip;
     if (queue_ == 0) {
       share_ = std::min(share_ * (1 + kLinkRegain), kLinkUse);
@@ -54,6 +54,9 @@ class LinkGovernor {
     return true;
   }
 
+  /// One quick trip shows that a queue has gone, without waiting for the slot's end.
+  void on_trip(Nanos trip) { queue_ = std::min(queue_, queue_in(trip)); }
+
   /// One slot of the whole link.
   double bytes_per_slot() const { return share_ * stated_; }
   /// The part of that which may be granted now. Behind a queue of a slot, all would be late.
@@ -62,7 +65,11 @@ class LinkGovernor {
  private:
   // A slower link would not even carry plans, and the way back from a false alarm would be long.
   static constexpr double kLeastGbps = 0.25;
-  static constexpr auto kCreep = static_cast<Nanos>(kLinkQueue / kMachineSlots);
+  static constexpr auto kCreep = static_cast<Nanos>(kShortWait / kMachineSlots);
+
+  Nanos queue_in(Nanos trip) const {
+    return std::max<Nanos>(trip - empty_trip_ - harmless_ - static_cast<Nanos>(kMostError * jitter_), 0);
+  }
 
   double stated_;
   double least_share_;

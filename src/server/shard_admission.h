@@ -27,6 +27,7 @@ class ShardAdmission {
   void on_job(const node::Job& job, bool is_whole) {
     measured_.jobs.add(job.spent, job.by_table + kPerJob, outlook_.scale, is_whole);
   }
+  void on_waited(Nanos time) { measured_.shortest_wait = std::min(measured_.shortest_wait, time); }
   void on_round_trip(Nanos time) { measured_.quickest_trip = std::min(measured_.quickest_trip, time); }
   /// These return whether the message was good.
   bool on_report(NodeId child, const protocol::LinkReport& report) {
@@ -36,7 +37,8 @@ class ShardAdmission {
     return shard_ == 0 && dealers_[deal.downlink ? 1 : 0].on_deal(deal);
   }
 
-  void post(const HostAdmission::Posting& posting, std::span<Request> requests) {
+  void post(HostAdmission::Posting posting, std::span<Request> requests) {
+    posting.quickest_trip = measured_.quickest_trip;
     unanswered_[static_cast<std::size_t>(posting.direction)] += requests.size();
     host_.post(posting, requests);
   }

@@ -79,6 +79,7 @@ bool Uplink::is_in_window(Slot number) const {
 
 UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, const PlanHeader& header) {
   protocol::Context& context = parts_.context;
+  parts_.admission.on_waited(context.now - datagram.arrived);
   // Plans that a queue has made too late tell the most about it. Replayed ones tell nothing.
   if (header.pair.owner == context.self && header.slot > site.planned &&
       header.delay_from_owner != PlanHeader::kNoDelay)
