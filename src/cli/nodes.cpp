@@ -74,6 +74,13 @@ void add_configure_command(CLI::App& app) {
   });
 }
 
+// A new machine lacks the folder itself, which is then made. More than that is a slip, or a disk not mounted.
+std::string check_parent(const std::string& folder) {
+  const std::filesystem::path parent = std::filesystem::absolute(folder + "/..").lexically_normal();
+  if (std::filesystem::is_regular_file(folder)) return folder + " is not a folder";
+  return std::filesystem::is_directory(parent) ? "" : "there is no folder " + parent.string();
+}
+
 void add_node_command(CLI::App& app, ExitStatus& status, NodeKind kind, const std::string& name,
                       const std::string& what) {
   struct Options {
@@ -98,13 +105,13 @@ void add_node_command(CLI::App& app, ExitStatus& status, NodeKind kind, const st
   command
       ->add_option("--state", options->node.state,
                    "A folder in memory, such as /run/ranpool, for what outlives a crash; by default DIR")
-      ->check(CLI::ExistingDirectory);
+      ->check(check_parent);
   if (kind == NodeKind::kServer) {
     command
         ->add_option(
             "--spool", options->node.spool,
             "A folder on a disk, for blocks that the upper layers leave unconfirmed; by default DIR/spool")
-        ->check(CLI::ExistingDirectory);
+        ->check(check_parent);
   }
   if (numbered) {
     command->add_option_function<std::string>(

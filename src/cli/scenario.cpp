@@ -28,11 +28,11 @@ void describe_trace(const rig::Trace& trace, int sites) {
 
 void describe(const rig::Scenario& scenario) {
   const protocol::Settings& settings = scenario.settings;
-  fmt::print("# {} carriers on {} pool cores\n", settings.carriers(),
+  fmt::print("# {} carriers on {} pool cores\n", settings.real_carriers(),
              settings.servers * settings.cores_per_server);
   if (scenario.traffic.trace_rows) {
     describe_trace(*scenario.traffic.trace_rows, settings.sites);
-  } else {
+  } else if (scenario.inventory.sites.empty()) {
     const std::vector<double> loads = rig::site_loads(scenario, rig::Direction::kUplink);
     const auto busiest = std::ranges::max_element(loads);
     fmt::print("# the busiest site is site-{}, with an uplink load of {:.3f}\n", busiest - loads.begin(),

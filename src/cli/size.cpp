@@ -43,7 +43,7 @@ sizing::Options options_for(const rig::Scenario& scenario, const Arguments& argu
       .fixed_servers =
           arguments.keep_servers ? std::max(settings.servers, sizing::Shapes::kFewestServers) : 0,
       .racks = settings.domains};
-  options.carriers = settings.carriers();
+  options.carriers = settings.real_carriers();
   options.site_gbps = settings.site_gbps;
   options.margin = arguments.margin_percent / 100;
   options.final_runs = arguments.runs;
@@ -56,7 +56,7 @@ sizing::Options options_for(const rig::Scenario& scenario, const Arguments& argu
 int default_jobs(const rig::Scenario& scenario) {
   constexpr double kBytesPerCarrierSecond = 2e6;
   const double each =
-      50e6 + kBytesPerCarrierSecond * scenario.settings.carriers() * rig::seconds(scenario.duration);
+      50e6 + kBytesPerCarrierSecond * scenario.settings.real_carriers() * rig::seconds(scenario.duration);
   const double memory =
       static_cast<double>(sysconf(_SC_PHYS_PAGES)) * static_cast<double>(sysconf(_SC_PAGESIZE));
   return static_cast<int>(std::clamp(memory / 2 / each, 1.0, static_cast<double>(rig::usable_cores())));

@@ -91,6 +91,7 @@ class MetricsServer::Collector final : public prometheus::Collectable {
         if (!is_kept_by(info, node.id)) continue;
         prometheus::ClientMetric& metric = families.back().metric.emplace_back();
         metric.label = {{"kind", std::string(node.id.kind_name())}, {"node", node.id.name()}};
+        if (!node.site.empty()) metric.label.push_back({"site", node.site});
         if (!spelling.cause.empty()) metric.label.push_back({"cause", spelling.cause});
         const std::int64_t value = node.counters->get(static_cast<node::Counter>(index));
         metric.counter.value = metric.gauge.value = static_cast<double>(value) / spelling.divisor;

@@ -73,7 +73,9 @@ std::string Notices::describe(Topic& topic) {
   }
   if (worst == nullptr) return {};
   const std::string others = troubled == 1 ? "" : fmt::format(" and {} more", troubled - 1);
-  std::string text = fmt::format("{}{}: {} {}", worst->id.name(), others, total, topic.what);
+  std::string text =
+      fmt::format("{}{}: {} {}", worst->id.name() + (worst->site.empty() ? "" : " (" + worst->site + ")"),
+                  others, total, topic.what);
   if (topic.counter == Counter::mismatched_datagrams) {
     const node::Mismatch last = worst->counters->last_mismatch();
     text += fmt::format(", the last from {}: {}", last.sender.name(),

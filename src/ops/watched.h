@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string>
+
 #include "node/counters.h"
 
 namespace ranpool::ops {
@@ -9,6 +11,7 @@ namespace ranpool::ops {
 struct Watched {
   NodeId id;
   const node::Counters* counters = nullptr;
+  std::string site = {};  ///< its name in the inventory, if any
 };
 
 }  // namespace ranpool::ops

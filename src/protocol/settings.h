@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <numeric>
 #include <string>
 #include <vector>
 
@@ -47,6 +49,8 @@ struct Settings {
   int carriers_per_site = 4;
   int prbs = 273;
   int users_per_carrier = 64;
+  /// By carrier, if they differ: `prbs` is then the most, and 0 is a carrier that its site does not have.
+  std::vector<int> carrier_prbs;
   std::string tdd_pattern;  ///< the MAC and the application keep to it, and the pool only compares it
 
   Nanos deadline = micros(2000);
@@ -72,6 +76,7 @@ struct Settings {
   double site_gbps = 25;
   double port_gbps = 100;  ///< of each machine in the office
   Nanos fibre_delay = micros(75);
+  std::vector<Nanos> site_fibre;  ///< by site, if they differ: `fibre_delay` is then the longest
   int mtu = 9000;
   /// How often a site's datagram for both of its servers crosses the link: 2 where nothing copies it on the
   /// way.
@@ -98,6 +103,13 @@ struct Settings {
   PlantedBug planted_bug = PlantedBug::kNone;
 
   int carriers() const { return sites * carriers_per_site; }
+  int real_carriers() const { return carriers() - static_cast<int>(std::ranges::count(carrier_prbs, 0)); }
+  int prbs_of(CarrierId carrier) const { return carrier_prbs.empty() ? prbs : carrier_prbs[carrier]; }
+  std::int64_t all_prbs() const {
+    return carrier_prbs.empty() ? std::int64_t{carriers()} * prbs
+                                : std::reduce(carrier_prbs.begin(), carrier_prbs.end());
+  }
+  Nanos fibre_of(int site) const { return site_fibre.empty() ? fibre_delay : site_fibre[site]; }
   int users_per_site() const { return carriers_per_site * users_per_carrier; }
   int users() const { return sites * users_per_site(); }
   CarrierId carrier_of(UserId user) const { return user / users_per_carrier; }

@@ -80,10 +80,13 @@ bool Uplink::is_in_window(Slot number) const {
 UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, const PlanHeader& header) {
   protocol::Context& context = parts_.context;
   parts_.admission.on_waited(context.now - datagram.arrived);
-  // Plans that a queue has made too late tell the most about it. Replayed ones tell nothing.
+  // Plans that a queue has made too late tell the most about it. All count as if from the furthest site.
+  // Replayed ones tell nothing.
   if (header.pair.owner == context.self && header.slot > site.planned &&
       header.delay_from_owner != PlanHeader::kNoDelay)
-    parts_.admission.on_round_trip(header.delay_from_owner + (datagram.arrived - datagram.envelope.sent));
+    parts_.admission.on_round_trip(
+        header.delay_from_owner + (datagram.arrived - datagram.envelope.sent) +
+        2 * (context.settings.fibre_delay - context.settings.fibre_of(site.index)));
   if (!is_in_window(header.slot)) return nullptr;
   UplinkSlot& slot = slots_.at(site, header.slot);
   if (slot.site != nullptr && slot.slot == header.slot) {

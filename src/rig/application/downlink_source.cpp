@@ -26,9 +26,9 @@ DownlinkSource::DownlinkSource(const Scenario& scenario, int upper, history::Rec
   blocks_.reserve(settings.prbs);
   demands_.reserve(backlogs_.size() / users);
   for (int index = upper; index < settings.sites; index += settings.uppers) {
-    sites_.push_back({{scenario, index}, {scenario, index, Direction::kDownlink, loads[index]}});
+    sites_.push_back({{scenario, index}, {scenario, index, Direction::kDownlink, loads}});
     for (int carrier = 0; carrier < settings.carriers_per_site; ++carrier) {
-      demands_.emplace_back(scenario, sites_.back().model, sites_.back().channel,
+      demands_.emplace_back(scenario, sites_.back().model.of(carrier), sites_.back().channel,
                             index * settings.carriers_per_site + carrier, 0,
                             std::span(backlogs_).subspan(demands_.size() * users, users), log_);
     }
@@ -47,13 +47,14 @@ std::span<const upper::DownlinkBlock> DownlinkSource::blocks(CarrierId carrier, 
   if (!scenario_.tdd.carries(Direction::kDownlink, slot)) return {};
   blocks_.clear();
   slot_ = slot;
+  prbs_ = settings.prbs_of(carrier);
   next_prb_ = 0;
   next_byte_ = 0;
   demand.serve(*this);
   return blocks_;
 }
 
-int DownlinkSource::free_prbs() const { return scenario_.settings.prbs - next_prb_; }
+int DownlinkSource::free_prbs() const { return prbs_ - next_prb_; }
 
 void DownlinkSource::place(const NewBlock& block) {
   const history::Submit submit{

@@ -21,7 +21,7 @@ class DownlinkSource final : private Grid {
  private:
   struct Site {
     Channel channel;
-    TrafficModel model;
+    SiteTraffic model;
   };
 
   int free_prbs() const override;
@@ -43,6 +43,7 @@ class DownlinkSource final : private Grid {
   std::vector<upper::DownlinkBlock> blocks_;
   std::vector<std::uint8_t> bytes_;
   Slot slot_ = 0;
+  int prbs_ = 0;
   int next_prb_ = 0;
   std::size_t next_byte_ = 0;
 };

@@ -6,8 +6,8 @@ namespace ranpool::rig {
 namespace {
 
 /// With a trace, the model adds only surges.
-double modelled_load(const Scenario& scenario, int site) {
-  return scenario.traffic.trace_rows ? 0 : site_loads(scenario, Direction::kUplink).at(site);
+std::vector<double> modelled_loads(const Scenario& scenario) {
+  return scenario.traffic.trace_rows ? std::vector<double>{} : site_loads(scenario, Direction::kUplink);
 }
 
 }  // namespace
@@ -44,7 +44,7 @@ Cell::Cell(const Scenario& scenario, int site, history::Recorder& history, node:
       log_(state_.log.front(), history),
       harq_(scenario, site, state_.harq, log_, counters),
       channel_(scenario, site),
-      model_(scenario, site, Direction::kUplink, modelled_load(scenario, site)),
+      model_(scenario, site, Direction::kUplink, modelled_loads(scenario)),
       served_in_(scenario.settings.users_per_site(), -1) {
   const protocol::Settings& settings = scenario.settings;
   plan_.reserve(std::min(protocol::Settings::kMaxBlocksPerPlan, settings.users_per_site()));
@@ -54,7 +54,7 @@ Cell::Cell(const Scenario& scenario, int site, history::Recorder& history, node:
   demands_.reserve(settings.carriers_per_site);
   const std::size_t users = settings.users_per_carrier;
   for (int carrier = 0; carrier < settings.carriers_per_site; ++carrier) {
-    demands_.emplace_back(scenario, model_, channel_, first_carrier_ + carrier,
+    demands_.emplace_back(scenario, model_.of(carrier), channel_, first_carrier_ + carrier,
                           state_.next_slot.front().load(), state_.backlogs.subspan(carrier * users, users),
                           log_);
   }
@@ -104,7 +104,7 @@ void Cell::plan_carrier(int carrier) {
 
 void Cell::plan_retransmissions(int carrier) {
   std::vector<Harq::Block*>& waiting = harq_.waiting(carrier);
-  const int prbs = scenario_.settings.prbs;
+  const int prbs = scenario_.settings.prbs_of(carrier_);
   auto kept = waiting.begin();
   auto next = waiting.begin();
   for (; next != waiting.end() && next_prb_ < prbs && plan_.size() < most_blocks_; ++next) {
@@ -133,7 +133,8 @@ void Cell::plan_upload() {
 }
 
 int Cell::free_prbs() const {
-  return plan_.size() < most_blocks_ && harq_.has_room() ? scenario_.settings.prbs - next_prb_ : 0;
+  return plan_.size() < most_blocks_ && harq_.has_room() ? scenario_.settings.prbs_of(carrier_) - next_prb_
+                                                         : 0;
 }
 
 void Cell::add_to_plan(const Harq::Block& block) {

@@ -78,7 +78,7 @@ class Cell final : public ru::Mac, public Devices, private Grid {
   UndoLog log_;
   Harq harq_;
   Channel channel_;
-  TrafficModel model_;
+  SiteTraffic model_;
   std::vector<ModelDemand> demands_;  ///< by carrier; none if the model is silent
   std::optional<TraceDemand> trace_;
   std::optional<Churn> churn_;

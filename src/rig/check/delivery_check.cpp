@@ -57,7 +57,7 @@ void DeliveryCheck::on(const history::Deliver& deliver, NodeId node) {
     if (unacked) ++findings_.delivered_without_ack;
   }
   const bool unverified =
-      !in_doubt && (block == nullptr || block->acked == kNever) && may_have_lost_an_ack(user, deliver.t);
+      !in_doubt && (block == nullptr || block->acked == kNever) && was_there_unrecorded(user, deliver.t);
   if (unverified) ++findings_.deliveries_unverified;
   if (block == nullptr) {
     if (!in_doubt && !unverified) broke("delivered, but no device sent it");
@@ -71,10 +71,10 @@ void DeliveryCheck::on(const history::Deliver& deliver, NodeId node) {
                                : "delivered before it was acknowledged");
 }
 
-bool DeliveryCheck::may_have_lost_an_ack(const User& user, Nanos delivered) const {
+bool DeliveryCheck::was_there_unrecorded(const User& user, Nanos time) const {
   const NodeId site = NodeId::site(site_);
   const std::vector<Nanos>& forgot = run_.history.notes(site).forgot;
-  const Nanos until = run_.unrecorded_until(site, delivered);
+  const Nanos until = run_.unrecorded_until(site, time);
   const auto next_start = std::ranges::lower_bound(forgot, until);
   // The history cannot say which start afresh ended a user that it has no attempt of.
   return until != kLongAgo && next_start != forgot.end() &&
@@ -154,7 +154,7 @@ void DeliveryCheck::on_end(BlockId id, User& user, Nanos t) {
   if (!step(id, next).empty()) ledger_.report(Rule::kInOrder, t, id, "its user ended twice, or out of turn");
   Seq& cursor = ledger_.place(id.user).cursor;
   cursor = std::max(cursor, next);
-  if (t < user.left && t < user.forgotten && user.orphaned == kNever)
+  if (t < user.left && t < user.forgotten && user.orphaned == kNever && !was_there_unrecorded(user, t))
     ledger_.report(Rule::kInOrder, t, id, "its user ended without its site's word");
   user.ended = t;
 }

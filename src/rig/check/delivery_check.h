@@ -26,7 +26,7 @@ class DeliveryCheck {
   /// Moves the place's cursor from `id` to `next`, and says what is out of order about that, if anything.
   std::string_view step(BlockId id, Seq next);
   /// Whether the user was there when its site's host took the last of its history with it.
-  bool may_have_lost_an_ack(const User& user, Nanos delivered) const;
+  bool was_there_unrecorded(const User& user, Nanos time) const;
   void skip_unrecorded(const history::Rewind& rewind, Nanos until);
   void on_end(BlockId id, User& user, Nanos t);
   void time_delivery(User& user, const Block& block, Nanos t);

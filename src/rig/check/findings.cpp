@@ -81,6 +81,7 @@ void Findings::merge(const Findings& other) {
   delivered_bytes += other.delivered_bytes;
   submitted_prbs += other.submitted_prbs;
   merge_each(timeline, other.timeline);
+  merge_each(sites, other.sites);
   merge_each(surges, other.surges);
   merge_each(bystanders, other.bystanders);
   before_surges.merge(other.before_surges);

@@ -179,6 +179,7 @@ struct Findings {
   std::uint64_t submitted_prbs = 0;
 
   std::vector<Sums> timeline;  ///< by RunContext::bin_of; the last is the drain
+  std::vector<Sums> sites;
   std::vector<Sums> surges;
   std::vector<Sums> bystanders;         ///< by surge
   std::vector<Sums> outage_bystanders;  ///< by RunContext::outages

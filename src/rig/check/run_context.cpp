@@ -72,6 +72,7 @@ RunContext::RunContext(const Scenario& run_scenario, const RunFacts& run_facts,
 Findings RunContext::no_findings() const {
   Findings findings;
   findings.timeline.resize(bins() + 1);
+  findings.sites.resize(settings.sites);
   findings.surges.resize(surges.size());
   findings.bystanders.resize(surges.size());
   findings.outage_bystanders.resize(outages.size());
@@ -114,6 +115,7 @@ void RunContext::count_load(Findings& findings, Direction direction, CarrierId c
 void RunContext::count(Findings& findings, CarrierId carrier, Slot slot, const Sums& sums) const {
   const Nanos time = std::max<Nanos>(slot_start(slot), 0);
   findings.timeline[time < scenario.duration ? time / bin_width : bins()].merge(sums);
+  findings.sites[settings.site_of_carrier(carrier)].merge(sums);
   for (std::size_t i = 0; i < outages.size(); ++i) {
     const Fault& outage = outages[i];
     if (outage.start <= time && time < outage.end &&

@@ -43,12 +43,15 @@ WantedLoad::OfCarrier WantedLoad::of(CarrierId carrier) const {
 
   std::vector<const Event*> surges;
   for (const Event& event : scenario_.events) {
-    const auto& load = direction_ == Direction::kUplink ? event.uplink_load : event.downlink_load;
-    if (load && std::ranges::binary_search(event.sites, site)) surges.push_back(&event);
+    const auto& surged = direction_ == Direction::kUplink ? event.uplink_load : event.downlink_load;
+    if (surged && std::ranges::binary_search(event.sites, site)) surges.push_back(&event);
   }
-  const TrafficModel model(scenario_, site, direction_, traced ? 0 : site_loads_[site]);
+  const double load = traced ? 0 : carrier_load(scenario_, direction_, site_loads_, carrier);
+  const int width = scenario_.settings.prbs_of(carrier);
+  const TrafficModel model(scenario_, site, direction_, load,
+                           static_cast<int>(carrier) % scenario_.settings.carriers_per_site);
   if (model.silent()) return wanted;
-  const double air = scenario_.settings.prbs * scenario_.tdd.share(direction_);
+  const double air = width * scenario_.tdd.share(direction_);
   double usual_prbs = 0;
   double waiting = 0;
   double surge_prbs = 0;
@@ -56,7 +59,7 @@ WantedLoad::OfCarrier WantedLoad::of(CarrierId carrier) const {
   Slot drawn = kMostSlotsDrawn;
   for (const Event* surge : surges) drawn = std::max(drawn, slot_at(std::min(surge->end, kLastSurgeDrawn)));
   drawn = std::min(drawn, end_);
-  if (!traced) usual_prbs = static_cast<double>(end_ - drawn) * site_loads_[site] * scenario_.settings.prbs;
+  usual_prbs = static_cast<double>(end_ - drawn) * load * width;
   for (Arrivals arrivals(model, carrier, 0); arrivals.slot() < drawn;) {
     const Nanos now = slot_start(arrivals.slot());
     int prbs = 0;

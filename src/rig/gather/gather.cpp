@@ -108,7 +108,9 @@ class Gathering {
  public:
   Gathering(const Scenario& scenario, std::vector<ProcessFacts> processes)
       : duration_(scenario.duration),
-        clocks_(processes, scenario.settings.fibre_delay),
+        clocks_(processes, std::ranges::min(scenario.settings.site_fibre.empty()
+                                                ? std::vector{scenario.settings.fibre_delay}
+                                                : scenario.settings.site_fibre)),
         facts_(sum_up(scenario, processes)) {
     facts_.clocks = clocks_.all();
     for (const ProcessFacts& process : processes) {
@@ -133,15 +135,18 @@ class Gathering {
         stream, [&](Life life) { return offset_of(node, life); }, run_dir);
     if (node.kind() == NodeKind::kSwitch) return;
     for (std::size_t i = 0; i < lives.size(); ++i) {
-      const auto [life, last_act] = lives[i];
+      const Life life = lives[i].life;
+      const Nanos last_act = lives[i].last_act;
       const auto heard = last_heard_.find({node, life});
       const Nanos death = heard == last_heard_.end() ? last_act : std::max(last_act, heard->second);
       Nanos restart = kNever;
       if (i + 1 < lives.size()) {
         const auto next = started_.find({node, lives[i + 1].life});
-        restart = std::max(death + 1, next == started_.end() ? kLongAgo : next->second);
+        // A life that was too short to leave its facts began soon before it ended.
+        restart = std::max(death + 1, next == started_.end() ? lives[i + 1].last_act : next->second);
       }
-      const bool lost_state = restart != kNever && rebooted_.contains({node, lives[i + 1].life});
+      const bool lost_state =
+          restart != kNever && (lives[i + 1].without_state || rebooted_.contains({node, lives[i + 1].life}));
       // Those that heard it last may have forgotten that: they lost power too, or saw two more of its lives.
       const Nanos latest = lost_state ? std::clamp(last_act + unsynced(), death, restart) : death;
       ends_.push_back({node, life, last_act, latest});

@@ -50,8 +50,9 @@ std::vector<RecordedLife> join_pieces(const history::Stream& stream,
       Event event = recorded;
       if constexpr (std::is_same_v<Event, history::Start>) {
         end_life(event.previous_life, event.previous_last_act);
+        const bool without_state = !lives.empty() && lives.back().life != event.previous_life;
         if (!lives.empty()) event = {event.life, lives.back().life, lives.back().last_act};
-        lives.push_back({event.life});
+        lives.push_back({event.life, kLongAgo, without_state});
         offset = offset_of(event.life);
       }
       shift_times(event, offset);

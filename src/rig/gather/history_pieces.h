@@ -8,7 +8,8 @@ namespace ranpool::rig {
 
 struct RecordedLife {
   Life life = 0;
-  Nanos last_act = kLongAgo;  ///< on the common clock
+  Nanos last_act = kLongAgo;   ///< on the common clock
+  bool without_state = false;  ///< it knew nothing of the life before
 };
 
 /// Writes one node's pieces as RUN_DIR/history/NODE, with `offset_of(life)` taken off every time.

@@ -21,10 +21,14 @@ constexpr std::chrono::minutes kHistoryInService(5);
 
 }  // namespace
 
-std::vector<ops::Watched> watch(const RunMemory& memory, const std::vector<NodeId>& nodes) {
+std::vector<ops::Watched> watch(const Scenario& scenario, const RunMemory& memory,
+                                const std::vector<NodeId>& nodes) {
   std::vector<ops::Watched> watched;
   watched.reserve(nodes.size());
-  for (const NodeId node : nodes) watched.push_back({node, &memory.counters(node)});
+  for (const NodeId node : nodes) {
+    const bool named = node.kind() == NodeKind::kSite && !scenario.inventory.sites.empty();
+    watched.push_back({node, &memory.counters(node), named ? scenario.site_name(node.index()) : ""});
+  }
   return watched;
 }
 
@@ -44,7 +48,7 @@ Attendant::Attendant(const Process& process)
       started_(timebase_.now()),
       counters_at_start_(counters()),
       monitor_(
-          process.scenario.settings, watch(process.memory, process.nodes),
+          process.scenario.settings, watch(process.scenario, process.memory, process.nodes),
           {{},
            process.options.metrics ? std::optional(process.sockets.front().address().port) : std::nullopt,
            process.sockets.front().address().host}),

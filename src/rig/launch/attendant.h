@@ -9,7 +9,8 @@
 
 namespace ranpool::rig {
 
-std::vector<ops::Watched> watch(const RunMemory& memory, const std::vector<NodeId>& nodes);
+std::vector<ops::Watched> watch(const Scenario& scenario, const RunMemory& memory,
+                                const std::vector<NodeId>& nodes);
 
 /// The life that a node begins when it is started by hand. It is above all earlier ones even if the machine
 /// has lost its memory, or its disk too, since peers ignore a life that they have seen end.

@@ -79,7 +79,7 @@ Run::Run(const Scenario& scenario, const LaunchOptions& options, const Layout& l
       options_(options),
       fleet_(scenario, layout, cpus, options.out, options.bundle, options.outside),
       archivist_(fleet_.memory(), all_nodes(scenario.settings), options.out),
-      monitor_(scenario.settings, watch(fleet_.memory(), all_nodes(scenario.settings)),
+      monitor_(scenario.settings, watch(scenario, fleet_.memory(), all_nodes(scenario.settings)),
                {options.out / kLogFile, options.metrics_port}) {
   if (const ops::MetricsServer* metrics = monitor_.metrics()) {
     ops::write_scrape_configuration(options.out, {{metrics->address().text()}});
@@ -253,7 +253,7 @@ void Run::finish() {
 
 void announce(const Scenario& scenario, const Layout& layout, int cores, int free_cores) {
   const protocol::Settings& settings = scenario.settings;
-  fmt::print("{} carriers at {} sites, on {} servers of {} cores: {} processes.\n", settings.carriers(),
+  fmt::print("{} carriers at {} sites, on {} servers of {} cores: {} processes.\n", settings.real_carriers(),
              settings.sites, settings.servers, settings.cores_per_server, layout.processes.size());
   if (layout.polls) {
     fmt::print("Each thread polls on a core of its own, {} of the {} here.\n", layout.threads(), cores);

@@ -47,7 +47,8 @@ Loads peak_loads(const Scenario& scenario) {
     peak.uplink = std::max(peak.uplink, traffic.uplink_load + share * event.uplink_load.value_or(0));
     peak.downlink = std::max(peak.downlink, traffic.downlink_load + share * event.downlink_load.value_or(0));
   }
-  const double width = scenario.settings.prbs / static_cast<double>(phy::kMaxPrbs);
+  const double width =
+      static_cast<double>(scenario.settings.all_prbs()) / scenario.settings.real_carriers() / phy::kMaxPrbs;
   return {peak.uplink * width, peak.downlink * width};
 }
 
@@ -56,7 +57,7 @@ double in_cores(double micros_per_slot) { return micros_per_slot * micros(1) / k
 // The cores that all sites keep busy at true time.
 double site_cores(const Scenario& scenario) {
   const Loads loads = peak_loads(scenario);
-  return in_cores(scenario.settings.carriers() *
+  return in_cores(scenario.settings.real_carriers() *
                   (kPerCarrier + loads.uplink * kPerFullUplink + loads.downlink * kPerFullDownlink +
                    (scenario.time_samples ? kPerWaveform : 0)));
 }
@@ -69,7 +70,7 @@ double stretched_scale(const Scenario& scenario, int cores) {
     per_full_uplink = phy::shape(phy::kMaxPrbs, phy::kMaxMcs).code_blocks * settings.phy.us_per_block;
   }
   const double pool =
-      settings.carriers() * (loads.uplink * per_full_uplink + loads.downlink * kPerFullDownlink);
+      settings.real_carriers() * (loads.uplink * per_full_uplink + loads.downlink * kPerFullDownlink);
   const double wake_ups = kPerWakeUp * (20 * settings.servers * settings.shards + 10 * settings.sites + 100);
   const double needed = site_cores(scenario) + in_cores(pool + wake_ups);
   return std::ceil(std::max(kLeastAutoScale, needed / (cores * kAutoCoreUse)));
@@ -88,7 +89,7 @@ std::array<double, 2> switch_cores(const Scenario& scenario, bool bundles) {
   const protocol::Settings& settings = scenario.settings;
   const Loads loads = peak_loads(scenario);
   const auto cost = [&](const Price& price, double kilobytes) {
-    kilobytes *= settings.carriers();
+    kilobytes *= settings.real_carriers();
     return (kPacketsPerSite * settings.sites + kilobytes * 1000 / settings.mtu) * price.packet +
            kilobytes * price.kilobyte;
   };

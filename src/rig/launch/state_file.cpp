@@ -22,6 +22,10 @@ fs::path folder_of(const NodeOptions& options) {
   return options.state.empty() ? options.folder : options.state;
 }
 
+fs::path nearest_folder(const fs::path& folder) {
+  return fs::exists(folder) ? folder : fs::absolute(folder / "..").lexically_normal();
+}
+
 live::Descriptor open_or_throw(const fs::path& path, int flags) {
   return live::Descriptor(
       live::checked(open(path.c_str(), flags | O_CLOEXEC, 0600), "cannot open " + path.string()));
@@ -64,7 +68,9 @@ StateFile open_state(const NodeOptions& options, const Scenario& scenario, const
   const MemoryLayout layout(scenario);
   const Stamp stamp = layout.stamp(book.epoch);
   const fs::path path = folder_of(options) / kStateFile;
-  const live::Descriptor lock = open_or_throw(folder_of(options), O_RDONLY | O_DIRECTORY);
+  std::error_code not_made;
+  fs::create_directory(folder_of(options), not_made);
+  const live::Descriptor lock = open_or_throw(nearest_folder(folder_of(options)), O_RDONLY | O_DIRECTORY);
   flock(lock.number(), LOCK_EX);
 
   StateFile state;
@@ -75,6 +81,7 @@ StateFile open_state(const NodeOptions& options, const Scenario& scenario, const
     state.note = fmt::format("{} was left from {}: starting as after a reboot", path.string(), found.stale);
   }
   try {
+    if (not_made) throw std::system_error(not_made, "cannot make " + folder_of(options).string());
     state.file = open_or_throw(path, O_RDWR | O_CREAT);
     for (const auto& [offset, size] : layout.touched_by(hosted_nodes(book, options.node))) {
       const int result =
@@ -112,8 +119,8 @@ void drop_if_old(StateFile& state, const RunMemory& memory, const NodeOptions& o
 std::string describe_state(const NodeOptions& options, const Scenario& scenario,
                            const live::AddressBook& book) {
   const MemoryLayout layout(scenario);
-  const fs::path folder = folder_of(options);
-  const fs::path path = folder / kStateFile;
+  const fs::path folder = nearest_folder(folder_of(options));
+  const fs::path path = folder_of(options) / kStateFile;
   const std::vector<NodeId> nodes = hosted_nodes(book, options.node);
   const Found found = look_at(path, layout.stamp(book.epoch));
   if (access((found.usable ? path : folder).c_str(), W_OK) != 0) {

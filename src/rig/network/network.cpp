@@ -78,9 +78,11 @@ std::span<const Delivery> Router::route(const node::Envelope& envelope, std::siz
     if (!leaves) return {};
     shared = *leaves;
   }
-  const Nanos delay = fronthaul ? scenario_->settings.fibre_delay : kOfficeDelay;
   for (const NodeId to : {envelope.to, envelope.also_to}) {
     if (!to) continue;
+    const NodeId far_end = to.kind() == NodeKind::kSite ? to : envelope.from;
+    const Nanos delay =
+        far_end.kind() == NodeKind::kSite ? scenario_->settings.fibre_of(far_end.index()) : kOfficeDelay;
     const auto last =
         cross_port(port_of(to)->to_node, to, bytes, to.kind() == NodeKind::kSite ? shared : now);
     if (last) deliver(envelope.from, to, now, std::max({*through, shared, *last}) + delay);

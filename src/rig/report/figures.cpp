@@ -126,6 +126,32 @@ Json failover_figures(const Kill& kill, const FailoverFindings& found) {
           {"blank_slots_per_carrier", ratio(found.blank_slots, found.affected_carriers)}};
 }
 
+Json site_figures(const RunContext& run, const Findings& findings) {
+  const protocol::Settings& settings = run.settings;
+  Json sites = Json::array();
+  for (int site = 0; site < settings.sites; ++site) {
+    const Sums& sums = findings.sites[site];
+    int carriers = 0;
+    double prbs = 0;
+    for (int index = 0; index < settings.carriers_per_site; ++index) {
+      const int width = settings.prbs_of(site * settings.carriers_per_site + index);
+      carriers += width > 0 ? 1 : 0;
+      prbs += width;
+    }
+    sites.push_back(
+        {{"node", NodeId::site(site).name()},
+         {"name", run.scenario.site_name(site)},
+         {"carriers", carriers},
+         {"offered_load", ratio(sums[Sums::kFirstOfferPrbs], prbs * ratio(run.scenario.duration, kSlotTime))},
+         {"attempts", sums.attempts()},
+         {"acked_mbps", 1000 * gbps(sums[Sums::kAckedBytes], run.scenario.duration)},
+         {"refused_prb_share", share(sums, Sums::kRefusedPrbs, Sums::kPrbs)},
+         {"on_time_share", on_time_share(sums, 0)},
+         {"downlink_blank_share", share(sums, Sums::kDownlinkBlank, Sums::kDownlinkSlots)}});
+  }
+  return sites;
+}
+
 Json surge_figures(const RunContext& run, const Findings& findings, std::size_t index) {
   const Event& surge = run.surges[index];
   const Sums& sums = findings.surges[index];
@@ -199,7 +225,7 @@ std::vector<std::string> why_not_held(const RunContext& run, const Report& repor
 std::string percent(double share) { return fmt::format("{:.6g}%", std::floor(1e6 * share) / 1e4); }
 
 double load(const protocol::Settings& settings, std::uint64_t prbs, Nanos time) {
-  return ratio(prbs, ratio(time, kSlotTime) * settings.carriers() * settings.prbs);
+  return ratio(prbs, ratio(time, kSlotTime) * static_cast<double>(settings.all_prbs()));
 }
 
 double sum_over(const std::vector<std::uint64_t>& by_interval, Nanos from, Nanos to) {
@@ -274,9 +300,9 @@ Report judge(const RunContext& run, const Findings& findings) {
       {"phy_modelled", facts.phy_modelled},
       {"seed", run.scenario.seed},
       {"duration_s", seconds(run.scenario.duration)},
-      {"carriers", run.settings.carriers()},
+      {"carriers", run.settings.real_carriers()},
       {"pool_cores", cores},
-      {"carriers_per_core", ratio(run.settings.carriers(), cores)},
+      {"carriers_per_core", ratio(run.settings.real_carriers(), cores)},
       {"payload_mbps_per_core", ratio(payload_mbps, cores)},
       {"pool_cpu_s", facts.pool_cpu_s},
       {"pool_busy_s", std::accumulate(facts.server_busy_s.begin(), facts.server_busy_s.end(), 0.0)},
@@ -291,6 +317,7 @@ Report judge(const RunContext& run, const Findings& findings) {
       {"failovers", failovers},
       {"surges", surges},
       {"outages", outages},
+      {"sites", site_figures(run, findings)},
       {"users",
        {{"places", run.settings.users()},
         {"ended", findings.users_ended},

@@ -91,6 +91,19 @@ void check_tdd(const Scenario& scenario, const Values& values) {
 
 }  // namespace
 
+std::string why_too_far(protocol::Settings settings, Nanos fibre_delay) {
+  const auto cause_with = [&](Nanos delay) -> std::string {
+    settings.fibre_delay = delay;
+    try {
+      check_timing(settings, {});
+    } catch (const InputError& error) {
+      return error.what();
+    }
+    return {};
+  };
+  return cause_with(0).empty() ? cause_with(fibre_delay) : "";
+}
+
 void check_feasible(const Scenario& scenario, const Values& values) {
   check_sizes(scenario, values);
   check_timing(scenario.settings, values);

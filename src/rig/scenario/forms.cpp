@@ -3,6 +3,7 @@
 #include "protocol/pool_map.h"
 
 #include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/split.hpp>
 #include <charconv>
 
@@ -55,6 +56,13 @@ std::string Path::write(const std::filesystem::path& field) {
   YAML::Emitter out;
   out << YAML::DoubleQuoted << field.string();
   return out.c_str();
+}
+
+std::string Cells::write(const Inventory& field) {
+  if (field.sites.empty()) return "none";
+  std::string csv = field.csv();
+  csv.pop_back();
+  return "|\n  " + boost::replace_all_copy(csv, "\n", "\n  ");
 }
 
 void TddPattern::read(const Value& value, Tdd& field) {

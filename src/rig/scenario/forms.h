@@ -58,6 +58,7 @@ struct Number {
 
 inline constexpr double kSeconds = 1e9;
 inline constexpr double kMicros = 1e3;
+inline constexpr double kKilometres = 5 * kMicros;  ///< of fibre
 /// Two of them still add up to less than kNever.
 inline constexpr double kLongestSeconds = 1e9;
 inline constexpr Number kShare{0, 1};
@@ -130,6 +131,12 @@ struct SnrRange {
 struct Path {
   static void read(const Value& value, std::filesystem::path& field);
   static std::string write(const std::filesystem::path& field);
+};
+
+/// A file's name, or its text. It is read last, since it takes from other keys. It is always written as text.
+struct Cells {
+  static void read(const Value& /*value*/, Inventory& /*field*/) {}
+  static std::string write(const Inventory& field);
 };
 
 struct TddPattern {

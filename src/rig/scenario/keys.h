@@ -17,6 +17,7 @@ void scenario_keys(S& s, const Key& key) {
   key("time_scale", s.time_scale, Or<Number>{"auto", {0.1, 10'000}});
   key("sites", pool.sites, Whole{1, 10'000});
   key("carriers_per_site", pool.carriers_per_site, Whole{1, protocol::Settings::kMaxCarriersPerSite});
+  key("cells", s.inventory, Cells{});
   key("carrier.prbs", pool.prbs, Whole{4, phy::kMaxPrbs});
   key("carrier.users", pool.users_per_carrier, Whole{1, 4096});
   key("carrier.antennas", pool.phy.antennas, Antennas{});
@@ -55,7 +56,7 @@ void scenario_keys(S& s, const Key& key) {
   key("decoder.spread", pool.phy.spread, Number{0, 3});
   key("fronthaul.gbps", pool.link_gbps, kGbps);
   key("fronthaul.site_gbps", pool.site_gbps, kGbps);
-  key("fronthaul.distance_km", pool.fibre_delay, Number{0, 2000, 5 * kMicros});
+  key("fronthaul.distance_km", pool.fibre_delay, Number{0, 2000, kKilometres});
   key("fronthaul.buffer_kb", s.switch_buffer_bytes, Number{1, 1024 * 1024, 1024});
   key("fronthaul.mtu", pool.mtu, Whole{1280, 65'000});
   key("fronthaul.transport", s.transport, Choice{"udp", "dpdk"});

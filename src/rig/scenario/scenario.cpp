@@ -70,6 +70,8 @@ void check_upload(const Values& values, const fs::path& folder, Scenario& scenar
   if (traffic.file_user >= users) {
     values.at("traffic.file_user").fail(fmt::format("the users are numbered 0 to {}", users - 1));
   }
+  if (scenario.settings.prbs_of(scenario.settings.carrier_of(traffic.file_user)) == 0)
+    values.at("traffic.file_user").fail("in cells, that user's site has no such carrier");
 }
 
 void read_trace(const Value& written, const fs::path& folder, Scenario& scenario) {
@@ -79,6 +81,51 @@ void read_trace(const Value& written, const fs::path& folder, Scenario& scenario
   if (const Slot first = scenario.traffic.trace_rows->first_slot(); slot_start(first) >= scenario.duration) {
     written.fail(fmt::format(
         "its first slot is {}, after the traffic ends; slots count from 0, 2000 a second", first));
+  }
+}
+
+std::string read_file(const fs::path& file, std::string_view what = "scenario") {
+  std::ifstream in(file, std::ios::binary);
+  std::string yaml(kLargestFile + 1, '\0');
+  if (!in || in.read(yaml.data(), static_cast<std::streamsize>(yaml.size())).bad()) {
+    throw InputError(fmt::format("{}: cannot read the {}: {}", file.string(), what,
+                                 std::generic_category().message(errno)));
+  }
+  yaml.resize(in.gcount());
+  if (yaml.size() > kLargestFile) {
+    throw InputError(fmt::format("{}: a {} is at most {} MB", file.string(), what, kLargestFile >> 20));
+  }
+  return yaml;
+}
+
+void read_cells(const Values& values, const fs::path& folder, Scenario& scenario) {
+  const auto written = values.find("cells");
+  if (written == values.end() || written->second.is_empty() || written->second.word() == "none") return;
+  const std::string text = written->second.text();
+  const bool is_table = text.find('\n') != std::string::npos;
+  fs::path file = text;
+  if (!is_table) find_file(written->second, folder, file);
+  const protocol::Settings before = scenario.settings;
+  scenario.inventory = is_table ? read_inventory(text, written->second.place() + ": cells", scenario)
+                                : read_inventory(read_file(file, "table of cells"), file.string(), scenario);
+  apply_inventory(scenario);
+  const protocol::Settings& settings = scenario.settings;
+  for (const auto& [key, differs] :
+       {std::pair{"sites", before.sites != settings.sites},
+        {"carriers_per_site", before.carriers_per_site != settings.carriers_per_site}}) {
+    if (const auto set = values.find(key); differs && set != values.end() && !set->second.from_file())
+      set->second.fail("cells decides this: change its rows, or set cells=none");
+  }
+  const auto has_fewer = [&](const Inventory::Site& site) {
+    return std::ranges::min(site.carriers, {}, &Inventory::Carrier::antennas).antennas <
+           settings.phy.antennas;
+  };
+  if (const auto fewer = std::ranges::count_if(scenario.inventory.sites, has_fewer); fewer > 0 && !is_table) {
+    fmt::print(
+        stderr,
+        "ranpool: {}: a pool has one number of antennas, so {} sites with fewer are played with {}, which "
+        "overstates their load\n",
+        file.string(), fewer, settings.phy.antennas);
   }
 }
 
@@ -95,6 +142,7 @@ Scenario read(const Value& root, const fs::path& folder, const std::vector<std::
   protocol::Settings& settings = scenario.settings;
   settings.uppers = 0;
   scenario_keys(scenario, form::reader(document.values()));
+  read_cells(document.values(), folder, scenario);
   if (settings.uppers == 0) settings.uppers = (settings.sites + kSitesPerUpper - 1) / kSitesPerUpper;
   settings.shards = scenario.shards > 0 ? scenario.shards : usual_shards(settings);
   check_feasible(scenario, document.values());
@@ -105,20 +153,6 @@ Scenario read(const Value& root, const fs::path& folder, const std::vector<std::
   settings.site_shards = protocol::PoolMap(settings).shards();
   read_events(document, scenario);
   return scenario;
-}
-
-std::string read_file(const fs::path& file) {
-  std::ifstream in(file, std::ios::binary);
-  std::string yaml(kLargestFile + 1, '\0');
-  if (!in || in.read(yaml.data(), static_cast<std::streamsize>(yaml.size())).bad()) {
-    throw InputError(fmt::format("{}: cannot read the scenario: {}", file.string(),
-                                 std::generic_category().message(errno)));
-  }
-  yaml.resize(in.gcount());
-  if (yaml.size() > kLargestFile) {
-    throw InputError(fmt::format("{}: a scenario is at most {} MB", file.string(), kLargestFile >> 20));
-  }
-  return yaml;
 }
 
 }  // namespace

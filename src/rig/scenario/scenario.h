@@ -8,6 +8,7 @@
 
 #include "protocol/settings.h"
 #include "rig/air/propagation.h"
+#include "rig/scenario/inventory.h"
 #include "rig/scenario/tdd.h"
 
 namespace ranpool::rig {
@@ -114,6 +115,7 @@ struct Scenario {
   std::optional<double> time_scale = 1.0;  ///< empty means auto
 
   protocol::Settings settings;
+  Inventory inventory;
   Tdd tdd;
   int shards = 0;  ///< as written, where 0 leaves `settings.shards` to follow the cores and the sites
   Placement placement = Placement::kByLoad;
@@ -128,6 +130,10 @@ struct Scenario {
   Simulation simulation;
   std::vector<Event> events;
 
+  /// As the inventory has it, or else `site-N`.
+  std::string site_name(int site) const {
+    return inventory.sites.empty() ? NodeId::site(site).name() : inventory.sites.at(site).name;
+  }
   /// For each node that is started by hand. A run with an end is likely to be checked, and so keeps more.
   std::uint64_t history_limit() const {
     return history_bytes >= 0 ? history_bytes : std::int64_t{duration == kNever ? 32 : 1024} << 20;

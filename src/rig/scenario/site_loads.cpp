@@ -17,9 +17,31 @@ constexpr double kDownlinkWork = 0.15;
 /// An idle site still sends and gets packets in every slot, which costs about as much as this load.
 constexpr double kIdleWork = 0.002;
 
+std::vector<double> stated_loads(const Scenario& scenario, Direction direction) {
+  const protocol::Settings& settings = scenario.settings;
+  std::vector<double> loads(settings.sites);
+  for (int carrier = 0; carrier < settings.carriers(); ++carrier) {
+    loads[settings.site_of_carrier(carrier)] += carrier_load(scenario, direction, {}, carrier) *
+                                                settings.prbs_of(carrier) /
+                                                (settings.carriers_per_site * settings.prbs);
+  }
+  return loads;
+}
+
 }  // namespace
 
+double carrier_load(const Scenario& scenario, Direction direction, const std::vector<double>& of_sites,
+                    CarrierId carrier) {
+  const int site = scenario.settings.site_of_carrier(carrier);
+  if (scenario.inventory.sites.empty()) return of_sites[site];
+  const std::vector<Inventory::Carrier>& carriers = scenario.inventory.sites[site].carriers;
+  const std::size_t index = carrier % scenario.settings.carriers_per_site;
+  if (index >= carriers.size()) return 0;
+  return carriers[index].utilisation.at(static_cast<std::size_t>(direction)) * scenario.tdd.share(direction);
+}
+
 std::vector<double> site_loads(const Scenario& scenario, Direction direction) {
+  if (!scenario.inventory.sites.empty()) return stated_loads(scenario, direction);
   const Traffic& traffic = scenario.traffic;
   const auto sites = static_cast<std::size_t>(scenario.settings.sites);
   const double mean = direction == Direction::kUplink ? traffic.uplink_load : traffic.downlink_load;

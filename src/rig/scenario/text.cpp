@@ -1,8 +1,10 @@
 #include "rig/scenario/text.h"
 
 #include <fmt/format.h>
+#include <iconv.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <charconv>
 #include <cmath>
 #include <numeric>
@@ -56,6 +58,35 @@ std::optional<double> number(std::string_view text) {
   const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
   if (error != std::errc{} || end != text.end() || !std::isfinite(value)) return std::nullopt;
   return value;
+}
+
+std::string as_utf8(const std::string& bytes) {
+  const bool wide = bytes.starts_with("\xFF\xFE") || bytes.starts_with("\xFE\xFF");
+  for (const char* encoding : {wide ? "UTF-16" : "UTF-8", "WINDOWS-1252", "ISO-8859-1"}) {
+    std::string in = bytes;
+    std::string out(3 * bytes.size(), 0);
+    char* from = in.data();
+    char* to = out.data();
+    std::size_t left = in.size();
+    std::size_t room = out.size();
+    iconv_t converter = iconv_open("UTF-8", encoding);
+    if (reinterpret_cast<std::intptr_t>(converter) == -1) continue;
+    iconv(converter, &from, &left, &to, &room);
+    iconv_close(converter);
+    if (left == 0) return out.erase(out.size() - room);
+  }
+  return bytes;
+}
+
+std::string one_line(std::string_view field) {
+  std::string spaced = boost::replace_all_copy(std::string(field), "\"\"", "\"");
+  boost::replace_all(spaced, "\xC2\xA0", " ");
+  std::string line;
+  for (const char c : spaced) {
+    const bool is_space = static_cast<unsigned char>(c) <= ' ' || c == '\x7F';
+    if (!is_space || !line.ends_with(' ')) line += is_space ? ' ' : c;
+  }
+  return std::string(trimmed(line));
 }
 
 std::string quote(std::string_view text) {

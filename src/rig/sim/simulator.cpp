@@ -27,6 +27,12 @@ Scenario prepared(Scenario scenario) {
 
 double seconds(Nanos time) { return static_cast<double>(time) * 1e-9; }
 
+Nanos shortest_delay(const protocol::Settings& settings) {
+  Nanos least = kOfficeDelay;
+  for (int site = 0; site < settings.sites; ++site) least = std::min(least, settings.fibre_of(site));
+  return least;
+}
+
 }  // namespace
 
 void check_simulable(const Scenario& scenario) {
@@ -42,7 +48,7 @@ Nanos standstill_after(Nanos offset) {
 bool models_phy(const Scenario& scenario) {
   if (scenario.simulation.phy != Simulation::PhyMode::kAuto)
     return scenario.simulation.phy == Simulation::PhyMode::kModelled;
-  const int carriers = scenario.settings.carriers();
+  const int carriers = scenario.settings.real_carriers();
   return !scenario.time_samples &&
          (carriers > kMostRealCarriers || carriers * seconds(scenario.duration) > kMostRealCarrierSeconds);
 }
@@ -52,7 +58,7 @@ Simulator::Simulator(Scenario scenario, std::filesystem::path run_dir, int threa
       run_dir_(std::move(run_dir)),
       agenda_(-kWarmUp),
       fabric_(scenario_, agenda_, [this](NodeId to) -> Actor& { return machine(to); }),
-      crew_(agenda_, fabric_, threads, std::min(kOfficeDelay, scenario_.settings.fibre_delay)),
+      crew_(agenda_, fabric_, threads, shortest_delay(scenario_.settings)),
       random_(mix(scenario_.seed, kFaultSeed)),
       quiet_from_(scenario_.duration + scenario_.settings.deadline) {
   const protocol::Settings& settings = scenario_.settings;

@@ -53,7 +53,7 @@ Nanos run_length(const Scenario& scenario, Nanos wanted) {
     return scenario.duration;
   }
   if (wanted > 0) return wanted;
-  const Nanos enough = kCarrierTime / scenario.settings.carriers() / millis(100) * millis(100);
+  const Nanos enough = kCarrierTime / scenario.settings.real_carriers() / millis(100) * millis(100);
   return std::clamp(enough, millis(200), millis(2000));
 }
 
@@ -100,6 +100,10 @@ Scenario site_alone(const Scenario& scenario, int site, int cores, int run) {
   settings.sites = settings.uppers = 1;
   settings.domains = 0;
   settings.fibre_delay = 0;
+  if (!alone.inventory.sites.empty()) {
+    alone.inventory.sites = {scenario.inventory.sites[site]};
+    alone.inventory.sites.front().fibre_delay = 0;
+  }
   settings.policy = protocol::Policy::kPooled;
   settings.share_between_servers = false;
   return checked(alone);

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <set>
 
+#include "rig/scenario/site_loads.h"
+
 namespace ranpool::rig {
 namespace {
 
@@ -13,6 +15,10 @@ constexpr int kWidestSmall = 4;
 constexpr double kMeanSmall = (1 + kWidestSmall) / 2.0;
 
 Slot first_slot_from(Nanos time) { return slot_at(time + kSlotTime - 1); }
+
+int prbs_of(const Scenario& scenario, int site, int index) {
+  return scenario.settings.prbs_of(site * scenario.settings.carriers_per_site + index);
+}
 
 double exponential(Random& random) { return boost::random::exponential_distribution<double>()(random); }
 
@@ -25,10 +31,10 @@ double mean_width(int narrowest, int widest) {
 
 }  // namespace
 
-TrafficModel::TrafficModel(const Scenario& scenario, int site, Direction direction, double load)
+TrafficModel::TrafficModel(const Scenario& scenario, int site, Direction direction, double load, int index)
     : seed_(mix(mix(scenario.seed, kArrivalsLabel), static_cast<std::uint64_t>(direction))),
-      narrowest_(std::min(kNarrowestBurst, scenario.settings.prbs)),
-      widest_(scenario.settings.prbs),
+      narrowest_(std::clamp(prbs_of(scenario, site, index), 1, kNarrowestBurst)),
+      widest_(std::max(prbs_of(scenario, site, index), 1)),
       log_width_range_(std::log((widest_ + 1.0) / narrowest_)),
       burst_slots_(scenario.traffic.burst_slots),
       log_burst_goes_on_(std::log1p(-1 / burst_slots_)),
@@ -51,13 +57,13 @@ TrafficModel::TrafficModel(const Scenario& scenario, int site, Direction directi
   }
   const Slot end = first_slot_from(scenario.duration);
   for (const Slot from : changes) {
-    if (from >= end) break;
+    if (from >= end || prbs_of(scenario, site, index) == 0) break;
     steps_.push_back({from, load});
     for (const Event* surge : surges) {
       if (surge->active_at(slot_start(from))) steps_.back().load = *(surge->*load_of);
     }
   }
-  steps_.push_back({end, 0});
+  steps_.push_back({steps_.empty() ? 0 : end, 0});
 }
 
 bool TrafficModel::silent() const {
@@ -66,6 +72,15 @@ bool TrafficModel::silent() const {
 
 int TrafficModel::draw_width(Random& random) const {
   return std::min(widest_, static_cast<int>(narrowest_ * std::exp(random.uniform() * log_width_range_)));
+}
+
+SiteTraffic::SiteTraffic(const Scenario& scenario, int site, Direction direction,
+                         const std::vector<double>& loads) {
+  const int carriers = scenario.settings.carriers_per_site;
+  for (int index = 0; index < (scenario.inventory.sites.empty() ? 1 : carriers); ++index) {
+    const double load = loads.empty() ? 0 : carrier_load(scenario, direction, loads, site * carriers + index);
+    models_.emplace_back(scenario, site, direction, load, index);
+  }
 }
 
 Arrivals::Arrivals(const TrafficModel& model, CarrierId carrier, Slot first)

@@ -11,8 +11,8 @@ namespace ranpool::rig {
 /// The traffic model's parameters for one direction of one site.
 class TrafficModel {
  public:
-  /// `load` holds outside surges.
-  TrafficModel(const Scenario& scenario, int site, Direction direction, double load);
+  /// For a site's carrier with this index, or any that is like it. `load` holds outside surges.
+  TrafficModel(const Scenario& scenario, int site, Direction direction, double load, int index = 0);
 
   /// No slot has any load.
   bool silent() const;
@@ -37,6 +37,19 @@ class TrafficModel {
   double small_rate_;  ///< arrivals a slot at a load of 1
   double burst_rate_;
   boost::random::discrete_distribution<int, float> users_;
+};
+
+/// The models of one site's carriers. Those that are alike share one, which keeps it in the cache.
+class SiteTraffic {
+ public:
+  /// `loads` is from `site_loads`, or empty for surges only.
+  SiteTraffic(const Scenario& scenario, int site, Direction direction, const std::vector<double>& loads);
+
+  const TrafficModel& of(std::size_t index) const { return models_[std::min(index, models_.size() - 1)]; }
+  bool silent() const { return std::ranges::all_of(models_, &TrafficModel::silent); }
+
+ private:
+  std::vector<TrafficModel> models_;
 };
 
 /// What arrives for one carrier's users, slot by slot: small blocks, and a slot's worth of each open burst.

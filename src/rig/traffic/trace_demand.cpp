@@ -21,7 +21,9 @@ TraceDemand::TraceDemand(const Scenario& scenario, int site, const Channel& chan
 void TraceDemand::advance(Slot slot) {
   for (const TraceRow* row = cursor_.peek(); row != nullptr && row->slot <= slot; row = cursor_.peek()) {
     Queue& queue = log_.edit(state_.queues[row->carrier]);
-    if (queue.prbs < kMostSlotsWaiting * settings_.prbs && queue.tail - queue.head < kMostRowsWaiting) {
+    if (queue.prbs <
+            kMostSlotsWaiting * settings_.prbs_of(settings_.carrier_of(first_user_) + row->carrier) &&
+        queue.tail - queue.head < kMostRowsWaiting) {
       // Beyond the tail, so there is nothing to undo.
       TraceRow& waiting = row_at(row->carrier, queue.tail++) = *row;
       waiting.prbs = static_cast<std::uint16_t>(widened(row->prbs, row->mcs));

@@ -26,7 +26,8 @@ Upload::Upload(const Scenario& scenario, int site) {
   const Channel channel(scenario, site);
   Random random(scenario.seed);
   block_.user = traffic.file_user;
-  block_.prbs = std::min(traffic.file_prbs, protocol::most_block_prbs(scenario.settings));
+  block_.prbs = std::min({traffic.file_prbs, protocol::most_block_prbs(scenario.settings),
+                          scenario.settings.prbs_of(scenario.settings.carrier_of(block_.user))});
   block_.mean_snr_db = channel.mean_snr_db(block_.user);
   block_.mcs = channel.choose_mcs(block_.mean_snr_db, block_.prbs, random);
   // The smallest block, 4 PRBs at MCS 0, has 16 bytes.

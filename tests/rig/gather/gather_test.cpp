@@ -117,6 +117,9 @@ TEST_F(GatherTest, ADeliveryNeedsARecordedAckUnlessItsSitesHostTookThat) {
   const NodeId site = NodeId::site(0);
   story.deliver(0, 0, slot_start(90) + ahead[NodeId::upper(0)]);
   story.deliver(1, 0, slot_start(105) + ahead[NodeId::upper(0)]);
+  story.node(NodeId::upper(0))
+      .record(
+          history::Ending{2, 0, history::Ending::Step::kEnded, slot_start(108) + ahead[NodeId::upper(0)]});
   story.node(site).set_last_act(slot_start(100));
   last_heard[site] = slot_start(110);
   story.node(site).begin_life(2);
@@ -238,7 +241,8 @@ TEST(HistoryPieces, TakesTheLongestCopyOfEachPieceAndJoinsThemInOrder) {
   const auto pieces = history::find_streams(std::array{early.path(), late.path()});
   EXPECT_THAT(join_pieces(
                   pieces.at(0), [](Life life) { return Nanos{life}; }, out.path()),
-              ElementsAre(testing::FieldsAre(1, millis(1) - 1), testing::FieldsAre(40, millis(40) - 40)));
+              ElementsAre(testing::FieldsAre(1, millis(1) - 1, false),
+                          testing::FieldsAre(40, millis(40) - 40, true)));
   std::vector<Nanos> times;
   history::open_streams(out.path()).front().for_each([&]<typename Kind>(const Kind& event, Bytes) {
     if constexpr (std::is_same_v<Kind, history::Hold>) times.push_back(event.t);

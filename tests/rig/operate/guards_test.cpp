@@ -65,6 +65,18 @@ TEST_F(Guards, AStaleStateIsReplacedButOneThatAMistakeWouldLoseIsKept) {
   stop_all();
 }
 
+TEST_F(Guards, ANewMachineNeedsNoStateFolderButItsParent) {
+  configure();
+  Words words = {"ranpool", "site", path("pool"), "0", "--keys", path("keys"), "--state", path("new/state")};
+  EXPECT_EQ(run(words), 2);
+  words.back() = path("state");
+  sockets.erase(kSite);
+  children.try_emplace(kSite, command(words, "site-0.log"));
+  wait_for_log(kSite, "is up");
+  stop_all();
+  EXPECT_TRUE(fs::exists(path("state/node-state")));
+}
+
 TEST_F(Guards, AFullStateFolderFailsADryRun) {
   if (run({"unshare", "--map-root-user", "--mount", "true"}) != 0) GTEST_SKIP() << text();
   configure();

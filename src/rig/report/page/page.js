@@ -4,6 +4,7 @@
 const { runs, figures } = JSON.parse(document.getElementById("data").textContent);
 const comparing = runs.length > 1;
 const FAILOVERS_SHOWN = 4;
+const SITES_SHOWN = 8;
 
 function add(parent, tag, className = "", text = "") {
   return parent.appendChild(Object.assign(document.createElement(tag), { className, textContent: text }));
@@ -120,6 +121,24 @@ function addSurges() {
   }
 }
 
+// The worst served come first.
+function addSites() {
+  const grid = section("Sites");
+  const trouble = (s) => 1 - s.on_time_share + s.refused_prb_share + s.downlink_blank_share;
+  for (const { report } of runs) {
+    const sites = [...(report.sites ?? [])].sort((a, b) => trouble(b) - trouble(a) || b.acked_mbps - a.acked_mbps);
+    const rows = sites.map((s) => [s.name, s.carriers, percent(s.offered_load), `${s.acked_mbps.toFixed(1)} Mbit/s`,
+      percent(s.on_time_share), percent(s.refused_prb_share), percent(s.downlink_blank_share)]);
+    const heading = ["Site", "Carriers", "Uplink load", "Acknowledged", "On time", "PRBs refused", "Downlink blank"];
+    const card = add(grid, "section", comparing ? "card" : "card wide");
+    addTable(card, heading, rows.splice(0, SITES_SHOWN));
+    if (rows.length === 0) continue;
+    const more = add(card, "details");
+    add(more, "summary", "", `${rows.length} more`);
+    addTable(more, heading, rows);
+  }
+}
+
 function addFailovers() {
   const count = Math.max(...runs.map((run) => run.report.failovers.length));
   if (count === 0) return;
@@ -150,5 +169,6 @@ for (const [title, panels] of Object.entries(PANELS)) {
 }
 addSurges();
 addFailovers();
+addSites();
 addFigures();
 document.body.dataset.charts = Object.keys(Chart.instances).length;

@@ -1,0 +1,121 @@
+#include "rig/scenario/csv.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "rig/scenario/text.h"
+
+namespace ranpool::rig {
+namespace {
+
+constexpr std::string_view kSeparators = ",;\t| ";
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+constexpr std::size_t kLongestRow = 1 << 16;
+constexpr int kMostTitleLines = 100;
+
+/// Splits a row, taking off spaces and quotes. False if it ends inside quotes.
+bool split(std::string_view row, char separator, std::vector<std::string_view>& fields) {
+  fields.clear();
+  if (separator == ' ') row = text::trimmed(row);
+  for (std::size_t at = 0;; ++at) {
+    while (at < row.size() && row[at] == ' ') ++at;
+    const std::size_t start = at;
+    for (; at < row.size() && row[at] == '"'; ++at) {
+      at = row.find('"', at + 1);
+      if (at == std::string_view::npos) return false;
+    }
+    while (at < row.size() && row[at] != separator) ++at;
+    std::string_view field = text::trimmed(row.substr(start, at - start));
+    if (field.starts_with('"') && field.ends_with('"'))
+      field = text::trimmed(field.substr(1, field.size() - 2));
+    fields.push_back(field);
+    if (at == row.size()) return true;
+  }
+}
+
+/// A spreadsheet's #N/A or #DIV/0! is a bad value, not a comment.
+bool is_comment(std::string_view row) {
+  row = text::trimmed(row);
+  return row.starts_with('#') && (row.size() == 1 || row[1] < 'A' || row[1] > 'Z');
+}
+
+}  // namespace
+
+void Csv::fail(std::string_view cause) const {
+  throw InputError(fmt::format("{}:{}: {}", name_, line_, cause));
+}
+
+// Adds to `row_`. A line ends in LF, CRLF or CR.
+bool Csv::append_line() {
+  std::streambuf& bytes = *in_.rdbuf();
+  int c = bytes.sbumpc();
+  if (c == EOF) return false;
+  ++line_;
+  for (; c != EOF && c != '\n' && c != '\r'; c = bytes.sbumpc()) {
+    if (row_.size() == kLongestRow) fail(fmt::format("the row is over {} bytes long", kLongestRow));
+    row_.push_back(static_cast<char>(c));
+  }
+  if (c == '\r' && bytes.sgetc() == '\n') bytes.sbumpc();
+  return true;
+}
+
+bool Csv::read_line() {
+  row_.clear();
+  if (!append_line()) return false;
+  if (row_.starts_with(kByteOrderMark)) row_.erase(0, kByteOrderMark.size());
+  return true;
+}
+
+void Csv::find_header(const std::function<Fields(const Fields&)>& lacks, std::string_view wanted,
+                      std::size_t all) {
+  std::string nearest;
+  std::size_t fewest = all;
+  while (line_ < kMostTitleLines && read_line()) {
+    if (row_.find('\0') != std::string::npos) fail("this is not UTF-8 text; save it as CSV in UTF-8");
+    if (row_.starts_with('#')) row_.erase(0, 1);
+    for (const char separator : kSeparators) {
+      if (!split(row_, separator, fields_)) continue;
+      const Fields lacking = lacks(fields_);
+      if (lacking.empty()) {
+        separator_ = separator;
+        header_.assign(fields_.begin(), fields_.end());
+        return;
+      }
+      if (lacking.size() >= fewest) continue;
+      fewest = lacking.size();
+      nearest = fmt::format("; line {} needs exactly one of: {}", line_, fmt::join(lacking, ", "));
+    }
+  }
+  throw InputError(fmt::format("{}: found no header with {}{}", name_, wanted, nearest));
+}
+
+bool Csv::is_only(std::size_t place) const {
+  return header_.size() > 1 && !field(place).empty() &&
+         std::ranges::count(fields_, std::string_view()) == std::ssize(fields_) - 1;
+}
+
+bool Csv::next_row() {
+  const auto is_empty = [](std::string_view field) { return field.empty(); };
+  const auto is_heading = [](std::string_view field, const std::string& heading) {
+    return field.size() == heading.size() && (field.empty() || field[0] > '9') &&
+           text::lower(field) == text::lower(heading);
+  };
+  while (read_line()) {
+    if (is_comment(row_)) continue;
+    while (!split(row_, separator_, fields_)) {
+      row_.push_back('\n');
+      if (!append_line()) fail("the file ends inside a quoted value");
+    }
+    if (std::ranges::all_of(fields_, is_empty) || std::ranges::equal(fields_, header_, is_heading)) continue;
+    if (std::ssize(fields_) > std::ssize(header_) &&
+        !std::all_of(fields_.begin() + std::ssize(header_), fields_.end(), is_empty)) {
+      fail(fmt::format("the row has {} values, but the header has {}", fields_.size(), header_.size()));
+    }
+    return true;
+  }
+  return false;
+}
+
+}  // namespace ranpool::rig

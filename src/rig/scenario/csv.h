@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <istream>
+#include <string>
+#include <vector>
+
+namespace ranpool::rig {
+
+/// A table as people save it: any usual separator and line end, quotes, comments, and titles above the
+/// header. Throws InputError with the file and line.
+class Csv {
+ public:
+  using Fields = std::vector<std::string_view>;
+
+  /// `in` outlives it.
+  Csv(std::istream& in, std::string name) : in_(in), name_(std::move(name)) {}
+
+  /// Reads up to the first line for which `lacks` names nothing. `wanted` describes a header, and one that
+  /// lacks `all` is not worth mentioning.
+  void find_header(const std::function<Fields(const Fields&)>& lacks, std::string_view wanted,
+                   std::size_t all);
+  /// Goes to the next row that is neither empty nor the header again, as when files are joined.
+  bool next_row();
+
+  /// Empty beyond the row's end.
+  std::string_view field(std::size_t place) const { return place < fields_.size() ? fields_[place] : ""; }
+  /// Whether the row leaves all of the header's other columns empty, and there are some.
+  bool is_only(std::size_t place) const;
+  [[noreturn]] void fail(std::string_view cause) const;
+
+ private:
+  bool append_line();
+  bool read_line();
+
+  std::istream& in_;
+  std::string name_;
+  char separator_ = ',';
+  std::vector<std::string> header_;
+  std::int64_t line_ = 0;
+  std::string row_;
+  Fields fields_;
+};
+
+}  // namespace ranpool::rig

@@ -1,0 +1,55 @@
+#include "rig/scenario/inventory.h"
+
+#include <fmt/format.h>
+
+#include "rig/scenario/forms.h"
+
+namespace ranpool::rig {
+
+std::string Inventory::csv() const {
+  std::string text = "site,prbs,antennas,fibre_km,ul_prb_util,dl_prb_util\n";
+  for (const Site& site : sites) {
+    std::string name;
+    for (const char c : site.name) name.append(c == '"' ? 2 : 1, c);
+    for (const Carrier& carrier : site.carriers) {
+      text += fmt::format("\"{}\",{},{},{},{}\n", name, carrier.prbs, carrier.antennas,
+                          static_cast<double>(site.fibre_delay) / form::kKilometres,
+                          fmt::join(carrier.utilisation, ","));
+    }
+  }
+  return text;
+}
+
+void apply_inventory(Scenario& scenario) {
+  const std::vector<Inventory::Site>& sites = scenario.inventory.sites;
+  protocol::Settings& settings = scenario.settings;
+  settings.sites = static_cast<int>(sites.size());
+  settings.carriers_per_site = settings.prbs = settings.phy.antennas = 0;
+  settings.fibre_delay = 0;
+  settings.site_fibre.clear();
+  for (const Inventory::Site& site : sites) {
+    settings.carriers_per_site = std::max(settings.carriers_per_site, static_cast<int>(site.carriers.size()));
+    settings.fibre_delay = std::max(settings.fibre_delay, site.fibre_delay);
+    settings.site_fibre.push_back(site.fibre_delay);
+  }
+  settings.carrier_prbs.assign(settings.carriers(), 0);
+  double uplink = 0;
+  double downlink = 0;
+  for (std::size_t site = 0; site < sites.size(); ++site) {
+    std::size_t id = site * settings.carriers_per_site;
+    for (const Inventory::Carrier& carrier : sites[site].carriers) {
+      settings.carrier_prbs[id++] = carrier.prbs;
+      settings.prbs = std::max(settings.prbs, carrier.prbs);
+      settings.phy.antennas = std::max(settings.phy.antennas, carrier.antennas);
+      uplink += carrier.prbs * carrier.utilisation[0];
+      downlink += carrier.prbs * carrier.utilisation[1];
+    }
+  }
+  const auto mean = [&](double prbs, Direction direction) {
+    return std::min(prbs / static_cast<double>(settings.all_prbs()), 1.0) * scenario.tdd.share(direction);
+  };
+  scenario.traffic.uplink_load = mean(uplink, Direction::kUplink);
+  scenario.traffic.downlink_load = mean(downlink, Direction::kDownlink);
+}
+
+}  // namespace ranpool::rig

@@ -1,0 +1,1 @@
+ranpool_test(inventory ONE_THREAD ranpool::sizing)
