@@ -1,12 +1,10 @@
-# A real server dies with over 2,000 cheap code blocks in flight. Its six sites fill up for a few slots, and a
-# deadline of 6 ms lets that many be admitted. Needs about 24 cores.
+# As near to takeover-2000.yaml as one machine of 32 cores comes in real time, at the default deadline, decoder and MTU.
+# The sites of one server fill up for a few slots, and it dies.
 duration_s: 0.6
-sites: 24
-harq: {deadline_us: 6000}
-pool: {servers: 4, cores_per_server: 3, placement: even, sharing: false}
-decoder: {kind: tunable, us_per_block: 2, spread: 0.1}
-fronthaul: {compression: 3, mtu: 60000}
-traffic: {uplink_load: 0.001, downlink_load: 0.001, small_share: 0, snr_db: [27, 28], target_bler: 0.3}
+sites: 18
+carrier: {users: 512}
+pool: {servers: 3, cores_per_server: 6, placement: even}
+traffic: {uplink_load: 0.005, downlink_load: 0.005, snr_db: [27, 28], small_share: 0.4, user_skew: 0}
 events:
-  - {at_s: 0.5, do: surge, sites: [0, 4, 8, 12, 16, 20], uplink_load: 1, for_s: 0.009}
-  - {at_s: 0.508, do: kill, node: server-0}
+  - {at_s: 0.5, do: surge, sites: server-0, uplink_load: 1, for_s: 0.006}
+  - {at_s: 0.50425, do: kill, node: server-0}

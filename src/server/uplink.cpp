@@ -1,7 +1,5 @@
 #include "server/uplink.h"
 
-#include <ranges>
-
 namespace ranpool::server {
 namespace {
 // Four blocks in five cost less than this, and together a quarter of the time.
@@ -204,8 +202,9 @@ void Uplink::withdraw(UplinkSlot& slot) {
 }
 
 void Uplink::send_verdicts_if_all(UplinkSlot& slot) const {
+  const std::span<Attempt> attempts = slot.attempts.span();
   // From the end, since the last to be sent is mostly the last to be decoded.
-  if (std::ranges::all_of(slot.attempts.span() | std::views::reverse, &Attempt::resolved))
+  if (std::all_of(attempts.rbegin(), attempts.rend(), std::mem_fn(&Attempt::resolved)))
     parts_.sites.hurry(*slot.site);
 }
 

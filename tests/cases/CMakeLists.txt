@@ -17,6 +17,9 @@ foreach(name IN ITEMS
     sim-server-one-upper-away
     sim-loss-unplayed-rows
     sim-server-one-spare-is-enough
+    sim-server-five-neighbours-die
+    sim-server-kestrel-three-servers
+    sim-server-takeover-2000
 )
   add_test(NAME cases.${name} COMMAND Python3::Interpreter -B expect.py --program $<TARGET_FILE:ranpool> ${name}.yaml
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})

@@ -16,7 +16,7 @@ constexpr std::size_t kLimit = std::size_t{1} << 20;
 
 /// One server's held blocks and spool, through its lives, on a modelled disk.
 struct Holder {
-  explicit Holder(rig::DiskFaults faults = {}, std::uint64_t seed = 1)
+  explicit Holder(const rig::DiskFaults& faults = {}, std::uint64_t seed = 1)
       : disk([this] { return now(); }, faults, seed) {
     settings.spool.bytes = kLimit;
     host.its_disk = &disk;
