@@ -49,7 +49,7 @@ class Drill:
     def __init__(self, rig: Rig, nodes: Sequence[str], every_us: float) -> None:
         self.rig, self.every_us = rig, every_us
         self.hosts = {node: Host(rig, node) for node in nodes}
-        self.delay_us = 0.0  # of the episode, by its backups: they must get older before they are restored
+        self.delay_us = 0.0  # of the episode, whose steps must keep their distance on a busy machine
         self.began_us: dict[Blow, float] = {}
 
     def begin(self, blow: Blow) -> None:
@@ -71,7 +71,7 @@ class Drill:
         else:
             if (status := victim.reap()) != 0 and blow.how == "term":
                 raise Failure(f"{blow.node} ended with {status} when it was asked to stop")
-            victim.start(blow.lose)
+            victim.start(blow.lose, self.began_us[blow])
 
     def back_up(self, node: str) -> None:
         """A copy of a running node's files would be torn, as no crash leaves them."""
@@ -87,11 +87,11 @@ class Drill:
         ]
         for blow in blows:
             steps += [(blow.start, partial(self.begin, blow)), (blow.end, partial(self.end, blow))]
-        self.delay_us = 0
+        self.delay_us = max(0, self.rig.air_us() - episode * self.every_us)
         for share, step in sorted(steps, key=lambda step: step[0]):
             self.wait_until((episode + share) * self.every_us + self.delay_us)
             step()
-        self.wait_until((episode + 1) * self.every_us)
+        self.wait_until(max((episode + 1) * self.every_us, self.rig.air_us() + 0.1 * self.every_us))
 
     def wait_until(self, air_us: float) -> None:
         time.sleep(max(0, (air_us - self.rig.air_us()) * self.rig.number("network.yaml", "time_scale") / 1e6))

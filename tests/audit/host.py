@@ -6,6 +6,7 @@ Example: tests/audit/host.py start pool server-0 --memory /run/drill --disk /srv
 
 import argparse
 import json
+import math
 import re
 import shutil
 import signal
@@ -88,9 +89,10 @@ class Host:
             )
 
     def back_up(self) -> None:
+        taken_us = self.rig.air_us()
         shutil.rmtree(self.backup, ignore_errors=True)
         self.backup.mkdir(parents=True)
-        (self.backup / "time").write_text(str(self.rig.air_us()))
+        (self.backup / "time").write_text(str(taken_us))
         shutil.copytree(self.state, self.backup / "state")
         if self.spool.exists():
             shutil.copytree(self.spool, self.backup / "spool")
@@ -112,9 +114,10 @@ class Host:
             for piece in self.history():
                 shutil.move(piece, aside / "history")
             shutil.copytree(self.backup / "history", self.rig.pool / "history", dirs_exist_ok=True)
+            self.note("rollback", self.rig.air_us())
         self.note("restore", float((self.backup / "time").read_text()))
 
-    def start(self, lose: str = "nothing") -> None:
+    def start(self, lose: str = "nothing", stopped_us: float = math.inf) -> None:
         """The application's ledger is never lost: the pool may forget what that has synced."""
         if lose != "nothing":
             self.state.rename(self.wrecks / f"state-{time.time_ns()}")
@@ -123,7 +126,8 @@ class Host:
             if lose in RESTORES:
                 self.restore(history_too=lose == "snapshot")
             self.state.mkdir(exist_ok=True)
-            self.note("reboot", self.rig.air_us())
+        if self.log.exists():
+            self.note("kill" if lose == "nothing" else "reboot", stopped_us)
         with self.log.open("ab") as log:
             self.process = subprocess.Popen(self.command(), stdout=log, stderr=log)
 
@@ -165,7 +169,9 @@ class Host:
             "--start-at",
             epoch_s,
         ]
-        subprocess.run([*configure, "--first-port", str(first_port)], check=True, capture_output=True)
+        # A history leaves room for every spool on its host, and here all servers are on one.
+        configure += ["--first-port", str(first_port), "--set", "spool.mb=1", "--force"]
+        subprocess.run(configure, check=True, capture_output=True)
         command: list[str | Path] = [program, self.kind, pool, *self.index, "--state", state, "--no-metrics"]
         with subprocess.Popen(command, stderr=subprocess.PIPE) as process:
             end = time.monotonic() + PATIENCE_S

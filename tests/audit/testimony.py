@@ -5,12 +5,13 @@ Example, with a copy of each host's folder: tests/audit/testimony.py ledger copi
 """
 
 import json
+import math
 import re
 import shutil
 import subprocess
 import sys
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 import audit
@@ -19,7 +20,8 @@ import record
 from findings import Findings
 from record import CRASHES, Fault, Line, Setting
 
-APPLICATIONS_EVENTS = ("deliver", "gap", "end", "rewind")
+ROLLBACKS = "histories rolled back"
+CALLS = ("deliver", "gap", "end", "rewind")
 
 
 def read_lines(path: Path) -> Iterator[Line]:
@@ -27,55 +29,81 @@ def read_lines(path: Path) -> Iterator[Line]:
         yield from map(json.loads, file)
 
 
+def files(folders: Sequence[Path], name: str) -> Iterator[Line]:
+    for folder in folders:
+        for path in sorted(folder.glob(f"{name}/*")):
+            yield from read_lines(path)
+
+
+def identity(line: Line) -> tuple[object, ...]:
+    if line["ev"] in CALLS:  # They repeat after a reboot.
+        return line["ev"], line["user"], line["seq"], line["t_us"]
+    return tuple(line.get(key) for key in ("ev", "node", "life", "user", "seq", "slot", "end", "digest"))
+
+
 class Testimony(audit.Sources):
     """The run's history, with the ledger's lines, the salvaged ones, and the faults as they were caused."""
 
     def __init__(self, program: Path, run: Path, folders: Sequence[Path]) -> None:
         super().__init__(program, run)
-        self.folders = folders
-        self.setting = record.read_setting(run)
+        self.setting = setting = record.read_setting(run)
         self.salvaged: dict[int, list[Line]] = defaultdict(list)  # by carrier
-        self.deeds = [Fault(**deed) for deed in self.files("deeds")]
-        per_carrier = self.setting.places // self.setting.carriers
-        for line in self.files("salvaged"):
-            if line["ev"] == "hold":
-                # A piece of history that does not begin with its life cannot tell which that was.
-                crashes = (
-                    f for f in self.setting.faults if f.node == line["node"] and f.end_us > line["t_us"]
-                )
-                line["life"] = min(fault.life for fault in crashes)
+        per_carrier = setting.places // setting.carriers
+        for line in files(folders, "salvaged"):
             if "user" in line:
-                self.salvaged[line["user"] % self.setting.places // per_carrier].append(line)
-            elif "carrier" in line:
+                self.salvaged[line["user"] % setting.places // per_carrier].append(line)
+            elif line["ev"] == "submit":
                 self.salvaged[line["carrier"]].append(line)
+        self.deeds = [Fault(**deed) for deed in files(folders, "deeds")]
+        self.crashes: dict[str, list[Fault]] = defaultdict(list)
+        for deed in self.deeds:
+            if deed.action in CRASHES:
+                self.add_crash(deed)
+        if folders:
+            self.take_faults_from_deeds()
+            book = (folders[0] / "network.yaml").read_text()
+            setting.domains |= dict(re.findall(r"(server-\d+): (?!127\.)([^:]+):", book))
 
-    def files(self, name: str) -> Iterator[Line]:
-        for folder in self.folders:
-            for path in sorted(folder.glob(f"{name}/*")):
-                yield from read_lines(path)
+    def add_crash(self, deed: Fault) -> None:
+        """A host that lost power could not note when. It was last heard then."""
+        earlier = self.crashes[deed.node]
+        if deed.start_us > deed.end_us:
+            since_us = earlier[-1].end_us if earlier else -math.inf
+            heard = (fault.start_us for fault in self.setting.faults if fault.node == deed.node)
+            deed = deed._replace(
+                start_us=max((t for t in heard if since_us < t < deed.end_us), default=deed.end_us)
+            )
+        earlier.append(deed._replace(life=len(earlier) + 1))
+
+    def take_faults_from_deeds(self) -> None:
+        setting = self.setting
+        setting.faults = [fault for fault in setting.faults if fault.action not in CRASHES]
+        setting.faults += [deed for deed in self.deeds if deed.action in ("pause", "full_disk")]
+        setting.unrecorded_us = []
+        for node, crashes in self.crashes.items():
+            setting.faults += crashes
+            setting.forgot_us[node] = [crash.end_us for crash in crashes if crash.action == "reboot"]
 
     def read_setting(self) -> Setting:
-        setting = self.setting
-        deeds = self.deeds
-        for index, fault in enumerate(setting.faults):
-            if fault.action in CRASHES:
-                reboots = (deed for deed in deeds if deed.node == fault.node and deed.action == "reboot")
-                rebooted = any(fault.start_us <= deed.start_us <= fault.end_us + 1000 for deed in reboots)
-                setting.faults[index] = fault._replace(action="reboot" if rebooted else "kill")
-        setting.faults += [deed for deed in deeds if deed.action in ("pause", "full_disk")]
-        for deed in deeds:
-            if deed.action == "reboot" and deed.node.startswith("site"):
-                setting.forgot_us.setdefault(deed.node, []).append(deed.start_us)
-        setting.unrecorded_us = []
-        book = "".join(path.read_text() for path in self.folders[0].glob("network.yaml"))
-        setting.domains |= dict(re.findall(r"(server-\d+): (?!127\.)([^:]+):", book))
-        return setting
+        return self.setting
 
-    def on_the_runs_clock(self, line: Line, node: str) -> Line:
-        ahead_us = self.setting.clocks_us.get(node, [0])[0]
+    def life_of(self, line: Line) -> int:
+        """By the starts that were really made, since a restored node's own numbers may repeat."""
+        outages = ((crash.start_us + crash.end_us) / 2 for crash in self.crashes[line["node"]])
+        return 1 + len([t_us for t_us in outages if t_us < line["t_us"]])
+
+    def number_life(self, line: Line) -> Line:
+        return line | {"life": self.life_of(line)} if line["ev"] == "hold" and self.deeds else line
+
+    def on_the_runs_clock(self, line: Line) -> Line:
+        """As `ranpool gather` has done for the history's lines."""
+        clocks_us = self.setting.clocks_us.get(line["node"])
+        if not clocks_us or "t_us" not in line:
+            return line
+        ahead_us = round(clocks_us[: self.life_of(line)][-1])
         return line | {key: line[key] - ahead_us for key in ("t_us", "deadline_us") if key in line}
 
-    def without_ghosts(self, lines: Iterator[Line], site: str) -> Iterator[Line]:
+    def without_ghosts(self, lines: Iterable[Line], site: str) -> Iterator[Line]:
         """The rig's devices are in their site's state, so an old state has copies of them, which are none.
 
         Those copies' attempts are left out only while no server grants them.
@@ -91,22 +119,23 @@ class Testimony(audit.Sources):
             yield line
 
     def carrier_lines(self, carrier: int) -> Iterator[Line]:
-        def identity(line: Line) -> tuple[object, ...]:
-            return tuple(line.get(key) for key in ("ev", "node", "life", "user", "seq", "slot"))
-
         site = self.setting.site_of(carrier)
-        missing = {identity(line): line for line in self.salvaged[carrier]}
-        for line in self.without_ghosts(super().carrier_lines(carrier), site):
-            if missing:
+        lines = [self.number_life(line) for line in super().carrier_lines(carrier)]
+        if self.salvaged[carrier]:
+            found = (self.number_life(self.on_the_runs_clock(line)) for line in self.salvaged[carrier])
+            missing = {identity(line): line for line in found}
+            for line in lines:
                 missing.pop(identity(line), None)
-            if line["ev"] not in APPLICATIONS_EVENTS:
-                yield line
-        for line in self.without_ghosts(iter(missing.values()), site):
-            if line["ev"] not in (*APPLICATIONS_EVENTS, "air"):
-                yield self.on_the_runs_clock(line, line["node"] if line["ev"] != "hold" else site)
-        # Servers and upper nodes follow their sites' clocks.
+            lines += missing.values()
+            # A leave bears its slot's start, which can be just before the user's last ACK.
+            lines.sort(key=lambda line: float(line.get("t_us", 0) + record.SLOT_US * (line["ev"] == "leave")))
+        yield from self.without_ghosts((line for line in lines if line["ev"] not in CALLS), site)
+        # Only the upper node's history has its times on the run's clock, and those are all that it is asked.
+        times = {
+            (line["ev"], line["user"], line["seq"]): line["t_us"] for line in lines if line["ev"] in CALLS
+        }
         for line in read_lines(self.folder / "testimony" / str(carrier)):
-            yield self.on_the_runs_clock(line, site)
+            yield line | {"t_us": times.get((line["ev"], line["user"], line["seq"]), line["t_us"])}
 
 
 def judge(program: Path, witness: Path, ledger: Path, folders: Sequence[Path], run: Path) -> Findings:
@@ -123,11 +152,17 @@ def judge(program: Path, witness: Path, ledger: Path, folders: Sequence[Path], r
     else:
         (run / "testimony").mkdir(exist_ok=True)
         subprocess.run([witness, "print", (folders or [run])[0], ledger, run / "testimony"], check=True)
-    return audit.audit(Testimony(program, run, folders or [run]))
+    testimony = Testimony(program, run, folders)
+    found = audit.audit(testimony)
+    found.counts[ROLLBACKS] = len([deed for deed in testimony.deeds if deed.action == "rollback"])
+    return found
 
 
 def problems(found: Findings, run: Path, on_time: bool) -> list[str]:
     """`ranpool check` saw no salvaged lines, so its counts may be lower. Its verdicts must be the same."""
+    if found.counts[ROLLBACKS]:
+        print("`ranpool check` was shown a false history, so its verdicts are not compared.")
+        return audit.describe(found, on_time)
     promises = record.read_json(run / "report.json")["promises"]
     differing = (name for name in audit.SAFETY if promises[name] == (name in found.promises_broken()))
     return audit.describe(found, on_time) + [
