@@ -41,6 +41,7 @@ others nothing, yet a full row pays to say so. Priming reads the rest without st
 
 The decoder takes 9 to 11% less time on the mix: 12% for large blocks, and only 3 to 6% for small ones, whose priming rows wait for each other. The same work
 also decodes more: 11% fewer small blocks and 16% fewer large ones fail (40,000 and 4,600 blocks, fresh seed), and all 16 points of `docs/codec.md` gain 0.01 to 0.13 dB.
+On another machine, idle and with AVX2 only, `bench_phy`'s whole uplink chain went from 969 to 880 ns a PRB (medians of 8 alternate runs, 932 to 1,305 and 868 to 956).
 Giving up sooner would have turned that into 1% more speed, but a retransmission also costs the link and the front end.
 
 Two things went wrong on the way. Leaving the extension rows out at up to 25% failed checks cost combined high-rate blocks 0.06 dB, so the limit is 20%. And more

@@ -26,3 +26,6 @@ many small ones. The margin is added before rounding up to whole servers of a ty
 
 **The boxes get the benefit of the doubt:** no margin, no spare, no fibre, and a standby whose cores are not counted. Rounding a margin up to whole cores would have
 doubled most of them, and the gain with it.
+
+**Still wrong.** One network's link came out 23% apart on two seeds. Its margin of cores had rounded to nothing, and an unlimited link also mended each failed run, so the link
+grew five times before the cores did. Trying a link only a third faster first should tell the two apart, but was not measured.
