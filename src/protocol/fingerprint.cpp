@@ -60,7 +60,8 @@ auto terms_of(const Settings& s, std::uint32_t version) {
                     digest_term("carrier.tdd", s.tdd_pattern),
                     digest_term("placement of sites (from seed, traffic and pool.placement)", s.site_weights),
                     Term{"count of uplink streams (from carrier.antennas and radio.combining)",
-                         s.phy.streams(), nr::kMaxAntennas}};
+                         s.phy.streams(), nr::kMaxAntennas},
+                    Term{"pool.port_gbps", std::llround(s.port_gbps * 1000), 1'000'000, 1000}};
 }
 
 // Odd, so that it has an inverse: a change of one term always shows, and can be read back.
