@@ -1,0 +1,81 @@
+# Shards
+
+**Problem.** [One turn at a time](the-turn.md) capped a server at about 35 sites. Simulated at 0.1.0, a surge on default 16-core servers was 92% on time with the cores 28% busy, and 2,626
+code blocks in flight were taken over in 612 us, because a full turn delayed its own heartbeats and the cure for that was patience.
+
+Figures are simulated unless they say live, from one seed of 0.1 to 0.5 s.
+
+## What a shard is
+
+| option | why not, or why |
+| --- | --- |
+| A shard is a server of its own, with a name and an address | Names are in histories, spools and configured folders, and the peers and the dealing tree would grow with the cores |
+| The turn alone is split | Sending and the one socket cost as much as the turn |
+| **Planes: a site is in the same shard on every server** | A shard is the old single-writer server over fewer sites, and talks only to its own number. No slot-path message crosses shards |
+
+The spool stayed one log for each host. Blocks reach it only after 20 ms unconfirmed, so a lock is cheap, and files of any earlier life restore with any number of shards. A log for each shard would
+have had to share old files, and sync several times as often.
+
+## How many, and stealing
+
+| | 120 sites on 3 x 8 cores: PRBs refused, core use | `surge-default-servers`, 3 x 16: admitted in the surge, on time |
+| --- | --- | --- |
+| 2 shards | 88%, 24% | 7.6 Gbit/s, 100% |
+| 4 | 6.7%, 33% | 15.0, 100% |
+| 6 | 0.03%, 36% | |
+| **8: one a core, or one a site** | 0, 38% | 19.2, 100% |
+| 8, no stealing | 0, 38%; verdict p99.9 1,243 us against 1,000 | 21.0, **67%** |
+
+Packets are half of all work, so "as few shards as the packets need" is most of the cores, and a surge needs more than the mean does. The choice is one a core. Without stealing, admission's one ledger for
+the host is simply wrong.
+
+## What shards cost a small server
+
+**Wrong guess:** that running a site to completion on one core would pay for itself. Each shard pays for its own rounds and destinations. Share of the cores that is not jobs, `capacity.yaml` (4 x 3 cores):
+
+| | 48 sites | 108 sites |
+| --- | --- | --- |
+| 0.1.0 | 20.6% | 29.0% at 88 sites |
+| Three shards, with heartbeats of their own | | 43.5% at 88 sites |
+| Grants ride with the downlink, ACKs leave together, three standbys and not five, releases once a slot, a packet priced at 3.5 us and not 4.3 | | 43.2% |
+| A round every four times its length, from 35 to 100 us | 26.4% | 37 to 38.5% |
+| **Batches stand in for heartbeats** | 24.1% | 35.6%; 0.13% refused |
+| the same with two shards | 20.8% | 34.2%; 2.5% refused |
+
+Live at 16 carriers a core, on a slow host, a carrier-slot spent 9.0 us outside jobs at 0.1.0, 15.2 with the first shards, and 12.2 before the last step. I had estimated that step at 1.5% of the
+cores and dropped it; the live gap was just what the heartbeats cost there.
+
+A site now gets about three datagrams a slot. The price is about 100 us on the median verdict. Plans and marks still travel alone, and verdicts are not bitmaps: bytes were not what cost.
+
+What went wrong on the way:
+
+- Wider rounds throttled a shard that had a backlog, since a round reads for 50 us at most. Two of the search's old failures came back. A backlog now gets the next round at once.
+- A grant that waits can die with its owner after the standby has been told of it. The standby now admits again if it has not heard the owner since grants were due. The search then found the owner
+  that restarts within 36 us, and so is never silent.
+- Batches as heartbeats gave 100 wrong suspicions a second on each server, from batches that lay unread. The shards are now hurried just before the verdict, which left none, and a receiver whose shards lag asks for real heartbeats.
+- With no patience at all, 300 us of jitter in the office made every partner a suspect. It is back in a small form: only repeated wrong suspicions add any, for 3 ms each.
+
+## Takeover
+
+Heartbeats stay at 100 us and the silence at 200, so existing folders keep their meaning. `scenarios/takeover-2000.yaml` on 100 fresh seeds: 2,330 to 3,136 code blocks in flight, all on time, reassigned in 203 to
+252 us, and all 40,372 soft buffers kept. Preparing hedges ahead was not needed.
+
+**Wrong guess:** that more cores would put more in flight. A 100 Gbit/s port carries about 1,500 full code blocks a slot, and they are answered within one, so large blocks alone stop at about 1,400 with 16 to 32 cores.
+The scenario has small blocks too, and kills the server where most are in flight; at the emptiest moment of a slot there are 1,500.
+
+## Placement
+
+Pure rendezvous hashing would give a shard as many partners as it has sites, and a batch for each. So owners are dealt by weight as before, standbys come from a round-robin tournament, which is mutual, so that
+one datagram carries copies one way and receipts for the other, and only spares are hashed. Servers keep beacons with those they have dealt with, and greet strangers while they have fewer than three possible holders.
+
+| choice of shard | Kestrel on 3 x 16, priced without bundles: PRBs refused |
+| --- | --- |
+| By weight on each server alone, which put every server's heaviest site in shard 0 | 8.2% |
+| **By the weight on both servers of the pair** | 0.4% |
+
+Six standbys for three shards refused less of Kestrel on 11 x 3 cores without bundles (1.9% against 6.5%), for 5.6 points more of the cores.
+
+## The benchmark
+
+`ranpool bench server` records what one server of a simulated pool receives, with real samples, and replays it to the real runtime at the highest speed that holds. A feeder that made traffic as it went
+would have needed the cores that the server is being measured on. Only receipts are made live, because recorded ones overtake a slower server's copies.
