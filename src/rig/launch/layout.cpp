@@ -22,6 +22,7 @@ constexpr double kRigCoreUse = 0.25;
 // Rough core time for one slot, in microseconds, from runs on the test machine.
 constexpr double kPerCarrier = 4;
 constexpr double kPerFullUplink = 150;
+constexpr double kPerFadingUplink = 190;
 constexpr double kPerFullDownlink = 60;
 constexpr double kPerWaveform = 700;
 constexpr double kPoolPerFullUplink = 700;
@@ -57,15 +58,18 @@ double in_cores(double micros_per_slot) { return micros_per_slot * micros(1) / k
 // The cores that all sites keep busy at true time.
 double site_cores(const Scenario& scenario) {
   const Loads loads = peak_loads(scenario);
+  const int antennas = scenario.settings.phy.antennas;
+  const double per_full_uplink =
+      antennas * (scenario.propagation.is_still() ? kPerFullUplink : kPerFadingUplink);
   return in_cores(scenario.settings.real_carriers() *
-                  (kPerCarrier + loads.uplink * kPerFullUplink + loads.downlink * kPerFullDownlink +
-                   (scenario.time_samples ? kPerWaveform : 0)));
+                  (kPerCarrier + loads.uplink * per_full_uplink + loads.downlink * kPerFullDownlink +
+                   (scenario.time_samples ? antennas * kPerWaveform : 0)));
 }
 
 double stretched_scale(const Scenario& scenario, int cores) {
   const protocol::Settings& settings = scenario.settings;
   const Loads loads = peak_loads(scenario);
-  double per_full_uplink = kPoolPerFullUplink;
+  double per_full_uplink = kPoolPerFullUplink * (3 + settings.phy.streams()) / 4;
   if (settings.phy.kind == phy::Config::Kind::kTunable) {
     per_full_uplink = phy::shape(phy::kMaxPrbs, phy::kMaxMcs).code_blocks * settings.phy.us_per_block;
   }
