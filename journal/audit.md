@@ -8,32 +8,32 @@ history format, without reading `src/rig/check`. It is in `tests/audit`, in Pyth
 
 ## What is promised, and the rule for each
 
-| promise | claim | rules in `rules.py` |
+| promise | claim | rules in `findings.py` |
 | --- | --- | --- |
 | 1 | An attempt ends once, by a deadline that only the site's clock can move | `two_outcomes`, `outcome_after_deadline`, `deadline_moved`, `block_without_outcome` |
-| 1 | A block is sent unchanged until its ACK, and never after | `resent_with_other_bytes`, `sent_after_ack` |
+| 1 | A block is sent unchanged until its ACK, and never after. No number is used twice, whatever a site forgets | `resent_with_other_bytes`, `sent_after_ack`, `sent_after_leaving` |
 | 1 | It is delivered once, intact, and only after its ACK | `delivered_twice`, `delivered_corrupt`, `delivered_without_ack`, `delivered_before_ack` |
-| 2 | At the ACK, two servers hold the device's bytes; a life dead for 10 ms does not count | `ack_before_two_copies`, `ack_on_dead_copy`, `held_corrupt` |
-| 2 | No crash takes the last copy of an undelivered block, and none is lost | `last_copy_crashed`, `acked_block_lost` |
-| 2 | Unless another fault hinders it, a crash is repaired (100 ms is allowed) | `not_repaired` |
-| 2 | A power cut of all servers loses nothing acknowledged before the spool's bound, and only a permitted loss stops a user | `lost_before_spool_bound`, `acked_block_lost` |
-| 3 | A user ends once, on its site's word or an operator's, after its last block and before its place's next user | `ended_without_word`, `orphaned_without_removal`, `ended_out_of_turn`, `delivered_after_end`, `place_taken_early`, `sent_after_leaving` |
-| 3 | Only an operator ends a user behind a block that a power cut took | `ended_behind_a_loss` |
-| 3 | A user's blocks come as 0, 1, 2, across restarts too | `out_of_order` |
+| 1 | Or it is marked in doubt, if its site has lost its memory or was removed | `doubted_without_cause` |
+| 2 | At the ACK, servers in two failure domains hold the device's bytes; a life dead for 10 ms does not count | `ack_before_two_copies`, `ack_in_one_domain`, `ack_on_dead_copy`, `held_corrupt` |
+| 2 | One crash never takes the servers' last copy, and is repaired within 100 ms unless another fault hinders that | `last_copy_crashed`, `not_repaired` |
+| 2 | Nothing is lost while its site remembers, and only a reboot makes a site forget | `lost_while_site_remembered`, `forgot_without_reboot` |
+| 2 | What is lost is named to the application, and only once no copy is left. That still breaks the promise | `lost_in_silence`, `lost_with_a_copy_left`, `lost_with_every_copy` |
+| 3 | A user's blocks and gaps come as 0, 1, 2. What a reboot takes from the application is owed again | `out_of_order`, `gap_without_cause`, `rewound_without_reboot` |
+| 3 | A user ends once, on its site's word, its reboot or its removal, after its last block and before its place's next user | `ended_without_word`, `orphaned_without_cause`, `ended_out_of_turn`, `delivered_after_end`, `place_taken_early` |
 | 4 | A running site airs only its own carrier's slots, once, in order, as submitted | `aired_by_another_site`, `aired_twice_or_backwards`, `aired_wrong_data`, `aired_while_stopped` |
 | 5 | A refusal comes before the slot's samples are due to have left | `refused_late` |
-| 5 | 99.9% of admitted slots are on time, through overload and server faults | the share outside other faults, and the share within surges |
-| | Every block is acknowledged in the end, and every user that left ends; memory is flat and under 1 GB | `never_acked`, `never_ended`; `memory.py` |
+| 5 | 99.9% of admitted slots are on time, through overload, full disks, and stops of servers and upper nodes | the share outside other faults and the 50 ms after them, and the share within surges |
+| | No user stops: every block is acknowledged in the end, and every user that went ends. Memory is flat and under 1 GB | `never_acked`, `never_ended`; `memory.py` |
 
-Each rule has a planted violation in the tests. Twelve counts and four verdicts must also equal those of `ranpool check`.
-That checker excuses a whole run's lateness for one partition; this one excuses only the fault and the 50 ms after it.
+Each rule has a planted violation in the tests. Fifteen counts and four verdicts must also equal those of `ranpool check`.
+The sections up to [the drill](#the-drill) are about 0.1.0, whose rules let a power cut take what was within the spool's bound.
 
 **What neither checker can see.** The history has no line for a freed copy, so one that is freed too early shows only if it is then
-missed. It has no time for a refused block's samples. Both trust the nodes' records, the history printer, and its digest of a submission.
+missed. It has no time for a refused block's samples. Both trust the sites' and servers' records, the history printer, and its digest of a submission.
 
-**What has no rule here.** The failover times, the window of 64 blocks, `pool.held_mb`, the limits on packets, and that a returning server catches up before it answers.
+**What has no rule here.** The failover times, the window of 64 blocks, the limits on memory and packets, the spool's bound, the alerts, and that a returning server catches up before it answers.
 A drain is judged as a crash, so one that leaves a single copy passes if that is repaired. Keys, nonces, counters and the pool map's store are left to the other tests.
-The spool's bound is judged without its proviso, that the disk keeps up (finding 11).
+Of the server's aims, only lateness within surges is judged, and not its scaling or its takeover time.
 
 ## Method
 
@@ -337,6 +337,31 @@ The cause was not isolated. At about that time, the command that later stops the
 Seed 9902 went from 99.47% to 99.89%, with 136 late slots. Seed 10001 had 271. In both, the worst surge was the first (99.60% and 99.39%, with the rig's slots), and a server was killed during it, or 8 ms before it while another was paused.
 These slots were not traced further, and the short runs of finding 14 were not repeated.
 
+## The drill
+
+Both checkers took the upper node's word for what the application had, and the simulator's for what a reboot does. The drill takes neither.
+`witness` is an application on the installed library alone. It appends every block, gap, doubt and end to a ledger with its cursor, syncs that in batches on a thread
+of its own, and writes nothing when it is stopped. It compares each byte with the device's payload, which it works out again from the seed; with another seed, all 294 blocks of a run differed.
+The audit then reads the ledger in place of the upper node's deliveries, and the script's own log in place of the faults that `gather` infers.
+
+| problem | what was tried | choice |
+| --- | --- | --- |
+| An emptied state folder takes the site's last 20 ms of records, which are the ACKs most likely to be lost | Leave them unverified, as `ranpool check` must; read the ring with the product's internal code | Move the folder aside, and afterwards start the node on it, alone, to write them out. No run has an unverified block |
+| The rig's devices live in their site's state, so an old state brings back devices that resend acknowledged blocks | Counting those attempts gave hundreds of false findings a run | Leave them out only while no server grants them. Once one does, the site has resumed and every rule applies |
+| A host that is restored with its history repeats its life numbers, and `gather` misdates its crash | Its lives gave 883 false `ack_on_dead_copy` | Count lives from the starts that were made. `ranpool check` is not compared on such a run |
+
+**17. `ranpool check` reported losses that had not happened**, after a site or an upper node lost its state folder and with it the end of its history. Three cases were found and passed on:
+the tail itself, a user whose leave was in the tail, and a life too short to leave its facts.
+
+**18. A site that is restored from a backup can lose blocks in silence, and have other bytes delivered in their place.** The upper node was away, the site's state and history were both 70 ms old, and
+the host had not rebooted. The site found nothing wrong, and the upper node knew no better, so 450 numbers were used again: 44 acknowledged blocks were lost with no gap, though every server was alive and held them.
+With all servers emptied too, 373 blocks came with the later bytes. The simulator's `state: old` always makes a site forget, so no search could find this. The drill's `site-old-unseen` is that case.
+
+**19. A loss is announced that did not happen.** When the sites and the upper node lost power together 11 s of wall time after the servers had, everything was delivered, but 1,024 users got a gap of unknown length and a critical log line.
+That follows the documents, and errs on the safe side.
+
+**The changed tests were reviewed.** Seven were less strict than before, and were passed on. The main one: the third copy hides the spool, so its random schedules no longer showed its bound.
+
 ## A change to the rig, reviewed
 
 The fault search's seed 703524 lost blocks across two crashes, and the link model was changed (0722579) rather than the protocol. That was
@@ -351,3 +376,5 @@ event's stated end. The search's code is untouched, and it still finds `no_repai
 - The first sampler scanned all of `/proc` from any core. Slots were missed every 1.03 s, its own period. It now reads only the launcher's
   children, on the launcher's core, and the on-time figures above were all taken since.
 - `refused_late` first counted slots in which the site itself was behind, or a link was impaired. Those are now left out, as for lateness.
+- Thirty drill episodes passed before finding 18, some of them meant for it. In those the site's history gave the backup's age away, or a busy machine had let the script kill the site
+  just after its backup. The script now keeps its steps' distances, and restores the history too.
