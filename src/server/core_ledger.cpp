@@ -193,7 +193,9 @@ void CoreLedger::add_downlink(Slot slot, Nanos work, bool conforming, bool admit
   Bucket& in = edit(slot);
   in.downlink_known = true;
   if (admitted) in.downlink += work;
-  if (admitted && conforming) in.conforming_downlink += work;
+  // Were only what is admitted forecast, an uplink that had once squeezed the downlink out would keep it out.
+  const bool is_starved = real(in.conforming_downlink) < rate_ * kSlotTime / kMostError;
+  if (conforming && (admitted || is_starved)) in.conforming_downlink += work;
   if (!conforming) in.excess_downlink += work;
 }
 

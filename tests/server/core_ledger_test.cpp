@@ -85,6 +85,19 @@ TEST_F(Ledger, TheDownlinkKeepsItsUsualTimeBesideAFullUplink) {
   EXPECT_NEAR(static_cast<double>(uplink), kSlotOfWork - kDownlink, kSmall);
 }
 
+TEST_F(Ledger, ADownlinkThatStartsBesideAFullUplinkIsSoonLetIn) {
+  constexpr Nanos kDownlink = micros(500);
+  int admitted = 0;
+  for (Slot slot = 0; slot < 100; ++slot) {
+    ledger.advance(slot, kCores, kWindows);
+    const bool fits = ledger.downlink_room(slot, 0.1) >= kDownlink;
+    if (slot > 20) ledger.add_downlink(slot, kDownlink, true, fits);
+    admitted += slot > 20 && fits ? 1 : 0;
+    fill({.slot = slot + kLead, .work = kSmall, .tokens = 0.1});
+  }
+  EXPECT_GT(admitted, 30);
+}
+
 // Plays what is admitted on ideal cores, with a partner that dies in some slot.
 TEST_F(Ledger, WhateverIsAskedAllThatIsAdmittedEndsInTimeThroughACrash) {
   constexpr Slot kSlots = 400;
