@@ -47,7 +47,7 @@ namespace ranpool::node {
   X(refused_cores, "server: blocks refused for core time")                                             \
   X(refused_memory, "server: blocks refused for held memory")                                          \
   X(refused_alone, "server: blocks refused since no other server could hold a copy")                   \
-  X(downlink_shed, "server: downlink slots left blank at admission")                                   \
+  X(downlink_shed, "server or upper: downlink slots left blank at admission")                          \
   X(suspicions, "server: times a partner fell silent")                                                 \
   X(repair_bytes, "server: bytes of soft state sent to a partner")                                     \
   X(redecoded_blocks, "server: blocks decoded again from the samples that a site kept")                \

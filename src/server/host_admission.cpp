@@ -81,7 +81,9 @@ class PooledAdmission final : public HostAdmission {
       const bool first = &request == requests.data();
       bytes += request.bytes;
       packets += request.work.packets;
-      if (first || (bytes <= site_link && packets <= posting.most_packets)) {
+      // The standby cannot tell a bystander's burst from a surge, and sets one limit for both.
+      const bool is_bystander = request.tokens > 1 - 1 / kLoadSlots;
+      if (first || (bytes <= site_link && (packets <= posting.most_packets || is_bystander))) {
         way.link.add(request);
       } else {
         answers_.add(posting.direction, request, bytes > site_link ? Answer::kNoLink : Answer::kNoCores);

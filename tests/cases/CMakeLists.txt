@@ -15,6 +15,9 @@ foreach(name IN ITEMS
     sim-server-large-blocks
     sim-server-link-falls
     sim-server-one-upper-away
+    sim-server-stadium-both-ways
+    sim-server-stadium-wide-link
+    sim-server-surge-default-servers
     sim-loss-unplayed-rows
     sim-server-one-spare-is-enough
     sim-server-five-neighbours-die

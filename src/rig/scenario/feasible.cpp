@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/error.h"
+#include "protocol/timing.h"
 
 namespace ranpool::rig {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 constexpr std::int64_t kMostUsers = 4'000'000;
 /// Switch to server, server to server and server to switch.
 constexpr Nanos kOfficeDelay = 3 * micros(5);
+/// From a slot's last sample to its last useful result. Less would not cover the poll loops' rounds.
+constexpr Nanos kLeastDecoding = micros(250);
 /// A downlink slot must be at the radio unit this long before it starts.
 constexpr Nanos kDownlinkAdvance = micros(50);
 
@@ -61,6 +64,13 @@ void check_timing(const protocol::Settings& s, const Values& values) {
          fmt::format("the deadline of {} us is shorter than the fibre allows: samples in and a verdict back "
                      "take {} us before any decoding",
                      in_micros(s.deadline), in_micros(round_trip)));
+  }
+  if (const protocol::Timing timing(s); timing.last_result - timing.samples_due < kLeastDecoding) {
+    fail(values, {"harq.deadline_us", "fronthaul.distance_km"},
+         fmt::format("the deadline of {} us leaves too little time to decode a slot's last samples; at this "
+                     "distance it must be {} us or more",
+                     in_micros(s.deadline),
+                     in_micros(s.deadline + kLeastDecoding - timing.last_result + timing.samples_due)));
   }
   if (const Nanos notice = (s.plan_lead_slots + 1) * kSlotTime; notice <= round_trip) {
     fail(

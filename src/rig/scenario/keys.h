@@ -41,6 +41,7 @@ void scenario_keys(S& s, const Key& key) {
   key("pool.uppers", pool.uppers, Or<Whole>{"auto", {1, 1000}});
   key("pool.policy", pool.policy, Choice{"pooled", "dedicated", "fifo"});
   key("pool.placement", s.placement, Choice{"load", "even"});
+  key("pool.port_gbps", pool.port_gbps, kGbps);
   key("pool.silence_us", pool.silence, Number{10, 1'000'000, kMicros});
   key("pool.held_mb", pool.held_bytes, Number{0.01, 16'384, 1024 * 1024});
   key("pool.sharing", pool.share_between_servers, Flag{});
