@@ -15,6 +15,8 @@ inline constexpr double kShardUse = 0.88;
 inline constexpr double kWakingCores = 0.4;
 /// The share of the link that is handed out.
 inline constexpr double kLinkUse = 0.98;
+/// The part of that which the downlink uses.
+inline constexpr double kDownlinkUse = 0.9;
 /// Admitted work ends within this share of the time from a slot's last sample to its last useful result.
 inline constexpr double kQueueShare = 0.75;
 /// A measurement counts as at most this many times its estimate, and at least the inverse.

@@ -70,10 +70,14 @@ class PooledAdmission final : public HostAdmission {
     governor_.on_trip(posting.quickest_trip);
     if (posting.message_bytes) {
       ++way.sites;
-      way.link.add_guarantee(posting.place.slot, guarantee() - *posting.message_bytes);
+      // Downlink that is encoded late runs into the next slot's.
+      const double use = posting.direction == Direction::kDownlink ? kDownlinkUse : 1;
+      const auto share = static_cast<std::int64_t>(use * static_cast<double>(guarantee()));
+      way.link.add_guarantee(posting.place.slot, share - *posting.message_bytes);
     }
     way.tokens.rank(requests);
     const double site_link = settings_.site_gbps / 8 * kSlotTime;
+    const Nanos burst = cores_.uplink_packets(posting.place.shard) / 2;
     double bytes = 0;
     Nanos packets = 0;
     // The oldest passes these limits whatever its size, or a large one never would.
@@ -82,7 +86,7 @@ class PooledAdmission final : public HostAdmission {
       bytes += request.bytes;
       packets += request.work.packets;
       // The standby cannot tell a bystander's burst from a surge, and sets one limit for both.
-      const bool is_bystander = request.tokens > 1 - 1 / kLoadSlots;
+      const bool is_bystander = request.tokens > 1 - 1 / kLoadSlots && packets <= burst;
       if (first || (bytes <= site_link && (packets <= posting.most_packets || is_bystander))) {
         way.link.add(request);
       } else {

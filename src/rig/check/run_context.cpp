@@ -160,7 +160,8 @@ Cause RunContext::cause_of_miss(CarrierId carrier, Slot slot, NodeId server) con
     return Cause::kSiteDown;
   }
   if (any_fault([&](const Fault& f) {
-        const bool involved = f.node == site || f.node == server || !server;
+        // Any server may have been the partner.
+        const bool involved = f.node == site || f.node.kind() == NodeKind::kServer || !server;
         return f.action == Action::kClock && involved && during(f);
       })) {
     return Cause::kClock;

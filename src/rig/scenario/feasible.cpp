@@ -12,7 +12,7 @@ constexpr std::int64_t kMostUsers = 4'000'000;
 /// Switch to server, server to server and server to switch.
 constexpr Nanos kOfficeDelay = 3 * micros(5);
 /// From a slot's last sample to its last useful result. Less would not cover the poll loops' rounds.
-constexpr Nanos kLeastDecoding = micros(250);
+constexpr Nanos kLeastDecoding = micros(200);
 /// A downlink slot must be at the radio unit this long before it starts.
 constexpr Nanos kDownlinkAdvance = micros(50);
 

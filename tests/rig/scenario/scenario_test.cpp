@@ -195,7 +195,7 @@ TEST(Scenario, ErrorsNameThePlaceAndTheCause) {
       {"pool: {servers: 1}", "pool.servers", "at least 2 servers"},
       {"pool: {policy: poled}", "pool.policy", "did you mean pooled?"},
       {"pool: {policy: dedicated, cores_per_server: 5}", "pool.policy", "6 sites and 5 cores"},
-      {"harq: {deadline_us: 800}", "harq.deadline_us", "it must be 940 us or more"},
+      {"harq: {deadline_us: 800}", "harq.deadline_us", "it must be 890 us or more"},
       {"harq: {deadline_us: 140}", "harq.deadline_us", "shorter than the fibre allows"},
       {"fronthaul: {distance_km: 300}", "fronthaul.distance_km", "shorter than the fibre allows"},
       {"carrier: {tdd: DDXU}", "carrier.tdd", "letters D, S and U"},
