@@ -28,7 +28,7 @@ class GovernedLink : public testing::Test {
   }
   double share() const { return governor.bytes_per_slot() / stated_; }
 
-  const protocol::Settings settings;
+  const protocol::Settings settings = {};
   LinkGovernor governor{settings};
   int late_slots = 0;
 

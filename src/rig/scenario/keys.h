@@ -36,7 +36,6 @@ void scenario_keys(S& s, const Key& key) {
   key("pool.servers", pool.servers, Whole{1, 2000});
   key("pool.cores_per_server", pool.cores_per_server, Whole{1, 512});
   key("pool.shards", s.shards, Or<Whole>{"auto", {1, protocol::Settings::kMaxShards}});
-  key("pool.port_gbps", pool.port_gbps, kGbps);
   key("pool.domains", pool.domains, Or<Whole>{"hosts", {2, 2000}});
   key("pool.uppers", pool.uppers, Or<Whole>{"auto", {1, 1000}});
   key("pool.policy", pool.policy, Choice{"pooled", "dedicated", "fifo"});
