@@ -7,9 +7,9 @@
 namespace ranpool::server {
 
 /// The share of the cores that the ledger hands out. The rest makes errors of estimate die away.
-inline constexpr double kCoreUse = 0.98;
+inline constexpr double kCoreUse = 0.94;
 /// The same of one shard's core, for packets. A fuller poll loop delays every hop of every block.
-inline constexpr double kShardUse = 0.88;
+inline constexpr double kShardUse = 0.8;
 /// Heartbeats and polling grow by up to this many cores when a quiet host gets work, before that can be
 /// measured.
 inline constexpr double kWakingCores = 0.4;

@@ -6,9 +6,9 @@
 namespace ranpool::server {
 namespace {
 
-// A burst's packets may take the time that the jobs' window leaves over, and no more.
+// A burst's packets may take half of the time that the jobs' window leaves over.
 CoreLedger::Windows packet_windows(CoreLedger::Windows jobs) {
-  const Nanos time = kSlotTime + jobs.crash - jobs.queue;
+  const Nanos time = kSlotTime + (jobs.crash - jobs.queue) / 2;
   return {time, time, time};
 }
 
