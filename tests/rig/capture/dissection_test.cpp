@@ -49,16 +49,19 @@ class Dissection : public testing::TestWithParam<int> {
     settings.mtu = GetParam();
     settings.fixed_width = fixed_width;
     fake::Stage stage(settings);
+    stage.run_until(slot_start(kSlot - 30));
+    stage.start_all();
+    // A site that starts this late is given new block numbers when it joins.
+    stage.run_until(slot_start(kSlot - 5));
     for (const Sent& block : blocks) {
       const UserId user = 4 * block.eaxc + block.id % 4;
       if (block.direction == Direction::kUplink) {
-        stage.cell().add(kSlot, user, 0, block.prbs, block.mcs).allocation.first_prb = block.first_prb;
+        stage.cell().add(kSlot, user, stage.cell().mark(user), block.prbs, block.mcs).allocation.first_prb =
+            block.first_prb;
       } else {
         stage.application.add(block.eaxc, kSlot, user, block.first_prb, block.prbs, block.mcs);
       }
     }
-    stage.run_until(slot_start(kSlot - 10));
-    stage.start_all();
     stage.run_until(slot_start(kSlot + 10));
 
     std::vector<std::uint8_t> memory(CaptureBuffer::memory_for(8 << 20));
