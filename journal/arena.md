@@ -14,3 +14,10 @@ block joins its free neighbours. Callers give the size back, so blocks need no h
 that would fail first empties the lists, which is the only step that is not constant in time.
 
 The test fills 16 MB with each of seven sizes in turn, and keeps three blocks of each. Every size gets at least 90% of the arena.
+
+It is not free. Allocating and freeing a run of buffers of mixed sizes, best of five on one core of a busy virtual machine, twice each:
+
+| buffers live at once | lists only | now |
+| --- | --- | --- |
+| 2,000, as in a few slots | 4.9 ns | 7.2 to 8.5 ns |
+| 200,000, as in an outage | 89 to 105 ns | 284 to 287 ns |
