@@ -79,3 +79,21 @@ Six standbys for three shards refused less of Kestrel on 11 x 3 cores without bu
 
 `ranpool bench server` records what one server of a simulated pool receives, with real samples, and replays it to the real runtime at the highest speed that holds. A feeder that made traffic as it went
 would have needed the cores that the server is being measured on. Only receipts are made live, because recorded ones overtake a slower server's copies.
+
+## Scaling falls short
+
+On an idle 32-vCPU EPYC with AVX2, the benchmark holds 19.8 carriers a core on 4 cores and 10.0 on 24. Jobs cost 11.5 and 19 us a carrier-slot, and all else 8 and 23. As jobs suffer too, and no lock
+is over 1.5% of the profile, the likely cause is state that moves between caches, which the simulator does not price; the machine's topology is hidden. At 16 cores, one run each:
+
+| pauses between an idle core's looks | least work that is stolen, us | a round is left to its home, us | carriers a core |
+| --- | --- | --- | --- |
+| 1 | 12 | 30 | 12.0 |
+| **100** | **12** | **30** | 12.8 |
+| 100 | 60 | 30 | 12.8 |
+| 100 | 60 | 80 | 14.1 |
+| 100 | 150 | 80 | 13.5 |
+
+Leaving rounds at home for longer gains most, and has not been tried against deadlines. Stealing first within a group of cores that share a cache has not been built.
+
+Simulated, three servers of 64 cores refuse 0.19% at 28 carriers a core and 2% at 32, where 48 of 4 cores refuse 0.05%, though they take a tenth less core time. I did not find which limit binds:
+the reserve for a crash of one server in three, or the busiest sites' shards.

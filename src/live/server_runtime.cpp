@@ -14,6 +14,8 @@ using node::Scheduler;
 constexpr Nanos kFreshFor = micros(50);
 // A sleeping core is woken to help one that has been busy this long. In stretched time few are needed.
 constexpr Nanos kBacklogBeforeHelp = micros(20);
+// About 2 us. Each look for work takes cache lines from the cores that have some.
+constexpr int kIdlePauses = 100;
 constexpr std::size_t kOutboxBytes = std::size_t{512} << 10;
 constexpr Nanos kPublishInterval = micros(500);
 
@@ -87,8 +89,10 @@ void ServerRuntime::work(int core, const std::atomic<bool>& stop) {
       on_jobs += run_steps(core, *work, polls ? now : timebase_.steady());
     } else if (work) {
       round(core, work->part, now);
+    } else if (polls) {
+      for (int pause = 0; pause < kIdlePauses; ++pause) spin_pause();
     } else {
-      polls ? spin_pause() : sleep(core, rings);
+      sleep(core, rings);
     }
     now = timebase_.steady();
     if (!work) woke = now;
