@@ -6,10 +6,13 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <condition_variable>
 #include <csignal>
-#include <future>
 #include <iostream>
+#include <mutex>
 #include <system_error>
+#include <thread>
+#include <utility>
 #include <vector>
 
 namespace {
@@ -74,6 +77,8 @@ class Receiver final : public ranpool::upper::Application {
     // The last life may have died before this was on the disk, and `cursor` must give only what is.
     sync(now_);
     require(ftruncate(file_, static_cast<off_t>(now_.progress.bytes)) == 0, path);
+    // Before `run_upper`, which may confine this thread, and any that it starts, to a polling core.
+    syncer_ = std::jthread([this, saved = now_](const std::stop_token& stop) { keep_syncing(saved, stop); });
   }
 
   Progress progress() const { return now_.progress; }
@@ -89,15 +94,15 @@ class Receiver final : public ranpool::upper::Application {
 
   void end(UserId user, Seq next, Nanos /*now*/) override { move(user, next); }
 
-  // A sync takes longer than a slot, so it runs beside the pool's thread and takes a batch at a time.
   std::size_t unsynced(Nanos /*now*/) override {
-    if (syncing_.valid() && syncing_.wait_for(std::chrono::seconds(0)) == std::future_status::ready)
-      unsynced_ -= syncing_.get();
-    if (!syncing_.valid() && unsynced_ > 0) {
-      syncing_ = std::async(std::launch::async, [this, checkpoint = now_, batch = unsynced_] {
-        sync(checkpoint);
-        return batch;
-      });
+    const std::scoped_lock lock(mutex_);
+    if (failure_) std::rethrow_exception(failure_);
+    if (!moves_.empty()) {
+      batch_.insert(batch_.end(), moves_.begin(), moves_.end());
+      batch_progress_ = now_.progress;
+      unsynced_ += moves_.size();
+      moves_.clear();
+      wake_.notify_one();
     }
     return unsynced_;
   }
@@ -110,9 +115,28 @@ class Receiver final : public ranpool::upper::Application {
   }
 
  private:
+  using Moves = std::vector<std::pair<UserId, Seq>>;
+
   void move(UserId user, Seq cursor) {
     now_.cursors[user] = cursor;
-    ++unsynced_;
+    moves_.emplace_back(user, cursor);
+  }
+
+  // A sync takes longer than a slot, so it runs beside the pool's thread and takes a batch at a time.
+  void keep_syncing(Checkpoint saved, const std::stop_token& stop) try {
+    std::unique_lock lock(mutex_);
+    while (wake_.wait(lock, stop, [&] { return !batch_.empty(); })) {
+      const Moves batch = std::exchange(batch_, {});
+      saved.progress = batch_progress_;
+      lock.unlock();
+      for (const auto& [user, cursor] : batch) saved.cursors[user] = cursor;
+      sync(saved);
+      lock.lock();
+      unsynced_ -= batch.size();
+    }
+  } catch (...) {
+    const std::scoped_lock lock(mutex_);
+    failure_ = std::current_exception();
   }
 
   void sync(const Checkpoint& checkpoint) const {
@@ -137,7 +161,7 @@ class Receiver final : public ranpool::upper::Application {
   }
 
   void crash() {
-    if (syncing_.valid()) syncing_.wait();
+    syncer_ = {};
     sync(now_);
     require(std::raise(SIGKILL) == 0, "raise");
   }
@@ -146,10 +170,17 @@ class Receiver final : public ranpool::upper::Application {
   std::string checkpoint_path_;
   std::size_t crash_at_;
   Checkpoint now_;
-  std::size_t unsynced_ = 0;
+  Moves moves_;  ///< since the last slot
   std::vector<std::uint8_t> reply_bytes_ = std::vector<std::uint8_t>(ranpool::block_bytes(4, 4));
   DownlinkBlock reply_{.user = kSender, .first_prb = 0, .prbs = 4, .mcs = 4, .bytes = reply_bytes_};
-  std::future<std::size_t> syncing_;
+
+  std::mutex mutex_;  ///< for the rest
+  std::condition_variable_any wake_;
+  Moves batch_;
+  Progress batch_progress_;
+  std::size_t unsynced_ = 0;
+  std::exception_ptr failure_;
+  std::jthread syncer_;
 };
 
 }  // namespace

@@ -33,6 +33,7 @@ What failed, each found by the search:
 | --- | --- |
 | Servers say how long they have been up, and the site how old its oldest attempt is | An upper node whose clock stood still took restarted servers for unharmed, and ended a user without naming its loss. Now it compares only the order in which it heard things |
 | A site of which there is no trace needs only two answers | 3 in 4,000 schedules named blocks as lost that a restarting server had in its spool. Now it needs the usual proof, or a second's wait as well |
+| A restarted upper node, with no report from the site, trusts only servers that have run since before slot 0 | Found by reading, since every simulated server has. In a pool that has been upgraded once none has, so a site that rebooted with its upper node waited for any dead server. Now the upper node vouches for each server's life, and the server remembers that |
 | The rig's users came and went while their site was joining | Users of generation 0 left a second time |
 
 **What is left.** If a site is down, one server is dead and another restarts meanwhile, the site's old users wait for the dead server or for its removal, although repair has

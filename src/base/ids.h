@@ -32,6 +32,8 @@ constexpr Seq first_seq(Generation generation) { return Seq{generation} << kCoun
 constexpr Seq count_of(Seq seq) { return seq - first_seq(generation_of(seq)); }
 /// The highest number that the block's user could have, which no block is given.
 constexpr Seq last_seq_of(Seq seq) { return first_seq(generation_of(seq) + 1) - 1; }
+/// Whether its generation has room for later ones, so that no cursor can wrap.
+constexpr bool can_end(Seq seq) { return generation_of(seq) < generation_of(~Seq{0}) - 0xFFFF; }
 
 enum class NodeKind : std::uint8_t { kServer, kSite, kUpper, kSwitch };
 

@@ -132,14 +132,23 @@ struct Census {
   constexpr auto fields() { return std::tie(block, round); }
 };
 
+/// Upper node: this life of the server is older than any block of the site that is not safe. That stays true,
+/// and the server remembers it for the upper node's later lives.
+struct Vouch {
+  static constexpr std::uint8_t kType = 133;
+  std::uint16_t site = 0;
+  Life life = 0;
+  constexpr auto fields() { return std::tie(site, life); }
+};
+
 struct Holding {
   static constexpr std::uint8_t kType = 131;
   static constexpr Seq kNone = std::numeric_limits<Seq>::max();
   Census asked;
   Seq first = kNone;
-  bool original = false;  ///< this life began before slot 0
-  bool served = false;    ///< this life has held a block of the site
-  constexpr auto fields() { return std::tie(asked, first, original, served); }
+  bool intact = false;  ///< this life began before slot 0, or has been vouched for
+  bool served = false;  ///< this life has held a block of the site
+  constexpr auto fields() { return std::tie(asked, first, intact, served); }
 };
 
 }  // namespace ranpool::protocol

@@ -21,6 +21,7 @@ Recovery::Recovery(Context& context, Sites& sites, JobQueue& jobs, Store& store,
       store_(store),
       releaser_(releaser),
       wanted_(context.arena, kMostWanted),
+      vouched_(context.settings.sites),
       answers_(context, NodeId::upper(0)) {
   running_.reserve(kMostRunning);
 }
@@ -141,6 +142,12 @@ void Recovery::tick(bool has_spare_time) {
   start_jobs();
 }
 
+bool Recovery::on_vouch(const Vouch& vouch) {
+  if (vouch.site >= vouched_.size()) return false;
+  if (vouch.life == context_.host.life()) vouched_[vouch.site] = vouch.life;
+  return true;
+}
+
 bool Recovery::on_census(NodeId upper, Bytes payload) {
   answers_.readdress(upper);
   const bool good = for_each_entry<Census>(payload, [&](const Census& census) {
@@ -148,7 +155,8 @@ bool Recovery::on_census(NodeId upper, Bytes payload) {
     if (site < 0 || site >= context_.settings.sites) return false;
     HeldBlock* first = store_.first_from(census.block);
     if (first != nullptr) releaser_.hurry(*first);
-    answers_.add(Holding{census, first != nullptr ? first->id.seq : Holding::kNone, context_.is_original(),
+    answers_.add(Holding{census, first != nullptr ? first->id.seq : Holding::kNone,
+                         context_.is_original() || vouched_[site] == context_.host.life(),
                          store_.has_served(site)});
     return true;
   });

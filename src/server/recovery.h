@@ -16,6 +16,7 @@ class Recovery {
   /// These return whether the datagram, or the message, was good.
   bool on_site_datagram(const node::Datagram& datagram);
   bool on_census(NodeId upper, Bytes payload);
+  bool on_vouch(const protocol::Vouch& vouch);
   /// Whether the job was one of its own.
   bool on_job_done(node::Job& job);
   /// Once a slot.
@@ -50,6 +51,7 @@ class Recovery {
   std::size_t record_bytes_ = 0;
   std::vector<const node::Job*> running_;
   std::size_t most_running_ = 1;
+  std::vector<Life> vouched_;  ///< by site
   protocol::Outbox answers_;
 };
 

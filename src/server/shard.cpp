@@ -73,7 +73,8 @@ class Shard final : public node::Node {
       recovery_.tick(spare);
       if (context_.shard == 0 && !drain_.has_left()) clock_.tick();
     });
-    if (drain_.has_left()) return tick;
+    // The first shard writes the spool for the others, which may not have left.
+    if (drain_.has_left()) return std::min(tick, store_.write_spool());
     const Nanos wake = std::min({tick, uplink_.on_time(), downlink_.on_time(), store_.on_time(spare)});
     // Sites first: a partner that is told of a NACK must be able to rely on its having left.
     return std::min({wake, sites_.flush(), peers_.flush(), releaser_.on_time(spare)});
@@ -146,6 +147,9 @@ class Shard final : public node::Node {
         case Confirm::kType:
           return for_each_entry<Confirm>(payload,
                                          [&](const Confirm& confirm) { store_.on_confirm(confirm.block); });
+        case Vouch::kType:
+          return for_each_entry<Vouch>(payload,
+                                       [&](const Vouch& vouch) { return recovery_.on_vouch(vouch); });
         case Census::kType:
           return recovery_.on_census(datagram.envelope.from, payload);
         default:

@@ -325,8 +325,8 @@ Nanos Store::on_time(bool has_spare_time) {
   context_.counters.set(node::Counter::held_blocks, held);
   context_.counters.set(node::Counter::held_bytes, static_cast<std::int64_t>(bytes_));
   context_.counters.set(node::Counter::single_copy_blocks, held - paired_);
-  return std::min({sent_.empty() ? kNever : receipt_due(sent_.front()), repairs ? repair_due_ : kNever,
-                   spool_.on_time(bytes_)});
+  return std::min(
+      {sent_.empty() ? kNever : receipt_due(sent_.front()), repairs ? repair_due_ : kNever, write_spool()});
 }
 
 }  // namespace ranpool::server

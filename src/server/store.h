@@ -48,6 +48,8 @@ class Store {
   void on_confirm(const protocol::BlockId& id);
   void on_peer_change(NodeId peer, Peers::Change change);
   Nanos on_time(bool has_spare_time);
+  /// A part of that.
+  Nanos write_spool() { return spool_.on_time(bytes_); }
 
  private:
   using Queue = protocol::List<HeldBlock, &HeldBlock::copy_hook>;

@@ -9,6 +9,7 @@ using protocol::Holding;
 constexpr Slot kShortestRound = 4;
 constexpr Slot kLongestRound = 64;
 constexpr std::size_t kQuestionsPerRound = 256;
+constexpr std::size_t kPassesBetweenVouches = 128;
 // A site of which neither the application nor any server that answers has a trace is almost surely new, and
 // must not wait for ever for a server that was never installed.
 constexpr Slot kUnknownSitePatience = slot_at(millis(1000));
@@ -22,10 +23,11 @@ Census::Census(protocol::Context& context, int site, Reorder& reorder, ServerLin
       reorder_(reorder),
       servers_(servers),
       signs_(signs),
+      vouched_(context.settings.servers),
       round_(std::uint64_t{context.boot} << 32) {}
 
-void Census::end_users(bool unknown) {
-  never_served_ = unknown;
+void Census::end_users(Trace trace) {
+  trace_ = trace;
   slots_asking_ = 0;
   const UserId users = context_.settings.users_per_site();
   for (UserId user = site_ * users; user < (site_ + 1) * users; ++user) {
@@ -41,21 +43,33 @@ void Census::skip(UserId user, Seq next) {
   question.limit = std::max(question.limit, next);
 }
 
-void Census::tick() {
+// One server a slot, and one that has been told only now and then, in case that was lost.
+void Census::vouch() {
+  const NodeId server = NodeId::server(static_cast<int>(++vouches_ % vouched_.size()));
+  if (!signs_.has_run_since(server, safe_until_)) return;
+  const Life life = signs_.life(server);
+  const bool repeats = (vouches_ / vouched_.size() + site_) % kPassesBetweenVouches == 0;
+  if (std::exchange(vouched_[server.index()], life) != life || repeats)
+    servers_.to(server, site_).add(protocol::Vouch{static_cast<std::uint16_t>(site_), life});
+}
+
+void Census::tick(std::int64_t& questions) {
+  vouch();
   ++slots_asking_;
-  if (questions_.empty() || --slots_left_ > 0) return;
+  if (questions_.empty() || --slots_left_ > 0 || questions <= 0) return;
   round_slots_ = judge() ? kShortestRound : std::clamp(2 * round_slots_, kShortestRound, kLongestRound);
   slots_left_ = round_slots_;
-  ask();
+  questions -= ask();
   if (questions_.empty()) slots_left_ = round_slots_ = 0;
 }
 
-void Census::ask() {
+std::int64_t Census::ask() {
   const int servers = context_.settings.servers;
-  original_.resize(servers);
+  intact_.resize(servers);
   ++round_;
   auto next = questions_.lower_bound(next_asked_);
-  for (std::size_t left = std::min(questions_.size(), kQuestionsPerRound); left > 0; --left, ++next) {
+  const std::size_t count = std::min(questions_.size(), kQuestionsPerRound);
+  for (std::size_t left = count; left > 0; --left, ++next) {
     if (next == questions_.end()) next = questions_.begin();
     auto& [user, question] = *next;
     question = {question.limit, reorder_.place(user).cursor, Holding::kNone, std::vector<bool>(servers)};
@@ -63,16 +77,19 @@ void Census::ask() {
       servers_.to(NodeId::server(server), site_).add(protocol::Census{{user, question.seq}, round_});
     next_asked_ = user + 1;
   }
+  return static_cast<std::int64_t>(count) * servers;
 }
 
 void Census::on_holding(NodeId server, const Holding& holding) {
   const auto found = questions_.find(holding.asked.block.user);
-  if (holding.asked.round != round_ || found == questions_.end() || found->second.answered.empty()) return;
+  if (holding.asked.round != round_ || found == questions_.end() || found->second.answered.empty() ||
+      (holding.first != Holding::kNone && !can_end(holding.first)))
+    return;
   Question& question = found->second;
   question.answered[server.index()] = true;
   question.first_held = std::min(question.first_held, holding.first);
-  original_[server.index()] = holding.original;
-  never_served_ &= !holding.served;
+  intact_[server.index()] = holding.intact;
+  if (holding.served) trace_ = std::max(trace_, Trace::kEndedUsers);
 }
 
 Census::Proof Census::weigh(const Question& question) const {
@@ -82,7 +99,7 @@ Census::Proof Census::weigh(const Question& question) const {
   for (int index = 0; index < context_.settings.servers; ++index) {
     const NodeId server = NodeId::server(index);
     const bool answered = question.answered[index];
-    if (answered ? original_[index] || signs_.has_run_since(server, safe_until_)
+    if (answered ? intact_[index] || signs_.has_run_since(server, safe_until_)
                  : signs_.was_gone_by(server, safe_until_))
       continue;
     // Removal is an operator's word that it will not come back.
@@ -90,12 +107,15 @@ Census::Proof Census::weigh(const Question& question) const {
     two_domains |= harmed && context_.settings.apart(harmed, server);
     if (!harmed) harmed = server;
   }
-  if (never_served_) {
+  if (trace_ == Trace::kNone) {
     const bool waited =
         slots_asking_ > kUnknownSitePatience && std::ranges::count(question.answered, true) >= 2;
     return {all_answered || !two_domains || waited, Reorder::Tail::kOfUnknownUser};
   }
-  return {all_answered || !two_domains, two_domains ? Reorder::Tail::kMayBeLost : Reorder::Tail::kNone};
+  // No alarm for users that are not known to have sent anything, such as those of a site removed long ago.
+  const auto tail =
+      trace_ == Trace::kPresentUsers ? Reorder::Tail::kMayBeLost : Reorder::Tail::kOfUnknownUser;
+  return {all_answered || !two_domains, two_domains ? tail : Reorder::Tail::kNone};
 }
 
 bool Census::judge() {

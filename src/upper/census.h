@@ -22,16 +22,17 @@ class Census {
 
   /// The site's word: all that it had acknowledged before this time is safe.
   void set_safe_until(Nanos time) { safe_until_ = time; }
-  /// Ends all of the site's users, each after the last of its blocks that is left. With `unknown`, nothing
-  /// here shows that the site has ever served.
-  void end_users(bool unknown);
+  /// What this node and its application show of the site.
+  enum class Trace : std::uint8_t { kNone, kEndedUsers, kPresentUsers };
+  /// Ends all of the site's users, each after the last of its blocks that is left.
+  void end_users(Trace trace);
   /// Skips the user's blocks below `next` that no server holds.
   void skip(UserId user, Seq next);
   bool is_ending_users() const { return orphans_ > 0; }
 
   void on_holding(NodeId server, const protocol::Holding& holding);
-  /// Once a slot.
-  void tick();
+  /// Once a slot. It starts a round only while the node's `questions` are above 0, and takes from them.
+  void tick(std::int64_t& questions);
 
  private:
   struct Question {
@@ -45,7 +46,9 @@ class Census {
     Reorder::Tail tail = Reorder::Tail::kNone;
   };
 
-  void ask();
+  void vouch();
+  /// Returns how many questions it sent.
+  std::int64_t ask();
   /// Returns whether any stream moved on.
   bool judge();
   Proof weigh(const Question& question) const;
@@ -57,10 +60,12 @@ class Census {
   const ServerSigns& signs_;
   std::map<UserId, Question> questions_;
   std::size_t orphans_ = 0;
-  bool never_served_ = false;
+  Trace trace_ = Trace::kPresentUsers;
   Nanos safe_until_ = kLongAgo;
-  std::vector<bool> original_;  ///< by server, as it last answered
-  std::uint64_t round_;         ///< an answer may outlast the life that asked
+  std::vector<Life> vouched_;  ///< by server
+  std::size_t vouches_ = 0;
+  std::vector<bool> intact_;  ///< by server, as it last answered
+  std::uint64_t round_;       ///< an answer may outlast the life that asked
   Slot slots_asking_ = 0;
   Slot round_slots_ = 0;
   Slot slots_left_ = 0;

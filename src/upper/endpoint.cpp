@@ -14,6 +14,8 @@ using namespace protocol;  // NOLINT(google-build-using-namespace): this file ro
 
 constexpr std::size_t kArenaBytes = std::size_t{768} << 20;
 constexpr std::size_t kPrefaultBytes = std::size_t{32} << 20;
+// Of all censuses together, so that many sites that rejoin at once do not blank the others' downlink.
+constexpr std::int64_t kQuestionsPerSlot = 2048;
 
 class Endpoint final : public node::Node {
  public:
@@ -48,7 +50,10 @@ class Endpoint final : public node::Node {
       servers_.flush();
     });
     return std::min(wake, ticks_.advance(now, [&](Slot /*slot*/) {
-      for (SiteLink& site : sites_) site.tick();
+      questions_ = std::min(questions_ + kQuestionsPerSlot, kQuestionsPerSlot);
+      ++first_site_;
+      for (std::size_t turn = 0; turn < sites_.size(); ++turn)
+        sites_[(first_site_ + turn) % sites_.size()].tick(questions_);
       clock_.tick();
     }));
   }
@@ -141,6 +146,8 @@ class Endpoint final : public node::Node {
   SlotTimer submissions_;
   SubmissionLimit limit_{context_.settings};
   SlotTimer ticks_;
+  std::int64_t questions_ = 0;
+  std::size_t first_site_ = 0;
   std::array<std::vector<std::uint8_t>, Settings::kMaxCarriersPerSite> packed_;
 };
 

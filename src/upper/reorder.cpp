@@ -43,7 +43,9 @@ bool Reorder::may_deliver(const User& user) const {
 bool Reorder::on_release(NodeId server, const protocol::Release& release, Bytes block) {
   const protocol::BlockId& id = release.block;
   User* user = find(id.user);
-  if (user == nullptr || (release.other_holder && !context_.is_server(release.other_holder))) return false;
+  if (user == nullptr || !can_end(id.seq) ||
+      (release.other_holder && !context_.is_server(release.other_holder)))
+    return false;
   // A holder keeps releasing only while it hears from this node.
   servers_.to(server, context_.settings.site_of_user(id.user));
   const Holders holders = {server, release.other_holder};
@@ -89,7 +91,8 @@ bool Reorder::on_release(NodeId server, const protocol::Release& release, Bytes 
 
 bool Reorder::on_mark(int site, const protocol::BlockId& mark) {
   User* user = find(mark.user);
-  if (user == nullptr || context_.settings.site_of_user(mark.user) != site) return false;
+  if (user == nullptr || context_.settings.site_of_user(mark.user) != site || !can_end(mark.seq))
+    return false;
   // A site takes a generation only once the application has synced the last one's end. So the application
   // has lost what it had synced, and the pool has long freed it.
   if (generation_of(mark.seq) > generation_of(user->cursor))
@@ -199,13 +202,17 @@ void Reorder::deliver(const protocol::BlockId& id, User& user, Bytes block, cons
 void Reorder::move_cursor(UserId id, User& user, Seq cursor, const Holders& holders) {
   assert(cursor > user.cursor);
   user.cursor = cursor;
+  ++calls_in_slot_;
   unsynced_.push_back({{id, cursor}, holders});
 }
 
 void Reorder::confirm_synced() {
   const std::size_t unsynced = application_.unsynced(context_.now);
   const std::size_t left = context_.planted(PlantedBug::kConfirmUnsynced) ? 0 : unsynced;
-  for (; unsynced_.size() > left; unsynced_.pop_front()) {
+  // A long sync ends all at once, and its confirmations must not take the next slots' time.
+  constexpr std::size_t kCatchUpPerSlot = 1024;
+  std::size_t most = 2 * std::exchange(calls_in_slot_, 0) + kCatchUpPerSlot;
+  for (; unsynced_.size() > left && most-- > 0; unsynced_.pop_front()) {
     const auto& [cursor, holders] = unsynced_.front();
     find(cursor.user)->safe = cursor.seq;
     confirm({cursor.user, cursor.seq - 1}, holders);

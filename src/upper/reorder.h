@@ -86,6 +86,7 @@ class Reorder {
   protocol::BlockTable<Waiting> waiting_;
   /// Bounded by the sites' kept memory, which each of these takes a part of.
   std::deque<Unsynced> unsynced_;
+  std::size_t calls_in_slot_ = 0;
 };
 
 }  // namespace ranpool::upper

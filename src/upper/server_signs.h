@@ -21,6 +21,7 @@ class ServerSigns {
   }
   void on_named(NodeId server, Nanos now) { servers_[server.index()].last_sign = now; }
 
+  Life life(NodeId server) const { return servers_[server.index()].life; }
   /// Its present life was heard before that time.
   bool has_run_since(NodeId server, Nanos time) const { return servers_[server.index()].first_heard < time; }
   /// It has not been heard since that time, nor named by any site.

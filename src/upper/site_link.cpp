@@ -102,12 +102,16 @@ bool SiteLink::on_gone(const Gone& gone) {
   return true;
 }
 
-bool SiteLink::has_trace() {
+Census::Trace SiteLink::trace() {
+  Census::Trace trace = has_served_ ? Census::Trace::kPresentUsers : Census::Trace::kNone;
   for (UserId user = first_user_; user - first_user_ < flags_.size(); ++user) {
     const Reorder::Place& place = reorder_.place(user);
-    if (std::max({place.cursor, place.mark, place.after}) > 0) return true;
+    const Seq furthest = std::max({place.cursor, place.mark, place.after});
+    if (furthest > 0)
+      trace =
+          std::max(trace, count_of(furthest) > 0 ? Census::Trace::kPresentUsers : Census::Trace::kEndedUsers);
   }
-  return has_served_;
+  return trace;
 }
 
 bool SiteLink::on_join(const Join& join, Boot boot) {
@@ -120,8 +124,8 @@ bool SiteLink::on_join(const Join& join, Boot boot) {
   if (join.fresh && !context_.planted(PlantedBug::kReuseNumbers) &&
       std::exchange(renewed_for_, boot) != boot) {
     // The first generation is for a site that one of the two ends knows never to have served.
-    const bool unknown = !has_trace();
-    if (!unknown || !(context_.is_original() || join.early)) census_.end_users(unknown);
+    const Census::Trace known = trace();
+    if (known != Census::Trace::kNone || !(context_.is_original() || join.early)) census_.end_users(known);
   }
   if (!census_.is_ending_users()) welcome(join, boot);
   return true;
@@ -182,7 +186,7 @@ void SiteLink::want_missing() {
 void SiteLink::watch_removal() {
   if (duty_.is_removed()) {
     owed_vacancies_ = true;
-    if (++silent_slots_ == kSilentSlots) census_.end_users(!has_trace());
+    if (++silent_slots_ == kSilentSlots) census_.end_users(trace());
     return;
   }
   silent_slots_ = 0;
@@ -190,9 +194,9 @@ void SiteLink::watch_removal() {
   for (UserId index = 0; index < flags_.size(); ++index) on_safe(first_user_ + index);
 }
 
-void SiteLink::tick() {
+void SiteLink::tick(std::int64_t& questions) {
   watch_removal();
-  census_.tick();
+  census_.tick(questions);
   if (++ticks_ % kWantSlots == 0) want_missing();
   if (ticks_ % kEchoSlots != 0) return;
   tell_safe();

@@ -26,8 +26,8 @@ class SiteLink {
   bool on_datagram(const node::Datagram& datagram);
   /// The site is owed the place's synced cursor.
   void on_safe(UserId user);
-  /// Once a slot.
-  void tick();
+  /// Once a slot. `questions` is as for Census::tick.
+  void tick(std::int64_t& questions);
 
  private:
   struct Flags {
@@ -46,7 +46,7 @@ class SiteLink {
   bool on_gone(const protocol::Gone& gone);
   bool on_join(const protocol::Join& join, Boot boot);
   void welcome(const protocol::Join& join, Boot boot);
-  bool has_trace();
+  Census::Trace trace();
   void watch_removal();
   void want_missing();
   void tell_safe();

@@ -154,6 +154,25 @@ TEST_F(CatchingUp, AReplayedJoinEndsNobody) {
   EXPECT_THAT(application.ends, IsEmpty());
 }
 
+TEST_F(CatchingUp, InAPoolOfRestartedServersASiteGoesWithItsUpperNodeAndOneServer) {
+  stage.start_servers();
+  stage.run_for(millis(20));
+  send(2);
+  stage.run_for(millis(20));
+  stage.kill(NodeId::server(2));
+  stage.start(kUpper);
+  reboot_site();
+  stage.run_for(millis(30));
+  EXPECT_EQ(cell.mark(kUser), first_seq(1));
+  EXPECT_THAT(application.gaps, IsEmpty());
+}
+
+TEST_F(CatchingUp, AGenerationThatCouldWrapIsRefused) {
+  stage.say({kSite}, kUpper, protocol::Leave{{kUser, first_seq(generation_of(~Seq{0}))}});
+  EXPECT_THAT(application.ends, IsEmpty());
+  EXPECT_EQ(stage.counter(kUpper, Counter::bad_messages), 1);
+}
+
 TEST(FirstStart, AfterSlot0AndWithAServerMissingRaisesNoAlarm) {
   fake::Stage stage;
   stage.logging = false;

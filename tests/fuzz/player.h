@@ -80,7 +80,15 @@ class Player {
       leaves_.emplace(block.user, block.seq);
     }
     for (const protocol::Join& join : packet.entries<protocol::Join>()) {
-      if (join.fresh) started_afresh_.insert(envelope->from.index());
+      const UserId users = stage_.settings.users_per_site();
+      for (UserId user = envelope->from.index() * users;
+           join.fresh && user < (envelope->from.index() + 1) * users; ++user)
+        forgotten_[user] = generation_of(stage_.application.cursor(user));
+    }
+    for (const auto& release : packet.entries<protocol::Release>())
+      held_.emplace(release.block.user, release.block.seq);
+    for (const auto& holding : packet.entries<protocol::Holding>()) {
+      if (holding.first != protocol::Holding::kNone) held_.emplace(holding.asked.block.user, holding.first);
     }
     for (const auto& [block, next] : packet.entries<protocol::Gone>()) gone_.insert(block.user);
     node_->on_datagram({*envelope, packet.messages(), now_}, now_);
@@ -140,11 +148,19 @@ class Player {
     require(earlier + cell.plan(last).size() == planned, "an attempt never ended");
   }
 
+  /// A later user is one too if it is found on a server while the earlier one is being ended.
+  bool is_orphan(UserId user, Seq seq) const {
+    if (!forgotten_.contains(user)) return false;
+    const auto held = held_.lower_bound({user, first_seq(generation_of(seq))});
+    const bool was_held = held != held_.end() && held->first == user;
+    const bool was_welcomed = marks_.contains({user, generation_of(seq)});
+    return generation_of(seq) <= forgotten_.at(user) || (was_held && !was_welcomed);
+  }
+
   /// Whether the site has said that it no longer has the user of this block.
   bool is_forgotten(UserId user, Seq seq) const {
     const auto later = marks_.upper_bound({user, generation_of(seq)});
-    return started_afresh_.contains(stage_.settings.site_of_user(user)) ||
-           (later != marks_.end() && later->first.first == user);
+    return is_orphan(user, seq) || (later != marks_.end() && later->first.first == user);
   }
 
   void check_deliveries() {
@@ -162,8 +178,7 @@ class Player {
         next[user] = std::max(first_seq(generation_of(next[user]) + 1), first_seq(generation_of(seq)));
       require(seq == next[user]++, "delivered out of order");
       if (std::ranges::count(application.in_doubt, protocol::BlockId{user, seq}) > 0) {
-        require(started_afresh_.contains(stage_.settings.site_of_user(user)),
-                "in doubt while its site serves");
+        require(is_orphan(user, seq), "in doubt while its site serves");
       } else {
         require(seq < marks_[{user, generation_of(seq)}], "delivered past the mark");
       }
@@ -191,7 +206,8 @@ class Player {
   int turns_left_ = kMostTurns;
   std::set<BlockKey> elsewhere_;
   std::set<BlockKey> leaves_;
-  std::set<int> started_afresh_;
+  std::map<UserId, Generation> forgotten_;  ///< at its site's latest fresh start
+  std::set<BlockKey> held_;
   std::set<UserId> gone_;
   std::map<std::pair<UserId, Generation>, Seq> marks_;
   std::set<std::pair<CarrierId, Slot>> aired_;

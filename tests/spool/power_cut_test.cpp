@@ -37,6 +37,28 @@ TEST(PowerCut, UnderTrafficTakesTheNewestAndTheVerdictSaysSo) {
   EXPECT_EQ(report.json["counters"]["spool_overdue_ns"], 0);
 }
 
+TEST(PowerCut, TheSpoolAloneKeepsAllButTheLast27Ms) {
+  for (int seed = 1; seed <= 20; ++seed) {
+    Simulator simulator(
+        one_site(kOutage, {"duration_s=0.17", fmt::format("seed={}", seed), "planted_bug=no_third_copy"}));
+    const Nanos cut = millis(60) + seed * micros(3137);
+    simulator.at(cut, [&] {
+      for (int index = 0; index < 3; ++index) simulator.kill(NodeId::server(index), cut + millis(10));
+    });
+    simulator.finish();
+    std::map<UserId, Seq> cursors;
+    for (const auto& block : recorded<history::Deliver>(simulator)) cursors[block.user] = block.seq + 1;
+    int lost = 0;
+    for (const auto& attempt : recorded<history::Attempt>(simulator)) {
+      // Each user stops at its first lost block.
+      if (attempt.end != history::End::kAcked || attempt.seq != cursors[attempt.user]) continue;
+      EXPECT_LT(cut - attempt.t, millis(27)) << seed;
+      ++lost;
+    }
+    EXPECT_GT(lost, 0) << seed;
+  }
+}
+
 TEST(PowerCut, LosesNothingWithTheThirdCopyWhateverTheDisks) {
   for (const char* setting : {"seed=1", "spool.mb=off", "disk.delay_ms=200", "disk.errors=1"}) {
     const Report report = simulate({kOutage, kCut}, setting, "none");
@@ -74,7 +96,7 @@ TEST(PowerCut, RestoredBlocksGetASecondCopy) {
   EXPECT_EQ(report.json["uplink"]["delivered"], report.json["uplink"]["acked"]) << report.summary();
 }
 
-TEST(PowerCut, RandomSchedulesKeepTheBound) {
+TEST(PowerCut, RandomSchedulesLoseNothing) {
   search::Options options{.schedules = 20, .families = {search::Family::kFaults}, .power_cuts = true};
   const search::Result result = search::run(options);
   for (const search::Failure& failure : result.failures) ADD_FAILURE() << failure.details;
