@@ -19,8 +19,10 @@ A fresh site cannot tell its first start from a reboot. Always starting a new ge
 So generation 0 needs a witness that has run since before slot 0. The first witness trusted its own clock, and the search found a rebooted upper node whose clock had gone
 back before slot 0 (1 schedule in 1,500). Now another node's clock must have agreed.
 
-Old state cannot be told from a crash by looking at it. The state file carries the kernel's boot id, which settles reboots. A copy that is restored within one boot is
-found when the upper node knows of a later mark or block. If the upper node was away all the while too, no witness is left.
+Old state cannot be told from a crash by looking at it. The state file carries the kernel's boot id, which settles reboots. The first design then asked only the upper node whether it knew
+of a later block. The audit restored a copy while the upper node was away, with every server alive, and 44 acknowledged blocks were lost in silence. The search could not find that, since its
+sites always forget. Now the file also carries its own inode and birth time, so a copy is as a reboot, and every join asks the servers how far their numbers go. It waits only 20 ms for silent ones:
+a site that has its memory may be the last copy of what they lost.
 
 ## Proof that no copy is left
 

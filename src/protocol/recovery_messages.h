@@ -146,9 +146,10 @@ struct Holding {
   static constexpr Seq kNone = std::numeric_limits<Seq>::max();
   Census asked;
   Seq first = kNone;
+  Seq after = 0;        ///< one more than the highest number among its newest blocks of the place
   bool intact = false;  ///< this life began before slot 0, or has been vouched for
   bool served = false;  ///< this life has held a block of the site
-  constexpr auto fields() { return std::tie(asked, first, intact, served); }
+  constexpr auto fields() { return std::tie(asked, first, after, intact, served); }
 };
 
 }  // namespace ranpool::protocol

@@ -155,9 +155,9 @@ bool Recovery::on_census(NodeId upper, Bytes payload) {
     if (site < 0 || site >= context_.settings.sites) return false;
     HeldBlock* first = store_.first_from(census.block);
     if (first != nullptr) releaser_.hurry(*first);
-    answers_.add(Holding{census, first != nullptr ? first->id.seq : Holding::kNone,
-                         context_.is_original() || vouched_[site] == context_.host.life(),
-                         store_.has_served(site)});
+    answers_.add(Holding{
+        census, first != nullptr ? first->id.seq : Holding::kNone, store_.after_newest(census.block.user),
+        context_.is_original() || vouched_[site] == context_.host.life(), store_.has_served(site)});
     return true;
   });
   answers_.flush();

@@ -86,6 +86,16 @@ HeldBlock* Store::first_from(const protocol::BlockId& id) {
   return first;
 }
 
+Seq Store::after_newest(UserId user) {
+  constexpr int kLooks = 32;
+  Seq after = 0;
+  int looks = 0;
+  for (auto block = of_user(user).rbegin(); block != of_user(user).rend() && looks++ < kLooks; ++block) {
+    if (block->id.user == user) after = std::max(after, block->id.seq + 1);
+  }
+  return after;
+}
+
 bool Store::is_sound(const protocol::Copy& copy, Bytes bytes) {
   const protocol::BlockId& id = copy.block;
   return sites_.find(copy.attempt.site) != nullptr &&

@@ -24,6 +24,8 @@ class Store {
   HeldBlock* find(const protocol::BlockId& id) { return blocks_.find(id); }
   /// The user's lowest-numbered block from this one on, or null.
   HeldBlock* first_from(const protocol::BlockId& id);
+  /// One more than the highest number among the blocks of the user that came last, or 0.
+  Seq after_newest(UserId user);
   /// Whether this life has held a block of the site.
   bool has_served(int site) const { return served_[site]; }
   const protocol::BlockTable<HeldBlock>& blocks() const { return blocks_; }

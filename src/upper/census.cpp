@@ -13,6 +13,8 @@ constexpr std::size_t kPassesBetweenVouches = 128;
 // A site of which neither the application nor any server that answers has a trace is almost surely new, and
 // must not wait for ever for a server that was never installed.
 constexpr Slot kUnknownSitePatience = slot_at(millis(1000));
+// A site that has its memory is almost surely right, and is the only copy of what silent servers have lost.
+constexpr Slot kRollCallPatience = slot_at(millis(20));
 
 }  // namespace
 
@@ -35,7 +37,18 @@ void Census::end_users(Trace trace) {
     reorder_.orphan(user);
   }
   orphans_ = users;
+  calls_ = 0;
   slots_left_ = round_slots_ = 0;
+}
+
+void Census::call_roll() {
+  const UserId users = context_.settings.users_per_site();
+  for (UserId user = site_ * users; user < (site_ + 1) * users; ++user) {
+    questions_[user].roll_call = true;
+    questions_[user].answered.clear();
+  }
+  calls_ = users;
+  slots_asking_ = slots_left_ = round_slots_ = 0;
 }
 
 void Census::skip(UserId user, Seq next) {
@@ -72,7 +85,8 @@ std::int64_t Census::ask() {
   for (std::size_t left = count; left > 0; --left, ++next) {
     if (next == questions_.end()) next = questions_.begin();
     auto& [user, question] = *next;
-    question = {question.limit, reorder_.place(user).cursor, Holding::kNone, std::vector<bool>(servers)};
+    question = {question.limit, reorder_.place(user).cursor, Holding::kNone, question.roll_call,
+                std::vector<bool>(servers)};
     for (int server = 0; server < servers; ++server)
       servers_.to(NodeId::server(server), site_).add(protocol::Census{{user, question.seq}, round_});
     next_asked_ = user + 1;
@@ -88,6 +102,7 @@ void Census::on_holding(NodeId server, const Holding& holding) {
   Question& question = found->second;
   question.answered[server.index()] = true;
   question.first_held = std::min(question.first_held, holding.first);
+  if (can_end(holding.after)) reorder_.note_held(holding.asked.block.user, holding.after);
   intact_[server.index()] = holding.intact;
   if (holding.served) trace_ = std::max(trace_, Trace::kEndedUsers);
 }
@@ -108,14 +123,17 @@ Census::Proof Census::weigh(const Question& question) const {
     if (!harmed) harmed = server;
   }
   if (trace_ == Trace::kNone) {
-    const bool waited =
-        slots_asking_ > kUnknownSitePatience && std::ranges::count(question.answered, true) >= 2;
-    return {all_answered || !two_domains || waited, Reorder::Tail::kOfUnknownUser};
+    return {all_answered || !two_domains || has_waited(question, kUnknownSitePatience),
+            Reorder::Tail::kOfUnknownUser};
   }
   // No alarm for users that are not known to have sent anything, such as those of a site removed long ago.
   const auto tail =
       trace_ == Trace::kPresentUsers ? Reorder::Tail::kMayBeLost : Reorder::Tail::kOfUnknownUser;
   return {all_answered || !two_domains, two_domains ? tail : Reorder::Tail::kNone};
+}
+
+bool Census::has_waited(const Question& question, Slot slots) const {
+  return slots_asking_ > slots && std::ranges::count(question.answered, true) >= 2;
 }
 
 bool Census::judge() {
@@ -131,10 +149,20 @@ bool Census::judge() {
       if (proof.holds && orphan) reorder_.skip_or_end(user, question.first_held, proof.tail);
       if (proof.holds && !orphan) reorder_.skip_to(user, std::min(question.first_held, question.limit));
     }
+    if (question.roll_call && !question.answered.empty() &&
+        (weigh(question).holds || has_waited(question, kRollCallPatience))) {
+      question.roll_call = false;
+      moved = true;
+      --calls_;
+    }
     moved |= !question.answered.empty() && place.cursor != question.seq;
     question.answered.clear();
-    if (!is_open() && orphan) --orphans_;
-    entry = is_open() ? std::next(entry) : questions_.erase(entry);
+    if (!is_open() && orphan) {
+      --orphans_;
+      question.limit = 0;
+    }
+    entry =
+        question.roll_call || (question.limit > 0 && is_open()) ? std::next(entry) : questions_.erase(entry);
   }
   return moved;
 }

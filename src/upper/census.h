@@ -28,7 +28,10 @@ class Census {
   void end_users(Trace trace);
   /// Skips the user's blocks below `next` that no server holds.
   void skip(UserId user, Seq next);
-  bool is_ending_users() const { return orphans_ > 0; }
+  /// Learns how far the numbers on the servers go, so that a site can tell whether its memory is out of date.
+  void call_roll();
+  /// Whether the site must wait to be welcomed.
+  bool is_busy() const { return orphans_ > 0 || calls_ > 0; }
 
   void on_holding(NodeId server, const protocol::Holding& holding);
   /// Once a slot. It starts a round only while the node's `questions` are above 0, and takes from them.
@@ -39,6 +42,7 @@ class Census {
     Seq limit = 0;  ///< of the gap; Holding::kNone for an orphan
     Seq seq = 0;    ///< as asked in this round
     Seq first_held = protocol::Holding::kNone;
+    bool roll_call = false;
     std::vector<bool> answered;  ///< by server; empty if it was not asked in this round
   };
   struct Proof {
@@ -52,6 +56,8 @@ class Census {
   /// Returns whether any stream moved on.
   bool judge();
   Proof weigh(const Question& question) const;
+  /// Whether a pair's worth of servers has answered, and the others have had this long.
+  bool has_waited(const Question& question, Slot slots) const;
 
   protocol::Context& context_;
   int site_;
@@ -60,6 +66,7 @@ class Census {
   const ServerSigns& signs_;
   std::map<UserId, Question> questions_;
   std::size_t orphans_ = 0;
+  std::size_t calls_ = 0;
   Trace trace_ = Trace::kPresentUsers;
   Nanos safe_until_ = kLongAgo;
   std::vector<Life> vouched_;  ///< by server

@@ -21,7 +21,7 @@ class Reorder {
     Seq safe = 0;  ///< the cursor that the application has synced
     Seq cursor = 0;
     Seq mark = 0;
-    Seq after = 0;  ///< one more than the highest number that has been released
+    Seq after = 0;  ///< one more than the highest number that has been seen on a block
     bool has_left = false;
     bool orphaned = false;
   };
@@ -40,6 +40,8 @@ class Reorder {
 
   // These are for this node's own users.
   const Place& place(UserId user) { return *find(user); }
+  /// A server holds the block before this one.
+  void note_held(UserId user, Seq after) { find(user)->after = std::max(find(user)->after, after); }
   bool has(const protocol::BlockId& id) { return waiting_.find(id) != nullptr; }
   /// An orphan's site cannot say which blocks were acknowledged, so each is delivered once it is next. That
   /// lasts until the user ends.

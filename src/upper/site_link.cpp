@@ -127,7 +127,8 @@ bool SiteLink::on_join(const Join& join, Boot boot) {
     const Census::Trace known = trace();
     if (known != Census::Trace::kNone || !(context_.is_original() || join.early)) census_.end_users(known);
   }
-  if (!census_.is_ending_users()) welcome(join, boot);
+  if (!join.fresh && std::exchange(called_for_, boot) != boot) census_.call_roll();
+  if (!census_.is_busy()) welcome(join, boot);
   return true;
 }
 

@@ -70,6 +70,7 @@ class SiteLink {
   Life life_ = 0;
   bool heard_ = false;
   std::optional<Boot> renewed_for_;  ///< the start of the site that its present generations are meant for
+  std::optional<Boot> called_for_;
   bool has_served_ = false;
   Slot ticks_;
   Slot silent_slots_ = 0;

@@ -131,6 +131,29 @@ TEST_F(CatchingUp, ASiteRestoredFromACopyFindsOutBeforeItServes) {
   EXPECT_EQ(cell.mark(kUser), first_seq(1));
 }
 
+TEST_F(CatchingUp, ItFindsOutFromTheServersIfItsUpperNodeWasAway) {
+  send(1);
+  stage.kill(kUpper);
+  const auto old_marks = cell.marks;
+  const fake::Block old_memory(cell.kept.begin(), cell.kept.end());
+  send(2);
+  stage.kill(kSite);
+  cell.marks = old_marks;
+  std::ranges::copy(old_memory, cell.kept.begin());
+  // The servers' own repeats come too late to tell.
+  stage.passes = [](const fake::Packet& packet, NodeId /*to*/) {
+    return !packet.has(protocol::Release::kType);
+  };
+  stage.start(kSite);
+  stage.start(kUpper);
+  stage.run_for(millis(30));
+  EXPECT_EQ(stage.counter(kSite, Counter::joining), 1);
+  stage.passes = {};
+  stage.run_for(millis(100));
+  EXPECT_THAT(delivered(), ElementsAre(0, 1, 2));
+  EXPECT_EQ(cell.mark(kUser), first_seq(1));
+}
+
 TEST_F(CatchingUp, ANewGenerationWaitsForTheSyncOfTheLastOnesEnd) {
   application.syncs = false;
   reboot_site();

@@ -36,6 +36,7 @@ struct MemoryLayout {
     std::uint64_t program = 0;
     std::uint64_t boot = 0;  ///< of the host: what a disk kept through a power cut may be a mix of any ages
     std::uint64_t network = 0;
+    std::uint64_t file = 0;  ///< tells it from its copies, which may be of any age too
     bool operator==(const Stamp&) const = default;
   };
 

@@ -4,9 +4,11 @@
 #include <fmt/core.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/error.h"
+#include "base/random.h"
 #include "rig/assembly/assembly.h"
 #include "rig/launch/preflight.h"
 
@@ -39,6 +41,13 @@ T read_at(const fs::path& path, std::size_t offset) {
   return pread(file.number(), &value, sizeof value, static_cast<off_t>(offset)) == sizeof value ? value : T{};
 }
 
+// An inode's number is soon used again, but not with the same birth time.
+std::uint64_t identity_of(const fs::path& path) {
+  struct statx status {};
+  statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status);
+  return mix(mix(status.stx_ino, status.stx_btime.tv_sec), status.stx_btime.tv_nsec);
+}
+
 struct Found {
   bool usable = false;
   std::string_view stale = {};  ///< what it is left from, if it is there and of no use
@@ -50,6 +59,7 @@ Found look_at(const fs::path& path, const Stamp& ours) {
   if (theirs.epoch != ours.epoch) return {.stale = "a pool with another epoch_ns"};
   if (theirs.program != ours.program) return {.stale = "another version"};
   if (theirs.boot != ours.boot) return {.stale = "before the host's last boot"};
+  if (theirs.file != identity_of(path)) return {.stale = "a copy"};
   if (theirs.network == ours.network) return {.usable = true};
   // It may hold the last copy of a block, and the scenario may be the mistake.
   throw InputError(fmt::format(
@@ -66,7 +76,7 @@ bool is_lack_of_room(const std::system_error& error) {
 
 StateFile open_state(const NodeOptions& options, const Scenario& scenario, const live::AddressBook& book) {
   const MemoryLayout layout(scenario);
-  const Stamp stamp = layout.stamp(book.epoch);
+  Stamp stamp = layout.stamp(book.epoch);
   const fs::path path = folder_of(options) / kStateFile;
   std::error_code not_made;
   fs::create_directory(folder_of(options), not_made);
@@ -89,6 +99,7 @@ StateFile open_state(const NodeOptions& options, const Scenario& scenario, const
       if (result != 0 && errno != EOPNOTSUPP) live::checked(result, "cannot make room in " + path.string());
     }
     if (!found.usable) {
+      stamp.file = identity_of(path);
       live::checked(static_cast<int>(pwrite(state.file.number(), &stamp, sizeof stamp, 0)),
                     "cannot write " + path.string());
     }
