@@ -77,3 +77,37 @@ Credit for a block larger than a slot of the link was each server's own, so thre
 Splitting one between the pair needs the halves joined, a second hop, and a rule for a crash of either. Decoding it over several attempts needed only a mask
 of code blocks, since progress was already kept for retransmissions. It costs the link each attempt's samples, and counts as a failed first try.
 The split was not built.
+
+## A shard's queue
+
+With no queue allowed, a shard's ledger refused bursts while the cores were idle: 33% of PRBs at 100 sites with two shards. Allowing it 95% of its core and the
+jobs' spare window held 108 sites, and made 11 of 300 schedules late. **Wrong guess:** that measured time would show a shard that is over its limit. It cannot
+exceed one core, and the scheduler's rests keep it lower still, so the ledger saw room while plans waited for milliseconds. Now the wait of plans is measured too.
+
+A standby's one limit for all its sites refused 4.8% of bystanders' attempts in the stadium. Exempting sites with a full bucket gave 0.5%, but in a pool of few sites a
+surging one keeps its tokens (8 of 300 late, with the next row). The exemption now ends at half of the shard.
+
+| tried | result |
+| --- | --- |
+| The downlink always gets 1.5 times its forecast, unless a partner is being covered | Blank slots in overload fell from 0.16% to none, but the forecast fed itself. Taken out |
+| A bucket of 32 or 64 slots | No fewer bystanders refused, and more refusals at capacity |
+| 80% of the link for the downlink, not 90% | Mends three of five schedules that overflow the switch. Not worth a tenth of the link |
+| 98% of the cores and 88% of a shard | Holds 108 sites with almost no refusal, but 2.5% of schedules were late, against 0.8% at 94% and 80% |
+
+## Offers against none
+
+PRBs refused, default traffic, 0.5 s on seed 11 (0.1 s on seed 1 for the last row, where the ports also bind):
+
+| pool | offers | `pool.sharing: false` |
+| --- | --- | --- |
+| 4 x 3 cores, 102 sites | 0.20% | 1.6% |
+| 4 x 3, 108 sites | 0.08% | 2.8% |
+| 3 x 16, 420 sites | 1.2% | 4.1% |
+
+With none, 90 sites already refuse 0.19 and 1.2% on two seeds. Offers stay.
+
+## What it cost
+
+`ranpool capacity scenarios/capacity.yaml --simulated --set duration_s=1 --seeds 2` finds 101 sites, where fe01d04 holds 117. A carrier-slot takes about 4% more core time with
+shards, and the rest is margin: the first admission kept no time for a crash, and was late in 12 schedules of 100. `surge-cores.yaml` ends at 1.5 Gbit/s in its surge, with 5% of
+bystanders' attempts refused, against 2.5 and 0.2%. In the stadium in both directions, bystanders are refused 0.4 to 1.9% on two seeds and 4.4% on a third.
