@@ -61,3 +61,6 @@ Heavy ones cannot: repair is paced at 1 Gbit/s, and 2 of 6,000 schedules had a s
 **The checker was wrong three times,** each about a reboot. A site whose clock was ahead plans the same slots again for new users, which read as two outcomes of one attempt.
 A generation that the upper node had begun to end, and then lost with its host, may still get a real user. And a rebooted site's empty places seemed to leave twice,
 which was the devices' error after all: the checker's excuse for it was taken out again.
+
+**Cheaper packets cost lateness, and no other test showed it.** Late schedules of `surges` went from 2 of 400 to about 24 of 1,000 once servers took wider rounds and
+queued bursts. Of the 25 that failed in that search, 2 failed before the first change and 12 between the two. More margin for shards and cores brought it to 3 in 3,000 schedules of all kinds.

@@ -8,8 +8,9 @@ namespace ranpool::rig::search {
 namespace {
 
 TEST(Search, ThreadsChangeNoResult) {
-  const Result shared = run({.schedules = 4, .threads = 3, .families = {Family::kFaults}});
-  const Result alone = run({.schedules = 4, .threads = 1, .families = {Family::kFaults}});
+  const Result shared =
+      run({.schedules = 4, .threads = 3, .families = {Family::kFaults, Family::kDisasters}});
+  const Result alone = run({.schedules = 4, .threads = 1, .families = {Family::kFaults, Family::kDisasters}});
   EXPECT_TRUE(shared.failures.empty());
   EXPECT_EQ(shared.coverage.schedules, 4U);
   EXPECT_EQ(shared.coverage.blocks_delivered, alone.coverage.blocks_delivered);
