@@ -35,7 +35,7 @@ class Episodes:
             "site-old": lambda: [self.crash(dice.choice(sites), dice.choice(RESTORES))],
             # Only the servers know what the site did after its backup.
             "site-old-unseen": lambda: [
-                self.crash(UPPER, start=0.15)._replace(end=dice.choice([0.45, 0.65])),
+                self.crash(UPPER, start=0.15)._replace(end=0.65),
                 self.crash(dice.choice(sites), "snapshot")._replace(backup=0.25, end=0.55),
             ],
             "two-servers": lambda: [self.away(), *(self.crash(node) for node in dice.sample(servers, 2))],

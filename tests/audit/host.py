@@ -7,6 +7,7 @@ Example: tests/audit/host.py start pool server-0 --memory /run/drill --disk /srv
 import argparse
 import json
 import math
+import os
 import re
 import shutil
 import signal
@@ -21,7 +22,7 @@ import record
 
 DEFAULT_WITNESS = audit.DEFAULT_PROGRAM.parent / "tests" / "audit" / "witness" / "witness"
 # What a host does not find again when it starts. With `old` it finds its last backup in their place, and
-# with `snapshot` that of its history too, so that nothing on it shows the backup's age.
+# with `snapshot` that of its history too, and in the very same state file, so that nothing shows its age.
 LOSSES = ("nothing", "state", "disk", "old", "snapshot")
 RESTORES = LOSSES[3:]
 PATIENCE_S = 60
@@ -104,7 +105,7 @@ class Host:
         return [path for path in self.rig.folder("history").iterdir() if path.name.split(".")[0] == self.node]
 
     def restore(self, history_too: bool) -> None:
-        shutil.copytree(self.backup / "state", self.state)
+        shutil.copytree(self.backup / "state", self.state, dirs_exist_ok=True)
         if (self.backup / "spool").exists():
             shutil.copytree(self.backup / "spool", self.spool)
         if history_too:
@@ -117,10 +118,19 @@ class Host:
             self.note("rollback", self.rig.air_us())
         self.note("restore", float((self.backup / "time").read_text()))
 
+    def set_state_aside(self, keep_file: bool) -> None:
+        """A node trusts no copy of its state file, so a wreck has the file itself, and what it then held."""
+        wreck = self.wrecks / f"state-{time.time_ns()}"
+        if keep_file:
+            shutil.copytree(self.state, wreck, copy_function=os.link)
+            shutil.copytree(self.state, wreck / "held")
+        else:
+            self.state.rename(wreck)
+
     def start(self, lose: str = "nothing", stopped_us: float = math.inf) -> None:
         """The application's ledger is never lost: the pool may forget what that has synced."""
         if lose != "nothing":
-            self.state.rename(self.wrecks / f"state-{time.time_ns()}")
+            self.set_state_aside(keep_file=lose == "snapshot")
             if lose != "state":
                 shutil.rmtree(self.spool, ignore_errors=True)
             if lose in RESTORES:
@@ -144,7 +154,10 @@ class Host:
 
     def salvage(self, first_port: int) -> None:
         """What a host lost had its node's last records, and the audit needs those most of all."""
-        for wreck in self.wrecks.iterdir() if self.kind != "switch" else ():
+        # Newest first, since several may share one file.
+        for wreck in sorted(self.wrecks.iterdir(), reverse=True) if self.kind != "switch" else ():
+            if (wreck / "held").exists():
+                shutil.copytree(wreck / "held", wreck, dirs_exist_ok=True)
             lines = self.wake(wreck, first_port) if wreck.name.startswith("state") else self.lines(wreck)
             (self.rig.folder("salvaged") / f"{self.node}.{wreck.name.split('-')[1]}").write_bytes(
                 b"".join(lines)

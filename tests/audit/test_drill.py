@@ -39,6 +39,7 @@ class Drill(unittest.TestCase):
 
     def test_nothing_is_lost_while_a_copy_is_left(self) -> None:
         kinds = ["--kind=office-emptied", "--kind=site-and-servers", "--kind=both-ends", "--kind=two-servers"]
+        kinds.append("--kind=site-old-unseen")
         if "RANPOOL_MAY_MOUNT" in os.environ:
             kinds += ["--kind=full-disks", "--small-disks"]
         found = self.play(*kinds)
