@@ -118,3 +118,17 @@ state folders, broke three promises in four runs of four, and raised a false ala
 | The reference application's "synced" cursors were in `node-state`, so it told the pool that blocks were safe and then forgot them | By hand it syncs them to a file, in place |
 | The history's last 20 ms go with the host, so it can be ahead of the cursors or behind | Each start records every cursor. What falls in a gap that `gather` has dated is counted as unverified, as a server's holds already were. Syncing the history before the cursors was not built: a history that is off or failing would then stop deliveries |
 | A restored state brought back devices that had since been acknowledged | A state that is behind the node's history counts as lost |
+
+## Twenty minutes, 400 days after slot 0
+
+`tests/service/service.py`, with 4 carriers on 3 servers, threads that sleep, and a machine that other work kept busy. It fails a use that grows by over
+1 MB and 2% from the first half's peak to the second's.
+
+| Run | Blocks delivered | Disk, MB | Largest growth in memory, MB | Result |
+| --- | --- | --- | --- | --- |
+| True time, history bounded by size alone | 5.1 million by 18 minutes | 281.3 to 296.6 | | failed: the switch's history |
+| True time, by age too | 5.7 million | 285.1 to 288.8 | a server, 31.9 to 33.3 | failed: memory |
+| Stretched 10 times, on later code | 678,149 | 106.3 to 106.2 | a server, 20.0 to 20.8 | passed, with every restart on a full disk |
+
+In the server that was looked at, the growth was in its arena, by 0.6 MB in six minutes and 0.3 in the next eight. We take it for the high-water mark,
+which each longer stall raises: those nodes stalled about 1,000 times a second. A polling node touches part of its arena at the start. True time on a quiet machine was not run.
