@@ -191,7 +191,7 @@ As above, with time stretched 300 times. All five promises held, by both checker
 ## Kestrel on 42 machines, with 0.1.0
 
 960 carriers with the LDPC decoder, **in time stretched 300 times**: 0.4 s of air time took 120 s. Each of the 40 servers ran its 16
-threads on an AMD EPYC virtual machine with one core, with keys, a spool on its disk and [the kernel settings](../docs/operations.md#the-network). One more machine (8 cores) ran
+threads on an AMD EPYC virtual machine with one core, with keys, a spool on its disk and the kernel settings that 0.1.0 shipped. One more machine (8 cores) ran
 the switch and the sites, and one (4 cores) the upper nodes. The network had an MTU of 9000 and was tunnelled through user space, and no daemon kept the clocks.
 This shows the protocol across machines, and nothing about speed.
 
