@@ -20,7 +20,8 @@ class SpinLock {
     return !locked_.load(std::memory_order_relaxed) && !locked_.exchange(true, std::memory_order_acquire);
   }
   void lock() {
-    for (int spins = 0; !try_lock(); ++spins) spins < kSpinsBeforeYield ? spin_pause() : std::this_thread::yield();
+    for (int spins = 0; !try_lock(); ++spins)
+      spins < kSpinsBeforeYield ? spin_pause() : std::this_thread::yield();
   }
   void unlock() { locked_.store(false, std::memory_order_release); }
 

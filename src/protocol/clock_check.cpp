@@ -27,7 +27,8 @@ std::vector<NodeId> peers_of(const Settings& settings, NodeId self) {
       sites.push_back(NodeId::site(site));
   }
   // So that servers do not all ask the same few.
-  if (!sites.empty()) std::ranges::rotate(sites, sites.begin() + self.index() % std::ssize(sites));
+  if (!sites.empty())
+    std::rotate(sites.begin(), sites.begin() + self.index() % std::ssize(sites), sites.end());
   return sites;
 }
 

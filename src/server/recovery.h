@@ -18,7 +18,7 @@ class Recovery {
   bool on_census(NodeId upper, Bytes payload);
   bool on_vouch(const protocol::Vouch& vouch);
   /// Whether the job was one of its own.
-  bool on_job_done(node::Job& job);
+  bool on_job_done(node::Job& done);
   /// Once a slot.
   void tick(bool has_spare_time);
 

@@ -43,13 +43,16 @@ TEST(Tunable, CostsAreLogNormalAboutTheMean) {
 
 TEST(Tunable, SpendsTheTimeThatItCharges) {
   PhyLink link({.phy = kTunable});
-  const std::clock_t start = std::clock();
+  double spent = 0;
   double charged = 0;
   for (int block = 0; block < 20; ++block) {
-    ASSERT_TRUE(link.first_try_delivers(273, 27, 40));
+    link.start(273, 27);
+    link.send(40);
+    const std::clock_t start = std::clock();
+    ASSERT_TRUE(link.delivers());
+    spent += static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
     charged += link.cost() / 1e9;
   }
-  const double spent = static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
   EXPECT_GT(spent, charged / 2);
   EXPECT_LT(spent, charged * 2);
 }
