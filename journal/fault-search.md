@@ -64,3 +64,12 @@ which was the devices' error after all: the checker's excuse for it was taken ou
 
 **Cheaper packets cost lateness, and no other test showed it.** Late schedules of `surges` went from 2 of 400 to about 24 of 1,000 once servers took wider rounds and
 queued bursts. Of the 25 that failed in that search, 2 failed before the first change and 12 between the two. More margin for shards and cores brought it to 3 in 3,000 schedules of all kinds.
+
+## The searches for 0.2.0
+
+All simulated.
+
+| `ranpool search` on fresh seeds | server crashes | reboots | power cuts | safety | progress | lateness |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--schedules 3000 --seed 4000000` | 5,887 | 3,987 | 697 | 0 | 0 | 3 |
+| `--schedules 10000 --seed 3000000 --kinds faults,disasters` | 26,768 | 20,124 | 3,564 | 0 | 0 | 0 |

@@ -50,3 +50,21 @@ Histories were identical to the earlier program's in all of these, and between 1
   With four servers there is nothing to gain, so a long run of a small network is no faster. Sites could run 75 us ahead, but are a third of the work.
 - At ten times Kestrel, making the nodes took seconds, so first lives start on their own threads too.
 - A thread that has no core must not hold up the rest, so the agenda's thread takes any lane that has not begun. Ten threads on two cores took 1.85 s where one took 2.2 s.
+
+## The fitted costs
+
+They are in `src/rig/sim/costs.h`. They were fitted to the turn, packet and job times of live servers with 8 to 30 sites each, on default
+traffic, on tiny blocks and in overload, over loopback on an AMD EPYC virtual machine. Those runs timed each phase as a whole, so the split between a datagram and its
+bytes is an estimate, as is the cost of submitting a job. [Performance](../docs/performance.md#simulated-against-live) compares the result.
+
+| work | where | cost |
+| --- | --- | --- |
+| Receive and verify, UDP | a shard's round | 0.4 us a round, 0.33 us a datagram, 0.09 ns a byte |
+| Seal and send, UDP | a shard's round | 3.5 us a packet, 0.1 us a datagram, 0.13 ns a byte. With `simulation.bundles`, all that a round sends to one server, upper node or the switch is one packet |
+| The same with DPDK | a shard's round | 0.05 us a round, 0.13 us a datagram and 0.05 ns a byte in, 0.14 us and 0.06 ns out |
+| A job's step | any core | 0.5 us, and the PHY's cost; for LDPC 1.08 times its table |
+| The turn itself | a shard's round | 0.5 us |
+| Handle a server's datagram | in the turn | 0.7 us, 0.2 ns a byte |
+| Handle a site's or an upper node's | in the turn | 0.34 us, 0.015 ns a byte |
+| Write a datagram | in the turn | 0.1 us, and 0.15 ns a byte unless a job wrote it |
+| Submit a job; take one back; refuse a block | in the turn | 0.08 us; 0.28 us; 0.3 us |

@@ -29,3 +29,15 @@ doubled most of them, and the gain with it.
 
 **Still wrong.** One network's link came out 23% apart on two seeds. Its margin of cores had rounded to nothing, and an unlimited link also mended each failed run, so the link
 grew five times before the cores did. Trying a link only a third faster first should tell the two apart, but was not measured.
+
+## The answers on other seeds
+
+All simulated, with LDPC and the default margin. Five small networks were each sized from two seeds. Each answer was then played for 1 s on 20 other seeds, losing each server or rack in turn.
+
+| network | servers x cores, both times | Gbit/s | held, of 20 | boxes' cores |
+| --- | --- | --- | --- | --- |
+| [The tutorial's](../docs/tutorial.md#4-your-own-network) | 4 x 2 | 9.01 and 9.51 | 20 and 20 | 10 |
+| 12 sites, DDDSU | 3 x 5 | 28.1 and 28.4 | 19 and 20 | 15 and 16 |
+| 24 sites, three racks | 3 x 4 | 16.7 and 15.7 | 20 and 20 | 24 |
+| 8 sites, small blocks only, MTU 1500 | 4 x 1 | 4.37 and 5.38 | 20 and 20 | 8 |
+| 30 sites of three 20 MHz carriers, 15% up and 30% down, `--server-cores 4` | 3 x 4 | 9.01 and 9.21 | 20 and 20 | 30 |
