@@ -100,7 +100,8 @@ void Downlink::request(OpenSlot& slot) {
           .place = posting.place,
           .work = {carrier.by_table + kPerJob, downlink_packets(parts_.context.settings, carrier.link_bytes)},
           .bytes = carrier.link_bytes,
-          .index = static_cast<std::uint16_t>(eaxc)};
+          .index = static_cast<std::uint16_t>(eaxc),
+          .waited = slot.site->downlink_waited};
     } else {
       parts_.context.count(Counter::bad_messages);
     }
@@ -116,6 +117,8 @@ void Downlink::on_answers(std::span<const Request> answers) {
     if (slot == nullptr || request.index >= slot->carriers.size()) continue;
     slot->carriers[request.index].admitted = request.answer == Request::Answer::kGranted;
     if (request.answer != Request::Answer::kGranted) parts_.context.count(Counter::downlink_shed);
+    std::uint8_t& waited = slot->site->downlink_waited;
+    waited = request.answer == Request::Answer::kGranted ? 0 : std::min<int>(waited + 1, UINT8_MAX);
     if (--slot->unanswered == 0) encode(*slot);
   }
 }

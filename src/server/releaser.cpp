@@ -9,7 +9,8 @@ constexpr Nanos kBatchTime = kSlotTime;
 constexpr Nanos kFirstRepeat = millis(12);
 constexpr Nanos kLaterRepeats = millis(40);
 constexpr Nanos kUpperSilence = millis(5);
-// So that an upper node knows since when an idle server has run.
+// So that an upper node knows since when an idle server has run. Oftener at first, since they may start
+// together.
 constexpr Nanos kGreetEvery = millis(50);
 // 2 Gbit/s: a backlog must not flood the upper nodes, or crowd out the present slot.
 constexpr std::int64_t kRepeatBytesPerSlot = 120'000;
@@ -84,9 +85,10 @@ Nanos Releaser::on_time(bool has_spare_time) {
   for (std::size_t index = 0; index < uppers_.size(); ++index) {
     Upper& upper = uppers_[(first_upper_ + index) % uppers_.size()];
     repeat(upper);
-    if (context_.now >= upper.greeted + kGreetEvery) {
+    if (context_.now >= upper.greeted + upper.greet_gap) {
       upper.outbox.add(protocol::Hello{true});
       upper.greeted = context_.now;
+      upper.greet_gap = std::min(2 * upper.greet_gap, kGreetEvery);
     }
     upper.outbox.flush();
   }

@@ -34,6 +34,7 @@ class Releaser {
     Nanos heard = kLongAgo;
     Nanos repeated = kLongAgo;
     Nanos greeted = kLongAgo;
+    Nanos greet_gap = kSlotTime;
     Queue wanted;
     Queue forgotten;  ///< the upper node restarted since these were sent
     Queue recent;     ///< in order of `release_due`

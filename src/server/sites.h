@@ -13,7 +13,8 @@ struct Site {
   std::size_t place;  ///< a dense number among this server's sites
   int lane;
   protocol::Outbox outbox;
-  std::uint32_t record_bytes = 0;  ///< that it has asked to send, for its next plan
+  std::uint8_t downlink_waited = 0;  ///< carriers' slots shed since one was last admitted
+  std::uint32_t record_bytes = 0;    ///< that it has asked to send, for its next plan
   bool listed = false;
   Slot heard = slot_at(kLongAgo);       ///< its latest plan or probe
   Slot echoed = slot_at(kLongAgo);      ///< what it was last told of that
