@@ -75,7 +75,7 @@ void bench_decode(const Arguments& arguments) {
   const double median = micros[micros.size() / 2];
   fmt::print(
       R"({{"bg": {}, "z": {}, "coded_bits": {}, "iterations": {}, "layers": {}, "vectors": "{}", "blocks": {}, )"
-      R"("blocks_correct": {}, "us_per_block": {:.3f}, "us_per_block_p99": {:.3f}, "info_mbps": {:.1f}}})"
+      R"("blocks_correct": {}, "us_per_block": {:.3f}, "us_per_block_p99": {:.3f}, "info_mbps": {:.3f}}})"
       "\n",
       arguments.graph, code.z, arguments.coded_bits, result.iterations, result.layers, nr::vector_target(),
       micros.size(), correct, median, micros[micros.size() * 99 / 100], code.message_bits / median);

@@ -92,6 +92,7 @@ NodeProcess::NodeProcess(const NodeOptions& options)
 
 live::Environment NodeProcess::environment() {
   live::Environment process{&memory_.counters(nodes_.front()), keys_, cpus_};
+  process.serves_for_ever = scenario_.duration == kNever;
   process.ports = attachment_.open_ports(*process.counters);
   if (options_.supervised) {
     const std::array<fs::path, 1> files = {fmt::format("/proc/self/fd/{}", options_.handed.keys)};

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <random>
+
 #include <csignal>
 
 #include "live/address_book.h"
@@ -20,10 +22,22 @@ class ByHandTest : public OperatorTest {
     book = live::read_address_book(path("pool/network.yaml"));
     live::HostsByPort hosts;
     for (auto& [id, address] : book.nodes) {
-      address = sockets[id].address();
+      address = hold_port(id);
       hosts[address.port] = "localhost";
     }
     live::write_address_book(path("pool/network.yaml"), book, hosts);
+  }
+
+  /// Below the ephemeral range, where a TCP connection could have the port that the node's metrics need.
+  live::Address hold_port(NodeId node) {
+    for (std::random_device random;;) {
+      try {
+        const live::Address address{.port = static_cast<std::uint16_t>(11'000 + random() % 7000)};
+        return sockets.try_emplace(node, address).first->second.address();
+      } catch (const std::system_error& error) {
+        if (error.code() != std::errc::address_in_use) throw;
+      }
+    }
   }
 
   /// On a machine of its own, as far as its files go.

@@ -15,7 +15,7 @@ class Upgrade : public Released {
     book.epoch = epoch.value_or(book.epoch);
     book.switch_uplink.clear();
     book.switch_downlink.clear();
-    for (auto& [id, address] : book.nodes) address = sockets[id].address();
+    for (auto& [id, address] : book.nodes) address = hold_port(id);
     live::write_address_book(path("by-hand/network.yaml"), book, {});
     fs::remove(path("by-hand/pool-map.json"));
     fs::rename(path("by-hand/node-keys"), path("keys"));
