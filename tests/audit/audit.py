@@ -6,6 +6,7 @@ Example: tests/audit/audit.py out/small
 
 import argparse
 import gc
+import multiprocessing
 import os
 import subprocess
 import sys
@@ -48,9 +49,17 @@ class Sources:
         return record.carrier_lines(self.program, self.folder, carrier)
 
 
-def audit_carrier(sources: Sources, setting: record.Setting, carrier: int) -> Findings:
+# Workers inherit these, since they can be too large to send with every task.
+_inherited: list[Sources] = []
+
+
+def node_lines(node: str) -> tuple[list[record.Line], int]:
+    return _inherited[0].node_lines(node)
+
+
+def audit_carrier(setting: record.Setting, carrier: int) -> Findings:
     gc.disable()  # Nothing here has cycles, and looking for them among millions of blocks is slow.
-    return CarrierAudit(setting, carrier).run(sources.carrier_lines(carrier))
+    return CarrierAudit(setting, carrier).run(_inherited[0].carrier_lines(carrier))
 
 
 def take_node_line(line: record.Line, setting: record.Setting, found: Findings) -> None:
@@ -70,12 +79,13 @@ def audit(sources: Sources) -> Findings:
     setting = sources.read_setting()
     nodes = sorted(path.name for path in (sources.folder / "history").iterdir())
     found = Findings()
-    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        for lines, others in pool.map(sources.node_lines, nodes):
+    _inherited[:] = [sources]
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0)), multiprocessing.get_context("fork")) as pool:
+        for lines, others in pool.map(node_lines, nodes):
             found.counts["lines_recorded"] += others
             for line in lines:
                 take_node_line(line, setting, found)
-        for part in pool.map(partial(audit_carrier, sources, setting), range(setting.carriers)):
+        for part in pool.map(partial(audit_carrier, setting), range(setting.carriers)):
             found.merge(part)
     return found
 

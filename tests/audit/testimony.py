@@ -30,9 +30,12 @@ def read_lines(path: Path) -> Iterator[Line]:
 
 
 def files(folders: Sequence[Path], name: str) -> Iterator[Line]:
+    """Each line once: the histories that one node has set aside all begin alike."""
+    lines: dict[bytes, None] = {}
     for folder in folders:
         for path in sorted(folder.glob(f"{name}/*")):
-            yield from read_lines(path)
+            lines |= dict.fromkeys(path.read_bytes().splitlines())
+    return map(json.loads, lines)
 
 
 def identity(line: Line) -> tuple[object, ...]:
@@ -123,7 +126,9 @@ class Testimony(audit.Sources):
         lines = [self.number_life(line) for line in super().carrier_lines(carrier)]
         if self.salvaged[carrier]:
             found = (self.number_life(self.on_the_runs_clock(line)) for line in self.salvaged[carrier])
-            missing = {identity(line): line for line in found}
+            missing: dict[tuple[object, ...], Line] = {}
+            for line in found:
+                missing.setdefault(identity(line), line)  # A server may hold a block again.
             for line in lines:
                 missing.pop(identity(line), None)
             lines += missing.values()
