@@ -351,16 +351,71 @@ The audit then reads the ledger in place of the upper node's deliveries, and the
 | A host that is restored with its history repeats its life numbers, and `gather` misdates its crash | Its lives gave 883 false `ack_on_dead_copy` | Count lives from the starts that were made. `ranpool check` is not compared on such a run |
 
 **17. `ranpool check` reported losses that had not happened**, after a site or an upper node lost its state folder and with it the end of its history. Three cases were found and passed on:
-the tail itself, a user whose leave was in the tail, and a life too short to leave its facts.
+the tail itself, a user whose leave was in the tail, and a life too short to leave its facts. On 272dcc4 its verdicts equal the audit's in all three drills that kept their histories.
 
 **18. A site that is restored from a backup can lose blocks in silence, and have other bytes delivered in their place.** The upper node was away, the site's state and history were both 70 ms old, and
 the host had not rebooted. The site found nothing wrong, and the upper node knew no better, so 450 numbers were used again: 44 acknowledged blocks were lost with no gap, though every server was alive and held them.
 With all servers emptied too, 373 blocks came with the later bytes. The simulator's `state: old` always makes a site forget, so no search could find this. The drill's `site-old-unseen` is that case.
 
+A site's join now asks the servers, and a copied state file counts as a reboot (022a748). With the file overwritten in place, all 4,005 blocks were then delivered; with the servers restarted on their spools, 107 were lost and named.
+**With every spool gone too, nothing shows the state's age: 51 blocks were lost in silence, and 365 came with later bytes.** That is not mended. `docs/guarantees.md` now assumes it away.
+
 **19. A loss is announced that did not happen.** When the sites and the upper node lost power together 11 s of wall time after the servers had, everything was delivered, but 1,024 users got a gap of unknown length and a critical log line.
-That follows the documents, and errs on the safe side.
+It erred on the safe side, and the same fault in seed 201 below no longer does it.
 
 **The changed tests were reviewed.** Seven were less strict than before, and were passed on. The main one: the third copy hides the spool, so its random schedules no longer showed its bound.
+That and the fuzzer's excuse for a rebooted site are mended, and the search's test of threads has its disasters. These stay looser: `TwoStandbys` has blocks of 11 PRBs for 16, an owner needs three
+distinct standbys for five, `StalledCoreTest` only polls, and the framing test takes a piece into any assembly.
+
+## Repeated on 272dcc4
+
+Each seed was fixed beforehand. **No acknowledged block was lost while a copy was left, none was lost in silence, and no byte differed. Promise 5 is not shown within surges** (findings 21 and 22).
+Drills ran on 8-core virtual machines with sleeping threads, four one-core servers and three sites unless stated.
+
+| seeds | drill | `time_scale` | episodes | blocks delivered |
+| --- | --- | --- | --- | --- |
+| 412, 413 | every kind, with full disks; 2 sites of 2 carriers; 413 at MTU 1500 | 1 | 32 | all 1,280,957 |
+| 402 | every kind | 1 | 15 | all 467,619 |
+| 405, 414, 415 | every kind, with full disks; 405 and 414 on servers of 3 cores | 10 | 48 | all 585,919 |
+| 404 | the same, on 6 servers in 3 racks | 15 | 16 | all 57,759 |
+| 408 | a site emptied; the office emptied | 2 | 16 | all 393,368 |
+| 416 | sites restored from backups while the upper node is away; 2 sites | 10 | 10 | all 81,389 |
+| 407, 417 | a surge with a server's crash; 417 with 2 sites and 3 servers | 10, 1 | 24 | all 1,076,856 |
+| 406, 418 | blackouts of a site, the upper node and all servers; 418 with 2 sites | 15, 10 | 18 | 106,206; **2,672 lost**, each named, with no copy left |
+| 501 to 508 | simulated soaks of 12 s, 6 servers in 3 racks | | 320 | all 826,962 with `--power-cuts`; with `--blackouts`, **2,842 lost** in that way |
+
+The drill itself went wrong in these:
+
+- Seeds 401, 403 and 411 have no verdict. One met a port in the host's ephemeral range, and two were too large to judge in the time and 32 GB. The first tries of 404 and 406 broke off, at such a port and at a full `/dev/shm`.
+- Seeds 402 and 405 report `never_ended` for 253 and 473 users. Their backups took so long that the last restores came after the traffic had ended, when a site has nothing to forget. The counts fit that; each user was not traced.
+- Seed 413 first reported one ACK before its second copy. The audit had kept the later of a server's two holds of that block, and now keeps the earlier.
+
+**Separate machines.** Six servers on three hosts, the application on a fourth, and four sites on a fifth, with time stretched 30 times. A power loss dropped the unsynced writes of the spools and the ledger. The histories were kept elsewhere.
+
+| seed | hosts that lost power | blocks delivered |
+| --- | --- | --- |
+| 201 | one, two and all three of servers; the application's; the sites'; both ends; and all five, with only the sites' memory and the ledger kept | all 198,879 |
+| 202 | one of servers, in a surge; the application's, and then all five, with only their disks kept | 156,978; **381 lost**, each named, and at most 21.7 ms old |
+
+**The application keeps up.** At true time on 29 quiet cores, with `capacity.yaml`, one upper node and a sync every 5 ms, it took 50,505 blocks a second for 30 s (9 sites, seed 301). All 1,515,148 were in its ledger and intact.
+The longest batch took 13 ms, and 0.01% of PRBs were refused. With 20 sites it took 111,857 a second for 15 s (seed 302); that ledger was not audited, and 1.2% of the slots were rig-late.
+
+**20. `gather` misplaced a rebooted site's clock, and both checkers then called promise 2 broken** 44,000 times in seed 201. The host's clock had not been touched, but its offset moved by 320 and then 650 us, with a recorded doubt of 390 to 790 us that neither checker reads.
+ACKs then come before even their first copies. With each node's first offset, 6,651 remain, by under 10 us in the two that were read, which fits drift. So that run does not show two copies at the ACK. It is not mended.
+
+**21. A live surge refuses nine in ten of the bystanders' attempts.** These runs had `capacity.yaml` at true time with 36 sites, of which 18 filled for 1.5 s, and a kill of the busiest server:
+
+| seed | on time within the surge (with rig-late slots) | bystanders refused | admitted, Gbit/s | downlink blank | reassigned in |
+| --- | --- | --- | --- | --- | --- |
+| 303 | 99.95% (**99.87%**) | **94%** | 1.65 | 10% | **316 us** |
+| 304 | 99.99% (**99.83%**) | **90%** | 1.98 | 13% | **321 us** |
+| 305 | 100.00% (**99.06%**) | **93%** | 1.86 | 13% | 217 us |
+| 1, simulated, 0.4 s | 100% | 2% | 7.21 | | 201 us |
+
+The cores were 80% busy and 10% useful. Seed 305 broke promise 5 by `ranpool check`, with 1.3% of its slots rig-late. The cause was not isolated.
+
+**22. Other surges missed 99.9% too.** On separate machines, seed 202 had 99.36%, in spells of 4 to 6 ms that came before the crash and mostly hit both servers of one host. At true time with sleeping threads, seeds 402, 412, 413 and 417 had
+98.7%, 99.85%, 99.92% and 99.899%, without the up to 12% that were rig-late. With time stretched 10 times or more on one machine, no surge had a late slot. Refusals came after their slots (finding 5) up to 17 times a run.
 
 ## A change to the rig, reviewed
 
