@@ -45,4 +45,4 @@ attempts went unsent. The room for them is now worked out from the settings, and
 
 ## Cost
 
-See [Performance](../docs/performance.md).
+See [Performance](../docs/performance.md#the-third-copy). Without the third copy, the power-cut case delivers 25,055 of 33,135 acknowledged blocks.
