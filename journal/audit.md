@@ -417,6 +417,26 @@ The cores were 80% busy and 10% useful. Seed 305 broke promise 5 by `ranpool che
 **22. Other surges missed 99.9% too.** On separate machines, seed 202 had 99.36%, in spells of 4 to 6 ms that came before the crash and mostly hit both servers of one host. At true time with sleeping threads, seeds 402, 412, 413 and 417 had
 98.7%, 99.85%, 99.92% and 99.899%, without the up to 12% that were rig-late. With time stretched 10 times or more on one machine, no surge had a late slot. Refusals came after their slots (finding 5) up to 17 times a run.
 
+## The check of the final code
+
+A second model ran three fresh seeds on e43d693, once each, on a busy machine. Two exited 1, and neither is mended.
+
+| run | acknowledged | delivered |
+| --- | --- | --- |
+| `drill.py --seed 9101` | 668,261 | all |
+| `drill.py --seed 9102 --small-disks` | 670,467 | **all but 265**, each named |
+| `soak.py --seed 9103 --seconds 45 --every 1.5 --power-cuts --on-time` | 960,978 | all |
+
+**23. Recovery from the third copy takes seconds.** In 9102 three servers and the upper node rebooted with full disks. The site rebooted 2.4 s later, and its blocks were not yet recovered. They came in bursts of about 64, and one
+user had no delivery for 1.89 s while its new blocks were still accepted. Each episode alone is meant to lose nothing. The guess is that recovery, which gets only the capacity that is left, starves behind new traffic; that was not isolated.
+Recovery should come before the same user's new blocks.
+
+**24. Promise 5 was not shown.** The soak was 95.15% on time. On the four carriers examined, 98% of the late slots came while two or three of the three servers were down, or just after; the rest is about 0.09%, too near the limit to pass.
+Within their surges the drills were 99.80 and 99.78% on time without rig-late slots.
+
+The drills roll histories back, so their verdicts rest on the audit and the witness's ledger, and not on `ranpool check`, which calls promises broken on both. In review, `package.outside` keeps its assertions but now always stretches time
+40 times, so its crash no longer runs at true time on any machine.
+
 ## A change to the rig, reviewed
 
 The fault search's seed 703524 lost blocks across two crashes, and the link model was changed (0722579) rather than the protocol. That was
