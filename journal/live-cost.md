@@ -27,6 +27,8 @@ The wrong guess was that figures with time stretched would carry over. Stretchin
 The likely cause is that each longer stall touches more pages of buffers that are already reserved. A node that runs `forever` now touches them at its start, as a timed run does. It then holds more from the start, about
 94 MB for a server against 33, and resident size no longer shows growth inside the arena.
 
+**That did not pass either.** In the one run since, on a machine that was busy with other tests, a site grew from 23.1 to 24.9 MB in the second half. The cause is not isolated.
+
 ## The figures of 0.1.0
 
 These are from the release's manual: live at true time unless marked, with bundles on loopback, on a 32-vCPU Zen 5 machine with AVX-512 that is two to three times as fast. They were not repeated with 0.2.0.
