@@ -3,13 +3,15 @@
 ## The problem
 
 Shards, the third copy, frames without fragments and a smaller admission each changed the hot path, and each was measured alone, mostly with time stretched. The sum had not been run at true time
-against the release. It was, on one 32-vCPU EPYC machine without AVX-512, alternately. The host was slow and stalled often in that hour, so no run was `held`, not even the release's.
+against the release. It was, on one 32-vCPU Zen 5 machine, alternately. The host was slow and stalled often in that hour, so no run was `held`, not even the release's.
 
 ## The result
 
 [Performance](../docs/performance.md#carriers-a-core) has the table. **On the default transport 0.2.0 is slower than 0.1.0**: 15 to 20% more CPU, and far more refusals at the same size.
 At 14 carriers a core the release refused 5% and the new build 82%, so it also does much worse once saturated. In a quieter hour both held 16 a core, at 17.2 and 19.7 us a carrier-slot
 (that build had the shards, and was not the final one). Simulated, the largest `capacity.yaml` that holds fell from 117 sites to 101. Over DPDK the new build needs less than the release does over UDP.
+
+At 18 a core both builds refused over 90% and broke promise 5. Polling runs also hold far more memory: at 14 a core the servers' resident size is 1,839 MB against 340, and the sites' 3,306 against 82.
 
 Most refusals at 8 a core are for the link, which is not full. The cause is not isolated. Three guesses were tried, and none is in the code:
 
@@ -31,7 +33,7 @@ The likely cause is that each longer stall touches more pages of buffers that ar
 
 ## The figures of 0.1.0
 
-These are from the release's manual: live at true time unless marked, with bundles on loopback, on a 32-vCPU Zen 5 machine with AVX-512 that is two to three times as fast. They were not repeated with 0.2.0.
+These are from the release's manual: live at true time unless marked, with bundles on loopback, on a 32-vCPU Zen 5 machine whose host was quieter: a carrier-slot took 11 us there, and 17 or more here. They were not repeated with 0.2.0.
 On-time shares in brackets leave out the slots in which the rig ran late.
 
 | carriers a core | seed | `held` | on time, % | PRBs refused, % (limit 0.1) | downlink blank, % | verdict p99.9, us | cores busy | payload, Mbit/s a core |
