@@ -3,7 +3,7 @@
 #include <array>
 
 #include "fronthaul/sample_runs.h"
-#include "server/soft_store.h"
+#include "server/uplink/soft_store.h"
 
 /// The work that a server hands to its cores. A job owns all that it touches, so it may outlive its slot.
 namespace ranpool::server {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "server/admission/shard_admission.h"
 #include "server/jobs.h"
-#include "server/shard_admission.h"
 #include "server/sites.h"
 
 namespace ranpool::server {

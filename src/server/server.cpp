@@ -1,6 +1,6 @@
 #include "server/server.h"
 
-#include "server/heartbeats.h"
+#include "server/liveness/heartbeats.h"
 #include "server/shard.h"
 
 namespace ranpool::server {

@@ -1,10 +1,10 @@
 #include "server/shard.h"
 
 #include "protocol/clock_check.h"
-#include "server/downlink.h"
-#include "server/drain.h"
-#include "server/recovery.h"
-#include "server/uplink.h"
+#include "server/downlink/downlink.h"
+#include "server/storage/drain.h"
+#include "server/storage/recovery.h"
+#include "server/uplink/uplink.h"
 
 namespace ranpool::server {
 namespace {

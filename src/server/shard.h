@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "server/host_admission.h"
-#include "server/liveness.h"
+#include "server/admission/host_admission.h"
+#include "server/liveness/liveness.h"
 #include "spool/host_spool.h"
 
 namespace ranpool::server {

@@ -3,7 +3,7 @@
 #include <deque>
 #include <vector>
 
-#include "server/peers.h"
+#include "server/liveness/peers.h"
 
 namespace ranpool::server {
 

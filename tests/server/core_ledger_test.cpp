@@ -1,11 +1,11 @@
-#include "server/core_ledger.h"
+#include "server/admission/core_ledger.h"
 
 #include <gtest/gtest.h>
 
 #include <numeric>
 
 #include "base/random.h"
-#include "server/cost_scale.h"
+#include "server/admission/cost_scale.h"
 
 namespace ranpool::server {
 namespace {

@@ -1,4 +1,4 @@
-#include "server/host_admission.h"
+#include "server/admission/host_admission.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "server/link_governor.h"
+#include "server/admission/link_governor.h"
 
 #include <gtest/gtest.h>
 

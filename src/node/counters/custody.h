@@ -1,0 +1,32 @@
+#pragma once
+
+// Acknowledged blocks, from their copies to the application.
+#define RANPOOL_CUSTODY_COUNTERS(X)                                                                \
+  X(lives_raised, "times a peer had known its incarnation number before, and it took the next")    \
+  X(joining, "site: 1 if it waits for its upper node to welcome it now")                           \
+  X(kept_bytes, "site: memory that holds the third copy now")                                      \
+  X(unsafe_users, "site: users with acknowledged blocks that the application has not synced, now") \
+  X(attempts_not_kept, "site: attempts sent with no room for their third copy")                    \
+  X(repair_bytes, "server: bytes of soft state sent to a partner")                                 \
+  X(redecoded_blocks, "server: blocks decoded again from the samples that a site kept")            \
+  X(held_blocks, "server or upper: blocks held now")                                               \
+  X(held_bytes, "server or upper: bytes held now")                                                 \
+  X(single_copy_blocks, "server: blocks held with no known second copy, now")                      \
+  X(spooled_blocks, "server: blocks taken for the disk spool")                                     \
+  X(spool_writes, "server: writes to the spool that were synced")                                  \
+  X(spool_errors, "server or upper: writes, syncs or removals on its disk that failed")            \
+  X(spool_bytes, "server: the size of its spool now")                                              \
+  X(spool_lag_ns, "server: how long a block has been due for the spool and not synced, now")       \
+  X(spool_overdue_ns, "server: time in which a block older than the spool's bound was not synced") \
+  X(spool_restored_blocks, "server: blocks read back from the spool at a start")                   \
+  X(spool_torn_files, "server: spool files that ended in a torn or damaged record")                \
+  X(spool_foreign_files, "server: spool files that it cannot use and leaves alone, now")           \
+  X(delivered, "upper: blocks delivered")                                                          \
+  X(delivered_bytes, "upper: bytes delivered")                                                     \
+  X(delivered_in_doubt, "upper: blocks delivered whose ACK nobody can vouch for")                  \
+  X(unsynced_blocks, "upper: blocks, gaps and ends that the application has not synced, now")      \
+  X(gaps, "upper: gaps of known length named to the application")                                  \
+  X(lost_blocks, "upper: acknowledged blocks named to the application as lost")                    \
+  X(users_cut_short, "upper: users whose last blocks may have been lost")                          \
+  X(users_ended, "upper: users that the application has been told have ended")                     \
+  X(orphaned_users, "upper: users that have lost their site and not ended yet, now")

@@ -1,0 +1,27 @@
+#include "server/admission/work.h"
+
+namespace ranpool::server {
+namespace {
+
+constexpr Nanos kPerBlock = 900;
+constexpr Nanos kPerDatagram = 600;
+constexpr std::int64_t kBytesPerNano = 11;
+// A block is checked, held, copied and released, where its samples are only received.
+constexpr std::int64_t kPassesOverABlock = 4;
+
+Nanos crossing(const protocol::Settings& settings, std::int64_t link_bytes) {
+  return link_bytes / kBytesPerNano + link_bytes * kPerDatagram / settings.mtu;
+}
+
+}  // namespace
+
+Nanos uplink_packets(const protocol::Settings& settings, std::int64_t link_bytes, std::int64_t block_bytes) {
+  return kPerBlock + crossing(settings, link_bytes) + kPassesOverABlock * block_bytes / kBytesPerNano;
+}
+
+// About as much comes in from the upper layers as goes out.
+Nanos downlink_packets(const protocol::Settings& settings, std::int64_t link_bytes) {
+  return kPerBlock + crossing(settings, link_bytes) + link_bytes / kBytesPerNano;
+}
+
+}  // namespace ranpool::server

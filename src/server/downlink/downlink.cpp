@@ -1,0 +1,261 @@
+#include "server/downlink/downlink.h"
+
+#include "base/prefetch.h"
+#include "protocol/train.h"
+
+namespace ranpool::server {
+namespace {
+
+using node::Counter;
+using protocol::SubmittedBlock;
+
+// Room kept on the link for a site's grants, verdicts and echoes.
+constexpr std::int64_t kMessageBytesPerSite = 1200;
+constexpr std::size_t kSmallBlocksBytes = 1024;
+// Less work than this is not worth handing to several cores.
+constexpr Nanos kWorthSplitting = micros(25);
+
+}  // namespace
+
+Downlink::Downlink(const Parts& parts)
+    : parts_(parts),
+      slots_(parts),
+      early_covers_(parts.context.timing.downlink_paced + kSlotTime / 2, 1),
+      covers_(parts.context.timing.cover_downlink, 1),
+      ends_(parts.context.timing.gate + 2 * kSlotTime, 2 * parts.context.timing.open_slots),
+      sequences_(parts.context.settings.sites) {
+  sending_.reserve(2 * parts.sites.all().size() * parts.context.timing.open_slots);
+}
+
+bool Downlink::measure(Carrier& carrier, int eaxc) const {
+  const protocol::Settings& settings = parts_.context.settings;
+  int next_prb = 0;
+  return protocol::for_each_entry<SubmittedBlock>(
+      carrier.blocks.bytes, [&](const SubmittedBlock& block, Bytes bytes) {
+        if (block.prbs == 0 || block.first_prb < next_prb || block.first_prb + block.prbs > settings.prbs ||
+            block.mcs > phy::kMaxMcs || bytes.size() != phy::shape(block.prbs, block.mcs).bytes) {
+          return false;
+        }
+        next_prb = block.first_prb + block.prbs;
+        const fronthaul::Section section = section_of(block, carrier.count++, eaxc);
+        carrier.link_bytes += static_cast<std::int32_t>(protocol::link_bytes(settings, section));
+        carrier.by_table += phy::expected_encode_cost(settings.phy, block.prbs, block.mcs);
+        return true;
+      });
+}
+
+bool Downlink::on_submission(const node::Datagram& datagram, const protocol::Submission& submission,
+                             Bytes blocks) {
+  protocol::Context& context = parts_.context;
+  const int carriers = context.settings.carriers_per_site;
+  Site* site = parts_.sites.find(submission.site);
+  if (site == nullptr || !parts_.sites.serves(submission.pair) || submission.eaxc >= carriers ||
+      submission.carriers > carriers ||
+      context.settings.upper_of_site(site->index) != datagram.envelope.from.index()) {
+    return false;
+  }
+  if (submission.slot <= slot_at(context.now - context.timing.last_downlink) ||
+      submission.slot > slot_at(context.now - context.timing.submitted) + kClockSlots) {
+    return true;
+  }
+
+  OpenSlot& slot = slots_.at(*site, submission.slot);
+  if (slot.site == nullptr || slot.slot != submission.slot) {
+    slot = {};
+    slot.site = site;
+    slot.slot = submission.slot;
+    slot.submitter = datagram.envelope.life;
+    slot.partner = submission.pair.other_than(context.self);
+    slot.is_owner = submission.pair.owner == context.self;
+    slot.missing = submission.carriers;
+    if (slot.missing > 0) {
+      parts_.peers.assure(slot.partner);
+      slot.carriers = {context.arena, static_cast<std::size_t>(carriers)};
+    }
+  }
+  if (slot.taken || slot.submitter != datagram.envelope.life) return true;
+  if (!blocks.empty() && !slot.carriers.empty() && !slot.carriers[submission.eaxc].blocks) {
+    // The owner is about to step through the blocks, of which most are small. The standby seldom has to.
+    if (slot.is_owner) prefetch(blocks.first(std::min(blocks.size(), kSmallBlocksBytes)));
+    slot.carriers[submission.eaxc].blocks = context.keep(datagram, blocks);
+    --slot.missing;
+  }
+  if (slot.missing > 0) return true;
+  if (slot.is_owner || parts_.peers.is_down(slot.partner)) request(slot);
+  return true;
+}
+
+void Downlink::request(OpenSlot& slot) {
+  if (std::exchange(slot.taken, true)) return;
+  HostAdmission::Posting posting{.direction = Direction::kDownlink,
+                                 .place = parts_.place(*slot.site, slot.slot, slot.partner)};
+  if (slot.is_owner) posting.message_bytes = kMessageBytesPerSite;
+  std::array<Request, protocol::Settings::kMaxCarriersPerSite> requests;
+  std::size_t count = 0;
+  for (std::size_t eaxc = 0; eaxc < slot.carriers.size(); ++eaxc) {
+    Carrier& carrier = slot.carriers[eaxc];
+    if (!carrier.blocks) continue;
+    if (measure(carrier, static_cast<int>(eaxc))) {
+      requests[count++] = {
+          .place = posting.place,
+          .work = {carrier.by_table + kPerJob, downlink_packets(parts_.context.settings, carrier.link_bytes)},
+          .bytes = carrier.link_bytes,
+          .index = static_cast<std::uint16_t>(eaxc),
+          .waited = slot.site->downlink_waited};
+    } else {
+      parts_.context.count(Counter::bad_messages);
+    }
+  }
+  if (!slot.is_owner) parts_.context.count(Counter::hedged_downlink, static_cast<std::int64_t>(count));
+  slot.unanswered = count;
+  parts_.admission.post(posting, std::span(requests).first(count));
+}
+
+void Downlink::on_answers(std::span<const Request> answers) {
+  for (const Request& request : answers) {
+    OpenSlot* slot = slots_.find(request.place.site, request.place.slot);
+    if (slot == nullptr || request.index >= slot->carriers.size()) continue;
+    slot->carriers[request.index].admitted = request.answer == Request::Answer::kGranted;
+    if (request.answer != Request::Answer::kGranted) parts_.context.count(Counter::downlink_shed);
+    std::uint8_t& waited = slot->site->downlink_waited;
+    waited = request.answer == Request::Answer::kGranted ? 0 : std::min<int>(waited + 1, UINT8_MAX);
+    if (--slot->unanswered == 0) encode(*slot);
+  }
+}
+
+void Downlink::encode(OpenSlot& slot) {
+  protocol::Context& context = parts_.context;
+  Carrier sum;
+  for (const Carrier& carrier : slot.carriers) {
+    if (!carrier.admitted) continue;
+    ++sum.count;
+    sum.link_bytes += carrier.link_bytes;
+    sum.by_table += carrier.by_table;
+  }
+  if (sum.count == 0) {
+    finish(slot);
+    return;
+  }
+  auto job = parts_.jobs.make<EncodeJob>();
+  if (!job) return;
+  job->task_count = sum.by_table < kWorthSplitting ? 1 : sum.count;
+  const std::size_t spare = protocol::Train::spare_bytes(context.settings);
+  job->memory = context.arena.buffer(sum.link_bytes + job->task_count * spare);
+  job->carriers = {context.arena, static_cast<std::size_t>(sum.count)};
+  if (!job->memory || job->carriers.empty()) {
+    context.count(Counter::out_of_memory);
+    return;
+  }
+
+  MutableBytes memory = job->memory.bytes();
+  auto next = job->carriers.begin();
+  for (std::size_t eaxc = 0; eaxc < slot.carriers.size(); ++eaxc) {
+    Carrier& carrier = slot.carriers[eaxc];
+    if (!carrier.admitted) continue;
+    const std::size_t size = job->task_count == 1 ? memory.size() : carrier.link_bytes + spare;
+    *next++ = {carrier.blocks, memory.first(size), static_cast<std::uint16_t>(carrier.count),
+               static_cast<std::uint8_t>(eaxc)};
+    memory = memory.subspan(size);
+  }
+  job->settings = &context.settings;
+  job->context = {slot.slot, slot.submitter};
+  job->site = slot.site->index;
+  job->is_downlink = true;
+  job->by_table = sum.by_table;
+  const Nanos start = slot_start(slot.slot);
+  parts_.jobs.submit(std::move(job), slot.site->lane, start + context.timing.downlink_paced,
+                     start + context.timing.last_downlink);
+}
+
+void Downlink::on_job_done(Arena::Ptr<EncodeJob> job) {
+  if (!job->completed) return;
+  parts_.admission.on_job(*job, true);
+  OpenSlot* slot = slots_.find(job->site, job->context.slot);
+  if (slot == nullptr || slot->carriers.empty()) return;
+  for (const EncodeJob::Carrier& carrier : job->carriers) {
+    slot->bytes += carrier.datagrams.size();
+    __builtin_prefetch(carrier.datagrams.data());
+  }
+  slot->encoded = std::move(job);
+  // One that is late is sent later, and faster if it must be. Catching up at once would flood the switch.
+  const protocol::Timing& timing = parts_.context.timing;
+  const Nanos start = slot_start(slot->slot);
+  slot->paced_from = std::max(start + timing.downlink_paced, parts_.context.now);
+  const Nanos before_cover = parts_.before(start + timing.cover_downlink) - slot->paced_from;
+  const Nanos most = (start + timing.last_downlink - slot->paced_from) / 2;
+  slot->paced_for = std::clamp(std::max(before_cover, most), Nanos{0}, kSlotTime);
+  slot->due = kLongAgo;
+  sending_.push_back(slot);
+  send_due_ = kLongAgo;
+}
+
+bool Downlink::send(OpenSlot& slot) {
+  const protocol::Context& context = parts_.context;
+  if (!slot.encoded) return false;
+  if (context.now < slot.due) return true;
+  const Nanos start = slot_start(slot.slot);
+  for (EncodeJob::Carrier& carrier : slot.encoded->carriers) {
+    while (!carrier.datagrams.empty() && context.now <= start + context.timing.last_downlink) {
+      slot.due = slot.paced_from +
+                 protocol::next_paced(context.settings, slot.site->index, 0, slot.bytes_sent, slot.bytes) *
+                     slot.paced_for / kSlotTime;
+      if (context.now < slot.due) return true;
+      const MutableBytes datagram = protocol::Train::pop(carrier.datagrams);
+      __builtin_prefetch(carrier.datagrams.data());
+      slot.bytes_sent += datagram.size() + node::kTagBytes;
+      sequences_[slot.site->index].stamp(datagram.subspan(node::kEnvelopeBytes));
+      parts_.sites.send(*slot.site, datagram, slot.encoded->memory);
+    }
+  }
+  finish(slot);
+  return false;
+}
+
+void Downlink::finish(OpenSlot& slot) const {
+  slot.encoded.reset();
+  slot.carriers = {};
+  if (!slot.is_owner) return;
+  const protocol::AttemptId id{slot.slot, static_cast<std::uint16_t>(slot.site->index), 0};
+  parts_.peers.to(slot.partner, parts_.before(covers_.time_of(slot.slot)))
+      .add(protocol::Done{id, protocol::Done::Step::kDownlink});
+}
+
+void Downlink::on_done(const protocol::Done& done) {
+  if (OpenSlot* slot = slots_.find(done.attempt.site, done.attempt.slot)) {
+    slot->taken = true;
+    slot->encoded.reset();
+    slot->carriers = {};
+  }
+}
+
+Nanos Downlink::on_time() {
+  const Nanos now = parts_.context.now;
+  Nanos wake = ends_.advance(
+      now, [&](Slot number) { slots_.for_each_ending(number, [](OpenSlot& slot) { slot = {}; }); });
+  // A suspect is usually only slow, so its slots are left to it until half of its window has gone.
+  wake = std::min(wake, early_covers_.advance(now, [&](Slot number) {
+    slots_.for_each_in(number, [&](OpenSlot& slot) {
+      if (parts_.peers.is_absent(slot.partner)) request(slot);
+    });
+  }));
+  wake = std::min(wake, covers_.advance(now, [&](Slot number) {
+    // Covering for a partner that is merely late is a luxury.
+    const bool has_slack = parts_.admission.host().has_spare_time() && parts_.admission.host().slack(0) > 0;
+    slots_.for_each_in(number, [&](OpenSlot& slot) {
+      if (has_slack || parts_.peers.is_absent(slot.partner)) request(slot);
+    });
+  }));
+  wake = std::min(wake,
+                  parts_.admission.collect(Direction::kDownlink, [&](auto answers) { on_answers(answers); }));
+  if (now >= send_due_) {
+    send_due_ = kNever;
+    std::erase_if(sending_, [&](OpenSlot* slot) {
+      if (!send(*slot)) return true;
+      send_due_ = std::min(send_due_, slot->due);
+      return false;
+    });
+  }
+  return std::min(wake, send_due_);
+}
+
+}  // namespace ranpool::server

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "protocol/outbox.h"
+#include "server/admission/host_admission.h"
+#include "server/liveness/liveness.h"
+
+namespace ranpool::server {
+
+/// Sends a host's heartbeats and beacons, reads those of the others, and finds who has fallen silent. It has
+/// a queue of its own and does nothing else, so a shard's backlog neither delays a heartbeat nor looks like
+/// another's silence.
+///
+/// A heartbeat costs a small server a few hundredths of its cores for each partner. So there the shards'
+/// batches stand in for them, for as long as the receiver's shards read promptly.
+class Heartbeats final : public node::Node {
+ public:
+  Heartbeats(const protocol::Settings& settings, NodeId self, node::Host& host, Liveness& liveness,
+             HostAdmission& admission);
+
+  void on_datagram(const node::Datagram& datagram, Nanos now) override;
+  Nanos on_time(Nanos now) override;
+
+ private:
+  struct Contact {
+    Liveness::State state;
+    Nanos newest_sent = kLongAgo;  ///< of its Hellos, by its clock
+    bool promised = false;         ///< that its next comes within a heartbeat
+    bool wants_own = false;
+    Nanos trusted_from = kLongAgo;  ///< when its wrong suspicions are forgotten
+    Nanos greeted = kLongAgo;
+    protocol::Hello said;
+  };
+
+  bool is_silent() const;
+  void update();
+  /// These return when there is more to do.
+  Nanos watch();
+  Nanos judge(NodeId server, Nanos heard, Nanos patience);
+  Nanos greet();
+  void greet_a_stranger();
+  void say(NodeId server, protocol::Hello hello);
+
+  protocol::Context context_;
+  Liveness& liveness_;
+  HostAdmission& admission_;
+  std::vector<Contact> contacts_;  ///< by server
+  protocol::Outbox outbox_;
+  std::uint64_t version_ = 0;
+  int stranger_;
+  Nanos watch_due_ = kLongAgo;
+  Nanos grace_ends_ = kLongAgo;
+};
+
+}  // namespace ranpool::server

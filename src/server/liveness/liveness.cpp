@@ -1,0 +1,131 @@
+#include "server/liveness/liveness.h"
+
+#include <mutex>
+
+#include "server/admission/dealing_tree.h"
+
+namespace ranpool::server {
+namespace {
+
+constexpr auto kRelaxed = std::memory_order_relaxed;
+constexpr int kAllKnowAll = 8;
+
+}  // namespace
+
+Liveness::Liveness(const protocol::Settings& settings, NodeId self, std::function<void(int)> hurry)
+    : settings_(settings),
+      map_(settings),
+      peers_(settings.servers),
+      contacts_(settings.servers),
+      stages_(settings.shards),
+      read_until_(settings.shards) {
+  const DealingTree tree(settings.servers);
+  for (int other = 0; other < settings.servers; ++other) {
+    if (other != self.index() &&
+        (settings.servers <= kAllKnowAll || tree.may_report_to(self.index(), other) ||
+         tree.may_report_to(other, self.index())))
+      add_contact(NodeId::server(other));
+  }
+  for (const NodeId standby : map_.standbys_of(self)) add_contact(standby);
+  hurry_ = std::move(hurry);
+}
+
+void Liveness::add_contact(NodeId server) {
+  if (is_contact(server)) return;
+  const std::scoped_lock lock(lock_);
+  if (peer(server).is_contact.exchange(true)) return;
+  contacts_[contact_count_] = server;
+  ++contact_count_;
+  if (hurry_) hurry_(settings_.shards);
+}
+
+Liveness::State Liveness::state(NodeId server) const {
+  const std::scoped_lock lock(lock_);
+  return peer(server).state;
+}
+
+template <typename Edit>
+bool Liveness::change(Peer& other, Edit&& edit) {
+  {
+    const std::scoped_lock lock(lock_);
+    const State before = other.state;
+    edit(other.state);
+    if (other.state == before) return false;
+    other.is_absent = other.state.down || other.state.suspect;
+    ++version_;
+  }
+  for (int part = 0; part <= settings_.shards; ++part) hurry_(part);
+  return true;
+}
+
+bool Liveness::hear(const node::Datagram& datagram, Nanos now) {
+  const node::Envelope& envelope = datagram.envelope;
+  Peer& sender = peer(envelope.from);
+  const Life life = sender.life;
+  if (envelope.life < life) return false;
+  if (envelope.life == life && envelope.sent <= sender.newest_sent.load(kRelaxed)) return true;
+  sender.newest_sent.store(envelope.sent, kRelaxed);
+  if (datagram.arrived > sender.heard.load(kRelaxed)) sender.heard.store(datagram.arrived, kRelaxed);
+  if (envelope.life == life && !sender.is_absent) return true;
+
+  add_contact(envelope.from);
+  change(sender, [&](State& state) {
+    if (envelope.life > sender.life) {
+      state.suspect = false;
+      if (sender.life != 0) state = {state.epoch + 1, state.restarts + 1};
+      // A shard that sees the new life must find the new epoch too, or it would count on the dead one's
+      // copies.
+      ++version_;
+      sender.life = envelope.life;
+    }
+    // A dead server's last words may have waited in a shard's queue.
+    if (state.down || datagram.arrived + settings_.silence > now) state.down = state.suspect = false;
+  });
+  return true;
+}
+
+void Liveness::set_hears_me(NodeId server, bool hears_me) {
+  change(peer(server), [&](State& state) { state.hears_me = hears_me; });
+}
+
+bool Liveness::suspect(NodeId server, Nanos since) {
+  return change(peer(server), [&](State& state) { state.suspect |= heard(server) <= since; });
+}
+
+bool Liveness::lose(NodeId server, Nanos since) {
+  return change(peer(server), [&](State& state) {
+    if (heard(server) <= since && !std::exchange(state.down, true)) ++state.epoch;
+  });
+}
+
+void Liveness::assure(NodeId server, Nanos until) {
+  add_contact(server);
+  // With some to spare, so that the shards seldom write it.
+  if (until > assured_until(server)) peer(server).assured_until.store(until + kSlotTime, kRelaxed);
+}
+
+void Liveness::note_read(const node::Datagram& datagram, Nanos now) {
+  std::atomic<std::uint64_t>& readers = peer(datagram.envelope.from).readers;
+  const std::uint64_t reader = std::uint64_t{1} << datagram.envelope.shard % settings_.shards;
+  if ((readers.load(kRelaxed) & reader) == 0) readers |= reader;
+  if (now - datagram.arrived > settings_.silence * 3 / 4) lagged_.store(now, kRelaxed);
+}
+
+bool Liveness::have_read(NodeId server, Nanos time) {
+  const std::uint64_t readers = peer(server).readers.load(kRelaxed);
+  bool all = true;
+  for (int shard = 0; shard < settings_.shards; ++shard) {
+    if ((readers >> shard & 1) == 0 || read_until_[shard].time.load(kRelaxed) >= time) continue;
+    hurry_(shard);
+    all = false;
+  }
+  return all;
+}
+
+Liveness::Stage Liveness::stage() const {
+  Stage earliest = Stage::kLeft;
+  for (const std::atomic<Stage>& stage : stages_) earliest = std::min(earliest, stage.load());
+  return earliest;
+}
+
+}  // namespace ranpool::server

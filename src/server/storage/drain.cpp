@@ -1,0 +1,78 @@
+#include "server/storage/drain.h"
+
+namespace ranpool::server {
+namespace {
+
+// Long enough for peers to hear a few beacons, and for the link reports already sent here to be answered.
+constexpr Slot kNoticeTicks = 8;
+
+}  // namespace
+
+Drain::Drain(protocol::Context& context, Peers& peers, Sites& sites, Store& store)
+    : context_(context),
+      peers_(peers),
+      sites_(sites),
+      store_(store),
+      duty_(context.host.duty(context.self)),
+      handover_(context, peers, sites, store) {
+  // A new life takes every step again: it holds nothing, but may be all that its partner has to copy to.
+  duty_.report_left(0);
+  enter(duty_.is_leaving() ? Step::kSheddingSites : Step::kServing);
+}
+
+void Drain::enter(Step step) {
+  step_ = step;
+  quiet_ticks_ = 0;
+  handover_.start_afresh();
+  sites_.set_leaving(step != Step::kServing);
+  context_.set_listening(step != Step::kLeft);
+  if (step != Step::kLeft) return;
+  // It keeps its blocks, since peers may count on them again if it returns, but they are no longer its care.
+  using node::Counter;
+  for (const Counter gauge : {Counter::held_blocks, Counter::held_bytes, Counter::single_copy_blocks}) {
+    context_.counters.set(gauge, 0);
+  }
+}
+
+bool Drain::was_named() {
+  std::uint64_t sum = 0;
+  for (const Site& site : sites_.all()) sum += static_cast<std::uint64_t>(site.planned);
+  return std::exchange(plans_seen_, sum) != sum;
+}
+
+void Drain::tick() {
+  advance();
+  using Stage = Liveness::Stage;
+  peers_.host().set_stage(context_.shard, step_ == Step::kLeft          ? Stage::kLeft
+                                          : step_ == Step::kHandingOver ? Stage::kRetiring
+                                                                        : Stage::kServing);
+  const bool all_have_left = peers_.host().stage() == Stage::kLeft;
+  context_.counters.set(node::Counter::draining, step_ != Step::kServing && !all_have_left ? 1 : 0);
+  context_.counters.set(node::Counter::out_of_service, all_have_left ? 1 : 0);
+  if (all_have_left) duty_.report_left(order_);
+}
+
+void Drain::advance() {
+  order_ = duty_.order();
+  if (!node::Duty::is_to_leave(order_)) {
+    if (step_ != Step::kServing) enter(Step::kServing);
+    return;
+  }
+  // A site that has lost its other servers may come back.
+  if (step_ != Step::kLeft && (was_named() || step_ == Step::kServing)) enter(Step::kSheddingSites);
+  // Peers are told only once all shards are handing over.
+  if (step_ == Step::kHandingOver && peers_.host().stage() < Liveness::Stage::kRetiring) quiet_ticks_ = 0;
+  ++quiet_ticks_;
+  if (step_ == Step::kSheddingSites && quiet_ticks_ > context_.timing.open_slots) enter(Step::kHandingOver);
+  if (step_ == Step::kHandingOver && quiet_ticks_ > kNoticeTicks && handover_.advance()) enter(Step::kLeft);
+}
+
+// Two servers that are handing over must not count on each other. Whoever answers has yet to begin, and so
+// will find two holders of its own before it goes.
+void Drain::on_question(NodeId from, const protocol::Question& question) {
+  if (step_ != Step::kHandingOver && store_.holds(question.block)) {
+    peers_.to(from).add(protocol::Answer{question.block, question.round});
+  }
+}
+
+}  // namespace ranpool::server

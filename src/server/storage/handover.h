@@ -1,0 +1,52 @@
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <deque>
+#include <map>
+
+#include "server/storage/store.h"
+
+namespace ranpool::server {
+
+/// Gets each of a draining server's blocks held by two others. It runs only while no site names the server,
+/// so it is off the slot path and may allocate.
+class Handover {
+ public:
+  Handover(protocol::Context& context, Peers& peers, Sites& sites, Store& store)
+      : context_(context), peers_(peers), sites_(sites), store_(store) {}
+
+  /// Forgets every answer, and will ignore those still on their way.
+  void start_afresh();
+  /// Once a slot. Returns whether, now, every held block has two other holders that can be reached.
+  bool advance();
+  void on_answer(NodeId from, const protocol::Answer& answer);
+
+ private:
+  struct Holder {
+    NodeId server;
+    std::uint32_t epoch = 0;
+  };
+  struct Progress {
+    boost::container::static_vector<Holder, 4> holders;
+    Nanos asked = kLongAgo;
+  };
+  using Key = std::pair<UserId, Seq>;
+
+  Progress& progress_of(const protocol::BlockId& id) { return progress_[{id.user, id.seq}]; }
+  /// Drops the holders that have been lost, and returns how many more are needed.
+  bool is_apart_from_holders(const Progress& progress, NodeId server) const;
+  std::vector<NodeId> servers_for(const HeldBlock& block) const;
+  int missing(Progress& progress) const;
+  /// Returns the bytes sent.
+  std::size_t ask(const HeldBlock& block, Progress& progress, int servers);
+
+  protocol::Context& context_;
+  Peers& peers_;
+  Sites& sites_;
+  Store& store_;
+  std::uint64_t round_ = 0;
+  std::map<Key, Progress> progress_;
+  std::deque<protocol::BlockId> pending_;
+};
+
+}  // namespace ranpool::server

@@ -1,0 +1,167 @@
+#include "server/storage/recovery.h"
+
+namespace ranpool::server {
+namespace {
+
+using namespace protocol;  // NOLINT(google-build-using-namespace): this file routes its messages
+
+constexpr std::size_t kMostWanted = 1024;
+constexpr std::size_t kMostRecordBytes = std::size_t{16} << 20;
+constexpr std::size_t kMostRunning = 8;
+constexpr Nanos kGiveUp = millis(50);
+// Behind everything that has a real deadline.
+constexpr Nanos kDeadline = millis(1000);
+
+}  // namespace
+
+Recovery::Recovery(Context& context, Sites& sites, JobQueue& jobs, Store& store, Releaser& releaser)
+    : context_(context),
+      sites_(sites),
+      jobs_(jobs),
+      store_(store),
+      releaser_(releaser),
+      wanted_(context.arena, kMostWanted),
+      vouched_(context.settings.sites),
+      answers_(context, NodeId::upper(0)) {
+  running_.reserve(kMostRunning);
+}
+
+bool Recovery::on_site_datagram(const node::Datagram& datagram) {
+  Site* site = sites_.find(datagram.envelope.from.index());
+  if (site == nullptr) return false;
+  const auto is_its = [&](const BlockId& id) {
+    return context_.settings.site_of_user(id.user) == site->index;
+  };
+  return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+    if (type == Recall::kType) {
+      return for_each_entry<Recall>(payload, [&](const Recall& recall) {
+        if (is_its(recall.block)) on_recall(*site, recall);
+        return is_its(recall.block);
+      });
+    }
+    if (type == RecordBytes::kType)
+      return for_each_entry<RecordBytes>(payload,
+                                         [&](const RecordBytes& asked) { site->record_bytes = asked.bytes; });
+    return type == RecordPart::kType &&
+           for_each_entry<RecordPart>(payload, [&](const auto& part, Bytes bytes) {
+             return is_its(part.block) && on_part(*site, part, bytes);
+           });
+  });
+}
+
+void Recovery::on_recall(Site& site, const Recall& recall) {
+  if (HeldBlock* held = store_.find(recall.block)) return releaser_.hurry(*held);
+  // Parts that have come are kept, so that a large record gets through a lossy link.
+  const Wanted* known = wanted_.find(recall.block);
+  if (known == nullptr || known->parts_missing > 0) sites_.to(site).add(Pull{recall.block});
+}
+
+Recovery::Wanted* Recovery::begin(Site& site, const RecordPart& part) {
+  if (wanted_.size() >= kMostWanted || record_bytes_ >= kMostRecordBytes || store_.holds(part.block))
+    return nullptr;
+  ArenaArray<bool> arrived(context_.arena, (part.total - 1) / RecordPart::kBytes + 1);
+  Buffer record = context_.arena.buffer(part.total);
+  Wanted* wanted = record && !arrived.empty() ? wanted_.insert(part.block) : nullptr;
+  if (wanted == nullptr) return nullptr;
+  std::ranges::fill(arrived, false);
+  wanted->site = &site;
+  wanted->parts_missing = arrived.size();
+  wanted->arrived = std::move(arrived);
+  wanted->record = std::move(record);
+  record_bytes_ += part.total;
+  return wanted;
+}
+
+bool Recovery::on_part(Site& site, const RecordPart& part, Bytes bytes) {
+  const std::size_t at = part.index * RecordPart::kBytes;
+  if (part.total > kMostRecordBytes || at >= part.total ||
+      bytes.size() != std::min(RecordPart::kBytes, part.total - at))
+    return false;
+  Wanted* wanted = wanted_.find(part.block);
+  if (wanted == nullptr) wanted = begin(site, part);
+  if (wanted == nullptr || wanted->parts_missing == 0 || wanted->record.size() != part.total) return true;
+  wanted->heard = context_.now;
+  if (!std::exchange(wanted->arrived[part.index], true)) {
+    copy_bytes(bytes, wanted->record.data() + at);
+    --wanted->parts_missing;
+  }
+  wanted->hook.unlink();
+  (wanted->parts_missing == 0 ? whole_ : arriving_).push_back(*wanted);
+  return true;
+}
+
+void Recovery::start_jobs() {
+  while (!whole_.empty() && running_.size() < most_running_) {
+    Wanted& wanted = whole_.front();
+    whole_.pop_front();
+    auto job = jobs_.make<RedecodeJob>();
+    if (job && job->load(context_, wanted.id, wanted.record) && job->next_combination()) {
+      submit(std::move(job));
+    } else {
+      forget(wanted);
+    }
+  }
+}
+
+void Recovery::submit(Arena::Ptr<RedecodeJob> job) {
+  const int lane = wanted_.find(job->id)->site->lane;
+  job->completed = false;
+  job->spent = job->next_task = 0;
+  running_.push_back(jobs_.submit(std::move(job), lane, context_.now + kDeadline, kNever));
+}
+
+bool Recovery::on_job_done(node::Job& done) {
+  if (std::erase(running_, &done) == 0) return false;
+  Arena::Ptr<RedecodeJob> job = jobs_.take_back<RedecodeJob>(done);
+  if (!job->passed && job->next_combination()) {
+    submit(std::move(job));
+    return true;
+  }
+  Wanted& wanted = *wanted_.find(job->id);
+  if (job->passed) {
+    const AttemptId attempt{job->attempts.front().allocation.slot,
+                            static_cast<std::uint16_t>(wanted.site->index)};
+    store_.on_recovered({job->id, attempt}, job->block());
+    context_.count(node::Counter::redecoded_blocks);
+  } else {
+    sites_.to(*wanted.site).add(Undecodable{job->id});
+  }
+  forget(wanted);
+  start_jobs();
+  return true;
+}
+
+void Recovery::forget(Wanted& wanted) {
+  record_bytes_ -= wanted.record.size();
+  wanted_.erase(wanted);
+}
+
+void Recovery::tick(bool has_spare_time) {
+  most_running_ = has_spare_time ? kMostRunning : 1;
+  while (!arriving_.empty() && context_.now > arriving_.front().heard + kGiveUp) forget(arriving_.front());
+  start_jobs();
+}
+
+bool Recovery::on_vouch(const Vouch& vouch) {
+  if (vouch.site >= vouched_.size()) return false;
+  if (vouch.life == context_.host.life()) vouched_[vouch.site] = vouch.life;
+  return true;
+}
+
+bool Recovery::on_census(NodeId upper, Bytes payload) {
+  answers_.readdress(upper);
+  const bool good = for_each_entry<Census>(payload, [&](const Census& census) {
+    const int site = context_.settings.site_of_user(census.block.user);
+    if (site < 0 || site >= context_.settings.sites) return false;
+    HeldBlock* first = store_.first_from(census.block);
+    if (first != nullptr) releaser_.hurry(*first);
+    answers_.add(Holding{
+        census, first != nullptr ? first->id.seq : Holding::kNone, store_.after_newest(census.block.user),
+        context_.is_original() || vouched_[site] == context_.host.life(), store_.has_served(site)});
+    return true;
+  });
+  answers_.flush();
+  return good;
+}
+
+}  // namespace ranpool::server

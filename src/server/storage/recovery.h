@@ -1,0 +1,58 @@
+#pragma once
+
+#include "server/jobs.h"
+#include "server/storage/redecode_job.h"
+#include "server/storage/store.h"
+
+namespace ranpool::server {
+
+/// A server's part in finding a block that the upper node lacks: it releases one that it holds, decodes one
+/// again from its site's record, and says what it holds. The upper node repeats what it wants, so whatever
+/// is dropped here costs only time.
+class Recovery {
+ public:
+  Recovery(protocol::Context& context, Sites& sites, JobQueue& jobs, Store& store, Releaser& releaser);
+
+  /// These return whether the datagram, or the message, was good.
+  bool on_site_datagram(const node::Datagram& datagram);
+  bool on_census(NodeId upper, Bytes payload);
+  bool on_vouch(const protocol::Vouch& vouch);
+  /// Whether the job was one of its own.
+  bool on_job_done(node::Job& done);
+  /// Once a slot.
+  void tick(bool has_spare_time);
+
+ private:
+  struct Wanted : protocol::BlockEntry {
+    Site* site = nullptr;
+    Buffer record;
+    ArenaArray<bool> arrived;
+    std::size_t parts_missing = 0;
+    Nanos heard = 0;
+    protocol::ListHook hook;
+  };
+  using Queue = protocol::List<Wanted, &Wanted::hook>;
+
+  void on_recall(Site& site, const protocol::Recall& recall);
+  bool on_part(Site& site, const protocol::RecordPart& part, Bytes bytes);
+  Wanted* begin(Site& site, const protocol::RecordPart& part);
+  void start_jobs();
+  void submit(Arena::Ptr<RedecodeJob> job);
+  void forget(Wanted& wanted);
+
+  protocol::Context& context_;
+  Sites& sites_;
+  JobQueue& jobs_;
+  Store& store_;
+  Releaser& releaser_;
+  protocol::BlockTable<Wanted> wanted_;
+  Queue arriving_;  ///< longest silent first
+  Queue whole_;
+  std::size_t record_bytes_ = 0;
+  std::vector<const node::Job*> running_;
+  std::size_t most_running_ = 1;
+  std::vector<Life> vouched_;  ///< by site
+  protocol::Outbox answers_;
+};
+
+}  // namespace ranpool::server

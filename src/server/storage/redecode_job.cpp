@@ -1,0 +1,70 @@
+#include "server/storage/redecode_job.h"
+
+#include "protocol/block_check.h"
+#include "server/uplink/soft_store.h"
+
+namespace ranpool::server {
+
+bool RedecodeJob::load(protocol::Context& context, const protocol::BlockId& of_block, Buffer of_record) {
+  const protocol::Settings& settings = context.settings;
+  id = of_block;
+  record = std::move(of_record);
+  WireReader reader(record.bytes());
+  for (protocol::KeptAttempt kept; !reader.rest().empty();) {
+    if (!reader.get(kept) || attempts.size() == attempts.capacity()) return false;
+    const protocol::PlanEntry entry{id, kept.first_prb, kept.prbs, kept.mcs, kept.transmission};
+    Bytes samples;
+    if (!is_valid(settings, entry) || !protocol::is_plausible(kept.slot) || kept.width < 2 ||
+        kept.width > 16 ||
+        !reader.get_bytes(phy::sample_bytes(settings.phy, kept.prbs, kept.width), samples)) {
+      return false;
+    }
+    attempts.push_back({allocation_of(settings, kept.slot, entry), kept.width, samples.data()});
+    if (kept.prbs != attempts[0].allocation.prbs || kept.mcs != attempts[0].allocation.mcs) return false;
+  }
+  if (attempts.empty()) return false;
+  const phy::Allocation& first = attempts[0].allocation;
+  shape = &phy::shape(first.prbs, first.mcs);
+  progress = context.arena.buffer(phy::progress_bytes(first.prbs, first.mcs));
+  scratch = context.arena.buffer(phy::scratch_bytes(settings.phy, first.prbs, phy::kMaxTransmissions));
+  if (!progress || !scratch) return false;
+  decoding.progress = progress.data();
+  decoding.scratch = scratch.data();
+  task_count = sweeps_left = shape->code_blocks;
+  by_table = phy::expected_decode_cost(settings.phy, first.prbs, first.mcs);
+  return true;
+}
+
+// A server combines at most one attempt of each transmission, in order.
+bool RedecodeJob::combine() {
+  decoding.reception_count = 0;
+  int last = -1;
+  for (std::size_t index = 0; index < attempts.size(); ++index) {
+    if ((combination >> index & 1) == 0) continue;
+    if (attempts[index].allocation.transmission <= last) return false;
+    last = attempts[index].allocation.transmission;
+    decoding.receptions[decoding.reception_count++] = attempts[index];
+  }
+  return last >= 0;
+}
+
+bool RedecodeJob::next_combination() {
+  do {
+    if (combination == 0) {
+      if (sweeps_left-- == 0) return false;
+      combination = 1U << attempts.size();
+    }
+    --combination;
+  } while (!combine());
+  return true;
+}
+
+Nanos RedecodeJob::finish(phy::Phy& phy) {
+  const bool crc_passed = phy.finish(decoding);
+  passed = crc_passed && protocol::block_check_passes(id.user, id.seq, block());
+  // CRCs that passed a wrong block must not be believed next time.
+  decoding.resume = !crc_passed;
+  return 0;
+}
+
+}  // namespace ranpool::server

@@ -1,0 +1,342 @@
+#include "server/storage/store.h"
+
+#include "history/digest.h"
+#include "protocol/block_check.h"
+
+namespace ranpool::server {
+namespace {
+
+using protocol::PlantedBug;
+
+constexpr std::size_t kMegabyte = std::size_t{1} << 20;
+// Repair need not hurry, since the radio unit has a third copy.
+constexpr std::int64_t kRepairBytesPerSlot = 64'000;
+constexpr std::size_t kRepairWindowBytes = kMegabyte / 2;
+// For a repair's receipt. It doubles while none comes.
+constexpr Nanos kShortestRepairWait = millis(2);
+constexpr Nanos kLongestRepairWait = millis(32);
+constexpr std::size_t kUserLists = 4093;
+// A copy and its receipt may each wait a heartbeat for company.
+constexpr int kReceiptHeartbeats = 4;
+// Slow enough for the history to keep up.
+constexpr int kRestoredPerStep = 256;
+// The smallest block takes this many times more of the arena than of the disk.
+constexpr std::size_t kMostGrowthOnRestore = 10;
+
+std::size_t footprint(std::size_t block_bytes) { return block_bytes + sizeof(HeldBlock) + 128; }
+
+// A full store must not have long chains of cold blocks. The simulator has no caches, and many servers.
+std::size_t buckets_for(const protocol::Context& context) {
+  const std::size_t bytes_a_bucket = context.host.prefault() ? 1024 : 16384;
+  return std::bit_ceil(std::clamp<std::size_t>(
+      context.settings.held_bytes / context.settings.shards / bytes_a_bucket, 256, 1 << 18));
+}
+
+}  // namespace
+
+Store::Store(protocol::Context& context, Peers& peers, Sites& sites, Releaser& releaser,
+             spool::HostSpool& spool)
+    : context_(context),
+      peers_(peers),
+      sites_(sites),
+      releaser_(releaser),
+      spool_(context, spool),
+      // Admission keeps to `held_bytes`. The rest is for partners' copies and for what is already in flight.
+      arena_(2 * context.settings.held_bytes + 64 * kMegabyte + kMostGrowthOnRestore * spool_.bytes_found(),
+             context.host.prefault() ? 16 * kMegabyte / context.settings.shards : 0),
+      partners_(peers.size()),
+      by_user_(kUserLists),
+      served_(context.settings.sites),
+      blocks_(arena_, buckets_for(context)),
+      bytes_by_upper_(context.settings.uppers),
+      repair_allowance_(kRepairBytesPerSlot / context.settings.shards),
+      repair_wait_(kShortestRepairWait) {
+  spool_.restore([this](const protocol::Copy& copy, Bytes bytes) { return restore(copy, bytes); });
+}
+
+bool Store::has_room(const protocol::PlanEntry& entry) {
+  const std::size_t limit = context_.settings.held_bytes;
+  if (entry.above_mark >= protocol::Settings::kWindow) return false;
+  // One upper node's absence must not take the others' room.
+  if (bytes_ + spool_.held_by_others() < limit / 4 * 3 ||
+      bytes_of_upper(entry.block.user) < limit / 2 / bytes_by_upper_.size() / context_.settings.shards)
+    return true;
+  if (context_.planted(PlantedBug::kNoRoomAtTheMark)) return false;
+  // Later blocks wait for the one at the mark, so it has a quarter that they cannot take.
+  if (holds(entry.block)) return true;
+  if (entry.above_mark != 0) return false;
+  if (at_mark_bytes_ < limit / 4 / context_.settings.shards) return true;
+  // That quarter can fill with blocks whose ACKs were lost, while refused ones keep their retries out of the
+  // plans. So a block that the upper layers would take at once always gets in: at most one for each user.
+  return releaser_.hears_upper_of(entry.block.user) && !holds({entry.block.user, entry.block.seq - 1});
+}
+
+std::size_t& Store::bytes_of_upper(UserId user) {
+  return bytes_by_upper_[context_.settings.upper_of_site(context_.settings.site_of_user(user))];
+}
+
+HeldBlock* Store::first_from(const protocol::BlockId& id) {
+  HeldBlock* first = blocks_.find(id);
+  if (first != nullptr) return first;
+  for (HeldBlock& block : of_user(id.user)) {
+    if (block.id.user == id.user && block.id.seq > id.seq &&
+        (first == nullptr || block.id.seq < first->id.seq))
+      first = &block;
+  }
+  return first;
+}
+
+Seq Store::after_newest(UserId user) {
+  constexpr int kLooks = 32;
+  Seq after = 0;
+  int looks = 0;
+  for (auto block = of_user(user).rbegin(); block != of_user(user).rend() && looks++ < kLooks; ++block) {
+    if (block->id.user == user) after = std::max(after, block->id.seq + 1);
+  }
+  return after;
+}
+
+bool Store::is_sound(const protocol::Copy& copy, Bytes bytes) {
+  const protocol::BlockId& id = copy.block;
+  return sites_.find(copy.attempt.site) != nullptr &&
+         context_.settings.site_of_user(id.user) == copy.attempt.site &&
+         protocol::is_plausible(copy.attempt.slot) &&
+         (protocol::block_check_passes(id.user, id.seq, bytes) ||
+          context_.planted(PlantedBug::kSkipBlockCheck));
+}
+
+HeldBlock* Store::insert(const protocol::Copy& copy, Bytes bytes) {
+  Buffer buffer = arena_.copy_of(bytes);
+  HeldBlock* block = buffer ? blocks_.insert(copy.block) : nullptr;
+  if (block == nullptr) {
+    context_.count(node::Counter::out_of_memory);
+    return nullptr;
+  }
+  block->bytes = std::move(buffer);
+  block->attempt = copy.attempt;
+  block->at_mark = copy.at_mark;
+  of_user(copy.block.user).push_back(*block);
+  served_[copy.attempt.site] = true;
+  bytes_ += footprint(bytes.size());
+  bytes_of_upper(copy.block.user) += footprint(bytes.size());
+  if (block->at_mark) at_mark_bytes_ += footprint(bytes.size());
+  return block;
+}
+
+void Store::announce(HeldBlock& block, std::uint64_t digest) {
+  releaser_.track(block);
+  context_.host.history().record(history::Hold{block.id.user, block.id.seq, digest, context_.now});
+}
+
+HeldBlock* Store::hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t digest) {
+  HeldBlock* block = blocks_.find(copy.block);
+  if (block != nullptr) {
+    const auto lock = spool_.lock(*block);
+    if (copy.attempt.slot > block->attempt.slot) block->attempt = copy.attempt;
+    return block;
+  }
+  block = insert(copy, bytes);
+  if (block == nullptr) return nullptr;
+  spool_.track(*block);
+  announce(*block, digest);
+  return block;
+}
+
+HeldBlock* Store::restore(const protocol::Copy& copy, Bytes bytes) {
+  if (!is_sound(copy, bytes)) return nullptr;
+  if (HeldBlock* known = blocks_.find(copy.block)) return known;
+  HeldBlock* block = insert(copy, bytes);
+  if (block != nullptr) restored_.push_back(*block);
+  return block;
+}
+
+// Nobody is known to hold these too, and some were delivered long ago. So each wants a copy and is released,
+// like any block whose partner has died.
+Nanos Store::catch_up() {
+  for (int step = 0; step < kRestoredPerStep && !restored_.empty(); ++step) {
+    HeldBlock& block = restored_.front();
+    restored_.pop_front();
+    wanted_.push_back(block);
+    announce(block, history::digest(block.bytes.bytes()));
+    context_.count(node::Counter::spool_restored_blocks);
+  }
+  context_.counters.set(node::Counter::held_blocks, static_cast<std::int64_t>(blocks_.size()));
+  return context_.now + context_.timing.heartbeat;
+}
+
+bool Store::is_paired(const HeldBlock& block) const {
+  return block.copy == HeldBlock::Copy::kPaired && block.partner_epoch == peers_.epoch(block.partner);
+}
+
+void Store::detach(HeldBlock& block) {
+  if (block.copy == HeldBlock::Copy::kSent) sent_bytes_ -= footprint(block.bytes.size());
+  if (is_paired(block)) {
+    --partners_[peers_.place(block.partner)].count;
+    --paired_;
+  }
+  block.copy = HeldBlock::Copy::kWanted;
+  block.copy_hook.unlink();
+}
+
+bool Store::pair(HeldBlock& block, NodeId partner) {
+  if (peers_.is_down(partner) || !context_.settings.apart(context_.self, partner)) {
+    if (!block.copy_hook.is_linked()) wanted_.push_front(block);
+    return false;
+  }
+  detach(block);
+  block.copy = HeldBlock::Copy::kPaired;
+  block.partner = partner;
+  block.partner_epoch = peers_.epoch(partner);
+  block.copy_time = context_.now;
+  Partner& state = partners_[peers_.place(partner)];
+  state.paired.push_back(block);
+  ++state.count;
+  ++paired_;
+  return true;
+}
+
+void Store::send_copy(HeldBlock& block, NodeId preferred, NodeId avoided) {
+  detach(block);
+  const NodeId target = peers_.holder_for(block.attempt.site, preferred, avoided);
+  if (!target) {
+    wanted_.push_back(block);
+    return;
+  }
+  const Nanos since = context_.now - slot_start(block.attempt.slot);
+  const bool urgent = since > context_.timing.finish_target && since < context_.timing.deadline;
+  (urgent ? peers_.to(target, context_.now) : peers_.to(target))
+      .add_with(block.as_copy(), block.bytes.bytes());
+  if (target != preferred) block.ack = HeldBlock::Ack::kOnReceipt;
+  block.copy = HeldBlock::Copy::kSent;
+  block.partner = target;
+  block.copy_time = context_.now;
+  (is_fresh(block) ? sent_ : repairing_).push_back(block);
+  sent_bytes_ += footprint(block.bytes.size());
+}
+
+// The site judges by its own clock. This only spares the link, so it allows for this clock being wrong.
+bool Store::is_fresh(const HeldBlock& block) const {
+  return context_.now <= context_.settings.deadline_of(block.attempt.slot) + 2 * kSlotTime;
+}
+
+Nanos Store::receipt_due(const HeldBlock& block) const {
+  return block.copy_time + kReceiptHeartbeats * context_.timing.heartbeat;
+}
+
+void Store::acknowledge(HeldBlock& block) {
+  block.ack = HeldBlock::Ack::kSent;
+  if (is_fresh(block))
+    sites_.to(*sites_.find(block.attempt.site), slot_start(block.attempt.slot) + context_.timing.verdicts)
+        .add(protocol::Verdict{block.attempt, block.id, true});
+}
+
+Store::Held Store::on_passed(const Passed& passed, Bytes bytes, std::uint64_t digest) {
+  HeldBlock* block = hold(passed.copy, bytes, digest);
+  if (block == nullptr) return Held::kNoMemory;
+  if (context_.planted(PlantedBug::kAckBeforeCopy)) acknowledge(*block);
+  if (is_paired(*block) && !peers_.is_absent(block->partner)) {
+    acknowledge(*block);
+    return Held::kPartnerUnaware;
+  }
+  block->ack = passed.site_hears_partner ? HeldBlock::Ack::kByPartner : HeldBlock::Ack::kOnReceipt;
+  send_copy(*block, passed.partner, passed.partner_is_late ? passed.partner : NodeId());
+  const bool copied = block->copy == HeldBlock::Copy::kSent && block->partner == passed.partner;
+  return copied ? Held::kCopiedToPartner : Held::kPartnerUnaware;
+}
+
+void Store::on_recovered(const protocol::Copy& copy, Bytes bytes) {
+  HeldBlock* block = hold(copy, bytes, history::digest(bytes));
+  if (block == nullptr) return;
+  releaser_.release(*block);
+  if (!block->copy_hook.is_linked()) wanted_.push_back(*block);
+}
+
+bool Store::on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes) {
+  if (!is_sound(copy, bytes)) return false;
+  HeldBlock* block = hold(copy, bytes, history::digest(bytes));
+  if (block == nullptr) return true;
+  if (pair(*block, from)) acknowledge(*block);
+  releaser_.release(*block);
+  peers_.to(from, context_.now + context_.timing.heartbeat).add(protocol::Receipt{copy.block});
+  return true;
+}
+
+void Store::on_receipt(NodeId from, const protocol::BlockId& id) {
+  HeldBlock* block = blocks_.find(id);
+  repair_wait_ = kShortestRepairWait;
+  if (block == nullptr || is_paired(*block) || !pair(*block, from)) return;
+  if (block->ack == HeldBlock::Ack::kOnReceipt) acknowledge(*block);
+}
+
+void Store::on_confirm(const protocol::BlockId& id) {
+  HeldBlock* block = blocks_.find(id);
+  if (block == nullptr) return;
+  detach(*block);
+  bytes_ -= footprint(block->bytes.size());
+  bytes_of_upper(id.user) -= footprint(block->bytes.size());
+  if (block->at_mark) at_mark_bytes_ -= footprint(block->bytes.size());
+  spool_.forget(*block);
+  blocks_.erase(*block);
+}
+
+void Store::on_peer_change(NodeId peer, Peers::Change change) {
+  Queue unanswered;
+  for (auto next = sent_.begin(); next != sent_.end();) {
+    HeldBlock& block = *next++;
+    if (block.partner != peer) continue;
+    detach(block);
+    unanswered.push_back(block);
+  }
+  while (!unanswered.empty()) send_copy(unanswered.front(), {}, peer);
+  if (change == Peers::Change::kSuspect) {
+    // A dying machine's receipts may have got out while its ACKs did not.
+    Queue& paired = partners_[peers_.place(peer)].paired;
+    const Nanos since = context_.now - context_.timing.deadline;
+    for (auto block = paired.rbegin(); block != paired.rend() && block->copy_time > since; ++block) {
+      if (block->ack == HeldBlock::Ack::kByPartner && is_paired(*block)) acknowledge(*block);
+    }
+    return;
+  }
+
+  // The peer's epoch has moved on, so these are unpaired without being touched.
+  Partner& lost = partners_[peers_.place(peer)];
+  paired_ -= std::exchange(lost.count, 0);
+  if (!context_.planted(PlantedBug::kNoRepair)) wanted_.splice(wanted_.end(), lost.paired);
+}
+
+void Store::repair(bool has_spare_time) {
+  const Nanos now = context_.now;
+  repair_due_ = now + kSlotTime / 2;
+  const Nanos sent_before = now - repair_wait_;
+  if (!repairing_.empty() && repairing_.front().copy_time <= sent_before)
+    repair_wait_ = std::min(2 * repair_wait_, kLongestRepairWait);
+  while (!repairing_.empty() && repairing_.front().copy_time <= sent_before) {
+    HeldBlock& block = repairing_.front();
+    detach(block);
+    wanted_.push_back(block);
+  }
+  repair_allowance_.refill(now, has_spare_time);
+  while (!wanted_.empty() && repair_allowance_.has_room() && sent_bytes_ < kRepairWindowBytes) {
+    HeldBlock& block = wanted_.front();
+    repair_allowance_.spend_on_block(block.bytes.size());
+    send_copy(block, {}, block.partner);
+  }
+}
+
+Nanos Store::on_time(bool has_spare_time) {
+  const Nanos now = context_.now;
+  while (!sent_.empty() && receipt_due(sent_.front()) <= now) {
+    const NodeId late = sent_.front().partner;
+    send_copy(sent_.front(), {}, late);
+  }
+  const bool repairs = !wanted_.empty() || !repairing_.empty();
+  if (repairs && now >= repair_due_) repair(has_spare_time);
+  const auto held = static_cast<std::int64_t>(blocks_.size());
+  context_.counters.set(node::Counter::held_blocks, held);
+  context_.counters.set(node::Counter::held_bytes, static_cast<std::int64_t>(bytes_));
+  context_.counters.set(node::Counter::single_copy_blocks, held - paired_);
+  return std::min(
+      {sent_.empty() ? kNever : receipt_due(sent_.front()), repairs ? repair_due_ : kNever, write_spool()});
+}
+
+}  // namespace ranpool::server

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <vector>
+
+#include "server/sites.h"
+#include "server/storage/releaser.h"
+#include "spool/spool.h"
+
+namespace ranpool::server {
+
+/// Holds decoded blocks, keeps a second copy of each on a live partner, and is the only place that sends an
+/// ACK: for a block that it holds and knows another server's present life to hold.
+class Store {
+ public:
+  /// Reads back what earlier lives spooled.
+  Store(protocol::Context& context, Peers& peers, Sites& sites, Releaser& releaser, spool::HostSpool& spool);
+
+  /// While it is, the server must be silent, and call only `catch_up`.
+  bool is_catching_up() const { return !restored_.empty(); }
+  /// Takes some of the restored blocks into its care. Returns when to go on.
+  Nanos catch_up();
+
+  bool holds(const protocol::BlockId& id) { return blocks_.find(id) != nullptr; }
+  HeldBlock* find(const protocol::BlockId& id) { return blocks_.find(id); }
+  /// The user's lowest-numbered block from this one on, or null.
+  HeldBlock* first_from(const protocol::BlockId& id);
+  /// One more than the highest number among the blocks of the user that came last, or 0.
+  Seq after_newest(UserId user);
+  /// Whether this life has held a block of the site.
+  bool has_served(int site) const { return served_[site]; }
+  const protocol::BlockTable<HeldBlock>& blocks() const { return blocks_; }
+  /// Whether there is memory to admit the block.
+  bool has_room(const protocol::PlanEntry& entry);
+
+  struct Passed {
+    protocol::Copy copy;
+    NodeId partner;  ///< the other server of the attempt's pair
+    bool site_hears_partner = true;
+    bool partner_is_late = false;  ///< with this very block, so a spare would answer sooner
+  };
+  enum class Held : std::uint8_t { kNoMemory, kPartnerUnaware, kCopiedToPartner };
+  /// An attempt passed here. `bytes` may be empty if the block is held already.
+  Held on_passed(const Passed& passed, Bytes bytes, std::uint64_t digest);
+  /// The block was acknowledged long ago, and has been decoded again.
+  void on_recovered(const protocol::Copy& copy, Bytes bytes);
+
+  /// Whether the message was good.
+  bool on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes);
+  void on_receipt(NodeId from, const protocol::BlockId& id);
+  void on_confirm(const protocol::BlockId& id);
+  void on_peer_change(NodeId peer, Peers::Change change);
+  Nanos on_time(bool has_spare_time);
+  /// A part of that.
+  Nanos write_spool() { return spool_.on_time(bytes_); }
+
+ private:
+  using Queue = protocol::List<HeldBlock, &HeldBlock::copy_hook>;
+  using OfUsers = protocol::List<HeldBlock, &HeldBlock::user_hook>;
+  struct Partner {
+    Queue paired;  ///< in the order paired
+    std::int64_t count = 0;
+  };
+
+  bool is_sound(const protocol::Copy& copy, Bytes bytes);
+  HeldBlock* insert(const protocol::Copy& copy, Bytes bytes);
+  void announce(HeldBlock& block, std::uint64_t digest);
+  HeldBlock* restore(const protocol::Copy& copy, Bytes bytes);
+  HeldBlock* hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t digest);
+  bool is_paired(const HeldBlock& block) const;
+  /// Takes the block out of its queue, as one that wants a copy.
+  void detach(HeldBlock& block);
+  /// Counts on the partner's copy, unless the partner has been silent too long. Returns whether it did.
+  bool pair(HeldBlock& block, NodeId partner);
+  /// Sends to `preferred` if it can be reached, and otherwise to the next of the site's servers that can.
+  void send_copy(HeldBlock& block, NodeId preferred, NodeId avoided);
+  /// An ACK may still wait for its copy.
+  bool is_fresh(const HeldBlock& block) const;
+  Nanos receipt_due(const HeldBlock& block) const;
+  void repair(bool has_spare_time);
+  std::size_t& bytes_of_upper(UserId user);
+  OfUsers& of_user(UserId user) { return by_user_[user % by_user_.size()]; }
+  void acknowledge(HeldBlock& block);
+
+  protocol::Context& context_;
+  Peers& peers_;
+  Sites& sites_;
+  Releaser& releaser_;
+  spool::Spool spool_;
+  /// Apart from the node's own, so that a long outage of the upper layers cannot starve the slot path.
+  Arena arena_;
+  Queue restored_;
+  Queue wanted_;
+  Queue sent_;       ///< fresh blocks, in the order sent
+  Queue repairing_;  ///< the others
+  std::vector<Partner> partners_;
+  std::vector<OfUsers> by_user_;  ///< users share these
+  std::vector<bool> served_;
+  protocol::BlockTable<HeldBlock> blocks_;
+  std::size_t bytes_ = 0;
+  std::vector<std::size_t> bytes_by_upper_;
+  std::size_t at_mark_bytes_ = 0;
+  std::size_t sent_bytes_ = 0;
+  std::int64_t paired_ = 0;
+  Allowance repair_allowance_;
+  Nanos repair_wait_;
+  Nanos repair_due_ = kLongAgo;
+};
+
+}  // namespace ranpool::server

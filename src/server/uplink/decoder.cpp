@@ -1,0 +1,206 @@
+#include "server/uplink/decoder.h"
+
+#include "protocol/recovery_messages.h"
+
+namespace ranpool::server {
+
+using node::Counter;
+using protocol::Done;
+using protocol::SoftState;
+
+Decoder::Decoder(const Parts& parts, UplinkSlots& slots, Store& store, SoftStore& soft)
+    : parts_(parts), slots_(slots), store_(store), soft_(soft) {
+  takeovers_.reserve(node::Host::kMaxJobs);
+}
+
+void Decoder::record_takeovers() {
+  if (takeovers_.empty()) return;
+  node::Host& host = parts_.context.host;
+  const Nanos queued = parts_.context.now + host.time_in_turn();
+  for (history::Takeover& takeover : takeovers_) {
+    takeover.t = queued;
+    host.history().record(takeover);
+  }
+  takeovers_.clear();
+}
+
+Kept Decoder::room_for_samples(const UplinkSlot& slot, const Attempt& attempt) const {
+  const fronthaul::Section& section = attempt.samples.section();
+  Buffer buffer = parts_.context.arena.buffer(section.bytes());
+  if (!buffer) return {};
+  const std::uint8_t* data = buffer.data();
+  return {{allocation_of(parts_.context.settings, slot.slot, attempt.entry), section.width, data},
+          std::move(buffer)};
+}
+
+bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& attempt) {
+  protocol::Context& context = parts_.context;
+  const protocol::PlanEntry& entry = attempt.entry;
+  phy::Decoding& decoding = job.decoding;
+  const auto add = [&](const Kept& kept) {
+    job.samples[decoding.reception_count] = kept.buffer;
+    decoding.receptions[decoding.reception_count++] = kept.reception;
+  };
+  if (entry.transmission > 0) {
+    SoftStore::Block* soft = soft_.find(entry.block);
+    for (int transmission = 0; soft != nullptr && transmission < entry.transmission; ++transmission) {
+      if (const Kept* kept = soft->earlier(entry, transmission)) add(*kept);
+    }
+    // Progress was left with the last kept transmission, which vouches for its size.
+    if (decoding.reception_count == entry.transmission) job.progress = std::move(soft->progress);
+    context.host.history().record(history::Combine{slot.slot, entry.block.user, entry.block.seq,
+                                                   entry.transmission,
+                                                   static_cast<std::uint8_t>(decoding.reception_count)});
+  }
+  // A block that is decoded in parts may need more attempts than HARQ has before it starts afresh.
+  if (SoftStore::Block* soft = attempt.is_cut() && !job.progress ? soft_.find(entry.block) : nullptr)
+    job.progress = std::move(soft->progress);
+  const Kept latest = room_for_samples(slot, attempt);
+  job.runs = {context.arena, attempt.samples};
+  if (!latest.buffer || !job.runs) return false;
+  add(latest);
+
+  const std::size_t progress_bytes = phy::progress_bytes(entry.prbs, entry.mcs);
+  decoding.resume = job.progress && job.progress.size() == progress_bytes;
+  if (!decoding.resume) job.progress = context.arena.buffer(progress_bytes);
+  const std::size_t scratch_bytes =
+      phy::scratch_bytes(context.settings.phy, entry.prbs, decoding.reception_count);
+  const bool is_small =
+      job.task_count == 1 && std::max(scratch_bytes, latest.buffer.size()) <= DecodeJob::kOwnBytes;
+  if (!is_small) job.scratch = context.arena.buffer(scratch_bytes);
+  if (!job.progress || (!is_small && !job.scratch)) return false;
+  decoding.progress = job.progress.data();
+  if (attempt.is_cut() && decoding.resume) job.skip_passed();
+  return true;
+}
+
+void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
+  protocol::Context& context = parts_.context;
+  const protocol::PlanEntry& entry = attempt.entry;
+  attempt.started = true;
+  if (!attempt.mine) {
+    context.count(Counter::hedged_blocks);
+    if (takeovers_.size() == takeovers_.capacity()) record_takeovers();
+    takeovers_.push_back({slot.slot, entry.block.user});
+  }
+  // An earlier attempt passed, and its ACK was late or lost. The radio unit must still have that attempt.
+  if (entry.waited > 0 && entry.waited <= protocol::KeptAttempt::kMostPerBlock / 2 &&
+      store_.holds(entry.block)) {
+    if (entry.transmission > 0) {
+      context.host.history().record(history::Combine{slot.slot, entry.block.user, entry.block.seq,
+                                                     entry.transmission, entry.transmission});
+    }
+    pass(slot, attempt, {}, 0);
+    return;
+  }
+
+  auto job = parts_.jobs.make<DecodeJob>();
+  if (!job) return;
+  job->attempt = slot.id_of(attempt);
+  job->entry = entry;
+  job->shape = &attempt.shape();
+  job->task_count = attempt.code_blocks;
+  if (!gather(*job, slot, attempt)) {
+    context.count(Counter::out_of_memory);
+    return;
+  }
+  job->by_table = attempt.work.jobs - kPerJob;
+  job->trusts_crc = context.planted(protocol::PlantedBug::kSkipBlockCheck);
+  if (attempt.mine) {
+    attempt.in_flight = true;
+    context.count(Counter::code_blocks_in_flight, job->shape->code_blocks);
+  } else {
+    parts_.admission.host().add_unplanned(slot.site->lane, attempt.work.jobs);
+  }
+  const Nanos start = slot_start(slot.slot);
+  // Within a slot the cheapest go first, so that an overrun costs a few large blocks rather than every
+  // carrier.
+  const Nanos due = start + context.timing.finish_target + std::min(job->by_table, kSlotTime / 2);
+  parts_.admission.on_queued(slot.slot, job->by_table);
+  attempt.job = parts_.jobs.submit(std::move(job), slot.site->lane, due, start + context.timing.last_result);
+}
+
+void Decoder::on_job_done(Arena::Ptr<DecodeJob> job) {
+  parts_.admission.on_queued(job->attempt.slot, -job->by_table);
+  if (job->completed) {
+    parts_.admission.on_job(*job, job->crc_passed && !job->decoding.resume);
+    parts_.context.count(Counter::code_blocks_decoded, job->task_count);
+  }
+  UplinkSlot* slot = slots_.find(job->attempt.site, job->attempt.slot);
+  if (slot == nullptr || job->attempt.index >= slot->attempts.size()) return;
+  Attempt& attempt = slot->attempts[job->attempt.index];
+  if (attempt.job != job.get()) return;
+  attempt.job = nullptr;
+  if (!job->completed || attempt.passed) return;
+  if (job->passed) {
+    pass(*slot, attempt, job->block(), job->digest);
+  } else {
+    fail(*slot, attempt, *job);
+  }
+}
+
+void Decoder::pass(UplinkSlot& slot, Attempt& attempt, Bytes block, std::uint64_t digest) {
+  const protocol::AttemptId id = slot.id_of(attempt);
+  const Store::Passed passed{
+      {attempt.entry.block, id, attempt.entry.above_mark == 0},
+      slot.partner,
+      slot.site_hears_partner,
+      !attempt.mine && parts_.context.now > slot_start(slot.slot) + parts_.context.timing.hedge};
+  const Store::Held held = store_.on_passed(passed, block, digest);
+  // With no result here, the partner covers for it.
+  if (held == Store::Held::kNoMemory) return drop_work(attempt);
+  if (held == Store::Held::kPartnerUnaware) parts_.peers.to(slot.partner).add(Done{id, Done::Step::kPassed});
+  resolve(attempt, true);
+}
+
+void Decoder::fail(UplinkSlot& slot, Attempt& attempt, DecodeJob& job) {
+  const protocol::PlanEntry& entry = attempt.entry;
+  parts_.sites.to(*slot.site).add(protocol::Verdict{job.attempt, entry.block, false});
+  // Having decoded with some soft state missing, leave the partner its chance with what it has.
+  if (job.decoding.reception_count > entry.transmission) {
+    parts_.peers.to(slot.partner).add(Done{job.attempt, Done::Step::kFailed});
+  }
+  const int latest = job.decoding.reception_count - 1;
+  Kept kept{job.decoding.receptions[latest], job.samples[latest]};
+  // CRCs that passed a wrong block must not be believed next time.
+  soft_.keep(entry.block, std::move(kept), job.crc_passed ? Buffer() : std::move(job.progress));
+  attempt.kept = true;
+  resolve(attempt, false);
+}
+
+void Decoder::drop_work(Attempt& attempt) {
+  if (attempt.job != nullptr) attempt.job->cancelled.store(true, std::memory_order_relaxed);
+  if (std::exchange(attempt.in_flight, false)) {
+    parts_.context.count(Counter::code_blocks_in_flight, -attempt.shape().code_blocks);
+  }
+}
+
+void Decoder::withdraw(const UplinkSlot& slot, Attempt& attempt) const {
+  DecodeJob& job = *std::exchange(attempt.job, nullptr);
+  job.cancelled.store(true, std::memory_order_relaxed);
+  parts_.admission.host().add_unplanned(slot.site->lane, -attempt.work.jobs);
+  attempt.started = false;
+}
+
+void Decoder::resolve(Attempt& attempt, bool passed) {
+  attempt.resolved = true;
+  drop_work(attempt);
+  if (!passed || std::exchange(attempt.passed, true)) return;
+  attempt.samples = {};
+  if (attempt.entry.transmission > 0 || attempt.entry.waited > 0 || attempt.kept)
+    soft_.forget(attempt.entry.block);
+}
+
+void Decoder::close(UplinkSlot& slot, Attempt& attempt) {
+  // Without deadlines, a job runs however late it is.
+  if (parts_.is_fifo()) attempt.job = nullptr;
+  drop_work(attempt);
+  // The standby's share of the soft state: samples that it never had to decode.
+  if (!attempt.samples.whole() || attempt.kept || parts_.context.settings.soft_state != SoftState::kSamples)
+    return;
+  Kept kept = room_for_samples(slot, attempt);
+  if (kept.buffer && attempt.samples.copy_to(slot.slot, kept.buffer.data()))
+    soft_.keep(attempt.entry.block, std::move(kept), {});
+}
+
+}  // namespace ranpool::server

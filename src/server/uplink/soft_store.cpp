@@ -1,0 +1,130 @@
+#include "server/uplink/soft_store.h"
+
+namespace ranpool::server {
+namespace {
+
+// Retransmissions go first, so a block that no plan has named for this long is finished or its site is away.
+constexpr Nanos kLifetime = millis(40);
+constexpr std::size_t kChunkBytes = 56'000;
+
+}  // namespace
+
+phy::Allocation allocation_of(const protocol::Settings& settings, Slot slot,
+                              const protocol::PlanEntry& entry) {
+  return {slot,
+          settings.carrier_of(entry.block.user),
+          entry.block.user,
+          entry.first_prb,
+          entry.prbs,
+          entry.mcs,
+          entry.transmission};
+}
+
+bool is_valid(const protocol::Settings& settings, const protocol::PlanEntry& entry) {
+  return entry.prbs > 0 && entry.first_prb + entry.prbs <= settings.prbs && entry.mcs <= phy::kMaxMcs &&
+         entry.transmission < phy::kMaxTransmissions &&
+         settings.carrier_of(entry.block.user) < static_cast<CarrierId>(settings.carriers());
+}
+
+const Kept* SoftStore::Block::earlier(const protocol::PlanEntry& entry, int transmission) const {
+  const Kept& candidate = kept[transmission];
+  const phy::Allocation& allocation = candidate.reception.allocation;
+  const bool usable = candidate.buffer && allocation.prbs == entry.prbs && allocation.mcs == entry.mcs &&
+                      arrived[transmission] == candidate.buffer.size();
+  return usable ? &candidate : nullptr;
+}
+
+SoftStore::SoftStore(protocol::Context& context, Peers& peers)
+    : context_(context), peers_(peers), blocks_(context.arena, 1 << 12) {}
+
+SoftStore::Block* SoftStore::touch(const protocol::BlockId& id) {
+  Block* block = blocks_.find(id);
+  if (block == nullptr) block = blocks_.insert(id);
+  if (block == nullptr) return nullptr;
+  block->expires = context_.now + context_.settings.deadline + kLifetime;
+  block->hook.unlink();
+  by_age_.push_back(*block);
+  return block;
+}
+
+void SoftStore::keep(const protocol::BlockId& id, Kept kept, Buffer progress) {
+  const std::size_t transmission = kept.reception.allocation.transmission;
+  if (transmission + 1 == phy::kMaxTransmissions) {
+    forget(id);
+    if (Block* afresh = progress ? touch(id) : nullptr) afresh->progress = std::move(progress);
+    return;
+  }
+  Block* block = touch(id);
+  if (block == nullptr) return;
+  for (std::size_t later = transmission; later < block->kept.size(); ++later) block->kept[later] = {};
+  block->arrived[transmission] = kept.buffer.size();
+  block->kept[transmission] = std::move(kept);
+  block->progress = std::move(progress);
+}
+
+void SoftStore::forget(const protocol::BlockId& id) {
+  if (Block* block = blocks_.find(id)) blocks_.erase(*block);
+}
+
+bool SoftStore::prepare(const protocol::PlanEntry& entry, NodeId partner) {
+  const Block* block = touch(entry.block);
+  bool all = true;
+  for (std::uint8_t transmission = 0; transmission < entry.transmission; ++transmission) {
+    if (block != nullptr && block->earlier(entry, transmission) != nullptr) continue;
+    if (context_.settings.soft_state == protocol::SoftState::kNone || peers_.is_down(partner)) continue;
+    peers_.to(partner).add(protocol::Fetch{entry.block, transmission});
+    all = false;
+  }
+  return all;
+}
+
+void SoftStore::send(NodeId partner, const protocol::BlockId& id, int transmission) {
+  const Block* block = blocks_.find(id);
+  if (block == nullptr || transmission >= std::ssize(block->kept)) return;
+  const auto& [reception, buffer] = block->kept[transmission];
+  if (!buffer || block->arrived[transmission] != buffer.size()) return;
+  const phy::Allocation& allocation = reception.allocation;
+  protocol::SoftChunk chunk{
+      .entry = {id, allocation.first_prb, allocation.prbs, allocation.mcs, allocation.transmission},
+      .slot = allocation.slot,
+      .width = reception.width};
+  const Bytes all(reception.data, buffer.size());
+  for (; chunk.offset < all.size(); chunk.offset += kChunkBytes) {
+    peers_.to(partner).add_with(chunk,
+                                all.subspan(chunk.offset, std::min(kChunkBytes, all.size() - chunk.offset)));
+  }
+  context_.count(node::Counter::repair_bytes, std::ssize(all));
+}
+
+bool SoftStore::on_chunk(const protocol::SoftChunk& chunk, Bytes bytes) {
+  const protocol::PlanEntry& entry = chunk.entry;
+  if (!is_valid(context_.settings, entry) || entry.transmission + 1 == phy::kMaxTransmissions ||
+      chunk.width < 2 || chunk.width > 16 || !protocol::is_plausible(chunk.slot)) {
+    return false;
+  }
+  const phy::Allocation allocation = allocation_of(context_.settings, chunk.slot, entry);
+  const std::size_t size = phy::sample_bytes(context_.settings.phy, allocation.prbs, chunk.width);
+  if (chunk.offset + bytes.size() > size) return false;
+  Block* block = touch(entry.block);
+  if (block == nullptr) return true;
+  Kept& kept = block->kept[entry.transmission];
+  std::size_t& arrived = block->arrived[entry.transmission];
+  const bool same = kept.buffer && kept.reception.allocation.slot == chunk.slot && kept.buffer.size() == size;
+  if (!same) {
+    if (chunk.offset != 0) return true;
+    kept.buffer = context_.arena.buffer(size);
+    if (!kept.buffer) return true;
+    kept.reception = {allocation, chunk.width, kept.buffer.data()};
+    arrived = 0;
+  }
+  if (chunk.offset != arrived) return true;
+  copy_bytes(bytes, kept.buffer.data() + arrived);
+  arrived += bytes.size();
+  return true;
+}
+
+void SoftStore::tick() {
+  while (!by_age_.empty() && by_age_.front().expires <= context_.now) blocks_.erase(by_age_.front());
+}
+
+}  // namespace ranpool::server

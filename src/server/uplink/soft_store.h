@@ -1,0 +1,63 @@
+#pragma once
+
+#include <array>
+
+#include "protocol/block_table.h"
+#include "server/liveness/peers.h"
+
+namespace ranpool::server {
+
+/// One transmission of a block, and the memory that it lies in.
+struct Kept {
+  phy::Reception reception;
+  Buffer buffer;
+};
+
+phy::Allocation allocation_of(const protocol::Settings& settings, Slot slot,
+                              const protocol::PlanEntry& entry);
+/// Whether the entry describes a block that could exist.
+bool is_valid(const protocol::Settings& settings, const protocol::PlanEntry& entry);
+
+/// HARQ soft state: the compressed samples of failed attempts, which both servers of a pair get anyway. A
+/// server that lacks one fetches it from its partner when the retransmission is planned, and never waits.
+class SoftStore {
+ public:
+  SoftStore(protocol::Context& context, Peers& peers);
+
+  struct Block : protocol::BlockEntry {
+    /// By transmission.
+    std::array<Kept, phy::kMaxTransmissions - 1> kept;
+    /// Bytes of each that have arrived, while it is being fetched.
+    std::array<std::size_t, phy::kMaxTransmissions - 1> arrived{};
+    Buffer progress;  ///< the code blocks that have passed, where this server decoded last
+    protocol::ListHook hook;
+    Nanos expires = 0;
+
+    /// Null unless it is whole and belongs with the entry.
+    const Kept* earlier(const protocol::PlanEntry& entry, int transmission) const;
+  };
+
+  Block* find(const protocol::BlockId& id) { return blocks_.find(id); }
+  void keep(const protocol::BlockId& id, Kept kept, Buffer progress);
+  void forget(const protocol::BlockId& id);
+
+  /// A retransmission is planned: keeps what is here alive, and asks for the rest. Returns whether all is
+  /// here.
+  bool prepare(const protocol::PlanEntry& entry, NodeId partner);
+  void send(NodeId partner, const protocol::BlockId& id, int transmission);
+  /// Whether the message was good.
+  bool on_chunk(const protocol::SoftChunk& chunk, Bytes bytes);
+
+  /// Once a slot.
+  void tick();
+
+ private:
+  Block* touch(const protocol::BlockId& id);
+
+  protocol::Context& context_;
+  Peers& peers_;
+  protocol::List<Block, &Block::hook> by_age_;
+  protocol::BlockTable<Block> blocks_;
+};
+
+}  // namespace ranpool::server

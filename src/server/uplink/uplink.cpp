@@ -1,0 +1,262 @@
+#include "server/uplink/uplink.h"
+
+namespace ranpool::server {
+namespace {
+// Four blocks in five cost less than this, and together a quarter of the time.
+constexpr Nanos kCheapBlock = micros(10);
+}  // namespace
+
+using node::Counter;
+using protocol::for_each_entry;
+using protocol::PlanEntry;
+using protocol::PlanHeader;
+
+Uplink::Uplink(const Parts& parts, Store& store, SoftStore& soft)
+    : parts_(parts),
+      store_(store),
+      soft_(soft),
+      slots_(parts),
+      admission_(parts, slots_, store),
+      decoder_(parts, slots_, store, soft),
+      hedges_(parts.context.timing.hedge, 1),
+      deadlines_(parts.context.timing.deadline, 2 * parts.context.timing.open_slots) {}
+
+bool Uplink::on_site_datagram(const node::Datagram& datagram) {
+  Site* site = parts_.sites.find(datagram.envelope.from.index());
+  if (site == nullptr) return false;
+  UplinkSlot* slot = nullptr;
+  std::size_t next_entry = 0;
+  return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload, Bytes& rest) {
+    switch (type) {
+      case fronthaul::SampleRun::kType:
+        return for_each_entry<fronthaul::SampleRun>(payload, [&](const auto& run) {
+          if (run.bytes > rest.size()) return false;
+          const Bytes messages = rest.first(run.bytes);
+          rest = fronthaul::after_padding(rest.subspan(run.bytes), run.bytes);
+          __builtin_prefetch(rest.data());
+          return slot == nullptr || on_run(*slot, datagram, run, messages);
+        });
+      case protocol::SlotContext::kType:
+        return for_each_entry<protocol::SlotContext>(payload, [&](const auto& context) {
+          if (!protocol::is_plausible(context.slot)) return false;
+          slot = on_samples(datagram, context.slot);
+          return true;
+        });
+      case PlanHeader::kType:
+        return for_each_entry<PlanHeader>(payload, [&](const PlanHeader& header) {
+          if (!protocol::is_plausible(header.slot) || !parts_.sites.serves(header.pair) ||
+              header.total > protocol::Settings::kMaxBlocksPerPlan) {
+            return false;
+          }
+          slot = on_plan_header(datagram, *site, header);
+          next_entry = header.first;
+          return true;
+        });
+      case PlanEntry::kType:
+        return slot == nullptr || for_each_entry<PlanEntry>(payload, [&](const auto& entry) {
+                 return on_plan_entry(*slot, next_entry++, entry);
+               });
+      case protocol::Probe::kType:
+        return for_each_entry<protocol::Probe>(payload, [&](const auto& probe) {
+          parts_.admission.host().hear(site->index, slot_at(parts_.context.now));
+          // A server whose clock is too far out to take the site's plans stands aside.
+          if (is_in_window(probe.slot)) parts_.sites.on_probe(*site, probe.slot);
+          return true;
+        });
+      default:
+        return false;
+    }
+  });
+}
+
+bool Uplink::is_in_window(Slot number) const {
+  const Slot due = slot_at(parts_.context.now - parts_.context.timing.plan_sent);
+  return number > slot_at(parts_.context.now - parts_.context.timing.samples_due) &&
+         number <= due + kClockSlots;
+}
+
+UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, const PlanHeader& header) {
+  protocol::Context& context = parts_.context;
+  parts_.admission.on_waited(context.now - datagram.arrived);
+  // Plans that a queue has made too late tell the most about it. All count as if from the furthest site.
+  // Replayed ones tell nothing.
+  if (header.pair.owner == context.self && header.slot > site.planned &&
+      header.delay_from_owner != PlanHeader::kNoDelay)
+    parts_.admission.on_round_trip(
+        header.delay_from_owner + (datagram.arrived - datagram.envelope.sent) +
+        2 * (context.settings.fibre_delay - context.settings.fibre_of(site.index)));
+  if (!is_in_window(header.slot)) return nullptr;
+  UplinkSlot& slot = slots_.at(site, header.slot);
+  if (slot.site != nullptr && slot.slot == header.slot) {
+    return slot.site_life == datagram.envelope.life ? &slot : nullptr;
+  }
+  close(slot);
+  const bool is_owner = header.pair.owner == context.self;
+  slot = {.site = &site,
+          .slot = header.slot,
+          .site_life = datagram.envelope.life,
+          .partner = header.pair.other_than(context.self),
+          .is_owner = is_owner,
+          .site_hears_partner = is_owner ? header.hears_standby : header.hears_owner,
+          .attempts = {context.arena, header.total},
+          .missing_entries = header.total};
+  parts_.peers.work_with(slot.partner);
+  if (header.total > 0) parts_.peers.assure(slot.partner);
+  parts_.sites.on_plan(site, header.slot);
+  if (header.total == 0) admission_.on_plan(slot);
+  return &slot;
+}
+
+bool Uplink::on_plan_entry(UplinkSlot& slot, std::size_t index, const PlanEntry& entry) {
+  const protocol::Settings& settings = parts_.context.settings;
+  if (index >= slot.attempts.size() || !is_valid(settings, entry) ||
+      settings.site_of_user(entry.block.user) != slot.site->index) {
+    return false;
+  }
+  if (slot.attempts[index].entry.prbs != 0) return true;
+  slot.attempts[index].entry = entry;
+  admission_.measure(slot.attempts[index]);
+  if (entry.transmission > 0 && !soft_.prepare(entry, slot.partner)) Sites::on_missing_soft_state(*slot.site);
+  if (--slot.missing_entries == 0) admission_.on_plan(slot);
+  return true;
+}
+
+UplinkSlot* Uplink::on_samples(const node::Datagram& datagram, Slot number) {
+  const protocol::Timing& timing = parts_.context.timing;
+  const Nanos since = datagram.arrived - slot_start(number);
+  parts_.context.count(since < kSlotTime              ? Counter::rx_early
+                       : since > timing.finish_target ? Counter::rx_late
+                                                      : Counter::rx_on_time);
+  UplinkSlot* slot = slots_.find(datagram.envelope.from.index(), number);
+  if (slot == nullptr || slot->site_life != datagram.envelope.life) return nullptr;
+  return slot;
+}
+
+bool Uplink::on_run(UplinkSlot& slot, const node::Datagram& datagram, const fronthaul::SampleRun& run,
+                    Bytes messages) {
+  protocol::Context& context = parts_.context;
+  const std::size_t index = run.section & ~protocol::kGrantedByStandby;
+  if (index >= slot.attempts.size() ||
+      !fronthaul::CompressionHeader::allows(fronthaul::Direction::kUplink, run.width))
+    return false;
+  Attempt& attempt = slot.attempts[index];
+  const PlanEntry& entry = attempt.entry;
+  if (entry.prbs == 0 || attempt.passed || attempt.samples.whole()) return true;
+  if (!attempt.samples) {
+    const auto eaxc = static_cast<std::uint8_t>(context.settings.carrier_of(entry.block.user) %
+                                                context.settings.carriers_per_site);
+    attempt.samples = {
+        context.arena,
+        {run.section, entry.first_prb, entry.prbs, eaxc, run.width, fronthaul::Direction::kUplink,
+         static_cast<std::uint8_t>(context.settings.phy.streams())},
+        protocol::fronthaul_limit(context.settings)};
+    attempt.mine = slot.is_owner == (index == run.section);
+  }
+  Slice kept = context.keep(datagram, messages);
+  if (!attempt.samples || !kept) {
+    context.count(Counter::out_of_memory);
+    return true;
+  }
+  if (!attempt.samples.add(run, std::move(kept))) return false;
+  if (!attempt.samples.whole() || attempt.resolved) return true;
+  store_.blocks().warm(entry.block);
+  if (attempt.mine || is_covering(slot)) decoder_.start(slot, attempt);
+  return true;
+}
+
+bool Uplink::is_covering(const UplinkSlot& slot) const {
+  return slot.partner_restarted || parts_.peers.is_absent(slot.partner);
+}
+
+void Uplink::cover(UplinkSlot& slot, Nanos& room, Nanos dearest) {
+  for (Attempt& attempt : slot.attempts) {
+    if (attempt.started || attempt.resolved || !attempt.samples.whole()) continue;
+    const Nanos cost = attempt.work.jobs;
+    if (cost > std::min(room, dearest)) continue;
+    room -= cost;
+    decoder_.start(slot, attempt);
+  }
+}
+
+// The partner is alive but late. If the whole pool is, repeating its work would make this server late too,
+// and the partner would repeat that. So these hedges get only the ledger's slack. Cheap ones come first,
+// since they save the most slots, and the rest only while some core time is wanted by nobody.
+void Uplink::hedge(Slot number) {
+  const protocol::Context& context = parts_.context;
+  HostAdmission& host = parts_.admission.host();
+  const auto left = static_cast<double>(slot_start(number) + context.timing.last_result - context.now);
+  const auto in_time =
+      static_cast<Nanos>(context.settings.cores_per_server * left / 2 / parts_.admission.outlook().scale);
+  Nanos room = std::min(in_time, host.slack(0));
+  slots_.for_each_in(number, [&](UplinkSlot& slot) { cover(slot, room, kCheapBlock); });
+  if (host.has_spare_time()) slots_.for_each_in(number, [&](UplinkSlot& slot) { cover(slot, room); });
+}
+
+// The partner was only slow. Under load most hedges are still in the queue, and cost nothing to take back.
+void Uplink::withdraw(UplinkSlot& slot) {
+  if (hedges_.passed(slot.slot) || is_covering(slot)) return;
+  for (Attempt& attempt : slot.attempts) {
+    if (attempt.mine || attempt.resolved || attempt.job == nullptr) continue;
+    decoder_.withdraw(slot, attempt);
+  }
+}
+
+void Uplink::send_verdicts_if_all(UplinkSlot& slot) const {
+  const std::span<Attempt> attempts = slot.attempts.span();
+  // From the end, since the last to be sent is mostly the last to be decoded.
+  if (std::all_of(attempts.rbegin(), attempts.rend(), std::mem_fn(&Attempt::resolved)))
+    parts_.sites.hurry(*slot.site);
+}
+
+bool Uplink::on_done(NodeId partner, const protocol::Done& done) {
+  using Step = protocol::Done::Step;
+  UplinkSlot* slot = slots_.find(done.attempt.site, done.attempt.slot);
+  if (slot == nullptr || slot->partner != partner) return true;
+  if (done.attempt.index >= slot->attempts.size() || done.step > Step::kFailed) return false;
+  decoder_.resolve(slot->attempts[done.attempt.index], done.step == Step::kPassed);
+  send_verdicts_if_all(*slot);
+  return true;
+}
+
+void Uplink::on_copy(const protocol::Copy& copy) {
+  UplinkSlot* slot = slots_.find(copy.attempt.site, copy.attempt.slot);
+  // A spare holder has no plan, and cannot tell whether more ACKs will follow.
+  if (slot == nullptr || copy.attempt.index >= slot->attempts.size()) {
+    if (Site* site = parts_.sites.find(copy.attempt.site)) parts_.sites.hurry(*site);
+    return;
+  }
+  Attempt& attempt = slot->attempts[copy.attempt.index];
+  if (attempt.entry.block == copy.block) decoder_.resolve(attempt, true);
+  send_verdicts_if_all(*slot);
+}
+
+void Uplink::on_peer_change(NodeId peer, Peers::Change change) {
+  const protocol::Context& context = parts_.context;
+  const Slot first = slot_at(context.now - context.timing.last_result) + 1;
+  for (Slot number = first; number < first + context.timing.open_slots; ++number) {
+    slots_.for_each_in(number, [&](UplinkSlot& slot) {
+      if (slot.partner != peer) return;
+      if (change == Peers::Change::kCleared) return withdraw(slot);
+      slot.partner_restarted |= change == Peers::Change::kRestarted;
+      Nanos room = kNever;
+      cover(slot, room);
+    });
+  }
+}
+
+void Uplink::close(UplinkSlot& slot) {
+  for (Attempt& attempt : slot.attempts) decoder_.close(slot, attempt);
+  slot = {};
+}
+
+Nanos Uplink::on_time() {
+  const protocol::Context& context = parts_.context;
+  Nanos wake = deadlines_.advance(context.now, [&](Slot number) {
+    slots_.for_each_ending(number, [&](UplinkSlot& slot) { close(slot); });
+  });
+  wake = std::min(wake, hedges_.advance(context.now, [&](Slot number) { hedge(number); }));
+  decoder_.record_takeovers();
+  return std::min(wake, admission_.on_time());
+}
+
+}  // namespace ranpool::server
