@@ -25,13 +25,26 @@ double on_time_share(const Sums& sums, std::uint64_t left_out) {
 
 double share(const Sums& sums, Sums::Field part, Sums::Field whole) { return ratio(sums[part], sums[whole]); }
 
-/// Whether promise 5 holds once the missed slots that have an excuse are left out.
-bool is_on_time_but_for_excuses(const RunContext& run, const Sums& sums) {
-  const double lossy = std::min<double>(sums[Sums::kSlotsOnLossyLinks],
-                                        most_slots_lost_to_packets(run.scenario, run.facts, sums.attempts()));
-  const std::uint64_t excused = sums[Sums::kSlotsInOutages] + static_cast<std::uint64_t>(lossy);
-  return on_time_share(sums, excused + sums[Sums::kSlotsOnlyRigLate]) >= kOnTimeShare &&
-         share(sums, Sums::kSlotsOnlyRigLate, Sums::kSlotsAdmitted) <= kMostLeftOut;
+/// Promise 5 is of the run and of each surge by itself, since calm slots would hide a surge's misses.
+bool is_on_time(const Findings& findings, const Sums& all, const auto& left_out) {
+  const auto holds = [&](const Sums& sums) { return on_time_share(sums, left_out(sums)) >= kOnTimeShare; };
+  return holds(all) && std::ranges::all_of(findings.surges, holds);
+}
+
+bool is_on_time_but_for_the_rig(const Findings& findings, const Sums& all) {
+  return is_on_time(findings, all, [](const Sums& sums) { return sums[Sums::kSlotsRigLate]; }) &&
+         share(all, Sums::kSlotsRigLate, Sums::kSlotsAdmitted) <= kMostLeftOut;
+}
+
+bool is_on_time_but_for_excuses(const RunContext& run, const Findings& findings, const Sums& all) {
+  const auto most_lossy =
+      static_cast<std::uint64_t>(most_slots_lost_to_packets(run.scenario, run.facts, all.attempts()));
+  const auto excused = [&](const Sums& sums) {
+    return sums[Sums::kSlotsInOutages] + std::min(sums[Sums::kSlotsOnLossyLinks], most_lossy) +
+           sums[Sums::kSlotsOnlyRigLate];
+  };
+  return is_on_time(findings, all, excused) &&
+         share(all, Sums::kSlotsOnlyRigLate, Sums::kSlotsAdmitted) <= kMostLeftOut;
 }
 
 double played_share(const Findings& findings, Direction direction) {
@@ -260,10 +273,9 @@ Report judge(const RunContext& run, const Findings& findings) {
     violations[name] = violation_figures(run, findings.of(rule));
     report.safe = report.safe && promises[name];
   }
-  report.on_time = report.complete && on_time_share(all, all[Sums::kSlotsRigLate]) >= kOnTimeShare &&
-                   share(all, Sums::kSlotsRigLate, Sums::kSlotsAdmitted) <= kMostLeftOut;
+  report.on_time = report.complete && is_on_time_but_for_the_rig(findings, all);
   promises["on_time"] = report.on_time;
-  const bool excused = report.complete && !report.on_time && is_on_time_but_for_excuses(run, all);
+  const bool excused = report.complete && !report.on_time && is_on_time_but_for_excuses(run, findings, all);
   report.exit_status = !report.complete ? 3 : report.safe && (report.on_time || excused) ? 0 : 1;
 
   const Json uplink = uplink_figures(run, findings, all, in_time);

@@ -85,6 +85,10 @@ void add_promises(Page& page, const Json& json, bool complete) {
     on_time += fmt::format("; {} without the {} in which the rig ran late",
                            percent(real(uplink["on_time_share_pool"])), count(uplink["slots_rig_late"]));
   }
+  double worst_surge = 1;
+  for (const Json& surge : json["surges"])
+    worst_surge = std::min(worst_surge, real(surge["on_time_share_pool"]));
+  if (worst_surge < kOnTimeShare) on_time += fmt::format("; only {} within a surge", percent(worst_surge));
   promise("on_time", on_time);
   page.line();
 }

@@ -58,6 +58,19 @@ TEST(OnTime, IsExcusedOnlyByWhatCanHaveCausedTheMiss) {
   }
 }
 
+TEST(OnTime, HoldsWithinEachSurgeToo) {
+  const std::string calm = "{at_s: 0.5, do: surge, uplink_load: 1, for_s: 0.1}";
+  const std::string late = "{at_s: 0.04, do: surge, uplink_load: 1, for_s: 0.1}";
+  EXPECT_TRUE(story_with_misses(2500, 2, "[" + calm + "]").check().on_time);
+  const Report report = story_with_misses(2500, 2, "[" + calm + "," + late + "]").check();
+  EXPECT_GE(report.json["uplink"]["on_time_share"], kOnTimeShare);
+  EXPECT_EQ(report.json["promises"]["on_time"], false);
+  EXPECT_EQ(report.exit_status, 1);
+  EXPECT_THAT(report.summary(), testing::HasSubstr("only 99% within a surge"));
+  const std::string cut = "{at_s: 0.04, do: partition, nodes: [site-0], for_s: 0.02}";
+  EXPECT_EQ(story_with_misses(2500, 2, "[" + late + "," + cut + "]").check().json["lateness_excused"], true);
+}
+
 TEST(OnTime, RareLossExcusesFewSlotsHoweverLongItLasts) {
   EXPECT_EQ(story_with_misses(1000, 80, "[{at_s: 0, do: impair, loss: 0.000001}]").check().exit_status, 1);
   EXPECT_EQ(story_with_misses(1000, 80, "[{at_s: 0, do: impair, loss: 0.01}]").check().exit_status, 0);

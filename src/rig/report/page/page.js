@@ -24,8 +24,9 @@ const PROMISES = {
   two_copies: ["2. Two copies", (r) => `${whole(r.uplink.acked)} blocks acknowledged`],
   in_order: ["3. In order", (r) => `${whole(r.uplink.delivered)} blocks delivered`],
   downlink: ["4. Right or blank", (r) => `${whole(r.downlink.slots_with_data)} downlink slots, ${whole(r.downlink.blank)} blank`],
-  on_time: ["5. On time", ({ uplink }) => `${percent(uplink.on_time_share)} of ${whole(uplink.slots_admitted)} admitted slots` +
-    (uplink.slots_rig_late > 0 ? `; ${percent(uplink.on_time_share_pool)} without the rig's own lateness` : "")],
+  on_time: ["5. On time", ({ uplink, surges }) => `${percent(uplink.on_time_share)} of ${whole(uplink.slots_admitted)} admitted slots` +
+    (uplink.slots_rig_late > 0 ? `; ${percent(uplink.on_time_share_pool)} without the rig's own lateness` : "") +
+    (surges.length > 0 ? `; ${percent(Math.min(...surges.map((s) => s.on_time_share_pool)))} in the worst surge` : "")],
 };
 
 function standing(report, key) {
