@@ -87,7 +87,10 @@ struct Ending {
     kLeft,       ///< site: the user has gone, and `seq` is its last mark
     kDismissed,  ///< site: the same, because the site was removed
     kOrphaned,   ///< upper layers: its site is removed and silent, so they wait for no more marks
-    kEnded       ///< upper layers: the application has been told, with its cursor at `seq`
+    kEnded,      ///< upper layers: the application has been told, with its cursor at `seq`
+    /// Upper layers: the user has a cursor of its own, at `seq`, and its place goes on with the next
+    /// generation. For a user that was set aside before, it is as a Rewind.
+    kSetAside
   };
   UserId user = 0;
   Seq seq = 0;

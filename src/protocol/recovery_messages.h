@@ -86,21 +86,24 @@ struct KeptAttempt {
 struct Recall {
   static constexpr std::uint8_t kType = 126;
   BlockId block;
-  constexpr auto fields() { return std::tie(block); }
+  std::uint8_t failures = 0;  ///< so far. The messages that follow repeat it, so that a try fails only once
+  constexpr auto fields() { return std::tie(block, failures); }
 };
 
 /// Server: it does not hold the block, and needs the record.
 struct Pull {
   static constexpr std::uint8_t kType = 127;
   BlockId block;
-  constexpr auto fields() { return std::tie(block); }
+  std::uint8_t failures = 0;
+  constexpr auto fields() { return std::tie(block, failures); }
 };
 
 /// Site: it asks its owner to admit this many bytes of records in one slot. The owner echoes what it grants.
 struct RecordBytes {
   static constexpr std::uint8_t kType = 132;
   std::uint32_t bytes = 0;
-  constexpr auto fields() { return std::tie(bytes); }
+  Slot slot = 0;  ///< of the plan that the grant goes with, so that it is spent only once
+  constexpr auto fields() { return std::tie(bytes, slot); }
 };
 
 /// Site: a part of a record.
@@ -111,15 +114,17 @@ struct RecordPart {
   BlockId block;
   std::uint32_t total = 0;
   std::uint32_t index = 0;
+  std::uint8_t failures = 0;
   std::uint16_t length = 0;
-  constexpr auto fields() { return std::tie(block, total, index, length); }
+  constexpr auto fields() { return std::tie(block, total, index, failures, length); }
 };
 
 /// Server: no combination of the record's attempts decodes.
 struct Undecodable {
   static constexpr std::uint8_t kType = 129;
   BlockId block;
-  constexpr auto fields() { return std::tie(block); }
+  std::uint8_t failures = 0;
+  constexpr auto fields() { return std::tie(block, failures); }
 };
 
 // Between an upper node and a server, for proving that no copy is left.
@@ -150,6 +155,24 @@ struct Holding {
   bool intact = false;  ///< this life began before slot 0, or has been vouched for
   bool served = false;  ///< this life has held a block of the site
   constexpr auto fields() { return std::tie(asked, first, after, intact, served); }
+};
+
+/// Upper node: which blocks of this site do you hold?
+struct Survey {
+  static constexpr std::uint8_t kType = 134;
+  std::uint16_t site = 0;
+  std::uint64_t round = 0;
+  constexpr auto fields() { return std::tie(site, round); }
+};
+
+/// Server: all of them, as BlockId entries. One that holds more than `kMostBlocks` does not answer.
+struct Inventory {
+  static constexpr std::uint8_t kType = 135;
+  static constexpr std::size_t kMostBlocks = 1024;
+  Survey asked;
+  bool intact = false;  ///< as in Holding
+  std::uint16_t length = 0;
+  constexpr auto fields() { return std::tie(asked, intact, length); }
 };
 
 }  // namespace ranpool::protocol

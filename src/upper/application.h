@@ -2,6 +2,7 @@
 
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -38,8 +39,17 @@ class Application {
   /// The place's user has ended, and no more of its blocks will come. It may have sent none. This is said
   /// exactly once if the application saves `next` as the place's cursor together with dropping the user.
   virtual void end(UserId user, Seq next, Nanos now) = 0;
-  /// How many of the latest deliveries, gaps and ends would be lost with the application's host. The pool
-  /// keeps what they need until they are no longer counted here. Asked once a slot.
+  /// How many users of one place the application can have set aside at once. Without room, a site that has
+  /// rebooted gets no new users while its old ones wait for silent servers.
+  virtual std::size_t most_aside() const { return 0; }
+  /// The place's user has gone, but may have blocks left on servers that are silent. Save `seq` as that
+  /// user's own cursor, together with `next` as the place's. Its blocks, gaps and end still come, in order,
+  /// among later users', and move only its own cursor. The end's `next` is then one generation after its own.
+  virtual void set_aside(UserId /*user*/, Seq /*seq*/, Seq /*next*/, Nanos /*now*/) {}
+  /// The cursors of the place's users that are set aside and have not ended. Asked at start.
+  virtual std::vector<Seq> cursors_aside(UserId /*user*/) const { return {}; }
+  /// How many of the latest deliveries, gaps, ends and settings aside would be lost with the application's
+  /// host. The pool keeps what they need until they are no longer counted here. Asked once a slot.
   virtual std::size_t unsynced(Nanos /*now*/) { return 0; }
   /// The carrier's downlink blocks for the slot, in PRB order without overlap. Valid until the next call.
   /// Asked `downlink_lead_slots` ahead, once for each of this node's carriers. Slots only go up, and are

@@ -29,4 +29,6 @@
   X(lost_blocks, "upper: acknowledged blocks named to the application as lost")                    \
   X(users_cut_short, "upper: users whose last blocks may have been lost")                          \
   X(users_ended, "upper: users that the application has been told have ended")                     \
+  X(users_set_aside, "upper: orphans that made way for new users before they had ended")           \
+  X(users_awaiting_servers, "upper: orphans whose end has had to wait for silent servers")         \
   X(orphaned_users, "upper: users that have lost their site and not ended yet, now")
