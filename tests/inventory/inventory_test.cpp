@@ -93,6 +93,53 @@ TEST_F(Cells, ARowThatCannotBeServedIsRefusedByLineAndCause) {
   EXPECT_THAT(error_of(kNetwork, {"traffic.trace=trace.csv"}), HasSubstr("that carrier has 51"));
 }
 
+constexpr std::string_view kHeader = "site,prbs,antennas,fibre_km,ul_prb_util,dl_prb_util\n";
+
+TEST_F(Cells, AHeadingIsReadAsItIsMeant) {
+  for (const char* csv : {
+           "Site Name,Cell Name,Bandwidth (MHz),UL PRB Utilization Rate(%),DL PRB Utilization Rate(%),"
+           "Fiber length (m),Rx antennas,Antenna height\nA,A-1,20,45,70,2500,2,30\n",
+           "gNB,Bandwidth [kHz],Uplink PRB usage,PRB Util DL pct,fibre_km,Antenna count,Band\n"
+           "A,20000,0.45,70,2.5,2,n78\n",
+           "siteName,nPrb,ulPrbUtil,dlPrbUtil,fibreKm,antennas\nA,51,45%,0.7,2.5,2\n",
+       }) {
+    EXPECT_EQ(load(csv).inventory.csv(), std::string(kHeader) + "\"A\",51,2,2.5,0.45,0.7\n") << csv;
+  }
+  EXPECT_EQ(load("Site,Area,BW\nA,urban,20\n").inventory.reading,
+            "Read: 'Site' as site, 'BW' as bandwidth_mhz. From the scenario: antennas, fibre_km, "
+            "ul_prb_util, dl_prb_util. Ignored: 'Area'.");
+}
+
+TEST_F(Cells, AHeadingThatMayBeMeantForAMissingColumnIsRefusedByName) {
+  for (const std::string heading :
+       {"Bandwith", "bSChannelBwUL", "UL PRB used", "RRU.PrbTotUl", "DL load", "Utilisation", "Distance",
+        "Fibre (miles)", "antenas", "MIMO", "Numerology"}) {
+    EXPECT_THAT(error_of("site," + heading + "\nA,1\n"),
+                HasSubstr(":1: the heading '" + heading + "' may be"));
+  }
+  EXPECT_THAT(error_of("site,UL PRB util mean,UL PRB usage\nA,1,1\n"),
+              HasSubstr("both 'UL PRB util mean' and"));
+  EXPECT_THAT(error_of("site,fibre_m\nA,2.500\n"), HasSubstr("ambiguous"));
+  EXPECT_EQ(error_of("site,prbs,Distance,fibre_km\nA,51,3,\n"), "accepted");
+}
+
+TEST_F(Cells, TotalsAreNoSitesAndNoSiteIsDroppedOrMerged) {
+  const auto sites_of = [&](const std::string& csv) {
+    std::vector<std::string> sites;
+    for (const Inventory::Site& site : load(csv).inventory.sites)
+      sites.push_back(site.name + ":" + std::to_string(site.carriers.size()));
+    return sites;
+  };
+  EXPECT_THAT(sites_of("Date,Site,prbs\n1 May,A,51\nTotal 1 Records\n"), ElementsAre("A:1"));
+  EXPECT_THAT(sites_of("site,prbs\nA,51\nA Total,51\nTotal Garage,51\nGrand Total,102\n"),
+              ElementsAre("A:1", "Total Garage:1"));
+  EXPECT_THAT(sites_of("site,prbs\n#12,51\n#mill,51\n#note\n# Old,51\n"), ElementsAre("#12:1", "#mill:1"));
+  EXPECT_THAT(sites_of("Site ID,Site Name,prbs\n1,Church,51\n2,Church,51\n,,51\n3,Mill,51\n"),
+              ElementsAre("Church (1):1", "Church (2):2", "Mill:1"));
+  EXPECT_THAT(error_of("site,prbs\nA,51\nA,51\n,102\n"), HasSubstr(":4: the row has no site"));
+  EXPECT_THAT(error_of("hour,site,cell,prbs\n8,A,A1,51\n9,A,A1,51\n"), HasSubstr("as in line 2"));
+}
+
 TEST_F(Cells, UtilisationIsOfItsOwnDirectionsPrbsAndIsPlayedSiteBySite) {
   const Report report = sim::Simulator(load(kNetwork, {"carrier.tdd=DDDSU", "duration_s=4"})).check();
   EXPECT_TRUE(report.held) << report.json["not_held_because"];

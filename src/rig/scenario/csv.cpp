@@ -96,14 +96,14 @@ bool Csv::is_only(std::size_t place) const {
          std::ranges::count(fields_, std::string_view()) == std::ssize(fields_) - 1;
 }
 
-bool Csv::next_row() {
+bool Csv::next_row(const std::function<bool()>& is_data) {
   const auto is_empty = [](std::string_view field) { return field.empty(); };
   const auto is_heading = [](std::string_view field, const std::string& heading) {
     return field.size() == heading.size() && (field.empty() || field[0] > '9') &&
            text::lower(field) == text::lower(heading);
   };
   while (read_line()) {
-    if (is_comment(row_)) continue;
+    if (is_comment(row_) && !(is_data && split(row_, separator_, fields_) && is_data())) continue;
     while (!split(row_, separator_, fields_)) {
       row_.push_back('\n');
       if (!append_line()) fail("the file ends inside a quoted value");

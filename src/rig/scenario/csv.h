@@ -21,12 +21,16 @@ class Csv {
   void find_header(const std::function<Fields(const Fields&)>& lacks, std::string_view wanted,
                    std::size_t all);
   /// Goes to the next row that is neither empty nor the header again, as when files are joined.
-  bool next_row();
+  /// Rows that begin with `#` are comments, unless `is_data` says otherwise.
+  bool next_row(const std::function<bool()>& is_data = {});
 
   /// Empty beyond the row's end.
   std::string_view field(std::size_t place) const { return place < fields_.size() ? fields_[place] : ""; }
   /// Whether the row leaves all of the header's other columns empty, and there are some.
   bool is_only(std::size_t place) const;
+  const Fields& fields() const { return fields_; }
+  std::size_t columns() const { return header_.size(); }
+  std::int64_t line() const { return line_; }
   [[noreturn]] void fail(std::string_view cause) const;
 
  private:

@@ -47,6 +47,8 @@ void check_sizes(const Scenario& scenario, const Values& values) {
                      "them; raise pool.cores_per_server or pool.servers",
                      sites, s.cores_per_server));
   }
+  if (scenario.transport == Transport::kDpdk && scenario.priority > 7)
+    fail(values, {"fronthaul.priority"}, "under DPDK it is an 802.1Q priority, from 0 to 7");
   if (scenario.switch_buffer_bytes < static_cast<std::size_t>(s.mtu)) {
     fail(values, {"fronthaul.buffer_kb", "fronthaul.mtu"},
          fmt::format("the switch queue cannot hold one packet of {} bytes", s.mtu));

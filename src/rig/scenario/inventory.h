@@ -25,6 +25,7 @@ struct Inventory {
   };
 
   std::vector<Site> sites;  ///< in the order of their first rows
+  std::string reading;      ///< how the file was understood: its columns, and the rows that were left out
 
   /// With every value spelt out, so that it reads back the same under any scenario.
   std::string csv() const;

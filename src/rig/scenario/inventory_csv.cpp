@@ -6,33 +6,13 @@
 #include "rig/scenario/csv.h"
 #include "rig/scenario/feasible.h"
 #include "rig/scenario/forms.h"
+#include "rig/scenario/headings.h"
 
 namespace ranpool::rig {
 namespace {
 
-enum Column : std::uint8_t {
-  kSite,
-  kBandwidth,
-  kPrbs,
-  kAntennas,
-  kFibre,
-  kUplink,
-  kDownlink,
-  kSpacing,
-  kColumns
-};
-
-/// As `plain` makes them. A column may go without its unit.
-constexpr std::array<std::array<std::string_view, 3>, kColumns> kNames = {{
-    {"site", "site_name", "site_id"},
-    {"bandwidth_mhz", "bandwidth"},
-    {"prbs"},
-    {"antennas"},
-    {"fibre_km", "fiber_km"},
-    {"ul_prb_util"},
-    {"dl_prb_util"},
-    {"scs_khz", "scs", "subcarrier_spacing_khz"},
-}};
+using enum Headings::Column;
+using Column = Headings::Column;
 
 constexpr int kMostSites = 10'000;
 constexpr int kFewestPrbs = 4;
@@ -54,18 +34,20 @@ constexpr std::array<std::pair<int, int>, 15> kBandwidths = {{{5, 11},
                                                               {90, 245},
                                                               {100, 273}}};
 
-/// `UL PRB util (%)` becomes `ul_prb_util`.
-std::string plain(std::string_view heading) {
-  std::string name;
-  for (const char c : text::lower(heading)) {
-    if (std::isalnum(static_cast<unsigned char>(c)) != 0) {
-      name += c;
-    } else if (!name.empty() && name.back() != '_') {
-      name += '_';
-    }
-  }
-  if (name.ends_with('_')) name.pop_back();
-  return name;
+constexpr std::array<std::string_view, 12> kTotals = {"total",     "totals",    "grand total", "subtotal",
+                                                      "sub total", "sum",       "average",     "avg",
+                                                      "mean",      "all sites", "summe",       "gesamt"};
+
+/// `Total`, `Total:`, `Total (12 cells)` or `Total 12 Records`, but not `Total Garage` or `Total 12`.
+bool names_a_total(std::string_view field) {
+  const std::string label = text::lower(text::one_line(field));
+  return std::ranges::any_of(kTotals, [&](std::string_view word) {
+    if (!label.starts_with(word)) return false;
+    const std::string_view rest = text::trimmed(std::string_view(label).substr(word.size()));
+    return rest.empty() || rest.starts_with(':') ||
+           std::ranges::any_of(std::array{" record", " row", " cell", " site", " carrier"},
+                               [&](const char* unit) { return rest.find(unit) != std::string_view::npos; });
+  });
 }
 
 class InventoryCsv {
@@ -73,57 +55,91 @@ class InventoryCsv {
   InventoryCsv(const std::string& bytes, const std::string& name, const Scenario& scenario)
       : scenario_(scenario), in_(text::as_utf8(bytes)), csv_(in_, name) {
     csv_.find_header(
-        [this](const Csv::Fields& fields) { return place_columns(fields); },
+        [this](const Csv::Fields& fields) { return (headings_ = Headings(fields)).lacking(); },
         "the column site, and any of bandwidth_mhz, prbs, antennas, fibre_km, ul_prb_util, dl_prb_util", 2);
+    if (!headings_.doubt().empty()) csv_.fail(headings_.doubt());
   }
 
   Inventory read() {
-    while (csv_.next_row()) add_row();
+    while (csv_.next_row([this] { return hash_begins_a_name(); })) {
+      is_total() ? totals_.push_back(csv_.line()) : add_row();
+    }
     if (inventory_.sites.empty()) csv_.fail("there are no rows under the header");
     for (Inventory::Site& site : inventory_.sites) {
       if (site.fibre_delay < 0) site.fibre_delay = scenario_.settings.fibre_delay;
     }
+    tell_namesakes_apart();
+    inventory_.reading = headings_.summary();
+    note_left_out("totals", totals_);
+    note_left_out("comments", comments_);
     return std::move(inventory_);
   }
 
  private:
-  Csv::Fields place_columns(const Csv::Fields& fields) {
-    Csv::Fields lacking;
-    places_.fill(std::string_view::npos);
-    // Backwards, so that the documented name wins.
-    for (std::size_t alias = kNames[0].size(); alias-- > 0;) {
-      for (int column = 0; column < kColumns; ++column) {
-        const std::string_view name = kNames[column][alias];
-        const auto matches = [&](std::string_view field) { return !name.empty() && plain(field) == name; };
-        const auto found = std::ranges::find_if(fields, matches);
-        if (found == fields.end()) continue;
-        if (std::ranges::count_if(fields, matches) > 1) lacking.push_back(name);
-        places_[column] = found - fields.begin();
-        in_percent_[column] = found->find('%') != std::string_view::npos;
-      }
-    }
-    if (places_[kSite] == std::string_view::npos) lacking.push_back(kNames[kSite][0]);
-    // Or a title such as "Site list" would pass for a header.
-    if (fields.size() > 1 &&
-        std::count(places_.begin() + 1, places_.end(), std::string_view::npos) == kColumns - 1)
-      lacking.emplace_back("the other columns");
-    return lacking;
+  struct Key {
+    std::string name;
+    std::string id;
+    auto operator<=>(const Key&) const = default;
+  };
+
+  std::string_view field(Column column) const { return csv_.field(headings_.place(column)); }
+  [[noreturn]] void fail(Column column, std::string_view cause) const {
+    csv_.fail(fmt::format("{} is {}, {}", Headings::name(column), text::quote(field(column)), cause));
   }
 
-  std::string_view field(Column column) const { return csv_.field(places_[column]); }
-  [[noreturn]] void fail(Column column, std::string_view cause) const {
-    csv_.fail(fmt::format("{} is {}, {}", kNames[column][0], text::quote(field(column)), cause));
+  bool has_values() const {
+    return std::ranges::any_of(std::array{kBandwidth, kPrbs, kAntennas, kFibre, kUplink, kDownlink},
+                               [&](Column column) { return !field(column).empty(); });
+  }
+
+  /// `#12,100` is a site's row, and `# 12,100` and `#note` are comments.
+  bool hash_begins_a_name() {
+    const std::string_view first = csv_.field(0);
+    const bool is_row = has_values() || (csv_.columns() == 1 && first.size() > 1);
+    if (is_row && !first.starts_with("# ")) return true;
+    if (is_row) comments_.push_back(csv_.line());
+    return false;
+  }
+
+  /// A label in another column counts only where the row names no site.
+  bool is_total() const {
+    const std::string name = text::lower(text::one_line(field(kSite)));
+    if (name.empty()) return std::ranges::any_of(csv_.fields(), names_a_total);
+    return names_a_total(name) || names_a_total(field(kCell)) ||
+           (!keys_.empty() && name == text::lower(keys_[last_].name) + " total");
+  }
+
+  void note_left_out(std::string_view what, std::span<const std::int64_t> lines) {
+    constexpr std::size_t kMostShown = 10;
+    if (lines.empty()) return;
+    inventory_.reading += fmt::format(" Left out as {}: line {}{}.", what,
+                                      fmt::join(lines.first(std::min(lines.size(), kMostShown)), ", "),
+                                      lines.size() > kMostShown ? " and more" : "");
+  }
+
+  void tell_namesakes_apart() {
+    std::map<std::string_view, int> bearers;
+    for (const Key& key : keys_) ++bearers[key.name];
+    for (std::size_t site = 0; site < keys_.size(); ++site) {
+      if (bearers[keys_[site].name] > 1) inventory_.sites[site].name += " (" + keys_[site].id + ")";
+    }
   }
 
   /// Nothing for an empty cell. `unit` may follow the number.
   std::optional<double> number(Column column, std::string_view unit = "") const {
     std::string digits = text::lower(field(column));
     if (digits.empty()) return std::nullopt;
-    if (digits.ends_with(unit)) digits.resize(digits.size() - unit.size());
+    const bool has_unit = !unit.empty() && digits.ends_with(unit);
+    if (has_unit) digits.resize(digits.size() - unit.size());
+    // In kHz or metres, 2,500 and 2.500 are as likely to have a thousands separator as three decimals.
+    if (const std::size_t mark = digits.find_last_of(",."); !has_unit && headings_.per_unit(column) >= 1000 &&
+                                                            mark != std::string::npos &&
+                                                            digits.size() - mark == 4)
+      fail(column, "which is ambiguous: write it with no thousands separator");
     std::ranges::replace(digits, ',', '.');
     const std::optional<double> value = text::number(text::trimmed(digits));
     if (!value || *value < 0) fail(column, "which is not a number of zero or more");
-    return value;
+    return *value / (has_unit ? (unit == "%" ? 100 : 1) : headings_.per_unit(column));
   }
 
   int prbs() const {
@@ -156,27 +172,55 @@ class InventoryCsv {
     const double slots = scenario_.tdd.share(direction);
     const std::optional<double> value = number(column, "%");
     if (!value) return slots > 0 ? std::min(scenario_load / slots, 1.0) : 0;
-    const bool percent = in_percent_[column] || field(column).ends_with('%');
-    if (*value > (percent ? 100 : 1))
-      fail(column, "but it is a share up to 1, or a percentage with its sign up to 100%");
-    return percent ? *value / 100 : *value;
+    if (*value > 1) fail(column, "but it is a share up to 1, or a percentage with its sign up to 100%");
+    return *value;
+  }
+
+  /// A spreadsheet leaves a merged cell empty in all but its first row.
+  bool continues_last_site(const Key& key) {
+    if (keys_.empty()) return false;
+    const Key& last = keys_[last_];
+    if ((!key.id.empty() && key.id != last.id) || (!key.name.empty() && key.name != last.name)) return false;
+    if (!key.name.empty() || !key.id.empty()) return repeats_names_ = true;
+    if (repeats_names_ || !has_values()) {
+      csv_.fail(
+          "the row has no site, and does not look like more of the one above: name its site, or delete it if "
+          "it is a total or a note");
+    }
+    return true;
   }
 
   Inventory::Site& site() {
-    std::string name = text::one_line(field(kSite));
-    // A spreadsheet leaves a merged cell empty in all but its first row.
-    if (name.empty() && inventory_.sites.empty()) csv_.fail("the row has no site");
-    if (name.empty()) return inventory_.sites[last_];
-    const auto [entry, is_new] = numbers_.try_emplace(name, inventory_.sites.size());
+    Key key{text::one_line(field(kSite)), text::one_line(field(kSiteId))};
+    if (continues_last_site(key)) return inventory_.sites[last_];
+    if (key.name.empty()) key.name = key.id;
+    if (key.name.empty()) csv_.fail("the row has no site");
+    const auto [entry, is_new] = numbers_.try_emplace(key, inventory_.sites.size());
     if (is_new && numbers_.size() > kMostSites) csv_.fail(fmt::format("there are over {} sites", kMostSites));
-    if (is_new) inventory_.sites.push_back({std::move(name), -1, {}});
+    if (is_new) {
+      inventory_.sites.push_back({key.name, -1, {}});
+      keys_.push_back(std::move(key));
+    }
     return inventory_.sites[last_ = entry->second];
   }
 
+  /// An export with a row for each hour would otherwise multiply the carriers. A sector's name may stand for
+  /// carriers of several widths.
+  void refuse_repeated_cell() {
+    if (field(kCell).empty()) return;
+    const auto [first, is_new] = cells_.try_emplace({last_, std::string(field(kCell)), prbs()}, csv_.line());
+    if (!is_new) {
+      fail(kCell, fmt::format("as in line {}: give each carrier one row and a name of its own, and two sites "
+                              "of one name a site_id",
+                              first->second));
+    }
+  }
+
   void add_row() {
-    if (csv_.is_only(places_[kSite]))
+    if (csv_.is_only(headings_.place(kSite)))
       fail(kSite, "and the row has nothing else: if it is a note, start it with '# '");
     Inventory::Site& of = site();
+    refuse_repeated_cell();
     if (of.carriers.size() == protocol::Settings::kMaxCarriersPerSite) {
       csv_.fail(fmt::format("a radio unit has at most {} carriers: give the rest of {} another name",
                             of.carriers.size(), text::quote(of.name)));
@@ -197,10 +241,14 @@ class InventoryCsv {
   const Scenario& scenario_;
   std::istringstream in_;
   Csv csv_;
-  std::array<std::size_t, kColumns> places_{};
-  std::array<bool, kColumns> in_percent_{};
+  Headings headings_;
   Inventory inventory_;
-  std::map<std::string, std::size_t> numbers_;
+  std::vector<Key> keys_;  ///< by site
+  std::map<Key, std::size_t> numbers_;
+  std::map<std::tuple<std::size_t, std::string, int>, std::int64_t> cells_;
+  std::vector<std::int64_t> totals_;
+  std::vector<std::int64_t> comments_;
+  bool repeats_names_ = false;  ///< so the file has no merged cells
   std::size_t last_ = 0;
 };
 

@@ -61,6 +61,8 @@ void scenario_keys(S& s, const Key& key) {
   key("fronthaul.buffer_kb", s.switch_buffer_bytes, Number{1, 1024 * 1024, 1024});
   key("fronthaul.mtu", pool.mtu, Whole{1280, 65'000});
   key("fronthaul.transport", s.transport, Choice{"udp", "dpdk"});
+  key("fronthaul.vlan", s.vlan, Or<Whole>{"none", {0, 4094}});
+  key("fronthaul.priority", s.priority, Whole{0, 63});
   key("fronthaul.pacing", pool.pacing, Flag{});
   key("fronthaul.compression", pool.fixed_width, Or<Whole>{"adaptive", {phy::kMinCarryingWidth, 16}});
   key("traffic.uplink_load", s.traffic.uplink_load, kShare);

@@ -116,6 +116,10 @@ void read_cells(const Values& values, const fs::path& folder, Scenario& scenario
     if (const auto set = values.find(key); differs && set != values.end() && !set->second.from_file())
       set->second.fail("cells decides this: change its rows, or set cells=none");
   }
+  if (!is_table) {
+    fmt::print(stderr, "ranpool: {}: {} carriers at {} sites. {}\n", file.string(), settings.real_carriers(),
+               settings.sites, scenario.inventory.reading);
+  }
   const auto has_fewer = [&](const Inventory::Site& site) {
     return std::ranges::min(site.carriers, {}, &Inventory::Carrier::antennas).antennas <
            settings.phy.antennas;

@@ -123,6 +123,8 @@ struct Scenario {
   Propagation propagation;
   int harq_processes = 16;
   Transport transport = Transport::kUdp;
+  int vlan = 0;      ///< 0 is untagged
+  int priority = 0;  ///< the tag's PCP under DPDK, and the DSCP under UDP
   std::size_t switch_buffer_bytes = std::size_t{1024} * 1024;
   std::int64_t history_bytes = -1;  ///< -1 means auto
   DiskFaults disk;

@@ -15,6 +15,16 @@ namespace {
 
 constexpr std::size_t kLongestQuote = 60;
 
+std::string_view last_part(std::string_view path) { return path.substr(path.rfind('.') + 1); }
+
+/// Small for a misspelling, for a name without its unit, and for a right key in the wrong section.
+std::size_t unlikeness(std::string_view typed, std::string_view name) {
+  if (typed.size() >= 3 && name.starts_with(typed)) return 1;
+  return std::min(edit_distance(typed, name), edit_distance(last_part(typed), last_part(name)) + 2);
+}
+
+}  // namespace
+
 std::size_t edit_distance(std::string_view a, std::string_view b) {
   std::vector<std::size_t> row(b.size() + 1);
   std::iota(row.begin(), row.end(), 0);
@@ -28,16 +38,6 @@ std::size_t edit_distance(std::string_view a, std::string_view b) {
   }
   return row.back();
 }
-
-std::string_view last_part(std::string_view path) { return path.substr(path.rfind('.') + 1); }
-
-/// Small for a misspelling, for a name without its unit, and for a right key in the wrong section.
-std::size_t unlikeness(std::string_view typed, std::string_view name) {
-  if (typed.size() >= 3 && name.starts_with(typed)) return 1;
-  return std::min(edit_distance(typed, name), edit_distance(last_part(typed), last_part(name)) + 2);
-}
-
-}  // namespace
 
 std::string_view trimmed(std::string_view text) {
   const auto blank = [](char c) { return c == ' ' || c == '\t' || c == '\r' || c == '\n'; };

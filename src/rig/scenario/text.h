@@ -8,6 +8,7 @@
 /// Reading what people type, for scenarios and traces alike.
 namespace ranpool::rig::text {
 
+std::size_t edit_distance(std::string_view a, std::string_view b);
 std::string_view trimmed(std::string_view text);
 std::string lower(std::string_view text);
 /// The whole text as a finite decimal number.
