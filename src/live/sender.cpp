@@ -2,27 +2,31 @@
 
 #include <netinet/udp.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
+#include <system_error>
 
 namespace ranpool::live {
 
 Sender::Sender(const Socket& listening, const Routes& routes, node::Counters& counters)
-    : socket_(Address{.host = listening.address().host}),
+    : host_{.host = listening.address().host},
       routes_(&routes),
       counters_(&counters),
       newest_bundle_(routes.destinations()) {
+  sockets_[0].emplace(host_);
   const auto segment = static_cast<std::uint16_t>(routes.packet_bytes());
   auto* control = new (segment_size_.bytes.data())
       cmsghdr{.cmsg_len = CMSG_LEN(sizeof segment), .cmsg_level = IPPROTO_UDP, .cmsg_type = UDP_SEGMENT};
   std::memcpy(CMSG_DATA(control), &segment, sizeof segment);
 }
 
-Sender::Packet& Sender::start(Packet::Kind kind, const sockaddr_in& address) {
+Sender::Packet& Sender::start(Packet::Kind kind, const sockaddr_in& address, std::uint8_t shard) {
   if (count_ == kMaxPackets) flush();
   Packet& packet = packets_[count_++];
   packet.kind = kind;
   packet.address = address;
+  packet.shard = shard;
   packet.count = 0;
   packet.bytes = 0;
   return packet;
@@ -35,7 +39,7 @@ void Sender::add(Routes::Destination destination, Bytes datagram) {
 
 void Sender::add(const sockaddr_in& address, Bytes datagram) {
   if (datagram.size() > routes_->packet_bytes()) return add_pieces(address, datagram);
-  start(Packet::Kind::kPlain, address).append(datagram);
+  start(Packet::Kind::kPlain, address, datagram[node::kShardOffset]).append(datagram);
 }
 
 void Sender::add_to_bundle(Routes::Destination destination, Bytes datagram) {
@@ -44,9 +48,8 @@ void Sender::add_to_bundle(Routes::Destination destination, Bytes datagram) {
   while (packet != nullptr && packet->shard != shard) packet = packet->older;
   if (packet == nullptr || packet->count == kMaxBundled ||
       kMaxBundleHeaderBytes + packet->bytes + datagram.size() > kMaxPacketBytes) {
-    packet = &start(Packet::Kind::kBundle, routes_->address(destination));
+    packet = &start(Packet::Kind::kBundle, routes_->address(destination), shard);
     packet->destination = destination;
-    packet->shard = shard;
     packet->older = std::exchange(newest_bundle_[destination], packet);
   }
   WireWriter(&packet->header[4 + 2 * packet->count]).put(static_cast<std::uint16_t>(datagram.size()));
@@ -58,7 +61,7 @@ void Sender::add_pieces(const sockaddr_in& address, Bytes datagram) {
   for_each_piece(datagram, routes_->packet_bytes(), [&](const PieceHeader& header, Bytes part) {
     if (train == nullptr || !sends_trains_ || train->count == 2 * kMaxSegments ||
         train->bytes + header.size() + part.size() > kMaxPacketBytes) {
-      train = &start(Packet::Kind::kPlain, address);
+      train = &start(Packet::Kind::kPlain, address, datagram[node::kShardOffset]);
     } else {
       train->kind = Packet::Kind::kTrain;
     }
@@ -83,24 +86,61 @@ void Sender::describe(Packet& packet, msghdr& header) {
   }
 }
 
-void Sender::flush() {
-  for (int i = 0; i < count_; ++i) {
-    newest_bundle_[packets_[i].destination] = nullptr;
-    describe(packets_[i], headers_[i].msg_hdr);
+void Sender::lose(const Packet& packet, int error) {
+  counters_->add_unsent(packet.kind == Packet::Kind::kBundle ? static_cast<int>(packet.count) : 1, error);
+}
+
+void Sender::send(std::uint8_t flow, std::span<Packet* const> packets) {
+  std::optional<Socket>& socket = sockets_[flow];
+  try {
+    if (!socket) socket.emplace(host_);
+  } catch (const std::system_error& error) {
+    for (const Packet* packet : packets) lose(*packet, error.code().value());
+    return;
   }
-  for (int sent = 0; sent < count_;) {
+  for (std::size_t i = 0; i < packets.size(); ++i) describe(*packets[i], headers_[i].msg_hdr);
+  for (std::size_t sent = 0; sent < packets.size();) {
     // The kernel stops at a packet that it refuses, and says why only if that was the first.
-    const int taken = sendmmsg(socket_.number(), &headers_[sent], count_ - sent, MSG_DONTWAIT);
+    const int taken = sendmmsg(socket->number(), &headers_[sent], packets.size() - sent, MSG_DONTWAIT);
     if (taken > 0) {
       sent += taken;
       continue;
     }
-    const Packet& refused = packets_[sent++];
-    // Older kernels cut up trains only for a device that computes checksums.
-    if (refused.kind == Packet::Kind::kTrain && errno == EIO) sends_trains_ = false;
-    counters_->add_unsent(refused.kind == Packet::Kind::kBundle ? static_cast<int>(refused.count) : 1, errno);
+    Packet& refused = *packets[sent++];
+    // Older kernels cut up trains only for a device that computes checksums, and some drivers for none.
+    if (refused.kind == Packet::Kind::kTrain && (errno == EIO || errno == EINVAL)) {
+      sends_trains_ = false;
+      send_uncoupled(*socket, refused);
+    } else {
+      lose(refused, errno);
+    }
   }
-  count_ = 0;
+}
+
+void Sender::send_uncoupled(const Socket& socket, Packet& train) {
+  for (std::size_t part = 1; part < train.count; part += 2) {
+    const msghdr piece{.msg_name = &train.address,
+                       .msg_namelen = sizeof(sockaddr_in),
+                       .msg_iov = &train.parts[part],
+                       .msg_iovlen = 2};
+    if (sendmsg(socket.number(), &piece, MSG_DONTWAIT) < 0) return lose(train, errno);
+  }
+}
+
+void Sender::flush() {
+  std::array<Packet*, kMaxPackets> order;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  std::span<Packet*> left(order.data(), std::exchange(count_, 0));
+  for (std::size_t i = 0; i < left.size(); ++i) {
+    left[i] = &packets_[i];
+    newest_bundle_[packets_[i].destination] = nullptr;
+  }
+  std::ranges::sort(left, {}, [&](const Packet* packet) { return std::pair(flow_of(*packet), packet); });
+  while (!left.empty()) {
+    const std::uint8_t flow = flow_of(*left.front());
+    const auto end = std::ranges::find_if(left, [&](const Packet* one) { return flow_of(*one) != flow; });
+    send(flow, {left.begin(), end});
+    left = {end, left.end()};
+  }
 }
 
 }  // namespace ranpool::live

@@ -12,13 +12,17 @@
 
 namespace ranpool::live {
 
-/// Gathers datagrams without copying them, and sends them with one system call. Those for one shard of one
-/// destination leave in the order given. What the kernel refuses is counted and lost, as on any network.
+/// Gathers datagrams without copying them, and sends them with one system call for each shard. Those for one
+/// shard of one destination leave in the order given. What the kernel refuses is counted and lost, as on any
+/// network.
+///
+/// Each shard's datagrams leave from a port of their own. The receiver's card or kernel joins packets of one
+/// flow (GRO) before its filter picks a shard by the first, so a flow must never be for two shards.
 ///
 /// The pieces of one long datagram are handed over as a train (UDP GSO), which the kernel or the NIC cuts up.
 class Sender {
  public:
-  /// It sends from the host of `listening`, but by a socket of its own, whose cache lines it shares neither
+  /// It sends from the host of `listening`, but by sockets of its own, whose cache lines it shares neither
   /// with other threads nor with those who send to this process. `routes` and `counters` outlive it.
   Sender(const Socket& listening, const Routes& routes, node::Counters& counters);
 
@@ -42,7 +46,7 @@ class Sender {
 
     Kind kind = Kind::kPlain;
     sockaddr_in address{};
-    Routes::Destination destination = 0;  ///< of a bundle, as is the shard
+    Routes::Destination destination = 0;  ///< of a bundle
     std::uint8_t shard = 0;
     Packet* older = nullptr;  ///< the bundle before it for this destination
     std::size_t count = 0;
@@ -55,12 +59,19 @@ class Sender {
     std::array<char, CMSG_SPACE(sizeof(std::uint16_t))> bytes;
   };
 
-  Packet& start(Packet::Kind kind, const sockaddr_in& address);
+  Packet& start(Packet::Kind kind, const sockaddr_in& address, std::uint8_t shard);
   void add_to_bundle(Routes::Destination destination, Bytes datagram);
   void add_pieces(const sockaddr_in& address, Bytes datagram);
   void describe(Packet& packet, msghdr& header);
+  std::uint8_t flow_of(const Packet& packet) const { return host_.is_loopback() ? 0 : packet.shard; }
+  void send(std::uint8_t flow, std::span<Packet* const> packets);
+  void send_uncoupled(const Socket& socket, Packet& train);
+  void lose(const Packet& packet, int error);
 
-  Socket socket_;
+  Address host_;
+  /// By flow, each opened when it is first needed: most threads send to one shard. Loopback joins nothing, so
+  /// one serves there.
+  std::array<std::optional<Socket>, 256> sockets_;
   const Routes* routes_;
   node::Counters* counters_;
   Control segment_size_{};

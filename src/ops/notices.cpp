@@ -21,6 +21,10 @@ Notices::Notices(const protocol::Settings& settings, std::vector<Watched> nodes)
       topics_{
           {Counter::lost_blocks, critical, "acknowledged blocks are LOST, and were named to the application"},
           {Counter::users_cut_short, critical, "users may have LOST their last blocks with their site"},
+          {Counter::users_awaiting_servers, warn,
+           "users of a site that has gone wait for silent servers, which may hold their last blocks: start "
+           "or remove them"},
+          {Counter::users_set_aside, info, "users of a rebooted site set aside, so that new ones can start"},
           {Counter::delivered_in_doubt, warn, "blocks delivered in doubt: nobody can vouch for their ACKs"},
           {Counter::attempts_not_kept, warn, "attempts sent with no third copy: see radio.kept_mb"},
           {Counter::refused_kept, warn, "attempts refused for kept memory: is the application syncing?"},
@@ -28,6 +32,11 @@ Notices::Notices(const protocol::Settings& settings, std::vector<Watched> nodes)
           {Counter::lives_raised, info, "times it took a higher life number than its peers had seen"},
           {Counter::mismatched_datagrams, err, "datagrams dropped for other settings"},
           {Counter::rejected_datagrams, warn, "datagrams dropped as damaged, misrouted or under another key"},
+          {Counter::missteered_datagrams, err, "datagrams dropped in another shard's queue"},
+          {Counter::queue_overflows, warn, "packets found a receive queue full: see `ranpool doctor`"},
+          {Counter::other_vlan_frames, err, "frames dropped for their VLAN: compare fronthaul.vlan"},
+          {Counter::card_drops, warn, "packets dropped by the network card"},
+          {Counter::card_errors, warn, "packets damaged or too long, by the network card's count"},
           {Counter::replayed_datagrams, warn, "datagrams dropped as replays"},
           {Counter::unsent_datagrams, warn, "datagrams that the kernel refused to send"},
           {Counter::bad_messages, warn, "malformed messages dropped"},

@@ -4,16 +4,21 @@ if(RANPOOL_SANITIZE)
 endif()
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 
-set(cases UdpByMulticast UdpTwice)
+set(cases UdpByMulticast UdpTwice ReceiveOffload1500 ReceiveOffload9000)
 if(RANPOOL_DPDK)
   list(APPEND cases DpdkOverAfPacket)
 endif()
 
-# Inside a user namespace, which needs no root. Skipped where that is not allowed.
+# Inside a user namespace, which needs no root, but for the cases that hold interrupts, which only root may do.
+# Skipped where they are not allowed.
 foreach(case IN LISTS cases)
+  set(own -rnm)
+  if(case MATCHES ReceiveOffload)
+    set(own -nm)
+  endif()
   add_test(NAME namespaces.${case}
-           COMMAND sh -c "unshare -rnm sh -c 'mount -t tmpfs none /run && ip link add probe type bridge' || exit 77
-                          exec unshare -rnm \"$0\" -B -m unittest test_namespaces.${case}" ${Python3_EXECUTABLE}
+           COMMAND sh -c "unshare ${own} sh -c 'mount -t tmpfs none /run && ip link add probe type bridge' || exit 77
+                          exec unshare ${own} \"$0\" -B -m unittest test_namespaces.${case}" ${Python3_EXECUTABLE}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   set_tests_properties(namespaces.${case} PROPERTIES SKIP_RETURN_CODE 77 LABELS live RUN_SERIAL ON TIMEOUT 300
                        ENVIRONMENT "RANPOOL=${PROJECT_BINARY_DIR}/ranpool")

@@ -1,6 +1,6 @@
-"""A pool whose hosts are network namespaces on a Linux bridge, with MTU 1500 and no offloads.
+"""A pool whose hosts are network namespaces on a Linux bridge.
 
-CTest starts it in namespaces of its own, so none of its packets can leave.
+CTest starts each case in namespaces of its own, so none of its packets can leave.
 """
 
 import json
@@ -43,6 +43,7 @@ def hosts(kind: str) -> str:
 
 
 def setUpModule() -> None:
+    """With MTU 1500 and no offloads. The bridge's port to each host has the host's name."""
     assert [link["ifname"] for link in json.loads(run("ip -j link")) if "UP" in link["flags"]] == []
     run("mount -t tmpfs none /run && ip link add br0 up type bridge")
     for number, node in enumerate(NODES, 1):
@@ -53,18 +54,29 @@ def setUpModule() -> None:
         run(f"ethtool -K {node} {offloads}")
 
 
+def set_mtu(mtu: int, nodes: list[str] = NODES) -> None:
+    for node in nodes:
+        run(f"ip link set {node} mtu {mtu} && ip -n {node} link set eth0 mtu {mtu}")
+
+
+def total(counter: str, kind: str = "*") -> int:
+    lives = [json.loads(file.read_text()) for file in Path().glob(f"{kind}-*/facts/*.json")]
+    return sum(life["counters"][counter] for life in lives)
+
+
 def sent_by(node: str) -> Any:
     return json.loads(run(f"ip -n {node} -s -j link show eth0"))[0]["stats64"]["tx"]
 
 
-def ip_counters(node: str) -> dict[str, int]:
-    names, values = (
-        line.split()[1:] for line in run(f"ip netns exec {node} head -2 /proc/net/snmp").splitlines()
-    )
+def kernel_counters(node: str, protocol: str) -> dict[str, int]:
+    lines = run(f"ip netns exec {node} grep ^{protocol}: /proc/net/snmp").splitlines()
+    names, values = (line.split()[1:] for line in lines)
     return dict(zip(names, map(int, values), strict=True))
 
 
 class Pool(unittest.TestCase):
+    sites_per_host = 1
+
     def setUp(self) -> None:
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
@@ -79,19 +91,21 @@ class Pool(unittest.TestCase):
 
     def start(self, node: str) -> None:
         kind, number = node.split("-")
-        command = [RANPOOL, kind, str(self.folder / node), number, "--keys", str(self.folder / "keys")]
+        first = int(number) * (self.sites_per_host if kind == "site" else 1)
+        command = [RANPOOL, kind, str(self.folder / node), str(first), "--keys", str(self.folder / "keys")]
         self.processes[node] = subprocess.Popen(
             ["ip", "netns", "exec", node, *command, *self.arguments(node)]
         )
 
-    def play_through_a_kill(self, options: str) -> None:
+    def play_through_a_kill(self, options: str) -> Any:
         (self.folder / "scenario.yaml").write_text(SCENARIO)
         os.chdir(self.folder)
-        run(f"{RANPOOL} keygen --out keys --sites 2")
+        run(f"{RANPOOL} keygen --out keys --sites {2 * self.sites_per_host}")
         epoch = int(time.time()) + 1 + START_IN_S
         run(
             f"{RANPOOL} configure scenario.yaml --out pool --servers {hosts('server')} "
-            f"--sites {hosts('site')} --uppers {hosts('upper')} --no-switch --start-at {epoch} {options}"
+            f"--sites {hosts('site')} --uppers {hosts('upper')} --no-switch --start-at {epoch} "
+            f"--set sites={2 * self.sites_per_host} {options}"
         )
         for node in NODES:
             run(f"cp -r pool {node}")
@@ -114,18 +128,19 @@ class Pool(unittest.TestCase):
         self.assertGreater(report["uplink"]["on_time_share"], 0.9, summary)
         self.assertLess(report["downlink"]["blank"], report["downlink"]["slots_with_data"] / 10, summary)
         self.assertEqual(len(report["failovers"]), 1, summary)
+        self.assertEqual(total("missteered_datagrams"), 0)
         print(summary)
         for node in NODES:
-            counters = ip_counters(node)
+            counters = kernel_counters(node, "Ip")
             self.assertEqual(
                 (counters["FragCreates"], counters["FragFails"], counters["ReasmReqds"]), (0, 0, 0)
             )
+        return report
 
     def copies_sent(self) -> float:
         """The packets that left the sites' hosts, for each datagram that the sites made."""
-        lives = [json.loads(file.read_text()) for file in Path().glob("site-*/facts/*.json")]
-        made = sum(life["counters"]["datagrams_out"] for life in lives)
-        return float(sum(sent_by(node)["packets"] for node in NODES if node.startswith("site")) / made)
+        packets = sum(sent_by(node)["packets"] for node in NODES if node.startswith("site"))
+        return float((packets - total("probes_out", "site")) / total("datagrams_out", "site"))
 
 
 class UdpByMulticast(Pool):
@@ -147,6 +162,32 @@ class UdpTwice(Pool):
         print(f"{bits / (gbps * 1e9 * (DURATION_S + 0.06)):.0%} of the link")
         self.assertGreater(bits, 0.5 * gbps * 1e9 * DURATION_S)
         self.assertLess(bits, gbps * 1e9 * (DURATION_S + 0.06))
+
+
+class ReceiveOffload1500(Pool):
+    """Each host has sites of every shard, and a card that joins what it can."""
+
+    mtu = 1500
+    sites_per_host = 6
+
+    def test_no_datagram_reaches_a_wrong_shard(self) -> None:
+        set_mtu(self.mtu)
+        for node in NODES:
+            run(f"ip netns exec {node} ethtool -K eth0 gro on tx on sg on gso on")
+            # Interrupts are held for 20 us of air time.
+            held = f"echo {20_000 * TIME_SCALE} > /sys/class/net/eth0/gro_flush_timeout"
+            run(f"ip netns exec {node} sh -c '{held}'")
+        report = self.play_through_a_kill(
+            f"--set fronthaul.mtu={self.mtu} --set pool.cores_per_server=4 --set pool.shards=4 "
+            "--set carriers_per_site=1 --set traffic.uplink_load=0.05 --set traffic.downlink_load=0.05"
+        )
+        self.assertTrue(report["promises"]["on_time"])
+        packets = json.loads(run("ip -n server-1 -s -j link show eth0"))[0]["stats64"]["rx"]["packets"]
+        self.assertLess(kernel_counters("server-1", "Udp")["InDatagrams"], 0.98 * packets, "none was joined")
+
+
+class ReceiveOffload9000(ReceiveOffload1500):
+    mtu = 9000
 
 
 class DpdkOverAfPacket(Pool):
