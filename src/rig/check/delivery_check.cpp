@@ -88,6 +88,32 @@ void DeliveryCheck::time_delivery(User& user, const Block& block, Nanos t) {
   user.latest_delivered_ack = block.acked;
 }
 
+// A reboot leaves gaps for blocks that were never acknowledged too. An ACK needs two holders, though, so only
+// the servers' histories can tell those from a loss, and only if they are whole.
+bool DeliveryCheck::may_hide_an_ack(const User& user, const history::Gap& gap) const {
+  if (user.left != kNever) return false;
+  for (const HistoryGap& lost : run_.facts.history_gaps) {
+    if (lost.node != NodeId::site(site_) || lost.from > gap.t) continue;
+    const bool was_there =
+        user.blocks.empty() || (lost.from <= user.forgotten && user.blocks.front().created <= lost.to);
+    if (!was_there) continue;
+    std::set<NodeId> unrecorded;
+    for (const HistoryGap& other : run_.facts.history_gaps) {
+      if (other.node.kind() == NodeKind::kServer && other.from <= lost.to &&
+          lost.from - run_.settings.deadline <= other.to)
+        unrecorded.insert(other.node);
+    }
+    if (unrecorded.size() >= 2) return true;
+    const auto& held = user.holders_without_ack;
+    for (auto at = held.lower_bound(count_of(gap.seq)); at != held.lower_bound(count_of(gap.next)); ++at) {
+      std::set<NodeId> holders = unrecorded;
+      holders.insert(at->second.begin(), at->second.end());
+      if (holders.size() >= 2) return true;
+    }
+  }
+  return false;
+}
+
 void DeliveryCheck::on(const history::Gap& gap, NodeId node) {
   if (node != upper_) reject_event(node);
   const BlockId id{gap.user, gap.seq};
@@ -95,7 +121,15 @@ void DeliveryCheck::on(const history::Gap& gap, NodeId node) {
     return ledger_.report(Rule::kInOrder, gap.t, id, "a gap that is empty, or runs into the next user");
   if (const std::string_view when = step(id, gap.next); !when.empty())
     ledger_.report(Rule::kInOrder, gap.t, id, "named as lost " + std::string(when));
-  std::vector<Block>& blocks = user_at(id, gap.t).blocks;
+  User& user = user_at(id, gap.t);
+  if (!user.cut_short && may_hide_an_ack(user, gap)) {
+    user.cut_short = true;
+    ++findings_.loss.users_cut_short;
+    findings_.loss.sites.insert(site_);
+    ledger_.report(Rule::kTwoCopies, gap.t, id,
+                   "named as lost, and its ACK may have gone with its site's history");
+  }
+  std::vector<Block>& blocks = user.blocks;
   for (Seq count = count_of(gap.seq); count < std::min<Seq>(count_of(gap.next), blocks.size()); ++count) {
     if (blocks[count].fate != Fate::kOpen) continue;
     blocks[count].fate = Fate::kNamedLost;

@@ -27,6 +27,8 @@ class DeliveryCheck {
   std::string_view step(BlockId id, Seq next);
   /// Whether the user was there when its site's host took the last of its history with it.
   bool was_there_unrecorded(const User& user, Nanos time) const;
+  /// Whether a block of the gap may have been acknowledged in moments that its site's history lost.
+  bool may_hide_an_ack(const User& user, const history::Gap& gap) const;
   void skip_unrecorded(const history::Rewind& rewind, Nanos until);
   void on_end(BlockId id, User& user, Nanos t);
   void time_delivery(User& user, const Block& block, Nanos t);

@@ -61,6 +61,7 @@ void LossFindings::merge(const LossFindings& other) {
   of_orphans += other.of_orphans;
   before_a_power_cut += other.before_a_power_cut;
   users += other.users;
+  users_cut_short += other.users_cut_short;
   sites.insert(other.sites.begin(), other.sites.end());
 }
 

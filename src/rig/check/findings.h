@@ -141,6 +141,9 @@ struct LossFindings {
   std::uint64_t of_orphans = 0;
   std::uint64_t before_a_power_cut = 0;
   std::uint64_t users = 0;
+  /// Users with a gap over blocks whose ACKs may have gone with their site's history. Those blocks cannot be
+  /// counted.
+  std::uint64_t users_cut_short = 0;
   std::set<int> sites;
 
   std::uint64_t blocks() const { return named + unnamed; }

@@ -41,6 +41,9 @@ class Ledger {
     Nanos orphaned = kNever;   ///< the first time
     Nanos ended = kNever;
     std::optional<history::Hold> unsent;  ///< the first hold of a block that has no recorded attempt
+    /// By count, of blocks with no recorded ACK. Kept only where a host may have taken that record with it.
+    std::map<Seq, std::set<NodeId>> holders_without_ack;
+    bool cut_short = false;
 
     /// A site that dismissed the user in time has said exactly which blocks were acknowledged.
     bool is_orphan() const { return orphaned != kNever && !(dismissed && left <= orphaned); }

@@ -69,6 +69,8 @@ void UplinkCheck::on(const history::Hold& hold, NodeId node) {
   const BlockId id{hold.user, hold.seq};
   User& state = ledger_.user(id);
   Block* block = state.offered(id.seq);
+  if (!run_.facts.history_gaps.empty() && (block == nullptr || block->acked == kNever))
+    state.holders_without_ack[count_of(id.seq)].insert(node);
   if (block == nullptr) {
     if (!state.unsent) state.unsent = hold;
     return;

@@ -37,6 +37,40 @@ ClockOffsets::ClockOffsets(std::span<const ProcessFacts> processes, Nanos fibre_
   }
   std::ranges::stable_sort(groups, std::greater{}, &Offsets::size);
   for (const Offsets& group : groups) join(group);
+  keep_arrivals_after_sending(NodeKind::kServer, NodeKind::kSite, processes, delays);
+  keep_arrivals_after_sending(NodeKind::kSite, NodeKind::kUpper, processes, delays);
+}
+
+void ClockOffsets::keep_arrivals_after_sending(NodeKind from, NodeKind to,
+                                               std::span<const ProcessFacts> processes,
+                                               const Delays& delays) {
+  const auto delay = [&](const ProcessFacts& sender, const ProcessFacts& receiver) -> std::optional<Nanos> {
+    const auto heard = delays.find({receiver.nodes.front(), receiver.life});
+    if (heard == delays.end()) return std::nullopt;
+    const auto least = heard->second.find({sender.nodes.front(), sender.life});
+    return least == heard->second.end() ? std::nullopt : std::optional(least->second);
+  };
+  for (const ProcessFacts& receiver : processes) {
+    const NodeId node = receiver.nodes.front();
+    const std::optional<ClockOffset> own = of(node, receiver.life);
+    if (node.kind() != to || !own) continue;
+    Nanos most = own->offset;
+    for (const ProcessFacts& sender : processes) {
+      if (sender.nodes.front().kind() != from) continue;
+      const std::optional<ClockOffset> its = of(sender.nodes.front(), sender.life);
+      const std::optional<Nanos> inward = delay(sender, receiver);
+      if (!its || !inward) continue;
+      // A life that began later may have heard the sender only after its steps back, but no round trip is
+      // negative.
+      Nanos step = receiver.started > std::max<Nanos>(sender.started, 0)
+                       ? sender.correction.most - sender.correction.last
+                       : 0;
+      if (const std::optional<Nanos> outward = delay(receiver, sender))
+        step = std::min(step, *inward + *outward);
+      most = std::min(most, its->offset + *inward - std::max<Nanos>(step, 0));
+    }
+    if (most < own->offset) offsets_[{node, receiver.life}] = {node, receiver.life, most, own->doubt};
+  }
 }
 
 // Dijkstra's search, for the chains of round trips that leave the least doubt.

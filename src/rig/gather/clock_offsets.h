@@ -13,6 +13,9 @@ namespace ranpool::rig {
 /// A sender that has stepped its clock back seems slower by the step, so a pair that first spoke after one
 /// gives a loose bound. Trips to sites always came before it, but would seem looser still if the switch
 /// emulator's `fibre_delay`, which is known, were counted as doubt.
+///
+/// The middle of a loose bound can date an ACK before it was sent, and so can drift. So no site is then left
+/// further ahead than any server's datagrams allow, nor any upper node than any site's.
 class ClockOffsets {
  public:
   ClockOffsets(std::span<const ProcessFacts> processes, Nanos fibre_delay);
@@ -29,6 +32,8 @@ class ClockOffsets {
 
   static Offsets relative_to(Clock reference, const Delays& delays);
   void join(const Offsets& group);
+  void keep_arrivals_after_sending(NodeKind from, NodeKind to, std::span<const ProcessFacts> processes,
+                                   const Delays& delays);
 
   std::map<NodeId, NodeId> first_of_process_;
   Offsets offsets_;

@@ -202,8 +202,10 @@ RunFacts gather(std::span<const fs::path> folders, const std::vector<std::string
   std::vector<ProcessFacts> processes = newest_facts(folders);
   Scenario scenario = common_scenario(folders);
   if (scenario.duration == kNever) {
-    // Service ended when its nodes were stopped, which takes a moment and is no fault.
-    const ProcessFacts& last = *std::ranges::max_element(processes, {}, &ProcessFacts::written);
+    // Service ended when its sites were stopped, which takes a moment. That and later stops are no faults.
+    const ProcessFacts& last = *std::ranges::max_element(processes, {}, [](const ProcessFacts& process) {
+      return std::pair(process.nodes.front().kind() == NodeKind::kSite, process.written);
+    });
     scenario.duration =
         std::max(kSlotTime, last.written - static_cast<Nanos>(kStoppingWallTime / last.time_scale));
   }

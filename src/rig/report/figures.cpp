@@ -55,7 +55,8 @@ double played_share(const Findings& findings, Direction direction) {
 Json loss_figures(const LossFindings& loss) {
   return {
       {"blocks", loss.blocks()}, {"named", loss.named}, {"named_with_every_copy_gone", loss.with_every_copy},
-      {"unnamed", loss.unnamed}, {"users", loss.users}, {"sites", loss.sites}};
+      {"unnamed", loss.unnamed}, {"users", loss.users}, {"users_cut_short", loss.users_cut_short},
+      {"sites", loss.sites}};
 }
 
 Json outage_figures(const Fault& outage, const Sums& bystanders) {

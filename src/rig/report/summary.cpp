@@ -42,11 +42,19 @@ class Page {
 };
 
 void add_loss(Page& page, const Json& loss) {
-  page.line(fmt::format("DATA LOST: {} acknowledged blocks, of {} users at {} sites, were not delivered.",
-                        count(loss["blocks"]), count(loss["users"]), loss["sites"].size()));
-  page.line(fmt::format("The application was told of {}. The other {} were lost in silence, or are stuck.",
-                        count(loss["named"]), count(loss["unnamed"])));
-  page.line();
+  if (loss["blocks"] > 0) {
+    page.line(fmt::format("DATA LOST: {} acknowledged blocks, of {} users at {} sites, were not delivered.",
+                          count(loss["blocks"]), count(loss["users"]), loss["sites"].size()));
+    page.line(fmt::format("The application was told of {}. The other {} were lost in silence, or are stuck.",
+                          count(loss["named"]), count(loss["unnamed"])));
+  }
+  if (loss["users_cut_short"] > 0) {
+    page.line(fmt::format(
+        "DATA MAY BE LOST: the application was told of gaps in {} users' last blocks. The record of "
+        "which were acknowledged went with their sites' hosts.",
+        count(loss["users_cut_short"])));
+  }
+  if (loss["blocks"] > 0 || loss["users_cut_short"] > 0) page.line();
 }
 
 void add_heading(Page& page, const Json& json) {
@@ -178,7 +186,7 @@ void add_violations(Page& page, const std::string& name, const Json& violations)
 
 std::string Report::summary() const {
   Page page;
-  if (lost_blocks > 0) add_loss(page, json["loss"]);
+  if (complete) add_loss(page, json["loss"]);
   add_heading(page, json);
   add_promises(page, json, complete);
   add_figures(page, json);

@@ -130,6 +130,56 @@ TEST_F(GatherTest, ADeliveryNeedsARecordedAckUnlessItsSitesHostTookThat) {
   EXPECT_THAT(violations(report), ElementsAre("one_outcome: delivered, but no device sent it"));
 }
 
+/// Site 0's host takes slots 100 to 110 of its history with it, and block 1 of user 0 is then named as lost.
+class Blackout : public GatherTest {
+ protected:
+  Blackout() { block(10, 0, 700); }
+  void lose_history(NodeId node) {
+    story.node(node).set_last_act(slot_start(100) + ahead[node]);
+    last_heard[node] = slot_start(110);
+  }
+  Report name_a_gap() {
+    const NodeId site = NodeId::site(0);
+    lose_history(site);
+    story.node(site).begin_life(2);
+    story.node(site).record(history::Forgot{slot_start(200)});
+    story.node(site).set_last_act(kEnd);
+    const Seq last = first_seq(1) - 1;
+    story.upper().record(history::Gap{0, 1, last, slot_start(300)});
+    story.upper().record(history::Ending{0, last, history::Ending::Step::kEnded, slot_start(300)});
+    return gather_and_check();
+  }
+  void expect_a_loss() {
+    const Report report = name_a_gap();
+    EXPECT_THAT(violations(report),
+                ElementsAre(testing::StartsWith("two_copies: named as lost, and its ACK")));
+    EXPECT_EQ(report.json["loss"]["users_cut_short"], 1);
+    EXPECT_THAT(report.summary(), testing::StartsWith("DATA MAY BE LOST"));
+  }
+};
+
+TEST_F(Blackout, AGapBreaksPromise2IfTwoServersHistoriesWentToo) {
+  for (const int index : {0, 1}) lose_history(NodeId::server(index));
+  expect_a_loss();
+}
+
+TEST_F(Blackout, OrIfTwoServersHeldTheBlock) {
+  for (const int index : {0, 2}) story.hold(index, 0, 1, Story::at(104, 600));
+  expect_a_loss();
+}
+
+TEST_F(Blackout, OrIfOneDidAndAnotherMayHave) {
+  story.hold(0, 0, 1, Story::at(104, 600));
+  lose_history(NodeId::server(1));
+  expect_a_loss();
+}
+
+TEST_F(Blackout, ButNotIfTheBlockCannotHaveHadTwoHolders) {
+  story.hold(1, 0, 1, Story::at(98, 600));
+  lose_history(NodeId::server(1));
+  EXPECT_THAT(violations(name_a_gap()), testing::IsEmpty());
+}
+
 TEST_F(GatherTest, AServerThatOnlyTheDeadHeardMayHaveLivedAsLongAsThey) {
   for (const auto& [index, slot] : {std::pair{2, 10}, {1, 100}, {0, 110}}) {
     story.server(index).set_last_act(slot_start(slot) + ahead[NodeId::server(index)]);
@@ -219,6 +269,42 @@ TEST(ClockOffsets, APairThatFirstSpokeAfterAStepIsMeasuredThroughASite) {
   EXPECT_THAT(ClockOffsets(processes, micros(75)).of(site, 1),
               testing::Optional(testing::FieldsAre(site, 1, micros(-200), micros(85))))
       << "with no emulator, no part of a trip is known";
+}
+
+ProcessFacts life_of(NodeId node, Life life, std::vector<live::Senders::Heard> heard) {
+  ProcessFacts facts;
+  facts.nodes = {node};
+  facts.life = life;
+  facts.started = millis(1000) * (life - 1);
+  facts.heard = std::move(heard);
+  return facts;
+}
+
+// The server's host is 600 us ahead, and it had stepped back by that when the site rebooted. Trips take 20
+// us.
+TEST(ClockOffsets, ASiteThatRebootedAfterAServersStepIsNotMovedByHalfOfIt) {
+  const NodeId server = NodeId::server(0);
+  const NodeId site = NodeId::site(0);
+  std::vector processes = {life_of(server, 1, {{site, 1, 0, micros(620)}, {site, 2, 0, micros(620)}}),
+                           life_of(site, 1, {{server, 1, 0, micros(-580)}}),
+                           life_of(site, 2, {{server, 1, 0, micros(20)}})};
+  processes[0].correction.last = micros(-600);
+  const ClockOffsets clocks(processes, 0);
+  EXPECT_EQ(clocks.of(site, 1).value().offset, micros(-600));
+  EXPECT_EQ(clocks.of(site, 2).value().offset, micros(-580));
+}
+
+// Trips take 2 us, and the site's clock went from 10 us behind to 10 us ahead.
+TEST(ClockOffsets, DriftDatesNoAckBeforeItWasSentAndNoDeliveryBeforeItsMark) {
+  const NodeId server = NodeId::server(0);
+  const NodeId site = NodeId::site(0);
+  const NodeId upper = NodeId::upper(0);
+  const std::vector processes = {life_of(server, 1, {{site, 1, 0, micros(-8)}, {upper, 1, 0, micros(2)}}),
+                                 life_of(site, 1, {{server, 1, 0, micros(-8)}}),
+                                 life_of(upper, 1, {{server, 1, 0, micros(2)}, {site, 1, 0, micros(-8)}})};
+  const ClockOffsets clocks(processes, 0);
+  EXPECT_EQ(clocks.of(site, 1).value().offset, micros(-8));
+  EXPECT_EQ(clocks.of(upper, 1).value().offset, micros(-16));
 }
 
 TEST(HistoryPieces, TakesTheLongestCopyOfEachPieceAndJoinsThemInOrder) {

@@ -42,6 +42,10 @@ function addVerdict(grid, { name, report }) {
     add(card, "p", "verdict bad", `Data lost: ${whole(loss.blocks)} acknowledged blocks, of ${whole(loss.users)} users at ` +
       `${loss.sites.length} sites, were not delivered. The application was told of ${whole(loss.named)}.`);
   }
+  if (loss?.users_cut_short > 0 && report.history.lost_events === 0) {
+    add(card, "p", "verdict bad", `Data may be lost: the application was told of gaps in ${whole(loss.users_cut_short)} users' ` +
+      "last blocks. The record of which were acknowledged went with their sites' hosts.");
+  }
   add(card, "h1", "", name);
   const mode = (report.mode === "live" ? "Live" : "Simulated") +
     (report.time_scale === 1 ? "" : `, with time stretched ${+report.time_scale.toPrecision(3)} times`);
