@@ -42,8 +42,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fault, action, node, life, start, end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClockOffset, node, life, offset, doubt)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryGap, node, life, from, to)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunFacts, live, time_scale, phy_modelled, pool_cpu_s, rig_cpu_s,
-                                   server_busy_s, pool_busy_ns_by_interval, fronthaul, faults, clocks,
-                                   history_gaps, counters, drained)
+                                   busiest_rig_thread, busiest_rig_share, server_busy_s,
+                                   pool_busy_ns_by_interval, fronthaul, faults, clocks, history_gaps,
+                                   counters, drained)
 
 void RunFacts::add_counters(const node::Counters& of_one_node) {
   for (std::size_t i = 0; i < node::kCounterInfo.size(); ++i) {
@@ -86,7 +87,11 @@ RunFacts read_run_facts(const std::filesystem::path& run_dir) {
     return facts;
   }
   try {
-    return nlohmann::json::parse(std::ifstream(file));
+    nlohmann::json json = nlohmann::json::parse(std::ifstream(file));
+    // Folders of 0.2.0 and earlier lack these.
+    json.emplace("busiest_rig_thread", "");
+    json.emplace("busiest_rig_share", 0);
+    return json;
   } catch (const nlohmann::json::exception& error) {
     throw InputError(fmt::format("{}: {}", file.string(), error.what()));
   }

@@ -62,6 +62,10 @@ struct RunFacts {
   std::vector<double> server_busy_s;  ///< by server, over all lives: core time that was not idle polling
   /// Optional: all servers' busy time in wall nanoseconds, by FronthaulFacts::kInterval.
   std::vector<std::uint64_t> pool_busy_ns_by_interval;
+  /// Of a live run: the busiest thread of its sites, upper nodes and switch, and its busy share over its
+  /// worst 0.2 s.
+  std::string busiest_rig_thread;
+  double busiest_rig_share = 0;
   FronthaulFacts fronthaul;
   std::vector<Fault> faults;
   std::vector<ClockOffset> clocks;

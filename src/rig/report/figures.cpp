@@ -13,6 +13,8 @@ namespace {
 using Json = Report::Json;
 
 constexpr double kMostLeftOut = 0.01;
+/// A thread that is busier than this queues its work.
+constexpr double kRigKeepsUpBelow = 0.9;
 /// A quiet time shorter than this says too little about the usual demand.
 constexpr Nanos kShortestBaseline = millis(50);
 
@@ -73,6 +75,16 @@ Json quantiles(const Histogram& times) {
           {"max", times.max_us()}};
 }
 
+/// The nodes' own counts, by cause.
+Json refusal_figures(const RunFacts& facts) {
+  constexpr std::string_view kPrefix = "refused_";
+  Json causes = Json::object();
+  for (const auto& [name, count] : facts.counters) {
+    if (name.starts_with(kPrefix)) causes[name.substr(kPrefix.size())] = count;
+  }
+  return causes;
+}
+
 Json uplink_figures(const RunContext& run, const Findings& findings, const Sums& all, const Sums& in_time) {
   Json causes;
   for (std::size_t i = 0; i < kCauseNames.size(); ++i) causes[kCauseNames[i]] = findings.missed_slots[i];
@@ -92,6 +104,7 @@ Json uplink_figures(const RunContext& run, const Findings& findings, const Sums&
       {"acked", all[Sums::kAcked]},
       {"failed", all[Sums::kFailed]},
       {"refused", all[Sums::kRefused]},
+      {"refused_for", refusal_figures(run.facts)},
       {"missed", all[Sums::kMissed]},
       {"code_blocks", all[Sums::kCodeBlocks]},
       {"delivered", findings.blocks_delivered},
@@ -320,6 +333,8 @@ Report judge(const RunContext& run, const Findings& findings) {
       {"pool_cpu_s", facts.pool_cpu_s},
       {"pool_busy_s", std::accumulate(facts.server_busy_s.begin(), facts.server_busy_s.end(), 0.0)},
       {"rig_cpu_s", facts.rig_cpu_s},
+      {"rig_limited", facts.busiest_rig_share >= kRigKeepsUpBelow},
+      {"rig_busiest", {{"thread", facts.busiest_rig_thread}, {"busy_share", facts.busiest_rig_share}}},
       {"held", report.held},
       {"not_held_because", reasons},
       {"promises", promises},

@@ -109,10 +109,8 @@ void add_figures(Page& page, const Json& json) {
   page.row("Retries", "{} of planned PRBs refused; {:.1f}% of first tries failed",
            percent(real(uplink["refused_prb_share"])), 100 * real(uplink["first_try_bler"]));
   std::vector<std::string> limits;
-  for (const auto& counter : json["counters"].items()) {
-    constexpr std::string_view kPrefix = "refused_";
-    if (counter.key().starts_with(kPrefix) && counter.value() > 0)
-      limits.push_back(counter.key().substr(kPrefix.size()) + " " + count(counter.value()));
+  for (const auto& cause : uplink["refused_for"].items()) {
+    if (cause.value() > 0) limits.push_back(cause.key() + " " + count(cause.value()));
   }
   if (!limits.empty()) page.row("Refused for", "{}", fmt::join(limits, ", "));
   page.row("Payload", "{:.1f} Mbit/s up, {:.1f} down, {:.1f} a core", real(uplink["delivered_mbps"]),
@@ -134,6 +132,10 @@ void add_figures(Page& page, const Json& json) {
            count(link["late"]));
   page.row("CPU", "pool {:.2f} s, of which {:.2f} busy; rig {:.2f} s", real(json["pool_cpu_s"]),
            real(json["pool_busy_s"]), real(json["rig_cpu_s"]));
+  if (json["rig_limited"]) {
+    page.row("Rig limited", "the thread of {} was {:.0f}% busy, so this run may understate the pool",
+             text(json["rig_busiest"]["thread"]), 100 * real(json["rig_busiest"]["busy_share"]));
+  }
 }
 
 /// All of a short list. Of a long one, the worst by `field`, after a row that says so.

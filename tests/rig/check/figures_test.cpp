@@ -171,6 +171,18 @@ TEST(Figures, ARefusalAfterSamplesLeftIsAMiss) {
   EXPECT_EQ(uplink["refused_prb_share"], 0.5);
 }
 
+TEST(Figures, ABusyRigIsNamedAndExcusesNothing) {
+  Story story = story_with_misses(1000, 2);
+  story.facts.busiest_rig_thread = "switch";
+  story.facts.busiest_rig_share = 0.8;
+  EXPECT_EQ(story.check().json["rig_limited"], false);
+  story.facts.busiest_rig_share = 0.97;
+  const Report report = story.check();
+  EXPECT_EQ(report.json["rig_limited"], true);
+  EXPECT_THAT(report.summary(), testing::HasSubstr("the thread of switch was 97% busy"));
+  EXPECT_EQ(report.exit_status, 1);
+}
+
 TEST(Figures, RatesLeaveOutTheDrain) {
   const Report::Json uplink = story_with_misses(2500, 0).check().json["uplink"];
   EXPECT_EQ(uplink["acked"], 2501);
