@@ -86,7 +86,7 @@ void ServerRuntime::work(int core, const std::atomic<bool>& stop) {
         scheduler_->has_offers())
       bell_.ring(sleepers_to_wake_);
     if (work && work->step) {
-      on_jobs += run_steps(core, *work, polls ? now : timebase_.steady());
+      on_jobs += run_steps(core, *work, timebase_.steady());
     } else if (work) {
       round(core, work->part, now);
     } else if (polls) {

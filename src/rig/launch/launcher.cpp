@@ -15,6 +15,7 @@
 #include "rig/launch/fault_player.h"
 #include "rig/launch/map_following.h"
 #include "rig/launch/progress.h"
+#include "rig/launch/rig_load.h"
 #include "rig/launch/spool_folder.h"
 #include "rig/launch/stop_signal.h"
 
@@ -48,6 +49,7 @@ class Run {
   void finish();
 
  private:
+  void watch_rig(const Layout& layout);
   void look_around();
   void keep_good_cores();
   void sample_busy_time(Nanos now);
@@ -66,6 +68,7 @@ class Run {
   live::Timebase timebase_;
   std::optional<FaultPlayer> player_;
   std::optional<CoreKeeper> keeper_;
+  RigLoad rig_load_;
   WallNanos cores_kept_at_ = 0;
   std::int64_t busy_sampled_ = 0;
   std::uint64_t drain_progress_ = 0;
@@ -87,12 +90,33 @@ Run::Run(const Scenario& scenario, const LaunchOptions& options, const Layout& l
   }
   if (options.capture) fleet_.memory().capture().turn_on(*options.capture);
   if (layout.polls) keeper_.emplace(cpus.back());
+  watch_rig(layout);
   facts_.live = true;
   facts_.time_scale = layout.time_scale;
   const std::size_t socket_bytes = fleet_.members().front().sockets().front().receive_buffer_bytes();
   if (socket_bytes < kAmpleSocketBytes && !options.quiet) {
     fmt::print("Sockets hold only {} kB, so bursts may be lost: `sysctl net.core.rmem_max=4194304` helps.\n",
                socket_bytes >> 10);
+  }
+}
+
+void Run::watch_rig(const Layout& layout) {
+  const RunMemory& memory = fleet_.memory();
+  for (const Layout::Process& process : layout.processes) {
+    const NodeId first = process.nodes.front();
+    if (first.kind() == NodeKind::kServer || first.kind() == NodeKind::kSwitch) continue;
+    const std::size_t others = process.nodes.size() - 1;
+    rig_load_.watch(first.name() + (others > 0 ? fmt::format(" and {} other sites", others) : ""),
+                    [&memory, nodes = process.nodes] {
+                      WallNanos busy = 0;
+                      for (const NodeId node : nodes) busy += memory.counters(node).get(Counter::busy_ns);
+                      return busy;
+                    });
+  }
+  for (int port = 0; port < layout.switch_uplink_ports + layout.switch_downlink_ports; ++port) {
+    rig_load_.watch(fmt::format("the switch's {} port {}",
+                                port < layout.switch_uplink_ports ? "uplink" : "downlink", port),
+                    [stats = memory.port_stats(port)] { return stats.busy(); });
   }
 }
 
@@ -147,6 +171,7 @@ void Run::play() {
       // It must not make a fault late.
       if (next_fault > now + millis(20)) keep_good_cores();
       sample_busy_time(now);
+      rig_load_.sample(live::monotonic_now());
       if (has_ended(now, player)) return;
       next_look = (now / FronthaulFacts::kInterval + 1) * FronthaulFacts::kInterval;
     }
@@ -228,6 +253,7 @@ void Run::gather_facts() {
           counters.get(counter);
     }
   }
+  facts_.counters["rig_busiest_percent " + rig_load_.busiest()] = 100 * rig_load_.busy_share();
   NetworkStats network;
   for (std::size_t port = 0; port < fleet_.member(NodeId::the_switch()).sockets().size(); ++port) {
     memory.port_stats(port).report(facts_.fronthaul, network);
@@ -290,7 +316,8 @@ void launch(const Scenario& scenario, const LaunchOptions& options) {
   CoreClaim claim(might_poll ? cores : 0);
   if (!scenario.time_scale) claim.keep_idle(0);
   const int free_cores = might_poll ? static_cast<int>(claim.cpus().size()) : cores;
-  const Layout layout = lay_out(scenario, cores, free_cores, options.bundle);
+  const RigPrices prices = might_poll ? RigPrices::measure(scenario) : RigPrices::usual(scenario);
+  const Layout layout = lay_out(scenario, cores, free_cores, prices, options.bundle);
   if (!options.quiet) announce(scenario, layout, cores, free_cores);
 
   std::vector<int> cpus = allowed;

@@ -19,12 +19,9 @@ constexpr double kAutoCoreUse = 0.2;
 // A thread of the rig is kept this busy if cores allow, since its load comes in bursts.
 constexpr double kRigCoreUse = 0.25;
 
-// Rough core time for one slot, in microseconds, from runs on the test machine.
+// Rough core time for one slot, in microseconds, of what RigPrices leaves out.
 constexpr double kPerCarrier = 4;
-constexpr double kPerFullUplink = 150;
-constexpr double kPerFadingUplink = 190;
 constexpr double kPerFullDownlink = 60;
-constexpr double kPerWaveform = 700;
 constexpr double kPoolPerFullUplink = 700;
 constexpr double kPerWakeUp = 8;
 
@@ -56,14 +53,11 @@ Loads peak_loads(const Scenario& scenario) {
 double in_cores(double micros_per_slot) { return micros_per_slot * micros(1) / kSlotTime; }
 
 // The cores that all sites keep busy at true time.
-double site_cores(const Scenario& scenario) {
+double site_cores(const Scenario& scenario, const RigPrices& prices) {
   const Loads loads = peak_loads(scenario);
-  const int antennas = scenario.settings.phy.antennas;
-  const double per_full_uplink =
-      antennas * (scenario.propagation.is_still() ? kPerFullUplink : kPerFadingUplink);
   return in_cores(scenario.settings.real_carriers() *
-                  (kPerCarrier + loads.uplink * per_full_uplink + loads.downlink * kPerFullDownlink +
-                   (scenario.time_samples ? antennas * kPerWaveform : 0)));
+                  (kPerCarrier + prices.idle_uplink + loads.uplink * prices.full_uplink +
+                   loads.downlink * kPerFullDownlink));
 }
 
 double stretched_scale(const Scenario& scenario, int cores) {
@@ -76,25 +70,26 @@ double stretched_scale(const Scenario& scenario, int cores) {
   const double pool =
       settings.real_carriers() * (loads.uplink * per_full_uplink + loads.downlink * kPerFullDownlink);
   const double wake_ups = kPerWakeUp * (20 * settings.servers * settings.shards + 10 * settings.sites + 100);
-  const double needed = site_cores(scenario) + in_cores(pool + wake_ups);
+  const double needed = site_cores(scenario, RigPrices::usual(scenario)) + in_cores(pool + wake_ups);
   return std::ceil(std::max(kLeastAutoScale, needed / (cores * kAutoCoreUse)));
 }
 
 // The cores that each way of the switch keeps busy at true time.
-std::array<double, 2> switch_cores(const Scenario& scenario, bool bundles) {
-  // Microseconds for each packet in or out, and for each kilobyte.
-  struct Price {
-    double packet;
-    double kilobyte;
+std::array<double, 2> switch_cores(const Scenario& scenario, const RigPrices& prices, bool bundles) {
+  using Price = RigPrices::Packet;
+  // The switch's own work is a packet's whole price on the wire. A bundle holds about two.
+  constexpr double kRouting = 0.8;
+  const auto price_of = [&](const Price& kernel) {
+    if (scenario.transport == Transport::kDpdk) return Price{kRouting, 0};
+    return Price{kRouting + kernel.each / (bundles ? 2 : 1), kernel.kilobyte};
   };
-  const bool dpdk = scenario.transport == Transport::kDpdk;
-  const Price sending = dpdk ? Price{0.1, 0} : Price{bundles ? 0.6 : 3.3, 0.15};
-  const Price receiving = dpdk ? Price{0.35, 0} : Price{bundles ? 0.6 : 1.2, 0.15};
+  const Price sending = price_of(prices.sending);
+  const Price receiving = price_of(prices.receiving);
   const protocol::Settings& settings = scenario.settings;
   const Loads loads = peak_loads(scenario);
   const auto cost = [&](const Price& price, double kilobytes) {
     kilobytes *= settings.real_carriers();
-    return (kPacketsPerSite * settings.sites + kilobytes * 1000 / settings.mtu) * price.packet +
+    return (kPacketsPerSite * settings.sites + kilobytes * 1000 / settings.mtu) * price.each +
            kilobytes * price.kilobyte;
   };
   // Samples go to both servers.
@@ -102,16 +97,40 @@ std::array<double, 2> switch_cores(const Scenario& scenario, bool bundles) {
           in_cores(cost(receiving, loads.downlink * kFullDownlinkKilobytes))};
 }
 
-// Each kind has a thread, and each further one goes to the kind whose threads are busiest.
-std::array<int, 3> share_out(int spare, const std::array<double, 3>& cores, const std::array<int, 3>& most) {
-  std::array<int, 3> threads = {1, 1, 1};
-  const auto use = [&](int kind) { return threads[kind] < most[kind] ? cores[kind] / threads[kind] : 0; };
-  for (; spare > 0; --spare) {
-    const int busiest = std::max({0, 1, 2}, [&](int a, int b) { return use(a) < use(b); });
-    if (use(busiest) <= kRigCoreUse) break;
-    ++threads[busiest];
+struct Threads {
+  int sites = 1;
+  int uplink = 1;
+  int downlink = 1;
+
+  int total() const { return sites + uplink + downlink; }
+};
+
+// Keeps the busiest thread as idle as `spare` further threads allow, then the next busiest.
+Threads share_out(int spare, const std::array<double, 3>& cores, const protocol::Settings& settings) {
+  // A process keeps to one port, so the busiest port has a whole number of them.
+  const auto busiest_share = [](int processes, int ports) {
+    return std::ceil(static_cast<double>(processes) / ports) / processes;
+  };
+  const auto rank = [&](const Threads& threads) {
+    std::array<double, 3> uses = {cores[0] / threads.sites,
+                                  cores[1] * busiest_share(threads.sites, threads.uplink),
+                                  cores[2] * busiest_share(settings.servers, threads.downlink)};
+    for (double& use : uses) use = std::max(use, kRigCoreUse);
+    std::ranges::sort(uses, std::greater{});
+    return std::pair(uses, threads.total());
+  };
+  constexpr int kMostPorts = kMaxSwitchPorts / 2;
+  const int most = Threads{}.total() + spare;
+  Threads best;
+  for (int sites = 1; sites <= std::min(settings.sites, most); ++sites) {
+    for (int uplink = 1; uplink <= std::min(kMostPorts, sites); ++uplink) {
+      for (int downlink = 1; downlink <= std::min(kMostPorts, settings.servers); ++downlink) {
+        const Threads threads{sites, uplink, downlink};
+        if (threads.total() <= most && rank(threads) < rank(best)) best = threads;
+      }
+    }
   }
-  return threads;
+  return best;
 }
 
 // A signal hits a whole process, so these cannot share one.
@@ -166,32 +185,31 @@ int cores_to_poll(const Scenario& scenario) {
          (alone < settings.sites ? 1 : 0) + kSwitchAndLauncher;
 }
 
-Layout lay_out(const Scenario& scenario, int cores, int free_cores, bool bundles) {
+Layout lay_out(const Scenario& scenario, int cores, int free_cores) {
+  return lay_out(scenario, cores, free_cores, RigPrices::usual(scenario), true);
+}
+
+Layout lay_out(const Scenario& scenario, int cores, int free_cores, const RigPrices& prices, bool bundles) {
   const protocol::Settings& settings = scenario.settings;
   int spare = free_cores - cores_to_poll(scenario);
 
   Layout layout;
   layout.polls = spare >= 0 && (scenario.time_scale ? *scenario.time_scale < kSleepsFromScale
-                                                    : spare + 1 >= 1.5 * site_cores(scenario));
+                                                    : spare + 1 >= 1.5 * site_cores(scenario, prices));
   layout.time_scale = scenario.time_scale.value_or(layout.polls ? 1 : stretched_scale(scenario, cores));
   if (!layout.polls) spare = cores - 1;
-  const auto [uplink, downlink] = switch_cores(scenario, bundles);
-  // Sites are uneven, and have more to do at some moments of a slot than at others.
-  std::array<double, 3> wanted = {1.25 * site_cores(scenario), uplink, downlink};
+  const auto [uplink, downlink] = switch_cores(scenario, prices, bundles);
+  std::array<double, 3> wanted = {site_cores(scenario, prices), uplink, downlink};
   for (double& one : wanted) one /= layout.time_scale;
-  constexpr int kMostPorts = kMaxSwitchPorts / 2;
-  const auto [site_processes, uplink_ports, downlink_ports] = share_out(
-      spare, wanted,
-      {settings.sites, std::min(kMostPorts, settings.sites), std::min(kMostPorts, settings.servers)});
-  // A process keeps to one port.
-  layout.switch_uplink_ports = std::min(uplink_ports, site_processes);
-  layout.switch_downlink_ports = downlink_ports;
+  const Threads threads = share_out(spare, wanted, settings);
+  layout.switch_uplink_ports = threads.uplink;
+  layout.switch_downlink_ports = threads.downlink;
   const int switch_threads = layout.switch_uplink_ports + layout.switch_downlink_ports;
 
   for (int index = 0; index < settings.servers; ++index) {
     layout.processes.push_back({{NodeId::server(index)}, settings.cores_per_server});
   }
-  std::ranges::move(group_sites(scenario, site_processes), std::back_inserter(layout.processes));
+  std::ranges::move(group_sites(scenario, threads.sites), std::back_inserter(layout.processes));
   for (int index = 0; index < settings.uppers; ++index) layout.processes.push_back({{NodeId::upper(index)}});
   layout.processes.push_back({{NodeId::the_switch()}, switch_threads});
   return layout;

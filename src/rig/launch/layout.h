@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "rig/launch/rig_prices.h"
 #include "rig/scenario/scenario.h"
 
 namespace ranpool::rig {
@@ -29,6 +30,8 @@ struct Layout {
 int cores_to_poll(const Scenario& scenario);
 /// Chooses the time scale too, if the scenario leaves that open. `free_cores` are those of the `cores` on
 /// which no other run polls.
-Layout lay_out(const Scenario& scenario, int cores, int free_cores, bool bundles = true);
+Layout lay_out(const Scenario& scenario, int cores, int free_cores, const RigPrices& prices, bool bundles);
+/// At the usual prices.
+Layout lay_out(const Scenario& scenario, int cores, int free_cores);
 
 }  // namespace ranpool::rig

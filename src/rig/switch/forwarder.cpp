@@ -63,6 +63,7 @@ void Forwarder::run(const live::Timebase& timebase, const std::atomic<bool>& sto
       idler.idle(timebase_, next_release());
     }
     if (start >= next_count) {
+      port_.stats.add_busy(timebase_.wall_span(busy_));
       fabric_->count(std::exchange(datagrams_in_, 0), std::exchange(datagrams_out_, 0),
                      timebase_.wall_span(std::exchange(busy_, 0)));
       next_count = start + kCountInterval;

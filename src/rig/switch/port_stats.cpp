@@ -10,11 +10,13 @@ constexpr Nanos kLongestCharted = millis(3'600'000);
 
 std::size_t PortStats::bytes_for(Nanos duration) {
   const Nanos charted = duration > kLongestCharted ? 0 : duration;
-  return (charted / FronthaulFacts::kInterval + 2) * sizeof(NetworkStats);
+  return sizeof(*busy_) + (charted / FronthaulFacts::kInterval + 2) * sizeof(NetworkStats);
 }
 
 PortStats::PortStats(MutableBytes memory)
-    : intervals_(reinterpret_cast<NetworkStats*>(memory.data()), memory.size() / sizeof(NetworkStats)) {}
+    : busy_(reinterpret_cast<std::atomic<std::int64_t>*>(memory.data())),
+      intervals_(reinterpret_cast<NetworkStats*>(busy_ + 1),
+                 (memory.size() - sizeof(*busy_)) / sizeof(NetworkStats)) {}
 
 void PortStats::add(const NetworkStats& stats, Nanos time) {
   const auto interval = static_cast<std::size_t>(std::max<Nanos>(time, 0) / FronthaulFacts::kInterval);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <span>
 
 #include "rig/check/run_facts.h"
@@ -15,10 +16,14 @@ class PortStats {
   explicit PortStats(MutableBytes memory);
 
   void add(const NetworkStats& stats, Nanos time);
+  /// Unlike the rest, it may be read at any time.
+  std::int64_t busy() const { return busy_->load(std::memory_order_relaxed); }
+  void add_busy(std::int64_t wall_nanos) { busy_->fetch_add(wall_nanos, std::memory_order_relaxed); }
   /// Adds this thread's part.
   void report(FronthaulFacts& facts, NetworkStats& total) const;
 
  private:
+  std::atomic<std::int64_t>* busy_;
   std::span<NetworkStats> intervals_;  ///< the last takes all that comes after the others
 };
 

@@ -7,6 +7,7 @@
 #include "rig/launch/core_survey.h"
 #include "rig/launch/cores.h"
 #include "rig/launch/deployment.h"
+#include "rig/launch/rig_load.h"
 #include "rig/launch/run_memory.h"
 
 namespace ranpool::rig {
@@ -54,8 +55,39 @@ TEST(Layout, AFewFullCarriersGetMoreOfTheSwitchThanAFewQuietOnes) {
                    32)
         .switch_uplink_ports;
   };
-  EXPECT_EQ(ports("0.03"), 1);
-  EXPECT_GT(ports("0.85"), 1);
+  EXPECT_LE(ports("0.03"), 2);
+  EXPECT_GT(ports("0.85"), 2);
+}
+
+TEST(Layout, TheSwitchGetsMoreThreadsOnAHostWhoseKernelIsSlow) {
+  const Scenario scenario = scenario_with("sites: 54");
+  RigPrices prices = RigPrices::usual(scenario);
+  const int usual = lay_out(scenario, 32, 32, prices, false).switch_uplink_ports;
+  prices.sending = {prices.sending.each / 10, prices.sending.kilobyte / 10};
+  EXPECT_LT(lay_out(scenario, 32, 32, prices, false).switch_uplink_ports, usual);
+}
+
+TEST(RigPrices, FourFadingAntennasCostMoreThanOneStillOne) {
+  const RigPrices still = RigPrices::measure(scenario_with("sites: 6"));
+  EXPECT_GT(still.sending.each, 0);
+  EXPECT_GT(RigPrices::measure(scenario_with("carrier: {antennas: 4}, channel: {model: tdla30}")).full_uplink,
+            still.full_uplink);
+}
+
+TEST(RigLoad, NamesTheThreadWithTheBusiestWindow) {
+  constexpr live::WallNanos kWindow = RigLoad::kWindow;
+  live::WallNanos steady = 100 * kWindow;
+  live::WallNanos bursty = 0;
+  RigLoad load;
+  load.watch("steady", [&] { return steady; });
+  load.watch("bursty", [&] { return bursty; });
+  for (int window = 1; window < 10; ++window) {
+    steady += kWindow / 2;
+    if (window == 5) bursty += kWindow;
+    load.sample(window * kWindow);
+  }
+  EXPECT_EQ(load.busiest(), "bursty");
+  EXPECT_DOUBLE_EQ(load.busy_share(), 1);
 }
 
 TEST(CoreClaim, TwoClaimsShareNoCpu) {

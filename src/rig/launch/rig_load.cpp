@@ -1,0 +1,23 @@
+#include "rig/launch/rig_load.h"
+
+#include <utility>
+
+namespace ranpool::rig {
+
+void RigLoad::watch(std::string name, std::function<live::WallNanos()> busy) {
+  threads_.push_back({std::move(name), std::move(busy)});
+}
+
+void RigLoad::sample(live::WallNanos now) {
+  if (sampled_at_ != 0 && now < sampled_at_ + kWindow) return;
+  const live::WallNanos since = std::exchange(sampled_at_, now);
+  for (Thread& thread : threads_) {
+    const live::WallNanos before = std::exchange(thread.sampled, thread.busy());
+    const double share = static_cast<double>(thread.sampled - before) / static_cast<double>(now - since);
+    if (since == 0 || share <= share_) continue;
+    share_ = share;
+    busiest_ = thread.name;
+  }
+}
+
+}  // namespace ranpool::rig
