@@ -48,18 +48,23 @@ bool Recaller::on_want(const protocol::Want& want, protocol::Pair pair) {
   for (std::uint64_t missing = want.missing; missing != 0; missing &= missing - 1) {
     const KeptSamples::Block* block = kept_.find({user, first + std::countr_zero(missing)});
     if (block == nullptr || block->id.seq >= mark) continue;
-    to(block->failures % 2 == 0 ? pair.owner : pair.standby).add(protocol::Recall{block->id});
+    to(block->failures % 2 == 0 ? pair.owner : pair.standby)
+        .add(protocol::Recall{block->id, block->failures});
   }
   return true;
 }
 
 void Recaller::on_pull(NodeId server, const protocol::Pull& pull) {
+  const KeptSamples::Block* block = kept_.find(pull.block);
+  if (block == nullptr || block->failures != pull.failures) return;
   const bool under_way = std::ranges::any_of(
       transfers_, [&](const Transfer& other) { return other.id == pull.block && other.server == server; });
-  if (!under_way && !transfers_.full()) transfers_.push_back({pull.block, server, {}});
+  if (!under_way && !transfers_.full()) transfers_.push_back({pull.block, server, pull.failures, {}});
 }
 
 void Recaller::on_grant(const protocol::RecordBytes& grant) {
+  if (grant.slot != 0 && grant.slot <= granted_slot_) return;
+  granted_slot_ = grant.slot;
   granted_ = true;
   const std::int64_t bytes = std::min<std::int64_t>(grant.bytes, most_bytes_);
   credit_ = std::min<std::int64_t>(credit_ + bytes, 2 * bytes);
@@ -68,7 +73,8 @@ void Recaller::on_grant(const protocol::RecordBytes& grant) {
 
 void Recaller::on_undecodable(const protocol::Undecodable& said) {
   KeptSamples::Block* block = kept_.find(said.block);
-  if (block != nullptr && ++block->failures == kMostFailures) kept_.drop(*block);
+  if (block != nullptr && block->failures == said.failures && ++block->failures == kMostFailures)
+    kept_.drop(*block);
 }
 
 bool Recaller::advance(Transfer& transfer, std::int64_t& room) {
@@ -85,7 +91,8 @@ bool Recaller::advance(Transfer& transfer, std::int64_t& room) {
     if (room <= 0) return false;
     const Bytes part = record.subspan(at, std::min(RecordPart::kBytes, record.size() - at));
     to(transfer.server)
-        .add_with(RecordPart{transfer.id, static_cast<std::uint32_t>(record.size()), transfer.next_part++},
+        .add_with(RecordPart{transfer.id, static_cast<std::uint32_t>(record.size()), transfer.next_part++,
+                             transfer.failures},
                   part);
     room -= std::ssize(part);
   }

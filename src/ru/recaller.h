@@ -28,6 +28,7 @@ class Recaller {
   struct Transfer {
     protocol::BlockId id;
     NodeId server;
+    std::uint8_t failures = 0;
     Buffer record;  ///< made when its turn comes
     std::uint32_t next_part = 0;
   };
@@ -45,6 +46,7 @@ class Recaller {
   std::int64_t most_bytes_;  ///< in one slot
   std::int64_t asked_ = 0;   ///< it doubles while it is granted, and halves while it is not
   bool granted_ = false;
+  Slot granted_slot_ = slot_at(kLongAgo);
   std::int64_t credit_ = 0;
   std::int64_t step_bytes_ = 0;
   Nanos next_step_ = kLongAgo;

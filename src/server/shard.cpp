@@ -37,6 +37,7 @@ class Shard final : public node::Node {
 
   void on_datagram(const node::Datagram& datagram, Nanos now) override {
     context_.now = now;
+    if (datagram.envelope.shard != context_.shard) return context_.count(node::Counter::missteered_datagrams);
     if (store_.is_catching_up() || !context_.accepts(datagram)) return;
     bool good = true;
     if (datagram.envelope.from.kind() == NodeKind::kSite) {
@@ -150,6 +151,10 @@ class Shard final : public node::Node {
         case Vouch::kType:
           return for_each_entry<Vouch>(payload,
                                        [&](const Vouch& vouch) { return recovery_.on_vouch(vouch); });
+        case Survey::kType:
+          return for_each_entry<Survey>(payload, [&](const Survey& survey) {
+            return recovery_.on_survey(datagram.envelope.from, survey);
+          });
         case Census::kType:
           return recovery_.on_census(datagram.envelope.from, payload);
         default:

@@ -4,14 +4,16 @@ namespace ranpool::upper {
 namespace {
 
 using protocol::Holding;
+using Tail = Reorder::Tail;
 
 // A round that settles nothing is followed by a longer one.
 constexpr Slot kShortestRound = 4;
 constexpr Slot kLongestRound = 64;
 constexpr std::size_t kQuestionsPerRound = 256;
-constexpr std::size_t kPassesBetweenVouches = 128;
-// A site of which neither the application nor any server that answers has a trace is almost surely new, and
-// must not wait for ever for a server that was never installed.
+// Orphans mostly end sooner. Setting one aside decides nothing, so a timer may do it.
+constexpr Slot kOrphanPatience = slot_at(millis(10));
+// A site of which neither the application nor any server that answers has a trace is almost surely new. If
+// its users cannot be set aside, it must not wait for ever for a server that was never installed.
 constexpr Slot kUnknownSitePatience = slot_at(millis(1000));
 // A site that has its memory is almost surely right, and is the only copy of what silent servers have lost.
 constexpr Slot kRollCallPatience = slot_at(millis(20));
@@ -19,55 +21,54 @@ constexpr Slot kRollCallPatience = slot_at(millis(20));
 }  // namespace
 
 Census::Census(protocol::Context& context, int site, Reorder& reorder, ServerLinks& servers,
-               const ServerSigns& signs)
+               ServerSigns& signs)
     : context_(context),
       site_(site),
       reorder_(reorder),
       servers_(servers),
-      signs_(signs),
-      vouched_(context.settings.servers),
-      round_(std::uint64_t{context.boot} << 32) {}
+      horizon_(context, site, servers, signs),
+      round_(std::uint64_t{context.boot} << 32) {
+  for (const auto& [stream, user] : reorder_.aside_of(site)) {
+    questions_[stream].limit = Holding::kNone;
+    trace_ = std::max(trace_, count_of(user.cursor) > 0 ? Trace::kPresentUsers : Trace::kEndedUsers);
+  }
+}
 
-void Census::end_users(Trace trace) {
-  trace_ = trace;
-  slots_asking_ = 0;
+// The site knows nothing of the users that are set aside.
+void Census::set_safe_until(Nanos time) {
+  if (reorder_.aside_of(site_).empty()) horizon_.advance(time);
+}
+
+void Census::end_users(Trace trace, bool new_users_wait) {
+  trace_ = reorder_.aside_of(site_).empty() ? trace : std::max(trace_, trace);
+  new_users_wait_ = new_users_wait;
   const UserId users = context_.settings.users_per_site();
   for (UserId user = site_ * users; user < (site_ + 1) * users; ++user) {
-    questions_[user] = {.limit = Holding::kNone, .answered = {}};
+    questions_[{user}] = {.limit = Holding::kNone, .answered = {}};
     reorder_.orphan(user);
   }
   orphans_ = users;
   calls_ = 0;
-  slots_left_ = round_slots_ = 0;
+  slots_asking_ = slots_left_ = round_slots_ = 0;
 }
 
 void Census::call_roll() {
   const UserId users = context_.settings.users_per_site();
   for (UserId user = site_ * users; user < (site_ + 1) * users; ++user) {
-    questions_[user].roll_call = true;
-    questions_[user].answered.clear();
+    questions_[{user}].roll_call = true;
+    questions_[{user}].answered.clear();
   }
   calls_ = users;
   slots_asking_ = slots_left_ = round_slots_ = 0;
 }
 
 void Census::skip(UserId user, Seq next) {
-  Question& question = questions_[user];
+  Question& question = questions_[{user}];
   question.limit = std::max(question.limit, next);
 }
 
-// One server a slot, and one that has been told only now and then, in case that was lost.
-void Census::vouch() {
-  const NodeId server = NodeId::server(static_cast<int>(++vouches_ % vouched_.size()));
-  if (!signs_.has_run_since(server, safe_until_)) return;
-  const Life life = signs_.life(server);
-  const bool repeats = (vouches_ / vouched_.size() + site_) % kPassesBetweenVouches == 0;
-  if (std::exchange(vouched_[server.index()], life) != life || repeats)
-    servers_.to(server, site_).add(protocol::Vouch{static_cast<std::uint16_t>(site_), life});
-}
-
 void Census::tick(std::int64_t& questions) {
-  vouch();
+  horizon_.tick();
   ++slots_asking_;
   if (questions_.empty() || --slots_left_ > 0 || questions <= 0) return;
   round_slots_ = judge() ? kShortestRound : std::clamp(2 * round_slots_, kShortestRound, kLongestRound);
@@ -78,91 +79,99 @@ void Census::tick(std::int64_t& questions) {
 
 std::int64_t Census::ask() {
   const int servers = context_.settings.servers;
-  intact_.resize(servers);
   ++round_;
+  // A wait for silent servers may last for days, and one question finds out when it is over.
+  const std::size_t most_aside = had_proof_ && !is_busy() ? kQuestionsPerRound : 1;
+  std::size_t count = 0;
+  std::size_t aside = 0;
   auto next = questions_.lower_bound(next_asked_);
-  const std::size_t count = std::min(questions_.size(), kQuestionsPerRound);
-  for (std::size_t left = count; left > 0; --left, ++next) {
+  for (std::size_t left = questions_.size(); left > 0 && count < kQuestionsPerRound; --left, ++next) {
     if (next == questions_.end()) next = questions_.begin();
-    auto& [user, question] = *next;
-    question = {question.limit, reorder_.place(user).cursor, Holding::kNone, question.roll_call,
-                std::vector<bool>(servers)};
+    auto& [stream, question] = *next;
+    if (stream.is_aside() && ++aside > most_aside) continue;
+    question.seq = reorder_.place(stream).cursor;
+    question.first_held = Holding::kNone;
+    question.answered.assign(servers, false);
     for (int server = 0; server < servers; ++server)
-      servers_.to(NodeId::server(server), site_).add(protocol::Census{{user, question.seq}, round_});
-    next_asked_ = user + 1;
+      servers_.to(NodeId::server(server), site_).add(protocol::Census{{stream.user, question.seq}, round_});
+    next_asked_ = {stream.user + 1, 0};
+    ++count;
   }
   return static_cast<std::int64_t>(count) * servers;
 }
 
 void Census::on_holding(NodeId server, const Holding& holding) {
-  const auto found = questions_.find(holding.asked.block.user);
+  const protocol::BlockId& asked = holding.asked.block;
+  const auto found = questions_.find(reorder_.stream_of(asked));
   if (holding.asked.round != round_ || found == questions_.end() || found->second.answered.empty() ||
-      (holding.first != Holding::kNone && !can_end(holding.first)))
+      found->second.seq != asked.seq || (holding.first != Holding::kNone && !can_end(holding.first)))
     return;
   Question& question = found->second;
   question.answered[server.index()] = true;
-  question.first_held = std::min(question.first_held, holding.first);
-  if (can_end(holding.after)) reorder_.note_held(holding.asked.block.user, holding.after);
-  intact_[server.index()] = holding.intact;
+  if (!found->first.is_aside() || holding.first < last_seq_of(asked.seq))
+    question.first_held = std::min(question.first_held, holding.first);
+  if (can_end(holding.after)) reorder_.note_held(asked.user, holding.after);
+  horizon_.note_intact(server, holding.intact);
   if (holding.served) trace_ = std::max(trace_, Trace::kEndedUsers);
-}
-
-Census::Proof Census::weigh(const Question& question) const {
-  bool all_answered = true;
-  bool two_domains = false;
-  NodeId harmed;
-  for (int index = 0; index < context_.settings.servers; ++index) {
-    const NodeId server = NodeId::server(index);
-    const bool answered = question.answered[index];
-    if (answered ? intact_[index] || signs_.has_run_since(server, safe_until_)
-                 : signs_.was_gone_by(server, safe_until_))
-      continue;
-    // Removal is an operator's word that it will not come back.
-    all_answered &= answered || context_.host.duty(server).is_removed();
-    two_domains |= harmed && context_.settings.apart(harmed, server);
-    if (!harmed) harmed = server;
-  }
-  if (trace_ == Trace::kNone) {
-    return {all_answered || !two_domains || has_waited(question, kUnknownSitePatience),
-            Reorder::Tail::kOfUnknownUser};
-  }
-  // No alarm for users that are not known to have sent anything, such as those of a site removed long ago.
-  const auto tail =
-      trace_ == Trace::kPresentUsers ? Reorder::Tail::kMayBeLost : Reorder::Tail::kOfUnknownUser;
-  return {all_answered || !two_domains, two_domains ? tail : Reorder::Tail::kNone};
 }
 
 bool Census::has_waited(const Question& question, Slot slots) const {
   return slots_asking_ > slots && std::ranges::count(question.answered, true) >= 2;
 }
 
+bool Census::is_open(Stream stream, const Question& question) const {
+  if (question.is_orphan()) return reorder_.is_orphan(stream);
+  return reorder_.place(stream).cursor < question.limit;
+}
+
+void Census::judge_orphan(Stream stream, Question& question, Horizon::Harm harm) {
+  const bool is_new_site =
+      trace_ == Trace::kNone && !reorder_.sets_users_aside() && has_waited(question, kUnknownSitePatience);
+  if (!harm.is_proof() && !is_new_site) {
+    if (slots_asking_ > kOrphanPatience && !std::exchange(question.counted, true))
+      context_.count(node::Counter::users_awaiting_servers);
+    return;
+  }
+  // No alarm for users that are not known to have sent anything, such as those of a site removed long ago.
+  const Tail lost = trace_ == Trace::kPresentUsers ? Tail::kMayBeLost : Tail::kOfUnknownUser;
+  reorder_.skip_or_end(stream, question.first_held,
+                       harm.two_domains || trace_ == Trace::kNone ? lost : Tail::kNone);
+}
+
+bool Census::judge(Stream stream, Question& question) {
+  const Horizon::Harm harm = horizon_.weigh(question.answered);
+  had_proof_ |= harm.is_proof();
+  if (is_open(stream, question) && reorder_.place(stream).cursor == question.seq) {
+    if (question.is_orphan()) {
+      judge_orphan(stream, question, harm);
+    } else if (harm.is_proof()) {
+      reorder_.skip_to(stream, std::min(question.first_held, question.limit));
+    }
+  }
+  if (question.is_orphan() && new_users_wait_ && is_open(stream, question) &&
+      has_waited(question, kOrphanPatience)) {
+    if (const std::optional<Stream> aside = reorder_.set_aside(stream, question.first_held))
+      questions_[*aside] = {.limit = Holding::kNone, .counted = question.counted, .answered = {}};
+  }
+  const bool called = question.roll_call && (harm.is_proof() || has_waited(question, kRollCallPatience));
+  if (called) {
+    question.roll_call = false;
+    --calls_;
+  }
+  return called || !is_open(stream, question) || reorder_.place(stream).cursor != question.seq;
+}
+
 bool Census::judge() {
   bool moved = false;
+  had_proof_ = false;
   for (auto entry = questions_.begin(); entry != questions_.end();) {
-    const UserId user = entry->first;
-    Question& question = entry->second;
-    const Reorder::Place& place = reorder_.place(user);
-    const bool orphan = question.limit == Holding::kNone;
-    const auto is_open = [&] { return orphan ? place.orphaned : place.cursor < question.limit; };
-    if (is_open() && !question.answered.empty() && place.cursor == question.seq) {
-      const Proof proof = weigh(question);
-      if (proof.holds && orphan) reorder_.skip_or_end(user, question.first_held, proof.tail);
-      if (proof.holds && !orphan) reorder_.skip_to(user, std::min(question.first_held, question.limit));
-    }
-    if (question.roll_call && !question.answered.empty() &&
-        (weigh(question).holds || has_waited(question, kRollCallPatience))) {
-      question.roll_call = false;
-      moved = true;
-      --calls_;
-    }
-    moved |= !question.answered.empty() && place.cursor != question.seq;
+    auto& [stream, question] = *entry;
+    if (!question.answered.empty()) moved |= judge(stream, question);
     question.answered.clear();
-    if (!is_open() && orphan) {
-      --orphans_;
-      question.limit = 0;
-    }
-    entry =
-        question.roll_call || (question.limit > 0 && is_open()) ? std::next(entry) : questions_.erase(entry);
+    const bool open = is_open(stream, question);
+    if (!open && question.is_orphan() && !stream.is_aside()) --orphans_;
+    if (!open) question.limit = 0;
+    entry = open || question.roll_call ? std::next(entry) : questions_.erase(entry);
   }
   return moved;
 }

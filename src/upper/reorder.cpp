@@ -16,15 +16,21 @@ Reorder::Reorder(protocol::Context& context, Application& application, ServerLin
       application_(application),
       servers_(servers),
       on_safe_(std::move(on_safe)),
+      most_aside_(application.most_aside()),
       waiting_(context.arena, 1 << 16) {
   const protocol::Settings& settings = context.settings;
   for (int site = context.self.index(); site < settings.sites; site += settings.uppers) {
     for (int index = 0; index < settings.users_per_site(); ++index) {
-      const Seq cursor = application.cursor(site * settings.users_per_site() + index);
+      const UserId user = site * settings.users_per_site() + index;
+      const Seq cursor = application.cursor(user);
       users_.push_back({{.safe = cursor, .cursor = cursor}, {}});
+      for (const Seq own : application.cursors_aside(user)) {
+        if (generation_of(own) < generation_of(cursor))
+          aside_[{user, generation_of(own)}] = {{.safe = own, .cursor = own, .orphaned = true}, {}};
+      }
     }
   }
-  context_.counters.set(Counter::orphaned_users, 0);
+  context_.counters.set(Counter::orphaned_users, std::ssize(aside_));
 }
 
 Reorder::User* Reorder::find(UserId user) {
@@ -36,13 +42,24 @@ Reorder::User* Reorder::find(UserId user) {
   return &users_[site / settings.uppers * per_site + user % per_site];
 }
 
+Reorder::User* Reorder::find(Stream stream) {
+  if (!stream.is_aside()) return find(stream.user);
+  const auto found = aside_.find(stream);
+  return found == aside_.end() ? nullptr : &found->second;
+}
+
+Reorder::Stream Reorder::stream_of(const protocol::BlockId& id) const {
+  const Stream own{id.user, generation_of(id.seq)};
+  return aside_.contains(own) ? own : Stream{id.user};
+}
+
 bool Reorder::may_deliver(const User& user) const {
   return user.cursor < user.mark || user.orphaned || context_.planted(PlantedBug::kDeliverPastMark);
 }
 
 bool Reorder::on_release(NodeId server, const protocol::Release& release, Bytes block) {
   const protocol::BlockId& id = release.block;
-  User* user = find(id.user);
+  User* user = find(stream_of(id));
   if (user == nullptr || !can_end(id.seq) ||
       (release.other_holder && !context_.is_server(release.other_holder)))
     return false;
@@ -126,17 +143,39 @@ void Reorder::orphan(UserId id) {
   deliver_waiting(id, user);
 }
 
-void Reorder::skip_to(UserId id, Seq next) {
+std::optional<Reorder::Stream> Reorder::set_aside(Stream stream, Seq held) {
+  if (stream.is_aside()) return std::nullopt;
+  const UserId id = stream.user;
   User& user = *find(id);
+  const Seq next = first_seq(generation_of(user.cursor) + 1);
+  if (static_cast<std::size_t>(std::ranges::distance(aside_between(id, id + 1))) >= most_aside_ ||
+      user.after > next || (held >= next && held != protocol::Holding::kNone))
+    return std::nullopt;
+  stream.generation = generation_of(user.cursor);
+  User& aside = aside_[stream];
+  static_cast<Place&>(aside) = user;
+  aside.waiting.swap(user.waiting);
+  application_.set_aside(id, user.cursor, next, context_.now);
+  context_.count(Counter::users_set_aside);
+  move_cursor(id, user, next);
+  unsynced_.back().sets_aside = true;
+  user.has_left = user.orphaned = false;
+  return stream;
+}
+
+void Reorder::skip_to(Stream stream, Seq next) {
+  const UserId id = stream.user;
+  User& user = *find(stream);
   for (const Waiting& waiting : user.waiting) next = std::min(next, waiting.id.seq);
   name_gap(id, user, next);
   deliver_waiting(id, user);
 }
 
-void Reorder::skip_or_end(UserId id, Seq next, Tail tail) {
-  User& user = *find(id);
+void Reorder::skip_or_end(Stream stream, Seq next, Tail tail) {
+  const UserId id = stream.user;
+  User& user = *find(stream);
   for (const Waiting& waiting : user.waiting) next = std::min(next, waiting.id.seq);
-  if (next < last_seq_of(user.cursor)) return skip_to(id, next);
+  if (next < last_seq_of(user.cursor)) return skip_to(stream, next);
   name_gap(id, user, user.mark);
   if (next == protocol::Holding::kNone) return end(id, user, generation_of(user.cursor) + 1, tail);
   // A later user has blocks, so the application has lost its own state too.
@@ -213,9 +252,12 @@ void Reorder::confirm_synced() {
   constexpr std::size_t kCatchUpPerSlot = 1024;
   std::size_t most = 2 * std::exchange(calls_in_slot_, 0) + kCatchUpPerSlot;
   for (; unsynced_.size() > left && most-- > 0; unsynced_.pop_front()) {
-    const auto& [cursor, holders] = unsynced_.front();
-    find(cursor.user)->safe = cursor.seq;
-    confirm({cursor.user, cursor.seq - 1}, holders);
+    const auto& [cursor, holders, sets_aside] = unsynced_.front();
+    const protocol::BlockId last{cursor.user, cursor.seq - 1};
+    const Stream stream = sets_aside ? Stream{cursor.user} : stream_of(last);
+    find(stream)->safe = cursor.seq;
+    if (stream.is_aside() && generation_of(cursor.seq) > stream.generation) aside_.erase(stream);
+    confirm(last, holders);
     on_safe_(cursor.user);
   }
   context_.counters.set(Counter::unsynced_blocks, std::ssize(unsynced_));

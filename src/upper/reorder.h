@@ -3,6 +3,9 @@
 #include <array>
 #include <deque>
 #include <functional>
+#include <map>
+#include <optional>
+#include <ranges>
 #include <vector>
 
 #include "protocol/block_table.h"
@@ -14,7 +17,7 @@ namespace ranpool::upper {
 /// Turns released blocks, which come from any holder, in any order and any number of times, into each user's
 /// one stream. A block is delivered when it is next and the site has acknowledged it, and confirmed when the
 /// application has synced it. A place's cursor passes from one user to the next, so whatever still comes of
-/// an ended user is a duplicate like any other.
+/// an ended user is a duplicate like any other. A user that is set aside has a cursor of its own instead.
 class Reorder {
  public:
   struct Place {
@@ -24,6 +27,14 @@ class Reorder {
     Seq after = 0;  ///< one more than the highest number that has been seen on a block
     bool has_left = false;
     bool orphaned = false;
+  };
+  /// A place's present user, or one of its users that are set aside.
+  struct Stream {
+    static constexpr Generation kPresent = ~Generation{0};
+    UserId user = 0;
+    Generation generation = kPresent;
+    bool is_aside() const { return generation != kPresent; }
+    auto operator<=>(const Stream&) const = default;
   };
 
   /// `on_safe(user)` is called when a place's `safe` has moved.
@@ -40,6 +51,10 @@ class Reorder {
 
   // These are for this node's own users.
   const Place& place(UserId user) { return *find(user); }
+  /// One that is set aside is there until its end is synced.
+  const Place& place(Stream stream) { return *find(stream); }
+  Stream stream_of(const protocol::BlockId& id) const;
+  bool is_orphan(Stream stream) { return find(stream) != nullptr && find(stream)->orphaned; }
   /// A server holds the block before this one.
   void note_held(UserId user, Seq after) { find(user)->after = std::max(find(user)->after, after); }
   bool has(const protocol::BlockId& id) { return waiting_.find(id) != nullptr; }
@@ -47,11 +62,21 @@ class Reorder {
   /// lasts until the user ends.
   void orphan(UserId id);
   /// No copy is left of the blocks from the cursor up to `next`, but for those that wait here.
-  void skip_to(UserId id, Seq next);
+  void skip_to(Stream stream, Seq next);
   /// Whether blocks after a user's last known one may have been acknowledged and lost.
   enum class Tail : std::uint8_t { kNone, kMayBeLost, kOfUnknownUser };
   /// The same for an orphan, which ends if nothing is left of it.
-  void skip_or_end(UserId id, Seq next, Tail tail);
+  void skip_or_end(Stream stream, Seq next, Tail tail);
+
+  bool sets_users_aside() const { return most_aside_ > 0; }
+  /// Gives a place's orphan a cursor of its own, and the place to the next generation. Nothing if the
+  /// application has no room, or if a later generation is in use. `held` is as for `skip_or_end`.
+  std::optional<Stream> set_aside(Stream stream, Seq held);
+  /// Pairs of a Stream and its Place.
+  auto aside_of(int site) const {
+    const UserId users = context_.settings.users_per_site();
+    return aside_between(site * users, (site + 1) * users);
+  }
 
  private:
   /// A holder that finds no place here releases the block again, and is answered then.
@@ -64,13 +89,19 @@ class Reorder {
   struct User : Place {
     protocol::List<Waiting, &Waiting::hook> waiting;
   };
+  using Aside = std::map<Stream, User>;
   /// One call to the application.
   struct Unsynced {
     protocol::BlockId cursor;  ///< after it
     Holders holders;           ///< of the block before that, if it was a delivery
+    bool sets_aside = false;
   };
 
   User* find(UserId user);
+  User* find(Stream stream);
+  std::ranges::subrange<Aside::const_iterator> aside_between(UserId first, UserId last) const {
+    return {aside_.lower_bound({first, 0}), aside_.lower_bound({last, 0})};
+  }
   bool may_deliver(const User& user) const;
   void deliver(const protocol::BlockId& id, User& user, Bytes block, const Holders& holders);
   void deliver_waiting(UserId id, User& user);
@@ -85,6 +116,8 @@ class Reorder {
   ServerLinks& servers_;
   std::function<void(UserId)> on_safe_;
   std::vector<User> users_;
+  Aside aside_;
+  std::size_t most_aside_;
   protocol::BlockTable<Waiting> waiting_;
   /// Bounded by the sites' kept memory, which each of these takes a part of.
   std::deque<Unsynced> unsynced_;

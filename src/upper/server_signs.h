@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -15,23 +16,31 @@ class ServerSigns {
   explicit ServerSigns(int servers) : servers_(servers) {}
 
   void on_datagram(NodeId server, Life life, Nanos now) {
-    if (std::exchange(servers_[server.index()].life, life) != life)
-      servers_[server.index()].first_heard = now;
-    on_named(server, now);
+    Server& signs = servers_[server.index()];
+    if (std::exchange(signs.life, life) != life) signs.first_heard = now;
+    signs.last_heard = now;
   }
-  void on_named(NodeId server, Nanos now) { servers_[server.index()].last_sign = now; }
+  void on_map(NodeId server, bool removed, Nanos now) {
+    Nanos& since = servers_[server.index()].removed;
+    since = removed ? std::min(since, now) : kNever;
+  }
 
+  /// 0 if it has not been heard.
   Life life(NodeId server) const { return servers_[server.index()].life; }
   /// Its present life was heard before that time.
   bool has_run_since(NodeId server, Nanos time) const { return servers_[server.index()].first_heard < time; }
-  /// It has not been heard since that time, nor named by any site.
-  bool was_gone_by(NodeId server, Nanos time) const { return servers_[server.index()].last_sign < time; }
+  /// It was removed before that time, and has not been heard since. Silence alone would prove nothing: it may
+  /// be serving on the other side of a split.
+  bool was_gone_by(NodeId server, Nanos time) const {
+    return std::max(servers_[server.index()].removed, servers_[server.index()].last_heard) < time;
+  }
 
  private:
   struct Server {
     Life life = 0;
     Nanos first_heard = kNever;
-    Nanos last_sign = kLongAgo;
+    Nanos last_heard = kLongAgo;
+    Nanos removed = kNever;
   };
   std::vector<Server> servers_;
 };

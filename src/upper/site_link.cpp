@@ -15,8 +15,6 @@ constexpr Slot kWantSlots = 8;
 constexpr int kWantedPerRound = 128;
 // One datagram at the smallest MTU.
 constexpr std::size_t kPlacesPerWelcome = 36;
-// For a report's trip.
-constexpr Nanos kReportMargin = millis(5);
 
 }  // namespace
 
@@ -24,7 +22,6 @@ SiteLink::SiteLink(Context& context, int site, Pair pair, Reorder& reorder, Serv
                    ServerSigns& signs)
     : context_(context),
       reorder_(reorder),
-      signs_(signs),
       duty_(context.host.duty(NodeId::site(site))),
       outbox_(context, NodeId::site(site)),
       census_(context, site, reorder, servers, signs),
@@ -71,12 +68,10 @@ bool SiteLink::on_notice(const PairNotice& notice) {
   if (notice.slot <= notice_.slot) return true;
   notice_ = notice;
   silent_slots_ = 0;
-  signs_.on_named(owner, context_.now);
-  signs_.on_named(standby, context_.now);
   if (notice.unsafe_from == PairNotice::kUnknown) return true;
   has_served_ = true;
   const bool passed = notice.unsafe_from > checkpoint_;
-  if (passed) census_.set_safe_until(checkpoint_heard_ - kReportMargin);
+  if (passed) census_.set_safe_until(checkpoint_heard_);
   if (passed || checkpoint_ == slot_at(kNever)) {
     checkpoint_ = notice.slot;
     checkpoint_heard_ = context_.now;
@@ -125,7 +120,8 @@ bool SiteLink::on_join(const Join& join, Boot boot) {
       std::exchange(renewed_for_, boot) != boot) {
     // The first generation is for a site that one of the two ends knows never to have served.
     const Census::Trace known = trace();
-    if (known != Census::Trace::kNone || !(context_.is_original() || join.early)) census_.end_users(known);
+    if (known != Census::Trace::kNone || !(context_.is_original() || join.early))
+      census_.end_users(known, true);
   }
   if (!join.fresh && std::exchange(called_for_, boot) != boot) census_.call_roll();
   if (!census_.is_busy()) welcome(join, boot);
@@ -187,7 +183,7 @@ void SiteLink::want_missing() {
 void SiteLink::watch_removal() {
   if (duty_.is_removed()) {
     owed_vacancies_ = true;
-    if (++silent_slots_ == kSilentSlots) census_.end_users(trace());
+    if (++silent_slots_ == kSilentSlots) census_.end_users(trace(), false);
     return;
   }
   silent_slots_ = 0;

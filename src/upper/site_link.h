@@ -53,7 +53,6 @@ class SiteLink {
 
   protocol::Context& context_;
   Reorder& reorder_;
-  ServerSigns& signs_;
   const node::Duty& duty_;
   protocol::Outbox outbox_;
   Census census_;

@@ -1,59 +1,10 @@
 // A whole small pool, in which the ends lose what they knew.
-#include <gmock/gmock.h>
+#include "custody/whole_pool.h"
 
-#include "support/stage.h"
-
-namespace ranpool {
+namespace ranpool::custody {
 namespace {
 
-using node::Counter;
-using testing::ElementsAre;
-using testing::IsEmpty;
-using Gap = fake::Application::Gap;
-
-constexpr NodeId kSite = NodeId::site(0);
-constexpr NodeId kUpper = NodeId::upper(0);
-constexpr UserId kUser = 1;
-
-class CatchingUp : public testing::Test {
- protected:
-  CatchingUp() {
-    stage.start_all();
-    stage.run_until(millis(20));
-  }
-
-  /// The user's next blocks, which are acknowledged.
-  void send(int count) {
-    const Seq first = cell.mark(kUser);
-    for (int block = 0; block < count; ++block)
-      cell.add(slot_at(stage.now()) + 4 + block, kUser, first + block);
-    stage.run_for(millis(15));
-    ASSERT_EQ(cell.mark(kUser), first + count);
-  }
-  std::vector<Seq> delivered() const {
-    std::vector<Seq> seqs;
-    for (const auto& [user, seq, bytes] : application.delivered) {
-      EXPECT_EQ(bytes, fake::block_of(user, seq, bytes.size()));
-      seqs.push_back(seq);
-    }
-    return seqs;
-  }
-  std::int64_t held() {
-    std::int64_t blocks = 0;
-    for (int index = 0; index < 3; ++index)
-      blocks += stage.counter(NodeId::server(index), Counter::held_blocks);
-    return blocks;
-  }
-  void reboot_site() {
-    stage.kill(kSite);
-    cell.forget();
-    stage.start(kSite, nullptr, 1);
-  }
-
-  fake::Stage stage;
-  fake::Cell& cell = stage.cell();
-  fake::Application& application = stage.application;
-};
+using CatchingUp = WholePool;
 
 TEST_F(CatchingUp, NothingIsFreedBeforeTheApplicationHasSynced) {
   application.syncs = false;
@@ -209,4 +160,4 @@ TEST(FirstStart, AfterSlot0AndWithAServerMissingRaisesNoAlarm) {
 }
 
 }  // namespace
-}  // namespace ranpool
+}  // namespace ranpool::custody

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <functional>
 #include <map>
+#include <ranges>
 #include <vector>
 
 #include "base/random.h"
@@ -158,7 +159,7 @@ class Application final : public upper::Application {
   Seq cursor(UserId user) const override { return cursors.contains(user) ? cursors.at(user) : 0; }
   void deliver(UserId user, Seq seq, Bytes block, Nanos /*now*/) override {
     delivered.push_back({user, seq, {block.begin(), block.end()}});
-    ++cursors[user];
+    ++cursor_of(user, seq);
     ++unsynced_;
   }
   void deliver_in_doubt(UserId user, Seq seq, Bytes block, Nanos now) override {
@@ -167,13 +168,25 @@ class Application final : public upper::Application {
   }
   void gap(UserId user, Seq seq, Seq next, Nanos /*now*/) override {
     gaps.push_back({user, seq, next});
-    cursors[user] = next;
+    cursor_of(user, seq) = next;
     ++unsynced_;
   }
   std::size_t unsynced(Nanos /*now*/) override { return syncs ? unsynced_ = 0 : unsynced_; }
   void end(UserId user, Seq next, Nanos /*now*/) override {
-    ends.push_back({user, std::exchange(cursors[user], next)});
+    ends.push_back({user, std::exchange(cursor_of(user, next - 1), next)});
+    aside[user].erase(generation_of(next - 1));
     ++unsynced_;
+  }
+  std::size_t most_aside() const override { return room_aside; }
+  void set_aside(UserId user, Seq seq, Seq next, Nanos /*now*/) override {
+    aside[user][generation_of(seq)] = seq;
+    cursors[user] = next;
+    ++unsynced_;
+  }
+  std::vector<Seq> cursors_aside(UserId user) const override {
+    std::vector<Seq> own;
+    if (aside.contains(user)) std::ranges::copy(aside.at(user) | std::views::values, std::back_inserter(own));
+    return own;
   }
   std::span<const upper::DownlinkBlock> downlink(CarrierId carrier, Slot slot) override {
     const auto found = downlink_.find({carrier, slot});
@@ -191,9 +204,15 @@ class Application final : public upper::Application {
   std::vector<protocol::BlockId> in_doubt;
   std::vector<Gap> gaps;
   std::map<UserId, Seq> cursors;
+  std::map<UserId, std::map<Generation, Seq>> aside;
+  std::size_t room_aside = 0;
   bool syncs = true;
 
  private:
+  Seq& cursor_of(UserId user, Seq seq) {
+    return aside[user].contains(generation_of(seq)) ? aside[user][generation_of(seq)] : cursors[user];
+  }
+
   std::size_t unsynced_ = 0;
   std::vector<Block> payloads_;
   std::map<std::pair<CarrierId, Slot>, std::vector<upper::DownlinkBlock>> downlink_;

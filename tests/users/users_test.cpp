@@ -122,11 +122,15 @@ TEST(Removal, WaitsWhileTwoSilentServersMayHoldABlockUntilTheyAreRemovedToo) {
   EXPECT_EQ(expect_kept(simulator).json["users"]["ended"], kPlacesOfASite);
 }
 
-TEST(Removal, DoesNotWaitForServersThatHadDiedLongBefore) {
+TEST(Removal, DoesNotWaitForServersThatWereRemovedLongBefore) {
   Simulator simulator(pool("{at_s: 0.01, do: kill, node: server-0}, {at_s: 0.01, do: kill, node: server-1}"));
+  simulator.at(millis(20), [&] {
+    for (const NodeId server : {NodeId::server(0), NodeId::server(1)}) set_removed(simulator, server, true);
+  });
   simulator.at(millis(100), [&] { simulator.kill(kSite); });
   simulator.at(millis(110), [&] { set_removed(simulator, kSite, true); });
   EXPECT_EQ(expect_kept(simulator).json["users"]["ended"], kPlacesOfASite);
+  EXPECT_EQ(simulator.counter(kUpper, Counter::users_cut_short), 0);
 }
 
 TEST(Removal, ADeadSiteThatIsNotRemovedKeepsItsUsers) {

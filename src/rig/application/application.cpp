@@ -43,7 +43,7 @@ ReferenceApplication::ReferenceApplication(const Scenario& scenario, int upper, 
       log_(scenario.settings, upper, state_.log, history),
       first_slot_(state_.next_slot.front()),
       downlink_(scenario, upper, history),
-      file_(std::in_place, scenario.settings, state_.log.cursors.size(), disk, counters) {
+      file_(std::in_place, scenario.settings, log_.places(), state_.log.cursors.size(), disk, counters) {
   log_.start_from_disk(file_->cursors());
   log_.record_start();
 }
@@ -56,7 +56,7 @@ std::size_t ReferenceApplication::unsynced(Nanos now) {
   if (last == kDone) log_.sync(log_.unsynced() - syncing_, now);
   syncing_ = log_.unsynced();
   if (syncing_ > 0) sync_ends_ = now + kSyncTime;
-  if (syncing_ > 0 && file_) file_->write(state_.log.cursors);
+  if (syncing_ > 0 && file_) file_->write(state_.log.cursors, log_.take_aside_changed());
   return log_.unsynced();
 }
 

@@ -48,6 +48,9 @@ class ReferenceApplication final : public upper::Application {
   }
   void gap(UserId user, Seq seq, Seq next, Nanos now) override { log_.gap(user, seq, next, now); }
   void end(UserId user, Seq next, Nanos now) override { log_.end(user, next, now); }
+  std::size_t most_aside() const override { return DeliveryLog::kMostAside; }
+  void set_aside(UserId user, Seq seq, Seq next, Nanos now) override { log_.set_aside(user, seq, next, now); }
+  std::vector<Seq> cursors_aside(UserId user) const override { return log_.synced_aside(user); }
   std::size_t unsynced(Nanos now) override;
   std::span<const upper::DownlinkBlock> downlink(CarrierId carrier, Slot slot) override;
 

@@ -10,31 +10,38 @@
 namespace ranpool::rig {
 
 /// An application's cursors on a real disk. It is overwritten in place, which a full disk allows. Cursors
-/// only rise and none straddles a sector, so a torn write leaves each as it was or as it was to be.
+/// do not straddle sectors, so a torn write leaves each as it was or as it was to be. Those of users that are
+/// set aside follow the places' own. They seldom change, and are then synced before the places' are written.
 class CursorFile {
  public:
   /// The disk and the counters outlive it.
-  CursorFile(const protocol::Settings& settings, std::size_t places, node::Disk& disk,
+  CursorFile(const protocol::Settings& settings, std::size_t places, std::size_t cursors, node::Disk& disk,
              node::Counters& counters);
   CursorFile(const CursorFile&) = delete;
   CursorFile& operator=(const CursorFile&) = delete;
   ~CursorFile() { disk_.wait(); }
 
-  /// By place, as last read or written; zeros if there was no file.
+  /// As last read or written; zeros if there was no file.
   std::span<const Seq> cursors() const { return cursors_; }
   /// Only when it is not busy.
-  void write(std::span<const Seq> cursors);
+  void write(std::span<const Seq> cursors, bool aside_changed);
   /// Of the last write. A failure is counted, and told once.
   node::Disk::State state();
 
  private:
+  void start(std::size_t cursors);
+
   node::Disk& disk_;
   node::Counters& counters_;
   node::Disk::FileNumber file_;
   std::size_t bytes_;
   Arena pages_;
   std::span<Seq> cursors_;
+  std::vector<Seq> of_places_;  ///< that wait for the others' sync
+  std::size_t places_;
   bool writing_ = false;
+  bool aside_unsynced_ = false;
+  bool has_grown_ = false;
 };
 
 }  // namespace ranpool::rig

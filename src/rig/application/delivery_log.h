@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <utility>
 
 #include "protocol/messages.h"
 #include "protocol/settings.h"
@@ -13,8 +14,13 @@ namespace ranpool::rig {
 /// Records each thing that an application is told and moves the place's cursor in one step, which is all
 /// that exactly-once delivery asks. It also has each cursor as it was last synced, which is all that
 /// outlives a reboot.
+///
+/// Cursors lie in rows of one for each place. The first row has the places' own. In the others, a user that
+/// is set aside has its cursor plus one, and 0 is free.
 class DeliveryLog {
  public:
+  static constexpr std::size_t kMostAside = 7;
+
   struct Totals {
     std::atomic<std::uint64_t> published;  ///< `delivered`, once it is committed
     std::uint64_t delivered;
@@ -32,10 +38,11 @@ class DeliveryLog {
   DeliveryLog(const protocol::Settings& settings, int upper, const State& state, history::Recorder& history);
 
   /// Before anything else is called but `handed_over` and `synced`: this life starts from these cursors.
-  void start_from(const std::function<Seq(UserId)>& cursor);
+  void start_from(const std::function<Seq(UserId)>& cursor,
+                  const std::function<std::vector<Seq>(UserId)>& aside);
   /// The same, from its own.
   void start();
-  /// The same, from what was synced: by place, to a disk, or by its own account if that is further.
+  /// The same, from what was synced: to a disk, or by its own account if that is further.
   void start_from_disk(std::span<const Seq> saved);
   /// The history will be told where every cursor starts, since its files may be ahead of this state or
   /// behind.
@@ -43,12 +50,17 @@ class DeliveryLog {
 
   Seq handed_over(UserId user) const { return state_.cursors[place_of(user)]; }
   Seq synced(UserId user) const { return state_.synced[place_of(user)]; }
+  std::vector<Seq> synced_aside(UserId user) const { return aside_in(state_.synced, user); }
+  std::size_t places() const { return places_; }
 
   void deliver(UserId user, Seq seq, Bytes block, Nanos now, bool in_doubt);
   void gap(UserId user, Seq seq, Seq next, Nanos now);
   void end(UserId user, Seq next, Nanos now);
+  void set_aside(UserId user, Seq seq, Seq next, Nanos now);
+  /// Whether any row but the first has changed since the last call.
+  bool take_aside_changed() { return std::exchange(aside_changed_, false); }
 
-  /// Of this life's deliveries, gaps and ends.
+  /// Of this life's deliveries, gaps, ends and settings aside.
   std::size_t unsynced() const { return unsynced_.size(); }
   /// All but this many of the latest are synced.
   void sync(std::size_t but, Nanos now);
@@ -56,14 +68,28 @@ class DeliveryLog {
  private:
   std::size_t place_of(UserId user) const;
   UserId user_at(std::size_t place) const;
+  std::vector<Seq> aside_in(std::span<const Seq> cursors, UserId user) const;
+  /// Where the cursor of the block's user lies.
+  std::size_t index_of(UserId user, Seq seq) const;
   void rewind(Nanos now);
-  void move(UserId user, Seq cursor, Nanos now);
+  /// Moves the cursor of the user that `seq` belongs to, and returns where it was.
+  Seq move(UserId user, Seq seq, Seq next, Nanos now);
+
+  /// One call's change to one cursor, and to a second if it set a user aside.
+  struct Change {
+    std::size_t index = 0;
+    Seq word = 0;
+    std::size_t aside_index = 0;
+    Seq aside_word = 0;
+  };
 
   const protocol::Settings& settings_;
   int upper_;
   State state_;
+  std::size_t places_;
   UndoLog log_;
-  std::deque<protocol::BlockId> unsynced_;
+  std::deque<Change> unsynced_;
+  bool aside_changed_ = false;
   bool records_start_ = false;
 };
 

@@ -21,17 +21,20 @@ RecordedApplication::RecordedApplication(const Scenario& scenario, int upper, hi
       phy_(phy::make_phy(scenario.settings.phy)),
       padded_(kMostBlockBytes + phy::kReadPadding),
       symbols_(phy::downlink_bytes(phy::kMaxPrbs, phy::shape(1, phy::kMaxMcs).qm) + phy::kReadPadding) {
-  log_.start_from([&](UserId user) {
-    const Seq saved = outside.cursor(user);
-    const Seq handed_over = log_.handed_over(user);
-    if (history_is_whole && (saved > handed_over || saved < log_.synced(user))) {
-      throw InputError(fmt::format(
-          "the application's cursor for user {} is {}, but this run has handed over {} blocks: its state {}",
-          user, saved, handed_over,
-          saved > handed_over ? "is from another run" : "was not saved with every block and every end"));
-    }
-    return saved;
-  });
+  log_.start_from(
+      [&](UserId user) {
+        const Seq saved = outside.cursor(user);
+        const Seq handed_over = log_.handed_over(user);
+        if (history_is_whole && (saved > handed_over || saved < log_.synced(user))) {
+          throw InputError(fmt::format(
+              "the application's cursor for user {} is {}, but this run has handed over {} blocks: its state "
+              "{}",
+              user, saved, handed_over,
+              saved > handed_over ? "is from another run" : "was not saved with every block and every end"));
+        }
+        return saved;
+      },
+      [&](UserId user) { return outside.cursors_aside(user); });
   if (!history_is_whole) log_.record_start();
 }
 
@@ -55,6 +58,11 @@ void RecordedApplication::gap(UserId user, Seq seq, Seq next, Nanos now) {
 void RecordedApplication::end(UserId user, Seq next, Nanos now) {
   log_.end(user, next, now);
   outside_.end(user, next, now);
+}
+
+void RecordedApplication::set_aside(UserId user, Seq seq, Seq next, Nanos now) {
+  log_.set_aside(user, seq, next, now);
+  outside_.set_aside(user, seq, next, now);
 }
 
 std::size_t RecordedApplication::unsynced(Nanos now) {

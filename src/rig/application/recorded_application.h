@@ -19,6 +19,9 @@ class RecordedApplication final : public upper::Application {
   void gap(UserId user, Seq seq, Seq next, Nanos now) override;
   std::size_t unsynced(Nanos now) override;
   void end(UserId user, Seq next, Nanos now) override;
+  std::size_t most_aside() const override { return std::min(outside_.most_aside(), DeliveryLog::kMostAside); }
+  void set_aside(UserId user, Seq seq, Seq next, Nanos now) override;
+  std::vector<Seq> cursors_aside(UserId user) const override { return log_.synced_aside(user); }
   std::span<const upper::DownlinkBlock> downlink(CarrierId carrier, Slot slot) override;
   void downlink_rejected(CarrierId carrier, Slot slot, std::string_view reason) override {
     outside_.downlink_rejected(carrier, slot, reason);

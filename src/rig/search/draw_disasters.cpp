@@ -19,17 +19,17 @@ class DisasterDraw {
       using Self = DisasterDraw;
       (this->*dice_.pick({&Self::reboot_one, &Self::reboot_one, &Self::reboot_several, &Self::crash_servers,
                           &Self::cut_power, &Self::cut_power, &Self::restart_again_and_again,
-                          &Self::step_clock}))();
+                          &Self::step_clock, &Self::split, &Self::split, &Self::restart_in_turn}))();
     }
     if (dice_.chance(0.3)) stop_upper_first();
     if (dice_.chance(0.25)) fill_disks();
-    bring_back_the_dead();
     // A place is empty for a while between two users, so a few that hardly stay may have nothing to send.
     if (Nanos& stay = scenario_.traffic.user_stay; stay > 0 && settings_.users_per_site() < 8)
       stay = std::max(stay, kProbe / 2);
     const Nanos probe = calm_from(scenario_) + kRecovery;
     events_.push_back(make_surge(scenario_, 0.5, probe, kProbe));
     scenario_.duration = probe + kProbe;
+    bring_back_the_dead();
     std::ranges::stable_sort(events_, {}, &Event::start);
   }
 
@@ -91,6 +91,36 @@ class DisasterDraw {
     if (dice_.chance(0.5)) strike(step.node, 0.6, at_ + micros(dice_.between(0, (step.end - at_) / 1000)));
   }
 
+  /// The network falls into two sides that may each serve. Nodes change sides, often while they reboot.
+  void split() {
+    std::vector<std::pair<NodeId, bool>> sides;
+    const int first = dice_.below(settings_.servers);
+    for (int i = 0; i < settings_.servers; ++i)
+      sides.emplace_back(NodeId::server((first + i) % settings_.servers), dice_.chance(0.9) == (i % 4 < 2));
+    for (int i = 0; i < settings_.sites; ++i) sides.emplace_back(NodeId::site(i), dice_.chance(0.3));
+    for (int i = 0; i < settings_.uppers; ++i) sides.emplace_back(NodeId::upper(i), dice_.chance(0.8));
+    for (int left = dice_.pick({1, 2, 2, 3}); left > 0; --left) {
+      Event cut = make_event(Action::kPartition, {}, at_, dice_.span(millis(8), millis(70)));
+      for (const auto& [node, side] : sides) (side ? cut.nodes : cut.from).push_back(node);
+      cut.one_way = dice_.chance(0.1);
+      if (!cut.nodes.empty() && !cut.from.empty()) events_.push_back(cut);
+      at_ = cut.end;
+      for (auto& [node, side] : sides) {
+        if (!dice_.chance(node.kind() == NodeKind::kSite ? 0.6 : 0.15)) continue;
+        side = !side;
+        if (dice_.chance(0.7)) strike(node, 0.85, at_ - dice_.span(micros(1), millis(4)));
+      }
+    }
+  }
+  /// While a site is away, at intervals about as long as it takes to learn that one restart lost nothing.
+  void restart_in_turn() {
+    const Nanos start = at_;
+    for (int left = dice_.pick({2, 2, 3}); left > 0; --left)
+      at_ = strike(server(), 0.7, at_ + dice_.span(micros(500), millis(40)));
+    if (dice_.chance(0.3)) strike(upper(), 0.5, micros(dice_.between(start / 1000, at_ / 1000)));
+    events_.push_back(make_event(Action::kReboot, site(), start, at_ - start + downtime()));
+  }
+
   /// Blocks are normally held for a millisecond. This leaves many held when the rest strikes.
   void stop_upper_first() {
     const Nanos start = micros(dice_.between(0, at_ / 1000));
@@ -111,15 +141,15 @@ class DisasterDraw {
   }
 
   /// A site's lost users end only on proof that no server has more of their blocks, and the dead give none.
+  /// They return only after the probe, since new users must not wait for them.
   void bring_back_the_dead() {
     const bool site_reboots = std::ranges::any_of(events_, is_site_reboot);
     const auto empties_a_server = [](const Event& event) {
       return is_server_crash(event) || event.action == Action::kDrain;
     };
     if (!site_reboots || std::ranges::count_if(events_, empties_a_server) < 2) return;
-    const Nanos calm = calm_from(scenario_);
     for (Event& event : events_) {
-      if (event.end == kNever) event.end = calm + micros(1);
+      if (event.end == kNever) event.end = scenario_.duration + micros(1);
     }
   }
 

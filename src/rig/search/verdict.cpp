@@ -58,7 +58,8 @@ const Event* probe_of(const Scenario& scenario) {
   if (scenario.events.size() < 2) return nullptr;
   const Event& last = scenario.events.back();
   const auto is_long_over = [&](const Event& event) {
-    return (event.end == kNever ? event.start : over_at(event)) + kRecovery <= last.start;
+    return (is_server_crash(event) && event.end > last.end ? event.start : over_at(event)) + kRecovery <=
+           last.start;
   };
   const bool is_probe =
       last.uplink_load >= 0.5 && last.downlink_load >= 0.5 && last.end - last.start >= kProbe;
@@ -107,13 +108,11 @@ std::string breach(const Scenario& scenario, const Json& json) {
 
 std::string lateness(const Scenario& scenario, const Report& report, Coverage& coverage) {
   if (!must_be_on_time(scenario)) return {};
-  const Json& surges = report.json.at("surges");
-  coverage.surges_judged += surges.size();
-  const char* death = std::ranges::any_of(scenario.events, is_server_crash) ? ", with a crash" : "";
-  if (!report.on_time) return fmt::format("broke on_time{}", death);
-  const auto is_late = [](const Json& surge) { return surge.at("on_time_share") < kOnTimeShare; };
-  return std::any_of(surges.begin(), surges.end(), is_late) ? fmt::format("broke on_time in a surge{}", death)
-                                                            : "";
+  coverage.surges_judged += report.json.at("surges").size();
+  if (report.on_time) return {};
+  const bool only_in_a_surge = report.json.at("uplink").at("on_time_share") >= kOnTimeShare;
+  return fmt::format("broke on_time{}{}", only_in_a_surge ? " in a surge" : "",
+                     std::ranges::any_of(scenario.events, is_server_crash) ? ", with a crash" : "");
 }
 
 void add(Coverage& coverage, const RunFacts& facts, const Json& json) {

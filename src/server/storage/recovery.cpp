@@ -53,7 +53,7 @@ void Recovery::on_recall(Site& site, const Recall& recall) {
   if (HeldBlock* held = store_.find(recall.block)) return releaser_.hurry(*held);
   // Parts that have come are kept, so that a large record gets through a lossy link.
   const Wanted* known = wanted_.find(recall.block);
-  if (known == nullptr || known->parts_missing > 0) sites_.to(site).add(Pull{recall.block});
+  if (known == nullptr || known->parts_missing > 0) sites_.to(site).add(Pull{recall.block, recall.failures});
 }
 
 Recovery::Wanted* Recovery::begin(Site& site, const RecordPart& part) {
@@ -81,6 +81,7 @@ bool Recovery::on_part(Site& site, const RecordPart& part, Bytes bytes) {
   if (wanted == nullptr) wanted = begin(site, part);
   if (wanted == nullptr || wanted->parts_missing == 0 || wanted->record.size() != part.total) return true;
   wanted->heard = context_.now;
+  wanted->failures = std::max(wanted->failures, part.failures);
   if (!std::exchange(wanted->arrived[part.index], true)) {
     copy_bytes(bytes, wanted->record.data() + at);
     --wanted->parts_missing;
@@ -124,7 +125,7 @@ bool Recovery::on_job_done(node::Job& done) {
     store_.on_recovered({job->id, attempt}, job->block());
     context_.count(node::Counter::redecoded_blocks);
   } else {
-    sites_.to(*wanted.site).add(Undecodable{job->id});
+    sites_.to(*wanted.site).add(Undecodable{job->id, wanted.failures});
   }
   forget(wanted);
   start_jobs();
@@ -148,16 +149,32 @@ bool Recovery::on_vouch(const Vouch& vouch) {
   return true;
 }
 
+bool Recovery::answers_for(int site) const {
+  return site >= 0 && site < context_.settings.sites &&
+         context_.settings.shard_of_site(site) == context_.shard;
+}
+
+bool Recovery::on_survey(NodeId upper, const Survey& survey) {
+  if (!answers_for(survey.site)) return false;
+  const std::size_t count = store_.count_of_site(survey.site);
+  if (count > Inventory::kMostBlocks) return true;
+  answers_.readdress(upper);
+  const auto length = static_cast<std::uint16_t>(count * wire_size<BlockId>());
+  WireWriter blocks = answers_.add(Inventory{survey, is_intact(survey.site), length}, length);
+  store_.for_each_of_site(survey.site, [&](const HeldBlock& block) { blocks.put(block.id); });
+  answers_.flush();
+  return true;
+}
+
 bool Recovery::on_census(NodeId upper, Bytes payload) {
   answers_.readdress(upper);
   const bool good = for_each_entry<Census>(payload, [&](const Census& census) {
     const int site = context_.settings.site_of_user(census.block.user);
-    if (site < 0 || site >= context_.settings.sites) return false;
+    if (!answers_for(site)) return false;
     HeldBlock* first = store_.first_from(census.block);
     if (first != nullptr) releaser_.hurry(*first);
-    answers_.add(Holding{
-        census, first != nullptr ? first->id.seq : Holding::kNone, store_.after_newest(census.block.user),
-        context_.is_original() || vouched_[site] == context_.host.life(), store_.has_served(site)});
+    answers_.add(Holding{census, first != nullptr ? first->id.seq : Holding::kNone,
+                         store_.after_newest(census.block.user), is_intact(site), store_.has_served(site)});
     return true;
   });
   answers_.flush();

@@ -16,6 +16,7 @@ class Recovery {
   /// These return whether the datagram, or the message, was good.
   bool on_site_datagram(const node::Datagram& datagram);
   bool on_census(NodeId upper, Bytes payload);
+  bool on_survey(NodeId upper, const protocol::Survey& survey);
   bool on_vouch(const protocol::Vouch& vouch);
   /// Whether the job was one of its own.
   bool on_job_done(node::Job& done);
@@ -28,6 +29,7 @@ class Recovery {
     Buffer record;
     ArenaArray<bool> arrived;
     std::size_t parts_missing = 0;
+    std::uint8_t failures = 0;
     Nanos heard = 0;
     protocol::ListHook hook;
   };
@@ -39,6 +41,9 @@ class Recovery {
   void start_jobs();
   void submit(Arena::Ptr<RedecodeJob> job);
   void forget(Wanted& wanted);
+  /// Whether this shard would hold the site's blocks. "None" from any other would pass for proof.
+  bool answers_for(int site) const;
+  bool is_intact(int site) const { return context_.is_original() || vouched_[site] == context_.host.life(); }
 
   protocol::Context& context_;
   Sites& sites_;

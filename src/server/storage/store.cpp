@@ -15,6 +15,8 @@ constexpr std::size_t kRepairWindowBytes = kMegabyte / 2;
 // For a repair's receipt. It doubles while none comes.
 constexpr Nanos kShortestRepairWait = millis(2);
 constexpr Nanos kLongestRepairWait = millis(32);
+// Once for what is in flight, and once for blocks that the others wait for.
+constexpr std::size_t kReserve = 32 * kMegabyte;
 constexpr std::size_t kUserLists = 4093;
 // A copy and its receipt may each wait a heartbeat for company.
 constexpr int kReceiptHeartbeats = 4;
@@ -41,12 +43,12 @@ Store::Store(protocol::Context& context, Peers& peers, Sites& sites, Releaser& r
       sites_(sites),
       releaser_(releaser),
       spool_(context, spool),
-      // Admission keeps to `held_bytes`. The rest is for partners' copies and for what is already in flight.
-      arena_(2 * context.settings.held_bytes + 64 * kMegabyte + kMostGrowthOnRestore * spool_.bytes_found(),
-             context.host.prefault() ? 16 * kMegabyte / context.settings.shards : 0),
+      // Admission keeps to `held_bytes`. As much again is for the copies of servers that die or drain.
+      ceiling_(2 * context.settings.held_bytes + 2 * kReserve + kMostGrowthOnRestore * spool_.bytes_found()),
+      arena_(ceiling_, context.host.prefault() ? 16 * kMegabyte / context.settings.shards : 0),
       partners_(peers.size()),
       by_user_(kUserLists),
-      served_(context.settings.sites),
+      of_sites_(context.settings.sites),
       blocks_(arena_, buckets_for(context)),
       bytes_by_upper_(context.settings.uppers),
       repair_allowance_(kRepairBytesPerSlot / context.settings.shards),
@@ -116,7 +118,8 @@ HeldBlock* Store::insert(const protocol::Copy& copy, Bytes bytes) {
   block->attempt = copy.attempt;
   block->at_mark = copy.at_mark;
   of_user(copy.block.user).push_back(*block);
-  served_[copy.attempt.site] = true;
+  of_sites_[copy.attempt.site].served = true;
+  ++of_sites_[copy.attempt.site].count;
   bytes_ += footprint(bytes.size());
   bytes_of_upper(copy.block.user) += footprint(bytes.size());
   if (block->at_mark) at_mark_bytes_ += footprint(bytes.size());
@@ -128,12 +131,20 @@ void Store::announce(HeldBlock& block, std::uint64_t digest) {
   context_.host.history().record(history::Hold{block.id.user, block.id.seq, digest, context_.now});
 }
 
-HeldBlock* Store::hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t digest) {
+bool Store::fits(std::size_t block_bytes, bool is_awaited) const {
+  return bytes_ + spool_.held_by_others() + footprint(block_bytes) + (is_awaited ? 0 : kReserve) <= ceiling_;
+}
+
+HeldBlock* Store::hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t digest, bool is_awaited) {
   HeldBlock* block = blocks_.find(copy.block);
   if (block != nullptr) {
     const auto lock = spool_.lock(*block);
     if (copy.attempt.slot > block->attempt.slot) block->attempt = copy.attempt;
     return block;
+  }
+  if (!fits(bytes.size(), is_awaited)) {
+    context_.count(node::Counter::out_of_memory);
+    return nullptr;
   }
   block = insert(copy, bytes);
   if (block == nullptr) return nullptr;
@@ -210,13 +221,13 @@ void Store::send_copy(HeldBlock& block, NodeId preferred, NodeId avoided) {
   block.copy = HeldBlock::Copy::kSent;
   block.partner = target;
   block.copy_time = context_.now;
-  (is_fresh(block) ? sent_ : repairing_).push_back(block);
+  (is_fresh(block.attempt) ? sent_ : repairing_).push_back(block);
   sent_bytes_ += footprint(block.bytes.size());
 }
 
 // The site judges by its own clock. This only spares the link, so it allows for this clock being wrong.
-bool Store::is_fresh(const HeldBlock& block) const {
-  return context_.now <= context_.settings.deadline_of(block.attempt.slot) + 2 * kSlotTime;
+bool Store::is_fresh(const protocol::AttemptId& attempt) const {
+  return context_.now <= context_.settings.deadline_of(attempt.slot) + 2 * kSlotTime;
 }
 
 Nanos Store::receipt_due(const HeldBlock& block) const {
@@ -225,13 +236,13 @@ Nanos Store::receipt_due(const HeldBlock& block) const {
 
 void Store::acknowledge(HeldBlock& block) {
   block.ack = HeldBlock::Ack::kSent;
-  if (is_fresh(block))
+  if (is_fresh(block.attempt))
     sites_.to(*sites_.find(block.attempt.site), slot_start(block.attempt.slot) + context_.timing.verdicts)
         .add(protocol::Verdict{block.attempt, block.id, true});
 }
 
 Store::Held Store::on_passed(const Passed& passed, Bytes bytes, std::uint64_t digest) {
-  HeldBlock* block = hold(passed.copy, bytes, digest);
+  HeldBlock* block = hold(passed.copy, bytes, digest, passed.copy.at_mark);
   if (block == nullptr) return Held::kNoMemory;
   if (context_.planted(PlantedBug::kAckBeforeCopy)) acknowledge(*block);
   if (is_paired(*block) && !peers_.is_absent(block->partner)) {
@@ -245,7 +256,7 @@ Store::Held Store::on_passed(const Passed& passed, Bytes bytes, std::uint64_t di
 }
 
 void Store::on_recovered(const protocol::Copy& copy, Bytes bytes) {
-  HeldBlock* block = hold(copy, bytes, history::digest(bytes));
+  HeldBlock* block = hold(copy, bytes, history::digest(bytes), true);
   if (block == nullptr) return;
   releaser_.release(*block);
   if (!block->copy_hook.is_linked()) wanted_.push_back(*block);
@@ -253,7 +264,7 @@ void Store::on_recovered(const protocol::Copy& copy, Bytes bytes) {
 
 bool Store::on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes) {
   if (!is_sound(copy, bytes)) return false;
-  HeldBlock* block = hold(copy, bytes, history::digest(bytes));
+  HeldBlock* block = hold(copy, bytes, history::digest(bytes), copy.at_mark && is_fresh(copy.attempt));
   if (block == nullptr) return true;
   if (pair(*block, from)) acknowledge(*block);
   releaser_.release(*block);
@@ -275,6 +286,7 @@ void Store::on_confirm(const protocol::BlockId& id) {
   bytes_ -= footprint(block->bytes.size());
   bytes_of_upper(id.user) -= footprint(block->bytes.size());
   if (block->at_mark) at_mark_bytes_ -= footprint(block->bytes.size());
+  --of_sites_[block->attempt.site].count;
   spool_.forget(*block);
   blocks_.erase(*block);
 }

@@ -27,7 +27,20 @@ class Store {
   /// One more than the highest number among the blocks of the user that came last, or 0.
   Seq after_newest(UserId user);
   /// Whether this life has held a block of the site.
-  bool has_served(int site) const { return served_[site]; }
+  bool has_served(int site) const { return of_sites_[site].served; }
+  std::size_t count_of_site(int site) const { return of_sites_[site].count; }
+  template <typename Visit>
+  void for_each_of_site(int site, Visit&& visit) {
+    const UserId users = context_.settings.users_per_site();
+    std::size_t left = count_of_site(site);
+    for (UserId user = site * users; left > 0 && user < (site + 1) * users; ++user) {
+      for (const HeldBlock& block : of_user(user)) {
+        if (block.id.user != user) continue;
+        visit(block);
+        --left;
+      }
+    }
+  }
   const protocol::BlockTable<HeldBlock>& blocks() const { return blocks_; }
   /// Whether there is memory to admit the block.
   bool has_room(const protocol::PlanEntry& entry);
@@ -60,12 +73,18 @@ class Store {
     Queue paired;  ///< in the order paired
     std::int64_t count = 0;
   };
+  struct OfSite {
+    std::size_t count = 0;
+    bool served = false;
+  };
 
   bool is_sound(const protocol::Copy& copy, Bytes bytes);
   HeldBlock* insert(const protocol::Copy& copy, Bytes bytes);
   void announce(HeldBlock& block, std::uint64_t digest);
   HeldBlock* restore(const protocol::Copy& copy, Bytes bytes);
-  HeldBlock* hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t digest);
+  /// `is_awaited`: its user's stream waits for this very block.
+  bool fits(std::size_t block_bytes, bool is_awaited) const;
+  HeldBlock* hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t digest, bool is_awaited);
   bool is_paired(const HeldBlock& block) const;
   /// Takes the block out of its queue, as one that wants a copy.
   void detach(HeldBlock& block);
@@ -74,7 +93,7 @@ class Store {
   /// Sends to `preferred` if it can be reached, and otherwise to the next of the site's servers that can.
   void send_copy(HeldBlock& block, NodeId preferred, NodeId avoided);
   /// An ACK may still wait for its copy.
-  bool is_fresh(const HeldBlock& block) const;
+  bool is_fresh(const protocol::AttemptId& attempt) const;
   Nanos receipt_due(const HeldBlock& block) const;
   void repair(bool has_spare_time);
   std::size_t& bytes_of_upper(UserId user);
@@ -86,6 +105,7 @@ class Store {
   Sites& sites_;
   Releaser& releaser_;
   spool::Spool spool_;
+  std::size_t ceiling_;  ///< for all of the server's shards together
   /// Apart from the node's own, so that a long outage of the upper layers cannot starve the slot path.
   Arena arena_;
   Queue restored_;
@@ -94,7 +114,7 @@ class Store {
   Queue repairing_;  ///< the others
   std::vector<Partner> partners_;
   std::vector<OfUsers> by_user_;  ///< users share these
-  std::vector<bool> served_;
+  std::vector<OfSite> of_sites_;
   protocol::BlockTable<HeldBlock> blocks_;
   std::size_t bytes_ = 0;
   std::vector<std::size_t> bytes_by_upper_;

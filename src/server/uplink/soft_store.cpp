@@ -71,9 +71,10 @@ bool SoftStore::prepare(const protocol::PlanEntry& entry, NodeId partner) {
   bool all = true;
   for (std::uint8_t transmission = 0; transmission < entry.transmission; ++transmission) {
     if (block != nullptr && block->earlier(entry, transmission) != nullptr) continue;
-    if (context_.settings.soft_state == protocol::SoftState::kNone || peers_.is_down(partner)) continue;
+    if (context_.settings.soft_state == protocol::SoftState::kNone) continue;
+    // A partner that is down may only be a stranger, as the owner is to a new standby in a large pool.
     peers_.to(partner).add(protocol::Fetch{entry.block, transmission});
-    all = false;
+    all &= peers_.is_down(partner);
   }
   return all;
 }
@@ -111,7 +112,7 @@ bool SoftStore::on_chunk(const protocol::SoftChunk& chunk, Bytes bytes) {
   std::size_t& arrived = block->arrived[entry.transmission];
   const bool same = kept.buffer && kept.reception.allocation.slot == chunk.slot && kept.buffer.size() == size;
   if (!same) {
-    if (chunk.offset != 0) return true;
+    if (chunk.offset != 0 || (kept.buffer && chunk.slot < kept.reception.allocation.slot)) return true;
     kept.buffer = context_.arena.buffer(size);
     if (!kept.buffer) return true;
     kept.reception = {allocation, chunk.width, kept.buffer.data()};
