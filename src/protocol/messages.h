@@ -11,7 +11,7 @@
 namespace ranpool::protocol {
 
 /// Changes whenever a layout or a meaning does.
-inline constexpr std::uint32_t kVersion = 4;
+inline constexpr std::uint32_t kVersion = 5;
 
 struct Pair {
   NodeId owner;
@@ -101,8 +101,10 @@ struct Presence {
 /// Server. A block is admitted by a C-plane message instead.
 struct Refusal {
   static constexpr std::uint8_t kType = 70;
+  enum class Cause : std::uint8_t { kCores, kLink, kSiteLink, kPort, kMemory, kAlone };
   std::uint16_t index = 0;
-  constexpr auto fields() { return std::tie(index); }
+  Cause cause = Cause::kCores;
+  constexpr auto fields() { return std::tie(index, cause); }
 };
 
 struct Verdict {
@@ -127,9 +129,10 @@ struct Manifest {
 struct Hello {
   static constexpr std::uint8_t kType = 80;
   bool hears_you = false;
-  bool more_follow = false;  ///< the next comes within a heartbeat
-  bool wants_own = false;    ///< the batches of the receiver's shards are not to stand in for its heartbeats
-  constexpr auto fields() { return std::tie(hears_you, more_follow, wants_own); }
+  bool more_follow = false;   ///< the next comes within a heartbeat
+  bool wants_own = false;     ///< the batches of the receiver's shards are not to stand in for its heartbeats
+  std::uint64_t stalled = 0;  ///< a bit for each of the sender's shards that has missed its turn
+  constexpr auto fields() { return std::tie(hears_you, more_follow, wants_own, stalled); }
   bool operator==(const Hello&) const = default;
 };
 

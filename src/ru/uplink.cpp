@@ -1,5 +1,7 @@
 #include "ru/uplink.h"
 
+#include "protocol/refusal_counters.h"
+
 namespace ranpool::ru {
 
 using history::End;
@@ -39,6 +41,7 @@ void Uplink::plan(Slot slot) {
       attempt.block = blocks[index];
       attempt.outcome.t = context_.settings.deadline_of(slot);
     } else {
+      context_.count(node::Counter::refused_for_plan_limit);
       mac_.on_outcome(blocks[index], {.end = End::kRefused, .t = context_.now, .server = {}});
     }
   }
@@ -98,12 +101,15 @@ bool Uplink::on_grant(const node::Datagram& datagram, Slot slot, const fronthaul
 bool Uplink::on_refusal(const node::Datagram& datagram, Slot slot, const protocol::Refusal& refusal) {
   OpenSlot* open = find(slot);
   if (open == nullptr || datagram.arrived > context_.settings.deadline_of(slot)) return true;
-  if (refusal.index >= open->attempts.size() || !open->pair.has(datagram.envelope.from)) return false;
+  if (refusal.index >= open->attempts.size() || !open->pair.has(datagram.envelope.from) ||
+      !is_valid(refusal.cause))
+    return false;
   Attempt& attempt = open->attempts[refusal.index];
   if (attempt.ended || attempt.section.width != 0) return true;
   attempt.outcome.server = datagram.envelope.from;
   --open->undecided;
   ++open->turned_away;
+  context_.count(counters_of(refusal.cause).at_site);
   end(attempt, End::kRefused, datagram.arrived);
   return true;
 }

@@ -3,11 +3,14 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "protocol/refusal_counters.h"
+
 namespace ranpool::rig::sim {
 namespace {
 
 using node::Counter;
 using node::Scheduler;
+using protocol::refusals;
 
 constexpr std::uint64_t kStallSeed = 0x7374616C6C;
 // Any other happening is the end of that core's activity.
@@ -15,10 +18,6 @@ constexpr std::uint32_t kRoundAlarm = 1 << 20;
 
 DatagramCost cost_in_turn(const Packet& packet) {
   return packet.envelope.from.kind() == NodeKind::kServer ? kHandleCost : kKeepCost;
-}
-
-std::int64_t refusals(const node::Counters& counters) {
-  return counters.get(Counter::refused_link) + counters.get(Counter::refused_cores);
 }
 
 }  // namespace

@@ -88,7 +88,7 @@ Request UplinkAdmission::request_for(const UplinkSlot& slot, const Attempt& atte
           .waited = attempt.entry.waited};
 }
 
-// Blocks that are decoded again compete as the site's own traffic, so they get only what is left for it.
+// Blocks that are decoded again are the site's oldest, and so go before its others.
 Request UplinkAdmission::request_for_records(const UplinkSlot& slot) const {
   constexpr int kTypicalPrbs = 32;
   constexpr int kTypicalMcs = 14;
@@ -99,7 +99,8 @@ Request UplinkAdmission::request_for_records(const UplinkSlot& slot) const {
   return {.place = slot.place(parts_),
           .work = {jobs, uplink_packets(settings, bytes, 0), bytes},
           .bytes = static_cast<std::int32_t>(bytes),
-          .index = kRecords};
+          .index = kRecords,
+          .waited = UINT8_MAX - 1};
 }
 
 void UplinkAdmission::request(UplinkSlot& slot) {
@@ -137,7 +138,7 @@ void UplinkAdmission::on_answers(std::span<const Request> answers) {
   for (const Request& request : answers) {
     if (request.index == kRecords && request.answer == Answer::kGranted) {
       parts_.sites.to(*parts_.sites.find(request.place.site))
-          .add(protocol::RecordBytes{static_cast<std::uint32_t>(request.bytes)});
+          .add(protocol::RecordBytes{static_cast<std::uint32_t>(request.bytes), request.place.slot});
     }
     const auto [slot, attempt] = find_attempt(slots_, request.place.site, request.place.slot, request.index);
     if (attempt == nullptr) continue;
