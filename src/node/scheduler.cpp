@@ -15,8 +15,8 @@ constexpr Nanos kShardPatience = micros(30);
 constexpr Nanos kHeartbeatPatience = micros(5);
 // However many packets come, a core spends some of its time on the jobs that they bring.
 constexpr Nanos kLongestRest = micros(25);
-// Less is done sooner by the core that has just read its samples.
-constexpr Nanos kWorthStealing = micros(12);
+// Small jobs leave their core only from a queue of more than this.
+constexpr Nanos kLongQueue = micros(150);
 // Deadlines within one slot differ by less, and a core then prefers its own jobs.
 constexpr Nanos kMuchEarlier = kSlotTime / 2;
 // Each look at another shard is a cache miss, so a core that has work looks at only a few between steps.
@@ -83,35 +83,42 @@ std::optional<Scheduler::Work> Scheduler::take_step(int core, int looks, Nanos c
   self.looked = (first + looks) % shape_.shards;
   for (;;) {
     int best = 0;
+    bool steals = false;
     Nanos earliest = kNever;
-    const auto consider = [&](int shard, Nanos deadline, Nanos handicap) {
+    const auto consider = [&](int shard, bool as_thief) {
+      const Nanos deadline = (as_thief ? parts_[shard].offered : parts_[shard].own)[lane].get();
+      const Nanos handicap = as_thief ? kMuchEarlier : 0;
       if (deadline != kNever && deadline + handicap < earliest)
-        std::tie(best, earliest) = std::pair(shard, deadline + handicap);
+        std::tie(best, steals, earliest) = std::tuple(shard, as_thief, deadline + handicap);
     };
-    for (const int shard : self.homes) consider(shard, parts_[shard].own[lane].get(), 0);
-    if (self.adopted >= 0) consider(self.adopted, parts_[self.adopted].own[lane].get(), 0);
-    for (int look = 0; look <= looks; ++look) {
-      const int shard = look == 0 ? self.victim : (first + look) % shape_.shards;
-      consider(shard, parts_[shard].offered[lane].get(), kMuchEarlier);
-    }
+    for (const int shard : self.homes) consider(shard, false);
+    if (self.adopted >= 0) consider(self.adopted, false);
+    for (int look = 0; look <= looks; ++look)
+      consider(look == 0 ? self.victim : (first + look) % shape_.shards, true);
     if (earliest == kNever) return std::nullopt;
     Part& part = parts_[best];
     if (part.home != core) self.victim = best;
     const std::scoped_lock lock(part.lock);
-    const std::optional<Step> step = part.queue.take(lane, clock);
+    const std::optional<Step> step =
+        part.queue.take(lane, clock, steals ? for_thieves(part) : TaskQueue::Sizes::kAll);
     publish(part);
     if (step) return Work{best, step};
   }
+}
+
+// A lane's cores need not be its shard's.
+TaskQueue::Sizes Scheduler::for_thieves(const Part& part) const {
+  return shape_.lanes > 1 || part.queue.small_backlog() > kLongQueue ? TaskQueue::Sizes::kAll
+                                                                     : TaskQueue::Sizes::kLarge;
 }
 
 void Scheduler::publish(Part& part) const {
   const auto set = [](Published& published, Nanos deadline) {
     if (std::abs(published.get() - deadline) > kMuchEarlier / 4) published.value.store(deadline, kRelaxed);
   };
-  const bool offers = shape_.lanes > 1 || part.queue.backlog() > kWorthStealing;
   for (int lane = 0; lane < shape_.lanes; ++lane) {
     set(part.own[lane], part.queue.earliest(lane));
-    set(part.offered[lane], offers ? part.queue.earliest(lane) : kNever);
+    set(part.offered[lane], part.queue.earliest(lane, for_thieves(part)));
   }
   part.has_done.store(part.queue.has_done(), kRelaxed);
 }

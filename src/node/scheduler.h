@@ -15,7 +15,7 @@ namespace ranpool::node {
 /// A server's *parts* are its shards and, last, its heartbeats. In a *round* one core reads a part's queue,
 /// gives it a turn and sends what it wrote. Each part has a home core, whose cache holds its state, and any
 /// other core takes a round that is overdue. Between rounds a core runs its own shards' jobs, and steals
-/// another's when it has none or theirs are more urgent.
+/// another's large ones when it has none or theirs are more urgent.
 ///
 /// `now` is monotonic, and `clock` is the node's own time, which jobs are dated by.
 class Scheduler {
@@ -84,7 +84,7 @@ class Scheduler {
         : home(its_home), own(lanes), offered(lanes), queue(lanes, jobs) {}
 
     const int home;
-    /// The earliest deadline in each lane, and the same if there is enough work to be worth stealing.
+    /// The earliest deadline in each lane, and that of the jobs that are worth stealing.
     std::vector<Published> own;
     std::vector<Published> offered;
     alignas(64) std::atomic<Nanos> due = kLongAgo;
@@ -107,6 +107,7 @@ class Scheduler {
   bool claim(int part, bool at_home, Nanos now);
   std::optional<Work> take_step(int core, int looks, Nanos clock);
   static void lower_due(Part& part, Nanos due);
+  TaskQueue::Sizes for_thieves(const Part& part) const;
   void publish(Part& part) const;
 
   Shape shape_;

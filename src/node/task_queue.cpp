@@ -32,7 +32,10 @@ Nanos Step::run(phy::Phy& phy) const {
 }
 
 TaskQueue::TaskQueue(int lanes, std::size_t capacity) : lanes_(lanes), done_(capacity) {
-  for (auto& lane : lanes_) lane.reserve(capacity);
+  for (Lane& lane : lanes_) {
+    lane.small.reserve(capacity);
+    lane.large.reserve(capacity);
+  }
 }
 
 void TaskQueue::push(Job& job) {
@@ -44,17 +47,23 @@ void TaskQueue::push(Job& job) {
 }
 
 void TaskQueue::enqueue(Job& job, std::uint64_t order, bool prepared) {
-  auto& heap = lanes_[job.lane];
-  const auto cost =
-      static_cast<std::int32_t>(job.by_table > 0 ? std::min(job.by_table, millis(1)) : millis(1));
-  backlog_ += cost;
+  const bool is_small = job.by_table > 0 && job.by_table < kSmallJob;
+  Heap& heap = is_small ? lanes_[job.lane].small : lanes_[job.lane].large;
+  const auto cost = static_cast<std::int32_t>(is_small ? job.by_table : 0);
+  small_backlog_ += cost;
   heap.push_back({job.deadline, order, &job, cost, prepared});
   std::push_heap(heap.begin(), heap.end(), std::greater{});
 }
 
-std::optional<Step> TaskQueue::take(int lane, Nanos now) {
-  auto& heap = lanes_[lane];
-  while (!heap.empty()) {
+Nanos TaskQueue::earliest(int lane, Sizes sizes) const {
+  const Heap& heap = lanes_[lane].is_small_next(sizes) ? lanes_[lane].small : lanes_[lane].large;
+  return heap.empty() ? kNever : heap.front().deadline;
+}
+
+std::optional<Step> TaskQueue::take(int lane, Nanos now, Sizes sizes) {
+  for (;;) {
+    Heap& heap = lanes_[lane].is_small_next(sizes) ? lanes_[lane].small : lanes_[lane].large;
+    if (heap.empty()) return std::nullopt;
     const Entry entry = heap.front();
     Job& job = *entry.job;
     job.warm();
@@ -73,11 +82,10 @@ std::optional<Step> TaskQueue::take(int lane, Nanos now) {
     if (job.next_task == job.task_count) pop(heap);
     return Step{&job, Step::Kind::kTask, task, entry.order};
   }
-  return std::nullopt;
 }
 
-void TaskQueue::pop(std::vector<Entry>& heap) {
-  backlog_ -= heap.front().cost;
+void TaskQueue::pop(Heap& heap) {
+  small_backlog_ -= heap.front().small_cost;
   std::pop_heap(heap.begin(), heap.end(), std::greater{});
   heap.pop_back();
 }

@@ -76,6 +76,15 @@ TEST_F(ThreeCores, ASmallJobStaysAtHomeAndALargeOneIsStolen) {
   EXPECT_EQ(job_for(1), large);
 }
 
+TEST_F(ThreeCores, AThiefPassesOverSmallJobsUnlessTheirQueueIsLong) {
+  Job* small = post(0, 0, micros(2));
+  Job* large = post(0, micros(100), micros(100));
+  EXPECT_EQ(job_for(1), large);
+  EXPECT_EQ(job_for(1), nullptr);
+  for (int more = 0; more < 10; ++more) post(0, micros(20), micros(20));
+  EXPECT_EQ(job_for(1), small);
+}
+
 TEST_F(ThreeCores, AnotherShardsEarlierSlotComesBeforeACoresOwnJobs) {
   Job* own = post(0, kSlotTime, micros(100));
   Job* earlier = post(1, 0, micros(100));
