@@ -46,7 +46,8 @@ void Heartbeats::on_datagram(const node::Datagram& datagram, Nanos now) {
     sender.newest_sent = datagram.envelope.sent;
     sender.promised = hello.more_follow;
     sender.wants_own = hello.wants_own;
-    if (hello.hears_you != sender.state.hears_me) liveness_.set_hears_me(from, hello.hears_you);
+    if (hello.hears_you != sender.state.hears_me || hello.stalled != sender.state.stalled)
+      liveness_.on_hello(from, hello);
   };
   const bool good = context_.is_server(from) &&
                     fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
@@ -120,16 +121,19 @@ Nanos Heartbeats::greet() {
   const protocol::Timing& timing = context_.timing;
   const bool retiring = liveness_.stage() == Liveness::Stage::kRetiring;
   const bool wants_own = context_.settings.shards > kFewShards || now < liveness_.lagged() + kLagLasts;
+  // A busy shard's turns are late too, by up to a heartbeat.
+  const std::uint64_t stalled = liveness_.waiting_since(now - context_.settings.silence - timing.heartbeat);
   Nanos due = kNever;
   for (const NodeId server : liveness_.contacts()) {
     Contact& contact = contacts_[server.index()];
     const bool is_up = !contact.state.down;
-    const Hello hello{is_up && !retiring, is_up && now < liveness_.assured_until(server), wants_own};
+    const Hello hello{is_up && !retiring, is_up && now < liveness_.assured_until(server), wants_own, stalled};
     const auto next = [&] {
       const Nanos beacon = contact.greeted + timing.beacon;
       if (!hello.more_follow) return beacon;
-      const Nanos after_batch =
-          contact.wants_own ? kLongAgo : liveness_.batch_sent(server) + timing.heartbeat * 5 / 4;
+      const Nanos after_batch = contact.wants_own || stalled != 0
+                                    ? kLongAgo
+                                    : liveness_.batch_sent(server) + timing.heartbeat * 5 / 4;
       return std::min(beacon, std::max(contact.greeted + timing.heartbeat, after_batch));
     };
     // One that is nearly due goes now, and saves a round.

@@ -18,7 +18,7 @@ Liveness::Liveness(const protocol::Settings& settings, NodeId self, std::functio
       peers_(settings.servers),
       contacts_(settings.servers),
       stages_(settings.shards),
-      read_until_(settings.shards) {
+      progress_(settings.shards) {
   const DealingTree tree(settings.servers);
   for (int other = 0; other < settings.servers; ++other) {
     if (other != self.index() &&
@@ -84,8 +84,11 @@ bool Liveness::hear(const node::Datagram& datagram, Nanos now) {
   return true;
 }
 
-void Liveness::set_hears_me(NodeId server, bool hears_me) {
-  change(peer(server), [&](State& state) { state.hears_me = hears_me; });
+void Liveness::on_hello(NodeId server, const protocol::Hello& hello) {
+  change(peer(server), [&](State& state) {
+    state.hears_me = hello.hears_you;
+    state.stalled = hello.stalled;
+  });
 }
 
 bool Liveness::suspect(NodeId server, Nanos since) {
@@ -115,11 +118,19 @@ bool Liveness::have_read(NodeId server, Nanos time) {
   const std::uint64_t readers = peer(server).readers.load(kRelaxed);
   bool all = true;
   for (int shard = 0; shard < settings_.shards; ++shard) {
-    if ((readers >> shard & 1) == 0 || read_until_[shard].time.load(kRelaxed) >= time) continue;
+    if ((readers >> shard & 1) == 0 || progress_[shard].read_until.load(kRelaxed) >= time) continue;
     hurry_(shard);
     all = false;
   }
   return all;
+}
+
+std::uint64_t Liveness::waiting_since(Nanos time) const {
+  std::uint64_t shards = 0;
+  for (int shard = 0; shard < settings_.shards; ++shard) {
+    if (progress_[shard].wake.load(kRelaxed) < time) shards |= std::uint64_t{1} << shard;
+  }
+  return shards;
 }
 
 Liveness::Stage Liveness::stage() const {

@@ -6,6 +6,7 @@
 
 #include "base/spin_lock.h"
 #include "node/node.h"
+#include "protocol/messages.h"
 #include "protocol/pool_map.h"
 
 namespace ranpool::server {
@@ -14,7 +15,8 @@ namespace ranpool::server {
 /// shards use it, from any threads at once.
 ///
 /// Nothing here is a fence. A *suspect* has missed two heartbeats and is covered for, which is harmless if it
-/// was only slow. One that is *lost*, by long silence or a new life, no longer counts as holding anything.
+/// was only slow. So is one shard of it, if its heartbeats say that the shard has stalled. One that is
+/// *lost*, by long silence or a new life, no longer counts as holding anything.
 class Liveness {
  public:
   struct State {
@@ -23,6 +25,7 @@ class Liveness {
     bool down = true;
     bool suspect = false;
     bool hears_me = false;
+    std::uint64_t stalled = 0;  ///< as Hello::stalled
     bool operator==(const State&) const = default;
   };
   /// In the order in which a shard goes through them.
@@ -45,7 +48,7 @@ class Liveness {
   Nanos heard(NodeId server) const { return peer(server).heard.load(std::memory_order_relaxed); }
   /// Returns whether to read the datagram: not if it is from a life known to be dead.
   bool hear(const node::Datagram& datagram, Nanos now);
-  void set_hears_me(NodeId server, bool hears_me);
+  void on_hello(NodeId server, const protocol::Hello& hello);
   /// These do nothing if the server has been heard after `since`. They return whether anything changed.
   bool suspect(NodeId server, Nanos since);
   bool lose(NodeId server, Nanos since);
@@ -64,8 +67,12 @@ class Liveness {
   Nanos lagged() const { return lagged_.load(std::memory_order_relaxed); }
   /// The shard has been handed all that arrived before this time.
   void note_read_until(int shard, Nanos time) {
-    read_until_[shard].time.store(time, std::memory_order_relaxed);
+    progress_[shard].read_until.store(time, std::memory_order_relaxed);
   }
+  /// The shard has had a turn, and wants the next then.
+  void note_wake(int shard, Nanos time) { progress_[shard].wake.store(time, std::memory_order_relaxed); }
+  /// A bit for each shard that has wanted a turn since before `time`.
+  std::uint64_t waiting_since(Nanos time) const;
   /// Whether all shards that the server sends to have read as far as `time`. Any that has not is hurried.
   bool have_read(NodeId server, Nanos time);
 
@@ -87,8 +94,9 @@ class Liveness {
     State state;  ///< under the lock
   };
 
-  struct alignas(64) ReadUntil {
-    std::atomic<Nanos> time = kLongAgo;
+  struct alignas(64) Progress {
+    std::atomic<Nanos> read_until = kLongAgo;
+    std::atomic<Nanos> wake = kNever;
   };
 
   Peer& peer(NodeId server) { return peers_[server.index()]; }
@@ -103,7 +111,7 @@ class Liveness {
   std::vector<Peer> peers_;
   std::vector<NodeId> contacts_;
   std::vector<std::atomic<Stage>> stages_;
-  std::vector<ReadUntil> read_until_;
+  std::vector<Progress> progress_;  ///< by shard
   std::atomic<std::size_t> contact_count_ = 0;
   std::atomic<std::uint64_t> version_ = 0;
   std::atomic<Nanos> lagged_ = kLongAgo;

@@ -22,7 +22,8 @@ bool Peers::on_datagram(const node::Datagram& datagram) {
 void Peers::look() {
   if (const std::uint64_t version = liveness_.version(); std::exchange(version_, version) == version) return;
   for (const NodeId server : contacts()) {
-    const Liveness::State now = liveness_.state(server);
+    Liveness::State now = liveness_.state(server);
+    now.suspect |= (now.stalled >> context_.shard & 1) != 0;
     const Liveness::State was = std::exchange(peer(server).state, now);
     if (now.epoch != was.epoch) {
       listener_(server, now.restarts != was.restarts ? Change::kRestarted : Change::kDown);
