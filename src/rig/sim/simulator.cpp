@@ -246,6 +246,8 @@ bool Simulator::drained() {
   }
   for (int i = 0; i < settings.servers; ++i)
     if (counter(NodeId::server(i), Counter::held_blocks) != 0) return false;
+  for (int i = 0; i < settings.uppers; ++i)
+    if (counter(NodeId::upper(i), Counter::orphaned_users) != 0) return false;
   return sites.blocks_created == sites.blocks_acked;
 }
 
