@@ -76,7 +76,7 @@ Scenario read_scenario(const std::filesystem::path& run_dir) {
     throw InputError(
         fmt::format("{}: no scenario.yaml there; give the --out folder of a run", run_dir.string()));
   }
-  return load_scenario(run_dir / "scenario.yaml");
+  return load_recorded_scenario(run_dir / "scenario.yaml");
 }
 
 RunFacts read_run_facts(const std::filesystem::path& run_dir) {

@@ -1,2 +1,1 @@
-find_package(yaml-cpp REQUIRED)
-ranpool_library(scenario ranpool::protocol yaml-cpp)
+ranpool_library(scenario ranpool::config)

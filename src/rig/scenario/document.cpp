@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "base/error.h"
+#include "config/reading.h"
 #include "rig/scenario/keys.h"
 #include "rig/scenario/retired.h"
 
@@ -27,26 +28,9 @@ Document::Document(const Value& root) {
   take(root);
 }
 
-void Document::add(const Value& value, Values& into) const {
-  if (std::ranges::find(names_, value.key()) != names_.end() || is_retired(value.key()))
-    return add_once(into, value);
-  const std::string prefix = value.key().empty() ? "" : value.key() + ".";
-  if (std::ranges::none_of(names_, [&](const std::string& name) { return name.starts_with(prefix); })) {
-    value.with_key("").fail(
-        fmt::format("unknown key {}; {}", text::quote(value.key()), text::suggestion(value.key(), names_)));
-  }
-  Values members;
-  for (const Value& member : value.members()) {
-    if (member.key().empty()) member.fail("a key is empty");
-    const Value named = member.with_key(prefix + member.key());
-    add_once(members, named);
-    add(named, into);
-  }
-}
-
 void Document::take(const Value& value) {
   Values taken;
-  add(value, taken);
+  config::add_known(value, names_, taken, is_retired);
   drop_retired(taken);
   for (const auto& [key, member] : taken) values_.insert_or_assign(key, member);
   const auto events = taken.find(kEvents);

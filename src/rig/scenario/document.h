@@ -18,7 +18,6 @@ class Document {
   const std::vector<EventValues>& events() const { return events_; }
 
  private:
-  void add(const Value& value, Values& into) const;
   void take(const Value& value);
   void override_event(const Value& value, std::string_view path);
 

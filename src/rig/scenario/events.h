@@ -1,9 +1,12 @@
 #pragma once
 
+#include "config/value.h"
 #include "rig/scenario/scenario.h"
-#include "rig/scenario/value.h"
 
 namespace ranpool::rig {
+
+using config::Value;
+using config::Values;
 
 /// One entry of `events`, as written.
 struct EventValues {

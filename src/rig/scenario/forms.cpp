@@ -1,11 +1,10 @@
 #include "rig/scenario/forms.h"
 
-#include "protocol/pool_map.h"
-
 #include <boost/algorithm/string/classification.hpp>
-#include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/split.hpp>
 #include <charconv>
+
+#include "protocol/pool_map.h"
 
 namespace ranpool::rig::form {
 namespace {
@@ -23,13 +22,6 @@ int nodes_of_kind(const protocol::Settings& settings, NodeKind kind) {
 }
 
 }  // namespace
-
-void Flag::read(const Value& value, bool& field) {
-  if (!YAML::convert<bool>::decode(YAML::Node(value.word()), field)) {
-    value.fail(fmt::format("expected true or false, not {}", text::quote(value.text())));
-  }
-}
-std::string Flag::write(bool field) { return field ? "true" : "false"; }
 
 void Seed::read(const Value& value, std::uint64_t& field) {
   // A double would round a 64-bit seed.
@@ -57,24 +49,6 @@ std::string Path::write(const std::filesystem::path& field) {
   out << YAML::DoubleQuoted << field.string();
   return out.c_str();
 }
-
-std::string Cells::write(const Inventory& field) {
-  if (field.sites.empty()) return "none";
-  std::string csv = field.csv();
-  csv.pop_back();
-  return "|\n  " + boost::replace_all_copy(csv, "\n", "\n  ");
-}
-
-void TddPattern::read(const Value& value, Tdd& field) {
-  field.pattern = value.text();
-  for (char& c : field.pattern) c = static_cast<char>(std::toupper(static_cast<unsigned char>(c)));
-  if (field.pattern.empty() || field.pattern.size() > Tdd::kLongestPattern ||
-      field.pattern.find_first_not_of("DSU") != std::string::npos) {
-    value.fail(fmt::format("expected 1 to {} of the letters D, S and U, as in DDDSU; not {}",
-                           Tdd::kLongestPattern, text::quote(field.pattern)));
-  }
-}
-std::string TddPattern::write(const Tdd& field) { return field.pattern; }
 
 void Sites::read(const Value& value, std::vector<int>& field) const {
   const int count = settings.sites;

@@ -8,6 +8,9 @@
 namespace ranpool::rig {
 namespace {
 
+using config::Value;
+using config::Values;
+
 struct Retired {
   std::string_view key;
   std::string_view kept;  ///< the value that describes what a server does

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "rig/scenario/value.h"
+#include "config/value.h"
 
 namespace ranpool::rig {
 
@@ -9,6 +9,6 @@ bool is_retired(std::string_view key);
 
 /// Takes the retired options out. Asking for one is an error, except in a folder that an earlier version
 /// saved, which must still open.
-void drop_retired(Values& values);
+void drop_retired(config::Values& values);
 
 }  // namespace ranpool::rig

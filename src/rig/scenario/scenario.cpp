@@ -4,9 +4,11 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "config/feasible.h"
+#include "config/reading.h"
 #include "protocol/pool_map.h"
+#include "protocol/timing.h"
 #include "rig/scenario/document.h"
-#include "rig/scenario/feasible.h"
 #include "rig/scenario/keys.h"
 #include "rig/scenario/site_loads.h"
 #include "rig/scenario/trace.h"
@@ -16,9 +18,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t kLargestFile = std::size_t{4} << 20;
 constexpr std::size_t kLargestUpload = std::size_t{1} << 30;
-constexpr int kSitesPerUpper = 60;
 
 /// `node: servers` stands for the same event on each of them.
 std::vector<Event> read_one_or_many(EventValues written, const Scenario& scenario) {
@@ -50,14 +50,6 @@ void read_events(const Document& document, Scenario& scenario) {
   }
 }
 
-void find_file(const Value& written, const fs::path& folder, fs::path& file) {
-  std::error_code error;
-  // A path on the command line is relative to where the command was typed, if the file is there.
-  if (written.from_file() || !fs::exists(file, error)) file = folder / file;
-  file = fs::absolute(file).lexically_normal();
-  if (!fs::is_regular_file(file, error)) written.fail(fmt::format("there is no file {}", file.string()));
-}
-
 void check_upload(const Values& values, const fs::path& folder, Scenario& scenario) {
   Traffic& traffic = scenario.traffic;
   const Value& written = values.at("traffic.file");
@@ -84,61 +76,46 @@ void read_trace(const Value& written, const fs::path& folder, Scenario& scenario
   }
 }
 
-std::string read_file(const fs::path& file, std::string_view what = "scenario") {
-  std::ifstream in(file, std::ios::binary);
-  std::string yaml(kLargestFile + 1, '\0');
-  if (!in || in.read(yaml.data(), static_cast<std::streamsize>(yaml.size())).bad()) {
-    throw InputError(fmt::format("{}: cannot read the {}: {}", file.string(), what,
-                                 std::generic_category().message(errno)));
-  }
-  yaml.resize(in.gcount());
-  if (yaml.size() > kLargestFile) {
-    throw InputError(fmt::format("{}: a {} is at most {} MB", file.string(), what, kLargestFile >> 20));
-  }
-  return yaml;
-}
-
-void read_cells(const Values& values, const fs::path& folder, Scenario& scenario) {
-  const auto written = values.find("cells");
-  if (written == values.end() || written->second.is_empty() || written->second.word() == "none") return;
-  const std::string text = written->second.text();
-  const bool is_table = text.find('\n') != std::string::npos;
-  fs::path file = text;
-  if (!is_table) find_file(written->second, folder, file);
-  const protocol::Settings before = scenario.settings;
-  scenario.inventory = is_table ? read_inventory(text, written->second.place() + ": cells", scenario)
-                                : read_inventory(read_file(file, "table of cells"), file.string(), scenario);
-  apply_inventory(scenario);
-  const protocol::Settings& settings = scenario.settings;
-  for (const auto& [key, differs] :
-       {std::pair{"sites", before.sites != settings.sites},
-        {"carriers_per_site", before.carriers_per_site != settings.carriers_per_site}}) {
-    if (const auto set = values.find(key); differs && set != values.end() && !set->second.from_file())
-      set->second.fail("cells decides this: change its rows, or set cells=none");
-  }
-  if (!is_table) {
-    fmt::print(stderr, "ranpool: {}: {} carriers at {} sites. {}\n", file.string(), settings.real_carriers(),
-               settings.sites, scenario.inventory.reading);
-  }
-  const auto has_fewer = [&](const Inventory::Site& site) {
-    return std::ranges::min(site.carriers, {}, &Inventory::Carrier::antennas).antennas <
-           settings.phy.antennas;
+void check_tdd(const Scenario& scenario, const Values& values) {
+  const auto check = [&](Direction direction, std::string_view key, double load) {
+    const double share = scenario.tdd.share(direction);
+    if (load <= share) return;
+    config::fail(values, {key, "carrier.tdd"},
+                 fmt::format("{} is {} of all PRBs, but {} gives that direction only {:.3g} of the slots",
+                             key, load, scenario.tdd.pattern, share));
   };
-  if (const auto fewer = std::ranges::count_if(scenario.inventory.sites, has_fewer); fewer > 0 && !is_table) {
-    fmt::print(
-        stderr,
-        "ranpool: {}: a pool has one number of antennas, so {} sites with fewer are played with {}, which "
-        "overstates their load\n",
-        file.string(), fewer, settings.phy.antennas);
+  check(Direction::kUplink, "traffic.uplink_load", scenario.traffic.uplink_load);
+  check(Direction::kDownlink, "traffic.downlink_load", scenario.traffic.downlink_load);
+}
+
+void check_switch(const Scenario& scenario, const Values& values) {
+  const protocol::Settings& s = scenario.settings;
+  if (scenario.switch_buffer_bytes < static_cast<std::size_t>(s.mtu)) {
+    config::fail(values, {"fronthaul.buffer_kb", "fronthaul.mtu"},
+                 fmt::format("the switch queue cannot hold one packet of {} bytes", s.mtu));
   }
 }
 
-int usual_shards(const protocol::Settings& settings) {
-  const int sites_each = (settings.sites + settings.servers - 1) / settings.servers;
-  return std::min({settings.cores_per_server, sites_each, protocol::Settings::kMaxShards});
+// Stretched time lengthens the window, and not the work.
+void check_decoder(const Scenario& scenario, const Values& values) {
+  const protocol::Settings& s = scenario.settings;
+  const protocol::Timing timing(s);
+  const double window_us = static_cast<double>(timing.last_result - timing.samples_due) / form::kMicros;
+  if (!s.phy.samples_carry_payload() || !scenario.time_scale ||
+      s.phy.us_per_block <= window_us * *scenario.time_scale) {
+    return;
+  }
+  config::fail(
+      values, {"decoder.us_per_block", "harq.deadline_us"},
+      fmt::format("one code block takes {} us, but the deadline leaves {} us to decode a slot's last samples",
+                  s.phy.us_per_block, window_us));
 }
 
-Scenario read(const Value& root, const fs::path& folder, const std::vector<std::string>& overrides) {
+/// A run that is over is judged as it was, though today's rules might not let it start.
+enum class Use : std::uint8_t { kToPlay, kToJudge };
+
+Scenario read(const Value& root, const fs::path& folder, const std::vector<std::string>& overrides,
+              Use use = Use::kToPlay) {
   Document document(root);
   for (const std::string& assignment : overrides) document.override_with(assignment);
 
@@ -146,13 +123,18 @@ Scenario read(const Value& root, const fs::path& folder, const std::vector<std::
   protocol::Settings& settings = scenario.settings;
   settings.uppers = 0;
   scenario_keys(scenario, form::reader(document.values()));
-  read_cells(document.values(), folder, scenario);
-  if (settings.uppers == 0) settings.uppers = (settings.sites + kSitesPerUpper - 1) / kSitesPerUpper;
-  settings.shards = scenario.shards > 0 ? scenario.shards : usual_shards(settings);
-  check_feasible(scenario, document.values());
+  config::complete(document.values(), folder, scenario,
+                   {scenario.traffic.uplink_load, scenario.traffic.downlink_load});
+  if (!scenario.inventory.sites.empty()) apply_inventory(scenario);
+  config::check_sizes(scenario, document.values());
+  check_switch(scenario, document.values());
+  if (use == Use::kToPlay) {
+    config::check_timing(settings, document.values());
+    check_decoder(scenario, document.values());
+  }
+  check_tdd(scenario, document.values());
   if (!scenario.traffic.trace.empty()) read_trace(document.values().at("traffic.trace"), folder, scenario);
   if (!scenario.traffic.file.empty()) check_upload(document.values(), folder, scenario);
-  settings.tdd_pattern = scenario.tdd.pattern;
   settings.site_weights = site_weights(scenario);
   settings.site_shards = protocol::PoolMap(settings).shards();
   read_events(document, scenario);
@@ -161,8 +143,23 @@ Scenario read(const Value& root, const fs::path& folder, const std::vector<std::
 
 }  // namespace
 
+void apply_inventory(Scenario& scenario) {
+  size_by_inventory(scenario);
+  const auto load = [&](Direction way) {
+    return scenario.inventory.utilisation(way) * scenario.tdd.share(way);
+  };
+  scenario.traffic.uplink_load = load(Direction::kUplink);
+  scenario.traffic.downlink_load = load(Direction::kDownlink);
+}
+
+Scenario load_recorded_scenario(const fs::path& file) {
+  return read(Value::parse(config::read_file(file, "scenario"), file.string(), true), file.parent_path(), {},
+              Use::kToJudge);
+}
+
 Scenario load_scenario(const fs::path& file, const std::vector<std::string>& overrides) {
-  return read(Value::parse(read_file(file), file.string(), true), file.parent_path(), overrides);
+  return read(Value::parse(config::read_file(file, "scenario"), file.string(), true), file.parent_path(),
+              overrides);
 }
 
 Scenario load_playable_scenario(const fs::path& file, const std::vector<std::string>& overrides) {
@@ -185,17 +182,9 @@ Scenario parse_scenario(const std::string& yaml, const std::vector<std::string>&
 }
 
 std::string to_yaml(const Scenario& scenario) {
-  std::vector<std::pair<std::string, std::string>> entries;
+  form::Entries entries;
   scenario_keys(scenario, form::writer(entries));
-  std::string yaml;
-  std::string open_section;
-  for (const auto& [name, value] : entries) {
-    const std::size_t dot = name.find('.');
-    const std::string section = dot == std::string::npos ? "" : name.substr(0, dot);
-    if (!section.empty() && section != open_section) yaml += section + ":\n";
-    open_section = section;
-    yaml += fmt::format("{}{}: {}\n", section.empty() ? "" : "  ", name.substr(dot + 1), value);
-  }
+  std::string yaml = form::to_yaml(entries);
   yaml += scenario.events.empty() ? "events: []\n" : "events:\n";
   for (const Event& event : scenario.events) yaml += fmt::format("  - {}\n", write_event(event, scenario));
   return yaml;

@@ -6,12 +6,16 @@
 #include <string>
 #include <vector>
 
-#include "protocol/settings.h"
+#include "config/deployment.h"
 #include "rig/air/propagation.h"
-#include "rig/scenario/inventory.h"
-#include "rig/scenario/tdd.h"
 
 namespace ranpool::rig {
+
+using config::Direction;
+using config::Inventory;
+using config::Transport;
+
+inline constexpr const char* kScenarioFile = "scenario.yaml";
 
 class Trace;
 
@@ -93,6 +97,9 @@ struct Simulation {
   PhyMode phy = PhyMode::kAuto;
   bool bundles = true;
   bool core_stalls = false;
+  double slowdown = 1;      ///< the servers' cores take this many times as long
+  double stalls_per_s = 0;  ///< of each server core, beside `core_stalls`
+  Nanos stall = millis(3);
 };
 
 /// What is wrong with a disk, live or simulated.
@@ -105,50 +112,38 @@ struct DiskFaults {
 };
 
 /// Whether sites are dealt to servers by their expected load, or by count.
-enum class Transport : std::uint8_t { kUdp, kDpdk };
 enum class Placement : std::uint8_t { kByLoad, kEven };
 
 /// A network, its traffic and what happens to it.
-struct Scenario {
+struct Scenario : config::Deployment {
+  Scenario() { duration = millis(10'000); }
+
   std::uint64_t seed = 1;
-  Nanos duration = millis(10'000);         ///< kNever for nodes that serve until they are stopped
   std::optional<double> time_scale = 1.0;  ///< empty means auto
 
-  protocol::Settings settings;
-  Inventory inventory;
-  Tdd tdd;
-  int shards = 0;  ///< as written, where 0 leaves `settings.shards` to follow the cores and the sites
   Placement placement = Placement::kByLoad;
   bool time_samples = false;
   Propagation propagation;
   int harq_processes = 16;
-  Transport transport = Transport::kUdp;
-  int vlan = 0;      ///< 0 is untagged
-  int priority = 0;  ///< the tag's PCP under DPDK, and the DSCP under UDP
   std::size_t switch_buffer_bytes = std::size_t{1024} * 1024;
-  std::int64_t history_bytes = -1;  ///< -1 means auto
   DiskFaults disk;
   Traffic traffic;
   Simulation simulation;
   std::vector<Event> events;
-
-  /// As the inventory has it, or else `site-N`.
-  std::string site_name(int site) const {
-    return inventory.sites.empty() ? NodeId::site(site).name() : inventory.sites.at(site).name;
-  }
-  /// For each node that is started by hand. A run with an end is likely to be checked, and so keeps more.
-  std::uint64_t history_limit() const {
-    return history_bytes >= 0 ? history_bytes : std::int64_t{duration == kNever ? 32 : 1024} << 20;
-  }
 };
 
 /// The scenario's `disk`, with the node's own `full_disk` events.
 DiskFaults disk_faults(const Scenario& scenario, NodeId node);
 
+/// Sets the sizes and loads that follow from the scenario's inventory.
+void apply_inventory(Scenario& scenario);
+
 /// Reads and checks a scenario file. Each override is `key.path=value`. Throws InputError.
 Scenario load_scenario(const std::filesystem::path& file, const std::vector<std::string>& overrides = {});
 /// The same for a run that is played to its end, which must then come within a day.
 Scenario load_playable_scenario(const std::filesystem::path& file, const std::vector<std::string>& overrides);
+/// The same for a run that is over, whose timing an earlier release may have allowed.
+Scenario load_recorded_scenario(const std::filesystem::path& file);
 /// The same from text, for tests and generated scenarios.
 Scenario parse_scenario(const std::string& yaml, const std::vector<std::string>& overrides = {});
 /// YAML with every key spelt out, which reads back to the same scenario.

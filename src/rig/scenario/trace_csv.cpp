@@ -7,13 +7,16 @@
 #include <fstream>
 
 #include "base/error.h"
-#include "rig/scenario/csv.h"
-#include "rig/scenario/text.h"
+#include "config/csv.h"
+#include "config/text.h"
 #include "rig/scenario/trace_row.h"
 #include "rig/scenario/trace_users.h"
 
 namespace ranpool::rig {
 namespace {
+
+using config::Csv;
+namespace text = config::text;
 
 constexpr std::array<std::string_view, 6> kColumns = {"slot", "site", "carrier", "user", "prbs", "mcs"};
 constexpr std::size_t kUser = 3;

@@ -1,13 +1,13 @@
-#include "rig/scenario/csv.h"
+#include "config/csv.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include "base/error.h"
-#include "rig/scenario/text.h"
+#include "config/text.h"
 
-namespace ranpool::rig {
+namespace ranpool::config {
 namespace {
 
 constexpr std::string_view kSeparators = ",;\t| ";
@@ -118,4 +118,4 @@ bool Csv::next_row(const std::function<bool()>& is_data) {
   return false;
 }
 
-}  // namespace ranpool::rig
+}  // namespace ranpool::config

@@ -1,13 +1,13 @@
-#include "rig/scenario/headings.h"
+#include "config/headings.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/join.hpp>
 
-#include "rig/scenario/text.h"
+#include "config/text.h"
 
-namespace ranpool::rig {
+namespace ranpool::config {
 namespace {
 
 using Words = std::vector<std::string>;
@@ -41,7 +41,7 @@ constexpr std::array<Meaning, Headings::kColumns> kMeanings = {{
     {"dl_prb_util", "dl downlink pdsch + util utilisation utilization usage + prb prbs rb",
      "nr cell rate ratio avg average mean busy hour bh",
      "util utilisation utilization usage load occupancy prb prbs", "ul uplink pusch pucch cpu"},
-    {"scs_khz", "scs spacing", "subcarrier sub carrier khz", "scs spacing subcarrier numerology", "ssb"},
+    {"scs_khz", "scs spacing", "subcarrier sub carrier khz k hz", "scs spacing subcarrier numerology", "ssb"},
 }};
 
 struct Unit {
@@ -191,4 +191,4 @@ std::string Headings::summary() const {
   return summary;
 }
 
-}  // namespace ranpool::rig
+}  // namespace ranpool::config

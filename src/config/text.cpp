@@ -1,4 +1,4 @@
-#include "rig/scenario/text.h"
+#include "config/text.h"
 
 #include <fmt/format.h>
 #include <iconv.h>
@@ -10,7 +10,7 @@
 #include <numeric>
 #include <vector>
 
-namespace ranpool::rig::text {
+namespace ranpool::config::text {
 namespace {
 
 constexpr std::size_t kLongestQuote = 60;
@@ -116,4 +116,4 @@ std::string suggestion(std::string_view name, std::span<const std::string> names
   return fmt::format("expected one of: {}", fmt::join(neighbours, ", "));
 }
 
-}  // namespace ranpool::rig::text
+}  // namespace ranpool::config::text

@@ -5,11 +5,14 @@
 #include <vector>
 
 #include "base/time.h"
-#include "rig/scenario/tdd.h"
+#include "config/tdd.h"
 
-namespace ranpool::rig {
+namespace ranpool::config {
 
-struct Scenario;
+struct Deployment;
+
+/// By Direction: a share of all PRBs, whichever slots the direction has.
+using Loads = std::array<double, 2>;
 
 /// A real network's sites and carriers, from the key `cells`. Empty where all sites are alike.
 struct Inventory {
@@ -27,15 +30,19 @@ struct Inventory {
   std::vector<Site> sites;  ///< in the order of their first rows
   std::string reading;      ///< how the file was understood: its columns, and the rows that were left out
 
+  /// Over all PRBs of that direction.
+  double utilisation(Direction direction) const;
   /// With every value spelt out, so that it reads back the same under any scenario.
   std::string csv() const;
 };
 
-/// `bytes` are a CSV file's, called `name`. What it leaves out is the scenario's. Throws InputError.
-Inventory read_inventory(const std::string& bytes, const std::string& name, const Scenario& scenario);
+/// `bytes` are a CSV file's, called `name`. What it leaves out is the deployment's, or in `loads`. Throws
+/// InputError.
+Inventory read_inventory(const std::string& bytes, const std::string& name, const Deployment& deployment,
+                         Loads loads);
 
-/// Sets the sizes and loads that follow from the scenario's inventory. Every site gets numbers for as many
+/// Sets the sizes that follow from the deployment's inventory. Every site gets numbers for as many
 /// carriers as the largest has, and those that it lacks have no PRBs.
-void apply_inventory(Scenario& scenario);
+void size_by_inventory(Deployment& deployment);
 
-}  // namespace ranpool::rig
+}  // namespace ranpool::config

@@ -1,11 +1,11 @@
-#include "rig/scenario/feasible.h"
+#include "config/feasible.h"
 
 #include <fmt/core.h>
 
 #include "base/error.h"
 #include "protocol/timing.h"
 
-namespace ranpool::rig {
+namespace ranpool::config {
 namespace {
 
 constexpr std::int64_t kMostUsers = 4'000'000;
@@ -16,19 +16,19 @@ constexpr Nanos kLeastDecoding = micros(200);
 /// A downlink slot must be at the radio unit this long before it starts.
 constexpr Nanos kDownlinkAdvance = micros(50);
 
-/// Blames the first of `keys` that the user wrote.
-[[noreturn]] void fail(const Values& values, std::initializer_list<std::string_view> keys,
-                       const std::string& cause) {
+double in_micros(Nanos time) { return static_cast<double>(time) / 1e3; }
+
+}  // namespace
+
+void fail(const Values& values, std::initializer_list<std::string_view> keys, const std::string& cause) {
   for (const std::string_view key : keys) {
     if (const auto found = values.find(key); found != values.end()) found->second.fail(cause);
   }
   throw InputError(cause);
 }
 
-double in_micros(Nanos time) { return static_cast<double>(time) / 1e3; }
-
-void check_sizes(const Scenario& scenario, const Values& values) {
-  const protocol::Settings& s = scenario.settings;
+void check_sizes(const Deployment& deployment, const Values& values) {
+  const protocol::Settings& s = deployment.settings;
   if (s.servers < 2) {
     fail(values, {"pool.servers"}, "a pool needs at least 2 servers, since acknowledged data must be on two");
   }
@@ -47,12 +47,8 @@ void check_sizes(const Scenario& scenario, const Values& values) {
                      "them; raise pool.cores_per_server or pool.servers",
                      sites, s.cores_per_server));
   }
-  if (scenario.transport == Transport::kDpdk && scenario.priority > 7)
+  if (deployment.transport == Transport::kDpdk && deployment.priority > 7)
     fail(values, {"fronthaul.priority"}, "under DPDK it is an 802.1Q priority, from 0 to 7");
-  if (scenario.switch_buffer_bytes < static_cast<std::size_t>(s.mtu)) {
-    fail(values, {"fronthaul.buffer_kb", "fronthaul.mtu"},
-         fmt::format("the switch queue cannot hold one packet of {} bytes", s.mtu));
-  }
 }
 
 void check_timing(const protocol::Settings& s, const Values& values) {
@@ -89,20 +85,6 @@ void check_timing(const protocol::Settings& s, const Values& values) {
   }
 }
 
-void check_tdd(const Scenario& scenario, const Values& values) {
-  const auto check = [&](Direction direction, std::string_view key, double load) {
-    const double share = scenario.tdd.share(direction);
-    if (load <= share) return;
-    fail(values, {key, "carrier.tdd"},
-         fmt::format("{} is {} of all PRBs, but {} gives that direction only {:.3g} of the slots", key, load,
-                     scenario.tdd.pattern, share));
-  };
-  check(Direction::kUplink, "traffic.uplink_load", scenario.traffic.uplink_load);
-  check(Direction::kDownlink, "traffic.downlink_load", scenario.traffic.downlink_load);
-}
-
-}  // namespace
-
 std::string why_too_far(protocol::Settings settings, Nanos fibre_delay) {
   const auto cause_with = [&](Nanos delay) -> std::string {
     settings.fibre_delay = delay;
@@ -116,10 +98,4 @@ std::string why_too_far(protocol::Settings settings, Nanos fibre_delay) {
   return cause_with(0).empty() ? cause_with(fibre_delay) : "";
 }
 
-void check_feasible(const Scenario& scenario, const Values& values) {
-  check_sizes(scenario, values);
-  check_timing(scenario.settings, values);
-  check_tdd(scenario, values);
-}
-
-}  // namespace ranpool::rig
+}  // namespace ranpool::config

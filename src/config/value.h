@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-namespace ranpool::rig {
+namespace ranpool::config {
 
 /// A piece of YAML that knows its key and where it was written, so that it can say what is wrong with it.
 class Value {
@@ -53,4 +53,4 @@ using Values = std::map<std::string, Value, std::less<>>;
 /// Fails if the key is there already.
 void add_once(Values& values, const Value& value);
 
-}  // namespace ranpool::rig
+}  // namespace ranpool::config

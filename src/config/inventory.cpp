@@ -1,10 +1,11 @@
-#include "rig/scenario/inventory.h"
+#include "config/inventory.h"
 
 #include <fmt/format.h>
 
-#include "rig/scenario/forms.h"
+#include "config/deployment.h"
+#include "config/forms.h"
 
-namespace ranpool::rig {
+namespace ranpool::config {
 
 std::string Inventory::csv() const {
   std::string text = "site,prbs,antennas,fibre_km,ul_prb_util,dl_prb_util\n";
@@ -20,9 +21,21 @@ std::string Inventory::csv() const {
   return text;
 }
 
-void apply_inventory(Scenario& scenario) {
-  const std::vector<Inventory::Site>& sites = scenario.inventory.sites;
-  protocol::Settings& settings = scenario.settings;
+double Inventory::utilisation(Direction direction) const {
+  double used = 0;
+  double all = 0;
+  for (const Site& site : sites) {
+    for (const Carrier& carrier : site.carriers) {
+      used += carrier.prbs * carrier.utilisation.at(static_cast<std::size_t>(direction));
+      all += carrier.prbs;
+    }
+  }
+  return std::min(used / all, 1.0);
+}
+
+void size_by_inventory(Deployment& deployment) {
+  const std::vector<Inventory::Site>& sites = deployment.inventory.sites;
+  protocol::Settings& settings = deployment.settings;
   settings.sites = static_cast<int>(sites.size());
   settings.carriers_per_site = settings.prbs = settings.phy.antennas = 0;
   settings.fibre_delay = 0;
@@ -33,23 +46,14 @@ void apply_inventory(Scenario& scenario) {
     settings.site_fibre.push_back(site.fibre_delay);
   }
   settings.carrier_prbs.assign(settings.carriers(), 0);
-  double uplink = 0;
-  double downlink = 0;
   for (std::size_t site = 0; site < sites.size(); ++site) {
     std::size_t id = site * settings.carriers_per_site;
     for (const Inventory::Carrier& carrier : sites[site].carriers) {
       settings.carrier_prbs[id++] = carrier.prbs;
       settings.prbs = std::max(settings.prbs, carrier.prbs);
       settings.phy.antennas = std::max(settings.phy.antennas, carrier.antennas);
-      uplink += carrier.prbs * carrier.utilisation[0];
-      downlink += carrier.prbs * carrier.utilisation[1];
     }
   }
-  const auto mean = [&](double prbs, Direction direction) {
-    return std::min(prbs / static_cast<double>(settings.all_prbs()), 1.0) * scenario.tdd.share(direction);
-  };
-  scenario.traffic.uplink_load = mean(uplink, Direction::kUplink);
-  scenario.traffic.downlink_load = mean(downlink, Direction::kDownlink);
 }
 
-}  // namespace ranpool::rig
+}  // namespace ranpool::config

@@ -6,7 +6,7 @@
 #include <string_view>
 
 /// Reading what people type, for scenarios and traces alike.
-namespace ranpool::rig::text {
+namespace ranpool::config::text {
 
 std::size_t edit_distance(std::string_view a, std::string_view b);
 std::string_view trimmed(std::string_view text);
@@ -22,4 +22,4 @@ std::string quote(std::string_view text);
 /// "did you mean X?" if one of `names` is close to `name`, and otherwise the list of them.
 std::string suggestion(std::string_view name, std::span<const std::string> names);
 
-}  // namespace ranpool::rig::text
+}  // namespace ranpool::config::text

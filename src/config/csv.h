@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-namespace ranpool::rig {
+namespace ranpool::config {
 
 /// A table as people save it: any usual separator and line end, quotes, comments, and titles above the
 /// header. Throws InputError with the file and line.
@@ -46,4 +46,4 @@ class Csv {
   Fields fields_;
 };
 
-}  // namespace ranpool::rig
+}  // namespace ranpool::config

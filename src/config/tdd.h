@@ -5,7 +5,7 @@
 
 #include "base/time.h"
 
-namespace ranpool::rig {
+namespace ranpool::config {
 
 enum class Direction : std::uint8_t { kUplink, kDownlink };
 
@@ -33,4 +33,4 @@ struct Tdd {
   static char letter(Direction direction) { return direction == Direction::kUplink ? 'U' : 'D'; }
 };
 
-}  // namespace ranpool::rig
+}  // namespace ranpool::config

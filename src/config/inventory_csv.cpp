@@ -3,12 +3,12 @@
 #include <map>
 #include <sstream>
 
-#include "rig/scenario/csv.h"
-#include "rig/scenario/feasible.h"
-#include "rig/scenario/forms.h"
-#include "rig/scenario/headings.h"
+#include "config/csv.h"
+#include "config/feasible.h"
+#include "config/forms.h"
+#include "config/headings.h"
 
-namespace ranpool::rig {
+namespace ranpool::config {
 namespace {
 
 using enum Headings::Column;
@@ -52,8 +52,8 @@ bool names_a_total(std::string_view field) {
 
 class InventoryCsv {
  public:
-  InventoryCsv(const std::string& bytes, const std::string& name, const Scenario& scenario)
-      : scenario_(scenario), in_(text::as_utf8(bytes)), csv_(in_, name) {
+  InventoryCsv(const std::string& bytes, const std::string& name, const Deployment& deployment, Loads loads)
+      : deployment_(deployment), loads_(loads), in_(text::as_utf8(bytes)), csv_(in_, name) {
     csv_.find_header(
         [this](const Csv::Fields& fields) { return (headings_ = Headings(fields)).lacking(); },
         "the column site, and any of bandwidth_mhz, prbs, antennas, fibre_km, ul_prb_util, dl_prb_util", 2);
@@ -66,7 +66,7 @@ class InventoryCsv {
     }
     if (inventory_.sites.empty()) csv_.fail("there are no rows under the header");
     for (Inventory::Site& site : inventory_.sites) {
-      if (site.fibre_delay < 0) site.fibre_delay = scenario_.settings.fibre_delay;
+      if (site.fibre_delay < 0) site.fibre_delay = deployment_.settings.fibre_delay;
     }
     tell_namesakes_apart();
     inventory_.reading = headings_.summary();
@@ -149,7 +149,7 @@ class InventoryCsv {
     if (stated && (*stated < kFewestPrbs || *stated > phy::kMaxPrbs || *stated != std::floor(*stated)))
       fail(kPrbs, fmt::format("but a carrier has a whole number from {} to {}", kFewestPrbs, phy::kMaxPrbs));
     const std::optional<double> mhz = number(kBandwidth, "mhz");
-    if (!mhz) return static_cast<int>(stated.value_or(scenario_.settings.prbs));
+    if (!mhz) return static_cast<int>(stated.value_or(deployment_.settings.prbs));
     const auto* known = std::ranges::find(kBandwidths, *mhz, &std::pair<int, int>::first);
     if (known == kBandwidths.end())
       fail(kBandwidth, "but a 30 kHz carrier has 5 to 50 MHz in steps of 5, or up to 100 in steps of 10");
@@ -161,17 +161,17 @@ class InventoryCsv {
   }
 
   int antennas() const {
-    const double count = number(kAntennas).value_or(scenario_.settings.phy.antennas);
+    const double count = number(kAntennas).value_or(deployment_.settings.phy.antennas);
     if (count != 1 && count != 2 && count != 4)
       fail(kAntennas,
            "but 1, 2 or 4 receive streams can cross the fronthaul: give the streams, not the elements");
     return static_cast<int>(count);
   }
 
-  double utilisation(Column column, Direction direction, double scenario_load) const {
-    const double slots = scenario_.tdd.share(direction);
+  double utilisation(Column column, Direction direction) const {
+    const double slots = deployment_.tdd.share(direction);
     const std::optional<double> value = number(column, "%");
-    if (!value) return slots > 0 ? std::min(scenario_load / slots, 1.0) : 0;
+    if (!value) return slots > 0 ? std::min(loads_.at(static_cast<std::size_t>(direction)) / slots, 1.0) : 0;
     if (*value > 1) fail(column, "but it is a share up to 1, or a percentage with its sign up to 100%");
     return *value;
   }
@@ -217,28 +217,30 @@ class InventoryCsv {
   }
 
   void add_row() {
-    if (csv_.is_only(headings_.place(kSite)))
-      fail(kSite, "and the row has nothing else: if it is a note, start it with '# '");
+    for (const Column column : {kSite, kSiteId}) {
+      if (csv_.is_only(headings_.place(column)))
+        fail(column, "and the row has nothing else: if it is a note, start it with '# '");
+    }
     Inventory::Site& of = site();
     refuse_repeated_cell();
     if (of.carriers.size() == protocol::Settings::kMaxCarriersPerSite) {
       csv_.fail(fmt::format("a radio unit has at most {} carriers: give the rest of {} another name",
                             of.carriers.size(), text::quote(of.name)));
     }
-    const Traffic& traffic = scenario_.traffic;
-    of.carriers.push_back({prbs(),
-                           antennas(),
-                           {utilisation(kUplink, Direction::kUplink, traffic.uplink_load),
-                            utilisation(kDownlink, Direction::kDownlink, traffic.downlink_load)}});
+    of.carriers.push_back(
+        {prbs(),
+         antennas(),
+         {utilisation(kUplink, Direction::kUplink), utilisation(kDownlink, Direction::kDownlink)}});
     const std::optional<double> km = number(kFibre, "km");
     if (!km) return;
     const Nanos delay = std::llround(std::min(*km, 1e6) * form::kKilometres);
-    if (const std::string cause = why_too_far(scenario_.settings, delay); !cause.empty())
+    if (const std::string cause = why_too_far(deployment_.settings, delay); !cause.empty())
       fail(kFibre, "and " + cause);
     of.fibre_delay = std::max(of.fibre_delay, delay);
   }
 
-  const Scenario& scenario_;
+  const Deployment& deployment_;
+  Loads loads_;
   std::istringstream in_;
   Csv csv_;
   Headings headings_;
@@ -254,8 +256,9 @@ class InventoryCsv {
 
 }  // namespace
 
-Inventory read_inventory(const std::string& bytes, const std::string& name, const Scenario& scenario) {
-  return InventoryCsv(bytes, name, scenario).read();
+Inventory read_inventory(const std::string& bytes, const std::string& name, const Deployment& deployment,
+                         Loads loads) {
+  return InventoryCsv(bytes, name, deployment, loads).read();
 }
 
-}  // namespace ranpool::rig
+}  // namespace ranpool::config

@@ -1,4 +1,4 @@
-#include "rig/scenario/value.h"
+#include "config/value.h"
 
 #include <fmt/core.h>
 #include <yaml-cpp/eventhandler.h>
@@ -9,9 +9,9 @@
 #include <utility>
 
 #include "base/error.h"
-#include "rig/scenario/text.h"
+#include "config/text.h"
 
-namespace ranpool::rig {
+namespace ranpool::config {
 
 namespace {
 
@@ -154,4 +154,4 @@ void add_once(Values& values, const Value& value) {
   if (!added) value.fail(fmt::format("given twice, first at {}", earlier->second.place()));
 }
 
-}  // namespace ranpool::rig
+}  // namespace ranpool::config

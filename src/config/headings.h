@@ -3,9 +3,9 @@
 #include <array>
 #include <string>
 
-#include "rig/scenario/csv.h"
+#include "config/csv.h"
 
-namespace ranpool::rig {
+namespace ranpool::config {
 
 /// Which of an inventory's headings means which column. A heading is read only if all of its words are
 /// understood. One that might mean a column that is missing is a doubt, since a default would take its place.
@@ -55,4 +55,4 @@ class Headings {
   std::string doubt_;
 };
 
-}  // namespace ranpool::rig
+}  // namespace ranpool::config

@@ -1,0 +1,38 @@
+#include "config/deployment.h"
+
+#include "config/feasible.h"
+#include "config/keys.h"
+#include "config/reading.h"
+#include "protocol/pool_map.h"
+
+namespace ranpool::config {
+
+Deployment read_deployment(const std::filesystem::path& folder) {
+  const std::filesystem::path file = folder / kDeploymentFile;
+  Deployment deployment;
+  std::vector<std::string> names;
+  deployment_keys(deployment, form::lister(names));
+  Values values;
+  add_known(Value::parse(read_file(file, "configuration"), file.string(), true), names, values);
+
+  protocol::Settings& settings = deployment.settings;
+  settings.uppers = 0;
+  deployment_keys(deployment, form::reader(values));
+  complete(values, folder, deployment, {});
+  check_sizes(deployment, values);
+  check_timing(settings, values);
+  if (!settings.site_weights.empty() && std::ssize(settings.site_weights) != settings.sites) {
+    values.at("pool.site_weights")
+        .fail(fmt::format("there are {} weights for {} sites", settings.site_weights.size(), settings.sites));
+  }
+  settings.site_shards = protocol::PoolMap(settings).shards();
+  return deployment;
+}
+
+std::string deployment_yaml(const Deployment& deployment) {
+  form::Entries entries;
+  deployment_keys(deployment, form::writer(entries));
+  return form::to_yaml(entries);
+}
+
+}  // namespace ranpool::config

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "config/deployment.h"
+#include "config/value.h"
+
+/// What each key allows alone may still be impossible together. `values` give the place to blame.
+namespace ranpool::config {
+
+/// Throws InputError, which blames the first of `keys` that the user wrote.
+[[noreturn]] void fail(const Values& values, std::initializer_list<std::string_view> keys,
+                       const std::string& cause);
+
+void check_sizes(const Deployment& deployment, const Values& values);
+void check_timing(const protocol::Settings& s, const Values& values);
+
+/// Empty unless the timing allows a nearer site, and not one this far away.
+std::string why_too_far(protocol::Settings settings, Nanos fibre_delay);
+
+}  // namespace ranpool::config

@@ -1,0 +1,56 @@
+#include "config/forms.h"
+
+#include <boost/algorithm/string/replace.hpp>
+
+namespace ranpool::config::form {
+
+void Flag::read(const Value& value, bool& field) {
+  if (!YAML::convert<bool>::decode(YAML::Node(value.word()), field)) {
+    value.fail(fmt::format("expected true or false, not {}", text::quote(value.text())));
+  }
+}
+std::string Flag::write(bool field) { return field ? "true" : "false"; }
+
+void Weights::read(const Value& value, std::vector<double>& field) {
+  field.clear();
+  if (!value.is_list() && value.word() == "equal") return;
+  for (const Value& item : value.items()) field.push_back(item.number(0, 1e12));
+}
+std::string Weights::write(const std::vector<double>& field) {
+  return field.empty() ? "equal" : fmt::format("[{}]", fmt::join(field, ", "));
+}
+
+std::string Cells::write(const Inventory& field) {
+  if (field.sites.empty()) return "none";
+  std::string csv = field.csv();
+  csv.pop_back();
+  return "|\n  " + boost::replace_all_copy(csv, "\n", "\n  ");
+}
+
+void TddPattern::read(const Value& value, Tdd& field) {
+  field.pattern = value.text();
+  for (char& c : field.pattern) c = static_cast<char>(std::toupper(static_cast<unsigned char>(c)));
+  if (field.pattern.empty() || field.pattern.size() > Tdd::kLongestPattern ||
+      field.pattern.find_first_not_of("DSU") != std::string::npos) {
+    value.fail(fmt::format("expected 1 to {} of the letters D, S and U, as in DDDSU; not {}",
+                           Tdd::kLongestPattern, text::quote(field.pattern)));
+  }
+}
+std::string TddPattern::write(const Tdd& field) { return field.pattern; }
+
+std::string to_yaml(const Entries& entries) {
+  std::vector<std::pair<std::string, std::string>> sections;
+  for (const auto& [name, value] : entries) {
+    const std::size_t dot = name.find('.');
+    const std::string first = name.substr(0, dot);
+    auto section = std::ranges::find(sections, first, &Entries::value_type::first);
+    if (section == sections.end()) section = sections.emplace(section, first, "");
+    section->second +=
+        dot == std::string::npos ? " " + value : fmt::format("\n  {}: {}", name.substr(dot + 1), value);
+  }
+  std::string yaml;
+  for (const auto& [name, text] : sections) yaml += fmt::format("{}:{}\n", name, text);
+  return yaml;
+}
+
+}  // namespace ranpool::config::form

@@ -1,0 +1,111 @@
+#include "config/reading.h"
+
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "base/error.h"
+#include "config/text.h"
+
+namespace ranpool::config {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kLargestFile = std::size_t{4} << 20;
+constexpr int kSitesPerUpper = 60;
+
+void read_cells(const Values& values, const fs::path& folder, Deployment& deployment, Loads loads) {
+  const auto written = values.find("cells");
+  if (written == values.end() || written->second.is_empty() || written->second.word() == "none") return;
+  const std::string text = written->second.text();
+  const bool is_table = text.find('\n') != std::string::npos;
+  fs::path file = text;
+  if (!is_table) find_file(written->second, folder, file);
+  const protocol::Settings before = deployment.settings;
+  deployment.inventory =
+      is_table ? read_inventory(text, written->second.place() + ": cells", deployment, loads)
+               : read_inventory(read_file(file, "table of cells"), file.string(), deployment, loads);
+  size_by_inventory(deployment);
+  const protocol::Settings& settings = deployment.settings;
+  for (const auto& [key, differs] :
+       {std::pair{"sites", before.sites != settings.sites},
+        {"carriers_per_site", before.carriers_per_site != settings.carriers_per_site}}) {
+    if (const auto set = values.find(key); differs && set != values.end() && !set->second.from_file())
+      set->second.fail("cells decides this: change its rows, or set cells=none");
+  }
+  if (!is_table) {
+    fmt::print(stderr, "ranpool: {}: {} carriers at {} sites. {}\n", file.string(), settings.real_carriers(),
+               settings.sites, deployment.inventory.reading);
+  }
+  const auto has_fewer = [&](const Inventory::Site& site) {
+    return std::ranges::min(site.carriers, {}, &Inventory::Carrier::antennas).antennas <
+           settings.phy.antennas;
+  };
+  if (const auto fewer = std::ranges::count_if(deployment.inventory.sites, has_fewer);
+      fewer > 0 && !is_table) {
+    fmt::print(
+        stderr,
+        "ranpool: {}: a pool has one number of antennas, so {} sites with fewer are played with {}, which "
+        "overstates their load\n",
+        file.string(), fewer, settings.phy.antennas);
+  }
+}
+
+int usual_shards(const protocol::Settings& settings) {
+  const int sites_each = (settings.sites + settings.servers - 1) / settings.servers;
+  return std::min({settings.cores_per_server, sites_each, protocol::Settings::kMaxShards});
+}
+
+}  // namespace
+
+std::string read_file(const fs::path& file, std::string_view what) {
+  std::ifstream in(file, std::ios::binary);
+  std::string yaml(kLargestFile + 1, '\0');
+  if (!in || in.read(yaml.data(), static_cast<std::streamsize>(yaml.size())).bad()) {
+    throw InputError(fmt::format("{}: cannot read the {}: {}", file.string(), what,
+                                 std::generic_category().message(errno)));
+  }
+  yaml.resize(in.gcount());
+  if (yaml.size() > kLargestFile) {
+    throw InputError(fmt::format("{}: a {} is at most {} MB", file.string(), what, kLargestFile >> 20));
+  }
+  return yaml;
+}
+
+void find_file(const Value& written, const fs::path& folder, fs::path& file) {
+  std::error_code error;
+  // A path on the command line is relative to where the command was typed, if the file is there.
+  if (written.from_file() || !fs::exists(file, error)) file = folder / file;
+  file = fs::absolute(file).lexically_normal();
+  if (!fs::is_regular_file(file, error)) written.fail(fmt::format("there is no file {}", file.string()));
+}
+
+void add_known(const Value& value, std::span<const std::string> names, Values& into,
+               bool (*is_known_too)(std::string_view)) {
+  if (std::ranges::find(names, value.key()) != names.end() ||
+      (is_known_too != nullptr && is_known_too(value.key())))
+    return add_once(into, value);
+  const std::string prefix = value.key().empty() ? "" : value.key() + ".";
+  if (std::ranges::none_of(names, [&](const std::string& name) { return name.starts_with(prefix); })) {
+    value.with_key("").fail(
+        fmt::format("unknown key {}; {}", text::quote(value.key()), text::suggestion(value.key(), names)));
+  }
+  Values members;
+  for (const Value& member : value.members()) {
+    if (member.key().empty()) member.fail("a key is empty");
+    const Value named = member.with_key(prefix + member.key());
+    add_once(members, named);
+    add_known(named, names, into, is_known_too);
+  }
+}
+
+void complete(const Values& values, const fs::path& folder, Deployment& deployment, Loads loads) {
+  read_cells(values, folder, deployment, loads);
+  protocol::Settings& settings = deployment.settings;
+  if (settings.uppers == 0) settings.uppers = (settings.sites + kSitesPerUpper - 1) / kSitesPerUpper;
+  settings.shards = deployment.shards > 0 ? deployment.shards : usual_shards(settings);
+  settings.tdd_pattern = deployment.tdd.pattern;
+}
+
+}  // namespace ranpool::config
