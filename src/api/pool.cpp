@@ -85,6 +85,8 @@ Pool::Pool(fs::path folder, std::chrono::milliseconds wait) : folder_(std::move(
               .prbs = settings.prbs,
               .servers = settings.servers,
               .uppers = settings.uppers};
+  for (int carrier = 0; carrier < settings.carriers(); ++carrier)
+    network_.carrier_prbs.push_back(settings.prbs_of(carrier));
   decodes_ = !settings.phy.samples_carry_payload();
 }
 

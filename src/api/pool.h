@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <stop_token>
+#include <vector>
 
 #include "base/error.h"  // IWYU pragma: export
 #include "nr/coding/code_block_decoder.h"
@@ -23,10 +24,12 @@ struct Network {
   int sites = 0;
   int carriers_per_site = 0;
   int users_per_carrier = 0;
-  int prbs = 0;
+  int prbs = 0;  ///< of the widest carrier
   int servers = 0;
   /// Upper node `n` has the sites whose number leaves `n` when divided by this.
   int uppers = 0;
+  /// By carrier. One that its site does not have has 0, and nobody is asked for it.
+  std::vector<int> carrier_prbs = {};
 
   int users() const { return sites * carriers_per_site * users_per_carrier; }
 };

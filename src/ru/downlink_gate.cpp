@@ -54,7 +54,7 @@ bool DownlinkGate::on_manifest(Gathering& slot, const protocol::Manifest& manife
 
 bool DownlinkGate::on_section(Gathering& slot, const fronthaul::Section& section) {
   if (section.eaxc >= context_.settings.carriers_per_site ||
-      section.first_prb + section.prbs > context_.settings.prbs) {
+      section.first_prb + section.prbs > context_.settings.prbs_of(carrier_of(section.eaxc))) {
     return false;
   }
   Carrier& carrier = slot.carriers[section.eaxc];
@@ -105,7 +105,7 @@ void DownlinkGate::air(Slot slot, int eaxc, Carrier& carrier) {
     sections_.push_back(
         {section.first_prb, section.prbs, 2 * section.width, {assembly.buffer().data(), section.bytes()}});
   }
-  radio_.transmit(context_.self.index() * context_.settings.carriers_per_site + eaxc, slot, sections_);
+  radio_.transmit(carrier_of(eaxc), slot, sections_);
   context_.count(Counter::slots_aired);
 }
 

@@ -35,6 +35,9 @@ class DownlinkGate {
   };
 
  private:
+  CarrierId carrier_of(int eaxc) const {
+    return context_.self.index() * context_.settings.carriers_per_site + eaxc;
+  }
   void start(Carrier& carrier, const fronthaul::Section& section);
   void air(Slot slot, int eaxc, Carrier& carrier);
 

@@ -118,6 +118,7 @@ class Endpoint final : public node::Node {
     limit_.on_site(slot, pair);
     const int in_service = site.is_leaving() ? 0 : count;
     for (int eaxc = 0; eaxc < in_service; ++eaxc) {
+      if (context_.settings.prbs_of(index * count + eaxc) == 0) continue;
       carriers[eaxc] = pack(index * count + eaxc, slot, packed_[eaxc]);
       if (carriers[eaxc].empty()) continue;
       if (limit_.admits(pair, carriers[eaxc].size())) {
@@ -158,7 +159,7 @@ std::string_view downlink_fault(const Settings& settings, CarrierId carrier,
   int next_prb = 0;
   for (const DownlinkBlock& block : blocks) {
     if (settings.carrier_of(block.user) != carrier) return "a block is for a user of another carrier";
-    if (block.prbs == 0 || block.first_prb + block.prbs > settings.prbs)
+    if (block.prbs == 0 || block.first_prb + block.prbs > settings.prbs_of(carrier))
       return "a block has no PRBs, or some beyond the carrier";
     if (block.first_prb < next_prb) return "the blocks overlap, or are not in PRB order";
     if (block.mcs > phy::kMaxMcs) return "a block's MCS is above 27";

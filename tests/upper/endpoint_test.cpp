@@ -240,5 +240,25 @@ TEST_F(Endpoint, TellsTheApplicationOfOverlappingBlocks) {
   EXPECT_EQ(submitted, std::set<Slot>{6});
 }
 
+TEST(EndpointWithCells, AsksOnlyForCarriersThatExistAndKeepsEachToItsOwnWidth) {
+  protocol::Settings settings = two_uppers();
+  settings.carrier_prbs.assign(settings.carriers(), settings.prbs);
+  settings.carrier_prbs[2] = 11;
+  settings.carrier_prbs[3] = 0;
+  fake::Stage stage(settings);
+  stage.start(kUpper);
+  stage.application.add(2, 5, kUser, 0, 12, 5);
+  stage.application.add(3, 5, 13, 0, 4, 5);
+  stage.application.add(2, 6, kUser, 0, 11, 5);
+  stage.run_until(slot_start(6));
+  EXPECT_THAT(stage.application.rejected,
+              testing::ElementsAre(testing::FieldsAre(2, 5, testing::HasSubstr("beyond the carrier"))));
+  std::set<Slot> submitted;
+  for (const Submission& submission : stage.sent<Submission>()) {
+    if (submission.carriers > 0) submitted.insert(submission.slot);
+  }
+  EXPECT_EQ(submitted, std::set<Slot>{6});
+}
+
 }  // namespace
 }  // namespace ranpool::upper
