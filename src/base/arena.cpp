@@ -6,10 +6,24 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <mutex>
+#include <set>
 #include <system_error>
 
 namespace ranpool {
 namespace {
+
+// Each figure has one writer, and is atomic only for `usage`.
+constexpr auto kRelaxed = std::memory_order_relaxed;
+
+struct AllArenas {
+  std::mutex mutex;
+  std::set<const Arena*> arenas;
+};
+AllArenas& all_arenas() {
+  static AllArenas all;
+  return all;
+}
 
 struct SizeClass {
   std::size_t index;
@@ -46,6 +60,10 @@ Arena::Arena(std::size_t capacity, std::size_t prefault)
   if (region == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "reserving memory");
   region_ = static_cast<std::uint8_t*>(region);
   edges_ = region_ + capacity_ * kGrain;
+  {
+    const std::scoped_lock lock(all_arenas().mutex);
+    all_arenas().arenas.insert(this);
+  }
   prefault = std::min(prefault, capacity_ * kGrain);
   if (prefault == 0) return;
   // Huge pages only where they are touched now: clearing one later would stall a slot for 100 us.
@@ -54,7 +72,21 @@ Arena::Arena(std::size_t capacity, std::size_t prefault)
   std::memset(edges_, 0, edge_bytes(prefault / kGrain));
 }
 
+Arena::Usage Arena::usage() {
+  Usage usage;
+  const std::scoped_lock lock(all_arenas().mutex);
+  for (const Arena* arena : all_arenas().arenas) {
+    usage.allocated += arena->allocated_.load(kRelaxed) * kGrain;
+    usage.touched += arena->touched_.load(kRelaxed) * kGrain;
+  }
+  return usage;
+}
+
 Arena::~Arena() {
+  {
+    const std::scoped_lock lock(all_arenas().mutex);
+    all_arenas().arenas.erase(this);
+  }
   ASAN_UNPOISON_MEMORY_REGION(region_, touched_ * kGrain);
   munmap(region_, capacity_ * kGrain + edge_bytes(capacity_));
 }
@@ -72,6 +104,7 @@ RANPOOL_READS_FREE_MEMORY void* Arena::allocate(std::size_t size) {
     if (memory == nullptr && give_back_recent()) memory = carve(index, grains);
     if (memory == nullptr) return nullptr;
   }
+  allocated_.store(allocated_.load(kRelaxed) + grains, kRelaxed);
   // What the size class adds is nobody's, so that the sanitizer sees an overrun into it.
   ASAN_POISON_MEMORY_REGION(memory, grains * kGrain);
   ASAN_UNPOISON_MEMORY_REGION(memory, size);
@@ -81,6 +114,7 @@ RANPOOL_READS_FREE_MEMORY void* Arena::allocate(std::size_t size) {
 RANPOOL_READS_FREE_MEMORY void Arena::release(void* memory, std::size_t size) {
   const auto [index, grains] = class_of((size + kGrain - 1) / kGrain);
   ASAN_POISON_MEMORY_REGION(memory, grains * kGrain);
+  allocated_.store(allocated_.load(kRelaxed) - grains, kRelaxed);
   Recent& recent = recent_[index];
   if (recent.grains > most_recent_) return give_back(memory, grains);
   static_cast<Free*>(memory)->next = recent.newest;
@@ -91,7 +125,7 @@ RANPOOL_READS_FREE_MEMORY void* Arena::carve(std::size_t size_class, std::size_t
   const std::uint64_t fitting = classes_with_runs_ >> size_class;
   if (fitting == 0) {
     if (grains > capacity_ - used_) return nullptr;
-    touched_ = std::max(touched_, used_ + grains);
+    touched_.store(std::max(touched_.load(kRelaxed), used_ + grains), kRelaxed);
     return run_at(std::exchange(used_, used_ + grains));
   }
   Run* run = runs_[size_class + std::countr_zero(fitting)];

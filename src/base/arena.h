@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstddef>
 #include <memory>
 #include <utility>
@@ -84,6 +85,13 @@ class Arena {
   Arena(const Arena&) = delete;
   Arena& operator=(const Arena&) = delete;
 
+  struct Usage {
+    std::size_t allocated = 0;
+    std::size_t touched = 0;  ///< the most that was ever in use, which stays resident
+  };
+  /// Of all arenas in the process, in bytes. Any thread may ask.
+  static Usage usage();
+
   /// What one such buffer takes of the capacity.
   static std::size_t footprint_of_buffer(std::size_t size);
   Buffer buffer(std::size_t size);
@@ -137,10 +145,11 @@ class Arena {
   bool is_edge(std::size_t grain) const { return (edges_[grain / 8] >> grain % 8 & 1) != 0; }
   void flip_edges(std::size_t first, std::size_t grains);
 
-  std::size_t capacity_;  ///< in grains, as are the next three
+  std::size_t capacity_;  ///< in grains, as are the next four
   std::size_t most_recent_;
   std::size_t used_ = 0;  ///< no run ends here
-  std::size_t touched_ = 0;
+  std::atomic<std::size_t> touched_ = 0;
+  std::atomic<std::size_t> allocated_ = 0;
   std::uint8_t* region_;
   std::uint8_t* edges_;  ///< a bit for each grain: whether it is the first or last of a run
   std::array<Recent, kClasses> recent_{};

@@ -1,6 +1,7 @@
 #include "ops/metrics.h"
 
 #include <fmt/core.h>
+#include <malloc.h>
 #include <prometheus/collectable.h>
 #include <prometheus/exposer.h>
 #include <prometheus/metric_family.h>
@@ -8,6 +9,7 @@
 #include <fstream>
 #include <mutex>
 
+#include "base/arena.h"
 #include "protocol/fingerprint.h"
 
 namespace ranpool::ops {
@@ -61,6 +63,21 @@ void raise(prometheus::MetricFamily& family, std::vector<prometheus::ClientMetri
   metric.gauge.value = 1;
 }
 
+// Resident memory follows the highest peak so far, and so cannot show a leak.
+prometheus::MetricFamily memory() {
+  prometheus::MetricFamily family =
+      flags("ranpool_memory_bytes", "what this process has allocated now, and its arenas' peak");
+  const Arena::Usage arenas = Arena::usage();
+  const struct mallinfo2 heap = mallinfo2();
+  for (const auto& [part, bytes] : {std::pair{"arenas", arenas.allocated},
+                                    {"arenas_peak", arenas.touched},
+                                    {"heap", heap.uordblks + heap.hblkhd}}) {
+    raise(family, {{"part", part}});
+    family.metric.back().gauge.value = static_cast<double>(bytes);
+  }
+  return family;
+}
+
 void write_file(const std::filesystem::path& file, std::string_view text) {
   if (!(std::ofstream(file) << text << std::flush)) throw std::runtime_error("cannot write " + file.string());
 }
@@ -97,6 +114,7 @@ class MetricsServer::Collector final : public prometheus::Collectable {
         metric.counter.value = metric.gauge.value = static_cast<double>(value) / spelling.divisor;
       }
     }
+    families.push_back(memory());
     families.push_back(flags("ranpool_build_info", "1, with the program's release and protocol version"));
     for (const Watched& node : nodes_) {
       raise(families.back(), {{"node", node.id.name()},

@@ -36,7 +36,7 @@ std::span<const PlannedBlock> Custody::plan(Slot slot) {
       allowed_.push_back(block);
       continue;
     }
-    if (!is_joining()) context_.count(node::Counter::refused_kept);
+    context_.count(is_joining() ? node::Counter::refused_for_joining : node::Counter::refused_kept);
     mac_.on_outcome(block, {.end = history::End::kRefused, .t = context_.now, .server = {}});
   }
   return allowed_;

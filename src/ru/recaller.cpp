@@ -63,7 +63,7 @@ void Recaller::on_pull(NodeId server, const protocol::Pull& pull) {
 }
 
 void Recaller::on_grant(const protocol::RecordBytes& grant) {
-  if (grant.slot != 0 && grant.slot <= granted_slot_) return;
+  if (grant.slot <= granted_slot_) return;
   granted_slot_ = grant.slot;
   granted_ = true;
   const std::int64_t bytes = std::min<std::int64_t>(grant.bytes, most_bytes_);

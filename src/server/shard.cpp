@@ -71,7 +71,7 @@ class Shard final : public node::Node {
       admission_.tick();
       soft_.tick();
       drain_.tick();
-      recovery_.tick(spare);
+      recovery_.tick();
       if (context_.shard == 0 && !drain_.has_left()) clock_.tick();
     });
     // The first shard writes the spool for the others, which may not have left.

@@ -80,16 +80,21 @@ class Pool:
                 raise Failure(f"not within {PATIENCE_S} s: {what}")
             time.sleep(0.1)
 
-    def metric(self, node: str, name: str) -> float:
+    def metric(self, node: str, name: str, labels: str = ".*") -> float:
         connection = http.client.HTTPConnection("127.0.0.1", self.ports[node], timeout=PATIENCE_S)
         connection.request("GET", "/metrics")
         text = connection.getresponse().read().decode()
         connection.close()
-        return sum(float(value) for value in re.findall(rf"^ranpool_{name}{{.*}} (\S+)$", text, re.MULTILINE))
+        return sum(map(float, re.findall(rf"^ranpool_{name}{{{labels}}} (\S+)$", text, re.MULTILINE)))
 
-    def resident_mb(self, node: str) -> float:
+    def allocated_mb(self, node: str) -> float:
+        """From its arenas and the heap, and for a site's third copy."""
+        parts = self.metric(node, "memory_bytes", 'part="(?:arenas|heap)"')
+        return (parts + self.metric(node, "kept_bytes")) / 2**20
+
+    def status_mb(self, node: str, fields: str) -> float:
         status = Path(f"/proc/{self.processes[node].pid}/status").read_text()
-        return sum(int(kb) for kb in re.findall(r"^Rss(?:Anon|Shmem):\s+(\d+)", status, re.MULTILINE)) / 1024
+        return sum(int(kb) for kb in re.findall(rf"^(?:{fields}):\s+(\d+)", status, re.MULTILINE)) / 1024
 
     def disk_mb(self) -> float:
         blocks = 0

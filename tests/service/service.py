@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Runs a pool whose slot 0 was 400 days ago, with nodes started by hand, on a small disk of its own.
 
-It must carry traffic both ways throughout, its disk and memory use must be flat over the second half of the
-time, and every node must then restart on a full disk, with its state and without. Exits with 1 if not.
+It must carry traffic both ways throughout, its disk use and its allocated and reserved memory must be flat over
+the second half of the time, and every node must then restart on a full disk, with its state and without.
+Exits with 1 if not.
 
 The disk is a tmpfs in a private mount namespace. Where the kernel allows none, the full disk is left out.
 """
@@ -11,6 +12,7 @@ import argparse
 import contextlib
 import os
 import shutil
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -23,7 +25,8 @@ DAY_S = 86_400
 DEFAULT_HISTORY_MB = 32
 DISK = "size=2g,nr_inodes=1000"
 IN_NAMESPACE = "RANPOOL_SERVICE_IN_NAMESPACE"
-MOST_GROWTH_MB, MOST_GROWTH_SHARE = 1, 0.02
+MOST_GROWTH_MB, MOST_DISK_GROWTH = 1, 0.02
+PERIODS = 10
 FLOWS = [
     *((f"site-{n}", name) for n in range(SITES) for name in ("acked_total", "slots_aired_total")),
     ("upper-0", "delivered_total"),
@@ -39,31 +42,39 @@ def require_traffic(pool: Pool, when: str) -> None:
     pool.wait_until(f"traffic {when}", lambda: all(pool.metric(*flow) > before[flow] + 20 for flow in FLOWS))
 
 
+def measure(pool: Pool) -> dict[str, float]:
+    """In MB. Resident memory follows the highest peak so far, and can never pass what is reserved."""
+    return {
+        "disk": pool.disk_mb(),
+        **{f"{node} allocated": pool.allocated_mb(node) for node in pool.ports},
+        **{f"{node} reserved": pool.status_mb(node, "VmData") for node in NODES},
+        **{f"{node} resident": pool.status_mb(node, "RssAnon|RssShmem") for node in NODES},
+    }
+
+
 def watch(pool: Pool, seconds: float) -> dict[str, list[float]]:
-    """Twenty samples of each use, in MB."""
-    use: dict[str, list[float]] = {name: [] for name in ["disk", *NODES]}
-    print(f"{'s':>6}", *(f"{name:>9}" for name in use), f"{'delivered':>10}")
+    """Each use in each of the periods: its median, since a stall's backlog is no leak."""
+    periods: list[dict[str, float]] = []
     began = time.monotonic()
-    for sample in range(1, 21):
+    for period in range(1, PERIODS + 1):
         require_traffic(pool, "in service")
-        time.sleep(max(0, began + seconds * sample / 20 - time.monotonic()))
-        use["disk"].append(pool.disk_mb())
-        for node in NODES:
-            use[node].append(pool.resident_mb(node))
-        figures = (f"{samples[-1]:9.1f}" for samples in use.values())
-        print(
-            f"{time.monotonic() - began:6.0f}",
-            *figures,
-            f"{pool.metric('upper-0', 'delivered_total'):10.0f}",
-            flush=True,
-        )
+        samples = [measure(pool)]
+        while time.monotonic() < began + seconds * period / PERIODS:
+            time.sleep(seconds / PERIODS / 20)
+            samples.append(measure(pool))
+        periods.append({name: statistics.median(sample[name] for sample in samples) for name in samples[0]})
+    use = {name: [period[name] for period in periods] for name in periods[0]}
+    for name, figures in use.items():
+        print(f"{name:20}", *(f"{figure:7.2f}" for figure in figures))
+    print(f"{pool.metric('upper-0', 'delivered_total'):.0f} blocks delivered", flush=True)
     return use
 
 
 def require_flat(use: dict[str, list[float]]) -> None:
-    for name, samples in use.items():
-        earlier, later = max(samples[:10]), max(samples[10:])
-        if later > earlier + max(MOST_GROWTH_MB, MOST_GROWTH_SHARE * earlier):
+    for name, figures in use.items():
+        earlier, later = max(figures[: PERIODS // 2]), max(figures[PERIODS // 2 :])
+        most = max(MOST_GROWTH_MB, MOST_DISK_GROWTH * earlier if name == "disk" else 0)
+        if not name.endswith("resident") and later > earlier + most:
             raise Failure(f"{name} grew from {earlier:.1f} to {later:.1f} MB in the second half")
 
 

@@ -9,7 +9,7 @@ constexpr std::size_t kMostWanted = 1024;
 constexpr std::size_t kMostRecordBytes = std::size_t{16} << 20;
 constexpr std::size_t kMostRunning = 8;
 constexpr Nanos kGiveUp = millis(50);
-// Behind everything that has a real deadline.
+// Behind everything that has a real deadline. Admission has left the time for it.
 constexpr Nanos kDeadline = millis(1000);
 
 }  // namespace
@@ -92,7 +92,7 @@ bool Recovery::on_part(Site& site, const RecordPart& part, Bytes bytes) {
 }
 
 void Recovery::start_jobs() {
-  while (!whole_.empty() && running_.size() < most_running_) {
+  while (!whole_.empty() && running_.size() < kMostRunning) {
     Wanted& wanted = whole_.front();
     whole_.pop_front();
     auto job = jobs_.make<RedecodeJob>();
@@ -137,8 +137,7 @@ void Recovery::forget(Wanted& wanted) {
   wanted_.erase(wanted);
 }
 
-void Recovery::tick(bool has_spare_time) {
-  most_running_ = has_spare_time ? kMostRunning : 1;
+void Recovery::tick() {
   while (!arriving_.empty() && context_.now > arriving_.front().heard + kGiveUp) forget(arriving_.front());
   start_jobs();
 }

@@ -21,7 +21,7 @@ class Recovery {
   /// Whether the job was one of its own.
   bool on_job_done(node::Job& done);
   /// Once a slot.
-  void tick(bool has_spare_time);
+  void tick();
 
  private:
   struct Wanted : protocol::BlockEntry {
@@ -55,7 +55,6 @@ class Recovery {
   Queue whole_;
   std::size_t record_bytes_ = 0;
   std::vector<const node::Job*> running_;
-  std::size_t most_running_ = 1;
   std::vector<Life> vouched_;  ///< by site
   protocol::Outbox answers_;
 };
