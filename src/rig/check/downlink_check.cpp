@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace ranpool::rig {
+namespace {
+
+/// A pool in service does not encode an outside application's blocks a second time for the record.
+bool has_no_digest(const history::Submit& block) { return block.digested && block.payload_seed == 0; }
+
+}  // namespace
 
 void DownlinkCheck::report(Slot slot, std::string_view what) {
   findings_.of(Rule::kDownlink).add({slot_start(slot), carrier_, std::nullopt, slot, std::string(what), {}});
@@ -33,7 +39,9 @@ void DownlinkCheck::finish_submission() {
     next_aired_ = aired - aired_.begin() + 1;
     aired->submitted = true;
     // An upper node whose clock went back over a restart may have submitted the slot twice. Either is right.
-    if (!aired->right && encoder_.digest(carrier_, submission_) == aired->digest) {
+    const bool unknown = std::ranges::any_of(submission_, has_no_digest);
+    if (!aired->right && (unknown || encoder_.digest(carrier_, submission_) == aired->digest)) {
+      if (unknown) ++findings_.slots_unverified;
       aired->right = true;
       for (const history::Submit& block : submission_)
         aired->bytes += phy::shape(block.prbs, block.mcs).bytes;

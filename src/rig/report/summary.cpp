@@ -202,6 +202,10 @@ std::string Report::summary() const {
                     "proves nothing either way.",
                     count(json["history"]["lost_events"])));
   }
+  if (const Json& unverified = json["history"]["slots_unverified"];
+      json["history"]["gaps"] == 0 && unverified > 0)
+    page.line(fmt::format("The bits of {} downlink slots were not recorded, and are not verified.",
+                          count(unverified)));
   if (json["history"]["gaps"] > 0) {
     page.line(fmt::format(
         "The last moments of {} lives went unrecorded, so the second copies of {} acknowledged "

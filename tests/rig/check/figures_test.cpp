@@ -183,6 +183,16 @@ TEST(Figures, ABusyRigIsNamedAndExcusesNothing) {
   EXPECT_EQ(report.exit_status, 1);
 }
 
+TEST(Figures, ASlotThatWasSubmittedWithoutADigestIsSaidToBeUnverified) {
+  Story story;
+  story.upper().record(history::Submit{5, 0, 0, Story::kPrbs, Story::kMcs, 0, true});
+  story.upper().record(history::Submit{6, 0, 0, Story::kPrbs, Story::kMcs, 7, true});
+  for (const Slot slot : {5, 6}) story.air(0, slot, 1);
+  const Report report = story.check();
+  EXPECT_EQ(report.json["violations"]["downlink"]["count"], 1);
+  EXPECT_THAT(report.summary(), testing::HasSubstr("The bits of 1 downlink slots were not recorded"));
+}
+
 TEST(Figures, RatesLeaveOutTheDrain) {
   const Report::Json uplink = story_with_misses(2500, 0).check().json["uplink"];
   EXPECT_EQ(uplink["acked"], 2501);
