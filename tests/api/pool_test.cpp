@@ -89,7 +89,9 @@ TEST_F(PoolTest, ADecoderThatLiesDeliversNothingWrong) {
     nr::DecodeResult decode(const nr::TransportFormat& format, int code_block,
                             std::span<const nr::SoftBits> transmissions, const nr::DecodeOptions& options,
                             MutableBytes block) override {
-      if (++calls_ % 4 != 0) return honest_.decode(format, code_block, transmissions, options, block);
+      // Were it never honest for a whole attempt, no block of four code blocks could pass.
+      if (++calls_ % 4 != 0 || transmissions.size() > 2)
+        return honest_.decode(format, code_block, transmissions, options, block);
       const std::size_t bytes = format.segment_bytes();
       std::ranges::fill(block.subspan(code_block * bytes, bytes), 0);
       return {.passed = true};
@@ -103,12 +105,10 @@ TEST_F(PoolTest, ADecoderThatLiesDeliversNothingWrong) {
   start("server-0").run_server(0, [&] { return std::make_unique<Liar>(calls); });
   EXPECT_GT(calls, 20);
   const nlohmann::json result = report();
-  for (const char* promise : {"one_outcome", "in_order"}) {
+  for (const char* promise : {"one_outcome", "two_copies", "in_order"}) {
     EXPECT_EQ(result.at("promises").at(promise), true) << promise;
   }
-  // It spoils every attempt of four code blocks or more, and that user's later blocks must wait.
-  EXPECT_EQ(result.at("violations").at("two_copies").at("count"),
-            result.at("stuck_users").at("acked_blocks_waiting"));
+  EXPECT_EQ(result.at("stuck_users").at("count"), 0);
 }
 
 TEST_F(PoolTest, BadArgumentsAreNamed) {

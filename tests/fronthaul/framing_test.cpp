@@ -64,7 +64,12 @@ class Gatherer {
     packet.for_each(kIqData, [&](Bytes payload, Slot slot) {
       EXPECT_EQ(slot, sent_.slot);
       EXPECT_TRUE(for_each_piece(payload, sent_.direction, slot, [&](const Piece& piece) {
-        return std::ranges::any_of(assemblies_, [&](Assembly& assembly) { return assembly.add(piece); });
+        // As the receivers find it.
+        const std::size_t own =
+            sent_.direction == Direction::kUplink ? piece.part.id : piece.downlink_block();
+        for (std::size_t other = 0; other < assemblies_.size(); ++other)
+          EXPECT_EQ(piece.place_in(assemblies_[other].section()).has_value(), other == own);
+        return assemblies_.at(own).add(piece);
       }));
     });
   }

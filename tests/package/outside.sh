@@ -36,6 +36,18 @@ servers=$(ranpool history "$pool" --user 0 | grep -oP '"server":"\Kserver-[0-9]'
 [[ $servers == server-0\ server-[12]* ]] || fail "the sender did not fail over from server-0: $servers"
 expect 2 'the run is over' $receive "$pool" received
 
+# The same crashes at true time, where every thread can have a core. A busy host may break only promise 5.
+if (($(nproc) >= 12)); then
+  ranpool run outside --out true-time --outside upper-0 --set traffic.file=sent --set duration_s=3 --set time_scale=1 \
+    --set 'events.1={at_s: 0.06, do: kill, node: site-0, for_s: 0.02}' >summary &
+  run=$!
+  expect 137 'starting at byte 0' $receive true-time quickly 20000
+  $receive true-time quickly 2>log || fail "$(cat log)"
+  wait $run || (($? == 1)) || fail "$(cat summary)"
+  (($(grep -cE '^[1-4] \w+ +kept' summary) == 4)) || fail "$(cat summary)"
+  cmp sent quickly
+fi
+
 # State from another run is refused, and a program ends with its run even if that is killed.
 ranpool run outside --out again --outside upper-0 --set traffic.file=sent --set duration_s=60 >/dev/null &
 run=$!

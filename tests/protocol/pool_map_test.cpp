@@ -63,12 +63,20 @@ TEST_P(PoolMapOf, ASurgeOnNeighboursScatters) {
 }
 
 TEST_P(PoolMapOf, ACrashScatters) {
-  std::map<NodeId, std::vector<NodeId>> standbys;
-  for (int site = 0; site < settings.sites; ++site)
-    standbys[map.pair(site).owner].push_back(map.pair(site).standby);
-  for (const auto& [owner, all] : standbys) {
-    EXPECT_EQ(std::set(all.begin(), all.end()).size(),
-              std::min(all.size(), std::min<std::size_t>(settings.servers - 1, 3)));
+  // Six shards are the default network's.
+  for (const auto& [shards, wanted] : {std::pair{1, 3}, {6, 5}}) {
+    Settings sharded = settings;
+    sharded.shards = shards;
+    sharded.site_shards = PoolMap(sharded).shards();
+    const PoolMap sharded_map(sharded);
+    std::map<NodeId, std::vector<NodeId>> standbys;
+    for (int site = 0; site < settings.sites; ++site)
+      standbys[sharded_map.pair(site).owner].push_back(sharded_map.pair(site).standby);
+    for (const auto& [owner, all] : standbys) {
+      EXPECT_GE(std::set(all.begin(), all.end()).size(),
+                std::min<std::size_t>(all.size(), std::min(settings.servers - 1, wanted)))
+          << shards << " shards";
+    }
   }
 }
 

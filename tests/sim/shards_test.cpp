@@ -46,12 +46,30 @@ TEST_P(Shards, AllComeBackFromOneSpoolAfterAPowerCut) {
 }
 
 TEST_P(Shards, AServerLeavesOnlyOnceAllHaveHandedOver) {
-  const Report report = Simulator(twelve_sites("{at_s: 0.01, do: kill, node: upper-0, for_s: 0.15}, {at_s: "
-                                               "0.02, do: drain, node: server-0, for_s: 0.1}",
+  const Report report = Simulator(twelve_sites("{at_s: 0.01, do: kill, node: upper-0, for_s: 0.15}, "
+                                               "{at_s: 0.02, do: drain, node: server-0, for_s: 0.1}",
                                                {shards(), "spool.mb=off"}))
                             .check();
   EXPECT_TRUE(report.safe);
   EXPECT_EQ(report.json["uplink"]["missed"], 0);
+
+  // With no spool and no third copy, a partner's crash at the moment of leaving shows what was not handed
+  // over.
+  const auto survives = [](const std::string& bug, int partner) {
+    Simulator simulator(
+        twelve_sites("{at_s: 0.01, do: kill, node: upper-0, for_s: 0.15}",
+                     {shards(), "pool.servers=4", "duration_s=0.04", "spool.mb=off", "planted_bug=" + bug}));
+    const NodeId leaver = NodeId::server(0);
+    simulator.run_until(millis(30));
+    simulator.duty(leaver).set_leaving(true);
+    while (!simulator.duty(leaver).has_left() && simulator.now() < millis(150))
+      simulator.run_until(simulator.now() + micros(1));
+    EXPECT_TRUE(simulator.duty(leaver).has_left());
+    for (const NodeId victim : {leaver, NodeId::server(partner)}) simulator.kill(victim);
+    return simulator.check().safe;
+  };
+  for (const int partner : {1, 2, 3}) EXPECT_TRUE(survives("no_third_copy", partner)) << partner;
+  EXPECT_FALSE(survives("leave_at_once", 1));
 }
 
 INSTANTIATE_TEST_SUITE_P(, Shards, testing::Values(1, 3, 8), testing::PrintToStringParamName());
