@@ -24,8 +24,8 @@ Ledger::User& DeliveryCheck::user_at(BlockId id, Nanos t) {
 }
 
 std::string_view DeliveryCheck::step(BlockId id, Seq next) {
-  Seq& cursor = ledger_.place(id.user).cursor;
   const Generation generation = generation_of(id.seq);
+  Seq& cursor = ledger_.place(id.user).cursor_of(generation);
   if (generation < generation_of(cursor)) return "after its user had ended";
   if (generation > generation_of(cursor)) {
     // An end may skip generations.
@@ -149,6 +149,7 @@ void DeliveryCheck::on(const history::Rewind& rewind, NodeId node) {
     return;
   }
   place.cursor = rewind.seq;
+  place.aside.erase(place.aside.lower_bound(generation_of(rewind.seq)), place.aside.end());
   for (auto at = place.users.lower_bound(generation_of(rewind.seq)); at != place.users.end(); ++at) {
     auto& [generation, user] = *at;
     user.ended = kNever;
@@ -180,13 +181,43 @@ void DeliveryCheck::on(const history::Ending& ending, NodeId node) {
   const BlockId id{ending.user, ending.seq};
   User& user = user_at(id, ending.t);
   if (ending.step == history::Ending::Step::kEnded) return on_end(id, user, ending.t);
+  if (ending.step == history::Ending::Step::kSetAside) return on_set_aside(id, user, node, ending.t);
   user.orphaned = std::min(user.orphaned, ending.t);
+}
+
+void DeliveryCheck::on_set_aside(BlockId id, User& user, NodeId node, Nanos t) {
+  Ledger::Place& place = ledger_.place(id.user);
+  const Generation generation = generation_of(id.seq);
+  const auto broke = [&](std::string_view what) { ledger_.report(Rule::kInOrder, t, id, what); };
+  const Nanos until = run_.unrecorded_until(node, t);
+  const bool is_known = place.aside.contains(generation);
+  if (!is_known && (until == kLongAgo || generation >= generation_of(place.cursor))) {
+    if (user.orphaned == kNever) broke("set aside, though it was no orphan");
+    if (!step(id, first_seq(generation + 1)).empty()) broke("set aside twice, or out of turn");
+    place.aside[generation] = id.seq;
+    return;
+  }
+  // The application has restarted, and says where the user's own cursor is.
+  Seq& cursor = place.aside.try_emplace(generation, id.seq).first->second;
+  if (id.seq > cursor && until == kLongAgo) return broke("a reboot moved its cursor on");
+  for (Seq count = 0; count < user.blocks.size(); ++count) {
+    Block& block = user.blocks[count];
+    if (count >= count_of(id.seq)) {
+      block.fate = Fate::kOpen;
+    } else if (first_seq(generation) + count >= cursor && block.acked <= until) {
+      block.fate = Fate::kDelivered;
+      ++findings_.deliveries_unverified;
+    }
+  }
+  cursor = id.seq;
+  user.ended = kNever;
+  user.orphaned = std::min(user.orphaned, t);
 }
 
 void DeliveryCheck::on_end(BlockId id, User& user, Nanos t) {
   const Seq next = first_seq(generation_of(id.seq) + 1);
   if (!step(id, next).empty()) ledger_.report(Rule::kInOrder, t, id, "its user ended twice, or out of turn");
-  Seq& cursor = ledger_.place(id.user).cursor;
+  Seq& cursor = ledger_.place(id.user).cursor_of(generation_of(id.seq));
   cursor = std::max(cursor, next);
   if (t < user.left && t < user.forgotten && user.orphaned == kNever && !was_there_unrecorded(user, t))
     ledger_.report(Rule::kInOrder, t, id, "its user ended without its site's word");
@@ -220,7 +251,8 @@ void DeliveryCheck::count_loss(BlockId id, const User& user, const Block& block,
 void DeliveryCheck::finish_user(BlockId first, const User& user) {
   if (user.ended != kNever) ++findings_.users_ended;
   if (user.was_given_up()) ++findings_.users_given_up;
-  const bool is_over = generation_of(ledger_.place(first.user).cursor) > generation_of(first.seq);
+  const bool is_over =
+      generation_of(ledger_.place(first.user).cursor_of(generation_of(first.seq))) > generation_of(first.seq);
   if (!is_over && user.left != kNever && !user.dismissed) {
     ledger_.report(Rule::kProgress, user.left, {first.user, first.seq + user.last_mark},
                    "left, but never ended");

@@ -30,6 +30,7 @@ class DeliveryCheck {
   /// Whether a block of the gap may have been acknowledged in moments that its site's history lost.
   bool may_hide_an_ack(const User& user, const history::Gap& gap) const;
   void skip_unrecorded(const history::Rewind& rewind, Nanos until);
+  void on_set_aside(BlockId id, User& user, NodeId node, Nanos t);
   void on_end(BlockId id, User& user, Nanos t);
   void time_delivery(User& user, const Block& block, Nanos t);
   void count_loss(BlockId id, const User& user, const Block& block, bool behind_an_unacked_block);

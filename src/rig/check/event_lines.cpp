@@ -8,7 +8,7 @@ namespace ranpool::rig {
 namespace {
 
 constexpr std::array<std::string_view, 4> kEndNames = {"acked", "failed", "refused", "missed"};
-constexpr std::array<std::string_view, 4> kStepNames = {"leave", "dismiss", "orphan", "end"};
+constexpr std::array<std::string_view, 5> kStepNames = {"leave", "dismiss", "orphan", "end", "aside"};
 
 /// Rounds down, so that no two times change places.
 std::int64_t us(Nanos time) { return time / micros(1) - (time % micros(1) < 0 ? 1 : 0); }

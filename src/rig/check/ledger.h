@@ -59,7 +59,13 @@ class Ledger {
 
   struct Place {
     std::map<Generation, User> users;
-    Seq cursor = 0;  ///< the application's
+    Seq cursor = 0;                   ///< the application's
+    std::map<Generation, Seq> aside;  ///< the cursors of the users that were set aside
+
+    Seq& cursor_of(Generation generation) {
+      const auto own = aside.find(generation);
+      return own == aside.end() ? cursor : own->second;
+    }
   };
 
   Ledger(const RunContext& run, CarrierId carrier, Findings& findings)
