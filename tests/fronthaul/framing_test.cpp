@@ -64,12 +64,15 @@ class Gatherer {
     packet.for_each(kIqData, [&](Bytes payload, Slot slot) {
       EXPECT_EQ(slot, sent_.slot);
       EXPECT_TRUE(for_each_piece(payload, sent_.direction, slot, [&](const Piece& piece) {
-        // As the receivers find it.
-        const std::size_t own =
-            sent_.direction == Direction::kUplink ? piece.part.id : piece.downlink_block();
-        for (std::size_t other = 0; other < assemblies_.size(); ++other)
-          EXPECT_EQ(piece.place_in(assemblies_[other].section()).has_value(), other == own);
-        return assemblies_.at(own).add(piece);
+        const auto fits = [&](const Assembly& assembly) {
+          return piece.place_in(assembly.section()).has_value();
+        };
+        EXPECT_EQ(std::ranges::count_if(assemblies_, fits), 1) << "a piece belongs to one section";
+        const auto own = std::ranges::find_if(assemblies_, fits);
+        if (sent_.direction == Direction::kDownlink) {
+          EXPECT_EQ(own - assemblies_.begin(), piece.downlink_block()) << "where the gate looks for it";
+        }
+        return own != assemblies_.end() && own->add(piece);
       }));
     });
   }

@@ -75,13 +75,16 @@ Json quantiles(const Histogram& times) {
           {"max", times.max_us()}};
 }
 
-/// The nodes' own counts, by cause.
-Json refusal_figures(const RunFacts& facts) {
-  constexpr std::string_view kPrefix = "refused_";
-  Json causes = Json::object();
+/// By the sites' own counts, which folders of earlier versions lack, and which a reboot can take.
+Json refusal_figures(const RunFacts& facts, std::uint64_t refused) {
+  constexpr std::string_view kPrefix = "refused_for_";
+  Json causes = {{"kept_memory", facts.counter(node::Counter::refused_kept)}};
   for (const auto& [name, count] : facts.counters) {
     if (name.starts_with(kPrefix)) causes[name.substr(kPrefix.size())] = count;
   }
+  auto unknown = static_cast<std::int64_t>(refused);
+  for (const Json& count : causes) unknown -= count.get<std::int64_t>();
+  causes["unknown"] = std::max<std::int64_t>(unknown, 0);
   return causes;
 }
 
@@ -104,7 +107,7 @@ Json uplink_figures(const RunContext& run, const Findings& findings, const Sums&
       {"acked", all[Sums::kAcked]},
       {"failed", all[Sums::kFailed]},
       {"refused", all[Sums::kRefused]},
-      {"refused_for", refusal_figures(run.facts)},
+      {"refused_for", refusal_figures(run.facts, all[Sums::kRefused])},
       {"missed", all[Sums::kMissed]},
       {"code_blocks", all[Sums::kCodeBlocks]},
       {"delivered", findings.blocks_delivered},
