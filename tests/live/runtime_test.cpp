@@ -251,7 +251,7 @@ TEST_P(StalledCoreTest, HoldsUpNeitherTurnsNorOtherJobs) {
   EXPECT_EQ(peer.heard.back().number(), kHeldJob);
 }
 
-INSTANTIATE_TEST_SUITE_P(Modes, StalledCoreTest, testing::Values(Mode{true, 1}));
+INSTANTIATE_TEST_SUITE_P(Modes, StalledCoreTest, testing::Values(Mode{true, 1}, Mode{false, 1}));
 
 #ifndef RANPOOL_SANITIZED  // the sanitizers stand in for clock_gettime themselves
 TEST_F(RuntimeTest, AStepOfTheHostsClockChangesNoMeasuredTime) {
