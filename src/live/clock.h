@@ -15,18 +15,15 @@ inline constexpr WallNanos kWallSecond = 1'000'000'000;
 constexpr WallNanos from_timespec(const timespec& time) { return time.tv_sec * kWallSecond + time.tv_nsec; }
 constexpr timespec to_timespec(WallNanos time) { return {time / kWallSecond, time % kWallSecond}; }
 
-inline WallNanos wall_now() {
-  timespec time{};
-  clock_gettime(CLOCK_REALTIME, &time);
-  return from_timespec(time);
-}
+struct Instant {
+  WallNanos wall = 0;
+  WallNanos monotonic = 0;  ///< for lengths of time, since the host may step its real-time clock
+};
 
-/// For lengths of time, since the host may step its real-time clock.
-inline WallNanos monotonic_now() {
-  timespec time{};
-  clock_gettime(CLOCK_MONOTONIC, &time);
-  return from_timespec(time);
-}
+/// Within some tens of nanoseconds of the host's clocks. A step of those shows within 50 us.
+Instant read_clocks();
+inline WallNanos wall_now() { return read_clocks().wall; }
+inline WallNanos monotonic_now() { return read_clocks().monotonic; }
 
 /// True air time, which all nodes share.
 class Timebase {
@@ -37,7 +34,8 @@ class Timebase {
 
   Nanos now() const { return at(wall_now()); }
   /// Runs at the rate of air time, from any start, and is never stepped.
-  Nanos steady() const { return static_cast<Nanos>(static_cast<double>(monotonic_now()) * rate_); }
+  Nanos steady() const { return steady(read_clocks()); }
+  Nanos steady(Instant time) const { return static_cast<Nanos>(static_cast<double>(time.monotonic) * rate_); }
   Nanos at(WallNanos time) const { return static_cast<Nanos>(static_cast<double>(time - epoch_) * rate_); }
   WallNanos wall_span(Nanos span) const { return static_cast<WallNanos>(static_cast<double>(span) * scale_); }
   /// How long to sleep for `time`: never negative, and at most `limit`.

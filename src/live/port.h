@@ -31,8 +31,8 @@ class Port {
   /// Whether the last burst left packets waiting.
   virtual bool has_more() const = 0;
 
-  /// `datagram` is sealed, has this envelope, and stays as it is until `flush`. Those for one receiver leave
-  /// in the order given. What the network refuses is counted and lost.
+  /// `datagram` is sealed, has this envelope, and stays as it is until `flush`. Those for one shard of one
+  /// receiver leave in the order given. What the network refuses is counted and lost.
   virtual void send(const node::Envelope& envelope, Bytes datagram) = 0;
   virtual void flush() = 0;
 

@@ -17,7 +17,8 @@ constexpr Nanos kBacklogBeforeHelp = micros(20);
 // About 2 us. Each look for work takes cache lines from the cores that have some.
 constexpr int kIdlePauses = 100;
 constexpr std::size_t kOutboxBytes = std::size_t{512} << 10;
-constexpr Nanos kPublishInterval = micros(500);
+// Counters are shared by all cores, so each publication takes their cache lines from the others.
+constexpr Nanos kPublishInterval = micros(1000);
 
 }  // namespace
 
@@ -71,17 +72,20 @@ void ServerRuntime::run(const Timebase& timebase, const std::atomic<bool>& stop)
   for (int core = 1; core < std::ssize(phys_); ++core) threads.emplace_back(be_core, core);
   be_core(0);
   bell_.ring(static_cast<int>(threads.size()));
+  threads.clear();
+  for (Part& part : parts_) part.counters.fold();
 }
 
 void ServerRuntime::work(int core, const std::atomic<bool>& stop) {
   const bool polls = environment_->polls();
-  Nanos now = timebase_.steady();
+  Instant instant = read_clocks();
+  Nanos now = timebase_.steady(instant);
   Nanos woke = now;
   Nanos published = now;
   Nanos on_jobs = 0;
   while (!stop.load(std::memory_order_relaxed)) {
     const std::uint32_t rings = polls ? 0 : bell_.rings();
-    const std::optional<Scheduler::Work> work = scheduler_->next(core, now, clock());
+    const std::optional<Scheduler::Work> work = scheduler_->next(core, now, clock(instant));
     if (!polls && (sleepers_to_wake_ > 1 ? core == 0 : work && now - woke > kBacklogBeforeHelp) &&
         scheduler_->has_offers())
       bell_.ring(sleepers_to_wake_);
@@ -94,7 +98,8 @@ void ServerRuntime::work(int core, const std::atomic<bool>& stop) {
     } else {
       sleep(core, rings);
     }
-    now = timebase_.steady();
+    instant = read_clocks();
+    now = timebase_.steady(instant);
     if (!work) woke = now;
     if (on_jobs > 0 && (now > published + kPublishInterval || (!work && !polls))) {
       counters_->add_shared(Counter::busy_ns, timebase_.wall_span(std::exchange(on_jobs, 0)));
@@ -110,9 +115,10 @@ Nanos ServerRuntime::run_steps(int core, Scheduler::Work work, Nanos start) {
     if (step.kind == node::Step::Kind::kWhole || step.kind == node::Step::Kind::kPrepare)
       step.job->fetch_inputs();
     step.run(*phys_[core]);
-    const Nanos began = std::exchange(now, timebase_.steady());
-    next =
-        scheduler_->end_step(*next, now - began, step.kind == node::Step::Kind::kTask ? clock() : kLongAgo);
+    const Instant end = read_clocks();
+    const Nanos began = std::exchange(now, timebase_.steady(end));
+    next = scheduler_->end_step(*next, now - began,
+                                step.kind == node::Step::Kind::kTask ? clock(end) : kLongAgo);
   }
   return now - start;
 }
@@ -171,7 +177,12 @@ void ServerRuntime::round(int core, int index, Nanos start) {
     part.overhead += end - start;
     node.counters().add(Counter::overhead_ns, timebase_.wall_span(end - start));
     node.counters().add(Counter::busy_ns, timebase_.wall_span(end - start));
-    part.counters.fold();
+    if (end >= part.folded + kPublishInterval || !environment_->polls()) {
+      part.counters.fold();
+      part.folded = end;
+    }
+    // A fault that is aimed at the busiest server goes by it.
+    part.counters.fold(Counter::code_blocks_in_flight);
   }
   // A step of either clock shows at the next poll.
   const Nanos wait = std::clamp<Nanos>(node.wake() - now, 0, kSlotTime);

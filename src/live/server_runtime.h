@@ -44,6 +44,7 @@ class ServerRuntime {
     std::optional<HostedNode> node;
     std::vector<node::Job*> done;
     Nanos overhead = 0;
+    Nanos folded = kLongAgo;
     std::atomic<bool> hurried = false;
   };
 
@@ -54,7 +55,7 @@ class ServerRuntime {
   /// Returns the time that it took.
   Nanos run_steps(int core, node::Scheduler::Work work, Nanos start);
   void sleep(int core, std::uint32_t rings_seen);
-  Nanos clock() const { return parts_.front().node->own_time(timebase_.now()); }
+  Nanos clock(Instant time) const { return parts_.front().node->own_time(timebase_.at(time.wall)); }
 
   const Environment* environment_;
   node::Counters* counters_;

@@ -1,13 +1,14 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "node/counters.h"
 
 namespace ranpool::node {
 
 /// The counters of one part of a server. It counts in its own cache lines, and adds them to the server's
-/// after each round.
+/// now and then.
 class PartCounters {
  public:
   explicit PartCounters(Counters& total) : total_(total) {
@@ -19,14 +20,14 @@ class PartCounters {
 
   Counters& own() { return own_; }
   void fold() {
-    for (std::size_t index = 0; index < folded_.size(); ++index) {
-      const auto counter = static_cast<Counter>(index);
-      const std::int64_t value = own_.get(counter);
-      if (value == folded_[index]) continue;
-      if (counter == Counter::mismatched_datagrams) total_.set_last_mismatch(own_.last_mismatch());
-      is_sum(counter) ? total_.add_shared(counter, value - folded_[index]) : total_.set(counter, value);
-      folded_[index] = value;
-    }
+    for (std::size_t index = 0; index < folded_.size(); ++index) fold(static_cast<Counter>(index));
+  }
+  void fold(Counter counter) {
+    const std::int64_t value = own_.get(counter);
+    const std::int64_t folded = std::exchange(folded_[static_cast<std::size_t>(counter)], value);
+    if (value == folded) return;
+    if (counter == Counter::mismatched_datagrams) total_.set_last_mismatch(own_.last_mismatch());
+    is_sum(counter) ? total_.add_shared(counter, value - folded) : total_.set(counter, value);
   }
 
  private:

@@ -116,7 +116,7 @@ void Attachment::open_dpdk(node::Counters& counters) {
     dpdk.nodes = hosted_nodes(*book_, options_->node);
   }
   ports_ = live::open_dpdk_ports(dpdk, counters);
-  if (memif_) memif_->wait_for_peer(options_->polls);
+  if (memif_) memif_->wait_for_peer(ports_, options_->polls);
 }
 
 void Attachment::discard() const {

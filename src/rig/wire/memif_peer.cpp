@@ -12,6 +12,7 @@
 
 #include "live/huge_pages.h"
 #include "live/unix_socket.h"
+#include "rig/wire/memif_port.h"
 
 namespace ranpool::rig {
 namespace {
@@ -130,7 +131,7 @@ std::vector<std::string> MemifEnd::arguments(int megabytes) const {
                       folder_.number(), first_name())};
 }
 
-void MemifEnd::wait_for_peer(bool prefault) const {
+void MemifEnd::wait_for_peer(std::vector<std::unique_ptr<live::Port>>& ports, bool prefault) const {
   const live::AlignedGap gap(wire_->bytes().size());
   live::checked(renameat(folder_.number(), first_name().c_str(), folder_.number(), server_.name().c_str()),
                 "cannot name the memif socket");
@@ -143,7 +144,11 @@ void MemifEnd::wait_for_peer(bool prefault) const {
     if (line.find(Wire::kFileName) == std::string::npos) continue;
     auto* start =
         reinterpret_cast<std::uint8_t*>(std::stoull(line, nullptr, 16));  // NOLINT(performance-no-int-to-ptr)
-    if (start != wire_->bytes().data()) live::populate({start, wire_->bytes().size()});
+    if (start == wire_->bytes().data()) continue;
+    live::populate({start, wire_->bytes().size()});
+    for (std::size_t queue = last + 1 - ports.size(); std::unique_ptr<live::Port> & port : ports)
+      port = std::make_unique<MemifPort>(std::move(port), *wire_, wire_->queues()[queue++], start);
+    return;
   }
 }
 

@@ -5,6 +5,7 @@
 #include <thread>
 #include <vector>
 
+#include "live/port.h"
 #include "rig/wire/wire.h"
 
 namespace ranpool::rig {
@@ -51,8 +52,9 @@ class MemifEnd {
 
   /// What DPDK is to be started with.
   std::vector<std::string> arguments(int megabytes) const;
-  /// Once DPDK has started. Returns when frames flow, with the region's pages mapped if `prefault`.
-  void wait_for_peer(bool prefault) const;
+  /// Once DPDK has started. Returns when frames flow, with the region's pages mapped, and the ports made
+  /// MemifPorts, if `prefault`.
+  void wait_for_peer(std::vector<std::unique_ptr<live::Port>>& ports, bool prefault) const;
 
  private:
   /// The socket has this name until the server is ready for the peer to find it.

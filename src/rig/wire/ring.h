@@ -81,6 +81,10 @@ class Ring {
     return count;
   }
 
+  std::uint16_t head() const { return header_->head.load(std::memory_order_acquire); }
+  std::uint16_t tail() const { return header_->tail.load(std::memory_order_acquire); }
+  Frame& at(std::size_t position) const { return frames_[position & (size_ - 1U)]; }
+
  private:
   static constexpr std::uint32_t kCookie = 0x3E31F20;
   static constexpr std::uint16_t kNoInterrupts = 1;
@@ -92,8 +96,6 @@ class Ring {
     std::atomic<bool> disconnected;  ///< in what memif leaves unused
     alignas(64) std::atomic<std::uint16_t> tail;
   };
-
-  Frame& at(std::size_t position) const { return frames_[position & (size_ - 1U)]; }
 
   Header* header_;
   Frame* frames_;

@@ -201,6 +201,8 @@ bool Downlink::send(OpenSlot& slot) {
                      slot.paced_for / kSlotTime;
       if (context.now < slot.due) return true;
       const MutableBytes datagram = protocol::Train::pop(carrier.datagrams);
+      // Each header says where the next is.
+      prefetch(datagram);
       __builtin_prefetch(carrier.datagrams.data());
       slot.bytes_sent += datagram.size() + node::kTagBytes;
       sequences_[slot.site->index].stamp(datagram.subspan(node::kEnvelopeBytes));
