@@ -8,7 +8,7 @@ constexpr std::size_t kMaxDatagrams = 2048;
 }  // namespace
 
 Outbox::Outbox(const Environment& environment, Port& port, node::Sealer& sealer, std::size_t capacity)
-    : port_(&port), sealer_(&sealer), memory_(capacity, environment.prefaults()) {
+    : port_(&port), sealer_(&sealer), memory_(capacity, environment.polls()) {
   datagrams_.reserve(kMaxDatagrams);
   held_.reserve(kMaxDatagrams);
 }

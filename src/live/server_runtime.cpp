@@ -48,7 +48,7 @@ ServerRuntime::ServerRuntime(const Environment& environment, const NodeSetup& se
       parts_[index].hurried = true;
       scheduler_->hurry(index);
     };
-    part.node.emplace(own, part.outbox, environment.prefaults(), [&part] { return part.overhead; });
+    part.node.emplace(own, part.outbox, environment.polls(), [&part] { return part.overhead; });
     part.node->share_life_with(*parts_.front().node);
   }
   server_ = setup.make(*parts_.front().node);

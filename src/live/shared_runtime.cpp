@@ -27,7 +27,7 @@ SharedRuntime::SharedRuntime(const Environment& environment, const std::vector<N
       sealer_(environment.keys, environment.nonces),
       outbox_(environment, *port_, sealer_, kOutboxBytes) {
   for (const NodeSetup& setup : nodes) {
-    nodes_.emplace_back(setup, outbox_, environment.prefaults(), [this] { return busy_; });
+    nodes_.emplace_back(setup, outbox_, environment.polls(), [this] { return busy_; });
     by_id_.emplace_back(setup.id, nodes_.size() - 1);
   }
   std::ranges::sort(by_id_);

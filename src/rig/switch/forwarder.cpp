@@ -31,7 +31,7 @@ Forwarder::Forwarder(Fabric& fabric, const Switch::Port& port, std::optional<Wir
       polls_(polls),
       release_interval_(fabric.sends_bundles ? kBundleReleaseInterval : kReleaseInterval),
       router_(*fabric.scenario, fabric.links, seed),
-      store_((polls || fabric.scenario->duration == kNever) && reads_socket()),
+      store_(polls && reads_socket()),
       receiver_(*port.socket),
       sender_(*port.socket, fabric.routes, fabric.counters()) {
   for (int i = 0; i < live::Receiver::kBatch; ++i) {
