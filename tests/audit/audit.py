@@ -94,6 +94,7 @@ def disagreements(found: Findings, folder: Path) -> list[str]:
     report = record.read_json(folder / "report.json")
     pairs = [("lines", found.counts["lines"], found.counts["lines_recorded"])]
     pairs += [("lost in silence", found.broken["lost_in_silence"], report["loss"]["unnamed"])]
+    pairs += [("causes of refusals", found.counts["refused"], sum(report["uplink"]["refused_for"].values()))]
     pairs += [("lost events", 0, report["history"]["lost_events"])]
     pairs += [(key, found.counts[key], report[part][key]) for part, keys in COMPARED.items() for key in keys]
     pairs += [(name, name not in found.promises_broken(), report["promises"][name]) for name in SAFETY]
@@ -109,6 +110,13 @@ def lateness(found: Findings, slots: str = "covered") -> tuple[str, bool]:
         f"{share:.4%} without the {rig_late:,} in which the rig ran late"
     )
     return text, share >= 0.999 and rig_late <= 0.01 * total
+
+
+def late_surges(found: Findings) -> Iterator[str]:
+    for start_us in sorted({start_us for start_us, _ in found.surges}):
+        on_time, missed = (found.surges[start_us, outcome] for outcome in ("on_time", "missed"))
+        if missed > 0.001 * (on_time + missed):
+            yield f"{missed:,} of {on_time + missed:,} slots were late in the surge at {start_us / 1e6:g} s"
 
 
 def describe(found: Findings, on_time: bool) -> list[str]:
@@ -128,6 +136,9 @@ def describe(found: Findings, on_time: bool) -> list[str]:
         print(text)
         if on_time and not kept:
             problems.append(f"on_time: {text}")
+    for text in late_surges(found):
+        print(text)
+        problems += [f"on_time: {text}"] if on_time else []
     return problems
 
 

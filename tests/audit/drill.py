@@ -20,6 +20,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import audit
 import episodes
@@ -128,19 +129,21 @@ class Drill:
                 raise Failure(f"{one.node} ended with {status}:\n{one.log.read_text()[-1000:]}")
 
 
-def configure(options: argparse.Namespace, kinds: Sequence[str], every_s: float) -> None:
-    surge = {"do": "surge", "sites": f"0-{options.sites // 2}", "uplink_load": 1.0, "for_s": 0.5 * every_s}
-    surges: list[dict[str, object]] = [
-        {"at_s": (n + 0.2) * every_s, **surge} for n, kind in enumerate(kinds) if kind == "surge"
+def configure(options: argparse.Namespace, played: Sequence[list[Any]], every_s: float) -> None:
+    """`played` has each episode's scenario events."""
+    events = [
+        event | {"at_s": (n + event["at_s"]) * every_s, "for_s": event["for_s"] * every_s}
+        for n, its_events in enumerate(played)
+        for event in its_events
     ]
     settings = [
         f"seed={options.seed}",
         f"sites={options.sites}",
         f"pool={{servers: {options.servers}, cores_per_server: 1, uppers: 1}}",
         f"time_scale={options.time_scale}",
-        f"duration_s={(len(kinds) + 0.2) * every_s}",
+        f"duration_s={(len(played) + 0.2) * every_s}",
         f"traffic.user_stay_s={4 * every_s}",
-        f"events={json.dumps(surges)}",
+        f"events={json.dumps(events)}",
         *options.set,
     ]
     command = [options.program, "configure", "small", "--out", options.out / "pool"]
@@ -154,7 +157,7 @@ def run(options: argparse.Namespace) -> Findings:
     kinds = options.kind or [*episodes.USUAL, *(["full-disks"] if options.small_disks else [])]
     drawn = episodes.Episodes(options.seed, servers, sites).draw(kinds, options.episodes or len(kinds))
     every_s = options.every / options.time_scale
-    configure(options, [kind for kind, _ in drawn], every_s)
+    configure(options, [episodes.scenario_events(kind, servers, sites) for kind, _ in drawn], every_s)
     with ExitStack() as stack:
         memory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
         pool, disk = options.out / "pool", options.out / "disks"

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from host import LOSSES, RESTORES
-from schedule import shuffled_rounds
+from schedule import Event, shuffled_rounds
 
 UPPER = "upper-0"
 
@@ -57,6 +57,14 @@ class Episodes:
                 *(Blow(node, "fill", 0.15, 0.7) for node in (UPPER, *servers)),
                 *(self.crash(node, "state") for node in dice.sample([UPPER, *servers], len(servers))),
             ],
+            # Meanwhile the site is served by the half of the office that the upper node cannot hear.
+            "split": lambda: [Blow(sites[0], "kill", 0.4, 0.5, "state")],
+            # Its old users must wait for two silent servers, and its new ones must not.
+            "site-returns": lambda: [
+                self.crash(UPPER, start=0.2)._replace(end=0.45),
+                *(Blow(node, "pause", 0.35, 0.9) for node in dice.sample(servers, 2)),
+                *(self.crash(node, "state") for node in sites),
+            ],
             # This one does not.
             "blackout": lambda: [
                 self.away(),
@@ -88,6 +96,18 @@ class Episodes:
     def draw(self, kinds: Sequence[str], count: int) -> list[tuple[str, list[Blow]]]:
         deck = shuffled_rounds(kinds, self.dice)
         return [(kind, self.kinds[kind]()) for kind in [next(deck) for _ in range(count)]]
+
+
+def scenario_events(kind: str, servers: Sequence[str], sites: Sequence[str]) -> list[Event]:
+    """What the rig plays during such an episode. Times are shares of it."""
+    if kind == "surge":
+        return [
+            {"at_s": 0.2, "do": "surge", "sites": f"0-{len(sites) // 2}", "uplink_load": 1.0, "for_s": 0.5}
+        ]
+    if kind == "split":
+        near: Event = {"at_s": 0.2, "do": "partition", "nodes": [UPPER, *servers[:-2]]}
+        return [near | {"from": servers[-2:], "for_s": 0.6}, near | {"from": sites[:1], "for_s": 0.25}]
+    return []
 
 
 KINDS = tuple(Episodes(0, (), ()).kinds)

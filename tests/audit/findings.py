@@ -35,6 +35,8 @@ RULES = {
     "ended_without_word": "in_order",
     "orphaned_without_cause": "in_order",
     "ended_out_of_turn": "in_order",
+    "aside_out_of_turn": "in_order",
+    "aside_without_cause": "in_order",
     "place_taken_early": "in_order",
     "aired_by_another_site": "downlink",
     "aired_twice_or_backwards": "downlink",
@@ -52,6 +54,9 @@ class Findings:
     broken: Counter[str] = field(default_factory=Counter)
     examples: dict[str, list[str]] = field(default_factory=dict)
     counts: Counter[str] = field(default_factory=Counter)
+    surges: Counter[tuple[float, str]] = field(
+        default_factory=Counter
+    )  # slots, by a surge's start and outcome
     worst_us: dict[str, tuple[float, str]] = field(default_factory=dict)
 
     def add(self, rule: str, example: str) -> None:
@@ -66,6 +71,7 @@ class Findings:
     def merge(self, other: "Findings") -> None:
         self.broken += other.broken
         self.counts += other.counts
+        self.surges += other.surges
         for rule, examples in other.examples.items():
             self.examples[rule] = (self.examples.get(rule, []) + examples)[:EXAMPLES_KEPT]
         for name, (time_us, where) in other.worst_us.items():

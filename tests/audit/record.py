@@ -42,6 +42,9 @@ class Spans:
                 self.starts.append(start)
                 self.ends.append(end)
 
+    def start_before(self, moment: float) -> float:
+        return self.starts[bisect_right(self.starts, moment) - 1]
+
     def touch(self, start: float, end: float) -> bool:
         index = bisect_right(self.starts, end) - 1
         return index >= 0 and self.ends[index] >= start

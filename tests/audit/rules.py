@@ -49,6 +49,7 @@ class CarrierAudit:
             "dismiss": streams.leave,
             "orphan": streams.orphan,
             "end": streams.end,
+            "aside": streams.set_aside,
             "submit": self.submit,
             "air": self.air,
         }
@@ -127,3 +128,4 @@ class CarrierAudit:
                 counts[f"covered_{outcome}"] += 1
                 if surges.touch(*window):
                     counts[f"surge_{outcome}"] += 1
+                    self.found.surges[surges.start_before(window[1]), outcome] += 1

@@ -35,10 +35,11 @@ class Streams:
         self.left: dict[int, Line] = {}
         self.orphans: list[Line] = []
         self.orphaned_us: dict[int, float] = {}
-        self.words: list[Line] = []  # every gap and end
+        self.words: list[Line] = []  # every gap, end and setting aside
         # What the application has. A reboot takes some of it back.
         self.cursors: Counter[int] = Counter()
         self.taken: dict[int, list[Line]] = defaultdict(list)  # by place
+        self.aside: dict[int, list[Line]] = {}  # by user: what it has taken since it was set aside
         self.gaps: dict[int, list[Line]] = defaultdict(list)
         self.ended: set[int] = set()
         self.forgot_us = setting.forgot_us.get(site, [])
@@ -76,7 +77,11 @@ class Streams:
         self.orphaned_us.setdefault(line["user"], line["t_us"])
 
     def has_place(self, user: int) -> bool:
-        return user < self.setting.places or user - self.setting.places in self.ended
+        earlier = user - self.setting.places
+        return earlier < 0 or earlier in self.ended or earlier in self.aside
+
+    def take(self, line: Line) -> None:
+        self.aside.get(line["user"], self.taken[line["user"] % self.setting.places]).append(line)
 
     def advance(self, line: Line, to: int) -> None:
         user = line["user"]
@@ -87,7 +92,7 @@ class Streams:
         if line["seq"] != self.cursors[user] or to <= line["seq"]:
             self.found.add("out_of_order", f"{line} while the cursor was {self.cursors[user]}")
         self.cursors[user] = to
-        self.taken[user % self.setting.places].append(line)
+        self.take(line)
 
     def deliver(self, line: Line) -> None:
         self.advance(line, line["seq"] + 1)
@@ -107,24 +112,48 @@ class Streams:
         if user in self.ended or not self.has_place(user) or line["seq"] != self.cursors[user]:
             self.found.add("ended_out_of_turn", f"{line} while the cursor was {self.cursors[user]}")
         self.ended.add(user)
-        self.taken[user % self.setting.places].append(line)
+        self.take(line)
         self.words.append(line)
+
+    def set_aside(self, line: Line) -> None:
+        """The place goes to the next user. Said again, it is where a restart found the user's own cursor."""
+        user = line["user"]
+        if user in self.aside:
+            self.undo(self.aside[user], line)
+        if user in self.ended or not self.has_place(user) or line["seq"] != self.cursors[user]:
+            self.found.add("aside_out_of_turn", f"{line} while the cursor was {self.cursors[user]}")
+        if user not in self.aside:
+            self.take(line)
+            self.words.append(line)
+            self.aside[user] = []
 
     def rewind(self, line: Line) -> None:
         """Whatever the application lost is owed to it again."""
         if not self.setting.follows_a_reboot(line["node"], line["t_us"]):
             self.found.add("rewound_without_reboot", str(line))
-        taken = self.taken[line["user"] % self.setting.places]
-        while taken and (taken[-1]["user"], taken[-1]["seq"]) >= (line["user"], line["seq"]):
+        self.undo(self.taken[line["user"] % self.setting.places], line)
+
+    def undo(self, taken: list[Line], back_to: Line) -> None:
+        while taken and (taken[-1]["user"], taken[-1]["seq"]) >= (back_to["user"], back_to["seq"]):
             undone = taken.pop()
+            if undone["ev"] == "aside":
+                self.undo(self.aside.pop(undone["user"]), undone)
+            elif back_to["ev"] == "aside" and not self.may_have_lost(undone, back_to):
+                self.found.add("rewound_without_reboot", str(back_to))
             self.cursors[undone["user"]] = undone["seq"]
             if undone["ev"] == "deliver":
                 self.block(undone).kept = None
                 self.found.counts["undone by a reboot"] += 1
             elif undone["ev"] == "gap":
                 self.gaps[undone["user"]].pop()
-            else:
+            elif undone["ev"] == "end":
                 self.ended.discard(undone["user"])
+
+    def may_have_lost(self, undone: Line, back_to: Line) -> bool:
+        """A line that is undone because its user's setting aside was, needs no reboot of its own."""
+        return undone["t_us"] >= back_to["t_us"] or self.setting.follows_a_reboot(
+            back_to["node"], back_to["t_us"]
+        )
 
     def abandoned_us(self, user: int) -> float:
         """When its site could no longer speak for the user: it lost its memory, or was removed."""
@@ -145,6 +174,8 @@ class Streams:
             self.judge_sending(block, abandoned_us[block.user] < math.inf)
             for line in block.deliveries:
                 self.judge_delivery(block, line, abandoned_us[block.user])
+            if block.kept and block.acked_us is not None:
+                self.found.measure("ACK to delivery", block.kept["t_us"] - block.acked_us, block)
             if block.kept:
                 self.found.counts["in_doubt"] += block.kept.get("in_doubt", False)
                 self.found.counts["delivered_in_doubt" if block.acked_us is None else "delivered"] += 1
@@ -154,6 +185,7 @@ class Streams:
     def judge_users(self) -> None:
         found = self.found
         found.counts["ended"] += len(self.ended)
+        found.counts["set aside"] += len(self.aside)
         # The line is the product's own word, and excuses much, so a reboot or the operator must bear it out.
         for line in self.orphans:
             if self.site not in self.setting.removed and line["t_us"] < self.abandoned_us(line["user"]):
@@ -163,6 +195,8 @@ class Streams:
                 continue
             if line["ev"] == "gap":
                 found.add("gap_without_cause", str(line))
+            elif line["ev"] == "aside":
+                found.add("aside_without_cause", str(line))
             elif line["user"] not in self.left or line["t_us"] < self.left[line["user"]]["t_us"]:
                 found.add("ended_without_word", str(line))
         for user in (self.first_seen_us.keys() | self.left.keys()) - self.ended:

@@ -44,6 +44,7 @@ def ending(ev: str, t_us: int, user: int = 7, seq: int = 2) -> Line:
 
 
 LEAVE, END = ending("leave", 70_000), ending("end", 600_000)
+ASIDE = ending("aside", 550_000)
 NEXT_USER = {"user": 7 + Setting().places}
 
 
@@ -100,6 +101,9 @@ class History:
 
     def upper_reboots(self) -> "History":
         return self.fault("reboot", "upper-0", 510_000, 520_000).add(ending("rewind", 520_000, seq=1))
+
+    def set_aside(self) -> "History":
+        return self.site_reboots().drop("deliver 1").add(ASIDE | {"seq": 1})
 
     def name_as_lost(self) -> "History":
         return self.drop("deliver 1").add(gap(1, 550_000), END)
@@ -186,6 +190,15 @@ PLANTED: list[tuple[str, Callable[[History], History]]] = [
     ("ended_out_of_turn", lambda h: h.add(LEAVE, END | {"seq": 1})),
     ("ended_out_of_turn", lambda h: h.add(LEAVE, END, END)),
     ("place_taken_early", lambda h: h.add(deliver(0, 700_000) | NEXT_USER)),
+    ("aside_without_cause", lambda h: h.add(ASIDE)),
+    ("aside_out_of_turn", lambda h: h.site_reboots().add(ASIDE | {"seq": 1})),
+    ("aside_out_of_turn", lambda h: h.site_reboots().add(END, ASIDE | {"seq": 3})),
+    ("never_ended", lambda h: h.site_reboots().add(ASIDE)),
+    ("lost_in_silence", lambda h: h.set_aside().add(END | {"seq": 1})),
+    (
+        "rewound_without_reboot",
+        lambda h: h.set_aside().add(deliver(1, 560_000), ending("aside", 570_000, seq=1)),
+    ),
     ("never_ended", lambda h: h.add(LEAVE)),
     ("never_acked", lambda h: h.add(attempt(120, 2, "failed"))),
 ]
@@ -242,6 +255,22 @@ class Rules(unittest.TestCase):
     def test_what_a_reboot_took_from_the_application_comes_again_and_counts_once(self) -> None:
         found = History().upper_reboots().add(deliver(1, 530_000)).judge()
         self.assertEqual((found.broken, found.counts["delivered"]), ({}, 2))
+
+    def test_a_user_that_is_set_aside_goes_on_among_later_ones_through_reboots(self) -> None:
+        later = ending("end", 555_000, seq=0) | NEXT_USER
+        history = History().set_aside().add(later, deliver(1, 560_000))
+        history.fault("reboot", "upper-0", 565_000, 570_000).add(ending("aside", 570_000, seq=1))
+        history.add(deliver(1, 575_000)).fault("reboot", "upper-0", 580_000, 585_000)
+        history.add(
+            ending("rewind", 585_000, seq=1), ending("aside", 586_000, seq=1), deliver(1, 590_000), END
+        )
+        found = history.judge()
+        self.assertEqual((found.broken, found.counts["delivered"], found.counts["ended"]), ({}, 2, 1))
+
+    def test_each_surge_is_judged_by_itself(self) -> None:
+        found = Findings()
+        found.surges.update({(0, "on_time"): 9000, (5e5, "on_time"): 500, (5e5, "missed"): 1})
+        self.assertEqual(list(audit.late_surges(found)), ["1 of 501 slots were late in the surge at 0.5 s"])
 
     def test_a_power_cut_passes_if_everything_is_delivered(self) -> None:
         self.assertEqual(History().power_cut().judge().broken, {})

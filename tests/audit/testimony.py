@@ -21,7 +21,7 @@ from findings import Findings
 from record import CRASHES, Fault, Line, Setting
 
 ROLLBACKS = "histories rolled back"
-CALLS = ("deliver", "gap", "end", "rewind")
+CALLS = ("deliver", "gap", "end", "aside", "rewind")
 
 
 def read_lines(path: Path) -> Iterator[Line]:

@@ -9,6 +9,7 @@
 #include <fstream>
 #include <iomanip>
 #include <iostream>
+#include <map>
 
 #include "ledger.h"
 
@@ -54,8 +55,8 @@ class Witness final : public ranpool::upper::Application {
   Witness(const ranpool::Network& network, const std::string& path, std::uint64_t seed, int sync_ms)
       : users_per_carrier_(network.users_per_carrier),
         cursors_(network.users()),
-        ledger_(path,
-                read_ledger(path, [&](const Entry& entry, Bytes) { cursors_.at(entry.place) = entry.next; }),
+        aside_(network.users()),
+        ledger_(path, read_ledger(path, [&](const Entry& entry, Bytes) { move_cursor(entry); }),
                 std::chrono::milliseconds(sync_ms),
                 [seed](const Entry& entry, Bytes block) { return differs_from_sent(seed, entry, block); }) {}
 
@@ -67,7 +68,19 @@ class Witness final : public ranpool::upper::Application {
     take(Kind::kBlockInDoubt, user, seq, seq + 1, now, block);
   }
   void gap(UserId user, Seq seq, Seq next, Nanos now) override { take(Kind::kGap, user, seq, next, now); }
-  void end(UserId user, Seq next, Nanos now) override { take(Kind::kEnd, user, cursors_[user], next, now); }
+  void end(UserId user, Seq next, Nanos now) override {
+    const auto own = aside_[user].find(ranpool::generation_of(next) - 1);
+    take(Kind::kEnd, user, own == aside_[user].end() ? cursors_[user] : own->second, next, now);
+  }
+  std::size_t most_aside() const override { return 100; }
+  void set_aside(UserId user, Seq seq, Seq next, Nanos now) override {
+    take(Kind::kAside, user, seq, next, now);
+  }
+  std::vector<Seq> cursors_aside(UserId user) const override {
+    std::vector<Seq> all;
+    for (const auto& [generation, seq] : aside_[user]) all.push_back(seq);
+    return all;
+  }
   std::size_t unsynced(Nanos /*now*/) override { return ledger_.unsynced(); }
 
   // No two slots are alike, so a wrong one on the air shows.
@@ -82,12 +95,27 @@ class Witness final : public ranpool::upper::Application {
 
  private:
   void take(Kind kind, UserId user, Seq seq, Seq next, Nanos now, Bytes block = {}) {
-    ledger_.append({.seq = seq, .next = next, .now = now, .place = user, .kind = kind}, block);
-    cursors_[user] = next;
+    const Entry entry{.seq = seq, .next = next, .now = now, .place = user, .kind = kind};
+    ledger_.append(entry, block);
+    move_cursor(entry);
+  }
+
+  void move_cursor(const Entry& entry) {
+    std::map<ranpool::Generation, Seq>& aside = aside_.at(entry.place);
+    const ranpool::Generation generation = ranpool::generation_of(entry.seq);
+    if (!aside.contains(generation)) {
+      cursors_[entry.place] = entry.next;
+      if (entry.kind == Kind::kAside) aside[generation] = entry.seq;
+    } else if (entry.kind == Kind::kEnd) {
+      aside.erase(generation);
+    } else {
+      aside[generation] = entry.next;
+    }
   }
 
   int users_per_carrier_;
   std::vector<Seq> cursors_;
+  std::vector<std::map<ranpool::Generation, Seq>> aside_;
   Ledger ledger_;
   std::vector<std::uint8_t> reply_bytes_ = std::vector<std::uint8_t>(ranpool::block_bytes(4, 4));
   DownlinkBlock reply_{.first_prb = 0, .prbs = 4, .mcs = 4, .bytes = reply_bytes_};
@@ -124,6 +152,8 @@ void print(const ranpool::Network& network, const std::string& path, const std::
          << R"(,"t_us":)" << entry.now / 1000 << R"(,"ev":)";
     if (entry.kind == Kind::kEnd) {
       line << R"("end")";
+    } else if (entry.kind == Kind::kAside) {
+      line << R"("aside")";
     } else if (entry.kind == Kind::kGap) {
       line << R"("gap","next":)" << ranpool::count_of(entry.next);
     } else {
