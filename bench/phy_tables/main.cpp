@@ -150,11 +150,14 @@ int run(int argc, char** argv) {
   const CLI::App* fading = app.add_subcommand("fading", "the same on fading channels; exits 1 over 0.3 dB");
   const CLI::App* conformance =
       app.add_subcommand("conformance", "TS 38.104's throughput; exits 1 under 70%");
+  const CLI::App* interference = app.add_subcommand(
+      "interference", "the loss to a bad antenna or a jammer, against blanking it; exits 1 over 0.5 dB");
   const CLI::App* losses = app.add_subcommand("losses", "the table of what channels and antennas change");
   app.add_subcommand("tables", "the error and cost tables");
   CLI11_PARSE(app, argc, argv);
   if (fading->parsed()) return compare_on_fading(options);
   if (conformance->parsed()) return check_conformance(options);
+  if (interference->parsed()) return compare_with_blanking(options);
   if (losses->parsed()) return print_losses(options);
   return curve->parsed() ? compare_with_reference(options) : print_tables(options);
 }

@@ -11,6 +11,7 @@ namespace {
 struct Arguments {
   phy::Config config;
   phy::Capture capture;
+  std::vector<int> rvs;
   int width = 0;
   std::string in;
   std::string out;
@@ -46,6 +47,13 @@ ExitStatus receive(const Arguments& arguments) {
   if (capture.slots.size() > phy::kMaxTransmissions) {
     throw InputError(fmt::format("--slots names {} transmissions; the most is {}", capture.slots.size(),
                                  phy::kMaxTransmissions));
+  }
+  if (!arguments.rvs.empty()) {
+    if (arguments.rvs.size() != capture.slots.size()) {
+      throw InputError(fmt::format("--rv names {} transmission(s), and --slots {}", arguments.rvs.size(),
+                                   capture.slots.size()));
+    }
+    capture.rvs = arguments.rvs;
   }
   const std::vector<nr::Iq> samples = read_samples(arguments);
   capture.samples = samples;
@@ -84,11 +92,13 @@ void add_receive_command(CLI::App& codec, ExitStatus& status) {
   command.add_option("--antennas", arguments->config.antennas, "Receive streams in IN")
       ->check(CLI::IsMember({1, 2, 4}))
       ->capture_default_str();
-  number("--slots", capture.slots, 0, INT32_MAX,
-         "Slot of each transmission; redundancy versions go 0, 2, 3, 1")
+  number("--slots", capture.slots, 0, INT32_MAX, "Slot of each transmission")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->required();
+  number("--rv", arguments->rvs, 0, 3, "Redundancy version of each transmission; by default 0, 2, 3, 1")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   number("--width", arguments->width, 2, 16, "Bits of compressed samples; by default it follows the MCS");
   number("--max-iterations", arguments->config.max_iterations, 1, 1000, "For each code block")
       ->capture_default_str();

@@ -1,5 +1,7 @@
 #include "phy/capture.h"
 
+#include <algorithm>
+
 #include "nr/modulation/aligned_vector.h"
 #include "phy/ldpc_phy.h"
 #include "phy/uplink_compression.h"
@@ -29,13 +31,15 @@ std::optional<std::vector<std::uint8_t>> receive_capture(const Config& config, c
   Decoding decoding{.progress = progress.data(), .scratch = scratch.data()};
   for (const Slot slot : capture.slots) {
     const int at = decoding.reception_count++;
+    const auto transmission =
+        std::ranges::find(kRedundancyVersions, capture.rvs.at(at)) - kRedundancyVersions.begin();
     const Allocation allocation{slot,
                                 static_cast<CarrierId>(capture.n_id),
                                 static_cast<UserId>(capture.rnti),
                                 static_cast<std::uint16_t>(capture.first_prb),
                                 static_cast<std::uint16_t>(capture.prbs),
                                 static_cast<std::uint8_t>(capture.mcs),
-                                static_cast<std::uint8_t>(at)};
+                                static_cast<std::uint8_t>(transmission)};
     const MutableBytes held = std::span(compressed).subspan(at * bytes, bytes);
     compress_uplink(config, as_named(allocation), capture.samples.subspan(at * count, count), width, held);
     decoding.receptions.at(at) = {allocation, static_cast<std::uint8_t>(width), held.data()};

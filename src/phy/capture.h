@@ -16,8 +16,10 @@ struct Capture {
   int rnti = 0;
   /// Seeds both the scrambling and the pilots.
   int n_id = 0;
-  /// One for each transmission, in the order of kRedundancyVersions.
+  /// One for each transmission.
   std::vector<Slot> slots;
+  /// At least as many, each 0 to 3.
+  std::vector<int> rvs = {kRedundancyVersions.begin(), kRedundancyVersions.end()};
   /// By transmission, antenna, symbol and subcarrier, followed by nr::kPadding.
   std::span<const nr::Iq> samples;
 };

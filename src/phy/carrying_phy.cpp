@@ -27,6 +27,7 @@ struct Prospect {
   /// Of every draw. It follows from the receptions alone, so two servers that hold the same ones agree.
   std::uint64_t seed = 0;
   bool flat = true;
+  float snr_db = NAN;
 };
 static_assert(sizeof(Prospect) <= kCarryingScratchBytes);
 
@@ -42,6 +43,7 @@ Prospect assess(const Decoding& decoding) {
       prospect.block = carried->block.data();
       block_hash = carried->block_hash;
       prospect.flat = carried->flat;
+      prospect.snr_db = static_cast<float>(carried->snr_db);
       prospect.seed = mix(mix(block_hash, reception.allocation.slot), reception.allocation.user);
     }
     if (carried->block_hash == block_hash) snr += std::pow(10.0, carried->snr_db / 10);
@@ -81,7 +83,7 @@ class CarryingPhy final : public Phy {
 
   Nanos prepare(Decoding& decoding) override {
     Progress(decoding).start(decoding.resume);
-    new (decoding.scratch) Prospect(assess(decoding));
+    decoding.snr_db = (new (decoding.scratch) Prospect(assess(decoding)))->snr_db;
     return 0;
   }
 

@@ -27,6 +27,21 @@ constexpr std::size_t antenna_stride(int prbs) {
   return nr::round_up(prbs * nr::kSubcarriersPerPrb, nr::kPadding) + nr::kPadding;
 }
 
+nr::GridStrip expand_strip(const CompressedGrid& grid, nr::Iq* out) {
+  const int prbs = grid.placement.prbs;
+  const int first = nr::GridStrip::first_prb(prbs);
+  const int count = std::min(prbs, nr::GridStrip::kPrbs);
+  const std::size_t row = count * nr::kSubcarriersPerPrb;
+  const std::size_t stride = antenna_stride(nr::kGridSymbols * count);
+  if (count == prbs) {
+    expand(grid, 0, nr::kGridSymbols * prbs, 0, out, stride);
+  } else {
+    for (const int symbol : nr::kDataSymbols)
+      expand(grid, symbol * prbs + first, count, 0, out + symbol * row, stride);
+  }
+  return {out, first * nr::kSubcarriersPerPrb, static_cast<int>(row), row, stride};
+}
+
 /// The samples were written by another core, or long ago, so waiting for them costs more than the arithmetic.
 void prefetch(const CompressedGrid& grid, int first, int prbs) {
   constexpr std::size_t kMostBytes = 4096;
@@ -53,8 +68,11 @@ const nr::Equaliser& Demodulator::estimate(const CompressedGrid& grid, void* mem
   std::array<nr::PilotSymbols, nr::kMaxAntennas> pilots;
   for (int antenna = 0; antenna < grid.antennas; ++antenna)
     pilots[antenna] = {early + antenna * stride, late + antenna * stride};
+  const nr::GridStrip strip = grid.antennas == nr::kMaxAntennas
+                                  ? expand_strip(grid, early + grid.antennas * stride)
+                                  : nr::GridStrip{};
   return estimator_.estimate(grid.placement, grid.qm, std::span(pilots).first(grid.antennas),
-                             compression::bfp_noise_share(grid.width), memory);
+                             compression::bfp_noise_share(grid.width), memory, strip);
 }
 
 void Demodulator::demap(const CompressedGrid& grid, const nr::Equaliser& equaliser, int first, int count,

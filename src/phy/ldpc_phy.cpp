@@ -1,6 +1,7 @@
 #include "phy/ldpc_phy.h"
 
 #include <algorithm>
+#include <cmath>
 #include <new>
 
 #include "base/prefetch.h"
@@ -32,6 +33,8 @@ class LdpcPhy final : public Phy {
       const Reception& reception = decoding.receptions[at];
       demodulator_.estimate(grid_of(reception, progress.format()), equaliser_memory(decoding, at));
     }
+    const float snr = equaliser_of(decoding, decoding.reception_count - 1).snr;
+    decoding.snr_db = snr > 0 ? 3.0103F * std::log2(snr) : NAN;
     return 0;  // the table counts it with the code blocks
   }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstddef>
+#include <limits>
 #include <memory>
 
 #include "base/bytes.h"
@@ -79,6 +80,9 @@ struct Decoding {
   bool resume = false;
   /// `scratch_bytes` long, 64-byte aligned garbage: for channel estimates and the like.
   std::uint8_t* scratch = nullptr;
+  /// Set by `prepare`: that of the newest reception, on a data element, with the antennas combined. Not a
+  /// number if its samples show none.
+  float snr_db = std::numeric_limits<float>::quiet_NaN();
 };
 
 std::size_t progress_bytes(int prbs, int mcs);

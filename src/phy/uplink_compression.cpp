@@ -1,6 +1,7 @@
 #include "phy/uplink_compression.h"
 
 #include "nr/modulation/combiner.h"
+#include "nr/modulation/spurs.h"
 
 namespace ranpool::phy {
 namespace {
@@ -11,12 +12,32 @@ nr::Combiner& combiner() {
   return own;
 }
 
+/// Of one stream that has been compressed to `out`.
+void recompress_spurs(const nr::Iq* grid, int prbs, int width, std::uint8_t* out) {
+  const std::size_t prb_bytes = bfp_prb_bytes(width);
+  nr::PrbGrid clean;
+  for (int prb = 0; prb < prbs; ++prb) {
+    if (!nr::take_out_spur(grid, prbs, prb, clean)) continue;
+    for (int symbol = 0; symbol < nr::kGridSymbols; ++symbol) {
+      compression::compress_bfp(
+          std::span(clean).subspan(symbol * nr::kSubcarriersPerPrb, nr::kSubcarriersPerPrb), width,
+          {out + (symbol * prbs + prb) * prb_bytes, prb_bytes});
+    }
+  }
+}
+
 }  // namespace
 
 void compress_uplink(const Config& config, const nr::Placement& placement, std::span<const nr::Iq> samples,
                      int width, MutableBytes out) {
   if (config.streams() < config.antennas) samples = combiner().combine(placement, samples);
   compression::compress_bfp(samples, width, out);
+  const std::size_t stream_bytes = bfp_prb_bytes(width) * placement.prbs * nr::kGridSymbols;
+  for (int stream = 0; stream < config.streams(); ++stream) {
+    const nr::Iq* grid = &samples[stream * nr::grid_elements(placement.prbs)];
+    if (nr::may_have_spur(grid, placement.prbs))
+      recompress_spurs(grid, placement.prbs, width, &out[stream * stream_bytes]);
+  }
 }
 
 void prepare_uplink_compression(const Config& config) {

@@ -108,6 +108,14 @@ TEST_F(ReceiveCommand, CombinesTransmissionsThatFailAlone) {
   EXPECT_TRUE(read("out") == block);
 }
 
+TEST_F(ReceiveCommand, CombinesRepeatsOfOneRedundancyVersion) {
+  write("in", transmission(0, 3, 1, 500, 7.5) + transmission(0, 13, 1, 500, 7.5) +
+                  transmission(0, 23, 1, 500, 7.5));
+  EXPECT_EQ(run(receive + "--slots 3,13,23 in out"), 1);
+  EXPECT_EQ(run(receive + "--slots 3,13,23 --rv 0,0,0 in out"), 0);
+  EXPECT_TRUE(read("out") == block);
+}
+
 TEST_F(ReceiveCommand, NamesWhatIsWrong) {
   write("in", std::string(4 * nr::grid_elements(11), 0));
   EXPECT_EQ(run(receive + "--slots 0 in out"), 1);
@@ -115,6 +123,8 @@ TEST_F(ReceiveCommand, NamesWhatIsWrong) {
        {std::pair{receive + "--antennas 2 --slots 0 in out", "need 14784"},
         {receive + "--antennas 3 --slots 0 in out", "--antennas"},
         {receive + "--slots 0,1,2,3,4 in out", "the most is 4"},
+        {receive + "--slots 0 --rv 0,0 in out", "--rv names 2"},
+        {receive + "--slots 0 --rv 4 in out", "--rv"},
         {receive + "--slots -1 in out", "--slots"},
         {receive + "--slots 0 absent out", "cannot read absent"},
         {"codec receive --prbs 11 --mcs 9 --first-prb 265 --rnti 1 --n-id 1 --slots 0 in out", "275 PRBs"}}) {

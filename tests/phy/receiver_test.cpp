@@ -97,6 +97,19 @@ TEST(Estimator, FindsATimingOffsetBelowTheNoise) {
             2);
 }
 
+TEST(Estimator, ReportsTheSnrWithTheAntennasCombined) {
+  for (const int antennas : {1, 4}) {
+    for (const double offset_hz : {0, 500}) {
+      PhyLink link({.phy = {.antennas = antennas}, .propagation = {.offset_hz = offset_hz}});
+      for (const double snr_db : {0, 20}) {
+        link.first_try_delivers(50, 9, snr_db, 9);
+        EXPECT_NEAR(link.decoding().snr_db, snr_db + 10 * std::log10(antennas), 0.7)
+            << antennas << ", " << offset_hz;
+      }
+    }
+  }
+}
+
 TEST(Estimator, CopesWithEchoes) {
   // Echoes 10 and 16 dB down make the response ripple by 9 dB, which itself costs about half a decibel.
   const Response response = [](double hertz) {

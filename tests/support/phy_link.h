@@ -1,12 +1,15 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 #include <vector>
 
 #include "base/random.h"
 #include "history/digest.h"
-#include "rig/air/air.h"
+#include "phy/placement.h"
+#include "phy/uplink_compression.h"
+#include "rig/air/uplink.h"
 
 namespace ranpool {
 
@@ -14,7 +17,8 @@ namespace ranpool {
 class PhyLink final : public rig::Devices {
  public:
   explicit PhyLink(const rig::AirConfig& config = {})
-      : config_(config.phy),
+      : air_(config),
+        config_(config.phy),
         random_(config.seed),
         radio_(rig::make_radio(config, *this)),
         phy_(phy::make_phy(config.phy)) {}
@@ -40,8 +44,17 @@ class PhyLink final : public rig::Devices {
     allocation_.slot += slots_later;
     allocation_.transmission = decoding_.reception_count;
     const MutableBytes samples = hold(phy::sample_bytes(config_, allocation_.prbs, width));
-    const ru::UplinkSection section{allocation_, width, samples};
-    radio_->receive({&section, 1});
+    if (disturb) {
+      const auto clean = rig::Uplink::of_this_thread().arrive(air_, allocation_, {block_, snr_db});
+      std::vector<nr::Iq> heard(clean.size() + nr::kPadding);
+      std::ranges::copy(clean, heard.begin());
+      disturb(allocation_, std::span(heard).first(clean.size()));
+      phy::compress_uplink(config_, phy::placement(allocation_), std::span(heard).first(clean.size()), width,
+                           samples);
+    } else {
+      const ru::UplinkSection section{allocation_, width, samples};
+      radio_->receive({&section, 1});
+    }
     decoding_.receptions[decoding_.reception_count++] = {allocation_, static_cast<std::uint8_t>(width),
                                                          samples.data()};
     return samples;
@@ -77,6 +90,9 @@ class PhyLink final : public rig::Devices {
   rig::Transmission transmission(const phy::Allocation& /*allocation*/) override { return {block_, snr_db_}; }
   void on_aired(CarrierId /*carrier*/, Slot /*slot*/, std::uint64_t digest) override { aired_ = digest; }
 
+  /// If there is one, it changes each transmission's samples at the antennas.
+  std::function<void(const phy::Allocation&, std::span<nr::Iq>)> disturb;
+
  private:
   struct alignas(64) Line {
     std::array<std::uint8_t, 64> bytes;
@@ -93,6 +109,7 @@ class PhyLink final : public rig::Devices {
     return std::span(held_[decoding_.reception_count]).first(bytes);
   }
 
+  rig::AirConfig air_;
   phy::Config config_;
   Random random_;
   std::unique_ptr<ru::Radio> radio_;

@@ -1,5 +1,7 @@
 #include "nr/modulation/combiner.h"
 
+#include <cmath>
+
 #include "nr/modulation/gold.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -13,21 +15,20 @@ HWY_BEFORE_NAMESPACE();
 namespace ranpool::nr::HWY_NAMESPACE {
 
 /// Dividing by the root of the gain leaves the same noise on every element, so fades stay visible to the
-/// receiver, which weighs its soft bits by them.
-void combine_symbols(const Track& track, const Iq* samples, Iq* out) {
-  float squares = 0;
-  for (int antenna = 0; antenna < track.antennas; ++antenna)
-    squares += track.whitening[antenna] * track.whitening[antenna];
-  // Keeps the signal at the antennas' mean level.
-  const FloatVector level = all(1 / std::sqrt(squares));
+/// receiver, which weighs its soft bits by them. Interference stays visible as noise, on a smooth channel.
+void combine_symbols(const Track& track, const Iq* samples, float scale, Iq* out) {
+  const FloatVector level = all(scale);
   for (int symbol = 0; symbol < kGridSymbols; ++symbol) {
     Iq* first = out + symbol * track.subcarriers;
     combine(track, symbol, 0, track.subcarriers, samples + symbol * track.subcarriers,
             kGridSymbols * track.subcarriers,
-            [=](int index, ComplexVector matched, FloatVector gain) HWY_ATTR {
-              const FloatVector rough = hn::ApproximateReciprocalSqrt(gain + all(1e-6F));
-              const FloatVector newton = hn::NegMulAdd(gain * all(0.5F), rough * rough, all(1.5F));
-              store(matched * (rough * newton * level), first + index);
+            [=, weighted = track.is_weighted](int index, ComplexVector matched, FloatVector gain,
+                                              FloatVector full_gain) HWY_ATTR {
+              const FloatVector rough = hn::ApproximateReciprocalSqrt(full_gain + all(1e-6F));
+              const FloatVector newton = hn::NegMulAdd(full_gain * all(0.5F), rough * rough, all(1.5F));
+              FloatVector factor = rough * newton * level;
+              if (weighted) factor *= full_gain / (gain + all(1e-20F));
+              store(matched * factor, first + index);
             });
   }
 }
@@ -39,6 +40,24 @@ HWY_AFTER_NAMESPACE();
 namespace ranpool::nr {
 
 HWY_EXPORT(combine_symbols);
+
+namespace {
+
+/// Brings the result to the level of the antennas that make it up, or as near as leaves room for its peaks.
+float level_of(std::span<const PilotReadings> antennas, const Track& track) {
+  constexpr float kMostPower = 4000.0F * 4000;
+  float whitened = 1e-6F;
+  float weighted = 0;
+  for (int antenna = 0; antenna < track.antennas; ++antenna) {
+    const float power = antennas[antenna].mean_power();
+    const float share = power * track.whitening[antenna] * track.whitening[antenna];
+    whitened += share;
+    weighted += share * power;
+  }
+  return std::sqrt(std::min(weighted / whitened, kMostPower) / whitened);
+}
+
+}  // namespace
 
 Combiner::Combiner()
     : readings_(kMaxAntennas),
@@ -57,8 +76,12 @@ std::span<const Iq> Combiner::combine(const Placement& placement, std::span<cons
   }
   read_pilots(placement, std::span(pilots).first(antennas), readings_.data());
   Track track{.planes = planes_.data()};
-  tracker_.follow(std::span(readings_).first(antennas), 0, track);
-  HWY_DYNAMIC_DISPATCH(combine_symbols)(track, samples.data(), combined_.data());
+  const std::size_t row = placement.subcarriers();
+  const int first = GridStrip::first_prb(placement.prbs) * kSubcarriersPerPrb;
+  const GridStrip strip{&samples[first], first,
+                        std::min(placement.prbs, GridStrip::kPrbs) * kSubcarriersPerPrb, row, elements};
+  tracker_.follow(std::span(readings_).first(antennas), 0, strip, track);
+  HWY_DYNAMIC_DISPATCH(combine_symbols)(track, samples.data(), level_of(readings_, track), combined_.data());
   return {combined_.data(), elements};
 }
 

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "nr/modulation/tracker.h"
+#include "nr/modulation/robust_tracker.h"
 
 namespace ranpool::nr {
 
@@ -19,7 +19,7 @@ class Combiner {
 
  private:
   AlignedVector<PilotReadings> readings_;
-  Tracker tracker_;
+  RobustTracker tracker_;
   AlignedVector<float> planes_;
   AlignedVector<Iq> combined_;
 };

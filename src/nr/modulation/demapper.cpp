@@ -95,7 +95,7 @@ void equalise(const Track& track, int qm, const DataElements& elements, std::int
     const FloatVector least = all(track.noise[symbol] / slope);
     std::int16_t* first = out + at;
     combine(track, symbol, from, count, elements.samples + at, elements.stride,
-            [=](int index, ComplexVector matched, FloatVector gain) HWY_ATTR {
+            [=](int index, ComplexVector matched, FloatVector gain, FloatVector /*full_gain*/) HWY_ATTR {
               const FloatVector weight = hn::ApproximateReciprocal(hn::Max(least, gain * per_power));
               const ComplexVector value = matched * back * weight;
               put(value.re, first + index);

@@ -18,14 +18,18 @@ namespace {
 constexpr float kMaxUnitSoftBit = 36;
 
 /// The noise on an element, if the two symbols disagree by no more than the empty subcarriers explain. Then
-/// their difference measures it too.
+/// their difference measures it too. A jammer or a spur makes it uneven, which shows in its squares.
 std::optional<float> noise_if_still(const PilotReadings& readings, float quantisation) {
   const float count = readings.count;
-  const float least = least_noise(readings, quantisation);
+  const float least = least_noise(readings.mean_power(), quantisation);
   const float by_change = 4 * readings.change_energy / count;
   if (by_change > (readings.empty_noise + least) * (1 + 4.3F / std::sqrt(count) + 8 / count))
     return std::nullopt;
-  return std::max((2 * readings.empty_noise + by_change) / 3, least);
+  const float noise = (2 * readings.empty_noise + by_change) / 3;
+  // The sum of three samples of even noise has a mean square of 12 times its power's square.
+  const float even = 12 * (noise + least) * (noise + least) * count;
+  if (readings.noise_squares > even * (1.02F + 1.5F / std::sqrt(count))) return std::nullopt;
+  return std::max(noise, least);
 }
 
 /// Whether `noise` alone explains how the readings differ from their mean: in scatter, in slope across the
@@ -52,6 +56,7 @@ void make_flat(int qm, Complex channel, float noise, Equaliser& out) {
   };
   const auto amplitude = static_cast<unsigned>(std::sqrt(power(channel) + noise));
   out.gain_shift = std::max(0, 13 - static_cast<int>(std::bit_width(amplitude | 1)));
+  out.snr = power(channel) / noise;
   const float level = unit_level(qm);
   const float limited = std::max(noise, soft_slope(qm) * level * power(channel) / kMaxUnitSoftBit);
   const float weight = soft_slope(qm) * (1 << kSoftFractionBits) / limited;
@@ -65,8 +70,8 @@ void make_flat(int qm, Complex channel, float noise, Equaliser& out) {
 Estimator::Estimator() : readings_(kMaxAntennas) { prepare_gold_tables(); }
 
 const Equaliser& Estimator::estimate(const Placement& placement, int qm,
-                                     std::span<const PilotSymbols> antennas, float quantisation,
-                                     void* memory) {
+                                     std::span<const PilotSymbols> antennas, float quantisation, void* memory,
+                                     const GridStrip& strip) {
   assert(std::has_single_bit(antennas.size()) && antennas.size() <= kMaxAntennas);
   read_pilots(placement, antennas, readings_.data());
   auto* equaliser = new (memory) Equaliser;
@@ -80,7 +85,8 @@ const Equaliser& Estimator::estimate(const Placement& placement, int qm,
   } else {
     equaliser->gain_shift = 0;
     equaliser->track.planes = reinterpret_cast<float*>(equaliser + 1);
-    tracker_.follow(std::span(readings_).first(antennas.size()), quantisation, equaliser->track);
+    equaliser->snr =
+        tracker_.follow(std::span(readings_).first(antennas.size()), quantisation, strip, equaliser->track);
   }
   return *equaliser;
 }

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "nr/coding/decoder.h"
-#include "nr/modulation/tracker.h"
+#include "nr/modulation/robust_tracker.h"
 
 namespace ranpool::nr {
 
@@ -30,6 +30,8 @@ struct alignas(64) Equaliser {
   /// One antenna, whose channel is the same on every element: `flat` holds, and otherwise `track`.
   bool is_flat;
   Flat flat;
+  /// On a data element, with the antennas combined.
+  float snr;
   Track track;
 
   static constexpr std::size_t bytes(int prbs, int antennas) {
@@ -45,13 +47,13 @@ class Estimator {
 
   /// There are 1, 2 or 4 `antennas`. `quantisation` is the share of the samples' power that their compression
   /// turned to noise, which empty subcarriers do not show if they were rounded to 0. `memory` is
-  /// `Equaliser::bytes` long and aligned for one.
+  /// `Equaliser::bytes` long and aligned for one. Four antennas need a `strip`.
   const Equaliser& estimate(const Placement& placement, int qm, std::span<const PilotSymbols> antennas,
-                            float quantisation, void* memory);
+                            float quantisation, void* memory, const GridStrip& strip = {});
 
  private:
   AlignedVector<PilotReadings> readings_;
-  Tracker tracker_;
+  RobustTracker tracker_;
 };
 
 }  // namespace ranpool::nr

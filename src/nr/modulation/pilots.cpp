@@ -39,12 +39,15 @@ HWY_INLINE void read_antenna(PilotSymbols symbols, const PilotBits& early_bits, 
   FloatVector empty = all(0.0F);
   FloatVector energy = empty;
   FloatVector change_energy = empty;
+  FloatVector noise_squares = empty;
   ComplexVector sum = all(Complex());
   ComplexVector moment = sum;
   ComplexVector change = sum;
   for (int at = 0; at < count; at += kFloatLanes, position += all(float{kFloatLanes})) {
-    const ComplexVector early = strip_signs(symbols[0], early_bits, at, count, empty);
-    const ComplexVector late = strip_signs(symbols[1], late_bits, at, count, empty);
+    FloatVector between = all(0.0F);
+    const ComplexVector early = strip_signs(symbols[0], early_bits, at, count, between);
+    const ComplexVector late = strip_signs(symbols[1], late_bits, at, count, between);
+    hn::Store(between * all(0.5F), Floats(), &out.empty[at]);
     store(early, out.symbol(0) + at, PilotReadings::kStride);
     store(late, out.symbol(1) + at, PilotReadings::kStride);
     const ComplexVector both = late + early;
@@ -54,6 +57,9 @@ HWY_INLINE void read_antenna(PilotSymbols symbols, const PilotBits& early_bits, 
     energy = add_power(energy, both);
     change = change + apart;
     change_energy = add_power(change_energy, apart);
+    empty += between;
+    const FloatVector noise = add_power(between, apart);
+    noise_squares = hn::MulAdd(noise, noise, noise_squares);
   }
   out.count = count;
   out.empty_noise = total(empty) / (2 * count);
@@ -62,6 +68,7 @@ HWY_INLINE void read_antenna(PilotSymbols symbols, const PilotBits& early_bits, 
   out.energy = total(energy) / 4;
   out.change = total(change) / 2.0F;
   out.change_energy = total(change_energy) / 4;
+  out.noise_squares = total(noise_squares);
 }
 
 void read_antennas(const Placement& placement, std::span<const PilotSymbols> antennas, PilotReadings* out) {

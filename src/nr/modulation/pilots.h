@@ -23,8 +23,12 @@ struct PilotReadings {
   /// Of half the two symbols' difference.
   Complex change;
   float change_energy = 0;
+  /// The sum of the squares of each pilot's noise energy: on its two empty elements and in that difference.
+  float noise_squares = 0;
   /// The early symbol's real and imaginary parts, then the late one's, each kStride long.
   alignas(64) std::array<float, 4 * kStride> planes;
+  /// The mean power on the subcarrier above each pilot.
+  alignas(64) std::array<float, kStride> empty;
 
   float* symbol(int index) { return &planes[2 * index * kStride]; }
   const float* symbol(int index) const { return &planes[2 * index * kStride]; }

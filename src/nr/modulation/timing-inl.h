@@ -45,7 +45,7 @@ HWY_INLINE float find_ramp(std::span<const PilotReadings> antennas, const float*
   // Before the pilots are read: about 1.3 us, since the MAC's timing advance keeps devices near 0.
   constexpr float kPriorVariance = 0.25F;
   const int count = antennas[0].count;
-  const float rows = 2.0F * antennas.size();
+  const float rows = 2.0F * (antennas.size() - std::count(whitening, whitening + antennas.size(), 0.0F));
   float ramp = 0;
   float variance = 0;
   for (int lag = 1, last = 0; lag > last; last = lag, lag = std::min({3 * lag, count / 2, 9})) {

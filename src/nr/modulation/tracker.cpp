@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <utility>
 
 #include "nr/modulation/channel_modes.h"
-#include "nr/modulation/whitening.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "nr/modulation/tracker.cpp"
@@ -116,8 +116,8 @@ struct Filter {
 
 /// The noise on a data element. What the filter leaves of the readings' `energy` is a second measure of it,
 /// beside the empty subcarriers, and the estimate's own error comes on top.
-float noise_of(const Projection& projection, int antennas, const Filter& filter, float energy,
-               float readings) {
+float noise_of(const Projection& projection, int antennas, const Filter& filter, float energy, float readings,
+               float& unknowns) {
   const Complex turn = times(filter.half_turn, filter.half_turn);
   FloatVector removed = all(0.0F);
   FloatVector fitted = removed;
@@ -129,7 +129,7 @@ float noise_of(const Projection& projection, int antennas, const Filter& filter,
                drift * (all(2.0F) - drift) * drift_energy;
     fitted = hn::MulAdd(modes.count, mean + drift, fitted);
   });
-  const float unknowns = total(fitted);
+  unknowns = total(fitted);
   const float reading_noise =
       (readings + std::max(0.0F, energy - total(removed))) / (2 * readings - unknowns);
   return reading_noise * (2 + unknowns / readings);
@@ -138,7 +138,7 @@ float noise_of(const Projection& projection, int antennas, const Filter& filter,
 void write_planes(const Windows& windows, const Filter& filter, const Track& out) {
   alignas(64) float gains[2 * kModes];
   for (int mode = 0; mode < windows.used; mode += kFloatLanes) {
-    const ModeVector modes = modes_at(windows, out.antennas, mode);
+    const ModeVector modes = modes_at(windows, 1, mode);
     store({modes.gain(filter.snr), modes.gain(filter.drift_snr)}, gains + mode, kModes);
   }
 
@@ -197,22 +197,40 @@ void write_symbols(const Filter& filter, float noise, Track& out) {
   }
 }
 
+/// One loud antenna must not set the timing against others that hear well, since it may hear another cell.
+PerAntenna without_dominance(std::span<const PilotReadings> antennas, PerAntenna whitening) {
+  if (antennas.size() < kMaxAntennas) return whitening;
+  PerAntenna powers{};
+  for (int at = 0; at < kMaxAntennas; ++at)
+    powers[at] = antennas[at].mean_power() * whitening[at] * whitening[at];
+  const auto loudest = std::ranges::max_element(powers);
+  const float most = std::exchange(*loudest, 0);
+  const float second = std::ranges::max(powers);
+  if (second > 3) whitening[loudest - powers.begin()] *= std::sqrt(second / most);
+  return whitening;
+}
+
 }  // namespace
 
-void follow_channel(std::span<PilotReadings> antennas, std::array<float*, 2> memory, Track& out) {
+void turn_readings(std::span<PilotReadings> antennas, float ramp) {
+  if (ramp == 0) return;
+  apply_ramp(ramp, 2 * static_cast<int>(antennas.size()), antennas[0].count, PilotReadings::kStride,
+             [&](int row) { return antennas[row / 2].symbol(row % 2); });
+}
+
+void follow_channel(std::span<PilotReadings> antennas, std::array<float*, 2> memory, Track& out,
+                    Tracker::Result& result) {
+  const int used = count_used(out.whitening);
   const float* whitening = out.whitening.data();
   const int count = antennas[0].count;
-  const float readings = 2.0F * count * out.antennas;
+  const float readings = 2.0F * count * used;
   float energy = 0;
   for (int at = 0; at < out.antennas; ++at)
     energy += 2 * count * antennas[at].mean_power() * whitening[at] * whitening[at];
   const float snr = std::max(energy / readings - 1, 0.1F);
 
-  const float ramp = find_ramp(antennas, whitening, snr);
-  if (ramp != 0) {
-    apply_ramp(-ramp, 2 * out.antennas, count, PilotReadings::kStride,
-               [&](int row) { return antennas[row / 2].symbol(row % 2); });
-  }
+  const float ramp = find_ramp(antennas, without_dominance(antennas, out.whitening).data(), snr);
+  turn_readings(antennas, -ramp);
 
   // Wider spreads are tried while they do better, or while more is left over than noise: a far echo shows
   // only in the widest.
@@ -222,7 +240,7 @@ void follow_channel(std::span<PilotReadings> antennas, std::array<float*, 2> mem
   Fit fit;
   for (int spread = 0; spread < std::ssize(kDelaySpreads); ++spread) {
     projections[1 - best].project(antennas, whitening, spread, snr, memory[1 - best]);
-    const Fit next = fit_of(projections[1 - best], out.antennas, snr);
+    const Fit next = fit_of(projections[1 - best], used, snr);
     if (next.likelihood > fit.likelihood) {
       fit = next;
       best = 1 - best;
@@ -232,9 +250,11 @@ void follow_channel(std::span<PilotReadings> antennas, std::array<float*, 2> mem
   }
 
   const Projection& projection = projections[best];
-  const Filter filter = filter_of(projection, out.antennas, snr, fit.cross);
+  const Filter filter = filter_of(projection, used, snr, fit.cross);
   out.drifts = filter.drift_snr > 0;
-  write_symbols(filter, noise_of(projection, out.antennas, filter, energy, readings), out);
+  float unknowns = 0;
+  write_symbols(filter, noise_of(projection, used, filter, energy, readings, unknowns), out);
+  result = {ramp, unknowns / readings};
   for (const Windows& windows : projection.lengths()) write_planes(windows, filter, out);
   if (ramp != 0) {
     const std::size_t stride = Track::plane_floats(out.subcarriers);
@@ -250,6 +270,7 @@ HWY_AFTER_NAMESPACE();
 namespace ranpool::nr {
 
 HWY_EXPORT(follow_channel);
+HWY_EXPORT(turn_readings);
 
 Tracker::Tracker() {
   channel_modes(0, 1);  // builds the tables now, and not on the slot path
@@ -258,11 +279,17 @@ Tracker::Tracker() {
     memory.resize(most_windows * kMaxAntennas * 4 * ChannelModes::kMost);
 }
 
-void Tracker::follow(std::span<PilotReadings> antennas, float quantisation, Track& out) {
+Tracker::Result Tracker::follow(std::span<PilotReadings> antennas, Track& out) {
   out.antennas = antennas.size();
   out.subcarriers = 2 * antennas[0].count;
-  out.whitening = whitening_of(antennas, quantisation);
-  HWY_DYNAMIC_DISPATCH(follow_channel)(antennas, {coefficients_[0].data(), coefficients_[1].data()}, out);
+  Result result{};
+  HWY_DYNAMIC_DISPATCH(follow_channel)
+  (antennas, {coefficients_[0].data(), coefficients_[1].data()}, out, result);
+  return result;
+}
+
+void restore_ramp(std::span<PilotReadings> antennas, float ramp) {
+  HWY_DYNAMIC_DISPATCH(turn_readings)(antennas, ramp);
 }
 
 }  // namespace ranpool::nr

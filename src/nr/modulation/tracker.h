@@ -5,30 +5,38 @@
 
 #include "nr/coding/arithmetic.h"
 #include "nr/modulation/aligned_vector.h"
-#include "nr/modulation/pilots.h"
+#include "nr/modulation/whitening.h"
 
 namespace ranpool::nr {
 
 /// Every antenna's channel on every resource element: `(mean + pilot_time(symbol) drift) /
-/// correction[symbol]`. It is that of the samples times `whitening`, which gives all antennas the same noise.
+/// correction[symbol]`. It is that of the samples times `whitening`, which gives all antennas the same noise,
+/// and is 0 for one that is left out.
 struct Track {
   int antennas;
   int subcarriers;
   bool drifts;
+  /// Whether some subcarriers have more noise than that. If not, `weights` is garbage.
+  bool is_weighted;
   /// On one element of each symbol, the estimate's own error included.
   std::array<float, kGridSymbols> noise;
-  std::array<float, kMaxAntennas> whitening;
+  PerAntenna whitening;
   /// Takes a frequency offset's turn out of each symbol.
   std::array<Complex, kGridSymbols> correction;
-  /// For each antenna, the mean's real and imaginary parts by subcarrier, and then the drift's if it
-  /// `drifts`.
   float* planes;
+
+  /// The mean's real and imaginary parts by subcarrier, and then the drift's if it `drifts`.
+  float* channel(int antenna) const {
+    return planes + antenna * (drifts ? 4 : 2) * plane_floats(subcarriers);
+  }
+  /// By subcarrier, the usual noise over its own.
+  float* weights(int antenna) const { return planes + (4 * antennas + antenna) * plane_floats(subcarriers); }
 
   static constexpr std::size_t plane_floats(int subcarriers) {
     return round_up(subcarriers, kMaxFloatLanes) + kMaxFloatLanes;
   }
   static constexpr std::size_t floats(int prbs, int antennas) {
-    return 4 * antennas * plane_floats(prbs * kSubcarriersPerPrb);
+    return 5 * antennas * plane_floats(prbs * kSubcarriersPerPrb);
   }
 };
 
@@ -39,13 +47,22 @@ class Tracker {
  public:
   Tracker();
 
-  /// Overwrites the readings. `quantisation` is as for Estimator::estimate. `out.planes` is given, with
-  /// room for `Track::floats`.
-  void follow(std::span<PilotReadings> antennas, float quantisation, Track& out);
+  struct Result {
+    /// The timing offset that was taken out of the readings, in radians from one to the next.
+    float ramp;
+    /// What the filter fitted, for each reading.
+    float unknown_share;
+  };
+
+  /// `out.whitening` is given, and `out.planes` with room for `Track::floats`.
+  Result follow(std::span<PilotReadings> antennas, Track& out);
 
  private:
   /// The readings in the modes of the best delay spread so far, and in those of the next one tried.
   std::array<AlignedVector<float>, 2> coefficients_;
 };
+
+/// Undoes what Tracker::follow did to the readings.
+void restore_ramp(std::span<PilotReadings> antennas, float ramp);
 
 }  // namespace ranpool::nr

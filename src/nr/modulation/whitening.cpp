@@ -2,23 +2,36 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 namespace ranpool::nr {
 
-std::array<float, kMaxAntennas> whitening_of(std::span<const PilotReadings> antennas, float quantisation) {
-  std::array<float, kMaxAntennas> all{};
-  const std::span noise(all.data(), antennas.size());
-  float mean = 0;
+PerAntenna noise_between_pilots(std::span<const PilotReadings> antennas, float quantisation) {
+  PerAntenna noise{};
   for (std::size_t at = 0; at < antennas.size(); ++at) {
-    noise[at] = std::max(antennas[at].empty_noise, least_noise(antennas[at], quantisation));
-    mean += noise[at] / antennas.size();
+    const PilotReadings& readings = antennas[at];
+    if (readings.mean_power() > 0)
+      noise[at] = std::max(readings.empty_noise, least_noise(readings.mean_power(), quantisation));
   }
+  if (count_used(noise) == 0) noise[0] = least_noise(0, quantisation);
+  return noise;
+}
+
+PerAntenna whitening_of(PerAntenna noise, int prbs) {
   // A PRB has only 12 empty elements, so antennas share one estimate unless chance cannot explain their own.
-  const float chance = 1 + 3 / std::sqrt(static_cast<float>(antennas[0].count));
-  const auto [least, most] = std::ranges::minmax(noise);
-  const bool alike = most <= chance * chance * least;
-  for (float& value : noise) value = std::sqrt(2 / (alike ? mean : value));
-  return all;
+  const float chance = 1 + 3 / std::sqrt(static_cast<float>(prbs * kPilotsPerPrb));
+  PerAntenna sorted = noise;
+  std::ranges::sort(sorted);
+  std::span<const float> alike = std::span(sorted).last(count_used(noise));
+  while (alike.back() > chance * chance * alike.front()) {
+    const bool top_is_odd = alike.back() * alike.front() >= alike[alike.size() - 2] * alike[1];
+    alike = alike.subspan(top_is_odd ? 0 : 1, alike.size() - 1);
+  }
+  const float mean = std::reduce(alike.begin(), alike.end()) / static_cast<float>(alike.size());
+  for (float& value : noise) {
+    if (value > 0) value = std::sqrt(2 / (value >= alike.front() && value <= alike.back() ? mean : value));
+  }
+  return noise;
 }
 
 }  // namespace ranpool::nr

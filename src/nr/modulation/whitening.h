@@ -9,13 +9,22 @@
 namespace ranpool::nr {
 
 /// No estimate of the noise on a resource element is trusted to be lower than what compression and rounding
-/// to integers leave, or than sums of floats can show.
-inline float least_noise(const PilotReadings& readings, float quantisation) {
-  return std::max(std::max(quantisation, 2e-5F) * readings.mean_power(), 1.0F / 6);
+/// to integers leave of readings of this power, or than sums of floats can show.
+inline float least_noise(float power, float quantisation) {
+  return std::max(std::max(quantisation, 2e-5F) * power, 1.0F / 6);
 }
 
-/// What to multiply each antenna's readings by, so that each has a noise power of 1. `quantisation` is as for
-/// Estimator::estimate.
-std::array<float, kMaxAntennas> whitening_of(std::span<const PilotReadings> antennas, float quantisation);
+/// One value for each antenna. It is 0 for those that are absent or left out.
+using PerAntenna = std::array<float, kMaxAntennas>;
+
+inline int count_used(const PerAntenna& values) { return kMaxAntennas - std::ranges::count(values, 0.0F); }
+
+/// The noise on a resource element, by the empty subcarriers alone. An antenna that is silent is left out.
+/// `quantisation` is as for Estimator::estimate.
+PerAntenna noise_between_pilots(std::span<const PilotReadings> antennas, float quantisation);
+
+/// What to multiply each antenna's readings by, so that each has a noise power of 1. `noise` was measured on
+/// so many `prbs`.
+PerAntenna whitening_of(PerAntenna noise, int prbs);
 
 }  // namespace ranpool::nr

@@ -1,0 +1,183 @@
+#include "nr/modulation/residue.h"
+
+#include <algorithm>
+#include <cmath>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "nr/modulation/residue.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "nr/modulation/complex-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace ranpool::nr::HWY_NAMESPACE {
+namespace {
+
+HWY_INLINE ComplexVector load_at_pilots(const float* re, std::size_t stride) {
+  const ComplexVector low = load(re, stride);
+  const ComplexVector high = load(re + kFloatLanes, stride);
+  return {hn::ConcatEven(Floats(), high.re, low.re), hn::ConcatEven(Floats(), high.im, low.im)};
+}
+
+/// Sums over the strip's data. Noise is whitened to 2.
+struct Agreement {
+  struct Symbol {
+    /// What remains of an antenna's samples beyond what the others foretell, scaled to the noise if they
+    /// agree.
+    FloatVector surprise[kMaxAntennas];
+    /// What remains of all antennas' samples beyond their combination.
+    FloatVector left;
+  };
+  Symbol symbols[kDataSymbols.size()];
+  /// The correlation of an antenna's matched samples with the others', and what that should be.
+  FloatVector correlation[kMaxAntennas];
+  FloatVector expected[kMaxAntennas];
+};
+
+/// To `sums`, for `count` subcarriers.
+void add_agreement(const Track& track, const GridStrip& strip, int count, Agreement& sums) {
+  const std::size_t plane = Track::plane_floats(track.subcarriers);
+  const FloatVector zero = all(0.0F);
+  const FloatVector tiny = all(1e-6F);
+  for (int at = 0; at < count; at += kFloatLanes) {
+    const auto inside = hn::FirstN(Floats(), std::min(count - at, kFloatLanes));
+    const auto within = [inside](ComplexVector value) HWY_ATTR {
+      return ComplexVector{hn::IfThenElseZero(inside, value.re), hn::IfThenElseZero(inside, value.im)};
+    };
+    const int subcarrier = strip.first_subcarrier + at;
+    ComplexVector mean[kMaxAntennas];
+    ComplexVector drift[kMaxAntennas];
+    FloatVector scale[kMaxAntennas];
+    for (int antenna = 0; antenna < kMaxAntennas; ++antenna) {
+      const float* own = track.channel(antenna) + subcarrier;
+      const FloatVector root = hn::IfThenElseZero(
+          inside,
+          track.is_weighted ? hn::Sqrt(hn::LoadU(Floats(), track.weights(antenna) + subcarrier)) : all(1.0F));
+      mean[antenna] = within(load(own, plane)) * root;
+      drift[antenna] = track.drifts ? within(load(own + 2 * plane, plane)) * root : all(Complex());
+      scale[antenna] = root * all(track.whitening[antenna]);
+    }
+    for (std::size_t index = 0; index < kDataSymbols.size(); ++index) {
+      const int symbol = kDataSymbols[index];
+      Agreement::Symbol& own = sums.symbols[index];
+      ComplexVector channel[kMaxAntennas];
+      ComplexVector sample[kMaxAntennas];
+      ComplexVector matched[kMaxAntennas];
+      FloatVector gain[kMaxAntennas];
+      const Iq* first = strip.samples + symbol * strip.symbol_stride + at;
+      HWY_UNROLL(4)
+      for (int antenna = 0; antenna < kMaxAntennas; ++antenna) {
+        channel[antenna] = add_product(mean[antenna], drift[antenna], all(pilot_time(symbol)));
+        sample[antenna] = widen(load_pairs(first + antenna * strip.antenna_stride)) * scale[antenna];
+        matched[antenna] = add_correlation(all(Complex()), sample[antenna], channel[antenna]);
+        gain[antenna] = add_power(zero, channel[antenna]);
+      }
+      const FloatVector all_gain = (gain[0] + gain[1]) + (gain[2] + gain[3]) + tiny;
+      const FloatVector share = all(1.0F) / all_gain;
+      const ComplexVector sent = ((matched[0] + matched[1]) + (matched[2] + matched[3])) * share;
+      HWY_UNROLL(4)
+      for (int antenna = 0; antenna < kMaxAntennas; ++antenna) {
+        // Added up afresh, since a difference would drown them beside a strong antenna.
+        const ComplexVector others = matched[antenna ^ 1] + (matched[antenna ^ 2] + matched[antenna ^ 3]);
+        const FloatVector others_gain = gain[antenna ^ 1] + (gain[antenna ^ 2] + gain[antenna ^ 3]) + tiny;
+        const FloatVector own_left = add_power(zero, sample[antenna] - channel[antenna] * sent);
+        own.left += own_left;
+        own.surprise[antenna] += own_left * all_gain * hn::ApproximateReciprocal(others_gain);
+        sums.correlation[antenna] +=
+            hn::MulAdd(matched[antenna].re, others.re, matched[antenna].im * others.im);
+        sums.expected[antenna] += gain[antenna] * others_gain;
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void residue_of(const PilotReadings& readings, const Track& track, int antenna, const Tracker::Result& fit,
+                PilotResidue& out) {
+  const std::size_t plane = Track::plane_floats(track.subcarriers);
+  const float* channel = track.channel(antenna);
+  const float unwhitening = 1 / track.whitening[antenna];
+  const ComplexVector early_turn = all(std::conj(track.correction[kPilotSymbols[0]]) * unwhitening);
+  const ComplexVector late_turn = all(std::conj(track.correction[kPilotSymbols[1]]) * unwhitening);
+  // A filter takes in some of the noise too.
+  const FloatVector scale = all(1 / std::max(1 - fit.unknown_share, 0.5F));
+  Ramp ramp(-fit.ramp);
+  FloatVector fitted = all(0.0F);
+  for (int at = 0; at < readings.count; at += kFloatLanes) {
+    const auto inside = hn::FirstN(Floats(), std::min(readings.count - at, kFloatLanes));
+    const ComplexVector back = ramp.next();
+    const ComplexVector mean = load_at_pilots(channel + 2 * at, plane) * back;
+    const ComplexVector drift =
+        track.drifts ? load_at_pilots(channel + 2 * plane + 2 * at, plane) * back : all(Complex());
+    const ComplexVector early = load(readings.symbol(0) + at, PilotReadings::kStride);
+    const ComplexVector late = load(readings.symbol(1) + at, PilotReadings::kStride);
+    const FloatVector left = add_power(add_power(all(0.0F), early - (mean - drift) * early_turn),
+                                       late - (mean + drift) * late_turn);
+    hn::Store(left * scale, Floats(), &out.left[at]);
+    hn::Store(add_power(add_power(all(0.0F), early), late) * all(0.5F), Floats(), &out.power[at]);
+    fitted += hn::IfThenElseZero(inside, add_power(add_power(all(0.0F), mean), drift));
+  }
+  out.fitted_energy = 2 * total(fitted);
+}
+
+int false_antenna_of(const Track& track, const GridStrip& strip) {
+  // Beyond two vectors, one that is not full is not worth its time.
+  const int count = std::min(strip.subcarriers, 2 * kMaxFloatLanes);
+  Agreement sums{};
+  add_agreement(track, strip, count, sums);
+  const auto over_symbols = [&](auto pick) HWY_ATTR {
+    FloatVector sum = all(0.0F);
+    for (const Agreement::Symbol& symbol : sums.symbols) sum += *pick(symbol);
+    return total(sum) / kDataSymbols.size();
+  };
+  PerAntenna surprise{};
+  for (int antenna = 0; antenna < kMaxAntennas; ++antenna)
+    surprise[antenna] = over_symbols([=](const auto& symbol) { return &symbol.surprise[antenna]; });
+  const int worst = std::ranges::max_element(surprise) - surprise.begin();
+  const auto spare = static_cast<float>(count_used(track.whitening) - 2);
+  const float left = over_symbols([](const auto& symbol) { return &symbol.left; });
+  const float others = std::max<float>((left - surprise[worst]) / spare, count);
+  if (surprise[worst] <= 1.15F * others) return -1;
+
+  // The others must bear each other out, which those that hear nothing cannot.
+  const auto among_others = [&](const FloatVector* each) HWY_ATTR {
+    return total((each[worst ^ 1] + each[worst ^ 2]) + (each[worst ^ 3] - each[worst]));
+  };
+  const float expected = std::max(among_others(sums.expected), 0.0F);
+  if (among_others(sums.correlation) <= 0.3F * expected + 4 * std::sqrt(expected)) return -1;
+
+  // With this much more noise than it is taken to have, three antennas are better than four.
+  constexpr float kNoisy = 2.3F;
+  if (surprise[worst] > kNoisy * others) return worst;
+  if (total(sums.correlation[worst]) < 0.4F * total(sums.expected[worst])) return worst;
+  // A code block may lie in a few symbols.
+  const float burst = kNoisy + 4 / std::sqrt(static_cast<float>(count));
+  for (const Agreement::Symbol& symbol : sums.symbols) {
+    const float own = total(symbol.surprise[worst]);
+    if (own > burst * others && own > burst * (total(symbol.left) - own) / spare) return worst;
+  }
+  return -1;
+}
+
+}  // namespace ranpool::nr::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace ranpool::nr {
+
+HWY_EXPORT(residue_of);
+HWY_EXPORT(false_antenna_of);
+
+void find_residue(const PilotReadings& readings, const Track& track, int antenna, const Tracker::Result& fit,
+                  PilotResidue& out) {
+  HWY_DYNAMIC_DISPATCH(residue_of)(readings, track, antenna, fit, out);
+}
+
+int find_false_antenna(const Track& track, const GridStrip& strip) {
+  return count_used(track.whitening) < 3 ? -1 : HWY_DYNAMIC_DISPATCH(false_antenna_of)(track, strip);
+}
+
+}  // namespace ranpool::nr
+#endif

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "nr/modulation/tracker.h"
+
+/// What a track leaves unexplained: noise, and whatever else is on the air.
+namespace ranpool::nr {
+
+/// Of one antenna, for each pilot, as the mean of both symbols.
+struct PilotResidue {
+  /// As the power on a resource element, like PilotReadings::empty.
+  alignas(64) std::array<float, PilotReadings::kStride> left;
+  /// Of the readings themselves.
+  alignas(64) std::array<float, PilotReadings::kStride> power;
+  /// Of the track's channel at all pilots, whitened.
+  float fitted_energy;
+};
+
+/// The readings have had `fit.ramp` taken out.
+void find_residue(const PilotReadings& readings, const Track& track, int antenna, const Tracker::Result& fit,
+                  PilotResidue& out);
+
+/// Some subcarriers of all 14 symbols, followed by kPadding.
+struct GridStrip {
+  const Iq* samples = nullptr;
+  int first_subcarrier = 0;
+  int subcarriers = 0;
+  std::size_t symbol_stride = 0;
+  std::size_t antenna_stride = 0;
+
+  /// Enough to tell a false antenna at the least SNR of any MCS.
+  static constexpr int kPrbs = 3;
+  static constexpr int first_prb(int prbs) { return std::max(prbs - kPrbs, 0) / 2; }
+};
+
+/// The antenna whose data disagree with what the others heard, or -1. Its pilots may look sound: a
+/// neighbouring cell can share them, and a loose connector or oscillator can spare them. It takes three
+/// antennas to tell.
+int find_false_antenna(const Track& track, const GridStrip& strip);
+
+}  // namespace ranpool::nr

@@ -1,0 +1,124 @@
+#include "nr/modulation/robust_tracker.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace ranpool::nr {
+namespace {
+
+// Strong interference spoils the first fit far around it, and each further one narrows that down.
+constexpr int kMostRefits = 4;
+
+void copy_readings(const PilotReadings& from, PilotReadings& to) {
+  to.count = from.count;
+  to.energy = from.energy;
+  to.change_energy = from.change_energy;
+  for (int plane = 0; plane < 4; ++plane) {
+    std::copy_n(&from.planes[plane * PilotReadings::kStride], from.count,
+                &to.planes[plane * PilotReadings::kStride]);
+  }
+}
+
+}  // namespace
+
+RobustTracker::RobustTracker() : mended_(kMaxAntennas), residue_(1) {}
+
+bool RobustTracker::Findings::agree_with(const Findings& earlier, int prbs) const {
+  float least = INFINITY;
+  float most = 0;
+  for (int antenna = 0; antenna < kMaxAntennas; ++antenna) {
+    if (noise[antenna] == 0) continue;
+    least = std::min(least, noise[antenna] / earlier.noise[antenna]);
+    most = std::max(most, noise[antenna] / earlier.noise[antenna]);
+  }
+  const float chance = 1.2F + 0.8F / std::sqrt(static_cast<float>(prbs));
+  // An error that all antennas share matters less, since the track's own figure takes in part of it.
+  return disturbed == earlier.disturbed && most <= chance * least && most <= 2 * chance &&
+         chance * least >= 1;
+}
+
+RobustTracker::Findings RobustTracker::survey_all(std::span<const PilotReadings> antennas,
+                                                  const Tracker::Result& fit, float quantisation,
+                                                  bool first_fit, const Track& track) {
+  Findings findings{.unknown_share = fit.unknown_share};
+  for (int antenna = 0; antenna < track.antennas; ++antenna) {
+    if (track.whitening[antenna] == 0) continue;
+    find_residue(antennas[antenna], track, antenna, fit, residue_[0]);
+    const Survey found =
+        survey(antennas[antenna], residue_[0], quantisation, first_fit, track.weights(antenna));
+    findings.noise[antenna] = found.noise;
+    findings.disturbed[antenna] = found.disturbed;
+    findings.fitted_energy[antenna] = residue_[0].fitted_energy;
+  }
+  return findings;
+}
+
+RobustTracker::Findings RobustTracker::refit(std::span<const PilotReadings> antennas,
+                                             const Findings& findings, float quantisation, Track& out) {
+  for (int antenna = 0; antenna < out.antennas; ++antenna) {
+    if (findings.disturbed[antenna] > 0 && findings.noise[antenna] > 0) {
+      mend(antennas[antenna], out.weights(antenna), findings.noise[antenna], mended_[antenna]);
+    } else {
+      copy_readings(antennas[antenna], mended_[antenna]);
+    }
+  }
+  out.whitening = whitening_of(findings.noise, out.subcarriers / kSubcarriersPerPrb);
+  Tracker::Result fit = tracker_.follow(std::span(mended_).first(antennas.size()), out);
+  fit.ramp = 0;
+  return survey_all(antennas, fit, quantisation, false, out);
+}
+
+float RobustTracker::Findings::fitted_sum() const {
+  return std::reduce(fitted_energy.begin(), fitted_energy.end());
+}
+
+float RobustTracker::Findings::fitted_by_chance(int antennas, int subcarriers) const {
+  const float unknowns = unknown_share * static_cast<float>(antennas * subcarriers);
+  return 2 * unknowns + 2 * std::sqrt(unknowns);
+}
+
+void RobustTracker::leave_out_deaf(const Findings& findings, Track& out) {
+  const float least = std::min(findings.fitted_by_chance(1, out.subcarriers), findings.fitted_sum() / 12);
+  for (int antenna = 0; antenna < out.antennas; ++antenna) {
+    if (findings.fitted_energy[antenna] >= least) continue;
+    out.whitening[antenna] = 0;
+    std::fill(out.channel(antenna), out.channel(antenna + 1), 0.0F);
+  }
+}
+
+float RobustTracker::follow(std::span<PilotReadings> antennas, float quantisation, const GridStrip& strip,
+                            Track& out) {
+  const int prbs = antennas[0].count / kPilotsPerPrb;
+  Findings used{.noise = noise_between_pilots(antennas, quantisation)};
+  out.whitening = whitening_of(used.noise, prbs);
+  const Tracker::Result first = tracker_.follow(antennas, out);
+  Findings found = survey_all(antennas, first, quantisation, true, out);
+
+  float ramp = first.ramp;
+  const auto settle = [&](bool must) {
+    for (int refits = 0; refits < kMostRefits && (must || !found.agree_with(used, prbs)); ++refits) {
+      restore_ramp(antennas, std::exchange(ramp, 0));
+      used = found;
+      found = refit(antennas, used, quantisation, out);
+      must = false;
+    }
+    out.is_weighted = found.disturbed != std::array<int, kMaxAntennas>{};
+    for (int antenna = 0; antenna < out.antennas && out.is_weighted; ++antenna) {
+      if (found.disturbed[antenna] == 0)
+        std::fill_n(out.weights(antenna), Track::plane_floats(out.subcarriers), 1.0F);
+    }
+  };
+  settle(false);
+  // Antennas that hear nothing cannot outvote one that does.
+  const int suspect = find_false_antenna(out, strip);
+  if (suspect >= 0 && found.fitted_sum() - found.fitted_energy[suspect] >
+                          found.fitted_by_chance(count_used(out.whitening) - 1, out.subcarriers)) {
+    found.noise[suspect] = 0;
+    settle(true);
+  }
+  if (out.antennas > 1) leave_out_deaf(found, out);
+  return found.fitted_sum() / (2.0F * out.subcarriers);
+}
+
+}  // namespace ranpool::nr

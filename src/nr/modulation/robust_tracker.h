@@ -1,0 +1,45 @@
+#pragma once
+
+#include "nr/modulation/survey.h"
+
+namespace ranpool::nr {
+
+/// Follows a channel in spite of a bad antenna, jammed PRBs or a spur. It fits the pilots as if the noise
+/// were even, and surveys the residue. Only if that shows otherwise does it weigh antennas and subcarriers,
+/// and fit again. An instance is one thread's scratch memory, and only the constructor allocates.
+class RobustTracker {
+ public:
+  RobustTracker();
+
+  /// Overwrites the readings. `quantisation` is as for Estimator::estimate. `strip` is needed only with four
+  /// antennas. `out.planes` is given, with room for `Track::floats`. Returns the SNR with the antennas
+  /// combined, without what is disturbed.
+  float follow(std::span<PilotReadings> antennas, float quantisation, const GridStrip& strip, Track& out);
+
+ private:
+  struct Findings {
+    PerAntenna noise{};
+    std::array<int, kMaxAntennas> disturbed{};
+    PerAntenna fitted_energy{};
+    float unknown_share = 0;
+
+    float fitted_sum() const;
+    /// What noise alone seldom exceeds, at so many antennas together.
+    float fitted_by_chance(int antennas, int subcarriers) const;
+    /// Whether a fit by `earlier` is as good as one by these.
+    bool agree_with(const Findings& earlier, int prbs) const;
+  };
+
+  Findings survey_all(std::span<const PilotReadings> antennas, const Tracker::Result& fit, float quantisation,
+                      bool first_fit, const Track& track);
+  Findings refit(std::span<const PilotReadings> antennas, const Findings& findings, float quantisation,
+                 Track& out);
+  /// Of antennas whose channel is little more than filtered noise.
+  static void leave_out_deaf(const Findings& findings, Track& out);
+
+  Tracker tracker_;
+  AlignedVector<PilotReadings> mended_;
+  AlignedVector<PilotResidue> residue_;
+};
+
+}  // namespace ranpool::nr

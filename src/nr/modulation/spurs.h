@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "nr/modulation/grid.h"
+
+/// A PRB's samples share an exponent, so a strong spur leaves the rest of its PRB few bits or none. A radio
+/// unit takes it out before it compresses.
+namespace ranpool::nr {
+
+/// A quick look at one stream's 14 symbols, followed by kPadding. False for nearly all that have no spur.
+bool may_have_spur(const Iq* grid, int prbs);
+
+using PrbGrid = std::array<Iq, kGridSymbols * kSubcarriersPerPrb>;
+
+/// If the PRB has a spur, writes its 14 symbols without. The spur's data become 0. Beside or on the pilots
+/// enough of it stays for a receiver to know.
+bool take_out_spur(const Iq* grid, int prbs, int prb, PrbGrid& out);
+
+}  // namespace ranpool::nr

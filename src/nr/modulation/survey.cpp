@@ -1,0 +1,211 @@
+#include "nr/modulation/survey.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace ranpool::nr {
+namespace {
+
+constexpr int kStride = PilotReadings::kStride;
+
+struct Prb {
+  float level;
+  float peak;
+  float power;
+};
+
+/// Each of a PRB's subcarriers, by two samples.
+std::array<float, kSubcarriersPerPrb> levels_in(const PilotReadings& readings, const PilotResidue& residue,
+                                                int prb) {
+  std::array<float, kSubcarriersPerPrb> levels;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  for (int at = 0; at < kPilotsPerPrb; ++at) {
+    levels[2 * at] = residue.left[prb * kPilotsPerPrb + at];
+    levels[2 * at + 1] = readings.empty[prb * kPilotsPerPrb + at];
+  }
+  return levels;
+}
+
+Prb sum_up(const PilotReadings& readings, const PilotResidue& residue, int prb) {
+  Prb sums{};
+  for (int at = prb * kPilotsPerPrb; at < (prb + 1) * kPilotsPerPrb; ++at) {
+    sums.level += residue.left[at] + readings.empty[at];
+    sums.peak = std::max(sums.peak, std::max(residue.left[at], readings.empty[at]));
+    sums.power += residue.power[at];
+  }
+  return {sums.level / kSubcarriersPerPrb, sums.peak, sums.power / kPilotsPerPrb};
+}
+
+/// How far above the noise a PRB's level and a subcarrier's must be. Chance passes each in about one block of
+/// a hundred, which costs time and little else.
+struct Limits {
+  explicit Limits(int prbs)
+      : prb(2.1F + 0.05F * std::log(static_cast<float>(prbs))),
+        spur(5.5F + 0.5F * std::log(static_cast<float>(prbs))) {}
+
+  float prb;
+  float spur;
+};
+
+/// What a PRB's level is measured against: compression adds to the noise where the signal is strong.
+float usual_level(const Prb& prb, float noise, float quantisation) {
+  return noise + 2 * least_noise(prb.power, quantisation);
+}
+
+/// A spur is on at most a quarter of a PRB. More, such as another cell's pilots, disturb all of it.
+float spur_limit(std::array<float, kSubcarriersPerPrb> levels, float usual, const Limits& limits) {
+  const auto ninth = levels.begin() + 8;
+  std::ranges::nth_element(levels, ninth);
+  return limits.spur * std::max(usual, *ninth / 1.3F);
+}
+
+/// The mean level of the PRBs that are not far above the quietest third, without those that are blank.
+float noise_of(std::span<const Prb> prbs, const Limits& limits) {
+  std::array<float, kMaxGridPrbs> memory;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  auto end = memory.begin();
+  for (const Prb& prb : prbs) {
+    if (prb.power > 0) *end++ = prb.level;
+  }
+  if (end == memory.begin()) return 0;
+  const auto mean = [&] {
+    return std::reduce(memory.begin(), end) / static_cast<float>(end - memory.begin());
+  };
+  const auto [least, most] = std::minmax_element(memory.begin(), end);
+  if (*most <= limits.prb * *least) return mean();
+  const auto quiet = memory.begin() + (end - memory.begin() - 1) / 3;
+  std::nth_element(memory.begin(), quiet, end);
+  end = std::remove_if(quiet, end, [most = limits.prb * *quiet](float level) { return level > most; });
+  return mean();
+}
+
+Complex reading(const PilotReadings& readings, int symbol, int at) {
+  return {readings.symbol(symbol)[at], readings.symbol(symbol)[kStride + at]};
+}
+
+/// What some readings say of one, in both symbols. `weight` is that of a clean reading's 1.
+struct Guess {
+  std::array<Complex, 2> value{};
+  float weight = 0;
+
+  Guess joined(const Guess& other) const {
+    const float sum = weight + other.weight;
+    const float share = other.weight / (sum + 1e-20F);
+    return {{value[0] + share * (other.value[0] - value[0]), value[1] + share * (other.value[1] - value[1])},
+            sum};
+  }
+  /// For the next pilot, if the channel turns by `turn` and wanders by `wander` times the noise.
+  Guess moved(Complex turn, float wander) const {
+    return {{times(value[0], turn), times(value[1], turn)}, weight / (1 + wander * weight)};
+  }
+};
+
+}  // namespace
+
+Survey survey(const PilotReadings& readings, const PilotResidue& residue, float quantisation, bool first_fit,
+              float* weights) {
+  const int count = readings.count / kPilotsPerPrb;
+  const Limits limits(count);
+  std::array<Prb, kMaxGridPrbs> memory;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  const std::span prbs(memory.data(), count);
+  for (int at = 0; at < count; ++at) {
+    Prb& prb = prbs[at] = sum_up(readings, residue, at);
+    // Only then can it hold a spur, which must not count for the rest of it.
+    if (prb.peak < 0.6F * limits.spur * prb.level) continue;
+    const auto levels = levels_in(readings, residue, at);
+    const float limit = spur_limit(levels, usual_level(prb, 0, quantisation), limits);
+    float sum = 0;
+    float clean = 0;
+    for (const float level : levels) {
+      sum += level <= limit ? level : 0;
+      clean += level <= limit ? 1 : 0;
+    }
+    prb.level = sum / clean;
+  }
+  float noise = noise_of(prbs, limits);
+  float power = 0;
+  float clean = 1e-6F;
+  for (const Prb& prb : prbs) {
+    if (prb.power == 0 || prb.level > limits.prb * usual_level(prb, noise, quantisation)) continue;
+    power += prb.power;
+    ++clean;
+  }
+  Survey found{std::max(noise, least_noise(power / clean, quantisation))};
+  // A loud jammer drags the fit far around it, so until it is out of the fit nothing else can be judged.
+  const float loud = 8 * power / clean;
+  const bool only_loud =
+      first_fit && std::ranges::any_of(prbs, [&](const Prb& prb) { return prb.power > loud; });
+
+  const auto disturb = [&](int first, int subcarriers, float weight) {
+    if (found.disturbed == 0) std::fill_n(weights, Track::plane_floats(2 * readings.count), 1.0F);
+    std::fill_n(weights + first, subcarriers, weight);
+    found.disturbed += subcarriers;
+  };
+  for (int at = 0; at < count; ++at) {
+    const Prb& prb = prbs[at];
+    if (only_loud && prb.power <= loud) continue;
+    const int first = at * kSubcarriersPerPrb;
+    const float usual = usual_level(prb, noise, quantisation);
+    if (prb.power == 0) {
+      disturb(first, kSubcarriersPerPrb, 0);
+      continue;
+    }
+    if (prb.level > limits.prb * usual)
+      disturb(first, kSubcarriersPerPrb, std::min(found.noise / prb.level, 1.0F));
+    if (prb.peak <= limits.spur * usual) continue;
+    const auto levels = levels_in(readings, residue, at);
+    const float limit = spur_limit(levels, usual, limits);
+    for (int subcarrier = 0; subcarrier < kSubcarriersPerPrb; ++subcarrier) {
+      // Worse than it looks, if a radio unit has taken most of it out of the pilots and all of the data.
+      if (levels[subcarrier] > limit)
+        disturb(first + subcarrier, 1, 0.01F * found.noise / levels[subcarrier]);
+    }
+  }
+  return found;
+}
+
+// Kalman's smoother, for a channel that is a random walk across the band.
+void mend(const PilotReadings& readings, const float* weights, float noise, PilotReadings& out) {
+  const int count = readings.count;
+  const auto own = [&](int at) {
+    return Guess{{reading(readings, 0, at), reading(readings, 1, at)}, weights[2 * at]};
+  };
+  Complex turn;
+  float energy = 0;
+  float weight = 1e-6F;
+  for (int at = 1; at < count; ++at) {
+    const Guess here = own(at);
+    const Guess below = own(at - 1);
+    const float both = here.weight * below.weight;
+    for (int symbol = 0; symbol < 2; ++symbol) {
+      turn += both * times(here.value[symbol], std::conj(below.value[symbol]));
+      energy += both * power(here.value[symbol]);
+    }
+    weight += both;
+  }
+  turn = power(turn) > 0 ? turn / std::abs(turn) : 1;
+  // That of a delay spread of about 200 ns.
+  const float wander = 0.005F * energy / (weight * noise);
+
+  std::array<Guess, kStride> from_below;
+  Guess guess;
+  for (int at = 0; at < count; ++at) {
+    from_below[at] = guess.joined(own(at));
+    guess = from_below[at].moved(turn, wander);
+  }
+  guess = {};
+  out.count = count;
+  out.energy = out.change_energy = 0;
+  for (int at = count - 1; at >= 0; --at) {
+    const Guess here = own(at);
+    const Guess best = from_below[at].joined(guess);
+    for (int symbol = 0; symbol < 2; ++symbol) {
+      const Complex value = best.value[symbol] + here.weight * (here.value[symbol] - best.value[symbol]);
+      out.symbol(symbol)[at] = value.real();
+      out.symbol(symbol)[kStride + at] = value.imag();
+      out.energy += power(value) / 2;
+    }
+    guess = guess.joined(here).moved(std::conj(turn), wander);
+  }
+}
+
+}  // namespace ranpool::nr

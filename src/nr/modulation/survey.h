@@ -1,0 +1,25 @@
+#pragma once
+
+#include "nr/modulation/residue.h"
+
+namespace ranpool::nr {
+
+/// Noise and interference at one antenna. Noise shows both between the pilots and in their residue, and
+/// another cell's NR signal in one of the two, 3 dB up. So the mean of both is what the data suffer.
+struct Survey {
+  /// On a resource element that nothing else disturbs.
+  float noise = 0;
+  /// Subcarriers with more than that. Only if there are any are the weights written.
+  int disturbed = 0;
+};
+
+/// `weights` gets, for each subcarrier, `noise` over its own. `quantisation` is as for Estimator::estimate.
+/// A `first_fit` is one of readings that have not been mended.
+Survey survey(const PilotReadings& readings, const PilotResidue& residue, float quantisation, bool first_fit,
+              float* weights);
+
+/// Copies the readings, with those of little weight replaced by what their neighbours suggest, as far as that
+/// is the better guess. A filter for even noise can then run over them.
+void mend(const PilotReadings& readings, const float* weights, float noise, PilotReadings& out);
+
+}  // namespace ranpool::nr
