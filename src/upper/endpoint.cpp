@@ -79,6 +79,12 @@ class Endpoint final : public node::Node {
           return site != nullptr;
         });
       }
+      if (type == Inventory::kType) {
+        return for_each_entry<Inventory>(payload, [&](const Inventory& inventory, Bytes blocks) {
+          SiteLink* site = find(inventory.asked.site);
+          return site != nullptr && site->census().horizon().on_inventory(server, inventory, blocks);
+        });
+      }
       return type == Release::kType &&
              for_each_entry<Release>(payload, [&](const Release& release, Bytes block) {
                return reorder_.on_release(server, release, block);

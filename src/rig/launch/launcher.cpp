@@ -220,6 +220,7 @@ bool Run::has_ended(Nanos now, const FaultPlayer& player) {
       sites.blocks_acked += site.blocks_acked;
     } else if (node.kind() == NodeKind::kUpper) {
       delivered += blocks_delivered(memory.surviving(node));
+      held += memory.counters(node).get(Counter::orphaned_users);
     } else if (!player.is_down(node)) {
       held += memory.counters(node).get(Counter::held_blocks);
     }
