@@ -132,7 +132,7 @@ void add_search(CLI::App& app, ExitStatus& status) {
                     "End each schedule with the upper layers stopped and a power cut of every server");
   command->add_flag("--print", arguments->print, "Only print the first schedule, as a scenario file");
   command->footer(
-      "Examples:\n  ranpool search --schedules 10000\n  ranpool search --set planted_bug=ack_before_copy "
+      "Examples:\n  ranpool search --schedules 10000\n  ranpool search --set planted_bug=no_third_copy "
       "--max-failures 1");
   command->callback([arguments, &status] { status = run_search(*arguments); });
 }

@@ -1,1 +1,1 @@
-ranpool_test(drain ONE_THREAD ranpool::sim)
+ranpool_test(drain ONE_THREAD ranpool::sim ranpool::planted)

@@ -1,1 +1,1 @@
-ranpool_test(mutated_traffic ONE_THREAD ranpool::stage)
+ranpool_test(mutated_traffic ONE_THREAD ranpool::stage ranpool::planted)

@@ -1,1 +1,1 @@
-ranpool_test(search ONE_THREAD TIMEOUT 400 ranpool::search)
+ranpool_test(search ONE_THREAD TIMEOUT 400 ranpool::search ranpool::planted)

@@ -142,15 +142,21 @@ class PlantedBugs : public testing::TestWithParam<Planted> {};
 
 // skip_block_check needs a fault that no event makes, so it is among the simulator's named schedules.
 TEST_P(PlantedBugs, AreFoundAndReplayFromAFile) {
-  const Result result = search(GetParam().family, 1, 2000, {std::string("planted_bug=") + GetParam().bug});
-  ASSERT_EQ(result.failures.size(), 1U);
-  const Failure failure = shrink(result.failures[0]);
-  EXPECT_THAT(failure.headline, testing::HasSubstr(GetParam().symptom));
+  constexpr std::uint64_t kSchedules = 2000;
+  // A bug may show in other ways first.
+  for (std::uint64_t played = 0;;) {
+    const Result result = search(GetParam().family, 1 + played, kSchedules - played,
+                                 {std::string("planted_bug=") + GetParam().bug});
+    ASSERT_EQ(result.failures.size(), 1U);
+    played = result.failures[0].scenario.seed;
+    const Failure failure = shrink(result.failures[0]);
 
-  Coverage coverage;
-  const std::string file = to_yaml(failure.scenario);
-  EXPECT_EQ(judge(parse_scenario(file), coverage).value_or(Failure{}).details, failure.details);
-  EXPECT_FALSE(judge(parse_scenario(file, {"planted_bug=none"}), coverage));
+    Coverage coverage;
+    const std::string file = to_yaml(failure.scenario);
+    EXPECT_EQ(judge(parse_scenario(file), coverage).value_or(Failure{}).details, failure.details);
+    EXPECT_FALSE(judge(parse_scenario(file, {"planted_bug=none"}), coverage));
+    if (failure.headline.find(GetParam().symptom) != std::string::npos) return;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(

@@ -1,1 +1,1 @@
-ranpool_test(sim ranpool::sim)
+ranpool_test(sim ranpool::sim ranpool::planted)
