@@ -37,8 +37,9 @@ void bench_server(const Arguments& arguments) {
   if (!scenario.events.empty() || scenario.duration < millis(30))
     throw InputError("the benchmark plays no events, and needs a duration_s of at least 0.03");
   const rig::bench::Recording recording(scenario);
+  rig::bench::Phys phys;
   const auto best = rig::bench::fastest_pass([&](double time_scale) {
-    const rig::bench::Pass pass = rig::bench::replay(recording, time_scale, cpus);
+    const rig::bench::Pass pass = rig::bench::replay(recording, time_scale, cpus, phys);
     fmt::print(stderr, "{:6.1f} carriers a core: {:3.0f}% busy, {} of {} answers refused, late or missing\n",
                recording.carriers() / time_scale / cores,
                100.0 * static_cast<double>(pass.busy) / static_cast<double>(pass.measured * cores),

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <map>
 
 #include "base/error.h"
@@ -17,43 +18,86 @@ struct Arguments {
   RunOptions run;
   rig::LaunchOptions launch;
   int seeds = 1;
+  int trials = 3;
+  double trial_s = 5;
   bool simulated = false;
 };
 
+using Json = rig::Report::Json;
+
+/// Plays each trial once, however many searches ask for it.
+class Search {
+ public:
+  Search(const rig::Scenario& scenario, const Arguments& arguments)
+      : scenario_(scenario), arguments_(arguments), trials_(arguments.simulated ? 1 : arguments.trials) {}
+
+  /// The figures of the most sites that pass, or null.
+  Json most(int start, const std::function<bool(const rig::Report&)>& passes) {
+    std::map<int, Json> figures;
+    const auto sites = capacity::most_sites(start, [&](int count) {
+      for (int group = 0; group < arguments_.seeds; ++group) {
+        const bool passed = capacity::by_majority(trials_, [&](int trial) {
+          const rig::Report& report = play(count, group + trial * arguments_.seeds);
+          if (passes(report)) figures[count] = figures_of(report.json, count);
+          return passes(report);
+        });
+        if (!passed) return false;
+      }
+      return true;
+    });
+    return sites ? figures.at(*sites) : Json();
+  }
+  bool was_safe() const {
+    return std::ranges::all_of(reports_, [](const auto& entry) { return entry.second.safe; });
+  }
+
+ private:
+  static Json figures_of(const Json& report, int sites) {
+    Json figures = {{"mode", report.at("mode")}, {"time_scale", report.at("time_scale")}, {"sites", sites}};
+    for (const char* key : {"carriers", "pool_cores", "carriers_per_core"}) figures[key] = report.at(key);
+    figures["offered_load"] = report.at("uplink").at("offered_load");
+    figures["p99_us"] = report.at("uplink").at("latency_us").at("p99");
+    return figures;
+  }
+
+  const rig::Report& play(int sites, int index) {
+    const auto [entry, is_new] = reports_.try_emplace({sites, index});
+    rig::Report& report = entry->second;
+    if (!is_new) return report;
+    const rig::Scenario trial = capacity::with_sites(scenario_, sites, scenario_.seed + index);
+    report = arguments_.simulated ? capacity::play_simulated(trial)
+                                  : capacity::play_live(trial, arguments_.launch);
+    const char* unheld = capacity::is_carried(report) ? "carries" : "fails";
+    fmt::print(stderr, "{:5} sites, seed {}: {:7}  {}\n", sites, trial.seed, report.held ? "holds" : unheld,
+               report.held_figures());
+    return report;
+  }
+
+  const rig::Scenario& scenario_;
+  const Arguments& arguments_;
+  int trials_;
+  std::map<std::pair<int, int>, rig::Report> reports_;
+};
+
 ExitStatus find_capacity(Arguments& arguments) {
-  const rig::Scenario scenario = rig::load_playable_scenario(arguments.run.scenario, arguments.run.overrides);
+  rig::Scenario scenario = rig::load_playable_scenario(arguments.run.scenario, arguments.run.overrides);
   std::filesystem::path& out = arguments.launch.out;
   if (!arguments.simulated && std::filesystem::exists(out) && !std::filesystem::is_empty(out)) {
     throw InputError(fmt::format("{} is not empty: choose another --out", out.string()));
   }
   arguments.launch.quiet = true;
-  std::map<int, rig::Report::Json> reports;
-  bool safe = true;
-  const auto sites = capacity::most_sites(scenario.settings.sites, [&](int count) {
-    for (int index = 0; index < arguments.seeds; ++index) {
-      const rig::Scenario trial = capacity::with_sites(scenario, count, scenario.seed + index);
-      const rig::Report report = arguments.simulated ? capacity::play_simulated(trial)
-                                                     : capacity::play_live(trial, arguments.launch);
-      fmt::print(stderr, "{:5} sites, seed {}: {:5}  {}\n", count, trial.seed,
-                 report.held ? "holds" : "fails", report.held_figures());
-      safe &= report.safe;
-      if (!report.held) return false;
-      reports[count] = report.json;
-    }
-    return true;
-  });
-  if (!sites) {
-    fmt::print(stderr, "Not even one site held.\n");
-    return kBroken;
-  }
-  const rig::Report::Json& report = reports.at(*sites);
-  rig::Report::Json answer = {
-      {"mode", report.at("mode")}, {"time_scale", report.at("time_scale")}, {"sites", *sites}};
-  for (const char* key : {"carriers", "pool_cores", "carriers_per_core"}) answer[key] = report.at(key);
-  answer["offered_load"] = report.at("uplink").at("offered_load");
-  answer["p99_us"] = report.at("uplink").at("latency_us").at("p99");
+  if (!arguments.simulated && scenario.events.empty())
+    scenario.duration = std::min(scenario.duration, static_cast<Nanos>(arguments.trial_s * millis(1000)));
+  Search search(scenario, arguments);
+  const Json held = search.most(scenario.settings.sites, &rig::Report::held);
+  const Json carried = search.most(held.is_null() ? scenario.settings.sites : held.at("sites").get<int>(),
+                                   capacity::is_carried);
+  if (held.is_null()) fmt::print(stderr, "Not even one site held.\n");
+  Json answer = held;
+  answer["held"] = held;
+  answer["carried"] = carried;
   fmt::print("{}\n", answer.dump(2));
-  return safe ? kOk : kBroken;
+  return search.was_safe() && !held.is_null() ? kOk : kBroken;
 }
 
 }  // namespace
@@ -72,6 +116,12 @@ void add_capacity(CLI::App& app, ExitStatus& status) {
       ->capture_default_str();
   command->add_option("--seeds", arguments->seeds, "Consecutive seeds that must all hold")
       ->check(CLI::Range(1, 100))
+      ->capture_default_str();
+  command->add_option("--trials", arguments->trials, "Live runs for each seed, most of which must pass")
+      ->check(CLI::Range(1, 99))
+      ->capture_default_str();
+  command->add_option("--trial-s", arguments->trial_s, "The longest live run, unless the scenario has events")
+      ->check(CLI::Range(0.01, 3600.0))
       ->capture_default_str();
   command->add_flag("--simulated", arguments->simulated, "Search in the simulator instead");
   command->callback([arguments, &status] { status = find_capacity(*arguments); });

@@ -30,6 +30,8 @@ class Port {
   virtual std::span<const Received> receive() = 0;
   /// Whether the last burst left packets waiting.
   virtual bool has_more() const = 0;
+  /// Otherwise `arrived` is only when a packet was polled.
+  virtual bool dates_arrivals() const { return true; }
 
   /// `datagram` is sealed, has this envelope, and stays as it is until `flush`. Those for one shard of one
   /// receiver leave in the order given. What the network refuses is counted and lost.

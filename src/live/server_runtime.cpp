@@ -14,6 +14,7 @@ using node::Scheduler;
 constexpr Nanos kFreshFor = micros(50);
 // A sleeping core is woken to help one that has been busy this long. In stretched time few are needed.
 constexpr Nanos kBacklogBeforeHelp = micros(20);
+constexpr Nanos kStandbyNap = micros(150);
 // About 2 us. Each look for work takes cache lines from the cores that have some.
 constexpr int kIdlePauses = 100;
 constexpr std::size_t kOutboxBytes = std::size_t{512} << 10;
@@ -129,12 +130,14 @@ std::optional<Nanos> ServerRuntime::read(int index, Nanos start) {
   for (bool any = false;; any = true) {
     const Nanos asked = timebase_.now();
     const std::span<const Received> burst = part.port.receive();
+    const Nanos doubt = part.port.dates_arrivals() ? 0 : std::max<Nanos>(asked - part.emptied, 0);
+    if (!part.port.has_more()) part.emptied = asked;
     if (burst.empty() && !part.port.has_more()) return any ? std::optional(asked) : std::nullopt;
     node.advance(timebase_.now(), asked + kFreshFor);
     for (const Received& received : burst) {
       if (const std::optional<node::Envelope> envelope = part.sealer.open(received.datagram)) {
         node.hand_in({*envelope, node::messages_of(received.datagram), timebase_.at(received.arrived),
-                      received.memory});
+                      received.memory, doubt});
       } else {
         node.counters().add(Counter::rejected_datagrams);
       }
@@ -191,6 +194,8 @@ void ServerRuntime::round(int core, int index, Nanos start) {
 }
 
 void ServerRuntime::sleep(int core, std::uint32_t rings_seen) {
+  // One stands by for the rounds, in case core 0 stalls in a job.
+  if (core == 1) return bell_.wait(rings_seen, std::min(timebase_.wall_span(kStandbyNap), kLongestSleep));
   if (core != 0) return bell_.wait(rings_seen, kLongestSleep);
   const Nanos now = timebase_.steady();
   Nanos due = now + Scheduler::kRoundInterval;

@@ -44,6 +44,7 @@ class ServerRuntime {
     std::optional<HostedNode> node;
     std::vector<node::Job*> done;
     Nanos overhead = 0;
+    Nanos emptied = kLongAgo;  ///< when the queue was last found empty
     Nanos folded = kLongAgo;
     std::atomic<bool> hurried = false;
   };

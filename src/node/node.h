@@ -17,6 +17,7 @@ struct Datagram {
   Bytes messages;     ///< between the envelope and the tag; valid during the call only
   Nanos arrived = 0;  ///< when it reached the machine, which is before `now` if the node is behind
   const Buffer* memory = nullptr;  ///< if there is one, a copy of it keeps `messages` valid
+  Nanos arrival_doubt = 0;  ///< where arrivals are dated by polling: it may have come this much earlier
 };
 
 /// What a runtime does for one life of one node. Only that node's calls call it, and nothing here blocks.

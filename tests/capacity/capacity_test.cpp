@@ -19,6 +19,16 @@ TEST(MostSites, GivesNothingIfNothingHolds) {
   EXPECT_FALSE(most_sites(10, [](int /*sites*/) { return false; }));
 }
 
+TEST(ByMajority, OneStallDoesNotFailASizeAndOneLuckyTrialDoesNotPassIt) {
+  for (const int odd : {0, 1, 2}) {
+    int played = 0;
+    EXPECT_TRUE(by_majority(3, [&](int trial) { return ++played > 0 && trial != odd; }));
+    EXPECT_EQ(played, odd == 2 ? 2 : 3);
+    EXPECT_FALSE(by_majority(3, [&](int trial) { return trial == odd; }));
+  }
+  EXPECT_FALSE(by_majority(2, [](int trial) { return trial == 0; }));
+}
+
 TEST(WithSites, ScalesTheFronthaulAndKeepsThePool) {
   const Scenario scaled =
       with_sites(parse_scenario("{sites: 48, fronthaul: {gbps: 20}, pool: {servers: 3}}"), 72, 9);
@@ -33,9 +43,12 @@ TEST(Capacity, ASlowDecoderHoldsFewSitesAndNotMany) {
   const Scenario scenario = parse_scenario(
       "{duration_s: 0.1, sites: 2, pool: {servers: 3, cores_per_server: 4}, decoder: {kind: tunable, "
       "us_per_block: 40}}");
-  EXPECT_TRUE(play_simulated(with_sites(scenario, 2, 1)).held);
+  const Report light = play_simulated(with_sites(scenario, 2, 1));
+  EXPECT_TRUE(light.held);
+  EXPECT_TRUE(is_carried(light));
   const Report overloaded = play_simulated(with_sites(scenario, 60, 1));
   EXPECT_FALSE(overloaded.held);
+  EXPECT_FALSE(is_carried(overloaded));
   EXPECT_TRUE(overloaded.safe);
 }
 

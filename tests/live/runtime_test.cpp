@@ -298,6 +298,33 @@ TEST_F(RuntimeTest, AServersLongTurnDoesNotLookLikeSilence) {
   EXPECT_LT(silence, micros(100));
 }
 
+TEST_F(RuntimeTest, WhereArrivalsAreDatedByPollingASlowServerIsToldHowUnsureTheyAre) {
+  struct Polled final : Port {
+    explicit Polled(Port& real) : port(real) {}
+    std::span<const Received> receive() override { return port.receive(); }
+    bool has_more() const override { return port.has_more(); }
+    bool dates_arrivals() const override { return false; }
+    void send(const node::Envelope& /*envelope*/, Bytes /*datagram*/) override {}
+    void flush() override {}
+    void wait(WallNanos limit) override { port.wait(limit); }
+    void discard() override {}
+    Port& port;
+  } polled(*environment.ports.front());
+  environment.ports = {&polled};
+  Script script;
+  std::atomic<Nanos> doubt = kNever;
+  script.on_datagram = [&](const node::Datagram& datagram, Nanos) {
+    if (test::number_in(datagram.messages) == 2) return doubt.store(datagram.arrival_doubt);
+    send(kServer, 2);
+    sleep_for(millis(5));
+  };
+  ServerRuntime runtime(environment, script.setup(kServer), {1, make_modelled_phy});
+  const test::Running running(runtime, timebase);
+  send(kServer, 1);
+  ASSERT_TRUE(eventually([&] { return doubt != kNever; }));
+  EXPECT_GE(doubt, timebase.at(millis(5)) - timebase.at(0));
+}
+
 TEST_F(RuntimeTest, ANodeThatIsNeverDoneDoesNotStarveItsNeighbour) {
   Script greedy;
   greedy.on_time = [](Nanos) { return kLongAgo; };

@@ -27,6 +27,7 @@ class DpdkQueue final : public EthernetPort {
 
   std::span<const Received> receive() override;
   bool has_more() const override { return has_more_; }
+  bool dates_arrivals() const override { return false; }
   void flush() override;
   void wait(WallNanos limit) override;
   void discard() override;

@@ -1,5 +1,9 @@
 #include "rig/bench/recording.h"
 
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include "base/error.h"
 #include "base/random.h"
 #include "fronthaul/ecpri.h"
 #include "history/digest.h"
@@ -14,10 +18,33 @@ using namespace protocol;  // NOLINT(google-build-using-namespace): this file re
 
 // Only what is written takes memory.
 constexpr std::size_t kArenaBytes = std::size_t{16} << 30;
+constexpr std::ptrdiff_t kLeastAnswers = 100;
 // So that the recorded pool refuses nothing, and its answers come no later than a real server's.
 constexpr int kSpareCoresFactor = 4;
 // The eAxC and the sequence number, which depends on what was sent before.
 constexpr std::size_t kCounterBytes = 4;
+
+void check_fits(const Scenario& scenario) {
+  // Of a carrier's slot: what a server receives and the simulator records, with the standby's share.
+  constexpr double kBytesWhenIdle = 1e3;
+  constexpr double kBytesPerFullUplink = 200e3;
+  constexpr double kBytesPerFullDownlink = 50e3;
+  const Settings& settings = scenario.settings;
+  const double per_second =
+      static_cast<double>(settings.all_prbs()) / phy::kMaxPrbs / settings.servers *
+      (kBytesWhenIdle + scenario.traffic.uplink_load * settings.phy.streams() * kBytesPerFullUplink +
+       scenario.traffic.downlink_load * kBytesPerFullDownlink) *
+      millis(1000) / kSlotTime;
+  const double memory =
+      static_cast<double>(sysconf(_SC_PHYS_PAGES)) * static_cast<double>(sysconf(_SC_PAGESIZE));
+  const double longest_s = std::min<double>(memory / 4, kArenaBytes) / per_second;
+  if (static_cast<double>(scenario.duration) > longest_s * millis(1000)) {
+    throw InputError(
+        fmt::format("the benchmark keeps all its traffic in memory: with these sites and loads, "
+                    "duration_s is {:.2g} at most",
+                    longest_s));
+  }
+}
 
 }  // namespace
 
@@ -65,6 +92,7 @@ Recording::Recording(const Scenario& scenario)
       keys_(node::Keyring::derive(node::random_key(), settings_.sites)),
       arena_(kArenaBytes, 0),
       arrivals_(settings_.shards + 1) {
+  check_fits(scenario);
   Scenario roomy = scenario;
   roomy.settings.cores_per_server *= kSpareCoresFactor;
   roomy.transport = Transport::kDpdk;
@@ -84,6 +112,10 @@ Recording::Recording(const Scenario& scenario)
   });
   if (!simulator.check().safe)
     throw std::runtime_error("the simulated pool that makes the traffic broke a promise");
+  if (std::ranges::count_if(answers_, [&](const Answer& answer) { return counts(answer); }) < kLeastAnswers) {
+    throw InputError(fmt::format(
+        "the traffic gives under {} answers to judge by: raise the loads or duration_s", kLeastAnswers));
+  }
   for (std::vector<Arrival>& of_part : arrivals_) std::ranges::stable_sort(of_part, {}, &Arrival::at);
 }
 

@@ -11,6 +11,8 @@
 namespace ranpool::rig::bench {
 
 inline constexpr NodeId kServer = NodeId::server(0);
+/// Caches and the server's measure of its own speed start cold.
+inline constexpr Nanos kSettling = millis(15);
 
 /// One thing that a server has said: a block's bytes, an attempt's outcome or a datagram's downlink symbols.
 struct Answer {
@@ -32,7 +34,8 @@ class Recording {
     Buffer datagram;  ///< sealed
   };
 
-  /// Throws std::runtime_error if the simulated pool broke a promise.
+  /// Throws InputError if there is too much traffic to keep or too little to judge by, and std::runtime_error
+  /// if the simulated pool broke a promise.
   explicit Recording(const Scenario& scenario);
 
   const protocol::Settings& settings() const { return settings_; }
@@ -40,6 +43,8 @@ class Recording {
   /// In the order of arrival.
   std::span<const Arrival> arrivals(int part) const { return arrivals_[part]; }
   const std::vector<Answer>& answers() const { return answers_; }
+  /// Whether it is due in the part of a pass that is judged.
+  bool counts(const Answer& answer) const { return answer.due >= kSettling && answer.due <= duration_; }
   /// The server's own, where one of the pool's mean load counts as 1.
   double carriers() const;
   Nanos duration() const { return duration_; }

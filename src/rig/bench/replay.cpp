@@ -14,8 +14,6 @@ namespace {
 
 using node::Counter;
 
-// Caches and the server's measure of its own speed start cold.
-constexpr Nanos kSettling = millis(15);
 constexpr Nanos kDraining = millis(4);
 constexpr std::size_t kBurst = 32;
 
@@ -57,6 +55,21 @@ class ReplayPort final : public live::Port, private protocol::Composer {
   bool has_more() const override { return !waiting_.empty() && waiting_.front().at <= now_; }
 
   void send(const node::Envelope& envelope, Bytes datagram) override {
+    const live::WallNanos start = live::monotonic_now();
+    take_in(envelope, datagram);
+    own_time.store(own_time + live::monotonic_now() - start, std::memory_order_relaxed);
+  }
+  void flush() override {}
+  void wait(live::WallNanos /*limit*/) override {}
+  void discard() override {}
+
+  std::vector<Answer> answers;  ///< those that were in time
+  std::atomic<live::WallNanos> own_time = 0;
+
+ private:
+  static constexpr std::size_t kArenaBytes = std::size_t{1} << 20;
+
+  void take_in(const node::Envelope& envelope, Bytes datagram) {
     const Bytes messages = node::messages_of(datagram);
     const std::size_t known = answers.size();
     add_answers(timing_, envelope, messages, answers);
@@ -75,14 +88,6 @@ class ReplayPort final : public live::Port, private protocol::Composer {
     });
     Composer::flush();
   }
-  void flush() override {}
-  void wait(live::WallNanos /*limit*/) override {}
-  void discard() override {}
-
-  std::vector<Answer> answers;  ///< those that were in time
-
- private:
-  static constexpr std::size_t kArenaBytes = std::size_t{1} << 20;
 
   MutableBytes take(MutableBytes datagram) override {
     node::write_envelope(*partner_, datagram);
@@ -115,6 +120,22 @@ class NoHistory final : public history::StreamRecorder {
   void append(Bytes /*record*/) override {}
 };
 
+class LentPhy final : public phy::Phy {
+ public:
+  explicit LentPhy(phy::Phy& real) : real_(real) {}
+  Nanos prepare(phy::Decoding& decoding) override { return real_.prepare(decoding); }
+  Nanos decode(phy::Decoding& decoding, int code_block) override {
+    return real_.decode(decoding, code_block);
+  }
+  bool finish(phy::Decoding& decoding) override { return real_.finish(decoding); }
+  Nanos encode(const phy::Allocation& allocation, Bytes block, MutableBytes out) override {
+    return real_.encode(allocation, block, out);
+  }
+
+ private:
+  phy::Phy& real_;
+};
+
 void judge(const Recording& recording, const std::deque<ReplayPort>& ports, Pass& pass) {
   std::unordered_set<std::uint64_t> right;
   for (const Answer& answer : recording.answers()) right.insert(answer.digest);
@@ -126,7 +147,7 @@ void judge(const Recording& recording, const std::deque<ReplayPort>& ports, Pass
     }
   }
   for (const Answer& answer : recording.answers()) {
-    if (answer.due < kSettling || answer.due > recording.duration()) continue;
+    if (!recording.counts(answer)) continue;
     ++pass.answers;
     pass.missing += given.contains(answer.digest) ? 0 : 1;
   }
@@ -134,7 +155,7 @@ void judge(const Recording& recording, const std::deque<ReplayPort>& ports, Pass
 
 }  // namespace
 
-Pass replay(const Recording& recording, double time_scale, const std::vector<int>& cpus) {
+Pass replay(const Recording& recording, double time_scale, const std::vector<int>& cpus, Phys& phys) {
   const protocol::Settings& settings = recording.settings();
   live::Timebase timebase;
   node::Counters counters;
@@ -152,8 +173,11 @@ Pass replay(const Recording& recording, double time_scale, const std::vector<int
       &history,      &counters,
       &clock_offset, [&](node::Host& host) { return server::make_server(settings, kServer.index(), host); }};
   setup.duty = [&](NodeId /*node*/) -> node::Duty& { return duty; };
-  live::ServerRuntime runtime(environment, setup,
-                              {settings.cores_per_server, [&] { return phy::make_phy(settings.phy); }});
+  while (std::ssize(phys) < settings.cores_per_server) phys.push_back(phy::make_phy(settings.phy));
+  auto next_phy = phys.begin();
+  live::ServerRuntime runtime(environment, setup, {settings.cores_per_server, [&] {
+                                                     return std::make_unique<LentPhy>(**next_phy++);
+                                                   }});
 
   const auto wall = [&](Nanos span) {
     return static_cast<live::WallNanos>(static_cast<double>(span) * time_scale);
@@ -164,16 +188,21 @@ Pass replay(const Recording& recording, double time_scale, const std::vector<int
     return counters.get(Counter::refused_cores) + counters.get(Counter::refused_link);
   };
   const auto sleep_until = [&](Nanos time) { live::sleep_for(timebase.wall_until(time, kNever)); };
+  const auto servers = [&](Counter time) {
+    std::int64_t sum = counters.get(time);
+    for (const ReplayPort& port : ports) sum -= port.own_time;
+    return sum;
+  };
   Pass pass{time_scale};
   {
     const std::jthread server([&] { runtime.run(timebase, stop); });
     sleep_until(kSettling);
     const std::int64_t refused = refusals();
-    pass.busy = -counters.get(Counter::busy_ns);
-    pass.overhead = -counters.get(Counter::overhead_ns);
+    pass.busy = -servers(Counter::busy_ns);
+    pass.overhead = -servers(Counter::overhead_ns);
     sleep_until(recording.duration());
-    pass.busy += counters.get(Counter::busy_ns);
-    pass.overhead += counters.get(Counter::overhead_ns);
+    pass.busy += servers(Counter::busy_ns);
+    pass.overhead += servers(Counter::overhead_ns);
     pass.missing = refusals() - refused;
     sleep_until(recording.duration() + kDraining);
     stop = true;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "rig/report/figures.h"
 #include "rig/sim/simulator.h"
 
 namespace ranpool::rig::capacity {
@@ -30,6 +31,23 @@ Report play_simulated(const Scenario& scenario) {
   sim::Simulator simulator(scenario);
   const RunFacts facts = simulator.finish();
   return check_run(simulator.scenario(), facts, simulator.streams());
+}
+
+bool is_carried(const Report& report) {
+  constexpr double kLongestDeliveryMicros = 10'000;
+  constexpr double kMostBlank = 0.005;
+  const Report::Json& up = report.json.at("uplink");
+  const Report::Json& down = report.json.at("downlink");
+  return report.safe && report.on_time && report.lost_blocks == 0 && report.stuck_users == 0 &&
+         up.at("played_share") >= kLeastLoadPlayed && down.at("played_share") >= kLeastLoadPlayed &&
+         up.at("delivery_us").at("p99") <= kLongestDeliveryMicros && down.at("blank_share") <= kMostBlank;
+}
+
+bool by_majority(int trials, const std::function<bool(int trial)>& passes) {
+  int passed = 0;
+  for (int trial = 0; 2 * passed <= trials && 2 * (trial - passed) < trials; ++trial)
+    passed += passes(trial) ? 1 : 0;
+  return 2 * passed > trials;
 }
 
 std::optional<int> most_sites(int start, const std::function<bool(int sites)>& holds) {

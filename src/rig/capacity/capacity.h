@@ -17,6 +17,13 @@ Scenario with_sites(const Scenario& scenario, int sites, std::uint64_t seed);
 Report play_live(const Scenario& scenario, LaunchOptions options);
 Report play_simulated(const Scenario& scenario);
 
+/// What a device would notice: all five promises, the load played, 99% of blocks delivered within 10 ms, and
+/// at most 0.5% of the downlink blank. Unlike `held`, it forgives refusals that are soon made good.
+bool is_carried(const Report& report);
+
+/// Whether most of `trials` pass. It plays no more of them than it must.
+bool by_majority(int trials, const std::function<bool(int trial)>& passes);
+
 /// Steps up or down from `start` by a quarter until `holds` changes, then bisects to within 3%. Steps are
 /// small because too few sites fail too: their share of the fronthaul is then narrower than one burst. The
 /// answer was itself tried. Nothing if not even one site holds.

@@ -4,6 +4,8 @@ namespace ranpool::server {
 namespace {
 // Four blocks in five cost less than this, and together a quarter of the time.
 constexpr Nanos kCheapBlock = micros(10);
+// A little over the longest time between a shard's polls.
+constexpr Nanos kUsualDoubt = micros(150);
 }  // namespace
 
 using node::Counter;
@@ -79,9 +81,9 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
   protocol::Context& context = parts_.context;
   parts_.admission.on_waited(context.now - datagram.arrived);
   // Plans that a queue has made too late tell the most about it. All count as if from the furthest site.
-  // Replayed ones tell nothing.
-  if (header.pair.owner == context.self && header.slot > site.planned &&
-      header.delay_from_owner != PlanHeader::kNoDelay)
+  // Replayed ones tell nothing, nor do those that may have waited for this shard.
+  if (header.pair.owner == context.self && datagram.arrival_doubt <= kUsualDoubt &&
+      header.slot > site.planned && header.delay_from_owner != PlanHeader::kNoDelay)
     parts_.admission.on_round_trip(
         header.delay_from_owner + (datagram.arrived - datagram.envelope.sent) +
         2 * (context.settings.fibre_delay - context.settings.fibre_of(site.index)));

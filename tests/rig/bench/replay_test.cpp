@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/error.h"
+
 namespace ranpool::rig::bench {
 namespace {
 
@@ -18,12 +20,22 @@ simulation: {phy: real})");
 
 TEST(ServerBench, AServerWithTimeGivesTheRecordedAnswersAndOneWithoutDoesNot) {
   const Recording recording(two_shards());
-  const Pass slow = replay(recording, 100, {});
+  Phys phys;
+  const Pass slow = replay(recording, 100, {}, phys);
   EXPECT_GT(slow.answers, 100U);
   EXPECT_EQ(slow.wrong, 0U);
   // Not all, since this machine may stall.
   EXPECT_LT(slow.missing, slow.answers / 2);
-  EXPECT_FALSE(replay(recording, 0.001, {}).held());
+  EXPECT_FALSE(replay(recording, 0.001, {}, phys).held());
+}
+
+TEST(ServerBench, RefusesNoTrafficAndMoreThanMemoryHolds) {
+  Scenario scenario = two_shards();
+  scenario.duration = millis(100'000'000);
+  EXPECT_THROW(Recording{scenario}, InputError);
+  scenario = two_shards();
+  scenario.traffic.uplink_load = scenario.traffic.downlink_load = 0;
+  EXPECT_THROW(Recording{scenario}, InputError);
 }
 
 TEST(ServerBench, FindsTheFastestSpeedThatHoldsDespiteAStall) {
