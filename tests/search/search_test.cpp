@@ -149,13 +149,14 @@ TEST_P(PlantedBugs, AreFoundAndReplayFromAFile) {
                                  {std::string("planted_bug=") + GetParam().bug});
     ASSERT_EQ(result.failures.size(), 1U);
     played = result.failures[0].scenario.seed;
-    const Failure failure = shrink(result.failures[0]);
+    const bool found = result.failures[0].headline.find(GetParam().symptom) != std::string::npos;
+    const Failure failure = found ? shrink(result.failures[0]) : result.failures[0];
 
     Coverage coverage;
     const std::string file = to_yaml(failure.scenario);
     EXPECT_EQ(judge(parse_scenario(file), coverage).value_or(Failure{}).details, failure.details);
     EXPECT_FALSE(judge(parse_scenario(file, {"planted_bug=none"}), coverage));
-    if (failure.headline.find(GetParam().symptom) != std::string::npos) return;
+    if (found) return;
   }
 }
 
@@ -168,7 +169,8 @@ INSTANTIATE_TEST_SUITE_P(
                     Planted{"no_room_at_the_mark", "stuck"}, Planted{"leave_at_once", "two_copies"},
                     Planted{"end_at_once", "two_copies"}, Planted{"trust_old_leave", "in_order"},
                     Planted{"no_third_copy", "two_copies", Family::kDisasters},
-                    Planted{"confirm_unsynced", "two_copies", Family::kDisasters},
+                    Planted{"confirm_unsynced", "two_copies (named as lost, though its site had it)",
+                            Family::kDisasters},
                     Planted{"reuse_numbers", "one_outcome", Family::kDisasters}));
 
 // Each file is a shrunken schedule that the search once found to fail.

@@ -1,0 +1,110 @@
+// The reference application's cursors on a disk that loses power in the middle of any write.
+#include <gmock/gmock.h>
+
+#include "rig/application/application.h"
+#include "sim/watch.h"
+#include "support/fake_host.h"
+
+namespace ranpool::rig {
+namespace {
+
+using Image = std::vector<std::uint8_t>;
+
+/// One file, and every way in which a power cut could have left it: any one page of a write, or all but one.
+class TearingDisk final : public node::Disk {
+ public:
+  explicit TearingDisk(Image first = {}) : image(std::move(first)) {}
+
+  std::int64_t epoch() const override { return 0; }
+  std::map<FileNumber, std::size_t> files() override { return {}; }
+  std::optional<Image> read(FileNumber /*file*/) override { return image; }
+  void wait() override {}
+  State state() override { return State::kDone; }
+  void start(const Order& order) override {
+    image.resize(std::max(image.size(), order.bytes.size()));
+    const Image before = image;
+    std::ranges::copy(order.bytes, image.begin());
+    for (std::size_t at = 0; at < order.bytes.size(); at += kPageBytes) {
+      std::copy_n(&image[at], kPageBytes, &torn.emplace_back(before)[at]);
+      std::copy_n(&before[at], kPageBytes, &torn.emplace_back(image)[at]);
+    }
+  }
+
+  Image image;
+  std::vector<Image> torn;
+};
+
+/// One life on a host that has just booted.
+struct Booted {
+  explicit Booted(node::Disk& disk)
+      : memory(ReferenceApplication::surviving_bytes(scenario, 0) / sizeof(Line) + 1),
+        application(scenario, 0, host.history(),
+                    {reinterpret_cast<std::uint8_t*>(memory.data()), memory.size() * sizeof(Line)}, disk,
+                    host.counters()) {}
+  void sync() {
+    while (application.unsynced(now += millis(1)) > 0) continue;
+  }
+
+  struct alignas(64) Line {
+    std::array<std::uint8_t, 64> bytes{};
+  };
+  // A page of cursors for each row.
+  Scenario scenario = sim::one_site("", {"carrier.users=256"});
+  fake::Host host;
+  std::vector<Line> memory;
+  ReferenceApplication application;
+  Nanos now = 0;
+};
+
+TEST(CursorFile, NeverMovesAPlaceOnWithoutTheUserThatWasSetAside) {
+  TearingDisk disk;
+  Booted first(disk);
+  first.application.gap(1, 0, 5, 0);
+  first.sync();
+  disk.torn.clear();
+  first.application.set_aside(1, 5, first_seq(1), 0);
+  first.sync();
+  int moved_on = 0;
+  for (const Image& image : disk.torn) {
+    TearingDisk left(image);
+    Booted next(left);
+    if (next.application.cursor(1) == first_seq(1)) {
+      ++moved_on;
+      EXPECT_THAT(next.application.cursors_aside(1), testing::ElementsAre(5));
+      continue;
+    }
+    EXPECT_EQ(next.application.cursor(1), 5);
+    EXPECT_THAT(next.application.cursors_aside(1), testing::IsEmpty());
+    // This time it ends in its place, and must not come back.
+    next.application.end(1, first_seq(1), 0);
+    next.sync();
+    EXPECT_THAT(Booted(left).application.cursors_aside(1), testing::IsEmpty());
+  }
+  EXPECT_GT(moved_on, 0);
+  EXPECT_LT(moved_on, disk.torn.size());
+}
+
+TEST(CursorFile, KeepsEachUsersOwnCursorUntilItsEnd) {
+  TearingDisk disk;
+  Booted first(disk);
+  first.application.set_aside(1, 0, first_seq(1), 0);
+  first.application.set_aside(1, first_seq(1), first_seq(2), 0);
+  first.application.gap(1, first_seq(1), first_seq(1) + 3, 0);
+  first.application.end(1, first_seq(1), 0);
+  first.sync();
+  const Booted next(disk);
+  EXPECT_EQ(next.application.cursor(1), first_seq(2));
+  EXPECT_THAT(next.application.cursors_aside(1), testing::ElementsAre(first_seq(1) + 3));
+}
+
+TEST(CursorFile, OfRelease020HasOnlyThePlacesAndOpensWhole) {
+  Image image(node::Disk::kPageBytes);
+  image[sizeof(Seq)] = 9;
+  TearingDisk disk(image);
+  const Booted next(disk);
+  EXPECT_EQ(next.application.cursor(1), 9);
+  EXPECT_THAT(next.application.cursors_aside(1), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace ranpool::rig
