@@ -1,6 +1,7 @@
 #include "phy/ldpc_phy.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <new>
 
@@ -16,6 +17,13 @@ namespace ranpool::phy {
 namespace {
 
 constexpr std::size_t plane_stride(int symbols) { return nr::round_up(symbols, 64) + nr::kPadding; }
+
+/// Within 0.03 dB, from the float's exponent and a parabola through its mantissa.
+float decibels(float ratio) {
+  const auto bits = std::bit_cast<std::int32_t>(ratio);
+  const float fraction = static_cast<float>(bits & 0x7FFFFF) * 0x1p-23F;
+  return 3.0103F * (static_cast<float>((bits >> 23) - 127) + fraction * (1.3466F - 0.3466F * fraction));
+}
 
 class LdpcPhy final : public Phy {
  public:
@@ -34,7 +42,7 @@ class LdpcPhy final : public Phy {
       demodulator_.estimate(grid_of(reception, progress.format()), equaliser_memory(decoding, at));
     }
     const float snr = equaliser_of(decoding, decoding.reception_count - 1).snr;
-    decoding.snr_db = snr > 0 ? 3.0103F * std::log2(snr) : NAN;
+    decoding.snr_db = snr > 0 ? decibels(snr) : NAN;
     return 0;  // the table counts it with the code blocks
   }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "nr/modulation/residue.cpp"
@@ -103,11 +104,16 @@ void residue_of(const PilotReadings& readings, const Track& track, int antenna, 
   const ComplexVector late_turn = all(std::conj(track.correction[kPilotSymbols[1]]) * unwhitening);
   // A filter takes in some of the noise too.
   const FloatVector scale = all(1 / std::max(1 - fit.unknown_share, 0.5F));
-  Ramp ramp(-fit.ramp);
+  std::optional<Ramp> ramp;
+  if (fit.ramp != 0) ramp.emplace(-fit.ramp);
   FloatVector fitted = all(0.0F);
+  FloatVector sum = fitted;
+  FloatVector peak = fitted;
+  FloatVector least_power = all(INFINITY);
+  alignas(64) float both[PilotReadings::kStride];
   for (int at = 0; at < readings.count; at += kFloatLanes) {
     const auto inside = hn::FirstN(Floats(), std::min(readings.count - at, kFloatLanes));
-    const ComplexVector back = ramp.next();
+    const ComplexVector back = ramp ? ramp->next() : all(Complex(1));
     const ComplexVector mean = load_at_pilots(channel + 2 * at, plane) * back;
     const ComplexVector drift =
         track.drifts ? load_at_pilots(channel + 2 * plane + 2 * at, plane) * back : all(Complex());
@@ -115,11 +121,31 @@ void residue_of(const PilotReadings& readings, const Track& track, int antenna, 
     const ComplexVector late = load(readings.symbol(1) + at, PilotReadings::kStride);
     const FloatVector left = add_power(add_power(all(0.0F), early - (mean - drift) * early_turn),
                                        late - (mean + drift) * late_turn);
-    hn::Store(left * scale, Floats(), &out.left[at]);
-    hn::Store(add_power(add_power(all(0.0F), early), late) * all(0.5F), Floats(), &out.power[at]);
+    const FloatVector level = hn::IfThenElseZero(inside, left * scale);
+    const FloatVector empty = hn::Load(Floats(), &readings.empty[at]);
+    const FloatVector power = add_power(add_power(all(0.0F), early), late) * all(0.5F);
+    hn::Store(level, Floats(), &out.left[at]);
+    hn::Store(power, Floats(), &out.power[at]);
+    hn::Store(level + empty, Floats(), both + at);
+    sum += level + empty;
+    peak = hn::Max(peak, hn::Max(level, empty));
+    least_power = hn::IfThenElse(inside, hn::Min(least_power, power), least_power);
     fitted += hn::IfThenElseZero(inside, add_power(add_power(all(0.0F), mean), drift));
   }
   out.fitted_energy = 2 * total(fitted);
+  out.sum = total(sum);
+  out.peak = hn::GetLane(hn::MaxOfLanes(Floats(), peak));
+  out.least_power = hn::GetLane(hn::MinOfLanes(Floats(), least_power));
+
+  FloatVector most = all(0.0F);
+  const int starts = readings.count - kPilotsPerPrb + 1;
+  for (int at = 0; at < starts && starts > 1; at += kFloatLanes) {
+    FloatVector window = all(0.0F);
+    for (int pilot = 0; pilot < kPilotsPerPrb; ++pilot) window += hn::LoadU(Floats(), both + at + pilot);
+    most =
+        hn::Max(most, hn::IfThenElseZero(hn::FirstN(Floats(), std::min(starts - at, kFloatLanes)), window));
+  }
+  out.most_in_a_prb = hn::GetLane(hn::MaxOfLanes(Floats(), most));
 }
 
 int false_antenna_of(const Track& track, const GridStrip& strip) {

@@ -13,6 +13,12 @@ struct PilotResidue {
   alignas(64) std::array<float, PilotReadings::kStride> power;
   /// Of the track's channel at all pilots, whitened.
   float fitted_energy;
+  /// Of `left` and PilotReadings::empty together: the sum, the greatest, and the greatest sum over a PRB's
+  /// width if there are several.
+  float sum;
+  float peak;
+  float most_in_a_prb;
+  float least_power;
 };
 
 /// The readings have had `fit.ramp` taken out.

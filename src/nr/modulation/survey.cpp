@@ -78,6 +78,14 @@ float noise_of(std::span<const Prb> prbs, const Limits& limits) {
   return mean();
 }
 
+/// The usual case, without a look at each PRB.
+bool is_even(const PilotResidue& residue, int prbs, float least, const Limits& limits) {
+  const float without_peak = (residue.sum - residue.peak) / static_cast<float>(prbs * kSubcarriersPerPrb - 1);
+  const float other_prbs = (residue.sum - residue.most_in_a_prb) / static_cast<float>(std::max(prbs - 1, 1));
+  return residue.least_power > 0 && residue.peak <= limits.spur * (without_peak + least) &&
+         residue.most_in_a_prb <= limits.prb * (other_prbs + least * kSubcarriersPerPrb);
+}
+
 Complex reading(const PilotReadings& readings, int symbol, int at) {
   return {readings.symbol(symbol)[at], readings.symbol(symbol)[kStride + at]};
 }
@@ -105,6 +113,8 @@ Survey survey(const PilotReadings& readings, const PilotResidue& residue, float 
               float* weights) {
   const int count = readings.count / kPilotsPerPrb;
   const Limits limits(count);
+  const float least = least_noise(readings.mean_power(), quantisation);
+  if (is_even(residue, count, least, limits)) return {std::max(residue.sum / (2.0F * readings.count), least)};
   std::array<Prb, kMaxGridPrbs> memory;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   const std::span prbs(memory.data(), count);
   for (int at = 0; at < count; ++at) {
