@@ -83,7 +83,12 @@ would have needed the cores that the server is being measured on. Only receipts 
 ## Scaling falls short
 
 On an idle 32-vCPU EPYC with AVX2, the benchmark holds 19.8 carriers a core on 4 cores and 10.0 on 24. Jobs cost 11.5 and 19 us a carrier-slot, and all else 8 and 23. As jobs suffer too, and no lock
-is over 1.5% of the profile, the likely cause is state that moves between caches, which the simulator does not price; the machine's topology is hidden. At 16 cores, one run each:
+is over 1.5% of the profile, the likely cause is state that moves between caches, which the simulator does not price; the machine's topology is hidden.
+
+**That guess was wrong.** The cause was the admission lock, taken 10 times a site-slot. The profile hid it, since it is inlined and ends in `sched_yield`. Six 4-core benchmarks at once each kept 25 carriers a core, so
+it was not the caches, and with `policy: fifo`, which takes no lock, the benchmark held 33 on 4 cores and 28 on 24, against 25 and 12 with it. The trials below were made under the wrong guess.
+
+At 16 cores, one run each:
 
 | pauses between an idle core's looks | least work that is stolen, us | a round is left to its home, us | carriers a core |
 | --- | --- | --- | --- |

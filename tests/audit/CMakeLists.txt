@@ -6,6 +6,7 @@ foreach(name IN ITEMS rules.Rules soak.Schedule soak.Memory soak.Simulated soak.
   set_tests_properties(audit.${name} PROPERTIES LABELS audit TIMEOUT 600
                                                 ENVIRONMENT RANPOOL_PROGRAM=${PROJECT_BINARY_DIR}/ranpool)
 endforeach()
+set_tests_properties(audit.soak.Simulated PROPERTIES ENVIRONMENT RANPOOL_PROGRAM=${PROJECT_BINARY_DIR}/ranpool-planted)
 set_tests_properties(audit.soak.Live PROPERTIES LABELS live RUN_SERIAL ON)
 if(RANPOOL_SANITIZE)
   set_property(TEST audit.soak.Live APPEND PROPERTY ENVIRONMENT RANPOOL_TIME_SCALE=50)
