@@ -36,9 +36,17 @@ class PlanLimit {
     }
   }
 
+  /// How the samples of a slot's `sent` blocks fared. Every block has a part in every datagram, so a burst
+  /// that overflows a queue loses them all, and would again each time that they are sent together.
+  void on_samples(std::size_t sent, bool answered) {
+    slots_lost_ = answered ? 0 : slots_lost_ + 1;
+    if (answered) most_ = std::min<std::size_t>(most_ + 1 + most_ / 8, protocol::Settings::kMaxBlocksPerPlan);
+    if (slots_lost_ > kSlotsOfACrash) most_ = std::clamp<std::size_t>(sent / 2, 1, most_);
+  }
+
   /// The indices of the blocks to ask for, in order: the ones that have waited longest.
   std::span<const std::uint16_t> choose(Slot slot, std::span<const PlannedBlock> blocks) {
-    const std::size_t limit = granted_ + granted_ / 4 + headroom_;
+    const std::size_t limit = std::min(granted_ + granted_ / 4 + headroom_, most_);
     chosen_.resize(blocks.size());
     std::iota(chosen_.begin(), chosen_.end(), 0);
     if (chosen_.size() <= limit) return chosen_;
@@ -54,10 +62,14 @@ class PlanLimit {
   /// The entries that a server can refuse in a slot without making anything late. Its sites share them.
   static constexpr int kFlood = 400;
   static constexpr int kLeastBurst = 16;
+  /// Samples that were granted before a pair died are lost for this long, and that is no congestion.
+  static constexpr int kSlotsOfACrash = 8;
 
   std::size_t most_headroom_;
   std::size_t headroom_;
   std::size_t granted_ = 0;  ///< the most lately
+  std::size_t most_ = protocol::Settings::kMaxBlocksPerPlan;
+  int slots_lost_ = 0;  ///< in a row
   std::vector<std::uint16_t> chosen_;
 };
 

@@ -209,9 +209,15 @@ void Uplink::tell_limit(OpenSlot& open) {
 }
 
 void Uplink::close(OpenSlot& open) {
+  std::size_t sent = 0;
+  bool answered = false;
   for (Attempt& attempt : open.attempts) {
     if (!attempt.ended) end(attempt, attempt.outcome.end, attempt.outcome.t);
+    if (attempt.outcome.samples_sent == kNever) continue;
+    ++sent;
+    answered |= attempt.outcome.end != End::kMissed;
   }
+  if (sent > 0) limit_.on_samples(sent, answered);
   if (!open.attempts.empty()) tell_limit(open);
   open = {};
 }
