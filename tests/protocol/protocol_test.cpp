@@ -54,7 +54,7 @@ TEST(Outbox, SplitsEntriesOverDatagramsAndRepeatsTheirSlot) {
       fake::compose(settings, {NodeId::server(2), 3}, NodeId::site(1), 77, [](Outbox& outbox) {
         for (std::uint16_t index = 0; index < 2000; ++index) outbox.add_in({index / 900}, Refusal{index});
       });
-  EXPECT_EQ(packets.size(), 3);
+  EXPECT_EQ(packets.size(), 5) << "2,000 entries of three bytes";
   int next = 0;
   for (const fake::Packet& packet : packets) {
     EXPECT_EQ(
