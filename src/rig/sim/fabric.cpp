@@ -3,6 +3,10 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "fronthaul/ecpri.h"
+#include "protocol/planted.h"
+#include "protocol/recovery_messages.h"
+
 namespace ranpool::rig::sim {
 namespace {
 
@@ -25,6 +29,16 @@ std::vector<std::uint8_t> unsealed(const Packet& packet) {
   return datagram;
 }
 
+// The third copy would hide the bugs that cost a server's copy, so with those a site never gets to supply it.
+bool withholds(const Scenario& scenario, const Packet& packet) {
+  using enum protocol::PlantedBug;
+  const protocol::PlantedBug bug = scenario.settings.planted_bug;
+  return (bug == kNoThirdCopy || bug == kTrustDeadLife || bug == kNoRepair || bug == kLeaveAtOnce) &&
+         !fronthaul::for_each_message(packet.messages, [](std::uint8_t type, Bytes /*payload*/) {
+           return type != protocol::Recall::kType && type != protocol::Gone::kType;
+         });
+}
+
 }  // namespace
 
 Fabric::Fabric(const Scenario& scenario, Agenda& agenda, Receiver receiver)
@@ -32,9 +46,12 @@ Fabric::Fabric(const Scenario& scenario, Agenda& agenda, Receiver receiver)
       agenda_(agenda),
       receiver_(std::move(receiver)),
       links_(scenario.settings),
-      router_(scenario, links_, mix(scenario.seed, kNetworkSeed)) {}
+      router_(scenario, links_, mix(scenario.seed, kNetworkSeed)) {
+  protocol::require_plantable(scenario.settings, true);
+}
 
 void Fabric::send(const PacketRef& packet) {
+  if (withholds(scenario_, *packet)) return;
   if (!crosses_fronthaul(packet->envelope.from, packet->envelope.to) || (alive_ && !paused_)) {
     route(packet);
   } else if (alive_) {
