@@ -51,6 +51,13 @@ void draw_work(Scenario& scenario, Dice& dice) {
   const bool real = s.phy.kind == phy::Config::Kind::kLdpc && s.prbs <= 51 && dice.chance(0.1);
   scenario.simulation.phy = real ? Simulation::PhyMode::kReal : Simulation::PhyMode::kModelled;
   scenario.simulation.core_stalls = dice.chance(0.2);
+  // A shared host's cores also stall for milliseconds, and may be half as fast as the tables'.
+  Dice host(mix(scenario.seed, 5));
+  if (scenario.simulation.core_stalls && host.chance(0.5)) {
+    scenario.simulation.stalls_per_s = host.pick({2, 10, 40});
+    scenario.simulation.stall = micros(host.pick({500, 3000, 3000, 10'000}));
+  }
+  if (host.chance(0.1)) scenario.simulation.slowdown = 2;
 
   Traffic& traffic = scenario.traffic;
   traffic.uplink_load = dice.pick({0.03, 0.1, 0.2, 0.4}) * scenario.tdd.share(Direction::kUplink);

@@ -27,9 +27,8 @@ ServerMachine::ServerMachine(const World& world, NodeId id, phy::Phy& phy)
       phy_(phy),
       transport_(world.scenario.transport == Transport::kDpdk ? kDpdkCost : kUdpCost),
       cores_(world.scenario.settings.cores_per_server) {
-  if (!world.scenario.simulation.core_stalls) return;
   Random seeds(mix(mix(world.scenario.seed, kStallSeed), id.raw()));
-  for (Core& core : cores_) core.stalls = Stalls(seeds(), now());
+  for (Core& core : cores_) core.stalls = Stalls(world.scenario.simulation, seeds(), now());
 }
 
 void ServerMachine::start() {
@@ -164,7 +163,7 @@ void ServerMachine::take_turn(Core& core) {
 
 void ServerMachine::spend_in_turn(Nanos cost) {
   turn_cost_ += cost;
-  date_events(turn_cost_);
+  date_events(std::llround(static_cast<double>(turn_cost_) * world().scenario.simulation.slowdown));
 }
 
 void ServerMachine::Part::send(Bytes datagram) {
@@ -217,6 +216,7 @@ void ServerMachine::run(Core& core) {
 }
 
 void ServerMachine::occupy(Core& core, Activity activity, Nanos cost) {
+  cost = std::llround(static_cast<double>(cost) * world().scenario.simulation.slowdown);
   core.activity = activity;
   core.ends = core.stalls.end_of(core.stalls.next_running(now()), cost);
   counters().add(Counter::busy_ns, cost);
