@@ -1,1 +1,1 @@
-ranpool_library(api ranpool::launch)
+ranpool_library(api ranpool::daemon ranpool::ends)

@@ -4,10 +4,13 @@
 
 #include <thread>
 
+#include "daemon/ends/owning_node.h"
+#include "daemon/ends/recorded_application.h"
+#include "daemon/folder.h"
+#include "daemon/node_process.h"
+#include "daemon/visit.h"
+#include "phy/ldpc_phy.h"
 #include "protocol/block_check.h"
-#include "rig/check/run_facts.h"
-#include "rig/launch/door.h"
-#include "rig/launch/node_process.h"
 
 namespace ranpool {
 namespace {
@@ -18,10 +21,10 @@ static_assert(kCheckBytes == protocol::kBlockCheckBytes);
 
 constexpr int kPollMs = 20;
 
-rig::NodeOptions node_options(const fs::path& folder, NodeKind kind, int index, int count,
-                              const AttachOptions& options) {
+daemon::NodeOptions node_options(const fs::path& folder, NodeKind kind, int index, int count,
+                                 const AttachOptions& options) {
   if (index < 0 || index >= count) {
-    throw InputError(fmt::format("{}: there is no {}-{}; the scenario has {}", folder.string(),
+    throw InputError(fmt::format("{}: there is no {}-{}; the pool has {}", folder.string(),
                                  NodeId(kind, 0).kind_name(), index, count));
   }
   return {.folder = folder,
@@ -31,22 +34,71 @@ rig::NodeOptions node_options(const fs::path& folder, NodeKind kind, int index, 
           .state = options.state};
 }
 
-void attach(rig::NodeOptions node, const std::stop_token& token) {
+class UpperRole final : public daemon::Role {
+ public:
+  UpperRole(const daemon::NodeOptions& node, config::Deployment& of, upper::Application& application)
+      : Role(node, of), application_(application) {}
+
+  std::size_t surviving_bytes(NodeId node) const override {
+    return daemon::UpperState(deployment.settings, node.index(), {}).size;
+  }
+  std::unique_ptr<node::Node> make_node(NodeId node, node::Host& host,
+                                        MutableBytes surviving) const override {
+    return std::make_unique<daemon::OwningNode<daemon::UpperParts<daemon::RecordedApplication>>>(
+        deployment, node.index(), host, surviving, application_, options.supervised);
+  }
+  void add_facts(const daemon::NodeMemory& memory, bool /*stopped*/,
+                 daemon::ProcessFacts& facts) const override {
+    const daemon::UpperState state(deployment.settings, options.node.index(),
+                                   daemon::SurvivingLayout(memory.surviving(options.node)));
+    facts.blocks_delivered = state.log.totals.front().published;
+  }
+
+ private:
+  upper::Application& application_;
+};
+
+class ServerRole final : public daemon::Role {
+ public:
+  ServerRole(const daemon::NodeOptions& node, config::Deployment& of, const MakeDecoder& make_decoder)
+      : Role(node, of), make_decoder_(make_decoder) {}
+
+  std::unique_ptr<phy::Phy> make_phy() const override {
+    return make_decoder_ ? phy::make_ldpc_phy(deployment.settings.phy, make_decoder_()) : Role::make_phy();
+  }
+
+ private:
+  const MakeDecoder& make_decoder_;
+};
+
+config::Deployment deployment_in(const fs::path& folder) {
+  if (!fs::exists(folder / config::kDeploymentFile)) {
+    throw InputError(
+        fmt::format("{0} has no {1}. If an earlier release configured it, run `ranpool upgrade {0}`",
+                    folder.string(), config::kDeploymentFile));
+  }
+  return config::read_deployment(folder);
+}
+
+template <typename Role>
+void attach(daemon::NodeOptions node, const std::stop_token& token, auto& part) {
+  config::Deployment deployment = deployment_in(node.folder);
+  const Role role(node, deployment, part);
   // Every polling core reads it.
   alignas(64) std::atomic<bool> stop = false;
   const std::stop_callback on_request(token, [&stop] { stop = true; });
   node.stop = &stop;
-  if (!rig::Visit::has_door(node.folder, node.node)) {
+  if (!daemon::Visit::has_door(node.folder, node.node)) {
     // Only `ranpool run` leaves the epoch open.
-    if (live::read_address_book(node.folder / rig::kAddressBookFile).epoch == 0) {
+    if (live::read_address_book(node.folder / daemon::kAddressBookFile).epoch == 0) {
       throw InputError(fmt::format("{}: the run is over, or was not started with --outside {}",
                                    node.folder.string(), node.node.name()));
     }
-    rig::run_node(node);
+    daemon::NodeProcess(role).run();
     return;
   }
 
-  const rig::Visit visit(node.folder, node.node);
+  const daemon::Visit visit(node.folder, node.node);
   const std::jthread watcher([&](const std::stop_token& done) {
     while (!done.stop_requested() && !stop) {
       if (visit.has_ended(kPollMs)) stop = true;
@@ -56,7 +108,7 @@ void attach(rig::NodeOptions node, const std::stop_token& token) {
   node.handed = visit.handed();
   node.polls = !visit.cpus().empty();
   if (node.polls) live::run_on(visit.cpus());
-  rig::run_node(node);
+  daemon::NodeProcess(role).run();
 }
 
 }  // namespace
@@ -70,15 +122,15 @@ std::size_t block_bytes(int prbs, int mcs) {
 
 Pool::Pool(fs::path folder, std::chrono::milliseconds wait) : folder_(std::move(folder)) {
   const auto until = std::chrono::steady_clock::now() + wait;
-  while (!fs::exists(folder_ / rig::kAddressBookFile)) {
+  while (!fs::exists(folder_ / daemon::kAddressBookFile)) {
     if (std::chrono::steady_clock::now() >= until) {
       throw InputError(
           fmt::format("{} has no {}: it should be the --out of `ranpool run` or `ranpool configure`",
-                      folder_.string(), rig::kAddressBookFile));
+                      folder_.string(), daemon::kAddressBookFile));
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(kPollMs));
   }
-  const protocol::Settings settings = rig::read_scenario(folder_).settings;
+  const protocol::Settings settings = deployment_in(folder_).settings;
   network_ = {.sites = settings.sites,
               .carriers_per_site = settings.carriers_per_site,
               .users_per_carrier = settings.users_per_carrier,
@@ -91,16 +143,14 @@ Pool::Pool(fs::path folder, std::chrono::milliseconds wait) : folder_(std::move(
 }
 
 void Pool::run_upper(int index, upper::Application& application, const AttachOptions& options) const {
-  rig::NodeOptions node = node_options(folder_, NodeKind::kUpper, index, network_.uppers, options);
-  node.application = &application;
-  attach(std::move(node), options.stop);
+  attach<UpperRole>(node_options(folder_, NodeKind::kUpper, index, network_.uppers, options), options.stop,
+                    application);
 }
 
 void Pool::run_server(int index, const MakeDecoder& make_decoder, const AttachOptions& options) const {
   if (!decodes_) throw InputError(folder_.string() + ": a decoder of your own needs `decoder.kind: ldpc`");
-  rig::NodeOptions node = node_options(folder_, NodeKind::kServer, index, network_.servers, options);
-  node.make_decoder = make_decoder;
-  attach(std::move(node), options.stop);
+  attach<ServerRole>(node_options(folder_, NodeKind::kServer, index, network_.servers, options), options.stop,
+                     make_decoder);
 }
 
 }  // namespace ranpool

@@ -5,9 +5,11 @@
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/run_options.h"
+#include "daemon/preflight.h"
 #include "rig/launch/configure.h"
 #include "rig/launch/deployment.h"
-#include "rig/launch/preflight.h"
+#include "rig/launch/released_state.h"
+#include "rig/launch/rig_node.h"
 
 namespace ranpool::cli {
 namespace {
@@ -70,7 +72,7 @@ void add_configure_command(CLI::App& app) {
     fmt::print("Slot 0 {} {:.1f} s{}. Traffic lasts {}.\nAddresses are in {}.\n",
                epoch < now ? "was" : "starts in",
                std::abs(static_cast<double>(epoch - now)) / live::kWallSecond, epoch < now ? " ago" : "",
-               rig::describe_duration(scenario), (options->run.out / rig::kAddressBookFile).string());
+               daemon::describe_duration(scenario), (options->run.out / rig::kAddressBookFile).string());
   });
 }
 
@@ -81,10 +83,30 @@ std::string check_parent(const std::string& folder) {
   return std::filesystem::is_directory(parent) ? "" : "there is no folder " + parent.string();
 }
 
+void add_upgrade_command(CLI::App& app) {
+  const auto options = std::make_shared<daemon::NodeOptions>();
+  CLI::App* command =
+      app.add_subcommand("upgrade", "Bring a host's folder up to this release, for the library");
+  command->footer(
+      "The program's own nodes do this as they start.\n\nExample:\n  ranpool upgrade /var/lib/ranpool "
+      "--state "
+      "/run/ranpool");
+  command->add_option("DIR", options->folder, "The folder that `ranpool configure` wrote")->required();
+  command->add_option("--state", options->state, "The nodes' --state, if they had one")
+      ->check(CLI::ExistingDirectory);
+  command->callback([options] {
+    const rig::Scenario scenario = rig::read_configured(options->folder);
+    const bool state = rig::upgrade_state(*options, scenario);
+    const bool deployment = rig::refresh_deployment(options->folder, scenario);
+    fmt::print("{}: {}\n{}: {}\n", config::kDeploymentFile, deployment ? "written" : "up to date",
+               daemon::kStateFile, state ? "upgraded" : "nothing to upgrade");
+  });
+}
+
 void add_node_command(CLI::App& app, ExitStatus& status, NodeKind kind, const std::string& name,
                       const std::string& what) {
   struct Options {
-    rig::NodeOptions node;
+    daemon::NodeOptions node;
     int index = 0;
     bool dry_run = false;
   };
@@ -133,6 +155,7 @@ void add_node_command(CLI::App& app, ExitStatus& status, NodeKind kind, const st
 
 void add_node_commands(CLI::App& app, ExitStatus& status) {
   add_configure_command(app);
+  add_upgrade_command(app);
   add_node_command(app, status, NodeKind::kServer, "server", "one pool server");
   add_node_command(app, status, NodeKind::kSite, "site", "one site, and any that share its address");
   add_node_command(app, status, NodeKind::kUpper, "upper", "one node of the upper layers");

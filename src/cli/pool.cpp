@@ -26,11 +26,12 @@ struct Options {
   bool json = false;
 };
 
-rig::Scenario read_pool(const std::filesystem::path& folder) {
-  rig::Scenario scenario = rig::read_scenario(folder);
+config::Deployment read_pool(const std::filesystem::path& folder) {
+  const bool stands_alone = !exists(folder / rig::kScenarioFile) && exists(folder / config::kDeploymentFile);
+  config::Deployment deployment = stands_alone ? config::read_deployment(folder) : rig::read_scenario(folder);
   if (const auto book = folder / rig::kAddressBookFile; std::filesystem::exists(book))
-    rig::place_on_hosts(scenario.settings, live::read_address_book(book));
-  return scenario;
+    daemon::place_on_hosts(deployment.settings, live::read_address_book(book));
+  return deployment;
 }
 
 /// As `0-3, 7`.
@@ -92,19 +93,19 @@ void change_map(const Options& options, Change change) {
   if (options.wait_s && !(*options.wait_s >= 0 && *options.wait_s <= kLongestWaitSeconds)) {
     throw InputError(fmt::format("--wait is 0 to {} seconds", kLongestWaitSeconds));
   }
-  const rig::Scenario scenario = read_pool(options.folder);
+  const config::Deployment deployment = read_pool(options.folder);
   const auto store = membership::open_store(options.folder);
   std::vector<NodeId> nodes;
-  for (const std::string& name : options.nodes) nodes.push_back(Roster(scenario.settings).node_named(name));
+  for (const std::string& name : options.nodes) nodes.push_back(Roster(deployment.settings).node_named(name));
 
-  Roster roster = update(*store, scenario.settings, [&](Roster& newest) {
+  Roster roster = update(*store, deployment.settings, [&](Roster& newest) {
     if (options.if_version && newest.version() != *options.if_version) {
       throw InputError(
           fmt::format("the map is at version {}, not {}", newest.version(), *options.if_version));
     }
     apply(newest, options.force ? Change::kRemoveUndrained : change, nodes);
   });
-  if (options.wait_s) roster = wait_until_drained(*store, scenario.settings, nodes, *options.wait_s);
+  if (options.wait_s) roster = wait_until_drained(*store, deployment.settings, nodes, *options.wait_s);
   print_status(*store, roster);
 }
 
@@ -128,9 +129,9 @@ void add_pool_commands(CLI::App& app) {
   CLI::App* status = add_verb(*pool, *options, "status", "Show the pool map", "");
   status->add_flag("--json", options->json, "Print it as it is stored");
   status->callback([options] {
-    const rig::Scenario scenario = read_pool(options->folder);
+    const config::Deployment deployment = read_pool(options->folder);
     const auto store = membership::open_store(options->folder);
-    const Roster roster = roster_of(*store, store->read({}), scenario.settings);
+    const Roster roster = roster_of(*store, store->read({}), deployment.settings);
     options->json ? fmt::print("{}", roster.json()) : print_status(*store, roster);
   });
 

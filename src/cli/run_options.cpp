@@ -13,7 +13,7 @@ namespace {
 constexpr std::array kRunFiles = {
     "report.json",  "report.html",   "run.json",       "history",         "scenario.yaml", "scenario.rows",
     "network.yaml", "node-keys",     "node-state",     "facts",           "ranpool.log",   "prometheus.yml",
-    "alerts.yml",   "pool-map.json", "fronthaul.pcap", "scenario.upload", "outside"};
+    "alerts.yml",   "pool-map.json", "fronthaul.pcap", "scenario.upload", "outside",       "pool.yaml"};
 
 }  // namespace
 

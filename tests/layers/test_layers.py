@@ -37,5 +37,5 @@ class Layers(unittest.TestCase):
             self.assertLessEqual(rows[used], rows[own], f"{file} includes from {used}/")
             self.assertNotIn((used, own), uses, f"{file} includes from {used}/, which includes from {own}/")
 
-    def test_only_the_library_and_the_program_include_the_rig(self) -> None:
-        self.assertEqual({own for own, used in dependencies() if used == "rig"}, {"api", "cli"})
+    def test_only_the_program_includes_the_rig(self) -> None:
+        self.assertEqual({own for own, used in dependencies() if used == "rig"}, {"cli"})

@@ -24,7 +24,7 @@ class PoolCommand : public ByHandTest {
   /// From the memory of a node that was started by hand.
   std::int64_t counter(NodeId node, Counter which) const {
     const live::Descriptor file(open(path(node.name() + "/" + kStateFile).c_str(), O_RDWR | O_CLOEXEC));
-    return RunMemory(read_scenario(path("pool")), file).counters(node).get(which);
+    return daemon::NodeMemory(file).counters(node).get(which);
   }
   bool is_up(NodeId node) const {
     return eventually([&] { return text(node.name() + ".log").find("is up") != std::string::npos; });

@@ -6,14 +6,14 @@
 
 namespace ranpool::rig {
 
-/// Works on a copy of what release 0.1.0 wrote.
+/// Works on a copy of what a release wrote.
 class Released : public ByHandTest {
  protected:
   using Json = nlohmann::json;
   using Blocks = std::multiset<std::tuple<UserId, Seq, std::string>>;
 
-  Released() {
-    std::filesystem::copy(RANPOOL_SOURCE_DIR "/tests/released/0.1.0", folder.path(),
+  explicit Released(const std::string& release = "0.1.0") {
+    std::filesystem::copy(RANPOOL_SOURCE_DIR "/tests/released/" + release, folder.path(),
                           std::filesystem::copy_options::recursive);
   }
 

@@ -5,6 +5,7 @@
 #include "live/address_book.h"
 #include "live/file_disk.h"
 #include "ops/key_files.h"
+#include "protocol/fingerprint.h"
 #include "released/released.h"
 #include "rig/check/run_facts.h"
 #include "support/stage.h"
@@ -14,7 +15,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
-TEST_F(Released, HistoriesPrintEveryFieldOfEveryLine) {
+class EachRelease : public testing::WithParamInterface<std::string>, public Released {
+ protected:
+  EachRelease() : Released(GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(Releases, EachRelease, testing::Values("0.1.0", "0.2.0"));
+
+TEST_P(EachRelease, HistoriesPrintEveryFieldOfEveryLine) {
   for (const std::string name : {"run", "by-hand"}) {
     ASSERT_EQ(run({"ranpool", "history", path(name)}), 0) << text();
     const std::vector<Json> then = lines(name + ".jsonl");
@@ -26,7 +33,7 @@ TEST_F(Released, HistoriesPrintEveryFieldOfEveryLine) {
   }
 }
 
-TEST_F(Released, ARunIsCheckedWithTheSameResult) {
+TEST_P(EachRelease, ARunIsCheckedWithTheSameResult) {
   const Json then = json("run/report.json");
   ASSERT_EQ(run({"ranpool", "check", path("run")}), 0) << text();
   const Json now = json("run/report.json");
@@ -38,10 +45,27 @@ TEST_F(Released, ARunIsCheckedWithTheSameResult) {
   EXPECT_EQ(now["failovers"][0]["node"], "server-1");
 }
 
-TEST_F(Released, RecordsOfNodesStartedByHandAreGathered) {
+TEST_P(EachRelease, RecordsOfNodesStartedByHandAreGathered) {
   ASSERT_EQ(run({"ranpool", "gather", path("by-hand"), "--out", path("gathered")}), 0) << text();
   ASSERT_EQ(run({"ranpool", "history", path("gathered")}), 0) << text();
   EXPECT_EQ(lines("output").size(), lines("by-hand.jsonl").size());
+}
+
+TEST_F(Released, ARunWhoseDeadlineIsNoLongerAllowedStillOpens) {
+  Scenario hurried = read_scenario(path("run"));
+  hurried.settings.deadline = micros(850);
+  save_scenario(hurried, path("run/scenario.yaml"));
+  EXPECT_EQ(run({"ranpool", "scenario", path("run/scenario.yaml")}), 2) << text();
+  EXPECT_EQ(run({"ranpool", "history", path("run")}), 0) << text();
+  EXPECT_THAT(run({"ranpool", "check", path("run")}), testing::AnyOf(0, 1)) << text();
+}
+
+TEST_P(EachRelease, AConfiguredFolderBecomesADeploymentWithTheSameSettings) {
+  ASSERT_EQ(run({"ranpool", "upgrade", path("by-hand")}), 0) << text();
+  const protocol::Settings now = config::read_deployment(path("by-hand")).settings;
+  const protocol::Settings then = read_scenario(path("by-hand")).settings;
+  EXPECT_EQ(protocol::fingerprint_of(now), protocol::fingerprint_of(then));
+  EXPECT_EQ(now.site_shards, then.site_shards);
 }
 
 TEST_F(Released, ThePoolMapKeepsItsOrdersAndTakesNewOnes) {
@@ -51,7 +75,7 @@ TEST_F(Released, ThePoolMapKeepsItsOrdersAndTakesNewOnes) {
   EXPECT_EQ(json("output")["nodes"], Json({{"server-2", "out"}}));
 }
 
-TEST_F(Released, TheMasterKeyStillGivesTheSitesKeys) {
+TEST_P(EachRelease, TheMasterKeyStillGivesTheSitesKeys) {
   const std::string key = text("by-hand/node-keys/site-1");
   fs::remove(path("by-hand/node-keys/site-1"));
   EXPECT_EQ(ops::generate_keys(path("by-hand/node-keys"), 2), 1);

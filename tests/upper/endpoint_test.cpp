@@ -189,6 +189,21 @@ TEST_F(Endpoint, AUserEndsRightAfterItsLastBlockAndItsLeftoversAreFreed) {
   EXPECT_EQ(stage.sent<protocol::Vacancy>(kUpper, kSite).at(0).block.seq, first_seq(1));
 }
 
+// Such a mark says that the application came back with old cursors, so the users below it may be given up.
+TEST_F(Endpoint, AMarkOfALaterUserVouchesForNothingOfAnEarlierOne) {
+  const Seq first = first_seq(1);
+  stage.say({kSite}, kUpper, protocol::Leave{{kUser, 0}});
+  stage.start(kUpper);
+  release(first);
+  release(0);
+  release({kUser, first + 1}, fake::block_of(kUser, 1));
+  mark(5);
+  mark(first_seq(2) + 1);
+  stage.run_for(millis(1));
+  EXPECT_THAT(delivered(), testing::Each(first));
+  EXPECT_EQ(stage.application.in_doubt.size(), delivered().size());
+}
+
 TEST_F(Endpoint, NothingOfAnEarlierUserIsTakenForALaterOnesEvenAfterARestart) {
   const protocol::Leave leave{{kUser, 0}};
   const Seq first = first_seq(1);

@@ -1,1 +1,1 @@
-ranpool_library(application ranpool::traffic ranpool::protocol)
+ranpool_library(application ranpool::ends ranpool::traffic ranpool::protocol)

@@ -2,15 +2,6 @@
 
 namespace ranpool::rig {
 
-ReferenceApplication::State::State(const protocol::Settings& settings, int upper, SurvivingLayout&& layout)
-    : log(settings, upper, layout), next_slot(layout.take<std::atomic<Slot>>()), size(layout.size()) {}
-
-bool ReferenceApplication::State::begin_slot(const Scenario& scenario, Slot first, Slot slot) const {
-  if (slot < first || slot_start(slot) >= scenario.duration) return false;
-  next_slot.front().store(slot + 1, std::memory_order_relaxed);
-  return true;
-}
-
 std::size_t ReferenceApplication::surviving_bytes(const Scenario& scenario, int upper) {
   return State(scenario.settings, upper, SurvivingLayout()).size;
 }
@@ -61,7 +52,7 @@ std::size_t ReferenceApplication::unsynced(Nanos now) {
 }
 
 std::span<const upper::DownlinkBlock> ReferenceApplication::downlink(CarrierId carrier, Slot slot) {
-  if (!state_.begin_slot(scenario_, first_slot_, slot)) return {};
+  if (!state_.begin_slot(first_slot_, slot, scenario_.duration)) return {};
   return downlink_.blocks(carrier, slot);
 }
 

@@ -2,11 +2,14 @@
 
 #include <optional>
 
+#include "daemon/ends/delivery_log.h"
 #include "rig/application/cursor_file.h"
-#include "rig/application/delivery_log.h"
 #include "rig/application/downlink_source.h"
 
 namespace ranpool::rig {
+
+using daemon::DeliveryLog;
+using daemon::SurvivingLayout;
 
 /// One life of the reference application. It records each uplink block, syncs in batches to a disk or a model
 /// of one, and sends the model's downlink.
@@ -15,17 +18,7 @@ class ReferenceApplication final : public upper::Application {
   /// Of one sync, at least. The next begins when it ends.
   static constexpr Nanos kSyncTime = millis(2);
 
-  /// What outlives the node's crashes.
-  struct State {
-    State(const protocol::Settings& settings, int upper, SurvivingLayout&& layout);
-    /// Whether a life that began at `first` may hand in the slot, which it then is taken to have done. An
-    /// earlier life may have handed in other bytes for the slots before.
-    bool begin_slot(const Scenario& scenario, Slot first, Slot slot) const;
-
-    DeliveryLog::State log;
-    std::span<std::atomic<Slot>> next_slot;  ///< no downlink slot from here on has been begun
-    std::size_t size;
-  };
+  using State = daemon::UpperState;
 
   static std::size_t surviving_bytes(const Scenario& scenario, int upper);
   static void after_reboot(const Scenario& scenario, int upper, MutableBytes surviving);

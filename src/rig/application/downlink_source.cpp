@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "daemon/ends/delivery_log.h"
 #include "history/digest.h"
 #include "rig/scenario/site_loads.h"
 
@@ -10,15 +11,11 @@ namespace {
 constexpr std::uint64_t kPayloadLabel = 0x646E6C64;
 }
 
-int sites_of_upper(const protocol::Settings& settings, int upper) {
-  return (settings.sites - upper + settings.uppers - 1) / settings.uppers;
-}
-
 DownlinkSource::DownlinkSource(const Scenario& scenario, int upper, history::Recorder& history)
     : scenario_(scenario),
       history_(history),
       log_(log_state_, history),
-      backlogs_(sites_of_upper(scenario.settings, upper) * scenario.settings.users_per_site()),
+      backlogs_(daemon::sites_of_upper(scenario.settings, upper) * scenario.settings.users_per_site()),
       bytes_(kMostBlockBytes + phy::kReadPadding) {
   const protocol::Settings& settings = scenario.settings;
   const std::vector<double> loads = site_loads(scenario, Direction::kDownlink);

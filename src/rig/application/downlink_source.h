@@ -48,7 +48,4 @@ class DownlinkSource final : private Grid {
   std::size_t next_byte_ = 0;
 };
 
-/// Sites are dealt to upper nodes in turn.
-int sites_of_upper(const protocol::Settings& settings, int upper);
-
 }  // namespace ranpool::rig

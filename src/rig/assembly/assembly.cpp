@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "daemon/ends/owning_node.h"
 #include "rig/application/application.h"
-#include "rig/application/recorded_application.h"
 #include "rig/cell/cell.h"
 #include "ru/radio_unit.h"
 #include "server/server.h"
@@ -33,39 +33,7 @@ struct SiteRig {
   const node::Counters& counters;
 };
 
-template <typename Application>
-struct UpperRig {
-  UpperRig(const Scenario& scenario, int index, node::Host& host, MutableBytes surviving, auto&... more)
-      : application(scenario, index, host.history(), surviving, more...),
-        product(upper::make_endpoint(scenario.settings, index, host, application)) {}
-
-  void after_turn() {}
-
-  Application application;
-  std::unique_ptr<node::Node> product;
-};
-
-/// A product node that owns the rig around it.
-template <typename Rig>
-class Rigged final : public node::Node {
- public:
-  Rigged(const Scenario& scenario, int index, node::Host& host, MutableBytes surviving, auto&... more)
-      : rig_(scenario, index, host, surviving, more...) {}
-
-  void on_datagram(const node::Datagram& datagram, Nanos now) override {
-    rig_.product->on_datagram(datagram, now);
-  }
-  void on_job_done(node::Job& job, Nanos now) override { rig_.product->on_job_done(job, now); }
-  Nanos on_time(Nanos now) override {
-    const Nanos wake = rig_.product->on_time(now);
-    rig_.after_turn();
-    return wake;
-  }
-  int lanes() const override { return rig_.product->lanes(); }
-
- private:
-  Rig rig_;
-};
+using ReferenceUpper = daemon::OwningNode<daemon::UpperParts<ReferenceApplication>>;
 
 void touch_pages(Bytes memory) {
   constexpr std::size_t kPage = 4096;
@@ -98,9 +66,9 @@ std::unique_ptr<node::Node> make_node(const Scenario& scenario, NodeId id, node:
     case NodeKind::kServer:
       return server::make_server(scenario.settings, id.index(), host);
     case NodeKind::kSite:
-      return std::make_unique<Rigged<SiteRig>>(scenario, id.index(), host, surviving);
+      return std::make_unique<daemon::OwningNode<SiteRig>>(scenario, id.index(), host, surviving);
     case NodeKind::kUpper:
-      return std::make_unique<Rigged<UpperRig<ReferenceApplication>>>(scenario, id.index(), host, surviving);
+      return std::make_unique<ReferenceUpper>(scenario, id.index(), host, surviving);
     case NodeKind::kSwitch:
       break;
   }
@@ -109,15 +77,7 @@ std::unique_ptr<node::Node> make_node(const Scenario& scenario, NodeId id, node:
 
 std::unique_ptr<node::Node> make_upper_on_disk(const Scenario& scenario, int index, node::Host& host,
                                                MutableBytes surviving) {
-  return std::make_unique<Rigged<UpperRig<ReferenceApplication>>>(scenario, index, host, surviving,
-                                                                  *host.disk(), host.counters());
-}
-
-std::unique_ptr<node::Node> make_outside_upper(const Scenario& scenario, int index, node::Host& host,
-                                               MutableBytes surviving, upper::Application& application,
-                                               bool history_is_whole) {
-  return std::make_unique<Rigged<UpperRig<RecordedApplication>>>(scenario, index, host, surviving,
-                                                                 application, history_is_whole);
+  return std::make_unique<ReferenceUpper>(scenario, index, host, surviving, *host.disk(), host.counters());
 }
 
 SiteProgress site_progress(Bytes surviving) {

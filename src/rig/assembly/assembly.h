@@ -23,10 +23,6 @@ std::unique_ptr<node::Node> make_node(const Scenario& scenario, NodeId id, node:
 /// The same for an upper node that is started by hand, whose application syncs to the host's real disk.
 std::unique_ptr<node::Node> make_upper_on_disk(const Scenario& scenario, int index, node::Host& host,
                                                MutableBytes surviving);
-/// The same for an upper node whose application is an outside program's; see RecordedApplication.
-std::unique_ptr<node::Node> make_outside_upper(const Scenario& scenario, int index, node::Host& host,
-                                               MutableBytes surviving, upper::Application& application,
-                                               bool history_is_whole);
 
 /// What a site's surviving state says of its devices. Safe to call from another process while the site runs.
 struct SiteProgress {

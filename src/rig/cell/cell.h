@@ -13,6 +13,9 @@ class Cell final : public ru::Mac, public Devices, private Grid {
  public:
   static std::size_t surviving_bytes(const Scenario& scenario);
   static void after_reboot(const Scenario& scenario, MutableBytes surviving);
+  /// Of the memory as 0.1.0 laid it out, and its contents in today's layout.
+  static std::size_t first_release_bytes(const Scenario& scenario);
+  static void upgrade_first_release(const Scenario& scenario, MutableBytes then, MutableBytes now);
   static const Harq::Progress& progress(Bytes surviving);
 
   /// The arguments outlive it. This life must not have recorded anything yet.

@@ -2,15 +2,18 @@
 
 #include <utility>
 
+#include "daemon/state/layout.h"
+#include "daemon/state/undo_log.h"
 #include "node/counters.h"
 #include "rig/scenario/scenario.h"
-#include "rig/surviving/layout.h"
-#include "rig/surviving/undo_log.h"
 #include "rig/traffic/demand.h"
 #include "rig/traffic/upload.h"
 #include "ru/mac.h"
 
 namespace ranpool::rig {
+
+using daemon::SurvivingLayout;
+using daemon::UndoLog;
 
 /// The HARQ processes of one site's devices: every block from its sequence number to its ACK. Only the blocks
 /// and the users' windows survive a crash; the lists that find them quickly are rebuilt.

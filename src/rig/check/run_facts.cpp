@@ -9,16 +9,7 @@
 #include "history/file.h"
 #include "rig/check/facts_json.h"
 
-namespace ranpool {
-
-void to_json(nlohmann::json& json, const NodeId& id) { json = id.name(); }
-void from_json(const nlohmann::json& json, NodeId& id) {
-  const std::optional<NodeId> parsed = NodeId::parse(json.get<std::string>());
-  if (!parsed) throw InputError("run.json: no node is called " + json.dump());
-  id = *parsed;
-}
-
-namespace rig {
+namespace ranpool::rig {
 namespace {
 
 constexpr std::array<std::string_view, 11> kActionNames = {"surge",     "fade",   "kill",     "pause",
@@ -97,5 +88,4 @@ RunFacts read_run_facts(const std::filesystem::path& run_dir) {
   }
 }
 
-}  // namespace rig
-}  // namespace ranpool
+}  // namespace ranpool::rig

@@ -1,38 +1,14 @@
 #pragma once
 
-#include "live/senders.h"
-#include "rig/check/run_facts.h"
+#include "daemon/process_facts.h"
+#include "rig/check/facts_json.h"
 
 namespace ranpool::rig {
 
-inline constexpr const char* kFactsFolder = "facts";
+using daemon::kFactsFolder;
+using daemon::ProcessFacts;
 
-/// What one life of a process that was started by hand knows of the run. Times are on its own clock.
-struct ProcessFacts {
-  live::WallNanos epoch = 0;
-  double time_scale = 1;
-  std::vector<NodeId> nodes;
-  Life life = 0;
-  bool without_state = false;  ///< it found no state of an earlier life
-  Nanos started = 0;
-  Nanos written = 0;
-  double cpu_s = 0;
-  std::map<std::string, std::int64_t> counters;  ///< summed over its nodes, in this life; no gauges
-  std::vector<live::Senders::Heard> heard;
-  live::Senders::Correction correction;
-  /// Over all lives.
-  std::uint64_t blocks_created = 0;
-  std::uint64_t blocks_acked = 0;
-  std::uint64_t blocks_delivered = 0;
-  FronthaulFacts fronthaul;
-};
-
-/// Replaces FOLDER/facts/NODE.LIFE.json, so that a reader or a power cut finds the old file or the new.
-void write_process_facts(const std::filesystem::path& folder, const ProcessFacts& facts);
 /// All in FOLDER/facts. Throws InputError.
 std::vector<ProcessFacts> read_process_facts(const std::filesystem::path& folder);
-
-/// So that a process that restarts again and again does not fill its disk. `node` is its first.
-void forget_old_facts(const std::filesystem::path& folder, NodeId node);
 
 }  // namespace ranpool::rig

@@ -11,7 +11,6 @@
 #include "rig/launch/cores.h"
 #include "rig/launch/deployment.h"
 #include "rig/launch/layout.h"
-#include "rig/launch/preflight.h"
 
 namespace ranpool::rig {
 namespace {
@@ -52,7 +51,7 @@ Hosts checked_hosts(const Scenario& scenario, Hosts hosts) {
   std::vector<std::string> of_servers(settings.servers);
   for (std::size_t index = 0; index < of_servers.size(); ++index)
     of_servers[index] = hosts.servers[index % hosts.servers.size()];
-  place_on_hosts(placed, of_servers);
+  daemon::place_on_hosts(placed, of_servers);
   return hosts;
 }
 
@@ -113,10 +112,11 @@ void configure(const Scenario& scenario, const std::filesystem::path& folder, co
     book.nodes[NodeId::upper(index)] = next_address(named.uppers[index % named.uppers.size()]);
   }
 
-  if (!hosts.any()) ops::generate_keys(folder / kKeyFolder, settings.sites);
+  if (!hosts.any()) ops::generate_keys(folder / daemon::kKeyFolder, settings.sites);
   live::write_address_book(folder / kAddressBookFile, book, host_of);
   ops::write_scrape_configuration(folder, scrape_targets(book, host_of));
   write_scenario(folder, scenario);
+  write_deployment(folder, scenario);
   RunFacts facts;
   facts.live = true;
   facts.time_scale = book.time_scale;

@@ -1,58 +1,73 @@
 #include "rig/launch/deployment.h"
 
+#include <fmt/core.h>
+#include <unistd.h>
+
 #include <algorithm>
-#include <fstream>
-#include <set>
 
 #include "base/error.h"
-#include "protocol/pool_map.h"
+#include "config/reading.h"
+#include "history/digest.h"
+#include "rig/check/run_facts.h"
 
 namespace ranpool::rig {
+namespace {
 
 namespace fs = std::filesystem;
 
-std::string key_text(const node::Key& master, NodeId node) {
-  return node::to_hex(node.kind() == NodeKind::kSite ? node::derive_site_key(master, node.index()) : master) +
-         '\n';
+// The digest shows whether anyone has edited the rest.
+std::string with_heading(std::string_view yaml) {
+  return fmt::format("# Written from scenario.yaml ({:016x}). Edit that, or delete it and edit this.\n{}",
+                     history::digest({reinterpret_cast<const std::uint8_t*>(yaml.data()), yaml.size()}),
+                     yaml);
 }
 
-node::Keyring read_keys(std::span<const fs::path> files, std::span<const NodeId> nodes, int site_count) {
-  node::Keyring keys;
-  for (const fs::path& path : files) {
-    std::ifstream file(path);
-    if (!file) throw InputError(path.string() + ": cannot read the key");
-    for (std::string word; !nodes.empty() && file >> word; nodes = nodes.subspan(1)) {
-      const std::optional<node::Key> key = node::key_from_hex(word);
-      if (!key) throw InputError(path.string() + ": a key is 32 hexadecimal digits");
-      if (nodes.front().kind() != NodeKind::kSite) return node::Keyring::derive(*key, site_count);
-      keys.sites[nodes.front().index()] = *key;
-    }
+std::string text_of_deployment(const fs::path& folder) {
+  const fs::path file = folder / config::kDeploymentFile;
+  return fs::exists(file) ? config::read_file(file, "configuration") : "";
+}
+
+bool is_edited(const std::string& text) {
+  return !text.empty() && text != with_heading(std::string_view(text).substr(text.find('\n') + 1));
+}
+
+}  // namespace
+
+void write_deployment(const fs::path& folder, const Scenario& scenario) {
+  // Nodes that share the folder may be starting.
+  const fs::path draft = folder / fmt::format("{}.{}", config::kDeploymentFile, getpid());
+  try {
+    write_text(draft, with_heading(deployment_yaml(scenario)));
+  } catch (const std::system_error&) {
+    std::error_code ignored;
+    fs::remove(draft, ignored);
+    throw;
   }
-  if (!nodes.empty()) throw InputError("there is no key for " + nodes.front().name());
-  return keys;
+  fs::rename(draft, folder / config::kDeploymentFile);
 }
 
-int queues_of(const protocol::Settings& settings, NodeId node) {
-  return node.kind() == NodeKind::kServer ? settings.shards + 1 : 1;
-}
-
-void place_on_hosts(protocol::Settings& settings, const std::vector<std::string>& hosts) {
-  settings.server_hosts.clear();
-  const auto distinct = std::set(hosts.begin(), hosts.end()).size();
-  const bool is_trial = distinct == 1 && (hosts[0] == "localhost" || hosts[0].starts_with("127."));
-  if (is_trial || distinct == hosts.size()) return;
-  for (const std::string& host : hosts)
-    settings.server_hosts.push_back(static_cast<int>(std::ranges::find(hosts, host) - hosts.begin()));
-  const protocol::PoolMap map(settings);
-  for (int server = 0; server < settings.servers; ++server) map.standbys_of(NodeId::server(server));
-}
-
-void place_on_hosts(protocol::Settings& settings, const live::AddressBook& book) {
-  std::vector<std::string> hosts;
-  for (const auto& [node, address] : book.nodes) {
-    if (node.kind() == NodeKind::kServer) hosts.push_back(live::Address{address.host, 0}.text());
+Scenario read_configured(const fs::path& folder) {
+  Scenario scenario = load_scenario(folder / kScenarioFile);
+  if (is_edited(text_of_deployment(folder)) &&
+      deployment_yaml(config::read_deployment(folder)) != deployment_yaml(scenario)) {
+    throw InputError(fmt::format(
+        "{}: {} has been edited, and differs from {}. Delete the one that is not meant: only the rig's site, "
+        "upper node and switch need a scenario",
+        folder.string(), config::kDeploymentFile, kScenarioFile));
   }
-  place_on_hosts(settings, hosts);
+  return scenario;
+}
+
+bool refresh_deployment(const fs::path& folder, const Scenario& scenario) {
+  const std::string text = text_of_deployment(folder);
+  if (is_edited(text) || text == with_heading(deployment_yaml(scenario))) return false;
+  write_deployment(folder, scenario);
+  return true;
+}
+
+void refuse_planted_bug(const Scenario& scenario) {
+  if (scenario.settings.planted_bug != protocol::PlantedBug::kNone)
+    throw InputError("planted_bug breaks the promises on purpose, and cannot be deployed: set it to none");
 }
 
 bool events_touch_office(const Scenario& scenario) {

@@ -1,12 +1,12 @@
 #include "rig/launch/door.h"
 
 #include <fmt/core.h>
-#include <poll.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 
 #include "base/error.h"
+#include "daemon/visit.h"
 #include "live/unix_socket.h"
 #include "rig/launch/run_memory.h"
 
@@ -15,20 +15,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t kMostCpus = 512;
-// The one message is this and then the CPUs, since an empty message would read as the connection's end.
+using daemon::bytes_of;
+using daemon::door_of;
+using daemon::has_hung_up;
+
 constexpr int kWelcome = 1;
-
-fs::path door_of(const fs::path& folder, NodeId node) { return folder / "outside" / node.name(); }
-
-bool has_hung_up(const live::Descriptor& connection, int wait_ms) {
-  pollfd watched{.fd = connection.number(), .events = POLLRDHUP};
-  return poll(&watched, 1, wait_ms) > 0;
-}
-
-MutableBytes bytes_of(std::vector<int>& numbers) {
-  return {reinterpret_cast<std::uint8_t*>(numbers.data()), numbers.size() * sizeof(int)};
-}
 
 void check_unsignalled(const Scenario& scenario, NodeId node) {
   using Action = Event::Action;
@@ -54,6 +45,11 @@ std::vector<NodeId> outside_nodes(const Scenario& scenario, const std::vector<st
       throw InputError(fmt::format("--outside {}: expected server-N or upper-N", name));
     }
     if (!std::ranges::binary_search(all, node)) throw InputError("--outside: the scenario has no " + name);
+    if (scenario.transport == Transport::kDpdk) {
+      throw InputError(
+          "--outside needs fronthaul.transport=udp, since the library has none of the rig's emulated wire. "
+          "Under DPDK, start the nodes by hand");
+    }
     check_unsignalled(scenario, node);
     if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
   }
@@ -87,25 +83,5 @@ void Door::answer() {
   numbers.insert(numbers.end(), cpus_.begin(), cpus_.end());
   if (live::send_with(caller, bytes_of(numbers), descriptors_)) guest_.emplace(std::move(caller));
 }
-
-bool Visit::has_door(const fs::path& folder, NodeId node) { return fs::exists(door_of(folder, node)); }
-
-Visit::Visit(const fs::path& folder, NodeId node) : connection_(live::unix_socket()), cpus_(1 + kMostCpus) {
-  if (!live::connect_to(connection_, door_of(folder, node))) {
-    throw InputError(folder.string() + ": the run is over");
-  }
-  std::vector<int> files;
-  const ssize_t bytes = live::receive_with(connection_, bytes_of(cpus_), files);
-  if (files.size() < 4) {
-    throw InputError(folder.string() +
-                     (bytes < 0 ? ": the run is over" : ": another program is attached as " + node.name()));
-  }
-  handed_ = {files[0], files[1], files[2], {files.begin() + 3, files.end()}};
-  keys_.emplace(handed_.keys);
-  cpus_.resize(bytes / sizeof(int));
-  cpus_.erase(cpus_.begin());
-}
-
-bool Visit::has_ended(int wait_ms) const { return has_hung_up(connection_, wait_ms); }
 
 }  // namespace ranpool::rig

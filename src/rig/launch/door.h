@@ -35,25 +35,4 @@ class Door {
   std::optional<live::Descriptor> guest_;
 };
 
-/// The program's side.
-class Visit {
- public:
-  static bool has_door(const std::filesystem::path& folder, NodeId node);
-
-  /// Throws InputError if the run is over, or another program plays the node.
-  Visit(const std::filesystem::path& folder, NodeId node);
-
-  /// All descriptors but the keys' are the caller's to close.
-  const Handed& handed() const { return handed_; }
-  const std::vector<int>& cpus() const { return cpus_; }
-  /// Waits this long for the run to end.
-  bool has_ended(int wait_ms) const;
-
- private:
-  live::Descriptor connection_;
-  Handed handed_;
-  std::optional<live::Descriptor> keys_;
-  std::vector<int> cpus_;
-};
-
 }  // namespace ranpool::rig

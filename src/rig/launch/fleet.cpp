@@ -7,8 +7,8 @@
 
 #include "base/error.h"
 #include "live/dpdk/dpdk.h"
-#include "rig/launch/attachment.h"
 #include "rig/launch/deployment.h"
+#include "rig/launch/wire_attachment.h"
 
 namespace ranpool::rig {
 namespace {
@@ -38,7 +38,7 @@ Member::Member(const Layout::Process& process, Child::Command command, const nod
       sockets_(id_.kind() == NodeKind::kSwitch ? std::vector<live::Socket>(process.threads)
                                                : live::Socket::for_shards({}, queues)) {
   for (const NodeId node : process.nodes) {
-    const std::string text = node.kind() == NodeKind::kSwitch ? "" : key_text(master, node);
+    const std::string text = node.kind() == NodeKind::kSwitch ? "" : daemon::key_text(master, node);
     live::checked(static_cast<int>(write(keys_.number(), text.data(), text.size())),
                   "cannot hand down a key");
   }

@@ -7,17 +7,17 @@
 #include <algorithm>
 #include <csignal>
 
+#include "daemon/attendant.h"
+#include "daemon/map_following.h"
+#include "daemon/spool_folder.h"
+#include "daemon/stop_signal.h"
 #include "live/environment.h"
 #include "rig/assembly/assembly.h"
-#include "rig/launch/attendant.h"
 #include "rig/launch/core_survey.h"
 #include "rig/launch/cores.h"
 #include "rig/launch/fault_player.h"
-#include "rig/launch/map_following.h"
 #include "rig/launch/progress.h"
 #include "rig/launch/rig_load.h"
-#include "rig/launch/spool_folder.h"
-#include "rig/launch/stop_signal.h"
 
 namespace ranpool::rig {
 namespace {
@@ -56,12 +56,12 @@ class Run {
   bool has_ended(Nanos now, const FaultPlayer& player);
   void gather_facts();
 
-  const std::atomic<bool>& stop_ = stop_signal();
+  const std::atomic<bool>& stop_ = daemon::stop_signal();
   const Scenario& scenario_;
   const LaunchOptions& options_;
   RunFacts facts_;
   Fleet fleet_;
-  Archivist archivist_;
+  daemon::Archivist archivist_;
   ops::Monitor monitor_;
   membership::Follower follower_ =
       follow_map(scenario_.settings, options_.out, fleet_.memory(), all_nodes(scenario_.settings), monitor_);
@@ -82,7 +82,7 @@ Run::Run(const Scenario& scenario, const LaunchOptions& options, const Layout& l
       options_(options),
       fleet_(scenario, layout, cpus, options.out, options.bundle, options.outside),
       archivist_(fleet_.memory(), all_nodes(scenario.settings), options.out),
-      monitor_(scenario.settings, watch(scenario, fleet_.memory(), all_nodes(scenario.settings)),
+      monitor_(scenario.settings, daemon::watch(scenario, fleet_.memory(), all_nodes(scenario.settings)),
                {options.out / kLogFile, options.metrics_port}) {
   if (const ops::MetricsServer* metrics = monitor_.metrics()) {
     ops::write_scrape_configuration(options.out, {{metrics->address().text()}});
@@ -268,12 +268,12 @@ void Run::gather_facts() {
 
 void Run::finish() {
   fleet_.kill_all();
-  forget_stop_signal();
+  daemon::forget_stop_signal();
   archivist_.finish();
   gather_facts();
   player_.reset();
   write_run_facts(options_.out, facts_);
-  if (facts_.drained) remove_spools(options_.out, scenario_.settings);
+  if (facts_.drained) daemon::remove_spools(options_.out, scenario_.settings);
   if (options_.capture) fmt::print("{}\n", write_pcap(options_.out, fleet_.memory().capture()));
   if (monitor_.metrics() != nullptr && !stop_) monitor_.metrics()->wait_for_scrape(options_.last_scrape_s);
 }
@@ -310,7 +310,8 @@ void allow_many_files() {
 void launch(const Scenario& scenario, const LaunchOptions& options) {
   allow_many_files();
   write_scenario(options.out, scenario);
-  remove_spools(options.out, scenario.settings);
+  write_deployment(options.out, scenario);
+  daemon::remove_spools(options.out, scenario.settings);
   const std::vector<int> allowed = live::allowed_cpus();
   const int cores = usable_cores();
   const bool might_poll = lay_out(scenario, cores, cores).polls;

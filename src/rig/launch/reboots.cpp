@@ -1,7 +1,7 @@
 #include "rig/launch/reboots.h"
 
+#include "daemon/spool_folder.h"
 #include "rig/assembly/assembly.h"
-#include "rig/launch/spool_folder.h"
 
 namespace ranpool::rig {
 
@@ -12,7 +12,9 @@ Reboots::~Reboots() {
   for (const auto& [key, state] : kept_) fs::remove_all(state.spool, ignored);
 }
 
-fs::path Reboots::spool_of(NodeId node) const { return spool_folder({.folder = run_dir_, .node = node}); }
+fs::path Reboots::spool_of(NodeId node) const {
+  return daemon::spool_folder({.folder = run_dir_, .node = node});
+}
 
 void Reboots::keep_state_for(const Event& event) {
   if (event.node) kept_[{&event, event.node}] = keep(event.node);

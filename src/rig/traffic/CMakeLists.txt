@@ -1,1 +1,1 @@
-ranpool_library(traffic ranpool::scenario ranpool::surviving ranpool::air)
+ranpool_library(traffic ranpool::scenario ranpool::node_state ranpool::air)

@@ -1,11 +1,13 @@
 #pragma once
 
-#include "rig/surviving/undo_log.h"
+#include "daemon/state/undo_log.h"
 #include "rig/traffic/arrivals.h"
 #include "rig/traffic/channel.h"
 #include "rig/traffic/demand.h"
 
 namespace ranpool::rig {
+
+using daemon::UndoLog;
 
 /// One carrier's data from the traffic model, waiting by user. Users are served in the order that they began
 /// to wait, each with all that it has in one block, or as much as fits.

@@ -1,12 +1,15 @@
 #pragma once
 
+#include "daemon/state/layout.h"
+#include "daemon/state/undo_log.h"
 #include "rig/scenario/trace.h"
-#include "rig/surviving/layout.h"
-#include "rig/surviving/undo_log.h"
 #include "rig/traffic/channel.h"
 #include "rig/traffic/demand.h"
 
 namespace ranpool::rig {
+
+using daemon::SurvivingLayout;
+using daemon::UndoLog;
 
 /// One site's rows of a trace, waiting by carrier. Each becomes one block, exactly once across crashes, and a
 /// user's rows keep their order.

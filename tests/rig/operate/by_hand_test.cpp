@@ -19,7 +19,7 @@ using testing::HasSubstr;
 
 TEST_F(ByHandTest, APoolWithNoSwitchOutlivesAPowerCutAndAReplacedMachine) {
   configure();
-  EXPECT_FALSE(fs::exists(path("pool") + "/" + kKeyFolder));
+  EXPECT_FALSE(fs::exists(path("pool") + "/" + daemon::kKeyFolder));
   for (const auto& entry : book.nodes) start(entry.first);
 
   sleep_until(millis(30));
@@ -99,7 +99,8 @@ TEST_F(ByHandTest, WrongForgedAndReplayedDatagramsAreCountedAndDropped) {
 
   const NodeId own = NodeId::site(0);
   const NodeId other = NodeId::site(1);
-  const node::Key key = read_keys(std::array{fs::path(path("keys/site-0"))}, std::array{own}, 2).sites.at(0);
+  const node::Key key =
+      daemon::read_keys(std::array{fs::path(path("keys/site-0"))}, std::array{own}, 2).sites.at(0);
   node::Sealer rooftop(node::Keyring{.pool = key, .sites = {{0, key}, {1, key}}});
   protocol::Settings settings = read_scenario(path("pool")).settings;
   const auto sealed = [&](NodeId from, NodeId to, Nanos sent) {

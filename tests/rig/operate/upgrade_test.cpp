@@ -1,3 +1,6 @@
+#include <fcntl.h>
+
+#include "daemon/state_file.h"
 #include "released/released.h"
 #include "rig/gather/process_facts.h"
 
@@ -7,9 +10,11 @@ namespace {
 namespace fs = std::filesystem;
 using testing::HasSubstr;
 
-/// Today's nodes in the folder that those of 0.1.0 left, at ports that are free here.
+/// Today's nodes in the folder that those of a release left, at ports that are free here.
 class Upgrade : public Released {
  protected:
+  using Released::Released;
+
   void start_all(std::optional<live::WallNanos> epoch) {
     book = live::read_address_book(path("by-hand/network.yaml"));
     book.epoch = epoch.value_or(book.epoch);
@@ -35,6 +40,10 @@ class Upgrade : public Released {
     ASSERT_EQ(run({"ranpool", "history", path("by-hand")}), 0) << text();
   }
 
+  void unpack_state() const {
+    EXPECT_EQ(run({"tar", "-xf", path("by-hand-state.tar.gz"), "-C", path("by-hand")}), 0) << text();
+  }
+
   std::map<NodeId, int> statuses;
 };
 
@@ -46,15 +55,55 @@ TEST_F(Upgrade, AConfiguredFolderCarriesTraffic) {
   EXPECT_THAT(text(), HasSubstr(R"("ev":"air")"));
 }
 
-TEST_F(Upgrade, TheSpoolsAreDeliveredThoughEveryNodesStateIsOfNoUse) {
+/// With 0.1.0's state, or as after a reboot.
+class UpgradeOfSpools : public Upgrade, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(State, UpgradeOfSpools, testing::Bool());
+
+TEST_P(UpgradeOfSpools, EveryBlockIsDelivered) {
   if (live::wall_now() < live::read_address_book(path("by-hand/network.yaml")).epoch)
     GTEST_SKIP() << "this host's clock is before the spools' slot 0";
-  ASSERT_EQ(run({"tar", "-xf", path("by-hand-state.tar.gz"), "-C", path("by-hand")}), 0) << text();
+  if (GetParam()) unpack_state();
   start_all({});
   const Blocks acked = blocks("by-hand.jsonl", "end", "acked");
   stop_after_deliveries(acked.size());
   EXPECT_EQ(blocks("output", "ev", "deliver"), acked);
   EXPECT_EQ(blocks("output", "end", "acked"), acked) << "the old history goes on in the new";
+  if (!GetParam()) return;
+  EXPECT_EQ(statuses[NodeId::upper(0)], 0) << "no user is cut short: " << text("upper-0.log");
+}
+
+class UpgradeOfState : public Upgrade {
+ protected:
+  /// As if 0.2.0 had just written it on this host.
+  UpgradeOfState() : Upgrade("0.2.0") {
+    unpack_state();
+    const live::Descriptor file = open_state();
+    const daemon::Stamp then = daemon::Stamp::of(file);
+    daemon::Stamp here = daemon::stamp_for(path("by-hand/node-state"), epoch);
+    here.format = then.format;
+    here.table = then.table;
+    here.write_to(file);
+  }
+  live::Descriptor open_state() const {
+    return live::Descriptor(open(path("by-hand/node-state").c_str(), O_RDWR | O_CLOEXEC));
+  }
+
+  live::WallNanos epoch = live::wall_now() - 20 * live::kWallSecond;
+};
+
+// The pool has no spool, and all of its servers have stopped.
+TEST_F(UpgradeOfState, TheOnlyCopiesOfBlocksAndTheCountersAreKept) {
+  const Blocks acked = blocks("by-hand.jsonl", "end", "acked");
+  ASSERT_GT(acked.size(), blocks("by-hand.jsonl", "ev", "deliver").size() + 50);
+  const std::int64_t heard = json("by-hand/facts/site-0.1.json")["counters"]["acked"];
+  start_all(epoch);
+  stop_after_deliveries(acked.size());
+  EXPECT_THAT(statuses, testing::Each(testing::Pair(testing::_, 0)));
+  // What the application had not synced when it was killed comes again.
+  const Blocks delivered = blocks("output", "ev", "deliver");
+  EXPECT_EQ(std::set(delivered.begin(), delivered.end()), std::set(acked.begin(), acked.end()));
+  const live::Descriptor file = open_state();
+  EXPECT_EQ(daemon::NodeMemory(file).counters(NodeId::site(0)).get(node::Counter::acked), heard);
 }
 
 }  // namespace

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <future>
+#include <vector>
+
+#include "daemon/state/node_memory.h"
+
+namespace ranpool::daemon {
+
+/// A thread that moves some nodes' histories from their rings to RUN_DIR/history.
+class Archivist {
+ public:
+  /// For nodes in service, whose history comes second to everything else.
+  struct Limits {
+    std::uint64_t bytes = 0;     ///< for each node; 0 keeps none
+    std::chrono::seconds age{};  ///< 0 for any
+    /// What to leave free on the disk. Histories are deleted for it, oldest first.
+    std::function<std::uint64_t()> keep_free;
+    /// Told why records are being dropped, at most once a minute.
+    std::function<void(const std::string&)> on_trouble;
+  };
+
+  /// Without limits it keeps everything, and gives up at the first failure.
+  Archivist(const NodeMemory& memory, const std::vector<NodeId>& nodes, const std::filesystem::path& run_dir,
+            std::optional<Limits> limits = {});
+  ~Archivist() { stop_ = true; }
+
+  /// Whether it has given up. `finish` throws the cause.
+  bool has_failed() const { return thread_.wait_for(std::chrono::seconds(0)) == std::future_status::ready; }
+  /// Moves what is left. Call it once the nodes have stopped.
+  void finish();
+
+ private:
+  struct Kept {
+    history::RingDrain drain;
+    node::Counters* counters;
+  };
+
+  void move_all();
+  void move_within(const Limits& limits, Kept& node);
+  void drop(const Limits& limits, Kept& node, const std::string& why);
+
+  std::filesystem::path run_dir_;
+  std::optional<Limits> limits_;
+  std::vector<Kept> nodes_;
+  std::optional<std::chrono::steady_clock::time_point> told_;
+  std::atomic<bool> stop_ = false;
+  std::future<void> thread_;
+};
+
+}  // namespace ranpool::daemon

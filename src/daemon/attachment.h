@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "config/deployment.h"
+#include "daemon/node_options.h"
+#include "live/dpdk/dpdk.h"
+#include "live/port.h"
+#include "live/routes.h"
+#include "node/counters.h"
+
+namespace ranpool::daemon {
+
+/// Throws InputError if this node cannot use the deployment's transport on this network.
+void check_transport(const NodeOptions& options, const config::Deployment& deployment,
+                     const live::AddressBook& book);
+
+/// How one process is attached to the network: by UDP or by DPDK.
+class Attachment {
+ public:
+  /// Binds its sockets, also with DPDK: one that is taken means that the node's last life is still running.
+  /// The arguments outlive it.
+  Attachment(const NodeOptions& options, const config::Deployment& deployment, const live::AddressBook& book);
+  virtual ~Attachment() = default;
+
+  const std::vector<live::Socket>& sockets() const { return sockets_; }
+  const live::Routes& routes() const { return routes_; }
+
+  /// Once, for any process but the switch.
+  std::vector<live::Port*> open_ports(node::Counters& counters);
+  /// Before whatever a subclass lent the ports goes.
+  void close_ports() { ports_.clear(); }
+  /// Forgets what has arrived so far.
+  void discard() const;
+
+ protected:
+  using Ports = std::vector<std::unique_ptr<live::Port>>;
+
+  virtual Ports make_ports(node::Counters& counters);
+  /// Those that any device needs.
+  live::DpdkOptions dpdk_options() const;
+  live::WallNanos nap() const;
+
+ private:
+  Ports open_udp(node::Counters& counters);
+
+  const NodeOptions* options_;
+  const config::Deployment* deployment_;
+  const live::AddressBook* book_;
+  live::Routes routes_;
+  std::vector<live::Socket> sockets_;
+  std::vector<live::Socket> group_sockets_;
+  Ports ports_;
+};
+
+}  // namespace ranpool::daemon

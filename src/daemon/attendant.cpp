@@ -1,0 +1,157 @@
+#include "daemon/attendant.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <ctime>
+
+#include "daemon/preflight.h"
+#include "daemon/spool_folder.h"
+#include "protocol/fingerprint.h"
+
+namespace ranpool::daemon {
+
+namespace {
+
+// For the log, the pool map and the facts, and for what all of a host's nodes write between two looks.
+constexpr std::uint64_t kDiskMargin = std::uint64_t{16} << 20;
+// By default, so that the disk of a quiet node stops filling as soon as a busy one's.
+constexpr std::chrono::minutes kHistoryInService(5);
+
+}  // namespace
+
+std::vector<ops::Watched> watch(const config::Deployment& deployment, const NodeMemory& memory,
+                                const std::vector<NodeId>& nodes) {
+  std::vector<ops::Watched> watched;
+  watched.reserve(nodes.size());
+  for (const NodeId node : nodes) {
+    const bool named = node.kind() == NodeKind::kSite && !deployment.inventory.sites.empty();
+    watched.push_back({node, &memory.counters(node), named ? deployment.site_name(node.index()) : ""});
+  }
+  return watched;
+}
+
+Life next_life_by_hand(const NodeMemory& memory, const std::filesystem::path& folder,
+                       const live::AddressBook& book, NodeId node) {
+  const history::Archive archive(folder, node, {});
+  const Life recorded =
+      std::max(memory.ring(node).life(), archive.found() ? archive.found()->header().life : 0);
+  // The records may be gone, or old. Few nodes restart more than once a second.
+  const auto seconds = std::max<live::WallNanos>(live::wall_now() - book.epoch, 0) / live::kWallSecond;
+  return std::max(recorded, static_cast<Life>(seconds)) + 1;
+}
+
+Attendant::Attendant(const Process& process)
+    : process_(process),
+      timebase_(process.book.epoch, process.book.time_scale),
+      started_(timebase_.now()),
+      counters_at_start_(counters()),
+      monitor_(
+          process.deployment.settings, watch(process.deployment, process.memory, process.nodes),
+          {{},
+           process.options.metrics ? std::optional(process.sockets.front().address().port) : std::nullopt,
+           process.sockets.front().address().host}),
+      archivist_(process.memory, process.nodes, process.options.folder, history_limits()) {
+  tell_of_start();
+  forget_old_facts(process.options.folder, process.nodes.front());
+  saving_.emplace([this](bool last) { look_after(last); });
+}
+
+Archivist::Limits Attendant::history_limits() const {
+  const config::Deployment& deployment = process_.deployment;
+  const bool in_service = deployment.history_bytes < 0 && deployment.duration == kNever;
+  return {deployment.history_limit(), in_service ? kHistoryInService : std::chrono::seconds(0),
+          [spools = SpoolRoom(process_.options, process_.deployment, process_.book)]() mutable {
+            return kDiskMargin + spools.unused();
+          },
+          [this](const std::string& trouble) { monitor_.log(spdlog::level::err, trouble); }};
+}
+
+void Attendant::publish_spares(const membership::Roster& roster) const {
+  if (monitor_.metrics() == nullptr) return;
+  // By address: the process's first node, or nobody once one of its nodes is expected to run.
+  std::map<std::string, NodeId> processes;
+  for (const auto& [node, address] : process_.book.nodes) {
+    NodeId& first = processes.try_emplace(address.text(), node).first->second;
+    if (roster.state(node) < membership::State::kDrained) first = {};
+  }
+  std::vector<NodeId> spares;
+  for (const auto& [address, first] : processes) {
+    if (first) spares.push_back(first);
+  }
+  monitor_.metrics()->set_spares(std::move(spares));
+}
+
+void Attendant::tell_of_start() {
+  const Process& process = process_;
+  const std::size_t others = process.nodes.size() - 1;
+  monitor_.log(
+      spdlog::level::info,
+      fmt::format("{}{} is up in life {} on {}, at air time {:.3f} s, with version {} and fingerprint {:08x}",
+                  process.nodes.front().name(), others == 0 ? "" : fmt::format(" with {} more", others),
+                  process.memory.ring(process.nodes.front()).life(), process.sockets.front().address().text(),
+                  static_cast<double>(started_) / 1e9, ops::version(),
+                  protocol::fingerprint_of(process.deployment.settings)));
+  if (!process.state.note.empty())
+    monitor_.log(process.state.saved ? spdlog::level::warn : spdlog::level::err, process.state.note);
+  for (const NodeId node : process.nodes)
+    process.memory.counters(node).set(node::Counter::state_unsaved, process.state.saved ? 0 : 1);
+}
+
+void Attendant::look_after(bool stopped) {
+  if (timebase_.now() >= process_.deployment.duration && !std::exchange(told_of_end_, true)) {
+    monitor_.log(spdlog::level::warn,
+                 "new traffic has ended: it was to last " + describe_duration(process_.deployment));
+  }
+  if (process_.deployment.history_limit() == 0) return;
+  // The facts are for checking the run, and the node carries on without them.
+  try {
+    save_facts(stopped);
+    told_of_disk_ = false;
+  } catch (const std::exception& error) {
+    if (!std::exchange(told_of_disk_, true)) monitor_.log(spdlog::level::err, error.what());
+  }
+}
+
+void Attendant::finish() {
+  saving_.reset();
+  archivist_.finish();
+  monitor_.log(spdlog::level::info,
+               fmt::format("{} has stopped, at air time {:.3f} s", process_.nodes.front().name(),
+                           static_cast<double>(timebase_.now()) / 1e9));
+}
+
+std::map<std::string, std::int64_t> Attendant::counters() const {
+  std::map<std::string, std::int64_t> sums;
+  for (std::size_t index = 0; index < node::kCounterInfo.size(); ++index) {
+    const node::CounterInfo& info = node::kCounterInfo[index];
+    if (info.is_gauge()) continue;
+    for (const NodeId node : process_.nodes)
+      sums[std::string(info.name)] += process_.memory.counters(node).get(static_cast<node::Counter>(index));
+  }
+  for (const live::Socket& socket : process_.sockets)
+    sums["socket_overflows"] += static_cast<std::int64_t>(socket.overflows());
+  return sums;
+}
+
+void Attendant::save_facts(bool stopped) {
+  const NodeMemory& memory = process_.memory;
+  ProcessFacts facts;
+  facts.epoch = process_.book.epoch;
+  facts.time_scale = process_.book.time_scale;
+  facts.nodes = process_.nodes;
+  facts.life = memory.ring(facts.nodes.front()).life();
+  facts.without_state = process_.state.lost;
+  facts.started = started_;
+  facts.stop_asked = stop_asked_;
+  facts.written = timebase_.now();
+  facts.cpu_s = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+  facts.heard = process_.senders.heard();
+  facts.correction = process_.senders.correction();
+  facts.counters = counters();
+  for (auto& [name, count] : facts.counters) count -= counters_at_start_.at(name);
+  process_.role.add_facts(memory, stopped, facts);
+  write_process_facts(process_.options.folder, facts);
+}
+
+}  // namespace ranpool::daemon

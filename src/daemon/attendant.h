@@ -1,0 +1,66 @@
+#pragma once
+
+#include "daemon/archivist.h"
+#include "daemon/map_following.h"
+#include "daemon/state_file.h"
+#include "live/address_book.h"
+#include "ops/monitor.h"
+
+namespace ranpool::daemon {
+
+std::vector<ops::Watched> watch(const config::Deployment& deployment, const NodeMemory& memory,
+                                const std::vector<NodeId>& nodes);
+
+/// The life that a node begins when it is started by hand. It is above all earlier ones even if the machine
+/// has lost its memory, or its disk too, since peers ignore a life that they have seen end.
+Life next_life_by_hand(const NodeMemory& memory, const std::filesystem::path& folder,
+                       const live::AddressBook& book, NodeId node);
+
+/// Does for a process that was started by hand what `ranpool run` does for its own: the log, the metrics, the
+/// history, and the facts that `ranpool gather` needs.
+class Attendant {
+ public:
+  /// All outlive it.
+  struct Process {
+    const Role& role;
+    const config::Deployment& deployment;
+    const live::AddressBook& book;
+    const NodeMemory& memory;
+    const live::Senders& senders;
+    const std::vector<NodeId>& nodes;
+    const std::vector<live::Socket>& sockets;
+    const NodeOptions& options;
+    const StateFile& state;
+  };
+
+  /// Metrics are served over TCP, at the address and port number of the process's first socket.
+  explicit Attendant(const Process& process);
+  /// From any thread.
+  void note_stop_asked() { stop_asked_ = timebase_.now(); }
+  /// Once the nodes have stopped.
+  void finish();
+
+ private:
+  Archivist::Limits history_limits() const;
+  void publish_spares(const membership::Roster& roster) const;
+  void tell_of_start();
+  void look_after(bool stopped);
+  void save_facts(bool stopped);
+  std::map<std::string, std::int64_t> counters() const;
+
+  Process process_;
+  live::Timebase timebase_;
+  Nanos started_;
+  std::atomic<Nanos> stop_asked_ = kNever;
+  std::map<std::string, std::int64_t> counters_at_start_;
+  ops::Monitor monitor_;
+  membership::Follower follower_ =
+      follow_map(process_.deployment.settings, process_.options.folder, process_.memory, process_.nodes,
+                 monitor_, [this](const membership::Roster& roster) { publish_spares(roster); });
+  Archivist archivist_;
+  bool told_of_disk_ = false;
+  bool told_of_end_ = false;
+  std::optional<ops::Chore> saving_;
+};
+
+}  // namespace ranpool::daemon

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "node/node.h"
+#include "upper/endpoint.h"
+
+namespace ranpool::daemon {
+
+/// A node that owns what stands around it. `Parts` has the node as `product`, and `after_turn()`.
+template <typename Parts>
+class OwningNode final : public node::Node {
+ public:
+  template <typename... Arguments>
+  explicit OwningNode(Arguments&&... arguments) : parts_(std::forward<Arguments>(arguments)...) {}
+
+  void on_datagram(const node::Datagram& datagram, Nanos now) override {
+    parts_.product->on_datagram(datagram, now);
+  }
+  void on_job_done(node::Job& job, Nanos now) override { parts_.product->on_job_done(job, now); }
+  Nanos on_time(Nanos now) override {
+    const Nanos wake = parts_.product->on_time(now);
+    parts_.after_turn();
+    return wake;
+  }
+
+ private:
+  Parts parts_;
+};
+
+/// An endpoint with an application that is made from the same arguments, and any `more`.
+template <typename Application>
+struct UpperParts {
+  UpperParts(const auto& deployment, int index, node::Host& host, MutableBytes surviving, auto&&... more)
+      : application(deployment, index, host.history(), surviving, more...),
+        product(upper::make_endpoint(deployment.settings, index, host, application)) {}
+
+  void after_turn() {}
+
+  Application application;
+  std::unique_ptr<node::Node> product;
+};
+
+}  // namespace ranpool::daemon

@@ -1,0 +1,99 @@
+#include "daemon/ends/recorded_application.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "history/digest.h"
+#include "upper/endpoint.h"
+
+namespace ranpool::daemon {
+
+RecordedApplication::RecordedApplication(const config::Deployment& deployment, int upper,
+                                         history::Recorder& history, MutableBytes surviving,
+                                         upper::Application& outside, bool history_is_whole)
+    : deployment_(deployment),
+      history_(history),
+      outside_(outside),
+      state_(deployment.settings, upper, SurvivingLayout(surviving)),
+      log_(deployment.settings, upper, state_.log, history),
+      first_slot_(state_.next_slot.front()),
+      phy_(deployment.duration == kNever ? nullptr : phy::make_phy(deployment.settings.phy)),
+      padded_(phy::shape(phy::kMaxPrbs, phy::kMaxMcs).bytes + phy::kReadPadding),
+      symbols_(phy::downlink_bytes(phy::kMaxPrbs, phy::shape(1, phy::kMaxMcs).qm) + phy::kReadPadding) {
+  log_.start_from(
+      [&](UserId user) {
+        const Seq saved = outside.cursor(user);
+        const Seq handed_over = log_.handed_over(user);
+        if (history_is_whole && (saved > handed_over || saved < log_.synced(user))) {
+          throw InputError(fmt::format(
+              "the application's cursor for user {} is {}, but this run has handed over {} blocks: its state "
+              "{}",
+              user, saved, handed_over,
+              saved > handed_over ? "is from another run" : "was not saved with every block and every end"));
+        }
+        return saved;
+      },
+      [&](UserId user) { return outside.cursors_aside(user); });
+  if (!history_is_whole) log_.record_start();
+}
+
+// Recorded first: after a crash in between, the history goes back and has the block again. The other order
+// would leave a delivered block out of the history for good.
+void RecordedApplication::deliver(UserId user, Seq seq, Bytes block, Nanos now) {
+  log_.deliver(user, seq, block, now, false);
+  outside_.deliver(user, seq, block, now);
+}
+
+void RecordedApplication::deliver_in_doubt(UserId user, Seq seq, Bytes block, Nanos now) {
+  log_.deliver(user, seq, block, now, true);
+  outside_.deliver_in_doubt(user, seq, block, now);
+}
+
+void RecordedApplication::gap(UserId user, Seq seq, Seq next, Nanos now) {
+  log_.gap(user, seq, next, now);
+  outside_.gap(user, seq, next, now);
+}
+
+void RecordedApplication::end(UserId user, Seq next, Nanos now) {
+  log_.end(user, next, now);
+  outside_.end(user, next, now);
+}
+
+void RecordedApplication::set_aside(UserId user, Seq seq, Seq next, Nanos now) {
+  log_.set_aside(user, seq, next, now);
+  outside_.set_aside(user, seq, next, now);
+}
+
+std::size_t RecordedApplication::unsynced(Nanos now) {
+  const std::size_t count = outside_.unsynced(now);
+  log_.sync(count, now);
+  return count;
+}
+
+std::span<const upper::DownlinkBlock> RecordedApplication::downlink(CarrierId carrier, Slot slot) {
+  if (!state_.begin_slot(first_slot_, slot, deployment_.duration) ||
+      !deployment_.tdd.carries(config::Direction::kDownlink, slot))
+    return {};
+  const std::span<const upper::DownlinkBlock> blocks = outside_.downlink(carrier, slot);
+  if (!upper::downlink_fault(deployment_.settings, carrier, blocks).empty()) return blocks;
+  for (const upper::DownlinkBlock& block : blocks) record(carrier, slot, block);
+  return blocks;
+}
+
+void RecordedApplication::record(CarrierId carrier, Slot slot, const upper::DownlinkBlock& block) {
+  // A digest of 0 says that the block's bytes are unknown.
+  if (!phy_)
+    return history_.record(
+        history::Submit{slot, block.user, block.first_prb, block.prbs, block.mcs, 0, true});
+  copy_bytes(block.bytes, padded_.data());
+  const MutableBytes symbols(symbols_.data(),
+                             phy::downlink_bytes(block.prbs, phy::shape(block.prbs, block.mcs).qm));
+  phy_->encode({slot, carrier, block.user, block.first_prb, block.prbs, block.mcs, 0},
+               Bytes(padded_).first(block.bytes.size()), symbols);
+  history_.record(history::Submit{slot, block.user, block.first_prb, block.prbs, block.mcs,
+                                  history::digest(symbols), true});
+}
+
+}  // namespace ranpool::daemon

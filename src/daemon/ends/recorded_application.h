@@ -1,0 +1,46 @@
+#pragma once
+
+#include "config/deployment.h"
+#include "daemon/ends/delivery_log.h"
+#include "upper/application.h"
+
+namespace ranpool::daemon {
+
+/// Stands between the endpoint and an outside program's application, and records what passes, so that a run
+/// with that program is checked like any other.
+class RecordedApplication final : public upper::Application {
+ public:
+  /// The arguments outlive it. With `history_is_whole`, `surviving` has seen every life of the run, and an
+  /// InputError is thrown if the application's cursors contradict it.
+  RecordedApplication(const config::Deployment& deployment, int upper, history::Recorder& history,
+                      MutableBytes surviving, upper::Application& outside, bool history_is_whole);
+
+  Seq cursor(UserId user) const override { return log_.synced(user); }
+  void deliver(UserId user, Seq seq, Bytes block, Nanos now) override;
+  void deliver_in_doubt(UserId user, Seq seq, Bytes block, Nanos now) override;
+  void gap(UserId user, Seq seq, Seq next, Nanos now) override;
+  std::size_t unsynced(Nanos now) override;
+  void end(UserId user, Seq next, Nanos now) override;
+  std::size_t most_aside() const override { return std::min(outside_.most_aside(), DeliveryLog::kMostAside); }
+  void set_aside(UserId user, Seq seq, Seq next, Nanos now) override;
+  std::vector<Seq> cursors_aside(UserId user) const override { return log_.synced_aside(user); }
+  std::span<const upper::DownlinkBlock> downlink(CarrierId carrier, Slot slot) override;
+  void downlink_rejected(CarrierId carrier, Slot slot, std::string_view reason) override {
+    outside_.downlink_rejected(carrier, slot, reason);
+  }
+
+ private:
+  void record(CarrierId carrier, Slot slot, const upper::DownlinkBlock& block);
+
+  const config::Deployment& deployment_;
+  history::Recorder& history_;
+  upper::Application& outside_;
+  UpperState state_;
+  DeliveryLog log_;
+  Slot first_slot_;
+  std::unique_ptr<phy::Phy> phy_;  ///< only in a run with an end, whose check needs each block's symbols
+  std::vector<std::uint8_t> padded_;
+  std::vector<std::uint8_t> symbols_;
+};
+
+}  // namespace ranpool::daemon

@@ -1,0 +1,58 @@
+#include "daemon/folder.h"
+
+#include <algorithm>
+#include <fstream>
+#include <set>
+
+#include "base/error.h"
+#include "protocol/pool_map.h"
+
+namespace ranpool::daemon {
+
+namespace fs = std::filesystem;
+
+std::string key_text(const node::Key& master, NodeId node) {
+  return node::to_hex(node.kind() == NodeKind::kSite ? node::derive_site_key(master, node.index()) : master) +
+         '\n';
+}
+
+node::Keyring read_keys(std::span<const fs::path> files, std::span<const NodeId> nodes, int site_count) {
+  node::Keyring keys;
+  for (const fs::path& path : files) {
+    std::ifstream file(path);
+    if (!file) throw InputError(path.string() + ": cannot read the key");
+    for (std::string word; !nodes.empty() && file >> word; nodes = nodes.subspan(1)) {
+      const std::optional<node::Key> key = node::key_from_hex(word);
+      if (!key) throw InputError(path.string() + ": a key is 32 hexadecimal digits");
+      if (nodes.front().kind() != NodeKind::kSite) return node::Keyring::derive(*key, site_count);
+      keys.sites[nodes.front().index()] = *key;
+    }
+  }
+  if (!nodes.empty()) throw InputError("there is no key for " + nodes.front().name());
+  return keys;
+}
+
+int queues_of(const protocol::Settings& settings, NodeId node) {
+  return node.kind() == NodeKind::kServer ? settings.shards + 1 : 1;
+}
+
+void place_on_hosts(protocol::Settings& settings, const std::vector<std::string>& hosts) {
+  settings.server_hosts.clear();
+  const auto distinct = std::set(hosts.begin(), hosts.end()).size();
+  const bool is_trial = distinct == 1 && (hosts[0] == "localhost" || hosts[0].starts_with("127."));
+  if (is_trial || distinct == hosts.size()) return;
+  for (const std::string& host : hosts)
+    settings.server_hosts.push_back(static_cast<int>(std::ranges::find(hosts, host) - hosts.begin()));
+  const protocol::PoolMap map(settings);
+  for (int server = 0; server < settings.servers; ++server) map.standbys_of(NodeId::server(server));
+}
+
+void place_on_hosts(protocol::Settings& settings, const live::AddressBook& book) {
+  std::vector<std::string> hosts;
+  for (const auto& [node, address] : book.nodes) {
+    if (node.kind() == NodeKind::kServer) hosts.push_back(live::Address{address.host, 0}.text());
+  }
+  place_on_hosts(settings, hosts);
+}
+
+}  // namespace ranpool::daemon

@@ -1,0 +1,64 @@
+#include "daemon/lingering.h"
+
+#include <algorithm>
+
+namespace ranpool::daemon {
+namespace {
+
+using node::Counter;
+
+constexpr live::WallNanos kLook = live::kWallSecond / 200;
+// A block's four transmissions take 14 ms, and it may need them more than once.
+constexpr Nanos kQuiet = millis(40);
+
+}  // namespace
+
+Lingering::Lingering(const std::atomic<bool>& asked, const NodeMemory& memory,
+                     const std::vector<NodeId>& nodes, live::Timebase timebase,
+                     std::function<void()> on_asked)
+    : stop_(asked.load()), memory_(memory), nodes_(nodes), timebase_(timebase) {
+  thread_ = std::jthread([this, &asked, on_asked = std::move(on_asked)](const std::stop_token& ended) {
+    for (; !asked && !ended.stop_requested(); live::sleep_for(kLook)) is_quiet(timebase_.now());
+    if (asked) on_asked();
+    linger(ended);
+    stop_ = true;
+  });
+}
+
+Lingering::~Lingering() {
+  thread_ = {};
+  for (node::Duty* duty : barred_) duty->set_leaving(false);
+}
+
+void Lingering::linger(const std::stop_token& ended) {
+  for (const NodeId node : nodes_) {
+    node::Duty& duty = memory_.control(node).duty;
+    if (node.kind() != NodeKind::kSite || duty.is_leaving()) continue;
+    duty.set_leaving(true);
+    barred_.push_back(&duty);
+  }
+  const live::WallNanos end = live::wall_now() + std::min(timebase_.wall_span(kLongest), kLongestOnTheWall);
+  while (!ended.stop_requested() && live::wall_now() < end && !is_quiet(timebase_.now()))
+    live::sleep_for(kLook);
+}
+
+bool Lingering::is_quiet(Nanos now) {
+  if (now < 0) return true;
+  const NodeId first = nodes_.front();
+  if (first.kind() == NodeKind::kSite) {
+    return std::ranges::all_of(nodes_, [&](NodeId site) {
+      return memory_.control(site).duty.has_left() || memory_.counters(site).get(Counter::joining) > 0;
+    });
+  }
+  const node::Counters& counters = memory_.counters(first);
+  // The switch emulator cannot tell whose traffic is the last.
+  if (first.kind() == NodeKind::kSwitch) return false;
+  const std::int64_t work = counters.get(Counter::code_blocks_decoded) + counters.get(Counter::delivered);
+  if (std::exchange(work_, work) != work || counters.get(Counter::held_blocks) > 0 ||
+      counters.get(Counter::unsynced_blocks) > 0) {
+    last_work_ = now;
+  }
+  return counters.get(Counter::out_of_service) > 0 || now > last_work_ + kQuiet;
+}
+
+}  // namespace ranpool::daemon

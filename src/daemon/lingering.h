@@ -1,0 +1,43 @@
+#pragma once
+
+#include <thread>
+
+#include "daemon/state/node_memory.h"
+
+namespace ranpool::daemon {
+
+/// Stands between a request to stop and the runtime, so that a pool whose nodes are all told at once leaves
+/// no block open. A site starts no new block and waits until its last ones are safe. A server or an upper
+/// node waits for the traffic to end.
+class Lingering {
+ public:
+  /// A node stops after this much air time or this much wall time, whatever is left.
+  static constexpr Nanos kLongest = millis(250);
+  static constexpr live::WallNanos kLongestOnTheWall = 10 * live::kWallSecond;
+
+  /// `asked`, `memory` and `nodes` outlive it.
+  Lingering(const std::atomic<bool>& asked, const NodeMemory& memory, const std::vector<NodeId>& nodes,
+            live::Timebase timebase, std::function<void()> on_asked);
+  Lingering(const Lingering&) = delete;
+  Lingering& operator=(const Lingering&) = delete;
+  /// Once the nodes have stopped: their next lives serve again.
+  ~Lingering();
+
+  const std::atomic<bool>& stop() const { return stop_; }
+
+ private:
+  void linger(const std::stop_token& ended);
+  bool is_quiet(Nanos now);
+
+  // Every polling core reads it.
+  alignas(64) std::atomic<bool> stop_ = false;
+  alignas(64) const NodeMemory& memory_;
+  const std::vector<NodeId>& nodes_;
+  live::Timebase timebase_;
+  std::vector<node::Duty*> barred_;
+  std::int64_t work_ = -1;
+  Nanos last_work_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace ranpool::daemon

@@ -1,0 +1,152 @@
+#include "daemon/node_process.h"
+
+#include <fmt/core.h>
+#include <sys/prctl.h>
+
+#include <future>
+
+#include "base/error.h"
+#include "daemon/attendant.h"
+#include "daemon/folder.h"
+#include "daemon/lingering.h"
+#include "daemon/preflight.h"
+#include "daemon/stop_signal.h"
+#include "live/server_runtime.h"
+#include "live/shared_runtime.h"
+
+namespace ranpool::daemon {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr live::WallNanos kGatePoll = live::kWallSecond / 100;
+constexpr Nanos kStartByHand = millis(-50);
+
+}  // namespace
+
+NodeProcess::NodeProcess(const Role& role)
+    : role_(role),
+      options_(role.options),
+      deployment_(role.deployment),
+      stop_(options_.stop != nullptr ? *options_.stop : stop_signal()),
+      book_(read_book(options_, deployment_)),
+      keys_(options_.supervised ? node::Keyring{} : keys_by_hand(options_, deployment_, book_)),
+      attachment_(role.attach(book_)),
+      state_(options_.supervised ? StateFile{live::Descriptor(options_.handed.memory)}
+                                 : open_state(role, book_)),
+      memory_(state_.file),
+      nodes_(hosted_nodes(book_, options_.node)),
+      cpus_(options_.polls ? live::allowed_cpus() : std::vector<int>{}) {
+  if (!options_.supervised) drop_if_old(state_, memory_, role, nodes_);
+  deployment_.settings.uplink_copies = book_.uplink_copies();
+  if (options_.polls && cpus_.size() < threads()) {
+    throw InputError(
+        fmt::format("--poll needs {} CPUs, and this process may use {}", threads(), cpus_.size()));
+  }
+  if (auto disk = role.disk(book_)) {
+    // On the spare CPU if there is one, and otherwise away from core 0, which starts with the turns.
+    if (options_.polls) disk->cpus = {cpus_.back()};
+    disk_ = std::make_unique<live::FileDisk>(std::move(*disk));
+  }
+  // So that top and perf tell the nodes apart.
+  if (options_.stop == nullptr) prctl(PR_SET_NAME, ("ranpool-" + options_.node.kind_name()).c_str());
+}
+
+std::size_t NodeProcess::threads() const {
+  return options_.node.kind() == NodeKind::kServer ? deployment_.settings.cores_per_server
+                                                   : attachment_->sockets().size();
+}
+
+std::int64_t NodeProcess::losses() const {
+  const node::Counters& counters = memory_.counters(options_.node);
+  return counters.get(node::Counter::lost_blocks) + counters.get(node::Counter::users_cut_short);
+}
+
+live::Environment NodeProcess::environment() {
+  live::Environment process{&memory_.counters(nodes_.front()), keys_, cpus_};
+  process.ports = attachment_->open_ports(*process.counters);
+  if (options_.supervised) {
+    const std::array<fs::path, 1> files = {fmt::format("/proc/self/fd/{}", options_.handed.keys)};
+    process.keys = read_keys(files, nodes_, deployment_.settings.sites);
+  }
+  return process;
+}
+
+// Begins a life of each node.
+std::vector<live::NodeSetup> NodeProcess::setups() {
+  std::vector<live::NodeSetup> all;
+  Life life = memory_.ring(nodes_.front()).life() + 1;
+  for (const NodeId node : nodes_) {
+    if (!options_.supervised) life = std::max(life, next_life_by_hand(memory_, options_.folder, book_, node));
+  }
+  for (const NodeId node : nodes_) {
+    all.push_back(
+        {node, life - memory_.control(node).lives_forgotten,
+         &recorders_.emplace_back(memory_.ring(node), life), &memory_.counters(node),
+         &memory_.control(node).clock_offset,
+         [this, node](node::Host& host) { return role_.make_node(node, host, memory_.surviving(node)); },
+         &senders_});
+    all.back().duty = [this](NodeId of) -> node::Duty& { return memory_.control(of).duty; };
+    all.back().disk = disk_.get();
+  }
+  return all;
+}
+
+bool NodeProcess::run() {
+  const std::int64_t before = losses();
+  // The first look-up builds the tables, which would make the first slot late.
+  phy::shape(1, 0);
+  const live::Environment process = environment();
+  const live::ServerCores cores{deployment_.settings.cores_per_server, [this] { return role_.make_phy(); }};
+  make_and_run([&] {
+    return options_.node.kind() == NodeKind::kServer
+               ? make_runtime<live::ServerRuntime>(process, setups().front(), cores)
+               : make_runtime<live::SharedRuntime>(process, setups());
+  });
+  return losses() == before;
+}
+
+void NodeProcess::run(const std::function<Runtime(const live::NodeSetup&)>& make) {
+  make_and_run([&] { return make(setups().front()); });
+}
+
+void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
+  // Starting up is heavy, and a restarted node must not take CPU from the survivors. It has a thread to
+  // itself because only root can raise a priority again.
+  const auto runtime = std::async(std::launch::async, [&] {
+                         if (!options_.polls && memory_.ring(nodes_.front()).life() > 0)
+                           live::yield_to_others(10);
+                         return make();
+                       }).get();
+  if (options_.supervised) return runtime.run(wait_for_start(runtime), stop_);
+  // Its threads keep off the polling cores, if the process has others.
+  if (options_.polls && cpus_.size() > threads()) live::run_on({cpus_.back()});
+  Attendant attendant(
+      {role_, deployment_, book_, memory_, senders_, nodes_, attachment_->sockets(), options_, state_});
+  {
+    const live::Timebase timebase = wait_for_start(runtime);
+    const Lingering lingering(stop_, memory_, nodes_, timebase, [&] { attendant.note_stop_asked(); });
+    runtime.run(timebase, lingering.stop());
+  }
+  attendant.finish();
+}
+
+live::Timebase NodeProcess::wait_for_start(const Runtime& runtime) {
+  NodeMemory::Control& control = memory_.control(nodes_.front());
+  const Life life = memory_.ring(nodes_.front()).life();
+  control.ready = life;
+  while (options_.supervised && memory_.epoch() == 0 && !stop_) live::sleep_for(kGatePoll);
+  const live::Timebase timebase(options_.supervised ? memory_.epoch().load() : book_.epoch, book_.time_scale);
+  const auto wait_left = [&] {
+    // What was sent to a dead node is lost.
+    runtime.discard();
+    attachment_->discard();
+    return timebase.wall_until(options_.supervised ? control.start_at.load() : kStartByHand, kGatePoll);
+  };
+  for (live::WallNanos wait = wait_left(); wait > 0 && !stop_; wait = wait_left()) live::sleep_for(wait);
+  control.started_at = timebase.now();
+  control.started = life;
+  return timebase;
+}
+
+}  // namespace ranpool::daemon

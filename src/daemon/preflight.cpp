@@ -1,0 +1,139 @@
+#include "daemon/preflight.h"
+
+#include <fmt/format.h>
+#include <ifaddrs.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "daemon/attachment.h"
+#include "daemon/folder.h"
+#include "daemon/spool_folder.h"
+#include "daemon/state/node_memory.h"
+#include "daemon/state_file.h"
+#include "membership/map_store.h"
+#include "ops/key_files.h"
+#include "protocol/fingerprint.h"
+
+namespace ranpool::daemon {
+
+namespace {
+
+namespace fs = std::filesystem;
+
+void require_own(live::Address address) {
+  ifaddrs* first = nullptr;
+  if (address.is_loopback() || getifaddrs(&first) != 0) return;
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owned(first, freeifaddrs);
+  for (const ifaddrs* one = first; one != nullptr; one = one->ifa_next) {
+    const auto* own = reinterpret_cast<const sockaddr_in*>(one->ifa_addr);
+    if (own != nullptr && own->sin_family == AF_INET &&
+        own->sin_addr.s_addr == address.native().sin_addr.s_addr)
+      return;
+  }
+  throw InputError(fmt::format("the keys are in order, but this host has no interface with the address of {}",
+                               address.text()));
+}
+
+}  // namespace
+
+live::AddressBook read_book(const NodeOptions& options, config::Deployment& deployment) {
+  const fs::path file = options.folder / kAddressBookFile;
+  live::AddressBook book = live::read_address_book(file);
+  const std::vector<NodeId> nodes = all_nodes(deployment.settings);
+  if (!std::ranges::binary_search(nodes, options.node)) {
+    throw InputError("the pool has no " + options.node.name());
+  }
+  for (const NodeId node : nodes) {
+    const bool needed = node.kind() != NodeKind::kSwitch || node == options.node;
+    const bool listed =
+        node.kind() == NodeKind::kSwitch ? !book.switch_uplink.empty() : book.nodes.contains(node);
+    if (needed && !listed) throw InputError(fmt::format("{}: {} has no address", file.string(), node.name()));
+  }
+  if (book.nodes.size() >= nodes.size())
+    throw InputError(file.string() + ": lists nodes that the pool lacks");
+  const auto on_loopback = [](const auto& entry) { return entry.second.is_loopback(); };
+  const auto local = std::ranges::find_if(book.nodes, on_loopback);
+  if (local != book.nodes.end() && !std::ranges::all_of(book.nodes, on_loopback)) {
+    throw InputError(fmt::format("{}: {} is at {}, where other machines cannot reach it: see /etc/hosts",
+                                 file.string(), local->first.name(), local->second.text()));
+  }
+  if (!options.supervised) place_on_hosts(deployment.settings, book);
+  return book;
+}
+
+std::vector<NodeId> hosted_nodes(const live::AddressBook& book, NodeId node) {
+  return node.kind() == NodeKind::kSwitch ? std::vector{node} : book.hosted_with(node);
+}
+
+std::vector<live::Address> listening_addresses(const live::AddressBook& book, NodeId node) {
+  if (node.kind() != NodeKind::kSwitch) return {book.nodes.at(node)};
+  std::vector<live::Address> addresses = book.switch_uplink;
+  addresses.insert(addresses.end(), book.switch_downlink.begin(), book.switch_downlink.end());
+  return addresses;
+}
+
+node::Keyring keys_by_hand(const NodeOptions& options, const config::Deployment& deployment,
+                           const live::AddressBook& book) {
+  const std::vector<live::Address> addresses = listening_addresses(book, options.node);
+  const auto exposed = std::ranges::find_if_not(addresses, &live::Address::is_loopback);
+  if (exposed != addresses.end() && options.keys.empty()) {
+    throw InputError(
+        fmt::format("{} would listen on {}, which is not loopback: make keys with `ranpool keygen`, "
+                    "and name their folder with --keys",
+                    options.node.name(), exposed->text()));
+  }
+  // The switch passes on sealed datagrams, and reads no key.
+  if (options.node.kind() == NodeKind::kSwitch) return {};
+  const std::vector<NodeId> nodes = hosted_nodes(book, options.node);
+  std::vector<fs::path> files;
+  for (const NodeId node : nodes) {
+    files.push_back(ops::key_file(options.keys.empty() ? options.folder / kKeyFolder : options.keys, node));
+    if (exposed != addresses.end()) ops::require_private(files.back());
+  }
+  return read_keys(files, nodes, deployment.settings.sites);
+}
+
+std::string describe_duration(const config::Deployment& deployment) {
+  if (deployment.duration == kNever) return "until the nodes are stopped";
+  return fmt::format("until {:g} s of air time; for service, configure with duration_s=forever",
+                     static_cast<double>(deployment.duration) / 1e9);
+}
+
+std::string dry_run(const Role& role) {
+  const NodeOptions& options = role.options;
+  config::Deployment& deployment = role.deployment;
+  const live::AddressBook book = read_book(options, deployment);
+  keys_by_hand(options, deployment, book);
+  check_transport(options, deployment, book);
+  const std::string map = membership::open_store(options.folder)->name();
+  std::vector<std::string> names;
+  for (const NodeId node : hosted_nodes(book, options.node)) names.push_back(node.name());
+  std::vector<std::string> addresses;
+  for (const live::Address address : listening_addresses(book, options.node)) {
+    require_own(address);
+    addresses.push_back(address.text());
+  }
+  const std::uint64_t history = deployment.history_limit();
+  const double since = static_cast<double>(live::wall_now() - book.epoch) / live::kWallSecond;
+  return fmt::format(
+      "nodes:       {}\nlistens on:  {} ({})\nmetrics:     {}\nfronthaul:   {}\npool map:    {}\n"
+      "spool:       {}\nstate:       {}\nhistory:     {}\nslot 0:      {:.0f} s {}, with time_scale {}\n"
+      "traffic:     {}\nfingerprint: {:08x}, which all nodes must share\n"
+      "The configuration and the keys are in order. Nothing was started.\n",
+      fmt::join(names, " "), fmt::join(addresses, " "),
+      deployment.transport == config::Transport::kUdp
+          ? "UDP"
+          : fmt::format("DPDK with {} queues", queues_of(deployment.settings, options.node)),
+      options.metrics ? "http://" + addresses.front() + "/metrics" : "none",
+      book.multicast               ? "direct, by multicast"
+      : book.switch_uplink.empty() ? "direct; a site sends to both of its servers"
+                                   : "through the switch emulator",
+      map, describe_spool(options, deployment, book.epoch), describe_state(role, book),
+      history == 0 ? "off"
+                   : fmt::format("the last {:g} MB of each node", static_cast<double>(history) / (1 << 20)),
+      std::abs(since), since < 0 ? "from now" : "ago", book.time_scale, describe_duration(deployment),
+      protocol::fingerprint_of(deployment.settings));
+}
+
+}  // namespace ranpool::daemon

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "config/deployment.h"
+#include "daemon/node_options.h"
+#include "live/address_book.h"
+#include "node/keys.h"
+
+/// What is checked before a node that is started by hand opens a socket. All throw InputError.
+namespace ranpool::daemon {
+
+class Role;
+
+/// Reads the address book, and checks it against the deployment.
+live::AddressBook read_book(const NodeOptions& options, config::Deployment& deployment);
+/// The nodes of the process, and where it listens.
+std::vector<NodeId> hosted_nodes(const live::AddressBook& book, NodeId node);
+std::vector<live::Address> listening_addresses(const live::AddressBook& book, NodeId node);
+/// Beyond loopback, only keys that are named with --keys and are private will do.
+node::Keyring keys_by_hand(const NodeOptions& options, const config::Deployment& deployment,
+                           const live::AddressBook& book);
+
+/// Makes those checks, and says what the node would do. It binds, sends and writes nothing.
+std::string dry_run(const Role& role);
+
+/// How long new traffic is carried.
+std::string describe_duration(const config::Deployment& deployment);
+
+}  // namespace ranpool::daemon

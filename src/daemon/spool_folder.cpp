@@ -1,0 +1,115 @@
+#include "daemon/spool_folder.h"
+
+#include <fmt/core.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include "base/error.h"
+#include "daemon/preflight.h"
+#include "history/file.h"
+#include "spool/format.h"
+
+namespace ranpool::daemon {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kSpoolFolder = "spool";
+constexpr double kMegabyte = 1 << 20;
+
+bool is_foreign(const fs::path& file, const spool::Format& format) {
+  std::array<std::uint8_t, spool::Format::kHeaderBytes> header{};
+  const std::size_t size = history::File(file, history::File::Mode::kRead).read(0, header);
+  return format.read(Bytes(header).first(size), {}) == spool::Reading::kForeign;
+}
+
+bool on_one_disk(const fs::path& one, const fs::path& other) {
+  struct stat first {};
+  struct stat second {};
+  return stat(one.c_str(), &first) != 0 || stat(other.c_str(), &second) != 0 || first.st_dev == second.st_dev;
+}
+
+}  // namespace
+
+fs::path spool_folder(const NodeOptions& options) {
+  return (options.spool.empty() ? options.folder / kSpoolFolder : options.spool) / options.node.name();
+}
+
+bool has_spool(const NodeOptions& options, const config::Deployment& deployment) {
+  return options.node.kind() == NodeKind::kServer && deployment.settings.spool.bytes > 0;
+}
+
+std::string describe_spool(const NodeOptions& options, const config::Deployment& deployment,
+                           std::int64_t epoch) {
+  if (!has_spool(options, deployment)) return "none";
+  const fs::path folder = spool_folder(options);
+  fs::path existing = fs::absolute(folder);
+  while (!fs::exists(existing)) existing = existing.parent_path();
+  if (!fs::is_directory(existing) || access(existing.c_str(), W_OK) != 0) {
+    throw InputError(fmt::format("cannot keep the spool in {}: {} is not a folder that this user can write",
+                                 folder.string(), existing.string()));
+  }
+  const spool::Format format(spool::owner_of(deployment.settings, options.node, epoch));
+  std::size_t own_bytes = 0;
+  int foreign = 0;
+  for (const auto& [number, size] : live::FileDisk::files_in(folder)) {
+    if (is_foreign(live::FileDisk::path_of(folder, number), format)) {
+      ++foreign;
+    } else {
+      own_bytes += size;
+    }
+  }
+  const std::size_t limit = deployment.settings.spool.bytes;
+  std::string text =
+      fmt::format("{}, with {:.1f} of {:g} MB to restore", folder.string(),
+                  static_cast<double>(own_bytes) / kMegabyte, static_cast<double>(limit) / kMegabyte);
+  if (foreign > 0) {
+    text += fmt::format("; {} files of another epoch, server, version or number of users are left alone",
+                        foreign);
+  }
+  if (fs::space(existing).available + own_bytes < limit) text += "; the disk has less room than that";
+  if (struct statfs system{}; statfs(existing.c_str(), &system) == 0 && system.f_type == TMPFS_MAGIC) {
+    text += "; it is in memory, and will not outlast a power cut";
+  }
+  return text;
+}
+
+SpoolRoom::SpoolRoom(const NodeOptions& options, const config::Deployment& deployment,
+                     const live::AddressBook& book)
+    : limit_(deployment.settings.spool.bytes) {
+  if (!options.spool.empty() && !on_one_disk(options.spool, options.folder)) return;
+  const live::Address own = listening_addresses(book, options.node).front();
+  NodeOptions server = options;
+  for (const auto& [node, address] : book.nodes) {
+    server.node = node;
+    if (has_spool(server, deployment) && address.host == own.host) folders_.push_back(spool_folder(server));
+  }
+}
+
+std::uint64_t SpoolRoom::unused() {
+  const auto now = std::chrono::steady_clock::now();
+  if (now < next_look_) return unused_;
+  next_look_ = now + std::chrono::milliseconds(100);
+  unused_ = 0;
+  for (const fs::path& folder : folders_) {
+    std::uint64_t used = 0;
+    std::error_code gone;
+    for (const fs::directory_entry& file : fs::directory_iterator(folder, gone)) {
+      if (const std::uint64_t size = file.file_size(gone); !gone) used += size;
+    }
+    unused_ += limit_ - std::min(used, limit_);
+  }
+  return unused_;
+}
+
+void remove_spools(const fs::path& run_dir, const protocol::Settings& settings) {
+  for (int index = 0; index < settings.servers; ++index) {
+    fs::remove_all(run_dir / kSpoolFolder / NodeId::server(index).name());
+  }
+  std::error_code unless_empty;
+  fs::remove(run_dir / kSpoolFolder, unless_empty);
+}
+
+}  // namespace ranpool::daemon

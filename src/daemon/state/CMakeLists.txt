@@ -1,0 +1,1 @@
+ranpool_library(node_state ranpool::history ranpool::live ranpool::protocol)

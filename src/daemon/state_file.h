@@ -1,0 +1,37 @@
+#pragma once
+
+#include "daemon/role.h"
+
+/// `node-state`: the NodeMemory of nodes that are started by hand. Those of one host may share it.
+namespace ranpool::daemon {
+
+struct StateFile {
+  live::Descriptor file;
+  /// False if its folder had no room. The nodes then run without, and their next crash is as a reboot.
+  bool saved = true;
+  bool lost = false;      ///< this process goes on from no state of its last life
+  std::string note = {};  ///< for the log, if there is anything to tell
+};
+
+std::filesystem::path state_path(const NodeOptions& options);
+/// Keeps others from changing the file's table, or replacing it.
+live::Descriptor lock_state(const NodeOptions& options);
+/// What this host would stamp on that file now.
+Stamp stamp_for(const std::filesystem::path& path, live::WallNanos epoch);
+/// The Stamp::format of releases whose state must first be upgraded: 0.1.0's and 0.2.0's.
+inline constexpr std::array<std::uint64_t, 2> kReleasedFormats = {0, 0xFA71'260A'624F'DC5D};
+
+/// Takes all the room that the process's nodes will touch, since a mapped file that finds none is a SIGBUS.
+/// A stale file is replaced. Throws InputError if it is this pool's, but of other sizes or an earlier
+/// release.
+StateFile open_state(const Role& role, const live::AddressBook& book);
+
+/// Before a life begins. A state that is behind the node's history is an old copy, whose devices would come
+/// back from the past, so it counts as lost. Without a history the protocol still finds out, a little later.
+void drop_if_old(StateFile& state, const NodeMemory& memory, const Role& role,
+                 const std::vector<NodeId>& nodes);
+
+/// For a dry run. Throws as `open_state` would, and also for want of room.
+std::string describe_state(const Role& role, const live::AddressBook& book);
+
+}  // namespace ranpool::daemon

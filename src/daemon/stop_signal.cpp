@@ -1,0 +1,30 @@
+#include "daemon/stop_signal.h"
+
+#include <csignal>
+#include <initializer_list>
+
+namespace ranpool::daemon {
+namespace {
+
+// Every polling core reads it, so it has a cache line to itself.
+struct alignas(64) {
+  std::atomic<bool> raised = false;
+} flag;
+
+void handle_with(void (*handler)(int)) {
+  for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
+    // A shell starts background jobs with SIGINT ignored, yet one sent to the job by its id is meant.
+    if (std::signal(number, handler) == SIG_IGN && number == SIGHUP) std::signal(number, SIG_IGN);
+  }
+}
+
+}  // namespace
+
+const std::atomic<bool>& stop_signal() {
+  handle_with([](int) { flag.raised = true; });
+  return flag.raised;
+}
+
+void forget_stop_signal() { handle_with(SIG_DFL); }
+
+}  // namespace ranpool::daemon

@@ -1,0 +1,167 @@
+#include "rig/launch/rig_node.h"
+
+#include <fmt/core.h>
+
+#include "base/error.h"
+#include "base/random.h"
+#include "daemon/node_process.h"
+#include "daemon/preflight.h"
+#include "rig/assembly/assembly.h"
+#include "rig/check/facts_json.h"
+#include "rig/launch/deployment.h"
+#include "rig/launch/released_state.h"
+#include "rig/launch/run_memory.h"
+#include "rig/launch/wire_attachment.h"
+#include "rig/switch/switch.h"
+
+namespace ranpool::rig {
+namespace {
+
+using daemon::NodeOptions;
+
+class RigRole final : public daemon::Role {
+ public:
+  RigRole(const NodeOptions& node_options, Scenario& scenario)
+      : Role(node_options, scenario), scenario_(scenario) {}
+
+  std::size_t surviving_bytes(NodeId node) const override { return rig::surviving_bytes(scenario_, node); }
+  void after_reboot(NodeId node, MutableBytes surviving) const override {
+    rig::after_reboot(scenario_, node, surviving);
+  }
+  std::vector<daemon::Need> other_needs() const override {
+    return is(NodeKind::kSwitch) ? switch_needs(scenario_, 0) : std::vector<daemon::Need>{};
+  }
+
+  std::unique_ptr<node::Node> make_node(NodeId node, node::Host& host,
+                                        MutableBytes surviving) const override {
+    return syncs_cursors() ? make_upper_on_disk(scenario_, node.index(), host, surviving)
+                           : rig::make_node(scenario_, node, host, surviving);
+  }
+
+  std::unique_ptr<daemon::Attachment> attach(const live::AddressBook& book) const override {
+    if (book.switch_uplink.size() + book.switch_downlink.size() > kMaxSwitchPorts)
+      throw InputError(fmt::format("{}: the switch has {} ports at most", kAddressBookFile, kMaxSwitchPorts));
+    if (!WireAttachment::is_for(options, scenario_)) return Role::attach(book);
+    return std::make_unique<WireAttachment>(options, scenario_, book);
+  }
+
+  std::optional<live::FileDisk::Options> disk(const live::AddressBook& book) const override {
+    if (syncs_cursors()) return live::FileDisk::Options{spool_folder(options), book.epoch};
+    auto disk = Role::disk(book);
+    if (disk) disk->before_sync = misbehaviour({book.epoch, book.time_scale});
+    return disk;
+  }
+
+  void add_facts(const daemon::NodeMemory& memory, bool stopped, daemon::ProcessFacts& facts) const override {
+    for (const NodeId node : facts.nodes) {
+      if (is(NodeKind::kUpper)) facts.blocks_delivered += blocks_delivered(memory.surviving(node));
+      if (!is(NodeKind::kSite)) continue;
+      const SiteProgress progress = site_progress(memory.surviving(node));
+      facts.blocks_created += progress.blocks_created;
+      facts.blocks_acked += progress.blocks_acked;
+    }
+    if (!is(NodeKind::kSwitch)) return;
+    FronthaulFacts fronthaul;
+    NetworkStats total;
+    // A port's figures can be read only once its thread has ended.
+    for (std::size_t port = 0; stopped && port < kMaxSwitchPorts; ++port)
+      port_stats(memory, port).report(fronthaul, total);
+    facts.fronthaul = fronthaul;
+  }
+
+ private:
+  bool is(NodeKind kind) const { return options.node.kind() == kind; }
+  /// Under `run` no reboot is real, and a model of a disk serves.
+  bool syncs_cursors() const { return is(NodeKind::kUpper) && !options.supervised; }
+
+  std::function<void()> misbehaviour(live::Timebase timebase) const {
+    return [delay = timebase.wall_span(scenario_.disk.delay), faults = disk_faults(scenario_, options.node),
+            timebase, random = Random(mix(scenario_.seed, options.node.raw()))]() mutable {
+      live::sleep_for(delay);
+      if (faults.is_full(timebase.now()))
+        throw std::system_error(std::make_error_code(std::errc::no_space_on_device));
+      if (random.uniform() < faults.errors)
+        throw std::system_error(std::make_error_code(std::errc::io_error));
+    };
+  }
+
+  const Scenario& scenario_;
+};
+
+void run_switch(daemon::NodeProcess& process, const Scenario& scenario) {
+  const auto* wired = dynamic_cast<const WireAttachment*>(&process.attachment());
+  std::optional<Fabric> fabric;
+  std::vector<Switch::Port> ports;
+  for (const live::Socket& socket : process.attachment().sockets()) {
+    ports.push_back({&socket, ports.size() < process.book().switch_uplink.size(),
+                     port_stats(process.memory(), ports.size())});
+  }
+  process.run([&](const live::NodeSetup& setup) {
+    fabric.emplace(scenario, process.book(), *setup.history, *setup.counters,
+                   wired != nullptr ? &wired->wire() : nullptr);
+    if (const CaptureBuffer capture = capture_of(process.memory()); capture.is_on())
+      fabric->capture = capture;
+    return daemon::make_runtime<Switch>(*fabric, ports, process.cpus(), setup.life);
+  });
+}
+
+bool has_scenario(const NodeOptions& options) {
+  return std::filesystem::exists(options.folder / kScenarioFile);
+}
+
+config::Deployment deployment_alone(const NodeOptions& options) {
+  if (!std::filesystem::exists(options.folder / config::kDeploymentFile)) {
+    throw InputError(fmt::format("{}: no {} or {} there; give the --out folder of `ranpool configure`",
+                                 options.folder.string(), config::kDeploymentFile, kScenarioFile));
+  }
+  if (options.node.kind() != NodeKind::kServer) {
+    throw InputError(
+        fmt::format("{}: `ranpool {}` is the rig's, and needs a {}. Your own site or upper node is a program "
+                    "on the library",
+                    options.folder.string(), options.node.kind_name(), kScenarioFile));
+  }
+  return config::read_deployment(options.folder);
+}
+
+Scenario scenario_of(const NodeOptions& options) {
+  if (options.supervised) return load_scenario(options.folder / kScenarioFile);
+  Scenario scenario = read_configured(options.folder);
+  refuse_planted_bug(scenario);
+  return scenario;
+}
+
+}  // namespace
+
+bool run_node(const NodeOptions& options) {
+  if (!has_scenario(options)) {
+    config::Deployment deployment = deployment_alone(options);
+    const daemon::Role server(options, deployment);
+    return daemon::NodeProcess(server).run();
+  }
+  Scenario scenario = scenario_of(options);
+  if (!options.supervised) {
+    upgrade_state(options, scenario);
+    try {
+      refresh_deployment(options.folder, scenario);
+    } catch (const std::system_error& error) {
+      // This node does not need it, and a full disk must not keep it from starting.
+      fmt::print(stderr, "ranpool: {} is out of date: {}\n", config::kDeploymentFile, error.what());
+    }
+  }
+  const RigRole role(options, scenario);
+  daemon::NodeProcess process(role);
+  if (options.node.kind() != NodeKind::kSwitch) return process.run();
+  run_switch(process, scenario);
+  return true;
+}
+
+std::string dry_run(const NodeOptions& options) {
+  if (!has_scenario(options)) {
+    config::Deployment deployment = deployment_alone(options);
+    return daemon::dry_run(daemon::Role(options, deployment));
+  }
+  Scenario scenario = scenario_of(options);
+  return daemon::dry_run(RigRole(options, scenario));
+}
+
+}  // namespace ranpool::rig
