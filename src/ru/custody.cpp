@@ -8,6 +8,7 @@ using namespace protocol;  // NOLINT(google-build-using-namespace): this file ro
 // A share of the kept memory. Later blocks wait for the one at the mark, so it has room that they cannot
 // take.
 constexpr double kFullForLaterBlocks = 0.75;
+constexpr Nanos kMemoryRefusalLasts = millis(4);
 
 }  // namespace
 
@@ -27,16 +28,27 @@ bool Custody::has_room(const PlannedBlock& block) const {
   return block.seq == mac_.mark(block.allocation.user) && (kept_.fullness() < 1 || is_all_safe());
 }
 
+void Custody::on_ack(UserId user) {
+  marks_.on_ack(user);
+  servers_full_until_ = kLongAgo;
+}
+
+void Custody::on_memory_refusal() { servers_full_until_ = context_.now + kMemoryRefusalLasts; }
+
 std::span<const PlannedBlock> Custody::plan(Slot slot) {
+  using node::Counter;
   const std::span<const PlannedBlock> blocks = mac_.plan(slot);
-  if (!is_joining() && kept_.fullness() < kFullForLaterBlocks) return blocks;
+  const bool is_full = kept_.fullness() >= kFullForLaterBlocks;
+  if (!is_joining() && !is_full && context_.now >= servers_full_until_) return blocks;
   allowed_.clear();
   for (const PlannedBlock& block : blocks) {
     if (!is_joining() && has_room(block)) {
       allowed_.push_back(block);
       continue;
     }
-    context_.count(is_joining() ? node::Counter::refused_for_joining : node::Counter::refused_kept);
+    context_.count(is_joining() ? Counter::refused_for_joining
+                   : is_full    ? Counter::refused_kept
+                                : Counter::refused_for_memory);
     mac_.on_outcome(block, {.end = history::End::kRefused, .t = context_.now, .server = {}});
   }
   return allowed_;

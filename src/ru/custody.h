@@ -16,7 +16,10 @@ class Custody {
   std::span<const PlannedBlock> plan(Slot slot);
   /// Whether the samples may be sent.
   bool keep(const PlannedBlock& block, int width, Bytes samples);
-  void on_ack(UserId user) { marks_.on_ack(user); }
+  void on_ack(UserId user);
+  /// A server has no memory for blocks above their marks. They would keep the others out of a short plan,
+  /// so they wait for the next ACK.
+  void on_memory_refusal();
   /// Once a slot.
   void report(Slot slot, protocol::Pair pair);
   Nanos on_time() { return recaller_.on_time(); }
@@ -39,6 +42,7 @@ class Custody {
   Joiner joiner_;
   Recaller recaller_;
   protocol::Pair pair_;
+  Nanos servers_full_until_ = kLongAgo;
   std::vector<PlannedBlock> allowed_;
 };
 
