@@ -3,6 +3,7 @@
 #include "base/arena.h"
 #include "node/node.h"
 #include "protocol/incarnations.h"
+#include "protocol/planted.h"
 #include "protocol/pool_map.h"
 #include "protocol/settings.h"
 #include "protocol/timing.h"
@@ -29,7 +30,10 @@ struct Context {
     return {self, to, also_to, host.life(), fingerprint, now, shard, boot};
   }
   bool is_original() const { return incarnations.is_original(host); }
-  bool planted(PlantedBug bug) const { return settings.planted_bug == bug; }
+  template <bool CompiledIn = RANPOOL_PLANTS_BUGS>
+  bool planted(PlantedBug bug) const {
+    return is_planted<CompiledIn>(settings, bug);
+  }
   void count(node::Counter counter, std::int64_t amount = 1) { counters.add(counter, amount); }
 
   static constexpr std::uint64_t kNoFingerprint = std::uint64_t{1} << 32;

@@ -13,13 +13,6 @@ constexpr int kStepsPerSlot = 8;
 // Twice on each server of the pair, whose decoders may differ.
 constexpr std::uint8_t kMostFailures = 4;
 
-// The third copy would hide the bugs that cost a server's copy.
-bool is_planted_out(const protocol::Context& context) {
-  using enum protocol::PlantedBug;
-  return std::ranges::any_of(std::array{kNoThirdCopy, kTrustDeadLife, kNoRepair, kLeaveAtOnce},
-                             [&](protocol::PlantedBug bug) { return context.planted(bug); });
-}
-
 }  // namespace
 
 Recaller::Recaller(protocol::Context& context, const Mac& mac, KeptSamples& kept)
@@ -41,7 +34,7 @@ bool Recaller::on_want(const protocol::Want& want, protocol::Pair pair) {
   const auto& [user, first] = want.block;
   if (context_.settings.site_of_user(user) != context_.self.index()) return false;
   const Seq mark = mac_.mark(user);
-  if (first >= mark || is_planted_out(context_)) return true;
+  if (first >= mark) return true;
   const KeptSamples::Block* oldest = kept_.first_from(want.block);
   if (oldest == nullptr || oldest->id.seq > first)
     to(upper_).add(protocol::Gone{want.block, oldest == nullptr ? mark : std::min(oldest->id.seq, mark)});
