@@ -26,6 +26,9 @@ struct Section {
   static constexpr int kIdsPerDownlinkBlock = 2 * nr::kSymbolRuns.size();
   /// Far enough from the head's id that no other block of the carrier has it.
   static constexpr int kUplinkTail = 0x400;
+  /// By symbol, its place in nr::kSymbolRuns.
+  static constexpr std::array<std::uint8_t, kSymbolsPerSlot> kRunOf = {0, 0, 1, 2, 2, 2, 2,
+                                                                       2, 2, 2, 2, 3, 4, 4};
 
   std::uint16_t id = 0;
   std::uint16_t first_prb = 0;
@@ -40,7 +43,6 @@ struct Section {
   bool has_tail() const { return prbs > kMaxPrbsPerHeader && prbs != phy::kMaxPrbs; }
   /// The sectionId of a symbol, at `prb` PRBs from the first.
   int id_at(int symbol, int prb) const {
-    constexpr std::array<std::uint8_t, kSymbolsPerSlot> kRunOf = {0, 0, 1, 2, 2, 2, 2, 2, 2, 2, 2, 3, 4, 4};
     const int tail = prb >= kMaxPrbsPerHeader && has_tail() ? 1 : 0;
     if (direction == Direction::kUplink) return id ^ (tail * kUplinkTail);
     return id * kIdsPerDownlinkBlock + 2 * kRunOf[symbol] + tail;

@@ -172,7 +172,10 @@ void Downlink::on_job_done(Arena::Ptr<EncodeJob> job) {
   parts_.admission.on_job(*job, true);
   OpenSlot* slot = slots_.find(job->site, job->context.slot);
   if (slot == nullptr || slot->carriers.empty()) return;
-  for (const EncodeJob::Carrier& carrier : job->carriers) {
+  // The frames that brought the blocks are still in the cache, and so are the best ones to use again.
+  for (Carrier& carrier : slot->carriers) carrier.blocks = {};
+  for (EncodeJob::Carrier& carrier : job->carriers) {
+    carrier.blocks = {};
     slot->bytes += carrier.datagrams.size();
     __builtin_prefetch(carrier.datagrams.data());
   }

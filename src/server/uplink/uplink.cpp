@@ -1,11 +1,14 @@
 #include "server/uplink/uplink.h"
 
+#include "base/prefetch.h"
+
 namespace ranpool::server {
 namespace {
 // Four blocks in five cost less than this, and together a quarter of the time.
 constexpr Nanos kCheapBlock = micros(10);
 // A little over the longest time between a shard's polls.
 constexpr Nanos kUsualDoubt = micros(150);
+constexpr std::size_t kUsualAttempts = 8;
 }  // namespace
 
 using node::Counter;
@@ -131,6 +134,8 @@ UplinkSlot* Uplink::on_samples(const node::Datagram& datagram, Slot number) {
                                                       : Counter::rx_on_time);
   UplinkSlot* slot = slots_.find(datagram.envelope.from.index(), number);
   if (slot == nullptr || slot->site_life != datagram.envelope.life) return nullptr;
+  prefetch_to_write(slot->attempts.span().data(),
+                    std::min(slot->attempts.size(), kUsualAttempts) * sizeof(Attempt));
   return slot;
 }
 
