@@ -5,7 +5,7 @@ if(PROJECT_IS_TOP_LEVEL)
   find_package(ranpool 0.2 REQUIRED)
 endif()
 
-foreach(name IN ITEMS codec own_decoder receive_file)
+foreach(name IN ITEMS codec own_decoder play_iq receive_file record_iq)
   add_executable(${name} ${name}.cpp)
   target_link_libraries(${name} PRIVATE ranpool::ranpool)
 endforeach()

@@ -4,20 +4,18 @@
 
 #include <thread>
 
+#include "daemon/ends/own_site.h"
 #include "daemon/ends/owning_node.h"
 #include "daemon/ends/recorded_application.h"
 #include "daemon/folder.h"
 #include "daemon/node_process.h"
 #include "daemon/visit.h"
 #include "phy/ldpc_phy.h"
-#include "protocol/block_check.h"
 
 namespace ranpool {
 namespace {
 
 namespace fs = std::filesystem;
-
-static_assert(kCheckBytes == protocol::kBlockCheckBytes);
 
 constexpr int kPollMs = 20;
 
@@ -31,7 +29,9 @@ daemon::NodeOptions node_options(const fs::path& folder, NodeKind kind, int inde
           .node = NodeId(kind, index),
           .polls = options.poll,
           .keys = options.keys,
-          .state = options.state};
+          .state = options.state,
+          .spool = options.spool,
+          .dpdk = options.dpdk};
 }
 
 class UpperRole final : public daemon::Role {
@@ -56,6 +56,33 @@ class UpperRole final : public daemon::Role {
 
  private:
   upper::Application& application_;
+};
+
+class SiteRole final : public daemon::Role {
+ public:
+  SiteRole(const daemon::NodeOptions& node, config::Deployment& of, fapi::Site& site)
+      : Role(node, of), site_(site) {}
+
+  std::size_t surviving_bytes(NodeId /*node*/) const override {
+    return daemon::own_site_bytes(deployment.settings);
+  }
+  void after_reboot(NodeId /*node*/, MutableBytes surviving) const override {
+    daemon::forget_own_site(deployment.settings, surviving);
+  }
+  std::unique_ptr<daemon::Attachment> attach(const live::AddressBook& book) const override {
+    if (book.hosted_with(options.node).size() > 1) {
+      throw InputError(fmt::format("{} shares its address with other sites: give it one of its own in {}",
+                                   options.node.name(), daemon::kAddressBookFile));
+    }
+    return Role::attach(book);
+  }
+  std::unique_ptr<node::Node> make_node(NodeId node, node::Host& host,
+                                        MutableBytes surviving) const override {
+    return daemon::make_own_site(deployment, node.index(), host, surviving, site_);
+  }
+
+ private:
+  fapi::Site& site_;
 };
 
 class ServerRole final : public daemon::Role {
@@ -113,13 +140,6 @@ void attach(daemon::NodeOptions node, const std::stop_token& token, auto& part) 
 
 }  // namespace
 
-std::size_t block_bytes(int prbs, int mcs) {
-  if (prbs < 1 || prbs > phy::kMaxPrbs || mcs < 0 || mcs > phy::kMaxMcs) {
-    throw InputError(fmt::format("there is no block of {} PRBs at MCS {}", prbs, mcs));
-  }
-  return phy::shape(prbs, mcs).bytes;
-}
-
 Pool::Pool(fs::path folder, std::chrono::milliseconds wait) : folder_(std::move(folder)) {
   const auto until = std::chrono::steady_clock::now() + wait;
   while (!fs::exists(folder_ / daemon::kAddressBookFile)) {
@@ -130,13 +150,16 @@ Pool::Pool(fs::path folder, std::chrono::milliseconds wait) : folder_(std::move(
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(kPollMs));
   }
-  const protocol::Settings settings = deployment_in(folder_).settings;
+  const config::Deployment deployment = deployment_in(folder_);
+  const protocol::Settings& settings = deployment.settings;
   network_ = {.sites = settings.sites,
               .carriers_per_site = settings.carriers_per_site,
               .users_per_carrier = settings.users_per_carrier,
               .prbs = settings.prbs,
               .servers = settings.servers,
-              .uppers = settings.uppers};
+              .uppers = settings.uppers,
+              .antennas = settings.phy.antennas};
+  for (int site = 0; site < settings.sites; ++site) network_.site_names.push_back(deployment.site_name(site));
   for (int carrier = 0; carrier < settings.carriers(); ++carrier)
     network_.carrier_prbs.push_back(settings.prbs_of(carrier));
   decodes_ = !settings.phy.samples_carry_payload();
@@ -145,6 +168,12 @@ Pool::Pool(fs::path folder, std::chrono::milliseconds wait) : folder_(std::move(
 void Pool::run_upper(int index, upper::Application& application, const AttachOptions& options) const {
   attach<UpperRole>(node_options(folder_, NodeKind::kUpper, index, network_.uppers, options), options.stop,
                     application);
+}
+
+void Pool::run_site(int index, fapi::Site& site, const AttachOptions& options) const {
+  if (!decodes_) throw InputError(folder_.string() + ": a radio of your own needs `decoder.kind: ldpc`");
+  attach<SiteRole>(node_options(folder_, NodeKind::kSite, index, network_.sites, options), options.stop,
+                   site);
 }
 
 void Pool::run_server(int index, const MakeDecoder& make_decoder, const AttachOptions& options) const {

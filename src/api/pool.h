@@ -9,9 +9,10 @@
 
 #include "base/error.h"  // IWYU pragma: export
 #include "nr/coding/code_block_decoder.h"
+#include "ru/fapi.h"
 #include "upper/application.h"
 
-/// How a program of your own takes the place of an upper node or a server. See docs/library.md.
+/// How a program of your own takes the place of a site, an upper node or a server. See docs/library.md.
 namespace ranpool {
 
 /// The end of every delivered block is a check that has already been verified.
@@ -30,22 +31,36 @@ struct Network {
   int uppers = 0;
   /// By carrier. One that its site does not have has 0, and nobody is asked for it.
   std::vector<int> carrier_prbs = {};
+  int antennas = 1;
+  /// As the inventory has them, or else `site-N`.
+  std::vector<std::string> site_names = {};
 
   int users() const { return sites * carriers_per_site * users_per_carrier; }
 };
 
+/// A UE's transmitter, for recordings and tests: the PDU's resource elements by symbol and subcarrier, with
+/// data at an amplitude of 2048. `payload` is at most `block_bytes` less kCheckBytes long, and is padded with
+/// zeros. Throws InputError.
+std::vector<nr::Iq> modulate_pusch(const Network& network, Slot slot, const fapi::PuschPdu& pdu,
+                                   Bytes payload);
+/// For a UE with a transmitter of its own: writes the last kCheckBytes of its block. Throws InputError.
+void write_check(UserId ue, Seq seq, MutableBytes block);
+
 struct AttachOptions {
   std::stop_token stop;
-  /// As --poll, --keys and --state of `ranpool upper`. Under `ranpool run`, the run decides these.
+  /// As --poll, --keys, --state, --spool and --dpdk of `ranpool server`. Under `ranpool run`, the run decides
+  /// these.
   bool poll = false;
   std::filesystem::path keys;
   std::filesystem::path state;
+  std::filesystem::path spool = {};
+  std::vector<std::string> dpdk = {};
 };
 
 using MakeDecoder = std::function<std::unique_ptr<nr::CodeBlockDecoder>()>;
 
-/// A pool, by the folder that `ranpool configure` or `ranpool run --outside NODE` wrote. Whatever is wrong
-/// with the folder or the arguments throws InputError.
+/// A pool, by its folder: your own, or that of `ranpool configure` or `ranpool run --outside NODE`. Whatever
+/// is wrong with the folder or the arguments throws InputError.
 class Pool {
  public:
   /// Waits this long for the folder, so that the program may be started together with the run.
@@ -57,7 +72,9 @@ class Pool {
   /// change the calling thread's affinity. The application is never called from two threads at once, and
   /// what it throws comes out here.
   void run_upper(int index, upper::Application& application, const AttachOptions& options = {}) const;
-  /// `make_decoder` is called once for each of the server's cores.
+  /// The site needs an address of its own, and nodes that are started by hand.
+  void run_site(int index, fapi::Site& site, const AttachOptions& options = {}) const;
+  /// `make_decoder`, if there is one, is called once for each of the server's cores.
   void run_server(int index, const MakeDecoder& make_decoder, const AttachOptions& options = {}) const;
 
  private:

@@ -21,6 +21,7 @@ endfunction()
 installed_test(package.commands commands.sh)
 installed_test(package.host host.sh)
 installed_live_test(package.outside outside.sh)
+installed_live_test(package.standalone standalone.sh)
 
 file(GLOB scenarios CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/scenarios/*.yaml)
 foreach(scenario IN LISTS scenarios)

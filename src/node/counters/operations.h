@@ -1,7 +1,29 @@
 #pragma once
 
+#include <array>
+
+#include "base/time.h"
+
+namespace ranpool::node {
+/// From a slot's end to a verdict's arrival: the upper bounds of the counters `verdicts_by_*`, in their
+/// order.
+inline constexpr std::array kLatencyBounds = {micros(250),  micros(500),  micros(750),  micros(1000),
+                                              micros(1250), micros(1500), micros(2000), micros(4000)};
+}  // namespace ranpool::node
+
 // A node as a service: its folders, map and clock.
 #define RANPOOL_OPERATIONS_COUNTERS(X)                                                        \
+  X(verdicts_by_250us, "site: verdicts within that time, and not the one before")             \
+  X(verdicts_by_500us, "site: verdicts within that time, and not the one before")             \
+  X(verdicts_by_750us, "site: verdicts within that time, and not the one before")             \
+  X(verdicts_by_1000us, "site: verdicts within that time, and not the one before")            \
+  X(verdicts_by_1250us, "site: verdicts within that time, and not the one before")            \
+  X(verdicts_by_1500us, "site: verdicts within that time, and not the one before")            \
+  X(verdicts_by_2000us, "site: verdicts within that time, and not the one before")            \
+  X(verdicts_by_4000us, "site: verdicts within that time, and not the one before")            \
+  X(verdicts_later, "site: verdicts that took longer still")                                  \
+  X(verdicts_latency_ns, "site: the sum of those times, in nanoseconds")                      \
+  X(downlink_blank, "upper: carriers' slots that had data, and were not reported as aired")   \
   X(history_bytes, "the size of its history on the disk now")                                 \
   X(history_dropped_bytes, "history that was not kept, because its disk was full or failing") \
   X(state_unsaved, "1 if its state folder had no room, so that a crash is as a reboot now")   \

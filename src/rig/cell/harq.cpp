@@ -6,6 +6,7 @@
 #include "history/digest.h"
 #include "nr/modulation/aligned_vector.h"
 #include "protocol/block_check.h"
+#include "ru/outcome_counts.h"
 
 namespace ranpool::rig {
 namespace {
@@ -22,18 +23,6 @@ std::size_t blocks_per_carrier(const Scenario& scenario) {
   const protocol::Settings& s = scenario.settings;
   const Slot open_slots = s.plan_lead_slots + slot_at(s.deadline) + 3;
   return std::min<Slot>(s.users_per_carrier * scenario.harq_processes, 2 * s.prbs * open_slots);
-}
-
-node::Counter counter_of(End end) {
-  using node::Counter;
-  constexpr std::array kCounters = {Counter::acked, Counter::failed, Counter::refused, Counter::missed};
-  return kCounters.at(static_cast<std::size_t>(end));
-}
-
-node::Counter cause_of_miss(const ru::Outcome& outcome) {
-  using node::Counter;
-  if (!outcome.server) return Counter::missed_no_grant;
-  return outcome.samples_sent == kNever ? Counter::missed_unsent : Counter::missed_no_verdict;
 }
 
 void increment(std::atomic<std::uint64_t>& count, std::int64_t by = 1) {
@@ -218,8 +207,7 @@ void Harq::end_attempt(Block& block, const ru::Outcome& outcome) {
   }
   log_.commit(attempt);
 
-  counters_.add(counter_of(outcome.end));
-  if (outcome.end == End::kMissed) counters_.add(cause_of_miss(outcome));
+  ru::count_outcome(counters_, attempt.slot, outcome);
   if (outcome.end == End::kAcked) {
     increment(state_.progress.front().acked);
     unlink(block);

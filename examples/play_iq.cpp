@@ -1,0 +1,101 @@
+// Is the MAC and the radio of site 0: plays a recording into the pool, each block until it is acknowledged,
+// and ends once the upper layers have all of them.
+#include <algorithm>
+#include <fstream>
+#include <iostream>
+#include <set>
+
+#include "recording.h"
+
+namespace {
+
+using ranpool::Slot;
+using ranpool::fapi::PuschPdu;
+using ranpool::fapi::TbCrcStatus;
+using ranpool::nr::Iq;
+
+std::vector<Iq> read_recording(const std::string& path) {
+  const std::size_t bytes = std::filesystem::file_size(path);
+  if (bytes == 0 || bytes % (recording::kSamples * sizeof(Iq)) != 0)
+    throw ranpool::InputError(path + " is not a whole number of blocks");
+  std::vector<Iq> samples(bytes / sizeof(Iq));
+  if (!std::ifstream(path, std::ios::binary)
+           .read(reinterpret_cast<char*>(samples.data()), static_cast<std::streamsize>(bytes))) {
+    throw ranpool::InputError("cannot read " + path);
+  }
+  return samples;
+}
+
+class Player final : public ranpool::fapi::Site {
+ public:
+  explicit Player(std::vector<Iq> samples) : samples_(std::move(samples)) {}
+
+  std::span<const PuschPdu> ul_tti_request(Slot slot, ranpool::fapi::Ues& ues) override {
+    const auto again =
+        std::ranges::find_if(nacked_, [&](auto block) { return recording::fits(block, slot); });
+    const std::size_t next = ues.next_seq(recording::kUe);
+    if (again != nacked_.end()) {
+      pdu_ = recording::pdu_of(nacked_.extract(again).value());
+    } else if (next < blocks() && recording::fits(next, slot) && ues.may_start(recording::kUe)) {
+      pdu_ = recording::pdu_of(next);
+    } else {
+      return {};
+    }
+    return {&pdu_, 1};
+  }
+
+  void crc_indication(Slot /*slot*/, const PuschPdu& pdu, TbCrcStatus status) override {
+    ++transmissions;
+    if (status != TbCrcStatus::kPass) {
+      nacked_.insert(pdu.seq);
+    } else if (++acked_ == blocks()) {
+      done.request_stop();
+    }
+  }
+
+  void error_indication(Slot /*slot*/, const PuschPdu& /*pdu*/, std::string_view reason) override {
+    throw ranpool::InputError(std::string(reason));
+  }
+
+  // Each recorded block ends in a check over its number, which a later UE's would not have.
+  void ue_ended(ranpool::UserId ue, ranpool::Seq /*first*/) override {
+    if (ue == recording::kUe)
+      throw ranpool::InputError("the recording is of a pool's first UE: start a new pool, before its slot 0");
+  }
+
+  void receive(Slot /*slot*/, const PuschPdu& pdu, std::span<Iq> samples) override {
+    std::ranges::copy(std::span(samples_).subspan(pdu.seq * recording::kSamples, recording::kSamples),
+                      samples.begin());
+  }
+
+  void transmit(ranpool::CarrierId /*carrier*/, Slot /*slot*/,
+                std::span<const ranpool::fapi::PdschPdu> /*pdus*/) override {
+    ++aired;
+  }
+
+  std::size_t blocks() const { return samples_.size() / recording::kSamples; }
+
+  std::stop_source done;
+  int transmissions = 0;
+  int aired = 0;
+
+ private:
+  std::vector<Iq> samples_;
+  std::set<std::size_t> nacked_;
+  std::size_t acked_ = 0;
+  PuschPdu pdu_;
+};
+
+}  // namespace
+
+int main(int argc, char** argv) try {
+  if (argc != 3) throw ranpool::InputError("usage: play_iq POOL_FOLDER RECORDING");
+  const ranpool::Pool pool(argv[1]);
+  Player player(read_recording(argv[2]));
+  pool.run_site(0, player, {.stop = player.done.get_token()});
+  std::cerr << "play_iq: " << player.blocks() << " blocks in " << player.transmissions << " transmissions; "
+            << player.aired << " downlink slots aired\n";
+} catch (const std::exception& error) {
+  std::cerr << "play_iq: " << error.what() << '\n';
+  return 2;
+}

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <vector>
+
+#include "config/deployment.h"
+#include "daemon/state/layout.h"
+#include "daemon/state/undo_log.h"
+#include "node/counters.h"
+#include "ru/fapi.h"
+#include "ru/mac.h"
+
+namespace ranpool::daemon {
+
+fapi::PuschPdu pdu_of(const phy::Allocation& allocation, Seq seq);
+/// The PDU has a redundancy version.
+phy::Allocation allocation_of(const protocol::Settings& settings, Slot slot, const fapi::PuschPdu& pdu);
+
+/// Makes a site's own MAC the radio unit's. It keeps the marks on which the promises rest, so that no mistake
+/// of that MAC's can report a block as acknowledged that was not.
+class FapiMac final : public ru::Mac, private fapi::Ues {
+ public:
+  struct Window {
+    Seq mark;
+    Seq next;
+    std::uint64_t acked;  ///< bit n is block `mark + n`
+    bool has_left;
+  };
+  /// What outlives the node's crashes.
+  struct State {
+    State(const protocol::Settings& settings, SurvivingLayout&& layout);
+    /// Whether every UE can end at its mark.
+    bool can_end_all() const;
+
+    std::span<UndoLog::State> log;
+    std::span<Window> windows;
+    std::size_t size;
+  };
+
+  /// The arguments outlive it. Unless the site has kept its UEs, they must be able to end.
+  FapiMac(const config::Deployment& deployment, int index, const State& state, UndoLog& log,
+          node::Counters& counters, fapi::Site& site);
+
+  std::span<const ru::PlannedBlock> plan(Slot slot) override;
+  void on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) override;
+  Seq mark(UserId user) const override { return window(user).mark; }
+  std::span<const UserId> departures() const override { return departures_; }
+  void on_vacancy(UserId user, Seq first) override;
+  void dismiss_users() override;
+  void set_barred(bool barred) override { barred_ = barred; }
+  bool has_open_blocks() const override;
+
+  /// The PDU that the allocation was made from, while it is open.
+  fapi::PuschPdu pdu_at(const phy::Allocation& allocation) const;
+  bool is_open(const fapi::PuschPdu& pdu) const { return pdu.seq < window(pdu.ue).next; }
+
+ private:
+  /// Of one block in a UE's window, in this life.
+  struct Process {
+    Slot on_air = kNoSlot;
+    std::uint16_t prbs = 0;
+    std::uint8_t mcs = 0;
+    std::uint8_t waited = 0;
+  };
+  struct Ue {
+    Slot scheduled = kNoSlot;
+    std::array<Process, protocol::Settings::kWindow> processes;
+  };
+  static constexpr Slot kNoSlot = slot_at(kLongAgo);
+
+  bool may_start(UserId ue) const override;
+  Seq next_seq(UserId ue) const override { return window(ue).next; }
+  bool release(UserId ue) override;
+
+  Window& window(UserId user) const { return state_.windows[index_of(user)]; }
+  Process& process(UserId user, Seq seq) {
+    return ues_[index_of(user)].processes[seq % protocol::Settings::kWindow];
+  }
+  /// Throws InputError for another site's.
+  std::size_t index_of(UserId user) const;
+  bool is_acked(const fapi::PuschPdu& pdu) const;
+  std::string_view fault_of_allocation(Slot slot, const fapi::PuschPdu& pdu) const;
+  std::string_view fault_of_block(const fapi::PuschPdu& pdu);
+  void leave(UserId user);
+
+  const config::Deployment& deployment_;
+  UserId first_user_;
+  int most_prbs_;
+  State state_;
+  UndoLog& log_;
+  node::Counters& counters_;
+  fapi::Site& site_;
+  std::vector<Ue> ues_;
+  std::vector<fapi::PuschPdu> request_;
+  std::vector<ru::PlannedBlock> plan_;
+  std::vector<UserId> departures_;
+  bool barred_ = true;
+};
+
+}  // namespace ranpool::daemon

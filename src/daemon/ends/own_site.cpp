@@ -1,0 +1,87 @@
+#include "daemon/ends/own_site.h"
+
+#include "daemon/ends/fapi_mac.h"
+#include "daemon/ends/owning_node.h"
+#include "nr/modulation/aligned_vector.h"
+#include "ru/radio_unit.h"
+#include "ru/signal/radios.h"
+
+namespace ranpool::daemon {
+namespace {
+
+class FrontEnd final : public ru::SubcarrierFrontEnd {
+ public:
+  FrontEnd(const protocol::Settings& settings, const FapiMac& mac, fapi::Site& site)
+      : antennas_(settings.phy.antennas),
+        mac_(mac),
+        site_(site),
+        samples_(antennas_ * nr::grid_elements(settings.prbs) + nr::kPadding) {
+    pdus_.reserve(settings.prbs);
+  }
+
+  std::span<const nr::Iq> receive(const phy::Allocation& allocation) override {
+    const auto samples = std::span(samples_).first(antennas_ * nr::grid_elements(allocation.prbs));
+    const fapi::PuschPdu pdu = mac_.pdu_at(allocation);
+    // Nobody sends for a UE that has been ended since it was scheduled.
+    std::ranges::fill(samples, nr::Iq{});
+    if (mac_.is_open(pdu)) site_.receive(allocation.slot, pdu, samples);
+    return samples;
+  }
+
+  void transmit(CarrierId carrier, Slot slot, std::span<const ru::DownlinkSection> sections) override {
+    pdus_.clear();
+    for (const ru::DownlinkSection& section : sections)
+      pdus_.push_back({section.first_prb, section.prbs, section.qm, section.symbols});
+    site_.transmit(carrier, slot, pdus_);
+  }
+
+ private:
+  std::size_t antennas_;
+  const FapiMac& mac_;
+  fapi::Site& site_;
+  nr::AlignedVector<nr::Iq> samples_;
+  std::vector<fapi::PdschPdu> pdus_;
+};
+
+struct SiteParts {
+  SiteParts(const config::Deployment& deployment, int index, node::Host& host, MutableBytes surviving,
+            fapi::Site& site)
+      : state(deployment.settings, SurvivingLayout(surviving)), log(state.log.front(), host.history()) {
+    // A block above a hole has been acknowledged, and nobody is left to fill the hole. Only the upper node
+    // can settle that, as it does after a reboot.
+    if (!site.has_kept_ues() && !state.can_end_all()) forget_own_site(deployment.settings, surviving);
+    mac = std::make_unique<FapiMac>(deployment, index, state, log, host.counters(), site);
+    radio = ru::make_subcarrier_radio(deployment.settings.phy,
+                                      std::make_unique<FrontEnd>(deployment.settings, *mac, site));
+    product =
+        ru::make_radio_unit(deployment.settings, index, host, *mac, *radio, surviving.subspan(state.size));
+  }
+
+  void after_turn() {}
+
+  FapiMac::State state;
+  UndoLog log;
+  std::unique_ptr<FapiMac> mac;
+  std::unique_ptr<ru::Radio> radio;
+  std::unique_ptr<node::Node> product;
+};
+
+}  // namespace
+
+std::size_t own_site_bytes(const protocol::Settings& settings) {
+  return FapiMac::State(settings, {}).size + ru::kept_memory_bytes(settings);
+}
+
+// The kept memory first: a life that finds it zeroed takes new generations, whatever the windows say.
+void forget_own_site(const protocol::Settings& settings, MutableBytes surviving) {
+  const std::size_t own = FapiMac::State(settings, {}).size;
+  ru::forget_kept_memory(settings, surviving.subspan(own));
+  std::ranges::fill(surviving.first(own), 0);
+}
+
+std::unique_ptr<node::Node> make_own_site(const config::Deployment& deployment, int index, node::Host& host,
+                                          MutableBytes surviving, fapi::Site& site) {
+  return std::make_unique<OwningNode<SiteParts>>(deployment, index, host, surviving, site);
+}
+
+}  // namespace ranpool::daemon

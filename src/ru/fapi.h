@@ -1,0 +1,81 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/time.h"
+#include "nr/modulation/grid.h"
+
+/// What a site's own MAC and radio implement. Messages and fields have the names of the Small Cell Forum's
+/// FAPI, and are calls and not bytes.
+namespace ranpool::fapi {
+
+/// One transmission of one uplink block. The block keeps its `rb_size` and `mcs_index` for life.
+struct PuschPdu {
+  UserId ue = 0;  ///< a place, as an RNTI is. It gives the carrier
+  Seq seq = 0;
+  std::uint16_t rb_start = 0;
+  std::uint16_t rb_size = 0;
+  std::uint8_t mcs_index = 0;
+  /// 0 starts afresh. After each kFail it may go on to 2, 3 and 1, which the pool combines.
+  std::uint8_t rv_index = 0;
+};
+
+/// All but kPass are a NACK to the UE, which must send the block again.
+enum class TbCrcStatus : std::uint8_t {
+  kPass,     ///< the block is on two servers, and will be delivered
+  kFail,     ///< decoded in time, and wrong
+  kRefused,  ///< the pool had no room, and no samples were taken
+  kMissed    ///< late, lost or never answered
+};
+
+/// One block of a downlink slot.
+struct PdschPdu {
+  int rb_start = 0;
+  int rb_size = 0;
+  int qam_mod_order = 0;
+  Bytes symbols;  ///< its 14 symbols in turn, with pilots, in O-RAN's modulation compression
+};
+
+/// The site's UEs, as the pool numbers their blocks. Each call takes a place of this site.
+class Ues {
+ public:
+  virtual ~Ues() = default;
+  /// Whether a new block may be scheduled: the site is in service, and the UE is there and has fewer than 64
+  /// blocks from its first unacknowledged one on.
+  virtual bool may_start(UserId ue) const = 0;
+  /// The number that its next new block must have.
+  virtual Seq next_seq(UserId ue) const = 0;
+  /// The UE leaves, and gives up its unacknowledged blocks. Its place is empty until Site::ue_ended. False,
+  /// and no change, while a transmission is open or an acknowledged block waits for an earlier one.
+  virtual bool release(UserId ue) = 0;
+};
+
+/// The calls take turns on the thread that also paces the fronthaul, so none may block.
+class Site {
+ public:
+  virtual ~Site() = default;
+
+  /// UL_TTI.request, `harq.plan_lead_slots` before the slot: by carrier and then by PRB, at most one a UE.
+  /// Valid until the next call. Slots only go up, and are skipped after a stall.
+  virtual std::span<const PuschPdu> ul_tti_request(Slot slot, Ues& ues) = 0;
+  /// CRC.indication: exactly once for each PDU, by its deadline, but for those of `error_indication`.
+  virtual void crc_indication(Slot slot, const PuschPdu& pdu, TbCrcStatus status) = 0;
+  /// ERROR.indication: the PDU breaks a rule, and is as if it had not been scheduled.
+  virtual void error_indication(Slot slot, const PuschPdu& pdu, std::string_view reason) = 0;
+  /// The upper layers have ended the place's UE. Drop it and its blocks. The next one's start at `first`.
+  virtual void ue_ended(UserId /*ue*/, Seq /*first*/) {}
+  /// Asked at the start: whether the MAC still has the UEs of this node's last life, with their
+  /// unacknowledged blocks. Otherwise they are ended.
+  virtual bool has_kept_ues() const { return false; }
+
+  /// Fills in an admitted PDU's resource elements, by antenna, symbol and subcarrier. Not called before the
+  /// slot starts.
+  virtual void receive(Slot slot, const PuschPdu& pdu, std::span<nr::Iq> samples) = 0;
+  /// Puts a carrier's whole slot on the air. A blank one gets no call.
+  virtual void transmit(CarrierId carrier, Slot slot, std::span<const PdschPdu> pdus) = 0;
+};
+
+}  // namespace ranpool::fapi

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "node/counters.h"
+#include "ru/mac.h"
+
+namespace ranpool::ru {
+
+/// A MAC calls it as each attempt of that slot ends, since only a MAC knows of those that a crash left open.
+void count_outcome(node::Counters& counters, Slot slot, const Outcome& outcome);
+
+}  // namespace ranpool::ru

@@ -1,0 +1,1 @@
+ranpool_test(fapi ONE_THREAD ranpool::ends)

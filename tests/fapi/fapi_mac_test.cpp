@@ -1,0 +1,126 @@
+#include "daemon/ends/fapi_mac.h"
+
+#include <gmock/gmock.h>
+
+#include "history/buffer_recorder.h"
+
+namespace ranpool::daemon {
+namespace {
+
+using fapi::PuschPdu;
+using history::End;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class ScriptedSite final : public fapi::Site {
+ public:
+  std::span<const PuschPdu> ul_tti_request(Slot /*slot*/, fapi::Ues& of) override {
+    ues = &of;
+    return request;
+  }
+  void crc_indication(Slot /*slot*/, const PuschPdu& pdu, fapi::TbCrcStatus status) override {
+    if (status == fapi::TbCrcStatus::kPass) passed.push_back(pdu.seq);
+  }
+  void error_indication(Slot /*slot*/, const PuschPdu& /*pdu*/, std::string_view reason) override {
+    errors.emplace_back(reason);
+  }
+  void ue_ended(UserId ue, Seq /*first*/) override { ended.push_back(ue); }
+  bool has_kept_ues() const override { return kept; }
+  void receive(Slot /*slot*/, const PuschPdu& /*pdu*/, std::span<nr::Iq> /*samples*/) override {}
+  void transmit(CarrierId /*carrier*/, Slot /*slot*/, std::span<const fapi::PdschPdu> /*pdus*/) override {}
+
+  std::vector<PuschPdu> request;
+  fapi::Ues* ues = nullptr;
+  std::vector<Seq> passed;
+  std::vector<std::string> errors;
+  std::vector<UserId> ended;
+  bool kept = false;
+};
+
+class OwnMac : public testing::Test {
+ protected:
+  OwnMac() { begin_life(); }
+  void begin_life() {
+    mac = std::make_unique<FapiMac>(deployment, 0, state, log, counters, site);
+    mac->set_barred(false);
+  }
+  std::vector<ru::PlannedBlock> plan(std::vector<PuschPdu> request) {
+    site.request = std::move(request);
+    const auto blocks = mac->plan(++slot);
+    return {blocks.begin(), blocks.end()};
+  }
+  ru::PlannedBlock send(Seq seq) { return plan({{3, seq, 0, 10, 9}}).at(0); }
+  void end(const ru::PlannedBlock& block, End how) const {
+    mac->on_outcome(block, {.end = how, .t = slot_end(block.allocation.slot) + micros(600), .server = {}});
+  }
+
+  config::Deployment deployment;
+  std::vector<std::uint8_t> memory = std::vector<std::uint8_t>(FapiMac::State(deployment.settings, {}).size);
+  FapiMac::State state{deployment.settings, SurvivingLayout(memory)};
+  history::BufferRecorder history{NodeId::site(0)};
+  UndoLog log{state.log.front(), history};
+  node::Counters counters;
+  ScriptedSite site;
+  std::unique_ptr<FapiMac> mac;
+  Slot slot = 0;
+};
+
+TEST_F(OwnMac, TheMarkWaitsForAHoleAndSoDoesARelease) {
+  const auto first = send(0);
+  end(send(1), End::kAcked);
+  end(first, End::kMissed);
+  EXPECT_EQ(mac->mark(3), 0);
+  EXPECT_FALSE(site.ues->release(3));
+  EXPECT_FALSE(state.can_end_all());
+  const auto again = send(0);
+  EXPECT_EQ(again.waited, 1);
+  EXPECT_EQ(mac->pdu_at(again.allocation).seq, 0);
+  end(again, End::kAcked);
+  EXPECT_EQ(mac->mark(3), 2);
+  EXPECT_FALSE(mac->has_open_blocks());
+  EXPECT_EQ(counters.get(node::Counter::verdicts_by_750us), 2);
+  EXPECT_TRUE(site.ues->release(3));
+  EXPECT_THAT(mac->departures(), ElementsAre(3));
+}
+
+TEST_F(OwnMac, APduThatBreaksARuleIsNamedAndTheOthersGoOn) {
+  EXPECT_EQ(plan({{3, 0, 0, 10, 9},
+                  {3, 1, 20, 10, 9},
+                  {4, 0, 5, 10, 9},
+                  {5, 7, 30, 10, 9},
+                  {6, 0, 270, 10, 9},
+                  {7, 0, 40, 1, 0},
+                  {9999, 0, 50, 10, 9},
+                  {8, 0, 60, 10, 9}})
+                .size(),
+            2);
+  EXPECT_THAT(plan({{3, 0, 0, 10, 9}}), IsEmpty());
+  mac->set_barred(true);
+  EXPECT_THAT(plan({{3, 1, 0, 10, 9}}), IsEmpty());
+  EXPECT_THAT(site.errors, ElementsAre(HasSubstr("another block"), HasSubstr("overlap"),
+                                       HasSubstr("next_seq"), HasSubstr("beyond the carrier"),
+                                       HasSubstr("too small"), HasSubstr("not of this site"),
+                                       HasSubstr("no CRC.indication yet"), HasSubstr("may not start")));
+}
+
+TEST_F(OwnMac, ANewLifeCarriesOnWithAMacThatKeptItsUesAndOtherwiseEndsThem) {
+  end(send(0), End::kAcked);
+  send(1);
+  site.kept = true;
+  begin_life();
+  EXPECT_THAT(plan({{3, 0, 0, 10, 9}}), IsEmpty());
+  end(send(1), End::kAcked);
+  EXPECT_THAT(site.passed, ElementsAre(0, 0, 1));
+
+  site.kept = false;
+  begin_life();
+  EXPECT_THAT(mac->departures(), ElementsAre(3));
+  EXPECT_EQ(mac->mark(3), 2);
+  mac->on_vacancy(3, first_seq(1));
+  EXPECT_THAT(site.ended, ElementsAre(3));
+  EXPECT_EQ(send(first_seq(1)).seq, first_seq(1));
+}
+
+}  // namespace
+}  // namespace ranpool::daemon
