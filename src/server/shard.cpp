@@ -146,8 +146,7 @@ class Shard final : public node::Node {
             return downlink_.on_submission(datagram, submission, blocks);
           });
         case Confirm::kType:
-          return for_each_entry<Confirm>(payload,
-                                         [&](const Confirm& confirm) { store_.on_confirm(confirm.block); });
+          return store_.on_confirms(payload);
         case Vouch::kType:
           return for_each_entry<Vouch>(payload,
                                        [&](const Vouch& vouch) { return recovery_.on_vouch(vouch); });

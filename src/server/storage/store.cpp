@@ -279,6 +279,22 @@ void Store::on_receipt(NodeId from, const protocol::BlockId& id) {
   if (block->ack == HeldBlock::Ack::kOnReceipt) acknowledge(*block);
 }
 
+// These blocks have left the cache. Each pass asks for what the next one reads, so the waits overlap.
+bool Store::on_confirms(Bytes payload) {
+  const auto for_each = [&](auto visit) {
+    return protocol::for_each_entry<protocol::Confirm>(
+        payload, [&](const protocol::Confirm& confirm) { visit(confirm.block); });
+  };
+  for_each([&](const protocol::BlockId& id) { blocks_.warm(id); });
+  for_each([&](const protocol::BlockId& id) {
+    const HeldBlock* block = blocks_.find(id);
+    if (block == nullptr) return;
+    prefetch_to_write(block, sizeof *block);
+    prefetch_to_write(block->bytes.data() - Buffer::kHeaderBytes, 1);
+  });
+  return for_each([&](const protocol::BlockId& id) { on_confirm(id); });
+}
+
 void Store::on_confirm(const protocol::BlockId& id) {
   HeldBlock* block = blocks_.find(id);
   if (block == nullptr) return;

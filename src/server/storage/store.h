@@ -60,7 +60,8 @@ class Store {
   /// Whether the message was good.
   bool on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes);
   void on_receipt(NodeId from, const protocol::BlockId& id);
-  void on_confirm(const protocol::BlockId& id);
+  /// Confirm entries. Returns whether they were good.
+  bool on_confirms(Bytes payload);
   void on_peer_change(NodeId peer, Peers::Change change);
   Nanos on_time(bool has_spare_time);
   /// A part of that.
@@ -87,6 +88,7 @@ class Store {
   HeldBlock* hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t digest, bool is_awaited);
   bool is_paired(const HeldBlock& block) const;
   /// Takes the block out of its queue, as one that wants a copy.
+  void on_confirm(const protocol::BlockId& id);
   void detach(HeldBlock& block);
   /// Counts on the partner's copy, unless the partner has been silent too long. Returns whether it did.
   bool pair(HeldBlock& block, NodeId partner);
