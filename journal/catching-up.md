@@ -38,6 +38,4 @@ What failed, each found by the search:
 | A restarted upper node, with no report from the site, trusts only servers that have run since before slot 0 | Found by reading, since every simulated server has. In a pool that has been upgraded once none has, so a site that rebooted with its upper node waited for any dead server. Now the upper node vouches for each server's life, and the server remembers that |
 | The rig's users came and went while their site was joining | Users of generation 0 left a second time |
 
-**What is left.** If a site is down, one server is dead and another restarts meanwhile, the site's old users wait for the dead server or for its removal, although repair has
-probably made that needless. If two servers restart meanwhile, the users end with a gap of unknown length, which is an alarm that may be false. A census while the site is still away would
-move the horizon on and cure both. It was not built: asked by place, it costs 10,000 questions a site, and a cut fronthaul silences every site at once.
+What was still wrong with that proof at 0.2.0 is in [silence.md](silence.md).

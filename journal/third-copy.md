@@ -33,6 +33,19 @@ all 64 MB of a site's memory and never be in a cache. One flag for each attempt 
 | 5% of the link, shared equally between servers | safe, but 6 of 5,000 schedules left a site without an ACK for over 100 ms, on a link that was mostly idle. Its memory was full, so it refused everything |
 | A site asks for bytes in each slot, and admission treats them as its traffic | chosen. None in 1,200. It deleted the server's queue of records and its rate |
 
+That was not enough under overload. A request for records ranked as a block that had never waited, which is last, and a busy server decoded one record at a time. So the drill lost 265 blocks to a site
+that rebooted 2.4 s after a power cut. `sim-loss-slow-recovery`, simulated, three fresh seeds, from the servers' return to the site's reboot:
+
+| Rule | Recovery takes | Blocks lost | Admitted slots late | Downlink blank, whole run |
+| --- | --- | --- | --- | --- |
+| 0.2.0 | over 2.4 s, when the site rebooted | 1,120 to 1,385 | 0 of 82,895 | 13 to 14% |
+| first among its site's blocks, and eight at a time | 0.41 to 0.48 s | 0 | 0 of 88,556 | 17 to 18% |
+
+Promise 5 does not suffer, since admission books the time and the jobs run behind all that has a deadline.
+
+A failure to decode was counted by the message, so one `Undecodable` that came four times dropped the third copy. Now the number of the try rides from the `Recall` to the answer.
+A grant of record bytes names its slot for the same reason, and an old chunk of soft state no longer displaces a newer one.
+
 A share of the memory was first set aside for attempts that were planned and not yet received. With `kept_mb: 1` and 16-bit samples that was too little, and granted
 attempts went unsent. The room for them is now worked out from the settings, and is on top of the stated memory.
 

@@ -21,11 +21,8 @@ struct Environment {
   /// One for each of a server's queues, and otherwise one.
   std::vector<Port*> ports = {};
   std::shared_ptr<node::NonceSource> nonces = std::make_shared<node::NonceSource>();
-  bool serves_for_ever = false;
 
   bool polls() const { return !cpus.empty(); }
-  /// A service takes its working memory at the start too, and not page by page as each new peak comes.
-  bool prefaults() const { return polls() || serves_for_ever; }
 };
 
 /// Pins the calling thread to `cpus[index]`, or if there are none makes its sleeps end promptly.
