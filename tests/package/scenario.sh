@@ -16,7 +16,8 @@ ranpool scenario "$1" | awk '
   { shrink("duration_s"); shrink("at_s"); shrink("for_s"); print }' >short.yaml
 
 # One late slot is over 0.1% of so short a run, so only the first four promises are asked for.
-ranpool simulate short.yaml --out out | tee summary || (($? == 1))
+# Its threads would spin, beside tests that fill every core.
+ranpool simulate short.yaml --out out --threads 1 | tee summary || (($? == 1))
 [[ $(grep -cE '^[1-4] [a-z_]+ +kept' summary) == 4 ]] || fail "a promise was broken"
 grep -qE 'kept +[1-9][0-9,]* blocks delivered' summary || fail "nothing was delivered"
 [[ -s out/report.html ]] || fail "there is no report"
