@@ -125,9 +125,9 @@ MemifEnd::MemifEnd(const Wire& wire, NodeId server, const fs::path& run_folder)
 }
 
 std::vector<std::string> MemifEnd::arguments(int megabytes) const {
-  // By the folder's descriptor, since a socket's address holds only 107 bytes. With a `bsize` above its buffers', the driver takes them one by one, and not 32 for each poll, which keeps fewer in use.
+  // By the folder's descriptor, since a socket's address holds only 107 bytes.
   return {"--no-huge", "--no-pci", fmt::format("-m{}", megabytes),
-          fmt::format("--vdev=net_memif0,role=server,bsize=65535,socket-abstract=no,socket=/proc/self/fd/{}/{}",
+          fmt::format("--vdev=net_memif0,role=server,socket-abstract=no,socket=/proc/self/fd/{}/{}",
                       folder_.number(), first_name())};
 }
 
