@@ -22,6 +22,10 @@ inline Bytes after_padding(Bytes rest, std::size_t size) {
   return rest.subspan(std::min(-size & 3, rest.size()));
 }
 
+/// Types from here on are for what a later release adds and an earlier one can do without, so that the two
+/// run together during a rolling restart. This release has none.
+inline constexpr std::uint8_t kFirstOptionalType = 224;
+
 /// Calls `visit(type, payload)`, which returns whether the message was good. Stops at the first that is not,
 /// and returns whether all were. A `visit(type, payload, rest)` may take whole messages off the rest unread.
 template <typename Visit>
@@ -35,6 +39,7 @@ bool for_each_message(Bytes messages, Visit&& visit) {
     if (!reader.get(flags, type, size) || (flags & 0xF0) != kEcpriRevision1) return false;
     if (!reader.get_bytes(size, payload)) return false;
     messages = after_padding(reader.rest(), size);
+    if (type >= kFirstOptionalType) continue;
     if constexpr (std::is_invocable_v<Visit, std::uint8_t, Bytes>) {
       if (!visit(type, payload)) return false;
     } else {

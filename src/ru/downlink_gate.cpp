@@ -16,7 +16,8 @@ DownlinkGate::DownlinkGate(protocol::Context& context, Radio& radio)
     : context_(context),
       radio_(radio),
       slots_(context.timing.open_slots),
-      gate_(context.timing.gate, slots_.size()) {
+      gate_(context.timing.gate, slots_.size()),
+      answers_(context, NodeId::upper(context.settings.upper_of_site(context.self.index()))) {
   sections_.reserve(phy::kMaxPrbs);
 }
 
@@ -76,7 +77,25 @@ bool DownlinkGate::on_piece(Gathering& slot, const fronthaul::Piece& piece) {
   return true;
 }
 
+bool DownlinkGate::answer(const node::Datagram& datagram) {
+  using protocol::Aired;
+  if (datagram.envelope.from != answers_.to()) return false;
+  return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+    // One to a datagram, so that the answer is bounded too.
+    if (type != protocol::AskAired::kType || payload.size() != wire_size<protocol::AskAired>()) return false;
+    return protocol::for_each_entry<protocol::AskAired>(payload, [&](const protocol::AskAired& ask) {
+      // The gate passes a slot just before it starts.
+      const Slot oldest = slot_at(context_.now) + 2 - Aired::kSlots;
+      for (Slot slot = std::max({ask.first, first_slot_, oldest}); gate_.passed(slot); ++slot)
+        answers_.add(aired_[slot].slot == slot ? aired_[slot] : Aired{slot});
+      answers_.flush();
+    });
+  });
+}
+
 Nanos DownlinkGate::on_time() {
+  // The last life may have aired this slot and the next.
+  first_slot_ = std::min(first_slot_, slot_at(context_.now) + 2);
   return gate_.advance(context_.now, [&](Slot slot) {
     Gathering& gathering = slots_[slot];
     if (!gathering.context || gathering.context->slot != slot) return;
@@ -106,6 +125,8 @@ void DownlinkGate::air(Slot slot, int eaxc, Carrier& carrier) {
         {section.first_prb, section.prbs, 2 * section.width, {assembly.buffer().data(), section.bytes()}});
   }
   radio_.transmit(carrier_of(eaxc), slot, sections_);
+  if (aired_[slot].slot != slot) aired_[slot] = {slot};
+  aired_[slot].carriers |= 1 << eaxc;
   context_.count(Counter::slots_aired);
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/slot_ring.h"
 #include "fronthaul/early_parts.h"
+#include "protocol/aired_messages.h"
 #include "protocol/outbox.h"
 #include "ru/radio.h"
 
@@ -22,6 +23,9 @@ class DownlinkGate {
   bool on_manifest(Gathering& slot, const protocol::Manifest& manifest);
   bool on_section(Gathering& slot, const fronthaul::Section& section);
   bool on_piece(Gathering& slot, const fronthaul::Piece& piece);
+
+  /// Whether it was the upper node's question of what has aired.
+  bool answer(const node::Datagram& datagram);
 
   Nanos on_time();
 
@@ -45,6 +49,9 @@ class DownlinkGate {
   Radio& radio_;
   SlotRing<Gathering> slots_;
   SlotTimer gate_;
+  SlotRing<protocol::Aired> aired_{protocol::Aired::kSlots};
+  Slot first_slot_ = slot_at(kNever);  ///< of this life
+  protocol::Outbox answers_;
   std::vector<DownlinkSection> sections_;
 };
 

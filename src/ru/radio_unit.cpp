@@ -30,7 +30,8 @@ class RadioUnit final : public node::Node {
     if (!context_.accepts(datagram)) return;
     const bool good =
         context_.is_server(datagram.envelope.from) ? from_server(datagram) : custody_.from_upper(datagram);
-    if (!good && !clock_.on_datagram(datagram)) context_.count(node::Counter::bad_messages);
+    if (!good && !clock_.on_datagram(datagram) && !gate_.answer(datagram))
+      context_.count(node::Counter::bad_messages);
   }
 
   Nanos on_time(Nanos now) override {

@@ -14,7 +14,7 @@ constexpr std::size_t kChecksumBytes = 8;
 constexpr std::size_t kPreambleBytes = kMagic.size() + sizeof kVersion + kChecksumBytes;
 
 static_assert(Format::kHeaderBytes == kPreambleBytes + wire_size<Owner>() + kChecksumBytes);
-static_assert(wire_size<protocol::Copy>() == 27, "the spool's records have changed: raise spool::kVersion");
+static_assert(wire_size<Record>() == 27, "the spool's records have changed: raise spool::kVersion");
 
 /// Adds the checksum of all that was written from `start`.
 std::uint64_t seal(WireWriter& out, const std::uint8_t* start, std::uint64_t seed) {
@@ -53,7 +53,7 @@ std::size_t Format::append(std::uint8_t* write, std::size_t size, protocol::Copy
   if (size == 0) out.put_bytes(header_);
   const std::uint8_t* start = out.at();
   copy.length = static_cast<std::uint16_t>(block.size());
-  out.put(kRecordTag, copy);
+  out.put(kRecordTag, Record{copy});
   out.put_bytes(block);
   seal(out, start, seed_);
   return out.at() - write;
@@ -76,11 +76,11 @@ Reading Format::read(Bytes file, const std::function<void(const protocol::Copy&,
       size = kHeaderBytes;
     } else if (file.front() != 0) {
       // There is no looking for the next record past damage: a device could have put one in its payload.
-      protocol::Copy copy;
+      Record copy;
       if (!WireReader(file.subspan(1)).get(copy)) return Reading::kTorn;
       size = kRecordOverheadBytes + copy.length;
       if (!is_sealed(file, size, seed_)) return Reading::kTorn;
-      visit(copy, file.subspan(1 + wire_size<protocol::Copy>(), copy.length));
+      visit(copy, file.subspan(1 + wire_size<Record>(), copy.length));
     }
     file = file.subspan(size);
   }

@@ -36,10 +36,15 @@ enum class Reading : std::uint8_t {
   kForeign,  ///< not at all: it has another version or owner
 };
 
+/// What is stored of a copy. The message may gain fields, and this may not.
+struct Record : protocol::Copy {
+  constexpr auto fields() { return std::tie(block, attempt, at_mark, length); }
+};
+
 class Format {
  public:
   static constexpr std::size_t kHeaderBytes = 42;
-  static constexpr std::size_t kRecordOverheadBytes = 1 + wire_size<protocol::Copy>() + 8;
+  static constexpr std::size_t kRecordOverheadBytes = 1 + wire_size<Record>() + 8;
 
   explicit Format(const Owner& owner, std::uint32_t version = kVersion);
 
