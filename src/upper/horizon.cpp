@@ -5,6 +5,8 @@ namespace {
 
 constexpr std::size_t kPassesBetweenVouches = 128;
 constexpr Slot kSurveySlots = 16;
+// A site may be away for good. Surveys that fail grow this rare, until a server starts.
+constexpr Slot kLongestSurveyGap = 4096;
 // For a report's trip, and for an ACK that counts on a copy that was made just before.
 constexpr Nanos kMargin = millis(5);
 
@@ -21,7 +23,7 @@ Horizon::Horizon(protocol::Context& context, int site, ServerLinks& servers, Ser
 
 void Horizon::advance(Nanos time) {
   time_ = std::max(time_, time - kMargin);
-  slots_standing_ = 0;
+  slots_standing_ = survey_gap_ = next_survey_ = 0;
   answered_.clear();
   held_.clear();
 }
@@ -58,7 +60,12 @@ void Horizon::survey() {
   if (!answered_.empty() && !weigh(answered_).two_domains && std::ranges::all_of(held_, is_copied))
     advance(surveyed_);
   held_.clear();
-  answered_.assign(is_behind() ? vouched_.size() : 0, false);
+  answered_.clear();
+  if (std::exchange(starts_, signs_.starts()) != starts_) survey_gap_ = next_survey_ = 0;
+  if (slots_standing_ < next_survey_ || !is_behind()) return;
+  survey_gap_ = std::clamp(2 * survey_gap_, kSurveySlots, kLongestSurveyGap);
+  next_survey_ = slots_standing_ + survey_gap_;
+  answered_.resize(vouched_.size());
   surveyed_ = context_.now;
   ++round_;
   for (int server = 0; server < std::ssize(answered_); ++server)

@@ -56,6 +56,9 @@ class Horizon {
   std::vector<bool> intact_;   ///< by server, as it last answered
   std::size_t ticks_ = 0;
   Slot slots_standing_ = 0;
+  Slot next_survey_ = 0;  ///< on that count
+  Slot survey_gap_ = 0;
+  std::uint64_t starts_ = 0;
 
   std::uint64_t round_;  ///< an answer may outlast the life that asked
   Nanos surveyed_ = kLongAgo;

@@ -17,7 +17,10 @@ class ServerSigns {
 
   void on_datagram(NodeId server, Life life, Nanos now) {
     Server& signs = servers_[server.index()];
-    if (std::exchange(signs.life, life) != life) signs.first_heard = now;
+    if (std::exchange(signs.life, life) != life) {
+      signs.first_heard = now;
+      ++starts_;
+    }
     signs.last_heard = now;
   }
   void on_map(NodeId server, bool removed, Nanos now) {
@@ -25,6 +28,8 @@ class ServerSigns {
     since = removed ? std::min(since, now) : kNever;
   }
 
+  /// How many lives it has heard, of all servers.
+  std::uint64_t starts() const { return starts_; }
   /// 0 if it has not been heard.
   Life life(NodeId server) const { return servers_[server.index()].life; }
   /// Its present life was heard before that time.
@@ -43,6 +48,7 @@ class ServerSigns {
     Nanos removed = kNever;
   };
   std::vector<Server> servers_;
+  std::uint64_t starts_ = 0;
 };
 
 }  // namespace ranpool::upper

@@ -45,7 +45,8 @@ Store::Store(protocol::Context& context, Peers& peers, Sites& sites, Releaser& r
       spool_(context, spool),
       // Admission keeps to `held_bytes`. As much again is for the copies of servers that die or drain.
       ceiling_(2 * context.settings.held_bytes + 2 * kReserve + kMostGrowthOnRestore * spool_.bytes_found()),
-      arena_(ceiling_, context.host.prefault() ? 16 * kMegabyte / context.settings.shards : 0),
+      // Its size classes round up.
+      arena_(ceiling_ + ceiling_ / 4, context.host.prefault() ? 16 * kMegabyte / context.settings.shards : 0),
       partners_(peers.size()),
       by_user_(kUserLists),
       of_sites_(context.settings.sites),
