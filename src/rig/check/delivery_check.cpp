@@ -240,6 +240,11 @@ void DeliveryCheck::count_loss(BlockId id, const User& user, const Block& block,
     return broke(Rule::kTwoCopies, "lost with its site and its servers, and named to the application");
   }
   ++loss.unnamed;
+  const auto is_for_good = [&](const Fault& fault) { return fault.node == upper_ && fault.end == kNever; };
+  if (block.held_until == kNever && id.seq >= ledger_.place(id.user).cursor_of(generation_of(id.seq)) &&
+      run_.facts.live && std::ranges::any_of(run_.facts.faults, is_for_good)) {
+    ++loss.awaiting_upper;
+  }
   if (behind_an_unacked_block && user.ended == kNever) {
     ++findings_.blocks_behind_a_gap;
     return broke(Rule::kTwoCopies, "acknowledged, but waits behind a block that never was");

@@ -58,6 +58,7 @@ void LossFindings::merge(const LossFindings& other) {
   named += other.named;
   with_every_copy += other.with_every_copy;
   unnamed += other.unnamed;
+  awaiting_upper += other.awaiting_upper;
   of_orphans += other.of_orphans;
   before_a_power_cut += other.before_a_power_cut;
   users += other.users;

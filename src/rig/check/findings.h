@@ -138,6 +138,8 @@ struct LossFindings {
   /// Of those: their site had lost its memory, and every server that held them had died.
   std::uint64_t with_every_copy = 0;
   std::uint64_t unnamed = 0;  ///< lost in silence, or stuck
+  /// Of those: a live server held them, and their upper node was stopped before them and never came back.
+  std::uint64_t awaiting_upper = 0;
   std::uint64_t of_orphans = 0;
   std::uint64_t before_a_power_cut = 0;
   std::uint64_t users = 0;

@@ -116,6 +116,7 @@ class Gathering {
     for (const ProcessFacts& process : processes) {
       for (const NodeId node : process.nodes) {
         started_[{node, process.life}] = process.started - offset_of(node, process.life);
+        if (process.stop_asked != kNever) stopped_.insert({node, process.life});
         if (process.without_state) rebooted_.insert({node, process.life});
       }
       for (const live::Senders::Heard& heard : process.heard) {
@@ -149,7 +150,7 @@ class Gathering {
           restart != kNever && (lives[i + 1].without_state || rebooted_.contains({node, lives[i + 1].life}));
       // Those that heard it last may have forgotten that: they lost power too, or saw two more of its lives.
       const Nanos latest = lost_state ? std::clamp(last_act + unsynced(), death, restart) : death;
-      ends_.push_back({node, life, last_act, latest});
+      if (lost_state || !stopped_.contains({node, life})) ends_.push_back({node, life, last_act, latest});
       const bool reboot = lost_state && node.kind() != NodeKind::kServer;
       if (death != kLongAgo && (restart != kNever || death < duration_)) {
         facts_.faults.push_back(
@@ -192,6 +193,7 @@ class Gathering {
   RunFacts facts_;
   std::map<OneLife, Nanos> started_;
   std::set<OneLife> rebooted_;  ///< lives that began without state
+  std::set<OneLife> stopped_;   ///< lives that were asked to stop, and so wrote out their histories
   std::map<OneLife, Nanos> last_heard_;
 };
 
@@ -206,8 +208,8 @@ RunFacts gather(std::span<const fs::path> folders, const std::vector<std::string
     const ProcessFacts& last = *std::ranges::max_element(processes, {}, [](const ProcessFacts& process) {
       return std::pair(process.nodes.front().kind() == NodeKind::kSite, process.written);
     });
-    scenario.duration =
-        std::max(kSlotTime, last.written - static_cast<Nanos>(kStoppingWallTime / last.time_scale));
+    const Nanos about = last.written - static_cast<Nanos>(kStoppingWallTime / last.time_scale);
+    scenario.duration = std::max(kSlotTime, last.stop_asked == kNever ? about : last.stop_asked);
   }
   if (!events.empty()) {
     const std::string list = fmt::format("events=[{}]", fmt::join(events, ", "));

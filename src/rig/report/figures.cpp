@@ -55,10 +55,14 @@ double played_share(const Findings& findings, Direction direction) {
 }
 
 Json loss_figures(const LossFindings& loss) {
-  return {
-      {"blocks", loss.blocks()}, {"named", loss.named}, {"named_with_every_copy_gone", loss.with_every_copy},
-      {"unnamed", loss.unnamed}, {"users", loss.users}, {"users_cut_short", loss.users_cut_short},
-      {"sites", loss.sites}};
+  return {{"blocks", loss.blocks()},
+          {"named", loss.named},
+          {"named_with_every_copy_gone", loss.with_every_copy},
+          {"unnamed", loss.unnamed},
+          {"awaiting_upper", loss.awaiting_upper},
+          {"users", loss.users},
+          {"users_cut_short", loss.users_cut_short},
+          {"sites", loss.sites}};
 }
 
 Json outage_figures(const Fault& outage, const Sums& bystanders) {
@@ -298,7 +302,7 @@ Report judge(const RunContext& run, const Findings& findings) {
   const Json uplink = uplink_figures(run, findings, all, in_time);
   const Json downlink = {{"slots_with_data", all[Sums::kDownlinkSlots]},
                          {"blank", all[Sums::kDownlinkBlank]},
-                         {"blank_share", share(all, Sums::kDownlinkBlank, Sums::kDownlinkSlots)},
+                         {"blank_share", share(in_time, Sums::kDownlinkBlank, Sums::kDownlinkSlots)},
                          {"offered_load", load(run.settings, findings.submitted_prbs, run.scenario.duration)},
                          {"scenario_load", run.scenario.traffic.downlink_load},
                          {"played_share", played_share(findings, Direction::kDownlink)},

@@ -42,7 +42,12 @@ class Page {
 };
 
 void add_loss(Page& page, const Json& loss) {
-  if (loss["blocks"] > 0) {
+  if (loss["blocks"] > 0 && loss["blocks"] == loss["awaiting_upper"]) {
+    page.line(fmt::format(
+        "NOT DELIVERED: {} acknowledged blocks wait for an upper node that was stopped before its sites.",
+        count(loss["blocks"])));
+    page.line("Start the pool again, with its state and spools, and then stop the sites first.");
+  } else if (loss["blocks"] > 0) {
     page.line(fmt::format("DATA LOST: {} acknowledged blocks, of {} users at {} sites, were not delivered.",
                           count(loss["blocks"]), count(loss["users"]), loss["sites"].size()));
     page.line(fmt::format("The application was told of {}. The other {} were lost in silence, or are stuck.",

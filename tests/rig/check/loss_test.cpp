@@ -49,6 +49,15 @@ TEST_F(Loss, APowerCutExcusesNoneAndTheReportBeginsWithIt) {
   EXPECT_EQ(report.json["uplink"]["lost"], 0);
 }
 
+TEST_F(Loss, NorDoesAnUpperNodeThatWasStoppedFirstThoughTheReportSaysWhatToDo) {
+  facts.live = true;
+  facts.faults.push_back({Event::Action::kKill, NodeId::upper(0), 1, millis(10), kNever});
+  EXPECT_THAT(found(), Contains(kSilent).Times(2));
+  EXPECT_THAT(check().summary(), StartsWith("NOT DELIVERED: 2 acknowledged blocks"));
+  kill_holders();
+  EXPECT_THAT(check().summary(), StartsWith("DATA LOST"));
+}
+
 TEST_F(Loss, NorDoesARemovalByForce) {
   upper().record(history::Ending{9, 1, history::Ending::Step::kOrphaned, at(10, 0)});
   end_user(1);

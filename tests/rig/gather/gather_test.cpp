@@ -199,6 +199,27 @@ TEST_F(GatherTest, APoolThatIsYearsOldIsCheckedAsQuickly) {
   EXPECT_FALSE(report.held);
 }
 
+TEST_F(GatherTest, ServiceEndsWhenTheSitesAreToldToStop) {
+  story.scenario.duration = kNever;
+  block(10, 0, 700);
+  story.air(0, 20, story.submit(0, 20));
+  story.submit(0, 2100);
+  last_heard[NodeId::site(0)] = kEnd + micros(50);
+  write_facts();
+  for (ProcessFacts process : read_process_facts(machines.path())) {
+    process.stop_asked = millis(process.nodes.front().kind() == NodeKind::kSite ? 1000 : 9000);
+    process.written = process.stop_asked + millis(100);
+    write_process_facts(machines.path(), process);
+  }
+  facts = gather(std::array{machines.path()}, {}, out.path());
+  facts.phy_modelled = true;
+  EXPECT_THAT(facts.faults, testing::IsEmpty());
+  EXPECT_THAT(facts.history_gaps, testing::IsEmpty());
+  const Report report = check_run(read_scenario(out.path()), facts, history::open_streams(out.path()), 1);
+  EXPECT_EQ(report.json["duration_s"], 1);
+  EXPECT_TRUE(report.held) << report.summary();
+}
+
 TEST_F(GatherTest, RefusesFoldersOfDifferentRuns) {
   write_facts();
   const TempDir other;
