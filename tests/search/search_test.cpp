@@ -61,6 +61,27 @@ TEST(Draw, RebootsEveryKindOfNodeWithEitherStateAndFillsDisks) {
   EXPECT_EQ(full_disks.size(), 2U);
 }
 
+TEST(Draw, SplitsThePoolIntoSidesThatCanEachServeWhileASiteReboots) {
+  const auto has_a_pair = [](const std::vector<NodeId>& side) {
+    return std::ranges::count(side, NodeKind::kServer, &NodeId::kind) >= 2;
+  };
+  int splits = 0;
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+    const std::vector<Event> events = schedule(seed, only(Family::kDisasters)).events;
+    for (const Event& split : events) {
+      if (!has_a_pair(split.nodes) || !has_a_pair(split.from)) continue;
+      splits += std::ranges::any_of(events,
+                                    [&](const Event& event) {
+                                      return is_site_reboot(event) && event.start > split.start &&
+                                             event.start < split.end;
+                                    })
+                    ? 1
+                    : 0;
+    }
+  }
+  EXPECT_GE(splits, 5);
+}
+
 TEST(Draw, SurgesSpanTheDocumentedRange) {
   std::set<int> cores;
   std::set<int> mtus;
