@@ -8,7 +8,10 @@ install(FILES deploy/alerts.yml deploy/dashboard.json DESTINATION ${CMAKE_INSTAL
 install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system)
 install(FILES deploy/sysusers.conf DESTINATION lib/sysusers.d RENAME ranpool.conf)
 install(FILES deploy/sysctl.conf DESTINATION lib/sysctl.d RENAME 60-ranpool.conf)
-install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})
+# As in the repository, so that the links between them work.
+install(FILES README.md CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(FILES deploy/copyright DESTINATION ${CMAKE_INSTALL_DOCDIR})
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR})

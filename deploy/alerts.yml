@@ -36,7 +36,7 @@ groups:
         for: 10s
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} does not answer"
+          summary: "{{ or $labels.member \"The run\" }} does not answer at {{ $labels.instance }}"
       - alert: RanpoolSingleCopy
         # A block has one copy for microseconds in the ordinary way, so a scrape can catch a few.
         expr: min_over_time(ranpool_single_copy_blocks[15s]) > 0 and rate(ranpool_code_blocks_decoded_total[15s]) == 0 or min_over_time(ranpool_single_copy_blocks[15s]) > 100

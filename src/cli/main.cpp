@@ -1,3 +1,5 @@
+#include <sys/resource.h>
+
 #include <CLI/CLI.hpp>
 #include <cstdio>
 
@@ -5,6 +7,21 @@
 #include "cli/commands.h"
 
 namespace {
+
+bool is_want_of_memory(const std::exception& error) {
+  const auto* system = dynamic_cast<const std::system_error*>(&error);
+  return dynamic_cast<const std::bad_alloc*>(&error) != nullptr ||
+         (system != nullptr && system->code() == std::errc::not_enough_memory);
+}
+
+void tell_of_address_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) return;
+  std::fprintf(stderr,
+               "ranpool: `ulimit -v` allows %.3g GB of addresses, and each node reserves far more than it "
+               "ever uses. Lift that limit, and limit real memory instead, as with systemd's MemoryMax\n",
+               static_cast<double>(limit.rlim_cur) / (1 << 30));
+}
 
 int run(int argc, char** argv) {
   using namespace ranpool::cli;
@@ -27,6 +44,7 @@ int run(int argc, char** argv) {
     return kBadInput;
   } catch (const std::exception& error) {
     std::fprintf(stderr, "ranpool: %s\n", error.what());
+    if (is_want_of_memory(error)) tell_of_address_limit();
     return kCouldNotRun;
   }
 }

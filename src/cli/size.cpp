@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cmath>
+#include <future>
 
 #include "base/error.h"
 #include "cli/commands.h"
@@ -45,6 +46,7 @@ sizing::Options options_for(const rig::Scenario& scenario, const Arguments& argu
       .racks = settings.domains};
   options.carriers = settings.real_carriers();
   options.site_gbps = settings.site_gbps;
+  options.port_gbps = settings.port_gbps;
   options.margin = arguments.margin_percent / 100;
   options.final_runs = arguments.runs;
   // A large network's runs cost more, and differ less.
@@ -54,9 +56,12 @@ sizing::Options options_for(const rig::Scenario& scenario, const Arguments& argu
 
 /// One a core, as far as half of the memory holds their histories.
 int default_jobs(const rig::Scenario& scenario) {
+  // Measured on sizes that fail, which take the most: the nodes' own memory, and then what they record.
+  constexpr double kBytesPerCarrier = 1.1e6;
   constexpr double kBytesPerCarrierSecond = 2e6;
   const double each =
-      50e6 + kBytesPerCarrierSecond * scenario.settings.real_carriers() * rig::seconds(scenario.duration);
+      100e6 + scenario.settings.real_carriers() *
+                  (kBytesPerCarrier + kBytesPerCarrierSecond * rig::seconds(scenario.duration));
   const double memory =
       static_cast<double>(sysconf(_SC_PHYS_PAGES)) * static_cast<double>(sysconf(_SC_PAGESIZE));
   return static_cast<int>(std::clamp(memory / 2 / each, 1.0, static_cast<double>(rig::usable_cores())));
@@ -71,16 +76,20 @@ void make_folder(const std::filesystem::path& folder) {
 
 ExitStatus status_of(const rig::Scenario& scenario, const sizing::Verdict& check) {
   if (!check.held) {
-    fmt::print(stderr, "This size failed {} of {} runs, and more did not help: {}.\n", check.failures,
-               check.runs, check.note);
+    fmt::print(stderr, "No size held. The last that was tried failed, and more did not help: {}.\n",
+               check.note);
     return kBroken;
   }
-  if (check.size.site_gbps == scenario.settings.site_gbps) return kOk;
-  fmt::print(
-      stderr,
-      "One site's link is the limit: this size holds only if fronthaul.site_gbps rises from {:g} to {:g}.\n",
-      scenario.settings.site_gbps, check.size.site_gbps);
-  return kBroken;
+  ExitStatus status = kOk;
+  const auto compare = [&](const char* what, const char* key, double has, double needs) {
+    if (has == needs) return;
+    fmt::print(stderr, "{} is the limit: this size holds only if {} rises from {:g} to {:g}.\n", what, key,
+               has, needs);
+    status = kBroken;
+  };
+  compare("One site's link", "fronthaul.site_gbps", scenario.settings.site_gbps, check.size.site_gbps);
+  compare("A server's port", "pool.port_gbps", scenario.settings.port_gbps, check.size.port_gbps);
+  return status;
 }
 
 ExitStatus run_size(const Arguments& arguments) {
@@ -102,28 +111,29 @@ ExitStatus run_size(const Arguments& arguments) {
   options.on_verdict = [&, start = std::chrono::steady_clock::now()](std::string_view step,
                                                                      const sizing::Verdict& verdict) {
     steps.push_back({std::string(step), verdict});
-    fmt::print(stderr, "{:4.0f} s  {:11}  {}: {} {} of {}{}\n",
-               std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count(), step,
-               sizing::describe(verdict.size), verdict.held ? "holds in" : "fails in",
-               verdict.held ? verdict.runs - verdict.failures : verdict.failures, verdict.runs,
-               verdict.held ? "" : " (" + verdict.note + ")");
+    fmt::print(
+        stderr, "{:4.0f} s  {:11}  {}: {}\n",
+        std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count(), step,
+        sizing::describe(verdict.size),
+        verdict.held ? fmt::format("holds over {} runs", verdict.runs) : "fails (" + verdict.note + ")");
   };
   sizing::Runs runs([&](const sizing::Size& size,
                         int run) { return sizing::play(sizing::with_a_loss(scenario, size, run)); },
                     jobs);
+  // Beside the search, whose steps leave cores idle.
+  auto boxes = std::async(std::launch::async, [&] {
+    return sizing::size_boxes(runs, scenario.settings.sites, (options.search_runs + 1) / 2,
+                              [&](int site, int cores, int run) {
+                                return sizing::play(sizing::site_alone(scenario, site, cores, run));
+                              });
+  });
   const sizing::Answer answer = sizing::find_size(runs, options);
   if (!answer.size) {
     fmt::print(stderr, "No size held, so something other than cores and link rates is in the way: {}.\n",
                answer.check.note);
     return kBroken;
   }
-  fmt::print(stderr, "Sizing a box for each of {} sites, to compare.\n", scenario.settings.sites);
-  const std::vector<int> boxes = sizing::size_boxes(
-      runs, scenario.settings.sites, (options.search_runs + 1) / 2, [&](int site, int cores, int run) {
-        return sizing::play(sizing::site_alone(scenario, site, cores, run));
-      });
-
-  const auto summary = sizing::summarise(scenario, options, answer, boxes);
+  const auto summary = sizing::summarise(scenario, options, answer, boxes.get());
   fmt::print("{}\n", summary.dump(2));
   if (!arguments.out.empty()) {
     rig::write_text(arguments.out / "size.json", summary.dump(2) + "\n");

@@ -11,5 +11,5 @@ for name in server@ site@ upper@ switch; do
 done
 
 shipped=$(sed '/^#/d; /^$/d; s/ = /=/' "$prefix/lib/sysctl.d/60-ranpool.conf" | sort)
-advised=$(grep -oP '\bnet\.[\w.]+=\d+' "$prefix/share/doc/ranpool/transports.md" | sort -u)
+advised=$(grep -oP '\bnet\.[\w.]+=\d+' "$prefix/share/doc/ranpool/docs/transports.md" | sort -u)
 [[ $shipped == "$advised" ]] || fail "60-ranpool.conf sets"$'\n'"$shipped"$'\n'"but the runbook says"$'\n'"$advised"

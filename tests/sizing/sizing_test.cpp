@@ -17,6 +17,7 @@ struct Network {
   double gbps = 37;
   double site_gbps = 5;
   double spread = 0;
+  double office_gbps = 0;  ///< over the ports of the servers that are left
   Options options{.carriers = 400, .site_gbps = 25};
 
   Trial play(const Size& size, int run) const {
@@ -24,6 +25,8 @@ struct Network {
     const double more = 1 + spread * std::pow(random.uniform(), 8);
     if (options.shapes.surviving_cores(size) < cores * more) return {false, "few cores"};
     if (size.gbps < gbps * more) return {false, "slow link"};
+    if (size.port_gbps * options.shapes.surviving_servers(size.servers) < office_gbps)
+      return {false, "slow port"};
     return {size.site_gbps >= site_gbps, "slow site", cores / 2, gbps / 2};
   }
   Answer answer(int jobs = 1) const {
@@ -85,6 +88,36 @@ TEST(Sizing, NamesOneSitesLinkWhenThatIsTheLimit) {
   }
 }
 
+TEST(Sizing, NamesThePortAndBuysNoServersForTheirPorts) {
+  Network network{.cores = 20, .office_gbps = 600};
+  network.options.shapes = {.most_cores = 16, .whole_only = true};
+  const auto summary = summarise(parse_scenario("{}"), network.options, network.answer(), {1, 2});
+  EXPECT_EQ(summary["servers"], 3);
+  EXPECT_EQ(summary["port_gbps"], 400);
+  EXPECT_EQ(summary["limits"]["port_gbps"]["by"], "a server's port");
+  EXPECT_NEAR(summary["limits"]["port_gbps"]["least"].get<double>(), 306, 7);
+}
+
+TEST(Sizing, JudgesRefusalsOverAllOfAStepsRunsTogether) {
+  const Network network;
+  const auto with_refusals = [&](int one_run_in, double share) {
+    Runs runs(
+        [&](const Size& size, int run) {
+          Trial trial = network.play(size, run);
+          // More servers would mend it.
+          if (run % one_run_in == 0 && size.cores() < 200) trial.refused = share;
+          return trial;
+        },
+        2);
+    return find_size(runs, network.options);
+  };
+  const Answer one_block = with_refusals(10, 1.1 * kMostRefused);
+  EXPECT_EQ(one_block.size, network.answer().size);
+  EXPECT_TRUE(one_block.check.held);
+  EXPECT_EQ(one_block.check.failures, 6) << "and says so";
+  EXPECT_GE(with_refusals(2, 1.1 * kMostRefused).size.value().cores(), 200);
+}
+
 TEST(Sizing, SaysWhatNoSizeMends) {
   Runs never([](const Size&, int) -> Trial { throw InputError("impossible"); }, 2);
   const Answer none = find_size(never, {});
@@ -102,7 +135,8 @@ TEST(Sizing, SaysWhatNoSizeMends) {
   EXPECT_EQ(answer.check.failures, 6);
   EXPECT_EQ(answer.size, network.answer().size);
   EXPECT_THAT(page(summarise(parse_scenario("{}"), network.options, answer, {100, 200}), {}),
-              testing::AllOf(HasSubstr("54 of 60"), HasSubstr("&lt;flaw>"), HasSubstr("fewer cores")));
+              testing::AllOf(HasSubstr("54 of 60"), HasSubstr("&lt;flaw>"), HasSubstr("fewer cores"),
+                             HasSubstr("<h1>No size held"), HasSubstr("carrier.tdd is not set")));
 }
 
 TEST(Sizing, EachSiteGetsABoxForItsOwnLoad) {
@@ -136,15 +170,15 @@ TEST(Trials, LoseEveryServerOrRackInTurnOnSeedsOfTheirOwn) {
 TEST(Trials, TellEnoughFromTooLittleInTheSimulator) {
   const Scenario scenario = parse_scenario("{sites: 3, duration_s: 0.4}");
   const Trial ample = play(with_a_loss(scenario, {3, 8, 100, 25}, 0));
-  EXPECT_TRUE(ample.held) << ample.note;
-  EXPECT_THAT(play(with_a_loss(scenario, {3, 8, 0.5, 25}, 0)).note, HasSubstr("refused"));
+  EXPECT_LE(ample.strain(), 1) << ample.note;
+  EXPECT_GT(play(with_a_loss(scenario, {3, 8, 0.5, 25}, 0)).refused, kMostRefused);
 }
 
 TEST(Trials, BlameNoSizeForTheChannel) {
   const Scenario faded =
       parse_scenario("{sites: 1, duration_s: 0.2, events: [{at_s: 0, do: fade, sites: 0, db: 2}]}");
   const Trial trial = play(site_alone(faded, 0, 4, 0));
-  EXPECT_TRUE(trial.held) << trial.note;
+  EXPECT_LE(trial.strain(), 1) << trial.note;
 }
 
 TEST(Trials, ASiteAloneHasItsOwnLoadAndItsOwnSurges) {
@@ -157,7 +191,7 @@ TEST(Trials, ASiteAloneHasItsOwnLoadAndItsOwnSurges) {
     EXPECT_EQ(alone.events.size(), site == 2 || site == 3 ? 1 : 0);
   }
   EXPECT_NEAR(load / 8, scenario.traffic.uplink_load, 1e-6);
-  EXPECT_FALSE(play(site_alone(scenario, 2, 1, 0)).held);
+  EXPECT_GT(play(site_alone(scenario, 2, 1, 0)).strain(), 1);
 }
 
 }  // namespace

@@ -171,8 +171,14 @@ Scenario load_playable_scenario(const fs::path& file, const std::vector<std::str
         "are for `ranpool configure`");
   }
   for (const Event& event : scenario.events) {
-    if (event.end != kNever && event.end - event.start > kDay)
-      throw InputError("for_s is at most 86400 here");
+    // The run waits for a fault's end, so that the pool can drain.
+    constexpr Nanos kLongestWait = millis(10'000);
+    if (event.end == kNever || event.end <= scenario.duration + kLongestWait) continue;
+    throw InputError(fmt::format(
+        "the event at {:g} s lasts until {:g} s, and the traffic ends at {:g} s. A run waits at most {:g} s "
+        "for an event: lower its for_s, or leave it out to end with the traffic",
+        static_cast<double>(event.start) / form::kSeconds, static_cast<double>(event.end) / form::kSeconds,
+        static_cast<double>(scenario.duration) / form::kSeconds, kLongestWait / form::kSeconds));
   }
   return scenario;
 }

@@ -17,15 +17,16 @@ constexpr const char* kPage = R"(<!DOCTYPE html>
 <html lang="en"><head><meta charset="utf-8"><meta name="viewport" content="width=device-width, initial-scale=1">
 <meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
 <title>ranpool size</title><style>{style} th, td {{ text-align: left; }}</style></head><body>
-<h1>{servers} servers of {cores} cores, and {gbps:g} Gbit/s of fronthaul</h1>
-<p class="verdict">For {carriers} carriers, with {survives} lost and a margin of {margin:g}%. Each site's own link is {site_gbps:g} Gbit/s.</p>
+<h1>{heading}</h1>
+<p class="verdict">{nearest}For {carriers} carriers, with {survives} lost and a margin of {margin:g}%. Each site's own link is {site_gbps:g} Gbit/s, and each server's port {port_gbps:g}.</p>
 <p class="note">Simulated. Play sized.yaml live on your own servers before you buy.</p>
 <h2>Confidence</h2><div class="card">{confidence}</div>
 <h2>What limits each figure</h2><div class="card"><table>
 <tr><th>figure</th><th>answer</th><th>least, without margin</th><th>limited by</th><th>evidence</th></tr>{limits}</table></div>
+<h2>What it assumed</h2><div class="card"><table>{assumed}</table></div>
 <h2>Against a box at each site</h2><div class="card">{saving}</div>
 <details><summary>Every size that was tried</summary><div class="card"><table>
-<tr><th>step</th><th>size</th><th>runs held</th><th>first failure</th></tr>{steps}</table></div></details>
+<tr><th>step</th><th>size</th><th>held</th><th>runs that held by themselves</th><th>why not</th></tr>{steps}</table></div></details>
 </body></html>
 )";
 
@@ -48,6 +49,11 @@ std::string confidence_of(const Json& confidence) {
       "So with 95% confidence it holds in at least {:.1f}% of such runs.</p>",
       confidence["held"].get<int>(), confidence["runs"].get<int>(), confidence["run_s"].get<double>(),
       100 * confidence["assured_share"].get<double>());
+  html += fmt::format(
+      "<p>Over all of them, {:.2g}% of PRBs were refused and {:.2g}% of downlink slots were blank. The "
+      "limits are {:g}% and {:g}%.</p>",
+      100 * confidence["refused_prb_share"].get<double>(),
+      100 * confidence["downlink_blank_share"].get<double>(), 100 * kMostRefused, 100 * kMostBlank);
   if (confidence.contains("failure"))
     html += "<p class=\"bad\">No larger size mended this: " + escaped(confidence["failure"]) + ".</p>";
   return html;
@@ -62,7 +68,8 @@ std::string limits_of(const Json& summary) {
   };
   return line("Pool cores", "pool_cores", " after the loss") +
          line("Shared link, Gbit/s", "fronthaul_gbps", "") +
-         line("Each site's link, Gbit/s", "site_gbps", "");
+         line("Each site's link, Gbit/s", "site_gbps", "") +
+         line("Each server's port, Gbit/s", "port_gbps", "");
 }
 
 std::string saving_of(const Json& summary) {
@@ -87,13 +94,21 @@ std::string saving_of(const Json& summary) {
 std::string page(const Json& summary, const std::vector<Step>& steps) {
   std::string tried;
   for (const auto& [name, verdict] : steps) {
-    tried += row({name, describe(verdict.size),
-                  fmt::format("{} of {}", verdict.runs - verdict.failures, verdict.runs), verdict.note});
+    tried += row({name, describe(verdict.size), verdict.held ? "yes" : "no",
+                  fmt::format("{} of {}", verdict.runs - verdict.failures, verdict.runs),
+                  verdict.held ? "" : verdict.note});
   }
+  std::string assumed;
+  for (const auto& [subject, text] : summary["assumed"].items()) assumed += row({subject, text});
+  const std::string size =
+      fmt::format("{} servers of {} cores, and {:g} Gbit/s of fronthaul", summary["servers"].dump(),
+                  summary["cores_per_server"].dump(), summary["fronthaul_gbps"].get<double>());
+  const bool held = summary["held"];
   using fmt::arg;
   return fmt::format(
-      fmt::runtime(kPage), arg("style", kStyle), arg("servers", summary["servers"].dump()),
-      arg("cores", summary["cores_per_server"].dump()), arg("gbps", summary["fronthaul_gbps"].get<double>()),
+      fmt::runtime(kPage), arg("style", kStyle), arg("heading", held ? size : "No size held"),
+      arg("nearest", held ? "" : "The last that was tried, and failed, is " + size + ". "),
+      arg("assumed", assumed), arg("port_gbps", summary["port_gbps"].get<double>()),
       arg("carriers", summary["carriers"].dump()), arg("survives", summary["survives"].get<std::string>()),
       arg("margin", 100 * summary["margin"].get<double>()),
       arg("site_gbps", summary["site_gbps"].get<double>()),

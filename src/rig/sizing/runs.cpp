@@ -1,5 +1,7 @@
 #include "rig/sizing/runs.h"
 
+#include <fmt/core.h>
+
 #include <atomic>
 #include <memory>
 
@@ -7,6 +9,67 @@
 #include "rig/check/parallel.h"
 
 namespace ranpool::rig::sizing {
+namespace {
+
+// No one run counts for more than this many times a limit, or the search would follow the rarest burst.
+constexpr double kMostWeight = 4;
+
+class Tally {
+ public:
+  explicit Tally(const Batch& batch) : batch_(batch) {}
+
+  void add(int run, const Trial& trial) {
+    ++verdict_.runs;
+    verdict_.failures += trial.strain() > 1 ? 1 : 0;
+    if (!trial.sound && verdict_.unsound++ == 0) verdict_.note = trial.note;
+    verdict_.refused += trial.refused;
+    verdict_.blank += trial.blank;
+    refused_ += std::min(trial.refused / kMostRefused, kMostWeight);
+    blank_ += std::min(trial.blank / kMostBlank, kMostWeight);
+    for (const auto& [cause, count] : trial.refused_for) causes_[cause] += count;
+    if (trial.strain() <= worst_) return;
+    worst_ = trial.strain();
+    verdict_.worst = run;
+  }
+
+  bool may_hold() const {
+    return verdict_.unsound <= batch_.may_be_unsound && std::max(refused_, blank_) <= allowed();
+  }
+
+  Verdict verdict(const Size& size) {
+    Verdict verdict = verdict_;
+    verdict.size = size;
+    verdict.held = may_hold();
+    verdict.refused /= verdict.runs;
+    verdict.blank /= verdict.runs;
+    if (verdict.unsound > batch_.may_be_unsound) return verdict;
+    if (refused_ > allowed()) {
+      verdict.note = fmt::format("{:.2g}% of PRBs were refused{}", 100 * verdict.refused, main_cause());
+    } else if (blank_ > allowed()) {
+      verdict.note = fmt::format("{:.2g}% of downlink slots were blank", 100 * verdict.blank);
+    }
+    return verdict;
+  }
+
+ private:
+  double allowed() const { return batch_.share_of_limits * batch_.count; }
+
+  std::string main_cause() {
+    // A site's own limit only follows the servers' refusals.
+    causes_.erase("plan_limit");
+    const auto most = std::ranges::max_element(causes_, {}, [](const auto& cause) { return cause.second; });
+    return most == causes_.end() || most->second == 0 ? "" : ", mostly for the cause `" + most->first + "`";
+  }
+
+  const Batch& batch_;
+  Verdict verdict_;
+  double refused_ = 0;
+  double blank_ = 0;
+  double worst_ = -1;
+  std::map<std::string, std::int64_t> causes_;
+};
+
+}  // namespace
 
 Trial Runs::play(const Size& size, int run) {
   {
@@ -34,18 +97,20 @@ void Runs::for_each(int count, const std::function<bool(int)>& work) {
 }
 
 Verdict Runs::judge(const Size& size, const Batch& batch) {
-  std::atomic<int> failures = 0;
-  for_each(batch.count,
-           [&](int index) { return play(size, batch.first + index).held || ++failures <= batch.may_fail; });
-  Verdict verdict{.size = size};
-  for (; verdict.runs < batch.count && verdict.failures <= batch.may_fail; ++verdict.runs) {
-    const Trial trial = play(size, batch.first + verdict.runs);
-    if (trial.held || verdict.failures++ > 0) continue;
-    verdict.first_failure = batch.first + verdict.runs;
-    verdict.note = trial.note;
-  }
-  verdict.held = verdict.failures <= batch.may_fail;
-  return verdict;
+  // In the order in which they end, this only spares work. The verdict takes them in the order of their
+  // numbers.
+  Tally so_far(batch);
+  std::mutex tallying;
+  for_each(batch.count, [&](int index) {
+    const Trial trial = play(size, batch.first + index);
+    const std::scoped_lock lock(tallying);
+    so_far.add(index, trial);
+    return batch.plays_all || so_far.may_hold();
+  });
+  Tally tally(batch);
+  for (int run = batch.first; run < batch.first + batch.count && (batch.plays_all || tally.may_hold()); ++run)
+    tally.add(run, play(size, run));
+  return tally.verdict(size);
 }
 
 }  // namespace ranpool::rig::sizing

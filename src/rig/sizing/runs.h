@@ -13,17 +13,23 @@ namespace ranpool::rig::sizing {
 struct Verdict {
   Size size;
   bool held = false;
-  int runs = 0;  ///< up to the failure that decided it
-  int failures = 0;
-  int first_failure = -1;  ///< its run number
-  std::string note;        ///< and its reason
+  int runs = 0;      ///< up to the one that decided it
+  int failures = 0;  ///< runs that, each by itself, were not held
+  int unsound = 0;   ///< those of them that broke a promise or left load unplayed
+  /// Means over the runs.
+  double refused = 0;
+  double blank = 0;
+  int worst = -1;    ///< the number of the most strained run
+  std::string note;  ///< why it did not hold
 };
 
-/// Some runs, by number, and how many of them may fail.
+/// Some runs, by number. Refusals and blank slots are judged over all of them together.
 struct Batch {
   int first = 0;
   int count = 1;
-  int may_fail = 0;
+  int may_be_unsound = 0;
+  double share_of_limits = 1;  ///< that the means may reach
+  bool plays_all = false;
 };
 
 /// Plays runs for any number of threads, `jobs` at a time, and none twice.
@@ -34,7 +40,7 @@ class Runs {
   Runs(Player player, int jobs) : player_(std::move(player)), jobs_(jobs), free_(jobs) {}
 
   Trial play(const Size& size, int run);
-  /// Stops once too many have failed.
+  /// Stops once the verdict is certain to be against.
   Verdict judge(const Size& size, const Batch& batch);
   /// Calls `work(index)` for each index below `count` in rising order, as one of the jobs, until one returns
   /// false.

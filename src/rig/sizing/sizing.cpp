@@ -16,6 +16,14 @@ constexpr int kMostChecks = 12;
 constexpr double kLeastGbps = 0.01;
 constexpr double kPlentyGbps = 100'000;
 constexpr double kPlentySiteGbps = 400;
+constexpr std::array kPortRates = {10.0, 25.0, 50.0, 100.0, 200.0, 400.0, 800.0, 1600.0};
+// So that single runs hold too, and not only their mean.
+constexpr double kFinalShareOfLimits = 0.2;
+
+double port_above(double gbps) {
+  const auto* next = std::ranges::upper_bound(kPortRates, gbps);
+  return next == kPortRates.end() ? 2 * gbps : *next;
+}
 
 double to_three_digits(double value) {
   const double scale = std::pow(10, std::max(0.0, 2 - std::floor(std::log10(value))));
@@ -39,10 +47,15 @@ class Search {
     found.site_link = site_link.get();
 
     const double more = 1 + options_.margin;
-    Size size{.gbps = to_three_digits(found.link.least * more), .site_gbps = options_.site_gbps};
+    Size size{.gbps = to_three_digits(found.link.least * more),
+              .site_gbps = options_.site_gbps,
+              .port_gbps = options_.port_gbps};
     if (found.site_link && found.site_link->least > size.site_gbps)
       size.site_gbps = to_three_digits(found.site_link->least * more);
     size = options_.shapes.keeping(static_cast<int>(std::lround(found.cores.least * more)), size);
+    found.port = least_port(size);
+    if (found.port && found.port->least > size.port_gbps)
+      size.port_gbps = port_above(found.port->least * more);
     found.check = check(size);
     found.size = found.check.size;
     return found;
@@ -67,8 +80,9 @@ class Search {
   Verdict find_plenty() {
     double cores = 8 + options_.carriers / 8.0;
     for (int doublings = 0;; ++doublings, cores *= 2) {
-      plenty_ =
-          keeping(cores, {.gbps = kPlentyGbps, .site_gbps = std::max(kPlentySiteGbps, options_.site_gbps)});
+      plenty_ = keeping(cores, {.gbps = kPlentyGbps,
+                                .site_gbps = std::max(kPlentySiteGbps, options_.site_gbps),
+                                .port_gbps = std::max(kPortRates.back(), options_.port_gbps)});
       Verdict verdict = judge("plenty", plenty_, batch_);
       if (verdict.held || doublings == kMostDoublings) return verdict;
     }
@@ -97,9 +111,9 @@ class Search {
     return need;
   }
 
-  Need least_rate(std::string_view step, double Size::*rate, double guess) {
+  Need least_rate(std::string_view step, double Size::*rate, double guess, const Size& otherwise) {
     Need need = least(step, kLeastGbps, guess, plenty_.*rate, [&](double gbps) {
-      Size size = plenty_;
+      Size size = otherwise;
       size.*rate = to_three_digits(gbps);
       return size;
     });
@@ -109,42 +123,63 @@ class Search {
 
   /// Bursts add to the mean as the square root of it.
   Need least_link(const Trial& sample) {
-    return least_rate("shared link", &Size::gbps, sample.gbps + 2 * std::sqrt(sample.gbps));
+    return least_rate("shared link", &Size::gbps, sample.gbps + 2 * std::sqrt(sample.gbps), plenty_);
   }
 
   std::optional<Need> least_site_link() {
     Size size = plenty_;
     size.site_gbps = to_three_digits(options_.site_gbps / (1 + options_.margin));
     if (judge("site link", size, batch_).held) return std::nullopt;
-    return least_rate("site link", &Size::site_gbps, options_.site_gbps);
+    return least_rate("site link", &Size::site_gbps, options_.site_gbps, plenty_);
   }
 
-  /// A step more of whatever lets the failed run hold when there is plenty of it. Nothing if nothing does.
+  /// A port carries its server's share, so it is judged with the servers that are to be bought.
+  std::optional<Need> least_port(Size size) {
+    size.gbps = plenty_.gbps;
+    size.site_gbps = plenty_.site_gbps;
+    size.port_gbps = to_three_digits(options_.port_gbps / (1 + options_.margin));
+    if (judge("port", size, batch_).held) return std::nullopt;
+    size.port_gbps = plenty_.port_gbps;
+    if (!judge("port", size, batch_).held) return std::nullopt;
+    return least_rate("port", &Size::port_gbps, options_.port_gbps, size);
+  }
+
+  /// A step more of the first thing that relieves the worst run when there is much more of it. Nothing if
+  /// nothing does.
   std::optional<Size> grown(const Verdict& failed) {
     const Size& size = failed.size;
-    const int cores = options_.shapes.surviving_cores(size);
-    const auto with = [&](int kept, double gbps, double site_gbps) {
-      return options_.shapes.keeping(kept, {0, 0, to_three_digits(gbps), to_three_digits(site_gbps)});
+    const auto with = [&](double cores, double gbps, double site_gbps = 1) {
+      Size larger = size;
+      larger.gbps = to_three_digits(size.gbps * gbps);
+      larger.site_gbps = to_three_digits(size.site_gbps * site_gbps);
+      const double kept = std::ceil(options_.shapes.surviving_cores(size) * cores);
+      return cores == 1 ? larger : options_.shapes.keeping(static_cast<int>(kept), larger);
     };
-    const int next = static_cast<int>(std::ceil(cores * kGrowth));
-    const std::array<std::pair<Size, Size>, 4> plenty_and_step = {
-        {{with(cores, plenty_.gbps, size.site_gbps), with(cores, size.gbps * kGrowth, size.site_gbps)},
-         {with(2 * cores, size.gbps, size.site_gbps), with(next, size.gbps, size.site_gbps)},
-         {with(2 * cores, plenty_.gbps, size.site_gbps), with(next, size.gbps * kGrowth, size.site_gbps)},
-         {with(2 * cores, plenty_.gbps, plenty_.site_gbps),
-          with(cores, size.gbps, size.site_gbps * kGrowth)}}};
+    const auto with_ports = [&](double gbps) {
+      Size larger = size;
+      larger.port_gbps = gbps;
+      return larger;
+    };
+    // Ports come before cores, since more servers bring more ports too.
+    const std::array<std::pair<Size, Size>, 5> much_and_step = {
+        {{with(1, 1.5), with(1, kGrowth)},
+         {with_ports(4 * size.port_gbps), with_ports(port_above(size.port_gbps))},
+         {with(2, 1), with(kGrowth, 1)},
+         {with(2, 4), with(kGrowth, kGrowth)},
+         {with(2, 4, 4), with(1, 1, kGrowth)}}};
+    const double relieved = std::min(1.0, runs_.play(size, failed.worst).strain() / 4);
     const auto helps = [&](int index) {
-      return runs_.play(plenty_and_step[index].first, failed.first_failure).held;
+      return runs_.play(much_and_step[index].first, failed.worst).strain() <= relieved;
     };
-    runs_.for_each(plenty_and_step.size(), [&](int index) { return !helps(index); });
-    for (int index = 0; index < std::ssize(plenty_and_step); ++index) {
-      if (helps(index)) return plenty_and_step[index].second;
+    runs_.for_each(much_and_step.size(), [&](int index) { return !helps(index); });
+    for (int index = 0; index < std::ssize(much_and_step); ++index) {
+      if (helps(index)) return much_and_step[index].second;
     }
     return std::nullopt;
   }
 
   Verdict check(Size size) {
-    Batch batch{options_.search_runs, options_.final_runs, 0};
+    Batch batch{options_.search_runs, options_.final_runs, 0, kFinalShareOfLimits};
     for (int round = 1; round < kMostChecks; ++round, batch.first += batch.count) {
       Verdict verdict = judge("final", size, batch);
       if (verdict.held) return verdict;
@@ -152,11 +187,8 @@ class Search {
       if (!larger) break;
       size = *larger;
     }
-    // More would not help, so all that is left is to say how often it fails.
-    batch.may_fail = batch.count;
-    Verdict verdict = judge("final", size, batch);
-    verdict.held = verdict.failures <= batch.count / 20;
-    return verdict;
+    // More would not help, so all that is left is to say how it fares.
+    return judge("final", size, {batch.first, batch.count, batch.count / 20, 1, true});
   }
 
   Runs& runs_;
@@ -184,7 +216,7 @@ std::vector<int> size_boxes(Runs& runs, int sites, int count,
     for (int cores = 1; cores <= kMostCores && boxes[site] == 0; cores += 1 + cores / 8) {
       int failures = 0;
       for (int run = 0; run < count && failures <= may_fail; ++run)
-        failures += play_box(site, cores, run).held ? 0 : 1;
+        failures += play_box(site, cores, run).strain() <= 1 ? 0 : 1;
       if (failures <= may_fail) boxes[site] = cores;
     }
     return true;

@@ -13,7 +13,8 @@ namespace ranpool::rig::sizing {
 struct Options {
   Shapes shapes;
   int carriers = 1;
-  double site_gbps = 0;  ///< what the sites have
+  double site_gbps = 0;    ///< what the sites have
+  double port_gbps = 100;  ///< what the servers have
   double margin = 0.2;
   /// Runs that judge each step of the search, and fresh ones that the answer must hold in.
   int search_runs = 16;
@@ -36,6 +37,8 @@ struct Answer {
   Need link;
   /// Only searched for if the sites' links, less the margin, are too slow.
   std::optional<Need> site_link;
+  /// The same for the ports of the servers that were chosen.
+  std::optional<Need> port;
   /// The final runs, none of which had a part in choosing the size.
   Verdict check;
 
@@ -43,9 +46,10 @@ struct Answer {
   double assured_share() const;
 };
 
-/// Bisects the cores and the link apart, to within 4%, for sizes that hold in three runs of four: a quantile
-/// repeats better than the worst case. Adds the margin. Then grows whatever makes a final run fail, until all
-/// of a fresh set hold. A search assumes that more never holds less, but the final runs do not.
+/// Bisects the cores and the link apart, to within 4%, for sizes that hold over a step's runs together: a
+/// mean repeats better than the worst case. Adds the margin, and finds the ports for those servers. Then
+/// grows whatever strains the worst final run, until a fresh set holds with room to spare. A search assumes
+/// that more never holds less, but the final runs do not.
 Answer find_size(Runs& runs, const Options& options);
 
 /// For each site, the cores of a box of its own that holds in three runs of four, or 0 if none does.

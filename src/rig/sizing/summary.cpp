@@ -36,6 +36,47 @@ Json site_limit(const Scenario& scenario, const Answer& answer) {
   return json;
 }
 
+Json port_limit(const Scenario& scenario, const Answer& answer) {
+  if (answer.port) return limit("a server's port", *answer.port, "nothing");
+  if (answer.size->port_gbps == scenario.settings.port_gbps)
+    return {{"by", "nothing"}, {"because", "the servers' ports hold, with the margin to spare"}};
+  return {{"by", "a server's port"}, {"because", "the final runs failed until the ports were faster"}};
+}
+
+Json assumptions(const Scenario& scenario) {
+  const protocol::Settings& settings = scenario.settings;
+  const Traffic& traffic = scenario.traffic;
+  const phy::Config& phy = settings.phy;
+  Json json;
+  json["network"] = fmt::format(
+      "{} sites with {} carriers of up to {} PRBs, all with {} receive streams, and up to {:g} km of fibre",
+      settings.sites, settings.real_carriers(), settings.prbs, phy.streams(),
+      static_cast<double>(settings.fibre_delay) / micros(5));
+  if (!scenario.inventory.sites.empty()) json["inventory"] = scenario.inventory.reading;
+  json["slots"] =
+      fmt::format("{}, with a deadline of {} us",
+                  scenario.tdd.pattern.empty() ? "uplink and downlink in every slot (carrier.tdd is not set)"
+                                               : "TDD " + scenario.tdd.pattern,
+                  settings.deadline / micros(1));
+  json["load"] =
+      fmt::format("{} up and {:.3g}% down, of all PRBs in all slots, as new data",
+                  traffic.trace.empty() ? fmt::format("{:.3g}%", 100 * traffic.uplink_load) : "a trace",
+                  100 * traffic.downlink_load);
+  json["traffic"] = fmt::format(
+      "{:g}% of PRBs in small blocks, and the rest in bursts of {:g} slots; SNR from {:g} to {:g} dB; {} "
+      "events",
+      100 * traffic.small_share, traffic.burst_slots, traffic.snr_low_db, traffic.snr_high_db,
+      scenario.events.size());
+  json["decoder"] = phy.kind == phy::Config::Kind::kLdpc
+                        ? fmt::format("LDPC, with up to {} iterations", phy.max_iterations)
+                        : fmt::format("{:g} us for a code block of 8448 bits", phy.us_per_block);
+  json["servers"] = fmt::format(
+      "the simulator's costs over {}, with simulation.slowdown {:g}, on hosts that {}",
+      scenario.transport == Transport::kUdp ? "UDP" : "DPDK", scenario.simulation.slowdown,
+      scenario.simulation.core_stalls || scenario.simulation.stalls_per_s > 0 ? "stall" : "never stall");
+  return json;
+}
+
 Json saving(const Options& options, const Size& size, const std::vector<int>& boxes) {
   const int cores = std::accumulate(boxes.begin(), boxes.end(), 0);
   const auto [smallest, largest] = std::ranges::minmax(boxes);
@@ -54,8 +95,8 @@ Json saving(const Options& options, const Size& size, const std::vector<int>& bo
 
 std::string describe(const Size& size) {
   const auto rate = [](double gbps) { return gbps >= 100'000 ? "any" : fmt::format("{:g}", gbps); };
-  return fmt::format("{} servers x {} cores, {} Gbit/s, {:g} a site", size.servers, size.cores_per_server,
-                     rate(size.gbps), size.site_gbps);
+  return fmt::format("{} servers x {} cores, {} Gbit/s, {:g} a site, {:g} a port", size.servers,
+                     size.cores_per_server, rate(size.gbps), size.site_gbps, size.port_gbps);
 }
 
 Json summarise(const Scenario& scenario, const Options& options, const Answer& answer,
@@ -66,8 +107,11 @@ Json summarise(const Scenario& scenario, const Options& options, const Answer& a
                      {"held", check.runs - check.failures},
                      {"run_s", seconds(scenario.duration)},
                      {"assured_share", answer.assured_share()}};
-  if (check.failures > 0) confidence["failure"] = check.note;
+  confidence["refused_prb_share"] = check.refused;
+  confidence["downlink_blank_share"] = check.blank;
+  if (!check.held) confidence["failure"] = check.note;
   return {{"mode", "simulated"},
+          {"held", check.held},
           {"carriers", options.carriers},
           {"servers", size.servers},
           {"cores_per_server", size.cores_per_server},
@@ -75,12 +119,15 @@ Json summarise(const Scenario& scenario, const Options& options, const Answer& a
           {"carriers_per_core", static_cast<double>(options.carriers) / size.cores()},
           {"fronthaul_gbps", size.gbps},
           {"site_gbps", size.site_gbps},
+          {"port_gbps", size.port_gbps},
           {"margin", options.margin},
           {"survives", options.shapes.racks == 0 ? "any one server" : "any one rack"},
           {"limits",
            {{"pool_cores", limit("cores", answer.cores, "the number of servers")},
             {"fronthaul_gbps", limit("shared link", answer.link, "nothing")},
-            {"site_gbps", site_limit(scenario, answer)}}},
+            {"site_gbps", site_limit(scenario, answer)},
+            {"port_gbps", port_limit(scenario, answer)}}},
+          {"assumed", assumptions(scenario)},
           {"confidence", confidence},
           {"box_at_each_site", saving(options, size, boxes)}};
 }

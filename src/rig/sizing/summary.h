@@ -19,7 +19,7 @@ struct Step {
 /// The summary for a person, with every size that was tried: one HTML file that needs no other.
 std::string page(const nlohmann::ordered_json& summary, const std::vector<Step>& steps);
 
-/// "3 servers x 4 cores, 10 Gbit/s, 25 a site"
+/// "3 servers x 4 cores, 10 Gbit/s, 25 a site, 100 a port"
 std::string describe(const Size& size);
 
 }  // namespace ranpool::rig::sizing

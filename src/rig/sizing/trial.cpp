@@ -32,6 +32,7 @@ void resize(protocol::Settings& settings, const Size& size) {
   settings.cores_per_server = size.cores_per_server;
   settings.link_gbps = size.gbps;
   settings.site_gbps = size.site_gbps;
+  settings.port_gbps = size.port_gbps;
 }
 
 std::vector<NodeId> victims(const protocol::Settings& settings, int run) {
@@ -96,7 +97,7 @@ Scenario site_alone(const Scenario& scenario, int site, int cores, int run) {
   // The protocol needs a second server for its copies. Its cores are not counted, and it takes no load.
   constexpr double kNoLink = 1000;
   protocol::Settings& settings = alone.settings;
-  resize(settings, {2, cores, kNoLink, kNoLink});
+  resize(settings, {2, cores, kNoLink, kNoLink, kNoLink});
   settings.sites = settings.uppers = 1;
   settings.domains = 0;
   settings.fibre_delay = 0;
@@ -113,14 +114,20 @@ Trial play(const Scenario& scenario) {
   sim::Simulator simulator(scenario);
   const Report report = simulator.check();
   auto reasons = report.json.at("not_held_because").get<std::vector<std::string>>();
-  // These are up to the channel and the traffic, and a short run of a small network meets them by chance.
   std::erase_if(reasons, [](const std::string& reason) {
-    return reason.find("first tries") != std::string::npos || reason.starts_with("no uplink block");
+    // The first two are up to the channel and the traffic, and a small network meets them by chance.
+    return std::ranges::any_of(std::array{"first tries", "no uplink block", "were refused", "were blank"},
+                               [&](const char* words) { return reason.find(words) != std::string::npos; });
   });
   if (!report.on_time) reasons.push_back(report.held_figures());
-  return {reasons.empty(), fmt::format("{}", fmt::join(reasons, "; ")),
+  const Report::Json& uplink = report.json.at("uplink");
+  return {reasons.empty(),
+          fmt::format("{}", fmt::join(reasons, "; ")),
           report.json.at("pool_busy_s").get<double>() / seconds(scenario.duration),
-          report.json.at("fronthaul").at("uplink_gbps").get<double>()};
+          report.json.at("fronthaul").at("uplink_gbps").get<double>(),
+          uplink.at("refused_prb_share").get<double>(),
+          report.json.at("downlink").at("blank_share").get<double>(),
+          uplink.at("refused_for").get<std::map<std::string, std::int64_t>>()};
 }
 
 }  // namespace ranpool::rig::sizing

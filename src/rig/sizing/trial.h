@@ -1,5 +1,7 @@
 #pragma once
 
+#include <limits>
+#include <map>
 #include <string>
 
 #include "rig/scenario/scenario.h"
@@ -10,23 +12,38 @@ namespace ranpool::rig::sizing {
 struct Size {
   int servers = 0;
   int cores_per_server = 0;
-  double gbps = 0;       ///< the shared link
-  double site_gbps = 0;  ///< each site's own
+  double gbps = 0;         ///< the shared link
+  double site_gbps = 0;    ///< each site's own
+  double port_gbps = 100;  ///< each server's and upper node's
 
   int cores() const { return servers * cores_per_server; }
   auto operator<=>(const Size&) const = default;
 };
 
+/// The shares that `held` allows.
+inline constexpr double kMostRefused = 0.001;
+inline constexpr double kMostBlank = 0.005;
+
 struct Trial {
-  bool held = false;
+  /// But for the two shares below, which one block can decide in a short run.
+  bool sound = false;
   std::string note;  ///< why not
   /// Means over the run, for first guesses.
   double busy_cores = 0;
   double gbps = 0;
+  double refused = 0;  ///< of PRBs
+  double blank = 0;    ///< of downlink slots
+  std::map<std::string, std::int64_t> refused_for = {};
+
+  /// Above 1 if the run by itself is not held.
+  double strain() const {
+    return sound ? std::max(refused / kMostRefused, blank / kMostBlank)
+                 : std::numeric_limits<double>::infinity();
+  }
 };
 
 /// The air time that a run needs. The model's traffic is the same throughout, so many short runs show more
-/// than a long one, if each is long enough that no single refusal decides it. That is `wanted`, if not 0.
+/// than a long one. That is `wanted`, if not 0.
 /// Events and traces are played whole.
 Nanos run_length(const Scenario& scenario, Nanos wanted);
 

@@ -116,6 +116,34 @@ TEST_F(Guards, OnlyConfigureTakesARunWithNoEnd) {
   }
 }
 
+TEST_F(Guards, AnEventMayNotKeepARunWaitingLongAfterItsTraffic) {
+  EXPECT_EQ(run({"ranpool", "simulate", scenario, "--out", path("out"), "--set",
+                 "events=[{at_s: 0, do: pause, node: server-0, for_s: 86400}]"}),
+            2);
+  EXPECT_THAT(text(), HasSubstr("lower its for_s"));
+}
+
+TEST_F(Guards, ALimitOnAddressesIsNamed) {
+#ifdef RANPOOL_SANITIZED
+  GTEST_SKIP() << "a sanitizer cannot start under such a limit";
+#endif
+  EXPECT_EQ(run({"sh", "-c", R"(ulimit -v 2000000 && exec "$@")", "sh", RANPOOL_PROGRAM, "simulate",
+                 "kestrel", "--out", path("out")}),
+            3);
+  EXPECT_THAT(text(), HasSubstr("ulimit -v"));
+}
+
+TEST_F(Guards, AnEditOfEitherConfigurationIsNeverIgnored) {
+  configure();
+  replace_in("pool/scenario.yaml", "users: 64", "users: 32");
+  ASSERT_EQ(run({"ranpool", "upgrade", path("pool")}), 0) << text();
+  EXPECT_THAT(text("pool/pool.yaml"),
+              testing::AllOf(HasSubstr("users: 32"), testing::Not(HasSubstr("seed"))));
+  replace_in("pool/pool.yaml", "users: 32", "users: 16");
+  EXPECT_EQ(dry_run("pool"), 2);
+  EXPECT_THAT(text(), HasSubstr("pool.yaml has been edited"));
+}
+
 TEST_F(Guards, OutputThatCannotBeWrittenIsAFailure) {
   EXPECT_EQ(run({"sh", "-c", R"("$0" scenario small >/dev/full)", RANPOOL_PROGRAM}), 3);
   EXPECT_THAT(text(), HasSubstr("cannot write"));
