@@ -28,19 +28,20 @@ Census::Census(protocol::Context& context, int site, Reorder& reorder, ServerLin
       servers_(servers),
       horizon_(context, site, servers, signs),
       round_(std::uint64_t{context.boot} << 32) {
-  for (const auto& [stream, user] : reorder_.aside_of(site)) {
+  for (const Stream stream : reorder_.aside_of(site)) {
     questions_[stream].limit = Holding::kNone;
-    trace_ = std::max(trace_, count_of(user.cursor) > 0 ? Trace::kPresentUsers : Trace::kEndedUsers);
+    trace_ = std::max(
+        trace_, count_of(reorder_.place(stream).cursor) > 0 ? Trace::kPresentUsers : Trace::kEndedUsers);
   }
 }
 
 // The site knows nothing of the users that are set aside.
 void Census::set_safe_until(Nanos time) {
-  if (reorder_.aside_of(site_).empty()) horizon_.advance(time);
+  if (!reorder_.has_aside(site_)) horizon_.advance(time);
 }
 
 void Census::end_users(Trace trace, bool new_users_wait) {
-  trace_ = reorder_.aside_of(site_).empty() ? trace : std::max(trace_, trace);
+  trace_ = reorder_.has_aside(site_) ? std::max(trace_, trace) : trace;
   new_users_wait_ = new_users_wait;
   const UserId users = context_.settings.users_per_site();
   for (UserId user = site_ * users; user < (site_ + 1) * users; ++user) {

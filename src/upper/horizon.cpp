@@ -77,7 +77,7 @@ bool Horizon::on_inventory(NodeId server, const protocol::Inventory& inventory, 
   if (inventory.asked.round != round_ || answered_.empty() || answered_[server.index()]) return true;
   note_intact(server, inventory.intact);
   const bool good = protocol::for_each_entry<protocol::BlockId>(blocks, [&](const protocol::BlockId& id) {
-    Copies& copies = held_.try_emplace({id.user, id.seq}, server).first->second;
+    Copies& copies = held_.try_emplace({id.user, id.seq}, Copies{server}).first->second;
     copies.two_domains |= context_.settings.apart(copies.holder, server);
   });
   answered_[server.index()] = good;

@@ -143,12 +143,25 @@ void Reorder::orphan(UserId id) {
   deliver_waiting(id, user);
 }
 
+std::vector<Reorder::Stream> Reorder::aside_of(int site) const {
+  const UserId users = context_.settings.users_per_site();
+  std::vector<Stream> streams;
+  std::transform(aside_from(site * users), aside_from((site + 1) * users), std::back_inserter(streams),
+                 [](const auto& entry) { return entry.first; });
+  return streams;
+}
+
+bool Reorder::has_aside(int site) const {
+  const UserId users = context_.settings.users_per_site();
+  return aside_from(site * users) != aside_from((site + 1) * users);
+}
+
 std::optional<Reorder::Stream> Reorder::set_aside(Stream stream, Seq held) {
   if (stream.is_aside()) return std::nullopt;
   const UserId id = stream.user;
   User& user = *find(id);
   const Seq next = first_seq(generation_of(user.cursor) + 1);
-  if (static_cast<std::size_t>(std::ranges::distance(aside_between(id, id + 1))) >= most_aside_ ||
+  if (static_cast<std::size_t>(std::distance(aside_from(id), aside_from(id + 1))) >= most_aside_ ||
       user.after > next || (held >= next && held != protocol::Holding::kNone))
     return std::nullopt;
   stream.generation = generation_of(user.cursor);

@@ -5,7 +5,6 @@
 #include <functional>
 #include <map>
 #include <optional>
-#include <ranges>
 #include <vector>
 
 #include "protocol/block_table.h"
@@ -72,11 +71,8 @@ class Reorder {
   /// Gives a place's orphan a cursor of its own, and the place to the next generation. Nothing if the
   /// application has no room, or if a later generation is in use. `held` is as for `skip_or_end`.
   std::optional<Stream> set_aside(Stream stream, Seq held);
-  /// Pairs of a Stream and its Place.
-  auto aside_of(int site) const {
-    const UserId users = context_.settings.users_per_site();
-    return aside_between(site * users, (site + 1) * users);
-  }
+  std::vector<Stream> aside_of(int site) const;
+  bool has_aside(int site) const;
 
  private:
   /// A holder that finds no place here releases the block again, and is answered then.
@@ -99,9 +95,8 @@ class Reorder {
 
   User* find(UserId user);
   User* find(Stream stream);
-  std::ranges::subrange<Aside::const_iterator> aside_between(UserId first, UserId last) const {
-    return {aside_.lower_bound({first, 0}), aside_.lower_bound({last, 0})};
-  }
+  /// The first of this place or a later one.
+  Aside::const_iterator aside_from(UserId user) const { return aside_.lower_bound({user, 0}); }
   bool may_deliver(const User& user) const;
   void deliver(const protocol::BlockId& id, User& user, Bytes block, const Holders& holders);
   void deliver_waiting(UserId id, User& user);

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Runs a pool whose slot 0 was 400 days ago, with nodes started by hand, on a small disk of its own.
 
-It must carry traffic both ways throughout, its disk use and its allocated and reserved memory must be flat over
-the second half of the time, and every node must then restart on a full disk, with its state and without.
+It must carry traffic both ways throughout, its disk use and its allocated and reserved memory must be flat
+over the second half of the time, and every node must then restart on a full disk, with its state and without.
 Exits with 1 if not.
 
 The disk is a tmpfs in a private mount namespace. Where the kernel allows none, the full disk is left out.

@@ -4,7 +4,6 @@
 #include <cstdlib>
 #include <functional>
 #include <map>
-#include <ranges>
 #include <vector>
 
 #include "base/random.h"
@@ -185,7 +184,8 @@ class Application final : public upper::Application {
   }
   std::vector<Seq> cursors_aside(UserId user) const override {
     std::vector<Seq> own;
-    if (aside.contains(user)) std::ranges::copy(aside.at(user) | std::views::values, std::back_inserter(own));
+    if (!aside.contains(user)) return own;
+    for (const auto& [generation, seq] : aside.at(user)) own.push_back(seq);
     return own;
   }
   std::span<const upper::DownlinkBlock> downlink(CarrierId carrier, Slot slot) override {
