@@ -72,7 +72,7 @@ TEST(Sizing, GrowsUntilRareRunsHoldWithAnyNumberOfJobs) {
   EXPECT_EQ(answer.check.failures, 0);
   EXPECT_GT(answer.assured_share(), 0.95);
   int failed = 0;
-  for (int run = 10'000; run < 11'000; ++run) failed += network.play(answer.size.value(), run).held ? 0 : 1;
+  for (int run = 10'000; run < 11'000; ++run) failed += network.play(answer.size.value(), run).sound ? 0 : 1;
   EXPECT_LT(failed, 50);
   EXPECT_EQ(network.answer(5).size, answer.size);
 }
