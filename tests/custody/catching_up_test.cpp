@@ -4,6 +4,9 @@
 namespace ranpool::custody {
 namespace {
 
+using testing::ElementsAre;
+using testing::IsEmpty;
+
 using CatchingUp = WholePool;
 
 TEST_F(CatchingUp, NothingIsFreedBeforeTheApplicationHasSynced) {

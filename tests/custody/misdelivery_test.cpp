@@ -4,6 +4,9 @@
 namespace ranpool::custody {
 namespace {
 
+using testing::ElementsAre;
+using testing::IsEmpty;
+
 class Repeats : public WholePool {
  protected:
   void deliver_everything_four_times() {
@@ -93,7 +96,7 @@ TEST(HeldMemory, HasOneCeilingForAllShardsAndForPartnersCopies) {
   };
   std::size_t taken = 0;
   for (Seq seq = 1; seq < 1500; ++seq) taken += is_taken(seq % 2, seq, 0, false) ? kBlockBytes : 0;
-  EXPECT_NEAR(taken, kCeiling, kCeiling / 50);
+  EXPECT_NEAR(taken, kCeiling, 0.02 * kCeiling);
   EXPECT_TRUE(is_taken(0, 0, slot_at(stage.now()), true));
 }
 

@@ -6,6 +6,9 @@
 namespace ranpool::custody {
 namespace {
 
+using testing::ElementsAre;
+using testing::IsEmpty;
+
 protocol::Settings four_servers() {
   protocol::Settings settings = fake::small_pool();
   settings.servers = 4;

@@ -8,8 +8,6 @@
 namespace ranpool::custody {
 
 using node::Counter;
-using testing::ElementsAre;
-using testing::IsEmpty;
 using Gap = fake::Application::Gap;
 
 inline constexpr NodeId kSite = NodeId::site(0);

@@ -94,6 +94,7 @@ class DisasterDraw {
   /// The network falls into two sides that may each serve. Nodes change sides, often while they reboot.
   void split() {
     std::vector<std::pair<NodeId, bool>> sides;
+    sides.reserve(settings_.servers + settings_.sites + settings_.uppers);
     const int first = dice_.below(settings_.servers);
     for (int i = 0; i < settings_.servers; ++i)
       sides.emplace_back(NodeId::server((first + i) % settings_.servers), dice_.chance(0.9) == (i % 4 < 2));
