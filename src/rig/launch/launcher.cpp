@@ -254,7 +254,8 @@ void Run::gather_facts() {
           counters.get(counter);
     }
   }
-  facts_.counters["rig_busiest_percent " + rig_load_.busiest()] = 100 * rig_load_.busy_share();
+  facts_.busiest_rig_thread = rig_load_.busiest();
+  facts_.busiest_rig_share = rig_load_.busy_share();
   NetworkStats network;
   for (std::size_t port = 0; port < fleet_.member(NodeId::the_switch()).sockets().size(); ++port) {
     memory.port_stats(port).report(facts_.fronthaul, network);
