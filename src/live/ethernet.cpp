@@ -42,17 +42,20 @@ void EthernetPort::send(const node::Envelope& envelope, Bytes datagram) {
 void EthernetPort::send_to(const Mac& to, NodeId from, Bytes datagram) {
   // From the shard's own address, so that switches learn where it is.
   const Mac own = Mac::of(from, static_cast<std::uint8_t>(queue_));
-  std::array<std::uint8_t, kEthernetHeaderBytes + kPieceHeaderBytes> headers{};
+  std::array<std::uint8_t, kEthernetHeaderBytes + kVlanTagBytes + kPieceHeaderBytes> headers{};
   WireWriter out(headers.data());
   out.put_bytes(to.bytes);
   out.put_bytes(own.bytes);
+  const auto tag = static_cast<std::uint16_t>(options_.priority << 13 | options_.vlan);
+  if (tag != 0) out.put(std::uint16_t{0x8100}, tag);
   out.put(kEcpriEtherType);
+  const std::size_t header_bytes = kEthernetHeaderBytes + (tag != 0 ? kVlanTagBytes : 0);
   // As long as over UDP, so that the switch emulator can pass it on by either.
   const std::size_t limit = options_.mtu - node::kIpUdpBytes;
-  if (datagram.size() <= limit) return add_frame(Bytes(headers).first(kEthernetHeaderBytes), datagram);
+  if (datagram.size() <= limit) return add_frame(Bytes(headers).first(header_bytes), datagram);
   for_each_piece(datagram, limit, [&](const PieceHeader& piece, Bytes part) {
-    std::ranges::copy(piece, &headers[kEthernetHeaderBytes]);
-    add_frame(headers, part);
+    std::ranges::copy(piece, &headers[header_bytes]);
+    add_frame(Bytes(headers).first(header_bytes + piece.size()), part);
   });
 }
 

@@ -10,6 +10,8 @@ namespace ranpool::live {
 
 inline constexpr std::uint16_t kEcpriEtherType = 0xAEFE;
 inline constexpr std::size_t kEthernetHeaderBytes = 14;
+inline constexpr std::size_t kVlanTagBytes = 4;
+inline constexpr std::uint16_t kVlanIdBits = 0xFFF;
 
 /// `02:00:SS:KK:NN:NN` is shard SS of the node of kind KK and number NNNN. `03:SS:AA:AA:BB:BB` is the group
 /// of shard SS of servers AAAA and BBBB, the lower first.
@@ -33,6 +35,9 @@ class EthernetPort : public Port {
     /// The switch emulator copies any frame to both receivers. A real switch does so only for a group, and
     /// only if it passes multicast.
     enum class Copies : std::uint8_t { kNone, kToGroups, kAll } copies = Copies::kAll;
+    /// Frames have an 802.1Q tag unless both are 0.
+    int vlan = 0;
+    int priority = 0;
   };
 
   void send(const node::Envelope& envelope, Bytes datagram) final;

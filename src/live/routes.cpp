@@ -13,11 +13,12 @@ bool is_on_roomy_loopback(const AddressBook& book) {
 
 }  // namespace
 
-Routes::Routes(const AddressBook& book, NodeId self, std::size_t mtu)
+Routes::Routes(const AddressBook& book, NodeId self, std::size_t mtu, int dscp)
     : multicast_(book.multicast),
       office_through_switch_(book.office_through_switch),
       gets_bundles_((book.bundle || self.kind() != NodeKind::kServer) && is_on_roomy_loopback(book)),
-      packet_bytes_(mtu - node::kIpUdpBytes) {
+      packet_bytes_(mtu - node::kIpUdpBytes),
+      dscp_(dscp) {
   std::map<Address, Destination> known;
   const auto destination_of = [&](Address address, NodeKind kind) {
     const auto [entry, is_new] = known.emplace(address, static_cast<Destination>(known.size()));

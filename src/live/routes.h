@@ -17,7 +17,7 @@ class Routes {
 
   /// `self` is any node of the process. No packet but a bundle is longer than `mtu`, with its IP header, or
   /// than any of the routes takes.
-  Routes(const AddressBook& book, NodeId self, std::size_t mtu = UINT16_MAX);
+  Routes(const AddressBook& book, NodeId self, std::size_t mtu = UINT16_MAX, int dscp = 0);
 
   /// The switch, which copies to both receivers, or else each receiver. Either may be kNowhere.
   std::array<Destination, 2> first_hops(const node::Envelope& envelope) const;
@@ -39,6 +39,7 @@ class Routes {
   bool gets_bundles() const { return gets_bundles_; }
   /// The longest packet, without its IP and UDP headers.
   std::size_t packet_bytes() const { return packet_bytes_; }
+  int dscp() const { return dscp_; }
 
  private:
   struct Entry {
@@ -54,6 +55,7 @@ class Routes {
   bool office_through_switch_;
   bool gets_bundles_;
   std::size_t packet_bytes_;
+  int dscp_;
 };
 
 }  // namespace ranpool::live

@@ -14,7 +14,7 @@ Sender::Sender(const Socket& listening, const Routes& routes, node::Counters& co
       routes_(&routes),
       counters_(&counters),
       newest_bundle_(routes.destinations()) {
-  sockets_[0].emplace(host_);
+  sockets_[0].emplace(host_).set_dscp(routes.dscp());
   const auto segment = static_cast<std::uint16_t>(routes.packet_bytes());
   auto* control = new (segment_size_.bytes.data())
       cmsghdr{.cmsg_len = CMSG_LEN(sizeof segment), .cmsg_level = IPPROTO_UDP, .cmsg_type = UDP_SEGMENT};
@@ -93,7 +93,7 @@ void Sender::lose(const Packet& packet, int error) {
 void Sender::send(std::uint8_t flow, std::span<Packet* const> packets) {
   std::optional<Socket>& socket = sockets_[flow];
   try {
-    if (!socket) socket.emplace(host_);
+    if (!socket) socket.emplace(host_).set_dscp(routes_->dscp());
   } catch (const std::system_error& error) {
     for (const Packet* packet : packets) lose(*packet, error.code().value());
     return;

@@ -108,6 +108,8 @@ std::optional<int> mtu_towards(Address address) {
 
 void Socket::accept_trains() const { set_option(number(), UDP_GRO, 1, IPPROTO_UDP); }
 
+void Socket::set_dscp(int dscp) const { set_option(number(), IP_TOS, dscp << 2, IPPROTO_IP); }
+
 Address Socket::address() const {
   sockaddr_in native{};
   socklen_t size = sizeof native;

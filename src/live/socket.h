@@ -57,6 +57,9 @@ class Socket {
   /// From now on a train of equal segments may come as one packet. See Receiver::segment_bytes.
   void accept_trains() const;
 
+  /// For all that it sends.
+  void set_dscp(int dscp) const;
+
   /// Returns when there is something to receive, here or at `other`, or after `limit`.
   void wait(WallNanos limit, const Socket* other = nullptr) const;
   /// Forgets what has arrived so far.

@@ -35,7 +35,7 @@ Notices::Notices(const protocol::Settings& settings, std::vector<Watched> nodes)
           {Counter::missteered_datagrams, err, "datagrams dropped in another shard's queue"},
           {Counter::queue_overflows, warn, "packets found a receive queue full: see `ranpool doctor`"},
           {Counter::other_vlan_frames, err, "frames dropped for their VLAN: compare fronthaul.vlan"},
-          {Counter::card_drops, warn, "packets dropped by the network card"},
+          {Counter::card_drops, info, "packets dropped by the network card, which need not be ours"},
           {Counter::card_errors, warn, "packets damaged or too long, by the network card's count"},
           {Counter::replayed_datagrams, warn, "datagrams dropped as replays"},
           {Counter::unsent_datagrams, warn, "datagrams that the kernel refused to send"},

@@ -16,7 +16,8 @@ void require_dpdk() {
 int dpdk_megabytes(const DpdkOptions& /*options*/) { return 0; }
 
 std::vector<std::unique_ptr<Port> > open_dpdk_ports(const DpdkOptions& /*options*/,
-                                                    node::Counters& /*counters*/) {
+                                                    node::Counters& /*counters*/,
+                                                    std::unique_ptr<Card>* /*card*/) {
   require_dpdk();
   return {};
 }

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "live/card.h"
 #include "live/ethernet.h"
 #include "node/counters.h"
 
@@ -19,6 +20,8 @@ struct DpdkOptions {
   int threads = 1;
   /// Sorted. Frames for others, which a switch floods, are ignored. Empty means that none come.
   std::vector<NodeId> nodes;
+  /// In the pool, for the groups that a server is in.
+  int servers = 0;
   bool prefault = false;
   /// DPDK only polls, so a thread that waits sleeps this long and looks again.
   WallNanos nap = 30'000;
@@ -31,8 +34,9 @@ void require_dpdk();
 int dpdk_megabytes(const DpdkOptions& options);
 
 /// Starts DPDK, which a process can do once, and returns a port for each queue. The link may come up later;
-/// until then, and whenever it is down, frames are lost in silence. `counters` outlives the ports. Throws
-/// InputError.
-std::vector<std::unique_ptr<Port>> open_dpdk_ports(const DpdkOptions& options, node::Counters& counters);
+/// until then, and whenever it is down, frames are lost, as `card` can tell. `counters` outlives the ports.
+/// Throws InputError.
+std::vector<std::unique_ptr<Port>> open_dpdk_ports(const DpdkOptions& options, node::Counters& counters,
+                                                   std::unique_ptr<Card>* card = nullptr);
 
 }  // namespace ranpool::live

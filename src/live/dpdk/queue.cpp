@@ -21,31 +21,21 @@ void free_frame(void* buffer, void* frames_held) {
   rte_pktmbuf_free(static_cast<rte_mbuf*>(buffer) - 1);
 }
 
+bool is_ecpri(const rte_mbuf& frame) {
+  return frame.nb_segs == 1 && frame.data_len >= kEthernetHeaderBytes &&
+         rte_be_to_cpu_16(rte_pktmbuf_mtod(&frame, const rte_ether_hdr*)->ether_type) == kEcpriEtherType;
+}
+
 }  // namespace
 
 DpdkQueue::DpdkQueue(DpdkDevice device, int queue, const DpdkOptions& options, node::Counters& counters)
     : EthernetPort(options.ethernet, queue),
       device_(std::move(device)),
       queue_(static_cast<std::uint16_t>(queue)),
-      nodes_(options.nodes),
       nap_(options.nap),
       counters_(&counters),
       burst_(options.prefault) {
-  received_.reserve(std::size_t{2} * kBurst);
-}
-
-std::optional<int> DpdkQueue::shard_of(const rte_mbuf& frame) const {
-  const auto* header = rte_pktmbuf_mtod(&frame, const rte_ether_hdr*);
-  if (frame.nb_segs != 1 || frame.data_len < kEthernetHeaderBytes ||
-      rte_be_to_cpu_16(header->ether_type) != kEcpriEtherType) {
-    return std::nullopt;
-  }
-  if (nodes_.empty()) return queue_;
-  Mac to;
-  std::ranges::copy(header->dst_addr.addr_bytes, to.bytes.begin());
-  const auto is_here = [&](NodeId node) { return std::ranges::binary_search(nodes_, node); };
-  if (to.shard() >= device_.strays.size() || std::ranges::none_of(to.nodes(), is_here)) return std::nullopt;
-  return to.shard();
+  received_.reserve(kBurst);
 }
 
 void DpdkQueue::take(rte_mbuf* frame, WallNanos now) {
@@ -59,22 +49,19 @@ std::span<const Received> DpdkQueue::receive() {
   introduce_thread();
   burst_.clear();
   received_.clear();
-  std::array<rte_mbuf*, 2 * kBurst> frames;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  const unsigned strays = rte_ring_sc_dequeue_burst(device_.strays[queue_],
-                                                    reinterpret_cast<void**>(frames.data()), kBurst, nullptr);
-  const unsigned fresh = rte_eth_rx_burst(device_.id, queue_, &frames[strays], kBurst);
-  has_more_ = strays == kBurst || fresh == kBurst;
-  if (strays + fresh == 0) return {};
+  std::array<rte_mbuf*, kBurst> frames;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  unsigned count = 0;
+  if (device_.intake) {
+    count = device_.intake->receive(queue_, frames, has_more_);
+  } else {
+    count = rte_eth_rx_burst(device_.id, queue_, frames.data(), kBurst);
+    has_more_ = count == kBurst;
+  }
+  if (count == 0) return {};
 
   const WallNanos now = wall_now();
-  for (rte_mbuf* frame : std::span(frames).first(strays + fresh)) {
-    const std::optional<int> shard = shard_of(*frame);
-    if (shard == queue_) {
-      take(frame, now);
-    } else if (!shard || rte_ring_mp_enqueue(device_.strays[*shard], frame) != 0) {
-      rte_pktmbuf_free(frame);
-    }
-  }
+  for (rte_mbuf* frame : std::span(frames).first(count))
+    is_ecpri(*frame) ? take(frame, now) : rte_pktmbuf_free(frame);
   return burst_.datagrams();
 }
 

@@ -1,10 +1,9 @@
 #pragma once
 
 #include <rte_mbuf.h>
-#include <rte_ring.h>
 
 #include "live/burst.h"
-#include "live/dpdk/dpdk.h"
+#include "live/dpdk/intake.h"
 
 namespace ranpool::live {
 
@@ -12,14 +11,14 @@ namespace ranpool::live {
 struct DpdkDevice {
   std::uint16_t id = 0;
   rte_mempool* pool = nullptr;
-  /// By shard, the frames that came in on another's queue, as they do where the driver cannot steer.
-  std::vector<rte_ring*> strays;
+  /// Null where each queue gets its own frames and no others, as under `ranpool run`.
+  std::shared_ptr<DpdkIntake> intake;
 };
 
 /// One receive queue and one transmit queue of a device.
 class DpdkQueue final : public EthernetPort {
  public:
-  static constexpr int kBurst = 32;
+  static constexpr int kBurst = DpdkIntake::kBurst;
   /// Frames that a node may keep at one time. Beyond that it copies what it needs.
   static constexpr int kMaxLent = 1024;
 
@@ -34,13 +33,10 @@ class DpdkQueue final : public EthernetPort {
 
  private:
   void add_frame(Bytes headers, Bytes rest) override;
-  /// The shard that a frame is for, if it is for this process.
-  std::optional<int> shard_of(const rte_mbuf& frame) const;
   void take(rte_mbuf* frame, WallNanos now);
 
   DpdkDevice device_;
   std::uint16_t queue_;
-  std::vector<NodeId> nodes_;
   WallNanos nap_;
   node::Counters* counters_;
   int frames_held_ = 0;  ///< by `received_` and by the node

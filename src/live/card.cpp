@@ -1,0 +1,77 @@
+#include "live/card.h"
+
+#include <fmt/core.h>
+#include <ifaddrs.h>
+#include <linux/if_link.h>
+#include <linux/if_vlan.h>
+#include <linux/sockios.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
+
+#include <array>
+#include <memory>
+
+namespace ranpool::live {
+namespace {
+
+/// What `pick` makes of the first of the kernel's entries of this family that it likes.
+template <typename Pick>
+std::invoke_result_t<Pick, const ifaddrs&> first_of(int family, Pick pick) {
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) return {};
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owned(first, freeifaddrs);
+  for (const ifaddrs* one = first; one != nullptr; one = one->ifa_next) {
+    if (one->ifa_addr == nullptr || one->ifa_addr->sa_family != family) continue;
+    if (auto picked = pick(*one)) return picked;
+  }
+  return {};
+}
+
+bool ask(unsigned long question, void* about) {
+  const Descriptor any(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+  return ioctl(any.number(), question, about) == 0;
+}
+
+}  // namespace
+
+std::optional<Interface> Interface::with(Address address) {
+  return first_of(AF_INET, [&](const ifaddrs& one) -> std::optional<Interface> {
+    if (Address::of(*reinterpret_cast<const sockaddr_in*>(one.ifa_addr)).host != address.host) return {};
+    // An address may have a label, such as eth0:1.
+    const std::string label = one.ifa_name;
+    return Interface(label.substr(0, label.find(':')));
+  });
+}
+
+std::optional<Interface> Interface::numbered(unsigned index) {
+  std::array<char, IF_NAMESIZE> name{};
+  if (if_indextoname(index, name.data()) == nullptr) return std::nullopt;
+  return Interface(name.data());
+}
+
+std::optional<Card::Reading> Interface::read() {
+  return first_of(AF_PACKET, [&](const ifaddrs& one) -> std::optional<Reading> {
+    if (one.ifa_name != name_ || one.ifa_data == nullptr) return {};
+    const auto& counts = *static_cast<const rtnl_link_stats*>(one.ifa_data);
+    return Reading{(one.ifa_flags & IFF_RUNNING) != 0,
+                   counts.rx_dropped + counts.rx_missed_errors + counts.tx_dropped,
+                   counts.rx_errors + counts.tx_errors};
+  });
+}
+
+std::string Interface::describe() const { return fmt::format("the kernel's {}", name_); }
+
+int Interface::mtu() const {
+  ifreq request{};
+  name_.copy(request.ifr_name, IF_NAMESIZE - 1);
+  return ask(SIOCGIFMTU, &request) ? request.ifr_mtu : 0;
+}
+
+int Interface::vlan() const {
+  vlan_ioctl_args request{};
+  request.cmd = GET_VLAN_VID_CMD;
+  name_.copy(request.device1, IF_NAMESIZE - 1);
+  return ask(SIOCGIFVLAN, &request) ? request.u.VID : 0;
+}
+
+}  // namespace ranpool::live

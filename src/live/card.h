@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "live/socket.h"
+
+namespace ranpool::live {
+
+/// The network card under a process's ports. One thread at a time asks it, off the slot path.
+class Card {
+ public:
+  /// The counts wrap.
+  struct Reading {
+    bool has_link = false;
+    std::uint32_t drops = 0;
+    std::uint32_t errors = 0;
+  };
+
+  virtual ~Card() = default;
+  /// Nothing if the card does not answer.
+  virtual std::optional<Reading> read() = 0;
+  /// One line for the log, which may change.
+  virtual std::string describe() const = 0;
+};
+
+/// A card that the kernel drives.
+class Interface final : public Card {
+ public:
+  /// The one that has this address, if any.
+  static std::optional<Interface> with(Address address);
+  static std::optional<Interface> numbered(unsigned index);
+
+  std::optional<Reading> read() override;
+  std::string describe() const override;
+
+  const std::string& name() const { return name_; }
+  int mtu() const;
+  /// 0 unless it is a VLAN's interface.
+  int vlan() const;
+
+ private:
+  explicit Interface(std::string name) : name_(std::move(name)) {}
+
+  std::string name_;
+};
+
+}  // namespace ranpool::live

@@ -1,0 +1,112 @@
+#include "live/path_probe.h"
+
+#include <algorithm>
+
+#include "base/wire.h"
+
+namespace ranpool::live {
+namespace {
+
+// One eCPRI message after the envelope: its kind, the faults that its sender sees, and padding.
+constexpr std::uint8_t kRevision = 0x10;
+constexpr std::uint8_t kProbeType = 0xFD;
+constexpr std::size_t kHeaderBytes = 4;
+constexpr std::size_t kSmallBytes = node::kEnvelopeBytes + kHeaderBytes + 4 + node::kTagBytes;
+constexpr std::size_t kLongestBurst = 4096;
+
+bool looks_like_probe(const Received& one) {
+  return one.datagram.size() >= kSmallBytes && one.datagram[node::kEnvelopeBytes + 1] == kProbeType;
+}
+
+}  // namespace
+
+PathProbe::PathProbe(Port& port, Options options, const node::Keyring& keys, node::Counters& counters)
+    : port_(&port),
+      options_(std::move(options)),
+      sealer_(keys),
+      counters_(&counters),
+      peers_(options_.peers.size()),
+      memory_(options_.full_bytes + 2 * kSmallBytes) {
+  rest_.reserve(kLongestBurst);
+}
+
+std::span<const Received> PathProbe::receive() {
+  if (const WallNanos now = monotonic_now(); now >= next_round_ && !peers_.empty()) {
+    next_round_ = now + options_.interval;
+    send_round();
+  }
+  const std::span<const Received> burst = port_->receive();
+  if (std::ranges::none_of(burst, looks_like_probe)) return burst;
+  rest_.clear();
+  for (const Received& one : burst) {
+    if (!looks_like_probe(one) || !take(one.datagram)) rest_.push_back(one);
+  }
+  return rest_;
+}
+
+void PathProbe::send_round() {
+  // Processes start at different peers, so that each host is soon visited by some.
+  const std::size_t index = (rounds_++ / kRounds + options_.self.index()) % peers_.size();
+  const NodeId peer = options_.peers[index];
+  const bool to_server = peer.kind() == NodeKind::kServer;
+  const node::Envelope envelope{
+      .from = options_.self, .to = peer, .shard = to_server ? options_.server_queue : std::uint8_t{0}};
+  const std::uint8_t faults = peers_[index].faults();
+  const MutableBytes memory(memory_);
+  send_probe(Kind::kFull, envelope, faults, memory.first(options_.full_bytes));
+  if (options_.multicast && to_server && options_.self.kind() != NodeKind::kServer) {
+    // Servers come first among the peers.
+    const NodeId next = options_.peers[(index + 1) % peers_.size()];
+    node::Envelope to_pair = envelope;
+    to_pair.also_to = next.kind() == NodeKind::kServer ? next : options_.peers.front();
+    send_probe(Kind::kGroup, to_pair, faults, memory.subspan(options_.full_bytes, kSmallBytes));
+  }
+  send_probe(Kind::kSmall, envelope, faults, memory.last(kSmallBytes));
+  port_->flush();
+}
+
+void PathProbe::send_probe(Kind kind, const node::Envelope& envelope, std::uint8_t faults,
+                           MutableBytes memory) {
+  node::write_envelope(envelope, memory);
+  const auto payload = static_cast<std::uint16_t>(node::messages_of(memory).size() - kHeaderBytes);
+  WireWriter(&memory[node::kEnvelopeBytes])
+      .put(kRevision, kProbeType, payload, static_cast<std::uint8_t>(kind), faults);
+  if (!sealer_.seal(memory)) return;
+  port_->send(envelope, memory);
+  counters_->add_shared(node::Counter::probes_out, 1);
+}
+
+bool PathProbe::take(Bytes datagram) {
+  const std::optional<node::Envelope> envelope = sealer_.open(datagram);
+  if (!envelope) return false;
+  const auto found = std::ranges::lower_bound(options_.peers, envelope->from);
+  if (envelope->to != options_.self || found == options_.peers.end() || *found != envelope->from) return true;
+  Peer& peer = peers_[found - options_.peers.begin()];
+  const Bytes payload = node::messages_of(datagram).subspan(kHeaderBytes);
+  ++heard_;
+  peer.heard_in = rounds_.load();
+  peer.told = payload[1];
+  if (const auto kind = static_cast<Kind>(payload[0]); kind != Kind::kSmall) {
+    (kind == Kind::kFull ? peer.since_full : peer.since_group) = 0;
+    return true;
+  }
+  peer.since_full = std::min(peer.since_full + 1, kRounds);
+  const bool sends_to_groups =
+      options_.self.kind() == NodeKind::kServer && envelope->from.kind() != NodeKind::kServer;
+  if (options_.multicast && sends_to_groups) peer.since_group = std::min(peer.since_group + 1, kRounds);
+  return true;
+}
+
+std::vector<PathProbe::Path> PathProbe::faulty_paths() const {
+  // A peer may have more to visit than we have, and less of the link to do it with.
+  const std::int64_t lately = kRounds * (8 * std::ssize(peers_) + 32);
+  std::vector<Path> paths;
+  for (std::size_t index = 0; index < peers_.size(); ++index) {
+    const Peer& peer = peers_[index];
+    const Path path{options_.peers[index], peer.faults(), peer.told};
+    if ((path.from | path.to) != 0 && rounds_ - peer.heard_in <= lately) paths.push_back(path);
+  }
+  return paths;
+}
+
+}  // namespace ranpool::live

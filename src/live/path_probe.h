@@ -1,0 +1,89 @@
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "live/port.h"
+#include "node/counters.h"
+#include "node/seal.h"
+
+namespace ranpool::live {
+
+/// A port that also finds paths which pass small packets and drop full ones, or unicast and not multicast.
+/// Light traffic does not show either, and a crash then would.
+///
+/// It visits one peer after another, and sends each a few rounds of probes: a full one, one to a group if
+/// there are groups, and a small one. The receiver judges, and tells in its own probes, so both ends know.
+/// Nothing is answered, and the node sees none of it.
+class PathProbe final : public Port {
+ public:
+  /// So many small probes in a row must come without the others.
+  static constexpr int kRounds = 4;
+
+  struct Options {
+    NodeId self;
+    /// Sorted.
+    std::vector<NodeId> peers;
+    /// The one that a server's probes come to.
+    std::uint8_t server_queue = 0;
+    std::size_t full_bytes = 0;
+    bool multicast = false;
+    /// Between rounds.
+    WallNanos interval = 0;
+  };
+
+  enum Fault : std::uint8_t { kNarrow = 1, kNoMulticast = 2 };
+  struct Path {
+    NodeId peer;
+    /// Faults, on the way from the peer and to it.
+    std::uint8_t from = 0;
+    std::uint8_t to = 0;
+  };
+
+  /// `port` and `counters` outlive it.
+  PathProbe(Port& port, Options options, const node::Keyring& keys, node::Counters& counters);
+
+  /// Of peers that have been heard lately. Any thread may call these two.
+  std::vector<Path> faulty_paths() const;
+  std::int64_t probes_heard() const { return heard_; }
+
+  std::span<const Received> receive() override;
+  bool has_more() const override { return port_->has_more(); }
+  bool dates_arrivals() const override { return port_->dates_arrivals(); }
+  void send(const node::Envelope& envelope, Bytes datagram) override { port_->send(envelope, datagram); }
+  void flush() override { port_->flush(); }
+  void wait(WallNanos limit) override { port_->wait(limit); }
+  void discard() override { port_->discard(); }
+
+ private:
+  enum class Kind : std::uint8_t { kSmall, kFull, kGroup };
+  struct Peer {
+    std::atomic<int> since_full = 0;
+    std::atomic<int> since_group = 0;
+    std::atomic<std::uint8_t> told = 0;
+    /// By our own count of rounds, which stands still while we do.
+    std::atomic<std::int64_t> heard_in = 0;
+
+    std::uint8_t faults() const {
+      return (since_full >= kRounds ? kNarrow : 0) | (since_group >= kRounds ? kNoMulticast : 0);
+    }
+  };
+
+  void send_round();
+  void send_probe(Kind kind, const node::Envelope& envelope, std::uint8_t faults, MutableBytes memory);
+  /// False if it is no probe.
+  bool take(Bytes datagram);
+
+  Port* port_;
+  Options options_;
+  node::Sealer sealer_;
+  node::Counters* counters_;
+  std::vector<Peer> peers_;
+  std::vector<std::uint8_t> memory_;
+  std::vector<Received> rest_;
+  WallNanos next_round_ = 0;
+  std::atomic<std::int64_t> rounds_ = 0;
+  std::atomic<std::int64_t> heard_ = 0;
+};
+
+}  // namespace ranpool::live

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "live/card.h"
+#include "live/path_probe.h"
+#include "ops/notices.h"
+
+namespace ranpool::ops {
+
+/// Turns what a process can see of its network into counters and log lines: its card, its sockets, its
+/// paths, and silence.
+class NetworkWatch {
+ public:
+  /// Looks without a datagram before the silence is told, and the least between two lines about paths.
+  static constexpr int kPatience = 3;
+
+  /// What it points to outlives the watch.
+  struct Subject {
+    NodeId first;
+    /// The first node's, which count for the process.
+    node::Counters* counters = nullptr;
+    std::vector<const node::Counters*> all_counters = {};
+    std::vector<const live::Socket*> sockets = {};
+    live::Card* card = nullptr;
+    const live::PathProbe* probe = nullptr;
+    int mtu = 0;
+    int vlan = 0;
+    bool is_dpdk = false;
+  };
+
+  explicit NetworkWatch(Subject subject);
+
+  /// Call it once a second. Silence counts only while the nodes are `running`.
+  std::vector<Notice> look(bool running);
+
+ private:
+  void look_at_card();
+  void look_at_sockets();
+  void look_at_paths();
+  void listen(bool running);
+  std::string causes_of_silence() const;
+  std::int64_t total(node::Counter counter) const;
+  /// Sets a gauge, and returns whether that changed it.
+  bool change(node::Counter gauge, std::int64_t value) const;
+  void tell(spdlog::level::level_enum level, std::string_view text);
+
+  Subject subject_;
+  std::vector<Notice> notices_;
+  std::string card_text_;
+  std::optional<live::Card::Reading> card_;
+  std::int64_t overflows_ = 0;
+  std::int64_t heard_ = 0;
+  std::int64_t unusable_ = 0;  ///< when it last heard somebody
+  int silent_looks_ = 0;
+  std::array<std::size_t, 2> paths_told_{};
+  int looks_since_paths_ = kPatience;
+};
+
+}  // namespace ranpool::ops

@@ -1,0 +1,8 @@
+if(NOT RANPOOL_DPDK)
+  return()
+endif()
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(DPDK REQUIRED libdpdk)
+ranpool_test(dpdk ranpool::dpdk)
+target_include_directories(test_dpdk SYSTEM PRIVATE ${DPDK_INCLUDE_DIRS})
+target_compile_options(test_dpdk PRIVATE ${DPDK_CFLAGS_OTHER})
