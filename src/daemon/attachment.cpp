@@ -1,36 +1,24 @@
 #include "daemon/attachment.h"
 
-#include <fmt/core.h>
+#include <algorithm>
+#include <set>
 
 #include "base/error.h"
 #include "daemon/folder.h"
 #include "daemon/preflight.h"
 #include "live/idler.h"
+#include "live/network_check.h"
 #include "live/udp_port.h"
 
 namespace ranpool::daemon {
-namespace {
-
-// A site's packets would travel in pieces, and take more of the link than admission charges for them.
-void check_fronthaul_mtu(NodeId self, const config::Deployment& deployment, const live::AddressBook& book) {
-  if (self.kind() != NodeKind::kSite) return;
-  const live::Address next =
-      book.switch_uplink.empty() ? book.nodes.begin()->second : book.switch_uplink.front();
-  if (const auto mtu = live::mtu_towards(next);
-      !next.is_loopback() && mtu && *mtu < deployment.settings.mtu) {
-    throw InputError(fmt::format(
-        "fronthaul.mtu is {}, but the route to {} takes {}: configure with --set fronthaul.mtu={}",
-        deployment.settings.mtu, next.text(), *mtu, *mtu));
-  }
-}
-
-}  // namespace
 
 void check_transport(const NodeOptions& options, const config::Deployment& deployment,
                      const live::AddressBook& book) {
   if (deployment.transport == config::Transport::kUdp) {
     if (!options.dpdk.empty())
       throw InputError("--dpdk needs a folder configured with fronthaul.transport=dpdk");
+    live::check_multicast(book, queues_of(deployment.settings, NodeId::server(0)));
+    live::check_routes(book, options.node, deployment.settings.mtu, deployment.vlan);
     return;
   }
   if (options.supervised) return;
@@ -46,14 +34,14 @@ Attachment::Attachment(const NodeOptions& options, const config::Deployment& dep
     : options_(&options),
       deployment_(&deployment),
       book_(&book),
-      routes_(book, options.node, deployment.settings.mtu) {
+      routes_(book, options.node, deployment.settings.mtu,
+              deployment.transport == config::Transport::kUdp ? deployment.priority : 0) {
   check_transport(options, deployment, book);
   if (!options.supervised) {
     for (const live::Address& address : listening_addresses(book, options.node)) {
       std::ranges::move(live::Socket::for_shards(address, queues_of(deployment.settings, options.node)),
                         std::back_inserter(sockets_));
     }
-    if (deployment.transport == config::Transport::kUdp) check_fronthaul_mtu(options.node, deployment, book);
     return;
   }
   const std::size_t count =
@@ -65,11 +53,52 @@ live::WallNanos Attachment::nap() const {
   return live::Timebase(0, book_->time_scale).wall_span(live::Idler::kNap);
 }
 
-std::vector<live::Port*> Attachment::open_ports(node::Counters& counters) {
+std::vector<live::Port*> Attachment::open_ports(node::Counters& counters, const node::Keyring& keys) {
   ports_ = make_ports(counters);
   std::vector<live::Port*> ports(ports_.size());
   std::ranges::transform(ports_, ports.begin(), &std::unique_ptr<live::Port>::get);
+  const live::Address own = sockets_.front().address();
+  // Under DPDK the address serves only for metrics.
+  if (options_->supervised || (own.is_loopback() && deployment_->transport == config::Transport::kUdp))
+    return ports;
+  if (const auto interface = live::Interface::with(own); interface && !card_)
+    card_ = std::make_unique<live::Interface>(*interface);
+  // On a server that is the heartbeats' queue, which no site waits for.
+  probe_ = std::make_unique<live::PathProbe>(*ports.back(), probe_options(), keys, counters);
+  ports.back() = probe_.get();
   return ports;
+}
+
+live::PathProbe::Options Attachment::probe_options() const {
+  const protocol::Settings& settings = deployment_->settings;
+  const NodeId self = hosted_nodes(*book_, options_->node).front();
+  std::set<live::Address> on_this_side;
+  for (const auto& [node, address] : book_->nodes) {
+    if ((node.kind() == NodeKind::kSite) == (self.kind() == NodeKind::kSite)) on_this_side.insert(address);
+  }
+  // All of them together take a thousandth of the shared link at most.
+  const double air_nanos =
+      1000.0 * 8 * settings.mtu * static_cast<double>(on_this_side.size()) / settings.link_gbps;
+  return {.self = self,
+          .peers = live::peers_of(*book_, self),
+          .server_queue = static_cast<std::uint8_t>(queues_of(settings, NodeId::server(0)) - 1),
+          .full_bytes = settings.mtu - node::kIpUdpBytes,
+          .multicast = book_->multicast.has_value(),
+          .interval =
+              std::max(live::kWallSecond / 10, static_cast<live::WallNanos>(air_nanos * book_->time_scale))};
+}
+
+ops::NetworkWatch::Subject Attachment::to_watch() const {
+  ops::NetworkWatch::Subject subject{.first = options_->node,
+                                     .card = card_.get(),
+                                     .probe = probe_.get(),
+                                     .mtu = deployment_->settings.mtu,
+                                     .vlan = deployment_->vlan,
+                                     .is_dpdk = deployment_->transport == config::Transport::kDpdk};
+  for (const auto* sockets : {&sockets_, &group_sockets_}) {
+    for (const live::Socket& socket : *sockets) subject.sockets.push_back(&socket);
+  }
+  return subject;
 }
 
 Attachment::Ports Attachment::open_udp(node::Counters& counters) {
@@ -103,7 +132,10 @@ Attachment::Ports Attachment::make_ports(node::Counters& counters) {
   live::DpdkOptions dpdk = dpdk_options();
   dpdk.ethernet.copies = book_->multicast ? Copies::kToGroups : Copies::kNone;
   dpdk.nodes = hosted_nodes(*book_, options_->node);
-  return live::open_dpdk_ports(dpdk, counters);
+  dpdk.ethernet.vlan = deployment_->vlan;
+  dpdk.ethernet.priority = deployment_->priority;
+  dpdk.servers = deployment_->settings.servers;
+  return live::open_dpdk_ports(dpdk, counters, &card_);
 }
 
 void Attachment::discard() const {

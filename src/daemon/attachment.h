@@ -10,6 +10,7 @@
 #include "live/port.h"
 #include "live/routes.h"
 #include "node/counters.h"
+#include "ops/network_watch.h"
 
 namespace ranpool::daemon {
 
@@ -28,10 +29,15 @@ class Attachment {
   const std::vector<live::Socket>& sockets() const { return sockets_; }
   const live::Routes& routes() const { return routes_; }
 
-  /// Once, for any process but the switch.
-  std::vector<live::Port*> open_ports(node::Counters& counters);
+  /// Once, for any process but the switch. `keys` are those of a node that is started by hand.
+  std::vector<live::Port*> open_ports(node::Counters& counters, const node::Keyring& keys);
+  /// All but the nodes and their counters, once the ports are open.
+  ops::NetworkWatch::Subject to_watch() const;
   /// Before whatever a subclass lent the ports goes.
-  void close_ports() { ports_.clear(); }
+  void close_ports() {
+    probe_.reset();
+    ports_.clear();
+  }
   /// Forgets what has arrived so far.
   void discard() const;
 
@@ -45,6 +51,7 @@ class Attachment {
 
  private:
   Ports open_udp(node::Counters& counters);
+  live::PathProbe::Options probe_options() const;
 
   const NodeOptions* options_;
   const config::Deployment* deployment_;
@@ -53,6 +60,8 @@ class Attachment {
   std::vector<live::Socket> sockets_;
   std::vector<live::Socket> group_sockets_;
   Ports ports_;
+  std::unique_ptr<live::Card> card_;
+  std::unique_ptr<live::PathProbe> probe_;
 };
 
 }  // namespace ranpool::daemon

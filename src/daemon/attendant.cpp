@@ -54,6 +54,10 @@ Attendant::Attendant(const Process& process)
       archivist_(process.memory, process.nodes, process.options.folder, history_limits()) {
   tell_of_start();
   forget_old_facts(process.options.folder, process.nodes.front());
+  process_.network.counters = &process.memory.counters(process.nodes.front());
+  for (const NodeId node : process.nodes)
+    process_.network.all_counters.push_back(&process.memory.counters(node));
+  network_.emplace(process_.network);
   saving_.emplace([this](bool last) { look_after(last); });
 }
 
@@ -99,6 +103,8 @@ void Attendant::tell_of_start() {
 }
 
 void Attendant::look_after(bool stopped) {
+  for (const ops::Notice& notice : network_->look(timebase_.now() >= 0))
+    monitor_.log(notice.level, notice.text);
   if (timebase_.now() >= process_.deployment.duration && !std::exchange(told_of_end_, true)) {
     monitor_.log(spdlog::level::warn,
                  "new traffic has ended: it was to last " + describe_duration(process_.deployment));

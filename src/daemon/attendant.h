@@ -5,6 +5,7 @@
 #include "daemon/state_file.h"
 #include "live/address_book.h"
 #include "ops/monitor.h"
+#include "ops/network_watch.h"
 
 namespace ranpool::daemon {
 
@@ -31,6 +32,7 @@ class Attendant {
     const std::vector<live::Socket>& sockets;
     const NodeOptions& options;
     const StateFile& state;
+    ops::NetworkWatch::Subject network;
   };
 
   /// Metrics are served over TCP, at the address and port number of the process's first socket.
@@ -58,6 +60,7 @@ class Attendant {
       follow_map(process_.deployment.settings, process_.options.folder, process_.memory, process_.nodes,
                  monitor_, [this](const membership::Roster& roster) { publish_spares(roster); });
   Archivist archivist_;
+  std::optional<ops::NetworkWatch> network_;
   bool told_of_disk_ = false;
   bool told_of_end_ = false;
   std::optional<ops::Chore> saving_;

@@ -64,7 +64,7 @@ std::int64_t NodeProcess::losses() const {
 
 live::Environment NodeProcess::environment() {
   live::Environment process{&memory_.counters(nodes_.front()), keys_, cpus_};
-  process.ports = attachment_->open_ports(*process.counters);
+  process.ports = attachment_->open_ports(*process.counters, keys_);
   if (options_.supervised) {
     const std::array<fs::path, 1> files = {fmt::format("/proc/self/fd/{}", options_.handed.keys)};
     process.keys = read_keys(files, nodes_, deployment_.settings.sites);
@@ -121,8 +121,8 @@ void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
   if (options_.supervised) return runtime.run(wait_for_start(runtime), stop_);
   // Its threads keep off the polling cores, if the process has others.
   if (options_.polls && cpus_.size() > threads()) live::run_on({cpus_.back()});
-  Attendant attendant(
-      {role_, deployment_, book_, memory_, senders_, nodes_, attachment_->sockets(), options_, state_});
+  Attendant attendant({role_, deployment_, book_, memory_, senders_, nodes_, attachment_->sockets(), options_,
+                       state_, attachment_->to_watch()});
   {
     const live::Timebase timebase = wait_for_start(runtime);
     const Lingering lingering(stop_, memory_, nodes_, timebase, [&] { attendant.note_stop_asked(); });

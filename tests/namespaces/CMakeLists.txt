@@ -4,9 +4,9 @@ if(RANPOOL_SANITIZE)
 endif()
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 
-set(cases UdpByMulticast UdpTwice ReceiveOffload1500 ReceiveOffload9000)
+set(cases UdpByMulticast UdpTwice ReceiveOffload1500 ReceiveOffload9000 SmallMtuOnAHost FaultsOfTheSwitch)
 if(RANPOOL_DPDK)
-  list(APPEND cases DpdkOverAfPacket)
+  list(APPEND cases DpdkOverAfPacket DpdkOnAVlan)
 endif()
 
 # Inside a user namespace, which needs no root, but for the cases that hold interrupts, which only root may do.

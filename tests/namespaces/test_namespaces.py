@@ -7,10 +7,14 @@ import json
 import os
 import re
 import signal
+import socket
 import subprocess
+import sys
 import tempfile
 import time
 import unittest
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -74,6 +78,19 @@ def kernel_counters(node: str, protocol: str) -> dict[str, int]:
     return dict(zip(names, map(int, values), strict=True))
 
 
+def frame_from(node: str, wanted: Callable[[bytes], bool]) -> tuple[bytes, int]:
+    """The next such frame that the host sends, and its 802.1Q tag, which the kernel has taken off."""
+    sol_packet, packet_auxdata, all_protocols = 263, 8, 3
+    with socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as tap:
+        tap.setsockopt(sol_packet, packet_auxdata, 1)
+        tap.bind((node, all_protocols))
+        tap.settimeout(30)
+        while True:
+            frame, control, _, address = tap.recvmsg(65536, 64)
+            if address[2] != socket.PACKET_OUTGOING and wanted(frame):
+                return frame, int.from_bytes(control[0][2][16:18], sys.byteorder)
+
+
 class Pool(unittest.TestCase):
     sites_per_host = 1
 
@@ -85,6 +102,11 @@ class Pool(unittest.TestCase):
         for process in self.processes.values():
             process.kill()
             process.wait()
+        for node in self.processes:
+            print(self.log(node), end="")
+
+    def log(self, node: str) -> str:
+        return (self.folder / f"{node}.log").read_text()
 
     def arguments(self, node: str) -> list[str]:
         return []
@@ -93,15 +115,17 @@ class Pool(unittest.TestCase):
         kind, number = node.split("-")
         first = int(number) * (self.sites_per_host if kind == "site" else 1)
         command = [RANPOOL, kind, str(self.folder / node), str(first), "--keys", str(self.folder / "keys")]
-        self.processes[node] = subprocess.Popen(
-            ["ip", "netns", "exec", node, *command, *self.arguments(node)]
-        )
+        with open(self.folder / f"{node}.log", "a") as log:
+            self.processes[node] = subprocess.Popen(
+                ["ip", "netns", "exec", node, *command, *self.arguments(node)], stderr=log
+            )
 
-    def play_through_a_kill(self, options: str) -> Any:
+    def configure(self, options: str, start_in_s: int = START_IN_S) -> int:
+        """Returns when slot 0 is."""
         (self.folder / "scenario.yaml").write_text(SCENARIO)
         os.chdir(self.folder)
         run(f"{RANPOOL} keygen --out keys --sites {2 * self.sites_per_host}")
-        epoch = int(time.time()) + 1 + START_IN_S
+        epoch = int(time.time()) + 1 + start_in_s
         run(
             f"{RANPOOL} configure scenario.yaml --out pool --servers {hosts('server')} "
             f"--sites {hosts('site')} --uppers {hosts('upper')} --no-switch --start-at {epoch} "
@@ -109,6 +133,24 @@ class Pool(unittest.TestCase):
         )
         for node in NODES:
             run(f"cp -r pool {node}")
+        return epoch
+
+    def expect_refusal(self, node: str, cause: str) -> None:
+        self.start(node)
+        self.assertEqual(self.processes[node].wait(), 2)
+        self.assertIn(cause, self.log(node))
+
+    def expect_log(self, node: str, pattern: str) -> None:
+        # Some seconds, and many more for a busy host.
+        for _ in range(300):
+            if re.search(pattern, self.log(node)):
+                return
+            time.sleep(0.1)
+        self.fail(f"{node} did not say {pattern}")
+
+    def play_through_a_kill(self, options: str) -> Any:
+        epoch = self.configure(options)
+        for node in NODES:
             self.start(node)
         time.sleep(epoch + DURATION_S / 4 * TIME_SCALE - time.time())
         self.processes["server-0"].kill()
@@ -131,6 +173,7 @@ class Pool(unittest.TestCase):
         self.assertEqual(total("missteered_datagrams"), 0)
         print(summary)
         for node in NODES:
+            self.assertNotRegex(self.log(node), "are lost|is lost|hears nobody|no link|their VLAN")
             counters = kernel_counters(node, "Ip")
             self.assertEqual(
                 (counters["FragCreates"], counters["FragFails"], counters["ReasmReqds"]), (0, 0, 0)
@@ -190,7 +233,54 @@ class ReceiveOffload9000(ReceiveOffload1500):
     mtu = 9000
 
 
-class DpdkOverAfPacket(Pool):
+class SmallMtuOnAHost(Pool):
+    def test_any_node_refuses_to_start(self) -> None:
+        set_mtu(9000)
+        self.configure("--set fronthaul.mtu=9000")
+        for node in ["server-1", "site-1", "upper-0"]:
+            set_mtu(1500, [node])
+            self.expect_refusal(node, "takes 1500")
+            dry_run = f"ip netns exec {node} {RANPOOL} {node.replace('-', ' pool ')} --keys keys --dry-run"
+            self.assertIn("takes 1500", run(f"{dry_run} 2>&1; [ $? = 2 ]"))
+
+    def test_a_vlan_that_the_address_is_not_on_is_refused(self) -> None:
+        set_mtu(1500)
+        self.configure("--set fronthaul.vlan=101")
+        self.expect_refusal("server-0", "no interface of that VLAN")
+
+
+class FaultsOfTheSwitch(Pool):
+    def test_each_is_named(self) -> None:
+        set_mtu(9000)
+        self.configure(
+            "--multicast 239.192.0.0:20000 --set fronthaul.mtu=9000 --set fronthaul.priority=46 "
+            "--set duration_s=forever --set traffic.uplink_load=0.001 --set traffic.downlink_load=0.001",
+            start_in_s=0,
+        )
+        run("ip link set server-1 mtu 1500 && ip link set site-1 nomaster && ip link set upper-0 down")
+        # So a switch behaves once its groups have timed out, for want of a querier.
+        run("bridge link set dev server-2 mcast_flood off")
+        for node in NODES:
+            self.start(node)
+        self.expect_log("server-1", r"full packets are lost from (server|site)-\d.* MTU")
+        self.expect_log("server-0", "full packets are lost .*server-1")
+        self.expect_log("server-2", "multicast is lost from site-0, .*IGMP querier")
+        self.expect_log("site-0", "multicast is lost to server-2, .*IGMP querier")
+        self.expect_log("site-1", "hears nobody.*firewalls")
+        self.expect_log("upper-0", "hears nobody.*no link")
+        fetch = "import urllib.request as u; print(u.urlopen('http://10.9.0.2:21001/metrics').read().decode())"
+        metrics = run(f'no_proxy=10.9.0.2 ip netns exec server-1 {sys.executable} -c "{fetch}"')
+        for name in ["narrow_paths", "card_drops_total"]:
+            self.assertRegex(metrics, rf"\nranpool_{name}{{.*}} [1-9]")
+
+        for node in ["site-0", "server-0"]:
+            frame, _ = frame_from(node, lambda frame: frame[12:14] == b"\x08\x00" and frame[23] == 17)
+            self.assertEqual(frame[15] >> 2, 46)
+
+
+class AfPacket(Pool):
+    """With the manual's arguments."""
+
     def arguments(self, node: str) -> list[str]:
         plan = run(
             f"ip netns exec {node} {RANPOOL} {node.replace('-', ' pool ')} --keys keys --dry-run --dpdk=none"
@@ -198,6 +288,26 @@ class DpdkOverAfPacket(Pool):
         queues = re.findall(r"DPDK with (\d+) queue", plan)[0]
         return [f"--dpdk=--no-huge --no-pci -m 256 --vdev net_af_packet0,iface=eth0,qpairs={queues}"]
 
+
+class DpdkOverAfPacket(AfPacket):
     def test_samples_cross_once(self) -> None:
         self.play_through_a_kill("--multicast 239.192.0.0:20000 --set fronthaul.transport=dpdk")
         self.assertAlmostEqual(self.copies_sent(), 1, delta=0.03)
+
+
+class DpdkOnAVlan(AfPacket):
+    def test_a_host_with_a_small_mtu_is_refused(self) -> None:
+        set_mtu(1500)
+        self.configure("--set fronthaul.transport=dpdk --set fronthaul.mtu=9000")
+        self.expect_refusal("server-0", "eth0 takes 1500")
+
+    def test_full_frames_are_tagged_and_carried(self) -> None:
+        set_mtu(9000)
+        with ThreadPoolExecutor() as beside:
+            seen = beside.submit(frame_from, "site-0", lambda frame: len(frame) > 8000)
+            self.play_through_a_kill(
+                "--set fronthaul.transport=dpdk --set fronthaul.mtu=9000 "
+                "--set fronthaul.vlan=101 --set fronthaul.priority=5"
+            )
+        frame, tag = seen.result()
+        self.assertEqual((frame[12:14], tag), (b"\xae\xfe", 5 << 13 | 101))

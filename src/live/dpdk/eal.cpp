@@ -1,6 +1,7 @@
 #include "live/dpdk/eal.h"
 
 #include <rte_eal.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <future>
@@ -14,6 +15,11 @@ namespace {
 
 bool names_cores(const std::string& argument) {
   return argument.starts_with("-l") || argument.starts_with("-c") || argument.starts_with("--lcores");
+}
+
+bool may_lock(std::size_t bytes) {
+  void* trial = mmap(nullptr, bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_LOCKED, -1, 0);
+  return trial != MAP_FAILED && munmap(trial, bytes) == 0;
 }
 
 // Its frames hold 2 kB unless it is told otherwise. It drops what is longer, and reports that as sent.
@@ -39,6 +45,17 @@ void size_af_packet(std::string& argument, std::size_t frame_bytes, std::size_t 
   } else if (given("blocksz=") % block != 0) {
     throw InputError(fmt::format("DPDK: blocksz must be a multiple of {}: leave it out", block));
   }
+  if (given("framecnt=") != 0) return;
+  // Each queue has two rings, which are locked in memory.
+  const std::size_t rings = 2 * std::max(given("qpairs="), 1UL);
+  for (const std::size_t frames : {512, 256, 128}) {
+    if (may_lock(rings * frames * frame)) {
+      argument += fmt::format(",framecnt={}", frames);
+      return;
+    }
+  }
+  throw InputError(
+      fmt::format("DPDK: AF_PACKET locks {} kB of memory: raise `ulimit -l`", rings * frame / 2));
 }
 
 }  // namespace

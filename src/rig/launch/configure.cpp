@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "live/network_check.h"
 #include "ops/key_files.h"
 #include "ops/metrics.h"
 #include "rig/check/run_facts.h"
@@ -112,6 +113,8 @@ void configure(const Scenario& scenario, const std::filesystem::path& folder, co
     book.nodes[NodeId::upper(index)] = next_address(named.uppers[index % named.uppers.size()]);
   }
 
+  if (scenario.transport == Transport::kUdp)
+    live::check_multicast(book, daemon::queues_of(settings, NodeId::server(0)));
   if (!hosts.any()) ops::generate_keys(folder / daemon::kKeyFolder, settings.sites);
   live::write_address_book(folder / kAddressBookFile, book, host_of);
   ops::write_scrape_configuration(folder, scrape_targets(book, host_of));
