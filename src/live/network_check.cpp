@@ -48,6 +48,10 @@ void check_multicast(const AddressBook& book, int queues) {
 }
 
 void check_routes(const AddressBook& book, NodeId self, int mtu, int vlan) {
+  const Address address = self.kind() == NodeKind::kSwitch ? book.switch_uplink.front() : book.nodes.at(self);
+  // On a host that is not the node's, routes say nothing, and the address is refused for itself.
+  const std::optional<Interface> own = Interface::with(address);
+  if (!own || address.is_loopback()) return;
   std::vector<Address> hops = self.kind() == NodeKind::kSite ? book.switch_uplink : book.switch_downlink;
   if (self.kind() != NodeKind::kSite || hops.empty()) {
     for (const NodeId peer : peers_of(book, self)) {
@@ -64,13 +68,12 @@ void check_routes(const AddressBook& book, NodeId self, int mtu, int vlan) {
                       mtu, hop.text(), *route, *route));
     }
   }
-  if (vlan == 0 || !book.nodes.contains(self) || book.nodes.at(self).is_loopback()) return;
-  if (const auto own = Interface::with(book.nodes.at(self)); own && own->vlan() != vlan) {
+  if (vlan != 0 && own->vlan() != vlan) {
     throw InputError(
         fmt::format("fronthaul.vlan is {0}, but {1} is on {2}, which is no interface of that VLAN. With UDP "
                     "the kernel tags: move the address to one (ip link add link CARD type vlan id {0}), or "
                     "leave fronthaul.vlan out if the switch tags",
-                    vlan, book.nodes.at(self).text(), own->name()));
+                    vlan, address.text(), own->name()));
   }
 }
 
