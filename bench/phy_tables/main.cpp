@@ -141,7 +141,9 @@ int run(int argc, char** argv) {
   app.footer("Example: bench_phy_tables tables > src/phy/measured.inc");
   app.add_option("--seed", options.seed);
   app.add_option("--threads", options.threads)->check(CLI::Range(1, 256));
-  app.add_option("--blocks", options.blocks, "trials a point at 1 PRB")->check(CLI::Range(100, 10'000'000));
+  const CLI::Option* blocks =
+      app.add_option("--blocks", options.blocks, "trials a point at 1 PRB; 3000, or 20000 for `fading`")
+          ->check(CLI::Range(100, 10'000'000));
   app.add_option("--width", options.width, "fixed compression width; adaptive without")
       ->check(CLI::Range(2, 16));
   app.require_subcommand(1)->fallthrough();
@@ -155,6 +157,8 @@ int run(int argc, char** argv) {
   const CLI::App* losses = app.add_subcommand("losses", "the table of what channels and antennas change");
   app.add_subcommand("tables", "the error and cost tables");
   CLI11_PARSE(app, argc, argv);
+  // With fewer, chance alone moves a fading point by as much as the tolerance.
+  if (fading->parsed() && blocks->empty()) options.blocks = 20'000;
   if (fading->parsed()) return compare_on_fading(options);
   if (conformance->parsed()) return check_conformance(options);
   if (interference->parsed()) return compare_with_blanking(options);

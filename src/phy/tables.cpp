@@ -17,7 +17,10 @@ constexpr float kUsualFailures = 0.1F;
 /// What following a channel adds to Measurement::demodulate, by `bench_phy`'s `demodulate` rows, at the speed
 /// of the host that measured.inc is from.
 float tracking_nanos(int streams, int prbs) {
-  return streams == 0 ? 0 : 200.0F + 80.0F * streams + (55.0F * streams - 10) * prbs;
+  const float looking_for_a_false_antenna = streams == 4 ? 600 : 0;
+  return streams == 0
+             ? 0
+             : 200.0F + 120.0F * streams + looking_for_a_false_antenna + (63.0F * streams - 10) * prbs;
 }
 
 Measurement interpolate(int prbs, int mcs) {
