@@ -47,7 +47,7 @@ TEST(Agenda, PlaysEverythingByTimeAndThenInTheOrderAdded) {
 }
 
 TEST(Stalls, ComeAsOftenAsMeasured) {
-  Stalls stalls(1, 0);
+  Stalls stalls({.core_stalls = true}, 1, 0);
   int all = 0;
   int long_ones = 0;
   for (Nanos now = 0; now < millis(1'000'000); now += micros(50)) {
