@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <cmath>
 #include <limits>
 
 #include "base/time.h"
@@ -28,6 +30,18 @@ struct AttemptId {
   std::uint16_t site = 0;
   std::uint16_t index = 0;
   constexpr auto fields() { return std::tie(slot, site, index); }
+};
+
+/// In half decibels.
+struct Snr {
+  static constexpr std::int8_t kUnknown = INT8_MIN;
+  std::int8_t halves = kUnknown;
+  static Snr of(float db) {
+    return std::isnan(db) ? Snr{}
+                          : Snr{static_cast<std::int8_t>(std::lround(std::clamp(2 * db, -127.0F, 127.0F)))};
+  }
+  float db() const { return halves == kUnknown ? NAN : static_cast<float>(halves) / 2; }
+  constexpr auto fields() { return std::tie(halves); }
 };
 
 struct BlockId {
@@ -161,8 +175,9 @@ struct Copy {
   BlockId block;
   AttemptId attempt;
   bool at_mark = false;  ///< it was the user's first unacknowledged block
+  Snr snr = {};
   std::uint16_t length = 0;
-  constexpr auto fields() { return std::tie(block, attempt, at_mark, length); }
+  constexpr auto fields() { return std::tie(block, attempt, at_mark, snr, length); }
 };
 
 struct Receipt {
@@ -233,8 +248,10 @@ struct Release {
   static constexpr std::uint8_t kType = 96;
   BlockId block;
   NodeId other_holder;
+  Slot slot = 0;  ///< of the attempt that passed
+  Snr snr = {};
   std::uint16_t length = 0;
-  constexpr auto fields() { return std::tie(block, other_holder, length); }
+  constexpr auto fields() { return std::tie(block, other_holder, slot, snr, length); }
 };
 
 /// Upper node: the application has synced the block.
