@@ -20,12 +20,13 @@ history format, without reading `src/rig/check`. It is in `tests/audit`, in Pyth
 | 2 | What is lost is named to the application, and only once no copy is left. That still breaks the promise | `lost_in_silence`, `lost_with_a_copy_left`, `lost_with_every_copy` |
 | 3 | A user's blocks and gaps come as 0, 1, 2. What a reboot takes from the application is owed again | `out_of_order`, `gap_without_cause`, `rewound_without_reboot` |
 | 3 | A user ends once, on its site's word, its reboot or its removal, after its last block and before its place's next user | `ended_without_word`, `orphaned_without_cause`, `ended_out_of_turn`, `delivered_after_end`, `place_taken_early` |
+| 3 | A user is set aside only once its site has lost it, and goes on in order by its own cursor | `aside_without_cause`, `aside_out_of_turn` |
 | 4 | A running site airs only its own carrier's slots, once, in order, as submitted | `aired_by_another_site`, `aired_twice_or_backwards`, `aired_wrong_data`, `aired_while_stopped` |
 | 5 | A refusal comes before the slot's samples are due to have left | `refused_late` |
-| 5 | 99.9% of admitted slots are on time, through overload, full disks, and stops of servers and upper nodes | the share outside other faults and the 50 ms after them, and the share within surges |
+| 5 | 99.9% of admitted slots are on time, through overload, full disks, and stops of servers and upper nodes | the share outside other faults and the 50 ms after them, and the share within each surge |
 | | No user stops: every block is acknowledged in the end, and every user that went ends. Memory is flat and under 1 GB | `never_acked`, `never_ended`; `memory.py` |
 
-Each rule has a planted violation in the tests. Fifteen counts and four verdicts must also equal those of `ranpool check`.
+Each rule has a planted violation in the tests. Sixteen counts and four verdicts must also equal those of `ranpool check`.
 The sections up to [the drill](#the-drill) are about 0.1.0, whose rules let a power cut take what was within the spool's bound.
 
 **What neither checker can see.** The history has no line for a freed copy, so one that is freed too early shows only if it is then

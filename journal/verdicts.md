@@ -22,6 +22,35 @@ An excuse is tied to a site and a time. That is not enough for rare loss, since 
 does not say which packet was lost, and recording that would cost the switch a write for each. So loss excuses at most the slots that its rate can have hit: twice the
 expected packets of the whole run, five standard deviations more, and a site's carriers for each. At 1% that is every slot; at 0.0001% of a million packets, 52.
 
+## A surge by itself
+
+The guarantee says "within each surge", and 0.2.0 judged only the whole run: a surge that was 95.2% on time read "kept" in a run of 12 s. Now each surge's window must pass too.
+The limit of 1% on rig-late slots stays with the whole run. Applied to each surge, it would call the pool broken whenever the rig could not play the surge, which says nothing of the pool.
+
+## A blackout
+
+A site's host takes the last 20 to 40 ms of its history with it, ACKs included. The checker saw gaps over blocks with no ACK, and took them for the holes that every reboot leaves.
+
+| option | why not |
+| --- | --- |
+| Any gap after a site's unrecorded moments breaks promise 2 | A site's reboot alone names the holes of failed attempts, and loses nothing |
+| Take the upper node's `lost_blocks` | It counts only below the last mark that it heard, and is the product's word about itself |
+| **Ask whether the block can have had two holders** | Chosen. An ACK needs two, so the servers' histories decide, and a server whose history went too counts as one |
+
+Such blocks cannot be counted, so the report gives their users, as `loss.users_cut_short`, and says "may be lost". It breaks the promise: what cannot be shown is not kept.
+
+## A rebooted site's clock
+
+`gather` takes the middle of the quickest trips each way. A server dates its datagrams by its corrected clock, and a site that reboots first hears it after it has stepped back, so that trip
+looks longer by the step, and the middle is off by half of it. That fits the 320 and 650 us of the audit's finding 20, and a test with made-up clocks shows it; the run itself was not kept.
+Allowing for each clock's doubt was the obvious cure, and would have hidden every early ACK, since the doubt is as long as an ACK's trip. Instead no site is left further ahead than any server's datagrams
+allow, nor any upper node than any site's. Those bounds form no cycle, so they hold under drift too, which offsets that satisfy every pair do not.
+
+## A pool that is stopped
+
+The nodes now finish their open blocks when told to stop, so the checker excuses none. It only ends the run where the sites were told. Stopped all at once or sites first, by hand at true and at stretched time,
+every acknowledged block was delivered. With the upper node stopped first, 2,814 waited in the pool. That still breaks promise 2, and the report says "not delivered" and what to do, where it said "lost".
+
 ## Was the load played?
 
 The first idea was to hold the measured load against the scenario's mean. Bursts make that useless on short runs: 24 carriers for 0.2 s have about 90 bursts, so the
