@@ -10,7 +10,7 @@ block, and it came from the subcarriers between the pilots, which another NR cel
 | Second differences of the pilots, before any fit | not built. On paper TDLC300's far echo leaks into them at -32 dB, above the noise of 256QAM, and a jammer leaks into the next PRB |
 | Weighted least squares in each window | not built. The filter is fast because its modes are orthogonal under even noise |
 | Cancelling across antennas (IRC) | not built. It does nothing for one antenna, nor for a useless one |
-| Fit, survey the residue, mend the disturbed pilots, fit again (chosen) | a clean block gets the same estimate as before: over 20 channels and receivers the mean change is 0.00 to 0.01 dB |
+| Fit, survey the residue, mend the disturbed pilots, fit again (chosen) | a clean block gets the same estimate as before: over 20 channels and receivers the mean change is 0.00 to 0.02 dB |
 
 The mean of the residue and the empty subcarriers is what the data suffer, whether the interferer is noise, NR on our comb or NR on the other. Mending is Kalman's smoother for a random walk, so a mildly
 disturbed pilot is kept and a jammed one bridged. The flat path only adds the fourth moment of its noise samples, one multiply-add a vector.
@@ -18,20 +18,26 @@ disturbed pilot is kept and a jammed one bridged. The flat path only adds the fo
 Two things cannot be seen in the pilots at all:
 
 - **An antenna with sound pilots and false data:** a neighbour with our DM-RS identity, an unlocked oscillator, crackle. Each antenna's data are compared with what the other three foretell, on 32 subcarriers.
-- **A strong spur takes its PRB with it,** since the PRB shares an exponent: at 20 dB and 5 bits the rest has 8 dB of SNR. So the radio unit blanks its data before compressing, and leaves enough on the pilot symbols for the pool to erase it.
+- **A strong spur takes its PRB with it,** since the PRB shares an exponent: at 20 dB and 5 bits the rest has 8 dB of SNR. So the radio unit blanks it before compressing. The pool erases a pilot that is 0, and between the pilots enough of the spur is left to be seen.
 
 ## Results
 
-`bench_phy_tables interference`: 56 cases at -10, 0, 10 and 30 dB, against the same blocks with the spoilt samples blanked. The worst of the 224 was +0.27, +0.28 and +0.29 dB at seeds 7, 8 and 9, each time a spur on
-two PRBs of QPSK. For a spur at 64QAM the blanked capture is a poor yardstick, since a zeroed subcarrier between pilots looks sound: 24.5 dB, where the spur itself needs 13.5 and a clean block 12.8.
+`bench_phy_tables interference`: 56 cases at -10, 0, 10 and 30 dB, against the same blocks with the spoilt samples blanked. The worst of the 224 is +0.27 dB, at seed 10; an earlier version had +0.27 to +0.29 at seeds 7, 8 and 9. For a spur at 64QAM the blanked capture is a poor yardstick, since a zeroed subcarrier between pilots looks sound: 23 dB, where the spur itself needs 13.5 and a clean block 12.8.
+
+A second generator, written afterwards, tried scattered and edge PRBs up to 273, constant and off-grid spurs, and antennas that are late, mistuned or dead for half the slot: 74 cases at five powers. It found the last two guesses below. **Still over 0.5 dB:**
+
+| case | loss |
+| --- | --- |
+| one PRB at MCS 0, and an antenna that is 6 us late or 4 kHz off at about the signal's power | 0.6 to 1.1 dB; there is too little to tell by |
+| a tone between subcarriers at 25 dB, against blanking only three | 0.7 to 0.9 dB on 51 PRBs, 2.7 dB on 8, and a floor there in fades. Its skirts cover the block |
 
 Time, as new over old. Both programs ran at once on one CPU, three times; taking turns on this host gave anything from 0.75 to 1.37.
 
-| `bench_phy` | first version | with the residue screened in vectors |
+| `bench_phy` | first version | now, with the residue screened in vectors |
 | --- | --- | --- |
-| uplink, flat, one antenna | 1.018 to 1.022 | 1.011 to 1.017 |
-| TDLA30, one antenna | 1.09 to 1.11 | 1.04 |
-| TDLA30, four | 1.33 to 1.35 | 1.19 to 1.21 |
+| uplink, flat, one antenna | 1.018 to 1.022 | 1.005 to 1.017 |
+| TDLA30, one antenna | 1.09 to 1.11 | 1.04 to 1.05, and once 1.23 |
+| TDLA30, four | 1.33 to 1.35 | 1.19 to 1.23 |
 | radio unit | 1.01 | 1.02 |
 
 A disturbed block is fitted up to four more times. Its time was not measured.
@@ -46,6 +52,8 @@ A disturbed block is fitted up to four more times. Its time was not measured.
 | A spur's weight may be 0 | a combining radio unit then sent zeros, which the pool took for data |
 | The mean excess finds a crackling antenna | a code block lies in a few symbols: 4.8 dB lost at 256QAM. Each symbol is now tested |
 | Whitening protects the timing estimate | before the survey, a loud foreign cell sets it: 0.66 dB on one PRB |
+| What is left of a spur on a pilot will be noticed | six pilots bend to fit it: 1.7 dB on one PRB. It is now 0 there |
+| The pool can deal with any spur that compression can | the same bend left an error floor at 3 dB. On one or two PRBs the radio unit now looks at all twelve data symbols |
 
 ## The fading point that was 0.4 dB worse
 

@@ -72,6 +72,30 @@ TEST_P(SenderTest, WhatTheKernelRefusesIsCountedAndTheRestArrives) {
   for (std::size_t i = 0; i < taken.size(); ++i) EXPECT_EQ(listener.heard[i].number(), i);
 }
 
+// The kernel refuses a train with EINVAL from a socket that sends no checksums, as some drivers do from any.
+TEST(Sender, ATrainThatIsRefusedIsSentPieceByPiece) {
+  test::Listener listener;
+  const Socket socket;
+  AddressBook book;
+  book.nodes = {{kServer0, socket.address()}, {kServer1, listener.socket.address()}};
+  book.bundle = false;
+  const Routes routes(book, kServer0, 1500);
+  node::Counters counters;
+  const int its_socket = Socket().number();
+  Sender sender(socket, routes, counters);
+  const int on = 1;
+  ASSERT_EQ(setsockopt(its_socket, SOL_SOCKET, SO_NO_CHECK, &on, sizeof on), 0);
+
+  const Buffer datagram = test::numbered({kServer0, kServer1, {}}, 1, 4000);
+  for (const std::size_t pieces : {3, 6}) {
+    sender.add(routes.direct(kServer1), datagram);
+    sender.flush();
+    ASSERT_TRUE(listener.hears(pieces));
+  }
+  EXPECT_EQ(listener.heard.size(), 6);
+  EXPECT_EQ(counters.get(node::Counter::unsent_datagrams), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Bundled, SenderTest, testing::Bool());
 
 TEST(Bundle, AnyBytesYieldPiecesOfThePacketOnly) {

@@ -60,6 +60,11 @@ TEST_P(Interfered, ASpurCostsOnlyItsSubcarrierHoweverStrong) {
   }
 }
 
+TEST(Interference, AWeakSpurLeavesNoErrorFloorOnOnePrb) {
+  const rig::AirConfig air{.phy = {}, .propagation = {Model::kTdlB100, 30, 200}};
+  EXPECT_LE(failures(air, {Kind::kSpur, 3}, 1, 9, 40, 300), 9);
+}
+
 TEST(Interference, IsFoundOnFadingChannelsToo) {
   const rig::AirConfig air{.phy = {}, .propagation = {Model::kTdlC300, 100, 300, 500}};
   for (const Kind kind : {Kind::kJammer, Kind::kNeighbour, Kind::kSpur}) {

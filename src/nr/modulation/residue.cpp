@@ -167,6 +167,10 @@ int false_antenna_of(const Track& track, const GridStrip& strip) {
   const float others = std::max<float>((left - surprise[worst]) / spare, count);
   if (surprise[worst] <= 1.15F * others) return -1;
 
+  // With this much more noise than it is taken to have, three antennas are better than four.
+  constexpr float kNoisy = 2.1F;
+  if (surprise[worst] > kNoisy * others) return worst;
+
   // The others must bear each other out, which those that hear nothing cannot.
   const auto among_others = [&](const FloatVector* each) HWY_ATTR {
     return total((each[worst ^ 1] + each[worst ^ 2]) + (each[worst ^ 3] - each[worst]));
@@ -174,12 +178,9 @@ int false_antenna_of(const Track& track, const GridStrip& strip) {
   const float expected = std::max(among_others(sums.expected), 0.0F);
   if (among_others(sums.correlation) <= 0.3F * expected + 4 * std::sqrt(expected)) return -1;
 
-  // With this much more noise than it is taken to have, three antennas are better than four.
-  constexpr float kNoisy = 2.3F;
-  if (surprise[worst] > kNoisy * others) return worst;
   if (total(sums.correlation[worst]) < 0.4F * total(sums.expected[worst])) return worst;
   // A code block may lie in a few symbols.
-  const float burst = kNoisy + 4 / std::sqrt(static_cast<float>(count));
+  const float burst = 2.3F + 4 / std::sqrt(static_cast<float>(count));
   for (const Agreement::Symbol& symbol : sums.symbols) {
     const float own = total(symbol.surprise[worst]);
     if (own > burst * others && own > burst * (total(symbol.left) - own) / spare) return worst;

@@ -78,6 +78,12 @@ float RobustTracker::Findings::fitted_by_chance(int antennas, int subcarriers) c
   return 2 * unknowns + 2 * std::sqrt(unknowns);
 }
 
+// Antennas that hear nothing cannot outvote one that does.
+bool RobustTracker::Findings::can_spare(int antenna, int subcarriers) const {
+  const float others = fitted_sum() - fitted_energy[antenna];
+  return others > std::min(fitted_energy[antenna] / 2, fitted_by_chance(count_used(noise) - 1, subcarriers));
+}
+
 void RobustTracker::leave_out_deaf(const Findings& findings, Track& out) {
   const float least = std::min(findings.fitted_by_chance(1, out.subcarriers), findings.fitted_sum() / 12);
   for (int antenna = 0; antenna < out.antennas; ++antenna) {
@@ -110,10 +116,8 @@ float RobustTracker::follow(std::span<PilotReadings> antennas, float quantisatio
     }
   };
   settle(false);
-  // Antennas that hear nothing cannot outvote one that does.
   const int suspect = find_false_antenna(out, strip);
-  if (suspect >= 0 && found.fitted_sum() - found.fitted_energy[suspect] >
-                          found.fitted_by_chance(count_used(out.whitening) - 1, out.subcarriers)) {
+  if (suspect >= 0 && found.can_spare(suspect, out.subcarriers)) {
     found.noise[suspect] = 0;
     settle(true);
   }

@@ -26,6 +26,7 @@ class RobustTracker {
     float fitted_sum() const;
     /// What noise alone seldom exceeds, at so many antennas together.
     float fitted_by_chance(int antennas, int subcarriers) const;
+    bool can_spare(int antenna, int subcarriers) const;
     /// Whether a fit by `earlier` is as good as one by these.
     bool agree_with(const Findings& earlier, int prbs) const;
   };

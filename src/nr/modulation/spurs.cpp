@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "nr/modulation/spurs.cpp"
@@ -13,24 +14,40 @@
 HWY_BEFORE_NAMESPACE();
 namespace ranpool::nr::HWY_NAMESPACE {
 
-/// A tone is strong in every symbol, and data and noise seldom are in three.
-bool has_steady_peak(const Iq* grid, int subcarriers) {
+/// The greatest of `level(subcarrier)`, and the sum.
+template <class Level>
+HWY_INLINE std::pair<float, float> peak_and_sum(int subcarriers, Level level) {
   FloatVector peak = all(0.0F);
   FloatVector sum = peak;
   for (int at = 0; at < subcarriers; at += kFloatLanes) {
-    const auto inside = hn::FirstN(Floats(), std::min(subcarriers - at, kFloatLanes));
-    const auto power_in = [&](int symbol) HWY_ATTR {
-      return add_power(all(0.0F), widen(load_pairs(grid + symbol * subcarriers + at)));
-    };
-    const FloatVector steady =
-        hn::IfThenElseZero(inside, hn::Min(power_in(0), hn::Min(power_in(6), power_in(13))));
-    peak = hn::Max(peak, steady);
-    sum += steady;
+    const FloatVector own =
+        hn::IfThenElseZero(hn::FirstN(Floats(), std::min(subcarriers - at, kFloatLanes)), level(at));
+    peak = hn::Max(peak, own);
+    sum += own;
   }
-  const float most = hn::GetLane(hn::MaxOfLanes(Floats(), peak));
+  return {hn::GetLane(hn::MaxOfLanes(Floats(), peak)), total(sum)};
+}
+
+bool has_steady_peak(const Iq* grid, int subcarriers) {
+  const auto power_at = [=](int symbol, int at) HWY_ATTR {
+    return add_power(all(0.0F), widen(load_pairs(grid + symbol * subcarriers + at)));
+  };
+  const auto count = static_cast<float>(subcarriers);
+  // So few pilots cannot show a receiver a weak spur, which all the data can.
+  if (subcarriers <= 2 * kSubcarriersPerPrb) {
+    const auto [most, sum] = peak_and_sum(subcarriers, [&](int at) HWY_ATTR {
+      FloatVector energy = all(0.0F);
+      for (const int symbol : kDataSymbols) energy += power_at(symbol, at);
+      return energy;
+    });
+    return most * (count - 1) > 2 * (sum - most);
+  }
+  // A tone is strong in every symbol, and data and noise seldom are in three.
+  const auto [most, sum] = peak_and_sum(subcarriers, [&](int at) HWY_ATTR {
+    return hn::Min(power_at(0, at), hn::Min(power_at(6, at), power_at(13, at)));
+  });
   // Between two subcarriers, a tone leaves 40% of its power on each.
-  const float rest = total(sum) - 2.5F * most;
-  return most * static_cast<float>(subcarriers) > 16 * rest;
+  return most * count > 16 * (sum - 2.5F * most);
 }
 
 }  // namespace ranpool::nr::HWY_NAMESPACE
@@ -46,9 +63,10 @@ bool may_have_spur(const Iq* grid, int prbs) {
 }
 
 bool take_out_spur(const Iq* grid, int prbs, int prb, PrbGrid& out) {
-  // Over the PRB's median. A weaker spur costs compression about a bit, and the receiver deals with it.
-  constexpr float kLeastSpur = 8;
-  constexpr float kLeftAtPilots = 6;
+  // Over the PRB's median. No fade is as steep as the first, nor as narrow as one subcarrier.
+  constexpr float kAnySpur = 8;
+  constexpr float kLoneSpur = 2.2F;
+  constexpr float kLeftBetweenPilots = 8;
   const auto row = [&](int symbol) { return grid + (symbol * prbs + prb) * kSubcarriersPerPrb; };
   std::array<float, kSubcarriersPerPrb> energy{};
   for (const int symbol : kDataSymbols) {
@@ -56,18 +74,27 @@ bool take_out_spur(const Iq* grid, int prbs, int prb, PrbGrid& out) {
       energy[at] += power(Complex(row(symbol)[at].i, row(symbol)[at].q));
   }
   const auto [least, most] = std::ranges::minmax(energy);
-  if (most <= kLeastSpur * least) return false;
+  if (most <= kLoneSpur * least) return false;
   auto sorted = energy;
   const auto median = sorted.begin() + kSubcarriersPerPrb / 2;
   std::ranges::nth_element(sorted, median);
-  if (most <= kLeastSpur * *median) return false;
+  std::array<bool, kSubcarriersPerPrb> is_spur{};
+  for (int at = 0; at < kSubcarriersPerPrb; ++at) {
+    const float beside =
+        std::max(energy[at == 0 ? 1 : at - 1], energy[at == kSubcarriersPerPrb - 1 ? at - 1 : at + 1]);
+    is_spur[at] =
+        energy[at] > kAnySpur * *median || energy[at] > kLoneSpur * std::max(*median, 0.85F * beside);
+  }
+  if (std::ranges::count(is_spur, true) == 0) return false;
 
   for (int symbol = 0; symbol < kGridSymbols; ++symbol) {
     const bool has_pilots = symbol == kPilotSymbols[0] || symbol == kPilotSymbols[1];
     for (int at = 0; at < kSubcarriersPerPrb; ++at) {
       Iq& sample = out[symbol * kSubcarriersPerPrb + at] = row(symbol)[at];
-      if (energy[at] <= kLeastSpur * *median) continue;
-      const float gain = has_pilots ? std::sqrt(kLeftAtPilots * *median / energy[at]) : 0;
+      if (!is_spur[at]) continue;
+      const float gain = has_pilots && at % 2 == 1
+                             ? std::sqrt(std::min(kLeftBetweenPilots * *median / energy[at], 1.0F))
+                             : 0;
       sample = {static_cast<std::int16_t>(gain * sample.i), static_cast<std::int16_t>(gain * sample.q)};
     }
   }

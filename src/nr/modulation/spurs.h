@@ -14,8 +14,8 @@ bool may_have_spur(const Iq* grid, int prbs);
 
 using PrbGrid = std::array<Iq, kGridSymbols * kSubcarriersPerPrb>;
 
-/// If the PRB has a spur, writes its 14 symbols without. The spur's data become 0. Beside or on the pilots
-/// enough of it stays for a receiver to know.
+/// If the PRB has a spur, writes its 14 symbols with 0 on that subcarrier. Between the pilots, where 0 would
+/// tell a receiver nothing, some of the spur stays.
 bool take_out_spur(const Iq* grid, int prbs, int prb, PrbGrid& out);
 
 }  // namespace ranpool::nr

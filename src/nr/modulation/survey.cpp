@@ -161,11 +161,14 @@ Survey survey(const PilotReadings& readings, const PilotResidue& residue, float 
     }
     if (prb.level > limits.prb * usual)
       disturb(first, kSubcarriersPerPrb, std::min(found.noise / prb.level, 1.0F));
+    for (int pilot = 0; pilot < kPilotsPerPrb && residue.least_power == 0; ++pilot) {
+      if (residue.power[at * kPilotsPerPrb + pilot] == 0) disturb(first + 2 * pilot, 1, 0);
+    }
     if (prb.peak <= limits.spur * usual) continue;
     const auto levels = levels_in(readings, residue, at);
     const float limit = spur_limit(levels, usual, limits);
     for (int subcarrier = 0; subcarrier < kSubcarriersPerPrb; ++subcarrier) {
-      // Worse than it looks, if a radio unit has taken most of it out of the pilots and all of the data.
+      // Worse than it looks, if a radio unit has taken out most of it, and the data too.
       if (levels[subcarrier] > limit)
         disturb(first + subcarrier, 1, 0.01F * found.noise / levels[subcarrier]);
     }
