@@ -53,6 +53,13 @@ Spelling spell(const node::CounterInfo& info) {
   return {fmt::format("ranpool_{}{}", name, info.is_gauge() ? "" : "_total"), help, ""};
 }
 
+std::vector<prometheus::ClientMetric::Label> labels_of(const Watched& node) {
+  std::vector<prometheus::ClientMetric::Label> labels = {{"kind", std::string(node.id.kind_name())},
+                                                         {"node", node.id.name()}};
+  if (!node.site.empty()) labels.push_back({"site", node.site});
+  return labels;
+}
+
 prometheus::MetricFamily flags(std::string name, std::string help) {
   return {std::move(name), std::move(help), prometheus::MetricType::Gauge, {}};
 }
@@ -78,6 +85,30 @@ prometheus::MetricFamily memory() {
   return family;
 }
 
+// The counters hold each bucket apart, and Prometheus wants them added up.
+prometheus::MetricFamily latency(const std::vector<Watched>& nodes) {
+  prometheus::MetricFamily family{"ranpool_verdict_latency_seconds",
+                                  "site: air time from a slot's end to the verdict that stood",
+                                  prometheus::MetricType::Histogram,
+                                  {}};
+  for (const Watched& node : nodes) {
+    if (node.id.kind() != NodeKind::kSite) continue;
+    prometheus::ClientMetric& metric = family.metric.emplace_back();
+    metric.label = labels_of(node);
+    auto& histogram = metric.histogram;
+    for (std::size_t bucket = 0; bucket <= node::kLatencyBounds.size(); ++bucket) {
+      histogram.sample_count += node.counters->get(
+          static_cast<node::Counter>(static_cast<std::size_t>(node::Counter::verdicts_by_250us) + bucket));
+      histogram.bucket.push_back(
+          {histogram.sample_count, bucket < node::kLatencyBounds.size()
+                                       ? static_cast<double>(node::kLatencyBounds.at(bucket)) / 1e9
+                                       : std::numeric_limits<double>::infinity()});
+    }
+    histogram.sample_sum = static_cast<double>(node.counters->get(node::Counter::verdicts_latency_ns)) / 1e9;
+  }
+  return family;
+}
+
 void write_file(const std::filesystem::path& file, std::string_view text) {
   if (!(std::ofstream(file) << text << std::flush)) throw std::runtime_error("cannot write " + file.string());
 }
@@ -99,6 +130,7 @@ class MetricsServer::Collector final : public prometheus::Collectable {
     std::vector<prometheus::MetricFamily> families;
     for (std::size_t index = 0; index < node::kCounterInfo.size(); ++index) {
       const node::CounterInfo& info = node::kCounterInfo[index];
+      if (info.name.starts_with("verdicts_")) continue;
       const Spelling spelling = spell(info);
       if (families.empty() || families.back().name != spelling.name) {
         const auto type = info.is_gauge() ? prometheus::MetricType::Gauge : prometheus::MetricType::Counter;
@@ -107,13 +139,13 @@ class MetricsServer::Collector final : public prometheus::Collectable {
       for (const Watched& node : nodes_) {
         if (!is_kept_by(info, node.id)) continue;
         prometheus::ClientMetric& metric = families.back().metric.emplace_back();
-        metric.label = {{"kind", std::string(node.id.kind_name())}, {"node", node.id.name()}};
-        if (!node.site.empty()) metric.label.push_back({"site", node.site});
+        metric.label = labels_of(node);
         if (!spelling.cause.empty()) metric.label.push_back({"cause", spelling.cause});
         const std::int64_t value = node.counters->get(static_cast<node::Counter>(index));
         metric.counter.value = metric.gauge.value = static_cast<double>(value) / spelling.divisor;
       }
     }
+    families.push_back(latency(nodes_));
     families.push_back(memory());
     families.push_back(flags("ranpool_build_info", "1, with the program's release and protocol version"));
     for (const Watched& node : nodes_) {

@@ -18,6 +18,15 @@ struct DownlinkBlock {
   Bytes bytes;  ///< as long as the transport block of these PRBs and this MCS
 };
 
+/// How a block was received, as in FAPI's RX_Data.indication.
+struct RxData {
+  UserId user = 0;
+  Seq seq = 0;
+  Slot slot = 0;  ///< of a transmission that was decoded
+  /// Of that transmission, to 0.5 dB. NaN for a block that was read back from a spool or decoded again.
+  float snr_db = 0;
+};
+
 /// What the upper layers implement. A UserId is a place, and `generation_of(seq)` tells its users apart.
 class Application {
  public:
@@ -26,6 +35,8 @@ class Application {
   /// The place's first block that the application does not have safely. Asked at start. A block comes
   /// exactly once if the application saves this together with the block.
   virtual Seq cursor(UserId user) const = 0;
+  /// Just before each `deliver` or `deliver_in_doubt`.
+  virtual void rx_data_indication(const RxData& /*rx*/) {}
   /// The user's next block, which its device has had acknowledged. Its last 8 bytes are the check, already
   /// verified.
   virtual void deliver(UserId user, Seq seq, Bytes block, Nanos now) = 0;
@@ -57,6 +68,11 @@ class Application {
   virtual std::span<const DownlinkBlock> downlink(CarrierId carrier, Slot slot) = 0;
   /// What `downlink` returned cannot be sent, so the slot is blank.
   virtual void downlink_rejected(CarrierId /*carrier*/, Slot /*slot*/, std::string_view /*reason*/) {}
+  /// Asked at start. Knowing costs two datagrams a site every 4 ms.
+  virtual bool wants_blank_slots() const { return false; }
+  /// The slot had blocks, and did not go on the air. It is said within 5 ms. If the site does not answer
+  /// within 32 ms it is said anyway, and is not certain.
+  virtual void downlink_blank(CarrierId /*carrier*/, Slot /*slot*/, bool /*is_certain*/) {}
 };
 
 }  // namespace ranpool::upper

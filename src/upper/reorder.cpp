@@ -86,8 +86,10 @@ bool Reorder::on_release(NodeId server, const protocol::Release& release, Bytes 
     user->mark = id.seq + 1;
   }
 
+  const RxData rx{id.user, id.seq, release.slot, release.snr.db()};
   // The next block needs no memory, so a full arena cannot stop a user for good.
   if (id.seq == user->cursor && may_deliver(*user)) {
+    application_.rx_data_indication(rx);
     deliver(id, *user, block, holders);
     deliver_waiting(id.user, *user);
     return true;
@@ -100,6 +102,7 @@ bool Reorder::on_release(NodeId server, const protocol::Release& release, Bytes 
   }
   waiting->bytes = std::move(bytes);
   waiting->holders = holders;
+  waiting->rx = rx;
   user->waiting.push_back(*waiting);
   context_.count(Counter::held_blocks);
   context_.count(Counter::held_bytes, std::ssize(block));
@@ -227,6 +230,7 @@ void Reorder::deliver_waiting(UserId id, User& user) {
   while (may_deliver(user) && !user.waiting.empty()) {
     Waiting* waiting = waiting_.find({id, user.cursor});
     if (waiting == nullptr) break;
+    application_.rx_data_indication(waiting->rx);
     deliver(waiting->id, user, waiting->bytes.bytes(), waiting->holders);
     forget(*waiting);
   }

@@ -79,6 +79,7 @@ class Reorder {
   using Holders = std::array<NodeId, 4>;
   struct Waiting : protocol::BlockEntry {
     Buffer bytes;
+    RxData rx;
     Holders holders;
     protocol::ListHook hook;
   };

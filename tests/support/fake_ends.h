@@ -161,6 +161,11 @@ class Application final : public upper::Application {
     ++cursor_of(user, seq);
     ++unsynced_;
   }
+  void rx_data_indication(const upper::RxData& rx) override { received.push_back(rx); }
+  bool wants_blank_slots() const override { return blanks.has_value(); }
+  void downlink_blank(CarrierId carrier, Slot slot, bool is_certain) override {
+    blanks.value().emplace_back(carrier, slot, is_certain);
+  }
   void deliver_in_doubt(UserId user, Seq seq, Bytes block, Nanos now) override {
     in_doubt.push_back({user, seq});
     deliver(user, seq, block, now);
@@ -200,6 +205,8 @@ class Application final : public upper::Application {
 
   std::vector<std::tuple<CarrierId, Slot, std::string>> rejected;
   std::vector<Delivered> delivered;
+  std::vector<upper::RxData> received;
+  std::optional<std::vector<std::tuple<CarrierId, Slot, bool>>> blanks;
   std::vector<protocol::BlockId> ends;  ///< with the cursor that each user had come to
   std::vector<protocol::BlockId> in_doubt;
   std::vector<Gap> gaps;

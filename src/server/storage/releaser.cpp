@@ -32,7 +32,8 @@ void Releaser::track(HeldBlock& block) {
 }
 
 void Releaser::release(const HeldBlock& block) {
-  upper_of(block).outbox.add_with(protocol::Release{block.id, block.partner}, block.bytes.bytes());
+  upper_of(block).outbox.add_with(protocol::Release{block.id, block.partner, block.attempt.slot, block.snr},
+                                  block.bytes.bytes());
 }
 
 void Releaser::hurry(HeldBlock& block) {

@@ -118,6 +118,7 @@ HeldBlock* Store::insert(const protocol::Copy& copy, Bytes bytes) {
   block->bytes = std::move(buffer);
   block->attempt = copy.attempt;
   block->at_mark = copy.at_mark;
+  block->snr = copy.snr;
   of_user(copy.block.user).push_back(*block);
   of_sites_[copy.attempt.site].served = true;
   ++of_sites_[copy.attempt.site].count;
@@ -140,7 +141,10 @@ HeldBlock* Store::hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t di
   HeldBlock* block = blocks_.find(copy.block);
   if (block != nullptr) {
     const auto lock = spool_.lock(*block);
-    if (copy.attempt.slot > block->attempt.slot) block->attempt = copy.attempt;
+    if (copy.attempt.slot > block->attempt.slot) {
+      block->attempt = copy.attempt;
+      block->snr = copy.snr;
+    }
     return block;
   }
   if (!fits(bytes.size(), is_awaited)) {
