@@ -4,6 +4,7 @@
 
 #include "base/slot_ring.h"
 #include "protocol/clock_check.h"
+#include "upper/blank_slots.h"
 #include "upper/site_link.h"
 #include "upper/submission_limit.h"
 
@@ -31,6 +32,9 @@ class Endpoint final : public node::Node {
         ticks_(kSlotTime / 2, 1) {
     for (int site = index; site < settings.sites; site += settings.uppers)
       sites_.emplace_back(context_, site, map_.pair(site), reorder_, servers_, signs_);
+    for (const SiteLink& site : sites_) {
+      if (application.wants_blank_slots()) blanks_.emplace_back(context_, site.index(), application);
+    }
     for (std::vector<std::uint8_t>& bytes : packed_) bytes.resize(node::kMaxDatagramBytes);
   }
 
@@ -54,6 +58,7 @@ class Endpoint final : public node::Node {
       ++first_site_;
       for (std::size_t turn = 0; turn < sites_.size(); ++turn)
         sites_[(first_site_ + turn) % sites_.size()].tick(questions_);
+      for (BlankSlots& blanks : blanks_) blanks.tick();
       clock_.tick();
     }));
   }
@@ -64,6 +69,9 @@ class Endpoint final : public node::Node {
     const bool ours =
         site >= 0 && site < settings.sites && settings.upper_of_site(site) == context_.self.index();
     return ours ? &sites_[site / settings.uppers] : nullptr;
+  }
+  BlankSlots* blanks_of(int site) {
+    return blanks_.empty() ? nullptr : &blanks_[site / context_.settings.uppers];
   }
   SiteLink* site_of(UserId user) { return find(context_.settings.site_of_user(user)); }
 
@@ -95,7 +103,10 @@ class Endpoint final : public node::Node {
   bool from_site(const node::Datagram& datagram) {
     const NodeId from = datagram.envelope.from;
     SiteLink* site = from.kind() == NodeKind::kSite ? find(from.index()) : nullptr;
-    return site != nullptr && (site->on_datagram(datagram) || clock_.on_datagram(datagram));
+    if (site == nullptr) return false;
+    BlankSlots* blanks = blanks_of(site->index());
+    return site->on_datagram(datagram) || clock_.on_datagram(datagram) ||
+           (blanks != nullptr && blanks->on_datagram(datagram));
   }
 
   /// Writes a carrier's blocks as SubmittedBlock entries.
@@ -122,11 +133,13 @@ class Endpoint final : public node::Node {
     Submission submission{.slot = slot, .site = static_cast<std::uint16_t>(index), .pair = pair};
     std::array<Bytes, Settings::kMaxCarriersPerSite> carriers;
     limit_.on_site(slot, pair);
+    std::uint16_t with_data = 0;
     const int in_service = site.is_leaving() ? 0 : count;
     for (int eaxc = 0; eaxc < in_service; ++eaxc) {
       if (context_.settings.prbs_of(index * count + eaxc) == 0) continue;
       carriers[eaxc] = pack(index * count + eaxc, slot, packed_[eaxc]);
       if (carriers[eaxc].empty()) continue;
+      with_data |= 1 << eaxc;
       if (limit_.admits(pair, carriers[eaxc].size())) {
         ++submission.carriers;
       } else {
@@ -134,6 +147,7 @@ class Endpoint final : public node::Node {
         context_.count(node::Counter::downlink_shed);
       }
     }
+    if (BlankSlots* blanks = blanks_of(index)) blanks->on_data(slot, with_data);
     if (submission.carriers == 0) servers_.to(pair.owner, index).add(submission);
     for (submission.eaxc = 0; submission.eaxc < count; ++submission.eaxc) {
       if (carriers[submission.eaxc].empty()) continue;
@@ -149,6 +163,7 @@ class Endpoint final : public node::Node {
   ServerSigns signs_;
   Reorder reorder_;
   std::deque<SiteLink> sites_;
+  std::deque<BlankSlots> blanks_;  ///< by site; none unless the application wants them
   ClockCheck clock_;
   SlotTimer submissions_;
   SubmissionLimit limit_{context_.settings};

@@ -28,6 +28,11 @@ class RecordedApplication final : public upper::Application {
   void downlink_rejected(CarrierId carrier, Slot slot, std::string_view reason) override {
     outside_.downlink_rejected(carrier, slot, reason);
   }
+  void rx_data_indication(const upper::RxData& rx) override { outside_.rx_data_indication(rx); }
+  bool wants_blank_slots() const override { return outside_.wants_blank_slots(); }
+  void downlink_blank(CarrierId carrier, Slot slot, bool is_certain) override {
+    outside_.downlink_blank(carrier, slot, is_certain);
+  }
 
  private:
   void record(CarrierId carrier, Slot slot, const upper::DownlinkBlock& block);

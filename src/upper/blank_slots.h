@@ -1,0 +1,34 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/aired_messages.h"
+#include "protocol/outbox.h"
+#include "upper/application.h"
+
+namespace ranpool::upper {
+
+/// Tells the application which of one site's downlink slots had data and did not go on the air.
+class BlankSlots {
+ public:
+  /// The arguments outlive it.
+  BlankSlots(protocol::Context& context, int site, Application& application);
+
+  /// `carriers` has a bit for each that the application gave blocks for, whether or not they were sent.
+  void on_data(Slot slot, std::uint16_t carriers);
+  /// Whether it was the site's answer.
+  bool on_datagram(const node::Datagram& datagram);
+  /// Once a slot.
+  void tick();
+
+ private:
+  void tell(const protocol::Aired& blank, bool is_certain);
+
+  protocol::Context& context_;
+  Application& application_;
+  protocol::Outbox outbox_;
+  std::deque<protocol::Aired> unanswered_;  ///< oldest first; a site's memory bounds it
+  Slot asked_ = slot_at(kLongAgo);
+};
+
+}  // namespace ranpool::upper
