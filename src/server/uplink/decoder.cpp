@@ -133,16 +133,16 @@ void Decoder::on_job_done(Arena::Ptr<DecodeJob> job) {
   attempt.job = nullptr;
   if (!job->completed || attempt.passed) return;
   if (job->passed) {
-    pass(*slot, attempt, job->block(), job->digest);
+    pass(*slot, attempt, job->block(), job->digest, protocol::Snr::of(job->decoding.snr_db));
   } else {
     fail(*slot, attempt, *job);
   }
 }
 
-void Decoder::pass(UplinkSlot& slot, Attempt& attempt, Bytes block, std::uint64_t digest) {
+void Decoder::pass(UplinkSlot& slot, Attempt& attempt, Bytes block, std::uint64_t digest, protocol::Snr snr) {
   const protocol::AttemptId id = slot.id_of(attempt);
   const Store::Passed passed{
-      {attempt.entry.block, id, attempt.entry.above_mark == 0},
+      {attempt.entry.block, id, attempt.entry.above_mark == 0, snr},
       slot.partner,
       slot.site_hears_partner,
       !attempt.mine && parts_.context.now > slot_start(slot.slot) + parts_.context.timing.hedge};

@@ -26,7 +26,7 @@ class Decoder {
   /// With no buffer if the arena is full.
   Kept room_for_samples(const UplinkSlot& slot, const Attempt& attempt) const;
   bool gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& attempt);
-  void pass(UplinkSlot& slot, Attempt& attempt, Bytes block, std::uint64_t digest);
+  void pass(UplinkSlot& slot, Attempt& attempt, Bytes block, std::uint64_t digest, protocol::Snr snr = {});
   void fail(UplinkSlot& slot, Attempt& attempt, DecodeJob& job);
   void drop_work(Attempt& attempt);
 
