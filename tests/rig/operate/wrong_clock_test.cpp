@@ -1,43 +1,65 @@
 #include "rig/gather/process_facts.h"
+#include "rig/launch/deployment.h"
 #include "rig/operate/by_hand.h"
 
 namespace ranpool::rig {
 namespace {
 
-using WrongClocks = ByHandTest;
+class WrongClocks : public ByHandTest {
+ protected:
+  // An epoch that is early by some time is the same as a host whose clock is ahead by it.
+  void start_all() {
+    configure();
+    for (const auto& [node, offset] : ahead) {
+      std::filesystem::copy(path("pool"), path(node.name()));
+      live::AddressBook own = book;
+      own.epoch -= live::Timebase(0, book.time_scale).wall_span(offset);
+      live::write_address_book(path(node.name() + "/network.yaml"), own);
+    }
+    for (const auto& entry : book.nodes) start(entry.first);
+  }
 
-// An epoch that is early by some time is the same as a host whose clock is ahead by it.
+  void stop_and_check() {
+    sleep_until(millis(200));
+    stop_all();
+    for (const auto& [node, offset] : ahead) {
+      ProcessFacts facts = read_process_facts(path(node.name())).at(0);
+      EXPECT_LT(std::abs(facts.correction.last + offset), micros(300)) << node.name();
+      facts.epoch = book.epoch;
+      write_process_facts(path(node.name()), facts);
+    }
+    Words gather = {"ranpool", "gather", "--out", path("run")};
+    for (const auto& entry : book.nodes) gather.push_back(path(entry.first.name()));
+    ASSERT_EQ(run(gather), 0) << text();
+    EXPECT_THAT(run({"ranpool", "check", path("run")}), testing::AnyOf(0, 1)) << text();
+    for (const char* promise : {"one_outcome", "two_copies", "in_order", "downlink"}) {
+      EXPECT_EQ(json("run/report.json")["promises"][promise], true) << text();
+    }
+  }
+
+  std::map<NodeId, Nanos> ahead;
+};
+
 TEST_F(WrongClocks, AreCorrectedByTheNodesAndAgainInTheGatheredHistory) {
-  const std::map<NodeId, Nanos> ahead = {{NodeId::server(1), millis(3)}, {NodeId::upper(0), millis(-4)}};
-  configure();
-  for (const auto& [node, offset] : ahead) {
-    std::filesystem::copy(path("pool"), path(node.name()));
-    live::AddressBook own = book;
-    own.epoch -= live::Timebase(0, book.time_scale).wall_span(offset);
-    live::write_address_book(path(node.name() + "/network.yaml"), own);
-  }
-  for (const auto& entry : book.nodes) start(entry.first);
-  sleep_until(millis(200));
-  stop_all();
-
-  for (const auto& [node, offset] : ahead) {
-    ProcessFacts facts = read_process_facts(path(node.name())).at(0);
-    EXPECT_LT(std::abs(facts.correction.last + offset), micros(300)) << node.name();
-    facts.epoch = book.epoch;
-    write_process_facts(path(node.name()), facts);
-  }
-  Words gather = {"ranpool", "gather", "--out", path("run")};
-  for (const auto& entry : book.nodes) gather.push_back(path(entry.first.name()));
-  ASSERT_EQ(run(gather), 0) << text();
+  ahead = {{NodeId::server(1), millis(3)}, {NodeId::upper(0), millis(-4)}};
+  start_all();
+  stop_and_check();
   for (const ClockOffset& clock : read_run_facts(path("run")).clocks) {
     const Nanos real = ahead.contains(clock.node) ? ahead.at(clock.node) : 0;
     EXPECT_LE(std::abs(clock.offset - real), clock.doubt + micros(1)) << clock.node.name();
     EXPECT_LT(clock.doubt, micros(300)) << clock.node.name();
   }
-  EXPECT_THAT(run({"ranpool", "check", path("run")}), testing::AnyOf(0, 1)) << text();
-  for (const char* promise : {"one_outcome", "two_copies", "in_order", "downlink"}) {
-    EXPECT_EQ(json("run/report.json")["promises"][promise], true) << text();
-  }
+}
+
+TEST_F(WrongClocks, DoNotMisdateASiteThatRebootsAfterTheOfficeHasSteppedBack) {
+  for (const NodeId node : {NodeId::server(0), NodeId::server(1), NodeId::server(2), NodeId::upper(0)})
+    ahead[node] = millis(2);
+  start_all();
+  sleep_until(millis(80));
+  children.erase(NodeId::site(0));
+  std::filesystem::remove(path("site-0") + "/" + kStateFile);
+  start(NodeId::site(0));
+  stop_and_check();
 }
 
 }  // namespace
