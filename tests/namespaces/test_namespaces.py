@@ -268,7 +268,9 @@ class FaultsOfTheSwitch(Pool):
         self.expect_log("site-0", "multicast is lost to server-2, .*IGMP querier")
         self.expect_log("site-1", "hears nobody.*firewalls")
         self.expect_log("upper-0", "hears nobody.*no link")
-        fetch = "import urllib.request as u; print(u.urlopen('http://10.9.0.2:21001/metrics').read().decode())"
+        fetch = (
+            "import urllib.request as u; print(u.urlopen('http://10.9.0.2:21001/metrics').read().decode())"
+        )
         metrics = run(f'no_proxy=10.9.0.2 ip netns exec server-1 {sys.executable} -c "{fetch}"')
         for name in ["narrow_paths", "card_drops_total"]:
             self.assertRegex(metrics, rf"\nranpool_{name}{{.*}} [1-9]")
