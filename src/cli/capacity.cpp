@@ -67,7 +67,7 @@ class Search {
     const rig::Scenario trial = capacity::with_sites(scenario_, sites, scenario_.seed + index);
     report = arguments_.simulated ? capacity::play_simulated(trial)
                                   : capacity::play_live(trial, arguments_.launch);
-    const char* unheld = capacity::is_carried(report) ? "carries" : "fails";
+    const char* unheld = capacity::is_carried(report, scenario_) ? "carries" : "fails";
     fmt::print(stderr, "{:5} sites, seed {}: {:7}  {}\n", sites, trial.seed, report.held ? "holds" : unheld,
                report.held_figures());
     return report;
@@ -90,8 +90,9 @@ ExitStatus find_capacity(Arguments& arguments) {
     scenario.duration = std::min(scenario.duration, static_cast<Nanos>(arguments.trial_s * millis(1000)));
   Search search(scenario, arguments);
   const Json held = search.most(scenario.settings.sites, &rig::Report::held);
-  const Json carried = search.most(held.is_null() ? scenario.settings.sites : held.at("sites").get<int>(),
-                                   capacity::is_carried);
+  const Json carried =
+      search.most(held.is_null() ? scenario.settings.sites : held.at("sites").get<int>(),
+                  [&](const rig::Report& report) { return capacity::is_carried(report, scenario); });
   if (held.is_null()) fmt::print(stderr, "Not even one site held.\n");
   Json answer = held;
   answer["held"] = held;

@@ -29,8 +29,10 @@ class Radio {
   virtual ~Radio() = default;
 
   /// Fills in the samples of one carrier's admitted sections, which are in PRB order. Called at most once
-  /// for a carrier and slot, and not before the slot starts.
+  /// for a carrier and slot, and not before the slot starts unless it `foresees`.
   virtual void receive(std::span<const UplinkSection> sections) = 0;
+  /// A simulated radio knows its samples in advance, and may need more than the slot to work them out.
+  virtual bool foresees() const { return false; }
   /// Puts a whole downlink slot on the air. Sections are in PRB order. A blank slot gets no call.
   virtual void transmit(CarrierId carrier, Slot slot, std::span<const DownlinkSection> sections) = 0;
 };

@@ -92,6 +92,7 @@ bool Uplink::on_grant(const node::Datagram& datagram, Slot slot, const fronthaul
     return true;
   }
   ++open->granted;
+  open->granted_prbs += section.prbs * context_.settings.phy.antennas;
   attempt.section = section;
   attempt.outcome.server = server;
   --open->undecided;
@@ -142,27 +143,33 @@ void Uplink::end(Attempt& attempt, End how, Nanos when) {
   mac_.on_outcome(attempt.block, attempt.outcome);
 }
 
-void Uplink::capture(OpenSlot& open) {
-  open.captured = true;
-  const auto receive = [&] {
+bool Uplink::receive(OpenSlot& open) {
+  int prbs = 0;
+  const auto end_carrier = [&] {
     if (!captures_.empty()) radio_.receive(captures_);
     captures_.clear();
   };
-
-  for (Attempt& attempt : open.attempts) {
+  for (; open.received < open.attempts.size(); ++open.received) {
+    Attempt& attempt = open.attempts[open.received];
     if (attempt.section.width == 0) continue;
-
+    const phy::Allocation& allocation = attempt.block.allocation;
+    if (!captures_.empty() && captures_.back().allocation.carrier != allocation.carrier) {
+      end_carrier();
+      if (prbs > phy::kMaxPrbs && radio_.foresees()) return false;
+    }
     attempt.samples = context_.arena.buffer(attempt.section.bytes());
     if (!attempt.samples) {
       context_.count(node::Counter::out_of_memory);
       continue;
     }
-    const phy::Allocation& allocation = attempt.block.allocation;
-    if (!captures_.empty() && captures_.back().allocation.carrier != allocation.carrier) receive();
     captures_.push_back({allocation, attempt.section.width, attempt.samples.bytes()});
+    prbs += allocation.prbs * context_.settings.phy.antennas;
   }
-  receive();
+  end_carrier();
+  return true;
+}
 
+void Uplink::start_stream(OpenSlot& open) {
   open.sections = {context_.arena, open.attempts.size()};
   std::size_t count = 0;
   for (const Attempt& attempt : open.attempts) {
@@ -184,8 +191,14 @@ Nanos Uplink::advance(OpenSlot& open) {
   if (now + settings.fibre_delay > slot_start(open.slot) + context_.timing.last_result) return kNever;
   if (!open.captured) {
     const Nanos due = open.undecided == 0 ? slot_start(open.slot) + phase_ * 3 / 4 : slot_end(open.slot);
-    if (now < due) return due;
-    capture(open);
+    const bool needs_head_start =
+        open.undecided == 0 && open.granted_prbs > phy::kMaxPrbs && radio_.foresees();
+    if (now < due && !needs_head_start) return due;
+    open.captured = true;
+  }
+  if (open.received < open.attempts.size()) {
+    if (!receive(open)) return now;
+    start_stream(open);
   }
   while (!open.stream.done()) {
     const Nanos due = protocol::next_paced(settings, context_.self.index(), slot_end(open.slot),

@@ -39,14 +39,19 @@ class Uplink {
     std::size_t granted = 0;
     std::size_t turned_away = 0;
     bool limit_told = false;
-    bool captured = false;
+    int granted_prbs = 0;      ///< of all antennas
+    bool captured = false;     ///< or begun to be
+    std::size_t received = 0;  ///< the attempts that the radio is through with
     ArenaArray<fronthaul::SectionData> sections;
     fronthaul::UplaneWriter stream;
   };
 
   OpenSlot* find(Slot slot);
   void plan(Slot slot);
-  void capture(OpenSlot& open);
+  /// Takes samples from the radio, about one full carrier's at a time, so that timers are not held up.
+  /// Returns whether it has all.
+  bool receive(OpenSlot& open);
+  void start_stream(OpenSlot& open);
   /// Captures and sends what is due, and returns when there is more to do.
   Nanos advance(OpenSlot& open);
   void end(Attempt& attempt, history::End how, Nanos when);

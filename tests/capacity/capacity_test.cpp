@@ -45,10 +45,10 @@ TEST(Capacity, ASlowDecoderHoldsFewSitesAndNotMany) {
       "us_per_block: 40}}");
   const Report light = play_simulated(with_sites(scenario, 2, 1));
   EXPECT_TRUE(light.held);
-  EXPECT_TRUE(is_carried(light));
+  EXPECT_TRUE(is_carried(light, scenario));
   const Report overloaded = play_simulated(with_sites(scenario, 60, 1));
   EXPECT_FALSE(overloaded.held);
-  EXPECT_FALSE(is_carried(overloaded));
+  EXPECT_FALSE(is_carried(overloaded, scenario));
   EXPECT_TRUE(overloaded.safe);
 }
 

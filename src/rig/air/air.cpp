@@ -68,6 +68,7 @@ class SubcarrierAir final : public ru::SubcarrierFrontEnd {
   std::span<const nr::Iq> receive(const phy::Allocation& allocation) override {
     return Uplink::of_this_thread().arrive(config_, allocation, devices_.transmission(allocation));
   }
+  bool foresees() const override { return true; }
 
   void transmit(CarrierId carrier, Slot slot, DownlinkSections sections) override {
     devices_.on_aired(carrier, slot, slot_digest(sections, as_sent));

@@ -33,14 +33,15 @@ Report play_simulated(const Scenario& scenario) {
   return check_run(simulator.scenario(), facts, simulator.streams());
 }
 
-bool is_carried(const Report& report) {
-  constexpr double kLongestDeliveryMicros = 10'000;
+bool is_carried(const Report& report, const Scenario& scenario) {
+  const double slots_waited = phy::kMaxTransmissions * (1 / scenario.tdd.share(Direction::kUplink) - 1);
+  const double longest_delivery_us = 10'000 + slots_waited * kSlotTime / micros(1);
   constexpr double kMostBlank = 0.005;
   const Report::Json& up = report.json.at("uplink");
   const Report::Json& down = report.json.at("downlink");
   return report.safe && report.on_time && report.lost_blocks == 0 && report.stuck_users == 0 &&
          up.at("played_share") >= kLeastLoadPlayed && down.at("played_share") >= kLeastLoadPlayed &&
-         up.at("delivery_us").at("p99") <= kLongestDeliveryMicros && down.at("blank_share") <= kMostBlank;
+         up.at("delivery_us").at("p99") <= longest_delivery_us && down.at("blank_share") <= kMostBlank;
 }
 
 bool by_majority(int trials, const std::function<bool(int trial)>& passes) {

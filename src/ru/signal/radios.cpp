@@ -27,6 +27,8 @@ class SubcarrierRadio final : public Radio {
     }
   }
 
+  bool foresees() const override { return front_end_->foresees(); }
+
   void transmit(CarrierId carrier, Slot slot, std::span<const DownlinkSection> sections) override {
     front_end_->transmit(carrier, slot, sections);
   }

@@ -17,6 +17,8 @@ class SubcarrierFrontEnd {
   /// Each antenna's 14 symbols of the allocation in turn, followed by nr::kPadding, and valid until the next
   /// call.
   virtual std::span<const nr::Iq> receive(const phy::Allocation& allocation) = 0;
+  /// As Radio::foresees.
+  virtual bool foresees() const { return false; }
   /// As Radio::transmit.
   virtual void transmit(CarrierId carrier, Slot slot, std::span<const DownlinkSection> sections) = 0;
 };
