@@ -37,6 +37,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ or $labels.member \"The run\" }} does not answer at {{ $labels.instance }}"
+      - alert: RanpoolNetworkFault
+        expr: ranpool_link_down + ranpool_hears_nobody + ranpool_narrow_paths + ranpool_multicast_gaps > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has no link, hears nobody, or loses full packets or multicast: its log says which"
       - alert: RanpoolSingleCopy
         # A block has one copy for microseconds in the ordinary way, so a scrape can catch a few.
         expr: min_over_time(ranpool_single_copy_blocks[15s]) > 0 and rate(ranpool_code_blocks_decoded_total[15s]) == 0 or min_over_time(ranpool_single_copy_blocks[15s]) > 100

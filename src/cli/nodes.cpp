@@ -58,6 +58,12 @@ void add_configure_command(CLI::App& app) {
                    "Send once to both instead, by groups from this one up, such as 239.192.0.0:20000")
       ->type_name("GROUP:PORT")
       ->needs(no_switch);
+  const auto add_spares = [&](const char* name, int& count, const char* help) {
+    command->add_option(name, count, help)->check(CLI::Range(0, 10'000))->needs(no_switch);
+  };
+  add_spares("--spare-servers", hosts.spare_servers,
+             "The last of pool.servers have no address yet, and join through the pool map");
+  add_spares("--spare-sites", hosts.spare_sites, "The same for the last sites");
   command->callback([options] {
     if (!(options->start_in_s >= 0 && options->start_in_s <= 86'400)) {
       throw InputError("--start-in is 0 to 86400 seconds");

@@ -26,13 +26,19 @@ struct Options {
   bool json = false;
 };
 
-config::Deployment read_pool(const std::filesystem::path& folder) {
-  const bool stands_alone = !exists(folder / rig::kScenarioFile) && exists(folder / config::kDeploymentFile);
-  config::Deployment deployment = stands_alone ? config::read_deployment(folder) : rig::read_scenario(folder);
-  if (const auto book = folder / rig::kAddressBookFile; std::filesystem::exists(book))
-    daemon::place_on_hosts(deployment.settings, live::read_address_book(book));
-  return deployment;
-}
+struct Pool {
+  explicit Pool(const std::filesystem::path& folder)
+      : settings(!exists(folder / rig::kScenarioFile) && exists(folder / config::kDeploymentFile)
+                     ? config::read_deployment(folder).settings
+                     : rig::read_scenario(folder).settings) {
+    if (!exists(folder / rig::kAddressBookFile)) return;
+    book = live::read_address_book(folder / rig::kAddressBookFile);
+    daemon::place_on_hosts(settings, book);
+  }
+
+  protocol::Settings settings;
+  live::AddressBook book;
+};
 
 /// As `0-3, 7`.
 std::string numbers_in(const Roster& roster, NodeKind kind, State state) {
@@ -93,19 +99,31 @@ void change_map(const Options& options, Change change) {
   if (options.wait_s && !(*options.wait_s >= 0 && *options.wait_s <= kLongestWaitSeconds)) {
     throw InputError(fmt::format("--wait is 0 to {} seconds", kLongestWaitSeconds));
   }
-  const config::Deployment deployment = read_pool(options.folder);
+  const Pool pool(options.folder);
   const auto store = membership::open_store(options.folder);
   std::vector<NodeId> nodes;
-  for (const std::string& name : options.nodes) nodes.push_back(Roster(deployment.settings).node_named(name));
+  std::map<NodeId, live::Address> joining;
+  for (const std::string& word : options.nodes) {
+    const std::size_t equals = change == Change::kAdd ? word.find('=') : std::string::npos;
+    nodes.push_back(Roster(pool.settings).node_named(word.substr(0, equals)));
+    if (equals != std::string::npos) joining[nodes.back()] = live::resolve(word.substr(equals + 1));
+  }
 
-  Roster roster = update(*store, deployment.settings, [&](Roster& newest) {
+  Roster roster = update(*store, pool.settings, [&](Roster& newest) {
     if (options.if_version && newest.version() != *options.if_version) {
       throw InputError(
           fmt::format("the map is at version {}, not {}", newest.version(), *options.if_version));
     }
+    newest.leave_out(pool.book.spares);
+    for (const auto& [spare, address] : joining) newest.join(spare, address, pool.book);
+    for (const NodeId spare : pool.book.spares) {
+      if (change == Change::kAdd && std::ranges::count(nodes, spare) > 0 &&
+          !newest.addresses().contains(spare))
+        throw InputError(fmt::format("{0} is a spare: give its address, as {0}=HOST:PORT", spare.name()));
+    }
     apply(newest, options.force ? Change::kRemoveUndrained : change, nodes);
   });
-  if (options.wait_s) roster = wait_until_drained(*store, deployment.settings, nodes, *options.wait_s);
+  if (options.wait_s) roster = wait_until_drained(*store, pool.settings, nodes, *options.wait_s);
   print_status(*store, roster);
 }
 
@@ -129,9 +147,10 @@ void add_pool_commands(CLI::App& app) {
   CLI::App* status = add_verb(*pool, *options, "status", "Show the pool map", "");
   status->add_flag("--json", options->json, "Print it as it is stored");
   status->callback([options] {
-    const config::Deployment deployment = read_pool(options->folder);
+    const Pool known(options->folder);
     const auto store = membership::open_store(options->folder);
-    const Roster roster = roster_of(*store, store->read({}), deployment.settings);
+    Roster roster = roster_of(*store, store->read({}), known.settings);
+    roster.leave_out(known.book.spares);
     options->json ? fmt::print("{}", roster.json()) : print_status(*store, roster);
   });
 
@@ -143,8 +162,9 @@ void add_pool_commands(CLI::App& app) {
     command->callback([options, change] { change_map(*options, change); });
     return command;
   };
-  add_change(Change::kAdd, "add", "Put servers or sites into service, or call off a drain",
-             " server-4 site-17");
+  add_change(Change::kAdd, "add",
+             "Put servers or sites into service, or call off a drain. A spare joins as NODE=HOST:PORT",
+             " server-4 site-17=roof-17:21000");
   add_change(Change::kDrain, "drain", "Have servers or sites hand over their work", " server-4 --wait 30")
       ->add_option("--wait", options->wait_s, "Wait this long at most, until they can be stopped")
       ->type_name("SECONDS");

@@ -10,10 +10,11 @@
 namespace ranpool::cli {
 namespace {
 
-constexpr std::array kRunFiles = {
-    "report.json",  "report.html",   "run.json",       "history",         "scenario.yaml", "scenario.rows",
-    "network.yaml", "node-keys",     "node-state",     "facts",           "ranpool.log",   "prometheus.yml",
-    "alerts.yml",   "pool-map.json", "fronthaul.pcap", "scenario.upload", "outside",       "pool.yaml"};
+constexpr std::array kRunFiles = {"report.json",   "report.html",   "run.json",       "history",
+                                  "scenario.yaml", "scenario.rows", "network.yaml",   "node-keys",
+                                  "node-state",    "facts",         "ranpool.log",    "prometheus.yml",
+                                  "alerts.yml",    "pool-map.json", "fronthaul.pcap", "scenario.upload",
+                                  "outside",       "pool.yaml",     "joined.json"};
 
 }  // namespace
 

@@ -57,11 +57,11 @@ sizing::Options options_for(const rig::Scenario& scenario, const Arguments& argu
 /// One a core, as far as half of the memory holds their histories.
 int default_jobs(const rig::Scenario& scenario) {
   // Measured on sizes that fail, which take the most: the nodes' own memory, and then what they record.
-  constexpr double kBytesPerCarrier = 1.1e6;
+  constexpr double kBytesPerStream = 1.3e6;
   constexpr double kBytesPerCarrierSecond = 2e6;
   const double each =
-      100e6 + scenario.settings.real_carriers() *
-                  (kBytesPerCarrier + kBytesPerCarrierSecond * rig::seconds(scenario.duration));
+      100e6 + scenario.settings.real_carriers() * (kBytesPerStream * scenario.settings.phy.streams() +
+                                                   kBytesPerCarrierSecond * rig::seconds(scenario.duration));
   const double memory =
       static_cast<double>(sysconf(_SC_PHYS_PAGES)) * static_cast<double>(sysconf(_SC_PAGESIZE));
   return static_cast<int>(std::clamp(memory / 2 / each, 1.0, static_cast<double>(rig::usable_cores())));

@@ -27,7 +27,7 @@ class Attachment {
   virtual ~Attachment() = default;
 
   const std::vector<live::Socket>& sockets() const { return sockets_; }
-  const live::Routes& routes() const { return routes_; }
+  live::Routes& routes() { return routes_; }
 
   /// Once, for any process but the switch. `keys` are those of a node that is started by hand.
   std::vector<live::Port*> open_ports(node::Counters& counters, const node::Keyring& keys);

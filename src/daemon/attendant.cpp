@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ctime>
 
+#include "daemon/joined.h"
 #include "daemon/preflight.h"
 #include "daemon/spool_folder.h"
 #include "protocol/fingerprint.h"
@@ -69,6 +70,17 @@ Archivist::Limits Attendant::history_limits() const {
             return kDiskMargin + spools.unused();
           },
           [this](const std::string& trouble) { monitor_.log(spdlog::level::err, trouble); }};
+}
+
+void Attendant::welcome(const membership::Roster& roster) {
+  if (roster.addresses().size() <= joined_) return;
+  joined_ = roster.addresses().size();
+  for (const auto& [spare, address] : roster.addresses()) process_.routes.join(spare, address);
+  try {
+    save_joined(process_.options.folder, process_.nodes.front(), roster);
+  } catch (const std::system_error& error) {
+    monitor_.log(spdlog::level::err, error.what());
+  }
 }
 
 void Attendant::publish_spares(const membership::Roster& roster) const {

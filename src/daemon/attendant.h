@@ -33,6 +33,7 @@ class Attendant {
     const NodeOptions& options;
     const StateFile& state;
     ops::NetworkWatch::Subject network;
+    live::Routes& routes;
   };
 
   /// Metrics are served over TCP, at the address and port number of the process's first socket.
@@ -44,6 +45,7 @@ class Attendant {
 
  private:
   Archivist::Limits history_limits() const;
+  void welcome(const membership::Roster& roster);
   void publish_spares(const membership::Roster& roster) const;
   void tell_of_start();
   void look_after(bool stopped);
@@ -55,10 +57,15 @@ class Attendant {
   Nanos started_;
   std::atomic<Nanos> stop_asked_ = kNever;
   std::map<std::string, std::int64_t> counters_at_start_;
+  std::size_t joined_ = 0;
   ops::Monitor monitor_;
-  membership::Follower follower_ =
-      follow_map(process_.deployment.settings, process_.options.folder, process_.memory, process_.nodes,
-                 monitor_, [this](const membership::Roster& roster) { publish_spares(roster); });
+  membership::Follower follower_ = follow_map(
+      process_.deployment.settings, process_.options.folder, process_.memory, process_.nodes, monitor_,
+      [this](const membership::Roster& roster) {
+        welcome(roster);
+        publish_spares(roster);
+      },
+      process_.book.spares);
   Archivist archivist_;
   std::optional<ops::NetworkWatch> network_;
   bool told_of_disk_ = false;

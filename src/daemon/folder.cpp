@@ -49,8 +49,13 @@ void place_on_hosts(protocol::Settings& settings, const std::vector<std::string>
 
 void place_on_hosts(protocol::Settings& settings, const live::AddressBook& book) {
   std::vector<std::string> hosts;
-  for (const auto& [node, address] : book.nodes) {
-    if (node.kind() == NodeKind::kServer) hosts.push_back(live::Address{address.host, 0}.text());
+  for (int index = 0; index < settings.servers; ++index) {
+    const auto found = book.nodes.find(NodeId::server(index));
+    // A spare will have a host of its own, or in a trial the one that there is.
+    const bool is_trial = !book.nodes.empty() && book.nodes.begin()->second.is_loopback();
+    hosts.push_back(found != book.nodes.end() ? live::Address{found->second.host, 0}.text()
+                    : is_trial                ? live::Address{book.nodes.begin()->second.host, 0}.text()
+                                              : NodeId::server(index).name());
   }
   place_on_hosts(settings, hosts);
 }

@@ -10,7 +10,8 @@ namespace ranpool::daemon {
 inline membership::Follower follow_map(const protocol::Settings& settings,
                                        const std::filesystem::path& folder, const NodeMemory& memory,
                                        const std::vector<NodeId>& nodes, const ops::Monitor& monitor,
-                                       std::function<void(const membership::Roster&)> on_roster = {}) {
+                                       std::function<void(const membership::Roster&)> on_roster = {},
+                                       std::vector<NodeId> spares = {}) {
   membership::Follower::Process process{
       {},
       [&memory](NodeId node) -> node::Duty& { return memory.control(node).duty; },
@@ -18,6 +19,7 @@ inline membership::Follower follow_map(const protocol::Settings& settings,
         monitor.log(trouble ? spdlog::level::warn : spdlog::level::info, text);
       },
       std::move(on_roster)};
+  process.spares = std::move(spares);
   for (const NodeId node : nodes) process.nodes.push_back({node, &memory.counters(node)});
   return {settings, membership::open_store(folder), std::move(process)};
 }

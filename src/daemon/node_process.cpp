@@ -122,7 +122,7 @@ void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
   // Its threads keep off the polling cores, if the process has others.
   if (options_.polls && cpus_.size() > threads()) live::run_on({cpus_.back()});
   Attendant attendant({role_, deployment_, book_, memory_, senders_, nodes_, attachment_->sockets(), options_,
-                       state_, attachment_->to_watch()});
+                       state_, attachment_->to_watch(), attachment_->routes()});
   {
     const live::Timebase timebase = wait_for_start(runtime);
     const Lingering lingering(stop_, memory_, nodes_, timebase, [&] { attendant.note_stop_asked(); });

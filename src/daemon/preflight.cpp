@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "daemon/attachment.h"
 #include "daemon/folder.h"
+#include "daemon/joined.h"
 #include "daemon/spool_folder.h"
 #include "daemon/state/node_memory.h"
 #include "daemon/state_file.h"
@@ -46,11 +47,12 @@ live::AddressBook read_book(const NodeOptions& options, config::Deployment& depl
   }
   for (const NodeId node : nodes) {
     const bool needed = node.kind() != NodeKind::kSwitch || node == options.node;
-    const bool listed =
-        node.kind() == NodeKind::kSwitch ? !book.switch_uplink.empty() : book.nodes.contains(node);
+    const bool listed = node.kind() == NodeKind::kSwitch
+                            ? !book.switch_uplink.empty()
+                            : book.nodes.contains(node) || std::ranges::count(book.spares, node) > 0;
     if (needed && !listed) throw InputError(fmt::format("{}: {} has no address", file.string(), node.name()));
   }
-  if (book.nodes.size() >= nodes.size())
+  if (book.nodes.size() + book.spares.size() >= nodes.size())
     throw InputError(file.string() + ": lists nodes that the pool lacks");
   const auto on_loopback = [](const auto& entry) { return entry.second.is_loopback(); };
   const auto local = std::ranges::find_if(book.nodes, on_loopback);
@@ -58,7 +60,10 @@ live::AddressBook read_book(const NodeOptions& options, config::Deployment& depl
     throw InputError(fmt::format("{}: {} is at {}, where other machines cannot reach it: see /etc/hosts",
                                  file.string(), local->first.name(), local->second.text()));
   }
-  if (!options.supervised) place_on_hosts(deployment.settings, book);
+  if (options.supervised) return book;
+  // Before any have joined, since all nodes must agree on it.
+  place_on_hosts(deployment.settings, book);
+  add_joined(book, options.folder, deployment.settings, options.node);
   return book;
 }
 

@@ -24,22 +24,23 @@ T value_of(const YAML::Node& node, const char* wanted) {
 }
 
 Address address_of(const YAML::Node& node) {
-  const std::string& text = node.Scalar();
-  const std::size_t colon = text.rfind(':');
-  // The port first, so that a mistake in it costs no look-up.
-  std::optional<Address> address;
-  if (colon != std::string::npos && colon > 0) address = Address::parse("127.0.0.1" + text.substr(colon));
-  if (!address) reject(node, fmt::format("'{}' is not a host and a port, such as pool-3:4000", text));
-
-  addrinfo wanted{};
-  wanted.ai_family = AF_INET;
-  addrinfo* found = nullptr;
-  if (const int error = getaddrinfo(text.substr(0, colon).c_str(), nullptr, &wanted, &found); error != 0) {
-    reject(node, fmt::format("cannot resolve '{}': {}", text.substr(0, colon), gai_strerror(error)));
+  try {
+    return resolve(node.Scalar());
+  } catch (const InputError& error) {
+    reject(node, error.what());
   }
-  address->host = ntohl(reinterpret_cast<const sockaddr_in*>(found->ai_addr)->sin_addr.s_addr);
-  freeaddrinfo(found);
-  return *address;
+}
+
+std::vector<NodeId> spares_of(const YAML::Node& list) {
+  if (!list.IsSequence()) reject(list, "expected a list of servers and sites");
+  std::vector<NodeId> spares;
+  for (const YAML::Node& entry : list) {
+    const NodeId id = NodeId::parse(entry.Scalar()).value_or(NodeId::the_switch());
+    if (id.kind() != NodeKind::kServer && id.kind() != NodeKind::kSite)
+      reject(entry, "expected server-N or site-N");
+    spares.push_back(id);
+  }
+  return spares;
 }
 
 std::string text_of(const Address& address, const HostsByPort& hosts) {
@@ -93,6 +94,8 @@ void read_key(const YAML::Node& key, const YAML::Node& value, AddressBook& book)
     book.switch_uplink = addresses_of(value);
   } else if (name == "switch_downlink") {
     book.switch_downlink = addresses_of(value);
+  } else if (name == "spares") {
+    book.spares = spares_of(value);
   } else if (name == "nodes") {
     book.nodes = nodes_of(value);
   } else {
@@ -108,6 +111,24 @@ YAML::Node list_of(const std::vector<Address>& addresses, const HostsByPort& hos
 }
 
 }  // namespace
+
+Address resolve(const std::string& text) {
+  const std::size_t colon = text.rfind(':');
+  // The port first, so that a mistake in it costs no look-up.
+  std::optional<Address> address;
+  if (colon != std::string::npos && colon > 0) address = Address::parse("127.0.0.1" + text.substr(colon));
+  if (!address) throw InputError(fmt::format("'{}' is not a host and a port, such as pool-3:4000", text));
+
+  addrinfo wanted{};
+  wanted.ai_family = AF_INET;
+  addrinfo* found = nullptr;
+  if (const int error = getaddrinfo(text.substr(0, colon).c_str(), nullptr, &wanted, &found); error != 0) {
+    throw InputError(fmt::format("cannot resolve '{}': {}", text.substr(0, colon), gai_strerror(error)));
+  }
+  address->host = ntohl(reinterpret_cast<const sockaddr_in*>(found->ai_addr)->sin_addr.s_addr);
+  freeaddrinfo(found);
+  return *address;
+}
 
 std::vector<NodeId> AddressBook::hosted_with(NodeId node) const {
   std::vector<NodeId> hosted;
@@ -127,6 +148,10 @@ AddressBook read_address_book(const std::filesystem::path& file) {
     if (book.switch_uplink.empty() != book.switch_downlink.empty()) {
       reject(root, "give both switch_uplink and switch_downlink, or neither");
     }
+    if (!book.spares.empty() && !book.switch_uplink.empty())
+      reject(root["spares"], "spares cannot join through the switch emulator");
+    if (std::ranges::any_of(book.spares, [&](NodeId spare) { return book.nodes.contains(spare); }))
+      reject(root["spares"], "a spare has no address here: it brings one when it joins");
     const auto on_loopback = [](const auto& node) { return node.second.is_loopback(); };
     if (book.multicast && (!book.switch_uplink.empty() || std::ranges::any_of(book.nodes, on_loopback))) {
       reject(root["multicast"],
@@ -151,6 +176,7 @@ void write_address_book(const std::filesystem::path& file, const AddressBook& bo
   YAML::Node nodes(YAML::NodeType::Map);
   for (const auto& [id, address] : book.nodes) nodes.force_insert(id.name(), text_of(address, hosts));
   root["nodes"] = nodes;
+  for (const NodeId spare : book.spares) root["spares"].push_back(spare.name());
   if (!(std::ofstream(file) << root << std::endl)) throw std::runtime_error("cannot write " + file.string());
 }
 

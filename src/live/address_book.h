@@ -15,6 +15,8 @@ struct AddressBook {
   double time_scale = 1;
   /// Servers, sites and upper nodes. Sites with one address share a process.
   std::map<NodeId, Address> nodes;
+  /// Servers and sites that the pool has room for, and that will bring their addresses when they join.
+  std::vector<NodeId> spares;
   /// The switch's ports for what sites send, and for what the office sends. Without them, all goes direct.
   std::vector<Address> switch_uplink;
   std::vector<Address> switch_downlink;
@@ -31,6 +33,9 @@ struct AddressBook {
   /// The nodes that listen where `node` does, itself included.
   std::vector<NodeId> hosted_with(NodeId node) const;
 };
+
+/// `host:port`, with an IPv4 address or a name. Throws InputError.
+Address resolve(const std::string& text);
 
 /// Names to write in place of the hosts of addresses with these ports.
 using HostsByPort = std::map<std::uint16_t, std::string>;

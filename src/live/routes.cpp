@@ -14,7 +14,8 @@ bool is_on_roomy_loopback(const AddressBook& book) {
 }  // namespace
 
 Routes::Routes(const AddressBook& book, NodeId self, std::size_t mtu, int dscp)
-    : multicast_(book.multicast),
+    : bundles_to_servers_(book.bundle),
+      multicast_(book.multicast),
       office_through_switch_(book.office_through_switch),
       gets_bundles_((book.bundle || self.kind() != NodeKind::kServer) && is_on_roomy_loopback(book)),
       packet_bytes_(mtu - node::kIpUdpBytes),
@@ -22,22 +23,47 @@ Routes::Routes(const AddressBook& book, NodeId self, std::size_t mtu, int dscp)
   std::map<Address, Destination> known;
   const auto destination_of = [&](Address address, NodeKind kind) {
     const auto [entry, is_new] = known.emplace(address, static_cast<Destination>(known.size()));
-    const bool bundles = gets_bundles_ && (book.bundle || kind != NodeKind::kServer) && address.is_loopback();
     if (!is_new) return entry->second;
-    addresses_.push_back({address.native(), bundles, kind == NodeKind::kServer});
+    addresses_.push_back(entry_for(address, kind));
     if (const auto route = mtu_towards(address))
       packet_bytes_ = std::min(packet_bytes_, *route - node::kIpUdpBytes);
     return entry->second;
   };
-  for (const auto& [id, address] : book.nodes) {
-    auto& of_kind = by_kind_[static_cast<std::size_t>(id.kind())];
-    of_kind.resize(id.index() + 1, kNowhere);
-    of_kind.back() = destination_of(address, id.kind());
+  std::map<NodeId, Destination> all;
+  for (const auto& [id, address] : book.nodes) all[id] = destination_of(address, id.kind());
+  for (const NodeId spare : book.spares) all.emplace(spare, kNowhere);
+  // Backwards, so that each kind's last node comes first.
+  for (auto node = all.rbegin(); node != all.rend(); ++node) {
+    auto& of_kind = by_kind_[static_cast<std::size_t>(node->first.kind())];
+    if (of_kind.empty()) {
+      of_kind = std::vector<std::atomic<Destination>>(node->first.index() + 1);
+      for (auto& destination : of_kind) destination = kNowhere;
+    }
+    of_kind[node->first.index()] = node->second;
   }
   // A process keeps to one port, so that the switch's threads do not reorder what it sends.
   const auto& ports = self.kind() == NodeKind::kSite ? book.switch_uplink : book.switch_downlink;
   if (!ports.empty() && direct(self) != kNowhere)
     switch_ = destination_of(ports[direct(self) % ports.size()], NodeKind::kSwitch);
+  for (const NodeId spare : book.spares) {
+    if (direct(spare) != kNowhere) continue;
+    reserved_[spare] = static_cast<Destination>(addresses_.size());
+    addresses_.emplace_back();
+  }
+}
+
+Routes::Entry Routes::entry_for(Address address, NodeKind kind) const {
+  const bool is_server = kind == NodeKind::kServer;
+  return {address.native(), gets_bundles_ && (bundles_to_servers_ || !is_server) && address.is_loopback(),
+          is_server};
+}
+
+void Routes::join(NodeId spare, Address address) {
+  const auto reserved = reserved_.extract(spare);
+  if (!reserved) return;
+  addresses_[reserved.mapped()] = entry_for(address, spare.kind());
+  by_kind_[static_cast<std::size_t>(spare.kind())][spare.index()].store(reserved.mapped(),
+                                                                        std::memory_order_release);
 }
 
 std::optional<Address> Routes::group_of(const node::Envelope& envelope) const {

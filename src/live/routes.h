@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <vector>
 
 #include "live/address_book.h"
@@ -19,6 +20,9 @@ class Routes {
   /// than any of the routes takes.
   Routes(const AddressBook& book, NodeId self, std::size_t mtu = UINT16_MAX, int dscp = 0);
 
+  /// Gives one of the book's spares its address, for good. From one thread, while any others send.
+  void join(NodeId spare, Address address);
+
   /// The switch, which copies to both receivers, or else each receiver. Either may be kNowhere.
   std::array<Destination, 2> first_hops(const node::Envelope& envelope) const;
   /// Where the network has multicast and the datagram is for two servers, it goes here instead. Each pair has
@@ -28,7 +32,9 @@ class Routes {
   std::vector<Address> groups_with(NodeId server, int shard) const;
   Destination direct(NodeId node) const {
     const auto& of_kind = by_kind_[static_cast<std::size_t>(node.kind())];
-    return static_cast<std::size_t>(node.index()) < of_kind.size() ? of_kind[node.index()] : kNowhere;
+    return static_cast<std::size_t>(node.index()) < of_kind.size()
+               ? of_kind[node.index()].load(std::memory_order_acquire)
+               : kNowhere;
   }
 
   std::size_t destinations() const { return addresses_.size(); }
@@ -48,8 +54,12 @@ class Routes {
     bool has_shards;
   };
 
+  Entry entry_for(Address address, NodeKind kind) const;
+
   std::vector<Entry> addresses_;
-  std::array<std::vector<Destination>, 4> by_kind_;
+  std::array<std::vector<std::atomic<Destination>>, 4> by_kind_;
+  std::map<NodeId, Destination> reserved_;  ///< for the spares that have not joined
+  bool bundles_to_servers_;
   Destination switch_ = kNowhere;
   std::optional<Address> multicast_;
   bool office_through_switch_;

@@ -61,7 +61,8 @@ void Follower::follow(std::promise<void>& looked, const std::stop_token& stop) {
 std::optional<MapStore::Stored> Follower::look(const std::stop_token& stop) {
   try {
     MapStore::Stored stored = store_->read(stop);
-    const Roster roster = roster_of(*store_, stored, *settings_);
+    Roster roster = roster_of(*store_, stored, *settings_);
+    roster.leave_out(process_.spares);
     obey(roster);
     report_drained(stored, roster, stop);
     if (std::exchange(troubled_, false)) process_.log(false, "the pool map is back: " + store_->name());

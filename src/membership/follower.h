@@ -28,6 +28,8 @@ class Follower {
     std::function<void(const Roster&)> on_roster = {};
     /// A node that starts should know its orders, but a store that hangs must not keep it from serving.
     Millis first_wait{250};
+    /// Those of the address book.
+    std::vector<NodeId> spares = {};
   };
 
   /// Returns once it has tried to read the map, or after `first_wait`. `settings` outlives it.

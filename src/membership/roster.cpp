@@ -48,18 +48,55 @@ Roster::Roster(const protocol::Settings& settings, const std::string& json) : Ro
     if (state == kStateNames.end()) throw InputError(name + " must be in, draining, drained or out");
     set(node_named(name), static_cast<State>(state - kStateNames.begin()));
   }
+  const Json addresses = document.value("addresses", Json::object());
+  for (const auto& [name, value] : addresses.items()) {
+    const auto address = live::Address::parse(value.is_string() ? value.get<std::string>() : "");
+    if (!address) throw InputError(name + " must have an IPv4 address and a port");
+    addresses_[node_named(name)] = *address;
+  }
 }
 
 std::string Roster::json() const {
   Json nodes = Json::object();
   for (const auto& [node, state] : exceptions_) nodes[node.name()] = name_of(state);
-  return Json{{"format", kFormat},
-              {"version", version_},
-              {"servers", settings_->servers},
-              {"sites", settings_->sites},
-              {"nodes", nodes}}
-             .dump(2) +
-         '\n';
+  Json document{{"format", kFormat},
+                {"version", version_},
+                {"servers", settings_->servers},
+                {"sites", settings_->sites},
+                {"nodes", nodes}};
+  for (const auto& [node, address] : addresses_) document["addresses"][node.name()] = address.text();
+  return document.dump(2) + '\n';
+}
+
+void Roster::leave_out(std::span<const NodeId> spares) {
+  for (const NodeId spare : spares) {
+    if (!addresses_.contains(spare)) set(spare, State::kOut);
+  }
+}
+
+void Roster::join(NodeId spare, live::Address address, const live::AddressBook& book) {
+  std::map<NodeId, live::Address> all = book.nodes;
+  all.insert(addresses_.begin(), addresses_.end());
+  if (const auto known = all.find(spare); known != all.end()) {
+    if (known->second == address) return;
+    throw InputError(
+        fmt::format("{} is at {}, and a node keeps its address", spare.name(), known->second.text()));
+  }
+  for (const auto& [other, its] : all) {
+    const bool both_sites = spare.kind() == NodeKind::kSite && other.kind() == NodeKind::kSite;
+    // A running process cannot take on another site.
+    if (its == address && !(both_sites && state(other) == State::kOut && addresses_.contains(other)))
+      throw InputError(fmt::format("{} is the address of {}", address.text(), other.name()));
+    if (its.is_loopback() != address.is_loopback())
+      throw InputError(fmt::format("{} and {}, where {} is, cannot reach each other", address.text(),
+                                   its.text(), other.name()));
+    // The running nodes take a new server for a failure domain of its own.
+    if (spare.kind() == NodeKind::kServer && other.kind() == NodeKind::kServer && its.host == address.host &&
+        !address.is_loopback())
+      throw InputError(
+          fmt::format("a server that joins needs a host of its own, and {} is on that one", other.name()));
+  }
+  addresses_[spare] = address;
 }
 
 State Roster::state(NodeId node) const {

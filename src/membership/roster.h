@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 
+#include "live/address_book.h"
 #include "protocol/settings.h"
 
 /// The part of the pool map that changes while traffic flows: which servers and sites are in service. Where
@@ -33,6 +34,12 @@ class Roster {
   void next_version() { ++version_; }
   State state(NodeId node) const;
   void set(NodeId node, State state);
+  /// Of the spares that have joined.
+  const std::map<NodeId, live::Address>& addresses() const { return addresses_; }
+  /// Those that have not joined are out, whatever is stored.
+  void leave_out(std::span<const NodeId> spares);
+  /// Gives a spare of the book its address, for good. Throws InputError if it cannot have that one.
+  void join(NodeId spare, live::Address address, const live::AddressBook& book);
   bool operator==(const Roster&) const = default;
 
   /// Reads `server-N` or `site-N` of this pool. Throws InputError.
@@ -47,6 +54,7 @@ class Roster {
   const protocol::Settings* settings_;
   std::int64_t version_ = 0;
   std::map<NodeId, State> exceptions_;  ///< all but those that are in
+  std::map<NodeId, live::Address> addresses_;
 };
 
 enum class Change : std::uint8_t { kAdd, kDrain, kRemove, kRemoveUndrained };

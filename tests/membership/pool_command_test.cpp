@@ -102,6 +102,48 @@ TEST_F(PoolCommand, EndsADeadSitesUsersAndTakesAReplacementThatHasNoState) {
   stop_all();
 }
 
+TEST_F(PoolCommand, GrowsUnderLoadByServersAndSitesThatBringTheirAddresses) {
+  const membership::EtcdServer etcd(true);
+  scenario = folder.write("long.yaml",
+                          "{duration_s: forever, sites: 12, carriers_per_site: 1, carrier: {prbs: 51, users: "
+                          "8}, pool: {servers: 5, cores_per_server: 1}}");
+  configure({"--spare-servers", "2", "--spare-sites", "10"}, 12);
+  etcd.write_config(folder, "pool/");
+  for (const auto& entry : book.nodes) start(entry.first);
+  const NodeId upper = NodeId::upper(0);
+  ASSERT_TRUE(is_up(upper) && rises(upper, Counter::delivered));
+  EXPECT_EQ(run({"ranpool", "server", path("pool"), "3", "--keys", path("keys"), "--dry-run"}), 2);
+  EXPECT_THAT(text(), HasSubstr("server-3=HOST:PORT"));
+  EXPECT_EQ(pool("add", {"server-3"}), 2);
+  EXPECT_EQ(pool("add", {"server-3=" + book.nodes.at(upper).text()}), 2);
+
+  // All of the new sites are one process.
+  const std::vector<NodeId> joining = {NodeId::server(3), NodeId::server(4), NodeId::site(2)};
+  Words words;
+  for (const NodeId node : joining) words.push_back(node.name() + "=" + hold_port(node).text());
+  for (int site = 3; site < 12; ++site)
+    words.push_back(NodeId::site(site).name() + "=" + sockets.at(NodeId::site(2)).address().text());
+  ASSERT_EQ(pool("add", words), 0) << text();
+  for (const NodeId node : joining) start(node);
+  for (const NodeId node : joining) {
+    ASSERT_TRUE(is_up(node)) << text(node.name() + ".log");
+    EXPECT_TRUE(rises(node, node.kind() == NodeKind::kSite ? Counter::acked : Counter::code_blocks_decoded));
+  }
+  // The old ones can then go, and a site that restarts without the map still finds the new.
+  ASSERT_EQ(pool("drain", {"server-0", "server-1", "server-2", "--wait", "60"}), 0) << text();
+  etcd.signal(SIGSTOP);
+  restart(NodeId::site(0));
+  EXPECT_TRUE(rises(NodeId::site(0), Counter::acked));
+  etcd.signal(SIGCONT);
+
+  stop_all();
+  Words gather = {"ranpool", "gather", "--out", path("run")};
+  for (const auto& entry : children) gather.push_back(path(entry.first.name()));
+  ASSERT_EQ(run(gather), 0) << text();
+  EXPECT_THAT(run({"ranpool", "check", path("run")}), testing::AnyOf(0, 1)) << text();
+  expect_safe("run/report.json");
+}
+
 TEST_F(PoolCommand, RestartsEveryServerThroughEtcdAndFailsOverWithoutIt) {
   const membership::EtcdServer etcd(true);
   scenario = folder.write(

@@ -30,8 +30,19 @@ void check_names(std::string_view option, const std::vector<std::string>& names,
   }
 }
 
+/// With only the nodes that get an address.
+protocol::Settings without_spares(protocol::Settings settings, const Hosts& hosts) {
+  if (hosts.spare_servers + hosts.spare_sites == 0) return settings;
+  settings.servers -= hosts.spare_servers;
+  settings.sites -= hosts.spare_sites;
+  if (settings.servers < 2 || settings.sites < 1)
+    throw InputError("the spares must leave 2 servers and a site");
+  settings.site_weights.clear();
+  return settings;
+}
+
 Hosts checked_hosts(const Scenario& scenario, Hosts hosts) {
-  const protocol::Settings& settings = scenario.settings;
+  const protocol::Settings settings = without_spares(scenario.settings, hosts);
   if (!hosts.any()) {
     const std::string loopback = "127.0.0.1";
     return {{loopback},
@@ -73,7 +84,7 @@ std::vector<ops::ScrapeTarget> scrape_targets(const live::AddressBook& book,
 void configure(const Scenario& scenario, const std::filesystem::path& folder, const Hosts& hosts,
                int first_port, live::WallNanos epoch) {
   refuse_planted_bug(scenario);
-  const protocol::Settings& settings = scenario.settings;
+  const protocol::Settings settings = without_spares(scenario.settings, hosts);
   const Hosts named = checked_hosts(scenario, hosts);
   live::HostsByPort host_of;
   const auto next_address = [&](const std::string& host) {
@@ -113,9 +124,14 @@ void configure(const Scenario& scenario, const std::filesystem::path& folder, co
     book.nodes[NodeId::upper(index)] = next_address(named.uppers[index % named.uppers.size()]);
   }
 
+  for (int index = settings.servers; index < scenario.settings.servers; ++index)
+    book.spares.push_back(NodeId::server(index));
+  for (int index = settings.sites; index < scenario.settings.sites; ++index)
+    book.spares.push_back(NodeId::site(index));
+
   if (scenario.transport == Transport::kUdp)
     live::check_multicast(book, daemon::queues_of(settings, NodeId::server(0)));
-  if (!hosts.any()) ops::generate_keys(folder / daemon::kKeyFolder, settings.sites);
+  if (!hosts.any()) ops::generate_keys(folder / daemon::kKeyFolder, scenario.settings.sites);
   live::write_address_book(folder / kAddressBookFile, book, host_of);
   ops::write_scrape_configuration(folder, scrape_targets(book, host_of));
   write_scenario(folder, scenario);

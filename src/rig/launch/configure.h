@@ -15,6 +15,9 @@ struct Hosts {
   bool no_switch = false;
   /// The first group and port, on a network that passes multicast.
   std::string multicast = {};
+  /// The last of the scenario's, which get no address until they join.
+  int spare_servers = 0;
+  int spare_sites = 0;
 
   bool any() const { return !servers.empty() || !sites.empty() || !uppers.empty() || !the_switch.empty(); }
 };

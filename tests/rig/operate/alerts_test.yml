@@ -75,3 +75,16 @@ tests:
           - {labels: '{alertname="RanpoolSiteJoining", node="site-0"}', value: 1}
           - {labels: '{alertname="RanpoolKeptMemoryFull", node="site-1"}', value: 1}
       - {expr: ALERTS, eval_time: 25m, exp_samples: []}
+  - name: a path that drops full packets
+    interval: 5s
+    input_series:
+      - {series: 'ranpool_link_down{node="server-1"}', values: 0+0x50}
+      - {series: 'ranpool_hears_nobody{node="server-1"}', values: 0+0x50}
+      - {series: 'ranpool_multicast_gaps{node="server-1"}', values: 0+0x50}
+      - {series: 'ranpool_narrow_paths{node="server-1"}', values: 0+0x12 3+0x38}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 1m, exp_samples: []}
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="RanpoolNetworkFault", node="server-1"}', value: 1}

@@ -12,13 +12,14 @@ namespace ranpool::rig {
 class ByHandTest : public OperatorTest {
  protected:
   /// Every node on `localhost`, at a port that `sockets` holds until the node starts.
-  void configure() {
-    ASSERT_EQ(run({"ranpool", "keygen", "--out", path("keys"), "--sites", "2"}), 0) << text();
-    ASSERT_EQ(run({"ranpool", "configure", scenario, "--out", path("pool"), "--set", kTimeScale, "--servers",
-                   "localhost", "--sites", "localhost,localhost", "--uppers", "localhost", "--no-switch",
-                   "--start-in", "3"}),
-              0)
+  void configure(const Words& more = {}, int sites = 2) {
+    ASSERT_EQ(run({"ranpool", "keygen", "--out", path("keys"), "--sites", std::to_string(sites)}), 0)
         << text();
+    Words words = {"ranpool",   "configure",   scenario,     "--out",   path("pool"),          "--set",
+                   kTimeScale,  "--servers",   "localhost",  "--sites", "localhost,localhost", "--uppers",
+                   "localhost", "--no-switch", "--start-in", "3"};
+    words.insert(words.end(), more.begin(), more.end());
+    ASSERT_EQ(run(words), 0) << text();
     book = live::read_address_book(path("pool/network.yaml"));
     live::HostsByPort hosts;
     for (auto& [id, address] : book.nodes) {

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "membership/roster.h"
+
+/// The addresses of spares that have joined. A node keeps the last that it saw, so that it can reach them
+/// after a restart while the pool map is away.
+namespace ranpool::daemon {
+
+inline constexpr const char* kJoinedFile = "joined.json";
+
+/// Adds them to the book: from the folder, or for a spare that is `self` from the pool map. Throws InputError
+/// if that has not joined.
+void add_joined(live::AddressBook& book, const std::filesystem::path& folder,
+                const protocol::Settings& settings, NodeId self);
+/// Throws std::system_error.
+void save_joined(const std::filesystem::path& folder, NodeId self, const membership::Roster& roster);
+
+}  // namespace ranpool::daemon
