@@ -17,3 +17,16 @@ Each site has its own fibre in the emulated network, while the pool's timing is 
 quickest round trip, so a near site would have hidden 2 us of queue for each 200 m that it is nearer. Trips now count as if from the furthest site.
 
 **Left out.** The number of antennas is the pool's and is not in a plan, so a mixed table is played with the most, and says so. Events name sites by number.
+
+## Headings that are nearly right
+
+Ignoring unknown columns was meant as a kindness. It played `UL PRB Utilization Rate(%)` of 45 as the default 3%, and `size` answered 2.3 Gbit/s for 11.8.
+
+| option | |
+| --- | --- |
+| Refuse every unknown column | every real export has dozens |
+| Take the nearest heading | `UL PRB used` is a count, and `Distance` may be between sites: a wrong guess is as silent as before |
+| **Read a heading only if every word of it is known; refuse one that may mean a missing column** | an empty column of the documented name is the way out |
+
+Of 186 variants of three inventories, as spreadsheets save them, one was misread in silence: a line with only the site's id became a site. It is now refused, as one with only its name was.
+A cell that a site lists twice is refused too, since an export with a row for each hour would otherwise multiply the carriers.
