@@ -23,8 +23,9 @@ std::vector<NodeId> peers_of(const AddressBook& book, NodeId self) {
 
 void check_multicast(const AddressBook& book, int queues) {
   if (!book.multicast) return;
-  const auto is_server = [](const auto& entry) { return entry.first.kind() == NodeKind::kServer; };
-  const std::uint64_t servers = std::ranges::count_if(book.nodes, is_server);
+  std::set<NodeId> all(book.spares.begin(), book.spares.end());
+  for (const auto& [node, address] : book.nodes) all.insert(node);
+  const std::uint64_t servers = std::ranges::count(all, NodeKind::kServer, &NodeId::kind);
   const std::uint64_t groups = std::max<std::uint64_t>(servers * (servers - 1) / 2, 1);
   const std::uint64_t first = book.multicast->host;
   const int first_port = book.multicast->port;
