@@ -5,7 +5,7 @@
 #include <iostream>
 #include <set>
 
-#include "recording.h"
+#include "record_iq.h"
 
 namespace {
 

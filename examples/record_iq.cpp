@@ -5,7 +5,7 @@
 #include <iostream>
 #include <random>
 
-#include "recording.h"
+#include "record_iq.h"
 
 int main(int argc, char** argv) try {
   if (argc != 4) throw ranpool::InputError("usage: record_iq POOL_FOLDER FILE RECORDING");

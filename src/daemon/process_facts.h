@@ -19,7 +19,7 @@ namespace ranpool::daemon {
 inline constexpr const char* kFactsFolder = "facts";
 
 /// What one life of a process that was started by hand knows of the run. Times are on its own clock.
-struct ProcessFacts {
+struct ProcessFacts {  // NOLINT(bugprone-exception-escape): the JSON library allocates in its destructor
   live::WallNanos epoch = 0;
   double time_scale = 1;
   std::vector<NodeId> nodes;
