@@ -45,6 +45,8 @@ sizing::Options options_for(const rig::Scenario& scenario, const Arguments& argu
           arguments.keep_servers ? std::max(settings.servers, sizing::Shapes::kFewestServers) : 0,
       .racks = settings.domains};
   options.carriers = settings.real_carriers();
+  if (const double share = scenario.tdd.share(rig::Direction::kUplink); share > 0)
+    options.uplink_share = share;
   options.site_gbps = settings.site_gbps;
   options.port_gbps = settings.port_gbps;
   options.margin = arguments.margin_percent / 100;

@@ -121,9 +121,10 @@ class Search {
     return need;
   }
 
-  /// Bursts add to the mean as the square root of it.
+  /// Bursts add to the mean of the uplink's slots as the square root of it.
   Need least_link(const Trial& sample) {
-    return least_rate("shared link", &Size::gbps, sample.gbps + 2 * std::sqrt(sample.gbps), plenty_);
+    const double mean = sample.gbps / options_.uplink_share;
+    return least_rate("shared link", &Size::gbps, mean + 2 * std::sqrt(mean), plenty_);
   }
 
   std::optional<Need> least_site_link() {

@@ -13,8 +13,9 @@ namespace ranpool::rig::sizing {
 struct Options {
   Shapes shapes;
   int carriers = 1;
-  double site_gbps = 0;    ///< what the sites have
-  double port_gbps = 100;  ///< what the servers have
+  double uplink_share = 1;  ///< of the slots
+  double site_gbps = 0;     ///< what the sites have
+  double port_gbps = 100;   ///< what the servers have
   double margin = 0.2;
   /// Runs that judge each step of the search, and fresh ones that the answer must hold in.
   int search_runs = 16;
