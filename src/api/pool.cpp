@@ -133,6 +133,7 @@ void attach(daemon::NodeOptions node, const std::stop_token& token, auto& part) 
   });
   node.supervised = true;
   node.handed = visit.handed();
+  const live::Descriptor unused(node.handed.wire);
   node.polls = !visit.cpus().empty();
   if (node.polls) live::run_on(visit.cpus());
   daemon::NodeProcess(role).run();
