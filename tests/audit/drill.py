@@ -156,6 +156,8 @@ def run(options: argparse.Namespace) -> Findings:
     sites = [f"site-{n}" for n in range(options.sites)]
     kinds = options.kind or [*episodes.USUAL, *(["full-disks"] if options.small_disks else [])]
     drawn = episodes.Episodes(options.seed, servers, sites).draw(kinds, options.episodes or len(kinds))
+    if options.keep_histories:
+        drawn = [(kind, [blow.with_history_kept() for blow in blows]) for kind, blows in drawn]
     every_s = options.every / options.time_scale
     configure(options, [episodes.scenario_events(kind, servers, sites) for kind, _ in drawn], every_s)
     with ExitStack() as stack:
@@ -200,6 +202,9 @@ def parser() -> argparse.ArgumentParser:
     options.add_argument("--servers", type=int, default=4)
     options.add_argument(
         "--small-disks", action="store_true", help="mounts a tmpfs for each disk, to fill it"
+    )
+    options.add_argument(
+        "--keep-histories", action="store_true", help="restores none, so `ranpool check` is compared"
     )
     options.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="as for ranpool run")
     return options

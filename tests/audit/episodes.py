@@ -20,6 +20,9 @@ class Blow(NamedTuple):
     lose: str = "nothing"
     backup: float = 0  # when the old state is from
 
+    def with_history_kept(self) -> "Blow":
+        return self._replace(lose="old") if self.lose == "snapshot" else self
+
 
 class Episodes:
     def __init__(self, seed: int, servers: Sequence[str], sites: Sequence[str]) -> None:
