@@ -96,9 +96,9 @@ class Pool:
         status = Path(f"/proc/{self.processes[node].pid}/status").read_text()
         return sum(int(kb) for kb in re.findall(rf"^(?:{fields}):\s+(\d+)", status, re.MULTILINE)) / 1024
 
-    def disk_mb(self) -> float:
+    def disk_mb(self, pattern: str) -> float:
         blocks = 0
-        for path in self.folder.rglob("*"):
+        for path in self.folder.glob(pattern):
             try:
                 blocks += path.stat().st_blocks
             except FileNotFoundError:

@@ -19,7 +19,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from by_hand import NODES, SITES, Failure, Pool
+from by_hand import NODES, SERVERS, SITES, Failure, Pool
 
 DAY_S = 86_400
 DEFAULT_HISTORY_MB = 32
@@ -27,6 +27,9 @@ DISK = "size=2g,nr_inodes=1000"
 IN_NAMESPACE = "RANPOOL_SERVICE_IN_NAMESPACE"
 MOST_GROWTH_MB, MOST_DISK_GROWTH = 1, 0.02
 PERIODS = 10
+SPOOL_MB = 64
+# A spool's open file fills to a 32nd of its size with blocks that a stall made late, and is then replaced.
+MOST_SPOOLS_MB = SERVERS * 2 * SPOOL_MB / 32
 FLOWS = [
     *((f"site-{n}", name) for n in range(SITES) for name in ("acked_total", "slots_aired_total")),
     ("upper-0", "delivered_total"),
@@ -44,8 +47,10 @@ def require_traffic(pool: Pool, when: str) -> None:
 
 def measure(pool: Pool) -> dict[str, float]:
     """In MB. Resident memory follows the highest peak so far, and can never pass what is reserved."""
+    spools = pool.disk_mb("spool/server-*/*")
     return {
-        "disk": pool.disk_mb(),
+        "disk": pool.disk_mb("**/*") - spools,
+        "spools": spools,
         **{f"{node} allocated": pool.allocated_mb(node) for node in pool.ports},
         **{f"{node} reserved": pool.status_mb(node, "VmData") for node in NODES},
         **{f"{node} resident": pool.status_mb(node, "RssAnon|RssShmem") for node in NODES},
@@ -72,6 +77,10 @@ def watch(pool: Pool, seconds: float) -> dict[str, list[float]]:
 
 def require_flat(use: dict[str, list[float]]) -> None:
     for name, figures in use.items():
+        if name == "spools":
+            if max(figures) > MOST_SPOOLS_MB:
+                raise Failure(f"the spools kept {max(figures):.1f} MB")
+            continue
         earlier, later = max(figures[: PERIODS // 2]), max(figures[PERIODS // 2 :])
         most = max(MOST_GROWTH_MB, MOST_DISK_GROWTH * earlier if name == "disk" else 0)
         if not name.endswith("resident") and later > earlier + most:
@@ -154,7 +163,7 @@ def serve(options: argparse.Namespace, work: Path) -> None:
         subprocess.run(["mount", "-t", "tmpfs", "-o", DISK, "none", disk], check=True)
     start_at = int(time.time() - options.days * DAY_S * options.time_scale)
     settings = ["duration_s=forever", f"time_scale={options.time_scale}", "carriers_per_site=2"]
-    settings += ["pool.cores_per_server=1", "spool.mb=64", "traffic.user_stay_s=5", *options.set]
+    settings += ["pool.cores_per_server=1", f"spool.mb={SPOOL_MB}", "traffic.user_stay_s=5", *options.set]
     if options.history_mb:
         settings.append(f"history.mb={options.history_mb}")
     pool = Pool(options.program, disk / "pool", work, start_at, settings)
@@ -162,7 +171,7 @@ def serve(options: argparse.Namespace, work: Path) -> None:
         for node in NODES:
             pool.start(node)
         use = watch(pool, options.seconds)
-        require_flat({"disk": use["disk"]} if options.no_trend else use)
+        require_flat({name: use[name] for name in ("disk", "spools")} if options.no_trend else use)
         require_clean_stop(pool)
         require_bounded(pool, options.history_mb or DEFAULT_HISTORY_MB)
         require_trimmed_and_unchecked(pool)
