@@ -32,15 +32,14 @@ Routes::Routes(const AddressBook& book, NodeId self, std::size_t mtu, int dscp)
   std::map<NodeId, Destination> all;
   for (const auto& [id, address] : book.nodes) all[id] = destination_of(address, id.kind());
   for (const NodeId spare : book.spares) all.emplace(spare, kNowhere);
-  // Backwards, so that each kind's last node comes first.
-  for (auto node = all.rbegin(); node != all.rend(); ++node) {
-    auto& of_kind = by_kind_[static_cast<std::size_t>(node->first.kind())];
-    if (of_kind.empty()) {
-      of_kind = std::vector<std::atomic<Destination>>(node->first.index() + 1);
-      for (auto& destination : of_kind) destination = kNowhere;
-    }
-    of_kind[node->first.index()] = node->second;
+  std::array<std::size_t, 4> counts{};
+  for (const auto& [id, destination] : all) counts.at(static_cast<std::size_t>(id.kind())) = id.index() + 1;
+  for (std::size_t kind = 0; kind < counts.size(); ++kind) {
+    by_kind_.at(kind) = std::vector<std::atomic<Destination>>(counts.at(kind));
+    for (auto& destination : by_kind_.at(kind)) destination = kNowhere;
   }
+  for (const auto& [id, destination] : all)
+    by_kind_[static_cast<std::size_t>(id.kind())][id.index()] = destination;
   // A process keeps to one port, so that the switch's threads do not reorder what it sends.
   const auto& ports = self.kind() == NodeKind::kSite ? book.switch_uplink : book.switch_downlink;
   if (!ports.empty() && direct(self) != kNowhere)
