@@ -1,0 +1,1 @@
+ranpool_test(rx_data ONE_THREAD ranpool::stage)
