@@ -46,6 +46,45 @@ class Uplink : public PlayedPool {
   std::uint16_t prbs_ = 0;
 };
 
+class LargeSlot : public PlayedPool {
+ protected:
+  LargeSlot() : PlayedPool(wide()) {}
+  static protocol::Settings wide() {
+    protocol::Settings settings = fake::small_pool();
+    settings.prbs = phy::kMaxPrbs;
+    settings.carriers_per_site = 3;
+    return settings;
+  }
+
+  /// When the radio was first asked for samples. All are sent, and none before the slot's end.
+  Nanos play() {
+    const auto carriers = static_cast<std::uint8_t>(stage.settings.carriers_per_site);
+    for (int carrier = 0; carrier < carriers; ++carrier)
+      cell.add(kSlot, carrier * stage.settings.users_per_carrier, 0, phy::kMaxPrbs);
+    Nanos asked = kNever;
+    cell.on_air = [&](auto&&...) { asked = std::min(asked, stage.now()); };
+    stage.run_until(slot_start(kSlot - 1));
+    stage.play({kOwner}, kSite, [&](Outbox& out) {
+      for (std::uint8_t eaxc = 0; eaxc < carriers; ++eaxc)
+        out.add_control({kSlot}, {eaxc, 0, phy::kMaxPrbs, eaxc, 9});
+    });
+    stage.run_until(stage.settings.deadline_of(kSlot + 1));
+    EXPECT_EQ(cell.ended.size(), carriers);
+    for (const fake::Cell::Ended& one : cell.ended) {
+      EXPECT_GE(one.outcome.samples_sent, slot_end(kSlot));
+      EXPECT_LE(one.outcome.samples_sent, slot_end(kSlot + 1));
+    }
+    return asked;
+  }
+};
+
+TEST_F(LargeSlot, ARealRadioIsNotAskedBeforeTheSlot) { EXPECT_GE(play(), slot_start(kSlot)); }
+
+TEST_F(LargeSlot, ARadioThatForeseesIsAskedOnceAllIsGranted) {
+  cell.knows_ahead = true;
+  EXPECT_LT(play(), slot_start(kSlot));
+}
+
 class Latch : public Uplink {
  protected:
   Latch() { plan(); }

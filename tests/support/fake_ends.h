@@ -95,6 +95,7 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
   bool has_open_blocks() const override { return false; }
   Seq mark(UserId user) const override { return marks.contains(user) ? marks.at(user) : 0; }
   void receive(std::span<const ru::UplinkSection> sections) override { radio_->receive(sections); }
+  bool foresees() const override { return knows_ahead; }
   void transmit(CarrierId carrier, Slot slot, std::span<const ru::DownlinkSection> sections) override {
     Block symbols;
     for (const ru::DownlinkSection& section : sections)
@@ -105,6 +106,7 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
   std::function<void(Slot)> before_plan;
   /// May change what a device is about to send.
   std::function<void(const ru::PlannedBlock&, Block& bytes, double& snr_db)> on_air;
+  bool knows_ahead = false;
   MutableBytes kept;
   std::map<UserId, Seq> marks;
   std::vector<UserId> departed;
