@@ -163,10 +163,13 @@ struct Done {
 /// sends the offer back as declined.
 struct Offer {
   static constexpr std::uint8_t kType = 82;
+  static constexpr std::int32_t kFull = std::numeric_limits<std::int32_t>::min();
   AttemptId attempt;
-  std::uint8_t tokens = 0;  ///< how full its site's token bucket is, up to 255
+  std::uint8_t tokens = 0;  ///< how much of the queue it may use, up to 255
+  /// The work that the owner could still do without queueing, or kFull if the block does not fit there.
+  std::int32_t free = kFull;
   bool declined = false;
-  constexpr auto fields() { return std::tie(attempt, tokens, declined); }
+  constexpr auto fields() { return std::tie(attempt, tokens, free, declined); }
 };
 
 /// The sender holds this block.
@@ -215,7 +218,10 @@ struct LinkReport {
   std::uint32_t overdue = 0;  ///< for one block, which is of no use in part
   std::uint32_t conforming = 0;
   std::uint32_t excess = 0;
-  constexpr auto fields() { return std::tie(slot, downlink, tier, spare, overdue, conforming, excess); }
+  std::uint32_t arrived = 0;  ///< from the link in the last slot, if the senders have seen a queue on it
+  constexpr auto fields() {
+    return std::tie(slot, downlink, tier, spare, overdue, conforming, excess, arrived);
+  }
 };
 
 /// Down the tree: the answer to one LinkReport.
@@ -225,20 +231,19 @@ struct LinkDeal {
   bool downlink = false;
   std::uint8_t tier = 0;
   std::uint32_t bytes = 0;
-  constexpr auto fields() { return std::tie(slot, downlink, tier, bytes); }
+  std::uint32_t delivered = 0;  ///< the sum of every report's `arrived`
+  constexpr auto fields() { return std::tie(slot, downlink, tier, bytes, delivered); }
 };
 
 /// To the partner: all that the sender has granted of a site's slot, in nanoseconds by the cost tables. From
-/// the owner, it also says that the standby need not admit.
+/// the owner, it also says that the answer has left, so that the standby need not admit.
 struct SlotLoad {
   static constexpr std::uint8_t kType = 89;
   Slot slot = 0;
   std::uint16_t site = 0;
-  std::int32_t jobs = 0;
-  std::int32_t packets = 0;
-  std::int32_t room = 0;          ///< what its cores had left for the slot
-  std::int32_t most_packets = 0;  ///< what it can take as standby, in each of the site's next slots
-  constexpr auto fields() { return std::tie(slot, site, jobs, packets, room, most_packets); }
+  std::uint32_t jobs = 0;
+  std::uint32_t packets = 0;
+  constexpr auto fields() { return std::tie(slot, site, jobs, packets); }
 };
 
 // To and from an upper node.

@@ -111,6 +111,7 @@ bool Uplink::on_refusal(const node::Datagram& datagram, Slot slot, const protoco
   --open->undecided;
   ++open->turned_away;
   context_.count(counters_of(refusal.cause).at_site);
+  if (refusal.cause == protocol::Refusal::Cause::kMemory) custody_.on_memory_refusal();
   end(attempt, End::kRefused, datagram.arrived);
   return true;
 }

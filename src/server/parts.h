@@ -21,9 +21,8 @@ struct Parts {
   Nanos before(Nanos time) const { return time - 3 * context.timing.heartbeat / 2; }
   /// Policy::kFifo has no deadlines.
   bool is_fifo() const { return context.settings.policy == protocol::Policy::kFifo; }
-  Place place(const Site& site, Slot slot, NodeId partner) const {
-    return {slot, static_cast<std::uint16_t>(site.index), static_cast<std::uint16_t>(admission.shard()),
-            static_cast<std::uint16_t>(site.lane), partner};
+  static SiteSlot place(const Site& site, Slot slot, NodeId partner) {
+    return {slot, static_cast<std::uint16_t>(site.index), static_cast<std::uint16_t>(site.lane), partner};
   }
 };
 

@@ -20,7 +20,7 @@ class Server final : public node::Node {
     for (int shard = 0; shard < settings.shards; ++shard)
       parts_.push_back(make_shard(settings, shard, host.part(shard), shared_));
     parts_.push_back(std::make_unique<Heartbeats>(settings, self, host.part(settings.shards),
-                                                  shared_.liveness, *shared_.admission));
+                                                  shared_.liveness, shared_.books.heartbeats));
   }
 
   Node& part(int index) override { return *parts_.at(index); }
@@ -48,7 +48,7 @@ Shared::Shared(const protocol::Settings& settings, NodeId server, node::Host& ho
     : self(server),
       liveness(settings, server, [&host](int part) { host.part(part).hurry(); }),
       lanes(lanes_of(settings, liveness.map(), server)),
-      admission(make_host_admission(settings, liveness.map(), {server, settings.shards, lanes})),
+      books(settings, lanes),
       spool(settings, server, host.part(0)) {}
 
 std::unique_ptr<node::Node> make_server(const protocol::Settings& settings, int index, node::Host& host) {

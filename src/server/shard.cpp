@@ -23,7 +23,7 @@ class Shard final : public node::Node {
                [this](NodeId peer, Peers::Change change) { on_peer_change(peer, change); }),
         sites_(context_, peers_, shared.lanes),
         jobs_(context_),
-        admission_(context_, peers_, *shared.admission, shard),
+        admission_(context_, peers_, shared.books),
         parts_{context_, peers_, sites_, jobs_, admission_},
         releaser_(context_),
         store_(context_, peers_, sites_, releaser_, shared.spool),
@@ -42,6 +42,8 @@ class Shard final : public node::Node {
     bool good = true;
     if (datagram.envelope.from.kind() == NodeKind::kSite) {
       peers_.look();
+      admission_.policy().on_arrival(datagram.envelope.from.index(), datagram.arrived,
+                                     datagram.messages.size());
       good = uplink_.on_site_datagram(datagram) || clock_.on_datagram(datagram) ||
              recovery_.on_site_datagram(datagram);
     } else if (datagram.envelope.from.kind() == NodeKind::kUpper) {
@@ -63,9 +65,16 @@ class Shard final : public node::Node {
   }
 
   Nanos on_time(Nanos now) override {
+    const Nanos wake = take_turn(now);
+    peers_.host().note_wake(context_.shard, std::max(wake, now));
+    return wake;
+  }
+
+ private:
+  Nanos take_turn(Nanos now) {
     context_.now = now;
     if (store_.is_catching_up()) return store_.catch_up();
-    const bool spare = admission_.host().has_spare_time();
+    const bool spare = admission_.policy().has_spare_time();
     peers_.look();
     const Nanos tick = ticks_.advance(now, [&](Slot /*slot*/) {
       admission_.tick();
@@ -81,7 +90,6 @@ class Shard final : public node::Node {
     return std::min({wake, sites_.flush(), peers_.flush(), releaser_.on_time(spare)});
   }
 
- private:
   void on_peer_change(NodeId peer, Peers::Change change) {
     uplink_.on_peer_change(peer, change);
 

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "server/admission/host_admission.h"
+#include "server/admission/books.h"
 #include "server/liveness/liveness.h"
 #include "spool/host_spool.h"
 
@@ -16,7 +16,7 @@ struct Shared {
   Liveness liveness;
   /// Under Policy::kDedicated each site that the map gives this server has a lane of its own.
   int lanes;
-  std::unique_ptr<HostAdmission> admission;
+  HostBooks books;
   spool::HostSpool spool;
 };
 

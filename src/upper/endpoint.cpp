@@ -33,6 +33,7 @@ class Endpoint final : public node::Node {
     for (int site = index; site < settings.sites; site += settings.uppers)
       sites_.emplace_back(context_, site, map_.pair(site), reorder_, servers_, signs_);
     for (const SiteLink& site : sites_) {
+      in_turn_.push_back(site.index());
       if (application.wants_blank_slots()) blanks_.emplace_back(context_, site.index(), application);
     }
     for (std::vector<std::uint8_t>& bytes : packed_) bytes.resize(node::kMaxDatagramBytes);
@@ -49,7 +50,9 @@ class Endpoint final : public node::Node {
   Nanos on_time(Nanos now) override {
     context_.now = now;
     const Nanos wake = submissions_.advance(now, [&](Slot slot) {
-      for (const SiteLink& site : sites_) submit(site, slot);
+      for (const SiteLink& site : sites_) limit_.on_site(slot, site.pair());
+      std::ranges::sort(in_turn_, [&](int site, int other) { return limit_.goes_before(site, other); });
+      for (const int site : in_turn_) submit(*find(site), slot);
       reorder_.confirm_synced();
       servers_.flush();
     });
@@ -132,7 +135,7 @@ class Endpoint final : public node::Node {
     const Pair pair = site.pair();
     Submission submission{.slot = slot, .site = static_cast<std::uint16_t>(index), .pair = pair};
     std::array<Bytes, Settings::kMaxCarriersPerSite> carriers;
-    limit_.on_site(slot, pair);
+    std::size_t bytes = 0;
     std::uint16_t with_data = 0;
     const int in_service = site.is_leaving() ? 0 : count;
     for (int eaxc = 0; eaxc < in_service; ++eaxc) {
@@ -142,11 +145,13 @@ class Endpoint final : public node::Node {
       with_data |= 1 << eaxc;
       if (limit_.admits(pair, carriers[eaxc].size())) {
         ++submission.carriers;
+        bytes += carriers[eaxc].size();
       } else {
         carriers[eaxc] = {};
         context_.count(node::Counter::downlink_shed);
       }
     }
+    limit_.on_submitted(index, bytes);
     if (BlankSlots* blanks = blanks_of(index)) blanks->on_data(slot, with_data);
     if (submission.carriers == 0) servers_.to(pair.owner, index).add(submission);
     for (submission.eaxc = 0; submission.eaxc < count; ++submission.eaxc) {
@@ -163,6 +168,7 @@ class Endpoint final : public node::Node {
   ServerSigns signs_;
   Reorder reorder_;
   std::deque<SiteLink> sites_;
+  std::vector<int> in_turn_;       ///< their numbers, in the order in which their downlink goes
   std::deque<BlankSlots> blanks_;  ///< by site; none unless the application wants them
   ClockCheck clock_;
   SlotTimer submissions_;

@@ -12,14 +12,16 @@ namespace ranpool::upper {
 /// it, so a flood would make admitted uplink blocks late. What is over the bound is left blank here.
 ///
 /// Each site brings an equal part of its servers' bound. What it leaves is for the endpoint's other sites on
-/// those servers, and up to half of it is kept for the next slot.
+/// those servers, and up to half of it is kept for the next slot. Sites that have lately had the least go
+/// first.
 class SubmissionLimit {
  public:
   explicit SubmissionLimit(const protocol::Settings& settings)
       : part_(
             std::min(protocol::PortShares(settings).submissions, kBytesPerCore * settings.cores_per_server) *
             settings.servers / (2 * settings.sites)),
-        servers_(settings.servers) {}
+        servers_(settings.servers),
+        lately_(settings.sites) {}
 
   /// Once for each site and slot, before `admits`.
   void on_site(Slot slot, protocol::Pair pair) {
@@ -29,6 +31,13 @@ class SubmissionLimit {
       server.brought += part_;
       server.left += part_;
     }
+  }
+  /// The bytes that the site was handed in for its last slot.
+  void on_submitted(int site, std::size_t bytes) {
+    lately_[site] += (static_cast<std::int64_t>(bytes) - lately_[site]) / kSlotsRemembered;
+  }
+  bool goes_before(int site, int other) const {
+    return std::pair(lately_[site], site) < std::pair(lately_[other], other);
   }
   /// One carrier's slot. It may run into debt, or a large one would never go.
   bool admits(protocol::Pair pair, std::size_t bytes) {
@@ -44,6 +53,8 @@ class SubmissionLimit {
   /// Receiving this in a slot takes about a tenth of a core.
   static constexpr std::int64_t kBytesPerCore = 400'000;
 
+  static constexpr std::int64_t kSlotsRemembered = 64;
+
   struct Server {
     Slot slot = slot_at(kLongAgo);
     std::int64_t brought = 0;
@@ -52,6 +63,7 @@ class SubmissionLimit {
 
   std::int64_t part_;
   std::vector<Server> servers_;
+  std::vector<std::int64_t> lately_;  ///< by site
 };
 
 }  // namespace ranpool::upper

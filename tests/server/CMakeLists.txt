@@ -1,1 +1,1 @@
-ranpool_test(server ONE_THREAD ranpool::stage)
+ranpool_test(server ranpool::stage)

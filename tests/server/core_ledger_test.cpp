@@ -20,56 +20,70 @@ constexpr NodeId kOther = NodeId::server(2);
 
 class Ledger : public testing::Test {
  protected:
-  Ledger() { ledger.advance(0, kCores, kWindows); }
+  Ledger() { advance(0); }
+
+  /// The cores are ideal, and do a slot's work in each slot.
+  void advance(Slot slot) {
+    if (slot > 0) backlog_ = std::max<Nanos>(backlog_ + ledger.booked() - kSlotOfWork, 0);
+    ledger.advance(slot, kCores, kCores, kWindows, backlog_);
+  }
 
   /// Admits blocks like this one until one is refused, and returns their work.
-  Nanos fill(const CoreLedger::Block& block) {
+  Nanos fill(Slot slot, const CoreLedger::Block& block = {kSmall}) {
+    ledger.look_at(slot);
     Nanos work = 0;
-    for (; ledger.fits(block); work += block.work) ledger.add_block(block);
+    while (ledger.try_add(block)) work += block.work;
     return work;
   }
 
-  CoreLedger ledger{kWindows, 16};
+  CoreBooks books{16, 3};
+  CoreLedger ledger{books};
+
+ private:
+  Nanos backlog_ = 0;
 };
 
 TEST_F(Ledger, ABurstFillsTheQueueAndThenOnlyWhatDrainsIsAdmitted) {
-  EXPECT_EQ(fill({kLead, kSmall}), 2 * kWindows.queue);
+  EXPECT_EQ(fill(kLead), 2 * kWindows.queue);
   for (Slot slot = 1; slot < 100; ++slot) {
-    ledger.advance(slot, kCores, kWindows);
-    EXPECT_EQ(fill({slot + kLead, kSmall}), kSlotOfWork) << slot;
+    advance(slot);
+    EXPECT_EQ(fill(slot + kLead), kSlotOfWork) << slot;
   }
 }
 
 TEST_F(Ledger, ExcessLeavesTheQueueEmptyForABystander) {
   for (Slot slot = 0; slot < 20; ++slot) {
-    ledger.advance(slot, kCores, kWindows);
-    EXPECT_EQ(fill({.slot = slot + kLead, .work = kSmall, .tokens = 0}), kSlotOfWork);
+    advance(slot);
+    EXPECT_EQ(fill(slot + kLead, {.work = kSmall, .tokens = 0}), kSlotOfWork);
   }
-  EXPECT_EQ(fill({20 + kLead, kSmall}), 2 * kWindows.queue);
+  EXPECT_EQ(fill(20 + kLead), 2 * kWindows.queue);
 }
 
 TEST_F(Ledger, TimeIsKeptForTheLargestShareOfOnePartnerAndNotForAllTogether) {
   for (Slot slot = 0; slot <= kLead; ++slot) {
-    if (slot < kLead) ledger.add(slot, kSlotOfWork);
-    ledger.add_takeover(slot, kPartner, micros(400));
-    ledger.add_takeover(slot, kOther, micros(300));
+    ledger.look_at(slot);
+    if (slot < kLead) ledger.add({kSlotOfWork});
+    ledger.expect(slot, kPartner, 0, micros(400));
+    ledger.expect(slot, kOther, 0, micros(300));
   }
-  EXPECT_EQ(ledger.room(kLead), 2 * kWindows.crash - 5 * micros(400));
-  ledger.add_takeover(0, kPartner, -micros(400));
-  EXPECT_EQ(ledger.room(kLead), 2 * kWindows.crash - 4 * micros(400) - micros(300));
+  EXPECT_EQ(fill(kLead), 2 * kWindows.crash - 5 * micros(400));
+  ledger.expect(0, kPartner, 0, -micros(400));
+  EXPECT_EQ(fill(kLead), micros(400) - micros(300));
 }
 
 TEST_F(Ledger, OnePartnerIsLeftHalfOfItsTimeForItsOwnSites) {
   Nanos all = 0;
-  for (Slot slot = 0; slot <= kLead; ++slot) all += fill({.slot = slot, .work = kSmall, .partner = kPartner});
+  for (Slot slot = 0; slot <= kLead; ++slot)
+    all += fill(slot, {.work = kSmall, .passed_on = kSmall, .partner = kPartner});
   EXPECT_EQ(all, kLead * kSlotTime + kWindows.crash);
-  EXPECT_TRUE(ledger.fits({.slot = kLead, .work = kSmall, .partner = kOther}));
+  EXPECT_TRUE(ledger.fits({.work = kSmall, .passed_on = kSmall, .partner = kOther}));
 }
 
 TEST_F(Ledger, ALargeBlockEndsSoonEnoughToBeRepeated) {
-  const CoreLedger::Block large{kLead, micros(800), micros(800)};
-  ledger.add_block(large);
-  EXPECT_EQ(fill({kLead, kSmall, kSmall}), 2 * kWindows.repeat - 2 * large.work);
+  const CoreLedger::Block large{.work = micros(800), .repeat = micros(800)};
+  ledger.look_at(kLead);
+  ledger.add(large);
+  EXPECT_EQ(fill(kLead, {.work = kSmall, .repeat = kSmall}), 2 * kWindows.repeat - 2 * large.work);
   EXPECT_EQ(ledger.largest_block(), kWindows.repeat);
 }
 
@@ -77,10 +91,10 @@ TEST_F(Ledger, TheDownlinkKeepsItsUsualTimeBesideAFullUplink) {
   constexpr Nanos kDownlink = micros(300);
   Nanos uplink = 0;
   for (Slot slot = 0; slot < 100; ++slot) {
-    ledger.advance(slot, kCores, kWindows);
+    advance(slot);
     ASSERT_GE(ledger.downlink_room(slot, 1), kDownlink) << slot;
     ledger.add_downlink(slot, kDownlink, true, true);
-    if (slot > 20) uplink = fill({slot + kLead, kSmall});
+    if (slot > 20) uplink = fill(slot + kLead);
   }
   EXPECT_NEAR(static_cast<double>(uplink), kSlotOfWork - kDownlink, kSmall);
 }
@@ -89,11 +103,11 @@ TEST_F(Ledger, ADownlinkThatStartsBesideAFullUplinkIsSoonLetIn) {
   constexpr Nanos kDownlink = micros(500);
   int admitted = 0;
   for (Slot slot = 0; slot < 100; ++slot) {
-    ledger.advance(slot, kCores, kWindows);
+    advance(slot);
     const bool fits = ledger.downlink_room(slot, 0.1) >= kDownlink;
     if (slot > 20) ledger.add_downlink(slot, kDownlink, true, fits);
     admitted += slot > 20 && fits ? 1 : 0;
-    fill({.slot = slot + kLead, .work = kSmall, .tokens = 0.1});
+    fill(slot + kLead, {.work = kSmall, .tokens = 0.1});
   }
   EXPECT_GT(admitted, 30);
 }
@@ -105,12 +119,11 @@ TEST_F(Ledger, WhateverIsAskedAllThatIsAdmittedEndsInTimeThroughACrash) {
   std::vector<Nanos> own(kSlots + kLead);
   std::vector<Nanos> partners(kSlots + kLead);
   for (Slot slot = 0; slot < kSlots; ++slot) {
-    ledger.advance(slot, kCores, kWindows);
+    advance(slot);
     partners[slot + kLead] = static_cast<Nanos>(random() % (kSlotOfWork / 2));
-    ledger.add_takeover(slot + kLead, kPartner, partners[slot + kLead]);
-    own[slot + kLead] = fill({.slot = slot + kLead,
-                              .work = micros(1 + static_cast<Nanos>(random() % 400)),
-                              .tokens = random.uniform()});
+    ledger.expect(slot + kLead, kPartner, 0, partners[slot + kLead]);
+    own[slot + kLead] = fill(
+        slot + kLead, {.work = micros(1 + static_cast<Nanos>(random() % 400)), .tokens = random.uniform()});
   }
   EXPECT_GT(std::reduce(own.begin(), own.end()), kSlots * kSlotOfWork * 3 / 4);
   for (Slot crash = 0; crash < kSlots; ++crash) {
@@ -120,6 +133,21 @@ TEST_F(Ledger, WhateverIsAskedAllThatIsAdmittedEndsInTimeThroughACrash) {
       ASSERT_LE(backlog, 2 * (slot < crash ? kWindows.queue : kWindows.crash)) << crash << ", " << slot;
       backlog = std::max<Nanos>(backlog - kSlotOfWork, 0);
     }
+  }
+}
+
+TEST(SlotCounter, StartsAfreshForALaterSlotAndIsNotWipedByAnEarlierOne) {
+  for (const Slot slot : {Slot{-5}, Slot{0}, (Slot{1} << 28) - 3, Slot{70'000'000'000}}) {
+    SlotCounter counter;
+    counter.add(slot, -7);
+    EXPECT_EQ(counter.get(slot), -7);
+    EXPECT_EQ(counter.get(slot + 16), 0);
+    counter.add(slot + 16, 5);
+    counter.add(slot, 100);
+    EXPECT_EQ(counter.get(slot + 16), 5) << slot;
+    EXPECT_FALSE(counter.try_add(slot, 1, 0, 1000));
+    counter.add(slot + 16, kNever);
+    EXPECT_EQ(counter.get(slot + 16), SlotCounter::kMost - 1);
   }
 }
 

@@ -18,11 +18,12 @@ class GovernedLink : public testing::Test {
     for (int slot = 0; slot < slots; ++slot) {
       granted_.push_back(std::min(governor.open_share() * governor.bytes_per_slot() / stated_, wanted));
       all += granted_.back();
-      waiting_ = std::max(waiting_ + granted_.front() - carried, 0.0);
+      const double delivered = std::min(waiting_ + granted_.front(), carried);
+      waiting_ += granted_.front() - delivered;
       granted_.pop_front();
       const auto queue = static_cast<Nanos>(waiting_ / carried * kSlotTime);
       late_slots += queue > 2 * kSlotTime ? 1 : 0;
-      governor.tick(2 * settings.fibre_delay + path + queue, granted_.back() * stated_);
+      governor.tick(2 * settings.fibre_delay + path + queue, std::exchange(delivered_, delivered) * stated_);
     }
     return all / slots;
   }
@@ -36,6 +37,7 @@ class GovernedLink : public testing::Test {
   const double stated_ = settings.link_gbps / 8 * kSlotTime;
   std::deque<double> granted_ = {0, 0, 0};
   double waiting_ = 0;
+  double delivered_ = 0;  ///< the governor hears of it a slot later
 };
 
 TEST_F(GovernedLink, AHealthyLinkIsFilled) {
@@ -52,6 +54,15 @@ TEST_F(GovernedLink, ALinkThatFallsIsFollowedDownAndBackUp) {
     EXPECT_EQ(late_slots, 0) << carried;
     play(1000, 1, 0.6);
     EXPECT_GT(share(), 0.97) << carried;
+  }
+}
+
+TEST_F(GovernedLink, ADipIsSoonForgotten) {
+  for (const auto& [slots, to_recover] : {std::pair{4, 10}, {10, 20}, {100, 70}}) {
+    play(200, 1, 0.2);
+    play(slots, 0.05, 0.2);
+    play(to_recover, 1, 0.2);
+    EXPECT_DOUBLE_EQ(play(10, 1, 0.25), 0.25) << slots;
   }
 }
 

@@ -2,201 +2,173 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 namespace ranpool::server {
 namespace {
+
+// Excess leaves this much of the queue's end empty, so that one large block does not shut bystanders out.
+constexpr Nanos kKeptEmpty = micros(200);
+// The most of the cores that the uplink leaves for conforming downlink, and for a downlink that surges.
+constexpr double kMostDownlink = 0.8;
+constexpr double kSurgingDownlink = 0.3;
 
 double real(Nanos work) { return static_cast<double>(work); }
 
 double later_slots(Nanos time) { return real(std::max<Nanos>(time - kSlotTime, 0)) / kSlotTime; }
 
-void follow(double& forecast, Nanos seen) { forecast += (real(seen) - forecast) / kLoadSlots; }
-
 }  // namespace
 
-void CoreLedger::advance(Slot first, double rate, Windows windows) {
-  if (first - first_ >= buckets_.size()) {
-    backlog_ = 0;
-    first_ = first;
-  }
-  for (; first_ < first; ++first_) {
-    const Bucket& over = bucket(first_);
-    // Work that has missed its deadline is dropped, so no more than a window of it is ever left.
-    backlog_ = std::clamp(backlog_ + real(over.uplink + over.downlink) - rate_ * kSlotTime, 0.0,
-                          rate_ * real(windows_.crash));
-    follow(downlink_forecast_, over.conforming_downlink);
-    follow(excess_forecast_, over.excess_downlink);
-  }
-  rate_ = rate;
-  windows_ = windows;
-  ahead_ = {};
-}
-
-CoreLedger::Bucket& CoreLedger::edit(Slot slot) {
-  slot = std::clamp(slot, first_, first_ + buckets_.size() - 1);
-  if (slot != ahead_.slot) ahead_ = {};
-  last_ = std::max(last_, slot);
-  Bucket& found = buckets_[slot];
-  if (found.slot != slot) found = {.slot = slot};
-  return found;
+void CoreLedger::advance(Slot present, double rate, double crash_rate, Windows windows, Nanos backlog) {
+  // Demand and not grants, or an uplink that had once squeezed the downlink out would keep it out.
+  const double conforming = real(page(present_).conforming_downlink.get(present_));
+  const double all = conforming + real(page(present_).excess_downlink.get(present_));
+  const double wanted = std::max(std::min(conforming, kMostDownlink * rate * kSlotTime),
+                                 std::min(all, kSurgingDownlink * rate * kSlotTime));
+  downlink_forecast_ += (wanted - downlink_forecast_) / kLoadSlots;
+  std::tie(present_, rate_, crash_rate_, windows_) = std::tuple(present, rate, crash_rate, windows);
+  backlog_.set(backlog);
 }
 
 // Later slots' packets and encoding come before this slot's decoding. They are most likely to be like its
 // own.
 double CoreLedger::supply(Slot slot, Nanos time) const {
-  const Bucket& in = bucket(slot);
-  const double own = in.downlink_known ? real(in.downlink) : downlink_forecast_;
-  return rate_ * real(time) - own * real(std::min(time, kSlotTime)) / kSlotTime -
-         (downlink_forecast_ + real(in.packets)) * later_slots(time);
+  const CoreBooks::Page& in = page(slot);
+  return rate_ * real(time) - std::max(real(in.downlink.get(slot)), downlink_forecast_) -
+         (downlink_forecast_ + real(in.packets.get(slot))) * later_slots(time);
 }
 
+// The partners' plans for the slot may not all be here yet. They may ask for any amount, but each partner's
+// ledger is like this one.
 double CoreLedger::crash_supply(Slot slot, Nanos time) const {
-  const Bucket& in = bucket(slot);
-  const double downlink = in.downlink_known ? real(in.downlink) : slot == first_ ? downlink_forecast_ : 0;
-  return rate_ * real(time) - downlink - real(in.packets) * later_slots(time);
+  const CoreBooks::Page& in = page(slot);
+  Nanos takeover = in.takeover.get(slot);
+  if (slot == slot_) takeover = std::max(takeover, page(slot - 1).takeover.get(slot - 1));
+  return crash_rate_ * real(time) -
+         std::max(real(in.downlink.get(slot)), slot == present_ ? downlink_forecast_ : 0) -
+         real(in.packets.get(slot)) * later_slots(time) - std::min(real(takeover), rate_ * kSlotTime);
 }
 
-// A plan may ask for any amount, but the partner's ledger is like this one.
-double CoreLedger::takeover(const Bucket& bucket) const {
-  return std::min(real(bucket.takeover), rate_ * kSlotTime);
+CoreLedger::Ahead CoreLedger::after(Slot slot, Ahead ahead) const {
+  const double work = real(page(slot).uplink.get(slot));
+  return {std::max(ahead.backlog + work - supply(slot, kSlotTime), 0.0),
+          std::max(ahead.after_crash + work - crash_supply(slot, kSlotTime), 0.0)};
 }
 
 // The crash is now. A later one would add nothing more to this slot, and later slots are tested in their
 // turn.
-const CoreLedger::Ahead& CoreLedger::ahead_of(Slot slot) const {
-  if (ahead_.slot == slot) return ahead_;
-  ahead_ = {slot, backlog_, backlog_};
-  for (Slot earlier = first_; earlier < std::min(slot, first_ + buckets_.size()); ++earlier) {
-    const Bucket& in = bucket(earlier);
-    ahead_.backlog = std::max(ahead_.backlog + real(in.uplink) - supply(earlier, kSlotTime), 0.0);
-    ahead_.after_crash =
-        std::max(ahead_.after_crash + real(in.uplink) + takeover(in) - crash_supply(earlier, kSlotTime), 0.0);
+CoreLedger::Ahead CoreLedger::ahead_of(Slot slot) const {
+  const double backlog = real(books_.backlog.load(std::memory_order_relaxed));
+  Ahead ahead{backlog, backlog};
+  for (Slot earlier = present_; earlier < std::min(slot, present_ + books_.pages.size()); ++earlier)
+    ahead = after(earlier, ahead);
+  return ahead;
+}
+
+void CoreLedger::look_at(Slot slot) {
+  slot_ = std::max(slot, present_);
+  const Ahead ahead = ahead_of(slot_);
+  limits_ = {.ahead = ahead.backlog,
+             .free = supply(slot_, kSlotTime) - ahead.backlog,
+             .queue = supply(slot_, windows_.queue) - ahead.backlog,
+             .crash = crash_supply(slot_, windows_.crash) - ahead.after_crash,
+             .repeat = supply(slot_, windows_.repeat) - ahead.backlog};
+}
+
+// The partner cannot refuse what is passed on to it, and half of its time is for its own sites.
+bool CoreLedger::fits_partner(const Block& block) const {
+  if (!block.partner) return true;
+  const SlotRing<CoreBooks::Pair>& pair = books_.partners[block.partner.index()];
+  Nanos ours = 0;
+  const Slot last = std::min(slot_, present_ + pair.size());
+  for (Slot slot = present_; slot <= last; ++slot) ours += pair[slot].ours.get(slot);
+  const double time =
+      real((last - present_) * kSlotTime) + std::lerp(real(kSlotTime), real(windows_.crash), block.tokens);
+  return ours == 0 || real(ours + block.passed_on) <= rate_ * time / 2;
+}
+
+// A site may start in the queue only as far as it has tokens, so a surge leaves it for a bystander's burst.
+Nanos CoreLedger::most_before(const Block& block) const {
+  if (!fits_partner(block)) return -SlotCounter::kMost - 1;
+  const double top = std::min(limits_.queue, limits_.crash + block.tokens * rate_ * real(windows_.lent)) -
+                     (1 - block.tokens) * rate_ * kKeptEmpty;
+  double most = std::min(std::lerp(limits_.free, limits_.queue, block.tokens) - 1, top - real(block.work));
+  // If this host dies just before it ends a block, the partner does all of that block again.
+  const Nanos longest = page(slot_).longest.get(slot_);
+  if (block.repeat > 0 && (longest > 0 || has_queue()))
+    most = std::min(most, limits_.repeat - real(block.work + std::max(longest, block.repeat)));
+  return static_cast<Nanos>(most);
+}
+
+void CoreLedger::note(const Block& block) {
+  page(slot_).packets.add(slot_, block.packets);
+  page(slot_).longest.raise(slot_, block.repeat);
+  if (block.partner) books_.partners[block.partner.index()][slot_].ours.add(slot_, block.passed_on);
+}
+
+bool CoreLedger::try_add(const Block& block) {
+  if (!page(slot_).uplink.try_add(slot_, block.work, -SlotCounter::kMost, most_before(block))) return false;
+  note(block);
+  return true;
+}
+
+void CoreLedger::add(const Block& block) {
+  page(slot_).uplink.add(slot_, block.work);
+  note(block);
+}
+
+void CoreLedger::expect(Slot slot, NodeId partner, Nanos packets, Nanos takeover) {
+  page(slot).uplink.add(slot, packets);
+  page(slot).packets.add(slot, packets);
+  if (!partner || takeover == 0) return;
+  SlotCounter& theirs = books_.partners[partner.index()][slot].theirs;
+  theirs.add(slot, takeover);
+  if (takeover > 0) return page(slot).takeover.raise(slot, theirs.get(slot));
+  // Again after it is lowered, for any that another shard raised meanwhile.
+  const auto largest = [&] {
+    Nanos most = 0;
+    for (const auto& pair : books_.partners) most = std::max(most, pair[slot].theirs.get(slot));
+    return most;
+  };
+  page(slot).takeover.set(slot, largest());
+  page(slot).takeover.raise(slot, largest());
+}
+
+// The downlink and hedges may use half of the time that the uplink keeps for repeating a block.
+CoreLedger::Slack CoreLedger::slack_from(Slot slot) const {
+  Ahead ahead = ahead_of(slot);
+  Slack slack{rate_ * real(windows_.crash), rate_ * real(windows_.crash)};
+  const Nanos window = std::midpoint(windows_.repeat, windows_.crash);
+  for (Slot later = slot; later <= std::clamp(slot_, slot, slot + books_.pages.size()); ++later) {
+    const double work = real(page(later).uplink.get(later));
+    slack = {std::min(slack.as_it_is, supply(later, window) - ahead.backlog - work),
+             std::min(slack.after_crash, crash_supply(later, windows_.crash) - ahead.after_crash - work)};
+    ahead = after(later, ahead);
   }
-  return ahead_;
+  return slack;
 }
 
-double CoreLedger::crash_room(Slot slot) const {
-  const Bucket& in = bucket(slot);
-  return crash_supply(slot, windows_.crash) - ahead_of(slot).after_crash - takeover(in) - real(in.uplink);
+// Beyond what was kept for it, excess has only the time that is free.
+Nanos CoreLedger::downlink_room(Slot slot, double tokens) const {
+  slot = std::max(slot, present_);
+  const double booked = real(page(slot).downlink.get(slot));
+  const double free = supply(slot, kSlotTime) - ahead_of(slot).backlog - real(page(slot).uplink.get(slot));
+  const Slack slack = slack_from(slot);
+  const double most = std::min(slack.as_it_is, slack.after_crash + tokens * rate_ * real(windows_.lent_down));
+  const double room = std::max(downlink_forecast_ - booked, 0.0) +
+                      std::lerp(std::min(most, std::max(free, 0.0)), most, tokens);
+  return static_cast<Nanos>(std::min(room, rate_ * kSlotTime - booked));
 }
 
-// A site may use the queue only as far as it has tokens, so a surge leaves it empty for a bystander's burst.
-Nanos CoreLedger::room(Slot slot, double tokens) const {
-  const auto kept_empty =
-      static_cast<Nanos>((1 - tokens) * real(std::max<Nanos>(windows_.queue - kSlotTime, 0)));
-  const double in_queue =
-      supply(slot, windows_.queue - kept_empty) - ahead_of(slot).backlog - real(bucket(slot).uplink);
-  return static_cast<Nanos>(std::min(in_queue, crash_room(slot) - rate_ * real(kept_empty)));
-}
-
-Nanos CoreLedger::free(Slot slot) const {
-  return static_cast<Nanos>(supply(slot, kSlotTime) - ahead_of(slot).backlog) - bucket(slot).uplink;
+void CoreLedger::add_downlink(Slot slot, Nanos work, bool conforming, bool admitted) {
+  slot = std::max(slot, present_);
+  CoreBooks::Page& in = page(slot);
+  if (admitted) in.downlink.add(slot, work);
+  (conforming ? in.conforming_downlink : in.excess_downlink).add(slot, work);
 }
 
 Nanos CoreLedger::largest_block() const {
   return static_cast<Nanos>((rate_ - downlink_forecast_ / kSlotTime) * real(windows_.repeat) / 2);
-}
-
-bool CoreLedger::fits_as_excess(const Block& block) const {
-  const Bucket& in = bucket(block.slot);
-  // The downlink's excess is decided later, and may have up to half.
-  const double for_excess = real(free(block.slot) + in.excess);
-  return real(in.excess + block.work) <= for_excess - std::min(excess_forecast_, for_excess / 2);
-}
-
-// The partner must keep time for all that it would take over, and half of its time is for its own sites.
-bool CoreLedger::fits_partner(const Block& block) const {
-  if (!block.partner) return true;
-  Nanos ours = 0;
-  for (Slot slot = first_; slot <= std::min(block.slot, last_); ++slot) {
-    const auto& takeovers = bucket(slot).takeovers;
-    const auto found = std::ranges::find(takeovers, block.partner, &Takeover::partner);
-    if (found != takeovers.end()) ours += found->ours;
-  }
-  const double time = real((block.slot - first_) * kSlotTime) +
-                      std::lerp(real(kSlotTime), real(windows_.crash), block.tokens);
-  return ours == 0 || real(ours + block.work - block.packets) <= rate_ * time / 2;
-}
-
-bool CoreLedger::fits(const Block& block) const {
-  if (block.work > room(block.slot, block.tokens) || (block.tokens <= 0 && !fits_as_excess(block)) ||
-      !fits_partner(block))
-    return false;
-  // If this host dies just before it ends a block, the partner does all of that block again.
-  const Bucket& in = bucket(block.slot);
-  const Nanos work = in.uplink + block.work + std::max(in.longest, block.repeat);
-  return block.repeat == 0 || is_clear(block.slot) ||
-         ahead_of(block.slot).backlog + real(work) <= supply(block.slot, windows_.repeat);
-}
-
-CoreLedger::Takeover& CoreLedger::takeover_with(Bucket& bucket, NodeId partner) {
-  const auto found = std::ranges::find(bucket.takeovers, partner, &Takeover::partner);
-  if (found != bucket.takeovers.end()) return *found;
-  if (bucket.takeovers.size() < bucket.takeovers.capacity()) bucket.takeovers.push_back({partner});
-  return bucket.takeovers.back();
-}
-
-void CoreLedger::add_block(const Block& block) {
-  Bucket& in = edit(block.slot);
-  in.uplink += block.work;
-  in.packets += block.packets;
-  in.longest = std::max(in.longest, block.repeat);
-  if (block.tokens <= 0) in.excess += block.work;
-  if (block.partner) takeover_with(in, block.partner).ours += block.work - block.packets;
-}
-
-void CoreLedger::add(Slot slot, Nanos work) {
-  Bucket& in = edit(slot);
-  in.uplink = std::max<Nanos>(in.uplink + work, 0);
-}
-
-void CoreLedger::add_packets(Slot slot, Nanos work) {
-  add(slot, work);
-  Bucket& in = edit(slot);
-  in.packets = std::max<Nanos>(in.packets + work, 0);
-}
-
-void CoreLedger::add_takeover(Slot slot, NodeId partner, Nanos work) {
-  Bucket& in = edit(slot);
-  Nanos& theirs = takeover_with(in, partner).theirs;
-  theirs = std::max<Nanos>(theirs + work, 0);
-  in.takeover = std::ranges::max(in.takeovers, {}, &Takeover::theirs).theirs;
-}
-
-double CoreLedger::slack_from(Slot slot) const {
-  double backlog = ahead_of(slot).backlog;
-  double after_crash = ahead_of(slot).after_crash;
-  double least = rate_ * real(windows_.crash);
-  for (Slot later = slot; later <= std::max(slot, last_); ++later) {
-    backlog += real(bucket(later).uplink);
-    after_crash += real(bucket(later).uplink) + takeover(bucket(later));
-    least = std::min(
-        {least, supply(later, windows_.repeat) - backlog, crash_supply(later, windows_.crash) - after_crash});
-    backlog = std::max(backlog - supply(later, kSlotTime), 0.0);
-    after_crash = std::max(after_crash - crash_supply(later, kSlotTime), 0.0);
-  }
-  return least;
-}
-
-Nanos CoreLedger::slack() const { return static_cast<Nanos>(slack_from(first_)); }
-
-Nanos CoreLedger::downlink_room(Slot slot, double tokens) const {
-  slot = std::max(slot, first_);
-  const Bucket& in = bucket(slot);
-  const double kept = in.downlink_known ? 0 : downlink_forecast_;
-  const double slack = slack_from(slot);
-  const double room = kept + std::lerp(std::min(slack, real(free(slot))), slack, tokens);
-  return static_cast<Nanos>(std::min(room, rate_ * kSlotTime - real(in.downlink)));
-}
-
-void CoreLedger::add_downlink(Slot slot, Nanos work, bool conforming, bool admitted) {
-  Bucket& in = edit(slot);
-  in.downlink_known = true;
-  if (admitted) in.downlink += work;
-  // Were only what is admitted forecast, an uplink that had once squeezed the downlink out would keep it out.
-  const bool is_starved = real(in.conforming_downlink) < rate_ * kSlotTime / kMostError;
-  if (conforming && (admitted || is_starved)) in.conforming_downlink += work;
-  if (!conforming) in.excess_downlink += work;
 }
 
 }  // namespace ranpool::server

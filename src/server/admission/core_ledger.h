@@ -1,134 +1,124 @@
 #pragma once
 
-#include <boost/container/static_vector.hpp>
-
 #include "base/ids.h"
-#include "base/slot_ring.h"
 #include "server/admission/admission_constants.h"
+#include "server/admission/books.h"
 
 namespace ranpool::server {
 
-/// The work that some cores have been promised, by slot, and whether more would end in time.
+/// One shard's view of the work that some cores have been promised, and of whether more would end in time.
 ///
 /// A slot's work is taken to start at its last sample, and all slots have the same time from then. So the
 /// earliest-deadline demand test is a running sum: what earlier slots leave undone, and the slot's own work,
-/// must fit in that time. Work is in the cost tables' nanoseconds. A downlink slot is booked under the uplink
-/// slot that it competes with, and that is decided several slots sooner.
+/// must fit in that time. A downlink slot is booked under the uplink slot that it competes with, and that is
+/// decided several slots sooner.
 class CoreLedger {
  public:
   /// From a slot's last sample.
   struct Windows {
-    Nanos queue;   ///< until its work must have ended
-    Nanos repeat;  ///< the same if its largest block were done twice
-    Nanos crash;   ///< the same if a partner's work were added
+    Nanos queue = 0;   ///< until its work must have ended
+    Nanos repeat = 0;  ///< the same if its largest block were done twice
+    Nanos crash = 0;   ///< the same if a partner's work were added
+    /// The crash test takes a partner to have done nothing of the present slot, and to have sent all grants.
+    /// So this much more time is lent to sites with tokens, in the uplink and in the downlink.
+    Nanos lent = 0;
+    Nanos lent_down = 0;
   };
-
-  /// `slots` is the most that are booked at once.
-  CoreLedger(Windows windows, Slot slots) : windows_(windows), buckets_(slots) {}
-
-  /// Slots before `first` are over. The cores get through `rate` of work in a nanosecond.
-  void advance(Slot first, double rate, Windows windows);
-
-  /// What the slots that are over have left undone, where that is known better than by the books.
-  void set_backlog(Nanos work) {
-    backlog_ = static_cast<double>(work);
-    ahead_ = {};
-  }
-
-  /// Uplink work that wants a place.
+  /// Uplink work that wants a place: a block, or several.
   struct Block {
-    Slot slot = 0;
     Nanos work = 0;
+    Nanos packets = 0;    ///< the part that comes before any job
+    Nanos passed_on = 0;  ///< what `partner` has to find time for
     Nanos repeat = 0;     ///< what doing it again would take of all the cores; 0 if it never is
     double tokens = 1;    ///< as Request::tokens
-    NodeId partner = {};  ///< who would take it over
-    Nanos packets = 0;    ///< the part that the partner has anyway
+    NodeId partner = {};
   };
 
+  explicit CoreLedger(CoreBooks& books) : books_(books), backlog_(books.backlog) {}
+
+  /// Once a slot. The samples of `present` are coming in, and the cores do `rate` of work in a nanosecond.
+  /// After a crash they do `crash_rate`. This shard is `backlog` behind the books, or ahead if that is
+  /// negative.
+  void advance(Slot present, double rate, double crash_rate, Windows windows, Nanos backlog);
+
+  /// Works out what earlier slots leave for this one, which the next calls are about.
+  void look_at(Slot slot);
+  /// The work that could still be done without queueing. It is negative if some already has to.
+  Nanos free() const { return static_cast<Nanos>(limits_.free) - page(slot_).uplink.get(slot_); }
+  /// How much more the slot before it has.
+  Nanos short_of_last() const {
+    return page(slot_ - 1).uplink.get(slot_ - 1) - page(slot_).uplink.get(slot_);
+  }
+  bool has_queue() const { return limits_.ahead > 0; }
   /// Whether it would end in time, and leave time for all else that is booked.
-  bool fits(const Block& block) const;
-  /// Whether an uplink block would be the first in the queue.
-  bool is_clear(Slot slot) const { return bucket(slot).longest == 0 && ahead_of(slot).backlog <= 0; }
-  /// The uplink work that fits, were it in small blocks; and that which fits without queueing.
-  Nanos room(Slot slot, double tokens = 1) const;
-  Nanos free(Slot slot) const;
-  /// The most that one block may bring, if a partner is to have time to repeat it.
-  Nanos largest_block() const;
-  /// What could be added now, with every booked slot still ending in its crash window.
-  Nanos slack() const;
+  bool fits(const Block& block) const { return page(slot_).uplink.get(slot_) <= most_before(block); }
+  /// The same, and books it if so. Shards that ask at once do not both get the last of the room.
+  bool try_add(const Block& block);
+  void add(const Block& block);
 
-  void add_block(const Block& block);
-  /// Work that is not this ledger's to refuse. It may be negative, to correct an estimate.
-  void add(Slot slot, Nanos work);
-  /// The same for packets, which come before any job.
-  void add_packets(Slot slot, Nanos work);
-  /// The same for work that would come here if `partner` crashed.
-  void add_takeover(Slot slot, NodeId partner, Nanos work);
+  /// Work that is not this ledger's to refuse: a partner's packets, what would come here if it crashed, and
+  /// what starts now. Each may be negative, to correct an estimate.
+  void expect(Slot slot, NodeId partner, Nanos packets, Nanos takeover);
+  void add_unplanned(Nanos work) { page(present_).uplink.add(present_, work); }
 
-  /// What the slot's downlink may still take.
+  /// What the downlink may still take of a slot.
   Nanos downlink_room(Slot slot, double tokens) const;
-  /// Counts a request, which if it is excess counts as demand even when it is not `admitted`.
+  bool has_downlink(Slot slot) const { return page(slot).downlink.get(slot) > 0; }
+  /// A request counts as demand whether or not it is `admitted`.
   void add_downlink(Slot slot, Nanos work, bool conforming, bool admitted);
 
-  double downlink_forecast() const { return downlink_forecast_; }
-  /// All that is booked for a slot.
-  Nanos booked(Slot slot) const { return bucket(slot).uplink + bucket(slot).downlink; }
+  /// What could be added now, with every booked slot still ending in time.
+  struct Slack {
+    double as_it_is = 0;
+    double after_crash = 0;
+    Nanos least() const { return static_cast<Nanos>(std::min(as_it_is, after_crash)); }
+  };
+  Slack slack() const { return slack_from(present_); }
+  /// Whether some of the present slot is wanted by nobody.
+  bool is_idle_for_a_time() const {
+    return after(present_, ahead_of(present_)).backlog <= 0 && slack().least() > 0;
+  }
+  /// The most that one block may bring, if a partner is to have time to repeat it.
+  Nanos largest_block() const;
+  Nanos booked() const { return page(present_).uplink.get(present_) + page(present_).downlink.get(present_); }
 
  private:
-  /// What each of a pair would take over from the other.
-  struct Takeover {
-    NodeId partner;
-    Nanos theirs = 0;
-    Nanos ours = 0;
-  };
-  struct Bucket {
-    Slot slot = slot_at(kLongAgo);
-    Nanos uplink = 0;
-    Nanos packets = 0;  ///< the part of `uplink` that is
-    Nanos excess = 0;   ///< the same
-    Nanos longest = 0;  ///< what repeating its slowest block would take of all the cores
-    Nanos takeover = 0;
-    Nanos downlink = 0;
-    Nanos conforming_downlink = 0;
-    Nanos excess_downlink = 0;  ///< asked for
-    bool downlink_known = false;
-    /// Further partners share the last place, which only overstates.
-    boost::container::static_vector<Takeover, 16> takeovers = {};
-  };
-  /// What earlier slots leave undone at a slot's start.
+  /// What earlier slots leave undone.
   struct Ahead {
-    Slot slot = slot_at(kLongAgo);
     double backlog = 0;
     double after_crash = 0;
   };
+  /// The most uplink work that a slot may have, by each test.
+  struct Limits {
+    double ahead = 0;
+    double free = 0;
+    double queue = 0;
+    double crash = 0;
+    double repeat = 0;
+  };
 
-  const Bucket& bucket(Slot slot) const { return buckets_[slot].slot == slot ? buckets_[slot] : empty_; }
-  /// Work that comes late is booked under the first slot that is not over.
-  Bucket& edit(Slot slot);
-  const Ahead& ahead_of(Slot slot) const;
+  CoreBooks::Page& page(Slot slot) const { return books_.pages[slot]; }
   /// What the downlink leaves for the uplink, in this time from the slot's last sample.
   double supply(Slot slot, Nanos time) const;
-  /// The same after a crash, when downlink that is not yet admitted gives way.
+  /// The same after a crash, when downlink that is not yet admitted gives way, less what the crash brings.
   double crash_supply(Slot slot, Nanos time) const;
-  double takeover(const Bucket& bucket) const;
-  static Takeover& takeover_with(Bucket& bucket, NodeId partner);
-  double crash_room(Slot slot) const;
-  bool fits_as_excess(const Block& block) const;
+  Ahead after(Slot slot, Ahead ahead) const;
+  Ahead ahead_of(Slot slot) const;
+  Slack slack_from(Slot slot) const;
   bool fits_partner(const Block& block) const;
-  /// The least room of any slot from this one on, with or without a crash.
-  double slack_from(Slot slot) const;
+  /// How full the slot may be for the block to go in.
+  Nanos most_before(const Block& block) const;
+  void note(const Block& block);
 
+  CoreBooks& books_;
+  Addend backlog_;
   Windows windows_;
-  SlotRing<Bucket> buckets_;
-  Bucket empty_;
-  Slot first_ = slot_at(kLongAgo);
-  Slot last_ = slot_at(kLongAgo);
-  double backlog_ = 0;  ///< at the start of `first_`
   double rate_ = 1;
-  /// Of slots whose downlink is not decided yet: what is kept for conforming requests, and what excess asks.
-  double downlink_forecast_ = 0;
-  double excess_forecast_ = 0;
-  mutable Ahead ahead_;  ///< the same for each block of a slot
+  double crash_rate_ = 1;
+  double downlink_forecast_ = 0;  ///< what is kept for each slot whose downlink is not decided yet
+  Slot present_ = slot_at(kLongAgo);
+  Slot slot_ = slot_at(kLongAgo);
+  Limits limits_;
 };
 
 }  // namespace ranpool::server

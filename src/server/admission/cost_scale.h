@@ -8,6 +8,9 @@ namespace ranpool::server {
 
 /// Jobs that have ended: what they took, and what the table says of them.
 struct JobTimes {
+  /// A job counts as at most this many times its estimate, and at least the inverse.
+  static constexpr double kMostError = 4;
+
   double spent = 0;
   double by_table = 0;
 
@@ -25,7 +28,7 @@ struct JobTimes {
 /// How many times the cost tables' figure work takes on this host, in air time.
 class CostScale {
  public:
-  double value() const { return std::min(recent_.spent / recent_.by_table, kMostError * kMostError); }
+  double value() const { return std::min(recent_.spent / recent_.by_table, kSlowest); }
 
   void add(const JobTimes& times) {
     recent_.spent += times.spent;
@@ -38,7 +41,8 @@ class CostScale {
   }
 
  private:
-  static constexpr double kPrior = kSlotTime / kLoadSlots;
+  static constexpr double kSlowest = 16;
+  static constexpr double kPrior = kSlotTime / 8.0;
   JobTimes recent_{kPrior, kPrior};
 };
 

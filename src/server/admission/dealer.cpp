@@ -1,15 +1,12 @@
 #include "server/admission/dealer.h"
 
 #include "base/random.h"
+#include "server/admission/work.h"
 
 namespace ranpool::server {
 namespace {
 
 constexpr Slot kOpenTables = 8;
-
-std::uint32_t saturate(std::int64_t bytes) {
-  return static_cast<std::uint32_t>(std::min<std::int64_t>(bytes, std::numeric_limits<std::uint32_t>::max()));
-}
 
 }  // namespace
 
@@ -67,7 +64,7 @@ bool Dealer::on_report(NodeId child, const LinkReport& report) {
     table.children.clear();
     table.in_time = 0;
     table.dealt = false;
-    table.for_the_late = 0;
+    table.for_the_late = table.delivered = 0;
   }
   if (table.children.size() == table.children.capacity() ||
       std::ranges::count(table.children, child, &Child::id) > 0) {
@@ -75,7 +72,7 @@ bool Dealer::on_report(NodeId child, const LinkReport& report) {
   }
   table.children.push_back({child, report});
   if (table.in_time > 0) {
-    answer(child, report.slot, report.tier, report.spare + std::exchange(table.for_the_late, 0));
+    answer(child, table, report.tier, report.spare + std::exchange(table.for_the_late, 0));
     return true;
   }
   // If the answer is slow to come, a heartbeat tells the child that its dealer is still there.
@@ -101,12 +98,14 @@ void Dealer::close(Table& table, int tier) {
   for (Child& child : table.children) {
     LinkReport& report = child.report;
     if (sum.overdue > 0)
-      report.conforming = saturate(std::int64_t{report.conforming} + std::exchange(report.overdue, 0));
+      report.conforming = on_wire(std::int64_t{report.conforming} + std::exchange(report.overdue, 0));
     sum.overdue += report.overdue;
-    sum.spare = saturate(std::int64_t{sum.spare} + report.spare);
-    sum.conforming = saturate(std::int64_t{sum.conforming} + report.conforming);
-    sum.excess = saturate(std::int64_t{sum.excess} + report.excess);
+    sum.spare = on_wire(std::int64_t{sum.spare} + report.spare);
+    sum.conforming = on_wire(std::int64_t{sum.conforming} + report.conforming);
+    sum.excess = on_wire(std::int64_t{sum.excess} + report.excess);
+    sum.arrived = on_wire(std::int64_t{sum.arrived} + report.arrived);
   }
+  table.delivered = sum.arrived;
   if (sum.tier == tiers_.size()) {
     deal(table, tier, with_credit(sum));
   } else {
@@ -152,12 +151,13 @@ void Dealer::deal(Table& table, int tier, std::int64_t bytes) {
   }
   // What nobody wants goes back too, for late plans and for covering a partner.
   for (std::int64_t child = 0; child < count; ++child) {
-    answer(table.children[child].id, table.slot, tier, given[child] + bytes / count);
+    answer(table.children[child].id, table, tier, given[child] + bytes / count);
   }
 }
 
-void Dealer::answer(NodeId child, Slot slot, int tier, std::int64_t bytes) {
-  const LinkDeal answer{slot, downlink_, static_cast<std::uint8_t>(tier), saturate(bytes)};
+void Dealer::answer(NodeId child, const Table& table, int tier, std::int64_t bytes) {
+  const LinkDeal answer{table.slot, downlink_, static_cast<std::uint8_t>(tier), on_wire(bytes),
+                        table.delivered};
   if (child == context_.self) {
     on_deal(answer);
   } else {
@@ -168,12 +168,14 @@ void Dealer::answer(NodeId child, Slot slot, int tier, std::int64_t bytes) {
 bool Dealer::on_deal(const LinkDeal& answer) {
   if (answer.tier >= tiers_.size()) return false;
   if (answer.tier == 0) {
-    listener_(answer.slot, answer.bytes);
+    listener_(answer);
     return true;
   }
   Table& table = tiers_[answer.tier - 1][answer.slot];
-  if (table.slot == answer.slot && table.in_time > 0 && !table.dealt)
+  if (table.slot == answer.slot && table.in_time > 0 && !table.dealt) {
+    table.delivered = answer.delivered;
     deal(table, answer.tier - 1, answer.bytes);
+  }
   return true;
 }
 

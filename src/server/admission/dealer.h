@@ -18,7 +18,7 @@ namespace ranpool::server {
 class Dealer {
  public:
   /// Takes the answer to this server's own report.
-  using Listener = std::function<void(Slot, std::int64_t bytes)>;
+  using Listener = std::function<void(const protocol::LinkDeal&)>;
 
   Dealer(protocol::Context& context, Peers& peers, bool downlink, protocol::Timing::Round timing,
          Listener listener);
@@ -44,6 +44,7 @@ class Dealer {
     boost::container::static_vector<Child, DealingTree::kFanOut * DealingTree::kDealersPerSpan> children;
     std::size_t in_time = 0;  ///< children in the sum that went up; 0 until it has
     bool dealt = false;
+    std::uint32_t delivered = 0;    ///< as in LinkDeal
     std::int64_t for_the_late = 0;  ///< set aside for a child that usually reports, and has not
   };
 
@@ -57,7 +58,7 @@ class Dealer {
   /// What the top dealer hands down.
   std::int64_t with_credit(const protocol::LinkReport& sum);
   void deal(Table& table, int tier, std::int64_t bytes);
-  void answer(NodeId child, Slot slot, int tier, std::int64_t bytes);
+  void answer(NodeId child, const Table& table, int tier, std::int64_t bytes);
 
   protocol::Context& context_;
   Peers& peers_;

@@ -8,67 +8,94 @@
 
 namespace ranpool::server {
 
-/// How much of the fronthaul's stated rate may be granted. It shrinks while a queue grows on the link. The
-/// measure is the round trip to a site, which needs no agreement between clocks.
+/// How much of the fronthaul's stated rate may be granted. A queue on the link shows in the round trip to a
+/// site, which needs no agreement between clocks. It brakes the grants only while it stands, and what the
+/// link delivers meanwhile is its rate.
 class LinkGovernor {
  public:
   explicit LinkGovernor(const protocol::Settings& settings)
       : stated_(settings.link_gbps / 8 * kSlotTime),
-        least_share_(kLeastGbps / std::max(settings.link_gbps, 1.0)),
+        least_share_(kDrainShare * kLeastGbps / std::max(settings.link_gbps, 1.0)),
         fibre_(2 * settings.fibre_delay),
-        harmless_(kShortWait + static_cast<Nanos>(2 * 8 * settings.mtu / settings.link_gbps)),
-        empty_trip_(fibre_ + kShortWait) {}
+        harmless_(kShortQueue + static_cast<Nanos>(2 * 8 * settings.mtu / settings.link_gbps)),
+        empty_trip_(fibre_ + kShortQueue) {}
 
   /// Once a slot, with its quickest round trip or kNever: one slow packet is a stall somewhere, and only all
-  /// is a queue. `used` is the bytes that all servers would have granted, had they done as this one did.
-  /// Returns whether it cut the share.
-  bool tick(Nanos trip, double used) {
-    used_ += (used / stated_ - used_) / (2 * kLoadSlots);
-    ++rising_for_;
+  /// is a queue. `delivered` is the bytes that lately reached the whole pool in one slot. Returns whether it
+  /// lowered the rate.
+  bool tick(Nanos trip, double delivered) {
+    const Nanos before = queue_;
+    measure_queue(trip);
+    if (queue_ > 0 && calm_ > kFeedbackSlots) spell_ = {};
+    calm_ = queue_ > 0 ? 0 : calm_ + 1;
+    const double carried = delivered / stated_;
+    // The first news is of the link as it was before.
+    if (spell_.slots > 0) spell_.most_carried = std::max(spell_.most_carried, carried);
+    // After a stall or a dip the link soon delivers far more than it did behind the queue. A slow one never
+    // does.
+    if (carried > 2 * carried_when_full_) share_ = std::clamp(kTrust * carried, share_, kLinkUse);
+    if (queue_ == 0) {
+      share_ =
+          std::min(share_ * (1 + kRegain * std::max(static_cast<double>(calm_) / kCalmSlots, 1.0)), kLinkUse);
+      return false;
+    }
+    if (++spell_.slots <= kFeedbackSlots || queue_ < before - 2 * kSlotTime) return false;
+    if (queue_ > kSlotTime) carried_when_full_ = spell_.most_carried;
+    // By steps that grow with the queue, since one on the downlink alone leaves the uplink short of the rate.
+    const double step = kStep * std::min(static_cast<double>(queue_) / kSlotTime, 1.0);
+    const double learnt = std::max({kDrainShare * spell_.most_carried, share_ * (1 - step), least_share_});
+    return learnt < std::exchange(share_, std::min(share_, learnt));
+  }
+
+  /// Whether it wants to know what the link delivers.
+  bool is_measuring() const { return calm_ <= kFeedbackSlots || share_ < kLinkUse; }
+  /// One slot of the whole link.
+  double bytes_per_slot() const { return share_ * stated_; }
+  /// The part of that which may be granted now, given this slot's quickest trip so far. Behind a queue of a
+  /// slot, all would be late.
+  double open_share(Nanos trip = kNever) const {
+    return std::max(1 - static_cast<double>(std::min(queue_, queue_in(trip))) / kSlotTime, 0.0);
+  }
+
+ private:
+  /// A slower link would not even carry plans, and the way back from a false alarm would be long.
+  static constexpr double kLeastGbps = 0.25;
+  static constexpr Nanos kShortQueue = micros(90);
+  /// From a queue's start until what the link delivers is known.
+  static constexpr Slot kFeedbackSlots = 3;
+  /// The most that the rate loses in a slot, and what it at first regains in one without a queue.
+  static constexpr double kStep = 0.2;
+  static constexpr double kRegain = 0.01;
+  /// The part of a learnt rate that is granted, so that the queue drains.
+  static constexpr double kDrainShare = 0.92;
+  /// A link that has recovered is trusted with this many times what it has been seen to deliver.
+  static constexpr double kTrust = 6;
+  /// A rate that has met no queue for this long was learnt from a link that has since recovered.
+  static constexpr double kCalmSlots = 16;
+  static constexpr auto kCreep = static_cast<Nanos>(kShortQueue / kMachineSlots);
+  static constexpr double kJitterSlots = 16;
+  static constexpr double kJitterMargin = 4;
+
+  /// One queue, from its start until it has been gone for long enough to hear how it drained.
+  struct Spell {
+    double most_carried = 0;
+    Slot slots = 0;
+  };
+
+  void measure_queue(Nanos trip) {
     if (trip == kNever) {
       queue_ -= std::min(queue_, kSlotTime / 2);
-      return false;
+      return;
     }
     // A delay that lasts, whatever is granted, is the path's own.
     empty_trip_ = std::max(std::min(trip, empty_trip_ + kCreep), fibre_);
     // Only jitter makes trips fall again and again, so the falls measure it.
-    jitter_ += (static_cast<double>(std::clamp<Nanos>(last_trip_ - trip, 0, 2 * kShortWait)) - jitter_) /
-               (2 * kLoadSlots);
+    const Nanos fall = std::clamp<Nanos>(std::exchange(last_trip_, trip) - trip, 0, 2 * kShortQueue);
+    jitter_ += (static_cast<double>(fall) - jitter_) / kJitterSlots;
     queue_ = queue_in(trip);
-    last_trip_ = trip;
-    if (queue_ == 0) {
-      share_ = std::min(share_ * (1 + kLinkRegain), kLinkUse);
-      rises_ = rising_for_ = 0;
-      highest_ = rose_from_ = trip;
-    }
-    if (trip <= highest_) return false;
-    highest_ = trip;
-    // A stall leaves a queue that shrinks. It can show as two rises, one for each direction.
-    if (++rises_ <= 2) return false;
-    // The link carries this much of what is sent. A cut shows only several slots later, so the cuts that
-    // follow it stop at half of what the link was seen to carry.
-    const double growth =
-        static_cast<double>(trip - rose_from_) / static_cast<double>(rising_for_ * kSlotTime);
-    const double carried = std::max(1 - growth - kMostError * kLinkRegain, 1 / kMostError);
-    share_ = std::max({share_ * carried, std::min(share_, used_ * carried / 2), least_share_});
-    return true;
   }
-
-  /// One quick trip shows that a queue has gone, without waiting for the slot's end.
-  void on_trip(Nanos trip) { queue_ = std::min(queue_, queue_in(trip)); }
-
-  /// One slot of the whole link.
-  double bytes_per_slot() const { return share_ * stated_; }
-  /// The part of that which may be granted now. Behind a queue of a slot, all would be late.
-  double open_share() const { return std::max(1 - static_cast<double>(queue_) / kSlotTime, 0.0); }
-
- private:
-  // A slower link would not even carry plans, and the way back from a false alarm would be long.
-  static constexpr double kLeastGbps = 0.25;
-  static constexpr auto kCreep = static_cast<Nanos>(kShortWait / kMachineSlots);
-
   Nanos queue_in(Nanos trip) const {
-    return std::max<Nanos>(trip - empty_trip_ - harmless_ - static_cast<Nanos>(kMostError * jitter_), 0);
+    return std::max<Nanos>(trip - empty_trip_ - harmless_ - static_cast<Nanos>(kJitterMargin * jitter_), 0);
   }
 
   double stated_;
@@ -77,14 +104,11 @@ class LinkGovernor {
   Nanos harmless_;
   Nanos empty_trip_;
   Nanos last_trip_ = 0;
-  Nanos queue_ = 0;
-  // Since there was last no queue.
-  Nanos highest_ = 0;
-  Nanos rose_from_ = 0;
-  Slot rising_for_ = 0;
-  std::int64_t rises_ = 0;
   double jitter_ = 0;
-  double used_ = 0;
+  Nanos queue_ = 0;
+  Slot calm_ = kFeedbackSlots + 1;  ///< since there was last a queue
+  Spell spell_;
+  double carried_when_full_ = 1;
   double share_ = kLinkUse;
 };
 

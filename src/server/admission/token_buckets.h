@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <span>
 #include <utility>
 #include <vector>
@@ -9,12 +10,13 @@
 
 namespace ranpool::server {
 
-/// A token bucket for each site, in one direction. A bucket is kept as its site's debt: the slots that its
-/// rate needs to pay for what the site has been granted. Serving the least debt first is deficit round robin,
-/// since a site that is refused comes nearer the front with every slot.
+/// What each site has asked for and been given, in one direction, in slots of its own rate.
+///
+/// A site's tokens pay for what it asks, granted or not. By its grants a surge on a full pool looks much like
+/// a bystander, but it asks for many times as much.
 class TokenBuckets {
  public:
-  /// The mean site's rate, for one slot. A request costs its share of the scarcer of the two.
+  /// An equal part of the link and of the cores, for one slot.
   struct Rate {
     double bytes = 1;
     double work = 1;
@@ -22,48 +24,70 @@ class TokenBuckets {
 
   /// `weights` has each site's expected work, where the mean site has 1.
   explicit TokenBuckets(const std::vector<double>& weights) {
-    for (const double weight : weights) sites_.push_back({.weight = 1 + weight});
+    for (const double weight : weights) sites_.push_back({.share = kRateShare * (1 + weight)});
   }
 
   void set_rate(Rate rate) { rate_ = rate; }
 
-  /// Sets `rank` and `conforming` in one site's requests, which it puts in order: the oldest and then the
+  /// Sets `rank`, `tokens` and `owed` in one site's requests, which it puts in order: the oldest and then the
   /// smallest first.
   void rank(std::span<Request> requests) {
     if (requests.empty()) return;
     std::ranges::sort(requests, [](const Request& a, const Request& b) {
-      return std::tuple(b.waited, a.bytes, a.index) < std::tuple(a.waited, b.bytes, b.index);
+      return std::tuple(b.is_recovery, b.waited, a.bytes, a.index) <
+             std::tuple(a.is_recovery, a.waited, b.bytes, b.index);
     });
     Site& site = sites_[requests.front().place.site];
     const Slot slot = std::max(requests.front().place.slot, site.as_of);
-    site.debt = std::max(site.debt - static_cast<double>(slot - std::exchange(site.as_of, slot)), 0.0);
-    double debt = site.debt;
+    const auto elapsed = static_cast<double>(slot - std::exchange(site.as_of, slot));
+    site.debt = std::max(site.debt - elapsed, 0.0);
+    site.served *= std::max(1 - elapsed / kDepth, 0.0);
+    site.owed_in -= std::min(site.owed_in, elapsed);
+    double served = site.served;
     for (Request& request : requests) {
-      const double before = std::exchange(debt, debt + price(request));
-      request.tokens = static_cast<float>(std::max(1 - before / kBucketSlots, 0.0));
-      // Its size counts against a block only until it is overdue. All excess comes after all else.
-      const double rank = request.is_overdue() ? before : debt;
-      request.rank = static_cast<float>(request.is_conforming() ? std::min(rank, kBucketSlots) : rank + 1);
+      request.owed = request.is_recovery ||
+                     (&request == requests.data() && request.waited >= kOverdue && site.owed_in <= 0);
+      request.tokens =
+          request.owed ? 1 : static_cast<float>(std::clamp((1 - site.debt / kDepth) / kFullEnough, 0.0, 1.0));
+      const double cost = price(request);
+      // The debt is bounded, so that a surge is forgotten soon after it has ended.
+      site.debt = std::min(site.debt + cost, 2 * kDepth);
+      served += cost;
+      request.rank = static_cast<float>(request.is_conforming() && !request.owed ? site.debt : served);
     }
   }
 
-  /// The debt is bounded, so that a surge is forgotten soon after it has ended.
-  void charge(const Request& request) {
-    double& debt = sites_[request.place.site].debt;
-    debt = std::min(debt + price(request), 2 * kBucketSlots);
+  void on_granted(const Request& request) {
+    Site& site = sites_[request.place.site];
+    site.served += price(request);
+    if (request.owed) site.owed_in = price(request, {rate_.bytes * kOwedLink, rate_.work * kOwedCores});
   }
 
  private:
+  /// A site's rate is this share of an equal part, and as much of its part by expected load.
+  static constexpr double kRateShare = 0.75;
+  /// In slots: several bursts.
+  static constexpr double kDepth = 128;
+  /// A site may use all of the queue while its bucket is at least this full.
+  static constexpr double kFullEnough = 0.5;
+  /// The part of its rate that a site is sure of, however much it asks.
+  static constexpr double kOwedLink = 0.5;
+  static constexpr double kOwedCores = 0.125;
+
   struct Site {
-    double weight = 1;
-    double debt = 0;
+    double share = 1;
+    double debt = 0;     ///< for what it asked
+    double served = 0;   ///< lately
+    double owed_in = 0;  ///< until it is owed another overdue block
     Slot as_of = slot_at(kLongAgo);
   };
 
-  double price(const Request& request) const {
-    return std::max(request.bytes / rate_.bytes, static_cast<double>(request.work.all()) / rate_.work) /
-           sites_[request.place.site].weight;
+  /// By the scarcer of the two.
+  double price(const Request& request, Rate rate) const {
+    return std::max(request.bytes / rate.bytes, static_cast<double>(request.work.all()) / rate.work) /
+           sites_[request.place.site].share;
   }
+  double price(const Request& request) const { return price(request, rate_); }
 
   std::vector<Site> sites_;
   Rate rate_;

@@ -1,8 +1,9 @@
 #include "server/admission/uplink_admission.h"
 
-#include "protocol/recovery_messages.h"
-
 #include <cmath>
+
+#include "protocol/recovery_messages.h"
+#include "protocol/refusal_counters.h"
 
 namespace ranpool::server {
 namespace {
@@ -12,23 +13,27 @@ constexpr std::uint16_t kRecords = UINT16_MAX;
 constexpr std::uint32_t kMostRecordBytes = 1 << 20;
 using node::Counter;
 using Answer = Request::Answer;
+using State = AttemptAdmission::State;
 
 // A site's plan, its marks and the headers of its last datagram cross the link whatever is granted.
 constexpr std::int64_t kMessageBytesPerSite = 520;
 constexpr std::int64_t kMessageBytesPerBlock = wire_size<protocol::PlanEntry>() + wire_size<protocol::Mark>();
 constexpr std::size_t kMaxOffers = 8192;
+constexpr Nanos kOfferPoll = micros(50);
 
 }  // namespace
 
 UplinkAdmission::UplinkAdmission(const Parts& parts, UplinkSlots& slots, Store& store)
     : parts_(parts),
+      policy_(parts.admission.policy()),
       slots_(slots),
       store_(store),
-      pair_(parts, slots),
       shares_(parts.context.settings.share_between_servers &&
               parts.context.settings.policy == protocol::Policy::kPooled),
+      grants_(parts.context.timing.grants, 2),
       cover_(parts.context.timing.cover_admission, 2),
-      refusals_(kSlotTime, 2) {
+      refusals_(kSlotTime, 2),
+      granted_(parts.context.settings.sites) {
   requests_.reserve(protocol::Settings::kMaxBlocksPerPlan);
   offers_.reserve(kMaxOffers);
 }
@@ -57,8 +62,7 @@ void UplinkAdmission::measure(Attempt& attempt) const {
                   uplink_packets(settings, samples, shape.bytes), samples + shape.bytes / 2};
   attempt.code_blocks = shape.code_blocks;
   const Nanos each = attempt.work.jobs / shape.code_blocks;
-  const Nanos most =
-      parts_.admission.outlook().largest_block - attempt.work.packets - idle_beside(settings, each);
+  const Nanos most = policy_.largest_block() - attempt.work.packets - idle_beside(settings, each);
   // Code blocks that all run at once take no longer than one.
   if (attempt.work.jobs > most && shape.code_blocks > settings.cores_per_server / 2) {
     attempt.code_blocks =
@@ -69,18 +73,26 @@ void UplinkAdmission::measure(Attempt& attempt) const {
 }
 
 void UplinkAdmission::on_plan(UplinkSlot& slot) {
-  parts_.admission.host().hear(slot.site->index, slot_at(parts_.context.now));
-  for (const Attempt& attempt : slot.attempts) slot.asked += attempt.work;
-  if (slot.is_owner || (!slot.admitting && parts_.peers.is_down(slot.partner))) {
-    request(slot);
-  } else {
-    pair_.on_plan(slot);
-  }
-  if (!slot.is_owner) parts_.admission.host().on_partners_plan(slot.slot);
+  SlotAdmission& admission = slot.admission;
+  for (const Attempt& attempt : slot.attempts) admission.asked += attempt.work;
+  // An owner that was silent before the plan came has not lent the site's share of the link.
+  if (slot.is_owner || (!admission.in_hand && parts_.peers.is_absent(slot.partner)))
+    return request(slot, true);
+  policy_.on_partners_plan(slot.slot);
+  // Until the owner says, it is expected to grant as it last did. If both servers went by that alone, they
+  // would take turns at granting all and nothing.
+  const Granted& lately = granted_[slot.site->index];
+  if (!admission.told)
+    expect(slot, admission.asked.at_most((admission.asked * lately.share).at_least(lately.most)));
+}
+
+void UplinkAdmission::expect(UplinkSlot& slot, Work work) const {
+  const Work more = work - std::exchange(slot.admission.partners, work);
+  if (more.jobs != 0 || more.packets != 0) policy_.expect(slot.place(), more);
 }
 
 Request UplinkAdmission::request_for(const UplinkSlot& slot, const Attempt& attempt) const {
-  return {.place = slot.place(parts_),
+  return {.place = slot.place(),
           .work = attempt.work,
           .code_block = attempt.work.jobs / attempt.code_blocks,
           .bytes = attempt.link_bytes,
@@ -88,7 +100,6 @@ Request UplinkAdmission::request_for(const UplinkSlot& slot, const Attempt& atte
           .waited = attempt.entry.waited};
 }
 
-// Blocks that are decoded again are the site's oldest, and so go before its others.
 Request UplinkAdmission::request_for_records(const UplinkSlot& slot) const {
   constexpr int kTypicalPrbs = 32;
   constexpr int kTypicalMcs = 14;
@@ -96,25 +107,24 @@ Request UplinkAdmission::request_for_records(const UplinkSlot& slot) const {
   const std::int64_t bytes = std::min(std::exchange(slot.site->record_bytes, 0), kMostRecordBytes);
   const Nanos jobs = phy::expected_decode_cost(settings.phy, kTypicalPrbs, kTypicalMcs) * bytes /
                      protocol::uplink_bytes(settings, kTypicalPrbs, kTypicalMcs);
-  return {.place = slot.place(parts_),
+  return {.place = slot.place(),
           .work = {jobs, uplink_packets(settings, bytes, 0), bytes},
           .bytes = static_cast<std::int32_t>(bytes),
           .index = kRecords,
-          .waited = UINT8_MAX - 1};
+          .is_recovery = true};
 }
 
-void UplinkAdmission::request(UplinkSlot& slot) {
-  slot.admitting = true;
-  if (!slot.is_owner) pair_.take_over(slot);
+void UplinkAdmission::request(UplinkSlot& slot, bool has_share) {
+  slot.admission.in_hand = true;
   // With one server left nothing can be acknowledged, so nothing is worth sending.
   const bool has_partner = parts_.peers.can_hold(slot.partner);
   const bool is_alone = !has_partner && !parts_.peers.holder_for(slot.site->index, {}, {});
   const bool may_offer = shares_ && slot.is_owner && has_partner;
   requests_.clear();
   for (Attempt& attempt : slot.attempts) {
-    if (attempt.decided) continue;
+    if (attempt.admission.state != State::kOpen) continue;
     if (is_alone || !store_.has_room(attempt.entry)) {
-      refuse(slot, attempt, is_alone ? Counter::refused_alone : Counter::refused_memory);
+      refuse(slot, attempt, is_alone ? Cause::kAlone : Cause::kMemory);
       continue;
     }
     // A block that is decoded in parts stays where its progress is. So does one that has waited as long as
@@ -123,134 +133,179 @@ void UplinkAdmission::request(UplinkSlot& slot) {
                                                                    attempt.entry.waited < UINT8_MAX &&
                                                                    attempt.work.jobs > attempt.work.packets;
   }
-  HostAdmission::Posting posting{.direction = Direction::kUplink, .place = slot.place(parts_)};
-  if (slot.is_owner) {
+  Posting posting{.direction = Direction::kUplink, .place = slot.place()};
+  if (has_share) {
     posting.message_bytes = parts_.context.settings.uplink_copies *
                             (kMessageBytesPerSite + kMessageBytesPerBlock * std::ssize(slot.attempts));
-    posting.most_packets = pair_.most_packets(slot);
   }
-  slot.unanswered = requests_.size();
+  slot.admission.unanswered = requests_.size();
   if (slot.is_owner && slot.site->record_bytes > 0) requests_.push_back(request_for_records(slot));
-  parts_.admission.post(posting, requests_);
+  policy_.post(posting, requests_);
 }
 
-void UplinkAdmission::on_answers(std::span<const Request> answers) {
-  for (const Request& request : answers) {
-    if (request.index == kRecords && request.answer == Answer::kGranted) {
-      parts_.sites.to(*parts_.sites.find(request.place.site))
-          .add(protocol::RecordBytes{static_cast<std::uint32_t>(request.bytes), request.place.slot});
-    }
-    const auto [slot, attempt] = find_attempt(slots_, request.place.site, request.place.slot, request.index);
-    if (attempt == nullptr) continue;
-    // The standby covers until it is told, so it is told only of a whole answer.
-    if (--slot->unanswered == 0) on_decided(*slot);
-    if (attempt->decided) continue;
-    if (request.answer == Answer::kGranted) {
-      grant(*slot, *attempt);
-    } else if (request.answer == Answer::kOffered) {
-      attempt->offered = true;
-      slot->refuse_later(*attempt);
-      parts_.peers.to(slot->partner, parts_.context.now)
-          .add(protocol::Offer{slot->id_of(*attempt),
-                               static_cast<std::uint8_t>(std::ceil(request.tokens * UINT8_MAX))});
-    } else {
-      refuse(*slot, *attempt,
-             request.answer == Answer::kNoLink ? Counter::refused_link : Counter::refused_cores);
-    }
+void UplinkAdmission::on_answer(const Request& request) {
+  if (request.index == kRecords && request.answer == Answer::kGranted) {
+    parts_.sites.to(*parts_.sites.find(request.place.site))
+        .add(protocol::RecordBytes{static_cast<std::uint32_t>(request.bytes), request.place.slot});
   }
-}
-
-void UplinkAdmission::on_decided(UplinkSlot& slot) {
-  if (!std::exchange(slot.listed, true)) decided_.push_back(&slot);
+  const auto [slot, attempt] = find_attempt(slots_, request.place.site, request.place.slot, request.index);
+  if (attempt == nullptr) return;
+  SlotAdmission& admission = slot->admission;
+  --admission.unanswered;
+  admission.has_news = true;
+  if (attempt->admission.state != State::kOpen) return;
+  if (request.answer == Answer::kGranted) {
+    grant(*slot, *attempt);
+  } else if (request.answer == Answer::kOffered) {
+    attempt->admission = {State::kOffered, Cause::kCores,
+                          static_cast<std::uint8_t>(std::ceil(request.tokens * UINT8_MAX))};
+    admission.refusals_wait = true;
+    parts_.peers.to(slot->partner, parts_.context.now)
+        .add(protocol::Offer{slot->id_of(*attempt), attempt->admission.tokens, request.free});
+  } else {
+    refuse(*slot, *attempt, request.cause);
+  }
+  // The standby expects too much of a plan that was not all granted.
+  if (grants_.passed(slot->slot) || request.answer == Answer::kRefused) tell_now(*slot);
 }
 
 void UplinkAdmission::grant(UplinkSlot& slot, Attempt& attempt) {
-  attempt.decided = true;
-  slot.granted += attempt.work;
-  const Nanos by = slot.is_owner ? slot_start(slot.slot) + parts_.context.timing.grants : kLongAgo;
+  attempt.admission.state = State::kAnswered;
+  slot.admission.granted += attempt.work;
+  const Nanos by = slot.is_owner ? grants_.time_of(slot.slot) : kLongAgo;
   parts_.sites.to(*slot.site, by).add_control({slot.slot}, section_of(slot, attempt));
+  if (!slot.is_owner) tell_now(slot);
 }
 
-void UplinkAdmission::refuse(UplinkSlot& slot, Attempt& attempt, Counter cause) {
-  attempt.decided = true;
-  parts_.context.count(cause);
+void UplinkAdmission::refuse(UplinkSlot& slot, Attempt& attempt, Cause cause) {
+  attempt.admission = {State::kRefusalWaits, cause};
+  parts_.context.count(protocol::counters_of(cause).at_server);
   // An owner that is only late may yet grant the block, and the site follows the first answer.
   if (!slot.is_owner && !parts_.peers.is_down(slot.partner) && !refusals_.passed(slot.slot)) {
-    slot.refuse_later(attempt);
+    slot.admission.refusals_wait = true;
   } else {
     send_refusal(slot, attempt);
   }
 }
 
-void UplinkAdmission::send_refusal(const UplinkSlot& slot, const Attempt& attempt) {
-  parts_.sites.to(*slot.site).add_in({slot.slot}, protocol::Refusal{slot.id_of(attempt).index});
+void UplinkAdmission::send_refusal(const UplinkSlot& slot, Attempt& attempt) {
+  attempt.admission.state = State::kAnswered;
+  parts_.sites.to(*slot.site)
+      .add_in({slot.slot}, protocol::Refusal{slot.id_of(attempt).index, attempt.admission.cause});
 }
 
 void UplinkAdmission::on_offer(const protocol::Offer& offer) {
   if (offers_.size() < kMaxOffers && protocol::is_plausible(offer.attempt.slot)) offers_.push_back(offer);
 }
 
-bool UplinkAdmission::settle(protocol::Offer offer) {
+bool UplinkAdmission::settle(const protocol::Offer& offer) {
   const auto [slot, attempt] =
       find_attempt(slots_, offer.attempt.site, offer.attempt.slot, offer.attempt.index);
-  if (attempt == nullptr || slot->missing_entries > 0 || slot->is_owner != offer.declined) return true;
-  HostAdmission& host = parts_.admission.host();
-  if (slot->is_owner) {
-    if (!std::exchange(attempt->offered, false) || !std::exchange(attempt->refusal_waits, false)) return true;
-  } else if (attempt->decided) {
+  if (attempt == nullptr || slot->missing_entries > 0 || slot->is_owner != offer.declined ||
+      attempt->admission.state != (slot->is_owner ? State::kOffered : State::kOpen))
     return true;
-  } else if (!cover_.passed(slot->slot) && !host.room_after(slot->slot)) {
-    return false;  // a server's own sites come first
-  }
-
-  Request request = request_for(*slot, *attempt);
-  request.tokens = static_cast<float>(offer.tokens) / UINT8_MAX;
-  if (host.try_take(request)) {
-    if (!slot->is_owner) parts_.context.count(Counter::shared_blocks);
-    grant(*slot, *attempt);
-    on_decided(*slot);
-  } else if (slot->is_owner) {
-    refuse(*slot, *attempt, Counter::refused_cores);
-  } else {
-    slot->refuse_later(*attempt);
-    offer.declined = true;
-    parts_.peers.to(slot->partner, parts_.context.now).add(offer);
-  }
+  // A server's own sites come first.
+  if (!slot->is_owner && !cover_.passed(slot->slot) && !policy_.is_settled(slot->slot, parts_.context.now))
+    return false;
+  take(*slot, *attempt, offer);
   return true;
 }
 
-void UplinkAdmission::send_waiting_refusals(UplinkSlot& slot) {
-  if (!slot.refusals_wait) return;
+void UplinkAdmission::take(UplinkSlot& slot, Attempt& attempt, protocol::Offer offer) {
+  Request request = request_for(slot, attempt);
+  request.tokens = static_cast<float>(offer.tokens) / UINT8_MAX;
+  request.free = offer.free;
+  // The standby has booked the block as its partner's.
+  const Work expected = slot.admission.partners;
+  const bool is_expected = !slot.is_owner && !slot.admission.told && expected.jobs >= attempt.work.jobs;
+  if (is_expected) expect(slot, expected - attempt.work);
+  policy_.take_offer(request);
+  if (request.answer == Answer::kGranted) {
+    if (!slot.is_owner) parts_.context.count(Counter::shared_blocks);
+    grant(slot, attempt);
+    slot.admission.has_news = true;
+    if (grants_.passed(slot.slot)) tell_now(slot);
+  } else if (slot.is_owner) {
+    refuse(slot, attempt, request.cause);
+  } else {
+    if (is_expected && offer.free != protocol::Offer::kFull) expect(slot, expected);
+    // In case the owner's answer does not reach the site.
+    attempt.admission = {State::kRefusalWaits, request.cause};
+    slot.admission.refusals_wait = true;
+    parts_.peers.to(slot.partner, parts_.context.now)
+        .add(protocol::Offer{offer.attempt, offer.tokens, protocol::Offer::kFull, true});
+  }
+}
+
+void UplinkAdmission::tell_now(UplinkSlot& slot) {
+  slot.admission.has_news = true;
+  if (urgent_.empty() || urgent_.back() != &slot) urgent_.push_back(&slot);
+}
+
+// The standby covers until it is told, so it is told only of a whole answer that has left.
+void UplinkAdmission::tell(UplinkSlot& slot) const {
+  SlotAdmission& admission = slot.admission;
+  if (admission.unanswered > 0 || !std::exchange(admission.has_news, false)) return;
+  parts_.peers.to(slot.partner, parts_.before(cover_.time_of(slot.slot)))
+      .add(protocol::SlotLoad{slot.slot, static_cast<std::uint16_t>(slot.site->index),
+                              on_wire(admission.granted.jobs), on_wire(admission.granted.packets)});
+}
+
+void UplinkAdmission::on_load(NodeId partner, const protocol::SlotLoad& load) {
+  UplinkSlot* slot = slots_.find(load.site, load.slot);
+  if (slot == nullptr || slot->partner != partner) return;
+  SlotAdmission& admission = slot->admission;
+  // Its grants only add up, so a message that says less is an old one.
+  const Work told = std::exchange(admission.told, true) ? admission.partners : Work{};
+  const Work& asked = admission.asked;
+  const Nanos packets = std::max<Nanos>(load.packets, told.packets);
+  const double share =
+      std::min(static_cast<double>(packets + 1) / static_cast<double>(asked.packets + 1), 1.0);
+  expect(*slot, {std::max<Nanos>(load.jobs, told.jobs), packets, (asked * share).bytes});
+  if (slot->is_owner) return;
+  admission.in_hand = true;
+  Granted& lately = granted_[slot->site->index];
+  const auto by_both = static_cast<double>(admission.partners.all() + admission.granted.all() + 1);
+  lately = {std::min(by_both / static_cast<double>(asked.all() + 1), 1.0),
+            admission.partners.at_least(lately.most * (1 - 1 / kLoadSlots))};
+}
+
+// Each of the pair now answers what the other has not.
+void UplinkAdmission::cover(UplinkSlot& slot) {
+  if (slot.missing_entries > 0 || slot.attempts.empty()) return;
+  // The owner's work stays expected, since its grants may have left.
+  if (!slot.admission.in_hand) return request(slot, false);
+  if (!slot.is_owner || !slot.admission.refusals_wait || slot.admission.told) return;
   for (Attempt& attempt : slot.attempts) {
-    if (std::exchange(attempt.refusal_waits, false)) send_refusal(slot, attempt);
+    if (attempt.admission.state == State::kOffered) take(slot, attempt, {.tokens = attempt.admission.tokens});
   }
 }
 
 Nanos UplinkAdmission::on_time() {
   const Nanos now = parts_.context.now;
-  // Out of this server's own link bytes: the owner may have spent or lent the site's guarantee.
-  const Nanos cover_wake = cover_.advance(now, [&](Slot number) {
-    slots_.for_each_in(number, [&](UplinkSlot& slot) {
-      // A silent owner's grants may have been waiting for company.
-      const bool is_silent =
-          slot.partner_restarted || parts_.peers.is_absent(slot.partner) ||
-          parts_.peers.heard(slot.partner) < slot_start(number) + parts_.context.timing.grants;
-      const bool is_open = !slot.admitting || (!slot.is_owner && is_silent);
-      if (is_open && slot.missing_entries == 0 && !slot.attempts.empty()) request(slot);
-    });
-  });
-  const Nanos answers_wake = parts_.admission.collect(
-      Direction::kUplink, [&](std::span<const Request> answers) { on_answers(answers); });
+  const auto each_slot = [&](SlotTimer& timer, const auto& visit) {
+    return timer.advance(now, [&](Slot number) { slots_.for_each_in(number, visit); });
+  };
+  Nanos wake = each_slot(cover_, [&](UplinkSlot& slot) { cover(slot); });
+  wake = std::min(wake, parts_.admission.collect(Direction::kUplink, [&](std::span<const Request> answers) {
+    for (const Request& request : answers) on_answer(request);
+  }));
   std::erase_if(offers_, [&](const protocol::Offer& offer) { return settle(offer); });
-  for (UplinkSlot* slot : decided_) {
-    slot->listed = false;
-    pair_.tell(*slot, parts_.before(cover_.time_of(slot->slot)));
+  if (!offers_.empty()) wake = std::min(wake, now + kOfferPoll);
+  for (UplinkSlot* slot : urgent_) {
+    parts_.sites.hurry(*slot->site);
+    tell(*slot);
   }
-  decided_.clear();
-  const Nanos refusals_wake = refusals_.advance(now, [&](Slot number) {
-    slots_.for_each_in(number, [&](UplinkSlot& slot) { send_waiting_refusals(slot); });
-  });
-  return std::min({cover_wake, answers_wake, refusals_wake, pair_.on_time()});
+  urgent_.clear();
+  wake = std::min(wake, each_slot(grants_, [&](UplinkSlot& slot) { tell(slot); }));
+  return std::min(wake, each_slot(refusals_, [&](UplinkSlot& slot) {
+                    if (!slot.admission.refusals_wait) return;
+                    for (Attempt& attempt : slot.attempts) {
+                      const State state = attempt.admission.state;
+                      if (state == State::kOffered || state == State::kRefusalWaits)
+                        send_refusal(slot, attempt);
+                    }
+                  }));
 }
 
 }  // namespace ranpool::server

@@ -2,14 +2,15 @@
 
 #include <vector>
 
-#include "server/admission/pair_load.h"
 #include "server/storage/store.h"
 #include "server/uplink/uplink_slot.h"
 
 namespace ranpool::server {
 
-/// Turns a shard's plans into requests, and its host's answers into grants and refusals, before any sample
-/// costs anything. A busy owner offers blocks to the standby, which gets the samples anyway.
+/// Turns a shard's plans into requests, and their answers into grants and refusals, before any sample costs
+/// anything. A busy owner offers blocks to the standby, which gets the samples anyway. Each of the two tells
+/// the other what it has granted, since its packets come to both and its decoding is the other's after a
+/// crash.
 class UplinkAdmission {
  public:
   UplinkAdmission(const Parts& parts, UplinkSlots& slots, Store& store);
@@ -19,35 +20,46 @@ class UplinkAdmission {
   /// The slot's whole plan is here.
   void on_plan(UplinkSlot& slot);
   void on_offer(const protocol::Offer& offer);
-  void on_load(NodeId partner, const protocol::SlotLoad& load) { pair_.on_load(partner, load); }
+  void on_load(NodeId partner, const protocol::SlotLoad& load);
   Nanos on_time();
 
  private:
+  /// What a site's owner has lately granted it.
+  struct Granted {
+    double share = 1;  ///< of its last plan
+    Work most;
+  };
+
   fronthaul::Section section_of(const UplinkSlot& slot, const Attempt& attempt) const;
   Request request_for(const UplinkSlot& slot, const Attempt& attempt) const;
   Request request_for_records(const UplinkSlot& slot) const;
-  void request(UplinkSlot& slot);
-  void on_answers(std::span<const Request> answers);
+  void request(UplinkSlot& slot, bool has_share);
+  void on_answer(const Request& request);
   void grant(UplinkSlot& slot, Attempt& attempt);
-  void refuse(UplinkSlot& slot, Attempt& attempt, node::Counter cause);
+  void refuse(UplinkSlot& slot, Attempt& attempt, Cause cause);
+  void send_refusal(const UplinkSlot& slot, Attempt& attempt);
   /// Takes an offer, or one that has been declined. Returns false if it must wait.
-  bool settle(protocol::Offer offer);
-  /// The partner is told at the end of the turn.
-  void on_decided(UplinkSlot& slot);
-  void send_refusal(const UplinkSlot& slot, const Attempt& attempt);
-  void send_waiting_refusals(UplinkSlot& slot);
+  bool settle(const protocol::Offer& offer);
+  void take(UplinkSlot& slot, Attempt& attempt, protocol::Offer offer);
+  void cover(UplinkSlot& slot);
+  void expect(UplinkSlot& slot, Work work) const;
+  /// The partner is told at the end of the turn, and the site must have been by then.
+  void tell_now(UplinkSlot& slot);
+  void tell(UplinkSlot& slot) const;
 
   Parts parts_;
+  AdmissionPolicy& policy_;
   UplinkSlots& slots_;
   Store& store_;
-  PairLoad pair_;
   bool shares_;
 
+  SlotTimer grants_;  ///< the owner's have left
   SlotTimer cover_;
-  SlotTimer refusals_;  ///< no grant can be in time any more
+  SlotTimer refusals_;            ///< no grant can be in time any more
+  std::vector<Granted> granted_;  ///< by site
   std::vector<Request> requests_;
   std::vector<protocol::Offer> offers_;
-  std::vector<UplinkSlot*> decided_;
+  std::vector<UplinkSlot*> urgent_;
 };
 
 }  // namespace ranpool::server

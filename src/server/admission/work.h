@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cmath>
+
 #include "protocol/settings.h"
 
 namespace ranpool::server {
@@ -17,7 +19,22 @@ struct Work {
   Work operator-(const Work& other) const {
     return {jobs - other.jobs, packets - other.packets, bytes - other.bytes};
   }
+  Work at_least(const Work& other) const {
+    return {std::max(jobs, other.jobs), std::max(packets, other.packets), std::max(bytes, other.bytes)};
+  }
+  Work at_most(const Work& other) const {
+    return {std::min(jobs, other.jobs), std::min(packets, other.packets), std::min(bytes, other.bytes)};
+  }
+  Work operator*(double share) const {
+    const auto part = [&](std::int64_t whole) { return std::llround(share * static_cast<double>(whole)); };
+    return {part(jobs), part(packets), part(bytes)};
+  }
 };
+
+/// Bytes or work, as a message carries them.
+inline std::uint32_t on_wire(std::int64_t amount) {
+  return static_cast<std::uint32_t>(std::clamp<std::int64_t>(amount, 0, INT32_MAX));
+}
 
 /// Fetching a job from another core's cache. Without it, slots of many small blocks would be underestimated.
 inline constexpr Nanos kPerJob = 500;

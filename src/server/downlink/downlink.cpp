@@ -87,8 +87,8 @@ bool Downlink::on_submission(const node::Datagram& datagram, const protocol::Sub
 
 void Downlink::request(OpenSlot& slot) {
   if (std::exchange(slot.taken, true)) return;
-  HostAdmission::Posting posting{.direction = Direction::kDownlink,
-                                 .place = parts_.place(*slot.site, slot.slot, slot.partner)};
+  Posting posting{.direction = Direction::kDownlink,
+                  .place = Parts::place(*slot.site, slot.slot, slot.partner)};
   if (slot.is_owner) posting.message_bytes = kMessageBytesPerSite;
   std::array<Request, protocol::Settings::kMaxCarriersPerSite> requests;
   std::size_t count = 0;
@@ -108,7 +108,7 @@ void Downlink::request(OpenSlot& slot) {
   }
   if (!slot.is_owner) parts_.context.count(Counter::hedged_downlink, static_cast<std::int64_t>(count));
   slot.unanswered = count;
-  parts_.admission.post(posting, std::span(requests).first(count));
+  parts_.admission.policy().post(posting, std::span(requests).first(count));
 }
 
 void Downlink::on_answers(std::span<const Request> answers) {
@@ -186,7 +186,10 @@ void Downlink::on_job_done(Arena::Ptr<EncodeJob> job) {
   slot->paced_from = std::max(start + timing.downlink_paced, parts_.context.now);
   const Nanos before_cover = parts_.before(start + timing.cover_downlink) - slot->paced_from;
   const Nanos most = (start + timing.last_downlink - slot->paced_from) / 2;
-  slot->paced_for = std::clamp(std::max(before_cover, most), Nanos{0}, kSlotTime);
+  // Past a quarter full, the link has ever less room for that, and what then misses the gate is left blank.
+  const auto by_link =
+      static_cast<Nanos>((2 * parts_.admission.policy().downlink_use(slot->slot) - 0.5) * kSlotTime);
+  slot->paced_for = std::clamp(std::max({before_cover, most, by_link}), Nanos{0}, kSlotTime);
   slot->due = kLongAgo;
   sending_.push_back(slot);
   send_due_ = kLongAgo;
@@ -245,7 +248,8 @@ Nanos Downlink::on_time() {
   }));
   wake = std::min(wake, covers_.advance(now, [&](Slot number) {
     // Covering for a partner that is merely late is a luxury.
-    const bool has_slack = parts_.admission.host().has_spare_time() && parts_.admission.host().slack(0) > 0;
+    const bool has_slack =
+        parts_.admission.policy().has_spare_time() && parts_.admission.policy().slack() > 0;
     slots_.for_each_in(number, [&](OpenSlot& slot) {
       if (has_slack || parts_.peers.is_absent(slot.partner)) request(slot);
     });

@@ -21,10 +21,10 @@ constexpr Nanos kLagLasts = millis(5);
 }  // namespace
 
 Heartbeats::Heartbeats(const protocol::Settings& settings, NodeId self, node::Host& host, Liveness& liveness,
-                       HostAdmission& admission)
+                       std::atomic<Nanos>& overhead)
     : context_(settings, self, host, 4096, 0, settings.shards),
       liveness_(liveness),
-      admission_(admission),
+      overhead_(overhead),
       contacts_(settings.servers),
       outbox_(context_, self),
       stranger_(self.index()) {}
@@ -160,7 +160,7 @@ void Heartbeats::greet_a_stranger() {
 
 Nanos Heartbeats::on_time(Nanos now) {
   context_.now = now;
-  admission_.on_heartbeats(context_.host.overhead_time());
+  overhead_.store(context_.host.overhead_time(), std::memory_order_relaxed);
   if (is_silent()) return now + kLongestNap;
   update();
   const Nanos watch_due = watch();

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "protocol/outbox.h"
-#include "server/admission/host_admission.h"
 #include "server/liveness/liveness.h"
 
 namespace ranpool::server {
@@ -14,8 +13,9 @@ namespace ranpool::server {
 /// batches stand in for them, for as long as the receiver's shards read promptly.
 class Heartbeats final : public node::Node {
  public:
+  /// `overhead` is kept at the core time that it has taken so far.
   Heartbeats(const protocol::Settings& settings, NodeId self, node::Host& host, Liveness& liveness,
-             HostAdmission& admission);
+             std::atomic<Nanos>& overhead);
 
   void on_datagram(const node::Datagram& datagram, Nanos now) override;
   Nanos on_time(Nanos now) override;
@@ -42,7 +42,7 @@ class Heartbeats final : public node::Node {
 
   protocol::Context context_;
   Liveness& liveness_;
-  HostAdmission& admission_;
+  std::atomic<Nanos>& overhead_;
   std::vector<Contact> contacts_;  ///< by server
   protocol::Outbox outbox_;
   std::uint64_t version_ = 0;

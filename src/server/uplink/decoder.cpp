@@ -110,18 +110,18 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
     attempt.in_flight = true;
     context.count(Counter::code_blocks_in_flight, job->shape->code_blocks);
   } else {
-    parts_.admission.host().add_unplanned(slot.site->lane, attempt.work.jobs);
+    parts_.admission.policy().add_unplanned(slot.site->lane, attempt.work.jobs);
   }
   const Nanos start = slot_start(slot.slot);
   // Within a slot the cheapest go first, so that an overrun costs a few large blocks rather than every
   // carrier.
   const Nanos due = start + context.timing.finish_target + std::min(job->by_table, kSlotTime / 2);
-  parts_.admission.on_queued(slot.slot, job->by_table);
+  parts_.admission.policy().on_queued(slot.site->lane, slot.slot, job->by_table);
   attempt.job = parts_.jobs.submit(std::move(job), slot.site->lane, due, start + context.timing.last_result);
 }
 
 void Decoder::on_job_done(Arena::Ptr<DecodeJob> job) {
-  parts_.admission.on_queued(job->attempt.slot, -job->by_table);
+  parts_.admission.policy().on_queued(job->lane, job->attempt.slot, -job->by_table);
   if (job->completed) {
     parts_.admission.on_job(*job, job->crc_passed && !job->decoding.resume);
     parts_.context.count(Counter::code_blocks_decoded, job->task_count);
@@ -178,7 +178,7 @@ void Decoder::drop_work(Attempt& attempt) {
 void Decoder::withdraw(const UplinkSlot& slot, Attempt& attempt) const {
   DecodeJob& job = *std::exchange(attempt.job, nullptr);
   job.cancelled.store(true, std::memory_order_relaxed);
-  parts_.admission.host().add_unplanned(slot.site->lane, -attempt.work.jobs);
+  parts_.admission.policy().add_unplanned(slot.site->lane, -attempt.work.jobs);
   attempt.started = false;
 }
 

@@ -63,7 +63,6 @@ bool Uplink::on_site_datagram(const node::Datagram& datagram) {
                });
       case protocol::Probe::kType:
         return for_each_entry<protocol::Probe>(payload, [&](const auto& probe) {
-          parts_.admission.host().hear(site->index, slot_at(parts_.context.now));
           // A server whose clock is too far out to take the site's plans stands aside.
           if (is_in_window(probe.slot)) parts_.sites.on_probe(*site, probe.slot);
           return true;
@@ -87,9 +86,9 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
   // Replayed ones tell nothing, nor do those that may have waited for this shard.
   if (header.pair.owner == context.self && datagram.arrival_doubt <= kUsualDoubt &&
       header.slot > site.planned && header.delay_from_owner != PlanHeader::kNoDelay)
-    parts_.admission.on_round_trip(
-        header.delay_from_owner + (datagram.arrived - datagram.envelope.sent) +
-        2 * (context.settings.fibre_delay - context.settings.fibre_of(site.index)));
+    parts_.admission.policy().on_round_trip(
+        context.now, header.delay_from_owner + (datagram.arrived - datagram.envelope.sent) +
+                         2 * (context.settings.fibre_delay - context.settings.fibre_of(site.index)));
   if (!is_in_window(header.slot)) return nullptr;
   UplinkSlot& slot = slots_.at(site, header.slot);
   if (slot.site != nullptr && slot.slot == header.slot) {
@@ -190,13 +189,12 @@ void Uplink::cover(UplinkSlot& slot, Nanos& room, Nanos dearest) {
 // since they save the most slots, and the rest only while some core time is wanted by nobody.
 void Uplink::hedge(Slot number) {
   const protocol::Context& context = parts_.context;
-  HostAdmission& host = parts_.admission.host();
+  const AdmissionPolicy& policy = parts_.admission.policy();
   const auto left = static_cast<double>(slot_start(number) + context.timing.last_result - context.now);
-  const auto in_time =
-      static_cast<Nanos>(context.settings.cores_per_server * left / 2 / parts_.admission.outlook().scale);
-  Nanos room = std::min(in_time, host.slack(0));
+  const auto in_time = static_cast<Nanos>(context.settings.cores_per_server * left / 2 / policy.scale());
+  Nanos room = std::min(in_time, policy.slack());
   slots_.for_each_in(number, [&](UplinkSlot& slot) { cover(slot, room, kCheapBlock); });
-  if (host.has_spare_time()) slots_.for_each_in(number, [&](UplinkSlot& slot) { cover(slot, room); });
+  if (policy.has_spare_time()) slots_.for_each_in(number, [&](UplinkSlot& slot) { cover(slot, room); });
 }
 
 // The partner was only slow. Under load most hedges are still in the queue, and cost nothing to take back.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "server/admission/admission_state.h"
 #include "server/parts.h"
 
 namespace ranpool::server {
@@ -13,9 +14,7 @@ struct Attempt {
   /// How many are decoded in this attempt. The rest of a block that is too large wait for the next.
   std::uint8_t code_blocks = 0;
   DecodeJob* job = nullptr;
-  bool decided = false;  ///< this server has granted or refused it
-  bool offered = false;
-  bool refusal_waits = false;
+  AttemptAdmission admission;
   bool mine = false;  ///< the samples name this server's grant
   bool started = false;
   bool resolved = false;  ///< either server has a result
@@ -37,21 +36,10 @@ struct UplinkSlot {
   bool site_hears_partner = true;
   ArenaArray<Attempt> attempts;
   std::size_t missing_entries = 0;
-  std::size_t unanswered = 0;  ///< of this server's requests
-  Work asked;                  ///< by all of its attempts
-  Work granted;                ///< by this server
-  Work partners;               ///< granted by the partner; an estimate until `told`
-  bool admitting = false;      ///< this server or its partner has taken the admission in hand
-  bool told = false;
-  bool listed = false;  ///< the partner is about to be told
+  SlotAdmission admission;
   bool partner_restarted = false;
-  bool refusals_wait = false;
 
-  /// Leaves the answer to the partner. A refusal follows once no grant can be in time, in case the partner's
-  /// answer does not reach the site.
-  void refuse_later(Attempt& attempt) { attempt.decided = attempt.refusal_waits = refusals_wait = true; }
-
-  Place place(const Parts& parts) const { return parts.place(*site, slot, partner); }
+  SiteSlot place() const { return Parts::place(*site, slot, partner); }
   protocol::AttemptId id_of(const Attempt& attempt) const {
     return {slot, static_cast<std::uint16_t>(site->index),
             static_cast<std::uint16_t>(&attempt - &attempts[0])};

@@ -1,4 +1,4 @@
-#include "server/admission/host_admission.h"
+#include "server/admission/admission_policy.h"
 
 #include <gtest/gtest.h>
 
@@ -23,20 +23,27 @@ class OneHost : public testing::Test {
     std::uint8_t waited = 0;
   };
 
-  void start(int shards = 1) {
+  void start() {
     map_.emplace(settings);
-    host = make_host_admission(settings, *map_, {kSelf, shards});
+    books_.emplace(settings, 1);
+    jobs_.clear();
+    host = make_shard(0);
     for (int site = 0; site < settings.sites; ++site) {
       if (map_->pair(site).owner == kSelf) sites.push_back(site);
     }
   }
 
+  std::unique_ptr<AdmissionPolicy> make_shard(int shard) {
+    return make_admission_policy({settings, map_.value(), books_.value(), kSelf, shard});
+  }
+
   /// Plays the next slot, in which the first `running` sites plan. Returns the answers in the same order.
   std::vector<Answer> play(const std::vector<Asked>& asked, std::size_t running = 4) {
     const protocol::Timing timing(settings);
-    host->tick(0, slot_start(++slot_) + timing.plan_sent, {});
+    run_cores();
+    host->tick(slot_start(++slot_) + timing.plan_sent, {});
     for (std::size_t site = 0; site < running; ++site) {
-      const Place place{.slot = slot_, .site = static_cast<std::uint16_t>(sites[site]), .partner = {}};
+      const SiteSlot place{.slot = slot_, .site = static_cast<std::uint16_t>(sites[site]), .partner = {}};
       std::vector<Request> requests;
       for (std::size_t index = 0; index < asked.size(); ++index) {
         const Asked& one = asked[index];
@@ -48,18 +55,22 @@ class OneHost : public testing::Test {
                             static_cast<std::uint16_t>(index),
                             one.waited});
       }
-      host->hear(sites[site], slot_);
+      host->on_arrival(sites[site], slot_start(slot_) + timing.uplink.opens, 100);
       host->post({.place = place, .message_bytes = 0}, requests);
     }
     const Nanos now = slot_start(slot_) + timing.uplink.reports;
-    Nanos wake = kNever;
-    while (const auto report = host->take_report(now, wake)) {
-      if (!report->downlink) host->on_deal(Direction::kUplink, report->slot, report->spare);
-    }
     std::vector<Request> answered;
-    host->collect(Direction::kUplink, 0, now, answered);
+    host->decide(Direction::kUplink, now, answered);
+    Nanos wake = kNever;
+    while (const auto report = host->take_report(now, wake))
+      host->on_deal(now, {report->slot, report->downlink, 0, report->spare});
+    host->decide(Direction::kUplink, now, answered);
     std::vector<Answer> answers(asked.size());
-    for (const Request& request : answered) answers.at(request.index) = request.answer;
+    for (const Request& request : answered) {
+      answers.at(request.index) = request.answer;
+      if (request.answer == Answer::kGranted) run_later(slot_, request.work.jobs);
+      if (request.answer == Answer::kRefused) last_cause = request.cause;
+    }
     return answers;
   }
   std::ptrdiff_t granted(const std::vector<Asked>& asked, std::size_t running = 4) {
@@ -67,11 +78,31 @@ class OneHost : public testing::Test {
   }
 
   protocol::Settings settings{.sites = 12, .servers = 3, .cores_per_server = 2, .uppers = 1, .phy = {}};
-  std::unique_ptr<HostAdmission> host;
+  std::unique_ptr<AdmissionPolicy> host;
   std::vector<int> sites;
+  Cause last_cause = Cause::kAlone;
 
  private:
+  void run_later(Slot slot, Nanos work) {
+    jobs_.emplace_back(slot, work);
+    host->on_queued(0, slot, work);
+  }
+  /// The cores do a slot's worth of the jobs whose samples have all come.
+  void run_cores() {
+    constexpr Slot kAhead = 4;
+    for (Nanos time = settings.cores_per_server * kSlotTime; time > 0 && !jobs_.empty();) {
+      auto& [slot, work] = jobs_.front();
+      if (slot > slot_ - kAhead) break;
+      const Nanos done = std::min(time, work);
+      host->on_queued(0, slot, -done);
+      time -= done;
+      if ((work -= done) == 0) jobs_.pop_front();
+    }
+  }
+
   std::optional<protocol::PoolMap> map_;
+  std::optional<HostBooks> books_;
+  std::deque<std::pair<Slot, Nanos>> jobs_;
   Slot slot_ = 0;
 };
 
@@ -128,6 +159,7 @@ TEST_F(OneHost, AWideLinkDoesNotSwampThePort) {
   const std::ptrdiff_t blocks = granted(std::vector<Asked>(100, {0, micros(1), 100'000}));
   EXPECT_GT(blocks, 30);
   EXPECT_LT(static_cast<double>(blocks) * 100'000, settings.port_gbps / 8 * kSlotTime * 3 / 4);
+  EXPECT_EQ(last_cause, Cause::kPort);
 }
 
 TEST_F(OneHost, HasSpareTimeOnlyWhileItsCoresAreNotAllWanted) {
@@ -148,14 +180,17 @@ TEST_F(OneHost, TheBaselineGrantsEverything) {
 
 TEST_F(OneHost, ShardsThatBookAtOnceShareOneLedger) {
   constexpr int kShards = 2;
-  start(kShards);
-  host->tick(0, 0, {});
+  start();
   std::atomic<Nanos> booked = 0;
   std::vector<std::jthread> shards;
-  for (std::uint16_t shard = 0; shard < kShards; ++shard) {
-    shards.emplace_back([&, shard] {
-      const Request request{.place = {.slot = 2, .shard = shard, .partner = {}}, .work = {100}, .tokens = 1};
-      while (host->try_take(request)) booked += request.work.jobs;
+  for (int index = 0; index < kShards; ++index) {
+    shards.emplace_back([&, shard = make_shard(index)] {
+      shard->tick(0, {});
+      for (Request request{.place = {.slot = 2, .partner = {}}, .work = {100}, .tokens = 1};;) {
+        shard->take_offer(request);
+        if (request.answer != Answer::kGranted) break;
+        booked += request.work.jobs;
+      }
     });
   }
   shards.clear();

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <utility>
+
+#include "base/slot_ring.h"
+#include "protocol/timing.h"
+#include "server/admission/slot_counter.h"
+
+/// All that a host's shards share of admission. It is only counters: each shard decides for its own sites,
+/// and learns for itself from the same sums.
+namespace ranpool::server {
+
+/// The work that some cores have been promised, in the cost tables' nanoseconds.
+struct CoreBooks {
+  struct alignas(64) Page {
+    SlotCounter uplink;
+    SlotCounter packets;   ///< the part of it that is
+    SlotCounter longest;   ///< what repeating its slowest block would take of all the cores
+    SlotCounter takeover;  ///< the largest `theirs`
+    SlotCounter downlink;
+    SlotCounter conforming_downlink;  ///< asked for
+    SlotCounter excess_downlink;      ///< the same
+  };
+  /// What each of a pair would have to take from the other.
+  struct Pair {
+    SlotCounter theirs;
+    SlotCounter ours;
+  };
+
+  CoreBooks(Slot slots, int servers) : pages(slots) {
+    for (int server = 0; server < servers; ++server) partners.emplace_back(slots);
+  }
+
+  SlotRing<Page> pages;
+  std::deque<SlotRing<Pair>> partners;         ///< by server
+  alignas(64) std::atomic<Nanos> backlog = 0;  ///< what slots that are over have really left undone
+};
+
+/// One slot of one direction of the link, in bytes.
+struct alignas(64) LinkPage {
+  SlotCounter plans;  ///< how many have come
+  SlotCounter brought;
+  SlotCounter left;
+  /// What waits for the dealer, and whether it has answered.
+  SlotCounter overdue;
+  SlotCounter conforming;
+  SlotCounter excess;
+  SlotCounter dealt;
+};
+
+/// One slot of the host's port, in bytes.
+struct alignas(64) PortPage {
+  SlotCounter own;
+  SlotCounter partners;
+  SlotCounter downlink;
+};
+
+/// What the link was seen to do in one slot.
+struct alignas(64) PathPage {
+  SlotCounter promptness;  ///< SlotCounter::kMost, less the quickest round trip to a site
+  SlotCounter arrived;     ///< bytes that crossed to this host
+  SlotCounter delivered;   ///< the same to the whole pool, a slot earlier
+};
+
+struct HostBooks {
+  /// Core c runs only the jobs of lane `c % lane_count`.
+  HostBooks(const protocol::Settings& settings, int lane_count)
+      : slots(protocol::Timing(settings).open_slots),
+        link{SlotRing<LinkPage>(slots), SlotRing<LinkPage>(slots)},
+        port(slots),
+        path(slots) {
+    for (int lane = 0; lane < lane_count; ++lane) lanes.emplace_back(slots, settings.servers);
+  }
+
+  Slot slots;
+  std::deque<CoreBooks> lanes;
+  std::array<SlotRing<LinkPage>, 2> link;  ///< by direction
+  SlotRing<PortPage> port;
+  SlotRing<PathPage> path;
+
+  /// Of all jobs so far: what they took, and what the table says of them.
+  alignas(64) std::atomic<Nanos> spent = 0;
+  std::atomic<Nanos> by_table = 0;
+  /// What the shards' poll loops now take of each slot beyond what is booked.
+  std::atomic<Nanos> unbooked = 0;
+  /// All of the time that heartbeats have taken so far.
+  alignas(64) std::atomic<Nanos> heartbeats = 0;
+};
+
+/// One shard's part of a sum that is kept for the host.
+class Addend {
+ public:
+  explicit Addend(std::atomic<Nanos>& sum) : sum_(&sum) {}
+  void set(Nanos part) {
+    if (const Nanos more = part - std::exchange(part_, part); more != 0)
+      sum_->fetch_add(more, std::memory_order_relaxed);
+  }
+
+ private:
+  std::atomic<Nanos>* sum_;
+  Nanos part_ = 0;
+};
+
+}  // namespace ranpool::server

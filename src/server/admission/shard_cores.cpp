@@ -1,0 +1,137 @@
+#include "server/admission/shard_cores.h"
+
+#include <algorithm>
+
+namespace ranpool::server {
+
+namespace {
+
+// As in CoreLedger::Windows. A refused uplink block comes again, and a blank downlink slot is lost.
+constexpr Nanos kLent = micros(300);
+constexpr Nanos kLentDown = micros(750);
+
+}  // namespace
+
+ShardCores::ShardCores(const protocol::Settings& settings, HostBooks& books)
+    : settings_(settings),
+      timing_(settings),
+      port_shares_(settings),
+      port_(books.port),
+      meter_(books, settings.cores_per_server),
+      lanes_(books.lanes.begin(), books.lanes.end()),
+      packet_books_(books.slots, settings.servers),
+      packets_(packet_books_) {
+  while (jobs_.size() < lanes_.size()) jobs_.emplace_back(books.slots);
+}
+
+void ShardCores::on_queued(int lane, Slot slot, Nanos work) {
+  Jobs& jobs = jobs_[lane][slot];
+  (work > 0 ? jobs.queued : jobs.ended).add(slot, std::abs(work));
+}
+
+void ShardCores::tick(Nanos now, const Measurements& measured, Nanos lag) {
+  Nanos booked = 0;
+  for (const CoreLedger& lane : lanes_) booked += lane.booked();
+  meter_.tick(now, measured, packets_.booked(), booked);
+  const Nanos start = slot_start(slot_at(now));
+  present_ = competing_at(start);
+  const Nanos whole = timing_.last_result - timing_.samples_due;
+  const Nanos time = std::max(whole - lag, whole / 2);
+  const auto queue = static_cast<Nanos>(kQueueShare * static_cast<double>(time));
+  // A burst's packets may take half of the time that the jobs' window leaves over.
+  const Nanos burst = kSlotTime + (time - queue) / 2;
+  packets_.advance(present_, meter_.shard_rate(), meter_.shard_rate(), {burst, burst, burst},
+                   meter_.behind());
+  const int cores = settings_.cores_per_server;
+  const auto lanes = static_cast<int>(lanes_.size());
+  for (int lane = 0; lane < lanes; ++lane) {
+    // The sum starts from what is really left undone, so that errors of estimate do not add up.
+    Nanos unfinished = -jobs_[lane][present_].ended.get(present_);
+    for (Slot slot = slot_at(start - timing_.last_result) + 1; slot < present_; ++slot)
+      unfinished += jobs_[lane][slot].queued.get(slot) - jobs_[lane][slot].ended.get(slot);
+    const int own = cores / lanes + (lane < cores % lanes ? 1 : 0);
+    lanes_[lane].advance(present_, meter_.host_rate() * own / cores, meter_.crash_rate() * own / cores,
+                         {queue, std::max(time - settings_.silence, queue), time, kLent, kLentDown},
+                         unfinished);
+  }
+}
+
+void ShardCores::look_at(Slot slot) {
+  for (CoreLedger& lane : lanes_) lane.look_at(slot);
+  packets_.look_at(slot);
+}
+
+CoreLedger::Block ShardCores::work_of(const Request& request) const {
+  if (request.is_recovery) return {.work = request.work.all(), .packets = request.work.packets};
+  return {.work = request.work.all(),
+          .packets = request.work.packets,
+          .passed_on = request.work.jobs,
+          .repeat = (request.largest > 0 ? request.largest : request.work.all()) +
+                    2 * idle_beside(settings_, request.code_block),
+          .tokens = request.tokens,
+          .partner = backer(request.place)};
+}
+
+// The partner's shard has the same packets.
+CoreLedger::Block ShardCores::packets_of(const Request& request) const {
+  return {.work = request.work.packets,
+          .passed_on = request.work.packets,
+          .tokens = request.tokens,
+          .partner = request.place.partner};
+}
+
+// A pair's servers get the same samples, so the host's own sites have half of the port whatever its partners
+// ask.
+std::optional<Cause> ShardCores::refuses_packets(const Request& request) const {
+  const Slot slot = request.place.slot;
+  const std::int64_t own = port_[slot].own.get(slot);
+  const std::int64_t partners = std::min(port_[slot].partners.get(slot), port_shares_.uplink / 2);
+  if ((own > 0 || request.largest > 0) && own + partners + request.work.bytes > port_shares_.uplink)
+    return Cause::kPort;
+  return packets_.fits(packets_of(request)) ? std::nullopt : std::optional(Cause::kCores);
+}
+
+std::optional<Cause> ShardCores::try_uplink(const Request& request) {
+  CoreLedger& lane = lanes_[request.place.lane];
+  const CoreLedger::Block work = work_of(request);
+  // Blocks are cut to half of what an empty queue takes, so this one goes whatever a partner is asking.
+  if (request.owed && request.waited == UINT8_MAX && !lane.has_queue() &&
+      meter_.scale() * static_cast<double>(request.code_block) <
+          kCoreUse * static_cast<double>(timing_.last_result - timing_.samples_due)) {
+    lane.add(work);
+  } else if (const std::optional<Cause> cause = refuses_packets(request)) {
+    return cause;
+  } else if (!lane.try_add(work)) {
+    return Cause::kCores;
+  }
+  packets_.add(packets_of(request));
+  port_[request.place.slot].own.add(request.place.slot, request.work.bytes);
+  return std::nullopt;
+}
+
+std::optional<Cause> ShardCores::try_downlink(const Request& request) {
+  const Slot aired = request.place.slot;
+  const Slot slot = competing_at(slot_start(aired) + timing_.submitted);
+  CoreLedger& lane = lanes_[request.place.lane];
+  // An overdue carrier that is the first in its slot goes whatever its size, or a large one never would.
+  const bool has_time = (request.owed && !lane.has_downlink(slot) && lane.slack().as_it_is > 0) ||
+                        (request.work.all() <= lane.downlink_room(slot, request.tokens) &&
+                         request.work.packets <= packets_.downlink_room(slot, request.tokens));
+  const bool fits = has_time && port_[aired].downlink.try_add(aired, request.bytes, 0,
+                                                              port_shares_.downlink - request.bytes);
+  // Several that do not fit together are asked for again, one by one.
+  if (fits || (!has_time && request.largest == 0)) {
+    lane.add_downlink(slot, request.work.all(), request.is_conforming(), fits);
+    packets_.add_downlink(slot, request.work.packets, request.is_conforming(), fits);
+  }
+  return fits ? std::nullopt : std::optional(has_time ? Cause::kPort : Cause::kCores);
+}
+
+// Whichever server of a pair decodes a block, both handle its packets.
+void ShardCores::expect(const SiteSlot& place, Work more) {
+  lanes_[place.lane].expect(place.slot, backer(place), more.packets, more.jobs);
+  packets_.expect(place.slot, {}, more.packets, 0);
+  port_[place.slot].partners.add(place.slot, more.bytes);
+}
+
+}  // namespace ranpool::server

@@ -1,0 +1,317 @@
+#include "server/admission/trunk_admission.h"
+
+#include "protocol/composer.h"
+
+namespace ranpool::server {
+namespace {
+
+using Answer = Request::Answer;
+
+// No shard wakes another, so one that waits for the others looks this often.
+constexpr Nanos kPoll = micros(20);
+// A smaller block is not worth asking the standby about, unless it does not fit here.
+constexpr Nanos kWorthOffering = micros(25);
+// A site that has been silent for this many slots has stopped.
+constexpr Slot kStoppedSlots = 128;
+
+bool is_open(const Request& request) { return request.answer == Answer::kNone; }
+
+// A list grows beyond this only when most of the other servers are dead.
+std::size_t usual_requests(const protocol::Settings& settings, Direction direction) {
+  const int sites = std::min(settings.sites, 2 * (settings.sites / settings.servers / settings.shards + 1));
+  return static_cast<std::size_t>(sites) *
+         (direction == Direction::kDownlink
+              ? settings.carriers_per_site
+              : std::min(settings.users_per_site(), protocol::Settings::kMaxBlocksPerPlan));
+}
+
+}  // namespace
+
+TrunkAdmission::TrunkAdmission(const AdmissionSetup& setup)
+    : settings_(setup.settings),
+      timing_(settings_),
+      path_(setup.books.path),
+      cores_(settings_, setup.books),
+      governor_(settings_),
+      ways_{way(Direction::kUplink, setup), way(Direction::kDownlink, setup)},
+      heard_(settings_.sites) {
+  for (int site = 0; site < settings_.sites; ++site) {
+    if (settings_.shard_of_site(site) == setup.shard && setup.map.pair(site).owner == setup.self)
+      home_sites_.push_back(site);
+  }
+}
+
+TrunkAdmission::Way TrunkAdmission::way(Direction direction, const AdmissionSetup& setup) const {
+  std::vector<double> weights(settings_.sites);
+  for (int site = 0; site < settings_.sites; ++site) weights[site] = setup.map.weight(site);
+  Way way{{setup.books.link[static_cast<std::size_t>(direction)],
+           direction == Direction::kUplink ? timing_.uplink : timing_.downlink},
+          TokenBuckets(weights),
+          SlotRing<Queue>(timing_.open_slots)};
+  for (Queue& queue : way.queues) queue.requests.reserve(usual_requests(settings_, direction));
+  way.open.reserve(way.queues.size());
+  return way;
+}
+
+TrunkAdmission::Queue& TrunkAdmission::open(Direction direction, Slot slot) {
+  Way& way = way_of(direction);
+  Queue& queue = way.queues[slot];
+  if (queue.slot != slot) {
+    // After a stall, their slot is long over.
+    queue.requests.clear();
+    queue = {.slot = slot, .requests = std::move(queue.requests)};
+  }
+  if (std::ranges::count(way.open, &queue) == 0) way.open.push_back(&queue);
+  return queue;
+}
+
+Nanos TrunkAdmission::quickest_trip(Slot slot) const {
+  const std::int64_t promptness = path_[slot].promptness.get(slot);
+  return promptness == 0 ? kNever : SlotCounter::kMost - promptness;
+}
+
+void TrunkAdmission::on_round_trip(Nanos now, Nanos trip) {
+  path_[slot_at(now)].promptness.raise(slot_at(now), SlotCounter::kMost - trip);
+}
+
+// Both servers of a pair get what a site sends.
+void TrunkAdmission::on_arrival(int site, Nanos arrived, std::size_t bytes) {
+  const Slot slot = heard_[site] = slot_at(arrived);
+  if (governor_.is_measuring())
+    path_[slot].arrived.add(slot, static_cast<std::int64_t>(bytes) * settings_.uplink_copies / 2);
+}
+
+// One quick trip shows that a queue has gone, without waiting for the slot's end.
+std::int64_t TrunkAdmission::guarantee(Slot slot) const {
+  const double open = governor_.is_measuring() ? governor_.open_share(quickest_trip(slot)) : 1;
+  return static_cast<std::int64_t>(open * governor_.bytes_per_slot() / settings_.sites);
+}
+
+bool TrunkAdmission::tick(Nanos now, const Measurements& measured) {
+  const Slot slot = slot_at(now);
+  // After a start or a stall, sites have had no time to be heard.
+  if (slot - std::exchange(ticked_, slot) > timing_.open_slots) listening_since_ = slot;
+  const bool cut =
+      governor_.tick(quickest_trip(slot - 1), static_cast<double>(path_[slot - 1].delivered.get(slot - 1)));
+  const double link = governor_.bytes_per_slot();
+  const auto largest = static_cast<double>(protocol::uplink_bytes(settings_, settings_.prbs, phy::kMaxMcs));
+  cores_.tick(now, measured, static_cast<Nanos>(std::min(largest / link, 1.0) * kSlotTime));
+  for (Way& way : ways_) {
+    way.tokens.set_rate({link / settings_.sites,
+                         cores_.meter().host_rate() * kSlotTime * settings_.servers / settings_.sites});
+  }
+  // A site that runs keeps asking after the first server in its list, even while it uses others. A server
+  // that hears no site at all may be the one that is cut off.
+  const Slot next = slot_at(slot_start(slot) - timing_.plan_sent);
+  const auto stopped = std::ranges::count_if(
+      home_sites_, [&](int site) { return slot - std::max(heard_[site], listening_since_) > kStoppedSlots; });
+  if (LinkArbiter& uplink = way_of(Direction::kUplink).link; stopped > 0 && uplink.has_plans(next - 1))
+    uplink.bring(next, stopped * guarantee(slot), 0);
+  look_for_spare_time();
+  return cut;
+}
+
+void TrunkAdmission::look_for_spare_time() { has_spare_time_ = cores_.lane(0).is_idle_for_a_time(); }
+
+void TrunkAdmission::add_unplanned(int lane, Nanos work) {
+  cores_.lane(lane).add_unplanned(work);
+  if (has_spare_time_ || work < 0) look_for_spare_time();
+}
+
+void TrunkAdmission::post(const Posting& posting, std::span<Request> requests) {
+  Queue& queue = open(posting.direction, posting.place.slot);
+  ++queue.plans;
+  if (posting.message_bytes) {
+    const double use = posting.direction == Direction::kDownlink ? kDownlinkUse : 1;
+    queue.bytes +=
+        static_cast<std::int64_t>(use * static_cast<double>(guarantee(ticked_))) - *posting.message_bytes;
+  }
+  way_of(posting.direction).tokens.rank(requests);
+  double bytes = 0;
+  for (Request& request : requests) {
+    // The oldest goes whatever its size, or a large one never would.
+    bytes += request.bytes;
+    if (bytes > settings_.site_gbps / 8 * kSlotTime && &request != requests.data())
+      request.refuse(Cause::kSiteLink);
+    queue.requests.push_back(request);
+  }
+}
+
+Nanos TrunkAdmission::decide(Direction direction, Nanos now, std::vector<Request>& answers) {
+  Way& way = way_of(direction);
+  std::erase_if(way.open, [&](Queue* queue) {
+    serve(direction, *queue, now);
+    std::erase_if(queue->requests, [&](const Request& request) {
+      if (is_open(request)) return false;
+      if (request.answer != Answer::kRefused) way.tokens.on_granted(request);
+      answers.push_back(request);
+      return true;
+    });
+    return queue->requests.empty();
+  });
+  return way.open.empty() ? kNever : now + kPoll;
+}
+
+void TrunkAdmission::serve(Direction direction, Queue& queue, Nanos now) {
+  LinkArbiter& link = way_of(direction).link;
+  const int plans = std::exchange(queue.plans, 0);
+  const bool is_dealt = link.is_dealt(queue.slot, now);
+  if (plans == 0 && !is_dealt && queue.wants.conforming == 0) return;
+  link.bring(queue.slot, std::exchange(queue.bytes, 0), 0);
+  if (direction == Direction::kUplink) cores_.look_at(queue.slot);
+  offered_ = 0;
+
+  std::vector<Request>& requests = queue.requests;
+  Nanos coming = 0;
+  for (const Request& request : requests)
+    coming += is_open(request) && request.is_conforming() ? request.work.all() : 0;
+  // Plans that are not here yet are most likely to bring what they did for the last slot.
+  if (!link.is_gathered(queue.slot, now, plans)) coming = std::max(coming, cores_.lane(0).short_of_last());
+  const bool has_room = direction == Direction::kDownlink || coming <= cores_.free(0);
+  if (has_room && plans > 0 && queue.wants.conforming == 0) grant_together(direction, requests);
+  const std::span waiting(requests.begin(), std::partition(requests.begin(), requests.end(), is_open));
+  std::ranges::sort(waiting, {}, [](const Request& request) {
+    return std::tuple(!request.is_conforming(), !request.owed, request.rank, request.place.site,
+                      request.index);
+  });
+  const auto excess = std::ranges::partition_point(waiting, &Request::is_conforming);
+  if (is_dealt) link.change_wants(queue.slot, std::exchange(queue.wants, {}), {});
+  serve_conforming(direction, {waiting.begin(), excess}, has_room ? 0 : coming, is_dealt);
+  if (is_dealt) serve_excess(direction, {excess, waiting.end()});
+
+  // No larger block is worth the dealer's credit, since it could not cross the link in time.
+  const double largest = governor_.open_share() * governor_.bytes_per_slot() * kCoreUse *
+                         static_cast<double>(timing_.last_result - timing_.samples_due) / kSlotTime;
+  LinkArbiter::Wants wants;
+  for (const Request& request : waiting) {
+    if (!is_open(request)) continue;
+    (request.is_conforming() ? wants.conforming : wants.excess) += request.bytes;
+    if (request.owed && request.bytes <= largest)
+      wants.overdue = std::max<std::int64_t>(wants.overdue, request.bytes);
+  }
+  link.change_wants(queue.slot, queue.wants, wants);
+  queue.wants = wants;
+  // Last, since the first shard reports as soon as all plans are counted.
+  link.bring(queue.slot, 0, plans);
+}
+
+// The usual way: all that goes to one partner is paid for at once, if none of it has to queue.
+void TrunkAdmission::grant_together(Direction direction, std::span<Request> requests) {
+  LinkArbiter& link = way_of(direction).link;
+  const auto is_ready = [](const Request& request) { return is_open(request) && request.is_conforming(); };
+  const bool is_uplink = direction == Direction::kUplink;
+  for (auto first = requests.begin(), last = first;
+       (first = std::find_if(last, requests.end(), is_ready)) != requests.end();) {
+    Request sum{.place = first->place, .tokens = 1};
+    for (last = first; last != requests.end() && is_ready(*last) && last->place.lane == sum.place.lane &&
+                       (last->place.partner == sum.place.partner || !is_uplink);
+         ++last) {
+      sum.work += last->work;
+      sum.bytes += last->bytes;
+      sum.code_block = std::max(sum.code_block, last->code_block);
+      sum.tokens = std::min(sum.tokens, last->tokens);
+      sum.largest = std::max(sum.largest, last->work.all());
+    }
+    if (!link.try_take(sum)) continue;
+    if (is_uplink ? cores_.try_uplink(sum) : cores_.try_downlink(sum)) {
+      link.give_back(sum);
+    } else {
+      for (Request& request : std::span(first, last)) request.answer = Answer::kGranted;
+    }
+  }
+}
+
+void TrunkAdmission::serve_conforming(Direction direction, std::span<Request> requests, Nanos later,
+                                      bool is_last_chance) {
+  for (Request& request : requests) {
+    later = std::max<Nanos>(later - request.work.all(), 0);
+    if (way_of(direction).link.try_take(request)) {
+      place(direction, request, later, true);
+    } else if (is_last_chance) {
+      request.refuse(Cause::kLink);
+    }
+  }
+}
+
+// Shards come to this in no fair order, so each stops at its part of what is left, by what they all ask. One
+// block may cross that.
+void TrunkAdmission::serve_excess(Direction direction, std::span<Request> requests) {
+  if (requests.empty()) return;
+  LinkArbiter& link = way_of(direction).link;
+  const Request& first = requests.front();
+  double asked = 0;
+  for (const Request& request : requests) asked += request.bytes;
+  const auto others = static_cast<double>(link.wants(first.place.slot).excess);
+  const double part = asked / std::max(asked + others, 1.0);
+  double bytes = part * static_cast<double>(link.left_for(first));
+  double work = part * static_cast<double>(cores_.free(first.place.lane));
+  for (Request& request : requests) {
+    if (bytes <= 0 || !link.try_take(request)) {
+      request.refuse(Cause::kLink);
+      continue;
+    }
+    place(direction, request, 0, work > 0 || others == 0 || direction == Direction::kDownlink);
+    if (request.answer != Answer::kRefused) bytes -= request.bytes;
+    if (request.answer == Answer::kGranted) work -= static_cast<double>(request.work.all());
+  }
+}
+
+// A queue that is let fill has no room for the next burst. So a conforming block that would have to queue is
+// offered to the standby, which takes it if it has more time free, and otherwise sends it back.
+void TrunkAdmission::place(Direction direction, Request& request, Nanos later, bool may_stay) {
+  const Nanos free = cores_.free(request.place.lane) - later;
+  const auto may_offer = [&] {
+    return request.may_offer && static_cast<double>(offered_) < cores_.meter().host_rate() * kSlotTime &&
+           !cores_.refuses_packets(request);
+  };
+  std::optional<Cause> cause = Cause::kCores;
+  if (direction == Direction::kDownlink) {
+    cause = cores_.try_downlink(request);
+  } else if (request.is_conforming() && request.work.all() > free && request.work.jobs > kWorthOffering &&
+             may_offer() && cores_.fits_jobs(request)) {
+    request.free = static_cast<std::int32_t>(std::clamp<Nanos>(free, -INT32_MAX, INT32_MAX));
+  } else if (may_stay) {
+    cause = cores_.try_uplink(request);
+  }
+  if (!cause) {
+    request.answer = Answer::kGranted;
+  } else if (may_offer()) {
+    request.answer = Answer::kOffered;
+    offered_ += request.work.jobs;
+  } else {
+    request.refuse(*cause);
+    way_of(direction).link.give_back(request);
+  }
+}
+
+bool TrunkAdmission::is_settled(Slot slot, Nanos now) const {
+  const LinkArbiter& link = way_of(Direction::kUplink).link;
+  return link.is_gathered(slot, now) && link.wants(slot) == LinkArbiter::Wants{};
+}
+
+void TrunkAdmission::take_offer(Request& request) {
+  cores_.look_at(request.place.slot);
+  const std::optional<Cause> cause =
+      cores_.free(request.place.lane) > request.free ? cores_.try_uplink(request) : Cause::kCores;
+  request.answer = Answer::kGranted;
+  if (cause) request.refuse(*cause);
+}
+
+std::optional<protocol::LinkReport> TrunkAdmission::take_report(Nanos now, Nanos& wake) {
+  for (const Direction direction : {Direction::kUplink, Direction::kDownlink}) {
+    auto report = way_of(direction).link.take_report(now, settings_.shards > 1 ? now + kPoll : kNever, wake);
+    if (!report) continue;
+    report->downlink = direction == Direction::kDownlink;
+    const Slot last = slot_at(now) - 1;
+    if (!report->downlink) report->arrived = on_wire(path_[last].arrived.get(last));
+    return report;
+  }
+  return std::nullopt;
+}
+
+void TrunkAdmission::on_deal(Nanos now, const protocol::LinkDeal& deal) {
+  way_of(deal.downlink ? Direction::kDownlink : Direction::kUplink).link.on_deal(deal.slot, deal.bytes);
+  path_[slot_at(now)].delivered.raise(slot_at(now), deal.delivered);
+}
+
+}  // namespace ranpool::server

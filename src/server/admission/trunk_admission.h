@@ -1,0 +1,83 @@
+#pragma once
+
+#include "server/admission/admission_policy.h"
+#include "server/admission/link_arbiter.h"
+#include "server/admission/link_governor.h"
+#include "server/admission/shard_cores.h"
+#include "server/admission/token_buckets.h"
+
+namespace ranpool::server {
+
+/// Trunk reservation: a shard answers its conforming sites at once out of the host's counters, and the others
+/// once the dealer has answered, out of what is left. docs/admission.md gives the rules, and why they bound
+/// lateness.
+class TrunkAdmission final : public AdmissionPolicy {
+ public:
+  explicit TrunkAdmission(const AdmissionSetup& setup);
+
+  void post(const Posting& posting, std::span<Request> requests) override;
+  Nanos decide(Direction direction, Nanos now, std::vector<Request>& answers) override;
+  bool tick(Nanos now, const Measurements& measured) override;
+  double scale() const override { return cores_.meter().scale(); }
+  Nanos largest_block() const override { return cores_.lane(0).largest_block(); }
+  void on_queued(int lane, Slot slot, Nanos work) override { cores_.on_queued(lane, slot, work); }
+  void on_round_trip(Nanos now, Nanos trip) override;
+  void on_arrival(int site, Nanos arrived, std::size_t bytes) override;
+  void on_partners_plan(Slot slot) override { ++open(Direction::kUplink, slot).plans; }
+  void expect(const SiteSlot& place, Work more) override { cores_.expect(place, more); }
+  bool is_settled(Slot slot, Nanos now) const override;
+  void take_offer(Request& request) override;
+  double downlink_use(Slot slot) const override { return way_of(Direction::kDownlink).link.use(slot); }
+  Nanos slack() const override { return cores_.lane(0).slack().least(); }
+  bool has_spare_time() const override { return has_spare_time_; }
+  void add_unplanned(int lane, Nanos work) override;
+  std::optional<protocol::LinkReport> take_report(Nanos now, Nanos& wake) override;
+  void on_deal(Nanos now, const protocol::LinkDeal& deal) override;
+
+ private:
+  /// The shard's requests for one slot, until they are answered.
+  struct Queue {
+    Slot slot = slot_at(kLongAgo);
+    std::vector<Request> requests;
+    LinkArbiter::Wants wants = {};  ///< as the host's books have them
+    // Since the last turn.
+    int plans = 0;
+    std::int64_t bytes = 0;
+  };
+  /// One direction.
+  struct Way {
+    LinkArbiter link;
+    TokenBuckets tokens;
+    SlotRing<Queue> queues;
+    std::vector<Queue*> open = {};
+  };
+
+  Way way(Direction direction, const AdmissionSetup& setup) const;
+  Way& way_of(Direction direction) { return ways_[static_cast<std::size_t>(direction)]; }
+  const Way& way_of(Direction direction) const { return ways_[static_cast<std::size_t>(direction)]; }
+  Queue& open(Direction direction, Slot slot);
+  Nanos quickest_trip(Slot slot) const;
+  std::int64_t guarantee(Slot slot) const;
+  void serve(Direction direction, Queue& queue, Nanos now);
+  void grant_together(Direction direction, std::span<Request> requests);
+  void serve_conforming(Direction direction, std::span<Request> requests, Nanos later, bool is_last_chance);
+  void serve_excess(Direction direction, std::span<Request> requests);
+  /// For a request that has its link bytes, with `later` conforming work still to come after it.
+  void place(Direction direction, Request& request, Nanos later, bool may_stay);
+  void look_for_spare_time();
+
+  const protocol::Settings& settings_;
+  const protocol::Timing timing_;
+  SlotRing<PathPage>& path_;
+  ShardCores cores_;
+  LinkGovernor governor_;
+  std::array<Way, 2> ways_;
+  std::vector<int> home_sites_;  ///< the shard's that have this server first in their list
+  std::vector<Slot> heard_;      ///< by site
+  Slot ticked_ = slot_at(kLongAgo);
+  Slot listening_since_ = 0;
+  Nanos offered_ = 0;  ///< by the queue that is being served
+  bool has_spare_time_ = true;
+};
+
+}  // namespace ranpool::server
