@@ -27,6 +27,7 @@ constexpr double kPerWakeUp = 8;
 
 // What crosses the fronthaul each way in one slot.
 constexpr double kPacketsPerSite = 2;
+constexpr double kOfficePacketsPerSite = 4;
 constexpr double kFullUplinkKilobytes = 80;
 constexpr double kFullDownlinkKilobytes = 20;
 
@@ -78,9 +79,10 @@ double stretched_scale(const Scenario& scenario, int cores) {
 std::array<double, 2> switch_cores(const Scenario& scenario, const RigPrices& prices, bool bundles) {
   using Price = RigPrices::Packet;
   // The switch's own work is a packet's whole price on the wire. A bundle holds about two.
-  constexpr double kRouting = 0.8;
+  constexpr double kRouting = 0.5;
+  const bool dpdk = scenario.transport == Transport::kDpdk;
   const auto price_of = [&](const Price& kernel) {
-    if (scenario.transport == Transport::kDpdk) return Price{kRouting, 0};
+    if (dpdk) return Price{kRouting, 0};
     return Price{kRouting + kernel.each / (bundles ? 2 : 1), kernel.kilobyte};
   };
   const Price sending = price_of(prices.sending);
@@ -92,9 +94,10 @@ std::array<double, 2> switch_cores(const Scenario& scenario, const RigPrices& pr
     return (kPacketsPerSite * settings.sites + kilobytes * 1000 / settings.mtu) * price.each +
            kilobytes * price.kilobyte;
   };
-  // Samples go to both servers.
+  // Samples go to both servers. Under DPDK, what the office sends itself crosses the downlink's ports.
+  const double office = dpdk ? kOfficePacketsPerSite * settings.sites * kRouting : 0;
   return {in_cores(2 * cost(sending, loads.uplink * kFullUplinkKilobytes * settings.phy.streams())),
-          in_cores(cost(receiving, loads.downlink * kFullDownlinkKilobytes))};
+          in_cores(office + cost(receiving, loads.downlink * kFullDownlinkKilobytes))};
 }
 
 struct Threads {
