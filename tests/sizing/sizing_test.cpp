@@ -174,6 +174,13 @@ TEST(Trials, TellEnoughFromTooLittleInTheSimulator) {
   EXPECT_GT(play(with_a_loss(scenario, {3, 8, 0.5, 25}, 0)).refused, kMostRefused);
 }
 
+TEST(Trials, ChargeALargeServersCoresMoreAndLeaveThatOutOfTheAnswer) {
+  const Scenario scenario = parse_scenario("{sites: 3, duration_s: 0.05, simulation: {slowdown: 2}}");
+  EXPECT_EQ(with_a_loss(scenario, {3, 4, 100, 25}, 0).simulation.slowdown, 2);
+  EXPECT_NEAR(with_a_loss(scenario, {3, 24, 100, 25}, 0).simulation.slowdown, 2 * 1.37, 0.05);
+  EXPECT_EQ(at_size(scenario, {3, 24, 100, 25}).simulation.slowdown, 2);
+}
+
 TEST(Trials, BlameNoSizeForTheChannel) {
   const Scenario faded =
       parse_scenario("{sites: 1, duration_s: 0.2, events: [{at_s: 0, do: fade, sites: 0, db: 2}]}");

@@ -43,7 +43,7 @@ Json port_limit(const Scenario& scenario, const Answer& answer) {
   return {{"by", "a server's port"}, {"because", "the final runs failed until the ports were faster"}};
 }
 
-Json assumptions(const Scenario& scenario) {
+Json assumptions(const Scenario& scenario, const Size& size) {
   const protocol::Settings& settings = scenario.settings;
   const Traffic& traffic = scenario.traffic;
   const phy::Config& phy = settings.phy;
@@ -71,8 +71,10 @@ Json assumptions(const Scenario& scenario) {
                         ? fmt::format("LDPC, with up to {} iterations", phy.max_iterations)
                         : fmt::format("{:g} us for a code block of 8448 bits", phy.us_per_block);
   json["servers"] = fmt::format(
-      "the simulator's costs over {}, with simulation.slowdown {:g}, on hosts that {}",
+      "the simulator's costs over {}, times {:g} for simulation.slowdown and {:.2f} for a server of {} cores "
+      "(measured up to 24), on hosts that {}",
       scenario.transport == Transport::kUdp ? "UDP" : "DPDK", scenario.simulation.slowdown,
+      large_server_slowdown(size.cores_per_server), size.cores_per_server,
       scenario.simulation.core_stalls || scenario.simulation.stalls_per_s > 0 ? "stall" : "never stall");
   return json;
 }
@@ -127,7 +129,7 @@ Json summarise(const Scenario& scenario, const Options& options, const Answer& a
             {"fronthaul_gbps", limit("shared link", answer.link, "nothing")},
             {"site_gbps", site_limit(scenario, answer)},
             {"port_gbps", port_limit(scenario, answer)}}},
-          {"assumed", assumptions(scenario)},
+          {"assumed", assumptions(scenario, size)},
           {"confidence", confidence},
           {"box_at_each_site", saving(options, size, boxes)}};
 }

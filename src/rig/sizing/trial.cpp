@@ -27,12 +27,14 @@ Scenario for_run(Scenario scenario, int run) {
   return scenario;
 }
 
-void resize(protocol::Settings& settings, const Size& size) {
+void resize(Scenario& scenario, const Size& size) {
+  protocol::Settings& settings = scenario.settings;
   settings.servers = size.servers;
   settings.cores_per_server = size.cores_per_server;
   settings.link_gbps = size.gbps;
   settings.site_gbps = size.site_gbps;
   settings.port_gbps = size.port_gbps;
+  scenario.simulation.slowdown *= large_server_slowdown(size.cores_per_server);
 }
 
 std::vector<NodeId> victims(const protocol::Settings& settings, int run) {
@@ -58,15 +60,24 @@ Nanos run_length(const Scenario& scenario, Nanos wanted) {
   return std::clamp(enough, millis(200), millis(2000));
 }
 
+// By `ranpool bench server`, a carrier-slot takes 1.20 times as long on 16 cores as on 4, and 1.37 on 24.
+double large_server_slowdown(int cores) {
+  constexpr int kSmall = 4;
+  constexpr double kPerCore = 0.018;
+  return 1 + kPerCore * std::max(cores - kSmall, 0);
+}
+
 Scenario at_size(const Scenario& scenario, const Size& size) {
   Scenario sized = scenario;
-  resize(sized.settings, size);
+  resize(sized, size);
+  // Or sizing the answer again would count it twice.
+  sized.simulation = scenario.simulation;
   return checked(sized);
 }
 
 Scenario with_a_loss(const Scenario& scenario, const Size& size, int run) {
   Scenario sized = for_run(scenario, run);
-  resize(sized.settings, size);
+  resize(sized, size);
   if (std::ranges::none_of(sized.events, [](const Event& event) { return event.end == kNever; })) {
     Event crash;
     crash.action = Event::Action::kKill;
@@ -97,7 +108,7 @@ Scenario site_alone(const Scenario& scenario, int site, int cores, int run) {
   // The protocol needs a second server for its copies. Its cores are not counted, and it takes no load.
   constexpr double kNoLink = 1000;
   protocol::Settings& settings = alone.settings;
-  resize(settings, {2, cores, kNoLink, kNoLink, kNoLink});
+  resize(alone, {2, cores, kNoLink, kNoLink, kNoLink});
   settings.sites = settings.uppers = 1;
   settings.domains = 0;
   settings.fibre_delay = 0;

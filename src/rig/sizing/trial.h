@@ -47,6 +47,10 @@ struct Trial {
 /// Events and traces are played whole.
 Nanos run_length(const Scenario& scenario, Nanos wanted);
 
+/// How much longer work takes on a server of this many cores than the simulator's costs say. They are those
+/// of a small one.
+double large_server_slowdown(int cores);
+
 /// The scenario at this size, and otherwise as it is. Throws InputError if the size is not possible.
 Scenario at_size(const Scenario& scenario, const Size& size);
 /// Run number `run` has a seed of its own and, unless a server already stays dead, loses one, or a rack if
