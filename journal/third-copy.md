@@ -40,6 +40,9 @@ that rebooted 2.4 s after a power cut. `sim-loss-slow-recovery`, simulated, thre
 | --- | --- | --- | --- | --- |
 | 0.2.0 | over 2.4 s, when the site rebooted | 1,120 to 1,385 | 0 of 82,895 | 13 to 14% |
 | first among its site's blocks, and eight at a time | 0.41 to 0.48 s | 0 | 0 of 88,556 | 17 to 18% |
+| the same under admission without a lock, which keeps more for the downlink | 0.92 to 1.09 s | 0 | 0 of 71,564 | 8% |
+| and the site's request moves by quarters, where it doubled and halved: chosen | 0.62 to 0.79 s | 0 | 0 of 70,987 | 8 to 9% |
+| up by a half and down by an eighth | 0.95 to 0.98 s | 0 | 0 of 75,465 | 7 to 8% |
 
 Promise 5 does not suffer, since admission books the time and the jobs run behind all that has a deadline.
 

@@ -93,7 +93,7 @@ bool Recaller::advance(Transfer& transfer, std::int64_t& room) {
 }
 
 void Recaller::tick(NodeId owner) {
-  asked_ = std::exchange(granted_, false) ? 2 * asked_ : asked_ / 2;
+  asked_ = std::exchange(granted_, false) ? asked_ + asked_ / 4 : asked_ - asked_ / 4;
   asked_ = std::max<std::int64_t>(std::min(asked_, most_bytes_), RecordPart::kBytes);
   std::int64_t waiting = -credit_;
   for (auto next = transfers_.begin(); next != transfers_.end() && waiting < asked_; ++next) {

@@ -44,7 +44,7 @@ class Recaller {
   NodeId upper_;
   boost::circular_buffer<Transfer> transfers_;
   std::int64_t most_bytes_;  ///< in one slot
-  std::int64_t asked_ = 0;   ///< it doubles while it is granted, and halves while it is not
+  std::int64_t asked_ = 0;   ///< it grows by a quarter when granted, and else shrinks by one
   bool granted_ = false;
   Slot granted_slot_ = slot_at(kLongAgo);
   std::int64_t credit_ = 0;
