@@ -19,6 +19,8 @@ constexpr double kPlentySiteGbps = 400;
 constexpr std::array kPortRates = {10.0, 25.0, 50.0, 100.0, 200.0, 400.0, 800.0, 1600.0};
 // So that single runs hold too, and not only their mean.
 constexpr double kFinalShareOfLimits = 0.2;
+// A crash refuses a little at any size, and in a short run that can be over a fifth. It is not worth chasing.
+constexpr double kShareOnceGrown = 0.4;
 
 double port_above(double gbps) {
   const auto* next = std::ranges::upper_bound(kPortRates, gbps);
@@ -187,6 +189,7 @@ class Search {
       const std::optional<Size> larger = grown(verdict);
       if (!larger) break;
       size = *larger;
+      batch.share_of_limits = kShareOnceGrown;
     }
     // More would not help, so all that is left is to say how it fares.
     return judge("final", size, {batch.first, batch.count, batch.count / 20, 1, true});
