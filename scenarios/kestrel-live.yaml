@@ -1,9 +1,6 @@
-# All of Kestrel at true time on one 32-core machine, by DPDK over memif (scripts/build --dpdk), with the tunable decoder.
-# No machine tried so far holds it: see docs/transports.md. Give fewer `sites`, or a `time_scale`.
-seed: 1
+# The largest part of Kestrel that one 32-core machine carries at true time, pool and rig together, with LDPC and by DPDK
+# over memif (scripts/build --dpdk): 90 of its 240 sites, and as much of its fronthaul. docs/performance.md has the runs.
 duration_s: 10
-time_scale: 1
-sites: 240
-pool: {servers: 3, cores_per_server: 5, uppers: 3}
-decoder: {kind: tunable, us_per_block: 1}
-fronthaul: {transport: dpdk}
+sites: 90
+pool: {servers: 5, cores_per_server: 3, uppers: 3}
+fronthaul: {gbps: 37.5, transport: dpdk}
