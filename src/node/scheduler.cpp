@@ -23,8 +23,8 @@ constexpr Nanos kMuchEarlier = kSlotTime / 2;
 constexpr int kLooksWhenBusy = 3;
 // A busy shard takes fewer rounds, which saves their fixed cost when cores are scarce and latency when they
 // are not.
-constexpr Nanos kIntervalPerLength = 4;
-constexpr Nanos kLongestInterval = micros(100);
+constexpr Nanos kIntervalPerLength = 7;
+constexpr Nanos kLongestInterval = micros(125);
 constexpr Nanos kRoundsAveraged = 8;
 
 }  // namespace

@@ -7,7 +7,7 @@ namespace {
 // Four blocks in five cost less than this, and together a quarter of the time.
 constexpr Nanos kCheapBlock = micros(10);
 // A little over the longest time between a shard's polls.
-constexpr Nanos kUsualDoubt = micros(150);
+constexpr Nanos kUsualDoubt = micros(200);
 constexpr std::size_t kUsualAttempts = 8;
 }  // namespace
 
