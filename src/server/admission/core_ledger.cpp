@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 namespace ranpool::server {
 namespace {
@@ -12,6 +11,8 @@ constexpr Nanos kKeptEmpty = micros(200);
 // The most of the cores that the uplink leaves for conforming downlink, and for a downlink that surges.
 constexpr double kMostDownlink = 0.8;
 constexpr double kSurgingDownlink = 0.3;
+// Of all the cores' time. On a server of three cores, three carriers in four are smaller.
+constexpr Nanos kSmallDownlink = micros(3);
 
 double real(Nanos work) { return static_cast<double>(work); }
 
@@ -90,8 +91,9 @@ bool CoreLedger::fits_partner(const Block& block) const {
 // A site may start in the queue only as far as it has tokens, so a surge leaves it for a bystander's burst.
 Nanos CoreLedger::most_before(const Block& block) const {
   if (!fits_partner(block)) return -SlotCounter::kMost - 1;
-  const double top = std::min(limits_.queue, limits_.crash + block.tokens * rate_ * real(windows_.lent)) -
-                     (1 - block.tokens) * rate_ * kKeptEmpty;
+  const double crash =
+      block.can_wait ? limits_.queue : limits_.crash + block.tokens * rate_ * real(windows_.lent);
+  const double top = std::min(limits_.queue, crash) - (1 - block.tokens) * rate_ * kKeptEmpty;
   double most = std::min(std::lerp(limits_.free, limits_.queue, block.tokens) - 1, top - real(block.work));
   // If this host dies just before it ends a block, the partner does all of that block again.
   const Nanos longest = page(slot_).longest.get(slot_);
@@ -134,14 +136,12 @@ void CoreLedger::expect(Slot slot, NodeId partner, Nanos packets, Nanos takeover
   page(slot).takeover.raise(slot, largest());
 }
 
-// The downlink and hedges may use half of the time that the uplink keeps for repeating a block.
 CoreLedger::Slack CoreLedger::slack_from(Slot slot) const {
   Ahead ahead = ahead_of(slot);
   Slack slack{rate_ * real(windows_.crash), rate_ * real(windows_.crash)};
-  const Nanos window = std::midpoint(windows_.repeat, windows_.crash);
   for (Slot later = slot; later <= std::clamp(slot_, slot, slot + books_.pages.size()); ++later) {
     const double work = real(page(later).uplink.get(later));
-    slack = {std::min(slack.as_it_is, supply(later, window) - ahead.backlog - work),
+    slack = {std::min(slack.as_it_is, supply(later, windows_.repeat) - ahead.backlog - work),
              std::min(slack.after_crash, crash_supply(later, windows_.crash) - ahead.after_crash - work)};
     ahead = after(later, ahead);
   }
@@ -155,8 +155,12 @@ Nanos CoreLedger::downlink_room(Slot slot, double tokens) const {
   const double free = supply(slot, kSlotTime) - ahead_of(slot).backlog - real(page(slot).uplink.get(slot));
   const Slack slack = slack_from(slot);
   const double most = std::min(slack.as_it_is, slack.after_crash + tokens * rate_ * real(windows_.lent_down));
-  const double room = std::max(downlink_forecast_ - booked, 0.0) +
-                      std::lerp(std::min(most, std::max(free, 0.0)), most, tokens);
+  const double kept = std::max(downlink_forecast_ - booked, 0.0);
+  double room = kept + std::lerp(std::min(most, std::max(free, 0.0)), most, tokens);
+  // Leaving a small carrier blank wins back little, so it may also use the time that is kept for a repeat.
+  const double small =
+      std::min(kept + most + rate_ * real(windows_.crash - windows_.repeat), rate_ * kSmallDownlink);
+  room = std::max(room, tokens * small);
   return static_cast<Nanos>(std::min(room, rate_ * kSlotTime - booked));
 }
 

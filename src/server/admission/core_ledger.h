@@ -32,6 +32,7 @@ class CoreLedger {
     Nanos repeat = 0;     ///< what doing it again would take of all the cores; 0 if it never is
     double tokens = 1;    ///< as Request::tokens
     NodeId partner = {};
+    bool can_wait = false;  ///< it gives way to what a crash brings
   };
 
   explicit CoreLedger(CoreBooks& books) : books_(books), backlog_(books.backlog) {}

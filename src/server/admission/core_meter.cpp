@@ -51,7 +51,8 @@ void CoreMeter::tick(Nanos now, const Measurements& measured, Nanos packets, Nan
   // A quiet host has yet to show what its polling costs when it has work.
   unbooked += std::max(std::min(kWakingCores, kWakingGrowth * unbooked) - busy_cores_, 0.0);
   host_rate_ = rate_of(kCoreUse * cores_, unbooked);
-  crash_rate_ = rate_of(kCoreUse * cores_, unbooked + std::clamp(unbooked, 0.0, kCrashCores));
+  crash_rate_ =
+      std::max(rate_of(kCoreUse * cores_, unbooked + std::clamp(unbooked, 0.0, kCrashCores)), host_rate_ / 2);
 }
 
 }  // namespace ranpool::server

@@ -37,7 +37,7 @@ struct Request {
   Nanos largest = 0;  ///< if it stands for several blocks: the work of the largest
   float rank = 0;     ///< the lowest is served first
   float tokens = 0;   ///< how much of the queue it may use, from 0 to 1
-  bool owed = false;  ///< it is overdue, and goes on its site's guaranteed share
+  bool owed = false;  ///< it goes on its site's guaranteed share
   Answer answer = Answer::kNone;
   Cause cause = Cause::kCores;
   std::int32_t free = protocol::Offer::kFull;  ///< as in the Offer

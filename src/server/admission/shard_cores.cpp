@@ -6,9 +6,11 @@ namespace ranpool::server {
 
 namespace {
 
+// An overdue block that has been refused this often no longer waits for the crash test.
+constexpr int kStarved = 16;
 // As in CoreLedger::Windows. A refused uplink block comes again, and a blank downlink slot is lost.
-constexpr Nanos kLent = micros(300);
-constexpr Nanos kLentDown = micros(750);
+constexpr Nanos kLent = micros(150);
+constexpr Nanos kLentDown = micros(500);
 
 }  // namespace
 
@@ -62,7 +64,8 @@ void ShardCores::look_at(Slot slot) {
 }
 
 CoreLedger::Block ShardCores::work_of(const Request& request) const {
-  if (request.is_recovery) return {.work = request.work.all(), .packets = request.work.packets};
+  if (request.is_recovery)
+    return {.work = request.work.all(), .packets = request.work.packets, .can_wait = true};
   return {.work = request.work.all(),
           .packets = request.work.packets,
           .passed_on = request.work.jobs,
@@ -94,8 +97,11 @@ std::optional<Cause> ShardCores::refuses_packets(const Request& request) const {
 std::optional<Cause> ShardCores::try_uplink(const Request& request) {
   CoreLedger& lane = lanes_[request.place.lane];
   const CoreLedger::Block work = work_of(request);
-  // Blocks are cut to half of what an empty queue takes, so this one goes whatever a partner is asking.
-  if (request.owed && request.waited == UINT8_MAX && !lane.has_queue() &&
+  // Blocks are cut to half of what an empty queue takes, so one that has starved goes whatever a partner
+  // asks.
+  const bool has_starved = request.waited == UINT8_MAX ||
+                           (request.waited >= kStarved && lane.free() > 0 && !refuses_packets(request));
+  if (request.owed && has_starved && !lane.has_queue() &&
       meter_.scale() * static_cast<double>(request.code_block) <
           kCoreUse * static_cast<double>(timing_.last_result - timing_.samples_due)) {
     lane.add(work);

@@ -44,9 +44,12 @@ class TokenBuckets {
     site.served *= std::max(1 - elapsed / kDepth, 0.0);
     site.owed_in -= std::min(site.owed_in, elapsed);
     double served = site.served;
+    // The oldest may be too large to go for a long time.
+    const Request* smallest = &*std::ranges::min_element(requests, {}, &Request::bytes);
     for (Request& request : requests) {
-      request.owed = request.is_recovery ||
-                     (&request == requests.data() && request.waited >= kOverdue && site.owed_in <= 0);
+      const bool is_due = &request == requests.data() ? request.waited >= kOverdue
+                                                      : &request == smallest && site.debt >= kDepth;
+      request.owed = request.is_recovery || (is_due && site.owed_in <= 0);
       request.tokens =
           request.owed ? 1 : static_cast<float>(std::clamp((1 - site.debt / kDepth) / kFullEnough, 0.0, 1.0));
       const double cost = price(request);
@@ -60,7 +63,8 @@ class TokenBuckets {
   void on_granted(const Request& request) {
     Site& site = sites_[request.place.site];
     site.served += price(request);
-    if (request.owed) site.owed_in = price(request, {rate_.bytes * kOwedLink, rate_.work * kOwedCores});
+    if (request.owed && !request.is_recovery)
+      site.owed_in += price(request, {rate_.bytes * kOwedLink, rate_.work * kOwedCores});
   }
 
  private:

@@ -291,8 +291,9 @@ bool TrunkAdmission::is_settled(Slot slot, Nanos now) const {
 
 void TrunkAdmission::take_offer(Request& request) {
   cores_.look_at(request.place.slot);
-  const std::optional<Cause> cause =
-      cores_.free(request.place.lane) > request.free ? cores_.try_uplink(request) : Cause::kCores;
+  const std::optional<Cause> cause = cores_.free(request.place.lane) - request.work.all() / 2 > request.free
+                                         ? cores_.try_uplink(request)
+                                         : Cause::kCores;
   request.answer = Answer::kGranted;
   if (cause) request.refuse(*cause);
 }
