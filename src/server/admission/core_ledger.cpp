@@ -31,12 +31,22 @@ void CoreLedger::advance(Slot present, double rate, double crash_rate, Windows w
   backlog_.set(backlog);
 }
 
+double CoreLedger::later_packets(Slot slot, Nanos time) const {
+  const auto period = static_cast<Slot>(tdd_pattern_.size());
+  double slots = later_slots(time);
+  for (Slot later = 1; period > 0 && later * kSlotTime < time; ++later) {
+    if (tdd_pattern_[((slot + later) % period + period) % period] != 'U')
+      slots -= std::min(real(time - later * kSlotTime) / kSlotTime, 1.0);
+  }
+  return real(page(slot).packets.get(slot)) * slots;
+}
+
 // Later slots' packets and encoding come before this slot's decoding. They are most likely to be like its
 // own.
 double CoreLedger::supply(Slot slot, Nanos time) const {
   const CoreBooks::Page& in = page(slot);
   return rate_ * real(time) - std::max(real(in.downlink.get(slot)), downlink_forecast_) -
-         (downlink_forecast_ + real(in.packets.get(slot))) * later_slots(time);
+         downlink_forecast_ * later_slots(time) - later_packets(slot, time);
 }
 
 // The partners' plans for the slot may not all be here yet. They may ask for any amount, but each partner's
@@ -47,7 +57,7 @@ double CoreLedger::crash_supply(Slot slot, Nanos time) const {
   if (slot == slot_) takeover = std::max(takeover, page(slot - 1).takeover.get(slot - 1));
   return crash_rate_ * real(time) -
          std::max(real(in.downlink.get(slot)), slot == present_ ? downlink_forecast_ : 0) -
-         real(in.packets.get(slot)) * later_slots(time) - std::min(real(takeover), rate_ * kSlotTime);
+         later_packets(slot, time) - std::min(real(takeover), rate_ * kSlotTime);
 }
 
 CoreLedger::Ahead CoreLedger::after(Slot slot, Ahead ahead) const {

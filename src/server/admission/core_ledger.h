@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string_view>
+
 #include "base/ids.h"
 #include "server/admission/admission_constants.h"
 #include "server/admission/books.h"
@@ -35,7 +37,9 @@ class CoreLedger {
     bool can_wait = false;  ///< it gives way to what a crash brings
   };
 
-  explicit CoreLedger(CoreBooks& books) : books_(books), backlog_(books.backlog) {}
+  /// `tdd_pattern` is as in the settings, and outlives it.
+  explicit CoreLedger(CoreBooks& books, std::string_view tdd_pattern = {})
+      : books_(books), tdd_pattern_(tdd_pattern), backlog_(books.backlog) {}
 
   /// Once a slot. The samples of `present` are coming in, and the cores do `rate` of work in a nanosecond.
   /// After a crash they do `crash_rate`. This shard is `backlog` behind the books, or ahead if that is
@@ -99,6 +103,8 @@ class CoreLedger {
   };
 
   CoreBooks::Page& page(Slot slot) const { return books_.pages[slot]; }
+  /// The packets of the uplink slots that follow this one within `time`.
+  double later_packets(Slot slot, Nanos time) const;
   /// What the downlink leaves for the uplink, in this time from the slot's last sample.
   double supply(Slot slot, Nanos time) const;
   /// The same after a crash, when downlink that is not yet admitted gives way, less what the crash brings.
@@ -112,6 +118,7 @@ class CoreLedger {
   void note(const Block& block);
 
   CoreBooks& books_;
+  std::string_view tdd_pattern_;
   Addend backlog_;
   Windows windows_;
   double rate_ = 1;

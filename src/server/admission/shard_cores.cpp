@@ -20,9 +20,9 @@ ShardCores::ShardCores(const protocol::Settings& settings, HostBooks& books)
       port_shares_(settings),
       port_(books.port),
       meter_(books, settings.cores_per_server),
-      lanes_(books.lanes.begin(), books.lanes.end()),
       packet_books_(books.slots, settings.servers),
-      packets_(packet_books_) {
+      packets_(packet_books_, settings.tdd_pattern) {
+  for (CoreBooks& lane : books.lanes) lanes_.emplace_back(lane, settings.tdd_pattern);
   while (jobs_.size() < lanes_.size()) jobs_.emplace_back(books.slots);
 }
 
