@@ -6,6 +6,7 @@ import subprocess
 import time
 from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -42,8 +43,9 @@ def watch(launcher: subprocess.Popen[bytes], every_s: float = 1) -> list[Sample]
     start = time.monotonic()
     samples: list[Sample] = []
     while launcher.poll() is None:
-        os.sched_setaffinity(0, os.sched_getaffinity(launcher.pid))
-        samples += servers_of(launcher.pid, time.monotonic() - start)
+        with suppress(FileNotFoundError, ProcessLookupError):  # It is just ending.
+            os.sched_setaffinity(0, os.sched_getaffinity(launcher.pid))
+            samples += servers_of(launcher.pid, time.monotonic() - start)
         # A short run could be over before a second look.
         time.sleep(every_s if time.monotonic() - start > 2 * every_s else every_s / 10)
     os.sched_setaffinity(0, own_cores)
