@@ -143,6 +143,7 @@ class Endpoint final : public node::Node {
       carriers[eaxc] = pack(index * count + eaxc, slot, packed_[eaxc]);
       if (carriers[eaxc].empty()) continue;
       with_data |= 1 << eaxc;
+      bytes += carriers[eaxc].size();
       if (limit_.admits(pair, carriers[eaxc].size())) {
         ++submission.carriers;
         bytes += carriers[eaxc].size();

@@ -12,8 +12,8 @@ namespace ranpool::upper {
 /// it, so a flood would make admitted uplink blocks late. What is over the bound is left blank here.
 ///
 /// Each site brings an equal part of its servers' bound. What it leaves is for the endpoint's other sites on
-/// those servers, and up to half of it is kept for the next slot. Sites that have lately had the least go
-/// first.
+/// those servers, and up to half of it is kept for the next slot. Sites that have lately asked and had the
+/// least go first.
 class SubmissionLimit {
  public:
   explicit SubmissionLimit(const protocol::Settings& settings)
@@ -32,7 +32,7 @@ class SubmissionLimit {
       server.left += part_;
     }
   }
-  /// The bytes that the site was handed in for its last slot.
+  /// The bytes that the site asked for in its last slot, and as many again of those that were handed in.
   void on_submitted(int site, std::size_t bytes) {
     lately_[site] += (static_cast<std::int64_t>(bytes) - lately_[site]) / kSlotsRemembered;
   }

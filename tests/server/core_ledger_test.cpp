@@ -51,6 +51,22 @@ TEST_F(Ledger, ABurstFillsTheQueueAndThenOnlyWhatDrainsIsAdmitted) {
   }
 }
 
+TEST_F(Ledger, NoTimeIsKeptForThePacketsOfSlotsThatCarryNoUplink) {
+  const auto room_beside_packets = [](std::string_view pattern) {
+    CoreBooks own{16, 3};
+    CoreLedger one(own, pattern);
+    one.advance(0, kCores, kCores, kWindows, 0);
+    one.expect(kLead, {}, micros(500), 0);
+    one.look_at(kLead);
+    Nanos work = 0;
+    while (one.try_add({kSmall})) work += kSmall;
+    return work;
+  };
+  EXPECT_EQ(room_beside_packets("DDDSU"), 2 * kWindows.queue - micros(500));
+  EXPECT_LT(room_beside_packets(""), room_beside_packets("DDDSU"));
+  EXPECT_EQ(room_beside_packets("DDDSUU"), room_beside_packets(""));
+}
+
 TEST_F(Ledger, ExcessLeavesTheQueueEmptyForABystander) {
   for (Slot slot = 0; slot < 20; ++slot) {
     advance(slot);
