@@ -22,9 +22,9 @@ constexpr Nanos kMuchEarlier = kSlotTime / 2;
 // Each look at another shard is a cache miss, so a core that has work looks at only a few between steps.
 constexpr int kLooksWhenBusy = 3;
 // A busy shard takes fewer rounds, which saves their fixed cost when cores are scarce and latency when they
-// are not.
-constexpr Nanos kIntervalPerLength = 7;
-constexpr Nanos kLongestInterval = micros(125);
+// are not. Longer intervals make more slots late after a crash.
+constexpr Nanos kIntervalPerLength = 4;
+constexpr Nanos kLongestInterval = micros(100);
 constexpr Nanos kRoundsAveraged = 8;
 
 }  // namespace
