@@ -7,12 +7,14 @@ namespace ranpool::server {
 namespace {
 
 // Excess leaves this much of the queue's end empty, so that one large block does not shut bystanders out.
-constexpr Nanos kKeptEmpty = micros(200);
+constexpr Nanos kKeptEmpty = micros(300);
 // The most of the cores that the uplink leaves for conforming downlink, and for a downlink that surges.
 constexpr double kMostDownlink = 0.8;
 constexpr double kSurgingDownlink = 0.3;
 // Of all the cores' time. On a server of three cores, three carriers in four are smaller.
 constexpr Nanos kSmallDownlink = micros(3);
+// The same of uplink blocks.
+constexpr Nanos kSmallBlock = micros(6);
 
 double real(Nanos work) { return static_cast<double>(work); }
 
@@ -101,8 +103,8 @@ bool CoreLedger::fits_partner(const Block& block) const {
 // A site may start in the queue only as far as it has tokens, so a surge leaves it for a bystander's burst.
 Nanos CoreLedger::most_before(const Block& block) const {
   if (!fits_partner(block)) return -SlotCounter::kMost - 1;
-  const double crash =
-      block.can_wait ? limits_.queue : limits_.crash + block.tokens * rate_ * real(windows_.lent);
+  const Nanos lent = real(block.work) <= rate_ * real(kSmallBlock) ? windows_.lent : 0;
+  const double crash = block.can_wait ? limits_.queue : limits_.crash + block.tokens * rate_ * real(lent);
   const double top = std::min(limits_.queue, crash) - (1 - block.tokens) * rate_ * kKeptEmpty;
   double most = std::min(std::lerp(limits_.free, limits_.queue, block.tokens) - 1, top - real(block.work));
   // If this host dies just before it ends a block, the partner does all of that block again.

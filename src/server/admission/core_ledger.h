@@ -22,7 +22,7 @@ class CoreLedger {
     Nanos repeat = 0;  ///< the same if its largest block were done twice
     Nanos crash = 0;   ///< the same if a partner's work were added
     /// The crash test takes a partner to have done nothing of the present slot, and to have sent all grants.
-    /// So this much more time is lent to sites with tokens, in the uplink and in the downlink.
+    /// So this much more time is lent to sites with tokens: for small uplink blocks, and for the downlink.
     Nanos lent = 0;
     Nanos lent_down = 0;
   };

@@ -6,7 +6,7 @@ namespace {
 constexpr auto kRelaxed = std::memory_order_relaxed;
 
 // A plan that waits longer than this shows that its shard is behind.
-constexpr Nanos kUsualWait = micros(115);
+constexpr Nanos kUsualWait = micros(90);
 // A host that is swamped by packets must still admit something, or its sites would never be served.
 constexpr double kLeastUse = 0.125;
 // Heartbeats and polling grow by up to this many cores, and this many times, when a quiet host gets work.

@@ -9,7 +9,7 @@ namespace {
 // An overdue block that has been refused this often no longer waits for the crash test.
 constexpr int kStarved = 16;
 // As in CoreLedger::Windows. A refused uplink block comes again, and a blank downlink slot is lost.
-constexpr Nanos kLent = micros(150);
+constexpr Nanos kLent = micros(400);
 constexpr Nanos kLentDown = micros(500);
 
 }  // namespace
