@@ -43,6 +43,9 @@ Its limit: a restart while another domain is dead is not forgiven. The orphans t
 | Seed 603053: a site had no ACK for 128 ms | The servers' memory was full of orphans' blocks, so only blocks at their marks could pass. The site's plan had shrunk to one entry, which went to the block that had waited longest: one above its mark. After a refusal for memory it now plans only blocks at their marks. Doing so for a fixed 4 ms raised bystanders' refusals from 0.25 to 0.70%; until the next ACK, to 0.26% |
 | The unpaced baseline never drained | A site's burst overflowed the switch. Every block has a part in every datagram, so all were lost, and were sent together again for ever. A site whose samples get no answer for more than 8 slots now halves its plan |
 
+On b7ad3f7, 20,000 fresh disasters (seeds from 2,000,000; 92,426 reboots, 10,872 power cuts) broke none of promises 1 to 4 and left no user stuck. In 7 a site got no ACK in the closing surge of 40 ms,
+and was served after it: 2001987, 2002961, 2005817, 2007981, 2009096, 2014588 and 2017721. Their refusals are admission's, and none decodes a block again. They are not mended.
+
 ## Not mended: old state written into the same file
 
 A site whose state is overwritten in place with older contents, in one boot, is found out by its history, its upper node or any server that answers. If all of these are gone too, it uses numbers again.

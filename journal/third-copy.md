@@ -43,6 +43,7 @@ that rebooted 2.4 s after a power cut. `sim-loss-slow-recovery`, simulated, thre
 | the same under admission without a lock, which keeps more for the downlink | 0.92 to 1.09 s | 0 | 0 of 71,564 | 8% |
 | and the site's request moves by quarters, where it doubled and halved: chosen | 0.62 to 0.79 s | 0 | 0 of 70,987 | 8 to 9% |
 | up by a half and down by an eighth | 0.95 to 0.98 s | 0 | 0 of 75,465 | 7 to 8% |
+| quarters, once admission also served every site on the smallest servers (b7ad3f7; three other seeds) | 0.31 to 0.33 s | 0 | 0 of 92,780 | 20 to 22% |
 
 Promise 5 does not suffer, since admission books the time and the jobs run behind all that has a deadline.
 
