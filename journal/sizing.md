@@ -41,3 +41,45 @@ All simulated, with LDPC and the default margin. Five small networks were each s
 | 24 sites, three racks | 3 x 4 | 16.7 and 15.7 | 20 and 20 | 24 |
 | 8 sites, small blocks only, MTU 1500 | 4 x 1 | 4.37 and 5.38 | 20 and 20 | 8 |
 | 30 sites of three 20 MHz carriers, 15% up and 30% down, `--server-cores 4` | 3 x 4 | 9.01 and 9.21 | 20 and 20 | 30 |
+
+## Ports, and refusals judged together
+
+For `scenarios/region.yaml` with 16-core servers, `size` asked for 144 cores where 32 carry it. Under DDDSU a site's whole uplink comes in one slot of five, and filled the servers' ports. More servers bring more ports, so "more cores"
+did mend each failed run, and the experiment that names the limit was fooled. The port is now a figure of its own, searched with the servers that are to be bought, and tried before cores when a final run fails.
+
+The other half was that one refused block of 14,002 fails a run of 0.2 s.
+
+| the final runs must | |
+| --- | --- |
+| each hold | the rarest burst decides, and hardware is added until a set is lucky |
+| have a mean within a twentieth of the limit | by Markov's inequality 19 runs of 20 then hold, but three single blocks in 60 runs still fail it. Not built |
+| **have a mean within a fifth,** with no run counting for over four times the limit | 56 to 60 of 60 held by themselves, and the page says how many |
+
+At 3815377, before the new admission, four small networks were each sized from two seeds, and each answer played for 1 s on 20 other seeds, losing each server or rack in turn. All simulated.
+
+| network | servers x cores | Gbit/s | held, of 20 |
+| --- | --- | --- | --- |
+| The tutorial's | 4 x 2 and 3 x 4 | 9.08 and 8.8 | 20 and 19 |
+| 12 sites, DDDSU | 3 x 4, twice | 27.4 and 27.1 | 20 and 20 |
+| 24 sites, three racks | 3 x 3, twice | 13.8 and 14.2 | 20 and 19 |
+| 8 sites, small blocks only, MTU 1500 | 3 x 1, twice | 4.01 and 4.05 | 20 and 20 |
+
+The links now repeat within 4%, where one was 23% apart. The tutorial's cores do not: 6 or 7 after the loss round to 8 or 12 in all.
+
+**Large servers.** With the lock gone, `bench server` at 37c3aa1 took 12.6, 15.1 and 17.4 us a carrier-slot on 4, 16 and 24 cores, and held 25.5, 23.5 and 19.8 carriers a core: one live run each. `size` takes the worse of the two
+slopes, as a straight line, which beyond 24 cores is a guess. A job's memory follows its streams and not only its carriers: the region's took 720 MB each where 100 were budgeted.
+
+**Still chasing.** Kestrel's final runs of 0.1 s refused 0.051%, 0.021% and 0.032% at three growing sizes, mostly for the link, and the search was still growing when it was stopped. I take that for what a crash costs at any size, but did not confirm it. Once
+a size has grown, two fifths of the limit now do. It then ended at 5 x 10, where 23 of 24 runs held by themselves.
+
+At 5073d1d, with the new admission, each network was sized from one more seed. Repeats were not measured again, nor was Kestrel with the default runs or on 32 cores.
+
+| network | servers x cores | Gbit/s | held, of 20 |
+| --- | --- | --- | --- |
+| The tutorial's | 4 x 2 | 8.2 | 19 |
+| 12 sites, DDDSU | 3 x 4 | 26.3 | 20 |
+| 24 sites, three racks | 3 x 4 | 13.4 | 20 |
+| 8 sites, small blocks only | 3 x 2 | 4.02 | 20 |
+| `region`, 16-core servers | 3 x 16 | 101 | 20 |
+
+Those 20 runs are of `sized.yaml`, which leaves out the charge for large servers, so the region's were easier than its final runs, of which 59 in 60 held.
