@@ -183,6 +183,7 @@ TEST_F(OneHost, ShardsThatBookAtOnceShareOneLedger) {
   start();
   std::atomic<Nanos> booked = 0;
   std::vector<std::jthread> shards;
+  shards.reserve(kShards);
   for (int index = 0; index < kShards; ++index) {
     shards.emplace_back([&, shard = make_shard(index)] {
       shard->tick(0, {});

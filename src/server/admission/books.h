@@ -19,6 +19,7 @@ struct CoreBooks {
     SlotCounter packets;   ///< the part of it that is
     SlotCounter longest;   ///< what repeating its slowest block would take of all the cores
     SlotCounter takeover;  ///< the largest `theirs`
+    SlotCounter offered;   ///< to standbys, of conforming work
     SlotCounter downlink;
     SlotCounter conforming_downlink;  ///< asked for
     SlotCounter excess_downlink;      ///< the same

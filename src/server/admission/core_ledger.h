@@ -50,10 +50,9 @@ class CoreLedger {
   void look_at(Slot slot);
   /// The work that could still be done without queueing. It is negative if some already has to.
   Nanos free() const { return static_cast<Nanos>(limits_.free) - page(slot_).uplink.get(slot_); }
-  /// How much more the slot before it has.
-  Nanos short_of_last() const {
-    return page(slot_ - 1).uplink.get(slot_ - 1) - page(slot_).uplink.get(slot_);
-  }
+  /// How much more the slot before it has had to place, here or with a standby.
+  Nanos short_of_last() const { return placed(slot_ - 1) - placed(slot_); }
+  void add_offered(Nanos work) { page(slot_).offered.add(slot_, work); }
   bool has_queue() const { return limits_.ahead > 0; }
   /// Whether it would end in time, and leave time for all else that is booked.
   bool fits(const Block& block) const { return page(slot_).uplink.get(slot_) <= most_before(block); }
@@ -103,6 +102,7 @@ class CoreLedger {
   };
 
   CoreBooks::Page& page(Slot slot) const { return books_.pages[slot]; }
+  Nanos placed(Slot slot) const { return page(slot).uplink.get(slot) + page(slot).offered.get(slot); }
   /// The packets of the uplink slots that follow this one within `time`.
   double later_packets(Slot slot, Nanos time) const;
   /// What the downlink leaves for the uplink, in this time from the slot's last sample.

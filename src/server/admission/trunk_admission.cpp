@@ -278,6 +278,7 @@ void TrunkAdmission::place(Direction direction, Request& request, Nanos later, b
   } else if (may_offer()) {
     request.answer = Answer::kOffered;
     offered_ += request.work.jobs;
+    if (request.is_conforming()) cores_.lane(request.place.lane).add_offered(request.work.jobs);
   } else {
     request.refuse(*cause);
     way_of(direction).link.give_back(request);
