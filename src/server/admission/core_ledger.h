@@ -50,6 +50,8 @@ class CoreLedger {
   void look_at(Slot slot);
   /// The work that could still be done without queueing. It is negative if some already has to.
   Nanos free() const { return static_cast<Nanos>(limits_.free) - page(slot_).uplink.get(slot_); }
+  /// The same, as far as the time kept for a crash allows.
+  Nanos room() const { return free() - static_cast<Nanos>(std::max(limits_.free - limits_.crash, 0.0)); }
   /// How much more the slot before it has had to place, here or with a standby.
   Nanos short_of_last() const { return placed(slot_ - 1) - placed(slot_); }
   void add_offered(Nanos work) { page(slot_).offered.add(slot_, work); }

@@ -21,7 +21,7 @@ class ShardCores {
 
   /// The uplink slot that the next four calls are about.
   void look_at(Slot slot);
-  Nanos free(int lane) const { return lanes_[lane].free(); }
+  Nanos room(int lane) const { return lanes_[lane].room(); }
   /// Why the shard or the port could not handle its packets, whichever server decodes it.
   std::optional<Cause> refuses_packets(const Request& request) const;
   bool fits_jobs(const Request& request) const { return lanes_[request.place.lane].fits(work_of(request)); }

@@ -167,7 +167,7 @@ void TrunkAdmission::serve(Direction direction, Queue& queue, Nanos now) {
     coming += is_open(request) && request.is_conforming() ? request.work.all() : 0;
   // Plans that are not here yet are most likely to bring what they did for the last slot.
   if (!link.is_gathered(queue.slot, now, plans)) coming = std::max(coming, cores_.lane(0).short_of_last());
-  const bool has_room = direction == Direction::kDownlink || coming <= cores_.free(0);
+  const bool has_room = direction == Direction::kDownlink || coming <= cores_.room(0);
   if (has_room && plans > 0 && queue.wants.conforming == 0) grant_together(direction, requests);
   const std::span waiting(requests.begin(), std::partition(requests.begin(), requests.end(), is_open));
   std::ranges::sort(waiting, {}, [](const Request& request) {
@@ -244,7 +244,7 @@ void TrunkAdmission::serve_excess(Direction direction, std::span<Request> reques
   const auto others = static_cast<double>(link.wants(first.place.slot).excess);
   const double part = asked / std::max(asked + others, 1.0);
   double bytes = part * static_cast<double>(link.left_for(first));
-  double work = part * static_cast<double>(cores_.free(first.place.lane));
+  double work = part * static_cast<double>(cores_.room(first.place.lane));
   for (Request& request : requests) {
     if (bytes <= 0 || !link.try_take(request)) {
       request.refuse(Cause::kLink);
@@ -259,7 +259,7 @@ void TrunkAdmission::serve_excess(Direction direction, std::span<Request> reques
 // A queue that is let fill has no room for the next burst. So a conforming block that would have to queue is
 // offered to the standby, which takes it if it has more time free, and otherwise sends it back.
 void TrunkAdmission::place(Direction direction, Request& request, Nanos later, bool may_stay) {
-  const Nanos free = cores_.free(request.place.lane) - later;
+  const Nanos free = cores_.room(request.place.lane) - later;
   const auto may_offer = [&] {
     return request.may_offer && static_cast<double>(offered_) < cores_.meter().host_rate() * kSlotTime &&
            !cores_.refuses_packets(request);
@@ -292,7 +292,7 @@ bool TrunkAdmission::is_settled(Slot slot, Nanos now) const {
 
 void TrunkAdmission::take_offer(Request& request) {
   cores_.look_at(request.place.slot);
-  const std::optional<Cause> cause = cores_.free(request.place.lane) - request.work.all() / 2 > request.free
+  const std::optional<Cause> cause = cores_.room(request.place.lane) - request.work.all() / 2 > request.free
                                          ? cores_.try_uplink(request)
                                          : Cause::kCores;
   request.answer = Answer::kGranted;
