@@ -1,5 +1,7 @@
 # One ledger
 
+This is the admission of release 0.2.0 (commit 499b5e6). [Admission without a lock](trunk-admission.md) has kept its tests, and replaced the rest.
+
 **Problem.** The [first admission](admission.md) had 17 adaptive mechanisms and 67 constants. Each had mended one scenario, and nobody could say why
 the whole was on time. It was not, outside the range that it had been tuned in: a port that came up at a tenth of its rate was 8% on time, a block too
 large for one server was refused for ever, and a search over the whole documented range found 12 late schedules in 100.

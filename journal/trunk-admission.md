@@ -13,7 +13,7 @@ One change of any kind moves that count by about three, so it shows only large e
 | Keep the lock | as above |
 | Plain trunk reservation: one counter, a mark at two thirds of a slot, no crash test. An earlier trial, not kept | 30, 28, 22 to 27 and 19 to 21 carriers a core on 4, 8, 16 and 24 cores. But 59 late surges in 2,000, against 14 |
 | **Trunk reservation with the whole ledger in counters** | below |
-| A hybrid: the same, with one core deciding in order all that is above the mark | [HYBRID](paths/ordered_excess.patch) |
+| A hybrid: the same, with one core deciding in order all that is above the mark | Built [for the simulator only](paths/ordered_excess.patch), where handing requests over is free. Late in 8 of the set against 10, with the same throughput. Bystanders refused: 2.6% against 3.7 in `wide-surge-bystanders`, and 1.2 against 2.6 in `stadium-cores-waste`. That is not worth a core whose stall stops the host's answers |
 
 The lock protected little that had to change together. Each sum of the ledger became a word that carries its slot's number, so nothing is cleared and a stalled core holds nobody up.
 Each shard runs its own copy of every learner on the host's sums, so there is no leader either. Only the slot's total and the link's bytes are tested and booked in one step; the other sums can overshoot by one block for each shard that races.

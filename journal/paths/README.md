@@ -7,3 +7,5 @@ Code that was built, measured and left out. The files here are not compiled.
 | `pool.sample_copy: resent`, `pool.hedge: always`, `pool.soft_state: soft_bits` | commit fe01d04 | [takeover](../takeover.md) |
 | `pool.network_core: true` | commit fe01d04 | [the live runtime](../live-runtime.md) |
 | `pool.tasks: block` | commit fe01d04 | [code-block parallelism](../code-block-parallelism.md) |
+| One core decides a host's contended requests in order | `ordered_excess.patch` | [admission without a lock](../trunk-admission.md) |
+| Admission under one lock | commit 499b5e6 | the same |
