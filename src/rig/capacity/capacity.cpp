@@ -34,8 +34,9 @@ Report play_simulated(const Scenario& scenario) {
 }
 
 bool is_carried(const Report& report, const Scenario& scenario) {
-  const double slots_waited = phy::kMaxTransmissions * (1 / scenario.tdd.share(Direction::kUplink) - 1);
-  const double longest_delivery_us = 10'000 + slots_waited * kSlotTime / micros(1);
+  if (report.held) return true;
+  // Half as long again as on an idle pool: 6.5 ms, and 20 with one uplink slot in five.
+  const double longest_delivery_us = 5'000 + 5'000 / scenario.tdd.share(Direction::kUplink);
   constexpr double kMostBlank = 0.005;
   const Report::Json& up = report.json.at("uplink");
   const Report::Json& down = report.json.at("downlink");

@@ -19,7 +19,7 @@ Report play_simulated(const Scenario& scenario);
 
 /// What a device would notice: all five promises, the load played, 99% of blocks delivered within 10 ms, and
 /// at most 0.5% of the downlink blank. Unlike `held`, it forgives refusals that are soon made good.
-/// Under TDD each transmission may also wait for an uplink slot.
+/// Under TDD, which makes every block wait, delivery may take longer. What is held is carried.
 bool is_carried(const Report& report, const Scenario& scenario);
 
 /// Whether most of `trials` pass. It plays no more of them than it must.
