@@ -438,6 +438,56 @@ Within their surges the drills were 99.80 and 99.78% on time without rig-late sl
 The drills roll histories back, so their verdicts rest on the audit and the witness's ledger, and not on `ranpool check`, which calls promises broken on both. In review, `package.outside` keeps its assertions but now always stretches time
 40 times, so its crash no longer runs at true time on any machine.
 
+## The check of 0.3.0
+
+On 0a078dc unless stated. Each seed was played once. **With the shipped defences, no block was lost while a copy was left, none in silence, and no byte differed. Promise 5 and progress are missed in some surges.**
+
+| what is promised | how it was checked | result |
+| --- | --- | --- |
+| Promises 1 to 4 through crashes, reboots, splits, power cuts and full disks | the drills, soaks and searches below | kept, but see findings 25 to 27 |
+| A loss is named, heads the report, and is exit status 1 | two drilled blackouts on 30171aa; 40 simulated soaks of them | 613 and 8,892 blocks lost with every copy, each named |
+| A rebooted site's new users start while its old ones wait | `drill.py --kind split --kind site-returns` | 3,840 users set aside, and all ended |
+| A pool in service stops cleanly | by hand on bfc02c2's parent, in four orders | see [the verdicts](verdicts.md#a-pool-that-is-stopped) |
+| Promise 5 through surges and a crash | the search of surges; eight simulated soaks of `covered` faults on 37c3aa1 | finding 28; the soaks had 99.993% or more, and 100% in each surge |
+| Parsers refuse bad input | six fuzzers for 150 s each, on 4a5929e, before the new admission | nothing found, in only 3,600 to 113,000 inputs each, and 175 million envelopes |
+
+**Not checked here:** capacity, takeover times, promise 5 at true time, sizing, growth, `run_site`, real cards, the receiver, and 20 minutes of service.
+
+| run | `time_scale` | blocks delivered |
+| --- | --- | --- |
+| `drill.py --seed 9102 --small-disks`, with the kinds of 0.2.0, which lost 265; on adfd04f's parent | 1 | all 741,260 |
+| The same on 0a078dc. Two tries at true time were too large to judge (finding 29) | 3 | all 293,461 |
+| Drill 9403: splits, and sites that return while two servers are paused | 1 | all 305,936 |
+| Drill 9401: every kind, with full disks and every history kept; the checkers agree | 10 | all 77,871 |
+| Drill 9402: every kind, 6 servers in 3 racks, MTU 1500 | 10 | all 74,908 |
+| Soaks 7501 on UDP and 7502 on DPDK, with `--power-cuts` | 10 | all 95,868 and 108,877 |
+| Five machines with real power loss: a host of servers, the office, the sites, a split with the sites, and both ends | 30 | all 36,556 |
+| Simulated soaks 8000 to 8119, a third with blackouts | | 1,969,275 |
+
+| search | first seeds | schedules | failures |
+| --- | --- | --- | --- |
+| `faults` | 65, 71, 85 and 86 million | 111,000 | 3 lost blocks (finding 25); 11 late |
+| `disasters` | 64, 72 and 73 million | 60,500 | 1 misjudged (finding 26); 36 others, and in all that were read a site was unserved for 40 ms |
+| `surges` | 63, 66 and 82 to 84 million | 8,300 | 55 late; 2 left users stuck |
+
+**25. Two crashes 30 ms apart can outrun repair** (seeds 71007995, 85008015, 85014387). Each had the third copy and the spool switched off, and the upper node away. 0.2.0 loses about as many on the same files, and with the third copy nothing is lost.
+The likely cause is that the backlog takes longer than the search's 30 ms to copy at 1 Gbit/s. The search was not changed.
+
+**26. A backup can bring back a block that was rightly named as lost** (seed 72018771). The gap came at 42 ms, with every copy gone, and a server was restored from an older disk at 60 ms. The checker counts that later hold, and says that a server had it. Not mended.
+In simulated soak 8035 the checkers also counted 185 and 183 blocks in doubt, with the same verdicts; that was not traced.
+
+**27. Finding 20 is half mended.** On the five machines 839 ACKs read as 1 to 15 us earlier than their second copies, in both checkers, with a doubt of 28 us. A server's clock drifted by 55 us between two lives. `gather` knows only a life's
+greatest correction, and not the one in force when a site heard it. So that run does not show two copies at the ACK. The cure is for the nodes to record delays on their hosts' clocks.
+
+**28. The new admission is late about as often as the old, and starves a little.** On the same 800 surges 0.2.0 had 3 late, aab4602 13, and 0a078dc 5. Seed 84000722, a surge alone on one-core servers, never drains, where 0.2.0 does; 84001940 is stuck too.
+
+**29. Overloaded one-core servers that sleep fare worse than in 0.2.0.** The drill's network at true time on six idle cores, for 2 s with no fault, twice each in turn: 35% of the downlink blank against 17%, 12% fewer blocks acknowledged, and ten times the refusals, nearly all by the sites' plan limit.
+
+**30. Every node on a tunnel interface logs that its card has no link.** The likely cause is that an interface with no hardware address has no `AF_PACKET` entry, and no reading counts as down.
+
+**Changed tests.** These are as strict as before, or can now fail: the lying decoder, the later user's mark, the standbys' spread, the stalled core asleep, the framing, `package.outside` at true time, and the drain of all shards.
+`TwoStandbys` stays at 11 PRBs, since 16 leave no crash reserve. `service.py` now bounds the spools and no longer judges their trend; that followed a failure, and no run of 20 minutes has passed since.
+
 ## A change to the rig, reviewed
 
 The fault search's seed 703524 lost blocks across two crashes, and the link model was changed (0722579) rather than the protocol. That was

@@ -44,7 +44,7 @@ Such blocks cannot be counted, so the report gives their users, as `loss.users_c
 `gather` takes the middle of the quickest trips each way. A server dates its datagrams by its corrected clock, and a site that reboots first hears it after it has stepped back, so that trip
 looks longer by the step, and the middle is off by half of it. That fits the 320 and 650 us of the audit's finding 20, whose run was not kept. Live, with the office 2 ms ahead, it gave 317 false breaches, and now none.
 Allowing for each clock's doubt was the obvious cure, and would have hidden every early ACK, since the doubt is as long as an ACK's trip. Instead no site is left further ahead than any server's datagrams
-allow, nor any upper node than any site's. Those bounds form no cycle, so they hold under drift too, which offsets that satisfy every pair do not.
+allow, nor any upper node than any site's. Those bounds form no cycle, so drift cannot make them contradict each other. I took that for the whole cure. It is not: a server that keeps correcting its clock still loosens them ([finding 27](audit.md#the-check-of-030)).
 
 ## A pool that is stopped
 
