@@ -28,10 +28,9 @@ With nothing switched, that reads from -0.1 to +0.2 us. Smaller changes were jud
 | The clock from the TSC, anchored to the host's every 50 us | 0.3 | profile |
 | Asking for a burst's frames before the memif driver copies them, both ways | 0.3 to 0.4 | both |
 | Confirmed blocks in three passes, each fetching for the next; the arena's next block | 0.35 | profile |
-| A busy shard's rounds up to 125 us apart, and not 100 | 0.3 on DPDK, 0.4 on UDP | switched |
 | Counters folded once a millisecond; a slot's attempts fetched with its samples | 0.1 | profile |
 
-At 27 a core the longer rounds took refusals from 3.2, 1.6 and 1.0% to 1.3, 0.3 and 0.2% on three seeds. At 170 us they save 0.75 us, and 1.5 on UDP, but more slots were late and no less was refused.
+Rounds up to 125 us apart, and not 100, saved 0.3 us on DPDK and 0.4 on UDP, **and were undone**: [three times as many surges were late](trunk-admission.md). At 27 a core they took refusals from 3.2, 1.6 and 1.0% to 1.3, 0.3 and 0.2% on three seeds. At 170 us they save 0.75 us, and 1.5 on UDP, but more slots were late and no less was refused.
 
 The larger gains were not savings at all: [the rig's threads](rig-threads.md), admission without a lock, and small jobs staying on their core. On the field's traffic it was one wrong forecast. Admission kept time for the packets of the next slots,
 as many as this slot's, also where TDD has no uplink. Switching off each of its five tests in turn found that. At 5.3 a core, refusals went from between 51 and 71% to 3%.
@@ -71,3 +70,13 @@ The kernel takes 11.6 of a server's 31 us at 12 a core: 4.5 us for each packet s
 
 The plan was to go from 13 to 7, and it was wrong about what can be joined. Samples, downlink and submissions are 6.9 packets by their bytes alone, and partners must hear each other every 100 us. A plan leaves on the slot boundary,
 so samples that joined it would not be paced. What is left, the owner answering for the standby and fewer batches for the upper nodes, is about 5% of the time, and costs a hop in every ACK. None of it was built, and bundles stay.
+
+## The result
+
+[Performance](../docs/performance.md#carriers-a-core) has the ladders, of 9c3436d. **One and a half times was missed**: 1.0 to 1.2. Single runs had suggested it, at 27 to 30 a core against 0.1.0's 18, but those were from different minutes.
+In a quiet period 0.1.0 carries 24, at 12.6 us. That was the wrong guess, and one ladder was cut off at 21 for the older builds because of it. One more is left out: other work was on the machine, and no build passed 21.
+On Zen 3, with AVX2 only, a carrier-slot takes 29 to 34 us against 0.1.0's 34 to 39.
+
+The wrong guess about TDD was that 10 ms of delivery could be asked of it. An idle pool takes 20.
+
+0.2.0's `bench server` held 19.4, 19.8, 15.3, 11.1 and 10.0 carriers a core on 2, 4, 8, 16 and 24 cores with AVX2. Its third copy cost 35.7 us a carrier-slot against 34.5, with time stretched 4 times.
