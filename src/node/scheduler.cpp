@@ -15,8 +15,11 @@ constexpr Nanos kShardPatience = micros(30);
 constexpr Nanos kHeartbeatPatience = micros(5);
 // However many packets come, a core spends some of its time on the jobs that they bring.
 constexpr Nanos kLongestRest = micros(25);
-// Small jobs leave their core only from a queue of more than this.
+// Small jobs leave their core only from a long queue, or from a short one if long rounds leave it little
+// time.
 constexpr Nanos kLongQueue = micros(150);
+constexpr Nanos kShortQueue = micros(12);
+constexpr Nanos kLongRound = micros(30);
 // Deadlines within one slot differ by less, and a core then prefers its own jobs.
 constexpr Nanos kMuchEarlier = kSlotTime / 2;
 // Each look at another shard is a cache miss, so a core that has work looks at only a few between steps.
@@ -108,8 +111,9 @@ std::optional<Scheduler::Work> Scheduler::take_step(int core, int looks, Nanos c
 
 // A lane's cores need not be its shard's.
 TaskQueue::Sizes Scheduler::for_thieves(const Part& part) const {
-  return shape_.lanes > 1 || part.queue.small_backlog() > kLongQueue ? TaskQueue::Sizes::kAll
-                                                                     : TaskQueue::Sizes::kLarge;
+  const Nanos most = part.has_long_rounds.load(kRelaxed) ? kShortQueue : kLongQueue;
+  return shape_.lanes > 1 || part.queue.small_backlog() > most ? TaskQueue::Sizes::kAll
+                                                               : TaskQueue::Sizes::kLarge;
 }
 
 void Scheduler::publish(Part& part) const {
@@ -144,6 +148,7 @@ void Scheduler::end_round(int core, int part, Nanos now, Nanos wake, bool has_ba
   ended.length += (std::min(now - started, kLongestInterval) - ended.length) / kRoundsAveraged;
   const Nanos interval = std::clamp(kIntervalPerLength * ended.length, kShortestInterval, kLongestInterval);
   ended.interval.store(interval, kRelaxed);
+  ended.has_long_rounds.store(ended.length > kLongRound, kRelaxed);
   const Nanos soonest = started + (is_shard(part) ? interval : kHeartbeatPatience);
   ended.due = has_backlog ? now : std::clamp(wake, soonest, kNever - kSlotTime);
   if (ended.hurried) lower_due(ended, kLongAgo);

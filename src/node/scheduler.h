@@ -91,6 +91,7 @@ class Scheduler {
     std::atomic<bool> hurried = false;
     std::atomic<Nanos> started = kLongAgo;
     std::atomic<Nanos> interval = 0;
+    std::atomic<bool> has_long_rounds = false;
     Nanos length = 0;  ///< of its recent rounds
     alignas(64) SpinLock lock;
     std::atomic<bool> has_done = false;

@@ -85,6 +85,18 @@ TEST_F(ThreeCores, AThiefPassesOverSmallJobsUnlessTheirQueueIsLong) {
   EXPECT_EQ(job_for(1), small);
 }
 
+TEST_F(ThreeCores, SmallJobsAreStolenFromACoreThatRoundsKeepBusy) {
+  Nanos now = kDue;
+  for (int round = 0; round < 20; ++round, now += micros(100)) {
+    scheduler.hurry(0);
+    for (int part = round_for(0, now); part != kNothing; part = round_for(0, now))
+      scheduler.end_round(0, part, now + (part == 0 ? micros(80) : 0), kNever);
+  }
+  Job* small = post(0, 0, micros(10));
+  post(0, micros(10), micros(10));
+  EXPECT_EQ(job_for(1, now), small);
+}
+
 TEST_F(ThreeCores, AnotherShardsEarlierSlotComesBeforeACoresOwnJobs) {
   Job* own = post(0, kSlotTime, micros(100));
   Job* earlier = post(1, 0, micros(100));

@@ -12,7 +12,7 @@ inline constexpr double kLoadSlots = 8;
 /// The share of the cores that is handed out. The rest makes errors of estimate die away.
 inline constexpr double kCoreUse = 0.94;
 /// The same of one shard's core, for packets. A fuller poll loop delays every hop of every block.
-inline constexpr double kShardUse = 0.8;
+inline constexpr double kShardUse = 0.77;
 /// Admitted work ends within this share of the time from a slot's last sample to its last useful result.
 inline constexpr double kQueueShare = 0.75;
 

@@ -8,6 +8,8 @@ namespace {
 
 // An overdue block that has been refused this often no longer waits for the crash test.
 constexpr int kStarved = 16;
+// A burst's packets may take this much of the time that the jobs' window leaves over.
+constexpr double kBurstShare = 0.3;
 // As in CoreLedger::Windows. A refused uplink block comes again, and a blank downlink slot is lost.
 constexpr Nanos kLent = micros(400);
 constexpr Nanos kLentDown = micros(500);
@@ -40,8 +42,7 @@ void ShardCores::tick(Nanos now, const Measurements& measured, Nanos lag) {
   const Nanos whole = timing_.last_result - timing_.samples_due;
   const Nanos time = std::max(whole - lag, whole / 2);
   const auto queue = static_cast<Nanos>(kQueueShare * static_cast<double>(time));
-  // A burst's packets may take half of the time that the jobs' window leaves over.
-  const Nanos burst = kSlotTime + (time - queue) / 2;
+  const Nanos burst = kSlotTime + static_cast<Nanos>(kBurstShare * static_cast<double>(time - queue));
   packets_.advance(present_, meter_.shard_rate(), meter_.shard_rate(), {burst, burst, burst},
                    meter_.behind());
   const int cores = settings_.cores_per_server;
@@ -120,7 +121,8 @@ std::optional<Cause> ShardCores::try_downlink(const Request& request) {
   const Slot slot = competing_at(slot_start(aired) + timing_.submitted);
   CoreLedger& lane = lanes_[request.place.lane];
   // An overdue carrier that is the first in its slot goes whatever its size, or a large one never would.
-  const bool has_time = (request.owed && !lane.has_downlink(slot) && lane.slack().as_it_is > 0) ||
+  const bool has_time = (request.owed && !lane.has_downlink(slot) && lane.slack().as_it_is > 0 &&
+                         packets_.slack().as_it_is > 0) ||
                         (request.work.all() <= lane.downlink_room(slot, request.tokens) &&
                          request.work.packets <= packets_.downlink_room(slot, request.tokens));
   const bool fits = has_time && port_[aired].downlink.try_add(aired, request.bytes, 0,

@@ -29,6 +29,9 @@ class ShardCores {
   std::optional<Cause> try_uplink(const Request& request);
   std::optional<Cause> try_downlink(const Request& request);
 
+  bool have_spare_time() const {
+    return lanes_.front().is_idle_for_a_time() && packets_.is_idle_for_a_time();
+  }
   void expect(const SiteSlot& place, Work more);
   CoreLedger& lane(int index) { return lanes_[index]; }
   const CoreLedger& lane(int index) const { return lanes_[index]; }

@@ -111,7 +111,7 @@ bool TrunkAdmission::tick(Nanos now, const Measurements& measured) {
   return cut;
 }
 
-void TrunkAdmission::look_for_spare_time() { has_spare_time_ = cores_.lane(0).is_idle_for_a_time(); }
+void TrunkAdmission::look_for_spare_time() { has_spare_time_ = cores_.have_spare_time(); }
 
 void TrunkAdmission::add_unplanned(int lane, Nanos work) {
   cores_.lane(lane).add_unplanned(work);
