@@ -64,7 +64,8 @@ class TokenBuckets {
     Site& site = sites_[request.place.site];
     site.served += price(request);
     if (request.owed && !request.is_recovery)
-      site.owed_in += price(request, {rate_.bytes * kOwedLink, rate_.work * kOwedCores});
+      site.owed_in = std::min(
+          site.owed_in + price(request, {rate_.bytes * kOwedLink, rate_.work * kOwedCores}), kDepth / 2);
   }
 
  private:
