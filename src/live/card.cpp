@@ -21,7 +21,8 @@ std::invoke_result_t<Pick, const ifaddrs&> first_of(int family, Pick pick) {
   if (getifaddrs(&first) != 0) return {};
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owned(first, freeifaddrs);
   for (const ifaddrs* one = first; one != nullptr; one = one->ifa_next) {
-    if (one->ifa_addr == nullptr || one->ifa_addr->sa_family != family) continue;
+    // A tunnel's link has no address.
+    if ((one->ifa_addr == nullptr ? AF_PACKET : one->ifa_addr->sa_family) != family) continue;
     if (auto picked = pick(*one)) return picked;
   }
   return {};
