@@ -4,7 +4,7 @@
 The profile hid it, since the lock was inlined and ended in `sched_yield`. It also shed the downlink first, and a surging site never ran out of tokens, because the rates added up to 1.5 times the cores.
 
 All figures are simulated unless marked, and on one seed. **The set** is the 385 of 4,500 surge schedules (seeds from 91000000) that have a crash, can overload their cores, and take under 2 s to play. 0.2.0 is late in 10 of them.
-One change of any kind moves that count by about three, so it shows only large effects. Every rule was tuned on it, so [performance](../docs/performance.md#surges) gives fresh schedules.
+One change of any kind moves that count by about three, so it shows only large effects. Every rule was tuned on it, so [performance](../docs/performance.md#crashes-and-surges) gives fresh schedules.
 
 ## Options
 
@@ -26,11 +26,11 @@ On a full pool a surging site is granted under twice what a bystander is, so no 
 
 | | 0.2.0 | now |
 | --- | --- | --- |
-| `wide-surge-bystanders`: bystanders refused | 61% | 3.7% |
+| `wide-surge-bystanders`: bystanders refused | 61% | 3.4% |
 | `uplink-surge-blanks-downlink`: blank, and bystanders refused | 19%, 18% | 0.1%, 0.1% |
 | `overload-both-ways`: uplink delivered | 2.5 Gbit/s | 3.85 |
-| `downlink-surge-neighbour`: the worst bystander's blank slots | 53% | 9%; 5 was asked |
-| `stadium-cores-waste`: cores busy, and bystanders refused | 60%, 9.6% | 64%, 2.6%; 75 and 2 were asked |
+| `downlink-surge-neighbour`: the worst bystander's blank slots | 53% | 10%; 5 was asked |
+| `stadium-cores-waste`: cores busy, and bystanders refused | 60%, 9.6% | 64%, 2.3%; 75 and 2 were asked |
 | `half-idle-refuses`: PRBs refused | 25% | **41%**; 4 was asked |
 | `capacity.yaml` at 120 sites: refused | 101 sites held | 0.11%, at 84% busy |
 
@@ -50,10 +50,27 @@ In the two that were traced, heartbeats and polling left the server a quarter of
 | The downlink may use half of the time kept for a repeat, against **none** | 18 against 12 |
 | Small carriers always go, against **only within that time** | 14, one of them with 1,252 late slots, against 9 |
 | Rounds up to 125 us apart, against **100**. It saved 3% of a carrier-slot, live | 19 against 6 |
-| As shipped | 10, with 6% less uplink than 0.2.0, and 14% of the downlink blank against 20% |
+| With all of these | 10, with 6% less uplink than 0.2.0, and 14% of the downlink blank against 20% |
 
 **Wrong guesses.** That naming stalled shards caused lateness on one-core servers: switching it off changed nothing. That the fast path could use the port's rule for a slot's first block: it let a whole batch through.
 That offers need no news of room: they do not, but only once the owner counts plans that are not here yet, what it offered last time, and the crash test. Until then an idle standby got nothing while a busy one overflowed.
+
+### What the set hid
+
+It had only pools that run out of cores. On 5,000 whole schedules (from 95000000) that build was late in 36, against 0.2.0's 22, mostly where a shard runs out: small MTUs and wide links.
+
+| change | late |
+| --- | --- |
+| Waiting for all plans near a limit. It also refused 7 to 10% of `wide-surge-bystanders`. Taken out | 36 |
+| And booking an offered block's packets at its owner. Taken out | 42 |
+| That, without naming stalled shards | 42 |
+| That, with **small jobs stolen from a core whose rounds are long** | 33 |
+| And **a shard booked less full**, to 75% and for 1.1 slots | 23 |
+
+So the cause was the new rule for stealing: a core that spends most of its time in rounds took 600 us over a queue of small jobs that no thief would touch. The shipped 77% and 1.2 slots are a step back from the last row, which failed the floor on blocks in flight of `takeover-2000`.
+On fresh schedules it is 30 against 26, so no better than 0.2.0. The same search found users stuck on swamped one-core servers, where an owed block cost hundreds of milliseconds of waiting; that wait is now bounded.
+
+**Live it is not mended.** Past its limit the pool refuses 90% and stays there, and one such run was 99.82% on time. The cause is not isolated.
 
 ## Stalls
 
