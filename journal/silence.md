@@ -60,3 +60,9 @@ A site whose state is overwritten in place with older contents, in one boot, is 
 
 Each shard's store could grow to twice `held_mb`, so 16 shards to 32 times. Now that ceiling is the host's. Copies are not held to `held_mb` itself: the survivors of a crash must take the dead server's share,
 and a copy that is refused after the grant is a late slot. The last 32 MB are for blocks that a stream waits for.
+
+## A replay is no proof either
+
+In 15,000 fresh disasters, one lost a block without naming it (seed 98108476): all four nodes rebooted while the fronthaul replayed datagrams that were 2.56 s old. The new upper node had not seen the site's old life,
+took its old reports for news, and moved the horizon to the present, after which both servers seemed unharmed. 0.2.0 does the same. A report now moves the horizon no further than its own slot.
+A site whose clock is behind only makes servers seem harmed for that much longer.

@@ -74,7 +74,8 @@ bool SiteLink::on_notice(const PairNotice& notice) {
   if (passed) census_.set_safe_until(checkpoint_heard_);
   if (passed || checkpoint_ == slot_at(kNever)) {
     checkpoint_ = notice.slot;
-    checkpoint_heard_ = context_.now;
+    // A new upper node cannot tell a replay from news, so a report proves nothing beyond its own slot.
+    checkpoint_heard_ = is_plausible(notice.slot) ? std::min(context_.now, slot_end(notice.slot)) : kLongAgo;
   }
   return true;
 }
