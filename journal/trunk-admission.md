@@ -18,7 +18,9 @@ One change of any kind moves that count by about three, so it shows only large e
 The lock protected little that had to change together. Each sum of the ledger became a word that carries its slot's number, so nothing is cleared and a stalled core holds nobody up.
 Each shard runs its own copy of every learner on the host's sums, so there is no leader either. Only the slot's total and the link's bytes are tested and booked in one step; the other sums can overshoot by one block for each shard that races.
 
-It did not get smaller: 2,700 lines, against 2,600. The aim was 2,000. What the lock's removal saved went into the counters, the states of an attempt and the causes of refusals. The plain trial is far shorter, and its price is the crash test.
+Live, `bench server` on 24 cores holds 15.8 carriers a core against 7.3, in one run each. On 4 cores the best of three is 33 for both, so a large server still does half as much a core, and the lock was not the only cause.
+
+It did not get smaller: 2,780 lines, against 2,600. The aim was 2,000. What the lock's removal saved went into the counters, the states of an attempt and the causes of refusals. The plain trial is far shorter, and its price is the crash test.
 
 ## Tokens pay for what is asked
 
