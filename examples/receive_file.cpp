@@ -48,6 +48,8 @@ struct Checkpoint {
     const int file = open_file(path);
     const bool read_all =
         read(file, &progress, sizeof progress) == 0 || read(file, cursors.data(), size()) == size();
+    map.resize(std::filesystem::file_size(path) - lseek(file, 0, SEEK_CUR));
+    require(read(file, map.data(), map.size()) == std::ssize(map), path);
     close(file);
     if (!read_all) throw ranpool::InputError(path + " is of another network");
   }
@@ -55,7 +57,9 @@ struct Checkpoint {
   void save(const std::string& path) const {
     const int file = open_file(path + ".new");
     require(write(file, &progress, sizeof progress) == sizeof progress &&
-                write(file, cursors.data(), size()) == size() && fdatasync(file) == 0 && close(file) == 0,
+                write(file, cursors.data(), size()) == size() &&
+                write(file, map.data(), map.size()) == std::ssize(map) && fdatasync(file) == 0 &&
+                close(file) == 0,
             path);
     std::filesystem::rename(path + ".new", path);
     const int folder = open_file(std::filesystem::absolute(path).parent_path(), O_RDONLY);
@@ -66,6 +70,7 @@ struct Checkpoint {
 
   Progress progress;
   std::vector<Seq> cursors;
+  std::vector<std::uint8_t> map;  ///< the rest of the file
 };
 
 class Receiver final : public ranpool::upper::Application {
@@ -76,6 +81,7 @@ class Receiver final : public ranpool::upper::Application {
     now_.load(checkpoint_path_);
     // The last life may have died before this was on the disk, and `cursor` must give only what is.
     sync(now_);
+    synced_map_ = batch_map_ = now_.map;
     require(ftruncate(file_, static_cast<off_t>(now_.progress.bytes)) == 0, path);
     // Before `run_upper`, which may confine this thread, and any that it starts, to a polling core.
     syncer_ = std::jthread([this, saved = now_](const std::stop_token& stop) { keep_syncing(saved, stop); });
@@ -93,6 +99,18 @@ class Receiver final : public ranpool::upper::Application {
   void gap(UserId user, Seq /*seq*/, Seq next, Nanos /*now*/) override { move(user, next); }
 
   void end(UserId user, Seq next, Nanos /*now*/) override { move(user, next); }
+
+  void save_map(Bytes record) override {
+    now_.map.assign(record.begin(), record.end());
+    const std::scoped_lock lock(mutex_);
+    batch_map_ = now_.map;
+    wake_.notify_one();
+  }
+
+  Bytes synced_map() override {
+    const std::scoped_lock lock(mutex_);
+    return told_map_ = synced_map_;
+  }
 
   std::size_t unsynced(Nanos /*now*/) override {
     const std::scoped_lock lock(mutex_);
@@ -125,14 +143,16 @@ class Receiver final : public ranpool::upper::Application {
   // A sync takes longer than a slot, so it runs beside the pool's thread and takes a batch at a time.
   void keep_syncing(Checkpoint saved, const std::stop_token& stop) try {
     std::unique_lock lock(mutex_);
-    while (wake_.wait(lock, stop, [&] { return !batch_.empty(); })) {
+    while (wake_.wait(lock, stop, [&] { return !batch_.empty() || batch_map_ != saved.map; })) {
       const Moves batch = std::exchange(batch_, {});
-      saved.progress = batch_progress_;
+      if (!batch.empty()) saved.progress = batch_progress_;
+      saved.map = batch_map_;
       lock.unlock();
       for (const auto& [user, cursor] : batch) saved.cursors[user] = cursor;
       sync(saved);
       lock.lock();
       unsynced_ -= batch.size();
+      synced_map_ = saved.map;
     }
   } catch (...) {
     const std::scoped_lock lock(mutex_);
@@ -170,6 +190,7 @@ class Receiver final : public ranpool::upper::Application {
   std::string checkpoint_path_;
   std::size_t crash_at_;
   Checkpoint now_;
+  std::vector<std::uint8_t> told_map_;
   Moves moves_;  ///< since the last slot
   std::vector<std::uint8_t> reply_bytes_ = std::vector<std::uint8_t>(ranpool::block_bytes(4, 4));
   DownlinkBlock reply_{.user = kSender, .first_prb = 0, .prbs = 4, .mcs = 4, .bytes = reply_bytes_};
@@ -178,6 +199,8 @@ class Receiver final : public ranpool::upper::Application {
   std::condition_variable_any wake_;
   Moves batch_;
   Progress batch_progress_;
+  std::vector<std::uint8_t> batch_map_;
+  std::vector<std::uint8_t> synced_map_;
   std::size_t unsynced_ = 0;
   std::exception_ptr failure_;
   std::jthread syncer_;

@@ -1,5 +1,7 @@
 # Correcting clocks
 
+`clock-steps.md` has what came later: large steps, and no limit on the sum of corrections.
+
 **Problem.** A server whose clock was a few slots out ignored every plan and stood aside, and nothing said why. One that was less far out
 kept its sites and worked to the wrong deadlines.
 

@@ -1,5 +1,7 @@
 # Silence is no proof
 
+The horizon and the survey below have since made way for [views](views.md), which do fence.
+
 **Problem.** At 0.2.0 the office could split, a site be served by the half that its upper node could not hear, and reboot before the split healed. The upper node took servers that it had not heard
 lately for gone, ended the users with no gap, and dropped their blocks when the holders returned: 1,101 of 3,543, with no word to anyone. The fault search never met it, since its partitions did not give both sides a pair
 and no node changed sides. With such splits drawn, the old rule fails 4 of 2,000 schedules.

@@ -83,3 +83,16 @@ At 5073d1d, with the new admission, each network was sized from one more seed. R
 | `region`, 16-core servers | 3 x 16 | 101 | 20 |
 
 Those 20 runs are of `sized.yaml`, which leaves out the charge for large servers, so the region's were easier than its final runs, of which 59 in 60 held.
+
+## Two copies of the uplink
+
+**Problem.** `size` charged the link one copy, as the switch emulator and multicast do. Plain `configure --no-switch` sends two, so its answer was half of what such a network needs.
+
+| option | |
+| --- | --- |
+| Always charge two | `sized.yaml` would be played by `run`, which copies, on twice the link that it needs |
+| An option | whoever does not know of the difference still gets half |
+| Double the figure | the switch's queue and the sites' links do not double with it |
+| **Give both, and play the second** | chosen. On `inventory.yaml` with 20 runs it is 15.5 Gbit/s beside 7.75, and takes 104 s in place of 84 |
+
+The second starts from twice the link, and is not bisected. So it is too large where the downlink decides the link.

@@ -20,10 +20,10 @@ using Generation = std::uint32_t;
 using Seq = std::uint64_t;
 /// A node's incarnation number: it rises with each start, from 1.
 using Life = std::uint32_t;
-/// Random for each start of a node, so that two starts that claim the same life are told apart.
-using Boot = std::uint32_t;
-inline constexpr Boot kMaxBoot = 0xFF'FFFF;
-constexpr Boot boot_from(std::uint64_t random) { return static_cast<Boot>(1 + random % kMaxBoot); }
+/// A nonce for each start of a node, never 0. It tells apart two starts that claim the same life, and what
+/// echoes it was sent after that start.
+using Boot = std::uint64_t;
+constexpr Boot boot_from(std::uint64_t random) { return random == 0 ? 1 : random; }
 
 /// A block in every slot for 397 days, and 268 million users a place.
 inline constexpr int kCountBits = 36;

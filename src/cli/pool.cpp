@@ -22,6 +22,7 @@ struct Options {
   std::vector<std::string> nodes;
   std::optional<std::int64_t> if_version;
   std::optional<double> wait_s;
+  std::int64_t known_version = 0;
   bool force = false;
   bool json = false;
 };
@@ -109,6 +110,7 @@ void change_map(const Options& options, Change change) {
     if (equals != std::string::npos) joining[nodes.back()] = live::resolve(word.substr(equals + 1));
   }
 
+  bool brings_back = false;
   Roster roster = update(*store, pool.settings, [&](Roster& newest) {
     if (options.if_version && newest.version() != *options.if_version) {
       throw InputError(
@@ -121,10 +123,30 @@ void change_map(const Options& options, Change change) {
           !newest.addresses().contains(spare))
         throw InputError(fmt::format("{0} is a spare: give its address, as {0}=HOST:PORT", spare.name()));
     }
+    brings_back = change == Change::kAdd && std::ranges::any_of(nodes, [&](NodeId node) {
+                    const node::Members::Term term = newest.members().of(node);
+                    return node.kind() == NodeKind::kServer && term.is_out && term.since > 0;
+                  });
     apply(newest, options.force ? Change::kRemoveUndrained : change, nodes);
   });
   if (options.wait_s) roster = wait_until_drained(*store, pool.settings, nodes, *options.wait_s);
   print_status(*store, roster);
+  // Reads of etcd never lag.
+  if (brings_back && !exists(options.folder / membership::kEtcdFile)) {
+    fmt::print(
+        "If any upper node reads a copy of this file, copy version {} to each added server before starting "
+        "it.\n",
+        roster.version());
+  }
+}
+
+void advance_map(const Options& options) {
+  const Pool pool(options.folder);
+  const auto store = membership::open_store(options.folder);
+  print_status(*store, update(*store, pool.settings, [&](Roster& newest) {
+    newest.leave_out(pool.book.spares);
+    newest.advance_to(options.known_version);
+  }));
 }
 
 CLI::App* add_verb(CLI::App& pool, Options& options, const std::string& name, const std::string& what,
@@ -171,6 +193,13 @@ void add_pool_commands(CLI::App& app) {
   add_change(Change::kRemove, "remove", "Mark drained servers or sites as gone", " server-4")
       ->add_flag("--force", options->force,
                  "Also one that has not drained: it is dead, or not installed yet");
+
+  CLI::App* advance = add_verb(*pool, *options, "advance",
+                               "Have nodes follow a store that has gone back to an older map", " 17");
+  advance->add_option("VERSION", options->known_version, "The newest that any node has seen")
+      ->required()
+      ->check(CLI::Range(node::MapVersion{0}, std::numeric_limits<node::MapVersion>::max() - 1));
+  advance->callback([options] { advance_map(*options); });
 }
 
 }  // namespace ranpool::cli

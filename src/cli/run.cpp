@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/run_options.h"
 #include "protocol/planted.h"
+#include "rig/launch/deployment.h"
 #include "rig/launch/door.h"
 #include "rig/launch/launcher.h"
 #include "rig/report/report.h"
@@ -45,6 +46,7 @@ void add_run_command(CLI::App& app, ExitStatus& status) {
   command->callback([options, &status] {
     const rig::Scenario scenario = rig::load_playable_scenario(options->run.scenario, options->run.overrides);
     protocol::require_plantable(scenario.settings, false);
+    rig::refuse_map_events(scenario);
     options->launch.capture = options->capture.for_scenario(scenario);
     options->launch.outside = rig::outside_nodes(scenario, options->outside);
     options->run.prepare_out();

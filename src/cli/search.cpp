@@ -64,11 +64,12 @@ void print_totals(const search::Result& result, std::uint64_t first_seed, double
   const search::Coverage& c = result.coverage;
   fmt::print(
       "{} of {} schedules failed, from seed {}, in {:.1f} s: {}.\n"
-      "They had {} events: {} server crashes, {} reboots, {} power cuts, {} finished drains and {} judged "
+      "They had {} events: {} server crashes, {} reboots, {} power cuts, {} finished drains, {} changes of "
+      "the map and {} judged "
       "surges.\n"
       "{} blocks were delivered, {} hedged, {} restored from spools, {} in doubt and {} named as lost.\n",
       result.failures.size(), c.schedules, first_seed, seconds, fmt::join(kinds, ", "), c.events,
-      c.server_crashes, c.reboots, c.power_cuts, c.drains, c.surges_judged, c.blocks_delivered,
+      c.server_crashes, c.reboots, c.power_cuts, c.drains, c.map_changes, c.surges_judged, c.blocks_delivered,
       c.blocks_hedged, c.blocks_restored, c.blocks_in_doubt, c.blocks_named_lost);
 }
 
@@ -126,7 +127,7 @@ void add_search(CLI::App& app, ExitStatus& status) {
     families.emplace(name, static_cast<search::Family>(families.size()));
   command->add_option("--kinds", options.families, "Which schedules to draw; all unless given")
       ->transform(CLI::CheckedTransformer(families).description(""))
-      ->type_name("faults,disasters,surges")
+      ->type_name("faults,disasters,surges,stale")
       ->delimiter(',');
   command->add_flag("--power-cuts", options.power_cuts,
                     "End each schedule with the upper layers stopped and a power cut of every server");

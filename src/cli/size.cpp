@@ -106,18 +106,17 @@ ExitStatus run_size(const Arguments& arguments) {
   const int jobs = arguments.jobs > 0 ? arguments.jobs : default_jobs(scenario);
   fmt::print(
       stderr,
-      "Sizing {} carriers in runs of {:g} s, {} at a time: about 12 steps of {} runs, then {} final ones.\n",
+      "Sizing {} carriers in runs of {:g} s, {} at a time: about 12 steps of {} runs, then {} final ones "
+      "with multicast and without.\n",
       options.carriers, rig::seconds(scenario.duration), jobs, options.search_runs, options.final_runs);
 
   std::vector<sizing::Step> steps;
   options.on_verdict = [&, start = std::chrono::steady_clock::now()](std::string_view step,
                                                                      const sizing::Verdict& verdict) {
     steps.push_back({std::string(step), verdict});
-    fmt::print(
-        stderr, "{:4.0f} s  {:11}  {}: {}\n",
-        std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count(), step,
-        sizing::describe(verdict.size),
-        verdict.held ? fmt::format("holds over {} runs", verdict.runs) : "fails (" + verdict.note + ")");
+    fmt::print(stderr, "{:4.0f} s  {:11}  {}: {}\n",
+               std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count(), step,
+               sizing::describe(verdict.size), sizing::describe(verdict));
   };
   sizing::Runs runs([&](const sizing::Size& size,
                         int run) { return sizing::play(sizing::with_a_loss(scenario, size, run)); },
@@ -176,7 +175,7 @@ void add_size(CLI::App& app, ExitStatus& status) {
       ->capture_default_str();
   command
       ->add_option("--runs", arguments->runs,
-                   "Fresh runs that the answer must hold in; the search's go with it")
+                   "Fresh runs that judge the answer together; the search's go with it")
       ->check(CLI::Range(1, 10'000))
       ->capture_default_str();
   command

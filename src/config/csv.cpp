@@ -41,10 +41,12 @@ bool is_comment(std::string_view row) {
   return row.starts_with('#') && (row.size() == 1 || row[1] < 'A' || row[1] > 'Z');
 }
 
+bool is_word(std::string_view field) { return !field.empty() && !text::number(field); }
+
 }  // namespace
 
-void Csv::fail(std::string_view cause) const {
-  throw InputError(fmt::format("{}:{}: {}", name_, line_, cause));
+void Csv::fail_at(std::int64_t line, std::string_view cause) const {
+  throw InputError(fmt::format("{}:{}: {}", name_, line, cause));
 }
 
 // Adds to `row_`. A line ends in LF, CRLF or CR.
@@ -69,9 +71,12 @@ bool Csv::read_line() {
 }
 
 void Csv::find_header(const std::function<Fields(const Fields&)>& lacks, std::string_view wanted,
-                      std::size_t all) {
+                      std::size_t all, const std::function<std::string(const Fields&)>& fault) {
   std::string nearest;
   std::size_t fewest = all;
+  // The first with the most words. Spaces would make one of any title.
+  std::string likeliest;
+  std::ptrdiff_t most_words = 1;
   while (line_ < kMostTitleLines && read_line()) {
     if (row_.find('\0') != std::string::npos) fail("this is not UTF-8 text; save it as CSV in UTF-8");
     if (row_.starts_with('#')) row_.erase(0, 1);
@@ -83,11 +88,17 @@ void Csv::find_header(const std::function<Fields(const Fields&)>& lacks, std::st
         header_.assign(fields_.begin(), fields_.end());
         return;
       }
+      if (const auto words = std::ranges::count_if(fields_, is_word);
+          fault && separator != ' ' && words > most_words) {
+        most_words = words;
+        likeliest = fmt::format("{}:{}: {}", name_, line_, fault(fields_));
+      }
       if (lacking.size() >= fewest) continue;
       fewest = lacking.size();
       nearest = fmt::format("; line {} needs exactly one of: {}", line_, fmt::join(lacking, ", "));
     }
   }
+  if (!likeliest.empty()) throw InputError(likeliest);
   throw InputError(fmt::format("{}: found no header with {}{}", name_, wanted, nearest));
 }
 

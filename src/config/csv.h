@@ -17,9 +17,9 @@ class Csv {
   Csv(std::istream& in, std::string name) : in_(in), name_(std::move(name)) {}
 
   /// Reads up to the first line for which `lacks` names nothing. `wanted` describes a header, and one that
-  /// lacks `all` is not worth mentioning.
+  /// lacks `all` is not worth mentioning. If there is none, `fault` may say more of the likeliest line.
   void find_header(const std::function<Fields(const Fields&)>& lacks, std::string_view wanted,
-                   std::size_t all);
+                   std::size_t all, const std::function<std::string(const Fields&)>& fault = {});
   /// Goes to the next row that is neither empty nor the header again, as when files are joined.
   /// Rows that begin with `#` are comments, unless `is_data` says otherwise.
   bool next_row(const std::function<bool()>& is_data = {});
@@ -31,7 +31,8 @@ class Csv {
   const Fields& fields() const { return fields_; }
   std::size_t columns() const { return header_.size(); }
   std::int64_t line() const { return line_; }
-  [[noreturn]] void fail(std::string_view cause) const;
+  [[noreturn]] void fail(std::string_view cause) const { fail_at(line_, cause); }
+  [[noreturn]] void fail_at(std::int64_t line, std::string_view cause) const;
 
  private:
   bool append_line();

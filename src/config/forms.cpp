@@ -27,6 +27,40 @@ std::string Cells::write(const Inventory& field) {
   return "|\n  " + boost::replace_all_copy(csv, "\n", "\n  ");
 }
 
+void CellsReading::read(const Value& value, Inventory& field) {
+  SheetReading& reading = field.reading;
+  for (const Value& member : value.members()) {
+    const auto* facts = std::ranges::find(kColumns, member.key(), &ColumnFacts::name);
+    if (facts != kColumns.end()) {
+      reading.headings[facts->column] = member.text();
+    } else if (member.key() == "file") {
+      reading.file = member.text();
+    } else if (member.key() == "left_out") {
+      reading.left_out = member.text();
+    } else if (member.key() == "ignored") {
+      for (const Value& item : member.items()) reading.ignored.push_back(item.text());
+    } else {
+      member.fail("expected a column, file, ignored or left_out");
+    }
+  }
+}
+
+std::string CellsReading::write(const Inventory& field) {
+  if (field.sites.empty()) return "";
+  const SheetReading& reading = field.reading;
+  std::vector<std::string> members;
+  const auto add = [&](std::string_view name, const std::string& value) {
+    if (!value.empty()) members.push_back(fmt::format("{}: {}", name, text::yaml_string(value)));
+  };
+  add("file", reading.file);
+  for (const auto& [column, name, key] : kColumns) add(name, reading.headings[column]);
+  std::vector<std::string> ignored;
+  std::ranges::transform(reading.ignored, std::back_inserter(ignored), text::yaml_string);
+  if (!ignored.empty()) members.push_back(fmt::format("ignored: [{}]", fmt::join(ignored, ", ")));
+  add("left_out", reading.left_out);
+  return fmt::format("{{{}}}", fmt::join(members, ", "));
+}
+
 void TddPattern::read(const Value& value, Tdd& field) {
   field.pattern = value.text();
   for (char& c : field.pattern) c = static_cast<char>(std::toupper(static_cast<unsigned char>(c)));

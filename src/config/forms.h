@@ -130,6 +130,18 @@ struct Cells {
   static std::string write(const Inventory& field);
 };
 
+/// What `cells` is read by. It is never written, since the table is written in the documented columns.
+struct CellsGuide {
+  static void read(const Value& /*value*/, Inventory& /*field*/) {}
+  static std::string write(const Inventory& /*field*/) { return ""; }
+};
+
+/// How the table that `cells` holds as text was once read from a sheet.
+struct CellsReading {
+  static void read(const Value& value, Inventory& field);
+  static std::string write(const Inventory& field);
+};
+
 struct TddPattern {
   static void read(const Value& value, Tdd& field);
   static std::string write(const Tdd& field);

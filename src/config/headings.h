@@ -1,58 +1,48 @@
 #pragma once
 
-#include <array>
-#include <string>
-
 #include "config/csv.h"
+#include "config/sheet.h"
 
 namespace ranpool::config {
 
-/// Which of an inventory's headings means which column. A heading is read only if all of its words are
-/// understood. One that might mean a column that is missing is a doubt, since a default would take its place.
+/// Which of a sheet's headings is which column. A heading is read if the scenario maps it, or if it is one of
+/// the column's names. Any other must be ignored by name: nothing is guessed.
 class Headings {
  public:
-  enum Column : std::uint8_t {
-    kSite,
-    kSiteId,  ///< tells apart two sites of one name
-    kCell,    ///< shows a carrier that is listed twice
-    kBandwidth,
-    kPrbs,
-    kAntennas,
-    kFibre,
-    kUplink,
-    kDownlink,
-    kSpacing,
-    kColumns
-  };
   static constexpr std::size_t kNowhere = std::string_view::npos;
 
-  /// As the docs have it.
-  static std::string_view name(Column column);
+  Headings() = default;
+  Headings(const Csv::Fields& fields, const SheetGuide& guide);
 
-  Headings() { places_.fill(kNowhere); }
-  explicit Headings(const Csv::Fields& fields);
+  /// A title such as "Site list" has the site's name too, but no second heading that is known.
+  bool is_header() const;
+  /// Why the sheet cannot be read under this header, and what to add to the scenario. Empty if it can.
+  std::string fault(const SheetGuide& guide) const;
+  SheetReading reading() const;
 
-  /// What keeps this row from being the header.
-  Csv::Fields lacking() const;
-  /// Empty if there is none.
-  const std::string& doubt() const { return doubt_; }
-  /// The headings that are read, and those that are not.
-  std::string summary() const;
-
-  bool has(Column column) const { return places_[column] != kNowhere; }
-  std::size_t place(Column column) const { return places_[column]; }
+  bool has(Column column) const { return found_[column].place != kNowhere; }
+  std::size_t place(Column column) const { return found_[column].place; }
   /// How many of the heading's unit make one of the column's: 1000 for kHz, and 100 for a percentage.
-  double per_unit(Column column) const { return per_unit_[column]; }
+  double per_unit(Column column) const { return found_[column].per_unit; }
+  /// Whether a value there would be passed over without the scenario's word.
+  bool is_unnamed(std::size_t place) const { return place < uses_.size() && uses_[place] == Use::kUnnamed; }
 
  private:
-  void find(Column column);
-  void look_for_doubt(Column column);
-  bool is_used(std::size_t place) const;
+  enum class Use : std::uint8_t { kUnknown, kUnnamed, kIgnored, kRead };
+  struct Found {
+    std::size_t place = kNowhere;
+    double per_unit = 1;
+  };
+
+  std::vector<std::size_t> places_of(std::string_view heading) const;
+  void take(Column column, std::size_t place);
+  void find_by_name(Column column);
+  std::vector<std::string> with_use(Use use) const;
+  std::string lines_to_paste(const SheetGuide& guide) const;
 
   std::vector<std::string> headings_;
-  std::array<std::size_t, kColumns> places_{};
-  std::array<double, kColumns> per_unit_{};
-  std::string doubt_;
+  std::vector<Use> uses_;
+  ByColumn<Found> found_;
 };
 
 }  // namespace ranpool::config

@@ -8,7 +8,7 @@
 namespace ranpool::config {
 
 std::string Inventory::csv() const {
-  std::string text = "site,prbs,antennas,fibre_km,ul_prb_util,dl_prb_util\n";
+  std::string text(kSavedHeader);
   for (const Site& site : sites) {
     std::string name;
     for (const char c : site.name) name.append(c == '"' ? 2 : 1, c);

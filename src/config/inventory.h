@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "config/sheet.h"
 #include "config/tdd.h"
 
 namespace ranpool::config {
@@ -16,6 +17,9 @@ using Loads = std::array<double, 2>;
 
 /// A real network's sites and carriers, from the key `cells`. Empty where all sites are alike.
 struct Inventory {
+  /// Of `csv()`.
+  static constexpr std::string_view kSavedHeader = "site,prbs,antennas,fibre_km,ul_prb_util,dl_prb_util\n";
+
   struct Carrier {
     int prbs = 0;
     int antennas = 1;
@@ -28,7 +32,7 @@ struct Inventory {
   };
 
   std::vector<Site> sites;  ///< in the order of their first rows
-  std::string reading;      ///< how the file was understood: its columns, and the rows that were left out
+  SheetReading reading;
 
   /// Over all PRBs of that direction.
   double utilisation(Direction direction) const;
@@ -39,7 +43,7 @@ struct Inventory {
 /// `bytes` are a CSV file's, called `name`. What it leaves out is the deployment's, or in `loads`. Throws
 /// InputError.
 Inventory read_inventory(const std::string& bytes, const std::string& name, const Deployment& deployment,
-                         Loads loads);
+                         Loads loads, const SheetGuide& guide = {});
 
 /// Sets the sizes that follow from the deployment's inventory. Every site gets numbers for as many
 /// carriers as the largest has, and those that it lacks have no PRBs.

@@ -11,8 +11,7 @@
 namespace ranpool::config {
 namespace {
 
-using enum Headings::Column;
-using Column = Headings::Column;
+using enum Column;
 
 constexpr int kMostSites = 10'000;
 constexpr int kFewestPrbs = 4;
@@ -38,26 +37,45 @@ constexpr std::array<std::string_view, 12> kTotals = {"total",     "totals",    
                                                       "sub total", "sum",       "average",     "avg",
                                                       "mean",      "all sites", "summe",       "gesamt"};
 
-/// `Total`, `Total:`, `Total (12 cells)` or `Total 12 Records`, but not `Total Garage` or `Total 12`.
+/// `12 records`, `(12 cells)` or `all sites`.
+bool is_a_count(std::string_view words) {
+  if (words.starts_with('(') && words.ends_with(')')) words = words.substr(1, words.size() - 2);
+  const std::size_t space = words.find(' ');
+  if (space == std::string_view::npos) return false;
+  const std::string_view number = words.substr(0, space);
+  std::string_view unit = words.substr(space + 1);
+  if (unit.ends_with('s')) unit.remove_suffix(1);
+  return (number == "all" || number.find_first_not_of("0123456789,.") == std::string_view::npos) &&
+         std::ranges::count(std::array{"record", "row", "cell", "site", "carrier"}, unit) > 0;
+}
+
+/// `Total`, `Total:`, `Total (12 cells)` or `Total 12 Records`, but not `Total Garage` or `Summer Row`.
 bool names_a_total(std::string_view field) {
   const std::string label = text::lower(text::one_line(field));
   return std::ranges::any_of(kTotals, [&](std::string_view word) {
     if (!label.starts_with(word)) return false;
     const std::string_view rest = text::trimmed(std::string_view(label).substr(word.size()));
-    return rest.empty() || rest.starts_with(':') ||
-           std::ranges::any_of(std::array{" record", " row", " cell", " site", " carrier"},
-                               [&](const char* unit) { return rest.find(unit) != std::string_view::npos; });
+    return rest.empty() || rest.starts_with(':') || is_a_count(rest);
   });
 }
 
 class InventoryCsv {
  public:
-  InventoryCsv(const std::string& bytes, const std::string& name, const Deployment& deployment, Loads loads)
-      : deployment_(deployment), loads_(loads), in_(text::as_utf8(bytes)), csv_(in_, name) {
+  InventoryCsv(const std::string& bytes, const std::string& name, const Deployment& deployment, Loads loads,
+               const SheetGuide& guide)
+      : deployment_(deployment),
+        loads_(loads),
+        guide_(guide),
+        is_saved_(bytes.starts_with(std::string(Inventory::kSavedHeader) + '"')),
+        in_(text::as_utf8(bytes)),
+        csv_(in_, name) {
     csv_.find_header(
-        [this](const Csv::Fields& fields) { return (headings_ = Headings(fields)).lacking(); },
-        "the column site, and any of bandwidth_mhz, prbs, antennas, fibre_km, ul_prb_util, dl_prb_util", 2);
-    if (!headings_.doubt().empty()) csv_.fail(headings_.doubt());
+        [this](const Csv::Fields& fields) {
+          return (headings_ = Headings(fields, guide_)).is_header() ? Csv::Fields() : Csv::Fields{"site"};
+        },
+        "the column site, and any of bandwidth_mhz, prbs, antennas, fibre_km, ul_prb_util, dl_prb_util", 1,
+        [this](const Csv::Fields& /*fields*/) { return headings_.fault(guide_); });
+    if (const std::string fault = headings_.fault(guide_); !fault.empty()) csv_.fail(fault);
   }
 
   Inventory read() {
@@ -65,26 +83,43 @@ class InventoryCsv {
       is_total() ? totals_.push_back(csv_.line()) : add_row();
     }
     if (inventory_.sites.empty()) csv_.fail("there are no rows under the header");
-    for (Inventory::Site& site : inventory_.sites) {
-      if (site.fibre_delay < 0) site.fibre_delay = deployment_.settings.fibre_delay;
+    for (std::size_t site = 0; site < keys_.size(); ++site) {
+      Nanos& delay = inventory_.sites[site].fibre_delay;
+      if (delay >= 0) continue;
+      require_stated(kFibre, keys_[site].line);
+      delay = deployment_.settings.fibre_delay;
     }
     tell_namesakes_apart();
-    inventory_.reading = headings_.summary();
+    inventory_.reading = headings_.reading();
     note_left_out("totals", totals_);
     note_left_out("comments", comments_);
     return std::move(inventory_);
   }
 
  private:
+  /// A site as its first row has it.
   struct Key {
     std::string name;
     std::string id;
-    auto operator<=>(const Key&) const = default;
+    std::int64_t line = 0;
   };
+
+  /// Earlier releases told names apart by their case, and saved them so.
+  std::string folded(const std::string& name) const { return is_saved_ ? name : text::lower(name); }
 
   std::string_view field(Column column) const { return csv_.field(headings_.place(column)); }
   [[noreturn]] void fail(Column column, std::string_view cause) const {
-    csv_.fail(fmt::format("{} is {}, {}", Headings::name(column), text::quote(field(column)), cause));
+    csv_.fail(fmt::format("{} is {}, {}", facts_of(column).name, text::quote(field(column)), cause));
+  }
+
+  /// For a value that is empty. A default would take its place unseen.
+  void require_stated(Column column, std::int64_t line) const {
+    if (!headings_.has(column) || guide_.stated[column]) return;
+    const ColumnFacts& facts = facts_of(column);
+    csv_.fail_at(line,
+                 fmt::format("{} is empty: fill it in, {}or put {} in cells_ignore", facts.name,
+                             facts.key.empty() ? "" : fmt::format("give {} in the scenario, ", facts.key),
+                             text::quote(headings_.reading().headings[column])));
   }
 
   bool has_values() const {
@@ -112,16 +147,17 @@ class InventoryCsv {
   void note_left_out(std::string_view what, std::span<const std::int64_t> lines) {
     constexpr std::size_t kMostShown = 10;
     if (lines.empty()) return;
-    inventory_.reading += fmt::format(" Left out as {}: line {}{}.", what,
-                                      fmt::join(lines.first(std::min(lines.size(), kMostShown)), ", "),
-                                      lines.size() > kMostShown ? " and more" : "");
+    std::string& left_out = inventory_.reading.left_out;
+    left_out += fmt::format("{}Left out as {}: line {}{}.", left_out.empty() ? "" : " ", what,
+                            fmt::join(lines.first(std::min(lines.size(), kMostShown)), ", "),
+                            lines.size() > kMostShown ? " and more" : "");
   }
 
   void tell_namesakes_apart() {
-    std::map<std::string_view, int> bearers;
-    for (const Key& key : keys_) ++bearers[key.name];
+    std::map<std::string, int> bearers;
+    for (const Key& key : keys_) ++bearers[folded(key.name)];
     for (std::size_t site = 0; site < keys_.size(); ++site) {
-      if (bearers[keys_[site].name] > 1) inventory_.sites[site].name += " (" + keys_[site].id + ")";
+      if (bearers[folded(keys_[site].name)] > 1) inventory_.sites[site].name += " (" + keys_[site].id + ")";
     }
   }
 
@@ -143,12 +179,14 @@ class InventoryCsv {
   }
 
   int prbs() const {
+    if (field(kSpacing).empty()) require_stated(kSpacing, csv_.line());
     if (number(kSpacing, "khz").value_or(30) != 30)
       fail(kSpacing, "but the pool serves only 30 kHz carriers");
     const std::optional<double> stated = number(kPrbs);
     if (stated && (*stated < kFewestPrbs || *stated > phy::kMaxPrbs || *stated != std::floor(*stated)))
       fail(kPrbs, fmt::format("but a carrier has a whole number from {} to {}", kFewestPrbs, phy::kMaxPrbs));
     const std::optional<double> mhz = number(kBandwidth, "mhz");
+    if (!mhz && !stated) require_stated(headings_.has(kPrbs) ? kPrbs : kBandwidth, csv_.line());
     if (!mhz) return static_cast<int>(stated.value_or(deployment_.settings.prbs));
     const auto* known = std::ranges::find(kBandwidths, *mhz, &std::pair<int, int>::first);
     if (known == kBandwidths.end())
@@ -161,6 +199,7 @@ class InventoryCsv {
   }
 
   int antennas() const {
+    if (field(kAntennas).empty()) require_stated(kAntennas, csv_.line());
     const double count = number(kAntennas).value_or(deployment_.settings.phy.antennas);
     if (count != 1 && count != 2 && count != 4)
       fail(kAntennas,
@@ -171,6 +210,7 @@ class InventoryCsv {
   double utilisation(Column column, Direction direction) const {
     const double slots = deployment_.tdd.share(direction);
     const std::optional<double> value = number(column, "%");
+    if (!value) require_stated(column, csv_.line());
     if (!value) return slots > 0 ? std::min(loads_.at(static_cast<std::size_t>(direction)) / slots, 1.0) : 0;
     if (*value > 1) fail(column, "but it is a share up to 1, or a percentage with its sign up to 100%");
     return *value;
@@ -180,7 +220,10 @@ class InventoryCsv {
   bool continues_last_site(const Key& key) {
     if (keys_.empty()) return false;
     const Key& last = keys_[last_];
-    if ((!key.id.empty() && key.id != last.id) || (!key.name.empty() && key.name != last.name)) return false;
+    const auto differs = [this](const std::string& own, const std::string& above) {
+      return !own.empty() && folded(own) != folded(above);
+    };
+    if (differs(key.id, last.id) || differs(key.name, last.name)) return false;
     if (!key.name.empty() || !key.id.empty()) return repeats_names_ = true;
     if (repeats_names_ || !has_values()) {
       csv_.fail(
@@ -190,29 +233,45 @@ class InventoryCsv {
     return true;
   }
 
+  /// Its key is its id where the sheet has that column, and otherwise its name.
   Inventory::Site& site() {
-    Key key{text::one_line(field(kSite)), text::one_line(field(kSiteId))};
+    Key key{text::one_line(field(kSite)), text::one_line(field(kSiteId)), csv_.line()};
     if (continues_last_site(key)) return inventory_.sites[last_];
-    if (key.name.empty()) key.name = key.id;
-    if (key.name.empty()) csv_.fail("the row has no site");
-    const auto [entry, is_new] = numbers_.try_emplace(key, inventory_.sites.size());
+    if (key.name.empty() && key.id.empty()) csv_.fail("the row has no site");
+    if (key.id.empty()) require_stated(kSiteId, csv_.line());
+    const auto [entry, is_new] =
+        numbers_.try_emplace(folded(key.id.empty() ? key.name : key.id), inventory_.sites.size());
     if (is_new && numbers_.size() > kMostSites) csv_.fail(fmt::format("there are over {} sites", kMostSites));
     if (is_new) {
+      if (key.name.empty()) key.name = key.id;
       inventory_.sites.push_back({key.name, -1, {}});
-      keys_.push_back(std::move(key));
+      keys_.push_back(key);
     }
-    return inventory_.sites[last_ = entry->second];
+    const Key& first = keys_[last_ = entry->second];
+    if (!key.name.empty() && folded(key.name) != folded(first.name)) {
+      fail(kSite, fmt::format("but line {} calls the site with site_id {} {}: give it one name", first.line,
+                              text::quote(first.id), text::quote(first.name)));
+    }
+    return inventory_.sites[last_];
   }
 
-  /// An export with a row for each hour would otherwise multiply the carriers. A sector's name may stand for
-  /// carriers of several widths.
+  /// An export with a row for each hour would otherwise multiply the carriers.
   void refuse_repeated_cell() {
-    if (field(kCell).empty()) return;
-    const auto [first, is_new] = cells_.try_emplace({last_, std::string(field(kCell)), prbs()}, csv_.line());
+    const Column key = headings_.has(kCellId) ? kCellId : kCell;
+    if (field(key).empty()) return require_stated(key, csv_.line());
+    const auto [first, is_new] = cells_.try_emplace({last_, folded(text::one_line(field(key)))}, csv_.line());
     if (!is_new) {
-      fail(kCell, fmt::format("as in line {}: give each carrier one row and a name of its own, and two sites "
-                              "of one name a site_id",
-                              first->second));
+      fail(key, fmt::format("as in line {}: give each carrier one row and a name of its own, and two sites "
+                            "of one name a site_id",
+                            first->second));
+    }
+  }
+
+  void refuse_unnamed_values() const {
+    for (std::size_t place = 0; place < csv_.fields().size(); ++place) {
+      if (!headings_.is_unnamed(place) || csv_.field(place).empty()) continue;
+      csv_.fail(fmt::format(R"(column {} has {} under no heading: give it one, or put "" in cells_ignore)",
+                            place + 1, text::quote(csv_.field(place))));
     }
   }
 
@@ -221,6 +280,7 @@ class InventoryCsv {
       if (csv_.is_only(headings_.place(column)))
         fail(column, "and the row has nothing else: if it is a note, start it with '# '");
     }
+    refuse_unnamed_values();
     Inventory::Site& of = site();
     refuse_repeated_cell();
     if (of.carriers.size() == protocol::Settings::kMaxCarriersPerSite) {
@@ -241,13 +301,15 @@ class InventoryCsv {
 
   const Deployment& deployment_;
   Loads loads_;
+  const SheetGuide& guide_;
+  bool is_saved_;
   std::istringstream in_;
   Csv csv_;
   Headings headings_;
   Inventory inventory_;
   std::vector<Key> keys_;  ///< by site
-  std::map<Key, std::size_t> numbers_;
-  std::map<std::tuple<std::size_t, std::string, int>, std::int64_t> cells_;
+  std::map<std::string, std::size_t> numbers_;
+  std::map<std::pair<std::size_t, std::string>, std::int64_t> cells_;
   std::vector<std::int64_t> totals_;
   std::vector<std::int64_t> comments_;
   bool repeats_names_ = false;  ///< so the file has no merged cells
@@ -257,8 +319,8 @@ class InventoryCsv {
 }  // namespace
 
 Inventory read_inventory(const std::string& bytes, const std::string& name, const Deployment& deployment,
-                         Loads loads) {
-  return InventoryCsv(bytes, name, deployment, loads).read();
+                         Loads loads, const SheetGuide& guide) {
+  return InventoryCsv(bytes, name, deployment, loads, guide).read();
 }
 
 }  // namespace ranpool::config

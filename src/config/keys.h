@@ -17,6 +17,8 @@ void pool_keys(D& s, const Key& key) {
   key("sites", pool.sites, Whole{1, 10'000});
   key("carriers_per_site", pool.carriers_per_site, Whole{1, protocol::Settings::kMaxCarriersPerSite});
   key("cells", s.inventory, Cells{});
+  for (const ColumnFacts& column : kColumns) key(heading_key(column), s.inventory, CellsGuide{});
+  key("cells_ignore", s.inventory, CellsGuide{});
   key("carrier.prbs", pool.prbs, Whole{4, phy::kMaxPrbs});
   key("carrier.users", pool.users_per_carrier, Whole{1, 4096});
   key("carrier.antennas", pool.phy.antennas, Antennas{});

@@ -15,6 +15,22 @@ namespace fs = std::filesystem;
 constexpr std::size_t kLargestFile = std::size_t{4} << 20;
 constexpr int kSitesPerUpper = 60;
 
+SheetGuide guide_in(const Values& values) {
+  const auto given = [&](std::string_view key) {
+    const auto found = values.find(key);
+    return found == values.end() || found->second.is_empty() ? nullptr : &found->second;
+  };
+  SheetGuide guide;
+  if (const Value* ignored = given("cells_ignore")) {
+    for (const Value& heading : ignored->items()) guide.ignored.push_back(heading.text());
+  }
+  for (const ColumnFacts& facts : kColumns) {
+    if (const Value* heading = given(heading_key(facts))) guide.headings[facts.column] = heading->text();
+    guide.stated[facts.column] = given(facts.key) != nullptr;
+  }
+  return guide;
+}
+
 void read_cells(const Values& values, const fs::path& folder, Deployment& deployment, Loads loads) {
   const auto written = values.find("cells");
   if (written == values.end() || written->second.is_empty() || written->second.word() == "none") return;
@@ -23,9 +39,16 @@ void read_cells(const Values& values, const fs::path& folder, Deployment& deploy
   fs::path file = text;
   if (!is_table) find_file(written->second, folder, file);
   const protocol::Settings before = deployment.settings;
-  deployment.inventory =
-      is_table ? read_inventory(text, written->second.place() + ": cells", deployment, loads)
-               : read_inventory(read_file(file, "table of cells"), file.string(), deployment, loads);
+  const SheetGuide guide = guide_in(values);
+  Inventory& inventory = deployment.inventory;
+  if (is_table) {
+    const SheetReading saved = inventory.reading;
+    inventory = read_inventory(text, written->second.place() + ": cells", deployment, loads, guide);
+    if (!saved.headings[Column::kSite].empty() && written->second.from_file()) inventory.reading = saved;
+  } else {
+    inventory = read_inventory(read_file(file, "table of cells"), file.string(), deployment, loads, guide);
+    inventory.reading.file = text::as_utf8(file.filename());
+  }
   size_by_inventory(deployment);
   const protocol::Settings& settings = deployment.settings;
   for (const auto& [key, differs] :
@@ -36,14 +59,13 @@ void read_cells(const Values& values, const fs::path& folder, Deployment& deploy
   }
   if (!is_table) {
     fmt::print(stderr, "ranpool: {}: {} carriers at {} sites. {}\n", file.string(), settings.real_carriers(),
-               settings.sites, deployment.inventory.reading);
+               settings.sites, inventory.reading.text());
   }
   const auto has_fewer = [&](const Inventory::Site& site) {
     return std::ranges::min(site.carriers, {}, &Inventory::Carrier::antennas).antennas <
            settings.phy.antennas;
   };
-  if (const auto fewer = std::ranges::count_if(deployment.inventory.sites, has_fewer);
-      fewer > 0 && !is_table) {
+  if (const auto fewer = std::ranges::count_if(inventory.sites, has_fewer); fewer > 0 && !is_table) {
     fmt::print(
         stderr,
         "ranpool: {}: a pool has one number of antennas, so {} sites with fewer are played with {}, which "

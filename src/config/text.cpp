@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <iconv.h>
+#include <yaml-cpp/emitter.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
@@ -17,14 +18,6 @@ constexpr std::size_t kLongestQuote = 60;
 
 std::string_view last_part(std::string_view path) { return path.substr(path.rfind('.') + 1); }
 
-/// Small for a misspelling, for a name without its unit, and for a right key in the wrong section.
-std::size_t unlikeness(std::string_view typed, std::string_view name) {
-  if (typed.size() >= 3 && name.starts_with(typed)) return 1;
-  return std::min(edit_distance(typed, name), edit_distance(last_part(typed), last_part(name)) + 2);
-}
-
-}  // namespace
-
 std::size_t edit_distance(std::string_view a, std::string_view b) {
   std::vector<std::size_t> row(b.size() + 1);
   std::iota(row.begin(), row.end(), 0);
@@ -38,6 +31,14 @@ std::size_t edit_distance(std::string_view a, std::string_view b) {
   }
   return row.back();
 }
+
+/// Small for a misspelling, for a name without its unit, and for a right key in the wrong section.
+std::size_t unlikeness(std::string_view typed, std::string_view name) {
+  if (typed.size() >= 3 && name.starts_with(typed)) return 1;
+  return std::min(edit_distance(typed, name), edit_distance(last_part(typed), last_part(name)) + 2);
+}
+
+}  // namespace
 
 std::string_view trimmed(std::string_view text) {
   const auto blank = [](char c) { return c == ' ' || c == '\t' || c == '\r' || c == '\n'; };
@@ -94,6 +95,12 @@ std::string quote(std::string_view text) {
   std::ranges::replace_if(
       shown, [](unsigned char c) { return c < ' '; }, '?');
   return fmt::format("'{}{}'", shown, text.size() > kLongestQuote ? "..." : "");
+}
+
+std::string yaml_string(const std::string& text) {
+  YAML::Emitter out;
+  out << YAML::DoubleQuoted << text;
+  return out.c_str();
 }
 
 std::string suggestion(std::string_view name, std::span<const std::string> names) {

@@ -8,7 +8,6 @@
 /// Reading what people type, for scenarios and traces alike.
 namespace ranpool::config::text {
 
-std::size_t edit_distance(std::string_view a, std::string_view b);
 std::string_view trimmed(std::string_view text);
 std::string lower(std::string_view text);
 /// The whole text as a finite decimal number.
@@ -19,6 +18,8 @@ std::string as_utf8(const std::string& bytes);
 std::string one_line(std::string_view field);
 /// In quotes, cut short and free of control characters, for a message.
 std::string quote(std::string_view text);
+/// In double quotes, so that YAML reads it back the same.
+std::string yaml_string(const std::string& text);
 /// "did you mean X?" if one of `names` is close to `name`, and otherwise the list of them.
 std::string suggestion(std::string_view name, std::span<const std::string> names);
 

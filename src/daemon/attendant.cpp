@@ -106,8 +106,8 @@ void Attendant::tell_of_start() {
       fmt::format("{}{} is up in life {} on {}, at air time {:.3f} s, with version {} and fingerprint {:08x}",
                   process.nodes.front().name(), others == 0 ? "" : fmt::format(" with {} more", others),
                   process.memory.ring(process.nodes.front()).life(), process.sockets.front().address().text(),
-                  static_cast<double>(started_) / 1e9, ops::version(),
-                  protocol::fingerprint_of(process.deployment.settings)));
+                  static_cast<double>(process.memory.air_time(process.nodes.front(), timebase_)) / 1e9,
+                  ops::version(), protocol::fingerprint_of(process.deployment.settings)));
   if (!process.state.note.empty())
     monitor_.log(process.state.saved ? spdlog::level::warn : spdlog::level::err, process.state.note);
   for (const NodeId node : process.nodes)
@@ -115,9 +115,9 @@ void Attendant::tell_of_start() {
 }
 
 void Attendant::look_after(bool stopped) {
-  for (const ops::Notice& notice : network_->look(timebase_.now() >= 0))
-    monitor_.log(notice.level, notice.text);
-  if (timebase_.now() >= process_.deployment.duration && !std::exchange(told_of_end_, true)) {
+  const Nanos now = process_.memory.air_time(process_.nodes.front(), timebase_);
+  for (const ops::Notice& notice : network_->look(now >= 0)) monitor_.log(notice.level, notice.text);
+  if (now >= process_.deployment.duration && !std::exchange(told_of_end_, true)) {
     monitor_.log(spdlog::level::warn,
                  "new traffic has ended: it was to last " + describe_duration(process_.deployment));
   }
@@ -134,9 +134,10 @@ void Attendant::look_after(bool stopped) {
 void Attendant::finish() {
   saving_.reset();
   archivist_.finish();
-  monitor_.log(spdlog::level::info,
-               fmt::format("{} has stopped, at air time {:.3f} s", process_.nodes.front().name(),
-                           static_cast<double>(timebase_.now()) / 1e9));
+  monitor_.log(
+      spdlog::level::info,
+      fmt::format("{} has stopped, at air time {:.3f} s", process_.nodes.front().name(),
+                  static_cast<double>(process_.memory.air_time(process_.nodes.front(), timebase_)) / 1e9));
 }
 
 std::map<std::string, std::int64_t> Attendant::counters() const {

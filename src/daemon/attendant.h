@@ -34,6 +34,7 @@ class Attendant {
     const StateFile& state;
     ops::NetworkWatch::Subject network;
     live::Routes& routes;
+    node::KnownMap& known_map;
   };
 
   /// Metrics are served over TCP, at the address and port number of the process's first socket.
@@ -59,8 +60,9 @@ class Attendant {
   std::map<std::string, std::int64_t> counters_at_start_;
   std::size_t joined_ = 0;
   ops::Monitor monitor_;
-  membership::Follower follower_ = follow_map(
-      process_.deployment.settings, process_.options.folder, process_.memory, process_.nodes, monitor_,
+  membership::FollowerThread follower_ = follow_map(
+      process_.deployment.settings, process_.options.folder, process_.memory, process_.nodes,
+      process_.known_map, monitor_,
       [this](const membership::Roster& roster) {
         welcome(roster);
         publish_spares(roster);

@@ -18,7 +18,7 @@ Lingering::Lingering(const std::atomic<bool>& asked, const NodeMemory& memory,
                      std::function<void()> on_asked)
     : stop_(asked.load()), memory_(memory), nodes_(nodes), timebase_(timebase) {
   thread_ = std::jthread([this, &asked, on_asked = std::move(on_asked)](const std::stop_token& ended) {
-    for (; !asked && !ended.stop_requested(); live::sleep_for(kLook)) is_quiet(timebase_.now());
+    for (; !asked && !ended.stop_requested(); live::sleep_for(kLook)) is_quiet();
     if (asked) on_asked();
     linger(ended);
     stop_ = true;
@@ -31,20 +31,28 @@ Lingering::~Lingering() {
 }
 
 void Lingering::linger(const std::stop_token& ended) {
+  bar_sites();
+  const live::WallNanos end = live::wall_now() + std::min(timebase_.wall_span(kLongest), kLongestOnTheWall);
+  while (!ended.stop_requested() && live::wall_now() < end && !is_quiet()) {
+    live::sleep_for(kLook);
+    // A pool map that arrives now, such as a restarted site's first, orders the site to serve.
+    bar_sites();
+  }
+}
+
+void Lingering::bar_sites() {
   for (const NodeId node : nodes_) {
     node::Duty& duty = memory_.control(node).duty;
     if (node.kind() != NodeKind::kSite || duty.is_leaving()) continue;
     duty.set_leaving(true);
-    barred_.push_back(&duty);
+    barred_.insert(&duty);
   }
-  const live::WallNanos end = live::wall_now() + std::min(timebase_.wall_span(kLongest), kLongestOnTheWall);
-  while (!ended.stop_requested() && live::wall_now() < end && !is_quiet(timebase_.now()))
-    live::sleep_for(kLook);
 }
 
-bool Lingering::is_quiet(Nanos now) {
-  if (now < 0) return true;
+bool Lingering::is_quiet() {
   const NodeId first = nodes_.front();
+  if (memory_.air_time(first, timebase_) < 0) return true;
+  const Nanos now = timebase_.now();
   if (first.kind() == NodeKind::kSite) {
     return std::ranges::all_of(nodes_, [&](NodeId site) {
       return memory_.control(site).duty.has_left() || memory_.counters(site).get(Counter::joining) > 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <thread>
 
 #include "daemon/state/node_memory.h"
@@ -27,14 +28,15 @@ class Lingering {
 
  private:
   void linger(const std::stop_token& ended);
-  bool is_quiet(Nanos now);
+  void bar_sites();
+  bool is_quiet();
 
   // Every polling core reads it.
   alignas(64) std::atomic<bool> stop_ = false;
   alignas(64) const NodeMemory& memory_;
   const std::vector<NodeId>& nodes_;
   live::Timebase timebase_;
-  std::vector<node::Duty*> barred_;
+  std::set<node::Duty*> barred_;
   std::int64_t work_ = -1;
   Nanos last_work_ = 0;
   std::jthread thread_;

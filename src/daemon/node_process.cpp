@@ -83,11 +83,13 @@ std::vector<live::NodeSetup> NodeProcess::setups() {
     all.push_back(
         {node, life - memory_.control(node).lives_forgotten,
          &recorders_.emplace_back(memory_.ring(node), life), &memory_.counters(node),
-         &memory_.control(node).clock_offset,
          [this, node](node::Host& host) { return role_.make_node(node, host, memory_.surviving(node)); },
          &senders_});
     all.back().duty = [this](NodeId of) -> node::Duty& { return memory_.control(of).duty; };
+    all.back().known_map = &known_map_;
     all.back().disk = disk_.get();
+    all.back().clock = &memory_.control(node).clock;
+    if (options_.supervised) all.back().played_steps = &memory_.control(node).clock_offset;
   }
   return all;
 }
@@ -118,11 +120,14 @@ void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
                            live::yield_to_others(10);
                          return make();
                        }).get();
-  if (options_.supervised) return runtime.run(wait_for_start(runtime), stop_);
+  if (options_.supervised) {
+    const auto follower = follow_map_supervised(deployment_.settings, options_.folder, known_map_);
+    return runtime.run(wait_for_start(runtime), stop_);
+  }
   // Its threads keep off the polling cores, if the process has others.
   if (options_.polls && cpus_.size() > threads()) live::run_on({cpus_.back()});
   Attendant attendant({role_, deployment_, book_, memory_, senders_, nodes_, attachment_->sockets(), options_,
-                       state_, attachment_->to_watch(), attachment_->routes()});
+                       state_, attachment_->to_watch(), attachment_->routes(), known_map_});
   {
     const live::Timebase timebase = wait_for_start(runtime);
     const Lingering lingering(stop_, memory_, nodes_, timebase, [&] { attendant.note_stop_asked(); });
@@ -141,9 +146,15 @@ live::Timebase NodeProcess::wait_for_start(const Runtime& runtime) {
     // What was sent to a dead node is lost.
     runtime.discard();
     attachment_->discard();
-    return timebase.wall_until(options_.supervised ? control.start_at.load() : kStartByHand, kGatePoll);
+    if (options_.supervised) return timebase.wall_until(control.start_at, kGatePoll);
+    const Nanos left = kStartByHand - memory_.air_time(nodes_.front(), timebase);
+    return timebase.wall_until(timebase.now() + left, kGatePoll);
   };
   for (live::WallNanos wait = wait_left(); wait > 0 && !stop_; wait = wait_left()) live::sleep_for(wait);
+  // The launcher has given all of its nodes one epoch on one host.
+  if (options_.supervised && life == 1) {
+    for (const NodeId node : nodes_) memory_.control(node).clock.set(timebase.steady_lead(), 0);
+  }
   control.started_at = timebase.now();
   control.started = life;
   return timebase;

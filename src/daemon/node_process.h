@@ -55,6 +55,7 @@ class NodeProcess {
   std::vector<int> cpus_;
   std::deque<history::RingRecorder> recorders_;
   live::Senders senders_;
+  node::KnownMap known_map_{book_.spares};
   std::unique_ptr<live::FileDisk> disk_;
 };
 

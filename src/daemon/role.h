@@ -19,6 +19,8 @@ class Role {
 
   /// Of what outlives the node's crashes.
   virtual std::size_t surviving_bytes(NodeId /*node*/) const { return 0; }
+  /// What the last release had, if that was less. It is kept as the start, and zeros follow.
+  virtual std::size_t released_surviving_bytes(NodeId node) const { return surviving_bytes(node); }
   /// Leaves in `surviving` what outlives the node's host too.
   virtual void after_reboot(NodeId /*node*/, MutableBytes /*surviving*/) const {}
   /// Further parts of the state.

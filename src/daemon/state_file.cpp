@@ -72,10 +72,13 @@ std::vector<Need> needs_of(const Role& role, const live::AddressBook& book) {
 }
 
 // It may hold the last copy of a block, and the configuration may be the mistake.
-void refuse_other_sizes(const PartTable& table, std::span<const Need> needs, const fs::path& path) {
+void refuse_other_sizes(const PartTable& table, const Role& role, std::span<const Need> needs,
+                        const fs::path& path) {
   for (const auto& [node, part, size] : needs) {
     const auto found = table.find(node, part);
-    if (part != Part::kSurviving || !found || found->size == size) continue;
+    if (part != Part::kSurviving || !found || found->size == size ||
+        found->size == role.released_surviving_bytes(node))
+      continue;
     throw InputError(fmt::format(
         "{} is of this pool, but {} then had other sizes, or was another program. Put the scenario back, or "
         "stop the nodes that use the file and remove it, which is as a reboot",
@@ -83,9 +86,10 @@ void refuse_other_sizes(const PartTable& table, std::span<const Need> needs, con
   }
 }
 
-void take_room(const live::Descriptor& file, std::span<const Need> needs, const fs::path& path) {
+void take_room(const live::Descriptor& file, const Role& role, std::span<const Need> needs,
+               const fs::path& path) {
   PartTable table(file);
-  refuse_other_sizes(table, needs, path);
+  refuse_other_sizes(table, role, needs, path);
   for (const Need& need : needs) {
     const auto [offset, size] = provide(table, need);
     if (size == 0) continue;
@@ -140,13 +144,13 @@ StateFile open_state(const Role& role, const live::AddressBook& book) {
     if (not_made) throw std::system_error(not_made, "cannot make " + folder_of(options).string());
     state.file = open_or_throw(path, O_RDWR | O_CREAT);
     if (!found.usable) stamp_for(path, book.epoch).write_to(state.file);
-    take_room(state.file, needs, path);
+    take_room(state.file, role, needs, path);
   } catch (const std::system_error& error) {
     if (!is_lack_of_room(error)) throw;
     state = {live::Descriptor(live::checked(memfd_create("ranpool-state", MFD_CLOEXEC), "memfd_create")),
              false, true,
              fmt::format("{}. Running without it, so a crash will be as a reboot", error.what())};
-    take_room(state.file, needs, path);
+    take_room(state.file, role, needs, path);
   }
   return state;
 }
@@ -179,7 +183,7 @@ std::string describe_state(const Role& role, const live::AddressBook& book) {
   if (found.usable) {
     const live::Descriptor file = open_or_throw(path, O_RDONLY);
     const PartTable table(file);
-    refuse_other_sizes(table, needs, path);
+    refuse_other_sizes(table, role, needs, path);
     if (table.find(role.options.node, Part::kSurviving)) return path.string() + ", from its last life";
   }
 

@@ -25,6 +25,7 @@ struct Attempt {
   std::uint8_t transmission = 0;
   bool first_offer = false;  ///< the block had never been planned before
   bool first_try = false;    ///< no earlier attempt of the block had failed
+  bool gives_up = false;     ///< it failed, and the MAC will never plan the block again
 };
 
 /// Server: it has the block in memory, and keeps it until the upper layers confirm it.
@@ -33,6 +34,28 @@ struct Hold {
   Seq seq = 0;
   std::uint64_t digest = 0;
   Nanos t = 0;
+};
+
+/// Server: it sends the attempt's ACK. With the Holds, this shows two copies before the ACK on no clock.
+struct Acknowledge {
+  Slot slot = 0;
+  UserId user = 0;
+  Seq seq = 0;
+  NodeId heard_from;  ///< a server whose copy or receipt of the block had arrived, or nobody
+};
+
+/// A site sends the report of this slot, or its upper node receives it. All that the site recorded before
+/// comes before all that the upper node records after, whatever their clocks say.
+struct Report {
+  std::uint16_t site = 0;
+  std::uint16_t boot = 0;  ///< the low bits of the site's
+  Slot slot = 0;
+  Report() = default;
+  Report(NodeId of, Boot its_boot, Slot its_slot)
+      : site(static_cast<std::uint16_t>(of.index())),
+        boot(static_cast<std::uint16_t>(its_boot)),
+        slot(its_slot) {}
+  auto operator<=>(const Report&) const = default;
 };
 
 /// Server: it queued an attempt that another server had admitted.
@@ -130,6 +153,8 @@ class Recorder {
   virtual ~Recorder() = default;
   virtual void record(const Attempt& event) = 0;
   virtual void record(const Hold& event) = 0;
+  virtual void record(const Acknowledge& event) = 0;
+  virtual void record(const Report& event) = 0;
   virtual void record(const Takeover& event) = 0;
   virtual void record(const Combine& event) = 0;
   virtual void record(const Deliver& event) = 0;

@@ -16,7 +16,7 @@ static_assert(std::endian::native == std::endian::little);
 
 struct FileHeader {
   static constexpr std::array<char, 8> kMagic = {'R', 'A', 'N', 'P', 'H', 'I', 'S', 'T'};
-  static constexpr std::uint16_t kVersion = 3;
+  static constexpr std::uint16_t kVersion = 4;
 
   std::array<char, 8> magic = kMagic;
   std::uint16_t version = kVersion;
@@ -41,7 +41,7 @@ struct Start {
 
 /// A record's kind is its place here.
 using Kinds = std::tuple<StoredAttempt, Hold, Takeover, Combine, Deliver, Submit, Air, Late, Start, Ending,
-                         Gap, Rewind, Forgot>;
+                         Gap, Rewind, Forgot, Acknowledge, Report>;
 
 inline constexpr std::size_t kRecordPrefixBytes = 2;
 inline constexpr std::size_t kMaxRecordBytes = 128;
@@ -53,11 +53,14 @@ void fields(auto& io, StoredAttempt& e) {
              e.first_try, e.clock_offset);
   io.word(e.digest);
   for (Nanos* time : {&e.t, &e.samples_sent, &e.created}) io.time_near(e.slot, *time);
+  io.last_flag(e.gives_up);
 }
 void fields(auto& io, Hold& e) {
   io.numbers(e.user, e.seq, e.t);
   io.word(e.digest);
 }
+void fields(auto& io, Acknowledge& e) { io.numbers(e.slot, e.user, e.seq, e.heard_from); }
+void fields(auto& io, Report& e) { io.numbers(e.site, e.boot, e.slot); }
 void fields(auto& io, Takeover& e) { io.numbers(e.slot, e.user, e.t); }
 void fields(auto& io, Combine& e) { io.numbers(e.slot, e.user, e.seq, e.wanted, e.held); }
 void fields(auto& io, Deliver& e) {

@@ -55,12 +55,12 @@ Piece::Piece(fs::path file) : file_(std::move(file)) {
   const auto front = std::bit_cast<Front>(bytes);
   header_ = front.header;
   if (got < sizeof header_ || header_.magic != FileHeader::kMagic) fail("not a history file");
-  if (header_.version == FileHeader::kVersion) {
+  if (header_.version > kUnsealedVersion && header_.version <= FileHeader::kVersion) {
     if (front.seal.checksum != checksum_of(front)) fail("its header is damaged");
     seal_ = front.seal;
     records_at_ = sizeof front;
   } else if (header_.version != kUnsealedVersion) {
-    fail(fmt::format("history format {}, but this program reads formats {} and {}", header_.version,
+    fail(fmt::format("history format {}, but this program reads formats {} to {}", header_.version,
                      kUnsealedVersion, FileHeader::kVersion));
   }
   const std::uint64_t length = fs::file_size(file_) - records_at_;

@@ -25,6 +25,8 @@ void StreamRecorder::record(const Attempt& event) {
   store(stored);
 }
 void StreamRecorder::record(const Hold& event) { store(in_true_time(event, clock_offset_)); }
+void StreamRecorder::record(const Acknowledge& event) { store(event); }
+void StreamRecorder::record(const Report& event) { store(event); }
 void StreamRecorder::record(const Takeover& event) { store(in_true_time(event, clock_offset_)); }
 void StreamRecorder::record(const Combine& event) { store(event); }
 void StreamRecorder::record(const Deliver& event) { store(in_true_time(event, clock_offset_)); }

@@ -10,6 +10,8 @@ class StreamRecorder : public Recorder {
  public:
   void record(const Attempt& event) final;
   void record(const Hold& event) final;
+  void record(const Acknowledge& event) final;
+  void record(const Report& event) final;
   void record(const Takeover& event) final;
   void record(const Combine& event) final;
   void record(const Deliver& event) final;

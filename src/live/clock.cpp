@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cmath>
+#include <limits>
 
 #if defined(__x86_64__)
 #include <cpuid.h>
@@ -18,7 +20,48 @@ WallNanos ask_host(clockid_t clock) {
   return from_timespec(time);
 }
 
-Instant ask_host() { return {ask_host(CLOCK_REALTIME), ask_host(CLOCK_MONOTONIC)}; }
+/// How far CLOCK_REALTIME is ahead of CLOCK_MONOTONIC. Slewing moves both, so only a step changes it.
+struct Lead {
+  WallNanos value = 0;
+  WallNanos doubt = std::numeric_limits<WallNanos>::max();
+};
+
+// The best of a few, since a thread may be interrupted between two readings.
+Lead measure_lead() {
+  Lead best;
+  for (int tries = 0; tries < 4; ++tries) {
+    const WallNanos before = ask_host(CLOCK_MONOTONIC);
+    const WallNanos wall = ask_host(CLOCK_REALTIME);
+    const WallNanos doubt = (ask_host(CLOCK_MONOTONIC) - before) / 2;
+    if (doubt < best.doubt) best = {wall - before - doubt, doubt};
+  }
+  return best;
+}
+
+// A stamp that is older may be from the other side of a step, if there has been one within a second.
+constexpr WallNanos kDoubtfulAge = 5'000'000;
+
+alignas(64) constinit std::atomic<WallNanos> steps = 0;
+constinit std::atomic<WallNanos> last_step_at = -kWallSecond;
+
+Instant ask_host() {
+  static const Lead first = measure_lead();
+  WallNanos known = steps.load(std::memory_order_relaxed);
+  const auto differs = [&](Lead lead) {
+    return std::abs(lead.value - first.value - known) > kLeastStep + first.doubt + lead.doubt;
+  };
+  const WallNanos wall = ask_host(CLOCK_REALTIME);
+  WallNanos monotonic = ask_host(CLOCK_MONOTONIC);
+  if (differs({wall - monotonic, 0})) {
+    const Lead lead = measure_lead();
+    monotonic = ask_host(CLOCK_MONOTONIC);
+    if (differs(lead)) {
+      last_step_at = monotonic;
+      steps.compare_exchange_strong(known, lead.value - first.value);
+    }
+  }
+  return {monotonic + first.value, monotonic};
+}
 
 #if defined(__x86_64__)
 
@@ -94,6 +137,15 @@ Instant read_clocks() {
 #else
   return ask_host();
 #endif
+}
+
+WallNanos host_steps() { return steps.load(std::memory_order_relaxed); }
+
+WallNanos from_stamp(WallNanos stamp, WallNanos now) {
+  const WallNanos time = stamp - host_steps();
+  if (now - time <= kDoubtfulAge) return std::min(time, now);
+  const WallNanos monotonic = ask_host().monotonic;
+  return monotonic - last_step_at < kWallSecond ? now : time;
 }
 
 }  // namespace ranpool::live

@@ -7,25 +7,31 @@
 
 namespace ranpool::live {
 
-/// Nanoseconds of CLOCK_REALTIME: the clock that PTP disciplines, and that the kernel stamps packets with.
+/// Nanoseconds of CLOCK_REALTIME, the clock that PTP disciplines, less its steps since this process began.
 using WallNanos = std::int64_t;
 
 inline constexpr WallNanos kWallSecond = 1'000'000'000;
+/// Smaller steps of the host's clock show once they add up to this.
+inline constexpr WallNanos kLeastStep = 5'000;
 
 constexpr WallNanos from_timespec(const timespec& time) { return time.tv_sec * kWallSecond + time.tv_nsec; }
 constexpr timespec to_timespec(WallNanos time) { return {time / kWallSecond, time % kWallSecond}; }
 
 struct Instant {
   WallNanos wall = 0;
-  WallNanos monotonic = 0;  ///< for lengths of time, since the host may step its real-time clock
+  WallNanos monotonic = 0;  ///< the same for all of the host's processes
 };
 
-/// Within some tens of nanoseconds of the host's clocks. A step of those shows within 50 us.
+/// Within some tens of nanoseconds of the host's clocks.
 Instant read_clocks();
 inline WallNanos wall_now() { return read_clocks().wall; }
 inline WallNanos monotonic_now() { return read_clocks().monotonic; }
+/// The sum of those steps. One shows within 50 us, if the clocks are being read.
+WallNanos host_steps();
+/// When a packet came that the kernel stamped with CLOCK_REALTIME, and that was read at `now`.
+WallNanos from_stamp(WallNanos stamp, WallNanos now);
 
-/// True air time, which all nodes share.
+/// Air time, as the host's clock gave it when this process began. It is never stepped.
 class Timebase {
  public:
   Timebase() = default;
@@ -33,10 +39,17 @@ class Timebase {
   Timebase(WallNanos epoch, double time_scale) : epoch_(epoch), scale_(time_scale), rate_(1 / time_scale) {}
 
   Nanos now() const { return at(wall_now()); }
-  /// Runs at the rate of air time, from any start, and is never stepped.
+  /// Runs at the rate of air time, from the host's boot.
   Nanos steady() const { return steady(read_clocks()); }
   Nanos steady(Instant time) const { return static_cast<Nanos>(static_cast<double>(time.monotonic) * rate_); }
   Nanos at(WallNanos time) const { return static_cast<Nanos>(static_cast<double>(time - epoch_) * rate_); }
+  /// `steady() - now()`.
+  Nanos steady_lead() const {
+    const Instant time = read_clocks();
+    return steady({.monotonic = epoch_ - (time.wall - time.monotonic)});
+  }
+  /// How far the host's clock has been stepped ahead of `now`.
+  Nanos host_lead() const { return steady({.monotonic = host_steps()}); }
   WallNanos wall_span(Nanos span) const { return static_cast<WallNanos>(static_cast<double>(span) * scale_); }
   /// How long to sleep for `time`: never negative, and at most `limit`.
   WallNanos wall_until(Nanos time, WallNanos limit) const {

@@ -1,24 +1,32 @@
 #include "live/hosted_node.h"
 
 #include <algorithm>
-#include <random>
 
 namespace ranpool::live {
 
 using node::Counter;
 
-HostedNode::HostedNode(NodeSetup setup, Outbox& outbox, bool prefault, std::function<Nanos()> overhead_time)
+HostedNode::HostedNode(NodeSetup setup, const Environment& environment, Outbox& outbox,
+                       std::function<Nanos()> overhead_time)
     : setup_(std::move(setup)),
-      boot_(boot_from(std::random_device()())),
+      boot_(environment.nonces->boot()),
       life_(setup_.life),
-      prefault_(prefault),
+      prefault_(environment.polls()),
       overhead_time_(std::move(overhead_time)),
       outbox_(&outbox) {
   setup_.counters->end_life();
   if (setup_.id.kind() == NodeKind::kServer) submitted_.reserve(kMaxJobs);
-  step_clock(0);
+  own_clock_.set(0, 0);
   if (setup_.make) made_ = setup_.make(*this);
   node_ = made_.get();
+}
+
+void HostedNode::begin(const Timebase& timebase) {
+  timebase_ = &timebase;
+  if (setup_.clock != nullptr) steady_lead_ = timebase.steady_lead();
+  // Each process measures its host's clocks anew.
+  const Nanos lead = host_clock_lead();
+  step_clock(std::abs(lead) <= kLeastStep ? lead : 0);
 }
 
 void HostedNode::raise_life(Life to) {
@@ -27,8 +35,15 @@ void HostedNode::raise_life(Life to) {
 }
 
 void HostedNode::step_clock(Nanos by) {
-  const Nanos total = *setup_.clock_offset += by;
-  if (setup_.senders != nullptr) setup_.senders->note_correction(total);
+  clock().step(by);
+  if (setup_.senders != nullptr && node::AirClock::is_set(own_time(0)))
+    setup_.senders->note_correction(own_time(0));
+}
+
+Nanos HostedNode::host_clock_lead() const {
+  const Nanos played =
+      setup_.played_steps == nullptr ? 0 : setup_.played_steps->load(std::memory_order_relaxed);
+  return timebase_->host_lead() + played - own_time(0);
 }
 
 void HostedNode::advance(Nanos time, Nanos limit) {
@@ -49,18 +64,22 @@ void HostedNode::hand_in(node::Datagram datagram) {
   }
   setup_.counters->add(Counter::datagrams_in);
   owed_since_ = std::min(owed_since_, datagram.arrived);
-  // A clock that stands still is further ahead than it is set to be, and the history takes out all of that.
-  datagram.arrived = std::min(std::max(own_time(datagram.arrived), datagram.arrived + offset_), now_);
+  datagram.arrived = own_arrival(datagram.arrived);
   node_->on_datagram(datagram, now_);
 }
 
-void HostedNode::end_turn(const Timebase& timebase) {
-  timebase_ = &timebase;
+// A clock that stands still is further ahead than it is set to be, and the history takes out all of that.
+Nanos HostedNode::own_arrival(Nanos arrived) const {
+  return std::min(std::max(own_time(arrived), arrived + offset_), now_);
+}
+
+void HostedNode::end_turn() {
   const Nanos wanted = node_->on_time(now_);
-  const Nanos end = timebase.now();
+  const Nanos end = timebase_->now();
   note_delay(owed_since_, end);
   // While the node's clock stands still, "at once" is still at once.
   wake_ = wanted <= now_ ? own_time(now_ - offset_) : std::min(wanted, kNever - 1);
+  last_turn_ = now_ - offset_;
   owed_since_ = kNever;
 }
 

@@ -19,31 +19,38 @@ struct NodeSetup {
   Life life = 1;
   history::StreamRecorder* history = nullptr;
   node::Counters* counters = nullptr;
-  /// How far the node's clock is ahead of true air time. Anyone may change it.
-  std::atomic<Nanos>* clock_offset = nullptr;
   std::function<std::unique_ptr<node::Node>(node::Host&)> make;
   /// Shared by the nodes of a process. Without it, replays are left to the protocol.
   Senders* senders = nullptr;
   std::function<node::Duty&(NodeId)> duty = {};
+  node::KnownMap* known_map = nullptr;
   node::Disk* disk = nullptr;
+  /// Without it, the node starts at the timebase's time.
+  node::AirClock* clock = nullptr;
+  /// A rig's steps of the host's clock, which are for this node alone. Anyone may change it.
+  const std::atomic<Nanos>* played_steps = nullptr;
   /// For the parts of a server, which have no `make`.
   std::function<node::Host&(int)> part = {};
   std::function<void()> hurry = {};
 };
 
-/// A node with its own clock, history and counters. Times in and out are true air time. Only the thread that
+/// A node with its own clock, history and counters. Times in and out are the timebase's. Only the thread that
 /// has the node's turn calls it, but for `own_time`.
 class HostedNode final : public node::Host {
  public:
-  HostedNode(NodeSetup setup, Outbox& outbox, bool prefault, std::function<Nanos()> overhead_time);
+  HostedNode(NodeSetup setup, const Environment& environment, Outbox& outbox,
+             std::function<Nanos()> overhead_time);
 
   NodeId id() const { return setup_.id; }
   /// Where there is no `make`. The node outlives its use here.
   void drive(node::Node& node) { node_ = &node; }
   void share_life_with(HostedNode& first) { first_ = &first; }
-  Nanos own_time(Nanos time) const { return time + setup_.clock_offset->load(std::memory_order_relaxed); }
-  /// When the node wants a turn if nothing arrives. kNever during a turn.
-  Nanos wake() const { return wake_ - own_time(0); }
+  /// Before the first turn. `timebase` outlives its use here.
+  void begin(const Timebase& timebase);
+  Nanos own_time(Nanos time) const { return clock().at(time + steady_lead_); }
+  /// When the node wants a turn if nothing arrives. kNever during a turn. A jump of its clock makes it due,
+  /// but not late.
+  Nanos wake() const { return std::max(wake_ - own_time(0), last_turn_); }
   /// Since when it has been owed a turn, or when it will be.
   Nanos due() const { return std::min(owed_since_, wake()); }
 
@@ -55,7 +62,7 @@ class HostedNode final : public node::Host {
   void hand_in(node::Datagram datagram);
   void hand_back(node::Job& job) { node_->on_job_done(job, now_); }
   /// Calls Node::on_time.
-  void end_turn(const Timebase& timebase);
+  void end_turn();
   /// Jobs submitted and not yet taken away.
   std::vector<node::Job*>& submitted() { return submitted_; }
   /// Notes that what was due at `due` was done at `done`.
@@ -63,7 +70,7 @@ class HostedNode final : public node::Host {
 
   Life life() const override { return first_->life_; }
   void raise_life(Life to) override;
-  Boot boot() const override { return first_->boot_; }
+  Boot boot() const override { return boot_; }
   void send(Bytes datagram) override;
   void send_in_place(MutableBytes datagram, const Buffer& memory) override;
   void submit(node::Job& job) override { submitted_.push_back(&job); }
@@ -75,22 +82,29 @@ class HostedNode final : public node::Host {
   Nanos time_in_turn() const override { return timebase_ == nullptr ? 0 : timebase_->now() + offset_ - now_; }
   Nanos unread_time() const override { return std::max<Nanos>(now_ - own_time(read_until_), 0); }
   void step_clock(Nanos by) override;
+  Nanos host_clock_lead() const override;
   bool prefault() const override { return prefault_; }
   history::Recorder& history() override { return *setup_.history; }
   node::Counters& counters() override { return *setup_.counters; }
   node::Duty& duty(NodeId node) override { return setup_.duty(node); }
+  node::KnownMap& known_map() override { return *setup_.known_map; }
   node::Disk* disk() override { return setup_.disk; }
 
  private:
+  node::AirClock& clock() const { return setup_.clock != nullptr ? *setup_.clock : first_->own_clock_; }
+  Nanos own_arrival(Nanos arrived) const;
   void before_sending(Bytes datagram) const;
 
   NodeSetup setup_;
   Boot boot_;
+  node::AirClock own_clock_;
+  Nanos steady_lead_ = 0;
   alignas(64) std::atomic<Life> life_;
   HostedNode* first_ = this;  ///< of the server's parts, which are all one life
   bool prefault_;
   std::function<Nanos()> overhead_time_;
   Nanos wake_ = kLongAgo;
+  Nanos last_turn_ = kLongAgo;
   Outbox* outbox_;
   Nanos now_ = kLongAgo;  ///< on the node's clock
   Nanos offset_ = 0;

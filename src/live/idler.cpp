@@ -15,8 +15,7 @@ constexpr int kPausesPerLook = 16;
 void Idler::idle(const Timebase& timebase, Nanos until) {
   if (polls_) {
     const WallNanos end = wall_now() + timebase.wall_until(until, kPollInterval);
-    // A clock that is set back ends the wait too.
-    for (WallNanos now = wall_now(); now < end && end - now <= kPollInterval; now = wall_now()) {
+    for (WallNanos now = wall_now(); now < end; now = wall_now()) {
       for (int pause = 0; pause < kPausesPerLook; ++pause) spin_pause();
     }
   } else if (std::exchange(worked_, false)) {

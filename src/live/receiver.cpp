@@ -33,12 +33,13 @@ Receiver::Receiver(const Socket& socket) : socket_(socket.number()) {
 int Receiver::receive() {
   for (int i = 0; i < count_; ++i) headers_[i].msg_hdr.msg_controllen = sizeof(Control);
   count_ = std::max(0, recvmmsg(socket_, headers_.data(), kBatch, MSG_DONTWAIT, nullptr));
+  if (count_ > 0) received_at_ = wall_now();
   return count_;
 }
 
 WallNanos Receiver::arrival(int index) const {
   const auto time = control_value<timespec>(headers_[index].msg_hdr, SOL_SOCKET, SCM_TIMESTAMPNS);
-  return time ? from_timespec(*time) : wall_now();
+  return time ? from_stamp(from_timespec(*time), received_at_) : received_at_;
 }
 
 std::size_t Receiver::segment_bytes(int index) const {

@@ -46,6 +46,7 @@ class Receiver {
   };
 
   int socket_;
+  WallNanos received_at_ = 0;
   int count_ = kBatch;
   std::array<mmsghdr, kBatch> headers_{};
   std::array<std::array<iovec, 2>, kBatch> vectors_{};

@@ -10,6 +10,8 @@ constexpr auto kRelaxed = std::memory_order_relaxed;
 bool Senders::admit(const node::Datagram& datagram) {
   const node::Envelope& envelope = datagram.envelope;
   if (envelope.sent <= kLongAgo || envelope.sent >= kNever) return false;
+  // Such a time says nothing of the datagram's age.
+  if (!node::AirClock::is_set(envelope.sent)) return true;
   const Nanos delay = datagram.arrived - envelope.sent;
   Entry& sender = entry(envelope.from.raw());
   OfLife& newest = sender.lives[sender.newest];

@@ -29,7 +29,7 @@ class Senders {
   /// The last two lives of each sender.
   std::vector<Heard> heard() const;
 
-  /// What this process adds to the host's clock. It dates its datagrams so, but not its history.
+  /// What this process adds to its Timebase. It dates its datagrams so, but not its history.
   struct Correction {
     Nanos last = 0;
     Nanos most = 0;  ///< others find its least delay shorter by this

@@ -16,8 +16,6 @@ constexpr std::size_t kOutboxBytes = 65'536;
 // A flood must not keep the nodes from their timers.
 constexpr int kMaxBatchesBeforeTurn = 8;
 constexpr std::size_t kMaxUnsentTurns = 64;
-// Anyone may step a node's clock, which moves its timers.
-constexpr Nanos kDuesLast = micros(50);
 
 }  // namespace
 
@@ -27,7 +25,7 @@ SharedRuntime::SharedRuntime(const Environment& environment, const std::vector<N
       sealer_(environment.keys, environment.nonces),
       outbox_(environment, *port_, sealer_, kOutboxBytes) {
   for (const NodeSetup& setup : nodes) {
-    nodes_.emplace_back(setup, outbox_, environment.polls(), [this] { return busy_; });
+    nodes_.emplace_back(setup, environment, outbox_, [this] { return busy_; });
     by_id_.emplace_back(setup.id, nodes_.size() - 1);
   }
   std::ranges::sort(by_id_);
@@ -78,17 +76,16 @@ Nanos SharedRuntime::flush(Nanos start) {
 void SharedRuntime::run(const Timebase& timebase, const std::atomic<bool>& stop) {
   timebase_ = timebase;
   settle_thread(environment_->cpus, 0, timebase);
-  for (HostedNode& node : nodes_) node.advance(timebase_.now());
+  for (HostedNode& node : nodes_) {
+    node.begin(timebase_);
+    node.advance(timebase_.now());
+  }
+  std::ranges::transform(nodes_, dues_.begin(), &HostedNode::due);
   Idler idler(*port_, environment_->polls());
   Nanos received = kLongAgo;
-  Nanos dues_read = kLongAgo;
   for (Nanos now = timebase_.now(); !stop.load(std::memory_order_relaxed);) {
     const Nanos start = now;
-    if (std::abs(now - dues_read) >= kDuesLast) {
-      std::ranges::transform(nodes_, dues_.begin(), &HostedNode::due);
-      dues_read = now;
-    }
-    if (std::abs(now - received) >= kFreshFor) {
+    if (now - received >= kFreshFor) {
       receive();
       received = now = timebase_.now();
     }
@@ -98,7 +95,7 @@ void SharedRuntime::run(const Timebase& timebase, const std::atomic<bool>& stop)
     const bool has_work = due <= now;
     if (has_work) {
       next.advance(now);
-      next.end_turn(timebase_);
+      next.end_turn();
       *least = next.due();
       if (!outbox_.empty()) {
         unsent_.emplace_back(&next, due);

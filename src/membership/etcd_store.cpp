@@ -63,6 +63,20 @@ json EtcdStore::call_once(const std::string& method, const json& request, const 
   throw Refusal(reply.status, cause);
 }
 
+// A login costs etcd tens of milliseconds, even one that it refuses, and every node looks once a second.
+void EtcdStore::log_in(const std::stop_token& stop) {
+  constexpr Millis kAfterRefusal{8000};
+  if (std::chrono::steady_clock::now() < next_login_) std::rethrow_exception(refusal_);
+  try {
+    token_ = call_once("auth/authenticate", {{"name", config_.user}, {"password", config_.password}}, stop)
+                 .at("token");
+  } catch (const Refusal& refusal) {
+    refusal_ = std::current_exception();
+    if (refusal.of_user) next_login_ = std::chrono::steady_clock::now() + kAfterRefusal;
+    throw;
+  }
+}
+
 // A token is good on every member, until it expires.
 json EtcdStore::call_as_user(const std::string& method, const json& request, const std::stop_token& stop) {
   if (!token_.empty()) {
@@ -73,10 +87,7 @@ json EtcdStore::call_as_user(const std::string& method, const json& request, con
       token_.clear();
     }
   }
-  if (!config_.user.empty()) {
-    const json credentials = {{"name", config_.user}, {"password", config_.password}};
-    token_ = call_once("auth/authenticate", credentials, stop).at("token");
-  }
+  if (!config_.user.empty()) log_in(stop);
   return call_once(method, request, stop);
 }
 

@@ -25,12 +25,15 @@ class EtcdStore final : public MapStore {
                               const std::stop_token& stop);
   nlohmann::json call_once(const std::string& method, const nlohmann::json& request,
                            const std::stop_token& stop);
+  void log_in(const std::stop_token& stop);
   std::string url(const std::string& method) const { return config_.endpoints[endpoint_] + "/v3/" + method; }
 
   EtcdConfig config_;
   HttpClient http_;
   std::size_t endpoint_ = 0;
   std::string token_;
+  std::exception_ptr refusal_;  ///< of the last login
+  std::chrono::steady_clock::time_point next_login_;
 };
 
 }  // namespace ranpool::membership

@@ -4,19 +4,8 @@
 
 #include <set>
 
-#include "live/system.h"
-
 namespace ranpool::membership {
 namespace {
-
-constexpr int kNiceness = 10;
-constexpr Millis kLeastGap{20};
-constexpr Millis kWhileDraining{50};
-// A login costs etcd tens of milliseconds, even one that it refuses.
-constexpr Millis kFirstRetry{250};
-constexpr Millis kLongestRetry{8000};
-// Also how long an etcd member that has silently gone can hide a change.
-constexpr Millis kLongestWatch{5000};
 
 std::vector<NodeId> followed_by(const protocol::Settings& settings,
                                 const std::vector<Follower::Hosted>& nodes) {
@@ -33,48 +22,43 @@ std::vector<NodeId> followed_by(const protocol::Settings& settings,
 
 }  // namespace
 
-Follower::Follower(const protocol::Settings& settings, std::unique_ptr<MapStore> store, Process process)
+Follower::Follower(const protocol::Settings& settings, MapStore& store, Process process)
     : settings_(&settings),
-      store_(std::move(store)),
+      store_(&store),
       process_(std::move(process)),
       followed_(followed_by(settings, process_.nodes)) {
   set_gauge(node::Counter::map_unreachable, 1);
-  std::promise<void> looked;
-  const std::future<void> first = looked.get_future();
-  thread_ = std::jthread(
-      [this, looked = std::move(looked)](const std::stop_token& stop) mutable { follow(looked, stop); });
-  first.wait_for(process_.first_wait);
-}
-
-void Follower::follow(std::promise<void>& looked, const std::stop_token& stop) {
-  std::optional<MapStore::Stored> known = look(stop);
-  looked.set_value();
-  live::yield_to_others(kNiceness);
-  for (Millis retry = kFirstRetry;; known = look(stop)) {
-    pause_for(known ? kLeastGap : retry, stop);
-    retry = known ? kFirstRetry : std::min(2 * retry, kLongestRetry);
-    if (known) store_->wait(*known, draining_ ? kWhileDraining : kLongestWatch, stop);
-    if (stop.stop_requested()) return;
-  }
 }
 
 std::optional<MapStore::Stored> Follower::look(const std::stop_token& stop) {
+  const auto give_up = [this](Trouble trouble, const std::string& why) {
+    set_gauge(node::Counter::map_unreachable, 1);
+    if (std::exchange(trouble_, trouble) != trouble)
+      process_.log(true, "carrying on with the last pool map: " + why);
+    return std::nullopt;
+  };
   try {
+    const std::uint64_t read = process_.known_map->begin_read();
     MapStore::Stored stored = store_->read(stop);
     Roster roster = roster_of(*store_, stored, *settings_);
     roster.leave_out(process_.spares);
+    if (obeyed_ && roster.version() <= obeyed_->version() && roster.members() != obeyed_->members()) {
+      return give_up(
+          Trouble::kGoneBack,
+          fmt::format("{0} has gone back from version {1} to {2}. Put the newer map back, or repeat "
+                      "the commands that this one lacks and run `ranpool pool advance DIR {1}`",
+                      store_->name(), obeyed_->version(), roster.version()));
+    }
+    // First, so that a node that is called back into service knows since when.
+    process_.known_map->finish_read(read, roster.members());
     obey(roster);
     report_drained(stored, roster, stop);
-    if (std::exchange(troubled_, false)) process_.log(false, "the pool map is back: " + store_->name());
+    if (std::exchange(trouble_, Trouble::kNone) != Trouble::kNone)
+      process_.log(false, "the pool map is back: " + store_->name());
     set_gauge(node::Counter::map_unreachable, 0);
     return stored;
   } catch (const std::exception& error) {
-    if (stop.stop_requested()) return std::nullopt;
-    set_gauge(node::Counter::map_unreachable, 1);
-    if (!std::exchange(troubled_, true)) {
-      process_.log(true, fmt::format("carrying on with the last pool map: {}", error.what()));
-    }
-    return std::nullopt;
+    return stop.stop_requested() ? std::nullopt : give_up(Trouble::kUnreadable, error.what());
   }
 }
 
@@ -87,13 +71,7 @@ void Follower::obey(const Roster& roster) {
     const bool changed = state != (obeyed_ ? obeyed_->state(node) : State::kIn);
     // Other nodes are left alone, since a scenario's event may have ordered them out.
     if (changed || !obeyed_) process_.duty(node).set_leaving(state != State::kIn);
-    process_.duty(node).set_removed(state == State::kOut);
     if (changed && changes++ == 0) news = fmt::format("{} is {}", node.name(), name_of(state));
-  }
-  // An upper node must know which servers it need not hear from.
-  for (int index = 0; index < settings_->servers; ++index) {
-    const NodeId server = NodeId::server(index);
-    process_.duty(server).set_removed(roster.state(server) == State::kOut);
   }
   obeyed_ = roster;
   if (process_.on_roster) process_.on_roster(roster);

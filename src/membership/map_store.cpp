@@ -36,7 +36,7 @@ Roster update(MapStore& store, const protocol::Settings& settings,
     Roster after = before;
     change(after);
     if (after == before) return after;
-    after.next_version();
+    if (after.version() == before.version()) after.next_version();
     if (store.replace(stored, after.json(), {})) return after;
   }
   throw std::runtime_error(store.name() + " keeps being changed by others");

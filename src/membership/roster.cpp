@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <limits>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
@@ -13,7 +14,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr int kFormat = 1;
-constexpr std::int64_t kMaxVersion = std::int64_t{1} << 53;
+constexpr std::int64_t kMaxVersion = std::numeric_limits<node::MapVersion>::max();
 
 std::int64_t number(const Json& document, const char* key) {
   const auto found = document.find(key);
@@ -46,7 +47,19 @@ Roster::Roster(const protocol::Settings& settings, const std::string& json) : Ro
   for (const auto& [name, value] : document["nodes"].items()) {
     const auto* state = std::ranges::find(kStateNames, value.is_string() ? value.get<std::string>() : "");
     if (state == kStateNames.end()) throw InputError(name + " must be in, draining, drained or out");
-    set(node_named(name), static_cast<State>(state - kStateNames.begin()));
+    if (state != kStateNames.begin())
+      exceptions_[node_named(name)] = static_cast<State>(state - kStateNames.begin());
+  }
+  // Releases before 0.4.0 stored no dates. This version is the latest at which a node can have gone.
+  for (const auto& [node, state] : exceptions_) {
+    if (state == State::kOut && version_ > 0 && !document.contains("since")) since_[node] = version_;
+  }
+  const Json since = document.value("since", Json::object());
+  if (!since.is_object()) throw InputError("'since' must give nodes with versions");
+  for (const auto& [name, value] : since.items()) {
+    const std::int64_t version = number(since, name.c_str());
+    if (version > version_) throw InputError(name + " cannot have changed after this version");
+    if (version > 0) since_[node_named(name)] = version;
   }
   const Json addresses = document.value("addresses", Json::object());
   for (const auto& [name, value] : addresses.items()) {
@@ -59,18 +72,39 @@ Roster::Roster(const protocol::Settings& settings, const std::string& json) : Ro
 std::string Roster::json() const {
   Json nodes = Json::object();
   for (const auto& [node, state] : exceptions_) nodes[node.name()] = name_of(state);
-  Json document{{"format", kFormat},
-                {"version", version_},
-                {"servers", settings_->servers},
-                {"sites", settings_->sites},
-                {"nodes", nodes}};
+  Json document{{"format", kFormat},         {"version", version_}, {"servers", settings_->servers},
+                {"sites", settings_->sites}, {"nodes", nodes},      {"since", Json::object()}};
+  for (const auto& [node, version] : since_) document["since"][node.name()] = version;
   for (const auto& [node, address] : addresses_) document["addresses"][node.name()] = address.text();
   return document.dump(2) + '\n';
 }
 
+void Roster::next_version() {
+  if (version_ == kMaxVersion) throw InputError("the map has used up its versions");
+  ++version_;
+}
+
+void Roster::advance_to(std::int64_t known) {
+  if (version_ > known) return;
+  version_ = std::min(known, kMaxVersion);
+  next_version();
+  for (auto& [node, version] : since_) version = version_;
+}
+
+node::Members Roster::members() const {
+  node::Members members{static_cast<node::MapVersion>(version_), {}};
+  for (const auto& [node, version] : since_) members.terms[node].since = version;
+  for (const auto& [node, state] : exceptions_) {
+    if (state == State::kOut) members.terms[node].is_out = true;
+  }
+  return members;
+}
+
 void Roster::leave_out(std::span<const NodeId> spares) {
   for (const NodeId spare : spares) {
-    if (!addresses_.contains(spare)) set(spare, State::kOut);
+    if (addresses_.contains(spare)) continue;
+    exceptions_[spare] = State::kOut;
+    since_.erase(spare);
   }
 }
 
@@ -105,6 +139,7 @@ State Roster::state(NodeId node) const {
 }
 
 void Roster::set(NodeId node, State state) {
+  if ((state == State::kOut) != (this->state(node) == State::kOut)) since_[node] = version_ + 1;
   exceptions_[node] = state;
   if (state == State::kIn) exceptions_.erase(node);
 }

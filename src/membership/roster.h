@@ -6,6 +6,7 @@
 #include <string>
 
 #include "live/address_book.h"
+#include "node/known_map.h"
 #include "protocol/settings.h"
 
 /// The part of the pool map that changes while traffic flows: which servers and sites are in service. Where
@@ -31,9 +32,15 @@ class Roster {
   std::string json() const;
 
   std::int64_t version() const { return version_; }
-  void next_version() { ++version_; }
+  /// Throws InputError if there is none.
+  void next_version();
+  /// For a store that has gone back, so that nodes that know `known` take this map for a newer one. What it
+  /// says of when nodes came and went may be too early, so all of that is moved to the next version too.
+  void advance_to(std::int64_t known);
   State state(NodeId node) const;
+  /// A change for the next version.
   void set(NodeId node, State state);
+  node::Members members() const;
   /// Of the spares that have joined.
   const std::map<NodeId, live::Address>& addresses() const { return addresses_; }
   /// Those that have not joined are out, whatever is stored.
@@ -53,7 +60,8 @@ class Roster {
  private:
   const protocol::Settings* settings_;
   std::int64_t version_ = 0;
-  std::map<NodeId, State> exceptions_;  ///< all but those that are in
+  std::map<NodeId, State> exceptions_;        ///< all but those that are in
+  std::map<NodeId, node::MapVersion> since_;  ///< of all that were ever added or removed
   std::map<NodeId, live::Address> addresses_;
 };
 

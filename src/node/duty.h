@@ -20,10 +20,6 @@ class Duty {
   /// The node has handed everything over, and can be stopped at no cost.
   bool has_left() const { return is_leaving() && obeyed_ == order_; }
 
-  /// An operator has said that the node is not coming back. It is leaving too.
-  void set_removed(bool removed) { removed_ = removed; }
-  bool is_removed() const { return removed_; }
-
   Order order() const { return order_; }
   bool is_leaving() const { return is_to_leave(order_); }
   void report_left(Order order) { obeyed_ = order; }
@@ -31,7 +27,6 @@ class Duty {
  private:
   std::atomic<Order> order_ = 0;
   std::atomic<Order> obeyed_ = 0;
-  std::atomic<bool> removed_ = false;
 };
 
 }  // namespace ranpool::node

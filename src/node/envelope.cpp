@@ -1,7 +1,5 @@
 #include "node/envelope.h"
 
-#include <algorithm>
-
 #include "base/wire.h"
 
 namespace ranpool::node {
@@ -14,8 +12,7 @@ void write_envelope(const Envelope& envelope, MutableBytes out) {
   WireWriter writer(out.data());
   writer.put(kEcpriStart, std::uint16_t{kEnvelopeBytes - 4}, envelope.from, envelope.to, envelope.also_to,
              std::uint16_t{0}, envelope.life, envelope.fingerprint, envelope.sent);
-  std::fill_n(&out[kNonceOffset], kNonceBytes, 0);
-  WireWriter(&out[kShardOffset]).put(std::uint32_t{envelope.shard} << 24 | envelope.boot);
+  writer.put(envelope.boot, std::uint32_t{0}, std::uint32_t{envelope.shard} << 24);
 }
 
 std::optional<Envelope> read_envelope(Bytes datagram) {
@@ -30,8 +27,11 @@ std::optional<Envelope> read_envelope(Bytes datagram) {
   if (start != kEcpriStart || size != kEnvelopeBytes - 4 || !envelope.from || !envelope.to)
     return std::nullopt;
   envelope.shard = datagram[kShardOffset];
-  WireReader(datagram.subspan(kShardOffset)).get(envelope.boot);
-  envelope.boot &= kMaxBoot;
+  std::uint64_t salt = 0;
+  std::uint32_t count = 0;
+  std::uint32_t shard_and_rise = 0;
+  reader.get(salt, count, shard_and_rise);
+  envelope.boot = salt - (shard_and_rise & kMostSaltRise);
   return envelope;
 }
 

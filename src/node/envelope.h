@@ -11,7 +11,7 @@ namespace ranpool::node {
 
 /// Every datagram is an envelope (an eCPRI vendor message), then further eCPRI messages, then a tag: the
 /// keyed check over all that precedes it. Nodes write and read all but the nonce and the tag, which are the
-/// runtime's.
+/// runtime's. The boot takes no room of its own: it is the first salt of the sender's nonces.
 struct Envelope {
   NodeId from;
   NodeId to;
@@ -33,8 +33,9 @@ inline constexpr std::size_t kEnvelopeBytes = 44;
 inline constexpr std::size_t kSeriesOffset = 10;
 inline constexpr std::size_t kNonceOffset = 28;
 inline constexpr std::size_t kNonceBytes = 12;
-/// Where the kernel or a NIC finds the shard. The three bytes of the boot follow it.
+/// Where the kernel or a NIC finds the shard. Three bytes follow it: how far the salt has risen.
 inline constexpr std::size_t kShardOffset = 40;
+inline constexpr std::uint32_t kMostSaltRise = 0xFF'FFFF;
 inline constexpr std::size_t kTagBytes = 16;
 
 /// The longest datagram, tag included. Only links inside the office carry any longer than the MTU allows.

@@ -2,11 +2,13 @@
 
 #include "base/arena.h"
 #include "history/events.h"
+#include "node/air_clock.h"
 #include "node/counters.h"
 #include "node/disk.h"
 #include "node/duty.h"
 #include "node/envelope.h"
 #include "node/job.h"
+#include "node/known_map.h"
 
 /// The seam between the protocol and its two runtimes: real sockets and threads, and the simulator.
 namespace ranpool::node {
@@ -47,8 +49,10 @@ class Host {
   virtual Nanos time_in_turn() const { return 0; }
   /// For how long before `now` datagrams may have come that this turn was not handed.
   virtual Nanos unread_time() const { return 0; }
-  /// Moves this node's clock from its next turn on, for later lives too. One moved back stands still instead.
+  /// Moves this node's clock from its next turn on, until a reboot. One moved back stands still instead.
   virtual void step_clock(Nanos /*by*/) {}
+  /// How far the host's real-time clock is ahead of this node's AirClock. Only a step of either changes it.
+  virtual Nanos host_clock_lead() const { return 0; }
   /// Whether memory should be touched at start rather than on the slot path. The simulator says no.
   virtual bool prefault() const = 0;
 
@@ -56,6 +60,8 @@ class Host {
   virtual Counters& counters() = 0;
   /// A server's or a site's, by the newest pool map that this process has. It outlives the node.
   virtual Duty& duty(NodeId node) = 0;
+  /// This process's, and forgotten with it. It outlives the node.
+  virtual KnownMap& known_map() = 0;
   /// For a server's spool, if there is one. It outlives the node.
   virtual Disk* disk() { return nullptr; }
 

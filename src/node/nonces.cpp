@@ -10,7 +10,7 @@ std::uint64_t random_salt() {
   const Key random = random_key();
   std::uint64_t salt = 0;
   WireReader(random).get(salt);
-  return salt;
+  return boot_from(salt);
 }
 
 }  // namespace

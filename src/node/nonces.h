@@ -3,6 +3,8 @@
 #include <atomic>
 #include <cstdint>
 
+#include "base/ids.h"
+
 namespace ranpool::node {
 
 /// What makes one sealing unlike any other. `salt` picks a subkey, and under that the other two are the fixed
@@ -27,6 +29,8 @@ class NonceSource {
 
   /// The first nonce of a series that nobody has had. When a salt has none left, the next salt follows.
   Nonce begin_series();
+  /// Of the process's nodes. Receivers read it from any of its nonces.
+  Boot boot() const { return first_salt_; }
   std::uint64_t series_length() const { return series_length_; }
 
  private:

@@ -77,7 +77,10 @@ bool Sealer::seal(MutableBytes datagram) {
   if (key == nullptr) return false;
   const Nonce nonce = next_nonce();
   WireWriter(&datagram[kSeriesOffset]).put(nonce.series);
-  WireWriter(&datagram[kNonceOffset]).put(nonce.salt, nonce.count);
+  WireWriter(&datagram[kNonceOffset])
+      .put(nonce.salt, nonce.count,
+           std::uint32_t{envelope->shard} << 24 |
+               static_cast<std::uint32_t>((nonce.salt - nonces_->boot()) & kMostSaltRise));
 
   const SubkeyCache::Name name{key, nonce.salt, envelope->life, envelope->from};
   Gmac* kept = subkeys_.find(name);

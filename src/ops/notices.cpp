@@ -21,14 +21,20 @@ Notices::Notices(const protocol::Settings& settings, std::vector<Watched> nodes)
       topics_{
           {Counter::lost_blocks, critical, "acknowledged blocks are LOST, and were named to the application"},
           {Counter::users_cut_short, critical, "users may have LOST their last blocks with their site"},
+          {Counter::false_proofs, critical,
+           "users were ended too soon, and their later blocks are LOST: was a running node removed with "
+           "--force?"},
           {Counter::users_awaiting_servers, warn,
            "users of a site that has gone wait for silent servers, which may hold their last blocks: start "
            "or remove them"},
           {Counter::users_set_aside, info, "users of a rebooted site set aside, so that new ones can start"},
           {Counter::delivered_in_doubt, warn, "blocks delivered in doubt: nobody can vouch for their ACKs"},
+          {Counter::mac_gave_up, warn, "blocks given up by the MAC, and named to the application as a gap"},
           {Counter::attempts_not_kept, warn, "attempts sent with no third copy: see radio.kept_mb"},
           {Counter::refused_kept, warn, "attempts refused for kept memory: is the application syncing?"},
           {Counter::redecoded_blocks, info, "blocks decoded again from a site's kept samples"},
+          {Counter::clock_steps, warn, "steps of the host's clock"},
+          {Counter::clock_moves, warn, "times it took its peers' time, which was over 20 ms away"},
           {Counter::lives_raised, info, "times it took a higher life number than its peers had seen"},
           {Counter::mismatched_datagrams, err, "datagrams dropped for other settings"},
           {Counter::rejected_datagrams, warn, "datagrams dropped as damaged, misrouted or under another key"},
@@ -90,6 +96,11 @@ std::string Notices::describe(Topic& topic) {
     text += fmt::format(", the last from {}: {}", last.sender.name(),
                         protocol::explain_fingerprint(*settings_, last.fingerprint));
   }
+  const auto seconds = [&](Counter time) { return static_cast<double>(worst->counters->get(time)) / 1e9; };
+  if (topic.counter == Counter::clock_steps)
+    text += fmt::format(", the last by {:+.6f} s", seconds(Counter::clock_step_ns));
+  if (topic.counter == Counter::clock_steps || topic.counter == Counter::clock_moves)
+    text += fmt::format("; its own clock is the host's {:+.6f} s", seconds(Counter::clock_correction_ns));
   if (topic.counter == Counter::unsent_datagrams) {
     text += ", the last for: " + std::generic_category().message(worst->counters->last_send_error());
   }

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "base/arena.h"
-#include "base/prefetch.h"
 #include "base/random.h"
 #include "protocol/messages.h"
 
@@ -40,8 +39,6 @@ class BlockTable {
     const auto found = set_.find(id);
     return found == set_.end() ? nullptr : &*found;
   }
-  /// Hints that the block will soon be looked for. The buckets are too many to stay in a cache.
-  void warm(const BlockId& id) const { prefetch(&buckets_[Hash{}(id) & (buckets_.size() - 1)], 1); }
   /// The block must be absent. Null if the arena is full.
   T* insert(const BlockId& id) {
     T* entry = arena_.create<T>();

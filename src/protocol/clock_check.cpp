@@ -1,29 +1,41 @@
 #include "protocol/clock_check.h"
 
 #include <algorithm>
+#include <array>
+#include <functional>
 
 namespace ranpool::protocol {
 namespace {
 
+using node::AirClock;
 using node::Counter;
 
 // There are many sites, and nothing waits for what they find.
 constexpr Nanos kSitePeriod = millis(500);
+// But after a step, a site asks as often as a server for a while.
+constexpr int kUneasyRounds = 25;
 // Bounds further apart than the fibre and this explain say too little to act on or to report.
 constexpr Nanos kMostQueueing = micros(400);
-constexpr std::size_t kServersAsked = 6;
+// A site's first witnesses are among the servers that it would choose.
+constexpr std::size_t kLikelyServers = 6;
+// With fewer, one wrong host would decide. But the last server alive may have blocks to give up.
+constexpr std::size_t kLeastHosts = 3;
+
+bool is_near(Nanos difference) { return std::abs(difference) <= ClockCheck::kNear; }
+
+// Of the values but kNever, if there are `least`. The lower, since a clock can always go forward later.
+template <std::size_t Size>
+std::optional<Nanos> lower_median(std::array<Nanos, Size> values, std::size_t least) {
+  std::ranges::sort(values);
+  const std::size_t count = Size - std::ranges::count(values, kNever);
+  return count < least ? std::nullopt : std::optional(values.at((count - 1) / 2));
+}
 
 std::vector<NodeId> peers_of(const Settings& settings, NodeId self) {
-  if (self.kind() == NodeKind::kSite) {
-    std::vector<NodeId> servers = PoolMap(settings).ranking(self.index());
-    servers.resize(std::min(servers.size(), kServersAsked));
-    return servers;
-  }
+  if (self.kind() == NodeKind::kSite) return PoolMap(settings).ranking(self.index());
   std::vector<NodeId> sites;
   for (int site = 0; site < settings.sites; ++site) {
-    // A server's first shard asks, and a site answers to its own.
-    if (self.kind() == NodeKind::kUpper ? settings.upper_of_site(site) == self.index()
-                                        : settings.shard_of_site(site) == 0)
+    if (self.kind() == NodeKind::kServer || settings.upper_of_site(site) == self.index())
       sites.push_back(NodeId::site(site));
   }
   // So that servers do not all ask the same few.
@@ -36,17 +48,25 @@ std::vector<NodeId> peers_of(const Settings& settings, NodeId self) {
 
 ClockCheck::ClockCheck(Context& context)
     : context_(context),
-      corrects_(context.self.kind() != NodeKind::kSite),
+      is_site_(context.self.kind() == NodeKind::kSite),
       peers_(peers_of(context.settings, context.self)),
       outbox_(context, NodeId::site(0)),
-      period_ticks_(slot_at(corrects_ ? kPeriod : kSitePeriod)),
       wait_ticks_(slot_at(2 * context.settings.fibre_delay + kMostQueueing) + 2),
       // Nodes that start together spread their rounds.
-      ticks_(static_cast<Slot>(phase_of(context.self.index() + 1) * static_cast<double>(period_ticks_))) {
+      ticks_(static_cast<Slot>(phase_of(context.self.index() + 1) *
+                               static_cast<double>(slot_at(is_site_ ? kSitePeriod : kPeriod)))) {
+  outbox_.set_shard(0);
   // Far apart, since neighbours may share a source of time.
-  const std::size_t count = std::min(kWitnesses, peers_.size());
-  for (std::size_t index = 0; index < count; ++index)
-    witnesses_.push_back({peers_[index * peers_.size() / count]});
+  const std::size_t among = is_site_ ? std::min(peers_.size(), kLikelyServers) : peers_.size();
+  const std::size_t count = std::min(kWitnesses, among);
+  for (std::size_t index = 0; index < count; ++index) witnesses_.push_back({peers_[index * among / count]});
+}
+
+bool ClockCheck::is_set() const { return AirClock::is_set(context_.now); }
+
+Slot ClockCheck::period() const {
+  const bool at_ease = is_site_ && uneasy_rounds_ == 0 && host_lead_ <= kNear && !stranger_;
+  return std::max(slot_at(at_ease ? kSitePeriod : kPeriod), wait_ticks_ + 1);
 }
 
 template <typename Entry>
@@ -57,36 +77,50 @@ void ClockCheck::send(NodeId to, const Entry& entry) {
 }
 
 void ClockCheck::tick() {
-  if (++ticks_ == period_ticks_) {
-    ticks_ = 0;
+  context_.counters.set(Counter::clock_unset, is_set() ? 0 : 1);
+  if (watch_host()) return;
+  ++ticks_;
+  if (!is_set()) {
+    if (!has_taken_time_ && (asked_ == kNever || ticks_ >= wait_ticks_) && !take_the_time()) ask();
+  } else if (ticks_ >= period()) {
     ask();
-  } else if (ticks_ == wait_ticks_ && asked_ != kNever) {
-    judge();
+  } else if (ticks_ == wait_ticks_ && asked_ != kNever && !return_to_host()) {
+    follow_majority();
   }
 }
 
 void ClockCheck::ask() {
   for (Witness& witness : witnesses_) {
     NodeId id = witness.id;
-    // One that was silent gives its place to the next.
-    if (asked_ != kNever && witness.most == kNever) {
+    // One that was silent, or had nothing to tell, gives its place to the next.
+    if (asked_ != kNever && !witness.is_set && !(is_site_ && witness.has_answered())) {
       const NodeId next = peers_[next_peer_++ % peers_.size()];
       if (std::ranges::count(witnesses_, next, &Witness::id) == 0) id = next;
     }
     witness = {id};
     send(id, Ping{context_.now});
   }
+  // It may be the only node that a power cut has spared.
+  if (is_site_ && !is_set())
+    stranger_ = NodeId::upper(context_.settings.upper_of_site(context_.self.index()));
+  if (const NodeId id = std::exchange(stranger_, {});
+      id && std::ranges::count(witnesses_, id, &Witness::id) == 0)
+    send(id, Ping{context_.now});
   asked_ = witnesses_.empty() ? kNever : context_.now;
+  ticks_ = 0;
+  uneasy_rounds_ = std::max(uneasy_rounds_ - 1, 0);
 }
 
 bool ClockCheck::on_datagram(const node::Datagram& datagram) {
   const NodeId from = datagram.envelope.from;
-  if ((from.kind() == NodeKind::kSite) != corrects_) return false;
+  if ((from.kind() == NodeKind::kSite) == is_site_) return false;
+  overhear(datagram);
   return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
     if (type == Ping::kType) {
       // One to a datagram, so that an answer is never much larger than its question.
       return payload.size() == wire_size<Ping>() && for_each_entry<Ping>(payload, [&](const Ping& ping) {
-               send(from, Pong{ping.asked, datagram.arrived});
+               send(from, Pong{ping.asked, datagram.arrived, datagram.envelope.boot,
+                               context_.host.host_clock_lead(), rounds_hosts_agreed_ > 0});
              });
     }
     return type == Pong::kType &&
@@ -95,28 +129,144 @@ bool ClockCheck::on_datagram(const node::Datagram& datagram) {
 }
 
 void ClockCheck::on_pong(const node::Datagram& datagram, const Pong& pong) {
-  const auto witness = std::ranges::find(witnesses_, datagram.envelope.from, &Witness::id);
-  if (witness == witnesses_.end() || pong.asked != asked_ || !is_plausible(slot_at(pong.arrived))) return;
-  witness->least = std::max(witness->least, pong.asked - pong.arrived);
-  witness->most = std::min(witness->most, datagram.arrived - datagram.envelope.sent);
+  if (pong.asker != context_.boot || asked_ == kNever || !is_plausible(slot_at(pong.arrived)) ||
+      !is_plausible(slot_at(pong.asked)) || !is_plausible(slot_at(pong.host_lead))) {
+    return;
+  }
+  const Witness answer{datagram.envelope.from, datagram.envelope.sent - datagram.arrived,
+                       pong.arrived - pong.asked, AirClock::is_set(pong.arrived), pong};
+  // A replay, or a clock that jumped in between.
+  if (!is_near(answer.doubt())) return;
+  // A node that has no time takes the answers to earlier rounds too, or a slow path would never give it one.
+  if (is_set() && pong.asked != asked_) return;
+  if (is_set() && answer.most > kFar && !context_.planted(PlantedBug::kIgnoreSiteBoot))
+    return static_cast<void>(join(answer.lead()));
+  auto witness = std::ranges::find(witnesses_, answer.id, &Witness::id);
+  if (witness != witnesses_.end()) {
+    if (witness->has_answered() && witness->doubt() <= answer.doubt()) return;
+  } else if (!is_set() && (answer.is_set || answer.id.kind() != NodeKind::kUpper)) {
+    witness = std::ranges::find(witnesses_, false, [&](const Witness& one) {
+      return answer.is_set ? one.is_set : one.has_answered();
+    });
+  }
+  if (witness == witnesses_.end()) return;
+  *witness = answer;
+  if (!is_set() && std::ranges::all_of(witnesses_, &Witness::is_set)) take_the_time();
 }
 
-void ClockCheck::judge() {
-  // The tightest bounds that a majority supports. A silent witness supports none.
-  const std::size_t majority = witnesses_.size() / 2;
-  std::ranges::sort(witnesses_, std::greater{}, &Witness::least);
-  const Nanos least = witnesses_.at(majority).least;
-  std::ranges::sort(witnesses_, std::less{}, &Witness::most);
-  const Nanos most = witnesses_.at(majority).most;
-  if (least > most || most - least > 2 * context_.settings.fibre_delay + kMostQueueing) return;
+bool ClockCheck::watch_host() {
+  const Nanos lead = context_.host.host_clock_lead();
+  const Nanos before = std::exchange(host_lead_, lead);
+  if (lead == before) return false;
+  if (before != kNever) {
+    context_.count(Counter::clock_steps);
+    context_.counters.set(Counter::clock_step_ns, lead - before);
+    uneasy_rounds_ = kUneasyRounds;
+  }
+  if (context_.planted(PlantedBug::kIgnoreSiteBoot)) {
+    context_.host.step_clock(std::exchange(host_lead_, 0));
+    asked_ = kNever;
+    return true;
+  }
+  if (!is_set()) return false;
+  context_.counters.set(Counter::clock_correction_ns, -lead);
+  // What an earlier life added to be at its sites' time still holds.
+  if (before == kNever) return is_site_ && is_near(lead) && step(lead);
+  if (is_near(lead)) return step(lead);
+  // After a leap second the host's clock still gives the slots their phase.
+  return is_near(lead - before) && step(lead - before);
+}
 
-  // Like the counters, a correction outlives the node's life.
-  const Nanos correction = context_.counters.get(Counter::clock_correction_ns);
-  const Nanos ahead = least + (most - least) / 2;
-  context_.counters.set(Counter::clock_offset_ns, ahead - correction);
-  if (!corrects_ || (least <= 0 && most >= 0) || std::abs(correction - ahead) > kMostCorrection) return;
-  context_.host.step_clock(-ahead);
-  context_.count(Counter::clock_correction_ns, -ahead);
+template <typename Value>
+std::optional<Nanos> ClockCheck::median_of_set(Value value) const {
+  std::array<Nanos, kWitnesses> leads{};
+  leads.fill(kNever);
+  std::ranges::transform(witnesses_, leads.begin(),
+                         [&](const Witness& one) { return one.is_set ? std::invoke(value, one) : kNever; });
+  return lower_median(leads, 1);
+}
+
+bool ClockCheck::take_the_time() {
+  std::optional<Nanos> lead = median_of_set(&Witness::lead);
+  if (!lead && is_site_) {
+    std::array<Nanos, kWitnesses + 1> hosts{};
+    hosts.fill(kNever);
+    hosts.back() = host_lead_;
+    std::ranges::transform(witnesses_, hosts.begin(),
+                           [](const Witness& one) { return one.has_answered() ? one.host_lead() : kNever; });
+    lead = lower_median(hosts, ++rounds_unset_ * slot_start(wait_ticks_) < kPatience ? kLeastHosts : 2);
+  }
+  if (!lead) return false;
+  if (!is_near(*lead - host_lead_)) context_.count(Counter::clock_moves);
+  has_taken_time_ = join(*lead);
+  return true;
+}
+
+bool ClockCheck::join(Nanos lead) {
+  // The host may be a little out, and the next round's pings spread the news.
+  ticks_ = slot_at(kPeriod);
+  return step(is_near(lead - host_lead_) ? host_lead_ : lead);
+}
+
+// A server vouches for its sites' hosts, so a site's majority stands for most hosts of both kinds.
+bool ClockCheck::hosts_agree() const {
+  const auto agrees = [&](const Witness& witness) {
+    return witness.is_set && is_near(witness.host_lead() - host_lead_) &&
+           (!is_site_ || witness.said.hosts_agree);
+  };
+  return 2 * std::ranges::count_if(witnesses_, agrees) > std::ssize(witnesses_);
+}
+
+bool ClockCheck::return_to_host() {
+  rounds_hosts_agreed_ = host_lead_ > kNear && hosts_agree() ? rounds_hosts_agreed_ + 1 : 0;
+  // The sites jump together, since they count from the same news. The others then follow them.
+  // Before slot 0 nothing is served, so waiting would be an outage.
+  const Nanos patience = context_.now < 0 ? kPeriod : kPatience;
+  if (is_site_ && rounds_hosts_agreed_ * kPeriod >= patience) return join(host_lead_);
+  const std::optional<Nanos> lead = median_of_set(&Witness::lead);
+  return lead && is_near(*lead - host_lead_) && (is_site_ || !is_near(host_lead_)) && step(host_lead_);
+}
+
+bool ClockCheck::follow_majority() {
+  // The tightest bounds that a majority supports. A witness that is silent or has no time supports none.
+  const auto least_of = [](const Witness& witness) { return witness.is_set ? witness.least : kLongAgo; };
+  const auto most_of = [](const Witness& witness) { return witness.is_set ? witness.most : kNever; };
+  const std::size_t majority = witnesses_.size() / 2;
+  std::ranges::sort(witnesses_, std::greater{}, least_of);
+  const Nanos least = least_of(witnesses_.at(majority));
+  std::ranges::sort(witnesses_, std::less{}, most_of);
+  const Nanos most = most_of(witnesses_.at(majority));
+  if (least > most || most - least > 2 * context_.settings.fibre_delay + kMostQueueing) return false;
+
+  const Nanos lead = least + (most - least) / 2;
+  // Hosts that have all had a leap second are not wrong.
+  const Nanos of_all = median_of_set([](const Witness& one) { return one.said.host_lead; }).value_or(0);
+  context_.counters.set(Counter::clock_offset_ns, host_lead_ - lead - (is_near(of_all) ? 0 : of_all));
+  const Nanos before = std::exchange(last_lead_, lead);
+  if (least <= 0 && most >= 0) return false;
+  if (context_.planted(PlantedBug::kIgnoreSiteBoot)) return false;
+  if (!is_site_) return step(lead);
+  if (is_near(lead - host_lead_)) return false;
+  // Its servers get a round to come to it first, or the two would swap times again and again.
+  uneasy_rounds_ = kUneasyRounds;
+  return std::abs(lead - before) <= kMostQueueing / 2 && step(lead);
+}
+
+bool ClockCheck::step(Nanos by) {
+  // Peers that are far behind have seen this node's pings, and will come.
+  if (by == 0 || by < -kFar) return false;
+  if (is_set() && !is_near(by)) context_.count(Counter::clock_moves);
+  // The rest follows as soon as the clock runs again.
+  if (by < -kNear) ticks_ = slot_at(kPeriod);
+  by = std::max(by, -kNear);
+  context_.host.step_clock(by);
+  host_lead_ -= by;
+  last_lead_ -= by;
+  context_.counters.set(Counter::clock_correction_ns, -host_lead_);
+  // What this round has measured is of the clock as it was.
+  asked_ = kNever;
+  uneasy_rounds_ = kUneasyRounds;
+  return true;
 }
 
 }  // namespace ranpool::protocol

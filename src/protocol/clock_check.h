@@ -1,57 +1,103 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "protocol/outbox.h"
 
 namespace ranpool::protocol {
 
-/// Measures this node's clock against a few others', and answers when they measure theirs.
+/// Keeps this node's clock at the pool's time, and answers when others ask for it.
 ///
-/// The air sets the time, and only sites are tied to the air. So a server or an upper node steps its clock to
-/// that of its sites, while a site only reports how it differs from its servers. One round trip gives two
-/// bounds on the offset that hold whatever the delays, and a step needs most of the bounds to exclude 0: a
-/// queue, a replay or one wrong site moves nothing.
+/// The pool's time never goes back, so the host's clock is only an adviser. A node follows a step of it that
+/// is small or ends near the node's own time, and runs on through any other. A node that starts with its
+/// clock unset takes the time of peers that have one. If none has, a site takes the median of the hosts'.
+///
+/// Only sites are tied to the air. So a server or an upper node follows its sites, while a site keeps to its
+/// host's clock whenever that is near its servers' time. One round trip gives two bounds on the offset that
+/// hold whatever the delays, and a step needs most of the bounds to exclude 0: a queue, a replay or one wrong
+/// site moves nothing.
+///
+/// Going back means standing still, so clocks that are far apart do not vote: the later one wins.
 class ClockCheck {
  public:
-  /// Between two rounds of a node that corrects its clock.
+  /// Between two rounds, but for those of a site that is at ease.
   static constexpr Nanos kPeriod = millis(20);
-  /// A clock that is stepped back stands still for as long. One that is further out is left alone, and a
-  /// server then stands aside, since every plan is outside its window.
-  static constexpr Nanos kMostCorrection = millis(20);
+  /// Clocks that differ by no more than this are *near*. It is also the longest step back, since the node
+  /// stands still for as long, and notices no silence meanwhile.
+  static constexpr Nanos kNear = millis(20);
+  /// No one host's steps take a node this far from its peers, and it can stand still for as long in good
+  /// time.
+  static constexpr Nanos kFar = 3 * kNear;
+  /// How long most hosts must agree on a later time before the pool jumps to it, which cannot be undone.
+  static constexpr Nanos kPatience = millis(1000);
 
   explicit ClockCheck(Context& context);
 
-  /// Once a slot.
+  /// Once a slot. Of a server's shards, only the first.
   void tick();
   /// Whether it was a good datagram of pings or pongs, which travel alone.
   bool on_datagram(const node::Datagram& datagram);
+  /// For any datagram that a site gets, since it seldom asks. It may be a replay, so its sender is only
+  /// asked.
+  void overhear(const node::Datagram& datagram) {
+    const Nanos sent = datagram.envelope.sent;
+    if (std::abs(sent - datagram.arrived) > kNear && node::AirClock::is_set(sent)) [[unlikely]]
+      stranger_ = datagram.envelope.from;
+  }
 
  private:
   static constexpr std::size_t kWitnesses = 5;
-  /// How far this node's clock is ahead of the witness's, at least and at most.
   struct Witness {
     NodeId id;
+    /// How far its clock is ahead of this node's, at least and at most.
     Nanos least = kLongAgo;
     Nanos most = kNever;
+    bool is_set = false;
+    Pong said = {};
+
+    bool has_answered() const { return most != kNever; }
+    Nanos doubt() const { return most - least; }
+    Nanos lead() const { return least + doubt() / 2; }
+    Nanos host_lead() const { return lead() + said.host_lead; }
   };
 
+  bool is_set() const;
+  Slot period() const;
   template <typename Entry>
   void send(NodeId to, const Entry& entry);
   void ask();
   void on_pong(const node::Datagram& datagram, const Pong& pong);
-  void judge();
+
+  // These return whether they moved the clock.
+  bool watch_host();
+  bool take_the_time();
+  bool return_to_host();
+  bool follow_majority();
+  bool join(Nanos lead);
+  bool step(Nanos by);
+
+  /// Over the witnesses that have the time.
+  template <typename Value>
+  std::optional<Nanos> median_of_set(Value value) const;
+  bool hosts_agree() const;
 
   Context& context_;
-  bool corrects_;
+  bool is_site_;
   std::vector<NodeId> peers_;
   std::vector<Witness> witnesses_;
+  NodeId stranger_;  ///< whose clock seemed not near, to be asked in the next round
   std::size_t next_peer_ = 0;
   Outbox outbox_;
-  Slot period_ticks_;
   Slot wait_ticks_;
   Slot ticks_;
   Nanos asked_ = kNever;
+  Nanos host_lead_ = kNever;     ///< as of the last look or step
+  Nanos last_lead_ = 0;          ///< of the majority, in the last round that had one
+  bool has_taken_time_ = false;  ///< which shows only in the next turn
+  std::int64_t rounds_unset_ = 0;
+  int uneasy_rounds_ = 0;
+  int rounds_hosts_agreed_ = 0;
 };
 
 }  // namespace ranpool::protocol

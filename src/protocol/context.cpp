@@ -32,11 +32,9 @@ bool Context::accepts(const node::Datagram& datagram) {
   const NodeId from = envelope.from;
   const bool known = is_server(from) || (from.kind() == NodeKind::kSite && from.index() < settings.sites) ||
                      (from.kind() == NodeKind::kUpper && from.index() < settings.uppers);
-  if (known && from != self && envelope.fingerprint == accepted_fingerprint &&
-      is_plausible(slot_at(envelope.sent))) {
+  if (known && from != self && envelope.fingerprint == fingerprint && is_plausible(slot_at(envelope.sent))) {
     return incarnations.is_current(*this, datagram);
   }
-  if (accepted_fingerprint == kNoFingerprint) return false;
   counters.add_mismatch({from, envelope.fingerprint});
   return false;
 }

@@ -18,8 +18,6 @@ struct Context {
   /// Whether the sender is the present life of a node of this pool that has the same settings. Counts it if
   /// its settings differ.
   bool accepts(const node::Datagram& datagram);
-  /// A node that is not listening accepts nothing.
-  void set_listening(bool listening) { accepted_fingerprint = listening ? fingerprint : kNoFingerprint; }
   bool is_server(NodeId node) const {
     return node.kind() == NodeKind::kServer && node.index() < settings.servers;
   }
@@ -29,14 +27,11 @@ struct Context {
   node::Envelope envelope(NodeId to, NodeId also_to = {}) const {
     return {self, to, also_to, host.life(), fingerprint, now, shard, boot};
   }
-  bool is_original() const { return incarnations.is_original(host); }
   template <bool CompiledIn = RANPOOL_PLANTS_BUGS>
   bool planted(PlantedBug bug) const {
     return is_planted<CompiledIn>(settings, bug);
   }
   void count(node::Counter counter, std::int64_t amount = 1) { counters.add(counter, amount); }
-
-  static constexpr std::uint64_t kNoFingerprint = std::uint64_t{1} << 32;
 
   const Settings& settings;
   const Timing timing;
@@ -45,7 +40,6 @@ struct Context {
   const std::uint8_t shard;
   const Boot boot;
   const std::uint32_t fingerprint;
-  std::uint64_t accepted_fingerprint = fingerprint;
   node::Host& host;
   node::Counters& counters;
   Arena arena;

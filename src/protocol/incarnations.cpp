@@ -18,7 +18,6 @@ Incarnations::Incarnations(const Settings& settings, NodeId self)
 
 bool Incarnations::is_current(Context& context, const node::Datagram& datagram) {
   const node::Envelope& envelope = datagram.envelope;
-  heard_before_slot_0_ |= context.now < 0 && envelope.sent < 0;
   // Heeded from any life, since the two may each be stale to the other.
   if (datagram.messages.size() > 1 && datagram.messages[1] == Superseded::kType) {
     fronthaul::for_each_message(datagram.messages, [&](std::uint8_t /*type*/, Bytes payload) {

@@ -19,9 +19,8 @@ class Incarnations {
 
   /// Whether the datagram is from the newest known life of its sender, and is for the node to read.
   bool is_current(Context& context, const node::Datagram& datagram);
-  /// Whether this life has run since before slot 0, so that it has missed nothing. One clock is not trusted
-  /// for that: another node's must have agreed.
-  bool is_original(const node::Host& host) const { return heard_before_slot_0_ && host.life() == 1; }
+  /// Of the node's newest known life, or 0.
+  Boot boot_of(NodeId node) const { return known_[static_cast<std::size_t>(node.kind())][node.index()].boot; }
 
  private:
   struct Known {
@@ -33,7 +32,6 @@ class Incarnations {
 
   /// By kind and index. A site hears no sites.
   std::array<std::vector<Known>, 3> known_;
-  bool heard_before_slot_0_ = false;
   Nanos corrected_ = kLongAgo;
 };
 

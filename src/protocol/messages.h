@@ -7,13 +7,14 @@
 
 #include "base/time.h"
 #include "base/wire.h"
+#include "node/known_map.h"
 
 /// The pool's own messages. Each is an eCPRI vendor message that holds any number of entries of one type. An
 /// entry with a `length` is followed by that many bytes. All are safe to receive twice, late or out of order.
 namespace ranpool::protocol {
 
 /// Changes whenever a layout or a meaning does.
-inline constexpr std::uint32_t kVersion = 5;
+inline constexpr std::uint32_t kVersion = 6;
 
 struct Pair {
   NodeId owner;
@@ -58,10 +59,13 @@ struct BlockId {
 struct SlotContext {
   static constexpr std::uint8_t kType = 65;
   Slot slot = 0;
-  Life submitter = 0;  ///< downlink: the upper node's life, so that two submissions are never mixed
+  /// Downlink: `submitter_of` the upper node's boot, so that two submissions are never mixed.
+  std::uint32_t submitter = 0;
   constexpr auto fields() { return std::tie(slot, submitter); }
   bool operator==(const SlotContext&) const = default;
 };
+
+constexpr std::uint32_t submitter_of(Boot upper) { return std::max(static_cast<std::uint32_t>(upper), 1U); }
 
 /// An uplink section's id is its index in the plan, with this bit if the standby granted it.
 inline constexpr std::uint16_t kGrantedByStandby = 0x800;
@@ -78,8 +82,9 @@ struct PlanHeader {
   bool hears_standby = true;
   /// The latest trip from the owner, by their two clocks.
   std::int32_t delay_from_owner = kNoDelay;
+  node::MapVersion version = 0;  ///< of the site's view
   constexpr auto fields() {
-    return std::tie(slot, pair, total, first, hears_owner, hears_standby, delay_from_owner);
+    return std::tie(slot, pair, total, first, hears_owner, hears_standby, delay_from_owner, version);
   }
 };
 
@@ -99,7 +104,8 @@ struct PlanEntry {
 struct Probe {
   static constexpr std::uint8_t kType = 68;
   Slot slot = 0;
-  constexpr auto fields() { return std::tie(slot); }
+  node::MapVersion version = 0;  ///< of the site's view
+  constexpr auto fields() { return std::tie(slot, version); }
 };
 
 /// Server: echoes the site's latest plan or probe, which proves that the path works both ways, now.
@@ -126,7 +132,8 @@ struct Verdict {
   AttemptId attempt;
   BlockId block;
   bool ack = false;
-  constexpr auto fields() { return std::tie(attempt, block, ack); }
+  NodeId other_holder = {};
+  constexpr auto fields() { return std::tie(attempt, block, ack, other_holder); }
 };
 
 /// Server: how many sections make a carrier's downlink slot whole.
@@ -134,7 +141,8 @@ struct Manifest {
   static constexpr std::uint8_t kType = 72;
   std::uint8_t eaxc = 0;
   std::uint16_t sections = 0;
-  constexpr auto fields() { return std::tie(eaxc, sections); }
+  Boot site_boot = 0;  ///< from the Submission. A site airs only what echoes its present boot
+  constexpr auto fields() { return std::tie(eaxc, sections, site_boot); }
 };
 
 // Between servers.
@@ -180,7 +188,8 @@ struct Copy {
   bool at_mark = false;  ///< it was the user's first unacknowledged block
   Snr snr = {};
   std::uint16_t length = 0;
-  constexpr auto fields() { return std::tie(block, attempt, at_mark, snr, length); }
+  node::MapVersion version = 0;  ///< the latest that the site's upper node is known to have saved
+  constexpr auto fields() { return std::tie(block, attempt, at_mark, snr, version, length); }
 };
 
 struct Receipt {
@@ -255,8 +264,9 @@ struct Release {
   NodeId other_holder;
   Slot slot = 0;  ///< of the attempt that passed
   Snr snr = {};
+  bool acked = false;  ///< it had two holders in time for an ACK
   std::uint16_t length = 0;
-  constexpr auto fields() { return std::tie(block, other_holder, slot, snr, length); }
+  constexpr auto fields() { return std::tie(block, other_holder, slot, snr, acked, length); }
 };
 
 /// Upper node: the application has synced the block.
@@ -266,14 +276,23 @@ struct Confirm {
   constexpr auto fields() { return std::tie(block); }
 };
 
-/// Site: where its downlink should go.
+/// The numbers count within one boot of the upper node, so a replay says nothing to a later one.
+struct ViewReport {
+  Boot upper = 0;
+  std::uint32_t held = 0;
+  std::uint32_t closed = 0;  ///< all that the site sent before it had this view is safe
+  node::MapVersion closed_version = 0;
+  constexpr auto fields() { return std::tie(upper, held, closed, closed_version); }
+};
+
+/// Site: where its downlink should go, and its view.
 struct PairNotice {
   static constexpr std::uint8_t kType = 98;
-  static constexpr Slot kUnknown = slot_at(kLongAgo);
   Slot slot = 0;
   Pair pair;
-  Slot unsafe_from = kUnknown;  ///< all that was acknowledged in earlier slots is safe
-  constexpr auto fields() { return std::tie(slot, pair, unsafe_from); }
+  bool joined = false;
+  ViewReport view = {};
+  constexpr auto fields() { return std::tie(slot, pair, joined, view); }
 };
 
 /// Site: all of the user's blocks below `seq` are acknowledged. The upper node echoes it.
@@ -288,6 +307,16 @@ struct Leave {
   static constexpr std::uint8_t kType = 101;
   BlockId block;
   constexpr auto fields() { return std::tie(block); }
+};
+
+/// Site: a Mark that stands at blocks which the MAC has given up. None from `seq` up to `next` is or will be
+/// acknowledged. The mark passes them only once they are Safe, so a mark never covers a block with no ACK
+/// that the application could still be handed.
+struct GivenUp {
+  static constexpr std::uint8_t kType = 103;
+  BlockId block;
+  Seq next = 0;
+  constexpr auto fields() { return std::tie(block, next); }
 };
 
 /// Upper node: the application has ended the place's earlier users, and the next one starts at this block.
@@ -307,7 +336,8 @@ struct Submission {
   std::uint8_t carriers = 0;  ///< how many of the site's carriers have data
   std::uint8_t eaxc = 0;
   std::uint16_t length = 0;
-  constexpr auto fields() { return std::tie(slot, site, pair, carriers, eaxc, length); }
+  Boot site_boot = 0;  ///< the latest that the upper node has heard
+  constexpr auto fields() { return std::tie(slot, site, site_boot, pair, carriers, eaxc, length); }
 };
 
 struct SubmittedBlock {
@@ -349,7 +379,10 @@ struct Pong {
   static constexpr std::uint8_t kType = 115;
   Nanos asked = 0;
   Nanos arrived = 0;  ///< of the ping, on the clock of the node that answers
-  constexpr auto fields() { return std::tie(asked, arrived); }
+  Boot asker = 0;
+  Nanos host_lead = 0;       ///< how far its host's clock is ahead of that clock
+  bool hosts_agree = false;  ///< that is far, and most of its witnesses' hosts show the same
+  constexpr auto fields() { return std::tie(asked, arrived, asker, host_lead, hosts_agree); }
 };
 
 /// Calls `visit(entry)`, or `visit(entry, bytes)` if it has a length, which may return whether the

@@ -20,22 +20,34 @@ struct Superseded {
 /// Site, from its start until it has been welcomed to all of its places.
 struct Join {
   static constexpr std::uint8_t kType = 121;
-  Boot upper = 0;           ///< so that a later life of the upper node never acts on a replay
-  std::uint32_t first = 0;  ///< the first place that it still lacks, counted within the site
-  bool fresh = false;       ///< it has lost its users, or never had any
-  bool early = false;       ///< its life began before slot 0, so no earlier start of it can have had an ACK
-  constexpr auto fields() { return std::tie(upper, first, fresh, early); }
+  Boot upper = 0;              ///< so that a later life of the upper node never acts on a replay
+  std::uint32_t attempt = 0;   ///< rises each time that this start begins to join
+  node::MapVersion since = 0;  ///< the version that last added it, as far as it knows
+  std::uint32_t first = 0;     ///< the first place that it still lacks, counted within the site
+  bool fresh = false;          ///< it has lost its users, or never had any
+  constexpr auto fields() { return std::tie(upper, attempt, since, first, fresh); }
+};
+
+/// Upper node: the servers that may hold the site's blocks, a bit for each.
+struct View {
+  static constexpr std::uint8_t kType = 134;
+  Boot site = 0;
+  std::uint32_t number = 0;
+  node::MapVersion version = 0;
+  node::MapVersion site_since = 0;
+  std::uint16_t length = 0;
+  constexpr auto fields() { return std::tie(site, number, version, site_since, length); }
 };
 
 /// Upper node: where places `first` up to `next` stand, as Place entries. One with no entry is unused.
 struct Welcome {
   static constexpr std::uint8_t kType = 122;
   Boot site = 0;
-  bool fresh = false;  ///< of the Join that it answers
+  std::uint32_t attempt = 0;  ///< of the Join that it answers
   std::uint32_t first = 0;
   std::uint32_t next = 0;
   std::uint16_t length = 0;
-  constexpr auto fields() { return std::tie(site, fresh, first, next, length); }
+  constexpr auto fields() { return std::tie(site, attempt, first, next, length); }
 };
 
 struct Place {
@@ -129,50 +141,47 @@ struct Undecodable {
 
 // Between an upper node and a server, for proving that no copy is left.
 
-/// Upper node: which is the first block of this place, from `seq` on, that you hold?
+/// Upper node: what do you hold of each of these places, from these blocks on? They are BlockId entries.
 struct Census {
   static constexpr std::uint8_t kType = 130;
-  BlockId block;
+  static constexpr std::size_t kMostBlocks = 256;
+  std::uint16_t site = 0;
   std::uint64_t round = 0;
-  constexpr auto fields() { return std::tie(block, round); }
+  bool wants_masks = false;
+  std::uint16_t length = 0;
+  constexpr auto fields() { return std::tie(site, round, wants_masks, length); }
 };
 
-/// Upper node: this life of the server is older than any block of the site that is not safe. That stays true,
-/// and the server remembers it for the upper node's later lives.
+/// Server: a Held entry for each of those places of which it holds anything.
+struct Holding {
+  static constexpr std::uint8_t kType = 131;
+  std::uint16_t site = 0;
+  std::uint64_t round = 0;
+  bool served = false;  ///< this life has held a block of the site
+  bool intact = false;  ///< it has had a Vouch
+  node::MapVersion fenced = 0;
+  std::uint16_t length = 0;
+  constexpr auto fields() { return std::tie(site, round, served, intact, fenced, length); }
+};
+
+struct Held {
+  static constexpr Seq kNone = std::numeric_limits<Seq>::max();
+  static constexpr Seq kMaskBlocks = 64;
+  std::uint16_t index = 0;  ///< in the Census
+  Seq first = kNone;
+  Seq after = 0;           ///< one more than its highest number of the place
+  std::uint64_t mask = 0;  ///< bit n is the block n after the one that was named
+  constexpr auto fields() { return std::tie(index, first, after, mask); }
+};
+
+/// Upper node: this boot of the server is older than any block of the site that is not safe, and the site has
+/// closed a view of this version. Both stay true, and the server keeps them for the upper node's later lives.
 struct Vouch {
   static constexpr std::uint8_t kType = 133;
   std::uint16_t site = 0;
-  Life life = 0;
-  constexpr auto fields() { return std::tie(site, life); }
-};
-
-struct Holding {
-  static constexpr std::uint8_t kType = 131;
-  static constexpr Seq kNone = std::numeric_limits<Seq>::max();
-  Census asked;
-  Seq first = kNone;
-  Seq after = 0;        ///< one more than the highest number among its newest blocks of the place
-  bool intact = false;  ///< this life began before slot 0, or has been vouched for
-  bool served = false;  ///< this life has held a block of the site
-  constexpr auto fields() { return std::tie(asked, first, after, intact, served); }
-};
-
-/// Upper node: which blocks of this site do you hold?
-struct Survey {
-  static constexpr std::uint8_t kType = 134;
-  std::uint16_t site = 0;
-  std::uint64_t round = 0;
-  constexpr auto fields() { return std::tie(site, round); }
-};
-
-/// Server: all of them, as BlockId entries. One that holds more than `kMostBlocks` does not answer.
-struct Inventory {
-  static constexpr std::uint8_t kType = 135;
-  static constexpr std::size_t kMostBlocks = 1024;
-  Survey asked;
-  bool intact = false;  ///< as in Holding
-  std::uint16_t length = 0;
-  constexpr auto fields() { return std::tie(asked, intact, length); }
+  Boot boot = 0;
+  node::MapVersion fenced = 0;
+  constexpr auto fields() { return std::tie(site, boot, fenced); }
 };
 
 }  // namespace ranpool::protocol

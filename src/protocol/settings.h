@@ -32,8 +32,12 @@ enum class PlantedBug : std::uint8_t {
   kEndAtOnce,        ///< ends a user before its last blocks are delivered; breaks 2
   kTrustOldLeave,    ///< takes an earlier user's Leave for the present one's; breaks 3
   kNoThirdCopy,      ///< a site never supplies a lost block; breaks 2 if both holders crash
+  kIgnoreSiteBoot,  ///< nodes go by their hosts' clocks, and a site airs what was not for its start; breaks 4
   kConfirmUnsynced,  ///< frees what the application has not synced; breaks 2
   kReuseNumbers,     ///< a rebooted site keeps its generations; breaks 2
+  kTrustStaleMap,    ///< servers are used without regard to the view; breaks 2
+  kTrustOldReport,   ///< a report closes the present view without echoing it; breaks 2
+  kEndAddedSite,     ///< the upper node serves a site that its map has removed; breaks 2
 };
 
 /// What all nodes of one pool agree on. The defaults are Kestrel Mobile's network.

@@ -16,7 +16,8 @@ Custody::Custody(Context& context, Mac& mac, MutableBytes memory)
     : context_(context),
       mac_(mac),
       kept_(context, memory),
-      marks_(context, mac, kept_),
+      view_(context, mac, kept_),
+      marks_(context, mac, kept_, view_),
       joiner_(context, mac, kept_, marks_),
       recaller_(context, mac, kept_) {
   allowed_.reserve(Settings::kMaxBlocksPerPlan);
@@ -37,6 +38,7 @@ void Custody::on_memory_refusal() { servers_full_until_ = context_.now + kMemory
 
 std::span<const PlannedBlock> Custody::plan(Slot slot) {
   using node::Counter;
+  joiner_.tick();
   const std::span<const PlannedBlock> blocks = mac_.plan(slot);
   const bool is_full = kept_.fullness() >= kFullForLaterBlocks;
   if (!is_joining() && !is_full && context_.now >= servers_full_until_) return blocks;
@@ -58,6 +60,7 @@ bool Custody::keep(const PlannedBlock& block, int width, Bytes samples) {
   const phy::Allocation& at = block.allocation;
   const KeptAttempt attempt{at.slot, at.first_prb,    at.prbs,
                             at.mcs,  at.transmission, static_cast<std::uint8_t>(width)};
+  view_.on_sent({at.user, block.seq});
   if (kept_.keep({at.user, block.seq}, attempt, samples)) return true;
   if (!has_room(block) || !is_all_safe()) return false;
   context_.count(node::Counter::attempts_not_kept);
@@ -66,8 +69,8 @@ bool Custody::keep(const PlannedBlock& block, int width, Bytes samples) {
 
 void Custody::report(Slot slot, Pair pair) {
   pair_ = pair;
-  joiner_.tick();
-  marks_.report(slot, pair, is_joining());
+  // Its silence is what lets the upper node end its users.
+  if (!is_removed() || !context_.host.duty(context_.self).has_left()) marks_.report(slot, pair, is_joining());
   recaller_.tick(pair.owner);
 }
 
@@ -85,6 +88,11 @@ bool Custody::from_upper(const node::Datagram& datagram) {
       case Vacancy::kType:
         return for_each_entry<Vacancy>(payload, [&](const Vacancy& vacancy) {
           return count_of(vacancy.block.seq) == 0 && marks_.on_safe(vacancy.block);
+        });
+      case View::kType:
+        return for_each_entry<View>(payload, [&](const View& view, Bytes members) {
+          if (view.site == context_.boot) joiner_.on_added(view.site_since);
+          return view_.on_view(datagram.envelope.boot, view, members);
         });
       case Welcome::kType:
         return for_each_entry<Welcome>(payload, [&](const Welcome& welcome, Bytes places) {

@@ -30,6 +30,8 @@ class Custody {
   bool from_server(NodeId server, std::uint8_t type, Bytes payload);
 
   bool is_joining() const { return joiner_.is_joining(); }
+  bool is_removed() const { return joiner_.is_removed(); }
+  const SiteView& view() const { return view_; }
   bool is_all_safe() const { return marks_.is_all_safe(); }
 
  private:
@@ -38,6 +40,7 @@ class Custody {
   protocol::Context& context_;
   Mac& mac_;
   KeptSamples kept_;
+  SiteView view_;
   MarkReporter marks_;
   Joiner joiner_;
   Recaller recaller_;

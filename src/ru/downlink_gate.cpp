@@ -48,6 +48,9 @@ DownlinkGate::Gathering* DownlinkGate::open(const protocol::SlotContext& slot, N
 bool DownlinkGate::on_manifest(Gathering& slot, const protocol::Manifest& manifest) {
   if (manifest.eaxc >= context_.settings.carriers_per_site || manifest.sections > context_.settings.prbs)
     return false;
+  // What was meant for an earlier start may have been aired by it, whatever this one's clock says.
+  if (manifest.site_boot != context_.boot && !context_.planted(protocol::PlantedBug::kIgnoreSiteBoot))
+    return true;
   auto& sections = slot.carriers[manifest.eaxc].sections;
   if (sections.empty()) sections = {context_.arena, manifest.sections};
   return sections.size() == manifest.sections;

@@ -10,8 +10,9 @@
 
 namespace ranpool::ru {
 
-/// Lets a carrier's slot on the air only if it is whole, in time, and of one submission for this very slot.
-/// Owner and standby encode the same bytes, so their datagrams may be mixed, and come in any order.
+/// Lets a carrier's slot on the air only if it is whole, in time, and of one submission for this very slot
+/// and this start of the site. Owner and standby encode the same bytes, so their datagrams may be mixed, and
+/// come in any order.
 class DownlinkGate {
  public:
   DownlinkGate(protocol::Context& context, Radio& radio);

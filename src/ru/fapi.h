@@ -23,7 +23,7 @@ struct PuschPdu {
   std::uint8_t rv_index = 0;
 };
 
-/// All but kPass are a NACK to the UE, which must send the block again.
+/// All but kPass are a NACK to the UE, which sends the block again unless the MAC gives it up.
 enum class TbCrcStatus : std::uint8_t {
   kPass,     ///< the block is on two servers, and will be delivered
   kFail,     ///< decoded in time, and wrong
@@ -44,12 +44,16 @@ class Ues {
  public:
   virtual ~Ues() = default;
   /// Whether a new block may be scheduled: the site is in service, and the UE is there and has fewer than 64
-  /// blocks from its first unacknowledged one on.
+  /// blocks from its first unacknowledged one on. One that is given up counts until its gap is synced.
   virtual bool may_start(UserId ue) const = 0;
   /// The number that its next new block must have.
   virtual Seq next_seq(UserId ue) const = 0;
-  /// The UE leaves, and gives up its unacknowledged blocks. Its place is empty until Site::ue_ended. False,
-  /// and no change, while a transmission is open or an acknowledged block waits for an earlier one.
+  /// The block is never scheduled again. The application is told of a gap, and then gets the later blocks,
+  /// which wait until this is called. False, and no change, unless the block is unacknowledged and every
+  /// transmission of it has had its CRC.indication.
+  virtual bool give_up(UserId ue, Seq seq) = 0;
+  /// The UE leaves, and gives up its unacknowledged blocks. Its acknowledged ones are all delivered. Its
+  /// place is empty until Site::ue_ended. False, and no change, while a transmission is open.
   virtual bool release(UserId ue) = 0;
 };
 

@@ -10,19 +10,33 @@ Joiner::Joiner(protocol::Context& context, Mac& mac, KeptSamples& kept, MarkRepo
       mac_(mac),
       kept_(kept),
       marks_(marks),
-      duty_(context.host.duty(context.self)),
       outbox_(context, NodeId::upper(context.settings.upper_of_site(context.self.index()))),
       places_(context.settings.users_per_site()) {
+  begin();
+}
+
+void Joiner::begin() {
+  next_place_ = 0;
+  ++attempt_;
   context_.counters.set(node::Counter::joining, 1);
 }
 
+void Joiner::on_added(node::MapVersion since) {
+  if (since > std::exchange(since_, std::max(since_, since))) begin();
+}
+
 void Joiner::tick() {
+  const node::KnownMap& map = context_.host.known_map();
+  if (const std::uint64_t changes = map.changes(); std::exchange(map_changes_, changes) != changes) {
+    const node::Members::Term term = map.members().of(context_.self);
+    is_removed_ = term.is_out;
+    if (!term.is_out) on_added(term.since);
+  }
   if (is_joining() && ticks_++ % kAskEveryTicks == 0) ask();
 }
 
 void Joiner::ask() {
-  if (duty_.is_removed() && duty_.has_left()) return;
-  outbox_.add(protocol::Join{upper_, next_place_, !kept_.has_joined(), context_.is_original()});
+  outbox_.add(protocol::Join{upper_, attempt_, since_, next_place_, !kept_.has_joined()});
   outbox_.flush();
 }
 
@@ -41,24 +55,27 @@ bool Joiner::is_behind(const protocol::Place& place) {
   const bool unknown_block = place.after > mark && count_of(place.after) > 0 &&
                              generation_of(place.after) >= generation_of(place.safe.seq) &&
                              kept_.find({user, place.after - 1}) == nullptr;
-  return (place.mark > mark && count_of(place.mark) > 0) || unknown_block;
+  return (place.mark > mac_.given_up_until(user) && count_of(place.mark) > 0) || unknown_block;
 }
 
 bool Joiner::on_welcome(const protocol::Welcome& welcome, Bytes places) {
   if (welcome.next > places_ || welcome.next <= welcome.first) return false;
   if (!is_joining() || welcome.site != context_.boot || welcome.first != next_place_ ||
-      welcome.fresh == kept_.has_joined()) {
+      welcome.attempt != attempt_) {
     return true;
   }
   bool behind = false;
   const bool good = protocol::for_each_entry<protocol::Place>(places, [&](const protocol::Place& place) {
     if (context_.settings.site_of_user(place.safe.user) != context_.self.index()) return false;
-    behind |= !welcome.fresh && is_behind(place);
+    behind |= kept_.has_joined() && is_behind(place);
     return marks_.on_safe(place.safe);
   });
   if (!good) return false;
-  next_place_ = behind ? 0 : welcome.next;
-  if (behind) kept_.set_joined(false);
+  next_place_ = welcome.next;
+  if (behind) {
+    kept_.set_joined(false);
+    begin();
+  }
   if (is_joining()) {
     ask();
   } else {

@@ -16,10 +16,16 @@ class Joiner {
   void on_upper(Boot boot);
   /// Whether the message was good.
   bool on_welcome(const protocol::Welcome& welcome, Bytes places);
+  /// The site was added in this version of the map. Its users may have been ended meanwhile, so it joins
+  /// again.
+  void on_added(node::MapVersion since);
+  /// By this process's map.
+  bool is_removed() const { return is_removed_; }
   /// Once a slot.
   void tick();
 
  private:
+  void begin();
   void ask();
   bool is_behind(const protocol::Place& place);
 
@@ -27,11 +33,14 @@ class Joiner {
   Mac& mac_;
   KeptSamples& kept_;
   MarkReporter& marks_;
-  const node::Duty& duty_;
   protocol::Outbox outbox_;
   std::uint32_t places_;
   std::uint32_t next_place_ = 0;
+  std::uint32_t attempt_ = 0;
   Boot upper_ = 0;
+  std::uint64_t map_changes_ = UINT64_MAX;
+  node::MapVersion since_ = 0;
+  bool is_removed_ = false;
   Slot ticks_ = 0;
 };
 

@@ -115,7 +115,6 @@ bool KeptSamples::index(std::uint32_t first) {
       return false;
     }
     block->id = kept.id;
-    block->first_slot = kept.attempt.slot;
     blocks.insert(after, *block);
     by_age_.push_back(*block);
   }

@@ -30,7 +30,6 @@ class KeptSamples {
 
   struct Block {
     protocol::BlockId id;
-    Slot first_slot = 0;
     /// The first page of each, oldest first.
     boost::container::static_vector<std::uint32_t, protocol::KeptAttempt::kMostPerBlock> attempts;
     std::uint8_t failures = 0;  ///< of decoding it again
@@ -50,8 +49,6 @@ class KeptSamples {
   /// The user's first block from this one on, or null.
   Block* first_from(const protocol::BlockId& id);
   Block* find(const protocol::BlockId& id);
-  /// The slot of the oldest attempt, or `otherwise`.
-  Slot oldest(Slot otherwise) const { return by_age_.empty() ? otherwise : by_age_.front().first_slot; }
 
   std::size_t record_bytes(const Block& block) const;
   /// `out` is `record_bytes` long.

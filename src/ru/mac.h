@@ -38,8 +38,17 @@ class Mac {
   /// Exactly once for each planned block, unless the radio unit dies first. An ACK or a refusal is reported
   /// when it arrives. A failure is reported at the deadline, because an ACK beats it until then.
   virtual void on_outcome(const PlannedBlock& block, const Outcome& outcome) = 0;
-  /// All of the user's blocks below this one have been acknowledged.
+  /// All of the user's blocks below this one have been acknowledged, or given up and passed to `on_safe`.
   virtual Seq mark(UserId user) const = 0;
+
+  /// The users with a block from their mark on that is given up: it has no attempt open and no ACK, and is
+  /// never planned again, in any life.
+  virtual std::span<const UserId> giving_up() const { return {}; }
+  /// The first block from the mark on that is not given up.
+  virtual Seq given_up_until(UserId user) const { return mark(user); }
+  /// The application has synced the user's stream up to `safe`, so the mark passes what is given up below
+  /// that. Returns how many such blocks it passed.
+  virtual Seq on_safe(UserId /*user*/, Seq /*safe*/) { return 0; }
 
   /// The places whose users have left. Such a user has no attempt open and no ACK above its mark, and its
   /// place stays empty until `on_vacancy`. A user must leave before it has sent 2^kCountBits blocks.

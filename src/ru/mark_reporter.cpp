@@ -6,11 +6,11 @@ constexpr Slot kRepeatSlots = 4;
 constexpr Slot kSweepSlots = 32;
 }  // namespace
 
-MarkReporter::MarkReporter(protocol::Context& context, Mac& mac, KeptSamples& kept)
+MarkReporter::MarkReporter(protocol::Context& context, Mac& mac, KeptSamples& kept, SiteView& view)
     : context_(context),
       mac_(mac),
       kept_(kept),
-      duty_(context.host.duty(context.self)),
+      view_(view),
       outbox_(context, NodeId::upper(context.settings.upper_of_site(context.self.index()))),
       first_user_(context.self.index() * context.settings.users_per_site()),
       users_(context.settings.users_per_site()) {
@@ -59,9 +59,14 @@ bool MarkReporter::on_safe(const protocol::BlockId& safe) {
   if (safe.user - first_user_ >= users_.size()) return false;
   User& user = users_[safe.user - first_user_];
   if (count_of(safe.seq) == 0) mac_.on_vacancy(safe.user, safe.seq);
+  if (const Seq passed = mac_.on_safe(safe.user, safe.seq); passed > 0) {
+    context_.count(node::Counter::mac_gave_up, static_cast<std::int64_t>(passed));
+    on_ack(safe.user);
+  }
   user.safe = std::max(user.safe, safe.seq);
   user.stalled = false;
   kept_.release(safe);
+  view_.on_safe(safe);
   update_safety(safe.user);
   return true;
 }
@@ -81,11 +86,10 @@ void MarkReporter::sweep() {
 void MarkReporter::report(Slot slot, protocol::Pair pair, bool joining) {
   if (++reports_ % kSweepSlots == 0 && unsafe_users_ > 0) sweep();
   if (!news_ && pair == notice_.pair && slot < notice_.slot + kRepeatSlots) return;
-  // Its silence is what lets the upper node end its users.
-  if (duty_.is_removed() && duty_.has_left()) return;
   news_ = joining;
-  notice_ = {slot, pair, joining ? protocol::PairNotice::kUnknown : kept_.oldest(slot)};
+  notice_ = {slot, pair, !joining, view_.report()};
   outbox_.add(notice_);
+  context_.host.history().record(history::Report(context_.self, context_.boot, slot));
   if (joining) return outbox_.flush();
   std::erase_if(unechoed_, [&](UserId id) {
     User& user = users_[id - first_user_];
@@ -95,6 +99,10 @@ void MarkReporter::report(Slot slot, protocol::Pair pair, bool joining) {
     if (context_.planted(protocol::PlantedBug::kMarksOnce)) user.listed = false;
     return !user.listed;
   });
+  for (const UserId user : mac_.giving_up()) {
+    const protocol::GivenUp given_up{{user, mac_.mark(user)}, mac_.given_up_until(user)};
+    if (given_up.next > given_up.block.seq) outbox_.add(given_up);
+  }
   for (const UserId user : mac_.departures()) outbox_.add(protocol::Leave{{user, mac_.mark(user)}});
   outbox_.flush();
 }

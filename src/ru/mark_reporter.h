@@ -3,17 +3,17 @@
 #include <vector>
 
 #include "protocol/outbox.h"
-#include "ru/kept_samples.h"
-#include "ru/mac.h"
+#include "ru/site_view.h"
 
 namespace ranpool::ru {
 
 /// Tells the upper node how far each user is acknowledged, and learns how far it is safe. Marks come from the
 /// devices, which outlive the radio unit, and repeat until the upper node's present life has echoed them.
-/// Those of users that have left repeat until it has ended them.
+/// Those of users that have left repeat until it has ended them, and those at a given-up block until the gap
+/// is safe.
 class MarkReporter {
  public:
-  MarkReporter(protocol::Context& context, Mac& mac, KeptSamples& kept);
+  MarkReporter(protocol::Context& context, Mac& mac, KeptSamples& kept, SiteView& view);
 
   void on_ack(UserId user);
   /// For any datagram from the upper node.
@@ -45,7 +45,7 @@ class MarkReporter {
   protocol::Context& context_;
   Mac& mac_;
   KeptSamples& kept_;
-  const node::Duty& duty_;
+  SiteView& view_;
   protocol::Outbox outbox_;
   UserId first_user_;
   std::vector<User> users_;

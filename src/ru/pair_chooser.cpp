@@ -9,8 +9,9 @@ constexpr Slot kEchoSlots = 2;
 // A site that lacks a server probes its first few at every chance, and as many of the rest in turn.
 constexpr std::size_t kFirstFew = 6;
 
-PairChooser::PairChooser(protocol::Context& context)
+PairChooser::PairChooser(protocol::Context& context, const SiteView& view)
     : context_(context),
+      view_(view),
       overdue_(static_cast<int>(4 + 2 * context.settings.fibre_delay / kSlotTime)),
       gone_(2 * overdue_) {
   const protocol::PoolMap map(context.settings);
@@ -36,6 +37,9 @@ void PairChooser::on_presence(const node::Datagram& datagram, const protocol::Pr
 }
 
 bool PairChooser::is_fit(std::size_t rank) const {
+  if (view_.exists() && !view_.has(candidates_[rank].id) &&
+      !context_.planted(protocol::PlantedBug::kTrustStaleMap))
+    return false;
   const bool member = rank == owner_ || rank == standby_;
   return candidates_[rank].last.has_partner && candidates_[rank].unanswered < (member ? gone_ : overdue_);
 }
@@ -83,7 +87,7 @@ void PairChooser::choose() {
 void PairChooser::probe(std::size_t rank, protocol::Outbox& outbox) const {
   if (rank == owner_ || rank == standby_) return;
   outbox.readdress(candidates_[rank].id);
-  outbox.add(protocol::Probe{slot_});
+  outbox.add(protocol::Probe{slot_, view_.version()});
   outbox.flush();
 }
 
@@ -104,7 +108,8 @@ PlanHeader PairChooser::start_plan(Slot slot, protocol::Outbox& outbox) {
                           .pair = pair(),
                           .hears_owner = candidates_[owner_].unanswered < overdue_,
                           .hears_standby = candidates_[standby_].unanswered < overdue_,
-                          .delay_from_owner = static_cast<std::int32_t>(delay_from_owner_)};
+                          .delay_from_owner = static_cast<std::int32_t>(delay_from_owner_),
+                          .version = view_.version()};
   const bool searching = !header.hears_owner || !header.hears_standby || !is_fit(owner_) ||
                          !is_fit(standby_) || is_leaving(owner_) || is_leaving(standby_);
   for (Candidate& candidate : candidates_) candidate.unanswered = std::min(candidate.unanswered + 1, gone_);

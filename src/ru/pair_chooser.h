@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "protocol/outbox.h"
+#include "ru/site_view.h"
 
 namespace ranpool::ru {
 
@@ -10,7 +11,7 @@ namespace ranpool::ru {
 /// have to agree. Silence is counted in plans sent, so that the site's own stall accuses nobody.
 class PairChooser {
  public:
-  explicit PairChooser(protocol::Context& context);
+  PairChooser(protocol::Context& context, const SiteView& view);
 
   void on_presence(const node::Datagram& datagram, const protocol::Presence& presence);
   /// Settles the pair for a new plan, and probes the servers that might join it.
@@ -34,6 +35,7 @@ class PairChooser {
   void probe(std::size_t rank, protocol::Outbox& outbox) const;
 
   protocol::Context& context_;
+  const SiteView& view_;
   std::vector<Candidate> candidates_;  ///< all servers, by rank
   int overdue_;                        ///< unanswered plans after which the site looks for another server
   int gone_;                           ///< and after which it takes one

@@ -17,8 +17,8 @@ class RadioUnit final : public node::Node {
   RadioUnit(const Settings& settings, int site, node::Host& host, Mac& mac, Radio& radio, MutableBytes kept)
       : context_(settings, NodeId::site(site), host, 32 * kMegabyte * settings.carriers_per_site,
                  kMegabyte * settings.carriers_per_site),
-        chooser_(context_),
         custody_(context_, mac, kept),
+        chooser_(context_, custody_.view()),
         uplink_(context_, mac, radio, chooser_, custody_),
         gate_(context_, radio),
         drain_(context_, mac, custody_),
@@ -28,6 +28,8 @@ class RadioUnit final : public node::Node {
   void on_datagram(const node::Datagram& datagram, Nanos now) override {
     context_.now = now;
     if (!context_.accepts(datagram)) return;
+    if (!node::AirClock::is_set(now)) return static_cast<void>(clock_.on_datagram(datagram));
+    clock_.overhear(datagram);
     const bool good =
         context_.is_server(datagram.envelope.from) ? from_server(datagram) : custody_.from_upper(datagram);
     if (!good && !clock_.on_datagram(datagram) && !gate_.answer(datagram))
@@ -37,10 +39,12 @@ class RadioUnit final : public node::Node {
   Nanos on_time(Nanos now) override {
     context_.now = now;
     // The plan asks for a turn at these times.
-    ticks_.advance(now, [&](Slot /*slot*/) {
+    const Nanos tick = ticks_.advance(now, [&](Slot /*slot*/) {
       drain_.tick();
       clock_.tick();
     });
+    // A site that does not know the time has nothing to plan, air or report.
+    if (!node::AirClock::is_set(now)) return tick;
     const Nanos wake = gate_.on_time();
     return std::min({wake, uplink_.on_time(), custody_.on_time()});
   }
@@ -93,8 +97,8 @@ class RadioUnit final : public node::Node {
   }
 
   Context context_;
-  PairChooser chooser_;
   Custody custody_;
+  PairChooser chooser_;
   Uplink uplink_;
   DownlinkGate gate_;
   SiteDrain drain_;

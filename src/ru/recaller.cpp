@@ -52,7 +52,17 @@ void Recaller::on_pull(NodeId server, const protocol::Pull& pull) {
   if (block == nullptr || block->failures != pull.failures) return;
   const bool under_way = std::ranges::any_of(
       transfers_, [&](const Transfer& other) { return other.id == pull.block && other.server == server; });
-  if (!under_way && !transfers_.full()) transfers_.push_back({pull.block, server, pull.failures, {}});
+  if (under_way || transfers_.full()) return;
+  // The user with the least left goes first. Served side by side, all of them would stall until the very end.
+  const auto left = [&](UserId user) {
+    const KeptSamples::Block* oldest = kept_.first_from({user, 0});
+    return std::pair(oldest == nullptr ? 0 : mac_.mark(user) - oldest->id.seq, user);
+  };
+  const auto own = left(pull.block.user);
+  auto place = transfers_.end();
+  while (place != transfers_.begin() && !std::prev(place)->record && own < left(std::prev(place)->id.user))
+    --place;
+  transfers_.insert(place, {pull.block, server, pull.failures, {}});
 }
 
 void Recaller::on_grant(const protocol::RecordBytes& grant) {

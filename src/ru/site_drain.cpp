@@ -8,7 +8,7 @@ void SiteDrain::tick() {
   mac_.set_barred(leaving || custody_.is_joining());
   if (leaving && !mac_.has_open_blocks() && custody_.is_all_safe()) duty_.report_left(order);
   const bool left = duty_.has_left();
-  if (left && duty_.is_removed() && !custody_.is_joining()) mac_.dismiss_users();
+  if (left && custody_.is_removed() && !custody_.is_joining()) mac_.dismiss_users();
   context_.counters.set(node::Counter::draining, leaving && !left ? 1 : 0);
   context_.counters.set(node::Counter::out_of_service, left ? 1 : 0);
 }

@@ -127,6 +127,10 @@ bool Uplink::on_verdict(const node::Datagram& datagram, const protocol::Verdict&
   // If the clock was set back while the datagram waited, its arrival reads earlier than its cause.
   const Nanos arrived = std::max(datagram.arrived, attempt.outcome.samples_sent);
   if (verdict.ack) {
+    const SiteView& view = custody_.view();
+    if ((!view.has(datagram.envelope.from) || !view.has(verdict.other_holder)) &&
+        !context_.planted(protocol::PlantedBug::kTrustStaleMap))
+      return true;
     end(attempt, End::kAcked, arrived);
     custody_.on_ack(user);
   } else if (attempt.outcome.end == End::kMissed) {

@@ -94,7 +94,7 @@ Nanos EncodeJob::run_task(int task, phy::Phy& phy) {
   Nanos cost = 0;
   for (Carrier& carrier : own) {
     const CarrierId id = site * settings->carriers_per_site + carrier.eaxc;
-    train.add_in(context, protocol::Manifest{carrier.eaxc, carrier.count});
+    train.add_in(context, protocol::Manifest{carrier.eaxc, carrier.count, site_boot});
     int next = 0;
     protocol::for_each_entry<protocol::SubmittedBlock>(
         carrier.blocks.bytes, [&](const auto& block, Bytes bytes) {

@@ -71,6 +71,7 @@ struct EncodeJob final : ServerJob {
 
   const protocol::Settings* settings = nullptr;
   protocol::SlotContext context;
+  Boot site_boot = 0;
   int site = 0;
   ArenaArray<Carrier> carriers;
   Buffer memory;  ///< of all datagrams

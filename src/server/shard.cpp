@@ -38,7 +38,9 @@ class Shard final : public node::Node {
   void on_datagram(const node::Datagram& datagram, Nanos now) override {
     context_.now = now;
     if (datagram.envelope.shard != context_.shard) return context_.count(node::Counter::missteered_datagrams);
-    if (store_.is_catching_up() || !context_.accepts(datagram)) return;
+    // One that has left still answers for what it holds, or a proof would wait for it.
+    const bool is_deaf = drain_.has_left() && datagram.envelope.from.kind() != NodeKind::kUpper;
+    if (is_deaf || store_.is_catching_up() || !context_.accepts(datagram)) return;
     bool good = true;
     if (datagram.envelope.from.kind() == NodeKind::kSite) {
       peers_.look();
@@ -80,11 +82,16 @@ class Shard final : public node::Node {
       admission_.tick();
       soft_.tick();
       drain_.tick();
+      // After the order to serve, which follows the map that gave it.
+      peers_.follow_map();
       recovery_.tick();
       if (context_.shard == 0 && !drain_.has_left()) clock_.tick();
     });
     // The first shard writes the spool for the others, which may not have left.
-    if (drain_.has_left()) return std::min(tick, store_.write_spool());
+    if (drain_.has_left()) {
+      releaser_.release_wanted();
+      return std::min(tick, store_.write_spool());
+    }
     const Nanos wake = std::min({tick, uplink_.on_time(), downlink_.on_time(), store_.on_time(spare)});
     // Sites first: a partner that is told of a NACK must be able to rely on its having left.
     return std::min({wake, sites_.flush(), peers_.flush(), releaser_.on_time(spare)});
@@ -150,6 +157,7 @@ class Shard final : public node::Node {
     return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
       switch (type) {
         case Submission::kType:
+          if (drain_.has_left()) return true;
           return for_each_entry<Submission>(payload, [&](const Submission& submission, Bytes blocks) {
             return downlink_.on_submission(datagram, submission, blocks);
           });
@@ -158,12 +166,10 @@ class Shard final : public node::Node {
         case Vouch::kType:
           return for_each_entry<Vouch>(payload,
                                        [&](const Vouch& vouch) { return recovery_.on_vouch(vouch); });
-        case Survey::kType:
-          return for_each_entry<Survey>(payload, [&](const Survey& survey) {
-            return recovery_.on_survey(datagram.envelope.from, survey);
-          });
         case Census::kType:
-          return recovery_.on_census(datagram.envelope.from, payload);
+          return for_each_entry<Census>(payload, [&](const Census& census, Bytes blocks) {
+            return recovery_.on_census(datagram.envelope.from, census, blocks);
+          });
         default:
           return type == Hello::kType;
       }

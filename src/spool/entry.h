@@ -5,15 +5,15 @@
 namespace ranpool::spool {
 
 /// What the spool knows of a held block.
-struct Entry : protocol::BlockEntry {
+struct Entry {
+  protocol::BlockId id;
   Buffer bytes;
   protocol::AttemptId attempt;  ///< its latest
   bool at_mark = false;
-  protocol::Snr snr;  ///< not kept on the disk
-
-  protocol::ListHook spool_hook;
-  Nanos spool_due = 0;
+  protocol::Snr snr;      ///< not kept on the disk
   bool is_hosts = false;  ///< it is in one of the host's queues, and changes only under their lock
+  Nanos spool_due = 0;
+  protocol::ListHook spool_hook;
 
   protocol::Copy as_copy() const { return {id, attempt, at_mark, snr}; }
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <stdexcept>
 #include <string_view>
 #include <vector>
 
@@ -27,6 +28,11 @@ struct RxData {
   float snr_db = 0;
 };
 
+/// The size of the longest record that `Application::save_map` gets.
+constexpr std::size_t most_map_bytes(int servers, int sites) {
+  return 256 + 32 * static_cast<std::size_t>(servers + sites);
+}
+
 /// What the upper layers implement. A UserId is a place, and `generation_of(seq)` tells its users apart.
 class Application {
  public:
@@ -46,7 +52,10 @@ class Application {
   }
   /// No copy is left of the user's blocks from `seq` up to `next`, and its stream goes on there. Save `next`
   /// as the cursor. If that is `last_seq_of` the user, nobody knows how many there were, if any.
-  virtual void gap(UserId /*user*/, Seq /*seq*/, Seq /*next*/, Nanos /*now*/) {}
+  /// An application that leaves this as it is learns of a loss through a LossError.
+  virtual void gap(UserId /*user*/, Seq /*seq*/, Seq /*next*/, Nanos /*now*/) { ++gaps_ignored_; }
+  /// A gap that is no loss: the site's MAC gave these blocks up, and none of them was acknowledged.
+  virtual void given_up(UserId user, Seq seq, Seq next, Nanos now) { gap(user, seq, next, now); }
   /// The place's user has ended, and no more of its blocks will come. It may have sent none. This is said
   /// exactly once if the application saves `next` as the place's cursor together with dropping the user.
   virtual void end(UserId user, Seq next, Nanos now) = 0;
@@ -62,6 +71,12 @@ class Application {
   /// How many of the latest deliveries, gaps, ends and settings aside would be lost with the application's
   /// host. The pool keeps what they need until they are no longer counted here. Asked once a slot.
   virtual std::size_t unsynced(Nanos /*now*/) { return 0; }
+  /// Save this record of the pool map in place of the last, and no later than any cursor that moves after it.
+  /// It has `most_map_bytes` at most, and changes only with the map. It does not count in `unsynced`.
+  virtual void save_map(Bytes record) { map_.assign(record.begin(), record.end()); }
+  /// The last record that would survive the application's host, or none. Valid until the next call. Asked at
+  /// start, and once a slot until it is the one that was saved last.
+  virtual Bytes synced_map() { return map_; }
   /// The carrier's downlink blocks for the slot, in PRB order without overlap. Valid until the next call.
   /// Asked `downlink_lead_slots` ahead, once for each of this node's carriers. Slots only go up, and are
   /// skipped after a stall.
@@ -73,6 +88,20 @@ class Application {
   /// The slot had blocks, and did not go on the air. It is said within 5 ms. If the site does not answer
   /// within 32 ms it is said anyway, and is not certain.
   virtual void downlink_blank(CarrierId /*carrier*/, Slot /*slot*/, bool /*is_certain*/) {}
+
+  /// For the pool: how many gaps have come to the default `gap`.
+  std::uint64_t gaps_ignored() const { return gaps_ignored_; }
+
+ private:
+  std::vector<std::uint8_t> map_;
+  std::uint64_t gaps_ignored_ = 0;
+};
+
+/// Acknowledged blocks are lost, or may be, and the application has no `gap` of its own to be told by. It has
+/// synced its cursor beyond them unless it was stopping, so it can be run again at once.
+class LossError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
 };
 
 }  // namespace ranpool::upper

@@ -3,178 +3,247 @@
 namespace ranpool::upper {
 namespace {
 
-using protocol::Holding;
+using protocol::Held;
 using Tail = Reorder::Tail;
 
 // A round that settles nothing is followed by a longer one.
 constexpr Slot kShortestRound = 4;
 constexpr Slot kLongestRound = 64;
-constexpr std::size_t kQuestionsPerRound = 256;
-// Orphans mostly end sooner. Setting one aside decides nothing, so a timer may do it.
+constexpr std::size_t kQuestionsPerRound = protocol::Census::kMostBlocks;
+constexpr std::size_t kPassesBetweenVouches = 128;
+// Setting an orphan aside decides nothing, so a timer may do it.
 constexpr Slot kOrphanPatience = slot_at(millis(10));
-// A site of which neither the application nor any server that answers has a trace is almost surely new. If
-// its users cannot be set aside, it must not wait for ever for a server that was never installed.
-constexpr Slot kUnknownSitePatience = slot_at(millis(1000));
 // A site that has its memory is almost surely right, and is the only copy of what silent servers have lost.
 constexpr Slot kRollCallPatience = slot_at(millis(20));
+// The servers of a new pool start in any order. After this, the site is not taken for new.
+constexpr Slot kNewSitePatience = slot_at(millis(1000));
 
 }  // namespace
 
 Census::Census(protocol::Context& context, int site, Reorder& reorder, ServerLinks& servers,
-               ServerSigns& signs)
+               const Views& views)
     : context_(context),
-      site_(site),
+      site_(static_cast<std::uint16_t>(site)),
       reorder_(reorder),
       servers_(servers),
-      horizon_(context, site, servers, signs),
-      round_(std::uint64_t{context.boot} << 32) {
+      views_(views),
+      given_(views.members()),
+      is_new_(views.are_the_first() && reorder.began_empty()),
+      vouched_(context.settings.servers),
+      round_(context.boot) {
   for (const Stream stream : reorder_.aside_of(site)) {
-    questions_[stream].limit = Holding::kNone;
+    doubts_[stream] = {};
     trace_ = std::max(
         trace_, count_of(reorder_.place(stream).cursor) > 0 ? Trace::kPresentUsers : Trace::kEndedUsers);
   }
 }
 
-// The site knows nothing of the users that are set aside.
-void Census::set_safe_until(Nanos time) {
-  if (!reorder_.has_aside(site_)) horizon_.advance(time);
+void Census::on_closed(Views::Number view, node::MapVersion version) {
+  is_new_ = false;
+  quiet_slots_ = 0;
+  if (orphans_ > 0 || reorder_.has_aside(site_)) return;
+  closed_ = std::max(closed_, view);
+  fenced_ = std::max(fenced_, version);
+}
+
+void Census::restart(Sweep sweep, Slot wait) {
+  sweep_ = sweep;
+  unswept_.clear();
+  asked_.clear();
+  slots_asking_ = round_slots_ = 0;
+  slots_left_ = wait;
+  if (sweep == Sweep::kNone) return;
+  // Of a new site it is enough to hear that no server has served it.
+  const UserId users = context_.settings.users_per_site();
+  for (UserId user = site_ * users; user < site_ * users + (is_new_ ? 1 : users); ++user)
+    unswept_.push_back({user, reorder_.place(user).cursor});
 }
 
 void Census::end_users(Trace trace, bool new_users_wait) {
   trace_ = reorder_.has_aside(site_) ? std::max(trace_, trace) : trace;
   new_users_wait_ = new_users_wait;
+  if (new_users_wait) stale_reads_ = context_.host.known_map().reads_begun();
   const UserId users = context_.settings.users_per_site();
   for (UserId user = site_ * users; user < (site_ + 1) * users; ++user) {
-    questions_[{user}] = {.limit = Holding::kNone, .answered = {}};
+    doubts_[{user}] = {};
     reorder_.orphan(user);
   }
   orphans_ = users;
-  calls_ = 0;
-  slots_asking_ = slots_left_ = round_slots_ = 0;
+  // Its last attempts may still be decoding.
+  restart(Sweep::kNone, slot_at(context_.timing.deadline));
 }
 
-void Census::call_roll() {
-  const UserId users = context_.settings.users_per_site();
-  for (UserId user = site_ * users; user < (site_ + 1) * users; ++user) {
-    questions_[{user}].roll_call = true;
-    questions_[{user}].answered.clear();
-  }
-  calls_ = users;
-  slots_asking_ = slots_left_ = round_slots_ = 0;
+void Census::call_roll(bool has_memory) {
+  is_new_ &= !has_memory;
+  stale_reads_ = context_.host.known_map().reads_begun();
+  restart(Sweep::kRollCall, 0);
 }
 
 void Census::skip(UserId user, Seq next) {
-  Question& question = questions_[{user}];
-  question.limit = std::max(question.limit, next);
+  Doubt& doubt = doubts_.try_emplace({user}, Doubt{0}).first->second;
+  if (next > doubt.limit) stale_reads_ = context_.host.known_map().reads_begun();
+  doubt.limit = std::max(doubt.limit, next);
+}
+
+// A server that has been told is told again only now and then, in case that was lost.
+void Census::vouch() {
+  const int server = static_cast<int>(++ticks_ % vouched_.size());
+  const std::pair news(views_.boot_in(closed_, server), fenced_);
+  const bool repeats = (ticks_ / vouched_.size() + site_) % kPassesBetweenVouches == 0;
+  if (news.first != 0 && (std::exchange(vouched_[server], news) != news || repeats))
+    servers_.to(NodeId::server(server), site_).add(protocol::Vouch{site_, news.first, fenced_});
 }
 
 void Census::tick(std::int64_t& questions) {
-  horizon_.tick();
+  vouch();
   ++slots_asking_;
-  if (questions_.empty() || --slots_left_ > 0 || questions <= 0) return;
+  if (std::exchange(quiet_view_, views_.number()) != views_.number()) quiet_slots_ = 0;
+  // By then no attempt from before the view can still be acknowledged. Tries that fail grow rare.
+  const Slot tries = ++quiet_slots_ / context_.timing.open_slots;
+  if (closed_ < views_.number() && quiet_slots_ % context_.timing.open_slots == 0 && doubts_.empty() &&
+      sweep_ == Sweep::kNone && (std::has_single_bit(static_cast<std::uint64_t>(tries)) || tries % 256 == 0))
+    restart(Sweep::kClosing, 0);
+  if ((doubts_.empty() && sweep_ == Sweep::kNone) || --slots_left_ > 0 || questions <= 0) return;
   round_slots_ = judge() ? kShortestRound : std::clamp(2 * round_slots_, kShortestRound, kLongestRound);
-  slots_left_ = round_slots_;
   questions -= ask();
-  if (questions_.empty()) slots_left_ = round_slots_ = 0;
+  slots_left_ = round_slots_ = asked_.empty() ? 0 : round_slots_;
 }
 
 std::int64_t Census::ask() {
-  const int servers = context_.settings.servers;
-  ++round_;
+  asked_.clear();
+  std::erase_if(doubts_, [&](const auto& entry) {
+    const auto& [stream, doubt] = entry;
+    if (is_open(stream, doubt)) return false;
+    orphans_ -= doubt.limit == Held::kNone && !stream.is_aside() ? 1 : 0;
+    return true;
+  });
+  for (; asked_.size() < std::min(unswept_.size(), kQuestionsPerRound);)
+    asked_.push_back({unswept_[asked_.size()]});
   // A wait for silent servers may last for days, and one question finds out when it is over.
-  const std::size_t most_aside = had_proof_ && !is_busy() ? kQuestionsPerRound : 1;
-  std::size_t count = 0;
-  std::size_t aside = 0;
-  auto next = questions_.lower_bound(next_asked_);
-  for (std::size_t left = questions_.size(); left > 0 && count < kQuestionsPerRound; --left, ++next) {
-    if (next == questions_.end()) next = questions_.begin();
-    auto& [stream, question] = *next;
-    if (stream.is_aside() && ++aside > most_aside) continue;
-    question.seq = reorder_.place(stream).cursor;
-    question.first_held = Holding::kNone;
-    question.answered.assign(servers, false);
-    for (int server = 0; server < servers; ++server)
-      servers_.to(NodeId::server(server), site_).add(protocol::Census{{stream.user, question.seq}, round_});
+  std::size_t aside_left = had_proof_ && !is_busy() ? kQuestionsPerRound : 1;
+  auto next = doubts_.lower_bound(next_asked_);
+  for (std::size_t left = unswept_.empty() ? doubts_.size() : 0; left > 0; --left, ++next) {
+    if (next == doubts_.end()) next = doubts_.begin();
+    const Stream stream = next->first;
+    if (asked_.size() == kQuestionsPerRound || (stream.is_aside() && aside_left == 0)) continue;
+    aside_left -= stream.is_aside() ? 1 : 0;
+    asked_.push_back({{stream.user, reorder_.place(stream).cursor}});
     next_asked_ = {stream.user + 1, 0};
-    ++count;
   }
-  return static_cast<std::int64_t>(count) * servers;
+  const auto length = static_cast<std::uint16_t>(asked_.size() * wire_size<protocol::BlockId>());
+  const protocol::Census census{site_, ++round_, sweep_ == Sweep::kClosing, length};
+  round_view_ = views_.number();
+  witnesses_.assign(context_.settings.servers, Witness::kSilent);
+  for (int server = 0; server < context_.settings.servers && length > 0; ++server) {
+    WireWriter blocks = servers_.to(NodeId::server(server), site_).add(census, length);
+    for (const Asked& asked : asked_) blocks.put(asked.from);
+  }
+  return std::ssize(asked_) * context_.settings.servers;
 }
 
-void Census::on_holding(NodeId server, const Holding& holding) {
-  const protocol::BlockId& asked = holding.asked.block;
-  const auto found = questions_.find(reorder_.stream_of(asked));
-  if (holding.asked.round != round_ || found == questions_.end() || found->second.answered.empty() ||
-      found->second.seq != asked.seq || (holding.first != Holding::kNone && !can_end(holding.first)))
-    return;
-  Question& question = found->second;
-  question.answered[server.index()] = true;
-  if (!found->first.is_aside() || holding.first < last_seq_of(asked.seq))
-    question.first_held = std::min(question.first_held, holding.first);
-  if (can_end(holding.after)) reorder_.note_held(asked.user, holding.after);
-  horizon_.note_intact(server, holding.intact);
+bool Census::on_holding(NodeId server, const protocol::Holding& holding, Bytes entries) {
+  if (holding.round != round_ || asked_.empty() || witnesses_[server.index()] != Witness::kSilent)
+    return true;
+  const bool good = protocol::for_each_entry<Held>(entries, [&](const Held& held) {
+    if (held.index >= asked_.size() || (held.first != Held::kNone && !can_end(held.first))) return false;
+    Asked& asked = asked_[held.index];
+    if (!reorder_.stream_of(asked.from).is_aside() || held.first < last_seq_of(asked.from.seq))
+      asked.first_held = std::min(asked.first_held, held.first);
+    asked.masks.emplace_back(server, held.mask);
+    if (can_end(held.after)) reorder_.note_held(asked.from.user, held.after);
+    return true;
+  });
+  if (!good) return false;
   if (holding.served) trace_ = std::max(trace_, Trace::kEndedUsers);
+  fenced_ = std::max(fenced_, holding.fenced);
+  const bool intact = holding.intact || views_.boot_in(closed_, server.index()) != 0;
+  witnesses_[server.index()] = intact ? Witness::kIntact : Witness::kHarmed;
+  if ((holding.served || (holding.intact && closed_ == 0)) && std::exchange(is_new_, false))
+    restart(sweep_, 0);
+  return true;
 }
 
-bool Census::has_waited(const Question& question, Slot slots) const {
-  return slots_asking_ > slots && std::ranges::count(question.answered, true) >= 2;
+bool Census::has_waited(Slot slots) const {
+  return slots_asking_ > slots &&
+         std::ssize(witnesses_) - std::ranges::count(witnesses_, Witness::kSilent) >= 2;
 }
 
-bool Census::is_open(Stream stream, const Question& question) const {
-  if (question.is_orphan()) return reorder_.is_orphan(stream);
-  return reorder_.place(stream).cursor < question.limit;
-}
-
-void Census::judge_orphan(Stream stream, Question& question, Horizon::Harm harm) {
-  const bool is_new_site =
-      trace_ == Trace::kNone && !reorder_.sets_users_aside() && has_waited(question, kUnknownSitePatience);
-  if (!harm.is_proof() && !is_new_site) {
-    if (slots_asking_ > kOrphanPatience && !std::exchange(question.counted, true))
-      context_.count(node::Counter::users_awaiting_servers);
-    return;
-  }
-  // No alarm for users that are not known to have sent anything, such as those of a site removed long ago.
-  const Tail lost = trace_ == Trace::kPresentUsers ? Tail::kMayBeLost : Tail::kOfUnknownUser;
-  reorder_.skip_or_end(stream, question.first_held,
-                       harm.two_domains || trace_ == Trace::kNone ? lost : Tail::kNone);
-}
-
-bool Census::judge(Stream stream, Question& question) {
-  const Horizon::Harm harm = horizon_.weigh(question.answered);
-  had_proof_ |= harm.is_proof();
-  if (is_open(stream, question) && reorder_.place(stream).cursor == question.seq) {
-    if (question.is_orphan()) {
-      judge_orphan(stream, question, harm);
-    } else if (harm.is_proof()) {
-      reorder_.skip_to(stream, std::min(question.first_held, question.limit));
-    }
-  }
-  if (question.is_orphan() && new_users_wait_ && is_open(stream, question) &&
-      has_waited(question, kOrphanPatience)) {
-    if (const std::optional<Stream> aside = reorder_.set_aside(stream, question.first_held))
-      questions_[*aside] = {.limit = Holding::kNone, .counted = question.counted, .answered = {}};
-  }
-  const bool called = question.roll_call && (harm.is_proof() || has_waited(question, kRollCallPatience));
-  if (called) {
-    question.roll_call = false;
-    --calls_;
-  }
-  return called || !is_open(stream, question) || reorder_.place(stream).cursor != question.seq;
+bool Census::is_open(Stream stream, const Doubt& doubt) const {
+  return doubt.limit == Held::kNone ? reorder_.is_orphan(stream)
+                                    : reorder_.place(stream).cursor < doubt.limit;
 }
 
 bool Census::judge() {
-  bool moved = false;
-  had_proof_ = false;
-  for (auto entry = questions_.begin(); entry != questions_.end();) {
-    auto& [stream, question] = *entry;
-    if (!question.answered.empty()) moved |= judge(stream, question);
-    question.answered.clear();
-    const bool open = is_open(stream, question);
-    if (!open && question.is_orphan() && !stream.is_aside()) --orphans_;
-    if (!open) question.limit = 0;
-    entry = open || question.roll_call ? std::next(entry) : questions_.erase(entry);
+  if (asked_.empty()) return false;
+  const bool is_fresh = has_fresh_map() || context_.planted(protocol::PlantedBug::kTrustStaleMap);
+  // No ACK can rest on a server that was added after the site's last view. Any answer may tell which that
+  // was.
+  for (int index = 0; index < std::ssize(witnesses_); ++index) {
+    if (witnesses_[index] == Witness::kHarmed &&
+        (is_new_ || given_.is_out_since(NodeId::server(index), fenced_)))
+      witnesses_[index] = Witness::kIntact;
   }
+  const node::MapVersion closed =
+      is_new_ ? views_.members().version : std::max(fenced_, is_fresh ? emptied_ : 0);
+  Harm harm = weigh(context_.settings, views_.members(), is_fresh, closed, witnesses_);
+  // Across a restart or a removal, a block may have moved to a server that had already answered.
+  if (round_view_ != views_.number() && sweep_ != Sweep::kRollCall) harm = {true, true};
+  if (sweep_ != Sweep::kNone) return judge_sweep(harm);
+  had_proof_ = harm.is_proof();
+  bool moved = false;
+  for (const Asked& asked : asked_) moved |= judge(asked, harm);
   return moved;
+}
+
+bool Census::judge_sweep(Harm harm) {
+  if (sweep_ == Sweep::kRollCall && !harm.is_proof()) {
+    const Slot patience = is_new_ ? kNewSitePatience : kRollCallPatience;
+    if (!has_waited(patience)) return slots_asking_ <= patience;
+    is_new_ = false;
+  }
+  unswept_.erase(unswept_.begin(), unswept_.begin() + std::ssize(asked_));
+  if (sweep_ == Sweep::kClosing) {
+    bool doubled = !harm.two_domains && quiet_slots_ >= context_.timing.open_slots;
+    for (const Asked& asked : asked_) {
+      for (auto [server, alone] : asked.masks) {
+        for (const auto& [other, mask] : asked.masks)
+          alone &= context_.settings.apart(server, other) ? ~mask : ~0ULL;
+        doubled &= alone == 0 && !views_.members().of(server).is_out;
+      }
+      if (asked.first_held != Held::kNone)
+        unswept_.push_back({asked.from.user, std::max(asked.first_held, asked.from.seq + Held::kMaskBlocks)});
+    }
+    if (!doubled) unswept_.clear();
+    if (doubled && unswept_.empty())
+      std::tie(closed_, emptied_, given_) =
+          std::tuple(round_view_, views_.members().version, views_.members());
+  }
+  if (unswept_.empty()) sweep_ = Sweep::kNone;
+  return true;
+}
+
+bool Census::judge(const Asked& asked, Harm harm) {
+  const Stream stream = reorder_.stream_of(asked.from);
+  const auto found = doubts_.find(stream);
+  if (found == doubts_.end() || !is_open(stream, found->second)) return true;
+  Doubt& doubt = found->second;
+  const bool stands = reorder_.place(stream).cursor == asked.from.seq;
+  if (doubt.limit != Held::kNone) {
+    if (stands && harm.is_proof()) reorder_.skip_to(stream, std::min(asked.first_held, doubt.limit));
+    return !stands || harm.is_proof();
+  }
+  // No alarm for users that are not known to have sent anything, such as those of a site removed long ago.
+  const Tail lost = trace_ == Trace::kPresentUsers ? Tail::kMayBeLost : Tail::kOfUnknownUser;
+  if (stands && harm.is_proof())
+    reorder_.skip_or_end(stream, asked.first_held,
+                         harm.two_domains || trace_ == Trace::kNone ? lost : Tail::kNone);
+  if (!harm.is_proof() && slots_asking_ > kOrphanPatience && !std::exchange(doubt.counted, true))
+    context_.count(node::Counter::users_awaiting_servers);
+  if (new_users_wait_ && is_open(stream, doubt) && has_waited(kOrphanPatience)) {
+    if (const std::optional<Stream> aside = reorder_.set_aside(stream, asked.first_held))
+      doubts_[*aside] = doubt;
+  }
+  return reorder_.place(stream).cursor != asked.from.seq;
 }
 
 }  // namespace ranpool::upper

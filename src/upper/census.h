@@ -1,79 +1,104 @@
 #pragma once
 
-#include <map>
-#include <vector>
-
-#include "upper/horizon.h"
+#include "protocol/recovery_messages.h"
+#include "upper/proof.h"
 #include "upper/reorder.h"
+#include "upper/views.h"
 
 namespace ranpool::upper {
 
-/// Proves that no copy is left of a block that one site can no longer supply, so that its stream may go on.
-/// It asks every server, and the horizon says when the answers are proof. It runs only after a fault, so it
-/// is off the slot path and may allocate.
+/// Asks every server what it holds of one site, and moves the site's streams on where the answers are proof
+/// that no copy is left. It asks only after a start or a fault, so it may allocate.
 class Census {
  public:
-  /// The arguments outlive it.
-  Census(protocol::Context& context, int site, Reorder& reorder, ServerLinks& servers, ServerSigns& signs);
-
-  /// The site's word: all that it had acknowledged before this time is safe.
-  void set_safe_until(Nanos time);
-  /// What this node and its application show of the site.
+  /// What this node, its application and the servers show of the site.
   enum class Trace : std::uint8_t { kNone, kEndedUsers, kPresentUsers };
+
+  /// The arguments outlive it.
+  Census(protocol::Context& context, int site, Reorder& reorder, ServerLinks& servers, const Views& views);
+
+  /// The site's word: all that it sent before that view is safe. It knows nothing of users that are aside.
+  void on_closed(Views::Number view, node::MapVersion version);
+  /// The site is being given the present view.
+  void on_given() { given_ = views_.members(); }
   /// Ends all of the site's users, each after the last of its blocks that is left. If `new_users_wait`, those
   /// that take long are set aside.
   void end_users(Trace trace, bool new_users_wait);
   /// Skips the user's blocks below `next` that no server holds.
   void skip(UserId user, Seq next);
   /// Learns how far the numbers on the servers go, so that a site can tell whether its memory is out of date.
-  void call_roll();
+  void call_roll(bool has_memory);
   /// Whether the site must wait to be welcomed.
-  bool is_busy() const { return orphans_ > 0 || calls_ > 0; }
+  bool is_busy() const { return orphans_ > 0 || sweep_ == Sweep::kRollCall; }
+  /// Whether it has never been welcomed, by any life.
+  bool is_new() const { return is_new_; }
+  /// Whether the map was read after the site last joined or lost a block.
+  bool has_fresh_map() const { return views_.read() > stale_reads_; }
 
-  void on_holding(NodeId server, const protocol::Holding& holding);
-  Horizon& horizon() { return horizon_; }
+  /// Whether the message was good.
+  bool on_holding(NodeId server, const protocol::Holding& holding, Bytes entries);
   /// Once a slot. It starts a round only while the node's `questions` are above 0, and takes from them.
   void tick(std::int64_t& questions);
 
  private:
   using Stream = Reorder::Stream;
-  struct Question {
-    Seq limit = 0;  ///< of the gap; Holding::kNone for an orphan
-    Seq seq = 0;    ///< as asked in this round
-    Seq first_held = protocol::Holding::kNone;
-    bool roll_call = false;
-    bool counted = false;        ///< as waiting for silent servers
-    std::vector<bool> answered;  ///< by server; empty if it was not asked in this round
-
-    bool is_orphan() const { return limit == protocol::Holding::kNone; }
+  /// Of all streams. While the site is silent, the servers close the view if each block is in two domains.
+  enum class Sweep : std::uint8_t { kNone, kRollCall, kClosing };
+  struct Doubt {
+    Seq limit = protocol::Held::kNone;  ///< of a gap; none for an orphan
+    bool counted = false;               ///< as waiting for silent servers
+  };
+  struct Asked {
+    protocol::BlockId from;
+    Seq first_held = protocol::Held::kNone;
+    std::vector<std::pair<NodeId, std::uint64_t>> masks = {};
   };
 
+  void restart(Sweep sweep, Slot wait);
+  void vouch();
   /// Returns how many questions it sent.
   std::int64_t ask();
-  /// These return whether any stream moved on.
+  /// These return whether anything moved on.
   bool judge();
-  bool judge(Stream stream, Question& question);
-  void judge_orphan(Stream stream, Question& question, Horizon::Harm harm);
-  bool is_open(Stream stream, const Question& question) const;
+  bool judge_sweep(Harm harm);
+  bool judge(const Asked& asked, Harm harm);
+  bool is_open(Stream stream, const Doubt& doubt) const;
   /// Whether a pair's worth of servers has answered, and the others have had this long.
-  bool has_waited(const Question& question, Slot slots) const;
+  bool has_waited(Slot slots) const;
 
   protocol::Context& context_;
-  int site_;
+  std::uint16_t site_;
   Reorder& reorder_;
   ServerLinks& servers_;
-  Horizon horizon_;
-  std::map<Stream, Question> questions_;
+  const Views& views_;
+
+  Views::Number closed_ = 0;
+  node::MapVersion fenced_ = 0;   ///< of the last view that the site closed
+  node::MapVersion emptied_ = 0;  ///< and that the servers did, which does not bind the site
+  node::Members given_;           ///< the last that the site may have had, or the servers have closed
+  bool is_new_;
+  std::uint64_t stale_reads_ = 0;
+  std::vector<std::pair<Boot, node::MapVersion>> vouched_;  ///< by server
+  std::size_t ticks_ = 0;
+  Views::Number quiet_view_ = 0;
+  Slot quiet_slots_ = 0;  ///< since that view began, or the site last reported
+
+  std::map<Stream, Doubt> doubts_;
   std::size_t orphans_ = 0;  ///< that still have their places
-  std::size_t calls_ = 0;
   Trace trace_ = Trace::kNone;
   bool new_users_wait_ = false;
-  bool had_proof_ = true;  ///< of anything, in the last round
-  std::uint64_t round_;    ///< an answer may outlast the life that asked
+  Sweep sweep_ = Sweep::kNone;
+  std::vector<protocol::BlockId> unswept_;
+
+  std::uint64_t round_;  ///< an answer may outlast the life that asked
+  Views::Number round_view_ = 0;
+  std::vector<Asked> asked_;
+  std::vector<Witness> witnesses_;  ///< by server
+  bool had_proof_ = true;
+  Stream next_asked_;
   Slot slots_asking_ = 0;
   Slot round_slots_ = 0;
   Slot slots_left_ = 0;
-  Stream next_asked_;
 };
 
 }  // namespace ranpool::upper

@@ -25,13 +25,13 @@ class Endpoint final : public node::Node {
         application_(application),
         map_(settings),
         servers_(context_),
-        signs_(settings.servers),
+        views_(context_, application),
         reorder_(context_, application, servers_, [this](UserId user) { site_of(user)->on_safe(user); }),
         clock_(context_),
         submissions_(context_.timing.submitted, 2),
         ticks_(kSlotTime / 2, 1) {
     for (int site = index; site < settings.sites; site += settings.uppers)
-      sites_.emplace_back(context_, site, map_.pair(site), reorder_, servers_, signs_);
+      sites_.emplace_back(context_, site, map_.pair(site), reorder_, servers_, views_);
     for (const SiteLink& site : sites_) {
       in_turn_.push_back(site.index());
       if (application.wants_blank_slots()) blanks_.emplace_back(context_, site.index(), application);
@@ -58,6 +58,7 @@ class Endpoint final : public node::Node {
     });
     return std::min(wake, ticks_.advance(now, [&](Slot /*slot*/) {
       questions_ = std::min(questions_ + kQuestionsPerSlot, kQuestionsPerSlot);
+      views_.tick();
       ++first_site_;
       for (std::size_t turn = 0; turn < sites_.size(); ++turn)
         sites_[(first_site_ + turn) % sites_.size()].tick(questions_);
@@ -80,20 +81,13 @@ class Endpoint final : public node::Node {
 
   bool from_server(const node::Datagram& datagram) {
     const NodeId server = datagram.envelope.from;
-    signs_.on_datagram(server, datagram.envelope.life, context_.now);
+    views_.on_server(server, datagram.envelope.boot);
     return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
       if (type == Hello::kType) return true;
       if (type == Holding::kType) {
-        return for_each_entry<Holding>(payload, [&](const Holding& holding) {
-          SiteLink* site = site_of(holding.asked.block.user);
-          if (site != nullptr) site->census().on_holding(server, holding);
-          return site != nullptr;
-        });
-      }
-      if (type == Inventory::kType) {
-        return for_each_entry<Inventory>(payload, [&](const Inventory& inventory, Bytes blocks) {
-          SiteLink* site = find(inventory.asked.site);
-          return site != nullptr && site->census().horizon().on_inventory(server, inventory, blocks);
+        return for_each_entry<Holding>(payload, [&](const Holding& holding, Bytes entries) {
+          SiteLink* site = find(holding.site);
+          return site != nullptr && site->census().on_holding(server, holding, entries);
         });
       }
       return type == Release::kType &&
@@ -134,6 +128,7 @@ class Endpoint final : public node::Node {
     const int index = site.index();
     const Pair pair = site.pair();
     Submission submission{.slot = slot, .site = static_cast<std::uint16_t>(index), .pair = pair};
+    submission.site_boot = context_.incarnations.boot_of(NodeId::site(index));
     std::array<Bytes, Settings::kMaxCarriersPerSite> carriers;
     std::size_t bytes = 0;
     std::uint16_t with_data = 0;
@@ -166,7 +161,7 @@ class Endpoint final : public node::Node {
   Application& application_;
   PoolMap map_;
   ServerLinks servers_;
-  ServerSigns signs_;
+  Views views_;
   Reorder reorder_;
   std::deque<SiteLink> sites_;
   std::vector<int> in_turn_;       ///< their numbers, in the order in which their downlink goes

@@ -23,6 +23,7 @@ Reorder::Reorder(protocol::Context& context, Application& application, ServerLin
     for (int index = 0; index < settings.users_per_site(); ++index) {
       const UserId user = site * settings.users_per_site() + index;
       const Seq cursor = application.cursor(user);
+      began_empty_ &= cursor == 0;
       users_.push_back({{.safe = cursor, .cursor = cursor}, {}});
       for (const Seq own : application.cursors_aside(user)) {
         if (generation_of(own) < generation_of(cursor))
@@ -53,6 +54,14 @@ Reorder::Stream Reorder::stream_of(const protocol::BlockId& id) const {
   return aside_.contains(own) ? own : Stream{id.user};
 }
 
+void Reorder::check_not_ended(const protocol::BlockId& id) {
+  std::optional<Seq>& stopped = find(id.user)->stopped;
+  if (!stopped || id.seq < *stopped || id.seq > last_seq_of(*stopped)) return;
+  stopped.reset();
+  context_.count(Counter::false_proofs);
+  context_.count(Counter::users_cut_short);
+}
+
 bool Reorder::may_deliver(const User& user) const {
   return user.cursor < user.mark || user.orphaned || context_.planted(PlantedBug::kDeliverPastMark);
 }
@@ -66,14 +75,11 @@ bool Reorder::on_release(NodeId server, const protocol::Release& release, Bytes 
   // A holder keeps releasing only while it hears from this node.
   servers_.to(server, context_.settings.site_of_user(id.user));
   const Holders holders = {server, release.other_holder};
+  if (id.seq < user->cursor && release.acked) check_not_ended(id);
   if (id.seq < user->safe) confirm(id, holders);
   if (id.seq < user->cursor) return true;
   if (Waiting* waiting = user->waiting.empty() ? nullptr : waiting_.find(id)) {
-    for (const NodeId holder : holders) {
-      const auto place =
-          std::ranges::find_if(waiting->holders, [&](NodeId known) { return !known || known == holder; });
-      if (holder && place != waiting->holders.end()) *place = holder;
-    }
+    add_holders(waiting->holders, holders);
     return true;
   }
   if (!protocol::block_check_passes(id.user, id.seq, block) &&
@@ -113,6 +119,7 @@ bool Reorder::on_mark(int site, const protocol::BlockId& mark) {
   User* user = find(mark.user);
   if (user == nullptr || context_.settings.site_of_user(mark.user) != site || !can_end(mark.seq))
     return false;
+  if (mark.seq < user->cursor && count_of(mark.seq) > 0) check_not_ended({mark.user, mark.seq - 1});
   // A site takes a generation only once the application has synced the last one's end. So the application
   // has lost what it had synced, and the pool has long freed it.
   if (generation_of(mark.seq) > generation_of(user->cursor))
@@ -165,7 +172,7 @@ std::optional<Reorder::Stream> Reorder::set_aside(Stream stream, Seq held) {
   User& user = *find(id);
   const Seq next = first_seq(generation_of(user.cursor) + 1);
   if (static_cast<std::size_t>(std::distance(aside_from(id), aside_from(id + 1))) >= most_aside_ ||
-      user.after > next || (held >= next && held != protocol::Holding::kNone))
+      user.after > next || (held >= next && held != protocol::Held::kNone))
     return std::nullopt;
   stream.generation = generation_of(user.cursor);
   User& aside = aside_[stream];
@@ -187,13 +194,23 @@ void Reorder::skip_to(Stream stream, Seq next) {
   deliver_waiting(id, user);
 }
 
+void Reorder::give_up(UserId id, Seq next) {
+  User& user = *find(id);
+  if (next <= user.cursor) return;
+  application_.given_up(id, user.cursor, next, context_.now);
+  context_.count(Counter::given_up_blocks, static_cast<std::int64_t>(next - user.cursor));
+  move_cursor(id, user, next);
+  drop_passed(user);
+  deliver_waiting(id, user);
+}
+
 void Reorder::skip_or_end(Stream stream, Seq next, Tail tail) {
   const UserId id = stream.user;
   User& user = *find(stream);
   for (const Waiting& waiting : user.waiting) next = std::min(next, waiting.id.seq);
   if (next < last_seq_of(user.cursor)) return skip_to(stream, next);
   name_gap(id, user, user.mark);
-  if (next == protocol::Holding::kNone) return end(id, user, generation_of(user.cursor) + 1, tail);
+  if (next == protocol::Held::kNone) return end(id, user, generation_of(user.cursor) + 1, tail);
   // A later user has blocks, so the application has lost its own state too.
   end(id, user, std::max(generation_of(next), generation_of(user.cursor) + 1), Tail::kMayBeLost);
   orphan(id);
@@ -213,11 +230,16 @@ void Reorder::end(UserId id, User& user, Generation next, Tail tail) {
     name_gap(id, user, last_seq_of(user.cursor));
     if (tail == Tail::kMayBeLost) context_.count(Counter::users_cut_short);
   }
+  if (tail == Tail::kNone && user.orphaned && !user.has_left) find(id)->stopped = user.cursor;
   application_.end(id, first_seq(next), context_.now);
   context_.count(Counter::users_ended);
   move_cursor(id, user, first_seq(next));
   user.has_left = false;
   if (std::exchange(user.orphaned, false)) context_.count(Counter::orphaned_users, -1);
+  drop_passed(user);
+}
+
+void Reorder::drop_passed(User& user) {
   for (auto waiting = user.waiting.begin(); waiting != user.waiting.end();) {
     Waiting& leftover = *waiting++;
     if (leftover.id.seq >= user.cursor) continue;
@@ -278,6 +300,13 @@ void Reorder::confirm_synced() {
     on_safe_(cursor.user);
   }
   context_.counters.set(Counter::unsynced_blocks, std::ssize(unsynced_));
+}
+
+void Reorder::add_holders(Holders& known, const Holders& more) {
+  for (const NodeId holder : more) {
+    auto* const place = std::ranges::find_if(known, [&](NodeId one) { return !one || one == holder; });
+    if (holder && place != known.end()) *place = holder;
+  }
 }
 
 void Reorder::confirm(const protocol::BlockId& id, const Holders& holders) {

@@ -62,12 +62,15 @@ class Reorder {
   void orphan(UserId id);
   /// No copy is left of the blocks from the cursor up to `next`, but for those that wait here.
   void skip_to(Stream stream, Seq next);
+  /// The MAC has given up the blocks from the cursor up to `next`, so a copy of one is dropped.
+  void give_up(UserId id, Seq next);
   /// Whether blocks after a user's last known one may have been acknowledged and lost.
   enum class Tail : std::uint8_t { kNone, kMayBeLost, kOfUnknownUser };
   /// The same for an orphan, which ends if nothing is left of it.
   void skip_or_end(Stream stream, Seq next, Tail tail);
 
-  bool sets_users_aside() const { return most_aside_ > 0; }
+  /// Whether the application had no block of any user at the start.
+  bool began_empty() const { return began_empty_; }
   /// Gives a place's orphan a cursor of its own, and the place to the next generation. Nothing if the
   /// application has no room, or if a later generation is in use. `held` is as for `skip_or_end`.
   std::optional<Stream> set_aside(Stream stream, Seq held);
@@ -85,6 +88,8 @@ class Reorder {
   };
   struct User : Place {
     protocol::List<Waiting, &Waiting::hook> waiting;
+    /// Where the place's last orphan stopped, if it was ended with no gap.
+    std::optional<Seq> stopped = {};
   };
   using Aside = std::map<Stream, User>;
   /// One call to the application.
@@ -98,6 +103,8 @@ class Reorder {
   User* find(Stream stream);
   /// The first of this place or a later one.
   Aside::const_iterator aside_from(UserId user) const { return aside_.lower_bound({user, 0}); }
+  /// The tripwire. This block was acknowledged, so its user must not have ended before it.
+  void check_not_ended(const protocol::BlockId& id);
   bool may_deliver(const User& user) const;
   void deliver(const protocol::BlockId& id, User& user, Bytes block, const Holders& holders);
   void deliver_waiting(UserId id, User& user);
@@ -105,6 +112,8 @@ class Reorder {
   void end(UserId id, User& user, Generation next, Tail tail);
   void move_cursor(UserId id, User& user, Seq cursor, const Holders& holders = {});
   void forget(Waiting& waiting);
+  void drop_passed(User& user);
+  static void add_holders(Holders& known, const Holders& more);
   void confirm(const protocol::BlockId& id, const Holders& holders);
 
   protocol::Context& context_;
@@ -114,6 +123,7 @@ class Reorder {
   std::vector<User> users_;
   Aside aside_;
   std::size_t most_aside_;
+  bool began_empty_ = true;
   protocol::BlockTable<Waiting> waiting_;
   /// Bounded by the sites' kept memory, which each of these takes a part of.
   std::deque<Unsynced> unsynced_;

@@ -19,12 +19,13 @@ constexpr std::size_t kPlacesPerWelcome = 36;
 }  // namespace
 
 SiteLink::SiteLink(Context& context, int site, Pair pair, Reorder& reorder, ServerLinks& servers,
-                   ServerSigns& signs)
+                   const Views& views)
     : context_(context),
       reorder_(reorder),
+      views_(views),
       duty_(context.host.duty(NodeId::site(site))),
       outbox_(context, NodeId::site(site)),
-      census_(context, site, reorder, servers, signs),
+      census_(context, site, reorder, servers, views),
       first_user_(site * context.settings.users_per_site()),
       flags_(context.settings.users_per_site()),
       notice_{slot_at(kLongAgo), pair},
@@ -37,25 +38,30 @@ SiteLink::SiteLink(Context& context, int site, Pair pair, Reorder& reorder, Serv
 bool SiteLink::on_datagram(const node::Datagram& datagram) {
   heard_ = true;
   // Its last life's clock may have been ahead.
-  if (std::exchange(life_, datagram.envelope.life) != life_) {
+  if (std::exchange(boot_, datagram.envelope.boot) != boot_) {
     notice_.slot = slot_at(kLongAgo);
-    checkpoint_ = slot_at(kNever);
+    join_ = {};
+    owes_welcome_ = false;
   }
   return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
     switch (type) {
       case PairNotice::kType:
-        return for_each_entry<PairNotice>(payload, [&](const auto& notice) { return on_notice(notice); });
+        return for_each_entry<PairNotice>(payload, [&](const PairNotice& notice) {
+          context_.host.history().record(history::Report(outbox_.to(), datagram.envelope.boot, notice.slot));
+          return on_notice(notice);
+        });
       case Mark::kType:
         return for_each_entry<Mark>(payload, [&](const Mark& mark) { return on_mark(mark.block, false); });
       case Leave::kType:
         return for_each_entry<Leave>(payload, [&](const Leave& leave) { return on_mark(leave.block, true); });
+      case GivenUp::kType:
+        return for_each_entry<GivenUp>(payload, [&](const GivenUp& said) { return on_given_up(said); });
       case Gone::kType:
         return for_each_entry<Gone>(payload, [&](const Gone& gone) { return on_gone(gone); });
       case Join::kType:
         // One to a datagram, so that the answers are bounded too.
-        return payload.size() == wire_size<Join>() && for_each_entry<Join>(payload, [&](const Join& join) {
-                 return on_join(join, datagram.envelope.boot);
-               });
+        return payload.size() == wire_size<Join>() &&
+               for_each_entry<Join>(payload, [&](const Join& join) { return on_join(join); });
       default:
         return false;
     }
@@ -67,16 +73,18 @@ bool SiteLink::on_notice(const PairNotice& notice) {
   if (!context_.is_server(owner) || !context_.is_server(standby) || owner == standby) return false;
   if (notice.slot <= notice_.slot) return true;
   notice_ = notice;
+  if (!notice.joined) return true;
   silent_slots_ = 0;
-  if (notice.unsafe_from == PairNotice::kUnknown) return true;
   has_served_ = true;
-  const bool passed = notice.unsafe_from > checkpoint_;
-  if (passed) census_.set_safe_until(checkpoint_heard_);
-  if (passed || checkpoint_ == slot_at(kNever)) {
-    checkpoint_ = notice.slot;
-    // A new upper node cannot tell a replay from news, so a report proves nothing beyond its own slot.
-    checkpoint_heard_ = is_plausible(notice.slot) ? std::min(context_.now, slot_end(notice.slot)) : kLongAgo;
+  const ViewReport& view = notice.view;
+  if (context_.planted(PlantedBug::kTrustOldReport))
+    census_.on_closed(views_.number(), views_.members().version);
+  if (view.upper == context_.boot && view.closed <= views_.number()) {
+    census_.on_closed(view.closed, view.closed_version);
+  } else {
+    census_.on_closed(0, 0);
   }
+  if ((view.upper != context_.boot || view.held != views_.number()) && may_serve(0)) send_view();
   return true;
 }
 
@@ -87,6 +95,16 @@ bool SiteLink::on_mark(const BlockId& mark, bool last) {
   if (!last && generation_of(mark.seq) == generation_of(place.cursor)) outbox_.add(Mark{mark});
   if (place.cursor < place.mark && !std::exchange(flags_[mark.user - first_user_].lagging, true))
     lagging_.push_back({mark.user});
+  return true;
+}
+
+bool SiteLink::on_given_up(const GivenUp& given_up) {
+  const auto& [user, seq] = given_up.block;
+  if (given_up.next - seq > Settings::kWindow || given_up.next > last_seq_of(seq) ||
+      !on_mark(given_up.block, false))
+    return false;
+  // If the cursor is not there yet, a repeat will find it there.
+  if (reorder_.place(user).cursor >= seq) reorder_.give_up(user, given_up.next);
   return true;
 }
 
@@ -110,29 +128,52 @@ Census::Trace SiteLink::trace() {
   return trace;
 }
 
-bool SiteLink::on_join(const Join& join, Boot boot) {
+// A site that this node's map has removed, or has not seen added, could have its users ended under it.
+bool SiteLink::may_serve(node::MapVersion since) const {
+  const node::Members& members = views_.members();
+  return views_.exist() && (context_.planted(PlantedBug::kEndAddedSite) ||
+                            (!members.of(outbox_.to()).is_out && since <= members.version));
+}
+
+void SiteLink::send_view() {
+  const node::Members& members = views_.members();
+  std::vector<std::uint8_t> bits((context_.settings.servers + 7) / 8);
+  for (int server = 0; server < context_.settings.servers; ++server)
+    bits[server / 8] |= members.of(NodeId::server(server)).is_out ? 0 : 1 << server % 8;
+  census_.on_given();
+  outbox_.add_with(View{boot_, views_.number(), members.version, members.of(outbox_.to()).since}, bits);
+  outbox_.flush();
+}
+
+bool SiteLink::on_join(const Join& join) {
   if (join.first >= flags_.size()) return false;
   if (join.upper != context_.boot) {
     outbox_.add(Hello{true});
     outbox_.flush();
     return true;
   }
-  if (join.fresh && !context_.planted(PlantedBug::kReuseNumbers) &&
-      std::exchange(renewed_for_, boot) != boot) {
-    // The first generation is for a site that one of the two ends knows never to have served.
-    const Census::Trace known = trace();
-    if (known != Census::Trace::kNone || !(context_.is_original() || join.early))
-      census_.end_users(known, true);
+  if (join.attempt < join_.attempt || !may_serve(join.since)) return true;
+  const Join last = std::exchange(join_, join);
+  if (last.attempt != join.attempt) starts_clean_ = join.fresh;
+  // A boot that asks afresh twice in a row has served nobody in between, so there are no users to end.
+  if (last.attempt != join.attempt && !(last.fresh && join.fresh)) {
+    must_renew_ = join.fresh && !context_.planted(PlantedBug::kReuseNumbers);
+    if (!must_renew_ || census_.is_new()) census_.call_roll(!join.fresh);
   }
-  if (!join.fresh && std::exchange(called_for_, boot) != boot) census_.call_roll();
-  if (!census_.is_busy()) welcome(join, boot);
+  owes_welcome_ = true;
+  welcome();
   return true;
 }
 
-void SiteLink::welcome(const Join& join, Boot boot) {
+void SiteLink::welcome() {
+  if (census_.is_busy() && !(must_renew_ && !census_.is_new())) return;
+  // The first generation is for a site that no life of this node can have welcomed.
+  if (std::exchange(must_renew_, false) && !census_.is_new()) return census_.end_users(trace(), true);
+  owes_welcome_ = false;
+  if (!may_serve(join_.since)) return;
   std::array<std::uint8_t, kPlacesPerWelcome * wire_size<Place>()> bytes{};
   WireWriter places(bytes.data());
-  std::uint32_t next = join.first;
+  std::uint32_t next = join_.first;
   for (; next < flags_.size() && places.at() < bytes.data() + bytes.size(); ++next) {
     const Reorder::Place& place = reorder_.place(first_user_ + next);
     // A generation that the application could still lose the start of must not be used.
@@ -141,7 +182,9 @@ void SiteLink::welcome(const Join& join, Boot boot) {
     if (mark > 0 || place.after > 0) places.put(Place{{first_user_ + next, place.safe}, mark, place.after});
   }
   has_served_ = true;
-  outbox_.add_with(Welcome{boot, join.fresh, join.first, next}, Bytes(bytes.data(), places.at()));
+  if (std::exchange(starts_clean_, false)) census_.on_closed(views_.number(), views_.members().version);
+  send_view();
+  outbox_.add_with(Welcome{boot_, join_.attempt, join_.first, next}, Bytes(bytes.data(), places.at()));
   outbox_.flush();
 }
 
@@ -154,8 +197,8 @@ void SiteLink::tell_safe() {
     flags_[user - first_user_].owed_safe = false;
     const Seq safe = reorder_.place(user).safe;
     if (count_of(safe) > 0) outbox_.add(Safe{{user, safe}});
-    // Not to a removed site, whose places may yet move on again.
-    if (count_of(safe) == 0 && safe > 0 && !duty_.is_removed()) outbox_.add(Vacancy{{user, safe}});
+    // Not to a removed site, whose places may yet move on again. It joins when it is added.
+    if (count_of(safe) == 0 && safe > 0 && may_serve(0)) outbox_.add(Vacancy{{user, safe}});
   }
   owed_safe_.clear();
 }
@@ -182,19 +225,17 @@ void SiteLink::want_missing() {
 }
 
 void SiteLink::watch_removal() {
-  if (duty_.is_removed()) {
-    owed_vacancies_ = true;
-    if (++silent_slots_ == kSilentSlots) census_.end_users(trace(), false);
-    return;
-  }
-  silent_slots_ = 0;
-  if (!heard_ || !std::exchange(owed_vacancies_, false)) return;
-  for (UserId index = 0; index < flags_.size(); ++index) on_safe(first_user_ + index);
+  const node::Members::Term term = views_.members().of(outbox_.to());
+  // A spare that has never been in has had no users.
+  const bool is_removed = term.is_out && term.since > 0 && census_.has_fresh_map();
+  silent_slots_ = is_removed ? silent_slots_ + 1 : 0;
+  if (silent_slots_ == kSilentSlots) census_.end_users(trace(), false);
 }
 
 void SiteLink::tick(std::int64_t& questions) {
   watch_removal();
   census_.tick(questions);
+  if (owes_welcome_) welcome();
   if (++ticks_ % kWantSlots == 0) want_missing();
   if (ticks_ % kEchoSlots != 0) return;
   tell_safe();

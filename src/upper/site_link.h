@@ -15,7 +15,7 @@ class SiteLink {
 
   /// The arguments outlive it.
   SiteLink(protocol::Context& context, int site, protocol::Pair pair, Reorder& reorder, ServerLinks& servers,
-           ServerSigns& signs);
+           const Views& views);
 
   int index() const { return outbox_.to().index(); }
   protocol::Pair pair() const { return notice_.pair; }
@@ -43,9 +43,12 @@ class SiteLink {
 
   bool on_notice(const protocol::PairNotice& notice);
   bool on_mark(const protocol::BlockId& mark, bool last);
+  bool on_given_up(const protocol::GivenUp& given_up);
   bool on_gone(const protocol::Gone& gone);
-  bool on_join(const protocol::Join& join, Boot boot);
-  void welcome(const protocol::Join& join, Boot boot);
+  bool on_join(const protocol::Join& join);
+  bool may_serve(node::MapVersion since) const;
+  void send_view();
+  void welcome();
   Census::Trace trace();
   void watch_removal();
   void want_missing();
@@ -53,6 +56,7 @@ class SiteLink {
 
   protocol::Context& context_;
   Reorder& reorder_;
+  const Views& views_;
   const node::Duty& duty_;
   protocol::Outbox outbox_;
   Census census_;
@@ -62,18 +66,15 @@ class SiteLink {
   std::vector<Lagging> lagging_;
 
   protocol::PairNotice notice_;
-  /// A report, and when it was heard. Once its slot is safe, so is all that was acknowledged before that
-  /// time.
-  Slot checkpoint_ = slot_at(kNever);
-  Nanos checkpoint_heard_ = 0;
-  Life life_ = 0;
+  Boot boot_ = 0;
   bool heard_ = false;
-  std::optional<Boot> renewed_for_;  ///< the start of the site that its present generations are meant for
-  std::optional<Boot> called_for_;
+  protocol::Join join_;        ///< the latest of that boot
+  bool owes_welcome_ = false;  ///< to that
+  bool must_renew_ = false;    ///< its present generations are not meant for that attempt
+  bool starts_clean_ = false;  ///< that attempt is fresh, and has had no welcome
   bool has_served_ = false;
   Slot ticks_;
   Slot silent_slots_ = 0;
-  bool owed_vacancies_ = false;  ///< its users may have been ended without its knowing
 };
 
 }  // namespace ranpool::upper

@@ -165,12 +165,16 @@ def common_options(description: str | None) -> argparse.ArgumentParser:
     return parser
 
 
-def main() -> int:
-    parser = common_options(__doc__)
-    parser.add_argument("folder", type=Path, help="the --out folder of a run")
+def add_removed(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--removed", action="append", default=[], metavar="SITE", help="`ranpool pool remove` took it out"
     )
+
+
+def main() -> int:
+    parser = common_options(__doc__)
+    parser.add_argument("folder", type=Path, help="the --out folder of a run")
+    add_removed(parser)
     options = parser.parse_args()
     try:
         return conclude(judge(options.program, options.folder, options.on_time, options.removed))

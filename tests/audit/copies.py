@@ -34,17 +34,24 @@ class Copies:
     def unrecorded_holders(self, block: Block, acked_us: float) -> set[str]:
         """The servers that lost the part of their history in which they could have taken the block."""
         sent_us = (block.first_slot + 1) * SLOT_US
+        doubt_us = self.setting.clock_doubt_us
         return {
             node
             for node, start_us, end_us in self.setting.unrecorded_us
-            if node.startswith("server") and sent_us <= end_us and start_us <= acked_us
+            if node.startswith("server") and sent_us <= end_us + doubt_us and start_us <= acked_us + doubt_us
         }
 
     def judge(self, block: Block) -> None:
         acked_us = block.acked_us
         if acked_us is None:
             return
-        if not self.are_two(self.holders(block, acked_us, acked_us)):
+        sent = [(line, held) for line, held in block.acks_sent if line["slot"] == block.acked_slot]
+        if self.setting.clocks_us and all(held for _, held in sent):
+            for server in {line[key] for line, _ in sent for key in ("node", "heard_from")}:
+                self.date_first_hold_by(block, server, acked_us)
+        if not all(self.are_two({line["node"], line["heard_from"]} - {"nobody"}) for line, _ in sent):
+            self.found.add("ack_before_two_copies", str(block))
+        elif not self.are_two(self.holders(block, acked_us, acked_us)):
             self.judge_ack(block, acked_us)
         safe_us = block.deliveries[0]["t_us"] if block.deliveries else math.inf
         if bisect_right(self.death_times, acked_us) == bisect_right(self.death_times, safe_us):
@@ -53,9 +60,18 @@ class Copies:
             if acked_us < self.deaths.get(life, math.inf) < safe_us:
                 self.judge_crash(block, life, safe_us)
 
+    def date_first_hold_by(self, block: Block, server: str, acked_us: float) -> None:
+        """The hold caused the ACK, so a later time is its clock's mistake."""
+        for index, (life, t_us, digest) in enumerate(block.holds):
+            if life[0] == server:
+                block.holds[index] = life, min(t_us, acked_us), digest
+                return
+
     def judge_ack(self, block: Block, acked_us: float) -> None:
         recorded = self.holders(block, acked_us, -math.inf)
-        possible = recorded | self.unrecorded_holders(block, acked_us)
+        possible = recorded
+        if unrecorded := self.unrecorded_holders(block, acked_us):
+            possible = unrecorded | self.holders(block, acked_us + self.setting.clock_doubt_us, -math.inf)
         if not self.are_two(possible):
             self.found.add("ack_before_two_copies" if len(possible) < 2 else "ack_in_one_domain", str(block))
         elif not self.are_two(recorded):

@@ -10,6 +10,7 @@ RULES = {
     "deadline_moved": "one_outcome",
     "resent_with_other_bytes": "one_outcome",
     "sent_after_ack": "one_outcome",
+    "sent_after_giving_up": "one_outcome",
     "sent_after_leaving": "one_outcome",
     "block_without_outcome": "one_outcome",
     "delivered_twice": "one_outcome",
@@ -43,6 +44,7 @@ RULES = {
     "aired_wrong_data": "downlink",
     "aired_while_stopped": "downlink",
     "refused_late": "on_time",
+    "given_up_in_silence": "progress",
     "never_acked": "progress",
     "never_ended": "progress",
 }

@@ -66,6 +66,7 @@ class Setting:
     forgot_us: dict[str, list[float]] = field(default_factory=dict)  # by site
     # Only of a run on separate machines: how far ahead a node's host was, and a life's unrecorded end.
     clocks_us: dict[str, list[float]] = field(default_factory=dict)
+    clock_doubt_us: float = 0
     unrecorded_us: list[tuple[str, float, float]] = field(default_factory=list)
     late: dict[str, list[tuple[float, float]]] = field(default_factory=dict)
 
@@ -124,6 +125,7 @@ def read_setting(folder: Path) -> Setting:
     run = read_json(folder / "run.json")
     for clock in run.get("clocks", []):
         setting.clocks_us.setdefault(clock["node"], []).append(clock["offset"] / 1000)
+        setting.clock_doubt_us = max(setting.clock_doubt_us, 2 * clock["doubt"] / 1000)
     # A process of several sites is listed under its first.
     for site in range(1, int(numbers["sites"]) if setting.clocks_us else 0):
         setting.clocks_us.setdefault(f"site-{site}", setting.clocks_us.get(f"site-{site - 1}", [0]))

@@ -42,6 +42,7 @@ class CarrierAudit:
         takers: dict[str, Callable[[Line], None]] = {
             "attempt": self.attempt,
             "hold": streams.hold,
+            "acknowledge": streams.acknowledge,
             "deliver": streams.deliver,
             "gap": streams.gap,
             "rewind": streams.rewind,

@@ -15,6 +15,10 @@ class Block:
     digest: str = ""  # as its device sent it
     first_slot: int = -1
     acked_us: float | None = None
+    acked_slot: int = -1
+    # Each ACK that a server sent, and whether it held the block by then.
+    acks_sent: list[tuple[Line, bool]] = field(default_factory=list)
+    given_up_us: float = math.inf
     deliveries: list[Line] = field(default_factory=list)  # those that a reboot undid too
     kept: Line | None = None  # the one that the application still has
     holds: list[tuple[Life, float, str]] = field(default_factory=list)
@@ -64,13 +68,22 @@ class Streams:
         if block.acked_us is not None:
             self.found.add("sent_after_ack", str(line))
         elif line["end"] == "acked":
-            block.acked_us = line["t_us"]
+            block.acked_us, block.acked_slot = line["t_us"], line["slot"]
+        if block.given_up_us < math.inf or (line.get("gives_up") and block.acked_us is not None):
+            self.found.add("sent_after_giving_up", str(line))
+        if line.get("gives_up"):
+            self.found.counts["given up by its MAC"] += 1
+            block.given_up_us = line["t_us"]
 
     def leave(self, line: Line) -> None:
         self.left[line["user"]] = line
 
     def hold(self, line: Line) -> None:
         self.block(line).holds.append(((line["node"], line["life"]), line["t_us"], line["digest"]))
+
+    def acknowledge(self, line: Line) -> None:
+        block = self.block(line)
+        block.acks_sent.append((line, any(life[0] == line["node"] for life, _, _ in block.holds)))
 
     def orphan(self, line: Line) -> None:
         self.orphans.append(line)
@@ -194,7 +207,8 @@ class Streams:
             if line["t_us"] >= self.abandoned_us(line["user"]):
                 continue
             if line["ev"] == "gap":
-                found.add("gap_without_cause", str(line))
+                if not all(self.was_given_up(line, seq) for seq in range(line["seq"], line["next"])):
+                    found.add("gap_without_cause", str(line))
             elif line["ev"] == "aside":
                 found.add("aside_without_cause", str(line))
             elif line["user"] not in self.left or line["t_us"] < self.left[line["user"]]["t_us"]:
@@ -202,6 +216,10 @@ class Streams:
         for user in (self.first_seen_us.keys() | self.left.keys()) - self.ended:
             if user in self.left or self.abandoned_us(user) < math.inf:
                 found.add("never_ended", f"user {user}, at seq {self.cursors[user]}")
+
+    def was_given_up(self, gap: Line, seq: int) -> bool:
+        block = self.blocks.get((gap["user"], seq))
+        return block is not None and block.given_up_us <= gap["t_us"]
 
     def judge_sending(self, block: Block, abandoned: bool) -> None:
         if block.digest and any(digest != block.digest for _, _, digest in block.holds):
@@ -214,7 +232,10 @@ class Streams:
         if not block.digest or (block.seq > 0 and (block.user, block.seq - 1) not in self.blocks):
             self.found.add("block_without_outcome", f"at or just before {block}")
         word = self.left.get(block.user)
-        if block.digest and block.acked_us is None and not (word and block.seq >= word["seq"]):
+        if block.given_up_us < math.inf:
+            if not any(gap["seq"] <= block.seq < gap["next"] for gap in self.gaps[block.user]):
+                self.found.add("given_up_in_silence", str(block))
+        elif block.digest and block.acked_us is None and not (word and block.seq >= word["seq"]):
             self.found.add("never_acked", str(block))
 
     def judge_delivery(self, block: Block, line: Line, abandoned_us: float) -> None:

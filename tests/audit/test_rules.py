@@ -30,6 +30,11 @@ def hold(server: int, seq: int, t_us: int) -> Line:
     )
 
 
+def acknowledge(server: int, heard_from: str) -> Line:
+    sender = {"ev": "acknowledge", "node": f"server-{server}", "heard_from": heard_from}
+    return sender | {"slot": 110, "user": 7, "seq": 0}
+
+
 def deliver(seq: int, t_us: int) -> Line:
     return {"ev": "deliver", "node": "upper-0", "user": 7, "seq": seq, "t_us": t_us} | data(seq)
 
@@ -108,6 +113,9 @@ class History:
     def name_as_lost(self) -> "History":
         return self.drop("deliver 1").add(gap(1, 550_000), END)
 
+    def give_up(self) -> "History":
+        return self.change("ack 1", end="failed", gives_up=True).drop("deliver 1")
+
     def share_a_rack(self, *servers: str) -> "History":
         self.setting.domains = dict.fromkeys(servers, "rack 0")
         return self
@@ -137,6 +145,8 @@ PLANTED: list[tuple[str, Callable[[History], History]]] = [
     ("ack_before_two_copies", lambda h: h.drop("copy 0")),
     ("ack_before_two_copies", lambda h: h.change("copy 0", t_us=56_501)),
     ("ack_before_two_copies", lambda h: h.change("copy 0", node="server-0", life=2)),
+    ("ack_before_two_copies", lambda h: h.add(acknowledge(0, "nobody"))),
+    ("ack_before_two_copies", lambda h: h.change("copy 0", t_us=56_501).add(acknowledge(1, "server-0"))),
     ("ack_on_dead_copy", lambda h: h.fault("kill", "server-1", 40_000)),
     ("last_copy_crashed", lambda h: h.fault("kill", "server-1", 60_000).fault("kill", "server-0", 300_000)),
     ("not_repaired", lambda h: h.fault("kill", "server-1", 60_000)),
@@ -200,6 +210,12 @@ PLANTED: list[tuple[str, Callable[[History], History]]] = [
         lambda h: h.set_aside().add(deliver(1, 560_000), ending("aside", 570_000, seq=1)),
     ),
     ("never_ended", lambda h: h.add(LEAVE)),
+    ("given_up_in_silence", lambda h: h.give_up()),
+    ("gap_without_cause", lambda h: h.give_up().add(gap(1, 56_999))),
+    ("gap_without_cause", lambda h: h.give_up().add(gap(1, 550_000) | {"next": 3})),
+    ("sent_after_giving_up", lambda h: h.give_up().add(attempt(120, 1, "failed"))),
+    ("sent_after_giving_up", lambda h: h.change("ack 1", gives_up=True)),
+    ("delivered_without_ack", lambda h: h.give_up().add(deliver(1, 550_000))),
     ("never_acked", lambda h: h.add(attempt(120, 2, "failed"))),
 ]
 
@@ -234,8 +250,22 @@ class Rules(unittest.TestCase):
         self.assertEqual((found.broken, found.counts["copies_unverified"]), ({}, 1))
         self.assertEqual(set(judged(298, 57_001).broken), {"deadline_moved", "ack_before_two_copies"})
 
+    def test_on_separate_machines_a_copy_that_caused_the_ack_came_before_it(self) -> None:
+        for sent, broken in (
+            (acknowledge(1, "server-0"), set()),
+            (acknowledge(0, "server-2"), {"ack_before_two_copies"}),
+            (acknowledge(1, "server-0") | {"slot": 100}, {"ack_before_two_copies"}),
+        ):
+            history = History().change("copy 0", t_us=59_000).add(sent)
+            history.setting.clocks_us = {"site-0": [0]}
+            self.assertEqual(set(history.judge().broken), broken)
+
     def test_a_user_may_give_up_what_was_not_acknowledged(self) -> None:
         self.assertEqual(History().add(attempt(120, 2, "failed"), LEAVE, END).judge().broken, {})
+
+    def test_a_block_that_its_mac_gave_up_is_a_gap_and_no_loss(self) -> None:
+        found = History().give_up().add(gap(1, 550_000)).judge()
+        self.assertEqual((found.broken, found.counts["lost"]), ({}, 0))
 
     def test_an_orphans_blocks_may_be_delivered_without_an_ack(self) -> None:
         history = History().change("ack 1", end="missed").change("deliver 1", in_doubt=True)

@@ -69,6 +69,16 @@ class Simulated(Run):
         self.assertEqual(found.examples, {})
         self.assertGreater(found.counts["ended"], 500)
 
+    def test_blocks_are_given_up_through_every_fault_and_disaster(self) -> None:
+        settings = ("harq.max_transmissions=1", "traffic.target_bler=0.3", "traffic.user_stay_s=0.1")
+        for plan in (
+            schedule.Plan(duration_s=1, every_s=0.1, sites=2, kill_any=True),
+            schedule.Plan(duration_s=1.3, every_s=0.1, sites=2, faults=["fade"], power_cuts=True),
+        ):
+            found = self.audited("simulate", plan, *settings)
+            self.assertLessEqual(set(found.broken), {"refused_late"}, found.examples)
+            self.assertGreater(found.counts["given up by its MAC"], 500)
+
     def test_no_disaster_that_leaves_a_copy_loses_a_block(self) -> None:
         plan = schedule.Plan(duration_s=3.01, every_s=0.2, sites=2, power_cuts=True)
         self.assertEqual([event.get("node") for event in schedule.draw_events(plan)].count("servers"), 3)

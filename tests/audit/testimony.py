@@ -44,12 +44,29 @@ def identity(line: Line) -> tuple[object, ...]:
     return tuple(line.get(key) for key in ("ev", "node", "life", "user", "seq", "slot", "end", "digest"))
 
 
+def sort_by_time(lines: list[Line]) -> None:
+    held_us: dict[tuple[str, int, int], float] = {}
+
+    def time_of(line: Line) -> float:
+        if line["ev"] == "hold":
+            held_us.setdefault((line["node"], line["user"], line["seq"]), line["t_us"])
+        # A server's ACK has no time, and stays after its hold if it was.
+        if line["ev"] == "acknowledge":
+            return held_us.get((line["node"], line["user"], line["seq"]), -math.inf)
+        # A leave bears its slot's start, which can be just before the user's last ACK.
+        return float(line.get("t_us", 0) + record.SLOT_US * (line["ev"] == "leave"))
+
+    lines.sort(key=time_of)
+
+
 class Testimony(audit.Sources):
     """The run's history, with the ledger's lines, the salvaged ones, and the faults as they were caused."""
 
-    def __init__(self, program: Path, run: Path, folders: Sequence[Path]) -> None:
-        super().__init__(program, run)
-        self.setting = setting = record.read_setting(run)
+    def __init__(
+        self, program: Path, run: Path, folders: Sequence[Path], removed: Sequence[str] = ()
+    ) -> None:
+        super().__init__(program, run, removed)
+        self.setting = setting = super().read_setting()
         self.salvaged: dict[int, list[Line]] = defaultdict(list)  # by carrier
         per_carrier = setting.places // setting.carriers
         for line in files(folders, "salvaged"):
@@ -132,8 +149,7 @@ class Testimony(audit.Sources):
             for line in lines:
                 missing.pop(identity(line), None)
             lines += missing.values()
-            # A leave bears its slot's start, which can be just before the user's last ACK.
-            lines.sort(key=lambda line: float(line.get("t_us", 0) + record.SLOT_US * (line["ev"] == "leave")))
+            sort_by_time(lines)
         yield from self.without_ghosts((line for line in lines if line["ev"] not in CALLS), site)
         # Only the upper node's history has its times on the run's clock, and those are all that it is asked.
         times = {
@@ -143,7 +159,14 @@ class Testimony(audit.Sources):
             yield line | {"t_us": times.get((line["ev"], line["user"], line["seq"]), line["t_us"])}
 
 
-def judge(program: Path, witness: Path, ledger: Path, folders: Sequence[Path], run: Path) -> Findings:
+def judge(
+    program: Path,
+    witness: Path,
+    ledger: Path,
+    folders: Sequence[Path],
+    run: Path,
+    removed: Sequence[str] = (),
+) -> Findings:
     """`folders` are of nodes started by hand. With none, `run` is of `ranpool run --outside`."""
     if folders:
         subprocess.run(
@@ -157,7 +180,7 @@ def judge(program: Path, witness: Path, ledger: Path, folders: Sequence[Path], r
     else:
         (run / "testimony").mkdir(exist_ok=True)
         subprocess.run([witness, "print", (folders or [run])[0], ledger, run / "testimony"], check=True)
-    testimony = Testimony(program, run, folders)
+    testimony = Testimony(program, run, folders, removed)
     found = audit.audit(testimony)
     found.counts[ROLLBACKS] = len([deed for deed in testimony.deeds if deed.action == "rollback"])
     return found
@@ -181,9 +204,12 @@ def main() -> int:
     parser.add_argument("ledger", type=Path, help="or the folder that `witness print` made of it")
     parser.add_argument("folders", type=Path, nargs="*", help="none, if --out is of `ranpool run --outside`")
     parser.add_argument("--out", type=Path, required=True)
+    audit.add_removed(parser)
     options = parser.parse_args()
     try:
-        found = judge(options.program, options.witness, options.ledger, options.folders, options.out)
+        found = judge(
+            options.program, options.witness, options.ledger, options.folders, options.out, options.removed
+        )
         return audit.conclude(problems(found, options.out, options.on_time))
     except (OSError, subprocess.CalledProcessError, host.Failure) as error:
         parser.error(str(error))

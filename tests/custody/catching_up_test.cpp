@@ -155,9 +155,10 @@ TEST(FirstStart, AfterSlot0AndWithAServerMissingRaisesNoAlarm) {
   stage.logging = false;
   stage.run_until(millis(100));
   for (const NodeId node : {NodeId::server(0), NodeId::server(1), kSite, kUpper}) stage.start(node);
-  stage.run_for(millis(1100));
+  stage.run_for(millis(20));
   EXPECT_EQ(stage.counter(kSite, Counter::joining), 0);
-  EXPECT_EQ(stage.cell().mark(kUser), first_seq(1));
+  EXPECT_EQ(stage.cell().mark(kUser), 0);
+  EXPECT_THAT(stage.application.gaps, IsEmpty());
   for (const Counter alarm : {Counter::gaps, Counter::lost_blocks, Counter::users_cut_short})
     EXPECT_EQ(stage.counter(kUpper, alarm), 0);
 }

@@ -97,6 +97,53 @@ TEST(CursorFile, KeepsEachUsersOwnCursorUntilItsEnd) {
   EXPECT_THAT(next.application.cursors_aside(1), testing::ElementsAre(first_seq(1) + 3));
 }
 
+Image map_of(upper::Application& application) {
+  const Bytes record = application.synced_map();
+  return {record.begin(), record.end()};
+}
+
+TEST(CursorFile, HasAWholeRecordOfTheMapThatIsNoOlderThanItsCursors) {
+  TearingDisk disk;
+  Booted first(disk);
+  Image older;
+  for (const std::uint8_t version : {1, 2, 3}) {
+    disk.torn.clear();
+    const Image newer(100 + version, version);
+    first.application.save_map(newer);
+    first.application.gap(1, version - 1, version, 0);
+    EXPECT_EQ(map_of(first.application), older);
+    first.sync();
+    EXPECT_EQ(map_of(first.application), newer);
+    for (const Image& image : disk.torn) {
+      TearingDisk left(image);
+      Booted next(left);
+      EXPECT_THAT(map_of(next.application),
+                  testing::AnyOf(newer, next.application.cursor(1) == version ? newer : older));
+    }
+    older = newer;
+  }
+}
+
+TEST(SavedMap, OutlivesACrashAndIfItWasSyncedAReboot) {
+  const Scenario scenario = sim::one_site("");
+  fake::Host host;
+  const live::Mapping memory(ReferenceApplication::surviving_bytes(scenario, 0), false);
+  std::optional<ReferenceApplication> application;
+  const auto restart = [&] {
+    return map_of(application.emplace(scenario, 0, host.history(), memory.bytes()));
+  };
+  restart();
+  application->unsynced(0);
+  application->save_map(Image{1});
+  EXPECT_EQ(restart(), Image{1});
+  application->save_map(Image{2});
+  for (Nanos now = 0; now <= ReferenceApplication::kSyncTime; now += kSlotTime) application->unsynced(now);
+  application->save_map(Image{3});
+  ReferenceApplication::after_reboot(scenario, 0, memory.bytes());
+  EXPECT_EQ(restart(), Image{2});
+  EXPECT_EQ(restart(), Image{2});
+}
+
 TEST(CursorFile, OfRelease020HasOnlyThePlacesAndOpensWhole) {
   Image image(node::Disk::kPageBytes);
   image[sizeof(Seq)] = 9;

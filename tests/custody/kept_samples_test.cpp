@@ -52,7 +52,7 @@ TEST_F(Kept, AttemptsOfAnySizeOutliveARestartUntilTheyAreSafe) {
   kept->release({1, 2});
   restart();
   EXPECT_EQ(kept->first_from({1, 0})->id.seq, 2);
-  EXPECT_EQ(kept->oldest(0), 12);
+  EXPECT_EQ(slots({1, 2}, sizes[2]), std::vector<Slot>{12});
   EXPECT_EQ(slots({1, 3}, sizes[3]), (std::vector<Slot>{13, 30}));
   for (Seq seq = 4; seq < sizes.size(); ++seq) EXPECT_EQ(slots({1, seq}, sizes[seq]).size(), 1);
   kept->release({1, sizes.size()});

@@ -64,7 +64,8 @@ TEST(WrongShard, GivesNoAnswerThatCouldPassForProof) {
   const auto answers = [&](int part, int addressed_to) {
     const auto write = [&](protocol::Outbox& outbox) {
       outbox.set_shard(addressed_to);
-      outbox.add(protocol::Census{{kUser, 0}, 1});
+      constexpr std::size_t kLength = wire_size<protocol::BlockId>();
+      outbox.add(protocol::Census{0, 1, false, kLength}, kLength).put(protocol::BlockId{kUser, 0});
     };
     const fake::Packet packet = fake::compose(stage.settings, {kUpper}, NodeId::server(0), 0, write).at(0);
     server->part(part).on_datagram({packet.envelope, packet.messages(), 0}, 0);

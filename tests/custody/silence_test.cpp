@@ -115,13 +115,14 @@ TEST_F(Silence, ARestartIsNotForgivenUntilItsBlocksAreCopiedAgain) {
   EXPECT_THAT(application.gaps, testing::Contains(Gap{kUser, 0, last_seq_of(0)}));
 }
 
-TEST_F(Silence, SurveysThatCannotSucceedGrowRare) {
+TEST_F(Silence, ClosingsThatCannotSucceedGrowRare) {
   stage.kill(kSite);
   stage.start_servers();
   stage.run_for(millis(600));
+  stage.log.clear();
   stage.logging = true;
   stage.run_for(millis(500));
-  EXPECT_EQ(stage.sent<protocol::Survey>(kUpper, NodeId::server(0)).size(), 1);
+  EXPECT_EQ(stage.sent<protocol::Census>(kUpper, NodeId::server(0)).size(), 1);
 }
 
 class SilenceWithNoRoomAside : public Silence {

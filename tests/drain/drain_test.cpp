@@ -148,7 +148,8 @@ TEST(SiteDrain, ASiteLeavesOnceTheApplicationHasAllThatItBegan) {
   const NodeId site = NodeId::site(0);
   const NodeId upper = NodeId::upper(0);
   Simulator simulator(pool(3, "{at_s: 0.015, do: kill, node: upper-0, for_s: 0.04}"));
-  order_out(simulator, site);
+  simulator.run_until(kOrdered);
+  simulator.edit_map([&](membership::Roster& roster) { roster.set(site, membership::State::kDraining); });
   ASSERT_TRUE(run_until_left(simulator, site));
   EXPECT_GT(simulator.now(), millis(55));
   const std::int64_t acked = simulator.counter(site, Counter::acked);
@@ -159,7 +160,7 @@ TEST(SiteDrain, ASiteLeavesOnceTheApplicationHasAllThatItBegan) {
   EXPECT_EQ(simulator.counter(site, Counter::acked), acked);
   EXPECT_EQ(simulator.counter(site, Counter::slots_aired), aired);
 
-  simulator.duty(site).set_leaving(false);
+  simulator.edit_map([&](membership::Roster& roster) { roster.set(site, membership::State::kIn); });
   EXPECT_TRUE(simulator.check().safe);
   EXPECT_GT(simulator.counter(site, Counter::acked), acked);
   EXPECT_GT(simulator.counter(site, Counter::slots_aired), aired);

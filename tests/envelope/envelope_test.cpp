@@ -13,7 +13,8 @@ constexpr Envelope kSample{.from = NodeId::site(3),
                            .life = 7,
                            .fingerprint = 0xA1B2C3D4,
                            .sent = -2,
-                           .shard = 5};
+                           .shard = 5,
+                           .boot = 0x8102030405060708};
 constexpr std::uint8_t kUnwritten = 0xEE;
 
 std::vector<std::uint8_t> datagram(const Envelope& envelope) {
@@ -22,7 +23,7 @@ std::vector<std::uint8_t> datagram(const Envelope& envelope) {
   return bytes;
 }
 
-TEST(Envelope, HasAFixedLayoutAndAClearNonce) {
+TEST(Envelope, HasAFixedLayoutWithTheBootAsItsSalt) {
   std::vector<std::uint8_t> expected = {
       0x11, 0x40, 0x00, 0x28,                          // eCPRI common header
       0x40, 0x03, 0x00, 0x01, 0x00, 0x02, 0x00, 0x00,  // from, to, also to, reserved
@@ -30,6 +31,7 @@ TEST(Envelope, HasAFixedLayoutAndAClearNonce) {
       0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFE,  // sent
   };
   EXPECT_EQ(expected.size(), kNonceOffset);
+  expected.insert(expected.end(), {0x81, 2, 3, 4, 5, 6, 7, 8});
   expected.resize(kNonceOffset + kNonceBytes, 0);
   expected.insert(expected.end(), {5, 0, 0, 0, kUnwritten});
   EXPECT_THAT(datagram(kSample), testing::ElementsAreArray(expected));
@@ -45,6 +47,7 @@ TEST(Envelope, ReadsWhatWasWritten) {
   EXPECT_EQ(read->fingerprint, kSample.fingerprint);
   EXPECT_EQ(read->sent, kSample.sent);
   EXPECT_EQ(read->shard, kSample.shard);
+  EXPECT_EQ(read->boot, kSample.boot);
 }
 
 TEST(Envelope, IsForItsTwoReceiversOnly) {

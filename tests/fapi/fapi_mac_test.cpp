@@ -66,14 +66,13 @@ class OwnMac : public testing::Test {
   Slot slot = 0;
 };
 
-TEST_F(OwnMac, TheMarkWaitsForAHoleAndSoDoesARelease) {
+TEST_F(OwnMac, TheMarkWaitsForAHole) {
   const auto first = send(0);
   end(send(1), End::kAcked);
   end(first, End::kMissed);
   EXPECT_EQ(mac->mark(3), 0);
-  EXPECT_FALSE(site.ues->release(3));
-  EXPECT_FALSE(state.can_end_all());
   const auto again = send(0);
+  EXPECT_FALSE(site.ues->release(3));
   EXPECT_EQ(again.waited, 1);
   EXPECT_EQ(mac->pdu_at(again.allocation).seq, 0);
   end(again, End::kAcked);
@@ -120,6 +119,68 @@ TEST_F(OwnMac, ANewLifeCarriesOnWithAMacThatKeptItsUesAndOtherwiseEndsThem) {
   mac->on_vacancy(3, first_seq(1));
   EXPECT_THAT(site.ended, ElementsAre(3));
   EXPECT_EQ(send(first_seq(1)).seq, first_seq(1));
+}
+
+TEST_F(OwnMac, TheMarkPassesAGivenUpBlockOnlyOnceItsGapIsSafeAndNeverCallsItPassed) {
+  const auto first = send(0);
+  end(send(1), End::kFailed);
+  end(send(2), End::kAcked);
+  for (const Seq seq : {0, 2, 3}) EXPECT_FALSE(site.ues->give_up(3, seq));
+  EXPECT_TRUE(site.ues->give_up(3, 1));
+  EXPECT_EQ(mac->given_up_until(3), 0);
+  end(first, End::kAcked);
+
+  site.kept = true;
+  begin_life();
+  EXPECT_THAT(mac->giving_up(), ElementsAre(3));
+  EXPECT_EQ(mac->mark(3), 1);
+  EXPECT_EQ(mac->given_up_until(3), 2);
+  EXPECT_THAT(plan({{3, 1, 0, 10, 9}}), IsEmpty());
+  EXPECT_EQ(mac->on_safe(3, 1), 0);
+  EXPECT_EQ(mac->on_safe(3, 2), 1);
+  EXPECT_EQ(mac->mark(3), 3);
+  EXPECT_THAT(mac->giving_up(), IsEmpty());
+
+  site.passed.clear();
+  for (const Seq seq : {0, 1, 2}) EXPECT_THAT(plan({{3, seq, 0, 10, 9}}), IsEmpty());
+  EXPECT_THAT(site.passed, ElementsAre(0, 2));
+  EXPECT_EQ(site.errors.size(), 2);
+}
+
+TEST_F(OwnMac, AUeThatIsReleasedOrForgottenWithAFullWindowDepartsAfterItsLastAck) {
+  for (const bool released : {true, false}) {
+    const Seq first = mac->mark(3);
+    for (Seq count = 0; count < 64; ++count)
+      end(send(first + count), count == 2 || count == 63 ? End::kAcked : End::kFailed);
+    if (released) {
+      EXPECT_TRUE(site.ues->release(3));
+    } else {
+      begin_life();
+    }
+    for (const Seq until : {2, 63}) {
+      EXPECT_THAT(mac->departures(), IsEmpty());
+      EXPECT_EQ(mac->given_up_until(3), first + until);
+      EXPECT_EQ(mac->on_safe(3, first + until), until == 2 ? 2 : 60);
+    }
+    EXPECT_EQ(mac->mark(3), first + 64);
+    EXPECT_THAT(mac->departures(), ElementsAre(3));
+    mac->on_vacancy(3, first + first_seq(1));
+  }
+}
+
+TEST_F(OwnMac, CarriesOnFromWindowsAsTheThirdReleaseWroteThem) {
+  // Mark, next, ACKs, and whether it has left, in a byte that padding follows.
+  const std::array<std::uint64_t, 8> old = {5, 8, 0b010, 0xABCD'EF12'3456'7800, 9, 9, 0, 0xFF01};
+  std::memcpy(&state.windows[3], old.data(), sizeof old);
+  site.kept = true;
+  begin_life();
+  EXPECT_THAT(mac->departures(), ElementsAre(4));
+  EXPECT_THAT(mac->giving_up(), IsEmpty());
+  EXPECT_THAT(plan({{3, 0, 0, 10, 9}}), IsEmpty());
+  EXPECT_EQ(site.ues->next_seq(3), 8);
+  end(send(5), End::kAcked);
+  EXPECT_EQ(mac->mark(3), 7);
+  EXPECT_THAT(site.passed, ElementsAre(0, 5));
 }
 
 }  // namespace

@@ -75,6 +75,10 @@ class Player {
         elsewhere_.emplace(block.user, block.seq);
     }
     for (const auto& [block] : packet.entries<protocol::Mark>()) note_mark(block);
+    for (const auto& given_up : packet.entries<protocol::GivenUp>()) {
+      note_mark(given_up.block);
+      gone_.insert(given_up.block.user);
+    }
     for (const auto& [block] : packet.entries<protocol::Leave>()) {
       note_mark(block);
       leaves_.emplace(block.user, block.seq);
@@ -87,9 +91,15 @@ class Player {
     }
     for (const auto& release : packet.entries<protocol::Release>())
       held_.emplace(release.block.user, release.block.seq);
-    for (const auto& holding : packet.entries<protocol::Holding>()) {
-      if (holding.first != protocol::Holding::kNone) held_.emplace(holding.asked.block.user, holding.first);
-    }
+    packet.for_each(protocol::Holding::kType, [&](Bytes payload, Slot /*slot*/) {
+      protocol::for_each_entry<protocol::Holding>(payload, [&](const auto& holding, Bytes entries) {
+        return protocol::for_each_entry<protocol::Held>(entries, [&](const protocol::Held& held) {
+          const auto user = asked_.find({holding.round, held.index});
+          if (held.first != protocol::Held::kNone && user != asked_.end())
+            held_.emplace(user->second, held.first);
+        });
+      });
+    });
     for (const auto& [block, next] : packet.entries<protocol::Gone>()) gone_.insert(block.user);
     node_->on_datagram({*envelope, packet.messages(), now_}, now_);
   }
@@ -113,6 +123,14 @@ class Player {
     require(packet.bytes.size() + node::kTagBytes <= limit, "sent a datagram that is too long");
     require(fronthaul::for_each_message(packet.messages(), [](auto... /*message*/) { return true; }),
             "sent a malformed datagram");
+    packet.for_each(protocol::Census::kType, [&](Bytes payload, Slot /*slot*/) {
+      protocol::for_each_entry<protocol::Census>(payload, [&](const auto& census, Bytes blocks) {
+        int index = 0;
+        return protocol::for_each_entry<protocol::BlockId>(blocks, [&](const protocol::BlockId& from) {
+          asked_[{census.round, index++}] = from.user;
+        });
+      });
+    });
     for (const protocol::Verdict& verdict : packet.entries<protocol::Verdict>()) {
       if (!verdict.ack) continue;
       const BlockKey block{verdict.block.user, verdict.block.seq};
@@ -208,6 +226,7 @@ class Player {
   std::set<BlockKey> leaves_;
   std::map<UserId, Generation> forgotten_;  ///< at its site's latest fresh start
   std::set<BlockKey> held_;
+  std::map<std::pair<std::uint64_t, int>, UserId> asked_;  ///< by round and index
   std::set<UserId> gone_;
   std::map<std::pair<UserId, Generation>, Seq> marks_;
   std::set<std::pair<CarrierId, Slot>> aired_;

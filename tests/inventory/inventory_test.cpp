@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "base/error.h"
+#include "config/reading.h"
+#include "rig/report/compare.h"
 #include "rig/sim/simulator.h"
 #include "rig/sizing/trial.h"
 #include "support/temp_dir.h"
@@ -36,6 +38,17 @@ class Cells : public testing::Test {
     return "accepted";
   }
 
+  /// What a message says to paste, as overrides.
+  static std::vector<std::string> pasted(const std::string& message) {
+    std::vector<std::string> overrides;
+    for (const auto& entry : YAML::Load(message.substr(message.find("\ncells_columns:"))))
+      overrides.push_back(entry.first.Scalar() + "=" + YAML::Dump(entry.second));
+    return overrides;
+  }
+  static std::string sheet(const std::string& name) {
+    return config::read_file(RANPOOL_SOURCE_DIR "/tests/inventory/sheets/" + name + ".csv", "sheet");
+  }
+
   TempDir folder;
 };
 
@@ -65,15 +78,17 @@ TEST_F(Cells, ReadTheSameHoweverTheyWereSaved) {
            std::string("Site list\r\n\r\nNote;Site;Bandwidth (MHz);Fibre km;UL PRB util (%);SCS\r\n"
                        "x;Gen\xE8ve, \"A\";100 MHz;2,5;12,5;30\r\n;;20;;50 %;30 kHz\r\n;;;;;\r\n"),
        }) {
-    EXPECT_EQ(load(csv).inventory.csv(), expected) << csv;
+    EXPECT_EQ(load(csv, {"cells_ignore=note"}).inventory.csv(), expected) << csv;
   }
 }
 
 TEST_F(Cells, ARowThatCannotBeServedIsRefusedByLineAndCause) {
   const auto with = [&](const std::string& row) {
-    return error_of("site,bandwidth_mhz,prbs,antennas,fibre_km,ul_prb_util,scs_khz\nA,100\n" + row);
+    return error_of(
+        "site,bandwidth_mhz,prbs,antennas,fibre_km,ul_prb_util\nA,100\n" + row,
+        {"carrier={prbs: 273, antennas: 1}", "fronthaul.distance_km=1", "traffic.uplink_load=0.1"});
   };
-  EXPECT_THAT(with("B,20,,,,,15"),
+  EXPECT_THAT(error_of("site,bandwidth_mhz,scs_khz\nA,100,30\nB,20,15"),
               HasSubstr("cells.csv:3: scs_khz is '15', but the pool serves only 30 kHz"));
   EXPECT_THAT(with("B,20,106"), HasSubstr("no 15 kHz carrier"));
   EXPECT_THAT(with("B,400"), HasSubstr(":3: bandwidth_mhz is '400'"));
@@ -87,13 +102,13 @@ TEST_F(Cells, ARowThatCannotBeServedIsRefusedByLineAndCause) {
   std::string thirteen;
   for (int i = 0; i < 12; ++i) thirteen += "A,20\n";
   EXPECT_THAT(with(thirteen), HasSubstr(":14: a radio unit has at most 12 carriers"));
-  EXPECT_THAT(error_of("name,prbs\nA,51\n"), HasSubstr("needs exactly one of: site"));
+  EXPECT_THAT(error_of("name,prbs\nA,51\n"), HasSubstr("# site: HEADING"));
   EXPECT_THAT(error_of(kNetwork, {"sites=5"}), HasSubstr("cells decides this"));
   folder.write("trace.csv", "slot,site,carrier,user,prbs,mcs\n0,1,0,0,52,9\n");
   EXPECT_THAT(error_of(kNetwork, {"traffic.trace=trace.csv"}), HasSubstr("that carrier has 51"));
 }
 
-constexpr std::string_view kHeader = "site,prbs,antennas,fibre_km,ul_prb_util,dl_prb_util\n";
+constexpr std::string_view kHeader = Inventory::kSavedHeader;
 
 TEST_F(Cells, AHeadingIsReadAsItIsMeant) {
   for (const char* csv : {
@@ -102,31 +117,112 @@ TEST_F(Cells, AHeadingIsReadAsItIsMeant) {
            "gNB,Bandwidth [kHz],Uplink PRB usage,PRB Util DL pct,fibre_km,Antenna count,Band\n"
            "A,20000,0.45,70,2.5,2,n78\n",
            "siteName,nPrb,ulPrbUtil,dlPrbUtil,fibreKm,antennas\nA,51,45%,0.7,2.5,2\n",
+           "site,Bandwidth（MHz）,UL PRB util（％）,dl_prb_util,Fibre （m）,antennas\nA,20,45,0.7,2500,2\n",
+           "SITE,Band Width MHz,ULPRBUTIL,dl-prb-util,FIBREKM,Antennas\nA,20,45%,0.7,2.5,2\n",
        }) {
-    EXPECT_EQ(load(csv).inventory.csv(), std::string(kHeader) + "\"A\",51,2,2.5,0.45,0.7\n") << csv;
+    EXPECT_EQ(load(csv, {"cells_ignore=[antenna HEIGHT, Band]"}).inventory.csv(),
+              std::string(kHeader) + "\"A\",51,2,2.5,0.45,0.7\n")
+        << csv;
   }
-  EXPECT_EQ(load("Site,Area,BW\nA,urban,20\n").inventory.reading,
+  EXPECT_EQ(load("Site,Area,BW\nA,urban,20\n", {"cells_ignore=area"}).inventory.reading.text(),
             "Read: 'Site' as site, 'BW' as bandwidth_mhz. From the scenario: antennas, fibre_km, "
             "ul_prb_util, dl_prb_util. Ignored: 'Area'.");
 }
 
-TEST_F(Cells, AHeadingThatMayBeMeantForAMissingColumnIsRefusedByName) {
+TEST_F(Cells, AnyOtherHeadingIsRefusedByNameWithLinesThatCanBePasted) {
   for (const std::string heading :
        {"Bandwith", "bSChannelBwUL", "UL PRB used", "RRU.PrbTotUl", "DL load", "Utilisation", "Distance",
-        "Fibre (miles)", "antenas", "MIMO", "Numerology"}) {
-    EXPECT_THAT(error_of("site," + heading + "\nA,1\n"),
-                HasSubstr(":1: the heading '" + heading + "' may be"));
+        "Fibre (miles)", "antenas", "MIMO", "Numerology", "Azimuth", "null", "a: [b] #c\\", "上行 PRB"}) {
+    for (const std::string& csv :
+         {"site," + heading + "\nA,1\n", "Site list\nsite;prbs;" + heading + "\nA;51;1\n"}) {
+      const std::string error = error_of(csv);
+      ASSERT_THAT(error, HasSubstr("nothing says what to do with '" + heading + "'"));
+      EXPECT_THAT(load(csv, pasted(error)).inventory.reading.ignored, ElementsAre(heading));
+    }
   }
-  EXPECT_THAT(error_of("site,UL PRB util mean,UL PRB usage\nA,1,1\n"),
-              HasSubstr("both 'UL PRB util mean' and"));
   EXPECT_THAT(error_of("site,fibre_m\nA,2.500\n"), HasSubstr("ambiguous"));
-  EXPECT_EQ(error_of("site,prbs,Distance,fibre_km\nA,51,3,\n"), "accepted");
+  EXPECT_THAT(error_of("site,prbs,\nA,51,\nB,51,20\n"), HasSubstr(":3: column 3 has '20' under no heading"));
+  EXPECT_EQ(error_of(",site,prbs\n0,A,51\n", {R"(cells_ignore=[""])"}), "accepted");
+}
+
+TEST_F(Cells, TheScenarioSaysWhichOfTwoHeadingsIsMeant) {
+  const std::string csv = "site,ul_prb_util,UL PRB usage\nA,0.1,0.2\n";
+  EXPECT_THAT(error_of(csv), HasSubstr("with 'ul_prb_util', 'UL PRB usage'"));
+  EXPECT_EQ(load(csv, {"cells_ignore=ul_prb_util"}).traffic.uplink_load, 0.2);
+  EXPECT_THAT(error_of(csv, {"cells_columns.ul_prb_util=ulprbusage"}), HasSubstr("with 'ul_prb_util'."));
+  EXPECT_THAT(error_of("site,x,X\nA,51,24\n", {"cells_columns.prbs=x"}), HasSubstr("several columns"));
+  EXPECT_THAT(error_of(kNetwork, {"cells_columns.antennas=MIMO"}), HasSubstr("has no column of that name"));
+  EXPECT_THAT(error_of(kNetwork, {"cells_columns.antenas=MIMO"}), HasSubstr("mean cells_columns.antennas?"));
+}
+
+TEST_F(Cells, AMappedHeadingKeepsItsUnit) {
+  EXPECT_EQ(load("Standort;Breite in kHz;Weg (m);Last (%);DL\nA;20000;2500;45;0,7\n",
+                 {"cells_columns={site: standort, bandwidth_mhz: Breite in kHz, fibre_km: Weg (m), "
+                  "ul_prb_util: Last (%), dl_prb_util: DL}"})
+                .inventory.csv(),
+            std::string(kHeader) + "\"A\",51,1,2.5,0.45,0.7\n");
+}
+
+TEST_F(Cells, AnEmptyValueIsRefusedUnlessTheScenarioStatesOne) {
+  for (const auto& [column, value, key] : {std::tuple{"bandwidth_mhz", "20", "carrier.prbs=51"},
+                                           {"prbs", "51", "carrier.prbs=51"},
+                                           {"antennas", "2", "carrier.antennas=2"},
+                                           {"fibre_km", "3", "fronthaul.distance_km=3"},
+                                           {"ul_prb_util", "0.2", "traffic.uplink_load=0.2"},
+                                           {"dl_prb_util", "0.2", "traffic.downlink_load=0.2"}}) {
+    const std::string csv = std::string("site,cell,") + column + "\nA,1," + value + "\nB,1,";
+    EXPECT_THAT(error_of(csv), HasSubstr(std::string(":3: ") + column + " is empty"));
+    EXPECT_EQ(load(csv, {key}).inventory.csv(), load(csv + value, {key}).inventory.csv());
+  }
+  EXPECT_THAT(error_of("site,cell,prbs\nA,1,51\nA,,51\n"), HasSubstr(":3: cell is empty"));
+  EXPECT_THAT(error_of("site,site_id,prbs\nA,1,51\nB,,51\n"), HasSubstr(":3: site_id is empty"));
+  EXPECT_THAT(error_of("site,scs_khz,prbs\nA,,51\n"), HasSubstr(":2: scs_khz is empty"));
+}
+
+TEST_F(Cells, SheetsThatWereOnceMisreadAreRefusedAndThenReadAsTheScenarioSays) {
+  EXPECT_THAT(error_of(sheet("band-width-camel")),
+              HasSubstr(R"(cells_ignore: ["DlBandWidth", "UlBandWidth"])"));
+  EXPECT_THAT(
+      load(sheet("band-width-camel"), {"cells_columns.bandwidth_mhz=UlBandWidth", "cells_ignore=DlBandWidth"})
+          .settings.carrier_prbs,
+      ElementsAre(51, 51, 106, 0));
+
+  EXPECT_THAT(error_of(sheet("resource-block-rate")), HasSubstr("# ul_prb_util: HEADING"));
+  EXPECT_NEAR(load(sheet("resource-block-rate"),
+                   {"cells_columns={ul_prb_util: Uplink Resource Block Utilizing Rate (%), "
+                    "dl_prb_util: Downlink Resource Block Utilizing Rate (%)}"})
+                  .traffic.uplink_load,
+              0.4, 1e-9);
+
+  const std::string hours = sheet("hours-by-cell-id");
+  EXPECT_THAT(error_of(hours, pasted(error_of(hours))), HasSubstr(":4: cell_id is '11', as in line 2"));
+  EXPECT_THAT(error_of(sheet("mixed-technologies")), HasSubstr("with 'Technology', 'Band'"));
+  EXPECT_THAT(error_of(sheet("one-id-two-names")), HasSubstr(":4: site is 'Kirkstal', but line 2 calls"));
+}
+
+TEST_F(Cells, TheReportOfASavedScenarioListsTheColumnsThatWereUsed) {
+  const Scenario saved =
+      parse_scenario(to_yaml(load("Name,Area,BW\nA,urban,20\nTotal,,20\n",
+                                  {"cells_columns.site=Name", "cells_ignore=Area", "duration_s=0.01"})));
+  const Report report = sim::Simulator(saved).check();
+  const std::string reading =
+      "Read: 'Name' as site, 'BW' as bandwidth_mhz. From the scenario: antennas, fibre_km, ul_prb_util, "
+      "dl_prb_util. Ignored: 'Area'. Left out as totals: line 3.";
+  EXPECT_EQ(report.json["cells"],
+            (Report::Json{{"file", "cells.csv"},
+                          {"columns", {{"site", "Name"}, {"bandwidth_mhz", "BW"}}},
+                          {"from_scenario", {"antennas", "fibre_km", "ul_prb_util", "dl_prb_util"}},
+                          {"ignored", {"Area"}},
+                          {"reading", reading}}));
+  EXPECT_THAT(report.summary(), HasSubstr(reading));
+  const ReportedRun run{"run", report.json, report.charts};
+  EXPECT_THAT(html_page({&run, 1}), HasSubstr(reading));
 }
 
 TEST_F(Cells, TotalsAreNoSitesAndNoSiteIsDroppedOrMerged) {
   const auto sites_of = [&](const std::string& csv) {
     std::vector<std::string> sites;
-    for (const Inventory::Site& site : load(csv).inventory.sites)
+    for (const Inventory::Site& site : load(csv, {"cells_ignore=date"}).inventory.sites)
       sites.push_back(site.name + ":" + std::to_string(site.carriers.size()));
     return sites;
   };
@@ -137,7 +233,12 @@ TEST_F(Cells, TotalsAreNoSitesAndNoSiteIsDroppedOrMerged) {
   EXPECT_THAT(sites_of("Site ID,Site Name,prbs\n1,Church,51\n2,Church,51\n,,51\n3,Mill,51\n"),
               ElementsAre("Church (1):1", "Church (2):2", "Mill:1"));
   EXPECT_THAT(error_of("site,prbs\nA,51\nA,51\n,102\n"), HasSubstr(":4: the row has no site"));
-  EXPECT_THAT(error_of("hour,site,cell,prbs\n8,A,A1,51\n9,A,A1,51\n"), HasSubstr("as in line 2"));
+  EXPECT_THAT(error_of("site,cell,prbs\nA,A1,51\nA,a1,24\n"), HasSubstr("as in line 2"));
+  EXPECT_THAT(sites_of("site,prbs\nSummer Row,51\nMean Street site,51\nSUMMER ROW,51\nSum (3 cells),153\n"),
+              ElementsAre("Summer Row:2", "Mean Street site:1"));
+  EXPECT_THAT(sites_of(std::string(kHeader) + "\"a\",51,1,1,0,0\n\"A\",51,1,1,0,0\n"),
+              ElementsAre("a:1", "A:1"))
+      << "as 0.3.0 saved two such sites";
 }
 
 TEST_F(Cells, UtilisationIsOfItsOwnDirectionsPrbsAndIsPlayedSiteBySite) {

@@ -45,7 +45,6 @@ struct Script {
   node::Host* host = nullptr;
   history::BufferRecorder history{kServer};
   node::Counters counters;
-  std::atomic<Nanos> clock_offset = 0;
 
   NodeSetup setup(NodeId id);
 };
@@ -77,7 +76,7 @@ class ScriptedNode final : public node::Node {
 
 NodeSetup Script::setup(NodeId id) {
   history.begin_life(1);
-  return {id, 1, &history, &counters, &clock_offset, [this](node::Host& given) {
+  return {id, 1, &history, &counters, [this](node::Host& given) {
             host = &given;
             return std::make_unique<ScriptedNode>(*this);
           }};
@@ -374,12 +373,12 @@ TEST_F(RuntimeTest, AfterAStallDatagramsComeBeforeTheTimerAndTheDelayIsRecorded)
 
 TEST_F(RuntimeTest, AClockThatIsSetBackStandsStill) {
   Script script;
-  script.clock_offset = millis(1'000'000);
   std::atomic<int> turns = 0;
   std::atomic<Nanos> latest = 0;
   script.on_time = [&](Nanos now) {
     latest = now;
-    if (++turns == 10) script.clock_offset = 0;
+    if (++turns == 1) script.host->step_clock(millis(1'000'000));
+    if (turns == 10) script.host->step_clock(-millis(1'000'000));
     return now;
   };
   SharedRuntime runtime(environment, {script.setup(NodeId::site(0))});
@@ -394,10 +393,10 @@ TEST_F(RuntimeTest, WhatArrivesWhileTheClockStandsStillIsRecordedAtItsTrueTime) 
     script.history.record(history::Hold{.t = datagram.arrived});
   };
   Outbox outbox(environment, *port, sealer, 1 << 20);
-  HostedNode node(script.setup(kServer), outbox, false, [] { return Nanos{0}; });
-  script.clock_offset = millis(5);
+  HostedNode node(script.setup(kServer), environment, outbox, [] { return Nanos{0}; });
+  node.step_clock(millis(5));
   node.advance(millis(10));
-  script.clock_offset = 0;
+  node.step_clock(-millis(5));
   node.advance(millis(12));
   node.hand_in({{kPeer, kServer, {}}, {}, millis(11)});
 

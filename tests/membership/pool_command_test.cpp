@@ -63,6 +63,27 @@ TEST_F(PoolCommand, RefusesWhatIsWrongAndThenChangesNothing) {
   EXPECT_EQ(text(), before);
 }
 
+TEST_F(PoolCommand, SaysWhichMapAServerThatWasRemovedMustStartWith) {
+  configure();
+  ASSERT_EQ(pool("drain", {"server-1"}), 0);
+  ASSERT_EQ(pool("add", {"server-1"}), 0);
+  EXPECT_THAT(text(), testing::Not(HasSubstr("copy")));
+  ASSERT_EQ(pool("remove", {"server-1", "--force"}), 0);
+  ASSERT_EQ(pool("add", {"server-1"}), 0);
+  EXPECT_THAT(text(), HasSubstr("copy version 4 to each added server"));
+}
+
+TEST_F(PoolCommand, AdvancesAMapPastTheVersionThatNodesKnowAndOnlyOnce) {
+  configure();
+  EXPECT_EQ(pool("remove", {"server-1", "--force"}), 0);
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    EXPECT_EQ(pool("advance", {"7"}), 0);
+    EXPECT_EQ(json("pool/pool-map.json")["version"], 8);
+    EXPECT_EQ(json("pool/pool-map.json")["since"]["server-1"], 8);
+  }
+  EXPECT_EQ(pool("advance", {"4294967295"}), 2);
+}
+
 TEST_F(PoolCommand, ChangesARunThroughItsFile) {
   Child running(command(
       {"ranpool", "run", scenario, "--out", path("pool"), "--set", kTimeScale, "--set", "duration_s=0.3"},

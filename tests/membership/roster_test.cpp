@@ -24,6 +24,7 @@ class RosterTest : public testing::Test {
     for (const char* name : names) nodes.push_back(roster.node_named(name));
     Roster next = roster;
     apply(next, what, nodes);
+    next.next_version();
     roster = next;
   }
 
@@ -44,7 +45,32 @@ TEST_F(RosterTest, ANodeIsRemovedOnlyOnceDrainedOrByForce) {
   EXPECT_EQ(roster.state(server), State::kOut);
   EXPECT_EQ(Roster(settings, roster.json()), roster);
   change(Change::kAdd, {"server-1", "site-0"});
-  EXPECT_EQ(roster, Roster(settings));
+  EXPECT_EQ(roster.state(server), State::kIn);
+  EXPECT_EQ(roster.state(NodeId::site(0)), State::kIn);
+}
+
+using Term = node::Members::Term;
+
+TEST_F(RosterTest, OnlyAddingAndRemovingDateANode) {
+  const auto term = [&] { return Roster(settings, roster.json()).members().of(NodeId::server(1)); };
+  change(Change::kDrain, {"server-1"});
+  change(Change::kAdd, {"server-1"});
+  EXPECT_EQ(term(), Term{});
+  change(Change::kRemoveUndrained, {"server-1"});
+  change(Change::kRemove, {"server-1"});
+  EXPECT_EQ(term(), (Term{true, 3}));
+  change(Change::kAdd, {"server-1"});
+  change(Change::kDrain, {"server-1"});
+  EXPECT_EQ(term(), (Term{false, 5}));
+}
+
+TEST_F(RosterTest, AMapWithoutDatesGetsThemForGoodAtTheNextChange) {
+  roster = Roster(settings, R"({"format": 1, "version": 4, "servers": 3, "sites": 2,
+      "nodes": {"server-2": "out", "site-0": "drained", "site-1": "out"}})");
+  roster.leave_out(std::array{NodeId::site(1)});
+  change(Change::kAdd, {"site-0"});
+  const node::Members expected{5, {{NodeId::server(2), {true, 4}}, {NodeId::site(1), {true, 0}}}};
+  EXPECT_EQ(Roster(settings, roster.json()).members(), expected);
 }
 
 TEST_F(RosterTest, EverySiteThatCarriesTrafficKeepsTwoServers) {
@@ -68,6 +94,8 @@ TEST_F(RosterTest, ABadMapNamesItsFault) {
            {R"({"format": 1, "servers": 4, "sites": 2})", "4 servers"},
            {R"({"format": 1, "servers": 3, "sites": 2, "version": -1})", "'version'"},
            {head + R"("nodes": []})", "'nodes'"},
+           {head + R"("nodes": {}, "since": [1]})", "'since'"},
+           {head + R"("nodes": {}, "since": {"site-0": 5}})", "after this version"},
            {head + R"("nodes": {"server-3": "out"}})", "0 to 2"},
            {head + R"("nodes": {"upper-0": "out"}})", "not server-N or site-N"},
            {head + R"("nodes": {"site-0": 1}})", "must be in, draining"}}) {

@@ -3,7 +3,7 @@
 #include <future>
 
 #include "membership/etcd_server.h"
-#include "membership/follower.h"
+#include "membership/follower_thread.h"
 
 namespace ranpool::membership {
 namespace {
@@ -26,14 +26,14 @@ class StoreTest : public testing::TestWithParam<std::string> {
   Roster stored() const {
     return update(*open_store(folder.path()), settings, [](Roster&) {});
   }
-  Follower follow(Millis first_wait = Millis(60'000)) {
+  FollowerThread follow(Millis first_wait = Millis(60'000)) {
     return {settings,
             open_store(folder.path()),
             {{{kServer, &counters}},
+             &known_map,
              [this](NodeId /*node*/) -> node::Duty& { return duty; },
-             [this](bool trouble, const std::string& /*text*/) { warnings += trouble ? 1 : 0; },
-             {},
-             first_wait}};
+             [this](bool trouble, const std::string& /*text*/) { warnings += trouble ? 1 : 0; }},
+            first_wait};
   }
   bool shows(Counter gauge, std::int64_t value) const {
     return eventually([&] { return counters.get(gauge) == value; });
@@ -44,6 +44,7 @@ class StoreTest : public testing::TestWithParam<std::string> {
   std::optional<EtcdServer> etcd;
   node::Counters counters;
   node::Duty duty;
+  node::KnownMap known_map;
   std::atomic<int> warnings = 0;
 };
 
@@ -74,7 +75,7 @@ TEST_P(StoreTest, RacingWritersLoseNoChange) {
 
 TEST_P(StoreTest, ANodeGetsItsOrdersAndItsAnswerGetsBack) {
   set(kServer, State::kDraining);
-  const Follower follower = follow();
+  const FollowerThread follower = follow();
   EXPECT_TRUE(duty.is_leaving());
   const node::Duty::Order called_off = duty.order();
   ASSERT_TRUE(shows(Counter::map_version, set(kServer, State::kIn).version()));
@@ -91,13 +92,36 @@ TEST_P(StoreTest, ANodeGetsItsOrdersAndItsAnswerGetsBack) {
 
 TEST_P(StoreTest, ADamagedMapLeavesTheLastOrdersStanding) {
   const std::string good = set(kServer, State::kOut).json();
-  const Follower follower = follow();
+  const FollowerThread follower = follow();
   const auto store = open_store(folder.path());
   ASSERT_TRUE(store->replace(store->read({}), good.substr(0, 30), {}));
   ASSERT_TRUE(shows(Counter::map_unreachable, 1));
   EXPECT_TRUE(duty.is_leaving());
   ASSERT_TRUE(store->replace(store->read({}), good, {}));
   EXPECT_TRUE(shows(Counter::map_unreachable, 0));
+  EXPECT_EQ(warnings, 1);
+}
+
+TEST_P(StoreTest, AMapThatDoesNotChangeIsStillReadAgain) {
+  const Roster roster = set(kServer, State::kOut);
+  const FollowerThread follower = follow();
+  EXPECT_EQ(known_map.members(), roster.members());
+  const std::uint64_t begun = known_map.reads_begun();
+  EXPECT_TRUE(eventually([&] { return known_map.last_read() > begun; }));
+}
+
+TEST_P(StoreTest, AStoreThatHasGoneBackIsNotObeyedUntilItIsAdvanced) {
+  const std::string old = set(kServer, State::kOut).json();
+  const Roster newest = set(kServer, State::kIn);
+  const FollowerThread follower = follow();
+  const auto store = open_store(folder.path());
+  ASSERT_TRUE(store->replace(store->read({}), old, {}));
+  ASSERT_TRUE(shows(Counter::map_unreachable, 1));
+  EXPECT_FALSE(duty.is_leaving());
+  EXPECT_EQ(known_map.members(), newest.members());
+  update(*store, settings, [&](Roster& roster) { roster.advance_to(newest.version()); });
+  ASSERT_TRUE(shows(Counter::map_unreachable, 0));
+  EXPECT_EQ(known_map.members(), (node::Members{3, {{kServer, {true, 3}}}}));
   EXPECT_EQ(warnings, 1);
 }
 
@@ -116,7 +140,7 @@ TEST_P(EtcdTest, AWatchEndsAtAChangeAndNotBefore) {
 
 TEST_P(EtcdTest, AFollowerOutlastsACrashOfEtcd) {
   set(kServer, State::kOut);
-  const Follower follower = follow();
+  const FollowerThread follower = follow();
   etcd->kill();
   ASSERT_TRUE(shows(Counter::map_unreachable, 1));
   EXPECT_TRUE(duty.is_leaving());
@@ -129,7 +153,7 @@ TEST_P(EtcdTest, AFollowerOutlastsACrashOfEtcd) {
 TEST_P(EtcdTest, AHungMemberDoesNotHoldUpAStart) {
   set(kServer, State::kOut);
   etcd->signal(SIGSTOP);
-  const Follower follower = follow(Follower::Process{}.first_wait);
+  const FollowerThread follower = follow(FollowerThread::kFirstWait);
   EXPECT_EQ(warnings, 0) << "it waited for its request to time out";
   etcd->signal(SIGCONT);
   EXPECT_TRUE(eventually([&] { return duty.is_leaving(); }));
@@ -181,6 +205,17 @@ TEST(SecureEtcd, OnlyATokenThatHasExpiredCostsANewLogin) {
   store.read({});
   etcd.set_password_again();
   EXPECT_GT(store.read({}).seen, 0);
+}
+
+TEST(SecureEtcd, AWrongPasswordIsNotTriedAtEveryLook) {
+  EtcdServer etcd(true);
+  EtcdConfig config = etcd.config();
+  config.password = "wrong";
+  EtcdStore store(config);
+  const auto refused = ThrowsMessage<std::runtime_error>(HasSubstr("authentication failed"));
+  EXPECT_THAT([&] { store.read({}); }, refused);
+  etcd.kill();
+  EXPECT_THAT([&] { store.read({}); }, refused);
 }
 
 TEST(SecureEtcd, AWrongPasswordKeyOrCertificateIsRefused) {

@@ -172,7 +172,7 @@ TEST_F(SealTest, ThreadsThatShareASaltNeverShareANonce) {
   std::set<NonceFields> seen;
   for (const std::vector<Buffer>& own : sent) {
     for (const Buffer& bytes : own) {
-      ASSERT_TRUE(server.open(bytes));
+      ASSERT_EQ(server.open(bytes).value_or(Envelope()).boot, 7U);
       ASSERT_LT(std::get<2>(nonce_in(bytes)), 2U);
       seen.insert(nonce_in(bytes));
     }

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "daemon/joined.h"
 #include "live/address_book.h"
 #include "live/file_disk.h"
 #include "ops/key_files.h"
@@ -19,7 +20,7 @@ class EachRelease : public testing::WithParamInterface<std::string>, public Rele
  protected:
   EachRelease() : Released(GetParam()) {}
 };
-INSTANTIATE_TEST_SUITE_P(Releases, EachRelease, testing::Values("0.1.0", "0.2.0"));
+INSTANTIATE_TEST_SUITE_P(Releases, EachRelease, testing::Values("0.1.0", "0.2.0", "0.3.0"));
 
 TEST_P(EachRelease, HistoriesPrintEveryFieldOfEveryLine) {
   for (const std::string name : {"run", "by-hand"}) {
@@ -73,6 +74,40 @@ TEST_F(Released, ThePoolMapKeepsItsOrdersAndTakesNewOnes) {
   ASSERT_EQ(run({"ranpool", "pool", "status", path("by-hand"), "--json"}), 0) << text();
   EXPECT_EQ(json("output")["version"], 3);
   EXPECT_EQ(json("output")["nodes"], Json({{"server-2", "out"}}));
+}
+
+class GrownPool : public Released {
+ protected:
+  GrownPool() : Released("0.3.0") {}
+};
+
+TEST_F(GrownPool, TheMapKeepsItsSparesAndTheServerThatLeft) {
+  ASSERT_EQ(run({"ranpool", "pool", "add", path("by-hand"), "server-5=127.0.0.1:23421", "--if-version", "4"}),
+            0)
+      << text();
+  ASSERT_EQ(run({"ranpool", "pool", "status", path("by-hand"), "--json"}), 0) << text();
+  EXPECT_EQ(json("output")["version"], 5);
+  EXPECT_EQ(json("output")["nodes"], Json({{"server-2", "out"}}));
+  EXPECT_EQ(json("output")["addresses"],
+            Json({{"server-4", "127.0.0.1:23420"}, {"server-5", "127.0.0.1:23421"}}));
+}
+
+TEST_F(GrownPool, ASpareFindsItsAddressWithoutTheMap) {
+  fs::remove(path("by-hand/pool-map.json"));
+  live::AddressBook joined = live::read_address_book(path("by-hand/network.yaml"));
+  daemon::add_joined(joined, path("by-hand"), read_scenario(path("by-hand")).settings, NodeId::server(4));
+  EXPECT_EQ(joined.nodes.at(NodeId::server(4)).port, 23420);
+}
+
+TEST_F(GrownPool, ADeploymentOpensWithoutItsScenario) {
+  for (const std::string name : {"run", "by-hand"}) {
+    const Scenario then = read_scenario(path(name));
+    fs::remove(path(name + "/scenario.yaml"));
+    const config::Deployment now = config::read_deployment(path(name));
+    EXPECT_EQ(protocol::fingerprint_of(now.settings), protocol::fingerprint_of(then.settings)) << name;
+    EXPECT_EQ(now.inventory.csv(), then.inventory.csv()) << name;
+  }
+  EXPECT_EQ(config::read_deployment(path("run")).inventory.sites.at(0).name, "Mill Lane");
 }
 
 TEST_P(EachRelease, TheMasterKeyStillGivesTheSitesKeys) {

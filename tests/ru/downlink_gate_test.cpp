@@ -11,6 +11,7 @@ constexpr Slot kSlot = 6000;
 /// One carrier's slot of two sections, as a server would send it.
 struct Encoded {
   protocol::SlotContext context{kSlot, 1};
+  Boot site_boot = 1;
   std::uint8_t eaxc = 1;
   std::uint16_t second_prb = 173;
   bool apart = false;  ///< the manifest and each C-plane message have a datagram of their own
@@ -28,7 +29,7 @@ struct Encoded {
     const auto [first, second] = sections();
     const std::array<fronthaul::SectionData, 2> data{
         {{first, bytes.data()}, {second, &bytes[first.bytes()]}}};
-    outbox.add_in(context, protocol::Manifest{eaxc, 2});
+    outbox.add_in(context, protocol::Manifest{eaxc, 2, site_boot});
     for (const fronthaul::Section& section : sections()) {
       if (apart) outbox.flush();
       outbox.add_control(context, section);
@@ -161,6 +162,13 @@ TEST_F(Gate, ASlotThatPassedDuringAStallIsNotAired) {
 TEST_F(Gate, AForeignCarrierAndOverlappingSectionsAreNotAired) {
   send(packets({.eaxc = 2}));
   send(packets({.eaxc = 0, .second_prb = 169}));
+  send(packets());
+  EXPECT_EQ(aired(), right);
+}
+
+TEST_F(Gate, WhatWasMeantForAnotherStartIsNotAired) {
+  for (const Boot boot : {Boot{0}, Boot{2}, 1 + (Boot{1} << 63)})
+    send(packets({.context = {kSlot + 1, 1}, .site_boot = boot}));
   send(packets());
   EXPECT_EQ(aired(), right);
 }

@@ -27,7 +27,8 @@ class Uplink : public PlayedPool {
   }
   void verdict_at(Nanos time, bool ack, NodeId server = kStandby) {
     stage.run_until(time);
-    stage.say({server}, kSite, protocol::Verdict{{kSlot, 0, 0}, kBlock, ack});
+    stage.say({server}, kSite,
+              protocol::Verdict{{kSlot, 0, 0}, kBlock, ack, server == kOwner ? kStandby : kOwner});
   }
   Outcome only_outcome() {
     stage.run_until(deadline + millis(5));
@@ -146,11 +147,11 @@ TEST_F(Latch, AnAckForAnythingElseIsIgnored) {
   verdict_at(stage.now(), true);  // before any sample has left
   stage.run_until(deadline - micros(500));
   for (const Slot other : {kSlot - 5120, kSlot - 16, kSlot - 1, kSlot + 16, kSlot + 5120})
-    stage.say({kOwner}, kSite, protocol::Verdict{{other, 0, 0}, kBlock, true});
-  stage.say({kOwner}, kSite, protocol::Verdict{{kSlot, 0, 1}, kBlock, true});
-  stage.say({kOwner}, kSite, protocol::Verdict{{kSlot, 0, 0}, {kBlock.user, kBlock.seq - 1}, true});
-  stage.say({kOwner}, kSite, protocol::Verdict{{kSlot, 0, 0}, {kBlock.user + 1, kBlock.seq}, true});
-  stage.say({kUpper}, kSite, protocol::Verdict{{kSlot, 0, 0}, kBlock, true});
+    stage.say({kOwner}, kSite, protocol::Verdict{{other, 0, 0}, kBlock, true, kStandby});
+  stage.say({kOwner}, kSite, protocol::Verdict{{kSlot, 0, 1}, kBlock, true, kStandby});
+  stage.say({kOwner}, kSite, protocol::Verdict{{kSlot, 0, 0}, {kBlock.user, kBlock.seq - 1}, true, kStandby});
+  stage.say({kOwner}, kSite, protocol::Verdict{{kSlot, 0, 0}, {kBlock.user + 1, kBlock.seq}, true, kStandby});
+  stage.say({kUpper}, kSite, protocol::Verdict{{kSlot, 0, 0}, kBlock, true, kStandby});
   EXPECT_EQ(only_outcome().end, End::kMissed);
 }
 

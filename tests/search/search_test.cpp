@@ -5,6 +5,8 @@
 #include <set>
 
 #include "rig/search/draw.h"
+#include "rig/search/harm.h"
+#include "rig/sim/simulator.h"
 
 namespace ranpool::rig::search {
 namespace {
@@ -82,6 +84,34 @@ TEST(Draw, SplitsThePoolIntoSidesThatCanEachServeWhileASiteReboots) {
   EXPECT_GE(splits, 5);
 }
 
+TEST(Draw, ChangesTheMapInEveryWayAndReplaysToRebootedNodesWithWrongClocks) {
+  using Action = Event::Action;
+  std::set<std::tuple<Event::Change, bool, NodeKind>> changes;
+  std::set<std::pair<Action, NodeKind>> blinded;
+  std::set<NodeKind> replayed_to;
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    const std::vector<Event> events = schedule(seed, only(Family::kStale)).events;
+    const auto is_on = [&](Action action, NodeId node, Nanos time) {
+      return std::ranges::any_of(events, [&](const Event& event) {
+        return event.action == action && event.node == node && event.active_at(time);
+      });
+    };
+    for (const Event& event : events) {
+      for (const NodeId node : event.nodes) {
+        if (event.action == Action::kPool) changes.emplace(event.change, event.force, node.kind());
+        if (event.action == Action::kCutMap || event.action == Action::kLagMap)
+          blinded.emplace(event.action, node.kind());
+      }
+      if (event.action == Action::kReboot && is_on(Action::kClock, event.node, event.end) &&
+          is_on(Action::kReplay, {}, event.end))
+        replayed_to.insert(event.node.kind());
+    }
+  }
+  EXPECT_EQ(changes.size(), 10U);
+  EXPECT_EQ(blinded.size(), 6U);
+  EXPECT_EQ(replayed_to.size(), 3U);
+}
+
 TEST(Draw, SurgesSpanTheDocumentedRange) {
   std::set<int> cores;
   std::set<int> mtus;
@@ -115,6 +145,13 @@ TEST_P(RandomSchedules, LoseNothingInDisastersThatCouldHaveBeenSaved) {
   EXPECT_GT(result.coverage.power_cuts, 0U);
 }
 
+TEST_P(RandomSchedules, LoseNothingToAStaleMapAReplayOrAWrongClock) {
+  constexpr std::uint64_t kEach = 25;
+  const Result result = search(Family::kStale, 1 + GetParam() * kEach, kEach);
+  expect_no_failure(result);
+  EXPECT_GT(result.coverage.map_changes, kEach);
+}
+
 TEST_P(RandomSchedules, AreOnTimeWithinEachSurge) {
   constexpr std::uint64_t kEach = 5;
   const Result result = search(Family::kSurges, 1 + GetParam() * kEach, kEach);
@@ -141,6 +178,36 @@ TEST(Verdict, PassesALossThatIsNamedOnceEveryCopyHasGone) {
   EXPECT_GT(coverage.blocks_named_lost, 0U);
 }
 
+TEST(Verdict, ExcusesAGapOnlyIfTwoDomainsStoppedSinceTheLastPeace) {
+  const auto is_sure = [](const std::string& events) {
+    sim::Simulator simulator(small_pool(events + "{at_s: 0.15, do: reboot, node: site-0, for_s: 0.01}"));
+    const RunFacts facts = simulator.finish();
+    return is_sure_of_its_copies({simulator.scenario(), facts.faults, simulator.map_history()});
+  };
+  const std::string late = "{at_s: 0.14, do: kill, node: server-0, for_s: 0.02},";
+  EXPECT_TRUE(is_sure(late));
+  EXPECT_FALSE(is_sure(late + "{at_s: 0.12, do: kill, node: server-1, for_s: 0.001},"));
+  EXPECT_TRUE(is_sure(late + "{at_s: 0.03, do: kill, node: server-1, for_s: 0.001},"));
+  EXPECT_FALSE(is_sure(late + "{at_s: 0.03, do: kill, node: server-1},"));
+  EXPECT_TRUE(is_sure(late + "{at_s: 0.03, do: pool, change: remove, force: true, nodes: [server-1]},"));
+  EXPECT_FALSE(is_sure("{at_s: 0, do: pause, node: upper-0, for_s: 0.14},"));
+}
+
+TEST(Verdict, CountsAnAddedServerAsHarmedOnlyIfTheSiteMayHaveUsedIt) {
+  const auto is_sure = [](double added, const std::string& more = "") {
+    sim::Simulator simulator(small_pool(
+        "{at_s: 0.01, do: pool, change: remove, force: true, nodes: [server-1]},"
+        "{at_s: 0.1, do: kill, node: server-0, for_s: 0.002}," +
+        more + "{at_s: 0.11, do: reboot, node: site-0, for_s: 0.03}, {at_s: " + std::to_string(added) +
+        ", do: pool, change: add, nodes: [server-1]}"));
+    const RunFacts facts = simulator.finish();
+    return is_sure_of_its_copies({simulator.scenario(), facts.faults, simulator.map_history()});
+  };
+  EXPECT_FALSE(is_sure(0.105));
+  EXPECT_TRUE(is_sure(0.12));
+  EXPECT_FALSE(is_sure(0.12, "{at_s: 0.13, do: kill, node: upper-0, for_s: 0.002},"));
+}
+
 TEST(Verdict, FailsASiteThatIsNotServedLongAfterTheLastFault) {
   Coverage coverage;
   const std::string probe = "{at_s: 0.15, do: surge, uplink_load: 0.5, downlink_load: 0.5}";
@@ -153,8 +220,9 @@ TEST(Verdict, FailsASiteThatIsNotServedLongAfterTheLastFault) {
 
 struct Planted {
   const char* bug;
-  const char* symptom;
-  Family family = Family::kFaults;
+  const char* symptom;  ///< the whole headline
+  Family family;
+  std::uint64_t first_seed;  ///< one that shows it, so that the test is quick
 };
 
 void PrintTo(const Planted& planted, std::ostream* out) { *out << planted.bug; }
@@ -162,37 +230,65 @@ void PrintTo(const Planted& planted, std::ostream* out) { *out << planted.bug; }
 class PlantedBugs : public testing::TestWithParam<Planted> {};
 
 // skip_block_check needs a fault that no event makes, so it is among the simulator's named schedules.
-TEST_P(PlantedBugs, AreFoundAndReplayFromAFile) {
-  constexpr std::uint64_t kSchedules = 2000;
-  // A bug may show in other ways first.
-  for (std::uint64_t played = 0;;) {
-    const Result result = search(GetParam().family, 1 + played, kSchedules - played,
-                                 {std::string("planted_bug=") + GetParam().bug});
-    ASSERT_EQ(result.failures.size(), 1U);
-    played = result.failures[0].scenario.seed;
-    const bool found = result.failures[0].headline.find(GetParam().symptom) != std::string::npos;
-    const Failure failure = found ? shrink(result.failures[0]) : result.failures[0];
-
-    Coverage coverage;
-    const std::string file = to_yaml(failure.scenario);
-    EXPECT_EQ(judge(parse_scenario(file), coverage).value_or(Failure{}).details, failure.details);
-    EXPECT_FALSE(judge(parse_scenario(file, {"planted_bug=none"}), coverage));
-    if (found) return;
+TEST_P(PlantedBugs, AreFoundByTheirOwnSymptomAndReplayFromAFile) {
+  const Planted& planted = GetParam();
+  const std::vector<std::string> overrides = {std::string("planted_bug=") + planted.bug};
+  const std::uint64_t end = planted.first_seed + 2000;
+  Result result = search(planted.family, planted.first_seed, end - planted.first_seed, overrides);
+  // A bug has several symptoms, and any change of timing changes which comes first. Only its own counts, and
+  // those that are passed over must be its doing too.
+  for (int others = 0;
+       others < 20 && !result.failures.empty() && result.failures[0].headline != planted.symptom; ++others) {
+    const std::uint64_t seed = result.failures[0].scenario.seed;
+    expect_no_failure(search(planted.family, seed, 1, {"planted_bug=none"}));
+    result = search(planted.family, seed + 1, end - seed - 1, overrides);
   }
+  ASSERT_EQ(result.failures.size(), 1U);
+  ASSERT_EQ(result.failures[0].headline, planted.symptom) << "at seed " << result.failures[0].scenario.seed;
+  const Failure failure = shrink(result.failures[0]);
+
+  Coverage coverage;
+  const std::string file = to_yaml(failure.scenario);
+  EXPECT_EQ(judge(parse_scenario(file), coverage).value_or(Failure{}).details, failure.details);
+  EXPECT_FALSE(judge(parse_scenario(file, {"planted_bug=none"}), coverage));
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Search, PlantedBugs,
-    testing::Values(Planted{"ack_before_copy", "two_copies"}, Planted{"trust_dead_life", "two_copies"},
-                    Planted{"no_repair", "two_copies"}, Planted{"deliver_past_mark", "one_outcome"},
-                    Planted{"skip_gaps", "in_order"}, Planted{"marks_once", "one_outcome"},
-                    Planted{"wrapped_slot", "downlink"}, Planted{"admit_everything", "on_time"},
-                    Planted{"no_room_at_the_mark", "stuck"}, Planted{"leave_at_once", "two_copies"},
-                    Planted{"end_at_once", "two_copies"}, Planted{"trust_old_leave", "in_order"},
-                    Planted{"no_third_copy", "two_copies", Family::kDisasters},
-                    Planted{"confirm_unsynced", "two_copies (named as lost, though its site had it)",
-                            Family::kDisasters},
-                    Planted{"reuse_numbers", "one_outcome", Family::kDisasters}));
+constexpr const char* kSilentLoss =
+    "broke one_outcome (acknowledged, but never delivered) and two_copies (acknowledged, but never "
+    "delivered)";
+
+std::vector<Planted> planted_bugs() {
+  using enum Family;
+  return {
+      {"ack_before_copy", "broke two_copies (acknowledged before two servers held it)", kFaults, 2},
+      {"trust_dead_life", kSilentLoss, kFaults, 2418},
+      {"no_repair", kSilentLoss, kFaults, 4},
+      {"deliver_past_mark", "broke one_outcome (delivered before it was acknowledged)", kFaults, 2},
+      {"skip_gaps",
+       "broke one_outcome (acknowledged, but never delivered) and two_copies (acknowledged, but never "
+       "delivered) and in_order (delivered while an earlier block was missing)",
+       kFaults, 4},
+      {"marks_once", kSilentLoss, kFaults, 56},
+      {"wrapped_slot", "broke downlink (aired, but nothing was submitted for it)", kFaults, 160},
+      {"admit_everything", "broke on_time", kFaults, 97},
+      {"no_room_at_the_mark", "left a user stuck (never acknowledged)", kFaults, 701},
+      {"leave_at_once", kSilentLoss, kFaults, 4},
+      {"end_at_once", kSilentLoss, kFaults, 3},
+      {"trust_old_leave", "broke in_order (its user ended without its site's word)", kFaults, 124},
+      {"no_third_copy", kSilentLoss, kDisasters, 13},
+      {"confirm_unsynced", "broke two_copies (named as lost, though its site had it)", kDisasters, 10},
+      {"reuse_numbers",
+       "broke one_outcome (sent as a user that its site had forgotten) and two_copies (a server held "
+       "other bytes than the device sent)",
+       kDisasters, 4},
+      {"ignore_site_boot", "broke downlink (aired twice)", kStale, 5},
+      {"trust_stale_map", kSilentLoss, kStale, 32},
+      {"trust_old_report", kSilentLoss, kStale, 22},
+      {"end_added_site", kSilentLoss, kStale, 269},
+  };
+}
+
+INSTANTIATE_TEST_SUITE_P(Search, PlantedBugs, testing::ValuesIn(planted_bugs()));
 
 // Each file is a shrunken schedule that the search once found to fail.
 TEST(Search, OldFailuresStayFixed) {
@@ -201,7 +297,9 @@ TEST(Search, OldFailuresStayFixed) {
     // A spool can hide the loss of a block's last copy.
     for (const std::vector<std::string>& overrides : {std::vector<std::string>{}, {"spool.mb=off"}}) {
       const auto failure = judge(load_scenario(file.path(), overrides), coverage);
-      EXPECT_FALSE(failure) << file.path() << "\n" << failure.value_or(Failure{}).details;
+      EXPECT_FALSE(failure) << file.path() << "\n"
+                            << failure.value_or(Failure{}).headline << "\n"
+                            << failure.value_or(Failure{}).details;
     }
   }
   EXPECT_GE(coverage.schedules, 3U);

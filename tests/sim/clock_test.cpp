@@ -62,16 +62,16 @@ TEST_P(WrongClock, ASiteReportsItAndMovesNobody) {
 
 INSTANTIATE_TEST_SUITE_P(Clocks, WrongClock, testing::Values(300, -700, 5000, -5000));
 
-TEST(Clocks, AServerThatIsTooFarOutReportsItAndStandsAside) {
+TEST(Clocks, AServerWhoseHostIsFarOutReportsItAndWorksOn) {
   Simulator simulator(with_clock("server-0", 50'000));
   simulator.run_until(kSettled);
   const std::int64_t decoded = simulator.counter(kOwner, Counter::code_blocks_decoded);
   simulator.run_until(kLast - 1);
   EXPECT_NEAR(gauge(simulator, kOwner, Counter::clock_offset_ns), 50e6, kTolerance);
-  EXPECT_EQ(simulator.counter(kOwner, Counter::clock_correction_ns), 0);
-  EXPECT_EQ(simulator.counter(kOwner, Counter::code_blocks_decoded), decoded);
+  EXPECT_EQ(simulator.counter(kOwner, Counter::clock_correction_ns), -millis(50));
+  EXPECT_GT(simulator.counter(kOwner, Counter::code_blocks_decoded), decoded);
   EXPECT_TRUE(simulator.check().safe);
-  EXPECT_EQ(count_ends(simulator, End::kMissed, kSettled, kLast), 0);
+  EXPECT_EQ(count_ends(simulator, End::kMissed, 0, kLast), 0);
 }
 
 TEST(Clocks, DelaysAndReplaysMoveNoClock) {

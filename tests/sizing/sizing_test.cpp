@@ -24,10 +24,10 @@ struct Network {
     Random random(mix(run, 1));
     const double more = 1 + spread * std::pow(random.uniform(), 8);
     if (options.shapes.surviving_cores(size) < cores * more) return {false, "few cores"};
-    if (size.gbps < gbps * more) return {false, "slow link"};
+    if (size.gbps < gbps * more * size.uplink_copies) return {false, "slow link"};
     if (size.port_gbps * options.shapes.surviving_servers(size.servers) < office_gbps)
       return {false, "slow port"};
-    return {size.site_gbps >= site_gbps, "slow site", cores / 2, gbps / 2};
+    return {size.site_gbps >= site_gbps * size.uplink_copies, "slow site", cores / 2, gbps / 2};
   }
   Answer answer(int jobs = 1) const {
     Runs runs([this](const Size& size, int run) { return play(size, run); }, jobs);
@@ -98,6 +98,19 @@ TEST(Sizing, NamesThePortAndBuysNoServersForTheirPorts) {
   EXPECT_NEAR(summary["limits"]["port_gbps"]["least"].get<double>(), 306, 7);
 }
 
+TEST(Sizing, GivesTheLinksForTwoCopiesOfTheUplinkToo) {
+  for (const auto& [needed, bought] : {std::pair{5.0, 25}, {15.0, 50}}) {
+    const Network network{.site_gbps = needed};
+    const auto summary = summarise(parse_scenario("{}"), network.options, network.answer(), {1, 2});
+    const auto& twice = summary["without_multicast"];
+    EXPECT_EQ(twice["held"], true);
+    EXPECT_NEAR(twice["fronthaul_gbps"].get<double>() / (2 * network.gbps * 1.2), 1.02, 0.025);
+    EXPECT_EQ(summary["site_gbps"], 25);
+    EXPECT_EQ(twice["site_gbps"], bought);
+    EXPECT_THAT(page(summary, {}), HasSubstr("<b>" + twice["fronthaul_gbps"].dump()));
+  }
+}
+
 TEST(Sizing, JudgesRefusalsOverAllOfAStepsRunsTogether) {
   const Network network;
   const auto with_refusals = [&](int one_run_in, double share) {
@@ -115,6 +128,7 @@ TEST(Sizing, JudgesRefusalsOverAllOfAStepsRunsTogether) {
   EXPECT_EQ(one_block.size, network.answer().size);
   EXPECT_TRUE(one_block.check.held);
   EXPECT_EQ(one_block.check.failures, 6) << "and says so";
+  EXPECT_THAT(describe(one_block.check), HasSubstr("only 54 of 60 runs"));
   EXPECT_GE(with_refusals(2, 1.1 * kMostRefused).size.value().cores(), 200);
 }
 
@@ -172,6 +186,15 @@ TEST(Trials, TellEnoughFromTooLittleInTheSimulator) {
   const Trial ample = play(with_a_loss(scenario, {3, 8, 100, 25}, 0));
   EXPECT_LE(ample.strain(), 1) << ample.note;
   EXPECT_GT(play(with_a_loss(scenario, {3, 8, 0.5, 25}, 0)).refused, kMostRefused);
+}
+
+TEST(Trials, ChargeTheLinkTwiceWhereNothingCopies) {
+  // One width, or the sites would compress more for the fuller link.
+  const Scenario scenario = parse_scenario("{sites: 3, duration_s: 0.2, fronthaul: {compression: 9}}");
+  const auto gbps = [&](int copies) {
+    return play(with_a_loss(scenario, {4, 8, 100, 25, 100, copies}, 1)).gbps;
+  };
+  EXPECT_NEAR(gbps(2) / gbps(1), 2, 0.1);
 }
 
 TEST(Trials, ChargeALargeServersCoresMoreAndLeaveThatOutOfTheAnswer) {

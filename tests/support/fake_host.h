@@ -74,6 +74,7 @@ class Host final : public node::Host, private history::Recorder {
   bool prefault() const override { return false; }
   history::Recorder& history() override { return *this; }
   node::Duty& duty(NodeId /*node*/) override { return duty_; }
+  node::KnownMap& known_map() override { return known_map_; }
   node::Counters& counters() override { return counters_; }
   node::Disk* disk() override { return its_disk; }
 
@@ -95,12 +96,15 @@ class Host final : public node::Host, private history::Recorder {
   void record(const history::Ending& /*event*/) override {}
   void record(const history::Submit& /*event*/) override {}
   void record(const history::Air& /*event*/) override {}
+  void record(const history::Acknowledge& /*event*/) override {}
+  void record(const history::Report& /*event*/) override {}
   void record(const history::Late& /*event*/) override {}
   std::uint64_t count() const override { return holds.size() + combines.size(); }
 
   Life life_;
   Boot boot_;
   node::Duty duty_;
+  node::KnownMap known_map_;
   node::Counters counters_;
 };
 

@@ -157,7 +157,8 @@ class Stage {
     for (const protocol::Join& join : packet.entries<protocol::Join>()) {
       const auto places = static_cast<std::uint32_t>(settings.users_per_site());
       const auto write = [&](protocol::Outbox& outbox) {
-        outbox.add(protocol::Welcome{packet.envelope.boot, join.fresh, 0, places});
+        outbox.add_with(protocol::View{packet.envelope.boot, 1}, Block((settings.servers + 7) / 8, 0xFF));
+        outbox.add(protocol::Welcome{packet.envelope.boot, join.attempt, 0, places});
       };
       deliver(compose(settings, {packet.envelope.to}, packet.envelope.from, now_, write).at(0),
               packet.envelope.from);

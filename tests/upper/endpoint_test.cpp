@@ -84,6 +84,26 @@ TEST_F(Endpoint, SilenceNeverSkipsAGapAndOneUsersGapStopsNoOther) {
   EXPECT_EQ(delivered(), (Seqs{0, 1, 2}));
 }
 
+TEST_F(Endpoint, AGivenUpBlockIsNamedInItsTurnAndItsCopyIsDropped) {
+  const protocol::GivenUp given_up{{kUser, 1}, 2};
+  for (const Seq seq : {1, 2}) release(seq);
+  stage.say({kSite}, kUpper, given_up);
+  EXPECT_EQ(stage.counter(kUpper, Counter::given_up_blocks), 0);
+  release(0);
+  for (int repeat = 0; repeat < 2; ++repeat) stage.say({kSite}, kUpper, given_up);
+  stage.run_for(millis(4));
+  EXPECT_EQ(stage.sent<protocol::Safe>(kUpper, kSite).back().block.seq, 2);
+  mark(3);
+  release(1);
+  EXPECT_EQ(delivered(), (Seqs{0, 2}));
+  EXPECT_EQ(stage.counter(kUpper, Counter::given_up_blocks), 1);
+  for (const Counter none : {Counter::lost_blocks, Counter::gaps, Counter::held_blocks})
+    EXPECT_EQ(stage.counter(kUpper, none), 0);
+
+  for (const Seq next : {Seq{2}, Seq{68}}) stage.say({kSite}, kUpper, protocol::GivenUp{{kUser, 3}, next});
+  EXPECT_EQ(stage.counter(kUpper, Counter::bad_messages), 2);
+}
+
 TEST_F(Endpoint, EveryHolderThatAsksIsConfirmed) {
   release(0, 0, 1);
   release(0, 2, 1);

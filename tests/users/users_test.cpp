@@ -28,8 +28,8 @@ events: [{}])",
 }
 
 void set_removed(Simulator& simulator, NodeId node, bool removed) {
-  simulator.duty(node).set_leaving(removed);
-  simulator.duty(node).set_removed(removed);
+  using enum membership::State;
+  simulator.edit_map([&](membership::Roster& roster) { roster.set(node, removed ? kOut : kIn); });
 }
 
 std::int64_t held(Simulator& simulator) {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/error.h"
 #include "protocol/block_check.h"
@@ -19,6 +20,11 @@ using protocol::Settings;
 
 constexpr std::array kStatuses = {TbCrcStatus::kPass, TbCrcStatus::kFail, TbCrcStatus::kRefused,
                                   TbCrcStatus::kMissed};
+
+void relist(std::vector<UserId>& list, UserId user, bool was_on, bool is_on) {
+  if (is_on && !was_on) list.push_back(user);
+  if (was_on && !is_on) std::erase(list, user);
+}
 
 }  // namespace
 
@@ -43,11 +49,17 @@ phy::Allocation allocation_of(const Settings& settings, Slot slot, const PuschPd
 
 FapiMac::State::State(const Settings& settings, SurvivingLayout&& layout)
     : log(layout.take<UndoLog::State>()),
-      windows(layout.take<Window>(settings.users_per_site())),
+      windows(layout.take<UeWindow>(settings.users_per_site())),
       size(layout.size()) {}
 
-bool FapiMac::State::can_end_all() const {
-  return std::ranges::all_of(windows, [](const Window& window) { return window.acked == 0; });
+template <typename Change>
+void FapiMac::edit(UserId user, Change&& change) {
+  UeWindow& own = log_.edit(window(user));
+  const UeWindow before = own;
+  change(own);
+  log_.commit();
+  relist(giving_up_, user, before.given_up != 0, own.given_up != 0);
+  relist(departures_, user, before.has_departed(), own.has_departed());
 }
 
 FapiMac::FapiMac(const config::Deployment& deployment, int index, const State& state, UndoLog& log,
@@ -62,10 +74,16 @@ FapiMac::FapiMac(const config::Deployment& deployment, int index, const State& s
       ues_(state.windows.size()) {
   request_.reserve(Settings::kMaxBlocksPerPlan);
   plan_.reserve(Settings::kMaxBlocksPerPlan);
+  giving_up_.reserve(ues_.size());
   departures_.reserve(ues_.size());
   const bool kept = site.has_kept_ues();
   for (UserId user = first_user_; user - first_user_ < ues_.size(); ++user) {
-    if (window(user).has_left || (!kept && count_of(window(user).next) > 0)) leave(user);
+    log_.edit(window(user)).upgrade();
+    log_.commit();
+    const UeWindow& own = ues_[index_of(user)].at_start = window(user);
+    relist(giving_up_, user, false, own.given_up != 0);
+    relist(departures_, user, false, own.has_departed());
+    if (!kept && count_of(own.next()) > 0) edit(user, std::mem_fn(&UeWindow::leave));
   }
 }
 
@@ -76,15 +94,14 @@ std::size_t FapiMac::index_of(UserId user) const {
 }
 
 bool FapiMac::may_start(UserId ue) const {
-  const Window& own = window(ue);
-  return !barred_ && !own.has_left && own.next - own.mark < Settings::kWindow;
+  const UeWindow& own = window(ue);
+  return !barred_ && !own.has_left() && own.blocks < Settings::kWindow;
 }
 
 bool FapiMac::is_acked(const PuschPdu& pdu) const {
   if (pdu.ue - first_user_ >= ues_.size()) return false;
-  const Window& own = window(pdu.ue);
-  if (pdu.seq < own.mark) return generation_of(pdu.seq) == generation_of(own.mark);
-  return pdu.seq < own.next && (own.acked >> (pdu.seq - own.mark) & 1) != 0;
+  // A window forgets the ACKs below a gap, and the MAC may have missed one of them in the last crash.
+  return window(pdu.ue).is_acked(pdu.seq) || ues_[index_of(pdu.ue)].at_start.is_acked(pdu.seq);
 }
 
 std::string_view FapiMac::fault_of_allocation(Slot slot, const PuschPdu& pdu) const {
@@ -93,7 +110,7 @@ std::string_view FapiMac::fault_of_allocation(Slot slot, const PuschPdu& pdu) co
   const CarrierId carrier = settings.carrier_of(pdu.ue);
   if (pdu.rb_size == 0 || pdu.rb_start + pdu.rb_size > settings.prbs_of(carrier))
     return "it has no PRBs, or some beyond the carrier";
-  if (pdu.rb_size > most_prbs_) return "its samples could not cross the fronthaul within a slot";
+  if (pdu.rb_size > most_prbs_) return "it is too wide to cross the fronthaul and be decoded in time";
   if (pdu.mcs_index > phy::kMaxMcs || pdu.rv_index > 3) return "its MCS is above 27, or its rv_index above 3";
   if (phy::shape(pdu.rb_size, pdu.mcs_index).bytes <= protocol::kBlockCheckBytes)
     return "the block is too small for its check and a byte of data";
@@ -108,9 +125,9 @@ std::string_view FapiMac::fault_of_allocation(Slot slot, const PuschPdu& pdu) co
 }
 
 std::string_view FapiMac::fault_of_block(const PuschPdu& pdu) {
-  const Window& own = window(pdu.ue);
-  if (pdu.seq == own.next) return may_start(pdu.ue) ? "" : "the UE may not start a block now";
-  if (pdu.seq < own.mark || pdu.seq > own.next) return "its seq is neither an open block's nor next_seq";
+  const UeWindow& own = window(pdu.ue);
+  if (pdu.seq == own.next()) return may_start(pdu.ue) ? "" : "the UE may not start a block now";
+  if (!own.is_open(pdu.seq)) return "its seq is neither an open block's nor next_seq";
   const Process& open = process(pdu.ue, pdu.seq);
   if (open.on_air != kNoSlot) return "the block's last transmission has had no CRC.indication yet";
   if (open.prbs != 0 && (open.prbs != pdu.rb_size || open.mcs != pdu.mcs_index))
@@ -137,8 +154,8 @@ std::span<const ru::PlannedBlock> FapiMac::plan(Slot slot) {
       continue;
     }
     Process& open = process(pdu.ue, pdu.seq);
-    if (pdu.seq == window(pdu.ue).next) {
-      ++window(pdu.ue).next;
+    if (pdu.seq == window(pdu.ue).next()) {
+      ++window(pdu.ue).blocks;
       open = {};
     }
     open = {slot, pdu.rb_size, pdu.mcs_index, open.waited};
@@ -149,10 +166,10 @@ std::span<const ru::PlannedBlock> FapiMac::plan(Slot slot) {
 }
 
 PuschPdu FapiMac::pdu_at(const phy::Allocation& allocation) const {
-  const Window& own = window(allocation.user);
+  const UeWindow& own = window(allocation.user);
   const Ue& ue = ues_[index_of(allocation.user)];
   Seq seq = own.mark;
-  while (seq < own.next && ue.processes.at(seq % Settings::kWindow).on_air != allocation.slot) ++seq;
+  while (seq < own.next() && ue.processes.at(seq % Settings::kWindow).on_air != allocation.slot) ++seq;
   return pdu_of(allocation, seq);
 }
 
@@ -163,10 +180,7 @@ void FapiMac::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outco
   if (open.on_air != allocation.slot) return;
   open.on_air = kNoSlot;
   if (outcome.end == End::kAcked) {
-    Window& own = log_.edit(window(allocation.user));
-    own.acked |= std::uint64_t{1} << (block.seq - own.mark);
-    for (; (own.acked & 1) != 0; own.acked >>= 1) ++own.mark;
-    log_.commit();
+    edit(allocation.user, [&](UeWindow& own) { own.acknowledge(block.seq); });
   } else if (outcome.end != End::kFailed && open.waited < UINT8_MAX) {
     ++open.waited;
   }
@@ -175,19 +189,23 @@ void FapiMac::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outco
                        kStatuses.at(static_cast<std::size_t>(outcome.end)));
 }
 
-bool FapiMac::release(UserId ue) {
-  const auto is_on_air = [](const Process& open) { return open.on_air != kNoSlot; };
-  if (window(ue).acked != 0 || std::ranges::any_of(ues_[index_of(ue)].processes, is_on_air)) return false;
-  if (!window(ue).has_left) leave(ue);
+bool FapiMac::give_up(UserId ue, Seq seq) {
+  if (!window(ue).is_open(seq) || process(ue, seq).on_air != kNoSlot) return false;
+  edit(ue, [&](UeWindow& own) { own.give_up(seq); });
   return true;
 }
 
-void FapiMac::leave(UserId user) {
-  Window& own = log_.edit(window(user));
-  own.next = own.mark;
-  own.has_left = true;
-  log_.commit();
-  departures_.push_back(user);
+Seq FapiMac::on_safe(UserId user, Seq safe) {
+  const Seq passed = std::clamp(safe, mark(user), given_up_until(user)) - mark(user);
+  if (passed > 0) edit(user, [&](UeWindow& own) { own.pass_gap(safe); });
+  return passed;
+}
+
+bool FapiMac::release(UserId ue) {
+  const auto is_on_air = [](const Process& open) { return open.on_air != kNoSlot; };
+  if (std::ranges::any_of(ues_[index_of(ue)].processes, is_on_air)) return false;
+  edit(ue, std::mem_fn(&UeWindow::leave));
+  return true;
 }
 
 void FapiMac::dismiss_users() {
@@ -196,15 +214,13 @@ void FapiMac::dismiss_users() {
 
 void FapiMac::on_vacancy(UserId user, Seq first) {
   if (first <= window(user).mark) return;
-  log_.edit(window(user)) = {first, first, 0, false};
-  log_.commit();
+  edit(user, [&](UeWindow& own) { own = UeWindow::starting_at(first); });
   ues_[index_of(user)] = {};
-  std::erase(departures_, user);
   site_.ue_ended(user, first);
 }
 
 bool FapiMac::has_open_blocks() const {
-  return std::ranges::any_of(state_.windows, [](const Window& own) { return own.next > own.mark; });
+  return std::ranges::any_of(state_.windows, [](const UeWindow& own) { return own.blocks > 0; });
 }
 
 }  // namespace ranpool::daemon

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "config/deployment.h"
+#include "daemon/ends/ue_window.h"
 #include "daemon/state/layout.h"
 #include "daemon/state/undo_log.h"
 #include "node/counters.h"
@@ -19,30 +20,25 @@ phy::Allocation allocation_of(const protocol::Settings& settings, Slot slot, con
 /// of that MAC's can report a block as acknowledged that was not.
 class FapiMac final : public ru::Mac, private fapi::Ues {
  public:
-  struct Window {
-    Seq mark;
-    Seq next;
-    std::uint64_t acked;  ///< bit n is block `mark + n`
-    bool has_left;
-  };
   /// What outlives the node's crashes.
   struct State {
     State(const protocol::Settings& settings, SurvivingLayout&& layout);
-    /// Whether every UE can end at its mark.
-    bool can_end_all() const;
 
     std::span<UndoLog::State> log;
-    std::span<Window> windows;
+    std::span<UeWindow> windows;
     std::size_t size;
   };
 
-  /// The arguments outlive it. Unless the site has kept its UEs, they must be able to end.
+  /// The arguments outlive it. Unless the site has kept its UEs, they leave.
   FapiMac(const config::Deployment& deployment, int index, const State& state, UndoLog& log,
           node::Counters& counters, fapi::Site& site);
 
   std::span<const ru::PlannedBlock> plan(Slot slot) override;
   void on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) override;
   Seq mark(UserId user) const override { return window(user).mark; }
+  std::span<const UserId> giving_up() const override { return giving_up_; }
+  Seq given_up_until(UserId user) const override { return window(user).given_up_until(); }
+  Seq on_safe(UserId user, Seq safe) override;
   std::span<const UserId> departures() const override { return departures_; }
   void on_vacancy(UserId user, Seq first) override;
   void dismiss_users() override;
@@ -51,7 +47,7 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
 
   /// The PDU that the allocation was made from, while it is open.
   fapi::PuschPdu pdu_at(const phy::Allocation& allocation) const;
-  bool is_open(const fapi::PuschPdu& pdu) const { return pdu.seq < window(pdu.ue).next; }
+  bool is_open(const fapi::PuschPdu& pdu) const { return pdu.seq < window(pdu.ue).next(); }
 
  private:
   /// Of one block in a UE's window, in this life.
@@ -63,15 +59,17 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   };
   struct Ue {
     Slot scheduled = kNoSlot;
+    UeWindow at_start{};  ///< of this life
     std::array<Process, protocol::Settings::kWindow> processes;
   };
   static constexpr Slot kNoSlot = slot_at(kLongAgo);
 
   bool may_start(UserId ue) const override;
-  Seq next_seq(UserId ue) const override { return window(ue).next; }
+  Seq next_seq(UserId ue) const override { return window(ue).next(); }
+  bool give_up(UserId ue, Seq seq) override;
   bool release(UserId ue) override;
 
-  Window& window(UserId user) const { return state_.windows[index_of(user)]; }
+  UeWindow& window(UserId user) const { return state_.windows[index_of(user)]; }
   Process& process(UserId user, Seq seq) {
     return ues_[index_of(user)].processes[seq % protocol::Settings::kWindow];
   }
@@ -80,7 +78,9 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   bool is_acked(const fapi::PuschPdu& pdu) const;
   std::string_view fault_of_allocation(Slot slot, const fapi::PuschPdu& pdu) const;
   std::string_view fault_of_block(const fapi::PuschPdu& pdu);
-  void leave(UserId user);
+  /// Changes the user's window in one step, and puts it on the lists that it then belongs on.
+  template <typename Change>
+  void edit(UserId user, Change&& change);
 
   const config::Deployment& deployment_;
   UserId first_user_;
@@ -92,6 +92,7 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   std::vector<Ue> ues_;
   std::vector<fapi::PuschPdu> request_;
   std::vector<ru::PlannedBlock> plan_;
+  std::vector<UserId> giving_up_;
   std::vector<UserId> departures_;
   bool barred_ = true;
 };

@@ -47,9 +47,6 @@ struct SiteParts {
   SiteParts(const config::Deployment& deployment, int index, node::Host& host, MutableBytes surviving,
             fapi::Site& site)
       : state(deployment.settings, SurvivingLayout(surviving)), log(state.log.front(), host.history()) {
-    // A block above a hole has been acknowledged, and nobody is left to fill the hole. Only the upper node
-    // can settle that, as it does after a reboot.
-    if (!site.has_kept_ues() && !state.can_end_all()) forget_own_site(deployment.settings, surviving);
     mac = std::make_unique<FapiMac>(deployment, index, state, log, host.counters(), site);
     radio = ru::make_subcarrier_radio(deployment.settings.phy,
                                       std::make_unique<FrontEnd>(deployment.settings, *mac, site));

@@ -2,6 +2,7 @@
 
 #include "config/deployment.h"
 #include "daemon/ends/delivery_log.h"
+#include "daemon/ends/loss_alarm.h"
 #include "upper/application.h"
 
 namespace ranpool::daemon {
@@ -13,17 +14,21 @@ class RecordedApplication final : public upper::Application {
   /// The arguments outlive it. With `history_is_whole`, `surviving` has seen every life of the run, and an
   /// InputError is thrown if the application's cursors contradict it.
   RecordedApplication(const config::Deployment& deployment, int upper, history::Recorder& history,
-                      MutableBytes surviving, upper::Application& outside, bool history_is_whole);
+                      MutableBytes surviving, upper::Application& outside, LossAlarm& alarm,
+                      bool history_is_whole);
 
   Seq cursor(UserId user) const override { return log_.synced(user); }
   void deliver(UserId user, Seq seq, Bytes block, Nanos now) override;
   void deliver_in_doubt(UserId user, Seq seq, Bytes block, Nanos now) override;
   void gap(UserId user, Seq seq, Seq next, Nanos now) override;
+  void given_up(UserId user, Seq seq, Seq next, Nanos now) override;
   std::size_t unsynced(Nanos now) override;
   void end(UserId user, Seq next, Nanos now) override;
   std::size_t most_aside() const override { return std::min(outside_.most_aside(), DeliveryLog::kMostAside); }
   void set_aside(UserId user, Seq seq, Seq next, Nanos now) override;
   std::vector<Seq> cursors_aside(UserId user) const override { return log_.synced_aside(user); }
+  void save_map(Bytes record) override { outside_.save_map(record); }
+  Bytes synced_map() override { return outside_.synced_map(); }
   std::span<const upper::DownlinkBlock> downlink(CarrierId carrier, Slot slot) override;
   void downlink_rejected(CarrierId carrier, Slot slot, std::string_view reason) override {
     outside_.downlink_rejected(carrier, slot, reason);
@@ -40,6 +45,7 @@ class RecordedApplication final : public upper::Application {
   const config::Deployment& deployment_;
   history::Recorder& history_;
   upper::Application& outside_;
+  LossAlarm& alarm_;
   UpperState state_;
   DeliveryLog log_;
   Slot first_slot_;

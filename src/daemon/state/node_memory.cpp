@@ -91,7 +91,9 @@ PartTable::Extent provide(PartTable& table, const Need& need) {
   const auto found = table.find(need.node, need.part);
   // A ring of any size will do, and holds what is not on the disk yet.
   if (found && (found->size == need.size || need.part == Part::kRing)) return *found;
-  return table.add(need.node, need.part, need.size);
+  const bool has_grown = found && need.part == Part::kSurviving && found->size < need.size;
+  return table.add(need.node, need.part, need.size,
+                   has_grown ? table.read(need.node, need.part) : std::vector<std::uint8_t>{});
 }
 
 NodeMemory::NodeMemory(const live::Descriptor& file)
@@ -103,6 +105,11 @@ std::atomic<live::WallNanos>& NodeMemory::epoch() const {
 
 NodeMemory::Control& NodeMemory::control(NodeId node) const {
   return *reinterpret_cast<Control*>(part(node, Part::kControl).data());
+}
+
+Nanos NodeMemory::air_time(NodeId node, const live::Timebase& timebase) const {
+  const Nanos own = control(node).clock.at(timebase.steady());
+  return node::AirClock::is_set(own) ? own : timebase.now() + timebase.host_lead();
 }
 
 node::Counters& NodeMemory::counters(NodeId node) const {

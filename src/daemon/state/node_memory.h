@@ -5,6 +5,7 @@
 
 #include "daemon/state/part_table.h"
 #include "history/ring.h"
+#include "node/air_clock.h"
 #include "node/counters.h"
 #include "node/duty.h"
 #include "protocol/settings.h"
@@ -34,10 +35,11 @@ PartTable::Extent provide(PartTable& table, const Need& need);
 /// All that must outlive a process: one file that any number of them map. Each part starts zeroed.
 class NodeMemory {
  public:
-  /// Between the launcher and a node. A process uses that of its first node, but for `clock_offset` and
+  /// Between the launcher and a node. A process uses that of its first node, but for the clocks and
   /// `duty`.
   struct Control {
-    alignas(64) std::atomic<Nanos> clock_offset;
+    alignas(64) std::atomic<Nanos> clock_offset;  ///< the steps of the host's clock that the launcher plays
+    node::AirClock clock;
     alignas(64) std::atomic<Life> ready;  ///< the newest life that has been made and can start
     std::atomic<Nanos> start_at;          ///< when it is to
     std::atomic<Life> started;            ///< the newest life that did
@@ -52,6 +54,8 @@ class NodeMemory {
   /// 0 until the launcher has chosen one.
   std::atomic<live::WallNanos>& epoch() const;
   Control& control(NodeId node) const;
+  /// By the node's clock, or while that is unset by its host's.
+  Nanos air_time(NodeId node, const live::Timebase& timebase) const;
   node::Counters& counters(NodeId node) const;
   history::Ring ring(NodeId node) const { return history::Ring(part(node, Part::kRing)); }
   MutableBytes surviving(NodeId node) const { return part(node, Part::kSurviving); }

@@ -6,6 +6,7 @@
   X(joining, "site: 1 if it waits for its upper node to welcome it now")                           \
   X(kept_bytes, "site: memory that holds the third copy now")                                      \
   X(unsafe_users, "site: users with acknowledged blocks that the application has not synced, now") \
+  X(mac_gave_up, "site: blocks that its MAC gave up, once the application has synced their gaps")  \
   X(attempts_not_kept, "site: attempts sent with no room for their third copy")                    \
   X(repair_bytes, "server: bytes of soft state sent to a partner")                                 \
   X(redecoded_blocks, "server: blocks decoded again from the samples that a site kept")            \
@@ -26,8 +27,10 @@
   X(delivered_in_doubt, "upper: blocks delivered whose ACK nobody can vouch for")                  \
   X(unsynced_blocks, "upper: blocks, gaps and ends that the application has not synced, now")      \
   X(gaps, "upper: gaps of known length named to the application")                                  \
+  X(given_up_blocks, "upper: blocks named to the application as given up by their MAC")            \
   X(lost_blocks, "upper: acknowledged blocks named to the application as lost")                    \
   X(users_cut_short, "upper: users whose last blocks may have been lost")                          \
+  X(false_proofs, "upper: users that were ended with no gap, and had more acknowledged blocks")    \
   X(users_ended, "upper: users that the application has been told have ended")                     \
   X(users_set_aside, "upper: orphans that made way for new users before they had ended")           \
   X(users_awaiting_servers, "upper: orphans whose end has had to wait for silent servers")         \

@@ -2,7 +2,22 @@
 
 namespace ranpool::rig {
 
+namespace {
+
+/// The written record of the map and then the synced one follow the state.
+MutableBytes map_memory(const Scenario& scenario, int upper, MutableBytes surviving, int which) {
+  const std::size_t size = SavedMap::bytes_for(scenario.settings);
+  return surviving.subspan(ReferenceApplication::released_surviving_bytes(scenario, upper) + which * size,
+                           size);
+}
+
+}  // namespace
+
 std::size_t ReferenceApplication::surviving_bytes(const Scenario& scenario, int upper) {
+  return released_surviving_bytes(scenario, upper) + 2 * SavedMap::bytes_for(scenario.settings);
+}
+
+std::size_t ReferenceApplication::released_surviving_bytes(const Scenario& scenario, int upper) {
   return State(scenario.settings, upper, SurvivingLayout()).size;
 }
 
@@ -21,8 +36,13 @@ ReferenceApplication::ReferenceApplication(const Scenario& scenario, int upper, 
       faults_(disk_faults(scenario, NodeId::upper(upper))),
       state_(scenario.settings, upper, SurvivingLayout(surviving)),
       log_(scenario.settings, upper, state_.log, history),
+      written_map_(map_memory(scenario, upper, surviving, 0)),
+      synced_map_(map_memory(scenario, upper, surviving, 1)),
       first_slot_(state_.next_slot.front()),
       downlink_(scenario, upper, history) {
+  // After a mere crash the host still has what was written, and syncs it now.
+  if (!state_.log.totals.front().rewinding) synced_map_.put(written_map_.latest());
+  written_map_.go_back_to(synced_map_);
   log_.start();
 }
 
@@ -32,9 +52,13 @@ ReferenceApplication::ReferenceApplication(const Scenario& scenario, int upper, 
       faults_(disk_faults(scenario, NodeId::upper(upper))),
       state_(scenario.settings, upper, SurvivingLayout(surviving)),
       log_(scenario.settings, upper, state_.log, history),
+      written_map_(map_memory(scenario, upper, surviving, 0)),
+      synced_map_(map_memory(scenario, upper, surviving, 1)),
       first_slot_(state_.next_slot.front()),
       downlink_(scenario, upper, history),
       file_(std::in_place, scenario.settings, log_.places(), state_.log.cursors.size(), disk, counters) {
+  synced_map_.put(file_->map());
+  written_map_.go_back_to(synced_map_);
   log_.start_from_disk(file_->cursors());
   log_.record_start();
 }
@@ -44,11 +68,18 @@ std::size_t ReferenceApplication::unsynced(Nanos now) {
   using enum node::Disk::State;
   const node::Disk::State last = file_ ? file_->state() : kDone;
   if (last == kBusy) return log_.unsynced();
-  if (last == kDone) log_.sync(log_.unsynced() - syncing_, now);
+  if (last == kDone) {
+    synced_map_.put({syncing_serial_, syncing_map_});
+    log_.sync(log_.unsynced() - syncing_, now);
+  }
   syncing_ = log_.unsynced();
-  if (syncing_ > 0) sync_ends_ = now + kSyncTime;
-  if (syncing_ > 0 && file_) file_->write(state_.log.cursors, log_.take_aside_changed());
-  return log_.unsynced();
+  const SavedMap::Record map = written_map_.latest();
+  if (syncing_ == 0 && map.serial == synced_map_.latest().serial) return 0;
+  if (std::exchange(syncing_serial_, map.serial) != map.serial)
+    syncing_map_.assign(map.bytes.begin(), map.bytes.end());
+  sync_ends_ = now + kSyncTime;
+  if (file_) file_->write(state_.log.cursors, log_.take_aside_changed(), map);
+  return syncing_;
 }
 
 std::span<const upper::DownlinkBlock> ReferenceApplication::downlink(CarrierId carrier, Slot slot) {

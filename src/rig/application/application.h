@@ -21,6 +21,8 @@ class ReferenceApplication final : public upper::Application {
   using State = daemon::UpperState;
 
   static std::size_t surviving_bytes(const Scenario& scenario, int upper);
+  /// Of release 0.3.0, whose memory is the start of today's.
+  static std::size_t released_surviving_bytes(const Scenario& scenario, int upper);
   static void after_reboot(const Scenario& scenario, int upper, MutableBytes surviving);
   /// Repeats after a reboot count again. Safe to call from another process.
   static std::uint64_t blocks_delivered(Bytes surviving);
@@ -45,6 +47,8 @@ class ReferenceApplication final : public upper::Application {
   void set_aside(UserId user, Seq seq, Seq next, Nanos now) override { log_.set_aside(user, seq, next, now); }
   std::vector<Seq> cursors_aside(UserId user) const override { return log_.synced_aside(user); }
   std::size_t unsynced(Nanos now) override;
+  void save_map(Bytes record) override { written_map_.put({written_map_.latest().serial + 1, record}); }
+  Bytes synced_map() override { return synced_map_.latest().bytes; }
   std::span<const upper::DownlinkBlock> downlink(CarrierId carrier, Slot slot) override;
 
  private:
@@ -52,10 +56,14 @@ class ReferenceApplication final : public upper::Application {
   DiskFaults faults_;
   State state_;
   DeliveryLog log_;
+  SavedMap written_map_;
+  SavedMap synced_map_;
   Slot first_slot_;
   DownlinkSource downlink_;
   std::optional<CursorFile> file_;
   std::size_t syncing_ = 0;
+  std::uint64_t syncing_serial_ = 0;
+  std::vector<std::uint8_t> syncing_map_;
   Nanos sync_ends_ = kLongAgo;
 };
 

@@ -6,12 +6,14 @@
 #include "node/counters.h"
 #include "node/disk.h"
 #include "protocol/settings.h"
+#include "rig/application/saved_map.h"
 
 namespace ranpool::rig {
 
 /// An application's cursors on a real disk. It is overwritten in place, which a full disk allows. Cursors
 /// do not straddle sectors, so a torn write leaves each as it was or as it was to be. Those of users that are
 /// set aside follow the places' own. They seldom change, and are then synced before the places' are written.
+/// So is the record of the pool map, which comes last.
 class CursorFile {
  public:
   /// The disk and the counters outlive it.
@@ -23,24 +25,30 @@ class CursorFile {
 
   /// As last read or written; zeros if there was no file.
   std::span<const Seq> cursors() const { return cursors_; }
+  SavedMap::Record map() const { return map_.latest(); }
   /// Only when it is not busy.
-  void write(std::span<const Seq> cursors, bool aside_changed);
+  void write(std::span<const Seq> cursors, bool aside_changed, const SavedMap::Record& map);
   /// Of the last write. A failure is counted, and told once.
   node::Disk::State state();
 
  private:
-  void start(std::size_t cursors);
+  void start(std::size_t bytes);
+  MutableBytes load();
 
   node::Disk& disk_;
   node::Counters& counters_;
   node::Disk::FileNumber file_;
+  std::size_t map_at_;
   std::size_t bytes_;
   Arena pages_;
+  MutableBytes image_;
   std::span<Seq> cursors_;
+  SavedMap map_;
   std::vector<Seq> of_places_;  ///< that wait for the others' sync
   std::size_t places_;
   bool writing_ = false;
   bool aside_unsynced_ = false;
+  bool map_unsynced_ = false;
   bool has_grown_ = false;
 };
 

@@ -99,7 +99,7 @@ Recording::Recording(const Scenario& scenario)
   roomy.simulation.core_stalls = false;
   sim::Simulator simulator(roomy);
   const Timing timing(settings_);
-  node::Sealer sealer(keys_);
+  node::Sealer sealer(keys_, nonces_);
   simulator.set_tap([&](const sim::Packet& packet, const Delivery& delivery) {
     if (packet.envelope.from == kServer) add_answers(timing, packet.envelope, packet.messages, answers_);
     if (delivery.to != kServer || delivery.at == kNever) return;

@@ -5,6 +5,7 @@
 #include "base/arena.h"
 #include "node/envelope.h"
 #include "node/keys.h"
+#include "node/nonces.h"
 #include "protocol/timing.h"
 #include "rig/scenario/scenario.h"
 
@@ -40,6 +41,8 @@ class Recording {
 
   const protocol::Settings& settings() const { return settings_; }
   const node::Keyring& keys() const { return keys_; }
+  /// For all that is sealed in the peers' names, since it gives them their boot.
+  std::shared_ptr<node::NonceSource> nonces() const { return nonces_; }
   /// In the order of arrival.
   std::span<const Arrival> arrivals(int part) const { return arrivals_[part]; }
   const std::vector<Answer>& answers() const { return answers_; }
@@ -53,6 +56,7 @@ class Recording {
   protocol::Settings settings_;
   Nanos duration_;
   node::Keyring keys_;
+  std::shared_ptr<node::NonceSource> nonces_ = std::make_shared<node::NonceSource>();
   Arena arena_;
   std::vector<std::vector<Arrival>> arrivals_;
   std::vector<Answer> answers_;

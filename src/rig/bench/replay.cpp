@@ -28,7 +28,7 @@ class ReplayPort final : public live::Port, private protocol::Composer {
         timing_(recording.settings()),
         timebase_(timebase),
         waiting_(recording.arrivals(part)),
-        sealer_(recording.keys()),
+        sealer_(recording.keys(), recording.nonces()),
         peers_(recording.settings().servers),
         arena_(kArenaBytes, kArenaBytes) {
     answers.resize(2 * recording.answers().size() / recording.settings().shards);  // touches the pages
@@ -167,12 +167,12 @@ Pass replay(const Recording& recording, double time_scale, const std::vector<int
   }
   NoHistory history;
   node::Duty duty;
-  std::atomic<Nanos> clock_offset = 0;
-  live::NodeSetup setup{
-      kServer,       1,
-      &history,      &counters,
-      &clock_offset, [&](node::Host& host) { return server::make_server(settings, kServer.index(), host); }};
+  node::KnownMap known_map;
+  live::NodeSetup setup{kServer, 1, &history, &counters, [&](node::Host& host) {
+                          return server::make_server(settings, kServer.index(), host);
+                        }};
   setup.duty = [&](NodeId /*node*/) -> node::Duty& { return duty; };
+  setup.known_map = &known_map;
   while (std::ssize(phys) < settings.cores_per_server) phys.push_back(phy::make_phy(settings.phy));
   auto next_phy = phys.begin();
   live::ServerRuntime runtime(environment, setup, {settings.cores_per_server, [&] {

@@ -27,6 +27,9 @@ class Cell final : public ru::Mac, public Devices, private Grid {
   std::span<const ru::PlannedBlock> plan(Slot slot) override;
   void on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) override;
   Seq mark(UserId user) const override { return harq_.mark(user); }
+  std::span<const UserId> giving_up() const override { return harq_.giving_up(); }
+  Seq given_up_until(UserId user) const override { return harq_.given_up_until(user); }
+  Seq on_safe(UserId user, Seq safe) override { return harq_.on_safe(user, safe); }
   std::span<const UserId> departures() const override { return harq_.departures(); }
   void on_vacancy(UserId user, Seq first) override;
   void dismiss_users() override;

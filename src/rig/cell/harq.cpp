@@ -1,5 +1,6 @@
 #include "rig/cell/harq.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "base/random.h"
@@ -46,6 +47,7 @@ Harq::Harq(const Scenario& scenario, int site, const State& state, UndoLog& log,
       payload_seed_(mix(scenario.seed, kPayloadLabel)),
       upload_(scenario, site),
       most_processes_(scenario.harq_processes),
+      most_failures_(scenario.harq_max_transmissions),
       first_user_(site * settings_.users_per_site()),
       state_(state),
       log_(log),
@@ -77,11 +79,13 @@ Harq::Harq(const Scenario& scenario, int site, const State& state, UndoLog& log,
   std::uint64_t created = 0;
   std::uint64_t acked = 0;
   std::uint64_t leaving = 0;
+  giving_up_.reserve(state.windows.size());
   departures_.reserve(state.windows.size());
   for (UserId index = 0; index < state.windows.size(); ++index) {
     const Window& window = state.windows[index];
     created += window.acked_before + count_of(window.next);
     acked += acked_in(window);
+    find_given_up(first_user_ + index);
     if (window.stage == Window::Stage::kLeft) ++leaving;
     if (window.stage == Window::Stage::kAttached) continue;
     departures_.push_back(first_user_ + index);
@@ -90,6 +94,45 @@ Harq::Harq(const Scenario& scenario, int site, const State& state, UndoLog& log,
   state.progress.front().leaving = leaving;
   state.progress.front().created = created;
   state.progress.front().acked = acked;
+}
+
+void Harq::find_given_up(UserId user) {
+  const Window& window = state_.windows[user - first_user_];
+  if (window.next == window.mark) return;
+  std::uint64_t blocks = ~window.acked & (UINT64_MAX >> (64 - (window.next - window.mark)));
+  for (auto index = processes_[user - first_user_].first; index != kNone; index = next_of_user_[index])
+    blocks &= ~(std::uint64_t{1} << (state_.blocks[index].seq - window.mark));
+  set_given_up(user, blocks);
+}
+
+void Harq::set_given_up(UserId user, std::uint64_t blocks) {
+  const std::uint64_t before = std::exchange(processes_[user - first_user_].given_up, blocks);
+  if (before == 0 && blocks != 0) giving_up_.push_back(user);
+  if (before != 0 && blocks == 0) std::erase(giving_up_, user);
+}
+
+void Harq::pass_acked(UserId user) {
+  Window& window = state_.windows[user - first_user_];
+  for (; (window.acked & 1) != 0; window.acked >>= 1) {
+    ++window.mark;
+    processes_[user - first_user_].given_up >>= 1;
+  }
+}
+
+Seq Harq::on_safe(UserId user, Seq safe) {
+  const Seq passed = std::clamp(safe, mark(user), given_up_until(user)) - mark(user);
+  if (passed == 0) return 0;
+  Window& window = log_.edit(state_.windows[user - first_user_]);
+  for (Seq block = 0; block < passed; ++block) {
+    ++window.mark;
+    --window.acked_before;
+    window.acked >>= 1;
+    set_given_up(user, processes_[user - first_user_].given_up >> 1);
+  }
+  pass_acked(user);
+  log_.commit();
+  increment(state_.progress.front().created, -static_cast<std::int64_t>(passed));
+  return passed;
 }
 
 void Harq::link(std::uint32_t index) {
@@ -140,7 +183,7 @@ const Harq::Block& Harq::start(const NewBlock& block, Slot slot) {
                                      .mcs = static_cast<std::uint8_t>(block.mcs),
                                      .transmission = 0,
                                      .waited = 0,
-                                     .has_failed = false,
+                                     .failures = 0,
                                      .stage = Stage::kOnAir};
   link(index);
   return state_.blocks[index];
@@ -180,6 +223,9 @@ Bytes Harq::bytes(Block& block) const {
 
 void Harq::end_attempt(Block& block, const ru::Outcome& outcome) {
   if (block.digest == 0) bytes(block);
+  // A file is of use only if it is whole.
+  const bool gives_up =
+      outcome.end == End::kFailed && block.failures + 1 == most_failures_ && !upload_.is_from(block.user);
   const history::Attempt attempt{.slot = block.slot,
                                  .user = block.user,
                                  .seq = block.seq,
@@ -193,14 +239,15 @@ void Harq::end_attempt(Block& block, const ru::Outcome& outcome) {
                                  .mcs = block.mcs,
                                  .transmission = block.transmission,
                                  .first_offer = block.slot == block.born,
-                                 .first_try = !block.has_failed};
-  log_.edit(block).stage = outcome.end == End::kAcked ? Stage::kFree : Stage::kWaiting;
+                                 .first_try = block.failures == 0,
+                                 .gives_up = gives_up};
+  log_.edit(block).stage = outcome.end == End::kAcked || gives_up ? Stage::kFree : Stage::kWaiting;
   if (outcome.end == End::kAcked) {
     Window& window = log_.edit(state_.windows[block.user - first_user_]);
     window.acked |= std::uint64_t{1} << (block.seq - window.mark);
-    for (; (window.acked & 1) != 0; window.acked >>= 1) ++window.mark;
+    pass_acked(block.user);
   } else if (outcome.end == End::kFailed) {
-    block.has_failed = true;
+    if (block.failures < UINT8_MAX) ++block.failures;
     block.transmission = (block.transmission + 1) % phy::kMaxTransmissions;
   } else if (block.waited < UINT8_MAX) {
     ++block.waited;
@@ -210,6 +257,10 @@ void Harq::end_attempt(Block& block, const ru::Outcome& outcome) {
   ru::count_outcome(counters_, attempt.slot, outcome);
   if (outcome.end == End::kAcked) {
     increment(state_.progress.front().acked);
+    unlink(block);
+  } else if (gives_up) {
+    set_given_up(block.user, processes_[block.user - first_user_].given_up |
+                                 std::uint64_t{1} << (block.seq - mark(block.user)));
     unlink(block);
   } else {
     wait(block);
@@ -231,7 +282,7 @@ bool Harq::try_to_leave(UserId user, Window::Stage how, Nanos now) {
     increment(progress.leaving, -1);
   }
   if (window.stage != Window::Stage::kAttached) return true;
-  if (window.acked != 0) return false;
+  if (window.acked != 0 || processes_[user - first_user_].given_up != 0) return false;
   for (auto index = processes_[user - first_user_].first; index != kNone; index = next_of_user_[index]) {
     if (state_.blocks[index].stage == Stage::kOnAir) return false;
   }
@@ -263,6 +314,8 @@ bool Harq::vacate(UserId user, Seq first) {
 
 void Harq::drop_blocks(UserId user) {
   const UserId place = user - first_user_;
+  increment(state_.progress.front().created, -std::popcount(processes_[place].given_up));
+  set_given_up(user, 0);
   while (processes_[place].first != kNone) {
     Block& block = state_.blocks[processes_[place].first];
     std::erase(block.stage == Stage::kOnAir ? orphans_ : waiting_[place / settings_.users_per_carrier],

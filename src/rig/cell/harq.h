@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <utility>
 
 #include "daemon/state/layout.h"
@@ -15,8 +16,9 @@ namespace ranpool::rig {
 using daemon::SurvivingLayout;
 using daemon::UndoLog;
 
-/// The HARQ processes of one site's devices: every block from its sequence number to its ACK. Only the blocks
-/// and the users' windows survive a crash; the lists that find them quickly are rebuilt.
+/// The HARQ processes of one site's devices: every block from its sequence number to its ACK, or until it is
+/// given up. Only the blocks and the users' windows survive a crash; the lists that find them quickly are
+/// rebuilt.
 class Harq {
  public:
   /// For other processes to read. While a life is changing them, they err towards "not drained".
@@ -40,15 +42,16 @@ class Harq {
     std::uint8_t mcs;
     std::uint8_t transmission;
     std::uint8_t waited;
-    bool has_failed;
+    std::uint8_t failures;
     Stage stage;
   };
   struct Window {
     enum class Stage : std::uint8_t { kAttached, kLeft, kDismissed };
     Seq mark;
     Seq next;
-    std::uint64_t acked;         ///< bit n is block `mark + n`
-    std::uint64_t acked_before;  ///< blocks of the place's earlier users
+    /// Bit n is block `mark + n`. One below `next` that has neither its bit nor a Block is given up.
+    std::uint64_t acked;
+    std::uint64_t acked_before;  ///< blocks of the place's earlier users, less this one's passed gaps
     Stage stage;
   };
   struct State {
@@ -86,10 +89,15 @@ class Harq {
 
   /// As in ru::Mac.
   std::span<const UserId> departures() const { return departures_; }
+  std::span<const UserId> giving_up() const { return giving_up_; }
+  Seq given_up_until(UserId user) const {
+    return mark(user) + std::countr_one(processes_[user - first_user_].given_up);
+  }
+  Seq on_safe(UserId user, Seq safe);
   /// The user starts no more blocks in this life. Returns whether that is news.
   bool close(UserId user) { return !std::exchange(processes_[user - first_user_].closed, true); }
-  /// The user goes and gives up its open blocks, unless one is on the air or an ACK waits for one. Returns
-  /// whether it has gone.
+  /// The user goes and gives up its open blocks, unless one is on the air, an ACK waits for one or a gap is
+  /// not safe yet. Returns whether it has gone.
   bool try_to_leave(UserId user, Window::Stage how, Nanos now);
   /// As ru::Mac::on_vacancy. Returns whether it changed anything.
   bool vacate(UserId user, Seq first);
@@ -98,6 +106,7 @@ class Harq {
   static constexpr std::uint32_t kNone = UINT32_MAX;
   /// The head of a list of the user's blocks, which goes on through `next_of_user_`.
   struct Processes {
+    std::uint64_t given_up = 0;  ///< as Window::acked
     std::uint32_t first = kNone;
     std::int16_t count = 0;
     bool closed = false;
@@ -107,11 +116,16 @@ class Harq {
   void unlink(const Block& block);
   void wait(Block& block);
   void drop_blocks(UserId user);
+  void find_given_up(UserId user);
+  void set_given_up(UserId user, std::uint64_t blocks);
+  /// The mark passes the acknowledged blocks that it stands at. The caller has begun an edit of the window.
+  void pass_acked(UserId user);
 
   const protocol::Settings& settings_;
   std::uint64_t payload_seed_;
   Upload upload_;
   int most_processes_;
+  int most_failures_;
   UserId first_user_;
   State state_;
   UndoLog& log_;
@@ -120,6 +134,7 @@ class Harq {
   std::vector<std::uint32_t> next_of_user_;
   std::vector<std::uint32_t> free_;
   std::vector<std::vector<Block*>> waiting_;
+  std::vector<UserId> giving_up_;
   std::vector<UserId> departures_;
   std::vector<Block*> orphans_;  ///< latest first
 };

@@ -122,7 +122,15 @@ void DeliveryCheck::on(const history::Gap& gap, NodeId node) {
   if (const std::string_view when = step(id, gap.next); !when.empty())
     ledger_.report(Rule::kInOrder, gap.t, id, "named as lost " + std::string(when));
   User& user = user_at(id, gap.t);
-  if (!user.cut_short && may_hide_an_ack(user, gap)) {
+  const auto is_given_up = [&](Seq seq) { return user.offered(seq) && user.offered(seq)->given_up <= gap.t; };
+  Seq unexplained = gap.seq;
+  while (unexplained < gap.next && is_given_up(unexplained)) ++unexplained;
+  // One over an acknowledged block is judged as a loss.
+  const Block* first = user.offered(unexplained);
+  if (unexplained < gap.next && first != nullptr && first->acked == kNever && !user.has_lost_its_site())
+    ledger_.report(Rule::kInOrder, gap.t, {id.user, unexplained},
+                   "named as a gap while its MAC still sent it");
+  if (!user.cut_short && unexplained < gap.next && may_hide_an_ack(user, gap)) {
     user.cut_short = true;
     ++findings_.loss.users_cut_short;
     findings_.loss.sites.insert(site_);
@@ -234,7 +242,7 @@ void DeliveryCheck::count_loss(BlockId id, const User& user, const Block& block,
   if (block.fate == Fate::kNamedLost) {
     ++loss.named;
     if (!user.has_lost_its_site()) return broke(Rule::kTwoCopies, "named as lost, though its site had it");
-    if (block.held_until > block.named)
+    if ((block.has_returned ? block.held_before_return : block.held_until) > block.named)
       return broke(Rule::kTwoCopies, "named as lost, though a server had it");
     ++loss.with_every_copy;
     return broke(Rule::kTwoCopies, "lost with its site and its servers, and named to the application");
@@ -271,10 +279,11 @@ void DeliveryCheck::finish_user(BlockId first, const User& user) {
     const Block& block = user.blocks[count];
     const BlockId id{first.user, first.seq + count};
     if (block.acked == kNever) {
+      if (block.given_up != kNever && block.fate != Fate::kOpen) continue;
       if (stuck || device_has_gone || (user.left != kNever && count >= user.last_mark)) continue;
       stuck = true;
       ledger_.report(Rule::kProgress, std::min(block.offered, user.blocks.back().offered), id,
-                     "never acknowledged");
+                     block.given_up == kNever ? "never acknowledged" : "given up, but never named as a gap");
     } else if (block.fate == Fate::kDelivered) {
       ++findings_.blocks_delivered;
       findings_.delivered_bytes += block.counted_bytes;

@@ -53,8 +53,12 @@ void DownlinkCheck::finish_submission() {
 bool DownlinkCheck::may_have_lost_submission(Slot slot) const {
   const protocol::Settings& settings = run_.settings;
   const NodeId upper = NodeId::upper(settings.upper_of_site(settings.site_of_carrier(carrier_)));
-  return run_.unrecorded_until(upper, slot_start(slot)) >=
-         slot_start(slot - settings.downlink_lead_slots - 1);
+  // Slots go by the site's clock.
+  return std::ranges::any_of(run_.offsets_of(NodeId::site(settings.site_of_carrier(carrier_))),
+                             [&](Nanos ahead) {
+                               return run_.unrecorded_until(upper, slot_start(slot) - ahead) >=
+                                      slot_start(slot - settings.downlink_lead_slots - 1) - ahead;
+                             });
 }
 
 std::vector<Slot> DownlinkCheck::finish() {
@@ -80,7 +84,10 @@ std::vector<Slot> DownlinkCheck::finish() {
   blank_.erase(std::unique(blank_.begin(), blank_.end()), blank_.end());
   sums[Sums::kDownlinkBytes] = 0;
   sums[Sums::kDownlinkBlank] = 1;
-  for (const Slot slot : blank_) run_.count(findings_, carrier_, slot, sums);
+  for (const Slot slot : blank_) {
+    run_.count(findings_, carrier_, slot, sums);
+    ++findings_.blank_slots[static_cast<std::size_t>(run_.cause_of_blank(carrier_, slot))];
+  }
   return std::move(blank_);
 }
 

@@ -45,17 +45,22 @@ void EventLines::line(std::string_view event, const auto& format, const auto&...
 void EventLines::add(const history::StoredAttempt& event) {
   line("attempt",
        FMT_COMPILE(R"("carrier":{},"slot":{},"user":{},"seq":{},"digest":"{}","end":"{}","t_us":{},)"
-                   R"("deadline_us":{},"prbs":{},"mcs":{},"transmission":{},"server":"{}")"),
+                   R"("deadline_us":{},"prbs":{},"mcs":{},"transmission":{},"server":"{}"{})"),
        settings_.carrier_of(event.user), event.slot, user_of(event), count_of(event.seq),
        Hex(event.digest).text(), kEndNames[static_cast<std::size_t>(event.end)], us(event.t),
        us(settings_.deadline_of(event.slot) - event.clock_offset), event.prbs, event.mcs, event.transmission,
-       event.server.name());
+       event.server.name(), std::string_view(event.gives_up ? R"(,"gives_up":true)" : ""));
 }
 
 void EventLines::add(const history::Hold& event) {
   const std::string life = life_ == 0 ? "" : fmt::format(FMT_COMPILE(R"("life":{},)"), life_);
   line("hold", FMT_COMPILE(R"({}"user":{},"seq":{},"digest":"{}","t_us":{})"), life, user_of(event),
        count_of(event.seq), Hex(event.digest).text(), us(event.t));
+}
+
+void EventLines::add(const history::Acknowledge& event) {
+  line("acknowledge", FMT_COMPILE(R"("slot":{},"user":{},"seq":{},"heard_from":"{}")"), event.slot,
+       user_of(event), count_of(event.seq), event.heard_from.name());
 }
 
 void EventLines::add(const history::Takeover& event) {

@@ -17,6 +17,7 @@ class EventLines {
 
   void add(const history::StoredAttempt& event);
   void add(const history::Hold& event);
+  void add(const history::Acknowledge& event);
   void add(const history::Takeover& event);
   void add(const history::Combine& event);
   void add(const history::Deliver& event);

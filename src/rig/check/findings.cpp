@@ -88,6 +88,7 @@ void Findings::merge(const Findings& other) {
   merge_each(bystanders, other.bystanders);
   before_surges.merge(other.before_surges);
   add_each(missed_slots, other.missed_slots);
+  add_each(blank_slots, other.blank_slots);
   merge_each(failovers, other.failovers);
   latency.merge(other.latency);
   release.merge(other.release);

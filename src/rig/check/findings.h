@@ -65,6 +65,11 @@ enum class Cause : std::uint8_t {
 inline constexpr std::array<std::string_view, 8> kCauseNames = {
     "rig", "site_down", "clock", "link", "server_down", "server_stall", "no_grant", "pool"};
 
+/// Why a downlink slot was probably blank, as far as the history tells. The first that applies is blamed.
+enum class BlankCause : std::uint8_t { kOutage, kRig, kLink, kServerStall, kServerLate };
+inline constexpr std::array<std::string_view, 5> kBlankCauseNames = {"outage", "rig", "link", "server_stall",
+                                                                     "server_late"};
+
 /// Sums over some carrier-slots.
 class Sums {
  public:
@@ -190,6 +195,7 @@ struct Findings {
   std::vector<Sums> outage_bystanders;  ///< by RunContext::outages
   Sums before_surges;
   std::array<std::uint64_t, kCauseNames.size()> missed_slots{};
+  std::array<std::uint64_t, kBlankCauseNames.size()> blank_slots{};
   std::vector<FailoverFindings> failovers;
 
   Histogram latency;

@@ -19,15 +19,24 @@ class Ledger {
     Nanos created = 0;
     Nanos samples_sent = 0;  ///< of the attempt that was acknowledged
     Nanos acked = kNever;
+    Nanos given_up = kNever;  ///< by its MAC
     /// The earliest hold, and the earliest in any other failure domain.
     Nanos first_hold = kNever;
     Nanos second_hold = kNever;
-    Nanos held_until = kLongAgo;  ///< when the last of its holders died or began to drain
+    Nanos held_until = kLongAgo;          ///< when the last of its holders died or began to drain
+    Nanos held_before_return = kLongAgo;  ///< the same, of holds that cannot stem from a ReturnedSpool
     Nanos named = kNever;
+    Slot acked_slot = 0;
+    /// These are sets of UplinkCheck's bits for servers: those whose holds count, and those that the senders
+    /// of the ACK knew to hold the block.
+    std::uint64_t holders = 0;
+    std::uint64_t known_holders = 0;
     std::uint32_t counted_bytes = 0;
     NodeId first_holder;
     Fate fate = Fate::kOpen;
+    bool acked_alone = false;  ///< by a server that had heard of no copy in another failure domain
     bool ever_delivered = false;
+    bool has_returned = false;
   };
 
   struct User {

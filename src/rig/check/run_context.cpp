@@ -46,6 +46,7 @@ RunContext::RunContext(const Scenario& run_scenario, const RunFacts& run_facts,
       bin_width(((run_scenario.duration - 1) / (kMaxBins * FronthaulFacts::kInterval) + 1) *
                 FronthaulFacts::kInterval),
       wanted_{WantedLoad(scenario, Direction::kUplink), WantedLoad(scenario, Direction::kDownlink)} {
+  for (const ClockOffset& clock : facts.clocks) clock_doubt = std::max(clock_doubt, 2 * clock.doubt);
   for (const Fault& fault : facts.faults) {
     if (stops(fault.action) && fault.node.kind() == NodeKind::kUpper)
       outages.emplace_back(fault).end = std::max(fault.start, std::min(fault.end, scenario.duration));
@@ -78,6 +79,16 @@ Findings RunContext::no_findings() const {
   findings.outage_bystanders.resize(outages.size());
   findings.failovers.resize(kills.size());
   return findings;
+}
+
+// A process is listed under its first site.
+std::vector<Nanos> RunContext::offsets_of(NodeId site) const {
+  std::map<NodeId, std::vector<Nanos>> processes = {{NodeId::server(0), {0}}};
+  for (const ClockOffset& clock : facts.clocks) {
+    if (clock.node.kind() == NodeKind::kSite && clock.node <= site)
+      processes[clock.node].push_back(clock.offset);
+  }
+  return processes.rbegin()->second;
 }
 
 Nanos RunContext::death_of(NodeId server, Nanos time) const {
@@ -175,6 +186,31 @@ Cause RunContext::cause_of_miss(CarrierId carrier, Slot slot, NodeId server) con
   }
   if (!server) return Cause::kNoGrant;
   return late(server) ? Cause::kServerStall : Cause::kPool;
+}
+
+BlankCause RunContext::cause_of_blank(CarrierId carrier, Slot slot) const {
+  const NodeId site = NodeId::site(settings.site_of_carrier(carrier));
+  const NodeId upper = NodeId::upper(settings.upper_of_site(site.index()));
+  const Nanos from = slot_start(slot - settings.downlink_lead_slots);
+  const Nanos to = slot_start(slot);
+  const auto late = [&](NodeId node) { return history.notes(node).late_during(from, to); };
+  const auto struck = [&](auto&& is_hit) {
+    return std::ranges::any_of(facts.faults, [&](const Fault& fault) {
+      return is_hit(fault.node) && fault.start <= slot_end(slot) && from <= fault.end + kAftermath;
+    });
+  };
+
+  if (struck([&](NodeId node) { return node == site || node == upper || node == NodeId::the_switch(); }))
+    return BlankCause::kOutage;
+  // A site dates what comes by its arrival, so it loses only a slot that is over before it looks.
+  if (late(upper) || late(NodeId::the_switch()) ||
+      history.notes(site).late_during(slot_end(slot), slot_end(slot)))
+    return BlankCause::kRig;
+  if (link_troubled(from, to)) return BlankCause::kLink;
+  bool stalled = struck([](NodeId node) { return node.kind() == NodeKind::kServer; });
+  for (int server = 0; server < settings.servers && !stalled; ++server)
+    stalled = late(NodeId::server(server));
+  return stalled ? BlankCause::kServerStall : BlankCause::kServerLate;
 }
 
 Excuse RunContext::excuse_of_miss(CarrierId carrier, Slot slot) const {

@@ -27,6 +27,8 @@ class RunContext {
   const phy::Config phy;
   /// The timeline's step: a multiple of FronthaulFacts::kInterval.
   const Nanos bin_width;
+  /// How far two machines' times may be out. It only places lost parts of a history, and proves no order.
+  Nanos clock_doubt = 0;
   std::vector<Kill> kills;
   std::size_t power_cuts = 0;  ///< times with every server dead
   Nanos last_power_cut_end = kLongAgo;
@@ -35,6 +37,9 @@ class RunContext {
   Nanos first_surge = kNever;
 
   Findings no_findings() const;
+  bool has_one_clock() const { return facts.clocks.empty(); }
+  /// How far the site's clock was ahead of the run's in each of its lives.
+  std::vector<Nanos> offsets_of(NodeId site) const;
   /// When the life that the server had at `time` was killed; kNever if it was not.
   Nanos death_of(NodeId server, Nanos time) const;
   /// The same, or when it next began to drain: after that it need not have what it held at `time`.
@@ -47,6 +52,7 @@ class RunContext {
   void count(Findings& findings, CarrierId carrier, Slot slot, const Sums& sums) const;
   /// `server` is the one whose grant a missed attempt followed.
   Cause cause_of_miss(CarrierId carrier, Slot slot, NodeId server) const;
+  BlankCause cause_of_blank(CarrierId carrier, Slot slot) const;
   Excuse excuse_of_miss(CarrierId carrier, Slot slot) const;
 
  private:

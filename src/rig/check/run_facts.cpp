@@ -12,9 +12,9 @@
 namespace ranpool::rig {
 namespace {
 
-constexpr std::array<std::string_view, 11> kActionNames = {"surge",     "fade",   "kill",     "pause",
-                                                           "partition", "impair", "replay",   "clock",
-                                                           "drain",     "reboot", "full_disk"};
+constexpr std::array<std::string_view, 14> kActionNames = {
+    "surge", "fade",  "kill",   "pause",     "partition", "impair",  "replay",
+    "clock", "drain", "reboot", "full_disk", "pool",      "cut_map", "lag_map"};
 
 }  // namespace
 

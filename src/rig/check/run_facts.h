@@ -35,6 +35,13 @@ struct HistoryGap {
   Nanos to = 0;
 };
 
+/// What a server held at `given_up` was lost by the operator's act, though its spool is read again at `back`.
+struct ReturnedSpool {
+  NodeId node;
+  Nanos given_up = 0;
+  Nanos back = 0;
+};
+
 /// The shared link, as the switch saw it.
 struct FronthaulFacts {
   /// The width of the intervals below. Interval 0 starts at time 0.
@@ -70,6 +77,7 @@ struct RunFacts {
   std::vector<Fault> faults;
   std::vector<ClockOffset> clocks;
   std::vector<HistoryGap> history_gaps;
+  std::vector<ReturnedSpool> returned_spools;    ///< only the search knows them, and they are not saved
   std::map<std::string, std::int64_t> counters;  ///< by name, summed over nodes and lives
   bool drained = false;                          ///< the pool drained before the runtime gave up waiting
 

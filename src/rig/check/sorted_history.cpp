@@ -98,6 +98,8 @@ void SortedHistory::sort_stream(const protocol::Settings& settings, const histor
       notes.last_acts[event.previous_life] = event.previous_last_act;
     } else if constexpr (std::is_same_v<Event, history::Late>) {
       notes.late.push_back(event);
+    } else if constexpr (std::is_same_v<Event, history::Report>) {
+      // Gathering has put it into the times.
     } else if constexpr (std::is_same_v<Event, history::Forgot>) {
       if (node.kind() != NodeKind::kSite) reject_event(node);
       notes.forgot.push_back(event.t);

@@ -16,6 +16,10 @@ constexpr Seq kMaxSeqJump = 1 << 16;
 /// that two copies are for. After this long, the copy does not count.
 constexpr Nanos kTimeToNoticeADeath = millis(50);
 
+/// Of servers beyond a carrier's first 63, and of one that acknowledged with no hold. No block's holders have
+/// it.
+constexpr std::uint64_t kUnproven = std::uint64_t{1} << 63;
+
 }  // namespace
 
 void UplinkCheck::on(const history::StoredAttempt& attempt, NodeId node) {
@@ -33,11 +37,19 @@ void UplinkCheck::on(const history::StoredAttempt& attempt, NodeId node) {
   if (count >= blocks.size()) blocks.resize(count + 1);
   Block& block = blocks[count];
   if (block.offered == kNever) {
-    block.offered = slot_start(attempt.slot);
+    block.offered = slot_start(attempt.slot) - (run_.has_one_clock() ? 0 : attempt.clock_offset);
     block.digest = attempt.digest;
     block.created = attempt.created;
   } else if (block.digest != attempt.digest) {
     ledger_.report(Rule::kOneOutcome, attempt.t, id, "the block's bytes changed between attempts");
+  }
+
+  if (block.given_up != kNever)
+    ledger_.report(Rule::kOneOutcome, attempt.t, id, "sent after it was given up");
+  if (attempt.gives_up) {
+    if (attempt.end == End::kAcked || block.acked != kNever)
+      ledger_.report(Rule::kOneOutcome, attempt.t, id, "both acknowledged and given up");
+    block.given_up = attempt.t;
   }
 
   const Nanos by_own_clock = attempt.t + attempt.clock_offset;
@@ -57,6 +69,7 @@ void UplinkCheck::on_ack(const history::StoredAttempt& attempt, Block& block) {
     return ledger_.report(Rule::kOneOutcome, attempt.t, {attempt.user, attempt.seq}, "acknowledged twice");
   }
   block.acked = attempt.t;
+  block.acked_slot = attempt.slot;
   block.samples_sent = std::min(attempt.samples_sent, attempt.t);
   findings_.stages[static_cast<int>(Stage::kSending)].add(block.samples_sent + attempt.clock_offset -
                                                           slot_end(attempt.slot));
@@ -78,8 +91,17 @@ void UplinkCheck::on(const history::Hold& hold, NodeId node) {
   if (hold.digest != block->digest) {
     return ledger_.report(Rule::kTwoCopies, hold.t, id, "a server held other bytes than the device sent");
   }
-  block->held_until = std::max(block->held_until, run_.holds_until(node, hold.t));
-  if (run_.death_of(node, hold.t) + kTimeToNoticeADeath < block->acked) return;
+  const Nanos until = run_.holds_until(node, hold.t);
+  block->held_until = std::max(block->held_until, until);
+  bool may_be_returned = false;
+  for (const ReturnedSpool& spool : run_.facts.returned_spools) {
+    if (block->offered >= spool.given_up || hold.t < spool.back) continue;
+    may_be_returned = true;
+    block->has_returned |= spool.node == node;
+  }
+  if (!may_be_returned) block->held_before_return = std::max(block->held_before_return, until);
+  if (has_died_too_early(node, hold, *block)) return;
+  block->holders |= bit_of(node) & ~kUnproven;
   if (block->first_holder && run_.settings.apart(node, block->first_holder)) {
     block->second_hold = std::min(block->second_hold, std::max(block->first_hold, hold.t));
   }
@@ -87,6 +109,37 @@ void UplinkCheck::on(const history::Hold& hold, NodeId node) {
     block->first_hold = hold.t;
     block->first_holder = node;
   }
+}
+
+std::uint64_t UplinkCheck::bit_of(NodeId server) {
+  const auto index = std::ranges::find(servers_, server) - servers_.begin();
+  if (index == std::ssize(servers_)) servers_.push_back(server);
+  return index < 63 ? std::uint64_t{1} << index : kUnproven;
+}
+
+bool UplinkCheck::has_died_too_early(NodeId server, const history::Hold& hold, const Block& block) const {
+  // No block is held before it is sent, so the server's clock was behind by at least this.
+  const Nanos behind = run_.has_one_clock() ? 0 : std::max<Nanos>(block.offered - hold.t, 0);
+  return run_.death_of(server, hold.t) < block.acked - behind - kTimeToNoticeADeath;
+}
+
+// Each server's events come in its own order, so its bit says that it held the block before this.
+void UplinkCheck::on(const history::Acknowledge& sent, NodeId node) {
+  Block* block = ledger_.user({sent.user, sent.seq}).offered(sent.seq);
+  if (block == nullptr || block->acked == kNever || block->acked_slot != sent.slot) return;
+  if (!sent.heard_from || !run_.settings.apart(node, sent.heard_from)) {
+    block->acked_alone = true;
+    return;
+  }
+  const std::uint64_t own = bit_of(node);
+  block->known_holders |= ((block->holders & own) != 0 ? own : kUnproven) | bit_of(sent.heard_from);
+}
+
+// Times decide where all nodes have one clock, and where no sender of the ACK has left a record of it.
+bool UplinkCheck::had_two_copies(const Block& block) const {
+  if (block.acked_alone) return false;
+  const bool by_cause = block.known_holders != 0 && (block.known_holders & ~block.holders) == 0;
+  return block.second_hold <= block.acked || (by_cause && !run_.has_one_clock());
 }
 
 void UplinkCheck::on(const history::Ending& ending, NodeId node) {
@@ -105,25 +158,28 @@ void UplinkCheck::on(const history::Forgot& forgot, NodeId /*node*/) {
 }
 
 bool UplinkCheck::may_have_lost_a_hold(const Block& block) const {
-  const bool has_one = block.first_hold <= block.acked;
+  if (block.acked_alone) return false;
+  const Nanos acked_by = block.acked + run_.clock_doubt;
+  const bool has_one = block.first_hold <= acked_by;
   const auto holders = std::ranges::count_if(run_.facts.history_gaps, [&](const HistoryGap& gap) {
-    return gap.from <= block.acked && block.offered <= gap.to &&
-           block.acked <= gap.to + kTimeToNoticeADeath && !(has_one && gap.node == block.first_holder) &&
-           gap.node.kind() == NodeKind::kServer;
+    const Nanos to = gap.to + run_.clock_doubt;
+    return gap.from <= acked_by && block.offered <= to && block.acked <= to + kTimeToNoticeADeath &&
+           !(has_one && gap.node == block.first_holder) && gap.node.kind() == NodeKind::kServer;
   });
   return holders >= (has_one ? 1 : 2);
 }
 
 void UplinkCheck::finish_acked(BlockId id, const Block& block) {
-  if (block.second_hold > block.acked && may_have_lost_a_hold(block)) {
+  const bool had_two = had_two_copies(block);
+  if (!had_two && may_have_lost_a_hold(block)) {
     ++findings_.copies_unverified;
-  } else if (block.second_hold > block.acked) {
+  } else if (!had_two) {
     ledger_.report(Rule::kTwoCopies, block.acked, id, "acknowledged before two servers held it");
   } else {
     const auto add = [&](Stage stage, Nanos time) { findings_.stages[static_cast<int>(stage)].add(time); };
     // A block can be held since an earlier attempt whose ACK came too late.
-    const Nanos decoded = std::max(block.first_hold, block.samples_sent);
-    const Nanos copied = std::max(block.second_hold, decoded);
+    const Nanos decoded = std::clamp(block.first_hold, block.samples_sent, block.acked);
+    const Nanos copied = std::clamp(block.second_hold, decoded, block.acked);
     add(Stage::kDecoding, decoded - block.samples_sent);
     add(Stage::kCopying, copied - decoded);
     add(Stage::kReturning, block.acked - copied);

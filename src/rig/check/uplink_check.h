@@ -15,6 +15,7 @@ class UplinkCheck {
   void on(const history::Ending& ending, NodeId node);
   void on(const history::Forgot& forgot, NodeId node);
   void on(const history::Hold& hold, NodeId node);
+  void on(const history::Acknowledge& sent, NodeId node);
   void finish();
 
  private:
@@ -22,12 +23,16 @@ class UplinkCheck {
   using User = Ledger::User;
 
   void on_ack(const history::StoredAttempt& attempt, Block& block);
+  std::uint64_t bit_of(NodeId server);
+  bool has_died_too_early(NodeId server, const history::Hold& hold, const Block& block) const;
+  bool had_two_copies(const Block& block) const;
   bool may_have_lost_a_hold(const Block& block) const;
   void finish_acked(BlockId id, const Block& block);
 
   const RunContext& run_;
   Ledger& ledger_;
   Findings& findings_;
+  std::vector<NodeId> servers_;  ///< by bit
 };
 
 }  // namespace ranpool::rig

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "protocol/clock_check.h"
 #include "rig/network/network.h"
 
 namespace ranpool::rig {
@@ -37,6 +38,15 @@ ClockOffsets::ClockOffsets(std::span<const ProcessFacts> processes, Nanos fibre_
   }
   std::ranges::stable_sort(groups, std::greater{}, &Offsets::size);
   for (const Offsets& group : groups) join(group);
+  // That clock's host may have started far from the pool's time, by which the slots are numbered.
+  for (const ProcessFacts& process : processes) {
+    const auto own = offsets_.find({process.nodes.front(), process.life});
+    if (own == offsets_.end() || own->second.offset != 0 || own->second.doubt != 0) continue;
+    if (std::abs(process.correction.last) > protocol::ClockCheck::kNear) {
+      for (auto& [clock, found] : offsets_) found.offset -= process.correction.last;
+    }
+    break;
+  }
   keep_arrivals_after_sending(NodeKind::kServer, NodeKind::kSite, processes, delays);
   keep_arrivals_after_sending(NodeKind::kSite, NodeKind::kUpper, processes, delays);
 }

@@ -19,6 +19,9 @@ using OneLife = std::pair<NodeId, Life>;
 // Twice the interval at which a server syncs its history.
 constexpr double kMostUnsyncedWallTime = millis(40);
 
+// Nodes that work together hear each other many times within this.
+constexpr Nanos kSilence = millis(20);
+
 constexpr double kStoppingWallTime = millis(1000);
 
 // The newest copy for each life of each process, in the order of nodes and then lives.
@@ -111,6 +114,7 @@ class Gathering {
         clocks_(processes, std::ranges::min(scenario.settings.site_fibre.empty()
                                                 ? std::vector{scenario.settings.fibre_delay}
                                                 : scenario.settings.site_fibre)),
+        order_(scenario.settings),
         facts_(sum_up(scenario, processes)) {
     facts_.clocks = clocks_.all();
     for (const ProcessFacts& process : processes) {
@@ -121,19 +125,25 @@ class Gathering {
       }
       for (const live::Senders::Heard& heard : process.heard) {
         Nanos& last = last_heard_.try_emplace({heard.sender, heard.life}, kLongAgo).first->second;
-        last = std::max(last, heard.last_sent - offset_of(heard.sender, heard.life));
+        const Nanos sent = heard.last_sent - offset_of(heard.sender, heard.life);
+        last = std::max(last, sent);
+        if (process.written - (heard.last_sent + heard.least_delay) < kSilence) continue;
+        Nanos& silent = fell_silent_.try_emplace({heard.sender, heard.life}, sent).first->second;
+        silent = std::max(silent, sent);
       }
     }
     for (const ProcessFacts& process : processes) {
       const auto heard = last_heard_.find({process.nodes.front(), process.life});
-      if (heard != last_heard_.end()) heard->second -= process.correction.last;
+      if (heard == last_heard_.end()) continue;
+      heard->second -= process.correction.last;
+      if (fell_silent_.contains(heard->first)) fell_silent_.at(heard->first) -= process.correction.last;
     }
   }
 
   void add(const history::Stream& stream, const fs::path& run_dir) {
     const NodeId node = stream.node();
     const std::vector<RecordedLife> lives = join_pieces(
-        stream, [&](Life life) { return offset_of(node, life); }, run_dir);
+        stream, [&](Life life) { return offset_of(node, life); }, run_dir, &order_);
     if (node.kind() == NodeKind::kSwitch) return;
     for (std::size_t i = 0; i < lives.size(); ++i) {
       const Life life = lives[i].life;
@@ -149,7 +159,11 @@ class Gathering {
       const bool lost_state =
           restart != kNever && (lives[i + 1].without_state || rebooted_.contains({node, lives[i + 1].life}));
       // Those that heard it last may have forgotten that: they lost power too, or saw two more of its lives.
-      const Nanos latest = lost_state ? std::clamp(last_act + unsynced(), death, restart) : death;
+      Nanos latest = lost_state ? std::clamp(last_act + unsynced(), death, restart) : death;
+      // A slow disk can lag by any time, so only a node that went on listening can say when such a life
+      // ended.
+      if ((lost_state || restart == kNever) && !was_missed({node, life}, death)) latest = restart;
+      end_of_run_ = std::max(end_of_run_, death);
       if (lost_state || !stopped_.contains({node, life})) ends_.push_back({node, life, last_act, latest});
       const bool reboot = lost_state && node.kind() != NodeKind::kServer;
       if (death != kLongAgo && (restart != kNever || death < duration_)) {
@@ -161,7 +175,7 @@ class Gathering {
 
   RunFacts finish() {
     for (HistoryGap gap : ends_) {
-      gap.to = last_of_those_lost_with(gap);
+      gap.to = gap.to == kNever ? end_of_run_ : last_of_those_lost_with(gap);
       if (gap.to > gap.from) facts_.history_gaps.push_back(gap);
     }
     std::ranges::sort(facts_.faults, {}, &Fault::start);
@@ -171,6 +185,11 @@ class Gathering {
  private:
   Nanos offset_of(NodeId node, Life life) const {
     return clocks_.of(node, life).value_or(ClockOffset{}).offset;
+  }
+
+  bool was_missed(const OneLife& life, Nanos death) const {
+    const auto silent = fell_silent_.find(life);
+    return silent != fell_silent_.end() && silent->second + kSilence >= death;
   }
 
   Nanos unsynced() const { return static_cast<Nanos>(kMostUnsyncedWallTime / facts_.time_scale); }
@@ -190,12 +209,30 @@ class Gathering {
   Nanos duration_;
   std::vector<HistoryGap> ends_;  ///< of every life, most of them empty
   ClockOffsets clocks_;
+  ReportOrder order_;
   RunFacts facts_;
   std::map<OneLife, Nanos> started_;
   std::set<OneLife> rebooted_;  ///< lives that began without state
   std::set<OneLife> stopped_;   ///< lives that were asked to stop, and so wrote out their histories
   std::map<OneLife, Nanos> last_heard_;
+  std::map<OneLife, Nanos> fell_silent_;  ///< the same, by those that then heard nothing for a while
+  Nanos end_of_run_ = kLongAgo;
 };
+
+// Such as a spare. One that any node has heard must have its history.
+std::set<NodeId> never_started(const protocol::Settings& settings, std::span<const ProcessFacts> processes,
+                               std::span<const history::Stream> streams) {
+  std::set<NodeId> nodes;
+  for (int index = 0; index < settings.servers; ++index) nodes.insert(NodeId::server(index));
+  for (int index = 0; index < settings.sites; ++index) nodes.insert(NodeId::site(index));
+  for (int index = 0; index < settings.uppers; ++index) nodes.insert(NodeId::upper(index));
+  for (const history::Stream& stream : streams) nodes.erase(stream.node());
+  for (const ProcessFacts& process : processes) {
+    for (const NodeId node : process.nodes) nodes.erase(node);
+    for (const live::Senders::Heard& heard : process.heard) nodes.erase(heard.sender);
+  }
+  return nodes;
+}
 
 }  // namespace
 
@@ -218,6 +255,8 @@ RunFacts gather(std::span<const fs::path> folders, const std::vector<std::string
   }
   const std::vector<history::Stream> streams = history::find_streams(folders);
   for (const history::Stream& stream : streams) stream.require_whole();
+  for (const NodeId node : never_started(scenario.settings, processes, streams))
+    history::PieceWriter(run_dir, node).append({});
   Gathering gathering(scenario, std::move(processes));
   for (const history::Stream& stream : streams) gathering.add(stream, run_dir);
   RunFacts facts = gathering.finish();

@@ -29,7 +29,8 @@ void shift_times(Event& event, Nanos offset) {
 }  // namespace
 
 std::vector<RecordedLife> join_pieces(const history::Stream& stream,
-                                      const std::function<Nanos(Life)>& offset_of, const fs::path& run_dir) {
+                                      const std::function<Nanos(Life)>& offset_of, const fs::path& run_dir,
+                                      ReportOrder* order) {
   history::PieceWriter file(run_dir, stream.node());
   history::FileHeader& header = file.header;
   std::vector<std::uint8_t> unwritten;
@@ -56,6 +57,7 @@ std::vector<RecordedLife> join_pieces(const history::Stream& stream,
         offset = offset_of(event.life);
       }
       shift_times(event, offset);
+      if (order != nullptr) order->amend(stream.node(), event);
       std::array<std::uint8_t, history::kMaxRecordBytes> buffer{};
       const Bytes record = history::encode(event, buffer);
       unwritten.insert(unwritten.end(), record.begin(), record.end());

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "history/stream.h"
+#include "rig/gather/report_order.h"
 
 namespace ranpool::rig {
 
@@ -15,6 +16,6 @@ struct RecordedLife {
 /// Writes one node's pieces as RUN_DIR/history/NODE, with `offset_of(life)` taken off every time.
 std::vector<RecordedLife> join_pieces(const history::Stream& stream,
                                       const std::function<Nanos(Life)>& offset_of,
-                                      const std::filesystem::path& run_dir);
+                                      const std::filesystem::path& run_dir, ReportOrder* order = nullptr);
 
 }  // namespace ranpool::rig

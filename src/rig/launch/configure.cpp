@@ -84,6 +84,7 @@ std::vector<ops::ScrapeTarget> scrape_targets(const live::AddressBook& book,
 void configure(const Scenario& scenario, const std::filesystem::path& folder, const Hosts& hosts,
                int first_port, live::WallNanos epoch) {
   refuse_planted_bug(scenario);
+  refuse_map_events(scenario);
   const protocol::Settings settings = without_spares(scenario.settings, hosts);
   const Hosts named = checked_hosts(scenario, hosts);
   live::HostsByPort host_of;

@@ -70,6 +70,12 @@ void refuse_planted_bug(const Scenario& scenario) {
     throw InputError("planted_bug breaks the promises on purpose, and cannot be deployed: set it to none");
 }
 
+void refuse_map_events(const Scenario& scenario) {
+  if (std::ranges::any_of(scenario.events, is_of_the_map, &Event::action))
+    throw InputError(
+        "pool, cut_map and lag_map events can only be simulated: change a live map with `ranpool pool`");
+}
+
 bool events_touch_office(const Scenario& scenario) {
   const auto has_office_node = [](const std::vector<NodeId>& nodes) {
     return std::ranges::any_of(nodes, [](NodeId node) { return node.kind() != NodeKind::kSite; });

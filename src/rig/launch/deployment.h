@@ -22,6 +22,8 @@ bool refresh_deployment(const std::filesystem::path& folder, const Scenario& sce
 /// A planted bug is for `simulate`, `search` and `run`, whose nodes carry only the rig's own data. Throws
 /// InputError.
 void refuse_planted_bug(const Scenario& scenario);
+/// Throws InputError for the events that only the simulator plays.
+void refuse_map_events(const Scenario& scenario);
 
 /// Whether any event touches the links inside the office, so that they must cross the switch.
 bool events_touch_office(const Scenario& scenario);

@@ -47,6 +47,7 @@ void Reboots::finish(NodeId node) {
   if (!due) return;
   const State& state = due.mapped();
   memory_->control(node).lives_forgotten = memory_->ring(node).life() - state.life;
+  memory_->control(node).clock.forget();
   after_reboot(*scenario_, node, memory_->surviving(node));
   if (state.spool.empty()) return;
   fs::remove_all(spool_of(node));

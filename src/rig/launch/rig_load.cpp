@@ -1,5 +1,6 @@
 #include "rig/launch/rig_load.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace ranpool::rig {
@@ -13,7 +14,9 @@ void RigLoad::sample(live::WallNanos now) {
   const live::WallNanos since = std::exchange(sampled_at_, now);
   for (Thread& thread : threads_) {
     const live::WallNanos before = std::exchange(thread.sampled, thread.busy());
-    const double share = static_cast<double>(thread.sampled - before) / static_cast<double>(now - since);
+    // A stalled turn is counted when it ends, and may be longer than the window.
+    const double share =
+        std::min(static_cast<double>(thread.sampled - before) / static_cast<double>(now - since), 1.0);
     if (since == 0 || share <= share_) continue;
     share_ = share;
     busiest_ = thread.name;

@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "daemon/node_process.h"
 #include "daemon/preflight.h"
+#include "rig/application/application.h"
 #include "rig/assembly/assembly.h"
 #include "rig/check/facts_json.h"
 #include "rig/launch/deployment.h"
@@ -25,6 +26,11 @@ class RigRole final : public daemon::Role {
       : Role(node_options, scenario), scenario_(scenario) {}
 
   std::size_t surviving_bytes(NodeId node) const override { return rig::surviving_bytes(scenario_, node); }
+  std::size_t released_surviving_bytes(NodeId node) const override {
+    return node.kind() == NodeKind::kUpper
+               ? ReferenceApplication::released_surviving_bytes(scenario_, node.index())
+               : surviving_bytes(node);
+  }
   void after_reboot(NodeId node, MutableBytes surviving) const override {
     rig::after_reboot(scenario_, node, surviving);
   }

@@ -70,11 +70,15 @@ std::span<const Delivery> Router::route(const node::Envelope& envelope, std::siz
   }
   bytes += node::kLinkOverheadBytes;
 
-  std::optional<Nanos> through = cross_port(source->from_node, envelope.from, bytes, now);
+  // Where nothing copies it on the way, a site sends it to each of its servers.
+  const bool is_sent_to_each = envelope.from.kind() == NodeKind::kSite && envelope.is_for_two_servers();
+  const std::size_t sent = is_sent_to_each ? bytes * scenario_->settings.uplink_copies : bytes;
+
+  std::optional<Nanos> through = cross_port(source->from_node, envelope.from, sent, now);
   if (!through) return {};
   Nanos shared = now;
   if (fronthaul) {
-    const auto leaves = cross_shared(envelope.from.kind() == NodeKind::kSite, bytes, now);
+    const auto leaves = cross_shared(envelope.from.kind() == NodeKind::kSite, sent, now);
     if (!leaves) return {};
     shared = *leaves;
   }

@@ -15,6 +15,7 @@ using Json = Report::Json;
 constexpr double kMostLeftOut = 0.01;
 /// A thread that is busier than this queues its work.
 constexpr double kRigKeepsUpBelow = 0.9;
+constexpr double kMostBlank = 0.005;
 /// A quiet time shorter than this says too little about the usual demand.
 constexpr Nanos kShortestBaseline = millis(50);
 
@@ -89,6 +90,23 @@ Json refusal_figures(const RunFacts& facts, std::uint64_t refused) {
   auto unknown = static_cast<std::int64_t>(refused);
   for (const Json& count : causes) unknown -= count.get<std::int64_t>();
   causes["unknown"] = std::max<std::int64_t>(unknown, 0);
+  return causes;
+}
+
+/// Refusals are counted but not recorded by slot. They are taken from the slots that nothing else explains,
+/// and then from the causes that are the least sure.
+Json blank_figures(const RunFacts& facts, const Findings& findings) {
+  auto counts = findings.blank_slots;
+  const auto shed = static_cast<std::uint64_t>(facts.counter(node::Counter::downlink_shed) +
+                                               facts.counter(node::Counter::downlink_rejected));
+  std::uint64_t refused = 0;
+  for (std::size_t i = counts.size(); i-- > 0;) {
+    const std::uint64_t taken = std::min(counts[i], shed - refused);
+    counts[i] -= taken;
+    refused += taken;
+  }
+  Json causes = {{"refused", refused}};
+  for (std::size_t i = 0; i < counts.size(); ++i) causes[kBlankCauseNames[i]] = counts[i];
   return causes;
 }
 
@@ -227,6 +245,28 @@ Json violation_figures(const RunContext& run, const Violations& violations) {
   return {{"count", violations.count()}, {"first", first}};
 }
 
+Json sheet_figures(const config::Inventory& inventory) {
+  if (inventory.sites.empty()) return nullptr;
+  const config::SheetReading& reading = inventory.reading;
+  Json columns = Json::object();
+  for (const auto& [column, name, key] : config::kColumns) {
+    if (!reading.headings[column].empty()) columns[name] = reading.headings[column];
+  }
+  Json from_scenario = Json::array();
+  for (const config::Column column : reading.from_scenario()) from_scenario.push_back(facts_of(column).name);
+  return {{"file", reading.file},
+          {"columns", columns},
+          {"from_scenario", from_scenario},
+          {"ignored", reading.ignored},
+          {"reading", reading.text()}};
+}
+
+/// Long before a thread is full, its lateness can use up half of the blank slots that a run is allowed.
+bool is_rig_limited(const RunFacts& facts, const Json& downlink) {
+  return facts.busiest_rig_share >= kRigKeepsUpBelow ||
+         ratio(downlink["blank_for"]["rig"], downlink["slots_with_data"]) > kMostBlank / 2;
+}
+
 std::vector<std::string> why_not_held(const RunContext& run, const Report& report, const Json& uplink,
                                       const Json& downlink) {
   std::vector<std::string> reasons;
@@ -249,7 +289,7 @@ std::vector<std::string> why_not_held(const RunContext& run, const Report& repor
   };
   limit(uplink["refused_prb_share"], 0.001, "PRBs were refused");
   limit(ratio(uplink["slots_rig_late"], uplink["slots_admitted"]), 0.002, "admitted slots were rig-late");
-  limit(downlink["blank_share"], 0.005, "downlink slots were blank");
+  limit(downlink["blank_share"], kMostBlank, "downlink slots were blank");
   limit(uplink["first_try_bler"], 1.3 * run.scenario.traffic.target_bler, "first tries failed");
   return reasons;
 }
@@ -297,11 +337,13 @@ Report judge(const RunContext& run, const Findings& findings) {
   report.on_time = report.complete && is_on_time_but_for_the_rig(findings, all);
   promises["on_time"] = report.on_time;
   const bool excused = report.complete && !report.on_time && is_on_time_but_for_excuses(run, findings, all);
-  report.exit_status = !report.complete ? 3 : report.safe && (report.on_time || excused) ? 0 : 1;
+  const bool kept = report.safe && report.stuck_users == 0 && (report.on_time || excused);
+  report.exit_status = !report.complete ? 3 : kept ? 0 : 1;
 
   const Json uplink = uplink_figures(run, findings, all, in_time);
   const Json downlink = {{"slots_with_data", all[Sums::kDownlinkSlots]},
                          {"blank", all[Sums::kDownlinkBlank]},
+                         {"blank_for", blank_figures(run.facts, findings)},
                          {"blank_share", share(in_time, Sums::kDownlinkBlank, Sums::kDownlinkSlots)},
                          {"offered_load", load(run.settings, findings.submitted_prbs, run.scenario.duration)},
                          {"scenario_load", run.scenario.traffic.downlink_load},
@@ -334,13 +376,14 @@ Report judge(const RunContext& run, const Findings& findings) {
       {"seed", run.scenario.seed},
       {"duration_s", seconds(run.scenario.duration)},
       {"carriers", run.settings.real_carriers()},
+      {"cells", sheet_figures(run.scenario.inventory)},
       {"pool_cores", cores},
       {"carriers_per_core", ratio(run.settings.real_carriers(), cores)},
       {"payload_mbps_per_core", ratio(payload_mbps, cores)},
       {"pool_cpu_s", facts.pool_cpu_s},
       {"pool_busy_s", std::accumulate(facts.server_busy_s.begin(), facts.server_busy_s.end(), 0.0)},
       {"rig_cpu_s", facts.rig_cpu_s},
-      {"rig_limited", facts.busiest_rig_share >= kRigKeepsUpBelow},
+      {"rig_limited", is_rig_limited(facts, downlink)},
       {"rig_busiest", {{"thread", facts.busiest_rig_thread}, {"busy_share", facts.busiest_rig_share}}},
       {"held", report.held},
       {"not_held_because", reasons},

@@ -24,7 +24,7 @@ struct Report {  // NOLINT(bugprone-exception-escape): the JSON library allocate
   std::uint64_t lost_blocks = 0;  ///< acknowledged and not delivered, for whatever reason
   /// Users with a block that was never acknowledged, or that went and were never ended.
   std::uint64_t stuck_users = 0;
-  /// 0 if the promises held, 1 if one broke, 3 if the history is not complete.
+  /// 0 if the promises held, 1 if one broke or a user is stuck, 3 if the history is not complete.
   int exit_status = 0;
   Json json;    ///< report.json
   Json charts;  ///< the series that report.html draws

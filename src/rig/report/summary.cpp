@@ -70,6 +70,8 @@ void add_heading(Page& page, const Json& json) {
                         mode, count(json["carriers"]), count(json["pool_cores"]),
                         real(json["carriers_per_core"]), text(json["decoder"]),
                         json["phy_modelled"] ? " (modelled)" : "", real(json["duration_s"])));
+  if (const Json& cells = json["cells"]; !cells.is_null())
+    page.line(fmt::format("Cells: {}", text(cells["reading"])));
   page.line();
 }
 
@@ -106,6 +108,14 @@ void add_promises(Page& page, const Json& json, bool complete) {
   page.line();
 }
 
+void add_causes(Page& page, std::string_view label, const Json& counts) {
+  std::vector<std::string> causes;
+  for (const auto& cause : counts.items()) {
+    if (cause.value() > 0) causes.push_back(cause.key() + " " + count(cause.value()));
+  }
+  if (!causes.empty()) page.row(label, "{}", fmt::join(causes, ", "));
+}
+
 void add_figures(Page& page, const Json& json) {
   const Json& uplink = json["uplink"];
   page.row("Attempts", "{} acked, {} failed, {} refused, {} missed", count(uplink["acked"]),
@@ -113,11 +123,7 @@ void add_figures(Page& page, const Json& json) {
   page.row("Load", "{} of PRBs up, {} down", offered(uplink), offered(json["downlink"]));
   page.row("Retries", "{} of planned PRBs refused; {:.1f}% of first tries failed",
            percent(real(uplink["refused_prb_share"])), 100 * real(uplink["first_try_bler"]));
-  std::vector<std::string> limits;
-  for (const auto& cause : uplink["refused_for"].items()) {
-    if (cause.value() > 0) limits.push_back(cause.key() + " " + count(cause.value()));
-  }
-  if (!limits.empty()) page.row("Refused for", "{}", fmt::join(limits, ", "));
+  add_causes(page, "Refused for", uplink["refused_for"]);
   page.row("Payload", "{:.1f} Mbit/s up, {:.1f} down, {:.1f} a core", real(uplink["delivered_mbps"]),
            real(json["downlink"]["aired_mbps"]), real(json["payload_mbps_per_core"]));
   for (const auto& [label, field] :
@@ -126,11 +132,8 @@ void add_figures(Page& page, const Json& json) {
     page.row(label, "p50 {} us, p99 {}, p99.9 {}, max {}", count(times["p50"]), count(times["p99"]),
              count(times["p999"]), count(times["max"]));
   }
-  std::vector<std::string> causes;
-  for (const auto& cause : uplink["missed_slots_by_cause"].items()) {
-    if (cause.value() > 0) causes.push_back(cause.key() + " " + count(cause.value()));
-  }
-  if (!causes.empty()) page.row("Missed slots", "{}", fmt::join(causes, ", "));
+  add_causes(page, "Missed slots", uplink["missed_slots_by_cause"]);
+  add_causes(page, "Blank for", json["downlink"]["blank_for"]);
   const Json& link = json["fronthaul"];
   page.row("Fronthaul", "{:.2f} Gbit/s up, queue up to {:.0f} kB, {} packets dropped, {} late",
            real(link["uplink_gbps"]), real(link["peak_queue_kb"]), count(link["dropped"]),
@@ -138,8 +141,13 @@ void add_figures(Page& page, const Json& json) {
   page.row("CPU", "pool {:.2f} s, of which {:.2f} busy; rig {:.2f} s", real(json["pool_cpu_s"]),
            real(json["pool_busy_s"]), real(json["rig_cpu_s"]));
   if (json["rig_limited"]) {
-    page.row("Rig limited", "the thread of {} was {:.0f}% busy, so this run may understate the pool",
-             text(json["rig_busiest"]["thread"]), 100 * real(json["rig_busiest"]["busy_share"]));
+    // A run may end before any thread's load has been sampled.
+    const std::string thread = text(json["rig_busiest"]["thread"]);
+    const std::string busy = thread.empty() ? ""
+                                            : fmt::format("the thread of {} was {:.0f}% busy, and ", thread,
+                                                          100 * real(json["rig_busiest"]["busy_share"]));
+    page.row("Rig limited", "{}the rig left {} slots blank, so this run may understate the pool", busy,
+             count(json["downlink"]["blank_for"]["rig"]));
   }
 }
 

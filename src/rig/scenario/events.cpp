@@ -8,8 +8,8 @@ namespace {
 using Action = Event::Action;
 
 form::Choice actions() {
-  return {"surge",  "fade",  "kill",  "pause",  "partition", "impair",
-          "replay", "clock", "drain", "reboot", "full_disk"};
+  return {"surge", "fade",  "kill",   "pause",     "partition", "impair",  "replay",
+          "clock", "drain", "reboot", "full_disk", "pool",      "cut_map", "lag_map"};
 }
 
 /// The table of one event's keys, as scenario_keys is of the rest. `length` is `for_s`; negative leaves it
@@ -31,7 +31,7 @@ void event_keys(Event& e, Nanos& length, const protocol::Settings& settings, con
       key("db", e.db, Number{-100, 100});
       break;
     case Action::kClock:
-      key("offset_us", e.offset, Number{-60e6, 60e6, kMicros});
+      key("offset_us", e.offset, Number{-86400e6, 86400e6, kMicros});
       [[fallthrough]];
     case Action::kKill:
     case Action::kPause:
@@ -63,6 +63,18 @@ void event_keys(Event& e, Nanos& length, const protocol::Settings& settings, con
     case Action::kReplay:
       key("age_s", e.age, Number{1e-6, 60, kSeconds});
       break;
+    case Action::kPool:
+      key("change", e.change, Choice{"add", "drain", "remove", "spare"});
+      key("nodes", e.nodes, nodes);
+      key("force", e.force, Flag{});
+      return;
+    case Action::kCutMap:
+      key("nodes", e.nodes, nodes);
+      break;
+    case Action::kLagMap:
+      key("nodes", e.nodes, nodes);
+      key("age_s", e.age, Number{0, kLongestSeconds, kSeconds});
+      break;
   }
   if (length >= 0) key("for_s", length, Number{1e-9, kLongestSeconds, kSeconds});
 }
@@ -75,6 +87,9 @@ std::vector<std::string_view> needed_keys(Action action) {
     case Action::kFade:
       return {"db"};
     case Action::kPartition:
+    case Action::kPool:
+    case Action::kCutMap:
+    case Action::kLagMap:
       return {"nodes"};
     case Action::kImpair:
       return {"loss", "duplicate", "corrupt", "misroute", "jitter_us", "gbps"};
@@ -103,11 +118,26 @@ void check_keys(const EventValues& written, Event event, const protocol::Setting
   need_any(written, {"at_s"});
   need_any(written, needed_keys(event.action));
   if (event.action == Action::kClock) need_any(written, {"offset_us"});
+  if (event.action == Action::kPool) need_any(written, {"change"});
 }
 
 bool on_a_server(const Event& event) { return !event.node || event.node.kind() == NodeKind::kServer; }
 
+void check_map_event(const Event& event, const Values& values) {
+  for (const NodeId node : event.nodes) {
+    if (node.kind() == NodeKind::kSwitch)
+      values.at("nodes").fail("the switch has nothing to do with the pool map");
+    if (node.kind() == NodeKind::kUpper && event.action == Action::kPool)
+      values.at("nodes").fail("the pool map has only servers and sites");
+  }
+  if (event.force && event.change != Event::Change::kRemove)
+    values.at("force").fail("only `change: remove` can be forced");
+  if (event.change == Event::Change::kSpare && event.start != 0)
+    values.at("at_s").fail("a spare is out from the start, so this must be 0");
+}
+
 Nanos end_without_length(const Event& event, const Scenario& scenario) {
+  if (event.action == Action::kPool) return event.start;
   return ends_a_life(event.action) && on_a_server(event) ? kNever : std::max(event.start, scenario.duration);
 }
 
@@ -137,6 +167,7 @@ Event read_event(const EventValues& written, const Scenario& scenario) {
   if (event.action == Action::kDrain && !on_a_server(event)) {
     values.at("node").fail("only a server can be drained");
   }
+  if (is_of_the_map(event.action)) check_map_event(event, values);
   for (const NodeId node : event.from) {
     if (std::ranges::find(event.nodes, node) == event.nodes.end()) continue;
     values.at("from").fail(fmt::format("{} is on both sides of the partition", node.name()));

@@ -12,12 +12,14 @@ void scenario_keys(S& s, const Key& key) {
   key("seed", s.seed, Seed{});
   key("time_scale", s.time_scale, Or<Number>{"auto", {0.1, 10'000}});
   config::pool_keys(s, key);
+  key("cells_read", s.inventory, config::form::CellsReading{});
   key("channel.model", s.propagation.model, Choice{"flat", "tdla30", "tdlb100", "tdlc300"});
   key("channel.doppler_hz", s.propagation.doppler_hz, Number{0, 600});
   key("channel.offset_hz", s.propagation.offset_hz, Number{-800, 800});
   key("channel.delay_ns", s.propagation.delay_ns, Number{-2000, 2000});
   key("radio.samples", s.time_samples, Choice{"frequency", "time"});
   key("harq.processes", s.harq_processes, Whole{1, 32});
+  key("harq.max_transmissions", s.harq_max_transmissions, Or<Whole>{"unlimited", {1, 255}});
   key("pool.placement", s.placement, Choice{"load", "even"});
   key("disk.delay_ms", s.disk.delay, Number{0, 10'000, 1000 * kMicros});
   key("disk.errors", s.disk.errors, kShare);
@@ -42,10 +44,27 @@ void scenario_keys(S& s, const Key& key) {
   key("simulation.stalls_per_s", s.simulation.stalls_per_s, Number{0, 1000});
   key("simulation.stall_us", s.simulation.stall, Number{10, 100'000, kMicros});
   key("planted_bug", s.settings.planted_bug,
-      Choice{"none", "ack_before_copy", "trust_dead_life", "no_repair", "deliver_past_mark",
-             "skip_block_check", "skip_gaps", "marks_once", "wrapped_slot", "admit_everything",
-             "no_room_at_the_mark", "leave_at_once", "end_at_once", "trust_old_leave", "no_third_copy",
-             "confirm_unsynced", "reuse_numbers"});
+      Choice{"none",
+             "ack_before_copy",
+             "trust_dead_life",
+             "no_repair",
+             "deliver_past_mark",
+             "skip_block_check",
+             "skip_gaps",
+             "marks_once",
+             "wrapped_slot",
+             "admit_everything",
+             "no_room_at_the_mark",
+             "leave_at_once",
+             "end_at_once",
+             "trust_old_leave",
+             "no_third_copy",
+             "ignore_site_boot",
+             "confirm_unsynced",
+             "reuse_numbers",
+             "trust_stale_map",
+             "trust_old_report",
+             "end_added_site"});
 }
 
 }  // namespace ranpool::rig

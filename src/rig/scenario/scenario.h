@@ -50,8 +50,13 @@ struct Event {
     kClock,
     kDrain,
     kReboot,
-    kFullDisk
+    kFullDisk,
+    kPool,
+    kCutMap,
+    kLagMap
   };
+  /// What an operator does to the pool map. A spare has been out from the start.
+  enum class Change : std::uint8_t { kAdd, kDrain, kRemove, kSpare };
   /// What a rebooted host finds in its state folder.
   enum class State : std::uint8_t { kEmpty, kOld };
   enum class Links : std::uint8_t { kFronthaul, kPool, kAll };
@@ -69,7 +74,7 @@ struct Event {
   NodeId node;  ///< kill, reboot, pause, clock, drain, full_disk; nobody means the busiest server
   Nanos offset = 0;
 
-  std::vector<NodeId> nodes;  ///< partition
+  std::vector<NodeId> nodes;  ///< partition, pool, cut_map, lag_map
   std::vector<NodeId> from;   ///< empty means all others
   bool one_way = false;
 
@@ -81,12 +86,19 @@ struct Event {
   Nanos jitter = 0;
   std::optional<double> gbps;
 
+  Change change = Change::kAdd;  ///< pool
+  bool force = false;
+
   State state = State::kEmpty;  ///< reboot
-  Nanos age = 0;                ///< replay, and a reboot with old state
+  Nanos age = 0;                ///< replay, lag_map, and a reboot with old state
 
   bool active_at(Nanos time) const { return start <= time && time < end; }
 };
 
+constexpr bool is_of_the_map(Event::Action action) {
+  return action == Event::Action::kPool || action == Event::Action::kCutMap ||
+         action == Event::Action::kLagMap;
+}
 constexpr bool ends_a_life(Event::Action action) {
   return action == Event::Action::kKill || action == Event::Action::kReboot;
 }
@@ -125,6 +137,9 @@ struct Scenario : config::Deployment {
   bool time_samples = false;
   Propagation propagation;
   int harq_processes = 16;
+  /// After this many failed attempts the rig's MAC gives a block up, as real ones do; 0 is never. It is off
+  /// so that every offered block must arrive. Turn it on to test gaps. See journal/giving-up.md.
+  int harq_max_transmissions = 0;
   std::size_t switch_buffer_bytes = std::size_t{1024} * 1024;
   DiskFaults disk;
   Traffic traffic;

@@ -11,9 +11,13 @@ Scenario draw_small_network(std::uint64_t seed, Dice& dice);
 
 /// Events of every kind, with server crashes one at a time. May lengthen the scenario to fit them.
 void draw_faults(Scenario& scenario, Dice& dice);
+/// A few of those that end no server's life, on top of any other events.
+void draw_noise(Scenario& scenario, Dice& dice);
 /// Reboots, crashes together, power cuts, full disks and large steps of clocks, on top of any other events.
-/// Ends with traffic at every site, a while after the last of them.
+/// Ends with a probe.
 void draw_disasters(Scenario& scenario, Dice& dice);
+/// Traffic at every site, a while after the last event.
+void end_with_probe(Scenario& scenario);
 
 /// Often no spool, since one can hide the loss of a block's last copy; otherwise often a bad disk.
 void draw_spool(Scenario& scenario, Dice& dice);
@@ -22,5 +26,9 @@ void draw_power_cut(Scenario& scenario, Dice& dice);
 
 /// A network from the whole documented range with surges, and often the death of a server or rack in one.
 Scenario draw_surges(std::uint64_t seed, Dice& dice);
+
+/// A small network whose map changes while followers are cut off or lag, or whose nodes reboot with wrong
+/// clocks into replays. Ends with a probe.
+Scenario draw_stale(std::uint64_t seed, Dice& dice);
 
 }  // namespace ranpool::rig::search

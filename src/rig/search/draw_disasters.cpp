@@ -23,12 +23,7 @@ class DisasterDraw {
     }
     if (dice_.chance(0.3)) stop_upper_first();
     if (dice_.chance(0.25)) fill_disks();
-    // A place is empty for a while between two users, so a few that hardly stay may have nothing to send.
-    if (Nanos& stay = scenario_.traffic.user_stay; stay > 0 && settings_.users_per_site() < 8)
-      stay = std::max(stay, kProbe / 2);
-    const Nanos probe = calm_from(scenario_) + kRecovery;
-    events_.push_back(make_surge(scenario_, 0.5, probe, kProbe));
-    scenario_.duration = probe + kProbe;
+    end_with_probe(scenario_);
     bring_back_the_dead();
     std::ranges::stable_sort(events_, {}, &Event::start);
   }
@@ -163,6 +158,15 @@ class DisasterDraw {
 };
 
 }  // namespace
+
+void end_with_probe(Scenario& scenario) {
+  // A place is empty for a while between two users, so a few that hardly stay may have nothing to send.
+  if (Nanos& stay = scenario.traffic.user_stay; stay > 0 && scenario.settings.users_per_site() < 8)
+    stay = std::max(stay, kProbe / 2);
+  const Nanos probe = calm_from(scenario) + kRecovery;
+  scenario.events.push_back(make_surge(scenario, 0.5, probe, kProbe));
+  scenario.duration = probe + kProbe;
+}
 
 void draw_disasters(Scenario& scenario, Dice& dice) { DisasterDraw(scenario, dice).draw(); }
 

@@ -40,6 +40,15 @@ class FaultDraw {
     std::ranges::stable_sort(events_, {}, &Event::start);
   }
 
+  void draw_noise() {
+    longest_ = scenario_.duration / 2;
+    for (int left = dice_.pick({1, 2, 4, 8}); left > 0; --left) {
+      events_.push_back(draw_fault(
+          dice_.pick({Action::kSurge, Action::kFade, Action::kKill, Action::kPause, Action::kPartition,
+                      Action::kImpair, Action::kImpair, Action::kReplay, Action::kClock})));
+    }
+  }
+
  private:
   NodeId server() { return NodeId::server(dice_.below(settings_.servers)); }
   NodeId server_or_busiest() { return dice_.chance(0.4) ? NodeId{} : server(); }
@@ -87,9 +96,7 @@ class FaultDraw {
       case Action::kReplay:
         fault.age = std::min(dice_.span(micros(50), millis(40)), fault.end);
         break;
-      case Action::kClock:
-      case Action::kDrain:
-      case Action::kFullDisk:
+      default:
         fault.node = any_node();
         fault.offset = dice_.span(micros(10), std::max(millis(10), scenario_.duration / 8));
         if (dice_.chance(0.5)) fault.offset = -fault.offset;
@@ -228,5 +235,6 @@ class FaultDraw {
 }  // namespace
 
 void draw_faults(Scenario& scenario, Dice& dice) { FaultDraw(scenario, dice).draw(); }
+void draw_noise(Scenario& scenario, Dice& dice) { FaultDraw(scenario, dice).draw_noise(); }
 
 }  // namespace ranpool::rig::search

@@ -24,6 +24,9 @@ bool hinders_repair(const Event& event) {
       return is_server(event.node) || event.node.kind() == NodeKind::kSite;
     case Action::kPartition:
       return any_server(event.nodes) && (event.from.empty() || any_server(event.from));
+    case Action::kCutMap:  // a server that has been added may be the only other
+    case Action::kLagMap:
+      return true;
     case Action::kImpair:
       return event.links != Event::Links::kFronthaul;
     default:

@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "protocol/clock_check.h"
+#include "rig/search/harm.h"
 #include "rig/search/timeline.h"
 #include "rig/sim/simulator.h"
 
@@ -15,26 +17,6 @@ using Action = Event::Action;
 using Json = Report::Json;
 using Kind = Failure::Kind;
 using node::Counter;
-
-/// Whether a server may have died before the pool could repair another's death.
-bool crashes_overlap(const Scenario& scenario) {
-  const std::vector<Event>& events = scenario.events;
-  const auto absent = std::ranges::count_if(
-      events, [](const Event& event) { return event.end == kNever || event.action == Action::kDrain; });
-  const bool needs_the_victim = failure_domains(scenario.settings) - absent <= 2;
-  for (const Event& first : events) {
-    if (!is_server_crash(first)) continue;
-    const Nanos repaired =
-        repaired_after(events, needs_the_victim && first.end != kNever ? first.end : first.start) +
-        extra_repair_time(scenario);
-    const auto too_soon = [&](const Event& second) {
-      return &second != &first && is_server_crash(second) && first.start <= second.start &&
-             second.start < repaired;
-    };
-    if (std::ranges::any_of(events, too_soon)) return true;
-  }
-  return false;
-}
 
 /// Promise 5 covers load, fading and the death of one failure domain. In runs this short one late slot breaks
 /// it, so a death counts only in a pool that is made to bear it, and that has a surge to judge.
@@ -80,9 +62,17 @@ std::string play_probe(sim::Simulator& simulator) {
     }
     return all;
   };
-  const auto before = counts(probe->start);
-  const auto after = counts(probe->end);
+  // Traffic goes by the pool's time, which is behind for a while if it was taken from hosts that were.
+  simulator.run_until(probe->start);
+  Nanos behind = kNever;
+  for (const int site : probe->sites)
+    behind = std::min(behind, -simulator.counter(NodeId::site(site), Counter::clock_correction_ns));
+  behind = std::clamp<Nanos>(behind, 0, protocol::ClockCheck::kPatience);
+  const auto before = counts(probe->start + behind);
+  const auto after = counts(probe->end + behind);
+  const membership::Roster roster = simulator.map_history().back().second;
   for (std::size_t i = 0; i < before.size(); ++i) {
+    if (roster.state(NodeId::site(probe->sites[i])) != membership::State::kIn) continue;
     if (after[i].first == before[i].first) return "left a site without uplink";
     if (after[i].second == before[i].second) return "left a site without downlink";
   }
@@ -92,9 +82,9 @@ std::string play_probe(sim::Simulator& simulator) {
 std::string first_of(const Json& violations) { return violations.at("first").at(0).at("what"); }
 
 /// Empty if nothing broke but what no pool could help, and what comes of a user that is stuck.
-std::string breach(const Scenario& scenario, const Json& json) {
+std::string breach(const Played& played, const RunFacts& facts, const Json& json) {
   const std::uint64_t beyond_help =
-      crashes_overlap(scenario) ? json.at("loss").at("named_with_every_copy_gone").get<std::uint64_t>() : 0;
+      crashes_overlap(played) ? json.at("loss").at("named_with_every_copy_gone").get<std::uint64_t>() : 0;
   const std::uint64_t waiting = json.at("stuck_users").at("acked_blocks_waiting");
   std::vector<std::string> broken;
   for (const auto& [name, violations] : json.at("violations").items()) {
@@ -102,8 +92,14 @@ std::string breach(const Scenario& scenario, const Json& json) {
     broken.push_back(fmt::format("{} ({})", name, first_of(violations)));
   }
   if (!broken.empty()) return fmt::format("broke {}", fmt::join(broken, " and "));
-  // The checker takes the upper node's word that a site was removed, and no schedule removes one.
-  return json.at("users").at("given_up") > 0 ? "gave up a site that had not gone" : "";
+  // The checker takes the upper node's word that a site was removed.
+  if (json.at("users").at("given_up") > 0 && !has_removed_a_site(played))
+    return "gave up a site that had not gone";
+  if (facts.counter(Counter::false_proofs) > 0) return "raised the alarm of a false proof";
+  const bool alarmed = facts.counter(Counter::users_cut_short) + facts.counter(Counter::lost_blocks) > 0;
+  return alarmed && is_sure_of_its_copies(played)
+             ? "named a false gap, with one failure domain harmed at most"
+             : "";
 }
 
 std::string lateness(const Scenario& scenario, const Report& report, Coverage& coverage) {
@@ -133,14 +129,18 @@ void add(Coverage& coverage, const RunFacts& facts, const Json& json) {
 std::optional<Failure> play(const Scenario& scenario, Coverage& coverage) {
   sim::Simulator simulator(scenario);
   const std::string unserved = play_probe(simulator);
-  const RunFacts facts = simulator.finish();
+  RunFacts facts = simulator.finish();
+  const sim::MapHistory maps = simulator.map_history();
+  const Played played{scenario, facts.faults, maps, facts.counter(Counter::users_set_aside) > 0};
+  facts.returned_spools = returned_spools(played);
   const Report report = check_run(simulator.scenario(), facts, simulator.streams(), 1);
   add(coverage, facts, report.json);
   const auto failure = [&](Kind kind, const std::string& headline) {
     return Failure{kind, headline, report.summary(), scenario};
   };
 
-  if (const std::string broke = breach(scenario, report.json); !broke.empty())
+  coverage.map_changes += maps.size() - 1;
+  if (const std::string broke = breach(played, facts, report.json); !broke.empty())
     return failure(Kind::kUnsafe, broke);
   if (report.stuck_users > 0)
     return failure(Kind::kStuck,
@@ -156,9 +156,10 @@ std::optional<Failure> play(const Scenario& scenario, Coverage& coverage) {
 
 void Coverage::merge(const Coverage& other) {
   using C = Coverage;
-  for (const auto field : {&C::schedules, &C::events, &C::server_crashes, &C::reboots, &C::power_cuts,
-                           &C::drains, &C::surges_judged, &C::blocks_delivered, &C::blocks_hedged,
-                           &C::blocks_restored, &C::blocks_in_doubt, &C::blocks_named_lost}) {
+  for (const auto field :
+       {&C::schedules, &C::events, &C::server_crashes, &C::reboots, &C::power_cuts, &C::drains,
+        &C::map_changes, &C::surges_judged, &C::blocks_delivered, &C::blocks_hedged, &C::blocks_restored,
+        &C::blocks_in_doubt, &C::blocks_named_lost}) {
     this->*field += other.*field;
   }
 }

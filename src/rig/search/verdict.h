@@ -11,7 +11,7 @@ namespace ranpool::rig::search {
 
 struct Failure {
   enum class Kind : std::uint8_t {
-    kUnsafe,  ///< one of promises 1 to 4 broke
+    kUnsafe,  ///< one of promises 1 to 4 broke, or the application was told of a loss that cannot have been
     kStuck,   ///< long after the last fault, blocks are left over or a site is not served
     kLate,    ///< promise 5 broke, in the run or in a surge, with nothing to blame that it does not cover
     kError,   ///< a node or the simulator threw
@@ -32,6 +32,7 @@ struct Coverage {
   std::uint64_t reboots = 0;
   std::uint64_t power_cuts = 0;
   std::uint64_t drains = 0;  ///< that ran to their end
+  std::uint64_t map_changes = 0;
   std::uint64_t surges_judged = 0;
   std::uint64_t blocks_delivered = 0;
   std::uint64_t blocks_hedged = 0;

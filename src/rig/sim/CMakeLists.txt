@@ -1,1 +1,1 @@
-ranpool_library(sim ranpool::assembly ranpool::capture ranpool::live ranpool::network ranpool::phy ranpool::report ranpool::scenario)
+ranpool_library(sim ranpool::assembly ranpool::capture ranpool::live ranpool::membership ranpool::network ranpool::phy ranpool::report ranpool::scenario)

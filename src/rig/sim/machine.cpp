@@ -26,15 +26,19 @@ Machine::Machine(const World& world, NodeId id)
       pages_(surviving_bytes(world.scenario, id) + 1, false),  // a server has none, and no mapping is empty
       surviving_(pages_.bytes().first(pages_.bytes().size() - 1)),
       disk_([this] { return now(); }, disk_faults(world.scenario, id),
-            mix(mix(world.scenario.seed, kDiskSeed), id.raw())) {}
+            mix(mix(world.scenario.seed, kDiskSeed), id.raw())) {
+  air_clock_.set(0, 0);
+}
 
 void Machine::start_at(Nanos time) { expect(time, kFirstStart); }
 
 void Machine::start() {
   node_.reset();
+  world_.map.start(counters_);
   recorder_.begin_life(++starts_);
   ++life_;
   boot_ = boot_from(mix(mix(world_.scenario.seed, id_.raw()), starts_));
+  senders_.emplace();
   alive_ = true;
   clock_ = timer_ = kLongAgo;
   begin_turn();
@@ -54,7 +58,9 @@ void Machine::kill() {
 
 void Machine::reboot(const StateFolder& found) {
   node_.reset();
+  world_.map.reboot();
   life_ = found.life;
+  air_clock_.forget();
   if (found.spool) disk_.put_back(*found.spool);
   after_reboot(world_.scenario, id_, surviving_);
 }
@@ -69,11 +75,6 @@ void Machine::resume() {
   paused_ = false;
   arm_timer();
   wake();
-}
-
-void Machine::shift_clock(Nanos by) {
-  offset_ += by;
-  if (running()) arm_timer();
 }
 
 void Machine::receive(Arrival arrival) {
@@ -99,7 +100,7 @@ void Machine::happen(Happening& happening) {
 }
 
 void Machine::arm_timer() {
-  const Nanos at = std::max(timer_ - offset_, now() + kLeastTurnGap);
+  const Nanos at = std::max(timer_ - clock_offset(), now() + kLeastTurnGap);
   if (timer_ >= kNever || at >= alarm_) return;
   alarm_ = at;
   expect(at, kAlarm);
@@ -115,6 +116,10 @@ void Machine::hand_in(const Arrival& arrival, node::Node& node) {
   counters_.add(Counter::datagrams_in);
   const Packet& packet = *arrival.packet;
   if (!arrival.authentic || !packet.envelope.is_for(id_)) return counters_.add(Counter::rejected_datagrams);
+  // The filter would hide a gate that cannot tell old slots from new.
+  if (world_.scenario.settings.planted_bug != protocol::PlantedBug::kWrappedSlot &&
+      !senders_->admit({packet.envelope, packet.messages, arrival.at}))
+    return counters_.add(Counter::replayed_datagrams);
   node.on_datagram({packet.envelope, packet.messages, clock_ - (now() - arrival.at)}, clock_);
 }
 

@@ -5,9 +5,11 @@
 #include <memory>
 
 #include "history/buffer_recorder.h"
+#include "live/senders.h"
 #include "live/system.h"
 #include "node/node.h"
 #include "rig/sim/lane.h"
+#include "rig/sim/map_client.h"
 #include "rig/sim/modelled_disk.h"
 
 namespace ranpool::rig::sim {
@@ -17,7 +19,7 @@ struct World {
   const Scenario& scenario;
   const std::filesystem::path& run_dir;  ///< empty keeps the histories in memory
   Lane& lane;
-  std::map<NodeId, node::Duty>& duties;
+  MapClient& map;
 };
 
 /// One node through all of its lives, with its clock, socket, history and surviving state. A subclass
@@ -36,7 +38,8 @@ class Machine : public Actor, public Process, protected node::Host {
   void kill() override;
   void pause() override;
   void resume() override;
-  void shift_clock(Nanos by);
+  /// Steps its host's clock.
+  void shift_clock(Nanos by) { host_offset_ += by; }
   StateFolder state_folder() const { return {life_, disk_.snapshot()}; }
   /// For a dead machine: its host comes back with this.
   void reboot(const StateFolder& found);
@@ -67,14 +70,14 @@ class Machine : public Actor, public Process, protected node::Host {
   /// Events that the node records from here on are dated this much later in the turn.
   void date_events(Nanos elapsed) { recorder_.set_clock_offset(clock_ - now() - elapsed); }
   bool running() const { return alive_ && !paused_; }
-  bool timer_due() const { return now() + offset_ >= timer_; }
+  bool timer_due() const { return air_clock_.at(now()) >= timer_; }
   Nanos now() const { return world_.lane.now(); }
   /// What the node's clock shows.
-  Nanos clock() const { return std::max(clock_, now() + offset_); }
+  Nanos clock() const { return std::max(clock_, air_clock_.at(now())); }
   const World& world() const { return world_; }
   NodeId id() const { return id_; }
   node::Node& node() { return *node_; }
-  Nanos clock_offset() const { return offset_; }
+  Nanos clock_offset() const { return air_clock_.at(0); }
   Socket& socket() { return socket_; }
   std::vector<PacketRef>& outbox() { return outbox_; }
   /// For a subclass's destructor: the node may use its host as it goes.
@@ -86,10 +89,12 @@ class Machine : public Actor, public Process, protected node::Host {
   Life life() const final { return life_; }
   void raise_life(Life to) final { life_ = to; }
   Boot boot() const final { return boot_; }
-  void step_clock(Nanos by) final { offset_ += by; }
+  void step_clock(Nanos by) final { air_clock_.step(by); }
+  Nanos host_clock_lead() const final { return host_offset_ - clock_offset(); }
   bool prefault() const final { return false; }
   history::Recorder& history() final { return recorder_; }
-  node::Duty& duty(NodeId node) final { return world_.duties.at(node); }
+  node::Duty& duty(NodeId node) final { return world_.map.duty(node); }
+  node::KnownMap& known_map() final { return world_.map.known_map(); }
   node::Disk* disk() final { return &disk_; }
   void happen(Happening& happening) final;
   void receive(Arrival arrival);
@@ -105,6 +110,7 @@ class Machine : public Actor, public Process, protected node::Host {
   Socket socket_;
   std::uint64_t socket_drops_ = 0;
   std::vector<PacketRef> outbox_;
+  std::optional<live::Senders> senders_;
 
   Life life_ = 0;    ///< as the node has it, from its state folder
   Life starts_ = 0;  ///< as the history has it, which is the rig's and outlives reboots
@@ -113,7 +119,8 @@ class Machine : public Actor, public Process, protected node::Host {
   bool paused_ = false;
   std::uint32_t epoch_ = 0;  ///< of the happenings that still count
 
-  Nanos offset_ = 0;
+  Nanos host_offset_ = 0;
+  node::AirClock air_clock_;
   Nanos clock_ = kLongAgo;  ///< the node's time in its latest turn
   Nanos timer_ = kNever;    ///< by the node's clock
   Nanos alarm_ = kNever;    ///< the earliest timer happening on the agenda

@@ -202,8 +202,9 @@ bool ServerMachine::send_next(Core& core) {
   part.sends.clear();
   part.hops.clear();
   part.sent = 0;
-  scheduler_->end_round(index_of(core), part.index, now(), std::min(part.timer, kNever / 2) - clock_offset(),
-                        part.has_backlog);
+  // As in the live runtime, a queue is read once a slot even while the node's clock stands still.
+  const Nanos wake = std::min(part.timer - clock_offset(), now() + kSlotTime);
+  scheduler_->end_round(index_of(core), part.index, now(), wake, part.has_backlog);
   poll_if_needed(part, part.started);
   return false;
 }

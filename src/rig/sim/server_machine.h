@@ -47,10 +47,12 @@ class ServerMachine final : public Machine {
     Nanos overhead_time() const override { return overhead; }
     Nanos unread_time() const override;
     void step_clock(Nanos by) override { whole.step_clock(by); }
+    Nanos host_clock_lead() const override { return whole.host_clock_lead(); }
     bool prefault() const override { return false; }
     history::Recorder& history() override { return whole.history(); }
     node::Counters& counters() override { return own_counters.own(); }
     node::Duty& duty(NodeId node) override { return whole.duty(node); }
+    node::KnownMap& known_map() override { return whole.known_map(); }
     node::Disk* disk() override { return whole.disk(); }
 
     ServerMachine& machine;

@@ -17,6 +17,8 @@ constexpr double kMostRealCarrierSeconds = 50;
 constexpr int kMostRealCarriers = 48;
 // The last slots' verdicts and downlink are still on their way when the traffic ends.
 constexpr Nanos kSettle = millis(5);
+// Nothing shows that a removed site's users have yet to be ended.
+constexpr Nanos kSettleRemoval = millis(150);
 constexpr Nanos kDrainPoll = millis(1);
 
 Scenario prepared(Scenario scenario) {
@@ -40,10 +42,7 @@ void check_simulable(const Scenario& scenario) {
     throw InputError("radio.samples: time needs simulation.phy: real or auto, since a model has no waveform");
 }
 
-// One that was behind is ahead by no more than it had corrected.
-Nanos standstill_after(Nanos offset) {
-  return offset > 0 ? offset : std::min(-offset, protocol::ClockCheck::kMostCorrection);
-}
+Nanos standstill_after(Nanos offset) { return std::min(std::abs(offset), protocol::ClockCheck::kNear); }
 
 bool models_phy(const Scenario& scenario) {
   if (scenario.simulation.phy != Simulation::PhyMode::kAuto)
@@ -58,6 +57,10 @@ Simulator::Simulator(Scenario scenario, std::filesystem::path run_dir, int threa
       run_dir_(std::move(run_dir)),
       agenda_(-kWarmUp),
       fabric_(scenario_, agenda_, [this](NodeId to) -> Actor& { return machine(to); }),
+      map_(scenario_,
+           {[this] { return now(); }, [this](Nanos time, auto action) { at(time, std::move(action)); },
+            [this](NodeId node) { return states_[node].alive && states_[node].pauses == 0; },
+            [this](NodeId node, Event::Change change, bool forced) { on_map_change(node, change, forced); }}),
       crew_(agenda_, fabric_, threads, shortest_delay(scenario_.settings)),
       random_(mix(scenario_.seed, kFaultSeed)),
       quiet_from_(scenario_.duration + scenario_.settings.deadline) {
@@ -65,14 +68,17 @@ Simulator::Simulator(Scenario scenario, std::filesystem::path run_dir, int threa
   for (int lane = 0; lane < crew_.lanes(); ++lane) phys_.push_back(phy::make_phy(settings.phy));
   const auto add = [this](NodeId node) {
     // Dealt in turn, from the last lane: the first is the caller's, which also has the agenda.
-    const int lane = crew_.lanes() - 1 - static_cast<int>(duties_.size()) % crew_.lanes();
-    duties_.try_emplace(node);
-    const World world{scenario_, run_dir_, crew_.lane(lane), duties_};
+    const int lane = crew_.lanes() - 1 - static_cast<int>(states_.size()) % crew_.lanes();
+    const World world{scenario_, run_dir_, crew_.lane(lane), map_.add_client(node, crew_.lane(lane))};
     auto& of_kind = machines_[static_cast<std::size_t>(node.kind())];
     if (node.kind() == NodeKind::kServer) {
       of_kind.push_back(std::make_unique<ServerMachine>(world, node, *phys_[lane]));
     } else {
       of_kind.push_back(std::make_unique<RigMachine>(world, node));
+    }
+    if (map_.is_out(node)) {
+      states_[node].waits_for_add = true;
+      return;
     }
     // Real processes do not start in step, and their timers would stay in step if these did.
     of_kind.back()->start_at(now() + static_cast<Nanos>(random_() % kSlotTime));
@@ -89,6 +95,7 @@ Simulator::Simulator(Scenario scenario, std::filesystem::path run_dir, int threa
     at(event.start, [this, &event] { begin(event); });
     if (event.end != kNever) quiet_from_ = std::max(quiet_from_, event.end);
   }
+  map_.start();
   at(0, [this] { note_busy_time(); });
 }
 
@@ -111,9 +118,14 @@ Process& Simulator::process(NodeId node) {
 
 void Simulator::start(NodeId node) {
   State& state = states_[node];
+  state.waits_for_add = map_.is_out(node);
+  if (Fault* death = last_fault(node, ends_a_life); death != nullptr && death->life == state.life)
+    death->end = state.waits_for_add ? kNever : now();
+  if (state.waits_for_add) return;
   if (state.after_reboot) machine(node).reboot(*state.after_reboot);
   state = {.life = state.life + 1, .alive = true};
   process(node).start();
+  if (ordered_out_.contains(node)) duty(node).set_leaving(true);
 }
 
 NodeId Simulator::busiest() {
@@ -144,7 +156,22 @@ void Simulator::begin(const Event& event) {
     shift_clock(node, event.offset, event.end);
   } else if (event.action == Event::Action::kDrain) {
     drain(node, event.end);
+  } else if (event.action == Event::Action::kPool) {
+    map_.play(event);
   }
+}
+
+void Simulator::on_map_change(NodeId node, Event::Change change, bool forced) {
+  quiet_from_ = std::max(quiet_from_, now());
+  // The operator makes sure of it.
+  if (forced) kill(node, now());
+  Fault* drain = last_fault(node, [](Event::Action action) { return action == Event::Action::kDrain; });
+  const bool is_leaving = drain != nullptr && drain->end == kNever;
+  if (change == Event::Change::kDrain && !is_leaving && node.kind() == NodeKind::kServer)
+    note_fault(Event::Action::kDrain, node, kNever);
+  if (change != Event::Change::kAdd) return;
+  if (is_leaving) drain->end = now();
+  if (states_[node].waits_for_add) start(node);
 }
 
 void Simulator::keep_state_for(const Event& reboot) {
@@ -198,7 +225,11 @@ void Simulator::drain(NodeId node, Nanos return_at) {
   if (duty(node).is_leaving()) return;
   note_fault(Event::Action::kDrain, node, return_at);
   duty(node).set_leaving(true);
-  at(return_at, [this, node] { duty(node).set_leaving(false); });
+  ordered_out_.insert(node);
+  at(return_at, [this, node] {
+    ordered_out_.erase(node);
+    duty(node).set_leaving(false);
+  });
   stop_once_drained(node, return_at);
 }
 
@@ -228,6 +259,13 @@ void Simulator::note_fault(Event::Action action, NodeId node, Nanos end) {
   if (end != kNever) quiet_from_ = std::max(quiet_from_, end);
 }
 
+Fault* Simulator::last_fault(NodeId node, bool (*is_one)(Event::Action)) {
+  const auto found = std::find_if(facts_.faults.rbegin(), facts_.faults.rend(), [&](const Fault& fault) {
+    return fault.node == node && is_one(fault.action);
+  });
+  return found == facts_.faults.rend() ? nullptr : &*found;
+}
+
 void Simulator::note_busy_time() {
   std::int64_t busy = 0;
   for (int i = 0; i < scenario_.settings.servers; ++i) busy += counter(NodeId::server(i), Counter::busy_ns);
@@ -240,6 +278,8 @@ bool Simulator::drained() {
   const protocol::Settings& settings = scenario_.settings;
   SiteProgress sites;
   for (int i = 0; i < settings.sites; ++i) {
+    // Its devices have gone with it.
+    if (map_.is_out(NodeId::site(i)) && !states_[NodeId::site(i)].alive) continue;
     const SiteProgress site = site_progress(machine(NodeId::site(i)).surviving());
     sites.blocks_created += site.blocks_created;
     sites.blocks_acked += site.blocks_acked;
@@ -252,11 +292,16 @@ bool Simulator::drained() {
 }
 
 RunFacts Simulator::finish() {
-  while (now() < quiet_from_ + kSettle || (!drained() && now() < quiet_from_ + kDrainLimit))
+  while (now() < quiet_from_ + (map_.has_a_site_out() ? kSettleRemoval : kSettle) ||
+         (!drained() && now() < quiet_from_ + kDrainLimit))
     run_until(now() + kDrainPoll);
 
   const protocol::Settings& settings = scenario_.settings;
   facts_.drained = drained();
+  if (map_.changes() + map_.refused() > 0) {
+    facts_.counters["map_changes"] = map_.changes();
+    facts_.counters["map_changes_refused"] = map_.refused();
+  }
   facts_.phy_modelled = settings.phy.modelled;
   facts_.fronthaul = fabric_.facts();
   facts_.pool_cpu_s = seconds(now() + kWarmUp) * settings.servers * settings.cores_per_server;

@@ -8,6 +8,7 @@
 
 #include "rig/report/report.h"
 #include "rig/sim/crew.h"
+#include "rig/sim/map_player.h"
 #include "rig/sim/rig_machine.h"
 #include "rig/sim/server_machine.h"
 
@@ -50,8 +51,13 @@ class Simulator final : private Actor {
   void pause(NodeId node, Nanos resume_at);
   /// Orders the server out, stops it once it has left, and has it back in service at `return_at`.
   void drain(NodeId node, Nanos return_at);
-  /// For a test that gives the orders itself.
-  node::Duty& duty(NodeId node) { return duties_[node]; }
+  /// The node's own, for a test that gives the orders itself.
+  node::Duty& duty(NodeId node) { return map_.client(node).duty(node); }
+  /// For a test whose operator may be wrong: no node is stopped or started. All that can see it at once.
+  void edit_map(const std::function<void(membership::Roster&)>& change) { map_.edit(change); }
+  MapHistory map_history() const { return map_.history(); }
+  /// Of the node's latest life.
+  const node::KnownMap& known_map(NodeId node) { return map_.client(node).known_map(); }
 
   /// Summed over the node's lives; a dead node's gauges are 0.
   std::int64_t counter(NodeId node, node::Counter which) { return machine(node).counters().get(which); }
@@ -66,6 +72,7 @@ class Simulator final : private Actor {
     Life life = 0;
     bool alive = false;
     int pauses = 0;
+    bool waits_for_add = false;                          ///< it would have started, but is out of the map
     std::optional<Machine::StateFolder> after_reboot{};  ///< for its next start
   };
 
@@ -74,6 +81,7 @@ class Simulator final : private Actor {
   Process& process(NodeId node);
   void start(NodeId node);
   void begin(const Event& event);
+  void on_map_change(NodeId node, Event::Change change, bool forced);
   void keep_state_for(const Event& reboot);
   void stop(Event::Action action, NodeId node, Nanos restart_at);
   /// Calls `strike` unless the node's life has ended first.
@@ -81,6 +89,8 @@ class Simulator final : private Actor {
   void stop_once_drained(NodeId node, Nanos return_at);
   void shift_clock(NodeId node, Nanos offset, Nanos until);
   void note_fault(Event::Action action, NodeId node, Nanos end);
+  /// Of the node's latest fault that is one of these, if it has one.
+  Fault* last_fault(NodeId node, bool (*is_one)(Event::Action));
   void note_busy_time();
   bool drained();
 
@@ -88,11 +98,12 @@ class Simulator final : private Actor {
   std::filesystem::path run_dir_;
   Agenda agenda_;
   Fabric fabric_;
-  std::map<NodeId, node::Duty> duties_;
+  MapPlayer map_;
   Crew crew_;
   std::vector<std::unique_ptr<phy::Phy>> phys_;                    ///< by lane
   std::array<std::vector<std::unique_ptr<Machine>>, 3> machines_;  ///< by NodeKind
   std::map<NodeId, State> states_;
+  std::set<NodeId> ordered_out_;  ///< by `drain` events, which the map knows nothing of
   std::map<std::pair<const Event*, NodeId>, Machine::StateFolder> old_states_;
   std::deque<std::function<void()>> actions_;
   Random random_;

@@ -19,7 +19,7 @@ constexpr const char* kPage = R"(<!DOCTYPE html>
 <title>ranpool size</title><style>{style} th, td {{ text-align: left; }}</style></head><body>
 <h1>{heading}</h1>
 <p class="verdict">{nearest}For {carriers} carriers, with {survives} lost and a margin of {margin:g}%. Each site's own link is {site_gbps:g} Gbit/s, and each server's port {port_gbps:g}.</p>
-<p class="note">Simulated. Play sized.yaml live on your own servers before you buy.</p>
+{unicast}<p class="note">Simulated. Play sized.yaml live on your own servers before you buy.</p>
 <h2>Confidence</h2><div class="card">{confidence}</div>
 <h2>What limits each figure</h2><div class="card"><table>
 <tr><th>figure</th><th>answer</th><th>least, without margin</th><th>limited by</th><th>evidence</th></tr>{limits}</table></div>
@@ -57,6 +57,15 @@ std::string confidence_of(const Json& confidence) {
   if (confidence.contains("failure"))
     html += "<p class=\"bad\">No larger size mended this: " + escaped(confidence["failure"]) + ".</p>";
   return html;
+}
+
+std::string unicast_of(const Json& size) {
+  if (size.is_null()) return "";
+  return fmt::format(
+      "<p>That needs multicast. Without it each site sends its samples twice: {} servers of {} cores with "
+      "<b>{:g} Gbit/s</b> of fronthaul, {:g} a site and {:g} a port. That {}.</p>\n",
+      size["servers"].dump(), size["cores_per_server"].dump(), size["fronthaul_gbps"].get<double>(),
+      size["site_gbps"].get<double>(), size["port_gbps"].get<double>(), escaped(size["verdict"]));
 }
 
 std::string limits_of(const Json& summary) {
@@ -108,8 +117,9 @@ std::string page(const Json& summary, const std::vector<Step>& steps) {
   return fmt::format(
       fmt::runtime(kPage), arg("style", kStyle), arg("heading", held ? size : "No size held"),
       arg("nearest", held ? "" : "The last that was tried, and failed, is " + size + ". "),
-      arg("assumed", assumed), arg("port_gbps", summary["port_gbps"].get<double>()),
-      arg("carriers", summary["carriers"].dump()), arg("survives", summary["survives"].get<std::string>()),
+      arg("unicast", unicast_of(summary["without_multicast"])), arg("assumed", assumed),
+      arg("port_gbps", summary["port_gbps"].get<double>()), arg("carriers", summary["carriers"].dump()),
+      arg("survives", summary["survives"].get<std::string>()),
       arg("margin", 100 * summary["margin"].get<double>()),
       arg("site_gbps", summary["site_gbps"].get<double>()),
       arg("confidence", confidence_of(summary["confidence"])), arg("limits", limits_of(summary)),

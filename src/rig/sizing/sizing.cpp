@@ -58,8 +58,9 @@ class Search {
     found.port = least_port(size);
     if (found.port && found.port->least > size.port_gbps)
       size.port_gbps = port_above(found.port->least * more);
-    found.check = check(size);
+    found.check = check("final", size);
     found.size = found.check.size;
+    if (found.check.held) found.without_multicast = check("two copies", with_two_copies(found.check.size));
     return found;
   }
 
@@ -181,10 +182,20 @@ class Search {
     return std::nullopt;
   }
 
-  Verdict check(Size size) {
+  /// The sites' links stay as they are if they have the margin to spare.
+  Size with_two_copies(Size size) {
+    size.uplink_copies = 2;
+    size.gbps = to_three_digits(2 * size.gbps);
+    Size spare = size;
+    spare.site_gbps = to_three_digits(size.site_gbps / (1 + options_.margin));
+    if (!judge("site link", spare, batch_).held) size.site_gbps = to_three_digits(2 * size.site_gbps);
+    return size;
+  }
+
+  Verdict check(std::string_view step, Size size) {
     Batch batch{options_.search_runs, options_.final_runs, 0, kFinalShareOfLimits};
     for (int round = 1; round < kMostChecks; ++round, batch.first += batch.count) {
-      Verdict verdict = judge("final", size, batch);
+      Verdict verdict = judge(step, size, batch);
       if (verdict.held) return verdict;
       const std::optional<Size> larger = grown(verdict);
       if (!larger) break;
@@ -192,7 +203,7 @@ class Search {
       batch.share_of_limits = kShareOnceGrown;
     }
     // More would not help, so all that is left is to say how it fares.
-    return judge("final", size, {batch.first, batch.count, batch.count / 20, 1, true});
+    return judge(step, size, {batch.first, batch.count, batch.count / 20, 1, true});
   }
 
   Runs& runs_;

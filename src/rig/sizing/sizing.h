@@ -42,6 +42,9 @@ struct Answer {
   std::optional<Need> port;
   /// The final runs, none of which had a part in choosing the size.
   Verdict check;
+  /// The same for a fronthaul that copies nothing, so that sites send to each of their two servers. None
+  /// unless `check` held.
+  std::optional<Verdict> without_multicast;
 
   /// The share of runs that the size holds in is at least this, with 95% confidence.
   double assured_share() const;
@@ -50,7 +53,8 @@ struct Answer {
 /// Bisects the cores and the link apart, to within 4%, for sizes that hold over a step's runs together: a
 /// mean repeats better than the worst case. Adds the margin, and finds the ports for those servers. Then
 /// grows whatever strains the worst final run, until a fresh set holds with room to spare. A search assumes
-/// that more never holds less, but the final runs do not.
+/// that more never holds less, but the final runs do not. Last, it does the same for two copies of the
+/// uplink, from twice that link.
 Answer find_size(Runs& runs, const Options& options);
 
 /// For each site, the cores of a box of its own that holds in three runs of four, or 0 if none does.

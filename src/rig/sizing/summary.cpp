@@ -52,7 +52,9 @@ Json assumptions(const Scenario& scenario, const Size& size) {
       "{} sites with {} carriers of up to {} PRBs, all with {} receive streams, and up to {:g} km of fibre",
       settings.sites, settings.real_carriers(), settings.prbs, phy.streams(),
       static_cast<double>(settings.fibre_delay) / micros(5));
-  if (!scenario.inventory.sites.empty()) json["inventory"] = scenario.inventory.reading;
+  if (!scenario.inventory.sites.empty()) json["inventory"] = scenario.inventory.reading.text();
+  json["fronthaul"] =
+      "the network copies each site's samples to its two servers, by multicast or the switch emulator";
   json["slots"] =
       fmt::format("{}, with a deadline of {} us",
                   scenario.tdd.pattern.empty() ? "uplink and downlink in every slot (carrier.tdd is not set)"
@@ -79,6 +81,18 @@ Json assumptions(const Scenario& scenario, const Size& size) {
   return json;
 }
 
+Json without_multicast(const Answer& answer) {
+  if (!answer.without_multicast) return nullptr;
+  const Verdict& check = *answer.without_multicast;
+  return {{"held", check.held},
+          {"servers", check.size.servers},
+          {"cores_per_server", check.size.cores_per_server},
+          {"fronthaul_gbps", check.size.gbps},
+          {"site_gbps", check.size.site_gbps},
+          {"port_gbps", check.size.port_gbps},
+          {"verdict", describe(check)}};
+}
+
 Json saving(const Options& options, const Size& size, const std::vector<int>& boxes) {
   const int cores = std::accumulate(boxes.begin(), boxes.end(), 0);
   const auto [smallest, largest] = std::ranges::minmax(boxes);
@@ -97,8 +111,16 @@ Json saving(const Options& options, const Size& size, const std::vector<int>& bo
 
 std::string describe(const Size& size) {
   const auto rate = [](double gbps) { return gbps >= 100'000 ? "any" : fmt::format("{:g}", gbps); };
-  return fmt::format("{} servers x {} cores, {} Gbit/s, {:g} a site, {:g} a port", size.servers,
-                     size.cores_per_server, rate(size.gbps), size.site_gbps, size.port_gbps);
+  return fmt::format("{} servers x {} cores, {} Gbit/s, {:g} a site, {:g} a port{}", size.servers,
+                     size.cores_per_server, rate(size.gbps), size.site_gbps, size.port_gbps,
+                     size.uplink_copies > 1 ? ", without multicast" : "");
+}
+
+std::string describe(const Verdict& verdict) {
+  if (!verdict.held) return fmt::format("fails ({})", verdict.note);
+  if (verdict.failures == 0) return fmt::format("holds in each of {} runs", verdict.runs);
+  return fmt::format("holds on the whole, but in only {} of {} runs", verdict.runs - verdict.failures,
+                     verdict.runs);
 }
 
 Json summarise(const Scenario& scenario, const Options& options, const Answer& answer,
@@ -122,6 +144,7 @@ Json summarise(const Scenario& scenario, const Options& options, const Answer& a
           {"fronthaul_gbps", size.gbps},
           {"site_gbps", size.site_gbps},
           {"port_gbps", size.port_gbps},
+          {"without_multicast", without_multicast(answer)},
           {"margin", options.margin},
           {"survives", options.shapes.racks == 0 ? "any one server" : "any one rack"},
           {"limits",

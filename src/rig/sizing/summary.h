@@ -21,5 +21,6 @@ std::string page(const nlohmann::ordered_json& summary, const std::vector<Step>&
 
 /// "3 servers x 4 cores, 10 Gbit/s, 25 a site, 100 a port"
 std::string describe(const Size& size);
+std::string describe(const Verdict& verdict);
 
 }  // namespace ranpool::rig::sizing

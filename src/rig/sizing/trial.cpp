@@ -89,7 +89,10 @@ Scenario with_a_loss(const Scenario& scenario, const Size& size, int run) {
       sized.events.push_back(crash);
     }
   }
-  return checked(sized);
+  sized = checked(sized);
+  // It follows from a deployment's addresses, so no scenario has a key for it.
+  sized.settings.uplink_copies = size.uplink_copies;
+  return sized;
 }
 
 Scenario site_alone(const Scenario& scenario, int site, int cores, int run) {

@@ -15,6 +15,7 @@ struct Size {
   double gbps = 0;         ///< the shared link
   double site_gbps = 0;    ///< each site's own
   double port_gbps = 100;  ///< each server's and upper node's
+  int uplink_copies = 1;   ///< as in the settings
 
   int cores() const { return servers * cores_per_server; }
   auto operator<=>(const Size&) const = default;

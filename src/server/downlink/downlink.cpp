@@ -59,12 +59,14 @@ bool Downlink::on_submission(const node::Datagram& datagram, const protocol::Sub
     return true;
   }
 
+  const std::uint32_t submitter = protocol::submitter_of(datagram.envelope.boot);
   OpenSlot& slot = slots_.at(*site, submission.slot);
   if (slot.site == nullptr || slot.slot != submission.slot) {
     slot = {};
     slot.site = site;
     slot.slot = submission.slot;
-    slot.submitter = datagram.envelope.life;
+    slot.submitter = submitter;
+    slot.site_boot = submission.site_boot;
     slot.partner = submission.pair.other_than(context.self);
     slot.is_owner = submission.pair.owner == context.self;
     slot.missing = submission.carriers;
@@ -73,7 +75,7 @@ bool Downlink::on_submission(const node::Datagram& datagram, const protocol::Sub
       slot.carriers = {context.arena, static_cast<std::size_t>(carriers)};
     }
   }
-  if (slot.taken || slot.submitter != datagram.envelope.life) return true;
+  if (slot.taken || slot.submitter != submitter) return true;
   if (!blocks.empty() && !slot.carriers.empty() && !slot.carriers[submission.eaxc].blocks) {
     // The owner is about to step through the blocks, of which most are small. The standby seldom has to.
     if (slot.is_owner) prefetch(blocks.first(std::min(blocks.size(), kSmallBlocksBytes)));
@@ -159,6 +161,7 @@ void Downlink::encode(OpenSlot& slot) {
   }
   job->settings = &context.settings;
   job->context = {slot.slot, slot.submitter};
+  job->site_boot = slot.site_boot;
   job->site = slot.site->index;
   job->is_downlink = true;
   job->by_table = sum.by_table;

@@ -31,7 +31,8 @@ class Downlink {
   struct OpenSlot {
     Site* site = nullptr;
     Slot slot = 0;
-    Life submitter = 0;
+    std::uint32_t submitter = 0;
+    Boot site_boot = 0;
     NodeId partner;
     bool is_owner = false;
     ArenaArray<Carrier> carriers;

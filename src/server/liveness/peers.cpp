@@ -6,8 +6,31 @@ Peers::Peers(protocol::Context& context, Liveness& liveness, Listener listener)
     : context_(context),
       liveness_(liveness),
       listener_(std::move(listener)),
-      peers_(context.settings.servers) {
+      peers_(context.settings.servers),
+      saved_(context.settings.uppers) {
   waiting_.reserve(peers_.size());
+  follow_map();
+}
+
+void Peers::follow_map() {
+  const node::KnownMap& known = context_.host.known_map();
+  if (const std::uint64_t changes = known.changes(); std::exchange(map_changes_, changes) == changes) return;
+  const node::Members members = known.members();
+  map_version_ = members.version;
+  for (int index = 0; index < std::ssize(peers_); ++index)
+    peers_[index].term = members.of(NodeId::server(index));
+}
+
+bool Peers::on_version(int site, node::MapVersion version) {
+  node::MapVersion& saved = saved_[context_.settings.upper_of_site(site)];
+  saved = std::max(saved, version);
+  return is_in_view(site, context_.self);
+}
+
+bool Peers::is_in_view(int site, NodeId server) const {
+  const node::Members::Term term = peer(server).term;
+  return (!term.is_out && term.since <= version_of(site)) ||
+         context_.planted(protocol::PlantedBug::kTrustStaleMap);
 }
 
 bool Peers::on_datagram(const node::Datagram& datagram) {
@@ -46,7 +69,7 @@ NodeId Peers::holder_for(int site, NodeId preferred, NodeId avoided) const {
   };
   NodeId best;
   for (const NodeId server : contacts()) {
-    if (can_hold(server) && (!best || rank(server) < rank(best))) best = server;
+    if (can_hold(server) && is_in_view(site, server) && (!best || rank(server) < rank(best))) best = server;
   }
   return best;
 }

@@ -54,6 +54,18 @@ class Peers {
   bool can_hold(NodeId server) const {
     return is_reachable(server) && context_.settings.apart(context_.self, server);
   }
+  /// The site's upper node has saved this version of the map. Returns whether this server may then work for
+  /// the site: not while it is out, nor before that node knows that it has been added.
+  bool on_version(int site, node::MapVersion version);
+  node::MapVersion version_of(int site) const { return saved_[context_.settings.upper_of_site(site)]; }
+  /// Whether the server is in the site's view, as far as this process's map tells.
+  bool is_in_view(int site, NodeId server) const;
+  /// The same, but false if that map is older than the view.
+  bool is_surely_in_view(int site, NodeId server) const {
+    return map_version_ >= version_of(site) && is_in_view(site, server);
+  }
+  /// Once a slot.
+  void follow_map();
   /// Whether any server could hold a second copy, or is only suspected.
   bool any_up() const;
   /// Where a block's second copy should go: `preferred` if it can, and `avoided` only if no other can.
@@ -69,6 +81,7 @@ class Peers {
   struct Peer {
     Liveness::State state;
     std::unique_ptr<protocol::Outbox> outbox;
+    node::Members::Term term;
     Nanos flushed = kLongAgo;
     Nanos flush_due = kNever;
   };
@@ -82,6 +95,9 @@ class Peers {
   std::vector<Peer> peers_;
   std::vector<Peer*> waiting_;  ///< those with a batch
   std::uint64_t version_ = 0;
+  std::vector<node::MapVersion> saved_;  ///< by upper node
+  std::uint64_t map_changes_ = UINT64_MAX;
+  node::MapVersion map_version_ = 0;
 };
 
 }  // namespace ranpool::server

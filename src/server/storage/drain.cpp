@@ -25,7 +25,6 @@ void Drain::enter(Step step) {
   quiet_ticks_ = 0;
   handover_.start_afresh();
   sites_.set_leaving(step != Step::kServing);
-  context_.set_listening(step != Step::kLeft);
   if (step != Step::kLeft) return;
   // It keeps its blocks, since peers may count on them again if it returns, but they are no longer its care.
   using node::Counter;

@@ -35,8 +35,9 @@ bool Handover::is_apart_from_holders(const Progress& progress, NodeId server) co
 // In the site's own order, which is where the new holders' repair will look for each other.
 std::vector<NodeId> Handover::servers_for(const HeldBlock& block) const {
   std::vector<NodeId> servers;
-  std::ranges::copy_if(peers_.contacts(), std::back_inserter(servers),
-                       [&](NodeId server) { return peers_.is_reachable(server); });
+  std::ranges::copy_if(peers_.contacts(), std::back_inserter(servers), [&](NodeId server) {
+    return peers_.is_reachable(server) && peers_.is_in_view(block.attempt.site, server);
+  });
   std::ranges::sort(servers, {}, [&](NodeId server) {
     return std::pair(server != block.partner, sites_.map().spare_rank(block.attempt.site, server));
   });
@@ -53,7 +54,7 @@ std::size_t Handover::ask(const HeldBlock& block, Progress& progress, int server
     asked = server;
     // Its partner has most likely got the bytes.
     if (!first_try || server != block.partner) {
-      peers_.to(server).add_with(block.as_copy(), block.bytes.bytes());
+      store_.write_copy(block, peers_.to(server));
       sent += block.bytes.size();
     }
     peers_.to(server).add(protocol::Question{block.id, round_});
@@ -78,9 +79,9 @@ bool Handover::advance() {
   }
   if (!pending_.empty()) return false;
   // All in one turn, which also finds new blocks, and holders that have been lost since they answered.
-  for (const HeldBlock& block : store_.blocks()) {
+  store_.blocks().for_each([&](const HeldBlock& block) {
     if (missing(progress_of(block.id)) > 0) pending_.push_back(block.id);
-  }
+  });
   return pending_.empty() || context_.planted(protocol::PlantedBug::kLeaveAtOnce);
 }
 

@@ -1,25 +1,31 @@
 #pragma once
 
+#include <boost/intrusive/set.hpp>
+
 #include "spool/entry.h"
 
 namespace ranpool::server {
 
 /// A decoded block that stays in memory until the upper layers confirm it.
-struct HeldBlock : spool::Entry {
+struct HeldBlock : boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>,
+                                                   boost::intrusive::optimize_size<true>>,
+                   spool::Entry {
   enum class Copy : std::uint8_t { kWanted, kSent, kPaired };
   /// Who answers the site. This server does on the receipt if the site may not hear the partner.
   enum class Ack : std::uint8_t { kByPartner, kOnReceipt, kSent };
 
-  protocol::ListHook user_hook;
-
+  // Beside the spool's, so that a neighbour in any list is written in one cache line.
   protocol::ListHook copy_hook;
+  protocol::ListHook release_hook;
+
   Copy copy = Copy::kWanted;
   NodeId partner;
   std::uint32_t partner_epoch = 0;  ///< kPaired holds only while this is the partner's epoch
   Nanos copy_time = 0;              ///< when it was last sent, or paired
   Ack ack = Ack::kByPartner;
+  NodeId heard_from;       ///< only for the history, which must not take the pairing's word
+  bool was_acked = false;  ///< it had two holders of the site's view in time for an ACK
 
-  protocol::ListHook release_hook;
   Nanos release_due = 0;
 };
 

@@ -144,40 +144,37 @@ void Recovery::tick() {
 
 bool Recovery::on_vouch(const Vouch& vouch) {
   if (vouch.site >= vouched_.size()) return false;
-  if (vouch.life == context_.host.life()) vouched_[vouch.site] = vouch.life;
+  if (vouch.boot == context_.boot && vouch.fenced >= vouched_[vouch.site].fenced)
+    vouched_[vouch.site] = vouch;
   return true;
 }
 
-bool Recovery::answers_for(int site) const {
-  return site >= 0 && site < context_.settings.sites &&
-         context_.settings.shard_of_site(site) == context_.shard;
-}
-
-bool Recovery::on_survey(NodeId upper, const Survey& survey) {
-  if (!answers_for(survey.site)) return false;
-  const std::size_t count = store_.count_of_site(survey.site);
-  if (count > Inventory::kMostBlocks) return true;
-  answers_.readdress(upper);
-  const auto length = static_cast<std::uint16_t>(count * wire_size<BlockId>());
-  WireWriter blocks = answers_.add(Inventory{survey, is_intact(survey.site), length}, length);
-  store_.for_each_of_site(survey.site, [&](const HeldBlock& block) { blocks.put(block.id); });
-  answers_.flush();
-  return true;
-}
-
-bool Recovery::on_census(NodeId upper, Bytes payload) {
-  answers_.readdress(upper);
-  const bool good = for_each_entry<Census>(payload, [&](const Census& census) {
-    const int site = context_.settings.site_of_user(census.block.user);
-    if (!answers_for(site)) return false;
-    HeldBlock* first = store_.first_from(census.block);
-    if (first != nullptr) releaser_.hurry(*first);
-    answers_.add(Holding{census, first != nullptr ? first->id.seq : Holding::kNone,
-                         store_.after_newest(census.block.user), is_intact(site), store_.has_served(site)});
-    return true;
+bool Recovery::on_census(NodeId upper, const Census& census, Bytes blocks) {
+  // "None" from another shard than the site's would pass for proof.
+  if (census.site >= vouched_.size() || context_.settings.shard_of_site(census.site) != context_.shard)
+    return false;
+  held_.clear();
+  std::uint16_t index = 0;
+  const bool good = for_each_entry<BlockId>(blocks, [&](const BlockId& from) {
+    HeldBlock* first = store_.blocks().first_from(from);
+    Held held{index++, first != nullptr ? first->id.seq : Held::kNone, store_.blocks().after_last(from.user)};
+    for (Seq bit = 0; census.wants_masks && first != nullptr && bit < Held::kMaskBlocks; ++bit)
+      held.mask |= store_.holds({from.user, from.seq + bit}) ? std::uint64_t{1} << bit : 0;
+    if (first != nullptr && !census.wants_masks) releaser_.hurry(*first);
+    if (first != nullptr || held.after > 0) held_.push_back(held);
+    return index <= Census::kMostBlocks && context_.settings.site_of_user(from.user) == census.site;
   });
+  if (!good) return false;
+  const Vouch& vouch = vouched_[census.site];
+  const auto length = static_cast<std::uint16_t>(held_.size() * wire_size<Held>());
+  answers_.readdress(upper);
+  WireWriter entries =
+      answers_.add(Holding{census.site, census.round, store_.blocks().has_served(census.site),
+                           vouch.boot != 0, vouch.fenced, length},
+                   length);
+  for (const Held& held : held_) entries.put(held);
   answers_.flush();
-  return good;
+  return true;
 }
 
 }  // namespace ranpool::server

@@ -15,8 +15,7 @@ class Recovery {
 
   /// These return whether the datagram, or the message, was good.
   bool on_site_datagram(const node::Datagram& datagram);
-  bool on_census(NodeId upper, Bytes payload);
-  bool on_survey(NodeId upper, const protocol::Survey& survey);
+  bool on_census(NodeId upper, const protocol::Census& census, Bytes blocks);
   bool on_vouch(const protocol::Vouch& vouch);
   /// Whether the job was one of its own.
   bool on_job_done(node::Job& done);
@@ -41,9 +40,6 @@ class Recovery {
   void start_jobs();
   void submit(Arena::Ptr<RedecodeJob> job);
   void forget(Wanted& wanted);
-  /// Whether this shard would hold the site's blocks. "None" from any other would pass for proof.
-  bool answers_for(int site) const;
-  bool is_intact(int site) const { return context_.is_original() || vouched_[site] == context_.host.life(); }
 
   protocol::Context& context_;
   Sites& sites_;
@@ -55,7 +51,8 @@ class Recovery {
   Queue whole_;
   std::size_t record_bytes_ = 0;
   std::vector<const node::Job*> running_;
-  std::vector<Life> vouched_;  ///< by site
+  std::vector<protocol::Vouch> vouched_;  ///< by site
+  std::vector<protocol::Held> held_;
   protocol::Outbox answers_;
 };
 

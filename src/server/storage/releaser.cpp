@@ -32,8 +32,9 @@ void Releaser::track(HeldBlock& block) {
 }
 
 void Releaser::release(const HeldBlock& block) {
-  upper_of(block).outbox.add_with(protocol::Release{block.id, block.partner, block.attempt.slot, block.snr},
-                                  block.bytes.bytes());
+  upper_of(block).outbox.add_with(
+      protocol::Release{block.id, block.partner, block.attempt.slot, block.snr, block.was_acked},
+      block.bytes.bytes());
 }
 
 void Releaser::hurry(HeldBlock& block) {
@@ -76,6 +77,14 @@ void Releaser::repeat(Upper& upper) {
       upper.repeated = now;
       if (silent) return;
     }
+  }
+}
+
+void Releaser::release_wanted() {
+  for (Upper& upper : uppers_) {
+    for (HeldBlock& block : upper.wanted) release(block);
+    upper.old.splice(upper.old.end(), upper.wanted);
+    upper.outbox.flush();
   }
 }
 

@@ -22,6 +22,8 @@ class Releaser {
   /// Whether to read the datagram: not if it is from an earlier life.
   bool on_datagram(const node::Datagram& datagram);
   bool hears_upper_of(UserId user) const;
+  /// In place of `on_time`, for a server that has left: it says nothing that it has not been asked for.
+  void release_wanted();
   Nanos on_time(bool has_spare_time);
 
  private:

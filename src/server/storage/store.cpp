@@ -17,7 +17,6 @@ constexpr Nanos kShortestRepairWait = millis(2);
 constexpr Nanos kLongestRepairWait = millis(32);
 // Once for what is in flight, and once for blocks that the others wait for.
 constexpr std::size_t kReserve = 32 * kMegabyte;
-constexpr std::size_t kUserLists = 4093;
 // A copy and its receipt may each wait a heartbeat for company.
 constexpr int kReceiptHeartbeats = 4;
 // Slow enough for the history to keep up.
@@ -26,13 +25,6 @@ constexpr int kRestoredPerStep = 256;
 constexpr std::size_t kMostGrowthOnRestore = 10;
 
 std::size_t footprint(std::size_t block_bytes) { return block_bytes + sizeof(HeldBlock) + 128; }
-
-// A full store must not have long chains of cold blocks. The simulator has no caches, and many servers.
-std::size_t buckets_for(const protocol::Context& context) {
-  const std::size_t bytes_a_bucket = context.host.prefault() ? 1024 : 16384;
-  return std::bit_ceil(std::clamp<std::size_t>(
-      context.settings.held_bytes / context.settings.shards / bytes_a_bucket, 256, 1 << 18));
-}
 
 }  // namespace
 
@@ -48,9 +40,7 @@ Store::Store(protocol::Context& context, Peers& peers, Sites& sites, Releaser& r
       // Its size classes round up.
       arena_(ceiling_ + ceiling_ / 4, context.host.prefault() ? 16 * kMegabyte / context.settings.shards : 0),
       partners_(peers.size()),
-      by_user_(kUserLists),
-      of_sites_(context.settings.sites),
-      blocks_(arena_, buckets_for(context)),
+      blocks_(context.settings, arena_),
       bytes_by_upper_(context.settings.uppers),
       repair_allowance_(kRepairBytesPerSlot / context.settings.shards),
       repair_wait_(kShortestRepairWait) {
@@ -78,27 +68,6 @@ std::size_t& Store::bytes_of_upper(UserId user) {
   return bytes_by_upper_[context_.settings.upper_of_site(context_.settings.site_of_user(user))];
 }
 
-HeldBlock* Store::first_from(const protocol::BlockId& id) {
-  HeldBlock* first = blocks_.find(id);
-  if (first != nullptr) return first;
-  for (HeldBlock& block : of_user(id.user)) {
-    if (block.id.user == id.user && block.id.seq > id.seq &&
-        (first == nullptr || block.id.seq < first->id.seq))
-      first = &block;
-  }
-  return first;
-}
-
-Seq Store::after_newest(UserId user) {
-  constexpr int kLooks = 32;
-  Seq after = 0;
-  int looks = 0;
-  for (auto block = of_user(user).rbegin(); block != of_user(user).rend() && looks++ < kLooks; ++block) {
-    if (block->id.user == user) after = std::max(after, block->id.seq + 1);
-  }
-  return after;
-}
-
 bool Store::is_sound(const protocol::Copy& copy, Bytes bytes) {
   const protocol::BlockId& id = copy.block;
   return sites_.find(copy.attempt.site) != nullptr &&
@@ -115,16 +84,14 @@ HeldBlock* Store::insert(const protocol::Copy& copy, Bytes bytes) {
     context_.count(node::Counter::out_of_memory);
     return nullptr;
   }
+  const std::size_t size = footprint(bytes.size());
   block->bytes = std::move(buffer);
   block->attempt = copy.attempt;
   block->at_mark = copy.at_mark;
   block->snr = copy.snr;
-  of_user(copy.block.user).push_back(*block);
-  of_sites_[copy.attempt.site].served = true;
-  ++of_sites_[copy.attempt.site].count;
-  bytes_ += footprint(bytes.size());
-  bytes_of_upper(copy.block.user) += footprint(bytes.size());
-  if (block->at_mark) at_mark_bytes_ += footprint(bytes.size());
+  bytes_ += size;
+  bytes_of_upper(copy.block.user) += size;
+  if (block->at_mark) at_mark_bytes_ += size;
   return block;
 }
 
@@ -204,11 +171,20 @@ bool Store::pair(HeldBlock& block, NodeId partner) {
   block.partner = partner;
   block.partner_epoch = peers_.epoch(partner);
   block.copy_time = context_.now;
+  // To a server that does not know the time yet, every block seems fresh.
+  block.was_acked |= is_fresh(block.attempt) && context_.now > slot_start(block.attempt.slot) &&
+                     peers_.is_surely_in_view(block.attempt.site, partner);
   Partner& state = partners_[peers_.place(partner)];
   state.paired.push_back(block);
   ++state.count;
   ++paired_;
   return true;
+}
+
+void Store::write_copy(const HeldBlock& block, protocol::Outbox& outbox) const {
+  protocol::Copy copy = block.as_copy();
+  copy.version = peers_.version_of(block.attempt.site);
+  outbox.add_with(copy, block.bytes.bytes());
 }
 
 void Store::send_copy(HeldBlock& block, NodeId preferred, NodeId avoided) {
@@ -220,8 +196,7 @@ void Store::send_copy(HeldBlock& block, NodeId preferred, NodeId avoided) {
   }
   const Nanos since = context_.now - slot_start(block.attempt.slot);
   const bool urgent = since > context_.timing.finish_target && since < context_.timing.deadline;
-  (urgent ? peers_.to(target, context_.now) : peers_.to(target))
-      .add_with(block.as_copy(), block.bytes.bytes());
+  write_copy(block, urgent ? peers_.to(target, context_.now) : peers_.to(target));
   if (target != preferred) block.ack = HeldBlock::Ack::kOnReceipt;
   block.copy = HeldBlock::Copy::kSent;
   block.partner = target;
@@ -240,17 +215,23 @@ Nanos Store::receipt_due(const HeldBlock& block) const {
 }
 
 void Store::acknowledge(HeldBlock& block) {
+  context_.host.history().record(
+      history::Acknowledge{block.attempt.slot, block.id.user, block.id.seq, block.heard_from});
   block.ack = HeldBlock::Ack::kSent;
   if (is_fresh(block.attempt))
     sites_.to(*sites_.find(block.attempt.site), slot_start(block.attempt.slot) + context_.timing.verdicts)
-        .add(protocol::Verdict{block.attempt, block.id, true});
+        .add(protocol::Verdict{block.attempt, block.id, true, block.partner});
 }
 
 Store::Held Store::on_passed(const Passed& passed, Bytes bytes, std::uint64_t digest) {
   HeldBlock* block = hold(passed.copy, bytes, digest, passed.copy.at_mark);
   if (block == nullptr) return Held::kNoMemory;
-  if (context_.planted(PlantedBug::kAckBeforeCopy)) acknowledge(*block);
-  if (is_paired(*block) && !peers_.is_absent(block->partner)) {
+  if (context_.planted(PlantedBug::kAckBeforeCopy) && !is_paired(*block)) {
+    block->partner = passed.partner;
+    acknowledge(*block);
+  }
+  // Any other holder may be outside the site's view.
+  if (is_paired(*block) && block->partner == passed.partner && !peers_.is_absent(block->partner)) {
     acknowledge(*block);
     return Held::kPartnerUnaware;
   }
@@ -269,8 +250,11 @@ void Store::on_recovered(const protocol::Copy& copy, Bytes bytes) {
 
 bool Store::on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes) {
   if (!is_sound(copy, bytes)) return false;
-  HeldBlock* block = hold(copy, bytes, history::digest(bytes), copy.at_mark && is_fresh(copy.attempt));
+  if (!peers_.on_version(copy.attempt.site, copy.version)) return true;
+  HeldBlock* block =
+      hold(copy, bytes, history::digest(bytes), copy.at_mark && is_fresh(copy.attempt));
   if (block == nullptr) return true;
+  if (context_.settings.apart(context_.self, from)) block->heard_from = from;
   if (pair(*block, from)) acknowledge(*block);
   releaser_.release(*block);
   peers_.to(from, context_.now + context_.timing.heartbeat).add(protocol::Receipt{copy.block});
@@ -279,6 +263,7 @@ bool Store::on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes) {
 
 void Store::on_receipt(NodeId from, const protocol::BlockId& id) {
   HeldBlock* block = blocks_.find(id);
+  if (block != nullptr && context_.settings.apart(context_.self, from)) block->heard_from = from;
   repair_wait_ = kShortestRepairWait;
   if (block == nullptr || is_paired(*block) || !pair(*block, from)) return;
   if (block->ack == HeldBlock::Ack::kOnReceipt) acknowledge(*block);
@@ -290,26 +275,26 @@ bool Store::on_confirms(Bytes payload) {
     return protocol::for_each_entry<protocol::Confirm>(
         payload, [&](const protocol::Confirm& confirm) { visit(confirm.block); });
   };
-  for_each([&](const protocol::BlockId& id) { blocks_.warm(id); });
+  for_each([&](const protocol::BlockId& id) { blocks_.warm(id.user); });
   for_each([&](const protocol::BlockId& id) {
     const HeldBlock* block = blocks_.find(id);
     if (block == nullptr) return;
     prefetch_to_write(block, sizeof *block);
     prefetch_to_write(block->bytes.data() - Buffer::kHeaderBytes, 1);
   });
-  return for_each([&](const protocol::BlockId& id) { on_confirm(id); });
+  return for_each([&](const protocol::BlockId& id) {
+    if (HeldBlock* block = blocks_.find(id)) forget(*block);
+  });
 }
 
-void Store::on_confirm(const protocol::BlockId& id) {
-  HeldBlock* block = blocks_.find(id);
-  if (block == nullptr) return;
-  detach(*block);
-  bytes_ -= footprint(block->bytes.size());
-  bytes_of_upper(id.user) -= footprint(block->bytes.size());
-  if (block->at_mark) at_mark_bytes_ -= footprint(block->bytes.size());
-  --of_sites_[block->attempt.site].count;
-  spool_.forget(*block);
-  blocks_.erase(*block);
+void Store::forget(HeldBlock& block) {
+  detach(block);
+  const std::size_t size = footprint(block.bytes.size());
+  bytes_ -= size;
+  bytes_of_upper(block.id.user) -= size;
+  if (block.at_mark) at_mark_bytes_ -= size;
+  spool_.forget(block);
+  blocks_.erase(block);
 }
 
 void Store::on_peer_change(NodeId peer, Peers::Change change) {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "server/sites.h"
+#include "server/storage/held_blocks.h"
 #include "server/storage/releaser.h"
 #include "spool/spool.h"
 
@@ -22,26 +23,7 @@ class Store {
 
   bool holds(const protocol::BlockId& id) { return blocks_.find(id) != nullptr; }
   HeldBlock* find(const protocol::BlockId& id) { return blocks_.find(id); }
-  /// The user's lowest-numbered block from this one on, or null.
-  HeldBlock* first_from(const protocol::BlockId& id);
-  /// One more than the highest number among the blocks of the user that came last, or 0.
-  Seq after_newest(UserId user);
-  /// Whether this life has held a block of the site.
-  bool has_served(int site) const { return of_sites_[site].served; }
-  std::size_t count_of_site(int site) const { return of_sites_[site].count; }
-  template <typename Visit>
-  void for_each_of_site(int site, Visit&& visit) {
-    const UserId users = context_.settings.users_per_site();
-    std::size_t left = count_of_site(site);
-    for (UserId user = site * users; left > 0 && user < (site + 1) * users; ++user) {
-      for (const HeldBlock& block : of_user(user)) {
-        if (block.id.user != user) continue;
-        visit(block);
-        --left;
-      }
-    }
-  }
-  const protocol::BlockTable<HeldBlock>& blocks() const { return blocks_; }
+  const HeldBlocks& blocks() const { return blocks_; }
   /// Whether there is memory to admit the block.
   bool has_room(const protocol::PlanEntry& entry);
 
@@ -57,6 +39,7 @@ class Store {
   /// The block was acknowledged long ago, and has been decoded again.
   void on_recovered(const protocol::Copy& copy, Bytes bytes);
 
+  void write_copy(const HeldBlock& block, protocol::Outbox& outbox) const;
   /// Whether the message was good.
   bool on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes);
   void on_receipt(NodeId from, const protocol::BlockId& id);
@@ -69,14 +52,9 @@ class Store {
 
  private:
   using Queue = protocol::List<HeldBlock, &HeldBlock::copy_hook>;
-  using OfUsers = protocol::List<HeldBlock, &HeldBlock::user_hook>;
   struct Partner {
     Queue paired;  ///< in the order paired
     std::int64_t count = 0;
-  };
-  struct OfSite {
-    std::size_t count = 0;
-    bool served = false;
   };
 
   bool is_sound(const protocol::Copy& copy, Bytes bytes);
@@ -87,7 +65,7 @@ class Store {
   bool fits(std::size_t block_bytes, bool is_awaited) const;
   HeldBlock* hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t digest, bool is_awaited);
   bool is_paired(const HeldBlock& block) const;
-  void on_confirm(const protocol::BlockId& id);
+  void forget(HeldBlock& block);
   /// Takes the block out of its queue, as one that wants a copy.
   void detach(HeldBlock& block);
   /// Counts on the partner's copy, unless the partner has been silent too long. Returns whether it did.
@@ -99,7 +77,6 @@ class Store {
   Nanos receipt_due(const HeldBlock& block) const;
   void repair(bool has_spare_time);
   std::size_t& bytes_of_upper(UserId user);
-  OfUsers& of_user(UserId user) { return by_user_[user % by_user_.size()]; }
   void acknowledge(HeldBlock& block);
 
   protocol::Context& context_;
@@ -115,9 +92,7 @@ class Store {
   Queue sent_;       ///< fresh blocks, in the order sent
   Queue repairing_;  ///< the others
   std::vector<Partner> partners_;
-  std::vector<OfUsers> by_user_;  ///< users share these
-  std::vector<OfSite> of_sites_;
-  protocol::BlockTable<HeldBlock> blocks_;
+  HeldBlocks blocks_;
   std::size_t bytes_ = 0;
   std::vector<std::size_t> bytes_by_upper_;
   std::size_t at_mark_bytes_ = 0;

@@ -64,7 +64,8 @@ bool Uplink::on_site_datagram(const node::Datagram& datagram) {
       case protocol::Probe::kType:
         return for_each_entry<protocol::Probe>(payload, [&](const auto& probe) {
           // A server whose clock is too far out to take the site's plans stands aside.
-          if (is_in_window(probe.slot)) parts_.sites.on_probe(*site, probe.slot);
+          if (is_in_window(probe.slot) && parts_.peers.on_version(site->index, probe.version))
+            parts_.sites.on_probe(*site, probe.slot);
           return true;
         });
       default:
@@ -89,7 +90,7 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
     parts_.admission.policy().on_round_trip(
         context.now, header.delay_from_owner + (datagram.arrived - datagram.envelope.sent) +
                          2 * (context.settings.fibre_delay - context.settings.fibre_of(site.index)));
-  if (!is_in_window(header.slot)) return nullptr;
+  if (!is_in_window(header.slot) || !parts_.peers.on_version(site.index, header.version)) return nullptr;
   UplinkSlot& slot = slots_.at(site, header.slot);
   if (slot.site != nullptr && slot.slot == header.slot) {
     return slot.site_life == datagram.envelope.life ? &slot : nullptr;
@@ -165,7 +166,7 @@ bool Uplink::on_run(UplinkSlot& slot, const node::Datagram& datagram, const fron
   }
   if (!attempt.samples.add(run, std::move(kept))) return false;
   if (!attempt.samples.whole() || attempt.resolved) return true;
-  store_.blocks().warm(entry.block);
+  store_.blocks().warm(entry.block.user);
   if (attempt.mine || is_covering(slot)) decoder_.start(slot, attempt);
   return true;
 }

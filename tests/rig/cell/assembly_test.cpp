@@ -22,7 +22,7 @@ class Alone final : public node::Host {
       const NodeId upper = NodeId::upper(scenario_.settings.upper_of_site(id_.index()));
       const auto places = static_cast<std::uint32_t>(scenario_.settings.users_per_site());
       const fake::Packet welcome = fake::compose(scenario_.settings, {upper}, id_, now_, [&](auto& outbox) {
-                                     outbox.add(protocol::Welcome{boot(), life_ == 1, 0, places});
+                                     outbox.add(protocol::Welcome{boot(), 1, 0, places});
                                    }).at(0);
       node->on_datagram({welcome.envelope, welcome.messages(), now_}, now_);
     }
@@ -39,6 +39,7 @@ class Alone final : public node::Host {
   history::Recorder& history() override { return recorded; }
   node::Counters& counters() override { return counters_; }
   node::Duty& duty(NodeId /*node*/) override { return duty_; }
+  node::KnownMap& known_map() override { return known_map_; }
 
   SurvivingMemory memory;
   FakeRecorder recorded;
@@ -51,6 +52,7 @@ class Alone final : public node::Host {
   Nanos now_ = -millis(5);
   node::Counters counters_;
   node::Duty duty_;
+  node::KnownMap known_map_;
 };
 
 constexpr const char* kNetwork = "{sites: 4, duration_s: 0.02, pool: {servers: 3, uppers: 2}}";

@@ -123,6 +123,46 @@ void crash_a_site_everywhere(const std::vector<std::string>& overrides, std::opt
 
 TEST(Crash, EveryAttemptOfASiteEndsExactlyOnce) { crash_a_site_everywhere({}, {}); }
 
+TEST(Crash, ABlockIsGivenUpIfAndOnlyIfThatIsRecorded) {
+  const Scenario scenario = parse_scenario(R"(
+{sites: 1, carriers_per_site: 1, duration_s: 0.01, carrier: {users: 3, prbs: 6},
+ harq: {processes: 4, max_transmissions: 1}, traffic: {uplink_load: 0.7, small_share: 0.8, snr_db: 9}})");
+  const auto pass_gaps = [](Cell& cell) {
+    Seq passed = 0;
+    for (UserId user = 0; user < 3; ++user) passed += cell.on_safe(user, cell.given_up_until(user));
+    return passed;
+  };
+  FakeSite first(scenario);
+  first.verdict = any_end;
+  first.run(1);
+  const Bytes memory = first.memory.bytes().first(std::min<std::size_t>(2048, first.memory.bytes().size()));
+  Seq passed = 0;
+  const auto crashes = every_crash(memory, first.history, first.planned_count, [&] {
+    first.run(13);
+    passed = pass_gaps(*first.cell);
+  });
+  ASSERT_GT(passed, 0);
+  for (const Remains& remains : crashes) {
+    FakeSite next(scenario);
+    inherit(next, first, remains);
+    next.restart();
+    while (pass_gaps(*next.cell) > 0) {
+    }
+    std::set<std::pair<UserId, Seq>> settled;
+    std::uint64_t acked = 0;
+    for (const history::Attempt& attempt : next.history.attempts) {
+      if (attempt.end == history::End::kAcked) ++acked;
+      if (attempt.end == history::End::kAcked || attempt.gives_up) settled.emplace(attempt.user, attempt.seq);
+    }
+    for (UserId user = 0; user < 3; ++user) {
+      Seq mark = 0;
+      while (settled.contains({user, mark})) ++mark;
+      ASSERT_EQ(next.cell->mark(user), mark);
+    }
+    ASSERT_EQ(Cell::progress(next.memory.bytes()).acked, acked);
+  }
+}
+
 TEST(Crash, EveryTraceRowBecomesExactlyOneBlock) {
   const TempDir folder;
   std::string csv = "slot,site,carrier,user,prbs,mcs\n";

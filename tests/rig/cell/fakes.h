@@ -21,6 +21,8 @@ class FakeRecorder final : public history::Recorder {
   void record(const history::Hold& /*event*/) override {}
   void record(const history::Takeover& /*event*/) override {}
   void record(const history::Combine& /*event*/) override {}
+  void record(const history::Acknowledge& /*event*/) override {}
+  void record(const history::Report& /*event*/) override {}
   void record(const history::Late& /*event*/) override {}
   std::uint64_t count() const override { return counted; }
 
@@ -44,7 +46,7 @@ class FakeRecorder final : public history::Recorder {
 
 class SurvivingMemory {
  public:
-  explicit SurvivingMemory(std::size_t size) : lines_(size / sizeof(Line)) {}
+  explicit SurvivingMemory(std::size_t size) : lines_((size + sizeof(Line) - 1) / sizeof(Line)) {}
   MutableBytes bytes() { return {lines_.front().bytes.data(), lines_.size() * sizeof(Line)}; }
 
  private:

@@ -93,6 +93,28 @@ TEST(OnTime, LeavesOutOnlySlotsThatTheirOwnSiteOrTheSwitchMadeLate) {
   EXPECT_EQ(uplink["missed_slots_by_cause"]["server_stall"], 1);
 }
 
+TEST(Downlink, EachBlankSlotHasOneCause) {
+  Story story;
+  const auto late = [&](NodeId node, Nanos end) {
+    story.node(node).record(history::Late{end - micros(300), end});
+  };
+  for (Slot slot = 100; slot < 180; slot += 10) story.submit(0, slot);
+  late(NodeId::upper(0), slot_start(100));
+  late(NodeId::the_switch(), slot_start(110));
+  late(NodeId::site(0), slot_end(120) + 1);
+  late(NodeId::site(0), slot_start(130));  // soon enough to air it
+  late(NodeId::server(0), slot_start(140));
+  story.facts.counters["downlink_shed"] = 3;
+  const Report::Json downlink = story.check().json["downlink"];
+  EXPECT_EQ(downlink["blank"], 8);
+  EXPECT_EQ(downlink["blank_for"], Report::Json::parse(R"({"refused": 3, "outage": 0, "rig": 3, "link": 0,
+                                                          "server_stall": 1, "server_late": 1})"));
+  EXPECT_EQ(story.check().json["rig_limited"], true);
+  // A server that covers for another may refuse a slot that airs all the same.
+  story.facts.counters["downlink_shed"] = 20;
+  EXPECT_EQ(story.check().json["downlink"]["blank_for"]["refused"], 8);
+}
+
 TEST(OnTime, ALateRigCannotHideMuch) {
   for (const auto& [misses, on_time, held] :
        {std::tuple{2, true, true}, {3, true, false}, {11, false, false}}) {

@@ -34,6 +34,57 @@ TEST_F(Promises, HoldThroughRetriesAndRepairs) {
   EXPECT_EQ(report.json["downlink"]["blank"], 1);
 }
 
+/// Block 1 has failed, and block 2 is acknowledged.
+class GivingUp : public Promises {
+ protected:
+  void fail(bool gives_up) {
+    history::Attempt last = attempt(12, 9, 1, End::kFailed);
+    last.gives_up = gives_up;
+    record(last);
+    save(13, 9, 2);
+    ack(13, 9, 2);
+  }
+  void go_on(Nanos t) {
+    upper().record(history::Gap{9, 1, 2, t});
+    deliver(9, 2, at(20, 0));
+  }
+};
+
+TEST_F(GivingUp, IsAGapAndNoLoss) {
+  fail(true);
+  go_on(at(16, 0));
+  const Report report = check();
+  EXPECT_THAT(violations(report), IsEmpty());
+  EXPECT_EQ(report.stuck_users, 0);
+  EXPECT_EQ(report.json["uplink"]["lost"], 0);
+}
+
+TEST_F(GivingUp, MustComeBeforeItsGap) {
+  fail(true);
+  go_on(at(12, 899));
+  EXPECT_THAT(found(), ElementsAre("in_order: named as a gap while its MAC still sent it"));
+}
+
+TEST_F(GivingUp, IsTheMacsToDo) {
+  fail(false);
+  go_on(at(16, 0));
+  EXPECT_THAT(found(), ElementsAre("in_order: named as a gap while its MAC still sent it"));
+}
+
+TEST_F(GivingUp, IsFinal) {
+  fail(true);
+  end(14, 9, 1, End::kFailed);
+  deliver(9, 1, at(16, 0));
+  deliver(9, 2, at(16, 0));
+  EXPECT_THAT(found(), ElementsAre("one_outcome: sent after it was given up",
+                                   "one_outcome: delivered, but never acknowledged"));
+}
+
+TEST_F(GivingUp, MustBeNamed) {
+  fail(true);
+  EXPECT_EQ(check().stuck_users, 1);
+}
+
 class Ends : public Promises {
  protected:
   using Step = history::Ending::Step;
@@ -47,6 +98,8 @@ TEST_F(Ends, AUserMayGiveUpWhatWasNotAcknowledged) {
   end(12, 9, 1, End::kFailed);
   step(Step::kLeft, 1, 20);
   EXPECT_EQ(check().stuck_users, 1);
+  EXPECT_TRUE(check().safe);
+  EXPECT_EQ(check().exit_status, 1);
   step(Step::kEnded, 1, 21);
   good_block(30, 9, first_seq(1));
   EXPECT_THAT(found(), IsEmpty());

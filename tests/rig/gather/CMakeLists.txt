@@ -1,1 +1,1 @@
-ranpool_test(gather ranpool::gather ranpool::report)
+ranpool_test(gather ranpool::gather ranpool::report ranpool::sim ranpool::planted)

@@ -23,6 +23,7 @@ class GatherTest : public testing::Test {
       ProcessFacts own;
       own.nodes = {node};
       own.life = 1;
+      own.written = (written.contains(node) ? written[node] : kEnd) + offset;
       for (const auto& [sender, its_offset] : ahead) {
         const Nanos last = last_heard.contains(sender) ? last_heard[sender] : kEnd;
         if (sender != node)
@@ -58,6 +59,7 @@ class GatherTest : public testing::Test {
                                    {NodeId::server(2), 0},       {NodeId::site(0), 0},
                                    {NodeId::site(1), micros(7)}, {NodeId::upper(0), millis(-2)}};
   std::map<NodeId, Nanos> last_heard;
+  std::map<NodeId, Nanos> written;  ///< when a node last saved its facts
   RunFacts facts;
 };
 
@@ -75,6 +77,76 @@ TEST_F(GatherTest, CorrectingClocksDoesNotHideAnEarlyAck) {
   block(10, 0, 901);
   EXPECT_THAT(violations(gather_and_check()),
               ElementsAre("two_copies: acknowledged before two servers held it"));
+}
+
+TEST_F(GatherTest, AnAckThatFollowedACopyPassesWhateverTheClocksSayAndOnlyOnSeparateMachines) {
+  block(10, 0, 5000);
+  story.server(1).record(history::Acknowledge{10, 0, 0, NodeId::server(0)});
+  EXPECT_THAT(violations(gather_and_check()), testing::IsEmpty());
+  EXPECT_THAT(violations(story.check()), testing::Contains(testing::HasSubstr("before two servers")));
+}
+
+TEST_F(GatherTest, AnAckThatFollowedNoCopyIsFoundWhateverTheClocksSay) {
+  const auto sent = [&](int server, Slot slot, Seq seq, NodeId heard_from) {
+    story.server(server).record(history::Acknowledge{slot, 0, seq, heard_from});
+  };
+  block(10, 0, 700);
+  sent(0, 10, 0, NodeId());
+  sent(1, 10, 0, NodeId::server(0));
+  block(20, 1, std::nullopt);
+  sent(0, 20, 1, NodeId::server(1));  // which never held it
+  sent(1, 30, 2, NodeId::server(0));  // before its own hold
+  block(30, 2, 5000);
+  block(40, 3, 5000);
+  sent(1, 60, 3, NodeId::server(0));  // of another attempt
+  EXPECT_THAT(violations(gather_and_check()),
+              testing::AllOf(testing::SizeIs(4),
+                             testing::Each("two_copies: acknowledged before two servers held it")));
+}
+
+TEST_F(GatherTest, ADeliveryIsOrderedByTheReportsThatItFollowed) {
+  const auto deliver_by_a_slow_clock = [&](Slot slot, Seq seq, Slot report_heard) {
+    for (const int server : {0, 2}) story.hold(server, 0, seq, Story::at(slot, 600));
+    story.node(NodeId::site(0)).record(history::Report(NodeId::site(0), 7, slot + 1));
+    story.ack(slot, 0, seq);
+    story.node(NodeId::site(0)).record(history::Report(NodeId::site(0), 7, slot + 3));
+    story.upper().record(history::Report(NodeId::site(0), 7, report_heard));
+    story.deliver(0, seq, Story::at(slot, -9000));
+  };
+  deliver_by_a_slow_clock(100, 0, 103);
+  deliver_by_a_slow_clock(200, 1, 201);
+  const Report report = gather_and_check();
+  EXPECT_THAT(violations(report), ElementsAre("one_outcome: delivered before it was acknowledged"));
+  EXPECT_THAT(report.json["violations"]["one_outcome"]["first"][0].dump(), testing::HasSubstr(R"("seq":1)"));
+}
+
+TEST_F(GatherTest, ASlowDiskMayHaveLostAllUntilTheRestartIfNobodyOutlivedItsHost) {
+  const NodeId upper = NodeId::upper(0);
+  story.node(upper).set_last_act(slot_start(100) + ahead[upper]);
+  last_heard[upper] = slot_start(110);
+  for (const auto& entry : ahead) written[entry.first] = slot_start(111);
+  for (const Slot slot : {600, 1100}) story.air(0, slot, 1);
+  story.node(upper).begin_life(2);
+  story.node(upper).set_last_act(kEnd);
+  ProcessFacts rebooted;
+  rebooted.nodes = {upper};
+  rebooted.life = 2;
+  rebooted.without_state = true;
+  rebooted.started = slot_start(1000) + ahead[upper];
+  write_process_facts(machines.path(), rebooted);
+  const Report report = gather_and_check();
+  EXPECT_EQ(report.json["history"]["slots_unverified"], 1);
+  EXPECT_EQ(report.json["violations"]["downlink"]["count"], 1) << "the slot after the restart";
+}
+
+TEST_F(GatherTest, ASpareNeedsNoHistoryUnlessItHasRun) {
+  story.scenario.settings.servers = 4;
+  block(10, 0, 700);
+  EXPECT_THAT(violations(gather_and_check()), testing::IsEmpty());
+
+  fs::remove_all(out.path() / "history");
+  ahead[NodeId::server(3)] = 0;
+  EXPECT_THROW(gather_and_check(), InputError);
 }
 
 TEST_F(GatherTest, OnlyTheMomentsThatALostMachineTookAreExcusedAndTheyAreCounted) {

@@ -1,2 +1,2 @@
-ranpool_test(operate LIVE ranpool::launch)
+ranpool_test(operate LIVE ranpool::api ranpool::launch)
 add_dependencies(test_operate ranpool)

@@ -1,4 +1,7 @@
 #include <fcntl.h>
+#include <fmt/core.h>
+
+#include <fstream>
 
 #include "daemon/state_file.h"
 #include "released/released.h"
@@ -44,6 +47,20 @@ class Upgrade : public Released {
     EXPECT_EQ(run({"tar", "-xf", path("by-hand-state.tar.gz"), "-C", path("by-hand")}), 0) << text();
   }
 
+  /// As if the release had just written it on this host.
+  void adopt_state(live::WallNanos epoch) const {
+    unpack_state();
+    const live::Descriptor file = open_state();
+    const daemon::Stamp then = daemon::Stamp::of(file);
+    daemon::Stamp here = daemon::stamp_for(path("by-hand/node-state"), epoch);
+    here.format = then.format;
+    here.table = then.table;
+    here.write_to(file);
+  }
+  live::Descriptor open_state() const {
+    return live::Descriptor(open(path("by-hand/node-state").c_str(), O_RDWR | O_CLOEXEC));
+  }
+
   std::map<NodeId, int> statuses;
 };
 
@@ -74,19 +91,7 @@ TEST_P(UpgradeOfSpools, EveryBlockIsDelivered) {
 
 class UpgradeOfState : public Upgrade {
  protected:
-  /// As if 0.2.0 had just written it on this host.
-  UpgradeOfState() : Upgrade("0.2.0") {
-    unpack_state();
-    const live::Descriptor file = open_state();
-    const daemon::Stamp then = daemon::Stamp::of(file);
-    daemon::Stamp here = daemon::stamp_for(path("by-hand/node-state"), epoch);
-    here.format = then.format;
-    here.table = then.table;
-    here.write_to(file);
-  }
-  live::Descriptor open_state() const {
-    return live::Descriptor(open(path("by-hand/node-state").c_str(), O_RDWR | O_CLOEXEC));
-  }
+  UpgradeOfState() : Upgrade("0.2.0") { adopt_state(epoch); }
 
   live::WallNanos epoch = live::wall_now() - 20 * live::kWallSecond;
 };
@@ -104,6 +109,60 @@ TEST_F(UpgradeOfState, TheOnlyCopiesOfBlocksAndTheCountersAreKept) {
   EXPECT_EQ(std::set(delivered.begin(), delivered.end()), std::set(acked.begin(), acked.end()));
   const live::Descriptor file = open_state();
   EXPECT_EQ(daemon::NodeMemory(file).counters(NodeId::site(0)).get(node::Counter::acked), heard);
+}
+
+/// With 0.3.0's state, or as after a reboot.
+class UpgradeOfUsersAside : public Upgrade, public testing::WithParamInterface<bool> {
+ protected:
+  UpgradeOfUsersAside() : Upgrade("0.3.0") {}
+
+  /// All but the removed server and the spare that never joined, under the release's own map.
+  void start_those_in_the_map() {
+    for (auto& [id, address] : book.nodes) address = hold_port(id);
+    live::write_address_book(path("by-hand/network.yaml"), book, {});
+    const std::string address = fmt::format("127.0.0.1:{}", hold_port(kJoined).port);
+    for (const std::string name : {"by-hand/pool-map.json", "by-hand/joined.json"}) {
+      Json map = json(name);
+      map["addresses"][kJoined.name()] = address;
+      std::ofstream(path(name)) << map;
+    }
+    fs::rename(path("by-hand/node-keys"), path("keys"));
+    for (const NodeId node : {NodeId::server(0), NodeId::server(1), NodeId::server(3), kJoined,
+                              NodeId::site(0), NodeId::site(1), NodeId::upper(0)}) {
+      fs::create_directory_symlink(path("by-hand"), path(node.name()));
+      start(node);
+    }
+  }
+
+  static constexpr NodeId kJoined = NodeId::server(4);
+};
+INSTANTIATE_TEST_SUITE_P(State, UpgradeOfUsersAside, testing::Bool());
+
+TEST_P(UpgradeOfUsersAside, TheirLastBlocksAreDeliveredAndTheyEnd) {
+  book = live::read_address_book(path("by-hand/network.yaml"));
+  if (live::wall_now() < book.epoch) GTEST_SKIP() << "this host's clock is before the spools' slot 0";
+  if (GetParam()) adopt_state(book.epoch);
+  const Blocks acked = blocks("by-hand.jsonl", "end", "acked");
+  ASSERT_GT(acked.size(), blocks("by-hand.jsonl", "ev", "deliver").size() + 5);
+  start_those_in_the_map();
+
+  const auto has_ended = [&](UserId user) {
+    return std::ranges::any_of(lines("output"), [&](const Json& line) {
+      return line.value("ev", "") == "end" && line["user"] == user;
+    });
+  };
+  EXPECT_TRUE(test::eventually([&] {
+    return run({"ranpool", "history", path("by-hand")}) == 0 &&
+           std::ranges::all_of(std::array<UserId, 4>{0, 1, 2, 3}, has_ended);
+  })) << text("upper-0.log");
+  stop_after_deliveries(1);
+  const Blocks delivered = blocks("output", "ev", "deliver");
+  EXPECT_EQ(std::set(delivered.begin(), delivered.end()), std::set(acked.begin(), acked.end()));
+  // Only what the application had not synced when it was killed comes again.
+  for (const auto& block : acked) {
+    if (std::get<Seq>(block) != 0) continue;
+    EXPECT_EQ(delivered.count(block), 1);
+  }
 }
 
 }  // namespace

@@ -51,6 +51,17 @@ TEST_F(WrongClocks, AreCorrectedByTheNodesAndAgainInTheGatheredHistory) {
   }
 }
 
+TEST_F(WrongClocks, ThatAreFarOutGiveWayToThePoolsTime) {
+  ahead = {{NodeId::server(0), millis(37'000)}, {NodeId::upper(0), millis(3'600'000)}};
+  start_all();
+  stop_and_check();
+  EXPECT_GT(json("run/report.json")["uplink"]["delivered"], 100);
+  for (const ClockOffset& clock : read_run_facts(path("run")).clocks) {
+    const Nanos real = ahead.contains(clock.node) ? ahead.at(clock.node) : 0;
+    EXPECT_LT(std::abs(clock.offset - real), micros(600)) << clock.node.name();
+  }
+}
+
 TEST_F(WrongClocks, DoNotMisdateASiteThatRebootsAfterTheOfficeHasSteppedBack) {
   for (const NodeId node : {NodeId::server(0), NodeId::server(1), NodeId::server(2), NodeId::upper(0)})
     ahead[node] = millis(2);

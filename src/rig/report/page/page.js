@@ -52,7 +52,8 @@ function addVerdict(grid, { name, report }) {
   add(card, "p", "note", `${mode}: ${whole(report.carriers)} carriers on ${whole(report.pool_cores)} pool cores ` +
     `(${+report.carriers_per_core.toPrecision(3)} a core), ${report.decoder} decoder` +
     `${report.phy_modelled ? " (modelled)" : ""}, ${report.duration_s} s of air time, seed ${report.seed}`);
-  const broken = Object.keys(PROMISES).some((key) => standing(report, key)[0] === "bad");
+  if (report.cells) add(card, "p", "note", `Cells from ${report.cells.file || "the scenario"}. ${report.cells.reading}`);
+  const broken = report.stuck_users.count > 0 || Object.keys(PROMISES).some((key) => standing(report, key)[0] === "bad");
   add(card, "p", `verdict ${report.held ? "good" : broken ? "bad" : "warn"}`,
     report.held ? "Held: the pool carried this load." : `Not held: ${report.not_held_because.join("; ")}.`);
   const promises = add(card, "div", "promises");

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+/// What passes between a scenario and its sheet of cells, apart from the rows.
+namespace ranpool::config {
+
+enum class Column : std::uint8_t {
+  kSite,
+  kSiteId,
+  kCell,
+  kCellId,
+  kBandwidth,
+  kPrbs,
+  kAntennas,
+  kFibre,
+  kUplink,
+  kDownlink,
+  kSpacing
+};
+
+struct ColumnFacts {
+  Column column;
+  std::string_view name;
+  std::string_view key;  ///< the scenario's, whose value stands in; empty if none can
+};
+
+inline constexpr std::array<ColumnFacts, 11> kColumns = {{
+    {Column::kSite, "site", ""},
+    {Column::kSiteId, "site_id", ""},
+    {Column::kCell, "cell", ""},
+    {Column::kCellId, "cell_id", ""},
+    {Column::kBandwidth, "bandwidth_mhz", "carrier.prbs"},
+    {Column::kPrbs, "prbs", "carrier.prbs"},
+    {Column::kAntennas, "antennas", "carrier.antennas"},
+    {Column::kFibre, "fibre_km", "fronthaul.distance_km"},
+    {Column::kUplink, "ul_prb_util", "traffic.uplink_load"},
+    {Column::kDownlink, "dl_prb_util", "traffic.downlink_load"},
+    {Column::kSpacing, "scs_khz", ""},
+}};
+
+inline const ColumnFacts& facts_of(Column column) { return kColumns.at(static_cast<std::size_t>(column)); }
+
+/// The scenario's key that names the column's heading.
+inline std::string heading_key(const ColumnFacts& facts) {
+  return "cells_columns." + std::string(facts.name);
+}
+
+template <typename T>
+struct ByColumn {
+  T& operator[](Column column) { return values.at(static_cast<std::size_t>(column)); }
+  const T& operator[](Column column) const { return values.at(static_cast<std::size_t>(column)); }
+
+  std::array<T, kColumns.size()> values{};
+};
+
+/// What the scenario says about its sheet.
+struct SheetGuide {
+  ByColumn<std::string> headings;    ///< `cells_columns`; empty where it names none
+  std::vector<std::string> ignored;  ///< `cells_ignore`
+  ByColumn<bool> stated;             ///< it gives the column's key itself, and not by default
+};
+
+/// How a sheet was read. It is saved beside the rows, so that a run's report can tell.
+struct SheetReading {
+  std::string file;                ///< empty for a table inside the scenario
+  ByColumn<std::string> headings;  ///< empty for a column that the sheet lacks
+  std::vector<std::string> ignored;
+  std::string left_out;  ///< rows of totals and comments, in words
+
+  /// The columns whose values are all the scenario's.
+  std::vector<Column> from_scenario() const;
+  std::string text() const;
+};
+
+}  // namespace ranpool::config

@@ -1,0 +1,85 @@
+#pragma once
+
+#include "protocol/settings.h"
+#include "server/storage/held_block.h"
+
+namespace ranpool::server {
+
+/// A shard's held blocks, in order for each place. So a census gets exact answers, however many there are.
+class HeldBlocks {
+ public:
+  HeldBlocks(const protocol::Settings& settings, Arena& arena)
+      : arena_(arena), places_per_site_(settings.users_per_site()), sites_(settings.sites) {}
+  ~HeldBlocks() {
+    for (ArenaArray<Place>& places : sites_) {
+      for (Place& place : places)
+        place.clear_and_dispose([this](HeldBlock* block) { arena_.destroy(block); });
+    }
+  }
+
+  /// The place's lowest-numbered block from this one on, or null.
+  HeldBlock* first_from(const protocol::BlockId& id) const {
+    Place* place = place_of(id.user);
+    if (place == nullptr) return nullptr;
+    const auto first = place->lower_bound(id.seq);
+    return first == place->end() ? nullptr : &*first;
+  }
+  HeldBlock* find(const protocol::BlockId& id) const {
+    HeldBlock* first = first_from(id);
+    return first != nullptr && first->id.seq == id.seq ? first : nullptr;
+  }
+  /// One more than the place's highest number, or 0.
+  Seq after_last(UserId user) const {
+    const Place* place = place_of(user);
+    return place == nullptr || place->empty() ? 0 : place->rbegin()->id.seq + 1;
+  }
+  /// Hints that the place will soon be looked at.
+  void warm(UserId user) const { __builtin_prefetch(place_of(user)); }
+  /// Whether it has ever had a block of the site.
+  bool has_served(int site) const { return !sites_[site].empty(); }
+  std::size_t size() const { return size_; }
+
+  /// The block must be absent, and of one of the pool's sites. Null if the arena is full.
+  HeldBlock* insert(const protocol::BlockId& id) {
+    ArenaArray<Place>& places = sites_[id.user / places_per_site_];
+    if (places.empty()) places = {arena_, places_per_site_};
+    HeldBlock* block = places.empty() ? nullptr : arena_.create<HeldBlock>();
+    if (block == nullptr) return nullptr;
+    block->id = id;
+    places[id.user % places_per_site_].insert(*block);
+    ++size_;
+    return block;
+  }
+  void erase(HeldBlock& block) {
+    place_of(block.id.user)->erase(Place::s_iterator_to(block));
+    arena_.destroy(&block);
+    --size_;
+  }
+
+  template <typename Visit>
+  void for_each(Visit&& visit) const {
+    for (const ArenaArray<Place>& places : sites_) {
+      for (const Place& place : places) std::ranges::for_each(place, visit);
+    }
+  }
+
+ private:
+  struct SeqOf {
+    using type = Seq;
+    const Seq& operator()(const HeldBlock& block) const { return block.id.seq; }
+  };
+  using Place = boost::intrusive::set<HeldBlock, boost::intrusive::key_of_value<SeqOf>,
+                                      boost::intrusive::constant_time_size<false>>;
+
+  Place* place_of(UserId user) const {
+    const UserId site = user / places_per_site_;
+    return site < sites_.size() && !sites_[site].empty() ? &sites_[site][user % places_per_site_] : nullptr;
+  }
+
+  Arena& arena_;
+  UserId places_per_site_;
+  std::vector<ArenaArray<Place>> sites_;
+  std::size_t size_ = 0;
+};
+
+}  // namespace ranpool::server

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "protocol/context.h"
+#include "upper/application.h"
+
+namespace ranpool::upper {
+
+/// This life's numbered views of the pool. The next begins with each boot of a server that it hears, and with
+/// each map that the application has synced. So a later life never knows less of the map than a site does.
+class Views {
+ public:
+  using Number = std::uint32_t;
+
+  /// The arguments outlive it. Throws InputError if the application's record of the map is damaged.
+  Views(protocol::Context& context, Application& application);
+
+  void on_server(NodeId server, Boot boot) {
+    if (std::exchange(noted_[server.index()].boot, boot) != boot) noted_[server.index()].view = ++number_;
+  }
+  /// Once a slot.
+  void tick();
+
+  /// No site is given a view before the first map is synced.
+  bool exist() const { return exist_; }
+  /// Whether no earlier life can have given one.
+  bool are_the_first() const { return are_the_first_; }
+  Number number() const { return number_; }
+  const node::Members& members() const { return members_; }
+  /// The server's present boot, if it had been heard by that view, and otherwise 0.
+  Boot boot_in(Number view, int server) const {
+    return noted_[server].view <= view ? noted_[server].boot : 0;
+  }
+  /// The last read of the store that `members` is up to date with.
+  std::uint64_t read() const { return read_; }
+
+ private:
+  struct Noted {
+    Boot boot = 0;
+    Number view = 0;
+  };
+
+  node::KnownMap& known_;
+  Application& application_;
+  std::vector<Noted> noted_;
+  Number number_ = 0;
+  node::Members members_;
+  node::Members saving_;
+  std::vector<std::uint8_t> record_;  ///< of that, until it is synced
+  std::uint64_t changes_ = UINT64_MAX;
+  std::uint64_t read_ = 0;
+  bool exist_;
+  bool are_the_first_;
+  bool store_is_behind_ = false;
+};
+
+}  // namespace ranpool::upper

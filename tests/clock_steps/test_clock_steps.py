@@ -1,0 +1,150 @@
+"""A pool by hand, whose hosts' clocks are stepped as phc2sys or chrony would. Times are air seconds."""
+
+import mmap
+import os
+import re
+import subprocess
+import tempfile
+import time
+import unittest
+import urllib.request
+from pathlib import Path
+
+RANPOOL = os.environ["RANPOOL"]
+TIME_SCALE = 20
+NODES = ["server-0", "server-1", "server-2", "site-0", "upper-0"]
+SCENARIO = f"""
+seed: 97402
+duration_s: forever
+time_scale: {TIME_SCALE}
+sites: 3
+carriers_per_site: 1
+carrier: {{prbs: 51, users: 8}}
+pool: {{servers: 3, cores_per_server: 1}}
+fronthaul: {{mtu: 1500}}
+traffic: {{uplink_load: 0.1, downlink_load: 0.1, small_share: 1}}
+"""
+BACK_WITHIN = 0.15
+MEASURED = 0.3
+# With no step, that time has 2,960 ACKs and 1,520 downlink slots.
+LEAST_ACKED = 2500
+LEAST_AIRED = 1280
+
+
+def hosts(kind: str) -> str:
+    return ",".join(f"127.0.0.{NODES.index(node) + 1}" for node in NODES if node.startswith(kind))
+
+
+class Steps(unittest.TestCase):
+    def setUp(self) -> None:
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.running: dict[str, subprocess.Popen[bytes]] = {}
+        self.addCleanup(lambda: self.kill(*self.running))
+        (self.folder / "s.yaml").write_text(SCENARIO)
+        self.shell("ip link set lo up")
+        self.shell(f"cc -O2 -shared -fPIC {Path(__file__).resolve().with_name('host_clock.c')} -o clock.so")
+        self.shell(f"{RANPOOL} keygen --out keys --sites 3")
+        self.epoch = int(time.time()) + 3
+        self.shell(
+            f"{RANPOOL} configure s.yaml --out pool --no-switch --start-at {self.epoch} "
+            f"--servers {hosts('server')} --sites {hosts('site')} --uppers {hosts('upper')}"
+        )
+        self.clocks = {}
+        for node in NODES:
+            (self.folder / f"{node}.clock").write_bytes(bytes(8))
+            with open(self.folder / f"{node}.clock", "r+b") as file:
+                self.clocks[node] = memoryview(mmap.mmap(file.fileno(), 8)).cast("q")
+
+    def shell(self, command: str) -> None:
+        done = subprocess.run(command, shell=True, cwd=self.folder, capture_output=True, text=True)
+        self.assertEqual(done.returncode, 0, done.stdout + done.stderr)
+
+    def set_clock(self, ahead: float, *nodes: str) -> None:
+        for node in nodes:
+            self.clocks[node][0] = round(ahead * TIME_SCALE * 1e9)
+
+    def start(self, *nodes: str) -> None:
+        for node in nodes:
+            kind, number = node.split("-")
+            mock = {"LD_PRELOAD": f"{self.folder}/clock.so", "HOST_CLOCK": f"{self.folder}/{node}.clock"}
+            command = [RANPOOL, kind, "pool", number, "--keys", "keys", "--state", f"state-{node}"]
+            with open(self.folder / f"{node}.log", "a") as log:
+                self.running[node] = subprocess.Popen(
+                    command, cwd=self.folder, stderr=log, env=os.environ | mock
+                )
+
+    def kill(self, *nodes: str) -> None:
+        for node in nodes:
+            self.running[node].kill()
+            self.running.pop(node).wait()
+
+    def until(self, air_time: float) -> None:
+        time.sleep(max(0, self.epoch + air_time * TIME_SCALE - time.time()))
+
+    def metric(self, node: str, name: str) -> float:
+        (address,) = re.findall(rf"{node}: (\S+)", (self.folder / "pool/network.yaml").read_text())
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(f"http://{address}/metrics", timeout=5) as page:
+            values = re.findall(rf"^ranpool_{name}(?:{{.*}})? (\S+)$", page.read().decode(), re.M)
+        self.assertTrue(values, name)
+        return sum(map(float, values))
+
+    def expect_usual_rate(self, stepped: list[str], last_step: float) -> None:
+        least = {("site-0", "acked_total"): LEAST_ACKED, ("site-0", "slots_aired_total"): LEAST_AIRED}
+        least |= {("upper-0", "delivered_total"): LEAST_ACKED}
+        least |= {(node, "code_blocks_decoded_total"): 100 for node in NODES if node.startswith("server")}
+        now = (time.time() - self.epoch) / TIME_SCALE
+        self.until(now + BACK_WITHIN)
+        before = {key: self.metric(*key) for key in least}
+        self.until(now + BACK_WITHIN + MEASURED)
+        for key, count in least.items():
+            self.assertGreaterEqual(self.metric(*key) - before[key], count, key)
+        self.assertEqual(self.metric("upper-0", "lost_blocks_total"), 0)
+        for node in stepped:
+            steps = re.findall(r"the last by (\S+) s", (self.folder / f"{node}.log").read_text())
+            self.assertIn(round(last_step, 3), [round(float(step), 3) for step in steps], node)
+
+    def test_boots_ahead(self) -> None:
+        wrong = ["site-0", "server-0", "upper-0"]
+        self.set_clock(37, *wrong)
+        self.start(*NODES)
+        self.until(0.2)
+        self.set_clock(0, *wrong)
+        self.expect_usual_rate(wrong, -37)
+
+    def test_boots_behind(self) -> None:
+        wrong = ["site-0", "server-0", "upper-0"]
+        self.set_clock(-37, *wrong)
+        self.start(*NODES)
+        self.until(0.05)
+        self.set_clock(0, *wrong)
+        self.expect_usual_rate([], 37)
+
+    def test_spike_and_restart(self) -> None:
+        wrong = ["site-0", "server-0", "upper-0"]
+        self.start(*NODES)
+        self.until(0.05)
+        self.set_clock(8.59, *wrong)
+        self.until(0.1)
+        self.kill(*wrong)
+        self.start(*wrong)
+        self.until(0.2)
+        self.set_clock(0, *wrong)
+        self.expect_usual_rate(wrong, -8.59)
+
+    def test_dip(self) -> None:
+        self.start(*NODES)
+        self.until(0.05)
+        self.set_clock(-3600, *NODES)
+        self.until(0.1)
+        self.set_clock(0, *NODES)
+        self.expect_usual_rate(NODES, 3600)
+
+    def test_leap_second_and_restarts(self) -> None:
+        self.start(*NODES)
+        self.until(0.05)
+        self.set_clock(-1, *NODES)
+        self.until(0.15)
+        self.kill(*NODES)
+        self.start(*NODES)
+        self.expect_usual_rate(NODES, -1)

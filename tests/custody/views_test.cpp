@@ -1,0 +1,122 @@
+// Who may hold a site's blocks, and what is done when a proof was false after all.
+#include "base/error.h"
+#include "custody/whole_pool.h"
+#include "upper/map_record.h"
+#include "upper/proof.h"
+
+namespace ranpool::custody {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using upper::Witness;
+
+constexpr NodeId kOwner = NodeId::server(0);
+constexpr NodeId kStandby = NodeId::server(1);
+
+class Views : public WholePool {
+ protected:
+  void show_map(NodeId to, const node::Members& members) {
+    node::KnownMap& map = stage.host(to).known_map();
+    map.finish_read(map.begin_read(), members);
+    stage.run_for(millis(10));
+  }
+};
+
+TEST_F(Views, ASiteTakesNoAckThatNamesARemovedHolder) {
+  // The standby never hears of its removal, and the site is kept from choosing another.
+  show_map(kUpper, {1, {{kStandby, {true, 1}}}});
+  stage.passes = [](const fake::Packet& packet, NodeId to) {
+    return !packet.has(protocol::Verdict::kType) || to != kSite;
+  };
+  for (const NodeId holder : {kStandby, NodeId::server(2)}) {
+    const Slot slot = slot_at(stage.now()) + 4;
+    cell.add(slot, kUser, 0);
+    stage.run_until(slot_end(slot) + millis(1));
+    const auto write = [&](protocol::Outbox& outbox) {
+      outbox.add(protocol::Verdict{{slot, 0, 0}, {kUser, 0}, true, holder});
+    };
+    stage.play({kOwner}, kSite, write);
+    stage.run_for(millis(3));
+    EXPECT_EQ(cell.mark(kUser), holder == kStandby ? 0 : 1);
+  }
+}
+
+TEST_F(Views, AnAddedServerHoldsNothingUntilTheUpperNodeHasSavedThatMap) {
+  const node::Members added{2, {{kStandby, {false, 2}}}};
+  application.syncs = false;
+  show_map(kStandby, added);
+  send(1);
+  EXPECT_EQ(stage.counter(kStandby, Counter::held_blocks), 0);
+  show_map(kUpper, added);
+  EXPECT_EQ(upper::read_map_record(application.synced_map()), added);
+  send(1);
+  EXPECT_EQ(stage.counter(kStandby, Counter::held_blocks), 1);
+}
+
+TEST_F(Views, AnUpperNodeNeverGoesBackToAnOlderMap) {
+  show_map(kUpper, {2, {{kStandby, {false, 2}}}});
+  stage.start(kUpper);
+  stage.log.clear();
+  show_map(kUpper, {1, {{kStandby, {true, 1}}}});
+  EXPECT_THAT(stage.sent<protocol::View>(), testing::Not(IsEmpty()));
+  EXPECT_THAT(stage.sent<protocol::View>(), testing::Each(testing::Field(&protocol::View::version, 2)));
+}
+
+TEST_F(Views, ASiteThatWasAddedAgainWaitsUntilItsUpperNodeKnows) {
+  const node::Members added{2, {{kSite, {false, 2}}}};
+  show_map(kSite, added);
+  EXPECT_EQ(stage.counter(kSite, Counter::joining), 1);
+  show_map(kUpper, added);
+  send(1);
+  EXPECT_THAT(delivered(), ElementsAre(0));
+}
+
+TEST_F(Views, TheTripwireCatchesASiteThatWasRemovedWhileItRan) {
+  send(1);
+  stage.passes = [](const fake::Packet& packet, NodeId to) {
+    return packet.envelope.from != kSite || to != kUpper;
+  };
+  show_map(kUpper, {1, {{kSite, {true, 1}}}});
+  stage.run_for(millis(150));
+  EXPECT_EQ(std::ssize(application.ends), stage.settings.users_per_site());
+  EXPECT_EQ(stage.counter(kUpper, Counter::users_cut_short), 0);
+  send(2);
+  EXPECT_EQ(stage.counter(kUpper, Counter::false_proofs), 1);
+  EXPECT_EQ(stage.counter(kUpper, Counter::users_cut_short), 1);
+}
+
+TEST(FirstStart, NoTimerTakesASiteForNewWhileTwoServersAreSilent) {
+  protocol::Settings settings = fake::small_pool();
+  settings.servers = 4;
+  fake::Stage stage(settings);
+  stage.logging = false;
+  for (const NodeId node : {NodeId::server(2), NodeId::server(3), kSite, kUpper}) stage.start(node);
+  stage.run_for(millis(2500));
+  EXPECT_EQ(stage.counter(kSite, Counter::joining), 1);
+  EXPECT_THAT(stage.application.ends, IsEmpty());
+}
+
+TEST(Proof, TakesARemovalForAnOperatorsWordOnlyFromAFreshMap) {
+  protocol::Settings settings = fake::small_pool();
+  const node::Members members{5, {{kOwner, {true, 3}}, {kStandby, {true, 5}}}};
+  const std::array answers = {Witness::kSilent, Witness::kSilent, Witness::kIntact};
+  const auto weigh = [&](bool is_fresh, node::MapVersion closed) {
+    const upper::Harm harm = upper::weigh(settings, members, is_fresh, closed, answers);
+    return std::pair(harm.is_proof(), harm.two_domains);
+  };
+  EXPECT_EQ(weigh(false, 2), std::pair(false, true));
+  EXPECT_EQ(weigh(true, 2), std::pair(true, true));
+  EXPECT_EQ(weigh(false, 3), std::pair(true, false));
+}
+
+TEST(MapRecord, KeepsItsStoredFormAndRefusesAnyOther) {
+  const fake::Block stored = {1, 0, 0, 0, 7, 0, 1, 1, 0, 0, 0, 3};
+  const node::Members members{7, {{kStandby, {true, 3}}}};
+  EXPECT_EQ(upper::map_record(members), stored);
+  EXPECT_EQ(upper::read_map_record(stored), members);
+  EXPECT_THROW(upper::read_map_record(Bytes(stored).first(8)), InputError);
+}
+
+}  // namespace
+}  // namespace ranpool::custody
