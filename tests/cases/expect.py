@@ -1,6 +1,8 @@
 """Plays scenarios, and holds each one's report against its `# expect:` lines.
 
-A line is a Python expression over the fields of report.json.
+A line is a Python expression over the fields of report.json, the exit `status`, and the `timeline` of charts.json.
+With `# or refused: KEY`, an exit status of 2 with a message that names the key holds too.
+A case with `# open bug: ID` never fails, and prints whether the bug showed. Its fix takes that line off.
 Files named sim-* are simulated, and others run live, at true time, which takes 12 CPUs.
 One stall of the host can fail an `# expect on a quiet host:` line, so those count only with --quiet-host.
 """
@@ -19,19 +21,31 @@ DEFAULT_PROGRAM = Path(__file__).resolve().parents[2] / "build" / "ranpool"
 LIVE_CPUS, SKIPPED = 12, 77
 
 
+def marks(scenario: Path, mark: str) -> list[str]:
+    return re.findall(rf"^# {mark}: (.+)$", scenario.read_text(), re.MULTILINE)
+
+
+def fields_of(file: Path) -> dict[str, object]:
+    return dict(vars(json.loads(file.read_text(), object_hook=lambda fields: SimpleNamespace(**fields))))
+
+
 def shortfalls(program: Path, scenario: Path, quiet_host: bool) -> list[str]:
-    mark = "expect(?: on a quiet host)?" if quiet_host else "expect"
-    expectations = re.findall(rf"^# {mark}: (.+)$", scenario.read_text(), re.MULTILINE)
+    expectations = marks(scenario, "expect(?: on a quiet host)?" if quiet_host else "expect")
     if not expectations:
         return ["the scenario expects nothing"]
     verb = ["simulate", "--threads", "1"] if scenario.name.startswith("sim-") else ["run"]
     with tempfile.TemporaryDirectory() as folder:
-        status = subprocess.run([program, *verb, scenario, "--out", folder], check=False).returncode
-        if status not in (0, 1):
-            return [f"exit status {status}"]
-        text = Path(folder, "report.json").read_text()
-    report = json.loads(text, object_hook=lambda fields: SimpleNamespace(**fields))
-    names = {**vars(report), "true": True, "false": False}
+        done = subprocess.run(
+            [program, *verb, scenario, "--out", folder], check=False, stderr=subprocess.PIPE, text=True
+        )
+        print(done.stderr, end="", file=sys.stderr)
+        if done.returncode == 2 and any(key in done.stderr for key in marks(scenario, "or refused")):
+            return []
+        if done.returncode not in (0, 1):
+            return [f"exit status {done.returncode}"]
+        names = fields_of(Path(folder, "report.json"))
+        names["timeline"] = fields_of(Path(folder, "charts.json"))["timeline"]
+    names |= {"status": done.returncode, "true": True, "false": False}
     return [
         f"{line} (is {eval(re.split(r' [<>=]=? ', line)[0], {}, names)})"
         for line in expectations
@@ -50,10 +64,13 @@ def main() -> int:
     ):
         print(f"A live case takes {LIVE_CPUS} CPUs.")
         return SKIPPED
-    found = {path.stem: shortfalls(options.program, path, options.quiet_host) for path in options.scenarios}
-    for name, problems in found.items():
-        print(f"{name}: {'; '.join(problems) or 'holds'}")
-    return int(any(found.values()))
+    found = {path: shortfalls(options.program, path, options.quiet_host) for path in options.scenarios}
+    for path, problems in found.items():
+        verdict = "; ".join(problems) or "holds"
+        if bugs := ", ".join(marks(path, "open bug")):
+            verdict = f"open bug {bugs} showed: {verdict}" if problems else f"open bug {bugs} did not show"
+        print(f"{path.stem}: {verdict}")
+    return int(any(problems and not marks(path, "open bug") for path, problems in found.items()))
 
 
 if __name__ == "__main__":
