@@ -7,6 +7,8 @@ namespace {
 
 constexpr live::WallNanos kInterval = live::kWallSecond / 50;
 constexpr std::chrono::minutes kQuiet(1);
+// About a minute of the deepest overload that one machine plays. Beyond it, the rings overflow.
+constexpr std::size_t kMostTakenBytes = std::size_t{2} << 30;
 
 }  // namespace
 
@@ -23,20 +25,49 @@ Archivist::Archivist(const NodeMemory& memory, const std::vector<NodeId>& nodes,
     live::yield_to_others(5);
     for (; !stop_; live::sleep_for(kInterval)) move_all();
   });
+  if (limits_) return;
+  taker_ = std::async(std::launch::async, [this] {
+    for (; !stop_; live::sleep_for(kInterval)) {
+      if (taken_bytes_ < kMostTakenBytes) take_all();
+    }
+  });
 }
 
 void Archivist::finish() {
   stop_ = true;
   thread_.get();
+  if (taker_.valid()) {
+    taker_.get();
+    take_all();
+  }
   move_all();
 }
 
-void Archivist::move_all() {
+void Archivist::take_all() {
   for (Kept& node : nodes_) {
-    if (!limits_) {
-      node.drain.drain();
-      continue;
-    }
+    history::RingDrain::Taken taken = node.drain.take();
+    taken_bytes_ += taken.records.size() + sizeof taken;
+    const std::scoped_lock lock(mutex_);
+    taken_.emplace_back(&node, std::move(taken));
+  }
+}
+
+void Archivist::write_taken() {
+  decltype(taken_) taken;
+  {
+    const std::scoped_lock lock(mutex_);
+    taken.swap(taken_);
+  }
+  for (; !taken.empty(); taken.pop_front()) {
+    const auto& [node, oldest] = taken.front();
+    node->drain.write(oldest);
+    taken_bytes_ -= oldest.records.size() + sizeof oldest;
+  }
+}
+
+void Archivist::move_all() {
+  if (!limits_) return write_taken();
+  for (Kept& node : nodes_) {
     move_within(*limits_, node);
     node.counters->set(node::Counter::history_bytes, static_cast<std::int64_t>(node.drain.archive().bytes()));
   }

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <future>
+#include <mutex>
 #include <vector>
 
 #include "daemon/state/node_memory.h"
@@ -21,7 +23,7 @@ class Archivist {
     std::function<void(const std::string&)> on_trouble;
   };
 
-  /// Without limits it keeps everything, and gives up at the first failure.
+  /// Without limits it keeps everything, in memory while the disk stalls, and gives up at the first failure.
   Archivist(const NodeMemory& memory, const std::vector<NodeId>& nodes, const std::filesystem::path& run_dir,
             std::optional<Limits> limits = {});
   ~Archivist() { stop_ = true; }
@@ -37,6 +39,8 @@ class Archivist {
     node::Counters* counters;
   };
 
+  void take_all();
+  void write_taken();
   void move_all();
   void move_within(const Limits& limits, Kept& node);
   void drop(const Limits& limits, Kept& node, const std::string& why);
@@ -46,7 +50,11 @@ class Archivist {
   std::vector<Kept> nodes_;
   std::optional<std::chrono::steady_clock::time_point> told_;
   std::atomic<bool> stop_ = false;
+  std::mutex mutex_;
+  std::deque<std::pair<Kept*, history::RingDrain::Taken>> taken_;  ///< under the mutex
+  std::atomic<std::size_t> taken_bytes_ = 0;
   std::future<void> thread_;
+  std::future<void> taker_;  ///< only without limits
 };
 
 }  // namespace ranpool::daemon

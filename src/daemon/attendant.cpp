@@ -51,7 +51,8 @@ Attendant::Attendant(const Process& process)
           process.deployment.settings, watch(process.deployment, process.memory, process.nodes),
           {{},
            process.options.metrics ? std::optional(process.sockets.front().address().port) : std::nullopt,
-           process.sockets.front().address().host}),
+           process.sockets.front().address().host,
+           true}),
       archivist_(process.memory, process.nodes, process.options.folder, history_limits()) {
   tell_of_start();
   forget_old_facts(process.options.folder, process.nodes.front());

@@ -48,6 +48,10 @@ bool Ring::is_behind(const Piece& piece) const {
   return std::pair(life(), widen(shared_->tail, shared_->commit)) <
          std::pair(piece.header().life, piece.seal().ring_end);
 }
+bool Ring::is_drained() const {
+  const std::uint64_t tail = shared_->tail;
+  return widen(tail, shared_->commit) == tail;
+}
 Nanos Ring::last_act() const { return life() == 0 ? kLongAgo : shared_->last_act.load(kRelaxed); }
 
 RingRecorder::RingRecorder(Ring ring, Life life) : ring_(ring) {
@@ -111,8 +115,8 @@ std::uint64_t RingDrain::head() const {
   return widen(ring_.shared_->tail.load(kRelaxed), ring_.shared_->commit.load(std::memory_order_acquire));
 }
 
-void RingDrain::drain() {
-  Ring::Shared& shared = *ring_.shared_;
+Archive::Batch RingDrain::waiting() const {
+  const Ring::Shared& shared = *ring_.shared_;
   // Read first, so that the file has every event from before it.
   const Nanos last_act = ring_.last_act();
   const std::uint64_t tail = shared.tail.load(kRelaxed);
@@ -121,10 +125,36 @@ void RingDrain::drain() {
   const Bytes data = ring_.data_;
   const Bytes rest = data.subspan(tail & (data.size() - 1));
   const Bytes records = rest.first(std::min<std::size_t>(rest.size(), end - tail));
-  archive_.append({records, data.first(end - tail - records.size()), ring_.life(), last_act, lost,
-                   shared.first_life, end});
-  shared.lost.fetch_sub(lost, kRelaxed);
-  shared.tail.store(end, std::memory_order_release);
+  return {records, data.first(end - tail - records.size()), ring_.life(), last_act, lost, shared.first_life,
+          end};
+}
+
+void RingDrain::free(const Archive::Batch& batch) {
+  ring_.shared_->lost.fetch_sub(batch.lost, kRelaxed);
+  ring_.shared_->tail.store(batch.ring_end, std::memory_order_release);
+}
+
+void RingDrain::drain() {
+  const Archive::Batch batch = waiting();
+  archive_.append(batch);
+  free(batch);
+}
+
+RingDrain::Taken RingDrain::take() {
+  Taken taken{{}, waiting()};
+  taken.records.reserve(taken.batch.records.size() + taken.batch.more.size());
+  for (Bytes* part : {&taken.batch.records, &taken.batch.more}) {
+    taken.records.insert(taken.records.end(), part->begin(), part->end());
+    *part = {};
+  }
+  free(taken.batch);
+  return taken;
+}
+
+void RingDrain::write(const Taken& taken) {
+  Archive::Batch batch = taken.batch;
+  batch.records = taken.records;
+  archive_.append(batch);
 }
 
 std::size_t RingDrain::discard() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
 #include "history/archive.h"
 #include "history/stream_recorder.h"
@@ -24,6 +25,8 @@ class Ring {
   Life life() const;
   /// Whether the piece has events that this ring has not: it is then an old copy, or a new ring.
   bool is_behind(const Piece& piece) const;
+  /// Whether every event has been taken out.
+  bool is_drained() const;
   /// Of the newest life, in true air time; kLongAgo if there was none.
   Nanos last_act() const;
 
@@ -64,12 +67,23 @@ class RingDrain {
 
   /// Call it every few tens of milliseconds, and once more after the node's end. Throws std::system_error.
   void drain();
+  /// `drain` in two steps, for two threads, so that a disk that stalls does not fill the ring. What is taken
+  /// and not yet written goes with the process.
+  struct Taken {
+    std::vector<std::uint8_t> records;
+    Archive::Batch batch;  ///< but for its records
+  };
+  Taken take();
+  /// In the order of taking. Throws std::system_error.
+  void write(const Taken& taken);
   /// In place of `drain`, or after its failure. Returns the bytes thrown away.
   std::size_t discard();
   Archive& archive() { return archive_; }
 
  private:
   std::uint64_t head() const;
+  Archive::Batch waiting() const;
+  void free(const Archive::Batch& batch);
 
   Ring ring_;
   Archive archive_;

@@ -168,13 +168,15 @@ class MetricsServer::Collector final : public prometheus::Collectable {
 };
 
 MetricsServer::MetricsServer(live::Address address, std::vector<Watched> nodes)
-    : address_(address), collector_(std::make_shared<Collector>(std::move(nodes))) {
+    : address_(address), collector_(std::make_shared<Collector>(std::move(nodes))) {}
+
+void MetricsServer::listen() {
   try {
     // A client that connects and says nothing has a thread until it times out.
     exposer_ = std::make_unique<prometheus::Exposer>(std::vector<std::string>{
-        "listening_ports", address.text(), "num_threads", "8", "request_timeout_ms", "500"});
+        "listening_ports", address_.text(), "num_threads", "8", "request_timeout_ms", "500"});
   } catch (const std::exception&) {
-    throw std::runtime_error("cannot serve metrics on " + address.text() + ": is that TCP port taken?");
+    throw std::runtime_error("cannot serve metrics on " + address_.text() + ": is that TCP port taken?");
   }
   address_.port = static_cast<std::uint16_t>(exposer_->GetListeningPorts().front());
   exposer_->RegisterCollectable(collector_);

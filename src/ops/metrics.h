@@ -17,13 +17,16 @@ inline constexpr const char* kScrapeFile = "prometheus.yml";
 inline constexpr const char* kAlertsFile = "alerts.yml";
 
 /// Serves nodes' counters to Prometheus at http://ADDRESS/metrics. Its threads take the CPUs and the priority
-/// of the thread that makes it.
+/// of the thread that calls `listen`.
 class MetricsServer {
  public:
-  /// Port 0 takes a free one. Throws std::runtime_error if it cannot listen.
+  /// Port 0 takes a free one.
   MetricsServer(live::Address address, std::vector<Watched> nodes);
   ~MetricsServer();
 
+  /// Throws std::runtime_error if it cannot, and may then be called again.
+  void listen();
+  bool is_listening() const { return exposer_ != nullptr; }
   live::Address address() const { return address_; }
   /// The first node of each process that the pool map does not expect to run. From any thread.
   void set_spares(std::vector<NodeId> spares) const;

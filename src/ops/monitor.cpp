@@ -25,25 +25,45 @@ std::shared_ptr<spdlog::logger> make_logger(const std::filesystem::path& file) {
   return logger;
 }
 
-// On a thread of its own, whose low priority the server's threads inherit.
-std::unique_ptr<MetricsServer> serve(live::Address address, const std::vector<Watched>& nodes) {
-  const auto make = [&] {
-    live::yield_to_others(Chore::kNiceness);
-    return std::make_unique<MetricsServer>(address, nodes);
-  };
-  return std::async(std::launch::async, make).get();
-}
-
 }  // namespace
 
 Monitor::Monitor(const protocol::Settings& settings, const std::vector<Watched>& nodes,
                  const Options& options)
     : logger_(make_logger(options.log_file)),
-      metrics_(options.metrics_port ? serve({options.metrics_host, *options.metrics_port}, nodes) : nullptr),
+      metrics_(serve(nodes, options)),
       notices_(settings, nodes),
       logging_([this](bool last) {
         for (const Notice& notice : notices_.look(last)) log(notice.level, notice.text);
+        if (!last) listen_again();
       }) {}
+
+std::unique_ptr<MetricsServer> Monitor::serve(const std::vector<Watched>& nodes,
+                                              const Options& options) const {
+  if (!options.metrics_port) return nullptr;
+  auto server =
+      std::make_unique<MetricsServer>(live::Address{options.metrics_host, *options.metrics_port}, nodes);
+  try {
+    // On a thread of its own, whose low priority the server's threads inherit.
+    std::async(std::launch::async, [&] {
+      live::yield_to_others(Chore::kNiceness);
+      server->listen();
+    }).get();
+  } catch (const std::runtime_error& error) {
+    if (!options.waits_for_metrics_port) throw;
+    log(spdlog::level::err, std::string(error.what()) + " Trying again once a second");
+  }
+  return server;
+}
+
+void Monitor::listen_again() const {
+  if (!metrics_ || metrics_->is_listening()) return;
+  try {
+    metrics_->listen();
+    log(spdlog::level::info, "serves metrics on " + metrics_->address().text());
+  } catch (const std::runtime_error&) {
+    // It was logged at the start.
+  }
+}
 
 void Monitor::log(spdlog::level::level_enum level, std::string_view text) const { logger_->log(level, text); }
 

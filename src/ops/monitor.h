@@ -17,6 +17,8 @@ class Monitor {
     std::filesystem::path log_file;  ///< empty for standard error
     std::optional<std::uint16_t> metrics_port;
     std::uint32_t metrics_host = INADDR_LOOPBACK;
+    /// For a node in service, which any TCP connection of its host could otherwise keep from starting.
+    bool waits_for_metrics_port = false;
   };
 
   /// `settings` and the counters outlive it. Its threads may use the CPUs that the calling thread may.
@@ -28,6 +30,9 @@ class Monitor {
   const MetricsServer* metrics() const { return metrics_.get(); }
 
  private:
+  std::unique_ptr<MetricsServer> serve(const std::vector<Watched>& nodes, const Options& options) const;
+  void listen_again() const;
+
   std::shared_ptr<spdlog::logger> logger_;
   std::unique_ptr<MetricsServer> metrics_;
   Notices notices_;

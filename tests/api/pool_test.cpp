@@ -18,7 +18,7 @@ using testing::ThrowsMessage;
 #ifdef RANPOOL_SANITIZED
 constexpr const char* kTimeScale = "time_scale=100";
 #else
-constexpr const char* kTimeScale = "time_scale=auto";
+constexpr const char* kTimeScale = "time_scale=40";
 #endif
 
 class PoolTest : public testing::Test {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <random>
 #include <thread>
 #include <vector>
 
@@ -35,6 +36,17 @@ bool eventually(Condition condition) {
     live::sleep_for(millis(1));
   }
   return false;
+}
+
+/// Below the ephemeral range, where a TCP connection could have the port that a node's metrics need.
+inline live::Socket hold_port() {
+  for (std::random_device random;;) {
+    try {
+      return live::Socket(live::Address{.port = static_cast<std::uint16_t>(11'000 + random() % 7000)});
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::address_in_use) throw;
+    }
+  }
 }
 
 /// Keeps all that reaches a socket.

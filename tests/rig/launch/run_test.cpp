@@ -176,6 +176,29 @@ TEST_F(RunTest, DamagedAndMisroutedDatagramsAreCountedAndDropped) {
   EXPECT_GT(read_run_facts(out).counter(Counter::rejected_datagrams), 10);
 }
 
+TEST_F(RunTest, TheDrainWaitsForANodeThatItsHostHoldsUp) {
+#ifdef RANPOOL_SANITIZED
+  GTEST_SKIP() << "under a sanitizer, time is stretched too far for a host to stall this long";
+#endif
+  Child::Command to_run = play("duration_s: 0.1");
+  to_run.arguments.insert(to_run.arguments.end(), {"--set", "time_scale=10"});
+  Child run(to_run);
+  // Blocks are being delivered once its history grows.
+  ASSERT_TRUE(eventually([&] { return contents(out + "/history/upper-0").size() > 4000; }));
+  const std::map<std::string, pid_t> running = nodes();
+  const auto upper = std::ranges::find_if(running, [](const auto& node) {
+    return node.first.find(std::string("\0upper\0", 7)) != std::string::npos;
+  });
+  ASSERT_NE(upper, running.end());
+  kill(upper->second, SIGSTOP);
+  // The rest of the traffic, and over 0.3 s of air time.
+  live::sleep_for(5 * live::kWallSecond);
+  kill(upper->second, SIGCONT);
+  EXPECT_THAT(status_of(run), testing::AnyOf(0, 1));
+  expect_safe();
+  EXPECT_TRUE(read_run_facts(out).drained);
+}
+
 class SignalTest : public RunTest, public testing::WithParamInterface<int> {};
 
 TEST_P(SignalTest, LeavesNoProcessBehindNotEvenAStoppedOne) {
@@ -206,9 +229,9 @@ TEST_F(RunTest, NodesStartedByHandFormAPool) {
   live::AddressBook book = live::read_address_book(book_file);
   {
     std::deque<live::Socket> taken;
-    for (auto& [id, address] : book.nodes) address = taken.emplace_back().address();
-    book.switch_uplink = {taken.emplace_back().address()};
-    book.switch_downlink = {taken.emplace_back().address()};
+    for (auto& [id, address] : book.nodes) address = taken.emplace_back(test::hold_port()).address();
+    book.switch_uplink = {taken.emplace_back(test::hold_port()).address()};
+    book.switch_downlink = {taken.emplace_back(test::hold_port()).address()};
   }
   live::write_address_book(book_file, book);
 

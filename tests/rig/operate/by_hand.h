@@ -1,7 +1,5 @@
 #pragma once
 
-#include <random>
-
 #include <csignal>
 
 #include "live/address_book.h"
@@ -29,16 +27,8 @@ class ByHandTest : public OperatorTest {
     live::write_address_book(path("pool/network.yaml"), book, hosts);
   }
 
-  /// Below the ephemeral range, where a TCP connection could have the port that the node's metrics need.
   live::Address hold_port(NodeId node) {
-    for (std::random_device random;;) {
-      try {
-        const live::Address address{.port = static_cast<std::uint16_t>(11'000 + random() % 7000)};
-        return sockets.try_emplace(node, address).first->second.address();
-      } catch (const std::system_error& error) {
-        if (error.code() != std::errc::address_in_use) throw;
-      }
-    }
+    return sockets.try_emplace(node, test::hold_port()).first->second.address();
   }
 
   /// On a machine of its own, as far as its files go.

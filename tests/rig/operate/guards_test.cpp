@@ -77,6 +77,21 @@ TEST_F(Guards, ANewMachineNeedsNoStateFolderButItsParent) {
   EXPECT_TRUE(fs::exists(path("state/node-state")));
 }
 
+TEST_F(Guards, ANodeWhoseMetricsPortIsTakenServesAndTakesItLater) {
+  configure();
+  {
+    const live::Descriptor other(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    const sockaddr_in address = book.nodes.at(kSite).native();
+    ASSERT_EQ(bind(other.number(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+    start(kSite);
+    wait_for_log(kSite, "is that TCP port taken?");
+    wait_for_log(kSite, "is up");
+  }
+  wait_for_log(kSite, "serves metrics on");
+  EXPECT_THAT(scrape(kSite), HasSubstr("ranpool_"));
+  stop_all();
+}
+
 TEST_F(Guards, AFullStateFolderFailsADryRun) {
   if (run({"unshare", "--map-root-user", "--mount", "true"}) != 0) GTEST_SKIP() << text();
   configure();
