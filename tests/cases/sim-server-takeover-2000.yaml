@@ -1,7 +1,7 @@
 # Default deadline, decoder, cores and MTU. In 0.1.0, with those ten sites listed by number: 2,626 code blocks in flight, reassigned in 612 us, 169 late.
-# A faster pool has fewer in flight here, so the count is only a floor.
+# The kill is where a slot has the most in flight. A faster pool has fewer, so the count is only a floor.
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
-# expect: failovers[0].in_flight_blocks >= 1000
+# expect: failovers[0].in_flight_blocks >= 1400
 # expect: failovers[0].reassign_us <= 300
 # expect: failovers[0].on_time_blocks / failovers[0].in_flight_blocks >= 0.999
 # expect: failovers[0].soft_buffers_kept == failovers[0].soft_buffers
@@ -12,4 +12,4 @@ pool: {servers: 6, placement: even}
 traffic: {snr_db: [27, 28], small_share: 0, uplink_load: 0.01}
 events:
   - {at_s: 0.01, do: surge, sites: server-0, uplink_load: 1}
-  - {at_s: 0.02, do: kill, node: server-0}
+  - {at_s: 0.0203, do: kill, node: server-0}
