@@ -1,0 +1,67 @@
+"""What a fault test derives from, and the mark of an open bug."""
+
+import os
+import shutil
+import unittest
+from collections.abc import Callable
+from typing import TypeVar
+
+from .pool import Pool
+from .system import ROOT, run
+
+# A bug that shows as a wait for ever need not hold up CI for long.
+OPEN_BUG_PATIENCE_S = 8
+LOG_LINES = 25
+MARKS: dict[str, tuple[str, ...]] = {}
+
+
+class FaultTest(unittest.TestCase):
+    """A test runs in an empty folder in memory, and can have one pool."""
+
+    @property
+    def open_bugs(self) -> tuple[str, ...]:
+        return () if os.environ.get("FAULTS_STRICT") else MARKS.get(self._testMethodName, ())
+
+    def setUp(self) -> None:
+        if "FAULTS_INSIDE" not in os.environ:
+            raise RuntimeError("fault tests are played by play.py, which gives them namespaces of their own")
+        run("mount", "-t", "tmpfs", "none", "/run")
+        os.umask(0o022)
+        ROOT.mkdir()
+        os.chdir(ROOT)
+        self.addCleanup(self._show_logs)
+
+    def use(self, pool: Pool) -> Pool:
+        """Ends its processes with the test."""
+        self.addCleanup(pool.close)
+        if self.open_bugs:
+            pool.promise_patience_s = OPEN_BUG_PATIENCE_S
+        return pool
+
+    def serving(self, pool: Pool) -> Pool:
+        """Also starts it, and waits until each site has had some ACKs."""
+        self.use(pool).start()
+        pool.serve()
+        return pool
+
+    def _show_logs(self) -> None:
+        for log in sorted(ROOT.glob("*.log")):
+            lines = log.read_text(errors="replace").splitlines()
+            print(f"--- {log.stem}", *lines[-LOG_LINES:], sep="\n")
+        if keep := os.environ.get("FAULTS_KEEP"):
+            os.makedirs(keep, exist_ok=True)
+            for file in [*ROOT.glob("*.log"), *ROOT.glob("*.record")]:
+                shutil.copy(file, keep)
+
+
+Test = TypeVar("Test", bound=FaultTest)
+
+
+def open_bug(*bugs: str) -> Callable[[Callable[[Test], None]], Callable[[Test], None]]:
+    """The test is expected to fail until these bugs are mended, and play.py only says whether it did."""
+
+    def mark(method: Callable[[Test], None]) -> Callable[[Test], None]:
+        MARKS[method.__name__] = bugs
+        return method
+
+    return mark

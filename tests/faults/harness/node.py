@@ -1,0 +1,151 @@
+"""One node's process, life after life."""
+
+import http.client
+import re
+import signal
+import subprocess
+from collections import defaultdict
+from pathlib import Path
+
+from .host import Host
+from .records import Record, RecordFile
+from .system import ENDS, PROGRAM, ROOT, Word, spawn
+
+SITE_KNOBS: dict[str, Word] = {
+    "load": 0.3,  # the chance that a UE starts a block in a slot
+    "sending": -1,  # a bit for each place that may start blocks
+    "prbs": 3,
+    "mcs": 9,
+    "snr_db": 25,
+    "processes": 16,  # a UE's unacknowledged blocks
+    "fades": 0.05,  # the chance that a transmission is only noise
+    "faded": 0,  # a bit for each place of which all are
+    "gives_up_after": 0,  # failures; 0 is never
+    "leave": 0,  # the chance that a UE leaves in a slot
+    "keeps_ues": 1,  # through a restart, though never through a reboot
+    "seq_behind": 0,  # the MAC's mistake: new blocks are numbered this much too low
+}
+APPLICATION_KNOBS: dict[str, Word] = {
+    "sync_slots": 4,  # between syncs; 0 stalls them
+    "most_aside": 7,
+    "downlink": 1,  # a block in each slot, for the places in turn
+}
+
+
+class Node:
+    def __init__(self, name: str, host: Host, port: int, is_rig: bool, label: str = "") -> None:
+        """`label` tells a replacement from the node whose name it has."""
+        self.name, self.host, self.port, self.label = name, host, port, label or name
+        self.kind, _, self.index = name.partition("-")
+        self.is_program = is_rig or self.kind == "server"
+        self.knobs = {} if self.is_program else dict(SITE_KNOBS if self.kind == "site" else APPLICATION_KNOBS)
+        # A test may change these before a start.
+        self.folder, self.state, self.keys = host.folder, host.memory, ROOT / "keys"
+        self.options: list[Word] = []
+        self.wrapper: list[Word] = []
+        # Set this where a refusal, or stopping by itself, keeps the promise.
+        self.may_exit = False
+        self.cursors = host.disk / f"{name}.cursors"
+        self.record = RecordFile(ROOT / f"{self.label}.record")
+        self.log_file = ROOT / f"{self.label}.log"
+        self.log_file.touch()
+        self.process: subprocess.Popen[bytes] | None = None
+        self.is_paused = False
+        self._turns = 0
+
+    def __repr__(self) -> str:
+        return self.label
+
+    @property
+    def address(self) -> str:
+        """As `ranpool pool add` takes it."""
+        return f"{self.host.address}:{self.port}"
+
+    @property
+    def spool(self) -> Path:
+        return self.folder / "spool"
+
+    def command(self) -> list[Word]:
+        if self.is_program:
+            return [PROGRAM, self.kind, self.folder, self.index, "--keys", self.keys, "--state", self.state]
+        knobs = self.knobs | {
+            "folder": self.folder,
+            "index": self.index,
+            "keys": self.keys,
+            "state": self.state,
+        }
+        knobs |= {"record": self.record.path, "cursors": self.cursors}
+        knobs |= {"ues": self.host.memory / f"{self.name}.ues"}
+        program = ENDS / ("faults_site" if self.kind == "site" else "faults_application")
+        return [program, *(f"{knob}={value}" for knob, value in knobs.items())]
+
+    def start(self) -> None:
+        self.process = spawn(
+            [*self.host.prefix(), *self.wrapper, *self.command(), *self.options], self.log_file, {}
+        )
+
+    def send(self, number: signal.Signals) -> None:
+        if self.process:
+            self.process.send_signal(number)
+        self.is_paused = number == signal.SIGSTOP
+
+    def reap(self) -> int | None:
+        """Waits for its end, and returns its exit status."""
+        process, self.process = self.process, None
+        if not process:
+            return None
+        process.communicate()
+        return process.returncode
+
+    @property
+    def status(self) -> int | None:
+        """If it has ended by itself."""
+        return self.process.poll() if self.process else None
+
+    @property
+    def is_running(self) -> bool:
+        return self.process is not None and self.status is None
+
+    def turn(self, **knobs: Word) -> None:
+        """For this life from its next slot on, and for later ones."""
+        if unknown := knobs.keys() - self.knobs.keys():
+            raise KeyError(f"{self} has no knob {unknown}")
+        self.knobs |= knobs
+        if self.is_running and self.process and self.process.stdin:
+            self._turns += 1
+            words = [f"{knob}={value}\n" for knob, value in (knobs | {"turn": self._turns}).items()]
+            self.process.stdin.write("".join(words).encode())
+
+    def has_turned(self) -> bool:
+        """Whether this life has read the knobs that it was last sent."""
+        return any(record.value == self._turns for record in self.records("turned"))
+
+    def records(self, *kinds: str, since: float = 0) -> list[Record]:
+        return [record for record in self.record.read() if record.kind in kinds and record.time >= since]
+
+    def count(self, *kinds: str, since: float = 0) -> int:
+        return len(self.records(*kinds, since=since))
+
+    def log(self) -> str:
+        """Of all its lives."""
+        return self.log_file.read_text(errors="replace")
+
+    def metrics(self) -> dict[str, float]:
+        """By name without `ranpool_`, summed over labels. Raises OSError while it does not answer."""
+        connection = http.client.HTTPConnection(self.host.address, self.port, timeout=10)
+        try:
+            with self.host.inside():
+                connection.connect()
+            connection.request("GET", "/metrics")
+            text = connection.getresponse().read().decode()
+        except http.client.HTTPException as error:
+            raise ConnectionError(f"{self}: {error!r}") from error
+        finally:
+            connection.close()
+        sums: dict[str, float] = defaultdict(float)
+        for name, value in re.findall(r"^ranpool_(\w+)(?:\{.*\})? (\S+)$", text, re.MULTILINE):
+            sums[name] += float(value)
+        return dict(sums)
+
+    def metric(self, name: str) -> float:
+        return self.metrics()[name]

@@ -1,0 +1,318 @@
+"""A pool that is started by hand, and what an operator or an accident can do to it."""
+
+import math
+import os
+import re
+import shutil
+import signal
+import time
+from collections.abc import Callable, Iterable, Mapping
+from pathlib import Path
+
+from .host import Host
+from .judge import Ledger
+from .network import OPERATOR, Network
+from .node import Node
+from .store import Etcd
+from .system import PROGRAM, ROOT, TIME_SCALE, HarnessError, Ran, Word, now, ranpool, run
+
+SETTINGS: dict[str, Word] = {
+    "duration_s": "forever",
+    "time_scale": TIME_SCALE,
+    "carriers_per_site": 1,
+    "carrier.prbs": 51,
+    "carrier.users": 4,
+    "pool.cores_per_server": 1,
+}
+ALARMS = ("lost_blocks_total", "users_cut_short_total", "false_proofs_total")
+POLL_S = 0.05
+# In wall seconds. Only a test that fails ever waits this long.
+PATIENCE_S = 60.0
+
+Condition = Callable[[], object]
+
+
+class Pool:
+    def __init__(
+        self,
+        servers: int = 3,
+        sites: int = 1,
+        uppers: int = 1,
+        *,
+        settings: Mapping[str, Word] | None = None,
+        spare_servers: int = 0,
+        spare_sites: int = 0,
+        etcd: bool = False,
+        one_host: bool = False,
+        rig: Iterable[str] = (),
+        configure: Iterable[Word] = (),
+    ) -> None:
+        """Each node has a host, with a copy of the folder. With `one_host`, all share one, and loopback.
+
+        `settings` are a scenario's keys. The spares are the last of their kind. The kinds in `rig`, `site` or
+        `upper`, are the program's own, and leave no record. `configure` are more options for that command.
+        """
+        self.patience_s = self.promise_patience_s = PATIENCE_S
+        self.network = Network()
+        self.etcd = Etcd() if etcd else None
+        counts = {"server": servers, "site": sites, "upper": uppers}
+        names = [f"{kind}-{index}" for kind, count in counts.items() for index in range(count)]
+        shared = self.network.add_host("host") if one_host else None
+        if shared:
+            shared.address = "127.0.0.1"
+        self.nodes = [
+            Node(n, shared or self.network.add_host(n), 22000, n.split("-")[0] in rig) for n in names
+        ]
+        self.network.announce()
+        self.servers, self.sites, self.uppers = ([n for n in self.nodes if n.kind == kind] for kind in counts)
+        self.site, self.upper = self.sites[0], self.uppers[0]
+        self.spares = self.servers[servers - spare_servers :] + self.sites[sites - spare_sites :]
+        # The operator's, from which the hosts' are copied.
+        self.folder = shared.folder if shared else ROOT / "operator"
+
+        sizes = {"pool.servers": servers, "sites": sites, "pool.uppers": uppers}
+        options = [*configure, "--spare-servers", spare_servers, "--spare-sites", spare_sites]
+        self._configure(SETTINGS | sizes | dict(settings or {}), options)
+        if not rig:
+            (self.folder / "scenario.yaml").unlink()
+        if self.etcd:
+            (self.folder / "etcd.yaml").write_text(f"endpoints: [{self.etcd.url}]\n")
+            self.until("etcd answers", self.etcd.answers)
+        for node in [] if shared else self.nodes:
+            self.install(node.host)
+
+    def _configure(self, settings: Mapping[str, Word], options: list[Word]) -> None:
+        # On CLOCK_REALTIME.
+        self.epoch_s = int(time.time()) + 1
+        scenario = ROOT / "empty.yaml"
+        scenario.write_text("{}\n")
+        for key, value in settings.items():
+            options += ["--set", f"{key}={value}"]
+        for option, nodes in ("--servers", self.servers), ("--sites", self.sites), ("--uppers", self.uppers):
+            options += [option, ",".join(node.host.address for node in nodes if node not in self.spares)]
+        ranpool("keygen", "--out", ROOT / "keys", "--sites", len(self.sites))
+        ranpool(
+            "configure", scenario, "--out", self.folder, "--no-switch", "--start-at", self.epoch_s, *options
+        )
+        ports = dict(re.findall(r"(\w+-\d+): [\d.]+:(\d+)", (self.folder / "network.yaml").read_text()))
+        for number, node in enumerate(self.nodes):
+            node.port = int(ports.get(node.name, 22000 + number))
+
+    def install(self, host: Host) -> None:
+        """Copies the operator's folder to it."""
+        shutil.copytree(self.folder, host.folder, dirs_exist_ok=True)
+
+    def folders(self) -> list[Path]:
+        return list(dict.fromkeys([self.folder, *(node.folder for node in self.nodes)]))
+
+    def running(self) -> list[Node]:
+        return [node for node in self.nodes if node.is_running]
+
+    def close(self) -> None:
+        self.kill(*self.nodes)
+        if self.etcd:
+            self.etcd.stop()
+
+    # Processes and hosts. Nodes that are named together are hit together.
+
+    def start(self, *nodes: Node) -> None:
+        """By default all that are down, but for spares and those that were replaced."""
+        current = self.servers + self.uppers + self.sites
+        for node in nodes or [node for node in current if not node.process and node not in self.spares]:
+            if node.is_running:
+                raise HarnessError(f"{node} runs already")
+            node.start()
+
+    def _end(self, nodes: tuple[Node, ...], how: signal.Signals) -> list[int | None]:
+        for node in nodes:
+            node.send(how)
+            node.send(signal.SIGCONT)
+        return [node.reap() for node in nodes]
+
+    def stop(self, *nodes: Node) -> list[int | None]:
+        """With SIGTERM. Returns their exit statuses."""
+        return self._end(nodes, signal.SIGTERM)
+
+    def kill(self, *nodes: Node) -> None:
+        self._end(nodes, signal.SIGKILL)
+
+    def power_off(self, *nodes: Node) -> None:
+        """Their hosts lose their memory. With `start`, that is a reboot."""
+        self.kill(*nodes)
+        for node in nodes:
+            node.host.lose_memory()
+
+    def destroy(self, *nodes: Node) -> None:
+        """Their hosts lose their disks too, and get the folder anew."""
+        self.power_off(*nodes)
+        for node in nodes:
+            shutil.rmtree(node.host.disk)
+            self.install(node.host)
+
+    def pause(self, *nodes: Node) -> None:
+        for node in nodes:
+            node.send(signal.SIGSTOP)
+        for node in nodes:
+            if node.process:
+                os.waitid(os.P_PID, node.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def resume(self, *nodes: Node) -> None:
+        for node in nodes:
+            node.send(signal.SIGCONT)
+
+    def replace(self, old: Node) -> Node:
+        """A node, not yet started, on a new host that takes the old one's address. Unplug that first.
+
+        An application's replacement has its synced cursors. The judge hears both of two sites.
+        """
+        label = f"{old.name}-{len(self.nodes)}"
+        new = Node(old.name, self.network.add_host(label, old.host.address), old.port, old.is_program, label)
+        new.knobs = dict(old.knobs)
+        self.install(new.host)
+        if old.cursors.exists():
+            shutil.copy(old.cursors, new.cursors)
+            shutil.copy(old.record.path, new.record.path)
+        self.nodes.append(new)
+        kind = {"server": self.servers, "site": self.sites, "upper": self.uppers}[old.kind]
+        kind[kind.index(old)] = new
+        self.site, self.upper = self.sites[0], self.uppers[0]
+        return new
+
+    # The network.
+
+    def unplug(self, *nodes: Node) -> None:
+        """From all others, and from etcd."""
+        self.network.plug((node.host for node in nodes), False)
+
+    def plug(self, *nodes: Node) -> None:
+        self.network.plug(node.host for node in nodes)
+
+    def cut(self, these: Iterable[Node], those: Iterable[Node], one_way: bool = False) -> Callable[[], None]:
+        """Loses what `these` send to `those` and what comes back, but multicast. Returns what heals it."""
+        others = list(those)
+        pairs = [(one.host, other.host) for one in these for other in others]
+        pairs += [] if one_way else [(other, one) for one, other in pairs]
+        return self._block({(one, other.address) for one, other in pairs})
+
+    def cut_from_etcd(self, *nodes: Node) -> Callable[[], None]:
+        return self._block({(node.host, OPERATOR) for node in nodes})
+
+    def _block(self, pairs: set[tuple[Host, str]]) -> Callable[[], None]:
+        self.network.block(pairs)
+        return lambda: self.network.block(pairs, False)
+
+    # The operator.
+
+    def command(self, verb: str, *words: Word | Node, on: Node | None = None, check: bool = True) -> Ran:
+        """`ranpool pool`, in the operator's folder or on a host. Nodes hear of it by etcd or `one_host`."""
+        named = [word.name if isinstance(word, Node) else word for word in words]
+        if on:
+            return on.host.run(PROGRAM, "pool", verb, on.folder, *named, check=check)
+        return run(PROGRAM, "pool", verb, self.folder, *named, check=check)
+
+    def drain(self, *nodes: Node) -> None:
+        self.command("drain", *nodes, "--wait", int(self.patience_s))
+
+    def map_version(self) -> int:
+        """The store's."""
+        found = re.search(r"[Vv]ersion\W+(\d+)", self.command("status").output)
+        return int(found[1]) if found else 0
+
+    def until_map_is_read(self, *nodes: Node) -> None:
+        version = self.map_version()
+        self.until(f"{nodes} read the map", lambda: all(n.metric("map_version") >= version for n in nodes))
+
+    # Waiting. A condition that raises OSError, as `metric` does while its node starts, is not met yet.
+
+    def _holds_within(self, wall_s: float, condition: Condition) -> bool:
+        end = time.monotonic() + wall_s
+        while True:
+            for node in self.nodes:
+                if node.status is not None and not node.may_exit:
+                    raise AssertionError(f"{node} ended by itself, with status {node.status}")
+            is_last_try = time.monotonic() > end
+            try:
+                if condition():
+                    return True
+            except OSError:
+                pass
+            if is_last_try:
+                return False
+            time.sleep(POLL_S)
+
+    def until(self, what: str, condition: Condition) -> None:
+        """For a step on the way to the promise. If it never comes, the harness has failed."""
+        if not self._holds_within(self.patience_s, condition):
+            raise HarnessError(f"not within {self.patience_s} s: {what}")
+
+    def expect(self, what: str, condition: Condition) -> None:
+        """For what is promised to come."""
+        if not self._holds_within(self.promise_patience_s, condition):
+            raise AssertionError(f"not within {self.promise_patience_s} s: {what}")
+
+    def allow(self, air_s: float, condition: Condition = lambda: False) -> bool:
+        """Gives something this long to happen. A right pool must pass whether it does or not."""
+        return self._holds_within(air_s * TIME_SCALE, condition)
+
+    def serve(self, acks: int = 50, *sites: Node) -> None:
+        """Until each of them, or each site that runs, has had this many more ACKs."""
+        since, waiting = now(), sites or [site for site in self.sites if site.is_running]
+        self.until(f"{acks} ACKs", lambda: all(site.count("pass", since=since) >= acks for site in waiting))
+
+    def expect_service(self, acks: int = 50, *sites: Node) -> None:
+        """The same, where it is the promise."""
+        try:
+            self.serve(acks, *sites)
+        except HarnessError as error:
+            raise AssertionError(error) from None
+
+    # The verdict.
+
+    def ledger(self) -> Ledger:
+        applications = [list(upper.record.read()) for upper in self.uppers]
+        return Ledger(applications, [node.record.read() for node in self.nodes if node.kind == "site"])
+
+    def settle(self) -> Ledger:
+        """Stops new blocks, and waits until each acknowledged one has come or never can."""
+        for site in self.nodes:
+            if "load" in site.knobs:
+                site.turn(load=0, leave=0)
+        ledger = self.ledger()
+
+        def is_settled() -> bool:
+            nonlocal ledger
+            ledger = self.ledger()
+            return not ledger.waiting()
+
+        self._holds_within(self.promise_patience_s, is_settled)
+        return ledger
+
+    def alarms(self) -> list[str]:
+        """What the upper nodes say of a loss, in their counters and in the logs of all their lives."""
+        said = []
+        for upper in self.uppers:
+            said += [f"{upper}: {line}" for line in upper.log().splitlines() if " critical " in line]
+            if upper.is_running and not upper.is_paused:
+                self.until(f"{upper} answers", upper.metrics)
+                counters = upper.metrics()
+                said += [f"{upper}: {name} is {counters[name]:.0f}" for name in ALARMS if counters.get(name)]
+        return said
+
+    def judge(self, *, may_alarm: bool = False, named_loss_from: float = math.inf) -> Ledger:
+        """Settles, and asserts promises 1 to 4, and that no upper node speaks of a loss.
+
+        Where a site's host and two failure domains have failed, the pool cannot know what it lost, and
+        `may_alarm`. Blocks that were acknowledged from `named_loss_from` on may be lost, with gap and alarm.
+        """
+        ledger = self.settle()
+        if not ledger.acked:
+            raise HarnessError("no block was acknowledged")
+        breaches = ledger.breaches(named_loss_from)
+        if not may_alarm and named_loss_from == math.inf:
+            breaches += self.alarms()
+        print(f"{len(ledger.acked)} blocks acknowledged, {len(ledger.missing())} of them not delivered")
+        if breaches:
+            raise AssertionError("\n".join(breaches))
+        if ledger.missing():
+            self.expect("the loss raises an alarm", self.alarms)
+        return ledger

@@ -1,0 +1,66 @@
+#!/usr/bin/env python3
+"""Usage: play.py NAME. Plays the fault test `test_NAME` in namespaces of its own. See README.md."""
+
+import importlib
+import os
+import signal
+import subprocess
+import sys
+import unittest
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+
+SKIPPED = 77
+LIMIT_S = 150
+INSIDE = "FAULTS_INSIDE"
+
+
+def enter_namespaces() -> int:
+    unshare = ["unshare", "-nm" if os.geteuid() == 0 else "-rnm"]
+    probe = "mount -t tmpfs none /run && ip link add name br0 type bridge && ip netns add probe"
+    if subprocess.run([*unshare, "sh", "-c", probe]).returncode != 0:
+        print("SKIPPED: this user may not make network namespaces")
+        return SKIPPED
+    os.execvpe("unshare", [*unshare, sys.executable, *sys.argv], os.environ | {INSIDE: "1"})
+
+
+def find(name: str) -> unittest.TestCase:
+    method = f"test_{name}"
+    files = [file for file in Path(__file__).parent.glob("test_*.py") if f"def {method}(" in file.read_text()]
+    if len(files) != 1:
+        sys.exit(f"{len(files)} files have a {method}")
+    classes = vars(importlib.import_module(files[0].stem)).values()
+    test: unittest.TestCase = next(c for c in classes if isinstance(c, type) and method in vars(c))(method)
+    return test
+
+
+def give_up(*_: object) -> None:
+    raise RuntimeError(f"the test took over {LIMIT_S} s")
+
+
+def play(name: str) -> int:
+    test, result = find(name), unittest.TestResult()
+    signal.signal(signal.SIGALRM, give_up)
+    signal.alarm(LIMIT_S)
+    test.run(result)
+    signal.alarm(0)
+    for _, trace in result.errors + result.failures:
+        print(trace)
+    if result.skipped:
+        print(f"SKIPPED: {result.skipped[0][1]}")
+        return SKIPPED
+    if bugs := getattr(test, "open_bugs", None):
+        outcome = (
+            "the harness failed" if result.errors else "it showed" if result.failures else "it did not show"
+        )
+        print(f"OPEN BUG {' '.join(bugs)}: {outcome}")
+        return 0
+    print("THE HARNESS FAILED" if result.errors else "A PROMISE BROKE" if result.failures else "HELD")
+    return 0 if result.wasSuccessful() else 1
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 2:
+        sys.exit(__doc__)
+    sys.exit(play(sys.argv[1].removeprefix("test_")) if INSIDE in os.environ else enter_namespaces())
