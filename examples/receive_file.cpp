@@ -96,7 +96,18 @@ class Receiver final : public ranpool::upper::Application {
     move(user, seq + 1);
   }
 
+  // The file's bytes are the same whether or not their device heard the ACK.
+  void deliver_in_doubt(UserId user, Seq seq, Bytes block, Nanos now) override {
+    deliver(user, seq, block, now);
+  }
+
+  // After a gap the file is not whole until its device has sent it again.
   void gap(UserId user, Seq /*seq*/, Seq next, Nanos /*now*/) override { move(user, next); }
+
+  // One file has one sender at a time, so a site's new users may wait for its old ones.
+  std::size_t most_aside() const override { return 0; }
+  void set_aside(UserId /*user*/, Seq /*seq*/, Seq /*next*/, Nanos /*now*/) override {}
+  std::vector<Seq> cursors_aside(UserId /*user*/) const override { return {}; }
 
   void end(UserId user, Seq next, Nanos /*now*/) override { move(user, next); }
 

@@ -1,4 +1,4 @@
-# Giving a block up, and gaps that an application ignores
+# Giving a block up
 
 **Problem.** Every real MAC stops after a few tries. The mark then never moved: a MAC that dropped its fourth block had 66 acknowledged and 3 delivered, and could not release the UE.
 
@@ -23,17 +23,3 @@ The rig's window needed nothing: a block that is neither acknowledged nor in a p
 **Wrong guess.** "Below the mark" had meant "acknowledged", so a MAC that sent a passed gap again would have heard `kPass`. A window now counts the ACKs just below its mark.
 
 **Deleted.** A site whose MAC had forgotten its UEs threw its third copy away if a window had a hole. It now gives the holes up.
-
-## The default `Application::gap`
-
-| Option | Verdict |
-| --- | --- |
-| Pure virtual | rejected: programs for 0.3.0 stop compiling |
-| It throws | rejected: the cursor is never saved, so every later life ends at the same gap, and most gaps are no loss |
-| `run_upper` throws when it is stopped | rejected as the only way: a service is never stopped |
-| `run_upper` throws once the application has synced a cursor beyond a real loss, or is stopped | chosen: it cannot be missed, and the next life goes on |
-
-Throwing at that very sync failed: one user of 128 had not ended yet, so the next life ended all again, and threw again. It now waits 100 ms.
-
-Two short windows remain for such an application. If it crashes in those 100 ms, only the log and the metric tell of the loss.
-If it crashes after a given-up block and before its user's next one, it comes back with a cursor at the gap, and is told of a loss that was none.

@@ -34,25 +34,18 @@ daemon::NodeOptions node_options(const fs::path& folder, NodeKind kind, int inde
           .dpdk = options.dpdk};
 }
 
-struct Listener {
-  upper::Application& application;
-  daemon::LossAlarm alarm = {};
-};
-
 class UpperRole final : public daemon::Role {
  public:
-  UpperRole(const daemon::NodeOptions& node, config::Deployment& of, Listener& listener)
-      : Role(node, of), listener_(listener) {}
+  UpperRole(const daemon::NodeOptions& node, config::Deployment& of, upper::Application& application)
+      : Role(node, of), application_(application) {}
 
   std::size_t surviving_bytes(NodeId node) const override {
     return daemon::UpperState(deployment.settings, node.index(), {}).size;
   }
   std::unique_ptr<node::Node> make_node(NodeId node, node::Host& host,
                                         MutableBytes surviving) const override {
-    listener_.alarm.watch(host.counters());
     return std::make_unique<daemon::OwningNode<daemon::UpperParts<daemon::RecordedApplication>>>(
-        deployment, node.index(), host, surviving, listener_.application, listener_.alarm,
-        options.supervised);
+        deployment, node.index(), host, surviving, application_, options.supervised);
   }
   void add_facts(const daemon::NodeMemory& memory, bool /*stopped*/,
                  daemon::ProcessFacts& facts) const override {
@@ -62,7 +55,7 @@ class UpperRole final : public daemon::Role {
   }
 
  private:
-  Listener& listener_;
+  upper::Application& application_;
 };
 
 class SiteRole final : public daemon::Role {
@@ -174,10 +167,8 @@ Pool::Pool(fs::path folder, std::chrono::milliseconds wait) : folder_(std::move(
 }
 
 void Pool::run_upper(int index, upper::Application& application, const AttachOptions& options) const {
-  Listener listener{application};
   attach<UpperRole>(node_options(folder_, NodeKind::kUpper, index, network_.uppers, options), options.stop,
-                    listener);
-  listener.alarm.finish();
+                    application);
 }
 
 void Pool::run_site(int index, fapi::Site& site, const AttachOptions& options) const {

@@ -70,7 +70,7 @@ class Pool {
 
   /// These are one life of the node. They return when a stop is requested or `ranpool run` ends, and may
   /// change the calling thread's affinity. The application is never called from two threads at once, and
-  /// what it throws comes out here. So does upper::LossError.
+  /// what it throws comes out here.
   void run_upper(int index, upper::Application& application, const AttachOptions& options = {}) const;
   /// The site needs an address of its own, and nodes that are started by hand.
   void run_site(int index, fapi::Site& site, const AttachOptions& options = {}) const;

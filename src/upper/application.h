@@ -1,7 +1,6 @@
 #pragma once
 
 #include <span>
-#include <stdexcept>
 #include <string_view>
 #include <vector>
 
@@ -34,6 +33,7 @@ constexpr std::size_t most_map_bytes(int servers, int sites) {
 }
 
 /// What the upper layers implement. A UserId is a place, and `generation_of(seq)` tells its users apart.
+/// A call has a default only if leaving it alone can lose nothing and hide no loss.
 class Application {
  public:
   virtual ~Application() = default;
@@ -46,14 +46,12 @@ class Application {
   /// The user's next block, which its device has had acknowledged. Its last 8 bytes are the check, already
   /// verified.
   virtual void deliver(UserId user, Seq seq, Bytes block, Nanos now) = 0;
-  /// The same for an intact block whose ACK nobody can vouch for, because its site has gone.
-  virtual void deliver_in_doubt(UserId user, Seq seq, Bytes block, Nanos now) {
-    deliver(user, seq, block, now);
-  }
+  /// The same for an intact block whose ACK nobody can vouch for, because its site has gone. Its device may
+  /// have been told that it failed.
+  virtual void deliver_in_doubt(UserId user, Seq seq, Bytes block, Nanos now) = 0;
   /// No copy is left of the user's blocks from `seq` up to `next`, and its stream goes on there. Save `next`
   /// as the cursor. If that is `last_seq_of` the user, nobody knows how many there were, if any.
-  /// An application that leaves this as it is learns of a loss through a LossError.
-  virtual void gap(UserId /*user*/, Seq /*seq*/, Seq /*next*/, Nanos /*now*/) { ++gaps_ignored_; }
+  virtual void gap(UserId user, Seq seq, Seq next, Nanos now) = 0;
   /// A gap that is no loss: the site's MAC gave these blocks up, and none of them was acknowledged.
   virtual void given_up(UserId user, Seq seq, Seq next, Nanos now) { gap(user, seq, next, now); }
   /// The place's user has ended, and no more of its blocks will come. It may have sent none. This is said
@@ -61,22 +59,22 @@ class Application {
   virtual void end(UserId user, Seq next, Nanos now) = 0;
   /// How many users of one place the application can have set aside at once. Without room, a site that has
   /// rebooted gets no new users while its old ones wait for silent servers.
-  virtual std::size_t most_aside() const { return 0; }
+  virtual std::size_t most_aside() const = 0;
   /// The place's user has gone, but may have blocks left on servers that are silent. Save `seq` as that
   /// user's own cursor, together with `next` as the place's. Its blocks, gaps and end still come, in order,
   /// among later users', and move only its own cursor. The end's `next` is then one generation after its own.
-  virtual void set_aside(UserId /*user*/, Seq /*seq*/, Seq /*next*/, Nanos /*now*/) {}
+  virtual void set_aside(UserId user, Seq seq, Seq next, Nanos now) = 0;
   /// The cursors of the place's users that are set aside and have not ended. Asked at start.
-  virtual std::vector<Seq> cursors_aside(UserId /*user*/) const { return {}; }
+  virtual std::vector<Seq> cursors_aside(UserId user) const = 0;
   /// How many of the latest deliveries, gaps, ends and settings aside would be lost with the application's
   /// host. The pool keeps what they need until they are no longer counted here. Asked once a slot.
-  virtual std::size_t unsynced(Nanos /*now*/) { return 0; }
+  virtual std::size_t unsynced(Nanos now) = 0;
   /// Save this record of the pool map in place of the last, and no later than any cursor that moves after it.
   /// It has `most_map_bytes` at most, and changes only with the map. It does not count in `unsynced`.
-  virtual void save_map(Bytes record) { map_.assign(record.begin(), record.end()); }
+  virtual void save_map(Bytes record) = 0;
   /// The last record that would survive the application's host, or none. Valid until the next call. Asked at
   /// start, and once a slot until it is the one that was saved last.
-  virtual Bytes synced_map() { return map_; }
+  virtual Bytes synced_map() = 0;
   /// The carrier's downlink blocks for the slot, in PRB order without overlap. Valid until the next call.
   /// Asked `downlink_lead_slots` ahead, once for each of this node's carriers. Slots only go up, and are
   /// skipped after a stall.
@@ -88,20 +86,6 @@ class Application {
   /// The slot had blocks, and did not go on the air. It is said within 5 ms. If the site does not answer
   /// within 32 ms it is said anyway, and is not certain.
   virtual void downlink_blank(CarrierId /*carrier*/, Slot /*slot*/, bool /*is_certain*/) {}
-
-  /// For the pool: how many gaps have come to the default `gap`.
-  std::uint64_t gaps_ignored() const { return gaps_ignored_; }
-
- private:
-  std::vector<std::uint8_t> map_;
-  std::uint64_t gaps_ignored_ = 0;
-};
-
-/// Acknowledged blocks are lost, or may be, and the application has no `gap` of its own to be told by. It has
-/// synced its cursor beyond them unless it was stopping, so it can be run again at once.
-class LossError : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
 };
 
 }  // namespace ranpool::upper

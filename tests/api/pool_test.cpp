@@ -7,6 +7,7 @@
 
 #include "live/system.h"
 #include "rig/launch/child.h"
+#include "support/memory_application.h"
 #include "support/temp_dir.h"
 
 namespace ranpool {
@@ -41,13 +42,14 @@ class PoolTest : public testing::Test {
   std::optional<rig::Child> run;
 };
 
-class Counting : public upper::Application {
+class Counting : public fake::MemoryApplication {
  public:
   Seq cursor(UserId user) const override { return cursors.at(user); }
   void deliver(UserId user, Seq seq, Bytes /*block*/, Nanos /*now*/) override {
     EXPECT_EQ(seq, cursors.at(user)++);
     if (++blocks == 50) stop.request_stop();
   }
+  void gap(UserId user, Seq /*seq*/, Seq next, Nanos /*now*/) override { cursors.at(user) = next; }
   void end(UserId user, Seq next, Nanos /*now*/) override { cursors.at(user) = next; }
   std::span<const upper::DownlinkBlock> downlink(CarrierId /*carrier*/, Slot /*slot*/) override {
     return sent;

@@ -13,6 +13,7 @@
 #include "protocol/settings.h"
 #include "rig/air/air.h"
 #include "ru/radio_unit.h"
+#include "support/memory_application.h"
 #include "upper/endpoint.h"
 
 /// The two ends of the pool: a site's cells and the upper layers' application.
@@ -133,7 +134,7 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
 };
 
 /// Keeps what it is given, across restarts of its endpoint, and submits what the test tells it to.
-class Application final : public upper::Application {
+class Application final : public MemoryApplication {
  public:
   struct Delivered {
     UserId user;

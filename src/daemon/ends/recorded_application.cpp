@@ -12,11 +12,10 @@ namespace ranpool::daemon {
 
 RecordedApplication::RecordedApplication(const config::Deployment& deployment, int upper,
                                          history::Recorder& history, MutableBytes surviving,
-                                         upper::Application& outside, LossAlarm& alarm, bool history_is_whole)
+                                         upper::Application& outside, bool history_is_whole)
     : deployment_(deployment),
       history_(history),
       outside_(outside),
-      alarm_(alarm),
       state_(deployment.settings, upper, SurvivingLayout(surviving)),
       log_(deployment.settings, upper, state_.log, history),
       first_slot_(state_.next_slot.front()),
@@ -45,20 +44,16 @@ RecordedApplication::RecordedApplication(const config::Deployment& deployment, i
 void RecordedApplication::deliver(UserId user, Seq seq, Bytes block, Nanos now) {
   log_.deliver(user, seq, block, now, false);
   outside_.deliver(user, seq, block, now);
-  alarm_.on_call(user);
 }
 
 void RecordedApplication::deliver_in_doubt(UserId user, Seq seq, Bytes block, Nanos now) {
   log_.deliver(user, seq, block, now, true);
   outside_.deliver_in_doubt(user, seq, block, now);
-  alarm_.on_call(user);
 }
 
 void RecordedApplication::gap(UserId user, Seq seq, Seq next, Nanos now) {
   log_.gap(user, seq, next, now);
-  const std::uint64_t ignored = outside_.gaps_ignored();
   outside_.gap(user, seq, next, now);
-  if (outside_.gaps_ignored() != ignored) alarm_.on_ignored_gap(user, seq);
 }
 
 void RecordedApplication::given_up(UserId user, Seq seq, Seq next, Nanos now) {
@@ -69,7 +64,6 @@ void RecordedApplication::given_up(UserId user, Seq seq, Seq next, Nanos now) {
 void RecordedApplication::end(UserId user, Seq next, Nanos now) {
   log_.end(user, next, now);
   outside_.end(user, next, now);
-  alarm_.on_call(user);
 }
 
 void RecordedApplication::set_aside(UserId user, Seq seq, Seq next, Nanos now) {
@@ -80,7 +74,6 @@ void RecordedApplication::set_aside(UserId user, Seq seq, Seq next, Nanos now) {
 std::size_t RecordedApplication::unsynced(Nanos now) {
   const std::size_t count = outside_.unsynced(now);
   log_.sync(count, now);
-  alarm_.on_sync(count);
   return count;
 }
 

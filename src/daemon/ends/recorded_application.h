@@ -2,7 +2,6 @@
 
 #include "config/deployment.h"
 #include "daemon/ends/delivery_log.h"
-#include "daemon/ends/loss_alarm.h"
 #include "upper/application.h"
 
 namespace ranpool::daemon {
@@ -14,8 +13,7 @@ class RecordedApplication final : public upper::Application {
   /// The arguments outlive it. With `history_is_whole`, `surviving` has seen every life of the run, and an
   /// InputError is thrown if the application's cursors contradict it.
   RecordedApplication(const config::Deployment& deployment, int upper, history::Recorder& history,
-                      MutableBytes surviving, upper::Application& outside, LossAlarm& alarm,
-                      bool history_is_whole);
+                      MutableBytes surviving, upper::Application& outside, bool history_is_whole);
 
   Seq cursor(UserId user) const override { return log_.synced(user); }
   void deliver(UserId user, Seq seq, Bytes block, Nanos now) override;
@@ -45,7 +43,6 @@ class RecordedApplication final : public upper::Application {
   const config::Deployment& deployment_;
   history::Recorder& history_;
   upper::Application& outside_;
-  LossAlarm& alarm_;
   UpperState state_;
   DeliveryLog log_;
   Slot first_slot_;

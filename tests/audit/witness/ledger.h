@@ -17,7 +17,7 @@ using Bytes = std::span<const std::uint8_t>;
 /// One call of the pool's. Each carries its place's next cursor, so a cursor is saved with its data or not at
 /// all.
 struct Entry {
-  enum class Kind : std::uint16_t { kBlock, kBlockInDoubt, kGap, kEnd, kAside };
+  enum class Kind : std::uint16_t { kBlock, kBlockInDoubt, kGap, kEnd, kAside, kMap };
   std::uint64_t checksum = 0;  ///< of the rest, and of the bytes that follow
   std::uint64_t seq = 0;
   std::uint64_t next = 0;

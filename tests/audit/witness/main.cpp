@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <cstring>
+#include <deque>
 #include <fstream>
 #include <iomanip>
 #include <iostream>
@@ -56,9 +57,10 @@ class Witness final : public ranpool::upper::Application {
       : users_per_carrier_(network.users_per_carrier),
         cursors_(network.users()),
         aside_(network.users()),
-        ledger_(path, read_ledger(path, [&](const Entry& entry, Bytes) { move_cursor(entry); }),
-                std::chrono::milliseconds(sync_ms),
-                [seed](const Entry& entry, Bytes block) { return differs_from_sent(seed, entry, block); }) {}
+        ledger_(path, read_ledger(path, [&](const Entry& entry, Bytes bytes) { take_up(entry, bytes); }),
+                std::chrono::milliseconds(sync_ms), [seed](const Entry& entry, Bytes block) {
+                  return entry.kind != Kind::kMap && differs_from_sent(seed, entry, block);
+                }) {}
 
   Seq cursor(UserId user) const override { return cursors_[user]; }
   void deliver(UserId user, Seq seq, Bytes block, Nanos now) override {
@@ -81,7 +83,17 @@ class Witness final : public ranpool::upper::Application {
     for (const auto& [generation, seq] : aside_[user]) all.push_back(seq);
     return all;
   }
-  std::size_t unsynced(Nanos /*now*/) override { return ledger_.unsynced(); }
+  std::size_t unsynced(Nanos /*now*/) override {
+    const std::size_t entries = ledger_.unsynced();
+    for (; !maps_.empty() && maps_.front().first + entries < entries_; maps_.pop_front())
+      synced_map_ = maps_.front().second;
+    return entries - maps_.size();
+  }
+  void save_map(Bytes record) override {
+    ledger_.append({.kind = Kind::kMap}, record);
+    maps_.emplace_back(entries_++, std::vector(record.begin(), record.end()));
+  }
+  Bytes synced_map() override { return synced_map_; }
 
   // No two slots are alike, so a wrong one on the air shows.
   std::span<const DownlinkBlock> downlink(ranpool::CarrierId carrier, ranpool::Slot slot) override {
@@ -97,7 +109,13 @@ class Witness final : public ranpool::upper::Application {
   void take(Kind kind, UserId user, Seq seq, Seq next, Nanos now, Bytes block = {}) {
     const Entry entry{.seq = seq, .next = next, .now = now, .place = user, .kind = kind};
     ledger_.append(entry, block);
+    ++entries_;
     move_cursor(entry);
+  }
+
+  void take_up(const Entry& entry, Bytes bytes) {
+    if (entry.kind != Kind::kMap) return move_cursor(entry);
+    synced_map_.assign(bytes.begin(), bytes.end());
   }
 
   void move_cursor(const Entry& entry) {
@@ -116,6 +134,10 @@ class Witness final : public ranpool::upper::Application {
   int users_per_carrier_;
   std::vector<Seq> cursors_;
   std::vector<std::map<ranpool::Generation, Seq>> aside_;
+  std::vector<std::uint8_t> synced_map_;
+  /// Those that are not synced yet, each with the count of this life's entries before it.
+  std::deque<std::pair<std::size_t, std::vector<std::uint8_t>>> maps_;
+  std::size_t entries_ = 0;
   Ledger ledger_;
   std::vector<std::uint8_t> reply_bytes_ = std::vector<std::uint8_t>(ranpool::block_bytes(4, 4));
   DownlinkBlock reply_{.first_prb = 0, .prbs = 4, .mcs = 4, .bytes = reply_bytes_};
@@ -145,6 +167,7 @@ void print(const ranpool::Network& network, const std::string& path, const std::
     files.emplace_back(folder / std::to_string(carrier)).exceptions(std::ios::failbit | std::ios::badbit);
   }
   read_ledger(path, [&](const Entry& entry, Bytes block) {
+    if (entry.kind == Kind::kMap) return;
     std::ofstream& line = files.at(entry.place / network.users_per_carrier);
     const std::uint64_t user =
         std::uint64_t{ranpool::generation_of(entry.seq)} * network.users() + entry.place;

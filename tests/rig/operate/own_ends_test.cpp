@@ -1,18 +1,17 @@
-// Programs on the library that were written for 0.3.0, in a pool that is started by hand.
+// Programs on the library, in a pool that is started by hand.
 #include <future>
 
 #include "api/pool.h"
 #include "rig/operate/by_hand.h"
+#include "support/memory_application.h"
 
 namespace ranpool::rig {
 namespace {
 
 using fapi::PuschPdu;
 using fapi::TbCrcStatus;
-using testing::HasSubstr;
 
-/// It has only the calls that an application must have.
-class Sink : public upper::Application {
+class Sink : public fake::MemoryApplication {
  public:
   Seq cursor(UserId user) const override { return cursors_.contains(user) ? cursors_.at(user) : 0; }
   void deliver(UserId user, Seq seq, Bytes /*block*/, Nanos /*now*/) override {
@@ -21,10 +20,14 @@ class Sink : public upper::Application {
     ++blocks;
   }
   void end(UserId user, Seq next, Nanos /*now*/) override { cursors_[user] = next; }
-  std::span<const upper::DownlinkBlock> downlink(CarrierId /*carrier*/, Slot /*slot*/) override { return {}; }
+  void gap(UserId user, Seq seq, Seq next, Nanos /*now*/) override {
+    cursors_[user] = next;
+    if (count_of(seq) > 0) ++gaps_in_streams;
+  }
 
   std::vector<Seq> seqs;
   std::atomic<std::size_t> blocks = 0;
+  std::atomic<std::size_t> gaps_in_streams = 0;
 
  private:
   std::map<UserId, Seq> cursors_;
@@ -137,7 +140,7 @@ TEST_F(OwnEnds, AMacThatDropsABlockUnsaidHasTheRestDeliveredWhenItReleasesTheUe)
 
 TEST_F(OwnEnds, AMacThatGivesABlockUpGoesOn) { EXPECT_EQ(drop_a_block(true), 99); }
 
-TEST_F(OwnEnds, AnApplicationThatIgnoresGapsIsToldOfALossOnceAndGoesOn) {
+TEST_F(OwnEnds, AnApplicationIsToldOfALossAndGoesOn) {
   start(kSite);
   run_upper(sink);
   ASSERT_TRUE(test::eventually([&] { return sink.blocks > 50; }));
@@ -147,11 +150,9 @@ TEST_F(OwnEnds, AnApplicationThatIgnoresGapsIsToldOfALossOnceAndGoesOn) {
     std::filesystem::remove_all(path(node.name()));
     start(node);
   }
-  ASSERT_EQ(life.wait_for(std::chrono::seconds(60)), std::future_status::ready);
-  EXPECT_THAT([&] { life.get(); }, testing::ThrowsMessage<upper::LossError>(HasSubstr("LOST")));
+  ASSERT_TRUE(test::eventually([&] { return sink.gaps_in_streams > 0; }));
 
   const std::size_t before = sink.blocks;
-  run_upper(sink);
   EXPECT_TRUE(test::eventually([&] { return sink.blocks > before + 50; }));
   stop.request_stop();
   EXPECT_NO_THROW(life.get());
