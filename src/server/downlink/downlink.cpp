@@ -69,6 +69,8 @@ bool Downlink::on_submission(const node::Datagram& datagram, const protocol::Sub
     slot.site_boot = submission.site_boot;
     slot.partner = submission.pair.other_than(context.self);
     slot.is_owner = submission.pair.owner == context.self;
+    // An owner that was silent before the slot was handed in has not lent the site's share.
+    slot.has_share = slot.is_owner || parts_.peers.is_absent(slot.partner);
     slot.missing = submission.carriers;
     if (slot.missing > 0) {
       parts_.peers.assure(slot.partner);
@@ -91,7 +93,7 @@ void Downlink::request(OpenSlot& slot) {
   if (std::exchange(slot.taken, true)) return;
   Posting posting{.direction = Direction::kDownlink,
                   .place = Parts::place(*slot.site, slot.slot, slot.partner)};
-  if (slot.is_owner) posting.message_bytes = kMessageBytesPerSite;
+  if (slot.has_share) posting.message_bytes = kMessageBytesPerSite;
   std::array<Request, protocol::Settings::kMaxCarriersPerSite> requests;
   std::size_t count = 0;
   for (std::size_t eaxc = 0; eaxc < slot.carriers.size(); ++eaxc) {

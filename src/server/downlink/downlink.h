@@ -35,6 +35,7 @@ class Downlink {
     Boot site_boot = 0;
     NodeId partner;
     bool is_owner = false;
+    bool has_share = false;  ///< of the link, which the site brings to one server of its pair
     ArenaArray<Carrier> carriers;
     int missing = 0;
     bool taken = false;          ///< this server has it in hand, or the partner has sent it
