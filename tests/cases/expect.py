@@ -1,6 +1,6 @@
 """Plays scenarios, and holds each one's report against its `# expect:` lines.
 
-A line is a Python expression over the fields of report.json, the exit `status`, and the `timeline` of charts.json.
+A line is a Python expression over the fields of report.json, the exit `status` and charts.json's `timeline`.
 With `# or refused: KEY`, an exit status of 2 with a message that names the key holds too.
 A case with `# open bug: ID` never fails, and prints whether the bug showed. Its fix takes that line off.
 Files named sim-* are simulated, and others run live, at true time, which takes 12 CPUs.

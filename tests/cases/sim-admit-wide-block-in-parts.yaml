@@ -1,0 +1,13 @@
+# One-core servers take 400 us for a code block, so wide blocks are decoded in parts. Each must end once the pool is idle.
+# open bug: H9
+# expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
+# expect: stuck_users.count == 0
+# expect: drained
+duration_s: 0.05
+sites: 6
+carriers_per_site: 1
+carrier: {users: 4}
+pool: {servers: 3, cores_per_server: 1}
+decoder: {kind: tunable, us_per_block: 400}
+traffic: {snr_db: [26, 28], downlink_load: 0}
+simulation: {phy: modelled}
