@@ -14,8 +14,3 @@ foreach(scenario IN LISTS scenarios)
     set_tests_properties(cases.${name} PROPERTIES LABELS live RUN_SERIAL ON SKIP_RETURN_CODE 77)
   endif()
 endforeach()
-
-foreach(case IN ITEMS stale-readded stale-replaced site-paused site-cut spares removed)
-  add_test(NAME cases.by-hand-map-${case} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/stale-map.sh $<TARGET_FILE:ranpool> ${case} 24700)
-  set_tests_properties(cases.by-hand-map-${case} PROPERTIES LABELS live RUN_SERIAL ON TIMEOUT 120)
-endforeach()

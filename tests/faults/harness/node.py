@@ -9,7 +9,7 @@ from pathlib import Path
 
 from .host import Host
 from .records import Record, RecordFile
-from .system import ENDS, PROGRAM, ROOT, Word, spawn
+from .system import ENDS, PROGRAM, ROOT, Word, now, spawn
 
 SITE_KNOBS: dict[str, Word] = {
     "load": 0.3,  # the chance that a UE starts a block in a slot
@@ -51,6 +51,7 @@ class Node:
         self.log_file.touch()
         self.process: subprocess.Popen[bytes] | None = None
         self.is_paused = False
+        self.started = 0.0
         self._turns = 0
 
     def __repr__(self) -> str:
@@ -80,6 +81,7 @@ class Node:
         return [program, *(f"{knob}={value}" for knob, value in knobs.items())]
 
     def start(self) -> None:
+        self.started = now()
         self.process = spawn(
             [*self.host.prefix(), *self.wrapper, *self.command(), *self.options], self.log_file, {}
         )
@@ -116,9 +118,33 @@ class Node:
             words = [f"{knob}={value}\n" for knob, value in (knobs | {"turn": self._turns}).items()]
             self.process.stdin.write("".join(words).encode())
 
+    def is_starting(self) -> bool:
+        """Whether its record still lacks this life."""
+        return self.is_running and not self.is_program and not self.records("start", since=self.started)
+
     def has_turned(self) -> bool:
         """Whether this life has read the knobs that it was last sent."""
         return any(record.value == self._turns for record in self.records("turned"))
+
+    def has_synced(self, calls: int) -> bool:
+        return self.records("start", "synced")[-1].value >= calls
+
+    def has_sent_all(self) -> bool:
+        """Whether no block that this life of a site has planned waits for its ACK."""
+        return not self.open_blocks()
+
+    def open_blocks(self) -> set[tuple[int, int]]:
+        blocks: set[tuple[int, int]] = set()
+        for record in self.record.read():
+            if record.kind == "start":
+                blocks.clear()
+            elif record.kind == "plan":
+                blocks.add((record.place, record.seq))
+            elif record.kind in ("pass", "error", "gave_up"):
+                blocks.discard((record.place, record.seq))
+            elif record.kind in ("left", "ue_ended"):
+                blocks = {block for block in blocks if block[0] != record.place}
+        return blocks
 
     def records(self, *kinds: str, since: float = 0) -> list[Record]:
         return [record for record in self.record.read() if record.kind in kinds and record.time >= since]

@@ -7,10 +7,11 @@ import shutil
 import signal
 import time
 from collections.abc import Callable, Iterable, Mapping
+from functools import partial
 from pathlib import Path
 
 from .host import Host
-from .judge import Ledger
+from .judge import Ledger, synced_and_later_calls
 from .network import OPERATOR, Network
 from .node import Node
 from .store import Etcd
@@ -26,6 +27,7 @@ SETTINGS: dict[str, Word] = {
 }
 ALARMS = ("lost_blocks_total", "users_cut_short_total", "false_proofs_total")
 POLL_S = 0.05
+SPOOL_BOUND_S = 0.05
 # In wall seconds. Only a test that fails ever waits this long.
 PATIENCE_S = 60.0
 
@@ -46,6 +48,7 @@ class Pool:
         one_host: bool = False,
         rig: Iterable[str] = (),
         configure: Iterable[Word] = (),
+        start_in_s: int = 1,
     ) -> None:
         """Each node has a host, with a copy of the folder. With `one_host`, all share one, and loopback.
 
@@ -70,6 +73,8 @@ class Pool:
         # The operator's, from which the hosts' are copied.
         self.folder = shared.folder if shared else ROOT / "operator"
 
+        # Slot 0, on CLOCK_REALTIME.
+        self.epoch_s = int(time.time()) + start_in_s
         sizes = {"pool.servers": servers, "sites": sites, "pool.uppers": uppers}
         options = [*configure, "--spare-servers", spare_servers, "--spare-sites", spare_sites]
         self._configure(SETTINGS | sizes | dict(settings or {}), options)
@@ -82,8 +87,6 @@ class Pool:
             self.install(node.host)
 
     def _configure(self, settings: Mapping[str, Word], options: list[Word]) -> None:
-        # On CLOCK_REALTIME.
-        self.epoch_s = int(time.time()) + 1
         scenario = ROOT / "empty.yaml"
         scenario.write_text("{}\n")
         for key, value in settings.items():
@@ -213,6 +216,12 @@ class Pool:
     def drain(self, *nodes: Node) -> None:
         self.command("drain", *nodes, "--wait", int(self.patience_s))
 
+    def add(self, *nodes: Node) -> None:
+        """Gives the command until it is taken, since it may be refused as too early."""
+        words = [f"{node.name}={node.address}" if node in self.spares else node.name for node in nodes]
+        self.until(f"{nodes} are added", lambda: self.command("add", *words, check=False).status == 0)
+        self.spares = [spare for spare in self.spares if spare not in nodes]
+
     def map_version(self) -> int:
         """The store's."""
         found = re.search(r"[Vv]ersion\W+(\d+)", self.command("status").output)
@@ -254,21 +263,54 @@ class Pool:
         """Gives something this long to happen. A right pool must pass whether it does or not."""
         return self._holds_within(air_s * TIME_SCALE, condition)
 
+    def _has_acks(self, acks: int, sites: Iterable[Node]) -> Condition:
+        since, waiting = now(), list(sites) or [site for site in self.sites if site.is_running]
+        return lambda: all(site.count("pass", since=since) >= acks for site in waiting)
+
     def serve(self, acks: int = 50, *sites: Node) -> None:
         """Until each of them, or each site that runs, has had this many more ACKs."""
-        since, waiting = now(), sites or [site for site in self.sites if site.is_running]
-        self.until(f"{acks} ACKs", lambda: all(site.count("pass", since=since) >= acks for site in waiting))
+        self.until(f"{acks} ACKs", self._has_acks(acks, sites))
 
     def expect_service(self, acks: int = 50, *sites: Node) -> None:
         """The same, where it is the promise."""
-        try:
-            self.serve(acks, *sites)
-        except HarnessError as error:
-            raise AssertionError(error) from None
+        self.expect(f"{acks} ACKs", self._has_acks(acks, sites))
+
+    def allow_service(self, air_s: float, acks: int = 50, *sites: Node) -> bool:
+        """The same, where the pool may as well make the site wait."""
+        return self.allow(air_s, self._has_acks(acks, sites))
+
+    def until_synced(self) -> None:
+        """Until each application has synced all that it has been told so far."""
+        for upper in self.uppers:
+            calls = len(synced_and_later_calls(upper.record.read()))
+            self.until(f"{upper} syncs", partial(upper.has_synced, calls))
+
+    def quiet(self) -> None:
+        """Stops new blocks, and waits until the running sites have none left to send."""
+        for site in [site for site in self.sites if site.is_running]:
+            site.turn(load=0, leave=0)
+            self.until(f"{site} starts no more blocks", site.has_turned)
+            self.until(f"{site} has sent its blocks", site.has_sent_all)
+
+    def until_spooled(self) -> None:
+        """With the applications away: stops new blocks, and waits until all are on their holders' disks."""
+        self.quiet()
+        self.allow(SPOOL_BOUND_S)
+
+        def is_spooled(counters: dict[str, float]) -> bool:
+            return (
+                counters["spooled_blocks_total"] >= counters["held_blocks"]
+                and not counters["spool_lag_seconds"]
+            )
+
+        holders = [server for server in self.servers if server.is_running]
+        self.until("the spools are synced", lambda: all(is_spooled(server.metrics()) for server in holders))
 
     # The verdict.
 
     def ledger(self) -> Ledger:
+        # Only then is it known what they have lost.
+        self.until("the applications start", lambda: not any(upper.is_starting() for upper in self.uppers))
         applications = [list(upper.record.read()) for upper in self.uppers]
         return Ledger(applications, [node.record.read() for node in self.nodes if node.kind == "site"])
 

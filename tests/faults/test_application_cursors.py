@@ -1,0 +1,82 @@
+"""An application that has no room for orphans, or comes back with other cursors than it left."""
+
+import re
+
+from harness import FaultTest, Pool, now, open_bug
+
+PLACES = 4
+
+
+class ApplicationCursors(FaultTest):
+    def test_site_is_not_taken_for_new_while_its_holders_are_silent(self) -> None:
+        pool = self.use(Pool(servers=4, start_in_s=3))
+        others, holders = pool.servers[:2], pool.servers[2:]
+        pool.upper.turn(most_aside=0)
+        heal = pool.cut([pool.site], others)
+        pool.start()
+        pool.serve()
+        pool.upper.turn(sync_slots=0)
+        pool.until("syncs stall", pool.upper.has_turned)
+        unsynced_from = now()
+        pool.serve()
+        pool.quiet()
+        pool.destroy(pool.site, pool.upper, *others)
+        pool.pause(*holders)
+        heal()
+        pool.upper.turn(sync_slots=4)
+        pool.site.turn(load=0.3)
+        pool.start()
+        pool.allow_service(1.2)
+        pool.resume(*holders)
+        pool.expect_service()
+        # The application has itself lost what it had synced.
+        ledger = pool.settle()
+        self.assertEqual(ledger.breaches(named_loss_from=0), [])
+        self.assertEqual([ack for ack in ledger.missing() if ack.time > unsynced_from], [])
+
+    def restore_backup_after_users_left(self, rounds: int) -> None:
+        pool = self.serving(Pool())
+        pool.until_synced()
+        backup = pool.upper.cursors.read_bytes()
+        for _ in range(rounds):
+            pool.site.turn(load=0.3, leave=0)
+            pool.serve()
+            pool.quiet()
+            since = now()
+            pool.site.turn(leave=1)
+            pool.until("the users leave", lambda: pool.site.count("ue_ended", since=since) >= PLACES)  # noqa: B023
+        pool.quiet()
+        pool.until_synced()
+        pool.stop(pool.upper)
+        pool.upper.cursors.write_bytes(backup)
+        pool.start()
+        pool.judge(named_loss_from=0)
+
+    @open_bug("L14")
+    def test_backup_is_restored_after_its_users_left(self) -> None:
+        self.restore_backup_after_users_left(1)
+
+    @open_bug("L14")
+    def test_backup_is_restored_several_users_later(self) -> None:
+        self.restore_backup_after_users_left(3)
+
+    @open_bug("L15")
+    def test_application_has_cursors_of_a_longer_run(self) -> None:
+        pool = self.serving(Pool())
+        pool.until_synced()
+        pool.kill(pool.upper)
+        own = pool.upper.cursors.read_text()
+        longer = re.sub(r"(?m)^(cursor \d+) (\d+)$", lambda line: f"{line[1]} {int(line[2]) + 5000}", own)
+        pool.upper.cursors.write_text(longer)
+        pool.upper.may_exit = True
+        pool.start()
+        pool.allow_service(0.3, 200)
+        pool.expect(
+            "they are an error, or every block comes",
+            lambda: not pool.upper.is_running or pool.alarms() or not pool.ledger().missing(),
+        )
+        if not pool.upper.is_running:
+            pool.upper.cursors.write_text(own)
+            pool.start(pool.upper)
+            pool.expect_service()
+            pool.judge(may_alarm=True)

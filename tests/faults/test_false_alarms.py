@@ -1,0 +1,69 @@
+"""Where one failure domain at most has failed at a time, no gap of unknown length is named, and no loss."""
+
+from harness import FaultTest, Node, Pool, now, open_bug
+
+
+def restart_carefully(pool: Pool, server: Node) -> None:
+    """Until each block has two holders again."""
+    pool.stop(server)
+    pool.start(server)
+    pool.allow(0.1)
+    running = [server for server in pool.servers if server.is_running]
+    pool.until("repair", lambda: not any(server.metric("single_copy_blocks") for server in running))
+    pool.allow(0.1)
+
+
+class FalseAlarms(FaultTest):
+    def expect_clean_ends(self, pool: Pool, places: int = 4) -> None:
+        """The site starts after a reboot."""
+        since = now()
+        pool.start(*[node for node in (pool.upper, pool.site) if not node.is_running])
+        pool.expect_service()
+        pool.expect("the orphans end", lambda: pool.upper.count("end", since=since) >= places)
+        self.assertEqual([gap for gap in pool.judge().open_ended_gaps() if gap.time > since], [])
+
+    def test_site_and_upper_node_reboot_beside_spares(self) -> None:
+        pool = self.serving(Pool(servers=4, spare_servers=2, etcd=True))
+        pool.serve(400)
+        pool.power_off(pool.site, pool.upper)
+        self.expect_clean_ends(pool)
+        self.assertEqual(pool.stop(pool.upper), [0])
+
+    def test_site_and_upper_node_reboot_beside_removed_servers(self) -> None:
+        pool = self.serving(Pool(servers=4, etcd=True))
+        pool.drain(*pool.servers[2:])
+        pool.command("remove", *pool.servers[2:])
+        pool.until_map_is_read(*pool.nodes)
+        pool.serve(400)
+        pool.power_off(pool.site, pool.upper)
+        self.expect_clean_ends(pool)
+        self.assertEqual(pool.stop(pool.upper), [0])
+
+    @open_bug("W7")
+    def test_site_with_a_ue_out_of_coverage_reboots(self) -> None:
+        pool = self.use(Pool(servers=4))
+        pool.site.turn(faded=0b1)
+        pool.start()
+        pool.serve()
+        pool.power_off(pool.servers[3])
+        pool.serve(400)
+        pool.kill(pool.servers[0])
+        pool.start(pool.servers[0])
+        pool.serve(500)
+        pool.power_off(pool.site)
+        pool.site.turn(faded=0)
+        self.expect_clean_ends(pool)
+
+    @open_bug("W7")
+    def test_servers_restart_in_turn_with_many_blocks_of_an_absent_site(self) -> None:
+        pool = self.serving(Pool(settings={"carrier.users": 12}))
+        pool.kill(pool.upper)
+        pool.site.turn(load=0.6)
+        pool.serve(2000)
+        pool.power_off(pool.site)
+        pool.start(pool.upper)
+        pool.until("the upper node runs", pool.upper.metrics)
+        pool.allow(0.2)
+        for server in pool.servers:
+            restart_carefully(pool, server)
+        self.expect_clean_ends(pool, 12)

@@ -1,0 +1,75 @@
+"""A command that writes to a folder deletes nothing there that may be a last copy."""
+
+from pathlib import Path
+
+from harness import FaultTest, Pool, open_bug, ranpool
+
+TRIAL = """
+duration_s: 0.01
+time_scale: 20
+sites: 1
+carriers_per_site: 1
+pool: {servers: 3, cores_per_server: 1}
+"""
+
+
+def trial(more: str = "") -> Path:
+    path = Path("trial.yaml")
+    path.write_text(TRIAL + more)
+    return path
+
+
+def leave_blocks_in_the_spools(pool: Pool) -> None:
+    pool.start()
+    pool.serve()
+    pool.stop(pool.upper)
+    pool.serve()
+    pool.until_spooled()
+
+
+class OutputFolders(FaultTest):
+    def force_onto_a_deployment(self, verb: str, is_running: bool) -> None:
+        pool = self.use(Pool(one_host=True))
+        for node in pool.nodes:
+            node.state = pool.folder
+        leave_blocks_in_the_spools(pool)
+        if not is_running:
+            pool.stop(*pool.nodes)
+        files = [pool.folder / "node-state", *pool.folder.glob("spool/*/*")]
+        settings = {path: path.read_bytes() for path in pool.folder.glob("*.yaml")}
+        ranpool(verb, trial(), "--out", pool.folder, "--force", check=False)
+        self.assertEqual([path for path in files if not path.exists()], [])
+        self.assertEqual([path for path, text in settings.items() if path.read_bytes() != text], [])
+        pool.power_off(*pool.nodes)
+        pool.start()
+        pool.judge(may_alarm=True)
+
+    @open_bug("L10")
+    def test_configure_is_forced_onto_a_stopped_deployment(self) -> None:
+        self.force_onto_a_deployment("configure", is_running=False)
+
+    @open_bug("L10")
+    def test_simulate_is_forced_onto_a_running_deployment(self) -> None:
+        self.force_onto_a_deployment("simulate", is_running=True)
+
+    @open_bug("L10")
+    def test_run_writes_where_a_pool_has_its_spools(self) -> None:
+        pool = self.use(Pool())
+        data = Path("data").resolve()
+        data.mkdir()
+        for server in pool.servers:
+            server.options = ["--spool", data / "spool"]
+        leave_blocks_in_the_spools(pool)
+        ranpool("run", trial(), "--out", data, check=False)
+        pool.power_off(*pool.nodes)
+        pool.start()
+        pool.judge(may_alarm=True)
+
+    @open_bug("L10")
+    def test_run_is_played_again_in_place(self) -> None:
+        Path("photo.bin").write_bytes(bytes(range(256)) * 8)
+        ranpool("simulate", trial("traffic: {file: photo.bin}"), "--out", "run")
+        Path("photo.bin").unlink()
+        inputs = list(Path("run").glob("scenario.*"))
+        ranpool("simulate", "run/scenario.yaml", "--set", "seed=2", "--out", "run", "--force", check=False)
+        self.assertEqual([path for path in inputs if not path.exists()], [])

@@ -1,0 +1,133 @@
+"""An upper node whose map is stale loses nothing, and raises no false alarm."""
+
+import shutil
+
+from harness import FaultTest, Pool, now, open_bug
+
+MAP = "pool-map.json"
+
+
+def share_map(pool: Pool) -> Pool:
+    """All but the upper node read the operator's folder. Its copy changes only at `tell`."""
+    for node in pool.servers + pool.sites:
+        node.folder = pool.folder
+    return pool
+
+
+def tell(pool: Pool) -> None:
+    shutil.copy(pool.folder / MAP, pool.upper.folder / "new")
+    (pool.upper.folder / "new").rename(pool.upper.folder / MAP)
+    pool.until_map_is_read(pool.upper)
+
+
+def remove_site(pool: Pool) -> None:
+    pool.drain(pool.site)
+    pool.command("remove", pool.site)
+    pool.power_off(pool.site)
+
+
+def add_site(pool: Pool) -> None:
+    pool.add(pool.site)
+    pool.start(pool.site)
+    pool.allow_service(0.2)
+
+
+class StaleMap(FaultTest):
+    def finish(self, pool: Pool) -> None:
+        pool.expect_service()
+        pool.judge()
+        self.assertEqual(pool.stop(pool.upper), [0])
+
+    def add_servers_behind_a_split(self, pool: Pool) -> None:
+        """The site may get blocks acknowledged by them alone, and then reboots on the upper node's side."""
+        near, far = [pool.upper, *pool.servers[:2]], pool.servers[2:]
+        pool.serve(200)
+        join_office, join_site = pool.cut(near, far), pool.cut(near, [pool.site])
+        pool.allow(0.1)
+        pool.add(*far)
+        pool.start()
+        pool.allow_service(0.3)
+        pool.power_off(pool.site)
+        join_site()
+        pool.start()
+        pool.allow(0.25)
+        join_office()
+
+    def test_server_is_added_again_unknown_to_the_upper_node(self) -> None:
+        pool = self.serving(share_map(Pool(servers=4)))
+        pool.drain(pool.servers[3])
+        pool.command("remove", pool.servers[3])
+        tell(pool)
+        self.add_servers_behind_a_split(pool)
+        tell(pool)
+        self.finish(pool)
+
+    def test_servers_are_replaced_unknown_to_the_upper_node(self) -> None:
+        pool = self.serving(share_map(Pool(servers=4)))
+        for server in pool.servers[2:]:
+            pool.power_off(server)
+            pool.serve()
+        pool.command("remove", *pool.servers[2:], "--force")
+        tell(pool)
+        self.add_servers_behind_a_split(pool)
+        tell(pool)
+        pool.expect_service()
+        pool.judge(may_alarm=True)
+
+    def test_site_is_added_and_paused_unknown_to_the_upper_node(self) -> None:
+        pool = self.serving(share_map(Pool(servers=4)))
+        remove_site(pool)
+        tell(pool)
+        pool.allow(0.25)
+        add_site(pool)
+        pool.pause(pool.site)
+        pool.allow(0.15)
+        pool.resume(pool.site)
+        pool.allow_service(0.25)
+        tell(pool)
+        self.finish(pool)
+
+    def test_site_is_added_and_cut_off_unknown_to_the_upper_node(self) -> None:
+        pool = self.serving(share_map(Pool(servers=4)))
+        remove_site(pool)
+        tell(pool)
+        pool.allow(0.25)
+        add_site(pool)
+        heal = pool.cut([pool.site], [pool.upper])
+        pool.allow(0.15)
+        heal()
+        pool.allow_service(0.25)
+        tell(pool)
+        self.finish(pool)
+
+    def test_site_is_added_while_the_upper_node_is_cut_from_etcd(self) -> None:
+        pool = self.serving(Pool(etcd=True))
+        remove_site(pool)
+        pool.until_map_is_read(pool.upper)
+        heal = pool.cut_from_etcd(pool.upper)
+        pool.allow(0.15)
+        add_site(pool)
+        pool.pause(pool.site)
+        pool.allow(0.15)
+        pool.resume(pool.site)
+        pool.allow_service(0.2)
+        heal()
+        self.finish(pool)
+
+    @open_bug("L5")
+    def test_live_site_is_removed_by_force(self) -> None:
+        pool = self.serving(Pool(etcd=True))
+        pool.site.may_exit = True
+        pool.cut([pool.site], [pool.upper])
+        pool.cut_from_etcd(pool.site)
+        since = now()
+        pool.command("remove", pool.site, "--force")
+        pool.allow(0.3, lambda: pool.upper.count("end", since=since))
+        pool.allow_service(0.1)
+        pool.network.heal()
+        pool.add(pool.site)
+        if not pool.site.is_running:
+            pool.start(pool.site)
+        pool.until_map_is_read(*pool.nodes)
+        pool.expect_service()
+        pool.judge()
