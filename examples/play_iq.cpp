@@ -31,6 +31,7 @@ class Player final : public ranpool::fapi::Site {
   explicit Player(std::vector<Iq> samples) : samples_(std::move(samples)) {}
 
   std::span<const PuschPdu> ul_tti_request(Slot slot, ranpool::fapi::Ues& ues) override {
+    if (acked_ == blocks() && ues.is_safe(recording::kUe)) done.request_stop();
     const auto again =
         std::ranges::find_if(nacked_, [&](auto block) { return recording::fits(block, slot); });
     const std::size_t next = ues.next_seq(recording::kUe);
@@ -48,14 +49,17 @@ class Player final : public ranpool::fapi::Site {
     ++transmissions;
     if (status != TbCrcStatus::kPass) {
       nacked_.insert(pdu.seq);
-    } else if (++acked_ == blocks()) {
-      done.request_stop();
+    } else {
+      ++acked_;
     }
   }
 
   void error_indication(Slot /*slot*/, const PuschPdu& /*pdu*/, std::string_view reason) override {
     throw ranpool::InputError(std::string(reason));
   }
+
+  // A recording is of use only if it is whole.
+  bool will_resend(ranpool::UserId /*ue*/, ranpool::Seq /*seq*/) const override { return true; }
 
   // Each recorded block ends in a check over its number, which a later UE's would not have.
   void ue_ended(ranpool::UserId ue, ranpool::Seq /*first*/) override {

@@ -58,10 +58,15 @@ class UpperRole final : public daemon::Role {
   upper::Application& application_;
 };
 
+struct OwnSite {
+  fapi::Site& site;
+  daemon::FapiMac::Leftovers leftovers = {};
+};
+
 class SiteRole final : public daemon::Role {
  public:
-  SiteRole(const daemon::NodeOptions& node, config::Deployment& of, fapi::Site& site)
-      : Role(node, of), site_(site) {}
+  SiteRole(const daemon::NodeOptions& node, config::Deployment& of, OwnSite& own)
+      : Role(node, of), own_(own) {}
 
   std::size_t surviving_bytes(NodeId /*node*/) const override {
     return daemon::own_site_bytes(deployment.settings);
@@ -78,11 +83,11 @@ class SiteRole final : public daemon::Role {
   }
   std::unique_ptr<node::Node> make_node(NodeId node, node::Host& host,
                                         MutableBytes surviving) const override {
-    return daemon::make_own_site(deployment, node.index(), host, surviving, site_);
+    return daemon::make_own_site(deployment, node.index(), host, surviving, own_.site, own_.leftovers);
   }
 
  private:
-  fapi::Site& site_;
+  OwnSite& own_;
 };
 
 class ServerRole final : public daemon::Role {
@@ -171,10 +176,13 @@ void Pool::run_upper(int index, upper::Application& application, const AttachOpt
                     application);
 }
 
-void Pool::run_site(int index, fapi::Site& site, const AttachOptions& options) const {
+std::size_t Pool::run_site(int index, fapi::Site& site, const AttachOptions& options) const {
   if (!decodes_) throw InputError(folder_.string() + ": a radio of your own needs `decoder.kind: ldpc`");
-  attach<SiteRole>(node_options(folder_, NodeKind::kSite, index, network_.sites, options), options.stop,
-                   site);
+  OwnSite own{site};
+  attach<SiteRole>(node_options(folder_, NodeKind::kSite, index, network_.sites, options), options.stop, own);
+  for (const auto& [slot, pdu] : own.leftovers.unanswered)
+    site.crc_indication(slot, pdu, fapi::TbCrcStatus::kMissed);
+  return own.leftovers.unsafe_ues;
 }
 
 void Pool::run_server(int index, const MakeDecoder& make_decoder, const AttachOptions& options) const {

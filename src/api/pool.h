@@ -72,8 +72,9 @@ class Pool {
   /// change the calling thread's affinity. The application is never called from two threads at once, and
   /// what it throws comes out here.
   void run_upper(int index, upper::Application& application, const AttachOptions& options = {}) const;
-  /// The site needs an address of its own, and nodes that are started by hand.
-  void run_site(int index, fapi::Site& site, const AttachOptions& options = {}) const;
+  /// The site needs an address of its own, and nodes that are started by hand. Returns how many UEs are not
+  /// `is_safe`: their blocks wait until the site runs again with its state, or is removed.
+  std::size_t run_site(int index, fapi::Site& site, const AttachOptions& options = {}) const;
   /// `make_decoder`, if there is one, is called once for each of the server's cores.
   void run_server(int index, const MakeDecoder& make_decoder, const AttachOptions& options = {}) const;
 

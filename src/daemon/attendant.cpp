@@ -135,6 +135,16 @@ void Attendant::look_after(bool stopped) {
 void Attendant::finish() {
   saving_.reset();
   archivist_.finish();
+  for (const NodeId node : process_.nodes) {
+    const node::Counters& counters = process_.memory.counters(node);
+    if (counters.get(node::Counter::unsafe_users) == 0 && counters.get(node::Counter::kept_bytes) == 0)
+      continue;
+    monitor_.log(
+        spdlog::level::warn,
+        fmt::format("{} stops with blocks that the application may not have synced. They wait until it "
+                    "runs again with its node-state, or is removed",
+                    node.name()));
+  }
   monitor_.log(
       spdlog::level::info,
       fmt::format("{} has stopped, at air time {:.3f} s", process_.nodes.front().name(),

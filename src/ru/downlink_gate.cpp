@@ -89,8 +89,9 @@ bool DownlinkGate::answer(const node::Datagram& datagram) {
     return protocol::for_each_entry<protocol::AskAired>(payload, [&](const protocol::AskAired& ask) {
       // The gate passes a slot just before it starts.
       const Slot oldest = slot_at(context_.now) + 2 - Aired::kSlots;
-      for (Slot slot = std::max({ask.first, first_slot_, oldest}); gate_.passed(slot); ++slot)
-        answers_.add(aired_[slot].slot == slot ? aired_[slot] : Aired{slot});
+      for (Slot slot = std::max({ask.first, first_slot_, oldest}); gate_.passed(slot); ++slot) {
+        if (doubted_[slot] != slot) answers_.add(aired_[slot].slot == slot ? aired_[slot] : Aired{slot});
+      }
       answers_.flush();
     });
   });
@@ -102,12 +103,8 @@ Nanos DownlinkGate::on_time() {
   return gate_.advance(context_.now, [&](Slot slot) {
     Gathering& gathering = slots_[slot];
     if (!gathering.context || gathering.context->slot != slot) return;
-    // Once the slot is over, what was meant for it is stale.
-    if (context_.now < slot_end(slot)) {
-      for (int eaxc = 0; eaxc < context_.settings.carriers_per_site; ++eaxc) {
-        air(slot, eaxc, gathering.carriers[eaxc]);
-      }
-    }
+    for (int eaxc = 0; eaxc < context_.settings.carriers_per_site; ++eaxc)
+      air(slot, eaxc, gathering.carriers[eaxc]);
     gathering = {};
   });
 }
@@ -127,7 +124,11 @@ void DownlinkGate::air(Slot slot, int eaxc, Carrier& carrier) {
     sections_.push_back(
         {section.first_prb, section.prbs, 2 * section.width, {assembly.buffer().data(), section.bytes()}});
   }
+  // Once the slot is over, what was meant for it is stale. The site may be held up at any instant.
+  const auto is_over = [&] { return context_.now + context_.host.time_in_turn() >= slot_end(slot); };
+  if (is_over()) return;
   radio_.transmit(carrier_of(eaxc), slot, sections_);
+  if (is_over()) doubted_[slot] = slot;
   if (aired_[slot].slot != slot) aired_[slot] = {slot};
   aired_[slot].carriers |= 1 << eaxc;
   context_.count(Counter::slots_aired);

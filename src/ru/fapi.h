@@ -44,7 +44,8 @@ class Ues {
  public:
   virtual ~Ues() = default;
   /// Whether a new block may be scheduled: the site is in service, and the UE is there and has fewer than 64
-  /// blocks from its first unacknowledged one on. One that is given up counts until its gap is synced.
+  /// blocks from its first unacknowledged one on. One that is given up counts until its gap is synced. A UE
+  /// is ended after 2^36 - 2 blocks.
   virtual bool may_start(UserId ue) const = 0;
   /// The number that its next new block must have.
   virtual Seq next_seq(UserId ue) const = 0;
@@ -52,6 +53,8 @@ class Ues {
   /// which wait until this is called. False, and no change, unless the block is unacknowledged and every
   /// transmission of it has had its CRC.indication.
   virtual bool give_up(UserId ue, Seq seq) = 0;
+  /// Whether the application has synced every block of the UE that had kPass. Until then they need this site.
+  virtual bool is_safe(UserId ue) const = 0;
   /// The UE leaves, and gives up its unacknowledged blocks. Its acknowledged ones are all delivered. Its
   /// place is empty until Site::ue_ended. False, and no change, while a transmission is open.
   virtual bool release(UserId ue) = 0;
@@ -60,19 +63,30 @@ class Ues {
 /// The calls take turns on the thread that also paces the fronthaul, so none may block.
 class Site {
  public:
+  /// In calls of `ul_tti_request`: 100 ms if every slot has uplink.
+  static constexpr int kPatience = 200;
+
   virtual ~Site() = default;
 
   /// UL_TTI.request, `harq.plan_lead_slots` before the slot: by carrier and then by PRB, at most one a UE.
   /// Valid until the next call. Slots only go up, and are skipped after a stall.
   virtual std::span<const PuschPdu> ul_tti_request(Slot slot, Ues& ues) = 0;
   /// CRC.indication: exactly once for each PDU, by its deadline, but for those of `error_indication`.
+  /// Those that are open at a stop get kMissed before `run_site` returns. After a crash or an exception, take
+  /// them as kMissed yourself: one that had passed gets kPass when it is scheduled again.
   virtual void crc_indication(Slot slot, const PuschPdu& pdu, TbCrcStatus status) = 0;
   /// ERROR.indication: the PDU breaks a rule, and is as if it had not been scheduled.
   virtual void error_indication(Slot slot, const PuschPdu& pdu, std::string_view reason) = 0;
-  /// The upper layers have ended the place's UE. Drop it and its blocks. The next one's start at `first`.
+  /// The upper layers have ended the place's UE. Drop it and its blocks. The next one's start at `first`, and
+  /// none of the last one's downlink airs from here on. A call that did not return is made again in the next
+  /// life.
   virtual void ue_ended(UserId /*ue*/, Seq /*first*/) {}
+  /// The block has gone unscheduled for kPatience requests since its NACK, and acknowledged blocks or a drain
+  /// wait for it. Unless this is true it is given up, as by Ues::give_up. Otherwise it is asked again as
+  /// late.
+  virtual bool will_resend(UserId /*ue*/, Seq /*seq*/) const { return false; }
   /// Asked at the start: whether the MAC still has the UEs of this node's last life, with their
-  /// unacknowledged blocks. Otherwise they are ended.
+  /// unacknowledged blocks. Otherwise they are ended, after all that they had acknowledged.
   virtual bool has_kept_ues() const { return false; }
 
   /// Fills in an admitted PDU's resource elements, by antenna, symbol and subcarrier. Not called before the

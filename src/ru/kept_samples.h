@@ -26,6 +26,7 @@ class KeptSamples {
 
   /// Whether an upper node has welcomed the users that this memory belongs with.
   bool has_joined() const { return header_.joined != 0; }
+  static bool has_joined(Bytes memory) { return reinterpret_cast<const Header*>(memory.data())->joined != 0; }
   void set_joined(bool joined) { header_.joined = joined ? 1 : 0; }
 
   struct Block {

@@ -23,6 +23,10 @@ struct Outcome {
   NodeId server;                ///< whose grant the radio unit followed
 };
 
+/// Whether a user may start the block with this number. One that may not leaves, or its count would run into
+/// the next generation. A gap that ends at `last_seq_of` has no known length, so none may end there.
+constexpr bool has_numbers_left(Seq next) { return next + 1 < last_seq_of(next); }
+
 /// A site's MAC schedulers and the devices behind them. They are outside the pool, and outlive the radio
 /// unit's crash. If they start afresh, they get a vacancy for each place that has had users, before they
 /// plan.
@@ -38,6 +42,9 @@ class Mac {
   /// Exactly once for each planned block, unless the radio unit dies first. An ACK or a refusal is reported
   /// when it arrives. A failure is reported at the deadline, because an ACK beats it until then.
   virtual void on_outcome(const PlannedBlock& block, const Outcome& outcome) = 0;
+  /// Whether an ACK counts from its arrival. A real MAC cannot use one that it hears after the deadline, as
+  /// when the site has stalled. Simulated devices live in air time, and the rig's stalls are not theirs.
+  virtual bool hears_in_hindsight() const { return false; }
   /// All of the user's blocks below this one have been acknowledged, or given up and passed to `on_safe`.
   virtual Seq mark(UserId user) const = 0;
 
@@ -51,7 +58,7 @@ class Mac {
   virtual Seq on_safe(UserId /*user*/, Seq /*safe*/) { return 0; }
 
   /// The places whose users have left. Such a user has no attempt open and no ACK above its mark, and its
-  /// place stays empty until `on_vacancy`. A user must leave before it has sent 2^kCountBits blocks.
+  /// place stays empty until `on_vacancy`. So does one that has no numbers left.
   virtual std::span<const UserId> departures() const = 0;
   /// The place's users below block `first` have ended. Nothing changes if it is that far already. Otherwise
   /// whoever is there is dropped, even with attempts open. Downlink for that user may air for

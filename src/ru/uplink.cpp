@@ -127,6 +127,9 @@ bool Uplink::on_verdict(const node::Datagram& datagram, const protocol::Verdict&
   // If the clock was set back while the datagram waited, its arrival reads earlier than its cause.
   const Nanos arrived = std::max(datagram.arrived, attempt.outcome.samples_sent);
   if (verdict.ack) {
+    if (!mac_.hears_in_hindsight() &&
+        context_.now + context_.host.time_in_turn() > context_.settings.deadline_of(open->slot))
+      return true;
     const SiteView& view = custody_.view();
     if ((!view.has(datagram.envelope.from) || !view.has(verdict.other_holder)) &&
         !context_.planted(protocol::PlantedBug::kTrustStaleMap))

@@ -60,9 +60,10 @@ class Application {
   /// How many users of one place the application can have set aside at once. Without room, a site that has
   /// rebooted gets no new users while its old ones wait for silent servers.
   virtual std::size_t most_aside() const = 0;
-  /// The place's user has gone, but may have blocks left on servers that are silent. Save `seq` as that
-  /// user's own cursor, together with `next` as the place's. Its blocks, gaps and end still come, in order,
-  /// among later users', and move only its own cursor. The end's `next` is then one generation after its own.
+  /// The place's user has gone, but may have blocks left on servers that are silent. Send it no more
+  /// downlink. Save `seq` as that user's own cursor, together with `next` as the place's. Its blocks, gaps
+  /// and end still come, in order, among later users', and move only its own cursor. The end's `next` is then
+  /// one generation after its own.
   virtual void set_aside(UserId user, Seq seq, Seq next, Nanos now) = 0;
   /// The cursors of the place's users that are set aside and have not ended. Asked at start.
   virtual std::vector<Seq> cursors_aside(UserId user) const = 0;

@@ -21,11 +21,16 @@ class ScriptedSite final : public fapi::Site {
   }
   void crc_indication(Slot /*slot*/, const PuschPdu& pdu, fapi::TbCrcStatus status) override {
     if (status == fapi::TbCrcStatus::kPass) passed.push_back(pdu.seq);
+    statuses.push_back(status);
   }
   void error_indication(Slot /*slot*/, const PuschPdu& /*pdu*/, std::string_view reason) override {
     errors.emplace_back(reason);
   }
-  void ue_ended(UserId ue, Seq /*first*/) override { ended.push_back(ue); }
+  void ue_ended(UserId ue, Seq /*first*/) override {
+    if (fails) throw std::runtime_error("the MAC's own");
+    ended.push_back(ue);
+  }
+  bool will_resend(UserId /*ue*/, Seq /*seq*/) const override { return resends; }
   bool has_kept_ues() const override { return kept; }
   void receive(Slot /*slot*/, const PuschPdu& /*pdu*/, std::span<nr::Iq> /*samples*/) override {}
   void transmit(CarrierId /*carrier*/, Slot /*slot*/, std::span<const fapi::PdschPdu> /*pdus*/) override {}
@@ -35,20 +40,30 @@ class ScriptedSite final : public fapi::Site {
   std::vector<Seq> passed;
   std::vector<std::string> errors;
   std::vector<UserId> ended;
+  std::vector<fapi::TbCrcStatus> statuses;
   bool kept = false;
+  bool fails = false;
+  bool resends = false;
 };
 
 class OwnMac : public testing::Test {
  protected:
   OwnMac() { begin_life(); }
-  void begin_life() {
-    mac = std::make_unique<FapiMac>(deployment, 0, state, log, counters, site);
+  void begin_life(bool has_served = false) {
+    mac = std::make_unique<FapiMac>(deployment, 0, state, log, counters, site, has_served);
     mac->set_barred(false);
   }
   std::vector<ru::PlannedBlock> plan(std::vector<PuschPdu> request) {
     site.request = std::move(request);
     const auto blocks = mac->plan(++slot);
     return {blocks.begin(), blocks.end()};
+  }
+  void idle(int slots) {
+    while (slots-- > 0) plan({});
+  }
+  void vacate(Seq first) {
+    mac->on_vacancy(3, first);
+    idle(deployment.settings.downlink_lead_slots + 2);
   }
   ru::PlannedBlock send(Seq seq) { return plan({{3, seq, 0, 10, 9}}).at(0); }
   void end(const ru::PlannedBlock& block, End how) const {
@@ -116,7 +131,7 @@ TEST_F(OwnMac, ANewLifeCarriesOnWithAMacThatKeptItsUesAndOtherwiseEndsThem) {
   begin_life();
   EXPECT_THAT(mac->departures(), ElementsAre(3));
   EXPECT_EQ(mac->mark(3), 2);
-  mac->on_vacancy(3, first_seq(1));
+  vacate(first_seq(1));
   EXPECT_THAT(site.ended, ElementsAre(3));
   EXPECT_EQ(send(first_seq(1)).seq, first_seq(1));
 }
@@ -164,7 +179,7 @@ TEST_F(OwnMac, AUeThatIsReleasedOrForgottenWithAFullWindowDepartsAfterItsLastAck
     }
     EXPECT_EQ(mac->mark(3), first + 64);
     EXPECT_THAT(mac->departures(), ElementsAre(3));
-    mac->on_vacancy(3, first + first_seq(1));
+    vacate(first + first_seq(1));
   }
 }
 
@@ -181,6 +196,107 @@ TEST_F(OwnMac, CarriesOnFromWindowsAsTheThirdReleaseWroteThem) {
   end(send(5), End::kAcked);
   EXPECT_EQ(mac->mark(3), 7);
   EXPECT_THAT(site.passed, ElementsAre(0, 5));
+}
+
+TEST_F(OwnMac, AnAwaitedBlockThatIsNeverScheduledAgainIsGivenUpUnlessTheMacClaimsIt) {
+  end(send(0), End::kFailed);
+  idle(2 * fapi::Site::kPatience);
+  EXPECT_THAT(mac->giving_up(), IsEmpty());
+
+  site.resends = true;
+  end(send(1), End::kAcked);
+  idle(2 * fapi::Site::kPatience);
+  site.resends = false;
+  end(send(0), End::kFailed);
+  idle(fapi::Site::kPatience - 1);
+  counters.set(node::Counter::joining, 1);
+  idle(fapi::Site::kPatience);
+  EXPECT_THAT(mac->giving_up(), IsEmpty());
+  counters.set(node::Counter::joining, 0);
+  idle(20);
+  EXPECT_EQ(mac->on_safe(3, 1), 1);
+  EXPECT_EQ(mac->mark(3), 2);
+
+  end(send(2), End::kFailed);
+  mac->set_barred(true);
+  idle(fapi::Site::kPatience + 20);
+  EXPECT_EQ(mac->given_up_until(3), 3);
+}
+
+TEST_F(OwnMac, ANumberThatWasUsedBeforePassesOnlyOnceAndOnlyJustAfterACrash) {
+  for (Seq seq = 0; seq < 100; ++seq) end(send(seq), End::kAcked);
+  site.passed.clear();
+  plan({{3, 99, 0, 10, 9}});
+  site.kept = true;
+  begin_life();
+  for (const Seq seq : {0, 35, 98, 98}) plan({{3, seq, 0, 10, 9}});
+  EXPECT_THAT(site.passed, ElementsAre(98));
+  for (Seq seq = 100; seq < 300; ++seq) end(send(seq), End::kAcked);
+  plan({{3, 97, 0, 10, 9}});
+  EXPECT_EQ(site.errors.size(), 5);
+}
+
+TEST_F(OwnMac, APlacesNextUeWaitsUntilTheLastOnesDownlinkHasAired) {
+  idle(1);
+  mac->on_vacancy(3, first_seq(1));
+  slot += 50;  // a stall
+  idle(deployment.settings.downlink_lead_slots + 1);
+  EXPECT_THAT(site.ended, IsEmpty());
+  EXPECT_FALSE(site.ues->may_start(3));
+  idle(1);
+  EXPECT_THAT(site.ended, ElementsAre(3));
+  EXPECT_TRUE(site.ues->may_start(3));
+}
+
+TEST_F(OwnMac, EachPduOfAnEndedUeIsAnsweredBeforeItsEndAndNonePasses) {
+  const auto open = send(0);
+  vacate(first_seq(1));
+  plan({{3, 1, 0, 10, 9}});
+  EXPECT_THAT(site.ended, IsEmpty());
+  end(open, End::kAcked);
+  idle(1);
+  EXPECT_THAT(site.statuses, ElementsAre(fapi::TbCrcStatus::kRefused, fapi::TbCrcStatus::kMissed));
+  EXPECT_THAT(site.ended, ElementsAre(3));
+  EXPECT_EQ(mac->mark(3), first_seq(1));
+}
+
+TEST_F(OwnMac, UesThatHaveSentNothingAreEndedTooIfTheMacForgetsThem) {
+  EXPECT_THAT(mac->departures(), IsEmpty());
+  begin_life(true);
+  EXPECT_EQ(std::ssize(mac->departures()), deployment.settings.users_per_site());
+}
+
+TEST_F(OwnMac, AnEndThatTheMacFailedInIsToldAgain) {
+  site.fails = true;
+  EXPECT_THROW(vacate(first_seq(1)), std::runtime_error);
+  site.fails = false;
+  site.kept = true;
+  begin_life(true);
+  idle(20);
+  EXPECT_THAT(site.ended, ElementsAre(3));
+}
+
+TEST_F(OwnMac, ALifeLeavesItsOpenPdusAndItsUnsafeUesToBeTold) {
+  end(send(0), End::kAcked);
+  send(1);
+  EXPECT_EQ(mac->leftovers().unsafe_ues, 1);
+  mac->on_safe(3, 1);
+  EXPECT_TRUE(site.ues->is_safe(3));
+  end(send(2), End::kAcked);
+  const FapiMac::Leftovers left = mac->leftovers();
+  EXPECT_EQ(left.unsafe_ues, 1);
+  ASSERT_EQ(left.unanswered.size(), 1);
+  EXPECT_EQ(left.unanswered[0].second.seq, 1);
+}
+
+TEST_F(OwnMac, AUeLeavesBeforeItsCountRunsIntoTheNextGeneration) {
+  const Seq last = last_seq_of(0) - 2;
+  state.windows[3].mark = last;
+  end(send(last), End::kAcked);
+  EXPECT_FALSE(site.ues->may_start(3));
+  idle(20);
+  EXPECT_THAT(mac->departures(), ElementsAre(3));
+  EXPECT_EQ(generation_of(mac->mark(3)), 0);
 }
 
 }  // namespace

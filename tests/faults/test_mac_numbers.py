@@ -1,6 +1,6 @@
 """A MAC that gives blocks up, or numbers them wrongly."""
 
-from harness import FaultTest, Pool, now, open_bug
+from harness import FaultTest, Pool, now
 
 
 class MacNumbers(FaultTest):
@@ -13,7 +13,6 @@ class MacNumbers(FaultTest):
         pool.expect_service()
         pool.judge()
 
-    @open_bug("L8")
     def test_mac_uses_numbers_again(self) -> None:
         pool = self.serving(Pool())
         pool.quiet()

@@ -85,6 +85,7 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
     Seq& mark = marks[block.allocation.user];
     if (outcome.end == history::End::kAcked && block.seq == mark) ++mark;
   }
+  bool hears_in_hindsight() const override { return has_hindsight; }
   std::span<const UserId> departures() const override { return departed; }
   void on_vacancy(UserId user, Seq first) override {
     if (first <= mark(user)) return;
@@ -102,12 +103,15 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
     for (const ru::DownlinkSection& section : sections)
       symbols.insert(symbols.end(), section.symbols.begin(), section.symbols.end());
     aired.push_back({carrier, slot, std::move(symbols)});
+    if (on_transmit) on_transmit();
   }
 
   std::function<void(Slot)> before_plan;
+  std::function<void()> on_transmit;
   /// May change what a device is about to send.
   std::function<void(const ru::PlannedBlock&, Block& bytes, double& snr_db)> on_air;
   bool knows_ahead = false;
+  bool has_hindsight = true;
   MutableBytes kept;
   std::map<UserId, Seq> marks;
   std::vector<UserId> departed;

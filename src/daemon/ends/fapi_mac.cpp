@@ -21,6 +21,8 @@ using protocol::Settings;
 constexpr std::array kStatuses = {TbCrcStatus::kPass, TbCrcStatus::kFail, TbCrcStatus::kRefused,
                                   TbCrcStatus::kMissed};
 
+constexpr int kRequestsPerSweep = 16;
+
 void relist(std::vector<UserId>& list, UserId user, bool was_on, bool is_on) {
   if (is_on && !was_on) list.push_back(user);
   if (was_on && !is_on) std::erase(list, user);
@@ -63,7 +65,7 @@ void FapiMac::edit(UserId user, Change&& change) {
 }
 
 FapiMac::FapiMac(const config::Deployment& deployment, int index, const State& state, UndoLog& log,
-                 node::Counters& counters, fapi::Site& site)
+                 node::Counters& counters, fapi::Site& site, bool has_served)
     : deployment_(deployment),
       first_user_(index * deployment.settings.users_per_site()),
       most_prbs_(protocol::most_block_prbs(deployment.settings)),
@@ -76,14 +78,18 @@ FapiMac::FapiMac(const config::Deployment& deployment, int index, const State& s
   plan_.reserve(Settings::kMaxBlocksPerPlan);
   giving_up_.reserve(ues_.size());
   departures_.reserve(ues_.size());
+  endings_.reserve(ues_.size());
   const bool kept = site.has_kept_ues();
   for (UserId user = first_user_; user - first_user_ < ues_.size(); ++user) {
     log_.edit(window(user)).upgrade();
     log_.commit();
-    const UeWindow& own = ues_[index_of(user)].at_start = window(user);
+    const UeWindow& own = window(user);
     relist(giving_up_, user, false, own.given_up != 0);
     relist(departures_, user, false, own.has_departed());
-    if (!kept && count_of(own.next()) > 0) edit(user, std::mem_fn(&UeWindow::leave));
+    if (kept) ues_[index_of(user)].at_start = own;
+    // A UE that has sent nothing may have had downlink.
+    if (!kept && (has_served || count_of(own.next()) > 0)) edit(user, std::mem_fn(&UeWindow::leave));
+    if (own.has_ended()) endings_.push_back({user});
   }
 }
 
@@ -95,18 +101,34 @@ std::size_t FapiMac::index_of(UserId user) const {
 
 bool FapiMac::may_start(UserId ue) const {
   const UeWindow& own = window(ue);
-  return !barred_ && !own.has_left() && own.blocks < Settings::kWindow;
+  return !barred_ && own.stage == UeWindow::Stage::kAttached && own.blocks < Settings::kWindow &&
+         ru::has_numbers_left(own.next());
 }
 
-bool FapiMac::is_acked(const PuschPdu& pdu) const {
-  if (pdu.ue - first_user_ >= ues_.size()) return false;
-  // A window forgets the ACKs below a gap, and the MAC may have missed one of them in the last crash.
-  return window(pdu.ue).is_acked(pdu.seq) || ues_[index_of(pdu.ue)].at_start.is_acked(pdu.seq);
+bool FapiMac::is_safe(UserId ue) const {
+  const UeWindow& own = window(ue);
+  return own.acked == 0 && (count_of(own.mark) == 0 || own.mark <= ues_[index_of(ue)].safe);
+}
+
+bool FapiMac::is_on_air(UserId user) const {
+  return std::ranges::any_of(ues_[index_of(user)].processes,
+                             [](const Process& open) { return open.on_air != kNoSlot; });
+}
+
+// Any other old number is a mistake of the MAC's, on a block that nobody has received.
+bool FapiMac::take_untold_ack(const PuschPdu& pdu) {
+  Ue& ue = ues_[index_of(pdu.ue)];
+  const std::uint64_t bit = std::uint64_t{1} << pdu.seq % Settings::kWindow;
+  if (!ue.at_start.is_acked(pdu.seq) || (ue.retold & bit) != 0 ||
+      ue.at_start.next() - pdu.seq > Settings::kWindow ||
+      window(pdu.ue).next() - pdu.seq >= Seq{2} * Settings::kWindow)
+    return false;
+  ue.retold |= bit;
+  return true;
 }
 
 std::string_view FapiMac::fault_of_allocation(Slot slot, const PuschPdu& pdu) const {
   const Settings& settings = deployment_.settings;
-  if (pdu.ue - first_user_ >= ues_.size()) return "the UE is not of this site";
   const CarrierId carrier = settings.carrier_of(pdu.ue);
   if (pdu.rb_size == 0 || pdu.rb_start + pdu.rb_size > settings.prbs_of(carrier))
     return "it has no PRBs, or some beyond the carrier";
@@ -130,39 +152,78 @@ std::string_view FapiMac::fault_of_block(const PuschPdu& pdu) {
   if (!own.is_open(pdu.seq)) return "its seq is neither an open block's nor next_seq";
   const Process& open = process(pdu.ue, pdu.seq);
   if (open.on_air != kNoSlot) return "the block's last transmission has had no CRC.indication yet";
-  if (open.prbs != 0 && (open.prbs != pdu.rb_size || open.mcs != pdu.mcs_index))
+  if (open.pdu.rb_size != 0 && (open.pdu.rb_size != pdu.rb_size || open.pdu.mcs_index != pdu.mcs_index))
     return "a block keeps its rb_size and mcs_index";
   return {};
 }
 
+// The upper node hands a slot in `downlink_lead_slots` ahead, and may have done so just before the end.
+void FapiMac::tell_ends(Slot slot) {
+  for (auto& [user, due] : endings_) {
+    if (due == kNoSlot) due = slot + deployment_.settings.downlink_lead_slots + 1;
+    if (slot < due || is_on_air(user)) continue;
+    ues_[index_of(user)] = {};
+    site_.ue_ended(user, mark(user));
+    edit(user, [](UeWindow& own) { own.stage = UeWindow::Stage::kAttached; });
+  }
+  std::erase_if(endings_, [&](const Ending& ending) { return !window(ending.user).has_ended(); });
+}
+
+void FapiMac::sweep() {
+  for (UserId user = first_user_; user - first_user_ < ues_.size(); ++user) {
+    const UeWindow& own = window(user);
+    if (!ru::has_numbers_left(own.mark) && !own.has_left()) release(user);
+    const Seq awaited_until = barred_ ? own.next() : own.mark + std::bit_width(own.acked);
+    for (Seq seq = own.mark; seq < awaited_until; ++seq) {
+      Process& open = process(user, seq);
+      if (!own.is_open(seq) || open.on_air != kNoSlot || requests_ - open.idle_since < fapi::Site::kPatience)
+        continue;
+      open.idle_since = requests_;
+      if (!site_.will_resend(user, seq)) give_up(user, seq);
+    }
+  }
+}
+
+void FapiMac::schedule(Slot slot, const PuschPdu& pdu) {
+  if (pdu.ue - first_user_ >= ues_.size())
+    return site_.error_indication(slot, pdu, "the UE is not of this site");
+  if (window(pdu.ue).has_ended()) return site_.crc_indication(slot, pdu, TbCrcStatus::kRefused);
+  if (take_untold_ack(pdu)) return site_.crc_indication(slot, pdu, TbCrcStatus::kPass);
+  std::string_view fault = fault_of_allocation(slot, pdu);
+  if (fault.empty()) fault = fault_of_block(pdu);
+  if (!fault.empty()) return site_.error_indication(slot, pdu, fault);
+  Process& open = process(pdu.ue, pdu.seq);
+  if (pdu.seq == window(pdu.ue).next()) {
+    ++window(pdu.ue).blocks;
+    open = {};
+  }
+  open.on_air = ues_[index_of(pdu.ue)].scheduled = slot;
+  open.pdu = pdu;
+  plan_.push_back({allocation_of(deployment_.settings, slot, pdu), pdu.seq, open.waited});
+}
+
 std::span<const ru::PlannedBlock> FapiMac::plan(Slot slot) {
   plan_.clear();
+  tell_ends(slot);
   if (slot < 0 || !deployment_.tdd.carries(config::Direction::kUplink, slot)) return {};
   // The site's own list may change under the calls that follow.
   const std::span<const PuschPdu> request = site_.ul_tti_request(slot, *this);
   request_.assign(request.begin(), request.end());
-  for (const PuschPdu& pdu : request_) {
-    // A MAC that outlived the last life may have missed the indication.
-    if (is_acked(pdu)) {
-      site_.crc_indication(slot, pdu, TbCrcStatus::kPass);
-      continue;
-    }
-    std::string_view fault = fault_of_allocation(slot, pdu);
-    if (fault.empty()) fault = fault_of_block(pdu);
-    if (!fault.empty()) {
-      site_.error_indication(slot, pdu, fault);
-      continue;
-    }
-    Process& open = process(pdu.ue, pdu.seq);
-    if (pdu.seq == window(pdu.ue).next()) {
-      ++window(pdu.ue).blocks;
-      open = {};
-    }
-    open = {slot, pdu.rb_size, pdu.mcs_index, open.waited};
-    ues_[index_of(pdu.ue)].scheduled = slot;
-    plan_.push_back({allocation_of(deployment_.settings, slot, pdu), pdu.seq, open.waited});
-  }
+  for (const PuschPdu& pdu : request_) schedule(slot, pdu);
+  if (counters_.get(node::Counter::joining) == 0 && ++requests_ % kRequestsPerSweep == 0) sweep();
   return plan_;
+}
+
+FapiMac::Leftovers FapiMac::leftovers() const {
+  Leftovers left;
+  for (UserId user = first_user_; user - first_user_ < ues_.size(); ++user) {
+    left.unsafe_ues += is_safe(user) ? 0 : 1;
+    for (const Process& open : ues_[index_of(user)].processes) {
+      if (open.on_air != kNoSlot) left.unanswered.emplace_back(open.on_air, open.pdu);
+    }
+  }
+  std::ranges::stable_sort(left.unanswered, {}, [](const auto& one) { return one.first; });
+  return left;
 }
 
 PuschPdu FapiMac::pdu_at(const phy::Allocation& allocation) const {
@@ -176,17 +237,19 @@ PuschPdu FapiMac::pdu_at(const phy::Allocation& allocation) const {
 void FapiMac::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) {
   const phy::Allocation& allocation = block.allocation;
   Process& open = process(allocation.user, block.seq);
-  // Its UE may have been ended meanwhile.
-  if (open.on_air != allocation.slot) return;
   open.on_air = kNoSlot;
-  if (outcome.end == End::kAcked) {
+  open.idle_since = requests_;
+  ru::Outcome told = outcome;
+  // The upper node would drop the block of a UE that it has ended meanwhile.
+  if (told.end == End::kAcked && window(allocation.user).has_ended()) told.end = End::kMissed;
+  if (told.end == End::kAcked) {
     edit(allocation.user, [&](UeWindow& own) { own.acknowledge(block.seq); });
-  } else if (outcome.end != End::kFailed && open.waited < UINT8_MAX) {
+  } else if (told.end != End::kFailed && open.waited < UINT8_MAX) {
     ++open.waited;
   }
-  ru::count_outcome(counters_, allocation.slot, outcome);
+  ru::count_outcome(counters_, allocation.slot, told);
   site_.crc_indication(allocation.slot, pdu_of(allocation, block.seq),
-                       kStatuses.at(static_cast<std::size_t>(outcome.end)));
+                       kStatuses.at(static_cast<std::size_t>(told.end)));
 }
 
 bool FapiMac::give_up(UserId ue, Seq seq) {
@@ -196,15 +259,15 @@ bool FapiMac::give_up(UserId ue, Seq seq) {
 }
 
 Seq FapiMac::on_safe(UserId user, Seq safe) {
+  ues_[index_of(user)].safe = std::max(ues_[index_of(user)].safe, safe);
   const Seq passed = std::clamp(safe, mark(user), given_up_until(user)) - mark(user);
   if (passed > 0) edit(user, [&](UeWindow& own) { own.pass_gap(safe); });
   return passed;
 }
 
 bool FapiMac::release(UserId ue) {
-  const auto is_on_air = [](const Process& open) { return open.on_air != kNoSlot; };
-  if (std::ranges::any_of(ues_[index_of(ue)].processes, is_on_air)) return false;
-  edit(ue, std::mem_fn(&UeWindow::leave));
+  if (is_on_air(ue)) return false;
+  if (!window(ue).has_ended()) edit(ue, std::mem_fn(&UeWindow::leave));
   return true;
 }
 
@@ -214,9 +277,9 @@ void FapiMac::dismiss_users() {
 
 void FapiMac::on_vacancy(UserId user, Seq first) {
   if (first <= window(user).mark) return;
-  edit(user, [&](UeWindow& own) { own = UeWindow::starting_at(first); });
-  ues_[index_of(user)] = {};
-  site_.ue_ended(user, first);
+  edit(user, [&](UeWindow& own) { own = UeWindow::ended_for(first); });
+  std::erase_if(endings_, [&](const Ending& ending) { return ending.user == user; });
+  endings_.push_back({user});
 }
 
 bool FapiMac::has_open_blocks() const {

@@ -29,9 +29,16 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
     std::size_t size;
   };
 
-  /// The arguments outlive it. Unless the site has kept its UEs, they leave.
+  /// What a life leaves undone.
+  struct Leftovers {
+    std::vector<std::pair<Slot, fapi::PuschPdu>> unanswered;
+    std::size_t unsafe_ues = 0;
+  };
+
+  /// The arguments outlive it. If an earlier life `has_served`, and the site has not kept its UEs, they
+  /// leave.
   FapiMac(const config::Deployment& deployment, int index, const State& state, UndoLog& log,
-          node::Counters& counters, fapi::Site& site);
+          node::Counters& counters, fapi::Site& site, bool has_served);
 
   std::span<const ru::PlannedBlock> plan(Slot slot) override;
   void on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) override;
@@ -48,25 +55,34 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   /// The PDU that the allocation was made from, while it is open.
   fapi::PuschPdu pdu_at(const phy::Allocation& allocation) const;
   bool is_open(const fapi::PuschPdu& pdu) const { return pdu.seq < window(pdu.ue).next(); }
+  Leftovers leftovers() const;
 
  private:
   /// Of one block in a UE's window, in this life.
   struct Process {
     Slot on_air = kNoSlot;
-    std::uint16_t prbs = 0;
-    std::uint8_t mcs = 0;
+    fapi::PuschPdu pdu = {};      ///< its latest
+    std::int64_t idle_since = 0;  ///< in `requests_`
     std::uint8_t waited = 0;
   };
   struct Ue {
     Slot scheduled = kNoSlot;
-    UeWindow at_start{};  ///< of this life
+    Seq safe = 0;
+    UeWindow at_start{};       ///< of this life, if the MAC has kept the UE
+    std::uint64_t retold = 0;  ///< a bit for each process whose ACK from before that has been told again
     std::array<Process, protocol::Settings::kWindow> processes;
+  };
+  /// A place whose next UE must not listen yet.
+  struct Ending {
+    UserId user = 0;
+    Slot due = kNoSlot;  ///< set by the next plan, since a stall may have made the last one old
   };
   static constexpr Slot kNoSlot = slot_at(kLongAgo);
 
   bool may_start(UserId ue) const override;
   Seq next_seq(UserId ue) const override { return window(ue).next(); }
   bool give_up(UserId ue, Seq seq) override;
+  bool is_safe(UserId ue) const override;
   bool release(UserId ue) override;
 
   UeWindow& window(UserId user) const { return state_.windows[index_of(user)]; }
@@ -75,7 +91,13 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   }
   /// Throws InputError for another site's.
   std::size_t index_of(UserId user) const;
-  bool is_acked(const fapi::PuschPdu& pdu) const;
+  bool is_on_air(UserId user) const;
+  void tell_ends(Slot slot);
+  /// Moves on the streams that would otherwise stand for ever.
+  void sweep();
+  /// Whether an earlier life had the block acknowledged, and may have died before the MAC heard. True once.
+  bool take_untold_ack(const fapi::PuschPdu& pdu);
+  void schedule(Slot slot, const fapi::PuschPdu& pdu);
   std::string_view fault_of_allocation(Slot slot, const fapi::PuschPdu& pdu) const;
   std::string_view fault_of_block(const fapi::PuschPdu& pdu);
   /// Changes the user's window in one step, and puts it on the lists that it then belongs on.
@@ -94,6 +116,8 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   std::vector<ru::PlannedBlock> plan_;
   std::vector<UserId> giving_up_;
   std::vector<UserId> departures_;
+  std::vector<Ending> endings_;
+  std::int64_t requests_ = 0;  ///< while the site was not joining
   bool barred_ = true;
 };
 

@@ -1,8 +1,8 @@
 #include "daemon/ends/own_site.h"
 
-#include "daemon/ends/fapi_mac.h"
 #include "daemon/ends/owning_node.h"
 #include "nr/modulation/aligned_vector.h"
+#include "ru/kept_samples.h"
 #include "ru/radio_unit.h"
 #include "ru/signal/radios.h"
 
@@ -45,17 +45,25 @@ class FrontEnd final : public ru::SubcarrierFrontEnd {
 
 struct SiteParts {
   SiteParts(const config::Deployment& deployment, int index, node::Host& host, MutableBytes surviving,
-            fapi::Site& site)
-      : state(deployment.settings, SurvivingLayout(surviving)), log(state.log.front(), host.history()) {
-    mac = std::make_unique<FapiMac>(deployment, index, state, log, host.counters(), site);
+            fapi::Site& site, FapiMac::Leftovers& left)
+      : leftovers(left),
+        state(deployment.settings, SurvivingLayout(surviving)),
+        log(state.log.front(), host.history()) {
+    mac = std::make_unique<FapiMac>(deployment, index, state, log, host.counters(), site,
+                                    ru::KeptSamples::has_joined(surviving.subspan(state.size)));
     radio = ru::make_subcarrier_radio(deployment.settings.phy,
                                       std::make_unique<FrontEnd>(deployment.settings, *mac, site));
     product =
         ru::make_radio_unit(deployment.settings, index, host, *mac, *radio, surviving.subspan(state.size));
   }
 
+  SiteParts(const SiteParts&) = delete;
+  SiteParts& operator=(const SiteParts&) = delete;
+  ~SiteParts() { leftovers = mac->leftovers(); }
+
   void after_turn() {}
 
+  FapiMac::Leftovers& leftovers;
   FapiMac::State state;
   UndoLog log;
   std::unique_ptr<FapiMac> mac;
@@ -77,8 +85,9 @@ void forget_own_site(const protocol::Settings& settings, MutableBytes surviving)
 }
 
 std::unique_ptr<node::Node> make_own_site(const config::Deployment& deployment, int index, node::Host& host,
-                                          MutableBytes surviving, fapi::Site& site) {
-  return std::make_unique<OwningNode<SiteParts>>(deployment, index, host, surviving, site);
+                                          MutableBytes surviving, fapi::Site& site,
+                                          FapiMac::Leftovers& leftovers) {
+  return std::make_unique<OwningNode<SiteParts>>(deployment, index, host, surviving, site, leftovers);
 }
 
 }  // namespace ranpool::daemon

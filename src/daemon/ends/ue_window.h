@@ -9,15 +9,17 @@ namespace ranpool::daemon {
 /// What has become of one UE's blocks from its mark on. It outlives the node's crashes.
 struct UeWindow {
   /// The first two are as 0.3.0 wrote them, and as zeroed memory reads. `upgrade` replaces them.
-  enum class Stage : std::uint8_t { kOldAttached, kOldLeft, kAttached, kLeft };
+  /// At kEnded the place has its next generation, and the site's MAC has not been told yet.
+  enum class Stage : std::uint8_t { kOldAttached, kOldLeft, kAttached, kLeft, kEnded };
 
-  static UeWindow starting_at(Seq first) { return {first, 0, 0, Stage::kAttached, 0, 0}; }
+  static UeWindow ended_for(Seq first) { return {first, 0, 0, Stage::kEnded, 0, 0}; }
   /// Before anything else is called.
   void upgrade();
 
   Seq next() const { return mark + blocks; }
   Seq given_up_until() const { return mark + std::countr_one(given_up); }
   bool has_left() const { return stage == Stage::kLeft; }
+  bool has_ended() const { return stage == Stage::kEnded; }
   /// It has left, and its mark is its last.
   bool has_departed() const { return has_left() && blocks == 0; }
   /// Started, and neither acknowledged nor given up.

@@ -149,7 +149,19 @@ void Cell::add_to_plan(const Harq::Block& block) {
 void Cell::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) {
   if (Harq::Block* open = harq_.on_air(block.allocation.user, block.allocation.slot)) {
     harq_.end_attempt(*open, outcome);
+    leave_if_spent(block.allocation.user);
   }
+}
+
+Seq Cell::on_safe(UserId user, Seq safe) {
+  const Seq passed = harq_.on_safe(user, safe);
+  leave_if_spent(user);
+  return passed;
+}
+
+void Cell::leave_if_spent(UserId user) {
+  if (!ru::has_numbers_left(harq_.mark(user)))
+    harq_.try_to_leave(user, Harq::Window::Stage::kLeft, time_of_plan(slot_));
 }
 
 void Cell::on_vacancy(UserId user, Seq first) {

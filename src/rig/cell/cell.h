@@ -26,10 +26,11 @@ class Cell final : public ru::Mac, public Devices, private Grid {
 
   std::span<const ru::PlannedBlock> plan(Slot slot) override;
   void on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) override;
+  bool hears_in_hindsight() const override { return true; }
   Seq mark(UserId user) const override { return harq_.mark(user); }
   std::span<const UserId> giving_up() const override { return harq_.giving_up(); }
   Seq given_up_until(UserId user) const override { return harq_.given_up_until(user); }
-  Seq on_safe(UserId user, Seq safe) override { return harq_.on_safe(user, safe); }
+  Seq on_safe(UserId user, Seq safe) override;
   std::span<const UserId> departures() const override { return harq_.departures(); }
   void on_vacancy(UserId user, Seq first) override;
   void dismiss_users() override;
@@ -61,6 +62,7 @@ class Cell final : public ru::Mac, public Devices, private Grid {
   /// A MAC's only clock is the slot that it plans.
   Nanos time_of_plan(Slot slot) const { return slot_start(slot - scenario_.settings.plan_lead_slots); }
   void begin(Slot slot);
+  void leave_if_spent(UserId user);
   void plan_carrier(int carrier);
   void plan_retransmissions(int carrier);
   void plan_upload();

@@ -160,7 +160,7 @@ void Harq::wait(Block& block) {
 bool Harq::may_start(UserId user) const {
   const Window& window = state_.windows[user - first_user_];
   const Processes& processes = processes_[user - first_user_];
-  return !processes.closed && processes.count < most_processes_ &&
+  return !processes.closed && processes.count < most_processes_ && ru::has_numbers_left(window.next) &&
          window.next - window.mark < protocol::Settings::kWindow;
 }
 
