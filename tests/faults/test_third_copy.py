@@ -1,6 +1,6 @@
 """A site keeps the samples of each acknowledged block until the application has synced it."""
 
-from harness import FaultTest, Pool
+from harness import FaultTest, Pool, edit, now, open_bug
 
 
 def pause_servers_over_a_hole(pool: Pool) -> bool:
@@ -27,3 +27,60 @@ class ThirdCopy(FaultTest):
         pool.start()
         pool.expect_service()
         pool.judge(may_alarm=True)
+
+    @open_bug("L26")
+    def test_last_copies_meet_weak_decoders(self) -> None:
+        pool = self.use(Pool())
+        pool.site.turn(snr_db=5, prbs=10, fades=0)
+        pool.start()
+        pool.serve()
+        pool.leave_blocks_waiting()
+        pool.destroy(*pool.servers)
+        for server in pool.servers:
+            edit(server.folder / "pool.yaml", "max_iterations: 8", "max_iterations: 1")
+        since = now()
+        pool.start()
+        pool.allow(0.4, lambda: pool.upper.count("gap", since=since))
+        pool.destroy(*pool.servers)
+        pool.start()
+        pool.judge()
+
+    @open_bug("L27")
+    def test_ack_comes_after_a_long_fade(self) -> None:
+        pool = self.use(Pool(servers=4))
+        first, others = pool.servers[:2], pool.servers[2:]
+        pool.site.turn(load=1, processes=8, fades=0)
+        join_others = pool.cut([pool.site], others)
+        pool.start()
+        pool.serve()
+        pool.power_off(pool.upper)
+        # The first pair decodes some blocks, whose ACKs the site does not hear. They then fail at the others.
+        join_first = pool.cut(first, [pool.site], one_way=True)
+        pool.site.turn(fades=1, load=0)
+        pool.until("the UEs fade", pool.site.has_turned)
+        since, blocks = now(), len(pool.site.open_blocks())
+        join_others()
+        pool.until("each fails often", lambda: pool.site.count("fail", since=since) > 15 * blocks)
+        join_first()
+        pool.kill(*others)
+        pool.allow(0.1, pool.site.has_sent_all)
+        pool.site.turn(fades=0)
+        pool.quiet()
+        pool.destroy(*pool.servers)
+        pool.start()
+        pool.judge()
+
+    @open_bug("L27")
+    def test_faded_ues_fill_a_small_third_copy(self) -> None:
+        pool = self.use(Pool(settings={"radio.kept_mb": 1}))
+        pool.site.turn(prbs=12, mcs=20, snr_db=30, fades=0)
+        pool.start()
+        pool.serve()
+        pool.site.turn(faded=0b0111, load=1)
+        pool.allow(0.3, lambda: pool.site.metric("attempts_not_kept_total"))
+        pool.power_off(pool.upper)
+        pool.site.turn(faded=0)
+        pool.allow_service(0.1)
+        pool.destroy(*pool.servers)
+        pool.start()
+        pool.judge()

@@ -6,7 +6,7 @@ from .judge import Ledger
 from .node import Node
 from .pool import Pool
 from .records import Record, count_of, first_seq, generation_of
-from .system import PROGRAM, TIME_SCALE, HarnessError, Ran, now, ranpool, run
+from .system import PROGRAM, TIME_SCALE, HarnessError, Ran, edit, now, ranpool, run
 
 __all__ = [
     "PROGRAM",
@@ -20,6 +20,7 @@ __all__ = [
     "Ran",
     "Record",
     "count_of",
+    "edit",
     "first_seq",
     "generation_of",
     "now",

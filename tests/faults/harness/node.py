@@ -1,15 +1,17 @@
 """One node's process, life after life."""
 
 import http.client
+import json
 import re
 import signal
 import subprocess
 from collections import defaultdict
 from pathlib import Path
+from typing import Any
 
 from .host import Host
 from .records import Record, RecordFile
-from .system import ENDS, PROGRAM, ROOT, Word, now, spawn
+from .system import ENDS, PROGRAM, ROOT, Word, now, ranpool, spawn
 
 SITE_KNOBS: dict[str, Word] = {
     "load": 0.3,  # the chance that a UE starts a block in a slot
@@ -24,6 +26,8 @@ SITE_KNOBS: dict[str, Word] = {
     "leave": 0,  # the chance that a UE leaves in a slot
     "keeps_ues": 1,  # through a restart, though never through a reboot
     "seq_behind": 0,  # the MAC's mistake: new blocks are numbered this much too low
+    "dies_in": "",  # the call that would record this: an outcome, `ue_ended` or `air`
+    "pauses_in": "",  # the same, once, until it is resumed
 }
 APPLICATION_KNOBS: dict[str, Word] = {
     "sync_slots": 4,  # between syncs; 0 stalls them
@@ -151,6 +155,11 @@ class Node:
 
     def count(self, *kinds: str, since: float = 0) -> int:
         return len(self.records(*kinds, since=since))
+
+    def history(self, event: str) -> list[dict[str, Any]]:
+        """The pool's own, for the rig's nodes."""
+        lines = ranpool("history", self.folder, "--node", self.name, check=False).output.splitlines()
+        return [json.loads(line) for line in lines if f'"ev":"{event}"' in line]
 
     def log(self) -> str:
         """Of all its lives."""

@@ -306,6 +306,12 @@ class Pool:
         holders = [server for server in self.servers if server.is_running]
         self.until("the spools are synced", lambda: all(is_spooled(server.metrics()) for server in holders))
 
+    def leave_blocks_waiting(self) -> None:
+        """The applications' hosts lose power, and some more blocks are acknowledged and spooled."""
+        self.power_off(*self.uppers)
+        self.serve()
+        self.until_spooled()
+
     # The verdict.
 
     def ledger(self) -> Ledger:

@@ -6,6 +6,7 @@
 | receive, pass, fail, refused, missed, error | a site | a PDU |
 | gave_up, left, ue_ended | a site | seq: the block, the UE's next number, the next UE's first |
 | air | a site | place: the carrier; value: it was the right slot |
+| paused | a site | as the call in which it pauses itself |
 | start, synced | an application | value: how many calls it has on its disk |
 | deliver, in_doubt | an application | value: the payload's digest |
 | gap, given_up, set_aside | an application | value: `next` |

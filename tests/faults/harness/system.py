@@ -1,6 +1,7 @@
 """Programs, commands and time."""
 
 import os
+import re
 import subprocess
 import time
 from pathlib import Path
@@ -44,6 +45,16 @@ def run(*command: Word, check: bool = True, input: str = "", umask: int = -1) ->
 
 def ranpool(*words: Word, check: bool = True) -> Ran:
     return run(PROGRAM, *words, check=check)
+
+
+def edit(path: Path, pattern: str, replacement: str) -> str:
+    """Changes a file of settings, line by line. Returns what it had."""
+    before = path.read_text()
+    after, count = re.subn(pattern, replacement, before, flags=re.MULTILINE)
+    if not count:
+        raise HarnessError(f"{path} has no {pattern}")
+    path.write_text(after)
+    return before
 
 
 def spawn(command: list[Word], log: Path, env: dict[str, str]) -> subprocess.Popen[bytes]:

@@ -96,6 +96,16 @@ class Program {
     checked(write(record_, line.data(), line.size()), "record");
   }
 
+  /// The same in a call that the knobs can name, to die before it has any effect, or to pause once within it.
+  void note_or_fail(std::string_view kind, UserId place, Seq seq, std::uint64_t value, Slot slot) {
+    if (text("dies_in") == kind) checked(std::raise(SIGKILL), "raise");
+    note(kind, place, seq, value, slot);
+    if (text("pauses_in") != kind) return;
+    turn("pauses_in=");
+    note("paused", place, seq, value, slot);
+    checked(std::raise(SIGSTOP), "raise");
+  }
+
  private:
   void turn(const std::string& word) {
     const std::size_t equals = word.find('=');

@@ -88,7 +88,8 @@ class Mac final : public fapi::Site {
   }
 
   void crc_indication(Slot slot, const PuschPdu& pdu, TbCrcStatus status) override {
-    program_.note(kOutcomes[static_cast<int>(status)], pdu.ue, pdu.seq, 0, slot);
+    const std::string_view outcome = kOutcomes[static_cast<int>(status)];
+    program_.note_or_fail(outcome, pdu.ue, pdu.seq, 0, slot);
     Block& block = block_of(pdu);
     if (block.seq != pdu.seq) return;
     block.is_on_air = false;
@@ -103,7 +104,7 @@ class Mac final : public fapi::Site {
   }
 
   void ue_ended(UserId place, Seq first) override {
-    program_.note("ue_ended", place, first);
+    program_.note_or_fail("ue_ended", place, first, 0, 0);
     ue(place) = {};
   }
 
@@ -111,7 +112,7 @@ class Mac final : public fapi::Site {
     const int own = static_cast<int>(carrier) - first_carrier_;
     const bool is_right = own >= 0 && own < network_.carriers_per_site && pdus.size() == 1 &&
                           is_downlink_of(carrier, slot, pdus[0]);
-    program_.note("air", carrier, 0, is_right ? 1 : 0, slot);
+    program_.note_or_fail("air", carrier, 0, is_right ? 1 : 0, slot);
   }
 
  private:

@@ -1,0 +1,96 @@
+"""A pool that is stopped to change its size loses nothing and repeats nothing, or else refuses to start."""
+
+from collections import Counter
+
+from harness import FaultTest, Node, Pool, edit, now, open_bug
+
+
+def forget_map(pool: Pool) -> None:
+    """With every node stopped and its state removed, as 0.3.0's manual had it."""
+    pool.power_off(*pool.nodes)
+    if pool.etcd:
+        pool.etcd.restore(None)
+        pool.until("etcd answers", pool.etcd.answers)
+    for folder in pool.folders():
+        (folder / "joined.json").unlink(missing_ok=True)
+    for node in pool.nodes:
+        node.may_exit = True
+
+
+def add_room_for_a_site(pool: Pool) -> None:
+    for folder in pool.folders():
+        if (folder / "scenario.yaml").exists():
+            edit(folder / "scenario.yaml", "^sites: 1$", "sites: 2")
+        edit(folder / "pool.yaml", "^sites: 1$", "sites: 2")
+        edit(folder / "pool.yaml", "^ +site_weights:.*\n", "")
+        edit(folder / "network.yaml", "^nodes:$", "nodes:\n  site-1: 10.9.0.100:22100")
+
+
+def deliveries(*uppers: Node) -> Counter[tuple[int, int]]:
+    return Counter((event["user"], event["seq"]) for upper in uppers for event in upper.history("deliver"))
+
+
+def has_refused(pool: Pool) -> bool:
+    return any(node.status == 2 for node in pool.nodes)
+
+
+class Growth(FaultTest):
+    @open_bug("L16")
+    def test_pool_grows_while_joined_spares_hold_blocks(self) -> None:
+        pool = self.serving(Pool(servers=4, spare_servers=2, etcd=True))
+        first, joined = pool.servers[:2], pool.servers[2:]
+        pool.add(*joined)
+        pool.start(*joined)
+        pool.until_map_is_read(*pool.nodes)
+        pool.serve()
+        pool.kill(*first)
+        pool.serve()
+        pool.leave_blocks_waiting()
+        forget_map(pool)
+        add_room_for_a_site(pool)
+        since = now()
+        pool.start(*first, pool.upper, pool.site)
+        pool.allow(0.3, lambda: pool.upper.count("end", since=since))
+        pool.command("add", *(f"{node.name}={node.address}" for node in joined), check=False)
+        pool.start(*joined)
+        pool.expect("every block comes", lambda: has_refused(pool) or not pool.ledger().missing())
+        ledger = pool.ledger()
+        self.assertEqual([ack for ack in ledger.missing() if ledger.is_passed(ack)], [])
+
+    @open_bug("L16")
+    def test_pool_grows_while_users_are_set_aside(self) -> None:
+        pool = self.serving(Pool(servers=4, rig=["upper"]))
+        pool.leave_blocks_waiting()
+        acked = {(ack.place, ack.seq) for ack in pool.site.records("pass")}
+        holders = [server for server in pool.servers if server.metric("held_blocks")]
+        pool.power_off(pool.site, *holders)
+        pool.start(pool.upper, pool.site)
+        pool.until("the users are set aside", lambda: pool.upper.metric("users_set_aside_total") >= 4)
+        pool.until("that is synced", lambda: not pool.upper.metric("unsynced_blocks"))
+        pool.stop(*pool.nodes)
+        forget_map(pool)
+        add_room_for_a_site(pool)
+        pool.start()
+        pool.expect("every block comes", lambda: has_refused(pool) or acked <= deliveries(pool.upper).keys())
+
+    @open_bug("W5")
+    def test_count_of_upper_nodes_is_changed(self) -> None:
+        pool = self.serving(Pool(sites=2, uppers=2, rig=["upper"]))
+        # A short outage leaves blocks in the spools.
+        pool.leave_blocks_waiting()
+        pool.start()
+        pool.until("they are synced", lambda: not any(site.metric("unsafe_users") for site in pool.sites))
+        pool.stop(*pool.nodes)
+        before = deliveries(*pool.uppers)
+        forget_map(pool)
+        for folder in pool.folders():
+            for file in "scenario.yaml", "pool.yaml":
+                edit(folder / file, "uppers: 2$", "uppers: 1")
+            edit(folder / "network.yaml", "^ +upper-1:.*\n", "")
+        for site in pool.sites:
+            site.turn(load=0.3)
+        pool.start(*pool.servers, *pool.sites, pool.upper)
+        pool.allow_service(0.3)
+        pool.stop(*pool.nodes)
+        after = deliveries(*pool.uppers)
+        self.assertEqual(sum(after[block] - count for block, count in before.items()), 0, "blocks came twice")

@@ -1,0 +1,39 @@
+"""A loss that the documents allow is still a gap, a log line and a metric."""
+
+from harness import FaultTest, Pool, now, open_bug
+
+
+class LoudLosses(FaultTest):
+    def expect_alarms(self, pool: Pool) -> None:
+        self.assertNotEqual(pool.judge(named_loss_from=0).missing(), [])
+        pool.expect("a log line", lambda: " critical " in pool.upper.log())
+        self.assertGreater(
+            pool.upper.metric("lost_blocks_total") + pool.upper.metric("users_cut_short_total"), 0
+        )
+
+    @open_bug("L34")
+    def test_power_fails_under_users_that_the_upper_node_never_heard(self) -> None:
+        pool = self.serving(Pool(settings={"spool.mb": "off"}))
+        pool.quiet()
+        since = now()
+        pool.site.turn(leave=1)
+        pool.until("the users leave", lambda: pool.site.count("ue_ended", since=since) >= 4)
+        pool.quiet()
+        pool.allow(0.05)
+        pool.until_synced()
+        pool.power_off(pool.upper)
+        pool.site.turn(load=0.3)
+        pool.serve()
+        pool.power_off(*pool.nodes)
+        pool.start(pool.upper, pool.site)
+        pool.allow(0.05)
+        pool.start()
+        self.expect_alarms(pool)
+
+    @open_bug("L14")
+    def test_application_loses_its_disk_as_its_site_reboots(self) -> None:
+        pool = self.serving(Pool())
+        pool.serve(200)
+        pool.destroy(pool.site, pool.upper)
+        pool.start()
+        self.expect_alarms(pool)

@@ -1,0 +1,111 @@
+"""A site's state is never thrown away while it may have last copies, and never trusted when it is old."""
+
+import os
+import shutil
+from pathlib import Path
+
+from harness import FaultTest, Pool, edit, now, open_bug, run
+
+STATE = "node-state"
+
+
+def leave_only_third_copies(pool: Pool) -> None:
+    pool.leave_blocks_waiting()
+    pool.destroy(*pool.servers)
+    pool.kill(pool.site)
+
+
+def roll_back(pool: Pool, head: bytes) -> None:
+    """With all else lost, the site's files get their older contents back, and its state this head."""
+    pool.power_off(pool.upper)
+    pool.serve(20)
+    pool.pause(pool.site)
+    old = {path: path.read_bytes() for path in pool.site.host.memory.iterdir()}
+    pool.resume(pool.site)
+    pool.serve()
+    pool.kill(pool.site)
+    pool.destroy(*pool.servers)
+    for path, content in old.items():
+        with path.open("r+b") as file:
+            file.write(head + content[len(head) :] if path.name == STATE else content)
+    pool.site.may_exit = True
+    pool.start()
+    if not pool.allow_service(0.3, 100) and not pool.site.is_running:
+        pool.power_off(pool.site)
+        pool.start()
+    pool.judge(named_loss_from=0)
+
+
+class SiteState(FaultTest):
+    @open_bug("L28")
+    def test_site_has_a_wrong_epoch_at_one_start(self) -> None:
+        pool = self.serving(Pool())
+        leave_only_third_copies(pool)
+        edit(
+            pool.site.folder / "network.yaml", f"epoch_ns: {pool.epoch_s}", f"epoch_ns: {pool.epoch_s - 1000}"
+        )
+        pool.site.may_exit = True
+        pool.start(pool.site)
+        pool.until("it runs or refuses", lambda: not pool.site.is_running or pool.site.metrics())
+        pool.kill(pool.site)
+        pool.install(pool.site.host)
+        pool.start()
+        pool.judge()
+
+    @open_bug("L29")
+    def test_site_restarts_on_a_full_xfs_disk(self) -> None:
+        image, disk = Path("image"), Path("xfs").resolve()
+        disk.mkdir()
+        with image.open("w") as file:
+            file.truncate(320 << 20)
+        if run("sh", "-c", f"mkfs.xfs -q {image} && mount -o loop {image} {disk}", check=False).status != 0:
+            self.skipTest("this needs root, loop devices and mkfs.xfs")
+        pool = self.use(Pool())
+        pool.site.state = disk
+        pool.start()
+        pool.serve()
+        leave_only_third_copies(pool)
+        with (disk / "other").open("w") as other:
+            os.posix_fallocate(other.fileno(), 0, shutil.disk_usage(disk).free - (8 << 20))
+        pool.start()
+        pool.judge()
+
+    @open_bug("L30")
+    def test_site_is_started_with_closed_descriptors(self) -> None:
+        pool = self.use(Pool(rig=["site"], settings={"traffic.uplink_load": 0.1}))
+        # What the harness preloads would take a descriptor.
+        pool.site.wrapper = ["env", "-u", "LD_PRELOAD", "sh", "-c", 'exec "$@" <&- >&- 2>&-', "sh"]
+        pool.start()
+        pool.until("blocks come", lambda: pool.upper.count("deliver") > 20)
+        pool.kill(pool.site)
+        pool.site.wrapper = []
+        since = now()
+        pool.start()
+        pool.expect("blocks come again", lambda: pool.upper.count("deliver", since=since) > 50)
+        self.assertEqual(pool.upper.records("end", "gap", "in_doubt", since=since), [])
+
+    @open_bug("L31")
+    def test_old_state_has_lost_its_stamp(self) -> None:
+        roll_back(self.serving(Pool(settings={"history.mb": "off"})), bytes(4096))
+
+    @open_bug("L31")
+    def test_old_state_is_written_over_the_same_file(self) -> None:
+        roll_back(self.serving(Pool(settings={"history.mb": "off"})), b"")
+
+    @open_bug("L31")
+    def test_copy_of_a_state_is_used_with_no_epoch(self) -> None:
+        pool = self.use(Pool(rig=["site", "upper"], settings={"traffic.uplink_load": 0.1}))
+        for node in pool.nodes:
+            edit(node.folder / "network.yaml", "^epoch_ns:.*\n", "")
+            node.may_exit = True
+        pool.start()
+        pool.until(
+            "blocks come", lambda: not pool.site.is_running or pool.upper.metric("delivered_total") > 20
+        )
+        if pool.site.status == 2:
+            return
+        pool.kill(pool.site)
+        ended = pool.upper.metric("users_ended_total")
+        Path(shutil.copy(pool.site.state / STATE, pool.site.state / "copy")).replace(pool.site.state / STATE)
+        pool.start()
+        pool.expect("it counts as a reboot", lambda: pool.upper.metric("users_ended_total") > ended)

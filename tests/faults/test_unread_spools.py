@@ -1,0 +1,100 @@
+"""A spool that was not read is no proof that its server holds nothing, and what is written can be read."""
+
+from collections.abc import Callable
+
+from harness import FaultTest, Pool, edit, now, open_bug, run
+
+
+def cut_power(pool: Pool) -> None:
+    """The spools then have the only copies of some blocks."""
+    pool.leave_blocks_waiting()
+    pool.power_off(*pool.nodes)
+
+
+def reinstall(pool: Pool) -> None:
+    for server in pool.servers:
+        pool.install(server.host)
+
+
+def start_and_mend(pool: Pool, mend: Callable[[], object]) -> None:
+    since = now()
+    for server in pool.servers:
+        server.may_exit = True
+    pool.start()
+    pool.allow(0.3, lambda: pool.upper.count("end", since=since))
+    pool.kill(*pool.servers)
+    mend()
+    pool.start()
+    pool.judge(may_alarm=True)
+
+
+class UnreadSpools(FaultTest):
+    @open_bug("L17")
+    def test_spool_cannot_be_read_at_one_start(self) -> None:
+        pool = self.serving(Pool(servers=2))
+        cut_power(pool)
+        pool.destroy(pool.servers[1])
+        host = pool.servers[0].host
+        host.fail_disk(".spool", unreadable_tail=4096)
+        start_and_mend(pool, host.fail_disk)
+
+    @open_bug("L17")
+    def test_spool_is_on_a_disk_whose_syncs_fail(self) -> None:
+        pool = self.serving(Pool(servers=2))
+        cut_power(pool)
+        pool.destroy(pool.servers[1])
+        host = pool.servers[0].host
+        host.fail_disk("/spool", syncs=True)
+        start_and_mend(pool, host.fail_disk)
+
+    @open_bug("L17")
+    def test_spool_disks_are_mounted_late(self) -> None:
+        pool = self.use(Pool())
+
+        def mount() -> None:
+            for server in pool.servers:
+                run("mount", "--bind", server.host.disk / "data", server.host.disk / "mounted")
+
+        for server in pool.servers:
+            (server.host.disk / "data").mkdir()
+            (server.host.disk / "mounted").mkdir()
+            server.options = ["--spool", server.host.disk / "mounted"]
+        mount()
+        pool.start()
+        pool.serve()
+        cut_power(pool)
+        for server in pool.servers:
+            run("umount", server.host.disk / "mounted")
+        start_and_mend(pool, mount)
+
+    @open_bug("L17")
+    def test_spools_are_switched_off_at_one_start(self) -> None:
+        pool = self.serving(Pool())
+        cut_power(pool)
+        for server in pool.servers:
+            edit(server.folder / "pool.yaml", "^  mb: 1024$", "  mb: off")
+        start_and_mend(pool, lambda: reinstall(pool))
+
+    @open_bug("L17")
+    def test_server_has_a_wrong_epoch_at_one_start(self) -> None:
+        pool = self.serving(Pool(servers=2))
+        cut_power(pool)
+        pool.destroy(pool.servers[1])
+        server = pool.servers[0]
+        edit(server.folder / "network.yaml", r"^(epoch_ns: \d+)0$", r"\g<1>1")
+        start_and_mend(pool, lambda: reinstall(pool))
+
+    @open_bug("L24")
+    def test_spool_files_are_deleted_while_nothing_needs_them(self) -> None:
+        pool = self.serving(Pool())
+        pool.leave_blocks_waiting()
+        pool.start()
+        pool.until("all is synced", lambda: not any(server.metric("held_blocks") for server in pool.servers))
+        for server in pool.servers:
+            for file in server.spool.glob("*/*.spool"):
+                file.unlink()
+        pool.site.turn(load=0.3)
+        pool.serve()
+        cut_power(pool)
+        pool.start()
+        pool.judge(may_alarm=True)
