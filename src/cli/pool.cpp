@@ -34,7 +34,7 @@ struct Pool {
                      : rig::read_scenario(folder).settings) {
     if (!exists(folder / rig::kAddressBookFile)) return;
     book = live::read_address_book(folder / rig::kAddressBookFile);
-    daemon::place_on_hosts(settings, book);
+    daemon::take_from_book(settings, book);
   }
 
   protocol::Settings settings;

@@ -60,4 +60,12 @@ void place_on_hosts(protocol::Settings& settings, const live::AddressBook& book)
   place_on_hosts(settings, hosts);
 }
 
+void take_from_book(protocol::Settings& settings, const live::AddressBook& book) {
+  settings.epoch = book.epoch;
+  settings.time_scale = book.time_scale;
+  settings.multicast = book.multicast ? std::uint64_t{book.multicast->host} << 16 | book.multicast->port : 0;
+  settings.uplink_copies = book.uplink_copies();
+  place_on_hosts(settings, book);
+}
+
 }  // namespace ranpool::daemon

@@ -25,6 +25,8 @@ node::Keyring read_keys(std::span<const std::filesystem::path> files, std::span<
 /// apart.
 void place_on_hosts(protocol::Settings& settings, const std::vector<std::string>& hosts);
 void place_on_hosts(protocol::Settings& settings, const live::AddressBook& book);
+/// All that the settings get from the book, before any spare has joined it: the hosts too.
+void take_from_book(protocol::Settings& settings, const live::AddressBook& book);
 
 /// How many ports the process of this node has at its address.
 int queues_of(const protocol::Settings& settings, NodeId node);

@@ -13,6 +13,7 @@
 #include "daemon/stop_signal.h"
 #include "live/server_runtime.h"
 #include "live/shared_runtime.h"
+#include "protocol/fingerprint.h"
 
 namespace ranpool::daemon {
 namespace {
@@ -38,7 +39,6 @@ NodeProcess::NodeProcess(const Role& role)
       nodes_(hosted_nodes(book_, options_.node)),
       cpus_(options_.polls ? live::allowed_cpus() : std::vector<int>{}) {
   if (!options_.supervised) drop_if_old(state_, memory_, role, nodes_);
-  deployment_.settings.uplink_copies = book_.uplink_copies();
   if (options_.polls && cpus_.size() < threads()) {
     throw InputError(
         fmt::format("--poll needs {} CPUs, and this process may use {}", threads(), cpus_.size()));
@@ -64,6 +64,7 @@ std::int64_t NodeProcess::losses() const {
 
 live::Environment NodeProcess::environment() {
   live::Environment process{&memory_.counters(nodes_.front()), keys_, cpus_};
+  process.fingerprint = protocol::fingerprint_of(deployment_.settings);
   process.ports = attachment_->open_ports(*process.counters, keys_);
   if (options_.supervised) {
     const std::array<fs::path, 1> files = {fmt::format("/proc/self/fd/{}", options_.handed.keys)};

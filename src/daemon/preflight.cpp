@@ -60,9 +60,10 @@ live::AddressBook read_book(const NodeOptions& options, config::Deployment& depl
     throw InputError(fmt::format("{}: {} is at {}, where other machines cannot reach it: see /etc/hosts",
                                  file.string(), local->first.name(), local->second.text()));
   }
+  deployment.settings.uplink_copies = book.uplink_copies();
   if (options.supervised) return book;
   // Before any have joined, since all nodes must agree on it.
-  place_on_hosts(deployment.settings, book);
+  take_from_book(deployment.settings, book);
   add_joined(book, options.folder, deployment.settings, options.node);
   return book;
 }
@@ -96,7 +97,7 @@ node::Keyring keys_by_hand(const NodeOptions& options, const config::Deployment&
     files.push_back(ops::key_file(options.keys.empty() ? options.folder / kKeyFolder : options.keys, node));
     if (exposed != addresses.end()) ops::require_private(files.back());
   }
-  return read_keys(files, nodes, deployment.settings.sites);
+  return read_keys(files, nodes, deployment.settings.sites).bound_to(book.epoch);
 }
 
 std::string describe_duration(const config::Deployment& deployment) {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "live/port.h"
@@ -21,6 +22,8 @@ struct Environment {
   /// One for each of a server's queues, and otherwise one.
   std::vector<Port*> ports = {};
   std::shared_ptr<node::NonceSource> nonces = std::make_shared<node::NonceSource>();
+  /// Of its settings, to tell a node of another pool from damage.
+  std::optional<std::uint32_t> fingerprint = {};
 
   bool polls() const { return !cpus.empty(); }
 };

@@ -8,6 +8,7 @@
 
 #include "history/part_recorder.h"
 #include "live/hosted_node.h"
+#include "live/unopened.h"
 #include "node/part_counters.h"
 #include "node/scheduler.h"
 
@@ -38,6 +39,7 @@ class ServerRuntime {
 
     Port& port;
     node::Sealer sealer;
+    Unopened unopened;
     Outbox outbox;
     node::PartCounters counters;
     history::PartRecorder history;

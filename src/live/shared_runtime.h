@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "live/hosted_node.h"
+#include "live/unopened.h"
 
 namespace ranpool::live {
 
@@ -29,6 +30,7 @@ class SharedRuntime {
   Port* port_;
   Timebase timebase_;
   node::Sealer sealer_;
+  Unopened unopened_;
   Outbox outbox_;
   std::deque<HostedNode> nodes_;
   std::vector<std::pair<NodeId, std::size_t>> by_id_;  ///< sorted

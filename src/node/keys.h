@@ -24,6 +24,8 @@ struct Keyring {
 
   /// Every key of a network, as servers and upper nodes hold them.
   static Keyring derive(const Key& master, int site_count);
+  /// The keys of the one pool that has this epoch. Key files can outlive a pool, and its datagrams must not.
+  Keyring bound_to(std::int64_t epoch) const;
 };
 
 Key derive_site_key(const Key& master, int site);

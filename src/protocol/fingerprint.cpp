@@ -35,6 +35,10 @@ Term digest_term(std::string_view name, const Values& values) {
   return {name, static_cast<std::int64_t>(digest & kMostDigest), kMostDigest};
 }
 
+Term word_term(std::string_view name, std::uint64_t word) {
+  return {name, static_cast<std::int64_t>(mix(0, word) & kMostDigest), kMostDigest};
+}
+
 // Add new terms at the end: a term's place gives its weight.
 auto terms_of(const Settings& s, std::uint32_t version) {
   return std::array{Term{"protocol version", version, 1000},
@@ -61,7 +65,16 @@ auto terms_of(const Settings& s, std::uint32_t version) {
                     digest_term("placement of sites (from seed, traffic and pool.placement)", s.site_weights),
                     Term{"count of uplink streams (from carrier.antennas and radio.combining)",
                          s.phy.streams(), nr::kMaxAntennas},
-                    Term{"pool.port_gbps", std::llround(s.port_gbps * 1000), 1'000'000, 1000}};
+                    Term{"pool.port_gbps", std::llround(s.port_gbps * 1000), 1'000'000, 1000},
+                    digest_term("list of the carriers' widths", s.carrier_prbs),
+                    digest_term("list of the sites' fibre lengths", s.site_fibre),
+                    word_term("epoch_ns", s.epoch),
+                    digest_term("time_scale", std::array{s.time_scale}),
+                    word_term("multicast or switch in network.yaml", mix(s.multicast, s.uplink_copies)),
+                    Term{"pool.policy", static_cast<int>(s.policy), 2, 1, {"pooled", "dedicated", "fifo"}},
+                    Term{"pool.sharing", s.share_between_servers ? 1 : 0, 1, 1, {"false", "true"}},
+                    Term{"fronthaul.pacing", s.pacing ? 1 : 0, 1, 1, {"false", "true"}},
+                    Term{"fronthaul.compression", s.fixed_width, 16}};
 }
 
 // Odd, so that it has an inverse: a change of one term always shows, and can be read back.

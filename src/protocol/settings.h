@@ -49,6 +49,11 @@ struct Settings {
   /// A user's blocks are admitted only this far above its mark.
   static constexpr Seq kWindow = 64;
 
+  /// These three come from the address book of a live pool. The epoch is also the pool's identity.
+  std::int64_t epoch = 0;
+  double time_scale = 1;
+  std::uint64_t multicast = 0;  ///< the first group and port, as one number
+
   int sites = 240;
   int carriers_per_site = 4;
   int prbs = 273;

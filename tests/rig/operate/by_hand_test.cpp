@@ -99,10 +99,12 @@ TEST_F(ByHandTest, WrongForgedAndReplayedDatagramsAreCountedAndDropped) {
 
   const NodeId own = NodeId::site(0);
   const NodeId other = NodeId::site(1);
-  const node::Key key =
-      daemon::read_keys(std::array{fs::path(path("keys/site-0"))}, std::array{own}, 2).sites.at(0);
+  const node::Key key = daemon::read_keys(std::array{fs::path(path("keys/site-0"))}, std::array{own}, 2)
+                            .bound_to(book.epoch)
+                            .sites.at(0);
   node::Sealer rooftop(node::Keyring{.pool = key, .sites = {{0, key}, {1, key}}});
   protocol::Settings settings = read_scenario(path("pool")).settings;
+  daemon::take_from_book(settings, book);
   const auto sealed = [&](NodeId from, NodeId to, Nanos sent) {
     test::Buffer bytes(node::kEnvelopeBytes + node::kTagBytes);
     node::write_envelope({from, to, {}, 1, protocol::fingerprint_of(settings), sent}, bytes);
@@ -140,6 +142,22 @@ TEST_F(ByHandTest, WrongForgedAndReplayedDatagramsAreCountedAndDropped) {
   EXPECT_EQ(facts.counters.at("mismatched_datagrams"), 1);
   EXPECT_EQ(facts.counters.at("datagrams_in"), 3);
   EXPECT_THAT(facts.heard, testing::ElementsAre(testing::Field(&live::Senders::Heard::sender, own)));
+}
+
+TEST_F(ByHandTest, APoolWithTheSameKeyFilesAndAnotherEpochIsNotHeardAndIsNamed) {
+  configure();
+  start(NodeId::server(0));
+  live::AddressBook earlier = book;
+  --earlier.epoch;
+  live::write_address_book(path("pool/network.yaml"), earlier);
+  start(NodeId::server(1));
+  for (const char* log : {"server-0.log", "server-1.log"}) {
+    EXPECT_TRUE(eventually([&] { return text(log).find("its epoch_ns differs") != std::string::npos; }))
+        << text(log);
+  }
+  stop_all();
+  // Not even the filter of replays, which comes before the settings are compared.
+  EXPECT_EQ(read_process_facts(path("server-0")).at(0).counters.at("datagrams_in"), 0);
 }
 
 // Dry runs only, so nothing binds or sends to these addresses, which are reserved for documentation.

@@ -1,0 +1,120 @@
+#include "protocol/fingerprint.h"
+
+#include <gmock/gmock.h>
+
+#include "config/keys.h"
+#include "daemon/folder.h"
+#include "support/temp_dir.h"
+
+namespace ranpool::config {
+namespace {
+
+struct Change {
+  std::string value;
+  std::string why_nodes_may_differ = {};
+};
+
+std::map<std::string, Change> changes() {
+  return {
+      {"duration_s", {"5", "a node only stops making traffic of its own"}},
+      {"sites", {"7"}},
+      {"carriers_per_site", {"3"}},
+      {"carrier.prbs", {"106"}},
+      {"carrier.users", {"32"}},
+      {"carrier.antennas", {"2"}},
+      {"carrier.tdd", {"DDDSU"}},
+      {"radio.combining", {"radio", "it counts through the streams that cross the link, and here is one"}},
+      {"radio.kept_mb", {"8", "a site's own memory"}},
+      {"harq.deadline_us", {"2500"}},
+      {"harq.plan_lead_slots", {"3"}},
+      {"downlink.lead_slots", {"4"}},
+      {"pool.servers", {"41"}},
+      {"pool.cores_per_server", {"20", "a server admits for its own cores; the shards are compared"}},
+      {"pool.shards", {"3"}},
+      {"pool.domains", {"4"}},
+      {"pool.uppers", {"2"}},
+      {"pool.policy", {"fifo"}},
+      {"pool.port_gbps", {"200"}},
+      {"pool.silence_us", {"300"}},
+      {"pool.held_mb", {"100", "a server's own memory"}},
+      {"pool.sharing", {"false"}},
+      {"pool.soft_state", {"none"}},
+      {"pool.site_weights", {"[1, 2, 3, 4, 5, 6]"}},
+      {"spool.mb", {"off", "a server's own disk"}},
+      {"spool.after_ms", {"10", "a server's own disk"}},
+      {"spool.bound_ms", {"80", "a server's own disk"}},
+      {"history.mb", {"off", "a node's own records"}},
+      {"decoder.kind", {"tunable"}},
+      {"decoder.max_iterations", {"6", "a server's own decoder"}},
+      {"decoder.us_per_block", {"20", "a server's own decoder"}},
+      {"decoder.spread", {"0.1", "a server's own decoder"}},
+      {"fronthaul.gbps", {"50"}},
+      {"fronthaul.site_gbps", {"10"}},
+      {"fronthaul.distance_km", {"10"}},
+      {"fronthaul.mtu", {"1500"}},
+      {"fronthaul.transport", {"dpdk", "no datagram passes between the two"}},
+      {"fronthaul.vlan", {"7", "a switch may change the tag, and frames with a wrong one are counted"}},
+      {"fronthaul.priority", {"3", "only switches read it"}},
+      {"fronthaul.pacing", {"false"}},
+      {"fronthaul.compression", {"9"}},
+  };
+}
+
+class Fingerprint : public testing::Test {
+ protected:
+  std::uint32_t of_pool(const form::Entries& entries) const {
+    folder.write(kDeploymentFile, form::to_yaml(entries));
+    return protocol::fingerprint_of(read_deployment(folder.path()).settings);
+  }
+  std::uint32_t of_sheet(const std::string& second_row) const {
+    folder.write("cells.csv", "site,prbs,fibre_km\nA,273,15\n" + second_row + "\n");
+    return of_pool({{"cells", "cells.csv"}});
+  }
+  std::uint32_t of_network(const std::string& lines, const std::string& third_host = "203.0.113.3") const {
+    protocol::Settings settings;
+    settings.servers = 3;
+    const std::string nodes = "nodes: {server-0: 203.0.113.1:1, server-1: 203.0.113.2:2, server-2: ";
+    daemon::take_from_book(
+        settings, live::read_address_book(folder.write("network.yaml", lines + nodes + third_host + ":3}")));
+    return protocol::fingerprint_of(settings);
+  }
+
+  TempDir folder;
+};
+
+TEST_F(Fingerprint, ChangesWithEverySettingButThoseInWhichNodesMayDiffer) {
+  const std::map<std::string, Change> all = changes();
+  const form::Entries base = {{"sites", "6"}, {"pool.shards", "2"}};
+  const Deployment any;
+  deployment_keys(any, [&](std::string_view name, const auto&, const auto&) {
+    // They count through what is read from the sheet, as the next test shows.
+    if (name.starts_with("cells")) return;
+    const auto change = all.find(std::string(name));
+    ASSERT_NE(change, all.end()) << name << " is new: must nodes agree on it?";
+    form::Entries changed = base;
+    std::erase_if(changed, [&](const auto& entry) { return entry.first == name; });
+    changed.emplace_back(name, change->second.value);
+    if (name == "fronthaul.vlan") changed.emplace_back("fronthaul.transport", "dpdk");
+    EXPECT_EQ(of_pool(changed) != of_pool(base), change->second.why_nodes_may_differ.empty()) << name;
+  });
+}
+
+TEST_F(Fingerprint, ChangesWithAnyCarriersWidthAndAnySitesFibre) {
+  EXPECT_NE(of_sheet("B,51,10"), of_sheet("B,106,10"));
+  EXPECT_NE(of_sheet("B,51,10"), of_sheet("B,51,5"));
+}
+
+TEST_F(Fingerprint, ChangesWithTheNetworksTimeAndShape) {
+  const std::set<std::uint32_t> all = {
+      of_network(""),
+      of_network("", "203.0.113.2"),
+      of_network("epoch_ns: 1\n"),
+      of_network("time_scale: 1.001\n"),
+      of_network("multicast: 239.192.0.0:20000\n"),
+      of_network("multicast: 239.192.0.0:20001\n"),
+      of_network("switch_uplink: [203.0.113.9:4]\nswitch_downlink: [203.0.113.9:5]\n")};
+  EXPECT_EQ(all.size(), 7);
+}
+
+}  // namespace
+}  // namespace ranpool::config
