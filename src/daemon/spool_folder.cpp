@@ -22,7 +22,7 @@ constexpr double kMegabyte = 1 << 20;
 bool is_foreign(const fs::path& file, const spool::Format& format) {
   std::array<std::uint8_t, spool::Format::kHeaderBytes> header{};
   const std::size_t size = history::File(file, history::File::Mode::kRead).read(0, header);
-  return format.read(Bytes(header).first(size), {}) == spool::Reading::kForeign;
+  return format.read(Bytes(header).first(size), {}) >= spool::Reading::kForeign;
 }
 
 bool on_one_disk(const fs::path& one, const fs::path& other) {

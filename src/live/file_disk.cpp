@@ -1,9 +1,11 @@
 #include "live/file_disk.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <charconv>
+#include <future>
 
 #include "base/error.h"
 #include "history/file.h"
@@ -31,22 +33,41 @@ void make_folder(const fs::path& folder) {
   sync_folder(folder.parent_path());
 }
 
-void prepare_folder(const fs::path& folder) {
-  make_folder(fs::absolute(folder));
-  // Blocks are users' data, and are not encrypted.
-  fs::permissions(folder, fs::perms::owner_all);
-  checked(access(folder.c_str(), W_OK), "access");
-  sync_folder(folder);
+bool is_fault_of_disk(const std::system_error& error) {
+  const int code = error.code().value();
+  return code == ENOSPC || code == EDQUOT || code == EROFS || code == EIO || code == EUCLEAN;
+}
+
+Descriptor open_folder(const fs::path& folder) {
+  return Descriptor(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+}
+
+// A large read that fails says nothing of its other pages.
+bool read_all(const File& file, std::vector<std::uint8_t>& bytes) {
+  std::size_t done = 0;
+  for (const std::size_t step : {kChunkBytes, FileDisk::kPageBytes}) {
+    try {
+      for (std::size_t got = step; got == step; done += got) {
+        bytes.resize(done + step);
+        got = file.read(done, MutableBytes(bytes).subspan(done));
+      }
+      bytes.resize(done);
+      return true;
+    } catch (const std::system_error&) {
+      bytes.resize(done);
+    }
+  }
+  return false;
 }
 
 }  // namespace
 
 FileDisk::FileDisk(Options options) : options_(std::move(options)) {
   try {
-    prepare_folder(options_.folder);
+    if (options_.is_written && is_mounted()) claim_folder();
   } catch (const std::system_error& error) {
-    // A full disk costs the spool, whose writes then fail and are counted, and not the server.
-    if (error.code().value() != ENOSPC && error.code().value() != EDQUOT)
+    // Such a disk costs the spool, whose writes then fail and are counted, and not the server.
+    if (!is_fault_of_disk(error))
       throw InputError("cannot keep the spool in " + options_.folder.string() + ": " +
                        error.code().message());
   }
@@ -57,6 +78,21 @@ FileDisk::~FileDisk() {
   stop_ = true;
   bell_.ring(1);
   thread_.join();
+}
+
+void FileDisk::claim_folder() {
+  const fs::path& folder = options_.folder;
+  make_folder(fs::absolute(folder));
+  claim_ = open_folder(folder);
+  flock(claim_.number(), LOCK_SH);
+  // Blocks are users' data, and are not encrypted.
+  fs::permissions(folder, fs::perms::owner_all);
+  checked(access(folder.c_str(), W_OK), "access");
+  sync_folder(folder);
+}
+
+bool FileDisk::is_in_use(const fs::path& folder) {
+  return flock(open_folder(folder).number(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
 }
 
 fs::path FileDisk::path_of(const fs::path& folder, FileNumber file) {
@@ -75,18 +111,28 @@ std::map<FileDisk::FileNumber, std::size_t> FileDisk::files_in(const fs::path& f
   return found;
 }
 
-std::optional<std::vector<std::uint8_t>> FileDisk::read(FileNumber file) {
+std::map<FileDisk::FileNumber, std::size_t> FileDisk::files() {
   try {
-    const fs::path path = path_of(options_.folder, file);
-    const File opened(path, File::Mode::kRead);
-    std::vector<std::uint8_t> bytes(fs::file_size(path));
-    bytes.resize(opened.read(0, bytes));
-    opened.sync();
-    opened.drop_cache();
-    return bytes;
+    return files_in(options_.folder);
   } catch (const std::system_error&) {
-    return std::nullopt;
+    options_.may_have_more = true;
+    return {};
   }
+}
+
+std::optional<FileDisk::Contents> FileDisk::read(FileNumber file) {
+  Contents contents{.bytes = {}, .is_whole = false, .is_synced = false};
+  try {
+    const File opened(path_of(options_.folder, file), File::Mode::kRead);
+    contents.is_whole = read_all(opened, contents.bytes);
+    if (contents.is_whole) known_.insert(file);
+    opened.sync();
+    contents.is_synced = true;
+    opened.drop_cache();
+  } catch (const std::system_error& error) {
+    if (error.code().value() == ENOENT) return std::nullopt;
+  }
+  return contents;
 }
 
 void FileDisk::wait() {
@@ -115,11 +161,25 @@ void FileDisk::work() {
   }
 }
 
-void FileDisk::carry_out(const Order& order) const {
-  if (order.remove) fs::remove(path_of(options_.folder, *order.remove));
+void FileDisk::carry_out(const Order& order) {
+  if (order.remove && known_.erase(*order.remove) != 0) fs::remove(path_of(options_.folder, *order.remove));
   if (order.bytes.empty()) return;
-  if (order.offset == 0 && !fs::is_directory(options_.folder)) prepare_folder(options_.folder);
-  const File file(path_of(options_.folder, order.file), File::Mode::kWrite);
+  const fs::path path = path_of(options_.folder, order.file);
+  const bool is_new = order.offset == 0 && !(known_.contains(order.file) && fs::exists(path));
+  std::future<void> named;
+  if (is_new) {
+    if (!is_mounted()) throw std::system_error(ENODEV, std::generic_category());
+    if (!fs::is_directory(options_.folder)) claim_folder();
+    const Descriptor made(checked(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), "open"));
+    known_.insert(order.file);
+  } else if (order.offset > 0 && fs::file_size(path) != order.offset) {
+    // Somebody has deleted or replaced it, and what followed a hole could not be read back.
+    throw std::system_error(ESTALE, std::generic_category());
+  }
+  // Beside the file's own sync, since a block's bound leaves time for one after the write before.
+  if (is_new || !is_folder_synced_) named = std::async(std::launch::async, sync_folder, options_.folder);
+  is_folder_synced_ = false;
+  const File file(path, File::Mode::kWrite);
   // This thread may share a CPU with one that polls. Copying a large write into the cache, or freeing a
   // file's pages, would take that CPU for milliseconds.
   file.bypass_cache();
@@ -129,7 +189,8 @@ void FileDisk::carry_out(const Order& order) const {
   }
   if (options_.before_sync) options_.before_sync();
   file.sync();
-  if (order.offset == 0) sync_folder(options_.folder);
+  if (named.valid()) named.get();
+  is_folder_synced_ = true;
 }
 
 }  // namespace ranpool::live

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <set>
 #include <thread>
 
 #include "live/system.h"
@@ -19,28 +20,41 @@ class FileDisk final : public node::Disk {
     std::vector<int> cpus = {};  ///< for the thread; empty means any
     /// Called on the thread between a write and its sync, to make a disk slow or, by throwing, to fail.
     std::function<void()> before_sync = {};
+    bool is_written = true;  ///< if not, no folder is made, and files are only read and removed
+    bool may_have_more = false;
+    /// Asked before a file or the folder is made. While it says no, writes fail.
+    std::function<bool()> is_mounted = {};
   };
 
-  /// Makes the folder if need be. Throws InputError.
+  /// Makes the folder if need be. A full or failing disk only makes orders fail. Throws InputError.
   explicit FileDisk(Options options);
   ~FileDisk() override;
 
-  /// The files in a folder that need not exist.
+  /// Whether any process has a disk in this folder now.
+  static bool is_in_use(const std::filesystem::path& folder);
+  /// The files in a folder that need not exist. Throws std::system_error.
   static std::map<FileNumber, std::size_t> files_in(const std::filesystem::path& folder);
   static std::filesystem::path path_of(const std::filesystem::path& folder, FileNumber file);
 
   std::int64_t epoch() const override { return options_.epoch; }
-  std::map<FileNumber, std::size_t> files() override { return files_in(options_.folder); }
-  std::optional<std::vector<std::uint8_t>> read(FileNumber file) override;
+  std::map<FileNumber, std::size_t> files() override;
+  std::optional<Contents> read(FileNumber file) override;
+  bool may_have_more() const override { return options_.may_have_more; }
   void wait() override;
   void start(const Order& order) override;
   State state() override { return state_; }
 
  private:
   void work();
-  void carry_out(const Order& order) const;
+  bool is_mounted() const { return !options_.is_mounted || options_.is_mounted(); }
+  void claim_folder();
+  void carry_out(const Order& order);
 
   Options options_;
+  Descriptor claim_;
+  /// Those that it has read or made. Any other may be a last copy, on a disk that has come since.
+  std::set<FileNumber> known_;
+  bool is_folder_synced_ = false;
   Order order_;
   std::atomic<State> state_ = State::kDone;
   std::atomic<bool> stop_ = false;

@@ -24,6 +24,12 @@ class Disk {
   /// After kFailed, nothing is known of the file from `offset` on.
   enum class State : std::uint8_t { kBusy, kDone, kFailed };
 
+  struct Contents {
+    std::vector<std::uint8_t> bytes;
+    bool is_whole = true;  ///< or else as far as it could be read
+    bool is_synced = true;
+  };
+
   virtual ~Disk() = default;
 
   /// Tells apart the runs whose users count their blocks from 0.
@@ -32,8 +38,10 @@ class Disk {
   // These block, so they are for a node that is being made or destroyed.
   /// With their sizes.
   virtual std::map<FileNumber, std::size_t> files() = 0;
-  /// Syncs the file too, since the life that wrote it may not have. Nothing if either fails.
-  virtual std::optional<std::vector<std::uint8_t>> read(FileNumber file) = 0;
+  /// Syncs the file too, since the life that wrote it may not have. Nothing only if there is no such file.
+  virtual std::optional<Contents> read(FileNumber file) = 0;
+  /// There may be files beside those that it lists, as on a disk that is not mounted.
+  virtual bool may_have_more() const { return false; }
   /// Until the disk is no longer busy.
   virtual void wait() = 0;
 

@@ -67,8 +67,9 @@ Bytes Format::pad(std::uint8_t* write, std::size_t size) {
 Reading Format::read(Bytes file, const std::function<void(const protocol::Copy&, Bytes)>& visit) const {
   if (!starts_with(file, header_)) {
     const bool our_version = starts_with(file, Bytes(header_).first(kPreambleBytes));
-    return is_sealed(file, our_version ? kHeaderBytes : kPreambleBytes, 0) ? Reading::kForeign
-                                                                           : Reading::kTorn;
+    if (!is_sealed(file, our_version ? kHeaderBytes : kPreambleBytes, 0)) return Reading::kTorn;
+    const bool our_epoch = starts_with(file, Bytes(header_).first(kPreambleBytes + sizeof Owner::epoch));
+    return our_version && !our_epoch ? Reading::kOtherPool : Reading::kForeign;
   }
   while (!file.empty()) {
     std::size_t size = 1;

@@ -32,8 +32,9 @@ Owner owner_of(const protocol::Settings& settings, NodeId server, std::int64_t e
 /// How far a file could be read.
 enum class Reading : std::uint8_t {
   kWhole,
-  kTorn,     ///< up to a record or header that is cut short or damaged
-  kForeign,  ///< not at all: it has another version or owner
+  kTorn,       ///< up to a record or header that is cut short or damaged
+  kForeign,    ///< not at all: it has another version or owner
+  kOtherPool,  ///< the same, and it is known to be of another epoch
 };
 
 /// What is stored of a copy. The message may gain fields, and this may not.

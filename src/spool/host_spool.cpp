@@ -7,17 +7,23 @@ using node::Counter;
 HostSpool::HostSpool(const protocol::Settings& settings, NodeId server, node::Host& host)
     : context_(settings, server, host, 4096, 0), held_(settings.shards) {
   node::Disk* disk = host.disk();
-  if (disk != nullptr && settings.spool.bytes > 0) log_.emplace(context_, *disk);
+  for (const Counter gauge : {Counter::spool_foreign_files, Counter::spool_unread})
+    context_.counters.set(gauge, 0);
+  if (disk == nullptr) return;
+  if (settings.spool.bytes > 0 || disk->may_have_more() || !disk->files().empty())
+    log_.emplace(context_, *disk);
 }
 
 void HostSpool::restore(Log::Keep keep) {
   keepers_.push_back(std::move(keep));
   if (!log_ || std::ssize(keepers_) < context_.settings.shards) return;
-  log_->restore([this](const protocol::Copy& copy, Bytes bytes) {
-    Entry* entry = keepers_[context_.settings.shard_of_site(copy.attempt.site)](copy, bytes);
-    if (entry != nullptr) entry->is_hosts = true;
-    return entry;
-  });
+  log_->restore(
+      [this](const protocol::Copy& copy, Bytes bytes) {
+        Entry* entry = keepers_[context_.settings.shard_of_site(copy.attempt.site)](copy, bytes);
+        if (entry != nullptr) entry->is_hosts = true;
+        return entry;
+      },
+      due_);
 }
 
 void HostSpool::take(Queue& blocks) {

@@ -11,10 +11,14 @@ namespace ranpool::spool {
 /// seldom while the upper layers run, and the first of them writes.
 class HostSpool {
  public:
-  /// It does nothing if the host has no disk or the settings allow no space. `host` is the first shard's.
+  /// It does nothing if the host has no disk, and only reads if the settings allow no space. `host` is the
+  /// first shard's.
   HostSpool(const protocol::Settings& settings, NodeId server, node::Host& host);
 
-  bool is_on() const { return log_.has_value(); }
+  bool is_on() const { return log_ && context_.settings.spool.bytes > 0; }
+  /// Once all shards have called `restore`, and then for good. The server may have acknowledged blocks that
+  /// it does not hold, so it must not be taken at its word that it has none.
+  bool is_unread() const { return log_ && log_->is_unread(); }
   /// What is on the disk at the start.
   std::size_t bytes_found() const { return log_ ? log_->bytes_found() : 0; }
   /// Each shard calls it once, in order. The last call reads the disk, and gives each block to its site's

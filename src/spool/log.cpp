@@ -10,7 +10,7 @@ using node::Disk;
 
 constexpr std::size_t kLargestWrite = std::size_t{4} << 20;
 constexpr std::size_t kFilesInASpool = 32;
-// More than a full spool needs, for the short files that failed writes leave.
+// More than a full spool needs. Beyond this, the short files that failed writes leave are merged.
 constexpr std::size_t kSpareFiles = 4 * kFilesInASpool;
 // A sync costs much the same whatever it carries.
 constexpr Nanos kWriteInterval = millis(4);
@@ -32,7 +32,7 @@ Log::Log(protocol::Context& context, Disk& disk)
       found_(disk.files()),
       arena_(2 * kLargestWrite, context.host.prefault() ? 2 * kLargestWrite : 0) {
   for (Write& write : writes_) write.buffer = static_cast<std::uint8_t*>(arena_.allocate(kLargestWrite));
-  files_.reserve(found_.size() + kSpareFiles);
+  files_.reserve(found_.size() + 2 * kSpareFiles);
 }
 
 std::size_t Log::bytes_found() const {
@@ -42,13 +42,15 @@ std::size_t Log::bytes_found() const {
 }
 
 // Oldest first, so that a block counts as being in its latest file: the earlier may be one whose sync failed.
-void Log::restore(const Keep& keep) {
+void Log::restore(const Keep& keep, Queue& due) {
   std::int64_t left_alone = 0;
+  is_unread_ = disk_.may_have_more();
   for (const auto& [number, size] : found_) {
     next_number_ = number + 1;
+    const std::optional<Disk::Contents> contents = disk_.read(number);
+    if (!contents) continue;
     File file{number, size, {}};
-    const auto bytes = disk_.read(number);
-    bool all_kept = true;
+    bool all_kept = contents->is_whole;
     const auto take = [&](const protocol::Copy& copy, Bytes block) {
       Entry* entry = keep(copy, block);
       all_kept = all_kept && entry != nullptr;
@@ -56,17 +58,22 @@ void Log::restore(const Keep& keep) {
       entry->spool_hook.unlink();
       file.blocks.push_back(*entry);
     };
-    const Reading reading = bytes ? format_.read(*bytes, take) : Reading::kForeign;
-    if (reading == Reading::kTorn) context_.count(Counter::spool_torn_files);
-    // It may hold acknowledged blocks that only another program or configuration can read.
-    if (reading == Reading::kForeign || !all_kept) {
+    const Reading reading = format_.read(contents->bytes, take);
+    if (reading == Reading::kTorn && contents->is_whole) context_.count(Counter::spool_torn_files);
+    // It may hold acknowledged blocks that only another program or configuration, or a later try, can read.
+    const bool is_unread = reading != Reading::kOtherPool && (reading == Reading::kForeign || !all_kept);
+    is_unread_ |= is_unread;
+    if (is_unread || reading == Reading::kOtherPool || !contents->is_synced) {
       ++left_alone;
+      for (Entry& entry : file.blocks) entry.spool_due = kNever;
+      if (limit_ > 0) due.splice(due.end(), file.blocks);
       continue;
     }
     bytes_ += size;
     files_.push_back(std::move(file));
   }
   context_.counters.set(Counter::spool_foreign_files, left_alone);
+  context_.counters.set(Counter::spool_unread, is_unread_ ? 1 : 0);
 }
 
 bool Log::gather(Queue& from, Queue& to, std::size_t limit) {
@@ -102,7 +109,8 @@ bool Log::step(Queue& due, std::size_t held_bytes) {
   // An eighth of the spool is kept for moving blocks, which is how a few that stay long give up their files.
   const std::size_t reserve = limit_ / 8;
   bool more = gather(due, gathering_->fresh, limit_ - reserve);
-  if (!more && bytes_ > held_bytes + held_bytes / 2 + reserve && files_.size() > 1) {
+  const bool is_wasteful = bytes_ > held_bytes + held_bytes / 2 + reserve || files_.size() > kSpareFiles;
+  if (!more && is_wasteful && files_.size() > 1) {
     more = gather(files_.front().blocks, gathering_->moved, limit_);
   }
   if (!busy_) order();
@@ -152,7 +160,7 @@ void Log::order() {
     write->size = 0;
     write->oldest = kNever;
   }
-  const bool may_write = context_.now >= next_write_ && (last_is_open_ || files_.size() < files_.capacity());
+  const bool may_write = context_.now >= next_write_;
   if (may_write && !writing_->is_wanted()) std::swap(writing_, gathering_);
   busy_writing_ = may_write && writing_->is_wanted();
   if (busy_writing_) {

@@ -19,8 +19,11 @@ class Log {
   Log& operator=(const Log&) = delete;
 
   std::size_t bytes_found() const;
-  /// Once, before all else. It reads the disk, and so it blocks.
-  void restore(const Keep& keep);
+  /// Once, before all else. It reads the disk, and so it blocks. Blocks of files that cannot be trusted to
+  /// last go to `due`.
+  void restore(const Keep& keep, Queue& due);
+  /// The disk may have blocks of this pool that `restore` did not get.
+  bool is_unread() const { return is_unread_; }
 
   /// Takes some blocks from the front of `due`, if there is room, and keeps the disk busy. `held_bytes` is at
   /// least what all held blocks would take. Returns whether it could take more at once.
@@ -63,6 +66,7 @@ class Log {
   std::vector<File> files_;           ///< oldest first
   std::size_t bytes_ = 0;
   node::Disk::FileNumber next_number_ = 0;
+  bool is_unread_ = false;
   bool last_is_open_ = false;
   bool busy_ = false;
   bool busy_writing_ = false;

@@ -12,6 +12,7 @@ class Spool {
   Spool(protocol::Context& context, HostSpool& host);
 
   std::size_t bytes_found() const { return host_.bytes_found(); }
+  bool is_unread() const { return host_.is_unread(); }
   void restore(Log::Keep keep) { host_.restore(std::move(keep)); }
   /// The memory that the server's other shards held at the start of this slot.
   std::size_t held_by_others() const { return held_by_others_; }

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "rig/application/application.h"
+#include "rig/sim/modelled_disk.h"
 #include "sim/watch.h"
 #include "support/fake_host.h"
 
@@ -17,7 +18,7 @@ class TearingDisk final : public node::Disk {
 
   std::int64_t epoch() const override { return 0; }
   std::map<FileNumber, std::size_t> files() override { return {}; }
-  std::optional<Image> read(FileNumber /*file*/) override { return image; }
+  std::optional<Contents> read(FileNumber /*file*/) override { return Contents{image}; }
   void wait() override {}
   State state() override { return State::kDone; }
   void start(const Order& order) override {
@@ -36,8 +37,10 @@ class TearingDisk final : public node::Disk {
 
 /// One life on a host that has just booted.
 struct Booted {
-  explicit Booted(node::Disk& disk)
-      : memory(ReferenceApplication::surviving_bytes(scenario, 0) / sizeof(Line) + 1),
+  explicit Booted(node::Disk& disk, const std::string& change = "seed=1")
+      // A page of cursors for each row.
+      : scenario(sim::one_site("", {"carrier.users=256", change})),
+        memory(ReferenceApplication::surviving_bytes(scenario, 0) / sizeof(Line) + 1),
         application(scenario, 0, host.history(),
                     {reinterpret_cast<std::uint8_t*>(memory.data()), memory.size() * sizeof(Line)}, disk,
                     host.counters()) {}
@@ -48,8 +51,7 @@ struct Booted {
   struct alignas(64) Line {
     std::array<std::uint8_t, 64> bytes{};
   };
-  // A page of cursors for each row.
-  Scenario scenario = sim::one_site("", {"carrier.users=256"});
+  Scenario scenario;
   fake::Host host;
   std::vector<Line> memory;
   ReferenceApplication application;
@@ -151,6 +153,48 @@ TEST(CursorFile, OfRelease020HasOnlyThePlacesAndOpensWhole) {
   const Booted next(disk);
   EXPECT_EQ(next.application.cursor(1), 9);
   EXPECT_THAT(next.application.cursors_aside(1), testing::IsEmpty());
+}
+
+class SavedCursors : public testing::Test {
+ protected:
+  SavedCursors() {
+    Booted first(disk, "sites=2");
+    first.application.save_map(Image{7});
+    first.application.gap(1, 0, 5, 0);
+    first.application.set_aside(1, 5, first_seq(1), 0);
+    first.sync();
+  }
+  static void expect_all(Booted& life) {
+    EXPECT_EQ(life.application.cursor(1), first_seq(1));
+    EXPECT_THAT(life.application.cursors_aside(1), testing::ElementsAre(5));
+    EXPECT_EQ(map_of(life.application), Image{7});
+  }
+
+  Nanos now = 0;
+  sim::ModelledDisk disk{[this] { return now += millis(1000); }, {}, 1};
+};
+
+TEST_F(SavedCursors, OutliveGrowthAndAWrongCount) {
+  for (const char* count : {"sites=3", "sites=30", "sites=4"}) {
+    Booted grown(disk, count);
+    expect_all(grown);
+    EXPECT_EQ(grown.application.cursor(2 * grown.scenario.settings.users_per_site() + 1), 0);
+    const Seq next = grown.application.cursor(2);
+    grown.application.gap(2, next, next + 1, 0);
+    grown.sync();
+  }
+  Booted last(disk, "sites=4");
+  EXPECT_EQ(last.application.cursor(2), 3);
+  last.application.end(1, first_seq(1), 0);
+  last.sync();
+  EXPECT_THAT(Booted(disk, "sites=5").application.cursors_aside(1), testing::IsEmpty());
+}
+
+TEST_F(SavedCursors, ThatCannotBeReadAreNotTakenForNone) {
+  disk.spoil(disk.files().begin()->first, 0);
+  EXPECT_THROW(Booted(disk, "sites=2"), std::runtime_error);
+  Booted next(disk, "sites=2");
+  expect_all(next);
 }
 
 }  // namespace

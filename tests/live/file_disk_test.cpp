@@ -34,8 +34,8 @@ TEST(FileDisk, AppendsRemovesAndListsOnlyItsOwnFiles) {
   EXPECT_THAT(next_life.files(), ElementsAre(Pair(10, 2 * kPage)));
   std::vector<std::uint8_t> twice(kBytes.begin(), kBytes.end());
   twice.insert(twice.end(), kBytes.begin(), kBytes.end());
-  EXPECT_EQ(next_life.read(10), twice);
-  EXPECT_EQ(next_life.read(9), std::nullopt);
+  EXPECT_EQ(next_life.read(10).value().bytes, twice);
+  EXPECT_FALSE(next_life.read(9));
 }
 
 TEST(FileDisk, ASyncThatHangsHoldsUpNoCall) {
@@ -53,6 +53,8 @@ TEST(FileDisk, ASyncThatHangsHoldsUpNoCall) {
 TEST(FileDisk, ReportsAFullDiskAndCarriesOn) {
   const TempDir folder;
   FileDisk disk({folder.path()});
+  ASSERT_EQ(carry_out(disk, {{}, 0, 0, kBytes}), State::kDone);
+  std::filesystem::remove(FileDisk::path_of(folder.path(), 0));
   std::filesystem::create_symlink("/dev/full", FileDisk::path_of(folder.path(), 0));
   EXPECT_EQ(carry_out(disk, {{}, 0, 0, kBytes}), State::kFailed);
   EXPECT_EQ(carry_out(disk, {0, 1, 0, kBytes}), State::kDone);
@@ -61,6 +63,42 @@ TEST(FileDisk, ReportsAFullDiskAndCarriesOn) {
 TEST(FileDisk, RefusesAFolderThatItCannotMake) {
   const TempDir folder;
   EXPECT_THROW(FileDisk({std::filesystem::path(folder.write("file", "")) / "spool"}), InputError);
+}
+
+TEST(FileDisk, DoesNotWriteOnInAFileThatWasDeletedOrCut) {
+  const TempDir folder;
+  FileDisk disk({folder.path()});
+  for (const int file : {1, 2}) ASSERT_EQ(carry_out(disk, {{}, 0U + file, 0, kBytes}), State::kDone);
+  std::filesystem::remove(FileDisk::path_of(folder.path(), 1));
+  std::filesystem::resize_file(FileDisk::path_of(folder.path(), 2), 0);
+  for (const int file : {1, 2}) EXPECT_EQ(carry_out(disk, {{}, 0U + file, kPage, kBytes}), State::kFailed);
+}
+
+TEST(FileDisk, NeitherOverwritesNorRemovesAFileThatItHasNotRead) {
+  const TempDir folder;
+  FileDisk disk({folder.path()});
+  const std::string late = folder.write("0.spool", "blocks");
+  EXPECT_EQ(carry_out(disk, {{}, 0, 0, kBytes}), State::kFailed);
+  EXPECT_EQ(carry_out(disk, {0, 1, 0, kBytes}), State::kDone);
+  EXPECT_EQ(std::filesystem::file_size(late), 6);
+  EXPECT_EQ(std::filesystem::status(FileDisk::path_of(folder.path(), 1)).permissions(),
+            std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
+}
+
+TEST(FileDisk, WritesNothingUntilItsDiskIsMounted) {
+  const TempDir folder;
+  std::atomic<bool> mounted = false;
+  FileDisk disk({.folder = folder.path() / "server-0", .is_mounted = [&] { return mounted.load(); }});
+  EXPECT_EQ(carry_out(disk, {{}, 0, 0, kBytes}), State::kFailed);
+  EXPECT_TRUE(std::filesystem::is_empty(folder.path()));
+  mounted = true;
+  EXPECT_EQ(carry_out(disk, {{}, 1, 0, kBytes}), State::kDone);
+}
+
+TEST(FileDisk, TellsAFileThatItCannotReadFromNone) {
+  const TempDir folder;
+  std::filesystem::create_directory(FileDisk::path_of(folder.path(), 4));
+  EXPECT_FALSE(FileDisk({folder.path()}).read(4).value().is_whole);
 }
 
 }  // namespace

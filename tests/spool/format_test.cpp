@@ -54,10 +54,12 @@ TEST(Format, AnyDamagedByteOrCutEndsTheFileAtTheRecordBefore) {
 }
 
 TEST(Format, AnotherEpochServerLayoutOrVersionIsForeignAndNotTorn) {
-  for (const Format& other : {Format({78, kOwner.server, 256}), Format({77, NodeId::server(2), 256}),
-                              Format({77, kOwner.server, 128}), Format(kOwner, kVersion + 1)}) {
+  for (const auto& [other, reading] : {std::pair(Format({78, kOwner.server, 256}), Reading::kOtherPool),
+                                       {Format({77, NodeId::server(2), 256}), Reading::kForeign},
+                                       {Format({77, kOwner.server, 128}), Reading::kForeign},
+                                       {Format(kOwner, kVersion + 1), Reading::kForeign}}) {
     File file = written(other, 0, 3);
-    EXPECT_EQ(read(file), std::pair(Reading::kForeign, Seq{0}));
+    EXPECT_EQ(read(file), std::pair(reading, Seq{0}));
     // As when a torn write shows what the disk had there before.
     std::copy_n(written(Format(kOwner), 0, 1).begin(), Format::kHeaderBytes, file.begin());
     EXPECT_EQ(read(file), std::pair(Reading::kTorn, Seq{0}));

@@ -137,12 +137,66 @@ TEST(Spool, LeavesAnotherConfigurationsFilesAloneAndCanGoBackToThem) {
   holder.restart();
   EXPECT_TRUE(holder.held.empty());
   EXPECT_EQ(holder.counter(Counter::spool_foreign_files), 1);
+  EXPECT_TRUE(holder.spool->is_unread());
   holder.hold(2);
   holder.run(millis(30));
   --holder.settings.users_per_carrier;
   holder.restart();
   EXPECT_TRUE(holder.held.contains(1));
   EXPECT_FALSE(holder.held.contains(2));
+}
+
+TEST(Spool, KeepsWhatItReadBeforeAnErrorAndDoesNotTakeTheRestForNothing) {
+  Holder holder;
+  for (const Seq seq : {1, 2}) {
+    holder.hold(seq);
+    holder.run(millis(30));
+  }
+  holder.disk.spoil(0, kPageBytes);
+  holder.restart();
+  EXPECT_TRUE(holder.held.contains(1));
+  EXPECT_FALSE(holder.held.contains(2));
+  EXPECT_TRUE(holder.spool->is_unread());
+  holder.run(millis(30));
+
+  holder.disk.spoil(0, 0);
+  holder.restart();
+  EXPECT_TRUE(holder.held.contains(1));
+  holder.confirm(1);
+  holder.run(millis(30));
+  holder.restart();
+  EXPECT_TRUE(holder.held.contains(2));
+  EXPECT_FALSE(holder.spool->is_unread());
+}
+
+TEST(Spool, ThatIsOffStillGivesBackWhatItHasAndWritesNothing) {
+  Holder holder;
+  holder.hold(1);
+  holder.run(millis(30));
+  holder.settings.spool.bytes = 0;
+  holder.restart();
+  ASSERT_TRUE(holder.held.contains(1));
+  holder.hold(2);
+  holder.confirm(1);
+  holder.run(millis(100));
+  EXPECT_TRUE(holder.disk.files().empty());
+  EXPECT_EQ(holder.counter(Counter::spool_overdue_ns), 0);
+}
+
+TEST(Spool, GoesOnWritingAfterAnyNumberOfErrors) {
+  constexpr Seq kBlocks = 1000;
+  Holder holder({.errors = 0.4});
+  holder.settings.spool.bytes = 64 * kLimit;
+  holder.restart();
+  for (Seq seq = 0; seq < kBlocks; ++seq) {
+    holder.hold(seq, 100);
+    holder.run(millis(10));
+  }
+  holder.run(millis(2000));
+  EXPECT_GT(holder.counter(Counter::spool_errors), 300);
+  EXPECT_LT(holder.disk.files().size(), 140);
+  holder.restart();
+  EXPECT_EQ(holder.held.size(), kBlocks);
 }
 
 class RandomLives : public testing::TestWithParam<double> {};

@@ -22,6 +22,7 @@
   X(spool_restored_blocks, "server: blocks read back from the spool at a start")                   \
   X(spool_torn_files, "server: spool files that ended in a torn or damaged record")                \
   X(spool_foreign_files, "server: spool files that it cannot use and leaves alone, now")           \
+  X(spool_unread, "server: 1 if it gives no proof, since it could not read all of its spool, now") \
   X(delivered, "upper: blocks delivered")                                                          \
   X(delivered_bytes, "upper: bytes delivered")                                                     \
   X(delivered_in_doubt, "upper: blocks delivered whose ACK nobody can vouch for")                  \

@@ -56,7 +56,7 @@ ReferenceApplication::ReferenceApplication(const Scenario& scenario, int upper, 
       synced_map_(map_memory(scenario, upper, surviving, 1)),
       first_slot_(state_.next_slot.front()),
       downlink_(scenario, upper, history),
-      file_(std::in_place, scenario.settings, log_.places(), state_.log.cursors.size(), disk, counters) {
+      file_(std::in_place, scenario.settings, upper, disk, counters) {
   synced_map_.put(file_->map());
   written_map_.go_back_to(synced_map_);
   log_.start_from_disk(file_->cursors());

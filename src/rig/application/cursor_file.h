@@ -14,17 +14,18 @@ namespace ranpool::rig {
 /// do not straddle sectors, so a torn write leaves each as it was or as it was to be. Those of users that are
 /// set aside follow the places' own. They seldom change, and are then synced before the places' are written.
 /// So is the record of the pool map, which comes last.
+///
+/// The layout depends on the pool's size, so each size has a file. The others are read, and never written.
 class CursorFile {
  public:
-  /// The disk and the counters outlive it.
-  CursorFile(const protocol::Settings& settings, std::size_t places, std::size_t cursors, node::Disk& disk,
-             node::Counters& counters);
+  /// The disk and the counters outlive it. Throws rather than start from less than was saved.
+  CursorFile(const protocol::Settings& settings, int upper, node::Disk& disk, node::Counters& counters);
   CursorFile(const CursorFile&) = delete;
   CursorFile& operator=(const CursorFile&) = delete;
   ~CursorFile() { disk_.wait(); }
 
-  /// As last read or written; zeros if there was no file.
-  std::span<const Seq> cursors() const { return cursors_; }
+  /// As found at the start; zeros if there was no file.
+  std::span<const Seq> cursors() const { return found_; }
   SavedMap::Record map() const { return map_.latest(); }
   /// Only when it is not busy.
   void write(std::span<const Seq> cursors, bool aside_changed, const SavedMap::Record& map);
@@ -32,20 +33,34 @@ class CursorFile {
   node::Disk::State state();
 
  private:
+  struct Layout {
+    Layout(const protocol::Settings& settings, int upper);
+    std::size_t places;
+    std::size_t cursors;
+    std::size_t map_at;
+    std::size_t map_bytes;
+    std::size_t bytes;
+  };
+
   void start(std::size_t bytes);
+  /// Zeros where the file has nothing.
+  std::vector<std::uint8_t> read(node::Disk::FileNumber file, const Layout& layout) const;
   MutableBytes load();
+  void take_over(const protocol::Settings& settings, int upper);
+  /// For each place, keeps whichever is further, and `file`'s if neither is.
+  void merge(Bytes file, const Layout& layout);
+  void keep(const SavedMap::Record& map);
 
   node::Disk& disk_;
   node::Counters& counters_;
   node::Disk::FileNumber file_;
-  std::size_t map_at_;
-  std::size_t bytes_;
+  Layout layout_;
   Arena pages_;
   MutableBytes image_;
   std::span<Seq> cursors_;
   SavedMap map_;
   std::vector<Seq> of_places_;  ///< that wait for the others' sync
-  std::size_t places_;
+  std::vector<Seq> found_;
   bool writing_ = false;
   bool aside_unsynced_ = false;
   bool map_unsynced_ = false;

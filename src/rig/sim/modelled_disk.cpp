@@ -19,6 +19,16 @@ std::map<ModelledDisk::FileNumber, std::size_t> ModelledDisk::files() {
   return sizes;
 }
 
+std::optional<ModelledDisk::Contents> ModelledDisk::read(FileNumber file) {
+  if (!files_.contains(file)) return std::nullopt;
+  Contents contents{files_.at(file)};
+  if (const auto spoilt = spoilt_.extract(file)) {
+    contents.bytes.resize(std::min(contents.bytes.size(), spoilt.mapped()));
+    contents.is_whole = false;
+  }
+  return contents;
+}
+
 void ModelledDisk::start(const Order& order) {
   if (!order_.bytes.empty() && outcome_ == State::kDone) removed_.clear();
   order_ = order;
@@ -29,8 +39,8 @@ void ModelledDisk::start(const Order& order) {
 
   ends_ += faults_.delay + std::ssize(order.bytes) * kNanosPerByte;
   std::vector<std::uint8_t>& file = files_[order.file];
-  file.resize(order.offset);
-  file.insert(file.end(), order.bytes.begin(), order.bytes.end());
+  file.resize(std::max(file.size(), order.offset + order.bytes.size()));
+  std::ranges::copy(order.bytes, &file[order.offset]);
   if (random_.uniform() >= faults_.errors && !faults_.is_full(now_())) return;
   outcome_ = State::kFailed;
   tear();

@@ -22,9 +22,12 @@ class ModelledDisk final : public node::Disk {
   /// After `lose_power`: the disk is swapped for an older one.
   void put_back(Files files) { files_ = std::move(files); }
 
+  /// The next read of the file fails after this many bytes.
+  void spoil(FileNumber file, std::size_t readable_bytes) { spoilt_[file] = readable_bytes; }
+
   std::int64_t epoch() const override { return 0; }
   std::map<FileNumber, std::size_t> files() override;
-  std::optional<std::vector<std::uint8_t>> read(FileNumber file) override { return files_.at(file); }
+  std::optional<Contents> read(FileNumber file) override;
   void wait() override {}
   void start(const Order& order) override;
   State state() override { return now_() < ends_ ? State::kBusy : outcome_; }
@@ -38,6 +41,7 @@ class ModelledDisk final : public node::Disk {
   Random random_;
   Files files_;
   Files removed_;  ///< since the last sync
+  std::map<FileNumber, std::size_t> spoilt_;
   Order order_;
   Nanos ends_ = kLongAgo;
   State outcome_ = State::kDone;
