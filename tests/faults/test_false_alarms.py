@@ -5,7 +5,7 @@ from harness import FaultTest, Node, Pool, now, open_bug
 
 def restart_carefully(pool: Pool, server: Node) -> None:
     """Until each block has two holders again."""
-    pool.stop(server)
+    pool.kill(server)
     pool.start(server)
     pool.allow(0.1)
     running = [server for server in pool.servers if server.is_running]
@@ -54,7 +54,6 @@ class FalseAlarms(FaultTest):
         pool.site.turn(faded=0)
         self.expect_clean_ends(pool)
 
-    @open_bug("W7")
     def test_servers_restart_in_turn_with_many_blocks_of_an_absent_site(self) -> None:
         pool = self.serving(Pool(settings={"carrier.users": 12}))
         pool.kill(pool.upper)

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from harness import FaultTest, Node, Pool, edit, now, open_bug
+from harness import FaultTest, Node, Pool, edit, now, open_bug, ranpool
 
 
 def forget_map(pool: Pool) -> None:
@@ -19,11 +19,13 @@ def forget_map(pool: Pool) -> None:
 
 def add_room_for_a_site(pool: Pool) -> None:
     for folder in pool.folders():
+        edit(folder / "network.yaml", "^nodes:$", "nodes:\n  site-1: 10.9.0.100:22100")
         if (folder / "scenario.yaml").exists():
             edit(folder / "scenario.yaml", "^sites: 1$", "sites: 2")
-        edit(folder / "pool.yaml", "^sites: 1$", "sites: 2")
-        edit(folder / "pool.yaml", "^ +site_weights:.*\n", "")
-        edit(folder / "network.yaml", "^nodes:$", "nodes:\n  site-1: 10.9.0.100:22100")
+            ranpool("upgrade", folder)
+        else:
+            edit(folder / "pool.yaml", "^sites: 1$", "sites: 2")
+            edit(folder / "pool.yaml", "^ +site_weights:.*\n", "")
 
 
 def deliveries(*uppers: Node) -> Counter[tuple[int, int]]:
@@ -31,11 +33,10 @@ def deliveries(*uppers: Node) -> Counter[tuple[int, int]]:
 
 
 def has_refused(pool: Pool) -> bool:
-    return any(node.status == 2 for node in pool.nodes)
+    return pool.upper.status == 2
 
 
 class Growth(FaultTest):
-    @open_bug("L16")
     def test_pool_grows_while_joined_spares_hold_blocks(self) -> None:
         pool = self.serving(Pool(servers=4, spare_servers=2, etcd=True))
         first, joined = pool.servers[:2], pool.servers[2:]
@@ -60,11 +61,13 @@ class Growth(FaultTest):
     @open_bug("L16")
     def test_pool_grows_while_users_are_set_aside(self) -> None:
         pool = self.serving(Pool(servers=4, rig=["upper"]))
+        holders, others = pool.servers[:2], pool.servers[2:]
+        pool.kill(*others)
+        pool.serve()
         pool.leave_blocks_waiting()
         acked = {(ack.place, ack.seq) for ack in pool.site.records("pass")}
-        holders = [server for server in pool.servers if server.metric("held_blocks")]
         pool.power_off(pool.site, *holders)
-        pool.start(pool.upper, pool.site)
+        pool.start(pool.upper, pool.site, *others)
         pool.until("the users are set aside", lambda: pool.upper.metric("users_set_aside_total") >= 4)
         pool.until("that is synced", lambda: not pool.upper.metric("unsynced_blocks"))
         pool.stop(*pool.nodes)

@@ -33,10 +33,10 @@ class SiteRestarts(FaultTest):
         pool.expect_service()
         pool.judge()
 
-    @open_bug("W1")
     def test_next_ue_gets_none_of_the_last_ones_downlink(self) -> None:
         pool = self.use(Pool(settings={"carrier.users": 1}))
         pool.site.turn(load=0, leave=0.05)
+        pool.upper.turn(sync_slots=1)
         pool.start()
         pool.until(
             "UEs come and go", lambda: pool.site.count("ue_ended") >= 15 and pool.site.count("air") > 100

@@ -72,11 +72,11 @@ class ThirdCopy(FaultTest):
 
     @open_bug("L27")
     def test_faded_ues_fill_a_small_third_copy(self) -> None:
-        pool = self.use(Pool(settings={"radio.kept_mb": 1}))
-        pool.site.turn(prbs=12, mcs=20, snr_db=30, fades=0)
+        pool = self.use(Pool(settings={"radio.kept_mb": 1, "carrier.users": 8}))
+        pool.site.turn(prbs=48, mcs=20, snr_db=30, fades=0, processes=1)
         pool.start()
         pool.serve()
-        pool.site.turn(faded=0b0111, load=1)
+        pool.site.turn(faded=-1, load=1)
         pool.allow(0.3, lambda: pool.site.metric("attempts_not_kept_total"))
         pool.power_off(pool.upper)
         pool.site.turn(faded=0)

@@ -38,13 +38,12 @@ class UnreadSpools(FaultTest):
         host.fail_disk(".spool", unreadable_tail=4096)
         start_and_mend(pool, host.fail_disk)
 
-    @open_bug("L17")
     def test_spool_is_on_a_disk_whose_syncs_fail(self) -> None:
         pool = self.serving(Pool(servers=2))
         cut_power(pool)
         pool.destroy(pool.servers[1])
         host = pool.servers[0].host
-        host.fail_disk("/spool", syncs=True)
+        host.fail_disk(".spool", syncs=True)
         start_and_mend(pool, host.fail_disk)
 
     @open_bug("L17")
