@@ -53,8 +53,6 @@ class DownlinkGate {
   SlotRing<protocol::Aired> aired_{protocol::Aired::kSlots};
   /// Slots that ended during a call of the radio. Nothing is said of them, so they are told as uncertain.
   SlotRing<std::optional<Slot>> doubted_{protocol::Aired::kSlots};
-  /// Slots that ended during a call of the radio. Nothing is said of them, so they are told as uncertain.
-  SlotRing<std::optional<Slot>> doubted_{protocol::Aired::kSlots};
   Slot first_slot_ = slot_at(kNever);  ///< of this life
   protocol::Outbox answers_;
   std::vector<DownlinkSection> sections_;
