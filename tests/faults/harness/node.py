@@ -47,6 +47,7 @@ class Node:
         self.folder, self.state, self.keys = host.folder, host.memory, ROOT / "keys"
         self.options: list[Word] = []
         self.wrapper: list[Word] = []
+        self.other_command: list[Word] = []
         # Set this where a refusal, or stopping by itself, keeps the promise.
         self.may_exit = False
         self.cursors = host.disk / f"{name}.cursors"
@@ -71,6 +72,8 @@ class Node:
         return self.folder / "spool"
 
     def command(self) -> list[Word]:
+        if self.other_command:
+            return self.other_command
         if self.is_program:
             return [PROGRAM, self.kind, self.folder, self.index, "--keys", self.keys, "--state", self.state]
         knobs = self.knobs | {
