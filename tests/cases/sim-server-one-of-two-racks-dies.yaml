@@ -1,5 +1,4 @@
 # One of two racks dies. Nothing can be acknowledged, but the idle survivors must encode the downlink.
-# open bug: H1
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: downlink.blank_share <= 0.05
 duration_s: 0.3

@@ -1,6 +1,7 @@
 // The DPDK transport on a mock of each driver.
 
 #include <gmock/gmock.h>
+#include <net/if.h>
 
 #include <filesystem>
 #include <fstream>
@@ -10,6 +11,7 @@
 #include "dpdk/mock_card.h"
 #include "live/dpdk/dpdk.h"
 #include "support/loopback.h"
+#include "support/open_bug.h"
 
 namespace ranpool::live {
 namespace {
@@ -163,6 +165,25 @@ std::string refusal_by(const Driver& driver, std::size_t mtu = 1500) {
     return error.what();
   }
   return {};
+}
+
+TEST(Card, WithTooFewQueuesNamesTheKeyThatSetsThem) {
+  const test::OpenBug bug("O9");
+  EXPECT_THAT(refusal_by(changed(iavf(), [](Driver& d) { d.max_queues = kQueues - 1; })),
+              HasSubstr("pool.shards"));
+}
+
+TEST(Card, ThatSharesAKernelInterfaceIsHeldToItsMtu) {
+  constexpr int kMtu = 9700;
+  Driver driver = mlx5();
+  // It is only read. Nothing is sent on it.
+  for (const auto& entry : std::filesystem::directory_iterator("/sys/class/net")) {
+    const auto under = Interface::numbered(if_nametoindex(entry.path().filename().c_str()));
+    if (under && under->mtu() < kMtu) driver.if_index = if_nametoindex(under->name().c_str());
+  }
+  if (driver.if_index == 0) GTEST_SKIP() << "this host has no interface with a small MTU";
+  const test::OpenBug bug("O9");
+  EXPECT_THAT(refusal_by(driver, kMtu), HasSubstr("fronthaul.mtu"));
 }
 
 TEST(Card, ThatCannotCarryThePoolIsRefusedWithTheCause) {

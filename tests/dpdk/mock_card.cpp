@@ -94,7 +94,8 @@ const char* rte_bus_name(const rte_bus*) { return "pci"; }
 
 int rte_eth_dev_info_get(std::uint16_t, rte_eth_dev_info* info) {
   info->driver_name = card->driver.name.c_str();
-  info->max_rx_queues = info->max_tx_queues = 16;
+  info->max_rx_queues = info->max_tx_queues = card->driver.max_queues;
+  info->if_index = card->driver.if_index;
   info->max_mtu = card->driver.max_mtu;
   info->max_rx_pktlen = card->driver.max_mtu + 26;
   info->max_mac_addrs = card->driver.max_addresses;

@@ -32,6 +32,9 @@ struct Driver {
   bool takes_vlan_rules = true;
   std::size_t max_rules = 1000;
   bool follows_rules = true;
+  std::uint16_t max_queues = 16;
+  /// Of the kernel's interface, if the driver shares the card with it.
+  unsigned if_index = 0;
 };
 
 using Frame = std::vector<std::uint8_t>;

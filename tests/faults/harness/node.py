@@ -11,7 +11,7 @@ from typing import Any
 
 from .host import Host
 from .records import Record, RecordFile
-from .system import ENDS, PROGRAM, ROOT, Word, now, ranpool, spawn
+from .system import ENDS, PROGRAM, ROOT, TIME_SCALE, Word, now, ranpool, spawn
 
 SITE_KNOBS: dict[str, Word] = {
     "load": 0.3,  # the chance that a UE starts a block in a slot
@@ -43,6 +43,7 @@ class Node:
         self.kind, _, self.index = name.partition("-")
         self.is_program = is_rig or self.kind == "server"
         self.knobs = {} if self.is_program else dict(SITE_KNOBS if self.kind == "site" else APPLICATION_KNOBS)
+        self.decoder_knobs: dict[str, Word] = {}
         # A test may change these before a start.
         self.folder, self.state, self.keys = host.folder, host.memory, ROOT / "keys"
         self.options: list[Word] = []
@@ -71,10 +72,18 @@ class Node:
     def spool(self) -> Path:
         return self.folder / "spool"
 
+    def use_own_decoder(self, slow_us: float = 0) -> None:
+        """For a server. A code block takes this much more air time, and fails once `decoder_fault` exists."""
+        self.decoder_knobs = {"wall_us": slow_us * TIME_SCALE, "fault": self.decoder_fault}
+
+    @property
+    def decoder_fault(self) -> Path:
+        return ROOT / f"{self.label}.decoder-fault"
+
     def command(self) -> list[Word]:
         if self.other_command:
             return self.other_command
-        if self.is_program:
+        if self.is_program and not self.decoder_knobs:
             return [PROGRAM, self.kind, self.folder, self.index, "--keys", self.keys, "--state", self.state]
         knobs = self.knobs | {
             "folder": self.folder,
@@ -82,9 +91,9 @@ class Node:
             "keys": self.keys,
             "state": self.state,
         }
-        knobs |= {"record": self.record.path, "cursors": self.cursors}
+        knobs |= self.decoder_knobs | {"record": self.record.path, "cursors": self.cursors}
         knobs |= {"ues": self.host.memory / f"{self.name}.ues"}
-        program = ENDS / ("faults_site" if self.kind == "site" else "faults_application")
+        program = ENDS / ("faults_application" if self.kind == "upper" else f"faults_{self.kind}")
         return [program, *(f"{knob}={value}" for knob, value in knobs.items())]
 
     def start(self) -> None:

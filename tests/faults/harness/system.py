@@ -36,7 +36,7 @@ def now() -> float:
 def run(*command: Word, check: bool = True, input: str = "", umask: int = -1) -> Ran:
     words = [str(word) for word in command]
     done = subprocess.run(
-        words, input=input, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, umask=umask
+        words, input=input, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, errors="replace", umask=umask
     )
     if check and done.returncode != 0:
         raise HarnessError(f"{' '.join(words)}: exit {done.returncode}: {done.stdout}")

@@ -1,0 +1,88 @@
+"""`gather` and `check` judge a pool that was started by hand by what happened to it (P103, P110, P116)."""
+
+import time
+
+from harness import TIME_SCALE, FaultTest, HarnessError, Pool, open_bug, ranpool
+from harness.system import Word
+from harness.tools import BROKEN, REFUSED, Json, read_json
+
+
+def air_time(pool: Pool) -> float:
+    return (time.time() - pool.epoch_s) / TIME_SCALE
+
+
+def serve(pool: Pool) -> None:
+    pool.until("the site answers", pool.site.metrics)
+    acked = pool.site.metric("acked_total")
+    pool.until("50 ACKs", lambda: pool.site.metric("acked_total") >= acked + 50)
+
+
+def verdict(pool: Pool, *options: Word) -> tuple[int, Json]:
+    for nodes in pool.sites, pool.running():
+        pool.stop(*nodes)
+    ranpool("gather", pool.folder, "--out", "run", *options)
+    ran = ranpool("check", "run", check=False)
+    print(ran.output)
+    return ran.status, read_json("run/report.json") if ran.status != REFUSED else {}
+
+
+class GatheredVerdicts(FaultTest):
+    def start(self, events: str = "[]") -> Pool:
+        load: dict[str, Word] = {"traffic.uplink_load": 0.1, "traffic.small_share": 1, "events": events}
+        pool = self.use(Pool(one_host=True, rig=("site", "upper"), settings=load))
+        pool.start()
+        serve(pool)
+        return pool
+
+    @open_bug("V4")
+    def test_partition_that_nobody_played_excuses_nothing(self) -> None:
+        try:
+            pool = self.start("[{at_s: 0, do: partition, nodes: [server-0]}]")
+        except HarnessError as refusal:
+            if "exit 2" not in str(refusal):
+                raise
+            self.assertIn("switch", str(refusal).partition("exit 2")[2])
+            return
+        pool.pause(*pool.servers)
+        pool.until("100 attempts are missed", lambda: pool.site.metric("missed_total") > 100)
+        pool.resume(*pool.servers)
+        serve(pool)
+        status, report = verdict(pool)
+        self.assertEqual((status, report["lateness_excused"]), (BROKEN, False))
+
+    @open_bug("V7")
+    def test_short_life_raises_no_alarm(self) -> None:
+        pool = self.start()
+        # With the third down too, the short life holds every block.
+        pool.kill(pool.servers[1], pool.servers[2])
+        # Longer than a copy on a dead server is counted.
+        pool.allow(0.06)
+        pool.start(pool.servers[1])
+        serve(pool)
+        pool.kill(pool.servers[1])
+        pool.start()
+        serve(pool)
+        _, report = verdict(pool)
+        self.assertTrue(report["promises"]["two_copies"])
+
+    @open_bug("V7")
+    def test_pause_that_gather_is_told_of_is_blamed(self) -> None:
+        pool = self.start()
+        events: list[Word] = []
+        for _ in range(4):
+            start = air_time(pool)
+            pool.pause(pool.site)
+            pool.allow(0.01)
+            pool.resume(pool.site)
+            length = air_time(pool) - start
+            events += ["--event", f"{{at_s: {start}, do: pause, node: site-0, for_s: {length}}}"]
+            serve(pool)
+        verdict(pool, *events)
+        # A busy host makes other slots late, so the exit status cannot tell.
+        self.assertEqual(len(read_json("run/run.json")["faults"]), 4, "only these excuse a slot")
+
+    @open_bug("V7")
+    def test_pool_that_stops_before_an_event_can_be_checked(self) -> None:
+        pool = self.start("[{at_s: 60, do: surge, uplink_load: 0.05, for_s: 0.01}]")
+        status, _ = verdict(pool)
+        self.assertIn(status, (0, BROKEN))

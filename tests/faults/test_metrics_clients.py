@@ -1,0 +1,49 @@
+"""Clients that say nothing, or say it slowly, do not block /metrics (P92)."""
+
+import contextlib
+import socket
+import threading
+import time
+
+from harness import FaultTest, Pool, open_bug
+
+# What the pool's own prometheus.yml allows.
+SCRAPE_TIMEOUT_S = 1
+
+
+class MetricsClients(FaultTest):
+    def assert_scraped_beside(self, count: int, opening: bytes) -> None:
+        """Each client sends its opening, and then a byte every so often if it had one."""
+        pool = self.use(Pool())
+        server = pool.servers[0]
+        pool.start(server)
+        pool.until("it answers", server.metrics)
+        clients: list[socket.socket] = []
+        done = threading.Event()
+        self.addCleanup(done.set)
+
+        def dribble() -> None:
+            while opening and not done.wait(0.1):
+                for client in list(clients):
+                    with contextlib.suppress(OSError):
+                        client.send(b"a")
+
+        def is_scraped_in_time() -> bool:
+            for _ in range(count):
+                client = self.enterContext(socket.create_connection((server.host.address, server.port), 2))
+                client.send(opening)
+                clients.append(client)
+            asked = time.monotonic()
+            server.metrics()
+            return time.monotonic() - asked < SCRAPE_TIMEOUT_S
+
+        threading.Thread(target=dribble, daemon=True).start()
+        pool.expect("a scrape is answered in time", is_scraped_in_time)
+
+    @open_bug("O4")
+    def test_metrics_beside_idle_clients(self) -> None:
+        self.assert_scraped_beside(48, b"")
+
+    @open_bug("O4")
+    def test_metrics_beside_slow_clients(self) -> None:
+        self.assert_scraped_beside(16, b"GET /metrics HTTP/1.1\r\nHost: x\r\nContent-Length: 1000000\r\n\r\n")

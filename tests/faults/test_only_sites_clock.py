@@ -1,0 +1,32 @@
+"""The only site's clock does not hold up the servers' repair (P15, P91)."""
+
+from harness import FaultTest, open_bug
+from harness.tools import history, simulate, write
+
+SCENARIO = """duration_s: 0.2
+sites: 1
+pool: {servers: 3, cores_per_server: 2}
+simulation: {phy: modelled}
+events:
+  - {at_s: 0.01, do: pause, node: upper-0}
+  - {at_s: 0.05, do: clock, node: site-0, offset_us: -19000}
+"""
+CLOCK_IS_RIGHT = "events.1.offset_us=1"
+
+
+def repair_us(victim: str, at_us: int, *overrides: str) -> int:
+    """From its kill until the last of the blocks that it had before the step is held anew."""
+    simulate("net.yaml", f"events.2={{at_s: {at_us / 1e6}, do: kill, node: {victim}}}", *overrides)
+    holds = history("out", "hold")
+    lost = {(hold["user"], hold["seq"]) for hold in holds if hold["node"] == victim and hold["t_us"] < 45_000}
+    return int(max(hold["t_us"] for hold in holds if (hold["user"], hold["seq"]) in lost) - at_us)
+
+
+class OnlySitesClock(FaultTest):
+    @open_bug("H3")
+    def test_repair_while_the_only_sites_clock_steps_back(self) -> None:
+        simulate(write("net.yaml", SCENARIO))
+        victim = history("out", "hold")[0]["node"]
+        usual = repair_us(victim, 50_000, CLOCK_IS_RIGHT)
+        waits = [repair_us(victim, at_us) for at_us in range(50_000, 110_000, 10_000)]
+        self.assertLess(max(waits), usual + 5000, waits)

@@ -1,0 +1,34 @@
+"""A server's own decoder may be dead or slow, and costs only retransmissions (P49, P60)."""
+
+from harness import FaultTest, Pool, now, open_bug
+
+
+class OwnDecoder(FaultTest):
+    @open_bug("H14")
+    def test_owners_decoder_dies(self) -> None:
+        pool = self.use(Pool())
+        pool.site.turn(fades=0)
+        for server in pool.servers:
+            server.use_own_decoder()
+        pool.start()
+        pool.serve(200)
+        max(pool.servers, key=lambda server: server.metric("code_blocks_decoded_total")).decoder_fault.touch()
+        since = now()
+        pool.until("blocks fail", lambda: pool.site.count("fail", since=since) > 0)
+
+        def mostly_passes() -> bool:
+            outcomes = [record.kind for record in pool.site.records("pass", "fail", since=since)]
+            return len(outcomes) > 400 and outcomes[-400:].count("pass") > 200
+
+        pool.expect("most transmissions pass again", mostly_passes)
+        pool.judge()
+
+    @open_bug("H9")
+    def test_wide_blocks_on_a_slow_decoder(self) -> None:
+        pool = self.use(Pool(servers=2, settings={"carrier.prbs": 273, "carrier.users": 1}))
+        pool.site.turn(prbs=273, mcs=27, snr_db=40, processes=1, load=0.05, fades=0)
+        pool.upper.turn(downlink=0)
+        for server in pool.servers:
+            server.use_own_decoder(slow_us=125)
+        pool.start()
+        pool.expect("a block passes, or the MAC is told why not", lambda: pool.site.count("pass", "error"))

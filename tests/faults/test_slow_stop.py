@@ -1,0 +1,44 @@
+"""No node takes over 0.25 s of air time to stop (P80)."""
+
+import select
+import signal
+import socket
+import time
+from pathlib import Path
+
+from harness import FaultTest, Pool, open_bug, run
+from harness.network import OPERATOR
+from harness.tools import write
+
+
+class SlowStop(FaultTest):
+    @open_bug("H23")
+    def test_idle_server_stops_at_once(self) -> None:
+        pool = self.use(Pool(settings={"time_scale": 1}))
+        server, waits = pool.servers[0], []
+        for _ in range(4):
+            pool.start(server)
+            pool.until("it answers", server.metrics)
+            asked = time.monotonic()
+            pool.stop(server)
+            waits.append(time.monotonic() - asked)
+        # A busy host can only add to a wait.
+        self.assertLess(min(waits), 0.25, waits)
+
+    @open_bug("H23")
+    def test_server_stops_while_the_name_server_is_silent(self) -> None:
+        pool = self.use(Pool())
+        server = pool.servers[0]
+        name_server = self.enterContext(socket.socket(socket.AF_INET, socket.SOCK_DGRAM))
+        name_server.bind((OPERATOR, 53))
+        # In the test's own mount namespace. A look-up outlasts the test's patience.
+        resolver = write("resolv.conf", f"nameserver {OPERATOR}\noptions timeout:30 attempts:5\n")
+        run("mount", "--bind", resolver, "/etc/resolv.conf")
+        if Path("/etc/nsswitch.conf").exists():
+            run("mount", "--bind", write("nsswitch.conf", "hosts: dns\n"), "/etc/nsswitch.conf")
+        (server.folder / "etcd.yaml").write_text("endpoints: [http://etcd.pool.test:2379]\n")
+        pool.start(server)
+        pool.until("it asks for the name", lambda: select.select([name_server], [], [], 0)[0])
+        server.may_exit = True
+        server.send(signal.SIGTERM)
+        pool.expect("it stops", lambda: server.status is not None)

@@ -1,0 +1,48 @@
+"""The units' command lines run on a host that is set up as the manual says (P95)."""
+
+import re
+from pathlib import Path
+
+from harness import FaultTest, open_bug, ranpool, run
+from harness.system import REPOSITORY, Ran
+from harness.tools import write
+
+SMALL = "duration_s: forever\nsites: 1\ncarriers_per_site: 1\npool: {servers: 2, cores_per_server: 1}\n"
+
+
+def unit(name: str) -> str:
+    return (REPOSITORY / "deploy/systemd" / name).read_text()
+
+
+def setting(text: str, key: str) -> str:
+    return str(re.findall(rf"^{key}=(.*)$", text, re.MULTILINE)[0])
+
+
+def dry_run(text: str, variables: dict[str, str]) -> Ran:
+    line = re.sub(r"\$(\w+)", lambda word: variables.get(word[1], ""), setting(text, "ExecStart"))
+    places = {"%i": "0", "/var/lib/ranpool": "pool", "/etc/ranpool/keys": "keys", "/run/ranpool": "state"}
+    for there, here in places.items():
+        line = line.replace(there, here)
+    return ranpool(*line.split()[1:], "--dry-run", check=False)
+
+
+class Units(FaultTest):
+    def setUp(self) -> None:
+        super().setUp()
+        run("ip", "link", "set", "lo", "up")
+        ranpool("configure", write("net.yaml", SMALL), "--out", "pool")
+        Path("state").mkdir()
+
+    @open_bug("O2")
+    def test_switchs_unit_needs_no_key(self) -> None:
+        ran = dry_run(unit("ranpool-switch.service"), {})
+        self.assertEqual(ran.status, 0, ran.output)
+
+    @open_bug("O2")
+    def test_servers_spool_option_leaves_an_upper_node_alone(self) -> None:
+        ranpool("keygen", "--out", "keys", "--sites", 1)
+        server, upper = unit("ranpool-server@.service"), unit("ranpool-upper@.service")
+        variable = re.findall(r"(\w+) can name a --spool", server)[0]
+        is_shared = setting(server, "EnvironmentFile") == setting(upper, "EnvironmentFile")
+        ran = dry_run(upper, {variable: "--spool disk"} if is_shared else {})
+        self.assertEqual(ran.status, 0, ran.output)
