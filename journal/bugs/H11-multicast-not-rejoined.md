@@ -1,0 +1,13 @@
+# H11: a server whose interface is made anew never gets multicast again
+
+**Status:** open
+
+**Found by** two models, which tested the wire and reviewed the code of 0.3.0.
+
+**How it showed.** After each server's interface was removed and made again, the site had no ACK. With one server that got no multicast, a site changed its pair 60 times in 300 slots, and with two it could miss 55% of its attempts.
+
+**Cause.** `live/socket.cpp` joins its groups once, and a membership dies with its interface. `ru/pair_chooser.cpp` probes by unicast, and one answer makes a server fit again, though plans go by multicast.
+
+**Fix.** None yet. Suggested: join again when the interface's index changes, and back off a server that answers probes and does not echo plans.
+
+**Test.** `faults.servers_interfaces_are_made_anew` and `sites_stay_away_from_servers_without_multicast`.

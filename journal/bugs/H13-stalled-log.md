@@ -1,0 +1,13 @@
+# H13: a stalled log reader stops a node from following the map
+
+**Status:** open
+
+**Found by** a model that tested the operator's commands of 0.3.0.
+
+**How it showed.** With a full pipe on standard error, a server never reported its drain, missed the `add` that followed, and ignored SIGTERM.
+
+**Cause.** The log's sink blocks (`ops/monitor.cpp`), the map's follower logs on its own thread, and a stop logs and joins that thread.
+
+**Fix.** None yet. Suggested: a bounded queue in front of the sink, which drops and counts, and which a stop does not wait for.
+
+**Test.** `faults.node_with_a_stalled_log_follows_the_map` and `node_with_a_stalled_log_stops`.

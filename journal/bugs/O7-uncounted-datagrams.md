@@ -1,0 +1,13 @@
+# O7: replays from an earlier life, and damaged pieces, are not counted
+
+**Status:** open
+
+**Found by** a model that tested the wire of 0.3.0.
+
+**How it showed.** None of 200 of each was counted. They were dropped, as they should be.
+
+**Cause.** `protocol/incarnations.cpp` and `live/pieces.cpp` drop them with no count.
+
+**Fix.** None yet. Suggested: count at those places.
+
+**Test.** `faults.replays_from_an_earlier_life_are_counted` and `damaged_pieces_are_counted`.

@@ -1,0 +1,13 @@
+# V10: a trace depends on the order of its rows
+
+**Status:** open
+
+**Found by** a model that tested the tools' verdicts and input in 0.3.0.
+
+**How it showed.** With more RNTIs than places over time, a trace sorted by RNTI had six times the delay, and one that was newest first or shuffled was refused.
+
+**Cause.** `rig/scenario/trace_csv.cpp` deals places in the file's order, before the sort.
+
+**Fix.** None yet. Suggested: keep the RNTI through the sort, and deal places in the merge.
+
+**Test.** `faults.trace_with_more_rntis_than_places`.

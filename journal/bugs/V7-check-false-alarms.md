@@ -1,0 +1,13 @@
+# V7: `check` raises false alarms
+
+**Status:** open
+
+**Found by** models that stressed the servers, tested the verdicts and audited 0.3.0.
+
+**How it showed.** A server that crashed again within a second broke promise 2. So did clocks that drifted, a power loss on a slow disk, and an old disk that returned. A pause that `gather` was told of excused nothing. It exited with 2 if a spare never ran, or an event never came.
+
+**Cause.** `rig/gather/gather.cpp` dates a life with no facts file at its last act, puts `--event` in the scenario and not among the faults, skips the switch's lives, and keeps events after the stop. The checker counts a hold that came after a gap. Records were ordered by clock.
+
+**Fix.** Partly mended: records are [ordered by cause](../order-by-cause.md), which covers drift and the slow disk, and a spare needs no history. The short life, the old disk, told pauses and the late event are open.
+
+**Test.** The mended parts: `tests/rig/gather`. The open ones: `faults.short_life_raises_no_alarm`, `pause_that_gather_is_told_of_is_blamed` and `pool_that_stops_before_an_event_can_be_checked`, and `check.Verdict.AnOldDiskThatReturnsAfterAGapDoesNotMakeItWrong`. A stopped switch has no test, since the harness starts none.
