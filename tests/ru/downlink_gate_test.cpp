@@ -1,5 +1,4 @@
 #include "protocol/aired_messages.h"
-#include "protocol/aired_messages.h"
 #include "ru/played_pool.h"
 
 namespace ranpool::ru {
@@ -159,15 +158,6 @@ TEST_F(Gate, ASlotThatPassedDuringAStallIsNotAired) {
   stage.run_for(1);
   stage.stall(kSite, slot_end(kSlot));
   EXPECT_EQ(aired(), Aired());
-}
-
-TEST_F(Gate, AStallBetweenTwoCarriersAirsNoMoreAndIsNotVouchedFor) {
-  send(packets({.eaxc = 0}));
-  send(packets());
-  cell.on_transmit = [&] { stage.host(kSite).held_up = millis(4); };
-  EXPECT_EQ(aired().size(), 1);
-  stage.say({kUpper}, kSite, protocol::AskAired{kSlot});
-  EXPECT_EQ(stage.sent<protocol::Aired>().at(0).slot, kSlot + 1);
 }
 
 TEST_F(Gate, AStallBetweenTwoCarriersAirsNoMoreAndIsNotVouchedFor) {

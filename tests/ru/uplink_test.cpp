@@ -143,15 +143,6 @@ TEST_F(Latch, ARealMacIsNotToldOfAnAckAfterItsDeadline) {
   EXPECT_EQ(only_outcome().end, End::kMissed);
 }
 
-TEST_F(Latch, ARealMacIsNotToldOfAnAckAfterItsDeadline) {
-  cell.has_hindsight = false;
-  grant();
-  stage.run_until(deadline - micros(100));
-  stage.stall(kSite, deadline + millis(1));
-  verdict_at(deadline - 1, true);
-  EXPECT_EQ(only_outcome().end, End::kMissed);
-}
-
 TEST_F(Latch, AStalledUnitDoesNotCountAnAckThatArrivedLate) {
   grant();
   stage.run_until(deadline - micros(500));

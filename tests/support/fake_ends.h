@@ -104,11 +104,9 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
       symbols.insert(symbols.end(), section.symbols.begin(), section.symbols.end());
     aired.push_back({carrier, slot, std::move(symbols)});
     if (on_transmit) on_transmit();
-    if (on_transmit) on_transmit();
   }
 
   std::function<void(Slot)> before_plan;
-  std::function<void()> on_transmit;
   std::function<void()> on_transmit;
   /// May change what a device is about to send.
   std::function<void(const ru::PlannedBlock&, Block& bytes, double& snr_db)> on_air;

@@ -72,7 +72,6 @@ class Host final : public node::Host, private history::Recorder {
   void submit(node::Job& job) override { jobs.push_back(&job); }
   Nanos overhead_time() const override { return 0; }
   Nanos time_in_turn() const override { return held_up; }
-  Nanos time_in_turn() const override { return held_up; }
   bool prefault() const override { return false; }
   history::Recorder& history() override { return *this; }
   node::Duty& duty(NodeId /*node*/) override { return duty_; }
@@ -80,7 +79,6 @@ class Host final : public node::Host, private history::Recorder {
   node::Counters& counters() override { return counters_; }
   node::Disk* disk() override { return its_disk; }
 
-  Nanos held_up = 0;  ///< in the present turn
   Nanos held_up = 0;  ///< in the present turn
   node::Disk* its_disk = nullptr;
   std::vector<Packet> sent;
