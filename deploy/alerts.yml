@@ -87,7 +87,7 @@ groups:
           summary: "A power cut would lose more of {{ $labels.node }}'s blocks than the spool's bound allows"
           description: "The spool is full (`spool_bytes` near `spool.mb`), or its disk is slow or failing, so old blocks are in memory only. Bring back the upper node."
       - alert: RanpoolSpoolTrouble
-        expr: rate(ranpool_spool_errors_total[5m]) > 0 or ranpool_spool_foreign_files > 0
+        expr: rate(ranpool_spool_errors_total[5m]) > 0 or ranpool_spool_foreign_files > 0 or ranpool_spool_unread > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} cannot write its spool, or cannot use files that are in it"

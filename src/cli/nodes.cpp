@@ -69,7 +69,7 @@ void add_configure_command(CLI::App& app) {
       throw InputError("--start-in is 0 to 86400 seconds");
     }
     const rig::Scenario scenario = rig::load_scenario(options->run.scenario, options->run.overrides);
-    options->run.prepare_out();
+    options->run.prepare_out(true);
     const live::WallNanos now = live::wall_now();
     const live::WallNanos epoch =
         options->start_at ? *options->start_at * live::kWallSecond
@@ -134,13 +134,12 @@ void add_node_command(CLI::App& app, ExitStatus& status, NodeKind kind, const st
       ->add_option("--state", options->node.state,
                    "A folder in memory, such as /run/ranpool, for what outlives a crash; by default DIR")
       ->check(check_parent);
-  if (kind == NodeKind::kServer) {
-    command
-        ->add_option(
-            "--spool", options->node.spool,
-            "A folder on a disk, for blocks that the upper layers leave unconfirmed; by default DIR/spool")
-        ->check(check_parent);
-  }
+  // Any node takes it, since a host's units share their options, and histories leave the spools their room.
+  command
+      ->add_option("--spool", options->node.spool,
+                   "A folder on a disk, for servers' unconfirmed blocks and upper nodes' cursors; by default "
+                   "DIR/spool")
+      ->check(check_parent);
   if (numbered) {
     command->add_option_function<std::string>(
         "--dpdk", [options](const std::string& text) { options->node.dpdk = CLI::detail::split_up(text); },

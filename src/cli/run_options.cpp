@@ -6,15 +6,53 @@
 
 #include "base/error.h"
 #include "cli/scenario_argument.h"
+#include "daemon/folder.h"
+#include "daemon/spool_places.h"
+#include "ops/key_files.h"
 
 namespace ranpool::cli {
 namespace {
 
-constexpr std::array kRunFiles = {"report.json",   "report.html",   "run.json",       "history",
-                                  "scenario.yaml", "scenario.rows", "network.yaml",   "node-keys",
-                                  "node-state",    "facts",         "ranpool.log",    "prometheus.yml",
-                                  "alerts.yml",    "pool-map.json", "fronthaul.pcap", "scenario.upload",
-                                  "outside",       "pool.yaml",     "joined.json"};
+namespace fs = std::filesystem;
+
+// The next run writes over these, and may be reading them.
+constexpr std::array kInputs = {"scenario.yaml", "scenario.rows", "scenario.upload"};
+constexpr std::array kResults = {"report.json",    "report.html",    "run.json",   "network.yaml",
+                                 "ranpool.log",    "prometheus.yml", "alerts.yml", "pool-map.json",
+                                 "fronthaul.pcap", "pool.yaml"};
+constexpr std::array kFoldersByNode = {"history", "facts", "outside", "node-keys"};
+// What shows that a configured folder has been put to use.
+constexpr std::array kTraces = {"history",     "facts",     "spool",         "pool-map.json",
+                                "joined.json", "etcd.yaml", "node-state.age"};
+
+bool is_there(const fs::path& path) { return fs::exists(fs::symlink_status(path)); }
+
+std::optional<fs::path> find_sign_of_deployment(const fs::path& out, bool is_configuring) {
+  for (const fs::path& file : fs::directory_iterator(out)) {
+    if (file.filename() == daemon::kStateFile || file.extension() == daemon::kSpoolPlacesExtension)
+      return file;
+  }
+  // Only `ranpool run` leaves the epoch open.
+  const fs::path book = out / daemon::kAddressBookFile;
+  if (is_there(book) && live::read_epoch(book) != 0) {
+    if (!is_configuring || !is_there(out / "run.json")) return book;
+    for (const char* name : kTraces) {
+      if (is_there(out / name)) return out / name;
+    }
+  }
+  if (is_there(out / daemon::kKeyFolder) && !is_there(book)) return out / daemon::kKeyFolder;
+  return daemon::find_spool_of_a_pool(out);
+}
+
+void remove_files_of_nodes(const fs::path& folder) {
+  if (!fs::is_directory(folder)) return;
+  for (const fs::path& file : fs::directory_iterator(folder)) {
+    const std::string name = file.filename();
+    if (NodeId::parse(name.substr(0, name.find('.'))) || name == ops::kMasterKeyFile) fs::remove(file);
+  }
+  std::error_code unless_empty;
+  fs::remove(folder, unless_empty);
+}
 
 }  // namespace
 
@@ -35,18 +73,31 @@ void RunOptions::add_out_to(CLI::App& command) {
   command.add_flag("--force", force, "Replace an earlier run in DIR");
 }
 
-void RunOptions::prepare_out() const {
+void RunOptions::prepare_out(bool is_configuring) const {
   std::error_code error;
-  std::filesystem::create_directories(out, error);
+  fs::create_directories(out, error);
   if (error) throw InputError(fmt::format("--out {}: {}", out.string(), error.message()));
-  for (const char* name : kRunFiles) {
-    if (!std::filesystem::exists(out / name)) continue;
-    if (!force) {
+  if (const auto sign = find_sign_of_deployment(out, is_configuring)) {
+    throw InputError(fmt::format(
+        "{} is of a pool that may still be needed, which not even --force replaces: choose another --out, or "
+        "if that pool is gone for good, remove it yourself",
+        sign->string()));
+  }
+  if (fs::equivalent(scenario, out / kInputs[0], error) && !is_there(out / "run.json") &&
+      !is_there(out / "history"))
+    throw InputError(scenario.string() + " is your own, and a run would write over it: choose another --out");
+  const auto require_force = [&](const auto& names) {
+    for (const char* name : names) {
+      if (force || !is_there(out / name)) continue;
       throw InputError(fmt::format("{} is already there: choose another --out, or add --force to replace it",
                                    (out / name).string()));
     }
-    std::filesystem::remove_all(out / name);
-  }
+  };
+  require_force(kResults);
+  require_force(kFoldersByNode);
+  require_force(kInputs);
+  for (const char* name : kResults) fs::remove(out / name);
+  for (const char* name : kFoldersByNode) remove_files_of_nodes(out / name);
 }
 
 }  // namespace ranpool::cli

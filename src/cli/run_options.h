@@ -20,8 +20,9 @@ struct RunOptions {
   /// --out and --force only.
   void add_out_to(CLI::App& command);
   /// Makes `out`. Throws InputError if an earlier run is there, unless `force` lets that run's files, and
-  /// no others, be removed. Call it after loading the scenario, so that a typing error costs no results.
-  void prepare_out() const;
+  /// no others, be removed. A deployment is never replaced, but for one that `is_configuring` and in which no
+  /// node has run. Call it after loading the scenario, so that a typing error costs no results.
+  void prepare_out(bool is_configuring = false) const;
 };
 
 }  // namespace ranpool::cli

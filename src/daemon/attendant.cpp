@@ -70,7 +70,11 @@ Archivist::Limits Attendant::history_limits() const {
           [spools = SpoolRoom(process_.options, process_.deployment, process_.book)]() mutable {
             return kDiskMargin + spools.unused();
           },
-          [this](const std::string& trouble) { monitor_.log(spdlog::level::err, trouble); }};
+          [this](const std::string& trouble) { monitor_.log(spdlog::level::err, trouble); },
+          [this, age = StateAge(process_.options)] {
+            if (!process_.state.saved) return;
+            for (const NodeId node : process_.nodes) age.note(process_.memory, node);
+          }};
 }
 
 void Attendant::welcome(const membership::Roster& roster) {
@@ -111,6 +115,7 @@ void Attendant::tell_of_start() {
                   ops::version(), protocol::fingerprint_of(process.deployment.settings)));
   if (!process.state.note.empty())
     monitor_.log(process.state.saved ? spdlog::level::warn : spdlog::level::err, process.state.note);
+  if (!process.spool_note.empty()) monitor_.log(spdlog::level::err, process.spool_note);
   for (const NodeId node : process.nodes)
     process.memory.counters(node).set(node::Counter::state_unsaved, process.state.saved ? 0 : 1);
 }
@@ -118,6 +123,14 @@ void Attendant::tell_of_start() {
 void Attendant::look_after(bool stopped) {
   const Nanos now = process_.memory.air_time(process_.nodes.front(), timebase_);
   for (const ops::Notice& notice : network_->look(now >= 0)) monitor_.log(notice.level, notice.text);
+  if (process_.memory.counters(process_.nodes.front()).get(node::Counter::spool_unread) != 0 &&
+      !std::exchange(told_of_spool_, true)) {
+    monitor_.log(
+        spdlog::level::err,
+        fmt::format("could not read all of the spool, so no block is given up on this server's word. Mend "
+                    "the disk or the settings, or delete what is lost for good from {}, and restart it",
+                    spool_folder(process_.options).string()));
+  }
   if (now >= process_.deployment.duration && !std::exchange(told_of_end_, true)) {
     monitor_.log(spdlog::level::warn,
                  "new traffic has ended: it was to last " + describe_duration(process_.deployment));

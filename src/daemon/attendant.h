@@ -2,6 +2,7 @@
 
 #include "daemon/archivist.h"
 #include "daemon/map_following.h"
+#include "daemon/state_age.h"
 #include "daemon/state_file.h"
 #include "live/address_book.h"
 #include "ops/monitor.h"
@@ -32,6 +33,7 @@ class Attendant {
     const std::vector<live::Socket>& sockets;
     const NodeOptions& options;
     const StateFile& state;
+    const std::string& spool_note;
     ops::NetworkWatch::Subject network;
     live::Routes& routes;
     node::KnownMap& known_map;
@@ -71,6 +73,7 @@ class Attendant {
   Archivist archivist_;
   std::optional<ops::NetworkWatch> network_;
   bool told_of_disk_ = false;
+  bool told_of_spool_ = false;
   bool told_of_end_ = false;
   std::optional<ops::Chore> saving_;
 };

@@ -10,6 +10,7 @@
 #include "daemon/folder.h"
 #include "daemon/lingering.h"
 #include "daemon/preflight.h"
+#include "daemon/spool_places.h"
 #include "daemon/stop_signal.h"
 #include "live/server_runtime.h"
 #include "live/shared_runtime.h"
@@ -23,10 +24,16 @@ namespace fs = std::filesystem;
 constexpr live::WallNanos kGatePoll = live::kWallSecond / 100;
 constexpr Nanos kStartByHand = millis(-50);
 
+// Before the process opens anything that it keeps.
+const Role& with_descriptors_reserved(const Role& role) {
+  live::reserve_standard_descriptors();
+  return role;
+}
+
 }  // namespace
 
 NodeProcess::NodeProcess(const Role& role)
-    : role_(role),
+    : role_(with_descriptors_reserved(role)),
       options_(role.options),
       deployment_(role.deployment),
       stop_(options_.stop != nullptr ? *options_.stop : stop_signal()),
@@ -39,6 +46,8 @@ NodeProcess::NodeProcess(const Role& role)
       nodes_(hosted_nodes(book_, options_.node)),
       cpus_(options_.polls ? live::allowed_cpus() : std::vector<int>{}) {
   if (!options_.supervised) drop_if_old(state_, memory_, role, nodes_);
+  // Of the last life, until the spool has been read.
+  if (!options_.supervised) memory_.counters(options_.node).set(node::Counter::spool_unread, 0);
   if (options_.polls && cpus_.size() < threads()) {
     throw InputError(
         fmt::format("--poll needs {} CPUs, and this process may use {}", threads(), cpus_.size()));
@@ -46,6 +55,7 @@ NodeProcess::NodeProcess(const Role& role)
   if (auto disk = role.disk(book_)) {
     // On the spare CPU if there is one, and otherwise away from core 0, which starts with the turns.
     if (options_.polls) disk->cpus = {cpus_.back()};
+    if (!options_.supervised) spool_note_ = claim_spool_place(options_, deployment_, *disk);
     disk_ = std::make_unique<live::FileDisk>(std::move(*disk));
   }
   // So that top and perf tell the nodes apart.
@@ -128,7 +138,7 @@ void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
   // Its threads keep off the polling cores, if the process has others.
   if (options_.polls && cpus_.size() > threads()) live::run_on({cpus_.back()});
   Attendant attendant({role_, deployment_, book_, memory_, senders_, nodes_, attachment_->sockets(), options_,
-                       state_, attachment_->to_watch(), attachment_->routes(), known_map_});
+                       state_, spool_note_, attachment_->to_watch(), attachment_->routes(), known_map_});
   {
     const live::Timebase timebase = wait_for_start(runtime);
     const Lingering lingering(stop_, memory_, nodes_, timebase, [&] { attendant.note_stop_asked(); });

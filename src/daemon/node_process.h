@@ -57,6 +57,7 @@ class NodeProcess {
   live::Senders senders_;
   node::KnownMap known_map_{book_.spares};
   std::unique_ptr<live::FileDisk> disk_;
+  std::string spool_note_;
 };
 
 /// For a class that has `run` as Runtime has.

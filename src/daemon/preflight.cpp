@@ -4,6 +4,7 @@
 #include <ifaddrs.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/error.h"
 #include "daemon/attachment.h"
@@ -22,18 +23,38 @@ namespace {
 
 namespace fs = std::filesystem;
 
-void require_own(live::Address address) {
+/// Empty if the host cannot say.
+std::set<std::uint32_t> own_hosts() {
+  std::set<std::uint32_t> hosts;
   ifaddrs* first = nullptr;
-  if (address.is_loopback() || getifaddrs(&first) != 0) return;
+  if (getifaddrs(&first) != 0) return hosts;
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owned(first, freeifaddrs);
   for (const ifaddrs* one = first; one != nullptr; one = one->ifa_next) {
     const auto* own = reinterpret_cast<const sockaddr_in*>(one->ifa_addr);
-    if (own != nullptr && own->sin_family == AF_INET &&
-        own->sin_addr.s_addr == address.native().sin_addr.s_addr)
-      return;
+    if (own != nullptr && own->sin_family == AF_INET) hosts.insert(ntohl(own->sin_addr.s_addr));
   }
+  return hosts;
+}
+
+void require_own(live::Address address) {
+  const std::set<std::uint32_t> own = own_hosts();
+  if (address.is_loopback() || own.empty() || own.contains(address.host)) return;
   throw InputError(fmt::format("the keys are in order, but this host has no interface with the address of {}",
                                address.text()));
+}
+
+// The other nodes tell hosts apart by their addresses alone.
+void require_one_domain(const live::AddressBook& book, const protocol::Settings& settings, NodeId self) {
+  if (self.kind() != NodeKind::kServer || book.nodes.at(self).is_loopback()) return;
+  const std::set<std::uint32_t> own = own_hosts();
+  for (const auto& [node, address] : book.nodes) {
+    if (node.kind() != NodeKind::kServer || !settings.apart(self, node) || !own.contains(address.host))
+      continue;
+    throw InputError(
+        fmt::format("{} at {} is on this host too, and would count as another failure domain than {}: give "
+                    "the servers of one host one address",
+                    node.name(), address.text(), self.name()));
+  }
 }
 
 }  // namespace
@@ -65,6 +86,7 @@ live::AddressBook read_book(const NodeOptions& options, config::Deployment& depl
   // Before any have joined, since all nodes must agree on it.
   take_from_book(deployment.settings, book);
   add_joined(book, options.folder, deployment.settings, options.node);
+  require_one_domain(book, deployment.settings, options.node);
   return book;
 }
 
@@ -81,21 +103,22 @@ std::vector<live::Address> listening_addresses(const live::AddressBook& book, No
 
 node::Keyring keys_by_hand(const NodeOptions& options, const config::Deployment& deployment,
                            const live::AddressBook& book) {
-  const std::vector<live::Address> addresses = listening_addresses(book, options.node);
-  const auto exposed = std::ranges::find_if_not(addresses, &live::Address::is_loopback);
-  if (exposed != addresses.end() && options.keys.empty()) {
+  // The switch passes on sealed datagrams, and reads no key.
+  if (options.node.kind() == NodeKind::kSwitch) return {};
+  const live::Address address = book.nodes.at(options.node);
+  const bool is_dpdk = deployment.transport == config::Transport::kDpdk;
+  const bool is_exposed = is_dpdk || !address.is_loopback();
+  if (is_exposed && options.keys.empty()) {
     throw InputError(
         fmt::format("{} would listen on {}, which is not loopback: make keys with `ranpool keygen`, "
                     "and name their folder with --keys",
-                    options.node.name(), exposed->text()));
+                    options.node.name(), is_dpdk ? "a DPDK device" : address.text()));
   }
-  // The switch passes on sealed datagrams, and reads no key.
-  if (options.node.kind() == NodeKind::kSwitch) return {};
   const std::vector<NodeId> nodes = hosted_nodes(book, options.node);
   std::vector<fs::path> files;
   for (const NodeId node : nodes) {
     files.push_back(ops::key_file(options.keys.empty() ? options.folder / kKeyFolder : options.keys, node));
-    if (exposed != addresses.end()) ops::require_private(files.back());
+    if (is_exposed) ops::require_private(files.back());
   }
   return read_keys(files, nodes, deployment.settings.sites).bound_to(book.epoch);
 }

@@ -15,7 +15,7 @@ live::AddressBook read_book(const NodeOptions& options, config::Deployment& depl
 /// The nodes of the process, and where it listens.
 std::vector<NodeId> hosted_nodes(const live::AddressBook& book, NodeId node);
 std::vector<live::Address> listening_addresses(const live::AddressBook& book, NodeId node);
-/// Beyond loopback, only keys that are named with --keys and are private will do.
+/// Beyond loopback, and under DPDK, only keys that are named with --keys and are private will do.
 node::Keyring keys_by_hand(const NodeOptions& options, const config::Deployment& deployment,
                            const live::AddressBook& book);
 

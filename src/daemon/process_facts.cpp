@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "base/error.h"
-#include "history/file.h"
+#include "daemon/folder.h"
 
 namespace ranpool {
 
@@ -49,12 +49,7 @@ void write_process_facts(const fs::path& folder, const ProcessFacts& facts) {
   fs::create_directories(folder / kFactsFolder);
   const fs::path file =
       folder / kFactsFolder / fmt::format("{}.{}.json", facts.nodes.front().name(), facts.life);
-  const fs::path draft = fs::path(file).replace_extension("draft");
-  const std::string text = nlohmann::json(facts).dump() + "\n";
-  const history::File out(draft, history::File::Mode::kReplace);
-  out.write(0, {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
-  out.sync();
-  fs::rename(draft, file);
+  replace_file(file, nlohmann::json(facts).dump() + "\n");
 }
 
 ProcessFacts read_facts_file(const fs::path& file) {

@@ -9,8 +9,9 @@ std::unique_ptr<node::Node> Role::make_node(NodeId node, node::Host& host, Mutab
 }
 
 std::optional<live::FileDisk::Options> Role::disk(const live::AddressBook& book) const {
-  if (!has_spool(options, deployment)) return std::nullopt;
-  return live::FileDisk::Options{spool_folder(options), book.epoch};
+  if (options.node.kind() != NodeKind::kServer) return std::nullopt;
+  return live::FileDisk::Options{
+      .folder = spool_folder(options), .epoch = book.epoch, .is_written = has_spool(options, deployment)};
 }
 
 }  // namespace ranpool::daemon

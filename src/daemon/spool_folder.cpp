@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "daemon/preflight.h"
+#include "daemon/spool_places.h"
 #include "history/file.h"
 #include "spool/format.h"
 
@@ -19,10 +20,10 @@ namespace fs = std::filesystem;
 constexpr const char* kSpoolFolder = "spool";
 constexpr double kMegabyte = 1 << 20;
 
-bool is_foreign(const fs::path& file, const spool::Format& format) {
+spool::Reading read_header(const fs::path& file, const spool::Format& format) {
   std::array<std::uint8_t, spool::Format::kHeaderBytes> header{};
   const std::size_t size = history::File(file, history::File::Mode::kRead).read(0, header);
-  return format.read(Bytes(header).first(size), {}) >= spool::Reading::kForeign;
+  return format.read(Bytes(header).first(size), {});
 }
 
 bool on_one_disk(const fs::path& one, const fs::path& other) {
@@ -43,8 +44,11 @@ bool has_spool(const NodeOptions& options, const config::Deployment& deployment)
 
 std::string describe_spool(const NodeOptions& options, const config::Deployment& deployment,
                            std::int64_t epoch) {
-  if (!has_spool(options, deployment)) return "none";
+  if (options.node.kind() != NodeKind::kServer) return "none";
   const fs::path folder = spool_folder(options);
+  if (const std::string trouble = describe_spool_places(options, deployment); !trouble.empty())
+    throw InputError("the server would give no proof: " + trouble);
+  if (!has_spool(options, deployment) && live::FileDisk::files_in(folder).empty()) return "none";
   fs::path existing = fs::absolute(folder);
   while (!fs::exists(existing)) existing = existing.parent_path();
   if (!fs::is_directory(existing) || access(existing.c_str(), W_OK) != 0) {
@@ -55,7 +59,7 @@ std::string describe_spool(const NodeOptions& options, const config::Deployment&
   std::size_t own_bytes = 0;
   int foreign = 0;
   for (const auto& [number, size] : live::FileDisk::files_in(folder)) {
-    if (is_foreign(live::FileDisk::path_of(folder, number), format)) {
+    if (read_header(live::FileDisk::path_of(folder, number), format) >= spool::Reading::kForeign) {
       ++foreign;
     } else {
       own_bytes += size;
@@ -104,11 +108,31 @@ std::uint64_t SpoolRoom::unused() {
   return unused_;
 }
 
-void remove_spools(const fs::path& run_dir, const protocol::Settings& settings) {
-  for (int index = 0; index < settings.servers; ++index) {
-    fs::remove_all(run_dir / kSpoolFolder / NodeId::server(index).name());
+bool is_of_another_pool(const fs::path& spool_file, std::int64_t epoch) {
+  return read_header(spool_file, spool::Format({.epoch = epoch, .server = {}})) == spool::Reading::kOtherPool;
+}
+
+std::optional<fs::path> find_spool_of_a_pool(const fs::path& run_dir) {
+  if (!fs::is_directory(run_dir / kSpoolFolder)) return std::nullopt;
+  for (const fs::path& folder : fs::directory_iterator(run_dir / kSpoolFolder)) {
+    if (live::FileDisk::is_in_use(folder)) return folder;
+    for (const auto& [number, size] : live::FileDisk::files_in(folder)) {
+      if (is_of_another_pool(live::FileDisk::path_of(folder, number), 0)) return folder;
+    }
   }
+  return std::nullopt;
+}
+
+void remove_spools(const fs::path& run_dir, const protocol::Settings& settings) {
   std::error_code unless_empty;
+  for (int index = 0; index < settings.servers; ++index) {
+    const fs::path folder = run_dir / kSpoolFolder / NodeId::server(index).name();
+    for (const auto& [number, size] : live::FileDisk::files_in(folder)) {
+      const fs::path file = live::FileDisk::path_of(folder, number);
+      if (!is_of_another_pool(file, 0)) fs::remove(file);
+    }
+    fs::remove(folder, unless_empty);
+  }
   fs::remove(run_dir / kSpoolFolder, unless_empty);
 }
 

@@ -14,6 +14,10 @@ bool has_spool(const NodeOptions& options, const config::Deployment& deployment)
 /// What a server would find at its start. It writes nothing. Throws InputError.
 std::string describe_spool(const NodeOptions& options, const config::Deployment& deployment,
                            std::int64_t epoch);
+/// By its header. The servers of `ranpool run` have epoch 0. Throws std::system_error.
+bool is_of_another_pool(const std::filesystem::path& spool_file, std::int64_t epoch);
+/// A spool in RUN_DIR/spool that is in use, or that is no run's.
+std::optional<std::filesystem::path> find_spool_of_a_pool(const std::filesystem::path& run_dir);
 /// For `ranpool run`, whose servers start before the epoch is chosen, and so cannot tell an earlier run's
 /// files.
 void remove_spools(const std::filesystem::path& run_dir, const protocol::Settings& settings);

@@ -7,12 +7,16 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <csignal>
+#include <cstring>
 #include <fstream>
+#include <sstream>
 
 #include "base/error.h"
 #include "base/random.h"
 #include "daemon/folder.h"
 #include "daemon/preflight.h"
+#include "daemon/state_age.h"
 #include "history/digest.h"
 
 namespace ranpool::daemon {
@@ -48,17 +52,47 @@ struct Found {
   bool released = false;        ///< of use once it has been upgraded
 };
 
+/// Whether any site in it has had an ACK, or any upper node a block. No other has a copy or a cursor.
+bool has_served(const PartTable& table) {
+  for (const NodeId node : table.nodes_with(Part::kCounters)) {
+    const std::vector<std::uint8_t> names = table.read(node, Part::kCounterNames);
+    const std::vector<std::uint8_t> values = table.read(node, Part::kCounters);
+    std::istringstream words(std::string(names.begin(), names.end()));
+    std::size_t at = 0;
+    std::int64_t value = 0;
+    for (std::string name; words >> name && at + sizeof value <= values.size(); at += sizeof value) {
+      std::memcpy(&value, &values[at], sizeof value);
+      if (value != 0 && (name == "acked" || name == "delivered")) return true;
+    }
+  }
+  return false;
+}
+
 Found look_at(const fs::path& path, live::WallNanos epoch) {
-  const Stamp theirs = Stamp::of(live::Descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC)));
+  const live::Descriptor file = open_if_there(path);
+  if (file.number() < 0 || fs::file_size(path) == 0) return {};
+  const Stamp theirs = Stamp::of(file);
   const Stamp ours = stamp_for(path, epoch);
-  if (theirs.epoch == 0) return {};
-  if (theirs.epoch != ours.epoch) return {.stale = "a pool with another epoch_ns"};
-  // The first release stamped nothing else.
-  if (theirs.format == kReleasedFormats[0]) return {.released = true};
-  if (theirs.boot != ours.boot) return {.stale = "before the host's last boot"};
-  if (theirs.file != ours.file) return {.stale = "a copy"};
-  if (theirs.format == kReleasedFormats[1]) return {.released = true};
-  return theirs.format == ours.format ? Found{.usable = true} : Found{.stale = "another version"};
+  if (theirs.epoch == 0 && theirs.format == 0) return {.stale = "a time that it has no stamp to tell"};
+  // The first release stamped nothing but the epoch.
+  if (theirs.format != kReleasedFormats[0]) {
+    if (theirs.boot != ours.boot) return {.stale = "before the host's last boot"};
+    if (theirs.file != ours.file) return {.stale = "a copy"};
+  }
+  if (theirs.epoch != ours.epoch) {
+    if (theirs.format == ours.format && !has_served(PartTable(file)) && !is_open_elsewhere(file))
+      return {.stale = "a pool with another epoch_ns"};
+    // It may hold the last copy of a block, and this start may be the mistake.
+    throw InputError(fmt::format(
+        "{} is of a pool with epoch_ns {}, and {} has {}. Put that right, or if that pool is gone for good, "
+        "remove the file",
+        path.string(), theirs.epoch, kAddressBookFile, ours.epoch));
+  }
+  if (std::ranges::count(kReleasedFormats, theirs.format) > 0) return {.released = true};
+  if (theirs.format != ours.format)
+    throw InputError(path.string() +
+                     " is of a later release: run that, or remove the file, which is as a reboot");
+  return {.usable = true};
 }
 
 std::vector<Need> needs_of(const Role& role, const live::AddressBook& book) {
@@ -71,19 +105,42 @@ std::vector<Need> needs_of(const Role& role, const live::AddressBook& book) {
   return needs;
 }
 
+/// The surviving memory that is there was laid out for another configuration.
+bool has_other_size(const PartTable& table, const Role& role, const Need& need) {
+  const auto found = table.find(need.node, need.part);
+  return need.part == Part::kSurviving && found && found->size != need.size &&
+         found->size != role.released_surviving_bytes(need.node);
+}
+
+/// An upper node's follows the pool's size, and what counts of it is with its application.
+bool has_grown(const PartTable& table, const Need& need) {
+  return need.node.kind() == NodeKind::kUpper && table.find(need.node, need.part).value().size < need.size;
+}
+
 // It may hold the last copy of a block, and the configuration may be the mistake.
 void refuse_other_sizes(const PartTable& table, const Role& role, std::span<const Need> needs,
                         const fs::path& path) {
-  for (const auto& [node, part, size] : needs) {
-    const auto found = table.find(node, part);
-    if (part != Part::kSurviving || !found || found->size == size ||
-        found->size == role.released_surviving_bytes(node))
-      continue;
+  for (const Need& need : needs) {
+    if (!has_other_size(table, role, need) || has_grown(table, need)) continue;
     throw InputError(fmt::format(
         "{} is of this pool, but {} then had other sizes, or was another program. Put the scenario back, or "
         "stop the nodes that use the file and remove it, which is as a reboot",
-        path.string(), node.name()));
+        path.string(), need.node.name()));
   }
+}
+
+int change_room(const live::Descriptor& file, int mode, PartTable::Extent extent) {
+  if (extent.size == 0) return 0;
+  const int result =
+      fallocate(file.number(), mode, static_cast<off_t>(extent.offset), static_cast<off_t>(extent.size));
+  return result != 0 && errno == EOPNOTSUPP && mode == 0 ? 0 : result;
+}
+
+// XFS wants free room for a range even if the file has all of it. This asks what a write would meet.
+bool can_be_written(const live::Descriptor& file, PartTable::Extent extent) {
+  const live::Mapping whole(extent.offset + extent.size, file);
+  const MutableBytes pages = whole.bytes().subspan(extent.offset - extent.offset % getpagesize());
+  return madvise(pages.data(), pages.size(), MADV_POPULATE_WRITE) == 0;
 }
 
 void take_room(const live::Descriptor& file, const Role& role, std::span<const Need> needs,
@@ -91,10 +148,33 @@ void take_room(const live::Descriptor& file, const Role& role, std::span<const N
   PartTable table(file);
   refuse_other_sizes(table, role, needs, path);
   for (const Need& need : needs) {
-    const auto [offset, size] = provide(table, need);
-    if (size == 0) continue;
-    const int result = fallocate(file.number(), 0, static_cast<off_t>(offset), static_cast<off_t>(size));
-    if (result != 0 && errno != EOPNOTSUPP) live::checked(result, "cannot make room in " + path.string());
+    if (has_other_size(table, role, need)) table.add(need.node, need.part, need.size);
+    const bool is_new = !table.find(need.node, need.part);
+    const PartTable::Extent extent = provide(table, need);
+    if (change_room(file, 0, extent) == 0) continue;
+    const int error = errno;
+    if (is_new || !can_be_written(file, extent))
+      throw std::system_error(error, std::generic_category(), "cannot make room in " + path.string());
+  }
+}
+
+/// What the nodes leave behind in the file would be old by their next life, and its room is of use to others.
+void move_to_memory(const live::Descriptor& file, const live::Descriptor& memory,
+                    const std::vector<NodeId>& nodes) {
+  const PartTable from(file);
+  PartTable to(memory);
+  std::vector<PartTable::Extent> left;
+  for (const NodeId node : nodes) {
+    for (const Part part : {Part::kSurviving, Part::kRing, Part::kCounters, Part::kCounterNames}) {
+      const auto extent = from.find(node, part);
+      if (!extent) continue;
+      to.add(node, part, extent->size, from.read(node, part));
+      if (part != Part::kCounterNames) left.push_back(*extent);
+    }
+  }
+  for (const PartTable::Extent& extent : left) {
+    live::checked(change_room(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, extent),
+                  "cannot give back the state's room");
   }
 }
 
@@ -105,6 +185,20 @@ bool is_lack_of_room(const std::system_error& error) {
 }  // namespace
 
 fs::path state_path(const NodeOptions& options) { return folder_of(options) / kStateFile; }
+
+live::Descriptor open_if_there(const fs::path& path) {
+  live::Descriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC));
+  if (file.number() >= 0 || errno == ENOENT) return file;
+  throw InputError(fmt::format("cannot open {}: {}", path.string(), std::generic_category().message(errno)));
+}
+
+bool is_open_elsewhere(const live::Descriptor& file) {
+  // An open in this instant would otherwise end the process, with SIGIO.
+  fcntl(file.number(), F_SETSIG, SIGURG);
+  if (fcntl(file.number(), F_SETLEASE, F_WRLCK) != 0) return errno == EAGAIN;
+  fcntl(file.number(), F_SETLEASE, F_UNLCK);
+  return false;
+}
 
 live::Descriptor lock_state(const NodeOptions& options) {
   live::Descriptor lock = open_or_throw(nearest_folder(folder_of(options)), O_RDONLY | O_DIRECTORY);
@@ -147,8 +241,9 @@ StateFile open_state(const Role& role, const live::AddressBook& book) {
     take_room(state.file, role, needs, path);
   } catch (const std::system_error& error) {
     if (!is_lack_of_room(error)) throw;
-    state = {live::Descriptor(live::checked(memfd_create("ranpool-state", MFD_CLOEXEC), "memfd_create")),
-             false, true,
+    live::Descriptor memory(live::checked(memfd_create("ranpool-state", MFD_CLOEXEC), "memfd_create"));
+    if (state.file.number() >= 0) move_to_memory(state.file, memory, hosted_nodes(book, options.node));
+    state = {std::move(memory), false, false,
              fmt::format("{}. Running without it, so a crash will be as a reboot", error.what())};
     take_room(state.file, role, needs, path);
   }
@@ -157,16 +252,17 @@ StateFile open_state(const Role& role, const live::AddressBook& book) {
 
 void drop_if_old(StateFile& state, const NodeMemory& memory, const Role& role,
                  const std::vector<NodeId>& nodes) {
+  const StateAge age(role.options);
   for (const NodeId node : nodes) {
     const history::Ring ring = memory.ring(node);
     const history::Archive archive(role.options.folder, node, {});
     const std::optional<history::Piece>& newest = archive.found();
-    const bool is_old = ring.life() != 0 && newest && ring.is_behind(*newest);
+    const bool is_old =
+        ring.life() != 0 && ((newest && ring.is_behind(*newest)) || age.is_ahead_of(memory, node));
     state.lost |= is_old || ring.life() == 0;
     if (!is_old) continue;
     role.after_reboot(node, memory.surviving(node));
-    state.note =
-        fmt::format("the state of {} is older than its history: starting as after a reboot", node.name());
+    state.note = fmt::format("the state of {} is an older copy: starting as after a reboot", node.name());
   }
 }
 
@@ -175,7 +271,7 @@ std::string describe_state(const Role& role, const live::AddressBook& book) {
   const fs::path path = state_path(role.options);
   const std::vector<Need> needs = needs_of(role, book);
   const Found found = look_at(path, book.epoch);
-  if (access((found.usable ? path : folder).c_str(), W_OK) != 0) {
+  if (access(folder.c_str(), W_OK) != 0 && !found.usable) {
     throw InputError(
         fmt::format("this user cannot write {}: name another folder with --state", path.string()));
   }

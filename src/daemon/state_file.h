@@ -14,6 +14,10 @@ struct StateFile {
 };
 
 std::filesystem::path state_path(const NodeOptions& options);
+/// With no number if there is no such file. Throws InputError if this user cannot read and write it.
+live::Descriptor open_if_there(const std::filesystem::path& path);
+/// By any process, or mapped. False also if only the file's owner could tell.
+bool is_open_elsewhere(const live::Descriptor& file);
 /// Keeps others from changing the file's table, or replacing it.
 live::Descriptor lock_state(const NodeOptions& options);
 /// What this host would stamp on that file now.
@@ -22,12 +26,12 @@ Stamp stamp_for(const std::filesystem::path& path, live::WallNanos epoch);
 inline constexpr std::array<std::uint64_t, 2> kReleasedFormats = {0, 0xFA71'260A'624F'DC5D};
 
 /// Takes all the room that the process's nodes will touch, since a mapped file that finds none is a SIGBUS.
-/// A stale file is replaced. Throws InputError if it is this pool's, but of other sizes or an earlier
-/// release.
+/// A stale file is replaced. Throws InputError for one that another epoch, other sizes or another release
+/// could still use.
 StateFile open_state(const Role& role, const live::AddressBook& book);
 
-/// Before a life begins. A state that is behind the node's history is an old copy, whose devices would come
-/// back from the past, so it counts as lost. Without a history the protocol still finds out, a little later.
+/// Before a life begins. A state that is behind the node's history or its StateAge is an old copy, whose
+/// devices would come back from the past, so it counts as lost.
 void drop_if_old(StateFile& state, const NodeMemory& memory, const Role& role,
                  const std::vector<NodeId>& nodes);
 

@@ -27,7 +27,9 @@ MutableBytes bytes_of(std::vector<int>& numbers) {
 
 bool Visit::has_door(const fs::path& folder, NodeId node) { return fs::exists(door_of(folder, node)); }
 
-Visit::Visit(const fs::path& folder, NodeId node) : connection_(live::unix_socket()), cpus_(1 + kMostCpus) {
+Visit::Visit(const fs::path& folder, NodeId node) : cpus_(1 + kMostCpus) {
+  live::reserve_standard_descriptors();
+  connection_ = live::unix_socket();
   if (!live::connect_to(connection_, door_of(folder, node))) {
     throw InputError(folder.string() + ": the run is over");
   }

@@ -163,6 +163,15 @@ AddressBook read_address_book(const std::filesystem::path& file) {
   }
 }
 
+std::optional<WallNanos> read_epoch(const std::filesystem::path& file) {
+  try {
+    const YAML::Node epoch = YAML::LoadFile(file.string())["epoch_ns"];
+    return epoch ? std::optional(epoch.as<WallNanos>()) : std::nullopt;
+  } catch (const std::exception&) {
+    return std::nullopt;
+  }
+}
+
 void write_address_book(const std::filesystem::path& file, const AddressBook& book,
                         const HostsByPort& hosts) {
   YAML::Node root;

@@ -42,6 +42,8 @@ using HostsByPort = std::map<std::uint16_t, std::string>;
 
 /// YAML. Host names are resolved now, once. Throws InputError.
 AddressBook read_address_book(const std::filesystem::path& file);
+/// Only its `epoch_ns`, which takes no look-up. Nothing if the file cannot be read.
+std::optional<WallNanos> read_epoch(const std::filesystem::path& file);
 void write_address_book(const std::filesystem::path& file, const AddressBook& book,
                         const HostsByPort& hosts = {});
 

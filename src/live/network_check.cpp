@@ -42,8 +42,13 @@ void check_multicast(const AddressBook& book, int queues) {
   if (touches(0xE000'0000, 512)) refuse("and those up to 224.0.1.255 are for routing, PTP and the like");
   if (touches(0xE800'0000, 1 << 24)) refuse("and those of 232.0.0.0/8 pass only from named sources");
   if (first_port + queues - 1 > UINT16_MAX) refuse("beyond the last port, 65535");
+  std::set<std::uint32_t> server_hosts;
   for (const auto& [node, address] : book.nodes) {
-    if (node.kind() == NodeKind::kServer && address.port >= first_port && address.port < first_port + queues)
+    if (node.kind() == NodeKind::kServer) server_hosts.insert(address.host);
+  }
+  for (const auto& [node, address] : book.nodes) {
+    if (server_hosts.contains(address.host) && address.port >= first_port &&
+        address.port < first_port + queues)
       refuse(fmt::format("and {} listens on port {}", node.name(), address.port));
   }
 }

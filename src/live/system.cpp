@@ -1,5 +1,6 @@
 #include "live/system.h"
 
+#include <fcntl.h>
 #include <linux/futex.h>
 #include <sched.h>
 #include <sys/mman.h>
@@ -24,6 +25,13 @@ MutableBytes map(std::size_t size, int flags, int file) {
 int checked(int result, const std::string& what) {
   if (result < 0) throw std::system_error(errno, std::generic_category(), what);
   return result;
+}
+
+void reserve_standard_descriptors() {
+  for (int number = 0; number >= 0 && number <= STDERR_FILENO;) {
+    number = open("/", O_PATH);
+    if (number > STDERR_FILENO) close(number);
+  }
 }
 
 Descriptor::~Descriptor() {

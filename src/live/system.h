@@ -17,6 +17,10 @@ namespace ranpool::live {
 /// Returns `result`, or throws std::system_error from errno if it is negative.
 int checked(int result, const std::string& what);
 
+/// If 0, 1 or 2 is closed, the next file would get that number, and the log with it. Reading and writing them
+/// fails as before.
+void reserve_standard_descriptors();
+
 class Descriptor {
  public:
   explicit Descriptor(int number = -1) : number_(number) {}

@@ -183,7 +183,8 @@ class Host:
             epoch_s,
         ]
         # A history leaves room for every spool on its host, and here all servers are on one.
-        configure += ["--first-port", str(first_port), "--set", "spool.mb=1", "--force"]
+        configure += ["--first-port", str(first_port), "--set", "spool.mb=1"]
+        shutil.rmtree(pool, ignore_errors=True)
         subprocess.run(configure, check=True, capture_output=True)
         command: list[str | Path] = [program, self.kind, pool, *self.index, "--state", state, "--no-metrics"]
         with subprocess.Popen(command, stderr=subprocess.PIPE) as process:

@@ -1,10 +1,9 @@
 """The cursors of `ranpool upper`."""
 
-from harness import FaultTest, Pool, open_bug
+from harness import FaultTest, Pool
 
 
 class CursorFile(FaultTest):
-    @open_bug("W5")
     def test_cursors_cannot_be_read_at_one_start(self) -> None:
         pool = self.serving(Pool(rig=["upper"]))
         # A short outage leaves blocks in the spools.

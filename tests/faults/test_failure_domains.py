@@ -1,10 +1,9 @@
 """Two copies are never on one host."""
 
-from harness import FaultTest, Pool, open_bug
+from harness import FaultTest, Pool
 
 
 class FailureDomains(FaultTest):
-    @open_bug("L32")
     def test_two_servers_share_a_host_with_two_addresses(self) -> None:
         pool = self.use(Pool())
         first, second, third = pool.servers

@@ -3,7 +3,7 @@
 import re
 from pathlib import Path
 
-from harness import FaultTest, HarnessError, edit, open_bug, ranpool
+from harness import FaultTest, HarnessError, edit, ranpool
 
 CELLS = "site,prbs\na,273\na,51\nb,273\nb,106\n"
 
@@ -27,14 +27,11 @@ class Fingerprint(FaultTest):
         edit(Path("pool", file), pattern, replacement)
         self.assertNotEqual(fingerprint(), before)
 
-    @open_bug("W9")
     def test_nodes_differ_in_a_carriers_width(self) -> None:
         self.expect_another("pool.yaml", '"b",106', '"b",51')
 
-    @open_bug("W9")
     def test_nodes_differ_in_their_epoch(self) -> None:
         self.expect_another("network.yaml", r"^epoch_ns: \d+", "epoch_ns: 1700000000000000000")
 
-    @open_bug("W9")
     def test_nodes_differ_in_their_time_scale(self) -> None:
         self.expect_another("network.yaml", "^time_scale: 10$", "time_scale: 11")

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from harness import FaultTest, Node, Pool, edit, now, open_bug, ranpool
+from harness import FaultTest, Node, Pool, edit, now, ranpool
 
 
 def forget_map(pool: Pool) -> None:
@@ -58,7 +58,6 @@ class Growth(FaultTest):
         ledger = pool.ledger()
         self.assertEqual([ack for ack in ledger.missing() if ledger.is_passed(ack)], [])
 
-    @open_bug("L16")
     def test_pool_grows_while_users_are_set_aside(self) -> None:
         pool = self.serving(Pool(servers=4, rig=["upper"]))
         holders, others = pool.servers[:2], pool.servers[2:]
@@ -76,7 +75,18 @@ class Growth(FaultTest):
         pool.start()
         pool.expect("every block comes", lambda: has_refused(pool) or acked <= deliveries(pool.upper).keys())
 
-    @open_bug("W5")
+    def test_pool_grows_with_its_state_kept(self) -> None:
+        pool = self.serving(Pool(rig=["upper"]))
+        pool.kill(pool.upper)
+        pool.serve()
+        pool.quiet()
+        acked = {(ack.place, ack.seq) for ack in pool.site.records("pass")}
+        pool.destroy(*pool.servers)
+        pool.kill(pool.site)
+        add_room_for_a_site(pool)
+        pool.start()
+        pool.expect("the third copies come", lambda: acked <= deliveries(pool.upper).keys())
+
     def test_count_of_upper_nodes_is_changed(self) -> None:
         pool = self.serving(Pool(sites=2, uppers=2, rig=["upper"]))
         # A short outage leaves blocks in the spools.

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from harness import FaultTest, Pool, open_bug, ranpool
+from harness import FaultTest, Pool, ranpool
 
 TRIAL = """
 duration_s: 0.01
@@ -44,15 +44,12 @@ class OutputFolders(FaultTest):
         pool.start()
         pool.judge(may_alarm=True)
 
-    @open_bug("L10")
     def test_configure_is_forced_onto_a_stopped_deployment(self) -> None:
         self.force_onto_a_deployment("configure", is_running=False)
 
-    @open_bug("L10")
     def test_simulate_is_forced_onto_a_running_deployment(self) -> None:
         self.force_onto_a_deployment("simulate", is_running=True)
 
-    @open_bug("L10")
     def test_run_writes_where_a_pool_has_its_spools(self) -> None:
         pool = self.use(Pool())
         data = Path("data").resolve()
@@ -65,7 +62,6 @@ class OutputFolders(FaultTest):
         pool.start()
         pool.judge(may_alarm=True)
 
-    @open_bug("L10")
     def test_run_is_played_again_in_place(self) -> None:
         Path("photo.bin").write_bytes(bytes(range(256)) * 8)
         ranpool("simulate", trial("traffic: {file: photo.bin}"), "--out", "run")

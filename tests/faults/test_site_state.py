@@ -4,7 +4,7 @@ import os
 import shutil
 from pathlib import Path
 
-from harness import FaultTest, Pool, edit, now, open_bug, run
+from harness import FaultTest, Pool, edit, now, run
 
 STATE = "node-state"
 
@@ -37,7 +37,6 @@ def roll_back(pool: Pool, head: bytes) -> None:
 
 
 class SiteState(FaultTest):
-    @open_bug("L28")
     def test_site_has_a_wrong_epoch_at_one_start(self) -> None:
         pool = self.serving(Pool())
         leave_only_third_copies(pool)
@@ -52,7 +51,6 @@ class SiteState(FaultTest):
         pool.start()
         pool.judge()
 
-    @open_bug("L29")
     def test_site_restarts_on_a_full_xfs_disk(self) -> None:
         image, disk = Path("image"), Path("xfs").resolve()
         disk.mkdir()
@@ -70,7 +68,6 @@ class SiteState(FaultTest):
         pool.start()
         pool.judge()
 
-    @open_bug("L30")
     def test_site_is_started_with_closed_descriptors(self) -> None:
         pool = self.use(Pool(rig=["site"], settings={"traffic.uplink_load": 0.1}))
         # What the harness preloads would take a descriptor.
@@ -84,15 +81,12 @@ class SiteState(FaultTest):
         pool.expect("blocks come again", lambda: pool.upper.count("deliver", since=since) > 50)
         self.assertEqual(pool.upper.records("end", "gap", "in_doubt", since=since), [])
 
-    @open_bug("L31")
     def test_old_state_has_lost_its_stamp(self) -> None:
         roll_back(self.serving(Pool(settings={"history.mb": "off"})), bytes(4096))
 
-    @open_bug("L31")
     def test_old_state_is_written_over_the_same_file(self) -> None:
         roll_back(self.serving(Pool(settings={"history.mb": "off"})), b"")
 
-    @open_bug("L31")
     def test_copy_of_a_state_is_used_with_no_epoch(self) -> None:
         pool = self.use(Pool(rig=["site", "upper"], settings={"traffic.uplink_load": 0.1}))
         for node in pool.nodes:

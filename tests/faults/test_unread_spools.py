@@ -66,7 +66,6 @@ class UnreadSpools(FaultTest):
             run("umount", server.host.disk / "mounted")
         start_and_mend(pool, mount)
 
-    @open_bug("L17")
     def test_spools_are_switched_off_at_one_start(self) -> None:
         pool = self.serving(Pool())
         cut_power(pool)
@@ -74,7 +73,6 @@ class UnreadSpools(FaultTest):
             edit(server.folder / "pool.yaml", "^  mb: 1024$", "  mb: off")
         start_and_mend(pool, lambda: reinstall(pool))
 
-    @open_bug("L17")
     def test_server_has_a_wrong_epoch_at_one_start(self) -> None:
         pool = self.serving(Pool(servers=2))
         cut_power(pool)
@@ -83,7 +81,6 @@ class UnreadSpools(FaultTest):
         edit(server.folder / "network.yaml", r"^(epoch_ns: \d+)0$", r"\g<1>1")
         start_and_mend(pool, lambda: reinstall(pool))
 
-    @open_bug("L24")
     def test_spool_files_are_deleted_while_nothing_needs_them(self) -> None:
         pool = self.serving(Pool())
         pool.leave_blocks_waiting()

@@ -31,7 +31,8 @@ void write_at(const live::Descriptor& file, std::uint64_t offset, const void* da
 template <typename T>
 T read_at(const live::Descriptor& file, std::uint64_t offset) {
   T value{};
-  return pread(file.number(), &value, sizeof value, static_cast<off_t>(offset)) == sizeof value ? value : T{};
+  const auto got = static_cast<int>(pread(file.number(), &value, sizeof value, static_cast<off_t>(offset)));
+  return live::checked(got, "cannot read the state") == sizeof value ? value : T{};
 }
 
 }  // namespace
@@ -55,6 +56,14 @@ PartTable::PartTable(const live::Descriptor& file, std::uint64_t offset)
 std::optional<PartTable::Extent> PartTable::find(NodeId node, Part part) const {
   const auto found = parts_.find({node, part});
   return found == parts_.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::vector<NodeId> PartTable::nodes_with(Part part) const {
+  std::vector<NodeId> nodes;
+  for (const auto& [key, extent] : parts_) {
+    if (key.second == part) nodes.push_back(key.first);
+  }
+  return nodes;
 }
 
 std::vector<std::uint8_t> PartTable::read(NodeId node, Part part) const {

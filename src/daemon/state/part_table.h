@@ -54,6 +54,8 @@ class PartTable {
   /// Of the last part.
   std::uint64_t end() const { return end_; }
   std::optional<Extent> find(NodeId node, Part part) const;
+  /// Those that have this part.
+  std::vector<NodeId> nodes_with(Part part) const;
   /// Empty if there is no such part.
   std::vector<std::uint8_t> read(NodeId node, Part part) const;
 

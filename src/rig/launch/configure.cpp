@@ -132,7 +132,8 @@ void configure(const Scenario& scenario, const std::filesystem::path& folder, co
 
   if (scenario.transport == Transport::kUdp)
     live::check_multicast(book, daemon::queues_of(settings, NodeId::server(0)));
-  if (!hosts.any()) ops::generate_keys(folder / daemon::kKeyFolder, scenario.settings.sites);
+  if (!hosts.any() && scenario.transport == Transport::kUdp)
+    ops::generate_keys(folder / daemon::kKeyFolder, scenario.settings.sites);
   live::write_address_book(folder / kAddressBookFile, book, host_of);
   ops::write_scrape_configuration(folder, scrape_targets(book, host_of));
   write_scenario(folder, scenario);

@@ -23,8 +23,8 @@ struct Hosts {
 };
 
 /// Fills a folder with the scenario, the address book and a Prometheus configuration. Each process gets a
-/// port of its own, from `first_port` up. On loopback it also makes keys; a folder for other hosts holds no
-/// secret, so it can be copied to all. Resolves no name. Throws InputError.
+/// port of its own, from `first_port` up. For UDP on loopback it also makes keys; a folder for other hosts
+/// holds no secret, so it can be copied to all. Resolves no name. Throws InputError.
 void configure(const Scenario& scenario, const std::filesystem::path& folder, const Hosts& hosts,
                int first_port, live::WallNanos epoch);
 

@@ -167,14 +167,18 @@ bool upgrade_state(const daemon::NodeOptions& options, const Scenario& scenario)
   const std::filesystem::path path = daemon::state_path(options);
   if (!std::filesystem::exists(path)) return false;
   const live::Descriptor lock = daemon::lock_state(options);
-  const live::Descriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC));
+  const live::Descriptor file = daemon::open_if_there(path);
+  if (file.number() < 0) return false;
   const daemon::Stamp then = daemon::Stamp::of(file);
   daemon::Stamp now =
       daemon::stamp_for(path, live::read_address_book(options.folder / kAddressBookFile).epoch);
   const bool is_first = then.format == daemon::kReleasedFormats[0];
   const bool is_second =
       then.format == daemon::kReleasedFormats[1] && then.boot == now.boot && then.file == now.file;
-  if (then.epoch == 0 || then.epoch != now.epoch || !(is_first || is_second)) return false;
+  if ((is_first && then.epoch == 0) || then.epoch != now.epoch || !(is_first || is_second)) return false;
+  // The releases took no lock, and would go on writing the parts that the upgrade leaves behind.
+  if (daemon::is_open_elsewhere(file))
+    throw InputError(path.string() + " is in use: stop the earlier release's nodes on this host first");
 
   const Upgrade upgrade(scenario, is_first);
   if (!upgrade.fits(then, std::filesystem::file_size(path))) {

@@ -204,8 +204,9 @@ void save_scenario(const Scenario& scenario, const fs::path& file) {
   }
   if (!scenario.traffic.file.empty()) {
     saved.traffic.file = file.filename().replace_extension(".upload");
-    fs::copy_file(scenario.traffic.file, file.parent_path() / saved.traffic.file,
-                  fs::copy_options::overwrite_existing);
+    const fs::path copy = file.parent_path() / saved.traffic.file;
+    if (std::error_code absent; !fs::equivalent(scenario.traffic.file, copy, absent))
+      fs::copy_file(scenario.traffic.file, copy, fs::copy_options::overwrite_existing);
   }
   std::ofstream out(file);
   if (!(out << to_yaml(saved) << std::flush)) throw std::runtime_error("cannot write " + file.string());

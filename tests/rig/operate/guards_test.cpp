@@ -58,11 +58,75 @@ TEST_F(Guards, AStaleStateIsReplacedButOneThatAMistakeWouldLoseIsKept) {
   EXPECT_THAT(text(), HasSubstr("Put the scenario back"));
 
   replace_in("site-0/network.yaml", std::to_string(book.epoch), std::to_string(book.epoch + 1));
+  {
+    const std::ifstream in_use(path("site-0/node-state"));
+    EXPECT_EQ(dry_run("site-0"), 2);
+    EXPECT_THAT(text(), HasSubstr("is of a pool with epoch_ns " + std::to_string(book.epoch)));
+  }
+  // This site has had no ACK.
   EXPECT_EQ(dry_run("site-0"), 0);
   EXPECT_THAT(text(), HasSubstr("in place of one left from a pool with another epoch_ns"));
   start(kSite);
   wait_for_log(kSite, "starting as after a reboot");
   stop_all();
+}
+
+TEST_F(Guards, AStateThatCannotBeOpenedIsNotTakenForNone) {
+  configure();
+  fs::create_symlink("node-state", path("pool/node-state"));
+  EXPECT_EQ(dry_run("pool"), 2);
+  EXPECT_THAT(text(), HasSubstr("cannot open"));
+}
+
+TEST_F(Guards, UnderDpdkTheFolderHasNoKeysAndANodeNeedsThem) {
+  ASSERT_EQ(run({"ranpool", "configure", scenario, "--out", path("pool"), "--no-switch", "--set",
+                 "fronthaul.transport=dpdk"}),
+            0)
+      << text();
+  EXPECT_FALSE(fs::exists(path("pool/node-keys")));
+  // As earlier releases left it.
+  ASSERT_EQ(run({"ranpool", "keygen", "--out", path("pool/node-keys"), "--sites", "2"}), 0);
+  EXPECT_EQ(run({"ranpool", "server", path("pool"), "0", "--dry-run"}), 2);
+  EXPECT_THAT(text(), HasSubstr("--keys"));
+}
+
+TEST_F(Guards, MulticastMayNotTakeThePortOfAnyNodeOnAServersHost) {
+  EXPECT_EQ(run({"ranpool", "configure", scenario, "--out", path("pool"), "--no-switch", "--servers",
+                 "203.0.113.1,203.0.113.2", "--sites", "203.0.113.3", "--uppers", "203.0.113.1",
+                 "--multicast", "239.192.0.0:21004"}),
+            2);
+  EXPECT_THAT(text(), HasSubstr("upper-0 listens on port 21004"));
+}
+
+TEST_F(Guards, EveryUnitTakesTheOptionsThatTheyShareAndTheSwitchNeedsNoKeys) {
+  ASSERT_EQ(run({"ranpool", "configure", scenario, "--out", path("pool")}), 0) << text();
+  for (const std::string unit : {"server@", "site@", "upper@", "switch"}) {
+    const std::string keys = unit == "switch" ? "none" : "pool/node-keys";
+    const std::string script =
+        R"(cd "$1" && exec "$2" $(sed -n 's|^ExecStart=ranpool||p' "$0" | sed "s|/var/lib/ranpool|pool|; )"
+        R"(s|%i|0|; s|/etc/ranpool/keys|$3|; s|/run/ranpool|state|; s|.OPTIONS|--spool disk --dry-run|"))";
+    EXPECT_EQ(run({"sh", "-c", script, RANPOOL_SOURCE_DIR "/deploy/systemd/ranpool-" + unit + ".service",
+                   path(""), RANPOOL_PROGRAM, keys}),
+              0)
+        << text();
+  }
+}
+
+TEST_F(Guards, ForceRemovesOnlyWhatARunWrote) {
+  const Words simulate = {"ranpool",          "simulate", scenario, "--set",
+                          "duration_s=0.005", "--force",  "--out",  path("out")};
+  ASSERT_EQ(run(simulate), 0) << text();
+  const std::string notes = folder.write("out/history/notes.txt", "mine");
+  ASSERT_EQ(run(simulate), 0) << text();
+  EXPECT_TRUE(fs::exists(notes));
+
+  fs::copy_file(scenario, path("scenario.yaml"));
+  EXPECT_EQ(run({"ranpool", "simulate", path("scenario.yaml"), "--force", "--out", path("")}), 2);
+  EXPECT_EQ(text("scenario.yaml"), text("test.yaml"));
+
+  configure();
+  EXPECT_EQ(run({"ranpool", "simulate", scenario, "--force", "--out", path("pool")}), 2);
+  EXPECT_THAT(text(), HasSubstr("not even --force"));
 }
 
 TEST_F(Guards, ANewMachineNeedsNoStateFolderButItsParent) {

@@ -111,6 +111,20 @@ TEST_F(UpgradeOfState, TheOnlyCopiesOfBlocksAndTheCountersAreKept) {
   EXPECT_EQ(daemon::NodeMemory(file).counters(NodeId::site(0)).get(node::Counter::acked), heard);
 }
 
+TEST_F(UpgradeOfState, IsRefusedWhileTheReleaseHasItMapped) {
+  const Words upgrade = {"ranpool", "upgrade", path("by-hand")};
+  live::AddressBook then = live::read_address_book(path("by-hand/network.yaml"));
+  then.epoch = epoch;
+  live::write_address_book(path("by-hand/network.yaml"), then, {});
+  {
+    const live::Mapping running(daemon::PartTable::kPageBytes, open_state());
+    EXPECT_EQ(run(upgrade), 2);
+    EXPECT_THAT(text(), HasSubstr("is in use"));
+  }
+  EXPECT_EQ(run(upgrade), 0);
+  EXPECT_THAT(text(), HasSubstr("node-state: upgraded"));
+}
+
 /// With 0.3.0's state, or as after a reboot.
 class UpgradeOfUsersAside : public Upgrade, public testing::WithParamInterface<bool> {
  protected:
