@@ -35,7 +35,9 @@ class SizeBlame(FaultTest):
 
     @open_bug("V9")
     def test_size_does_not_blame_cores_for_its_least_servers(self) -> None:
-        _, answer = size(write("net.yaml", "sites: 12\n"), "--runs", 2, "--seconds", 0.1, "--server-cores", 16)
+        _, answer = size(
+            write("net.yaml", "sites: 12\n"), "--runs", 2, "--seconds", 0.1, "--server-cores", 16
+        )
         if answer["servers"] != 3 or answer["limits"]["pool_cores"]["least"] > 16:
             raise HarnessError("the network needs more than the least servers")
         self.assertNotEqual(answer["limits"]["pool_cores"]["by"], "cores")

@@ -6,6 +6,7 @@ import re
 import signal
 import subprocess
 from collections import defaultdict
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -132,7 +133,8 @@ class Node:
         if self.is_running and self.process and self.process.stdin:
             self._turns += 1
             words = [f"{knob}={value}\n" for knob, value in (knobs | {"turn": self._turns}).items()]
-            self.process.stdin.write("".join(words).encode())
+            with suppress(BrokenPipeError):  # it has just ended
+                self.process.stdin.write("".join(words).encode())
 
     def is_starting(self) -> bool:
         """Whether its record still lacks this life."""
@@ -192,6 +194,8 @@ class Node:
         sums: dict[str, float] = defaultdict(float)
         for name, value in re.findall(r"^ranpool_(\w+)(?:\{.*\})? (\S+)$", text, re.MULTILINE):
             sums[name] += float(value)
+        if not sums:
+            raise ConnectionError(f"{self} listens, and has no metrics yet")
         return dict(sums)
 
     def metric(self, name: str) -> float:

@@ -155,6 +155,9 @@ class Pool:
     def pause(self, *nodes: Node) -> None:
         for node in nodes:
             node.send(signal.SIGSTOP)
+        self.until_paused(*nodes)
+
+    def until_paused(self, *nodes: Node) -> None:
         for node in nodes:
             if node.process:
                 os.waitid(os.P_PID, node.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
@@ -296,15 +299,20 @@ class Pool:
         """With the applications away: stops new blocks, and waits until all are on their holders' disks."""
         self.quiet()
         self.allow(SPOOL_BOUND_S)
+        for server in self.servers:
+            if server.is_running:
+                self._until_spool_is_synced(server)
 
-        def is_spooled(counters: dict[str, float]) -> bool:
-            return (
-                counters["spooled_blocks_total"] >= counters["held_blocks"]
-                and not counters["spool_lag_seconds"]
-            )
+    def _until_spool_is_synced(self, server: Node) -> None:
+        # A server that the host holds up shows the lag that it last saw, so it must be seen to run first.
+        busy: set[float] = set()
 
-        holders = [server for server in self.servers if server.is_running]
-        self.until("the spools are synced", lambda: all(is_spooled(server.metrics()) for server in holders))
+        def is_synced() -> bool:
+            counters = server.metrics()
+            busy.add(counters["busy_seconds_total"])
+            return len(busy) > 2 and not counters["spool_lag_seconds"]
+
+        self.until(f"the spool of {server} is synced", is_synced)
 
     def leave_blocks_waiting(self) -> None:
         """The applications' hosts lose power, and some more blocks are acknowledged and spooled."""
