@@ -1,5 +1,7 @@
 #include "spool/host_spool.h"
 
+#include "node/air_clock.h"
+
 namespace ranpool::spool {
 
 using node::Counter;
@@ -53,8 +55,12 @@ bool HostSpool::step(Nanos now, std::size_t held_bytes) {
 void HostSpool::watch_the_bound() {
   const Nanos now = context_.now;
   const protocol::Settings::Spool& settings = context_.settings.spool;
-  const Nanos oldest =
-      std::min({log_ ? log_->oldest() : kNever, due_.empty() ? kNever : due_.front().spool_due, now});
+  // What came before the node knew the time is dated years back, and counts from when it learnt it.
+  if (!node::AirClock::is_set(now)) return;
+  first_watched_ = std::min(first_watched_, now);
+  const Nanos oldest = std::max(
+      first_watched_,
+      std::min({log_ ? log_->oldest() : kNever, due_.empty() ? kNever : due_.front().spool_due, now}));
   context_.counters.set(Counter::spool_lag_ns, now - oldest);
   const Nanos overdue_from = std::max(std::exchange(watched_, now), oldest + settings.bound - settings.after);
   if (now > overdue_from) context_.count(Counter::spool_overdue_ns, now - overdue_from);

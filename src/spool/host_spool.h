@@ -43,6 +43,7 @@ class HostSpool {
   std::optional<Log> log_;
   Queue due_;
   Nanos watched_ = kNever;
+  Nanos first_watched_ = kNever;
 };
 
 }  // namespace ranpool::spool

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "history/digest.h"
+#include "node/air_clock.h"
 #include "rig/sim/agenda.h"
 #include "rig/sim/modelled_disk.h"
 #include "support/fake_host.h"
@@ -197,6 +198,16 @@ TEST(Spool, GoesOnWritingAfterAnyNumberOfErrors) {
   EXPECT_LT(holder.disk.files().size(), 140);
   holder.restart();
   EXPECT_EQ(holder.held.size(), kBlocks);
+}
+
+TEST(Spool, IsNotOverdueForLearningTheTime) {
+  Holder holder;
+  const Nanos unset = holder.context->now = node::AirClock().at(0);
+  holder.spool->track(*holder.keep({{0, 1}, {slot_at(unset) - 100, 0, 0}}, Holder::payload(1, 100)));
+  holder.spool->on_time(holder.held_bytes);
+  holder.run(millis(100));
+  EXPECT_EQ(holder.counter(Counter::spool_writes), 1);
+  EXPECT_EQ(holder.counter(Counter::spool_overdue_ns), 0);
 }
 
 class RandomLives : public testing::TestWithParam<double> {};
