@@ -138,6 +138,15 @@ Attachment::Ports Attachment::make_ports(node::Counters& counters) {
   return live::open_dpdk_ports(dpdk, counters, &card_);
 }
 
+bool Attachment::hears_pool(node::Sealer& sealer, std::uint32_t fingerprint) const {
+  return std::ranges::any_of(ports_, [&](const auto& port) {
+    return std::ranges::any_of(port->receive(), [&](const live::Received& received) {
+      const std::optional<node::Envelope> envelope = sealer.open(received.datagram);
+      return envelope && envelope->fingerprint == fingerprint;
+    });
+  });
+}
+
 void Attachment::discard() const {
   for (const auto& port : ports_) port->discard();
 }

@@ -10,6 +10,7 @@
 #include "live/port.h"
 #include "live/routes.h"
 #include "node/counters.h"
+#include "node/seal.h"
 #include "ops/network_watch.h"
 
 namespace ranpool::daemon {
@@ -40,6 +41,9 @@ class Attachment {
   }
   /// Forgets what has arrived so far.
   void discard() const;
+  /// Takes a burst from each port. Whether any of it is from a running node of the pool with this
+  /// fingerprint.
+  bool hears_pool(node::Sealer& sealer, std::uint32_t fingerprint) const;
 
  protected:
   using Ports = std::vector<std::unique_ptr<live::Port>>;

@@ -153,12 +153,16 @@ live::Timebase NodeProcess::wait_for_start(const Runtime& runtime) {
   control.ready = life;
   while (options_.supervised && memory_.epoch() == 0 && !stop_) live::sleep_for(kGatePoll);
   const live::Timebase timebase(options_.supervised ? memory_.epoch().load() : book_.epoch, book_.time_scale);
+  node::Sealer sealer(keys_);
+  const std::uint32_t fingerprint = protocol::fingerprint_of(deployment_.settings);
   const auto wait_left = [&] {
+    // The pool has begun, whatever this host's clock says, and will tell the time.
+    const bool has_begun = !options_.supervised && attachment_->hears_pool(sealer, fingerprint);
     // What was sent to a dead node is lost.
     runtime.discard();
     attachment_->discard();
     if (options_.supervised) return timebase.wall_until(control.start_at, kGatePoll);
-    const Nanos left = kStartByHand - memory_.air_time(nodes_.front(), timebase);
+    const Nanos left = has_begun ? 0 : kStartByHand - memory_.air_time(nodes_.front(), timebase);
     return timebase.wall_until(timebase.now() + left, kGatePoll);
   };
   for (live::WallNanos wait = wait_left(); wait > 0 && !stop_; wait = wait_left()) live::sleep_for(wait);

@@ -21,6 +21,9 @@ constexpr std::size_t kLikelyServers = 6;
 // With fewer, one wrong host would decide. But the last server alive may have blocks to give up.
 constexpr std::size_t kLeastHosts = 3;
 
+// A host whose clock says 1970 is further out than a pong can tell.
+constexpr Nanos kMostLead = kNever / 2 - kSitePeriod;
+
 bool is_near(Nanos difference) { return std::abs(difference) <= ClockCheck::kNear; }
 
 // Of the values but kNever, if there are `least`. The lower, since a clock can always go forward later.
@@ -120,7 +123,8 @@ bool ClockCheck::on_datagram(const node::Datagram& datagram) {
       // One to a datagram, so that an answer is never much larger than its question.
       return payload.size() == wire_size<Ping>() && for_each_entry<Ping>(payload, [&](const Ping& ping) {
                send(from, Pong{ping.asked, datagram.arrived, datagram.envelope.boot,
-                               context_.host.host_clock_lead(), rounds_hosts_agreed_ > 0});
+                               std::clamp(context_.host.host_clock_lead(), -kMostLead, kMostLead),
+                               rounds_hosts_agreed_ > 0});
              });
     }
     return type == Pong::kType &&
@@ -194,6 +198,9 @@ bool ClockCheck::take_the_time() {
     hosts.back() = host_lead_;
     std::ranges::transform(witnesses_, hosts.begin(),
                            [](const Witness& one) { return one.has_answered() ? one.host_lead() : kNever; });
+    // A time that far before slot 0 would leave the clock unset.
+    std::ranges::replace_if(
+        hosts, [&](Nanos host) { return !AirClock::is_set(context_.now + host); }, kNever);
     lead = lower_median(hosts, ++rounds_unset_ * slot_start(wait_ticks_) < kPatience ? kLeastHosts : 2);
   }
   if (!lead) return false;

@@ -3,7 +3,7 @@
 import re
 from pathlib import Path
 
-from harness import FaultTest, open_bug, ranpool, run
+from harness import FaultTest, ranpool, run
 from harness.system import REPOSITORY, Ran
 from harness.tools import write
 
@@ -33,12 +33,10 @@ class Units(FaultTest):
         ranpool("configure", write("net.yaml", SMALL), "--out", "pool")
         Path("state").mkdir()
 
-    @open_bug("O2")
     def test_switchs_unit_needs_no_key(self) -> None:
         ran = dry_run(unit("ranpool-switch.service"), {})
         self.assertEqual(ran.status, 0, ran.output)
 
-    @open_bug("O2")
     def test_servers_spool_option_leaves_an_upper_node_alone(self) -> None:
         ranpool("keygen", "--out", "keys", "--sites", 1)
         server, upper = unit("ranpool-server@.service"), unit("ranpool-upper@.service")

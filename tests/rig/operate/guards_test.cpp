@@ -98,20 +98,6 @@ TEST_F(Guards, MulticastMayNotTakeThePortOfAnyNodeOnAServersHost) {
   EXPECT_THAT(text(), HasSubstr("upper-0 listens on port 21004"));
 }
 
-TEST_F(Guards, EveryUnitTakesTheOptionsThatTheyShareAndTheSwitchNeedsNoKeys) {
-  ASSERT_EQ(run({"ranpool", "configure", scenario, "--out", path("pool")}), 0) << text();
-  for (const std::string unit : {"server@", "site@", "upper@", "switch"}) {
-    const std::string keys = unit == "switch" ? "none" : "pool/node-keys";
-    const std::string script =
-        R"(cd "$1" && exec "$2" $(sed -n 's|^ExecStart=ranpool||p' "$0" | sed "s|/var/lib/ranpool|pool|; )"
-        R"(s|%i|0|; s|/etc/ranpool/keys|$3|; s|/run/ranpool|state|; s|.OPTIONS|--spool disk --dry-run|"))";
-    EXPECT_EQ(run({"sh", "-c", script, RANPOOL_SOURCE_DIR "/deploy/systemd/ranpool-" + unit + ".service",
-                   path(""), RANPOOL_PROGRAM, keys}),
-              0)
-        << text();
-  }
-}
-
 TEST_F(Guards, ForceRemovesOnlyWhatARunWrote) {
   const Words simulate = {"ranpool",          "simulate", scenario, "--set",
                           "duration_s=0.005", "--force",  "--out",  path("out")};
