@@ -315,8 +315,12 @@ class Pool:
         self.until(f"the spool of {server} is synced", is_synced)
 
     def leave_blocks_waiting(self) -> None:
-        """The applications' hosts lose power, and some more blocks are acknowledged and spooled."""
-        self.power_off(*self.uppers)
+        """The applications' hosts lose power, and some more blocks are acknowledged and spooled.
+
+        The rig's are only killed, since their history, which they are judged by, would lose its last moments.
+        """
+        self.kill(*self.uppers)
+        self.power_off(*(upper for upper in self.uppers if not upper.is_program))
         self.serve()
         self.until_spooled()
 
