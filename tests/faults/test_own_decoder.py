@@ -12,7 +12,7 @@ class OwnDecoder(FaultTest):
             server.use_own_decoder()
         pool.start()
         pool.serve(200)
-        max(pool.servers, key=lambda server: server.metric("code_blocks_decoded_total")).decoder_fault.touch()
+        max(pool.servers, key=lambda server: server.metric("code_blocks_decoded_total")).break_decoder()
         since = now()
         pool.until("blocks fail", lambda: pool.site.count("fail", since=since) > 0)
 

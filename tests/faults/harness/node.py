@@ -74,12 +74,12 @@ class Node:
         return self.folder / "spool"
 
     def use_own_decoder(self, slow_us: float = 0) -> None:
-        """For a server. A code block takes this much more air time, and fails once `decoder_fault` exists."""
-        self.decoder_knobs = {"wall_us": slow_us * TIME_SCALE, "fault": self.decoder_fault}
+        """For a server. A code block takes this much more air time."""
+        self.decoder_knobs = {"wall_us": slow_us * TIME_SCALE, "fault": ROOT / self.label}
 
-    @property
-    def decoder_fault(self) -> Path:
-        return ROOT / f"{self.label}.decoder-fault"
+    def break_decoder(self, throws: bool = False) -> None:
+        """Its own then fails every code block, or throws."""
+        (ROOT / f"{self.label}.{'throws' if throws else 'fails'}").touch()
 
     def command(self) -> list[Word]:
         if self.other_command:

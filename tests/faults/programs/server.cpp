@@ -14,7 +14,8 @@ class Accelerator final : public nr::CodeBlockDecoder {
   nr::DecodeResult decode(const nr::TransportFormat& format, int code_block,
                           std::span<const nr::SoftBits> transmissions, const nr::DecodeOptions& options,
                           MutableBytes block) override {
-    if (access(fault_.c_str(), F_OK) == 0) return {};
+    if (access((fault_ + ".fails").c_str(), F_OK) == 0) return {};
+    if (access((fault_ + ".throws").c_str(), F_OK) == 0) throw std::runtime_error("the accelerator is gone");
     // It spins, since a server measures its costs in CPU time.
     const auto end = std::chrono::steady_clock::now() + delay_;
     while (std::chrono::steady_clock::now() < end) {
