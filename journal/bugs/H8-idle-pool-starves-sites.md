@@ -12,4 +12,4 @@
 
 **Test.** `cases.sim-admit-site-starved-mtu1500` and `sim-admit-idle-pool-starves-tdd`. The part that was found by reading has no test.
 
-**Tried.** An admission that did not land tried this: see [the time that TDD leaves](../paths/tdd-time.md). With shards for the sites that a server stands by for, neither case refused anything.
+**Tried.** An admission that did not land tried this: see [the time that TDD leaves](../speed-left-out.md). With shards for the sites that a server stands by for, neither case refused anything.

@@ -12,4 +12,4 @@
 
 **Test.** `cases.sim-admit-wide-block-in-parts`, `sim-admit-wide-block-stuck-quiet` and `sim-admit-slow-cores-never-drain`; `faults.wide_blocks_on_a_slow_decoder` and `slow_decoder_in_stretched_time`. `search --kinds surges --seed 143300413` fails too, and takes a minute; seeds 84000722 and 84001940 now pass.
 
-**Tried.** An admission that did not land tried this: see [the time that TDD leaves](../paths/tdd-time.md). It told the MAC the widest block and decoded none in parts, and two of the cases drained.
+**Tried.** An admission that did not land tried this: see [the time that TDD leaves](../speed-left-out.md). It told the MAC the widest block and decoded none in parts, and two of the cases drained.

@@ -12,4 +12,4 @@
 
 **Test.** `cases.sim-admit-crash-early-in-surge`: 99.81% of the surge is on time (simulated).
 
-**Tried.** An admission that did not land tried this: see [the time that TDD leaves](../paths/tdd-time.md). Without the loans, and with a lost partner's grants counted as work, the case had at most 2 late slots on eleven seeds. It refused far more on a live host.
+**Tried.** An admission that did not land tried this: see [the time that TDD leaves](../speed-left-out.md). Without the loans, and with a lost partner's grants counted as work, the case had at most 2 late slots on eleven seeds. It refused far more on a live host.

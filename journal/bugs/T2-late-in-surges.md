@@ -12,4 +12,4 @@
 
 **Test.** `cases.sim-admit-surges-and-brief-crash`, from `search --kinds surges`, which fails 2 of the 900 schedules from seed 141500000. No test shows the lasting overload or the slowing host: four simulated overloads kept the promise, and a scenario cannot slow a host in mid-run.
 
-**Tried.** An admission that did not land tried this: see [the time that TDD leaves](../paths/tdd-time.md). It was late in 36 of 5,000 schedules, and 0.2.0 in 29.
+**Tried.** An admission that did not land tried this: see [the time that TDD leaves](../speed-left-out.md). It was late in 36 of 5,000 schedules, and 0.2.0 in 29.
