@@ -13,6 +13,17 @@ def remove_site(pool: Pool) -> None:
     pool.until_synced()
 
 
+def remove_and_add_unplugged_site(pool: Pool) -> None:
+    pool.drain(pool.site)
+    pool.unplug(pool.site)
+    since = now()
+    pool.command("remove", pool.site)
+    pool.allow(0.3, lambda: pool.upper.count("end", since=since) >= PLACES)
+    pool.until_synced()
+    pool.add(pool.site)
+    pool.until_map_is_read(pool.upper)
+
+
 def restart_upper(pool: Pool) -> None:
     """It may end the removed site's empty places again."""
     pool.stop(pool.upper)
@@ -64,14 +75,7 @@ class SiteAddedAgain(FaultTest):
 
     def test_site_misses_its_removal(self) -> None:
         pool = self.serving(Pool(etcd=True))
-        pool.drain(pool.site)
-        pool.unplug(pool.site)
-        since = now()
-        pool.command("remove", pool.site)
-        pool.allow(0.3, lambda: pool.upper.count("end", since=since) >= PLACES)
-        pool.until_synced()
-        pool.add(pool.site)
-        pool.until_map_is_read(pool.upper)
+        remove_and_add_unplugged_site(pool)
         pool.kill(pool.upper)
         pool.plug(pool.site)
         pool.until_map_is_read(pool.site)
@@ -85,14 +89,7 @@ class SiteAddedAgain(FaultTest):
         pool.site.turn(sending=0b1)
         pool.start()
         pool.serve(20)
-        pool.drain(pool.site)
-        pool.unplug(pool.site)
-        since = now()
-        pool.command("remove", pool.site)
-        pool.allow(0.3, lambda: pool.upper.count("end", since=since) >= PLACES)
-        pool.until_synced()
-        pool.add(pool.site)
-        pool.until_map_is_read(pool.upper)
+        remove_and_add_unplugged_site(pool)
         restart_upper(pool)
         pool.site.turn(sending=-1)
         pool.plug(pool.site)

@@ -38,6 +38,14 @@ class StaleMap(FaultTest):
         pool.judge()
         self.assertEqual(pool.stop(pool.upper), [0])
 
+    def add_site_unknown_to_the_upper_node(self) -> Pool:
+        pool = self.serving(share_map(Pool(servers=4)))
+        remove_site(pool)
+        tell(pool)
+        pool.allow(0.25)
+        add_site(pool)
+        return pool
+
     def add_servers_behind_a_split(self, pool: Pool) -> None:
         """The site may get blocks acknowledged by them alone, and then reboots on the upper node's side."""
         near, far = [pool.upper, *pool.servers[:2]], pool.servers[2:]
@@ -75,11 +83,7 @@ class StaleMap(FaultTest):
         pool.judge(may_alarm=True)
 
     def test_site_is_added_and_paused_unknown_to_the_upper_node(self) -> None:
-        pool = self.serving(share_map(Pool(servers=4)))
-        remove_site(pool)
-        tell(pool)
-        pool.allow(0.25)
-        add_site(pool)
+        pool = self.add_site_unknown_to_the_upper_node()
         pool.pause(pool.site)
         pool.allow(0.15)
         pool.resume(pool.site)
@@ -88,11 +92,7 @@ class StaleMap(FaultTest):
         self.finish(pool)
 
     def test_site_is_added_and_cut_off_unknown_to_the_upper_node(self) -> None:
-        pool = self.serving(share_map(Pool(servers=4)))
-        remove_site(pool)
-        tell(pool)
-        pool.allow(0.25)
-        add_site(pool)
+        pool = self.add_site_unknown_to_the_upper_node()
         heal = pool.cut([pool.site], [pool.upper])
         pool.allow(0.15)
         heal()
