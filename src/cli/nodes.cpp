@@ -85,8 +85,11 @@ void add_configure_command(CLI::App& app) {
 // A new machine lacks the folder itself, which is then made. More than that is a slip, or a disk not mounted.
 std::string check_parent(const std::string& folder) {
   const std::filesystem::path parent = std::filesystem::absolute(folder + "/..").lexically_normal();
-  if (std::filesystem::is_regular_file(folder)) return folder + " is not a folder";
-  return std::filesystem::is_directory(parent) ? "" : "there is no folder " + parent.string();
+  // A disk that fails is for the node to judge.
+  std::error_code failed;
+  if (std::filesystem::is_regular_file(folder, failed)) return folder + " is not a folder";
+  const std::filesystem::file_status status = std::filesystem::status(parent, failed);
+  return is_directory(status) || !status_known(status) ? "" : "there is no folder " + parent.string();
 }
 
 void add_upgrade_command(CLI::App& app) {

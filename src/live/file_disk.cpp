@@ -4,6 +4,8 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <charconv>
 #include <future>
 
@@ -34,8 +36,8 @@ void make_folder(const fs::path& folder) {
 }
 
 bool is_fault_of_disk(const std::system_error& error) {
-  const int code = error.code().value();
-  return code == ENOSPC || code == EDQUOT || code == EROFS || code == EIO || code == EUCLEAN;
+  constexpr std::array kOfThePath = {EACCES, EPERM, EEXIST, ENOENT, ENOTDIR, ELOOP, ENAMETOOLONG};
+  return std::ranges::count(kOfThePath, error.code().value()) == 0;
 }
 
 Descriptor open_folder(const fs::path& folder) {

@@ -4,7 +4,7 @@ import os
 import shutil
 from pathlib import Path
 
-from harness import FaultTest, Pool, edit, now, run
+from harness import FaultTest, Pool, edit, now, open_bug, run
 
 STATE = "node-state"
 
@@ -15,12 +15,12 @@ def leave_only_third_copies(pool: Pool) -> None:
     pool.kill(pool.site)
 
 
-def roll_back(pool: Pool, head: bytes) -> None:
+def roll_back(pool: Pool, head: bytes, *more: Path) -> None:
     """With all else lost, the site's files get their older contents back, and its state this head."""
     pool.power_off(pool.upper)
     pool.serve(20)
     pool.pause(pool.site)
-    old = {path: path.read_bytes() for path in pool.site.host.memory.iterdir()}
+    old = {path: path.read_bytes() for path in [*pool.site.host.memory.iterdir(), *more]}
     pool.resume(pool.site)
     pool.serve()
     pool.kill(pool.site)
@@ -86,6 +86,11 @@ class SiteState(FaultTest):
 
     def test_old_state_is_written_over_the_same_file(self) -> None:
         roll_back(self.serving(Pool(settings={"history.mb": "off"})), b"")
+
+    @open_bug("L31")
+    def test_whole_host_is_written_back_in_place(self) -> None:
+        pool = self.serving(Pool(settings={"history.mb": "off"}))
+        roll_back(pool, b"", pool.site.folder / "node-state.age")
 
     def test_copy_of_a_state_is_used_with_no_epoch(self) -> None:
         pool = self.use(Pool(rig=["site", "upper"], settings={"traffic.uplink_load": 0.1}))
