@@ -101,7 +101,7 @@ void CursorFile::take_over(const protocol::Settings& settings, int upper) {
   }
   const Disk::FileNumber first = counts.size() > 1 ? counts[1] : own;
   // Oldest first. A pool only grows, so larger counts than today's were a slip.
-  std::ranges::rotate(counts, std::ranges::upper_bound(counts, own));
+  std::rotate(counts.begin(), std::ranges::upper_bound(counts, own), counts.end());
   for (const Disk::FileNumber its : counts) {
     protocol::Settings then = settings;
     then.sites = static_cast<int>((its == 0 ? first : its) / kServerCounts);
