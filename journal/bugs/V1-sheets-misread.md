@@ -1,6 +1,6 @@
 # V1: sheets are misread, and the run says "Held"
 
-**Status:** open
+**Status:** mended
 
 **Found by** models that gave 0.3.0 operators' sheets.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Headings were guessed. `config/inventory_csv.cpp` knows a total only by a label that begins with the word, and takes a row with no site for a merged cell. `config/csv.cpp` takes the first line that passes as a header with any separator.
 
-**Fix.** Partly mended: nothing is [inferred from headings](../inventory.md), and a total needs a whole word. Subtotals in another column, and titles, are open.
+**Fix.** Nothing is [inferred from headings](../inventory.md). A plain total is left out and listed, and a row that may be one is exit 2. A header that commas, semicolons, tabs or bars separate is looked for first. What was left is [V13](V13-titles-subtotals-units.md).
 
-**Test.** `inventory.Cells.SheetsThatWereOnceMisreadAreRefusedAndThenReadAsTheScenarioSays` holds, and so does `faults.site_whose_name_begins_like_a_total`, which fails on 0.3.0. `faults.subtotals_of_regions` and `title_with_the_words_of_a_header` show the rest.
+**Test.** `inventory.Cells.SheetsThatWereOnceMisreadAreRefusedAndThenReadAsTheScenarioSays`, `ARowThatMayBeATotalIsNamedInAnError` and `tests/faults/test_sheets.py`.
+
+**Cost.** A real site called "Total Garage" needs a `site_id` or another name.

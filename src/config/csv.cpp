@@ -70,6 +70,31 @@ bool Csv::read_line() {
   return true;
 }
 
+bool Csv::read_title_line() {
+  if (line_ >= kMostTitleLines || !read_line()) return false;
+  if (row_.find('\0') != std::string::npos) fail("this is not UTF-8 text; save it as CSV in UTF-8");
+  if (row_.starts_with('#')) row_.erase(0, 1);
+  return true;
+}
+
+void Csv::take_header(char separator) {
+  separator_ = separator;
+  header_.assign(fields_.begin(), fields_.end());
+}
+
+bool Csv::try_header(std::string_view separators, const std::function<bool(const Fields&)>& is_header) {
+  while (read_title_line()) {
+    for (const char separator : separators) {
+      if (!split(row_, separator, fields_) || !is_header(fields_)) continue;
+      take_header(separator);
+      return true;
+    }
+  }
+  in_.seekg(0);
+  line_ = 0;
+  return false;
+}
+
 void Csv::find_header(const std::function<Fields(const Fields&)>& lacks, std::string_view wanted,
                       std::size_t all, const std::function<std::string(const Fields&)>& fault) {
   std::string nearest;
@@ -77,17 +102,11 @@ void Csv::find_header(const std::function<Fields(const Fields&)>& lacks, std::st
   // The first with the most words. Spaces would make one of any title.
   std::string likeliest;
   std::ptrdiff_t most_words = 1;
-  while (line_ < kMostTitleLines && read_line()) {
-    if (row_.find('\0') != std::string::npos) fail("this is not UTF-8 text; save it as CSV in UTF-8");
-    if (row_.starts_with('#')) row_.erase(0, 1);
+  while (read_title_line()) {
     for (const char separator : kSeparators) {
       if (!split(row_, separator, fields_)) continue;
       const Fields lacking = lacks(fields_);
-      if (lacking.empty()) {
-        separator_ = separator;
-        header_.assign(fields_.begin(), fields_.end());
-        return;
-      }
+      if (lacking.empty()) return take_header(separator);
       if (const auto words = std::ranges::count_if(fields_, is_word);
           fault && separator != ' ' && words > most_words) {
         most_words = words;

@@ -13,6 +13,9 @@ class Csv {
  public:
   using Fields = std::vector<std::string_view>;
 
+  /// A space separates too, but only in a table that has none of these.
+  static constexpr std::string_view kMarks = ",;\t|";
+
   /// `in` outlives it.
   Csv(std::istream& in, std::string name) : in_(in), name_(std::move(name)) {}
 
@@ -20,6 +23,9 @@ class Csv {
   /// lacks `all` is not worth mentioning. If there is none, `fault` may say more of the likeliest line.
   void find_header(const std::function<Fields(const Fields&)>& lacks, std::string_view wanted,
                    std::size_t all, const std::function<std::string(const Fields&)>& fault = {});
+  /// Takes the first line that `is_header` accepts under one of `separators`. If there is none, it goes back
+  /// to the start of the stream.
+  bool try_header(std::string_view separators, const std::function<bool(const Fields&)>& is_header);
   /// Goes to the next row that is neither empty nor the header again, as when files are joined.
   /// Rows that begin with `#` are comments, unless `is_data` says otherwise.
   bool next_row(const std::function<bool()>& is_data = {});
@@ -37,6 +43,8 @@ class Csv {
  private:
   bool append_line();
   bool read_line();
+  bool read_title_line();
+  void take_header(char separator);
 
   std::istream& in_;
   std::string name_;

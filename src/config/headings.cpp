@@ -41,9 +41,15 @@ struct Unit {
   double per_unit;
 };
 
-constexpr std::array kUnits = {Unit{kBandwidth, "mhz", 1},          Unit{kBandwidth, "khz", 1e3},
-                               Unit{kBandwidth, "hz", 1e6},         Unit{kFibre, "m", 1e3},
-                               Unit{kUplink, "% pct percent", 100}, Unit{kDownlink, "% pct percent", 100}};
+constexpr std::array kUnits = {Unit{kBandwidth, "mhz", 1},
+                               Unit{kBandwidth, "khz", 1e3},
+                               Unit{kBandwidth, "hz", 1e6},
+                               Unit{kFibre, "m metres meters metre meter", 1e3},
+                               Unit{kFibre, "km kilometres kilometers", 1},
+                               Unit{kFibre, "mi mile miles", 1 / 1.609344},
+                               Unit{kFibre, "ft feet", 1e3 / 0.3048},
+                               Unit{kUplink, "% pct percent", 100},
+                               Unit{kDownlink, "% pct percent", 100}};
 
 /// With ASCII's signs for the wide ones that East Asian keyboards give.
 std::string narrowed(std::string_view heading) {
@@ -148,11 +154,16 @@ std::vector<std::size_t> Headings::places_of(std::string_view heading) const {
 void Headings::take(Column column, std::size_t place) {
   uses_[place] = Use::kRead;
   found_[column].place = place;
-  // Last as it is written, where `kHz` is one word and not two.
-  for (const bool at_capitals : {true, false}) {
+  // First as it is written, where `kHz` is one word and not two.
+  const Unit* taken = nullptr;
+  for (const bool at_capitals : {false, true}) {
     for (const std::string& word : words_of(headings_[place], at_capitals)) {
-      if (const Unit* unit = unit_called(column, word)) found_[column].per_unit = unit->per_unit;
+      const Unit* unit = unit_called(column, word);
+      if (unit == nullptr) continue;
+      found_[column].has_two_units |= taken != nullptr && taken != unit;
+      found_[column].per_unit = (taken = unit)->per_unit;
     }
+    if (taken != nullptr) return;
   }
 }
 
@@ -178,12 +189,16 @@ std::vector<std::string> Headings::with_use(Use use) const {
 }
 
 bool Headings::is_header() const {
-  return has(kSite) &&
-         (headings_.size() == 1 || with_use(Use::kRead).size() + with_use(Use::kIgnored).size() > 1);
+  if (!has(kSite)) return false;
+  if (headings_.size() == 1) return headings_.front().find_first_of(Csv::kMarks) == std::string::npos;
+  return with_use(Use::kRead).size() + with_use(Use::kIgnored).size() > 1;
 }
 
 std::string Headings::fault(const SheetGuide& guide) const {
   for (const auto& [column, name, key] : kColumns) {
+    if (found_[column].has_two_units)
+      return fmt::format("the heading {} has two units: leave one in it",
+                         text::quote(headings_[place(column)]));
     const std::string& heading = guide.headings[column];
     if (heading.empty() || has(column)) continue;
     return fmt::format("cells_columns.{} is {}, but the header has {} of that name", name,

@@ -32,6 +32,7 @@ class Headings {
   struct Found {
     std::size_t place = kNowhere;
     double per_unit = 1;
+    bool has_two_units = false;
   };
 
   std::vector<std::size_t> places_of(std::string_view heading) const;

@@ -7,6 +7,7 @@
 #include "config/feasible.h"
 #include "config/forms.h"
 #include "config/headings.h"
+#include "config/totals.h"
 
 namespace ranpool::config {
 namespace {
@@ -33,32 +34,6 @@ constexpr std::array<std::pair<int, int>, 15> kBandwidths = {{{5, 11},
                                                               {90, 245},
                                                               {100, 273}}};
 
-constexpr std::array<std::string_view, 12> kTotals = {"total",     "totals",    "grand total", "subtotal",
-                                                      "sub total", "sum",       "average",     "avg",
-                                                      "mean",      "all sites", "summe",       "gesamt"};
-
-/// `12 records`, `(12 cells)` or `all sites`.
-bool is_a_count(std::string_view words) {
-  if (words.starts_with('(') && words.ends_with(')')) words = words.substr(1, words.size() - 2);
-  const std::size_t space = words.find(' ');
-  if (space == std::string_view::npos) return false;
-  const std::string_view number = words.substr(0, space);
-  std::string_view unit = words.substr(space + 1);
-  if (unit.ends_with('s')) unit.remove_suffix(1);
-  return (number == "all" || number.find_first_not_of("0123456789,.") == std::string_view::npos) &&
-         std::ranges::count(std::array{"record", "row", "cell", "site", "carrier"}, unit) > 0;
-}
-
-/// `Total`, `Total:`, `Total (12 cells)` or `Total 12 Records`, but not `Total Garage` or `Summer Row`.
-bool names_a_total(std::string_view field) {
-  const std::string label = text::lower(text::one_line(field));
-  return std::ranges::any_of(kTotals, [&](std::string_view word) {
-    if (!label.starts_with(word)) return false;
-    const std::string_view rest = text::trimmed(std::string_view(label).substr(word.size()));
-    return rest.empty() || rest.starts_with(':') || is_a_count(rest);
-  });
-}
-
 class InventoryCsv {
  public:
   InventoryCsv(const std::string& bytes, const std::string& name, const Deployment& deployment, Loads loads,
@@ -69,12 +44,7 @@ class InventoryCsv {
         is_saved_(bytes.starts_with(std::string(Inventory::kSavedHeader) + '"')),
         in_(text::as_utf8(bytes)),
         csv_(in_, name) {
-    csv_.find_header(
-        [this](const Csv::Fields& fields) {
-          return (headings_ = Headings(fields, guide_)).is_header() ? Csv::Fields() : Csv::Fields{"site"};
-        },
-        "the column site, and any of bandwidth_mhz, prbs, antennas, fibre_km, ul_prb_util, dl_prb_util", 1,
-        [this](const Csv::Fields& /*fields*/) { return headings_.fault(guide_); });
+    find_header();
     if (const std::string fault = headings_.fault(guide_); !fault.empty()) csv_.fail(fault);
   }
 
@@ -83,6 +53,9 @@ class InventoryCsv {
       is_total() ? totals_.push_back(csv_.line()) : add_row();
     }
     if (inventory_.sites.empty()) csv_.fail("there are no rows under the header");
+    // Nothing else shows that this sheet has merged cells.
+    if (unnamed_rows_ == 1 && keys_.size() > 1 && last_unnamed_line_ != 0)
+      refuse_unnamed_row(last_unnamed_line_);
     for (std::size_t site = 0; site < keys_.size(); ++site) {
       Nanos& delay = inventory_.sites[site].fibre_delay;
       if (delay >= 0) continue;
@@ -103,6 +76,29 @@ class InventoryCsv {
     std::string id;
     std::int64_t line = 0;
   };
+
+  /// A title can pass for a header that spaces separate, or for one of a single column, so those come last.
+  void find_header() {
+    const auto is_header = [this](const Csv::Fields& fields) {
+      return (headings_ = Headings(fields, guide_)).is_header();
+    };
+    const auto is_wide = [&](const Csv::Fields& fields) { return fields.size() > 1 && is_header(fields); };
+    const auto is_faultless = [&](const Csv::Fields& fields) {
+      return is_wide(fields) && headings_.fault(guide_).empty();
+    };
+    if (csv_.try_header(Csv::kMarks, is_wide) || csv_.try_header(" ", is_faultless)) return;
+    csv_.find_header(
+        [&](const Csv::Fields& fields) { return is_header(fields) ? Csv::Fields() : Csv::Fields{"site"}; },
+        "the column site, and any of bandwidth_mhz, prbs, antennas, fibre_km, ul_prb_util, dl_prb_util", 1,
+        [this](const Csv::Fields& /*fields*/) { return headings_.fault(guide_); });
+  }
+
+  void refuse_table_under_a_title() const {
+    if (csv_.columns() > 1) return;
+    if (field(kSite).find_first_of(Csv::kMarks) != std::string_view::npos ||
+        Headings(csv_.fields(), guide_).is_header())
+      fail(kSite, "under a header of one column: if that header is a title, delete it");
+  }
 
   /// Earlier releases told names apart by their case, and saved them so.
   std::string folded(const std::string& name) const { return is_saved_ ? name : text::lower(name); }
@@ -138,10 +134,47 @@ class InventoryCsv {
 
   /// A label in another column counts only where the row names no site.
   bool is_total() const {
+    if (is_saved_) return false;
     const std::string name = text::lower(text::one_line(field(kSite)));
     if (name.empty()) return std::ranges::any_of(csv_.fields(), names_a_total);
     return names_a_total(name) || names_a_total(field(kCell)) ||
            (!keys_.empty() && name == text::lower(keys_[last_].name) + " total");
+  }
+
+  /// A site's own id says that it is a site. Beside its name, other columns may well say `Average`.
+  void refuse_possible_total() const {
+    if (is_saved_ || (!field(kSiteId).empty() && !may_name_a_total(field(kSiteId)))) return;
+    for (std::size_t place = 0; place < csv_.fields().size(); ++place) {
+      const std::string_view label = csv_.field(place);
+      const bool is_key = std::ranges::any_of(std::array{kSite, kSiteId, kCell, kCellId}, [&](Column column) {
+        return headings_.place(column) == place;
+      });
+      if (is_key || field(kSite).empty() ? !may_name_a_total(label) : !text::lower(label).ends_with(" total"))
+        continue;
+      csv_.fail(fmt::format(
+          "{} may be a total: delete the row if so, or else change those words or give the site a site_id",
+          text::quote(label)));
+    }
+  }
+
+  [[noreturn]] void refuse_unnamed_row(std::int64_t line) const {
+    csv_.fail_at(
+        line,
+        "the row has no site, and does not look like more of the one above: name each row's site, or delete "
+        "this one if it is a total or a note");
+  }
+
+  double width() const { return number(kBandwidth, "mhz").value_or(number(kPrbs).value_or(0)); }
+
+  /// Whether the row is as wide as two or more rows above it together, with all of the last site's among
+  /// them.
+  bool is_a_sum() const {
+    double sum = 0;
+    for (std::size_t rows = 1; rows <= widths_.size() && sum < width(); ++rows) {
+      sum += widths_[widths_.size() - rows];
+      if (rows > 1 && sum == width() && rows >= inventory_.sites[last_].carriers.size()) return true;
+    }
+    return false;
   }
 
   void note_left_out(std::string_view what, std::span<const std::int64_t> lines) {
@@ -225,11 +258,10 @@ class InventoryCsv {
     };
     if (differs(key.id, last.id) || differs(key.name, last.name)) return false;
     if (!key.name.empty() || !key.id.empty()) return repeats_names_ = true;
-    if (repeats_names_ || !has_values()) {
-      csv_.fail(
-          "the row has no site, and does not look like more of the one above: name its site, or delete it if "
-          "it is a total or a note");
-    }
+    const bool has_cell = !field(kCell).empty() || !field(kCellId).empty();
+    if (repeats_names_ || !has_values() || (!has_cell && is_a_sum())) refuse_unnamed_row(csv_.line());
+    ++unnamed_rows_;
+    if (!has_cell) last_unnamed_line_ = csv_.line();
     return true;
   }
 
@@ -281,7 +313,11 @@ class InventoryCsv {
         fail(column, "and the row has nothing else: if it is a note, start it with '# '");
     }
     refuse_unnamed_values();
+    refuse_table_under_a_title();
+    refuse_possible_total();
+    last_unnamed_line_ = 0;
     Inventory::Site& of = site();
+    widths_.push_back(width());
     refuse_repeated_cell();
     if (of.carriers.size() == protocol::Settings::kMaxCarriersPerSite) {
       csv_.fail(fmt::format("a radio unit has at most {} carriers: give the rest of {} another name",
@@ -314,6 +350,9 @@ class InventoryCsv {
   std::vector<std::int64_t> comments_;
   bool repeats_names_ = false;  ///< so the file has no merged cells
   std::size_t last_ = 0;
+  std::vector<double> widths_;  ///< of each row, in the sheet's unit
+  int unnamed_rows_ = 0;
+  std::int64_t last_unnamed_line_ = 0;  ///< of the newest row, if it has neither site nor cell
 };
 
 }  // namespace

@@ -91,7 +91,10 @@ std::string one_line(std::string_view field) {
 }
 
 std::string quote(std::string_view text) {
-  std::string shown(text.substr(0, kLongestQuote));
+  std::size_t length = std::min(text.size(), kLongestQuote);
+  // Half of a character would not be UTF-8.
+  while (length > 0 && length < text.size() && (text[length] & 0xC0) == 0x80) --length;
+  std::string shown(text.substr(0, length));
   std::ranges::replace_if(
       shown, [](unsigned char c) { return c < ' '; }, '?');
   return fmt::format("'{}{}'", shown, text.size() > kLongestQuote ? "..." : "");

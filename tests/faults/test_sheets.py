@@ -1,6 +1,6 @@
 """A sheet is read as its author meant, or refused with the cause (P123, P126)."""
 
-from harness import FaultTest, Ran, open_bug, ranpool
+from harness import FaultTest, Ran, ranpool
 from harness.tools import REFUSED, write
 
 
@@ -21,14 +21,12 @@ class Sheets(FaultTest):
         ran = read("site,cell,bandwidth_mhz\n" + "".join(f"{row},100\n" for row in rows))
         self.assert_read_or_refused(ran, carriers=5, sites=4)
 
-    @open_bug("V1")
     def test_subtotals_of_regions(self) -> None:
         rows = ["North,Harbour,40", "North,Mill,60", "North Total,,100"]
         rows += ["South,Ridge,20", "South,Tollgate,40", "South Total,,60", "Grand Total,,160"]
         ran = read("\n".join(["region,site,bandwidth_mhz", *rows, ""]), "cells_ignore: [region]\n")
         self.assert_read_or_refused(ran, carriers=4, sites=4)
 
-    @open_bug("V1")
     def test_title_with_the_words_of_a_header(self) -> None:
         for title in (
             "Busy hour load by site",

@@ -227,8 +227,8 @@ TEST_F(Cells, TotalsAreNoSitesAndNoSiteIsDroppedOrMerged) {
     return sites;
   };
   EXPECT_THAT(sites_of("Date,Site,prbs\n1 May,A,51\nTotal 1 Records\n"), ElementsAre("A:1"));
-  EXPECT_THAT(sites_of("site,prbs\nA,51\nA Total,51\nTotal Garage,51\nGrand Total,102\n"),
-              ElementsAre("A:1", "Total Garage:1"));
+  EXPECT_THAT(sites_of("site,prbs\nA,51\nA Total,51\nGrand Total,102\n"), ElementsAre("A:1"));
+  EXPECT_THAT(sites_of("site,site_id,prbs\nTotal Garage,7,51\n"), ElementsAre("Total Garage:1"));
   EXPECT_THAT(sites_of("site,prbs\n#12,51\n#mill,51\n#note\n# Old,51\n"), ElementsAre("#12:1", "#mill:1"));
   EXPECT_THAT(sites_of("Site ID,Site Name,prbs\n1,Church,51\n2,Church,51\n,,51\n3,Mill,51\n"),
               ElementsAre("Church (1):1", "Church (2):2", "Mill:1"));
@@ -239,6 +239,44 @@ TEST_F(Cells, TotalsAreNoSitesAndNoSiteIsDroppedOrMerged) {
   EXPECT_THAT(sites_of(std::string(kHeader) + "\"a\",51,1,1,0,0\n\"A\",51,1,1,0,0\n"),
               ElementsAre("a:1", "A:1"))
       << "as 0.3.0 saved two such sites";
+}
+
+TEST_F(Cells, ARowThatMayBeATotalIsNamedInAnError) {
+  for (const std::string label :
+       {"Subtotal A", "Total A", "A Subtotal", "A Average", "North Total", "Total Garage", "A (total)"})
+    EXPECT_THAT(error_of("site,prbs\nA,51\n" + label + ",51\n"),
+                HasSubstr(":3: '" + label + "' may be a total"));
+  EXPECT_THAT(error_of("area,site,prbs\nNorth,A,51\nNorth Total,,51\n", {"cells_ignore=area"}),
+              HasSubstr(":3: 'North Total' may"));
+  EXPECT_THAT(error_of("site,bw\nA,40\n,20\nB,40\n,100\nC,20\n"), HasSubstr(":5: the row has no site"));
+  EXPECT_THAT(error_of("site,ul_prb_util\nA,10%\nB,30%\n,20%\n"), HasSubstr(":4: the row has no site"));
+  EXPECT_EQ(error_of("site,cell,bw\nA,1,20\n,2,20\n,3,40\n"), "accepted");
+  EXPECT_EQ(error_of("site,bw\nA,20\n,20\n,20\nB,40\n,40\n"), "accepted");
+  EXPECT_EQ(error_of(std::string(kHeader) + "\"Subtotal A\",51,1,1,0,0\n"), "accepted")
+      << "as 0.3.0 saved it";
+}
+
+TEST_F(Cells, ATitleIsNeverTheHeader) {
+  for (const std::string title : {"Site,,\n", "gNodeB\n", "Site bandwidth report\n", "Site name\n"}) {
+    for (const char* table : {"site,bw\nA,20\n", "site;bw\nA;20\n", "site bw\nA 20\n"})
+      EXPECT_EQ(load(title + table).inventory.csv(), load(table).inventory.csv()) << title << table;
+    for (const char* table : {"site,width\nA,20\n", "site;width\nA;20\n", "Site ID\nA\n"})
+      EXPECT_TRUE(error_of(title + table) != "accepted" ||
+                  load(title + table).inventory.csv() == load("site\nA\n").inventory.csv())
+          << title << table;
+  }
+  EXPECT_EQ(load("Site name\nOld Mill\nB\n").settings.sites, 2);
+}
+
+TEST_F(Cells, AFibresUnitIsReadOrRefused) {
+  const auto mapped = [](const std::string& heading) {
+    return std::vector{"cells_columns.fibre_km=" + heading};
+  };
+  for (const auto& [heading, length] :
+       {std::pair<std::string, std::string>{"Distance (miles)", "10"}, {"Length (metres)", "16093.44"}})
+    EXPECT_NEAR(load("site," + heading + "\nA," + length, mapped(heading)).settings.fibre_delay, 80'467, 1);
+  for (const std::string heading : {"M.Fibre.Km", "Fibre km (S/M)"})
+    EXPECT_THAT(error_of("site," + heading + "\nA,2", mapped(heading)), HasSubstr("two units"));
 }
 
 TEST_F(Cells, UtilisationIsOfItsOwnDirectionsPrbsAndIsPlayedSiteBySite) {
