@@ -9,6 +9,7 @@
 #include "daemon/folder.h"
 #include "daemon/spool_places.h"
 #include "ops/key_files.h"
+#include "rig/launch/deployment.h"
 
 namespace ranpool::cli {
 namespace {
@@ -17,9 +18,9 @@ namespace fs = std::filesystem;
 
 // The next run writes over these, and may be reading them.
 constexpr std::array kInputs = {"scenario.yaml", "scenario.rows", "scenario.upload"};
-constexpr std::array kResults = {"report.json",    "report.html",    "run.json",   "network.yaml",
-                                 "ranpool.log",    "prometheus.yml", "alerts.yml", "pool-map.json",
-                                 "fronthaul.pcap", "pool.yaml"};
+constexpr std::array kResults = {"report.json",    "report.html",    "run.json",           "network.yaml",
+                                 "ranpool.log",    "prometheus.yml", "alerts.yml",         "pool-map.json",
+                                 "fronthaul.pcap", "pool.yaml",      rig::kFirstUppersFile};
 constexpr std::array kFoldersByNode = {"history", "facts", "outside", "node-keys"};
 // What shows that a configured folder has been put to use.
 constexpr std::array kTraces = {"history",     "facts",     "spool",         "pool-map.json",

@@ -138,6 +138,7 @@ void configure(const Scenario& scenario, const std::filesystem::path& folder, co
   ops::write_scrape_configuration(folder, scrape_targets(book, host_of));
   write_scenario(folder, scenario);
   write_deployment(folder, scenario);
+  note_uppers(folder, scenario);
   RunFacts facts;
   facts.live = true;
   facts.time_scale = book.time_scale;

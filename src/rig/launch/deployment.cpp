@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "base/error.h"
 #include "config/reading.h"
@@ -29,6 +30,17 @@ std::string text_of_deployment(const fs::path& folder) {
 
 bool is_edited(const std::string& text) {
   return !text.empty() && text != with_heading(std::string_view(text).substr(text.find('\n') + 1));
+}
+
+live::WallNanos epoch_in(const fs::path& folder) {
+  return live::read_epoch(folder / kAddressBookFile).value_or(0);
+}
+
+std::optional<int> first_uppers(const fs::path& folder) {
+  live::WallNanos epoch = 0;
+  int uppers = 0;
+  if (std::ifstream(folder / kFirstUppersFile) >> epoch >> uppers && epoch == epoch_in(folder)) return uppers;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -59,10 +71,25 @@ Scenario read_configured(const fs::path& folder) {
 }
 
 bool refresh_deployment(const fs::path& folder, const Scenario& scenario) {
+  note_uppers(folder, scenario);
   const std::string text = text_of_deployment(folder);
   if (is_edited(text) || text == with_heading(deployment_yaml(scenario))) return false;
   write_deployment(folder, scenario);
   return true;
+}
+
+void note_uppers(const fs::path& folder, const Scenario& scenario) {
+  if (!first_uppers(folder))
+    write_text(folder / kFirstUppersFile, fmt::format("{} {}\n", epoch_in(folder), scenario.settings.uppers));
+}
+
+void require_first_uppers(const fs::path& folder, const Scenario& scenario) {
+  const int first = first_uppers(folder).value_or(scenario.settings.uppers);
+  if (first == scenario.settings.uppers) return;
+  throw InputError(
+      fmt::format("this pool began with pool.uppers: {}, and `ranpool upper` cannot move cursors between "
+                  "hosts. Put it back, or configure a new pool. If nothing was ever delivered, remove {}",
+                  first, (folder / kFirstUppersFile).string()));
 }
 
 void refuse_planted_bug(const Scenario& scenario) {

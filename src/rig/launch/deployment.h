@@ -19,6 +19,13 @@ Scenario read_configured(const std::filesystem::path& folder);
 /// Returns whether it had to.
 bool refresh_deployment(const std::filesystem::path& folder, const Scenario& scenario);
 
+inline constexpr const char* kFirstUppersFile = "first-uppers";
+/// Notes `pool.uppers` in the folder, unless it has a note for this epoch. Throws std::system_error.
+void note_uppers(const std::filesystem::path& folder, const Scenario& scenario);
+/// The rig's application keeps a site's cursors on its upper node's host, so one that a site is dealt to anew
+/// would deliver blocks again. Throws InputError if the count is not the noted one.
+void require_first_uppers(const std::filesystem::path& folder, const Scenario& scenario);
+
 /// A planted bug is for `simulate`, `search` and `run`, whose nodes carry only the rig's own data. Throws
 /// InputError.
 void refuse_planted_bug(const Scenario& scenario);

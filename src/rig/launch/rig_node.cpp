@@ -133,6 +133,7 @@ Scenario scenario_of(const NodeOptions& options) {
   if (options.supervised) return load_scenario(options.folder / kScenarioFile);
   Scenario scenario = read_configured(options.folder);
   refuse_planted_bug(scenario);
+  if (options.node.kind() == NodeKind::kUpper) require_first_uppers(options.folder, scenario);
   return scenario;
 }
 

@@ -98,6 +98,15 @@ TEST_F(Guards, MulticastMayNotTakeThePortOfAnyNodeOnAServersHost) {
   EXPECT_THAT(text(), HasSubstr("upper-0 listens on port 21004"));
 }
 
+TEST_F(Guards, AnUpperNodeThatHasNoCursorsYetIsNotAddedToAPool) {
+  configure();
+  replace_in("pool/scenario.yaml", "uppers: 1", "uppers: 2");
+  replace_in("pool/network.yaml", "nodes:", "nodes:\n  upper-1: localhost:1");
+  ASSERT_EQ(run({"ranpool", "upgrade", path("pool")}), 0) << text();
+  EXPECT_EQ(run({"ranpool", "upper", path("pool"), "1", "--keys", path("keys"), "--dry-run"}), 2);
+  EXPECT_THAT(text(), HasSubstr("began with pool.uppers: 1"));
+}
+
 TEST_F(Guards, ForceRemovesOnlyWhatARunWrote) {
   const Words simulate = {"ranpool",          "simulate", scenario, "--set",
                           "duration_s=0.005", "--force",  "--out",  path("out")};
