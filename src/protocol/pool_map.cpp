@@ -70,6 +70,45 @@ int opponent(int server, int round, int servers) {
   return other == server && circle < servers ? circle : other;
 }
 
+// Each server's opponents in a few rounds that are spread over the tournament.
+std::vector<std::vector<NodeId>> choose_standbys(const Settings& settings) {
+  const int servers = settings.servers;
+  const int rounds = (servers - 1) | 1;
+  const int wanted = std::min(rounds, std::clamp(settings.shards, kFewestStandbys, kMostStandbys));
+  std::vector<std::vector<NodeId>> chosen(servers);
+  const auto suits = [&](int owner, int other) {
+    return settings.apart(NodeId::server(owner), NodeId::server(other)) &&
+           std::ranges::count(chosen[owner], NodeId::server(other)) == 0;
+  };
+  for (int place = 0; place < wanted; ++place) {
+    const int round = place * rounds / wanted;
+    // Those whose opponent is in their own failure domain meet each other. Later rounds would lead them all
+    // to the same few servers.
+    std::vector<int> met(servers);
+    std::vector<int> waiting;
+    for (int server = 0; server < servers; ++server) {
+      met[server] = opponent(server, round, servers);
+      if (met[server] == server || settings.apart(NodeId::server(server), NodeId::server(met[server])))
+        continue;
+      const auto match = std::ranges::find_if(
+          waiting, [&](int other) { return suits(server, other) && suits(other, server); });
+      if (match == waiting.end()) {
+        waiting.push_back(server);
+        continue;
+      }
+      std::tie(met[server], met[*match]) = std::pair(*match, server);
+      waiting.erase(match);
+    }
+    for (int server = 0; server < servers; ++server) {
+      int other = met[server];
+      for (int skipped = 1; skipped < rounds && !suits(server, other); ++skipped)
+        other = opponent(server, (round + skipped) % rounds, servers);
+      if (suits(server, other)) chosen[server].push_back(NodeId::server(other));
+    }
+  }
+  return chosen;
+}
+
 // Each shard has its own stretch of the owner's standbys. Returns a place among all of them.
 int lightest_standby(const Settings& settings, const std::vector<NodeId>& standbys,
                      const std::vector<double>& loads, int owner, int shard) {
@@ -91,12 +130,12 @@ int lightest_standby(const Settings& settings, const std::vector<NodeId>& standb
 PoolMap::PoolMap(const Settings& settings)
     : settings_(settings),
       weights_(relative_weights(settings)),
+      standbys_(choose_standbys(settings)),
       pairs_(settings.sites),
       shards_(settings.sites) {
   const int servers = settings.servers;
   const int shards = settings.shards;
   const std::vector<int> owners = choose_owners(weights_, servers);
-  std::vector<std::vector<NodeId>> standbys(servers);
   std::vector<std::vector<double>> standing_by(servers);
   std::vector<std::vector<double>> packets(servers, std::vector<double>(shards));
   // The shards that already have one of the owner's neighbouring sites, which may well surge with this one.
@@ -105,19 +144,19 @@ PoolMap::PoolMap(const Settings& settings)
   for (const int site :
        sorted_range(0, settings.sites, [&](int a, int b) { return weights_[a] > weights_[b]; })) {
     const int owner = owners[site];
-    if (standbys[owner].empty()) standbys[owner] = standbys_of(NodeId::server(owner));
-    standing_by[owner].resize(standbys[owner].size());
+    const std::vector<NodeId>& standbys = standbys_of(NodeId::server(owner));
+    standing_by[owner].resize(standbys.size());
     std::uint64_t& near = taken[owner][site / servers / shards];
     std::tuple best(std::numeric_limits<double>::infinity(), 0, 0);
     for (int shard = 0; shard < shards; ++shard) {
       if (!settings.site_shards.empty() && shard != settings.site_shards[site]) continue;
-      const int place = lightest_standby(settings, standbys[owner], standing_by[owner], owner, shard);
-      const double load = packets[owner][shard] + packets[standbys[owner][place].index()][shard] +
+      const int place = lightest_standby(settings, standbys, standing_by[owner], owner, shard);
+      const double load = packets[owner][shard] + packets[standbys[place].index()][shard] +
                           ((near >> shard & 1) != 0 ? kBesideANeighbour : 0);
       best = std::min(best, std::tuple(load, shard, place));
     }
     const auto [load, shard, place] = best;
-    pairs_[site] = {NodeId::server(owner), standbys[owner][place]};
+    pairs_[site] = {NodeId::server(owner), standbys[place]};
     shards_[site] = static_cast<std::uint8_t>(shard);
     near |= std::uint64_t{1} << shard;
     standing_by[owner][place] += weights_[site];
@@ -126,19 +165,8 @@ PoolMap::PoolMap(const Settings& settings)
   }
 }
 
-std::vector<NodeId> PoolMap::standbys_of(NodeId owner) const {
-  const int rounds = (settings_.servers - 1) | 1;
-  const int wanted = std::min(rounds, std::clamp(settings_.shards, kFewestStandbys, kMostStandbys));
-  std::vector<NodeId> chosen;
-  for (int place = 0; place < wanted; ++place) {
-    for (int skipped = 0; skipped < rounds; ++skipped) {
-      const int round = (place * rounds / wanted + skipped) % rounds;
-      const NodeId other = NodeId::server(opponent(owner.index(), round, settings_.servers));
-      if (!settings_.apart(owner, other) || std::ranges::count(chosen, other) > 0) continue;
-      chosen.push_back(other);
-      break;
-    }
-  }
+const std::vector<NodeId>& PoolMap::standbys_of(NodeId owner) const {
+  const std::vector<NodeId>& chosen = standbys_[owner.index()];
   if (chosen.empty()) {
     throw InputError(owner.name() +
                      " shares a host or a rack with every other server, so nothing that it decodes could be "

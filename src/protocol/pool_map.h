@@ -22,13 +22,14 @@ class PoolMap {
   /// The site's rank for a server outside its pair. The lowest comes first.
   std::uint64_t spare_rank(int site, NodeId server) const;
   /// The few servers that stand by for this one's sites, so that a crash scatters and batches stay large.
-  std::vector<NodeId> standbys_of(NodeId owner) const;
+  const std::vector<NodeId>& standbys_of(NodeId owner) const;
   /// The site's expected work, where the mean site has 1.
   double weight(int site) const { return weights_[site]; }
 
  private:
   const Settings& settings_;
   std::vector<double> weights_;
+  std::vector<std::vector<NodeId>> standbys_;  ///< by owner
   std::vector<Pair> pairs_;
   std::vector<std::uint8_t> shards_;
 };

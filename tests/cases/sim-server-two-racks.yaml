@@ -1,5 +1,4 @@
 # Thirty one-core servers in two racks, at 2% load and with no event. With `domains: hosts` every slot is on time.
-# open bug: T6
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time
 duration_s: 0.2

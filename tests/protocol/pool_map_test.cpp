@@ -101,6 +101,23 @@ TEST(PoolMap, ServersOnOneHostAreRefused) {
   EXPECT_THROW(PoolMap(Settings{.servers = 3, .server_hosts = {0, 0, 0}}), InputError);
 }
 
+TEST(PoolMap, FewRacksOrHostsDoNotPileStandbysOnAFewServers) {
+  for (const int servers : {12, 24, 30, 120}) {
+    Settings two_hosts{.servers = servers};
+    for (int server = 0; server < servers; ++server) two_hosts.server_hosts.push_back(2 * server / servers);
+    for (const Settings& settings : {Settings{.servers = servers, .domains = 2},
+                                     Settings{.servers = servers, .domains = 3}, two_hosts}) {
+      const PoolMap map(settings);
+      std::vector<std::size_t> owners(servers);
+      for (int server = 0; server < servers; ++server) {
+        for (const NodeId standby : map.standbys_of(NodeId::server(server))) ++owners[standby.index()];
+      }
+      EXPECT_LE(std::ranges::max(owners), 2 * map.standbys_of(NodeId::server(0)).size())
+          << servers << " in " << settings.domains;
+    }
+  }
+}
+
 TEST(PoolMap, EachShardHasOnePartnerAndIsItsPartnerInTurn) {
   Settings settings{.servers = 40, .shards = 6};
   settings.site_shards = PoolMap(settings).shards();
