@@ -74,9 +74,12 @@ void read_cells(const Values& values, const fs::path& folder, Deployment& deploy
   }
 }
 
+// A server has the packets of the sites that it stands by for too, and a site has one shard on both. This
+// many are enough to give each its own.
 int usual_shards(const protocol::Settings& settings) {
   const int sites_each = (settings.sites + settings.servers - 1) / settings.servers;
-  return std::min({settings.cores_per_server, sites_each, protocol::Settings::kMaxShards});
+  return std::min(
+      {settings.cores_per_server, 2 * sites_each + 1, settings.sites, protocol::Settings::kMaxShards});
 }
 
 }  // namespace
