@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/error.h"
+#include "protocol/block_limit.h"
 #include "protocol/timing.h"
 
 namespace ranpool::config {
@@ -15,8 +16,31 @@ constexpr Nanos kOfficeDelay = 3 * micros(5);
 constexpr Nanos kLeastDecoding = micros(200);
 /// A downlink slot must be at the radio unit this long before it starts.
 constexpr Nanos kDownlinkAdvance = micros(50);
+/// Of the time for admission, for each tier of the link's dealers. With less, most deals come too late.
+constexpr Nanos kLeastPerTier = micros(200);
 
 double in_micros(Nanos time) { return static_cast<double>(time) / 1e3; }
+
+/// A block that is larger than its server's share of the link can only be paid for by the dealers.
+void check_dealing(const protocol::Settings& s, const Values& values) {
+  const protocol::Timing timing(s);
+  const Nanos least = kLeastPerTier * protocol::dealing_tiers(s.servers);
+  const double share = s.link_gbps / 8 * std::max(s.sites / s.servers, 1) / s.sites;
+  const auto check = [&](std::string_view key, int lead, Nanos time, Nanos to_send, std::int64_t bytes) {
+    if (time >= least || static_cast<double>(bytes) <= share * static_cast<double>(to_send)) return;
+    fail(values, {key, "fronthaul.distance_km"},
+         fmt::format(
+             "{} servers need {} us to find room on the link for a wide block, and have {} us; at this "
+             "distance {} must be {} or more",
+             s.servers, in_micros(least), in_micros(time), key,
+             lead + (least - time + kSlotTime - 1) / kSlotTime));
+  };
+  check("harq.plan_lead_slots", s.plan_lead_slots, kSlotTime - s.fibre_delay - timing.uplink.opens, kSlotTime,
+        protocol::uplink_bytes(s, protocol::most_block_prbs(s), phy::kMaxMcs));
+  check("downlink.lead_slots", s.downlink_lead_slots, timing.last_downlink - timing.submitted,
+        timing.downlink_window,
+        static_cast<std::int64_t>(phy::downlink_bytes(s.prbs, phy::shape(s.prbs, phy::kMaxMcs).qm)));
+}
 
 }  // namespace
 
@@ -83,6 +107,7 @@ void check_timing(const protocol::Settings& s, const Values& values) {
                      "need {} us; raise downlink.lead_slots",
                      in_micros(lead), in_micros(s.fibre_delay + kDownlinkAdvance)));
   }
+  check_dealing(s, values);
 }
 
 std::string why_too_far(protocol::Settings settings, Nanos fibre_delay) {

@@ -46,7 +46,8 @@ Timing::Timing(const Settings& settings)
   hedge = samples_due + percent(last_result - samples_due, 65);
 
   last_downlink = gate - fibre;
-  const Nanos to_encode = last_downlink - submitted - kSlotTime;
+  downlink_window = std::min(percent(last_downlink - submitted, 50), kSlotTime);
+  const Nanos to_encode = last_downlink - submitted - downlink_window;
   downlink = round_in(submitted, last_downlink - submitted);
   downlink_paced = submitted + percent(to_encode, 42);
   cover_downlink = last_downlink - percent(to_encode, 22);

@@ -30,9 +30,10 @@ struct Timing {
   // Downlink.
   Nanos submitted;
   Round downlink;
-  Nanos downlink_paced;  ///< start of the slot-long window in which the owner sends
-  Nanos cover_downlink;  ///< the standby encodes if the owner has not sent
-  Nanos last_downlink;   ///< a later datagram would miss the gate
+  Nanos downlink_paced;   ///< start of the window in which the owner sends
+  Nanos downlink_window;  ///< its length: a slot, unless the lead is short
+  Nanos cover_downlink;   ///< the standby encodes if the owner has not sent
+  Nanos last_downlink;    ///< a later datagram would miss the gate
   Nanos gate;
 
   /// Enough slots to cover any slot's whole life, with room for clocks that differ.
@@ -42,6 +43,14 @@ struct Timing {
   Nanos beacon;     ///< between servers that might
   Nanos down;       ///< a server this silent no longer counts as a holder
 };
+
+/// The tree of servers that deals out the link has this many to a dealer, and so this many tiers.
+inline constexpr int kDealingFanOut = 8;
+constexpr int dealing_tiers(int servers) {
+  int tiers = 1;
+  for (int span = kDealingFanOut; span < servers; span *= kDealingFanOut) ++tiers;
+  return tiers;
+}
 
 /// Where in the slot a site's paced sending starts, in [0, 1). Any run of sites is spread evenly.
 double phase_of(int site);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <vector>
 
@@ -13,8 +14,10 @@ struct Site {
   std::size_t place;  ///< a dense number among this server's sites
   int lane;
   protocol::Outbox outbox;
-  std::uint8_t downlink_waited = 0;  ///< carriers' slots shed since one was last admitted
-  std::uint32_t record_bytes = 0;    ///< that it has asked to send, for its next plan
+  /// By carrier: its slots that were shed since one was last admitted.
+  std::array<std::uint8_t, protocol::Settings::kMaxCarriersPerSite> downlink_waited = {};
+  NodeId heard_owner = {};         ///< another server that is its owner and answers it, by its latest plan
+  std::uint32_t record_bytes = 0;  ///< that it has asked to send, for its next plan
   bool listed = false;
   Slot heard = slot_at(kLongAgo);       ///< its latest plan or probe
   Slot echoed = slot_at(kLongAgo);      ///< what it was last told of that

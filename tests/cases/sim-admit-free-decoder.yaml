@@ -1,5 +1,4 @@
 # A decoder that costs nothing, the low end of its range, where a wide block's packets take longer than a server has for it.
-# open bug: H15
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: uplink.acked > 0
 duration_s: 0.15

@@ -1,5 +1,4 @@
 # An idle pool with a downlink lead of one slot. There is time enough: without pacing nothing is blank.
-# open bug: H19
 # or refused: lead_slots
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: downlink.blank_share <= 0.005

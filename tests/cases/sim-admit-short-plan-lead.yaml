@@ -1,5 +1,4 @@
 # No plan lead at 40 km leaves 100 us for admission, which is less than the dealers of link bytes take. The link is 40% full.
-# open bug: H19
 # or refused: plan_lead_slots
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: uplink.played_share >= 0.9

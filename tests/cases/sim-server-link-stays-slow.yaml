@@ -1,5 +1,4 @@
 # A link of 25 Gbit/s falls to 2.5 for good, and four sites burst every 150 ms. Only the first burst may find the fall out.
-# open bug: T4
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: sum(timeline.missed_slots[15:]) <= 0.001 * uplink.slots_admitted
 duration_s: 0.6

@@ -1,5 +1,4 @@
 # A surge fills the link, and two servers are cut from the other two. The fronthaul is whole, so grants must stay within it.
-# open bug: T5
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: fronthaul.dropped == 0
 duration_s: 0.28

@@ -23,7 +23,8 @@ class GovernedLink : public testing::Test {
       granted_.pop_front();
       const auto queue = static_cast<Nanos>(waiting_ / carried * kSlotTime);
       late_slots += queue > 2 * kSlotTime ? 1 : 0;
-      governor.tick(2 * settings.fibre_delay + path + queue, std::exchange(delivered_, delivered) * stated_);
+      governor.tick(2 * settings.fibre_delay + path + queue, std::exchange(delivered_, delivered) * stated_,
+                    granted_.back() < wanted);
     }
     return all / slots;
   }
@@ -57,6 +58,18 @@ TEST_F(GovernedLink, ALinkThatFallsIsFollowedDownAndBackUp) {
   }
 }
 
+TEST_F(GovernedLink, ALullDoesNotPassForARecovery) {
+  play(100, 1, 0.05);
+  play(200, 0.1, 0.6);
+  late_slots = 0;
+  for (int burst = 0; burst < 4; ++burst) {
+    play(2000, 0.1, 0.02);
+    EXPECT_GT(play(20, 0.1, 0.6), 0.06);
+  }
+  play(20, 0.1, 0.02);
+  EXPECT_EQ(late_slots, 0);
+}
+
 TEST_F(GovernedLink, ADipIsSoonForgotten) {
   for (const auto& [slots, to_recover] : {std::pair{4, 10}, {10, 20}, {100, 70}}) {
     play(200, 1, 0.2);
@@ -69,7 +82,7 @@ TEST_F(GovernedLink, ADipIsSoonForgotten) {
 TEST_F(GovernedLink, AStallCostsNothingOnceItsQueueHasGone) {
   play(100, 1, 0.5);
   for (const int trip_us : {3000, 6000, 4000, 2000, 500})
-    EXPECT_FALSE(governor.tick(micros(trip_us), 0)) << trip_us;
+    EXPECT_FALSE(governor.tick(micros(trip_us), 0, false)) << trip_us;
   play(1, 1, 0.5);
   EXPECT_EQ(governor.open_share(), 1);
   EXPECT_GT(share(), 0.97);

@@ -63,6 +63,7 @@ struct alignas(64) PathPage {
   SlotCounter promptness;  ///< SlotCounter::kMost, less the quickest round trip to a site
   SlotCounter arrived;     ///< bytes that crossed to this host
   SlotCounter delivered;   ///< the same to the whole pool, a slot earlier
+  SlotCounter refusals;    ///< 1 if this host refused anything for want of link
 };
 
 struct HostBooks {

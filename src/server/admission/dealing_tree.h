@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/timing.h"
+
 namespace ranpool::server {
 
 /// The shape of the tree up which servers report their link demand. A span of tier t is 8^(t+1) consecutive
@@ -9,12 +11,10 @@ namespace ranpool::server {
 /// advance.
 class DealingTree {
  public:
-  static constexpr int kFanOut = 8;
+  static constexpr int kFanOut = protocol::kDealingFanOut;
   static constexpr int kDealersPerSpan = 3;
 
-  explicit DealingTree(int servers) : servers_(servers) {
-    while (span(tiers_ - 1) < servers) ++tiers_;
-  }
+  explicit DealingTree(int servers) : servers_(servers), tiers_(protocol::dealing_tiers(servers)) {}
 
   int tiers() const { return tiers_; }
   static int first_dealer(int server, int tier) { return server / span(tier) * span(tier); }
@@ -34,7 +34,7 @@ class DealingTree {
   static int span(int tier) { return kFanOut << (3 * tier); }
 
   int servers_;
-  int tiers_ = 1;
+  int tiers_;
 };
 
 }  // namespace ranpool::server

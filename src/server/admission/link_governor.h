@@ -21,9 +21,9 @@ class LinkGovernor {
         empty_trip_(fibre_ + kShortQueue) {}
 
   /// Once a slot, with its quickest round trip or kNever: one slow packet is a stall somewhere, and only all
-  /// is a queue. `delivered` is the bytes that lately reached the whole pool in one slot. Returns whether it
-  /// lowered the rate.
-  bool tick(Nanos trip, double delivered) {
+  /// is a queue. `delivered` is the bytes that lately reached the whole pool in one slot, and `is_short` says
+  /// that more was wanted than the rate allowed. Returns whether it lowered the rate.
+  bool tick(Nanos trip, double delivered, bool is_short) {
     const Nanos before = queue_;
     measure_queue(trip);
     if (queue_ > 0 && calm_ > kFeedbackSlots) spell_ = {};
@@ -35,12 +35,18 @@ class LinkGovernor {
     // does.
     if (carried > 2 * carried_when_full_) share_ = std::clamp(kTrust * carried, share_, kLinkUse);
     if (queue_ == 0) {
-      share_ =
-          std::min(share_ * (1 + kRegain * std::max(static_cast<double>(calm_) / kCalmSlots, 1.0)), kLinkUse);
+      is_slow_ &= carried <= kRecovered * carried_when_full_;
+      // A lull says nothing of a link that has been found slow.
+      if (is_slow_ && !is_short) return false;
+      share_ = std::min(share_ * (1 + kRegain * std::max(++regained_ / kCalmSlots, 1.0)), kLinkUse);
       return false;
     }
+    regained_ = 0;
     if (++spell_.slots <= kFeedbackSlots || queue_ < before - 2 * kSlotTime) return false;
-    if (queue_ > kSlotTime) carried_when_full_ = spell_.most_carried;
+    if (queue_ > kSlotTime) {
+      carried_when_full_ = spell_.most_carried;
+      is_slow_ = true;
+    }
     // By steps that grow with the queue, since one on the downlink alone leaves the uplink short of the rate.
     const double step = kStep * std::min(static_cast<double>(queue_) / kSlotTime, 1.0);
     const double learnt = std::max({kDrainShare * spell_.most_carried, share_ * (1 - step), least_share_});
@@ -70,7 +76,9 @@ class LinkGovernor {
   static constexpr double kDrainShare = 0.92;
   /// A link that has recovered is trusted with this many times what it has been seen to deliver.
   static constexpr double kTrust = 6;
-  /// A rate that has met no queue for this long was learnt from a link that has since recovered.
+  /// A link that delivers this many times what it did behind a queue has recovered.
+  static constexpr double kRecovered = 1.15;
+  /// A rate that has risen and met no queue for this long was learnt from a link that has since recovered.
   static constexpr double kCalmSlots = 16;
   static constexpr auto kCreep = static_cast<Nanos>(kShortQueue / kMachineSlots);
   static constexpr double kJitterSlots = 16;
@@ -109,6 +117,8 @@ class LinkGovernor {
   Slot calm_ = kFeedbackSlots + 1;  ///< since there was last a queue
   Spell spell_;
   double carried_when_full_ = 1;
+  bool is_slow_ = false;  ///< it has not delivered much more than that since
+  double regained_ = 0;   ///< slots in which the rate rose, since there was last a queue
   double share_ = kLinkUse;
 };
 

@@ -91,8 +91,9 @@ bool TrunkAdmission::tick(Nanos now, const Measurements& measured) {
   const Slot slot = slot_at(now);
   // After a start or a stall, sites have had no time to be heard.
   if (slot - std::exchange(ticked_, slot) > timing_.open_slots) listening_since_ = slot;
-  const bool cut =
-      governor_.tick(quickest_trip(slot - 1), static_cast<double>(path_[slot - 1].delivered.get(slot - 1)));
+  const PathPage& last = path_[slot - 1];
+  const bool cut = governor_.tick(quickest_trip(slot - 1), static_cast<double>(last.delivered.get(slot - 1)),
+                                  last.refusals.get(slot - 1) > 0);
   const double link = governor_.bytes_per_slot();
   const auto largest = static_cast<double>(protocol::uplink_bytes(settings_, settings_.prbs, phy::kMaxMcs));
   cores_.tick(now, measured, static_cast<Nanos>(std::min(largest / link, 1.0) * kSlotTime));
@@ -122,7 +123,9 @@ void TrunkAdmission::post(const Posting& posting, std::span<Request> requests) {
   Queue& queue = open(posting.direction, posting.place.slot);
   ++queue.plans;
   if (posting.message_bytes) {
-    const double use = posting.direction == Direction::kDownlink ? kDownlinkUse : 1;
+    const double use = posting.direction == Direction::kDownlink
+                           ? kDownlinkUse * static_cast<double>(timing_.downlink_window) / kSlotTime
+                           : 1;
     queue.bytes +=
         static_cast<std::int64_t>(use * static_cast<double>(guarantee(ticked_))) - *posting.message_bytes;
   }
@@ -143,7 +146,11 @@ Nanos TrunkAdmission::decide(Direction direction, Nanos now, std::vector<Request
     serve(direction, *queue, now);
     std::erase_if(queue->requests, [&](const Request& request) {
       if (is_open(request)) return false;
-      if (request.answer != Answer::kRefused) way.tokens.on_granted(request);
+      if (request.answer != Answer::kRefused) {
+        way.tokens.on_granted(request);
+      } else if (request.cause == Cause::kLink) {
+        path_[slot_at(now)].refusals.raise(slot_at(now), 1);
+      }
       answers.push_back(request);
       return true;
     });

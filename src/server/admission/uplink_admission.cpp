@@ -63,8 +63,8 @@ void UplinkAdmission::measure(Attempt& attempt) const {
   attempt.code_blocks = shape.code_blocks;
   const Nanos each = attempt.work.jobs / shape.code_blocks;
   const Nanos most = policy_.largest_block() - attempt.work.packets - idle_beside(settings, each);
-  // Code blocks that all run at once take no longer than one.
-  if (attempt.work.jobs > most && shape.code_blocks > settings.cores_per_server / 2) {
+  // Code blocks that all run at once take no longer than one, and those that cost nothing take no time.
+  if (each > 0 && attempt.work.jobs > most && shape.code_blocks > settings.cores_per_server / 2) {
     attempt.code_blocks =
         static_cast<std::uint8_t>(std::max<Nanos>(most / each, std::max(settings.cores_per_server / 2, 1)));
     attempt.work.jobs = each * attempt.code_blocks;
@@ -75,9 +75,10 @@ void UplinkAdmission::measure(Attempt& attempt) const {
 void UplinkAdmission::on_plan(UplinkSlot& slot) {
   SlotAdmission& admission = slot.admission;
   for (const Attempt& attempt : slot.attempts) admission.asked += attempt.work;
-  // An owner that was silent before the plan came has not lent the site's share of the link.
+  slot.site->heard_owner = !slot.is_owner && slot.site_hears_partner ? slot.partner : NodeId();
+  // An owner that is silent only to this server has brought the site's share of the link itself.
   if (slot.is_owner || (!admission.in_hand && parts_.peers.is_absent(slot.partner)))
-    return request(slot, true);
+    return request(slot, slot.site->heard_owner != slot.partner);
   policy_.on_partners_plan(slot.slot);
   // Until the owner says, it is expected to grant as it last did. If both servers went by that alone, they
   // would take turns at granting all and nothing.

@@ -20,7 +20,7 @@ constexpr Nanos kWorthSplitting = micros(25);
 Downlink::Downlink(const Parts& parts)
     : parts_(parts),
       slots_(parts),
-      early_covers_(parts.context.timing.downlink_paced + kSlotTime / 2, 1),
+      early_covers_(parts.context.timing.downlink_paced + parts.context.timing.downlink_window / 2, 1),
       covers_(parts.context.timing.cover_downlink, 1),
       ends_(parts.context.timing.gate + 2 * kSlotTime, 2 * parts.context.timing.open_slots),
       sequences_(parts.context.settings.sites) {
@@ -69,8 +69,9 @@ bool Downlink::on_submission(const node::Datagram& datagram, const protocol::Sub
     slot.site_boot = submission.site_boot;
     slot.partner = submission.pair.other_than(context.self);
     slot.is_owner = submission.pair.owner == context.self;
-    // An owner that was silent before the slot was handed in has not lent the site's share.
-    slot.has_share = slot.is_owner || parts_.peers.is_absent(slot.partner);
+    // An owner that was silent before the slot was handed in, to the site too, has not lent the site's share.
+    slot.has_share =
+        slot.is_owner || (parts_.peers.is_absent(slot.partner) && site->heard_owner != slot.partner);
     slot.missing = submission.carriers;
     if (slot.missing > 0) {
       parts_.peers.assure(slot.partner);
@@ -105,7 +106,7 @@ void Downlink::request(OpenSlot& slot) {
           .work = {carrier.by_table + kPerJob, downlink_packets(parts_.context.settings, carrier.link_bytes)},
           .bytes = carrier.link_bytes,
           .index = static_cast<std::uint16_t>(eaxc),
-          .waited = slot.site->downlink_waited};
+          .waited = slot.site->downlink_waited[eaxc]};
     } else {
       parts_.context.count(Counter::bad_messages);
     }
@@ -121,7 +122,7 @@ void Downlink::on_answers(std::span<const Request> answers) {
     if (slot == nullptr || request.index >= slot->carriers.size()) continue;
     slot->carriers[request.index].admitted = request.answer == Request::Answer::kGranted;
     if (request.answer != Request::Answer::kGranted) parts_.context.count(Counter::downlink_shed);
-    std::uint8_t& waited = slot->site->downlink_waited;
+    std::uint8_t& waited = slot->site->downlink_waited[request.index];
     waited = request.answer == Request::Answer::kGranted ? 0 : std::min<int>(waited + 1, UINT8_MAX);
     if (--slot->unanswered == 0) encode(*slot);
   }
@@ -192,9 +193,9 @@ void Downlink::on_job_done(Arena::Ptr<EncodeJob> job) {
   const Nanos before_cover = parts_.before(start + timing.cover_downlink) - slot->paced_from;
   const Nanos most = (start + timing.last_downlink - slot->paced_from) / 2;
   // Past a quarter full, the link has ever less room for that, and what then misses the gate is left blank.
-  const auto by_link =
-      static_cast<Nanos>((2 * parts_.admission.policy().downlink_use(slot->slot) - 0.5) * kSlotTime);
-  slot->paced_for = std::clamp(std::max({before_cover, most, by_link}), Nanos{0}, kSlotTime);
+  const auto by_link = static_cast<Nanos>((2 * parts_.admission.policy().downlink_use(slot->slot) - 0.5) *
+                                          static_cast<double>(timing.downlink_window));
+  slot->paced_for = std::clamp(std::max({before_cover, most, by_link}), Nanos{0}, timing.downlink_window);
   slot->due = kLongAgo;
   sending_.push_back(slot);
   send_due_ = kLongAgo;

@@ -198,6 +198,8 @@ TEST(Scenario, ErrorsNameThePlaceAndTheCause) {
       {"harq: {deadline_us: 800}", "harq.deadline_us", "it must be 890 us or more"},
       {"harq: {deadline_us: 140}", "harq.deadline_us", "shorter than the fibre allows"},
       {"fronthaul: {distance_km: 300}", "fronthaul.distance_km", "shorter than the fibre allows"},
+      {"harq: {plan_lead_slots: 0}\nfronthaul: {gbps: 25}", "harq.plan_lead_slots", "must be 1 or more"},
+      {"downlink: {lead_slots: 1}\nfronthaul: {gbps: 25}", "downlink.lead_slots", "must be 2 or more"},
       {"carrier: {tdd: DDXU}", "carrier.tdd", "letters D, S and U"},
       {"carrier: {tdd: DDDSU}\ntraffic: {uplink_load: 0.3}", "scenario:2", "only 0.2 of the slots"},
       {"traffic: {trace: absent.csv}", "traffic.trace", "no file"},
