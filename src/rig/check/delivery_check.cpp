@@ -205,6 +205,8 @@ void DeliveryCheck::on_set_aside(BlockId id, User& user, NodeId node, Nanos t) {
     place.aside[generation] = id.seq;
     return;
   }
+  // What its history lost came after that end, and so cannot have set the user aside.
+  if (!is_known && user.ended != kNever) return broke("set aside after it had ended");
   // The application has restarted, and says where the user's own cursor is.
   Seq& cursor = place.aside.try_emplace(generation, id.seq).first->second;
   if (id.seq > cursor && until == kLongAgo) return broke("a reboot moved its cursor on");

@@ -114,6 +114,15 @@ TEST_F(Ends, NotWithoutTheSitesWordNorTwice) {
                                    "in_order: its user ended twice, or out of turn"));
 }
 
+TEST_F(Ends, ARebootDoesNotBringBackAUserThatEndedInItsPlace) {
+  step(Step::kLeft, 1, 20);
+  step(Step::kEnded, 1, 21);
+  facts.history_gaps.push_back({NodeId::upper(0), 1, at(100, 0), at(110, 0)});
+  step(Step::kSetAside, 1, 120);
+  step(Step::kEnded, 1, 121);
+  EXPECT_THAT(found(), testing::Contains("in_order: set aside after it had ended"));
+}
+
 TEST_F(Ends, NothingComesAfterwardsOrEarly) {
   good_block(11, 9, first_seq(1));
   step(Step::kLeft, 1, 20);
