@@ -152,11 +152,11 @@ class Pool(unittest.TestCase):
         epoch = self.configure(options)
         for node in NODES:
             self.start(node)
-        time.sleep(epoch + DURATION_S / 4 * TIME_SCALE - time.time())
+        time.sleep(max(0, epoch + DURATION_S / 4 * TIME_SCALE - time.time()))
         self.processes["server-0"].kill()
         self.processes["server-0"].wait()
         self.start("server-0")
-        time.sleep(epoch + (DURATION_S + 0.06) * TIME_SCALE - time.time())
+        time.sleep(max(0, epoch + (DURATION_S + 0.06) * TIME_SCALE - time.time()))
         for process in self.processes.values():
             process.send_signal(signal.SIGTERM)
         self.assertEqual([process.wait() for process in self.processes.values()], [0] * len(NODES))

@@ -18,8 +18,8 @@ class Failure(Exception):
 
 
 def first_of_free_ports(count: int) -> int:
-    """Below the kernel's own range, so that no socket gets one by chance."""
-    for first in range(22_000 + int(time.time() * 1000) % 400 * 20, 32_000, 20):
+    """Below the kernel's own range, so that no socket gets one by chance, and above other tests' ports."""
+    for first in range(24_000 + int(time.time() * 1000) % 300 * 20, 32_000, 20):
         try:
             for port in range(first, first + count):
                 for kind in (socket.SOCK_DGRAM, socket.SOCK_STREAM):

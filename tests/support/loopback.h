@@ -1,6 +1,12 @@
 #pragma once
 
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <unistd.h>
+
 #include <random>
+#include <string>
+#include <system_error>
 #include <thread>
 #include <vector>
 
@@ -38,11 +44,27 @@ bool eventually(Condition condition) {
   return false;
 }
 
+/// Keeps every other test from that port until this process ends, also while the port's node is down. An
+/// abstract socket's name is of the same network namespace as the port, and outlives no process.
+inline bool reserve_port(std::uint16_t port) {
+  sockaddr_un name{.sun_family = AF_UNIX, .sun_path = {}};
+  ("ranpool-test-port-" + std::to_string(port)).copy(&name.sun_path[1], sizeof name.sun_path - 1);
+  const int claim = socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  if (claim < 0) throw std::system_error(errno, std::generic_category(), "socket");
+  if (bind(claim, reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0) return true;
+  const int error = errno;
+  close(claim);
+  if (error != EADDRINUSE) throw std::system_error(error, std::generic_category(), "bind");
+  return false;
+}
+
 /// Below the ephemeral range, where a TCP connection could have the port that a node's metrics need.
 inline live::Socket hold_port() {
   for (std::random_device random;;) {
+    const auto port = static_cast<std::uint16_t>(11'000 + random() % 7000);
+    if (!reserve_port(port)) continue;
     try {
-      return live::Socket(live::Address{.port = static_cast<std::uint16_t>(11'000 + random() % 7000)});
+      return live::Socket(live::Address{.port = port});
     } catch (const std::system_error& error) {
       if (error.code() != std::errc::address_in_use) throw;
     }
