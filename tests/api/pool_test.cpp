@@ -8,6 +8,7 @@
 #include "live/system.h"
 #include "rig/launch/child.h"
 #include "support/memory_application.h"
+#include "support/open_bug.h"
 #include "support/temp_dir.h"
 
 namespace ranpool {
@@ -83,33 +84,56 @@ TEST_F(PoolTest, AProgramStopsOnRequestOrWithItsErrorAndComesBack) {
   }
 }
 
-TEST_F(PoolTest, ADecoderThatLiesDeliversNothingWrong) {
-  // Zeros are the one wrong answer that every CRC accepts.
-  class Liar final : public nr::CodeBlockDecoder {
-   public:
-    explicit Liar(std::atomic<int>& calls) : calls_(calls) {}
-    nr::DecodeResult decode(const nr::TransportFormat& format, int code_block,
-                            std::span<const nr::SoftBits> transmissions, const nr::DecodeOptions& options,
-                            MutableBytes block) override {
-      // Were it never honest for a whole attempt, no block of four code blocks could pass.
-      if (++calls_ % 4 != 0 || transmissions.size() > 2)
-        return honest_.decode(format, code_block, transmissions, options, block);
-      const std::size_t bytes = format.segment_bytes();
-      std::ranges::fill(block.subspan(code_block * bytes, bytes), 0);
-      return {.passed = true};
-    }
+/// Answers with zeros, the one wrong answer that every CRC accepts, in the calls that `lies` picks.
+class Liar final : public nr::CodeBlockDecoder {
+ public:
+  using Picker = bool (*)(int call, std::size_t transmissions);
+  Liar(std::atomic<int>& calls, Picker lies) : calls_(calls), lies_(lies) {}
+  nr::DecodeResult decode(const nr::TransportFormat& format, int code_block,
+                          std::span<const nr::SoftBits> transmissions, const nr::DecodeOptions& options,
+                          MutableBytes block) override {
+    if (!lies_(++calls_, transmissions.size()))
+      return honest_.decode(format, code_block, transmissions, options, block);
+    const std::size_t bytes = format.segment_bytes();
+    std::ranges::fill(block.subspan(code_block * bytes, bytes), 0);
+    return {.passed = true};
+  }
 
-   private:
-    std::atomic<int>& calls_;
-    nr::Decoder honest_;
-  };
+ private:
+  std::atomic<int>& calls_;
+  Picker lies_;
+  nr::Decoder honest_;
+};
+
+TEST_F(PoolTest, ADecoderThatLiesAtFirstCostsOnlyRetransmissions) {
   std::atomic<int> calls = 0;
-  start("server-0").run_server(0, [&] { return std::make_unique<Liar>(calls); });
+  const Liar::Picker lies = [](int call, std::size_t transmissions) {
+    return call % 4 == 0 && transmissions <= 2;
+  };
+  start("server-0").run_server(0, [&] { return std::make_unique<Liar>(calls, lies); });
   EXPECT_GT(calls, 20);
   const nlohmann::json result = report();
   for (const char* promise : {"one_outcome", "two_copies", "in_order"}) {
     EXPECT_EQ(result.at("promises").at(promise), true) << promise;
   }
+  EXPECT_EQ(result.at("stuck_users").at("count"), 0);
+}
+
+TEST_F(PoolTest, ADecoderThatKeepsLyingDeliversNothingWrong) {
+  std::atomic<int> calls = 0;
+  const Liar::Picker lies = [](int call, std::size_t /*transmissions*/) { return call % 4 == 0; };
+  start("server-0").run_server(0, [&] { return std::make_unique<Liar>(calls, lies); });
+  EXPECT_GT(calls, 20);
+  const nlohmann::json result = report();
+  for (const char* promise : {"one_outcome", "in_order"}) {
+    EXPECT_EQ(result.at("promises").at(promise), true) << promise;
+  }
+  EXPECT_EQ(result.at("violations").at("two_copies").at("count"),
+            result.at("stuck_users").at("acked_blocks_waiting"));
+
+  // It spoils every attempt of four code blocks or more, so those can only pass on another server.
+  const test::OpenBug open_bug("H14");
+  EXPECT_EQ(result.at("promises").at("two_copies"), true);
   EXPECT_EQ(result.at("stuck_users").at("count"), 0);
 }
 

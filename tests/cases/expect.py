@@ -4,7 +4,8 @@ A line is a Python expression over the fields of report.json, the exit `status` 
 With `# or refused: KEY`, an exit status of 2 with a message that names the key holds too.
 A case with `# open bug: ID` never fails, and prints whether the bug showed. Its fix takes that line off.
 Files named sim-* are simulated, and others run live, at true time, which takes 12 CPUs.
-One stall of the host can fail an `# expect on a quiet host:` line, so those count only with --quiet-host.
+One stall of the host can fail an `# expect on a quiet host:` line, so a miss fails only with --quiet-host,
+and is otherwise printed. With `# seeds: FIRST to LAST`, the case must hold on each of them.
 """
 
 import argparse
@@ -29,14 +30,35 @@ def fields_of(file: Path) -> dict[str, object]:
     return dict(vars(json.loads(file.read_text(), object_hook=lambda fields: SimpleNamespace(**fields))))
 
 
+def missed(expectations: list[str], names: dict[str, object]) -> list[str]:
+    return [
+        f"{line} (is {eval(re.split(r' [<>=]=? ', line)[0], {}, names)})"
+        for line in expectations
+        if not eval(line, {}, names)
+    ]
+
+
 def shortfalls(program: Path, scenario: Path, quiet_host: bool) -> list[str]:
+    ranges = [map(int, line.split(" to ")) for line in marks(scenario, "seeds")]
+    if not ranges:
+        return play(program, scenario, quiet_host, [])
+    return [
+        f"seed {seed}: {problem}"
+        for first, last in ranges
+        for seed in range(first, last + 1)
+        for problem in play(program, scenario, quiet_host, ["--set", f"seed={seed}"])
+    ]
+
+
+def play(program: Path, scenario: Path, quiet_host: bool, options: list[str]) -> list[str]:
     expectations = marks(scenario, "expect(?: on a quiet host)?" if quiet_host else "expect")
     if not expectations:
         return ["the scenario expects nothing"]
     verb = ["simulate", "--threads", "1"] if scenario.name.startswith("sim-") else ["run"]
+    verb += [str(scenario), *options]
     with tempfile.TemporaryDirectory() as folder:
         done = subprocess.run(
-            [program, *verb, scenario, "--out", folder], check=False, stderr=subprocess.PIPE, text=True
+            [program, *verb, "--out", folder], check=False, stderr=subprocess.PIPE, text=True
         )
         print(done.stderr, end="", file=sys.stderr)
         if done.returncode == 2 and any(key in done.stderr for key in marks(scenario, "or refused")):
@@ -46,11 +68,9 @@ def shortfalls(program: Path, scenario: Path, quiet_host: bool) -> list[str]:
         names = fields_of(Path(folder, "report.json"))
         names["timeline"] = fields_of(Path(folder, "charts.json"))["timeline"]
     names |= {"status": done.returncode, "true": True, "false": False}
-    return [
-        f"{line} (is {eval(re.split(r' [<>=]=? ', line)[0], {}, names)})"
-        for line in expectations
-        if not eval(line, {}, names)
-    ]
+    for miss in [] if quiet_host else missed(marks(scenario, "expect on a quiet host"), names):
+        print(f"{scenario.stem}: MISSED, by the pool or by a stall of this host: {miss}")
+    return missed(expectations, names)
 
 
 def main() -> int:

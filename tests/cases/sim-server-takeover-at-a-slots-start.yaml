@@ -1,5 +1,6 @@
 # As sim-server-takeover-2000, with the kill at a slot's boundary, where its plans have just come.
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
+# expect: failovers[0].in_flight_blocks >= 800
 # expect: failovers[0].reassign_us <= 300
 # expect: failovers[0].on_time_blocks / failovers[0].in_flight_blocks >= 0.999
 # expect: failovers[0].soft_buffers_kept == failovers[0].soft_buffers

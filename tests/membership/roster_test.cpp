@@ -45,8 +45,10 @@ TEST_F(RosterTest, ANodeIsRemovedOnlyOnceDrainedOrByForce) {
   EXPECT_EQ(roster.state(server), State::kOut);
   EXPECT_EQ(Roster(settings, roster.json()), roster);
   change(Change::kAdd, {"server-1", "site-0"});
-  EXPECT_EQ(roster.state(server), State::kIn);
-  EXPECT_EQ(roster.state(NodeId::site(0)), State::kIn);
+  for (int index = 0; index < settings.servers; ++index)
+    EXPECT_EQ(roster.state(NodeId::server(index)), State::kIn) << index;
+  for (int index = 0; index < settings.sites; ++index)
+    EXPECT_EQ(roster.state(NodeId::site(index)), State::kIn) << index;
 }
 
 using Term = node::Members::Term;

@@ -6,6 +6,7 @@
 
 #include "base/random.h"
 #include "server/admission/cost_scale.h"
+#include "support/open_bug.h"
 
 namespace ranpool::server {
 namespace {
@@ -25,7 +26,7 @@ class Ledger : public testing::Test {
   /// The cores are ideal, and do a slot's work in each slot.
   void advance(Slot slot) {
     if (slot > 0) backlog_ = std::max<Nanos>(backlog_ + ledger.booked() - kSlotOfWork, 0);
-    ledger.advance(slot, kCores, kCores, kWindows, backlog_);
+    ledger.advance(slot, kCores, kCores, windows, backlog_);
   }
 
   /// Admits blocks like this one until one is refused, and returns their work.
@@ -36,6 +37,7 @@ class Ledger : public testing::Test {
     return work;
   }
 
+  CoreLedger::Windows windows = kWindows;
   CoreBooks books{16, 3};
   CoreLedger ledger{books};
 
@@ -150,6 +152,62 @@ TEST_F(Ledger, WhateverIsAskedAllThatIsAdmittedEndsInTimeThroughACrash) {
       backlog = std::max<Nanos>(backlog - kSlotOfWork, 0);
     }
   }
+}
+
+class LedgerWithLoans : public Ledger {
+ protected:
+  LedgerWithLoans() {
+    windows.lent = kLent;
+    windows.lent_down = kLentDown;
+  }
+
+  /// The same play, with small blocks and downlink, which the loans are for. Returns the longest queue of
+  /// work after a crash in any slot.
+  Nanos longest_queue_after_a_crash(Nanos most_downlink) {
+    constexpr Slot kSlots = 400;
+    Random random(1);
+    std::vector<Nanos> own(kSlots + kLead);
+    std::vector<Nanos> downlink(kSlots + kLead);
+    std::vector<Nanos> partners(kSlots + kLead);
+    for (Slot slot = 0; slot < kSlots; ++slot) {
+      advance(slot);
+      const auto wanted = static_cast<Nanos>(random() % (most_downlink + 1));
+      const bool fits = ledger.downlink_room(slot, 1) >= wanted;
+      ledger.add_downlink(slot, wanted, true, fits);
+      downlink[slot] = fits ? wanted : 0;
+      partners[slot + kLead] = static_cast<Nanos>(random() % (kSlotOfWork / 2));
+      ledger.expect(slot + kLead, kPartner, 0, partners[slot + kLead]);
+      own[slot + kLead] = fill(slot + kLead, {.work = micros(1 + static_cast<Nanos>(random() % 400))});
+      own[slot + kLead] += fill(slot + kLead);
+    }
+    EXPECT_GT(std::reduce(own.begin(), own.end()) + std::reduce(downlink.begin(), downlink.end()),
+              kSlots * kSlotOfWork * 3 / 4);
+    Nanos longest = 0;
+    for (Slot crash = 0; crash < kSlots; ++crash) {
+      Nanos backlog = 0;
+      for (Slot slot = 0; slot <= crash + kLead; ++slot) {
+        // Downlink that is not yet admitted gives way.
+        backlog += own[slot] + (slot <= crash ? downlink[slot] : 0) + (slot >= crash ? partners[slot] : 0);
+        longest = std::max(longest, backlog);
+        backlog = std::max<Nanos>(backlog - kSlotOfWork, 0);
+      }
+    }
+    return longest;
+  }
+};
+
+TEST_F(LedgerWithLoans, SmallBlocksEndInTimeThroughACrash) {
+  const Nanos longest = longest_queue_after_a_crash(0);
+  EXPECT_LE(longest, 2 * (windows.crash + kLent));
+  const test::OpenBug open_bug("T1");
+  EXPECT_LE(longest, 2 * windows.crash);
+}
+
+TEST_F(LedgerWithLoans, SoDoTheyBesideADownlink) {
+  const Nanos longest = longest_queue_after_a_crash(kSlotOfWork / 2);
+  EXPECT_LE(longest, 2 * (windows.crash + kLentDown));
+  const test::OpenBug open_bug("T1");
+  EXPECT_LE(longest, 2 * windows.crash);
 }
 
 TEST(SlotCounter, StartsAfreshForALaterSlotAndIsNotWipedByAnEarlierOne) {

@@ -10,9 +10,6 @@ namespace {
 constexpr int kStarved = 16;
 // A burst's packets may take this much of the time that the jobs' window leaves over.
 constexpr double kBurstShare = 0.3;
-// As in CoreLedger::Windows. A refused uplink block comes again, and a blank downlink slot is lost.
-constexpr Nanos kLent = micros(400);
-constexpr Nanos kLentDown = micros(500);
 
 }  // namespace
 
