@@ -14,6 +14,7 @@ from .host import Host
 from .judge import Ledger, synced_and_later_calls
 from .network import OPERATOR, Network
 from .node import Node
+from .records import count_of, generation_of
 from .store import Etcd
 from .system import PROGRAM, ROOT, TIME_SCALE, HarnessError, Ran, Word, now, ranpool, run
 
@@ -77,9 +78,10 @@ class Pool:
         self.epoch_s = int(time.time()) + start_in_s
         sizes = {"pool.servers": servers, "sites": sites, "pool.uppers": uppers}
         options = [*configure, "--spare-servers", spare_servers, "--spare-sites", spare_sites]
-        self._configure(SETTINGS | sizes | dict(settings or {}), options)
+        self.settings = SETTINGS | sizes | dict(settings or {})
+        self._configure(self.settings, options)
         if not rig:
-            (self.folder / "scenario.yaml").unlink()
+            shutil.move(self.folder / "scenario.yaml", ROOT / "scenario.yaml")
         if self.etcd:
             (self.folder / "etcd.yaml").write_text(f"endpoints: [{self.etcd.url}]\n")
             self.until("etcd answers", self.etcd.answers)
@@ -346,6 +348,35 @@ class Pool:
 
         self._holds_within(self.promise_patience_s, is_settled)
         return ledger
+
+    def expect_two_holders(self, since: float = 0) -> None:
+        """Two servers had each block by its ACK. After `since`, none may have lost its history's end."""
+        # Read in this order, a stall between the two makes the ACKs later and not earlier.
+        to_air_s = -now() + (time.time() - self.epoch_s) / TIME_SCALE
+        places = math.prod(
+            int(str(self.settings[key])) for key in ("sites", "carriers_per_site", "carrier.users")
+        )
+        acks = [ack for ack in self.ledger().acked.values() if ack.time >= since]
+        if not acks:
+            raise HarnessError("no block was acknowledged")
+
+        # `ranpool history` reads no folder without it, so this is a test's last step.
+        for server in self.servers:
+            shutil.copy(ROOT / "scenario.yaml", server.folder)
+
+        def are_held_twice() -> bool:
+            holds: list[dict[tuple[int, int], float]] = [{} for _ in self.servers]
+            for server, held in zip(self.servers, holds, strict=True):
+                for hold in reversed(server.history("hold")):
+                    held[hold["user"], hold["seq"]] = hold["t_us"] / 1e6
+            for ack in acks:
+                block = generation_of(ack.seq) * places + ack.place, count_of(ack.seq)
+                if sum(held.get(block, math.inf) <= ack.time + to_air_s for held in holds) < 2:
+                    return False
+            return True
+
+        # A history reaches its disk a little later.
+        self.expect("the servers' histories show two holders at each ACK", are_held_twice)
 
     def alarms(self) -> list[str]:
         """What the upper nodes say of a loss, in their counters and in the logs of all their lives."""
