@@ -1,6 +1,6 @@
 # V10: a trace depends on the order of its rows
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that tested the tools' verdicts and input in 0.3.0.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `rig/scenario/trace_csv.cpp` deals places in the file's order, before the sort.
 
-**Fix.** None yet. Suggested: keep the RNTI through the sort, and deal places in the merge.
+**Fix.** The RNTI is kept through the sort, and places are dealt in the merge.
 
 **Test.** `faults.trace_with_more_rntis_than_places`.
+
+**Cost.** 8 more bytes a row in the temporary file.

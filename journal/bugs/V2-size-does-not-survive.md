@@ -1,6 +1,6 @@
 # V2: `size` says that a pool survives a loss, and it does not
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that tested the tools' verdicts and input in 0.3.0.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `rig/sizing/trial.cpp` kills at a tenth of the run, and adds no loss if any event never ends.
 
-**Fix.** None yet. Suggested: kill before the first event or row, and add the loss to the scenario's own kills, or refuse them.
+**Fix.** The loss comes before the first event or row, and replaces the scenario's own lasting kill, whose moment one run in eight keeps. Several lasting kills are exit 2.
 
-**Test.** `faults.size_with_an_early_surge`, `size_with_a_short_trace` and `size_with_racks_and_a_kill_of_its_own`.
+**Test.** `faults.size_with_an_early_surge`, `size_with_a_short_trace` and `size_with_racks_and_a_kill_of_its_own`. The last now plays 0.32 s of 6 sites: in its 0.08 s the moment of the crash alone refused 0.2 to 0.8% on 60 servers, so rightly no size held.
+
+**Cost.** Larger answers for such scenarios.

@@ -1,6 +1,6 @@
 # V3: `capacity` answers 92 sites where 15 hold
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that tested the tools' verdicts and input in 0.3.0.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `rig/scenario/events.cpp` turns `all` into numbers, and `rig/capacity/capacity.cpp` changes `sites` on that text.
 
-**Fix.** None yet. Suggested: keep `all` in the event, and refuse at the start what cannot be scaled.
+**Fix.** An event on all sites is scaled with them. Cells, a trace and events on numbered sites are exit 2 before the first trial.
 
-**Test.** `faults.capacity_with_a_surge_on_all_sites`, `capacity_below_the_sites_of_a_surge` and `capacity_of_a_sheet`.
+**Test.** `tests/faults/test_capacity.py`, and `capacity.WithSites.ScalesASurgeOnAllSitesAndRefusesOneOnSome`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # V8: `size` sizes too small, and overstates its evidence
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that read the sizing of 0.3.0.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `simulation.bundles` is true by default. `rig/sizing/sizing.cpp` has `kShareOnceGrown`, and `at_size` in `rig/sizing/trial.cpp` drops the charge.
 
-**Fix.** Partly mended: it answers `without_multicast` too, and says how many runs held. The bundles, the tolerance and the charge are open.
+**Fix.** It answers `without_multicast` too, says how many runs held, prices UDP with no bundles, and asks the same of a size that has grown. It grows until 19 of 20 final runs hold by themselves, where more helps. `sized.yaml` has the charge in `simulation.slowdown`, and `simulation.sized_for_cores` keeps a second sizing from counting it twice.
 
-**Test.** `faults.size_answers_for_sites_that_send_twice` holds, and fails on 0.3.0. `size_prices_udp_as_on_a_real_network` and `sized_scenario_keeps_the_charge_for_large_servers` show two open parts. The tolerance has no test: it stays within the limits of `held`, so no answer shows it.
+**Test.** `tests/faults/test_size_costs.py`, `sizing.Sizing.AsksAsMuchOfASizeThatHasGrown` and `Trials.ChargeALargeServersCoresMoreAndOnlyOnce`.
+
+**Cost.** Larger answers for UDP, and more runs before a size grows.

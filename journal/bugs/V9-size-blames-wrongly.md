@@ -8,6 +8,10 @@
 
 **Cause.** `rig/sizing/runs.cpp` takes any InputError for too small a size. `rig/sizing/sizing.cpp` asks one run whether a change helps, and rounds a rate that did not grow. `config/text.cpp` cuts inside a character. On slow cores the pool refuses at any size, as in H8.
 
-**Fix.** None yet. Suggested: refuse or map such events, judge "helps" over several runs, round only what grows, and cut at a character's start.
+**Fix.** An event on a server that the least pool lacks is exit 2, as is a `slowdown` with no room for the charge. More of a thing helps only if the whole batch then holds, and a link that is faster than all the traffic is never blamed. Only what grows is rounded. The least pool is put down to the number of servers. A heading is cut between characters.
 
-**Test.** `tests/faults/test_size_blame.py`. All of its tests show the bug but that of the ports, which depends on the seed: 1 of 10 showed it in 0.3.0, and none of those does now.
+Open: on slow cores under TDD no size may hold, since admission refuses at any size (H8). `size` then says so, with exit 1.
+
+**Test.** `tests/faults/test_size_blame.py`, where `size_finds_a_pool_of_slow_cores` shows the open part; `sizing.Sizing.BlamesNoLinkThatIsFasterThanAllTheTraffic` and `Trials.RefuseWhatWouldDecideTheSizeByItself`.
+
+**Cost.** None.

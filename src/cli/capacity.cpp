@@ -81,6 +81,7 @@ class Search {
 
 ExitStatus find_capacity(Arguments& arguments) {
   rig::Scenario scenario = rig::load_playable_scenario(arguments.run.scenario, arguments.run.overrides);
+  capacity::check_scalable(scenario);
   std::filesystem::path& out = arguments.launch.out;
   if (!arguments.simulated && std::filesystem::exists(out) && !std::filesystem::is_empty(out)) {
     throw InputError(fmt::format("{} is not empty: choose another --out", out.string()));

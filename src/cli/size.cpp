@@ -85,8 +85,8 @@ ExitStatus status_of(const rig::Scenario& scenario, const sizing::Verdict& check
   ExitStatus status = kOk;
   const auto compare = [&](const char* what, const char* key, double has, double needs) {
     if (has == needs) return;
-    fmt::print(stderr, "{} is the limit: this size holds only if {} rises from {:g} to {:g}.\n", what, key,
-               has, needs);
+    fmt::print(stderr, "{} is the limit: this size holds only if {} rises from {} to {}.\n", what, key, has,
+               needs);
     status = kBroken;
   };
   compare("One site's link", "fronthaul.site_gbps", scenario.settings.site_gbps, check.size.site_gbps);
@@ -98,10 +98,12 @@ ExitStatus run_size(const Arguments& arguments) {
   if (std::isnan(arguments.seconds)) throw InputError("--seconds is not a number");
   rig::Scenario whole = rig::load_playable_scenario(arguments.scenario, arguments.overrides);
   rig::sim::check_simulable(whole);
+  sizing::Options options = options_for(whole, arguments);
+  whole = sizing::to_be_sized(whole, std::max(options.shapes.fixed_servers, sizing::Shapes::kFewestServers),
+                              options.shapes.most_cores);
   rig::Scenario scenario = whole;
   scenario.duration = sizing::run_length(whole, millis(std::llround(1000 * arguments.seconds)));
   whole.duration = std::max(whole.duration, scenario.duration);
-  sizing::Options options = options_for(scenario, arguments);
   if (!arguments.out.empty()) make_folder(arguments.out);
   const int jobs = arguments.jobs > 0 ? arguments.jobs : default_jobs(scenario);
   fmt::print(

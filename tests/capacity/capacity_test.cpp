@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/error.h"
+
 namespace ranpool::rig::capacity {
 namespace {
 
@@ -37,6 +39,14 @@ TEST(WithSites, ScalesTheFronthaulAndKeepsThePool) {
   EXPECT_EQ(scaled.settings.servers, 3);
   EXPECT_EQ(scaled.settings.uppers, 2);
   EXPECT_EQ(scaled.seed, 9);
+}
+
+TEST(WithSites, ScalesASurgeOnAllSitesAndRefusesOneOnSome) {
+  const Scenario all = parse_scenario("{sites: 4, events: [{at_s: 0, do: surge, uplink_load: 0.5}]}");
+  for (const int sites : {2, 9}) EXPECT_EQ(with_sites(all, sites, 1).events.at(0).sites.size(), sites);
+  EXPECT_NO_THROW(check_scalable(all));
+  for (const char* event : {"events.0.sites=1-2", "events.1={at_s: 1, do: pause, node: site-3}"})
+    EXPECT_THROW(check_scalable(parse_scenario(to_yaml(all), {event})), InputError) << event;
 }
 
 TEST(Capacity, ASlowDecoderHoldsFewSitesAndNotMany) {

@@ -2,7 +2,7 @@
 
 import json
 
-from harness import FaultTest, Ran, open_bug, ranpool
+from harness import FaultTest, Ran, ranpool
 from harness.tools import REFUSED, write
 
 POOL = "duration_s: 0.05\npool: {servers: 2, cores_per_server: 1}\nsimulation: {phy: modelled}\n"
@@ -23,7 +23,6 @@ def is_refused_before_any_trial(ran: Ran) -> bool:
 
 
 class Capacity(FaultTest):
-    @open_bug("V3")
     def test_capacity_with_a_surge_on_all_sites(self) -> None:
         ran = capacity(SURGE + "sites: 1\nfronthaul: {gbps: 10}\n")
         if is_refused_before_any_trial(ran):
@@ -31,12 +30,10 @@ class Capacity(FaultTest):
         answer, _ = json.JSONDecoder().raw_decode(ran.output, ran.output.index("{\n"))
         self.assertAlmostEqual(answer["held"]["offered_load"], 0.1, delta=0.02)
 
-    @open_bug("V3")
     def test_capacity_below_the_sites_of_a_surge(self) -> None:
         ran = capacity(SURGE + "sites: 20\nfronthaul: {gbps: 200}\n")
         self.assertTrue(ran.status == 0 or is_refused_before_any_trial(ran))
 
-    @open_bug("V3")
     def test_capacity_of_a_sheet(self) -> None:
         write("cells.csv", "site,bandwidth_mhz\nA,100\nB,100\n")
         ran = capacity("cells: cells.csv\n")

@@ -13,7 +13,6 @@ class SizeBlame(FaultTest):
         self.assertLess(answer["fronthaul_gbps"], 10)
         self.assertEqual(ran.status, 0, "each link is faster than all the traffic")
 
-    @open_bug("V9")
     def test_size_with_an_event_on_a_server_that_it_does_not_need(self) -> None:
         def answer_with(server: int) -> tuple[int, int]:
             pause = f"events: [{{at_s: 0.05, do: pause, node: server-{server}, for_s: 0.00001}}]\n"
@@ -25,15 +24,12 @@ class SizeBlame(FaultTest):
             self.assertEqual(status, 0)
             self.assertLessEqual(servers, answer_with(0)[1] + 1)
 
-    @open_bug("V9")
     def test_size_asks_for_no_faster_ports_than_the_traffic(self) -> None:
         self.assert_links_are_fast_enough(NARROW + "seed: 7\n")
 
-    @open_bug("V9")
     def test_size_leaves_a_rate_with_many_digits_alone(self) -> None:
         self.assert_links_are_fast_enough(NARROW + "seed: 1\nfronthaul: {site_gbps: 25.78125}\n")
 
-    @open_bug("V9")
     def test_size_does_not_blame_cores_for_its_least_servers(self) -> None:
         _, answer = size(
             write("net.yaml", "sites: 12\n"), "--runs", 2, "--seconds", 0.1, "--server-cores", 16
@@ -49,7 +45,6 @@ class SizeBlame(FaultTest):
         ran, answer = size(write("net.yaml", slow), "--runs", 2, "--seconds", 0.2)
         self.assertTrue(answer or ran.status == REFUSED, "it gives neither a size nor the cause")
 
-    @open_bug("V9")
     def test_size_with_a_long_heading(self) -> None:
         heading = "Примечание инженера по радиопланированию"
         write("cells.csv", f"site,bandwidth_mhz,ul_prb_util,{heading}\nA,20,5%,x\nB,20,5%,y\n")

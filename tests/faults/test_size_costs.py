@@ -3,7 +3,7 @@
 import re
 from pathlib import Path
 
-from harness import FaultTest, open_bug
+from harness import FaultTest
 from harness.tools import size, write
 
 SMALL = "sites: 2\ncarriers_per_site: 1\ncarrier: {prbs: 51}\n"
@@ -15,12 +15,10 @@ def key_of_the_answer(key: str) -> str:
 
 
 class SizeCosts(FaultTest):
-    @open_bug("V8")
     def test_size_prices_udp_as_on_a_real_network(self) -> None:
         size(write("net.yaml", SMALL), *QUICK)
         self.assertEqual(key_of_the_answer("bundles"), "false", "only `ranpool run` bundles datagrams")
 
-    @open_bug("V8")
     def test_sized_scenario_keeps_the_charge_for_large_servers(self) -> None:
         _, answer = size(write("net.yaml", SMALL), *QUICK, "--server-cores", 24)
         charge = re.findall(r"([\d.]+) for a server of 24 cores", answer["assumed"]["servers"])

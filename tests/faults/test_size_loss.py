@@ -1,6 +1,6 @@
 """The answer of `size` holds with the server or rack lost that it says it survives (P111)."""
 
-from harness import FaultTest, HarnessError, open_bug
+from harness import FaultTest, HarnessError
 from harness.tools import REFUSED, simulate, size, write
 
 # Five times the limit of `held`, so that one seed's luck decides nothing.
@@ -12,8 +12,9 @@ carriers_per_site: 1
 decoder: {kind: tunable, us_per_block: 60, spread: 0}
 simulation: {phy: modelled}
 """
-OWN_KILL = """duration_s: 0.08
-sites: 18
+# The moment of a rack's crash refuses 0.3% of 0.08 s at any size.
+OWN_KILL = """duration_s: 0.32
+sites: 6
 carriers_per_site: 1
 carrier: {prbs: 51}
 pool: {domains: 3}
@@ -39,19 +40,16 @@ class SizeLoss(FaultTest):
         runs = [simulate("size/sized.yaml", kill) for kill in kills]
         self.assert_most_hold([run["uplink"]["refused_prb_share"] for run in runs])
 
-    @open_bug("V2")
     def test_size_with_an_early_surge(self) -> None:
         load = "traffic: {uplink_load: 0.002, downlink_load: 0}\n"
         surge = "events: [{at_s: 0.005, do: surge, uplink_load: 0.4, for_s: 0.04}]\n"
         self.assert_survives_a_server(EARLY_PEAK + load + surge, events=1)
 
-    @open_bug("V2")
     def test_size_with_a_short_trace(self) -> None:
         rows = [f"{10 + slot},{site},0,{slot % 32},150,16\n" for slot in range(80) for site in range(12)]
         write("peak.csv", "slot,site,carrier,user,prbs,mcs\n" + "".join(rows))
         self.assert_survives_a_server(EARLY_PEAK + "traffic: {trace: peak.csv, downlink_load: 0}\n", events=0)
 
-    @open_bug("V2")
     def test_size_with_racks_and_a_kill_of_its_own(self) -> None:
         ran, answer = size(write("net.yaml", OWN_KILL), "--runs", 3, "--server-cores", 2, "--margin", 0)
         if ran.status == REFUSED:

@@ -2,7 +2,7 @@
 
 import random
 
-from harness import FaultTest, open_bug
+from harness import FaultTest
 from harness.tools import read_json, try_simulate, write
 
 SCENARIO = """duration_s: 1
@@ -22,7 +22,6 @@ class TraceOrder(FaultTest):
         self.assertEqual(ran.status, 0, ran.output)
         return float(read_json("out/report.json")["uplink"]["delivery_us"]["p99"])
 
-    @open_bug("V10")
     def test_trace_with_more_rntis_than_places(self) -> None:
         dice = random.Random(1)
         # Of the 200, about ten send at once, on 64 places.

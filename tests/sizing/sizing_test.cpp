@@ -72,7 +72,8 @@ TEST(Sizing, GrowsUntilRareRunsHoldWithAnyNumberOfJobs) {
   EXPECT_EQ(answer.check.failures, 0);
   EXPECT_GT(answer.assured_share(), 0.95);
   int failed = 0;
-  for (int run = 10'000; run < 11'000; ++run) failed += network.play(answer.size.value(), run).sound ? 0 : 1;
+  for (int run = 10'000; run < 11'000; ++run)
+    failed += network.play(answer.size.value(), run).strain() <= 1 ? 0 : 1;
   EXPECT_LT(failed, 50);
   EXPECT_EQ(network.answer(5).size, answer.size);
 }
@@ -124,11 +125,12 @@ TEST(Sizing, JudgesRefusalsOverAllOfAStepsRunsTogether) {
         2);
     return find_size(runs, network.options);
   };
-  const Answer one_block = with_refusals(10, 1.1 * kMostRefused);
+  EXPECT_GE(with_refusals(10, 1.1 * kMostRefused).size.value().cores(), 200) << "19 runs of 20 must hold";
+  const Answer one_block = with_refusals(20, 1.1 * kMostRefused);
   EXPECT_EQ(one_block.size, network.answer().size);
   EXPECT_TRUE(one_block.check.held);
-  EXPECT_EQ(one_block.check.failures, 6) << "and says so";
-  EXPECT_THAT(describe(one_block.check), HasSubstr("only 54 of 60 runs"));
+  EXPECT_EQ(one_block.check.failures, 3) << "and says so";
+  EXPECT_THAT(describe(one_block.check), HasSubstr("only 57 of 60 runs"));
   EXPECT_GE(with_refusals(2, 1.1 * kMostRefused).size.value().cores(), 200);
 }
 
@@ -179,6 +181,8 @@ TEST(Trials, LoseEveryServerOrRackInTurnOnSeedsOfTheirOwn) {
   for (const Event& event : with_a_loss(parse_scenario("pool: {domains: 3}"), size, 3).events)
     rack.push_back(event.node.index());
   EXPECT_THAT(rack, testing::ElementsAre(0, 3, 6));
+  const Scenario own = parse_scenario("{pool: {domains: 3}, events: [{at_s: 1, do: kill, node: busiest}]}");
+  EXPECT_EQ(with_a_loss(own, size, 3).events.size(), 3) << "a kill of its own is no rack";
 }
 
 TEST(Trials, TellEnoughFromTooLittleInTheSimulator) {
@@ -197,11 +201,50 @@ TEST(Trials, ChargeTheLinkTwiceWhereNothingCopies) {
   EXPECT_NEAR(gbps(2) / gbps(1), 2, 0.1);
 }
 
-TEST(Trials, ChargeALargeServersCoresMoreAndLeaveThatOutOfTheAnswer) {
+TEST(Trials, ChargeALargeServersCoresMoreAndOnlyOnce) {
   const Scenario scenario = parse_scenario("{sites: 3, duration_s: 0.05, simulation: {slowdown: 2}}");
   EXPECT_EQ(with_a_loss(scenario, {3, 4, 100, 25}, 0).simulation.slowdown, 2);
   EXPECT_NEAR(with_a_loss(scenario, {3, 24, 100, 25}, 0).simulation.slowdown, 2 * 1.37, 0.05);
-  EXPECT_EQ(at_size(scenario, {3, 24, 100, 25}).simulation.slowdown, 2);
+  const Scenario answer = at_size(scenario, {3, 24, 100, 25});
+  EXPECT_NEAR(answer.simulation.slowdown, 2 * 1.37, 0.05);
+  EXPECT_DOUBLE_EQ(to_be_sized(answer, 3, 24).simulation.slowdown, 2);
+}
+
+TEST(Trials, RefuseWhatWouldDecideTheSizeByItself) {
+  for (const char* yaml : {"simulation: {slowdown: 16}", "events: [{at_s: 1, do: kill, node: servers}]",
+                           "events: [{at_s: 1, do: partition, nodes: [site-0], from: [server-3]}]"})
+    EXPECT_THROW(to_be_sized(parse_scenario(yaml), 3, 16), InputError) << yaml;
+  const Scenario own = to_be_sized(parse_scenario("events: [{at_s: 9, do: kill, node: server-19}]"), 3, 16);
+  EXPECT_NO_THROW(at_size(own, {3, 4, 100, 25}));
+  EXPECT_LT(with_a_loss(own, {3, 4, 100, 25}, 1).events.at(0).start, millis(1001));
+}
+
+TEST(Sizing, BlamesNoLinkThatIsFasterThanAllTheTraffic) {
+  const Network network{.gbps = 3};
+  Runs runs(
+      [&](const Size& size, int run) {
+        Trial trial = network.play(size, run);
+        // As if other rates happened to shuffle it away.
+        if (run == 20 && size.port_gbps == 100 && size.site_gbps == 25) trial.sound = false;
+        return trial;
+      },
+      2);
+  const Size size = find_size(runs, network.options).size.value();
+  EXPECT_EQ(size.port_gbps, 100);
+  EXPECT_EQ(size.site_gbps, 25);
+}
+
+TEST(Sizing, AsksAsMuchOfASizeThatHasGrown) {
+  const Network network;
+  const double first = network.answer().size.value().gbps;
+  Runs runs(
+      [&](const Size& size, int run) {
+        Trial trial = network.play(size, run);
+        if (size.gbps < 1.2 * first) trial.refused = 0.3 * kMostRefused;
+        return trial;
+      },
+      2);
+  EXPECT_GE(find_size(runs, network.options).size.value().gbps, 1.2 * first);
 }
 
 TEST(Trials, BlameNoSizeForTheChannel) {

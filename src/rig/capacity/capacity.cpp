@@ -2,19 +2,45 @@
 
 #include <fmt/core.h>
 
+#include "base/error.h"
 #include "rig/report/figures.h"
 #include "rig/sim/simulator.h"
 
 namespace ranpool::rig::capacity {
 
+void check_scalable(const Scenario& scenario) {
+  const auto refuse = [](std::string_view what) {
+    throw InputError(fmt::format(
+        "capacity changes the number of sites, and {}. `ranpool size` finds the pool for a given network",
+        what));
+  };
+  if (!scenario.inventory.sites.empty()) refuse("`cells` fixes it");
+  if (!scenario.traffic.trace.empty()) refuse("a trace has no load for more");
+  if (scenario.settings.site_of_user(scenario.traffic.file_user) > 0)
+    refuse("traffic.file_user is not at the first");
+  for (const Event& event : scenario.events) {
+    if (!event.sites.empty() && std::ssize(event.sites) < scenario.settings.sites)
+      refuse(fmt::format("the event at {:g} s is not for `sites: all`", seconds(event.start)));
+    for (const NodeId node : event.named_nodes()) {
+      if (node.kind() != NodeKind::kServer && node.index() > 0)
+        refuse(fmt::format("the event at {:g} s names {}, which fewer would lack", seconds(event.start),
+                           node.name()));
+    }
+  }
+}
+
 Scenario with_sites(const Scenario& scenario, int sites, std::uint64_t seed) {
   const double gbps = scenario.settings.link_gbps * sites / scenario.settings.sites;
   const int uppers =
       (scenario.settings.uppers * sites + scenario.settings.sites - 1) / scenario.settings.sites;
+  std::vector overrides = {fmt::format("sites={}", sites), fmt::format("fronthaul.gbps={}", gbps),
+                           fmt::format("seed={}", seed), fmt::format("pool.uppers={}", uppers)};
+  for (std::size_t i = 0; i < scenario.events.size(); ++i) {
+    if (std::ssize(scenario.events[i].sites) == scenario.settings.sites)
+      overrides.push_back(fmt::format("events.{}.sites=all", i));
+  }
   // By way of its text, so that it gets every check that a user's would.
-  return parse_scenario(to_yaml(scenario),
-                        {fmt::format("sites={}", sites), fmt::format("fronthaul.gbps={}", gbps),
-                         fmt::format("seed={}", seed), fmt::format("pool.uppers={}", uppers)});
+  return parse_scenario(to_yaml(scenario), overrides);
 }
 
 Report play_live(const Scenario& scenario, LaunchOptions options) {

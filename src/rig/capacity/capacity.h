@@ -9,8 +9,11 @@
 /// Finds the most sites that a pool holds.
 namespace ranpool::rig::capacity {
 
-/// The scenario with this many sites, the fronthaul and the upper nodes scaled with them, and another seed.
-/// Throws InputError.
+/// Throws InputError if any of the scenario is tied to its number of sites.
+void check_scalable(const Scenario& scenario);
+
+/// The scenario with this many sites, the fronthaul, the upper nodes, surges and fades scaled with them, and
+/// another seed. Throws InputError.
 Scenario with_sites(const Scenario& scenario, int sites, std::uint64_t seed);
 
 /// Plays the scenario live in a new folder under `options.out`, and keeps all of it but the history.

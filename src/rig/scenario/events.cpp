@@ -175,6 +175,13 @@ Event read_event(const EventValues& written, const Scenario& scenario) {
   return event;
 }
 
+std::vector<NodeId> Event::named_nodes() const {
+  std::vector<NodeId> named = nodes;
+  named.insert(named.end(), from.begin(), from.end());
+  if (node) named.push_back(node);
+  return named;
+}
+
 bool DiskFaults::is_full(Nanos time) const {
   return std::ranges::any_of(full,
                              [&](const auto& span) { return span.first <= time && time < span.second; });

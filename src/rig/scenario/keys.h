@@ -40,7 +40,9 @@ void scenario_keys(S& s, const Key& key) {
   key("simulation.phy", s.simulation.phy, Choice{"auto", "real", "modelled"});
   key("simulation.bundles", s.simulation.bundles, Flag{});
   key("simulation.core_stalls", s.simulation.core_stalls, Flag{});
-  key("simulation.slowdown", s.simulation.slowdown, Number{0.1, 16});
+  key("simulation.slowdown", s.simulation.slowdown,
+      Number{Simulation::kLeastSlowdown, Simulation::kMostSlowdown});
+  key("simulation.sized_for_cores", s.simulation.sized_for_cores, Or<Whole>{"none", {1, 100'000}});
   key("simulation.stalls_per_s", s.simulation.stalls_per_s, Number{0, 1000});
   key("simulation.stall_us", s.simulation.stall, Number{10, 100'000, kMicros});
   key("planted_bug", s.settings.planted_bug,

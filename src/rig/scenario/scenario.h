@@ -93,6 +93,7 @@ struct Event {
   Nanos age = 0;                ///< replay, lag_map, and a reboot with old state
 
   bool active_at(Nanos time) const { return start <= time && time < end; }
+  std::vector<NodeId> named_nodes() const;
 };
 
 constexpr bool is_of_the_map(Event::Action action) {
@@ -106,10 +107,14 @@ constexpr bool ends_a_life(Event::Action action) {
 /// The `simulation` keys, which live runs ignore.
 struct Simulation {
   enum class PhyMode : std::uint8_t { kAuto, kReal, kModelled };
+  static constexpr double kLeastSlowdown = 0.1;
+  static constexpr double kMostSlowdown = 16;
+
   PhyMode phy = PhyMode::kAuto;
   bool bundles = true;
   bool core_stalls = false;
   double slowdown = 1;      ///< the servers' cores take this many times as long
+  int sized_for_cores = 0;  ///< if not 0, `slowdown` includes what `size` charges servers of this many cores
   double stalls_per_s = 0;  ///< of each server core, beside `core_stalls`
   Nanos stall = millis(3);
 };

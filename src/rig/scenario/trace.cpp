@@ -8,17 +8,19 @@
 #include <span>
 
 #include "base/error.h"
+#include "rig/scenario/trace_users.h"
 
 namespace ranpool::rig {
 namespace {
 
 namespace fs = std::filesystem;
 using File = std::shared_ptr<std::FILE>;
+using RunCursor = RowCursor<WrittenRow>;
 
 constexpr std::uint32_t kMagic = 0x73776F72;
 constexpr std::uint32_t kVersion = 1;
 constexpr std::uint64_t kRowsPerRead = 512;
-/// Sorted in memory at once: 3 MB.
+/// Sorted in memory at once: 5 MB.
 constexpr std::size_t kRowsPerRun = std::size_t{1} << 18;
 
 File owned(std::FILE* file, std::string_view name) {
@@ -47,17 +49,16 @@ bool read_at(int file, std::uint64_t offset, T* items, std::size_t count) {
 std::uint64_t order_of(const TraceRow& row) { return std::uint64_t{row.site} << 32 | row.slot; }
 
 /// Writes the rows to `to` in sorted runs, and returns a cursor over each.
-std::vector<TraceCursor> sorted_runs(const fs::path& csv, const protocol::Settings& settings,
-                                     const File& to) {
-  std::vector<TraceCursor> runs;
-  std::vector<TraceRow> run;
+std::vector<RunCursor> sorted_runs(const fs::path& csv, const protocol::Settings& settings, const File& to) {
+  std::vector<RunCursor> runs;
+  std::vector<WrittenRow> run;
   const auto end_run = [&] {
-    std::ranges::stable_sort(run, {}, [](const TraceRow& row) { return order_of(row); });
+    std::ranges::stable_sort(run, {}, [](const WrittenRow& row) { return order_of(row); });
     write(to, run.data(), run.size());
-    runs.emplace_back(fileno(to.get()), runs.size() * kRowsPerRun * sizeof(TraceRow), run.size());
+    runs.emplace_back(fileno(to.get()), runs.size() * kRowsPerRun * sizeof(WrittenRow), run.size());
     run.clear();
   };
-  read_trace_csv(csv, settings, [&](const TraceRow& row) {
+  read_trace_csv(csv, settings, [&](const WrittenRow& row) {
     run.push_back(row);
     if (run.size() == kRowsPerRun) end_run();
   });
@@ -67,16 +68,16 @@ std::vector<TraceCursor> sorted_runs(const fs::path& csv, const protocol::Settin
 }
 
 template <typename Take>
-void merge(std::vector<TraceCursor>& runs, const Take& take) {
+void merge(std::vector<RunCursor>& runs, const Take& take) {
   using Head = std::pair<std::uint64_t, std::size_t>;
   std::priority_queue<Head, std::vector<Head>, std::greater<>> heads;
   for (std::size_t run = 0; run < runs.size(); ++run) {
-    if (const TraceRow* row = runs[run].peek()) heads.emplace(order_of(*row), run);
+    if (const WrittenRow* row = runs[run].peek()) heads.emplace(order_of(*row), run);
   }
   while (!heads.empty()) {
     const std::size_t run = heads.top().second;
     heads.pop();
-    const TraceRow* row = runs[run].peek();
+    const WrittenRow* row = runs[run].peek();
     for (; row != nullptr && (heads.empty() || Head(order_of(*row), run) < heads.top());
          row = runs[run].peek()) {
       take(*row);
@@ -88,24 +89,28 @@ void merge(std::vector<TraceCursor>& runs, const Take& take) {
 
 }  // namespace
 
-TraceCursor::TraceCursor(int file, std::uint64_t offset, std::uint64_t rows)
+template <typename Row>
+RowCursor<Row>::RowCursor(int file, std::uint64_t offset, std::uint64_t rows)
     : file_(file),
       offset_(offset),
       unread_(rows),
       buffer_(std::min(rows, kRowsPerRead)),
       next_(buffer_.size()) {}
 
-bool TraceCursor::refill() {
+template <typename Row>
+bool RowCursor<Row>::refill() {
   if (unread_ == 0) return false;
   buffer_.resize(std::min(unread_, kRowsPerRead));
   if (!read_at(file_, offset_, buffer_.data(), buffer_.size())) {
     throw std::runtime_error("cannot read the sorted trace");
   }
-  offset_ += buffer_.size() * sizeof(TraceRow);
+  offset_ += buffer_.size() * sizeof(Row);
   unread_ -= buffer_.size();
   next_ = 0;
   return true;
 }
+
+template class RowCursor<TraceRow>;
 
 Trace::Trace(const fs::path& file, const protocol::Settings& settings)
     : sites_(settings.sites), prbs_per_site_(settings.carriers_per_site * settings.prbs) {
@@ -138,12 +143,20 @@ void Trace::open_saved(const fs::path& file) {
 
 void Trace::sort_csv(const fs::path& file, const protocol::Settings& settings) {
   const File runs_file = temporary_file();
-  std::vector<TraceCursor> runs = sorted_runs(file, settings, runs_file);
+  std::vector<RunCursor> runs = sorted_runs(file, settings, runs_file);
 
   file_ = temporary_file();
   check_written(std::fseek(file_.get(), static_cast<long>(offset_of(0)), SEEK_SET) == 0);
   header_.first_slot = UINT32_MAX;
-  merge(runs, [&](const TraceRow& row) {
+  TraceUsers users(settings);
+  merge(runs, [&](const WrittenRow& written) {
+    const std::optional<int> place = users.place_of(written, written.written_user);
+    if (!place) {
+      throw InputError(fmt::format("{}:{}: more users send in this carrier's slot than carrier.users allows",
+                                   file.string(), written.line));
+    }
+    TraceRow row = static_cast<const TraceRow&>(written);
+    row.user = *place;
     write(file_, &row, 1);
     ++sites_[row.site].rows;
     sites_[row.site].prbs += row.prbs;

@@ -9,12 +9,13 @@
 namespace ranpool::rig {
 
 /// Reads a run of rows from a file through a small buffer. Any number may read one file at once.
-class TraceCursor {
+template <typename Row>
+class RowCursor {
  public:
-  TraceCursor(int file, std::uint64_t offset, std::uint64_t rows);
+  RowCursor(int file, std::uint64_t offset, std::uint64_t rows);
 
   /// Null at the end.
-  const TraceRow* peek() {
+  const Row* peek() {
     if (next_ == buffer_.size() && !refill()) return nullptr;
     return &buffer_[next_];
   }
@@ -27,9 +28,11 @@ class TraceCursor {
   int file_;
   std::uint64_t offset_;
   std::uint64_t unread_;
-  std::vector<TraceRow> buffer_;
+  std::vector<Row> buffer_;
   std::size_t next_ = 0;
 };
+
+using TraceCursor = RowCursor<TraceRow>;
 
 /// A trace, parsed once and sorted by site and slot into a file, so that a site reads only its own rows and
 /// memory does not grow with their number. Rows of one site and slot keep the order that they were written

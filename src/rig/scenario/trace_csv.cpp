@@ -10,7 +10,6 @@
 #include "config/csv.h"
 #include "config/text.h"
 #include "rig/scenario/trace_row.h"
-#include "rig/scenario/trace_users.h"
 
 namespace ranpool::rig {
 namespace {
@@ -32,19 +31,19 @@ class CsvTrace {
         csv_(in_, file.string()),
         least_{0, 0, 0, 0, 1, 0},
         most_{UINT32_MAX, settings.sites - 1, settings.carriers_per_site - 1,
-              UINT32_MAX, settings.prbs,      kLastMcsIndex},
-        users_(settings) {
+              UINT32_MAX, settings.prbs,      kLastMcsIndex} {
     if (!in_) throw InputError(fmt::format("{}: {}", file.string(), std::generic_category().message(errno)));
     csv_.find_header([this](const Csv::Fields& fields) { return place_columns(fields); },
                      fmt::format("the columns {}", fmt::join(kColumns, ",")), kColumns.size());
   }
 
-  bool next(TraceRow& row) {
+  bool next(WrittenRow& row) {
     while (csv_.next_row()) {
       row.slot = value(0);
       row.site = value(1);
       row.carrier = value(2);
-      const auto user = static_cast<std::uint32_t>(value(kUser));
+      row.written_user = value(kUser);
+      row.line = csv_.line();
       row.prbs = value(4);
       row.mcs = value(5);
       if (const int prbs = settings_.prbs_of(row.site * settings_.carriers_per_site + row.carrier);
@@ -54,9 +53,6 @@ class CsvTrace {
         ++retransmissions_;
         continue;
       }
-      const std::optional<int> place = users_.place_of(row, user);
-      if (!place) fail("more users send in this carrier's slot than carrier.users allows");
-      row.user = *place;
       return true;
     }
     return false;
@@ -122,7 +118,6 @@ class CsvTrace {
   Csv csv_;
   std::array<std::int64_t, kColumns.size()> least_;
   std::array<std::int64_t, kColumns.size()> most_;
-  TraceUsers users_;
   std::array<std::size_t, kColumns.size()> places_{};
   bool by_rnti_ = false;
   std::int64_t retransmissions_ = 0;
@@ -131,9 +126,9 @@ class CsvTrace {
 }  // namespace
 
 void read_trace_csv(const std::filesystem::path& file, const protocol::Settings& settings,
-                    const std::function<void(const TraceRow&)>& take) {
+                    const std::function<void(const WrittenRow&)>& take) {
   CsvTrace trace(file, settings);
-  TraceRow row;
+  WrittenRow row;
   if (!trace.next(row)) {
     throw InputError(fmt::format("{}: there are no rows under the header{}", file.string(),
                                  trace.retransmissions() > 0 ? " but retransmissions" : ""));

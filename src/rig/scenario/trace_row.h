@@ -20,8 +20,14 @@ struct TraceRow {
   bool operator==(const TraceRow&) const = default;
 };
 
+/// A row whose user has no place yet. Places are dealt in the order of time, whatever the file's.
+struct WrittenRow : TraceRow {
+  std::uint32_t written_user = 0;
+  std::uint32_t line = 0;
+};
+
 /// Streams a CSV trace's rows, each checked against the network. Throws InputError with the file and line.
 void read_trace_csv(const std::filesystem::path& file, const protocol::Settings& settings,
-                    const std::function<void(const TraceRow&)>& take);
+                    const std::function<void(const WrittenRow&)>& take);
 
 }  // namespace ranpool::rig

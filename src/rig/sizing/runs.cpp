@@ -33,7 +33,8 @@ class Tally {
   }
 
   bool may_hold() const {
-    return verdict_.unsound <= batch_.may_be_unsound && std::max(refused_, blank_) <= allowed();
+    return verdict_.unsound <= batch_.may_be_unsound && verdict_.failures <= batch_.may_fail &&
+           std::max(refused_, blank_) <= allowed();
   }
 
   Verdict verdict(const Size& size) {
@@ -47,6 +48,8 @@ class Tally {
       verdict.note = fmt::format("{:.2g}% of PRBs were refused{}", 100 * verdict.refused, main_cause());
     } else if (blank_ > allowed()) {
       verdict.note = fmt::format("{:.2g}% of downlink slots were blank", 100 * verdict.blank);
+    } else if (verdict.failures > batch_.may_fail) {
+      verdict.note = fmt::format("{} of {} runs were not held", verdict.failures, verdict.runs);
     }
     return verdict;
   }

@@ -30,6 +30,7 @@ struct Batch {
   int may_be_unsound = 0;
   double share_of_limits = 1;  ///< that the means may reach
   bool plays_all = false;
+  int may_fail = std::numeric_limits<int>::max();  ///< each by itself
 };
 
 /// Plays runs for any number of threads, `jobs` at a time, and none twice.

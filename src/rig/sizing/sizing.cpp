@@ -19,8 +19,11 @@ constexpr double kPlentySiteGbps = 400;
 constexpr std::array kPortRates = {10.0, 25.0, 50.0, 100.0, 200.0, 400.0, 800.0, 1600.0};
 // So that single runs hold too, and not only their mean.
 constexpr double kFinalShareOfLimits = 0.2;
-// A crash refuses a little at any size, and in a short run that can be over a fifth. It is not worth chasing.
-constexpr double kShareOnceGrown = 0.4;
+
+// Any change of size shuffles the runs, and may seem to help. These links are faster than all the traffic, of
+// which a port also carries the copies and the deliveries.
+bool may_blame_ports(const Size& size) { return size.port_gbps < 4 * size.gbps; }
+bool may_blame_site_links(const Size& size) { return size.site_gbps < size.gbps; }
 
 double port_above(double gbps) {
   const auto* next = std::ranges::upper_bound(kPortRates, gbps);
@@ -52,10 +55,11 @@ class Search {
     Size size{.gbps = to_three_digits(found.link.least * more),
               .site_gbps = options_.site_gbps,
               .port_gbps = options_.port_gbps};
+    if (!may_blame_site_links(size)) found.site_link.reset();
     if (found.site_link && found.site_link->least > size.site_gbps)
       size.site_gbps = to_three_digits(found.site_link->least * more);
     size = options_.shapes.keeping(static_cast<int>(std::lround(found.cores.least * more)), size);
-    found.port = least_port(size);
+    if (may_blame_ports(size)) found.port = least_port(size);
     if (found.port && found.port->least > size.port_gbps)
       size.port_gbps = port_above(found.port->least * more);
     found.check = check("final", size);
@@ -69,7 +73,8 @@ class Search {
     Verdict verdict = runs_.judge(size, batch);
     const std::scoped_lock lock(telling_);
     // Steps that round to one size are told once.
-    if (options_.on_verdict && told_.emplace(size, batch.first).second) options_.on_verdict(step, verdict);
+    if (options_.on_verdict && told_.emplace(size, batch.first, batch.plays_all).second)
+      options_.on_verdict(step, verdict);
     return verdict;
   }
 
@@ -148,14 +153,15 @@ class Search {
     return least_rate("port", &Size::port_gbps, options_.port_gbps, size);
   }
 
-  /// A step more of the first thing that relieves the worst run when there is much more of it. Nothing if
-  /// nothing does.
-  std::optional<Size> grown(const Verdict& failed) {
+  /// A step more of the first thing with much more of which the worst run is relieved and the batch holds.
+  /// Nothing if there is no such thing.
+  std::optional<Size> grown(const Verdict& failed, Batch batch) {
+    batch.plays_all = false;
     const Size& size = failed.size;
     const auto with = [&](double cores, double gbps, double site_gbps = 1) {
       Size larger = size;
-      larger.gbps = to_three_digits(size.gbps * gbps);
-      larger.site_gbps = to_three_digits(size.site_gbps * site_gbps);
+      if (gbps != 1) larger.gbps = to_three_digits(size.gbps * gbps);
+      if (site_gbps != 1) larger.site_gbps = to_three_digits(size.site_gbps * site_gbps);
       const double kept = std::ceil(options_.shapes.surviving_cores(size) * cores);
       return cores == 1 ? larger : options_.shapes.keeping(static_cast<int>(kept), larger);
     };
@@ -165,19 +171,20 @@ class Search {
       return larger;
     };
     // Ports come before cores, since more servers bring more ports too.
-    const std::array<std::pair<Size, Size>, 5> much_and_step = {
-        {{with(1, 1.5), with(1, kGrowth)},
-         {with_ports(4 * size.port_gbps), with_ports(port_above(size.port_gbps))},
-         {with(2, 1), with(kGrowth, 1)},
-         {with(2, 4), with(kGrowth, kGrowth)},
-         {with(2, 4, 4), with(1, 1, kGrowth)}}};
+    std::vector<std::pair<Size, Size>> much_and_step = {{with(1, 1.5), with(1, kGrowth)}};
+    if (may_blame_ports(size))
+      much_and_step.emplace_back(with_ports(4 * size.port_gbps), with_ports(port_above(size.port_gbps)));
+    much_and_step.emplace_back(with(2, 1), with(kGrowth, 1));
+    much_and_step.emplace_back(with(2, 4), with(kGrowth, kGrowth));
+    if (may_blame_site_links(size)) much_and_step.emplace_back(with(2, 4, 4), with(1, 1, kGrowth));
     const double relieved = std::min(1.0, runs_.play(size, failed.worst).strain() / 4);
     const auto helps = [&](int index) {
       return runs_.play(much_and_step[index].first, failed.worst).strain() <= relieved;
     };
-    runs_.for_each(much_and_step.size(), [&](int index) { return !helps(index); });
+    runs_.for_each(static_cast<int>(much_and_step.size()), [&](int index) { return !helps(index); });
     for (int index = 0; index < std::ssize(much_and_step); ++index) {
-      if (helps(index)) return much_and_step[index].second;
+      const auto& [much, step] = much_and_step[index];
+      if (helps(index) && runs_.judge(much, batch).held) return step;
     }
     return std::nullopt;
   }
@@ -188,22 +195,28 @@ class Search {
     size.gbps = to_three_digits(2 * size.gbps);
     Size spare = size;
     spare.site_gbps = to_three_digits(size.site_gbps / (1 + options_.margin));
-    if (!judge("site link", spare, batch_).held) size.site_gbps = to_three_digits(2 * size.site_gbps);
+    if (may_blame_site_links(size) && !judge("site link", spare, batch_).held)
+      size.site_gbps = to_three_digits(2 * size.site_gbps);
     return size;
   }
 
   Verdict check(std::string_view step, Size size) {
     Batch batch{options_.search_runs, options_.final_runs, 0, kFinalShareOfLimits};
+    batch.may_fail = batch.count / 20;
+    const auto to_the_limits = [&] { return Batch{batch.first, batch.count, batch.count / 20, 1, true}; };
     for (int round = 1; round < kMostChecks; ++round, batch.first += batch.count) {
       Verdict verdict = judge(step, size, batch);
       if (verdict.held) return verdict;
-      const std::optional<Size> larger = grown(verdict);
-      if (!larger) break;
+      std::optional<Size> larger = grown(verdict, batch);
+      if (!larger) {
+        // A crash refuses a little at any size, so there may be none with room to spare.
+        verdict = judge(step, size, to_the_limits());
+        if (!verdict.held) larger = grown(verdict, to_the_limits());
+        if (!larger) return verdict;
+      }
       size = *larger;
-      batch.share_of_limits = kShareOnceGrown;
     }
-    // More would not help, so all that is left is to say how it fares.
-    return judge(step, size, {batch.first, batch.count, batch.count / 20, 1, true});
+    return judge(step, size, to_the_limits());
   }
 
   Runs& runs_;
@@ -211,7 +224,7 @@ class Search {
   Batch batch_;
   Size plenty_;
   std::mutex telling_;
-  std::set<std::pair<Size, int>> told_;
+  std::set<std::tuple<Size, int, bool>> told_;
 };
 
 }  // namespace

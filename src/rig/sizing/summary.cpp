@@ -22,6 +22,17 @@ Json limit(std::string_view by, const Need& need, std::string_view at_the_floor)
           {"because", fmt::format("with {}, {}", describe(less.size), less.note)}};
 }
 
+Json core_limit(const Options& options, const Answer& answer) {
+  constexpr std::string_view kServers = "the number of servers";
+  const Size& size = *answer.size;
+  if (!answer.cores.too_small || options.shapes.keeping(1, size) != size)
+    return limit("cores", answer.cores, kServers);
+  return {{"by", kServers},
+          {"least", answer.cores.least},
+          {"because", fmt::format("two copies after the loss take {} servers, and those have enough cores",
+                                  size.servers)}};
+}
+
 Json site_limit(const Scenario& scenario, const Answer& answer) {
   if (!answer.site_link) {
     if (answer.size->site_gbps == scenario.settings.site_gbps)
@@ -75,7 +86,7 @@ Json assumptions(const Scenario& scenario, const Size& size) {
   json["servers"] = fmt::format(
       "the simulator's costs over {}, times {:g} for simulation.slowdown and {:.2f} for a server of {} cores "
       "(measured up to 24), on hosts that {}",
-      scenario.transport == Transport::kUdp ? "UDP" : "DPDK", scenario.simulation.slowdown,
+      scenario.transport == Transport::kUdp ? "UDP with no bundles" : "DPDK", scenario.simulation.slowdown,
       large_server_slowdown(size.cores_per_server), size.cores_per_server,
       scenario.simulation.core_stalls || scenario.simulation.stalls_per_s > 0 ? "stall" : "never stall");
   return json;
@@ -148,7 +159,7 @@ Json summarise(const Scenario& scenario, const Options& options, const Answer& a
           {"margin", options.margin},
           {"survives", options.shapes.racks == 0 ? "any one server" : "any one rack"},
           {"limits",
-           {{"pool_cores", limit("cores", answer.cores, "the number of servers")},
+           {{"pool_cores", core_limit(options, answer)},
             {"fronthaul_gbps", limit("shared link", answer.link, "nothing")},
             {"site_gbps", site_limit(scenario, answer)},
             {"port_gbps", port_limit(scenario, answer)}}},

@@ -35,6 +35,18 @@ void resize(Scenario& scenario, const Size& size) {
   settings.site_gbps = size.site_gbps;
   settings.port_gbps = size.port_gbps;
   scenario.simulation.slowdown *= large_server_slowdown(size.cores_per_server);
+  scenario.simulation.sized_for_cores = size.cores_per_server;
+}
+
+bool is_a_loss(const Event& event) { return event.end == kNever; }
+
+/// At any moment of a slot, and early, so that every peak is played without what is lost.
+Nanos moment_of_the_loss(const Scenario& scenario) {
+  Nanos moment = scenario.duration / 10 + micros(scenario.seed % 500) % (scenario.duration / 2);
+  for (const Event& event : scenario.events) moment = std::min(moment, event.start / 2);
+  if (const auto& trace = scenario.traffic.trace_rows)
+    moment = std::min(moment, slot_start(trace->first_slot()) / 2);
+  return moment;
 }
 
 std::vector<NodeId> victims(const protocol::Settings& settings, int run) {
@@ -67,27 +79,55 @@ double large_server_slowdown(int cores) {
   return 1 + kPerCore * std::max(cores - kSmall, 0);
 }
 
+Scenario to_be_sized(Scenario scenario, int fewest_servers, int most_cores) {
+  if (std::ranges::count_if(scenario.events, is_a_loss) > 1) {
+    throw InputError(
+        "size loses one server, or one rack with pool.domains, and this scenario leaves several dead: take "
+        "those events out");
+  }
+  for (Event& event : scenario.events) {
+    if (is_a_loss(event)) event.node = NodeId();
+    for (const NodeId node : event.named_nodes()) {
+      if (node.kind() != NodeKind::kServer || node.index() < fewest_servers) continue;
+      throw InputError(
+          fmt::format("the event at {:g} s names {}, and a pool of {} servers has none: name `busiest` or a "
+                      "lower number, or give --keep-servers",
+                      seconds(event.start), node.name(), fewest_servers));
+    }
+  }
+  Simulation& simulation = scenario.simulation;
+  simulation.bundles = false;
+  const double charged = large_server_slowdown(std::exchange(simulation.sized_for_cores, 0));
+  simulation.slowdown = std::max(simulation.slowdown / charged, Simulation::kLeastSlowdown);
+  if (const double charge = large_server_slowdown(most_cores);
+      simulation.slowdown * charge > Simulation::kMostSlowdown) {
+    throw InputError(
+        fmt::format("simulation.slowdown is at most {:.3g} here, since servers of {} cores are charged "
+                    "{:.2f} times on top",
+                    Simulation::kMostSlowdown / charge, most_cores, charge));
+  }
+  return scenario;
+}
+
 Scenario at_size(const Scenario& scenario, const Size& size) {
   Scenario sized = scenario;
   resize(sized, size);
-  // Or sizing the answer again would count it twice.
-  sized.simulation = scenario.simulation;
   return checked(sized);
 }
 
 Scenario with_a_loss(const Scenario& scenario, const Size& size, int run) {
   Scenario sized = for_run(scenario, run);
   resize(sized, size);
-  if (std::ranges::none_of(sized.events, [](const Event& event) { return event.end == kNever; })) {
-    Event crash;
-    crash.action = Event::Action::kKill;
-    // At any moment of a slot, and early, so that most of the run is without it.
-    crash.start = sized.duration / 10 + micros(sized.seed % 500) % (sized.duration / 2);
-    crash.end = kNever;
-    for (const NodeId victim : victims(sized.settings, run)) {
-      crash.node = victim;
-      sized.events.push_back(crash);
-    }
+  Event crash;
+  crash.action = Event::Action::kKill;
+  crash.start = moment_of_the_loss(sized);
+  crash.end = kNever;
+  const auto own = std::ranges::find_if(sized.events, is_a_loss);
+  if (own != sized.events.end() && run % 8 == 4) crash.start = own->start;
+  std::erase_if(sized.events, is_a_loss);
+  for (const NodeId victim : victims(sized.settings, run)) {
+    crash.node = victim;
+    sized.events.push_back(crash);
   }
   sized = checked(sized);
   // It follows from a deployment's addresses, so no scenario has a key for it.

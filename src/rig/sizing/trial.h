@@ -52,10 +52,17 @@ Nanos run_length(const Scenario& scenario, Nanos wanted);
 /// of a small one.
 double large_server_slowdown(int cores);
 
-/// The scenario at this size, and otherwise as it is. Throws InputError if the size is not possible.
+/// The scenario as it is sized, for any pool of at least `fewest_servers`: with UDP priced as on a real
+/// network, and without an earlier answer's charge for large servers. Throws InputError for what would decide
+/// the size by itself.
+Scenario to_be_sized(Scenario scenario, int fewest_servers, int most_cores);
+
+/// The scenario at this size, with the charge for large servers. Throws InputError if the size is not
+/// possible.
 Scenario at_size(const Scenario& scenario, const Size& size);
-/// Run number `run` has a seed of its own and, unless a server already stays dead, loses one, or a rack if
-/// there are racks. One run in four loses the busiest server, and the others take turns.
+/// Run number `run` has a seed of its own and loses a server, or a rack if there are racks, before any event
+/// or row of a trace. One run in four loses the busiest server, and the others take turns. That loss takes
+/// the place of the scenario's own, whose moment one run in eight keeps.
 Scenario with_a_loss(const Scenario& scenario, const Size& size, int run);
 /// One site by itself, with a box of `cores` beside its radio, and nothing lost.
 Scenario site_alone(const Scenario& scenario, int site, int cores, int run);
