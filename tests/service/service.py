@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Runs a pool whose slot 0 was 400 days ago, with nodes started by hand, on a small disk of its own.
 
-It must carry traffic both ways throughout, its disk use and its allocated and reserved memory must be flat
-over the second half of the time, and every node must then restart on a full disk, with its state and without.
-Exits with 1 if not.
+It must carry traffic both ways throughout, its disk use and its resident, allocated and reserved memory must
+be flat over the second half of the time, and every node must then restart on a full disk, with its state and
+without. Exits with 1 if not.
 
 The disk is a tmpfs in a private mount namespace. Where the kernel allows none, the full disk is left out.
 """
@@ -25,8 +25,8 @@ DAY_S = 86_400
 DEFAULT_HISTORY_MB = 32
 DISK = "size=2g,nr_inodes=1000"
 IN_NAMESPACE = "RANPOOL_SERVICE_IN_NAMESPACE"
-MOST_GROWTH_MB, MOST_DISK_GROWTH = 1, 0.02
-PERIODS = 10
+MOST_GROWTH_MB, MOST_GROWTH_SHARE = 1, 0.02
+SAMPLES = 20
 SPOOL_MB = 64
 # A spool's open file fills to a 32nd of its size with blocks that a stall made late, and is then replaced.
 MOST_SPOOLS_MB = SERVERS * 2 * SPOOL_MB / 32
@@ -46,10 +46,12 @@ def require_traffic(pool: Pool, when: str) -> None:
 
 
 def measure(pool: Pool) -> dict[str, float]:
-    """In MB. Resident memory follows the highest peak so far, and can never pass what is reserved."""
+    """In MB."""
     spools = pool.disk_mb("spool/server-*/*")
+    disk = pool.disk_mb("**/*")
     return {
-        "disk": pool.disk_mb("**/*") - spools,
+        "disk": disk,
+        "disk but spools": disk - spools,
         "spools": spools,
         **{f"{node} allocated": pool.allocated_mb(node) for node in pool.ports},
         **{f"{node} reserved": pool.status_mb(node, "VmData") for node in NODES},
@@ -57,16 +59,16 @@ def measure(pool: Pool) -> dict[str, float]:
     }
 
 
-def watch(pool: Pool, seconds: float) -> dict[str, list[float]]:
-    """Each use in each of the periods: its median, since a stall's backlog is no leak."""
+def watch(pool: Pool, seconds: float, by_medians: bool) -> dict[str, list[float]]:
+    """Each use at the end of each period, or its median over the period, which no stall's backlog moves."""
     periods: list[dict[str, float]] = []
-    began = time.monotonic()
-    for period in range(1, PERIODS + 1):
+    began, count = time.monotonic(), SAMPLES // 2 if by_medians else SAMPLES
+    for period in range(1, count + 1):
         require_traffic(pool, "in service")
         samples = [measure(pool)]
-        while time.monotonic() < began + seconds * period / PERIODS:
-            time.sleep(seconds / PERIODS / 20)
-            samples.append(measure(pool))
+        while time.monotonic() < began + seconds * period / count:
+            time.sleep(seconds / count / 20)
+            samples = [*(samples if by_medians else []), measure(pool)]
         periods.append({name: statistics.median(sample[name] for sample in samples) for name in samples[0]})
     use = {name: [period[name] for period in periods] for name in periods[0]}
     for name, figures in use.items():
@@ -75,16 +77,17 @@ def watch(pool: Pool, seconds: float) -> dict[str, list[float]]:
     return use
 
 
-def require_flat(use: dict[str, list[float]]) -> None:
+def growths(use: dict[str, list[float]]) -> list[str]:
+    found = []
     for name, figures in use.items():
         if name == "spools":
-            if max(figures) > MOST_SPOOLS_MB:
-                raise Failure(f"the spools kept {max(figures):.1f} MB")
+            found += [f"the spools kept {max(figures):.1f} MB"] if max(figures) > MOST_SPOOLS_MB else []
             continue
-        earlier, later = max(figures[: PERIODS // 2]), max(figures[PERIODS // 2 :])
-        most = max(MOST_GROWTH_MB, MOST_DISK_GROWTH * earlier if name == "disk" else 0)
-        if not name.endswith("resident") and later > earlier + most:
-            raise Failure(f"{name} grew from {earlier:.1f} to {later:.1f} MB in the second half")
+        earlier, later = max(figures[: len(figures) // 2]), max(figures[len(figures) // 2 :])
+        most = MOST_GROWTH_SHARE * earlier if name.startswith("disk") or name.endswith("resident") else 0
+        if later > earlier + max(MOST_GROWTH_MB, most):
+            found.append(f"{name} grew from {earlier:.1f} to {later:.1f} MB in the second half")
+    return found
 
 
 def require_clean_stop(pool: Pool) -> None:
@@ -170,18 +173,22 @@ def serve(options: argparse.Namespace, work: Path) -> None:
     try:
         for node in NODES:
             pool.start(node)
-        use = watch(pool, options.seconds)
-        require_flat({name: use[name] for name in ("disk", "spools")} if options.no_trend else use)
+        use = watch(pool, options.seconds, by_medians=options.no_trend)
+        grown = growths(
+            {name: use[name] for name in ("disk but spools", "spools")} if options.no_trend else use
+        )
         require_clean_stop(pool)
         require_bounded(pool, options.history_mb or DEFAULT_HISTORY_MB)
         require_trimmed_and_unchecked(pool)
-        if not own_disk:
+        if own_disk:
+            for node in NODES:
+                pool.start(node)
+            require_traffic(pool, "after a stop")
+            restart_on_a_full_disk(pool, disk)
+        else:
             print("No mount namespace is allowed here, so the full disk was NOT tried.")
-            return
-        for node in NODES:
-            pool.start(node)
-        require_traffic(pool, "after a stop")
-        restart_on_a_full_disk(pool, disk)
+        if grown:
+            raise Failure("; ".join(grown))
     except Failure:
         for node in NODES:
             print(*(work / node).read_text().splitlines()[-8:], sep="\n")
@@ -206,7 +213,9 @@ def main() -> int:
     parser.add_argument(
         "--set", action="append", default=[], metavar="KEY=VALUE", help="as for ranpool configure"
     )
-    parser.add_argument("--no-trend", action="store_true", help="too short a time to judge memory by")
+    parser.add_argument(
+        "--no-trend", action="store_true", help="too short a time to judge memory or peaks by"
+    )
     options = parser.parse_args()
 
     unshare = ["unshare", "--map-root-user", "--mount"]
