@@ -36,6 +36,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has no room for the third copy of new blocks"
           description: "The application is away, or slow to sync. Bring it back, and restart no site's host meanwhile. A larger `radio.kept_mb` bridges longer."
+      - alert: RanpoolThirdCopyDoesNotDecode
+        expr: rate(ranpool_recalls_failed_total[30s]) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has the last copy of a block that no server decodes"
+          description: "Its user waits. Start a server with the decoder and `decoder.max_iterations` that passed it. Removing the site with `--force` gives the block up."
       - alert: RanpoolNodeDown
         expr: up{job="ranpool"} == 0 unless on (member) label_replace(ranpool_spare, "member", "$1", "spare", "(.+)")
         for: 10s

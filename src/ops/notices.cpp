@@ -30,7 +30,11 @@ Notices::Notices(const protocol::Settings& settings, std::vector<Watched> nodes)
           {Counter::users_set_aside, info, "users of a rebooted site set aside, so that new ones can start"},
           {Counter::delivered_in_doubt, warn, "blocks delivered in doubt: nobody can vouch for their ACKs"},
           {Counter::mac_gave_up, warn, "blocks given up by the MAC, and named to the application as a gap"},
-          {Counter::attempts_not_kept, warn, "attempts sent with no third copy: see radio.kept_mb"},
+          {Counter::attempts_not_kept, warn,
+           "attempts not sent, for lack of room for their third copy: see radio.kept_mb"},
+          {Counter::recalls_failed, err,
+           "times an acknowledged block did not decode again. Its user waits: start a server with the "
+           "decoder that passed it, or give it up with `ranpool pool remove --force` of the site"},
           {Counter::refused_kept, warn, "attempts refused for kept memory: is the application syncing?"},
           {Counter::redecoded_blocks, info, "blocks decoded again from a site's kept samples"},
           {Counter::clock_steps, warn, "steps of the host's clock"},

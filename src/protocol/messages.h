@@ -100,6 +100,14 @@ struct PlanEntry {
   constexpr auto fields() { return std::tie(block, first_prb, prbs, mcs, transmission, waited, above_mark); }
 };
 
+/// Site, in the same datagram just before a PlanEntry: it may have dropped that block's attempts from before
+/// this slot, so no ACK may rest on them.
+struct KeptFrom {
+  static constexpr std::uint8_t kType = 77;
+  Slot slot = 0;
+  constexpr auto fields() { return std::tie(slot); }
+};
+
 /// Site, to a server outside its pair: asks for a Presence.
 struct Probe {
   static constexpr std::uint8_t kType = 68;

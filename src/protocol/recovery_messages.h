@@ -84,7 +84,9 @@ struct Gone {
 
 /// One attempt as a radio unit keeps it. A block's *record* is each of these and its samples, oldest first.
 struct KeptAttempt {
-  static constexpr std::size_t kMostPerBlock = 12;
+  /// The widest block has 35 code blocks, and a slow server decodes one an attempt.
+  static constexpr std::size_t kMostPerBlock = 48;
+  static constexpr std::size_t kMostRecordBytes = std::size_t{16} << 20;
   Slot slot = 0;
   std::uint16_t first_prb = 0;
   std::uint16_t prbs = 0;

@@ -8,6 +8,10 @@ using namespace protocol;  // NOLINT(google-build-using-namespace): this file ro
 // A share of the kept memory. Later blocks wait for the one at the mark, so it has room that they cannot
 // take.
 constexpr double kFullForLaterBlocks = 0.75;
+// Another share. Only a block that is decoded in parts gains from its earlier rounds, and one in a fade must
+// not fill the memory with them.
+constexpr double kFullForLaterRounds = 0.125;
+constexpr Slot kFavourLasts = slot_at(millis(50));
 constexpr Nanos kMemoryRefusalLasts = millis(4);
 
 }  // namespace
@@ -19,7 +23,7 @@ Custody::Custody(Context& context, Mac& mac, MutableBytes memory)
       view_(context, mac, kept_),
       marks_(context, mac, kept_, view_),
       joiner_(context, mac, kept_, marks_),
-      recaller_(context, mac, kept_) {
+      recaller_(context, mac, kept_, view_) {
   allowed_.reserve(Settings::kMaxBlocksPerPlan);
 }
 
@@ -51,9 +55,46 @@ std::span<const PlannedBlock> Custody::plan(Slot slot) {
     context_.count(is_joining() ? Counter::refused_for_joining
                    : is_full    ? Counter::refused_kept
                                 : Counter::refused_for_memory);
+    if (is_full && !is_joining()) yield_room(block);
     mac_.on_outcome(block, {.end = history::End::kRefused, .t = context_.now, .server = {}});
   }
   return allowed_;
+}
+
+bool Custody::may_go_on(const PlannedBlock& block, const KeptSamples::Block& kept) {
+  const phy::Allocation& at = block.allocation;
+  const bool starts_round = at.transmission == 0;
+  const std::size_t to_come = starts_round ? phy::kMaxTransmissions : 1;
+  constexpr int kWidest = 16;
+  const std::size_t most_bytes =
+      wire_size<KeptAttempt>() + phy::sample_bytes(context_.settings.phy, at.prbs, kWidest);
+  if (kept.attempts.size() + to_come > KeptAttempt::kMostPerBlock ||
+      kept_.record_bytes(kept) + to_come * most_bytes > KeptAttempt::kMostRecordBytes) {
+    if (favoured_ == kept.id) favoured_in_ = slot_at(kLongAgo);
+    return false;
+  }
+  // Attempts that are missed make a round longer.
+  if (kept.attempts.size() < (starts_round ? 1 : 2) * std::size_t{phy::kMaxTransmissions}) return true;
+  const bool is_free = at.slot > favoured_in_ + kFavourLasts || mac_.mark(favoured_.user) != favoured_.seq;
+  if ((is_free || favoured_ == kept.id) && block.seq == mac_.mark(at.user)) {
+    favoured_ = kept.id;
+    favoured_in_ = at.slot;
+    return true;
+  }
+  return kept_.later_fullness() < kFullForLaterRounds;
+}
+
+std::optional<Slot> Custody::make_room(const PlannedBlock& block) {
+  KeptSamples::Block* kept = kept_of(block);
+  if (kept == nullptr) return std::nullopt;
+  if (!may_go_on(block, *kept)) kept_.start_afresh(*kept);
+  if (kept->has_all_attempts) return std::nullopt;
+  return kept_.first_slot(*kept).value_or(block.allocation.slot);
+}
+
+// Nothing else would ever free memory. The block is being planned, so it has no ACK that rests on these.
+void Custody::yield_room(const PlannedBlock& block) {
+  if (KeptSamples::Block* kept = is_all_safe() ? kept_of(block) : nullptr) kept_.start_afresh(*kept);
 }
 
 bool Custody::keep(const PlannedBlock& block, int width, Bytes samples) {
@@ -62,9 +103,9 @@ bool Custody::keep(const PlannedBlock& block, int width, Bytes samples) {
                             at.mcs,  at.transmission, static_cast<std::uint8_t>(width)};
   view_.on_sent({at.user, block.seq});
   if (kept_.keep({at.user, block.seq}, attempt, samples)) return true;
-  if (!has_room(block) || !is_all_safe()) return false;
   context_.count(node::Counter::attempts_not_kept);
-  return true;
+  yield_room(block);
+  return false;
 }
 
 void Custody::report(Slot slot, Pair pair) {

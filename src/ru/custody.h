@@ -14,6 +14,9 @@ class Custody {
 
   /// The MAC's plan, less what has been refused here. Valid until the next call.
   std::span<const PlannedBlock> plan(Slot slot);
+  /// Before one of those goes into the plan. Returns the first slot from which all of the block's attempts
+  /// are kept, if earlier ones may have been dropped.
+  std::optional<Slot> make_room(const PlannedBlock& block);
   /// Whether the samples may be sent.
   bool keep(const PlannedBlock& block, int width, Bytes samples);
   void on_ack(UserId user);
@@ -36,6 +39,12 @@ class Custody {
 
  private:
   bool has_room(const PlannedBlock& block) const;
+  KeptSamples::Block* kept_of(const PlannedBlock& block) {
+    return kept_.find({block.allocation.user, block.seq});
+  }
+  /// Whether the block's earlier attempts may stay beside this one.
+  bool may_go_on(const PlannedBlock& block, const KeptSamples::Block& kept);
+  void yield_room(const PlannedBlock& block);
 
   protocol::Context& context_;
   Mac& mac_;
@@ -46,6 +55,9 @@ class Custody {
   Recaller recaller_;
   protocol::Pair pair_;
   Nanos servers_full_until_ = kLongAgo;
+  /// The one block whose attempts stay whatever memory they take, and the slot of its latest.
+  protocol::BlockId favoured_;
+  Slot favoured_in_ = slot_at(kLongAgo);
   std::vector<PlannedBlock> allowed_;
 };
 

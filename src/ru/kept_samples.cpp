@@ -28,6 +28,11 @@ std::size_t KeptSamples::index_bytes(const protocol::Settings& settings) {
   return sizeof(Header) + page_count(settings) * sizeof(Link);
 }
 
+// Each block has a page at least, and the arena rounds up to a cache line.
+std::size_t KeptSamples::arena_bytes(const protocol::Settings& settings) {
+  return page_count(settings) * (sizeof(Block) + 63);
+}
+
 KeptSamples::KeptSamples(protocol::Context& context, MutableBytes memory)
     : context_(context),
       header_(*reinterpret_cast<Header*>(memory.data())),
@@ -63,6 +68,7 @@ void KeptSamples::rebuild() {
   }
   std::ranges::sort(attempts, {}, [&](std::uint32_t first) { return label(first).attempt.slot; });
   for (const std::uint32_t first : attempts) index(first);
+  for (Block& block : by_age_) block.has_all_attempts = false;
   context_.counters.set(node::Counter::kept_bytes, static_cast<std::int64_t>(pages_in_use_ * kPageBytes));
 }
 
@@ -118,24 +124,51 @@ bool KeptSamples::index(std::uint32_t first) {
     blocks.insert(after, *block);
     by_age_.push_back(*block);
   }
-  if (block->attempts.size() == block->attempts.capacity()) forget_one(*block);
+  if (kept.bytes == 0 || !first_slot(*block)) free_attempts(*block);
+  if (block->attempts.size() == block->attempts.capacity()) {
+    free_attempt(first);
+    return false;
+  }
+  if (block->attempts.size() >= phy::kMaxTransmissions) later_pages_ += pages_for(kept.bytes);
   block->attempts.push_back(first);
   return true;
 }
 
-// A block in a long fade must not fill the memory. Servers combine only the latest of each transmission, so
-// the oldest one that has been sent again goes.
-void KeptSamples::forget_one(Block& block) {
-  const auto transmission = [&](std::uint32_t first) { return label(first).attempt.transmission; };
-  auto oldest = block.attempts.begin();
-  while (std::ranges::count(block.attempts, transmission(*oldest), transmission) == 1) ++oldest;
-  free_attempt(*oldest);
-  block.attempts.erase(oldest);
+std::optional<Slot> KeptSamples::first_slot(const Block& block) const {
+  if (block.attempts.empty() || label(block.attempts.front()).bytes == 0) return std::nullopt;
+  return label(block.attempts.front()).attempt.slot;
+}
+
+// What a server has made of the later attempts may rest on the earlier ones, so they go together.
+void KeptSamples::start_afresh(Block& block) {
+  block.has_all_attempts = false;
+  const std::uint32_t stub = block.attempts.back();
+  if (block.attempts.size() > phy::kMaxTransmissions) later_pages_ -= pages_for(label(stub).bytes);
+  block.attempts.pop_back();
+  std::atomic_ref(label(stub).bytes).store(0, std::memory_order_relaxed);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  free_attempts(block);
+  block.attempts.push_back(stub);
+  const std::uint32_t rest = std::exchange(links_[stub].next, kNone);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  if (rest != kNone) free_pages(rest);
+}
+
+void KeptSamples::free_attempts(Block& block) {
+  for (std::size_t index = 0; index < block.attempts.size(); ++index) {
+    if (index >= phy::kMaxTransmissions) later_pages_ -= pages_for(label(block.attempts[index]).bytes);
+    free_attempt(block.attempts[index]);
+  }
+  block.attempts.clear();
 }
 
 void KeptSamples::free_attempt(std::uint32_t first) {
   links_[first].starts_attempt.store(0, std::memory_order_relaxed);
   std::atomic_signal_fence(std::memory_order_seq_cst);
+  free_pages(first);
+}
+
+void KeptSamples::free_pages(std::uint32_t first) {
   std::uint32_t last = first;
   std::size_t count = 1;
   for (; links_[last].next != kNone; ++count) last = links_[last].next;
@@ -145,7 +178,7 @@ void KeptSamples::free_attempt(std::uint32_t first) {
 }
 
 void KeptSamples::drop(Block& block) {
-  for (const std::uint32_t first : block.attempts) free_attempt(first);
+  free_attempts(block);
   context_.arena.destroy(&block);
 }
 

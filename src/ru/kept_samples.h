@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <boost/container/static_vector.hpp>
+#include <optional>
 #include <vector>
 
 #include "protocol/block_table.h"
@@ -17,6 +18,8 @@ class KeptSamples {
   static std::size_t memory_bytes(const protocol::Settings& settings);
   /// The first part of that. Nothing else is read while this is zero.
   static std::size_t index_bytes(const protocol::Settings& settings);
+  /// The most that it takes of the context's arena.
+  static std::size_t arena_bytes(const protocol::Settings& settings);
 
   /// `memory` is 64-byte aligned, and zeroed or as an earlier life left it.
   KeptSamples(protocol::Context& context, MutableBytes memory);
@@ -33,7 +36,11 @@ class KeptSamples {
     protocol::BlockId id;
     /// The first page of each, oldest first.
     boost::container::static_vector<std::uint32_t, protocol::KeptAttempt::kMostPerBlock> attempts;
-    std::uint8_t failures = 0;  ///< of decoding it again
+    bool has_all_attempts = true;  ///< as far as this life knows
+    // Of decoding it again.
+    std::uint16_t failures = 0;
+    std::uint16_t recalls = 0;  ///< since the first failure
+    Nanos rests_until = kLongAgo;
     protocol::ListHook of_user;
     protocol::ListHook by_age;
   };
@@ -41,11 +48,18 @@ class KeptSamples {
   /// The share of the stated memory that is in use. Beyond that, there is room for all that is already
   /// planned.
   double fullness() const { return static_cast<double>(pages_in_use_) / static_cast<double>(stated_pages_); }
-  /// False if there is no room.
+  /// The same for the attempts that follow a block's first round of HARQ.
+  double later_fullness() const {
+    return static_cast<double>(later_pages_) / static_cast<double>(stated_pages_);
+  }
+  /// False if there is no room, or the block has as many attempts as it may.
   bool keep(const protocol::BlockId& id, const protocol::KeptAttempt& attempt, Bytes samples);
   /// Frees the user's blocks below this one.
   void release(const protocol::BlockId& safe);
-  void drop(Block& block);
+  /// Frees an unacknowledged block's samples, all or none through a crash. It is still found.
+  void start_afresh(Block& block);
+  /// Of its oldest attempt, if it has any.
+  std::optional<Slot> first_slot(const Block& block) const;
 
   /// The user's first block from this one on, or null.
   Block* first_from(const protocol::BlockId& id);
@@ -72,7 +86,7 @@ class KeptSamples {
   struct Label {
     protocol::BlockId id;
     protocol::KeptAttempt attempt;
-    std::size_t bytes = 0;
+    std::size_t bytes = 0;  ///< 0 in a stub, which voids the block's earlier attempts until it has a new one
   };
   using OfUser = protocol::List<Block, &Block::of_user>;
 
@@ -89,7 +103,9 @@ class KeptSamples {
   bool index(std::uint32_t first);
   std::uint32_t take_page();
   void free_attempt(std::uint32_t first);
-  void forget_one(Block& block);
+  void free_pages(std::uint32_t first);
+  void free_attempts(Block& block);
+  void drop(Block& block);
 
   protocol::Context& context_;
   Header& header_;
@@ -98,6 +114,7 @@ class KeptSamples {
   std::size_t stated_pages_;
   std::uint32_t free_ = kNone;
   std::size_t pages_in_use_ = 0;
+  std::size_t later_pages_ = 0;
   UserId first_user_;
   std::vector<OfUser> users_;  ///< each in order of number
   protocol::List<Block, &Block::by_age> by_age_;

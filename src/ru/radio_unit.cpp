@@ -15,7 +15,8 @@ constexpr std::size_t kMegabyte = std::size_t{1} << 20;
 class RadioUnit final : public node::Node {
  public:
   RadioUnit(const Settings& settings, int site, node::Host& host, Mac& mac, Radio& radio, MutableBytes kept)
-      : context_(settings, NodeId::site(site), host, 32 * kMegabyte * settings.carriers_per_site,
+      : context_(settings, NodeId::site(site), host,
+                 32 * kMegabyte * settings.carriers_per_site + KeptSamples::arena_bytes(settings),
                  kMegabyte * settings.carriers_per_site),
         custody_(context_, mac, kept),
         chooser_(context_, custody_.view()),

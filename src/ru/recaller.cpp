@@ -10,15 +10,19 @@ using protocol::RecordPart;
 constexpr std::size_t kMostTransfers = 256;
 // A slot's grant is spread over the slot.
 constexpr int kStepsPerSlot = 8;
-// Twice on each server of the pair, whose decoders may differ.
-constexpr std::uint8_t kMostFailures = 4;
+// A block rests this much longer after each failure, so that it does not take the pool's cores.
+constexpr Nanos kRestPerFailure = millis(2);
+constexpr Nanos kLongestRest = millis(1000);
+
+std::uint8_t try_of(const KeptSamples::Block& block) { return static_cast<std::uint8_t>(block.failures); }
 
 }  // namespace
 
-Recaller::Recaller(protocol::Context& context, const Mac& mac, KeptSamples& kept)
+Recaller::Recaller(protocol::Context& context, const Mac& mac, KeptSamples& kept, const SiteView& view)
     : context_(context),
       mac_(mac),
       kept_(kept),
+      view_(view),
       outbox_(context, NodeId::upper(context.settings.upper_of_site(context.self.index()))),
       upper_(outbox_.to()),
       transfers_(kMostTransfers),
@@ -30,6 +34,16 @@ protocol::Outbox& Recaller::to(NodeId node) {
   return outbox_;
 }
 
+// Decoders may differ. A silent server is passed over at the next want.
+NodeId Recaller::next_server(KeptSamples::Block& block, protocol::Pair pair) const {
+  if (block.failures < 2) return block.failures == 0 ? pair.owner : pair.standby;
+  for (int left = context_.settings.servers; left > 0; --left) {
+    const NodeId server = NodeId::server(block.recalls++ % context_.settings.servers);
+    if (view_.has(server)) return server;
+  }
+  return pair.owner;
+}
+
 bool Recaller::on_want(const protocol::Want& want, protocol::Pair pair) {
   const auto& [user, first] = want.block;
   if (context_.settings.site_of_user(user) != context_.self.index()) return false;
@@ -39,17 +53,16 @@ bool Recaller::on_want(const protocol::Want& want, protocol::Pair pair) {
   if (oldest == nullptr || oldest->id.seq > first)
     to(upper_).add(protocol::Gone{want.block, oldest == nullptr ? mark : std::min(oldest->id.seq, mark)});
   for (std::uint64_t missing = want.missing; missing != 0; missing &= missing - 1) {
-    const KeptSamples::Block* block = kept_.find({user, first + std::countr_zero(missing)});
-    if (block == nullptr || block->id.seq >= mark) continue;
-    to(block->failures % 2 == 0 ? pair.owner : pair.standby)
-        .add(protocol::Recall{block->id, block->failures});
+    KeptSamples::Block* block = kept_.find({user, first + std::countr_zero(missing)});
+    if (block == nullptr || block->id.seq >= mark || context_.now < block->rests_until) continue;
+    to(next_server(*block, pair)).add(protocol::Recall{block->id, try_of(*block)});
   }
   return true;
 }
 
 void Recaller::on_pull(NodeId server, const protocol::Pull& pull) {
   const KeptSamples::Block* block = kept_.find(pull.block);
-  if (block == nullptr || block->failures != pull.failures) return;
+  if (block == nullptr || try_of(*block) != pull.failures) return;
   const bool under_way = std::ranges::any_of(
       transfers_, [&](const Transfer& other) { return other.id == pull.block && other.server == server; });
   if (under_way || transfers_.full()) return;
@@ -60,9 +73,9 @@ void Recaller::on_pull(NodeId server, const protocol::Pull& pull) {
   };
   const auto own = left(pull.block.user);
   auto place = transfers_.end();
-  while (place != transfers_.begin() && !std::prev(place)->record && own < left(std::prev(place)->id.user))
+  while (place != transfers_.begin() && !std::prev(place)->has_begun && own < left(std::prev(place)->id.user))
     --place;
-  transfers_.insert(place, {pull.block, server, pull.failures, {}});
+  transfers_.insert(place, {pull.block, server, pull.failures});
 }
 
 void Recaller::on_grant(const protocol::RecordBytes& grant) {
@@ -76,19 +89,19 @@ void Recaller::on_grant(const protocol::RecordBytes& grant) {
 
 void Recaller::on_undecodable(const protocol::Undecodable& said) {
   KeptSamples::Block* block = kept_.find(said.block);
-  if (block != nullptr && block->failures == said.failures && ++block->failures == kMostFailures)
-    kept_.drop(*block);
+  if (block == nullptr || try_of(*block) != said.failures) return;
+  block->rests_until = context_.now + std::min(block->failures++ * kRestPerFailure, kLongestRest);
+  context_.count(node::Counter::recalls_failed);
 }
 
 bool Recaller::advance(Transfer& transfer, std::int64_t& room) {
   const KeptSamples::Block* block = kept_.find(transfer.id);
   if (block == nullptr) return true;
-  if (!transfer.record) {
-    transfer.record = context_.arena.buffer(kept_.record_bytes(*block));
-    if (!transfer.record) return true;
-    kept_.write_record(*block, transfer.record.data());
+  if (!std::exchange(transfer.has_begun, true)) {
+    record_.resize(kept_.record_bytes(*block));
+    kept_.write_record(*block, record_.data());
   }
-  const Bytes record = transfer.record.bytes();
+  const Bytes record = record_;
   for (std::size_t at = transfer.next_part * RecordPart::kBytes; at < record.size();
        at += RecordPart::kBytes) {
     if (room <= 0) return false;

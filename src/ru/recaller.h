@@ -3,16 +3,16 @@
 #include <boost/circular_buffer.hpp>
 
 #include "protocol/outbox.h"
-#include "ru/kept_samples.h"
-#include "ru/mac.h"
+#include "ru/site_view.h"
 
 namespace ranpool::ru {
 
 /// Has the pool decode a block again, from its kept samples, when the upper node wants it. Its record is
 /// sent only as admission grants. The upper node repeats what it wants, so nothing is repeated here.
+/// A block that fails is tried on every server in turn, without end: one of them has passed it before.
 class Recaller {
  public:
-  Recaller(protocol::Context& context, const Mac& mac, KeptSamples& kept);
+  Recaller(protocol::Context& context, const Mac& mac, KeptSamples& kept, const SiteView& view);
 
   /// Whether the message was good.
   bool on_want(const protocol::Want& want, protocol::Pair pair);
@@ -29,10 +29,11 @@ class Recaller {
     protocol::BlockId id;
     NodeId server;
     std::uint8_t failures = 0;
-    Buffer record;  ///< made when its turn comes
+    bool has_begun = false;  ///< only the first can have
     std::uint32_t next_part = 0;
   };
 
+  NodeId next_server(KeptSamples::Block& block, protocol::Pair pair) const;
   /// Returns whether it is over.
   bool advance(Transfer& transfer, std::int64_t& room);
   protocol::Outbox& to(NodeId node);
@@ -40,9 +41,12 @@ class Recaller {
   protocol::Context& context_;
   const Mac& mac_;
   KeptSamples& kept_;
+  const SiteView& view_;
   protocol::Outbox outbox_;
   NodeId upper_;
   boost::circular_buffer<Transfer> transfers_;
+  /// Of the transfer that has begun. It is on the heap, since recovery must not wait for new blocks' memory.
+  std::vector<std::uint8_t> record_;
   std::int64_t most_bytes_;  ///< in one slot
   std::int64_t asked_ = 0;   ///< it grows by a quarter when granted, and else shrinks by one
   bool granted_ = false;

@@ -52,12 +52,14 @@ void Uplink::plan(Slot slot) {
   for (std::uint16_t index = 0; index < header.total; ++index) {
     const PlannedBlock& block = open.attempts[index].block;
     const phy::Allocation& allocation = block.allocation;
-
-    if (!outbox_.fits(wire_size<protocol::PlanEntry>())) {
+    const std::optional<Slot> kept_from = custody_.make_room(block);
+    const std::size_t more = kept_from ? fronthaul::kEcpriOverheadBytes + wire_size<protocol::KeptFrom>() : 0;
+    if (!outbox_.fits(wire_size<protocol::PlanEntry>() + more)) {
       outbox_.flush();
       header.first = index;
       outbox_.add(header);
     }
+    if (kept_from) outbox_.add(protocol::KeptFrom{*kept_from});
     const auto above_mark =
         static_cast<std::uint8_t>(std::min<Seq>(block.seq - mac_.mark(allocation.user), 255));
     outbox_.add(protocol::PlanEntry{{allocation.user, block.seq},

@@ -69,13 +69,18 @@ TEST_F(Kept, MemoryThatSmallBlocksHaveUsedServesALargeOne) {
   EXPECT_EQ(slots({2, 0}, 1'000'000), std::vector<Slot>{7});
 }
 
-TEST_F(Kept, ABlockSentWithoutEndKeepsTheLatestOfEachTransmission) {
-  ASSERT_TRUE(keep({0, 0}, 0, 50, 0));
-  for (Slot slot = 1; slot <= 100; ++slot) ASSERT_TRUE(keep({0, 0}, slot, 50, 1));
-  const std::vector<Slot> left = slots({0, 0}, 50);
-  ASSERT_EQ(left.size(), KeptAttempt::kMostPerBlock);
-  EXPECT_EQ(left.front(), 0);
-  EXPECT_EQ(left.back(), 100);
+TEST_F(Kept, ABlockSentWithoutEndLosesNoAttemptUntilItStartsAfresh) {
+  Slot slot = 0;
+  while (keep({0, 0}, slot, 5000)) ++slot;
+  EXPECT_EQ(slots({0, 0}, 5000).size(), KeptAttempt::kMostPerBlock);
+  EXPECT_EQ(kept->first_slot(*kept->find({0, 0})), 0);
+  kept->start_afresh(*kept->find({0, 0}));
+  EXPECT_EQ(kept->later_fullness(), 0);
+  restart();
+  EXPECT_EQ(host.counters().get(node::Counter::kept_bytes), 1024);
+  EXPECT_EQ(kept->first_slot(*kept->find({0, 0})), std::nullopt);
+  ASSERT_TRUE(keep({0, 0}, 100, 5000));
+  EXPECT_EQ(slots({0, 0}, 5000), std::vector<Slot>{100});
 }
 
 }  // namespace

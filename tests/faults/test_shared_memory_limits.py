@@ -10,7 +10,6 @@ def is_hardly_refused(site: Node, first_place: int, since: int) -> bool:
 
 
 class SharedMemoryLimits(FaultTest):
-    @open_bug("H20")
     def test_faded_ues_leave_room_for_the_others(self) -> None:
         pool = self.use(
             Pool(servers=2, settings={"carrier.prbs": 273, "carrier.users": 8, "radio.kept_mb": 2})

@@ -1,6 +1,6 @@
 """What a MAC hears, and what it airs, when its program stops, dies or pauses, and when its UEs change."""
 
-from harness import FaultTest, Pool, Record, generation_of, now, open_bug
+from harness import FaultTest, Pool, Record, generation_of, now
 
 PLACES = 4
 # Far beyond a slot's end and its deadline.
@@ -12,7 +12,7 @@ def pause_in(pool: Pool, call: str) -> tuple[Record, float]:
     since = now()
     pool.site.turn(pauses_in=call)
     pool.until("the site pauses", lambda: pool.site.count("paused", since=since))
-    pool.pause(pool.site)
+    pool.until_paused(pool.site)
     pool.allow(PAUSE_S)
     resumed = now()
     pool.resume(pool.site)
@@ -21,7 +21,6 @@ def pause_in(pool: Pool, call: str) -> tuple[Record, float]:
 
 
 class SiteRestarts(FaultTest):
-    @open_bug("L19")
     def test_site_stops_while_a_ue_is_faded(self) -> None:
         pool = self.serving(Pool())
         pool.site.turn(faded=0b1)
@@ -51,7 +50,6 @@ class SiteRestarts(FaultTest):
                 stale.append(record.slot)
         self.assertEqual(stale, [])
 
-    @open_bug("W2")
     def test_site_crashes_with_ues_that_had_only_downlink(self) -> None:
         pool = self.use(Pool())
         pool.site.turn(sending=0b1, keeps_ues=0)
@@ -68,7 +66,6 @@ class SiteRestarts(FaultTest):
         pool.expect_service()
         pool.judge()
 
-    @open_bug("W4")
     def test_site_is_paused_between_two_carriers(self) -> None:
         pool = self.serving(Pool(settings={"carriers_per_site": 3}))
         for _ in range(3):
@@ -77,7 +74,6 @@ class SiteRestarts(FaultTest):
                 [air for air in pool.site.records("air", since=resumed) if air.slot <= paused.slot], []
             )
 
-    @open_bug("W8")
     def test_site_is_paused_between_two_acks(self) -> None:
         pool = self.serving(Pool())
         pool.site.turn(load=1, fades=0)
@@ -99,7 +95,6 @@ class SiteRestarts(FaultTest):
         pool.start(pool.site)
         return pool
 
-    @open_bug("W8")
     def test_mac_dies_as_it_hears_of_an_end(self) -> None:
         pool = self.die_in("ue_ended")
 

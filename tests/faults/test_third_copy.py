@@ -1,6 +1,6 @@
 """A site keeps the samples of each acknowledged block until the application has synced it."""
 
-from harness import FaultTest, Pool, edit, now, open_bug
+from harness import FaultTest, Pool, edit, now
 
 
 def pause_servers_over_a_hole(pool: Pool) -> bool:
@@ -28,7 +28,6 @@ class ThirdCopy(FaultTest):
         pool.expect_service()
         pool.judge(may_alarm=True)
 
-    @open_bug("L26")
     def test_last_copies_meet_weak_decoders(self) -> None:
         pool = self.use(Pool())
         pool.site.turn(snr_db=5, prbs=10, fades=0)
@@ -45,7 +44,6 @@ class ThirdCopy(FaultTest):
         pool.start()
         pool.judge()
 
-    @open_bug("L27")
     def test_ack_comes_after_a_long_fade(self) -> None:
         pool = self.use(Pool(servers=4))
         first, others = pool.servers[:2], pool.servers[2:]
@@ -70,7 +68,6 @@ class ThirdCopy(FaultTest):
         pool.start()
         pool.judge()
 
-    @open_bug("L27")
     def test_faded_ues_fill_a_small_third_copy(self) -> None:
         pool = self.use(Pool(settings={"radio.kept_mb": 1, "carrier.users": 8}))
         pool.site.turn(prbs=48, mcs=20, snr_db=30, fades=0, processes=1)

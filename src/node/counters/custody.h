@@ -7,7 +7,8 @@
   X(kept_bytes, "site: memory that holds the third copy now")                                      \
   X(unsafe_users, "site: users with acknowledged blocks that the application has not synced, now") \
   X(mac_gave_up, "site: blocks that its MAC gave up, once the application has synced their gaps")  \
-  X(attempts_not_kept, "site: attempts sent with no room for their third copy")                    \
+  X(attempts_not_kept, "site: attempts not sent, for lack of room for their third copy")           \
+  X(recalls_failed, "site: times an acknowledged block did not decode again from its samples")     \
   X(repair_bytes, "server: bytes of soft state sent to a partner")                                 \
   X(redecoded_blocks, "server: blocks decoded again from the samples that a site kept")            \
   X(held_blocks, "server or upper: blocks held now")                                               \

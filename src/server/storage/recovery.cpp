@@ -6,7 +6,7 @@ namespace {
 using namespace protocol;  // NOLINT(google-build-using-namespace): this file routes its messages
 
 constexpr std::size_t kMostWanted = 1024;
-constexpr std::size_t kMostRecordBytes = std::size_t{16} << 20;
+constexpr std::size_t kMostRecordBytes = KeptAttempt::kMostRecordBytes;
 constexpr std::size_t kMostRunning = 8;
 constexpr Nanos kGiveUp = millis(50);
 // Behind everything that has a real deadline. Admission has left the time for it.

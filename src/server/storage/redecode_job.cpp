@@ -36,26 +36,21 @@ bool RedecodeJob::load(protocol::Context& context, const protocol::BlockId& of_b
 }
 
 // A server combines at most one attempt of each transmission, in order.
-bool RedecodeJob::combine() {
-  decoding.reception_count = 0;
-  int last = -1;
-  for (std::size_t index = 0; index < attempts.size(); ++index) {
-    if ((combination >> index & 1) == 0) continue;
-    if (attempts[index].allocation.transmission <= last) return false;
-    last = attempts[index].allocation.transmission;
-    decoding.receptions[decoding.reception_count++] = attempts[index];
-  }
-  return last >= 0;
-}
-
 bool RedecodeJob::next_combination() {
-  do {
-    if (combination == 0) {
-      if (sweeps_left-- == 0) return false;
-      combination = 1U << attempts.size();
-    }
-    --combination;
-  } while (!combine());
+  if (combination.size() <= 1 && (combination.empty() || combination.front() == 0)) {
+    if (sweeps_left-- == 0) return false;
+    combination = {attempts.size()};
+  }
+  const auto transmission = [&](std::size_t index) { return attempts[index].allocation.transmission; };
+  std::size_t index = combination.back();
+  combination.pop_back();
+  while (index-- > 0) {
+    if (combination.empty() || transmission(index) < transmission(combination.back()))
+      combination.push_back(index);
+  }
+  decoding.reception_count = 0;
+  for (auto next = combination.rbegin(); next != combination.rend(); ++next)
+    decoding.receptions[decoding.reception_count++] = attempts[*next];
   return true;
 }
 

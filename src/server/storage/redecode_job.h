@@ -28,13 +28,11 @@ struct RedecodeJob final : node::Job {
   Buffer record;
   Buffer progress;
   Buffer scratch;
-  unsigned combination = 0;  ///< a bit for each attempt
+  /// Indices of attempts, latest first.
+  boost::container::static_vector<std::size_t, phy::kMaxTransmissions> combination;
   /// A decoder may stop at a code block that only a later combination passes, so there is one for each.
   int sweeps_left = 0;
   bool passed = false;
-
- private:
-  bool combine();
 };
 
 }  // namespace ranpool::server

@@ -41,6 +41,8 @@ bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& atte
     job.samples[decoding.reception_count] = kept.buffer;
     decoding.receptions[decoding.reception_count++] = kept.reception;
   };
+  if (entry.transmission > 0 || attempt.is_cut())
+    soft_.forget_unkept(entry.block, {attempt.kept_from, slot.slot});
   if (entry.transmission > 0) {
     SoftStore::Block* soft = soft_.find(entry.block);
     for (int transmission = 0; soft != nullptr && transmission < entry.transmission; ++transmission) {
@@ -84,8 +86,8 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
     takeovers_.push_back({slot.slot, entry.block.user});
   }
   // An earlier attempt passed, and its ACK was late or lost. The radio unit must still have that attempt.
-  if (entry.waited > 0 && entry.waited <= protocol::KeptAttempt::kMostPerBlock / 2 &&
-      store_.holds(entry.block)) {
+  const HeldBlock* held = entry.waited > 0 ? store_.find(entry.block) : nullptr;
+  if (held != nullptr && KeptSlots{attempt.kept_from, slot.slot}.has(held->attempt.slot)) {
     if (entry.transmission > 0) {
       context.host.history().record(history::Combine{slot.slot, entry.block.user, entry.block.seq,
                                                      entry.transmission, entry.transmission});

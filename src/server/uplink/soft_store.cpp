@@ -49,9 +49,13 @@ SoftStore::Block* SoftStore::touch(const protocol::BlockId& id) {
 
 void SoftStore::keep(const protocol::BlockId& id, Kept kept, Buffer progress) {
   const std::size_t transmission = kept.reception.allocation.transmission;
+  const Slot slot = kept.reception.allocation.slot;
   if (transmission + 1 == phy::kMaxTransmissions) {
     forget(id);
-    if (Block* afresh = progress ? touch(id) : nullptr) afresh->progress = std::move(progress);
+    if (Block* afresh = progress ? touch(id) : nullptr) {
+      afresh->progress = std::move(progress);
+      afresh->progress_slot = slot;
+    }
     return;
   }
   Block* block = touch(id);
@@ -60,6 +64,16 @@ void SoftStore::keep(const protocol::BlockId& id, Kept kept, Buffer progress) {
   block->arrived[transmission] = kept.buffer.size();
   block->kept[transmission] = std::move(kept);
   block->progress = std::move(progress);
+  block->progress_slot = slot;
+}
+
+void SoftStore::forget_unkept(const protocol::BlockId& id, KeptSlots slots) {
+  Block* block = blocks_.find(id);
+  if (block == nullptr) return;
+  for (Kept& kept : block->kept) {
+    if (!slots.has(kept.reception.allocation.slot)) kept = {};
+  }
+  if (!slots.has(block->progress_slot)) block->progress = {};
 }
 
 void SoftStore::forget(const protocol::BlockId& id) {

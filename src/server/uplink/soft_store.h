@@ -18,6 +18,13 @@ phy::Allocation allocation_of(const protocol::Settings& settings, Slot slot,
 /// Whether the entry describes a block that could exist.
 bool is_valid(const protocol::Settings& settings, const protocol::PlanEntry& entry);
 
+/// The slots of a block's attempts that its site still has, with all that they could rest on.
+struct KeptSlots {
+  Slot first = 0;
+  Slot last = 0;  ///< a later one is from before the site's clock went back
+  bool has(Slot slot) const { return slot >= first && slot <= last; }
+};
+
 /// HARQ soft state: the compressed samples of failed attempts, which both servers of a pair get anyway. A
 /// server that lacks one fetches it from its partner when the retransmission is planned, and never waits.
 class SoftStore {
@@ -30,6 +37,7 @@ class SoftStore {
     /// Bytes of each that have arrived, while it is being fetched.
     std::array<std::size_t, phy::kMaxTransmissions - 1> arrived{};
     Buffer progress;  ///< the code blocks that have passed, where this server decoded last
+    Slot progress_slot = 0;
     protocol::ListHook hook;
     Nanos expires = 0;
 
@@ -40,6 +48,8 @@ class SoftStore {
   Block* find(const protocol::BlockId& id) { return blocks_.find(id); }
   void keep(const protocol::BlockId& id, Kept kept, Buffer progress);
   void forget(const protocol::BlockId& id);
+  /// Forgets what rests on attempts that the site has dropped.
+  void forget_unkept(const protocol::BlockId& id, KeptSlots slots);
 
   /// A retransmission is planned: keeps what is here alive, and asks for the rest. Returns whether all is
   /// here.

@@ -57,6 +57,11 @@ bool Uplink::on_site_datagram(const node::Datagram& datagram) {
           next_entry = header.first;
           return true;
         });
+      case protocol::KeptFrom::kType:
+        return for_each_entry<protocol::KeptFrom>(payload, [&](const protocol::KeptFrom& kept) {
+          if (slot != nullptr && next_entry < slot->attempts.size())
+            slot->attempts[next_entry].kept_from = kept.slot;
+        });
       case PlanEntry::kType:
         return slot == nullptr || for_each_entry<PlanEntry>(payload, [&](const auto& entry) {
                  return on_plan_entry(*slot, next_entry++, entry);

@@ -21,6 +21,7 @@ struct Attempt {
   bool passed = false;
   bool kept = false;
   bool in_flight = false;
+  Slot kept_from = slot_at(kLongAgo);  ///< its site has dropped the block's attempts from before
 
   const phy::BlockShape& shape() const { return phy::shape(entry.prbs, entry.mcs); }
   bool is_cut() const { return code_blocks < shape().code_blocks; }
