@@ -13,4 +13,4 @@ Each test was timed by itself on a busy 32-vCPU machine, so these are rough. The
 Lanes must not share CPUs: three live tests on the same two made one of them 90% on time.
 
 **The two live cases cannot be made both quick to fail and safe from the host.** Stretched 8 times, 0.1.0 has the same 0 and 41 late slots as today's code. At true time on a quiet host it had 89 and 18, within the limit of 150,
-and today's code 0 to 65. So CTest holds them to promises 1 to 4, and the limit counts with `expect.py --quiet-host`.
+and today's code 0 to 65. So CTest holds them to promises 1 to 4, and prints a miss of the limit, which fails only with `expect.py --quiet-host`.

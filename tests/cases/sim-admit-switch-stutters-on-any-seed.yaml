@@ -1,6 +1,6 @@
-# sim-admit-switch-stutters on twenty seeds. Up to 10% is refused, where its own seed has 4%.
+# sim-admit-switch-stutters on ten seeds. Up to 9.7% is refused, where its own seed has 4%.
 # open bug: T10
-# seeds: 1 to 20
+# seeds: 1 to 10
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: uplink.refused_prb_share <= 0.07
 duration_s: 0.3

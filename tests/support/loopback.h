@@ -34,10 +34,17 @@ inline std::uint32_t number_in(Bytes messages) {
   return number;
 }
 
-/// False if it has not come true after 20 s.
+// Under a sanitizer the tests stretch time four times as much, so this is the same air time.
+#ifdef RANPOOL_SANITIZED
+inline constexpr int kPatienceMs = 80'000;
+#else
+inline constexpr int kPatienceMs = 20'000;
+#endif
+
+/// False if it has not come true within the patience.
 template <typename Condition>
 bool eventually(Condition condition) {
-  for (int tries = 0; tries < 20'000; ++tries) {
+  for (int tries = 0; tries < kPatienceMs; ++tries) {
     if (condition()) return true;
     live::sleep_for(millis(1));
   }
