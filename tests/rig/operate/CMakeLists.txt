@@ -1,2 +1,8 @@
 ranpool_test(operate LIVE ranpool::api ranpool::launch)
 add_dependencies(test_operate ranpool)
+if(NOT RANPOOL_SANITIZE)
+  enable_language(C)
+  add_library(host_clock MODULE ../../clock_steps/host_clock.c)
+  add_dependencies(test_operate host_clock)
+  target_compile_definitions(test_operate PRIVATE RANPOOL_HOST_MOCK="$<TARGET_FILE:host_clock>")
+endif()

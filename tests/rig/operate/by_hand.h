@@ -36,9 +36,10 @@ class ByHandTest : public OperatorTest {
     const std::string name = node.name();
     if (!std::filesystem::exists(path(name))) std::filesystem::copy(path("pool"), path(name));
     sockets.erase(node);
-    children.try_emplace(node, command({"ranpool", node.kind_name(), path(name), std::to_string(node.index()),
-                                        "--keys", path("keys")},
-                                       name + ".log"));
+    Words words = wrappers[node];
+    words.insert(words.end(), {RANPOOL_PROGRAM, node.kind_name(), path(name), std::to_string(node.index()),
+                               "--keys", path("keys")});
+    children.try_emplace(node, command(words, name + ".log"));
   }
 
   void stop_all() {
@@ -52,6 +53,7 @@ class ByHandTest : public OperatorTest {
 
   live::AddressBook book;
   std::map<NodeId, live::Socket> sockets;
+  std::map<NodeId, Words> wrappers;  ///< what comes before a node's command
   std::map<NodeId, Child> children;
 };
 

@@ -2,19 +2,21 @@
 #include "rig/launch/deployment.h"
 #include "rig/operate/by_hand.h"
 
+// The sanitizers stand in for clock_gettime themselves.
+#ifdef RANPOOL_HOST_MOCK
+
 namespace ranpool::rig {
 namespace {
 
 class WrongClocks : public ByHandTest {
  protected:
-  // An epoch that is early by some time is the same as a host whose clock is ahead by it.
   void start_all() {
     configure();
     for (const auto& [node, offset] : ahead) {
-      std::filesystem::copy(path("pool"), path(node.name()));
-      live::AddressBook own = book;
-      own.epoch -= live::Timebase(0, book.time_scale).wall_span(offset);
-      live::write_address_book(path(node.name() + "/network.yaml"), own);
+      const live::WallNanos lead = live::Timebase(0, book.time_scale).wall_span(offset);
+      const std::string clock =
+          folder.write(node.name() + ".clock", {reinterpret_cast<const char*>(&lead), sizeof lead});
+      wrappers[node] = {"env", "LD_PRELOAD=" RANPOOL_HOST_MOCK, "HOST_CLOCK=" + clock};
     }
     for (const auto& entry : book.nodes) start(entry.first);
   }
@@ -23,10 +25,8 @@ class WrongClocks : public ByHandTest {
     sleep_until(millis(200));
     stop_all();
     for (const auto& [node, offset] : ahead) {
-      ProcessFacts facts = read_process_facts(path(node.name())).at(0);
+      const ProcessFacts facts = read_process_facts(path(node.name())).at(0);
       EXPECT_LT(std::abs(facts.correction.last + offset), micros(300)) << node.name();
-      facts.epoch = book.epoch;
-      write_process_facts(path(node.name()), facts);
     }
     Words gather = {"ranpool", "gather", "--out", path("run")};
     for (const auto& entry : book.nodes) gather.push_back(path(entry.first.name()));
@@ -75,3 +75,5 @@ TEST_F(WrongClocks, DoNotMisdateASiteThatRebootsAfterTheOfficeHasSteppedBack) {
 
 }  // namespace
 }  // namespace ranpool::rig
+
+#endif
