@@ -40,12 +40,18 @@ class UpperRole final : public daemon::Role {
       : Role(node, of), application_(application) {}
 
   std::size_t surviving_bytes(NodeId node) const override {
+    return daemon::RecordedApplication::surviving_bytes(deployment.settings, node.index());
+  }
+  std::size_t released_surviving_bytes(NodeId node) const override {
     return daemon::UpperState(deployment.settings, node.index(), {}).size;
+  }
+  void after_reboot(NodeId node, MutableBytes surviving) const override {
+    daemon::RecordedApplication::after_reboot(deployment.settings, node.index(), surviving);
   }
   std::unique_ptr<node::Node> make_node(NodeId node, node::Host& host,
                                         MutableBytes surviving) const override {
     return std::make_unique<daemon::OwningNode<daemon::UpperParts<daemon::RecordedApplication>>>(
-        deployment, node.index(), host, surviving, application_, options.supervised);
+        deployment, node.index(), host, surviving, application_, host.boot(), options.supervised);
   }
   void add_facts(const daemon::NodeMemory& memory, bool /*stopped*/,
                  daemon::ProcessFacts& facts) const override {
@@ -60,7 +66,7 @@ class UpperRole final : public daemon::Role {
 
 struct OwnSite {
   fapi::Site& site;
-  daemon::FapiMac::Leftovers leftovers = {};
+  daemon::SiteStop stop = {};
 };
 
 class SiteRole final : public daemon::Role {
@@ -83,7 +89,7 @@ class SiteRole final : public daemon::Role {
   }
   std::unique_ptr<node::Node> make_node(NodeId node, node::Host& host,
                                         MutableBytes surviving) const override {
-    return daemon::make_own_site(deployment, node.index(), host, surviving, own_.site, own_.leftovers);
+    return daemon::make_own_site(deployment, node.index(), host, surviving, own_.site, own_.stop);
   }
 
  private:
@@ -112,8 +118,31 @@ config::Deployment deployment_in(const fs::path& folder) {
   return config::read_deployment(folder);
 }
 
+/// A node that polls confines the thread, and the next life needs all of the caller's CPUs again.
+class Affinity {
+ public:
+  Affinity() = default;
+  Affinity(const Affinity&) = delete;
+  Affinity& operator=(const Affinity&) = delete;
+  ~Affinity() {
+    try {
+      live::run_on(cpus_);
+    } catch (const std::exception&) {
+      // They have been taken from the process meanwhile.
+    }
+  }
+
+ private:
+  std::vector<int> cpus_ = live::allowed_cpus();
+};
+
 template <typename Role>
 void attach(daemon::NodeOptions node, const std::stop_token& token, auto& part) {
+  if (!node.state.empty() && !fs::is_directory(node.state) &&
+      (fs::exists(node.state) || !fs::is_directory(fs::absolute(node.state / "..").lexically_normal())))
+    throw InputError(
+        fmt::format("the state folder {} is not a folder, and cannot be made", node.state.string()));
+  const Affinity affinity;
   config::Deployment deployment = deployment_in(node.folder);
   const Role role(node, deployment, part);
   // Every polling core reads it.
@@ -180,9 +209,8 @@ std::size_t Pool::run_site(int index, fapi::Site& site, const AttachOptions& opt
   if (!decodes_) throw InputError(folder_.string() + ": a radio of your own needs `decoder.kind: ldpc`");
   OwnSite own{site};
   attach<SiteRole>(node_options(folder_, NodeKind::kSite, index, network_.sites, options), options.stop, own);
-  for (const auto& [slot, pdu] : own.leftovers.unanswered)
-    site.crc_indication(slot, pdu, fapi::TbCrcStatus::kMissed);
-  return own.leftovers.unsafe_ues;
+  if (own.stop.thrown) std::rethrow_exception(own.stop.thrown);
+  return own.stop.unsafe_ues;
 }
 
 void Pool::run_server(int index, const MakeDecoder& make_decoder, const AttachOptions& options) const {

@@ -69,8 +69,8 @@ class Pool {
   const Network& network() const { return network_; }
 
   /// These are one life of the node. They return when a stop is requested or `ranpool run` ends, and may
-  /// change the calling thread's affinity. The application is never called from two threads at once, and
-  /// what it throws comes out here.
+  /// change the calling thread's affinity until then. The application is never called from two threads at
+  /// once, and what it throws comes out here.
   void run_upper(int index, upper::Application& application, const AttachOptions& options = {}) const;
   /// The site needs an address of its own, and nodes that are started by hand. Returns how many UEs are not
   /// `is_safe`: their blocks wait until the site runs again with its state, or is removed.

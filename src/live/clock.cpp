@@ -20,7 +20,8 @@ WallNanos ask_host(clockid_t clock) {
   return from_timespec(time);
 }
 
-/// How far CLOCK_REALTIME is ahead of CLOCK_MONOTONIC. Slewing moves both, so only a step changes it.
+/// How far CLOCK_REALTIME is ahead of CLOCK_BOOTTIME. Slewing moves both, so only a step changes it.
+/// CLOCK_MONOTONIC stands while a host is suspended, and old slots would then seem due.
 struct Lead {
   WallNanos value = 0;
   WallNanos doubt = std::numeric_limits<WallNanos>::max();
@@ -30,9 +31,9 @@ struct Lead {
 Lead measure_lead() {
   Lead best;
   for (int tries = 0; tries < 4; ++tries) {
-    const WallNanos before = ask_host(CLOCK_MONOTONIC);
+    const WallNanos before = ask_host(CLOCK_BOOTTIME);
     const WallNanos wall = ask_host(CLOCK_REALTIME);
-    const WallNanos doubt = (ask_host(CLOCK_MONOTONIC) - before) / 2;
+    const WallNanos doubt = (ask_host(CLOCK_BOOTTIME) - before) / 2;
     if (doubt < best.doubt) best = {wall - before - doubt, doubt};
   }
   return best;
@@ -51,10 +52,10 @@ Instant ask_host() {
     return std::abs(lead.value - first.value - known) > kLeastStep + first.doubt + lead.doubt;
   };
   const WallNanos wall = ask_host(CLOCK_REALTIME);
-  WallNanos monotonic = ask_host(CLOCK_MONOTONIC);
+  WallNanos monotonic = ask_host(CLOCK_BOOTTIME);
   if (differs({wall - monotonic, 0})) {
     const Lead lead = measure_lead();
-    monotonic = ask_host(CLOCK_MONOTONIC);
+    monotonic = ask_host(CLOCK_BOOTTIME);
     if (differs(lead)) {
       last_step_at = monotonic;
       steps.compare_exchange_strong(known, lead.value - first.value);

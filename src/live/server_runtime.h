@@ -28,7 +28,8 @@ class ServerRuntime {
   ServerRuntime(const Environment& environment, const NodeSetup& setup, const ServerCores& cores);
   ~ServerRuntime();
 
-  /// Runs until `stop`, with the calling thread as core 0.
+  /// Runs until `stop`, with the calling thread as core 0. What any core throws stops all, and comes out
+  /// here.
   void run(const Timebase& timebase, const std::atomic<bool>& stop);
 
  private:
@@ -62,6 +63,7 @@ class ServerRuntime {
 
   const Environment* environment_;
   node::Counters* counters_;
+  std::atomic<bool> has_failed_ = false;
   Timebase timebase_;
   std::vector<std::unique_ptr<phy::Phy>> phys_;
   alignas(64) history::PartRecorder::Whole history_;

@@ -39,7 +39,8 @@ struct PdschPdu {
   Bytes symbols;  ///< its 14 symbols in turn, with pilots, in O-RAN's modulation compression
 };
 
-/// The site's UEs, as the pool numbers their blocks. Each call takes a place of this site.
+/// The site's UEs, as the pool numbers their blocks. Each call takes a place of this site. It may be used in
+/// any call of Site, until `run_site` returns.
 class Ues {
  public:
   virtual ~Ues() = default;
@@ -53,7 +54,8 @@ class Ues {
   /// which wait until this is called. False, and no change, unless the block is unacknowledged and every
   /// transmission of it has had its CRC.indication.
   virtual bool give_up(UserId ue, Seq seq) = 0;
-  /// Whether the application has synced every block of the UE that had kPass. Until then they need this site.
+  /// Whether the application has synced every block of the UE that had kPass. Until then they need this
+  /// site. False also if that is not known, as when the node has lost its state.
   virtual bool is_safe(UserId ue) const = 0;
   /// The UE leaves, and gives up its unacknowledged blocks. Its acknowledged ones are all delivered. Its
   /// place is empty until Site::ue_ended. False, and no change, while a transmission is open.

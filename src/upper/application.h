@@ -70,8 +70,10 @@ class Application {
   /// How many of the latest deliveries, gaps, ends and settings aside would be lost with the application's
   /// host. The pool keeps what they need until they are no longer counted here. Asked once a slot.
   virtual std::size_t unsynced(Nanos now) = 0;
-  /// Save this record of the pool map in place of the last, and no later than any cursor that moves after it.
-  /// It has `most_map_bytes` at most, and changes only with the map. It does not count in `unsynced`.
+  /// Save this record of the pool and its map in place of the last, and no later than any cursor that moves
+  /// after it. Sync it promptly, even if nothing else is to be synced: no site is served by a map until then.
+  /// It has `most_map_bytes` at most, and changes only at a start and with the map. It does not count in
+  /// `unsynced`.
   virtual void save_map(Bytes record) = 0;
   /// The last record that would survive the application's host, or none. Valid until the next call. Asked at
   /// start, and once a slot until it is the one that was saved last.
@@ -85,7 +87,7 @@ class Application {
   /// Asked at start. Knowing costs two datagrams a site every 4 ms.
   virtual bool wants_blank_slots() const { return false; }
   /// The slot had blocks, and did not go on the air. It is said within 5 ms. If the site does not answer
-  /// within 32 ms it is said anyway, and is not certain.
+  /// within 32 ms, or stalled in the middle of airing it, it is said anyway, and is not certain.
   virtual void downlink_blank(CarrierId /*carrier*/, Slot /*slot*/, bool /*is_certain*/) {}
 };
 

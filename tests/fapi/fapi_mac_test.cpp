@@ -279,14 +279,27 @@ TEST_F(OwnMac, AnEndThatTheMacFailedInIsToldAgain) {
 TEST_F(OwnMac, ALifeLeavesItsOpenPdusAndItsUnsafeUesToBeTold) {
   end(send(0), End::kAcked);
   send(1);
-  EXPECT_EQ(mac->leftovers().unsafe_ues, 1);
+  EXPECT_FALSE(site.ues->is_safe(3));
   mac->on_safe(3, 1);
   EXPECT_TRUE(site.ues->is_safe(3));
   end(send(2), End::kAcked);
-  const FapiMac::Leftovers left = mac->leftovers();
-  EXPECT_EQ(left.unsafe_ues, 1);
-  ASSERT_EQ(left.unanswered.size(), 1);
-  EXPECT_EQ(left.unanswered[0].second.seq, 1);
+  site.statuses.clear();
+  EXPECT_EQ(mac->finish(), 1);
+  EXPECT_THAT(site.statuses, ElementsAre(fapi::TbCrcStatus::kMissed));
+  EXPECT_TRUE(site.ues->give_up(3, 1));
+}
+
+TEST_F(OwnMac, AUeIsNotCalledSafeAfterTheStateIsLostOrItWasEndedUnasked) {
+  end(send(0), End::kAcked);
+  mac->on_vacancy(3, first_seq(1));
+  EXPECT_FALSE(site.ues->is_safe(3));
+  plan({{3, 1, 0, 10, 31}});
+  EXPECT_THAT(site.errors, ElementsAre(HasSubstr("MCS")));
+
+  std::ranges::fill(memory, 0);
+  site.kept = true;
+  FapiMac joining(deployment, 0, state, log, counters, site, false);
+  EXPECT_EQ(joining.finish(), deployment.settings.users_per_site());
 }
 
 TEST_F(OwnMac, AUeLeavesBeforeItsCountRunsIntoTheNextGeneration) {

@@ -60,7 +60,6 @@ class ApplicationCursors(FaultTest):
     def test_backup_is_restored_several_users_later(self) -> None:
         self.restore_backup_after_users_left(3)
 
-    @open_bug("L15")
     def test_application_has_cursors_of_a_longer_run(self) -> None:
         pool = self.serving(Pool())
         pool.until_synced()

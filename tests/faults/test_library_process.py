@@ -17,7 +17,6 @@ class LibraryProcess(FaultTest):
             ignored = int(re.findall(r"SigIgn:\s+(\w+)", status)[0], 16)
             self.assertFalse(ignored >> (signal.SIGPIPE - 1) & 1, f"{node} ignores SIGPIPE")
 
-    @open_bug("H16")
     def test_decoders_exception_comes_out_of_the_run_call(self) -> None:
         pool = self.use(Pool(servers=2, settings={"pool.cores_per_server": 2}))
         for server in pool.servers:

@@ -73,7 +73,8 @@ FapiMac::FapiMac(const config::Deployment& deployment, int index, const State& s
       log_(log),
       counters_(counters),
       site_(site),
-      ues_(state.windows.size()) {
+      ues_(state.windows.size()),
+      has_lost_state_(site.has_kept_ues() && !has_served) {
   request_.reserve(Settings::kMaxBlocksPerPlan);
   plan_.reserve(Settings::kMaxBlocksPerPlan);
   giving_up_.reserve(ues_.size());
@@ -107,6 +108,7 @@ bool FapiMac::may_start(UserId ue) const {
 
 bool FapiMac::is_safe(UserId ue) const {
   const UeWindow& own = window(ue);
+  if (has_lost_state_ || (own.has_ended() && !ues_[index_of(ue)].ended_safely)) return false;
   return own.acked == 0 && (count_of(own.mark) == 0 || own.mark <= ues_[index_of(ue)].safe);
 }
 
@@ -119,7 +121,7 @@ bool FapiMac::is_on_air(UserId user) const {
 bool FapiMac::take_untold_ack(const PuschPdu& pdu) {
   Ue& ue = ues_[index_of(pdu.ue)];
   const std::uint64_t bit = std::uint64_t{1} << pdu.seq % Settings::kWindow;
-  if (!ue.at_start.is_acked(pdu.seq) || (ue.retold & bit) != 0 ||
+  if (window(pdu.ue).has_ended() || !ue.at_start.is_acked(pdu.seq) || (ue.retold & bit) != 0 ||
       ue.at_start.next() - pdu.seq > Settings::kWindow ||
       window(pdu.ue).next() - pdu.seq >= Seq{2} * Settings::kWindow)
     return false;
@@ -187,9 +189,11 @@ void FapiMac::sweep() {
 void FapiMac::schedule(Slot slot, const PuschPdu& pdu) {
   if (pdu.ue - first_user_ >= ues_.size())
     return site_.error_indication(slot, pdu, "the UE is not of this site");
-  if (window(pdu.ue).has_ended()) return site_.crc_indication(slot, pdu, TbCrcStatus::kRefused);
   if (take_untold_ack(pdu)) return site_.crc_indication(slot, pdu, TbCrcStatus::kPass);
   std::string_view fault = fault_of_allocation(slot, pdu);
+  // The MAC cannot know yet that its UE's numbers are void.
+  if (fault.empty() && window(pdu.ue).has_ended())
+    return site_.crc_indication(slot, pdu, TbCrcStatus::kRefused);
   if (fault.empty()) fault = fault_of_block(pdu);
   if (!fault.empty()) return site_.error_indication(slot, pdu, fault);
   Process& open = process(pdu.ue, pdu.seq);
@@ -214,16 +218,19 @@ std::span<const ru::PlannedBlock> FapiMac::plan(Slot slot) {
   return plan_;
 }
 
-FapiMac::Leftovers FapiMac::leftovers() const {
-  Leftovers left;
-  for (UserId user = first_user_; user - first_user_ < ues_.size(); ++user) {
-    left.unsafe_ues += is_safe(user) ? 0 : 1;
-    for (const Process& open : ues_[index_of(user)].processes) {
-      if (open.on_air != kNoSlot) left.unanswered.emplace_back(open.on_air, open.pdu);
+std::size_t FapiMac::finish() {
+  std::vector<ru::PlannedBlock> unanswered;
+  for (const Ue& ue : ues_) {
+    for (const Process& open : ue.processes) {
+      if (open.on_air != kNoSlot)
+        unanswered.push_back({allocation_of(deployment_.settings, open.on_air, open.pdu), open.pdu.seq});
     }
   }
-  std::ranges::stable_sort(left.unanswered, {}, [](const auto& one) { return one.first; });
-  return left;
+  std::ranges::stable_sort(unanswered, {}, [](const auto& block) { return block.allocation.slot; });
+  for (const ru::PlannedBlock& block : unanswered) on_outcome(block, {.end = End::kMissed, .server = {}});
+  std::size_t unsafe = 0;
+  for (UserId user = first_user_; user - first_user_ < ues_.size(); ++user) unsafe += is_safe(user) ? 0 : 1;
+  return unsafe;
 }
 
 PuschPdu FapiMac::pdu_at(const phy::Allocation& allocation) const {
@@ -271,12 +278,19 @@ bool FapiMac::release(UserId ue) {
   return true;
 }
 
+void FapiMac::set_barred(bool barred) {
+  barred_ = barred;
+  // It serves only once it has joined, and the UEs have been ended by then.
+  has_lost_state_ &= barred;
+}
+
 void FapiMac::dismiss_users() {
   for (UserId user = first_user_; user - first_user_ < ues_.size(); ++user) release(user);
 }
 
 void FapiMac::on_vacancy(UserId user, Seq first) {
   if (first <= window(user).mark) return;
+  ues_[index_of(user)].ended_safely = window(user).has_departed() || is_safe(user);
   edit(user, [&](UeWindow& own) { own = UeWindow::ended_for(first); });
   std::erase_if(endings_, [&](const Ending& ending) { return ending.user == user; });
   endings_.push_back({user});

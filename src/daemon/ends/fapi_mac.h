@@ -29,12 +29,6 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
     std::size_t size;
   };
 
-  /// What a life leaves undone.
-  struct Leftovers {
-    std::vector<std::pair<Slot, fapi::PuschPdu>> unanswered;
-    std::size_t unsafe_ues = 0;
-  };
-
   /// The arguments outlive it. If an earlier life `has_served`, and the site has not kept its UEs, they
   /// leave.
   FapiMac(const config::Deployment& deployment, int index, const State& state, UndoLog& log,
@@ -49,13 +43,14 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   std::span<const UserId> departures() const override { return departures_; }
   void on_vacancy(UserId user, Seq first) override;
   void dismiss_users() override;
-  void set_barred(bool barred) override { barred_ = barred; }
+  void set_barred(bool barred) override;
   bool has_open_blocks() const override;
 
   /// The PDU that the allocation was made from, while it is open.
   fapi::PuschPdu pdu_at(const phy::Allocation& allocation) const;
   bool is_open(const fapi::PuschPdu& pdu) const { return pdu.seq < window(pdu.ue).next(); }
-  Leftovers leftovers() const;
+  /// At a stop: tells the MAC that each open PDU is missed, and returns how many UEs are not safe.
+  std::size_t finish();
 
  private:
   /// Of one block in a UE's window, in this life.
@@ -68,6 +63,7 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   struct Ue {
     Slot scheduled = kNoSlot;
     Seq safe = 0;
+    bool ended_safely = false;
     UeWindow at_start{};       ///< of this life, if the MAC has kept the UE
     std::uint64_t retold = 0;  ///< a bit for each process whose ACK from before that has been told again
     std::array<Process, protocol::Settings::kWindow> processes;
@@ -118,6 +114,7 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   std::vector<UserId> departures_;
   std::vector<Ending> endings_;
   std::int64_t requests_ = 0;  ///< while the site was not joining
+  bool has_lost_state_;        ///< of UEs that the MAC has kept, and they have not been ended yet
   bool barred_ = true;
 };
 

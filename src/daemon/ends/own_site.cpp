@@ -1,5 +1,6 @@
 #include "daemon/ends/own_site.h"
 
+#include "daemon/ends/fapi_mac.h"
 #include "daemon/ends/owning_node.h"
 #include "nr/modulation/aligned_vector.h"
 #include "ru/kept_samples.h"
@@ -45,8 +46,8 @@ class FrontEnd final : public ru::SubcarrierFrontEnd {
 
 struct SiteParts {
   SiteParts(const config::Deployment& deployment, int index, node::Host& host, MutableBytes surviving,
-            fapi::Site& site, FapiMac::Leftovers& left)
-      : leftovers(left),
+            fapi::Site& site, SiteStop& its_stop)
+      : stop(its_stop),
         state(deployment.settings, SurvivingLayout(surviving)),
         log(state.log.front(), host.history()) {
     mac = std::make_unique<FapiMac>(deployment, index, state, log, host.counters(), site,
@@ -59,11 +60,19 @@ struct SiteParts {
 
   SiteParts(const SiteParts&) = delete;
   SiteParts& operator=(const SiteParts&) = delete;
-  ~SiteParts() { leftovers = mac->leftovers(); }
+  // Here, while the Ues that the MAC may hold on to is still there. A MAC that has thrown is not called
+  // again.
+  ~SiteParts() {
+    try {
+      if (std::uncaught_exceptions() == 0) stop.unsafe_ues = mac->finish();
+    } catch (...) {
+      stop.thrown = std::current_exception();
+    }
+  }
 
   void after_turn() {}
 
-  FapiMac::Leftovers& leftovers;
+  SiteStop& stop;
   FapiMac::State state;
   UndoLog log;
   std::unique_ptr<FapiMac> mac;
@@ -85,9 +94,8 @@ void forget_own_site(const protocol::Settings& settings, MutableBytes surviving)
 }
 
 std::unique_ptr<node::Node> make_own_site(const config::Deployment& deployment, int index, node::Host& host,
-                                          MutableBytes surviving, fapi::Site& site,
-                                          FapiMac::Leftovers& leftovers) {
-  return std::make_unique<OwningNode<SiteParts>>(deployment, index, host, surviving, site, leftovers);
+                                          MutableBytes surviving, fapi::Site& site, SiteStop& stop) {
+  return std::make_unique<OwningNode<SiteParts>>(deployment, index, host, surviving, site, stop);
 }
 
 }  // namespace ranpool::daemon

@@ -1,18 +1,24 @@
 #pragma once
 
+#include <exception>
+
 #include "config/deployment.h"
-#include "daemon/ends/fapi_mac.h"
 #include "node/node.h"
+#include "ru/fapi.h"
 
 /// A radio unit with the MAC and radio of a program of one's own.
 namespace ranpool::daemon {
 
+struct SiteStop {
+  std::size_t unsafe_ues = 0;
+  std::exception_ptr thrown;  ///< by the MAC, as it heard of its open PDUs
+};
+
 std::size_t own_site_bytes(const protocol::Settings& settings);
 /// Leaves in `surviving` what a reboot would.
 void forget_own_site(const protocol::Settings& settings, MutableBytes surviving);
-/// One life. The arguments outlive it, and it sets `leftovers` as it goes.
+/// One life. The arguments outlive it, and it sets `stop` as it goes.
 std::unique_ptr<node::Node> make_own_site(const config::Deployment& deployment, int index, node::Host& host,
-                                          MutableBytes surviving, fapi::Site& site,
-                                          FapiMac::Leftovers& leftovers);
+                                          MutableBytes surviving, fapi::Site& site, SiteStop& stop);
 
 }  // namespace ranpool::daemon

@@ -10,10 +10,13 @@ namespace ranpool::daemon {
 /// with that program is checked like any other.
 class RecordedApplication final : public upper::Application {
  public:
-  /// The arguments outlive it. With `history_is_whole`, `surviving` has seen every life of the run, and an
-  /// InputError is thrown if the application's cursors contradict it.
+  static std::size_t surviving_bytes(const protocol::Settings& settings, int upper);
+  static void after_reboot(const protocol::Settings& settings, int upper, MutableBytes surviving);
+
+  /// The arguments outlive it. With `history_is_whole`, `surviving` has seen every life of the run. Throws
+  /// InputError if the application's state cannot be of this pool.
   RecordedApplication(const config::Deployment& deployment, int upper, history::Recorder& history,
-                      MutableBytes surviving, upper::Application& outside, bool history_is_whole);
+                      MutableBytes surviving, upper::Application& outside, Boot boot, bool history_is_whole);
 
   Seq cursor(UserId user) const override { return log_.synced(user); }
   void deliver(UserId user, Seq seq, Bytes block, Nanos now) override;
@@ -25,8 +28,8 @@ class RecordedApplication final : public upper::Application {
   std::size_t most_aside() const override { return std::min(outside_.most_aside(), DeliveryLog::kMostAside); }
   void set_aside(UserId user, Seq seq, Seq next, Nanos now) override;
   std::vector<Seq> cursors_aside(UserId user) const override { return log_.synced_aside(user); }
-  void save_map(Bytes record) override { outside_.save_map(record); }
-  Bytes synced_map() override { return outside_.synced_map(); }
+  void save_map(Bytes record) override;
+  Bytes synced_map() override;
   std::span<const upper::DownlinkBlock> downlink(CarrierId carrier, Slot slot) override;
   void downlink_rejected(CarrierId carrier, Slot slot, std::string_view reason) override {
     outside_.downlink_rejected(carrier, slot, reason);
@@ -38,11 +41,19 @@ class RecordedApplication final : public upper::Application {
   }
 
  private:
+  /// Whether the application was last run on this very state.
+  bool check_stamp(Boot last_boot);
   void record(CarrierId carrier, Slot slot, const upper::DownlinkBlock& block);
 
   const config::Deployment& deployment_;
   history::Recorder& history_;
   upper::Application& outside_;
+  /// Goes before the endpoint's record of the map.
+  struct Stamp {
+    std::int64_t epoch = 0;
+    Boot boot = 0;
+    constexpr auto fields() { return std::tie(epoch, boot); }
+  } stamp_;
   UpperState state_;
   DeliveryLog log_;
   Slot first_slot_;

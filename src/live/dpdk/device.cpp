@@ -1,7 +1,10 @@
 #include <fmt/format.h>
 #include <rte_ethdev.h>
+#include <rte_flow.h>
 
 #include <algorithm>
+#include <map>
+#include <mutex>
 
 #include "live/dpdk/check.h"
 #include "live/dpdk/eal.h"
@@ -30,7 +33,9 @@ unsigned frame_count(const DpdkOptions& options) {
 }
 
 rte_mempool* make_pool(std::uint16_t device, const DpdkOptions& options) {
-  const std::string name = fmt::format("frames-{}", device);
+  const std::string name = fmt::format("frames-{}-{}-{}", device, frame_count(options), frame_room(options));
+  // The device's queues may still point into an earlier life's pool, so none is ever freed.
+  if (rte_mempool* earlier = rte_mempool_lookup(name.c_str())) return earlier;
   rte_mempool* pool =
       check(rte_pktmbuf_pool_create(name.c_str(), frame_count(options), kThreadCache, 0,
                                     static_cast<std::uint16_t>(frame_room(options)), SOCKET_ID_ANY),
@@ -126,6 +131,24 @@ void start_device(const DpdkDevice& device, const rte_eth_dev_info& info, const 
   }
 }
 
+/// Makes the device as new, if an earlier life in this process has left it running.
+std::shared_ptr<void> claim(std::uint16_t device) {
+  static std::mutex mutex;
+  static std::map<std::uint16_t, std::weak_ptr<void>> claims;
+  const std::scoped_lock lock(mutex);
+  const auto [last, is_first] = claims.try_emplace(device);
+  if (!last->second.expired()) throw InputError("DPDK: another node of this process has the device");
+  if (!is_first) {
+    rte_flow_error error{};
+    // A driver with no flow rules refuses.
+    rte_flow_flush(device, &error);
+    check(rte_eth_dev_stop(device), "cannot stop the device");
+  }
+  auto own = std::make_shared<char>();
+  last->second = own;
+  return own;
+}
+
 }  // namespace
 
 int dpdk_megabytes(const DpdkOptions& options) {
@@ -144,7 +167,7 @@ std::vector<std::unique_ptr<Port>> open_dpdk_ports(const DpdkOptions& options, n
     throw InputError(fmt::format("DPDK found {} devices: name one with --vdev or -a", found));
   }
   const auto id = static_cast<std::uint16_t>(rte_eth_find_next(0));
-  DpdkDevice device{id, make_pool(id, options), nullptr};
+  DpdkDevice device{id, claim(id), make_pool(id, options), nullptr};
   rte_eth_dev_info info{};
   check(rte_eth_dev_info_get(id, &info), "cannot ask the device");
   start_device(device, info, options);

@@ -23,6 +23,14 @@ DpdkIntake::DpdkIntake(std::uint16_t device, const DpdkOptions& options, bool st
   }
 }
 
+DpdkIntake::~DpdkIntake() {
+  for (const Lane& lane : lanes_) {
+    for (void* frame = nullptr; rte_ring_dequeue(lane.ring, &frame) == 0;)
+      rte_pktmbuf_free(static_cast<rte_mbuf*>(frame));
+    rte_ring_free(lane.ring);
+  }
+}
+
 std::optional<int> DpdkIntake::shard_of(rte_mbuf& frame) const {
   if (frame.nb_segs != 1 || frame.data_len < kEthernetHeaderBytes + kVlanTagBytes) return std::nullopt;
   // Some cards take the tag off by themselves. This leaves it in `vlan_tci` too.

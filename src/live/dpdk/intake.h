@@ -22,6 +22,9 @@ class DpdkIntake {
 
   /// `counters` outlives it.
   DpdkIntake(std::uint16_t device, const DpdkOptions& options, bool steers, node::Counters& counters);
+  DpdkIntake(const DpdkIntake&) = delete;
+  DpdkIntake& operator=(const DpdkIntake&) = delete;
+  ~DpdkIntake();
 
   /// Fills `frames`, whose Ethernet headers are then without a tag, and returns how many there are. For each
   /// shard one thread at a time calls it.

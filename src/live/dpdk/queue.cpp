@@ -11,7 +11,9 @@ namespace {
 
 // DPDK keeps freed buffers in a cache only for the threads that it knows.
 void introduce_thread() {
-  if (rte_lcore_id() == LCORE_ID_ANY) rte_thread_register();
+  if (rte_lcore_id() != LCORE_ID_ANY || rte_thread_register() != 0) return;
+  // A later life's thread takes over its number, and so the frames in its cache.
+  thread_local const std::shared_ptr<void> leaver(nullptr, [](void*) { rte_thread_unregister(); });
 }
 
 // An mbuf's buffer follows its header, and starts with headroom that the driver leaves alone.

@@ -10,6 +10,7 @@ namespace ranpool::live {
 /// A started device. It lasts as long as the process.
 struct DpdkDevice {
   std::uint16_t id = 0;
+  std::shared_ptr<void> claim;  ///< until the last copy goes, no other life may start it again
   rte_mempool* pool = nullptr;
   /// Null where each queue gets its own frames and no others, as under `ranpool run`.
   std::shared_ptr<DpdkIntake> intake;

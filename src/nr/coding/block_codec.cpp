@@ -1,8 +1,22 @@
 #include "nr/coding/block_codec.h"
 
+#include <fmt/core.h>
+
+#include "base/error.h"
 #include "nr/coding/workspace.h"
 
 namespace ranpool::nr {
+namespace {
+
+void check(const TransportFormat& format, std::span<const int> rvs) {
+  if (format.code_blocks < 1 || format.qm < 1) throw InputError("the format is not one of make_format's");
+  if (rvs.empty()) throw InputError("there is no transmission");
+  for (const int rv : rvs) {
+    if (rv < 0 || rv > 3) throw InputError(fmt::format("a redundancy version is 0 to 3, not {}", rv));
+  }
+}
+
+}  // namespace
 
 std::vector<std::uint8_t> interleave(BitPlanes planes, int qm, int symbols) {
   std::vector<std::uint8_t> packed(divide_up(qm * symbols, 8));
@@ -24,6 +38,9 @@ std::vector<std::int8_t> deinterleave(std::span<const std::int8_t> soft_bits, in
 }
 
 std::vector<std::uint8_t> encode_block(const TransportFormat& format, int rv, Bytes block) {
+  check(format, {&rv, 1});
+  if (std::ssize(block) != format.bytes)
+    throw InputError(fmt::format("the block has {} bytes, and its format {}", block.size(), format.bytes));
   std::vector<std::uint64_t> words(format.qm * plane_words(format.symbols));
   const BitPlanes planes{words.data(), plane_words(format.symbols)};
   encode(format, rv, block, planes);
@@ -33,6 +50,11 @@ std::vector<std::uint8_t> encode_block(const TransportFormat& format, int rv, By
 std::optional<std::vector<std::uint8_t>> decode_block(const TransportFormat& format, std::span<const int> rvs,
                                                       std::span<const std::int8_t> soft_bits,
                                                       const DecodeOptions& options) {
+  check(format, rvs);
+  if (soft_bits.size() != rvs.size() * format.coded_bits()) {
+    throw InputError(fmt::format("{} transmissions of {} coded bits have a soft bit for each, not {} in all",
+                                 rvs.size(), format.coded_bits(), soft_bits.size()));
+  }
   // Every transmission is whole symbols, so they de-interleave as one.
   const std::vector<std::int8_t> planes = deinterleave(soft_bits, format.qm);
   std::vector<SoftBits> transmissions(rvs.size());

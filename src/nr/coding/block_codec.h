@@ -9,7 +9,8 @@
 #include "nr/coding/encoder.h"
 
 /// Whole transport blocks with their coded bits in the order they are sent, for tools and tests. These
-/// allocate and run the bit interleaver (TS 38.212 5.4.2.2), which the slot path avoids.
+/// allocate and run the bit interleaver (TS 38.212 5.4.2.2), which the slot path avoids. `encode_block` and
+/// `decode_block` throw InputError for a wrong size or version.
 namespace ranpool::nr {
 
 /// Packed, the first bit highest, and padded with zeros to a byte.

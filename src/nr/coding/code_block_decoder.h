@@ -10,7 +10,7 @@ class CodeBlockDecoder {
   virtual ~CodeBlockDecoder() = default;
 
   /// As Decoder::decode. Only `passed` is read from the result. It runs against the slot's deadline, so it
-  /// should not allocate or wait, and it must not throw.
+  /// should not allocate or wait. What it throws ends the server, and comes out of `run_server`.
   virtual DecodeResult decode(const TransportFormat& format, int code_block,
                               std::span<const SoftBits> transmissions, const DecodeOptions& options,
                               MutableBytes block) = 0;
