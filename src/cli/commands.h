@@ -4,7 +4,7 @@
 
 namespace ranpool::cli {
 
-enum ExitStatus : int { kOk = 0, kBroken = 1, kBadInput = 2, kCouldNotRun = 3 };
+enum ExitStatus : int { kOk = 0, kBroken = 1, kBadInput = 2, kCouldNotRun = 3, kReplaced = 4 };
 
 // Each adds its subcommands, whose callbacks set `status` or throw.
 void add_run_command(CLI::App& app, ExitStatus& status);

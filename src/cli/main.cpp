@@ -46,7 +46,7 @@ int run(int argc, char** argv) {
   } catch (const std::exception& error) {
     std::fprintf(stderr, "ranpool: %s\n", error.what());
     if (is_want_of_memory(error)) tell_of_address_limit();
-    return kCouldNotRun;
+    return dynamic_cast<const ranpool::ReplacedError*>(&error) != nullptr ? kReplaced : kCouldNotRun;
   }
 }
 

@@ -1,9 +1,11 @@
 #include <fmt/format.h>
 
 #include <memory>
+#include <set>
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "daemon/process_facts.h"
 #include "membership/map_store.h"
 #include "rig/check/run_facts.h"
 #include "rig/launch/deployment.h"
@@ -24,6 +26,7 @@ struct Options {
   std::optional<double> wait_s;
   std::int64_t known_version = 0;
   bool force = false;
+  bool shared = false;
   bool json = false;
 };
 
@@ -40,6 +43,33 @@ struct Pool {
   protocol::Settings settings;
   live::AddressBook book;
 };
+
+// Nodes leave files in their folder, under their own names.
+void require_one_map(const Options& options, const Pool& pool) {
+  namespace fs = std::filesystem;
+  if (options.shared || exists(options.folder / membership::kEtcdFile)) return;
+  std::set<std::string> names;
+  for (const char* traces : {daemon::kFactsFolder, "history", "spool"}) {
+    std::error_code absent;
+    for (const fs::directory_entry& entry : fs::directory_iterator(options.folder / traces, absent)) {
+      const std::string name = entry.path().filename();
+      names.insert(name.substr(0, name.find('.')));
+    }
+  }
+  std::set<decltype(live::Address::host)> hosts;
+  std::set<decltype(live::Address::host)> here;
+  for (const auto& [node, address] : pool.book.nodes) {
+    if (address.is_loopback()) continue;
+    hosts.insert(address.host);
+    if (names.contains(node.name())) here.insert(address.host);
+  }
+  if (hosts.size() < 2 || here.size() >= 2) return;
+  throw InputError(
+      fmt::format("this pool is on {} hosts, and nothing shows that they share {}, so the change would reach "
+                  "only those that "
+                  "do. Keep the map in etcd, or give --shared if they all read this very folder",
+                  hosts.size(), options.folder.string()));
+}
 
 /// As `0-3, 7`.
 std::string numbers_in(const Roster& roster, NodeKind kind, State state) {
@@ -101,6 +131,7 @@ void change_map(const Options& options, Change change) {
     throw InputError(fmt::format("--wait is 0 to {} seconds", kLongestWaitSeconds));
   }
   const Pool pool(options.folder);
+  require_one_map(options, pool);
   const auto store = membership::open_store(options.folder);
   std::vector<NodeId> nodes;
   std::map<NodeId, live::Address> joining;
@@ -110,7 +141,6 @@ void change_map(const Options& options, Change change) {
     if (equals != std::string::npos) joining[nodes.back()] = live::resolve(word.substr(equals + 1));
   }
 
-  bool brings_back = false;
   Roster roster = update(*store, pool.settings, [&](Roster& newest) {
     if (options.if_version && newest.version() != *options.if_version) {
       throw InputError(
@@ -123,25 +153,15 @@ void change_map(const Options& options, Change change) {
           !newest.addresses().contains(spare))
         throw InputError(fmt::format("{0} is a spare: give its address, as {0}=HOST:PORT", spare.name()));
     }
-    brings_back = change == Change::kAdd && std::ranges::any_of(nodes, [&](NodeId node) {
-                    const node::Members::Term term = newest.members().of(node);
-                    return node.kind() == NodeKind::kServer && term.is_out && term.since > 0;
-                  });
     apply(newest, options.force ? Change::kRemoveUndrained : change, nodes);
   });
   if (options.wait_s) roster = wait_until_drained(*store, pool.settings, nodes, *options.wait_s);
   print_status(*store, roster);
-  // Reads of etcd never lag.
-  if (brings_back && !exists(options.folder / membership::kEtcdFile)) {
-    fmt::print(
-        "If any upper node reads a copy of this file, copy version {} to each added server before starting "
-        "it.\n",
-        roster.version());
-  }
 }
 
 void advance_map(const Options& options) {
   const Pool pool(options.folder);
+  require_one_map(options, pool);
   const auto store = membership::open_store(options.folder);
   print_status(*store, update(*store, pool.settings, [&](Roster& newest) {
     newest.leave_out(pool.book.spares);
@@ -176,11 +196,15 @@ void add_pool_commands(CLI::App& app) {
     options->json ? fmt::print("{}", roster.json()) : print_status(*store, roster);
   });
 
+  const auto add_shared_flag = [&](CLI::App* command) {
+    command->add_flag("--shared", options->shared, "All hosts read this very folder, and none a copy of it");
+  };
   const auto add_change = [&](Change change, const char* name, const char* what, const char* example) {
     CLI::App* command = add_verb(*pool, *options, name, what, example);
     command->add_option("NODE", options->nodes, "server-N or site-N; all change in one version")->required();
     command->add_option("--if-version", options->if_version,
                         "Change nothing unless the map is at this version");
+    add_shared_flag(command);
     command->callback([options, change] { change_map(*options, change); });
     return command;
   };
@@ -199,6 +223,7 @@ void add_pool_commands(CLI::App& app) {
   advance->add_option("VERSION", options->known_version, "The newest that any node has seen")
       ->required()
       ->check(CLI::Range(node::MapVersion{0}, std::numeric_limits<node::MapVersion>::max() - 1));
+  add_shared_flag(advance);
   advance->callback([options] { advance_map(*options); });
 }
 

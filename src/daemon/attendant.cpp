@@ -92,7 +92,9 @@ void Attendant::publish_spares(const membership::Roster& roster) const {
   if (monitor_.metrics() == nullptr) return;
   // By address: the process's first node, or nobody once one of its nodes is expected to run.
   std::map<std::string, NodeId> processes;
-  for (const auto& [node, address] : process_.book.nodes) {
+  std::map<NodeId, live::Address> nodes = process_.book.nodes;
+  nodes.insert(roster.addresses().begin(), roster.addresses().end());
+  for (const auto& [node, address] : nodes) {
     NodeId& first = processes.try_emplace(address.text(), node).first->second;
     if (roster.state(node) < membership::State::kDrained) first = {};
   }

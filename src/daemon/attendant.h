@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/archivist.h"
+#include "daemon/joined.h"
 #include "daemon/map_following.h"
 #include "daemon/state_age.h"
 #include "daemon/state_file.h"
@@ -69,7 +70,7 @@ class Attendant {
         welcome(roster);
         publish_spares(roster);
       },
-      process_.book.spares);
+      never_joined(process_.book));
   Archivist archivist_;
   std::optional<ops::NetworkWatch> network_;
   bool told_of_disk_ = false;

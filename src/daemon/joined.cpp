@@ -30,6 +30,12 @@ void add_joined(live::AddressBook& book, const fs::path& folder, const protocol:
                   self.name(), folder.string()));
 }
 
+std::vector<NodeId> never_joined(const live::AddressBook& book) {
+  std::vector<NodeId> spares = book.spares;
+  std::erase_if(spares, [&](NodeId spare) { return book.nodes.contains(spare); });
+  return spares;
+}
+
 void save_joined(const fs::path& folder, NodeId self, const membership::Roster& roster) {
   const fs::path draft = folder / fmt::format("{}.{}", kJoinedFile, self.name());
   const std::string text = roster.json();

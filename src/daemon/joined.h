@@ -12,6 +12,8 @@ inline constexpr const char* kJoinedFile = "joined.json";
 /// if that has not joined.
 void add_joined(live::AddressBook& book, const std::filesystem::path& folder,
                 const protocol::Settings& settings, NodeId self);
+/// The book's spares that are not known to have joined. Only those are out in a map that does not name them.
+std::vector<NodeId> never_joined(const live::AddressBook& book);
 /// Throws std::system_error.
 void save_joined(const std::filesystem::path& folder, NodeId self, const membership::Roster& roster);
 

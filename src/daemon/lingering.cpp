@@ -17,17 +17,29 @@ Lingering::Lingering(const std::atomic<bool>& asked, const NodeMemory& memory,
                      const std::vector<NodeId>& nodes, live::Timebase timebase,
                      std::function<void()> on_asked)
     : stop_(asked.load()), memory_(memory), nodes_(nodes), timebase_(timebase) {
+  // The last life may have been killed while it lingered.
+  unbar_sites();
   thread_ = std::jthread([this, &asked, on_asked = std::move(on_asked)](const std::stop_token& ended) {
-    for (; !asked && !ended.stop_requested(); live::sleep_for(kLook)) is_quiet();
+    for (; !asked && !ended.stop_requested() && !are_replaced(); live::sleep_for(kLook)) is_quiet();
     if (asked) on_asked();
-    linger(ended);
+    if (!are_replaced()) linger(ended);
     stop_ = true;
   });
 }
 
 Lingering::~Lingering() {
   thread_ = {};
-  for (node::Duty* duty : barred_) duty->set_leaving(false);
+  unbar_sites();
+}
+
+void Lingering::unbar_sites() {
+  for (const NodeId node : nodes_) memory_.control(node).duty.forget_stop();
+}
+
+std::int64_t Lingering::replacements() const {
+  std::int64_t sum = 0;
+  for (const NodeId node : nodes_) sum += memory_.counters(node).get(Counter::replaced);
+  return sum;
 }
 
 void Lingering::linger(const std::stop_token& ended) {
@@ -42,10 +54,7 @@ void Lingering::linger(const std::stop_token& ended) {
 
 void Lingering::bar_sites() {
   for (const NodeId node : nodes_) {
-    node::Duty& duty = memory_.control(node).duty;
-    if (node.kind() != NodeKind::kSite || duty.is_leaving()) continue;
-    duty.set_leaving(true);
-    barred_.insert(&duty);
+    if (node.kind() == NodeKind::kSite) memory_.control(node).duty.leave_to_stop();
   }
 }
 

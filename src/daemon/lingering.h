@@ -1,6 +1,5 @@
 #pragma once
 
-#include <set>
 #include <thread>
 
 #include "daemon/state/node_memory.h"
@@ -25,18 +24,22 @@ class Lingering {
   ~Lingering();
 
   const std::atomic<bool>& stop() const { return stop_; }
+  /// Whether they have stopped unasked, since a later process has taken their place.
+  bool are_replaced() const { return replacements() > replacements_; }
 
  private:
   void linger(const std::stop_token& ended);
   void bar_sites();
+  void unbar_sites();
   bool is_quiet();
+  std::int64_t replacements() const;
 
   // Every polling core reads it.
   alignas(64) std::atomic<bool> stop_ = false;
   alignas(64) const NodeMemory& memory_;
   const std::vector<NodeId>& nodes_;
   live::Timebase timebase_;
-  std::set<node::Duty*> barred_;
+  std::int64_t replacements_ = replacements();  ///< of earlier lives
   std::int64_t work_ = -1;
   Nanos last_work_ = 0;
   std::jthread thread_;

@@ -139,12 +139,20 @@ void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
   if (options_.polls && cpus_.size() > threads()) live::run_on({cpus_.back()});
   Attendant attendant({role_, deployment_, book_, memory_, senders_, nodes_, attachment_->sockets(), options_,
                        state_, spool_note_, attachment_->to_watch(), attachment_->routes(), known_map_});
+  bool is_replaced = false;
   {
     const live::Timebase timebase = wait_for_start(runtime);
     const Lingering lingering(stop_, memory_, nodes_, timebase, [&] { attendant.note_stop_asked(); });
     runtime.run(timebase, lingering.stop());
+    is_replaced = lingering.are_replaced();
   }
   attendant.finish();
+  if (is_replaced) {
+    throw ReplacedError(
+        fmt::format("a later process has run as {} while this one was away. Start this one again only once "
+                    "that one is gone",
+                    options_.node.name()));
+  }
 }
 
 live::Timebase NodeProcess::wait_for_start(const Runtime& runtime) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "daemon/joined.h"
 #include "daemon/role.h"
 #include "daemon/state_file.h"
 #include "live/environment.h"
@@ -55,7 +56,7 @@ class NodeProcess {
   std::vector<int> cpus_;
   std::deque<history::RingRecorder> recorders_;
   live::Senders senders_;
-  node::KnownMap known_map_{book_.spares};
+  node::KnownMap known_map_{never_joined(book_)};
   std::unique_ptr<live::FileDisk> disk_;
   std::string spool_note_;
 };

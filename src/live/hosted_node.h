@@ -83,6 +83,7 @@ class HostedNode final : public node::Host {
   Nanos unread_time() const override { return std::max<Nanos>(now_ - own_time(read_until_), 0); }
   void step_clock(Nanos by) override;
   Nanos host_clock_lead() const override;
+  Nanos steady_lead() const override { return offset_; }
   bool prefault() const override { return prefault_; }
   history::Recorder& history() override { return *setup_.history; }
   node::Counters& counters() override { return *setup_.counters; }

@@ -107,8 +107,18 @@ json EtcdStore::call(const std::string& method, const json& request, const std::
   throw std::runtime_error("cannot use etcd at " + causes);
 }
 
-MapStore::Stored EtcdStore::read(const std::stop_token& stop) {
-  const json reply = call("kv/range", {{"key", to_base64(config_.key)}}, stop);
+MapStore::Stored EtcdStore::read(const std::stop_token& stop) { return read_at(0, stop); }
+
+std::optional<std::string> EtcdStore::successor_of(const Stored& old, const std::stop_token& stop) {
+  std::optional<std::string> text;
+  for (Stored later = read(stop); later.written > old.written; later = read_at(later.written - 1, stop))
+    text = later.text;
+  return text;
+}
+
+MapStore::Stored EtcdStore::read_at(std::int64_t at, const std::stop_token& stop) {
+  const json reply =
+      call("kv/range", {{"key", to_base64(config_.key)}, {"revision", std::to_string(at)}}, stop);
   const std::int64_t seen = revision(reply.at("header"), "revision");
   if (!reply.contains("kvs")) return {std::nullopt, 0, seen};
   const json& entry = reply.at("kvs").at(0);
@@ -123,14 +133,10 @@ bool EtcdStore::replace(const Stored& expected, const std::string& text, const s
                         {"result", "EQUAL"},
                         {"mod_revision", std::to_string(expected.written)}};
   const json put = {{"request_put", {{"key", key}, {"value", to_base64(text)}}}};
-  const json get = {{"request_range", {{"key", key}}}};
-  const json txn = {
-      {"compare", json::array({compare})}, {"success", json::array({put})}, {"failure", json::array({get})}};
-  // A request that times out may still be carried out. The next try then loses to it, and finds its own text.
+  const json txn = {{"compare", json::array({compare})}, {"success", json::array({put})}};
+  // A request that times out may still be carried out. The next try, at another member, then loses to it.
   try {
-    const json reply = call("kv/txn", txn, stop);
-    return reply.value("succeeded", false) ||
-           reply.value("/responses/0/response_range/kvs/0/value"_json_pointer, "") == to_base64(text);
+    return call("kv/txn", txn, stop).value("succeeded", false) || successor_of(expected, stop) == text;
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("{}. The change may still have been made", error.what()));
   }

@@ -19,6 +19,10 @@ class EtcdStore final : public MapStore {
   void wait(const Stored& known, Millis limit, const std::stop_token& stop) override;
 
  private:
+  /// At this revision, or for 0 the newest.
+  Stored read_at(std::int64_t at, const std::stop_token& stop);
+  /// What was written next after it.
+  std::optional<std::string> successor_of(const Stored& old, const std::stop_token& stop);
   /// Tries each endpoint once, from the one that answered last.
   nlohmann::json call(const std::string& method, const nlohmann::json& request, const std::stop_token& stop);
   nlohmann::json call_as_user(const std::string& method, const nlohmann::json& request,

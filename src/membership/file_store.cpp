@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -51,7 +52,10 @@ bool FileStore::replace(const Stored& expected, const std::string& text, const s
   // One that a crashed writer left may belong to another user.
   remove(next);
   if (!(std::ofstream(next) << text << std::flush)) throw std::runtime_error("cannot write " + next.string());
-  live::checked(fsync(open_or_throw(next, O_RDONLY).number()), "cannot write " + next.string());
+  const live::Descriptor written = open_or_throw(next, O_RDONLY);
+  // Whatever the writer's umask is, the nodes' user must be able to read it.
+  live::checked(fchmod(written.number(), 0644), "cannot write " + next.string());
+  live::checked(fsync(written.number()), "cannot write " + next.string());
   rename(next, file_);
   live::checked(fsync(folder.number()), "cannot write " + name());
   return true;

@@ -42,12 +42,15 @@ std::optional<MapStore::Stored> Follower::look(const std::stop_token& stop) {
     MapStore::Stored stored = store_->read(stop);
     Roster roster = roster_of(*store_, stored, *settings_);
     roster.leave_out(process_.spares);
-    if (obeyed_ && roster.version() <= obeyed_->version() && roster.members() != obeyed_->members()) {
+    const std::int64_t known =
+        std::max<std::int64_t>(process_.known_map->required(), obeyed_ ? obeyed_->version() : 0);
+    if (roster.version() < process_.known_map->required() ||
+        (obeyed_ && roster.version() <= obeyed_->version() && roster.members() != obeyed_->members())) {
       return give_up(
           Trouble::kGoneBack,
           fmt::format("{0} has gone back from version {1} to {2}. Put the newer map back, or repeat "
                       "the commands that this one lacks and run `ranpool pool advance DIR {1}`",
-                      store_->name(), obeyed_->version(), roster.version()));
+                      store_->name(), known, roster.version()));
     }
     // First, so that a node that is called back into service knows since when.
     process_.known_map->finish_read(read, roster.members());
@@ -69,6 +72,9 @@ void Follower::obey(const Roster& roster) {
   for (const NodeId node : followed_) {
     const State state = roster.state(node);
     const bool changed = state != (obeyed_ ? obeyed_->state(node) : State::kIn);
+    // A site's word to its upper node is for one version: one that was missed here may have called it back.
+    if (state == State::kDraining && std::ranges::count(process_.nodes, node, &Hosted::id) == 0)
+      process_.duty(node).renew();
     // Other nodes are left alone, since a scenario's event may have ordered them out.
     if (changed || !obeyed_) process_.duty(node).set_leaving(state != State::kIn);
     if (changed && changes++ == 0) news = fmt::format("{} is {}", node.name(), name_of(state));
@@ -84,7 +90,7 @@ void Follower::obey(const Roster& roster) {
 // Against the very version whose orders were obeyed, so that a drain that was called off is not reported.
 void Follower::report_drained(const MapStore::Stored& stored, Roster roster, const std::stop_token& stop) {
   draining_ = false;
-  for (const auto& [id, counters] : process_.nodes) {
+  for (const NodeId id : followed_) {
     if (roster.state(id) != State::kDraining) continue;
     draining_ = true;
     node::Duty& duty = process_.duty(id);
@@ -94,7 +100,12 @@ void Follower::report_drained(const MapStore::Stored& stored, Roster roster, con
   }
   if (obeyed_ == roster) return;
   roster.next_version();
-  store_->replace(stored, roster.json(), stop);
+  try {
+    store_->replace(stored, roster.json(), stop);
+  } catch (const std::runtime_error&) {
+    // A site needs no right to write, since its upper node reports it too.
+    if (process_.nodes.front().id.kind() != NodeKind::kSite) throw;
+  }
 }
 
 void Follower::set_gauge(node::Counter gauge, std::int64_t value) const {

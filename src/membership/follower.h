@@ -9,7 +9,8 @@
 namespace ranpool::membership {
 
 /// Keeps one process's known map and duties up to date with the store, and writes into the map when one of
-/// its nodes has drained. It has no thread and no clock: a FollowerThread or the simulator says when to look.
+/// its nodes, or a site of its upper nodes, has drained. It has no thread and no clock: a FollowerThread or
+/// the simulator says when to look.
 class Follower {
  public:
   struct Hosted {

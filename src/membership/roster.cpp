@@ -13,7 +13,8 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr int kFormat = 1;
+// Releases before 0.4.0 must not write it, since they would drop its dates.
+constexpr int kFormat = 2;
 constexpr std::int64_t kMaxVersion = std::numeric_limits<node::MapVersion>::max();
 
 std::int64_t number(const Json& document, const char* key) {
@@ -33,11 +34,20 @@ Roster::Roster(const protocol::Settings& settings, const std::string& json) : Ro
   } catch (const Json::exception& error) {
     throw InputError(error.what());
   }
-  if (number(document, "format") != kFormat) {
+  if (number(document, "format") < 1 || number(document, "format") > kFormat) {
     throw InputError(
         fmt::format("it has format {}, and this program reads {}", number(document, "format"), kFormat));
   }
-  if (number(document, "servers") != settings.servers || number(document, "sites") != settings.sites) {
+  // Releases before 0.4.0 did not say whose it is, and nor does the map of a `ranpool run`.
+  const Json epoch = document.value("epoch_ns", Json(settings.epoch));
+  if (settings.epoch != 0 && epoch != settings.epoch) {
+    throw InputError(
+        fmt::format("it is the map of another pool, whose epoch_ns is {} and not {}. Give each pool "
+                    "a file, or a `key` in etcd.yaml, of its own",
+                    epoch.dump(), settings.epoch));
+  }
+  // A pool grows in place.
+  if (number(document, "servers") > settings.servers || number(document, "sites") > settings.sites) {
     throw InputError(fmt::format("it is for {} servers and {} sites, and this pool has {} and {}",
                                  number(document, "servers"), number(document, "sites"), settings.servers,
                                  settings.sites));
@@ -74,6 +84,7 @@ std::string Roster::json() const {
   for (const auto& [node, state] : exceptions_) nodes[node.name()] = name_of(state);
   Json document{{"format", kFormat},         {"version", version_}, {"servers", settings_->servers},
                 {"sites", settings_->sites}, {"nodes", nodes},      {"since", Json::object()}};
+  if (settings_->epoch != 0) document["epoch_ns"] = settings_->epoch;
   for (const auto& [node, version] : since_) document["since"][node.name()] = version;
   for (const auto& [node, address] : addresses_) document["addresses"][node.name()] = address.text();
   return document.dump(2) + '\n';
@@ -96,6 +107,7 @@ node::Members Roster::members() const {
   for (const auto& [node, version] : since_) members.terms[node].since = version;
   for (const auto& [node, state] : exceptions_) {
     if (state == State::kOut) members.terms[node].is_out = true;
+    if (state == State::kDrained) members.terms[node].is_drained = true;
   }
   return members;
 }

@@ -27,7 +27,7 @@ class Roster {
  public:
   /// `settings` outlives it.
   explicit Roster(const protocol::Settings& settings) : settings_(&settings) {}
-  /// Throws InputError, also for the map of a pool of another size.
+  /// Throws InputError, also for the map of another pool, or of a larger one.
   Roster(const protocol::Settings& settings, const std::string& json);
   std::string json() const;
 

@@ -15,7 +15,19 @@ class Duty {
 
   void set_leaving(bool leaving) {
     // If this fails, another writer has just given the same order.
-    if (Order last = order_; is_to_leave(last) != leaving) order_.compare_exchange_strong(last, last + 1);
+    Order last = order_;
+    order_.compare_exchange_strong(last, (last & ~kToStop) + (is_to_leave(last) != leaving ? 1 : 0));
+  }
+  /// The same order again, which has to be obeyed anew.
+  void renew() { order_ += 2; }
+  /// An order to leave, unless it has one, that is only for a process which is stopping.
+  void leave_to_stop() {
+    if (Order last = order_; !is_to_leave(last)) order_.compare_exchange_strong(last, (last + 1) | kToStop);
+  }
+  /// Takes such an order back.
+  void forget_stop() {
+    if (Order last = order_; (last & kToStop) != 0)
+      order_.compare_exchange_strong(last, (last & ~kToStop) + 1);
   }
   /// The node has handed everything over, and can be stopped at no cost.
   bool has_left() const { return is_leaving() && obeyed_ == order_; }
@@ -25,6 +37,8 @@ class Duty {
   void report_left(Order order) { obeyed_ = order; }
 
  private:
+  static constexpr Order kToStop = Order{1} << 63;
+
   std::atomic<Order> order_ = 0;
   std::atomic<Order> obeyed_ = 0;
 };

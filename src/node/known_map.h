@@ -18,6 +18,9 @@ struct Members {
   struct Term {
     bool is_out = false;
     MapVersion since = 0;  ///< the version that last added or removed it
+    bool is_drained = false;
+    /// It may be stopped at any time, so nothing new may rest on it.
+    bool is_idle() const { return is_out || is_drained; }
     bool operator==(const Term&) const = default;
   };
 
@@ -50,16 +53,22 @@ class KnownMap {
     if (members.version < members_.version) return;
     if (members != members_) {
       members_ = members;
+      version_ = members.version;
       ++changes_;
     }
     last_read_ = read;
   }
+
+  /// An earlier life has followed the map this far, so a store with less has gone back.
+  void require(MapVersion version) { required_ = version; }
+  MapVersion required() const { return required_; }
 
   std::uint64_t reads_begun() const { return reads_begun_; }
   /// The last that was answered, or 0. A later call of `members` is at least as new as that answer.
   std::uint64_t last_read() const { return last_read_; }
   /// Moves with `members`, and takes no lock.
   std::uint64_t changes() const { return changes_; }
+  MapVersion version() const { return version_; }
   Members members() const {
     const std::scoped_lock lock(lock_);
     return members_;
@@ -68,6 +77,8 @@ class KnownMap {
  private:
   mutable std::mutex lock_;
   Members members_;
+  std::atomic<MapVersion> version_ = 0;
+  std::atomic<MapVersion> required_ = 0;
   std::atomic<std::uint64_t> reads_begun_ = 0;
   std::atomic<std::uint64_t> last_read_ = 0;
   std::atomic<std::uint64_t> changes_ = 0;

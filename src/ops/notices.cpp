@@ -24,6 +24,7 @@ Notices::Notices(const protocol::Settings& settings, std::vector<Watched> nodes)
           {Counter::false_proofs, critical,
            "users were ended too soon, and their later blocks are LOST: was a running node removed with "
            "--force?"},
+          {Counter::replaced, critical, "times it was told that a later process has taken its place"},
           {Counter::users_awaiting_servers, warn,
            "users of a site that has gone wait for silent servers, which may hold their last blocks: start "
            "or remove them"},

@@ -8,6 +8,26 @@ namespace {
 
 // A flood of replays must not be answered in kind.
 constexpr Nanos kCorrectionGap = micros(100);
+// Clocks that differ by more jump to the later one.
+constexpr Nanos kClockDoubt = millis(60);
+
+/// Returns whether the datagram is of that type.
+template <typename Entry, typename Visit>
+bool read_alone(const node::Datagram& datagram, Visit&& visit) {
+  if (datagram.messages.size() <= 1 || datagram.messages[1] != Entry::kType) return false;
+  fronthaul::for_each_message(datagram.messages, [&](std::uint8_t /*type*/, Bytes payload) {
+    if (payload.size() == wire_size<Entry>()) for_each_entry<Entry>(payload, visit);
+    return false;
+  });
+  return true;
+}
+
+template <typename Entry>
+void say_alone(Context& context, NodeId to, const Entry& entry) {
+  Outbox outbox(context, to);
+  outbox.add(entry);
+  outbox.flush();
+}
 
 }  // namespace
 
@@ -18,34 +38,61 @@ Incarnations::Incarnations(const Settings& settings, NodeId self)
 
 bool Incarnations::is_current(Context& context, const node::Datagram& datagram) {
   const node::Envelope& envelope = datagram.envelope;
-  // Heeded from any life, since the two may each be stale to the other.
-  if (datagram.messages.size() > 1 && datagram.messages[1] == Superseded::kType) {
-    fronthaul::for_each_message(datagram.messages, [&](std::uint8_t /*type*/, Bytes payload) {
-      return for_each_entry<Superseded>(payload, [&](const Superseded& said) {
-        if (said.boot != context.boot || said.life < context.host.life() || said.life + 1 == 0) return;
-        context.host.raise_life(said.life + 1);
-        context.count(node::Counter::lives_raised);
-      });
-    });
-    return false;
-  }
-
   std::vector<Known>& of_kind = known_[static_cast<std::size_t>(envelope.from.kind())];
-  if (envelope.from.index() >= std::ssize(of_kind)) return false;
+  if (is_replaced_ || envelope.from.index() >= std::ssize(of_kind)) return false;
+  if (began_ == kNever) began_ = context.now - context.host.steady_lead();
   Known& known = of_kind[envelope.from.index()];
-  if (envelope.life > known.life) known = {envelope.life, envelope.boot};
-  if (envelope.boot == known.boot) return envelope.life == known.life;
+  const auto on_alive = [&](const Alive& alive) {
+    if (context.self.kind() == NodeKind::kSite && alive.site == context.boot && alive.round == known.round)
+      adopt(context, known, envelope);
+  };
+  // Heeded from any life, since the two may each be stale to the other.
+  if (read_alone<Superseded>(datagram,
+                             [&](const Superseded& said) { on_superseded(context, envelope, said); }) ||
+      read_alone<Alive>(datagram, on_alive))
+    return false;
+
+  if (envelope.life > (envelope.boot == known.boot ? known.life : known.highest))
+    adopt(context, known, envelope);
+  if (envelope.boot == known.boot) {
+    known.last_sent = std::max(known.last_sent, envelope.sent);
+    return envelope.life == known.life;
+  }
   if (context.planted(PlantedBug::kTrustDeadLife)) return true;
-  correct(context, envelope, known.life);
+  correct(context, envelope, known);
   return false;
 }
 
-void Incarnations::correct(Context& context, const node::Envelope& stale, Life known) {
+void Incarnations::adopt(const Context& context, Known& known, const node::Envelope& envelope) {
+  if (std::exchange(known.boot, envelope.boot) != envelope.boot) {
+    ++known.round;
+    known.met = context.now;
+    known.last_sent = envelope.sent;
+  }
+  known.life = envelope.life;
+  known.highest = std::max(known.highest, envelope.life);
+}
+
+void Incarnations::on_superseded(Context& context, const node::Envelope& from, const Superseded& said) {
+  if (said.boot != context.boot) return;
+  if (from.from.kind() == NodeKind::kSite) return say_alone(context, from.from, Alive{from.boot, said.round});
+  if (said.life < context.host.life() || said.life + 1 == 0) return;
+  const Nanos age = context.now - context.host.steady_lead() - began_;
+  // A replay would fool the first test alone, and a wrong clock the second.
+  if (node::AirClock::is_set(context.now) && said.known_for < age &&
+      said.last_sent > context.now - age + kClockDoubt) {
+    is_replaced_ = true;
+    return context.count(node::Counter::replaced);
+  }
+  context.host.raise_life(said.life + 1);
+  context.count(node::Counter::lives_raised);
+}
+
+void Incarnations::correct(Context& context, const node::Envelope& stale, const Known& known) {
   if (context.now < corrected_ + kCorrectionGap) return;
   corrected_ = context.now;
-  Outbox outbox(context, stale.from);
-  outbox.add(Superseded{stale.boot, known});
-  outbox.flush();
+  say_alone(context, stale.from,
+            Superseded{stale.boot, known.life, known.round, context.now - known.met, known.last_sent});
 }
 
 }  // namespace ranpool::protocol

@@ -272,9 +272,19 @@ struct Release {
   NodeId other_holder;
   Slot slot = 0;  ///< of the attempt that passed
   Snr snr = {};
-  bool acked = false;  ///< it had two holders in time for an ACK
+  bool acked = false;  ///< it had two holders of the site's view in time for an ACK
   std::uint16_t length = 0;
   constexpr auto fields() { return std::tie(block, other_holder, slot, snr, acked, length); }
+};
+
+/// Server, beside a Release: the block had two holders in time for an ACK, but this server's map was too old
+/// to tell whether they were in the site's view.
+struct Paired {
+  static constexpr std::uint8_t kType = 138;
+  BlockId block;
+  NodeId other_holder;
+  node::MapVersion version = 0;  ///< of that view
+  constexpr auto fields() { return std::tie(block, other_holder, version); }
 };
 
 /// Upper node: the application has synced the block.
@@ -300,7 +310,10 @@ struct PairNotice {
   Pair pair;
   bool joined = false;
   ViewReport view = {};
-  constexpr auto fields() { return std::tie(slot, pair, joined, view); }
+  node::MapVersion left = 0;  ///< the version of its map, if it has left service
+  std::uint32_t awaits =
+      0;  ///< the attempt at joining, if its Welcome told of orphans and no Settled has come
+  constexpr auto fields() { return std::tie(slot, pair, joined, view, left, awaits); }
 };
 
 /// Site: all of the user's blocks below `seq` are acknowledged. The upper node echoes it.

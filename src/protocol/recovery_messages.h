@@ -12,8 +12,23 @@ struct Superseded {
   static constexpr std::uint8_t kType = 120;
   Boot boot = 0;
   Life life = 0;
-  constexpr auto fields() { return std::tie(boot, life); }
+  std::uint32_t round = 0;  ///< for an Alive to echo
+  Nanos known_for = 0;      ///< how long ago the sender first heard the start that has that life
+  Nanos last_sent = 0;      ///< of that start's datagrams
+  constexpr auto fields() { return std::tie(boot, life, round, known_for, last_sent); }
 };
+
+/// A server's or an upper node's answer to a site's Superseded: the start that sends it is running now. Alone
+/// in its datagram.
+struct Alive {
+  static constexpr std::uint8_t kType = 135;
+  Boot site = 0;
+  std::uint32_t round = 0;
+  constexpr auto fields() { return std::tie(site, round); }
+};
+
+/// A node that has heard nobody for this long may have been replaced or removed meanwhile.
+inline constexpr Nanos kCutOff = millis(100);
 
 // Between a site and its upper node.
 
@@ -25,7 +40,8 @@ struct Join {
   node::MapVersion since = 0;  ///< the version that last added it, as far as it knows
   std::uint32_t first = 0;     ///< the first place that it still lacks, counted within the site
   bool fresh = false;          ///< it has lost its users, or never had any
-  constexpr auto fields() { return std::tie(upper, attempt, since, first, fresh); }
+  bool resumes = false;        ///< this start has been welcomed before, so its memory is no old copy
+  constexpr auto fields() { return std::tie(upper, attempt, since, first, fresh, resumes); }
 };
 
 /// Upper node: the servers that may hold the site's blocks, a bit for each.
@@ -36,7 +52,8 @@ struct View {
   node::MapVersion version = 0;
   node::MapVersion site_since = 0;
   std::uint16_t length = 0;
-  constexpr auto fields() { return std::tie(site, number, version, site_since, length); }
+  bool is_drained = false;  ///< the site is
+  constexpr auto fields() { return std::tie(site, number, version, site_since, is_drained, length); }
 };
 
 /// Upper node: where places `first` up to `next` stand, as Place entries. One with no entry is unused.
@@ -47,7 +64,17 @@ struct Welcome {
   std::uint32_t first = 0;
   std::uint32_t next = 0;
   std::uint16_t length = 0;
-  constexpr auto fields() { return std::tie(site, attempt, first, next, length); }
+  bool has_orphans = false;  ///< blocks of the site's earlier users may still come
+  constexpr auto fields() { return std::tie(site, attempt, first, next, has_orphans, length); }
+};
+
+/// Upper node: the orphans that this attempt's Welcome told of have ended, and the application has synced
+/// that.
+struct Settled {
+  static constexpr std::uint8_t kType = 137;
+  Boot site = 0;
+  std::uint32_t attempt = 0;
+  constexpr auto fields() { return std::tie(site, attempt); }
 };
 
 struct Place {
@@ -62,6 +89,15 @@ struct Safe {
   static constexpr std::uint8_t kType = 123;
   BlockId block;
   constexpr auto fields() { return std::tie(block); }
+};
+
+/// Site: its user was ended under it, and this block was acknowledged but never called safe. The upper node
+/// echoes it.
+struct Overtaken {
+  static constexpr std::uint8_t kType = 136;
+  Boot upper = 0;
+  BlockId block;
+  constexpr auto fields() { return std::tie(upper, block); }
 };
 
 /// Upper node: it lacks block `seq + n`, which is below the mark, for each bit n.
@@ -151,7 +187,8 @@ struct Census {
   std::uint64_t round = 0;
   bool wants_masks = false;
   std::uint16_t length = 0;
-  constexpr auto fields() { return std::tie(site, round, wants_masks, length); }
+  node::MapVersion removed = 0;  ///< as in Vouch. The answer waits until no ACK can come of an older view
+  constexpr auto fields() { return std::tie(site, round, wants_masks, removed, length); }
 };
 
 /// Server: a Held entry for each of those places of which it holds anything.
@@ -163,7 +200,11 @@ struct Holding {
   bool intact = false;  ///< it has had a Vouch
   node::MapVersion fenced = 0;
   std::uint16_t length = 0;
-  constexpr auto fields() { return std::tie(site, round, served, intact, fenced, length); }
+  bool unread = false;       ///< it may have more in a spool that it could not read
+  bool was_cut_off = false;  ///< since that Vouch
+  constexpr auto fields() {
+    return std::tie(site, round, served, intact, unread, was_cut_off, fenced, length);
+  }
 };
 
 struct Held {
@@ -173,17 +214,21 @@ struct Held {
   Seq first = kNone;
   Seq after = 0;           ///< one more than its highest number of the place
   std::uint64_t mask = 0;  ///< bit n is the block n after the one that was named
-  constexpr auto fields() { return std::tie(index, first, after, mask); }
+  Seq synced = 0;          ///< one more than the highest number of the place that was confirmed to it
+  constexpr auto fields() { return std::tie(index, first, after, mask, synced); }
 };
 
 /// Upper node: this boot of the server is older than any block of the site that is not safe, and the site has
-/// closed a view of this version. Both stay true, and the server keeps them for the upper node's later lives.
+/// closed a view of version `fenced`. The server keeps both for the upper node's later lives.
 struct Vouch {
   static constexpr std::uint8_t kType = 133;
   std::uint16_t site = 0;
-  Boot boot = 0;
+  Boot boot = 0;  ///< or none
   node::MapVersion fenced = 0;
-  constexpr auto fields() { return std::tie(site, boot, fenced); }
+  node::MapVersion saved = 0;    ///< by the upper node
+  node::MapVersion removed = 0;  ///< the site's users from before this version are ended, and get no ACK
+  constexpr auto fields() { return std::tie(site, boot, fenced, saved, removed); }
+  bool operator==(const Vouch&) const = default;
 };
 
 }  // namespace ranpool::protocol

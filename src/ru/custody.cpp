@@ -33,8 +33,9 @@ bool Custody::has_room(const PlannedBlock& block) const {
   return block.seq == mac_.mark(block.allocation.user) && (kept_.fullness() < 1 || is_all_safe());
 }
 
-void Custody::on_ack(UserId user) {
-  marks_.on_ack(user);
+void Custody::on_ack(const BlockId& block, Slot slot) {
+  view_.on_ack(block, slot);
+  marks_.on_ack(block);
   servers_full_until_ = kLongAgo;
 }
 
@@ -101,7 +102,7 @@ bool Custody::keep(const PlannedBlock& block, int width, Bytes samples) {
   const phy::Allocation& at = block.allocation;
   const KeptAttempt attempt{at.slot, at.first_prb,    at.prbs,
                             at.mcs,  at.transmission, static_cast<std::uint8_t>(width)};
-  view_.on_sent({at.user, block.seq});
+  view_.on_sent(at.slot);
   if (kept_.keep({at.user, block.seq}, attempt, samples)) return true;
   context_.count(node::Counter::attempts_not_kept);
   yield_room(block);
@@ -111,19 +112,22 @@ bool Custody::keep(const PlannedBlock& block, int width, Bytes samples) {
 void Custody::report(Slot slot, Pair pair) {
   pair_ = pair;
   // Its silence is what lets the upper node end its users.
-  if (!is_removed() || !context_.host.duty(context_.self).has_left()) marks_.report(slot, pair, is_joining());
+  if (!is_removed() || !context_.host.duty(context_.self).has_left())
+    marks_.report(slot, pair, is_joining(), joiner_.awaits());
   recaller_.tick(pair.owner);
 }
 
 bool Custody::from_upper(const node::Datagram& datagram) {
   if (datagram.envelope.from != NodeId::upper(context_.settings.upper_of_site(context_.self.index())))
     return false;
-  marks_.on_upper(datagram.envelope.life);
+  marks_.on_upper(datagram.envelope.boot);
   joiner_.on_upper(datagram.envelope.boot);
   return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
     switch (type) {
       case Mark::kType:
         return for_each_entry<Mark>(payload, [&](const Mark& echo) { return marks_.on_echo(echo.block); });
+      case Overtaken::kType:
+        return for_each_entry<Overtaken>(payload, [&](const Overtaken& echo) { marks_.on_echo(echo); });
       case Safe::kType:
         return for_each_entry<Safe>(payload, [&](const Safe& safe) { return marks_.on_safe(safe.block); });
       case Vacancy::kType:
@@ -139,6 +143,8 @@ bool Custody::from_upper(const node::Datagram& datagram) {
         return for_each_entry<Welcome>(payload, [&](const Welcome& welcome, Bytes places) {
           return joiner_.on_welcome(welcome, places);
         });
+      case Settled::kType:
+        return for_each_entry<Settled>(payload, [&](const Settled& settled) { joiner_.on_settled(settled); });
       case Want::kType:
         return is_joining() || for_each_entry<Want>(
                                    payload, [&](const Want& want) { return recaller_.on_want(want, pair_); });

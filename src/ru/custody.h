@@ -19,7 +19,8 @@ class Custody {
   std::optional<Slot> make_room(const PlannedBlock& block);
   /// Whether the samples may be sent.
   bool keep(const PlannedBlock& block, int width, Bytes samples);
-  void on_ack(UserId user);
+  /// Of an attempt in that slot.
+  void on_ack(const protocol::BlockId& block, Slot slot);
   /// A server has no memory for blocks above their marks. They would keep the others out of a short plan,
   /// so they wait for the next ACK.
   void on_memory_refusal();
@@ -32,7 +33,11 @@ class Custody {
   /// The same for one message.
   bool from_server(NodeId server, std::uint8_t type, Bytes payload);
 
+  void on_heard() { joiner_.on_heard(); }
+  void rejoin() { joiner_.rejoin(); }
   bool is_joining() const { return joiner_.is_joining(); }
+  /// Whether blocks of its earlier users may still be on their way to the application.
+  bool may_have_orphans() const { return is_joining() || joiner_.awaits() != 0; }
   bool is_removed() const { return joiner_.is_removed(); }
   const SiteView& view() const { return view_; }
   bool is_all_safe() const { return marks_.is_all_safe(); }

@@ -11,18 +11,25 @@ Joiner::Joiner(protocol::Context& context, Mac& mac, KeptSamples& kept, MarkRepo
       kept_(kept),
       marks_(marks),
       outbox_(context, NodeId::upper(context.settings.upper_of_site(context.self.index()))),
-      places_(context.settings.users_per_site()) {
-  begin();
+      places_(context.settings.users_per_site()),
+      life_(context.host.life()) {
+  begin(false);
 }
 
-void Joiner::begin() {
+void Joiner::on_heard() {
+  const bool was_cut_off = context_.now - std::exchange(heard_, context_.now) > protocol::kCutOff;
+  if (std::exchange(life_, context_.host.life()) != life_ || was_cut_off) rejoin();
+}
+
+void Joiner::begin(bool resumes) {
+  resumes_ = resumes;
   next_place_ = 0;
   ++attempt_;
   context_.counters.set(node::Counter::joining, 1);
 }
 
 void Joiner::on_added(node::MapVersion since) {
-  if (since > std::exchange(since_, std::max(since_, since))) begin();
+  if (since > std::exchange(since_, std::max(since_, since))) rejoin();
 }
 
 void Joiner::tick() {
@@ -36,7 +43,7 @@ void Joiner::tick() {
 }
 
 void Joiner::ask() {
-  outbox_.add(protocol::Join{upper_, attempt_, since_, next_place_, !kept_.has_joined()});
+  outbox_.add(protocol::Join{upper_, attempt_, since_, next_place_, !kept_.has_joined(), resumes_});
   outbox_.flush();
 }
 
@@ -58,28 +65,45 @@ bool Joiner::is_behind(const protocol::Place& place) {
   return (place.mark > mac_.given_up_until(user) && count_of(place.mark) > 0) || unknown_block;
 }
 
+// By more than the end of a user that has left. Another process may then have had users there.
+bool Joiner::has_moved_on(const protocol::Place& place) const {
+  const Seq next = first_seq(generation_of(mac_.mark(place.safe.user)) + 1);
+  const Seq furthest = std::max({place.safe.seq, place.mark, place.after});
+  return furthest > next || (furthest == next && std::ranges::count(mac_.departures(), place.safe.user) == 0);
+}
+
 bool Joiner::on_welcome(const protocol::Welcome& welcome, Bytes places) {
   if (welcome.next > places_ || welcome.next <= welcome.first) return false;
   if (!is_joining() || welcome.site != context_.boot || welcome.first != next_place_ ||
       welcome.attempt != attempt_) {
     return true;
   }
+  const auto is_ours = [&](const protocol::Place& place) {
+    return context_.settings.site_of_user(place.safe.user) == context_.self.index();
+  };
+  if (!protocol::for_each_entry<protocol::Place>(places, is_ours)) return false;
+  if (resumes_ && !protocol::for_each_entry<protocol::Place>(
+                      places, [&](const protocol::Place& place) { return !has_moved_on(place); })) {
+    begin(false);
+    ask();
+    return true;
+  }
   bool behind = false;
-  const bool good = protocol::for_each_entry<protocol::Place>(places, [&](const protocol::Place& place) {
-    if (context_.settings.site_of_user(place.safe.user) != context_.self.index()) return false;
-    behind |= kept_.has_joined() && is_behind(place);
-    return marks_.on_safe(place.safe);
+  protocol::for_each_entry<protocol::Place>(places, [&](const protocol::Place& place) {
+    behind |= kept_.has_joined() && !resumes_ && is_behind(place);
+    marks_.on_safe(place.safe);
   });
-  if (!good) return false;
   next_place_ = welcome.next;
+  has_orphans_ = welcome.has_orphans;
   if (behind) {
     kept_.set_joined(false);
-    begin();
+    begin(false);
   }
   if (is_joining()) {
     ask();
   } else {
     kept_.set_joined(true);
+    resumes_ = true;
     context_.counters.set(node::Counter::joining, 0);
   }
   return true;

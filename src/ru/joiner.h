@@ -12,10 +12,19 @@ class Joiner {
   Joiner(protocol::Context& context, Mac& mac, KeptSamples& kept, MarkReporter& marks);
 
   bool is_joining() const { return next_place_ < places_; }
+  /// For any datagram. After a long silence, or in a new life, its users may have been ended.
+  void on_heard();
+  /// Asks again where the places stand, before it serves on.
+  void rejoin() { begin(resumes_); }
   /// For any datagram from the upper node.
   void on_upper(Boot boot);
   /// Whether the message was good.
   bool on_welcome(const protocol::Welcome& welcome, Bytes places);
+  void on_settled(const protocol::Settled& settled) {
+    has_orphans_ &= settled.site != context_.boot || settled.attempt != attempt_;
+  }
+  /// As in PairNotice.
+  std::uint32_t awaits() const { return has_orphans_ ? attempt_ : 0; }
   /// The site was added in this version of the map. Its users may have been ended meanwhile, so it joins
   /// again.
   void on_added(node::MapVersion since);
@@ -25,9 +34,10 @@ class Joiner {
   void tick();
 
  private:
-  void begin();
+  void begin(bool resumes);
   void ask();
   bool is_behind(const protocol::Place& place);
+  bool has_moved_on(const protocol::Place& place) const;
 
   protocol::Context& context_;
   Mac& mac_;
@@ -37,6 +47,10 @@ class Joiner {
   std::uint32_t places_;
   std::uint32_t next_place_ = 0;
   std::uint32_t attempt_ = 0;
+  bool resumes_ = false;  ///< it has been welcomed in this start, and has found nothing amiss since
+  bool has_orphans_ = false;
+  Nanos heard_ = kNever;
+  Life life_;
   Boot upper_ = 0;
   std::uint64_t map_changes_ = UINT64_MAX;
   node::MapVersion since_ = 0;

@@ -38,14 +38,20 @@ void MarkReporter::update_safety(UserId id) {
   context_.counters.set(node::Counter::unsafe_users, unsafe_users_);
 }
 
-void MarkReporter::on_ack(UserId user) {
+void MarkReporter::on_ack(const protocol::BlockId& block) {
+  Seq& acked = users_[block.user - first_user_].acked;
+  acked = std::max(acked, block.seq + 1);
+  on_mark_moved(block.user);
+}
+
+void MarkReporter::on_mark_moved(UserId user) {
   list(user);
   update_safety(user);
   news_ = true;
 }
 
-void MarkReporter::on_upper(Life life) {
-  if (std::exchange(upper_life_, life) != life) list_all();
+void MarkReporter::on_upper(Boot boot) {
+  if (std::exchange(upper_, boot) != boot) list_all();
 }
 
 bool MarkReporter::on_echo(const protocol::BlockId& mark) {
@@ -58,10 +64,13 @@ bool MarkReporter::on_echo(const protocol::BlockId& mark) {
 bool MarkReporter::on_safe(const protocol::BlockId& safe) {
   if (safe.user - first_user_ >= users_.size()) return false;
   User& user = users_[safe.user - first_user_];
+  if (user.acked > user.safe && generation_of(safe.seq) > generation_of(user.acked) &&
+      std::ranges::count(mac_.departures(), safe.user) == 0)
+    overtaken_.push_back({safe.user, user.acked - 1});
   if (count_of(safe.seq) == 0) mac_.on_vacancy(safe.user, safe.seq);
   if (const Seq passed = mac_.on_safe(safe.user, safe.seq); passed > 0) {
     context_.count(node::Counter::mac_gave_up, static_cast<std::int64_t>(passed));
-    on_ack(safe.user);
+    on_mark_moved(safe.user);
   }
   user.safe = std::max(user.safe, safe.seq);
   user.stalled = false;
@@ -83,18 +92,23 @@ void MarkReporter::sweep() {
   }
 }
 
-void MarkReporter::report(Slot slot, protocol::Pair pair, bool joining) {
+void MarkReporter::report(Slot slot, protocol::Pair pair, bool joining, std::uint32_t awaits) {
   if (++reports_ % kSweepSlots == 0 && unsafe_users_ > 0) sweep();
   if (!news_ && pair == notice_.pair && slot < notice_.slot + kRepeatSlots) return;
   news_ = joining;
-  notice_ = {slot, pair, !joining, view_.report()};
+  notice_ = {slot, pair, !joining, view_.report(), 0, awaits};
+  // The duty follows the map, so it is read second.
+  const node::MapVersion version = context_.host.known_map().version();
+  if (context_.host.duty(context_.self).has_left()) notice_.left = version;
   outbox_.add(notice_);
+  for (const protocol::BlockId& block : overtaken_) outbox_.add(protocol::Overtaken{upper_, block});
   context_.host.history().record(history::Report(context_.self, context_.boot, slot));
   if (joining) return outbox_.flush();
   std::erase_if(unechoed_, [&](UserId id) {
     User& user = users_[id - first_user_];
     const Seq mark = mac_.mark(id);
-    user.listed = mark > user.echoed && count_of(mark) > 0;
+    // Even a user with no block shows an application that has gone back which users it lacks.
+    user.listed = mark > user.echoed;
     if (user.listed) outbox_.add(protocol::Mark{{id, mark}});
     if (context_.planted(protocol::PlantedBug::kMarksOnce)) user.listed = false;
     return !user.listed;

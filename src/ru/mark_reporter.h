@@ -15,28 +15,31 @@ class MarkReporter {
  public:
   MarkReporter(protocol::Context& context, Mac& mac, KeptSamples& kept, SiteView& view);
 
-  void on_ack(UserId user);
+  void on_ack(const protocol::BlockId& block);
   /// For any datagram from the upper node.
-  void on_upper(Life life);
+  void on_upper(Boot boot);
   /// These return whether the message was good.
   bool on_echo(const protocol::BlockId& mark);
+  void on_echo(const protocol::Overtaken& overtaken) { std::erase(overtaken_, overtaken.block); }
   /// At the start of a generation, it also makes the place vacant.
   bool on_safe(const protocol::BlockId& safe);
 
   /// Whether the application has synced every block that is below a mark.
   bool is_all_safe() const { return unsafe_users_ == 0; }
   /// Once a slot. A site that is joining cannot trust its marks yet, and names only its pair.
-  void report(Slot slot, protocol::Pair pair, bool joining);
+  void report(Slot slot, protocol::Pair pair, bool joining, std::uint32_t awaits);
 
  private:
   struct User {
     Seq echoed = 0;
     Seq safe = 0;
+    Seq acked = 0;  ///< one more than the highest number that this start has had an ACK for
     bool listed = false;
     bool unsafe = false;
     bool stalled = false;  ///< it was unsafe at the last sweep, and has heard nothing since
   };
 
+  void on_mark_moved(UserId user);
   void list(UserId user);
   void list_all();
   void update_safety(UserId id);
@@ -51,7 +54,8 @@ class MarkReporter {
   std::vector<User> users_;
   std::vector<UserId> unechoed_;
   std::int64_t unsafe_users_ = 0;
-  Life upper_life_ = 0;
+  std::vector<protocol::BlockId> overtaken_;
+  Boot upper_ = 0;
   bool news_ = false;
   Slot reports_ = 0;
   protocol::PairNotice notice_{.slot = slot_at(kLongAgo), .pair = {}};

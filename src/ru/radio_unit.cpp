@@ -31,6 +31,7 @@ class RadioUnit final : public node::Node {
     if (!context_.accepts(datagram)) return;
     if (!node::AirClock::is_set(now)) return static_cast<void>(clock_.on_datagram(datagram));
     clock_.overhear(datagram);
+    custody_.on_heard();
     const bool good =
         context_.is_server(datagram.envelope.from) ? from_server(datagram) : custody_.from_upper(datagram);
     if (!good && !clock_.on_datagram(datagram) && !gate_.answer(datagram))

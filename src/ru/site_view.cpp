@@ -8,9 +8,11 @@ SiteView::SiteView(protocol::Context& context, const Mac& mac, KeptSamples& kept
       unsafe_(context.settings.users_per_site()),
       owed_(unsafe_) {
   for (UserId user = first_user_; user - first_user_ < unsafe_.size(); ++user) {
-    if (count_of(mac.mark(user)) > 0) on_sent({user, mac.mark(user) - 1});
-    while (const KeptSamples::Block* block = kept.first_from({user, unsafe_[user - first_user_]}))
-      on_sent(block->id);
+    // The last start may have had an ACK for any block but the one at the mark.
+    Seq& end = unsafe_[user - first_user_];
+    end = count_of(mac.mark(user)) > 0 ? mac.mark(user) : 0;
+    while (const KeptSamples::Block* block = kept.first_from({user, std::max(end, mac.mark(user) + 1)}))
+      end = block->id.seq + 1;
   }
 }
 
@@ -28,8 +30,10 @@ bool SiteView::on_view(Boot upper, const protocol::View& view, Bytes members) {
   return true;
 }
 
-void SiteView::on_sent(const protocol::BlockId& block) {
-  unsafe_[block.user - first_user_] = std::max(unsafe_[block.user - first_user_], block.seq + 1);
+void SiteView::on_ack(const protocol::BlockId& block, Slot slot) {
+  const UserId place = block.user - first_user_;
+  unsafe_[place] = std::max(unsafe_[place], block.seq + 1);
+  if (slot <= closing_sent_) owed_[place] = std::max(owed_[place], block.seq + 1);
 }
 
 void SiteView::on_safe(const protocol::BlockId& safe) {
@@ -40,9 +44,11 @@ void SiteView::on_safe(const protocol::BlockId& safe) {
 const protocol::ViewReport& SiteView::report() {
   if (report_.closed == closing_.number && closing_.number != held_.number) {
     closing_ = held_;
+    closing_sent_ = last_sent_;
     owed_ = unsafe_;
   }
-  if (report_.closed != closing_.number && std::ranges::count(owed_, 0) == std::ssize(owed_))
+  if (report_.closed != closing_.number && context_.now > context_.settings.deadline_of(closing_sent_) &&
+      std::ranges::count(owed_, 0) == std::ssize(owed_))
     std::tie(report_.closed, report_.closed_version) = std::tie(closing_.number, closing_.version);
   return report_;
 }

@@ -6,19 +6,23 @@
 namespace ranpool::ru {
 
 /// The view that the upper node has given the site. It is the fence: an ACK counts only if both holders are
-/// in it. The site closes a view once all that it sent before is safe.
+/// in it. The site closes a view once all that was acknowledged of what it sent before is safe.
 class SiteView {
  public:
   SiteView(protocol::Context& context, const Mac& mac, KeptSamples& kept);
 
   /// Whether the message was good.
   bool on_view(Boot upper, const protocol::View& view, Bytes members);
-  void on_sent(const protocol::BlockId& block);
+  void on_sent(Slot slot) { last_sent_ = slot; }
+  /// Of an attempt in that slot.
+  void on_ack(const protocol::BlockId& block, Slot slot);
   void on_safe(const protocol::BlockId& safe);
   /// For the next report.
   const protocol::ViewReport& report();
 
   node::MapVersion version() const { return held_.version; }
+  /// For a site that has restarted and cannot read the map.
+  bool says_drained() const { return held_.is_drained && context_.host.known_map().last_read() == 0; }
   bool exists() const { return !members_.empty(); }
   bool has(NodeId server) const {
     return server.kind() == NodeKind::kServer && server.index() / 8U < members_.size() &&
@@ -32,7 +36,10 @@ class SiteView {
   protocol::View held_;
   protocol::View closing_;
   protocol::ViewReport report_;
-  /// By place: the end of what has been sent and is not safe, or 0; and the same when the closing began.
+  Slot last_sent_ = slot_at(kLongAgo);
+  Slot closing_sent_ = slot_at(kLongAgo);  ///< that, when the closing began
+  /// By place: the end of what has been acknowledged and is not safe, or 0; and the same when the closing
+  /// began.
   std::vector<Seq> unsafe_;
   std::vector<Seq> owed_;
 };

@@ -132,12 +132,14 @@ bool Uplink::on_verdict(const node::Datagram& datagram, const protocol::Verdict&
     if (!mac_.hears_in_hindsight() &&
         context_.now + context_.host.time_in_turn() > context_.settings.deadline_of(open->slot))
       return true;
+    // Its user may have been ended.
+    if (custody_.is_joining()) return true;
     const SiteView& view = custody_.view();
     if ((!view.has(datagram.envelope.from) || !view.has(verdict.other_holder)) &&
         !context_.planted(protocol::PlantedBug::kTrustStaleMap))
       return true;
     end(attempt, End::kAcked, arrived);
-    custody_.on_ack(user);
+    custody_.on_ack(verdict.block, open->slot);
   } else if (attempt.outcome.end == End::kMissed) {
     // Not final: the other server may have more soft state, and its ACK beats this.
     attempt.outcome.end = End::kFailed;

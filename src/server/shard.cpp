@@ -31,13 +31,14 @@ class Shard final : public node::Node {
         uplink_(parts_, store_, soft_),
         downlink_(parts_),
         drain_(context_, peers_, sites_, store_),
-        recovery_(context_, sites_, jobs_, store_, releaser_),
+        recovery_(context_, peers_, sites_, jobs_, store_, releaser_),
         clock_(context_),
         ticks_(0, 1) {}
 
   void on_datagram(const node::Datagram& datagram, Nanos now) override {
     context_.now = now;
     if (datagram.envelope.shard != context_.shard) return context_.count(node::Counter::missteered_datagrams);
+    peers_.host().note_reached(datagram.arrived);
     // One that has left still answers for what it holds, or a proof would wait for it.
     const bool is_deaf = drain_.has_left() && datagram.envelope.from.kind() != NodeKind::kUpper;
     if (is_deaf || store_.is_catching_up() || !context_.accepts(datagram)) return;
@@ -164,8 +165,8 @@ class Shard final : public node::Node {
         case Confirm::kType:
           return store_.on_confirms(payload);
         case Vouch::kType:
-          return for_each_entry<Vouch>(payload,
-                                       [&](const Vouch& vouch) { return recovery_.on_vouch(vouch); });
+          return for_each_entry<Vouch>(
+              payload, [&](const Vouch& vouch) { return recovery_.on_vouch(vouch, datagram.envelope.sent); });
         case Census::kType:
           return for_each_entry<Census>(payload, [&](const Census& census, Bytes blocks) {
             return recovery_.on_census(datagram.envelope.from, census, blocks);

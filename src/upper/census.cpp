@@ -18,6 +18,11 @@ constexpr Slot kRollCallPatience = slot_at(millis(20));
 // The servers of a new pool start in any order. After this, the site is not taken for new.
 constexpr Slot kNewSitePatience = slot_at(millis(1000));
 
+Witness by_its_word(const protocol::Holding& holding) {
+  if (holding.intact) return holding.was_cut_off ? Witness::kCutOff : Witness::kIntact;
+  return holding.unread ? Witness::kUnread : Witness::kHarmed;
+}
+
 }  // namespace
 
 Census::Census(protocol::Context& context, int site, Reorder& reorder, ServerLinks& servers,
@@ -41,7 +46,7 @@ Census::Census(protocol::Context& context, int site, Reorder& reorder, ServerLin
 void Census::on_closed(Views::Number view, node::MapVersion version) {
   is_new_ = false;
   quiet_slots_ = 0;
-  if (orphans_ > 0 || reorder_.has_aside(site_)) return;
+  if (has_orphans()) return;
   closed_ = std::max(closed_, view);
   fenced_ = std::max(fenced_, version);
 }
@@ -56,13 +61,19 @@ void Census::restart(Sweep sweep, Slot wait) {
   // Of a new site it is enough to hear that no server has served it.
   const UserId users = context_.settings.users_per_site();
   for (UserId user = site_ * users; user < site_ * users + (is_new_ ? 1 : users); ++user)
-    unswept_.push_back({user, reorder_.place(user).cursor});
+    unswept_.push_back({user, reorder_.place(user).safe});
 }
 
-void Census::end_users(Trace trace, bool new_users_wait) {
+void Census::on_join(bool has_memory) {
+  is_new_ &= !has_memory;
+  new_users_wait_ = true;
+}
+
+void Census::end_users(Trace trace, node::MapVersion removed) {
   trace_ = reorder_.has_aside(site_) ? std::max(trace_, trace) : trace;
-  new_users_wait_ = new_users_wait;
-  if (new_users_wait) stale_reads_ = context_.host.known_map().reads_begun();
+  removed_ = std::max(removed_, removed);
+  new_users_wait_ = has_rebooted_ = removed == 0;
+  if (has_rebooted_) stale_reads_ = context_.host.known_map().reads_begun();
   const UserId users = context_.settings.users_per_site();
   for (UserId user = site_ * users; user < (site_ + 1) * users; ++user) {
     doubts_[{user}] = {};
@@ -73,8 +84,7 @@ void Census::end_users(Trace trace, bool new_users_wait) {
   restart(Sweep::kNone, slot_at(context_.timing.deadline));
 }
 
-void Census::call_roll(bool has_memory) {
-  is_new_ &= !has_memory;
+void Census::call_roll() {
   stale_reads_ = context_.host.known_map().reads_begun();
   restart(Sweep::kRollCall, 0);
 }
@@ -88,10 +98,12 @@ void Census::skip(UserId user, Seq next) {
 // A server that has been told is told again only now and then, in case that was lost.
 void Census::vouch() {
   const int server = static_cast<int>(++ticks_ % vouched_.size());
-  const std::pair news(views_.boot_in(closed_, server), fenced_);
+  const std::pair news(
+      views_.boot_in(views_.number(), server),
+      protocol::Vouch{site_, views_.boot_in(closed_, server), fenced_, views_.members().version, removed_});
   const bool repeats = (ticks_ / vouched_.size() + site_) % kPassesBetweenVouches == 0;
-  if (news.first != 0 && (std::exchange(vouched_[server], news) != news || repeats))
-    servers_.to(NodeId::server(server), site_).add(protocol::Vouch{site_, news.first, fenced_});
+  if (news.first != 0 && news.second != protocol::Vouch{site_} && (std::exchange(vouched_[server], news) != news || repeats))
+    servers_.to(NodeId::server(server), site_).add(news.second);
 }
 
 void Census::tick(std::int64_t& questions) {
@@ -101,7 +113,8 @@ void Census::tick(std::int64_t& questions) {
   // By then no attempt from before the view can still be acknowledged. Tries that fail grow rare.
   const Slot tries = ++quiet_slots_ / context_.timing.open_slots;
   if (closed_ < views_.number() && quiet_slots_ % context_.timing.open_slots == 0 && doubts_.empty() &&
-      sweep_ == Sweep::kNone && (std::has_single_bit(static_cast<std::uint64_t>(tries)) || tries % 256 == 0))
+      !has_orphans() && sweep_ == Sweep::kNone &&
+      (std::has_single_bit(static_cast<std::uint64_t>(tries)) || tries % 256 == 0))
     restart(Sweep::kClosing, 0);
   if ((doubts_.empty() && sweep_ == Sweep::kNone) || --slots_left_ > 0 || questions <= 0) return;
   round_slots_ = judge() ? kShortestRound : std::clamp(2 * round_slots_, kShortestRound, kLongestRound);
@@ -131,7 +144,7 @@ std::int64_t Census::ask() {
     next_asked_ = {stream.user + 1, 0};
   }
   const auto length = static_cast<std::uint16_t>(asked_.size() * wire_size<protocol::BlockId>());
-  const protocol::Census census{site_, ++round_, sweep_ == Sweep::kClosing, length};
+  const protocol::Census census{site_, ++round_, sweep_ == Sweep::kClosing, length, removed_};
   round_view_ = views_.number();
   witnesses_.assign(context_.settings.servers, Witness::kSilent);
   for (int server = 0; server < context_.settings.servers && length > 0; ++server) {
@@ -151,13 +164,15 @@ bool Census::on_holding(NodeId server, const protocol::Holding& holding, Bytes e
       asked.first_held = std::min(asked.first_held, held.first);
     asked.masks.emplace_back(server, held.mask);
     if (can_end(held.after)) reorder_.note_held(asked.from.user, held.after);
+    if (can_end(held.synced)) reorder_.note_synced(asked.from.user, held.synced);
+    if (held.first != Held::kNone) trace_ = Trace::kPresentUsers;
     return true;
   });
   if (!good) return false;
   if (holding.served) trace_ = std::max(trace_, Trace::kEndedUsers);
   fenced_ = std::max(fenced_, holding.fenced);
-  const bool intact = holding.intact || views_.boot_in(closed_, server.index()) != 0;
-  witnesses_[server.index()] = intact ? Witness::kIntact : Witness::kHarmed;
+  witnesses_[server.index()] =
+      views_.boot_in(closed_, server.index()) != 0 ? Witness::kIntact : by_its_word(holding);
   if ((holding.served || (holding.intact && closed_ == 0)) && std::exchange(is_new_, false))
     restart(sweep_, 0);
   return true;
@@ -203,7 +218,7 @@ bool Census::judge_sweep(Harm harm) {
   }
   unswept_.erase(unswept_.begin(), unswept_.begin() + std::ssize(asked_));
   if (sweep_ == Sweep::kClosing) {
-    bool doubled = !harm.two_domains && quiet_slots_ >= context_.timing.open_slots;
+    bool doubled = !harm.two_in_doubt && quiet_slots_ >= context_.timing.open_slots;
     for (const Asked& asked : asked_) {
       for (auto [server, alone] : asked.masks) {
         for (const auto& [other, mask] : asked.masks)
@@ -233,7 +248,8 @@ bool Census::judge(const Asked& asked, Harm harm) {
     return !stands || harm.is_proof();
   }
   // No alarm for users that are not known to have sent anything, such as those of a site removed long ago.
-  const Tail lost = trace_ == Trace::kPresentUsers ? Tail::kMayBeLost : Tail::kOfUnknownUser;
+  const bool had_users = trace_ == Trace::kPresentUsers || (trace_ == Trace::kEndedUsers && has_rebooted_);
+  const Tail lost = had_users ? Tail::kMayBeLost : Tail::kOfUnknownUser;
   if (stands && harm.is_proof())
     reorder_.skip_or_end(stream, asked.first_held,
                          harm.two_domains || trace_ == Trace::kNone ? lost : Tail::kNone);

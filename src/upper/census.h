@@ -21,15 +21,19 @@ class Census {
   void on_closed(Views::Number view, node::MapVersion version);
   /// The site is being given the present view.
   void on_given() { given_ = views_.members(); }
-  /// Ends all of the site's users, each after the last of its blocks that is left. If `new_users_wait`, those
-  /// that take long are set aside.
-  void end_users(Trace trace, bool new_users_wait);
+  /// The site asks for its places, so orphans that take long are set aside from now on.
+  void on_join(bool has_memory);
+  /// Ends all of the site's users, each after the last of its blocks that is left. If that is for its
+  /// removal, `removed` is that version of the map, and the servers acknowledge no more of them.
+  void end_users(Trace trace, node::MapVersion removed = 0);
   /// Skips the user's blocks below `next` that no server holds.
   void skip(UserId user, Seq next);
   /// Learns how far the numbers on the servers go, so that a site can tell whether its memory is out of date.
-  void call_roll(bool has_memory);
+  void call_roll();
   /// Whether the site must wait to be welcomed.
   bool is_busy() const { return orphans_ > 0 || sweep_ == Sweep::kRollCall; }
+  /// Whether blocks of users that have lost the site may still come.
+  bool has_orphans() const { return orphans_ > 0 || reorder_.has_aside(site_); }
   /// Whether it has never been welcomed, by any life.
   bool is_new() const { return is_new_; }
   /// Whether the map was read after the site last joined or lost a block.
@@ -78,7 +82,8 @@ class Census {
   node::Members given_;           ///< the last that the site may have had, or the servers have closed
   bool is_new_;
   std::uint64_t stale_reads_ = 0;
-  std::vector<std::pair<Boot, node::MapVersion>> vouched_;  ///< by server
+  node::MapVersion removed_ = 0;
+  std::vector<std::pair<Boot, protocol::Vouch>> vouched_;  ///< by server, with the boot that was told
   std::size_t ticks_ = 0;
   Views::Number quiet_view_ = 0;
   Slot quiet_slots_ = 0;  ///< since that view began, or the site last reported
@@ -87,6 +92,7 @@ class Census {
   std::size_t orphans_ = 0;  ///< that still have their places
   Trace trace_ = Trace::kNone;
   bool new_users_wait_ = false;
+  bool has_rebooted_ = false;  ///< that is why the last users are being ended
   Sweep sweep_ = Sweep::kNone;
   std::vector<protocol::BlockId> unswept_;
 

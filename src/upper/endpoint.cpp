@@ -90,6 +90,13 @@ class Endpoint final : public node::Node {
           return site != nullptr && site->census().on_holding(server, holding, entries);
         });
       }
+      if (type == Paired::kType) {
+        return for_each_entry<Paired>(payload, [&](const Paired& paired) {
+          const bool was_in_view =
+              views_.has(server, paired.version) && views_.has(paired.other_holder, paired.version);
+          return !was_in_view || reorder_.on_acked(paired.block);
+        });
+      }
       return type == Release::kType &&
              for_each_entry<Release>(payload, [&](const Release& release, Bytes block) {
                return reorder_.on_release(server, release, block);

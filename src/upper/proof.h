@@ -7,16 +7,19 @@
 
 namespace ranpool::upper {
 
-/// What one server said of a site. It is intact if its boot is older than any block that is not safe.
-enum class Witness : std::uint8_t { kSilent, kHarmed, kIntact };
+/// What one server said of a site. It is intact if its boot is older than any block that is not safe. One
+/// that is harmed and could not read its spool has not shown all that it has. One that was cut off for a
+/// moment is intact, unless another took its place.
+enum class Witness : std::uint8_t { kSilent, kUnread, kHarmed, kCutOff, kIntact };
 
 /// Each acknowledged block had holders in two failure domains. So while the servers that are harmed or silent
 /// lie in one, every block that is not safe is on a server that has answered.
 struct Harm {
   bool two_domains = false;
-  bool unaccounted = false;  ///< a server that may hold blocks has neither answered nor been removed
+  bool unaccounted = false;         ///< a server that may hold blocks has neither answered nor been removed
+  bool two_in_doubt = two_domains;  ///< counting those that were cut off
   /// Whether the answers show all that is left.
-  bool is_proof() const { return !two_domains || !unaccounted; }
+  bool is_proof() const { return !two_in_doubt || !unaccounted; }
 };
 
 /// A server that has been out since version `closed` holds nothing. A later removal is an operator's word
@@ -25,10 +28,14 @@ inline Harm weigh(const protocol::Settings& settings, const node::Members& membe
                   node::MapVersion closed, std::span<const Witness> servers) {
   Harm harm;
   NodeId harmed;
+  NodeId in_doubt;
   for (int index = 0; index < settings.servers; ++index) {
     const NodeId server = NodeId::server(index);
     if (servers[index] == Witness::kIntact || members.is_out_since(server, closed)) continue;
-    harm.unaccounted |= servers[index] == Witness::kSilent && !(members.of(server).is_out && is_fresh);
+    harm.two_in_doubt |= in_doubt && settings.apart(in_doubt, server);
+    if (!in_doubt) in_doubt = server;
+    if (servers[index] == Witness::kCutOff) continue;
+    harm.unaccounted |= servers[index] != Witness::kHarmed && !(members.of(server).is_out && is_fresh);
     harm.two_domains |= harmed && settings.apart(harmed, server);
     if (!harmed) harmed = server;
   }

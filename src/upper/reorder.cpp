@@ -54,12 +54,44 @@ Reorder::Stream Reorder::stream_of(const protocol::BlockId& id) const {
   return aside_.contains(own) ? own : Stream{id.user};
 }
 
-void Reorder::check_not_ended(const protocol::BlockId& id) {
-  std::optional<Seq>& stopped = find(id.user)->stopped;
-  if (!stopped || id.seq < *stopped || id.seq > last_seq_of(*stopped)) return;
-  stopped.reset();
-  context_.count(Counter::false_proofs);
+bool Reorder::check_not_ended(const protocol::BlockId& id) {
+  std::vector<Seq>& stops = find(id.user)->stops;
+  const auto stop = std::ranges::find(stops, generation_of(id.seq), generation_of);
+  if (stop == stops.end()) return false;
+  if (id.seq >= *stop && std::exchange(*stop, last_seq_of(id.seq)) != last_seq_of(id.seq)) {
+    context_.count(Counter::false_proofs);
+    context_.count(Counter::users_cut_short);
+  }
+  return true;
+}
+
+void Reorder::note_stop(UserId id, Seq stop) {
+  constexpr std::size_t kMostStops = 16;
+  std::vector<Seq>& stops = find(id)->stops;
+  if (stops.size() == kMostStops) stops.erase(stops.begin());
+  stops.push_back(stop);
+}
+
+bool Reorder::on_acked(const protocol::BlockId& id) {
+  if (find(id.user) == nullptr) return false;
+  check_not_ended(id);
+  return true;
+}
+
+void Reorder::on_overtaken(const protocol::BlockId& id) {
+  // Of a user that is set aside, the block may still come.
+  if (id.seq >= find(stream_of(id))->cursor ||
+      generation_of(id.seq) == generation_of(find(stream_of(id))->cursor) || check_not_ended(id))
+    return;
+  // An earlier life ended it, so nobody knows whether the block came in time.
+  note_stop(id.user, last_seq_of(id.seq));
   context_.count(Counter::users_cut_short);
+}
+
+void Reorder::catch_up(UserId id, User& user, Generation next) {
+  constexpr int kMostAtOnce = 16;
+  for (int ended = 0; ended < kMostAtOnce && generation_of(user.cursor) < next; ++ended)
+    end(id, user, Tail::kMayBeLost);
 }
 
 bool Reorder::may_deliver(const User& user) const {
@@ -120,11 +152,9 @@ bool Reorder::on_mark(int site, const protocol::BlockId& mark) {
   if (user == nullptr || context_.settings.site_of_user(mark.user) != site || !can_end(mark.seq))
     return false;
   if (mark.seq < user->cursor && count_of(mark.seq) > 0) check_not_ended({mark.user, mark.seq - 1});
-  // A site takes a generation only once the application has synced the last one's end. So the application
-  // has lost what it had synced, and the pool has long freed it.
-  if (generation_of(mark.seq) > generation_of(user->cursor))
-    end(mark.user, *user, generation_of(mark.seq), Tail::kMayBeLost);
-  if (mark.seq > user->mark) {
+  // A site takes a generation only once the application has synced the last one's end. It repeats its mark.
+  catch_up(mark.user, *user, generation_of(mark.seq));
+  if (mark.seq > user->mark && generation_of(mark.seq) <= generation_of(user->cursor)) {
     user->mark = mark.seq;
     deliver_waiting(mark.user, *user);
   }
@@ -134,7 +164,7 @@ bool Reorder::on_mark(int site, const protocol::BlockId& mark) {
 bool Reorder::on_leave(int site, const protocol::BlockId& mark) {
   if (!on_mark(site, mark)) return false;
   User& user = *find(mark.user);
-  if (generation_of(mark.seq) < generation_of(user.cursor) &&
+  if (generation_of(mark.seq) != generation_of(user.cursor) &&
       !(context_.planted(PlantedBug::kTrustOldLeave) && count_of(user.cursor) > 0)) {
     return true;
   }
@@ -172,7 +202,7 @@ std::optional<Reorder::Stream> Reorder::set_aside(Stream stream, Seq held) {
   User& user = *find(id);
   const Seq next = first_seq(generation_of(user.cursor) + 1);
   if (static_cast<std::size_t>(std::distance(aside_from(id), aside_from(id + 1))) >= most_aside_ ||
-      user.after > next || (held >= next && held != protocol::Held::kNone))
+      std::max(user.after, user.synced) > next || (held >= next && held != protocol::Held::kNone))
     return std::nullopt;
   stream.generation = generation_of(user.cursor);
   User& aside = aside_[stream];
@@ -210,9 +240,12 @@ void Reorder::skip_or_end(Stream stream, Seq next, Tail tail) {
   for (const Waiting& waiting : user.waiting) next = std::min(next, waiting.id.seq);
   if (next < last_seq_of(user.cursor)) return skip_to(stream, next);
   name_gap(id, user, user.mark);
-  if (next == protocol::Held::kNone) return end(id, user, generation_of(user.cursor) + 1, tail);
-  // A later user has blocks, so the application has lost its own state too.
-  end(id, user, std::max(generation_of(next), generation_of(user.cursor) + 1), Tail::kMayBeLost);
+  const Seq synced = find(id)->synced;
+  if (synced > user.cursor && generation_of(synced) == generation_of(user.cursor)) tail = Tail::kMayBeLost;
+  const Seq later = next != protocol::Held::kNone ? next : stream.is_aside() ? 0 : synced;
+  if (later < last_seq_of(user.cursor)) return end(id, user, tail);
+  // A later user has had blocks, so the application has lost its own state too.
+  catch_up(id, user, std::max(generation_of(later), generation_of(user.cursor) + 1));
   orphan(id);
 }
 
@@ -225,12 +258,14 @@ void Reorder::name_gap(UserId id, User& user, Seq next) {
   move_cursor(id, user, next);
 }
 
-void Reorder::end(UserId id, User& user, Generation next, Tail tail) {
+void Reorder::end(UserId id, User& user, Tail tail) {
+  const Generation next = generation_of(user.cursor) + 1;
+  if (user.orphaned && !user.has_left)
+    note_stop(id, tail == Tail::kMayBeLost ? last_seq_of(user.cursor) : user.cursor);
   if (tail != Tail::kNone && user.cursor < last_seq_of(user.cursor)) {
     name_gap(id, user, last_seq_of(user.cursor));
     if (tail == Tail::kMayBeLost) context_.count(Counter::users_cut_short);
   }
-  if (tail == Tail::kNone && user.orphaned && !user.has_left) find(id)->stopped = user.cursor;
   application_.end(id, first_seq(next), context_.now);
   context_.count(Counter::users_ended);
   move_cursor(id, user, first_seq(next));
@@ -243,7 +278,7 @@ void Reorder::drop_passed(User& user) {
   for (auto waiting = user.waiting.begin(); waiting != user.waiting.end();) {
     Waiting& leftover = *waiting++;
     if (leftover.id.seq >= user.cursor) continue;
-    confirm(leftover.id, leftover.holders);
+    unsynced_.back().passed.emplace_back(leftover.id, leftover.holders);
     forget(leftover);
   }
 }
@@ -256,7 +291,7 @@ void Reorder::deliver_waiting(UserId id, User& user) {
     deliver(waiting->id, user, waiting->bytes.bytes(), waiting->holders);
     forget(*waiting);
   }
-  if (user.has_left && user.cursor >= user.mark) end(id, user, generation_of(user.cursor) + 1, Tail::kNone);
+  if (user.has_left && user.cursor >= user.mark) end(id, user, Tail::kNone);
 }
 
 void Reorder::forget(Waiting& waiting) {
@@ -291,12 +326,13 @@ void Reorder::confirm_synced() {
   constexpr std::size_t kCatchUpPerSlot = 1024;
   std::size_t most = 2 * std::exchange(calls_in_slot_, 0) + kCatchUpPerSlot;
   for (; unsynced_.size() > left && most-- > 0; unsynced_.pop_front()) {
-    const auto& [cursor, holders, sets_aside] = unsynced_.front();
+    const auto& [cursor, holders, sets_aside, passed] = unsynced_.front();
     const protocol::BlockId last{cursor.user, cursor.seq - 1};
     const Stream stream = sets_aside ? Stream{cursor.user} : stream_of(last);
     find(stream)->safe = cursor.seq;
     if (stream.is_aside() && generation_of(cursor.seq) > stream.generation) aside_.erase(stream);
     confirm(last, holders);
+    for (const auto& [id, its_holders] : passed) confirm(id, its_holders);
     on_safe_(cursor.user);
   }
   context_.counters.set(Counter::unsynced_blocks, std::ssize(unsynced_));

@@ -42,9 +42,13 @@ class Reorder {
 
   /// These return whether the message was good.
   bool on_release(NodeId server, const protocol::Release& release, Bytes block);
+  /// Only for the tripwire.
+  bool on_acked(const protocol::BlockId& id);
   bool on_mark(int site, const protocol::BlockId& mark);
   /// The user ends once its blocks below this last mark are delivered.
   bool on_leave(int site, const protocol::BlockId& mark);
+  /// The site had an ACK for this block when it learnt that its user had been ended.
+  void on_overtaken(const protocol::BlockId& id);
   /// Once a slot: confirms what the application has synced.
   void confirm_synced();
 
@@ -56,6 +60,8 @@ class Reorder {
   bool is_orphan(Stream stream) { return find(stream) != nullptr && find(stream)->orphaned; }
   /// A server holds the block before this one.
   void note_held(UserId user, Seq after) { find(user)->after = std::max(find(user)->after, after); }
+  /// The application had synced the block before this one, in this life or an earlier one.
+  void note_synced(UserId user, Seq after) { find(user)->synced = std::max(find(user)->synced, after); }
   bool has(const protocol::BlockId& id) { return waiting_.find(id) != nullptr; }
   /// An orphan's site cannot say which blocks were acknowledged, so each is delivered once it is next. That
   /// lasts until the user ends.
@@ -88,8 +94,9 @@ class Reorder {
   };
   struct User : Place {
     protocol::List<Waiting, &Waiting::hook> waiting;
-    /// Where the place's last orphan stopped, if it was ended with no gap.
-    std::optional<Seq> stopped = {};
+    Seq synced = 0;  ///< by the servers' word
+    /// Where the place's last few orphans stopped, or their last numbers once the alarm has been raised.
+    std::vector<Seq> stops = {};
   };
   using Aside = std::map<Stream, User>;
   /// One call to the application.
@@ -97,6 +104,8 @@ class Reorder {
     protocol::BlockId cursor;  ///< after it
     Holders holders;           ///< of the block before that, if it was a delivery
     bool sets_aside = false;
+    /// Blocks that it passed over. A confirmation must not come before the sync, since servers remember it.
+    std::vector<std::pair<protocol::BlockId, Holders>> passed = {};
   };
 
   User* find(UserId user);
@@ -104,12 +113,17 @@ class Reorder {
   /// The first of this place or a later one.
   Aside::const_iterator aside_from(UserId user) const { return aside_.lower_bound({user, 0}); }
   /// The tripwire. This block was acknowledged, so its user must not have ended before it.
-  void check_not_ended(const protocol::BlockId& id);
+  /// Returns whether this life knows where that user stopped.
+  bool check_not_ended(const protocol::BlockId& id);
+  void note_stop(UserId id, Seq stop);
+  /// The application has lost what it had synced, and the pool has long freed it. Ends some of the users
+  /// below that generation, each with a gap.
+  void catch_up(UserId id, User& user, Generation next);
   bool may_deliver(const User& user) const;
   void deliver(const protocol::BlockId& id, User& user, Bytes block, const Holders& holders);
   void deliver_waiting(UserId id, User& user);
   void name_gap(UserId id, User& user, Seq next);
-  void end(UserId id, User& user, Generation next, Tail tail);
+  void end(UserId id, User& user, Tail tail);
   void move_cursor(UserId id, User& user, Seq cursor, const Holders& holders = {});
   void forget(Waiting& waiting);
   void drop_passed(User& user);

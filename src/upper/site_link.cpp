@@ -56,6 +56,8 @@ bool SiteLink::on_datagram(const node::Datagram& datagram) {
         return for_each_entry<Leave>(payload, [&](const Leave& leave) { return on_mark(leave.block, true); });
       case GivenUp::kType:
         return for_each_entry<GivenUp>(payload, [&](const GivenUp& said) { return on_given_up(said); });
+      case Overtaken::kType:
+        return for_each_entry<Overtaken>(payload, [&](const Overtaken& said) { return on_overtaken(said); });
       case Gone::kType:
         return for_each_entry<Gone>(payload, [&](const Gone& gone) { return on_gone(gone); });
       case Join::kType:
@@ -76,6 +78,7 @@ bool SiteLink::on_notice(const PairNotice& notice) {
   if (!notice.joined) return true;
   silent_slots_ = 0;
   has_served_ = true;
+  watch_drain(notice);
   const ViewReport& view = notice.view;
   if (context_.planted(PlantedBug::kTrustOldReport))
     census_.on_closed(views_.number(), views_.members().version);
@@ -85,6 +88,24 @@ bool SiteLink::on_notice(const PairNotice& notice) {
     census_.on_closed(0, 0);
   }
   if ((view.upper != context_.boot || view.held != views_.number()) && may_serve(0)) send_view();
+  return true;
+}
+
+// The site's word is for one version of the map, so that a drain which was called off does not count for the
+// next.
+void SiteLink::watch_drain(const PairNotice& notice) {
+  if (notice.awaits != 0 && !census_.has_orphans()) outbox_.add(Settled{boot_, notice.awaits});
+  const node::Duty::Order order = duty_.order();
+  if (node::Duty::is_to_leave(order) && notice.left != 0 &&
+      notice.left >= context_.host.known_map().version() && !census_.has_orphans())
+    duty_.report_left(order);
+}
+
+bool SiteLink::on_overtaken(const Overtaken& overtaken) {
+  if (overtaken.block.user - first_user_ >= flags_.size()) return false;
+  if (overtaken.upper != context_.boot) return true;
+  reorder_.on_overtaken(overtaken.block);
+  outbox_.add(overtaken);
   return true;
 }
 
@@ -139,9 +160,10 @@ void SiteLink::send_view() {
   const node::Members& members = views_.members();
   std::vector<std::uint8_t> bits((context_.settings.servers + 7) / 8);
   for (int server = 0; server < context_.settings.servers; ++server)
-    bits[server / 8] |= members.of(NodeId::server(server)).is_out ? 0 : 1 << server % 8;
+    bits[server / 8] |= members.of(NodeId::server(server)).is_idle() ? 0 : 1 << server % 8;
   census_.on_given();
-  outbox_.add_with(View{boot_, views_.number(), members.version, members.of(outbox_.to()).since}, bits);
+  const node::Members::Term own = members.of(outbox_.to());
+  outbox_.add_with(View{boot_, views_.number(), members.version, own.since, 0, own.is_drained}, bits);
   outbox_.flush();
 }
 
@@ -154,11 +176,12 @@ bool SiteLink::on_join(const Join& join) {
   }
   if (join.attempt < join_.attempt || !may_serve(join.since)) return true;
   const Join last = std::exchange(join_, join);
+  census_.on_join(!join.fresh);
   if (last.attempt != join.attempt) starts_clean_ = join.fresh;
   // A boot that asks afresh twice in a row has served nobody in between, so there are no users to end.
   if (last.attempt != join.attempt && !(last.fresh && join.fresh)) {
     must_renew_ = join.fresh && !context_.planted(PlantedBug::kReuseNumbers);
-    if (!must_renew_ || census_.is_new()) census_.call_roll(!join.fresh);
+    if (!join.resumes && (!must_renew_ || census_.is_new())) census_.call_roll();
   }
   owes_welcome_ = true;
   welcome();
@@ -168,7 +191,7 @@ bool SiteLink::on_join(const Join& join) {
 void SiteLink::welcome() {
   if (census_.is_busy() && !(must_renew_ && !census_.is_new())) return;
   // The first generation is for a site that no life of this node can have welcomed.
-  if (std::exchange(must_renew_, false) && !census_.is_new()) return census_.end_users(trace(), true);
+  if (std::exchange(must_renew_, false) && !census_.is_new()) return census_.end_users(trace());
   owes_welcome_ = false;
   if (!may_serve(join_.since)) return;
   std::array<std::uint8_t, kPlacesPerWelcome * wire_size<Place>()> bytes{};
@@ -182,9 +205,11 @@ void SiteLink::welcome() {
     if (mark > 0 || place.after > 0) places.put(Place{{first_user_ + next, place.safe}, mark, place.after});
   }
   has_served_ = true;
-  if (std::exchange(starts_clean_, false)) census_.on_closed(views_.number(), views_.members().version);
+  if (next == flags_.size() && std::exchange(starts_clean_, false))
+    census_.on_closed(views_.number(), views_.members().version);
   send_view();
-  outbox_.add_with(Welcome{boot_, join_.attempt, join_.first, next}, Bytes(bytes.data(), places.at()));
+  outbox_.add_with(Welcome{boot_, join_.attempt, join_.first, next, 0, census_.has_orphans()},
+                   Bytes(bytes.data(), places.at()));
   outbox_.flush();
 }
 
@@ -195,10 +220,12 @@ void SiteLink::on_safe(UserId user) {
 void SiteLink::tell_safe() {
   for (const UserId user : owed_safe_) {
     flags_[user - first_user_].owed_safe = false;
-    const Seq safe = reorder_.place(user).safe;
+    const Reorder::Place& place = reorder_.place(user);
+    const Seq safe = place.safe;
     if (count_of(safe) > 0) outbox_.add(Safe{{user, safe}});
     // Not to a removed site, whose places may yet move on again. It joins when it is added.
-    if (count_of(safe) == 0 && safe > 0 && may_serve(0)) outbox_.add(Vacancy{{user, safe}});
+    const bool is_ending = place.orphaned || generation_of(place.cursor) != generation_of(safe);
+    if (count_of(safe) == 0 && safe > 0 && !is_ending && may_serve(0)) outbox_.add(Vacancy{{user, safe}});
   }
   owed_safe_.clear();
 }
@@ -229,7 +256,7 @@ void SiteLink::watch_removal() {
   // A spare that has never been in has had no users.
   const bool is_removed = term.is_out && term.since > 0 && census_.has_fresh_map();
   silent_slots_ = is_removed ? silent_slots_ + 1 : 0;
-  if (silent_slots_ == kSilentSlots) census_.end_users(trace(), false);
+  if (silent_slots_ == kSilentSlots) census_.end_users(trace(), term.since);
 }
 
 void SiteLink::tick(std::int64_t& questions) {

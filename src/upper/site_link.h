@@ -44,6 +44,8 @@ class SiteLink {
   bool on_notice(const protocol::PairNotice& notice);
   bool on_mark(const protocol::BlockId& mark, bool last);
   bool on_given_up(const protocol::GivenUp& given_up);
+  bool on_overtaken(const protocol::Overtaken& overtaken);
+  void watch_drain(const protocol::PairNotice& notice);
   bool on_gone(const protocol::Gone& gone);
   bool on_join(const protocol::Join& join);
   bool may_serve(node::MapVersion since) const;
@@ -57,7 +59,7 @@ class SiteLink {
   protocol::Context& context_;
   Reorder& reorder_;
   const Views& views_;
-  const node::Duty& duty_;
+  node::Duty& duty_;
   protocol::Outbox outbox_;
   Census census_;
   UserId first_user_;

@@ -3,6 +3,18 @@
 #include "upper/map_record.h"
 
 namespace ranpool::upper {
+namespace {
+
+// A store that was restored may have lost its dates, so a change that has none is dated here.
+void keep_dates(node::Members& next, const node::Members& last) {
+  for (const auto& [node, was] : last.terms) {
+    node::Members::Term& term = next.terms[node];
+    if (term.since <= was.since) term.since = term.is_out == was.is_out ? was.since : next.version;
+  }
+  std::erase_if(next.terms, [](const auto& entry) { return entry.second == node::Members::Term{}; });
+}
+
+}  // namespace
 
 Views::Views(protocol::Context& context, Application& application)
     : known_(context.host.known_map()),
@@ -12,6 +24,7 @@ Views::Views(protocol::Context& context, Application& application)
       saving_(members_),
       exist_(!application.synced_map().empty()),
       are_the_first_(!exist_) {
+  known_.require(members_.version);
   tick();
 }
 
@@ -20,6 +33,7 @@ void Views::tick() {
   if (const std::uint64_t changes = known_.changes(); std::exchange(changes_, changes) != changes) {
     node::Members known = known_.members();
     store_is_behind_ = known.version < saving_.version;
+    keep_dates(known, saving_);
     if (!store_is_behind_ && (!exist_ || known != saving_)) {
       saving_ = std::move(known);
       record_ = map_record(saving_);

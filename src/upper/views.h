@@ -30,6 +30,10 @@ class Views {
   Boot boot_in(Number view, int server) const {
     return noted_[server].view <= view ? noted_[server].boot : 0;
   }
+  /// Whether the server has been in every view from that version on.
+  bool has(NodeId server, node::MapVersion from) const {
+    return server && !members_.of(server).is_out && members_.of(server).since <= from;
+  }
   /// The last read of the store that `members` is up to date with.
   std::uint64_t read() const { return read_; }
 

@@ -56,7 +56,10 @@ TEST_F(CatchingUp, ThatHoldsAcrossGenerationsToo) {
   stage.run_for(millis(20));
   const Seq first = first_seq(1);
   EXPECT_THAT(delivered(), ElementsAre(first, first + 1));
-  EXPECT_THAT(application.gaps, ElementsAre(Gap{kUser, 0, last_seq_of(0)}, Gap{kUser, first, first + 1}));
+  std::vector<Gap> gaps = {{kUser, first, first + 1}};
+  for (UserId user = 0; user < static_cast<UserId>(stage.settings.users_per_site()); ++user)
+    gaps.push_back({user, 0, last_seq_of(0)});
+  EXPECT_THAT(application.gaps, testing::UnorderedElementsAreArray(gaps));
 }
 
 TEST_F(CatchingUp, ARebootedSitesLastBlocksComeInDoubtAndItsNumbersAreNew) {

@@ -72,18 +72,62 @@ TEST_F(Views, ASiteThatWasAddedAgainWaitsUntilItsUpperNodeKnows) {
   EXPECT_THAT(delivered(), ElementsAre(0));
 }
 
-TEST_F(Views, TheTripwireCatchesASiteThatWasRemovedWhileItRan) {
-  send(1);
-  stage.passes = [](const fake::Packet& packet, NodeId to) {
-    return packet.envelope.from != kSite || to != kUpper;
-  };
-  show_map(kUpper, {1, {{kSite, {true, 1}}}});
-  stage.run_for(millis(150));
-  EXPECT_EQ(std::ssize(application.ends), stage.settings.users_per_site());
-  EXPECT_EQ(stage.counter(kUpper, Counter::users_cut_short), 0);
-  send(2);
+class RemovedWhileItRuns : public Views {
+ protected:
+  /// The site hears only servers, and its users are ended.
+  void SetUp() override {
+    send(1);
+    stage.passes = [](const fake::Packet& packet, NodeId to) {
+      return (packet.envelope.from != kSite || to != kUpper) &&
+             (packet.envelope.from != kUpper || to != kSite);
+    };
+    show_map(kUpper, {1, {{kSite, {true, 1}}}});
+    stage.run_for(millis(150));
+    ASSERT_EQ(std::ssize(application.ends), stage.settings.users_per_site());
+    ASSERT_EQ(stage.counter(kUpper, Counter::users_cut_short), 0);
+  }
+  /// The only way left to get an ACK for an ended user.
+  void lose_two_blocks_while_the_office_restarts() {
+    stage.kill(kUpper);
+    stage.start_servers();
+    stage.run_for(millis(10));
+    send(2);
+    stage.start(kUpper);
+    stage.run_for(millis(10));
+  }
+};
+
+TEST_F(RemovedWhileItRuns, ItGetsNoMoreAcksEvenFromServersThatRestart) {
+  for (int round = 0; round < 2; ++round) {
+    cell.add(slot_at(stage.now()) + 4, kUser, 1);
+    stage.run_for(millis(15));
+    EXPECT_EQ(cell.mark(kUser), 1);
+    stage.start_servers();
+    stage.run_for(millis(10));
+  }
+}
+
+TEST_F(RemovedWhileItRuns, ABlockAboveItsUsersEndTripsTheWireEvenFromAServerWithAnOldMap) {
+  stage.say({kOwner}, kUpper, protocol::Paired{{kUser, 1}, kStandby, 1});
   EXPECT_EQ(stage.counter(kUpper, Counter::false_proofs), 1);
   EXPECT_EQ(stage.counter(kUpper, Counter::users_cut_short), 1);
+}
+
+TEST_F(RemovedWhileItRuns, AMarkAboveItsUsersEndTripsTheWireOnce) {
+  for (const Seq mark : {1, 2, 3}) {
+    stage.say({kSite}, kUpper, protocol::Mark{{kUser, mark}});
+    EXPECT_EQ(stage.counter(kUpper, Counter::false_proofs), mark > 1 ? 1 : 0);
+  }
+}
+
+TEST_F(RemovedWhileItRuns, ALaterLifeOfTheUpperNodeRaisesTheAlarmToo) {
+  lose_two_blocks_while_the_office_restarts();
+  stage.passes = {};
+  show_map(kUpper, {2, {{kSite, {false, 2}}}});
+  stage.run_for(millis(20));
+  EXPECT_EQ(stage.counter(kUpper, Counter::users_cut_short), 1);
+  send(1);
+  EXPECT_THAT(delivered(), ElementsAre(0, first_seq(1)));
 }
 
 TEST(FirstStart, NoTimerTakesASiteForNewWhileTwoServersAreSilent) {

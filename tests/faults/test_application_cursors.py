@@ -52,11 +52,9 @@ class ApplicationCursors(FaultTest):
         pool.start()
         pool.judge(named_loss_from=0)
 
-    @open_bug("L14")
     def test_backup_is_restored_after_its_users_left(self) -> None:
         self.restore_backup_after_users_left(1)
 
-    @open_bug("L14")
     def test_backup_is_restored_several_users_later(self) -> None:
         self.restore_backup_after_users_left(3)
 

@@ -1,6 +1,6 @@
 """Where one failure domain at most has failed at a time, no gap of unknown length is named, and no loss."""
 
-from harness import FaultTest, Node, Pool, now, open_bug
+from harness import FaultTest, Node, Pool, now
 
 
 def restart_carefully(pool: Pool, server: Node) -> None:
@@ -39,7 +39,6 @@ class FalseAlarms(FaultTest):
         self.expect_clean_ends(pool)
         self.assertEqual(pool.stop(pool.upper), [0])
 
-    @open_bug("W7")
     def test_site_with_a_ue_out_of_coverage_reboots(self) -> None:
         pool = self.use(Pool(servers=4))
         pool.site.turn(faded=0b1)

@@ -1,6 +1,6 @@
 """A spare that has joined is a member like the first ones (P88, P94)."""
 
-from harness import FaultTest, Node, Pool, open_bug
+from harness import FaultTest, Node, Pool
 from test_growth import add_room_for_a_site
 
 
@@ -13,7 +13,6 @@ class JoinedSpares(FaultTest):
         pool.until_map_is_read(*pool.nodes)
         return pool, spare
 
-    @open_bug("H12")
     def test_grown_pool_starts_after_a_spare_has_joined(self) -> None:
         pool, _ = self.with_a_joined_spare()
         pool.drain(pool.site)
@@ -26,7 +25,6 @@ class JoinedSpares(FaultTest):
         pool.start()
         pool.expect_service()
 
-    @open_bug("O5")
     def test_removed_spare_is_not_expected_to_answer(self) -> None:
         pool, spare = self.with_a_joined_spare()
         pool.drain(spare)

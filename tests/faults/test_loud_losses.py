@@ -1,6 +1,6 @@
 """A loss that the documents allow is still a gap, a log line and a metric."""
 
-from harness import FaultTest, Pool, now, open_bug
+from harness import FaultTest, Pool, now
 
 
 class LoudLosses(FaultTest):
@@ -11,7 +11,6 @@ class LoudLosses(FaultTest):
             pool.upper.metric("lost_blocks_total") + pool.upper.metric("users_cut_short_total"), 0
         )
 
-    @open_bug("L34")
     def test_power_fails_under_users_that_the_upper_node_never_heard(self) -> None:
         pool = self.serving(Pool(settings={"spool.mb": "off"}))
         pool.quiet()
@@ -30,7 +29,6 @@ class LoudLosses(FaultTest):
         pool.start()
         self.expect_alarms(pool)
 
-    @open_bug("L14")
     def test_application_loses_its_disk_as_its_site_reboots(self) -> None:
         pool = self.serving(Pool())
         pool.serve(200)

@@ -2,13 +2,12 @@
 
 import os
 
-from harness import PROGRAM, FaultTest, Pool, open_bug, run
+from harness import PROGRAM, FaultTest, Pool, run
 
 NOBODY = 65534
 
 
 class MapFile(FaultTest):
-    @open_bug("L4")
     def test_map_commands_are_given_on_different_hosts(self) -> None:
         pool = self.serving(Pool())
         pool.power_off(pool.site)
@@ -26,7 +25,6 @@ class MapFile(FaultTest):
         pool.expect_service(200)
         pool.judge()
 
-    @open_bug("L6")
     def test_map_command_is_given_under_a_strict_umask(self) -> None:
         as_nodes = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups"]
         if run(*as_nodes, "true", check=False).status != 0:

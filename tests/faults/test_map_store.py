@@ -5,7 +5,7 @@ import socket
 import threading
 from contextlib import suppress
 
-from harness import FaultTest, Pool, now, open_bug, ranpool
+from harness import FaultTest, Pool, now, ranpool
 from harness.network import OPERATOR
 from harness.store import PORT
 
@@ -83,7 +83,6 @@ class MapStore(FaultTest):
         pool.expect_service()
         pool.judge()
 
-    @open_bug("W10")
     def test_another_pool_has_the_same_key_in_etcd(self) -> None:
         pool = self.serving(Pool(etcd=True))
         hosts = ["--servers", "10.9.0.101,10.9.0.102,10.9.0.103", "--sites", "10.9.0.104"]
@@ -98,7 +97,6 @@ class MapStore(FaultTest):
         pool.expect_service()
         pool.judge()
 
-    @open_bug("W11")
     def test_answer_to_a_conditional_drain_is_lost(self) -> None:
         pool = self.serving(Pool(etcd=True))
         assert pool.etcd

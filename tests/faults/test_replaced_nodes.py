@@ -1,6 +1,6 @@
 """A node that was replaced or removed does not carry on with what it believed."""
 
-from harness import FaultTest, Node, Pool, now, open_bug
+from harness import FaultTest, Node, Pool, now
 
 
 def replace(pool: Pool, old: Node) -> Node:
@@ -18,7 +18,6 @@ def bring_back(pool: Pool, old: Node) -> None:
 
 
 class ReplacedNodes(FaultTest):
-    @open_bug("L2")
     def test_replaced_site_returns_after_its_replacement(self) -> None:
         pool = self.serving(Pool())
         old = pool.site
@@ -29,7 +28,6 @@ class ReplacedNodes(FaultTest):
         pool.allow_service(0.3, 200, old)
         pool.judge()
 
-    @open_bug("L2")
     def test_replaced_site_returns_beside_its_replacement(self) -> None:
         pool = self.serving(Pool())
         old = pool.site
@@ -70,7 +68,6 @@ class ReplacedNodes(FaultTest):
         pool.expect_service()
         pool.judge()
 
-    @open_bug("L20")
     def test_replaced_server_returns_after_a_power_cut(self) -> None:
         pool = self.serving(Pool(servers=2))
         old, other = pool.servers
@@ -89,7 +86,6 @@ class ReplacedNodes(FaultTest):
         pool.start(old)
         pool.judge(may_alarm=True)
 
-    @open_bug("L21")
     def test_replaced_upper_node_returns(self) -> None:
         pool = self.serving(Pool())
         old = pool.upper

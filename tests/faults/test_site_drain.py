@@ -1,10 +1,9 @@
 """A site is drained only once the application has all its blocks."""
 
-from harness import FaultTest, Pool, open_bug
+from harness import FaultTest, Pool
 
 
 class SiteDrain(FaultTest):
-    @open_bug("W6")
     def test_rebooted_site_is_drained_while_the_application_is_away(self) -> None:
         pool = self.serving(Pool(etcd=True))
         pool.leave_blocks_waiting()

@@ -2,7 +2,7 @@
 
 import signal
 
-from harness import FaultTest, Pool, open_bug
+from harness import FaultTest, Pool
 
 
 class SiteReturns(FaultTest):
@@ -18,7 +18,6 @@ class SiteReturns(FaultTest):
         pool.expect_service()
         pool.judge()
 
-    @open_bug("H18")
     def test_site_is_killed_while_it_stops(self) -> None:
         pool = self.serving(Pool(etcd=True))
         pool.cut_from_etcd(pool.site)

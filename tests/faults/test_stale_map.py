@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import FaultTest, Pool, now, open_bug
+from harness import FaultTest, Pool, now
 
 MAP = "pool-map.json"
 
@@ -114,7 +114,6 @@ class StaleMap(FaultTest):
         heal()
         self.finish(pool)
 
-    @open_bug("L5")
     def test_live_site_is_removed_by_force(self) -> None:
         pool = self.serving(Pool(etcd=True))
         pool.site.may_exit = True

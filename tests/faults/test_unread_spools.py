@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from harness import FaultTest, Pool, edit, now, open_bug, run
+from harness import FaultTest, Pool, edit, now, run
 
 
 def cut_power(pool: Pool) -> None:
@@ -29,7 +29,6 @@ def start_and_mend(pool: Pool, mend: Callable[[], object]) -> None:
 
 
 class UnreadSpools(FaultTest):
-    @open_bug("L17")
     def test_spool_cannot_be_read_at_one_start(self) -> None:
         pool = self.serving(Pool(servers=2))
         cut_power(pool)
@@ -46,7 +45,6 @@ class UnreadSpools(FaultTest):
         host.fail_disk(".spool", syncs=True)
         start_and_mend(pool, host.fail_disk)
 
-    @open_bug("L17")
     def test_spool_disks_are_mounted_late(self) -> None:
         pool = self.use(Pool())
 

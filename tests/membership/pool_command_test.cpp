@@ -63,16 +63,6 @@ TEST_F(PoolCommand, RefusesWhatIsWrongAndThenChangesNothing) {
   EXPECT_EQ(text(), before);
 }
 
-TEST_F(PoolCommand, SaysWhichMapAServerThatWasRemovedMustStartWith) {
-  configure();
-  ASSERT_EQ(pool("drain", {"server-1"}), 0);
-  ASSERT_EQ(pool("add", {"server-1"}), 0);
-  EXPECT_THAT(text(), testing::Not(HasSubstr("copy")));
-  ASSERT_EQ(pool("remove", {"server-1", "--force"}), 0);
-  ASSERT_EQ(pool("add", {"server-1"}), 0);
-  EXPECT_THAT(text(), HasSubstr("copy version 4 to each added server"));
-}
-
 TEST_F(PoolCommand, AdvancesAMapPastTheVersionThatNodesKnowAndOnlyOnce) {
   configure();
   EXPECT_EQ(pool("remove", {"server-1", "--force"}), 0);

@@ -178,6 +178,9 @@ TEST(Etcd, AChangeThatIsSentAgainIsNotTakenForALostRace) {
   EXPECT_TRUE(store.replace(before, "ours", {}));
   EXPECT_FALSE(store.replace(before, "theirs", {}));
   EXPECT_EQ(store.read({}).written, written);
+  ASSERT_TRUE(store.replace(store.read({}), "later", {}));
+  EXPECT_TRUE(store.replace(before, "ours", {}));
+  EXPECT_FALSE(store.replace(before, "later", {}));
 }
 
 TEST(Etcd, AWatchFromACompactedRevisionEndsAtOnce) {

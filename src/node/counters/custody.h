@@ -3,6 +3,7 @@
 // Acknowledged blocks, from their copies to the application.
 #define RANPOOL_CUSTODY_COUNTERS(X)                                                                \
   X(lives_raised, "times a peer had known its incarnation number before, and it took the next")    \
+  X(replaced, "times it was told that a later process has taken its place, and stopped")           \
   X(joining, "site: 1 if it waits for its upper node to welcome it now")                           \
   X(kept_bytes, "site: memory that holds the third copy now")                                      \
   X(unsafe_users, "site: users with acknowledged blocks that the application has not synced, now") \
@@ -32,7 +33,7 @@
   X(given_up_blocks, "upper: blocks named to the application as given up by their MAC")            \
   X(lost_blocks, "upper: acknowledged blocks named to the application as lost")                    \
   X(users_cut_short, "upper: users whose last blocks may have been lost")                          \
-  X(false_proofs, "upper: users that were ended with no gap, and had more acknowledged blocks")    \
+  X(false_proofs, "upper: users that were ended too soon, and had more acknowledged blocks")       \
   X(users_ended, "upper: users that the application has been told have ended")                     \
   X(users_set_aside, "upper: orphans that made way for new users before they had ended")           \
   X(users_awaiting_servers, "upper: orphans whose end has had to wait for silent servers")         \

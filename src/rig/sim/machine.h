@@ -91,6 +91,7 @@ class Machine : public Actor, public Process, protected node::Host {
   Boot boot() const final { return boot_; }
   void step_clock(Nanos by) final { air_clock_.step(by); }
   Nanos host_clock_lead() const final { return host_offset_ - clock_offset(); }
+  Nanos steady_lead() const final { return clock_ - now(); }
   bool prefault() const final { return false; }
   history::Recorder& history() final { return recorder_; }
   node::Duty& duty(NodeId node) final { return world_.map.duty(node); }

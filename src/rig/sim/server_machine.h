@@ -47,6 +47,7 @@ class ServerMachine final : public Machine {
     Nanos overhead_time() const override { return overhead; }
     Nanos unread_time() const override;
     void step_clock(Nanos by) override { whole.step_clock(by); }
+    Nanos steady_lead() const override { return whole.steady_lead(); }
     Nanos host_clock_lead() const override { return whole.host_clock_lead(); }
     bool prefault() const override { return false; }
     history::Recorder& history() override { return whole.history(); }

@@ -84,6 +84,15 @@ bool Liveness::hear(const node::Datagram& datagram, Nanos now) {
   return true;
 }
 
+void Liveness::note_reached(Nanos arrived) {
+  const Nanos last = reached_.load(kRelaxed);
+  // Seldom, since all shards read it.
+  if (arrived < last + kSlotTime) return;
+  if (arrived > last + protocol::kCutOff) cut_off_ = last + protocol::kCutOff;
+  if (arrived > last + kLongCutOff) long_cut_off_ = last + kLongCutOff;
+  reached_ = arrived;
+}
+
 void Liveness::on_hello(NodeId server, const protocol::Hello& hello) {
   change(peer(server), [&](State& state) {
     state.hears_me = hello.hears_you;

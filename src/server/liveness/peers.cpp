@@ -7,7 +7,7 @@ Peers::Peers(protocol::Context& context, Liveness& liveness, Listener listener)
       liveness_(liveness),
       listener_(std::move(listener)),
       peers_(context.settings.servers),
-      saved_(context.settings.uppers) {
+      sites_(context.settings.sites) {
   waiting_.reserve(peers_.size());
   follow_map();
 }
@@ -22,14 +22,23 @@ void Peers::follow_map() {
 }
 
 bool Peers::on_version(int site, node::MapVersion version) {
-  node::MapVersion& saved = saved_[context_.settings.upper_of_site(site)];
-  saved = std::max(saved, version);
+  sites_[site].saved = std::max(sites_[site].saved, version);
   return is_in_view(site, context_.self);
+}
+
+bool Peers::on_view(int site, node::MapVersion version) {
+  if (!on_version(site, version) || is_ended(site, version)) return false;
+  sites_[site].served = std::max(sites_[site].served, version);
+  return true;
+}
+
+bool Peers::is_ended(int site, node::MapVersion version) const {
+  return version < sites_[site].removed && !context_.planted(protocol::PlantedBug::kTrustStaleMap);
 }
 
 bool Peers::is_in_view(int site, NodeId server) const {
   const node::Members::Term term = peer(server).term;
-  return (!term.is_out && term.since <= version_of(site)) ||
+  return (!term.is_idle() && term.since <= version_of(site)) ||
          context_.planted(protocol::PlantedBug::kTrustStaleMap);
 }
 

@@ -57,12 +57,22 @@ class Peers {
   /// The site's upper node has saved this version of the map. Returns whether this server may then work for
   /// the site: not while it is out, nor before that node knows that it has been added.
   bool on_version(int site, node::MapVersion version);
-  node::MapVersion version_of(int site) const { return saved_[context_.settings.upper_of_site(site)]; }
+  node::MapVersion version_of(int site) const { return sites_[site].saved; }
+  /// The same for the version of a site's own view. Nor may it work for one from before the site's removal.
+  bool on_view(int site, node::MapVersion version);
+  /// The upper node is ending the site's users from before that version.
+  void on_removed(int site, node::MapVersion version) {
+    sites_[site].removed = std::max(sites_[site].removed, version);
+  }
+  bool is_ended(int site, node::MapVersion version) const;
+  /// Whether that holds for the last view in which this shard has worked for the site.
+  bool has_ended(int site) const { return is_ended(site, sites_[site].served); }
   /// Whether the server is in the site's view, as far as this process's map tells.
   bool is_in_view(int site, NodeId server) const;
-  /// The same, but false if that map is older than the view.
+  /// Whether that map is as new as the view.
+  bool knows_view(int site) const { return map_version_ >= version_of(site); }
   bool is_surely_in_view(int site, NodeId server) const {
-    return map_version_ >= version_of(site) && is_in_view(site, server);
+    return knows_view(site) && is_in_view(site, server);
   }
   /// Once a slot.
   void follow_map();
@@ -86,6 +96,13 @@ class Peers {
     Nanos flush_due = kNever;
   };
 
+  /// Each site's own, so that none can change what another gets.
+  struct Versions {
+    node::MapVersion saved = 0;
+    node::MapVersion served = 0;
+    node::MapVersion removed = 0;
+  };
+
   Peer& peer(NodeId server) { return peers_[place(server)]; }
   const Peer& peer(NodeId server) const { return peers_[place(server)]; }
 
@@ -95,7 +112,7 @@ class Peers {
   std::vector<Peer> peers_;
   std::vector<Peer*> waiting_;  ///< those with a batch
   std::uint64_t version_ = 0;
-  std::vector<node::MapVersion> saved_;  ///< by upper node
+  std::vector<Versions> sites_;
   std::uint64_t map_changes_ = UINT64_MAX;
   node::MapVersion map_version_ = 0;
 };

@@ -25,6 +25,8 @@ struct HeldBlock : boost::intrusive::set_base_hook<boost::intrusive::link_mode<b
   Ack ack = Ack::kByPartner;
   NodeId heard_from;       ///< only for the history, which must not take the pairing's word
   bool was_acked = false;  ///< it had two holders of the site's view in time for an ACK
+  NodeId acked_with;       ///< as in Paired
+  ranpool::node::MapVersion acked_in = 0;
 
   Nanos release_due = 0;
 };

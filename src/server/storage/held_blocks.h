@@ -33,6 +33,12 @@ class HeldBlocks {
     const Place* place = place_of(user);
     return place == nullptr || place->empty() ? 0 : place->rbegin()->id.seq + 1;
   }
+  /// One more than the place's highest number that has been confirmed, or 0.
+  Seq synced(UserId user) const { return place_of(user) == nullptr ? 0 : place_of(user)->synced; }
+  /// Of a block that is held.
+  void note_synced(const protocol::BlockId& id) {
+    place_of(id.user)->synced = std::max(synced(id.user), id.seq + 1);
+  }
   /// Hints that the place will soon be looked at.
   void warm(UserId user) const { __builtin_prefetch(place_of(user)); }
   /// Whether it has ever had a block of the site.
@@ -68,8 +74,10 @@ class HeldBlocks {
     using type = Seq;
     const Seq& operator()(const HeldBlock& block) const { return block.id.seq; }
   };
-  using Place = boost::intrusive::set<HeldBlock, boost::intrusive::key_of_value<SeqOf>,
-                                      boost::intrusive::constant_time_size<false>>;
+  struct Place : boost::intrusive::set<HeldBlock, boost::intrusive::key_of_value<SeqOf>,
+                                       boost::intrusive::constant_time_size<false>> {
+    Seq synced = 0;
+  };
 
   Place* place_of(UserId user) const {
     const UserId site = user / places_per_site_;

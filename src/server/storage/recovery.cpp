@@ -14,13 +14,16 @@ constexpr Nanos kDeadline = millis(1000);
 
 }  // namespace
 
-Recovery::Recovery(Context& context, Sites& sites, JobQueue& jobs, Store& store, Releaser& releaser)
+Recovery::Recovery(Context& context, Peers& peers, Sites& sites, JobQueue& jobs, Store& store,
+                   Releaser& releaser)
     : context_(context),
+      peers_(peers),
       sites_(sites),
       jobs_(jobs),
       store_(store),
       releaser_(releaser),
       wanted_(context.arena, kMostWanted),
+      use_(context.settings.sites),
       vouched_(context.settings.sites),
       answers_(context, NodeId::upper(0)) {
   running_.reserve(kMostRunning);
@@ -56,9 +59,15 @@ void Recovery::on_recall(Site& site, const Recall& recall) {
   if (known == nullptr || known->parts_missing > 0) sites_.to(site).add(Pull{recall.block, recall.failures});
 }
 
+// No site takes more than it leaves for the others, and each may have one record.
+bool Recovery::has_room(const Site& site) const {
+  const Use& own = use_[site.index];
+  return wanted_.size() + own.records < kMostWanted &&
+         (own.records == 0 || record_bytes_ + own.bytes < kMostRecordBytes);
+}
+
 Recovery::Wanted* Recovery::begin(Site& site, const RecordPart& part) {
-  if (wanted_.size() >= kMostWanted || record_bytes_ >= kMostRecordBytes || store_.holds(part.block))
-    return nullptr;
+  if (!has_room(site) || store_.holds(part.block)) return nullptr;
   ArenaArray<bool> arrived(context_.arena, (part.total - 1) / RecordPart::kBytes + 1);
   Buffer record = context_.arena.buffer(part.total);
   Wanted* wanted = record && !arrived.empty() ? wanted_.insert(part.block) : nullptr;
@@ -69,12 +78,17 @@ Recovery::Wanted* Recovery::begin(Site& site, const RecordPart& part) {
   wanted->arrived = std::move(arrived);
   wanted->record = std::move(record);
   record_bytes_ += part.total;
+  ++use_[site.index].records;
+  use_[site.index].bytes += part.total;
   return wanted;
 }
 
 bool Recovery::on_part(Site& site, const RecordPart& part, Bytes bytes) {
   const std::size_t at = part.index * RecordPart::kBytes;
-  if (part.total > kMostRecordBytes || at >= part.total ||
+  constexpr int kWidest = 16;
+  const std::size_t longest =
+      wire_size<KeptAttempt>() + phy::sample_bytes(context_.settings.phy, context_.settings.prbs, kWidest);
+  if (part.total > KeptAttempt::kMostPerBlock * longest || at >= part.total ||
       bytes.size() != std::min(RecordPart::kBytes, part.total - at))
     return false;
   Wanted* wanted = wanted_.find(part.block);
@@ -91,10 +105,22 @@ bool Recovery::on_part(Site& site, const RecordPart& part, Bytes bytes) {
   return true;
 }
 
+// A site with no job running goes first.
+Recovery::Wanted& Recovery::next_whole() {
+  const auto is_unserved = [&](const Wanted& wanted) {
+    return std::ranges::none_of(running_, [&](const node::Job* job) {
+      return context_.settings.site_of_user(static_cast<const RedecodeJob*>(job)->id.user) ==
+             wanted.site->index;
+    });
+  };
+  const auto found = std::find_if(whole_.begin(), whole_.end(), is_unserved);
+  return found == whole_.end() ? whole_.front() : *found;
+}
+
 void Recovery::start_jobs() {
   while (!whole_.empty() && running_.size() < kMostRunning) {
-    Wanted& wanted = whole_.front();
-    whole_.pop_front();
+    Wanted& wanted = next_whole();
+    wanted.hook.unlink();
     auto job = jobs_.make<RedecodeJob>();
     if (job && job->load(context_, wanted.id, wanted.record) && job->next_combination()) {
       submit(std::move(job));
@@ -134,6 +160,8 @@ bool Recovery::on_job_done(node::Job& done) {
 
 void Recovery::forget(Wanted& wanted) {
   record_bytes_ -= wanted.record.size();
+  --use_[wanted.site->index].records;
+  use_[wanted.site->index].bytes -= wanted.record.size();
   wanted_.erase(wanted);
 }
 
@@ -142,10 +170,13 @@ void Recovery::tick() {
   start_jobs();
 }
 
-bool Recovery::on_vouch(const Vouch& vouch) {
+bool Recovery::on_vouch(const Vouch& vouch, Nanos sent) {
   if (vouch.site >= vouched_.size()) return false;
-  if (vouch.boot == context_.boot && vouch.fenced >= vouched_[vouch.site].fenced)
-    vouched_[vouch.site] = vouch;
+  peers_.on_version(vouch.site, vouch.saved);
+  peers_.on_removed(vouch.site, vouch.removed);
+  Vouched& known = vouched_[vouch.site];
+  if (vouch.boot == context_.boot && vouch.fenced >= known.fenced)
+    known = {vouch.fenced, std::max(known.sent, sent), context_.host.life()};
   return true;
 }
 
@@ -153,25 +184,35 @@ bool Recovery::on_census(NodeId upper, const Census& census, Bytes blocks) {
   // "None" from another shard than the site's would pass for proof.
   if (census.site >= vouched_.size() || context_.settings.shard_of_site(census.site) != context_.shard)
     return false;
+  peers_.on_removed(census.site, census.removed);
+  // A removed site may still run, and its open slots may yet add to what is held.
+  const Site* site = sites_.find(census.site);
+  if (site != nullptr && peers_.has_ended(census.site) &&
+      site->planned > slot_at(context_.now) - context_.timing.open_slots)
+    return true;
   held_.clear();
   std::uint16_t index = 0;
   const bool good = for_each_entry<BlockId>(blocks, [&](const BlockId& from) {
     HeldBlock* first = store_.blocks().first_from(from);
     Held held{index++, first != nullptr ? first->id.seq : Held::kNone, store_.blocks().after_last(from.user)};
+    held.synced = store_.blocks().synced(from.user);
     for (Seq bit = 0; census.wants_masks && first != nullptr && bit < Held::kMaskBlocks; ++bit)
       held.mask |= store_.holds({from.user, from.seq + bit}) ? std::uint64_t{1} << bit : 0;
     if (first != nullptr && !census.wants_masks) releaser_.hurry(*first);
-    if (first != nullptr || held.after > 0) held_.push_back(held);
+    if (first != nullptr || held.after > 0 || held.synced > from.seq) held_.push_back(held);
     return index <= Census::kMostBlocks && context_.settings.site_of_user(from.user) == census.site;
   });
   if (!good) return false;
-  const Vouch& vouch = vouched_[census.site];
+  // A vouch lapses if another process may have held blocks in this server's name since.
+  const Vouched& vouch = vouched_[census.site];
+  const bool intact =
+      vouch.life == context_.host.life() && !peers_.host().was_long_cut_off(vouch.sent, context_.now);
   const auto length = static_cast<std::uint16_t>(held_.size() * wire_size<Held>());
   answers_.readdress(upper);
-  WireWriter entries =
-      answers_.add(Holding{census.site, census.round, store_.blocks().has_served(census.site),
-                           vouch.boot != 0, vouch.fenced, length},
-                   length);
+  WireWriter entries = answers_.add(
+      Holding{census.site, census.round, store_.blocks().has_served(census.site), intact, vouch.fenced,
+              length, store_.has_unread_spool(), peers_.host().was_cut_off(vouch.sent, context_.now)},
+      length);
   for (const Held& held : held_) entries.put(held);
   answers_.flush();
   return true;

@@ -11,12 +11,13 @@ namespace ranpool::server {
 /// is dropped here costs only time.
 class Recovery {
  public:
-  Recovery(protocol::Context& context, Sites& sites, JobQueue& jobs, Store& store, Releaser& releaser);
+  Recovery(protocol::Context& context, Peers& peers, Sites& sites, JobQueue& jobs, Store& store,
+           Releaser& releaser);
 
   /// These return whether the datagram, or the message, was good.
   bool on_site_datagram(const node::Datagram& datagram);
   bool on_census(NodeId upper, const protocol::Census& census, Bytes blocks);
-  bool on_vouch(const protocol::Vouch& vouch);
+  bool on_vouch(const protocol::Vouch& vouch, Nanos sent);
   /// Whether the job was one of its own.
   bool on_job_done(node::Job& done);
   /// Once a slot.
@@ -32,16 +33,29 @@ class Recovery {
     Nanos heard = 0;
     protocol::ListHook hook;
   };
+  struct Vouched {
+    node::MapVersion fenced = 0;
+    Nanos sent = kLongAgo;
+    Life life = 0;  ///< of this server, at that time
+  };
+  /// Of the records in `wanted_`.
+  struct Use {
+    std::size_t records = 0;
+    std::size_t bytes = 0;
+  };
   using Queue = protocol::List<Wanted, &Wanted::hook>;
 
   void on_recall(Site& site, const protocol::Recall& recall);
   bool on_part(Site& site, const protocol::RecordPart& part, Bytes bytes);
+  bool has_room(const Site& site) const;
+  Wanted& next_whole();
   Wanted* begin(Site& site, const protocol::RecordPart& part);
   void start_jobs();
   void submit(Arena::Ptr<RedecodeJob> job);
   void forget(Wanted& wanted);
 
   protocol::Context& context_;
+  Peers& peers_;
   Sites& sites_;
   JobQueue& jobs_;
   Store& store_;
@@ -50,8 +64,9 @@ class Recovery {
   Queue arriving_;  ///< longest silent first
   Queue whole_;
   std::size_t record_bytes_ = 0;
+  std::vector<Use> use_;  ///< by site
   std::vector<const node::Job*> running_;
-  std::vector<protocol::Vouch> vouched_;  ///< by site
+  std::vector<Vouched> vouched_;  ///< by site
   std::vector<protocol::Held> held_;
   protocol::Outbox answers_;
 };

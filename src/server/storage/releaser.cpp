@@ -35,6 +35,8 @@ void Releaser::release(const HeldBlock& block) {
   upper_of(block).outbox.add_with(
       protocol::Release{block.id, block.partner, block.attempt.slot, block.snr, block.was_acked},
       block.bytes.bytes());
+  if (block.acked_with)
+    upper_of(block).outbox.add(protocol::Paired{block.id, block.acked_with, block.acked_in});
 }
 
 void Releaser::hurry(HeldBlock& block) {

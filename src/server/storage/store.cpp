@@ -172,8 +172,11 @@ bool Store::pair(HeldBlock& block, NodeId partner) {
   block.partner_epoch = peers_.epoch(partner);
   block.copy_time = context_.now;
   // To a server that does not know the time yet, every block seems fresh.
-  block.was_acked |= is_fresh(block.attempt) && context_.now > slot_start(block.attempt.slot) &&
-                     peers_.is_surely_in_view(block.attempt.site, partner);
+  if (is_fresh(block.attempt) && context_.now > slot_start(block.attempt.slot)) {
+    block.was_acked |= peers_.is_surely_in_view(block.attempt.site, partner);
+    if (!peers_.knows_view(block.attempt.site))
+      std::tie(block.acked_with, block.acked_in) = std::pair(partner, peers_.version_of(block.attempt.site));
+  }
   Partner& state = partners_[peers_.place(partner)];
   state.paired.push_back(block);
   ++state.count;
@@ -251,8 +254,9 @@ void Store::on_recovered(const protocol::Copy& copy, Bytes bytes) {
 bool Store::on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes) {
   if (!is_sound(copy, bytes)) return false;
   if (!peers_.on_version(copy.attempt.site, copy.version)) return true;
-  HeldBlock* block =
-      hold(copy, bytes, history::digest(bytes), copy.at_mark && is_fresh(copy.attempt));
+  // No ACK may rest on it. Its sender tries again once it is too late for one.
+  if (peers_.is_ended(copy.attempt.site, copy.version) && is_fresh(copy.attempt)) return true;
+  HeldBlock* block = hold(copy, bytes, history::digest(bytes), copy.at_mark && is_fresh(copy.attempt));
   if (block == nullptr) return true;
   if (context_.settings.apart(context_.self, from)) block->heard_from = from;
   if (pair(*block, from)) acknowledge(*block);
@@ -283,7 +287,10 @@ bool Store::on_confirms(Bytes payload) {
     prefetch_to_write(block->bytes.data() - Buffer::kHeaderBytes, 1);
   });
   return for_each([&](const protocol::BlockId& id) {
-    if (HeldBlock* block = blocks_.find(id)) forget(*block);
+    HeldBlock* block = blocks_.find(id);
+    if (block == nullptr) return;
+    blocks_.note_synced(id);
+    forget(*block);
   });
 }
 

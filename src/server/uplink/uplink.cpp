@@ -69,7 +69,7 @@ bool Uplink::on_site_datagram(const node::Datagram& datagram) {
       case protocol::Probe::kType:
         return for_each_entry<protocol::Probe>(payload, [&](const auto& probe) {
           // A server whose clock is too far out to take the site's plans stands aside.
-          if (is_in_window(probe.slot) && parts_.peers.on_version(site->index, probe.version))
+          if (is_in_window(probe.slot) && parts_.peers.on_view(site->index, probe.version))
             parts_.sites.on_probe(*site, probe.slot);
           return true;
         });
@@ -95,7 +95,7 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
     parts_.admission.policy().on_round_trip(
         context.now, header.delay_from_owner + (datagram.arrived - datagram.envelope.sent) +
                          2 * (context.settings.fibre_delay - context.settings.fibre_of(site.index)));
-  if (!is_in_window(header.slot) || !parts_.peers.on_version(site.index, header.version)) return nullptr;
+  if (!is_in_window(header.slot) || !parts_.peers.on_view(site.index, header.version)) return nullptr;
   UplinkSlot& slot = slots_.at(site, header.slot);
   if (slot.site != nullptr && slot.slot == header.slot) {
     return slot.site_life == datagram.envelope.life ? &slot : nullptr;
