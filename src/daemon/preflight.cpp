@@ -82,6 +82,7 @@ live::AddressBook read_book(const NodeOptions& options, config::Deployment& depl
                                  file.string(), local->first.name(), local->second.text()));
   }
   deployment.settings.uplink_copies = book.uplink_copies();
+  deployment.settings.time_scale = book.time_scale;
   if (options.supervised) return book;
   // Before any have joined, since all nodes must agree on it.
   take_from_book(deployment.settings, book);

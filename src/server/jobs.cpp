@@ -24,6 +24,7 @@ Nanos DecodeJob::prepare(phy::Phy& phy) {
 }
 
 Nanos DecodeJob::run_task(int task, phy::Phy& phy) {
+  tasks_done.fetch_add(1, std::memory_order_relaxed);
   if (scratch) return phy.decode(decoding, code_block_of(task));
   // All three steps at once and on the stack, which is always in this core's cache.
   alignas(64) std::array<std::uint8_t, kOwnBytes + phy::kReadPadding> own_samples;
@@ -52,6 +53,16 @@ void DecodeJob::skip_passed() {
     if (!earlier.passed(index)) code_blocks |= std::uint64_t{1} << index;
   }
   task_count = std::min(task_count, std::popcount(code_blocks));
+}
+
+bool DecodeJob::has_passed_all_tasks() const {
+  if (!completed || (decoding.resume && code_blocks == kAllCodeBlocks)) return false;
+  if (crc_passed) return true;
+  const phy::Progress now(decoding);
+  for (int task = 0; task < task_count; ++task) {
+    if (!now.passed(code_block_of(task))) return false;
+  }
+  return true;
 }
 
 int DecodeJob::code_block_of(int task) const {

@@ -21,16 +21,19 @@ struct DecodeJob final : ServerJob {
   void fetch_results() const override;
   /// Gives its tasks to the first code blocks that an earlier decoding has not passed.
   void skip_passed();
+  /// Whether each of its tasks decoded a code block that passed, as the table expects.
+  bool has_passed_all_tasks() const;
   Bytes block() const { return {progress.data(), shape->bytes}; }
 
   /// A job of one task runs on one core, and if it needs no more than this it stays in that core's cache.
   static constexpr std::size_t kOwnBytes = 16384;
+  static constexpr std::uint64_t kAllCodeBlocks = ~std::uint64_t{0};
 
   protocol::AttemptId attempt;
   protocol::PlanEntry entry;
   const phy::BlockShape* shape = nullptr;
   /// The code blocks that its tasks decode, in order, as bits.
-  std::uint64_t code_blocks = ~std::uint64_t{0};
+  std::uint64_t code_blocks = kAllCodeBlocks;
   bool trusts_crc = false;  ///< PlantedBug::kSkipBlockCheck
   phy::Decoding decoding;
   std::array<Buffer, phy::kMaxTransmissions> samples;  ///< the last is filled from `runs`
@@ -38,6 +41,7 @@ struct DecodeJob final : ServerJob {
   Buffer progress;
   Buffer scratch;  ///< none if the job is small enough to use its core's own memory
 
+  std::atomic<int> tasks_done = 0;
   bool crc_passed = false;
   bool passed = false;
   std::uint64_t digest = 0;

@@ -1,5 +1,4 @@
 # One-core servers take 400 us for a code block, so wide blocks are decoded in parts. Each must end once the pool is idle.
-# open bug: H9
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: stuck_users.count == 0
 # expect: drained

@@ -23,7 +23,6 @@ class OwnDecoder(FaultTest):
         pool.expect("most transmissions pass again", mostly_passes)
         pool.judge()
 
-    @open_bug("H9")
     def test_wide_blocks_on_a_slow_decoder(self) -> None:
         pool = self.use(Pool(servers=2, settings={"carrier.prbs": 273, "carrier.users": 1}))
         pool.site.turn(prbs=273, mcs=27, snr_db=40, processes=1, load=0.05, fades=0)

@@ -1,6 +1,6 @@
 """A decoder that is quick enough in air time is given work, however far time is stretched (P119)."""
 
-from harness import FaultTest, open_bug, ranpool, run
+from harness import FaultTest, ranpool, run
 from harness.tools import REFUSED, read_json, write
 
 # A code block takes 40 us of air time.
@@ -15,7 +15,6 @@ traffic: {uplink_load: 0.06, small_share: 0, snr_db: [26, 28], downlink_load: 0}
 
 
 class StretchedDecoder(FaultTest):
-    @open_bug("H9")
     def test_slow_decoder_in_stretched_time(self) -> None:
         run("ip", "link", "set", "lo", "up")
         ran = ranpool("run", write("net.yaml", SCENARIO), "--out", "out", "--quiet", check=False)

@@ -59,6 +59,7 @@ class Host final : public node::Host, private history::Recorder {
         job->spent = job->prepare(phy);
         for (int task = 0; task < job->task_count; ++task) job->spent += job->run_task(task, phy);
         job->spent += job->finish(phy);
+        job->spent *= slowdown;
         job->completed = true;
       }
       node.on_job_done(*job, now);
@@ -79,6 +80,7 @@ class Host final : public node::Host, private history::Recorder {
   node::Counters& counters() override { return counters_; }
   node::Disk* disk() override { return its_disk; }
 
+  int slowdown = 1;   ///< jobs say that they took this many times their table's time
   Nanos held_up = 0;  ///< in the present turn
   node::Disk* its_disk = nullptr;
   std::vector<Packet> sent;

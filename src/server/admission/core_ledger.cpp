@@ -8,6 +8,8 @@ namespace {
 
 // Excess leaves this much of the queue's end empty, so that one large block does not shut bystanders out.
 constexpr Nanos kKeptEmpty = micros(300);
+// But not in a slot that has less work than this, or a large block would be refused by an idle host.
+constexpr Nanos kNearlyEmpty = micros(75);
 // The most of the cores that the uplink leaves for conforming downlink, and for a downlink that surges.
 constexpr double kMostDownlink = 0.8;
 constexpr double kSurgingDownlink = 0.3;
@@ -105,8 +107,10 @@ Nanos CoreLedger::most_before(const Block& block) const {
   if (!fits_partner(block)) return -SlotCounter::kMost - 1;
   const Nanos lent = real(block.work) <= rate_ * real(kSmallBlock) ? windows_.lent : 0;
   const double crash = block.can_wait ? limits_.queue : limits_.crash + block.tokens * rate_ * real(lent);
-  const double top = std::min(limits_.queue, crash) - (1 - block.tokens) * rate_ * kKeptEmpty;
-  double most = std::min(std::lerp(limits_.free, limits_.queue, block.tokens) - 1, top - real(block.work));
+  const double beside = std::min(limits_.queue, crash) - real(block.work);
+  const double top = std::max(beside - (1 - block.tokens) * rate_ * kKeptEmpty,
+                              std::min(beside, rate_ * kNearlyEmpty - limits_.ahead));
+  double most = std::min(std::lerp(limits_.free, limits_.queue, block.tokens) - 1, top);
   // If this host dies just before it ends a block, the partner does all of that block again.
   const Nanos longest = page(slot_).longest.get(slot_);
   if (block.repeat > 0 && (longest > 0 || has_queue()))

@@ -15,7 +15,11 @@ struct Measurements {
 /// Learns how much of the cost tables' work the host's cores, and one shard's core, do in a nanosecond.
 class CoreMeter {
  public:
-  CoreMeter(HostBooks& books, int cores) : books_(books), cores_(cores), unbooked_(books.unbooked) {}
+  CoreMeter(const protocol::Settings& settings, HostBooks& books)
+      : books_(books),
+        cores_(settings.cores_per_server),
+        scale_(1 / settings.time_scale),
+        unbooked_(books.unbooked) {}
 
   /// Once a slot, with what was booked for the last: for the shard's packets, and for all the cores.
   void tick(Nanos now, const Measurements& measured, Nanos packets, Nanos all);

@@ -28,22 +28,26 @@ struct JobTimes {
 /// How many times the cost tables' figure work takes on this host, in air time.
 class CostScale {
  public:
+  /// `usual` is what it is taken to be until jobs show otherwise.
+  explicit CostScale(double usual = 1) : usual_(usual) {}
+
   double value() const { return std::min(recent_.spent / recent_.by_table, kSlowest); }
 
   void add(const JobTimes& times) {
     recent_.spent += times.spent;
     recent_.by_table += times.by_table;
   }
-  /// Once a slot. With no jobs the scale drifts back to 1, so a host that admits nothing does not stay so.
+  /// Once a slot. With no jobs the scale drifts back, so a host that admits nothing does not stay so.
   void tick() {
-    recent_.spent += (kPrior - recent_.spent) / kMachineSlots;
+    recent_.spent += (usual_ * kPrior - recent_.spent) / kMachineSlots;
     recent_.by_table += (kPrior - recent_.by_table) / kMachineSlots;
   }
 
  private:
   static constexpr double kSlowest = 16;
   static constexpr double kPrior = kSlotTime / 8.0;
-  JobTimes recent_{kPrior, kPrior};
+  double usual_;
+  JobTimes recent_{usual_ * kPrior, kPrior};
 };
 
 }  // namespace ranpool::server

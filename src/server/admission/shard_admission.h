@@ -14,8 +14,8 @@ class ShardAdmission {
   AdmissionPolicy& policy() { return *policy_; }
 
   /// As JobTimes::add.
-  void on_job(const node::Job& job, bool is_whole) {
-    measured_.jobs.add(job.spent, job.by_table + kPerJob, scale_, is_whole);
+  void on_job(Nanos spent, Nanos by_table, bool is_whole) {
+    measured_.jobs.add(spent, by_table + kPerJob, scale_, is_whole);
   }
   void on_waited(Nanos time) { measured_.shortest_wait = std::min(measured_.shortest_wait, time); }
   /// These return whether the message was good.

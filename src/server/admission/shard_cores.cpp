@@ -18,7 +18,7 @@ ShardCores::ShardCores(const protocol::Settings& settings, HostBooks& books)
       timing_(settings),
       port_shares_(settings),
       port_(books.port),
-      meter_(books, settings.cores_per_server),
+      meter_(settings, books),
       packet_books_(books.slots, settings.servers),
       packets_(packet_books_, settings.tdd_pattern) {
   for (CoreBooks& lane : books.lanes) lanes_.emplace_back(lane, settings.tdd_pattern);

@@ -175,7 +175,7 @@ void Downlink::encode(OpenSlot& slot) {
 
 void Downlink::on_job_done(Arena::Ptr<EncodeJob> job) {
   if (!job->completed) return;
-  parts_.admission.on_job(*job, true);
+  parts_.admission.on_job(job->spent, job->by_table, true);
   OpenSlot* slot = slots_.find(job->site, job->context.slot);
   if (slot == nullptr || slot->carriers.empty()) return;
   // The frames that brought the blocks are still in the cache, and so are the best ones to use again.

@@ -48,23 +48,19 @@ bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& atte
     for (int transmission = 0; soft != nullptr && transmission < entry.transmission; ++transmission) {
       if (const Kept* kept = soft->earlier(entry, transmission)) add(*kept);
     }
-    // Progress was left with the last kept transmission, which vouches for its size.
-    if (decoding.reception_count == entry.transmission) job.progress = std::move(soft->progress);
     context.host.history().record(history::Combine{slot.slot, entry.block.user, entry.block.seq,
                                                    entry.transmission,
                                                    static_cast<std::uint8_t>(decoding.reception_count)});
   }
   // A block that is decoded in parts may need more attempts than HARQ has before it starts afresh.
-  if (SoftStore::Block* soft = attempt.is_cut() && !job.progress ? soft_.find(entry.block) : nullptr)
-    job.progress = std::move(soft->progress);
+  if (entry.transmission > 0 || attempt.is_cut()) job.progress = soft_.take_progress(entry);
   const Kept latest = room_for_samples(slot, attempt);
   job.runs = {context.arena, attempt.samples};
   if (!latest.buffer || !job.runs) return false;
   add(latest);
 
-  const std::size_t progress_bytes = phy::progress_bytes(entry.prbs, entry.mcs);
-  decoding.resume = job.progress && job.progress.size() == progress_bytes;
-  if (!decoding.resume) job.progress = context.arena.buffer(progress_bytes);
+  decoding.resume = static_cast<bool>(job.progress);
+  if (!decoding.resume) job.progress = context.arena.buffer(phy::progress_bytes(entry.prbs, entry.mcs));
   const std::size_t scratch_bytes =
       phy::scratch_bytes(context.settings.phy, entry.prbs, decoding.reception_count);
   const bool is_small =
@@ -106,7 +102,7 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
     context.count(Counter::out_of_memory);
     return;
   }
-  job->by_table = attempt.work.jobs - kPerJob;
+  job->by_table = (attempt.work.jobs - kPerJob) * job->task_count / attempt.code_blocks;
   job->trusts_crc = context.planted(protocol::PlantedBug::kSkipBlockCheck);
   if (attempt.mine) {
     attempt.in_flight = true;
@@ -124,14 +120,22 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
 
 void Decoder::on_job_done(Arena::Ptr<DecodeJob> job) {
   parts_.admission.policy().on_queued(job->lane, job->attempt.slot, -job->by_table);
-  if (job->completed) {
-    parts_.admission.on_job(*job, job->crc_passed && !job->decoding.resume);
-    parts_.context.count(Counter::code_blocks_decoded, job->task_count);
+  const int decoded = job->tasks_done.load(std::memory_order_relaxed);
+  // One that was dropped may be all that shows how slow the decoder is.
+  if (decoded > 0)
+    parts_.admission.on_job(job->spent, job->by_table * decoded / job->task_count,
+                            job->has_passed_all_tasks());
+  if (job->completed) parts_.context.count(Counter::code_blocks_decoded, job->task_count);
+  // What passed stays, however the attempt ends. But CRCs that passed a wrong block must not be believed next
+  // time.
+  if (!job->crc_passed && (job->decoding.resume || decoded > 0) && store_.find(job->entry.block) == nullptr) {
+    soft_.keep_progress(job->entry.block,
+                        job->decoding.receptions[job->decoding.reception_count - 1].allocation,
+                        job->progress);
   }
-  UplinkSlot* slot = slots_.find(job->attempt.site, job->attempt.slot);
-  if (slot == nullptr || job->attempt.index >= slot->attempts.size()) return;
-  Attempt& attempt = slot->attempts[job->attempt.index];
-  if (attempt.job != job.get()) return;
+  const auto [slot, found] = find_attempt(slots_, job->attempt.site, job->attempt.slot, job->attempt.index);
+  if (found == nullptr || found->job != job.get()) return;
+  Attempt& attempt = *found;
   attempt.job = nullptr;
   if (!job->completed || attempt.passed) return;
   if (job->passed) {
@@ -164,8 +168,7 @@ void Decoder::fail(UplinkSlot& slot, Attempt& attempt, DecodeJob& job) {
   }
   const int latest = job.decoding.reception_count - 1;
   Kept kept{job.decoding.receptions[latest], job.samples[latest]};
-  // CRCs that passed a wrong block must not be believed next time.
-  soft_.keep(entry.block, std::move(kept), job.crc_passed ? Buffer() : std::move(job.progress));
+  soft_.keep(entry.block, std::move(kept));
   attempt.kept = true;
   resolve(attempt, false);
 }
@@ -202,7 +205,7 @@ void Decoder::close(UplinkSlot& slot, Attempt& attempt) {
     return;
   Kept kept = room_for_samples(slot, attempt);
   if (kept.buffer && attempt.samples.copy_to(slot.slot, kept.buffer.data()))
-    soft_.keep(attempt.entry.block, std::move(kept), {});
+    soft_.keep(attempt.entry.block, std::move(kept));
 }
 
 }  // namespace ranpool::server

@@ -47,15 +47,11 @@ SoftStore::Block* SoftStore::touch(const protocol::BlockId& id) {
   return block;
 }
 
-void SoftStore::keep(const protocol::BlockId& id, Kept kept, Buffer progress) {
+void SoftStore::keep(const protocol::BlockId& id, Kept kept) {
   const std::size_t transmission = kept.reception.allocation.transmission;
-  const Slot slot = kept.reception.allocation.slot;
+  // A block starts afresh after its last transmission, and only its progress is then of use.
   if (transmission + 1 == phy::kMaxTransmissions) {
-    forget(id);
-    if (Block* afresh = progress ? touch(id) : nullptr) {
-      afresh->progress = std::move(progress);
-      afresh->progress_slot = slot;
-    }
+    if (Block* block = blocks_.find(id)) block->kept = {};
     return;
   }
   Block* block = touch(id);
@@ -63,8 +59,24 @@ void SoftStore::keep(const protocol::BlockId& id, Kept kept, Buffer progress) {
   for (std::size_t later = transmission; later < block->kept.size(); ++later) block->kept[later] = {};
   block->arrived[transmission] = kept.buffer.size();
   block->kept[transmission] = std::move(kept);
+}
+
+void SoftStore::keep_progress(const protocol::BlockId& id, const phy::Allocation& of, Buffer progress) {
+  Block* block = touch(id);
+  if (block == nullptr) return;
   block->progress = std::move(progress);
-  block->progress_slot = slot;
+  block->progress_of = of;
+}
+
+Buffer SoftStore::take_progress(const protocol::PlanEntry& entry) {
+  Block* block = blocks_.find(entry.block);
+  if (block == nullptr || block->progress_of.prbs != entry.prbs || block->progress_of.mcs != entry.mcs)
+    return {};
+  return std::move(block->progress);
+}
+
+void SoftStore::keep_alive(const protocol::BlockId& id) {
+  if (blocks_.find(id) != nullptr) touch(id);
 }
 
 void SoftStore::forget_unkept(const protocol::BlockId& id, KeptSlots slots) {
@@ -73,7 +85,7 @@ void SoftStore::forget_unkept(const protocol::BlockId& id, KeptSlots slots) {
   for (Kept& kept : block->kept) {
     if (!slots.has(kept.reception.allocation.slot)) kept = {};
   }
-  if (!slots.has(block->progress_slot)) block->progress = {};
+  if (!slots.has(block->progress_of.slot)) block->progress = {};
 }
 
 void SoftStore::forget(const protocol::BlockId& id) {

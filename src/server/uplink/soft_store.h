@@ -36,8 +36,8 @@ class SoftStore {
     std::array<Kept, phy::kMaxTransmissions - 1> kept;
     /// Bytes of each that have arrived, while it is being fetched.
     std::array<std::size_t, phy::kMaxTransmissions - 1> arrived{};
-    Buffer progress;  ///< the code blocks that have passed, where this server decoded last
-    Slot progress_slot = 0;
+    Buffer progress;              ///< the code blocks that have passed, where this server decoded last
+    phy::Allocation progress_of;  ///< the attempt that left it
     protocol::ListHook hook;
     Nanos expires = 0;
 
@@ -46,7 +46,12 @@ class SoftStore {
   };
 
   Block* find(const protocol::BlockId& id) { return blocks_.find(id); }
-  void keep(const protocol::BlockId& id, Kept kept, Buffer progress);
+  void keep(const protocol::BlockId& id, Kept kept);
+  void keep_progress(const protocol::BlockId& id, const phy::Allocation& of, Buffer progress);
+  /// Empty unless there is some for a block of that shape.
+  Buffer take_progress(const protocol::PlanEntry& entry);
+  /// A plan names the block, whether or not it is granted.
+  void keep_alive(const protocol::BlockId& id);
   void forget(const protocol::BlockId& id);
   /// Forgets what rests on attempts that the site has dropped.
   void forget_unkept(const protocol::BlockId& id, KeptSlots slots);

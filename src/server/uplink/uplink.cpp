@@ -126,6 +126,8 @@ bool Uplink::on_plan_entry(UplinkSlot& slot, std::size_t index, const PlanEntry&
   if (slot.attempts[index].entry.prbs != 0) return true;
   slot.attempts[index].entry = entry;
   admission_.measure(slot.attempts[index]);
+  if (entry.transmission == 0 && (entry.waited > 0 || slot.attempts[index].is_cut()))
+    soft_.keep_alive(entry.block);
   if (entry.transmission > 0 && !soft_.prepare(entry, slot.partner)) Sites::on_missing_soft_state(*slot.site);
   if (--slot.missing_entries == 0) admission_.on_plan(slot);
   return true;
