@@ -160,6 +160,7 @@ TEST(FirstStart, AfterSlot0AndWithAServerMissingRaisesNoAlarm) {
   for (const NodeId node : {NodeId::server(0), NodeId::server(1), kSite, kUpper}) stage.start(node);
   stage.run_for(millis(20));
   EXPECT_EQ(stage.counter(kSite, Counter::joining), 0);
+  stage.run_for(millis(1080));
   EXPECT_EQ(stage.cell().mark(kUser), 0);
   EXPECT_THAT(stage.application.gaps, IsEmpty());
   for (const Counter alarm : {Counter::gaps, Counter::lost_blocks, Counter::users_cut_short})

@@ -27,6 +27,7 @@ class FalseAlarms(FaultTest):
         pool.serve(400)
         pool.power_off(pool.site, pool.upper)
         self.expect_clean_ends(pool)
+        pool.expect_two_holders()
         self.assertEqual(pool.stop(pool.upper), [0])
 
     def test_site_and_upper_node_reboot_beside_removed_servers(self) -> None:
@@ -37,6 +38,7 @@ class FalseAlarms(FaultTest):
         pool.serve(400)
         pool.power_off(pool.site, pool.upper)
         self.expect_clean_ends(pool)
+        pool.expect_two_holders()
         self.assertEqual(pool.stop(pool.upper), [0])
 
     def test_site_with_a_ue_out_of_coverage_reboots(self) -> None:

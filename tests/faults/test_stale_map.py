@@ -36,6 +36,7 @@ class StaleMap(FaultTest):
     def finish(self, pool: Pool) -> None:
         pool.expect_service()
         pool.judge()
+        pool.expect_two_holders()
         self.assertEqual(pool.stop(pool.upper), [0])
 
     def add_site_unknown_to_the_upper_node(self) -> Pool:
@@ -75,12 +76,14 @@ class StaleMap(FaultTest):
         for server in pool.servers[2:]:
             pool.power_off(server)
             pool.serve()
+        since = now()
         pool.command("remove", *pool.servers[2:], "--force")
         tell(pool)
         self.add_servers_behind_a_split(pool)
         tell(pool)
         pool.expect_service()
         pool.judge(may_alarm=True)
+        pool.expect_two_holders(since)
 
     def test_site_is_added_and_paused_unknown_to_the_upper_node(self) -> None:
         pool = self.add_site_unknown_to_the_upper_node()

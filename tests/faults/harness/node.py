@@ -170,9 +170,11 @@ class Node:
     def count(self, *kinds: str, since: float = 0) -> int:
         return len(self.records(*kinds, since=since))
 
-    def history(self, event: str) -> list[dict[str, Any]]:
-        """The pool's own, for the rig's nodes."""
-        lines = ranpool("history", self.folder, "--node", self.name, check=False).output.splitlines()
+    def history(self, event: str, *options: Word) -> list[dict[str, Any]]:
+        """The pool's own, where the folder has its scenario."""
+        lines = ranpool(
+            "history", self.folder, "--node", self.name, *options, check=False
+        ).output.splitlines()
         return [json.loads(line) for line in lines if f'"ev":"{event}"' in line]
 
     def log(self) -> str:

@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from pathlib import Path
@@ -29,6 +30,8 @@ SETTINGS: dict[str, Word] = {
 ALARMS = ("lost_blocks_total", "users_cut_short_total", "false_proofs_total")
 POLL_S = 0.05
 SPOOL_BOUND_S = 0.05
+# Between a server's clock and the records'. An ACK follows its second copy by only a few microseconds.
+CLOCK_DOUBT_S = 0.0005
 # In wall seconds. Only a test that fails ever waits this long.
 PATIENCE_S = 60.0
 
@@ -350,7 +353,10 @@ class Pool:
         return ledger
 
     def expect_two_holders(self, since: float = 0) -> None:
-        """Two servers had each block by its ACK. After `since`, none may have lost its history's end."""
+        """Each ACK's sender had heard from a second holder, and both had the block by then.
+
+        No server may have lost the end of its history after `since`.
+        """
         # Read in this order, a stall between the two makes the ACKs later and not earlier.
         to_air_s = -now() + (time.time() - self.epoch_s) / TIME_SCALE
         places = math.prod(
@@ -365,13 +371,20 @@ class Pool:
             shutil.copy(ROOT / "scenario.yaml", server.folder)
 
         def are_held_twice() -> bool:
-            holds: list[dict[tuple[int, int], float]] = [{} for _ in self.servers]
-            for server, held in zip(self.servers, holds, strict=True):
-                for hold in reversed(server.history("hold")):
-                    held[hold["user"], hold["seq"]] = hold["t_us"] / 1e6
+            held_s: dict[tuple[str, int, int], float] = {}
+            named: dict[tuple[int, int, int], list[set[str]]] = defaultdict(list)
+            for server in self.servers:
+                for hold in server.history("hold"):
+                    held_s.setdefault((server.name, hold["user"], hold["seq"]), hold["t_us"] / 1e6)
+                for sent in server.history("acknowledge", "--all"):
+                    named[sent["slot"], sent["user"], sent["seq"]].append({server.name, sent["heard_from"]})
             for ack in acks:
                 block = generation_of(ack.seq) * places + ack.place, count_of(ack.seq)
-                if sum(held.get(block, math.inf) <= ack.time + to_air_s for held in holds) < 2:
+                latest_s = ack.time + to_air_s + CLOCK_DOUBT_S
+                holders = {s.name for s in self.servers if held_s.get((s.name, *block), math.inf) <= latest_s}
+                pairs = named[ack.slot, *block]
+                # A new partner sends the ACK again, maybe long after the site has had it.
+                if any("nobody" in pair for pair in pairs) or all(len(pair & holders) < 2 for pair in pairs):
                     return False
             return True
 
