@@ -10,6 +10,7 @@ namespace ranpool::upper {
 
 /// Bounds the downlink that an endpoint hands to one server. A server has to receive it before it can refuse
 /// it, so a flood would make admitted uplink blocks late. What is over the bound is left blank here.
+/// All servers' bounds together fit the endpoint's own port.
 ///
 /// Each site brings an equal part of its servers' bound. What it leaves is for the endpoint's other sites on
 /// those servers, and up to half of it is kept for the next slot. Sites that have lately asked and had the
@@ -17,11 +18,7 @@ namespace ranpool::upper {
 class SubmissionLimit {
  public:
   explicit SubmissionLimit(const protocol::Settings& settings)
-      : part_(
-            std::min(protocol::PortShares(settings).submissions, kBytesPerCore * settings.cores_per_server) *
-            settings.servers / (2 * settings.sites)),
-        servers_(settings.servers),
-        lately_(settings.sites) {}
+      : part_(part_of_a_site(settings)), servers_(settings.servers), lately_(settings.sites) {}
 
   /// Once for each site and slot, before `admits`.
   void on_site(Slot slot, protocol::Pair pair) {
@@ -54,6 +51,16 @@ class SubmissionLimit {
   static constexpr std::int64_t kBytesPerCore = 400'000;
 
   static constexpr std::int64_t kSlotsRemembered = 64;
+
+  static std::int64_t part_of_a_site(const protocol::Settings& settings) {
+    const protocol::PortShares shares(settings);
+    const std::int64_t by_servers = std::min(shares.submissions, kBytesPerCore * settings.cores_per_server) *
+                                    settings.servers / settings.sites;
+    const std::int64_t by_own_port =
+        shares.upper_submissions / ((settings.sites + settings.uppers - 1) / settings.uppers);
+    // Each goes to two servers.
+    return std::min(by_servers, by_own_port) / 2;
+  }
 
   struct Server {
     Slot slot = slot_at(kLongAgo);

@@ -39,5 +39,23 @@ TEST_F(Submissions, AFullSiteUsesWhatQuietOnesLeave) {
   for (int slot = 0; slot < 10; ++slot) EXPECT_EQ(play(sites), 4 * (35'000 + 19 * 1000));
 }
 
+TEST(SubmissionsOfManyServers, FitTheUpperNodesOwnPort) {
+  constexpr int kSites = 4;
+  constexpr int kSlots = 100;
+  constexpr std::size_t kCarrier = 5000;
+  SubmissionLimit limit({.sites = kSites, .servers = 2 * kSites, .uppers = 1, .port_gbps = 1, .phy = {}});
+  std::size_t sent = 0;
+  for (Slot slot = 0; slot < kSlots; ++slot) {
+    for (int site = 0; site < kSites; ++site) {
+      const protocol::Pair pair{NodeId::server(2 * site), NodeId::server(2 * site + 1)};
+      limit.on_site(slot, pair);
+      while (limit.admits(pair, kCarrier)) sent += 2 * kCarrier;
+    }
+  }
+  constexpr std::size_t kPort = kSlots * kSlotTime / 8;
+  EXPECT_LT(sent, kPort * 9 / 10);
+  EXPECT_GT(sent, kPort / 2);
+}
+
 }  // namespace
 }  // namespace ranpool::upper
