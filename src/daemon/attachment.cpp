@@ -88,8 +88,9 @@ live::PathProbe::Options Attachment::probe_options() const {
               std::max(live::kWallSecond / 10, static_cast<live::WallNanos>(air_nanos * book_->time_scale))};
 }
 
-ops::NetworkWatch::Subject Attachment::to_watch() const {
+ops::NetworkWatch::Subject Attachment::to_watch() {
   ops::NetworkWatch::Subject subject{.first = options_->node,
+                                     .group_sockets = group_sockets_,
                                      .card = card_.get(),
                                      .probe = probe_.get(),
                                      .mtu = deployment_->settings.mtu,

@@ -33,7 +33,7 @@ class Attachment {
   /// Once, for any process but the switch. `keys` are those of a node that is started by hand.
   std::vector<live::Port*> open_ports(node::Counters& counters, const node::Keyring& keys);
   /// All but the nodes and their counters, once the ports are open.
-  ops::NetworkWatch::Subject to_watch() const;
+  ops::NetworkWatch::Subject to_watch();
   /// Before whatever a subclass lent the ports goes.
   void close_ports() {
     probe_.reset();

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <linux/filter.h>
 #include <linux/sock_diag.h>
+#include <net/if.h>
 #include <netinet/udp.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -11,8 +12,10 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <system_error>
 
 #include "live/bundle.h"
+#include "live/card.h"
 #include "node/envelope.h"
 
 namespace ranpool::live {
@@ -31,6 +34,11 @@ T option(int socket, int name, int level = SOL_SOCKET) {
 
 void set_option(int socket, int name, int value, int level = SOL_SOCKET) {
   checked(setsockopt(socket, level, name, &value, sizeof value), "setsockopt");
+}
+
+int index_of_interface_with(Address address) {
+  const std::optional<Interface> interface = Interface::with(address);
+  return interface ? static_cast<int>(if_nametoindex(interface->name().c_str())) : 0;
 }
 
 }  // namespace
@@ -57,7 +65,8 @@ Socket::Socket(Address address, bool shares_address)
   set_option(number(), SO_RCVBUF, kBufferBytes);
   set_option(number(), SO_SNDBUF, kBufferBytes);
   set_option(number(), SO_TIMESTAMPNS, 1);
-  set_option(number(), IP_MTU_DISCOVER, IP_PMTUDISC_DO, IPPROTO_IP);
+  // Not _DO, under which one ICMP message makes the kernel refuse full packets to that host for ten minutes.
+  set_option(number(), IP_MTU_DISCOVER, IP_PMTUDISC_PROBE, IPPROTO_IP);
   set_option(number(), IP_MULTICAST_TTL, kMulticastHops, IPPROTO_IP);
   if (shares_address) set_option(number(), SO_REUSEPORT, 1);
   const sockaddr_in native = address.native();
@@ -89,21 +98,44 @@ Socket Socket::for_groups(std::span<const Address> groups, Address own) {
   // Servers on one host share the port, and each gets only its own groups.
   Socket socket({INADDR_ANY, groups.empty() ? std::uint16_t{0} : groups.front().port}, true);
   set_option(socket.number(), IP_MULTICAST_ALL, 0, IPPROTO_IP);
-  for (const Address& group : groups) {
-    const ip_mreq request{group.native().sin_addr, own.native().sin_addr};
-    checked(
-        setsockopt(socket.number(), IPPROTO_IP, IP_ADD_MEMBERSHIP, &request, sizeof request),
-        fmt::format("cannot join {} multicast groups (see net.ipv4.igmp_max_memberships)", groups.size()));
-  }
+  socket.groups_.assign(groups.begin(), groups.end());
+  socket.own_ = own;
+  socket.join_groups(index_of_interface_with(own));
   return socket;
 }
 
+void Socket::join_groups(int interface) {
+  const auto change = [&](int how, const Address& group, int index) {
+    const ip_mreqn request{group.native().sin_addr, own_.native().sin_addr, index};
+    return setsockopt(number(), IPPROTO_IP, how, &request, sizeof request);
+  };
+  // Dead ones still count against the socket's limit.
+  for (const Address& group : groups_) change(IP_DROP_MEMBERSHIP, group, interface_);
+  for (const Address& group : groups_) {
+    // An earlier try may have got this far.
+    if (change(IP_ADD_MEMBERSHIP, group, interface) == 0 || errno == EADDRINUSE) continue;
+    throw std::system_error(
+        errno, std::generic_category(),
+        fmt::format("cannot join {} multicast groups (see net.ipv4.igmp_max_memberships)", groups_.size()));
+  }
+  interface_ = interface;
+}
+
+bool Socket::follow_interface() {
+  const int interface = groups_.empty() ? 0 : index_of_interface_with(own_);
+  if (interface == 0 || interface == interface_) return false;
+  join_groups(interface);
+  return true;
+}
+
 std::optional<int> mtu_towards(Address address) {
-  const Descriptor probe(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+  const Socket probe(Descriptor(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket")));
   const sockaddr_in native = address.native();
   if (connect(probe.number(), reinterpret_cast<const sockaddr*>(&native), sizeof native) != 0)
     return std::nullopt;
-  return option<int>(probe.number(), IP_MTU, IPPROTO_IP);
+  // The route's figure may be one that a router once reported, which our sockets ignore.
+  const std::optional<Interface> source = Interface::with(probe.address());
+  return std::max(option<int>(probe.number(), IP_MTU, IPPROTO_IP), source ? source->mtu() : 0);
 }
 
 void Socket::accept_trains() const { set_option(number(), UDP_GRO, 1, IPPROTO_UDP); }

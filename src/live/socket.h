@@ -30,7 +30,7 @@ struct Address {
   auto operator<=>(const Address&) const = default;
 };
 
-/// What the kernel knows of the route there, if there is one. It sends nothing.
+/// What this host can send there in one packet, if it has a route. It sends nothing.
 std::optional<int> mtu_towards(Address address);
 
 /// A bound UDP socket that never blocks, and whose packets are never fragmented. Any threads may use it at
@@ -46,6 +46,10 @@ class Socket {
   static std::vector<Socket> for_shards(Address address, int count);
   /// One that gets what is sent to these multicast groups, which have one port, by the interface of `own`.
   static Socket for_groups(std::span<const Address> groups, Address own);
+
+  /// A membership dies with its interface. This joins again if another one has the address by now, and
+  /// returns whether it did. One thread at a time calls it. Throws std::system_error.
+  bool follow_interface();
 
   int number() const { return descriptor_.number(); }
   Address address() const;
@@ -67,8 +71,12 @@ class Socket {
 
  private:
   Socket(Address address, bool shares_address);
+  void join_groups(int interface);
 
   Descriptor descriptor_;
+  std::vector<Address> groups_;
+  Address own_;
+  int interface_ = 0;  ///< the index of the one on which it has joined them
 };
 
 }  // namespace ranpool::live

@@ -45,6 +45,7 @@ NetworkWatch::NetworkWatch(Subject subject)
 std::vector<Notice> NetworkWatch::look(bool running) {
   if (subject_.card != nullptr) look_at_card();
   look_at_sockets();
+  rejoin_groups();
   if (subject_.probe != nullptr) look_at_paths();
   listen(running);
   return std::exchange(notices_, {});
@@ -75,6 +76,17 @@ void NetworkWatch::look_at_sockets() {
     overflows += static_cast<std::int64_t>(socket->overflows());
   subject_.counters->add_shared(Counter::queue_overflows,
                                 std::max<std::int64_t>(overflows - std::exchange(overflows_, overflows), 0));
+}
+
+void NetworkWatch::rejoin_groups() {
+  try {
+    bool has_joined = false;
+    for (live::Socket& socket : subject_.group_sockets) has_joined |= socket.follow_interface();
+    if (has_joined) tell(info, "has joined its multicast groups again, on a new interface");
+    told_of_groups_ = false;
+  } catch (const std::system_error& error) {
+    if (!std::exchange(told_of_groups_, true)) tell(err, error.what());
+  }
 }
 
 void NetworkWatch::look_at_paths() {

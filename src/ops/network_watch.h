@@ -20,6 +20,7 @@ class NetworkWatch {
     node::Counters* counters = nullptr;
     std::vector<const node::Counters*> all_counters = {};
     std::vector<const live::Socket*> sockets = {};
+    std::span<live::Socket> group_sockets = {};
     live::Card* card = nullptr;
     const live::PathProbe* probe = nullptr;
     int mtu = 0;
@@ -35,6 +36,7 @@ class NetworkWatch {
  private:
   void look_at_card();
   void look_at_sockets();
+  void rejoin_groups();
   void look_at_paths();
   void listen(bool running);
   std::string causes_of_silence() const;
@@ -50,6 +52,7 @@ class NetworkWatch {
   std::int64_t overflows_ = 0;
   std::int64_t heard_ = 0;
   std::int64_t unusable_ = 0;  ///< when it last heard somebody
+  bool told_of_groups_ = false;
   int silent_looks_ = 0;
   std::array<std::size_t, 2> paths_told_{};
   int looks_since_paths_ = kPatience;

@@ -1,6 +1,6 @@
 """A route that is too narrow for a moment costs only that moment (P11, P79)."""
 
-from harness import FaultTest, Pool, open_bug
+from harness import FaultTest, Pool
 from harness.network import ip
 
 FULL_PACKETS = {"carrier.prbs": 273}
@@ -27,13 +27,11 @@ class NarrowRoute(FaultTest):
         ip(*(f"route del {route}" for route in narrow), namespace=router.name)
         return pool
 
-    @open_bug("H5")
     def test_site_is_served_after_a_narrow_route(self) -> None:
         pool = self.after_a_narrow_moment()
         pool.expect_service()
         pool.judge()
 
-    @open_bug("H5")
     def test_office_restarts_after_a_narrow_route(self) -> None:
         pool = self.after_a_narrow_moment()
         office = [*pool.servers, pool.upper]
