@@ -120,10 +120,11 @@ struct Probe {
 struct Presence {
   static constexpr std::uint8_t kType = 69;
   Slot heard = 0;
-  bool has_partner = false;  ///< it can reach another server, and so can acknowledge
-  bool caught_up = false;    ///< it has the site's soft state, and so may own the site
-  bool leaving = false;      ///< it is draining, and should be named only if there is no other
-  constexpr auto fields() { return std::tie(heard, has_partner, caught_up, leaving); }
+  bool has_partner = false;   ///< it can reach another server, and so can acknowledge
+  bool caught_up = false;     ///< it has the site's soft state, and so may own the site
+  bool leaving = false;       ///< it is draining, and should be named only if there is no other
+  bool misses_upper = false;  ///< it does not hear the site's upper node, and so can free nothing
+  constexpr auto fields() { return std::tie(heard, has_partner, caught_up, leaving, misses_upper); }
 };
 
 /// Server. A block is admitted by a C-plane message instead.
@@ -141,7 +142,8 @@ struct Verdict {
   BlockId block;
   bool ack = false;
   NodeId other_holder = {};
-  constexpr auto fields() { return std::tie(attempt, block, ack, other_holder); }
+  bool in_part = false;  ///< a NACK of a block that was not all tried, and so says nothing of the decoder
+  constexpr auto fields() { return std::tie(attempt, block, ack, other_holder, in_part); }
 };
 
 /// Server: how many sections make a carrier's downlink slot whole.
@@ -156,6 +158,7 @@ struct Manifest {
 // Between servers.
 
 /// A host's heartbeat or beacon. A shard or an upper node sends it only to show that it is there.
+/// An upper node answers a shard that does not hear it.
 struct Hello {
   static constexpr std::uint8_t kType = 80;
   bool hears_you = false;
@@ -265,7 +268,7 @@ struct SlotLoad {
 
 // To and from an upper node.
 
-/// Server: a held block.
+/// Server: a held block. Without its bytes it is a reminder, which gets a Confirm, a Lacking or nothing.
 struct Release {
   static constexpr std::uint8_t kType = 96;
   BlockId block;
@@ -290,6 +293,20 @@ struct Paired {
 /// Upper node: the application has synced the block.
 struct Confirm {
   static constexpr std::uint8_t kType = 97;
+  BlockId block;
+  constexpr auto fields() { return std::tie(block); }
+};
+
+/// Upper node: it was reminded of a block that it does not have.
+struct Lacking {
+  static constexpr std::uint8_t kType = 108;
+  BlockId block;
+  constexpr auto fields() { return std::tie(block); }
+};
+
+/// Server: this datagram has the block's bytes again. The upper node answers with a Receipt.
+struct Repeat {
+  static constexpr std::uint8_t kType = 109;
   BlockId block;
   constexpr auto fields() { return std::tie(block); }
 };

@@ -8,6 +8,16 @@ using protocol::PlanHeader;
 constexpr Slot kEchoSlots = 2;
 // A site that lacks a server probes its first few at every chance, and as many of the rest in turn.
 constexpr std::size_t kFirstFew = 6;
+// Longer than servers differ in noticing that the upper node has gone, or is back.
+constexpr int kCutOffPlans = 24;
+// A pair that misses the upper node has most likely lost it with all others, so they are seldom asked.
+constexpr Slot kAskOthersEvery = 128;
+// A decoder that fails nine blocks in ten is suspected, and after a rest it gets a shorter trial.
+constexpr int kMostFailures = 64;
+constexpr int kFailuresPerPass = 8;
+constexpr int kFailuresOnRetrial = 16;
+constexpr Slot kLongestRest = slot_at(millis(4000));
+constexpr Slot kShortestRest = slot_at(millis(25));
 
 PairChooser::PairChooser(protocol::Context& context, const SiteView& view)
     : context_(context),
@@ -34,6 +44,67 @@ void PairChooser::on_presence(const node::Datagram& datagram, const protocol::Pr
   if (presence.heard < slot_ - gone_) return;
   candidate->last = presence;
   candidate->unanswered = 0;
+  // Members get no probes.
+  if (presence.heard < candidate->on_trial_since) return;
+  candidate->on_trial_since = slot_at(kNever);
+  candidate->planless_until = slot_at(kLongAgo);
+  candidate->backoff = 0;
+}
+
+void PairChooser::on_decoding(NodeId server, bool passed) {
+  const auto candidate = std::ranges::find(candidates_, server, &Candidate::id);
+  if (candidate == candidates_.end()) return;
+  candidate->failures = std::max(candidate->failures + (passed ? -kFailuresPerPass : 1), 0);
+  if (candidate->failures == 0) candidate->failing_until = slot_at(kLongAgo);
+  if (candidate->failures < kMostFailures) return;
+  candidate->failures = kMostFailures - kFailuresOnRetrial;
+  candidate->failing_until = slot_ + kLongestRest;
+  // The channel may be to blame, so at most two are passed over, and never all.
+  const auto is_failing = [&](const Candidate& any) { return slot_ < any.failing_until; };
+  if (std::ranges::count_if(candidates_, is_failing) <=
+      std::min<std::ptrdiff_t>(2, std::ssize(candidates_) - 1))
+    return;
+  Candidate& first = *std::ranges::min_element(candidates_, {}, [&](const Candidate& any) {
+    return is_failing(any) ? any.failing_until : slot_at(kNever);
+  });
+  first.failing_until = slot_at(kLongAgo);
+  first.failures = 0;
+}
+
+PairChooser::Standing PairChooser::standing(std::size_t rank) const {
+  const Candidate& candidate = candidates_[rank];
+  if (slot_ < candidate.planless_until) return Standing::kPlanless;
+  if (candidate.last.leaving) return Standing::kLeaving;
+  return candidate.plans_cut_off >= kCutOffPlans || slot_ < candidate.failing_until ? Standing::kPoor
+                                                                                    : Standing::kGood;
+}
+
+bool PairChooser::compare_hearing() {
+  bool any_hears = false;
+  for (std::size_t rank = 0; rank < candidates_.size() && !any_hears; ++rank)
+    any_hears = is_fit(rank) && !candidates_[rank].last.misses_upper;
+  for (std::size_t rank = 0; rank < candidates_.size(); ++rank) {
+    Candidate& candidate = candidates_[rank];
+    const bool is_cut_off = any_hears && candidate.last.misses_upper && is_fit(rank);
+    candidate.plans_cut_off = is_cut_off ? std::min(candidate.plans_cut_off + 1, kCutOffPlans) : 0;
+  }
+  if (!candidates_[owner_].last.misses_upper || !candidates_[standby_].last.misses_upper) return false;
+  return any_hears || static_cast<std::uint64_t>(slot_ + context_.self.index()) % kAskOthersEvery <
+                          static_cast<std::uint64_t>(gone_);
+}
+
+// Probes go to one server, and plans perhaps by multicast. So one that answers may still get no plan.
+void PairChooser::note_change(protocol::Pair before) {
+  for (Candidate& candidate : candidates_) {
+    if (before.has(candidate.id) == pair().has(candidate.id)) continue;
+    const bool was_on_trial = std::exchange(candidate.on_trial_since, slot_at(kNever)) != slot_at(kNever);
+    if (pair().has(candidate.id)) {
+      if (candidate.unanswered < overdue_) candidate.on_trial_since = slot_;
+    } else if (was_on_trial && candidate.unanswered >= gone_) {
+      candidate.backoff = std::clamp(2 * candidate.backoff, kShortestRest, kLongestRest);
+      candidate.planless_until = slot_ + candidate.backoff;
+    }
+  }
 }
 
 bool PairChooser::is_fit(std::size_t rank) const {
@@ -49,9 +120,9 @@ bool PairChooser::is_apart(std::size_t rank, std::size_t other) const {
 }
 
 std::size_t PairChooser::best_beside(std::size_t taken, std::size_t otherwise) const {
-  for (const bool leaving : {false, true}) {
+  for (const Standing wanted : {Standing::kGood, Standing::kPoor, Standing::kLeaving, Standing::kPlanless}) {
     for (std::size_t rank = 0; rank < candidates_.size(); ++rank) {
-      if (is_fit(rank) && is_leaving(rank) == leaving && is_apart(rank, taken)) return rank;
+      if (is_fit(rank) && standing(rank) == wanted && is_apart(rank, taken)) return rank;
     }
   }
   return otherwise;
@@ -59,13 +130,14 @@ std::size_t PairChooser::best_beside(std::size_t taken, std::size_t otherwise) c
 
 // One server at a time, and only while the one that stays has all of the soft state.
 void PairChooser::move_off() {
-  if (!is_leaving(standby_) && candidates_[standby_].last.caught_up) std::swap(owner_, standby_);
+  if (standing(standby_) < standing(owner_) && candidates_[standby_].last.caught_up)
+    std::swap(owner_, standby_);
   const std::size_t spare = best_beside(owner_, standby_);
-  if (is_leaving(standby_) && !is_leaving(spare) && candidates_[owner_].last.caught_up) standby_ = spare;
+  if (standing(spare) < standing(standby_) && candidates_[owner_].last.caught_up) standby_ = spare;
 }
 
 void PairChooser::choose() {
-  if ((is_leaving(owner_) || is_leaving(standby_)) && is_fit(owner_) && is_fit(standby_)) return move_off();
+  if ((!is_good(owner_) || !is_good(standby_)) && is_fit(owner_) && is_fit(standby_)) return move_off();
   std::size_t best = 0;
   while (best < candidates_.size() && !is_fit(best)) ++best;
   if (best == candidates_.size()) return;
@@ -76,10 +148,9 @@ void PairChooser::choose() {
   const std::size_t standby = best_beside(owner, unheard);
   // A returning server stands by until it has caught up. If it shares the owner's domain, the owner makes
   // way.
-  const bool makes_way =
-      best < owner && !is_leaving(best) && !is_apart(best, owner) && is_apart(best, standby);
+  const bool makes_way = best < owner && is_good(best) && !is_apart(best, owner) && is_apart(best, standby);
   const bool hand_over = standby == standby_ && (standby < owner || makes_way) && is_fit(standby) &&
-                         !is_leaving(standby) && candidates_[standby].last.caught_up;
+                         is_good(standby) && candidates_[standby].last.caught_up;
   owner_ = hand_over ? standby : owner;
   standby_ = hand_over ? owner : standby;
 }
@@ -97,12 +168,14 @@ PlanHeader PairChooser::start_plan(Slot slot, protocol::Outbox& outbox) {
   // move most sites to one server, so the pair stays until it has had time to answer too.
   if (std::ranges::all_of(candidates_, [&](const Candidate& any) { return any.unanswered >= overdue_; }))
     settled_from_ = slot + overdue_ + kEchoSlots;
+  slot_ = slot;
+  const bool seeks_upper = compare_hearing();
   if (slot >= settled_from_) choose();
   if (pair() != before) {
+    note_change(before);
     context_.count(node::Counter::pair_changes);
     delay_from_owner_ = PlanHeader::kNoDelay;
   }
-  slot_ = slot;
 
   const PlanHeader header{.slot = slot,
                           .pair = pair(),
@@ -111,7 +184,7 @@ PlanHeader PairChooser::start_plan(Slot slot, protocol::Outbox& outbox) {
                           .delay_from_owner = static_cast<std::int32_t>(delay_from_owner_),
                           .version = view_.version()};
   const bool searching = !header.hears_owner || !header.hears_standby || !is_fit(owner_) ||
-                         !is_fit(standby_) || is_leaving(owner_) || is_leaving(standby_);
+                         !is_fit(standby_) || !is_good(owner_) || !is_good(standby_) || seeks_upper;
   for (Candidate& candidate : candidates_) candidate.unanswered = std::min(candidate.unanswered + 1, gone_);
   if ((slot + context_.self.index()) % kEchoSlots != 0) return header;
   const std::size_t first_few = std::min(kFirstFew, candidates_.size());

@@ -9,11 +9,16 @@ namespace ranpool::ru {
 
 /// Picks the site's owner and standby by whom it hears. The site alone decides, once a slot, so no two nodes
 /// have to agree. Silence is counted in plans sent, so that the site's own stall accuses nobody.
+///
+/// A server that answers is also judged by its work: it is passed over while it gets no plans, decodes
+/// nothing, or alone misses the upper node.
 class PairChooser {
  public:
   PairChooser(protocol::Context& context, const SiteView& view);
 
   void on_presence(const node::Datagram& datagram, const protocol::Presence& presence);
+  /// The server has tried a whole block.
+  void on_decoding(NodeId server, bool passed);
   /// Settles the pair for a new plan, and probes the servers that might join it.
   protocol::PlanHeader start_plan(Slot slot, protocol::Outbox& outbox);
   protocol::Pair pair() const { return {candidates_[owner_].id, candidates_[standby_].id}; }
@@ -23,13 +28,25 @@ class PairChooser {
     NodeId id;
     protocol::Presence last{.heard = slot_at(kLongAgo)};
     int unanswered = 0;
+    int plans_cut_off = 0;  ///< in a row, while it missed the upper node and another did not
+    int failures = 0;       ///< of its decoder, less a few for each pass
+    Slot failing_until = slot_at(kLongAgo);
+    Slot on_trial_since = slot_at(kNever);  ///< it was taken for a probe's answer, and has echoed no plan yet
+    Slot backoff = 0;
+    Slot planless_until = slot_at(kLongAgo);
   };
+  /// From the most welcome in a pair to the least. Any is better than no server.
+  enum class Standing : std::uint8_t { kGood, kPoor, kLeaving, kPlanless };
 
   bool is_fit(std::size_t rank) const;
-  bool is_leaving(std::size_t rank) const { return candidates_[rank].last.leaving; }
+  Standing standing(std::size_t rank) const;
+  bool is_good(std::size_t rank) const { return standing(rank) == Standing::kGood; }
   bool is_apart(std::size_t rank, std::size_t other) const;
-  /// The best fit server outside the domain of `taken`, or `otherwise`. One that is leaving comes last.
+  /// The best fit server outside the domain of `taken`, or `otherwise`. Standing comes before rank.
   std::size_t best_beside(std::size_t taken, std::size_t otherwise) const;
+  /// Returns whether to look for servers that hear the upper node.
+  bool compare_hearing();
+  void note_change(protocol::Pair before);
   void move_off();
   void choose();
   void probe(std::size_t rank, protocol::Outbox& outbox) const;

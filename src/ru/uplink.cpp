@@ -138,10 +138,12 @@ bool Uplink::on_verdict(const node::Datagram& datagram, const protocol::Verdict&
     if ((!view.has(datagram.envelope.from) || !view.has(verdict.other_holder)) &&
         !context_.planted(protocol::PlantedBug::kTrustStaleMap))
       return true;
+    chooser_.on_decoding(attempt.outcome.server, true);
     end(attempt, End::kAcked, arrived);
     custody_.on_ack(verdict.block, open->slot);
   } else if (attempt.outcome.end == End::kMissed) {
     // Not final: the other server may have more soft state, and its ACK beats this.
+    if (!verdict.in_part) chooser_.on_decoding(datagram.envelope.from, false);
     attempt.outcome.end = End::kFailed;
     attempt.outcome.t = arrived;
   }

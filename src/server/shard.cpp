@@ -21,11 +21,11 @@ class Shard final : public node::Node {
                  std::max(kPrefaultBytes / settings.shards, kPrefaultBytes / 4), shard),
         peers_(context_, shared.liveness,
                [this](NodeId peer, Peers::Change change) { on_peer_change(peer, change); }),
-        sites_(context_, peers_, shared.lanes),
+        releaser_(context_),
+        sites_(context_, peers_, releaser_, shared.lanes),
         jobs_(context_),
         admission_(context_, peers_, shared.books),
         parts_{context_, peers_, sites_, jobs_, admission_},
-        releaser_(context_),
         store_(context_, peers_, sites_, releaser_, shared.spool),
         soft_(context_, peers_),
         uplink_(parts_, store_, soft_),
@@ -164,6 +164,14 @@ class Shard final : public node::Node {
           });
         case Confirm::kType:
           return store_.on_confirms(payload);
+        case Receipt::kType:
+          return for_each_entry<Receipt>(payload, [&](const Receipt& receipt) {
+            releaser_.on_receipt(datagram.envelope.from, store_.find(receipt.block));
+          });
+        case Lacking::kType:
+          return for_each_entry<Lacking>(payload, [&](const Lacking& lacking) {
+            if (HeldBlock* block = store_.find(lacking.block)) releaser_.on_lacking(*block);
+          });
         case Vouch::kType:
           return for_each_entry<Vouch>(
               payload, [&](const Vouch& vouch) { return recovery_.on_vouch(vouch, datagram.envelope.sent); });
@@ -179,11 +187,11 @@ class Shard final : public node::Node {
 
   Context context_;
   Peers peers_;
+  Releaser releaser_;
   Sites sites_;
   JobQueue jobs_;
   ShardAdmission admission_;
   Parts parts_;
-  Releaser releaser_;
   Store store_;
   SoftStore soft_;
   Uplink uplink_;

@@ -12,8 +12,12 @@ constexpr std::size_t kEchoBytes = wire_size<protocol::Presence>() + fronthaul::
 
 }  // namespace
 
-Sites::Sites(protocol::Context& context, const Peers& peers, int lanes)
-    : context_(context), peers_(peers), by_index_(context.settings.sites), lanes_(lanes) {
+Sites::Sites(protocol::Context& context, const Peers& peers, Releaser& releaser, int lanes)
+    : context_(context),
+      peers_(peers),
+      releaser_(releaser),
+      by_index_(context.settings.sites),
+      lanes_(lanes) {
   const protocol::Settings& settings = context.settings;
   for (int index = 0, next_lane = 0; index < settings.sites; ++index) {
     const protocol::Pair pair = map().pair(index);
@@ -74,8 +78,10 @@ void Sites::on_missing_soft_state(Site& site) {
 void Sites::echo(Site& site) const {
   if (site.heard <= site.echoed) return;
   const bool caught_up = site.planned >= site.behind_until && site.heard <= site.planned + kPlanGapSlots;
-  site.outbox.add(protocol::Presence{site.heard, peers_.any_up(), caught_up, leaving_});
+  site.outbox.add(protocol::Presence{site.heard, peers_.any_up(), caught_up, leaving_,
+                                     releaser_.misses_upper_of(site.index)});
   site.echoed = site.heard;
+  releaser_.keep_in_touch(site.index);
 }
 
 Nanos Sites::flush() {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "server/liveness/peers.h"
+#include "server/storage/releaser.h"
 
 namespace ranpool::server {
 
@@ -30,7 +31,7 @@ struct Site {
 /// has to say, so messages wait for company for as long as they can.
 class Sites {
  public:
-  Sites(protocol::Context& context, const Peers& peers, int lanes);
+  Sites(protocol::Context& context, const Peers& peers, Releaser& releaser, int lanes);
 
   /// Null for a site of another shard. Any server may be asked to serve a site, so `all` can grow.
   Site* find(int index) {
@@ -64,6 +65,7 @@ class Sites {
 
   protocol::Context& context_;
   const Peers& peers_;
+  Releaser& releaser_;
   std::vector<Site*> by_index_;
   std::deque<Site> sites_;
   std::vector<Site*> listed_;

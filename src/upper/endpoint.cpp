@@ -83,7 +83,16 @@ class Endpoint final : public node::Node {
     const NodeId server = datagram.envelope.from;
     views_.on_server(server, datagram.envelope.boot);
     return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
-      if (type == Hello::kType) return true;
+      if (type == Hello::kType) {
+        return for_each_entry<Hello>(payload, [&](const Hello& hello) {
+          if (!hello.hears_you) servers_.to_shard(server, datagram.envelope.shard);
+        });
+      }
+      if (type == Repeat::kType) {
+        return for_each_entry<Repeat>(payload, [&](const Repeat& repeat) {
+          servers_.to_shard(server, datagram.envelope.shard).add(Receipt{repeat.block});
+        });
+      }
       if (type == Holding::kType) {
         return for_each_entry<Holding>(payload, [&](const Holding& holding, Bytes entries) {
           SiteLink* site = find(holding.site);

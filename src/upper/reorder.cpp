@@ -114,6 +114,10 @@ bool Reorder::on_release(NodeId server, const protocol::Release& release, Bytes 
     add_holders(waiting->holders, holders);
     return true;
   }
+  if (block.empty()) {
+    servers_.to(server, context_.settings.site_of_user(id.user)).add(protocol::Lacking{id});
+    return true;
+  }
   if (!protocol::block_check_passes(id.user, id.seq, block) &&
       !context_.planted(PlantedBug::kSkipBlockCheck)) {
     return false;

@@ -20,8 +20,9 @@ class ServerLinks {
   }
 
   /// For messages about the site. The server gets a datagram at the next flush, even if nothing is added.
-  protocol::Outbox& to(NodeId server, int site) {
-    Link& link = links_[server.index() * settings_.shards + settings_.shard_of_site(site)];
+  protocol::Outbox& to(NodeId server, int site) { return to_shard(server, settings_.shard_of_site(site)); }
+  protocol::Outbox& to_shard(NodeId server, int shard) {
+    Link& link = links_[server.index() * settings_.shards + shard % settings_.shards];
     if (!std::exchange(link.used, true)) used_.push_back(&link);
     return link.outbox;
   }

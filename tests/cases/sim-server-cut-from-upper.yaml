@@ -1,5 +1,4 @@
 # One server of four stops hearing the upper node. Its sites must be served as they are when it is killed.
-# open bug: H6
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: uplink.played_share >= 0.95
 # expect: min([site.acked_mbps for site in sites]) >= 0.7 * max([site.acked_mbps for site in sites])

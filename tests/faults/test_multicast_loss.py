@@ -1,13 +1,12 @@
 """Servers that lose their multicast groups cost only time (P11, P46)."""
 
-from harness import FaultTest, Pool, open_bug, run
+from harness import FaultTest, Pool, run
 from harness.network import ip
 
 MULTICAST = ("--multicast", "239.192.0.0:20000")
 
 
 class MulticastLoss(FaultTest):
-    @open_bug("H11")
     def test_servers_interfaces_are_made_anew(self) -> None:
         pool = self.serving(Pool(configure=MULTICAST))
         for server in pool.servers:
@@ -26,7 +25,6 @@ class MulticastLoss(FaultTest):
         pool.expect("the site is served", is_served)
         pool.judge()
 
-    @open_bug("H11")
     def test_sites_stay_away_from_servers_without_multicast(self) -> None:
         pool = self.serving(Pool(servers=4, sites=2, configure=MULTICAST))
         owner = max(pool.servers, key=lambda server: server.metric("code_blocks_decoded_total"))

@@ -4,7 +4,6 @@ from harness import FaultTest, Pool, now, open_bug
 
 
 class OwnDecoder(FaultTest):
-    @open_bug("H14")
     def test_owners_decoder_dies(self) -> None:
         pool = self.use(Pool())
         pool.site.turn(fades=0)

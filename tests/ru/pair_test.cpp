@@ -95,5 +95,33 @@ TEST_F(PairChoice, AnyTwoServersThatComeBackAreFound) {
   EXPECT_EQ(plan_after(millis(5)).pair, (Pair{kStandby, kSpare}));
 }
 
+TEST_F(PairChoice, APairThatAloneMissesTheUpperNodeIsLeft) {
+  answers[kOwner].misses_upper = answers[kStandby].misses_upper = true;
+  answers[kSpare].caught_up = true;
+  EXPECT_EQ(plan_after(millis(100)).pair.owner, kSpare);
+  answers[kOwner].misses_upper = answers[kStandby].misses_upper = false;
+  EXPECT_EQ(plan_after(millis(20)).pair, (Pair{kOwner, kStandby}));
+}
+
+TEST_F(PairChoice, AnUpperNodeThatIsAwayForAllChangesNothing) {
+  for (const bool is_away : {true, false}) {
+    for (auto& [server, answer] : answers) {
+      answer.misses_upper = is_away;
+      stage.run_for(millis(3));
+    }
+    stage.run_for(millis(200));
+  }
+  EXPECT_EQ(changes(), 0);
+}
+
+TEST_F(PairChoice, AServerThatAnswersProbesAndGetsNoPlansIsTriedEverMoreSeldom) {
+  answers[kOwner].caught_up = false;
+  stage.passes = [usual = stage.passes](const fake::Packet& packet, NodeId to) {
+    return (to != kOwner || !packet.has(PlanHeader::kType)) && usual(packet, to);
+  };
+  EXPECT_EQ(plan_after(millis(1000)).pair, (Pair{kStandby, kSpare}));
+  EXPECT_LE(changes(), 14);
+}
+
 }  // namespace
 }  // namespace ranpool::ru

@@ -33,7 +33,8 @@ class PlayedPool : public testing::Test {
 
  private:
   void answer(NodeId server, Slot slot) {
-    const protocol::Presence presence{slot, answers[server].has_partner, answers[server].caught_up};
+    protocol::Presence presence = answers[server];
+    presence.heard = slot;
     const auto write = [&](protocol::Outbox& outbox) { outbox.add(presence); };
     const Nanos fibre = stage.settings.fibre_delay;
     stage.deliver(fake::compose(stage.settings, {server}, kSite, stage.now() + fibre, write).at(0), kSite,

@@ -118,7 +118,7 @@ TEST_F(Endpoint, ADamagedOrMislabelledBlockDoesNotTakeTheRightOnesPlace) {
   fake::Block damaged = fake::block_of(kUser, 0);
   damaged[3] ^= 1;
   for (const fake::Block& wrong :
-       {damaged, fake::block_of(kUser, 1), fake::block_of(kUser + 1, 0), fake::Block(40), {}})
+       {damaged, fake::block_of(kUser, 1), fake::block_of(kUser + 1, 0), fake::Block(40), fake::Block(1)})
     release({kUser, 0}, wrong);
   mark(1);
   EXPECT_EQ(delivered(), Seqs());

@@ -68,8 +68,9 @@ void add_answers(const Timing& timing, const node::Envelope& envelope, Bytes mes
           return add_bytes(copy.block, bytes);
         });
       case Release::kType:
-        return for_each_entry<Release>(
-            payload, [&](const Release& one, Bytes bytes) { return add_bytes(one.block, bytes); });
+        return for_each_entry<Release>(payload, [&](const Release& one, Bytes bytes) {
+          return bytes.empty() || add_bytes(one.block, bytes);
+        });
       case Verdict::kType:
         return for_each_entry<Verdict>(
             payload, [&](const Verdict& one) { add_outcome(one.attempt, one.block, one.ack); });

@@ -17,6 +17,10 @@ constexpr std::int64_t kRepeatBytesPerSlot = 120'000;
 
 }  // namespace
 
+Releaser::Upper::Upper(protocol::Context& context, int index)
+    : outbox(context, NodeId::upper(index)),
+      pace(context.settings, kRepeatBytesPerSlot / context.settings.shards) {}
+
 Releaser::Releaser(protocol::Context& context)
     : context_(context), allowance_(kRepeatBytesPerSlot / context.settings.shards) {
   for (int index = 0; index < context.settings.uppers; ++index) uppers_.emplace_back(context, index);
@@ -26,22 +30,30 @@ Releaser::Upper& Releaser::upper_of(const HeldBlock& block) {
   return uppers_[context_.settings.upper_of_site(block.attempt.site)];
 }
 
-void Releaser::track(HeldBlock& block) {
-  block.release_due = context_.now + kFirstRepeat;
-  upper_of(block).recent.push_back(block);
+void Releaser::move(HeldBlock& block, Queue& queue, Nanos wait) const {
+  block.release_hook.unlink();
+  block.release_due = context_.now + wait;
+  queue.push_back(block);
 }
 
-void Releaser::release(const HeldBlock& block) {
+void Releaser::track(HeldBlock& block) { move(block, upper_of(block).recent, kFirstRepeat); }
+
+void Releaser::release(const HeldBlock& block) { write(block, block.bytes.bytes()); }
+
+void Releaser::write(const HeldBlock& block, Bytes bytes) {
   upper_of(block).outbox.add_with(
-      protocol::Release{block.id, block.partner, block.attempt.slot, block.snr, block.was_acked},
-      block.bytes.bytes());
+      protocol::Release{block.id, block.partner, block.attempt.slot, block.snr, block.was_acked}, bytes);
   if (block.acked_with)
     upper_of(block).outbox.add(protocol::Paired{block.id, block.acked_with, block.acked_in});
 }
 
-void Releaser::hurry(HeldBlock& block) {
-  block.release_hook.unlink();
-  upper_of(block).wanted.push_back(block);
+void Releaser::hurry(HeldBlock& block) { move(block, upper_of(block).wanted, 0); }
+
+void Releaser::on_lacking(HeldBlock& block) { move(block, upper_of(block).forgotten, 0); }
+
+void Releaser::on_receipt(NodeId from, HeldBlock* block) {
+  uppers_[from.index()].pace.on_receipt();
+  if (block != nullptr) move(*block, upper_of(*block).old, kLaterRepeats);
 }
 
 bool Releaser::on_datagram(const node::Datagram& datagram) {
@@ -49,6 +61,7 @@ bool Releaser::on_datagram(const node::Datagram& datagram) {
   if (datagram.envelope.life < upper.life) return false;
   if (std::exchange(upper.life, datagram.envelope.life) != upper.life) {
     upper.forgotten.splice(upper.forgotten.end(), upper.old);
+    upper.forgotten.splice(upper.forgotten.end(), upper.in_flight);
     upper.forgotten.splice(upper.forgotten.end(), upper.recent);
   }
   upper.heard = context_.now;
@@ -62,49 +75,102 @@ bool Releaser::hears_upper_of(UserId user) const {
   return !is_silent(uppers_[settings.upper_of_site(settings.site_of_user(user))]);
 }
 
-void Releaser::repeat(Upper& upper) {
-  const Nanos now = context_.now;
-  // A silent upper node gets one block now and then, which it answers when it is back.
-  const bool silent = is_silent(upper);
-  if (silent && now < upper.repeated + kUpperSilence) return;
+void Releaser::keep_in_touch(int site) {
+  Upper& upper = uppers_[context_.settings.upper_of_site(site)];
+  if (context_.now < std::max(upper.heard + kUpperSilence, upper.asked + kUpperSilence / 2)) return;
+  upper.asked = context_.now;
+  upper.outbox.add(protocol::Hello{false});
+}
+
+bool Releaser::misses_upper_of(int site) const {
+  return context_.now > uppers_[context_.settings.upper_of_site(site)].heard + 2 * kUpperSilence;
+}
+
+void Releaser::flush(Upper& upper) {
+  upper.outbox.flush();
+  upper.packed = 0;
+}
+
+void Releaser::expire(Upper& upper) const {
+  while (!upper.in_flight.empty() && upper.in_flight.front().release_due <= context_.now) {
+    upper.pace.on_loss();
+    move(upper.in_flight.front(), upper.recent, kFirstRepeat);
+  }
+}
+
+void Releaser::repeat(Upper& upper, Queue& queue) {
+  // The messages about it, with their headers.
+  constexpr std::size_t kAround = wire_size<protocol::Release>() + wire_size<protocol::Paired>() +
+                                  wire_size<protocol::Repeat>() + 3 * fronthaul::kEcpriOverheadBytes;
+  while (!queue.empty() && allowance_.has_room() && upper.pace.has_room()) {
+    HeldBlock& block = queue.front();
+    const std::size_t size = block.bytes.size() + kAround;
+    // One lost piece loses a whole datagram, so a full port would let no long one through.
+    if (upper.packed == 0 ||
+        node::kEnvelopeBytes + upper.packed + size > protocol::fronthaul_limit(context_.settings))
+      flush(upper);
+    release(block);
+    upper.outbox.add(protocol::Repeat{block.id});
+    upper.packed += size;
+    upper.pace.spend(size);
+    allowance_.spend_on_block(block.bytes.size());
+    move(block, upper.in_flight, RepeatPace::kRound);
+  }
+}
+
+void Releaser::remind(Upper& upper, Queue& queue) {
+  while (!queue.empty() && allowance_.has_room() && queue.front().release_due <= context_.now) {
+    write(queue.front(), {});
+    allowance_.spend_on_block(0);
+    move(queue.front(), upper.old, kLaterRepeats);
+  }
+}
+
+// A silent upper node gets one block now and then, which it answers when it is back.
+void Releaser::try_one(Upper& upper) {
+  if (context_.now < upper.repeated + kUpperSilence || !allowance_.has_room()) return;
   for (Queue* queue : {&upper.wanted, &upper.forgotten, &upper.recent, &upper.old}) {
-    const bool at_once = queue == &upper.wanted || queue == &upper.forgotten;
-    while (allowance_.has_room() && !queue->empty() && (at_once || queue->front().release_due <= now)) {
-      HeldBlock& block = queue->front();
-      queue->pop_front();
-      release(block);
-      allowance_.spend_on_block(block.bytes.size());
-      block.release_due = now + kLaterRepeats;
-      upper.old.push_back(block);
-      upper.repeated = now;
-      if (silent) return;
-    }
+    if (queue->empty() || queue->front().release_due > context_.now) continue;
+    HeldBlock& block = queue->front();
+    release(block);
+    allowance_.spend_on_block(block.bytes.size());
+    upper.repeated = context_.now;
+    return move(block, upper.old, kLaterRepeats);
   }
 }
 
-void Releaser::release_wanted() {
-  for (Upper& upper : uppers_) {
-    for (HeldBlock& block : upper.wanted) release(block);
-    upper.old.splice(upper.old.end(), upper.wanted);
-    upper.outbox.flush();
-  }
-}
-
-Nanos Releaser::on_time(bool has_spare_time) {
-  if (context_.now < due_) return due_;
+template <typename Speak>
+void Releaser::for_each_upper(bool has_spare_time, Speak speak) {
+  if (context_.now < due_) return;
+  due_ = context_.now + kBatchTime;
   allowance_.refill(context_.now, has_spare_time);
   ++first_upper_;
   for (std::size_t index = 0; index < uppers_.size(); ++index) {
     Upper& upper = uppers_[(first_upper_ + index) % uppers_.size()];
-    repeat(upper);
+    expire(upper);
+    upper.pace.refill(context_.now);
+    speak(upper);
+    flush(upper);
+  }
+}
+
+void Releaser::release_wanted() {
+  for_each_upper(true, [&](Upper& upper) { repeat(upper, upper.wanted); });
+}
+
+Nanos Releaser::on_time(bool has_spare_time) {
+  for_each_upper(has_spare_time, [&](Upper& upper) {
     if (context_.now >= upper.greeted + upper.greet_gap) {
       upper.outbox.add(protocol::Hello{true});
       upper.greeted = context_.now;
       upper.greet_gap = std::min(2 * upper.greet_gap, kGreetEvery);
     }
-    upper.outbox.flush();
-  }
-  due_ = context_.now + kBatchTime;
+    if (is_silent(upper)) return try_one(upper);
+    repeat(upper, upper.wanted);
+    repeat(upper, upper.forgotten);
+    remind(upper, upper.recent);
+    remind(upper, upper.old);
+  });
   return due_;
 }
 

@@ -5,11 +5,13 @@
 #include "protocol/outbox.h"
 #include "server/admission/allowance.h"
 #include "server/storage/held_block.h"
+#include "server/storage/repeat_pace.h"
 
 namespace ranpool::server {
 
-/// Passes held blocks to the upper layers, again and again until they are confirmed and destroyed. Every
-/// holder does so, which is why none of them matters.
+/// Passes held blocks to the upper layers, and reminds them of each until it is confirmed and destroyed.
+/// Every holder does so, which is why none of them matters. A block's bytes go again only to a node that
+/// lacks them.
 class Releaser {
  public:
   explicit Releaser(protocol::Context& context);
@@ -19,9 +21,16 @@ class Releaser {
   void release(const HeldBlock& block);
   /// The upper node waits for it, so it is the next to be repeated.
   void hurry(HeldBlock& block);
+  void on_lacking(HeldBlock& block);
+  /// For a repeat. The block is null if it has been confirmed meanwhile.
+  void on_receipt(NodeId from, HeldBlock* block);
   /// Whether to read the datagram: not if it is from an earlier life.
   bool on_datagram(const node::Datagram& datagram);
   bool hears_upper_of(UserId user) const;
+  /// The site may come to need this server, so a silent upper node is asked to speak.
+  void keep_in_touch(int site);
+  /// Whether it has had time to.
+  bool misses_upper_of(int site) const;
   /// In place of `on_time`, for a server that has left: it says nothing that it has not been asked for.
   void release_wanted();
   Nanos on_time(bool has_spare_time);
@@ -29,23 +38,36 @@ class Releaser {
  private:
   using Queue = protocol::List<HeldBlock, &HeldBlock::release_hook>;
   struct Upper {
-    Upper(protocol::Context& context, int index) : outbox(context, NodeId::upper(index)) {}
+    Upper(protocol::Context& context, int index);
 
     protocol::Outbox outbox;
+    RepeatPace pace;
     Life life = 0;
     Nanos heard = kLongAgo;
     Nanos repeated = kLongAgo;
     Nanos greeted = kLongAgo;
     Nanos greet_gap = kSlotTime;
+    Nanos asked = kLongAgo;
+    std::size_t packed = 0;  ///< the bytes of repeats in the outbox
     Queue wanted;
-    Queue forgotten;  ///< the upper node restarted since these were sent
-    Queue recent;     ///< in order of `release_due`
-    Queue old;        ///< the same, and repeated at least once
+    Queue forgotten;  ///< the upper node lacks these, or has restarted since they were sent
+    Queue in_flight;  ///< waiting for their receipts, in order of `release_due`
+    Queue recent;     ///< in the same order
+    Queue old;        ///< the same, and most likely with the upper node
   };
 
   Upper& upper_of(const HeldBlock& block);
   bool is_silent(const Upper& upper) const;
-  void repeat(Upper& upper);
+  void write(const HeldBlock& block, Bytes bytes);
+  void move(HeldBlock& block, Queue& queue, Nanos wait) const;
+  void expire(Upper& upper) const;
+  void repeat(Upper& upper, Queue& queue);
+  void remind(Upper& upper, Queue& queue);
+  void try_one(Upper& upper);
+  static void flush(Upper& upper);
+  /// At most once a slot.
+  template <typename Speak>
+  void for_each_upper(bool has_spare_time, Speak speak);
 
   protocol::Context& context_;
   std::deque<Upper> uppers_;

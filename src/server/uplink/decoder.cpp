@@ -161,7 +161,7 @@ void Decoder::pass(UplinkSlot& slot, Attempt& attempt, Bytes block, std::uint64_
 
 void Decoder::fail(UplinkSlot& slot, Attempt& attempt, DecodeJob& job) {
   const protocol::PlanEntry& entry = attempt.entry;
-  parts_.sites.to(*slot.site).add(protocol::Verdict{job.attempt, entry.block, false});
+  parts_.sites.to(*slot.site).add(protocol::Verdict{job.attempt, entry.block, false, {}, attempt.is_cut()});
   // Having decoded with some soft state missing, leave the partner its chance with what it has.
   if (job.decoding.reception_count > entry.transmission) {
     parts_.peers.to(slot.partner).add(Done{job.attempt, Done::Step::kFailed});
