@@ -31,6 +31,7 @@ HttpClient::HttpClient(const EtcdConfig& config) : config_(&config) {
 }
 
 HttpClient::Reply HttpClient::post(const Request& request, const std::stop_token& stop) {
+  if (stop.stop_requested()) throw std::runtime_error("stopped");
   CURLM* multi = connections_.get();
   Reply reply;
   std::array<char, CURL_ERROR_SIZE> error{};
@@ -50,6 +51,8 @@ HttpClient::Reply HttpClient::post(const Request& request, const std::stop_token
   // A proxy that the environment names for other purposes must not see the credentials.
   curl_easy_setopt(easy, CURLOPT_PROXY, "");
   curl_easy_setopt(easy, CURLOPT_NOSIGNAL, 1L);
+  // Or a stop or a timeout would wait for a look-up whose name server is silent.
+  curl_easy_setopt(easy, CURLOPT_QUICK_EXIT, 1L);
   curl_easy_setopt(easy, CURLOPT_CONNECTTIMEOUT_MS, kConnectMillis);
   curl_easy_setopt(easy, CURLOPT_TIMEOUT_MS, request.limit.count());
   curl_easy_setopt(easy, CURLOPT_ERRORBUFFER, error.data());

@@ -1,7 +1,7 @@
 find_package(spdlog REQUIRED)
 find_package(PkgConfig REQUIRED)
 # Its CMake package would also ask for the push client's libraries.
-pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-pull)
+pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 ranpool_library(ops ranpool::live ranpool::protocol spdlog::spdlog)
 target_link_libraries(ranpool_ops PRIVATE PkgConfig::prometheus ranpool::nr_simd)
 target_compile_definitions(ranpool_ops PRIVATE RANPOOL_VERSION="${PROJECT_VERSION}")

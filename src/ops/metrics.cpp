@@ -2,9 +2,8 @@
 
 #include <fmt/core.h>
 #include <malloc.h>
-#include <prometheus/collectable.h>
-#include <prometheus/exposer.h>
 #include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
 
 #include <fstream>
 #include <mutex>
@@ -115,7 +114,7 @@ void write_file(const std::filesystem::path& file, std::string_view text) {
 
 }  // namespace
 
-class MetricsServer::Collector final : public prometheus::Collectable {
+class MetricsServer::Collector {
  public:
   explicit Collector(std::vector<Watched> nodes) : nodes_(std::move(nodes)) {}
 
@@ -125,7 +124,7 @@ class MetricsServer::Collector final : public prometheus::Collectable {
     spares_ = std::move(spares);
   }
 
-  std::vector<prometheus::MetricFamily> Collect() const override {
+  std::vector<prometheus::MetricFamily> collect() const {
     ++scrapes_;
     std::vector<prometheus::MetricFamily> families;
     for (std::size_t index = 0; index < node::kCounterInfo.size(); ++index) {
@@ -168,18 +167,18 @@ class MetricsServer::Collector final : public prometheus::Collectable {
 };
 
 MetricsServer::MetricsServer(live::Address address, std::vector<Watched> nodes)
-    : address_(address), collector_(std::make_shared<Collector>(std::move(nodes))) {}
+    : address_(address), collector_(std::make_unique<Collector>(std::move(nodes))) {}
 
 void MetricsServer::listen() {
   try {
-    // A client that connects and says nothing has a thread until it times out.
-    exposer_ = std::make_unique<prometheus::Exposer>(std::vector<std::string>{
-        "listening_ports", address_.text(), "num_threads", "8", "request_timeout_ms", "500"});
+    server_ = std::make_unique<PageServer>(
+        address_, PageServer::Page{"/metrics", "text/plain; version=0.0.4; charset=utf-8", [this] {
+                                     return prometheus::TextSerializer().Serialize(collector_->collect());
+                                   }});
   } catch (const std::exception&) {
     throw std::runtime_error("cannot serve metrics on " + address_.text() + ": is that TCP port taken?");
   }
-  address_.port = static_cast<std::uint16_t>(exposer_->GetListeningPorts().front());
-  exposer_->RegisterCollectable(collector_);
+  address_.port = server_->port();
 }
 
 MetricsServer::~MetricsServer() = default;

@@ -4,19 +4,15 @@
 #include <memory>
 #include <vector>
 
-#include "live/socket.h"
+#include "ops/page_server.h"
 #include "ops/watched.h"
-
-namespace prometheus {
-class Exposer;
-}
 
 namespace ranpool::ops {
 
 inline constexpr const char* kScrapeFile = "prometheus.yml";
 inline constexpr const char* kAlertsFile = "alerts.yml";
 
-/// Serves nodes' counters to Prometheus at http://ADDRESS/metrics. Its threads take the CPUs and the priority
+/// Serves nodes' counters to Prometheus at http://ADDRESS/metrics. Its thread takes the CPUs and the priority
 /// of the thread that calls `listen`.
 class MetricsServer {
  public:
@@ -26,7 +22,7 @@ class MetricsServer {
 
   /// Throws std::runtime_error if it cannot, and may then be called again.
   void listen();
-  bool is_listening() const { return exposer_ != nullptr; }
+  bool is_listening() const { return server_ != nullptr; }
   live::Address address() const { return address_; }
   /// The first node of each process that the pool map does not expect to run. From any thread.
   void set_spares(std::vector<NodeId> spares) const;
@@ -37,8 +33,8 @@ class MetricsServer {
   class Collector;
 
   live::Address address_;
-  std::shared_ptr<Collector> collector_;
-  std::unique_ptr<prometheus::Exposer> exposer_;
+  std::unique_ptr<Collector> collector_;
+  std::unique_ptr<PageServer> server_;
 };
 
 struct ScrapeTarget {

@@ -2,10 +2,11 @@
 
 #include <spdlog/logger.h>
 #include <spdlog/sinks/basic_file_sink.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <unistd.h>
 
-#include <csignal>
 #include <future>
+
+#include "ops/queued_sink.h"
 
 namespace ranpool::ops {
 namespace {
@@ -13,9 +14,7 @@ namespace {
 std::shared_ptr<spdlog::logger> make_logger(const std::filesystem::path& file) {
   spdlog::sink_ptr sink;
   if (file.empty()) {
-    // A log reader that goes away must not take the node with it.
-    std::signal(SIGPIPE, SIG_IGN);
-    sink = std::make_shared<spdlog::sinks::stderr_sink_mt>();
+    sink = make_queued_sink(STDERR_FILENO);
   } else {
     sink = std::make_shared<spdlog::sinks::basic_file_sink_mt>(file.string());
   }
@@ -43,7 +42,7 @@ std::unique_ptr<MetricsServer> Monitor::serve(const std::vector<Watched>& nodes,
   auto server =
       std::make_unique<MetricsServer>(live::Address{options.metrics_host, *options.metrics_port}, nodes);
   try {
-    // On a thread of its own, whose low priority the server's threads inherit.
+    // On a thread of its own, whose low priority the server's thread inherits.
     std::async(std::launch::async, [&] {
       live::yield_to_others(Chore::kNiceness);
       server->listen();

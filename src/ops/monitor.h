@@ -24,7 +24,7 @@ class Monitor {
   /// `settings` and the counters outlive it. Its threads may use the CPUs that the calling thread may.
   Monitor(const protocol::Settings& settings, const std::vector<Watched>& nodes, const Options& options);
 
-  /// Never from the slot path: it waits for the file or the pipe.
+  /// Never from the slot path: it waits for the file, or a moment for the pipe.
   void log(spdlog::level::level_enum level, std::string_view text) const;
   /// Null if none are served.
   const MetricsServer* metrics() const { return metrics_.get(); }

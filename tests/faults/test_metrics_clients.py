@@ -5,7 +5,7 @@ import socket
 import threading
 import time
 
-from harness import FaultTest, Pool, open_bug
+from harness import FaultTest, Pool
 
 # What the pool's own prometheus.yml allows.
 SCRAPE_TIMEOUT_S = 1
@@ -40,10 +40,8 @@ class MetricsClients(FaultTest):
         threading.Thread(target=dribble, daemon=True).start()
         pool.expect("a scrape is answered in time", is_scraped_in_time)
 
-    @open_bug("O4")
     def test_metrics_beside_idle_clients(self) -> None:
         self.assert_scraped_beside(48, b"")
 
-    @open_bug("O4")
     def test_metrics_beside_slow_clients(self) -> None:
         self.assert_scraped_beside(16, b"GET /metrics HTTP/1.1\r\nHost: x\r\nContent-Length: 1000000\r\n\r\n")

@@ -6,13 +6,12 @@ import socket
 import time
 from pathlib import Path
 
-from harness import FaultTest, Pool, open_bug, run
+from harness import FaultTest, Pool, run
 from harness.network import OPERATOR
 from harness.tools import write
 
 
 class SlowStop(FaultTest):
-    @open_bug("H23")
     def test_idle_server_stops_at_once(self) -> None:
         pool = self.use(Pool(settings={"time_scale": 1}))
         server, waits = pool.servers[0], []
@@ -25,7 +24,6 @@ class SlowStop(FaultTest):
         # A busy host can only add to a wait.
         self.assertLess(min(waits), 0.25, waits)
 
-    @open_bug("H23")
     def test_server_stops_while_the_name_server_is_silent(self) -> None:
         pool = self.use(Pool())
         server = pool.servers[0]

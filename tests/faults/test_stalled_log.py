@@ -4,7 +4,7 @@ import contextlib
 import os
 import signal
 
-from harness import FaultTest, Node, Pool, open_bug
+from harness import FaultTest, Node, Pool
 
 
 class StalledLog(FaultTest):
@@ -23,7 +23,6 @@ class StalledLog(FaultTest):
                 os.write(pipe, b"x")
         return pool, server
 
-    @open_bug("H13")
     def test_node_with_a_stalled_log_follows_the_map(self) -> None:
         pool, server = self.with_a_full_log()
         ran = pool.command("drain", server, "--wait", int(pool.promise_patience_s), check=False)
@@ -32,7 +31,6 @@ class StalledLog(FaultTest):
         pool.expect("it is in service again", lambda: server.metric("out_of_service") == 0)
         pool.judge()
 
-    @open_bug("H13")
     def test_node_with_a_stalled_log_stops(self) -> None:
         pool, server = self.with_a_full_log()
         server.may_exit = True

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "live/socket.h"
+
+namespace ranpool::ops {
+
+/// Serves one page of text over HTTP. No client holds its one thread, so idle or slow ones delay neither the
+/// others nor its end.
+class PageServer {
+ public:
+  struct Page {
+    std::string path;
+    std::string content_type;
+    std::function<std::string()> write;
+  };
+
+  /// Port 0 takes a free one. Its thread takes the CPUs and the priority of the calling one. Throws
+  /// std::runtime_error.
+  PageServer(live::Address address, Page page);
+  ~PageServer();
+
+  std::uint16_t port() const;
+
+ private:
+  class Listener;
+
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace ranpool::ops
