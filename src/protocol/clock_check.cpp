@@ -21,6 +21,12 @@ constexpr std::size_t kLikelyServers = 6;
 // With fewer, one wrong host would decide. But the last server alive may have blocks to give up.
 constexpr std::size_t kLeastHosts = 3;
 
+// A server stands still to go back. For the word of so few sites it does so in strides, and works in between.
+constexpr Nanos kStride = millis(2);
+constexpr Nanos kBetweenStrides = millis(4);
+// Of an upper node's sites, in each round.
+constexpr std::size_t kCalledPerRound = 4;
+
 // A host whose clock says 1970 is further out than a pong can tell.
 constexpr Nanos kMostLead = kNever / 2 - kSitePeriod;
 
@@ -109,9 +115,19 @@ void ClockCheck::ask() {
   if (const NodeId id = std::exchange(stranger_, {});
       id && std::ranges::count(witnesses_, id, &Witness::id) == 0)
     send(id, Ping{context_.now});
+  if (context_.self.kind() == NodeKind::kUpper) call_other_sites();
   asked_ = witnesses_.empty() ? kNever : context_.now;
   ticks_ = 0;
   uneasy_rounds_ = std::max(uneasy_rounds_ - 1, 0);
+}
+
+// A site whose host says that slot 0 is still to come sleeps until it hears the pool, and may have no other
+// reason to. The ping is of no round, so its answer counts for nothing.
+void ClockCheck::call_other_sites() {
+  for (std::size_t count = 0; count < std::min(kCalledPerRound, peers_.size()) && is_set(); ++count) {
+    const NodeId site = peers_[next_called_++ % peers_.size()];
+    if (std::ranges::count(witnesses_, site, &Witness::id) == 0) send(site, Ping{});
+  }
 }
 
 bool ClockCheck::on_datagram(const node::Datagram& datagram) {
@@ -252,6 +268,10 @@ bool ClockCheck::follow_majority() {
   const Nanos before = std::exchange(last_lead_, lead);
   if (least <= 0 && most >= 0) return false;
   if (context_.planted(PlantedBug::kIgnoreSiteBoot)) return false;
+  if (!is_site_ && peers_.size() < kLeastHosts && lead < -kStride && lead >= -kFar) {
+    ticks_ = slot_at(kPeriod - kBetweenStrides);
+    return step(-kStride);
+  }
   if (!is_site_) return step(lead);
   if (is_near(lead - host_lead_)) return false;
   // Its servers get a round to come to it first, or the two would swap times again and again.

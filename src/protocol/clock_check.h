@@ -67,6 +67,7 @@ class ClockCheck {
   template <typename Entry>
   void send(NodeId to, const Entry& entry);
   void ask();
+  void call_other_sites();
   void on_pong(const node::Datagram& datagram, const Pong& pong);
 
   // These return whether they moved the clock.
@@ -88,6 +89,7 @@ class ClockCheck {
   std::vector<Witness> witnesses_;
   NodeId stranger_;  ///< whose clock seemed not near, to be asked in the next round
   std::size_t next_peer_ = 0;
+  std::size_t next_called_ = 0;
   Outbox outbox_;
   Slot wait_ticks_;
   Slot ticks_;

@@ -25,5 +25,17 @@ class FlatBattery(FaultTest):
     def test_upper_node_boots_a_day_before_slot_0(self) -> None:
         self.reboot(lambda pool: pool.upper)
 
+    def test_site_that_is_nobodys_witness_boots_a_day_before_slot_0(self) -> None:
+        pool = self.use(Pool(servers=2, sites=11))
+        pool.upper.turn(downlink=0)
+        for site in pool.sites[:-1]:
+            site.turn(load=0)
+        pool.start(*pool.servers, pool.upper, *pool.sites[:-1])
+        pool.until("they have joined", lambda: not any(site.metric("joining") for site in pool.sites[:-1]))
+        late = pool.sites[-1]
+        late.host.set_clock(-86400 / TIME_SCALE)
+        pool.start(late)
+        pool.expect_service(50, late)
+
     def test_site_boots_in_1970(self) -> None:
         self.reboot(lambda pool: pool.site, in_1970=True)

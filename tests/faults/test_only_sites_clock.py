@@ -1,6 +1,6 @@
 """The only site's clock does not hold up the servers' repair (P15, P91)."""
 
-from harness import FaultTest, open_bug
+from harness import FaultTest
 from harness.tools import history, simulate, write
 
 SCENARIO = """duration_s: 0.2
@@ -23,7 +23,6 @@ def repair_us(victim: str, at_us: int, *overrides: str) -> int:
 
 
 class OnlySitesClock(FaultTest):
-    @open_bug("H3")
     def test_repair_while_the_only_sites_clock_steps_back(self) -> None:
         simulate(write("net.yaml", SCENARIO))
         victim = history("out", "hold")[0]["node"]
