@@ -19,7 +19,8 @@ Burst::Burst(bool prefault) : arena_(kArenaBytes, prefault ? kPrefaultBytes : 0)
 void Burst::add(Bytes packet, WallNanos arrived, const Buffer* memory) {
   for_each_datagram(packet, [&](Bytes datagram) {
     if (datagrams_.size() == kMaxDatagrams) return;
-    if (!is_piece(datagram)) return datagrams_.push_back({datagram, arrived, memory});
+    // A damaged piece goes on to the keyed check, which counts it.
+    if (!is_piece(datagram) || !is_sound(datagram)) return datagrams_.push_back({datagram, arrived, memory});
     if (Buffer whole = joiner_.add(datagram)) {
       const Buffer& kept = joined_.emplace_back(std::move(whole));
       datagrams_.push_back({kept.bytes(), arrived, &kept});

@@ -17,10 +17,22 @@ void restore_envelope(Bytes piece, std::uint8_t* out) {
   out[kTypeOffset] = kEnvelopeType;
 }
 
+/// The datagram's size, and where the piece's part starts in it.
+std::pair<std::uint16_t, std::uint16_t> place_of(Bytes piece) {
+  std::pair<std::uint16_t, std::uint16_t> place;
+  WireReader(piece.subspan(node::kEnvelopeBytes)).get(place.first, place.second);
+  return place;
+}
+
 }  // namespace
 
 bool is_piece(Bytes packet) {
   return packet.size() > kPieceHeaderBytes && packet[0] == 0x11 && packet[kTypeOffset] == kPieceType;
+}
+
+bool is_sound(Bytes piece) {
+  const auto [size, offset] = place_of(piece);
+  return offset >= node::kEnvelopeBytes && offset + piece.size() - kPieceHeaderBytes <= size;
 }
 
 std::optional<node::Envelope> envelope_of_packet(Bytes packet) {
@@ -40,11 +52,10 @@ PieceHeader piece_header(Bytes datagram, std::size_t offset) {
 }
 
 Buffer Joiner::add(Bytes piece) {
-  std::uint16_t size = 0;
-  std::uint16_t offset = 0;
-  WireReader(piece.subspan(node::kEnvelopeBytes)).get(size, offset);
+  if (!is_sound(piece)) return {};
+  const std::size_t size = place_of(piece).first;
+  const std::size_t offset = place_of(piece).second;
   const Bytes part = piece.subspan(kPieceHeaderBytes);
-  if (offset < node::kEnvelopeBytes || offset + part.size() > size) return {};
 
   const auto is_its = [&](const Unfinished& other) {
     constexpr std::size_t kFrom = kTypeOffset + 1;

@@ -17,6 +17,8 @@ inline constexpr std::size_t kPieceHeaderBytes = node::kEnvelopeBytes + 4;
 using PieceHeader = std::array<std::uint8_t, kPieceHeaderBytes>;
 
 bool is_piece(Bytes packet);
+/// Of a piece: whether its part lies within its datagram.
+bool is_sound(Bytes piece);
 /// Of a datagram or of a piece.
 std::optional<node::Envelope> envelope_of_packet(Bytes packet);
 PieceHeader piece_header(Bytes datagram, std::size_t offset);

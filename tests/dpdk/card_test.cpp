@@ -11,7 +11,6 @@
 #include "dpdk/mock_card.h"
 #include "live/dpdk/dpdk.h"
 #include "support/loopback.h"
-#include "support/open_bug.h"
 
 namespace ranpool::live {
 namespace {
@@ -168,7 +167,6 @@ std::string refusal_by(const Driver& driver, std::size_t mtu = 1500) {
 }
 
 TEST(Card, WithTooFewQueuesNamesTheKeyThatSetsThem) {
-  const test::OpenBug bug("O9");
   EXPECT_THAT(refusal_by(changed(iavf(), [](Driver& d) { d.max_queues = kQueues - 1; })),
               HasSubstr("pool.shards"));
 }
@@ -182,7 +180,6 @@ TEST(Card, ThatSharesAKernelInterfaceIsHeldToItsMtu) {
     if (under && under->mtu() < kMtu) driver.if_index = if_nametoindex(under->name().c_str());
   }
   if (driver.if_index == 0) GTEST_SKIP() << "this host has no interface with a small MTU";
-  const test::OpenBug bug("O9");
   EXPECT_THAT(refusal_by(driver, kMtu), HasSubstr("fronthaul.mtu"));
 }
 

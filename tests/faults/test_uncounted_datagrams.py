@@ -53,7 +53,6 @@ class UncountedDatagrams(FaultTest):
         pool.serve(200)
         self.assert_counted(pool, server, old)
 
-    @open_bug("O7")
     def test_damaged_pieces_are_counted(self) -> None:
         pool, owner = self.start()
         standby = next(server for server in pool.servers if server is not owner)

@@ -92,7 +92,8 @@ std::uint32_t mtu_for(const rte_eth_dev_info& info, const DpdkOptions& options) 
   const std::uint32_t by_frame = info.max_rx_pktlen - RTE_ETHER_HDR_LEN - RTE_ETHER_CRC_LEN;
   // Virtual devices state a frame of 1518 bytes whatever their buffers hold.
   std::uint32_t most = is_virtual(info) ? info.max_mtu : std::min<std::uint32_t>(info.max_mtu, by_frame);
-  const std::optional<Interface> under = interface_under(info);
+  // mlx5 shares the kernel's interface, and keeps its MTU.
+  const std::optional<Interface> under = Interface::numbered(info.if_index);
   if (under) most = std::min<std::uint32_t>(most, under->mtu());
   if (wanted > most) {
     throw InputError(
@@ -107,7 +108,9 @@ void start_device(const DpdkDevice& device, const rte_eth_dev_info& info, const 
   const int most = std::min(info.max_rx_queues, info.max_tx_queues);
   // AF_PACKET spreads frames over all the queues that it was made with, read or not.
   if (most < queues || (most > queues && std::string_view(info.driver_name) == "net_af_packet")) {
-    throw InputError(fmt::format("DPDK: the node needs {} queues, and the device has {}", queues, most));
+    throw InputError(
+        fmt::format("DPDK: the node needs {} queues, and the device has {}{}", queues, most,
+                    queues > 1 ? ". A server takes one for each of pool.shards, and one more" : ""));
   }
   rte_eth_conf config{};
   config.rxmode.mtu = mtu_for(info, options);
