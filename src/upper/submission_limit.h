@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "protocol/messages.h"
@@ -10,18 +11,27 @@ namespace ranpool::upper {
 
 /// Bounds the downlink that an endpoint hands to one server. A server has to receive it before it can refuse
 /// it, so a flood would make admitted uplink blocks late. What is over the bound is left blank here.
-/// All servers' bounds together fit the endpoint's own port.
 ///
 /// Each site brings an equal part of its servers' bound. What it leaves is for the endpoint's other sites on
 /// those servers, and up to half of it is kept for the next slot. Sites that have lately asked and had the
 /// least go first.
+///
+/// The endpoint's own port bounds all of it together, but for carriers within their equal part of that.
 class SubmissionLimit {
  public:
   explicit SubmissionLimit(const protocol::Settings& settings)
-      : part_(part_of_a_site(settings)), servers_(settings.servers), lately_(settings.sites) {}
+      : part_(
+            std::min(protocol::PortShares(settings).submissions, kBytesPerCore * settings.cores_per_server) *
+            settings.servers / (2 * settings.sites)),
+        port_(protocol::PortShares(settings).upper_submissions),
+        carriers_part_(port_ / ((settings.sites + settings.uppers - 1) / settings.uppers) /
+                       settings.carriers_per_site),
+        servers_(settings.servers),
+        lately_(settings.sites) {}
 
   /// Once for each site and slot, before `admits`.
   void on_site(Slot slot, protocol::Pair pair) {
+    if (std::exchange(slot_, slot) != slot) port_left_ = std::min(port_left_, port_ / 2) + port_;
     for (const NodeId id : {pair.owner, pair.standby}) {
       Server& server = servers_[id.index()];
       if (server.slot != slot) server = {slot, 0, std::min(server.left, server.brought / 2)};
@@ -40,7 +50,10 @@ class SubmissionLimit {
   bool admits(protocol::Pair pair, std::size_t bytes) {
     Server& owner = servers_[pair.owner.index()];
     Server& standby = servers_[pair.standby.index()];
-    if (std::min(owner.left, standby.left) <= 0) return false;
+    const auto both_copies = static_cast<std::int64_t>(2 * bytes);
+    if (std::min(owner.left, standby.left) <= 0 || (port_left_ <= 0 && both_copies > carriers_part_))
+      return false;
+    port_left_ -= both_copies;
     owner.left -= static_cast<std::int64_t>(bytes);
     standby.left -= static_cast<std::int64_t>(bytes);
     return true;
@@ -52,16 +65,6 @@ class SubmissionLimit {
 
   static constexpr std::int64_t kSlotsRemembered = 64;
 
-  static std::int64_t part_of_a_site(const protocol::Settings& settings) {
-    const protocol::PortShares shares(settings);
-    const std::int64_t by_servers = std::min(shares.submissions, kBytesPerCore * settings.cores_per_server) *
-                                    settings.servers / settings.sites;
-    const std::int64_t by_own_port =
-        shares.upper_submissions / ((settings.sites + settings.uppers - 1) / settings.uppers);
-    // Each goes to two servers.
-    return std::min(by_servers, by_own_port) / 2;
-  }
-
   struct Server {
     Slot slot = slot_at(kLongAgo);
     std::int64_t brought = 0;
@@ -69,6 +72,10 @@ class SubmissionLimit {
   };
 
   std::int64_t part_;
+  std::int64_t port_;
+  std::int64_t carriers_part_;
+  std::int64_t port_left_ = 0;
+  Slot slot_ = slot_at(kLongAgo);
   std::vector<Server> servers_;
   std::vector<std::int64_t> lately_;  ///< by site
 };

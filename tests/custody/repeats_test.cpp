@@ -35,7 +35,7 @@ TEST_F(SentAgain, ABlockThatOnlyWaitsForItsSyncIsNotSentAgain) {
   EXPECT_EQ(sent_with_bytes(), 3);
 }
 
-TEST_F(SentAgain, ALostConfirmationIsMadeGoodWithoutTheBytes) {
+TEST_F(SentAgain, ALostConfirmationIsMadeGoodByAReminder) {
   stage.passes = [](const fake::Packet& packet, NodeId /*to*/) {
     return !packet.has(protocol::Confirm::kType);
   };
@@ -44,7 +44,7 @@ TEST_F(SentAgain, ALostConfirmationIsMadeGoodWithoutTheBytes) {
   stage.passes = {};
   stage.run_for(millis(50));
   EXPECT_EQ(held(), 0);
-  EXPECT_EQ(sent_with_bytes(), 3);
+  EXPECT_GT(std::ssize(stage.sent<protocol::Release>()), sent_with_bytes());
 }
 
 TEST_F(SentAgain, ABacklogPassesAPortThatLetsNoDatagramOfSeveralPacketsThrough) {

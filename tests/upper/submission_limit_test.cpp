@@ -39,7 +39,7 @@ TEST_F(Submissions, AFullSiteUsesWhatQuietOnesLeave) {
   for (int slot = 0; slot < 10; ++slot) EXPECT_EQ(play(sites), 4 * (35'000 + 19 * 1000));
 }
 
-TEST(SubmissionsOfManyServers, FitTheUpperNodesOwnPort) {
+TEST(SubmissionsOfManyServers, FitTheUpperNodesOwnPortAndLeaveRoomForALightSite) {
   constexpr int kSites = 4;
   constexpr int kSlots = 100;
   constexpr std::size_t kCarrier = 5000;
@@ -49,11 +49,15 @@ TEST(SubmissionsOfManyServers, FitTheUpperNodesOwnPort) {
     for (int site = 0; site < kSites; ++site) {
       const protocol::Pair pair{NodeId::server(2 * site), NodeId::server(2 * site + 1)};
       limit.on_site(slot, pair);
+      if (site == kSites - 1) {
+        EXPECT_TRUE(limit.admits(pair, 100));
+        continue;
+      }
       while (limit.admits(pair, kCarrier)) sent += 2 * kCarrier;
     }
   }
   constexpr std::size_t kPort = kSlots * kSlotTime / 8;
-  EXPECT_LT(sent, kPort * 9 / 10);
+  EXPECT_LT(sent, kPort * 2 / 3);
   EXPECT_GT(sent, kPort / 2);
 }
 
