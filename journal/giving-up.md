@@ -6,7 +6,7 @@
 
 | Option | Verdict |
 | --- | --- |
-| Infer it from a full window, or from a block that is not scheduled for a while | rejected: that is a silence. A MAC that puts new blocks first, or has no room for a wide retransmission, looks the same, and would lose a block that it still sends |
+| Infer it from a full window, or from a block that is not scheduled for a while | rejected: that is a silence. A MAC that puts new blocks first, or has no room for a wide retransmission, looks the same, and would lose a block that it still sends. It is the fallback for a MAC that says nothing, and that MAC can object: [L7](bugs/L7-mac-gives-up.md) |
 | `Ues::give_up`, and `Ues::release` for all of a UE's blocks | chosen. The unchanged MAC has all 66 delivered when it releases the UE, and not before. With the call, 99 of 100 are delivered and the stream never stops |
 
 ## How the endpoint learns of it
