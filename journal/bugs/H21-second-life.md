@@ -10,6 +10,6 @@
 
 **Fix.** A later life stops the device, starts it again and uses the same frames. Rings and DPDK's thread numbers are given back. The caller's CPUs are restored.
 
-**Test.** `faults.run_call_gives_its_threads_cpus_back`, `dpdk.Device.ServesOneLifeAfterAnother`. No real card was tried.
+**Test.** `operate.OwnEnds.ARunCallThatPollsGivesItsThreadsCpusBack`, `dpdk.Device.ServesOneLifeAfterAnother`. No real card was tried.
 
 **Cost.** The frames stay allocated until the process ends.

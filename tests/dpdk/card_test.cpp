@@ -53,7 +53,7 @@ Driver changed(Driver driver, void (*change)(Driver&)) {
 class Server {
  public:
   explicit Server(const Driver& driver, int vlan = 0, std::size_t mtu = 1500) : card(driver), vlan_(vlan) {
-    const DpdkOptions options{
+    options_ = {
         .arguments = {"--no-huge", "--no-pci", "-m", "256", "-l", std::to_string(allowed_cpus().front())},
         .ethernet = {.mtu = mtu,
                      .copies = EthernetPort::Options::Copies::kToGroups,
@@ -62,8 +62,9 @@ class Server {
         .queues = kQueues,
         .nodes = {kSelf},
         .servers = kServers};
-    ports = open_dpdk_ports(options, counters, &watched);
+    open();
   }
+  void open() { ports = open_dpdk_ports(options_, counters, &watched); }
 
   /// Returns the card's queue, or -1.
   int arrive(const Mac& to, std::uint32_t number, std::optional<int> vlan = {}) {
@@ -93,6 +94,7 @@ class Server {
 
  private:
   int vlan_;
+  DpdkOptions options_;
 };
 
 struct Case {
@@ -181,6 +183,16 @@ TEST(Card, ThatSharesAKernelInterfaceIsHeldToItsMtu) {
   }
   if (driver.if_index == 0) GTEST_SKIP() << "this host has no interface with a small MTU";
   EXPECT_THAT(refusal_by(driver, kMtu), HasSubstr("fronthaul.mtu"));
+}
+
+TEST(Device, ServesOneLifeAfterAnother) {
+  Server server(ice());
+  EXPECT_THROW(server.open(), InputError);
+  server.ports.clear();
+  server.watched.reset();
+  server.open();
+  server.arrive(Mac::of(kSelf, 1), 7);
+  EXPECT_THAT(server.numbers_at(1), testing::ElementsAre(7));
 }
 
 TEST(Card, ThatCannotCarryThePoolIsRefusedWithTheCause) {

@@ -104,6 +104,7 @@ int rte_eth_dev_info_get(std::uint16_t, rte_eth_dev_info* info) {
 }
 
 int rte_eth_dev_configure(std::uint16_t, std::uint16_t queues, std::uint16_t, const rte_eth_conf* config) {
+  if (card->is_started) return -EBUSY;
   card->config = *config;
   card->queues.resize(queues);
   return config->rxmode.mtu <= card->driver.max_mtu ? 0 : -EINVAL;
@@ -122,7 +123,13 @@ int rte_eth_rx_queue_setup(std::uint16_t, std::uint16_t, std::uint16_t, unsigned
                                                                                                  : -EINVAL;
 }
 
+int rte_eth_dev_stop(std::uint16_t) {
+  card->is_started = false;
+  return 0;
+}
+
 int rte_eth_dev_start(std::uint16_t id) {
+  card->is_started = true;
   rte_eth_fp_ops[id].rx_pkt_burst = ranpool::test::receive;
   rte_eth_fp_ops[id].tx_pkt_burst = ranpool::test::transmit;
   rte_eth_fp_ops[id].rxq =

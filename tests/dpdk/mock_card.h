@@ -63,6 +63,7 @@ class MockCard {
   rte_mempool* pool = nullptr;
   std::set<Address> addresses;
   std::set<int> vlans;
+  bool is_started = false;
   bool is_promiscuous = false;
   bool takes_all_multicast = false;
   std::vector<Rule> rules;

@@ -1,6 +1,6 @@
 """What one UE or site cannot get rid of does not get the others refused (P20, P21)."""
 
-from harness import FaultTest, Node, Pool, open_bug
+from harness import FaultTest, Node, Pool
 
 
 def is_hardly_refused(site: Node, first_place: int, since: int) -> bool:
@@ -21,7 +21,6 @@ class SharedMemoryLimits(FaultTest):
         since = pool.site.count("pass", "fail", "refused")
         pool.expect("the healthy UEs are served", lambda: is_hardly_refused(pool.site, 4, since))
 
-    @open_bug("H20")
     def test_dead_sites_backlog_leaves_room_for_the_others(self) -> None:
         pool = self.use(Pool(servers=2, sites=2, settings={"pool.held_mb": 0.1}))
         heavy, light = pool.sites

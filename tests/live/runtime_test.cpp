@@ -12,6 +12,7 @@
 #ifndef RANPOOL_SANITIZED
 namespace {
 std::atomic<time_t> seconds_stepped = 0;
+std::atomic<time_t> seconds_suspended = 0;
 }  // namespace
 
 // Stands in for the C library's, so that a test can step the host's clock for this process alone.
@@ -20,6 +21,7 @@ extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
   static const auto real = reinterpret_cast<int (*)(clockid_t, timespec*)>(dlsym(RTLD_NEXT, "clock_gettime"));
   const int result = real(clock, time);
   if (clock == CLOCK_REALTIME) time->tv_sec += seconds_stepped;
+  if (clock == CLOCK_REALTIME || clock == CLOCK_BOOTTIME) time->tv_sec += seconds_suspended;
   return result;
 }
 #endif
@@ -275,6 +277,17 @@ TEST_F(RuntimeTest, AStepOfTheHostsClockChangesNoMeasuredTime) {
   seconds_stepped = 0;
   for (const Nanos span : {job.spent, script.host->overhead_time(), script.counters.get(Counter::busy_ns)})
     EXPECT_THAT(span, testing::AllOf(testing::Ge(0), testing::Lt(millis(20'000))));
+}
+
+// In a child, since the clock never goes back.
+TEST(Clock, CountsTheTimeThatItsHostWasSuspended) {
+  const auto exit_with_whether_it_did = [] {
+    const WallNanos before = read_clocks().wall;
+    seconds_suspended = 1000;
+    sleep_for(millis(1));
+    std::_Exit(read_clocks().wall - before >= 1000 * kWallSecond ? 0 : 1);
+  };
+  EXPECT_EXIT(exit_with_whether_it_did(), testing::ExitedWithCode(0), "");
 }
 #endif
 

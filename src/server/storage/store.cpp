@@ -42,6 +42,7 @@ Store::Store(protocol::Context& context, Peers& peers, Sites& sites, Releaser& r
       partners_(peers.size()),
       blocks_(context.settings, arena_),
       bytes_by_upper_(context.settings.uppers),
+      bytes_by_site_(context.settings.sites),
       repair_allowance_(kRepairBytesPerSlot / context.settings.shards),
       repair_wait_(kShortestRepairWait) {
   spool_.restore([this](const protocol::Copy& copy, Bytes bytes) { return restore(copy, bytes); });
@@ -53,6 +54,10 @@ bool Store::has_room(const protocol::PlanEntry& entry) {
   // One upper node's absence must not take the others' room.
   if (bytes_ + spool_.held_by_others() < limit / 4 * 3 ||
       bytes_of_upper(entry.block.user) < limit / 2 / bytes_by_upper_.size() / context_.settings.shards)
+    return true;
+  // Nor may the blocks of a site that has gone, which stay when their upper node is back.
+  if (bytes_of_site(entry.block.user) < limit / 4 / bytes_by_site_.size() &&
+      releaser_.hears_upper_of(entry.block.user))
     return true;
   if (context_.planted(PlantedBug::kNoRoomAtTheMark)) return false;
   // Later blocks wait for the one at the mark, so it has a quarter that they cannot take.
@@ -91,6 +96,7 @@ HeldBlock* Store::insert(const protocol::Copy& copy, Bytes bytes) {
   block->snr = copy.snr;
   bytes_ += size;
   bytes_of_upper(copy.block.user) += size;
+  bytes_of_site(copy.block.user) += size;
   if (block->at_mark) at_mark_bytes_ += size;
   return block;
 }
@@ -299,6 +305,7 @@ void Store::forget(HeldBlock& block) {
   const std::size_t size = footprint(block.bytes.size());
   bytes_ -= size;
   bytes_of_upper(block.id.user) -= size;
+  bytes_of_site(block.id.user) -= size;
   if (block.at_mark) at_mark_bytes_ -= size;
   spool_.forget(block);
   blocks_.erase(block);

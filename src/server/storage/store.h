@@ -79,6 +79,7 @@ class Store {
   Nanos receipt_due(const HeldBlock& block) const;
   void repair(bool has_spare_time);
   std::size_t& bytes_of_upper(UserId user);
+  std::size_t& bytes_of_site(UserId user) { return bytes_by_site_[context_.settings.site_of_user(user)]; }
   void acknowledge(HeldBlock& block);
 
   protocol::Context& context_;
@@ -97,6 +98,7 @@ class Store {
   HeldBlocks blocks_;
   std::size_t bytes_ = 0;
   std::vector<std::size_t> bytes_by_upper_;
+  std::vector<std::size_t> bytes_by_site_;
   std::size_t at_mark_bytes_ = 0;
   std::size_t sent_bytes_ = 0;
   std::int64_t paired_ = 0;

@@ -2,6 +2,7 @@
 #include <future>
 
 #include "api/pool.h"
+#include "live/system.h"
 #include "rig/operate/by_hand.h"
 #include "support/memory_application.h"
 
@@ -136,6 +137,15 @@ class OwnEnds : public ByHandTest {
 
 TEST_F(OwnEnds, AMacThatDropsABlockUnsaidHasTheRestDeliveredWhenItReleasesTheUe) {
   EXPECT_EQ(drop_a_block(false), 66);
+}
+
+TEST_F(OwnEnds, ARunCallThatPollsGivesItsThreadsCpusBack) {
+  const std::vector<int> cpus = live::allowed_cpus();
+  stop.request_stop();
+  AttachOptions polling = options();
+  polling.poll = true;
+  pool_of(kUpper).run_upper(0, sink, polling);
+  EXPECT_EQ(live::allowed_cpus(), cpus);
 }
 
 TEST_F(OwnEnds, AMacThatGivesABlockUpGoesOn) { EXPECT_EQ(drop_a_block(true), 99); }
