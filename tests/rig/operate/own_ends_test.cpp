@@ -65,6 +65,8 @@ class DroppingMac final : public fapi::Site {
   void error_indication(Slot /*slot*/, const PuschPdu& /*pdu*/, std::string_view reason) override {
     ADD_FAILURE() << reason;
   }
+  // So that it is the release that gives the block up, however slow the pool is.
+  bool will_resend(UserId /*ue*/, Seq /*seq*/) const override { return true; }
   void ue_ended(UserId ue, Seq /*first*/) override { has_ended = has_ended || (ue == 0 && released_); }
   void receive(Slot slot, const PuschPdu& pdu, std::span<nr::Iq> samples) override {
     if (count_of(pdu.seq) != kFaded)
