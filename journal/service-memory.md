@@ -27,3 +27,7 @@ The prefaulting is gone.
 
 **That run failed**, on the disk's rise of 2.6% against a limit of 2, so it did not go on to the full disk. The likely cause was not measured: while stalls keep coming, each server's open spool file grows to 2 MB before it is replaced.
 The script now judges the spools apart, by two such files a server. On 967e1fe, 130 s with small histories passed, with the restarts on a full disk; its spools stayed empty. The 20 minutes were not repeated.
+
+## Judged strictly again
+
+Medians, the spools apart and no resident memory fitted the test to the program, so the 20 minutes are judged by peaks again. [O13](bugs/O13-memory-follows-peaks.md) has the result, and where the growth lies.
