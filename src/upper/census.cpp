@@ -18,11 +18,6 @@ constexpr Slot kRollCallPatience = slot_at(millis(20));
 // The servers of a new pool start in any order. After this, the site is not taken for new.
 constexpr Slot kNewSitePatience = slot_at(millis(1000));
 
-Witness by_its_word(const protocol::Holding& holding) {
-  if (holding.intact) return holding.was_cut_off ? Witness::kCutOff : Witness::kIntact;
-  return holding.unread ? Witness::kUnread : Witness::kHarmed;
-}
-
 }  // namespace
 
 Census::Census(protocol::Context& context, int site, Reorder& reorder, ServerLinks& servers,
@@ -98,11 +93,12 @@ void Census::skip(UserId user, Seq next) {
 // A server that has been told is told again only now and then, in case that was lost.
 void Census::vouch() {
   const int server = static_cast<int>(++ticks_ % vouched_.size());
-  const std::pair news(
-      views_.boot_in(views_.number(), server),
-      protocol::Vouch{site_, views_.boot_in(closed_, server), fenced_, views_.members().version, removed_});
+  const Boot intact = views_.was_away_after(closed_, server) ? 0 : views_.boot_in(closed_, server);
+  const std::pair news(views_.boot_in(views_.number(), server),
+                       protocol::Vouch{site_, intact, fenced_, views_.members().version, removed_});
   const bool repeats = (ticks_ / vouched_.size() + site_) % kPassesBetweenVouches == 0;
-  if (news.first != 0 && news.second != protocol::Vouch{site_} && (std::exchange(vouched_[server], news) != news || repeats))
+  if (news.first != 0 && news.second != protocol::Vouch{site_} &&
+      (std::exchange(vouched_[server], news) != news || repeats))
     servers_.to(NodeId::server(server), site_).add(news.second);
 }
 
@@ -154,6 +150,13 @@ std::int64_t Census::ask() {
   return std::ssize(asked_) * context_.settings.servers;
 }
 
+Witness Census::witness_of(int server, const protocol::Holding& holding) const {
+  const bool is_noted = views_.boot_in(closed_, server) != 0;
+  if (is_noted && !views_.was_away_after(closed_, server)) return Witness::kIntact;
+  if (is_noted || holding.intact) return holding.was_cut_off ? Witness::kCutOff : Witness::kIntact;
+  return holding.unread ? Witness::kUnread : Witness::kHarmed;
+}
+
 bool Census::on_holding(NodeId server, const protocol::Holding& holding, Bytes entries) {
   if (holding.round != round_ || asked_.empty() || witnesses_[server.index()] != Witness::kSilent)
     return true;
@@ -171,8 +174,7 @@ bool Census::on_holding(NodeId server, const protocol::Holding& holding, Bytes e
   if (!good) return false;
   if (holding.served) trace_ = std::max(trace_, Trace::kEndedUsers);
   fenced_ = std::max(fenced_, holding.fenced);
-  witnesses_[server.index()] =
-      views_.boot_in(closed_, server.index()) != 0 ? Witness::kIntact : by_its_word(holding);
+  witnesses_[server.index()] = witness_of(server.index(), holding);
   if ((holding.served || (holding.intact && closed_ == 0)) && std::exchange(is_new_, false))
     restart(sweep_, 0);
   return true;
@@ -218,7 +220,7 @@ bool Census::judge_sweep(Harm harm) {
   }
   unswept_.erase(unswept_.begin(), unswept_.begin() + std::ssize(asked_));
   if (sweep_ == Sweep::kClosing) {
-    bool doubled = !harm.two_in_doubt && quiet_slots_ >= context_.timing.open_slots;
+    bool doubled = !harm.two_domains && harm.is_proof() && quiet_slots_ >= context_.timing.open_slots;
     for (const Asked& asked : asked_) {
       for (auto [server, alone] : asked.masks) {
         for (const auto& [other, mask] : asked.masks)

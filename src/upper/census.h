@@ -60,6 +60,7 @@ class Census {
 
   void restart(Sweep sweep, Slot wait);
   void vouch();
+  Witness witness_of(int server, const protocol::Holding& holding) const;
   /// Returns how many questions it sent.
   std::int64_t ask();
   /// These return whether anything moved on.

@@ -1,5 +1,6 @@
 #include "upper/views.h"
 
+#include "protocol/recovery_messages.h"
 #include "upper/map_record.h"
 
 namespace ranpool::upper {
@@ -26,6 +27,16 @@ Views::Views(protocol::Context& context, Application& application)
       are_the_first_(!exist_) {
   known_.require(members_.version);
   tick();
+}
+
+void Views::on_server(NodeId server, Boot boot, Nanos now) {
+  Noted& noted = noted_[server.index()];
+  const Nanos silence = now - std::exchange(noted.heard, now);
+  if (std::exchange(noted.boot, boot) != boot) {
+    noted.view = ++number_;
+  } else if (silence > protocol::kCutOff) {
+    noted.returned = ++number_;
+  }
 }
 
 void Views::tick() {

@@ -5,8 +5,9 @@
 
 namespace ranpool::upper {
 
-/// This life's numbered views of the pool. The next begins with each boot of a server that it hears, and with
-/// each map that the application has synced. So a later life never knows less of the map than a site does.
+/// This life's numbered views of the pool. The next begins with each boot or return of a server that it
+/// hears, and with each map that the application has synced. So a later life never knows less of the map than
+/// a site does.
 class Views {
  public:
   using Number = std::uint32_t;
@@ -14,9 +15,7 @@ class Views {
   /// The arguments outlive it. Throws InputError if the application's record of the map is damaged.
   Views(protocol::Context& context, Application& application);
 
-  void on_server(NodeId server, Boot boot) {
-    if (std::exchange(noted_[server.index()].boot, boot) != boot) noted_[server.index()].view = ++number_;
-  }
+  void on_server(NodeId server, Boot boot, Nanos now);
   /// Once a slot.
   void tick();
 
@@ -34,6 +33,8 @@ class Views {
   bool has(NodeId server, node::MapVersion from) const {
     return server && !members_.of(server).is_out && members_.of(server).since <= from;
   }
+  /// Whether it has been silent since that view, for long enough to have been replaced unheard.
+  bool was_away_after(Number view, int server) const { return noted_[server].returned > view; }
   /// The last read of the store that `members` is up to date with.
   std::uint64_t read() const { return read_; }
 
@@ -41,6 +42,8 @@ class Views {
   struct Noted {
     Boot boot = 0;
     Number view = 0;
+    Number returned = 0;
+    Nanos heard = 0;
   };
 
   node::KnownMap& known_;

@@ -130,6 +130,149 @@ TEST_F(RemovedWhileItRuns, ALaterLifeOfTheUpperNodeRaisesTheAlarmToo) {
   EXPECT_THAT(delivered(), ElementsAre(0, first_seq(1)));
 }
 
+TEST_F(Views, AStoreThatHasLostItsDatesStillMakesASiteJoinAgain) {
+  show_map(kUpper, {1, {{kSite, {true, 1}}}});
+  show_map(kUpper, {2, {}});
+  EXPECT_EQ(upper::read_map_record(application.synced_map()).of(kSite).since, 2);
+  EXPECT_EQ(stage.sent<protocol::Join>().back().since, 2);
+}
+
+TEST_F(Views, ADrainedServerThatHasNoMapGetsNoWork) {
+  application.syncs = false;
+  const node::Members drained{2, {{kStandby, {.is_drained = true}}}};
+  for (const NodeId node : {kUpper, kOwner, NodeId::server(2)}) show_map(node, drained);
+  send(2);
+  EXPECT_EQ(stage.counter(kStandby, Counter::held_blocks), 0);
+}
+
+TEST_F(Views, ADrainedSiteThatHasNoMapIsBarred) {
+  show_map(kUpper, {2, {{kSite, {.is_drained = true}}}});
+  EXPECT_TRUE(cell.is_barred);
+  show_map(kUpper, {3, {}});
+  EXPECT_FALSE(cell.is_barred);
+}
+
+TEST_F(Views, TheUpperNodeKnowsThatASiteHasDrainedOnlyByItsWordForThatMap) {
+  node::Duty& known = stage.host(kUpper).duty(kSite);
+  known.set_leaving(true);
+  show_map(kUpper, {3, {}});
+  stage.host(kSite).duty(kSite).set_leaving(true);
+  show_map(kSite, {1, {}});
+  EXPECT_FALSE(known.has_left());
+  show_map(kSite, {3, {}});
+  EXPECT_TRUE(known.has_left());
+}
+
+TEST_F(Views, ASiteThatWasCutOffTakesNoAckUntilItHasJoinedAgain) {
+  stage.passes = [](const fake::Packet& /*packet*/, NodeId to) { return to != kSite; };
+  stage.run_for(millis(110));
+  stage.passes = [](const fake::Packet& packet, NodeId /*to*/) { return packet.envelope.from != kUpper; };
+  stage.run_for(millis(10));
+  EXPECT_EQ(stage.counter(kSite, Counter::joining), 1);
+  stage.passes = {};
+  stage.run_for(millis(10));
+  send(1);
+  EXPECT_THAT(application.ends, IsEmpty());
+}
+
+TEST_F(Views, TheServersCloseNoViewOverABlockThatIsUnsyncedAndHasOneCopy) {
+  application.syncs = false;
+  send(1);
+  stage.kill(kSite);
+  stage.passes = [](const fake::Packet& packet, NodeId /*to*/) { return !packet.has(protocol::Copy::kType); };
+  stage.start(kOwner);
+  stage.log.clear();
+  stage.run_for(millis(50));
+  const Boot boot = stage.host(kOwner).boot();
+  EXPECT_THAT(stage.sent<protocol::Vouch>(kUpper, kOwner),
+              testing::Each(testing::Field(&protocol::Vouch::boot, testing::Ne(boot))));
+}
+
+class ReplacedServer : public Views, public testing::WithParamInterface<bool> {};
+
+TEST_P(ReplacedServer, ThatNobodyRemembersIsNoProofWhileTheOtherHolderIsSilent) {
+  const bool upper_restarts = GetParam();
+  const auto apart_from = [&](std::vector<NodeId> nodes) {
+    stage.passes = [nodes = std::move(nodes)](const fake::Packet& packet, NodeId to) {
+      return std::ranges::count(nodes, to) + std::ranges::count(nodes, packet.envelope.from) == 0;
+    };
+  };
+  apart_from({kUpper, NodeId::server(2)});
+  stage.replace(kOwner);
+  stage.run_for(millis(110));
+  send(1);
+  apart_from({kStandby});
+  stage.bring_back(kOwner);
+  if (upper_restarts) stage.start(kUpper);
+  reboot_site();
+  stage.run_for(millis(100));
+  EXPECT_THAT(application.ends, IsEmpty());
+  stage.passes = {};
+  stage.run_for(millis(100));
+  EXPECT_THAT(delivered(), ElementsAre(0));
+}
+
+INSTANTIATE_TEST_SUITE_P(UpperNode, ReplacedServer, testing::Bool());
+
+TEST_F(Views, ASiteThatIsAddedAgainIsWelcomedWhileItsOrphansWait) {
+  application.room_aside = 1;
+  stage.start(NodeId::server(2));
+  stage.start(kUpper);
+  stage.kill(kSite);
+  // Both other servers are harmed or silent, so there is no proof.
+  stage.kill(kOwner);
+  show_map(kUpper, {1, {{kSite, {true, 1}}}});
+  stage.run_for(millis(150));
+  ASSERT_THAT(application.ends, IsEmpty());
+  show_map(kUpper, {2, {{kSite, {false, 2}}}});
+  stage.start(kSite);
+  stage.run_for(millis(150));
+  EXPECT_EQ(stage.counter(kSite, Counter::joining), 0);
+  // It is not drained before they have ended.
+  stage.host(kSite).duty(kSite).set_leaving(true);
+  stage.run_for(millis(20));
+  EXPECT_EQ(stage.counter(kSite, Counter::out_of_service), 0);
+  stage.start(kOwner);
+  stage.run_for(millis(150));
+  EXPECT_EQ(stage.counter(kSite, Counter::out_of_service), 1);
+}
+
+TEST_F(Views, ARemovedSiteThatStillRunsKeepsNoServerFromDraining) {
+  stage.host(kSite).duty(kSite).set_leaving(true);
+  const node::Members removed{1, {{kSite, {true, 1}}}};
+  for (const NodeId node : {kSite, kUpper}) show_map(node, removed);
+  // As if the only other server had joined since the site's last view.
+  stage.passes = [](const fake::Packet& packet, NodeId to) {
+    return to != kSite || packet.envelope.from != NodeId::server(2);
+  };
+  stage.host(kOwner).duty(kOwner).set_leaving(true);
+  stage.run_for(millis(150));
+  EXPECT_EQ(stage.counter(kOwner, Counter::out_of_service), 1);
+}
+
+TEST(Records, OfOneSiteLeaveRoomForAnothers) {
+  protocol::Settings settings = fake::small_pool();
+  settings.sites = 2;
+  settings.shards = 1;
+  fake::Stage stage(settings);
+  stage.start_servers();
+  stage.run_for(millis(10));
+  const auto send_part = [&](int site, Seq seq, std::uint32_t total) {
+    const protocol::BlockId block{static_cast<UserId>(site * settings.users_per_site()), seq};
+    stage.play({NodeId::site(site)}, kOwner, [&](protocol::Outbox& outbox) {
+      outbox.add_with(protocol::RecordPart{block, total}, fake::Block(std::min<std::size_t>(total, 1024)));
+    });
+    return block;
+  };
+  send_part(0, 0, 16 << 20);
+  for (Seq seq = 1; seq < 2000; ++seq) send_part(0, seq, 100'000);
+  // A record that has been taken whole is not asked for again.
+  stage.stall(kOwner, stage.now() + 1);
+  stage.say({NodeId::site(1)}, kOwner, protocol::Recall{send_part(1, 0, 100)});
+  stage.run_for(millis(2));
+  EXPECT_THAT(stage.sent<protocol::Pull>(kOwner), IsEmpty());
+}
+
 TEST(FirstStart, NoTimerTakesASiteForNewWhileTwoServersAreSilent) {
   protocol::Settings settings = fake::small_pool();
   settings.servers = 4;

@@ -32,3 +32,11 @@ class JoinedSpares(FaultTest):
         pool.stop(spare)
         # RanpoolNodeDown leaves out those that this names.
         pool.expect("a node names it", lambda: any(node.metrics().get("spare") for node in pool.running()))
+
+    def test_joined_spare_restarts_while_the_map_is_away(self) -> None:
+        pool, spare = self.with_a_joined_spare()
+        assert pool.etcd
+        pool.etcd.stop()
+        pool.kill(spare, *pool.servers[:2])
+        pool.start(spare)
+        pool.expect_service(200)

@@ -37,6 +37,52 @@ INSTANTIATE_TEST_SUITE_P(EveryKind, Incarnations,
                                                           NodeId::upper(0)),
                                           testing::Values<Life>(1, 2, 3)));
 
+class Replaced : public testing::TestWithParam<NodeId> {};
+
+TEST_P(Replaced, ANodeThatReturnsStopsAndTakesNothingBack) {
+  fake::Stage stage;
+  stage.start_all();
+  stage.run_for(millis(100));
+  stage.replace(GetParam());
+  stage.run_for(millis(20));
+  stage.bring_back(GetParam());
+  stage.run_for(millis(20));
+  EXPECT_GT(stage.counter(GetParam(), Counter::replaced), 0);
+  EXPECT_EQ(stage.host(GetParam()).life(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(EveryKind, Replaced,
+                         testing::Values(NodeId::server(0), NodeId::site(0), NodeId::upper(0)));
+
+class SitesWord : public testing::TestWithParam<NodeId> {};
+
+TEST_P(SitesWord, NeitherRaisesNorStopsANodeOfTheOffice) {
+  fake::Stage stage;
+  stage.start_all();
+  stage.run_for(millis(100));
+  for (const Nanos known_for : {millis(1), millis(1000)}) {
+    stage.say({NodeId::site(0)}, GetParam(),
+              Superseded{stage.host(GetParam()).boot(), UINT32_MAX - 1, 0, known_for, stage.now()});
+  }
+  EXPECT_EQ(stage.host(GetParam()).life(), 1);
+  EXPECT_EQ(stage.counter(GetParam(), Counter::replaced), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Office, SitesWord, testing::Values(NodeId::server(0), NodeId::upper(0)));
+
+TEST(Site, TakesAnOfficeWhoseLivesHaveAllGoneBack) {
+  fake::Stage stage;
+  const std::array office = {NodeId::server(0), NodeId::server(1), NodeId::server(2), NodeId::upper(0)};
+  stage.start(NodeId::site(0));
+  for (const Life life : {9, 2}) {
+    for (const NodeId node : office) stage.start(node, nullptr, life);
+    stage.run_for(millis(20));
+  }
+  stage.cell().add(slot_at(stage.now()) + 5, 0, 0);
+  stage.run_for(millis(10));
+  EXPECT_EQ(stage.application.delivered.size(), 1);
+}
+
 TEST(Replays, OfAnEarlierLifeChangeNothing) {
   fake::Stage stage;
   stage.start_all();

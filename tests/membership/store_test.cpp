@@ -125,6 +125,26 @@ TEST_P(StoreTest, AStoreThatHasGoneBackIsNotObeyedUntilItIsAdvanced) {
   EXPECT_EQ(warnings, 1);
 }
 
+TEST_P(StoreTest, AStoreThatIsBehindAnEarlierLifeIsNotObeyedEither) {
+  known_map.require(set(kServer, State::kOut).version() + 1);
+  const FollowerThread follower = follow();
+  EXPECT_EQ(counters.get(Counter::map_unreachable), 1);
+  EXPECT_FALSE(duty.is_leaving());
+  EXPECT_EQ(warnings, 1);
+}
+
+TEST_P(StoreTest, AnUpperNodeWritesThatItsSiteHasDrained) {
+  const NodeId site = NodeId::site(0);
+  set(site, State::kDraining);
+  const FollowerThread follower(
+      settings, open_store(folder.path()),
+      {{{NodeId::upper(0), &counters}}, &known_map, [this](NodeId /*node*/) -> node::Duty& { return duty; }},
+      Millis(60'000));
+  EXPECT_EQ(stored().state(site), State::kDraining);
+  duty.report_left(duty.order());
+  EXPECT_TRUE(eventually([&] { return stored().state(site) == State::kDrained; }));
+}
+
 INSTANTIATE_TEST_SUITE_P(Stores, StoreTest, testing::Values("file", "etcd", "secure_etcd"));
 
 class EtcdTest : public StoreTest {};

@@ -26,6 +26,9 @@ byte up = ALL, holds, intact;
 byte kept_fence; /* the servers that remember a closed view without server 0 */
 byte own_version; /* server 0's map */
 
+/* Server 1 may be cut off and replaced, and return once its replacement has gone. */
+bool is_away, away_intact;
+
 /* The block and its site. */
 bool sent, acked, site_gone;
 byte ack_from; /* an ACK on its way */
@@ -108,6 +111,16 @@ end:
   :: atomic { server_steps(0) }
   :: atomic { server_steps(1) }
   :: atomic { server_steps(2) }
+
+  :: atomic { !is_away && faults < FAULTS -> faults++; is_away = true;
+              away_intact = has(intact, 1); restart(1) }
+  /* Anybody who remembers the replacement stops it. If nobody does, it has been cut off, and its vouch has lapsed.
+   * The pool names no gap for a short absence alone, which is outside this model: see journal/bugs/L20-*.md. */
+  :: atomic { is_away -> is_away = false; restart(1);
+#ifdef NO_LAPSE
+              intact = intact | (away_intact -> 2 : 0);
+#endif
+              away_intact = false }
 
   /* The operator removes a server that is dead, and starts one after adding it. */
   :: atomic { version < CHANGES && version % 2 == 0 -> version++; up = up & 6; holds = holds & 6 }

@@ -241,6 +241,9 @@ TEST_P(PlantedBugs, AreFoundByTheirOwnSymptomAndReplayFromAFile) {
        others < 20 && !result.failures.empty() && result.failures[0].headline != planted.symptom; ++others) {
     const std::uint64_t seed = result.failures[0].scenario.seed;
     expect_no_failure(search(planted.family, seed, 1, {"planted_bug=none"}));
+    Coverage unused;
+    EXPECT_EQ(judge(parse_scenario(to_yaml(result.failures[0].scenario)), unused).value_or(Failure{}).details,
+              result.failures[0].details);
     result = search(planted.family, seed + 1, end - seed - 1, overrides);
   }
   ASSERT_EQ(result.failures.size(), 1U);

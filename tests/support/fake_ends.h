@@ -93,7 +93,7 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
     std::erase(departed, user);
   }
   void dismiss_users() override {}
-  void set_barred(bool /*barred*/) override {}
+  void set_barred(bool barred) override { is_barred = barred; }
   bool has_open_blocks() const override { return false; }
   Seq mark(UserId user) const override { return marks.contains(user) ? marks.at(user) : 0; }
   void receive(std::span<const ru::UplinkSection> sections) override { radio_->receive(sections); }
@@ -111,6 +111,7 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
   /// May change what a device is about to send.
   std::function<void(const ru::PlannedBlock&, Block& bytes, double& snr_db)> on_air;
   bool knows_ahead = false;
+  bool is_barred = false;
   bool has_hindsight = true;
   MutableBytes kept;
   std::map<UserId, Seq> marks;

@@ -40,6 +40,22 @@ class Stage {
     for (int index = 0; index < settings.uppers; ++index) start(NodeId::upper(index));
   }
   void kill(NodeId id) { actors_[id].node.reset(); }
+  /// Cuts the node's process off, and starts another in its place.
+  void replace(NodeId id, Life claimed = 0) {
+    Actor& actor = actors_[id];
+    const Life next = claimed != 0 ? claimed : actor.host->life() + 1;
+    actor.host_away = std::move(actor.host);
+    actor.node_away = std::move(actor.node);
+    start(id, nullptr, next);
+  }
+  /// That process is back, and the other is gone.
+  void bring_back(NodeId id) {
+    Actor& actor = actors_[id];
+    actor.node = std::move(actor.node_away);
+    actor.host = std::move(actor.host_away);
+    actor.wake = now_;
+    add({.at = now_, .node = id});
+  }
   /// The node gets no turn until then, and finds its datagrams waiting.
   void stall(NodeId id, Nanos until) {
     actors_[id].stalled_until = until;
@@ -114,6 +130,8 @@ class Stage {
   struct Actor {
     std::unique_ptr<Host> host;
     std::unique_ptr<node::Node> node;
+    std::unique_ptr<Host> host_away;
+    std::unique_ptr<node::Node> node_away;
     Boot starts = 0;
     std::vector<Event> inbox;
     Nanos wake = kNever;
