@@ -10,6 +10,7 @@ A test that is changed must stay as strict. A model that wrote none of these cha
 | `stale-map.sh`, replaced by six fault tests | The count of holders at each ACK | `Pool.expect_two_holders`: each ACK in the site's record was sent by a server that had heard from another, and both had the block by then, within 500 us for their clocks. It fails when one record is made to name nobody. Where two servers lose power, it starts after that |
 | `custody.FirstStart.AfterSlot0...` | It waited for a false alarm for 20 ms, in place of 1,100 | 1,100 ms, and the site must still serve within 20 |
 | `membership.RosterTest.ANodeIsRemoved...` | It compared the whole map, and then only two nodes | Every node's state. The dates differ by design, and have their own test |
+| `upper.Endpoint.ADamagedOrMislabelledBlock...` | A release with no bytes, which is now a reminder and no bad message | It is sent too, and must not take the block's place |
 
 The six fault tests still have a smaller site than the script had. `sim-loss-map-*` play the script's schedules in the simulator.
 
@@ -35,6 +36,7 @@ The six fault tests still have a smaller site than the script had. `sim-loss-map
 | `spool.Format.AnotherEpoch...` | Each case still has one exact answer |
 | `operate.OwnEnds.AnApplicationIsToldOfALoss...`, and `fapi.IgnoredGaps`, which is gone | An application can no longer leave `gap` out (L9), so the test requires that call in place of the error |
 | `custody.Kept.ABlockSentWithoutEnd...`, `CatchingUp.ThatHoldsAcrossGenerationsToo` | Each expects, exactly, what a fix changed: no attempt is dropped, and every place hears its gap |
+| `operate.OwnEnds.AMacThatDropsABlockUnsaid...`; two `fapi.OwnMac` tests | The MAC claims the block, so that the release is still what gives it up. The others wait for the delayed `ue_ended`. All counts are the same |
 | `sizing.*` | Stricter: a run counts only if it holds |
 | `tests/audit/host.py` | It removes its own scratch folder |
 

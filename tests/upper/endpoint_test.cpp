@@ -120,6 +120,7 @@ TEST_F(Endpoint, ADamagedOrMislabelledBlockDoesNotTakeTheRightOnesPlace) {
   for (const fake::Block& wrong :
        {damaged, fake::block_of(kUser, 1), fake::block_of(kUser + 1, 0), fake::Block(40), fake::Block(1)})
     release({kUser, 0}, wrong);
+  release({kUser, 0}, fake::Block());  // a reminder, which is no block either
   mark(1);
   EXPECT_EQ(delivered(), Seqs());
   EXPECT_EQ(stage.counter(kUpper, Counter::bad_messages), 5);
