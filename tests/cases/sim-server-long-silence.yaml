@@ -1,5 +1,4 @@
 # An idle pool with a long silence and a short deadline. With the default silence every slot is on time.
-# open bug: T7
 # or refused: silence_us
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time

@@ -203,9 +203,10 @@ void Store::send_copy(HeldBlock& block, NodeId preferred, NodeId avoided) {
     wanted_.push_back(block);
     return;
   }
-  const Nanos since = context_.now - slot_start(block.attempt.slot);
-  const bool urgent = since > context_.timing.finish_target && since < context_.timing.deadline;
-  write_copy(block, urgent ? peers_.to(target, context_.now) : peers_.to(target));
+  write_copy(block, peers_.to(target));
+  // However far off the next heartbeat is, a copy that an ACK waits for leaves in time.
+  if (const Nanos start = slot_start(block.attempt.slot); context_.now < start + context_.timing.deadline)
+    peers_.to(target, start + context_.timing.finish_target);
   if (target != preferred) block.ack = HeldBlock::Ack::kOnReceipt;
   block.copy = HeldBlock::Copy::kSent;
   block.partner = target;
