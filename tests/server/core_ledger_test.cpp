@@ -89,6 +89,17 @@ TEST_F(Ledger, TimeIsKeptForTheLargestShareOfOnePartnerAndNotForAllTogether) {
   EXPECT_EQ(fill(kLead), micros(400) - micros(300));
 }
 
+TEST_F(Ledger, ALostPartnersGrantsAreRealWorkUntilItIsHeardAgain) {
+  ledger.look_at(kLead - 1);
+  ledger.add({kSlotOfWork});
+  ledger.expect(kLead - 1, kPartner, 0, micros(100));
+  for (const bool is_lost : {true, false}) {
+    ledger.on_takeover(kPartner, is_lost);
+    ledger.look_at(kLead);
+    EXPECT_EQ(ledger.free(), kSlotOfWork - (is_lost ? micros(100) : 0));
+  }
+}
+
 TEST_F(Ledger, OnePartnerIsLeftHalfOfItsTimeForItsOwnSites) {
   Nanos all = 0;
   for (Slot slot = 0; slot <= kLead; ++slot)

@@ -36,6 +36,8 @@ class AdmissionPolicy {
   /// A datagram has crossed the link from this site, whichever servers it uses.
   virtual void on_arrival(int /*site*/, Nanos /*arrived*/, std::size_t /*bytes*/) {}
 
+  /// This server now decodes what the partner has granted, or no longer has to.
+  virtual void on_takeover(NodeId /*partner*/, bool /*is_lost*/) {}
   /// A plan for a partner has come.
   virtual void on_partners_plan(Slot /*slot*/) {}
   /// The uplink work that the partner is expected to have granted has changed by this much.

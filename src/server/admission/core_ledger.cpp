@@ -17,6 +17,10 @@ constexpr double kSurgingDownlink = 0.3;
 constexpr Nanos kSmallDownlink = micros(3);
 // The same of uplink blocks.
 constexpr Nanos kSmallBlock = micros(6);
+// A takeover lasts until the lost partner's sites have moved. Meanwhile copies go to new holders and the
+// cores are all behind, so more than the usual packets get ahead of a slot's jobs.
+constexpr Slot kTakeoverSlots = 8;
+constexpr double kTakeoverPackets = 2;
 
 double real(Nanos work) { return static_cast<double>(work); }
 
@@ -33,6 +37,14 @@ void CoreLedger::advance(Slot present, double rate, double crash_rate, Windows w
   downlink_forecast_ += (wanted - downlink_forecast_) / kLoadSlots;
   std::tie(present_, rate_, crash_rate_, windows_) = std::tuple(present, rate, crash_rate, windows);
   backlog_.set(backlog);
+  if (present > takeover_ends_ || present + kTakeoverSlots < takeover_ends_) lost_.clear();
+}
+
+void CoreLedger::on_takeover(NodeId partner, bool is_lost) {
+  lost_.erase(std::remove(lost_.begin(), lost_.end(), partner), lost_.end());
+  if (!is_lost) return;
+  if (lost_.size() < kMostLost) lost_.push_back(partner);
+  takeover_ends_ = present_ + kTakeoverSlots;
 }
 
 double CoreLedger::later_packets(Slot slot, Nanos time) const {
@@ -42,7 +54,7 @@ double CoreLedger::later_packets(Slot slot, Nanos time) const {
     if (tdd_pattern_[((slot + later) % period + period) % period] != 'U')
       slots -= std::min(real(time - later * kSlotTime) / kSlotTime, 1.0);
   }
-  return real(page(slot).packets.get(slot)) * slots;
+  return real(page(slot).packets.get(slot)) * slots * (lost_.empty() ? 1 : kTakeoverPackets);
 }
 
 // Later slots' packets and encoding come before this slot's decoding. They are most likely to be like its
@@ -64,9 +76,15 @@ double CoreLedger::crash_supply(Slot slot, Nanos time) const {
          later_packets(slot, time) - std::min(real(takeover), rate_ * kSlotTime);
 }
 
+double CoreLedger::taken_over(Slot slot) const {
+  Nanos work = 0;
+  for (const NodeId partner : lost_) work += books_.partners[partner.index()][slot].theirs.get(slot);
+  return slot > present_ ? real(work) : 0;
+}
+
 CoreLedger::Ahead CoreLedger::after(Slot slot, Ahead ahead) const {
   const double work = real(page(slot).uplink.get(slot));
-  return {std::max(ahead.backlog + work - supply(slot, kSlotTime), 0.0),
+  return {std::max(ahead.backlog + work + taken_over(slot) - supply(slot, kSlotTime), 0.0),
           std::max(ahead.after_crash + work - crash_supply(slot, kSlotTime), 0.0)};
 }
 

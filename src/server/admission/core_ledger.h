@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <string_view>
 
 #include "base/ids.h"
@@ -45,6 +46,8 @@ class CoreLedger {
   /// After a crash they do `crash_rate`. This shard is `backlog` behind the books, or ahead if that is
   /// negative.
   void advance(Slot present, double rate, double crash_rate, Windows windows, Nanos backlog);
+  /// What a lost partner has granted is real work, until its sites have left it.
+  void on_takeover(NodeId partner, bool is_lost);
 
   /// Works out what earlier slots leave for this one, which the next calls are about.
   void look_at(Slot slot);
@@ -89,6 +92,8 @@ class CoreLedger {
   Nanos booked() const { return page(present_).uplink.get(present_) + page(present_).downlink.get(present_); }
 
  private:
+  static constexpr std::size_t kMostLost = 8;
+
   /// What earlier slots leave undone.
   struct Ahead {
     double backlog = 0;
@@ -111,6 +116,8 @@ class CoreLedger {
   double supply(Slot slot, Nanos time) const;
   /// The same after a crash, when downlink that is not yet admitted gives way, less what the crash brings.
   double crash_supply(Slot slot, Nanos time) const;
+  /// Of lost partners' grants. Those of the present slot are booked as they start.
+  double taken_over(Slot slot) const;
   Ahead after(Slot slot, Ahead ahead) const;
   Ahead ahead_of(Slot slot) const;
   Slack slack_from(Slot slot) const;
@@ -129,6 +136,8 @@ class CoreLedger {
   Slot present_ = slot_at(kLongAgo);
   Slot slot_ = slot_at(kLongAgo);
   Limits limits_;
+  boost::container::static_vector<NodeId, kMostLost> lost_;  ///< the partners that are being taken over
+  Slot takeover_ends_ = slot_at(kLongAgo);
 };
 
 }  // namespace ranpool::server

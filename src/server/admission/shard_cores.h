@@ -17,6 +17,9 @@ class ShardCores {
 
   /// Once a slot. Samples may come `lag` late, behind a block on the link.
   void tick(Nanos now, const Measurements& measured, Nanos lag);
+  void on_takeover(NodeId partner, bool is_lost) {
+    for (CoreLedger& lane : lanes_) lane.on_takeover(partner, is_lost);
+  }
   void on_queued(int lane, Slot slot, Nanos work);
 
   /// The uplink slot that the next four calls are about.

@@ -245,6 +245,8 @@ void Uplink::on_copy(const protocol::Copy& copy) {
 
 void Uplink::on_peer_change(NodeId peer, Peers::Change change) {
   const protocol::Context& context = parts_.context;
+  if (change != Peers::Change::kDown)
+    parts_.admission.policy().on_takeover(peer, change != Peers::Change::kCleared);
   const Slot first = slot_at(context.now - context.timing.last_result) + 1;
   for (Slot number = first; number < first + context.timing.open_slots; ++number) {
     slots_.for_each_in(number, [&](UplinkSlot& slot) {
