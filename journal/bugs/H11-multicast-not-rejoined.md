@@ -1,6 +1,6 @@
 # H11: a server whose interface is made anew never gets multicast again
 
-**Status:** open
+**Status:** mended
 
 **Found by** two models, which tested the wire and reviewed the code of 0.3.0.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `live/socket.cpp` joins its groups once, and a membership dies with its interface. `ru/pair_chooser.cpp` probes by unicast, and one answer makes a server fit again, though plans go by multicast.
 
-**Fix.** None yet. Suggested: join again when the interface's index changes, and back off a server that answers probes and does not echo plans.
+**Fix.** Once a second a server looks for its address's interface, and joins again if that is a new one. A site passes over a server that was taken for a probe's answer and then echoed no plan: for 25 ms, and twice as long each time, up to 4 s.
 
-**Test.** `faults.servers_interfaces_are_made_anew` and `sites_stay_away_from_servers_without_multicast`.
+**Test.** `faults.servers_interfaces_are_made_anew`, `sites_stay_away_from_servers_without_multicast`, and `ru.PairChoice.AServerThatAnswersProbesAndGetsNoPlansIsTriedEverMoreSeldom`.
+
+**Cost.** A server that gets multicast again may wait 4 s for its sites.

@@ -1,6 +1,6 @@
 # H14: one server's dead decoder stops its sites' uplink
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that tested the library's clients of 0.3.0.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `server/uplink/decoder.cpp` tells the standby not to try, and a site leaves an owner only if it is silent.
 
-**Fix.** None yet. Suggested: let the standby decode a block that has failed a whole round of HARQ, and swap the pair if it passes there.
+**Fix.** A site counts each server's NACKs, less eight for each ACK. At 64 it passes that server over for 4 s, and then gives it 16 more. At most two are passed over, since the channel may be to blame. NACKs of blocks that are decoded in parts do not count.
 
 **Test.** `faults.owners_decoder_dies`.
+
+**Cost.** A site has 16 failed attempts every 4 s while the decoder stays dead. A site whose users all fade changes its servers.

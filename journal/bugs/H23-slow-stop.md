@@ -1,6 +1,6 @@
 # H23: a stop takes 2 s, or 35 s with the name server away
 
-**Status:** open
+**Status:** mended
 
 **Found by** two models, which tested the library's clients and reviewed the code of 0.3.0.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The stop waits for the metrics listener's poll period (`ops/metrics.cpp`). libcurl joins its resolver's thread (`membership/http_client.cpp`), and `etcd_store.cpp` begins another look-up for each endpoint.
 
-**Fix.** None yet. Suggested: wake the listener; do not wait for the resolver, and leave the loop on a stop.
+**Fix.** The metrics server of O4 stops at once. libcurl leaves a look-up behind (`CURLOPT_QUICK_EXIT`), and no request begins after a stop.
 
 **Test.** `faults.idle_server_stops_at_once` and `server_stops_while_the_name_server_is_silent`.
+
+**Cost.** It takes libcurl 7.87 or later.

@@ -8,7 +8,7 @@
 
 **Cause.** A node waited for slot 0 by its host's clock, and discarded all datagrams meanwhile.
 
-**Fix.** The wait also ends at a datagram that is sealed for this pool. A host's time that is years before slot 0 is no advice, and its node's pongs stay usable.
+**Fix.** The wait also ends at a datagram that is sealed for this pool, whatever its fingerprint. An upper node pings four of its sites in turn every 20 ms, since nobody else need speak first to a site. A host's time that is years before slot 0 is no advice, and its node's pongs stay usable.
 
 **Test.** `tests/faults/test_flat_battery.py`.
 

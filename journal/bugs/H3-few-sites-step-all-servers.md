@@ -1,6 +1,6 @@
 # H3: a few sites with a wrong clock step every server's
 
-**Status:** open
+**Status:** mended
 
 **Found by** two models, which stressed the servers and tested the wire of 0.3.0.
 
@@ -8,6 +8,8 @@
 
 **Cause.** A server asked only the sites of its first shard, and took one of one for a majority. A server also follows the only site that there is, and stands still to do so.
 
-**Fix.** The first part is mended: a server asks five sites of any shard. The second is open: after a step back of 19 ms, a dead holder's blocks are copied again in up to 19 ms, against 7 (simulated).
+**Fix.** A server asks five sites of any shard. With fewer than three sites it goes back in strides of 2 ms, and works for 4 ms in between.
 
-**Test.** `cases.sim-clock-one-site-of-five` and `sim-clock-two-sites-of-seven` hold, and fail on 0.3.0. `faults.repair_while_the_only_sites_clock_steps_back` shows the open part.
+**Test.** `cases.sim-clock-one-site-of-five`, `sim-clock-two-sites-of-seven` and `faults.repair_while_the_only_sites_clock_steps_back`.
+
+**Cost.** After a step back of its clock, a lone site waits about four times the step for its servers, where it waited once.

@@ -1,6 +1,6 @@
 # O4: idle clients block `/metrics`
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that tested the wire of 0.3.0.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `ops/metrics.cpp` has eight blocking threads. An idle client holds one for 500 ms, and a slow one for as long as it likes.
 
-**Fix.** None yet. Suggested: give a connection a thread only once its request is there, with one deadline for all of it.
+**Fix.** `ops/page_server`, on Boost.Beast, takes the place of CivetWeb. One thread serves all clients without blocking. A client has 10 s, and beyond 128 the oldest is closed.
 
 **Test.** `faults.metrics_beside_idle_clients` and `metrics_beside_slow_clients`.
+
+**Cost.** Answers are not compressed, and each scrape is a new connection.

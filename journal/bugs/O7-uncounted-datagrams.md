@@ -1,6 +1,6 @@
 # O7: replays from an earlier life, and damaged pieces, are not counted
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that tested the wire of 0.3.0.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `protocol/incarnations.cpp` and `live/pieces.cpp` drop them with no count.
 
-**Fix.** None yet. Suggested: count at those places.
+**Fix.** A datagram of a past life counts in `replayed_datagrams`. A piece that does not fit its datagram goes on to the keyed check, and counts in `rejected_datagrams`.
 
 **Test.** `faults.replays_from_an_earlier_life_are_counted` and `damaged_pieces_are_counted`.
+
+**Cost.** A node's last datagrams may count as replays just after its restart.

@@ -1,6 +1,6 @@
 # O9: mlx5's MTU is not checked, and too few queues do not name `pool.shards`
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that read the DPDK transport of 0.3.0.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `live/dpdk/device.cpp` looks for the kernel's interface only under a virtual device, and its message gives only the counts.
 
-**Fix.** None yet. Suggested: check any interface that the driver names, and name the key.
+**Fix.** The MTU is checked on any interface that the driver names. The refusal names `pool.shards`. Neither has run on a real card.
 
 **Test.** `dpdk.Card.ThatSharesAKernelInterfaceIsHeldToItsMtu` and `WithTooFewQueuesNamesTheKeyThatSetsThem`, on the mock.
+
+**Cost.** None.
