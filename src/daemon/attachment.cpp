@@ -139,11 +139,12 @@ Attachment::Ports Attachment::make_ports(node::Counters& counters) {
   return live::open_dpdk_ports(dpdk, counters, &card_);
 }
 
-bool Attachment::hears_pool(node::Sealer& sealer, std::uint32_t fingerprint) const {
+bool Attachment::hears_pool(node::Sealer& sealer) const {
   return std::ranges::any_of(ports_, [&](const auto& port) {
     return std::ranges::any_of(port->receive(), [&](const live::Received& received) {
       const std::optional<node::Envelope> envelope = sealer.open(received.datagram);
-      return envelope && envelope->fingerprint == fingerprint;
+      // Path probes have no fingerprint, and come from nodes that wait too.
+      return envelope && envelope->fingerprint != 0;
     });
   });
 }

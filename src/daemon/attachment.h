@@ -41,9 +41,9 @@ class Attachment {
   }
   /// Forgets what has arrived so far.
   void discard() const;
-  /// Takes a burst from each port. Whether any of it is from a running node of the pool with this
-  /// fingerprint.
-  bool hears_pool(node::Sealer& sealer, std::uint32_t fingerprint) const;
+  /// Takes a burst from each port. Whether any of it is from a running node of the pool, even one with other
+  /// settings: only a node that runs can tell of that.
+  bool hears_pool(node::Sealer& sealer) const;
 
  protected:
   using Ports = std::vector<std::unique_ptr<live::Port>>;

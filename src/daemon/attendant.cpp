@@ -78,8 +78,8 @@ Archivist::Limits Attendant::history_limits() const {
 }
 
 void Attendant::welcome(const membership::Roster& roster) {
-  if (roster.addresses().size() <= joined_) return;
-  joined_ = roster.addresses().size();
+  if (roster.addresses().size() < joined_.size() || roster.addresses() == joined_) return;
+  joined_ = roster.addresses();
   for (const auto& [spare, address] : roster.addresses()) process_.routes.join(spare, address);
   try {
     save_joined(process_.options.folder, process_.nodes.front(), roster);
@@ -117,6 +117,10 @@ void Attendant::tell_of_start() {
                   ops::version(), protocol::fingerprint_of(process.deployment.settings)));
   if (!process.state.note.empty())
     monitor_.log(process.state.saved ? spdlog::level::warn : spdlog::level::err, process.state.note);
+  for (const auto& [node, name] : process.book.unresolved) {
+    monitor_.log(spdlog::level::err,
+                 fmt::format("cannot resolve '{}', and sends {} nothing until it can", name, node.name()));
+  }
   if (!process.spool_note.empty()) monitor_.log(spdlog::level::err, process.spool_note);
   for (const NodeId node : process.nodes)
     process.memory.counters(node).set(node::Counter::state_unsaved, process.state.saved ? 0 : 1);
@@ -125,6 +129,11 @@ void Attendant::tell_of_start() {
 void Attendant::look_after(bool stopped) {
   const Nanos now = process_.memory.air_time(process_.nodes.front(), timebase_);
   for (const ops::Notice& notice : network_->look(now >= 0)) monitor_.log(notice.level, notice.text);
+  if (process_.network.card != nullptr && process_.network.card->is_lost()) has_lost_card_ = true;
+  for (const auto& [node, address] : names_.look()) {
+    process_.routes.join(node, address);
+    monitor_.log(spdlog::level::info, fmt::format("has found {} at {}", node.name(), address.text()));
+  }
   if (process_.memory.counters(process_.nodes.front()).get(node::Counter::spool_unread) != 0 &&
       !std::exchange(told_of_spool_, true)) {
     monitor_.log(

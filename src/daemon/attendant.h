@@ -5,7 +5,7 @@
 #include "daemon/map_following.h"
 #include "daemon/state_age.h"
 #include "daemon/state_file.h"
-#include "live/address_book.h"
+#include "live/name_watch.h"
 #include "ops/monitor.h"
 #include "ops/network_watch.h"
 
@@ -44,6 +44,8 @@ class Attendant {
   explicit Attendant(const Process& process);
   /// From any thread.
   void note_stop_asked() { stop_asked_ = timebase_.now(); }
+  /// From any thread. Only a new process can use the one that takes its place.
+  bool has_lost_card() const { return has_lost_card_; }
   /// Once the nodes have stopped.
   void finish();
 
@@ -60,8 +62,9 @@ class Attendant {
   live::Timebase timebase_;
   Nanos started_;
   std::atomic<Nanos> stop_asked_ = kNever;
+  std::atomic<bool> has_lost_card_ = false;
   std::map<std::string, std::int64_t> counters_at_start_;
-  std::size_t joined_ = 0;
+  std::map<NodeId, live::Address> joined_;
   ops::Monitor monitor_;
   membership::FollowerThread follower_ = follow_map(
       process_.deployment.settings, process_.options.folder, process_.memory, process_.nodes,
@@ -73,6 +76,7 @@ class Attendant {
       never_joined(process_.book));
   Archivist archivist_;
   std::optional<ops::NetworkWatch> network_;
+  live::NameWatch names_{process_.book};
   bool told_of_disk_ = false;
   bool told_of_spool_ = false;
   bool told_of_end_ = false;

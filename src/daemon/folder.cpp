@@ -59,6 +59,11 @@ void place_on_hosts(protocol::Settings& settings, const std::vector<std::string>
 void place_on_hosts(protocol::Settings& settings, const live::AddressBook& book) {
   std::vector<std::string> hosts;
   for (int index = 0; index < settings.servers; ++index) {
+    // Servers that share a name still share a host.
+    if (const auto name = book.unresolved.find(NodeId::server(index)); name != book.unresolved.end()) {
+      hosts.push_back(name->second.substr(0, name->second.rfind(':')));
+      continue;
+    }
     const auto found = book.nodes.find(NodeId::server(index));
     // A spare will have a host of its own, or in a trial the one that there is.
     const bool is_trial = !book.nodes.empty() && book.nodes.begin()->second.is_loopback();

@@ -15,14 +15,16 @@ constexpr Nanos kQuiet = millis(40);
 
 Lingering::Lingering(const std::atomic<bool>& asked, const NodeMemory& memory,
                      const std::vector<NodeId>& nodes, live::Timebase timebase,
-                     std::function<void()> on_asked)
+                     std::function<void()> on_asked, std::function<bool()> must_stop)
     : stop_(asked.load()), memory_(memory), nodes_(nodes), timebase_(timebase) {
   // The last life may have been killed while it lingered.
   unbar_sites();
-  thread_ = std::jthread([this, &asked, on_asked = std::move(on_asked)](const std::stop_token& ended) {
-    for (; !asked && !ended.stop_requested() && !are_replaced(); live::sleep_for(kLook)) is_quiet();
+  thread_ = std::jthread([this, &asked, on_asked = std::move(on_asked),
+                          must_stop = std::move(must_stop)](const std::stop_token& ended) {
+    const auto is_over = [&] { return are_replaced() || must_stop(); };
+    for (; !asked && !ended.stop_requested() && !is_over(); live::sleep_for(kLook)) is_quiet();
     if (asked) on_asked();
-    if (!are_replaced()) linger(ended);
+    if (!is_over()) linger(ended);
     stop_ = true;
   });
 }

@@ -15,9 +15,11 @@ class Lingering {
   static constexpr Nanos kLongest = millis(250);
   static constexpr live::WallNanos kLongestOnTheWall = 10 * live::kWallSecond;
 
-  /// `asked`, `memory` and `nodes` outlive it.
-  Lingering(const std::atomic<bool>& asked, const NodeMemory& memory, const std::vector<NodeId>& nodes,
-            live::Timebase timebase, std::function<void()> on_asked);
+  /// `asked`, `memory` and `nodes` outlive it. Once `must_stop()`, they stop unasked and at once.
+  Lingering(
+      const std::atomic<bool>& asked, const NodeMemory& memory, const std::vector<NodeId>& nodes,
+      live::Timebase timebase, std::function<void()> on_asked,
+      std::function<bool()> must_stop = [] { return false; });
   Lingering(const Lingering&) = delete;
   Lingering& operator=(const Lingering&) = delete;
   /// Once the nodes have stopped: their next lives serve again.

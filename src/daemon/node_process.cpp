@@ -142,7 +142,9 @@ void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
   bool is_replaced = false;
   {
     const live::Timebase timebase = wait_for_start(runtime);
-    const Lingering lingering(stop_, memory_, nodes_, timebase, [&] { attendant.note_stop_asked(); });
+    const Lingering lingering(
+        stop_, memory_, nodes_, timebase, [&] { attendant.note_stop_asked(); },
+        [&] { return attendant.has_lost_card(); });
     runtime.run(timebase, lingering.stop());
     is_replaced = lingering.are_replaced();
   }
@@ -153,6 +155,8 @@ void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
                     "that one is gone",
                     options_.node.name()));
   }
+  if (attendant.has_lost_card())
+    throw std::runtime_error("the interface under DPDK's device has gone. Start again once it is back");
 }
 
 live::Timebase NodeProcess::wait_for_start(const Runtime& runtime) {
@@ -162,10 +166,9 @@ live::Timebase NodeProcess::wait_for_start(const Runtime& runtime) {
   while (options_.supervised && memory_.epoch() == 0 && !stop_) live::sleep_for(kGatePoll);
   const live::Timebase timebase(options_.supervised ? memory_.epoch().load() : book_.epoch, book_.time_scale);
   node::Sealer sealer(keys_);
-  const std::uint32_t fingerprint = protocol::fingerprint_of(deployment_.settings);
   const auto wait_left = [&] {
     // The pool has begun, whatever this host's clock says, and will tell the time.
-    const bool has_begun = !options_.supervised && attachment_->hears_pool(sealer, fingerprint);
+    const bool has_begun = !options_.supervised && attachment_->hears_pool(sealer);
     // What was sent to a dead node is lost.
     runtime.discard();
     attachment_->discard();

@@ -66,14 +66,19 @@ live::AddressBook read_book(const NodeOptions& options, config::Deployment& depl
   if (!std::ranges::binary_search(nodes, options.node)) {
     throw InputError("the pool has no " + options.node.name());
   }
+  if (const auto own = book.unresolved.find(options.node); own != book.unresolved.end()) {
+    throw InputError(fmt::format("{}: cannot resolve '{}', the address of {}", file.string(), own->second,
+                                 options.node.name()));
+  }
   for (const NodeId node : nodes) {
     const bool needed = node.kind() != NodeKind::kSwitch || node == options.node;
     const bool listed = node.kind() == NodeKind::kSwitch
                             ? !book.switch_uplink.empty()
-                            : book.nodes.contains(node) || std::ranges::count(book.spares, node) > 0;
+                            : book.nodes.contains(node) || book.unresolved.contains(node) ||
+                                  std::ranges::count(book.spares, node) > 0;
     if (needed && !listed) throw InputError(fmt::format("{}: {} has no address", file.string(), node.name()));
   }
-  if (book.nodes.size() + book.spares.size() >= nodes.size())
+  if (book.nodes.size() + book.unresolved.size() + book.spares.size() >= nodes.size())
     throw InputError(file.string() + ": lists nodes that the pool lacks");
   const auto on_loopback = [](const auto& entry) { return entry.second.is_loopback(); };
   const auto local = std::ranges::find_if(book.nodes, on_loopback);
@@ -144,12 +149,15 @@ std::string dry_run(const Role& role) {
     require_own(address);
     addresses.push_back(address.text());
   }
+  std::string unresolved;
+  for (const auto& [node, name] : book.unresolved)
+    unresolved += fmt::format("no address:  {}, since '{}' does not resolve\n", node.name(), name);
   const std::uint64_t history = deployment.history_limit();
   const double since = static_cast<double>(live::wall_now() - book.epoch) / live::kWallSecond;
   return fmt::format(
       "nodes:       {}\nlistens on:  {} ({})\nmetrics:     {}\nfronthaul:   {}\npool map:    {}\n"
       "spool:       {}\nstate:       {}\nhistory:     {}\nslot 0:      {:.0f} s {}, with time_scale {}\n"
-      "traffic:     {}\nfingerprint: {:08x}, which all nodes must share\n"
+      "traffic:     {}\nfingerprint: {:08x}, which all nodes must share\n{}"
       "The configuration and the keys are in order. Nothing was started.\n",
       fmt::join(names, " "), fmt::join(addresses, " "),
       deployment.transport == config::Transport::kUdp
@@ -163,7 +171,7 @@ std::string dry_run(const Role& role) {
       history == 0 ? "off"
                    : fmt::format("the last {:g} MB of each node", static_cast<double>(history) / (1 << 20)),
       std::abs(since), since < 0 ? "from now" : "ago", book.time_scale, describe_duration(deployment),
-      protocol::fingerprint_of(deployment.settings));
+      protocol::fingerprint_of(deployment.settings), unresolved);
 }
 
 }  // namespace ranpool::daemon

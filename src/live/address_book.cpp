@@ -6,11 +6,23 @@
 
 #include <algorithm>
 #include <fstream>
+#include <set>
 
 #include "base/error.h"
 
 namespace ranpool::live {
 namespace {
+
+// Each may take a look-up's whole time, so with more the name server is taken to be away.
+constexpr std::size_t kMostUnanswered = 4;
+
+struct UnknownName : InputError {
+  UnknownName(const std::string& name, int error)
+      : InputError(fmt::format("cannot resolve '{}': {}", name, gai_strerror(error))),
+        is_unanswered(error == EAI_AGAIN) {}
+
+  bool is_unanswered;
+};
 
 [[noreturn]] void reject(const YAML::Node& node, const std::string& cause) {
   throw YAML::Exception(node.Mark(), cause);
@@ -55,23 +67,40 @@ std::vector<Address> addresses_of(const YAML::Node& list) {
   return addresses;
 }
 
-std::map<NodeId, Address> nodes_of(const YAML::Node& map) {
+std::string host_of(const std::string& text) { return text.substr(0, text.rfind(':')); }
+
+void read_nodes(const YAML::Node& map, AddressBook& book) {
   if (!map.IsMap()) reject(map, "expected nodes with their addresses");
-  std::map<NodeId, Address> nodes;
+  std::set<std::string> failed;
+  std::size_t unanswered = 0;
   std::map<Address, NodeId> listeners;
   for (const auto& entry : map) {
     const std::optional<NodeId> id = NodeId::parse(entry.first.Scalar());
     if (!id || id->kind() == NodeKind::kSwitch) {
       reject(entry.first, fmt::format("'{}' is not server-N, site-N or upper-N", entry.first.Scalar()));
     }
-    const Address address = address_of(entry.second);
-    if (!nodes.emplace(*id, address).second) reject(entry.first, id->name() + " is listed twice");
+    if (book.nodes.contains(*id) || book.unresolved.contains(*id))
+      reject(entry.first, id->name() + " is listed twice");
+    const std::string& text = entry.second.Scalar();
+    Address address;
+    try {
+      if (!failed.contains(host_of(text))) address = resolve(text);
+    } catch (const UnknownName& error) {
+      if (error.is_unanswered && ++unanswered > kMostUnanswered) reject(entry.second, error.what());
+      failed.insert(host_of(text));
+    } catch (const InputError& error) {
+      reject(entry.second, error.what());
+    }
+    if (failed.contains(host_of(text))) {
+      book.unresolved[*id] = text;
+      continue;
+    }
+    book.nodes[*id] = address;
     const auto [other, alone] = listeners.emplace(address, *id);
     if (!alone && (id->kind() != NodeKind::kSite || other->second.kind() != NodeKind::kSite)) {
       reject(entry.second, other->second.name() + " has this address too, and only sites can share one");
     }
   }
-  return nodes;
 }
 
 void read_key(const YAML::Node& key, const YAML::Node& value, AddressBook& book) {
@@ -97,7 +126,7 @@ void read_key(const YAML::Node& key, const YAML::Node& value, AddressBook& book)
   } else if (name == "spares") {
     book.spares = spares_of(value);
   } else if (name == "nodes") {
-    book.nodes = nodes_of(value);
+    read_nodes(value, book);
   } else {
     reject(key, fmt::format("unknown key '{}'", name));
   }
@@ -123,11 +152,17 @@ Address resolve(const std::string& text) {
   wanted.ai_family = AF_INET;
   addrinfo* found = nullptr;
   if (const int error = getaddrinfo(text.substr(0, colon).c_str(), nullptr, &wanted, &found); error != 0) {
-    throw InputError(fmt::format("cannot resolve '{}': {}", text.substr(0, colon), gai_strerror(error)));
+    throw UnknownName(host_of(text), error);
   }
   address->host = ntohl(reinterpret_cast<const sockaddr_in*>(found->ai_addr)->sin_addr.s_addr);
   freeaddrinfo(found);
   return *address;
+}
+
+std::vector<NodeId> AddressBook::may_join() const {
+  std::vector<NodeId> all = spares;
+  for (const auto& [node, name] : unresolved) all.push_back(node);
+  return all;
 }
 
 std::vector<NodeId> AddressBook::hosted_with(NodeId node) const {
@@ -150,7 +185,9 @@ AddressBook read_address_book(const std::filesystem::path& file) {
     }
     if (!book.spares.empty() && !book.switch_uplink.empty())
       reject(root["spares"], "spares cannot join through the switch emulator");
-    if (std::ranges::any_of(book.spares, [&](NodeId spare) { return book.nodes.contains(spare); }))
+    if (std::ranges::any_of(book.spares, [&](NodeId spare) {
+          return book.nodes.contains(spare) || book.unresolved.contains(spare);
+        }))
       reject(root["spares"], "a spare has no address here: it brings one when it joins");
     const auto on_loopback = [](const auto& node) { return node.second.is_loopback(); };
     if (book.multicast && (!book.switch_uplink.empty() || std::ranges::any_of(book.nodes, on_loopback))) {

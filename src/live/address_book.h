@@ -15,6 +15,8 @@ struct AddressBook {
   double time_scale = 1;
   /// Servers, sites and upper nodes. Sites with one address share a process.
   std::map<NodeId, Address> nodes;
+  /// Nodes whose hosts have no address now, such as a retired one, with their `host:port`.
+  std::map<NodeId, std::string> unresolved;
   /// Servers and sites that the pool has room for, and that will bring their addresses when they join.
   std::vector<NodeId> spares;
   /// The switch's ports for what sites send, and for what the office sends. Without them, all goes direct.
@@ -30,6 +32,8 @@ struct AddressBook {
 
   /// How often what a site sends to both of its servers crosses its link.
   int uplink_copies() const { return switch_uplink.empty() && !multicast ? 2 : 1; }
+  /// The spares and the unresolved nodes, whose addresses may come while a node runs.
+  std::vector<NodeId> may_join() const;
   /// The nodes that listen where `node` does, itself included.
   std::vector<NodeId> hosted_with(NodeId node) const;
 };
@@ -40,7 +44,7 @@ Address resolve(const std::string& text);
 /// Names to write in place of the hosts of addresses with these ports.
 using HostsByPort = std::map<std::uint16_t, std::string>;
 
-/// YAML. Host names are resolved now, once. Throws InputError.
+/// YAML. Host names are resolved now. Throws InputError.
 AddressBook read_address_book(const std::filesystem::path& file);
 /// Only its `epoch_ns`, which takes no look-up. Nothing if the file cannot be read.
 std::optional<WallNanos> read_epoch(const std::filesystem::path& file);

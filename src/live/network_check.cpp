@@ -14,16 +14,23 @@ std::vector<NodeId> peers_of(const AddressBook& book, NodeId self) {
   std::set<Address> seen;
   if (book.nodes.contains(self)) seen.insert(book.nodes.at(self));
   std::vector<NodeId> peers;
+  const auto talks = [&](NodeId node) {
+    return node.kind() != self.kind() || node.kind() == NodeKind::kServer;
+  };
   for (const auto& [node, address] : book.nodes) {
-    const bool talks = node.kind() != self.kind() || node.kind() == NodeKind::kServer;
-    if (talks && seen.insert(address).second) peers.push_back(node);
+    if (talks(node) && seen.insert(address).second) peers.push_back(node);
   }
+  for (const NodeId node : book.may_join()) {
+    if (talks(node) && !book.nodes.contains(node)) peers.push_back(node);
+  }
+  std::ranges::sort(peers);
   return peers;
 }
 
 void check_multicast(const AddressBook& book, int queues) {
   if (!book.multicast) return;
-  std::set<NodeId> all(book.spares.begin(), book.spares.end());
+  const std::vector<NodeId> joining = book.may_join();
+  std::set<NodeId> all(joining.begin(), joining.end());
   for (const auto& [node, address] : book.nodes) all.insert(node);
   const std::uint64_t servers = std::ranges::count(all, NodeKind::kServer, &NodeId::kind);
   const std::uint64_t groups = std::max<std::uint64_t>(servers * (servers - 1) / 2, 1);
@@ -61,6 +68,7 @@ void check_routes(const AddressBook& book, NodeId self, int mtu, int vlan) {
   std::vector<Address> hops = self.kind() == NodeKind::kSite ? book.switch_uplink : book.switch_downlink;
   if (self.kind() != NodeKind::kSite || hops.empty()) {
     for (const NodeId peer : peers_of(book, self)) {
+      if (!book.nodes.contains(peer)) continue;
       if (peer.kind() != NodeKind::kSite || book.switch_downlink.empty() || self.kind() == NodeKind::kSwitch)
         hops.push_back(book.nodes.at(peer));
     }

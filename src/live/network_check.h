@@ -5,7 +5,7 @@
 /// What can be known of a network before anything is sent. All throw InputError.
 namespace ranpool::live {
 
-/// The first node of each other process that `self` exchanges datagrams with.
+/// The first node of each other process that `self` exchanges datagrams with, or may come to. Sorted.
 std::vector<NodeId> peers_of(const AddressBook& book, NodeId self);
 
 /// Groups count up from the book's, one for each pair of servers, and ports one for each of their `queues`.

@@ -1,6 +1,7 @@
 #include "live/routes.h"
 
 #include <algorithm>
+#include <mutex>
 
 namespace ranpool::live {
 namespace {
@@ -31,7 +32,8 @@ Routes::Routes(const AddressBook& book, NodeId self, std::size_t mtu, int dscp)
   };
   std::map<NodeId, Destination> all;
   for (const auto& [id, address] : book.nodes) all[id] = destination_of(address, id.kind());
-  for (const NodeId spare : book.spares) all.emplace(spare, kNowhere);
+  const std::vector<NodeId> joining = book.may_join();
+  for (const NodeId spare : joining) all.emplace(spare, kNowhere);
   std::array<std::size_t, 4> counts{};
   for (const auto& [id, destination] : all) counts.at(static_cast<std::size_t>(id.kind())) = id.index() + 1;
   for (std::size_t kind = 0; kind < counts.size(); ++kind) {
@@ -44,10 +46,9 @@ Routes::Routes(const AddressBook& book, NodeId self, std::size_t mtu, int dscp)
   const auto& ports = self.kind() == NodeKind::kSite ? book.switch_uplink : book.switch_downlink;
   if (!ports.empty() && direct(self) != kNowhere)
     switch_ = destination_of(ports[direct(self) % ports.size()], NodeKind::kSwitch);
-  for (const NodeId spare : book.spares) {
-    if (direct(spare) != kNowhere) continue;
+  for (const NodeId spare : joining) {
     reserved_[spare] = static_cast<Destination>(addresses_.size());
-    addresses_.emplace_back();
+    addresses_.resize(addresses_.size() + 2);
   }
 }
 
@@ -58,11 +59,15 @@ Routes::Entry Routes::entry_for(Address address, NodeKind kind) const {
 }
 
 void Routes::join(NodeId spare, Address address) {
-  const auto reserved = reserved_.extract(spare);
-  if (!reserved) return;
-  addresses_[reserved.mapped()] = entry_for(address, spare.kind());
-  by_kind_[static_cast<std::size_t>(spare.kind())][spare.index()].store(reserved.mapped(),
-                                                                        std::memory_order_release);
+  static std::mutex joining;
+  const std::scoped_lock lock(joining);
+  const auto reserved = reserved_.find(spare);
+  const Destination last = direct(spare);
+  if (reserved == reserved_.end() || (last != kNowhere && Address::of(addresses_[last].native) == address))
+    return;
+  const Destination next = last == reserved->second ? last + 1 : reserved->second;
+  addresses_[next] = entry_for(address, spare.kind());
+  by_kind_[static_cast<std::size_t>(spare.kind())][spare.index()].store(next, std::memory_order_release);
 }
 
 std::optional<Address> Routes::group_of(const node::Envelope& envelope) const {

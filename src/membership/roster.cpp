@@ -121,12 +121,18 @@ void Roster::leave_out(std::span<const NodeId> spares) {
 }
 
 void Roster::join(NodeId spare, live::Address address, const live::AddressBook& book) {
+  if (book.unresolved.contains(spare))
+    throw InputError(spare.name() + " is no spare, and a node keeps its address");
   std::map<NodeId, live::Address> all = book.nodes;
   all.insert(addresses_.begin(), addresses_.end());
   if (const auto known = all.find(spare); known != all.end()) {
     if (known->second == address) return;
-    throw InputError(
-        fmt::format("{} is at {}, and a node keeps its address", spare.name(), known->second.text()));
+    if (!addresses_.contains(spare) || state(spare) != State::kOut) {
+      throw InputError(fmt::format("{} is at {}, and a node keeps its address{}", spare.name(),
+                                   known->second.text(),
+                                   addresses_.contains(spare) ? " until it is removed" : ""));
+    }
+    all.erase(known);
   }
   for (const auto& [other, its] : all) {
     const bool both_sites = spare.kind() == NodeKind::kSite && other.kind() == NodeKind::kSite;

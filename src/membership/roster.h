@@ -45,7 +45,8 @@ class Roster {
   const std::map<NodeId, live::Address>& addresses() const { return addresses_; }
   /// Those that have not joined are out, whatever is stored.
   void leave_out(std::span<const NodeId> spares);
-  /// Gives a spare of the book its address, for good. Throws InputError if it cannot have that one.
+  /// Gives a spare of the book its address, or a removed one another. Throws InputError if it cannot have
+  /// that one.
   void join(NodeId spare, live::Address address, const live::AddressBook& book);
   bool operator==(const Roster&) const = default;
 

@@ -56,10 +56,12 @@ bool Incarnations::is_current(Context& context, const node::Datagram& datagram) 
     adopt(context, known, envelope);
   if (envelope.boot == known.boot) {
     known.last_sent = std::max(known.last_sent, envelope.sent);
-    return envelope.life == known.life;
+    if (envelope.life == known.life) return true;
+  } else {
+    if (context.planted(PlantedBug::kTrustDeadLife)) return true;
+    correct(context, envelope, known);
   }
-  if (context.planted(PlantedBug::kTrustDeadLife)) return true;
-  correct(context, envelope, known);
+  context.count(node::Counter::replayed_datagrams);
   return false;
 }
 

@@ -1,6 +1,6 @@
 """A spare that joins is watched as any member is, and a slip in its address can be put right (P68, P88)."""
 
-from harness import FaultTest, Node, Pool, open_bug
+from harness import FaultTest, Node, Pool
 from harness.network import ip
 
 
@@ -12,17 +12,14 @@ class JoiningSpare(FaultTest):
         pool.until_map_is_read(*pool.running())
         pool.expect("a node counts it", lambda: any(node.metric("narrow_paths") for node in pool.running()))
 
-    @open_bug("H22")
     def test_spare_server_joins_behind_a_small_mtu(self) -> None:
         pool = self.serving(Pool(servers=4, spare_servers=1, etcd=True))
         self.assert_narrow_port_is_named(pool, pool.servers[-1])
 
-    @open_bug("H22")
     def test_spare_site_joins_behind_a_small_mtu(self) -> None:
         pool = self.serving(Pool(sites=2, spare_sites=1, etcd=True))
         self.assert_narrow_port_is_named(pool, pool.sites[-1])
 
-    @open_bug("H22")
     def test_spares_mistyped_address_is_corrected(self) -> None:
         pool = self.serving(Pool(servers=3, spare_servers=1, etcd=True))
         spare = pool.servers[-1]

@@ -2,16 +2,15 @@
 
 from pathlib import Path
 
-from harness import FaultTest, Pool, open_bug, run
+from harness import FaultTest, Node, Pool, run
 from harness.tools import write
 
 LOCALHOST = "127.0.0.1 localhost\n"
 
 
 class RetiredName(FaultTest):
-    def pool_with_a_deleted_name(self) -> Pool:
-        pool = self.use(Pool(servers=4, etcd=True))
-        old = pool.servers[3]
+    def give_name(self, pool: Pool, old: Node) -> Path:
+        """Returns the file that has it."""
         # In the test's own mount namespace.
         hosts = write("hosts", f"{LOCALHOST}{old.host.address} old-host\n")
         run("mount", "--bind", hosts, "/etc/hosts")
@@ -19,6 +18,12 @@ class RetiredName(FaultTest):
             run("mount", "--bind", write("nsswitch.conf", "hosts: files\n"), "/etc/nsswitch.conf")
         for book in (folder / "network.yaml" for folder in pool.folders()):
             book.write_text(book.read_text().replace(f"{old.host.address}:", "old-host:"))
+        return hosts
+
+    def pool_with_a_deleted_name(self) -> Pool:
+        pool = self.use(Pool(servers=4, etcd=True))
+        old = pool.servers[3]
+        hosts = self.give_name(pool, old)
         pool.start()
         pool.serve()
         pool.drain(old)
@@ -28,7 +33,6 @@ class RetiredName(FaultTest):
         hosts.write_text(LOCALHOST)
         return pool
 
-    @open_bug("H7")
     def test_nodes_restart_without_a_removed_servers_name(self) -> None:
         pool = self.pool_with_a_deleted_name()
         for node in pool.upper, pool.servers[0], pool.site:
@@ -38,7 +42,20 @@ class RetiredName(FaultTest):
             pool.expect_service()
         pool.judge()
 
-    @open_bug("H7")
+    def test_name_that_resolves_only_after_the_start_is_found(self) -> None:
+        pool = self.use(Pool(servers=2))
+        late = pool.servers[1]
+        hosts = self.give_name(pool, late)
+        pool.start(*pool.servers, pool.upper)
+        pool.until("they answer", lambda: all(node.metrics() for node in pool.running()))
+        known = hosts.read_text()
+        hosts.write_text(LOCALHOST)
+        pool.start(pool.site)
+        pool.expect("the site names it", lambda: "cannot resolve 'old-host:" in pool.site.log())
+        hosts.write_text(known)
+        pool.expect_service()
+        pool.judge()
+
     def test_map_commands_work_without_a_removed_servers_name(self) -> None:
         ran = self.pool_with_a_deleted_name().command("status", check=False)
         self.assertEqual(ran.status, 0, ran.output)

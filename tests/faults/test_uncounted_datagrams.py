@@ -3,7 +3,7 @@
 import socket
 from collections.abc import Callable
 
-from harness import FaultTest, Node, Pool, open_bug
+from harness import FaultTest, Node, Pool
 
 COUNT = 50
 ETH_P_ALL, IP_HEADER, UDP_HEADER = 3, 20, 8
@@ -44,7 +44,6 @@ class UncountedDatagrams(FaultTest):
                 out.sendto(datagram, (node.host.address, node.port))
         pool.expect("they are counted", lambda: dropped(node) > before + len(datagrams) / 2)
 
-    @open_bug("O7")
     def test_replays_from_an_earlier_life_are_counted(self) -> None:
         pool, server = self.start()
         old = sent_to(server, lambda sender, data: sender == pool.site.host.address and len(data) < 1000)

@@ -60,6 +60,7 @@ class DpdkCard final : public Card {
       : device_(std::move(device)),
         driver_(info.driver_name),
         under_(interface_under(info)),
+        under_index_(info.if_index),
         why_unsteered_(std::move(why_unsteered)) {}
 
   std::optional<Reading> read() override {
@@ -73,6 +74,9 @@ class DpdkCard final : public Card {
                    static_cast<std::uint32_t>(stats.ierrors + stats.oerrors)};
   }
 
+  // AF_PACKET's sockets stay bound to the index.
+  bool is_lost() const override { return under_ && !Interface::numbered(under_index_) && errno == ENXIO; }
+
   std::string describe() const override {
     if (!device_.intake || device_.intake->steers()) return "DPDK's " + driver_;
     return fmt::format(
@@ -84,6 +88,7 @@ class DpdkCard final : public Card {
   DpdkDevice device_;
   std::string driver_;
   std::optional<Interface> under_;
+  unsigned under_index_;
   std::string why_unsteered_;
 };
 
