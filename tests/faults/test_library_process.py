@@ -4,11 +4,10 @@ import re
 import signal
 from pathlib import Path
 
-from harness import FaultTest, Pool, open_bug
+from harness import FaultTest, Pool
 
 
 class LibraryProcess(FaultTest):
-    @open_bug("O6")
     def test_run_call_leaves_sigpipe_alone(self) -> None:
         pool = self.serving(Pool())
         for node in pool.site, pool.upper:
