@@ -1,6 +1,6 @@
 # V11: a partition of `switch` cuts nothing, and small inputs are misread
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that tested the tools' verdicts and input in 0.3.0.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `rig/network/network.cpp` compares only a datagram's two ends. CLI11 reads base 0. The rest are missing checks, in `live/address_book.cpp`, `Inventory::csv`, `check_decoder`, the count of events and `rig/search/search.cpp`.
 
-**Fix.** Only the last is mended: the report says what was read of any sheet.
+**Fix.** A partition that names the switch, or only sites on both sides, is exit 2. So are a repeated key or no `epoch_ns` in `network.yaml`, a `--set` that a saved table overrides, a decoder that fits only stretched time under `simulate`, too many events once `servers` is spelt out, and a search with no end. Whole numbers on the command line are decimal. The report says what was read of any sheet.
 
 **Test.** `tests/faults/test_small_inputs.py`, one test for each.
+
+**Cost.** None.

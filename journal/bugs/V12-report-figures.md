@@ -1,6 +1,6 @@
 # V12: some of a report's figures mislead
 
-**Status:** open
+**Status:** mended
 
 **Found by** models that played operators' sheets and measured the rig of 0.3.0.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Loads and rates are means over all slots. Blank slots had no cause. A turn's busy time is its wall time, even if the process was stopped in it (`rig/launch/rig_load.cpp`).
 
-**Fix.** Partly mended: `downlink.blank_for` names the rig. A paused node now reads as 100% busy, and is still the rig's limit. The TDD figures are open.
+**Fix.** `downlink.blank_for` names the rig. Under TDD the summary gives loads and the link's rate in their own slots too, and `report.json` has each direction's `slot_share`. The rig's load is not sampled across a pause.
 
-**Test.** `check.Downlink.EachBlankSlotHasOneCause` holds. `tests/faults/test_report_figures.py` shows the rest; its pause must fall within a turn, so it may not show in every play.
+**Test.** `check.Downlink.EachBlankSlotHasOneCause` and `tests/faults/test_report_figures.py`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # V4: `check` passes breaches
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that tested the tools' verdicts and input in 0.3.0, and one that read the checker.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `rig/check/excuses.cpp` puts all loss into one allowance, and believes events that only the switch emulator plays. `rig/report/figures.cpp` limits rig-late slots only over the whole run. `rig/check/uplink_check.cpp` allows 50 ms to notice a death.
 
-**Fix.** None yet. Suggested: an allowance for each event in its own window; refuse or drop events that nobody plays; limit rig-late slots in each surge.
+**Fix.** Each lossy event has its own allowance, from its own length, which only slots in its window can spend. `configure --no-switch` refuses events that only the emulator plays, and `gather` drops them if no emulator ran. The limit of 1% rig-late holds in each surge. A dead server's copy counts for as long as the settings need to notice the death: 10 ms by default, as in the second checker.
 
 **Test.** `faults.brief_loss_does_not_excuse_a_later_stall` and `partition_that_nobody_played_excuses_nothing`; `check.Verdict.ASurgeThatIsHalfRigLateIsNotKept` and `ACopyOnAServerThatDiedFortyMillisecondsAgoDoesNotCount`.
+
+**Cost.** A live run whose rig stalls in a short surge now exits with 1.

@@ -1,6 +1,6 @@
 # V6: `check` judges a folder with a missing or foreign file
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that tested the tools' verdicts and input in 0.3.0.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `rig/check/run_facts.cpp` invents missing facts, no file names its run, and `rig/launch/launcher.cpp` writes an ordinary `run.json` for an interrupted run.
 
-**Fix.** None yet. Suggested: one identity in the histories' headers and `run.json`, and a mark on a run that was cut short.
+**Fix.** A missing `run.json` is exit 2. That file has a digest of `scenario.yaml`, and a mark from each history's length and last moment, and says whether the run was cut short. Either is exit 2 before any report is written. Folders of earlier releases have no marks, so they are judged as they are.
 
 **Test.** The five tests of `tests/faults/test_check_folder.py`.
+
+**Cost.** A finished run's `scenario.yaml` can no longer be edited and checked again.

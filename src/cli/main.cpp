@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "cli/decimals.h"
 #include "live/system.h"
 
 namespace {
@@ -32,6 +33,7 @@ int run(int argc, char** argv) {
     app.require_subcommand(1);
     ExitStatus status = kOk;
     add_commands(app, status);
+    read_decimals(app);
     // Last, or the commands would inherit it.
     app.footer("Example:\n  ranpool simulate crash --out runs/crash");
     try {

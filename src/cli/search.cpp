@@ -75,6 +75,7 @@ void print_totals(const search::Result& result, std::uint64_t first_seed, double
 
 ExitStatus run_search(Arguments& arguments) {
   search::Options& options = arguments.options;
+  rig::check_duration(search::schedule(options.first_seed, options));
   if (arguments.print) {
     fmt::print("{}", rig::to_yaml(search::schedule(options.first_seed, options)));
     return kOk;

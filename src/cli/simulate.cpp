@@ -38,6 +38,8 @@ void play(rig::sim::Simulator& simulator) {
 ExitStatus simulate(const RunOptions& options, const CaptureFlags& flags, int threads) {
   const rig::Scenario scenario = rig::load_playable_scenario(options.scenario, options.overrides);
   rig::sim::check_simulable(scenario);
+  // A simulation stretches no time, so its decoder must fit as at true time.
+  rig::check_decoder_at_true_time(scenario);
   const std::optional<rig::CaptureOptions> wanted = flags.for_scenario(scenario);
   options.prepare_out();
   rig::write_scenario(options.out, scenario);

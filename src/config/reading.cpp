@@ -31,6 +31,14 @@ SheetGuide guide_in(const Values& values) {
   return guide;
 }
 
+/// A saved table has every value spelt out, also those that its sheet took from the scenario.
+void refuse_idle_overrides(const Values& values) {
+  for (const ColumnFacts& facts : kColumns) {
+    if (const auto set = values.find(facts.key); set != values.end() && !set->second.from_file())
+      set->second.fail("the rows of cells decide this: change them, or set cells to the sheet's file");
+  }
+}
+
 void read_cells(const Values& values, const fs::path& folder, Deployment& deployment, Loads loads) {
   const auto written = values.find("cells");
   if (written == values.end() || written->second.is_empty() || written->second.word() == "none") return;
@@ -43,6 +51,8 @@ void read_cells(const Values& values, const fs::path& folder, Deployment& deploy
   Inventory& inventory = deployment.inventory;
   if (is_table) {
     const SheetReading saved = inventory.reading;
+    if (written->second.from_file() && text.starts_with(Inventory::kSavedHeader))
+      refuse_idle_overrides(values);
     inventory = read_inventory(text, written->second.place() + ": cells", deployment, loads, guide);
     if (!saved.headings[Column::kSite].empty() && written->second.from_file()) inventory.reading = saved;
   } else {

@@ -179,7 +179,12 @@ AddressBook read_address_book(const std::filesystem::path& file) {
     const YAML::Node root = YAML::LoadFile(file.string());
     if (!root.IsMap()) reject(root, "expected keys with values");
     AddressBook book;
-    for (const auto& entry : root) read_key(entry.first, entry.second, book);
+    std::set<std::string> keys;
+    for (const auto& entry : root) {
+      if (!keys.insert(entry.first.Scalar()).second)
+        reject(entry.first, fmt::format("{} is given twice", entry.first.Scalar()));
+      read_key(entry.first, entry.second, book);
+    }
     if (book.switch_uplink.empty() != book.switch_downlink.empty()) {
       reject(root, "give both switch_uplink and switch_downlink, or neither");
     }
@@ -194,6 +199,7 @@ AddressBook read_address_book(const std::filesystem::path& file) {
       reject(root["multicast"],
              "multicast is for a real network, with neither the switch emulator nor loopback");
     }
+    if (!keys.contains("epoch_ns")) reject(root, "epoch_ns is missing: copy it from another host's folder");
     return book;
   } catch (const YAML::Exception& error) {
     throw InputError(fmt::format("{}:{}: {}", file.string(), error.mark.line + 1, error.msg));

@@ -1,6 +1,6 @@
 """Lateness is excused by the faults that can have caused it, and by no others (P103)."""
 
-from harness import FaultTest, HarnessError, open_bug, ranpool
+from harness import FaultTest, HarnessError, ranpool
 from harness.tools import BROKEN, simulate, write
 
 STALL = """duration_s: 1
@@ -15,7 +15,6 @@ events:
 
 
 class CheckExcuses(FaultTest):
-    @open_bug("V4")
     def test_brief_loss_does_not_excuse_a_later_stall(self) -> None:
         uplink = simulate(write("net.yaml", STALL))["uplink"]
         if uplink["slots_admitted"] - uplink["slots_on_time"] < 1000:

@@ -5,7 +5,7 @@ import signal
 import time
 from pathlib import Path
 
-from harness import PROGRAM, FaultTest, HarnessError, open_bug, ranpool, run
+from harness import PROGRAM, FaultTest, HarnessError, ranpool, run
 from harness.system import spawn
 from harness.tools import BROKEN, REFUSED, read_json, simulate, write
 
@@ -35,20 +35,17 @@ class CheckFolder(FaultTest):
             promises = read_json("out/report.json")["promises"]
             self.assertEqual([name for name, kept in promises.items() if not kept and name != "on_time"], [])
 
-    @open_bug("V6")
     def test_check_without_the_runs_facts(self) -> None:
         simulate(write("net.yaml", SMALL))
         Path("out/run.json").unlink()
         self.assert_refused()
 
-    @open_bug("V6")
     def test_check_with_another_runs_history(self) -> None:
         simulate(write("net.yaml", SMALL))
         simulate("net.yaml", "seed=2", out="other")
         shutil.copy("other/history/site-2", "out/history/site-2")
         self.assert_refused()
 
-    @open_bug("V6")
     def test_check_with_another_runs_facts(self) -> None:
         pause = "events=[{{at_s: 0.1, do: pause, node: {}, for_s: 0.05}}]"
         simulate(write("net.yaml", SMALL), pause.format("servers"))
@@ -56,11 +53,9 @@ class CheckFolder(FaultTest):
         shutil.copy("other/run.json", "out/run.json")
         self.assert_refused()
 
-    @open_bug("V6")
     def test_check_of_an_interrupted_simulation(self) -> None:
         self.assert_no_alarm_after_an_interrupt("simulate", "--threads=1")
 
-    @open_bug("V6")
     def test_check_of_an_interrupted_run(self) -> None:
         run("ip", "link", "set", "lo", "up")
         self.assert_no_alarm_after_an_interrupt("run", "--set=time_scale=20")

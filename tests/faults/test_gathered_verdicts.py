@@ -2,7 +2,7 @@
 
 import time
 
-from harness import TIME_SCALE, FaultTest, HarnessError, Pool, open_bug, ranpool
+from harness import TIME_SCALE, FaultTest, HarnessError, Pool, ranpool
 from harness.system import Word
 from harness.tools import BROKEN, REFUSED, Json, read_json
 
@@ -34,7 +34,6 @@ class GatheredVerdicts(FaultTest):
         serve(pool)
         return pool
 
-    @open_bug("V4")
     def test_partition_that_nobody_played_excuses_nothing(self) -> None:
         try:
             pool = self.start("[{at_s: 0, do: partition, nodes: [server-0]}]")
@@ -50,7 +49,6 @@ class GatheredVerdicts(FaultTest):
         status, report = verdict(pool)
         self.assertEqual((status, report["lateness_excused"]), (BROKEN, False))
 
-    @open_bug("V7")
     def test_short_life_raises_no_alarm(self) -> None:
         pool = self.start()
         # With the third down too, the short life holds every block.
@@ -65,7 +63,6 @@ class GatheredVerdicts(FaultTest):
         _, report = verdict(pool)
         self.assertTrue(report["promises"]["two_copies"])
 
-    @open_bug("V7")
     def test_pause_that_gather_is_told_of_is_blamed(self) -> None:
         pool = self.start()
         events: list[Word] = []
@@ -81,7 +78,6 @@ class GatheredVerdicts(FaultTest):
         # A busy host makes other slots late, so the exit status cannot tell.
         self.assertEqual(len(read_json("run/run.json")["faults"]), 4, "only these excuse a slot")
 
-    @open_bug("V7")
     def test_pool_that_stops_before_an_event_can_be_checked(self) -> None:
         pool = self.start("[{at_s: 60, do: surge, uplink_load: 0.05, for_s: 0.01}]")
         status, _ = verdict(pool)

@@ -2,7 +2,7 @@
 
 import re
 
-from harness import FaultTest, open_bug, ranpool, run
+from harness import FaultTest, ranpool, run
 from harness.tools import read_json, try_simulate, write
 
 TDD = """duration_s: 0.2
@@ -34,12 +34,10 @@ class ReportFigures(FaultTest):
         write("cells.csv", "site,bandwidth_mhz,ul_prb_util,dl_prb_util\nA,100,25%,1%\nB,100,25%,1%\n")
         return try_simulate(write("net.yaml", TDD)).output
 
-    @open_bug("V12")
     def test_tdd_load_is_given_as_the_sheet_gives_it(self) -> None:
         line = line_of(self.summary_under_tdd(), "Load")
         self.assertTrue(any(22 < number < 28 for number in numbers_in(line)), line)
 
-    @open_bug("V12")
     def test_tdd_link_rate_is_that_of_the_uplink_slots(self) -> None:
         line = line_of(self.summary_under_tdd(), "Fronthaul")
         sent = read_json("out/run.json")["fronthaul"]["uplink_bytes"]
@@ -47,7 +45,6 @@ class ReportFigures(FaultTest):
         gbps = 8 * sent / (0.2 / 5) / 1e9
         self.assertTrue(any(0.8 * gbps < number < 1.2 * gbps for number in numbers_in(line)), (line, gbps))
 
-    @open_bug("V12")
     def test_paused_node_is_not_busy(self) -> None:
         run("ip", "link", "set", "lo", "up")
         # One of them must come in the middle of a turn.

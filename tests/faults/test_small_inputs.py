@@ -2,14 +2,13 @@
 
 from pathlib import Path
 
-from harness import PROGRAM, FaultTest, open_bug, ranpool, run
+from harness import PROGRAM, FaultTest, ranpool, run
 from harness.tools import REFUSED, read_json, try_simulate, write
 
 POOL = "pool: {servers: 3, cores_per_server: 2}\n"
 
 
 class SmallInputs(FaultTest):
-    @open_bug("V11")
     def test_partition_of_the_switch(self) -> None:
         cut = "events: [{at_s: 0.02, do: partition, nodes: [switch], for_s: 0.05}]\n"
         ran = try_simulate(write("net.yaml", f"duration_s: 0.1\nsites: 2\n{POOL}{cut}"))
@@ -22,7 +21,6 @@ class SmallInputs(FaultTest):
         cells = "cells: |\n  site,bandwidth_mhz\n  A,20\n  Total,20\n"
         self.assertIn("Left out", try_simulate(write("net.yaml", f"duration_s: 0.01\n{POOL}{cells}")).output)
 
-    @open_bug("V11")
     def test_load_that_a_saved_sheet_overrides(self) -> None:
         write("cells.csv", "site,bandwidth_mhz\nA,20\n")
         try_simulate(write("net.yaml", f"duration_s: 0.01\n{POOL}cells: cells.csv\n"), out="saved")
@@ -32,7 +30,6 @@ class SmallInputs(FaultTest):
         else:
             self.assertAlmostEqual(read_json("out/report.json")["uplink"]["scenario_load"], 0.25)
 
-    @open_bug("V11")
     def test_index_with_a_leading_zero(self) -> None:
         run("ip", "link", "set", "lo", "up")
         scenario = write("net.yaml", "sites: 12\npool: {servers: 12, cores_per_server: 1}\n")
@@ -40,7 +37,6 @@ class SmallInputs(FaultTest):
         ran = ranpool("server", "pool", "010", "--dry-run", check=False)
         self.assertIn("010" if ran.status == REFUSED else "server-10", ran.output)
 
-    @open_bug("V11")
     def test_address_book_with_two_epochs_or_none(self) -> None:
         run("ip", "link", "set", "lo", "up")
         ranpool("configure", write("net.yaml", "sites: 1\n" + POOL), "--out", "pool")
@@ -54,13 +50,11 @@ class SmallInputs(FaultTest):
                 self.assertEqual(ran.status, REFUSED, ran.output)
                 self.assertIn("epoch_ns", ran.output)
 
-    @open_bug("V11")
     def test_simulated_block_that_outlasts_its_window(self) -> None:
         slow = "time_scale: auto\ndecoder: {kind: tunable, us_per_block: 5000}\n"
         ran = try_simulate(write("net.yaml", f"duration_s: 0.02\nsites: 1\n{POOL}{slow}"))
         self.assertEqual(ran.status, REFUSED, ran.output)
 
-    @open_bug("V11")
     def test_too_many_events_once_each_server_has_its_own(self) -> None:
         pauses = [
             f"  - {{at_s: {n / 10000}, do: pause, node: servers, for_s: 0.00001}}\n" for n in range(251)
@@ -69,7 +63,6 @@ class SmallInputs(FaultTest):
         ran = try_simulate(write("net.yaml", head + "".join(pauses)))
         self.assertFalse(ran.status == REFUSED and Path("out/history").exists(), "refused after the run")
 
-    @open_bug("V11")
     def test_search_with_no_end(self) -> None:
         search = ("search", "--schedules", "1", "--jobs", "1", "--set", "duration_s=forever")
         ran = run("timeout", "--kill-after", 1, 10, PROGRAM, *search, check=False)

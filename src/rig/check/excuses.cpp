@@ -34,24 +34,39 @@ Excuse excuse_for(const Scenario& scenario, const RunFacts& facts, NodeId site, 
   };
   for (const Fault& fault : facts.faults) {
     if (stops(fault.action) && (fault.node == site || fault.node == NodeId::the_switch()) && meanwhile(fault))
-      return Excuse::kOutage;
+      return {true, {}};
   }
-  Excuse excuse = Excuse::kNone;
-  for (const Event& event : scenario.events) {
+  Excuse excuse;
+  double most_lost = 0;
+  for (std::size_t index = 0; index < scenario.events.size(); ++index) {
+    const Event& event = scenario.events[index];
     if (!meanwhile(event)) continue;
     if (event.action == Action::kPartition && cuts_a_slots_path(event, site, scenario.settings.servers))
-      return Excuse::kOutage;
-    if (lost_share(event) > 0) excuse = Excuse::kLossyLink;
+      return {true, {}};
+    if (lost_share(event) <= most_lost) continue;
+    most_lost = lost_share(event);
+    excuse.lossy_event = index;
   }
   return excuse;
 }
 
-double most_slots_lost_to_packets(const Scenario& scenario, const RunFacts& facts, std::uint64_t attempts) {
+double most_slots_lost_to_packets(const Scenario& scenario, const RunFacts& facts, const Event& event,
+                                  const std::vector<Sums>& timeline, Nanos bin_width) {
+  double attempts = 0;
+  double meanwhile = 0;
+  for (Nanos bin = 0; bin < std::ssize(timeline); ++bin) {
+    attempts += timeline[bin].attempts();
+    if (bin * bin_width <= event.end && event.start < (bin + 1) * bin_width)
+      meanwhile += timeline[bin].attempts();
+  }
+  // Some packets come with time, and some with the load.
+  const double part =
+      std::max(meanwhile / std::max(attempts, 1.0),
+               std::min(static_cast<double>(event.end - event.start) / scenario.duration, 1.0));
   // Without the nodes' own count: a plan, a grant, samples and a verdict.
-  const double packets = std::max<double>(facts.counter(node::Counter::datagrams_out), 4.0 * attempts);
-  double lost = 0;
-  // As if the event had lasted for the whole run, and each packet had two receivers.
-  for (const Event& event : scenario.events) lost += 2 * packets * lost_share(event);
+  const double packets = std::max<double>(facts.counter(node::Counter::datagrams_out), 4 * attempts);
+  // As if each packet had two receivers.
+  const double lost = 2 * part * packets * lost_share(event);
   // One packet can carry the plans or verdicts of all of a site's carriers.
   return std::ceil(lost + 5 * std::sqrt(lost)) * scenario.settings.carriers_per_site;
 }

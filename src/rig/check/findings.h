@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -95,9 +96,8 @@ class Sums {
     kSlotsAdmitted,
     kSlotsOnTime,
     kSlotsRigLate,
-    kSlotsInOutages,  ///< these three part the missed slots that have an excuse
+    kSlotsInOutages,  ///< these two and LossySlots part the missed slots that have an excuse
     kSlotsOnlyRigLate,
-    kSlotsOnLossyLinks,
     kDownlinkSlots,
     kDownlinkBlank,
     kDownlinkBytes,  ///< that went on the air
@@ -172,6 +172,15 @@ struct PlayedLoad {
 enum class Stage : std::uint8_t { kSending, kDecoding, kCopying, kReturning };
 inline constexpr std::array<std::string_view, 4> kStageNames = {"send", "link_and_decode", "copy", "ack"};
 
+/// Missed slots that only lost packets can excuse.
+struct LossySlots {
+  std::map<std::size_t, std::uint64_t> by_event;
+
+  void merge(const LossySlots& other) {
+    for (const auto& [event, slots] : other.by_event) by_event[event] += slots;
+  }
+};
+
 struct Findings {
   std::array<Violations, kRuleNames.size()> violations;
   LossFindings loss;
@@ -194,6 +203,8 @@ struct Findings {
   std::vector<Sums> bystanders;         ///< by surge
   std::vector<Sums> outage_bystanders;  ///< by RunContext::outages
   Sums before_surges;
+  LossySlots lossy;
+  std::vector<LossySlots> lossy_in_surges;
   std::array<std::uint64_t, kCauseNames.size()> missed_slots{};
   std::array<std::uint64_t, kBlankCauseNames.size()> blank_slots{};
   std::vector<FailoverFindings> failovers;

@@ -124,7 +124,9 @@ void check_filter(const protocol::Settings& settings, const HistoryFilter& filte
 void print_history(const std::filesystem::path& run_dir, const HistoryFilter& filter,
                    const std::function<void(std::string_view)>& write) {
   protocol::Settings settings = read_scenario(run_dir).settings;
-  settings.phy.modelled = read_run_facts(run_dir).phy_modelled;
+  // A simulation that was interrupted has none.
+  settings.phy.modelled =
+      std::filesystem::exists(run_dir / "run.json") && read_run_facts(run_dir).phy_modelled;
   const std::vector<history::Stream> streams = history::open_streams(run_dir, history::Trimmed::kAllowed);
   check_filter(settings, filter, streams);
 

@@ -9,6 +9,18 @@ namespace {
 using Action = Event::Action;
 
 constexpr Nanos kMaxBins = 400;
+constexpr Nanos kLongestToNotice = millis(50);
+
+/// A holder counts until it has been silent for 15 times `pool.silence_us`, and an ACK is of use until its
+/// attempt's deadline. With the defaults this is 10 ms.
+Nanos time_to_notice(const Scenario& scenario) {
+  constexpr Nanos kSlack = micros(3500);
+  const protocol::Settings& settings = scenario.settings;
+  Nanos time =
+      15 * settings.silence + (settings.plan_lead_slots + 1) * kSlotTime + settings.deadline + kSlack;
+  for (const Event& event : scenario.events) time += event.jitter;
+  return time;
+}
 
 phy::Config phy_of(const Scenario& scenario, const RunFacts& facts) {
   phy::Config config = scenario.settings.phy;
@@ -47,6 +59,7 @@ RunContext::RunContext(const Scenario& run_scenario, const RunFacts& run_facts,
                 FronthaulFacts::kInterval),
       wanted_{WantedLoad(scenario, Direction::kUplink), WantedLoad(scenario, Direction::kDownlink)} {
   for (const ClockOffset& clock : facts.clocks) clock_doubt = std::max(clock_doubt, 2 * clock.doubt);
+  time_to_notice_a_death = std::min(time_to_notice(scenario) + clock_doubt, kLongestToNotice);
   for (const Fault& fault : facts.faults) {
     if (stops(fault.action) && fault.node.kind() == NodeKind::kUpper)
       outages.emplace_back(fault).end = std::max(fault.start, std::min(fault.end, scenario.duration));
@@ -75,6 +88,7 @@ Findings RunContext::no_findings() const {
   findings.timeline.resize(bins() + 1);
   findings.sites.resize(settings.sites);
   findings.surges.resize(surges.size());
+  findings.lossy_in_surges.resize(surges.size());
   findings.bystanders.resize(surges.size());
   findings.outage_bystanders.resize(outages.size());
   findings.failovers.resize(kills.size());
@@ -142,6 +156,13 @@ void RunContext::count(Findings& findings, CarrierId carrier, Slot slot, const S
     if (!std::ranges::binary_search(surges[i].sites, settings.site_of_carrier(carrier))) {
       findings.bystanders[i].merge(sums);
     }
+  }
+}
+
+void RunContext::count_lossy(Findings& findings, Slot slot, std::size_t event) const {
+  ++findings.lossy.by_event[event];
+  for (std::size_t i = 0; i < surges.size(); ++i) {
+    if (surges[i].active_at(slot_start(slot))) ++findings.lossy_in_surges[i].by_event[event];
   }
 }
 

@@ -29,6 +29,9 @@ class RunContext {
   const Nanos bin_width;
   /// How far two machines' times may be out. It only places lost parts of a history, and proves no order.
   Nanos clock_doubt = 0;
+  /// An ACK may rest on a copy whose server has just died, since nobody can know yet: that is the one crash
+  /// that two copies are for. After this long, the copy does not count.
+  Nanos time_to_notice_a_death = 0;
   std::vector<Kill> kills;
   std::size_t power_cuts = 0;  ///< times with every server dead
   Nanos last_power_cut_end = kLongAgo;
@@ -50,6 +53,7 @@ class RunContext {
   void count_load(Findings& findings, Direction direction, CarrierId carrier, std::uint64_t prbs) const;
   /// Adds a carrier's sums for one slot to every period that the slot belongs to.
   void count(Findings& findings, CarrierId carrier, Slot slot, const Sums& sums) const;
+  void count_lossy(Findings& findings, Slot slot, std::size_t event) const;
   /// `server` is the one whose grant a missed attempt followed.
   Cause cause_of_miss(CarrierId carrier, Slot slot, NodeId server) const;
   BlankCause cause_of_blank(CarrierId carrier, Slot slot) const;

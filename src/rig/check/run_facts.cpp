@@ -6,6 +6,9 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "base/random.h"
+#include "config/reading.h"
+#include "history/digest.h"
 #include "history/file.h"
 #include "rig/check/facts_json.h"
 
@@ -15,6 +18,16 @@ namespace {
 constexpr std::array<std::string_view, 14> kActionNames = {
     "surge", "fade",  "kill",   "pause",     "partition", "impair",  "replay",
     "clock", "drain", "reboot", "full_disk", "pool",      "cut_map", "lag_map"};
+
+std::map<std::string, std::uint64_t> marks_of(const std::filesystem::path& run_dir,
+                                              std::span<const history::Stream> streams) {
+  const std::string yaml = config::read_file(run_dir / kScenarioFile, "scenario");
+  std::map<std::string, std::uint64_t> marks = {
+      {kScenarioFile, history::digest({reinterpret_cast<const std::uint8_t*>(yaml.data()), yaml.size()})}};
+  for (const history::Stream& stream : streams)
+    marks["history/" + stream.node().name()] = mix(stream.header().length, stream.header().last_act);
+  return marks;
+}
 
 }  // namespace
 
@@ -35,7 +48,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryGap, node, life, from, to)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunFacts, live, time_scale, phy_modelled, pool_cpu_s, rig_cpu_s,
                                    busiest_rig_thread, busiest_rig_share, server_busy_s,
                                    pool_busy_ns_by_interval, fronthaul, faults, clocks, history_gaps,
-                                   counters, drained)
+                                   counters, drained, cut_short, files)
 
 void RunFacts::add_counters(const node::Counters& of_one_node) {
   for (std::size_t i = 0; i < node::kCounterInfo.size(); ++i) {
@@ -58,7 +71,9 @@ void write_scenario(const std::filesystem::path& run_dir, const Scenario& scenar
   save_scenario(scenario, run_dir / "scenario.yaml");
 }
 
-void write_run_facts(const std::filesystem::path& run_dir, const RunFacts& facts) {
+void write_run_facts(const std::filesystem::path& run_dir, RunFacts facts) {
+  if (!facts.cut_short && std::filesystem::exists(run_dir / "history"))
+    facts.files = marks_of(run_dir, history::find_streams({&run_dir, 1}));
   write_text(run_dir / "run.json", nlohmann::json(facts).dump() + "\n");
 }
 
@@ -73,18 +88,31 @@ Scenario read_scenario(const std::filesystem::path& run_dir) {
 RunFacts read_run_facts(const std::filesystem::path& run_dir) {
   const std::filesystem::path file = run_dir / "run.json";
   if (!std::filesystem::exists(file)) {
-    RunFacts facts;
-    facts.live = true;
-    return facts;
+    throw InputError(
+        fmt::format("{}: no run.json there, so the run did not reach its end, or that file was not copied",
+                    run_dir.string()));
   }
   try {
     nlohmann::json json = nlohmann::json::parse(std::ifstream(file));
-    // Folders of 0.2.0 and earlier lack these.
+    // Folders of earlier releases lack these.
     json.emplace("busiest_rig_thread", "");
     json.emplace("busiest_rig_share", 0);
+    json.emplace("cut_short", false);
+    json.emplace("files", nlohmann::json::object());
     return json;
   } catch (const nlohmann::json::exception& error) {
     throw InputError(fmt::format("{}: {}", file.string(), error.what()));
+  }
+}
+
+void require_files_of_one_run(const std::filesystem::path& run_dir, const RunFacts& facts,
+                              std::span<const history::Stream> streams) {
+  if (facts.files.empty()) return;
+  for (const auto& [name, mark] : marks_of(run_dir, streams)) {
+    if (const auto known = facts.files.find(name); known != facts.files.end() && known->second == mark)
+      continue;
+    throw InputError(
+        fmt::format("{}: {} and run.json are of different runs, or one was changed", run_dir.string(), name));
   }
 }
 

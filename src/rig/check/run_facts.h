@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "history/stream.h"
 #include "node/counters.h"
 #include "rig/scenario/scenario.h"
 
@@ -80,6 +81,10 @@ struct RunFacts {
   std::vector<ReturnedSpool> returned_spools;    ///< only the search knows them, and they are not saved
   std::map<std::string, std::int64_t> counters;  ///< by name, summed over nodes and lives
   bool drained = false;                          ///< the pool drained before the runtime gave up waiting
+  bool cut_short = false;                        ///< by an interrupt or an error, with work in flight
+  /// Marks of scenario.yaml and of each node's history, by which another run's are known. Those of releases
+  /// up to 0.3.0 have none.
+  std::map<std::string, std::uint64_t> files;
 
   void add_counters(const node::Counters& of_one_node);
   /// 0 for a counter that nobody reported.
@@ -92,13 +97,13 @@ void write_text(const std::filesystem::path& file, std::string_view text);
 
 /// Writes RUN_DIR/scenario.yaml. Call it at the start, so that a run that is cut short can still be read.
 void write_scenario(const std::filesystem::path& run_dir, const Scenario& scenario);
-/// Writes RUN_DIR/run.json.
-void write_run_facts(const std::filesystem::path& run_dir, const RunFacts& facts);
+/// Writes RUN_DIR/run.json, with the marks of the run's files if it has a history.
+void write_run_facts(const std::filesystem::path& run_dir, RunFacts facts);
 
 /// These throw InputError.
 Scenario read_scenario(const std::filesystem::path& run_dir);
-/// Nodes that were started by hand leave no run.json: that reads as a live run that is not known to have
-/// drained.
 RunFacts read_run_facts(const std::filesystem::path& run_dir);
+void require_files_of_one_run(const std::filesystem::path& run_dir, const RunFacts& facts,
+                              std::span<const history::Stream> streams);
 
 }  // namespace ranpool::rig

@@ -59,12 +59,12 @@ void SlotCount::finish_slot(std::span<const Outcome> outcomes) {
     sums[Sums::kSlotsAdmitted] = 1;
     sums[Sums::kSlotsRigLate] = cause == Cause::kRig ? 1 : 0;
     const Excuse excuse = run_.excuse_of_miss(carrier_, slot);
-    if (excuse == Excuse::kOutage) {
+    if (excuse.outage) {
       sums[Sums::kSlotsInOutages] = 1;
     } else if (cause == Cause::kRig) {
       sums[Sums::kSlotsOnlyRigLate] = 1;
-    } else if (excuse == Excuse::kLossyLink) {
-      sums[Sums::kSlotsOnLossyLinks] = 1;
+    } else if (excuse.lossy_event) {
+      run_.count_lossy(findings_, slot, *excuse.lossy_event);
     }
   } else if (sums[Sums::kRefused] < outcomes.size()) {
     sums[Sums::kSlotsAdmitted] = sums[Sums::kSlotsOnTime] = 1;

@@ -12,10 +12,6 @@ using history::End;
 /// Devices offer their blocks nearly in order. This only keeps a damaged number from sizing a table.
 constexpr Seq kMaxSeqJump = 1 << 16;
 
-/// An ACK may rest on a copy whose server has just died, since nobody can know yet: that is the one crash
-/// that two copies are for. After this long, the copy does not count.
-constexpr Nanos kTimeToNoticeADeath = millis(50);
-
 /// Of servers beyond a carrier's first 63, and of one that acknowledged with no hold. No block's holders have
 /// it.
 constexpr std::uint64_t kUnproven = std::uint64_t{1} << 63;
@@ -120,7 +116,7 @@ std::uint64_t UplinkCheck::bit_of(NodeId server) {
 bool UplinkCheck::has_died_too_early(NodeId server, const history::Hold& hold, const Block& block) const {
   // No block is held before it is sent, so the server's clock was behind by at least this.
   const Nanos behind = run_.has_one_clock() ? 0 : std::max<Nanos>(block.offered - hold.t, 0);
-  return run_.death_of(server, hold.t) < block.acked - behind - kTimeToNoticeADeath;
+  return run_.death_of(server, hold.t) < block.acked - behind - run_.time_to_notice_a_death;
 }
 
 // Each server's events come in its own order, so its bit says that it held the block before this.
@@ -163,7 +159,7 @@ bool UplinkCheck::may_have_lost_a_hold(const Block& block) const {
   const bool has_one = block.first_hold <= acked_by;
   const auto holders = std::ranges::count_if(run_.facts.history_gaps, [&](const HistoryGap& gap) {
     const Nanos to = gap.to + run_.clock_doubt;
-    return gap.from <= acked_by && block.offered <= to && block.acked <= to + kTimeToNoticeADeath &&
+    return gap.from <= acked_by && block.offered <= to && block.acked <= to + run_.time_to_notice_a_death &&
            !(has_one && gap.node == block.first_holder) && gap.node.kind() == NodeKind::kServer;
   });
   return holders >= (has_one ? 1 : 2);

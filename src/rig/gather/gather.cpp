@@ -153,8 +153,9 @@ class Gathering {
       Nanos restart = kNever;
       if (i + 1 < lives.size()) {
         const auto next = started_.find({node, lives[i + 1].life});
-        // A life that was too short to leave its facts began soon before it ended.
-        restart = std::max(death + 1, next == started_.end() ? lives[i + 1].last_act : next->second);
+        // A life that was too short to leave its facts had begun by its first record.
+        const Nanos first = std::min(lives[i + 1].first_act, lives[i + 1].last_act);
+        restart = std::max(death + 1, next == started_.end() ? first : next->second);
       }
       const bool lost_state =
           restart != kNever && (lives[i + 1].without_state || rebooted_.contains({node, lives[i + 1].life}));
@@ -171,6 +172,13 @@ class Gathering {
             {reboot ? Event::Action::kReboot : Event::Action::kKill, node, life, death, restart});
       }
     }
+  }
+
+  /// Histories show no pause, and nothing of the switch's lives.
+  void tell(const Event& event) {
+    if (event.node && (event.action == Event::Action::kPause ||
+                       (ends_a_life(event.action) && event.node == NodeId::the_switch())))
+      facts_.faults.push_back({event.action, event.node, 1, event.start, event.end});
   }
 
   RunFacts finish() {
@@ -248,17 +256,26 @@ RunFacts gather(std::span<const fs::path> folders, const std::vector<std::string
     const Nanos about = last.written - static_cast<Nanos>(kStoppingWallTime / last.time_scale);
     scenario.duration = std::max(kSlotTime, last.stop_asked == kNever ? about : last.stop_asked);
   }
-  if (!events.empty()) {
-    const std::string list = fmt::format("events=[{}]", fmt::join(events, ", "));
-    for (const Event& event : parse_scenario(to_yaml(scenario), {list}).events)
-      scenario.events.push_back(event);
-  }
   const std::vector<history::Stream> streams = history::find_streams(folders);
+  const bool has_switch = std::ranges::any_of(
+      processes, [](const ProcessFacts& process) { return process.nodes.front() == NodeId::the_switch(); });
+  std::erase_if(scenario.events, [&](const Event& event) {
+    return event.start > scenario.duration || (is_of_the_network(event.action) && !has_switch);
+  });
+  std::vector<Event> told;
+  if (!events.empty()) {
+    const Scenario with_told =
+        parse_scenario(to_yaml(scenario), {fmt::format("events=[{}]", fmt::join(events, ", "))});
+    refuse_idle_events(with_told);
+    told = with_told.events;
+    scenario.events.insert(scenario.events.end(), told.begin(), told.end());
+  }
   for (const history::Stream& stream : streams) stream.require_whole();
   for (const NodeId node : never_started(scenario.settings, processes, streams))
     history::PieceWriter(run_dir, node).append({});
   Gathering gathering(scenario, std::move(processes));
   for (const history::Stream& stream : streams) gathering.add(stream, run_dir);
+  for (const Event& event : told) gathering.tell(event);
   RunFacts facts = gathering.finish();
   write_scenario(run_dir, scenario);
   write_run_facts(run_dir, facts);

@@ -58,6 +58,10 @@ std::vector<RecordedLife> join_pieces(const history::Stream& stream,
       }
       shift_times(event, offset);
       if (order != nullptr) order->amend(stream.node(), event);
+      if constexpr (requires { event.t; }) {
+        if (!lives.empty() && event.t != kLongAgo)
+          lives.back().first_act = std::min(lives.back().first_act, event.t);
+      }
       std::array<std::uint8_t, history::kMaxRecordBytes> buffer{};
       const Bytes record = history::encode(event, buffer);
       unwritten.insert(unwritten.end(), record.begin(), record.end());

@@ -11,6 +11,7 @@ struct RecordedLife {
   Life life = 0;
   Nanos last_act = kLongAgo;   ///< on the common clock
   bool without_state = false;  ///< it knew nothing of the life before
+  Nanos first_act = kNever;    ///< the earliest time in its records
 };
 
 /// Writes one node's pieces as RUN_DIR/history/NODE, with `offset_of(life)` taken off every time.

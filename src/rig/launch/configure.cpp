@@ -87,6 +87,12 @@ void configure(const Scenario& scenario, const std::filesystem::path& folder, co
   refuse_map_events(scenario);
   const protocol::Settings settings = without_spares(scenario.settings, hosts);
   const Hosts named = checked_hosts(scenario, hosts);
+  refuse_idle_events(scenario);
+  if (named.no_switch && std::ranges::any_of(scenario.events, is_of_the_network, &Event::action)) {
+    throw InputError(
+        "only the switch emulator plays partition, impair and replay: take those events out, and tell "
+        "`ranpool gather --event` of any that you play yourself");
+  }
   live::HostsByPort host_of;
   const auto next_address = [&](const std::string& host) {
     const int port = first_port + static_cast<int>(host_of.size());

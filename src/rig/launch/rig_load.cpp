@@ -9,7 +9,8 @@ void RigLoad::watch(std::string name, std::function<live::WallNanos()> busy) {
   threads_.push_back({std::move(name), std::move(busy)});
 }
 
-void RigLoad::sample(live::WallNanos now) {
+void RigLoad::sample(live::WallNanos now, bool is_paused) {
+  if (is_paused) sampled_at_ = 0;
   if (sampled_at_ != 0 && now < sampled_at_ + kWindow) return;
   const live::WallNanos since = std::exchange(sampled_at_, now);
   for (Thread& thread : threads_) {

@@ -16,7 +16,8 @@ class RigLoad {
 
   /// `busy` gives the thread's busy time so far.
   void watch(std::string name, std::function<live::WallNanos()> busy);
-  void sample(live::WallNanos now);
+  /// While `is_paused`, the window starts afresh.
+  void sample(live::WallNanos now, bool is_paused = false);
 
   /// Empty before the first whole window.
   const std::string& busiest() const { return busiest_; }

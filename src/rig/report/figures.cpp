@@ -28,26 +28,32 @@ double on_time_share(const Sums& sums, std::uint64_t left_out) {
 
 double share(const Sums& sums, Sums::Field part, Sums::Field whole) { return ratio(sums[part], sums[whole]); }
 
+/// Without the slots that the rig made late, of which there may be only few, and those that are `excused`.
+bool is_on_time(const Sums& sums, Sums::Field rig_late, std::uint64_t excused = 0) {
+  return on_time_share(sums, sums[rig_late] + excused) >= kOnTimeShare &&
+         share(sums, rig_late, Sums::kSlotsAdmitted) <= kMostLeftOut;
+}
+
 /// Promise 5 is of the run and of each surge by itself, since calm slots would hide a surge's misses.
-bool is_on_time(const Findings& findings, const Sums& all, const auto& left_out) {
-  const auto holds = [&](const Sums& sums) { return on_time_share(sums, left_out(sums)) >= kOnTimeShare; };
+bool is_on_time_but_for_the_rig(const Findings& findings, const Sums& all) {
+  const auto holds = [](const Sums& sums) { return is_on_time(sums, Sums::kSlotsRigLate); };
   return holds(all) && std::ranges::all_of(findings.surges, holds);
 }
 
-bool is_on_time_but_for_the_rig(const Findings& findings, const Sums& all) {
-  return is_on_time(findings, all, [](const Sums& sums) { return sums[Sums::kSlotsRigLate]; }) &&
-         share(all, Sums::kSlotsRigLate, Sums::kSlotsAdmitted) <= kMostLeftOut;
-}
-
 bool is_on_time_but_for_excuses(const RunContext& run, const Findings& findings, const Sums& all) {
-  const auto most_lossy =
-      static_cast<std::uint64_t>(most_slots_lost_to_packets(run.scenario, run.facts, all.attempts()));
-  const auto excused = [&](const Sums& sums) {
-    return sums[Sums::kSlotsInOutages] + std::min(sums[Sums::kSlotsOnLossyLinks], most_lossy) +
-           sums[Sums::kSlotsOnlyRigLate];
+  const auto holds = [&](const Sums& sums, const LossySlots& lossy) {
+    std::uint64_t excused = sums[Sums::kSlotsInOutages];
+    for (const auto& [event, slots] : lossy.by_event) {
+      const double most = most_slots_lost_to_packets(run.scenario, run.facts, run.scenario.events[event],
+                                                     findings.timeline, run.bin_width);
+      excused += std::min(slots, static_cast<std::uint64_t>(most));
+    }
+    return is_on_time(sums, Sums::kSlotsOnlyRigLate, excused);
   };
-  return is_on_time(findings, all, excused) &&
-         share(all, Sums::kSlotsOnlyRigLate, Sums::kSlotsAdmitted) <= kMostLeftOut;
+  for (std::size_t i = 0; i < findings.surges.size(); ++i) {
+    if (!holds(findings.surges[i], findings.lossy_in_surges[i])) return false;
+  }
+  return holds(all, findings.lossy);
 }
 
 double played_share(const Findings& findings, Direction direction) {
@@ -138,6 +144,7 @@ Json uplink_figures(const RunContext& run, const Findings& findings, const Sums&
       {"played_share", played_share(findings, Direction::kUplink)},
       {"offered_load", load(run.settings, in_time[Sums::kFirstOfferPrbs], run.scenario.duration)},
       {"scenario_load", run.scenario.traffic.trace.empty() ? Json(run.scenario.traffic.uplink_load) : Json()},
+      {"slot_share", run.scenario.tdd.share(Direction::kUplink)},
       {"refused_prb_share", share(in_time, Sums::kRefusedPrbs, Sums::kPrbs)},
       {"first_try_bler", share(in_time, Sums::kFirstTryFailures, Sums::kFirstTries)},
       {"second_try_success", share(in_time, Sums::kSecondTrySuccesses, Sums::kSecondTries)},
@@ -347,6 +354,7 @@ Report judge(const RunContext& run, const Findings& findings) {
                          {"blank_share", share(in_time, Sums::kDownlinkBlank, Sums::kDownlinkSlots)},
                          {"offered_load", load(run.settings, findings.submitted_prbs, run.scenario.duration)},
                          {"scenario_load", run.scenario.traffic.downlink_load},
+                         {"slot_share", run.scenario.tdd.share(Direction::kDownlink)},
                          {"played_share", played_share(findings, Direction::kDownlink)},
                          {"aired_mbps", 1000 * gbps(in_time[Sums::kDownlinkBytes], run.scenario.duration)}};
   const std::vector<std::string> reasons = why_not_held(run, report, uplink, downlink);

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/error.h"
 #include "rig/check/check.h"
 #include "rig/check/parallel.h"
 #include "rig/report/compare.h"
@@ -34,7 +35,16 @@ std::string Report::held_figures() const {
 
 Report write_report(const std::filesystem::path& run_dir) {
   const Scenario scenario = read_scenario(run_dir);
-  Report report = check_run(scenario, read_run_facts(run_dir), history::open_streams(run_dir));
+  const RunFacts facts = read_run_facts(run_dir);
+  if (facts.cut_short) {
+    throw InputError(
+        fmt::format("{}: the run was cut short with blocks in flight, so it cannot be judged. `ranpool "
+                    "history` prints what it recorded",
+                    run_dir.string()));
+  }
+  const std::vector<history::Stream> streams = history::open_streams(run_dir);
+  require_files_of_one_run(run_dir, facts, streams);
+  Report report = check_run(scenario, facts, streams);
 
   write_text(run_dir / "report.json", report.json.dump(2) + "\n");
   write_text(run_dir / "charts.json", report.charts.dump() + "\n");

@@ -19,9 +19,16 @@ std::string count(const Json& number) {
 double real(const Json& number) { return number.get<double>(); }
 std::string text(const Json& value) { return value.get<std::string>(); }
 
+/// Under TDD, a mean over all slots is far below what a direction's own slots have.
+std::string in_own_slots(double mean, std::string_view unit, const Json& direction) {
+  const double share = real(direction["slot_share"]);
+  return share == 1 || share == 0 ? "" : fmt::format(" ({:.2f}{} in its own slots)", mean / share, unit);
+}
+
 /// A rig that falls behind skips slots, which lightens the pool's load. That must show.
 std::string offered(const Json& direction) {
-  const std::string measured = fmt::format("{:.2f}%", 100 * real(direction["offered_load"]));
+  const double load = 100 * real(direction["offered_load"]);
+  const std::string measured = fmt::format("{:.2f}%{}", load, in_own_slots(load, "%", direction));
   const double played = real(direction["played_share"]);
   return played >= kLeastLoadPlayed
              ? measured
@@ -102,7 +109,8 @@ void add_promises(Page& page, const Json& json, bool complete) {
   }
   double worst_surge = 1;
   for (const Json& surge : json["surges"])
-    worst_surge = std::min(worst_surge, real(surge["on_time_share_pool"]));
+    worst_surge = std::min(worst_surge,
+                           real(surge[json["promises"]["on_time"] ? "on_time_share_pool" : "on_time_share"]));
   if (worst_surge < kOnTimeShare) on_time += fmt::format("; only {} within a surge", percent(worst_surge));
   promise("on_time", on_time);
   page.line();
@@ -135,9 +143,9 @@ void add_figures(Page& page, const Json& json) {
   add_causes(page, "Missed slots", uplink["missed_slots_by_cause"]);
   add_causes(page, "Blank for", json["downlink"]["blank_for"]);
   const Json& link = json["fronthaul"];
-  page.row("Fronthaul", "{:.2f} Gbit/s up, queue up to {:.0f} kB, {} packets dropped, {} late",
-           real(link["uplink_gbps"]), real(link["peak_queue_kb"]), count(link["dropped"]),
-           count(link["late"]));
+  page.row("Fronthaul", "{:.2f} Gbit/s up{}, queue up to {:.0f} kB, {} packets dropped, {} late",
+           real(link["uplink_gbps"]), in_own_slots(real(link["uplink_gbps"]), "", uplink),
+           real(link["peak_queue_kb"]), count(link["dropped"]), count(link["late"]));
   page.row("CPU", "pool {:.2f} s, of which {:.2f} busy; rig {:.2f} s", real(json["pool_cpu_s"]),
            real(json["pool_busy_s"]), real(json["rig_cpu_s"]));
   if (json["rig_limited"]) {

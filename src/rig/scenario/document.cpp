@@ -11,7 +11,6 @@ namespace ranpool::rig {
 namespace {
 
 constexpr std::string_view kEvents = "events";
-constexpr std::size_t kMostEvents = 10'000;
 
 EventValues event_values(const Value& entry) {
   EventValues event{entry, {}};

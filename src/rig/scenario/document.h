@@ -4,6 +4,8 @@
 
 namespace ranpool::rig {
 
+inline constexpr std::size_t kMostEvents = 10'000;
+
 /// A scenario as written, with its overrides: known keys and their values, not yet read.
 class Document {
  public:

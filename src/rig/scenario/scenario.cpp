@@ -40,6 +40,9 @@ void read_events(const Document& document, Scenario& scenario) {
     const Value& start = written.values.at("at_s");
     if (events.front().start <= scenario.duration) {
       scenario.events.insert(scenario.events.end(), events.begin(), events.end());
+      if (scenario.events.size() > kMostEvents)
+        start.fail(
+            fmt::format("the limit is {} events, and one on `servers` counts for each of them", kMostEvents));
     } else if (shortened && start.from_file()) {
       fmt::print(stderr, "ranpool: {}: event left out: it starts after the shortened run ends\n",
                  start.place());
@@ -97,18 +100,19 @@ void check_switch(const Scenario& scenario, const Values& values) {
 }
 
 // Stretched time lengthens the window, and not the work.
-void check_decoder(const Scenario& scenario, const Values& values) {
-  const protocol::Settings& s = scenario.settings;
+std::string why_too_slow(const protocol::Settings& s, double time_scale) {
   const protocol::Timing timing(s);
   const double window_us = static_cast<double>(timing.last_result - timing.samples_due) / form::kMicros;
-  if (!s.phy.samples_carry_payload() || !scenario.time_scale ||
-      s.phy.us_per_block <= window_us * *scenario.time_scale) {
-    return;
-  }
-  config::fail(
-      values, {"decoder.us_per_block", "harq.deadline_us"},
-      fmt::format("one code block takes {} us, but the deadline leaves {} us to decode a slot's last samples",
-                  s.phy.us_per_block, window_us));
+  if (!s.phy.samples_carry_payload() || s.phy.us_per_block <= window_us * time_scale) return "";
+  return fmt::format(
+      "one code block takes {} us, but the deadline leaves {} us to decode a slot's last samples",
+      s.phy.us_per_block, window_us);
+}
+
+void check_decoder(const Scenario& scenario, const Values& values) {
+  if (!scenario.time_scale) return;
+  if (const std::string cause = why_too_slow(scenario.settings, *scenario.time_scale); !cause.empty())
+    config::fail(values, {"decoder.us_per_block", "harq.deadline_us"}, cause);
 }
 
 /// A run that is over is judged as it was, though today's rules might not let it start.
@@ -162,14 +166,40 @@ Scenario load_scenario(const fs::path& file, const std::vector<std::string>& ove
               overrides);
 }
 
-Scenario load_playable_scenario(const fs::path& file, const std::vector<std::string>& overrides) {
+void check_decoder_at_true_time(const Scenario& scenario) {
+  if (const std::string cause = why_too_slow(scenario.settings, 1); !cause.empty())
+    throw InputError("decoder.us_per_block: " + cause + ", and a simulation stretches no time");
+}
+
+void refuse_idle_events(const Scenario& scenario) {
+  for (const Event& event : scenario.events) {
+    if (event.action != Event::Action::kPartition) continue;
+    const auto is_site = [](NodeId node) { return node.kind() == NodeKind::kSite; };
+    const char* cause = nullptr;
+    if (std::ranges::count(event.named_nodes(), NodeId::the_switch()) > 0) {
+      cause = "names the switch, which only passes packets on: name the sites, or pause the switch";
+    } else if (!event.from.empty() && std::ranges::all_of(event.named_nodes(), is_site)) {
+      cause = "is between sites, which send each other nothing";
+    }
+    if (cause != nullptr)
+      throw InputError(fmt::format("the partition at {:g} s {}",
+                                   static_cast<double>(event.start) / form::kSeconds, cause));
+  }
+}
+
+void check_duration(const Scenario& scenario) {
   constexpr Nanos kDay = millis(86'400'000);
-  Scenario scenario = load_scenario(file, overrides);
   if (scenario.duration > kDay) {
     throw InputError(
         "duration_s is at most 86400 here, since the run is checked when it ends. Longer ones, and forever, "
         "are for `ranpool configure`");
   }
+}
+
+Scenario load_playable_scenario(const fs::path& file, const std::vector<std::string>& overrides) {
+  Scenario scenario = load_scenario(file, overrides);
+  check_duration(scenario);
+  refuse_idle_events(scenario);
   for (const Event& event : scenario.events) {
     // The run waits for a fault's end, so that the pool can drain.
     constexpr Nanos kLongestWait = millis(10'000);

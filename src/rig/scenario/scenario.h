@@ -100,6 +100,11 @@ constexpr bool is_of_the_map(Event::Action action) {
   return action == Event::Action::kPool || action == Event::Action::kCutMap ||
          action == Event::Action::kLagMap;
 }
+/// Live, only the switch emulator plays these.
+constexpr bool is_of_the_network(Event::Action action) {
+  return action == Event::Action::kPartition || action == Event::Action::kImpair ||
+         action == Event::Action::kReplay;
+}
 constexpr bool ends_a_life(Event::Action action) {
   return action == Event::Action::kKill || action == Event::Action::kReboot;
 }
@@ -162,7 +167,13 @@ void apply_inventory(Scenario& scenario);
 Scenario load_scenario(const std::filesystem::path& file, const std::vector<std::string>& overrides = {});
 /// The same for a run that is played to its end, which must then come within a day.
 Scenario load_playable_scenario(const std::filesystem::path& file, const std::vector<std::string>& overrides);
-/// The same for a run that is over, whose timing an earlier release may have allowed.
+/// Throws InputError if it does not.
+void check_duration(const Scenario& scenario);
+/// Throws InputError if one code block outlasts its window unless time is stretched.
+void check_decoder_at_true_time(const Scenario& scenario);
+/// Throws InputError for an event that would do nothing. Earlier releases stored scenarios that have them.
+void refuse_idle_events(const Scenario& scenario);
+/// Reads the scenario of a run that is over, whose timing an earlier release may have allowed.
 Scenario load_recorded_scenario(const std::filesystem::path& file);
 /// The same from text, for tests and generated scenarios.
 Scenario parse_scenario(const std::string& yaml, const std::vector<std::string>& overrides = {});

@@ -21,6 +21,8 @@ ReportedRun eventful_run(const std::string& name, bool broken) {
   for (Slot slot = 0; slot < 100; ++slot) story.good_block(slot, 0, slot);
   story.end(50, 1, 0, history::End::kMissed);
   story.good_block(60, 1, 0);
+  // Server 0's copies do not count for long after its death.
+  for (Slot slot = 51; slot < 100; ++slot) story.hold(2, 0, slot, Story::at(slot, 700));
   if (broken) story.deliver(1, 0, Story::at(70, 0));
   story.kill(0, Story::at(50, 300));
   story.facts.server_busy_s = {0.1, 0.2, 0.3};

@@ -1,7 +1,6 @@
 // Breaches that the checker must not pass, and a right answer that it must not blame.
 
 #include "rig/check/story.h"
-#include "support/open_bug.h"
 
 namespace ranpool::rig {
 namespace {
@@ -10,7 +9,6 @@ using history::End;
 using testing::Contains;
 
 TEST(Verdict, ASurgeThatIsHalfRigLateIsNotKept) {
-  const test::OpenBug bug("V4");
   // Slots 100 to 119, of which the last ten are missed.
   Story story("[{at_s: 0.05, do: surge, uplink_load: 1, for_s: 0.01}]");
   for (Slot slot = 0; slot < 2000; ++slot) story.good_block(slot, 0, slot);
@@ -23,7 +21,6 @@ TEST(Verdict, ASurgeThatIsHalfRigLateIsNotKept) {
 }
 
 TEST(Verdict, ACopyOnAServerThatDiedFortyMillisecondsAgoDoesNotCount) {
-  const test::OpenBug bug("V4");
   Story story;
   story.save(20, 1, 0);
   story.kill(0, Story::at(20, 800));
@@ -32,8 +29,8 @@ TEST(Verdict, ACopyOnAServerThatDiedFortyMillisecondsAgoDoesNotCount) {
   EXPECT_THAT(violations(story.check()), Contains("two_copies: acknowledged before two servers held it"));
 }
 
-TEST(Verdict, AnOldDiskThatReturnsAfterAGapDoesNotMakeItWrong) {
-  const test::OpenBug bug("V7");
+// A gap that came too soon has the same history, so only word of the operator's act tells them apart.
+TEST(Verdict, ADiskThatReturnsAfterAGapMakesItWrongUnlessItHadBeenGivenUp) {
   Story story;
   story.save(10, 9, 0);
   story.ack(10, 9, 0);
@@ -44,7 +41,11 @@ TEST(Verdict, AnOldDiskThatReturnsAfterAGapDoesNotMakeItWrong) {
   story.facts.faults.front().end = millis(60);
   story.server(0).begin_life(2);
   story.hold(0, 9, 0, millis(61));
-  EXPECT_EQ(story.check().json["loss"]["named_with_every_copy_gone"], 1);
+  const std::vector<history::Stream> streams = story.streams();
+  EXPECT_THAT(violations(check_run(story.scenario, story.facts, streams)),
+              Contains("two_copies: named as lost, though a server had it"));
+  story.facts.returned_spools = {{NodeId::server(0), millis(25), millis(60)}};
+  EXPECT_EQ(check_run(story.scenario, story.facts, streams).json["loss"]["named_with_every_copy_gone"], 1);
 }
 
 }  // namespace

@@ -420,8 +420,8 @@ TEST(HistoryPieces, TakesTheLongestCopyOfEachPieceAndJoinsThemInOrder) {
   const auto pieces = history::find_streams(std::array{early.path(), late.path()});
   EXPECT_THAT(join_pieces(
                   pieces.at(0), [](Life life) { return Nanos{life}; }, out.path()),
-              ElementsAre(testing::FieldsAre(1, millis(1) - 1, false),
-                          testing::FieldsAre(40, millis(40) - 40, true)));
+              ElementsAre(testing::FieldsAre(1, millis(1) - 1, false, -1),
+                          testing::FieldsAre(40, millis(40) - 40, true, -40)));
   std::vector<Nanos> times;
   history::open_streams(out.path()).front().for_each([&]<typename Kind>(const Kind& event, Bytes) {
     if constexpr (std::is_same_v<Kind, history::Hold>) times.push_back(event.t);

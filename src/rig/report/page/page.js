@@ -133,9 +133,11 @@ function addSites() {
   const trouble = (s) => 1 - s.on_time_share + s.refused_prb_share + s.downlink_blank_share;
   for (const { report } of runs) {
     const sites = [...(report.sites ?? [])].sort((a, b) => trouble(b) - trouble(a) || b.acked_mbps - a.acked_mbps);
-    const rows = sites.map((s) => [s.name, s.carriers, percent(s.offered_load), `${s.acked_mbps.toFixed(1)} Mbit/s`,
+    // As a sheet gives it: under TDD, of the uplink's own slots.
+    const load = (s) => percent(s.offered_load / (report.uplink.slot_share || 1));
+    const rows = sites.map((s) => [s.name, s.carriers, load(s), `${s.acked_mbps.toFixed(1)} Mbit/s`,
       percent(s.on_time_share), percent(s.refused_prb_share), percent(s.downlink_blank_share)]);
-    const heading = ["Site", "Carriers", "Uplink load", "Acknowledged", "On time", "PRBs refused", "Downlink blank"];
+    const heading = ["Site", "Carriers", "Uplink PRBs used", "Acknowledged", "On time", "PRBs refused", "Downlink blank"];
     const card = add(grid, "section", comparing ? "card" : "card wide");
     addTable(card, heading, rows.splice(0, SITES_SHOWN));
     if (rows.length === 0) continue;
