@@ -8,10 +8,10 @@
 
 **Cause.** Nothing tied an application's state to its pool, and cursors were checked only under `ranpool run`.
 
-**Fix.** The record that the application saves now starts with the epoch, and with the boot that saved it. Another epoch is refused on any host. If the last life was on this node-state, or there is no record though one was given, a cursor beyond what was handed over is refused too. A life on another host saves its own boot first, so moving back is allowed.
+**Fix.** The record that the application saves now starts with the epoch, and another epoch is refused on any host. State with no record is refused if the node has given one before, and a cursor is beyond what it has handed over.
 
 **Test.** `fapi.SavedState.*`, `faults.application_has_cursors_of_a_longer_run`.
 
-**Cost.** `save_map` is called once at each start. State from before this release has no record, so its first start cannot be checked.
+**Cost.** State from before this release has no record, so its first start cannot be checked.
 
-**Tried.** Judging by the site's marks. A cursor beyond them looks the same as a site that is out of date, and a site's word must not stop an upper node.
+**Tried.** Refusing any cursor beyond the node's own, if the record was saved by its last life. The drill rolls a host back to a snapshot, which looks the same, and must start. So cursors that are altered beside this pool's own record are believed. Also: Judging by the site's marks. A cursor beyond them looks the same as a site that is out of date, and a site's word must not stop an upper node.

@@ -24,7 +24,7 @@ class SavedState : public testing::Test {
   }
   void deliver_one(Memory& state) {
     history::BufferRecorder history(NodeId::upper(0));
-    RecordedApplication life(deployment, 0, history, state, application, ++boot, false);
+    RecordedApplication life(deployment, 0, history, state, application, false);
     life.deliver(0, life.cursor(0), fake::Block(16), 0);
   }
 
@@ -32,7 +32,6 @@ class SavedState : public testing::Test {
   Memory here = Memory(RecordedApplication::surviving_bytes(deployment.settings, 0));
   Memory elsewhere = here;
   fake::Application application;
-  Boot boot = 0;
 };
 
 TEST_F(SavedState, OfAnotherEpochIsRefusedOnAnyHost) {
@@ -41,11 +40,12 @@ TEST_F(SavedState, OfAnotherEpochIsRefusedOnAnyHost) {
   EXPECT_THAT([&] { deliver_one(elsewhere); }, ThrowsMessage<InputError>(HasSubstr("epoch_ns")));
 }
 
-TEST_F(SavedState, MayBeAheadOfTheNodeOnlyAfterALifeElsewhereOrAReboot) {
+TEST_F(SavedState, MayBeAheadOfTheNodeOnlyWithARecordOrAfterAReboot) {
   deliver_one(here);
   deliver_one(elsewhere);
   deliver_one(here);
   application.cursors[0] += 5;
+  application.save_map({});
   EXPECT_THAT([&] { deliver_one(here); }, ThrowsMessage<InputError>(HasSubstr("another run")));
   RecordedApplication::after_reboot(deployment.settings, 0, here);
   EXPECT_NO_THROW(deliver_one(here));

@@ -2,7 +2,7 @@
 
 import re
 
-from harness import FaultTest, Pool, now, open_bug
+from harness import FaultTest, Pool, now
 
 PLACES = 4
 
@@ -64,6 +64,8 @@ class ApplicationCursors(FaultTest):
         pool.kill(pool.upper)
         own = pool.upper.cursors.read_text()
         longer = re.sub(r"(?m)^(cursor \d+) (\d+)$", lambda line: f"{line[1]} {int(line[2]) + 5000}", own)
+        # That run's record of its pool, which starts with its epoch.
+        longer = re.sub(r"(?m)^map 0 (\d+)$", lambda line: f"map 0 {int(line[1]) - 1}", longer, count=1)
         pool.upper.cursors.write_text(longer)
         pool.upper.may_exit = True
         pool.start()

@@ -12,9 +12,12 @@
 namespace ranpool::daemon {
 namespace {
 
-// It follows what 0.3.0 had. 0 if this memory may have missed a part of that life.
-Boot& last_boot_in(const protocol::Settings& settings, int upper, MutableBytes surviving) {
-  return *reinterpret_cast<Boot*>(&surviving[UpperState(settings, upper, {}).size]);
+// The pool's epoch goes before the endpoint's record of the map.
+constexpr std::size_t kEpochBytes = sizeof(std::int64_t);
+
+// 1 once an application has been given a record. It follows what 0.3.0 had.
+std::uint8_t& gave_record_in(const protocol::Settings& settings, int upper, MutableBytes surviving) {
+  return surviving[UpperState(settings, upper, {}).size];
 }
 
 }  // namespace
@@ -26,24 +29,25 @@ std::size_t RecordedApplication::surviving_bytes(const protocol::Settings& setti
 
 void RecordedApplication::after_reboot(const protocol::Settings& settings, int upper,
                                        MutableBytes surviving) {
-  last_boot_in(settings, upper, surviving) = 0;
+  gave_record_in(settings, upper, surviving) = 0;
 }
 
 RecordedApplication::RecordedApplication(const config::Deployment& deployment, int upper,
                                          history::Recorder& history, MutableBytes surviving,
-                                         upper::Application& outside, Boot boot, bool history_is_whole)
+                                         upper::Application& outside, bool history_is_whole)
     : deployment_(deployment),
       history_(history),
       outside_(outside),
-      stamp_{deployment.settings.epoch, boot},
       state_(deployment.settings, upper, SurvivingLayout(surviving)),
       log_(deployment.settings, upper, state_.log, history_),
       first_slot_(state_.next_slot.front()),
       phy_(deployment.duration == kNever ? nullptr : phy::make_phy(deployment.settings.phy)),
       padded_(phy::shape(phy::kMaxPrbs, phy::kMaxMcs).bytes + phy::kReadPadding),
       symbols_(phy::downlink_bytes(phy::kMaxPrbs, phy::shape(1, phy::kMaxMcs).qm) + phy::kReadPadding) {
-  Boot& last_boot = last_boot_in(deployment.settings, upper, surviving);
-  const bool ran_here = check_stamp(last_boot);
+  check_epoch();
+  std::uint8_t& gave_record = gave_record_in(deployment.settings, upper, surviving);
+  // Any life of this pool would have saved one before it moved a cursor.
+  const bool lacks_record = gave_record != 0 && outside.synced_map().empty();
   log_.start_from(
       [&](UserId user) {
         const Seq saved = outside.cursor(user);
@@ -55,7 +59,7 @@ RecordedApplication::RecordedApplication(const config::Deployment& deployment, i
               user, saved, handed_over,
               saved > handed_over ? "is from another run" : "was not saved with every block and every end"));
         }
-        if (ran_here && saved > std::max(handed_over, log_.synced(user))) {
+        if (lacks_record && saved > std::max(handed_over, log_.synced(user))) {
           throw InputError(
               fmt::format("the application's cursor for user {} is {}, but this node has handed over only "
                           "{}: its state is from another run. If it is right, remove the node-state",
@@ -65,37 +69,35 @@ RecordedApplication::RecordedApplication(const config::Deployment& deployment, i
       },
       [&](UserId user) { return outside.cursors_aside(user); });
   if (!history_is_whole) log_.record_start();
-  last_boot = stamp_.boot;
-  save_map(synced_map());
+  gave_record = 1;
+  if (outside.synced_map().empty()) save_map({});
 }
 
-// Any life elsewhere would have saved its own stamp before it moved a cursor.
-bool RecordedApplication::check_stamp(Boot last_boot) {
+void RecordedApplication::check_epoch() {
   const Bytes record = outside_.synced_map();
-  if (record.empty()) return last_boot != 0;
-  Stamp saved;
+  if (record.empty()) return;
+  std::int64_t saved = 0;
   if (!WireReader(record).get(saved))
     throw InputError("the application's synced_map is not a record that save_map was given");
-  if (saved.epoch != stamp_.epoch) {
+  if (saved != deployment_.settings.epoch) {
     throw InputError(
         fmt::format("the application's state is from another run: its pool's epoch_ns was {}, and this one's "
                     "is {}. Its cursors would drop this pool's blocks",
-                    saved.epoch, stamp_.epoch));
+                    saved, deployment_.settings.epoch));
   }
-  return saved.boot == last_boot;
 }
 
 void RecordedApplication::save_map(Bytes record) {
-  std::vector<std::uint8_t> stamped(wire_size<Stamp>() + record.size());
+  std::vector<std::uint8_t> stamped(kEpochBytes + record.size());
   WireWriter writer(stamped.data());
-  writer.put(stamp_);
+  writer.put(deployment_.settings.epoch);
   writer.put_bytes(record);
   outside_.save_map(stamped);
 }
 
 Bytes RecordedApplication::synced_map() {
   const Bytes stamped = outside_.synced_map();
-  return stamped.subspan(std::min(stamped.size(), wire_size<Stamp>()));
+  return stamped.subspan(std::min(stamped.size(), kEpochBytes));
 }
 
 // Recorded first: after a crash in between, the history goes back and has the block again. The other order

@@ -16,7 +16,7 @@ class RecordedApplication final : public upper::Application {
   /// The arguments outlive it. With `history_is_whole`, `surviving` has seen every life of the run. Throws
   /// InputError if the application's state cannot be of this pool.
   RecordedApplication(const config::Deployment& deployment, int upper, history::Recorder& history,
-                      MutableBytes surviving, upper::Application& outside, Boot boot, bool history_is_whole);
+                      MutableBytes surviving, upper::Application& outside, bool history_is_whole);
 
   Seq cursor(UserId user) const override { return log_.synced(user); }
   void deliver(UserId user, Seq seq, Bytes block, Nanos now) override;
@@ -41,19 +41,12 @@ class RecordedApplication final : public upper::Application {
   }
 
  private:
-  /// Whether the application was last run on this very state.
-  bool check_stamp(Boot last_boot);
+  void check_epoch();
   void record(CarrierId carrier, Slot slot, const upper::DownlinkBlock& block);
 
   const config::Deployment& deployment_;
   history::Recorder& history_;
   upper::Application& outside_;
-  /// Goes before the endpoint's record of the map.
-  struct Stamp {
-    std::int64_t epoch = 0;
-    Boot boot = 0;
-    constexpr auto fields() { return std::tie(epoch, boot); }
-  } stamp_;
   UpperState state_;
   DeliveryLog log_;
   Slot first_slot_;

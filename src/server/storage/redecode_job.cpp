@@ -49,8 +49,8 @@ bool RedecodeJob::next_combination() {
       combination.push_back(index);
   }
   decoding.reception_count = 0;
-  for (auto next = combination.rbegin(); next != combination.rend(); ++next)
-    decoding.receptions[decoding.reception_count++] = attempts[*next];
+  for (std::size_t left = combination.size(); left > 0; --left)
+    decoding.receptions[decoding.reception_count++] = attempts[combination[left - 1]];
   return true;
 }
 
