@@ -46,6 +46,7 @@ class Stage {
     const Life next = claimed != 0 ? claimed : actor.host->life() + 1;
     actor.host_away = std::move(actor.host);
     actor.node_away = std::move(actor.node);
+    if (id.kind() == NodeKind::kSite) actor.cell_away = cells_.extract(id.index());
     start(id, nullptr, next);
   }
   /// That process is back, and the other is gone.
@@ -53,6 +54,10 @@ class Stage {
     Actor& actor = actors_[id];
     actor.node = std::move(actor.node_away);
     actor.host = std::move(actor.host_away);
+    if (id.kind() == NodeKind::kSite) {
+      cells_.erase(id.index());
+      cells_.insert(std::move(actor.cell_away));
+    }
     actor.wake = now_;
     add({.at = now_, .node = id});
   }
@@ -130,6 +135,7 @@ class Stage {
   struct Actor {
     std::unique_ptr<Host> host;
     std::unique_ptr<node::Node> node;
+    std::map<int, Cell>::node_type cell_away;
     std::unique_ptr<Host> host_away;
     std::unique_ptr<node::Node> node_away;
     Boot starts = 0;

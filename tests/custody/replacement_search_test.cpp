@@ -1,0 +1,115 @@
+// Random stories of nodes that are replaced and return, and of a running site that is removed by force. The
+// simulator's search cannot tell them, since it has one process for each node.
+#include <random>
+#include <set>
+
+#include "custody/whole_pool.h"
+
+namespace ranpool::custody {
+namespace {
+
+using Number = std::pair<UserId, Seq>;
+
+class ReplacementSearch : public WholePool, public testing::WithParamInterface<int> {
+ protected:
+  ReplacementSearch() : WholePool(fake::small_pool(), 7), random_(GetParam()) {
+    stage.logging = false;
+    stage.passes = [this](const fake::Packet& packet, NodeId to) {
+      return cut_off_ != to && cut_off_ != packet.envelope.from;
+    };
+  }
+
+  int below(int limit) { return static_cast<int>(random_() % limit); }
+  NodeId any_server() { return NodeId::server(below(stage.settings.servers)); }
+
+  /// The site that has the address now sends a block every 5 ms. Its operator restarts what has stopped.
+  void play_for(int ms) {
+    for (; ms > 0; ms -= 5) {
+      fake::Cell& present = stage.cell();
+      present.before_plan = [&present](Slot slot) {
+        if (slot % 10 == 0 && !present.is_barred) present.add(slot, kUser, present.mark(kUser));
+      };
+      node::KnownMap& known = stage.host(kUpper).known_map();
+      known.finish_read(known.begin_read(), members_);
+      stage.run_for(millis(5));
+      for (const auto& [block, outcome] : std::exchange(present.ended, {})) {
+        if (outcome.end != history::End::kAcked) continue;
+        EXPECT_TRUE(acked_.insert({kUser, block.seq}).second) << "acknowledged twice: " << block.seq;
+      }
+      for (const NodeId node : {kSite, NodeId::server(0), NodeId::server(1), NodeId::server(2)}) {
+        if (stage.counter(node, Counter::replaced) > 0) restart(node);
+      }
+    }
+  }
+
+  void restart(NodeId node) {
+    if (node == kUpper) alarms_ += alarms_of_this_life();
+    stage.start(node);
+  }
+  std::int64_t alarms_of_this_life() {
+    return stage.counter(kUpper, Counter::users_cut_short) + stage.counter(kUpper, Counter::lost_blocks);
+  }
+
+  void take_a_step() {
+    const int step = below(8);
+    if (step == 0) {
+      const NodeId node = below(2) == 0 ? kSite : any_server();
+      if (!away_.insert(node).second) return;
+      stage.replace(node);
+      // A shorter absence is the open part of L20.
+      play_for(260);
+    } else if (step == 1 && !away_.empty()) {
+      stage.bring_back(away_.extract(away_.begin()).value());
+    } else if (step == 2) {
+      set_site(!members_.of(kSite).is_out);
+    } else if (step == 3) {
+      cut_off_ = std::array{NodeId(), NodeId(), kSite, any_server()}.at(below(4));
+    } else if (step == 4) {
+      restart(kUpper);
+    } else if (step == 5) {
+      restart(any_server());
+    } else if (step == 6) {
+      for (int index = 0; index < stage.settings.servers; ++index) restart(NodeId::server(index));
+      restart(kUpper);
+    }
+    play_for(std::array{5, 20, 130}.at(below(3)));
+  }
+  void set_site(bool is_out) {
+    if (members_.of(kSite).is_out != is_out) members_.terms[kSite] = {is_out, ++members_.version};
+  }
+
+  std::mt19937 random_;
+  node::Members members_;
+  std::set<NodeId> away_;
+  NodeId cut_off_;
+  std::set<Number> acked_;
+  std::int64_t alarms_ = 0;
+};
+
+TEST_P(ReplacementSearch, LosesNothingInSilenceAndServesOn) {
+  play_for(80);
+  for (int step = 0; step < 16; ++step) take_a_step();
+  cut_off_ = {};
+  set_site(false);
+  play_for(200);
+  const std::set<Number> before = acked_;
+  play_for(50);
+  EXPECT_GT(acked_.size(), before.size());
+
+  std::set<Number> got;
+  for (const auto& [user, seq, bytes] : application.delivered)
+    EXPECT_TRUE(got.insert({user, seq}).second) << "delivered twice: " << seq;
+  for (const Number& block : before) {
+    if (got.contains(block)) continue;
+    const auto covers = [&](const Gap& gap) {
+      return gap.user == block.first && gap.seq <= block.second && block.second < gap.next;
+    };
+    EXPECT_TRUE(std::ranges::any_of(application.gaps, covers)) << "lost in silence: " << block.second;
+    EXPECT_GT(alarms_ + alarms_of_this_life(), 0);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ReplacementSearch, testing::Range(0, 24));
+
+}  // namespace
+}  // namespace ranpool::custody
