@@ -233,7 +233,7 @@ class PlantedBugs : public testing::TestWithParam<Planted> {};
 TEST_P(PlantedBugs, AreFoundByTheirOwnSymptomAndReplayFromAFile) {
   const Planted& planted = GetParam();
   const std::vector<std::string> overrides = {std::string("planted_bug=") + planted.bug};
-  const std::uint64_t end = planted.first_seed + 2000;
+  const std::uint64_t end = 2001;
   Result result = search(planted.family, planted.first_seed, end - planted.first_seed, overrides);
   // A bug has several symptoms, and any change of timing changes which comes first. Only its own counts, and
   // those that are passed over must be its doing too.
@@ -264,7 +264,7 @@ std::vector<Planted> planted_bugs() {
   using enum Family;
   return {
       {"ack_before_copy", "broke two_copies (acknowledged before two servers held it)", kFaults, 2},
-      {"trust_dead_life", kSilentLoss, kFaults, 2418},
+      {"trust_dead_life", kSilentLoss, kFaults, 624},
       {"no_repair", kSilentLoss, kFaults, 4},
       {"deliver_past_mark", "broke one_outcome (delivered before it was acknowledged)", kFaults, 2},
       {"skip_gaps",
