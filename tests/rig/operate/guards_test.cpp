@@ -228,6 +228,8 @@ TEST_F(Guards, MetricsGiveTheVersionAndTheSparesWhileIdleClientsWait) {
   ASSERT_EQ(run({"ranpool", "pool", "remove", "--force", path("pool"), "server-2"}), 0) << text();
   start(kSite);
   wait_for_log(kSite, "with version ");
+  // The spares are known only once the map has been read.
+  ASSERT_TRUE(eventually([&] { return scrape(kSite).find("ranpool_spare{") != std::string::npos; }));
   std::vector<live::Descriptor> idle(20);
   for (live::Descriptor& client : idle) client = connect_to(kSite);
   const std::string reply = scrape(kSite);
