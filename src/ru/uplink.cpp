@@ -138,7 +138,8 @@ bool Uplink::on_verdict(const node::Datagram& datagram, const protocol::Verdict&
     if ((!view.has(datagram.envelope.from) || !view.has(verdict.other_holder)) &&
         !context_.planted(protocol::PlantedBug::kTrustStaleMap))
       return true;
-    chooser_.on_decoding(attempt.outcome.server, true);
+    // After a NACK it is the other server that has passed it.
+    if (attempt.outcome.end != End::kFailed) chooser_.on_decoding(attempt.outcome.server, true);
     end(attempt, End::kAcked, arrived);
     custody_.on_ack(verdict.block, open->slot);
   } else if (attempt.outcome.end == End::kMissed) {

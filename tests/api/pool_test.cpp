@@ -8,7 +8,6 @@
 #include "live/system.h"
 #include "rig/launch/child.h"
 #include "support/memory_application.h"
-#include "support/open_bug.h"
 #include "support/temp_dir.h"
 
 namespace ranpool {
@@ -132,7 +131,6 @@ TEST_F(PoolTest, ADecoderThatKeepsLyingDeliversNothingWrong) {
             result.at("stuck_users").at("acked_blocks_waiting"));
 
   // It spoils every attempt of four code blocks or more, so those can only pass on another server.
-  const test::OpenBug open_bug("H14");
   EXPECT_EQ(result.at("promises").at("two_copies"), true);
   EXPECT_EQ(result.at("stuck_users").at("count"), 0);
 }

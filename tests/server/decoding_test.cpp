@@ -54,6 +54,12 @@ TEST_F(RealDecoding, WrongBytesWithAValidCrcAreNeverAcknowledged) {
   expect_never_acknowledged();
 }
 
+TEST_F(RealDecoding, TheStandbyTriesOnlyTheLastTransmissionThatTheOwnerFails) {
+  cell.on_air = [](const auto& /*block*/, fake::Block& bytes, double& /*snr_db*/) { bytes[0] ^= 1; };
+  expect_never_acknowledged();
+  EXPECT_EQ(stage.counter(kStandby, node::Counter::hedged_blocks), 2);
+}
+
 TEST_F(RealDecoding, AnAllZeroBlockIsNeverAcknowledged) {
   cell.on_air = [](const auto& /*block*/, fake::Block& bytes, double& /*snr_db*/) {
     std::ranges::fill(bytes, 0);

@@ -162,8 +162,10 @@ void Decoder::pass(UplinkSlot& slot, Attempt& attempt, Bytes block, std::uint64_
 void Decoder::fail(UplinkSlot& slot, Attempt& attempt, DecodeJob& job) {
   const protocol::PlanEntry& entry = attempt.entry;
   parts_.sites.to(*slot.site).add(protocol::Verdict{job.attempt, entry.block, false, {}, attempt.is_cut()});
-  // Having decoded with some soft state missing, leave the partner its chance with what it has.
-  if (job.decoding.reception_count > entry.transmission) {
+  // Having decoded with some soft state missing, leave the partner its chance with what it has. It also
+  // gets a block's last chance, in case this decoder is at fault.
+  if (job.decoding.reception_count > entry.transmission &&
+      (entry.transmission + 1 < phy::kMaxTransmissions || attempt.is_cut())) {
     parts_.peers.to(slot.partner).add(Done{job.attempt, Done::Step::kFailed});
   }
   const int latest = job.decoding.reception_count - 1;
