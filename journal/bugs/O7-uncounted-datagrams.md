@@ -12,4 +12,4 @@
 
 **Test.** `faults.replays_from_an_earlier_life_are_counted` and `damaged_pieces_are_counted`.
 
-**Cost.** A node's last datagrams may count as replays just after its restart.
+**Cost.** None.

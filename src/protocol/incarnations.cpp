@@ -61,7 +61,9 @@ bool Incarnations::is_current(Context& context, const node::Datagram& datagram) 
     if (context.planted(PlantedBug::kTrustDeadLife)) return true;
     correct(context, envelope, known);
   }
-  context.count(node::Counter::replayed_datagrams);
+  // Not the first words of a node that has forgotten its lives.
+  if (envelope.sent < known.last_sent && node::AirClock::is_set(envelope.sent))
+    context.count(node::Counter::replayed_datagrams);
   return false;
 }
 
