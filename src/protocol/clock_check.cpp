@@ -22,6 +22,7 @@ constexpr std::size_t kLikelyServers = 6;
 constexpr std::size_t kLeastHosts = 3;
 
 // A server stands still to go back. For the word of so few sites it does so in strides, and works in between.
+// From further away that would take too long.
 constexpr Nanos kStride = millis(2);
 constexpr Nanos kBetweenStrides = millis(4);
 // Of an upper node's sites, in each round.
@@ -268,7 +269,7 @@ bool ClockCheck::follow_majority() {
   const Nanos before = std::exchange(last_lead_, lead);
   if (least <= 0 && most >= 0) return false;
   if (context_.planted(PlantedBug::kIgnoreSiteBoot)) return false;
-  if (!is_site_ && peers_.size() < kLeastHosts && lead < -kStride && lead >= -kFar) {
+  if (!is_site_ && peers_.size() < kLeastHosts && lead < -kStride && is_near(lead)) {
     ticks_ = slot_at(kPeriod - kBetweenStrides);
     return step(-kStride);
   }

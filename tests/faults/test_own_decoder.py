@@ -1,6 +1,6 @@
 """A server's own decoder may be dead or slow, and costs only retransmissions (P49, P60)."""
 
-from harness import FaultTest, Pool, now, open_bug
+from harness import FaultTest, Pool, now
 
 
 class OwnDecoder(FaultTest):
