@@ -199,7 +199,10 @@ AddressBook read_address_book(const std::filesystem::path& file) {
       reject(root["multicast"],
              "multicast is for a real network, with neither the switch emulator nor loopback");
     }
-    if (!keys.contains("epoch_ns")) reject(root, "epoch_ns is missing: copy it from another host's folder");
+    if (!keys.contains("epoch_ns"))
+      reject(
+          root,
+          "epoch_ns is missing: copy it from another host's folder. A pool that has run without one has 0");
     return book;
   } catch (const YAML::Exception& error) {
     throw InputError(fmt::format("{}:{}: {}", file.string(), error.mark.line + 1, error.msg));

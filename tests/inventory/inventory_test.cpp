@@ -1,3 +1,4 @@
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "base/error.h"
@@ -274,7 +275,8 @@ TEST_F(Cells, AFibresUnitIsReadOrRefused) {
   };
   for (const auto& [heading, length] :
        {std::pair<std::string, std::string>{"Distance (miles)", "10"}, {"Length (metres)", "16093.44"}})
-    EXPECT_NEAR(load("site," + heading + "\nA," + length, mapped(heading)).settings.fibre_delay, 80'467, 1);
+    EXPECT_NEAR(load(fmt::format("site,{}\nA,{}", heading, length), mapped(heading)).settings.fibre_delay,
+                80'467, 1);
   for (const std::string heading : {"M.Fibre.Km", "Fibre km (S/M)"})
     EXPECT_THAT(error_of("site," + heading + "\nA,2", mapped(heading)), HasSubstr("two units"));
 }

@@ -156,6 +156,18 @@ Json uplink_figures(const RunContext& run, const Findings& findings, const Sums&
       {"delivery_us", quantiles(findings.delivery)}};
 }
 
+Json downlink_figures(const RunContext& run, const Findings& findings, const Sums& all, const Sums& in_time) {
+  return {{"slots_with_data", all[Sums::kDownlinkSlots]},
+          {"blank", all[Sums::kDownlinkBlank]},
+          {"blank_for", blank_figures(run.facts, findings)},
+          {"blank_share", share(in_time, Sums::kDownlinkBlank, Sums::kDownlinkSlots)},
+          {"offered_load", load(run.settings, findings.submitted_prbs, run.scenario.duration)},
+          {"scenario_load", run.scenario.traffic.downlink_load},
+          {"slot_share", run.scenario.tdd.share(Direction::kDownlink)},
+          {"played_share", played_share(findings, Direction::kDownlink)},
+          {"aired_mbps", 1000 * gbps(in_time[Sums::kDownlinkBytes], run.scenario.duration)}};
+}
+
 Json fronthaul_figures(const RunContext& run) {
   const FronthaulFacts& link = run.facts.fronthaul;
   const Nanos duration = run.scenario.duration;
@@ -348,15 +360,7 @@ Report judge(const RunContext& run, const Findings& findings) {
   report.exit_status = !report.complete ? 3 : kept ? 0 : 1;
 
   const Json uplink = uplink_figures(run, findings, all, in_time);
-  const Json downlink = {{"slots_with_data", all[Sums::kDownlinkSlots]},
-                         {"blank", all[Sums::kDownlinkBlank]},
-                         {"blank_for", blank_figures(run.facts, findings)},
-                         {"blank_share", share(in_time, Sums::kDownlinkBlank, Sums::kDownlinkSlots)},
-                         {"offered_load", load(run.settings, findings.submitted_prbs, run.scenario.duration)},
-                         {"scenario_load", run.scenario.traffic.downlink_load},
-                         {"slot_share", run.scenario.tdd.share(Direction::kDownlink)},
-                         {"played_share", played_share(findings, Direction::kDownlink)},
-                         {"aired_mbps", 1000 * gbps(in_time[Sums::kDownlinkBytes], run.scenario.duration)}};
+  const Json downlink = downlink_figures(run, findings, all, in_time);
   const std::vector<std::string> reasons = why_not_held(run, report, uplink, downlink);
   report.held = reasons.empty();
 

@@ -74,8 +74,9 @@ class Fingerprint : public testing::Test {
     protocol::Settings settings;
     settings.servers = 3;
     const std::string nodes = "nodes: {server-0: 203.0.113.1:1, server-1: 203.0.113.2:2, server-2: ";
-    daemon::take_from_book(
-        settings, live::read_address_book(folder.write("network.yaml", lines + nodes + third_host + ":3}")));
+    const std::string epoch = lines.starts_with("epoch_ns") ? "" : "epoch_ns: 0\n";
+    daemon::take_from_book(settings, live::read_address_book(folder.write(
+                                         "network.yaml", epoch + lines + nodes + third_host + ":3}")));
     return protocol::fingerprint_of(settings);
   }
 
