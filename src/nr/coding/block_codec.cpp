@@ -10,7 +10,6 @@ namespace {
 
 void check(const TransportFormat& format, std::span<const int> rvs) {
   if (format.code_blocks < 1 || format.qm < 1) throw InputError("the format is not one of make_format's");
-  if (rvs.empty()) throw InputError("there is no transmission");
   for (const int rv : rvs) {
     if (rv < 0 || rv > 3) throw InputError(fmt::format("a redundancy version is 0 to 3, not {}", rv));
   }

@@ -48,9 +48,9 @@ bool RedecodeJob::next_combination() {
     if (combination.empty() || transmission(index) < transmission(combination.back()))
       combination.push_back(index);
   }
-  decoding.reception_count = 0;
-  for (std::size_t left = combination.size(); left > 0; --left)
-    decoding.receptions[decoding.reception_count++] = attempts[combination[left - 1]];
+  decoding.reception_count = static_cast<int>(combination.size());
+  std::transform(combination.rbegin(), combination.rend(), decoding.receptions.begin(),
+                 [&](std::size_t chosen) { return attempts[chosen]; });
   return true;
 }
 
