@@ -15,7 +15,8 @@
 
 **Fix.** Progress is kept apart from the samples, with the shape and slot of the attempt that left it (`server/uplink/soft_store.cpp`). Any plan that names the block keeps it alive, and a job gives it back however it ends. It is still forgotten with the attempts that the site drops (L27).
 A dropped job counts for the code blocks that it ran, and a part whose code blocks all passed counts in full. The scale's prior is 1 / `time_scale`. Excess may use the end of the queue in a slot that has under 75 us of other work (`server/admission/core_ledger.cpp`).
+Search seed 143300413 had another cause: the plans of its 300 sites filled its 2.4 Gbit/s link, so nothing could be granted. That is now refused at the start, with the least rate that works, and the search draws no such pool.
 
 **Test.** `cases.sim-admit-wide-block-in-parts`, `sim-admit-wide-block-stuck-quiet` and `sim-admit-slow-cores-never-drain`; `faults.wide_blocks_on_a_slow_decoder` and `slow_decoder_in_stretched_time`; `server.InParts.*` and `server.SlowSpell.*`.
 
-**Cost.** One atomic increment for each code block. A block whose packets alone are too much for its shard still goes only once in 64 slots, after 255 refusals.
+**Cost.** One atomic increment for each code block. A block whose packets alone are too much for its shard still goes only once in 64 slots, after 255 refusals. And the block's attempts are not all on time: with a decoder of 125 us on two busy CPUs, 5 blocks passed in a second, and 78 of about 200 admitted attempts were missed (T2).

@@ -1,15 +1,15 @@
 # T2: promise 5 breaks in some surges and overloads
 
-**Status:** open
+**Status:** open: fewer schedules are late, but some still are
 
 **Found by** models that searched 0.3.0's simulator and played it at true time.
 
 **How it showed.** Promise 5 broke in 42 of 6,000 drawn surges and 24 of 500,000 fault schedules (simulated), and in 14 of 28 plays of one surge and crash at true time. It also breaks in a lasting overload and when a host slows down.
 
-**Cause.** Not one cause. Those of T1 are among them, and the cost scale remembers 128 slots (`server/admission/cost_scale.h`), so it is slow to learn of a slower host.
+**Cause.** Not one cause. Those of T1 were among them. The schedule that was looked at has a crash in the first slot of a surge both ways, and its cause was not traced. The cost scale remembers 128 slots (`server/admission/cost_scale.h`), so it is slow to learn of a slower host. It also stops at 16, and drifts back to the table under light load.
 
-**Fix.** None yet.
+**Fix.** None of its own. With T1's fix, 2 of 600 fresh surge schedules broke promise 5, where 16f391b broke it in 5 (`search --kinds surges --seed 920000`, simulated). One of the two had no crash. It was not played again at true time.
 
-**Test.** `cases.sim-admit-surges-and-brief-crash`, from `search --kinds surges`, which fails 2 of the 900 schedules from seed 141500000. No test shows the lasting overload or the slowing host: four simulated overloads kept the promise, and a scenario cannot slow a host in mid-run.
+**Test.** `cases.sim-admit-surges-and-brief-crash`, which is marked as open. It has seed 920237, since its first schedule now passes. No test shows the lasting overload or the slowing host: four simulated overloads kept the promise, and a scenario cannot slow a host in mid-run.
 
 **Tried.** An admission that did not land tried this: see [the time that TDD leaves](../speed-left-out.md). It was late in 36 of 5,000 schedules, and 0.2.0 in 29.

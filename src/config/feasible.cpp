@@ -107,6 +107,15 @@ void check_timing(const protocol::Settings& s, const Values& values) {
                      "need {} us; raise downlink.lead_slots",
                      in_micros(lead), in_micros(s.fibre_delay + kDownlinkAdvance)));
   }
+  if (const int most = protocol::most_sites_on_link(s); s.sites > most) {
+    protocol::Settings wider = s;
+    for (int tenths = 1; protocol::most_sites_on_link(wider) < s.sites; ++tenths)
+      wider.link_gbps = tenths / 10.0;
+    fail(values, {"fronthaul.gbps", "sites"},
+         fmt::format("the plans of {} sites alone would fill the link; it has room for {} sites, and "
+                     "fronthaul.gbps must be {} or more",
+                     s.sites, most, wider.link_gbps));
+  }
   check_dealing(s, values);
 }
 

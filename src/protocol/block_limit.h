@@ -16,4 +16,13 @@ inline int most_block_prbs(const Settings& settings) {
   return prbs;
 }
 
+/// A site's plan, its marks and the headers of its last datagram cross the link whatever is granted.
+inline constexpr std::int64_t kUplinkBytesPerSite = 520;
+
+/// With more sites, those messages would leave the link no room for any block.
+inline int most_sites_on_link(const Settings& settings) {
+  constexpr double kMostOfLink = 0.9;
+  return static_cast<int>(kMostOfLink * settings.link_gbps / 8 * kSlotTime / kUplinkBytesPerSite);
+}
+
 }  // namespace ranpool::protocol

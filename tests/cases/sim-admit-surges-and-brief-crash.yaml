@@ -1,17 +1,16 @@
-# Three surges overlap on a slow decoder, and a server is away for 1.3 ms (search seed 141500410).
+# Most sites surge to full load both ways, and a server is away for 9 ms from the surge's first slot (search seed 920237).
 # open bug: T2
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time
-seed: 141500410
-duration_s: 0.03
-sites: 2
-carriers_per_site: 5
-pool: {servers: 3, cores_per_server: 36}
-decoder: {kind: tunable, us_per_block: 289.3}
-fronthaul: {gbps: 17.1, mtu: 39711}
+seed: 920237
+duration_s: 0.05
+sites: 39
+carriers_per_site: 6
+carrier: {antennas: 4}
+pool: {servers: 3, cores_per_server: 3, uppers: 1}
+fronthaul: {gbps: 191, distance_km: 30}
+traffic: {site_skew: 0, snr_db: [15, 28]}
 simulation: {phy: modelled}
 events:
-  - {at_s: 0.011816, do: surge, sites: 0, uplink_load: 0.5, for_s: 0.005701}
-  - {at_s: 0.011979, do: surge, sites: 0-1, downlink_load: 1, for_s: 0.011623}
-  - {at_s: 0.014129, do: surge, sites: 0-1, uplink_load: 0.5, downlink_load: 0.5, for_s: 0.007284}
-  - {at_s: 0.019257, do: kill, node: busiest, for_s: 0.001259}
+  - {at_s: 0.006939, do: surge, sites: 7-38, uplink_load: 1, downlink_load: 1, for_s: 0.013864}
+  - {at_s: 0.006984, do: kill, node: server-2, for_s: 0.00878}

@@ -1,5 +1,4 @@
 # The busiest server of a full pool dies 10 ms into a surge. Its work is reassigned in 300 us, with all soft state.
-# open bug: T3
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: failovers[0].reassign_us <= 300
 # expect: failovers[0].soft_buffers_kept == failovers[0].soft_buffers

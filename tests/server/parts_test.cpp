@@ -1,5 +1,3 @@
-#include <ranges>
-
 #include "server/small_pool.h"
 
 namespace ranpool::server {
@@ -18,13 +16,8 @@ class OneBlock : public SmallPool {
     ru::PlannedBlock& block = cell.add(slot, kUser, 0, prbs_, kMcs);
     block.allocation.transmission = failures_ % phy::kMaxTransmissions;
     block.waited = static_cast<std::uint8_t>(std::min(waited_, UINT8_MAX));
-    const auto has_ended = [&] {
-      return std::ranges::any_of(
-          cell.ended | std::views::reverse | std::views::take(64), [&](const auto& one) {
-            return one.block.allocation.slot == slot && one.block.allocation.user == kUser;
-          });
-    };
-    for (; !has_ended(); meanwhile()) stage.run_for(micros(10));
+    for (const std::size_t before = cell.ended.size(); cell.ended.size() == before; meanwhile())
+      stage.run_for(micros(10));
     const End end = cell.ended.back().outcome.end;
     ++(end == End::kFailed ? failures_ : waited_);
     return end;

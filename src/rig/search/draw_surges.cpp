@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "protocol/block_limit.h"
 #include "rig/search/draw.h"
 
 namespace ranpool::rig::search {
@@ -59,7 +60,7 @@ void draw_sites(Scenario& scenario, Dice& dice) {
   const double carriers = std::min(carried * dice.scaled(0.5, kMostOverload),
                                    1.0 * kMostCarrierSlots / static_cast<double>(slot_at(scenario.duration)));
   s.carriers_per_site = std::clamp(static_cast<int>(carriers / 2), 1, s.carriers_per_site);
-  s.sites = std::max(2, static_cast<int>(carriers / s.carriers_per_site));
+  s.sites = std::clamp(static_cast<int>(carriers / s.carriers_per_site), 2, protocol::most_sites_on_link(s));
   s.uppers = 1 + (s.sites - 1) / 60;
 }
 

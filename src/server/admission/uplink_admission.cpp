@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "protocol/block_limit.h"
 #include "protocol/recovery_messages.h"
 #include "protocol/refusal_counters.h"
 
@@ -15,8 +16,7 @@ using node::Counter;
 using Answer = Request::Answer;
 using State = AttemptAdmission::State;
 
-// A site's plan, its marks and the headers of its last datagram cross the link whatever is granted.
-constexpr std::int64_t kMessageBytesPerSite = 520;
+// Its entry in the plan and its mark cross the link whether or not it is granted.
 constexpr std::int64_t kMessageBytesPerBlock = wire_size<protocol::PlanEntry>() + wire_size<protocol::Mark>();
 constexpr std::size_t kMaxOffers = 8192;
 constexpr Nanos kOfferPoll = micros(50);
@@ -136,8 +136,9 @@ void UplinkAdmission::request(UplinkSlot& slot, bool has_share) {
   }
   Posting posting{.direction = Direction::kUplink, .place = slot.place()};
   if (has_share) {
-    posting.message_bytes = parts_.context.settings.uplink_copies *
-                            (kMessageBytesPerSite + kMessageBytesPerBlock * std::ssize(slot.attempts));
+    posting.message_bytes =
+        parts_.context.settings.uplink_copies *
+        (protocol::kUplinkBytesPerSite + kMessageBytesPerBlock * std::ssize(slot.attempts));
   }
   slot.admission.unanswered = requests_.size();
   if (slot.is_owner && slot.site->record_bytes > 0) requests_.push_back(request_for_records(slot));
