@@ -243,15 +243,14 @@ TEST_F(ThinLink, ABlockLargerThanASlotOfTheLinkGoesOnCreditThatIsRepaid) {
   for (int site = 0; site < 3; ++site) EXPECT_GT(stage.cell(site).mark(8 * site), 5);
 }
 
-protocol::Settings thin_link_to_two_carriers() {
+protocol::Settings thinner_than_a_carrier() {
   protocol::Settings settings = a_site_each();
-  settings.carriers_per_site = 2;
-  settings.link_gbps = 1;
+  settings.link_gbps = 0.5;
   return settings;
 }
 
 struct ThinDownlink : SmallPool {
-  ThinDownlink() : SmallPool(thin_link_to_two_carriers()) {}
+  ThinDownlink() : SmallPool(thinner_than_a_carrier()) {}
 };
 
 TEST_F(ThinDownlink, AWideCarrierBecomesOverdueThoughASmallOneBesideItIsServed) {
@@ -259,7 +258,7 @@ TEST_F(ThinDownlink, AWideCarrierBecomesOverdueThoughASmallOneBesideItIsServed) 
   stage.start(kUpper);
   for (Slot slot = 0; slot < kSlots; ++slot) {
     stage.application.add(0, slot, 0, 0, 4, 10);
-    stage.application.add(1, slot, stage.settings.users_per_carrier, 0, 200, 27);
+    stage.application.add(1, slot, stage.settings.users_per_carrier, 0, 273, 27);
   }
   stage.run_until(slot_start(kSlots + 1));
   EXPECT_GT(std::ranges::count(cell.aired, 0, &fake::Cell::Aired::carrier), kSlots / 2);
