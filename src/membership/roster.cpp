@@ -99,7 +99,9 @@ void Roster::advance_to(std::int64_t known) {
   if (version_ > known) return;
   version_ = std::min(known, kMaxVersion);
   next_version();
-  for (auto& [node, version] : since_) version = version_;
+  for (auto& [node, version] : since_) {
+    if (state(node) == State::kOut) version = version_;
+  }
 }
 
 node::Members Roster::members() const {

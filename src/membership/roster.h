@@ -35,7 +35,7 @@ class Roster {
   /// Throws InputError if there is none.
   void next_version();
   /// For a store that has gone back, so that nodes that know `known` take this map for a newer one. What it
-  /// says of when nodes came and went may be too early, so all of that is moved to the next version too.
+  /// says of when nodes went may be too early, so that is moved to the next version too.
   void advance_to(std::int64_t known);
   State state(NodeId node) const;
   /// A change for the next version.

@@ -19,6 +19,9 @@ struct Members {
     bool is_out = false;
     MapVersion since = 0;  ///< the version that last added or removed it
     bool is_drained = false;
+    /// Only in an upper node's own maps: the version from which they have all had it drained, or then
+    /// removed.
+    MapVersion drained_since = 0;
     /// It may be stopped at any time, so nothing new may rest on it.
     bool is_idle() const { return is_out || is_drained; }
     bool operator==(const Term&) const = default;
@@ -30,6 +33,9 @@ struct Members {
   }
   /// Whether it has been out from that version on.
   bool is_out_since(NodeId node, MapVersion from) const { return of(node).is_out && of(node).since <= from; }
+  bool is_drained_since(NodeId node, MapVersion from) const {
+    return of(node).drained_since != 0 && of(node).drained_since <= from;
+  }
   bool operator==(const Members&) const = default;
 
   MapVersion version = 0;

@@ -31,6 +31,8 @@ struct Context {
   bool planted(PlantedBug bug) const {
     return is_planted<CompiledIn>(settings, bug);
   }
+  /// A recent time of this node's clock, on one that nobody steps. For spans.
+  Nanos steady(Nanos time) const { return time - host.steady_lead(); }
   void count(node::Counter counter, std::int64_t amount = 1) { counters.add(counter, amount); }
 
   const Settings& settings;

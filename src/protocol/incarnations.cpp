@@ -11,6 +11,9 @@ constexpr Nanos kCorrectionGap = micros(100);
 // Clocks that differ by more jump to the later one.
 constexpr Nanos kClockDoubt = millis(60);
 
+// No process starts and is heard in less.
+constexpr Nanos kAway = millis(10);
+
 /// Returns whether the datagram is of that type.
 template <typename Entry, typename Visit>
 bool read_alone(const node::Datagram& datagram, Visit&& visit) {
@@ -40,7 +43,9 @@ bool Incarnations::is_current(Context& context, const node::Datagram& datagram) 
   const node::Envelope& envelope = datagram.envelope;
   std::vector<Known>& of_kind = known_[static_cast<std::size_t>(envelope.from.kind())];
   if (is_replaced_ || envelope.from.index() >= std::ssize(of_kind)) return false;
-  if (began_ == kNever) began_ = context.now - context.host.steady_lead();
+  const Nanos now = context.steady(context.now);
+  began_ = std::min(began_, now);
+  if (now - std::exchange(heard_, now) > kAway) returned_ = now;
   Known& known = of_kind[envelope.from.index()];
   const auto on_alive = [&](const Alive& alive) {
     if (context.self.kind() == NodeKind::kSite && alive.site == context.boot && alive.round == known.round)
@@ -70,7 +75,7 @@ bool Incarnations::is_current(Context& context, const node::Datagram& datagram) 
 void Incarnations::adopt(const Context& context, Known& known, const node::Envelope& envelope) {
   if (std::exchange(known.boot, envelope.boot) != envelope.boot) {
     ++known.round;
-    known.met = context.now;
+    known.met = context.steady(context.now);
     known.last_sent = envelope.sent;
   }
   known.life = envelope.life;
@@ -81,9 +86,11 @@ void Incarnations::on_superseded(Context& context, const node::Envelope& from, c
   if (said.boot != context.boot) return;
   if (from.from.kind() == NodeKind::kSite) return say_alone(context, from.from, Alive{from.boot, said.round});
   if (said.life < context.host.life() || said.life + 1 == 0) return;
-  const Nanos age = context.now - context.host.steady_lead() - began_;
+  const Nanos age = heard_ - began_;
+  // One that starts beside a node which keeps the address hears nobody, and replaces nothing.
+  const bool was_away = said.known_for + kAway > heard_ - returned_;
   // A replay would fool the first test alone, and a wrong clock the second.
-  if (node::AirClock::is_set(context.now) && said.known_for < age &&
+  if (was_away && node::AirClock::is_set(context.now) && said.known_for < age &&
       said.last_sent > context.now - age + kClockDoubt) {
     is_replaced_ = true;
     return context.count(node::Counter::replaced);
@@ -96,7 +103,8 @@ void Incarnations::correct(Context& context, const node::Envelope& stale, const 
   if (context.now < corrected_ + kCorrectionGap) return;
   corrected_ = context.now;
   say_alone(context, stale.from,
-            Superseded{stale.boot, known.life, known.round, context.now - known.met, known.last_sent});
+            Superseded{stale.boot, known.life, known.round, context.steady(context.now) - known.met,
+                       known.last_sent});
 }
 
 }  // namespace ranpool::protocol

@@ -17,7 +17,8 @@ Joiner::Joiner(protocol::Context& context, Mac& mac, KeptSamples& kept, MarkRepo
 }
 
 void Joiner::on_heard() {
-  const bool was_cut_off = context_.now - std::exchange(heard_, context_.now) > protocol::kCutOff;
+  const Nanos now = context_.steady(context_.now);
+  const bool was_cut_off = now - std::exchange(heard_, now) > protocol::kCutOff;
   if (std::exchange(life_, context_.host.life()) != life_ || was_cut_off) rejoin();
 }
 

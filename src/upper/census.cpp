@@ -195,14 +195,19 @@ bool Census::judge() {
   const bool is_fresh = has_fresh_map() || context_.planted(protocol::PlantedBug::kTrustStaleMap);
   // No ACK can rest on a server that was added after the site's last view. Any answer may tell which that
   // was.
-  for (int index = 0; index < std::ssize(witnesses_); ++index) {
-    if (witnesses_[index] == Witness::kHarmed &&
-        (is_new_ || given_.is_out_since(NodeId::server(index), fenced_)))
-      witnesses_[index] = Witness::kIntact;
+  std::vector<Witness> witnesses = witnesses_;
+  for (int index = 0; index < std::ssize(witnesses); ++index) {
+    const NodeId server = NodeId::server(index);
+    const bool is_added =
+        is_new_ || given_.is_out_since(server, fenced_) || given_.is_drained_since(server, fenced_);
+    // Nor on one that has been drained since the last view that the site closed.
+    if ((witnesses[index] == Witness::kHarmed && is_added) ||
+        views_.members().is_drained_since(server, fenced_))
+      witnesses[index] = Witness::kIntact;
   }
   const node::MapVersion closed =
       is_new_ ? views_.members().version : std::max(fenced_, is_fresh ? emptied_ : 0);
-  Harm harm = weigh(context_.settings, views_.members(), is_fresh, closed, witnesses_);
+  Harm harm = weigh(context_.settings, views_.members(), is_fresh, closed, witnesses);
   // Across a restart or a removal, a block may have moved to a server that had already answered.
   if (round_view_ != views_.number() && sweep_ != Sweep::kRollCall) harm = {true, true};
   if (sweep_ != Sweep::kNone) return judge_sweep(harm);
@@ -224,7 +229,8 @@ bool Census::judge_sweep(Harm harm) {
     for (const Asked& asked : asked_) {
       for (auto [server, alone] : asked.masks) {
         for (const auto& [other, mask] : asked.masks)
-          alone &= context_.settings.apart(server, other) ? ~mask : ~0ULL;
+          alone &= context_.settings.apart(server, other) && !views_.members().of(other).is_drained ? ~mask
+                                                                                                    : ~0ULL;
         doubled &= alone == 0 && !views_.members().of(server).is_out;
       }
       if (asked.first_held != Held::kNone)

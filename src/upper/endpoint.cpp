@@ -81,7 +81,7 @@ class Endpoint final : public node::Node {
 
   bool from_server(const node::Datagram& datagram) {
     const NodeId server = datagram.envelope.from;
-    views_.on_server(server, datagram.envelope.boot, context_.now);
+    views_.on_server(server, datagram.envelope.boot, context_.steady(context_.now));
     return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
       if (type == Hello::kType) {
         return for_each_entry<Hello>(payload, [&](const Hello& hello) {

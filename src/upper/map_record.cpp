@@ -6,19 +6,23 @@
 namespace ranpool::upper {
 namespace {
 constexpr std::uint8_t kFormat = 1;
-enum State : std::uint8_t { kIn, kOut, kDrained };
+// Of a term's first byte.
+constexpr std::uint8_t kOut = 1;
+constexpr std::uint8_t kDrained = 2;
+constexpr std::uint8_t kHasDrainedSince = 4;
 }  // namespace
 
 std::vector<std::uint8_t> map_record(const node::Members& members) {
-  std::vector<std::uint8_t> record(5 + 7 * members.terms.size());
+  std::vector<std::uint8_t> record(5 + 11 * members.terms.size());
   WireWriter writer(record.data());
   writer.put(kFormat, members.version);
-  for (const auto& [node, term] : members.terms)
-    writer.put(node,
-               static_cast<std::uint8_t>(term.is_out       ? kOut
-                                         : term.is_drained ? kDrained
-                                                           : kIn),
-               term.since);
+  for (const auto& [node, term] : members.terms) {
+    const int flags = (term.is_out ? kOut : 0) | (term.is_drained ? kDrained : 0) |
+                      (term.drained_since != 0 ? kHasDrainedSince : 0);
+    writer.put(node, static_cast<std::uint8_t>(flags), term.since);
+    if (term.drained_since != 0) writer.put(term.drained_since);
+  }
+  record.resize(writer.at() - record.data());
   return record;
 }
 
@@ -29,8 +33,10 @@ node::Members read_map_record(Bytes record) {
   reader.get(format, members.version);
   NodeId node;
   node::MapVersion since = 0;
-  for (std::uint8_t state = kIn; reader.get(node, state, since);)
-    members.terms[node] = {state == kOut, since, state == kDrained};
+  for (std::uint8_t flags = 0; reader.get(node, flags, since);) {
+    node::Members::Term& term = members.terms[node] = {(flags & kOut) != 0, since, (flags & kDrained) != 0};
+    if ((flags & kHasDrainedSince) != 0) reader.get(term.drained_since);
+  }
   if (format != kFormat || !reader.rest().empty())
     throw InputError("the application's synced_map is not a record that save_map was given");
   return members;

@@ -12,6 +12,10 @@ void keep_dates(node::Members& next, const node::Members& last) {
     node::Members::Term& term = next.terms[node];
     if (term.since <= was.since) term.since = term.is_out == was.is_out ? was.since : next.version;
   }
+  for (auto& [node, term] : next.terms) {
+    term.drained_since = term.is_idle() ? last.of(node).drained_since : 0;
+    if (term.is_drained && term.drained_since == 0) term.drained_since = next.version;
+  }
   std::erase_if(next.terms, [](const auto& entry) { return entry.second == node::Members::Term{}; });
 }
 

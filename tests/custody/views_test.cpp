@@ -145,6 +145,19 @@ TEST_F(Views, ADrainedServerThatHasNoMapGetsNoWork) {
   EXPECT_EQ(stage.counter(kStandby, Counter::held_blocks), 0);
 }
 
+TEST_F(Views, AServerThatWasDrainedLongAgoIsNeitherAwaitedNorHarmed) {
+  send(1);
+  show_map(kUpper, {2, {{kStandby, {.is_drained = true}}}});
+  stage.kill(kStandby);
+  stage.run_for(millis(20));
+  stage.start(kUpper);
+  stage.start(kOwner);
+  reboot_site();
+  stage.run_for(millis(30));
+  EXPECT_EQ(std::ssize(application.ends), stage.settings.users_per_site());
+  EXPECT_THAT(application.gaps, IsEmpty());
+}
+
 TEST_F(Views, ADrainedSiteThatHasNoMapIsBarred) {
   show_map(kUpper, {2, {{kSite, {.is_drained = true}}}});
   EXPECT_TRUE(cell.is_barred);

@@ -51,6 +51,17 @@ TEST_P(Replaced, ANodeThatReturnsStopsAndTakesNothingBack) {
   EXPECT_EQ(stage.host(GetParam()).life(), 1);
 }
 
+TEST_P(Replaced, ANodeThatKeepsItsAddressOutlivesAStartBesideIt) {
+  fake::Stage stage;
+  stage.start_all();
+  stage.run_for(millis(100));
+  stage.say({GetParam(), 7}, NodeId::server(1), Hello{});
+  stage.say({GetParam(), 7}, GetParam() == NodeId::upper(0) ? NodeId::server(0) : NodeId::upper(0), Hello{});
+  stage.run_for(millis(100));
+  EXPECT_EQ(stage.counter(GetParam(), Counter::replaced), 0);
+  EXPECT_EQ(stage.host(GetParam()).life(), 8);
+}
+
 INSTANTIATE_TEST_SUITE_P(EveryKind, Replaced,
                          testing::Values(NodeId::server(0), NodeId::site(0), NodeId::upper(0)));
 

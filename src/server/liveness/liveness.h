@@ -52,7 +52,8 @@ class Liveness {
   /// Returns whether to read the datagram: not if it is from a life known to be dead.
   bool hear(const node::Datagram& datagram, Nanos now);
   void on_hello(NodeId server, const protocol::Hello& hello);
-  /// For any datagram. While they come, no other process has this server's address.
+  /// For any datagram. While they come, no other process has this server's address. These three take
+  /// times as Context::steady gives them.
   void note_reached(Nanos arrived);
   /// Whether none has come for kCutOff, or for kLongCutOff, at any time after that one.
   bool was_cut_off(Nanos after, Nanos now) const {

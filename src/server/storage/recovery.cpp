@@ -176,7 +176,8 @@ bool Recovery::on_vouch(const Vouch& vouch, Nanos sent) {
   peers_.on_removed(vouch.site, vouch.removed);
   Vouched& known = vouched_[vouch.site];
   if (vouch.boot == context_.boot && vouch.fenced >= known.fenced)
-    known = {vouch.fenced, std::max(known.sent, sent), context_.host.life()};
+    known = {vouch.fenced, std::max(known.sent, context_.steady(std::min(sent, context_.now))),
+             context_.host.life()};
   return true;
 }
 
@@ -205,13 +206,13 @@ bool Recovery::on_census(NodeId upper, const Census& census, Bytes blocks) {
   if (!good) return false;
   // A vouch lapses if another process may have held blocks in this server's name since.
   const Vouched& vouch = vouched_[census.site];
-  const bool intact =
-      vouch.life == context_.host.life() && !peers_.host().was_long_cut_off(vouch.sent, context_.now);
+  const Nanos now = context_.steady(context_.now);
+  const bool intact = vouch.life == context_.host.life() && !peers_.host().was_long_cut_off(vouch.sent, now);
   const auto length = static_cast<std::uint16_t>(held_.size() * wire_size<Held>());
   answers_.readdress(upper);
   WireWriter entries = answers_.add(
       Holding{census.site, census.round, store_.blocks().has_served(census.site), intact, vouch.fenced,
-              length, store_.has_unread_spool(), peers_.host().was_cut_off(vouch.sent, context_.now)},
+              length, store_.has_unread_spool(), peers_.host().was_cut_off(vouch.sent, now)},
       length);
   for (const Held& held : held_) entries.put(held);
   answers_.flush();
