@@ -8,7 +8,7 @@
 
 **Cause.** A view counted a drained server as in.
 
-**Fix.** A drained server is in no view, and peers send it no copy. The proof still asks it.
+**Fix.** A drained server is in no view, and peers send it no copy.
 
 **Test.** `custody.Views.ADrainedServerThatHasNoMapGetsNoWork`.
 

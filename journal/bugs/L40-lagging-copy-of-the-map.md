@@ -10,7 +10,7 @@
 
 **Fix.** None. A command now refuses a folder that is not shared (L4), and reads of etcd never lag, so it takes a copy that the operator makes. The search's operator still hands such a server the newer map.
 
-**Test.** None yet.
+**Test.** `faults.servers_return_with_no_map_to_a_site_that_missed_their_removal`, marked as open. It lost 57 blocks in gaps.
 
 **Cost.** None.
 

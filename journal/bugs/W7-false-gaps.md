@@ -12,7 +12,7 @@
 
 What is open: a server's restart while another domain is dead is not forgiven if the site is absent, or has acknowledged blocks that wait behind one that never passes.
 
-**Test.** `tests/faults/test_false_alarms.py`.
+**Test.** `tests/faults/test_false_alarms.py`, whose last test is marked as open.
 
 **Cost.** None.
 

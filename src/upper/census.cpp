@@ -153,7 +153,8 @@ std::int64_t Census::ask() {
 Witness Census::witness_of(int server, const protocol::Holding& holding) const {
   const bool is_noted = views_.boot_in(closed_, server) != 0;
   if (is_noted && !views_.was_away_after(closed_, server)) return Witness::kIntact;
-  if (is_noted || holding.intact) return holding.was_cut_off ? Witness::kCutOff : Witness::kIntact;
+  if (holding.intact) return holding.was_cut_off ? Witness::kCutOff : Witness::kIntact;
+  if (is_noted) return Witness::kLongCutOff;
   return holding.unread ? Witness::kUnread : Witness::kHarmed;
 }
 

@@ -10,7 +10,7 @@ namespace ranpool::upper {
 /// What one server said of a site. It is intact if its boot is older than any block that is not safe. One
 /// that is harmed and could not read its spool has not shown all that it has. One that was cut off for a
 /// moment is intact, unless another took its place.
-enum class Witness : std::uint8_t { kSilent, kUnread, kHarmed, kCutOff, kIntact };
+enum class Witness : std::uint8_t { kSilent, kUnread, kHarmed, kCutOff, kLongCutOff, kIntact };
 
 /// Each acknowledged block had holders in two failure domains. So while the servers that are harmed or silent
 /// lie in one, every block that is not safe is on a server that has answered.
@@ -34,11 +34,15 @@ inline Harm weigh(const protocol::Settings& settings, const node::Members& membe
     if (servers[index] == Witness::kIntact || members.is_out_since(server, closed)) continue;
     harm.two_in_doubt |= in_doubt && settings.apart(in_doubt, server);
     if (!in_doubt) in_doubt = server;
-    if (servers[index] == Witness::kCutOff) continue;
+    if (servers[index] >= Witness::kCutOff) continue;
     harm.unaccounted |= servers[index] != Witness::kHarmed && !(members.of(server).is_out && is_fresh);
     harm.two_domains |= harmed && settings.apart(harmed, server);
     if (!harmed) harmed = server;
   }
+  // A long absence counts beside real harm, but an outage of the office's network alone raises no alarm.
+  for (int index = 0; index < settings.servers && harmed; ++index)
+    harm.two_domains |=
+        servers[index] == Witness::kLongCutOff && settings.apart(harmed, NodeId::server(index));
   return harm;
 }
 

@@ -145,6 +145,16 @@ TEST_F(Views, ADrainedServerThatHasNoMapGetsNoWork) {
   EXPECT_EQ(stage.counter(kStandby, Counter::held_blocks), 0);
 }
 
+TEST_F(Views, AServerWithAnOldMapCopiesToOneThatWasCalledBack) {
+  application.syncs = false;
+  send(1);
+  show_map(kOwner, {2, {{NodeId::server(2), {.is_drained = true}}}});
+  show_map(kUpper, {3, {}});
+  stage.kill(kStandby);
+  stage.run_for(millis(30));
+  EXPECT_EQ(stage.counter(NodeId::server(2), Counter::held_blocks), 1);
+}
+
 TEST_F(Views, AServerThatWasDrainedLongAgoIsNeitherAwaitedNorHarmed) {
   send(1);
   show_map(kUpper, {2, {{kStandby, {.is_drained = true}}}});

@@ -1,6 +1,6 @@
 """Where one failure domain at most has failed at a time, no gap of unknown length is named, and no loss."""
 
-from harness import FaultTest, Node, Pool, now
+from harness import FaultTest, Node, Pool, now, open_bug
 
 
 def restart_carefully(pool: Pool, server: Node) -> None:
@@ -67,3 +67,19 @@ class FalseAlarms(FaultTest):
         for server in pool.servers:
             restart_carefully(pool, server)
         self.expect_clean_ends(pool, 12)
+
+    @open_bug("W7")
+    def test_server_restarts_beside_a_dead_one_while_the_site_is_absent(self) -> None:
+        pool = self.serving(Pool(servers=4))
+        dead, restarted = pool.servers[:2]
+        pool.quiet()
+        pool.until_synced()
+        pool.power_off(pool.site, dead)
+        pool.allow(0.1)
+        pool.kill(restarted)
+        pool.start(restarted)
+        pool.allow(0.1)
+        pool.start()
+        pool.site.turn(load=0.3)
+        pool.expect_service()
+        pool.judge()

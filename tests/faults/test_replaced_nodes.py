@@ -1,6 +1,6 @@
 """A node that was replaced or removed does not carry on with what it believed."""
 
-from harness import FaultTest, Node, Pool, now
+from harness import FaultTest, Node, Pool, now, open_bug
 
 
 def replace(pool: Pool, old: Node) -> Node:
@@ -105,3 +105,92 @@ class ReplacedNodes(FaultTest):
             pool.start(new)
         pool.expect_service()
         pool.judge()
+
+    def test_replaced_site_returns_after_its_peers_have_rebooted(self) -> None:
+        pool = self.serving(Pool())
+        old = pool.site
+        new = replace(pool, old)
+        pool.serve()
+        for node in [*pool.servers, pool.upper]:
+            pool.power_off(node)
+            pool.start(node)
+            pool.allow(0.05)
+            pool.serve()
+        bring_back(pool, old)
+        pool.expect("the old one stops", lambda: not old.is_running)
+        pool.network.give_address(new.host)
+        pool.expect_service()
+        pool.judge()
+
+    def test_jump_of_the_pools_clock_is_no_absence(self) -> None:
+        pool = self.serving(Pool())
+        pool.site.turn(load=0.02)
+        pool.kill(pool.upper)
+        for node in pool.nodes:
+            node.host.set_clock(1)
+        pool.expect("the pool jumps", lambda: all(n.metric("clock_moves_total") > 0 for n in pool.running()))
+        pool.expect_service(10)
+        pool.power_off(pool.site)
+        pool.start()
+        pool.expect_service()
+        pool.judge()
+
+    def test_replaced_server_returns_to_an_upper_node_that_never_heard_the_other(self) -> None:
+        pool = self.serving(Pool(servers=2))
+        old, other = pool.servers
+        pool.unplug(pool.upper)
+        new = replace(pool, old)
+        pool.allow(0.3)
+        pool.serve()
+        pool.destroy(pool.site, new, other)
+        bring_back(pool, old)
+        pool.plug(pool.upper)
+        pool.start(pool.site, other)
+        pool.expect_service()
+        pool.judge(named_loss_from=0)
+
+    @open_bug("L20")
+    def test_both_holders_are_replaced_and_return_unknown_to_the_upper_node(self) -> None:
+        pool = self.serving(Pool(servers=2))
+        olds = list(pool.servers)
+        pool.unplug(pool.upper)
+        news = []
+        for old in olds:
+            news.append(replace(pool, old))
+            pool.serve(20)
+        pool.allow(0.3)
+        pool.destroy(pool.site, *news)
+        for old in olds:
+            bring_back(pool, old)
+        pool.plug(pool.upper)
+        pool.start(pool.site)
+        pool.expect_service()
+        pool.judge(named_loss_from=0)
+
+    @open_bug("L42")
+    def test_replaced_host_boots_and_starts_its_node(self) -> None:
+        pool = self.serving(Pool())
+        old = pool.upper
+        pool.unplug(old)
+        pool.power_off(old)
+        new = replace(pool, old)
+        new.may_exit = True
+        pool.allow(0.2)
+        pool.serve(100)
+        bring_back(pool, old)
+        since = now()
+        pool.start(old)
+        pool.allow(0.5, lambda: old.count("deliver", since=since) > 100)
+        self.assertEqual(old.count("deliver", since=since), 0)
+
+    @open_bug("H34")
+    def test_site_is_cut_off_for_a_moment_while_its_upper_node_is_away(self) -> None:
+        pool = self.serving(Pool())
+        pool.site.turn(load=0.02)
+        pool.kill(pool.upper)
+        pool.unplug(pool.site)
+        pool.allow(0.15)
+        pool.plug(pool.site)
+        since = now()
+        pool.allow(0.3, lambda: pool.site.count("pass", since=since))
+        self.assertGreater(pool.site.count("pass", since=since), 0)

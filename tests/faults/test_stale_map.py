@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import FaultTest, Pool, now
+from harness import FaultTest, Pool, now, open_bug
 
 MAP = "pool-map.json"
 
@@ -133,3 +133,23 @@ class StaleMap(FaultTest):
         pool.until_map_is_read(*pool.nodes)
         pool.expect_service()
         pool.judge()
+
+    @open_bug("L40")
+    def test_servers_return_with_no_map_to_a_site_that_missed_their_removal(self) -> None:
+        pool = self.serving(Pool(servers=4))
+        near, far = [pool.upper, *pool.servers[:2]], pool.servers[2:]
+        join_office, join_site = pool.cut(near, far), pool.cut(near, [pool.site])
+        pool.power_off(*far)
+        pool.command("remove", *far, "--force", "--shared")
+        tell(pool)
+        pool.command("add", *far, "--shared")
+        pool.start(*far)
+        pool.allow_service(0.3)
+        pool.power_off(pool.site)
+        join_site()
+        pool.start()
+        pool.allow(0.25)
+        join_office()
+        tell(pool)
+        pool.expect_service()
+        pool.judge(may_alarm=True)

@@ -125,6 +125,13 @@ TEST_P(StoreTest, AStoreThatHasGoneBackIsNotObeyedUntilItIsAdvanced) {
   EXPECT_EQ(warnings, 1);
 }
 
+TEST_P(StoreTest, AdvancingAddsNobodyAnew) {
+  set(kServer, State::kOut);
+  Roster roster = set(kServer, State::kIn);
+  roster.advance_to(7);
+  EXPECT_EQ(roster.members(), (node::Members{8, {{kServer, {false, 2}}}}));
+}
+
 TEST_P(StoreTest, AStoreThatIsBehindAnEarlierLifeIsNotObeyedEither) {
   known_map.require(set(kServer, State::kOut).version() + 1);
   const FollowerThread follower = follow();

@@ -74,11 +74,14 @@ bool Peers::any_up() const {
 NodeId Peers::holder_for(int site, NodeId preferred, NodeId avoided) const {
   if (preferred != avoided && can_hold(preferred)) return preferred;
   const auto rank = [&](NodeId server) {
-    return std::tuple(server == avoided, !map().pair(site).has(server), map().spare_rank(site, server));
+    return std::tuple(!is_in_view(site, server), server == avoided, !map().pair(site).has(server),
+                      map().spare_rank(site, server));
   };
   NodeId best;
   for (const NodeId server : contacts()) {
-    if (can_hold(server) && is_in_view(site, server) && (!best || rank(server) < rank(best))) best = server;
+    // A map that is older than the view may lack an addition, and the server itself refuses if it is out.
+    const bool may_be_in_view = is_in_view(site, server) || !knows_view(site);
+    if (can_hold(server) && may_be_in_view && (!best || rank(server) < rank(best))) best = server;
   }
   return best;
 }
