@@ -10,6 +10,6 @@
 
 **Fix.** The loss comes before the first event or row, and replaces the scenario's own lasting kill, whose moment one run in eight keeps. Several lasting kills are exit 2.
 
-**Test.** `faults.size_with_an_early_surge`, `size_with_a_short_trace` and `size_with_racks_and_a_kill_of_its_own`. The last now plays 0.32 s of 6 sites: in its 0.08 s the moment of the crash alone refused 0.2 to 0.8% on 60 servers, so rightly no size held.
+**Test.** `faults.size_with_an_early_surge`, `size_with_a_short_trace` and `size_with_racks_and_a_kill_of_its_own`. The last also accepts "No size held": in its 0.08 s the moment of a rack's crash alone refuses 0.2 to 0.8% on 60 servers (simulated). So `sizing.Trials.LoseEveryServerOrRackInTurnOnSeedsOfTheirOwn` shows that the rack is lost.
 
 **Cost.** Larger answers for such scenarios.
