@@ -12,4 +12,4 @@
 
 **Test.** `tests/faults/test_growth.py`, and `custody.SavedCursors.OutliveGrowthAndAWrongCount`.
 
-**Cost.** A cursor file of 0.3.0 or earlier is taken to be of the size at this release's first start, so upgrade before growing.
+**Cost.** A cursor file of 0.3.0 or earlier does not say its size: see L44.

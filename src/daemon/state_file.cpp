@@ -112,16 +112,12 @@ bool has_other_size(const PartTable& table, const Role& role, const Need& need) 
          found->size != role.released_surviving_bytes(need.node);
 }
 
-/// An upper node's follows the pool's size, and what counts of it is with its application.
-bool has_grown(const PartTable& table, const Need& need) {
-  return need.node.kind() == NodeKind::kUpper && table.find(need.node, need.part).value().size < need.size;
-}
-
 // It may hold the last copy of a block, and the configuration may be the mistake.
 void refuse_other_sizes(const PartTable& table, const Role& role, std::span<const Need> needs,
                         const fs::path& path) {
   for (const Need& need : needs) {
-    if (!has_other_size(table, role, need) || has_grown(table, need)) continue;
+    // An upper node's follows the pool's size, up or down, and what counts of it is with its application.
+    if (!has_other_size(table, role, need) || need.node.kind() == NodeKind::kUpper) continue;
     throw InputError(fmt::format(
         "{} is of this pool, but {} then had other sizes, or was another program. Put the scenario back, or "
         "stop the nodes that use the file and remove it, which is as a reboot",

@@ -1,8 +1,10 @@
 """A pool that is stopped to change its size loses nothing and repeats nothing, or else refuses to start."""
 
+import os
+import re
 from collections import Counter
 
-from harness import FaultTest, Node, Pool, edit, now, ranpool
+from harness import FaultTest, Node, Pool, edit, now, open_bug, ranpool
 
 
 def forget_map(pool: Pool) -> None:
@@ -58,7 +60,7 @@ class Growth(FaultTest):
         ledger = pool.ledger()
         self.assertEqual([ack for ack in ledger.missing() if ledger.is_passed(ack)], [])
 
-    def test_pool_grows_while_users_are_set_aside(self) -> None:
+    def stopped_with_users_set_aside(self) -> tuple[Pool, set[tuple[int, int]]]:
         pool = self.serving(Pool(servers=4, rig=["upper"]))
         holders, others = pool.servers[:2], pool.servers[2:]
         pool.kill(*others)
@@ -70,10 +72,62 @@ class Growth(FaultTest):
         pool.until("the users are set aside", lambda: pool.upper.metric("users_set_aside_total") >= 4)
         pool.until("that is synced", lambda: not pool.upper.metric("unsynced_blocks"))
         pool.stop(*pool.nodes)
+        return pool, acked
+
+    def test_pool_grows_while_users_are_set_aside(self) -> None:
+        pool, acked = self.stopped_with_users_set_aside()
         forget_map(pool)
         add_room_for_a_site(pool)
         pool.start()
         pool.expect("every block comes", lambda: has_refused(pool) or acked <= deliveries(pool.upper).keys())
+
+    def test_pool_is_upgraded_and_grows_in_one_stop(self) -> None:
+        pool, acked = self.stopped_with_users_set_aside()
+        upper = pool.upper
+        # The file of 0.3.0 had no counts in its number, and no record of the map after the cursors.
+        (file,) = (upper.spool / upper.name).iterdir()
+        os.truncate(file, 4096)
+        file.rename(file.with_stem(str(int(file.stem) - 2048 * len(pool.sites) - len(pool.servers))))
+        add_room_for_a_site(pool)
+        upper.may_exit = True
+        pool.start()
+        pool.until("it runs or refuses", lambda: has_refused(pool) or upper.metrics())
+        if asked := re.search(r"(\d+\.spool) for 1,", upper.log()):
+            file.with_name(asked[1]).touch()
+            pool.stop(upper)
+            pool.start(upper)
+        pool.expect("every block comes", lambda: acked <= deliveries(upper).keys())
+
+    def after_a_mistyped_size(self, pool: Pool) -> Pool:
+        upper = self.serving(pool).upper
+        pool.stop(upper)
+        files = [upper.folder / name for name in ("scenario.yaml", "pool.yaml")]
+        before = {file: edit(file, "^  users: 4$", "  users: 40") for file in files if file.exists()}
+        upper.may_exit = True
+        pool.start(upper)
+        pool.until("it runs or refuses", lambda: has_refused(pool) or upper.metrics())
+        pool.allow(0.05)
+        pool.stop(upper)
+        for file, text in before.items():
+            file.write_text(text)
+        upper.may_exit = False
+        pool.start(upper)
+        pool.expect("it runs again", upper.metrics)
+        delivered = upper.metric("delivered_total")
+        pool.expect("blocks come again", lambda: upper.metric("delivered_total") > delivered)
+        return pool
+
+    def test_upper_node_starts_once_with_a_mistyped_size(self) -> None:
+        self.assertEqual(self.after_a_mistyped_size(Pool(rig=["upper"])).alarms(), [])
+
+    def test_application_starts_once_with_a_mistyped_size(self) -> None:
+        self.after_a_mistyped_size(Pool()).judge()
+
+    @open_bug("O17")
+    def test_history_is_read_after_a_mistyped_size(self) -> None:
+        pool = self.after_a_mistyped_size(Pool(rig=["upper"]))
+        pool.stop(pool.upper)
+        self.assertTrue(deliveries(pool.upper), "the history cannot be read")
 
     def test_pool_grows_with_its_state_kept(self) -> None:
         pool = self.serving(Pool(rig=["upper"]))

@@ -1,8 +1,9 @@
 #include "rig/application/cursor_file.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/error.h"
 #include "base/random.h"
@@ -42,7 +43,84 @@ void refuse_other_uppers(const protocol::Settings& settings, Disk::FileNumber fi
   }
 }
 
+/// Of the pool's files, in rising order.
+std::vector<Disk::FileNumber> counts_on(Disk& disk, const protocol::Settings& settings) {
+  const Disk::FileNumber pool = pool_number(settings, settings.uppers, disk);
+  std::vector<Disk::FileNumber> counts;
+  for (const auto& [file, size] : disk.files()) {
+    if (file - pool < kCounts) {
+      counts.push_back(file - pool);
+    } else {
+      refuse_other_uppers(settings, file, disk);
+    }
+  }
+  if (disk.may_have_more()) throw InputError("the application's cursors may be on a disk that is away");
+  std::ranges::sort(counts);
+  return counts;
+}
+
+std::vector<std::uint8_t> read_whole(Disk& disk, Disk::FileNumber file) {
+  Disk::Contents contents = disk.read(file).value_or(Disk::Contents{});
+  if (!contents.is_whole || !contents.is_synced)
+    throw std::runtime_error(fmt::format("cannot read and sync the cursors in {}.spool", file));
+  return std::move(contents.bytes);
+}
+
+/// Whether all that follows so many places can be users set aside, and there are some. A larger pool would
+/// take them for the cursors of further sites.
+bool can_have_users_aside(Bytes file, std::size_t places) {
+  const auto word = [&](std::size_t index) {
+    Seq value = 0;
+    std::memcpy(&value, &file[index * sizeof value], sizeof value);
+    return value;
+  };
+  bool any = false;
+  for (std::size_t index = places; index < file.size() / sizeof(Seq); ++index) {
+    if (word(index) == 0) continue;
+    if (generation_of(word(index) - 1) >= generation_of(word(index % places))) return false;
+    any = true;
+  }
+  return any;
+}
+
 }  // namespace
+
+std::optional<Disk::FileNumber> CursorFile::find_missing_date(const protocol::Settings& settings, int upper,
+                                                              int least_sites, Disk& disk) {
+  const Disk::FileNumber pool = pool_number(settings, settings.uppers, disk);
+  const std::vector<Disk::FileNumber> counts = counts_on(disk, settings);
+  std::vector<std::uint8_t> file;
+  for (const Disk::FileNumber its : counts) file = read_whole(disk, pool + its);
+  if (counts != std::vector<Disk::FileNumber>{0}) return std::nullopt;
+
+  std::vector<std::string> choices;
+  std::optional<Disk::FileNumber> smaller;
+  const Layout today(settings, upper);
+  protocol::Settings then = settings;
+  for (then.sites = std::max(least_sites, upper + 1); then.sites <= settings.sites; ++then.sites) {
+    const Layout layout(then, upper);
+    const bool is_today = layout.places == today.places;
+    if (layout.map_at != file.size() || !(is_today || can_have_users_aside(file, layout.places))) continue;
+    choices.push_back(fmt::format("{}.spool for {}", pool + counts_of(then), then.sites));
+    if (!is_today) smaller = pool + counts_of(then);
+  }
+  if (!smaller || choices.size() == 1) return smaller;
+  throw InputError(
+      fmt::format("the cursors in {}.spool are of an earlier release, which did not note how many sites the "
+                  "pool had. Say "
+                  "it with an empty file beside that one, of the same owner: {}",
+                  pool, fmt::join(choices, ", ")));
+}
+
+void CursorFile::date(const protocol::Settings& settings, int upper, int least_sites, Disk& disk) {
+  const std::optional<Disk::FileNumber> file = find_missing_date(settings, upper, least_sites, disk);
+  if (!file) return;
+  alignas(Disk::kPageBytes) const std::array<std::uint8_t, Disk::kPageBytes> zeros{};
+  disk.start({.file = *file, .bytes = zeros});
+  disk.wait();
+  if (!disk.files().contains(*file))
+    throw std::runtime_error(fmt::format("cannot make {}.spool beside the application's cursors", *file));
+}
 
 CursorFile::Layout::Layout(const protocol::Settings& settings, int upper)
     : places(std::size_t{1} * daemon::sites_of_upper(settings, upper) * settings.users_per_site()),
@@ -67,11 +145,9 @@ CursorFile::CursorFile(const protocol::Settings& settings, int upper, Disk& disk
 }
 
 std::vector<std::uint8_t> CursorFile::read(Disk::FileNumber file, const Layout& layout) const {
-  Disk::Contents contents = disk_.read(file).value_or(Disk::Contents{});
-  if (!contents.is_whole || !contents.is_synced)
-    throw std::runtime_error(fmt::format("cannot read and sync the cursors in {}.spool", file));
-  contents.bytes.resize(layout.bytes);
-  return std::move(contents.bytes);
+  std::vector<std::uint8_t> bytes = read_whole(disk_, file);
+  bytes.resize(layout.bytes);
+  return bytes;
 }
 
 MutableBytes CursorFile::load() {
@@ -83,16 +159,7 @@ MutableBytes CursorFile::load() {
 void CursorFile::take_over(const protocol::Settings& settings, int upper) {
   const Disk::FileNumber own = counts_of(settings);
   const Disk::FileNumber pool = file_ - own;
-  std::vector<Disk::FileNumber> counts;
-  for (const auto& [file, size] : disk_.files()) {
-    if (file - pool < kCounts) {
-      counts.push_back(file - pool);
-    } else {
-      refuse_other_uppers(settings, file, disk_);
-    }
-  }
-  if (disk_.may_have_more()) throw InputError("the application's cursors may be on a disk that is away");
-  std::ranges::sort(counts);
+  std::vector<Disk::FileNumber> counts = counts_on(disk_, settings);
   // An earlier release's file has the counts of the first that followed it, which so must be there.
   if (counts == std::vector<Disk::FileNumber>{0}) {
     start(layout_.bytes);

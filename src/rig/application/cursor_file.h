@@ -24,6 +24,15 @@ class CursorFile {
   CursorFile& operator=(const CursorFile&) = delete;
   ~CursorFile() { disk_.wait(); }
 
+  /// A file of 0.3.0 or earlier does not say how many sites its pool had, so an empty one beside it must.
+  /// Returns that one if it is yet to be made. The pool is known to have had `least_sites`. It writes
+  /// nothing, and throws InputError if the file could be of several sizes, or as the constructor would.
+  static std::optional<node::Disk::FileNumber> find_missing_date(const protocol::Settings& settings,
+                                                                 int upper, int least_sites,
+                                                                 node::Disk& disk);
+  /// Makes that file, before the constructor takes the pool to have had today's size.
+  static void date(const protocol::Settings& settings, int upper, int least_sites, node::Disk& disk);
+
   /// As found at the start; zeros if there was no file.
   std::span<const Seq> cursors() const { return found_; }
   SavedMap::Record map() const { return map_.latest(); }

@@ -20,6 +20,26 @@ namespace {
 
 using daemon::NodeOptions;
 
+/// By the sites that the upper node's earlier lives have heard, as far as their facts are there.
+int least_sites(const NodeOptions& options, std::int64_t epoch) {
+  int sites = 0;
+  std::error_code absent;
+  for (const std::filesystem::path& file :
+       std::filesystem::directory_iterator(options.folder / daemon::kFactsFolder, absent)) {
+    if (!file.filename().string().starts_with(options.node.name() + '.')) continue;
+    try {
+      const daemon::ProcessFacts facts = daemon::read_facts_file(file);
+      for (const live::Senders::Heard& heard : facts.heard) {
+        if (facts.epoch == epoch && heard.sender.kind() == NodeKind::kSite)
+          sites = std::max(sites, heard.sender.index() + 1);
+      }
+    } catch (const InputError&) {
+      continue;
+    }
+  }
+  return sites;
+}
+
 class RigRole final : public daemon::Role {
  public:
   RigRole(const NodeOptions& node_options, Scenario& scenario)
@@ -40,8 +60,10 @@ class RigRole final : public daemon::Role {
 
   std::unique_ptr<node::Node> make_node(NodeId node, node::Host& host,
                                         MutableBytes surviving) const override {
-    return syncs_cursors() ? make_upper_on_disk(scenario_, node.index(), host, surviving)
-                           : rig::make_node(scenario_, node, host, surviving);
+    if (!syncs_cursors()) return rig::make_node(scenario_, node, host, surviving);
+    node::Disk& disk = *host.disk();
+    CursorFile::date(scenario_.settings, node.index(), least_sites(options, disk.epoch()), disk);
+    return make_upper_on_disk(scenario_, node.index(), host, surviving);
   }
 
   std::unique_ptr<daemon::Attachment> attach(const live::AddressBook& book) const override {
@@ -168,7 +190,14 @@ std::string dry_run(const NodeOptions& options) {
     return daemon::dry_run(daemon::Role(options, deployment));
   }
   Scenario scenario = scenario_of(options);
-  return daemon::dry_run(RigRole(options, scenario));
+  std::string text = daemon::dry_run(RigRole(options, scenario));
+  if (options.node.kind() == NodeKind::kUpper) {
+    live::FileDisk disk(
+        {.folder = spool_folder(options), .epoch = scenario.settings.epoch, .is_written = false});
+    CursorFile::find_missing_date(scenario.settings, options.node.index(), least_sites(options, disk.epoch()),
+                                  disk);
+  }
+  return text;
 }
 
 }  // namespace ranpool::rig
