@@ -25,10 +25,31 @@ bool is_within(const fs::path& inner, const fs::path& outer) {
   return std::ranges::mismatch(outer, inner).in1 == outer.end();
 }
 
-fs::path resolved(const fs::path& path) {
+/// The first link on the way whose target is not there; empty if there is none.
+fs::path dangling_link(const fs::path& path) {
   std::error_code failed;
-  const fs::path whole = fs::weakly_canonical(fs::absolute(path), failed);
-  return failed ? fs::absolute(path) : whole;
+  fs::path start;
+  for (const fs::path& name : fs::absolute(path)) {
+    start /= name;
+    if (fs::is_symlink(start, failed) && fs::status(start, failed).type() == fs::file_type::not_found)
+      return start;
+  }
+  return {};
+}
+
+// A link names the same place while its disk is away.
+fs::path resolved(const fs::path& path) {
+  constexpr int kMostLinks = 40;
+  std::error_code failed;
+  fs::path followed = fs::absolute(path);
+  for (int links = 0; links < kMostLinks; ++links) {
+    const fs::path link = dangling_link(followed);
+    if (link.empty()) break;
+    followed = link.parent_path() / fs::read_symlink(link, failed) / followed.lexically_relative(link);
+  }
+  fs::path whole = fs::weakly_canonical(followed, failed);
+  if (failed) return followed;
+  return whole.has_filename() ? whole : whole.parent_path();
 }
 
 Place place_of(const fs::path& folder, const fs::path& node_folder) {
@@ -65,6 +86,9 @@ class Places {
     if (all.empty()) all = {place_of(spool_folder({.folder = {}, .node = options.node}), options.folder)};
     for (const Place& place : all) look_at(place);
     if (awaited_ == here_ && std::ranges::count(wanted_, here_) == 0) wanted_.push_back(here_);
+    // Nothing can be written behind such a link, and its mount is not known yet.
+    if (!dangling_link(spool_folder(options)).empty() && std::ranges::count(noted_, here_) == 0)
+      std::erase(wanted_, here_);
   }
 
   /// The only place that may be written.
