@@ -45,6 +45,15 @@ std::optional<fs::path> find_sign_of_deployment(const fs::path& out, bool is_con
   return daemon::find_spool_of_a_pool(out);
 }
 
+// Only a pool on loopback gets its keys from `configure`. Any others are the operator's.
+bool has_keys_of_its_own(const fs::path& out) {
+  const fs::path file = out / daemon::kAddressBookFile;
+  if (!is_there(out / daemon::kKeyFolder) || !is_there(file) || live::read_epoch(file) == 0) return false;
+  const live::AddressBook book = live::read_address_book(file);
+  return !book.unresolved.empty() ||
+         std::ranges::any_of(book.nodes, [](const auto& entry) { return !entry.second.is_loopback(); });
+}
+
 void remove_files_of_nodes(const fs::path& folder) {
   if (!fs::is_directory(folder)) return;
   for (const fs::path& file : fs::directory_iterator(folder)) {
@@ -97,8 +106,11 @@ void RunOptions::prepare_out(bool is_configuring) const {
   require_force(kResults);
   require_force(kFoldersByNode);
   require_force(kInputs);
+  const bool keeps_keys = has_keys_of_its_own(out);
   for (const char* name : kResults) fs::remove(out / name);
-  for (const char* name : kFoldersByNode) remove_files_of_nodes(out / name);
+  for (const std::string_view name : kFoldersByNode) {
+    if (!keeps_keys || name != daemon::kKeyFolder) remove_files_of_nodes(out / name);
+  }
 }
 
 }  // namespace ranpool::cli

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <nlohmann/json.hpp>
+
 #include "base/error.h"
 #include "config/reading.h"
 #include "history/file.h"
@@ -11,6 +13,25 @@ namespace ranpool::daemon {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+/// Without addresses if an earlier pool has left the file.
+membership::Roster read_joined(const fs::path& file, const protocol::Settings& settings) {
+  const std::string text = config::read_file(file, "saved pool map");
+  const nlohmann::json document = nlohmann::json::parse(text, nullptr, false);
+  if (document.contains("epoch_ns") && document["epoch_ns"] != settings.epoch)
+    return membership::Roster(settings);
+  try {
+    return {settings, text};
+  } catch (const InputError& error) {
+    throw InputError(
+        fmt::format("{}: {}. It is only a copy, which can be removed while the pool map is there",
+                    file.string(), error.what()));
+  }
+}
+
+}  // namespace
+
 void add_joined(live::AddressBook& book, const fs::path& folder, const protocol::Settings& settings,
                 NodeId self) {
   if (book.spares.empty()) return;
@@ -19,8 +40,7 @@ void add_joined(live::AddressBook& book, const fs::path& folder, const protocol:
       if (roster.addresses().contains(spare)) book.nodes[spare] = roster.addresses().at(spare);
     }
   };
-  if (fs::exists(folder / kJoinedFile))
-    add({settings, config::read_file(folder / kJoinedFile, "saved pool map")});
+  if (fs::exists(folder / kJoinedFile)) add(read_joined(folder / kJoinedFile, settings));
   if (book.nodes.contains(self)) return;
   const auto store = membership::open_store(folder);
   add(roster_of(*store, store->read({}), settings));

@@ -11,6 +11,7 @@
 #include "daemon/folder.h"
 #include "daemon/joined.h"
 #include "daemon/spool_folder.h"
+#include "daemon/spool_places.h"
 #include "daemon/state/node_memory.h"
 #include "daemon/state_file.h"
 #include "membership/map_store.h"
@@ -43,18 +44,44 @@ void require_own(live::Address address) {
                                address.text()));
 }
 
+// The folder's copy of the map may be old.
+bool has_left(NodeId spare, live::Address address, const fs::path& folder,
+              const protocol::Settings& settings) {
+  try {
+    const auto store = membership::open_store(folder);
+    const membership::Roster roster = roster_of(*store, store->read({}), settings);
+    return roster.state(spare) == membership::State::kOut ||
+           (roster.addresses().contains(spare) && roster.addresses().at(spare).host != address.host);
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
 // The other nodes tell hosts apart by their addresses alone.
-void require_one_domain(const live::AddressBook& book, const protocol::Settings& settings, NodeId self) {
+void require_one_domain(const live::AddressBook& book, const protocol::Settings& settings,
+                        const NodeOptions& options) {
+  const NodeId self = options.node;
+  const auto is_spare = [&](NodeId node) { return std::ranges::count(book.spares, node) > 0; };
   if (self.kind() != NodeKind::kServer || book.nodes.at(self).is_loopback()) return;
   const std::set<std::uint32_t> own = own_hosts();
   for (const auto& [node, address] : book.nodes) {
     if (node.kind() != NodeKind::kServer || !settings.apart(self, node) || !own.contains(address.host))
       continue;
+    // A spare's wrong address stops that spare, and not the server that was here first.
+    if (is_spare(node) && (!is_spare(self) || has_left(node, address, options.folder, settings))) continue;
     throw InputError(
         fmt::format("{} at {} is on this host too, and would count as another failure domain than {}: give "
                     "the servers of one host one address",
                     node.name(), address.text(), self.name()));
   }
+}
+
+std::string describe_disk(const Role& role, const live::AddressBook& book) {
+  if (role.options.node.kind() != NodeKind::kUpper || !role.disk(book))
+    return describe_spool(role.options, role.deployment, book.epoch);
+  if (const std::string trouble = describe_spool_places(role.options, role.deployment); !trouble.empty())
+    throw InputError("the application's cursors may be elsewhere: " + trouble);
+  return spool_folder(role.options).string() + ", for the application's cursors";
 }
 
 }  // namespace
@@ -92,7 +119,7 @@ live::AddressBook read_book(const NodeOptions& options, config::Deployment& depl
   // Before any have joined, since all nodes must agree on it.
   take_from_book(deployment.settings, book);
   add_joined(book, options.folder, deployment.settings, options.node);
-  require_one_domain(book, deployment.settings, options.node);
+  require_one_domain(book, deployment.settings, options);
   return book;
 }
 
@@ -167,7 +194,7 @@ std::string dry_run(const Role& role) {
       book.multicast               ? "direct, by multicast"
       : book.switch_uplink.empty() ? "direct; a site sends to both of its servers"
                                    : "through the switch emulator",
-      map, describe_spool(options, deployment, book.epoch), describe_state(role, book),
+      map, describe_disk(role, book), describe_state(role, book),
       history == 0 ? "off"
                    : fmt::format("the last {:g} MB of each node", static_cast<double>(history) / (1 << 20)),
       std::abs(since), since < 0 ? "from now" : "ago", book.time_scale, describe_duration(deployment),

@@ -1,6 +1,6 @@
 """The cursors of `ranpool upper`."""
 
-from harness import FaultTest, Pool
+from harness import FaultTest, Pool, run
 
 
 class CursorFile(FaultTest):
@@ -25,3 +25,26 @@ class CursorFile(FaultTest):
         self.assertEqual(pool.alarms(), [])
         pool.stop(pool.upper)
         self.assertEqual(len(pool.upper.history("deliver")), before, "blocks came twice")
+
+    def test_dry_run_knows_that_the_cursors_are_elsewhere(self) -> None:
+        pool = self.serving(Pool(rig=["upper"]))
+        upper = pool.upper
+        pool.stop(upper)
+        upper.host.run(*upper.command(), "--dry-run")
+        moved = upper.host.run(*upper.command(), "--spool", upper.host.disk / "new", "--dry-run", check=False)
+        self.assertEqual(moved.status, 2, moved.output)
+        upper.host.fail_disk("/spool/", unreadable_tail=1 << 40)
+        unread = upper.host.run(*upper.command(), "--dry-run", check=False)
+        self.assertIn("cannot read and sync the cursors", unread.output)
+
+    def test_first_cursors_find_a_full_disk_that_is_then_cleared(self) -> None:
+        pool = self.use(Pool(rig=["upper"]))
+        upper = pool.upper
+        disk = upper.host.small_disk("small", 1)
+        run("dd", "if=/dev/zero", f"of={disk}/fill", "bs=4k", check=False)
+        upper.options = ["--spool", disk]
+        pool.start()
+        pool.expect("it counts the failure", lambda: upper.metric("spool_errors_total"))
+        (disk / "fill").unlink()
+        pool.expect_service()
+        pool.expect("blocks come", lambda: upper.metric("delivered_total"))

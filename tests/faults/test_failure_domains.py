@@ -21,3 +21,16 @@ class FailureDomains(FaultTest):
         pool.allow_service(0.2, 100)
         acks = [ack for ack in pool.site.records("pass") if (ack.place, ack.seq) not in planned]
         self.assertEqual(len(acks), 0, "blocks are acknowledged while only one host has servers")
+
+    def test_spare_is_added_at_a_second_address_of_a_host(self) -> None:
+        pool = self.serving(Pool(servers=4, spare_servers=1, etcd=True))
+        first, spare = pool.servers[0], pool.servers[3]
+        first.host.run("ip", "addr", "add", "10.9.0.99/24", "dev", "eth0")
+        pool.command("add", f"{spare.name}=10.9.0.99:22050")
+        pool.until("it is noted", (first.folder / "joined.json").exists)
+        refused = first.host.run(*spare.command(), "--dry-run", check=False)
+        self.assertIn("is on this host too", refused.output)
+        pool.kill(first)
+        pool.start(first)
+        pool.expect("the server that was there first runs again", first.metrics)
+        pool.judge()

@@ -69,3 +69,12 @@ class OutputFolders(FaultTest):
         inputs = list(Path("run").glob("scenario.*"))
         ranpool("simulate", "run/scenario.yaml", "--set", "seed=2", "--out", "run", "--force", check=False)
         self.assertEqual([path for path in inputs if not path.exists()], [])
+
+    def test_configure_is_forced_onto_a_folder_with_the_operators_keys(self) -> None:
+        hosts = ["--servers", "10.9.0.1,10.9.0.2", "--sites", "10.9.0.3", "--uppers", "10.9.0.4"]
+        configure = ["configure", str(trial()), "--out", "pool", "--no-switch", *hosts]
+        ranpool(*configure)
+        ranpool("keygen", "--out", "pool/node-keys", "--sites", 1)
+        keys = {path: path.read_bytes() for path in Path("pool/node-keys").iterdir()}
+        ranpool(*configure, "--force")
+        self.assertEqual({path: path.read_bytes() for path in Path("pool/node-keys").glob("*")}, keys)
