@@ -1,6 +1,6 @@
 # H28: an application that commits the map's record only with its next cursor gets nothing
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model, with programs of its own on the installed library (`map_saved_with_cursors`).
 
@@ -8,8 +8,8 @@
 
 **Cause.** No site is welcomed until the record is synced, and the header did not say so.
 
-**Fix.** The header and the manual now ask for a prompt sync. Still open: nothing logs a record that waits.
+**Fix.** The header and the manual now ask for a prompt sync. The upper node logs an error once a record has waited for 0.1 s of air time.
 
-**Test.** None.
+**Test.** `faults.application_does_not_sync_the_first_record_of_the_map`.
 
 **Cost.** None.

@@ -53,6 +53,10 @@ class UpperRole final : public daemon::Role {
     return std::make_unique<daemon::OwningNode<daemon::UpperParts<daemon::RecordedApplication>>>(
         deployment, node.index(), host, surviving, application_, options.supervised);
   }
+  bool awaits_sync_of_map(const daemon::NodeMemory& memory) const override {
+    return daemon::RecordedApplication::awaits_sync_of_map(deployment.settings, options.node.index(),
+                                                           memory.surviving(options.node));
+  }
   void add_facts(const daemon::NodeMemory& memory, bool /*stopped*/,
                  daemon::ProcessFacts& facts) const override {
     const daemon::UpperState state(deployment.settings, options.node.index(),

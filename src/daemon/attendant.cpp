@@ -142,6 +142,13 @@ void Attendant::look_after(bool stopped) {
                     "the disk or the settings, or delete what is lost for good from {}, and restart it",
                     spool_folder(process_.options).string()));
   }
+  const bool awaits_map = process_.role.awaits_sync_of_map(process_.memory);
+  if (std::exchange(told_of_map_, awaits_map) != awaits_map && awaits_map) {
+    monitor_.log(
+        spdlog::level::err,
+        "waits for the application to sync the record that save_map gave it, and to return it from "
+        "synced_map. Until then it does not follow the pool map, and at a first start takes no block");
+  }
   if (now >= process_.deployment.duration && !std::exchange(told_of_end_, true)) {
     monitor_.log(spdlog::level::warn,
                  "new traffic has ended: it was to last " + describe_duration(process_.deployment));

@@ -79,6 +79,7 @@ class Attendant {
   live::NameWatch names_{process_.book};
   bool told_of_disk_ = false;
   bool told_of_spool_ = false;
+  bool told_of_map_ = false;
   bool told_of_end_ = false;
   std::optional<ops::Chore> saving_;
 };

@@ -35,6 +35,8 @@ class Role {
   }
   /// Nothing for a node that has no use for a disk.
   virtual std::optional<live::FileDisk::Options> disk(const live::AddressBook& book) const;
+  /// Whether its application has long had a record of the pool map to sync. Asked off the slot path.
+  virtual bool awaits_sync_of_map(const NodeMemory& /*memory*/) const { return false; }
   /// Once a second, off the slot path, and when the nodes have `stopped`.
   virtual void add_facts(const NodeMemory& /*memory*/, bool /*stopped*/, ProcessFacts& /*facts*/) const {}
 

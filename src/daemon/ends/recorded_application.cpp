@@ -20,7 +20,19 @@ std::uint8_t& gave_record_in(const protocol::Settings& settings, int upper, Muta
   return surviving[UpperState(settings, upper, {}).size];
 }
 
+std::atomic_ref<std::uint8_t> map_is_overdue_in(const protocol::Settings& settings, int upper,
+                                                MutableBytes surviving) {
+  return std::atomic_ref(surviving[UpperState(settings, upper, {}).size + 1]);
+}
+
+constexpr Nanos kPatienceWithMap = millis(100);
+
 }  // namespace
+
+bool RecordedApplication::awaits_sync_of_map(const protocol::Settings& settings, int upper,
+                                             MutableBytes surviving) {
+  return map_is_overdue_in(settings, upper, surviving) != 0;
+}
 
 std::size_t RecordedApplication::surviving_bytes(const protocol::Settings& settings, int upper) {
   constexpr std::size_t kCacheLine = 64;
@@ -41,9 +53,11 @@ RecordedApplication::RecordedApplication(const config::Deployment& deployment, i
       state_(deployment.settings, upper, SurvivingLayout(surviving)),
       log_(deployment.settings, upper, state_.log, history_),
       first_slot_(state_.next_slot.front()),
+      map_is_overdue_(map_is_overdue_in(deployment.settings, upper, surviving)),
       phy_(deployment.duration == kNever ? nullptr : phy::make_phy(deployment.settings.phy)),
       padded_(phy::shape(phy::kMaxPrbs, phy::kMaxMcs).bytes + phy::kReadPadding),
       symbols_(phy::downlink_bytes(phy::kMaxPrbs, phy::shape(1, phy::kMaxMcs).qm) + phy::kReadPadding) {
+  map_is_overdue_ = 0;
   check_epoch();
   std::uint8_t& gave_record = gave_record_in(deployment.settings, upper, surviving);
   // Any life of this pool would have saved one before it moved a cursor.
@@ -93,6 +107,14 @@ void RecordedApplication::save_map(Bytes record) {
   writer.put(deployment_.settings.epoch);
   writer.put_bytes(record);
   outside_.save_map(stamped);
+  unsynced_map_ = std::move(stamped);
+}
+
+void RecordedApplication::watch_map(Nanos now) {
+  if (unsynced_map_.empty()) return;
+  if (std::ranges::equal(outside_.synced_map(), unsynced_map_)) unsynced_map_.clear();
+  map_due_ = unsynced_map_.empty() ? kNever : std::min(map_due_, now + kPatienceWithMap);
+  map_is_overdue_ = now > map_due_ ? 1 : 0;
 }
 
 Bytes RecordedApplication::synced_map() {
@@ -135,6 +157,7 @@ void RecordedApplication::set_aside(UserId user, Seq seq, Seq next, Nanos now) {
 std::size_t RecordedApplication::unsynced(Nanos now) {
   const std::size_t count = outside_.unsynced(now);
   log_.sync(count, now);
+  watch_map(now);
   return count;
 }
 

@@ -12,6 +12,8 @@ class RecordedApplication final : public upper::Application {
  public:
   static std::size_t surviving_bytes(const protocol::Settings& settings, int upper);
   static void after_reboot(const protocol::Settings& settings, int upper, MutableBytes surviving);
+  /// Whether the application has long had a record of the map to sync. From any thread.
+  static bool awaits_sync_of_map(const protocol::Settings& settings, int upper, MutableBytes surviving);
 
   /// The arguments outlive it. With `history_is_whole`, `surviving` has seen every life of the run. Throws
   /// InputError if the application's state cannot be of this pool.
@@ -42,6 +44,7 @@ class RecordedApplication final : public upper::Application {
 
  private:
   void check_epoch();
+  void watch_map(Nanos now);
   void record(CarrierId carrier, Slot slot, const upper::DownlinkBlock& block);
 
   const config::Deployment& deployment_;
@@ -50,6 +53,9 @@ class RecordedApplication final : public upper::Application {
   UpperState state_;
   DeliveryLog log_;
   Slot first_slot_;
+  std::vector<std::uint8_t> unsynced_map_;
+  Nanos map_due_ = kNever;
+  std::atomic_ref<std::uint8_t> map_is_overdue_;
   std::unique_ptr<phy::Phy> phy_;  ///< only in a run with an end, whose check needs each block's symbols
   std::vector<std::uint8_t> padded_;
   std::vector<std::uint8_t> symbols_;
