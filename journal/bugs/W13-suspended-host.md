@@ -10,6 +10,6 @@
 
 **Fix.** It rides on `CLOCK_BOOTTIME`. Still open: a virtual machine that is paused with all its clocks, and whose real-time clock is set when it resumes. That looks like a step of the host's clock, so the site airs what it had gathered before a peer corrects it.
 
-**Test.** `live.Clock.CountsTheTimeThatItsHostWasSuspended`. The open part has none.
+**Test.** `live.Clock.CountsTheTimeThatItsHostWasSuspended`. The open part has `faults.machine_of_a_site_is_paused_with_its_clocks`, which is marked.
 
 **Cost.** None.

@@ -62,9 +62,13 @@ class Host:
             os.close(own)
             os.close(other)
 
-    def set_clock(self, ahead_s: float) -> None:
-        """Steps its CLOCK_REALTIME to this many air seconds from the true time."""
-        overwrite(self._clock, struct.pack("q", int(ahead_s * TIME_SCALE * 1e9)))
+    def set_clock(self, ahead_s: float, frozen_s: float = 0) -> None:
+        """Steps its CLOCK_REALTIME to `ahead_s` air seconds from the true time.
+
+        Its CLOCK_BOOTTIME has missed `frozen_s` in all, as in a virtual machine that was paused.
+        """
+        nanos = [int(seconds * TIME_SCALE * 1e9) for seconds in (ahead_s, frozen_s)]
+        overwrite(self._clock, struct.pack("2q", *nanos))
 
     def fail_disk(
         self,
