@@ -13,3 +13,5 @@
 **Test.** `custody.Views.AServerThatWasDrainedLongAgoIsNeitherAwaitedNorHarmed`.
 
 **Cost.** None.
+
+**Tried.** That alone tripped the wire with nothing lost in 1 of 3,000 schedules: two servers that were called back beyond a split took their rejected ACKs for good ones. A server is now sure of an ACK only with the very map of the site's view. That schedule is `tests/search/fixed/called-back-beyond-a-split.yaml`, and 5,000 `stale` schedules from seed 972000000 then held.

@@ -280,8 +280,8 @@ struct Release {
   constexpr auto fields() { return std::tie(block, other_holder, slot, snr, acked, length); }
 };
 
-/// Server, beside a Release: the block had two holders in time for an ACK, but this server's map was too old
-/// to tell whether they were in the site's view.
+/// Server, beside a Release: the block had two holders in time for an ACK, but this server's map could not
+/// tell whether they were in the site's view.
 struct Paired {
   static constexpr std::uint8_t kType = 138;
   BlockId block;

@@ -13,6 +13,9 @@ void keep_dates(node::Members& next, const node::Members& last) {
     if (term.since <= was.since) term.since = term.is_out == was.is_out ? was.since : next.version;
   }
   for (auto& [node, term] : next.terms) {
+    // A server that is called back was in no view meanwhile.
+    if (node.kind() == NodeKind::kServer && last.of(node).is_drained && !term.is_idle())
+      term.since = next.version;
     term.drained_since = term.is_idle() ? last.of(node).drained_since : 0;
     if (term.is_drained && term.drained_since == 0) term.drained_since = next.version;
   }

@@ -31,7 +31,7 @@ class Views {
   }
   /// Whether the server has been in every view from that version on.
   bool has(NodeId server, node::MapVersion from) const {
-    return server && !members_.of(server).is_out && members_.of(server).since <= from;
+    return server && !members_.of(server).is_idle() && members_.of(server).since <= from;
   }
   /// Whether it has been silent since that view, for long enough to have been replaced unheard.
   bool was_away_after(Number view, int server) const { return noted_[server].returned > view; }

@@ -71,8 +71,9 @@ class Peers {
   bool is_in_view(int site, NodeId server) const;
   /// Whether that map is as new as the view.
   bool knows_view(int site) const { return map_version_ >= version_of(site); }
+  /// A newer one does not tell who was drained in it.
   bool is_surely_in_view(int site, NodeId server) const {
-    return knows_view(site) && is_in_view(site, server);
+    return map_version_ == version_of(site) && is_in_view(site, server);
   }
   /// Once a slot.
   void follow_map();

@@ -180,7 +180,7 @@ bool Store::pair(HeldBlock& block, NodeId partner) {
   // To a server that does not know the time yet, every block seems fresh.
   if (is_fresh(block.attempt) && context_.now > slot_start(block.attempt.slot)) {
     block.was_acked |= peers_.is_surely_in_view(block.attempt.site, partner);
-    if (!peers_.knows_view(block.attempt.site))
+    if (!block.was_acked)
       std::tie(block.acked_with, block.acked_in) = std::pair(partner, peers_.version_of(block.attempt.site));
   }
   Partner& state = partners_[peers_.place(partner)];
