@@ -17,7 +17,7 @@ All is mended but the live cases' lateness, which still cannot fail CI.
 | `live-server-*` | The limit of lateness is always evaluated, and a miss is printed. It fails only with `--quiet-host` | not played at true time, which takes 12 idle CPUs |
 | `service.py` | Judges peaks, the whole disk and resident memory. CI's 12 s still judge the disk by medians, since one stall moves a peak | [O13](O13-memory-follows-peaks.md) |
 | `search.PlantedBugs` | Each bug must show by its own whole symptom | passes |
-| `server.LedgerWithLoans` | Plays a crash in every slot with the loans that ship. The overrun must stay within the loan | [T1](T1-crash-early-in-surge.md): 3.4 ms of work is queued where 2.6 fit, and 2.85 beside a downlink |
+| `server.LedgerWithLoans` | Plays a crash in every slot with the loans that ship. The overrun must stay within the loan | [T2](T2-late-in-surges.md): 3.4 ms of work is queued where 2.6 fit, and 2.85 beside a downlink |
 | `api.PoolTest.ADecoderThatKeepsLying...` | The decoder never turns honest, and nothing wrong may be delivered. The test in which it does stays, under its true name | [H14](H14-dead-decoder-keeps-sites.md): a user is stuck |
 | Sizing | A run counts only if it holds, and 19 of 20 must ([V8](V8-size-too-small.md)) | passes |
 | `sim-admit-switch-stutters` | Has a twin on ten seeds, with the same limit | [T10](T10-stutter-refuses-too-much.md) |

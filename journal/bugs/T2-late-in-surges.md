@@ -10,6 +10,6 @@
 
 **Fix.** None of its own. With T1's fix, 2 of 600 fresh surge schedules broke promise 5, where 16f391b broke it in 5 (`search --kinds surges --seed 920000`, simulated). One of the two had no crash. It was not played again at true time.
 
-**Test.** `cases.sim-admit-surges-and-brief-crash`, which is marked as open. It has seed 920237, since its first schedule now passes. No test shows the lasting overload or the slowing host: four simulated overloads kept the promise, and a scenario cannot slow a host in mid-run.
+**Test.** `cases.sim-admit-surges-and-brief-crash`, which is marked as open. It has seed 920237, since its first schedule now passes. `server.LedgerWithLoans.*`, also marked, show that the time lent to small blocks is more than a crash in the worst slot leaves. No test shows the lasting overload or the slowing host: four simulated overloads kept the promise, and a scenario cannot slow a host in mid-run.
 
 **Tried.** An admission that did not land tried this: see [the time that TDD leaves](../speed-left-out.md). It was late in 36 of 5,000 schedules, and 0.2.0 in 29.

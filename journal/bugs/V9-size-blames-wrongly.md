@@ -1,6 +1,6 @@
 # V9: `size` blames the wrong thing
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that tested the tools' verdicts and input in 0.3.0.
 
@@ -10,8 +10,8 @@
 
 **Fix.** An event on a server that the least pool lacks is exit 2, as is a `slowdown` with no room for the charge. More of a thing helps only if the whole batch then holds, and a link that is faster than all the traffic is never blamed. Only what grows is rounded. The least pool is put down to the number of servers. A heading is cut between characters.
 
-Open: on slow cores under TDD no size may hold, since admission refuses at any size (H8). `size` then says so, with exit 1.
+Slow cores get a size since H8 was mended. Very short runs of a tiny network may not: that is [T11](T11-refusals-after-a-crash.md).
 
-**Test.** `tests/faults/test_size_blame.py`, where `size_finds_a_pool_of_slow_cores` shows the open part; `sizing.Sizing.BlamesNoLinkThatIsFasterThanAllTheTraffic` and `Trials.RefuseWhatWouldDecideTheSizeByItself`.
+**Test.** `tests/faults/test_size_blame.py`; `sizing.Sizing.BlamesNoLinkThatIsFasterThanAllTheTraffic` and `Trials.RefuseWhatWouldDecideTheSizeByItself`.
 
 **Cost.** None.

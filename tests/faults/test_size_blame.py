@@ -38,7 +38,6 @@ class SizeBlame(FaultTest):
             raise HarnessError("the network needs more than the least servers")
         self.assertNotEqual(answer["limits"]["pool_cores"]["by"], "cores")
 
-    @open_bug("V9")
     def test_size_finds_a_pool_of_slow_cores(self) -> None:
         slow = "sites: 2\ncarriers_per_site: 3\ncarrier: {antennas: 4, tdd: DDDSU}\n"
         slow += "traffic: {uplink_load: 0.05, site_skew: 0}\nsimulation: {slowdown: 2}\n"
@@ -49,6 +48,13 @@ class SizeBlame(FaultTest):
         heading = "Примечание инженера по радиопланированию"
         write("cells.csv", f"site,bandwidth_mhz,ul_prb_util,{heading}\nA,20,5%,x\nB,20,5%,y\n")
         scenario = write("net.yaml", f"cells: cells.csv\ncells_ignore: [{heading}]\n")
-        ran, answer = size(scenario, "--runs", 2, "--seconds", 0.05)
+        ran, answer = size(scenario, "--runs", 2, "--seconds", 0.2)
+        self.assertEqual(ran.status, 0)
+        self.assertTrue(answer["held"])
+
+    @open_bug("T11")
+    def test_size_of_two_sites_from_very_short_runs(self) -> None:
+        write("cells.csv", "site,bandwidth_mhz,ul_prb_util\nA,20,5%\nB,20,5%\n")
+        ran, answer = size(write("net.yaml", "cells: cells.csv\n"), "--runs", 2, "--seconds", 0.05)
         self.assertEqual(ran.status, 0)
         self.assertTrue(answer["held"])

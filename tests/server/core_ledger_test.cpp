@@ -210,14 +210,14 @@ class LedgerWithLoans : public Ledger {
 TEST_F(LedgerWithLoans, SmallBlocksEndInTimeThroughACrash) {
   const Nanos longest = longest_queue_after_a_crash(0);
   EXPECT_LE(longest, 2 * (windows.crash + kLent));
-  const test::OpenBug open_bug("T1");
+  const test::OpenBug open_bug("T2");
   EXPECT_LE(longest, 2 * windows.crash);
 }
 
 TEST_F(LedgerWithLoans, SoDoTheyBesideADownlink) {
   const Nanos longest = longest_queue_after_a_crash(kSlotOfWork / 2);
   EXPECT_LE(longest, 2 * (windows.crash + kLentDown));
-  const test::OpenBug open_bug("T1");
+  const test::OpenBug open_bug("T2");
   EXPECT_LE(longest, 2 * windows.crash);
 }
 
