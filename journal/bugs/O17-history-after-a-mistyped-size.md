@@ -8,7 +8,7 @@
 
 **Cause.** Each life records where every cursor starts, so the wrong one names users that the pool lacks.
 
-**Fix.** None, for lack of time. Removing that life's file from `history/` should help. A life could record its start only with its first delivery.
+**Fix.** None, for lack of time. A life could record its start only with its first delivery.
 
 **Test.** `faults.history_is_read_after_a_mistyped_size`, which is marked.
 

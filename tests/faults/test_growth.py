@@ -1,10 +1,11 @@
 """A pool that is stopped to change its size loses nothing and repeats nothing, or else refuses to start."""
 
+import math
 import os
 import re
 from collections import Counter
 
-from harness import FaultTest, Node, Pool, edit, now, open_bug, ranpool
+from harness import FaultTest, Node, Pool, edit, first_seq, now, open_bug, ranpool
 
 
 def forget_map(pool: Pool) -> None:
@@ -31,7 +32,15 @@ def add_room_for_a_site(pool: Pool) -> None:
 
 
 def deliveries(*uppers: Node) -> Counter[tuple[int, int]]:
-    return Counter((event["user"], event["seq"]) for upper in uppers for event in upper.history("deliver"))
+    """By place and number, as a site's records have them. The history's user numbers change with the size."""
+    found: Counter[tuple[int, int]] = Counter()
+    for upper in uppers:
+        scenario = (upper.folder / "scenario.yaml").read_text()
+        counts = re.findall(r"^(?:sites|carriers_per_site|  users): (\d+)$", scenario, re.MULTILINE)
+        for event in upper.history("deliver"):
+            generation, place = divmod(event["user"], math.prod(map(int, counts)))
+            found[place, first_seq(generation) + event["seq"]] += 1
+    return found
 
 
 def has_refused(pool: Pool) -> bool:
