@@ -257,8 +257,11 @@ void Reorder::name_gap(UserId id, User& user, Seq next) {
   if (next <= user.cursor) return;
   application_.gap(id, user.cursor, next, context_.now);
   if (next != last_seq_of(next)) context_.count(Counter::gaps);
-  if (user.mark > user.cursor)
-    context_.count(Counter::lost_blocks, static_cast<std::int64_t>(std::min(next, user.mark) - user.cursor));
+  // If its site has gone, only the servers know how far the application had once got.
+  const Seq synced = find(id)->synced;
+  const Seq acked = std::max(user.mark, generation_of(synced) == generation_of(user.cursor) ? synced : 0);
+  if (acked > user.cursor)
+    context_.count(Counter::lost_blocks, static_cast<std::int64_t>(std::min(next, acked) - user.cursor));
   move_cursor(id, user, next);
 }
 

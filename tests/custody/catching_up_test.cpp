@@ -46,6 +46,20 @@ TEST_F(CatchingUp, AnApplicationThatLostWhatItHadSyncedIsToldAndGoesOn) {
   EXPECT_EQ(stage.counter(kUpper, Counter::lost_blocks), 3);
 }
 
+TEST_F(CatchingUp, WhatTheApplicationHadSyncedIsALossEvenIfItsSiteHasGoneAndLaterBlocksAreHeld) {
+  send(3);
+  stage.kill(kUpper);
+  send(1);
+  application.cursors.clear();
+  reboot_site();
+  // No mark is on its way any more.
+  stage.run_for(millis(5));
+  stage.start(kUpper);
+  stage.run_for(millis(30));
+  EXPECT_THAT(application.gaps, ElementsAre(Gap{kUser, 0, 3}));
+  EXPECT_EQ(stage.counter(kUpper, Counter::lost_blocks), 3);
+}
+
 TEST_F(CatchingUp, ThatHoldsAcrossGenerationsToo) {
   reboot_site();
   stage.run_for(millis(20));
