@@ -73,7 +73,7 @@ so samples that joined it would not be paced. What is left, the owner answering 
 
 ## The result
 
-[Performance](../docs/performance.md#carriers-a-core) has the ladders, of 9c3436d. **One and a half times was missed**: 1.0 to 1.2. Single runs had suggested it, at 27 to 30 a core against 0.1.0's 18, but those were from different minutes.
+[The comparison](releases-compared.md#carriers-a-core) has the ladders, of 9c3436d. **One and a half times was missed**: 1.0 to 1.2. Single runs had suggested it, at 27 to 30 a core against 0.1.0's 18, but those were from different minutes.
 In a quiet period 0.1.0 carries 24, at 12.6 us. That was the wrong guess, and one ladder was cut off at 21 for the older builds because of it. One more is left out: other work was on the machine, and no build passed 21.
 On Zen 3, with AVX2 only, a carrier-slot takes 29 to 34 us against 0.1.0's 34 to 39.
 

@@ -7,7 +7,7 @@ against the release. It was, on one 32-vCPU Zen 5 machine, alternately. The host
 
 ## The result
 
-[Performance](../docs/performance.md#carriers-a-core) has the table. **On the default transport 0.2.0 is slower than 0.1.0**: 15 to 20% more CPU, and far more refusals at the same size.
+[The comparison](releases-compared.md#carriers-a-core) has later ladders. **On the default transport 0.2.0 is slower than 0.1.0**: 15 to 20% more CPU, and far more refusals at the same size.
 At 14 carriers a core the release refused 5% and the new build 82%, so it also does much worse once saturated. In a quieter hour both held 16 a core, at 17.2 and 19.7 us a carrier-slot
 (that build had the shards, and was not the final one). Simulated, the largest `capacity.yaml` that holds fell from 117 sites to 101. Over DPDK the new build needs less than the release does over UDP.
 

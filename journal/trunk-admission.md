@@ -4,7 +4,7 @@
 The profile hid it, since the lock was inlined and ended in `sched_yield`. It also shed the downlink first, and a surging site never ran out of tokens, because the rates added up to 1.5 times the cores.
 
 All figures are simulated unless marked, and on one seed. **The set** is the 385 of 4,500 surge schedules (seeds from 91000000) that have a crash, can overload their cores, and take under 2 s to play. 0.2.0 is late in 10 of them.
-One change of any kind moves that count by about three, so it shows only large effects. Every rule was tuned on it, so [performance](../docs/performance.md#crashes-and-surges) gives fresh schedules.
+One change of any kind moves that count by about three, so it shows only large effects. Every rule was tuned on it, so [the comparison](releases-compared.md#surges-simulated) gives fresh schedules.
 
 ## Options
 
