@@ -11,6 +11,9 @@ A test that is changed must stay as strict. A model that wrote none of these cha
 | `custody.FirstStart.AfterSlot0...` | It waited for a false alarm for 20 ms, in place of 1,100 | 1,100 ms, and the site must still serve within 20 |
 | `membership.RosterTest.ANodeIsRemoved...` | It compared the whole map, and then only two nodes | Every node's state. The dates differ by design, and have their own test |
 | `upper.Endpoint.ADamagedOrMislabelledBlock...` | A release with no bytes, which is now a reminder and no bad message | It is sent too, and must not take the block's place |
+| `search.PlantedBugs` | `trust_dead_life` was found only at seed 2,418, beyond the 2,000 that were allowed. Failures that were passed over were not replayed from a file | Each bug must be found by seed 2,000, and those failures are replayed (249362d). Each symptom must match whole, which is stricter. A search still starts at a seed that is known to show it |
+| `sim-admit-surges-and-brief-crash` (96906ec) | It is marked as open (T2), and took seed 920237 once its first schedule passed. The expectations are the same, but nothing held the first schedule to them | That one is `sim-admit-three-surges-and-brief-crash`, with no mark |
+| `faults.size_with_racks_and_a_kill_of_its_own` (10caf55) | It accepts "No size held", which is what it gets, so it no longer reaches the check that the answer survives a rack. It still catches a wrong answer | `size_with_racks_and_a_kill_in_a_longer_run` requires an answer, and loses each rack. It has 6 sites for 0.32 s in place of 18 for 0.08, and was not played on 0.3.0. The first test stays less strict |
 
 The six fault tests still have a smaller site than the script had. `sim-loss-map-*` play the script's schedules in the simulator.
 
@@ -19,7 +22,12 @@ The six fault tests still have a smaller site than the script had. `sim-loss-map
 | Test | What it has lost |
 | --- | --- |
 | `operate.WrongClocks.*` | They step a mock of the host's clock, with the same offsets and limits, and so no longer run under the sanitizers. Only `launch.Events/FaultTest` steps a process's clock there |
-| `search.PlantedBugs` | Each symptom must now match whole, which is stricter. But a search starts at a seed that is known to show it, and `trust_dead_life`'s, 2,418, is beyond the 2,000 that were allowed. Failures that are passed over are no longer replayed from a file |
+| `faults.application_has_cursors_of_a_longer_run`, `fapi.SavedState.MayBeAhead...` (7323c0d) | They changed with the code, which refuses less. The first now also alters the record's epoch, and the second empties the record. **The dropped case loses blocks in silence.** It is [L46](bugs/L46-cursors-that-are-too-high.md), with the first workload as a marked test |
+| `faults.size_with_a_long_heading` (cda891d) | It plays 0.2 s, since 0.05 no longer finds a size. It is as strict about the heading. The dropped workload is a marked test of [T11](bugs/T11-refusals-after-a-crash.md), so that regression cannot fail CI |
+| `search --kinds surges` (96906ec) | It draws no more sites than the link has room for the plans of. Such a pool is now refused at its start, so none that can run is left out |
+| `sim-admit-switch-stutters-on-any-seed` (b0a452a) | Ten seeds in place of twenty. It is marked as open (T10) |
+| `test::eventually` (b0a452a) | Under the sanitizers it waits 80 s in place of 20, which is the same air time as without them |
+| `tests/sim/clock_step_test.cpp` (23ff873) | It is not built under ThreadSanitizer. It runs on one thread, and the other two builds play it |
 
 ## As strict
 
@@ -39,6 +47,17 @@ The six fault tests still have a smaller site than the script had. `sim-loss-map
 | `operate.OwnEnds.AMacThatDropsABlockUnsaid...`; two `fapi.OwnMac` tests | The MAC claims the block, so that the release is still what gives it up. The others wait for the delayed `ue_ended`. All counts are the same |
 | `sizing.*` | Stricter: a run counts only if it holds |
 | `tests/audit/host.py` | It removes its own scratch folder |
+| `check.Verdict.ADiskThatReturnsAfterAGap...` (fc0405e) | The old test was marked as open, and asked the checker to excuse a returning disk unasked. The new one requires the breach, and the old answer once the checker is told that the disk was given up. Only the search can tell it, so `ranpool check` still names that loss a breach. It is exit 1 either way ([V7](bugs/V7-check-false-alarms.md)) |
+| `check.Page.*`, `check.Compare.*` | Their fixture has a live second copy, since the checker is stricter. No assertion changed |
+| `custody.RemovedWhileItRuns.*`, for `Views.TheTripwireCatches...` (404b305) | The servers now refuse the ACKs that the old test needed. One test requires that, and three the alarm. Two of those inject the message that trips it |
+| `membership.PoolCommand.SaysWhichMap...`, which is gone | It checked only a line of advice, which went with the copies of the map (L4) |
+| `membership.RosterTest.ABadMapNamesItsFault` | The unknown format is 3, since 2 is read |
+| `operate.Guards.MetricsGiveTheVersion...` (b56badb) | It waits for the map before it opens its idle clients. The scrape that is judged is still a single one |
+| `sizing.Trials.ChargeALargeServersCoresMoreAndOnlyOnce` | The old one asserted the bug V8. The new one requires the charge in the answer, and that sizing again takes it out |
+| `inventory.Cells.TotalsAreNoSites...` | "Total Garage" is read with a `site_id`, and is an error without. Both are asserted, and no site is dropped in silence |
+| `server.ThinDownlink.AWideCarrier...` (bb00616) | Stricter: half the link, and a wider block |
+| `faults.copy_of_a_state_is_used_with_no_epoch`, `operate.Fingerprint` (7653b1a) | A missing epoch is now refused, so they write 0, which is what it used to mean |
+| `server.GovernedLink.*`; `deliveries` in `test_growth.py`; `api.PoolTest.ADecoderThatLies...` | A new argument; blocks are matched by place and full number; a new name. No limit or assertion changed |
 
 ## Accepts more, with the breach planted
 

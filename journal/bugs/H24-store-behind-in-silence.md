@@ -12,4 +12,4 @@
 
 **Test.** `membership.Stores/StoreTest.AStoreThatIsBehindAnEarlierLifeIsNotObeyedEither`.
 
-**Cost.** A map that was deleted needs `ranpool pool advance`. The tester's script deletes it and does not advance it, so its removed site stays out, as the log now says.
+**Cost.** A map that was deleted needs `ranpool pool advance`. The script that found it deletes it and does not advance it, so its removed site stays out, as the log now says.

@@ -10,7 +10,7 @@
 
 **Fix.** `gap`, `deliver_in_doubt`, `unsynced`, `most_aside`, `set_aside`, `cursors_aside`, `save_map` and `synced_map` are required. A site is no longer taken to be new after a silence: see [views](../views.md).
 
-**Test.** `fapi.Application.CannotLeaveOutACallThatKeepsDataOrTellsOfALoss`. The testers' programs were given the new calls.
+**Test.** `fapi.Application.CannotLeaveOutACallThatKeepsDataOrTellsOfALoss`. The programs that found it were given the new calls.
 
 **Cost.** A program for 0.3.0 does not compile until it has these calls.
 

@@ -4,7 +4,7 @@
 
 **Found by** a model that retested the fixes of spools, state files and growth on the real programs.
 
-**How it showed.** `ranpool upper --dry-run` said "spool: none" and exited 0 with a new `--spool`. A new pool in old folders exited 2, and blamed etcd. From the same tester's leads: `configure --force` deleted keys that `keygen` had written, and the manual's "move the files" could write over last copies.
+**How it showed.** `ranpool upper --dry-run` said "spool: none" and exited 0 with a new `--spool`. A new pool in old folders exited 2, and blamed etcd. From the same model's leads: `configure --force` deleted keys that `keygen` had written, and the manual's "move the files" could write over last copies.
 
 **Cause.** The dry run looked only at servers' disks. `joined.json` was read as the map, whose error did not name it. `--force` took all of `node-keys` for its own.
 

@@ -8,7 +8,7 @@
 
 **Cause.** Nothing in a key or a datagram said which pool it was of.
 
-**Fix.** A node that is started by hand derives its keys from those in the files and `epoch_ns`. The files are as before. The fingerprint alone would not do, since the filter of replays comes before it. The testers' sealing script was changed to derive the same way.
+**Fix.** A node that is started by hand derives its keys from those in the files and `epoch_ns`. The files are as before. The fingerprint alone would not do, since the filter of replays comes before it. The sealing script that found it was changed to derive the same way.
 
 **Test.** `operate.ByHandTest.APoolWithTheSameKeyFilesAndAnotherEpochIsNotHeardAndIsNamed`.
 

@@ -10,6 +10,6 @@
 
 **Fix.** A site's word changes nothing. The node answers that it is running, echoing the site's boot and round, and that site alone takes it at its lower life. Likewise, the version in a site's plan now counts only for that site.
 
-**Test.** `incarnations.Office/SitesWord.*`, and `incarnations.Site.TakesAnOfficeWhoseLivesHaveAllGoneBack`. The tester's script was given the message's new layout.
+**Test.** `incarnations.Office/SitesWord.*`, and `incarnations.Site.TakesAnOfficeWhoseLivesHaveAllGoneBack`. The script that found it was given the message's new layout.
 
 **Cost.** At that site, such a start's datagrams pass the filter for replays, and are left to the protocol.

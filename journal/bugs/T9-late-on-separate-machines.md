@@ -10,4 +10,4 @@
 
 **Fix.** None.
 
-**Test.** None. It showed only across machines, which this round does not have. A test that bunched packets on one machine would show the guess, and not the bug.
+**Test.** None. It showed only across machines, and none were to hand. A test that bunched packets on one machine would show the guess, and not the bug.

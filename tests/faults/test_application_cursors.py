@@ -1,8 +1,9 @@
 """An application that has no room for orphans, or comes back with other cursors than it left."""
 
 import re
+from collections.abc import Callable
 
-from harness import FaultTest, Pool, now
+from harness import FaultTest, Pool, now, open_bug
 
 PLACES = 4
 
@@ -58,15 +59,13 @@ class ApplicationCursors(FaultTest):
     def test_backup_is_restored_several_users_later(self) -> None:
         self.restore_backup_after_users_left(3)
 
-    def test_application_has_cursors_of_a_longer_run(self) -> None:
+    def start_with_longer_cursors(self, change_record: Callable[[str], str], reboots: bool = False) -> None:
         pool = self.serving(Pool())
         pool.until_synced()
-        pool.kill(pool.upper)
+        (pool.power_off if reboots else pool.kill)(pool.upper)
         own = pool.upper.cursors.read_text()
         longer = re.sub(r"(?m)^(cursor \d+) (\d+)$", lambda line: f"{line[1]} {int(line[2]) + 5000}", own)
-        # That run's record of its pool, which starts with its epoch.
-        longer = re.sub(r"(?m)^map 0 (\d+)$", lambda line: f"map 0 {int(line[1]) - 1}", longer, count=1)
-        pool.upper.cursors.write_text(longer)
+        pool.upper.cursors.write_text(change_record(longer))
         pool.upper.may_exit = True
         pool.start()
         pool.allow_service(0.3, 200)
@@ -79,3 +78,19 @@ class ApplicationCursors(FaultTest):
             pool.start(pool.upper)
             pool.expect_service()
             pool.judge(may_alarm=True)
+
+    def test_application_has_cursors_of_a_longer_run(self) -> None:
+        # That run's record of its pool, which starts with its epoch.
+        self.start_with_longer_cursors(
+            lambda saved: re.sub(
+                r"(?m)^map 0 (\d+)$", lambda line: f"map 0 {int(line[1]) - 1}", saved, count=1
+            )
+        )
+
+    @open_bug("L46")
+    def test_application_has_longer_cursors_beside_this_pools_record(self) -> None:
+        self.start_with_longer_cursors(lambda saved: saved)
+
+    @open_bug("L46")
+    def test_application_has_longer_cursors_and_no_record_after_a_reboot(self) -> None:
+        self.start_with_longer_cursors(lambda saved: re.sub(r"(?m)^map .*\n", "", saved), reboots=True)

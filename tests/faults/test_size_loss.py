@@ -1,5 +1,7 @@
 """The answer of `size` holds with the server or rack lost that it says it survives (P111)."""
 
+from typing import Any
+
 from harness import FaultTest, HarnessError
 from harness.tools import BROKEN, REFUSED, simulate, size, write
 
@@ -58,6 +60,15 @@ class SizeLoss(FaultTest):
             self.assertEqual(ran.status, BROKEN)
             self.assertIn("No size held", ran.output)
             return
+        self.assert_survives_a_rack(answer)
+
+    def test_size_with_racks_and_a_kill_in_a_longer_run(self) -> None:
+        longer = OWN_KILL.replace("duration_s: 0.08\nsites: 18", "duration_s: 0.32\nsites: 6")
+        ran, answer = size(write("net.yaml", longer), "--runs", 3, "--server-cores", 2, "--margin", 0)
+        self.assertTrue(answer, ran.output)
+        self.assert_survives_a_rack(answer)
+
+    def assert_survives_a_rack(self, answer: dict[str, Any]) -> None:
         self.assertIn("rack", answer["survives"])
         shares = []
         for rack in range(3):
