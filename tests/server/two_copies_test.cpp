@@ -122,6 +122,29 @@ TEST_F(TwoCopies, ARetryAfterALostAckIsAcknowledgedAndDeliveredOnce) {
   EXPECT_EQ(stage.application.delivered.size(), 1);
 }
 
+class LongSilence : public SmallPool {
+ protected:
+  LongSilence() : SmallPool(patient()) {}
+  static protocol::Settings patient() {
+    protocol::Settings settings = a_site_each();
+    settings.silence = millis(20);
+    return settings;
+  }
+};
+
+TEST_F(LongSilence, ARetransmissionIsNotAcknowledgedOnTheCopyOfAPartnerThatHasDiedSince) {
+  cell.add(kSlot, kUser, 0);
+  lose<protocol::Verdict>();
+  ASSERT_EQ(end_of(kSlot), End::kMissed);
+  ASSERT_EQ(holders(), 2);
+  stage.run_for(millis(10));
+  stage.passes = nullptr;
+  stage.kill(kStandby);
+  stage.kill(kSpare);
+  cell.add(kSlot + 40, kUser, 0).waited = 1;
+  EXPECT_NE(end_of(kSlot + 40), End::kAcked);
+}
+
 /// The standby alone is real, and the test plays its partner.
 class PlayedPartner : public testing::Test {
  protected:

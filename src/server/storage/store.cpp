@@ -240,11 +240,7 @@ Store::Held Store::on_passed(const Passed& passed, Bytes bytes, std::uint64_t di
     block->partner = passed.partner;
     acknowledge(*block);
   }
-  // Any other holder may be outside the site's view.
-  if (is_paired(*block) && block->partner == passed.partner && !peers_.is_absent(block->partner)) {
-    acknowledge(*block);
-    return Held::kPartnerUnaware;
-  }
+  // Even if it has been copied before, since that holder may have died unnoticed.
   block->ack = passed.site_hears_partner ? HeldBlock::Ack::kByPartner : HeldBlock::Ack::kOnReceipt;
   send_copy(*block, passed.partner, passed.partner_is_late ? passed.partner : NodeId());
   const bool copied = block->copy == HeldBlock::Copy::kSent && block->partner == passed.partner;
