@@ -23,6 +23,7 @@ double in_micros(Nanos time) { return static_cast<double>(time) / 1e3; }
 
 /// A block that is larger than its server's share of the link can only be paid for by the dealers.
 void check_dealing(const protocol::Settings& s, const Values& values) {
+  if (s.policy == protocol::Policy::kFifo) return;  // which admits everything
   const protocol::Timing timing(s);
   const Nanos least = kLeastPerTier * protocol::dealing_tiers(s.servers);
   const double share = s.link_gbps / 8 * std::max(s.sites / s.servers, 1) / s.sites;

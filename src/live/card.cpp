@@ -4,11 +4,14 @@
 #include <ifaddrs.h>
 #include <linux/if_link.h>
 #include <linux/if_vlan.h>
+#include <linux/rtnetlink.h>
 #include <linux/sockios.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
 #include <array>
+#include <cstring>
 #include <memory>
 
 namespace ranpool::live {
@@ -48,6 +51,35 @@ std::optional<Interface> Interface::numbered(unsigned index) {
   std::array<char, IF_NAMESIZE> name{};
   if (if_indextoname(index, name.data()) == nullptr) return std::nullopt;
   return Interface(name.data());
+}
+
+std::optional<Interface> Interface::towards(Address address) {
+  const int number = socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE);
+  if (number < 0) return std::nullopt;
+  const Descriptor kernel(number);
+  // A question and its answer begin alike. Each attribute is a header and whole words.
+  struct Message {
+    nlmsghdr header;
+    rtmsg route;
+    std::array<std::uint32_t, 256> words;
+  } message{};
+  constexpr std::size_t kHeaders = sizeof message.header + sizeof message.route;
+  constexpr std::size_t kWord = sizeof(std::uint32_t);
+  rtattr attribute{2 * kWord, RTA_DST};
+  message.header = {kHeaders + 2 * kWord, RTM_GETROUTE, NLM_F_REQUEST, 0, 0};
+  message.route.rtm_family = AF_INET;
+  message.route.rtm_dst_len = 32;
+  std::memcpy(message.words.data(), &attribute, kWord);
+  message.words[1] = address.native().sin_addr.s_addr;
+  if (send(number, &message, message.header.nlmsg_len, 0) < 0) return std::nullopt;
+  const ssize_t size = recv(number, &message, sizeof message, 0);
+  if (size < 0 || message.header.nlmsg_type != RTM_NEWROUTE) return std::nullopt;
+  for (std::size_t at = 0; kHeaders + (at + 2) * kWord <= static_cast<std::size_t>(size);) {
+    std::memcpy(&attribute, &message.words.at(at), kWord);
+    if (attribute.rta_type == RTA_OIF) return numbered(message.words.at(at + 1));
+    at += std::max<std::size_t>((attribute.rta_len + kWord - 1) / kWord, 1);
+  }
+  return std::nullopt;
 }
 
 std::optional<Card::Reading> Interface::read() {

@@ -32,6 +32,8 @@ class Interface final : public Card {
   /// The one that has this address, if any.
   static std::optional<Interface> with(Address address);
   static std::optional<Interface> numbered(unsigned index);
+  /// The one that packets for this address leave by, which need not have their source address.
+  static std::optional<Interface> towards(Address address);
 
   std::optional<Reading> read() override;
   std::string describe() const override;

@@ -134,8 +134,8 @@ std::optional<int> mtu_towards(Address address) {
   if (connect(probe.number(), reinterpret_cast<const sockaddr*>(&native), sizeof native) != 0)
     return std::nullopt;
   // The route's figure may be one that a router once reported, which our sockets ignore.
-  const std::optional<Interface> source = Interface::with(probe.address());
-  return std::max(option<int>(probe.number(), IP_MTU, IPPROTO_IP), source ? source->mtu() : 0);
+  const std::optional<Interface> card = Interface::towards(address);
+  return std::max(option<int>(probe.number(), IP_MTU, IPPROTO_IP), card ? card->mtu() : 0);
 }
 
 void Socket::accept_trains() const { set_option(number(), UDP_GRO, 1, IPPROTO_UDP); }

@@ -39,3 +39,17 @@ class NarrowRoute(FaultTest):
         pool.start()
         pool.expect("they answer", lambda: all(node.metrics() for node in office))
         pool.expect_service()
+
+    def test_narrow_card_is_refused_with_the_address_on_loopback(self) -> None:
+        server = self.use(Pool()).servers[0]
+        host = server.host
+        ip(
+            "link set eth0 mtu 1500",
+            f"addr del {host.address}/24 dev eth0",
+            f"addr add {host.address}/32 dev lo",
+            f"route add default dev eth0 src {host.address}",
+            namespace=host.name,
+        )
+        ran = host.run(*server.command(), "--dry-run", check=False)
+        self.assertEqual(ran.status, 2, ran.output)
+        self.assertIn("takes 1500", ran.output)

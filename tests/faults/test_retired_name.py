@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from harness import FaultTest, Node, Pool, run
+from harness import FaultTest, Node, Pool, open_bug, run
 from harness.tools import write
 
 LOCALHOST = "127.0.0.1 localhost\n"
@@ -20,10 +20,7 @@ class RetiredName(FaultTest):
             book.write_text(book.read_text().replace(f"{old.host.address}:", "old-host:"))
         return hosts
 
-    def pool_with_a_deleted_name(self) -> Pool:
-        pool = self.use(Pool(servers=4, etcd=True))
-        old = pool.servers[3]
-        hosts = self.give_name(pool, old)
+    def retire(self, pool: Pool, old: Node, hosts: Path) -> None:
         pool.start()
         pool.serve()
         pool.drain(old)
@@ -31,6 +28,12 @@ class RetiredName(FaultTest):
         old.may_exit = True
         pool.stop(old)
         hosts.write_text(LOCALHOST)
+
+    def pool_with_a_deleted_name(self) -> Pool:
+        pool = self.use(Pool(servers=4, etcd=True))
+        old = pool.servers[3]
+        hosts = self.give_name(pool, old)
+        self.retire(pool, old, hosts)
         return pool
 
     def test_nodes_restart_without_a_removed_servers_name(self) -> None:
@@ -59,3 +62,19 @@ class RetiredName(FaultTest):
     def test_map_commands_work_without_a_removed_servers_name(self) -> None:
         ran = self.pool_with_a_deleted_name().command("status", check=False)
         self.assertEqual(ran.status, 0, ran.output)
+
+    @open_bug("H39")
+    def test_upper_restarts_without_a_removed_name_of_a_shared_host(self) -> None:
+        pool = self.use(Pool(servers=4, etcd=True))
+        stays, old = pool.servers[2:]
+        hosts = self.give_name(pool, old)
+        hosts.write_text(f"{LOCALHOST}{stays.host.address} old-host\n")
+        port = old.port
+        old.host, old.port, old.folder, old.state = stays.host, port + 100, stays.folder, stays.state
+        for book in (folder / "network.yaml" for folder in pool.folders()):
+            book.write_text(book.read_text().replace(f"old-host:{port}", f"old-host:{old.port}"))
+        self.retire(pool, old, hosts)
+        pool.kill(pool.upper)
+        pool.serve()
+        pool.start(pool.upper)
+        pool.judge()

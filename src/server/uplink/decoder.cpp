@@ -161,7 +161,9 @@ void Decoder::pass(UplinkSlot& slot, Attempt& attempt, Bytes block, std::uint64_
 
 void Decoder::fail(UplinkSlot& slot, Attempt& attempt, DecodeJob& job) {
   const protocol::PlanEntry& entry = attempt.entry;
-  parts_.sites.to(*slot.site).add(protocol::Verdict{job.attempt, entry.block, false, {}, attempt.is_cut()});
+  // A part that fails says as much of the decoder as a whole block does.
+  const bool in_part = attempt.is_cut() && job.has_passed_all_tasks();
+  parts_.sites.to(*slot.site).add(protocol::Verdict{job.attempt, entry.block, false, {}, in_part});
   // Having decoded with some soft state missing, leave the partner its chance with what it has. It also
   // gets a block's last chance, in case this decoder is at fault.
   if (job.decoding.reception_count > entry.transmission &&
