@@ -8,7 +8,7 @@
 
 **Cause.** The mark waits for every block, and the pool could not learn that one would never come.
 
-**Fix.** `Ues::give_up` and `release` say so: see [giving a block up](../giving-up.md). That left out a MAC that says nothing, so the site now asks `Site::will_resend` about a block that holds up acknowledged ones or a drain, and has been left out of 200 requests since its NACK. By default it is given up. Only a block with no ACK can go this way, and the application hears of it.
+**Fix.** `Ues::give_up` and `release` say so: see [giving a block up](../giving-up.md). That left out a MAC that says nothing, so the site now asks `Site::will_resend` about a block that holds up acknowledged ones or a drain, and has been left out of 200 requests since its NACK. By default it is given up. Only a block with no ACK can go this way, and the application hears of it. L45 and L47 correct which blocks are asked about, and when.
 
 **Test.** `fapi.OwnMac.AnAwaitedBlockThatIsNeverScheduledAgainIsGivenUpUnlessTheMacClaimsIt`, `faults.mac_gives_blocks_up`.
 

@@ -83,9 +83,9 @@ class Site {
   /// none of the last one's downlink airs from here on. A call that did not return is made again in the next
   /// life.
   virtual void ue_ended(UserId /*ue*/, Seq /*first*/) {}
-  /// The block has gone unscheduled for kPatience requests since its NACK, and acknowledged blocks or a drain
-  /// wait for it. Unless this is true it is given up, as by Ues::give_up. Otherwise it is asked again as
-  /// late.
+  /// The block has gone unscheduled for kPatience requests since its NACK, and its UE's later blocks or a
+  /// drain wait for it. Unless this is true it is given up, as by Ues::give_up. Otherwise it is asked again
+  /// as late. Resending an older block of the UE starts the count again, and an outage of the pool halts it.
   virtual bool will_resend(UserId /*ue*/, Seq /*seq*/) const { return false; }
   /// Asked at the start: whether the MAC still has the UEs of this node's last life, with their
   /// unacknowledged blocks. Otherwise they are ended, after all that they had acknowledged.

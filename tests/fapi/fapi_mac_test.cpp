@@ -223,6 +223,69 @@ TEST_F(OwnMac, AnAwaitedBlockThatIsNeverScheduledAgainIsGivenUpUnlessTheMacClaim
   EXPECT_EQ(mac->given_up_until(3), 3);
 }
 
+TEST_F(OwnMac, AWindowFullOfDroppedBlocksIsGivenUpThoughNoneHasAnAck) {
+  constexpr Seq kWindow = protocol::Settings::kWindow;
+  site.resends = true;
+  for (Seq seq = 0; seq < kWindow; ++seq) end(send(seq), End::kFailed);
+  idle(2 * fapi::Site::kPatience);
+  EXPECT_THAT(mac->giving_up(), IsEmpty());
+  EXPECT_FALSE(site.ues->may_start(3));
+
+  site.resends = false;
+  idle(2 * fapi::Site::kPatience);
+  EXPECT_EQ(mac->on_safe(3, kWindow), kWindow);
+  EXPECT_TRUE(site.ues->may_start(3));
+}
+
+// A site whose kept memory is nearly full lets only the block at the mark go.
+TEST_F(OwnMac, ADroppedBlockIsGivenUpIfALaterOneIsRefused) {
+  end(send(0), End::kFailed);
+  end(send(1), End::kFailed);
+  idle(2 * fapi::Site::kPatience);
+  EXPECT_THAT(mac->giving_up(), IsEmpty());
+
+  end(send(2), End::kRefused);
+  idle(2 * fapi::Site::kPatience);
+  EXPECT_EQ(mac->on_safe(3, 2), 2);
+  end(send(2), End::kAcked);
+  EXPECT_EQ(mac->mark(3), 3);
+}
+
+// A UE has one PDU a slot.
+TEST_F(OwnMac, ABlockIsNotGivenUpWhileItsUeResendsAnOlderOne) {
+  for (const End how : {End::kRefused, End::kMissed, End::kFailed}) {
+    const Seq first = mac->mark(3);
+    end(send(first), End::kFailed);
+    end(send(first + 1), End::kFailed);
+    end(send(first + 2), End::kAcked);
+    for (int turn = 0; turn < 3 * fapi::Site::kPatience; ++turn) end(send(first), how);
+    ASSERT_THAT(mac->giving_up(), IsEmpty());
+    end(send(first), End::kAcked);
+    end(send(first + 1), End::kAcked);
+    EXPECT_EQ(mac->mark(3), first + 3);
+  }
+}
+
+// Another UE's retransmissions may take the whole carrier.
+TEST_F(OwnMac, NoBlockIsGivenUpWhileThePoolServesNobody) {
+  end(send(0), End::kFailed);
+  end(send(1), End::kAcked);
+  for (int turn = 0; turn < fapi::Site::kPatience; ++turn) {
+    end(plan({{4, 0, 0, 10, 9}}).at(0), turn % 2 == 0 ? End::kRefused : End::kMissed);
+    idle(3);
+  }
+  EXPECT_THAT(mac->giving_up(), IsEmpty());
+  idle(2 * fapi::Site::kPatience);
+  EXPECT_THAT(mac->giving_up(), ElementsAre(3));
+}
+
+TEST_F(OwnMac, AMacMayRestAfterRefusals) {
+  end(send(0), End::kRefused);
+  end(send(1), End::kRefused);
+  idle(3 * fapi::Site::kPatience);
+  EXPECT_THAT(mac->giving_up(), IsEmpty());
+}
+
 TEST_F(OwnMac, ANumberThatWasUsedBeforePassesOnlyOnceAndOnlyJustAfterACrash) {
   for (Seq seq = 0; seq < 100; ++seq) end(send(seq), End::kAcked);
   site.passed.clear();

@@ -171,12 +171,24 @@ void FapiMac::tell_ends(Slot slot) {
   std::erase_if(endings_, [&](const Ending& ending) { return !window(ending.user).has_ended(); });
 }
 
+Seq FapiMac::awaited_until(UserId user) {
+  const UeWindow& own = window(user);
+  if (!may_start(user)) return own.next();
+  // Where memory is short, only the block at the mark may go, and so no later one can have an ACK.
+  for (Seq seq = own.next(); seq-- > own.mark;) {
+    const Process& later = process(user, seq);
+    if (own.is_acked(seq) || (later.waited > 0 && requests_ - later.idle_since <= kRequestsPerSweep))
+      return seq;
+  }
+  return own.mark;
+}
+
 void FapiMac::sweep() {
   for (UserId user = first_user_; user - first_user_ < ues_.size(); ++user) {
     const UeWindow& own = window(user);
     if (!ru::has_numbers_left(own.mark) && !own.has_left()) release(user);
-    const Seq awaited_until = barred_ ? own.next() : own.mark + std::bit_width(own.acked);
-    for (Seq seq = own.mark; seq < awaited_until; ++seq) {
+    const Seq until = awaited_until(user);
+    for (Seq seq = own.mark; seq < until; ++seq) {
       Process& open = process(user, seq);
       if (!own.is_open(seq) || open.on_air != kNoSlot || requests_ - open.idle_since < fapi::Site::kPatience)
         continue;
@@ -201,6 +213,9 @@ void FapiMac::schedule(Slot slot, const PuschPdu& pdu) {
     ++window(pdu.ue).blocks;
     open = {};
   }
+  // A UE has one PDU a slot, so the MAC has not passed its later blocks over.
+  for (Seq later = pdu.seq + 1; later < window(pdu.ue).next(); ++later)
+    process(pdu.ue, later).idle_since = requests_;
   open.on_air = ues_[index_of(pdu.ue)].scheduled = slot;
   open.pdu = pdu;
   plan_.push_back({allocation_of(deployment_.settings, slot, pdu), pdu.seq, open.waited});
@@ -214,7 +229,11 @@ std::span<const ru::PlannedBlock> FapiMac::plan(Slot slot) {
   const std::span<const PuschPdu> request = site_.ul_tti_request(slot, *this);
   request_.assign(request.begin(), request.end());
   for (const PuschPdu& pdu : request_) schedule(slot, pdu);
-  if (counters_.get(node::Counter::joining) == 0 && ++requests_ % kRequestsPerSweep == 0) sweep();
+  if (uncounted_requests_ > 0) {
+    --uncounted_requests_;
+  } else if (counters_.get(node::Counter::joining) == 0 && ++requests_ % kRequestsPerSweep == 0) {
+    sweep();
+  }
   return plan_;
 }
 
@@ -246,6 +265,12 @@ void FapiMac::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outco
   Process& open = process(allocation.user, block.seq);
   open.on_air = kNoSlot;
   open.idle_since = requests_;
+  // A later block may be refused only because it waits for a dropped one.
+  if (outcome.end == End::kAcked || outcome.end == End::kFailed) {
+    uncounted_requests_ = 0;
+  } else if (block.seq == mark(allocation.user)) {
+    uncounted_requests_ = kRequestsPerSweep;
+  }
   ru::Outcome told = outcome;
   // The upper node would drop the block of a UE that it has ended meanwhile.
   if (told.end == End::kAcked && window(allocation.user).has_ended()) told.end = End::kMissed;

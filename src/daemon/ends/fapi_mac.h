@@ -89,6 +89,8 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   std::size_t index_of(UserId user) const;
   bool is_on_air(UserId user) const;
   void tell_ends(Slot slot);
+  /// The UE's open blocks below this one hold up a later block, a new one or a drain.
+  Seq awaited_until(UserId user);
   /// Moves on the streams that would otherwise stand for ever.
   void sweep();
   /// Whether an earlier life had the block acknowledged, and may have died before the MAC heard. True once.
@@ -114,7 +116,9 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   std::vector<UserId> departures_;
   std::vector<Ending> endings_;
   std::int64_t requests_ = 0;  ///< while the site was not joining
-  bool has_lost_state_;        ///< of UEs that the MAC has kept, and they have not been ended yet
+  /// While the pool decodes nothing, retransmissions crowd out blocks that the MAC still means to send.
+  int uncounted_requests_ = 0;
+  bool has_lost_state_;  ///< of UEs that the MAC has kept, and they have not been ended yet
   bool barred_ = true;
 };
 
