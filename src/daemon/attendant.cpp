@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ctime>
 
+#include "base/error.h"
+#include "daemon/folder.h"
 #include "daemon/joined.h"
 #include "daemon/preflight.h"
 #include "daemon/spool_folder.h"
@@ -126,14 +128,30 @@ void Attendant::tell_of_start() {
     process.memory.counters(node).set(node::Counter::state_unsaved, process.state.saved ? 0 : 1);
 }
 
+void Attendant::look_for_names() {
+  const std::map<NodeId, live::Address> found = names_.look();
+  if (found.empty()) return;
+  for (const auto& [node, address] : found) {
+    process_.routes.join(node, address);
+    resolved_.unresolved.erase(node);
+    resolved_.nodes[node] = address;
+    monitor_.log(spdlog::level::info, fmt::format("has found {} at {}", node.name(), address.text()));
+  }
+  protocol::Settings placed = process_.deployment.settings;
+  try {
+    place_on_hosts(placed, resolved_);
+    if (placed.server_hosts != process_.deployment.settings.server_hosts) has_misplaced_servers_ = true;
+  } catch (const InputError&) {
+    // The next start says what is wrong.
+    has_misplaced_servers_ = true;
+  }
+}
+
 void Attendant::look_after(bool stopped) {
   const Nanos now = process_.memory.air_time(process_.nodes.front(), timebase_);
   for (const ops::Notice& notice : network_->look(now >= 0)) monitor_.log(notice.level, notice.text);
   if (process_.network.card != nullptr && process_.network.card->is_lost()) has_lost_card_ = true;
-  for (const auto& [node, address] : names_.look()) {
-    process_.routes.join(node, address);
-    monitor_.log(spdlog::level::info, fmt::format("has found {} at {}", node.name(), address.text()));
-  }
+  look_for_names();
   if (process_.memory.counters(process_.nodes.front()).get(node::Counter::spool_unread) != 0 &&
       !std::exchange(told_of_spool_, true)) {
     monitor_.log(

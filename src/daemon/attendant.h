@@ -46,6 +46,9 @@ class Attendant {
   void note_stop_asked() { stop_asked_ = timebase_.now(); }
   /// From any thread. Only a new process can use the one that takes its place.
   bool has_lost_card() const { return has_lost_card_; }
+  /// From any thread. Names that resolved late have changed which servers share a host, and so the
+  /// fingerprint.
+  bool has_misplaced_servers() const { return has_misplaced_servers_; }
   /// Once the nodes have stopped.
   void finish();
 
@@ -54,6 +57,7 @@ class Attendant {
   void welcome(const membership::Roster& roster);
   void publish_spares(const membership::Roster& roster) const;
   void tell_of_start();
+  void look_for_names();
   void look_after(bool stopped);
   void save_facts(bool stopped);
   std::map<std::string, std::int64_t> counters() const;
@@ -63,6 +67,8 @@ class Attendant {
   Nanos started_;
   std::atomic<Nanos> stop_asked_ = kNever;
   std::atomic<bool> has_lost_card_ = false;
+  std::atomic<bool> has_misplaced_servers_ = false;
+  live::AddressBook resolved_ = process_.book;  ///< with the names that have been found since the start
   std::map<std::string, std::int64_t> counters_at_start_;
   std::map<NodeId, live::Address> joined_;
   ops::Monitor monitor_;

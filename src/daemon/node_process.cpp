@@ -144,7 +144,7 @@ void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
     const live::Timebase timebase = wait_for_start(runtime);
     const Lingering lingering(
         stop_, memory_, nodes_, timebase, [&] { attendant.note_stop_asked(); },
-        [&] { return attendant.has_lost_card(); });
+        [&] { return attendant.has_lost_card() || attendant.has_misplaced_servers(); });
     runtime.run(timebase, lingering.stop());
     is_replaced = lingering.are_replaced();
   }
@@ -157,6 +157,8 @@ void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
   }
   if (attendant.has_lost_card())
     throw std::runtime_error("the interface under DPDK's device has gone. Start again once it is back");
+  if (attendant.has_misplaced_servers())
+    throw std::runtime_error("a name that resolved late changes which servers share a host. Start again");
 }
 
 live::Timebase NodeProcess::wait_for_start(const Runtime& runtime) {

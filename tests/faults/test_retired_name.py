@@ -63,8 +63,8 @@ class RetiredName(FaultTest):
         ran = self.pool_with_a_deleted_name().command("status", check=False)
         self.assertEqual(ran.status, 0, ran.output)
 
-    @open_bug("H39")
-    def test_upper_restarts_without_a_removed_name_of_a_shared_host(self) -> None:
+    def pool_with_a_shared_host(self) -> tuple[Pool, Path]:
+        """The last server is on another's host, under a name of its own."""
         pool = self.use(Pool(servers=4, etcd=True))
         stays, old = pool.servers[2:]
         hosts = self.give_name(pool, old)
@@ -73,7 +73,28 @@ class RetiredName(FaultTest):
         old.host, old.port, old.folder, old.state = stays.host, port + 100, stays.folder, stays.state
         for book in (folder / "network.yaml" for folder in pool.folders()):
             book.write_text(book.read_text().replace(f"old-host:{port}", f"old-host:{old.port}"))
-        self.retire(pool, old, hosts)
+        return pool, hosts
+
+    def test_late_name_of_a_shared_host_ends_the_node(self) -> None:
+        pool, hosts = self.pool_with_a_shared_host()
+        pool.start()
+        pool.serve()
+        known = hosts.read_text()
+        pool.kill(pool.upper)
+        hosts.write_text(LOCALHOST)
+        pool.upper.may_exit = True
+        pool.start(pool.upper)
+        pool.until("it misses the name", lambda: "cannot resolve 'old-host:" in pool.upper.log())
+        hosts.write_text(known)
+        pool.expect("it exits, to be started again", lambda: pool.upper not in pool.running())
+        pool.start(pool.upper)
+        pool.expect_service()
+        pool.judge()
+
+    @open_bug("H39")
+    def test_upper_restarts_without_a_removed_name_of_a_shared_host(self) -> None:
+        pool, hosts = self.pool_with_a_shared_host()
+        self.retire(pool, pool.servers[3], hosts)
         pool.kill(pool.upper)
         pool.serve()
         pool.start(pool.upper)
