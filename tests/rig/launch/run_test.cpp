@@ -64,6 +64,14 @@ class RunTest : public testing::Test {
         {verb, file, "--out", out, "--set", kTimeScale, "--set", "fronthaul.transport=" + transport()});
   }
 
+  /// For a test that wants exit status 0. In so short a run that allows no late slot, so time is stretched
+  /// until a host's stalls of some tens of milliseconds make none.
+  Child::Command play_on_time(const std::string& keys) const {
+    Child::Command run = play(keys);
+    run.arguments.insert(run.arguments.end(), {"--set", "time_scale=100"});
+    return run;
+  }
+
   /// The run's nodes that exist, by their command lines.
   std::map<std::string, pid_t> nodes() const {
     std::map<std::string, pid_t> found;
@@ -117,7 +125,7 @@ TEST_F(RunTest, EveryKindOfNodeRebootsAndAllThatWasAcknowledgedIsDelivered) {
 }
 
 TEST_F(RunTest, KeepsThePromisesAndDoesNotOverwriteItsResults) {
-  Child::Command run = play("duration_s: 0.1");
+  Child::Command run = play_on_time("duration_s: 0.1");
   ASSERT_EQ(status_of(run), 0);
   expect_safe();
   const RunFacts facts = read_run_facts(out);
@@ -169,9 +177,10 @@ TEST_F(RunTest, ADrainedServerIsStoppedAndReturns) {
 }
 
 TEST_F(RunTest, DamagedAndMisroutedDatagramsAreCountedAndDropped) {
-  EXPECT_EQ(status_of(play("duration_s: 0.1, events: [{at_s: 0.01, do: impair, links: all, loss: 0.01, "
-                           "corrupt: 0.02, misroute: 0.02, duplicate: 0.02, jitter_us: 100}]")),
-            0);
+  EXPECT_EQ(
+      status_of(play_on_time("duration_s: 0.1, events: [{at_s: 0.01, do: impair, links: all, loss: 0.01, "
+                             "corrupt: 0.02, misroute: 0.02, duplicate: 0.02, jitter_us: 100}]")),
+      0);
   expect_safe();
   EXPECT_GT(read_run_facts(out).counter(Counter::rejected_datagrams), 10);
 }

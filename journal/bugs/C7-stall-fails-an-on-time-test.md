@@ -1,0 +1,15 @@
+# C7: a stall of 5 ms fails two tests that want exit status 0
+
+**Status:** mended
+
+**Found by** a run of CI on an overloaded machine. An earlier version had put a retry around it.
+
+**How it showed.** `launch.RunTest.DamagedAndMisroutedDatagramsAreCountedAndDropped` exited with 1, since 6 of 431 slots were rig-late, and at most 1% may be.
+
+**Cause.** The test was wrong, as C2 was. `time_scale: auto` gave it 20, where a stall of 5 ms counts as the rig's lateness, and virtual machines stall for longer. `KeepsThePromisesAndDoesNotOverwriteItsResults` has the same need.
+
+**Fix.** Both stretch time 100 times, as they did under the sanitizers already. Workload, seed and assertions are the same.
+
+**Test.** Those two.
+
+**Cost.** About 40 s of CI.
