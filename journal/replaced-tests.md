@@ -22,7 +22,7 @@ The six fault tests still have a smaller site than the script had. `sim-loss-map
 | Test | What it has lost |
 | --- | --- |
 | `operate.WrongClocks.*` | They step a mock of the host's clock, with the same offsets and limits, and so no longer run under the sanitizers. Only `launch.Events/FaultTest` steps a process's clock there |
-| `faults.application_has_cursors_of_a_longer_run`, `fapi.SavedState.MayBeAhead...` (7323c0d) | They changed with the code, which refuses less. The first now also alters the record's epoch, and the second empties the record. **The dropped case loses blocks in silence.** It is [L46](bugs/L46-cursors-that-are-too-high.md), with the first workload as a marked test |
+| `faults.application_has_cursors_of_a_longer_run`, `fapi.SavedState.MayBeAhead...` (7323c0d) | They changed with the code, which refuses less. The first now also alters the record's epoch, and the second empties the record. **The dropped case loses blocks in silence.** It is [L46](bugs/L46-cursors-that-are-too-high.md), and the first workload is a test again |
 | `faults.size_with_a_long_heading` (cda891d) | It plays 0.2 s, since 0.05 no longer finds a size. It is as strict about the heading. The dropped workload is a marked test of [T11](bugs/T11-refusals-after-a-crash.md), so that regression cannot fail CI |
 | `search --kinds surges` (96906ec) | It draws no more sites than the link has room for the plans of. Such a pool is now refused at its start, so none that can run is left out |
 | `sim-admit-switch-stutters-on-any-seed` (b0a452a) | Ten seeds in place of twenty. It is marked as open (T10) |

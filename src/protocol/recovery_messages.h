@@ -100,6 +100,15 @@ struct Overtaken {
   constexpr auto fields() { return std::tie(upper, block); }
 };
 
+/// Site: a Welcome called the user's blocks below `seq` safe, and it has never sent that many. It stays out
+/// until it is told otherwise.
+struct Disowned {
+  static constexpr std::uint8_t kType = 139;
+  Boot upper = 0;
+  BlockId safe;
+  constexpr auto fields() { return std::tie(upper, safe); }
+};
+
 /// Upper node: it lacks block `seq + n`, which is below the mark, for each bit n.
 struct Want {
   static constexpr std::uint8_t kType = 124;

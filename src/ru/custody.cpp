@@ -129,7 +129,7 @@ bool Custody::from_upper(const node::Datagram& datagram) {
       case Overtaken::kType:
         return for_each_entry<Overtaken>(payload, [&](const Overtaken& echo) { marks_.on_echo(echo); });
       case Safe::kType:
-        return for_each_entry<Safe>(payload, [&](const Safe& safe) { return marks_.on_safe(safe.block); });
+        return for_each_entry<Safe>(payload, [&](const Safe& safe) { return joiner_.on_safe(safe.block); });
       case Vacancy::kType:
         return for_each_entry<Vacancy>(payload, [&](const Vacancy& vacancy) {
           return count_of(vacancy.block.seq) == 0 && marks_.on_safe(vacancy.block);

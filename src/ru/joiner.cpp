@@ -73,6 +73,21 @@ bool Joiner::has_moved_on(const protocol::Place& place) const {
   return furthest > next || (furthest == next && std::ranges::count(mac_.departures(), place.safe.user) == 0);
 }
 
+// Only a site that has been welcomed in this start knows that the fault is not in its own memory. An orphan's
+// cursor may pass the mark, by blocks that were sent or by a gap of unknown length.
+bool Joiner::is_foreign(const protocol::BlockId& safe) {
+  return resumes_ && count_of(safe.seq) > 0 && safe.seq != last_seq_of(safe.seq) &&
+         safe.seq > mac_.mark(safe.user) && safe.seq > mac_.given_up_until(safe.user) &&
+         safe.seq > marks_.safe(safe.user) && kept_.find({safe.user, safe.seq - 1}) == nullptr;
+}
+
+bool Joiner::on_safe(const protocol::BlockId& safe) {
+  if (safe.user - context_.self.index() * places_ >= places_) return false;
+  if (!is_foreign(safe)) return marks_.on_safe(safe);
+  if (!is_joining()) rejoin();
+  return true;
+}
+
 bool Joiner::on_welcome(const protocol::Welcome& welcome, Bytes places) {
   if (welcome.next > places_ || welcome.next <= welcome.first) return false;
   if (!is_joining() || welcome.site != context_.boot || welcome.first != next_place_ ||
@@ -87,6 +102,17 @@ bool Joiner::on_welcome(const protocol::Welcome& welcome, Bytes places) {
                       places, [&](const protocol::Place& place) { return !has_moved_on(place); })) {
     begin(false);
     ask();
+    return true;
+  }
+  // Its next blocks would be dropped as duplicates, and its samples may be the only copy of the last ones.
+  bool disowns = false;
+  protocol::for_each_entry<protocol::Place>(places, [&](const protocol::Place& place) {
+    if (!is_foreign(place.safe)) return;
+    disowns = true;
+    outbox_.add(protocol::Disowned{upper_, place.safe});
+  });
+  if (disowns) {
+    outbox_.flush();
     return true;
   }
   bool behind = false;

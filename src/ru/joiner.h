@@ -20,6 +20,8 @@ class Joiner {
   void on_upper(Boot boot);
   /// Whether the message was good.
   bool on_welcome(const protocol::Welcome& welcome, Bytes places);
+  /// The same. If it cannot be of this site's blocks, it frees nothing, and the site joins again.
+  bool on_safe(const protocol::BlockId& safe);
   void on_settled(const protocol::Settled& settled) {
     has_orphans_ &= settled.site != context_.boot || settled.attempt != attempt_;
   }
@@ -37,6 +39,7 @@ class Joiner {
   void begin(bool resumes);
   void ask();
   bool is_behind(const protocol::Place& place);
+  bool is_foreign(const protocol::BlockId& safe);
   bool has_moved_on(const protocol::Place& place) const;
 
   protocol::Context& context_;

@@ -24,6 +24,7 @@ class MarkReporter {
   /// At the start of a generation, it also makes the place vacant.
   bool on_safe(const protocol::BlockId& safe);
 
+  Seq safe(UserId user) const { return users_[user - first_user_].safe; }
   /// Whether the application has synced every block that is below a mark.
   bool is_all_safe() const { return unsafe_users_ == 0; }
   /// Once a slot. A site that is joining cannot trust its marks yet, and names only its pair.

@@ -58,6 +58,8 @@ bool SiteLink::on_datagram(const node::Datagram& datagram) {
         return for_each_entry<GivenUp>(payload, [&](const GivenUp& said) { return on_given_up(said); });
       case Overtaken::kType:
         return for_each_entry<Overtaken>(payload, [&](const Overtaken& said) { return on_overtaken(said); });
+      case Disowned::kType:
+        return for_each_entry<Disowned>(payload, [&](const Disowned& said) { return on_disowned(said); });
       case Gone::kType:
         return for_each_entry<Gone>(payload, [&](const Gone& gone) { return on_gone(gone); });
       case Join::kType:
@@ -106,6 +108,16 @@ bool SiteLink::on_overtaken(const Overtaken& overtaken) {
   if (overtaken.upper != context_.boot) return true;
   reorder_.on_overtaken(overtaken.block);
   outbox_.add(overtaken);
+  return true;
+}
+
+// The application's cursor is not of this site's blocks. A site's word must not stop this node.
+bool SiteLink::on_disowned(const Disowned& disowned) {
+  const auto& [user, safe] = disowned.safe;
+  if (user - first_user_ >= flags_.size()) return false;
+  if (disowned.upper == context_.boot && safe == reorder_.place(user).safe &&
+      !std::exchange(flags_[user - first_user_].disowned, true))
+    context_.count(node::Counter::users_cut_short);
   return true;
 }
 

@@ -33,6 +33,7 @@ class SiteLink {
   struct Flags {
     bool owed_safe = false;
     bool lagging = false;
+    bool disowned = false;
   };
   /// A user whose cursor was below its mark.
   struct Lagging {
@@ -45,6 +46,7 @@ class SiteLink {
   bool on_mark(const protocol::BlockId& mark, bool last);
   bool on_given_up(const protocol::GivenUp& given_up);
   bool on_overtaken(const protocol::Overtaken& overtaken);
+  bool on_disowned(const protocol::Disowned& disowned);
   void watch_drain(const protocol::PairNotice& notice);
   bool on_gone(const protocol::Gone& gone);
   bool on_join(const protocol::Join& join);

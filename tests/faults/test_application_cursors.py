@@ -8,6 +8,10 @@ from harness import FaultTest, Pool, now, open_bug
 PLACES = 4
 
 
+def lengthened(own: str) -> str:
+    return re.sub(r"(?m)^(cursor \d+) (\d+)$", lambda line: f"{line[1]} {int(line[2]) + 5000}", own)
+
+
 class ApplicationCursors(FaultTest):
     def test_site_is_not_taken_for_new_while_its_holders_are_silent(self) -> None:
         pool = self.use(Pool(servers=4, start_in_s=3))
@@ -64,8 +68,7 @@ class ApplicationCursors(FaultTest):
         pool.until_synced()
         (pool.power_off if reboots else pool.kill)(pool.upper)
         own = pool.upper.cursors.read_text()
-        longer = re.sub(r"(?m)^(cursor \d+) (\d+)$", lambda line: f"{line[1]} {int(line[2]) + 5000}", own)
-        pool.upper.cursors.write_text(change_record(longer))
+        pool.upper.cursors.write_text(change_record(lengthened(own)))
         pool.upper.may_exit = True
         pool.start()
         pool.allow_service(0.3, 200)
@@ -73,11 +76,12 @@ class ApplicationCursors(FaultTest):
             "they are an error, or every block comes",
             lambda: not pool.upper.is_running or pool.alarms() or not pool.ledger().missing(),
         )
-        if not pool.upper.is_running:
-            pool.upper.cursors.write_text(own)
-            pool.start(pool.upper)
-            pool.expect_service()
-            pool.judge(may_alarm=True)
+        if pool.upper.is_running:
+            pool.kill(pool.upper)
+        pool.upper.cursors.write_text(own)
+        pool.start(pool.upper)
+        pool.expect_service()
+        pool.judge(may_alarm=True)
 
     def test_application_has_cursors_of_a_longer_run(self) -> None:
         # That run's record of its pool, which starts with its epoch.
@@ -87,10 +91,22 @@ class ApplicationCursors(FaultTest):
             )
         )
 
-    @open_bug("L46")
     def test_application_has_longer_cursors_beside_this_pools_record(self) -> None:
         self.start_with_longer_cursors(lambda saved: saved)
 
-    @open_bug("L46")
     def test_application_has_longer_cursors_and_no_record_after_a_reboot(self) -> None:
         self.start_with_longer_cursors(lambda saved: re.sub(r"(?m)^map .*\n", "", saved), reboots=True)
+
+    @open_bug("L46")
+    def test_application_has_longer_cursors_as_its_site_restarts(self) -> None:
+        pool = self.serving(Pool())
+        pool.until_synced()
+        pool.kill(pool.upper)
+        pool.serve()
+        pool.kill(pool.site)
+        pool.upper.cursors.write_text(lengthened(pool.upper.cursors.read_text()))
+        pool.start()
+        pool.allow_service(0.3, 200)
+        pool.expect(
+            "the alarm is raised, or every block comes", lambda: pool.alarms() or not pool.ledger().missing()
+        )
