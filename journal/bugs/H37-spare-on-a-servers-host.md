@@ -12,4 +12,4 @@
 
 **Test.** `faults.spare_is_added_at_a_second_address_of_a_host`.
 
-**Cost.** A configured server whose address is moved to the host of a running spare is not refused. The spare is, at its next start.
+**Cost.** It caused [H43](H43-server-moves-to-a-spares-host.md), which is mended.

@@ -1,6 +1,6 @@
 # H43: a server that is restarted on the host of a joined spare puts both copies on one host
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that retested H37's fix on real processes, with time stretched 10 times. That fix brought it in, and names it as a cost.
 
@@ -8,8 +8,8 @@
 
 **Cause.** `require_one_domain` in `daemon/preflight.cpp` lets a configured server ignore every spare, even one that is `in` and running.
 
-**Fix.** None. Give each server that is moved a host with no other server.
+**Fix.** A server also refuses beside a spare that is running, which it tells by that spare's port being taken. A spare that is not running refuses at its own start.
 
-**Test.** `faults.server_is_restarted_on_the_host_of_a_joined_spare`, marked as open.
+**Test.** `faults.server_is_restarted_on_the_host_of_a_joined_spare`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Cause.** A peer dated its first hearing of the replacement by a clock that was unset, or that jumped later.
 
-**Fix.** Spans are measured on a clock that nobody steps. Also, a node stops only if the other was first heard while it heard nobody, so a start that never had the address stops nobody.
+**Fix.** Spans are measured on a clock that nobody steps. A further condition that came with it caused [L48](L48-replaced-node-returns-with-its-rack.md), and is gone.
 
 **Test.** `faults.replaced_site_returns_after_its_peers_have_rebooted`, and `incarnations.EveryKind/Replaced.*`.
 

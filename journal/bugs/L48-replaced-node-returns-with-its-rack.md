@@ -1,6 +1,6 @@
 # L48: a replaced node that returns with its rack takes the place back
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that retested L41's fix on real processes, with time stretched 10 times. That fix brought it in.
 
@@ -8,8 +8,8 @@
 
 **Cause.** `Incarnations::on_superseded` stops a node only if it has heard nobody for 10 ms since the other start was first heard. One that kept hearing a neighbour takes the next life instead.
 
-**Fix.** None. Stop the old node before its rack is connected again.
+**Fix.** That condition is deleted. It was to keep a start that never had the address from stopping anybody. Such a start has heard nobody, so its clock is unset, and the test of its last datagram's time already rules it out.
 
-**Test.** `faults.replaced_upper_node_returns_with_its_rack` and `faults.replaced_server_returns_with_its_rack`, both marked as open.
+**Test.** `faults.replaced_upper_node_returns_with_its_rack` and `faults.replaced_server_returns_with_its_rack`. `incarnations.EveryKind/Replaced.ANodeThatKeepsItsAddressOutlivesAStartBesideIt` now gives that start the unset clock that a real one has.
 
-**Cost.** None.
+**Cost.** A second start that does get the time, as with an address that two hosts answer for, stops the first.

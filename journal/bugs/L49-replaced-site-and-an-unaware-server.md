@@ -8,7 +8,7 @@
 
 **Cause.** By reading: the old site never stopped hearing that server, so it does not join again. The server knows only the old life, and decodes for it. A copy does not say which start of the site it is for, so a server that knows the replacement holds it, and the ACK follows. The upper node has ended those users.
 
-**Fix.** None. Stop the old site before its rack is connected again.
+**Fix.** None yet, for want of time. To try: a `Copy` names the site's life, and a holder that knows a later one gives no receipt in time for an ACK. Until then, stop the old site before its rack is connected again.
 
 **Test.** `faults.replaced_site_is_served_by_a_server_that_never_heard_the_other`, marked as open.
 

@@ -57,6 +57,15 @@ bool has_left(NodeId spare, live::Address address, const fs::path& folder,
   }
 }
 
+bool is_running(live::Address on_this_host) {
+  try {
+    const live::Socket socket(on_this_host);
+    return false;
+  } catch (const std::system_error& error) {
+    return error.code() == std::errc::address_in_use;
+  }
+}
+
 // The other nodes tell hosts apart by their addresses alone.
 void require_one_domain(const live::AddressBook& book, const protocol::Settings& settings,
                         const NodeOptions& options) {
@@ -68,7 +77,9 @@ void require_one_domain(const live::AddressBook& book, const protocol::Settings&
     if (node.kind() != NodeKind::kServer || !settings.apart(self, node) || !own.contains(address.host))
       continue;
     // A spare's wrong address stops that spare, and not the server that was here first.
-    if (is_spare(node) && (!is_spare(self) || has_left(node, address, options.folder, settings))) continue;
+    if (is_spare(node) && !is_running(address) &&
+        (!is_spare(self) || has_left(node, address, options.folder, settings)))
+      continue;
     throw InputError(
         fmt::format("{} at {} is on this host too, and would count as another failure domain than {}: give "
                     "the servers of one host one address",

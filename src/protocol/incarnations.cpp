@@ -11,9 +11,6 @@ constexpr Nanos kCorrectionGap = micros(100);
 // Clocks that differ by more jump to the later one.
 constexpr Nanos kClockDoubt = millis(60);
 
-// No process starts and is heard in less.
-constexpr Nanos kAway = millis(10);
-
 /// Returns whether the datagram is of that type.
 template <typename Entry, typename Visit>
 bool read_alone(const node::Datagram& datagram, Visit&& visit) {
@@ -43,9 +40,7 @@ bool Incarnations::is_current(Context& context, const node::Datagram& datagram) 
   const node::Envelope& envelope = datagram.envelope;
   std::vector<Known>& of_kind = known_[static_cast<std::size_t>(envelope.from.kind())];
   if (is_replaced_ || envelope.from.index() >= std::ssize(of_kind)) return false;
-  const Nanos now = context.steady(context.now);
-  began_ = std::min(began_, now);
-  if (now - std::exchange(heard_, now) > kAway) returned_ = now;
+  began_ = std::min(began_, context.steady(context.now));
   Known& known = of_kind[envelope.from.index()];
   const auto on_alive = [&](const Alive& alive) {
     if (context.self.kind() == NodeKind::kSite && alive.site == context.boot && alive.round == known.round)
@@ -86,11 +81,10 @@ void Incarnations::on_superseded(Context& context, const node::Envelope& from, c
   if (said.boot != context.boot) return;
   if (from.from.kind() == NodeKind::kSite) return say_alone(context, from.from, Alive{from.boot, said.round});
   if (said.life < context.host.life() || said.life + 1 == 0) return;
-  const Nanos age = heard_ - began_;
-  // One that starts beside a node which keeps the address hears nobody, and replaces nothing.
-  const bool was_away = said.known_for + kAway > heard_ - returned_;
-  // A replay would fool the first test alone, and a wrong clock the second.
-  if (was_away && node::AirClock::is_set(context.now) && said.known_for < age &&
+  const Nanos age = context.steady(context.now) - began_;
+  // A replay would fool the first test alone, and a wrong clock the second. One that starts beside a node
+  // which keeps the address hears nobody, so it has no time, and replaces nothing.
+  if (node::AirClock::is_set(context.now) && said.known_for < age &&
       said.last_sent > context.now - age + kClockDoubt) {
     is_replaced_ = true;
     return context.count(node::Counter::replaced);

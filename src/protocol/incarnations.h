@@ -14,7 +14,7 @@ struct Superseded;
 /// Keeps every node's life rising, whatever its disk and its clock say. A node starts with its host's guess.
 /// Whoever has known that life, or a later one, from another start ignores it and says so. If that start came
 /// before its own, it takes the next number. So a restart is never taken for the life before it, nor ignored
-/// for long. If that start came while it heard nobody, it has been replaced, and hears nobody from then on.
+/// for long. If that start came after its own, it has been replaced, and hears nobody from then on.
 ///
 /// A site's word does neither to a server or an upper node, which only shows that site that it is running.
 class Incarnations {
@@ -44,8 +44,6 @@ class Incarnations {
   std::array<std::vector<Known>, 3> known_;
   Nanos corrected_ = kLongAgo;
   Nanos began_ = kNever;  ///< when it first heard anybody, by a clock that nobody steps
-  Nanos heard_ = kNever;
-  Nanos returned_ = kLongAgo;  ///< when its last long silence ended
   bool is_replaced_ = false;
 };
 

@@ -28,7 +28,6 @@ def replace_beside(pool: Pool, old: Node, mate: Node) -> Node:
 
 
 class ReplacedInARack(FaultTest):
-    @open_bug("L48")
     def test_replaced_upper_node_returns_with_its_rack(self) -> None:
         pool = self.serving(Pool(sites=2))
         old, mate = pool.upper, pool.sites[1]
@@ -45,7 +44,6 @@ class ReplacedInARack(FaultTest):
         pool.expect_service()
         pool.judge()
 
-    @open_bug("L48")
     def test_replaced_server_returns_with_its_rack(self) -> None:
         pool = self.serving(Pool(servers=4))
         old, mate = pool.servers[2:]

@@ -1,10 +1,9 @@
 """Two copies are never on one host, whichever of its two servers came first."""
 
-from harness import FaultTest, Pool, open_bug
+from harness import FaultTest, Pool
 
 
 class ServerMovesToASparesHost(FaultTest):
-    @open_bug("H43")
     def test_server_is_restarted_on_the_host_of_a_joined_spare(self) -> None:
         pool = self.serving(Pool(servers=3, spare_servers=1, etcd=True))
         moved, other, spare = pool.servers

@@ -55,8 +55,13 @@ TEST_P(Replaced, ANodeThatKeepsItsAddressOutlivesAStartBesideIt) {
   fake::Stage stage;
   stage.start_all();
   stage.run_for(millis(100));
-  stage.say({GetParam(), 7}, NodeId::server(1), Hello{});
-  stage.say({GetParam(), 7}, GetParam() == NodeId::upper(0) ? NodeId::server(0) : NodeId::upper(0), Hello{});
+  // It has heard nobody, so it has no time.
+  const Nanos unset = node::AirClock().at(stage.now());
+  for (const NodeId to :
+       {NodeId::server(1), GetParam() == NodeId::upper(0) ? NodeId::server(0) : NodeId::upper(0)}) {
+    const auto hello = [](Outbox& outbox) { outbox.add(Hello{}); };
+    stage.deliver(fake::compose(stage.settings, {GetParam(), 7}, to, unset, hello).at(0), to);
+  }
   stage.run_for(millis(100));
   EXPECT_EQ(stage.counter(GetParam(), Counter::replaced), 0);
   EXPECT_EQ(stage.host(GetParam()).life(), 8);
