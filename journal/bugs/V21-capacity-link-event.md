@@ -1,6 +1,6 @@
 # V21: `capacity` does not scale an event's link rate
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that tested the fixes of V1 to V13 again.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `with_sites` leaves the event's rate as it is.
 
-**Fix.** None yet.
+**Fix.** An event's rate on the fronthaul is scaled with the sites. One on `links: all` is exit 2, since it also limits the servers' ports, which do not grow with the sites.
 
-**Test.** `tests/faults/test_capacity_link_event.py`, marked as open.
+**Test.** `tests/faults/test_capacity_link_event.py`.
+
+**Cost.** None in a run.

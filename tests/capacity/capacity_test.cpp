@@ -49,6 +49,15 @@ TEST(WithSites, ScalesASurgeOnAllSitesAndRefusesOneOnSome) {
     EXPECT_THROW(check_scalable(parse_scenario(to_yaml(all), {event})), InputError) << event;
 }
 
+TEST(WithSites, ScalesAnEventsRateOnlyOnTheFronthaul) {
+  const auto on = [](const std::string& links) {
+    return parse_scenario("{sites: 4, events: [{at_s: 0, do: impair, gbps: 5, links: " + links + "}]}");
+  };
+  EXPECT_EQ(with_sites(on("fronthaul"), 8, 1).events.at(0).gbps, 10);
+  EXPECT_EQ(with_sites(on("pool"), 8, 1).events.at(0).gbps, 5);
+  EXPECT_THROW(check_scalable(on("all")), InputError);
+}
+
 TEST(Capacity, ASlowDecoderHoldsFewSitesAndNotMany) {
   const Scenario scenario = parse_scenario(
       "{duration_s: 0.1, sites: 2, pool: {servers: 3, cores_per_server: 4}, decoder: {kind: tunable, "

@@ -2,7 +2,7 @@
 
 import json
 
-from harness import FaultTest, open_bug, ranpool
+from harness import FaultTest, ranpool
 from harness.tools import REFUSED, write
 
 POOL = """duration_s: 0.05
@@ -22,7 +22,6 @@ def most_sites(more: str) -> int | None:
 
 
 class CapacityLinkEvent(FaultTest):
-    @open_bug("V21")
     def test_capacity_with_a_link_that_is_halved(self) -> None:
         halved = most_sites("fronthaul: {gbps: 10}\nevents: [{at_s: 0, do: impair, gbps: 5}]\n")
         if halved is not None:
