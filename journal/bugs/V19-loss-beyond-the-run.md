@@ -11,3 +11,5 @@
 **Fix.** None yet.
 
 **Test.** `tests/faults/test_check_loss_budget.py`, marked as open.
+
+**Tried.** Cutting the event's length to the traffic's end, which was taken out again: the test still got exit 0. The run goes on until the event ends, so the count of datagrams probably includes that idle time too. That was not confirmed.
