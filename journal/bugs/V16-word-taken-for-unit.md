@@ -1,6 +1,6 @@
 # V16: a word of a mapped heading is taken for its unit
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that tested the fixes of V1 to V13 again.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `Headings::take` took any word that is also a unit's name, and did not know yards.
 
-**Fix.** None yet.
+**Fix.** In a heading that is not a column's own name, `m`, `mi`, `ft` and `pct` are units only in brackets or after `in`, and are otherwise exit 2. Yards are a unit. A word that is no known unit is still part of the name.
 
-**Test.** `tests/faults/test_sheet_guesses.py`, marked as open.
+**Test.** `tests/faults/test_sheet_guesses.py`.
+
+**Cost.** None in a run.

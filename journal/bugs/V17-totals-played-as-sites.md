@@ -1,6 +1,6 @@
 # V17: some totals are played as sites
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that tested the fixes of V1 to V13 again.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Beside a named site only a label that ends in ` total` counted, and `config/totals.cpp` lacked these spellings.
 
-**Fix.** None yet.
+**Fix.** Each is exit 2, as a possible total. Totals are still known by a list of words.
 
-**Test.** `tests/faults/test_sheet_guesses.py`, marked as open.
+**Test.** `tests/faults/test_sheet_guesses.py`.
+
+**Cost.** None in a run.

@@ -1,6 +1,6 @@
 # V18: a sheet of one column is refused for a quoted comma
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that tested the fixes of V1 to V13 again.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `refuse_table_under_a_title` looked for separators after the quotes were taken off. 0.3.0 read this sheet right.
 
-**Fix.** None yet.
+**Fix.** A separator within one pair of quotes does not count.
 
-**Test.** `tests/faults/test_sheet_guesses.py`, marked as open.
+**Test.** `tests/faults/test_sheet_guesses.py`.
+
+**Cost.** None in a run.

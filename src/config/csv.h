@@ -34,6 +34,7 @@ class Csv {
   std::string_view field(std::size_t place) const { return place < fields_.size() ? fields_[place] : ""; }
   /// Whether the row leaves all of the header's other columns empty, and there are some.
   bool is_only(std::size_t place) const;
+  bool begins_with_a_quote() const { return row_.starts_with('"'); }
   const Fields& fields() const { return fields_; }
   std::size_t columns() const { return header_.size(); }
   std::int64_t line() const { return line_; }

@@ -48,6 +48,7 @@ constexpr std::array kUnits = {Unit{kBandwidth, "mhz", 1},
                                Unit{kFibre, "km kilometres kilometers", 1},
                                Unit{kFibre, "mi mile miles", 1 / 1.609344},
                                Unit{kFibre, "ft feet", 1e3 / 0.3048},
+                               Unit{kFibre, "yards", 1e3 / 0.9144},
                                Unit{kUplink, "% pct percent", 100},
                                Unit{kDownlink, "% pct percent", 100}};
 
@@ -107,6 +108,15 @@ bool is_name_of(Column column, const Words& words) {
          });
 }
 
+/// `M-hub` has no metres, and `95th pct` is a percentile.
+bool may_be_no_unit(Column column, const std::string& heading, const std::string& word) {
+  if (!is_in("m mi ft pct", word)) return false;
+  if (is_name_of(column, words_of(heading)) || is_name_of(column, words_of(heading, true))) return false;
+  const std::string key = folded(heading);
+  return key.find("(" + word + ")") == std::string::npos && key.find("[" + word + "]") == std::string::npos &&
+         !text::lower(heading).ends_with(" in " + word);
+}
+
 std::string without_it(const ColumnFacts& facts) {
   if (!facts.key.empty()) return fmt::format("or else every row has the scenario's {}", facts.key);
   switch (facts.column) {
@@ -161,6 +171,7 @@ void Headings::take(Column column, std::size_t place) {
       const Unit* unit = unit_called(column, word);
       if (unit == nullptr) continue;
       found_[column].has_two_units |= taken != nullptr && taken != unit;
+      if (may_be_no_unit(column, headings_[place], word)) found_[column].doubtful_unit = word;
       found_[column].per_unit = (taken = unit)->per_unit;
     }
     if (taken != nullptr) return;
@@ -199,6 +210,10 @@ std::string Headings::fault(const SheetGuide& guide) const {
     if (found_[column].has_two_units)
       return fmt::format("the heading {} has two units: leave one in it",
                          text::quote(headings_[place(column)]));
+    if (const std::string& word = found_[column].doubtful_unit; !word.empty())
+      return fmt::format(
+          "{} in the heading {} may be its unit: put it in brackets if so, or else take it out",
+          text::quote(word), text::quote(headings_[place(column)]));
     const std::string& heading = guide.headings[column];
     if (heading.empty() || has(column)) continue;
     return fmt::format("cells_columns.{} is {}, but the header has {} of that name", name,

@@ -33,6 +33,7 @@ class Headings {
     std::size_t place = kNowhere;
     double per_unit = 1;
     bool has_two_units = false;
+    std::string doubtful_unit;
   };
 
   std::vector<std::size_t> places_of(std::string_view heading) const;

@@ -94,8 +94,14 @@ class InventoryCsv {
   }
 
   void refuse_table_under_a_title() const {
-    if (csv_.columns() > 1) return;
-    if (field(kSite).find_first_of(Csv::kMarks) != std::string_view::npos ||
+    if (csv_.columns() > 1) {
+      if (keys_.empty() && Headings(csv_.fields(), guide_).is_header())
+        csv_.fail("this is a second header: if the one above it is a title or a comment, delete that");
+      return;
+    }
+    const std::string_view name = field(kSite);
+    const bool is_one_value = csv_.begins_with_a_quote() && name.find('"') == std::string_view::npos;
+    if ((!is_one_value && name.find_first_of(Csv::kMarks) != std::string_view::npos) ||
         Headings(csv_.fields(), guide_).is_header())
       fail(kSite, "under a header of one column: if that header is a title, delete it");
   }
@@ -132,11 +138,22 @@ class InventoryCsv {
     return false;
   }
 
+  bool has_cell() const { return !field(kCell).empty() || !field(kCellId).empty(); }
+
+  /// A merged site is empty too, and a remark on its carrier may well be `Average`. A label leads its row.
+  bool labels_an_unnamed_row() const {
+    const auto& fields = csv_.fields();
+    if (!field(kSiteId).empty()) return std::ranges::any_of(fields, names_a_total);
+    if (has_cell()) return names_a_total(field(kCell)) || names_a_total(field(kCellId));
+    const auto first = std::ranges::find_if_not(fields, &std::string_view::empty);
+    return first != fields.end() && names_a_total(*first);
+  }
+
   /// A label in another column counts only where the row names no site.
   bool is_total() const {
     if (is_saved_) return false;
     const std::string name = text::lower(text::one_line(field(kSite)));
-    if (name.empty()) return std::ranges::any_of(csv_.fields(), names_a_total);
+    if (name.empty()) return labels_an_unnamed_row();
     return names_a_total(name) || names_a_total(field(kCell)) ||
            (!keys_.empty() && name == text::lower(keys_[last_].name) + " total");
   }
@@ -149,7 +166,10 @@ class InventoryCsv {
       const bool is_key = std::ranges::any_of(std::array{kSite, kSiteId, kCell, kCellId}, [&](Column column) {
         return headings_.place(column) == place;
       });
-      if (is_key || field(kSite).empty() ? !may_name_a_total(label) : !text::lower(label).ends_with(" total"))
+      const std::string words = text::lower(label);
+      const bool says_total =
+          words.ends_with(" total") || (words.starts_with("total") && names_a_total(label));
+      if (is_key || field(kSite).empty() ? !may_name_a_total(label) && !names_a_total(label) : !says_total)
         continue;
       csv_.fail(fmt::format(
           "{} may be a total: delete the row if so, or else change those words or give the site a site_id",
@@ -258,10 +278,9 @@ class InventoryCsv {
     };
     if (differs(key.id, last.id) || differs(key.name, last.name)) return false;
     if (!key.name.empty() || !key.id.empty()) return repeats_names_ = true;
-    const bool has_cell = !field(kCell).empty() || !field(kCellId).empty();
-    if (repeats_names_ || !has_values() || (!has_cell && is_a_sum())) refuse_unnamed_row(csv_.line());
+    if (repeats_names_ || !has_values() || (!has_cell() && is_a_sum())) refuse_unnamed_row(csv_.line());
     ++unnamed_rows_;
-    if (!has_cell) last_unnamed_line_ = csv_.line();
+    if (!has_cell()) last_unnamed_line_ = csv_.line();
     return true;
   }
 

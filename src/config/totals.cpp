@@ -25,11 +25,14 @@ bool is_a_count(std::string_view words) {
 }
 
 bool is_a_totals_word(std::string_view word) {
-  constexpr std::string_view kSigns = "():";
+  constexpr std::string_view kSigns = "():*";
   word.remove_prefix(std::min(word.find_first_not_of(kSigns), word.size()));
   word = word.substr(0, word.find_first_of(kSigns));
   return std::ranges::count(kTotals, word) > 0 ||
-         std::ranges::count(std::array{"subtotals", "sub-total", "zwischensumme", "ergebnis"}, word) > 0;
+         std::ranges::count(
+             std::array{"subtotals", "sub-total", "zwischensumme", "ergebnis", "gesamtergebnis",
+                        "gesamtsumme", "grand_total", "grand-total", "grandtotal"},
+             word) > 0;
 }
 
 }  // namespace
