@@ -12,6 +12,8 @@
 
 **Test.** `faults.cursors_cannot_be_read_at_one_start` and `count_of_upper_nodes_is_changed`; `custody.SavedCursors.ThatCannotBeReadAreNotTakenForNone`; `operate.Guards.AnUpperNodeThatHasNoCursorsYetIsNotAddedToAPool`.
 
+The original script of a changed `pool.uppers` stops at that refusal.
+
 **Cost.** With the rig's upper nodes, another `pool.uppers` takes a new pool. An application of your own must move its cursors itself.
 
 **Tried.** Refusing only by the cursor file. The added upper node still delivered 544 of 3,322 blocks again.

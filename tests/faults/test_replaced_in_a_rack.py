@@ -61,7 +61,7 @@ class ReplacedInARack(FaultTest):
         pool = self.serving(Pool())
         old, mate = pool.site, pool.servers[2]
         new = replace_beside(pool, old, mate)
-        # What the replacement sends to that server is lost, and that server's frames still go to the old host.
+        # What the replacement sends to that server is lost, and its frames still go to the old host.
         new.host.run("ip", "neigh", "replace", mate.host.address, "lladdr", NOWHERE, "dev", "eth0")
         pool.start(new)
         pool.serve(200, new)
