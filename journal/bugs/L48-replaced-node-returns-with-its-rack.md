@@ -8,8 +8,8 @@
 
 **Cause.** `Incarnations::on_superseded` stops a node only if it has heard nobody for 10 ms since the other start was first heard. One that kept hearing a neighbour takes the next life instead.
 
-**Fix.** That condition is deleted. It was to keep a start that never had the address from stopping anybody. Such a start has heard nobody, so its clock is unset, and the test of its last datagram's time already rules it out.
+**Fix.** That condition is deleted. It was to keep a start that never had the address from stopping anybody. After a reboot such a start has no time, and the test of its last datagram's time rules it out.
 
-**Test.** `faults.replaced_upper_node_returns_with_its_rack` and `faults.replaced_server_returns_with_its_rack`. `incarnations.EveryKind/Replaced.ANodeThatKeepsItsAddressOutlivesAStartBesideIt` now gives that start the unset clock that a real one has.
+**Test.** `faults.replaced_upper_node_returns_with_its_rack` and `faults.replaced_server_returns_with_its_rack`. `incarnations.EveryKind/Replaced.ANodeThatKeepsItsAddressOutlivesAStartBesideIt` now gives that start the unset clock that a rebooted one has. A model that checked it found it less strict: the case that it dropped is H44, with a marked test.
 
-**Cost.** A second start that does get the time, as with an address that two hosts answer for, stops the first.
+**Cost.** [H44](H44-start-beside-a-node.md) is back: a second start whose host kept the time stops the first. That is an outage, and this was a loss.

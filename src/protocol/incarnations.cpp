@@ -82,8 +82,8 @@ void Incarnations::on_superseded(Context& context, const node::Envelope& from, c
   if (from.from.kind() == NodeKind::kSite) return say_alone(context, from.from, Alive{from.boot, said.round});
   if (said.life < context.host.life() || said.life + 1 == 0) return;
   const Nanos age = context.steady(context.now) - began_;
-  // A replay would fool the first test alone, and a wrong clock the second. One that starts beside a node
-  // which keeps the address hears nobody, so it has no time, and replaces nothing.
+  // A replay would fool the first test alone, and a wrong clock the second. A rebooted host that hears
+  // nobody has no time, and so replaces nothing.
   if (node::AirClock::is_set(context.now) && said.known_for < age &&
       said.last_sent > context.now - age + kClockDoubt) {
     is_replaced_ = true;

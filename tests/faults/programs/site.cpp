@@ -140,6 +140,8 @@ class Mac final : public fapi::Site {
     Block* oldest = nullptr;
     int open = 0;
     const int patience = program_.whole("gives_up_after");
+    const Seq ring = program_.whole("resends_by_process") != 0 ? program_.whole("processes") : 0;
+    const auto rank = [&](const Block& block) { return ring != 0 ? block.seq % ring : block.seq; };
     for (Block& block : ue(place)) {
       if (!block.is_open) continue;
       ++open;
@@ -147,7 +149,7 @@ class Mac final : public fapi::Site {
       if (patience > 0 && block.failures >= patience && ues.give_up(place, block.seq)) {
         program_.note("gave_up", place, block.seq);
         block = {};
-      } else if (oldest == nullptr || block.seq < oldest->seq) {
+      } else if (oldest == nullptr || rank(block) < rank(*oldest)) {
         oldest = &block;
       }
     }
