@@ -65,3 +65,12 @@ The second checker, `tests/audit`, accepts two things that it did not.
 
 - A gap for a block that its MAC gave up. Six planted histories show that a silent one, an early one and a wider one are still found.
 - On separate machines, a hold that is dated after its ACK, if the ACK's record names that server and the server did record a hold ([why](order-by-cause.md)). That rests on the server's word, with no bound in time. On one clock nothing is excused, and an ACK that names no second holder is a new breach.
+
+## After the last fixes
+
+A model that wrote neither change read both.
+
+| test | verdict |
+| --- | --- |
+| The two `launch.RunTest` tests of [C7](bugs/C7-stall-fails-an-on-time-test.md) | The same workload and assertions. At a stretch of 100 they ask less of the pool's speed than at about 20, and they no longer play `time_scale: auto`. That assertion has moved to `launch.Events/FaultTest`, which does |
+| `incarnations.EveryKind/Replaced.ANodeThatKeepsItsAddressOutlivesAStartBesideIt` | Less strict. The case that it dropped is [H44](bugs/H44-start-beside-a-node.md), which has a marked test |

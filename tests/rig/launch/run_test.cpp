@@ -130,7 +130,6 @@ TEST_F(RunTest, KeepsThePromisesAndDoesNotOverwriteItsResults) {
   expect_safe();
   const RunFacts facts = read_run_facts(out);
   EXPECT_TRUE(facts.drained);
-  EXPECT_GT(facts.time_scale, 1);
   EXPECT_EQ(facts.counter(Counter::delivered), facts.counter(Counter::acked));
   EXPECT_EQ(facts.counter(Counter::rejected_datagrams), 0);
   EXPECT_EQ(facts.counters.at("unsent_datagrams"), 0);
@@ -154,6 +153,7 @@ TEST_P(FaultTest, CostsNoRightAnswerAndThePoolDrains) {
   expect_safe();
   const RunFacts facts = read_run_facts(out);
   EXPECT_TRUE(facts.drained);
+  EXPECT_GT(facts.time_scale, 1);
   ASSERT_EQ(facts.faults.size(), 1U);
   EXPECT_GE(facts.faults[0].start, millis(40));
   EXPECT_GE(facts.faults[0].end, millis(70));
