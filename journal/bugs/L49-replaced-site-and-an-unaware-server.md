@@ -1,15 +1,21 @@
 # L49: a replaced site gets ACKs through a server that has not heard its replacement
 
-**Status:** open
+**Status:** open, in part. It is mended where either holder of a block has heard the replacement. Two servers that both have not can still acknowledge.
 
 **Found by** a model that retested L2's and L41's fixes on real processes, with time stretched 10 times. It is older than L41's fix.
 
-**How it showed.** A site was cut off together with one server, and was replaced. The rack returned, and what the replacement sent to that server was lost. The old site got ACKs for as long as that lasted: 198, 201 and 726 blocks were lost in silence. With no lasting cut, 20 were lost in one play, before the old site was told.
+**How it showed.** A site was cut off together with one server, and was replaced. The rack returned, and what the replacement sent to that server was lost. The old site got ACKs for as long as that lasted: 198, 201 and 726 blocks were lost with no gap that named them. With no lasting cut, 20 were lost in one play, before the old site was told.
 
-**Cause.** By reading: the old site never stopped hearing that server, so it does not join again. The server knows only the old life, and decodes for it. A copy does not say which start of the site it is for, so a server that knows the replacement holds it, and the ACK follows. The upper node has ended those users.
+The tripwire was not silent in five plays of the test without the fix: `false_proofs` was 4 each time, one for each user. "Lost in silence" is the judge's term for a block that no gap names, with or without an alarm.
 
-**Fix.** None yet, for want of time. To try: a `Copy` names the site's life, and a holder that knows a later one gives no receipt in time for an ACK. Until then, stop the old site before its rack is connected again.
+**Cause.** The old site never stopped hearing that server, so it did not join again. The server knew only the old life, and decoded for it. A copy did not say which life of the site it was for, so a server that knew the replacement held it, and the ACK followed. The upper node had ended those users.
 
-**Test.** `faults.replaced_site_is_served_by_a_server_that_never_heard_the_other`, marked as open.
+**Fix.** A `Copy` names the life that made the attempt. A holder that knows a later one keeps the block, sends no ACK, and answers with an `OutlivedReceipt`, which pairs the block and allows no ACK either. So repair does not wait. Refusing only fresh copies would not do: a receipt names no attempt, so one for a repair could acknowledge the block's next attempt.
 
-**Cost.** None.
+**What is left.** Both holders may be unaware: two failure domains were cut off with the site, or the second holder is a spare that the replacement has not yet reached. This is by reading, and has no test. So stop the old site before its rack is connected again.
+
+**Test.** `faults.replaced_site_is_served_by_a_server_that_never_heard_the_other`, and `PlayedPartner.ACopyForAnEarlierLifeOfTheSiteIsHeldWithNoAck`.
+
+**Cost.** A `Copy` is as long as before: its slot takes six bytes, and its site follows from its user. The receipt for a block of an earlier life is four bytes longer.
+
+**Tried.** Four more bytes in each `Copy` failed `cases.sim-server-takeover-2000` and one seed of `AreOnTimeWithinEachSurge`.

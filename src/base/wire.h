@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 #include <cstring>
 #include <tuple>
@@ -21,11 +22,20 @@ concept WireArray = requires {
   std::tuple_size<T>::value;
 };
 
+/// A field that takes only six bytes. A value beyond them is written as the nearest that fits.
+struct Int48 {
+  static constexpr std::size_t kBytes = 6;
+  static constexpr std::int64_t kMost = (std::int64_t{1} << 47) - 1;
+  std::int64_t* value;
+};
+
 template <typename T>
 constexpr std::size_t wire_size() {
-  if constexpr (WireStruct<T>) {
+  if constexpr (std::is_same_v<T, Int48>) {
+    return Int48::kBytes;
+  } else if constexpr (WireStruct<T>) {
     T value{};
-    return std::apply([](auto&... field) { return (wire_size<std::decay_t<decltype(field)>>() + ... + 0); },
+    return std::apply([](auto&&... field) { return (wire_size<std::decay_t<decltype(field)>>() + ... + 0); },
                       value.fields());
   } else if constexpr (WireArray<T>) {
     return std::tuple_size_v<T> * wire_size<typename T::value_type>();
@@ -53,13 +63,16 @@ class WireWriter {
   template <typename T>
   void put_one(T value) {
     if constexpr (WireStruct<T>) {
-      std::apply([this](auto&... field) { this->put(field...); }, value.fields());
+      std::apply([this](auto&&... field) { this->put(field...); }, value.fields());
     } else if constexpr (WireArray<T>) {
       for (const auto& element : value) put_one(element);
     } else if constexpr (std::is_same_v<T, NodeId>) {
       put_one(value.raw());
     } else if constexpr (std::is_same_v<T, bool>) {
       *at_++ = value ? 1 : 0;
+    } else if constexpr (std::is_same_v<T, Int48>) {
+      boost::endian::store_big_s48(at_, std::clamp(*value.value, -Int48::kMost, Int48::kMost));
+      at_ += Int48::kBytes;
     } else {
       boost::endian::endian_store<T, sizeof(T), boost::endian::order::big>(at_, value);
       at_ += sizeof(T);
@@ -94,7 +107,7 @@ class WireReader {
   template <typename T>
   void get_one(T& value) {
     if constexpr (WireStruct<T>) {
-      std::apply([this](auto&... field) { (this->get_one(field), ...); }, value.fields());
+      std::apply([this](auto&&... field) { (this->get_one(field), ...); }, value.fields());
     } else if constexpr (WireArray<T>) {
       for (auto& element : value) get_one(element);
     } else if constexpr (std::is_same_v<T, NodeId>) {
@@ -104,6 +117,9 @@ class WireReader {
     } else if constexpr (std::is_same_v<T, bool>) {
       value = rest_[0] != 0;
       rest_ = rest_.subspan(1);
+    } else if constexpr (std::is_same_v<T, Int48>) {
+      *value.value = boost::endian::load_big_s48(rest_.data());
+      rest_ = rest_.subspan(Int48::kBytes);
     } else {
       value = boost::endian::endian_load<T, sizeof(T), boost::endian::order::big>(rest_.data());
       rest_ = rest_.subspan(sizeof(T));

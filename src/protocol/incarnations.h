@@ -25,6 +25,7 @@ class Incarnations {
   bool is_current(Context& context, const node::Datagram& datagram);
   /// Of the node's newest known life, or 0.
   Boot boot_of(NodeId node) const { return known_[static_cast<std::size_t>(node.kind())][node.index()].boot; }
+  Life life_of(NodeId node) const { return known_[static_cast<std::size_t>(node.kind())][node.index()].life; }
 
  private:
   struct Known {

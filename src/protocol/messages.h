@@ -200,13 +200,27 @@ struct Copy {
   Snr snr = {};
   std::uint16_t length = 0;
   node::MapVersion version = 0;  ///< the latest that the site's upper node is known to have saved
-  constexpr auto fields() { return std::tie(block, attempt, at_mark, snr, version, length); }
+  Life site_life = 1;            ///< that made the attempt, or 0 if the sender knows a later one
+  /// `attempt.site` is not sent, since the user tells it.
+  constexpr auto fields() {
+    return std::tuple_cat(std::tuple(Int48{&attempt.slot}),
+                          std::tie(attempt.index, block, at_mark, snr, version, site_life, length));
+  }
 };
 
 struct Receipt {
   static constexpr std::uint8_t kType = 84;
   BlockId block;
   constexpr auto fields() { return std::tie(block); }
+};
+
+/// In place of a Receipt: the sender holds the block, but knows a later life of its site than the Copy named.
+/// No ACK to a life before that one may rest on it.
+struct OutlivedReceipt {
+  static constexpr std::uint8_t kType = 90;
+  BlockId block;
+  Life site_life = 0;
+  constexpr auto fields() { return std::tie(block, site_life); }
 };
 
 /// Asks for one earlier transmission of a block.
@@ -444,5 +458,6 @@ bool for_each_entry(Bytes payload, Visit&& visit) {
 
 /// A slot number from the wire that arithmetic on times can safely be done with.
 constexpr bool is_plausible(Slot slot) { return slot > slot_at(kLongAgo) / 2 && slot < slot_at(kNever) / 2; }
+static_assert(!is_plausible(Int48::kMost) && !is_plausible(-Int48::kMost), "a Copy must fit any slot");
 
 }  // namespace ranpool::protocol

@@ -111,7 +111,8 @@ class Shard final : public node::Node {
         case Hello::kType:
           return true;
         case Copy::kType:
-          return for_each_entry<Copy>(payload, [&](const Copy& copy, Bytes bytes) {
+          return for_each_entry<Copy>(payload, [&](Copy copy, Bytes bytes) {
+            copy.attempt.site = static_cast<std::uint16_t>(context_.settings.site_of_user(copy.block.user));
             if (!store_.on_copy(from, copy, bytes)) return false;
             uplink_.on_copy(copy);
             return true;
@@ -119,6 +120,10 @@ class Shard final : public node::Node {
         case Receipt::kType:
           return for_each_entry<Receipt>(
               payload, [&](const Receipt& receipt) { store_.on_receipt(from, receipt.block); });
+        case OutlivedReceipt::kType:
+          return for_each_entry<OutlivedReceipt>(payload, [&](const auto& receipt) {
+            store_.on_receipt(from, receipt.block, receipt.site_life);
+          });
         case Done::kType:
           return for_each_entry<Done>(payload, [&](const Done& done) {
             if (done.step != Done::Step::kDownlink) return uplink_.on_done(from, done);

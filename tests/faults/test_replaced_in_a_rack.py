@@ -2,7 +2,7 @@
 
 from unittest.mock import patch
 
-from harness import FaultTest, Node, Pool, now, open_bug, run
+from harness import FaultTest, Node, Pool, now, run
 from harness.network import NOWHERE
 
 
@@ -56,7 +56,6 @@ class ReplacedInARack(FaultTest):
         pool.expect("the old one stops", lambda: not old.is_running)
         self.assertTrue(new.is_running, "the replacement has stopped")
 
-    @open_bug("L49")
     def test_replaced_site_is_served_by_a_server_that_never_heard_the_other(self) -> None:
         pool = self.serving(Pool())
         old, mate = pool.site, pool.servers[2]

@@ -73,6 +73,8 @@ class Player {
         elsewhere_.emplace(copy.block.user, copy.block.seq);
       for (const auto& [block] : packet.entries<protocol::Receipt>())
         elsewhere_.emplace(block.user, block.seq);
+      for (const auto& receipt : packet.entries<protocol::OutlivedReceipt>())
+        elsewhere_.emplace(receipt.block.user, receipt.block.seq);
     }
     for (const auto& [block] : packet.entries<protocol::Mark>()) note_mark(block);
     for (const auto& given_up : packet.entries<protocol::GivenUp>()) {

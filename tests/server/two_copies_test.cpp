@@ -171,6 +171,16 @@ TEST_F(PlayedPartner, ACopyFromALifeKnownToBeDeadDoesNotCount) {
   EXPECT_TRUE(copy(2));
 }
 
+TEST_F(PlayedPartner, ACopyForAnEarlierLifeOfTheSiteIsHeldWithNoAck) {
+  stage.say({kSite, 2}, kStandby, protocol::Probe{});
+  EXPECT_FALSE(copy(1));
+  stage.run_for(millis(1));
+  EXPECT_EQ(stage.counter(kStandby, Counter::held_blocks), 1);
+  EXPECT_EQ(stage.sent<protocol::OutlivedReceipt>().size(), 1);
+  EXPECT_TRUE(stage.sent<protocol::Receipt>().empty());
+  EXPECT_TRUE(stage.sent<protocol::Verdict>().empty());
+}
+
 TEST_F(PlayedPartner, ADamagedCopyIsNeitherHeldNorReceipted) {
   hello(1);
   EXPECT_FALSE(copy(1, fake::block_of(kUser, 1)));

@@ -94,6 +94,7 @@ HeldBlock* Store::insert(const protocol::Copy& copy, Bytes bytes) {
   block->attempt = copy.attempt;
   block->at_mark = copy.at_mark;
   block->snr = copy.snr;
+  block->site_life = copy.site_life;
   bytes_ += size;
   bytes_of_upper(copy.block.user) += size;
   bytes_of_site(copy.block.user) += size;
@@ -117,6 +118,7 @@ HeldBlock* Store::hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t di
     if (copy.attempt.slot > block->attempt.slot) {
       block->attempt = copy.attempt;
       block->snr = copy.snr;
+      block->site_life = copy.site_life;
     }
     return block;
   }
@@ -167,7 +169,11 @@ void Store::detach(HeldBlock& block) {
   block.copy_hook.unlink();
 }
 
-bool Store::pair(HeldBlock& block, NodeId partner) {
+Life Store::life_of_site(const HeldBlock& block) const {
+  return std::max(context_.incarnations.life_of(NodeId::site(block.attempt.site)), Life{1});
+}
+
+bool Store::pair(HeldBlock& block, NodeId partner, bool partner_knows_later_life) {
   if (peers_.is_down(partner) || !context_.settings.apart(context_.self, partner)) {
     if (!block.copy_hook.is_linked()) wanted_.push_front(block);
     return false;
@@ -177,8 +183,11 @@ bool Store::pair(HeldBlock& block, NodeId partner) {
   block.partner = partner;
   block.partner_epoch = peers_.epoch(partner);
   block.copy_time = context_.now;
+  // A site that has been replaced may still run, and the upper node has ended its users.
+  const bool may_ack = !partner_knows_later_life && block.site_life >= life_of_site(block);
+  if (!may_ack) block.ack = HeldBlock::Ack::kWithheld;
   // To a server that does not know the time yet, every block seems fresh.
-  if (is_fresh(block.attempt) && context_.now > slot_start(block.attempt.slot)) {
+  if (may_ack && is_fresh(block.attempt) && context_.now > slot_start(block.attempt.slot)) {
     block.was_acked |= peers_.is_surely_in_view(block.attempt.site, partner);
     if (!block.was_acked)
       std::tie(block.acked_with, block.acked_in) = std::pair(partner, peers_.version_of(block.attempt.site));
@@ -187,12 +196,13 @@ bool Store::pair(HeldBlock& block, NodeId partner) {
   state.paired.push_back(block);
   ++state.count;
   ++paired_;
-  return true;
+  return may_ack;
 }
 
 void Store::write_copy(const HeldBlock& block, protocol::Outbox& outbox) const {
   protocol::Copy copy = block.as_copy();
   copy.version = peers_.version_of(block.attempt.site);
+  copy.site_life = block.site_life < life_of_site(block) ? 0 : block.site_life;
   outbox.add_with(copy, block.bytes.bytes());
 }
 
@@ -262,17 +272,22 @@ bool Store::on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes) {
   HeldBlock* block = hold(copy, bytes, history::digest(bytes), copy.at_mark && is_fresh(copy.attempt));
   if (block == nullptr) return true;
   if (context_.settings.apart(context_.self, from)) block->heard_from = from;
-  if (pair(*block, from)) acknowledge(*block);
+  if (pair(*block, from, copy.site_life == 0)) acknowledge(*block);
   releaser_.release(*block);
-  peers_.to(from, context_.now + context_.timing.heartbeat).add(protocol::Receipt{copy.block});
+  protocol::Outbox& outbox = peers_.to(from, context_.now + context_.timing.heartbeat);
+  if (const Life life = life_of_site(*block); copy.site_life < life) {
+    outbox.add(protocol::OutlivedReceipt{copy.block, life});
+  } else {
+    outbox.add(protocol::Receipt{copy.block});
+  }
   return true;
 }
 
-void Store::on_receipt(NodeId from, const protocol::BlockId& id) {
+void Store::on_receipt(NodeId from, const protocol::BlockId& id, Life site_life) {
   HeldBlock* block = blocks_.find(id);
   if (block != nullptr && context_.settings.apart(context_.self, from)) block->heard_from = from;
   repair_wait_ = kShortestRepairWait;
-  if (block == nullptr || is_paired(*block) || !pair(*block, from)) return;
+  if (block == nullptr || is_paired(*block) || !pair(*block, from, block->site_life < site_life)) return;
   if (block->ack == HeldBlock::Ack::kOnReceipt) acknowledge(*block);
 }
 

@@ -44,7 +44,8 @@ class Store {
   void write_copy(const HeldBlock& block, protocol::Outbox& outbox) const;
   /// Whether the message was good.
   bool on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes);
-  void on_receipt(NodeId from, const protocol::BlockId& id);
+  /// `site_life` is as in an OutlivedReceipt.
+  void on_receipt(NodeId from, const protocol::BlockId& id, Life site_life = 0);
   /// Confirm entries. Returns whether they were good.
   bool on_confirms(Bytes payload);
   void on_peer_change(NodeId peer, Peers::Change change);
@@ -70,8 +71,11 @@ class Store {
   void forget(HeldBlock& block);
   /// Takes the block out of its queue, as one that wants a copy.
   void detach(HeldBlock& block);
-  /// Counts on the partner's copy, unless the partner has been silent too long. Returns whether it did.
-  bool pair(HeldBlock& block, NodeId partner);
+  /// Counts on the partner's copy, unless the partner has been silent too long. Returns whether an ACK may
+  /// follow. None may if either of the two knows a later life of the site than the attempt's.
+  bool pair(HeldBlock& block, NodeId partner, bool partner_knows_later_life);
+  /// The latest that this server knows of.
+  Life life_of_site(const HeldBlock& block) const;
   /// Sends to `preferred` if it can be reached, and otherwise to the next of the site's servers that can.
   void send_copy(HeldBlock& block, NodeId preferred, NodeId avoided);
   /// An ACK may still wait for its copy.

@@ -148,7 +148,11 @@ void Decoder::on_job_done(Arena::Ptr<DecodeJob> job) {
 void Decoder::pass(UplinkSlot& slot, Attempt& attempt, Bytes block, std::uint64_t digest, protocol::Snr snr) {
   const protocol::AttemptId id = slot.id_of(attempt);
   const Store::Passed passed{
-      {attempt.entry.block, id, attempt.entry.above_mark == 0, snr},
+      {.block = attempt.entry.block,
+       .attempt = id,
+       .at_mark = attempt.entry.above_mark == 0,
+       .snr = snr,
+       .site_life = slot.site_life},
       slot.partner,
       slot.site_hears_partner,
       !attempt.mine && parts_.context.now > slot_start(slot.slot) + parts_.context.timing.hedge};
