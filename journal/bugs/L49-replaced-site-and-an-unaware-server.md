@@ -1,6 +1,8 @@
 # L49: a replaced site gets ACKs through a server that has not heard its replacement
 
-**Status:** open, in part. It is mended where either holder of a block has heard the replacement. Two servers that both have not can still acknowledge.
+**Status:** open
+
+It is mended where either holder of a block has heard the replacement. Two servers that both have not can still acknowledge.
 
 **Found by** a model that retested L2's and L41's fixes on real processes, with time stretched 10 times. It is older than L41's fix.
 
