@@ -14,10 +14,10 @@ The tripwire was not silent in five plays of the test without the fix: `false_pr
 
 **Fix.** A `Copy` names the life that made the attempt. A holder that knows a later one keeps the block, sends no ACK, and answers with an `OutlivedReceipt`, which pairs the block and allows no ACK either. So repair does not wait. Refusing only fresh copies would not do: a receipt names no attempt, so one for a repair could acknowledge the block's next attempt.
 
-**What is left.** Both holders may be unaware: two failure domains were cut off with the site, or the second holder is a spare that the replacement has not yet reached. This is by reading, and has no test. So stop the old site before its rack is connected again.
+**What is left.** Both holders may be unaware: two failure domains were cut off with the site, or the second holder is a spare that the replacement has not yet reached. The first lost about 100 blocks in 3 plays of 3, with the alarm, and `faults.replaced_site_is_served_by_two_servers_that_never_heard_the_other` is marked for it. So stop the old site before its rack is connected again.
 
 **Test.** `faults.replaced_site_is_served_by_a_server_that_never_heard_the_other`, and `PlayedPartner.ACopyForAnEarlierLifeOfTheSiteIsHeldWithNoAck`.
 
-**Cost.** A `Copy` is as long as before: its slot takes six bytes, and its site follows from its user. The receipt for a block of an earlier life is four bytes longer.
+**Cost.** A `Copy` is as long as before: its slot takes six bytes, and its site follows from its user. The receipt for a block of an earlier life is four bytes longer. It brought in [L51](L51-forgotten-life-and-a-cut.md).
 
 **Tried.** Four more bytes in each `Copy` failed `cases.sim-server-takeover-2000` and one seed of `AreOnTimeWithinEachSurge`.

@@ -17,3 +17,5 @@ What is open: a server's restart while another domain is dead is not forgiven if
 **Cost.** None.
 
 **Tried.** Nothing for the open part. The servers that are left cannot show what the dead one and the restarted one shared.
+
+**Not traced.** Four of about 77 runs of a model's seeded load on the last fixes had gaps of unknown length, though fewer than two failure domains had failed. In two a server had been cut off for over 250 ms, and in one a spare had been added and not started. None was played again.

@@ -1,0 +1,37 @@
+"""A replaced site gets no ACK for a block that is then lost, though two servers never heard the other."""
+
+from unittest.mock import patch
+
+from harness import FaultTest, Pool, open_bug, run
+from harness.network import NOWHERE
+
+
+class ReplacedWithTwoServers(FaultTest):
+    @open_bug("L49")
+    def test_replaced_site_is_served_by_two_servers_that_never_heard_the_other(self) -> None:
+        pool = self.serving(Pool(servers=4))
+        old, mates = pool.site, pool.servers[2:]
+        rack = [node.host for node in (old, *mates)]
+        # The three still hear each other, and cannot learn that the address has moved.
+        run("ip", "link", "add", "name", "rack", "mtu", 9000, "up", "type", "bridge")
+        for host in rack:
+            run("ip", "link", "set", "dev", host.name, "master", "rack")
+        pool.until_synced()
+        announce = pool.network.announce
+        with patch.object(
+            pool.network, "announce", lambda: announce(h for h in pool.network.hosts if h not in rack)
+        ):
+            new = pool.replace(old)
+        old.may_exit = new.may_exit = True
+        # What the replacement sends to those servers is lost, and their frames still go to the old host.
+        for mate in mates:
+            new.host.run("ip", "neigh", "replace", mate.host.address, "lladdr", NOWHERE, "dev", "eth0")
+        pool.start(new)
+        pool.serve(200, new)
+        pool.plug(old, *mates)
+        pool.allow_service(0.3, 200, old)
+        pool.kill(old)
+        pool.network.give_address(new.host)
+        pool.expect_service()
+        pool.promise_patience_s = 5
+        pool.judge()
