@@ -24,14 +24,15 @@ class PrometheusTest : public OperatorTest {
 };
 
 TEST_F(PrometheusTest, ScrapesARunAndAgreesWithItsReport) {
-  // Loss, so that no total that is compared is zero.
-  Child ranpool(command({"ranpool", "run", scenario, "--out", path("out"), "--set", kTimeScale, "--set",
+  // Loss, so that no total that is compared is zero. The rig must be on time for that to be excused, so time
+  // is stretched past a host's stalls, and Prometheus, which starts on the same two CPUs, gives way.
+  Child ranpool(command({"ranpool", "run", scenario, "--out", path("out"), "--set", "time_scale=100", "--set",
                          "events=[{at_s: 0.02, do: impair, loss: 0.05, corrupt: 0.01, for_s: 0.05}]",
                          "--metrics", "0", "--metrics-wait", "60"},
                         "run.log"));
   ASSERT_TRUE(eventually([&] { return !text("out/prometheus.yml").empty(); })) << text("run.log");
-  Child prometheus(command({"prometheus", "--config.file", path("out/prometheus.yml"), "--storage.tsdb.path",
-                            path("data"), "--web.listen-address", "127.0.0.1:0"},
+  Child prometheus(command({"nice", "-n", "19", "prometheus", "--config.file", path("out/prometheus.yml"),
+                            "--storage.tsdb.path", path("data"), "--web.listen-address", "127.0.0.1:0"},
                            "prometheus.log"));
   ASSERT_EQ(status_of(ranpool), 0) << text("run.log");
   const std::string log = text("prometheus.log");
