@@ -1,15 +1,17 @@
 # O17: one start of an upper node with too large a size makes its history unreadable
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model, with the test of H35.
 
 **How it showed.** `ranpool history` said that an event "is impossible in this scenario", and printed nothing. The pool served on.
 
-**Cause.** Each life records where every cursor starts, so the wrong one names users that the pool lacks.
+**Cause.** Each life records where every cursor starts, and the downlink that it hands in, so the wrong one names users that the pool lacks.
 
-**Fix.** None, for lack of time. A life could record its start only with its first delivery.
+**Fix.** `history` and `check` pass over a life that started such a cursor, if it heard no site and handed nothing over (`rig/check/mistyped_lives`). That also opens the histories that 0.4.0 left so.
 
-**Test.** `faults.history_is_read_after_a_mistyped_size`, which is marked.
+**Test.** `faults.history_is_read_after_a_mistyped_size`.
 
-**Cost.** None.
+**Cost.** An upper node's history is read once more.
+
+**Tried.** On paper, recording a life's start only with its first delivery. It leaves the downlink's records, and hides what a reboot took if no delivery follows.

@@ -1,15 +1,17 @@
 # V19: loss that outlasts the run excuses a stall
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that tested the fixes of V1 to V13 again.
 
-**How it showed.** `check` exits with 0 for a 40 ms pause of all servers beside 0.3% loss whose `for_s` reaches far beyond the run's end.
+**How it showed.** `check` exited with 0 for a 40 ms pause of all servers beside 0.3% loss whose `for_s` reached far beyond the run's end.
 
-**Cause.** `most_slots_lost_to_packets` counted the event's whole length, so 50 ms of loss got the whole run's budget.
+**Cause.** Loss had a budget of late slots, from the event's whole length and all of the run's datagrams, idle heartbeats included.
 
-**Fix.** None yet.
+**Fix.** That of [V20](V20-loss-budget-pooled.md). Where a bound is still needed, it counts only the packets of slots that were played.
 
-**Test.** `tests/faults/test_check_loss_budget.py`, marked as open.
+**Test.** `faults.loss_after_the_traffic_does_not_excuse_a_stall`, and `check.OnTime.AStallCannotSpendTheAllowanceOfLossThatNobodyRecorded`.
 
-**Tried.** Cutting the event's length to the traffic's end, which was taken out again: the test still got exit 0. The run goes on until the event ends, so the count of datagrams probably includes that idle time too. That was not confirmed.
+**Cost.** See V20.
+
+**Tried.** Cutting the event's length to the traffic's end: the test still got exit 0.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <fstream>
+#include <functional>
 
 #include "base/error.h"
 #include "config/text.h"
@@ -31,11 +32,23 @@ SheetGuide guide_in(const Values& values) {
   return guide;
 }
 
-/// A saved table has every value spelt out, also those that its sheet took from the scenario.
-void refuse_idle_overrides(const Values& values) {
+/// A key stands in for a column that the sheet lacks, or for its empty values. `read` throws at such a value
+/// if the key is not stated.
+void refuse_idle_overrides(const Values& values, const SheetGuide& guide, const SheetReading& reading,
+                           const std::function<Inventory(const SheetGuide&)>& read) {
   for (const ColumnFacts& facts : kColumns) {
-    if (const auto set = values.find(facts.key); set != values.end() && !set->second.from_file())
-      set->second.fail("the rows of cells decide this: change them, or set cells to the sheet's file");
+    const auto set = values.find(facts.key);
+    if (set == values.end() || set->second.from_file() || reading.headings[facts.column].empty()) continue;
+    SheetGuide without = guide;
+    for (const ColumnFacts& other : kColumns) without.stated[other.column] &= other.key != facts.key;
+    try {
+      read(without);
+    } catch (const InputError&) {
+      continue;
+    }
+    set->second.fail(
+        fmt::format("every row of cells gives this: change the rows, or leave out their column {}",
+                    text::quote(reading.headings[facts.column])));
   }
 }
 
@@ -49,15 +62,16 @@ void read_cells(const Values& values, const fs::path& folder, Deployment& deploy
   const protocol::Settings before = deployment.settings;
   const SheetGuide guide = guide_in(values);
   Inventory& inventory = deployment.inventory;
-  if (is_table) {
-    const SheetReading saved = inventory.reading;
-    if (written->second.from_file() && text.starts_with(Inventory::kSavedHeader))
-      refuse_idle_overrides(values);
-    inventory = read_inventory(text, written->second.place() + ": cells", deployment, loads, guide);
-    if (!saved.headings[Column::kSite].empty() && written->second.from_file()) inventory.reading = saved;
-  } else {
-    inventory = read_inventory(read_file(file, "table of cells"), file.string(), deployment, loads, guide);
+  const std::string bytes = is_table ? text : read_file(file, "table of cells");
+  const std::string name = is_table ? written->second.place() + ": cells" : file.string();
+  const auto read = [&](const SheetGuide& by) { return read_inventory(bytes, name, deployment, loads, by); };
+  const SheetReading saved = inventory.reading;
+  inventory = read(guide);
+  refuse_idle_overrides(values, guide, inventory.reading, read);
+  if (!is_table) {
     inventory.reading.file = text::as_utf8(file.filename());
+  } else if (!saved.headings[Column::kSite].empty() && written->second.from_file()) {
+    inventory.reading = saved;
   }
   size_by_inventory(deployment);
   const protocol::Settings& settings = deployment.settings;

@@ -39,9 +39,21 @@ struct Start {
   Nanos previous_last_act = kLongAgo;
 };
 
+/// Switch: it plays the lossy event that starts at this time, and records each slot that the event hits.
+struct PlaysLoss {
+  Nanos start = 0;
+};
+
+/// Switch: it lost, damaged or misrouted a packet of this uplink slot of the site.
+struct LostPacket {
+  std::uint16_t site = 0;
+  Slot slot = 0;
+  auto operator<=>(const LostPacket&) const = default;
+};
+
 /// A record's kind is its place here.
 using Kinds = std::tuple<StoredAttempt, Hold, Takeover, Combine, Deliver, Submit, Air, Late, Start, Ending,
-                         Gap, Rewind, Forgot, Acknowledge, Report>;
+                         Gap, Rewind, Forgot, Acknowledge, Report, PlaysLoss, LostPacket>;
 
 inline constexpr std::size_t kRecordPrefixBytes = 2;
 inline constexpr std::size_t kMaxRecordBytes = 128;
@@ -81,6 +93,8 @@ void fields(auto& io, Air& e) {
   io.word(e.digest);
 }
 void fields(auto& io, Late& e) { io.numbers(e.from, e.to); }
+void fields(auto& io, PlaysLoss& e) { io.numbers(e.start); }
+void fields(auto& io, LostPacket& e) { io.numbers(e.site, e.slot); }
 void fields(auto& io, Start& e) { io.numbers(e.life, e.previous_life, e.previous_last_act); }
 
 namespace detail {

@@ -37,5 +37,7 @@ void StreamRecorder::record(const Ending& event) { store(in_true_time(event, clo
 void StreamRecorder::record(const Submit& event) { store(event); }
 void StreamRecorder::record(const Air& event) { store(event); }
 void StreamRecorder::record(const Late& event) { store(event); }
+void StreamRecorder::record(const PlaysLoss& event) { store(event); }
+void StreamRecorder::record(const LostPacket& event) { store(event); }
 
 }  // namespace ranpool::history

@@ -5,6 +5,9 @@
 
 namespace ranpool::history {
 
+struct PlaysLoss;
+struct LostPacket;
+
 /// A Recorder as its runtime sees it. One thread at a time calls it.
 class StreamRecorder : public Recorder {
  public:
@@ -22,6 +25,8 @@ class StreamRecorder : public Recorder {
   void record(const Submit& event) final;
   void record(const Air& event) final;
   void record(const Late& event) final;
+  void record(const PlaysLoss& event);
+  void record(const LostPacket& event);
 
   /// The node's clock minus true air time. It is taken off the times of every event but Late, which the
   /// runtime gives in true air time. If the node's clock stands still so as not to go back, the difference

@@ -1,7 +1,7 @@
-"""Lost packets excuse only as many slots as they can have hit (P103)."""
+"""Lost packets excuse only the slots that they hit (P103)."""
 
-from harness import FaultTest, HarnessError, open_bug
-from harness.tools import BROKEN, try_simulate, write
+from harness import FaultTest, HarnessError
+from harness.tools import BROKEN, read_json, try_simulate, write
 
 STALL = """duration_s: 0.5
 sites: 4
@@ -19,10 +19,22 @@ class CheckLossBudget(FaultTest):
         ran = try_simulate(write("net.yaml", f"{STALL}  - {event}\n"))
         self.assertEqual(ran.status, BROKEN, ran.output)
 
-    @open_bug("V19")
     def test_loss_after_the_traffic_does_not_excuse_a_stall(self) -> None:
         self.assert_no_excuse("{at_s: 0.45, do: impair, loss: 0.003, for_s: 1}")
 
-    @open_bug("V20")
     def test_loss_between_servers_does_not_excuse_a_stall(self) -> None:
         self.assert_no_excuse("{at_s: 0, do: impair, loss: 0.003, links: pool}")
+
+    def test_loss_that_makes_slots_late_does_not_excuse_a_short_stall(self) -> None:
+        loss = "{at_s: 0, do: impair, loss: 0.03, links: all}"
+        self.assertEqual(try_simulate(write("net.yaml", STALL), f"events=[{loss}]").status, 0)
+        self.assertFalse(read_json("out/report.json")["promises"]["on_time"])
+        ran = try_simulate("net.yaml", "events.0.for_s=0.005", f"events.1={loss}")
+        self.assertEqual(ran.status, BROKEN, ran.output)
+
+    def test_heavy_loss_between_servers_excuses_what_it_makes_late(self) -> None:
+        for share in 0.45, 0.9:
+            loss = f"{{at_s: 0.05, do: impair, loss: {share}, links: pool}}"
+            ran = try_simulate(write("net.yaml", STALL), "duration_s=0.2", f"events=[{loss}]")
+            self.assertEqual(ran.status, 0, ran.output)
+            self.assertFalse(read_json("out/report.json")["promises"]["on_time"])

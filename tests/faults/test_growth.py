@@ -5,7 +5,7 @@ import os
 import re
 from collections import Counter
 
-from harness import FaultTest, Node, Pool, edit, first_seq, now, open_bug, ranpool
+from harness import FaultTest, Node, Pool, edit, first_seq, now, ranpool
 
 
 def forget_map(pool: Pool) -> None:
@@ -132,7 +132,6 @@ class Growth(FaultTest):
     def test_application_starts_once_with_a_mistyped_size(self) -> None:
         self.after_a_mistyped_size(Pool()).judge()
 
-    @open_bug("O17")
     def test_history_is_read_after_a_mistyped_size(self) -> None:
         pool = self.after_a_mistyped_size(Pool(rig=["upper"]))
         pool.stop(pool.upper)

@@ -30,6 +30,26 @@ class SmallInputs(FaultTest):
         else:
             self.assertAlmostEqual(read_json("out/report.json")["uplink"]["scenario_load"], 0.25)
 
+    def test_override_that_a_sheet_or_trace_leaves_idle(self) -> None:
+        write("cells.csv", "site,bandwidth_mhz,antennas,ul_prb_util,dl_prb_util\nA,20,1,5%,5%\nB,20,1,5%,\n")
+        write("trace.csv", "slot,site,carrier,user,prbs,mcs\n0,0,0,0,2,4\n")
+        sheet = write("sheet.yaml", "cells: cells.csv\ntraffic: {downlink_load: 0.1}\n")
+        trace = write("trace.yaml", "traffic: {trace: trace.csv}\n")
+        idle = [
+            (sheet, "traffic.uplink_load=0.25"),
+            (sheet, "carrier.prbs=106"),
+            (sheet, "carrier.antennas=2"),
+        ]
+        for scenario, override in *idle, (sheet, "traffic.site_skew=1"), (trace, "traffic.uplink_load=0.25"):
+            ran = ranpool("scenario", scenario, "--set", override, check=False)
+            self.assertEqual(ran.status, REFUSED, override)
+            self.assertIn(override, ran.output)
+        # These fill an empty value and a missing column.
+        for override in "traffic.downlink_load=0.25", "fronthaul.distance_km=7":
+            self.assertNotEqual(
+                ranpool("scenario", sheet, "--set", override).output, ranpool("scenario", sheet).output
+            )
+
     def test_index_with_a_leading_zero(self) -> None:
         run("ip", "link", "set", "lo", "up")
         scenario = write("net.yaml", "sites: 12\npool: {servers: 12, cores_per_server: 1}\n")

@@ -173,7 +173,7 @@ TEST_F(Cells, AnEmptyValueIsRefusedUnlessTheScenarioStatesOne) {
                                            {"dl_prb_util", "0.2", "traffic.downlink_load=0.2"}}) {
     const std::string csv = std::string("site,cell,") + column + "\nA,1," + value + "\nB,1,";
     EXPECT_THAT(error_of(csv), HasSubstr(std::string(":3: ") + column + " is empty"));
-    EXPECT_EQ(load(csv, {key}).inventory.csv(), load(csv + value, {key}).inventory.csv());
+    EXPECT_EQ(load(csv, {key}).inventory.csv(), load(csv + value).inventory.csv());
   }
   EXPECT_THAT(error_of("site,cell,prbs\nA,1,51\nA,,51\n"), HasSubstr(":3: cell is empty"));
   EXPECT_THAT(error_of("site,site_id,prbs\nA,1,51\nB,,51\n"), HasSubstr(":3: site_id is empty"));

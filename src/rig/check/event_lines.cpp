@@ -114,6 +114,14 @@ void EventLines::add(const history::Late& event) {
   line("late", FMT_COMPILE(R"("from_us":{},"to_us":{})"), us(event.from), us(event.to));
 }
 
+void EventLines::add(const history::PlaysLoss& event) {
+  line("plays_loss", FMT_COMPILE(R"("from_us":{})"), us(event.start));
+}
+
+void EventLines::add(const history::LostPacket& event) {
+  line("lost_packet", FMT_COMPILE(R"("site":{},"slot":{})"), event.site, event.slot);
+}
+
 void EventLines::add(const history::Start& event) { line("start", FMT_COMPILE(R"("life":{})"), event.life); }
 
 }  // namespace ranpool::rig

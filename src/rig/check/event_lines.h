@@ -27,6 +27,8 @@ class EventLines {
   void add(const history::Ending& event);
   void add(const history::Air& event);
   void add(const history::Late& event);
+  void add(const history::PlaysLoss& event);
+  void add(const history::LostPacket& event);
   void add(const history::Start& event);
   /// A whole downlink slot, with the digest that it should have on the air.
   void add_submission(CarrierId carrier, Slot slot, std::uint64_t digest);

@@ -27,8 +27,8 @@ bool in_range(const protocol::Settings& settings, const Event& event) {
       requires { event.user; } || requires { event.carrier; }) {
     ok = carrier_of(settings, event) < static_cast<CarrierId>(settings.carriers());
   }
-  // A report's slot is only a name.
-  if constexpr (requires { event.slot; } && !std::is_same_v<Event, history::Report>)
+  // The slots of these are only names.
+  if constexpr (requires { event.slot; } && !kIsOneOf<Event, history::Report, history::LostPacket>)
     ok &= event.slot > slot_at(kLongAgo) && event.slot < slot_at(kNever);
   if constexpr (requires { event.t; }) ok &= is_time(event.t);
   if constexpr (requires { event.prbs; }) {

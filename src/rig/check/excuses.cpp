@@ -3,14 +3,12 @@
 #include <algorithm>
 #include <cmath>
 
+#include "rig/network/network.h"
+
 namespace ranpool::rig {
 namespace {
 
 using Action = Event::Action;
-
-double lost_share(const Event& event) {
-  return event.action == Action::kImpair ? event.loss + event.corrupt + event.misroute : 0;
-}
 
 /// A site's slot needs the site and servers, and never the upper layers.
 bool cuts_a_slots_path(const Event& partition, NodeId site, int servers) {
@@ -26,49 +24,57 @@ bool cuts_a_slots_path(const Event& partition, NodeId site, int servers) {
   return (server_inside && (server_outside || site_outside)) || (site_inside && server_outside);
 }
 
+/// Their heartbeats fail too, so they take each other for dead and send no copy that could be lost.
+bool parts_the_servers(const Event& event) {
+  return event.links != Event::Links::kFronthaul && lost_share(event) > 0.5;
+}
+
 }  // namespace
 
-Excuse excuse_for(const Scenario& scenario, const RunFacts& facts, NodeId site, Nanos from, Nanos to) {
+Excuse excuse_for(const Scenario& scenario, const RunFacts& facts, const NodeNotes& of_switch, NodeId site,
+                  Slot slot) {
+  const protocol::Settings& settings = scenario.settings;
+  const Nanos from = slot_start(slot - settings.plan_lead_slots);
+  const Nanos to = settings.deadline_of(slot);
   const auto meanwhile = [&](const auto& fault) {
     return fault.start <= to && from - kAftermath <= fault.end;
   };
   for (const Fault& fault : facts.faults) {
     if (stops(fault.action) && (fault.node == site || fault.node == NodeId::the_switch()) && meanwhile(fault))
-      return {true, {}};
+      return {.outage = true};
   }
   Excuse excuse;
   double most_lost = 0;
   for (std::size_t index = 0; index < scenario.events.size(); ++index) {
     const Event& event = scenario.events[index];
     if (!meanwhile(event)) continue;
-    if (event.action == Action::kPartition && cuts_a_slots_path(event, site, scenario.settings.servers))
-      return {true, {}};
-    if (lost_share(event) <= most_lost) continue;
+    if (event.action == Action::kPartition && cuts_a_slots_path(event, site, settings.servers))
+      return {.outage = true};
+    if (parts_the_servers(event)) return {.outage = true};
+    if (lost_share(event) <= most_lost || of_switch.plays_loss.contains(event.start)) continue;
     most_lost = lost_share(event);
-    excuse.lossy_event = index;
+    excuse.unrecorded_loss = index;
   }
+  const history::LostPacket packet{static_cast<std::uint16_t>(site.index()), slot};
+  if (std::binary_search(of_switch.lost_packets.begin(), of_switch.lost_packets.end(), packet))
+    return {.lost_packet = true};
   return excuse;
 }
 
-double most_slots_lost_to_packets(const Scenario& scenario, const RunFacts& facts, const Event& event,
-                                  const std::vector<Sums>& timeline, Nanos bin_width) {
-  double attempts = 0;
-  double meanwhile = 0;
-  for (Nanos bin = 0; bin < std::ssize(timeline); ++bin) {
-    attempts += timeline[bin].attempts();
-    if (bin * bin_width <= event.end && event.start < (bin + 1) * bin_width)
-      meanwhile += timeline[bin].attempts();
-  }
-  // Some packets come with time, and some with the load.
-  const double part =
-      std::max(meanwhile / std::max(attempts, 1.0),
-               std::min(static_cast<double>(event.end - event.start) / scenario.duration, 1.0));
-  // Without the nodes' own count: a plan, a grant, samples and a verdict.
-  const double packets = std::max<double>(facts.counter(node::Counter::datagrams_out), 4 * attempts);
-  // As if each packet had two receivers.
-  const double lost = 2 * part * packets * lost_share(event);
+std::uint64_t most_slots_lost_to_packets(const protocol::Settings& settings, const Event& event,
+                                         const Sums& sums) {
+  const auto attempts = static_cast<double>(sums.attempts());
+  const auto prbs = static_cast<double>(sums[Sums::kPrbs] - sums[Sums::kRefusedPrbs]);
+  constexpr int kWidestSamples = 16;
+  const double bytes = prbs * phy::bfp_prb_bytes(kWidestSamples) * kSymbolsPerSlot * settings.phy.streams();
+  // A plan, a grant, samples and a verdict cross the fronthaul, and an offer and a copy the office.
+  const double on_fronthaul = 4 * attempts + bytes / settings.mtu;
+  const double in_office = 2 * attempts + static_cast<double>(sums[Sums::kAdmittedBytes]) / settings.mtu;
+  const double packets = (event.links == Event::Links::kPool ? 0 : on_fronthaul) +
+                         (event.links == Event::Links::kFronthaul ? 0 : in_office);
+  const double lost = packets * lost_share(event);
   // One packet can carry the plans or verdicts of all of a site's carriers.
-  return std::ceil(lost + 5 * std::sqrt(lost)) * scenario.settings.carriers_per_site;
+  return static_cast<std::uint64_t>(std::ceil(lost + 5 * std::sqrt(lost))) * settings.carriers_per_site;
 }
 
 }  // namespace ranpool::rig

@@ -2,6 +2,7 @@
 
 #include "rig/check/findings.h"
 #include "rig/check/run_facts.h"
+#include "rig/check/sorted_history.h"
 
 /// Which late slots are not the pool's fault: only those that a stopped site or switch, a partition or lost
 /// packets can have caused, by site and by time.
@@ -14,16 +15,19 @@ constexpr bool stops(Event::Action action) { return ends_a_life(action) || actio
 
 struct Excuse {
   bool outage = false;
-  /// The scenario's event that lost the most packets then. It is good for `most_slots_lost_to_packets`.
-  std::optional<std::size_t> lossy_event;
+  bool lost_packet = false;  ///< the switch recorded that it took one of the slot's
+  /// Otherwise the event that lost the most packets then, of those that no switch recorded. It is good for
+  /// `most_slots_lost_to_packets`.
+  std::optional<std::size_t> unrecorded_loss;
 };
 
-/// For a slot of this site that was missed between its plan, at `from`, and its deadline.
-Excuse excuse_for(const Scenario& scenario, const RunFacts& facts, NodeId site, Nanos from, Nanos to);
+/// For a slot of this site that was missed.
+Excuse excuse_for(const Scenario& scenario, const RunFacts& facts, const NodeNotes& of_switch, NodeId site,
+                  Slot slot);
 
-/// A generous bound on the slots that one event's lost, corrupted and misrouted packets can have made
-/// late. The bins of `timeline` are `bin_width` long.
-double most_slots_lost_to_packets(const Scenario& scenario, const RunFacts& facts, const Event& event,
-                                  const std::vector<Sums>& timeline, Nanos bin_width);
+/// A generous bound on how many slots an event's lost, corrupted and misrouted packets can have made late,
+/// of those that `sums` adds up.
+std::uint64_t most_slots_lost_to_packets(const protocol::Settings& settings, const Event& event,
+                                         const Sums& sums);
 
 }  // namespace ranpool::rig

@@ -96,7 +96,7 @@ class Sums {
     kSlotsAdmitted,
     kSlotsOnTime,
     kSlotsRigLate,
-    kSlotsInOutages,  ///< these two and LossySlots part the missed slots that have an excuse
+    kSlotsHitByFaults,  ///< these two and LossySlots part the missed slots that have an excuse
     kSlotsOnlyRigLate,
     kDownlinkSlots,
     kDownlinkBlank,
@@ -172,12 +172,14 @@ struct PlayedLoad {
 enum class Stage : std::uint8_t { kSending, kDecoding, kCopying, kReturning };
 inline constexpr std::array<std::string_view, 4> kStageNames = {"send", "link_and_decode", "copy", "ack"};
 
-/// Missed slots that only lost packets can excuse.
+/// Missed slots that only an event's lost packets can excuse, where nobody recorded which were lost.
 struct LossySlots {
-  std::map<std::size_t, std::uint64_t> by_event;
+  std::map<std::size_t, std::map<std::size_t, std::uint64_t>> by_event;  ///< and then by bin of the timeline
 
   void merge(const LossySlots& other) {
-    for (const auto& [event, slots] : other.by_event) by_event[event] += slots;
+    for (const auto& [event, by_bin] : other.by_event) {
+      for (const auto& [bin, slots] : by_bin) by_event[event][bin] += slots;
+    }
   }
 };
 

@@ -10,6 +10,7 @@
 #include "history/stream.h"
 #include "rig/check/event_lines.h"
 #include "rig/check/event_range.h"
+#include "rig/check/mistyped_lives.h"
 #include "rig/check/parallel.h"
 #include "rig/check/run_facts.h"
 #include "rig/check/slot_encoder.h"
@@ -83,7 +84,9 @@ void cut(const protocol::Settings& settings, const history::Stream& stream, cons
   Piece piece{&stream, 0, {}};
   Life life = 0;
   history::Submit last_submit;
+  MistypedLives mistyped(settings, stream);
   stream.for_each([&]<typename Event>(const Event& event, Bytes record) {
+    if (mistyped.passes_over(event)) return;
     bool may_cut = true;
     if constexpr (std::is_same_v<Event, history::Submit>) {
       may_cut = !same_submission(settings, std::exchange(last_submit, event), event);

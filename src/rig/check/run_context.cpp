@@ -137,9 +137,14 @@ void RunContext::count_load(Findings& findings, Direction direction, CarrierId c
   findings.load[index].merge({wanted.prbs, wanted.surged ? std::min(prbs, wanted.prbs) : prbs});
 }
 
+std::size_t RunContext::bin_of(Slot slot) const {
+  const Nanos time = std::max<Nanos>(slot_start(slot), 0);
+  return time < scenario.duration ? time / bin_width : bins();
+}
+
 void RunContext::count(Findings& findings, CarrierId carrier, Slot slot, const Sums& sums) const {
   const Nanos time = std::max<Nanos>(slot_start(slot), 0);
-  findings.timeline[time < scenario.duration ? time / bin_width : bins()].merge(sums);
+  findings.timeline[bin_of(slot)].merge(sums);
   findings.sites[settings.site_of_carrier(carrier)].merge(sums);
   for (std::size_t i = 0; i < outages.size(); ++i) {
     const Fault& outage = outages[i];
@@ -160,9 +165,9 @@ void RunContext::count(Findings& findings, CarrierId carrier, Slot slot, const S
 }
 
 void RunContext::count_lossy(Findings& findings, Slot slot, std::size_t event) const {
-  ++findings.lossy.by_event[event];
+  ++findings.lossy.by_event[event][bin_of(slot)];
   for (std::size_t i = 0; i < surges.size(); ++i) {
-    if (surges[i].active_at(slot_start(slot))) ++findings.lossy_in_surges[i].by_event[event];
+    if (surges[i].active_at(slot_start(slot))) ++findings.lossy_in_surges[i].by_event[event][bin_of(slot)];
   }
 }
 
@@ -235,8 +240,8 @@ BlankCause RunContext::cause_of_blank(CarrierId carrier, Slot slot) const {
 }
 
 Excuse RunContext::excuse_of_miss(CarrierId carrier, Slot slot) const {
-  return excuse_for(scenario, facts, NodeId::site(settings.site_of_carrier(carrier)),
-                    slot_start(slot - settings.plan_lead_slots), settings.deadline_of(slot));
+  return excuse_for(scenario, facts, history.notes(NodeId::the_switch()),
+                    NodeId::site(settings.site_of_carrier(carrier)), slot);
 }
 
 }  // namespace ranpool::rig

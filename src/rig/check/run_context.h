@@ -61,6 +61,7 @@ class RunContext {
 
  private:
   std::size_t bins() const { return (scenario.duration + bin_width - 1) / bin_width; }
+  std::size_t bin_of(Slot slot) const;
   bool link_troubled(Nanos from, Nanos to) const;
 
   std::array<WantedLoad, 2> wanted_;  ///< by Direction

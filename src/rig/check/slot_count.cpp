@@ -60,11 +60,13 @@ void SlotCount::finish_slot(std::span<const Outcome> outcomes) {
     sums[Sums::kSlotsRigLate] = cause == Cause::kRig ? 1 : 0;
     const Excuse excuse = run_.excuse_of_miss(carrier_, slot);
     if (excuse.outage) {
-      sums[Sums::kSlotsInOutages] = 1;
+      sums[Sums::kSlotsHitByFaults] = 1;
     } else if (cause == Cause::kRig) {
       sums[Sums::kSlotsOnlyRigLate] = 1;
-    } else if (excuse.lossy_event) {
-      run_.count_lossy(findings_, slot, *excuse.lossy_event);
+    } else if (excuse.lost_packet) {
+      sums[Sums::kSlotsHitByFaults] = 1;
+    } else if (excuse.unrecorded_loss) {
+      run_.count_lossy(findings_, slot, *excuse.unrecorded_loss);
     }
   } else if (sums[Sums::kRefused] < outcomes.size()) {
     sums[Sums::kSlotsAdmitted] = sums[Sums::kSlotsOnTime] = 1;

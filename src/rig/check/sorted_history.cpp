@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "rig/check/event_range.h"
+#include "rig/check/mistyped_lives.h"
 #include "rig/check/parallel.h"
 
 namespace ranpool::rig {
@@ -92,12 +93,18 @@ void SortedHistory::sort_stream(const protocol::Settings& settings, const histor
     bytes.clear();
   };
   notes.marks_doubt = stream.header().version > 2;
+  MistypedLives mistyped(settings, stream);
   stream.for_each([&]<typename Event>(const Event& event, Bytes record) {
+    if (mistyped.passes_over(event)) return;
     if (!in_range(settings, event)) reject_event(node);
     if constexpr (std::is_same_v<Event, history::Start>) {
       notes.last_acts[event.previous_life] = event.previous_last_act;
     } else if constexpr (std::is_same_v<Event, history::Late>) {
       notes.late.push_back(event);
+    } else if constexpr (std::is_same_v<Event, history::PlaysLoss>) {
+      notes.plays_loss.insert(event.start);
+    } else if constexpr (std::is_same_v<Event, history::LostPacket>) {
+      notes.lost_packets.push_back(event);
     } else if constexpr (std::is_same_v<Event, history::Report>) {
       // Gathering has put it into the times.
     } else if constexpr (std::is_same_v<Event, history::Forgot>) {
@@ -116,6 +123,7 @@ void SortedHistory::sort_stream(const protocol::Settings& settings, const histor
   }
   notes.last_acts[stream.header().life] = std::clamp(stream.header().last_act, kLongAgo, kNever);
   notes.late = without_overlap(std::move(notes.late));
+  std::sort(notes.lost_packets.begin(), notes.lost_packets.end());
   const std::scoped_lock lock(mutex_);
   events_ += events;
 }

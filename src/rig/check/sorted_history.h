@@ -3,9 +3,11 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "history/file.h"
+#include "history/format.h"
 #include "history/stream.h"
 #include "protocol/settings.h"
 
@@ -15,8 +17,10 @@ namespace ranpool::rig {
 struct NodeNotes {
   std::vector<history::Late> late;  ///< in order, without overlap
   std::map<Life, Nanos> last_acts;
-  std::vector<Nanos> forgot;  ///< when a site started without its memory, in order
-  bool marks_doubt = true;    ///< release 0.1.0 did not
+  std::vector<Nanos> forgot;   ///< when a site started without its memory, in order
+  bool marks_doubt = true;     ///< release 0.1.0 did not
+  std::set<Nanos> plays_loss;  ///< the switch's: the starts of the events whose losses it recorded
+  std::vector<history::LostPacket> lost_packets;  ///< in order
 
   bool late_during(Nanos from, Nanos to) const;
 };

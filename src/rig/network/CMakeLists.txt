@@ -1,1 +1,1 @@
-ranpool_library(network ranpool::node)
+ranpool_library(network ranpool::history ranpool::node ranpool::protocol)

@@ -60,6 +60,7 @@ Router::Router(const Scenario& scenario, Links& links, std::uint64_t seed)
 // slowest has carried it. Only a site's downlink is charged later, as the shared link feeds it in order.
 std::span<const Delivery> Router::route(const node::Envelope& envelope, std::size_t bytes, Nanos now) {
   deliveries_.clear();
+  harmed_ = false;
   const bool fronthaul = crosses_fronthaul(envelope.from, envelope.to);
   Links::Port* source = port_of(envelope.from);
   if (source == nullptr || port_of(envelope.to) == nullptr ||
@@ -159,19 +160,20 @@ bool Router::is_cut(NodeId from, NodeId to, Nanos time) const {
 // Works on the copies for one receiver, which are those from `first` on.
 void Router::impair(const Event& event, std::size_t first) {
   const auto happens = [this](double chance) { return chance > 0 && random_.uniform() < chance; };
+  const auto harms = [&](double chance) { return happens(chance) && (harmed_ = true); };
   const std::size_t copies = deliveries_.size() - first;
   if (copies > 0 && copies < kMaxCopies && happens(event.duplicate))
     deliveries_.push_back(deliveries_.back());
   for (std::size_t i = deliveries_.size(); i-- > first;) {
     Delivery& copy = deliveries_[i];
-    if (happens(event.loss)) {
+    if (harms(event.loss)) {
       ++stats_.lost;
       copy = deliveries_.back();
       deliveries_.pop_back();
       continue;
     }
-    if (happens(event.corrupt)) copy.damage = random_() | 1;
-    if (happens(event.misroute)) {
+    if (harms(event.corrupt)) copy.damage = random_() | 1;
+    if (harms(event.misroute)) {
       const std::size_t nodes = links_->ports_[static_cast<std::size_t>(copy.to.kind())].size();
       const std::size_t step = nodes > 1 ? 1 + random_() % (nodes - 1) : 0;
       copy.to = NodeId(copy.to.kind(), static_cast<int>((copy.to.index() + step) % nodes));

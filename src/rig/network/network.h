@@ -20,6 +20,11 @@ constexpr bool crosses_fronthaul(NodeId from, NodeId to) {
   return from.kind() == NodeKind::kSite || to.kind() == NodeKind::kSite;
 }
 
+/// Of the packets that an event meets, those that it loses, corrupts or misroutes.
+inline double lost_share(const Event& event) {
+  return event.action == Event::Action::kImpair ? event.loss + event.corrupt + event.misroute : 0;
+}
+
 /// One copy of a datagram that reaches a node.
 struct Delivery {
   NodeId to;  ///< not among the envelope's receivers if it was misrouted
@@ -71,6 +76,9 @@ class Router {
   /// not go back by much. Does not allocate.
   std::span<const Delivery> route(const node::Envelope& envelope, std::size_t bytes, Nanos now);
 
+  /// Whether an event lost, corrupted or misrouted a copy of the last datagram.
+  bool harmed() const { return harmed_; }
+
   const NetworkStats& stats() const { return stats_; }
   /// Returns them and starts again from zero.
   NetworkStats take_stats() { return std::exchange(stats_, {}); }
@@ -91,6 +99,7 @@ class Router {
   std::vector<const Event*> impairments_;
   std::vector<const Event*> replays_;
   std::vector<Delivery> deliveries_;
+  bool harmed_ = false;
   NetworkStats stats_;
 };
 

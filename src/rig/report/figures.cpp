@@ -40,14 +40,23 @@ bool is_on_time_but_for_the_rig(const Findings& findings, const Sums& all) {
   return holds(all) && std::ranges::all_of(findings.surges, holds);
 }
 
+/// Each bin has a bound of its own, so that a stall cannot spend what a long event allows.
+std::uint64_t excused_by_loss(const RunContext& run, const Findings& findings, const Event& event,
+                              const std::map<std::size_t, std::uint64_t>& missed_by_bin) {
+  Sums all;
+  std::uint64_t excused = 0;
+  for (const auto& [bin, slots] : missed_by_bin) {
+    all.merge(findings.timeline[bin]);
+    excused += std::min(slots, most_slots_lost_to_packets(run.settings, event, findings.timeline[bin]));
+  }
+  return std::min(excused, most_slots_lost_to_packets(run.settings, event, all));
+}
+
 bool is_on_time_but_for_excuses(const RunContext& run, const Findings& findings, const Sums& all) {
   const auto holds = [&](const Sums& sums, const LossySlots& lossy) {
-    std::uint64_t excused = sums[Sums::kSlotsInOutages];
-    for (const auto& [event, slots] : lossy.by_event) {
-      const double most = most_slots_lost_to_packets(run.scenario, run.facts, run.scenario.events[event],
-                                                     findings.timeline, run.bin_width);
-      excused += std::min(slots, static_cast<std::uint64_t>(most));
-    }
+    std::uint64_t excused = sums[Sums::kSlotsHitByFaults];
+    for (const auto& [event, by_bin] : lossy.by_event)
+      excused += excused_by_loss(run, findings, run.scenario.events[event], by_bin);
     return is_on_time(sums, Sums::kSlotsOnlyRigLate, excused);
   };
   for (std::size_t i = 0; i < findings.surges.size(); ++i) {

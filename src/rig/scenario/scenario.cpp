@@ -79,6 +79,17 @@ void read_trace(const Value& written, const fs::path& folder, Scenario& scenario
   }
 }
 
+void refuse_idle_overrides(const Scenario& scenario, const Values& values) {
+  const auto refuse = [&](std::string_view key, std::string_view cause) {
+    if (const auto set = values.find(key); set != values.end() && !set->second.from_file())
+      set->second.fail(cause);
+  };
+  if (!scenario.inventory.sites.empty())
+    refuse("traffic.site_skew", "it does not apply to the loads of cells");
+  if (!scenario.traffic.trace.empty() && scenario.traffic.uplink_load > 0)
+    refuse("traffic.uplink_load", "the rows of traffic.trace are the uplink's load");
+}
+
 void check_tdd(const Scenario& scenario, const Values& values) {
   const auto check = [&](Direction direction, std::string_view key, double load) {
     const double share = scenario.tdd.share(direction);
@@ -129,6 +140,7 @@ Scenario read(const Value& root, const fs::path& folder, const std::vector<std::
   scenario_keys(scenario, form::reader(document.values()));
   config::complete(document.values(), folder, scenario,
                    {scenario.traffic.uplink_load, scenario.traffic.downlink_load});
+  refuse_idle_overrides(scenario, document.values());
   if (!scenario.inventory.sites.empty()) apply_inventory(scenario);
   config::check_sizes(scenario, document.values());
   check_switch(scenario, document.values());

@@ -41,13 +41,19 @@ bool withholds(const Scenario& scenario, const Packet& packet) {
 
 }  // namespace
 
-Fabric::Fabric(const Scenario& scenario, Agenda& agenda, Receiver receiver)
+Fabric::Fabric(const Scenario& scenario, const std::filesystem::path& run_dir, Agenda& agenda,
+               Receiver receiver)
     : scenario_(scenario),
       agenda_(agenda),
       receiver_(std::move(receiver)),
       links_(scenario.settings),
       router_(scenario, links_, mix(scenario.seed, kNetworkSeed)) {
   protocol::require_plantable(scenario.settings, true);
+  if (!LossLog::is_needed(scenario)) return;
+  recorder_.emplace(run_dir.empty() ? history::BufferRecorder(NodeId::the_switch())
+                                    : history::BufferRecorder(NodeId::the_switch(), run_dir));
+  recorder_->begin_life(1);
+  losses_.emplace(scenario, *recorder_);
 }
 
 void Fabric::send(const PacketRef& packet) {
@@ -70,6 +76,7 @@ void Fabric::route(const PacketRef& packet) {
     if (!authentic) verify_rejected(*packet, delivery.damage);
     agenda_.add({delivery.at, &receiver_(delivery.to), authentic ? 0 : kDamaged, packet});
   }
+  if (losses_ && router_.harmed()) losses_->note(packet->envelope, packet->messages);
 }
 
 // An intact datagram always passes its keyed check, so only damaged ones are worth the arithmetic.
@@ -93,6 +100,11 @@ FronthaulFacts Fabric::facts() const {
   FronthaulFacts facts = closed_;
   add_interval(facts, router_.stats());
   return facts;
+}
+
+std::optional<history::Stream> Fabric::finish_history() {
+  if (!recorder_) return std::nullopt;
+  return recorder_->finish();
 }
 
 void Fabric::start() { alive_ = true; }

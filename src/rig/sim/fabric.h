@@ -2,9 +2,11 @@
 
 #include <functional>
 
+#include "history/buffer_recorder.h"
 #include "node/seal.h"
 #include "rig/capture/buffer.h"
 #include "rig/check/run_facts.h"
+#include "rig/network/loss_log.h"
 #include "rig/network/network.h"
 #include "rig/sim/agenda.h"
 
@@ -32,12 +34,15 @@ class Fabric final : public Process {
   static constexpr std::uint64_t kDamaged = 1;
   using Receiver = std::function<Actor&(NodeId to)>;
 
-  Fabric(const Scenario& scenario, Agenda& agenda, Receiver receiver);
+  /// An empty `run_dir` keeps its history in memory.
+  Fabric(const Scenario& scenario, const std::filesystem::path& run_dir, Agenda& agenda, Receiver receiver);
 
   void send(const PacketRef& packet);
   void set_tap(Tap tap) { tap_ = std::move(tap); }
   void capture_to(CaptureBuffer capture) { capture_ = capture; }
   FronthaulFacts facts() const;
+  /// It has one only if the scenario loses packets.
+  std::optional<history::Stream> finish_history();
 
   void start() override;
   void kill() override;
@@ -56,6 +61,8 @@ class Fabric final : public Process {
   std::optional<CaptureBuffer> capture_;
   Links links_;
   Router router_;
+  std::optional<history::BufferRecorder> recorder_;
+  std::optional<LossLog> losses_;
   std::optional<node::Sealer> sealer_;
   FronthaulFacts closed_;  ///< up to the start of the router's statistics
 

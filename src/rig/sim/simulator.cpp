@@ -56,7 +56,7 @@ Simulator::Simulator(Scenario scenario, std::filesystem::path run_dir, int threa
     : scenario_(prepared(std::move(scenario))),
       run_dir_(std::move(run_dir)),
       agenda_(-kWarmUp),
-      fabric_(scenario_, agenda_, [this](NodeId to) -> Actor& { return machine(to); }),
+      fabric_(scenario_, run_dir_, agenda_, [this](NodeId to) -> Actor& { return machine(to); }),
       map_(scenario_,
            {[this] { return now(); }, [this](Nanos time, auto action) { at(time, std::move(action)); },
             [this](NodeId node) { return states_[node].alive && states_[node].pauses == 0; },
@@ -314,6 +314,7 @@ RunFacts Simulator::finish() {
       streams_.push_back(one->finish_history());
     }
   }
+  if (auto of_switch = fabric_.finish_history()) streams_.push_back(*std::move(of_switch));
   return facts_;
 }
 

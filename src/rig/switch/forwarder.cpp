@@ -31,6 +31,7 @@ Forwarder::Forwarder(Fabric& fabric, const Switch::Port& port, std::optional<Wir
       polls_(polls),
       release_interval_(fabric.sends_bundles ? kBundleReleaseInterval : kReleaseInterval),
       router_(*fabric.scenario, fabric.links, seed),
+      pieces_(LossLog::is_needed(*fabric.scenario) ? std::make_unique<Pieces>() : nullptr),
       store_(polls && reads_socket()),
       receiver_(*port.socket),
       sender_(*port.socket, fabric.routes, fabric.counters()) {
@@ -124,6 +125,19 @@ void Forwarder::route(const Held& packet, Nanos now) {
     in_flight_.push_back({delivery.at, next_order_++, *held, delivery.to, envelope->shard});
     std::push_heap(in_flight_.begin(), in_flight_.end(), std::greater{});
   }
+  if (pieces_) note_loss(*envelope, packet.bytes);
+}
+
+void Forwarder::note_loss(const node::Envelope& envelope, Bytes packet) {
+  if (!live::is_piece(packet)) {
+    if (router_.harmed()) fabric_->record_loss(envelope, packet);
+    return;
+  }
+  std::pair<NodeId, std::array<std::uint8_t, node::kNonceBytes>> name{envelope.from, {}};
+  copy_bytes(packet.subspan(node::kNonceOffset, node::kNonceBytes), name.second.data());
+  if (router_.harmed()) pieces_->harmed.insert(name);
+  if (const Buffer whole = pieces_->joiner.add(packet); whole && pieces_->harmed.erase(name) > 0)
+    fabric_->record_loss(envelope, whole.bytes());
 }
 
 std::optional<Forwarder::Held> Forwarder::copy_of(Bytes bytes, std::uint64_t damage) {

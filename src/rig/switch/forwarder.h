@@ -1,9 +1,11 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "live/lateness.h"
+#include "live/pieces.h"
 #include "live/sender.h"
 #include "rig/switch/packet_store.h"
 #include "rig/switch/switch.h"
@@ -43,10 +45,18 @@ class Forwarder {
     }
   };
 
+  /// Which slots a lost piece was of shows only in its whole datagram.
+  struct Pieces {
+    Arena arena{2 * live::Joiner::kMaxUnfinished * node::kMaxDatagramBytes, 0};
+    live::Joiner joiner{arena};
+    std::set<std::pair<NodeId, std::array<std::uint8_t, node::kNonceBytes>>> harmed;  ///< by sender and nonce
+  };
+
   bool reads_socket() const { return !wire_ || !wire_->reads(); }
   bool read_socket();
   bool read_wire();
   void route(const Held& packet, Nanos now);
+  void note_loss(const node::Envelope& envelope, Bytes packet);
   std::optional<Held> copy_of(Bytes bytes, std::uint64_t damage);
   bool release(Nanos now);
   void send(const InFlight& flight);
@@ -61,6 +71,7 @@ class Forwarder {
   Nanos release_interval_;
   live::Timebase timebase_;
   Router router_;
+  std::unique_ptr<Pieces> pieces_;  ///< only if the scenario loses packets
   PacketStore store_;
   live::Receiver receiver_;
   std::array<PacketStore::Index, live::Receiver::kBatch> receiving_into_{};

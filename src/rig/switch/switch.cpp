@@ -15,7 +15,8 @@ Fabric::Fabric(const Scenario& of_run, const live::AddressBook& book, history::S
       sends_bundles(book.bundle && (wire == nullptr || !wire->shape().dpdk)),
       links(of_run.settings),
       history_(&history),
-      counters_(&counters) {}
+      counters_(&counters),
+      losses_(of_run, history) {}
 
 Nanos Fabric::in_order(bool uplink, Nanos arrived) {
   std::atomic<Nanos>& latest = latest_[uplink ? 1 : 0].time;
@@ -28,6 +29,12 @@ Nanos Fabric::in_order(bool uplink, Nanos arrived) {
 void Fabric::record(const history::Late& late) {
   const std::scoped_lock lock(mutex_);
   history_->record(late);
+}
+
+void Fabric::record_loss(const node::Envelope& envelope, Bytes datagram) {
+  if (datagram.size() < node::kEnvelopeBytes + node::kTagBytes) return;
+  const std::scoped_lock lock(mutex_);
+  losses_.note(envelope, datagram.first(datagram.size() - node::kTagBytes).subspan(node::kEnvelopeBytes));
 }
 
 void Fabric::count(std::int64_t in, std::int64_t out, live::WallNanos busy) {

@@ -8,6 +8,7 @@
 #include "history/stream_recorder.h"
 #include "live/routes.h"
 #include "rig/capture/buffer.h"
+#include "rig/network/loss_log.h"
 #include "rig/switch/port_stats.h"
 #include "rig/switch/wire_side.h"
 
@@ -26,6 +27,8 @@ class Fabric {
   /// later ones must not be charged for those as a queue, so it counts as arriving with the latest.
   Nanos in_order(bool uplink, Nanos arrived);
   void record(const history::Late& late);
+  /// A whole datagram that was lost, corrupted or misrouted.
+  void record_loss(const node::Envelope& envelope, Bytes datagram);
   void count(std::int64_t in, std::int64_t out, live::WallNanos busy);
   /// Only for what any threads may count at once.
   node::Counters& counters() const { return *counters_; }
@@ -46,6 +49,7 @@ class Fabric {
   std::mutex mutex_;
   history::StreamRecorder* history_;
   node::Counters* counters_;
+  LossLog losses_;
 };
 
 /// The network as a process: it holds each datagram for as long as rig::Router says, and then sends it on.

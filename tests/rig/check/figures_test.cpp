@@ -1,3 +1,4 @@
+#include "history/format.h"
 #include "rig/check/histogram.h"
 #include "rig/check/sorted_history.h"
 #include "rig/check/story.h"
@@ -74,6 +75,27 @@ TEST(OnTime, HoldsWithinEachSurgeToo) {
 TEST(OnTime, RareLossExcusesFewSlotsHoweverLongItLasts) {
   EXPECT_EQ(story_with_misses(1000, 80, "[{at_s: 0, do: impair, loss: 0.000001}]").check().exit_status, 1);
   EXPECT_EQ(story_with_misses(1000, 80, "[{at_s: 0, do: impair, loss: 0.01}]").check().exit_status, 0);
+}
+
+TEST(OnTime, LossThatTheSwitchPlayedExcusesOnlyTheSlotsThatLostAPacket) {
+  for (const auto& [site, status] : {std::pair<std::uint16_t, int>{0, 0}, {1, 1}}) {
+    Story story = story_with_misses(1000, 2, "[{at_s: 0, do: impair, loss: 0.01}]");
+    history::BufferRecorder& the_switch = story.node(NodeId::the_switch());
+    the_switch.record(history::PlaysLoss{0});
+    for (const Slot slot : {101, 109}) the_switch.record(history::LostPacket{0, slot});
+    for (const Slot slot : {100, 110}) the_switch.record(history::LostPacket{site, slot});
+    EXPECT_EQ(story.check().exit_status, status) << site;
+  }
+}
+
+TEST(OnTime, AStallCannotSpendTheAllowanceOfLossThatNobodyRecorded) {
+  for (const char* event : {"loss: 0.01", "loss: 0.01, for_s: 9", "loss: 0.01, links: pool"}) {
+    Story story(std::string("[{at_s: 0, do: impair, ") + event + "}]");
+    for (int slot = 0; slot < 1000; ++slot) story.good_block(slot, 0, slot);
+    for (int slot = 100; slot < 140; ++slot) story.end(slot, 1, 0, End::kMissed);
+    story.good_block(999, 1, 0);
+    EXPECT_EQ(story.check().exit_status, 1) << event;
+  }
 }
 
 TEST(OnTime, LeavesOutOnlySlotsThatTheirOwnSiteOrTheSwitchMadeLate) {

@@ -2,8 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include "fronthaul/ecpri.h"
 #include "history/buffer_recorder.h"
+#include "live/pieces.h"
 #include "live/sender.h"
+#include "protocol/messages.h"
 #include "support/loopback.h"
 
 namespace ranpool::rig {
@@ -104,6 +107,37 @@ TEST_F(SwitchTest, DamageToOneCopyLeavesTheOtherWhole) {
     just_one_whole += (owner.heard[i].datagram == sent[i]) != (standby.heard[i].datagram == sent[i]) ? 1 : 0;
   }
   EXPECT_GT(just_one_whole, 25);
+}
+
+TEST_F(SwitchTest, RecordsTheSlotOfADatagramThatLostAPiece) {
+  start("events: [{at_s: 0, do: impair, links: pool, corrupt: 1}]");
+  const protocol::Copy copy{.block = {3, 0}, .attempt = {.slot = 77}, .length = 4000};
+  Buffer datagram(6000);
+  fronthaul::EcpriWriter writer(node::kEnvelopeBytes, datagram);
+  writer.open(protocol::Copy::kType);
+  writer.extend(wire_size<protocol::Copy>() + copy.length).put(copy);
+  datagram.resize(writer.bytes().size() + node::kTagBytes);
+  node::write_envelope({kOwner, kStandby, {}}, datagram);
+
+  std::vector<Buffer> pieces;
+  live::for_each_piece(datagram, 1400, [&](const live::PieceHeader& header, Bytes part) {
+    Buffer& piece = pieces.emplace_back(header.begin(), header.end());
+    piece.insert(piece.end(), part.begin(), part.end());
+  });
+  book.office_through_switch = true;
+  const live::Routes routes(book, kOwner);
+  node::Counters of_owner;
+  live::Sender sender(owner.socket, routes, of_owner);
+  for (const Buffer& piece : pieces) sender.add(routes.first_hops({kOwner, kStandby, {}})[0], piece);
+  sender.flush();
+  ASSERT_TRUE(standby.hears(pieces.size()));
+  stop();
+
+  std::vector<history::LostPacket> lost;
+  history.finish().for_each([&]<typename Event>(const Event& event, Bytes /*record*/) {
+    if constexpr (std::is_same_v<Event, history::LostPacket>) lost.push_back(event);
+  });
+  EXPECT_EQ(lost, (std::vector<history::LostPacket>{{0, 77}}));
 }
 
 TEST_F(SwitchTest, AReplayedCopyOutlivesItsReceiveBuffer) {
