@@ -125,6 +125,9 @@ bool SiteLink::on_mark(const BlockId& mark, bool last) {
   if (!(last ? reorder_.on_leave(index(), mark) : reorder_.on_mark(index(), mark))) return false;
   const Reorder::Place& place = reorder_.place(mark.user);
   if (place.safe >= mark.seq) on_safe(mark.user);
+  // A removed site gets no Vacancy, which is how any other learns that a user's last blocks are safe.
+  if (last && !may_serve(0) && count_of(mark.seq) > 0 && generation_of(place.safe) > generation_of(mark.seq))
+    outbox_.add(Safe{mark});
   if (!last && generation_of(mark.seq) == generation_of(place.cursor)) outbox_.add(Mark{mark});
   if (place.cursor < place.mark && !std::exchange(flags_[mark.user - first_user_].lagging, true))
     lagging_.push_back({mark.user});

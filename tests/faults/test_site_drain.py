@@ -15,3 +15,15 @@ class SiteDrain(FaultTest):
         pool.drain(pool.site)
         self.assertEqual(pool.ledger().missing(), [])
         pool.judge()
+
+    def test_running_site_is_removed_by_force_as_its_ues_leave(self) -> None:
+        # The application syncs a UE's last block and its end at once.
+        pool = Pool(etcd=True, settings={"carrier.users": 8})
+        pool.upper.turn(sync_slots=400)
+        pool.site.turn(leave=0.002, load=0.1)
+        self.serving(pool)
+        pool.until("UEs leave", lambda: pool.site.count("left") >= 4)
+        pool.command("remove", pool.site, "--force")
+        pool.expect("the site leaves service", lambda: pool.site.metric("out_of_service") == 1)
+        self.assertEqual(pool.ledger().missing(), [])
+        pool.judge()
