@@ -117,8 +117,7 @@ Roster wait_until_drained(membership::MapStore& store, const protocol::Settings&
     if (Clock::now() >= end) {
       throw std::runtime_error(
           fmt::format("{} is still draining after {} s, and the order stands. It may be dead, cut off from "
-                      "the map, or needed "
-                      "because others are down",
+                      "the map, needed because others are down, or unable to read all of its spool",
                       slowest.name(), seconds));
     }
     membership::pause_for(membership::Millis(20), {});

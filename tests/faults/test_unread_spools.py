@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from harness import FaultTest, Pool, edit, now, run
+from harness import FaultTest, Node, Pool, edit, now, run
 
 
 def cut_power(pool: Pool) -> None:
@@ -14,6 +14,24 @@ def cut_power(pool: Pool) -> None:
 def reinstall(pool: Pool) -> None:
     for server in pool.servers:
         pool.install(server.host)
+
+
+def give_spool_disks(servers: list[Node]) -> None:
+    for server in servers:
+        (server.host.disk / "data").mkdir()
+        (server.host.disk / "mounted").mkdir()
+        server.options = ["--spool", server.host.disk / "mounted"]
+    mount(servers)
+
+
+def mount(servers: list[Node]) -> None:
+    for server in servers:
+        run("mount", "--bind", server.host.disk / "data", server.host.disk / "mounted")
+
+
+def unmount(servers: list[Node]) -> None:
+    for server in servers:
+        run("umount", server.host.disk / "mounted")
 
 
 def start_and_mend(pool: Pool, mend: Callable[[], object]) -> None:
@@ -47,22 +65,12 @@ class UnreadSpools(FaultTest):
 
     def test_spool_disks_are_mounted_late(self) -> None:
         pool = self.use(Pool())
-
-        def mount() -> None:
-            for server in pool.servers:
-                run("mount", "--bind", server.host.disk / "data", server.host.disk / "mounted")
-
-        for server in pool.servers:
-            (server.host.disk / "data").mkdir()
-            (server.host.disk / "mounted").mkdir()
-            server.options = ["--spool", server.host.disk / "mounted"]
-        mount()
+        give_spool_disks(pool.servers)
         pool.start()
         pool.serve()
         cut_power(pool)
-        for server in pool.servers:
-            run("umount", server.host.disk / "mounted")
-        start_and_mend(pool, mount)
+        unmount(pool.servers)
+        start_and_mend(pool, lambda: mount(pool.servers))
 
     def test_spools_are_switched_off_at_one_start(self) -> None:
         pool = self.serving(Pool())
@@ -91,4 +99,27 @@ class UnreadSpools(FaultTest):
         pool.serve()
         cut_power(pool)
         pool.start()
+        pool.judge(may_alarm=True)
+
+    def test_servers_are_drained_while_their_spool_disks_are_away(self) -> None:
+        pool = self.use(Pool(servers=4, etcd=True))
+        holders, others = pool.servers[:2], pool.servers[2:]
+        give_spool_disks(holders)
+        pool.start()
+        pool.serve()
+        pool.kill(*others)
+        pool.serve()
+        cut_power(pool)
+        unmount(holders)
+        pool.site.turn(load=0.3)
+        pool.start()
+        pool.serve()
+        pool.command("drain", *holders)
+        pool.expect("they leave service", lambda: all(s.metric("out_of_service") for s in holders))
+        self.assertEqual(pool.command("drain", *holders, "--wait", 2, check=False).status, 3)
+        pool.stop(*holders)
+        self.assertEqual(pool.command("remove", *holders, check=False).status, 2)
+        mount(holders)
+        pool.start()
+        pool.drain(*holders)
         pool.judge(may_alarm=True)

@@ -48,7 +48,8 @@ void Drain::tick() {
   const bool all_have_left = peers_.host().stage() == Stage::kLeft;
   context_.counters.set(node::Counter::draining, step_ != Step::kServing && !all_have_left ? 1 : 0);
   context_.counters.set(node::Counter::out_of_service, all_have_left ? 1 : 0);
-  if (all_have_left) duty_.report_left(order_);
+  // It cannot have handed over what it could not read, and a drained server may be removed without --force.
+  if (all_have_left && !store_.has_unread_spool()) duty_.report_left(order_);
 }
 
 void Drain::advance() {
