@@ -37,9 +37,10 @@ class Search {
     const auto sites = capacity::most_sites(start, [&](int count) {
       for (int group = 0; group < arguments_.seeds; ++group) {
         const bool passed = capacity::by_majority(trials_, [&](int trial) {
-          const rig::Report& report = play(count, group + trial * arguments_.seeds);
-          if (passes(report)) figures[count] = figures_of(report.json, count);
-          return passes(report);
+          const std::optional<rig::Report>& report = play(count, group + trial * arguments_.seeds);
+          if (!report || !passes(*report)) return false;
+          figures[count] = figures_of(report->json, count);
+          return true;
         });
         if (!passed) return false;
       }
@@ -48,7 +49,8 @@ class Search {
     return sites ? figures.at(*sites) : Json();
   }
   bool was_safe() const {
-    return std::ranges::all_of(reports_, [](const auto& entry) { return entry.second.safe; });
+    return std::ranges::all_of(reports_,
+                               [](const auto& entry) { return !entry.second || entry.second->safe; });
   }
 
  private:
@@ -60,23 +62,33 @@ class Search {
     return figures;
   }
 
-  const rig::Report& play(int sites, int index) {
-    const auto [entry, is_new] = reports_.try_emplace({sites, index});
-    rig::Report& report = entry->second;
-    if (!is_new) return report;
-    const rig::Scenario trial = capacity::with_sites(scenario_, sites, scenario_.seed + index);
-    report = arguments_.simulated ? capacity::play_simulated(trial)
-                                  : capacity::play_live(trial, arguments_.launch);
+  /// Nothing if the pool refuses that many sites.
+  std::optional<rig::Report> try_out(int sites, int index) const {
+    rig::Scenario trial;
+    try {
+      trial = capacity::with_sites(scenario_, sites, scenario_.seed + index);
+    } catch (const InputError& impossible) {
+      fmt::print(stderr, "{:5} sites are refused: {}\n", sites, impossible.what());
+      return std::nullopt;
+    }
+    rig::Report report = arguments_.simulated ? capacity::play_simulated(trial)
+                                              : capacity::play_live(trial, arguments_.launch);
     const char* unheld = capacity::is_carried(report, scenario_) ? "carries" : "fails";
     fmt::print(stderr, "{:5} sites, seed {}: {:7}  {}\n", sites, trial.seed, report.held ? "holds" : unheld,
                report.held_figures());
     return report;
   }
 
+  const std::optional<rig::Report>& play(int sites, int index) {
+    const auto [entry, is_new] = reports_.try_emplace({sites, index});
+    if (is_new) entry->second = try_out(sites, index);
+    return entry->second;
+  }
+
   const rig::Scenario& scenario_;
   const Arguments& arguments_;
   int trials_;
-  std::map<std::pair<int, int>, rig::Report> reports_;
+  std::map<std::pair<int, int>, std::optional<rig::Report>> reports_;
 };
 
 ExitStatus find_capacity(Arguments& arguments) {

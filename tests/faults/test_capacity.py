@@ -38,3 +38,9 @@ class Capacity(FaultTest):
         write("cells.csv", "site,bandwidth_mhz\nA,100\nB,100\n")
         ran = capacity("cells: cells.csv\n")
         self.assertTrue(ran.status == 0 or is_refused_before_any_trial(ran))
+
+    def test_capacity_where_more_sites_are_no_valid_scenario(self) -> None:
+        net = write("net.yaml", POOL.replace("cores_per_server: 1", "cores_per_server: 2, policy: dedicated"))
+        ran = ranpool("capacity", net, "--simulated", "--set", "sites=1", check=False)
+        self.assertEqual(ran.status, 0, ran.output)
+        self.assertIn("pool.policy: dedicated gives each site cores of its own", ran.output)
