@@ -104,9 +104,16 @@ void add_upgrade_command(CLI::App& app) {
   command->add_option("--state", options->state, "The nodes' --state, if they had one")
       ->check(CLI::ExistingDirectory);
   command->callback([options] {
-    const rig::Scenario scenario = rig::read_configured(options->folder);
-    const bool state = rig::upgrade_state(*options, scenario);
-    const bool deployment = rig::refresh_deployment(options->folder, scenario);
+    bool state = false;
+    bool deployment = false;
+    if (exists(options->folder / rig::kScenarioFile) || rig::has_released_state(*options)) {
+      const rig::Scenario scenario = rig::read_configured(options->folder);
+      state = rig::upgrade_state(*options, scenario);
+      deployment = rig::refresh_deployment(options->folder, scenario);
+    } else {
+      // Programs on the library need no scenario. This says what is wrong with the folder, if anything.
+      config::read_deployment(options->folder);
+    }
     fmt::print("{}: {}\n{}: {}\n", config::kDeploymentFile, deployment ? "written" : "up to date",
                daemon::kStateFile, state ? "upgraded" : "nothing to upgrade");
   });

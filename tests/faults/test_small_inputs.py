@@ -87,3 +87,10 @@ class SmallInputs(FaultTest):
         search = ("search", "--schedules", "1", "--jobs", "1", "--set", "duration_s=forever")
         ran = run("timeout", "--kill-after", 1, 10, PROGRAM, *search, check=False)
         self.assertEqual(ran.status, REFUSED, ran.output)
+
+    def test_upgrade_of_a_folder_with_no_scenario(self) -> None:
+        ranpool("configure", write("net.yaml", f"sites: 2\n{POOL}"), "--out", "pool")
+        Path("pool/scenario.yaml").unlink()
+        self.assertIn("pool.yaml: up to date", ranpool("upgrade", "pool").output)
+        write("pool/pool.yaml", "sites: many\n")
+        self.assertEqual(ranpool("upgrade", "pool", check=False).status, REFUSED)

@@ -163,6 +163,12 @@ class Upgrade {
 
 }  // namespace
 
+bool has_released_state(const daemon::NodeOptions& options) {
+  const live::Descriptor file = daemon::open_if_there(daemon::state_path(options));
+  return file.number() >= 0 &&
+         std::ranges::count(daemon::kReleasedFormats, daemon::Stamp::of(file).format) > 0;
+}
+
 bool upgrade_state(const daemon::NodeOptions& options, const Scenario& scenario) {
   const std::filesystem::path path = daemon::state_path(options);
   if (!std::filesystem::exists(path)) return false;
