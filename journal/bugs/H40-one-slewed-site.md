@@ -1,15 +1,18 @@
 # H40: one site whose clock is slewed moves the whole pool ahead for good
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model, which tested this round's fixes on real processes, with time stretched.
 
 **How it showed.** One site of three started with its host 0.15 s behind, and took the pool's time. Its host then slewed the error away at 83,333 ppm, chrony's default limit. The site had almost no service meanwhile. Each time that it got 60 ms ahead, all nodes jumped to it, and the pool ended 122 ms ahead. The same error costs nothing if a step mends it.
 
-**Cause.** By reading `protocol/clock_check.cpp`: a slew moves `CLOCK_BOOTTIME` too. `follow_majority` lets a site step only if two rounds agree within 200 us, which they never do above 1%. Since H2's fix, `on_pong` joins any one peer that is 60 ms ahead.
+**Cause.** A slew moves `CLOCK_BOOTTIME` too, and so the node's clock: by 1.7 ms between two rounds of pings. `follow_majority` let a site step only if two rounds agreed within 200 us. So it drifted on until it was 60 ms ahead, and `on_pong` joins any one peer that is.
 
-**Fix.** None. Let the time daemon step a large error before the node starts.
+**Fix.** `live/slew_watch.cpp`. A node that does not run at its host's time compares the host's clock with `CLOCK_MONOTONIC_RAW` once a slot, and takes out any slew of over 0.2%. It is shown the slew as one step when that is over, and logs it.
+A site whose host was right and slews away goes with it for 20 ms, as it would with a step. Then it takes its servers' time, since two rounds now need agree only within an eighth of the offset.
 
-**Test.** `faults.one_site_slews_to_the_true_time`, which is marked as open. It slews in small steps of both clocks.
+**Test.** `faults.one_site_slews_to_the_true_time`, `site_is_served_while_it_slews_back_to_the_true_time`, `site_slews_away_from_the_true_time` and `only_site_slews_to_the_true_time`. They slew in small steps of both clocks.
 
-**Tried.** Nothing. The 200 us keep a site and its servers from swapping times, and there was no time to search the clocks' schedules again.
+**Cost.** Twelve readings of a clock once a slot, in a node that is over 250 us from its host's time.
+
+**Tried.** Riding on the raw clock always was rejected: PTP corrects the oscillator by slewing, and some virtual machines' raw clocks are out by several percent.

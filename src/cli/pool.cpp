@@ -37,7 +37,7 @@ struct Pool {
                      : rig::read_scenario(folder).settings) {
     if (!exists(folder / rig::kAddressBookFile)) return;
     book = live::read_address_book(folder / rig::kAddressBookFile);
-    daemon::take_from_book(settings, book);
+    daemon::take_from_book(settings, book, daemon::read_dealing(folder, book.epoch));
   }
 
   protocol::Settings settings;

@@ -57,6 +57,7 @@ Attendant::Attendant(const Process& process)
            true}),
       archivist_(process.memory, process.nodes, process.options.folder, history_limits()) {
   tell_of_start();
+  remember(process.deployment.settings.server_hosts);
   forget_old_facts(process.options.folder, process.nodes.front());
   process_.network.counters = &process.memory.counters(process.nodes.front());
   for (const NodeId node : process.nodes)
@@ -139,7 +140,7 @@ void Attendant::look_for_names() {
   }
   protocol::Settings placed = process_.deployment.settings;
   try {
-    place_on_hosts(placed, resolved_);
+    place_on_hosts(placed, resolved_, process_.deployment.settings.server_hosts);
     if (placed.server_hosts != process_.deployment.settings.server_hosts) has_misplaced_servers_ = true;
   } catch (const InputError&) {
     // The next start says what is wrong.
@@ -147,11 +148,34 @@ void Attendant::look_for_names() {
   }
 }
 
+bool Attendant::remember(const Dealing& dealing) {
+  try {
+    save_dealing(process_.options.folder, process_.book.epoch, process_.nodes.front(), dealing);
+    return true;
+  } catch (const std::system_error& error) {
+    monitor_.log(spdlog::level::err, error.what());
+    return false;
+  }
+}
+
+void Attendant::learn_dealing() {
+  const node::Counters& counters = process_.memory.counters(process_.nodes.front());
+  if (resolved_.unresolved.empty() || counters.get(node::Counter::mismatched_datagrams) == 0) return;
+  const node::Mismatch last = counters.last_mismatch();
+  // No site's key may stop another node.
+  if (last.sender.kind() == NodeKind::kSite ||
+      std::exchange(fingerprint_tried_, last.fingerprint) == last.fingerprint)
+    return;
+  const auto dealing = dealing_behind(last.fingerprint, process_.deployment.settings, resolved_);
+  if (dealing && remember(*dealing)) has_misplaced_servers_ = true;
+}
+
 void Attendant::look_after(bool stopped) {
   const Nanos now = process_.memory.air_time(process_.nodes.front(), timebase_);
   for (const ops::Notice& notice : network_->look(now >= 0)) monitor_.log(notice.level, notice.text);
   if (process_.network.card != nullptr && process_.network.card->is_lost()) has_lost_card_ = true;
   look_for_names();
+  learn_dealing();
   if (process_.memory.counters(process_.nodes.front()).get(node::Counter::spool_unread) != 0 &&
       !std::exchange(told_of_spool_, true)) {
     monitor_.log(

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/archivist.h"
+#include "daemon/dealing.h"
 #include "daemon/joined.h"
 #include "daemon/map_following.h"
 #include "daemon/state_age.h"
@@ -46,8 +47,8 @@ class Attendant {
   void note_stop_asked() { stop_asked_ = timebase_.now(); }
   /// From any thread. Only a new process can use the one that takes its place.
   bool has_lost_card() const { return has_lost_card_; }
-  /// From any thread. Names that resolved late have changed which servers share a host, and so the
-  /// fingerprint.
+  /// From any thread. A name that resolved late, or a peer, has shown that other servers share a host than it
+  /// took to. That is in the fingerprint.
   bool has_misplaced_servers() const { return has_misplaced_servers_; }
   /// Once the nodes have stopped.
   void finish();
@@ -58,6 +59,8 @@ class Attendant {
   void publish_spares(const membership::Roster& roster) const;
   void tell_of_start();
   void look_for_names();
+  void learn_dealing();
+  bool remember(const Dealing& dealing);
   void look_after(bool stopped);
   void save_facts(bool stopped);
   std::map<std::string, std::int64_t> counters() const;
@@ -83,6 +86,7 @@ class Attendant {
   Archivist archivist_;
   std::optional<ops::NetworkWatch> network_;
   live::NameWatch names_{process_.book};
+  std::uint32_t fingerprint_tried_ = 0;
   bool told_of_disk_ = false;
   bool told_of_spool_ = false;
   bool told_of_map_ = false;

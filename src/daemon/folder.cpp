@@ -1,8 +1,6 @@
 #include "daemon/folder.h"
 
-#include <algorithm>
 #include <fstream>
-#include <set>
 
 #include "base/error.h"
 #include "history/file.h"
@@ -12,12 +10,23 @@ namespace ranpool::daemon {
 
 namespace fs = std::filesystem;
 
-void replace_file(const fs::path& file, std::string_view text) {
-  const fs::path draft = fs::path(file).replace_extension("draft");
+namespace {
+
+void replace_by_draft(const fs::path& file, std::string_view text, const fs::path& draft) {
   const history::File out(draft, history::File::Mode::kReplace);
   out.write(0, {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
   out.sync();
   fs::rename(draft, file);
+}
+
+}  // namespace
+
+void replace_file(const fs::path& file, std::string_view text) {
+  replace_by_draft(file, text, fs::path(file).replace_extension("draft"));
+}
+
+void replace_file(const fs::path& file, std::string_view text, NodeId writer) {
+  replace_by_draft(file, text, file.string() + '.' + writer.name());
 }
 
 std::string key_text(const node::Key& master, NodeId node) {
@@ -46,40 +55,22 @@ int queues_of(const protocol::Settings& settings, NodeId node) {
 }
 
 void place_on_hosts(protocol::Settings& settings, const std::vector<std::string>& hosts) {
-  settings.server_hosts.clear();
-  const auto distinct = std::set(hosts.begin(), hosts.end()).size();
-  const bool is_trial = distinct == 1 && (hosts[0] == "localhost" || hosts[0].starts_with("127."));
-  if (is_trial || distinct == hosts.size()) return;
-  for (const std::string& host : hosts)
-    settings.server_hosts.push_back(static_cast<int>(std::ranges::find(hosts, host) - hosts.begin()));
+  settings.server_hosts = dealing_of(hosts);
+  if (settings.server_hosts.empty()) return;
   const protocol::PoolMap map(settings);
   for (int server = 0; server < settings.servers; ++server) map.standbys_of(NodeId::server(server));
 }
 
-void place_on_hosts(protocol::Settings& settings, const live::AddressBook& book) {
-  std::vector<std::string> hosts;
-  for (int index = 0; index < settings.servers; ++index) {
-    // Servers that share a name still share a host.
-    if (const auto name = book.unresolved.find(NodeId::server(index)); name != book.unresolved.end()) {
-      hosts.push_back(name->second.substr(0, name->second.rfind(':')));
-      continue;
-    }
-    const auto found = book.nodes.find(NodeId::server(index));
-    // A spare will have a host of its own, or in a trial the one that there is.
-    const bool is_trial = !book.nodes.empty() && book.nodes.begin()->second.is_loopback();
-    hosts.push_back(found != book.nodes.end() ? live::Address{found->second.host, 0}.text()
-                    : is_trial                ? live::Address{book.nodes.begin()->second.host, 0}.text()
-                                              : NodeId::server(index).name());
-  }
-  place_on_hosts(settings, hosts);
+void place_on_hosts(protocol::Settings& settings, const live::AddressBook& book, const Dealing& known) {
+  place_on_hosts(settings, hosts_of_servers(book, settings.servers, known));
 }
 
-void take_from_book(protocol::Settings& settings, const live::AddressBook& book) {
+void take_from_book(protocol::Settings& settings, const live::AddressBook& book, const Dealing& known) {
   settings.epoch = book.epoch;
   settings.time_scale = book.time_scale;
   settings.multicast = book.multicast ? std::uint64_t{book.multicast->host} << 16 | book.multicast->port : 0;
   settings.uplink_copies = book.uplink_copies();
-  place_on_hosts(settings, book);
+  place_on_hosts(settings, book, known);
 }
 
 }  // namespace ranpool::daemon

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "config/deployment.h"
+#include "daemon/dealing.h"
 #include "live/address_book.h"
 #include "node/keys.h"
 
@@ -17,6 +18,8 @@ inline constexpr const char* kKeyFolder = "node-keys";
 /// So that a reader or a power cut finds the old text or the new. One writer at a time. Throws
 /// std::system_error.
 void replace_file(const std::filesystem::path& file, std::string_view text);
+/// The same for a file that all the nodes of a folder may write at once.
+void replace_file(const std::filesystem::path& file, std::string_view text, NodeId writer);
 
 /// A site's own key, or for a server or an upper node the master key, in hex and with a line's end.
 std::string key_text(const node::Key& master, NodeId node);
@@ -28,9 +31,10 @@ node::Keyring read_keys(std::span<const std::filesystem::path> files, std::span<
 /// address are a trial on one machine, in which each stands for a host. Throws InputError if no pair is
 /// apart.
 void place_on_hosts(protocol::Settings& settings, const std::vector<std::string>& hosts);
-void place_on_hosts(protocol::Settings& settings, const live::AddressBook& book);
+/// A server whose name does not resolve stays with those that it was with in `known`.
+void place_on_hosts(protocol::Settings& settings, const live::AddressBook& book, const Dealing& known);
 /// All that the settings get from the book, before any spare has joined it: the hosts too.
-void take_from_book(protocol::Settings& settings, const live::AddressBook& book);
+void take_from_book(protocol::Settings& settings, const live::AddressBook& book, const Dealing& known = {});
 
 /// How many ports the process of this node has at its address.
 int queues_of(const protocol::Settings& settings, NodeId node);

@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 #include "config/reading.h"
-#include "history/file.h"
+#include "daemon/folder.h"
 #include "membership/map_store.h"
 
 namespace ranpool::daemon {
@@ -57,12 +57,7 @@ std::vector<NodeId> never_joined(const live::AddressBook& book) {
 }
 
 void save_joined(const fs::path& folder, NodeId self, const membership::Roster& roster) {
-  const fs::path draft = folder / fmt::format("{}.{}", kJoinedFile, self.name());
-  const std::string text = roster.json();
-  const history::File file(draft, history::File::Mode::kReplace);
-  file.write(0, {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
-  file.sync();
-  fs::rename(draft, folder / kJoinedFile);
+  replace_file(folder / kJoinedFile, roster.json(), self);
 }
 
 }  // namespace ranpool::daemon

@@ -158,7 +158,8 @@ void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
   if (attendant.has_lost_card())
     throw std::runtime_error("the interface under DPDK's device has gone. Start again once it is back");
   if (attendant.has_misplaced_servers())
-    throw std::runtime_error("a name that resolved late changes which servers share a host. Start again");
+    throw std::runtime_error(
+        "it has now learnt which host a server with an unresolved name is on. Start again");
 }
 
 live::Timebase NodeProcess::wait_for_start(const Runtime& runtime) {

@@ -128,7 +128,7 @@ live::AddressBook read_book(const NodeOptions& options, config::Deployment& depl
   deployment.settings.time_scale = book.time_scale;
   if (options.supervised) return book;
   // Before any have joined, since all nodes must agree on it.
-  take_from_book(deployment.settings, book);
+  take_from_book(deployment.settings, book, read_dealing(options.folder, book.epoch));
   add_joined(book, options.folder, deployment.settings, options.node);
   require_one_domain(book, deployment.settings, options);
   return book;

@@ -20,33 +20,16 @@ WallNanos ask_host(clockid_t clock) {
   return from_timespec(time);
 }
 
-/// How far CLOCK_REALTIME is ahead of CLOCK_BOOTTIME. Slewing moves both, so only a step changes it.
-/// CLOCK_MONOTONIC stands while a host is suspended, and old slots would then seem due.
-struct Lead {
-  WallNanos value = 0;
-  WallNanos doubt = std::numeric_limits<WallNanos>::max();
-};
-
-// The best of a few, since a thread may be interrupted between two readings.
-Lead measure_lead() {
-  Lead best;
-  for (int tries = 0; tries < 4; ++tries) {
-    const WallNanos before = ask_host(CLOCK_BOOTTIME);
-    const WallNanos wall = ask_host(CLOCK_REALTIME);
-    const WallNanos doubt = (ask_host(CLOCK_BOOTTIME) - before) / 2;
-    if (doubt < best.doubt) best = {wall - before - doubt, doubt};
-  }
-  return best;
-}
-
 // A stamp that is older may be from the other side of a step, if there has been one within a second.
 constexpr WallNanos kDoubtfulAge = 5'000'000;
 
 alignas(64) constinit std::atomic<WallNanos> steps = 0;
 constinit std::atomic<WallNanos> last_step_at = -kWallSecond;
 
+// Slewing moves both clocks, so only a step changes the lead. CLOCK_MONOTONIC stands while a host is
+// suspended, and old slots would then seem due.
 Instant ask_host() {
-  static const Lead first = measure_lead();
+  static const Lead first = measure_lead(CLOCK_REALTIME);
   WallNanos known = steps.load(std::memory_order_relaxed);
   const auto differs = [&](Lead lead) {
     return std::abs(lead.value - first.value - known) > kLeastStep + first.doubt + lead.doubt;
@@ -54,7 +37,7 @@ Instant ask_host() {
   const WallNanos wall = ask_host(CLOCK_REALTIME);
   WallNanos monotonic = ask_host(CLOCK_BOOTTIME);
   if (differs({wall - monotonic, 0})) {
-    const Lead lead = measure_lead();
+    const Lead lead = measure_lead(CLOCK_REALTIME);
     monotonic = ask_host(CLOCK_BOOTTIME);
     if (differs(lead)) {
       last_step_at = monotonic;
@@ -130,6 +113,18 @@ class Extrapolator {
 #endif
 
 }  // namespace
+
+// The best of a few, since a thread may be interrupted between two readings.
+Lead measure_lead(clockid_t clock) {
+  Lead best{.doubt = std::numeric_limits<WallNanos>::max()};
+  for (int tries = 0; tries < 4; ++tries) {
+    const WallNanos before = ask_host(CLOCK_BOOTTIME);
+    const WallNanos other = ask_host(clock);
+    const WallNanos doubt = (ask_host(CLOCK_BOOTTIME) - before) / 2;
+    if (doubt < best.doubt) best = {other - before - doubt, doubt};
+  }
+  return best;
+}
 
 Instant read_clocks() {
 #if defined(__x86_64__)

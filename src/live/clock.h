@@ -28,6 +28,12 @@ inline WallNanos wall_now() { return read_clocks().wall; }
 inline WallNanos monotonic_now() { return read_clocks().monotonic; }
 /// The sum of those steps. One shows within 50 us, if the clocks are being read.
 WallNanos host_steps();
+/// How far one of the host's clocks is ahead of CLOCK_BOOTTIME, give or take `doubt`.
+struct Lead {
+  WallNanos value = 0;
+  WallNanos doubt = 0;
+};
+Lead measure_lead(clockid_t clock);
 /// When a packet came that the kernel stamped with CLOCK_REALTIME, and that was read at `now`.
 WallNanos from_stamp(WallNanos stamp, WallNanos now);
 

@@ -43,10 +43,16 @@ void HostedNode::step_clock(Nanos by) {
 Nanos HostedNode::host_clock_lead() const {
   const Nanos played =
       setup_.played_steps == nullptr ? 0 : setup_.played_steps->load(std::memory_order_relaxed);
-  return timebase_->host_lead() + played - own_time(0);
+  return timebase_->host_lead() + played - own_time(0) - first_->slew_.hidden();
+}
+
+void HostedNode::undo_slew(Nanos time) {
+  const Nanos lead = node::AirClock::is_set(own_time(time)) ? host_clock_lead() + slew_.hidden() : 0;
+  if (const Nanos by = slew_.look(*timebase_, time, lead); by != 0) step_clock(by);
 }
 
 void HostedNode::advance(Nanos time, Nanos limit) {
+  if (first_ == this && timebase_ != nullptr && slew_.is_due(time)) undo_slew(time);
   if (wake_ != kNever) {
     owed_since_ = now_ == kLongAgo ? time : std::min(wake(), time);
     wake_ = kNever;

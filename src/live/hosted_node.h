@@ -9,6 +9,7 @@
 #include "live/lateness.h"
 #include "live/outbox.h"
 #include "live/senders.h"
+#include "live/slew_watch.h"
 #include "node/node.h"
 
 namespace ranpool::live {
@@ -94,6 +95,7 @@ class HostedNode final : public node::Host {
  private:
   node::AirClock& clock() const { return setup_.clock != nullptr ? *setup_.clock : first_->own_clock_; }
   Nanos own_arrival(Nanos arrived) const;
+  void undo_slew(Nanos time);
   void before_sending(Bytes datagram) const;
 
   NodeSetup setup_;
@@ -113,6 +115,7 @@ class HostedNode final : public node::Host {
   const Timebase* timebase_ = nullptr;
   Nanos owed_since_ = kNever;
   Lateness lateness_;
+  SlewWatch slew_;
   std::vector<node::Job*> submitted_;
   std::unique_ptr<node::Node> made_;
   node::Node* node_ = nullptr;

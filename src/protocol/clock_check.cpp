@@ -25,6 +25,8 @@ constexpr std::size_t kLeastHosts = 3;
 // From further away that would take too long.
 constexpr Nanos kStride = millis(2);
 constexpr Nanos kBetweenStrides = millis(4);
+// An offset has lasted a round if it changed by less than this share, as a far one does in the fastest slew.
+constexpr Nanos kDriftingShare = 8;
 // Of an upper node's sites, in each round.
 constexpr std::size_t kCalledPerRound = 4;
 
@@ -74,8 +76,17 @@ ClockCheck::ClockCheck(Context& context)
 
 bool ClockCheck::is_set() const { return AirClock::is_set(context_.now); }
 
+Nanos ClockCheck::latest_time() const {
+  // In this order, since reading the time is what notices a step.
+  const Nanos now =
+      context_.now + context_.host.time_in_turn() + (context_.now == stepped_at_ ? stepped_by_ : 0);
+  const Nanos unseen = host_lead_ == kNever ? 0 : context_.host.host_clock_lead() - host_lead_;
+  return now + std::max<Nanos>(maybe_paused_ + unseen, 0);
+}
+
 Slot ClockCheck::period() const {
-  const bool at_ease = is_site_ && uneasy_rounds_ == 0 && host_lead_ <= kNear && !stranger_;
+  const bool at_ease =
+      is_site_ && uneasy_rounds_ == 0 && host_lead_ <= kNear && !stranger_ && maybe_paused_ == 0;
   return std::max(slot_at(at_ease ? kSitePeriod : kPeriod), wait_ticks_ + 1);
 }
 
@@ -90,6 +101,7 @@ void ClockCheck::tick() {
   context_.counters.set(Counter::clock_unset, is_set() ? 0 : 1);
   if (watch_host()) return;
   ++ticks_;
+  if (maybe_paused_ > 0 && ticks_ >= wait_ticks_ && asked_ != kNever) rule_out_pause();
   if (!is_set()) {
     if (!has_taken_time_ && (asked_ == kNever || ticks_ >= wait_ticks_) && !take_the_time()) ask();
   } else if (ticks_ >= period()) {
@@ -107,7 +119,8 @@ void ClockCheck::ask() {
       const NodeId next = peers_[next_peer_++ % peers_.size()];
       if (std::ranges::count(witnesses_, next, &Witness::id) == 0) id = next;
     }
-    witness = {id};
+    witness = {.id = id,
+               .rounds_silent = witness.is_set ? 0 : std::min(witness.rounds_silent + 1, kRoundsUntilAbsent)};
     send(id, Ping{context_.now});
   }
   // It may be the only node that a power cut has spared.
@@ -175,6 +188,13 @@ void ClockCheck::on_pong(const node::Datagram& datagram, const Pong& pong) {
   if (!is_set() && std::ranges::all_of(witnesses_, &Witness::is_set)) take_the_time();
 }
 
+// Any that is ahead decides, since the others may have been paused too.
+void ClockCheck::rule_out_pause() {
+  const auto is_ahead = [](const Witness& one) { return one.is_set && one.least > kNear / 2; };
+  if (std::ranges::any_of(witnesses_, &Witness::is_set) && std::ranges::none_of(witnesses_, is_ahead))
+    maybe_paused_ = 0;
+}
+
 bool ClockCheck::watch_host() {
   const Nanos lead = context_.host.host_clock_lead();
   const Nanos before = std::exchange(host_lead_, lead);
@@ -193,9 +213,15 @@ bool ClockCheck::watch_host() {
   context_.counters.set(Counter::clock_correction_ns, -lead);
   // What an earlier life added to be at its sites' time still holds.
   if (before == kNever) return is_site_ && is_near(lead) && step(lead);
-  if (is_near(lead)) return step(lead);
+  if (is_site_) maybe_paused_ = std::max<Nanos>(maybe_paused_ + lead - before, 0);
   // After a leap second the host's clock still gives the slots their phase.
-  return is_near(lead - before) && step(lead - before);
+  const bool follows = is_near(lead) ? step(lead) : is_near(lead - before) && step(lead - before);
+  if (maybe_paused_ > 0 && lead > before) {
+    // The answers so far may be from before the pause.
+    asked_ = kNever;
+    ticks_ = slot_at(kPeriod);
+  }
+  return follows;
 }
 
 template <typename Value>
@@ -232,13 +258,16 @@ bool ClockCheck::join(Nanos lead) {
   return step(is_near(lead - host_lead_) ? host_lead_ : lead);
 }
 
+std::size_t ClockCheck::voters() const { return std::ranges::count_if(witnesses_, &Witness::has_vote); }
+
 // A server vouches for its sites' hosts, so a site's majority stands for most hosts of both kinds.
 bool ClockCheck::hosts_agree() const {
   const auto agrees = [&](const Witness& witness) {
     return witness.is_set && is_near(witness.host_lead() - host_lead_) &&
            (!is_site_ || witness.said.hosts_agree);
   };
-  return 2 * std::ranges::count_if(witnesses_, agrees) > std::ssize(witnesses_);
+  const std::size_t agreeing = std::ranges::count_if(witnesses_, agrees);
+  return 2 * agreeing > voters() && (!is_site_ || agreeing + 1 >= kLeastHosts);
 }
 
 bool ClockCheck::return_to_host() {
@@ -255,7 +284,7 @@ bool ClockCheck::follow_majority() {
   // The tightest bounds that a majority supports. A witness that is silent or has no time supports none.
   const auto least_of = [](const Witness& witness) { return witness.is_set ? witness.least : kLongAgo; };
   const auto most_of = [](const Witness& witness) { return witness.is_set ? witness.most : kNever; };
-  const std::size_t majority = witnesses_.size() / 2;
+  const std::size_t majority = voters() / 2;
   std::ranges::sort(witnesses_, std::greater{}, least_of);
   const Nanos least = least_of(witnesses_.at(majority));
   std::ranges::sort(witnesses_, std::less{}, most_of);
@@ -269,7 +298,7 @@ bool ClockCheck::follow_majority() {
   const Nanos before = std::exchange(last_lead_, lead);
   if (least <= 0 && most >= 0) return false;
   if (context_.planted(PlantedBug::kIgnoreSiteBoot)) return false;
-  if (!is_site_ && peers_.size() < kLeastHosts && lead < -kStride && is_near(lead)) {
+  if (context_.is_server(context_.self) && voters() < kLeastHosts && lead < -kStride && is_near(lead)) {
     ticks_ = slot_at(kPeriod - kBetweenStrides);
     return step(-kStride);
   }
@@ -277,7 +306,8 @@ bool ClockCheck::follow_majority() {
   if (is_near(lead - host_lead_)) return false;
   // Its servers get a round to come to it first, or the two would swap times again and again.
   uneasy_rounds_ = kUneasyRounds;
-  return std::abs(lead - before) <= kMostQueueing / 2 && step(lead);
+  return std::abs(lead - before) <= std::max(kMostQueueing / 2, std::abs(lead) / kDriftingShare) &&
+         step(lead);
 }
 
 bool ClockCheck::step(Nanos by) {
@@ -288,6 +318,10 @@ bool ClockCheck::step(Nanos by) {
   if (by < -kNear) ticks_ = slot_at(kPeriod);
   by = std::max(by, -kNear);
   context_.host.step_clock(by);
+  if (by > 0) {
+    stepped_by_ = by + (std::exchange(stepped_at_, context_.now) == context_.now ? stepped_by_ : 0);
+    maybe_paused_ = std::max<Nanos>(maybe_paused_ - by, 0);
+  }
   host_lead_ -= by;
   last_lead_ -= by;
   context_.counters.set(Counter::clock_correction_ns, -host_lead_);

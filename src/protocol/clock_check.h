@@ -45,9 +45,13 @@ class ClockCheck {
     if (std::abs(sent - datagram.arrived) > kNear && node::AirClock::is_set(sent)) [[unlikely]]
       stranger_ = datagram.envelope.from;
   }
+  /// How late it may be at this instant. A host's clock that is stepped ahead may be making up for a pause
+  /// that no other clock of its machine saw, so it is believed until peers have said otherwise.
+  Nanos latest_time() const;
 
  private:
   static constexpr std::size_t kWitnesses = 5;
+  static constexpr int kRoundsUntilAbsent = 4;
   struct Witness {
     NodeId id;
     /// How far its clock is ahead of this node's, at least and at most.
@@ -55,7 +59,10 @@ class ClockCheck {
     Nanos most = kNever;
     bool is_set = false;
     Pong said = {};
+    int rounds_silent = 0;  ///< in which neither it nor any before it in this place had the time
 
+    /// One lost answer must not leave the decision to a wrong clock, but a spare or a dead node has no say.
+    bool has_vote() const { return is_set || rounds_silent < kRoundsUntilAbsent; }
     bool has_answered() const { return most != kNever; }
     Nanos doubt() const { return most - least; }
     Nanos lead() const { return least + doubt() / 2; }
@@ -69,6 +76,7 @@ class ClockCheck {
   void ask();
   void call_other_sites();
   void on_pong(const node::Datagram& datagram, const Pong& pong);
+  void rule_out_pause();
 
   // These return whether they moved the clock.
   bool watch_host();
@@ -81,6 +89,7 @@ class ClockCheck {
   /// Over the witnesses that have the time.
   template <typename Value>
   std::optional<Nanos> median_of_set(Value value) const;
+  std::size_t voters() const;
   bool hosts_agree() const;
 
   Context& context_;
@@ -94,7 +103,10 @@ class ClockCheck {
   Slot wait_ticks_;
   Slot ticks_;
   Nanos asked_ = kNever;
-  Nanos host_lead_ = kNever;     ///< as of the last look or step
+  Nanos host_lead_ = kNever;  ///< as of the last look or step
+  Nanos maybe_paused_ = 0;    ///< the host's steps ahead that were neither followed nor ruled out
+  Nanos stepped_at_ = kLongAgo;
+  Nanos stepped_by_ = 0;         ///< then, which the clock shows only in the next turn
   Nanos last_lead_ = 0;          ///< of the majority, in the last round that had one
   bool has_taken_time_ = false;  ///< which shows only in the next turn
   std::int64_t rounds_unset_ = 0;

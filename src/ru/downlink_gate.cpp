@@ -12,8 +12,9 @@ fronthaul::Assembly* home_of(const fronthaul::Piece& piece, const DownlinkGate::
 
 }  // namespace
 
-DownlinkGate::DownlinkGate(protocol::Context& context, Radio& radio)
+DownlinkGate::DownlinkGate(protocol::Context& context, const protocol::ClockCheck& clock, Radio& radio)
     : context_(context),
+      clock_(clock),
       radio_(radio),
       slots_(context.timing.open_slots),
       gate_(context.timing.gate, slots_.size()),
@@ -21,19 +22,23 @@ DownlinkGate::DownlinkGate(protocol::Context& context, Radio& radio)
   sections_.reserve(phy::kMaxPrbs);
 }
 
-DownlinkGate::Gathering* DownlinkGate::open(const protocol::SlotContext& slot, Nanos arrived) {
+DownlinkGate::Gathering* DownlinkGate::open(const protocol::SlotContext& slot,
+                                            const node::Datagram& datagram) {
   protocol::SlotContext wanted = slot;
   const Slot present = slot_at(context_.now);
   if (context_.planted(protocol::PlantedBug::kWrappedSlot) && wanted.slot < present) {
     constexpr Slot kWrap = Slot{256} * kSlotsPerFrame;
     wanted.slot += (present - wanted.slot + kWrap / 2) / kWrap * kWrap;
   }
-  if (gate_.passed(wanted.slot) || arrived > gate_.time_of(wanted.slot) || wanted.slot < present) {
+  if (gate_.passed(wanted.slot) || datagram.arrived > gate_.time_of(wanted.slot) || wanted.slot < present) {
     context_.count(Counter::rx_late);
     return nullptr;
   }
   if (wanted.slot > present + slots_.size() / 2) {
     context_.count(Counter::rx_early);
+    // The upper node and a server are that far ahead, as after a pause of this machine with all its clocks.
+    if (!context_.planted(protocol::PlantedBug::kIgnoreSiteBoot))
+      overtaken_ = std::clamp(slot_at(datagram.envelope.sent) - 1, overtaken_, present + slots_.size() / 2);
     return nullptr;
   }
   context_.count(Counter::rx_on_time);
@@ -125,8 +130,8 @@ void DownlinkGate::air(Slot slot, int eaxc, Carrier& carrier) {
         {section.first_prb, section.prbs, 2 * section.width, {assembly.buffer().data(), section.bytes()}});
   }
   // Once the slot is over, what was meant for it is stale. The site may be held up at any instant.
-  const auto is_over = [&] { return context_.now + context_.host.time_in_turn() >= slot_end(slot); };
-  if (is_over()) return;
+  const auto is_over = [&] { return clock_.latest_time() >= slot_end(slot); };
+  if (slot <= overtaken_ || is_over()) return;
   radio_.transmit(carrier_of(eaxc), slot, sections_);
   if (is_over()) doubted_[slot] = slot;
   if (aired_[slot].slot != slot) aired_[slot] = {slot};

@@ -5,6 +5,7 @@
 #include "base/slot_ring.h"
 #include "fronthaul/early_parts.h"
 #include "protocol/aired_messages.h"
+#include "protocol/clock_check.h"
 #include "protocol/outbox.h"
 #include "ru/radio.h"
 
@@ -15,11 +16,11 @@ namespace ranpool::ru {
 /// come in any order.
 class DownlinkGate {
  public:
-  DownlinkGate(protocol::Context& context, Radio& radio);
+  DownlinkGate(protocol::Context& context, const protocol::ClockCheck& clock, Radio& radio);
 
   struct Gathering;
   /// Where the messages under this context go; null if they are early, late or of another submission.
-  Gathering* open(const protocol::SlotContext& slot, Nanos arrived);
+  Gathering* open(const protocol::SlotContext& slot, const node::Datagram& datagram);
   /// These return whether the message was good.
   bool on_manifest(Gathering& slot, const protocol::Manifest& manifest);
   bool on_section(Gathering& slot, const fronthaul::Section& section);
@@ -47,13 +48,15 @@ class DownlinkGate {
   void air(Slot slot, int eaxc, Carrier& carrier);
 
   protocol::Context& context_;
+  const protocol::ClockCheck& clock_;
   Radio& radio_;
   SlotRing<Gathering> slots_;
   SlotTimer gate_;
   SlotRing<protocol::Aired> aired_{protocol::Aired::kSlots};
   /// Slots that ended during a call of the radio. Nothing is said of them, so they are told as uncertain.
   SlotRing<std::optional<Slot>> doubted_{protocol::Aired::kSlots};
-  Slot first_slot_ = slot_at(kNever);  ///< of this life
+  Slot first_slot_ = slot_at(kNever);   ///< of this life
+  Slot overtaken_ = slot_at(kLongAgo);  ///< by the pool's time, this slot and all before it are over
   protocol::Outbox answers_;
   std::vector<DownlinkSection> sections_;
 };

@@ -21,9 +21,9 @@ class RadioUnit final : public node::Node {
         custody_(context_, mac, kept),
         chooser_(context_, custody_.view()),
         uplink_(context_, mac, radio, chooser_, custody_),
-        gate_(context_, radio),
-        drain_(context_, mac, custody_),
         clock_(context_),
+        gate_(context_, clock_, radio),
+        drain_(context_, mac, custody_),
         ticks_(context_.timing.plan_sent, 1) {}
 
   void on_datagram(const node::Datagram& datagram, Nanos now) override {
@@ -61,7 +61,7 @@ class RadioUnit final : public node::Node {
           return for_each_entry<SlotContext>(payload, [&](const SlotContext& context) {
             if (!is_plausible(context.slot)) return false;
             slot = context.slot;
-            gathering = context.submitter == 0 ? nullptr : gate_.open(context, datagram.arrived);
+            gathering = context.submitter == 0 ? nullptr : gate_.open(context, datagram);
             return true;
           });
         case fronthaul::kRealTimeControl: {
@@ -102,9 +102,9 @@ class RadioUnit final : public node::Node {
   Custody custody_;
   PairChooser chooser_;
   Uplink uplink_;
+  ClockCheck clock_;
   DownlinkGate gate_;
   SiteDrain drain_;
-  ClockCheck clock_;
   SlotTimer ticks_;
 };
 

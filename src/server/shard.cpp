@@ -184,8 +184,11 @@ class Shard final : public node::Node {
           return for_each_entry<Census>(payload, [&](const Census& census, Bytes blocks) {
             return recovery_.on_census(datagram.envelope.from, census, blocks);
           });
+        case Hello::kType:
+          return for_each_entry<Hello>(
+              payload, [&](const Hello& hello) { releaser_.on_hello(datagram.envelope.from, hello); });
         default:
-          return type == Hello::kType;
+          return false;
       }
     });
   }

@@ -81,11 +81,12 @@ class Endpoint final : public node::Node {
 
   bool from_server(const node::Datagram& datagram) {
     const NodeId server = datagram.envelope.from;
+    servers_.on_heard(server, datagram.envelope.shard);
     views_.on_server(server, datagram.envelope.boot, context_.steady(context_.now));
     return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
       if (type == Hello::kType) {
         return for_each_entry<Hello>(payload, [&](const Hello& hello) {
-          if (!hello.hears_you) servers_.to_shard(server, datagram.envelope.shard);
+          if (!hello.hears_you) servers_.to_shard(server, datagram.envelope.shard).add(Hello{true});
         });
       }
       if (type == Repeat::kType) {

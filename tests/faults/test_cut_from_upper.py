@@ -1,10 +1,9 @@
 """A site leaves servers that cannot deliver its blocks."""
 
-from harness import FaultTest, Pool, open_bug
+from harness import FaultTest, Pool
 
 
 class CutFromUpper(FaultTest):
-    @open_bug("H42")
     def test_upper_does_not_hear_a_sites_two_servers(self) -> None:
         pool = self.serving(Pool(servers=4))
         busiest = sorted(

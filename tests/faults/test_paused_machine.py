@@ -2,14 +2,13 @@
 
 import time
 
-from harness import TIME_SCALE, FaultTest, Pool, now, open_bug
+from harness import TIME_SCALE, FaultTest, Pool, now
 
 SLOT_S = 0.0005
 PAUSE_S = 0.1
 
 
 class PausedMachine(FaultTest):
-    @open_bug("W13")
     def test_machine_of_a_site_is_paused_with_its_clocks(self) -> None:
         pool = self.serving(Pool())
         site, frozen = pool.site, 0.0
@@ -31,3 +30,21 @@ class PausedMachine(FaultTest):
             # The first may have been under way at the pause.
             stale += [air.slot for air in site.records("air")[before + 1 :] if air.slot * SLOT_S < due - 0.05]
         self.assertEqual(stale, [], "slots aired over 50 ms late")
+
+    def test_paused_machine_is_not_told_the_time_but_gets_what_was_sent_meanwhile(self) -> None:
+        pool = self.serving(Pool())
+        site, frozen = pool.site, 0.0
+        for _ in range(5):
+            pool.pause(site)
+            began = now()
+            pool.allow(PAUSE_S)
+            frozen += now() - began
+            site.host.set_clock(-frozen, frozen)
+            due = (time.time() - pool.epoch_s) / TIME_SCALE
+            before, resumed = site.count("air"), now()
+            pool.resume(site)
+            pool.serve()
+            stale = [air.slot for air in site.records("air")[before:] if air.slot * SLOT_S < due - 0.05]
+            # A turn may have been under way, with two slots due.
+            self.assertLessEqual(len(stale), 2, stale)
+        pool.expect("it airs again", lambda: site.count("air", since=resumed) > 50)

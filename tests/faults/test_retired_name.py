@@ -1,8 +1,9 @@
 """The name of a server that has been removed is needed by nobody (P79, P85)."""
 
+from collections.abc import Callable
 from pathlib import Path
 
-from harness import FaultTest, Node, Pool, open_bug, run
+from harness import FaultTest, Node, Pool, run
 from harness.tools import write
 
 LOCALHOST = "127.0.0.1 localhost\n"
@@ -82,16 +83,19 @@ class RetiredName(FaultTest):
         known = hosts.read_text()
         pool.kill(pool.upper)
         hosts.write_text(LOCALHOST)
+        (pool.upper.folder / "shared-hosts.json").unlink(missing_ok=True)
+        # Or its peers would tell it first.
+        heal = pool.cut([pool.upper], pool.servers)
         pool.upper.may_exit = True
         pool.start(pool.upper)
         pool.until("it misses the name", lambda: "cannot resolve 'old-host:" in pool.upper.log())
         hosts.write_text(known)
         pool.expect("it exits, to be started again", lambda: pool.upper not in pool.running())
+        heal()
         pool.start(pool.upper)
         pool.expect_service()
         pool.judge()
 
-    @open_bug("H39")
     def test_upper_restarts_without_a_removed_name_of_a_shared_host(self) -> None:
         pool, hosts = self.pool_with_a_shared_host()
         self.retire(pool, pool.servers[3], hosts)
@@ -99,3 +103,25 @@ class RetiredName(FaultTest):
         pool.serve()
         pool.start(pool.upper)
         pool.judge()
+
+    def replace_without_the_name(self, which: Callable[[Pool], Node]) -> None:
+        pool, hosts = self.pool_with_a_shared_host()
+        self.retire(pool, pool.servers[3], hosts)
+        node = which(pool)
+        pool.kill(node)
+        (node.folder / "shared-hosts.json").unlink(missing_ok=True)
+        node.may_exit = True
+        pool.start(node)
+        pool.expect("it exits, to be started again", lambda: node not in pool.running())
+        self.assertNotEqual(node.reap(), 0)
+        node.may_exit = False
+        pool.start(node)
+        pool.kill(pool.servers[1])
+        pool.expect_service(200)
+        pool.judge()
+
+    def test_new_host_of_a_server_never_knew_a_removed_name(self) -> None:
+        self.replace_without_the_name(lambda pool: pool.servers[0])
+
+    def test_new_host_of_a_site_never_knew_a_removed_name(self) -> None:
+        self.replace_without_the_name(lambda pool: pool.site)

@@ -1,13 +1,14 @@
 """One host whose time daemon slews its clock does not move the pool's time."""
 
-from harness import FaultTest, Pool, now, open_bug
+import time
+
+from harness import FaultTest, Node, Pool, now
 
 BEHIND_S = 0.15
 SLEW = 1 / 12  # chrony's default limit
 
 
 class SlewedClock(FaultTest):
-    @open_bug("H40")
     def test_one_site_slews_to_the_true_time(self) -> None:
         pool = self.use(Pool(sites=3))
         odd = pool.sites[2]
@@ -29,3 +30,49 @@ class SlewedClock(FaultTest):
         )
         pool.expect_service()
         pool.judge()
+
+    def start_with(self, pool: Pool, odd: Node, ahead_s: float) -> None:
+        odd.host.set_clock(ahead_s)
+        for site in pool.sites:
+            site.turn(load=0.1)
+        pool.start(*(node for node in pool.nodes if node is not odd))
+        pool.serve()
+        pool.start(odd)
+        pool.until("it has the time", lambda: not odd.metric("clock_unset"))
+        pool.serve()
+
+    def slew(self, pool: Pool, odd: Node, start_s: float, by_s: float) -> float:
+        """Returns when it began."""
+        since, share = now(), 0.0
+        while share < 1:
+            time.sleep(0.005)
+            share = min((now() - since) * SLEW / abs(by_s), 1)
+            odd.host.set_clock(start_s + share * by_s, frozen_s=-share * by_s)
+        return since
+
+    def expect_true_time(self, pool: Pool) -> None:
+        pool.expect_service()
+        self.assertLess(abs(pool.site.metric("clock_correction_seconds")), 0.001, "the pool has moved")
+        pool.judge()
+
+    def is_served_while_it_slews(self, start_s: float, by_s: float) -> None:
+        pool = self.use(Pool(sites=3))
+        odd = pool.sites[2]
+        self.start_with(pool, odd, start_s)
+        since = self.slew(pool, odd, start_s, by_s)
+        self.assertGreater(odd.count("pass", since=since), pool.site.count("pass", since=since) / 2)
+        self.expect_true_time(pool)
+
+    def test_site_is_served_while_it_slews_back_to_the_true_time(self) -> None:
+        self.is_served_while_it_slews(BEHIND_S, -BEHIND_S)
+
+    def test_site_slews_away_from_the_true_time(self) -> None:
+        self.is_served_while_it_slews(0, BEHIND_S)
+
+    def test_only_site_slews_to_the_true_time(self) -> None:
+        pool = self.use(Pool())
+        self.start_with(pool, pool.site, -BEHIND_S)
+        self.slew(pool, pool.site, -BEHIND_S, BEHIND_S)
+        pool.expect("it logs it", lambda: "steps of the host's clock" in pool.site.log())
+        pool.expect("it is right", lambda: abs(pool.site.metric("clock_correction_seconds")) < 0.001)
+        self.expect_true_time(pool)

@@ -169,6 +169,29 @@ TEST_F(Gate, AStallBetweenTwoCarriersAirsNoMoreAndIsNotVouchedFor) {
   EXPECT_EQ(stage.sent<protocol::Aired>().at(0).slot, kSlot + 1);
 }
 
+TEST_F(Gate, ASlotIsNotAiredOnceTheHostsClockHasSteppedPastIt) {
+  send(packets());
+  stage.run_until(gate - 1);
+  stage.host(kSite).host_lead = millis(5);
+  EXPECT_EQ(aired(), Aired());
+}
+
+TEST_F(Gate, NorInTheTurnThatFollowsThatStep) {
+  send(packets());
+  stage.run_for(1);
+  stage.stall(kSite, gate);
+  stage.host(kSite).host_lead = millis(5);
+  EXPECT_EQ(aired(), Aired());
+}
+
+TEST_F(Gate, AfterALargeStepNothingIsAiredWhileNoPeerTellsTheTime) {
+  stage.host(kSite).host_lead = millis(100);
+  stage.run_until(slot_start(kSlot + 100));
+  send(packets({.context = {kSlot + 102, 1}}));
+  stage.run_for(millis(5));
+  EXPECT_EQ(cell.aired, Aired());
+}
+
 TEST_F(Gate, AForeignCarrierAndOverlappingSectionsAreNotAired) {
   send(packets({.eaxc = 2}));
   send(packets({.eaxc = 0, .second_prb = 169}));

@@ -73,6 +73,8 @@ class Host final : public node::Host, private history::Recorder {
   void submit(node::Job& job) override { jobs.push_back(&job); }
   Nanos overhead_time() const override { return 0; }
   Nanos time_in_turn() const override { return held_up; }
+  void step_clock(Nanos by) override { host_lead -= by; }
+  Nanos host_clock_lead() const override { return host_lead; }
   bool prefault() const override { return false; }
   history::Recorder& history() override { return *this; }
   node::Duty& duty(NodeId /*node*/) override { return duty_; }
@@ -82,6 +84,7 @@ class Host final : public node::Host, private history::Recorder {
 
   int slowdown = 1;   ///< jobs say that they took this many times their table's time
   Nanos held_up = 0;  ///< in the present turn
+  Nanos host_lead = 0;
   node::Disk* its_disk = nullptr;
   std::vector<Packet> sent;
   std::vector<node::Job*> jobs;

@@ -21,6 +21,8 @@ Releaser::Upper::Upper(protocol::Context& context, int index)
     : outbox(context, NodeId::upper(index)),
       pace(context.settings, kRepeatBytesPerSlot / context.settings.shards) {}
 
+Nanos Releaser::Upper::in_doubt_from() const { return std::min(heard + kUpperSilence, unheard_since); }
+
 Releaser::Releaser(protocol::Context& context)
     : context_(context), allowance_(kRepeatBytesPerSlot / context.settings.shards) {
   for (int index = 0; index < context.settings.uppers; ++index) uppers_.emplace_back(context, index);
@@ -68,6 +70,11 @@ bool Releaser::on_datagram(const node::Datagram& datagram) {
   return true;
 }
 
+void Releaser::on_hello(NodeId from, const protocol::Hello& hello) {
+  Nanos& since = uppers_[from.index()].unheard_since;
+  since = hello.hears_you ? kNever : std::min(since, context_.now);
+}
+
 bool Releaser::is_silent(const Upper& upper) const { return context_.now > upper.heard + kUpperSilence; }
 
 bool Releaser::hears_upper_of(UserId user) const {
@@ -77,13 +84,13 @@ bool Releaser::hears_upper_of(UserId user) const {
 
 void Releaser::keep_in_touch(int site) {
   Upper& upper = uppers_[context_.settings.upper_of_site(site)];
-  if (context_.now < std::max(upper.heard + kUpperSilence, upper.asked + kUpperSilence / 2)) return;
+  if (context_.now < std::max(upper.in_doubt_from(), upper.asked + kUpperSilence / 2)) return;
   upper.asked = context_.now;
   upper.outbox.add(protocol::Hello{false});
 }
 
 bool Releaser::misses_upper_of(int site) const {
-  return context_.now > uppers_[context_.settings.upper_of_site(site)].heard + 2 * kUpperSilence;
+  return context_.now > uppers_[context_.settings.upper_of_site(site)].in_doubt_from() + kUpperSilence;
 }
 
 void Releaser::flush(Upper& upper) {

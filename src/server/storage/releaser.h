@@ -26,10 +26,12 @@ class Releaser {
   void on_receipt(NodeId from, HeldBlock* block);
   /// Whether to read the datagram: not if it is from an earlier life.
   bool on_datagram(const node::Datagram& datagram);
+  void on_hello(NodeId from, const protocol::Hello& hello);
   bool hears_upper_of(UserId user) const;
-  /// The site may come to need this server, so a silent upper node is asked to speak.
+  /// The site may come to need this server, so an upper node that is silent, or has not heard it, is asked to
+  /// speak.
   void keep_in_touch(int site);
-  /// Whether it has had time to.
+  /// Whether it has had time to answer.
   bool misses_upper_of(int site) const;
   /// In place of `on_time`, for a server that has left: it says nothing that it has not been asked for.
   void release_wanted();
@@ -39,6 +41,7 @@ class Releaser {
   using Queue = protocol::List<HeldBlock, &HeldBlock::release_hook>;
   struct Upper {
     Upper(protocol::Context& context, int index);
+    Nanos in_doubt_from() const;
 
     protocol::Outbox outbox;
     RepeatPace pace;
@@ -48,7 +51,8 @@ class Releaser {
     Nanos greeted = kLongAgo;
     Nanos greet_gap = kSlotTime;
     Nanos asked = kLongAgo;
-    std::size_t packed = 0;  ///< the bytes of repeats in the outbox
+    Nanos unheard_since = kNever;  ///< by the upper node's word
+    std::size_t packed = 0;        ///< the bytes of repeats in the outbox
     Queue wanted;
     Queue forgotten;  ///< the upper node lacks these, or has restarted since they were sent
     Queue in_flight;  ///< waiting for their receipts, in order of `release_due`

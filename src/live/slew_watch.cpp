@@ -1,0 +1,39 @@
+#include "live/slew_watch.h"
+
+#include <cstdlib>
+#include <utility>
+
+namespace ranpool::live {
+namespace {
+
+// A node that is this close to its host's time keeps to it, however it moves.
+constexpr Nanos kAtHostsTime = micros(250);
+// Below one part in this many, the daemon may only be correcting the oscillator, by 500 ppm at most.
+constexpr WallNanos kSlowestSlew = 500;
+// Linux slews by a tenth at most. CLOCK_BOOTTIME gains more only in a suspension, and that time has passed.
+constexpr WallNanos kFastestSlew = 8;
+constexpr WallNanos kShortestSuspension = 50'000'000;
+constexpr Nanos kOverAfter = millis(20);
+
+}  // namespace
+
+Nanos SlewWatch::look(const Timebase& timebase, Nanos time, Nanos host_lead) {
+  const Nanos since = time - std::exchange(looked_, time);
+  const bool has_arrived = std::abs(host_lead) <= kAtHostsTime;
+  const std::optional<Lead> before =
+      std::exchange(raw_, has_arrived ? std::nullopt : std::optional(measure_lead(CLOCK_MONOTONIC_RAW)));
+  Nanos slewed = 0;
+  if (before && raw_) {
+    const WallNanos elapsed = timebase.wall_span(since);
+    const WallNanos gained = before->value - raw_->value;
+    if (std::abs(gained) > elapsed / kSlowestSlew + before->doubt + raw_->doubt &&
+        std::abs(gained) < kShortestSuspension + std::abs(elapsed - gained) / kFastestSlew) {
+      slewed = timebase.steady({.monotonic = gained});
+      last_slewed_ = time;
+    }
+  }
+  hidden_ = has_arrived || time > last_slewed_ + kOverAfter ? 0 : hidden() + slewed;
+  return -slewed;
+}
+
+}  // namespace ranpool::live
