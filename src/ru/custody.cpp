@@ -11,6 +11,8 @@ constexpr double kFullForLaterBlocks = 0.75;
 // Another share. Only a block that is decoded in parts gains from its earlier rounds, and one in a fade must
 // not fill the memory with them.
 constexpr double kFullForLaterRounds = 0.125;
+// A MAC may insist on a later block before it resends the one at the mark.
+constexpr int kRefusalsOfLaterBlock = 16;
 constexpr Slot kFavourLasts = slot_at(millis(50));
 constexpr Nanos kMemoryRefusalLasts = millis(4);
 
@@ -30,7 +32,9 @@ Custody::Custody(Context& context, Mac& mac, MutableBytes memory)
 // Memory that is full while all is safe holds only blocks that wait for an ACK or behind one that does. It
 // would never be freed unless a block at the mark could still go.
 bool Custody::has_room(const PlannedBlock& block) const {
-  return block.seq == mac_.mark(block.allocation.user) && (kept_.fullness() < 1 || is_all_safe());
+  if (is_at_mark(block)) return kept_.fullness() < 1 || is_all_safe();
+  return block.waited >= kRefusalsOfLaterBlock && kept_.fullness() < 1 && is_all_safe() &&
+         context_.now >= servers_full_until_;
 }
 
 void Custody::on_ack(const BlockId& block, Slot slot) {
@@ -57,7 +61,11 @@ std::span<const PlannedBlock> Custody::plan(Slot slot) {
                    : is_full    ? Counter::refused_kept
                                 : Counter::refused_for_memory);
     if (is_full && !is_joining()) yield_room(block);
-    mac_.on_outcome(block, {.end = history::End::kRefused, .t = context_.now, .server = {}});
+    const bool has_no_room = kept_.fullness() >= 1 || context_.now < servers_full_until_;
+    mac_.on_outcome(block, {.end = history::End::kRefused,
+                            .t = context_.now,
+                            .server = {},
+                            .waits_for_mark = has_no_room && would_wait_for_mark(block)});
   }
   return allowed_;
 }
@@ -77,7 +85,7 @@ bool Custody::may_go_on(const PlannedBlock& block, const KeptSamples::Block& kep
   // Attempts that are missed make a round longer.
   if (kept.attempts.size() < (starts_round ? 1 : 2) * std::size_t{phy::kMaxTransmissions}) return true;
   const bool is_free = at.slot > favoured_in_ + kFavourLasts || mac_.mark(favoured_.user) != favoured_.seq;
-  if ((is_free || favoured_ == kept.id) && block.seq == mac_.mark(at.user)) {
+  if ((is_free || favoured_ == kept.id) && is_at_mark(block)) {
     favoured_ = kept.id;
     favoured_in_ = at.slot;
     return true;

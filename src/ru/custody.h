@@ -24,6 +24,10 @@ class Custody {
   /// A server has no memory for blocks above their marks. They would keep the others out of a short plan,
   /// so they wait for the next ACK.
   void on_memory_refusal();
+  /// Whether a refusal for memory would last, since nothing that is on its way frees any.
+  bool would_wait_for_mark(const PlannedBlock& block) const {
+    return !is_joining() && !is_at_mark(block) && is_all_safe();
+  }
   /// Once a slot.
   void report(Slot slot, protocol::Pair pair);
   Nanos on_time() { return recaller_.on_time(); }
@@ -43,6 +47,7 @@ class Custody {
   bool is_all_safe() const { return marks_.is_all_safe(); }
 
  private:
+  bool is_at_mark(const PlannedBlock& block) const { return block.seq == mac_.mark(block.allocation.user); }
   bool has_room(const PlannedBlock& block) const;
   KeptSamples::Block* kept_of(const PlannedBlock& block) {
     return kept_.find({block.allocation.user, block.seq});

@@ -21,6 +21,8 @@ struct Outcome {
   Nanos t = 0;                  ///< arrival of the verdict that stood; the deadline if there was none
   Nanos samples_sent = kNever;  ///< when the last sample left
   NodeId server;                ///< whose grant the radio unit followed
+  /// It was refused for memory, and will be until the block at its user's mark has passed or is given up.
+  bool waits_for_mark = false;
 };
 
 /// Whether a user may start the block with this number. One that may not leaves, or its count would run into

@@ -113,7 +113,10 @@ bool Uplink::on_refusal(const node::Datagram& datagram, Slot slot, const protoco
   --open->undecided;
   ++open->turned_away;
   context_.count(counters_of(refusal.cause).at_site);
-  if (refusal.cause == protocol::Refusal::Cause::kMemory) custody_.on_memory_refusal();
+  if (refusal.cause == protocol::Refusal::Cause::kMemory) {
+    custody_.on_memory_refusal();
+    attempt.outcome.waits_for_mark = custody_.would_wait_for_mark(attempt.block);
+  }
   end(attempt, End::kRefused, datagram.arrived);
   return true;
 }

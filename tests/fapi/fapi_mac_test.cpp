@@ -266,6 +266,38 @@ TEST_F(OwnMac, ABlockIsNotGivenUpWhileItsUeResendsAnOlderOne) {
   }
 }
 
+TEST_F(OwnMac, ABlockIsNotGivenUpWhileItsUeResendsALaterOne) {
+  for (const End how : {End::kRefused, End::kMissed, End::kFailed}) {
+    const Seq first = mac->mark(3);
+    end(send(first), End::kFailed);
+    end(send(first + 1), End::kFailed);
+    end(send(first + 2), End::kAcked);
+    for (int turn = 0; turn < 3 * fapi::Site::kPatience; ++turn) end(send(first + 1), how);
+    ASSERT_THAT(mac->giving_up(), IsEmpty());
+    end(send(first + 1), End::kAcked);
+    end(send(first), End::kAcked);
+    EXPECT_EQ(mac->mark(3), first + 3);
+  }
+}
+
+TEST_F(OwnMac, ABlockIsNotGivenUpWhileAnotherUesRetransmissionsLeaveItNoRoom) {
+  end(send(0), End::kFailed);
+  end(send(1), End::kAcked);
+  const auto wide = static_cast<std::uint16_t>(deployment.settings.prbs - 9);
+  for (int turn = 0; turn < 3 * fapi::Site::kPatience; ++turn)
+    end(plan({{4, 0, 0, wide, 9}}).at(0), End::kFailed);
+  EXPECT_THAT(mac->giving_up(), IsEmpty());
+  for (int turn = 0; turn < 2 * fapi::Site::kPatience; ++turn) end(plan({{5, 0, 0, 10, 9}}).at(0), End::kFailed);
+  EXPECT_THAT(mac->giving_up(), ElementsAre(3));
+}
+
+TEST_F(OwnMac, ADroppedBlockIsGivenUpThoughALaterOneThatCannotGoBeforeItIsResent) {
+  end(send(0), End::kFailed);
+  for (int turn = 0; turn < fapi::Site::kPatience + 20; ++turn)
+    mac->on_outcome(send(1), {.end = End::kRefused, .server = {}, .waits_for_mark = true});
+  EXPECT_EQ(mac->given_up_until(3), 1);
+}
+
 // Another UE's retransmissions may take the whole carrier.
 TEST_F(OwnMac, NoBlockIsGivenUpWhileThePoolServesNobody) {
   end(send(0), End::kFailed);

@@ -1,10 +1,9 @@
 """An outage makes the site give up no block, in whatever order its MAC resends them."""
 
-from harness import FaultTest, Pool, open_bug
+from harness import FaultTest, Pool
 
 
 class ResendingOrder(FaultTest):
-    @open_bug("L50")
     def test_mac_resends_by_harq_process_through_an_outage(self) -> None:
         pool = self.use(Pool(servers=2))
         pool.site.turn(resends_by_process=1, sending=0b1, load=1, processes=4, fades=0.3)

@@ -74,6 +74,7 @@ FapiMac::FapiMac(const config::Deployment& deployment, int index, const State& s
       counters_(counters),
       site_(site),
       ues_(state.windows.size()),
+      spare_prbs_(deployment.settings.carriers_per_site),
       has_lost_state_(site.has_kept_ues() && !has_served) {
   request_.reserve(Settings::kMaxBlocksPerPlan);
   plan_.reserve(Settings::kMaxBlocksPerPlan);
@@ -98,6 +99,10 @@ std::size_t FapiMac::index_of(UserId user) const {
   if (user - first_user_ >= state_.windows.size())
     throw InputError(fmt::format("UE {} is not of this site, whose first is {}", user, first_user_));
   return user - first_user_;
+}
+
+int& FapiMac::spare_prbs(UserId user) {
+  return spare_prbs_[deployment_.settings.carrier_of(user) % spare_prbs_.size()];
 }
 
 bool FapiMac::may_start(UserId ue) const {
@@ -187,6 +192,11 @@ void FapiMac::sweep() {
   for (UserId user = first_user_; user - first_user_ < ues_.size(); ++user) {
     const UeWindow& own = window(user);
     if (!ru::has_numbers_left(own.mark) && !own.has_left()) release(user);
+    // Other UEs' retransmissions may crowd a block out.
+    for (Seq seq = own.mark; seq < own.next(); ++seq) {
+      Process& open = process(user, seq);
+      if (open.pdu.rb_size > spare_prbs(user)) open.idle_since = requests_;
+    }
     const Seq until = awaited_until(user);
     for (Seq seq = own.mark; seq < until; ++seq) {
       Process& open = process(user, seq);
@@ -209,13 +219,17 @@ void FapiMac::schedule(Slot slot, const PuschPdu& pdu) {
   if (fault.empty()) fault = fault_of_block(pdu);
   if (!fault.empty()) return site_.error_indication(slot, pdu, fault);
   Process& open = process(pdu.ue, pdu.seq);
-  if (pdu.seq == window(pdu.ue).next()) {
-    ++window(pdu.ue).blocks;
+  UeWindow& own = window(pdu.ue);
+  if (pdu.seq == own.next()) {
+    ++own.blocks;
     open = {};
+  } else {
+    // A UE has one PDU a slot, so a MAC that resends has passed no block over, in whatever order it goes.
+    // But a block that cannot go before an older one would keep that one for ever.
+    for (Seq other = open.waits_for_mark ? pdu.seq + 1 : own.mark; other < own.next(); ++other)
+      process(pdu.ue, other).idle_since = requests_;
+    if (!open.waits_for_mark) spare_prbs(pdu.ue) -= pdu.rb_size;
   }
-  // A UE has one PDU a slot, so the MAC has not passed its later blocks over.
-  for (Seq later = pdu.seq + 1; later < window(pdu.ue).next(); ++later)
-    process(pdu.ue, later).idle_since = requests_;
   open.on_air = ues_[index_of(pdu.ue)].scheduled = slot;
   open.pdu = pdu;
   plan_.push_back({allocation_of(deployment_.settings, slot, pdu), pdu.seq, open.waited});
@@ -228,6 +242,8 @@ std::span<const ru::PlannedBlock> FapiMac::plan(Slot slot) {
   // The site's own list may change under the calls that follow.
   const std::span<const PuschPdu> request = site_.ul_tti_request(slot, *this);
   request_.assign(request.begin(), request.end());
+  for (std::size_t index = 0; index < spare_prbs_.size(); ++index)
+    spare_prbs_[index] = deployment_.settings.prbs_of(deployment_.settings.carrier_of(first_user_) + index);
   for (const PuschPdu& pdu : request_) schedule(slot, pdu);
   if (uncounted_requests_ > 0) {
     --uncounted_requests_;
@@ -265,10 +281,10 @@ void FapiMac::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outco
   Process& open = process(allocation.user, block.seq);
   open.on_air = kNoSlot;
   open.idle_since = requests_;
-  // A later block may be refused only because it waits for a dropped one.
+  open.waits_for_mark = outcome.waits_for_mark;
   if (outcome.end == End::kAcked || outcome.end == End::kFailed) {
     uncounted_requests_ = 0;
-  } else if (block.seq == mark(allocation.user)) {
+  } else if (!outcome.waits_for_mark) {
     uncounted_requests_ = kRequestsPerSweep;
   }
   ru::Outcome told = outcome;

@@ -59,6 +59,7 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
     fapi::PuschPdu pdu = {};      ///< its latest
     std::int64_t idle_since = 0;  ///< in `requests_`
     std::uint8_t waited = 0;
+    bool waits_for_mark = false;  ///< by its last outcome
   };
   struct Ue {
     Slot scheduled = kNoSlot;
@@ -87,6 +88,7 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   }
   /// Throws InputError for another site's.
   std::size_t index_of(UserId user) const;
+  int& spare_prbs(UserId user);
   bool is_on_air(UserId user) const;
   void tell_ends(Slot slot);
   /// The UE's open blocks below this one hold up a later block, a new one or a drain.
@@ -112,6 +114,7 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   std::vector<Ue> ues_;
   std::vector<fapi::PuschPdu> request_;
   std::vector<ru::PlannedBlock> plan_;
+  std::vector<int> spare_prbs_;  ///< by carrier: what that request's retransmissions have left
   std::vector<UserId> giving_up_;
   std::vector<UserId> departures_;
   std::vector<Ending> endings_;
