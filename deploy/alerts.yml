@@ -15,6 +15,12 @@ groups:
         annotations:
           summary: "Users of {{ $labels.node }} may have lost their last blocks with their site"
           description: "A site lost its memory together with other copies: look for shared power or a shared host. The application has been told, and streams go on."
+      - alert: RanpoolCursorsDisowned
+        expr: increase(ranpool_cursors_disowned_total[15m]) > 0 or (ranpool_cursors_disowned_total > 0 unless ranpool_cursors_disowned_total offset 15m)
+        labels: {severity: page}
+        annotations:
+          summary: "The application of {{ $labels.node }} has cursors beyond all that their site has sent"
+          description: "They may be another run's. The site's blocks are held, and it serves nobody. Start the upper node with the right cursors, or `ranpool pool remove --force` the site, which gives the blocks up."
       - alert: RanpoolUsersWaiting
         expr: ranpool_orphaned_users > 0
         for: 30s

@@ -8,6 +8,7 @@
 #include "cli/scenario_argument.h"
 #include "daemon/folder.h"
 #include "daemon/spool_places.h"
+#include "daemon/state_age.h"
 #include "ops/key_files.h"
 #include "rig/launch/deployment.h"
 
@@ -23,14 +24,14 @@ constexpr std::array kResults = {"report.json",    "report.html",    "run.json",
                                  "fronthaul.pcap", "pool.yaml",      rig::kFirstUppersFile};
 constexpr std::array kFoldersByNode = {"history", "facts", "outside", "node-keys"};
 // What shows that a configured folder has been put to use.
-constexpr std::array kTraces = {"history",     "facts",     "spool",         "pool-map.json",
-                                "joined.json", "etcd.yaml", "node-state.age"};
+constexpr std::array kTraces = {"history", "facts", "spool", "pool-map.json", "joined.json", "etcd.yaml"};
 
 bool is_there(const fs::path& path) { return fs::exists(fs::symlink_status(path)); }
 
 std::optional<fs::path> find_sign_of_deployment(const fs::path& out, bool is_configuring) {
   for (const fs::path& file : fs::directory_iterator(out)) {
-    if (file.filename() == daemon::kStateFile || file.extension() == daemon::kSpoolPlacesExtension)
+    if (file.filename() == daemon::kStateFile || file.extension() == daemon::kSpoolPlacesExtension ||
+        file.extension() == daemon::kStateAgeExtension)
       return file;
   }
   // Only `ranpool run` leaves the epoch open.

@@ -23,6 +23,8 @@ class Role {
   virtual std::size_t released_surviving_bytes(NodeId node) const { return surviving_bytes(node); }
   /// Leaves in `surviving` what outlives the node's host too.
   virtual void after_reboot(NodeId /*node*/, MutableBytes /*surviving*/) const {}
+  /// Marks a site's `surviving` as what may be an older copy.
+  virtual void doubt(NodeId /*node*/, MutableBytes /*surviving*/) const {}
   /// Further parts of the state.
   virtual std::vector<Need> other_needs() const { return {}; }
 

@@ -1,6 +1,7 @@
 #include "daemon/state_age.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/random.h"
@@ -9,32 +10,55 @@
 namespace ranpool::daemon {
 namespace {
 
+// Between two calls of one thread, and far less than lies between a backup and its restoring.
+constexpr live::WallNanos kLongestWrite = live::kWallSecond / 10;
+
 std::uint64_t name_of(const Stamp& stamp) { return mix(stamp.boot, stamp.file); }
+
+std::int64_t datagrams_of(const NodeMemory& memory, NodeId node) {
+  return memory.counters(node).get(node::Counter::datagrams_in);
+}
+
+live::WallNanos change_time(const live::Descriptor& file) {
+  struct stat status {};
+  fstat(file.number(), &status);
+  return status.st_ctim.tv_sec * live::kWallSecond + status.st_ctim.tv_nsec;
+}
 
 }  // namespace
 
 StateAge::StateAge(const NodeOptions& options)
-    : path_(options.folder / "node-state.age"), state_(name_of(stamp_for(state_path(options), 0))) {}
-
-StateAge::Note StateAge::now(const NodeMemory& memory, NodeId node) const {
-  return {state_, memory.counters(node).get(node::Counter::datagrams_in)};
-}
+    : folder_(options.folder), state_(name_of(stamp_for(state_path(options), 0))) {}
 
 void StateAge::note(const NodeMemory& memory, NodeId node) const {
   if (node.kind() != NodeKind::kSite) return;
-  const Note note = now(memory, node);
-  const live::Descriptor file(open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
-  std::ignore = pwrite(file.number(), &note, sizeof note, static_cast<off_t>(node.index() * sizeof note));
+  const std::filesystem::path path = path_of(node);
+  const live::Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
+  futimens(file.number(), nullptr);
+  const Note note{state_, datagrams_of(memory, node), change_time(file)};
+  if (pwrite(file.number(), &note, sizeof note, 0) != sizeof note && file.number() >= 0) unlink(path.c_str());
 }
 
-bool StateAge::is_ahead_of(const NodeMemory& memory, NodeId node) const {
-  if (node.kind() != NodeKind::kSite) return false;
+StateAge::Note StateAge::released_note(NodeId node) const {
+  constexpr std::size_t kBytes = offsetof(Note, written);
   Note note;
-  const live::Descriptor file(open(path_.c_str(), O_RDONLY | O_CLOEXEC));
-  std::ignore = pread(file.number(), &note, sizeof note, static_cast<off_t>(node.index() * sizeof note));
+  const live::Descriptor file(open((folder_ / "node-state.age").c_str(), O_RDONLY | O_CLOEXEC));
+  std::ignore = pread(file.number(), &note, kBytes, static_cast<off_t>(node.index() * kBytes));
+  return note;
+}
+
+StateAge::Verdict StateAge::judge(const NodeMemory& memory, NodeId node) const {
+  if (node.kind() != NodeKind::kSite) return Verdict::kNothingAmiss;
+  Note note;
+  const live::Descriptor file(open(path_of(node).c_str(), O_RDONLY | O_CLOEXEC));
+  const bool is_there = pread(file.number(), &note, sizeof note, 0) == sizeof note;
+  if (!is_there) note = released_note(node);
+  if (note.state != state_) return Verdict::kNothingAmiss;
   // A crash while the counters are upgraded leaves 0.
-  const std::int64_t datagrams = now(memory, node).datagrams;
-  return note.state == state_ && datagrams != 0 && datagrams < note.datagrams;
+  const std::int64_t datagrams = datagrams_of(memory, node);
+  if (datagrams != 0 && datagrams < note.datagrams) return Verdict::kOld;
+  return is_there && change_time(file) > note.written + kLongestWrite ? Verdict::kInDoubt
+                                                                      : Verdict::kNothingAmiss;
 }
 
 }  // namespace ranpool::daemon

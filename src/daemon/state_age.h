@@ -5,26 +5,35 @@
 
 namespace ranpool::daemon {
 
-/// DIR/node-state.age: how far each site had come, kept apart from its state. An older copy that is written
-/// over the state has the right stamp, and a node need not keep a history that would give it away.
+inline constexpr const char* kStateAgeExtension = ".age";
+
+/// DIR/NODE.age: how far a site had come, kept apart from its state. An older copy that is written over the
+/// state has the right stamp, and a node need not keep a history that would give it away. The note may be
+/// written back too, so it also says when it was written: a file's change time cannot be put back.
 class StateAge {
  public:
+  enum class Verdict : std::uint8_t { kNothingAmiss, kInDoubt, kOld };
+
   /// Of the state file that is there now.
   explicit StateAge(const NodeOptions& options);
 
-  /// It does nothing if the disk refuses, since a note that is behind only shows less.
+  /// If the disk refuses, there is no note, which only shows less.
   void note(const NodeMemory& memory, NodeId node) const;
-  bool is_ahead_of(const NodeMemory& memory, NodeId node) const;
+  /// A change of the note's owner or mode leaves the state in doubt too.
+  Verdict judge(const NodeMemory& memory, NodeId node) const;
 
  private:
   struct Note {
     std::uint64_t state = 0;  ///< which file, in which boot of the host
     std::int64_t datagrams = 0;
+    live::WallNanos written = 0;  ///< by its file system's clock
   };
 
-  Note now(const NodeMemory& memory, NodeId node) const;
+  std::filesystem::path path_of(NodeId node) const { return folder_ / (node.name() + kStateAgeExtension); }
+  /// Without the time, which 0.4.0 did not note.
+  Note released_note(NodeId node) const;
 
-  std::filesystem::path path_;
+  std::filesystem::path folder_;
   std::uint64_t state_;
 };
 

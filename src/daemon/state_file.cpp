@@ -253,8 +253,16 @@ void drop_if_old(StateFile& state, const NodeMemory& memory, const Role& role,
     const history::Ring ring = memory.ring(node);
     const history::Archive archive(role.options.folder, node, {});
     const std::optional<history::Piece>& newest = archive.found();
+    const StateAge::Verdict verdict = age.judge(memory, node);
+    if (verdict == StateAge::Verdict::kInDoubt) {
+      role.doubt(node, memory.surviving(node));
+      state.note = fmt::format(
+          "the files of {} were changed while it was down, and may be older copies: its users end once their "
+          "blocks are delivered",
+          node.name());
+    }
     const bool is_old =
-        ring.life() != 0 && ((newest && ring.is_behind(*newest)) || age.is_ahead_of(memory, node));
+        ring.life() != 0 && ((newest && ring.is_behind(*newest)) || verdict == StateAge::Verdict::kOld);
     state.lost |= is_old || ring.life() == 0;
     if (!is_old) continue;
     role.after_reboot(node, memory.surviving(node));

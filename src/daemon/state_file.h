@@ -31,7 +31,7 @@ inline constexpr std::array<std::uint64_t, 2> kReleasedFormats = {0, 0xFA71'260A
 StateFile open_state(const Role& role, const live::AddressBook& book);
 
 /// Before a life begins. A state that is behind the node's history or its StateAge is an old copy, whose
-/// devices would come back from the past, so it counts as lost.
+/// devices would come back from the past, so it counts as lost. One that only may be is put in doubt.
 void drop_if_old(StateFile& state, const NodeMemory& memory, const Role& role,
                  const std::vector<NodeId>& nodes);
 

@@ -21,6 +21,10 @@ Notices::Notices(const protocol::Settings& settings, std::vector<Watched> nodes)
       topics_{
           {Counter::lost_blocks, critical, "acknowledged blocks are LOST, and were named to the application"},
           {Counter::users_cut_short, critical, "users may have LOST their last blocks with their site"},
+          {Counter::cursors_disowned, critical,
+           "of the application's cursors are beyond all that their site has sent: are they another run's? "
+           "The site's blocks are held, and it serves nobody. Start again with the right cursors, or give "
+           "the blocks up with `ranpool pool remove --force` of the site"},
           {Counter::false_proofs, critical,
            "users were ended too soon, and their later blocks are LOST: was a running node removed with "
            "--force?"},

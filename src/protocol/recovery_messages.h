@@ -65,7 +65,11 @@ struct Welcome {
   std::uint32_t next = 0;
   std::uint16_t length = 0;
   bool has_orphans = false;  ///< blocks of the site's earlier users may still come
-  constexpr auto fields() { return std::tie(site, attempt, first, next, has_orphans, length); }
+  bool is_vouched = false;   ///< a number beyond the Disowned was used, so the site's memory is old
+  Nanos orphaned = 0;        ///< when the site's users last became orphans, which moves the places on; or 0
+  constexpr auto fields() {
+    return std::tie(site, attempt, first, next, has_orphans, is_vouched, orphaned, length);
+  }
 };
 
 /// Upper node: the orphans that this attempt's Welcome told of have ended, and the application has synced
@@ -101,12 +105,13 @@ struct Overtaken {
 };
 
 /// Site: a Welcome called the user's blocks below `seq` safe, and it has never sent that many. It stays out
-/// until it is told otherwise.
+/// until a Welcome has other cursors, or is vouched for.
 struct Disowned {
   static constexpr std::uint8_t kType = 139;
   Boot upper = 0;
   BlockId safe;
-  constexpr auto fields() { return std::tie(upper, safe); }
+  Seq after = 0;  ///< one more than the highest number that it knows itself to have used
+  constexpr auto fields() { return std::tie(upper, safe, after); }
 };
 
 /// Upper node: it lacks block `seq + n`, which is below the mark, for each bit n.

@@ -121,7 +121,7 @@ void Custody::report(Slot slot, Pair pair) {
   pair_ = pair;
   // Its silence is what lets the upper node end its users.
   if (!is_removed() || !context_.host.duty(context_.self).has_left())
-    marks_.report(slot, pair, is_joining(), joiner_.awaits());
+    marks_.report(slot, pair, joiner_.standing(), joiner_.awaits());
   recaller_.tick(pair.owner);
 }
 
@@ -140,7 +140,7 @@ bool Custody::from_upper(const node::Datagram& datagram) {
         return for_each_entry<Safe>(payload, [&](const Safe& safe) { return joiner_.on_safe(safe.block); });
       case Vacancy::kType:
         return for_each_entry<Vacancy>(payload, [&](const Vacancy& vacancy) {
-          return count_of(vacancy.block.seq) == 0 && marks_.on_safe(vacancy.block);
+          return count_of(vacancy.block.seq) == 0 && joiner_.on_safe(vacancy.block);
         });
       case View::kType:
         return for_each_entry<View>(payload, [&](const View& view, Bytes members) {
@@ -154,8 +154,9 @@ bool Custody::from_upper(const node::Datagram& datagram) {
       case Settled::kType:
         return for_each_entry<Settled>(payload, [&](const Settled& settled) { joiner_.on_settled(settled); });
       case Want::kType:
-        return is_joining() || for_each_entry<Want>(
-                                   payload, [&](const Want& want) { return recaller_.on_want(want, pair_); });
+        return joiner_.standing() == Standing::kAsking ||
+               for_each_entry<Want>(payload,
+                                    [&](const Want& want) { return recaller_.on_want(want, pair_); });
       default:
         return type == Hello::kType;
     }

@@ -29,6 +29,11 @@ void Joiner::begin(bool resumes) {
   context_.counters.set(node::Counter::joining, 1);
 }
 
+void Joiner::renew() {
+  kept_.set_joined(false);
+  begin(false);
+}
+
 void Joiner::on_added(node::MapVersion since) {
   if (since > std::exchange(since_, std::max(since_, since))) rejoin();
 }
@@ -40,7 +45,8 @@ void Joiner::tick() {
     is_removed_ = term.is_out;
     if (!term.is_out) on_added(term.since);
   }
-  if (is_joining() && ticks_++ % kAskEveryTicks == 0) ask();
+  if (standing() == Standing::kHandingOver && marks_.is_all_safe()) renew();
+  if (is_asking() && ticks_++ % kAskEveryTicks == 0) ask();
 }
 
 void Joiner::ask() {
@@ -49,7 +55,7 @@ void Joiner::ask() {
 }
 
 void Joiner::on_upper(Boot boot) {
-  if (std::exchange(upper_, boot) == boot || !is_joining()) return;
+  if (std::exchange(upper_, boot) == boot || !is_asking()) return;
   // Its new life may move the places on again.
   next_place_ = 0;
   ask();
@@ -73,24 +79,40 @@ bool Joiner::has_moved_on(const protocol::Place& place) const {
   return furthest > next || (furthest == next && std::ranges::count(mac_.departures(), place.safe.user) == 0);
 }
 
-// Only a site that has been welcomed in this start knows that the fault is not in its own memory. An orphan's
-// cursor may pass the mark, by blocks that were sent or by a gap of unknown length.
+// An orphan's cursor may pass the mark, by blocks that were sent or by a gap of unknown length.
 bool Joiner::is_foreign(const protocol::BlockId& safe) {
-  return resumes_ && count_of(safe.seq) > 0 && safe.seq != last_seq_of(safe.seq) &&
-         safe.seq > mac_.mark(safe.user) && safe.seq > mac_.given_up_until(safe.user) &&
-         safe.seq > marks_.safe(safe.user) && kept_.find({safe.user, safe.seq - 1}) == nullptr;
+  const auto& [user, seq] = safe;
+  if (seq <= mac_.given_up_until(user) || seq <= marks_.safe(user) || seq == last_seq_of(seq)) return false;
+  return count_of(seq) == 0 ? has_moved_on({safe}) : kept_.find({user, seq - 1}) == nullptr;
 }
 
 bool Joiner::on_safe(const protocol::BlockId& safe) {
   if (safe.user - context_.self.index() * places_ >= places_) return false;
-  if (!is_foreign(safe)) return marks_.on_safe(safe);
-  if (!is_joining()) rejoin();
+  // A vacancy skips no number that is still to be used.
+  if (!is_foreign(safe) || (count_of(safe.seq) == 0 && kept_.is_empty())) return marks_.on_safe(safe);
+  if (!is_asking()) rejoin();
   return true;
+}
+
+// Either the cursors are another run's or this memory is old, and only the upper node may know which. Its
+// samples may be the last copy of blocks that the application lacks, so it keeps them until then.
+bool Joiner::disown(Bytes places) {
+  if (!kept_.has_joined() || kept_.is_in_doubt() || kept_.is_empty()) return false;
+  bool disowns = false;
+  protocol::for_each_entry<protocol::Place>(places, [&](const protocol::Place& place) {
+    if (!is_foreign(place.safe)) return;
+    disowns = true;
+    const UserId user = place.safe.user;
+    const Seq after = std::max(mac_.given_up_until(user), kept_.after_last(user));
+    outbox_.add(protocol::Disowned{upper_, place.safe, after});
+  });
+  outbox_.flush();
+  return disowns;
 }
 
 bool Joiner::on_welcome(const protocol::Welcome& welcome, Bytes places) {
   if (welcome.next > places_ || welcome.next <= welcome.first) return false;
-  if (!is_joining() || welcome.site != context_.boot || welcome.first != next_place_ ||
+  if (!is_asking() || welcome.site != context_.boot || welcome.first != next_place_ ||
       welcome.attempt != attempt_) {
     return true;
   }
@@ -98,23 +120,15 @@ bool Joiner::on_welcome(const protocol::Welcome& welcome, Bytes places) {
     return context_.settings.site_of_user(place.safe.user) == context_.self.index();
   };
   if (!protocol::for_each_entry<protocol::Place>(places, is_ours)) return false;
-  if (resumes_ && !protocol::for_each_entry<protocol::Place>(
-                      places, [&](const protocol::Place& place) { return !has_moved_on(place); })) {
+  const auto is_as_it_was = [&](const protocol::Place& place) {
+    return !has_moved_on(place) && !is_foreign(place.safe);
+  };
+  if (resumes_ && !protocol::for_each_entry<protocol::Place>(places, is_as_it_was)) {
     begin(false);
     ask();
     return true;
   }
-  // Its next blocks would be dropped as duplicates, and its samples may be the only copy of the last ones.
-  bool disowns = false;
-  protocol::for_each_entry<protocol::Place>(places, [&](const protocol::Place& place) {
-    if (!is_foreign(place.safe)) return;
-    disowns = true;
-    outbox_.add(protocol::Disowned{upper_, place.safe});
-  });
-  if (disowns) {
-    outbox_.flush();
-    return true;
-  }
+  if (!welcome.is_vouched && welcome.orphaned <= kept_.orphaned() && disown(places)) return true;
   bool behind = false;
   protocol::for_each_entry<protocol::Place>(places, [&](const protocol::Place& place) {
     behind |= kept_.has_joined() && !resumes_ && is_behind(place);
@@ -122,13 +136,11 @@ bool Joiner::on_welcome(const protocol::Welcome& welcome, Bytes places) {
   });
   next_place_ = welcome.next;
   has_orphans_ = welcome.has_orphans;
-  if (behind) {
-    kept_.set_joined(false);
-    begin(false);
-  }
-  if (is_joining()) {
+  if (behind) renew();
+  if (is_asking()) {
     ask();
-  } else {
+  } else if (!kept_.is_in_doubt()) {
+    kept_.set_orphaned(welcome.orphaned);
     kept_.set_joined(true);
     resumes_ = true;
     context_.counters.set(node::Counter::joining, 0);

@@ -11,7 +11,10 @@ class Joiner {
  public:
   Joiner(protocol::Context& context, Mac& mac, KeptSamples& kept, MarkReporter& marks);
 
-  bool is_joining() const { return next_place_ < places_; }
+  bool is_joining() const { return is_asking() || kept_.is_in_doubt(); }
+  Standing standing() const {
+    return is_asking() ? Standing::kAsking : kept_.is_in_doubt() ? Standing::kHandingOver : Standing::kJoined;
+  }
   /// For any datagram. After a long silence, or in a new life, its users may have been ended.
   void on_heard();
   /// Asks again where the places stand, before it serves on.
@@ -20,7 +23,8 @@ class Joiner {
   void on_upper(Boot boot);
   /// Whether the message was good.
   bool on_welcome(const protocol::Welcome& welcome, Bytes places);
-  /// The same. If it cannot be of this site's blocks, it frees nothing, and the site joins again.
+  /// The same, for a Safe or a Vacancy. If it cannot be of this site's blocks, it frees nothing, and the site
+  /// joins again.
   bool on_safe(const protocol::BlockId& safe);
   void on_settled(const protocol::Settled& settled) {
     has_orphans_ &= settled.site != context_.boot || settled.attempt != attempt_;
@@ -36,10 +40,14 @@ class Joiner {
   void tick();
 
  private:
+  bool is_asking() const { return next_place_ < places_; }
   void begin(bool resumes);
+  void renew();
   void ask();
   bool is_behind(const protocol::Place& place);
   bool is_foreign(const protocol::BlockId& safe);
+  /// Returns whether it had to.
+  bool disown(Bytes places);
   bool has_moved_on(const protocol::Place& place) const;
 
   protocol::Context& context_;

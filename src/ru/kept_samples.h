@@ -30,7 +30,16 @@ class KeptSamples {
   /// Whether an upper node has welcomed the users that this memory belongs with.
   bool has_joined() const { return header_.joined != 0; }
   static bool has_joined(Bytes memory) { return reinterpret_cast<const Header*>(memory.data())->joined != 0; }
-  void set_joined(bool joined) { header_.joined = joined ? 1 : 0; }
+  void set_joined(bool joined) { header_.joined = joined ? kJoined : 0; }
+  /// It may be an older copy, so its samples are good, but its next numbers may have been used.
+  bool is_in_doubt() const { return header_.joined == kInDoubt; }
+  static void doubt(MutableBytes memory) {
+    if (has_joined(memory)) reinterpret_cast<Header*>(memory.data())->joined = kInDoubt;
+  }
+  /// As in the last Welcome that it took.
+  Nanos orphaned() const { return header_.orphaned; }
+  void set_orphaned(Nanos orphaned) { header_.orphaned = orphaned; }
+  bool is_empty() const { return by_age_.empty(); }
 
   struct Block {
     protocol::BlockId id;
@@ -64,6 +73,11 @@ class KeptSamples {
   /// The user's first block from this one on, or null.
   Block* first_from(const protocol::BlockId& id);
   Block* find(const protocol::BlockId& id);
+  /// One more than the user's highest number, or 0.
+  Seq after_last(UserId user) const {
+    const OfUser& blocks = users_[user - first_user_];
+    return blocks.empty() ? 0 : blocks.back().id.seq + 1;
+  }
 
   std::size_t record_bytes(const Block& block) const;
   /// `out` is `record_bytes` long.
@@ -72,10 +86,13 @@ class KeptSamples {
  private:
   static constexpr std::size_t kPageBytes = 1024;
   static constexpr std::uint32_t kNone = UINT32_MAX;
+  static constexpr std::uint32_t kJoined = 1;
+  static constexpr std::uint32_t kInDoubt = 2;
 
   struct alignas(64) Header {
     std::atomic<std::uint32_t> joined;
     std::atomic<std::uint32_t> pages_touched;
+    std::atomic<Nanos> orphaned;  ///< 0 from releases before 0.5.0
   };
   /// Apart from the pages, so that freeing them does not fetch them.
   struct Link {

@@ -92,7 +92,8 @@ void MarkReporter::sweep() {
   }
 }
 
-void MarkReporter::report(Slot slot, protocol::Pair pair, bool joining, std::uint32_t awaits) {
+void MarkReporter::report(Slot slot, protocol::Pair pair, Standing standing, std::uint32_t awaits) {
+  const bool joining = standing != Standing::kJoined;
   if (++reports_ % kSweepSlots == 0 && unsafe_users_ > 0) sweep();
   if (!news_ && pair == notice_.pair && slot < notice_.slot + kRepeatSlots) return;
   news_ = joining;
@@ -103,7 +104,7 @@ void MarkReporter::report(Slot slot, protocol::Pair pair, bool joining, std::uin
   outbox_.add(notice_);
   for (const protocol::BlockId& block : overtaken_) outbox_.add(protocol::Overtaken{upper_, block});
   context_.host.history().record(history::Report(context_.self, context_.boot, slot));
-  if (joining) return outbox_.flush();
+  if (standing == Standing::kAsking) return outbox_.flush();
   std::erase_if(unechoed_, [&](UserId id) {
     User& user = users_[id - first_user_];
     const Seq mark = mac_.mark(id);
@@ -113,6 +114,8 @@ void MarkReporter::report(Slot slot, protocol::Pair pair, bool joining, std::uin
     if (context_.planted(protocol::PlantedBug::kMarksOnce)) user.listed = false;
     return !user.listed;
   });
+  // What lies above an old mark may have been acknowledged since.
+  if (joining) return outbox_.flush();
   for (const UserId user : mac_.giving_up()) {
     const protocol::GivenUp given_up{{user, mac_.mark(user)}, mac_.given_up_until(user)};
     if (given_up.next > given_up.block.seq) outbox_.add(given_up);

@@ -7,6 +7,9 @@
 
 namespace ranpool::ru {
 
+/// A site whose memory is in doubt serves nobody, and only waits until all below its marks is safe.
+enum class Standing : std::uint8_t { kAsking, kHandingOver, kJoined };
+
 /// Tells the upper node how far each user is acknowledged, and learns how far it is safe. Marks come from the
 /// devices, which outlive the radio unit, and repeat until the upper node's present life has echoed them.
 /// Those of users that have left repeat until it has ended them, and those at a given-up block until the gap
@@ -27,8 +30,8 @@ class MarkReporter {
   Seq safe(UserId user) const { return users_[user - first_user_].safe; }
   /// Whether the application has synced every block that is below a mark.
   bool is_all_safe() const { return unsafe_users_ == 0; }
-  /// Once a slot. A site that is joining cannot trust its marks yet, and names only its pair.
-  void report(Slot slot, protocol::Pair pair, bool joining, std::uint32_t awaits);
+  /// Once a slot. A site that is asking cannot trust its marks yet, and names only its pair.
+  void report(Slot slot, protocol::Pair pair, Standing standing, std::uint32_t awaits);
 
  private:
   struct User {

@@ -116,6 +116,8 @@ void forget_kept_memory(const Settings& settings, MutableBytes kept) {
   std::ranges::fill(kept.first(KeptSamples::index_bytes(settings)), 0);
 }
 
+void doubt_kept_memory(MutableBytes kept) { KeptSamples::doubt(kept); }
+
 std::unique_ptr<node::Node> make_radio_unit(const Settings& settings, int site, node::Host& host, Mac& mac,
                                             Radio& radio, MutableBytes kept) {
   return std::make_unique<RadioUnit>(settings, site, host, mac, radio, kept);

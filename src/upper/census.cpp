@@ -166,6 +166,7 @@ bool Census::on_holding(NodeId server, const protocol::Holding& holding, Bytes e
     Asked& asked = asked_[held.index];
     if (!reorder_.stream_of(asked.from).is_aside() || held.first < last_seq_of(asked.from.seq))
       asked.first_held = std::min(asked.first_held, held.first);
+    if (held.after > 0 && witness_of(server.index(), holding) == Witness::kIntact) ++asked.holders;
     asked.masks.emplace_back(server, held.mask);
     if (can_end(held.after)) reorder_.note_held(asked.from.user, held.after);
     if (can_end(held.synced)) reorder_.note_synced(asked.from.user, held.synced);
@@ -246,6 +247,16 @@ bool Census::judge_sweep(Harm harm) {
   return true;
 }
 
+// A rebooted site cannot disown a cursor. But if it were right, the blocks just below it would be known to a
+// server, where older ones are still held twice. A gap of given-up blocks is no longer than a window.
+bool Census::is_foreign(const Asked& asked, Harm harm) const {
+  const auto& [user, cursor] = asked.from;
+  return has_rebooted_ && harm.is_proof() && !harm.two_in_doubt && asked.holders >= 2 &&
+         !reorder_.stream_of(asked.from).is_aside() && reorder_.is_unwitnessed(user) &&
+         count_of(cursor) > 0 && cursor != last_seq_of(cursor) &&
+         reorder_.witnessed(user) + protocol::Settings::kWindow < cursor;
+}
+
 bool Census::judge(const Asked& asked, Harm harm) {
   const Stream stream = reorder_.stream_of(asked.from);
   const auto found = doubts_.find(stream);
@@ -255,6 +266,10 @@ bool Census::judge(const Asked& asked, Harm harm) {
   if (doubt.limit != Held::kNone) {
     if (stands && harm.is_proof()) reorder_.skip_to(stream, std::min(asked.first_held, doubt.limit));
     return !stands || harm.is_proof();
+  }
+  if (is_foreign(asked, harm)) {
+    reorder_.disown(stream.user);
+    return false;
   }
   // No alarm for users that are not known to have sent anything, such as those of a site removed long ago.
   const bool had_users = trace_ == Trace::kPresentUsers || (trace_ == Trace::kEndedUsers && has_rebooted_);

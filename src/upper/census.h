@@ -56,6 +56,7 @@ class Census {
     protocol::BlockId from;
     Seq first_held = protocol::Held::kNone;
     std::vector<std::pair<NodeId, std::uint64_t>> masks = {};
+    int holders = 0;  ///< intact servers that hold any block of the place
   };
 
   void restart(Sweep sweep, Slot wait);
@@ -67,6 +68,7 @@ class Census {
   bool judge();
   bool judge_sweep(Harm harm);
   bool judge(const Asked& asked, Harm harm);
+  bool is_foreign(const Asked& asked, Harm harm) const;
   bool is_open(Stream stream, const Doubt& doubt) const;
   /// Whether a pair's worth of servers has answered, and the others have had this long.
   bool has_waited(Slot slots) const;

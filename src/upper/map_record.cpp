@@ -10,10 +10,12 @@ constexpr std::uint8_t kFormat = 1;
 constexpr std::uint8_t kOut = 1;
 constexpr std::uint8_t kDrained = 2;
 constexpr std::uint8_t kHasDrainedSince = 4;
+// In place of that byte. A time follows, and no term.
+constexpr std::uint8_t kOrphaning = 128;
 }  // namespace
 
-std::vector<std::uint8_t> map_record(const node::Members& members) {
-  std::vector<std::uint8_t> record(5 + 11 * members.terms.size());
+std::vector<std::uint8_t> map_record(const node::Members& members, const Orphanings& orphanings) {
+  std::vector<std::uint8_t> record(5 + 11 * (members.terms.size() + orphanings.size()));
   WireWriter writer(record.data());
   writer.put(kFormat, members.version);
   for (const auto& [node, term] : members.terms) {
@@ -22,22 +24,31 @@ std::vector<std::uint8_t> map_record(const node::Members& members) {
     writer.put(node, static_cast<std::uint8_t>(flags), term.since);
     if (term.drained_since != 0) writer.put(term.drained_since);
   }
+  for (const auto& [site, time] : orphanings) writer.put(NodeId::site(site), kOrphaning, time);
   record.resize(writer.at() - record.data());
   return record;
 }
 
-node::Members read_map_record(Bytes record) {
+node::Members read_map_record(Bytes record, Orphanings* orphanings) {
   node::Members members;
   WireReader reader(record);
   std::uint8_t format = kFormat;
   reader.get(format, members.version);
   NodeId node;
   node::MapVersion since = 0;
-  for (std::uint8_t flags = 0; reader.get(node, flags, since);) {
+  bool is_whole = true;
+  for (std::uint8_t flags = 0; is_whole && reader.get(node, flags);) {
+    if (flags == kOrphaning) {
+      Nanos time = 0;
+      is_whole = reader.get(time);
+      if (orphanings != nullptr) (*orphanings)[node.index()] = time;
+      continue;
+    }
+    is_whole = reader.get(since);
     node::Members::Term& term = members.terms[node] = {(flags & kOut) != 0, since, (flags & kDrained) != 0};
     if ((flags & kHasDrainedSince) != 0) reader.get(term.drained_since);
   }
-  if (format != kFormat || !reader.rest().empty())
+  if (format != kFormat || !is_whole || !reader.rest().empty())
     throw InputError("the application's synced_map is not a record that save_map was given");
   return members;
 }

@@ -1,15 +1,20 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/time.h"
 #include "node/known_map.h"
 
 /// The stored form of what Application::save_map is given.
 namespace ranpool::upper {
 
-std::vector<std::uint8_t> map_record(const node::Members& members);
+/// By site: when its users last became orphans.
+using Orphanings = std::map<int, Nanos>;
+
+std::vector<std::uint8_t> map_record(const node::Members& members, const Orphanings& orphanings = {});
 /// No record is version 0. Throws InputError.
-node::Members read_map_record(Bytes record);
+node::Members read_map_record(Bytes record, Orphanings* orphanings = nullptr);
 
 }  // namespace ranpool::upper

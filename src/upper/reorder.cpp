@@ -24,7 +24,7 @@ Reorder::Reorder(protocol::Context& context, Application& application, ServerLin
       const UserId user = site * settings.users_per_site() + index;
       const Seq cursor = application.cursor(user);
       began_empty_ &= cursor == 0;
-      users_.push_back({{.safe = cursor, .cursor = cursor}, {}});
+      users_.push_back({{.safe = cursor, .cursor = cursor}, {}, cursor});
       for (const Seq own : application.cursors_aside(user)) {
         if (generation_of(own) < generation_of(cursor))
           aside_[{user, generation_of(own)}] = {{.safe = own, .cursor = own, .orphaned = true}, {}};
@@ -88,6 +88,12 @@ void Reorder::on_overtaken(const protocol::BlockId& id) {
   context_.count(Counter::users_cut_short);
 }
 
+void Reorder::disown(UserId id) {
+  if (std::exchange(find(id)->is_disowned, true)) return;
+  context_.count(Counter::cursors_disowned);
+  context_.count(Counter::users_cut_short);
+}
+
 void Reorder::catch_up(UserId id, User& user, Generation next) {
   constexpr int kMostAtOnce = 16;
   for (int ended = 0; ended < kMostAtOnce && generation_of(user.cursor) < next; ++ended)
@@ -108,7 +114,9 @@ bool Reorder::on_release(NodeId server, const protocol::Release& release, Bytes 
   servers_.to(server, context_.settings.site_of_user(id.user));
   const Holders holders = {server, release.other_holder};
   if (id.seq < user->cursor && release.acked) check_not_ended(id);
-  if (id.seq < user->safe) confirm(id, holders);
+  // If the cursor is another run's, the application lacks the block.
+  if (id.seq + 1 == user->start) user->after = std::max(user->after, user->start);
+  if (id.seq < user->safe && (stream_of(id).is_aside() || !is_unwitnessed(id.user))) confirm(id, holders);
   if (id.seq < user->cursor) return true;
   if (Waiting* waiting = user->waiting.empty() ? nullptr : waiting_.find(id)) {
     add_holders(waiting->holders, holders);

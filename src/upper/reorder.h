@@ -62,6 +62,17 @@ class Reorder {
   void note_held(UserId user, Seq after) { find(user)->after = std::max(find(user)->after, after); }
   /// The application had synced the block before this one, in this life or an earlier one.
   void note_synced(UserId user, Seq after) { find(user)->synced = std::max(find(user)->synced, after); }
+  /// The end of the place's numbers, by the word of its site and the servers alone.
+  Seq witnessed(UserId id) {
+    const User& user = *find(id);
+    return std::max({user.mark, user.after, user.synced});
+  }
+  /// Whether only the application's word shows that the place has come as far as its cursor.
+  bool is_unwitnessed(UserId id) {
+    return find(id)->cursor == find(id)->start && witnessed(id) < find(id)->start;
+  }
+  /// Raises the alarm, once, for a cursor that is not of this site's blocks.
+  void disown(UserId id);
   bool has(const protocol::BlockId& id) { return waiting_.find(id) != nullptr; }
   /// An orphan's site cannot say which blocks were acknowledged, so each is delivered once it is next. That
   /// lasts until the user ends.
@@ -94,7 +105,9 @@ class Reorder {
   };
   struct User : Place {
     protocol::List<Waiting, &Waiting::hook> waiting;
+    Seq start = 0;   ///< the cursor that this life began with
     Seq synced = 0;  ///< by the servers' word
+    bool is_disowned = false;
     /// Where the place's last few orphans stopped, or their last numbers once the alarm has been raised.
     std::vector<Seq> stops = {};
   };

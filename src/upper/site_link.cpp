@@ -19,7 +19,7 @@ constexpr std::size_t kPlacesPerWelcome = 36;
 }  // namespace
 
 SiteLink::SiteLink(Context& context, int site, Pair pair, Reorder& reorder, ServerLinks& servers,
-                   const Views& views)
+                   Views& views)
     : context_(context),
       reorder_(reorder),
       views_(views),
@@ -111,14 +111,20 @@ bool SiteLink::on_overtaken(const Overtaken& overtaken) {
   return true;
 }
 
-// The application's cursor is not of this site's blocks. A site's word must not stop this node.
+// The cursor is right if the site's memory is old. A site's word must not stop this node.
 bool SiteLink::on_disowned(const Disowned& disowned) {
   const auto& [user, safe] = disowned.safe;
   if (user - first_user_ >= flags_.size()) return false;
-  if (disowned.upper == context_.boot && safe == reorder_.place(user).safe &&
-      !std::exchange(flags_[user - first_user_].disowned, true))
-    context_.count(node::Counter::users_cut_short);
+  if (disowned.upper != context_.boot || safe != reorder_.place(user).safe) return true;
+  is_vouched_ |= reorder_.witnessed(user) > disowned.after;
+  // The first time, another place may yet vouch for all.
+  if (std::exchange(flags_[user - first_user_].disowned, true) && !is_vouched_) reorder_.disown(user);
   return true;
+}
+
+void SiteLink::end_users(node::MapVersion removed) {
+  views_.on_orphaning(index(), context_.now);
+  census_.end_users(trace(), removed);
 }
 
 bool SiteLink::on_mark(const BlockId& mark, bool last) {
@@ -206,7 +212,7 @@ bool SiteLink::on_join(const Join& join) {
 void SiteLink::welcome() {
   if (census_.is_busy() && !(must_renew_ && !census_.is_new())) return;
   // The first generation is for a site that no life of this node can have welcomed.
-  if (std::exchange(must_renew_, false) && !census_.is_new()) return census_.end_users(trace());
+  if (std::exchange(must_renew_, false) && !census_.is_new()) return end_users(0);
   owes_welcome_ = false;
   if (!may_serve(join_.since)) return;
   std::array<std::uint8_t, kPlacesPerWelcome * wire_size<Place>()> bytes{};
@@ -223,7 +229,8 @@ void SiteLink::welcome() {
   if (next == flags_.size() && std::exchange(starts_clean_, false))
     census_.on_closed(views_.number(), views_.members().version);
   send_view();
-  outbox_.add_with(Welcome{boot_, join_.attempt, join_.first, next, 0, census_.has_orphans()},
+  outbox_.add_with(Welcome{boot_, join_.attempt, join_.first, next, 0, census_.has_orphans(), is_vouched_,
+                           views_.orphaned(index())},
                    Bytes(bytes.data(), places.at()));
   outbox_.flush();
 }
@@ -271,7 +278,7 @@ void SiteLink::watch_removal() {
   // A spare that has never been in has had no users.
   const bool is_removed = term.is_out && term.since > 0 && census_.has_fresh_map();
   silent_slots_ = is_removed ? silent_slots_ + 1 : 0;
-  if (silent_slots_ == kSilentSlots) census_.end_users(trace(), term.since);
+  if (silent_slots_ == kSilentSlots) end_users(term.since);
 }
 
 void SiteLink::tick(std::int64_t& questions) {

@@ -15,7 +15,7 @@ class SiteLink {
 
   /// The arguments outlive it.
   SiteLink(protocol::Context& context, int site, protocol::Pair pair, Reorder& reorder, ServerLinks& servers,
-           const Views& views);
+           Views& views);
 
   int index() const { return outbox_.to().index(); }
   protocol::Pair pair() const { return notice_.pair; }
@@ -47,6 +47,7 @@ class SiteLink {
   bool on_given_up(const protocol::GivenUp& given_up);
   bool on_overtaken(const protocol::Overtaken& overtaken);
   bool on_disowned(const protocol::Disowned& disowned);
+  void end_users(node::MapVersion removed);
   void watch_drain(const protocol::PairNotice& notice);
   bool on_gone(const protocol::Gone& gone);
   bool on_join(const protocol::Join& join);
@@ -60,7 +61,7 @@ class SiteLink {
 
   protocol::Context& context_;
   Reorder& reorder_;
-  const Views& views_;
+  Views& views_;
   node::Duty& duty_;
   protocol::Outbox outbox_;
   Census census_;
@@ -77,6 +78,7 @@ class SiteLink {
   bool must_renew_ = false;    ///< its present generations are not meant for that attempt
   bool starts_clean_ = false;  ///< that attempt is fresh, and has had no welcome
   bool has_served_ = false;
+  bool is_vouched_ = false;  ///< as in Welcome
   Slot ticks_;
   Slot silent_slots_ = 0;
 };

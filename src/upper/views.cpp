@@ -1,7 +1,6 @@
 #include "upper/views.h"
 
 #include "protocol/recovery_messages.h"
-#include "upper/map_record.h"
 
 namespace ranpool::upper {
 namespace {
@@ -28,7 +27,7 @@ Views::Views(protocol::Context& context, Application& application)
     : known_(context.host.known_map()),
       application_(application),
       noted_(context.settings.servers),
-      members_(read_map_record(application.synced_map())),
+      members_(read_map_record(application.synced_map(), &orphanings_)),
       saving_(members_),
       exist_(!application.synced_map().empty()),
       are_the_first_(!exist_) {
@@ -46,6 +45,14 @@ void Views::on_server(NodeId server, Boot boot, Nanos now) {
   }
 }
 
+void Views::on_orphaning(int site, Nanos now) {
+  orphanings_[site] = std::max(orphaned(site) + 1, now);
+  std::vector<std::uint8_t> record = map_record(saving_, orphanings_);
+  application_.save_map(record);
+  // Only a new map is waited for.
+  if (!record_.empty()) record_ = std::move(record);
+}
+
 void Views::tick() {
   const std::uint64_t read = known_.last_read();
   if (const std::uint64_t changes = known_.changes(); std::exchange(changes_, changes) != changes) {
@@ -54,7 +61,7 @@ void Views::tick() {
     keep_dates(known, saving_);
     if (!store_is_behind_ && (!exist_ || known != saving_)) {
       saving_ = std::move(known);
-      record_ = map_record(saving_);
+      record_ = map_record(saving_, orphanings_);
       application_.save_map(record_);
     }
   }

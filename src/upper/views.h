@@ -2,6 +2,7 @@
 
 #include "protocol/context.h"
 #include "upper/application.h"
+#include "upper/map_record.h"
 
 namespace ranpool::upper {
 
@@ -16,6 +17,11 @@ class Views {
   Views(protocol::Context& context, Application& application);
 
   void on_server(NodeId server, Boot boot, Nanos now);
+  /// Before the site's users become orphans. The record then shows a later life why its cursors have passed
+  /// what the site remembers.
+  void on_orphaning(int site, Nanos now);
+  /// When they last did, or 0. It rises each time.
+  Nanos orphaned(int site) const { return orphanings_.contains(site) ? orphanings_.at(site) : 0; }
   /// Once a slot.
   void tick();
 
@@ -50,6 +56,7 @@ class Views {
   Application& application_;
   std::vector<Noted> noted_;
   Number number_ = 0;
+  Orphanings orphanings_;
   node::Members members_;
   node::Members saving_;
   std::vector<std::uint8_t> record_;  ///< of that, until it is synced

@@ -125,6 +125,90 @@ TEST_F(CatchingUp, ItFindsOutFromTheServersIfItsUpperNodeWasAway) {
   EXPECT_EQ(cell.mark(kUser), first_seq(1));
 }
 
+class ApartFromItsCursors : public WholePool {
+ protected:
+  /// The site keeps block 1, which the application has yet to get.
+  ApartFromItsCursors() {
+    send(1);
+    stage.kill(kUpper);
+    send(1);
+    old_marks = cell.marks;
+    old_memory.assign(cell.kept.begin(), cell.kept.end());
+  }
+  void go_on_and_roll_back() {
+    stage.start(kUpper);
+    send(2);
+    stage.run_for(millis(20));
+    stage.kill(kUpper);
+    stage.kill(kSite);
+    cell.marks = old_marks;
+    std::ranges::copy(old_memory, cell.kept.begin());
+  }
+  void start_ends() {
+    stage.run_for(millis(5));
+    stage.start(kSite);
+    stage.start(kUpper);
+    stage.run_for(millis(100));
+  }
+  std::int64_t disowned() { return stage.counter(kUpper, Counter::cursors_disowned); }
+
+  std::map<UserId, Seq> old_marks;
+  fake::Block old_memory;
+};
+
+TEST_F(ApartFromItsCursors, ASiteKeepsItsBlocksAndSoDoTheServersUntilTheCursorIsRight) {
+  for (const Seq foreign : {Seq{3}, first_seq(1), first_seq(2) + 7}) {
+    application.cursors[kUser] = foreign;
+    start_ends();
+    EXPECT_EQ(disowned(), 1);
+    EXPECT_EQ(stage.counter(kSite, Counter::joining), 1);
+    EXPECT_EQ(held(), 2);
+  }
+  application.cursors[kUser] = 1;
+  stage.start_servers();
+  start_ends();
+  EXPECT_THAT(delivered(), ElementsAre(0, 1));
+  EXPECT_THAT(application.ends, IsEmpty());
+}
+
+TEST_F(ApartFromItsCursors, ARestoredSiteIsServedOnTheServersWord) {
+  go_on_and_roll_back();
+  start_ends();
+  EXPECT_EQ(cell.mark(kUser), first_seq(1));
+  EXPECT_EQ(disowned(), 0);
+}
+
+TEST_F(ApartFromItsCursors, ASiteWhoseUsersBecameOrphansIsServedOnTheRecordsWord) {
+  stage.start(kUpper);
+  reboot_site();
+  stage.run_for(millis(30));
+  go_on_and_roll_back();
+  stage.start_servers();
+  start_ends();
+  EXPECT_EQ(cell.mark(kUser), first_seq(2));
+  EXPECT_EQ(disowned(), 0);
+}
+
+TEST_F(ApartFromItsCursors, ARestoredSiteThatIsInDoubtNeedsNoWitness) {
+  go_on_and_roll_back();
+  ru::doubt_kept_memory(cell.kept);
+  stage.start_servers();
+  start_ends();
+  EXPECT_EQ(cell.mark(kUser), first_seq(1));
+  EXPECT_EQ(disowned(), 0);
+}
+
+TEST_F(ApartFromItsCursors, ASiteInDoubtHandsOverItsLastCopiesAndThenTakesNewNumbers) {
+  stage.kill(kSite);
+  ru::doubt_kept_memory(cell.kept);
+  stage.start_servers();
+  stage.start(kSite);
+  start_ends();
+  EXPECT_THAT(delivered(), ElementsAre(0, 1));
+  EXPECT_THAT(application.gaps, testing::Contains(Gap{kUser, 2, last_seq_of(0)}));
+  EXPECT_EQ(cell.mark(kUser), first_seq(1));
+}
+
 TEST_F(CatchingUp, ANewGenerationWaitsForTheSyncOfTheLastOnesEnd) {
   application.syncs = false;
   reboot_site();

@@ -328,5 +328,20 @@ TEST(MapRecord, KeepsItsStoredFormAndRefusesAnyOther) {
   EXPECT_THROW(upper::read_map_record(Bytes(stored).first(8)), InputError);
 }
 
+TEST(MapRecord, HasWhenEachSitesUsersBecameOrphansWithinItsRoom) {
+  node::Members members{7, {}};
+  upper::Orphanings orphanings;
+  for (int site = 0; site < 1000; ++site) {
+    members.terms[NodeId::site(site)] = {true, 3, true, 5};
+    orphanings[site] = millis(site + 1);
+  }
+  const fake::Block record = upper::map_record(members, orphanings);
+  EXPECT_LE(record.size(), upper::most_map_bytes(0, 1000));
+  upper::Orphanings found;
+  EXPECT_EQ(upper::read_map_record(record, &found), members);
+  EXPECT_EQ(found, orphanings);
+  EXPECT_THROW(upper::read_map_record(Bytes(record).first(record.size() - 8)), InputError);
+}
+
 }  // namespace
 }  // namespace ranpool::custody

@@ -3,13 +3,13 @@
 import re
 from collections.abc import Callable
 
-from harness import FaultTest, Pool, now, open_bug
+from harness import FaultTest, Pool, first_seq, now
 
 PLACES = 4
 
 
-def lengthened(own: str) -> str:
-    return re.sub(r"(?m)^(cursor \d+) (\d+)$", lambda line: f"{line[1]} {int(line[2]) + 5000}", own)
+def lengthened(own: str, by: int = 5000) -> str:
+    return re.sub(r"(?m)^(cursor \d+) (\d+)$", lambda line: f"{line[1]} {int(line[2]) + by}", own)
 
 
 class ApplicationCursors(FaultTest):
@@ -97,16 +97,36 @@ class ApplicationCursors(FaultTest):
     def test_application_has_longer_cursors_and_no_record_after_a_reboot(self) -> None:
         self.start_with_longer_cursors(lambda saved: re.sub(r"(?m)^map .*\n", "", saved), reboots=True)
 
-    @open_bug("L46")
-    def test_application_has_longer_cursors_as_its_site_restarts(self) -> None:
+    def hold_blocks_until_cursors_are_right(
+        self, change: Callable[[str], str], hit_site: Callable[[Pool], None]
+    ) -> None:
         pool = self.serving(Pool())
         pool.until_synced()
         pool.kill(pool.upper)
         pool.serve()
-        pool.kill(pool.site)
-        pool.upper.cursors.write_text(lengthened(pool.upper.cursors.read_text()))
+        hit_site(pool)
+        own = pool.upper.cursors.read_text()
+        pool.upper.cursors.write_text(change(own))
         pool.start()
-        pool.allow_service(0.3, 200)
-        pool.expect(
-            "the alarm is raised, or every block comes", lambda: pool.alarms() or not pool.ledger().missing()
+        pool.expect("the alarm names the cursors", lambda: any("cursors are" in said for said in pool.alarms()))
+        pool.kill(pool.upper)
+        # The servers must have kept their copies too.
+        pool.power_off(pool.site)
+        pool.upper.cursors.write_text(own)
+        pool.start()
+        pool.expect_service()
+        pool.judge(may_alarm=True)
+
+    def test_application_has_longer_cursors_as_its_site_restarts(self) -> None:
+        self.hold_blocks_until_cursors_are_right(lengthened, lambda pool: pool.kill(pool.site))
+
+    def test_application_has_longer_cursors_as_its_site_reboots(self) -> None:
+        self.hold_blocks_until_cursors_are_right(lengthened, lambda pool: pool.power_off(pool.site))
+
+    def test_application_has_cursors_of_later_users(self) -> None:
+        self.hold_blocks_until_cursors_are_right(lambda own: lengthened(own, first_seq(3)), lambda pool: None)
+
+    def test_application_has_cursors_of_later_users_as_its_site_restarts(self) -> None:
+        self.hold_blocks_until_cursors_are_right(
+            lambda own: lengthened(own, first_seq(3)), lambda pool: pool.kill(pool.site)
         )

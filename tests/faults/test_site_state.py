@@ -4,7 +4,7 @@ import os
 import shutil
 from pathlib import Path
 
-from harness import FaultTest, Pool, edit, now, open_bug, run
+from harness import FaultTest, Pool, edit, now, run
 
 STATE = "node-state"
 
@@ -81,16 +81,42 @@ class SiteState(FaultTest):
         pool.expect("blocks come again", lambda: pool.upper.count("deliver", since=since) > 50)
         self.assertEqual(pool.upper.records("end", "gap", "in_doubt", since=since), [])
 
+    def test_program_is_started_with_closed_descriptors(self) -> None:
+        pool = self.use(Pool())
+        pool.site.turn(closes_descriptors=1)
+        pool.start()
+        pool.serve()
+        assert pool.site.process
+        for number in range(3):
+            path = Path(f"/proc/{pool.site.process.pid}/fd/{number}")
+            self.assertFalse(path.is_file() or path.is_socket(), f"{number} is one of the node's own")
+        pool.kill(pool.upper)
+        pool.serve()
+        pool.destroy(*pool.servers)
+        pool.kill(pool.site)
+        pool.site.turn(closes_descriptors=0)
+        pool.start()
+        pool.judge()
+
     def test_old_state_has_lost_its_stamp(self) -> None:
         roll_back(self.serving(Pool(settings={"history.mb": "off"})), bytes(4096))
 
     def test_old_state_is_written_over_the_same_file(self) -> None:
         roll_back(self.serving(Pool(settings={"history.mb": "off"})), b"")
 
-    @open_bug("L31")
     def test_whole_host_is_written_back_in_place(self) -> None:
         pool = self.serving(Pool(settings={"history.mb": "off"}))
-        roll_back(pool, b"", pool.site.folder / "node-state.age")
+        roll_back(pool, b"", *(path for path in pool.site.folder.iterdir() if path.is_file()))
+
+    def test_site_files_change_their_mode_while_it_has_the_last_copies(self) -> None:
+        pool = self.serving(Pool())
+        leave_only_third_copies(pool)
+        pool.allow(0.05)
+        run("chmod", "-R", "o-w", pool.site.folder)
+        pool.start()
+        pool.site.turn(load=0.3)
+        pool.expect_service()
+        pool.judge(may_alarm=True)
 
     def test_copy_of_a_state_is_used_with_no_epoch(self) -> None:
         pool = self.use(Pool(rig=["site", "upper"], settings={"traffic.uplink_load": 0.1}))

@@ -93,6 +93,10 @@ void forget_own_site(const protocol::Settings& settings, MutableBytes surviving)
   std::ranges::fill(surviving.first(own), 0);
 }
 
+void doubt_own_site(const protocol::Settings& settings, MutableBytes surviving) {
+  ru::doubt_kept_memory(surviving.subspan(FapiMac::State(settings, {}).size));
+}
+
 std::unique_ptr<node::Node> make_own_site(const config::Deployment& deployment, int index, node::Host& host,
                                           MutableBytes surviving, fapi::Site& site, SiteStop& stop) {
   return std::make_unique<OwningNode<SiteParts>>(deployment, index, host, surviving, site, stop);

@@ -1,40 +1,41 @@
 #pragma once
 
 // Acknowledged blocks, from their copies to the application.
-#define RANPOOL_CUSTODY_COUNTERS(X)                                                                \
-  X(lives_raised, "times a peer had known its incarnation number before, and it took the next")    \
-  X(replaced, "times it was told that a later process has taken its place, and stopped")           \
-  X(joining, "site: 1 if it waits for its upper node to welcome it now")                           \
-  X(kept_bytes, "site: memory that holds the third copy now")                                      \
-  X(unsafe_users, "site: users with acknowledged blocks that the application has not synced, now") \
-  X(mac_gave_up, "site: blocks that its MAC gave up, once the application has synced their gaps")  \
-  X(attempts_not_kept, "site: attempts not sent, for lack of room for their third copy")           \
-  X(recalls_failed, "site: times an acknowledged block did not decode again from its samples")     \
-  X(repair_bytes, "server: bytes of soft state sent to a partner")                                 \
-  X(redecoded_blocks, "server: blocks decoded again from the samples that a site kept")            \
-  X(held_blocks, "server or upper: blocks held now")                                               \
-  X(held_bytes, "server or upper: bytes held now")                                                 \
-  X(single_copy_blocks, "server: blocks held with no known second copy, now")                      \
-  X(spooled_blocks, "server: blocks taken for the disk spool")                                     \
-  X(spool_writes, "server: writes to the spool that were synced")                                  \
-  X(spool_errors, "server or upper: writes, syncs or removals on its disk that failed")            \
-  X(spool_bytes, "server: the size of its spool now")                                              \
-  X(spool_lag_ns, "server: how long a block has been due for the spool and not synced, now")       \
-  X(spool_overdue_ns, "server: time in which a block older than the spool's bound was not synced") \
-  X(spool_restored_blocks, "server: blocks read back from the spool at a start")                   \
-  X(spool_torn_files, "server: spool files that ended in a torn or damaged record")                \
-  X(spool_foreign_files, "server: spool files that it cannot use and leaves alone, now")           \
-  X(spool_unread, "server: 1 if it gives no proof, since it could not read all of its spool, now") \
-  X(delivered, "upper: blocks delivered")                                                          \
-  X(delivered_bytes, "upper: bytes delivered")                                                     \
-  X(delivered_in_doubt, "upper: blocks delivered whose ACK nobody can vouch for")                  \
-  X(unsynced_blocks, "upper: blocks, gaps and ends that the application has not synced, now")      \
-  X(gaps, "upper: gaps of known length named to the application")                                  \
-  X(given_up_blocks, "upper: blocks named to the application as given up by their MAC")            \
-  X(lost_blocks, "upper: acknowledged blocks named to the application as lost")                    \
-  X(users_cut_short, "upper: users whose last blocks may have been lost")                          \
-  X(false_proofs, "upper: users that were ended too soon, and had more acknowledged blocks")       \
-  X(users_ended, "upper: users that the application has been told have ended")                     \
-  X(users_set_aside, "upper: orphans that made way for new users before they had ended")           \
-  X(users_awaiting_servers, "upper: orphans whose end has had to wait for silent servers")         \
+#define RANPOOL_CUSTODY_COUNTERS(X)                                                                 \
+  X(lives_raised, "times a peer had known its incarnation number before, and it took the next")     \
+  X(replaced, "times it was told that a later process has taken its place, and stopped")            \
+  X(joining, "site: 1 if it waits for its upper node to welcome it now")                            \
+  X(kept_bytes, "site: memory that holds the third copy now")                                       \
+  X(unsafe_users, "site: users with acknowledged blocks that the application has not synced, now")  \
+  X(mac_gave_up, "site: blocks that its MAC gave up, once the application has synced their gaps")   \
+  X(attempts_not_kept, "site: attempts not sent, for lack of room for their third copy")            \
+  X(recalls_failed, "site: times an acknowledged block did not decode again from its samples")      \
+  X(repair_bytes, "server: bytes of soft state sent to a partner")                                  \
+  X(redecoded_blocks, "server: blocks decoded again from the samples that a site kept")             \
+  X(held_blocks, "server or upper: blocks held now")                                                \
+  X(held_bytes, "server or upper: bytes held now")                                                  \
+  X(single_copy_blocks, "server: blocks held with no known second copy, now")                       \
+  X(spooled_blocks, "server: blocks taken for the disk spool")                                      \
+  X(spool_writes, "server: writes to the spool that were synced")                                   \
+  X(spool_errors, "server or upper: writes, syncs or removals on its disk that failed")             \
+  X(spool_bytes, "server: the size of its spool now")                                               \
+  X(spool_lag_ns, "server: how long a block has been due for the spool and not synced, now")        \
+  X(spool_overdue_ns, "server: time in which a block older than the spool's bound was not synced")  \
+  X(spool_restored_blocks, "server: blocks read back from the spool at a start")                    \
+  X(spool_torn_files, "server: spool files that ended in a torn or damaged record")                 \
+  X(spool_foreign_files, "server: spool files that it cannot use and leaves alone, now")            \
+  X(spool_unread, "server: 1 if it gives no proof, since it could not read all of its spool, now")  \
+  X(delivered, "upper: blocks delivered")                                                           \
+  X(delivered_bytes, "upper: bytes delivered")                                                      \
+  X(delivered_in_doubt, "upper: blocks delivered whose ACK nobody can vouch for")                   \
+  X(unsynced_blocks, "upper: blocks, gaps and ends that the application has not synced, now")       \
+  X(gaps, "upper: gaps of known length named to the application")                                   \
+  X(given_up_blocks, "upper: blocks named to the application as given up by their MAC")             \
+  X(lost_blocks, "upper: acknowledged blocks named to the application as lost")                     \
+  X(users_cut_short, "upper: users whose last blocks may have been lost")                           \
+  X(cursors_disowned, "upper: cursors of the application that are beyond all that their site sent") \
+  X(false_proofs, "upper: users that were ended too soon, and had more acknowledged blocks")        \
+  X(users_ended, "upper: users that the application has been told have ended")                      \
+  X(users_set_aside, "upper: orphans that made way for new users before they had ended")            \
+  X(users_awaiting_servers, "upper: orphans whose end has had to wait for silent servers")          \
   X(orphaned_users, "upper: users that have lost their site and not ended yet, now")

@@ -200,7 +200,8 @@ bool Recovery::on_census(NodeId upper, const Census& census, Bytes blocks) {
     for (Seq bit = 0; census.wants_masks && first != nullptr && bit < Held::kMaskBlocks; ++bit)
       held.mask |= store_.holds({from.user, from.seq + bit}) ? std::uint64_t{1} << bit : 0;
     if (first != nullptr && !census.wants_masks) releaser_.hurry(*first);
-    if (first != nullptr || held.after > 0 || held.synced > from.seq) held_.push_back(held);
+    if (first != nullptr || held.after > 0 || held.synced > (census.wants_masks ? from.seq : 0))
+      held_.push_back(held);
     return index <= Census::kMostBlocks && context_.settings.site_of_user(from.user) == census.site;
   });
   if (!good) return false;

@@ -201,6 +201,8 @@ class Mac final : public fapi::Site {
 
 void live(Program& program, const Pool& pool) {
   Mac mac(program, pool.network());
+  if (program.whole("closes_descriptors") != 0)
+    for (const int number : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) close(number);
   pool.run_site(program.whole("index"), mac, program.options());
 }
 
