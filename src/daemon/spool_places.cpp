@@ -1,7 +1,6 @@
 #include "daemon/spool_places.h"
 
 #include <fmt/format.h>
-#include <mntent.h>
 
 #include <fstream>
 #include <sstream>
@@ -18,7 +17,11 @@ namespace fs = std::filesystem;
 struct Place {
   fs::path folder;  ///< relative, if it is inside the node's folder
   fs::path mount;   ///< empty if it is there whenever the node's folder is
+  /// What of its disk is mounted there. If a bind mount was made before its source's disk was mounted, only
+  /// this shows it.
+  fs::path root = {};
   bool operator==(const Place&) const = default;
+  bool has_mount_of(const Place& other) const { return mount == other.mount && root == other.root; }
 };
 
 bool is_within(const fs::path& inner, const fs::path& outer) {
@@ -52,16 +55,22 @@ fs::path resolved(const fs::path& path) {
   return whole.has_filename() ? whole : whole.parent_path();
 }
 
+// The kernel writes white space and backslashes as three octal digits.
+std::string unescaped(std::string word) {
+  for (std::size_t at = word.find('\\'); at != std::string::npos; at = word.find('\\', at + 1))
+    word.replace(at, 4, 1, static_cast<char>(std::strtol(word.substr(at + 1, 3).c_str(), nullptr, 8)));
+  return word;
+}
+
 Place place_of(const fs::path& folder, const fs::path& node_folder) {
   const fs::path home = resolved(node_folder);
   Place place{resolved(home / folder), {}};
-  const std::unique_ptr<FILE, int (*)(FILE*)> mounts(setmntent("/proc/self/mounts", "re"), endmntent);
-  std::vector<char> line(1 << 16);
-  for (mntent mount{};
-       mounts && getmntent_r(mounts.get(), &mount, line.data(), static_cast<int>(line.size())) != nullptr;) {
-    const fs::path point = mount.mnt_dir;
+  std::ifstream mounts("/proc/self/mountinfo");
+  for (std::string skipped, root, point; mounts >> skipped >> skipped >> skipped >> root >> point;
+       std::getline(mounts, skipped)) {
+    point = unescaped(point);
     if (is_within(place.folder, point) && !is_within(home, point) && is_within(point, place.mount))
-      place.mount = point;
+      std::tie(place.mount, place.root) = std::pair(point, unescaped(root));
   }
   for (fs::path* path : {&place.folder, &place.mount}) {
     if (is_within(*path, home)) *path = path->lexically_relative(home);
@@ -80,7 +89,13 @@ class Places {
     std::ifstream file(file_);
     if (!file && errno != ENOENT) troubles_.push_back("cannot read " + file_.string());
     is_readable_ = troubles_.empty();
-    for (Place place; file >> place.folder >> place.mount;) noted_.push_back(place);
+    for (Place place; file >> place.folder >> place.mount; noted_.push_back(place)) {
+      // 0.4.0 noted no root.
+      if (file.peek() == ' ' && file >> place.root) continue;
+      const Place now = place_of(place.folder, options.folder);
+      place.root = now.mount == place.mount ? now.root : fs::path();
+      lacks_roots_ |= !place.root.empty();
+    }
     // Releases up to 0.3.0 noted nothing.
     std::vector<Place> all = noted_;
     if (all.empty()) all = {place_of(spool_folder({.folder = {}, .node = options.node}), options.folder)};
@@ -99,9 +114,13 @@ class Places {
                        fmt::join(troubles_, "; "), file_.string());
   }
   void save() const {
-    if (!is_readable_ || wanted_ == noted_) return;
+    if (!is_readable_ || (wanted_ == noted_ && !lacks_roots_)) return;
     std::ostringstream text;
-    for (const Place& place : wanted_) text << place.folder << ' ' << place.mount << '\n';
+    for (const Place& place : wanted_) {
+      text << place.folder << ' ' << place.mount;
+      if (!place.root.empty()) text << ' ' << place.root;
+      text << '\n';
+    }
     replace_file(file_, text.str());
     history::File(options_.folder, history::File::Mode::kRead).sync();
   }
@@ -111,10 +130,14 @@ class Places {
     if (place == here_) return wanted_.push_back(place);
     const fs::path folder = options_.folder / place.folder;
     const Place now = place_of(place.folder, options_.folder);
-    if (now.mount == place.mount || noted_.empty()) {
+    if (now.has_mount_of(place) || noted_.empty()) {
       if (!has_files(folder)) return;
       troubles_.push_back(
           fmt::format("an earlier life left files in {}, which are not read", folder.string()));
+    } else if (now.mount == place.mount) {
+      troubles_.push_back(fmt::format("{} is in a mount of {}, and was in one of {}", folder.string(),
+                                      now.root.string(), place.root.string()));
+      if (now == here_) awaited_ = place;
     } else if (place.mount.empty() || is_within(now.mount, place.mount)) {
       troubles_.push_back(
           fmt::format("a disk is mounted over what an earlier life left in {}", folder.string()));
@@ -145,6 +168,7 @@ class Places {
   Place here_;
   Place awaited_;
   bool is_readable_ = true;
+  bool lacks_roots_ = false;
   std::vector<Place> noted_;
   std::vector<Place> wanted_;
   std::vector<std::string> troubles_;
@@ -160,7 +184,8 @@ std::string claim_spool_place(const NodeOptions& options, const config::Deployme
   if (disk.may_have_more && options.node.kind() == NodeKind::kUpper)
     throw InputError("the application's cursors may be elsewhere: " + trouble);
   disk.is_mounted = [awaited = places.awaited(), folder = options.folder] {
-    return place_of(awaited.folder, folder).mount == awaited.mount;
+    const Place now = place_of(awaited.folder, folder);
+    return now.mount == awaited.mount && (awaited.root.empty() || now.root == awaited.root);
   };
   try {
     places.save();

@@ -72,6 +72,43 @@ class UnreadSpools(FaultTest):
         unmount(pool.servers)
         start_and_mend(pool, lambda: mount(pool.servers))
 
+    def test_spools_are_bound_before_their_disks_are_mounted(self) -> None:
+        """As a container's volume is, whose source is made if it is not there."""
+        pool = self.use(Pool())
+
+        def bind(has_disk: bool) -> None:
+            for server in pool.servers:
+                run("umount", server.spool, check=False)
+                disk, point = server.host.disk / "second disk", server.host.disk / "mnt"
+                run("umount", point, check=False)
+                for folder in disk, point, server.spool:
+                    folder.mkdir(exist_ok=True)
+                if has_disk:
+                    run("mount", "--bind", disk, point)
+                (point / "spool").mkdir(exist_ok=True)
+                run("mount", "--bind", point / "spool", server.spool)
+
+        bind(has_disk=True)
+        pool.start()
+        pool.serve()
+        cut_power(pool)
+        bind(has_disk=False)
+        start_and_mend(pool, lambda: bind(has_disk=True))
+        self.assertEqual([server.metric("spool_unread") for server in pool.servers], [0, 0, 0])
+
+    def test_bound_spool_was_noted_by_the_fourth_release(self) -> None:
+        pool = self.use(Pool())
+        server = pool.servers[0]
+        for folder in server.host.disk / "data", server.spool:
+            folder.mkdir()
+        run("mount", "--bind", server.host.disk / "data", server.spool)
+        noted = server.folder / "server-0.spools"
+        noted.write_text('"spool/server-0" "spool"\n')
+        pool.start()
+        pool.serve()
+        self.assertEqual(server.metric("spool_unread"), 0)
+        self.assertRegex(noted.read_text(), r'^"spool/server-0" "spool" ".*/data"\n$')
+
     def test_spools_are_switched_off_at_one_start(self) -> None:
         pool = self.serving(Pool())
         cut_power(pool)

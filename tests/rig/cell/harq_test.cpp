@@ -34,6 +34,21 @@ void expect_valid_plans(const FakeSite& site) {
   }
 }
 
+TEST(Harq, AUserLeavesBeforeItsCountRunsIntoTheNextGeneration) {
+  FakeSite site(busy({"carriers_per_site=1", "carrier.users=1"}));
+  SurvivingLayout layout(site.memory.bytes());
+  Harq::Window& window = Harq::State(site.scenario, layout).windows.front();
+  window.mark = window.next = last_seq_of(0) - 3;
+  site.restart();
+  site.run(500);
+  EXPECT_THAT(site.planned, testing::ElementsAre(testing::Field(&ru::PlannedBlock::seq, last_seq_of(0) - 3),
+                                                 testing::Field(&ru::PlannedBlock::seq, last_seq_of(0) - 2)));
+  EXPECT_THAT(site.cell->departures(), testing::ElementsAre(0));
+  site.cell->on_vacancy(0, first_seq(1));
+  site.run(900);
+  EXPECT_EQ(site.planned.at(2).seq, first_seq(1));
+}
+
 TEST(Harq, ABlockKeepsItsShapeAndAdvancesOnlyAfterAFailure) {
   FakeSite site(busy(), 1);
   site.verdict = any_end;
