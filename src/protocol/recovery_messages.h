@@ -137,13 +137,28 @@ struct KeptAttempt {
   /// The widest block has 35 code blocks, and a slow server decodes one an attempt.
   static constexpr std::size_t kMostPerBlock = 48;
   static constexpr std::size_t kMostRecordBytes = std::size_t{16} << 20;
+  static constexpr std::uint8_t kDecoded = 255;
   Slot slot = 0;
   std::uint16_t first_prb = 0;
   std::uint16_t prbs = 0;
   std::uint8_t mcs = 0;
   std::uint8_t transmission = 0;
   std::uint8_t width = 0;
+  /// The decoded block follows in place of samples, and is the whole record.
+  bool is_decoded() const { return width == kDecoded; }
   constexpr auto fields() { return std::tie(slot, first_prb, prbs, mcs, transmission, width); }
+};
+
+/// Server: a part of a block that has passed, but only with attempts that the site has dropped. It is
+/// acknowledged once the site keeps it whole, and so plans it with no KeptFrom.
+struct DecodedPart {
+  static constexpr std::uint8_t kType = 150;
+  /// Of all parts but the last. One fits the smallest MTU.
+  static constexpr std::size_t kBytes = 1024;
+  BlockId block;
+  std::uint8_t index = 0;
+  std::uint16_t length = 0;
+  constexpr auto fields() { return std::tie(block, index, length); }
 };
 
 /// Site: the upper node wants this block.

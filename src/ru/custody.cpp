@@ -1,5 +1,7 @@
 #include "ru/custody.h"
 
+#include "protocol/block_check.h"
+
 namespace ranpool::ru {
 namespace {
 
@@ -95,7 +97,7 @@ bool Custody::may_go_on(const PlannedBlock& block, const KeptSamples::Block& kep
 
 std::optional<Slot> Custody::make_room(const PlannedBlock& block) {
   KeptSamples::Block* kept = kept_of(block);
-  if (kept == nullptr) return std::nullopt;
+  if (kept == nullptr || kept->is_decoded) return std::nullopt;
   if (!may_go_on(block, *kept)) kept_.start_afresh(*kept);
   if (kept->has_all_attempts) return std::nullopt;
   return kept_.first_slot(*kept).value_or(block.allocation.slot);
@@ -115,6 +117,25 @@ bool Custody::keep(const PlannedBlock& block, int width, Bytes samples) {
   context_.count(node::Counter::attempts_not_kept);
   yield_room(block);
   return false;
+}
+
+// A server sends all parts at once, and again at each attempt, so one block at a time is enough.
+bool Custody::on_decoded(const DecodedPart& part, Bytes bytes) {
+  const std::size_t size = kept_.bytes_to_decode(part.block);
+  const std::size_t at = part.index * DecodedPart::kBytes;
+  if (size == 0) return true;
+  if (at >= size || bytes.size() != std::min(DecodedPart::kBytes, size - at)) return false;
+  if (arriving_.id != part.block || arriving_.bytes.size() != size || arriving_.missing == 0) {
+    arriving_.id = part.block;
+    arriving_.bytes.resize(size);
+    arriving_.missing = (std::uint64_t{2} << (size - 1) / DecodedPart::kBytes) - 1;
+  }
+  copy_bytes(bytes, &arriving_.bytes[at]);
+  arriving_.missing &= ~(std::uint64_t{1} << part.index);
+  if (arriving_.missing != 0) return true;
+  if (!block_check_passes(part.block.user, part.block.seq, arriving_.bytes)) return false;
+  kept_.keep_decoded(part.block, arriving_.bytes);
+  return true;
 }
 
 void Custody::report(Slot slot, Pair pair) {
@@ -166,6 +187,10 @@ bool Custody::from_upper(const node::Datagram& datagram) {
 bool Custody::from_server(NodeId server, std::uint8_t type, Bytes payload) {
   if (type == Pull::kType)
     return for_each_entry<Pull>(payload, [&](const Pull& pull) { recaller_.on_pull(server, pull); });
+  if (type == DecodedPart::kType) {
+    return for_each_entry<DecodedPart>(
+        payload, [&](const DecodedPart& part, Bytes bytes) { return on_decoded(part, bytes); });
+  }
   if (type == RecordBytes::kType)
     return for_each_entry<RecordBytes>(payload, [&](const RecordBytes& grant) { recaller_.on_grant(grant); });
   return type == Undecodable::kType && for_each_entry<Undecodable>(payload, [&](const Undecodable& said) {

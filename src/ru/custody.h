@@ -47,6 +47,12 @@ class Custody {
   bool is_all_safe() const { return marks_.is_all_safe(); }
 
  private:
+  struct Arriving {
+    protocol::BlockId id;
+    std::vector<std::uint8_t> bytes;
+    std::uint64_t missing = 0;  ///< a bit for each part. The widest block has under 40
+  };
+
   bool is_at_mark(const PlannedBlock& block) const { return block.seq == mac_.mark(block.allocation.user); }
   bool has_room(const PlannedBlock& block) const;
   KeptSamples::Block* kept_of(const PlannedBlock& block) {
@@ -55,6 +61,7 @@ class Custody {
   /// Whether the block's earlier attempts may stay beside this one.
   bool may_go_on(const PlannedBlock& block, const KeptSamples::Block& kept);
   void yield_room(const PlannedBlock& block);
+  bool on_decoded(const protocol::DecodedPart& part, Bytes bytes);
 
   protocol::Context& context_;
   Mac& mac_;
@@ -69,6 +76,7 @@ class Custody {
   protocol::BlockId favoured_;
   Slot favoured_in_ = slot_at(kLongAgo);
   std::vector<PlannedBlock> allowed_;
+  Arriving arriving_;
 };
 
 }  // namespace ranpool::ru

@@ -108,6 +108,19 @@ bool KeptSamples::keep(const protocol::BlockId& id, const KeptAttempt& attempt, 
   return index(first);
 }
 
+std::size_t KeptSamples::bytes_to_decode(const protocol::BlockId& id) {
+  const Block* block = find(id);
+  if (block == nullptr || block->is_decoded) return 0;
+  const KeptAttempt& attempt = label(block->attempts.back()).attempt;
+  return phy::shape(attempt.prbs, attempt.mcs).bytes;
+}
+
+void KeptSamples::keep_decoded(const protocol::BlockId& id, Bytes bytes) {
+  KeptAttempt attempt = label(find(id)->attempts.back()).attempt;
+  attempt.width = KeptAttempt::kDecoded;
+  keep(id, attempt, bytes);
+}
+
 bool KeptSamples::index(std::uint32_t first) {
   const Label& kept = label(first);
   OfUser& blocks = users_[kept.id.user - first_user_];
@@ -124,7 +137,12 @@ bool KeptSamples::index(std::uint32_t first) {
     blocks.insert(after, *block);
     by_age_.push_back(*block);
   }
-  if (kept.bytes == 0 || !first_slot(*block)) free_attempts(*block);
+  if (block->is_decoded) {
+    free_attempt(first);
+    return true;
+  }
+  block->is_decoded = kept.attempt.is_decoded();
+  if (block->is_decoded || kept.bytes == 0 || !first_slot(*block)) free_attempts(*block);
   if (block->attempts.size() == block->attempts.capacity()) {
     free_attempt(first);
     return false;
@@ -141,6 +159,7 @@ std::optional<Slot> KeptSamples::first_slot(const Block& block) const {
 
 // What a server has made of the later attempts may rest on the earlier ones, so they go together.
 void KeptSamples::start_afresh(Block& block) {
+  if (block.is_decoded) return;
   block.has_all_attempts = false;
   const std::uint32_t stub = block.attempts.back();
   if (block.attempts.size() > phy::kMaxTransmissions) later_pages_ -= pages_for(label(stub).bytes);

@@ -46,6 +46,7 @@ class KeptSamples {
     /// The first page of each, oldest first.
     boost::container::static_vector<std::uint32_t, protocol::KeptAttempt::kMostPerBlock> attempts;
     bool has_all_attempts = true;  ///< as far as this life knows
+    bool is_decoded = false;       ///< it has the block itself, and needs no samples
     // Of decoding it again.
     std::uint16_t failures = 0;
     std::uint16_t recalls = 0;  ///< since the first failure
@@ -63,6 +64,10 @@ class KeptSamples {
   }
   /// False if there is no room, or the block has as many attempts as it may.
   bool keep(const protocol::BlockId& id, const protocol::KeptAttempt& attempt, Bytes samples);
+  /// The block's size, if it is kept and not decoded, or 0.
+  std::size_t bytes_to_decode(const protocol::BlockId& id);
+  /// Keeps such a block itself in place of its samples, if there is room.
+  void keep_decoded(const protocol::BlockId& id, Bytes bytes);
   /// Frees the user's blocks below this one.
   void release(const protocol::BlockId& safe);
   /// Frees an unacknowledged block's samples, all or none through a crash. It is still found.

@@ -35,6 +35,7 @@ struct DecodeJob final : ServerJob {
   /// The code blocks that its tasks decode, in order, as bits.
   std::uint64_t code_blocks = kAllCodeBlocks;
   bool trusts_crc = false;  ///< PlantedBug::kSkipBlockCheck
+  bool is_unkept = false;   ///< as in Progress
   phy::Decoding decoding;
   std::array<Buffer, phy::kMaxTransmissions> samples;  ///< the last is filled from `runs`
   fronthaul::SampleRuns runs;

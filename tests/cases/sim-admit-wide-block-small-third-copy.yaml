@@ -1,5 +1,4 @@
 # Wide blocks are decoded in parts, and the site cannot keep the samples of all their attempts. Each must still end once the pool is idle.
-# open bug: H38
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: stuck_users.count == 0
 # expect: drained

@@ -122,12 +122,21 @@ void Recovery::start_jobs() {
     Wanted& wanted = next_whole();
     wanted.hook.unlink();
     auto job = jobs_.make<RedecodeJob>();
-    if (job && job->load(context_, wanted.id, wanted.record) && job->next_combination()) {
+    const bool is_loaded = job && job->load(context_, wanted.id, wanted.record);
+    if (is_loaded && !job->passed && job->next_combination()) {
       submit(std::move(job));
     } else {
+      if (is_loaded && job->passed) hold(*job, wanted);
       forget(wanted);
     }
   }
+}
+
+void Recovery::hold(const RedecodeJob& job, const Wanted& wanted) {
+  const AttemptId attempt{job.attempts.front().allocation.slot,
+                          static_cast<std::uint16_t>(wanted.site->index)};
+  store_.on_recovered({job.id, attempt}, job.block());
+  context_.count(node::Counter::redecoded_blocks);
 }
 
 void Recovery::submit(Arena::Ptr<RedecodeJob> job) {
@@ -146,10 +155,7 @@ bool Recovery::on_job_done(node::Job& done) {
   }
   Wanted& wanted = *wanted_.find(job->id);
   if (job->passed) {
-    const AttemptId attempt{job->attempts.front().allocation.slot,
-                            static_cast<std::uint16_t>(wanted.site->index)};
-    store_.on_recovered({job->id, attempt}, job->block());
-    context_.count(node::Counter::redecoded_blocks);
+    hold(*job, wanted);
   } else {
     sites_.to(*wanted.site).add(Undecodable{job->id, wanted.failures});
   }

@@ -51,6 +51,7 @@ class Recovery {
   Wanted& next_whole();
   Wanted* begin(Site& site, const protocol::RecordPart& part);
   void start_jobs();
+  void hold(const RedecodeJob& job, const Wanted& wanted);
   void submit(Arena::Ptr<RedecodeJob> job);
   void forget(Wanted& wanted);
 

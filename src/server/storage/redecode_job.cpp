@@ -14,8 +14,16 @@ bool RedecodeJob::load(protocol::Context& context, const protocol::BlockId& of_b
     if (!reader.get(kept) || attempts.size() == attempts.capacity()) return false;
     const protocol::PlanEntry entry{id, kept.first_prb, kept.prbs, kept.mcs, kept.transmission};
     Bytes samples;
-    if (!is_valid(settings, entry) || !protocol::is_plausible(kept.slot) || kept.width < 2 ||
-        kept.width > 16 ||
+    if (!is_valid(settings, entry) || !protocol::is_plausible(kept.slot)) return false;
+    if (kept.is_decoded()) {
+      shape = &phy::shape(kept.prbs, kept.mcs);
+      attempts.push_back({allocation_of(settings, kept.slot, entry)});
+      progress = context.arena.copy_of(reader.rest());
+      passed = progress && progress.size() == shape->bytes &&
+               protocol::block_check_passes(id.user, id.seq, block());
+      return passed;
+    }
+    if (kept.width < 2 || kept.width > 16 ||
         !reader.get_bytes(phy::sample_bytes(settings.phy, kept.prbs, kept.width), samples)) {
       return false;
     }

@@ -11,7 +11,7 @@ namespace ranpool::server {
 /// decoding combined, so the job is run for one possible combination after another, the likeliest first. Code
 /// blocks that pass stay passed, as they did then.
 struct RedecodeJob final : node::Job {
-  /// False if the record is malformed, or there is no memory.
+  /// False if the record is malformed, or there is no memory. One that is the block itself has `passed`.
   bool load(protocol::Context& context, const protocol::BlockId& of_block, Buffer of_record);
   /// False if there is none left.
   bool next_combination();

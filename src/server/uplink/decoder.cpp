@@ -1,5 +1,6 @@
 #include "server/uplink/decoder.h"
 
+#include "history/digest.h"
 #include "protocol/recovery_messages.h"
 
 namespace ranpool::server {
@@ -42,7 +43,7 @@ bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& atte
     decoding.receptions[decoding.reception_count++] = kept.reception;
   };
   if (entry.transmission > 0 || attempt.is_cut())
-    soft_.forget_unkept(entry.block, {attempt.kept_from, slot.slot});
+    soft_.forget_unkept(entry.block, {attempt.kept_from, slot.slot}, attempt.is_cut());
   if (entry.transmission > 0) {
     SoftStore::Block* soft = soft_.find(entry.block);
     for (int transmission = 0; soft != nullptr && transmission < entry.transmission; ++transmission) {
@@ -53,7 +54,11 @@ bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& atte
                                                    static_cast<std::uint8_t>(decoding.reception_count)});
   }
   // A block that is decoded in parts may need more attempts than HARQ has before it starts afresh.
-  if (entry.transmission > 0 || attempt.is_cut()) job.progress = soft_.take_progress(entry);
+  if (entry.transmission > 0 || attempt.is_cut()) {
+    Progress earlier = soft_.take_progress(entry);
+    job.progress = std::move(earlier.bytes);
+    job.is_unkept = earlier.is_unkept;
+  }
   const Kept latest = room_for_samples(slot, attempt);
   job.runs = {context.arena, attempt.samples};
   if (!latest.buffer || !job.runs) return false;
@@ -83,13 +88,17 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
   }
   // An earlier attempt passed, and its ACK was late or lost. The radio unit must still have that attempt.
   const HeldBlock* held = entry.waited > 0 ? store_.find(entry.block) : nullptr;
-  if (held != nullptr && KeptSlots{attempt.kept_from, slot.slot}.has(held->attempt.slot)) {
+  const bool is_held = held != nullptr && KeptSlots{attempt.kept_from, slot.slot}.has(held->attempt.slot);
+  const Progress whole = entry.transmission > 0 || attempt.is_cut() ? soft_.find_whole(entry) : Progress{};
+  if (is_held || whole.bytes) {
     if (entry.transmission > 0) {
       context.host.history().record(history::Combine{slot.slot, entry.block.user, entry.block.seq,
                                                      entry.transmission, entry.transmission});
     }
-    pass(slot, attempt, {}, 0);
-    return;
+    if (is_held) return pass(slot, attempt, {}, 0);
+    const Bytes block = whole.bytes.bytes().first(attempt.shape().bytes);
+    return attempt.has_unkept() ? hand_to_site(slot, attempt, block)
+                                : pass(slot, attempt, block, history::digest(block));
   }
 
   auto job = parts_.jobs.make<DecodeJob>();
@@ -128,17 +137,20 @@ void Decoder::on_job_done(Arena::Ptr<DecodeJob> job) {
   if (job->completed) parts_.context.count(Counter::code_blocks_decoded, job->task_count);
   // What passed stays, however the attempt ends. But CRCs that passed a wrong block must not be believed next
   // time.
-  if (!job->crc_passed && (job->decoding.resume || decoded > 0) && store_.find(job->entry.block) == nullptr) {
-    soft_.keep_progress(job->entry.block,
-                        job->decoding.receptions[job->decoding.reception_count - 1].allocation,
-                        job->progress);
+  const bool is_whole = job->passed && job->is_unkept;
+  if (is_whole || (!job->crc_passed && (job->decoding.resume || decoded > 0) &&
+                   store_.find(job->entry.block) == nullptr)) {
+    const phy::Allocation& of = job->decoding.receptions[job->decoding.reception_count - 1].allocation;
+    soft_.keep_progress(job->entry.block, {job->progress, of, job->is_unkept, is_whole});
   }
   const auto [slot, found] = find_attempt(slots_, job->attempt.site, job->attempt.slot, job->attempt.index);
   if (found == nullptr || found->job != job.get()) return;
   Attempt& attempt = *found;
   attempt.job = nullptr;
   if (!job->completed || attempt.passed) return;
-  if (job->passed) {
+  if (is_whole && attempt.has_unkept()) {
+    hand_to_site(*slot, attempt, job->block());
+  } else if (job->passed) {
     pass(*slot, attempt, job->block(), job->digest, protocol::Snr::of(job->decoding.snr_db));
   } else {
     fail(*slot, attempt, *job);
@@ -161,6 +173,20 @@ void Decoder::pass(UplinkSlot& slot, Attempt& attempt, Bytes block, std::uint64_
   if (held == Store::Held::kNoMemory) return drop_work(attempt);
   if (held == Store::Held::kPartnerUnaware) parts_.peers.to(slot.partner).add(Done{id, Done::Step::kPassed});
   resolve(attempt, true);
+}
+
+// An ACK would have no third copy.
+void Decoder::hand_to_site(UplinkSlot& slot, Attempt& attempt, Bytes block) {
+  using protocol::DecodedPart;
+  const protocol::BlockId& id = attempt.entry.block;
+  protocol::Outbox& site = parts_.sites.to(*slot.site);
+  site.add(protocol::Verdict{slot.id_of(attempt), id, false, {}, true});
+  for (std::size_t at = 0; at < block.size(); at += DecodedPart::kBytes) {
+    site.add_with(DecodedPart{id, static_cast<std::uint8_t>(at / DecodedPart::kBytes)},
+                  block.subspan(at, std::min(DecodedPart::kBytes, block.size() - at)));
+  }
+  parts_.peers.to(slot.partner).add(Done{slot.id_of(attempt), Done::Step::kFailed});
+  resolve(attempt, false);
 }
 
 void Decoder::fail(UplinkSlot& slot, Attempt& attempt, DecodeJob& job) {

@@ -27,6 +27,8 @@ class Decoder {
   Kept room_for_samples(const UplinkSlot& slot, const Attempt& attempt) const;
   bool gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& attempt);
   void pass(UplinkSlot& slot, Attempt& attempt, Bytes block, std::uint64_t digest, protocol::Snr snr = {});
+  /// For a block that has passed only with attempts that its site has dropped.
+  void hand_to_site(UplinkSlot& slot, Attempt& attempt, Bytes block);
   void fail(UplinkSlot& slot, Attempt& attempt, DecodeJob& job);
   void drop_work(Attempt& attempt);
 

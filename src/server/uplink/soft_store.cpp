@@ -61,31 +61,36 @@ void SoftStore::keep(const protocol::BlockId& id, Kept kept) {
   block->kept[transmission] = std::move(kept);
 }
 
-void SoftStore::keep_progress(const protocol::BlockId& id, const phy::Allocation& of, Buffer progress) {
+void SoftStore::keep_progress(const protocol::BlockId& id, Progress progress) {
   Block* block = touch(id);
-  if (block == nullptr) return;
-  block->progress = std::move(progress);
-  block->progress_of = of;
+  if (block != nullptr && (progress.is_whole || !block->progress.is_whole))
+    block->progress = std::move(progress);
 }
 
-Buffer SoftStore::take_progress(const protocol::PlanEntry& entry) {
+Progress SoftStore::take_progress(const protocol::PlanEntry& entry) {
   Block* block = blocks_.find(entry.block);
-  if (block == nullptr || block->progress_of.prbs != entry.prbs || block->progress_of.mcs != entry.mcs)
-    return {};
-  return std::move(block->progress);
+  return block != nullptr && block->progress.is_for(entry) ? std::exchange(block->progress, {}) : Progress{};
+}
+
+Progress SoftStore::find_whole(const protocol::PlanEntry& entry) {
+  const Block* block = blocks_.find(entry.block);
+  return block != nullptr && block->progress.is_whole && block->progress.is_for(entry) ? block->progress
+                                                                                       : Progress{};
 }
 
 void SoftStore::keep_alive(const protocol::BlockId& id) {
   if (blocks_.find(id) != nullptr) touch(id);
 }
 
-void SoftStore::forget_unkept(const protocol::BlockId& id, KeptSlots slots) {
+void SoftStore::forget_unkept(const protocol::BlockId& id, KeptSlots slots, bool in_parts) {
   Block* block = blocks_.find(id);
   if (block == nullptr) return;
   for (Kept& kept : block->kept) {
     if (!slots.has(kept.reception.allocation.slot)) kept = {};
   }
-  if (!slots.has(block->progress_of.slot)) block->progress = {};
+  if (slots.has(block->progress.of.slot)) return;
+  block->progress.is_unkept = true;
+  if (!in_parts) block->progress = {};
 }
 
 void SoftStore::forget(const protocol::BlockId& id) {

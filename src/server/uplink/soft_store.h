@@ -25,6 +25,18 @@ struct KeptSlots {
   bool has(Slot slot) const { return slot >= first && slot <= last; }
 };
 
+/// The code blocks that have passed, where this server decoded last.
+struct Progress {
+  Buffer bytes;
+  phy::Allocation of;      ///< the attempt that left it
+  bool is_unkept = false;  ///< it rests on attempts that the site has dropped
+  bool is_whole = false;   ///< all have passed, and it starts with the block
+
+  bool is_for(const protocol::PlanEntry& entry) const {
+    return bytes && of.prbs == entry.prbs && of.mcs == entry.mcs;
+  }
+};
+
 /// HARQ soft state: the compressed samples of failed attempts, which both servers of a pair get anyway. A
 /// server that lacks one fetches it from its partner when the retransmission is planned, and never waits.
 class SoftStore {
@@ -36,8 +48,7 @@ class SoftStore {
     std::array<Kept, phy::kMaxTransmissions - 1> kept;
     /// Bytes of each that have arrived, while it is being fetched.
     std::array<std::size_t, phy::kMaxTransmissions - 1> arrived{};
-    Buffer progress;              ///< the code blocks that have passed, where this server decoded last
-    phy::Allocation progress_of;  ///< the attempt that left it
+    Progress progress;
     protocol::ListHook hook;
     Nanos expires = 0;
 
@@ -47,14 +58,17 @@ class SoftStore {
 
   Block* find(const protocol::BlockId& id) { return blocks_.find(id); }
   void keep(const protocol::BlockId& id, Kept kept);
-  void keep_progress(const protocol::BlockId& id, const phy::Allocation& of, Buffer progress);
-  /// Empty unless there is some for a block of that shape.
-  Buffer take_progress(const protocol::PlanEntry& entry);
+  void keep_progress(const protocol::BlockId& id, Progress progress);
+  /// With no bytes unless there is some for a block of that shape.
+  Progress take_progress(const protocol::PlanEntry& entry);
+  /// The same for a whole block, which stays.
+  Progress find_whole(const protocol::PlanEntry& entry);
   /// A plan names the block, whether or not it is granted.
   void keep_alive(const protocol::BlockId& id);
   void forget(const protocol::BlockId& id);
-  /// Forgets what rests on attempts that the site has dropped.
-  void forget_unkept(const protocol::BlockId& id, KeptSlots slots);
+  /// Forgets what rests on attempts that the site has dropped. A block that is decoded `in_parts` might never
+  /// end without its progress, so that is only marked.
+  void forget_unkept(const protocol::BlockId& id, KeptSlots slots, bool in_parts);
 
   /// A retransmission is planned: keeps what is here alive, and asks for the rest. Returns whether all is
   /// here.

@@ -24,6 +24,8 @@ struct Attempt {
   Slot kept_from = slot_at(kLongAgo);  ///< its site has dropped the block's attempts from before
 
   const phy::BlockShape& shape() const { return phy::shape(entry.prbs, entry.mcs); }
+  /// Otherwise the site has all of the block's attempts, or the block itself.
+  bool has_unkept() const { return kept_from != slot_at(kLongAgo); }
   bool is_cut() const { return code_blocks < shape().code_blocks; }
 };
 
