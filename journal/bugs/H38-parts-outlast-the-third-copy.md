@@ -1,18 +1,20 @@
 # H38: a wide block never ends if its parts need more attempts than its site keeps
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that retested the fixes of H9 and L27, with `ranpool run`, `simulate` and programs of its own.
 
-**How it showed.** A block of 273 PRBs at MCS 27, on a decoder of 400 us a code block, failed without end with `radio.kept_mb: 1`, and acknowledged blocks waited behind it. With 16 it passed after 35 failures. It also sticks at 16 with 4 antennas and `compression: 16`, or if each part needs several transmissions.
+**How it showed.** A block of 273 PRBs at MCS 27, on a decoder of 400 us a code block, failed without end with `radio.kept_mb: 1`, and acknowledged blocks waited behind it. With 16 it passed after 35 failures. It also stuck at 16 with 4 antennas and `compression: 16`, or if each part needed several transmissions.
 
-**Cause.** No ACK may rest on samples that the site has dropped (L27). So at 48 attempts, at 16 MB, or when memory is full, the block starts afresh (`ru/custody.cpp`), and the servers drop the parts that have passed. The same happens in every cycle.
+**Cause.** No ACK may rest on samples that the site has dropped (L27). So at 48 attempts, at 16 MB, or when memory was full, the block started afresh, and the servers dropped the parts that had passed. The same happened in every cycle.
 
-**Fix.** None yet. Narrower blocks or a faster decoder avoid it, and so does a larger `radio.kept_mb` where that is the limit. `Ues::give_up` frees the blocks behind it.
+**Fix.** The third copy may be the block itself. A server keeps its parts through a fresh start, and marks them. If a marked block passes, it is not acknowledged: the server sends it to the site (`DecodedPart`), which verifies its check and keeps it in place of the samples. The next attempt's plan then has no `KeptFrom`, and is acknowledged. A recall of such a block needs no decoding.
 
-**Test.** `cases.sim-admit-wide-block-small-third-copy`, marked as open. It has 3 stuck users.
+**Test.** `cases.sim-admit-wide-block-small-third-copy`, `sim-admit-wide-block-many-antennas` and `sim-wide-block-outlives-the-office`; `custody.Kept.ADecodedBlock*`.
 
-**Tried.** No change was made. Three were weighed, and none was small and safe in the time left.
-- Keeping the parts through a fresh start brings L27 back.
-- A lower `most_block_prbs`, or refusing the PDU, needs the number of attempts. That depends on the decoder's speed and on the channel, which the site does not know. The worst case would refuse wide blocks that work today.
-- Keeping only the attempts that a passed part rests on needs the servers to name them, which changes the protocol and the recovery.
+**Cost.** One more attempt for such a block, and up to 38 KB to its site in one burst.
+
+**Tried.** On paper only.
+- Keeping the parts through a fresh start, and no more, brings L27 back.
+- A lower `most_block_prbs`, or refusing the PDU, needs the number of attempts. That depends on the decoder's speed and on the channel, which the site does not know.
+- Keeping only the attempts that a passed part rests on is no help, since there is one for each part.

@@ -13,7 +13,7 @@
 - The cost scale started at 1, and drifted back to it, whatever `time_scale` was.
 - Excess leaves 300 us of the queue empty, so a part or its packets that needed that time did not fit even an idle host. It went only as owed, once in 64 slots.
 
-**Fix.** Progress is kept apart from the samples, with the shape and slot of the attempt that left it (`server/uplink/soft_store.cpp`). Any plan that names the block keeps it alive, and a job gives it back however it ends. It is still forgotten with the attempts that the site drops (L27), so a block whose parts need more than the site keeps never ends (H38, open).
+**Fix.** Progress is kept apart from the samples, with the shape and slot of the attempt that left it (`server/uplink/soft_store.cpp`). Any plan that names the block keeps it alive, and a job gives it back however it ends. H38 deals with a block whose parts need more attempts than the site keeps.
 A dropped job counts for the code blocks that it ran, and a part whose code blocks all passed counts in full. The scale's prior is 1 / `time_scale`. Excess may use the end of the queue in a slot that has under 75 us of other work (`server/admission/core_ledger.cpp`).
 Search seed 143300413 had another cause: the plans of its 300 sites filled its 2.4 Gbit/s link, so nothing could be granted. That is now refused at the start, with the least rate that works, and the search draws no such pool.
 

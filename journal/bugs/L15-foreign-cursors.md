@@ -12,6 +12,6 @@
 
 **Test.** `fapi.SavedState.*`, `faults.application_has_cursors_of_a_longer_run`.
 
-**Cost.** State from before this release has no record, so its first start cannot be checked. What still passes is [L46](L46-cursors-that-are-too-high.md), which is open.
+**Cost.** State from before this release has no record, so its first start cannot be checked. [L46](L46-cursors-that-are-too-high.md) deals with what passes this check.
 
 **Tried.** Refusing any cursor beyond the node's own, if the record was saved by its last life. The drill rolls a host back to a snapshot, which looks the same, and must start. So cursors that are altered beside this pool's own record are believed. Also: Judging by the site's marks. A cursor beyond them looks the same as a site that is out of date, and a site's word must not stop an upper node.

@@ -10,6 +10,6 @@
 
 **Fix.** The program, and the library's run calls, first fill any of 0 to 2 that is closed with a descriptor that can be neither read nor written.
 
-**Test.** `faults.site_is_started_with_closed_descriptors`.
+**Test.** `faults.site_is_started_with_closed_descriptors`, and `program_is_started_with_closed_descriptors` for the library.
 
 **Cost.** A program on the library finds those numbers taken.

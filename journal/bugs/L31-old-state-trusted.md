@@ -1,17 +1,21 @@
 # L31: old state is trusted, and numbers are used twice
 
-**Status:** open
+**Status:** mended
 
 **Found by** models that restored and damaged the state under 0.3.0.
 
-**How it showed.** With no stamp, with epoch 0, or written over the same file, an old state was used: about 400 of 700 acknowledged blocks came with other bytes, with no gap.
+**How it showed.** With no stamp, with epoch 0, or written over the same file, an old state was used: about 400 of 700 acknowledged blocks came with other bytes, with no gap. 0.4.0 still did so if the site's whole folder was written back in place.
 
-**Cause.** Epoch 0 meant "no stamp", and a file with no stamp was stamped and used as it was. Old contents in the same file have the right stamp, and only a history gave them away.
+**Cause.** Epoch 0 meant "no stamp", and a file with no stamp was stamped and used as it was. Old contents in the same file have the right stamp, and whatever else shows their age can be written back with them.
 
-**Fix.** A file with no stamp is stale, and epoch 0 is an epoch like any other. Every 20 ms a site notes in `DIR/node-state.age` how far it has come, and a state that is behind that counts as a reboot. **Open:** if the state, that note and the history are all written back in place within one boot of the host, or the copy is from the site's last 20 ms, the site cannot tell. The protocol then finds out only while an upper node or a server knows better.
+**Fix.** A file with no stamp is stale, and epoch 0 is an epoch like any other. Every 20 ms a site notes in `DIR/NODE.age` how far it has come, and a state that is behind that counts as a reboot.
+The note also says when it was written. No restore can put back a file's change time, so a note that was changed later puts the state *in doubt*, which the state itself remembers. Such a site keeps its third copies, serves nobody, and reports only its marks until all below them is safe. Then its users are ended as orphans, with the usual proof or a named gap, and it takes new numbers.
 
-**Test.** `faults.old_state_has_lost_its_stamp`, `old_state_is_written_over_the_same_file` and `copy_of_a_state_is_used_with_no_epoch`. The open part: `faults.whole_host_is_written_back_in_place`.
+**What no node can tell.** Take a snapshot below the file system, which brings back the change times too, and restore it within one boot of the host, after the upper node has been away since the snapshot and both holders have lost their disks. Every node is then bit for bit as if the site had been killed at the snapshot, when all its blocks must come and its users carry on.
+The same holds if the state alone is put back and its note is deleted, or is from the site's last 20 ms. Reboot a host whose disk is rolled back, or remove its `node-state`.
 
-**Cost.** A write of 16 bytes for each site every 20 ms, never synced.
+**Test.** `faults.whole_host_is_written_back_in_place`, `site_files_change_their_mode_while_it_has_the_last_copies`, `old_state_has_lost_its_stamp`, `old_state_is_written_over_the_same_file` and `copy_of_a_state_is_used_with_no_epoch`; `custody.ApartFromItsCursors.ASiteInDoubt*`.
 
-**Tried.** On paper only. A file's change time cannot be restored, but `chown` moves it too, and a false alarm would destroy third copies. A note outside all files, in System V memory, leaks and does not outlive a container.
+**Cost.** Two more system calls for each site every 20 ms. A `chown` or `chmod` of the folder while the site is down ends its users at its next start, with the alarm if two domains have restarted too. Blocks that were acknowledged above a hole then need a server's copy.
+
+**Tried.** On paper only. Ending the users after every start that the servers cannot vouch for needs no note, but names a false gap at each restart of a whole pool. Counting a changed note as a reboot would let a `chown` destroy third copies. A note in System V memory leaks, and does not outlive a container.

@@ -1,24 +1,34 @@
 # L46: cursors that are too high are believed, and new blocks are dropped in silence
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that checked the replaced test of [L15](L15-foreign-cursors.md), and played its first workload again on real processes.
 
 **How it showed.** An application came back with each cursor 5,000 too high. The upper node ran on with no error and no alarm, and acknowledged blocks were not delivered.
 
-**Cause.** Only the epoch in the application's record tells another run's state. So two states pass: another run's cursors beside this pool's own record, and another run's state with no record, as 0.3.0 saved it, at an upper node that is new or has rebooted.
+**Cause.** A cursor was believed on the application's word. Only the epoch in its record tells another run's state, so another run's cursors passed beside this pool's record, or with none. A site that met such a cursor at its start took its own memory for an old copy, and one in a later generation for the work of a replacement.
 
-**Fix.** In part. A site that has been welcomed in this start knows which blocks it has sent. A `Safe` beyond them frees nothing, and makes it join again. It takes no such `Welcome`, and answers with `Disowned`, for which the upper node raises the alarm. The site then acknowledges nothing and keeps its samples. Once the upper node starts with the right cursors, every block comes.
+**Fix.** A cursor beyond what its site has sent needs a second witness. Without one, the site keeps its samples and serves nobody (`Disowned`), and the upper node raises `cursors_disowned` and the alarm for a loss. With the right cursors, every block comes. These are the witnesses:
 
-**Open:**
-- A site that starts while the cursors are wrong takes its own state for an old copy. Its undelivered blocks are dropped, and if it had not disowned the cursors before, there is no alarm.
-- A cursor that the site's mark has already reached is believed.
-- A cursor in a later generation looks like the work of a replacement. By the code, the site's users are ended, with the alarm if a block was not yet safe. No test plays that.
-- The upper node still confirms to the servers, so the site's samples are the only copy until the cursors are put right.
-- The alarm is `users_cut_short`, whose text does not name the cursors.
+| the cursor is right because | shown by |
+| --- | --- |
+| the site's memory is old | a number beyond it that a server has held, or the upper node has seen; or the site's files, which were written back ([L31](L31-old-state-trusted.md)) |
+| its users were ended, as it was replaced or removed | the application's record, which now has when each site's users last became orphans. The site keeps that time from its last `Welcome` |
 
-**Test.** `faults.application_has_longer_cursors_beside_this_pools_record` and `application_has_longer_cursors_and_no_record_after_a_reboot`, which now also put the cursors right and expect every block. The first open part: `application_has_longer_cursors_as_its_site_restarts`, which is marked.
+A site that keeps no block has nothing to lose, and takes new numbers.
 
-**Cost.** One new message, sent only in this fault. The site serves nobody until the cursors are put right or it is restarted.
+The upper node confirms nothing below its first cursor until the site or a server has shown a number that high, so the servers keep their copies too. A site that has rebooted cannot disown anything. Its users are not ended while two intact servers hold blocks more than a window below a cursor that none of them knows.
 
-**Tried.** L15's first fix refused the first state, and with it a host that was rolled back to a snapshot, which must start. It was undone. On paper only: confirming nothing until the site has vouched for a cursor, which would fill the servers while a site is away.
+**What no node can tell.** A cursor is only a number, so in two cases every node is in the very state that a right cursor would have left:
+- The cursor is too high, but not beyond the site's mark, and no other place gives the application away. A life of the upper node that nobody heard could have delivered and synced exactly those blocks, and died before it confirmed one. Withholding marks from a silent upper node would narrow that to its last moments, at the price of holding acknowledged blocks back in a one-way cut.
+- The site has rebooted, and the servers cannot bear witness, as after a power cut: a spool holds blocks that were delivered long ago. If two domains have failed, the users' ends raise the alarm for a loss anyway.
+
+In both, the application has broken its side: it did not return the cursors that it saved.
+
+**Test.** `tests/faults/test_application_cursors.py`: longer cursors, and those of later users, with a site that runs, restarts or reboots. Each then loses the site's memory, puts the cursors right and expects every block. `custody.ApartFromItsCursors.*` has each witness.
+
+**Cost.** The record changes at each reboot or removal of a site, and has 11 more bytes for such a site. A server answers a census for every place that it has served. Copies whose confirmation was lost with the upper node stay until their site is back or removed.
+A site whose disk is rolled back below its file system, while the upper node and all servers restart, is refused with the same alarm until its `node-state` is removed.
+
+**Tried.** L15's first fix refused the first state, and with it a host that was rolled back to a snapshot, which must start. Taking the map's dates as the witness of an end left a replaced site out for good, once everybody had restarted (`custody.ReplacementSearch`, seed 21).
+On paper only: generations drawn from the pool's time. Another run's cursor would then seldom be in the site's generation, but could still be above it, so the witnesses are needed all the same. And an application that has gone back is told of an end for each generation between.

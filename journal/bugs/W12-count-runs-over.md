@@ -10,6 +10,6 @@
 
 **Fix.** Both ask `ru::has_numbers_left`, and a user that has none leaves once its blocks are through.
 
-**Test.** `fapi.OwnMac.AUeLeavesBeforeItsCountRunsIntoTheNextGeneration`. The rig's side has no test.
+**Test.** `fapi.OwnMac.AUeLeavesBeforeItsCountRunsIntoTheNextGeneration`, and `cell.Harq.AUserLeavesBeforeItsCountRunsIntoTheNextGeneration` for the rig.
 
 **Cost.** A UE that sends in every slot is ended after 397 days.

@@ -69,6 +69,23 @@ TEST_F(Kept, MemoryThatSmallBlocksHaveUsedServesALargeOne) {
   EXPECT_EQ(slots({2, 0}, 1'000'000), std::vector<Slot>{7});
 }
 
+TEST_F(Kept, ADecodedBlockReplacesItsSamplesForGood) {
+  for (Slot slot = 0; slot < 3; ++slot)
+    ASSERT_TRUE(kept->keep({0, 0}, {.slot = slot, .prbs = 20, .mcs = 9}, fake::Block(9000)));
+  const std::size_t bytes = kept->bytes_to_decode({0, 0});
+  ASSERT_EQ(bytes, phy::shape(20, 9).bytes);
+  kept->keep_decoded({0, 0}, fake::random_bytes(2, bytes));
+  for (Slot slot = 3; slot < 6; ++slot) {
+    EXPECT_TRUE(keep({0, 0}, slot, 9000));
+    kept->start_afresh(*kept->find({0, 0}));
+    EXPECT_EQ(slots({0, 0}, bytes), std::vector<Slot>{2});
+    EXPECT_EQ(kept->bytes_to_decode({0, 0}), 0);
+    restart();
+  }
+  kept->release({0, 1});
+  EXPECT_EQ(kept->fullness(), 0);
+}
+
 TEST_F(Kept, ABlockSentWithoutEndLosesNoAttemptUntilItStartsAfresh) {
   Slot slot = 0;
   while (keep({0, 0}, slot, 5000)) ++slot;
