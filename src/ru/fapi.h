@@ -85,8 +85,8 @@ class Site {
   virtual void ue_ended(UserId /*ue*/, Seq /*first*/) {}
   /// The block has gone unscheduled for kPatience requests since its NACK, and its UE's later blocks or a
   /// drain wait for it. Unless this is true it is given up, as by Ues::give_up. Otherwise it is asked again
-  /// as late. Resending any block of the UE starts the count again, as do other UEs' retransmissions that leave
-  /// it no room. An outage of the pool halts it.
+  /// as late. Resending any block of the UE starts the count again, as do other UEs' retransmissions that
+  /// leave it no room. An outage of the pool halts it.
   virtual bool will_resend(UserId /*ue*/, Seq /*seq*/) const { return false; }
   /// Asked at the start: whether the MAC still has the UEs of this node's last life, with their
   /// unacknowledged blocks. Otherwise they are ended, after all that they had acknowledged.

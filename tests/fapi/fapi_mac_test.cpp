@@ -287,7 +287,8 @@ TEST_F(OwnMac, ABlockIsNotGivenUpWhileAnotherUesRetransmissionsLeaveItNoRoom) {
   for (int turn = 0; turn < 3 * fapi::Site::kPatience; ++turn)
     end(plan({{4, 0, 0, wide, 9}}).at(0), End::kFailed);
   EXPECT_THAT(mac->giving_up(), IsEmpty());
-  for (int turn = 0; turn < 2 * fapi::Site::kPatience; ++turn) end(plan({{5, 0, 0, 10, 9}}).at(0), End::kFailed);
+  for (int turn = 0; turn < 2 * fapi::Site::kPatience; ++turn)
+    end(plan({{5, 0, 0, 10, 9}}).at(0), End::kFailed);
   EXPECT_THAT(mac->giving_up(), ElementsAre(3));
 }
 
