@@ -8,7 +8,7 @@
 
 **Cause.** The site took a later block's retransmission for a sign that the MAC had dropped the older ones, and only a refusal at the mark for an outage. Both were meant for one case, L45's: full memory lets only the block at the mark go. A fade did the same harm as an outage, and so did another UE's retransmissions that filled the carrier.
 
-**Fix.** Any retransmission starts the count of all its UE's blocks again, and so does a request whose retransmissions leave a block no room. Any refusal or miss halts it. L45's case is now named by whoever refuses (`Outcome::waits_for_mark`). It has also become rarer: while all is safe, a later block that has been refused 16 times may use the last quarter of the kept memory.
+**Fix.** Any retransmission starts the count of all its UE's blocks again, and so does a request whose retransmissions leave a block no room. Any refusal or miss halts it. L45's case is now named by whoever refuses (`Outcome::waits_for_mark`). [H49](H49-passed-over-blocks-fill-the-third-copy.md) makes it rarer.
 
 **Test.** `faults.mac_resends_by_harq_process_through_an_outage`; `fapi.OwnMac.ABlockIsNotGivenUpWhileItsUeResendsALaterOne`, `ABlockIsNotGivenUpWhileAnotherUesRetransmissionsLeaveItNoRoom` and `ADroppedBlockIsGivenUpThoughALaterOneThatCannotGoBeforeItIsResent`.
 

@@ -14,7 +14,8 @@ constexpr double kFullForLaterBlocks = 0.75;
 // not fill the memory with them.
 constexpr double kFullForLaterRounds = 0.125;
 // A MAC may insist on a later block before it resends the one at the mark.
-constexpr int kRefusalsOfLaterBlock = 16;
+constexpr Slot kPassedOver = slot_at(millis(50));
+constexpr Slot kSlotsPerClearing = 32;
 constexpr Slot kFavourLasts = slot_at(millis(50));
 constexpr Nanos kMemoryRefusalLasts = millis(4);
 
@@ -32,11 +33,14 @@ Custody::Custody(Context& context, Mac& mac, MutableBytes memory)
 }
 
 // Memory that is full while all is safe holds only blocks that wait for an ACK or behind one that does. It
-// would never be freed unless a block at the mark could still go.
-bool Custody::has_room(const PlannedBlock& block) const {
+// would never be freed unless a block at the mark could still go. If the MAC passes that one over, so
+// that it has no samples left, the block that it insists on must go.
+bool Custody::has_room(const PlannedBlock& block) {
   if (is_at_mark(block)) return kept_.fullness() < 1 || is_all_safe();
-  return block.waited >= kRefusalsOfLaterBlock && kept_.fullness() < 1 && is_all_safe() &&
-         context_.now >= servers_full_until_;
+  if (kept_.fullness() >= 1 || !is_all_safe() || context_.now < servers_full_until_) return false;
+  const UserId user = block.allocation.user;
+  const KeptSamples::Block* first = kept_.find({user, mac_.mark(user)});
+  return mac_.is_idle(user, mac_.mark(user)) && (first == nullptr || !kept_.first_slot(*first));
 }
 
 void Custody::on_ack(const BlockId& block, Slot slot) {
@@ -51,6 +55,13 @@ std::span<const PlannedBlock> Custody::plan(Slot slot) {
   using node::Counter;
   joiner_.tick();
   const std::span<const PlannedBlock> blocks = mac_.plan(slot);
+  // Blocks that the MAC does not offer would never yield their room.
+  if (kept_.fullness() >= kFullForLaterBlocks && is_all_safe() &&
+      std::abs(slot - cleared_in_) >= kSlotsPerClearing) {
+    cleared_in_ = slot;
+    kept_.start_old_afresh(slot - kPassedOver,
+                           [&](const BlockId& id) { return mac_.is_idle(id.user, id.seq); });
+  }
   const bool is_full = kept_.fullness() >= kFullForLaterBlocks;
   if (!is_joining() && !is_full && context_.now >= servers_full_until_) return blocks;
   allowed_.clear();

@@ -54,7 +54,7 @@ class Custody {
   };
 
   bool is_at_mark(const PlannedBlock& block) const { return block.seq == mac_.mark(block.allocation.user); }
-  bool has_room(const PlannedBlock& block) const;
+  bool has_room(const PlannedBlock& block);
   KeptSamples::Block* kept_of(const PlannedBlock& block) {
     return kept_.find({block.allocation.user, block.seq});
   }
@@ -75,6 +75,7 @@ class Custody {
   /// The one block whose attempts stay whatever memory they take, and the slot of its latest.
   protocol::BlockId favoured_;
   Slot favoured_in_ = slot_at(kLongAgo);
+  Slot cleared_in_ = 0;
   std::vector<PlannedBlock> allowed_;
   Arriving arriving_;
 };

@@ -27,7 +27,7 @@ struct PuschPdu {
 enum class TbCrcStatus : std::uint8_t {
   kPass,     ///< the block is on two servers, and will be delivered
   kFail,     ///< decoded in time, and wrong
-  kRefused,  ///< the pool had no room, and no samples were taken
+  kRefused,  ///< the pool had no room, and no samples were taken. A UE's oldest block finds some soonest
   kMissed    ///< late, lost or never answered
 };
 

@@ -72,6 +72,12 @@ class KeptSamples {
   void release(const protocol::BlockId& safe);
   /// Frees an unacknowledged block's samples, all or none through a crash. It is still found.
   void start_afresh(Block& block);
+  /// The same for each block with no attempt from that slot on, if `is_idle(id)`.
+  void start_old_afresh(Slot slot, auto&& is_idle) {
+    for (Block& block : by_age_) {
+      if (label(block.attempts.back()).attempt.slot < slot && is_idle(block.id)) start_afresh(block);
+    }
+  }
   /// Of its oldest attempt, if it has any.
   std::optional<Slot> first_slot(const Block& block) const;
 

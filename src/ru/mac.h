@@ -50,6 +50,10 @@ class Mac {
   /// All of the user's blocks below this one have been acknowledged, or given up and passed to `on_safe`.
   virtual Seq mark(UserId user) const = 0;
 
+  /// Whether the block has no attempt open and no ACK, so that nothing rests on its samples. A MAC that
+  /// always resends its oldest block first need not say.
+  virtual bool is_idle(UserId /*user*/, Seq /*seq*/) const { return false; }
+
   /// The users with a block from their mark on that is given up: it has no attempt open and no ACK, and is
   /// never planned again, in any life.
   virtual std::span<const UserId> giving_up() const { return {}; }

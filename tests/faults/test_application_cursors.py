@@ -108,7 +108,9 @@ class ApplicationCursors(FaultTest):
         own = pool.upper.cursors.read_text()
         pool.upper.cursors.write_text(change(own))
         pool.start()
-        pool.expect("the alarm names the cursors", lambda: any("cursors are" in said for said in pool.alarms()))
+        pool.expect(
+            "the alarm names the cursors", lambda: any("cursors are" in said for said in pool.alarms())
+        )
         pool.kill(pool.upper)
         # The servers must have kept their copies too.
         pool.power_off(pool.site)

@@ -94,7 +94,9 @@ class UnreadSpools(FaultTest):
         cut_power(pool)
         bind(has_disk=False)
         start_and_mend(pool, lambda: bind(has_disk=True))
-        self.assertEqual([server.metric("spool_unread") for server in pool.servers], [0, 0, 0])
+        pool.expect(
+            "they give proof", lambda: not any(server.metric("spool_unread") for server in pool.servers)
+        )
 
     def test_bound_spool_was_noted_by_the_fourth_release(self) -> None:
         pool = self.use(Pool())

@@ -301,7 +301,7 @@ void FapiMac::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outco
 }
 
 bool FapiMac::give_up(UserId ue, Seq seq) {
-  if (!window(ue).is_open(seq) || process(ue, seq).on_air != kNoSlot) return false;
+  if (!is_idle(ue, seq)) return false;
   edit(ue, [&](UeWindow& own) { own.give_up(seq); });
   return true;
 }

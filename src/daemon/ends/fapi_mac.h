@@ -37,6 +37,10 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   std::span<const ru::PlannedBlock> plan(Slot slot) override;
   void on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) override;
   Seq mark(UserId user) const override { return window(user).mark; }
+  bool is_idle(UserId user, Seq seq) const override {
+    return window(user).is_open(seq) &&
+           ues_[index_of(user)].processes[seq % protocol::Settings::kWindow].on_air == kNoSlot;
+  }
   std::span<const UserId> giving_up() const override { return giving_up_; }
   Seq given_up_until(UserId user) const override { return window(user).given_up_until(); }
   Seq on_safe(UserId user, Seq safe) override;

@@ -25,6 +25,7 @@ SITE_KNOBS: dict[str, Word] = {
     "faded": 0,  # a bit for each place of which all are
     "gives_up_after": 0,  # failures; 0 is never
     "resends_by_process": 0,  # the lowest HARQ process first, and not the oldest block
+    "claims_blocks": 0,  # `will_resend` is true of each that is open
     "closes_descriptors": 0,  # 0 to 2, before its run call. It then hears no knobs
     "leave": 0,  # the chance that a UE leaves in a slot
     "keeps_ues": 1,  # through a restart, though never through a reboot

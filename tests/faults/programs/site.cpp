@@ -53,6 +53,11 @@ class Mac final : public fapi::Site {
 
   bool has_kept_ues() const override { return has_kept_ues_; }
 
+  bool will_resend(UserId place, Seq seq) const override {
+    const Block& block = ues_[place % ues_.size()][seq % Ue().size()];
+    return program_.whole("claims_blocks") != 0 && block.is_open && block.seq == seq;
+  }
+
   std::span<const PuschPdu> ul_tti_request(Slot slot, fapi::Ues& ues) override {
     program_.read_knobs();
     plan_.clear();
