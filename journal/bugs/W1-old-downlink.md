@@ -8,7 +8,7 @@
 
 **Cause.** `ru::Mac` asks a MAC to keep a place empty for `downlink.lead_slots`. Only the rig's did.
 
-**Fix.** `ue_ended` and `may_start` wait that long and a slot more, counted from the next plan, and until the last UE's PDUs are answered. The rig keeps its own wait, since its devices have no such call.
+**Fix.** `ue_ended` and `may_start` wait until that downlink has aired, and the last UE's PDUs are answered. [W19](W19-old-downlink-by-a-slow-clock.md) replaced the timer that first did so.
 
 **Test.** `fapi.OwnMac.APlacesNextUeWaitsUntilTheLastOnesDownlinkHasAired`, `faults.next_ue_gets_none_of_the_last_ones_downlink`.
 

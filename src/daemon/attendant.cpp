@@ -86,6 +86,9 @@ void Attendant::welcome(const membership::Roster& roster) {
   for (const auto& [spare, address] : roster.addresses()) process_.routes.join(spare, address);
   try {
     save_joined(process_.options.folder, process_.nodes.front(), roster);
+    for (const NodeId node : process_.nodes) {
+      if (joined_.contains(node) && joined_.at(node) != process_.book.nodes.at(node)) has_moved_ = true;
+    }
   } catch (const std::system_error& error) {
     monitor_.log(spdlog::level::err, error.what());
   }

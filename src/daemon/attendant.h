@@ -50,6 +50,8 @@ class Attendant {
   /// From any thread. A name that resolved late, or a peer, has shown that other servers share a host than it
   /// took to. That is in the fingerprint.
   bool has_misplaced_servers() const { return has_misplaced_servers_; }
+  /// From any thread. The pool map has a spare of this process at another address than it listens on.
+  bool has_moved() const { return has_moved_; }
   /// Once the nodes have stopped.
   void finish();
 
@@ -70,6 +72,7 @@ class Attendant {
   Nanos started_;
   std::atomic<Nanos> stop_asked_ = kNever;
   std::atomic<bool> has_lost_card_ = false;
+  std::atomic<bool> has_moved_ = false;
   std::atomic<bool> has_misplaced_servers_ = false;
   live::AddressBook resolved_ = process_.book;  ///< with the names that have been found since the start
   std::map<std::string, std::int64_t> counters_at_start_;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
@@ -33,7 +34,7 @@ membership::Roster read_joined(const fs::path& file, const protocol::Settings& s
 }  // namespace
 
 void add_joined(live::AddressBook& book, const fs::path& folder, const protocol::Settings& settings,
-                NodeId self) {
+                NodeId self, const std::function<bool(live::Address)>& is_likely) {
   if (book.spares.empty()) return;
   const auto add = [&](const membership::Roster& roster) {
     for (const NodeId spare : book.spares) {
@@ -41,9 +42,14 @@ void add_joined(live::AddressBook& book, const fs::path& folder, const protocol:
     }
   };
   if (fs::exists(folder / kJoinedFile)) add(read_joined(folder / kJoinedFile, settings));
-  if (book.nodes.contains(self)) return;
-  const auto store = membership::open_store(folder);
-  add(roster_of(*store, store->read({}), settings));
+  const bool has_address = book.nodes.contains(self);
+  if (has_address && (std::ranges::count(book.spares, self) == 0 || is_likely(book.nodes.at(self)))) return;
+  try {
+    const auto store = membership::open_store(folder);
+    add(roster_of(*store, store->read({}), settings));
+  } catch (const std::runtime_error&) {
+    if (!has_address) throw;
+  }
   if (book.nodes.contains(self)) return;
   throw InputError(
       fmt::format("{0} is a spare: first give it an address, with `ranpool pool add {1} {0}=HOST:PORT`",

@@ -45,6 +45,7 @@ NodeProcess::NodeProcess(const Role& role)
       memory_(state_.file),
       nodes_(hosted_nodes(book_, options_.node)),
       cpus_(options_.polls ? live::allowed_cpus() : std::vector<int>{}) {
+  if (!options_.supervised) require_one_domain(book_, deployment_.settings, options_);
   if (!options_.supervised) drop_if_old(state_, memory_, role, nodes_);
   // Of the last life, until the spool has been read.
   if (!options_.supervised) memory_.counters(options_.node).set(node::Counter::spool_unread, 0);
@@ -144,7 +145,9 @@ void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
     const live::Timebase timebase = wait_for_start(runtime);
     const Lingering lingering(
         stop_, memory_, nodes_, timebase, [&] { attendant.note_stop_asked(); },
-        [&] { return attendant.has_lost_card() || attendant.has_misplaced_servers(); });
+        [&] {
+          return attendant.has_lost_card() || attendant.has_misplaced_servers() || attendant.has_moved();
+        });
     runtime.run(timebase, lingering.stop());
     is_replaced = lingering.are_replaced();
   }
@@ -157,6 +160,8 @@ void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
   }
   if (attendant.has_lost_card())
     throw std::runtime_error("the interface under DPDK's device has gone. Start again once it is back");
+  if (attendant.has_moved())
+    throw std::runtime_error("the pool map has given it another address. Start it there");
   if (attendant.has_misplaced_servers())
     throw std::runtime_error(
         "it has now learnt which host a server with an unresolved name is on. Start again");

@@ -37,9 +37,13 @@ std::set<std::uint32_t> own_hosts() {
   return hosts;
 }
 
-void require_own(live::Address address) {
+bool is_own(live::Address address) {
   const std::set<std::uint32_t> own = own_hosts();
-  if (address.is_loopback() || own.empty() || own.contains(address.host)) return;
+  return address.is_loopback() || own.empty() || own.contains(address.host);
+}
+
+void require_own(live::Address address) {
+  if (is_own(address)) return;
   throw InputError(fmt::format("the keys are in order, but this host has no interface with the address of {}",
                                address.text()));
 }
@@ -66,19 +70,35 @@ bool is_running(live::Address on_this_host) {
   }
 }
 
+std::string describe_disk(const Role& role, const live::AddressBook& book) {
+  if (role.options.node.kind() != NodeKind::kUpper || !role.disk(book))
+    return describe_spool(role.options, role.deployment, book.epoch);
+  if (const std::string trouble = describe_spool_places(role.options, role.deployment); !trouble.empty())
+    throw InputError("the application's cursors may be elsewhere: " + trouble);
+  require_writable_spool(role.options);
+  return spool_folder(role.options).string() + ", for the application's cursors";
+}
+
+}  // namespace
+
 // The other nodes tell hosts apart by their addresses alone.
 void require_one_domain(const live::AddressBook& book, const protocol::Settings& settings,
                         const NodeOptions& options) {
   const NodeId self = options.node;
   const auto is_spare = [&](NodeId node) { return std::ranges::count(book.spares, node) > 0; };
+  const auto has_run = [&](NodeId node) {
+    std::error_code unknown;
+    return fs::exists(options.folder / (node.name() + kSpoolPlacesExtension), unknown);
+  };
   if (self.kind() != NodeKind::kServer || book.nodes.at(self).is_loopback()) return;
   const std::set<std::uint32_t> own = own_hosts();
   for (const auto& [node, address] : book.nodes) {
     if (node.kind() != NodeKind::kServer || !settings.apart(self, node) || !own.contains(address.host))
       continue;
     // A spare's wrong address stops that spare, and not the server that was here first.
+    const bool was_first = !is_spare(self) || (has_run(self) && !has_run(node));
     if (is_spare(node) && !is_running(address) &&
-        (!is_spare(self) || has_left(node, address, options.folder, settings)))
+        (was_first || has_left(node, address, options.folder, settings)))
       continue;
     throw InputError(
         fmt::format("{} at {} is on this host too, and would count as another failure domain than {}: give "
@@ -87,17 +107,7 @@ void require_one_domain(const live::AddressBook& book, const protocol::Settings&
   }
 }
 
-std::string describe_disk(const Role& role, const live::AddressBook& book) {
-  if (role.options.node.kind() != NodeKind::kUpper || !role.disk(book))
-    return describe_spool(role.options, role.deployment, book.epoch);
-  if (const std::string trouble = describe_spool_places(role.options, role.deployment); !trouble.empty())
-    throw InputError("the application's cursors may be elsewhere: " + trouble);
-  return spool_folder(role.options).string() + ", for the application's cursors";
-}
-
-}  // namespace
-
-live::AddressBook read_book(const NodeOptions& options, config::Deployment& deployment) {
+live::AddressBook read_book(const NodeOptions& options, config::Deployment& deployment, bool is_dry_run) {
   const fs::path file = options.folder / kAddressBookFile;
   live::AddressBook book = live::read_address_book(file);
   const std::vector<NodeId> nodes = all_nodes(deployment.settings);
@@ -129,7 +139,9 @@ live::AddressBook read_book(const NodeOptions& options, config::Deployment& depl
   if (options.supervised) return book;
   // Before any have joined, since all nodes must agree on it.
   take_from_book(deployment.settings, book, read_dealing(options.folder, book.epoch));
-  add_joined(book, options.folder, deployment.settings, options.node);
+  // A start does not wait for the map. It ends if the map then shows that the node has moved.
+  add_joined(book, options.folder, deployment.settings, options.node,
+             [&](live::Address saved) { return !is_dry_run && is_own(saved); });
   require_one_domain(book, deployment.settings, options);
   return book;
 }
@@ -176,7 +188,7 @@ std::string describe_duration(const config::Deployment& deployment) {
 std::string dry_run(const Role& role) {
   const NodeOptions& options = role.options;
   config::Deployment& deployment = role.deployment;
-  const live::AddressBook book = read_book(options, deployment);
+  const live::AddressBook book = read_book(options, deployment, true);
   keys_by_hand(options, deployment, book);
   check_transport(options, deployment, book);
   const std::string map = membership::open_store(options.folder)->name();

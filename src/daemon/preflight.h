@@ -11,7 +11,12 @@ namespace ranpool::daemon {
 class Role;
 
 /// Reads the address book, and checks it against the deployment.
-live::AddressBook read_book(const NodeOptions& options, config::Deployment& deployment);
+live::AddressBook read_book(const NodeOptions& options, config::Deployment& deployment,
+                            bool is_dry_run = false);
+/// Throws InputError if this server's host has another that counts as apart from it. `read_book` calls it,
+/// and a process does again once it listens, since the other may be starting too.
+void require_one_domain(const live::AddressBook& book, const protocol::Settings& settings,
+                        const NodeOptions& options);
 /// The nodes of the process, and where it listens.
 std::vector<NodeId> hosted_nodes(const live::AddressBook& book, NodeId node);
 std::vector<live::Address> listening_addresses(const live::AddressBook& book, NodeId node);

@@ -42,6 +42,17 @@ bool has_spool(const NodeOptions& options, const config::Deployment& deployment)
   return options.node.kind() == NodeKind::kServer && deployment.settings.spool.bytes > 0;
 }
 
+fs::path require_writable_spool(const NodeOptions& options) {
+  const fs::path folder = spool_folder(options);
+  fs::path existing = fs::absolute(folder);
+  while (!fs::exists(existing)) existing = existing.parent_path();
+  if (!fs::is_directory(existing) || access(existing.c_str(), W_OK) != 0) {
+    throw InputError(fmt::format("cannot keep the spool in {}: {} is not a folder that this user can write",
+                                 folder.string(), existing.string()));
+  }
+  return existing;
+}
+
 std::string describe_spool(const NodeOptions& options, const config::Deployment& deployment,
                            std::int64_t epoch) {
   if (options.node.kind() != NodeKind::kServer) return "none";
@@ -49,12 +60,7 @@ std::string describe_spool(const NodeOptions& options, const config::Deployment&
   if (const std::string trouble = describe_spool_places(options, deployment); !trouble.empty())
     throw InputError("the server would give no proof: " + trouble);
   if (!has_spool(options, deployment) && live::FileDisk::files_in(folder).empty()) return "none";
-  fs::path existing = fs::absolute(folder);
-  while (!fs::exists(existing)) existing = existing.parent_path();
-  if (!fs::is_directory(existing) || access(existing.c_str(), W_OK) != 0) {
-    throw InputError(fmt::format("cannot keep the spool in {}: {} is not a folder that this user can write",
-                                 folder.string(), existing.string()));
-  }
+  const fs::path existing = require_writable_spool(options);
   const spool::Format format(spool::owner_of(deployment.settings, options.node, epoch));
   std::size_t own_bytes = 0;
   int foreign = 0;

@@ -11,6 +11,8 @@ namespace ranpool::daemon {
 /// In the node's folder, unless the options name another. Each server has a folder of its own in it.
 std::filesystem::path spool_folder(const NodeOptions& options);
 bool has_spool(const NodeOptions& options, const config::Deployment& deployment);
+/// Returns the nearest folder above it that exists. It writes nothing. Throws InputError.
+std::filesystem::path require_writable_spool(const NodeOptions& options);
 /// What a server would find at its start. It writes nothing. Throws InputError.
 std::string describe_spool(const NodeOptions& options, const config::Deployment& deployment,
                            std::int64_t epoch);

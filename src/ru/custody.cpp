@@ -160,7 +160,7 @@ void Custody::report(Slot slot, Pair pair) {
 bool Custody::from_upper(const node::Datagram& datagram) {
   if (datagram.envelope.from != NodeId::upper(context_.settings.upper_of_site(context_.self.index())))
     return false;
-  marks_.on_upper(datagram.envelope.boot);
+  marks_.on_upper(datagram.envelope);
   joiner_.on_upper(datagram.envelope.boot);
   return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
     switch (type) {

@@ -43,6 +43,7 @@ class Custody {
   /// Whether blocks of its earlier users may still be on their way to the application.
   bool may_have_orphans() const { return is_joining() || joiner_.awaits() != 0; }
   bool is_removed() const { return joiner_.is_removed(); }
+  const Turnover& turnover() const { return marks_.turnover(); }
   const SiteView& view() const { return view_; }
   bool is_all_safe() const { return marks_.is_all_safe(); }
 

@@ -12,9 +12,11 @@ fronthaul::Assembly* home_of(const fronthaul::Piece& piece, const DownlinkGate::
 
 }  // namespace
 
-DownlinkGate::DownlinkGate(protocol::Context& context, const protocol::ClockCheck& clock, Radio& radio)
+DownlinkGate::DownlinkGate(protocol::Context& context, const protocol::ClockCheck& clock,
+                           const Turnover& turnover, Radio& radio)
     : context_(context),
       clock_(clock),
+      turnover_(turnover),
       radio_(radio),
       slots_(context.timing.open_slots),
       gate_(context.timing.gate, slots_.size()),
@@ -108,8 +110,8 @@ Nanos DownlinkGate::on_time() {
   return gate_.advance(context_.now, [&](Slot slot) {
     Gathering& gathering = slots_[slot];
     if (!gathering.context || gathering.context->slot != slot) return;
-    for (int eaxc = 0; eaxc < context_.settings.carriers_per_site; ++eaxc)
-      air(slot, eaxc, gathering.carriers[eaxc]);
+    const int carriers = turnover_.may_air(*gathering.context) ? context_.settings.carriers_per_site : 0;
+    for (int eaxc = 0; eaxc < carriers; ++eaxc) air(slot, eaxc, gathering.carriers[eaxc]);
     gathering = {};
   });
 }

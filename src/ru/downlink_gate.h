@@ -8,6 +8,7 @@
 #include "protocol/clock_check.h"
 #include "protocol/outbox.h"
 #include "ru/radio.h"
+#include "ru/turnover.h"
 
 namespace ranpool::ru {
 
@@ -16,7 +17,8 @@ namespace ranpool::ru {
 /// come in any order.
 class DownlinkGate {
  public:
-  DownlinkGate(protocol::Context& context, const protocol::ClockCheck& clock, Radio& radio);
+  DownlinkGate(protocol::Context& context, const protocol::ClockCheck& clock, const Turnover& turnover,
+               Radio& radio);
 
   struct Gathering;
   /// Where the messages under this context go; null if they are early, late or of another submission.
@@ -49,6 +51,7 @@ class DownlinkGate {
 
   protocol::Context& context_;
   const protocol::ClockCheck& clock_;
+  const Turnover& turnover_;
   Radio& radio_;
   SlotRing<Gathering> slots_;
   SlotTimer gate_;

@@ -67,9 +67,9 @@ class Mac {
   /// place stays empty until `on_vacancy`. So does one that has no numbers left.
   virtual std::span<const UserId> departures() const = 0;
   /// The place's users below block `first` have ended. Nothing changes if it is that far already. Otherwise
-  /// whoever is there is dropped, even with attempts open. Downlink for that user may air for
-  /// `downlink_lead_slots` more, so the next must not listen before then.
-  virtual void on_vacancy(UserId user, Seq first) = 0;
+  /// whoever is there is dropped, even with attempts open. Downlink for that user may air until the plan
+  /// of `from` is asked for, so the next must not listen before then.
+  virtual void on_vacancy(UserId user, Seq first, Slot from) = 0;
   /// All users leave. No block is open.
   virtual void dismiss_users() = 0;
 

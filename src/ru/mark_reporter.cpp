@@ -11,6 +11,7 @@ MarkReporter::MarkReporter(protocol::Context& context, Mac& mac, KeptSamples& ke
       mac_(mac),
       kept_(kept),
       view_(view),
+      turnover_(context, mac),
       outbox_(context, NodeId::upper(context.settings.upper_of_site(context.self.index()))),
       first_user_(context.self.index() * context.settings.users_per_site()),
       users_(context.settings.users_per_site()) {
@@ -50,14 +51,16 @@ void MarkReporter::on_mark_moved(UserId user) {
   news_ = true;
 }
 
-void MarkReporter::on_upper(Boot boot) {
-  if (std::exchange(upper_, boot) != boot) list_all();
+void MarkReporter::on_upper(const node::Envelope& envelope) {
+  turnover_.on_upper(envelope);
+  if (std::exchange(upper_, envelope.boot) != envelope.boot) list_all();
 }
 
 bool MarkReporter::on_echo(const protocol::BlockId& mark) {
   const UserId index = mark.user - first_user_;
   if (index >= users_.size()) return false;
   users_[index].echoed = std::max(users_[index].echoed, mark.seq);
+  turnover_.on_reached(mark);
   return true;
 }
 
@@ -67,7 +70,8 @@ bool MarkReporter::on_safe(const protocol::BlockId& safe) {
   if (user.acked > user.safe && generation_of(safe.seq) > generation_of(user.acked) &&
       std::ranges::count(mac_.departures(), safe.user) == 0)
     overtaken_.push_back({safe.user, user.acked - 1});
-  if (count_of(safe.seq) == 0) mac_.on_vacancy(safe.user, safe.seq);
+  turnover_.on_reached(safe);
+  if (count_of(safe.seq) == 0) turnover_.on_vacancy(safe);
   if (const Seq passed = mac_.on_safe(safe.user, safe.seq); passed > 0) {
     context_.count(node::Counter::mac_gave_up, static_cast<std::int64_t>(passed));
     on_mark_moved(safe.user);

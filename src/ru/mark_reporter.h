@@ -4,6 +4,7 @@
 
 #include "protocol/outbox.h"
 #include "ru/site_view.h"
+#include "ru/turnover.h"
 
 namespace ranpool::ru {
 
@@ -20,13 +21,14 @@ class MarkReporter {
 
   void on_ack(const protocol::BlockId& block);
   /// For any datagram from the upper node.
-  void on_upper(Boot boot);
+  void on_upper(const node::Envelope& envelope);
   /// These return whether the message was good.
   bool on_echo(const protocol::BlockId& mark);
   void on_echo(const protocol::Overtaken& overtaken) { std::erase(overtaken_, overtaken.block); }
   /// At the start of a generation, it also makes the place vacant.
   bool on_safe(const protocol::BlockId& safe);
 
+  const Turnover& turnover() const { return turnover_; }
   Seq safe(UserId user) const { return users_[user - first_user_].safe; }
   /// Whether the application has synced every block that is below a mark.
   bool is_all_safe() const { return unsafe_users_ == 0; }
@@ -53,6 +55,7 @@ class MarkReporter {
   Mac& mac_;
   KeptSamples& kept_;
   SiteView& view_;
+  Turnover turnover_;
   protocol::Outbox outbox_;
   UserId first_user_;
   std::vector<User> users_;

@@ -22,7 +22,7 @@ class RadioUnit final : public node::Node {
         chooser_(context_, custody_.view()),
         uplink_(context_, mac, radio, chooser_, custody_),
         clock_(context_),
-        gate_(context_, clock_, radio),
+        gate_(context_, clock_, custody_.turnover(), radio),
         drain_(context_, mac, custody_),
         ticks_(context_.timing.plan_sent, 1) {}
 

@@ -62,7 +62,7 @@ class OwnMac : public testing::Test {
     while (slots-- > 0) plan({});
   }
   void vacate(Seq first) {
-    mac->on_vacancy(3, first);
+    mac->on_vacancy(3, first, slot + deployment.settings.downlink_lead_slots + 2);
     idle(deployment.settings.downlink_lead_slots + 2);
   }
   ru::PlannedBlock send(Seq seq) { return plan({{3, seq, 0, 10, 9}}).at(0); }
@@ -334,9 +334,8 @@ TEST_F(OwnMac, ANumberThatWasUsedBeforePassesOnlyOnceAndOnlyJustAfterACrash) {
 
 TEST_F(OwnMac, APlacesNextUeWaitsUntilTheLastOnesDownlinkHasAired) {
   idle(1);
-  mac->on_vacancy(3, first_seq(1));
-  slot += 50;  // a stall
-  idle(deployment.settings.downlink_lead_slots + 1);
+  mac->on_vacancy(3, first_seq(1), slot + 20);
+  idle(19);
   EXPECT_THAT(site.ended, IsEmpty());
   EXPECT_FALSE(site.ues->may_start(3));
   idle(1);
@@ -387,7 +386,7 @@ TEST_F(OwnMac, ALifeLeavesItsOpenPdusAndItsUnsafeUesToBeTold) {
 
 TEST_F(OwnMac, AUeIsNotCalledSafeAfterTheStateIsLostOrItWasEndedUnasked) {
   end(send(0), End::kAcked);
-  mac->on_vacancy(3, first_seq(1));
+  mac->on_vacancy(3, first_seq(1), slot + 5);
   EXPECT_FALSE(site.ues->is_safe(3));
   plan({{3, 1, 0, 10, 31}});
   EXPECT_THAT(site.errors, ElementsAre(HasSubstr("MCS")));

@@ -37,6 +37,13 @@ class CursorFile(FaultTest):
         unread = upper.host.run(*upper.command(), "--dry-run", check=False)
         self.assertIn("cannot read and sync the cursors", unread.output)
 
+    def test_dry_run_knows_that_no_cursor_can_be_saved(self) -> None:
+        upper = self.use(Pool(rig=["upper"])).upper
+        disk = upper.host.small_disk("small", 1)
+        run("mount", "-o", "remount,ro", disk)
+        ran = upper.host.run(*upper.command(), "--spool", disk, "--dry-run", check=False)
+        self.assertEqual(ran.status, 2, ran.output)
+
     def test_first_cursors_find_a_full_disk_that_is_then_cleared(self) -> None:
         pool = self.use(Pool(rig=["upper"]))
         upper = pool.upper

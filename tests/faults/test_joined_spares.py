@@ -40,3 +40,55 @@ class JoinedSpares(FaultTest):
         pool.kill(spare, *pool.servers[:2])
         pool.start(spare)
         pool.expect_service(200)
+
+    def with_a_removed_spare(self) -> tuple[Pool, Node]:
+        pool, spare = self.with_a_joined_spare()
+        pool.until("it is noted", (spare.folder / "joined.json").exists)
+        pool.drain(spare)
+        pool.stop(spare)
+        pool.command("remove", spare)
+        return pool, spare
+
+    def expect_it_to_serve(self, pool: Pool, spare: Node) -> None:
+        pool.expect("it answers at its new address", spare.metrics)
+        pool.until_map_is_read(*pool.nodes)
+        pool.kill(*pool.servers[:2])
+        pool.expect_service(200)
+        pool.judge()
+
+    def test_joined_spares_host_gets_another_address(self) -> None:
+        pool, spare = self.with_a_removed_spare()
+        spare.host.run("ip", "addr", "flush", "dev", "eth0")
+        spare.host.address = "10.9.0.77"
+        spare.host.run("ip", "addr", "add", f"{spare.host.address}/24", "dev", "eth0")
+        pool.command("add", f"{spare.name}={spare.address}")
+        pool.start(spare)
+        self.expect_it_to_serve(pool, spare)
+
+    def test_joined_spare_is_given_another_port(self) -> None:
+        pool, spare = self.with_a_removed_spare()
+        spare.port += 500
+        pool.command("add", f"{spare.name}={spare.address}")
+        self.assertIn(spare.address, spare.host.run(*spare.command(), "--dry-run").output)
+        spare.may_exit = True
+        pool.start(spare)
+        pool.expect("it exits, to be started again", lambda: not spare.is_running)
+        self.assertEqual(spare.reap(), 3)
+        pool.start(spare)
+        self.expect_it_to_serve(pool, spare)
+
+    def test_joined_spare_restarts_while_another_is_added_on_its_host(self) -> None:
+        pool = self.serving(Pool(servers=4, spare_servers=2, etcd=True))
+        first, slip = pool.servers[2:]
+        pool.add(first)
+        pool.start(first)
+        pool.until_map_is_read(first)
+        first.host.run("ip", "addr", "add", "10.9.0.99/24", "dev", "eth0")
+        pool.command("add", f"{slip.name}=10.9.0.99:22050")
+        pool.until("it is noted", lambda: "10.9.0.99" in (first.folder / "joined.json").read_text())
+        pool.kill(first)
+        slip.folder, slip.state = first.folder, first.state
+        self.assertIn("is on this host too", first.host.run(*slip.command(), "--dry-run", check=False).output)
+        pool.start(first)
+        pool.expect("the spare that was there first runs again", first.metrics)
+        pool.judge()

@@ -95,7 +95,8 @@ TEST_F(GrownPool, TheMapKeepsItsSparesAndTheServerThatLeft) {
 TEST_F(GrownPool, ASpareFindsItsAddressWithoutTheMap) {
   fs::remove(path("by-hand/pool-map.json"));
   live::AddressBook joined = live::read_address_book(path("by-hand/network.yaml"));
-  daemon::add_joined(joined, path("by-hand"), read_scenario(path("by-hand")).settings, NodeId::server(4));
+  daemon::add_joined(joined, path("by-hand"), read_scenario(path("by-hand")).settings, NodeId::server(4),
+                     [](live::Address) { return true; });
   EXPECT_EQ(joined.nodes.at(NodeId::server(4)).port, 23420);
 }
 

@@ -87,7 +87,7 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
   }
   bool hears_in_hindsight() const override { return has_hindsight; }
   std::span<const UserId> departures() const override { return departed; }
-  void on_vacancy(UserId user, Seq first) override {
+  void on_vacancy(UserId user, Seq first, Slot /*from*/) override {
     if (first <= mark(user)) return;
     marks[user] = first;
     std::erase(departed, user);

@@ -164,10 +164,8 @@ std::string_view FapiMac::fault_of_block(const PuschPdu& pdu) {
   return {};
 }
 
-// The upper node hands a slot in `downlink_lead_slots` ahead, and may have done so just before the end.
 void FapiMac::tell_ends(Slot slot) {
-  for (auto& [user, due] : endings_) {
-    if (due == kNoSlot) due = slot + deployment_.settings.downlink_lead_slots + 1;
+  for (const auto& [user, due] : endings_) {
     if (slot < due || is_on_air(user)) continue;
     ues_[index_of(user)] = {};
     site_.ue_ended(user, mark(user));
@@ -329,12 +327,12 @@ void FapiMac::dismiss_users() {
   for (UserId user = first_user_; user - first_user_ < ues_.size(); ++user) release(user);
 }
 
-void FapiMac::on_vacancy(UserId user, Seq first) {
+void FapiMac::on_vacancy(UserId user, Seq first, Slot from) {
   if (first <= window(user).mark) return;
   ues_[index_of(user)].ended_safely = window(user).has_departed() || is_safe(user);
   edit(user, [&](UeWindow& own) { own = UeWindow::ended_for(first); });
   std::erase_if(endings_, [&](const Ending& ending) { return ending.user == user; });
-  endings_.push_back({user});
+  endings_.push_back({user, from});
 }
 
 bool FapiMac::has_open_blocks() const {

@@ -45,7 +45,7 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   Seq given_up_until(UserId user) const override { return window(user).given_up_until(); }
   Seq on_safe(UserId user, Seq safe) override;
   std::span<const UserId> departures() const override { return departures_; }
-  void on_vacancy(UserId user, Seq first) override;
+  void on_vacancy(UserId user, Seq first, Slot from) override;
   void dismiss_users() override;
   void set_barred(bool barred) override;
   bool has_open_blocks() const override;
@@ -76,7 +76,7 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   /// A place whose next UE must not listen yet.
   struct Ending {
     UserId user = 0;
-    Slot due = kNoSlot;  ///< set by the next plan, since a stall may have made the last one old
+    Slot due = kNoSlot;  ///< none in a new life, which airs nothing that was meant for the last
   };
   static constexpr Slot kNoSlot = slot_at(kLongAgo);
 

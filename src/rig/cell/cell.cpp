@@ -164,10 +164,10 @@ void Cell::leave_if_spent(UserId user) {
     harq_.try_to_leave(user, Harq::Window::Stage::kLeft, time_of_plan(slot_));
 }
 
-void Cell::on_vacancy(UserId user, Seq first) {
+void Cell::on_vacancy(UserId user, Seq first, Slot from) {
   if (!harq_.vacate(user, first)) return;
   if (churn_) churn_->on_vacancy(user);
-  served_in_[user - first_user_] = slot_ + scenario_.settings.downlink_lead_slots;
+  served_in_[user - first_user_] = std::max(slot_, from - 1);
 }
 
 void Cell::dismiss_users() {

@@ -32,7 +32,7 @@ class Cell final : public ru::Mac, public Devices, private Grid {
   Seq given_up_until(UserId user) const override { return harq_.given_up_until(user); }
   Seq on_safe(UserId user, Seq safe) override;
   std::span<const UserId> departures() const override { return harq_.departures(); }
-  void on_vacancy(UserId user, Seq first) override;
+  void on_vacancy(UserId user, Seq first, Slot from) override;
   void dismiss_users() override;
   void set_barred(bool barred) override { barred_ = barred; }
   bool has_open_blocks() const override {

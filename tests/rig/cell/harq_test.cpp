@@ -44,7 +44,7 @@ TEST(Harq, AUserLeavesBeforeItsCountRunsIntoTheNextGeneration) {
   EXPECT_THAT(site.planned, testing::ElementsAre(testing::Field(&ru::PlannedBlock::seq, last_seq_of(0) - 3),
                                                  testing::Field(&ru::PlannedBlock::seq, last_seq_of(0) - 2)));
   EXPECT_THAT(site.cell->departures(), testing::ElementsAre(0));
-  site.cell->on_vacancy(0, first_seq(1));
+  site.cell->on_vacancy(0, first_seq(1), 0);
   site.run(900);
   EXPECT_EQ(site.planned.at(2).seq, first_seq(1));
 }

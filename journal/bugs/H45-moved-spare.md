@@ -1,0 +1,15 @@
+# H45: a joined spare that is given another address never starts, or runs deaf on the old one
+
+**Status:** mended
+
+**Found by** a model, on real processes with time stretched (`moved_spare.py`).
+
+**How it showed.** After `remove` and `add` at a new address, each start was exit 3, "cannot listen". With only a new port it ran on the old one, and heard nobody.
+
+**Cause.** `add_joined` never asked the pool map if `joined.json` had an address for the node, and a running node did not notice that the map had moved it.
+
+**Fix.** A dry run asks the map, and so does a start if the host lacks the saved address. A running node that the map has moved saves that, and exits with 3 to be started again. Other starts still do not wait for the map.
+
+**Test.** `faults.joined_spares_host_gets_another_address` and `joined_spare_is_given_another_port`.
+
+**Cost.** One more start after a change of port.

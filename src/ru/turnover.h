@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/context.h"
+#include "protocol/messages.h"
+#include "ru/mac.h"
+
+namespace ranpool::ru {
+
+/// Keeps a place's next user from the last one's downlink, which names no generation. The slots that an upper
+/// node may have handed in follow from the dates of its datagrams, so no two clocks have to agree.
+class Turnover {
+ public:
+  Turnover(const protocol::Context& context, Mac& mac);
+
+  /// For any datagram from the upper node, before its messages.
+  void on_upper(const node::Envelope& envelope);
+  /// That datagram shows that the application has got to this block's user.
+  void on_reached(const protocol::BlockId& block);
+  /// And that it has ended the earlier ones.
+  void on_vacancy(const protocol::BlockId& first);
+  /// Not from an upper node that may still take an ended user for the present one, as after a restore.
+  bool may_air(const protocol::SlotContext& slot) const {
+    return !has_had_ends_ ||
+           (slot.submitter == protocol::submitter_of(upper_) && slot.slot >= informed_from_);
+  }
+
+ private:
+  const protocol::Context& context_;
+  Mac& mac_;
+  UserId first_user_;
+  std::vector<bool> is_in_doubt_;  ///< by place: whether this life of the upper node knows its generation
+  std::size_t in_doubt_ = 0;
+  bool has_had_ends_ = false;
+  Boot upper_ = 0;
+  Slot handed_in_ = slot_at(kLongAgo);  ///< at the latest, when that datagram left
+  Slot informed_from_ = slot_at(kNever);
+};
+
+}  // namespace ranpool::ru
