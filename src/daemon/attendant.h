@@ -52,6 +52,8 @@ class Attendant {
   bool has_misplaced_servers() const { return has_misplaced_servers_; }
   /// From any thread. The pool map has a spare of this process at another address than it listens on.
   bool has_moved() const { return has_moved_; }
+  /// From any thread.
+  void log_error(const std::string& text) { monitor_.log(spdlog::level::err, text); }
   /// Once the nodes have stopped.
   void finish();
 

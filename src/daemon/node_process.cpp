@@ -47,6 +47,7 @@ NodeProcess::NodeProcess(const Role& role)
       cpus_(options_.polls ? live::allowed_cpus() : std::vector<int>{}) {
   if (!options_.supervised) require_one_domain(book_, deployment_.settings, options_);
   if (!options_.supervised) drop_if_old(state_, memory_, role, nodes_);
+  if (!options_.supervised) lineages_.emplace(options_.folder, deployment_.settings, nodes_);
   // Of the last life, until the spool has been read.
   if (!options_.supervised) memory_.counters(options_.node).set(node::Counter::spool_unread, 0);
   if (options_.polls && cpus_.size() < threads()) {
@@ -100,6 +101,7 @@ std::vector<live::NodeSetup> NodeProcess::setups() {
     all.back().duty = [this](NodeId of) -> node::Duty& { return memory_.control(of).duty; };
     all.back().known_map = &known_map_;
     all.back().disk = disk_.get();
+    if (lineages_) all.back().lineages = &lineages_->of(node);
     all.back().clock = &memory_.control(node).clock;
     if (options_.supervised) all.back().played_steps = &memory_.control(node).clock_offset;
   }
@@ -143,6 +145,8 @@ void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
   bool is_replaced = false;
   {
     const live::Timebase timebase = wait_for_start(runtime);
+    const std::jthread saving =
+        lineages_->keep_saving([&](const std::string& trouble) { attendant.log_error(trouble); });
     const Lingering lingering(
         stop_, memory_, nodes_, timebase, [&] { attendant.note_stop_asked(); },
         [&] {
@@ -153,10 +157,10 @@ void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
   }
   attendant.finish();
   if (is_replaced) {
-    throw ReplacedError(
-        fmt::format("a later process has run as {} while this one was away. Start this one again only once "
-                    "that one is gone",
-                    options_.node.name()));
+    throw ReplacedError(fmt::format(
+        "a later process has run as {} while this one was away. To take its place on purpose, make "
+        "sure that it is gone, remove {}, and start this one again",
+        options_.node.name(), lineages_->names()));
   }
   if (attendant.has_lost_card())
     throw std::runtime_error("the interface under DPDK's device has gone. Start again once it is back");

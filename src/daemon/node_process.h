@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "daemon/joined.h"
+#include "daemon/lineage_files.h"
 #include "daemon/role.h"
 #include "daemon/state_file.h"
 #include "live/environment.h"
@@ -59,6 +60,7 @@ class NodeProcess {
   node::KnownMap known_map_{never_joined(book_)};
   std::unique_ptr<live::FileDisk> disk_;
   std::string spool_note_;
+  std::optional<LineageFiles> lineages_;  ///< none under `ranpool run`
 };
 
 /// For a class that has `run` as Runtime has.

@@ -26,6 +26,7 @@ struct NodeSetup {
   std::function<node::Duty&(NodeId)> duty = {};
   node::KnownMap* known_map = nullptr;
   node::Disk* disk = nullptr;
+  node::Lineages* lineages = nullptr;
   /// Without it, the node starts at the timebase's time.
   node::AirClock* clock = nullptr;
   /// A rig's steps of the host's clock, which are for this node alone. Anyone may change it.
@@ -72,6 +73,7 @@ class HostedNode final : public node::Host {
   Life life() const override { return first_->life_; }
   void raise_life(Life to) override;
   Boot boot() const override { return boot_; }
+  node::Lineages* lineages() override { return setup_.lineages; }
   void send(Bytes datagram) override;
   void send_in_place(MutableBytes datagram, const Buffer& memory) override;
   void submit(node::Job& job) override { submitted_.push_back(&job); }

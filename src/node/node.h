@@ -9,6 +9,7 @@
 #include "node/envelope.h"
 #include "node/job.h"
 #include "node/known_map.h"
+#include "node/lineages.h"
 
 /// The seam between the protocol and its two runtimes: real sockets and threads, and the simulator.
 namespace ranpool::node {
@@ -31,6 +32,8 @@ class Host {
   virtual Life life() const = 0;
   virtual void raise_life(Life to) = 0;
   virtual Boot boot() const = 0;
+  /// It outlives the node. None in a runtime that never runs two processes for one node.
+  virtual Lineages* lineages() { return nullptr; }
   /// Copies a datagram (envelope and messages, no tag), to be sealed and sent by the end of the turn, in the
   /// order given. It may be lost.
   virtual void send(Bytes datagram) = 0;

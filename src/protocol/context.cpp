@@ -17,7 +17,8 @@ Context::Context(const Settings& node_settings, NodeId node, node::Host& node_ho
       host(node_host),
       counters(host.counters()),
       arena(arena_bytes, host.prefault() ? prefault_bytes : 0),
-      incarnations(settings, self) {}
+      lineages(host.lineages()),
+      incarnations(settings, self, lineages) {}
 
 Slice Context::keep(const node::Datagram& datagram, Bytes part) {
   if (datagram.memory != nullptr) return {part, *datagram.memory};

@@ -45,6 +45,7 @@ struct Context {
   node::Host& host;
   node::Counters& counters;
   Arena arena;
+  node::Lineages* const lineages;
   Incarnations incarnations;
   Nanos now = kLongAgo;
 };

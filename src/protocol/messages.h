@@ -8,13 +8,14 @@
 #include "base/time.h"
 #include "base/wire.h"
 #include "node/known_map.h"
+#include "node/lineages.h"
 
 /// The pool's own messages. Each is an eCPRI vendor message that holds any number of entries of one type. An
 /// entry with a `length` is followed by that many bytes. All are safe to receive twice, late or out of order.
 namespace ranpool::protocol {
 
 /// Changes whenever a layout or a meaning does.
-inline constexpr std::uint32_t kVersion = 6;
+inline constexpr std::uint32_t kVersion = 7;
 
 struct Pair {
   NodeId owner;
@@ -50,6 +51,15 @@ struct BlockId {
   Seq seq = 0;
   constexpr auto fields() { return std::tie(user, seq); }
   bool operator==(const BlockId&) const = default;
+};
+
+/// The latest start of some node that the sender knows of.
+struct Latest {
+  node::Start start = {};
+  Nanos known_for = 0;         ///< how long ago it was first heard, at least
+  Nanos last_sent = kLongAgo;  ///< of its datagrams
+  constexpr auto fields() { return std::tie(start, known_for, last_sent); }
+  bool operator==(const Latest&) const = default;
 };
 
 // Between a site and a server.
@@ -219,8 +229,8 @@ struct Receipt {
 struct OutlivedReceipt {
   static constexpr std::uint8_t kType = 90;
   BlockId block;
-  Life site_life = 0;
-  constexpr auto fields() { return std::tie(block, site_life); }
+  Latest site = {};
+  constexpr auto fields() { return std::tie(block, site); }
 };
 
 /// Asks for one earlier transmission of a block.

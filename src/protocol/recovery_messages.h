@@ -6,25 +6,46 @@
 /// catch up after it has lost its state. The rules of messages.h hold for them too.
 namespace ranpool::protocol {
 
-/// To a node whose start, `boot`, has a life that is not above one that it has had before. Alone in its
-/// datagram.
+/// To a node whose start, `boot`, the sender does not take for the present one. Alone in its datagram.
 struct Superseded {
   static constexpr std::uint8_t kType = 120;
   Boot boot = 0;
-  Life life = 0;
+  Latest latest = {};
   std::uint32_t round = 0;  ///< for an Alive to echo
-  Nanos known_for = 0;      ///< how long ago the sender first heard the start that has that life
-  Nanos last_sent = 0;      ///< of that start's datagrams
-  constexpr auto fields() { return std::tie(boot, life, round, known_for, last_sent); }
+  constexpr auto fields() { return std::tie(boot, latest, round); }
 };
 
-/// A server's or an upper node's answer to a site's Superseded: the start that sends it is running now. Alone
-/// in its datagram.
+/// The answer of a start that has not been replaced: it is running now, and has the address. Alone in its
+/// datagram.
 struct Alive {
   static constexpr std::uint8_t kType = 135;
-  Boot site = 0;
+  Boot asker = 0;
   std::uint32_t round = 0;
-  constexpr auto fields() { return std::tie(site, round); }
+  Life lineage = 0;
+  constexpr auto fields() { return std::tie(asker, round, lineage); }
+};
+
+/// Server, to another or to an upper node: which starts do you know?
+struct Inquiry {
+  static constexpr std::uint8_t kType = 140;
+  Boot boot = 0;
+  bool is_new = false;  ///< it wants to hear of sites too, and a Recognition
+  constexpr auto fields() { return std::tie(boot, is_new); }
+};
+
+/// Answers that, or goes before a Holding.
+struct Acquaintance {
+  static constexpr std::uint8_t kType = 141;
+  NodeId node;
+  Latest latest = {};
+  constexpr auto fields() { return std::tie(node, latest); }
+};
+
+/// After those: the sender takes this start of the server for the present one, and will remember it.
+struct Recognition {
+  static constexpr std::uint8_t kType = 142;
+  Boot boot = 0;
+  constexpr auto fields() { return std::tie(boot); }
 };
 
 /// A node that has heard nobody for this long may have been replaced or removed meanwhile.
@@ -217,7 +238,8 @@ struct Census {
   bool wants_masks = false;
   std::uint16_t length = 0;
   node::MapVersion removed = 0;  ///< as in Vouch. The answer waits until no ACK can come of an older view
-  constexpr auto fields() { return std::tie(site, round, wants_masks, removed, length); }
+  Latest site_start = {};        ///< whoever answers acknowledges nothing more to an earlier one
+  constexpr auto fields() { return std::tie(site, round, wants_masks, removed, site_start, length); }
 };
 
 /// Server: a Held entry for each of those places of which it holds anything.
@@ -229,10 +251,11 @@ struct Holding {
   bool intact = false;  ///< it has had a Vouch
   node::MapVersion fenced = 0;
   std::uint16_t length = 0;
-  bool unread = false;       ///< it may have more in a spool that it could not read
-  bool was_cut_off = false;  ///< since that Vouch
+  bool unread = false;          ///< it may have more in a spool that it could not read
+  bool was_cut_off = false;     ///< since that Vouch
+  node::MapVersion newest = 0;  ///< of any map that it has heard of
   constexpr auto fields() {
-    return std::tie(site, round, served, intact, unread, was_cut_off, fenced, length);
+    return std::tie(site, round, served, intact, unread, was_cut_off, fenced, newest, length);
   }
 };
 

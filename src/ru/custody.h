@@ -38,6 +38,7 @@ class Custody {
   bool from_server(NodeId server, std::uint8_t type, Bytes payload);
 
   void on_heard() { joiner_.on_heard(); }
+  void on_presence(const node::Envelope& from, Slot heard) { joiner_.on_presence(from, heard); }
   void rejoin() { joiner_.rejoin(); }
   bool is_joining() const { return joiner_.is_joining(); }
   /// Whether blocks of its earlier users may still be on their way to the application.

@@ -17,9 +17,8 @@ Joiner::Joiner(protocol::Context& context, Mac& mac, KeptSamples& kept, MarkRepo
 }
 
 void Joiner::on_heard() {
-  const Nanos now = context_.steady(context_.now);
-  const bool was_cut_off = now - std::exchange(heard_, now) > protocol::kCutOff;
-  if (std::exchange(life_, context_.host.life()) != life_ || was_cut_off) rejoin();
+  absence_.on_heard();
+  if (std::exchange(life_, context_.host.life()) != life_) rejoin();
 }
 
 void Joiner::begin(bool resumes) {
@@ -46,6 +45,7 @@ void Joiner::tick() {
     if (!term.is_out) on_added(term.since);
   }
   if (standing() == Standing::kHandingOver && marks_.is_all_safe()) renew();
+  context_.counters.set(node::Counter::joining, is_joining() ? 1 : 0);
   if (is_asking() && ticks_++ % kAskEveryTicks == 0) ask();
 }
 
@@ -55,6 +55,7 @@ void Joiner::ask() {
 }
 
 void Joiner::on_upper(Boot boot) {
+  if (absence_.end()) rejoin();
   if (std::exchange(upper_, boot) == boot || !is_asking()) return;
   // Its new life may move the places on again.
   next_place_ = 0;

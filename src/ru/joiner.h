@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ru/absence.h"
 #include "ru/mark_reporter.h"
 
 namespace ranpool::ru {
@@ -11,12 +12,14 @@ class Joiner {
  public:
   Joiner(protocol::Context& context, Mac& mac, KeptSamples& kept, MarkReporter& marks);
 
-  bool is_joining() const { return is_asking() || kept_.is_in_doubt(); }
+  bool is_joining() const { return standing() != Standing::kJoined; }
   Standing standing() const {
-    return is_asking() ? Standing::kAsking : kept_.is_in_doubt() ? Standing::kHandingOver : Standing::kJoined;
+    if (is_asking() || absence_.is_in_doubt()) return Standing::kAsking;
+    return kept_.is_in_doubt() ? Standing::kHandingOver : Standing::kJoined;
   }
   /// For any datagram. After a long silence, or in a new life, its users may have been ended.
   void on_heard();
+  void on_presence(const node::Envelope& from, Slot heard) { absence_.on_presence(from, heard); }
   /// Asks again where the places stand, before it serves on.
   void rejoin() { begin(resumes_); }
   /// For any datagram from the upper node.
@@ -60,7 +63,7 @@ class Joiner {
   std::uint32_t attempt_ = 0;
   bool resumes_ = false;  ///< it has been welcomed in this start, and has found nothing amiss since
   bool has_orphans_ = false;
-  Nanos heard_ = kNever;
+  Absence absence_{context_};
   Life life_;
   Boot upper_ = 0;
   std::uint64_t map_changes_ = UINT64_MAX;

@@ -90,8 +90,10 @@ class RadioUnit final : public node::Node {
             return is_plausible(verdict.attempt.slot) && uplink_.on_verdict(datagram, verdict);
           });
         case Presence::kType:
-          return for_each_entry<Presence>(
-              payload, [&](const auto& presence) { chooser_.on_presence(datagram, presence); });
+          return for_each_entry<Presence>(payload, [&](const auto& presence) {
+            if (is_plausible(presence.heard)) custody_.on_presence(datagram.envelope, presence.heard);
+            chooser_.on_presence(datagram, presence);
+          });
         default:
           return custody_.from_server(datagram.envelope.from, type, payload);
       }

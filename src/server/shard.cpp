@@ -86,6 +86,7 @@ class Shard final : public node::Node {
       // After the order to serve, which follows the map that gave it.
       peers_.follow_map();
       recovery_.tick();
+      if (!drain_.has_left()) peers_.newcomer().tick();
       if (context_.shard == 0 && !drain_.has_left()) clock_.tick();
     });
     // The first shard writes the spool for the others, which may not have left.
@@ -102,6 +103,21 @@ class Shard final : public node::Node {
     uplink_.on_peer_change(peer, change);
 
     if (change != Peers::Change::kCleared) store_.on_peer_change(peer, change);
+  }
+
+  bool about_lineages(NodeId from, std::uint8_t type, Bytes payload) {
+    Newcomer& newcomer = peers_.newcomer();
+    if (type == Inquiry::kType) {
+      // One to a message, so that the answers are bounded too.
+      return payload.size() == wire_size<Inquiry>() &&
+             for_each_entry<Inquiry>(payload, [&](const auto& asked) { newcomer.on_inquiry(from, asked); });
+    }
+    if (type == Recognition::kType)
+      return for_each_entry<Recognition>(payload,
+                                         [&](const auto& said) { newcomer.on_recognition(from, said); });
+    return type == Acquaintance::kType && for_each_entry<Acquaintance>(payload, [&](const auto& said) {
+             return context_.incarnations.learn(context_, said);
+           });
   }
 
   bool from_server(const node::Datagram& datagram) {
@@ -121,9 +137,8 @@ class Shard final : public node::Node {
           return for_each_entry<Receipt>(
               payload, [&](const Receipt& receipt) { store_.on_receipt(from, receipt.block); });
         case OutlivedReceipt::kType:
-          return for_each_entry<OutlivedReceipt>(payload, [&](const auto& receipt) {
-            store_.on_receipt(from, receipt.block, receipt.site_life);
-          });
+          return for_each_entry<OutlivedReceipt>(
+              payload, [&](const auto& receipt) { store_.on_receipt(from, receipt.block, receipt.site); });
         case Done::kType:
           return for_each_entry<Done>(payload, [&](const Done& done) {
             if (done.step != Done::Step::kDownlink) return uplink_.on_done(from, done);
@@ -154,7 +169,7 @@ class Shard final : public node::Node {
         case Answer::kType:
           return for_each_entry<Answer>(payload, [&](const auto& answer) { drain_.on_answer(from, answer); });
         default:
-          return false;
+          return about_lineages(from, type, payload);
       }
     });
   }
@@ -188,7 +203,7 @@ class Shard final : public node::Node {
           return for_each_entry<Hello>(
               payload, [&](const Hello& hello) { releaser_.on_hello(datagram.envelope.from, hello); });
         default:
-          return false;
+          return about_lineages(datagram.envelope.from, type, payload);
       }
     });
   }

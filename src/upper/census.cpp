@@ -15,6 +15,11 @@ constexpr std::size_t kPassesBetweenVouches = 128;
 constexpr Slot kOrphanPatience = slot_at(millis(10));
 // A site that has its memory is almost surely right, and is the only copy of what silent servers have lost.
 constexpr Slot kRollCallPatience = slot_at(millis(20));
+// A site that reports closes a view by itself, unless one block that never passes, or a slow sync, holds it
+// up.
+constexpr Slot kClosingPatience = slot_at(millis(20));
+// A block that is on its way to its second holder, or being confirmed, is in one domain for a moment.
+constexpr int kMostRoundsAlone = 4;
 // The servers of a new pool start in any order. After this, the site is not taken for new.
 constexpr Slot kNewSitePatience = slot_at(millis(1000));
 
@@ -56,7 +61,7 @@ void Census::restart(Sweep sweep, Slot wait) {
   // Of a new site it is enough to hear that no server has served it.
   const UserId users = context_.settings.users_per_site();
   for (UserId user = site_ * users; user < site_ * users + (is_new_ ? 1 : users); ++user)
-    unswept_.push_back({user, reorder_.place(user).safe});
+    unswept_.push_back({{user, reorder_.place(user).safe}});
 }
 
 void Census::on_join(bool has_memory) {
@@ -94,23 +99,38 @@ void Census::skip(UserId user, Seq next) {
 void Census::vouch() {
   const int server = static_cast<int>(++ticks_ % vouched_.size());
   const Boot intact = views_.was_away_after(closed_, server) ? 0 : views_.boot_in(closed_, server);
-  const std::pair news(views_.boot_in(views_.number(), server),
-                       protocol::Vouch{site_, intact, fenced_, views_.members().version, removed_});
+  const protocol::Vouch vouch{site_, intact, fenced_, views_.members().version, removed_};
+  const protocol::Latest site = site_start();
+  const bool has_lineage = site.start.lineage != 0;
+  const Told news{views_.boot_in(views_.number(), server), vouch, has_lineage ? site.start.boot : 0};
   const bool repeats = (ticks_ / vouched_.size() + site_) % kPassesBetweenVouches == 0;
-  if (news.first != 0 && news.second != protocol::Vouch{site_} &&
-      (std::exchange(vouched_[server], news) != news || repeats))
-    servers_.to(NodeId::server(server), site_).add(news.second);
+  if (news.server == 0 || (vouch == protocol::Vouch{site_} && !has_lineage) ||
+      (std::exchange(vouched_[server], news) == news && !repeats))
+    return;
+  protocol::Outbox& outbox = servers_.to(NodeId::server(server), site_);
+  outbox.add(vouch);
+  // So a failover need not wait for the two to meet.
+  if (has_lineage) outbox.add(protocol::Acquaintance{NodeId::site(site_), site});
+}
+
+// After `open_slots`, no attempt from before the view can still be acknowledged. Tries that fail grow rare.
+bool Census::is_closing_due() const {
+  const auto is_due = [](Slot slots, Slot period) {
+    const auto tries = static_cast<std::uint64_t>(slots / period);
+    return slots % period == 0 && (std::has_single_bit(tries) || tries % 256 == 0);
+  };
+  return is_due(quiet_slots_, context_.timing.open_slots) ||
+         (quiet_slots_ < context_.timing.open_slots && is_due(view_slots_, kClosingPatience));
 }
 
 void Census::tick(std::int64_t& questions) {
   vouch();
   ++slots_asking_;
-  if (std::exchange(quiet_view_, views_.number()) != views_.number()) quiet_slots_ = 0;
-  // By then no attempt from before the view can still be acknowledged. Tries that fail grow rare.
-  const Slot tries = ++quiet_slots_ / context_.timing.open_slots;
-  if (closed_ < views_.number() && quiet_slots_ % context_.timing.open_slots == 0 && doubts_.empty() &&
-      !has_orphans() && sweep_ == Sweep::kNone &&
-      (std::has_single_bit(static_cast<std::uint64_t>(tries)) || tries % 256 == 0))
+  if (std::exchange(quiet_view_, views_.number()) != views_.number()) quiet_slots_ = view_slots_ = 0;
+  ++quiet_slots_;
+  ++view_slots_;
+  if (closed_ < views_.number() && is_closing_due() && doubts_.empty() && !has_orphans() &&
+      sweep_ == Sweep::kNone)
     restart(Sweep::kClosing, 0);
   if ((doubts_.empty() && sweep_ == Sweep::kNone) || --slots_left_ > 0 || questions <= 0) return;
   round_slots_ = judge() ? kShortestRound : std::clamp(2 * round_slots_, kShortestRound, kLongestRound);
@@ -127,7 +147,7 @@ std::int64_t Census::ask() {
     return true;
   });
   for (; asked_.size() < std::min(unswept_.size(), kQuestionsPerRound);)
-    asked_.push_back({unswept_[asked_.size()]});
+    asked_.push_back(unswept_[asked_.size()]);
   // A wait for silent servers may last for days, and one question finds out when it is over.
   std::size_t aside_left = had_proof_ && !is_busy() ? kQuestionsPerRound : 1;
   auto next = doubts_.lower_bound(next_asked_);
@@ -140,7 +160,7 @@ std::int64_t Census::ask() {
     next_asked_ = {stream.user + 1, 0};
   }
   const auto length = static_cast<std::uint16_t>(asked_.size() * wire_size<protocol::BlockId>());
-  const protocol::Census census{site_, ++round_, sweep_ == Sweep::kClosing, length, removed_};
+  const protocol::Census census{site_, ++round_, sweep_ == Sweep::kClosing, length, removed_, site_start()};
   round_view_ = views_.number();
   witnesses_.assign(context_.settings.servers, Witness::kSilent);
   for (int server = 0; server < context_.settings.servers && length > 0; ++server) {
@@ -176,6 +196,7 @@ bool Census::on_holding(NodeId server, const protocol::Holding& holding, Bytes e
   if (!good) return false;
   if (holding.served) trace_ = std::max(trace_, Trace::kEndedUsers);
   fenced_ = std::max(fenced_, holding.fenced);
+  newest_ = std::max(newest_, holding.newest);
   witnesses_[server.index()] = witness_of(server.index(), holding);
   if ((holding.served || (holding.intact && closed_ == 0)) && std::exchange(is_new_, false))
     restart(sweep_, 0);
@@ -190,6 +211,14 @@ bool Census::has_waited(Slot slots) const {
 bool Census::is_open(Stream stream, const Doubt& doubt) const {
   return doubt.limit == Held::kNone ? reorder_.is_orphan(stream)
                                     : reorder_.place(stream).cursor < doubt.limit;
+}
+
+// As after the application was restored from a backup, while the store is away or was restored too.
+bool Census::is_map_behind() const {
+  return newest_ > views_.members().version &&
+         std::ranges::any_of(views_.members().terms, [](const auto& term) {
+           return term.first.kind() == NodeKind::kServer && term.second.is_idle();
+         });
 }
 
 bool Census::judge() {
@@ -210,6 +239,7 @@ bool Census::judge() {
   const node::MapVersion closed =
       is_new_ ? views_.members().version : std::max(fenced_, is_fresh ? emptied_ : 0);
   Harm harm = weigh(context_.settings, views_.members(), is_fresh, closed, witnesses);
+  if (is_map_behind() && !weigh(context_.settings, {}, false, 0, witnesses_).is_proof()) harm = {true, true};
   // Across a restart or a removal, a block may have moved to a server that had already answered.
   if (round_view_ != views_.number() && sweep_ != Sweep::kRollCall) harm = {true, true};
   if (sweep_ != Sweep::kNone) return judge_sweep(harm);
@@ -217,6 +247,23 @@ bool Census::judge() {
   bool moved = false;
   for (const Asked& asked : asked_) moved |= judge(asked, harm);
   return moved;
+}
+
+bool Census::judge_copies(const Asked& asked) {
+  std::uint64_t suspects = 0;
+  for (auto [server, alone] : asked.masks) {
+    if (views_.members().of(server).is_out) return false;
+    for (const auto& [other, mask] : asked.masks) {
+      if (context_.settings.apart(server, other) && !views_.members().of(other).is_drained) alone &= ~mask;
+    }
+    suspects |= alone & asked.suspects;
+  }
+  if (suspects != 0) {
+    unswept_.push_back({.from = asked.from, .suspects = suspects, .rounds = asked.rounds + 1});
+  } else if (asked.first_held != Held::kNone) {
+    unswept_.push_back({{asked.from.user, std::max(asked.first_held, asked.from.seq + Held::kMaskBlocks)}});
+  }
+  return suspects == 0 || asked.rounds < kMostRoundsAlone;
 }
 
 bool Census::judge_sweep(Harm harm) {
@@ -227,17 +274,8 @@ bool Census::judge_sweep(Harm harm) {
   }
   unswept_.erase(unswept_.begin(), unswept_.begin() + std::ssize(asked_));
   if (sweep_ == Sweep::kClosing) {
-    bool doubled = !harm.two_domains && harm.is_proof() && quiet_slots_ >= context_.timing.open_slots;
-    for (const Asked& asked : asked_) {
-      for (auto [server, alone] : asked.masks) {
-        for (const auto& [other, mask] : asked.masks)
-          alone &= context_.settings.apart(server, other) && !views_.members().of(other).is_drained ? ~mask
-                                                                                                    : ~0ULL;
-        doubled &= alone == 0 && !views_.members().of(server).is_out;
-      }
-      if (asked.first_held != Held::kNone)
-        unswept_.push_back({asked.from.user, std::max(asked.first_held, asked.from.seq + Held::kMaskBlocks)});
-    }
+    bool doubled = !harm.two_domains && harm.is_proof() && view_slots_ >= context_.timing.open_slots;
+    for (const Asked& asked : asked_) doubled = doubled && judge_copies(asked);
     if (!doubled) unswept_.clear();
     if (doubled && unswept_.empty())
       std::tie(closed_, emptied_, given_) =

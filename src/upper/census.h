@@ -46,29 +46,45 @@ class Census {
 
  private:
   using Stream = Reorder::Stream;
-  /// Of all streams. While the site is silent, the servers close the view if each block is in two domains.
+  /// Of all streams. If the site does not, the servers close the view if each block is in two domains.
   enum class Sweep : std::uint8_t { kNone, kRollCall, kClosing };
   struct Doubt {
     Seq limit = protocol::Held::kNone;  ///< of a gap; none for an orphan
     bool counted = false;               ///< as waiting for silent servers
   };
+  struct Told {
+    Boot server = 0;
+    protocol::Vouch vouch;
+    Boot site = 0;
+    bool operator==(const Told&) const = default;
+  };
   struct Asked {
     protocol::BlockId from;
     Seq first_held = protocol::Held::kNone;
     std::vector<std::pair<NodeId, std::uint64_t>> masks = {};
+    std::uint64_t suspects = ~std::uint64_t{0};  ///< the blocks that have been in one domain in every round
+    int rounds = 0;
     int holders = 0;  ///< intact servers that hold any block of the place
   };
 
   void restart(Sweep sweep, Slot wait);
   void vouch();
+  protocol::Latest site_start() const {
+    return context_.incarnations.latest_of(context_, NodeId::site(site_));
+  }
   Witness witness_of(int server, const protocol::Holding& holding) const;
   /// Returns how many questions it sent.
   std::int64_t ask();
   /// These return whether anything moved on.
   bool judge();
   bool judge_sweep(Harm harm);
+  /// Whether the closing may go on.
+  bool judge_copies(const Asked& asked);
   bool judge(const Asked& asked, Harm harm);
   bool is_foreign(const Asked& asked, Harm harm) const;
+  bool is_closing_due() const;
+  /// Whether a server may hold blocks that this node's map knows nothing of.
+  bool is_map_behind() const;
   bool is_open(Stream stream, const Doubt& doubt) const;
   /// Whether a pair's worth of servers has answered, and the others have had this long.
   bool has_waited(Slot slots) const;
@@ -84,12 +100,14 @@ class Census {
   node::MapVersion emptied_ = 0;  ///< and that the servers did, which does not bind the site
   node::Members given_;           ///< the last that the site may have had, or the servers have closed
   bool is_new_;
+  node::MapVersion newest_ = 0;  ///< that any server has heard of
   std::uint64_t stale_reads_ = 0;
   node::MapVersion removed_ = 0;
-  std::vector<std::pair<Boot, protocol::Vouch>> vouched_;  ///< by server, with the boot that was told
+  std::vector<Told> vouched_;  ///< by server
   std::size_t ticks_ = 0;
   Views::Number quiet_view_ = 0;
-  Slot quiet_slots_ = 0;  ///< since that view began, or the site last reported
+  Slot view_slots_ = 0;   ///< since that view began
+  Slot quiet_slots_ = 0;  ///< since then, or since the site last reported
 
   std::map<Stream, Doubt> doubts_;
   std::size_t orphans_ = 0;  ///< that still have their places
@@ -97,7 +115,7 @@ class Census {
   bool new_users_wait_ = false;
   bool has_rebooted_ = false;  ///< that is why the last users are being ended
   Sweep sweep_ = Sweep::kNone;
-  std::vector<protocol::BlockId> unswept_;
+  std::vector<Asked> unswept_;
 
   std::uint64_t round_;  ///< an answer may outlast the life that asked
   Views::Number round_view_ = 0;

@@ -79,6 +79,16 @@ class Endpoint final : public node::Node {
   }
   SiteLink* site_of(UserId user) { return find(context_.settings.site_of_user(user)); }
 
+  // A server that it hears of may have held blocks, like one that it hears.
+  bool learn(const Acquaintance& said) {
+    const bool is_server = context_.is_server(said.node);
+    const Boot known = is_server ? context_.incarnations.boot_of(said.node) : 0;
+    if (!context_.incarnations.learn(context_, said)) return false;
+    if (const Boot boot = is_server ? context_.incarnations.boot_of(said.node) : 0; boot != known)
+      views_.on_server(said.node, boot, context_.steady(context_.now));
+    return true;
+  }
+
   bool from_server(const node::Datagram& datagram) {
     const NodeId server = datagram.envelope.from;
     servers_.on_heard(server, datagram.envelope.shard);
@@ -89,6 +99,15 @@ class Endpoint final : public node::Node {
           if (!hello.hears_you) servers_.to_shard(server, datagram.envelope.shard).add(Hello{true});
         });
       }
+      if (type == Inquiry::kType) {
+        return payload.size() == wire_size<Inquiry>() &&
+               for_each_entry<Inquiry>(payload, [&](const Inquiry& inquiry) {
+                 context_.incarnations.answer(context_, inquiry,
+                                              servers_.to_shard(server, datagram.envelope.shard));
+               });
+      }
+      if (type == Acquaintance::kType)
+        return for_each_entry<Acquaintance>(payload, [&](const Acquaintance& said) { return learn(said); });
       if (type == Repeat::kType) {
         return for_each_entry<Repeat>(payload, [&](const Repeat& repeat) {
           servers_.to_shard(server, datagram.envelope.shard).add(Receipt{repeat.block});

@@ -186,11 +186,13 @@ TEST_F(Views, TheUpperNodeKnowsThatASiteHasDrainedOnlyByItsWordForThatMap) {
   EXPECT_TRUE(known.has_left());
 }
 
-TEST_F(Views, ASiteThatWasCutOffTakesNoAckUntilItHasJoinedAgain) {
+TEST_F(Views, ASiteThatWasCutOffTakesNoWordOfServersThatHaveRestartedSince) {
   stage.passes = [](const fake::Packet& /*packet*/, NodeId to) { return to != kSite; };
   stage.run_for(millis(110));
+  stage.start(kStandby);
+  stage.start(NodeId::server(2));
   stage.passes = [](const fake::Packet& packet, NodeId /*to*/) { return packet.envelope.from != kUpper; };
-  stage.run_for(millis(10));
+  stage.run_for(millis(100));
   EXPECT_EQ(stage.counter(kSite, Counter::joining), 1);
   stage.passes = {};
   stage.run_for(millis(10));

@@ -16,9 +16,11 @@ inline constexpr UserId kUser = 1;
 
 class WholePool : public testing::Test {
  protected:
-  explicit WholePool(const protocol::Settings& settings = fake::small_pool(), std::size_t room_aside = 0)
+  explicit WholePool(const protocol::Settings& settings = fake::small_pool(), std::size_t room_aside = 0,
+                     bool keeps_lineages = false)
       : stage(settings) {
     application.room_aside = room_aside;
+    stage.keeps_lineages = keeps_lineages;
     stage.start_all();
     stage.run_until(millis(20));
   }

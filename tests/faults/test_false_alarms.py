@@ -68,6 +68,18 @@ class FalseAlarms(FaultTest):
             restart_carefully(pool, server)
         self.expect_clean_ends(pool, 12)
 
+    def test_servers_restart_in_turn_while_the_site_cannot_close_a_view(self) -> None:
+        pool = self.serving(Pool())
+        pool.upper.turn(sync_slots=0)
+        pool.site.turn(load=0.02)
+        pool.serve(10)
+        for server in pool.servers:
+            restart_carefully(pool, server)
+        pool.power_off(pool.site)
+        pool.upper.turn(sync_slots=4)
+        pool.site.turn(load=0.3)
+        self.expect_clean_ends(pool)
+
     @open_bug("W7")
     def test_server_restarts_beside_a_dead_one_while_the_site_is_absent(self) -> None:
         pool = self.serving(Pool(servers=4))

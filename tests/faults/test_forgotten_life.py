@@ -1,6 +1,6 @@
 """A site that has forgotten its lives is served, though it cannot reach the one server that remembers."""
 
-from harness import FaultTest, Pool, open_bug
+from harness import FaultTest, Pool
 
 
 class ForgottenLife(FaultTest):
@@ -25,7 +25,6 @@ class ForgottenLife(FaultTest):
         pool.expect_service()
         pool.judge()
 
-    @open_bug("L51")
     def test_wiped_site_is_cut_from_the_server_that_remembers(self) -> None:
         self.play(is_cut=True)
 

@@ -1,6 +1,6 @@
 """A node that was replaced or removed does not carry on with what it believed."""
 
-from harness import FaultTest, Node, Pool, now, open_bug
+from harness import FaultTest, Node, Pool, now
 
 
 def replace(pool: Pool, old: Node) -> Node:
@@ -149,7 +149,6 @@ class ReplacedNodes(FaultTest):
         pool.expect_service()
         pool.judge(named_loss_from=0)
 
-    @open_bug("L20")
     def test_both_holders_are_replaced_and_return_unknown_to_the_upper_node(self) -> None:
         pool = self.serving(Pool(servers=2))
         olds = list(pool.servers)
@@ -164,10 +163,29 @@ class ReplacedNodes(FaultTest):
             bring_back(pool, old)
         pool.plug(pool.upper)
         pool.start(pool.site)
+        pool.allow(0.3)
+        # One that has stopped, since the other had heard its replacement, is installed anew.
+        for old in [old for old in olds if not old.is_running]:
+            pool.destroy(old)
+            pool.start(old)
         pool.expect_service()
         pool.judge(named_loss_from=0)
 
-    @open_bug("L42")
+    def test_both_holders_are_replaced_at_once_unknown_to_the_upper_node(self) -> None:
+        pool = self.serving(Pool(servers=2))
+        olds = list(pool.servers)
+        pool.unplug(pool.upper, *olds)
+        news = [replace(pool, old) for old in olds]
+        pool.allow_service(0.5)
+        pool.destroy(pool.site, *news)
+        for old in olds:
+            bring_back(pool, old)
+        pool.plug(pool.upper)
+        pool.start(pool.site)
+        pool.expect_service()
+        pool.promise_patience_s = 5
+        pool.judge(named_loss_from=0)
+
     def test_replaced_host_boots_and_starts_its_node(self) -> None:
         pool = self.serving(Pool())
         old = pool.upper
@@ -183,7 +201,6 @@ class ReplacedNodes(FaultTest):
         pool.allow(0.5, lambda: old.count("deliver", since=since) > 100)
         self.assertEqual(old.count("deliver", since=since), 0)
 
-    @open_bug("H34")
     def test_site_is_cut_off_for_a_moment_while_its_upper_node_is_away(self) -> None:
         pool = self.serving(Pool())
         pool.site.turn(load=0.02)

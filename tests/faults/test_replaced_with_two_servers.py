@@ -2,12 +2,11 @@
 
 from unittest.mock import patch
 
-from harness import FaultTest, Pool, open_bug, run
+from harness import FaultTest, Pool, run
 from harness.network import NOWHERE
 
 
 class ReplacedWithTwoServers(FaultTest):
-    @open_bug("L49")
     def test_replaced_site_is_served_by_two_servers_that_never_heard_the_other(self) -> None:
         pool = self.serving(Pool(servers=4))
         old, mates = pool.site, pool.servers[2:]

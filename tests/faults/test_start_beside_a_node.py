@@ -1,10 +1,9 @@
 """A start that never has the node's address stops nobody."""
 
-from harness import FaultTest, Pool, open_bug
+from harness import FaultTest, Pool
 
 
 class StartBesideANode(FaultTest):
-    @open_bug("H44")
     def test_replaced_upper_node_restarts_and_hears_nobody(self) -> None:
         pool = self.serving(Pool())
         old = pool.upper

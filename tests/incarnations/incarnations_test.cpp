@@ -78,7 +78,8 @@ TEST_P(SitesWord, NeitherRaisesNorStopsANodeOfTheOffice) {
   stage.run_for(millis(100));
   for (const Nanos known_for : {millis(1), millis(1000)}) {
     stage.say({NodeId::site(0)}, GetParam(),
-              Superseded{stage.host(GetParam()).boot(), UINT32_MAX - 1, 0, known_for, stage.now()});
+              Superseded{stage.host(GetParam()).boot(),
+                         {{UINT32_MAX - 1, UINT32_MAX - 1, 9}, known_for, stage.now()}});
   }
   EXPECT_EQ(stage.host(GetParam()).life(), 1);
   EXPECT_EQ(stage.counter(GetParam(), Counter::replaced), 0);

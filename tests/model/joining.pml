@@ -1,6 +1,6 @@
 /* A site never takes an ACK for a user that its upper node has ended, through a removal, an addition and a
  * replacement together (docs/users.md). Any step may be put off for ever. The site never reads the map.
- * Servers that restart while the upper node is away forget their fence: the tripwire is for that.
+ * Servers forget their fence if they restart, here only while the site is away. lineages.pml has the rest.
  * Each NO_ macro takes one rule away, and must give a counterexample.
  */
 #define two(set) ((set) & ((set) - 1))
@@ -13,15 +13,25 @@ byte answered;  /* the servers that have answered for that */
 byte fence[3];  /* each server refuses views below this version */
 
 byte own_users, view, since;
-bool joining, away;
+bool joining, away, in_doubt;
+byte old_boots; /* the servers that have run since before its absence */
+byte replaced;  /* the servers that know of a replacement */
 
 #ifdef NO_SERVER_FENCE
 #define willing 7
 #else
-#define willing ((view >= fence[0]) | (view >= fence[1]) << 1 | (view >= fence[2]) << 2)
+#define willing (((view >= fence[0]) | (view >= fence[1]) << 1 | (view >= fence[2]) << 2) & ~replaced)
 #endif
 
 inline answer(s) { fence[s] = ending; answered = answered | 1 << s }
+
+#ifdef NO_OLD_BOOTS
+#define witnesses willing
+#else
+#define witnesses (willing & old_boots)
+#endif
+
+inline restart(s) { fence[s] = 0; replaced = replaced & ~(1 << s); old_boots = old_boots & ~(1 << s); answered = 0 }
 
 inline take_view() {
   view = saved;
@@ -45,17 +55,23 @@ end:
   :: atomic { ending -> answer(2) }
   :: atomic { ending && two(answered) -> users++; ending = 0 }
 
-  /* The site is cut off, another joins in its place, and it returns with nobody to remember that. */
-  :: atomic { !away -> away = true }
-  :: atomic { away && saved % 2 == 0 && users < 3 -> users++ }
+  /* The site is cut off, and another joins in its place. Its users end once all but one domain know that. */
+  :: atomic { !away && !in_doubt -> away = true; old_boots = 7 }
+  :: atomic { away && saved % 2 == 0 && users < 3 -> users++; replaced = replaced | 3 }
+  :: atomic { away && saved % 2 == 0 && users < 3 -> users++; replaced = replaced | 6 }
+  :: atomic { away -> restart(0) }
+  :: atomic { away -> restart(1) }
+  :: atomic { away -> restart(2) }
   :: atomic { away -> away = false;
 #ifndef NO_LEASE
-              joining = true
+              in_doubt = true
 #endif
             }
+  :: atomic { in_doubt -> in_doubt = false; joining = true } /* it hears its upper node */
+  :: atomic { in_doubt && two(witnesses) -> in_doubt = false }
 
   :: atomic { !away && saved % 2 == 0 -> take_view() }
   :: atomic { !away && joining && saved % 2 == 0 && !ending -> take_view(); own_users = users; joining = false }
-  :: atomic { !away && !joining && two(willing) -> assert(own_users == users) }
+  :: atomic { !away && !joining && !in_doubt && two(willing) -> assert(own_users == users) }
   od
 }

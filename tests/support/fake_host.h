@@ -69,6 +69,7 @@ class Host final : public node::Host, private history::Recorder {
   Life life() const override { return life_; }
   void raise_life(Life to) override { life_ = to; }
   Boot boot() const override { return boot_; }
+  node::Lineages* lineages() override { return its_lineages.get(); }
   void send(Bytes datagram) override { sent.emplace_back(datagram); }
   void submit(node::Job& job) override { jobs.push_back(&job); }
   Nanos overhead_time() const override { return 0; }
@@ -86,6 +87,7 @@ class Host final : public node::Host, private history::Recorder {
   Nanos held_up = 0;  ///< in the present turn
   Nanos host_lead = 0;
   node::Disk* its_disk = nullptr;
+  std::unique_ptr<node::Lineages> its_lineages;
   std::vector<Packet> sent;
   std::vector<node::Job*> jobs;
   std::vector<history::Hold> holds;

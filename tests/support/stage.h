@@ -25,8 +25,14 @@ class Stage {
     Actor& actor = actors_[id];
     actor.node.reset();
     const Life next = actor.host ? actor.host->life() + 1 : 1;
+    const bool has_folder = actor.host && actor.host->its_lineages;
+    const auto saved = has_folder ? actor.host->its_lineages->record() : node::Lineages::Record{};
     actor.host = std::make_unique<Host>(claimed != 0 ? claimed : next, ++actor.starts);
     actor.host->its_disk = disk;
+    if (keeps_lineages) {
+      const int peers = id.kind() == NodeKind::kSite ? 0 : std::max(settings.servers, settings.sites);
+      actor.host->its_lineages = std::make_unique<node::Lineages>(std::array{peers, peers, peers}, saved);
+    }
     actor.node = make(id, *actor.host);
     actor.wake = now_;
     add({.at = now_, .node = id});
@@ -40,6 +46,11 @@ class Stage {
     for (int index = 0; index < settings.uppers; ++index) start(NodeId::upper(index));
   }
   void kill(NodeId id) { actors_[id].node.reset(); }
+  /// Its next start is from a new folder.
+  void destroy(NodeId id) {
+    kill(id);
+    host(id).its_lineages.reset();
+  }
   /// Cuts the node's process off, and starts another in its place.
   void replace(NodeId id, Life claimed = 0) {
     Actor& actor = actors_[id];
@@ -122,6 +133,8 @@ class Stage {
   /// Sees each datagram that a living node is handed.
   std::function<void(const Packet&, NodeId to)> on_arrival;
   bool logging = true;
+  /// As nodes that are started by hand do. Each is saved at the end of the turn that changed it.
+  bool keeps_lineages = false;
   std::vector<Packet> log;  ///< all that real nodes sent
 
  private:
@@ -170,6 +183,7 @@ class Stage {
       actor.jobs_due = kNever;
     }
     const Nanos wanted = actor.node->on_time(now_);
+    if (node::Lineages* lineages = actor.host->lineages()) lineages->note_saved(lineages->changes());
     if (!actor.host->jobs.empty()) actor.jobs_due = std::min(actor.jobs_due, now_ + kJobTime);
     const Nanos wake = std::max(std::min(wanted, actor.jobs_due), now_ + 1);
     if (std::exchange(actor.wake, wake) != wake) add({.at = wake, .node = id});

@@ -5,6 +5,7 @@ namespace ranpool::server {
 Peers::Peers(protocol::Context& context, Liveness& liveness, Listener listener)
     : context_(context),
       liveness_(liveness),
+      newcomer_(context, liveness),
       listener_(std::move(listener)),
       peers_(context.settings.servers),
       sites_(context.settings.sites) {
@@ -23,7 +24,7 @@ void Peers::follow_map() {
 
 bool Peers::on_version(int site, node::MapVersion version) {
   sites_[site].saved = std::max(sites_[site].saved, version);
-  return is_in_view(site, context_.self);
+  return is_in_view(site, context_.self) && newcomer_.may_serve(site);
 }
 
 bool Peers::on_view(int site, node::MapVersion version) {

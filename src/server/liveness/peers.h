@@ -5,7 +5,7 @@
 
 #include "node/scheduler.h"
 #include "protocol/outbox.h"
-#include "server/liveness/liveness.h"
+#include "server/liveness/newcomer.h"
 
 namespace ranpool::server {
 
@@ -22,6 +22,7 @@ class Peers {
   Peers(protocol::Context& context, Liveness& liveness, Listener listener);
 
   Liveness& host() { return liveness_; }
+  Newcomer& newcomer() { return newcomer_; }
   const protocol::PoolMap& map() const { return liveness_.map(); }
   std::span<const NodeId> contacts() const { return liveness_.contacts(); }
   /// From now on the two exchange beacons.
@@ -55,9 +56,11 @@ class Peers {
     return is_reachable(server) && context_.settings.apart(context_.self, server);
   }
   /// The site's upper node has saved this version of the map. Returns whether this server may then work for
-  /// the site: not while it is out, nor before that node knows that it has been added.
+  /// the site: not while it is out, nor before that node knows that it has been added, nor as a Newcomer.
   bool on_version(int site, node::MapVersion version);
   node::MapVersion version_of(int site) const { return sites_[site].saved; }
+  /// That, or of this process's own map.
+  node::MapVersion newest_version(int site) const { return std::max(version_of(site), map_version_); }
   /// The same for the version of a site's own view. Nor may it work for one from before the site's removal.
   bool on_view(int site, node::MapVersion version);
   /// The upper node is ending the site's users from before that version.
@@ -109,6 +112,7 @@ class Peers {
 
   protocol::Context& context_;
   Liveness& liveness_;
+  Newcomer newcomer_;
   Listener listener_;
   std::vector<Peer> peers_;
   std::vector<Peer*> waiting_;  ///< those with a batch

@@ -9,6 +9,8 @@ constexpr std::size_t kMostWanted = 1024;
 constexpr std::size_t kMostRecordBytes = KeptAttempt::kMostRecordBytes;
 constexpr std::size_t kMostRunning = 8;
 constexpr Nanos kGiveUp = millis(50);
+// A disk that hangs must not keep users from ending.
+constexpr Slot kDiskPatience = slot_at(millis(250));
 // Behind everything that has a real deadline. Admission has left the time for it.
 constexpr Nanos kDeadline = millis(1000);
 
@@ -172,6 +174,7 @@ void Recovery::forget(Wanted& wanted) {
 }
 
 void Recovery::tick() {
+  slots_unsaved_ = context_.lineages != nullptr && context_.lineages->owes_a_save() ? slots_unsaved_ + 1 : 0;
   while (!arriving_.empty() && context_.now > arriving_.front().heard + kGiveUp) forget(arriving_.front());
   start_jobs();
 }
@@ -187,11 +190,18 @@ bool Recovery::on_vouch(const Vouch& vouch, Nanos sent) {
   return true;
 }
 
+bool Recovery::awaits_disk() const {
+  return context_.lineages != nullptr && context_.lineages->owes_a_save() && slots_unsaved_ < kDiskPatience;
+}
+
 bool Recovery::on_census(NodeId upper, const Census& census, Bytes blocks) {
   // "None" from another shard than the site's would pass for proof.
   if (census.site >= vouched_.size() || context_.settings.shard_of_site(census.site) != context_.shard)
     return false;
   peers_.on_removed(census.site, census.removed);
+  // The answer is also a promise to acknowledge nothing more to a site that has been replaced.
+  context_.incarnations.learn(context_, NodeId::site(census.site), census.site_start);
+  if (awaits_disk()) return true;
   // A removed site may still run, and its open slots may yet add to what is held.
   const Site* site = sites_.find(census.site);
   if (site != nullptr && peers_.has_ended(census.site) &&
@@ -217,10 +227,15 @@ bool Recovery::on_census(NodeId upper, const Census& census, Bytes blocks) {
   const bool intact = vouch.life == context_.host.life() && !peers_.host().was_long_cut_off(vouch.sent, now);
   const auto length = static_cast<std::uint16_t>(held_.size() * wire_size<Held>());
   answers_.readdress(upper);
-  WireWriter entries = answers_.add(
-      Holding{census.site, census.round, store_.blocks().has_served(census.site), intact, vouch.fenced,
-              length, store_.has_unread_spool(), peers_.host().was_cut_off(vouch.sent, now)},
-      length);
+  // The upper node may be listening to a server that has been replaced, or may have forgotten the site's.
+  context_.incarnations.introduce(context_, NodeKind::kServer, answers_);
+  if (const NodeId of = NodeId::site(census.site); context_.lineages != nullptr)
+    answers_.add(Acquaintance{of, context_.incarnations.latest_of(context_, of)});
+  WireWriter entries =
+      answers_.add(Holding{census.site, census.round, store_.blocks().has_served(census.site), intact,
+                           vouch.fenced, length, store_.has_unread_spool(),
+                           peers_.host().was_cut_off(vouch.sent, now), peers_.newest_version(census.site)},
+                   length);
   for (const Held& held : held_) entries.put(held);
   answers_.flush();
   return true;

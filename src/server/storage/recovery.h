@@ -54,6 +54,8 @@ class Recovery {
   void hold(const RedecodeJob& job, const Wanted& wanted);
   void submit(Arena::Ptr<RedecodeJob> job);
   void forget(Wanted& wanted);
+  /// Whether a replacement that it has learnt of is still on its way there.
+  bool awaits_disk() const;
 
   protocol::Context& context_;
   Peers& peers_;
@@ -68,6 +70,7 @@ class Recovery {
   std::vector<Use> use_;  ///< by site
   std::vector<const node::Job*> running_;
   std::vector<Vouched> vouched_;  ///< by site
+  Slot slots_unsaved_ = 0;
   std::vector<protocol::Held> held_;
   protocol::Outbox answers_;
 };

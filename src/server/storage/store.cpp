@@ -275,19 +275,24 @@ bool Store::on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes) {
   if (pair(*block, from, copy.site_life == 0)) acknowledge(*block);
   releaser_.release(*block);
   protocol::Outbox& outbox = peers_.to(from, context_.now + context_.timing.heartbeat);
-  if (const Life life = life_of_site(*block); copy.site_life < life) {
-    outbox.add(protocol::OutlivedReceipt{copy.block, life});
+  if (copy.site_life < life_of_site(*block)) {
+    outbox.add(protocol::OutlivedReceipt{
+        copy.block, context_.incarnations.latest_of(context_, NodeId::site(copy.attempt.site))});
   } else {
     outbox.add(protocol::Receipt{copy.block});
   }
   return true;
 }
 
-void Store::on_receipt(NodeId from, const protocol::BlockId& id, Life site_life) {
+void Store::on_receipt(NodeId from, const protocol::BlockId& id, const protocol::Latest& site) {
   HeldBlock* block = blocks_.find(id);
+  // The site may not reach that server, and must be told to stop, or to take a later life.
+  if (block != nullptr && site.start.life != 0)
+    context_.incarnations.learn(context_, NodeId::site(block->attempt.site), site);
   if (block != nullptr && context_.settings.apart(context_.self, from)) block->heard_from = from;
   repair_wait_ = kShortestRepairWait;
-  if (block == nullptr || is_paired(*block) || !pair(*block, from, block->site_life < site_life)) return;
+  if (block == nullptr || is_paired(*block) || !pair(*block, from, block->site_life < site.start.life))
+    return;
   if (block->ack == HeldBlock::Ack::kOnReceipt) acknowledge(*block);
 }
 

@@ -44,8 +44,8 @@ class Store {
   void write_copy(const HeldBlock& block, protocol::Outbox& outbox) const;
   /// Whether the message was good.
   bool on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes);
-  /// `site_life` is as in an OutlivedReceipt.
-  void on_receipt(NodeId from, const protocol::BlockId& id, Life site_life = 0);
+  /// `site` is as in an OutlivedReceipt.
+  void on_receipt(NodeId from, const protocol::BlockId& id, const protocol::Latest& site = {});
   /// Confirm entries. Returns whether they were good.
   bool on_confirms(Bytes payload);
   void on_peer_change(NodeId peer, Peers::Change change);

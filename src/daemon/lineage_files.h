@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+#include <filesystem>
+#include <functional>
+#include <thread>
+
+#include "node/lineages.h"
+#include "protocol/settings.h"
+
+namespace ranpool::daemon {
+
+/// DIR/lineage/NODE-HOME.txt: the node::Lineages of a process's nodes. HOME stands for this host and this
+/// very folder. So a node that is started from a copy, or on another host that shares the folder, finds none,
+/// and is a replacement.
+class LineageFiles {
+ public:
+  /// A file that cannot be read, or is of another pool, counts as none.
+  LineageFiles(const std::filesystem::path& pool_folder, const protocol::Settings& settings,
+               const std::vector<NodeId>& nodes);
+
+  node::Lineages& of(NodeId node);
+  /// The files that keep these nodes from taking over, as a shell's words.
+  std::string names() const;
+  /// Saves each change until the thread is stopped. `on_trouble` is told when the disk begins to refuse.
+  std::jthread keep_saving(std::function<void(const std::string&)> on_trouble);
+
+ private:
+  struct File {
+    File(NodeId of, const std::array<int, 3>& peers, const node::Lineages::Record& found)
+        : node(of), lineages(peers, found) {}
+    NodeId node;
+    node::Lineages lineages;
+    std::uint64_t saved = 0;
+  };
+
+  std::filesystem::path path_of(NodeId node) const;
+  void save(File& file) const;
+
+  std::filesystem::path folder_;
+  std::int64_t epoch_;
+  std::deque<File> files_;
+};
+
+}  // namespace ranpool::daemon
