@@ -25,7 +25,7 @@ struct Alive {
   constexpr auto fields() { return std::tie(asker, round, lineage); }
 };
 
-/// Server, to another or to an upper node: which starts do you know?
+/// A server or an upper node, to another: which starts do you know?
 struct Inquiry {
   static constexpr std::uint8_t kType = 140;
   Boot boot = 0;
@@ -41,7 +41,7 @@ struct Acquaintance {
   constexpr auto fields() { return std::tie(node, latest); }
 };
 
-/// After those: the sender takes this start of the server for the present one, and will remember it.
+/// After those: the sender takes this start of the asker for the present one, and will remember it.
 struct Recognition {
   static constexpr std::uint8_t kType = 142;
   Boot boot = 0;

@@ -43,6 +43,7 @@ class Endpoint final : public node::Node {
     context_.now = now;
     if (!context_.accepts(datagram)) return;
     const NodeId from = datagram.envelope.from;
+    if (!is_recognised_ && !seek_recognition(datagram)) return;
     if (!(context_.is_server(from) ? from_server(datagram) : from_site(datagram)))
       context_.count(node::Counter::bad_messages);
   }
@@ -58,6 +59,7 @@ class Endpoint final : public node::Node {
     });
     return std::min(wake, ticks_.advance(now, [&](Slot /*slot*/) {
       questions_ = std::min(questions_ + kQuestionsPerSlot, kQuestionsPerSlot);
+      has_inquired_ = false;
       views_.tick();
       ++first_site_;
       for (std::size_t turn = 0; turn < sites_.size(); ++turn)
@@ -78,6 +80,21 @@ class Endpoint final : public node::Node {
     return blanks_.empty() ? nullptr : &blanks_[site / context_.settings.uppers];
   }
   SiteLink* site_of(UserId user) { return find(context_.settings.site_of_user(user)); }
+
+  // This start may have been replaced, and blocks come to whoever has the address. So it reads nothing until
+  // a server has taken it for the present one. Returns whether this datagram says so.
+  bool seek_recognition(const node::Datagram& datagram) {
+    const node::Envelope& from = datagram.envelope;
+    if (!context_.is_server(from.from)) return false;
+    fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+      return type != Recognition::kType || for_each_entry<Recognition>(payload, [&](const Recognition& said) {
+               is_recognised_ |= said.boot == context_.boot;
+             });
+    });
+    if (!is_recognised_ && !std::exchange(has_inquired_, true))
+      servers_.to_shard(from.from, from.shard).add(Inquiry{context_.boot, true});
+    return is_recognised_;
+  }
 
   // A server that it hears of may have held blocks, like one that it hears.
   bool learn(const Acquaintance& said) {
@@ -106,6 +123,7 @@ class Endpoint final : public node::Node {
                                               servers_.to_shard(server, datagram.envelope.shard));
                });
       }
+      if (type == Recognition::kType) return true;
       if (type == Acquaintance::kType)
         return for_each_entry<Acquaintance>(payload, [&](const Acquaintance& said) { return learn(said); });
       if (type == Repeat::kType) {
@@ -206,6 +224,8 @@ class Endpoint final : public node::Node {
   SlotTimer submissions_;
   SubmissionLimit limit_{context_.settings};
   SlotTimer ticks_;
+  bool is_recognised_ = context_.lineages == nullptr;
+  bool has_inquired_ = false;  ///< in this slot
   std::int64_t questions_ = 0;
   std::size_t first_site_ = 0;
   std::array<std::vector<std::uint8_t>, Settings::kMaxCarriersPerSite> packed_;

@@ -12,7 +12,7 @@ using Number = std::pair<UserId, Seq>;
 
 class ReplacementSearch : public WholePool, public testing::WithParamInterface<int> {
  protected:
-  ReplacementSearch() : WholePool(fake::small_pool(), 7), random_(GetParam()) {
+  ReplacementSearch() : WholePool(fake::small_pool(), 7, true), random_(GetParam()) {
     stage.logging = false;
     stage.passes = [this](const fake::Packet& packet, NodeId to) {
       return cut_off_ != to && cut_off_ != packet.envelope.from;
@@ -22,7 +22,7 @@ class ReplacementSearch : public WholePool, public testing::WithParamInterface<i
   int below(int limit) { return static_cast<int>(random_() % limit); }
   NodeId any_server() { return NodeId::server(below(stage.settings.servers)); }
 
-  /// The site that has the address now sends a block every 5 ms. Its operator restarts what has stopped.
+  /// The site that has the address now sends a block every 5 ms. Its operator has what has stopped take over.
   void play_for(int ms) {
     for (; ms > 0; ms -= 5) {
       fake::Cell& present = stage.cell();
@@ -36,8 +36,10 @@ class ReplacementSearch : public WholePool, public testing::WithParamInterface<i
         if (outcome.end != history::End::kAcked) continue;
         EXPECT_TRUE(acked_.insert({kUser, block.seq}).second) << "acknowledged twice: " << block.seq;
       }
-      for (const NodeId node : {kSite, NodeId::server(0), NodeId::server(1), NodeId::server(2)}) {
-        if (stage.counter(node, Counter::replaced) > 0) restart(node);
+      for (const NodeId node : {kSite, kUpper, NodeId::server(0), NodeId::server(1), NodeId::server(2)}) {
+        if (stage.counter(node, Counter::replaced) == 0) continue;
+        stage.destroy(node);
+        restart(node);
       }
     }
   }
@@ -53,13 +55,15 @@ class ReplacementSearch : public WholePool, public testing::WithParamInterface<i
   void take_a_step() {
     const int step = below(8);
     if (step == 0) {
-      const NodeId node = below(2) == 0 ? kSite : any_server();
+      const NodeId node = std::array{kSite, kSite, any_server(), any_server(), kUpper}.at(below(5));
       if (!away_.insert(node).second) return;
+      if (node == kUpper) alarms_ += alarms_of_this_life();
       stage.replace(node);
-      // A shorter absence is the open part of L20.
-      play_for(260);
     } else if (step == 1 && !away_.empty()) {
-      stage.bring_back(away_.extract(away_.begin()).value());
+      const NodeId node = away_.extract(away_.begin()).value();
+      if (node == kUpper) alarms_ += alarms_of_this_life();
+      stage.bring_back(node);
+      if (below(2) == 0) restart(node);
     } else if (step == 2) {
       set_site(!members_.of(kSite).is_out);
     } else if (step == 3) {
@@ -71,6 +75,10 @@ class ReplacementSearch : public WholePool, public testing::WithParamInterface<i
     } else if (step == 6) {
       for (int index = 0; index < stage.settings.servers; ++index) restart(NodeId::server(index));
       restart(kUpper);
+    } else if (step == 7) {
+      const NodeId server = any_server();
+      stage.destroy(server);
+      restart(server);
     }
     play_for(std::array{5, 20, 130}.at(below(3)));
   }

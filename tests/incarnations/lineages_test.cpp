@@ -70,6 +70,23 @@ TEST_P(Lineage, AFirstStartThatIsReplacedAtOnceStops) {
   EXPECT_TRUE(has_stopped());
 }
 
+TEST(Upper, TakesNoBlockUntilAServerHasRecognisedItsStart) {
+  fake::Stage stage;
+  stage.keeps_lineages = true;
+  stage.start_all();
+  stage.run_for(millis(20));
+  stage.passes = [](const fake::Packet& packet, NodeId to) {
+    return packet.envelope.from != NodeId::upper(0) || to.kind() == NodeKind::kSite;
+  };
+  stage.start(NodeId::upper(0));
+  stage.cell().add(slot_at(stage.now()) + 5, 0, 0);
+  stage.run_for(millis(50));
+  EXPECT_TRUE(stage.application.delivered.empty());
+  stage.passes = {};
+  stage.run_for(millis(50));
+  EXPECT_EQ(stage.application.delivered.size(), 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(EveryKind, Lineage,
                          testing::Values(NodeId::server(0), NodeId::site(0), NodeId::upper(0)));
 

@@ -57,7 +57,7 @@ void Newcomer::tick() {
 }
 
 void Newcomer::on_inquiry(NodeId from, const protocol::Inquiry& inquiry) {
-  if (!is_known_) return;
+  if (!is_known_ && context_.is_server(from)) return;
   outbox_.readdress(from);
   context_.incarnations.answer(context_, inquiry, outbox_);
   outbox_.flush();
