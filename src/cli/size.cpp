@@ -51,6 +51,7 @@ sizing::Options options_for(const rig::Scenario& scenario, const Arguments& argu
   options.port_gbps = settings.port_gbps;
   options.margin = arguments.margin_percent / 100;
   options.final_runs = arguments.runs;
+  options.has_peaks = sizing::has_peaks(scenario);
   // A large network's runs cost more, and differ less.
   options.search_runs = (arguments.runs * (options.carriers < 400 ? 4 : 2) + 14) / 15;
   return options;

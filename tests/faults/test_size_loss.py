@@ -51,6 +51,12 @@ class SizeLoss(FaultTest):
         write("peak.csv", "slot,site,carrier,user,prbs,mcs\n" + "".join(rows))
         self.assert_survives_a_server(EARLY_PEAK + "traffic: {trace: peak.csv, downlink_load: 0}\n", events=0)
 
+    def test_size_with_a_trace_that_outlasts_the_run(self) -> None:
+        write("peak.csv", "slot,site,carrier,user,prbs,mcs\n0,0,0,0,4,10\n900,0,0,0,200,25\n")
+        ran, _ = size(write("net.yaml", EARLY_PEAK + "traffic: {trace: peak.csv}\n"), "--runs", 1)
+        self.assertEqual(ran.status, REFUSED)
+        self.assertIn("duration_s=0.4505", ran.output)
+
     def test_size_with_racks_and_a_kill_of_its_own(self) -> None:
         ran, answer = size(write("net.yaml", OWN_KILL), "--runs", 3, "--server-cores", 2, "--margin", 0)
         if ran.status == REFUSED:

@@ -185,6 +185,19 @@ TEST(Trials, LoseEveryServerOrRackInTurnOnSeedsOfTheirOwn) {
   EXPECT_EQ(with_a_loss(own, size, 3).events.size(), 3) << "a kill of its own is no rack";
 }
 
+TEST(Trials, CrashBeforeEverySurgeAndWithinEach) {
+  const Scenario surges = parse_scenario(
+      "events: [{at_s: 1, do: surge, uplink_load: 1, for_s: 0.1}, {at_s: 3, do: surge, uplink_load: 1, "
+      "for_s: 0.1}]");
+  std::array<int, 3> crashes{};
+  for (int run = 0; run < 56; ++run) {
+    const Nanos moment = with_a_loss(surges, {5, 4, 100, 25}, run).events.back().start;
+    crashes[0] += moment < surges.events[0].start ? 1 : 0;
+    for (const int surge : {0, 1}) crashes[1 + surge] += surges.events[surge].active_at(moment) ? 1 : 0;
+  }
+  EXPECT_THAT(crashes, testing::ElementsAre(32, testing::Ge(6), testing::Ge(6)));
+}
+
 TEST(Trials, TellEnoughFromTooLittleInTheSimulator) {
   const Scenario scenario = parse_scenario("{sites: 3, duration_s: 0.4}");
   const Trial ample = play(with_a_loss(scenario, {3, 8, 100, 25}, 0));

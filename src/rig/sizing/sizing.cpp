@@ -202,7 +202,8 @@ class Search {
 
   Verdict check(std::string_view step, Size size) {
     Batch batch{options_.search_runs, options_.final_runs, 0, kFinalShareOfLimits};
-    batch.may_fail = batch.count / 20;
+    // The failures may all be among the crashes within a peak, of which 19 of 20 must hold too.
+    batch.may_fail = (options_.has_peaks ? batch.count * kRunsInPeaks / kRunsInTurn : batch.count) / 20;
     const auto to_the_limits = [&] { return Batch{batch.first, batch.count, batch.count / 20, 1, true}; };
     for (int round = 1; round < kMostChecks; ++round, batch.first += batch.count) {
       Verdict verdict = judge(step, size, batch);

@@ -20,6 +20,7 @@ struct Options {
   /// Runs that judge each step of the search, and fresh ones that the answer must hold in.
   int search_runs = 16;
   int final_runs = 60;
+  bool has_peaks = false;  ///< in which some of those runs lose their server
   /// With the name of the step. Called on several threads, one at a time.
   std::function<void(std::string_view, const Verdict&)> on_verdict;
 };

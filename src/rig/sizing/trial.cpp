@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/error.h"
 #include "base/random.h"
@@ -38,6 +39,7 @@ void resize(Scenario& scenario, const Size& size) {
   scenario.simulation.sized_for_cores = size.cores_per_server;
 }
 
+bool is_a_surge(const Event& event) { return event.action == Event::Action::kSurge; }
 bool is_a_loss(const Event& event) { return event.end == kNever; }
 
 /// At any moment of a slot, and early, so that every peak is played without what is lost.
@@ -47,6 +49,37 @@ Nanos moment_of_the_loss(const Scenario& scenario) {
   if (const auto& trace = scenario.traffic.trace_rows)
     moment = std::min(moment, slot_start(trace->first_slot()) / 2);
   return moment;
+}
+
+/// Drawn by their PRBs, so most likely in a peak.
+Slot slot_of_a_row(const Trace& trace, int sites, Random& random) {
+  Slot slot = trace.first_slot();
+  std::uint64_t prbs = 0;
+  for (int site = 0; site < sites; ++site) {
+    for (TraceCursor rows = trace.rows(site); const TraceRow* row = rows.peek(); rows.pop()) {
+      prbs += row->prbs;
+      if (prbs > 0 && random() % prbs < row->prbs) slot = row->slot;
+    }
+  }
+  return slot;
+}
+
+/// In the first half of a surge, or at a row of the trace. Taking over then needs more room than having been
+/// without a server from the start.
+Nanos moment_in_a_peak(const Scenario& scenario) {
+  Random random(mix(scenario.seed, kRunLabel));
+  std::vector<Event> surges;
+  std::ranges::copy_if(scenario.events, std::back_inserter(surges), is_a_surge);
+  const auto& trace = scenario.traffic.trace_rows;
+  const std::size_t peak = random() % (surges.size() + (trace ? 1 : 0));
+  const auto [start, end] = [&]() -> std::pair<Nanos, Nanos> {
+    if (peak < surges.size())
+      return {surges[peak].start, std::midpoint(surges[peak].start, surges[peak].end)};
+    const Slot slot = slot_of_a_row(*trace, scenario.settings.sites, random);
+    return {slot_start(slot), slot_end(slot)};
+  }();
+  const auto length = static_cast<double>(std::min(end, scenario.duration) - start);
+  return start + micros(static_cast<Nanos>(random.uniform() * length) / micros(1));
 }
 
 std::vector<NodeId> victims(const protocol::Settings& settings, int run) {
@@ -62,6 +95,14 @@ std::vector<NodeId> victims(const protocol::Settings& settings, int run) {
 }  // namespace
 
 Nanos run_length(const Scenario& scenario, Nanos wanted) {
+  if (const auto& trace = scenario.traffic.trace_rows;
+      trace && slot_start(trace->last_slot()) >= scenario.duration) {
+    throw InputError(
+        fmt::format("the trace goes on after duration_s, and an answer must hold for all of it: give --set "
+                    "duration_s={}, or "
+                    "cut the trace to its peak",
+                    static_cast<double>(slot_end(trace->last_slot())) / millis(1000)));
+  }
   if (!scenario.events.empty() || !scenario.traffic.trace.empty()) {
     if (wanted > 0)
       throw InputError("events and traces are played whole, so set duration_s and not --seconds");
@@ -109,6 +150,10 @@ Scenario to_be_sized(Scenario scenario, int fewest_servers, int most_cores) {
   return scenario;
 }
 
+bool has_peaks(const Scenario& scenario) {
+  return scenario.traffic.trace_rows || std::ranges::any_of(scenario.events, is_a_surge);
+}
+
 Scenario at_size(const Scenario& scenario, const Size& size) {
   Scenario sized = scenario;
   resize(sized, size);
@@ -122,6 +167,7 @@ Scenario with_a_loss(const Scenario& scenario, const Size& size, int run) {
   crash.action = Event::Action::kKill;
   crash.start = moment_of_the_loss(sized);
   crash.end = kNever;
+  if (run % kRunsInTurn % 2 == 1 && has_peaks(sized)) crash.start = moment_in_a_peak(sized);
   const auto own = std::ranges::find_if(sized.events, is_a_loss);
   if (own != sized.events.end() && run % 8 == 4) crash.start = own->start;
   std::erase_if(sized.events, is_a_loss);

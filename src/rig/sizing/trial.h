@@ -25,6 +25,10 @@ struct Size {
 inline constexpr double kMostRefused = 0.001;
 inline constexpr double kMostBlank = 0.005;
 
+/// Of so many runs, so many lose their server within a peak. That is out of step with the victims' turns.
+inline constexpr int kRunsInTurn = 7;
+inline constexpr int kRunsInPeaks = kRunsInTurn / 2;
+
 struct Trial {
   /// But for the two shares below, which one block can decide in a short run.
   bool sound = false;
@@ -57,12 +61,16 @@ double large_server_slowdown(int cores);
 /// the size by itself.
 Scenario to_be_sized(Scenario scenario, int fewest_servers, int most_cores);
 
+/// Whether it has a surge or a trace.
+bool has_peaks(const Scenario& scenario);
+
 /// The scenario at this size, with the charge for large servers. Throws InputError if the size is not
 /// possible.
 Scenario at_size(const Scenario& scenario, const Size& size);
 /// Run number `run` has a seed of its own and loses a server, or a rack if there are racks, before any event
-/// or row of a trace. One run in four loses the busiest server, and the others take turns. That loss takes
-/// the place of the scenario's own, whose moment one run in eight keeps.
+/// or row of a trace, or in three runs of seven within a surge or trace. One run in four loses the busiest
+/// server, and the others take turns. That loss takes the place of the scenario's own, whose moment one run
+/// in eight keeps.
 Scenario with_a_loss(const Scenario& scenario, const Size& size, int run);
 /// One site by itself, with a box of `cores` beside its radio, and nothing lost.
 Scenario site_alone(const Scenario& scenario, int site, int cores, int run);
