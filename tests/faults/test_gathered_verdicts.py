@@ -82,3 +82,23 @@ class GatheredVerdicts(FaultTest):
         pool = self.start("[{at_s: 60, do: surge, uplink_load: 0.05, for_s: 0.01}]")
         status, _ = verdict(pool)
         self.assertIn(status, (0, BROKEN))
+
+    def test_moved_node_needs_the_folder_of_its_first_host(self) -> None:
+        pool = self.use(Pool(rig=("site", "upper"), settings={"traffic.uplink_load": 0.1}))
+        pool.start()
+        serve(pool)
+        old = pool.servers[0]
+        pool.stop(old)
+        pool.unplug(old)
+        pool.start(pool.replace(old))
+        pool.until("it answers", pool.servers[0].metrics)
+        pool.until("it holds blocks", lambda: pool.servers[0].metric("code_blocks_decoded_total"))
+        for nodes in pool.sites, pool.running():
+            pool.stop(*nodes)
+        folders = [node.folder for node in pool.nodes if node is not old]
+        ran = ranpool("gather", *folders, "--out", "part", check=False)
+        self.assertEqual(ran.status, REFUSED, ran.output)
+        self.assertIn("server-0 was heard", ran.output)
+        ranpool("gather", *folders, old.folder, "--out", "run")
+        ranpool("check", "run", check=False)
+        self.assertTrue(read_json("run/report.json")["promises"]["two_copies"])

@@ -121,6 +121,9 @@ class Gathering {
       for (const NodeId node : process.nodes) {
         started_[{node, process.life}] = process.started - offset_of(node, process.life);
         if (process.stop_asked != kNever) stopped_.insert({node, process.life});
+        if (const auto raised = process.counters.find("lives_raised");
+            raised != process.counters.end() && raised->second > 0)
+          raised_.insert({node, process.life});
         if (process.without_state) rebooted_.insert({node, process.life});
       }
       for (const live::Senders::Heard& heard : process.heard) {
@@ -145,6 +148,7 @@ class Gathering {
     const std::vector<RecordedLife> lives = join_pieces(
         stream, [&](Life life) { return offset_of(node, life); }, run_dir, &order_);
     if (node.kind() == NodeKind::kSwitch) return;
+    require_heard_lives(node, lives);
     for (std::size_t i = 0; i < lives.size(); ++i) {
       const Life life = lives[i].life;
       const Nanos last_act = lives[i].last_act;
@@ -195,6 +199,26 @@ class Gathering {
     return clocks_.of(node, life).value_or(ClockOffset{}).offset;
   }
 
+  // A node that moved begins a history on its new host, which shows no hole where the old host's belongs.
+  void require_heard_lives(NodeId node, std::span<const RecordedLife> lives) const {
+    for (auto heard = last_heard_.lower_bound({node, 0});
+         heard != last_heard_.end() && heard->first.first == node; ++heard) {
+      const Life life = heard->first.second;
+      const Nanos sent = heard->second + offset_of(node, life);
+      // A process that finds its number used takes a higher one, which its history does not tell.
+      const auto can_be_it = [&](const RecordedLife& known) {
+        const Nanos end = known.last_act + offset_of(node, known.life) + unsynced() + kSilence;
+        return known.life == life ||
+               (known.life < life && (raised_.contains({node, known.life}) || sent <= end));
+      };
+      if (std::ranges::any_of(lives, can_be_it)) continue;
+      throw InputError(fmt::format(
+          "{} was heard until {:.3f} s in life {}, of which these folders have no history, so the run cannot "
+          "be checked. Give the folder of every host that it has run on",
+          node.name(), static_cast<double>(heard->second) / 1e9, life));
+    }
+  }
+
   bool was_missed(const OneLife& life, Nanos death) const {
     const auto silent = fell_silent_.find(life);
     return silent != fell_silent_.end() && silent->second + kSilence >= death;
@@ -221,7 +245,8 @@ class Gathering {
   RunFacts facts_;
   std::map<OneLife, Nanos> started_;
   std::set<OneLife> rebooted_;  ///< lives that began without state
-  std::set<OneLife> stopped_;   ///< lives that were asked to stop, and so wrote out their histories
+  std::set<OneLife> raised_;
+  std::set<OneLife> stopped_;  ///< lives that were asked to stop, and so wrote out their histories
   std::map<OneLife, Nanos> last_heard_;
   std::map<OneLife, Nanos> fell_silent_;  ///< the same, by those that then heard nothing for a while
   Nanos end_of_run_ = kLongAgo;
