@@ -15,4 +15,4 @@ ranpool run scenarios/capacity.yaml --set fronthaul.transport=dpdk --set sites=2
 
 The ranges overlap, so no cost shows. At 48 sites both builds are far past this host's limit. No ladder was played, and the default transport was not compared.
 
-Simulating `kestrel-x10.yaml` for 0.04 s on one thread takes 192 s and 18.5 GB, against 139 s and 8.7 GB (one run each, on a busy machine). The likely cause is that its servers have about twice the shards since H8's fix. Beside CI's other stages that passed the 300 s after which `scenarios.kestrel-x10` was killed, so it now has 900 s and starts first. What it plays and asserts is the same.
+Simulating `kestrel-x10.yaml` for 0.04 s on one thread takes 192 s and 18.5 GB, against 139 s and 8.7 GB (one run each, on a busy machine). The causes are in [O18](bugs/O18-census-adds-every-site.md). Beside CI's other stages that passed the 300 s after which `scenarios.kestrel-x10` was killed, so it now has 900 s and starts first. What it plays and asserts is the same.

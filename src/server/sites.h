@@ -38,6 +38,8 @@ class Sites {
     if (index >= std::ssize(by_index_)) return nullptr;
     return by_index_[index] != nullptr ? by_index_[index] : add(index, index);
   }
+  /// Adds none, so null too for a site that has asked nothing of this server.
+  const Site* known(int index) const { return by_index_[index]; }
   std::deque<Site>& all() { return sites_; }
   const protocol::PoolMap& map() const { return peers_.map(); }
 

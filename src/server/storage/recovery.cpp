@@ -203,7 +203,7 @@ bool Recovery::on_census(NodeId upper, const Census& census, Bytes blocks) {
   context_.incarnations.learn(context_, NodeId::site(census.site), census.site_start);
   if (awaits_disk()) return true;
   // A removed site may still run, and its open slots may yet add to what is held.
-  const Site* site = sites_.find(census.site);
+  const Site* site = sites_.known(census.site);
   if (site != nullptr && peers_.has_ended(census.site) &&
       site->planned > slot_at(context_.now) - context_.timing.open_slots)
     return true;
