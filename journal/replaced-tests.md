@@ -74,3 +74,13 @@ A model that wrote neither change read both.
 | --- | --- |
 | The two `launch.RunTest` tests of [C7](bugs/C7-stall-fails-an-on-time-test.md) | The same workload and assertions. At a stretch of 100 they ask less of the pool's speed than at about 20, and they no longer play `time_scale: auto`. That assertion has moved to `launch.Events/FaultTest`, which does |
 | `incarnations.EveryKind/Replaced.ANodeThatKeepsItsAddressOutlivesAStartBesideIt` | Less strict. The case that it dropped is [H44](bugs/H44-start-beside-a-node.md), which has a marked test |
+
+## The last changes to 0.4.0
+
+A model that wrote none of the three read each.
+
+| test | verdict |
+| --- | --- |
+| `operate.PrometheusTest.ScrapesARun...` (999ab3e) | As strict. The workload and assertions are the same, and none is about speed. Prometheus's low priority cannot lose the last scrape, since the run waits for it |
+| `scenarios.kestrel-x10` (af152be) | It plays and asserts the same, but its 300 s were the only limit on the simulator's cost, and the new 900 s hid [O18](bugs/O18-census-adds-every-site.md). A limit on wall time fails with the host, so it stays. `faults.further_servers_take_little_memory_for_each_site` now guards the memory; nothing guards the time more closely |
+| `deliveries` in `test_growth.py` (a242f1f) | Stricter: it matches blocks of every generation, and the old one only the first. Both gave nothing for a history that cannot be read, with which `count_of_upper_nodes_is_changed` passed. That test now requires deliveries, and the helper all three of the scenario's counts |

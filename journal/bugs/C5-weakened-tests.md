@@ -31,4 +31,4 @@ All is mended but the live cases' lateness, which still cannot fail CI.
 - A test's port was free for other lanes until its node started, and while that node was down. It is now reserved until the test ends.
 - `service.short` could pick the package tests' ports, and a stall made a sleep in `namespaces` negative.
 - `eventually` waited 20 s under the sanitizers too, where time is stretched four times as much. At that scale two tests took 12.6 s without a sanitizer. It now waits the same air time.
-- Left as they are: a stall of about a second can fail `clock_steps.*`, `launch.RunTest.TheDrainWaits...` and the tests that stop a pool at a set time.
+- Stalls of the host are [C8](C8-stalls-fail-live-tests.md).

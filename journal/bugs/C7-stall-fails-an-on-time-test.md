@@ -10,6 +10,6 @@
 
 **Fix.** All three stretch time 100 times, as they did under the sanitizers already, and Prometheus has the lowest priority. Workload, seed and assertions are the same.
 
-**Test.** Those three. No second model has yet checked the change to the third.
+**Test.** Those three. A second model [checked the changes](../replaced-tests.md).
 
 **Cost.** About 50 s of CI.

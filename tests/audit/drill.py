@@ -8,6 +8,7 @@ Example: unshare -rm tests/audit/drill.py --seed 1 --small-disks --out runs/dril
 import argparse
 import http.client
 import json
+import os
 import re
 import shutil
 import signal
@@ -16,7 +17,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
@@ -52,6 +53,13 @@ class Drill:
         self.hosts = {node: Host(rig, node) for node in nodes}
         self.delay_us = 0.0  # of the episode, whose steps must keep their distance on a busy machine
         self.began_us: dict[Blow, float] = {}
+        self.watchers = ThreadPoolExecutor(len(nodes))
+        self.exits_us: dict[Blow, Future[float]] = {}
+
+    def exit_us(self, process: int) -> float:
+        with suppress(ChildProcessError):  # It has just been reaped.
+            os.waitid(os.P_PID, process, os.WEXITED | os.WNOWAIT)
+        return self.rig.air_us()
 
     def begin(self, blow: Blow) -> None:
         victim = self.hosts[blow.node]
@@ -60,6 +68,9 @@ class Drill:
         else:
             victim.send({"kill": signal.SIGKILL, "term": signal.SIGTERM, "pause": signal.SIGSTOP}[blow.how])
         self.began_us[blow] = self.rig.air_us()
+        # A server that is asked to stop serves on while there is traffic, and its copies count till then.
+        if blow.how == "term" and victim.kind == "server" and victim.process:
+            self.exits_us[blow] = self.watchers.submit(self.exit_us, victim.process.pid)
 
     def end(self, blow: Blow) -> None:
         victim = self.hosts[blow.node]
@@ -72,7 +83,8 @@ class Drill:
         else:
             if (status := victim.reap()) != 0 and blow.how == "term":
                 raise Failure(f"{blow.node} ended with {status} when it was asked to stop")
-            victim.start(blow.lose, self.began_us[blow])
+            exited = self.exits_us.pop(blow, None)
+            victim.start(blow.lose, exited.result() if exited else self.began_us[blow])
 
     def back_up(self, node: str) -> None:
         """A copy of a running node's files would be torn, as no crash leaves them."""

@@ -5,8 +5,10 @@ import subprocess
 import tempfile
 import unittest
 from pathlib import Path
+from unittest.mock import patch
 
 import drill
+import episodes
 import testimony
 from findings import Findings
 
@@ -45,6 +47,12 @@ class Drill(unittest.TestCase):
         found = self.play(*kinds)
         self.assertFalse(found.promises_broken() - {"on_time"}, found.examples)
         self.assertGreater(found.counts["left to a spool or the site"], 0)
+
+    def test_a_server_that_is_asked_to_stop_holds_copies_until_it_has(self) -> None:
+        stop = [("server", [episodes.Blow("server-0", "term", 0.3, 0.5, "state")]), ("server", [])]
+        with patch.object(episodes.Episodes, "draw", return_value=stop):
+            found = self.play()
+        self.assertFalse(found.promises_broken() - {"on_time"}, found.examples)
 
     def test_a_site_reboots_while_its_holders_are_silent(self) -> None:
         found = self.play("--kind=split", "--kind=site-returns", "--servers=4", "--every=4")

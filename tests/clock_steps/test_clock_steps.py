@@ -24,6 +24,7 @@ pool: {{servers: 3, cores_per_server: 1}}
 fronthaul: {{mtu: 1500}}
 traffic: {{uplink_load: 0.1, downlink_load: 0.1, small_share: 1}}
 """
+STALL_S = 0.1
 BACK_WITHIN = 0.15
 MEASURED = 0.3
 # With no step, that time has 2,960 ACKs and 1,520 downlink slots.
@@ -49,6 +50,7 @@ class Steps(unittest.TestCase):
             f"{RANPOOL} configure s.yaml --out pool --no-switch --start-at {self.epoch} "
             f"--servers {hosts('server')} --sites {hosts('site')} --uppers {hosts('upper')}"
         )
+        self.stalled_s = 0.0
         self.clocks = {}
         for node in NODES:
             (self.folder / f"{node}.clock").write_bytes(bytes(8))
@@ -79,7 +81,11 @@ class Steps(unittest.TestCase):
             self.running.pop(node).wait()
 
     def until(self, air_time: float) -> None:
-        time.sleep(max(0, self.epoch + air_time * TIME_SCALE - time.time()))
+        """Time for which the host stood still does not count, since the pool could not use it."""
+        while (before := time.time()) < self.epoch + self.stalled_s + air_time * TIME_SCALE:
+            time.sleep(0.01)
+            if (slept := time.time() - before) > STALL_S and before > self.epoch:
+                self.stalled_s += slept
 
     def metric(self, node: str, name: str) -> float:
         (address,) = re.findall(rf"{node}: (\S+)", (self.folder / "pool/network.yaml").read_text())
@@ -93,7 +99,7 @@ class Steps(unittest.TestCase):
         least = {("site-0", "acked_total"): LEAST_ACKED, ("site-0", "slots_aired_total"): LEAST_AIRED}
         least |= {("upper-0", "delivered_total"): LEAST_ACKED}
         least |= {(node, "code_blocks_decoded_total"): 100 for node in NODES if node.startswith("server")}
-        now = (time.time() - self.epoch) / TIME_SCALE
+        now = (time.time() - self.epoch - self.stalled_s) / TIME_SCALE
         self.until(now + BACK_WITHIN)
         before = {key: self.metric(*key) for key in least}
         self.until(now + BACK_WITHIN + MEASURED)

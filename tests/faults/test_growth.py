@@ -1,6 +1,5 @@
 """A pool that is stopped to change its size loses nothing and repeats nothing, or else refuses to start."""
 
-import math
 import os
 import re
 from collections import Counter
@@ -36,9 +35,11 @@ def deliveries(*uppers: Node) -> Counter[tuple[int, int]]:
     found: Counter[tuple[int, int]] = Counter()
     for upper in uppers:
         scenario = (upper.folder / "scenario.yaml").read_text()
-        counts = re.findall(r"^(?:sites|carriers_per_site|  users): (\d+)$", scenario, re.MULTILINE)
+        sites, carriers, users = re.findall(
+            r"^(?:sites|carriers_per_site|  users): (\d+)$", scenario, re.MULTILINE
+        )
         for event in upper.history("deliver"):
-            generation, place = divmod(event["user"], math.prod(map(int, counts)))
+            generation, place = divmod(event["user"], int(sites) * int(carriers) * int(users))
             found[place, first_seq(generation) + event["seq"]] += 1
     return found
 
@@ -157,6 +158,7 @@ class Growth(FaultTest):
         pool.until("they are synced", lambda: not any(site.metric("unsafe_users") for site in pool.sites))
         pool.stop(*pool.nodes)
         before = deliveries(*pool.uppers)
+        self.assertTrue(before, "the history cannot be read")
         forget_map(pool)
         for folder in pool.folders():
             for file in "scenario.yaml", "pool.yaml":

@@ -38,6 +38,10 @@ else
     search) [[ $* == *planted_bug* ]] || set_option --schedules 20 ;;
   esac
 fi
-# A page expects status 0, which in so short a run one stall of the host would turn into 1.
-[[ ${1:-} != run || " $* " == *" --help "* ]] || arguments+=(--set time_scale=40)
+# A page expects status 0, which one late slot of a short run turns into 1. So time is stretched until the
+# host can stall for about 0.2 s.
+if [[ ${1:-} == run && " $* " != *" --help "* ]]; then
+  [[ " ${arguments[*]} " == *" duration_s=0.03 "* ]] && scale=200 || scale=100
+  arguments+=(--set "time_scale=$scale")
+fi
 exec "$prefix/bin/ranpool" "${arguments[@]}"

@@ -12,6 +12,7 @@
 #include "rig/launch/child.h"
 #include "rig/launch/deployment.h"
 #include "support/loopback.h"
+#include "support/running_time.h"
 #include "support/temp_dir.h"
 
 namespace ranpool::rig {
@@ -189,7 +190,8 @@ TEST_F(RunTest, TheDrainWaitsForANodeThatItsHostHoldsUp) {
 #ifdef RANPOOL_SANITIZED
   GTEST_SKIP() << "under a sanitizer, time is stretched too far for a host to stall this long";
 #endif
-  Child::Command to_run = play("duration_s: 0.1");
+  // Four seconds, so that a stall of the host does not end the run before its node is stopped.
+  Child::Command to_run = play("duration_s: 0.4");
   to_run.arguments.insert(to_run.arguments.end(), {"--set", "time_scale=10"});
   Child run(to_run);
   // Blocks are being delivered once its history grows.
@@ -201,7 +203,7 @@ TEST_F(RunTest, TheDrainWaitsForANodeThatItsHostHoldsUp) {
   ASSERT_NE(upper, running.end());
   kill(upper->second, SIGSTOP);
   // The rest of the traffic, and over 0.3 s of air time.
-  live::sleep_for(5 * live::kWallSecond);
+  live::sleep_for(8 * live::kWallSecond);
   kill(upper->second, SIGCONT);
   EXPECT_THAT(status_of(run), testing::AnyOf(0, 1));
   expect_safe();
@@ -249,7 +251,7 @@ TEST_F(RunTest, NodesStartedByHandFormAPool) {
   for (const auto& [id, address] : book.nodes) {
     children.emplace_back(command({id.kind_name(), out, std::to_string(id.index())}));
   }
-  live::sleep_for(live::Timebase(book.epoch, book.time_scale).wall_until(millis(150), kNever));
+  test::let_run_until({book.epoch, book.time_scale}, millis(150));
   for (const Child& child : children) child.signal(SIGTERM);
   for (Child& child : children) EXPECT_EQ(status_of(child), 0);
   EXPECT_THAT(status_of(command({"check", out})), testing::AnyOf(0, 1));

@@ -4,6 +4,7 @@
 
 #include "live/address_book.h"
 #include "rig/operate/operator.h"
+#include "support/running_time.h"
 
 namespace ranpool::rig {
 
@@ -50,6 +51,8 @@ class ByHandTest : public OperatorTest {
   void sleep_until(Nanos time) const {
     live::sleep_for(live::Timebase(book.epoch, book.time_scale).wall_until(time, kNever));
   }
+
+  void let_run_until(Nanos time) const { test::let_run_until({book.epoch, book.time_scale}, time); }
 
   live::AddressBook book;
   std::map<NodeId, live::Socket> sockets;

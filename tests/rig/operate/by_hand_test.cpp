@@ -30,7 +30,7 @@ TEST_F(ByHandTest, APoolWithNoSwitchOutlivesAPowerCutAndAReplacedMachine) {
   children.erase(NodeId::server(1));
   fs::rename(path("server-1"), path("backup"));
   start(NodeId::server(1));
-  sleep_until(millis(250));
+  let_run_until(millis(250));
   stop_all();
 
   Words gather = {"ranpool", "gather", "--out", path("run"), path("backup")};
@@ -59,7 +59,7 @@ TEST_F(ByHandTest, EveryServerLosesPowerWhileTheUpperLayersAreStopped) {
   sleep_until(millis(30));
   children.erase(NodeId::upper(0));
   // The traffic has ended, and so nothing is within the bound.
-  sleep_until(millis(270));
+  let_run_until(millis(270));
   for (const NodeId server : servers) children.erase(server);
   ASSERT_EQ(run({"ranpool", "server", path("server-0"), "0", "--keys", path("keys"), "--dry-run"}), 0);
   EXPECT_THAT(text(), HasSubstr("MB to restore"));

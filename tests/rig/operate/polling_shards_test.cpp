@@ -39,7 +39,7 @@ events: [{at_s: 0.03, do: surge, uplink_load: 1, downlink_load: 1, for_s: 0.01}]
   children.erase(NodeId::server(1));
   start_polling(1);
   children.at(NodeId::upper(0)).signal(SIGCONT);
-  sleep_until(millis(300));
+  let_run_until(millis(300));
   stop_all();
 
   Words gather = {"ranpool", "gather", "--out", path("run")};

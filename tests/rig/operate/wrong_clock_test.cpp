@@ -22,7 +22,7 @@ class WrongClocks : public ByHandTest {
   }
 
   void stop_and_check() {
-    sleep_until(millis(200));
+    let_run_until(millis(200));
     stop_all();
     for (const auto& [node, offset] : ahead) {
       const ProcessFacts facts = read_process_facts(path(node.name())).at(0);
