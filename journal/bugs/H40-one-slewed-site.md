@@ -8,11 +8,11 @@
 
 **Cause.** A slew moves `CLOCK_BOOTTIME` too, and so the node's clock: by 1.7 ms between two rounds of pings. `follow_majority` let a site step only if two rounds agreed within 200 us. So it drifted on until it was 60 ms ahead, and `on_pong` joins any one peer that is.
 
-**Fix.** `live/slew_watch.cpp`. A node that does not run at its host's time compares the host's clock with `CLOCK_MONOTONIC_RAW` once a slot, and takes out any slew of over 0.2%. It is shown the slew as one step when that is over, and logs it.
+**Fix.** `live/slew_watch.cpp`. A node that is over 10 ms from its host's time compares the host's clock with `CLOCK_MONOTONIC_RAW` once a slot, and takes out any slew of over 0.2%. It is shown the slew as one step when that is over, and logs it.
 A site whose host was right and slews away goes with it for 20 ms, as it would with a step. Then it takes its servers' time, since two rounds now need agree only within an eighth of the offset.
 
 **Test.** `faults.one_site_slews_to_the_true_time`, `site_is_served_while_it_slews_back_to_the_true_time`, `site_slews_away_from_the_true_time` and `only_site_slews_to_the_true_time`. They slew in small steps of both clocks.
 
-**Cost.** Twelve readings of a clock once a slot, in a node that is over 250 us from its host's time.
+**Cost.** Twelve readings of a clock once a slot, in such a node.
 
-**Tried.** Riding on the raw clock always was rejected: PTP corrects the oscillator by slewing, and some virtual machines' raw clocks are out by several percent.
+**Tried.** At first the bound was 250 us. An office that followed its sites by 3 ms then stayed behind when all hosts slewed together, and half of the downlink was blank (`faults.all_hosts_slew_together_with_the_office_a_little_out`). Riding on the raw clock always was rejected: PTP corrects the oscillator by slewing, and some virtual machines' raw clocks are out by several percent.

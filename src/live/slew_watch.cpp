@@ -6,8 +6,11 @@
 namespace ranpool::live {
 namespace {
 
-// A node that is this close to its host's time keeps to it, however it moves.
-constexpr Nanos kAtHostsTime = micros(250);
+// A node that is this close to its host's time goes with it, since all hosts may be slewing a leap second
+// away.
+constexpr Nanos kAtHostsTime = millis(10);
+// One that has been waiting for its host meets it within this.
+constexpr Nanos kMet = micros(250);
 // Below one part in this many, the daemon may only be correcting the oscillator, by 500 ppm at most.
 constexpr WallNanos kSlowestSlew = 500;
 // Linux slews by a tenth at most. CLOCK_BOOTTIME gains more only in a suspension, and that time has passed.
@@ -19,7 +22,7 @@ constexpr Nanos kOverAfter = millis(20);
 
 Nanos SlewWatch::look(const Timebase& timebase, Nanos time, Nanos host_lead) {
   const Nanos since = time - std::exchange(looked_, time);
-  const bool has_arrived = std::abs(host_lead) <= kAtHostsTime;
+  const bool has_arrived = std::abs(host_lead) <= (hidden() == 0 ? kAtHostsTime : kMet);
   const std::optional<Lead> before =
       std::exchange(raw_, has_arrived ? std::nullopt : std::optional(measure_lead(CLOCK_MONOTONIC_RAW)));
   Nanos slewed = 0;

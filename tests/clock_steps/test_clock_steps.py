@@ -106,6 +106,9 @@ class Steps(unittest.TestCase):
         for key, count in least.items():
             self.assertGreaterEqual(self.metric(*key) - before[key], count, key)
         self.assertEqual(self.metric("upper-0", "lost_blocks_total"), 0)
+        self.expect_logged(stepped, last_step)
+
+    def expect_logged(self, stepped: list[str], last_step: float) -> None:
         for node in stepped:
             steps = re.findall(r"the last by (\S+) s", (self.folder / f"{node}.log").read_text())
             self.assertIn(round(last_step, 3), [round(float(step), 3) for step in steps], node)
@@ -154,3 +157,20 @@ class Steps(unittest.TestCase):
         self.kill(*NODES)
         self.start(*NODES)
         self.expect_usual_rate(NODES, -1)
+
+    def follow_and_come_back(self, ahead: float) -> None:
+        """A step this small is followed. The office's goes the other way than the sites'."""
+        self.start(*NODES)
+        self.until(0.05)
+        self.set_clock(ahead, "site-0")
+        self.set_clock(-ahead, "server-0", "upper-0")
+        self.until(0.15)
+        self.set_clock(0, *NODES)
+        self.expect_usual_rate(["site-0"], -ahead)
+        self.expect_logged(["server-0", "upper-0"], ahead)
+
+    def test_small_step_ahead(self) -> None:
+        self.follow_and_come_back(0.015)
+
+    def test_small_step_back(self) -> None:
+        self.follow_and_come_back(-0.015)

@@ -76,3 +76,21 @@ class SlewedClock(FaultTest):
         pool.expect("it logs it", lambda: "steps of the host's clock" in pool.site.log())
         pool.expect("it is right", lambda: abs(pool.site.metric("clock_correction_seconds")) < 0.001)
         self.expect_true_time(pool)
+
+    def test_all_hosts_slew_together_with_the_office_a_little_out(self) -> None:
+        pool = self.use(Pool())
+        out_s = {node: 0.0 if node is pool.site else 0.003 for node in pool.nodes}
+        for node in pool.nodes:
+            node.host.set_clock(out_s[node])
+        pool.start()
+        pool.serve(200)
+        since, slewed = now(), 0.0
+        while slewed < BEHIND_S / 2:
+            time.sleep(0.002)
+            slewed = (now() - since) * SLEW
+            for node in pool.nodes:
+                node.host.set_clock(out_s[node] + slewed, frozen_s=-slewed)
+        self.assertGreater(
+            pool.site.count("air", since=since), pool.upper.count("submit", since=since) * 2 / 3
+        )
+        pool.judge()
