@@ -1,14 +1,16 @@
 #pragma once
 
 #include "protocol/composer.h"
+#include "protocol/port_shares.h"
 
 namespace ranpool::protocol {
 
-/// The widest uplink block that a MAC should make: its samples cross the shared link and the site's own
-/// within a slot. That is the whole carrier on all but thin links. A block up to twice as large waits for the
-/// dealer's credit, and a larger one could never be on time, so it is refused.
+/// The widest uplink block that a MAC should make: its samples cross the shared link, the site's own and a
+/// server's port within a slot. That is the whole carrier on all but thin links. A block up to twice as large
+/// waits for the dealer's credit, and a larger one could never be on time, so it is refused.
 inline int most_block_prbs(const Settings& settings) {
-  const double bytes = std::min(settings.link_gbps, settings.site_gbps) / 8 * kSlotTime;
+  const double bytes = std::min(std::min(settings.link_gbps, settings.site_gbps) / 8 * kSlotTime,
+                                static_cast<double>(PortShares(settings).uplink));
   int prbs = settings.prbs;
   // The narrowest block that holds its own check at any MCS.
   constexpr int kLeastPrbs = 4;

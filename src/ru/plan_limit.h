@@ -20,6 +20,7 @@ class PlanLimit {
  public:
   explicit PlanLimit(const protocol::Settings& settings)
       : most_headroom_(std::max(kFlood * settings.servers / settings.sites, kLeastBurst)),
+        short_plan_(std::min(kFlood * settings.servers / settings.sites, kLeastBurst)),
         headroom_(most_headroom_) {
     chosen_.reserve(protocol::Settings::kMaxBlocksPerPlan);
   }
@@ -49,7 +50,7 @@ class PlanLimit {
     const std::size_t limit = std::min(granted_ + granted_ / 4 + headroom_, most_);
     chosen_.resize(blocks.size());
     std::iota(chosen_.begin(), chosen_.end(), 0);
-    if (chosen_.size() <= limit) return chosen_;
+    if (chosen_.size() <= std::max(limit, std::min(short_plan_, most_))) return chosen_;
     const auto claim = [&](std::uint16_t index) { return std::pair(blocks[index].waited, mix(slot, index)); };
     std::ranges::nth_element(chosen_, chosen_.begin() + static_cast<std::ptrdiff_t>(limit), std::greater{},
                              claim);
@@ -66,6 +67,7 @@ class PlanLimit {
   static constexpr int kSlotsOfACrash = 8;
 
   std::size_t most_headroom_;
+  std::size_t short_plan_;  ///< which is no flood. Cut, its few wide blocks would keep the small ones out
   std::size_t headroom_;
   std::size_t granted_ = 0;  ///< the most lately
   std::size_t most_ = protocol::Settings::kMaxBlocksPerPlan;

@@ -109,9 +109,11 @@ bool Uplink::on_refusal(const node::Datagram& datagram, Slot slot, const protoco
     return false;
   Attempt& attempt = open->attempts[refusal.index];
   if (attempt.ended || attempt.section.width != 0) return true;
+  ++open->turned_away;
+  // Like a late grant, it leaves the attempt to be missed.
+  if (datagram.arrived > slot_end(slot)) return true;
   attempt.outcome.server = datagram.envelope.from;
   --open->undecided;
-  ++open->turned_away;
   context_.count(counters_of(refusal.cause).at_site);
   if (refusal.cause == protocol::Refusal::Cause::kMemory) {
     custody_.on_memory_refusal();

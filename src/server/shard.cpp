@@ -50,6 +50,7 @@ class Shard final : public node::Node {
       good = uplink_.on_site_datagram(datagram) || clock_.on_datagram(datagram) ||
              recovery_.on_site_datagram(datagram);
     } else if (datagram.envelope.from.kind() == NodeKind::kUpper) {
+      admission_.policy().on_handed_in(datagram.arrived, datagram.messages.size());
       good = !releaser_.on_datagram(datagram) || from_upper(datagram);
     } else {
       good = !peers_.on_datagram(datagram) || from_server(datagram);

@@ -1,6 +1,6 @@
 """A refusal is early, or else the slot counts as late (P5, P42)."""
 
-from harness import FaultTest, HarnessError, open_bug
+from harness import FaultTest, HarnessError
 from harness.tools import history, simulate, write
 
 SLOT_US = 500
@@ -17,7 +17,6 @@ events:
 
 
 class LateRefusal(FaultTest):
-    @open_bug("T8")
     def test_no_refusal_comes_after_its_slot(self) -> None:
         simulate(write("net.yaml", STALLS))
         refusals = [attempt for attempt in history("out", "attempt") if attempt["end"] == "refused"]

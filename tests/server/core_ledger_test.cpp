@@ -6,7 +6,6 @@
 
 #include "base/random.h"
 #include "server/admission/cost_scale.h"
-#include "support/open_bug.h"
 
 namespace ranpool::server {
 namespace {
@@ -108,6 +107,13 @@ TEST_F(Ledger, OnePartnerIsLeftHalfOfItsTimeForItsOwnSites) {
   EXPECT_TRUE(ledger.fits({.work = kSmall, .passed_on = kSmall, .partner = kOther}));
 }
 
+TEST_F(Ledger, ServersThatDieTogetherShareThatHalf) {
+  Nanos all = 0;
+  for (Slot slot = 0; slot <= kLead; ++slot)
+    all += fill(slot, {.work = kSmall, .passed_on = kSmall, .partner = kPartner, .owners = 3});
+  EXPECT_EQ(all, (kLead * kSlotTime + kWindows.crash) / 3);
+}
+
 TEST_F(Ledger, ALargeBlockEndsSoonEnoughToBeRepeated) {
   const CoreLedger::Block large{.work = micros(800), .repeat = micros(800)};
   ledger.look_at(kLead);
@@ -167,10 +173,7 @@ TEST_F(Ledger, WhateverIsAskedAllThatIsAdmittedEndsInTimeThroughACrash) {
 
 class LedgerWithLoans : public Ledger {
  protected:
-  LedgerWithLoans() {
-    windows.lent = kLent;
-    windows.lent_down = kLentDown;
-  }
+  LedgerWithLoans() { windows.lent = static_cast<Nanos>(kLentShare * static_cast<double>(windows.crash)); }
 
   /// The same play, with small blocks and downlink, which the loans are for. Returns the longest queue of
   /// work after a crash in any slot.
@@ -208,17 +211,11 @@ class LedgerWithLoans : public Ledger {
 };
 
 TEST_F(LedgerWithLoans, SmallBlocksEndInTimeThroughACrash) {
-  const Nanos longest = longest_queue_after_a_crash(0);
-  EXPECT_LE(longest, 2 * (windows.crash + kLent));
-  const test::OpenBug open_bug("T2");
-  EXPECT_LE(longest, 2 * windows.crash);
+  EXPECT_LE(longest_queue_after_a_crash(0), 2 * windows.crash);
 }
 
 TEST_F(LedgerWithLoans, SoDoTheyBesideADownlink) {
-  const Nanos longest = longest_queue_after_a_crash(kSlotOfWork / 2);
-  EXPECT_LE(longest, 2 * (windows.crash + kLentDown));
-  const test::OpenBug open_bug("T2");
-  EXPECT_LE(longest, 2 * windows.crash);
+  EXPECT_LE(longest_queue_after_a_crash(kSlotOfWork / 2), 2 * windows.crash);
 }
 
 TEST(SlotCounter, StartsAfreshForALaterSlotAndIsNotWipedByAnEarlierOne) {

@@ -50,6 +50,16 @@ TEST_F(TwoCopies, TheLastServerAcknowledgesNothingAndThenAdmitsNothing) {
   EXPECT_EQ(acks_sent(), 0);
 }
 
+TEST_F(TwoCopies, ASuspectGetsTheCopyIfNoOtherServerCan) {
+  stage.kill(kSpare);
+  stage.run_until(slot_start(kSlot));
+  stage.passes = [](const fake::Packet& packet, NodeId to) {
+    return packet.envelope.from != kStandby || to != kOwner;
+  };
+  EXPECT_EQ(end_of(kSlot), End::kAcked);
+  EXPECT_GT(stage.counter(kOwner, Counter::suspicions), 0);
+}
+
 TEST_F(TwoCopies, ACrashAtAnyMomentLeavesTheAttemptAcknowledgedOnTwoServers) {
   for (const NodeId victim : {kOwner, kStandby}) {
     for (Nanos at = slot_start(kSlot - 1); at < slot_end(kSlot + 3); at += micros(23)) {

@@ -15,9 +15,8 @@ inline constexpr double kCoreUse = 0.94;
 inline constexpr double kShardUse = 0.77;
 /// Admitted work ends within this share of the time from a slot's last sample to its last useful result.
 inline constexpr double kQueueShare = 0.75;
-/// As in CoreLedger::Windows. A refused uplink block comes again, and a blank downlink slot is lost.
-inline constexpr Nanos kLent = micros(400);
-inline constexpr Nanos kLentDown = micros(500);
+/// The share of that time which is CoreLedger::Windows::lent.
+inline constexpr double kLentShare = 0.125;
 
 /// The share of the link that is handed out.
 inline constexpr double kLinkUse = 0.98;

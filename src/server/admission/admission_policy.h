@@ -35,6 +35,8 @@ class AdmissionPolicy {
   virtual void on_round_trip(Nanos /*now*/, Nanos /*trip*/) {}
   /// A datagram has crossed the link from this site, whichever servers it uses.
   virtual void on_arrival(int /*site*/, Nanos /*arrived*/, std::size_t /*bytes*/) {}
+  /// One has come from an upper node.
+  virtual void on_handed_in(Nanos /*arrived*/, std::size_t /*bytes*/) {}
 
   /// This server now decodes what the partner has granted, or no longer has to.
   virtual void on_takeover(NodeId /*partner*/, bool /*is_lost*/) {}

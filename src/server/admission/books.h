@@ -2,7 +2,9 @@
 
 #include <array>
 #include <deque>
+#include <numeric>
 #include <utility>
+#include <vector>
 
 #include "base/slot_ring.h"
 #include "protocol/timing.h"
@@ -18,7 +20,7 @@ struct CoreBooks {
     SlotCounter uplink;
     SlotCounter packets;   ///< the part of it that is
     SlotCounter longest;   ///< what repeating its slowest block would take of all the cores
-    SlotCounter takeover;  ///< the largest `theirs`
+    SlotCounter takeover;  ///< the largest `domains`
     SlotCounter offered;   ///< to standbys, of conforming work
     SlotCounter downlink;
     SlotCounter conforming_downlink;  ///< asked for
@@ -28,14 +30,23 @@ struct CoreBooks {
   struct Pair {
     SlotCounter theirs;
     SlotCounter ours;
+    SlotCounter domains;  ///< for a failure domain's first server: `theirs` of all that would die with it
   };
 
-  CoreBooks(Slot slots, int servers) : pages(slots) {
+  CoreBooks(Slot slots, int servers) : pages(slots), first_in_domain(servers) {
     for (int server = 0; server < servers; ++server) partners.emplace_back(slots);
+    std::iota(first_in_domain.begin(), first_in_domain.end(), 0);
+  }
+  CoreBooks(Slot slots, const protocol::Settings& settings) : CoreBooks(slots, settings.servers) {
+    for (int& first : first_in_domain) {
+      const NodeId server = NodeId::server(std::exchange(first, 0));
+      while (settings.apart(NodeId::server(first), server)) ++first;
+    }
   }
 
   SlotRing<Page> pages;
   std::deque<SlotRing<Pair>> partners;         ///< by server
+  std::vector<int> first_in_domain;            ///< the same
   alignas(64) std::atomic<Nanos> backlog = 0;  ///< what slots that are over have really left undone
 };
 
@@ -56,6 +67,7 @@ struct alignas(64) PortPage {
   SlotCounter own;
   SlotCounter partners;
   SlotCounter downlink;
+  SlotCounter handed_in;  ///< by the upper layers, during the slot
 };
 
 /// What the link was seen to do in one slot.
@@ -73,7 +85,7 @@ struct HostBooks {
         link{SlotRing<LinkPage>(slots), SlotRing<LinkPage>(slots)},
         port(slots),
         path(slots) {
-    for (int lane = 0; lane < lane_count; ++lane) lanes.emplace_back(slots, settings.servers);
+    for (int lane = 0; lane < lane_count; ++lane) lanes.emplace_back(slots, settings);
   }
 
   Slot slots;

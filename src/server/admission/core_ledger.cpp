@@ -104,7 +104,8 @@ void CoreLedger::look_at(Slot slot) {
   limits_ = {.ahead = ahead.backlog,
              .free = supply(slot_, kSlotTime) - ahead.backlog,
              .queue = supply(slot_, windows_.queue) - ahead.backlog,
-             .crash = crash_supply(slot_, windows_.crash) - ahead.after_crash,
+             .crash = crash_supply(slot_, windows_.crash - windows_.lent) - ahead.after_crash,
+             .lent = crash_supply(slot_, windows_.crash) - ahead.after_crash,
              .repeat = supply(slot_, windows_.repeat) - ahead.backlog};
 }
 
@@ -117,14 +118,15 @@ bool CoreLedger::fits_partner(const Block& block) const {
   for (Slot slot = present_; slot <= last; ++slot) ours += pair[slot].ours.get(slot);
   const double time =
       real((last - present_) * kSlotTime) + std::lerp(real(kSlotTime), real(windows_.crash), block.tokens);
-  return ours == 0 || real(ours + block.passed_on) <= rate_ * time / 2;
+  return ours == 0 || real(ours + block.passed_on) <= rate_ * time / 2 / block.owners;
 }
 
 // A site may start in the queue only as far as it has tokens, so a surge leaves it for a bystander's burst.
 Nanos CoreLedger::most_before(const Block& block) const {
   if (!fits_partner(block)) return -SlotCounter::kMost - 1;
-  const Nanos lent = real(block.work) <= rate_ * real(kSmallBlock) ? windows_.lent : 0;
-  const double crash = block.can_wait ? limits_.queue : limits_.crash + block.tokens * rate_ * real(lent);
+  const bool is_small = real(block.work) <= rate_ * real(kSmallBlock);
+  const double crash =
+      block.can_wait ? limits_.queue : std::lerp(limits_.crash, limits_.lent, is_small ? block.tokens : 0);
   const double beside = std::min(limits_.queue, crash) - real(block.work);
   const double top = std::max(beside - (1 - block.tokens) * rate_ * kKeptEmpty,
                               std::min(beside, rate_ * kNearlyEmpty - limits_.ahead));
@@ -157,13 +159,14 @@ void CoreLedger::expect(Slot slot, NodeId partner, Nanos packets, Nanos takeover
   page(slot).uplink.add(slot, packets);
   page(slot).packets.add(slot, packets);
   if (!partner || takeover == 0) return;
-  SlotCounter& theirs = books_.partners[partner.index()][slot].theirs;
-  theirs.add(slot, takeover);
-  if (takeover > 0) return page(slot).takeover.raise(slot, theirs.get(slot));
+  books_.partners[partner.index()][slot].theirs.add(slot, takeover);
+  SlotCounter& domains = books_.partners[books_.first_in_domain[partner.index()]][slot].domains;
+  domains.add(slot, takeover);
+  if (takeover > 0) return page(slot).takeover.raise(slot, domains.get(slot));
   // Again after it is lowered, for any that another shard raised meanwhile.
   const auto largest = [&] {
     Nanos most = 0;
-    for (const auto& pair : books_.partners) most = std::max(most, pair[slot].theirs.get(slot));
+    for (const auto& pair : books_.partners) most = std::max(most, pair[slot].domains.get(slot));
     return most;
   };
   page(slot).takeover.set(slot, largest());
@@ -188,7 +191,8 @@ Nanos CoreLedger::downlink_room(Slot slot, double tokens) const {
   const double booked = real(page(slot).downlink.get(slot));
   const double free = supply(slot, kSlotTime) - ahead_of(slot).backlog - real(page(slot).uplink.get(slot));
   const Slack slack = slack_from(slot);
-  const double most = std::min(slack.as_it_is, slack.after_crash + tokens * rate_ * real(windows_.lent_down));
+  const double most =
+      std::min(slack.as_it_is, slack.after_crash - (1 - tokens) * crash_rate_ * real(windows_.lent));
   const double kept = std::max(downlink_forecast_ - booked, 0.0);
   double room = kept + std::lerp(std::min(most, std::max(free, 0.0)), most, tokens);
   // Leaving a small carrier blank wins back little, so it may also use the time that is kept for a repeat.

@@ -22,10 +22,9 @@ class CoreLedger {
     Nanos queue = 0;   ///< until its work must have ended
     Nanos repeat = 0;  ///< the same if its largest block were done twice
     Nanos crash = 0;   ///< the same if a partner's work were added
-    /// The crash test takes a partner to have done nothing of the present slot, and to have sent all grants.
-    /// So this much more time is lent to sites with tokens: for small uplink blocks, and for the downlink.
+    /// The end of `crash`, which is only for sites with tokens: for small uplink blocks, and for the
+    /// downlink.
     Nanos lent = 0;
-    Nanos lent_down = 0;
   };
   /// Uplink work that wants a place: a block, or several.
   struct Block {
@@ -36,6 +35,7 @@ class CoreLedger {
     double tokens = 1;    ///< as Request::tokens
     NodeId partner = {};
     bool can_wait = false;  ///< it gives way to what a crash brings
+    int owners = 1;  ///< the servers that would die with this one, itself too, and leave work to `partner`
   };
 
   /// `tdd_pattern` is as in the settings, and outlives it.
@@ -73,6 +73,8 @@ class CoreLedger {
   /// What the downlink may still take of a slot.
   Nanos downlink_room(Slot slot, double tokens) const;
   bool has_downlink(Slot slot) const { return page(slot).downlink.get(slot) > 0; }
+  /// Whether every booked slot would end in time, were it not for what is kept for a slot's downlink.
+  bool could_start_downlink() const { return slack().as_it_is + downlink_forecast_ > 0; }
   /// A request counts as demand whether or not it is `admitted`.
   void add_downlink(Slot slot, Nanos work, bool conforming, bool admitted);
 
@@ -105,6 +107,7 @@ class CoreLedger {
     double free = 0;
     double queue = 0;
     double crash = 0;
+    double lent = 0;  ///< the same for a small block
     double repeat = 0;
   };
 

@@ -13,16 +13,23 @@ constexpr double kBurstShare = 0.3;
 
 }  // namespace
 
-ShardCores::ShardCores(const protocol::Settings& settings, HostBooks& books)
-    : settings_(settings),
-      timing_(settings),
-      port_shares_(settings),
-      port_(books.port),
-      meter_(settings, books),
-      packet_books_(books.slots, settings.servers),
-      packets_(packet_books_, settings.tdd_pattern) {
-  for (CoreBooks& lane : books.lanes) lanes_.emplace_back(lane, settings.tdd_pattern);
-  while (jobs_.size() < lanes_.size()) jobs_.emplace_back(books.slots);
+ShardCores::ShardCores(const AdmissionSetup& setup)
+    : settings_(setup.settings),
+      timing_(settings_),
+      port_shares_(settings_),
+      port_(setup.books.port),
+      meter_(settings_, setup.books),
+      packet_books_(setup.books.slots, settings_.servers),
+      packets_(packet_books_, settings_.tdd_pattern),
+      owners_(settings_.servers, 1),
+      port_share_(port_shares_.uplink) {
+  for (CoreBooks& lane : setup.books.lanes) lanes_.emplace_back(lane, settings_.tdd_pattern);
+  while (jobs_.size() < lanes_.size()) jobs_.emplace_back(setup.books.slots);
+  for (int index = 0; index < settings_.servers; ++index) {
+    const NodeId server = NodeId::server(index);
+    if (server == setup.self || settings_.apart(server, setup.self)) continue;
+    for (const NodeId standby : setup.map.standbys_of(server)) ++owners_[standby.index()];
+  }
 }
 
 void ShardCores::on_queued(int lane, Slot slot, Nanos work) {
@@ -36,9 +43,15 @@ void ShardCores::tick(Nanos now, const Measurements& measured, Nanos lag) {
   meter_.tick(now, measured, packets_.booked(), booked);
   const Nanos start = slot_start(slot_at(now));
   present_ = competing_at(start);
+  // The upper layers hand in more for the sites that a crash brings. What one slot leaves, the next may use.
+  const auto handed_in = [&](Slot slot) { return port_[slot].handed_in.get(slot); };
+  const std::int64_t over =
+      (handed_in(slot_at(now) - 1) + handed_in(slot_at(now) - 2)) / 2 - port_shares_.submissions;
+  port_share_ = port_shares_.uplink - std::clamp<std::int64_t>(over, 0, port_shares_.uplink * 3 / 4);
   const Nanos whole = timing_.last_result - timing_.samples_due;
   const Nanos time = std::max(whole - lag, whole / 2);
   const auto queue = static_cast<Nanos>(kQueueShare * static_cast<double>(time));
+  const auto lent = static_cast<Nanos>(kLentShare * static_cast<double>(time));
   const Nanos burst = kSlotTime + static_cast<Nanos>(kBurstShare * static_cast<double>(time - queue));
   packets_.advance(present_, meter_.shard_rate(), meter_.shard_rate(), {burst, burst, burst},
                    meter_.behind());
@@ -51,14 +64,18 @@ void ShardCores::tick(Nanos now, const Measurements& measured, Nanos lag) {
       unfinished += jobs_[lane][slot].queued.get(slot) - jobs_[lane][slot].ended.get(slot);
     const int own = cores / lanes + (lane < cores % lanes ? 1 : 0);
     lanes_[lane].advance(present_, meter_.host_rate() * own / cores, meter_.crash_rate() * own / cores,
-                         {queue, std::max(time - settings_.silence, queue), time, kLent, kLentDown},
-                         unfinished);
+                         {queue, std::max(time - settings_.silence, queue), time, lent}, unfinished);
   }
 }
 
 void ShardCores::look_at(Slot slot) {
   for (CoreLedger& lane : lanes_) lane.look_at(slot);
   packets_.look_at(slot);
+  port_queue_ = 0;
+  for (Slot earlier = slot - port_.size() / 2; earlier < slot; ++earlier) {
+    const std::int64_t bytes = port_[earlier].own.get(earlier) + port_[earlier].partners.get(earlier);
+    port_queue_ = std::max<std::int64_t>(port_queue_ + bytes - port_share_ - port_shares_.spare, 0);
+  }
 }
 
 CoreLedger::Block ShardCores::work_of(const Request& request) const {
@@ -70,7 +87,8 @@ CoreLedger::Block ShardCores::work_of(const Request& request) const {
           .repeat = (request.largest > 0 ? request.largest : request.work.all()) +
                     2 * idle_beside(settings_, request.code_block),
           .tokens = request.tokens,
-          .partner = backer(request.place)};
+          .partner = backer(request.place),
+          .owners = request.place.partner ? owners_[request.place.partner.index()] : 1};
 }
 
 // The partner's shard has the same packets.
@@ -82,12 +100,14 @@ CoreLedger::Block ShardCores::packets_of(const Request& request) const {
 }
 
 // A pair's servers get the same samples, so the host's own sites have half of the port whatever its partners
-// ask.
+// ask. A slot's first block may be larger, and later slots wait until it has drained.
 std::optional<Cause> ShardCores::refuses_packets(const Request& request) const {
   const Slot slot = request.place.slot;
-  const std::int64_t own = port_[slot].own.get(slot);
-  const std::int64_t partners = std::min(port_[slot].partners.get(slot), port_shares_.uplink / 2);
-  if ((own > 0 || request.largest > 0) && own + partners + request.work.bytes > port_shares_.uplink)
+  const std::int64_t own = port_queue_ + port_[slot].own.get(slot);
+  // Their plans may not all be here yet.
+  const std::int64_t partners = std::min(
+      std::max(port_[slot].partners.get(slot), port_[slot - 1].partners.get(slot - 1)), port_share_ / 2);
+  if ((own > 0 || request.largest > 0) && own + partners + request.work.bytes > port_share_)
     return Cause::kPort;
   return packets_.fits(packets_of(request)) ? std::nullopt : std::optional(Cause::kCores);
 }
@@ -99,7 +119,7 @@ std::optional<Cause> ShardCores::try_uplink(const Request& request) {
   // asks.
   const bool has_starved = request.waited == UINT8_MAX ||
                            (request.waited >= kStarved && lane.free() > 0 && !refuses_packets(request));
-  if (request.owed && has_starved && !lane.has_queue() &&
+  if (request.owed && has_starved && !lane.has_queue() && port_queue_ == 0 &&
       meter_.scale() * static_cast<double>(request.code_block) <
           kCoreUse * static_cast<double>(timing_.last_result - timing_.samples_due)) {
     lane.add(work);
@@ -118,8 +138,8 @@ std::optional<Cause> ShardCores::try_downlink(const Request& request) {
   const Slot slot = competing_at(slot_start(aired) + timing_.submitted);
   CoreLedger& lane = lanes_[request.place.lane];
   // An overdue carrier that is the first in its slot goes whatever its size, or a large one never would.
-  const bool has_time = (request.owed && !lane.has_downlink(slot) && lane.slack().as_it_is > 0 &&
-                         packets_.slack().as_it_is > 0) ||
+  const bool has_time = (request.owed && !lane.has_downlink(slot) && lane.could_start_downlink() &&
+                         packets_.could_start_downlink()) ||
                         (request.work.all() <= lane.downlink_room(slot, request.tokens) &&
                          request.work.packets <= packets_.downlink_room(slot, request.tokens));
   const bool fits = has_time && port_[aired].downlink.try_add(aired, request.bytes, 0,

@@ -3,9 +3,8 @@
 #include <vector>
 
 #include "protocol/port_shares.h"
+#include "server/admission/admission_policy.h"
 #include "server/admission/core_ledger.h"
-#include "server/admission/core_meter.h"
-#include "server/admission/request.h"
 
 namespace ranpool::server {
 
@@ -13,7 +12,7 @@ namespace ranpool::server {
 /// host has one. Packets also go in the shard's own, since its poll loop runs on one core at a time.
 class ShardCores {
  public:
-  ShardCores(const protocol::Settings& settings, HostBooks& books);
+  explicit ShardCores(const AdmissionSetup& setup);
 
   /// Once a slot. Samples may come `lag` late, behind a block on the link.
   void tick(Nanos now, const Measurements& measured, Nanos lag);
@@ -21,6 +20,7 @@ class ShardCores {
     for (CoreLedger& lane : lanes_) lane.on_takeover(partner, is_lost);
   }
   void on_queued(int lane, Slot slot, Nanos work);
+  void on_handed_in(Slot slot, std::int64_t bytes) { port_[slot].handed_in.add(slot, bytes); }
 
   /// The uplink slot that the next four calls are about.
   void look_at(Slot slot);
@@ -65,6 +65,9 @@ class ShardCores {
   std::deque<SlotRing<Jobs>> jobs_;  ///< by lane
   CoreBooks packet_books_;
   CoreLedger packets_;
+  std::vector<int> owners_;      ///< as in a Block, by partner
+  std::int64_t port_share_ = 0;  ///< of a slot, for the uplink
+  std::int64_t port_queue_ = 0;  ///< the bytes that earlier slots leave ahead of the one that is looked at
   Slot present_ = slot_at(kLongAgo);
 };
 

@@ -31,7 +31,7 @@ TrunkAdmission::TrunkAdmission(const AdmissionSetup& setup)
     : settings_(setup.settings),
       timing_(settings_),
       path_(setup.books.path),
-      cores_(settings_, setup.books),
+      cores_(setup),
       governor_(settings_),
       ways_{way(Direction::kUplink, setup), way(Direction::kDownlink, setup)},
       heard_(settings_.sites) {

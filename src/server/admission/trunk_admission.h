@@ -23,6 +23,9 @@ class TrunkAdmission final : public AdmissionPolicy {
   void on_queued(int lane, Slot slot, Nanos work) override { cores_.on_queued(lane, slot, work); }
   void on_round_trip(Nanos now, Nanos trip) override;
   void on_arrival(int site, Nanos arrived, std::size_t bytes) override;
+  void on_handed_in(Nanos arrived, std::size_t bytes) override {
+    cores_.on_handed_in(slot_at(arrived), static_cast<std::int64_t>(bytes));
+  }
   void on_takeover(NodeId partner, bool is_lost) override { cores_.on_takeover(partner, is_lost); }
   void on_partners_plan(Slot slot) override { ++open(Direction::kUplink, slot).plans; }
   void expect(const SiteSlot& place, Work more) override { cores_.expect(place, more); }

@@ -21,6 +21,12 @@ constexpr std::int64_t kMessageBytesPerBlock = wire_size<protocol::PlanEntry>() 
 constexpr std::size_t kMaxOffers = 8192;
 constexpr Nanos kOfferPoll = micros(50);
 
+// A refusal must reach the site within its slot. Most of the time for that is left to a busy shard's round.
+Nanos last_refusal(const protocol::Context& context) {
+  const Nanos cover = context.timing.cover_admission;
+  return cover + (kSlotTime - context.settings.fibre_delay - cover) / 4;
+}
+
 }  // namespace
 
 UplinkAdmission::UplinkAdmission(const Parts& parts, UplinkSlots& slots, Store& store)
@@ -32,7 +38,7 @@ UplinkAdmission::UplinkAdmission(const Parts& parts, UplinkSlots& slots, Store& 
               parts.context.settings.policy == protocol::Policy::kPooled),
       grants_(parts.context.timing.grants, 2),
       cover_(parts.context.timing.cover_admission, 2),
-      refusals_(kSlotTime, 2),
+      refusals_(last_refusal(parts.context), 2),
       granted_(parts.context.settings.sites) {
   requests_.reserve(protocol::Settings::kMaxBlocksPerPlan);
   offers_.reserve(kMaxOffers);
@@ -182,8 +188,8 @@ void UplinkAdmission::grant(UplinkSlot& slot, Attempt& attempt) {
 void UplinkAdmission::refuse(UplinkSlot& slot, Attempt& attempt, Cause cause) {
   attempt.admission = {State::kRefusalWaits, cause};
   parts_.context.count(protocol::counters_of(cause).at_server);
-  // An owner that is only late may yet grant the block, and the site follows the first answer.
-  if (!slot.is_owner && !parts_.peers.is_down(slot.partner) && !refusals_.passed(slot.slot)) {
+  // An owner that the site hears may yet grant the block, and the site follows the first answer.
+  if (!slot.is_owner && slot.site_hears_partner && !refusals_.passed(slot.slot)) {
     slot.admission.refusals_wait = true;
   } else {
     send_refusal(slot, attempt);

@@ -55,7 +55,7 @@ class UplinkAdmission {
 
   SlotTimer grants_;  ///< the owner's have left
   SlotTimer cover_;
-  SlotTimer refusals_;            ///< no grant can be in time any more
+  SlotTimer refusals_;            ///< those that have waited for a grant must leave
   std::vector<Granted> granted_;  ///< by site
   std::vector<Request> requests_;
   std::vector<protocol::Offer> offers_;

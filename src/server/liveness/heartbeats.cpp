@@ -72,14 +72,15 @@ void Heartbeats::update() {
 }
 
 // A batch that stands in for a heartbeat may be lying unread. The shards look just before the silence is
-// over, and are waited for a little longer.
+// over. If they are slow to, the peer is asked for heartbeats of its own, and has a silence to send one.
 Nanos Heartbeats::judge(NodeId server, Nanos heard, Nanos patience) {
   const Nanos now = context_.now;
   const Nanos margin = context_.timing.heartbeat / 3;
   const Nanos over = heard + patience;
-  const bool has_own = contacts_[server.index()].said.wants_own;
+  const bool has_own = now >= contacts_[server.index()].has_own_from;
   if (!has_own && now < over - margin) return over - margin;
-  const bool is_read = has_own || liveness_.have_read(server, over - margin) || now >= over + 2 * margin;
+  const bool is_read = has_own || liveness_.have_read(server, over - margin);
+  if (!is_read && now >= over + 2 * margin) liveness_.note_lag(now);
   if (!is_read || now - context_.host.unread_time() < over) return now < over ? over : now + margin / 2;
   if (liveness_.suspect(server, heard)) context_.count(node::Counter::suspicions);
   return kNever;
@@ -139,6 +140,8 @@ Nanos Heartbeats::greet() {
     };
     // One that is nearly due goes now, and saves a round.
     if (hello != contact.said || now + timing.heartbeat / 8 >= next()) {
+      contact.has_own_from =
+          wants_own ? std::min(contact.has_own_from, now + context_.settings.silence) : kNever;
       say(server, contact.said = hello);
       contact.greeted = now;
     }

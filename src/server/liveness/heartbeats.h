@@ -26,6 +26,7 @@ class Heartbeats final : public node::Node {
     Nanos newest_sent = kLongAgo;  ///< of its Hellos, by its clock
     bool promised = false;         ///< that its next comes within a heartbeat
     bool wants_own = false;
+    Nanos has_own_from = kNever;    ///< when it has had time to answer this server's `wants_own`
     Nanos trusted_from = kLongAgo;  ///< when its wrong suspicions are forgotten
     Nanos greeted = kLongAgo;
     protocol::Hello said;

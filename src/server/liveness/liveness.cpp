@@ -120,7 +120,7 @@ void Liveness::note_read(const node::Datagram& datagram, Nanos now) {
   std::atomic<std::uint64_t>& readers = peer(datagram.envelope.from).readers;
   const std::uint64_t reader = std::uint64_t{1} << datagram.envelope.shard % settings_.shards;
   if ((readers.load(kRelaxed) & reader) == 0) readers |= reader;
-  if (now - datagram.arrived > settings_.silence * 3 / 4) lagged_.store(now, kRelaxed);
+  if (now - datagram.arrived > settings_.silence * 3 / 4) note_lag(now);
 }
 
 bool Liveness::have_read(NodeId server, Nanos time) {

@@ -78,6 +78,7 @@ class Liveness {
   Nanos batch_sent(NodeId server) const { return peer(server).batch_sent.load(std::memory_order_relaxed); }
   /// When a batch last lay unread for too long to do so.
   Nanos lagged() const { return lagged_.load(std::memory_order_relaxed); }
+  void note_lag(Nanos now) { lagged_.store(now, std::memory_order_relaxed); }
   /// The shard has been handed all that arrived before this time.
   void note_read_until(int shard, Nanos time) {
     progress_[shard].read_until.store(time, std::memory_order_relaxed);

@@ -84,7 +84,8 @@ NodeId Peers::holder_for(int site, NodeId preferred, NodeId avoided) const {
     const bool may_be_in_view = is_in_view(site, server) || !knows_view(site);
     if (can_hold(server) && may_be_in_view && (!best || rank(server) < rank(best))) best = server;
   }
-  return best;
+  // A suspect is usually only slow, and repair would be too late for an ACK.
+  return !best && preferred && is_absent(preferred) && !is_down(preferred) ? preferred : best;
 }
 
 protocol::Outbox& Peers::to(NodeId server, Nanos by) {
