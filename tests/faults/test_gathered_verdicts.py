@@ -2,7 +2,7 @@
 
 import time
 
-from harness import TIME_SCALE, FaultTest, HarnessError, Pool, ranpool
+from harness import TIME_SCALE, FaultTest, HarnessError, Pool, edit, ranpool
 from harness.system import Word
 from harness.tools import BROKEN, REFUSED, Json, read_json
 
@@ -102,3 +102,35 @@ class GatheredVerdicts(FaultTest):
         ranpool("gather", *folders, old.folder, "--out", "run")
         ranpool("check", "run", check=False)
         self.assertTrue(read_json("run/report.json")["promises"]["two_copies"])
+
+    def assert_safe_after_a_start_with(self, users: int) -> None:
+        load: dict[str, Word] = {"traffic.uplink_load": 0.1, "traffic.downlink_load": 0.1}
+        pool = self.use(Pool(rig=("site", "upper"), settings=load))
+        pool.start()
+        serve(pool)
+        upper = pool.upper
+        pool.stop(upper)
+        files = [upper.folder / name for name in ("scenario.yaml", "pool.yaml")]
+        before = {file: edit(file, "^  users: 4$", f"  users: {users}") for file in files}
+        pool.start(upper)
+        pool.until("it runs", upper.metrics)
+        pool.allow(0.02)
+        pool.stop(upper)
+        for file, text in before.items():
+            file.write_text(text)
+        pool.start(upper)
+        pool.until("it runs", upper.metrics)
+        serve(pool)
+        for nodes in pool.sites, pool.running():
+            pool.stop(*nodes)
+        ranpool("gather", *pool.folders(), "--out", "run")
+        ran = ranpool("check", "run", check=False)
+        self.assertIn(ran.status, (0, BROKEN), ran.output)
+        promises = read_json("run/report.json")["promises"]
+        self.assertLessEqual({name for name, held in promises.items() if not held}, {"on_time"}, ran.output)
+
+    def test_run_is_checked_after_a_start_with_too_many_users(self) -> None:
+        self.assert_safe_after_a_start_with(40)
+
+    def test_run_is_checked_after_a_start_with_too_few_users(self) -> None:
+        self.assert_safe_after_a_start_with(2)

@@ -24,10 +24,9 @@ bool cuts_a_slots_path(const Event& partition, NodeId site, int servers) {
   return (server_inside && (server_outside || site_outside)) || (site_inside && server_outside);
 }
 
-/// Their heartbeats fail too, so they take each other for dead and send no copy that could be lost.
-bool parts_the_servers(const Event& event) {
-  return event.links != Event::Links::kFronthaul && lost_share(event) > 0.5;
-}
+/// Such loss also harms slots that lose no packet: servers take each other for dead and send no copy, and
+/// sites come out of it with a backlog.
+bool is_a_cut(const Event& event) { return lost_share(event) >= 0.5; }
 
 }  // namespace
 
@@ -50,7 +49,7 @@ Excuse excuse_for(const Scenario& scenario, const RunFacts& facts, const NodeNot
     if (!meanwhile(event)) continue;
     if (event.action == Action::kPartition && cuts_a_slots_path(event, site, settings.servers))
       return {.outage = true};
-    if (parts_the_servers(event)) return {.outage = true};
+    if (is_a_cut(event)) return {.outage = true};
     if (lost_share(event) <= most_lost || of_switch.plays_loss.contains(event.start)) continue;
     most_lost = lost_share(event);
     excuse.unrecorded_loss = index;

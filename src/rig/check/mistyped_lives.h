@@ -8,8 +8,9 @@
 
 namespace ranpool::rig {
 
-/// The lives in which an upper node was started for more users than the pool has. Its peers refused it, so it
-/// handed nothing over, and its cursors and downlink are of users that do not exist. Readers pass them over.
+/// The lives in which an upper node was started for another number of users than the pool has. Its peers
+/// refused it, so it handed nothing over, and its cursors and downlink are of the wrong users. Readers pass
+/// them over.
 class MistypedLives {
  public:
   MistypedLives(const protocol::Settings& settings, const history::Stream& stream);
