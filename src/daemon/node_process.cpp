@@ -50,6 +50,8 @@ NodeProcess::NodeProcess(const Role& role)
   if (!options_.supervised) lineages_.emplace(options_.folder, deployment_.settings, nodes_);
   // Of the last life, until the spool has been read.
   if (!options_.supervised) memory_.counters(options_.node).set(node::Counter::spool_unread, 0);
+  if (!options_.supervised && options_.node.kind() == NodeKind::kServer)
+    progress_.emplace(options_.folder, deployment_.settings, options_.node);
   if (options_.polls && cpus_.size() < threads()) {
     throw InputError(
         fmt::format("--poll needs {} CPUs, and this process may use {}", threads(), cpus_.size()));
@@ -102,6 +104,7 @@ std::vector<live::NodeSetup> NodeProcess::setups() {
     all.back().known_map = &known_map_;
     all.back().disk = disk_.get();
     if (lineages_) all.back().lineages = &lineages_->of(node);
+    if (progress_) all.back().progresses = &progress_->progresses();
     all.back().clock = &memory_.control(node).clock;
     if (options_.supervised) all.back().played_steps = &memory_.control(node).clock_offset;
   }
@@ -144,6 +147,7 @@ void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
                        state_, spool_note_, attachment_->to_watch(), attachment_->routes(), known_map_});
   bool is_replaced = false;
   {
+    const std::jthread saving_progress = progress_ ? progress_->keep_saving() : std::jthread();
     const live::Timebase timebase = wait_for_start(runtime);
     const std::jthread saving =
         lineages_->keep_saving([&](const std::string& trouble) { attendant.log_error(trouble); });

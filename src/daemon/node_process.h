@@ -4,6 +4,7 @@
 
 #include "daemon/joined.h"
 #include "daemon/lineage_files.h"
+#include "daemon/progress_file.h"
 #include "daemon/role.h"
 #include "daemon/state_file.h"
 #include "live/environment.h"
@@ -58,6 +59,7 @@ class NodeProcess {
   std::deque<history::RingRecorder> recorders_;
   live::Senders senders_;
   node::KnownMap known_map_{never_joined(book_)};
+  std::optional<ProgressFile> progress_;  ///< a server's, but not under `ranpool run`
   std::unique_ptr<live::FileDisk> disk_;
   std::string spool_note_;
   std::optional<LineageFiles> lineages_;  ///< none under `ranpool run`

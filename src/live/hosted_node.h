@@ -27,6 +27,7 @@ struct NodeSetup {
   node::KnownMap* known_map = nullptr;
   node::Disk* disk = nullptr;
   node::Lineages* lineages = nullptr;
+  node::Progresses* progresses = nullptr;
   /// Without it, the node starts at the timebase's time.
   node::AirClock* clock = nullptr;
   /// A rig's steps of the host's clock, which are for this node alone. Anyone may change it.
@@ -74,6 +75,7 @@ class HostedNode final : public node::Host {
   void raise_life(Life to) override;
   Boot boot() const override { return boot_; }
   node::Lineages* lineages() override { return setup_.lineages; }
+  node::Progresses* progresses() override { return setup_.progresses; }
   void send(Bytes datagram) override;
   void send_in_place(MutableBytes datagram, const Buffer& memory) override;
   void submit(node::Job& job) override { submitted_.push_back(&job); }

@@ -10,6 +10,7 @@
 #include "node/job.h"
 #include "node/known_map.h"
 #include "node/lineages.h"
+#include "node/progress.h"
 
 /// The seam between the protocol and its two runtimes: real sockets and threads, and the simulator.
 namespace ranpool::node {
@@ -69,6 +70,8 @@ class Host {
   virtual KnownMap& known_map() = 0;
   /// For a server's spool, if there is one. It outlives the node.
   virtual Disk* disk() { return nullptr; }
+  /// A server's, if its host keeps them through its restarts. They outlive the node.
+  virtual Progresses* progresses() { return nullptr; }
 
   static constexpr int kMaxJobs = 1 << 16;
 };

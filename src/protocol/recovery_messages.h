@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/progress.h"
 #include "protocol/messages.h"
 
 /// The messages that keep an acknowledged block until the application has it safely, and that let a node
@@ -251,11 +252,12 @@ struct Holding {
   bool intact = false;  ///< it has had a Vouch
   node::MapVersion fenced = 0;
   std::uint16_t length = 0;
-  bool unread = false;          ///< it may have more in a spool that it could not read
-  bool was_cut_off = false;     ///< since that Vouch
-  node::MapVersion newest = 0;  ///< of any map that it has heard of
+  bool unread = false;           ///< it may have more in a spool that it could not read
+  bool was_cut_off = false;      ///< since that Vouch
+  node::MapVersion newest = 0;   ///< of any map that it has heard of
+  node::Progress progress = {};  ///< the furthest that any Vouch has told it of
   constexpr auto fields() {
-    return std::tie(site, round, served, intact, unread, was_cut_off, fenced, newest, length);
+    return std::tie(site, round, served, intact, unread, was_cut_off, fenced, newest, progress, length);
   }
 };
 
@@ -279,7 +281,8 @@ struct Vouch {
   node::MapVersion fenced = 0;
   node::MapVersion saved = 0;    ///< by the upper node
   node::MapVersion removed = 0;  ///< the site's users from before this version are ended, and get no ACK
-  constexpr auto fields() { return std::tie(site, boot, fenced, saved, removed); }
+  node::Progress progress = {};  ///< of the application
+  constexpr auto fields() { return std::tie(site, boot, fenced, saved, removed, progress); }
   bool operator==(const Vouch&) const = default;
 };
 

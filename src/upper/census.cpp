@@ -35,6 +35,8 @@ Census::Census(protocol::Context& context, int site, Reorder& reorder, ServerLin
       given_(views.members()),
       is_new_(views.are_the_first() && reorder.began_empty()),
       vouched_(context.settings.servers),
+      progress_(reorder.progress(site)),
+      has_compared_(!reorder.has_aside(site)),
       round_(context.boot) {
   for (const Stream stream : reorder_.aside_of(site)) {
     doubts_[stream] = {};
@@ -45,6 +47,7 @@ Census::Census(protocol::Context& context, int site, Reorder& reorder, ServerLin
 
 void Census::on_closed(Views::Number view, node::MapVersion version) {
   is_new_ = false;
+  is_accepted_ = true;
   quiet_slots_ = 0;
   if (has_orphans()) return;
   closed_ = std::max(closed_, view);
@@ -84,6 +87,24 @@ void Census::end_users(Trace trace, node::MapVersion removed) {
   restart(Sweep::kNone, slot_at(context_.timing.deadline));
 }
 
+void Census::on_mark(const protocol::BlockId& mark) {
+  const bool had_none = doubts_.empty() && sweep_ == Sweep::kNone;
+  if (!reorder_.catch_up_with_site(mark)) return;
+  Doubt& doubt = doubts_.try_emplace({mark.user}, Doubt{0}).first->second;
+  orphans_ += std::exchange(doubt, {}).limit != Held::kNone ? 1 : 0;
+  new_users_wait_ = true;
+  stale_reads_ = context_.host.known_map().reads_begun();
+  if (had_none) restart(Sweep::kNone, 0);
+}
+
+void Census::on_progress(const node::Progress& progress) {
+  has_compared_ = true;
+  if (progress <= progress_) return;
+  if (std::exchange(is_new_, false)) restart(sweep_, 0);
+  reorder_.doubt_aside(site_);
+  if (orphans_ > 0) reorder_.catch_up_with(site_, progress);
+}
+
 void Census::call_roll() {
   stale_reads_ = context_.host.known_map().reads_begun();
   restart(Sweep::kRollCall, 0);
@@ -99,7 +120,11 @@ void Census::skip(UserId user, Seq next) {
 void Census::vouch() {
   const int server = static_cast<int>(++ticks_ % vouched_.size());
   const Boot intact = views_.was_away_after(closed_, server) ? 0 : views_.boot_in(closed_, server);
-  const protocol::Vouch vouch{site_, intact, fenced_, views_.members().version, removed_};
+  protocol::Vouch vouch{site_, intact, fenced_, views_.members().version, removed_};
+  const bool tells_progress = is_accepted_ && has_compared_;
+  if (tells_progress && reorder_.take_ended(site_)) progress_ = reorder_.progress(site_);
+  // A user's end is news, and a block is not.
+  if (tells_progress) vouch.progress = {progress_.generations, progress_.ended};
   const protocol::Latest site = site_start();
   const bool has_lineage = site.start.lineage != 0;
   const Told news{views_.boot_in(views_.number(), server), vouch, has_lineage ? site.start.boot : 0};
@@ -107,6 +132,7 @@ void Census::vouch() {
   if (news.server == 0 || (vouch == protocol::Vouch{site_} && !has_lineage) ||
       (std::exchange(vouched_[server], news) == news && !repeats))
     return;
+  if (tells_progress) vouch.progress = progress_ = reorder_.progress(site_);
   protocol::Outbox& outbox = servers_.to(NodeId::server(server), site_);
   outbox.add(vouch);
   // So a failover need not wait for the two to meet.
@@ -143,7 +169,7 @@ std::int64_t Census::ask() {
   std::erase_if(doubts_, [&](const auto& entry) {
     const auto& [stream, doubt] = entry;
     if (is_open(stream, doubt)) return false;
-    orphans_ -= doubt.limit == Held::kNone && !stream.is_aside() ? 1 : 0;
+    if (doubt.limit == Held::kNone && !stream.is_aside() && --orphans_ == 0) is_accepted_ = true;
     return true;
   });
   for (; asked_.size() < std::min(unswept_.size(), kQuestionsPerRound);)
@@ -193,13 +219,14 @@ bool Census::on_holding(NodeId server, const protocol::Holding& holding, Bytes e
     if (held.first != Held::kNone) trace_ = Trace::kPresentUsers;
     return true;
   });
-  if (!good) return false;
+  if (!good || !can_end(first_seq(holding.progress.highest))) return false;
   if (holding.served) trace_ = std::max(trace_, Trace::kEndedUsers);
   fenced_ = std::max(fenced_, holding.fenced);
   newest_ = std::max(newest_, holding.newest);
   witnesses_[server.index()] = witness_of(server.index(), holding);
   if ((holding.served || (holding.intact && closed_ == 0)) && std::exchange(is_new_, false))
     restart(sweep_, 0);
+  on_progress(holding.progress);
   return true;
 }
 

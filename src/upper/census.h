@@ -26,6 +26,8 @@ class Census {
   /// Ends all of the site's users, each after the last of its blocks that is left. If that is for its
   /// removal, `removed` is that version of the map, and the servers acknowledge no more of them.
   void end_users(Trace trace, node::MapVersion removed = 0);
+  /// If the application lacks the ends of users below that mark, ends them likewise.
+  void on_mark(const protocol::BlockId& mark);
   /// Skips the user's blocks below `next` that no server holds.
   void skip(UserId user, Seq next);
   /// Learns how far the numbers on the servers go, so that a site can tell whether its memory is out of date.
@@ -72,6 +74,8 @@ class Census {
   protocol::Latest site_start() const {
     return context_.incarnations.latest_of(context_, NodeId::site(site_));
   }
+  /// Of the application, as a server was once told.
+  void on_progress(const node::Progress& progress);
   Witness witness_of(int server, const protocol::Holding& holding) const;
   /// Returns how many questions it sent.
   std::int64_t ask();
@@ -104,6 +108,12 @@ class Census {
   std::uint64_t stale_reads_ = 0;
   node::MapVersion removed_ = 0;
   std::vector<Told> vouched_;  ///< by server
+  node::Progress progress_;    ///< the application's at the start, or when it was last told
+  /// Wrong cursors would leave a progress that the right ones never reach, so none is told until the site
+  /// has taken them, or its users have ended.
+  bool is_accepted_ = false;
+  /// Nor, if users were aside at the start, before a server has said what it was told.
+  bool has_compared_;
   std::size_t ticks_ = 0;
   Views::Number quiet_view_ = 0;
   Slot view_slots_ = 0;   ///< since that view began

@@ -16,6 +16,7 @@ Reorder::Reorder(protocol::Context& context, Application& application, ServerLin
       application_(application),
       servers_(servers),
       on_safe_(std::move(on_safe)),
+      has_ended_(context.settings.sites),
       most_aside_(application.most_aside()),
       waiting_(context.arena, 1 << 16) {
   const protocol::Settings& settings = context.settings;
@@ -164,8 +165,6 @@ bool Reorder::on_mark(int site, const protocol::BlockId& mark) {
   if (user == nullptr || context_.settings.site_of_user(mark.user) != site || !can_end(mark.seq))
     return false;
   if (mark.seq < user->cursor && count_of(mark.seq) > 0) check_not_ended({mark.user, mark.seq - 1});
-  // A site takes a generation only once the application has synced the last one's end. It repeats its mark.
-  catch_up(mark.user, *user, generation_of(mark.seq));
   if (mark.seq > user->mark && generation_of(mark.seq) <= generation_of(user->cursor)) {
     user->mark = mark.seq;
     deliver_waiting(mark.user, *user);
@@ -188,6 +187,70 @@ bool Reorder::on_leave(int site, const protocol::BlockId& mark) {
 
 void Reorder::orphan(UserId id) {
   User& user = *find(id);
+  if (std::exchange(user.has_site, false) && user.orphaned) ++user.lacks_below;
+  begin_orphan(id, user);
+}
+
+// A site takes a generation only once the application has synced the last one's end, or set it aside. So the
+// servers may still hold blocks of any of them.
+bool Reorder::catch_up_with_site(const protocol::BlockId& mark) {
+  User& user = *find(mark.user);
+  if (generation_of(mark.seq) <= generation_of(user.cursor)) return false;
+  const bool is_news = !user.orphaned;
+  user.has_site |= is_news;
+  user.lacks_below = std::max(user.lacks_below, generation_of(mark.seq) + (user.has_site ? 0 : 1));
+  // A last mark from before the application went back is no longer the user's end.
+  user.has_left = false;
+  begin_orphan(mark.user, user);
+  return is_news;
+}
+
+// No place can have been further than the highest, or ahead by more than all of them together.
+void Reorder::catch_up_with(int site, const node::Progress& synced) {
+  const node::Progress own = progress(site);
+  if (synced <= own) return;
+  const UserId users = context_.settings.users_per_site();
+  for (UserId id = site * users; id < (site + 1) * users; ++id) {
+    User& user = *find(id);
+    const Generation present = generation_of(user.safe);
+    const std::uint64_t last = std::min<std::uint64_t>(
+        present + std::min<std::uint64_t>(synced.generations - own.generations, synced.highest),
+        std::max(present, synced.highest));
+    if (user.orphaned && !user.has_site)
+      user.lacks_below = std::max(user.lacks_below, static_cast<Generation>(last + 1));
+  }
+}
+
+void Reorder::doubt_aside(int site) {
+  for (const Stream stream : aside_of(site)) find(stream)->lacks_below = stream.generation + 1;
+}
+
+node::Progress Reorder::progress(int site) {
+  node::Progress sum;
+  const UserId users = context_.settings.users_per_site();
+  for (UserId id = site * users; id < (site + 1) * users; ++id) {
+    const Seq safe = find(id)->safe;
+    sum.generations += generation_of(safe);
+    sum.blocks += count_of(safe);
+    sum.highest = std::max(sum.highest, generation_of(safe));
+  }
+  sum.ended = sum.generations;
+  for (const Stream stream : aside_of(site)) {
+    if (stream.generation >= generation_of(find(stream.user)->safe)) continue;
+    --sum.ended;
+    if (const Seq safe = find(stream)->safe; generation_of(safe) == stream.generation)
+      sum.blocks += count_of(safe);
+  }
+  return sum;
+}
+
+bool Reorder::take_ended(int site) {
+  const bool has_ended = has_ended_[site];
+  has_ended_[site] = false;
+  return has_ended;
+}
+
+void Reorder::begin_orphan(UserId id, User& user) {
   if (std::exchange(user.orphaned, true)) return;
   context_.count(Counter::orphaned_users);
   context_.host.history().record(
@@ -213,18 +276,29 @@ std::optional<Reorder::Stream> Reorder::set_aside(Stream stream, Seq held) {
   const UserId id = stream.user;
   User& user = *find(id);
   const Seq next = first_seq(generation_of(user.cursor) + 1);
+  // The next generation's blocks must not be taken for a new user's.
+  const bool has_more = generation_of(next) < user.lacks_below;
+  const bool is_next_used =
+      std::max(user.after, user.synced) > next || (held >= next && held != protocol::Held::kNone);
   if (static_cast<std::size_t>(std::distance(aside_from(id), aside_from(id + 1))) >= most_aside_ ||
-      std::max(user.after, user.synced) > next || (held >= next && held != protocol::Held::kNone))
+      (is_next_used && !has_more && !user.has_site))
     return std::nullopt;
   stream.generation = generation_of(user.cursor);
   User& aside = aside_[stream];
   static_cast<Place&>(aside) = user;
-  aside.waiting.swap(user.waiting);
+  aside.lacks_below = std::min(user.lacks_below, generation_of(next));
+  for (auto waiting = user.waiting.begin(); waiting != user.waiting.end();) {
+    Waiting& block = *waiting++;
+    if (block.id.seq >= next) continue;
+    block.hook.unlink();
+    aside.waiting.push_back(block);
+  }
   application_.set_aside(id, user.cursor, next, context_.now);
   context_.count(Counter::users_set_aside);
   move_cursor(id, user, next);
   unsynced_.back().sets_aside = true;
   user.has_left = user.orphaned = false;
+  if (has_more) begin_orphan(id, user);
   return stream;
 }
 
@@ -254,11 +328,17 @@ void Reorder::skip_or_end(Stream stream, Seq next, Tail tail) {
   name_gap(id, user, user.mark);
   const Seq synced = find(id)->synced;
   if (synced > user.cursor && generation_of(synced) == generation_of(user.cursor)) tail = Tail::kMayBeLost;
-  const Seq later = next != protocol::Held::kNone ? next : stream.is_aside() ? 0 : synced;
-  if (later < last_seq_of(user.cursor)) return end(id, user, tail);
+  const Generation present = generation_of(user.cursor);
+  if (present < user.lacks_below) tail = Tail::kMayBeLost;
+  const Generation lacked = std::max(user.lacks_below, Generation{1}) - 1;
+  Generation later = next != protocol::Held::kNone ? generation_of(next)
+                     : stream.is_aside()           ? 0
+                                                   : std::max(generation_of(synced), lacked);
+  if (user.has_site) later = std::min(later, lacked);
+  if (later <= present) return end(id, user, tail);
   // A later user has had blocks, so the application has lost its own state too.
-  catch_up(id, user, std::max(generation_of(later), generation_of(user.cursor) + 1));
-  orphan(id);
+  catch_up(id, user, later);
+  begin_orphan(id, user);
 }
 
 void Reorder::name_gap(UserId id, User& user, Seq next) {
@@ -346,6 +426,7 @@ void Reorder::confirm_synced() {
     const Stream stream = sets_aside ? Stream{cursor.user} : stream_of(last);
     find(stream)->safe = cursor.seq;
     if (stream.is_aside() && generation_of(cursor.seq) > stream.generation) aside_.erase(stream);
+    if (count_of(cursor.seq) == 0) has_ended_[context_.settings.site_of_user(cursor.user)] = true;
     confirm(last, holders);
     for (const auto& [id, its_holders] : passed) confirm(id, its_holders);
     on_safe_(cursor.user);

@@ -77,6 +77,17 @@ class Reorder {
   /// An orphan's site cannot say which blocks were acknowledged, so each is delivered once it is next. That
   /// lasts until the user ends.
   void orphan(UserId id);
+  /// The site's mark is of a later generation, so the application has gone back. The users below that become
+  /// orphans one after another, and each ends with a gap. Returns whether the place had no orphan.
+  bool catch_up_with_site(const protocol::BlockId& mark);
+  /// The same for the orphans of a site that has gone, if the application had once synced this much.
+  void catch_up_with(int site, const node::Progress& synced);
+  /// Whatever the users that are set aside had after their cursors, the application may have got and lost.
+  void doubt_aside(int site);
+  /// What is synced of the site.
+  node::Progress progress(int site);
+  /// Whether the application has synced an end or a setting aside of the site since the last call.
+  bool take_ended(int site);
   /// No copy is left of the blocks from the cursor up to `next`, but for those that wait here.
   void skip_to(Stream stream, Seq next);
   /// The MAC has given up the blocks from the cursor up to `next`, so a copy of one is dropped.
@@ -107,6 +118,9 @@ class Reorder {
     protocol::List<Waiting, &Waiting::hook> waiting;
     Seq start = 0;   ///< the cursor that this life began with
     Seq synced = 0;  ///< by the servers' word
+    /// The application has gone back, and may have lost blocks of each user below this generation.
+    Generation lacks_below = 0;
+    bool has_site = false;  ///< though it is an orphan. The site serves the user of that generation
     bool is_disowned = false;
     /// Where the place's last few orphans stopped, or their last numbers once the alarm has been raised.
     std::vector<Seq> stops = {};
@@ -128,6 +142,7 @@ class Reorder {
   /// The tripwire. This block was acknowledged, so its user must not have ended before it.
   /// Returns whether this life knows where that user stopped.
   bool check_not_ended(const protocol::BlockId& id);
+  void begin_orphan(UserId id, User& user);
   void note_stop(UserId id, Seq stop);
   /// The application has lost what it had synced, and the pool has long freed it. Ends some of the users
   /// below that generation, each with a gap.
@@ -149,6 +164,7 @@ class Reorder {
   std::function<void(UserId)> on_safe_;
   std::vector<User> users_;
   Aside aside_;
+  std::vector<bool> has_ended_;  ///< by site, for `take_ended`
   std::size_t most_aside_;
   bool began_empty_ = true;
   protocol::BlockTable<Waiting> waiting_;

@@ -129,6 +129,7 @@ void SiteLink::end_users(node::MapVersion removed) {
 
 bool SiteLink::on_mark(const BlockId& mark, bool last) {
   if (!(last ? reorder_.on_leave(index(), mark) : reorder_.on_mark(index(), mark))) return false;
+  census_.on_mark(mark);
   const Reorder::Place& place = reorder_.place(mark.user);
   if (place.safe >= mark.seq) on_safe(mark.user);
   // A removed site gets no Vacancy, which is how any other learns that a user's last blocks are safe.

@@ -3,7 +3,7 @@
 import re
 from collections.abc import Callable
 
-from harness import FaultTest, Pool, first_seq, now
+from harness import FaultTest, Pool, first_seq, generation_of, now
 
 PLACES = 4
 
@@ -62,6 +62,86 @@ class ApplicationCursors(FaultTest):
 
     def test_backup_is_restored_several_users_later(self) -> None:
         self.restore_backup_after_users_left(3)
+
+    def restore(self, pool: Pool, backup: bytes) -> None:
+        if pool.upper.is_running:
+            pool.stop(pool.upper)
+        pool.upper.cursors.write_bytes(backup)
+
+    def test_backup_is_restored_after_a_rolling_restart_with_its_site_off(self) -> None:
+        pool = self.serving(Pool())
+        pool.until_synced()
+        backup = pool.upper.cursors.read_bytes()
+        pool.serve(200)
+        pool.quiet()
+        pool.until("all is safe", lambda: not pool.site.metric("unsafe_users"))
+        pool.power_off(pool.site)
+        for server in pool.servers:
+            pool.destroy(server)
+            pool.start(server)
+            pool.until("it is back", server.metrics)
+            pool.allow(0.1)
+        self.restore(pool, backup)
+        pool.site.turn(load=0.3)
+        pool.start()
+        pool.expect_service()
+        pool.judge(named_loss_from=0)
+
+    def set_users_aside(self) -> tuple[Pool, bytes]:
+        """Their last blocks are on the first two servers, which are paused. Returns an earlier backup."""
+        pool = self.serving(Pool(servers=4))
+        holders, others = pool.servers[:2], pool.servers[2:]
+        pool.kill(*others)
+        pool.serve()
+        pool.leave_blocks_waiting()
+        backup = pool.upper.cursors.read_bytes()
+        pool.pause(*holders)
+        pool.power_off(pool.site)
+        pool.site.turn(load=0.3)
+        pool.start()
+        pool.until("the users are set aside", lambda: pool.upper.count("set_aside") >= PLACES)
+        pool.serve()
+        pool.until_synced()
+        return pool, backup
+
+    def test_backup_has_users_aside_that_have_since_ended(self) -> None:
+        pool, _ = self.set_users_aside()
+        backup = pool.upper.cursors.read_bytes()
+        pool.resume(*pool.servers)
+        pool.until("they end", lambda: pool.upper.count("end") >= PLACES)
+        pool.serve(200)
+        pool.allow(0.2)
+        self.restore(pool, backup)
+        pool.start()
+        pool.judge(named_loss_from=0)
+
+    def test_backup_is_from_before_users_were_set_aside(self) -> None:
+        pool, backup = self.set_users_aside()
+        self.restore(pool, backup)
+        pool.start()
+        pool.until("the application has the old cursors", lambda: not pool.upper.is_starting())
+        pool.allow(0.1)
+        pool.resume(*pool.servers)
+        ledger = pool.judge(named_loss_from=0)
+        self.assertEqual([ack for ack in ledger.missing() if generation_of(ack.seq) == 0], [])
+
+    def test_backup_is_restored_after_a_power_cut_and_the_holders_start_late(self) -> None:
+        pool = self.serving(Pool(servers=5))
+        pool.until_synced()
+        backup = pool.upper.cursors.read_bytes()
+        pool.power_off(pool.site)
+        pool.start()
+        pool.serve(200)
+        pool.leave_blocks_waiting()
+        holders = sorted(pool.servers, key=lambda server: server.metric("held_blocks"))[2:]
+        pool.power_off(*pool.nodes)
+        self.restore(pool, backup)
+        pool.site.turn(load=0.3)
+        pool.start(*(node for node in pool.nodes if node not in holders))
+        pool.expect_service()
+        pool.start()
+        pool.serve(400)
+        pool.judge(named_loss_from=0)
 
     def start_with_longer_cursors(self, change_record: Callable[[str], str], reboots: bool = False) -> None:
         pool = self.serving(Pool())

@@ -183,6 +183,7 @@ bool Recovery::on_vouch(const Vouch& vouch, Nanos sent) {
   if (vouch.site >= vouched_.size()) return false;
   peers_.on_version(vouch.site, vouch.saved);
   peers_.on_removed(vouch.site, vouch.removed);
+  progresses_.raise(vouch.site, vouch.progress);
   Vouched& known = vouched_[vouch.site];
   if (vouch.boot == context_.boot && vouch.fenced >= known.fenced)
     known = {vouch.fenced, std::max(known.sent, context_.steady(std::min(sent, context_.now))),
@@ -231,11 +232,11 @@ bool Recovery::on_census(NodeId upper, const Census& census, Bytes blocks) {
   context_.incarnations.introduce(context_, NodeKind::kServer, answers_);
   if (const NodeId of = NodeId::site(census.site); context_.lineages != nullptr)
     answers_.add(Acquaintance{of, context_.incarnations.latest_of(context_, of)});
-  WireWriter entries =
-      answers_.add(Holding{census.site, census.round, store_.blocks().has_served(census.site), intact,
-                           vouch.fenced, length, store_.has_unread_spool(),
-                           peers_.host().was_cut_off(vouch.sent, now), peers_.newest_version(census.site)},
-                   length);
+  WireWriter entries = answers_.add(
+      Holding{census.site, census.round, store_.blocks().has_served(census.site), intact, vouch.fenced,
+              length, store_.has_unread_spool(), peers_.host().was_cut_off(vouch.sent, now),
+              peers_.newest_version(census.site), progresses_.of(census.site)},
+      length);
   for (const Held& held : held_) entries.put(held);
   answers_.flush();
   return true;

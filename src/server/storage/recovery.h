@@ -71,6 +71,9 @@ class Recovery {
   std::vector<const node::Job*> running_;
   std::vector<Vouched> vouched_;  ///< by site
   Slot slots_unsaved_ = 0;
+  node::Progresses own_progresses_{context_.settings.sites};  ///< if the host has none
+  node::Progresses& progresses_ =
+      context_.host.progresses() != nullptr ? *context_.host.progresses() : own_progresses_;
   std::vector<protocol::Held> held_;
   protocol::Outbox answers_;
 };

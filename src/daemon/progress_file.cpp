@@ -1,0 +1,70 @@
+#include "daemon/progress_file.h"
+
+#include <fmt/core.h>
+
+#include <fstream>
+
+#include "daemon/folder.h"
+#include "history/file.h"
+#include "live/system.h"
+
+namespace ranpool::daemon {
+namespace {
+
+constexpr live::WallNanos kLook = live::kWallSecond / 50;
+// Each save is a sync, which the spool may share its disk with.
+constexpr int kLooksBetweenSaves = 5;
+constexpr int kLooksForBlocks = 500;
+
+}  // namespace
+
+ProgressFile::ProgressFile(const std::filesystem::path& folder, const protocol::Settings& settings,
+                           NodeId server)
+    : path_(folder / (server.name() + ".progress")),
+      server_(server),
+      head_(fmt::format("ranpool-progress-1 {} {}", settings.epoch, settings.users_per_site())),
+      progresses_(settings.sites),
+      saved_(settings.sites) {
+  std::ifstream file(path_);
+  std::string head;
+  if (!std::getline(file, head) || head != head_) return;
+  node::Progress found;
+  for (int site = 0;
+       site < settings.sites && file >> found.generations >> found.ended >> found.blocks >> found.highest;
+       ++site)
+    progresses_.raise(site, saved_[site] = found);
+}
+
+bool ProgressFile::save(bool for_blocks) {
+  std::vector<node::Progress> now;
+  bool is_due = false;
+  for (const node::Progress& saved : saved_) {
+    const node::Progress& site = now.emplace_back(progresses_.of(static_cast<int>(now.size())));
+    is_due |=
+        site.generations != saved.generations || site.ended != saved.ended || (for_blocks && site != saved);
+  }
+  if (!is_due) return false;
+  std::string text = head_ + '\n';
+  for (const node::Progress& site : now)
+    text += fmt::format("{} {} {} {}\n", site.generations, site.ended, site.blocks, site.highest);
+  try {
+    replace_file(path_, text, server_);
+    history::File(path_.parent_path(), history::File::Mode::kRead).sync();
+    saved_ = std::move(now);
+  } catch (const std::system_error&) {
+    // It is tried again.
+  }
+  return true;
+}
+
+std::jthread ProgressFile::keep_saving() {
+  return std::jthread([this](const std::stop_token& stop) {
+    for (int looks = kLooksBetweenSaves; !stop.stop_requested(); live::sleep_for(kLook)) {
+      looks = std::min(looks + 1, kLooksForBlocks);
+      if (looks >= kLooksBetweenSaves && save(looks == kLooksForBlocks)) looks = 0;
+    }
+    save(true);
+  });
+}
+
+}  // namespace ranpool::daemon

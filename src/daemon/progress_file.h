@@ -1,0 +1,33 @@
+#pragma once
+
+#include <filesystem>
+#include <thread>
+
+#include "node/progress.h"
+#include "protocol/settings.h"
+
+namespace ranpool::daemon {
+
+/// DIR/NODE.progress: a server's node::Progresses. After a power cut, nothing else may be left to show that
+/// an application has been restored from a backup.
+class ProgressFile {
+ public:
+  /// A file that cannot be read, or is of another pool or of other places, counts as none.
+  ProgressFile(const std::filesystem::path& folder, const protocol::Settings& settings, NodeId server);
+
+  node::Progresses& progresses() { return progresses_; }
+  /// Until the thread is stopped. A disk that refuses leaves an older file, which only shows less.
+  std::jthread keep_saving();
+
+ private:
+  /// Returns whether it tried. Blocks move all the time, and only a user's end hurries.
+  bool save(bool for_blocks);
+
+  std::filesystem::path path_;
+  NodeId server_;
+  std::string head_;
+  node::Progresses progresses_;
+  std::vector<node::Progress> saved_;
+};
+
+}  // namespace ranpool::daemon
