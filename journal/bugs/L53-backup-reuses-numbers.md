@@ -1,0 +1,21 @@
+# L53: after a restore and a power cut, numbers are used twice and blocks come with another user's bytes
+
+**Status:** mended
+
+**Found by** a model that restored backups under 0.4.0, on real processes (`backup_reuses_numbers`).
+
+**How it showed.** The site's places had moved on one generation since the backup. After a power cut its holders started a little after the other nodes. About 865 numbers were acknowledged twice, 61 to 63 blocks were delivered with the earlier user's bytes, and about 800 of that user's were in no gap.
+
+**Cause.** Orphans are set aside with no proof, and the new users took the generation after the cursor's. That is unused only if the cursors are the newest. Only a block's holders knew how far the application had got, and only in memory.
+
+**Fix.** Every server is told. A `Vouch` has the site's `Progress`: sums over its places of what the application has synced, and the highest generation. It is sent at each synced end, and saved in `DIR/NODE.progress`. A census brings it back.
+If the cursors give less, the application has gone back. Each generation that a place may have reached then becomes an orphan in turn. Each is set aside or ended with proof, gets what the servers still hold, and ends with a gap. New users start after the last of them. [L54](L54-backup-after-a-rolling-restart.md) and [L55](L55-backup-with-users-aside.md) use the same witness.
+
+**What is left.** The witness is any server that answers. If each of those has lost its disk, or was away for all the time since the backup, while the holders are silent, the nodes that run are just as they would be with no restore. Only waiting for the silent servers could tell, and one dead server would then keep every site out after a power cut. After a restore, start the servers first.
+
+**Test.** `faults.backup_is_restored_after_a_power_cut_and_the_holders_start_late`.
+
+**Cost.** 28 bytes in each `Vouch` and `Holding`, and a `Vouch` to each server for each user that ends. A server syncs a file of one line a site at most 10 times a second while users end, and otherwise once in 10 s.
+After a restore, a place may be told of a gap and an end for users that only other places have had. If it has no room to set them all aside, its site waits for the silent servers.
+
+**Tried.** On paper only. A generation drawn from the time is fresh only while users leave more slowly than it runs, and 28 bits do not last for both. The generations that it skips could not be set aside, so what the late servers hold of them would be dropped, or named in a false gap at every such start.
