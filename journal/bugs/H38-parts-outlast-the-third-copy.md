@@ -10,7 +10,7 @@
 
 **Fix.** The third copy may be the block itself. A server keeps its parts through a fresh start, and marks them. If a marked block passes, it is not acknowledged: the server sends it to the site (`DecodedPart`), which verifies its check and keeps it in place of the samples. The next attempt's plan then has no `KeptFrom`, and is acknowledged. A recall of such a block needs no decoding.
 
-**Test.** `cases.sim-admit-wide-block-small-third-copy`, `sim-admit-wide-block-many-antennas` and `sim-wide-block-outlives-the-office`; `custody.Kept.ADecodedBlock*`.
+**Test.** `cases.sim-admit-wide-block-small-third-copy` and `sim-admit-wide-block-many-antennas`; `custody.InParts.*` and `custody.Kept.ADecodedBlock*`.
 
 **Cost.** One more attempt for such a block, and up to 38 KB to its site in one burst.
 

@@ -136,6 +136,46 @@ TEST_F(SmallMemory, WhenFadedUsersFillItABlockStillGetsThroughWithItsThirdCopy) 
   EXPECT_THAT(delivered(), ElementsAre(0));
 }
 
+class InParts : public LastCopy {
+ protected:
+  InParts() : LastCopy(slow()) {}
+  static protocol::Settings slow() {
+    protocol::Settings settings = fake::small_pool();
+    settings.carriers_per_site = 1;
+    settings.cores_per_server = 1;
+    settings.kept_bytes = 1 << 20;
+    settings.phy.kind = phy::Config::Kind::kTunable;
+    settings.phy.us_per_block = 400;
+    return settings;
+  }
+  void send_wide(int attempts) {
+    for (; attempts > 0 && cell.mark(kUser) == 0; --attempts) {
+      const Slot slot = slot_at(stage.now()) + 4;
+      cell.add(slot, kUser, 0, phy::kMaxPrbs, phy::kMaxMcs).waited = UINT8_MAX;
+      stage.run_until(slot_start(slot + kRoundTrip));
+    }
+  }
+};
+
+TEST_F(InParts, ABlockThatOutlastsItsSamplesIsAcknowledgedOnlyOnceItsSiteHasIt) {
+  stage.kill(kUpper);
+  int offers = 0;
+  stage.passes = [&](const fake::Packet& packet, NodeId /*to*/) {
+    const bool is_offer = packet.has(protocol::DecodedPart::kType);
+    offers += is_offer ? 1 : 0;
+    return !is_offer;
+  };
+  send_wide(100);
+  EXPECT_GT(offers, 0);
+  ASSERT_EQ(cell.mark(kUser), 0);
+  stage.passes = {};
+  send_wide(10);
+  ASSERT_EQ(cell.mark(kUser), 1);
+  stage.start(kSite);
+  lose_the_servers_and_bring_back_the_office();
+  EXPECT_THAT(delivered(), ElementsAre(0));
+}
+
 class LargeMemory : public LastCopy {
  protected:
   LargeMemory() : LastCopy(large()) {}

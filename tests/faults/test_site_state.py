@@ -104,6 +104,22 @@ class SiteState(FaultTest):
     def test_old_state_is_written_over_the_same_file(self) -> None:
         roll_back(self.serving(Pool(settings={"history.mb": "off"})), b"")
 
+    def test_old_state_is_behind_the_note_of_the_fourth_release(self) -> None:
+        pool = self.serving(Pool(settings={"history.mb": "off"}))
+        pool.pause(pool.site)
+        old = (pool.site.state / STATE).read_bytes()
+        pool.resume(pool.site)
+        pool.serve()
+        pool.kill(pool.site)
+        # That had no time, and all of a folder's sites in one file.
+        note = pool.site.folder / "site-0.age"
+        (pool.site.folder / "node-state.age").write_bytes(note.read_bytes()[:16])
+        note.unlink()
+        with (pool.site.state / STATE).open("r+b") as file:
+            file.write(old)
+        pool.start()
+        pool.expect("it counts as a reboot", lambda: "is an older copy" in pool.site.log())
+
     def test_whole_host_is_written_back_in_place(self) -> None:
         pool = self.serving(Pool(settings={"history.mb": "off"}))
         roll_back(pool, b"", *(path for path in pool.site.folder.iterdir() if path.is_file()))
