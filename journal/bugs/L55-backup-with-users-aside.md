@@ -12,4 +12,4 @@
 
 **Test.** `faults.backup_has_users_aside_that_have_since_ended`.
 
-**Cost.** None beyond L53's.
+**Cost.** None beyond L53's. What it has learnt is not saved: if the upper node restarts again while such a user still waits for silent servers, and new users have passed the old progress meanwhile, that user's end may have no gap.

@@ -132,8 +132,10 @@ void NodeProcess::run(const std::function<Runtime(const live::NodeSetup&)>& make
 void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
   // Starting up is heavy, and a restarted node must not take CPU from the survivors. It has a thread to
   // itself because only root can raise a priority again.
-  const auto runtime = std::async(std::launch::async, [&] {
-                         if (!options_.polls && memory_.ring(nodes_.front()).life() > 0)
+  // A program on the library is called only on its own thread, whose priority is its own affair.
+  const bool is_library = options_.stop != nullptr;
+  const auto runtime = std::async(is_library ? std::launch::deferred : std::launch::async, [&] {
+                         if (!is_library && !options_.polls && memory_.ring(nodes_.front()).life() > 0)
                            live::yield_to_others(10);
                          return make();
                        }).get();

@@ -29,6 +29,7 @@ class ScriptedSite final : public fapi::Site {
   void ue_ended(UserId ue, Seq /*first*/) override {
     if (fails) throw std::runtime_error("the MAC's own");
     ended.push_back(ue);
+    if (on_end) on_end();
   }
   bool will_resend(UserId /*ue*/, Seq /*seq*/) const override { return resends; }
   bool has_kept_ues() const override { return kept; }
@@ -44,6 +45,7 @@ class ScriptedSite final : public fapi::Site {
   bool kept = false;
   bool fails = false;
   bool resends = false;
+  std::function<void()> on_end;
 };
 
 class OwnMac : public testing::Test {
@@ -382,6 +384,17 @@ TEST_F(OwnMac, ALifeLeavesItsOpenPdusAndItsUnsafeUesToBeTold) {
   EXPECT_EQ(mac->finish(), 1);
   EXPECT_THAT(site.statuses, ElementsAre(fapi::TbCrcStatus::kMissed));
   EXPECT_TRUE(site.ues->give_up(3, 1));
+}
+
+TEST_F(OwnMac, AUeThatLeftSafelyIsSafeWhenItsEndIsTold) {
+  std::vector<bool> safe;
+  site.on_end = [&] { safe.push_back(site.ues->is_safe(3)); };
+  end(send(0), End::kAcked);
+  ASSERT_TRUE(site.ues->release(3));
+  vacate(first_seq(1));
+  end(send(first_seq(1)), End::kAcked);
+  vacate(first_seq(2));
+  EXPECT_THAT(safe, ElementsAre(true, false));
 }
 
 TEST_F(OwnMac, AUeIsNotCalledSafeAfterTheStateIsLostOrItWasEndedUnasked) {

@@ -16,6 +16,10 @@ class LibraryProcess(FaultTest):
             ignored = int(re.findall(r"SigIgn:\s+(\w+)", status)[0], 16)
             self.assertFalse(ignored >> (signal.SIGPIPE - 1) & 1, f"{node} ignores SIGPIPE")
 
+    def test_first_calls_come_on_the_callers_thread(self) -> None:
+        pool = self.serving(Pool())
+        self.assertEqual([node.count("other_thread") for node in (pool.site, pool.upper)], [0, 0])
+
     def test_decoders_exception_comes_out_of_the_run_call(self) -> None:
         pool = self.use(Pool(servers=2, settings={"pool.cores_per_server": 2}))
         for server in pool.servers:

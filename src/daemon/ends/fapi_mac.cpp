@@ -167,8 +167,8 @@ std::string_view FapiMac::fault_of_block(const PuschPdu& pdu) {
 void FapiMac::tell_ends(Slot slot) {
   for (const auto& [user, due] : endings_) {
     if (slot < due || is_on_air(user)) continue;
-    ues_[index_of(user)] = {};
     site_.ue_ended(user, mark(user));
+    ues_[index_of(user)] = {};
     edit(user, [](UeWindow& own) { own.stage = UeWindow::Stage::kAttached; });
   }
   std::erase_if(endings_, [&](const Ending& ending) { return !window(ending.user).has_ended(); });

@@ -57,7 +57,10 @@ class Recorder final : public upper::Application {
     return cursors;
   }
 
-  std::size_t most_aside() const override { return program_.whole("most_aside"); }
+  std::size_t most_aside() const override {
+    if (gettid() != getpid()) program_.note("other_thread");
+    return program_.whole("most_aside");
+  }
 
   void deliver(UserId user, Seq seq, Bytes block, Nanos /*now*/) override {
     take("deliver", user, seq, block);

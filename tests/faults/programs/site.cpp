@@ -51,7 +51,10 @@ class Mac final : public fapi::Site {
     program.note("start", 0, 0, has_kept_ues_ ? 1 : 0);
   }
 
-  bool has_kept_ues() const override { return has_kept_ues_; }
+  bool has_kept_ues() const override {
+    if (gettid() != getpid()) program_.note("other_thread");
+    return has_kept_ues_;
+  }
 
   bool will_resend(UserId place, Seq seq) const override {
     const Block& block = ues_[place % ues_.size()][seq % Ue().size()];
