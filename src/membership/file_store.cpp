@@ -1,12 +1,12 @@
 #include "membership/file_store.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <fstream>
-#include <sstream>
 
 #include "base/error.h"
 #include "live/system.h"
@@ -24,6 +24,27 @@ live::Descriptor open_or_throw(const std::filesystem::path& path, int flags) {
       live::checked(open(path.c_str(), flags | O_CLOEXEC, 0644), "cannot open " + path.string()));
 }
 
+// The map's first key is the number of the inode that it was written to, which a copy does not have.
+constexpr std::string_view kStamp = "{\n  \"inode\": ";
+
+std::uint64_t inode_of(const live::Descriptor& file) {
+  struct stat status {};
+  fstat(file.number(), &status);
+  return status.st_ino;
+}
+
+std::string stamped(const std::string& text, std::uint64_t inode) {
+  return text.starts_with("{\n") ? fmt::format("{}{},{}", kStamp, inode, text.substr(1)) : text;
+}
+
+// Earlier releases wrote no stamp.
+MapStore::Stored unstamped(const std::string& text, std::uint64_t inode) {
+  const std::size_t end = text.find(',');
+  if (!text.starts_with(kStamp) || end == std::string::npos) return {text};
+  const std::string plain = '{' + text.substr(end + 1);
+  return {.text = plain, .is_copy = stamped(plain, inode) != text};
+}
+
 }  // namespace
 
 MapStore::Stored FileStore::read(const std::stop_token& /*stop*/) {
@@ -31,11 +52,14 @@ MapStore::Stored FileStore::read(const std::stop_token& /*stop*/) {
   if (!is_regular_file(file_) || file_size(file_) > kMaxMapBytes) {
     throw InputError(name() + ": a pool map is a file of 4 MB at most");
   }
-  const std::ifstream file(file_);
-  if (!file) throw std::runtime_error("cannot read " + name());
-  std::ostringstream text;
-  text << file.rdbuf();
-  return {text.str()};
+  const live::Descriptor file(open(file_.c_str(), O_RDONLY | O_CLOEXEC));
+  std::string text;
+  std::array<char, 4096> part{};
+  for (ssize_t size = 1; size != 0; text.append(part.data(), size)) {
+    size = ::read(file.number(), part.data(), part.size());
+    if (size < 0) throw std::runtime_error("cannot read " + name());
+  }
+  return unstamped(text, inode_of(file));
 }
 
 bool FileStore::replace(const Stored& expected, const std::string& text, const std::stop_token& stop) {
@@ -51,8 +75,11 @@ bool FileStore::replace(const Stored& expected, const std::string& text, const s
   const std::filesystem::path next = name() + ".next";
   // One that a crashed writer left may belong to another user.
   remove(next);
-  if (!(std::ofstream(next) << text << std::flush)) throw std::runtime_error("cannot write " + next.string());
+  std::ofstream out(next);
+  if (!out) throw std::runtime_error("cannot write " + next.string());
   const live::Descriptor written = open_or_throw(next, O_RDONLY);
+  if (!(out << stamped(text, expected.is_copy ? 0 : inode_of(written)) << std::flush))
+    throw std::runtime_error("cannot write " + next.string());
   // Whatever the writer's umask is, the nodes' user must be able to read it.
   live::checked(fchmod(written.number(), 0644), "cannot write " + next.string());
   live::checked(fsync(written.number()), "cannot write " + next.string());

@@ -48,6 +48,7 @@ class Follower {
   Process process_;
   std::vector<NodeId> followed_;  ///< its own servers and sites, and the sites of its upper nodes
   std::optional<Roster> obeyed_;
+  bool reads_a_copy_ = false;
   bool draining_ = false;
   enum class Trouble : std::uint8_t { kNone, kUnreadable, kGoneBack } trouble_ = Trouble::kNone;
 };

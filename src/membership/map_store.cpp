@@ -31,12 +31,13 @@ Roster roster_of(const MapStore& store, const MapStore::Stored& stored, const pr
 Roster update(MapStore& store, const protocol::Settings& settings,
               const std::function<void(Roster&)>& change) {
   for (int tries = 0; tries < kMaxTries; ++tries) {
-    const MapStore::Stored stored = store.read({});
+    MapStore::Stored stored = store.read({});
     const Roster before = roster_of(store, stored, settings);
     Roster after = before;
     change(after);
-    if (after == before) return after;
-    if (after.version() == before.version()) after.next_version();
+    // A command is the operator's word that this is the store, even if it changes nothing.
+    if (!std::exchange(stored.is_copy, false) && after == before) return after;
+    if (after != before && after.version() == before.version()) after.next_version();
     if (store.replace(stored, after.json(), {})) return after;
   }
   throw std::runtime_error(store.name() + " keeps being changed by others");

@@ -54,7 +54,7 @@ class KnownMap {
   /// Just before the store is asked.
   std::uint64_t begin_read() { return ++reads_begun_; }
   /// What the store answered. An older version than the known one counts as no answer.
-  void finish_read(std::uint64_t read, const Members& members) {
+  void finish_read(std::uint64_t read, const Members& members, bool is_copy = false) {
     const std::scoped_lock lock(lock_);
     if (members.version < members_.version) return;
     if (members != members_) {
@@ -63,6 +63,7 @@ class KnownMap {
       ++changes_;
     }
     last_read_ = read;
+    if (!is_copy) last_first_hand_read_ = read;
   }
 
   /// An earlier life has followed the map this far, so a store with less has gone back.
@@ -72,6 +73,8 @@ class KnownMap {
   std::uint64_t reads_begun() const { return reads_begun_; }
   /// The last that was answered, or 0. A later call of `members` is at least as new as that answer.
   std::uint64_t last_read() const { return last_read_; }
+  /// The same, but not of a copy of the store, which may lag.
+  std::uint64_t last_first_hand_read() const { return last_first_hand_read_; }
   /// Moves with `members`, and takes no lock.
   std::uint64_t changes() const { return changes_; }
   MapVersion version() const { return version_; }
@@ -87,6 +90,7 @@ class KnownMap {
   std::atomic<MapVersion> required_ = 0;
   std::atomic<std::uint64_t> reads_begun_ = 0;
   std::atomic<std::uint64_t> last_read_ = 0;
+  std::atomic<std::uint64_t> last_first_hand_read_ = 0;
   std::atomic<std::uint64_t> changes_ = 0;
 };
 

@@ -250,7 +250,8 @@ bool Census::is_map_behind() const {
 
 bool Census::judge() {
   if (asked_.empty()) return false;
-  const bool is_fresh = has_fresh_map() || context_.planted(protocol::PlantedBug::kTrustStaleMap);
+  // A copy of the map may have a server removed that has since been added again.
+  const bool is_fresh = views_.first_hand_read() > stale_reads_ || context_.planted(protocol::PlantedBug::kTrustStaleMap);
   // No ACK can rest on a server that was added after the site's last view. Any answer may tell which that
   // was.
   std::vector<Witness> witnesses = witnesses_;

@@ -55,6 +55,7 @@ void Views::on_orphaning(int site, Nanos now) {
 
 void Views::tick() {
   const std::uint64_t read = known_.last_read();
+  const std::uint64_t first_hand = known_.last_first_hand_read();
   if (const std::uint64_t changes = known_.changes(); std::exchange(changes_, changes) != changes) {
     node::Members known = known_.members();
     store_is_behind_ = known.version < saving_.version;
@@ -71,7 +72,7 @@ void Views::tick() {
     exist_ = true;
     ++number_;
   }
-  if (record_.empty() && !store_is_behind_) read_ = read;
+  if (record_.empty() && !store_is_behind_) std::tie(read_, first_hand_read_) = std::pair(read, first_hand);
 }
 
 }  // namespace ranpool::upper

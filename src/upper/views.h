@@ -43,6 +43,8 @@ class Views {
   bool was_away_after(Number view, int server) const { return noted_[server].returned > view; }
   /// The last read of the store that `members` is up to date with.
   std::uint64_t read() const { return read_; }
+  /// The same, but not of a copy.
+  std::uint64_t first_hand_read() const { return first_hand_read_; }
 
  private:
   struct Noted {
@@ -62,6 +64,7 @@ class Views {
   std::vector<std::uint8_t> record_;  ///< of that, until it is synced
   std::uint64_t changes_ = UINT64_MAX;
   std::uint64_t read_ = 0;
+  std::uint64_t first_hand_read_ = 0;
   bool exist_;
   bool are_the_first_;
   bool store_is_behind_ = false;

@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import FaultTest, Pool, now, open_bug
+from harness import FaultTest, Pool, now
 
 MAP = "pool-map.json"
 
@@ -134,7 +134,6 @@ class StaleMap(FaultTest):
         pool.expect_service()
         pool.judge()
 
-    @open_bug("L40")
     def test_servers_return_with_no_map_to_a_site_that_missed_their_removal(self) -> None:
         pool = self.serving(Pool(servers=4))
         near, far = [pool.upper, *pool.servers[:2]], pool.servers[2:]

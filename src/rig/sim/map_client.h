@@ -22,9 +22,6 @@ class ModelledStore final : public membership::MapStore {
   ModelledStore(MapLog& log, std::function<Nanos()> now, std::vector<const Event*> faults = {})
       : log_(log), now_(std::move(now)), faults_(std::move(faults)) {}
 
-  /// The next read gives that many of the log's entries, whatever disturbs it.
-  void hand_over(std::int64_t entries) { handed_ = entries; }
-
   std::string name() const override { return "the simulated store"; }
   Stored read(const std::stop_token& stop) override;
   bool replace(const Stored& expected, const std::string& text, const std::stop_token& stop) override;
@@ -35,7 +32,6 @@ class ModelledStore final : public membership::MapStore {
   MapLog& log_;
   std::function<Nanos()> now_;
   std::vector<const Event*> faults_;
-  std::int64_t handed_ = 0;
 };
 
 /// What one node's host has of the pool map: the live follower, and what that keeps up to date.
@@ -56,10 +52,6 @@ class MapClient {
   node::KnownMap& known_map() { return *known_map_; }
 
  private:
-  std::int64_t map_to_start_with() const;
-
-  const Scenario& scenario_;
-  const Lane& lane_;
   const protocol::Settings& settings_;
   NodeId id_;
   const MapLog& log_;
