@@ -1,6 +1,6 @@
 # H34: while its upper node is away, a site stops serving after a jump of the clock or a blip
 
-**Status:** open
+**Status:** mended for a jump, a cut and a pause
 
 **Found by** a model, on real processes, while it tried the fixes of L2, L21 and L39.
 
@@ -8,10 +8,12 @@
 
 **Cause.** A site joins again after 100 ms of silence, and a jump passed for one.
 
-**Fix.** A jump no longer does (L41). A real silence of 100 ms still does, as does a call back after a drain: the site may have been replaced or removed meanwhile, and only its upper node knows (L2, L3).
+**Fix.** A jump no longer counts as silence (L41). After a real one, a site that does not hear its upper node within 20 ms serves on once servers of two domains, which have run since before, take its plans.
+That is sound since [L49](L49-replaced-site-and-an-unaware-server.md): no user is ended until all but one domain refuse the site.
 
-**Test.** `faults.jump_of_the_pools_clock_is_no_absence`. `faults.site_is_cut_off_for_a_moment_while_its_upper_node_is_away` is marked as open.
+**What is left.** It still waits for its upper node if those servers have restarted meanwhile, and after a drain, as the manual says. The upper node counts on a drained site's starting no block ([W21](W21-drained-shutdown.md)).
+
+**Test.** `faults.jump_of_the_pools_clock_is_no_absence`, `faults.site_is_cut_off_for_a_moment_while_its_upper_node_is_away`, and `model.needs_OLD_BOOTS`.
+`custody.Views.ASiteThatWasCutOffTakesNoAckUntilItHasJoinedAgain` asserted the outage itself. `ASiteThatWasCutOffTakesNoWordOfServersThatHaveRestartedSince` takes its place.
 
 **Cost.** None.
-
-**Tried.** On paper: taking the word of servers that have known the site throughout. A replacement may have used other servers, so that would bring L2 back.

@@ -1,6 +1,6 @@
 # H44: a start that hears nobody stops the running node, if its host has not rebooted
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that retested L48's fix on real processes, with time stretched 10 times. That fix brought it back.
 
@@ -8,8 +8,8 @@
 
 **Cause.** L48's fix takes a start that has heard nobody to have no time. But the time outlives the process in `node-state`, so its datagrams are dated, and peers tell the running node that it has been replaced.
 
-**Fix.** None. Keep the old host from starting its node, as for [L42](L42-replaced-host-boots.md).
+**Fix.** A peer listens to a new start only once it has answered, with its [lineage](../lineages.md). One that hears nobody never does.
 
-**Test.** `faults.replaced_upper_node_restarts_and_hears_nobody`, marked as open.
+**Test.** `faults.replaced_upper_node_restarts_and_hears_nobody`.
 
-**Cost.** None.
+**Cost.** One round trip for each start and peer, and about 1 ms where the next datagram is a probe.

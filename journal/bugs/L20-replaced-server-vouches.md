@@ -1,6 +1,6 @@
 # L20: a replaced server that returns gives proof as if it had run throughout
 
-**Status:** open
+**Status:** mended, but for one disk that runs twice
 
 **Found by** a model, on real processes (`replaced_server_vouches`).
 
@@ -8,12 +8,16 @@
 
 **Cause.** A vouch never lapsed.
 
-**Fix.** If any peer remembers the replacement, the server stops, as in L2. Otherwise the server knows that it heard nobody. After 100 ms of that its answer proves nothing while another domain is silent, so the copy that is left is waited for. After 250 ms it counts as harmed: always for a later life of the upper node, and otherwise if another domain is harmed too.
+**Fix.** A server from a new folder holds nothing until the upper node or two other domains know of it ([lineages](../lineages.md)), and servers pass on what they know with each answer. So whoever could vouch beside the old server gives it away.
+With two domains it waits 250 ms instead. By then the old server has noticed that it hears nobody: after 100 ms its answer proves nothing while another domain is silent, and after 250 ms it counts as harmed.
 
-What is open: if nobody remembers the replacement and no copy is left, no gap is named after an absence of under 250 ms, or if both holders were replaced and an upper node that ran throughout heard neither replacement. An absence of under 100 ms is not noticed at all.
+**What is left.** A virtual machine that is started again from the same disk, while the first still runs, is to everyone a reboot, which must serve with no upper node (P40). Only those two timers cover it.
+In a pool of two domains they also miss an old server that kept hearing a site or its own rack.
 
-**Test.** `faults.replaced_server_returns_after_a_power_cut`, `custody.UpperNode/ReplacedServer.*`, and `model.needs_LAPSE`. `faults.both_holders_are_replaced_and_return_unknown_to_the_upper_node` is marked as open.
+**Test.** `faults.replaced_server_returns_after_a_power_cut`, `faults.both_holders_are_replaced_*`, `custody.UpperNode/ReplacedServer.*`, `custody.Replacement.*`, and `model.lineages_*`.
+The test that was marked expected service from a server that rightly stops, since the other had heard its replacement. It now installs that one anew, and a second test replaces both at once.
 
-**Cost.** A server that hears nobody for 250 ms, another domain's restart, and a site's reboot together give a gap of unknown length that may be false. In a pool of two servers, the loss of all other hosts at once does.
+**Cost.** While the upper node is away, a server with a new disk is of no use unless two other domains run, and in a pool of two domains for 250 ms.
+A server that hears nobody for 250 ms, another domain's restart, and a site's reboot together give a gap of unknown length that may be false.
 
-**Tried.** Counting every absence of 100 ms as harm. 5 of 150 drawn schedules then named a false gap. No node can tell those runs from a replacement, so either limit only chooses which error is rarer.
+**Tried.** Counting every absence of 100 ms as harm. 5 of 150 drawn schedules then named a false gap.

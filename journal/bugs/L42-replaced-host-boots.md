@@ -1,6 +1,6 @@
 # L42: a replaced host that boots again takes the place back
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model, on real processes, while it tried the fixes of L2, L21 and L39.
 
@@ -8,10 +8,11 @@
 
 **Cause.** A new start at the node's address is, to the pool, one more replacement.
 
-**Fix.** None. The manual says to keep the old host from starting its node.
+**Fix.** [Lineages](../lineages.md). The old folder's is the lower, whatever its life, so it exits with 4 and stops nobody. Servers remember that through a power cut. An upper node reads nothing until a server has recognised it.
 
-**Test.** `faults.replaced_host_boots_and_starts_its_node`, marked as open.
+**Test.** `faults.replaced_host_boots_and_starts_its_node`, `tests/faults/test_lineages.py`, and `incarnations.EveryKind/Lineage.*`.
 
-**Cost.** None.
+**Cost.** To move a node back to a folder that it has left, the operator removes one file.
 
 **Tried.** On paper: refusing an upper node whose cursors are older than the servers' confirmations. That is also what an application that was restored from a backup looks like, and it must be served.
+Without the wait for recognition, the old upper node took one block in a play in which it booted before the servers.

@@ -1,8 +1,6 @@
 # L49: a replaced site gets ACKs through a server that has not heard its replacement
 
-**Status:** open
-
-It is mended where either holder of a block has heard the replacement. Two servers that both have not can still acknowledge.
+**Status:** mended, but for a case that no protocol can mend
 
 **Found by** a model that retested L2's and L41's fixes on real processes, with time stretched 10 times. It is older than L41's fix.
 
@@ -12,12 +10,14 @@ The tripwire was not silent in five plays of the test without the fix: `false_pr
 
 **Cause.** The old site never stopped hearing that server, so it did not join again. The server knew only the old life, and decoded for it. A copy did not say which life of the site it was for, so a server that knew the replacement held it, and the ACK followed. The upper node had ended those users.
 
-**Fix.** A `Copy` names the life that made the attempt. A holder that knows a later one keeps the block, sends no ACK, and answers with an `OutlivedReceipt`, which pairs the block and allows no ACK either. So repair does not wait. Refusing only fresh copies would not do: a receipt names no attempt, so one for a repair could acknowledge the block's next attempt.
+**Fix.** A `Copy` names the life that made the attempt, and a holder that knows a later one sends no ACK. With [lineages](../lineages.md), the upper node's question about the old users now names the replacement, and a server saves that before it answers.
+Users end only once all but one domain have answered, so no two unaware servers are left. Until then their blocks are still delivered. A server with a new disk is told before it holds anything.
 
-**What is left.** Both holders may be unaware: two failure domains were cut off with the site, or the second holder is a spare that the replacement has not yet reached. The first lost about 100 blocks in 3 plays of 3, with the alarm, and `faults.replaced_site_is_served_by_two_servers_that_never_heard_the_other` is marked for it. So stop the old site before its rack is connected again.
+**What is left.** The old site and two old servers are cut off together and are all replaced, or a pool of two domains loses the disk of the one that knew. They then see exactly what they see when the rest of the pool has lost power, in which they must serve (P40).
+The blocks that they acknowledge meanwhile belong to users that have ended. The site logs that it stops with unsynced blocks, and the upper node raises the alarm if one reaches it.
 
-**Test.** `faults.replaced_site_is_served_by_a_server_that_never_heard_the_other`, and `PlayedPartner.ACopyForAnEarlierLifeOfTheSiteIsHeldWithNoAck`.
+**Test.** `faults.replaced_site_is_served_by_a_server_that_never_heard_the_other` and `_by_two_servers_`, `custody.Replacement.*`, and `model.lineages_*`.
 
-**Cost.** A `Copy` is as long as before: its slot takes six bytes, and its site follows from its user. The receipt for a block of an earlier life is four bytes longer. It brought in [L51](L51-forgotten-life-and-a-cut.md).
+**Cost.** A server's answer waits for its disk after a replacement, for 250 ms at most.
 
 **Tried.** Four more bytes in each `Copy` failed `cases.sim-server-takeover-2000` and one seed of `AreOnTimeWithinEachSurge`.

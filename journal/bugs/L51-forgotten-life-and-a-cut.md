@@ -1,6 +1,6 @@
 # L51: a site that has forgotten its lives gets no ACK while it is cut from the server that remembers
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that retested L49's fix on real processes, with time stretched 10 times. That fix brought it in.
 
@@ -8,8 +8,9 @@
 
 **Cause.** By reading: the other server knows a later life, and answers each copy with an `OutlivedReceipt`. Only a peer that hears the site raises its life.
 
-**Fix.** None. This is an outage for as long as the cut, and L49 lost blocks, so that fix stays.
+**Fix.** Servers and upper nodes keep each peer's latest life on disk. An `OutlivedReceipt` also carries the start that its sender knows, so the other server tells the site.
+That raises no site that was really replaced, since its [lineage](../lineages.md) is the lower.
 
-**Test.** `faults.wiped_site_is_cut_from_the_server_that_remembers`, marked as open.
+**Test.** `faults.wiped_site_is_cut_from_the_server_that_remembers`.
 
-**Tried.** On paper, the first server could tell the site. That would also raise a site that was really replaced above its replacement.
+**Cost.** One small file is synced at each server and upper node when a peer starts.

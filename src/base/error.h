@@ -11,8 +11,8 @@ class InputError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-/// A node has stopped since a later process has taken its place. The program exits with 4. Starting it again
-/// would take that place back.
+/// A node has stopped since a later process has taken its place. The program exits with 4. The text says how
+/// to take that place back.
 class ReplacedError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;

@@ -190,9 +190,11 @@ void add_pool_commands(CLI::App& app) {
   status->callback([options] {
     const Pool known(options->folder);
     const auto store = membership::open_store(options->folder);
-    Roster roster = roster_of(*store, store->read({}), known.settings);
+    const auto stored = store->read({});
+    Roster roster = roster_of(*store, stored, known.settings);
     roster.leave_out(known.book.spares);
-    options->json ? fmt::print("{}", roster.json()) : print_status(*store, roster);
+    options->json ? fmt::print("{}", stored.stamped.empty() ? roster.json() : stored.stamped)
+                  : print_status(*store, roster);
   });
 
   const auto add_shared_flag = [&](CLI::App* command) {

@@ -42,7 +42,7 @@ MapStore::Stored unstamped(const std::string& text, std::uint64_t inode) {
   const std::size_t end = text.find(',');
   if (!text.starts_with(kStamp) || end == std::string::npos) return {text};
   const std::string plain = '{' + text.substr(end + 1);
-  return {.text = plain, .is_copy = stamped(plain, inode) != text};
+  return {.text = plain, .is_copy = stamped(plain, inode) != text, .stamped = text};
 }
 
 }  // namespace

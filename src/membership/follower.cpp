@@ -55,8 +55,9 @@ std::optional<MapStore::Stored> Follower::look(const std::stop_token& stop) {
     // First, so that a node that is called back into service knows since when.
     process_.known_map->finish_read(read, roster.members(), stored.is_copy);
     if (!std::exchange(reads_a_copy_, stored.is_copy) && stored.is_copy) {
-      process_.log(true, store_->name() + " is a copy, and may lag, so no server counts as dead on its word. If it is "
-                                          "the pool's only map, repeat your last `ranpool pool` command on it");
+      process_.log(true, store_->name() +
+                             " is a copy, and may lag, so no server counts as dead on its word. If it is "
+                             "the pool's only map, repeat your last `ranpool pool` command on it");
     }
     obey(roster);
     report_drained(stored, roster, stop);

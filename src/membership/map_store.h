@@ -24,7 +24,8 @@ class MapStore {
     std::optional<std::string> text;  ///< nothing until the first change
     std::int64_t written = 0;         ///< etcd's revisions: of the text,
     std::int64_t seen = 0;            ///< and of the whole store when it was read
-    bool is_copy = false;  ///< no command wrote it here, so a later version may be elsewhere
+    bool is_copy = false;             ///< no command wrote it here, so a later version may be elsewhere
+    std::string stamped = {};         ///< the text with what tells that, if the store adds anything
   };
 
   virtual ~MapStore() = default;
@@ -44,7 +45,8 @@ std::unique_ptr<MapStore> open_store(const std::filesystem::path& folder);
 Roster roster_of(const MapStore& store, const MapStore::Stored& stored, const protocol::Settings& settings);
 
 /// Applies `change` to the newest map and stores it as the next version, from the start again whenever
-/// another writer comes first. Returns the map as it then stands. Writes nothing if nothing changes, unless it is a copy.
+/// another writer comes first. Returns the map as it then stands. Writes nothing if nothing changes, unless
+/// it is a copy.
 Roster update(MapStore& store, const protocol::Settings& settings,
               const std::function<void(Roster&)>& change);
 

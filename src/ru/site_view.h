@@ -21,8 +21,8 @@ class SiteView {
   const protocol::ViewReport& report();
 
   node::MapVersion version() const { return held_.version; }
-  /// For a site that has restarted and cannot read the map.
-  bool says_drained() const { return held_.is_drained && context_.host.known_map().last_read() == 0; }
+  /// Its upper node then counts on its starting no block, whatever its own map says.
+  bool says_drained() const { return held_.is_drained; }
   bool exists() const { return !members_.empty(); }
   bool has(NodeId server) const {
     return server.kind() == NodeKind::kServer && server.index() / 8U < members_.size() &&

@@ -77,9 +77,11 @@ void Census::end_users(Trace trace, node::MapVersion removed) {
   removed_ = std::max(removed_, removed);
   new_users_wait_ = has_rebooted_ = removed == 0;
   if (has_rebooted_) stale_reads_ = context_.host.known_map().reads_begun();
+  // A record that the store has not confirmed may be from a backup.
+  const bool is_empty = views_.members().of(NodeId::site(site_)).is_empty && views_.first_hand_read() > 0;
   const UserId users = context_.settings.users_per_site();
   for (UserId user = site_ * users; user < (site_ + 1) * users; ++user) {
-    doubts_[{user}] = {};
+    doubts_[{user}] = {.is_empty = is_empty};
     reorder_.orphan(user);
   }
   orphans_ = users;
@@ -251,7 +253,8 @@ bool Census::is_map_behind() const {
 bool Census::judge() {
   if (asked_.empty()) return false;
   // A copy of the map may have a server removed that has since been added again.
-  const bool is_fresh = views_.first_hand_read() > stale_reads_ || context_.planted(protocol::PlantedBug::kTrustStaleMap);
+  const bool is_fresh =
+      views_.first_hand_read() > stale_reads_ || context_.planted(protocol::PlantedBug::kTrustStaleMap);
   // No ACK can rest on a server that was added after the site's last view. Any answer may tell which that
   // was.
   std::vector<Witness> witnesses = witnesses_;
@@ -341,8 +344,9 @@ bool Census::judge(const Asked& asked, Harm harm) {
   const bool had_users = trace_ == Trace::kPresentUsers || (trace_ == Trace::kEndedUsers && has_rebooted_);
   const Tail lost = had_users ? Tail::kMayBeLost : Tail::kOfUnknownUser;
   if (stands && harm.is_proof())
-    reorder_.skip_or_end(stream, asked.first_held,
-                         harm.two_domains || trace_ == Trace::kNone ? lost : Tail::kNone);
+    reorder_.skip_or_end(
+        stream, asked.first_held,
+        (harm.two_domains && !doubt.is_empty) || trace_ == Trace::kNone ? lost : Tail::kNone);
   if (!harm.is_proof() && slots_asking_ > kOrphanPatience && !std::exchange(doubt.counted, true))
     context_.count(node::Counter::users_awaiting_servers);
   if (new_users_wait_ && is_open(stream, doubt) && has_waited(kOrphanPatience)) {

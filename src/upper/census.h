@@ -53,6 +53,7 @@ class Census {
   struct Doubt {
     Seq limit = protocol::Held::kNone;  ///< of a gap; none for an orphan
     bool counted = false;               ///< as waiting for silent servers
+    bool is_empty = false;  ///< its site had drained, so no fault of the servers can have lost a block
   };
   struct Told {
     Boot server = 0;

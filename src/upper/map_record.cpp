@@ -10,6 +10,7 @@ constexpr std::uint8_t kFormat = 1;
 constexpr std::uint8_t kOut = 1;
 constexpr std::uint8_t kDrained = 2;
 constexpr std::uint8_t kHasDrainedSince = 4;
+constexpr std::uint8_t kEmpty = 8;
 // In place of that byte. A time follows, and no term.
 constexpr std::uint8_t kOrphaning = 128;
 }  // namespace
@@ -20,7 +21,7 @@ std::vector<std::uint8_t> map_record(const node::Members& members, const Orphani
   writer.put(kFormat, members.version);
   for (const auto& [node, term] : members.terms) {
     const int flags = (term.is_out ? kOut : 0) | (term.is_drained ? kDrained : 0) |
-                      (term.drained_since != 0 ? kHasDrainedSince : 0);
+                      (term.drained_since != 0 ? kHasDrainedSince : 0) | (term.is_empty ? kEmpty : 0);
     writer.put(node, static_cast<std::uint8_t>(flags), term.since);
     if (term.drained_since != 0) writer.put(term.drained_since);
   }
@@ -46,6 +47,7 @@ node::Members read_map_record(Bytes record, Orphanings* orphanings) {
     }
     is_whole = reader.get(since);
     node::Members::Term& term = members.terms[node] = {(flags & kOut) != 0, since, (flags & kDrained) != 0};
+    term.is_empty = (flags & kEmpty) != 0;
     if ((flags & kHasDrainedSince) != 0) reader.get(term.drained_since);
   }
   if (format != kFormat || !is_whole || !reader.rest().empty())

@@ -82,6 +82,9 @@ bool SiteLink::on_notice(const PairNotice& notice) {
   has_served_ = true;
   watch_drain(notice);
   const ViewReport& view = notice.view;
+  if (notice.left != 0 && view.upper == context_.boot && view.held == views_.number() &&
+      !census_.has_orphans())
+    views_.on_emptied(outbox_.to());
   if (context_.planted(PlantedBug::kTrustOldReport))
     census_.on_closed(views_.number(), views_.members().version);
   if (view.upper == context_.boot && view.closed <= views_.number()) {

@@ -16,6 +16,7 @@ void keep_dates(node::Members& next, const node::Members& last) {
     if (node.kind() == NodeKind::kServer && last.of(node).is_drained && !term.is_idle())
       term.since = next.version;
     term.drained_since = term.is_idle() ? last.of(node).drained_since : 0;
+    term.is_empty = term.is_idle() && last.of(node).is_empty;
     if (term.is_drained && term.drained_since == 0) term.drained_since = next.version;
   }
   std::erase_if(next.terms, [](const auto& entry) { return entry.second == node::Members::Term{}; });
@@ -47,6 +48,16 @@ void Views::on_server(NodeId server, Boot boot, Nanos now) {
 
 void Views::on_orphaning(int site, Nanos now) {
   orphanings_[site] = std::max(orphaned(site) + 1, now);
+  save_again();
+}
+
+void Views::on_emptied(NodeId site) {
+  if (!members_.of(site).is_drained || !saving_.of(site).is_drained || saving_.of(site).is_empty) return;
+  members_.terms[site].is_empty = saving_.terms[site].is_empty = true;
+  save_again();
+}
+
+void Views::save_again() {
   std::vector<std::uint8_t> record = map_record(saving_, orphanings_);
   application_.save_map(record);
   // Only a new map is waited for.

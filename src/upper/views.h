@@ -22,6 +22,8 @@ class Views {
   void on_orphaning(int site, Nanos now);
   /// When they last did, or 0. It rises each time.
   Nanos orphaned(int site) const { return orphanings_.contains(site) ? orphanings_.at(site) : 0; }
+  /// The site has left service, and holds the present view.
+  void on_emptied(NodeId site);
   /// Once a slot.
   void tick();
 
@@ -53,6 +55,8 @@ class Views {
     Number returned = 0;
     Nanos heard = 0;
   };
+
+  void save_again();
 
   node::KnownMap& known_;
   Application& application_;

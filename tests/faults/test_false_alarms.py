@@ -80,6 +80,20 @@ class FalseAlarms(FaultTest):
         pool.site.turn(load=0.3)
         self.expect_clean_ends(pool)
 
+    def test_drained_site_and_all_other_hosts_reboot(self) -> None:
+        pool = self.serving(Pool(etcd=True))
+        pool.drain(pool.site)
+        pool.until_map_is_read(*pool.nodes)
+        pool.allow(0.2)
+        pool.stop(*pool.nodes)
+        pool.power_off(*pool.nodes)
+        since = now()
+        pool.start()
+        pool.expect("the orphans end", lambda: pool.upper.count("end", since=since) >= 4)
+        pool.add(pool.site)
+        pool.expect_service()
+        self.assertEqual(pool.judge().open_ended_gaps(), [])
+
     @open_bug("W7")
     def test_server_restarts_beside_a_dead_one_while_the_site_is_absent(self) -> None:
         pool = self.serving(Pool(servers=4))

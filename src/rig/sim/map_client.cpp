@@ -26,7 +26,8 @@ membership::MapStore::Stored ModelledStore::read(const std::stop_token& /*stop*/
   }
   const auto later = std::ranges::lower_bound(log_.entries, as_of, {}, &MapLog::Entry::written);
   if (later == log_.entries.begin()) return {.text = {}, .is_copy = as_of != kNever};
-  return {.text = std::prev(later)->text, .written = later - log_.entries.begin(), .is_copy = as_of != kNever};
+  return {
+      .text = std::prev(later)->text, .written = later - log_.entries.begin(), .is_copy = as_of != kNever};
 }
 
 bool ModelledStore::replace(const Stored& expected, const std::string& text,

@@ -1,0 +1,18 @@
+# W21: a shutdown with every site drained raises the alarm for a loss
+
+**Status:** mended, if the site is added again after the start
+
+**Found by** a model, on real processes.
+
+**How it showed.** All sites were drained, and all hosts rebooted. Each user got a gap of unknown length, though the application had every block.
+
+**Cause.** The proof looked only at the servers, of which all had restarted.
+
+**Fix.** A site starts no block while its view says that it is drained. Once it reports that it has left under such a view, the upper node notes that in the application's record, and ends its users with no gap.
+The note counts only while the store itself still has the site drained or removed, since the record may be from a backup.
+
+**What is left.** The alarm still comes if the site is added before it has started, if the store is away at the start, or if the nodes stop before the upper node has read that the site has drained.
+
+**Test.** `faults.drained_site_and_all_other_hosts_reboot`.
+
+**Cost.** A site that is called back serves only once its upper node has saved that map.
