@@ -1,6 +1,6 @@
 # W21: a shutdown with every site drained raises the alarm for a loss
 
-**Status:** mended, if the site is added again after the start
+**Status:** mended for a site that was drained or removed
 
 **Found by** a model, on real processes.
 
@@ -8,11 +8,12 @@
 
 **Cause.** The proof looked only at the servers, of which all had restarted.
 
-**Fix.** A site starts no block while its view says that it is drained. Once it reports that it has left under such a view, the upper node notes that in the application's record, and ends its users with no gap.
+**Fix.** A site starts no block while its view says that it is drained. Once it reports that it has left under such a view, the upper node notes that in the application's record, and ends its users with no gap. So it does once a removed site's users have ended.
 The note counts only while the store itself still has the site drained or removed, since the record may be from a backup.
 
-**What is left.** The alarm still comes if the site is added before it has started, if the store is away at the start, or if the nodes stop before the upper node has read that the site has drained.
+**What is left.** The alarm still comes if the site is added while the upper node is down, if the store is away at the start, or if the nodes stop before the upper node has read that the site has drained.
+A site that is only stopped gives no such promise, so drain the sites before all hosts reboot.
 
-**Test.** `faults.drained_site_and_all_other_hosts_reboot`.
+**Test.** `faults.drained_site_and_all_other_hosts_reboot`, and `removed_site_`.
 
 **Cost.** A site that is called back serves only once its upper node has saved that map.

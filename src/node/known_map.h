@@ -22,8 +22,8 @@ struct Members {
     /// Only in an upper node's own maps: the version from which they have all had it drained, or then
     /// removed.
     MapVersion drained_since = 0;
-    /// Likewise, of a site: it has left service while it held such a view, so the application has all its
-    /// blocks.
+    /// Likewise, of a site: it has left service under such a view, or its users have ended since its removal,
+    /// so the application has all its blocks.
     bool is_empty = false;
     /// It may be stopped at any time, so nothing new may rest on it.
     bool is_idle() const { return is_out || is_drained; }

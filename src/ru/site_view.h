@@ -21,8 +21,11 @@ class SiteView {
   const protocol::ViewReport& report();
 
   node::MapVersion version() const { return held_.version; }
-  /// Its upper node then counts on its starting no block, whatever its own map says.
-  bool says_drained() const { return held_.is_drained; }
+  /// Its upper node then counts on its starting no block, unless the store itself has gone back.
+  bool says_drained() const {
+    const node::KnownMap& map = context_.host.known_map();
+    return held_.is_drained && (map.last_first_hand_read() == 0 || map.version() >= held_.version);
+  }
   bool exists() const { return !members_.empty(); }
   bool has(NodeId server) const {
     return server.kind() == NodeKind::kServer && server.index() / 8U < members_.size() &&

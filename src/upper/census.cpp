@@ -54,6 +54,12 @@ void Census::on_closed(Views::Number view, node::MapVersion version) {
   fenced_ = std::max(fenced_, version);
 }
 
+void Census::on_given() {
+  given_ = views_.members();
+  is_empty_ = false;
+  given_reads_ = context_.host.known_map().reads_begun();
+}
+
 void Census::restart(Sweep sweep, Slot wait) {
   sweep_ = sweep;
   unswept_.clear();
@@ -77,11 +83,9 @@ void Census::end_users(Trace trace, node::MapVersion removed) {
   removed_ = std::max(removed_, removed);
   new_users_wait_ = has_rebooted_ = removed == 0;
   if (has_rebooted_) stale_reads_ = context_.host.known_map().reads_begun();
-  // A record that the store has not confirmed may be from a backup.
-  const bool is_empty = views_.members().of(NodeId::site(site_)).is_empty && views_.first_hand_read() > 0;
   const UserId users = context_.settings.users_per_site();
   for (UserId user = site_ * users; user < (site_ + 1) * users; ++user) {
-    doubts_[{user}] = {.is_empty = is_empty};
+    doubts_[{user}] = {.is_empty = is_empty_};
     reorder_.orphan(user);
   }
   orphans_ = users;
@@ -153,6 +157,8 @@ bool Census::is_closing_due() const {
 
 void Census::tick(std::int64_t& questions) {
   vouch();
+  // A record that the store has not confirmed may be from a backup.
+  is_empty_ |= views_.first_hand_read() > given_reads_ && views_.members().of(NodeId::site(site_)).is_empty;
   ++slots_asking_;
   if (std::exchange(quiet_view_, views_.number()) != views_.number()) quiet_slots_ = view_slots_ = 0;
   ++quiet_slots_;
@@ -346,7 +352,7 @@ bool Census::judge(const Asked& asked, Harm harm) {
   if (stands && harm.is_proof())
     reorder_.skip_or_end(
         stream, asked.first_held,
-        (harm.two_domains && !doubt.is_empty) || trace_ == Trace::kNone ? lost : Tail::kNone);
+        !doubt.is_empty && (harm.two_domains || trace_ == Trace::kNone) ? lost : Tail::kNone);
   if (!harm.is_proof() && slots_asking_ > kOrphanPatience && !std::exchange(doubt.counted, true))
     context_.count(node::Counter::users_awaiting_servers);
   if (new_users_wait_ && is_open(stream, doubt) && has_waited(kOrphanPatience)) {

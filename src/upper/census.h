@@ -20,7 +20,7 @@ class Census {
   /// The site's word: all that it sent before that view is safe. It knows nothing of users that are aside.
   void on_closed(Views::Number view, node::MapVersion version);
   /// The site is being given the present view.
-  void on_given() { given_ = views_.members(); }
+  void on_given();
   /// The site asks for its places, so orphans that take long are set aside from now on.
   void on_join(bool has_memory);
   /// Ends all of the site's users, each after the last of its blocks that is left. If that is for its
@@ -53,7 +53,7 @@ class Census {
   struct Doubt {
     Seq limit = protocol::Held::kNone;  ///< of a gap; none for an orphan
     bool counted = false;               ///< as waiting for silent servers
-    bool is_empty = false;  ///< its site had drained, so no fault of the servers can have lost a block
+    bool is_empty = false;              ///< its site was, so no fault of the servers can have lost a block
   };
   struct Told {
     Boot server = 0;
@@ -105,6 +105,8 @@ class Census {
   node::MapVersion emptied_ = 0;  ///< and that the servers did, which does not bind the site
   node::Members given_;           ///< the last that the site may have had, or the servers have closed
   bool is_new_;
+  bool is_empty_ = false;  ///< as in its term, and it has been given no view since
+  std::uint64_t given_reads_ = 0;
   node::MapVersion newest_ = 0;  ///< that any server has heard of
   std::uint64_t stale_reads_ = 0;
   node::MapVersion removed_ = 0;

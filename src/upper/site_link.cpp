@@ -82,8 +82,8 @@ bool SiteLink::on_notice(const PairNotice& notice) {
   has_served_ = true;
   watch_drain(notice);
   const ViewReport& view = notice.view;
-  if (notice.left != 0 && view.upper == context_.boot && view.held == views_.number() &&
-      !census_.has_orphans())
+  if (notice.left != 0 && views_.members().of(outbox_.to()).is_drained && view.upper == context_.boot &&
+      view.held == views_.number() && !census_.has_orphans())
     views_.on_emptied(outbox_.to());
   if (context_.planted(PlantedBug::kTrustOldReport))
     census_.on_closed(views_.number(), views_.members().version);
@@ -277,12 +277,21 @@ void SiteLink::want_missing() {
   std::rotate(lagging_.begin(), next, lagging_.end());
 }
 
+bool SiteLink::is_all_synced() const {
+  for (UserId user = first_user_; user - first_user_ < flags_.size(); ++user) {
+    if (reorder_.place(user).safe != reorder_.place(user).cursor) return false;
+  }
+  return true;
+}
+
 void SiteLink::watch_removal() {
   const node::Members::Term term = views_.members().of(outbox_.to());
   // A spare that has never been in has had no users.
   const bool is_removed = term.is_out && term.since > 0 && census_.has_fresh_map();
   silent_slots_ = is_removed ? silent_slots_ + 1 : 0;
   if (silent_slots_ == kSilentSlots) end_users(term.since);
+  if (silent_slots_ > kSilentSlots && !term.is_empty && !census_.has_orphans() && is_all_synced())
+    views_.on_emptied(outbox_.to());
 }
 
 void SiteLink::tick(std::int64_t& questions) {

@@ -55,6 +55,7 @@ class SiteLink {
   void send_view();
   void welcome();
   Census::Trace trace();
+  bool is_all_synced() const;
   void watch_removal();
   void want_missing();
   void tell_safe();

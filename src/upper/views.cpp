@@ -16,7 +16,7 @@ void keep_dates(node::Members& next, const node::Members& last) {
     if (node.kind() == NodeKind::kServer && last.of(node).is_drained && !term.is_idle())
       term.since = next.version;
     term.drained_since = term.is_idle() ? last.of(node).drained_since : 0;
-    term.is_empty = term.is_idle() && last.of(node).is_empty;
+    term.is_empty = term.is_idle() && last.of(node).is_empty && term.since == last.of(node).since;
     if (term.is_drained && term.drained_since == 0) term.drained_since = next.version;
   }
   std::erase_if(next.terms, [](const auto& entry) { return entry.second == node::Members::Term{}; });
@@ -52,7 +52,8 @@ void Views::on_orphaning(int site, Nanos now) {
 }
 
 void Views::on_emptied(NodeId site) {
-  if (!members_.of(site).is_drained || !saving_.of(site).is_drained || saving_.of(site).is_empty) return;
+  const node::Members::Term term = members_.of(site);
+  if (!term.is_idle() || term.is_empty || saving_.of(site) != term) return;
   members_.terms[site].is_empty = saving_.terms[site].is_empty = true;
   save_again();
 }

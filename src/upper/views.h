@@ -22,7 +22,7 @@ class Views {
   void on_orphaning(int site, Nanos now);
   /// When they last did, or 0. It rises each time.
   Nanos orphaned(int site) const { return orphanings_.contains(site) ? orphanings_.at(site) : 0; }
-  /// The site has left service, and holds the present view.
+  /// The application has all of its blocks, and it can have no more under the present view.
   void on_emptied(NodeId site);
   /// Once a slot.
   void tick();

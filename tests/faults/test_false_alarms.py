@@ -94,6 +94,20 @@ class FalseAlarms(FaultTest):
         pool.expect_service()
         self.assertEqual(pool.judge().open_ended_gaps(), [])
 
+    def test_removed_site_and_all_other_hosts_reboot(self) -> None:
+        pool = self.serving(Pool(etcd=True))
+        pool.command("remove", pool.site, "--force")
+        pool.until("its users end", lambda: pool.upper.count("end") >= 4)
+        pool.allow(0.2)
+        pool.stop(*pool.nodes)
+        pool.power_off(*pool.nodes)
+        pool.start()
+        pool.until_map_is_read(*pool.nodes)
+        pool.allow(0.2)
+        pool.add(pool.site)
+        pool.expect_service()
+        self.assertEqual(pool.judge().open_ended_gaps(), [])
+
     @open_bug("W7")
     def test_server_restarts_beside_a_dead_one_while_the_site_is_absent(self) -> None:
         pool = self.serving(Pool(servers=4))
