@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -20,6 +21,9 @@ using history::File;
 
 constexpr const char* kExtension = ".spool";
 constexpr std::size_t kChunkBytes = std::size_t{1} << 20;
+constexpr WallNanos kPauseBetweenFrees = kWallSecond / 10'000;
+// A whole spool's.
+constexpr std::size_t kMostRemovedFiles = 32;
 
 // A file's own sync says nothing of its name.
 void sync_folder(const fs::path& folder) {
@@ -127,7 +131,7 @@ std::optional<FileDisk::Contents> FileDisk::read(FileNumber file) {
   try {
     const File opened(path_of(options_.folder, file), File::Mode::kRead);
     contents.is_whole = read_all(opened, contents.bytes);
-    if (contents.is_whole) known_.insert(file);
+    if (contents.is_whole) known_[file] = identity_of(file);
     opened.sync();
     contents.is_synced = true;
     opened.drop_cache();
@@ -135,6 +139,14 @@ std::optional<FileDisk::Contents> FileDisk::read(FileNumber file) {
     if (error.code().value() == ENOENT) return std::nullopt;
   }
   return contents;
+}
+
+std::optional<FileDisk::Identity> FileDisk::identity_of(FileNumber file) const {
+  struct stat status {};
+  const int result = stat(path_of(options_.folder, file).c_str(), &status);
+  if (result != 0 && errno == ENOENT) return std::nullopt;
+  checked(result, "stat");
+  return Identity(status.st_dev, status.st_ino);
 }
 
 void FileDisk::wait() {
@@ -151,7 +163,8 @@ void FileDisk::work() {
   if (!options_.cpus.empty()) run_on(options_.cpus);
   for (std::uint32_t rings = bell_.rings(); !stop_; rings = bell_.rings()) {
     if (state_ != State::kBusy) {
-      bell_.wait(rings, 3600 * kWallSecond);
+      if (!removed_.empty()) free_a_little();
+      bell_.wait(rings, removed_.empty() ? 3600 * kWallSecond : kPauseBetweenFrees);
       continue;
     }
     try {
@@ -163,21 +176,52 @@ void FileDisk::work() {
   }
 }
 
-void FileDisk::carry_out(const Order& order) {
-  if (order.remove && known_.erase(*order.remove) != 0) fs::remove(path_of(options_.folder, *order.remove));
-  if (order.bytes.empty()) return;
+void FileDisk::remove(FileNumber file) {
+  const auto known = known_.extract(file);
+  if (!known || known.mapped() != identity_of(file)) return;
+  const fs::path path = path_of(options_.folder, file);
+  Descriptor opened(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  fs::remove(path);
+  // One that has another name is somebody's backup.
+  if (struct stat status{}; fstat(opened.number(), &status) == 0 && status.st_nlink == 0)
+    removed_.push_back({std::move(opened), static_cast<std::size_t>(status.st_size)});
+  if (removed_.size() > kMostRemovedFiles) removed_.pop_front();
+}
+
+void FileDisk::free_a_little() {
+  auto& [file, size] = removed_.front();
+  size -= std::min(size, kFreedAtOnce);
+  if (ftruncate(file.number(), static_cast<off_t>(size)) != 0 || size == 0) removed_.pop_front();
+}
+
+bool FileDisk::prepare_file(const Order& order) {
   const fs::path path = path_of(options_.folder, order.file);
-  const bool is_new = order.offset == 0 && !(known_.contains(order.file) && fs::exists(path));
-  std::future<void> named;
-  if (is_new) {
-    if (!is_mounted()) throw std::system_error(ENODEV, std::generic_category());
-    if (!fs::is_directory(options_.folder)) claim_folder();
-    const Descriptor made(checked(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), "open"));
-    known_.insert(order.file);
-  } else if (order.offset > 0 && fs::file_size(path) != order.offset) {
-    // Somebody has deleted or replaced it, and what followed a hole could not be read back.
+  const auto known = known_.find(order.file);
+  const std::optional<Identity> identity = identity_of(order.file);
+  const bool is_known = known != known_.end();
+  // Somebody has deleted, cut or replaced it, so what its writer does not write again is gone.
+  if ((is_known && known->second != identity) || (order.offset > 0 && fs::file_size(path) != order.offset)) {
+    if (order.offset == 0) known->second = identity;
+    is_folder_synced_ = false;
     throw std::system_error(ESTALE, std::generic_category());
   }
+  if (order.offset > 0 || (is_known && identity)) return false;
+  if (!is_mounted()) throw std::system_error(ENODEV, std::generic_category());
+  if (!fs::is_directory(options_.folder)) claim_folder();
+  const Descriptor made(checked(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), "open"));
+  known_[order.file] = identity_of(order.file);
+  return true;
+}
+
+void FileDisk::carry_out(const Order& order) {
+  if (order.remove) remove(*order.remove);
+  if (order.bytes.empty()) return;
+  std::error_code failed;
+  if (!removed_.empty() && fs::space(options_.folder, failed).available < order.bytes.size() + kChunkBytes)
+    removed_.clear();
+  const fs::path path = path_of(options_.folder, order.file);
+  const bool is_new = prepare_file(order);
+  std::future<void> named;
   // Beside the file's own sync, since a block's bound leaves time for one after the write before.
   if (is_new || !is_folder_synced_) named = std::async(std::launch::async, sync_folder, options_.folder);
   is_folder_synced_ = false;

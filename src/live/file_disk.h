@@ -1,9 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <filesystem>
 #include <functional>
 #include <optional>
-#include <set>
 #include <thread>
 
 #include "live/system.h"
@@ -26,6 +26,10 @@ class FileDisk final : public node::Disk {
     std::function<bool()> is_mounted = {};
   };
 
+  /// Freeing a whole file's pages takes milliseconds, of a CPU that this thread may share with one that
+  /// polls.
+  static constexpr std::size_t kFreedAtOnce = std::size_t{256} << 10;
+
   /// Makes the folder if need be. A full or failing disk only makes orders fail. Throws InputError.
   explicit FileDisk(Options options);
   ~FileDisk() override;
@@ -45,15 +49,28 @@ class FileDisk final : public node::Disk {
   State state() override { return state_; }
 
  private:
+  /// Its device and inode.
+  using Identity = std::pair<std::uint64_t, std::uint64_t>;
+  struct Removed {
+    Descriptor file;
+    std::size_t size;
+  };
+
+  std::optional<Identity> identity_of(FileNumber file) const;
   void work();
   bool is_mounted() const { return !options_.is_mounted || options_.is_mounted(); }
   void claim_folder();
   void carry_out(const Order& order);
+  void remove(FileNumber file);
+  void free_a_little();
+  /// Returns whether it had to be made.
+  bool prepare_file(const Order& order);
 
   Options options_;
   Descriptor claim_;
   /// Those that it has read or made. Any other may be a last copy, on a disk that has come since.
-  std::set<FileNumber> known_;
+  std::map<FileNumber, std::optional<Identity>> known_;
+  std::deque<Removed> removed_;  ///< which have no name, and still take room
   bool is_folder_synced_ = false;
   Order order_;
   std::atomic<State> state_ = State::kDone;

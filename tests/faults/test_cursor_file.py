@@ -55,3 +55,25 @@ class CursorFile(FaultTest):
         (disk / "fill").unlink()
         pool.expect_service()
         pool.expect("blocks come", lambda: upper.metric("delivered_total"))
+
+    def test_cursor_file_is_lost_under_a_running_node(self) -> None:
+        pool = self.use(Pool(rig=["upper"], settings={"carrier.users": 512}))
+        upper = pool.upper
+        disk = upper.host.small_disk("cursors", 8)
+        upper.options = ["--spool", disk]
+        pool.start()
+        pool.serve()
+        (file,) = disk.rglob("*.spool")
+        whole = file.read_bytes()
+
+        def is_whole_again() -> bool:
+            # The record of the map comes last, and has not changed.
+            again = file.read_bytes()
+            return len(again) == len(whole) and again[-4096:] == whole[-4096:]
+
+        file.unlink()
+        pool.expect("it is written whole", is_whole_again)
+        other = file.with_suffix(".other")
+        other.write_bytes(bytes(len(whole)))
+        other.replace(file)
+        pool.expect("another file in its place is written whole", is_whole_again)

@@ -1,6 +1,8 @@
 #include "live/file_disk.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <unistd.h>
 
 #include <future>
 
@@ -36,6 +38,26 @@ TEST(FileDisk, AppendsRemovesAndListsOnlyItsOwnFiles) {
   twice.insert(twice.end(), kBytes.begin(), kBytes.end());
   EXPECT_EQ(next_life.read(10).value().bytes, twice);
   EXPECT_FALSE(next_life.read(9));
+}
+
+TEST(FileDisk, GivesARemovedFilesRoomBackInSteps) {
+  const TempDir folder;
+  const std::string text(8 * FileDisk::kFreedAtOnce, 'x');
+  const std::string path = folder.write("0.spool", text);
+  const std::string linked = folder.write("1.spool", text);
+  std::filesystem::create_hard_link(linked, folder.path() / "backup");
+  const Descriptor watched(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  FileDisk disk({folder.path()});
+  for (const unsigned file : {1, 0}) {
+    ASSERT_TRUE(disk.read(file));
+    ASSERT_EQ(carry_out(disk, {.remove = file}), State::kDone);
+  }
+  EXPECT_THAT(disk.files(), testing::IsEmpty());
+  // Removed at once, it would keep its size for as long as it is open here.
+  for (int tries = 0; tries < 20'000 && lseek(watched.number(), 0, SEEK_END) > 0; ++tries)
+    sleep_for(kWallSecond / 1000);
+  EXPECT_EQ(lseek(watched.number(), 0, SEEK_END), 0);
+  EXPECT_EQ(std::filesystem::file_size(folder.path() / "backup"), text.size());
 }
 
 TEST(FileDisk, ASyncThatHangsHoldsUpNoCall) {

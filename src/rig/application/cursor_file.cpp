@@ -205,8 +205,8 @@ void CursorFile::write(std::span<const Seq> cursors, bool aside_changed, const S
     return start(layout_.bytes);
   }
   std::ranges::copy(cursors.first(layout_.places), cursors_.begin());
-  // The first takes the file's whole room, while the disk has some.
-  start(std::exchange(has_grown_, true) ? layout_.places * sizeof(Seq) : layout_.bytes);
+  // The first takes the file's whole room, while the disk has some. After a failure the rest may be gone.
+  start(std::exchange(is_whole_, true) ? layout_.places * sizeof(Seq) : layout_.bytes);
 }
 
 void CursorFile::start(std::size_t bytes) {
@@ -216,7 +216,10 @@ void CursorFile::start(std::size_t bytes) {
 
 Disk::State CursorFile::state() {
   const Disk::State state = writing_ ? disk_.state() : Disk::State::kDone;
-  if (state == Disk::State::kFailed) counters_.add(node::Counter::spool_errors);
+  if (state == Disk::State::kFailed) {
+    counters_.add(node::Counter::spool_errors);
+    is_whole_ = false;
+  }
   if (writing_ && state == Disk::State::kDone && std::exchange(aside_unsynced_, false)) {
     std::ranges::copy(of_places_, cursors_.begin());
     map_unsynced_ = false;

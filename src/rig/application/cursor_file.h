@@ -73,7 +73,7 @@ class CursorFile {
   bool writing_ = false;
   bool aside_unsynced_ = false;
   bool map_unsynced_ = false;
-  bool has_grown_ = false;
+  bool is_whole_ = false;
 };
 
 }  // namespace ranpool::rig
