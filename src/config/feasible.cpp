@@ -21,26 +21,19 @@ constexpr Nanos kLeastPerTier = micros(200);
 
 double in_micros(Nanos time) { return static_cast<double>(time) / 1e3; }
 
-/// A block that is larger than its server's share of the link can only be paid for by the dealers.
-void check_dealing(const protocol::Settings& s, const Values& values) {
+/// A block that is larger than its server's share of the link can only be paid for by the dealers. The `lead`
+/// of `key` gives them `time`, and the block's `bytes` have `to_send` on the link.
+void check_dealing(const protocol::Settings& s, const Values& values, std::string_view key, int lead, Nanos time,
+                   Nanos to_send, std::int64_t bytes) {
   if (s.policy == protocol::Policy::kFifo) return;  // which admits everything
-  const protocol::Timing timing(s);
   const Nanos least = kLeastPerTier * protocol::dealing_tiers(s.servers);
   const double share = s.link_gbps / 8 * std::max(s.sites / s.servers, 1) / s.sites;
-  const auto check = [&](std::string_view key, int lead, Nanos time, Nanos to_send, std::int64_t bytes) {
-    if (time >= least || static_cast<double>(bytes) <= share * static_cast<double>(to_send)) return;
-    fail(values, {key, "fronthaul.distance_km"},
-         fmt::format(
-             "{} servers need {} us to find room on the link for a wide block, and have {} us; at this "
-             "distance {} must be {} or more",
-             s.servers, in_micros(least), in_micros(time), key,
-             lead + (least - time + kSlotTime - 1) / kSlotTime));
-  };
-  check("harq.plan_lead_slots", s.plan_lead_slots, kSlotTime - s.fibre_delay - timing.uplink.opens, kSlotTime,
-        protocol::uplink_bytes(s, protocol::most_block_prbs(s), phy::kMaxMcs));
-  check("downlink.lead_slots", s.downlink_lead_slots, timing.last_downlink - timing.submitted,
-        timing.downlink_window,
-        static_cast<std::int64_t>(phy::downlink_bytes(s.prbs, phy::shape(s.prbs, phy::kMaxMcs).qm)));
+  if (time >= least || static_cast<double>(bytes) <= share * static_cast<double>(to_send)) return;
+  fail(values, {key, "fronthaul.distance_km"},
+       fmt::format("{} servers need {} us to find room on the link for a wide block, and have {} us; at this "
+                   "distance {} must be {} or more",
+                   s.servers, in_micros(least), in_micros(time), key,
+                   lead + (least - time + kSlotTime - 1) / kSlotTime));
 }
 
 }  // namespace
@@ -117,7 +110,16 @@ void check_timing(const protocol::Settings& s, const Values& values) {
                      "fronthaul.gbps must be {} or more",
                      s.sites, most, wider.link_gbps));
   }
-  check_dealing(s, values);
+  check_dealing(s, values, "harq.plan_lead_slots", s.plan_lead_slots,
+                kSlotTime - s.fibre_delay - protocol::Timing(s).uplink.opens, kSlotTime,
+                protocol::uplink_bytes(s, protocol::most_block_prbs(s), phy::kMaxMcs));
+}
+
+void check_downlink_lead(const protocol::Settings& s, const Values& values) {
+  const protocol::Timing timing(s);
+  check_dealing(s, values, "downlink.lead_slots", s.downlink_lead_slots, timing.last_downlink - timing.submitted,
+                timing.downlink_window,
+                static_cast<std::int64_t>(phy::downlink_bytes(s.prbs, phy::shape(s.prbs, phy::kMaxMcs).qm)));
 }
 
 std::string why_too_far(protocol::Settings settings, Nanos fibre_delay) {

@@ -12,6 +12,8 @@ namespace ranpool::config {
 
 void check_sizes(const Deployment& deployment, const Values& values);
 void check_timing(const protocol::Settings& s, const Values& values);
+/// Only for a pool that has a downlink, which its nodes cannot tell at their start.
+void check_downlink_lead(const protocol::Settings& s, const Values& values);
 
 /// Empty unless the timing allows a nearer site, and not one this far away.
 std::string why_too_far(protocol::Settings settings, Nanos fibre_delay);

@@ -1,5 +1,4 @@
-# sim-admit-switch-stutters on ten seeds. Up to 9.7% is refused, where its own seed has 4%.
-# open bug: T10
+# sim-admit-switch-stutters on ten seeds. A stall must not be taken for a slow link.
 # seeds: 1 to 10
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: uplink.refused_prb_share <= 0.07

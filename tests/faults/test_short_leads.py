@@ -1,6 +1,6 @@
 """A short lead is refused only where it would do harm (P84)."""
 
-from harness import PROGRAM, FaultTest, open_bug, run
+from harness import PROGRAM, FaultTest, run
 from harness.tools import write
 
 
@@ -15,7 +15,6 @@ class ShortLeads(FaultTest):
             " fronthaul: {gbps: 10}, harq: {plan_lead_slots: 0}}"
         )
 
-    @open_bug("O16")
     def test_short_downlink_lead_without_downlink(self) -> None:
         self.expect_configured(
             "{sites: 12, pool: {servers: 9, cores_per_server: 4},"

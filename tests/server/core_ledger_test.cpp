@@ -251,6 +251,13 @@ TEST(CostScale, FollowsASlowerAndAFasterMachine) {
   EXPECT_NEAR(scale.value(), 0.05, 0.005);
 }
 
+TEST(CostScale, FollowsAHostThatSlowsDownWithinThreeSlots) {
+  CostScale scale;
+  run_jobs(scale, 1000, kSmall);
+  run_jobs(scale, 3, 2 * kSmall);
+  EXPECT_GT(scale.value(), 1.4);
+}
+
 TEST(CostScale, AStepOfTheClockEitherWayBarelyMovesIt) {
   for (const Nanos step : {-millis(1000), millis(1000), -kNever, kNever}) {
     CostScale scale;

@@ -126,6 +126,11 @@ void check_decoder(const Scenario& scenario, const Values& values) {
     config::fail(values, {"decoder.us_per_block", "harq.deadline_us"}, cause);
 }
 
+bool has_downlink(const Scenario& scenario) {
+  return scenario.traffic.downlink_load > 0 || !scenario.traffic.trace.empty() ||
+         std::ranges::any_of(scenario.events, [](const Event& event) { return event.downlink_load > 0; });
+}
+
 /// A run that is over is judged as it was, though today's rules might not let it start.
 enum class Use : std::uint8_t { kToPlay, kToJudge };
 
@@ -154,6 +159,7 @@ Scenario read(const Value& root, const fs::path& folder, const std::vector<std::
   settings.site_weights = site_weights(scenario);
   settings.site_shards = protocol::PoolMap(settings).shards();
   read_events(document, scenario);
+  if (use == Use::kToPlay && has_downlink(scenario)) config::check_downlink_lead(settings, document.values());
   return scenario;
 }
 

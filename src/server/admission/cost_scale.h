@@ -1,6 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
+#include <utility>
 
 #include "server/admission/admission_constants.h"
 
@@ -31,14 +33,20 @@ class CostScale {
   /// `usual` is what it is taken to be until jobs show otherwise.
   explicit CostScale(double usual = 1) : usual_(usual) {}
 
-  double value() const { return std::min(recent_.spent / recent_.by_table, kSlowest); }
+  /// The mean would take tens of slots to follow a host that slows down. One slow slot is only a stall.
+  double value() const { return std::min(std::max(mean(), std::ranges::min(last_slots_) / kNoise), kSlowest); }
 
   void add(const JobTimes& times) {
-    recent_.spent += times.spent;
-    recent_.by_table += times.by_table;
+    for (JobTimes* sum : {&recent_, &slot_}) {
+      sum->spent += times.spent;
+      sum->by_table += times.by_table;
+    }
   }
   /// Once a slot. With no jobs the scale drifts back, so a host that admits nothing does not stay so.
   void tick() {
+    const JobTimes slot = std::exchange(slot_, {});
+    std::shift_right(last_slots_.begin(), last_slots_.end(), 1);
+    last_slots_.front() = (slot.spent + mean() * kPrior) / (slot.by_table + kPrior);
     recent_.spent += (usual_ * kPrior - recent_.spent) / kMachineSlots;
     recent_.by_table += (kPrior - recent_.by_table) / kMachineSlots;
   }
@@ -46,8 +54,15 @@ class CostScale {
  private:
   static constexpr double kSlowest = 16;
   static constexpr double kPrior = kSlotTime / 8.0;
+  /// Several slots in a row may be this much slower than the mean by chance.
+  static constexpr double kNoise = 1.15;
+
+  double mean() const { return recent_.spent / recent_.by_table; }
+
   double usual_;
   JobTimes recent_{usual_ * kPrior, kPrior};
+  JobTimes slot_;
+  std::array<double, 3> last_slots_{};
 };
 
 }  // namespace ranpool::server

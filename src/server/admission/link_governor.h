@@ -43,6 +43,8 @@ class LinkGovernor {
     }
     regained_ = 0;
     if (++spell_.slots <= kFeedbackSlots || queue_ < before - 2 * kSlotTime) return false;
+    // A link that delivers nothing has stalled, which says nothing of its rate.
+    if (carried == 0) return false;
     if (queue_ > kSlotTime) {
       carried_when_full_ = spell_.most_carried;
       is_slow_ = true;

@@ -68,7 +68,8 @@ void UplinkAdmission::measure(Attempt& attempt) const {
                   uplink_packets(settings, samples, shape.bytes), samples + shape.bytes / 2};
   attempt.code_blocks = shape.code_blocks;
   const Nanos each = attempt.work.jobs / shape.code_blocks;
-  const Nanos most = policy_.largest_block() - attempt.work.packets - idle_beside(settings, each);
+  // Each part costs all of the block's packets, so smaller ones would win little and take very many attempts.
+  const Nanos most = std::max(policy_.largest_block() - attempt.work.packets - idle_beside(settings, each), attempt.work.packets / 2);
   // Code blocks that all run at once take no longer than one, and those that cost nothing take no time.
   if (each > 0 && attempt.work.jobs > most && shape.code_blocks > settings.cores_per_server / 2) {
     attempt.code_blocks =
