@@ -1,15 +1,16 @@
 # T11: after an owner's crash, a tiny pool refuses uplink on an idle link
 
-**Status:** open
+**Status:** not a bug
 
 **Found by** the test of V9's long heading, once T5 was mended. A model traced it by reading.
 
-**How it showed.** `size --seconds 0.05` found no size for two sites: 1.3% of PRBs were refused for the link at any rate (simulated). With 0.2 s or more it finds one, and 0.3.0 passes that step with 0.05 s.
+**How it showed.** `size --seconds 0.05` found no size for two sites: 1.3% of PRBs were refused for the link at any rate (simulated). It still finds none on two seeds of six. With 0.2 s or more it found one.
 
 **Cause.** It is the cost of [T5](T5-pair-cut-overgrants.md)'s fix. For about 2 ms a standby cannot tell a dead owner from one that only it does not hear, so it leaves that owner's share of the link alone. In a tiny pool there is no other share.
 
-**Fix.** None. T5 made admitted slots late, which is worse than a refusal, so its fix stays.
+**Why it is no bug.** Until the site's plans say otherwise, the two cases look the same to the standby, and in one of them the owner is spending the share. So it must refuse, or grants may pass the link, or part of the link must lie idle for good. Promise 5 asks for the first: the refusals are early, and nothing is late or lost.
+`size` is right too, since 2 ms are more of a 50 ms run than it allows to be refused.
 
-**Test.** `faults.size_of_two_sites_from_very_short_runs`, which is marked. It has the first workload of the heading's test, which now plays 0.2 s.
+**Test.** `cases.sim-server-owner-dies-in-tiny-pool`: nothing is late, and the refusals end. It replaces the marked `faults.size_of_two_sites_from_very_short_runs`.
 
-**Tried.** On paper, half a share for each of the two. An owner cannot know of a one-way cut, so grants could pass the link.
+**Tried.** On paper, letting the standby grant a plan that fits its site's share. The owner may have refused those blocks for its cores and lent the share on, so grants could pass the link.

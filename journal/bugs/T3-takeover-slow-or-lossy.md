@@ -1,13 +1,16 @@
 # T3: takeover takes over 300 us, and loses soft state
 
-**Status:** open: no soft state is lost in simulation now, but takeover can still take over 300 us
+**Status:** open: takeover can still take over 300 us
 
 **Found by** a model that played 50 crashes of 0.3.0 at true time.
 
 **How it showed.** 8 of 50 takeovers took up to 498 us, and 6 of 975 soft buffers were lost. Full pools took up to 353 us in the simulator.
 
-**Cause.** Not isolated. By reading, a survivor waits 200 us for the silence, and then until each shard has read what it was sent, which a full pool does late.
+**Cause.** Traced in a full simulated pool. The victim's last datagram arrives up to 30 us after its last act, and the silence is 200 us. A shard that has just begun a round then ends it, and takes another to queue the blocks, which is up to 90 us in all.
+It takes longer where datagrams queue at a full port, or where all cores are in code blocks of over 100 us, which nothing can interrupt.
 
-**Fix.** None for the time. The simulated losses of soft state ended with the fixes of L27 and H9, and which of the two ended them is not known. Ten crashes in a surge lost 5 buffers before, and 24 fresh ones lost none after. Four of those 24 took 300 to 328 us. Neither was measured again at true time.
+**Fix.** None for the time. With the test's scenario, 1 of 28 seeds takes 311 us and the rest 238 to 290. The simulated losses of soft state ended with the fixes of L27 and H9. Neither was measured again at true time.
 
-**Test.** `cases.sim-server-takeover-in-surge` for the soft state, and `sim-server-takeover-early-in-surge`, which is marked as open, for the time.
+**Test.** `cases.sim-server-takeover-in-surge` for the soft state, and `sim-server-takeover-early-in-surge`, which is marked as open, for the time. Which seeds show it changes with any change of a message's size.
+
+**Tried.** Heartbeats of their own on every server changed nothing, since servers of eight shards have them already. A shorter `pool.silence_us` would take off as much as it is shorter, for more wrong suspicions, and was not tried.

@@ -1,15 +1,17 @@
 # T8: a refusal can come 2 ms after its slot, and counts as early
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model, with a second checker ([audit](../audit.md), finding 5).
 
 **How it showed.** In a surge on live servers, refusals came after the end of 1,149 slots, and those slots did not count as late.
 
-**Cause.** `Uplink::on_refusal` takes a refusal until the slot's deadline.
+**Cause.** `Uplink::on_refusal` took a refusal until the slot's deadline. And a server that waited for its partner's grant sent its refusal only at the slot's end, so each of those was late by the fibre.
 
-**Fix.** None yet.
+**Fix.** The site ignores a refusal that comes after its slot, as it does a late grant, and the attempt is missed. A waiting refusal leaves when a quarter of the time from the standby's cover to the last useful instant has gone: 243 us early by default. It does not wait for an owner that the site no longer hears.
 
-**Test.** `faults.no_refusal_comes_after_its_slot`, marked as open.
+**Test.** `faults.no_refusal_comes_after_its_slot`. `cases.sim-admit-wide-surge-bystanders` fell below promise 5 with the first half alone.
 
-**Tried.** Counting a refusal that arrives after the slot's end as a miss, as a late grant is. The test then passes. But the simulated `sim-admit-wide-surge-bystanders` falls to 99.883% on time in its surge, below promise 5, so today's pass of that case rests on late refusals. The servers must refuse sooner first. The effect on live cases was not measured.
+**Cost.** An owner that is very late has 320 us less to grant what its standby would refuse. A stall of a server that made refusals late now shows as late slots. That was not measured at true time.
+
+**Tried.** Half of that time. At 30 km it leaves 144 us, which a busy shard's round overran in four slots of one crash.

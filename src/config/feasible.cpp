@@ -23,8 +23,8 @@ double in_micros(Nanos time) { return static_cast<double>(time) / 1e3; }
 
 /// A block that is larger than its server's share of the link can only be paid for by the dealers. The `lead`
 /// of `key` gives them `time`, and the block's `bytes` have `to_send` on the link.
-void check_dealing(const protocol::Settings& s, const Values& values, std::string_view key, int lead, Nanos time,
-                   Nanos to_send, std::int64_t bytes) {
+void check_dealing(const protocol::Settings& s, const Values& values, std::string_view key, int lead,
+                   Nanos time, Nanos to_send, std::int64_t bytes) {
   if (s.policy == protocol::Policy::kFifo) return;  // which admits everything
   const Nanos least = kLeastPerTier * protocol::dealing_tiers(s.servers);
   const double share = s.link_gbps / 8 * std::max(s.sites / s.servers, 1) / s.sites;
@@ -117,8 +117,8 @@ void check_timing(const protocol::Settings& s, const Values& values) {
 
 void check_downlink_lead(const protocol::Settings& s, const Values& values) {
   const protocol::Timing timing(s);
-  check_dealing(s, values, "downlink.lead_slots", s.downlink_lead_slots, timing.last_downlink - timing.submitted,
-                timing.downlink_window,
+  check_dealing(s, values, "downlink.lead_slots", s.downlink_lead_slots,
+                timing.last_downlink - timing.submitted, timing.downlink_window,
                 static_cast<std::int64_t>(phy::downlink_bytes(s.prbs, phy::shape(s.prbs, phy::kMaxMcs).qm)));
 }
 

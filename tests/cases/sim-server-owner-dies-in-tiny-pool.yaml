@@ -1,9 +1,9 @@
-# A standby with no link share of its own refuses until its site has noticed the owner's crash. That is 2 ms of 200.
+# A standby with no link share of its own refuses until its site has noticed the owner's crash. Within 10 ms that is over.
 # seeds: 1 to 4
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time
-# expect: uplink.refused_prb_share <= 0.02
-duration_s: 0.2
+# expect: sum(timeline.refused[3:]) == 0
+duration_s: 0.1
 sites: 1
 carriers_per_site: 1
 pool: {servers: 3, cores_per_server: 2}

@@ -90,7 +90,8 @@ TEST_F(GovernedLink, AStallCostsNothingOnceItsQueueHasGone) {
 
 TEST_F(GovernedLink, AStutterIsNotTakenForASlowLink) {
   play(100, 1, 0.5);
-  for (int slot = 0; slot < 12; ++slot) EXPECT_FALSE(governor.tick(slot % 4 == 0 ? micros(1500) : kNever, 0, true));
+  for (int slot = 0; slot < 12; ++slot)
+    EXPECT_FALSE(governor.tick(slot % 4 == 0 ? micros(1500) : kNever, 0, true));
   EXPECT_GT(share(), 0.97);
 }
 

@@ -34,7 +34,9 @@ class CostScale {
   explicit CostScale(double usual = 1) : usual_(usual) {}
 
   /// The mean would take tens of slots to follow a host that slows down. One slow slot is only a stall.
-  double value() const { return std::min(std::max(mean(), std::ranges::min(last_slots_) / kNoise), kSlowest); }
+  double value() const {
+    return std::min(std::max(mean(), std::ranges::min(last_slots_) / kNoise), kSlowest);
+  }
 
   void add(const JobTimes& times) {
     for (JobTimes* sum : {&recent_, &slot_}) {

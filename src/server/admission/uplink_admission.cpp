@@ -69,7 +69,8 @@ void UplinkAdmission::measure(Attempt& attempt) const {
   attempt.code_blocks = shape.code_blocks;
   const Nanos each = attempt.work.jobs / shape.code_blocks;
   // Each part costs all of the block's packets, so smaller ones would win little and take very many attempts.
-  const Nanos most = std::max(policy_.largest_block() - attempt.work.packets - idle_beside(settings, each), attempt.work.packets / 2);
+  const Nanos most = std::max(policy_.largest_block() - attempt.work.packets - idle_beside(settings, each),
+                              attempt.work.packets / 2);
   // Code blocks that all run at once take no longer than one, and those that cost nothing take no time.
   if (each > 0 && attempt.work.jobs > most && shape.code_blocks > settings.cores_per_server / 2) {
     attempt.code_blocks =
