@@ -8,8 +8,8 @@
 
 **Cause.** A server remembered one confirmed number a place, which was by then of a later user.
 
-**Fix.** The site's `Progress` ([L53](L53-backup-reuses-numbers.md)) counts the users that are set aside. If the application started with less than a server was told, they end with a gap of unknown length. An upper node that starts with such users tells no progress before a server has answered it.
+**Fix.** The site's `Progress` ([L53](L53-backup-reuses-numbers.md)) counts the users that are set aside. If the application started with less than a server was told, they end with a gap of unknown length. An upper node that starts with such users tells no progress before a server has answered it. While they wait for silent servers, the application's record says that it has gone back, since new users soon pass the old progress.
 
-**Test.** `faults.backup_has_users_aside_that_have_since_ended`.
+**Test.** `faults.backup_has_users_aside_that_have_since_ended`, `custody.CatchingUp.ALaterLifeStillKnowsThatAUserAsideIsFromABackup`.
 
-**Cost.** None beyond L53's. What it has learnt is not saved: if the upper node restarts again while such a user still waits for silent servers, and new users have passed the old progress meanwhile, that user's end may have no gap.
+**Cost.** None beyond L53's.

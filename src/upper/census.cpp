@@ -37,7 +37,9 @@ Census::Census(protocol::Context& context, int site, Reorder& reorder, ServerLin
       vouched_(context.settings.servers),
       progress_(reorder.progress(site)),
       has_compared_(!reorder.has_aside(site)),
+      has_gone_back_(views.orphaning(site).has_gone_back),
       round_(context.boot) {
+  if (has_gone_back_) reorder_.doubt_aside(site);
   for (const Stream stream : reorder_.aside_of(site)) {
     doubts_[stream] = {};
     trace_ = std::max(
@@ -96,6 +98,8 @@ void Census::end_users(Trace trace, node::MapVersion removed) {
 void Census::on_mark(const protocol::BlockId& mark) {
   const bool had_none = doubts_.empty() && sweep_ == Sweep::kNone;
   if (!reorder_.catch_up_with_site(mark)) return;
+  has_gone_back_ = true;
+  reorder_.doubt_aside(site_);
   Doubt& doubt = doubts_.try_emplace({mark.user}, Doubt{0}).first->second;
   orphans_ += std::exchange(doubt, {}).limit != Held::kNone ? 1 : 0;
   new_users_wait_ = true;
@@ -107,6 +111,7 @@ void Census::on_progress(const node::Progress& progress) {
   has_compared_ = true;
   if (progress <= progress_) return;
   if (std::exchange(is_new_, false)) restart(sweep_, 0);
+  has_gone_back_ = true;
   reorder_.doubt_aside(site_);
   if (orphans_ > 0) reorder_.catch_up_with(site_, progress);
 }
@@ -156,6 +161,7 @@ bool Census::is_closing_due() const {
 }
 
 void Census::tick(std::int64_t& questions) {
+  has_gone_back_ = has_gone_back_ && has_orphans();
   vouch();
   // A record that the store has not confirmed may be from a backup.
   is_empty_ |= views_.first_hand_read() > given_reads_ && views_.members().of(NodeId::site(site_)).is_empty;

@@ -36,6 +36,8 @@ class Census {
   bool is_busy() const { return orphans_ > 0 || sweep_ == Sweep::kRollCall; }
   /// Whether blocks of users that have lost the site may still come.
   bool has_orphans() const { return orphans_ > 0 || reorder_.has_aside(site_); }
+  /// As in Orphaning.
+  bool has_gone_back() const { return has_gone_back_; }
   /// Whether it has never been welcomed, by any life.
   bool is_new() const { return is_new_; }
   /// Whether the map was read after the site last joined or lost a block.
@@ -117,6 +119,7 @@ class Census {
   bool is_accepted_ = false;
   /// Nor, if users were aside at the start, before a server has said what it was told.
   bool has_compared_;
+  bool has_gone_back_;
   std::size_t ticks_ = 0;
   Views::Number quiet_view_ = 0;
   Slot view_slots_ = 0;   ///< since that view began

@@ -13,6 +13,7 @@ constexpr std::uint8_t kHasDrainedSince = 4;
 constexpr std::uint8_t kEmpty = 8;
 // In place of that byte. A time follows, and no term.
 constexpr std::uint8_t kOrphaning = 128;
+constexpr std::uint8_t kGoneBack = kOrphaning | 1;
 }  // namespace
 
 std::vector<std::uint8_t> map_record(const node::Members& members, const Orphanings& orphanings) {
@@ -25,7 +26,8 @@ std::vector<std::uint8_t> map_record(const node::Members& members, const Orphani
     writer.put(node, static_cast<std::uint8_t>(flags), term.since);
     if (term.drained_since != 0) writer.put(term.drained_since);
   }
-  for (const auto& [site, time] : orphanings) writer.put(NodeId::site(site), kOrphaning, time);
+  for (const auto& [site, its] : orphanings)
+    writer.put(NodeId::site(site), its.has_gone_back ? kGoneBack : kOrphaning, its.time);
   record.resize(writer.at() - record.data());
   return record;
 }
@@ -39,10 +41,10 @@ node::Members read_map_record(Bytes record, Orphanings* orphanings) {
   node::MapVersion since = 0;
   bool is_whole = true;
   for (std::uint8_t flags = 0; is_whole && reader.get(node, flags);) {
-    if (flags == kOrphaning) {
+    if (flags == kOrphaning || flags == kGoneBack) {
       Nanos time = 0;
       is_whole = reader.get(time);
-      if (orphanings != nullptr) (*orphanings)[node.index()] = time;
+      if (orphanings != nullptr) (*orphanings)[node.index()] = {time, flags == kGoneBack};
       continue;
     }
     is_whole = reader.get(since);

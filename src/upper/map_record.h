@@ -10,8 +10,13 @@
 /// The stored form of what Application::save_map is given.
 namespace ranpool::upper {
 
-/// By site: when its users last became orphans.
-using Orphanings = std::map<int, Nanos>;
+struct Orphaning {
+  Nanos time = 0;              ///< when the site's users last became orphans
+  bool has_gone_back = false;  ///< the application has, and not all orphans from then have ended
+  bool operator==(const Orphaning&) const = default;
+};
+/// By site.
+using Orphanings = std::map<int, Orphaning>;
 
 std::vector<std::uint8_t> map_record(const node::Members& members, const Orphanings& orphanings = {});
 /// No record is version 0. Throws InputError.

@@ -234,7 +234,7 @@ void SiteLink::welcome() {
     census_.on_closed(views_.number(), views_.members().version);
   send_view();
   outbox_.add_with(Welcome{boot_, join_.attempt, join_.first, next, 0, census_.has_orphans(), is_vouched_,
-                           views_.orphaned(index())},
+                           views_.orphaning(index()).time},
                    Bytes(bytes.data(), places.at()));
   outbox_.flush();
 }
@@ -297,6 +297,8 @@ void SiteLink::watch_removal() {
 void SiteLink::tick(std::int64_t& questions) {
   watch_removal();
   census_.tick(questions);
+  if (census_.has_gone_back() != views_.orphaning(index()).has_gone_back)
+    views_.note_gone_back(index(), census_.has_gone_back());
   if (owes_welcome_) welcome();
   if (++ticks_ % kWantSlots == 0) want_missing();
   if (ticks_ % kEchoSlots != 0) return;

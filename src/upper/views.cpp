@@ -47,7 +47,15 @@ void Views::on_server(NodeId server, Boot boot, Nanos now) {
 }
 
 void Views::on_orphaning(int site, Nanos now) {
-  orphanings_[site] = std::max(orphaned(site) + 1, now);
+  Nanos& time = orphanings_[site].time;
+  time = std::max(time + 1, now);
+  save_again();
+}
+
+void Views::note_gone_back(int site, bool has_gone_back) {
+  // The first record must be the map's.
+  if (!exist_) return;
+  orphanings_[site].has_gone_back = has_gone_back;
   save_again();
 }
 

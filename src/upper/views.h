@@ -20,8 +20,11 @@ class Views {
   /// Before the site's users become orphans. The record then shows a later life why its cursors have passed
   /// what the site remembers.
   void on_orphaning(int site, Nanos now);
-  /// When they last did, or 0. It rises each time.
-  Nanos orphaned(int site) const { return orphanings_.contains(site) ? orphanings_.at(site) : 0; }
+  void note_gone_back(int site, bool has_gone_back);
+  /// Its time is 0 at first, and rises each time.
+  Orphaning orphaning(int site) const {
+    return orphanings_.contains(site) ? orphanings_.at(site) : Orphaning{};
+  }
   /// The application has all of its blocks, and it can have no more under the present view.
   void on_emptied(NodeId site);
   /// Once a slot.

@@ -209,6 +209,26 @@ TEST_F(ApartFromItsCursors, ASiteInDoubtHandsOverItsLastCopiesAndThenTakesNewNum
   EXPECT_EQ(cell.mark(kUser), first_seq(1));
 }
 
+TEST_F(CatchingUp, ALaterLifeStillKnowsThatAUserAsideIsFromABackup) {
+  send(2);
+  reboot_site();
+  stage.run_for(millis(40));
+  send(1);
+  application.aside[kUser][0] = 1;
+  stage.passes = [](const fake::Packet& packet, NodeId /*to*/) {
+    return packet.envelope.from == NodeId::server(0) || !packet.has(protocol::Holding::kType);
+  };
+  stage.start(kUpper);
+  stage.run_for(millis(20));
+  cell.departed = {kUser + 1};
+  stage.run_for(millis(20));
+  ASSERT_THAT(application.gaps, IsEmpty());
+  stage.passes = {};
+  stage.start(kUpper);
+  stage.run_for(millis(40));
+  EXPECT_THAT(application.gaps, ElementsAre(Gap{kUser, 1, last_seq_of(0)}));
+}
+
 TEST_F(CatchingUp, ANewGenerationWaitsForTheSyncOfTheLastOnesEnd) {
   application.syncs = false;
   reboot_site();

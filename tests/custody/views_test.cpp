@@ -335,7 +335,7 @@ TEST(MapRecord, HasWhenEachSitesUsersBecameOrphansWithinItsRoom) {
   upper::Orphanings orphanings;
   for (int site = 0; site < 1000; ++site) {
     members.terms[NodeId::site(site)] = {true, 3, true, 5};
-    orphanings[site] = millis(site + 1);
+    orphanings[site] = {millis(site + 1), site % 2 == 0};
   }
   const fake::Block record = upper::map_record(members, orphanings);
   EXPECT_LE(record.size(), upper::most_map_bytes(0, 1000));
