@@ -8,6 +8,7 @@
 #include "daemon/process_facts.h"
 #include "membership/map_store.h"
 #include "rig/check/run_facts.h"
+#include "rig/gather/process_facts.h"
 #include "rig/launch/deployment.h"
 
 namespace ranpool::cli {
@@ -44,6 +45,28 @@ struct Pool {
   live::AddressBook book;
 };
 
+/// Whether the facts of other hosts' nodes came with a copy of the folder. Those stand still from then on, so
+/// the latest lives of no two hosts overlap.
+bool is_a_copy(const Options& options, const Pool& pool) {
+  std::map<NodeId, daemon::ProcessFacts> latest;
+  for (const daemon::ProcessFacts& facts : rig::read_process_facts(options.folder)) {
+    const NodeId node = facts.nodes.front();
+    if (facts.epoch == pool.book.epoch && pool.book.nodes.contains(node) && facts.life >= latest[node].life)
+      latest[node] = facts;
+  }
+  // Facts are written once a second.
+  const auto lag = static_cast<Nanos>(3 * live::kWallSecond / pool.book.time_scale);
+  bool has_two_hosts = false;
+  for (const auto& [node, one] : latest) {
+    for (const auto& [other_node, other] : latest) {
+      if (pool.book.nodes.at(node).host == pool.book.nodes.at(other_node).host) continue;
+      if (std::max(one.started, other.started) <= std::min(one.written, other.written) + lag) return false;
+      has_two_hosts = true;
+    }
+  }
+  return has_two_hosts;
+}
+
 // Nodes leave files in their folder, under their own names.
 void require_one_map(const Options& options, const Pool& pool) {
   namespace fs = std::filesystem;
@@ -63,7 +86,7 @@ void require_one_map(const Options& options, const Pool& pool) {
     hosts.insert(address.host);
     if (names.contains(node.name())) here.insert(address.host);
   }
-  if (hosts.size() < 2 || here.size() >= 2) return;
+  if (hosts.size() < 2 || (here.size() >= 2 && !is_a_copy(options, pool))) return;
   throw InputError(
       fmt::format("this pool is on {} hosts, and nothing shows that they share {}, so the change would reach "
                   "only those that "

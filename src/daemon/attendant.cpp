@@ -127,6 +127,17 @@ void Attendant::tell_of_start() {
     monitor_.log(spdlog::level::err,
                  fmt::format("cannot resolve '{}', and sends {} nothing until it can", name, node.name()));
   }
+  // A crash can come between a loss and its line.
+  const node::Counters& earlier = process.memory.counters(process.nodes.front());
+  const std::int64_t blocks = earlier.get(node::Counter::lost_blocks);
+  const std::int64_t users = earlier.get(node::Counter::users_cut_short);
+  if (blocks + users > 0) {
+    monitor_.log(
+        spdlog::level::critical,
+        fmt::format("its earlier lives on this node-state named {} acknowledged blocks as LOST, and {} users "
+                    "that may have lost their last",
+                    blocks, users));
+  }
   if (!process.spool_note.empty()) monitor_.log(spdlog::level::err, process.spool_note);
   for (const NodeId node : process.nodes)
     process.memory.counters(node).set(node::Counter::state_unsaved, process.state.saved ? 0 : 1);

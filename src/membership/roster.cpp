@@ -102,6 +102,10 @@ void Roster::advance_to(std::int64_t known) {
   for (auto& [node, version] : since_) {
     if (state(node) == State::kOut) version = version_;
   }
+  // It may have been called back since, and hold blocks again.
+  for (auto& [node, exception] : exceptions_) {
+    if (exception == State::kDrained) exception = State::kDraining;
+  }
 }
 
 node::Members Roster::members() const {

@@ -1,6 +1,6 @@
 """The cursors of `ranpool upper`."""
 
-from harness import FaultTest, Pool, run
+from harness import FaultTest, Pool, edit, run
 
 
 class CursorFile(FaultTest):
@@ -25,6 +25,18 @@ class CursorFile(FaultTest):
         self.assertEqual(pool.alarms(), [])
         pool.stop(pool.upper)
         self.assertEqual(len(pool.upper.history("deliver")), before, "blocks came twice")
+
+    def test_count_of_users_is_changed_across_a_reboot(self) -> None:
+        pool = self.serving(Pool(rig=["upper"]))
+        upper = pool.upper
+        pool.power_off(*pool.nodes)
+        for name in "scenario.yaml", "pool.yaml":
+            edit(upper.folder / name, "^  users: 4$", "  users: 8")
+        upper.may_exit = True
+        pool.start(upper)
+        pool.until("it runs or refuses", lambda: not upper.is_running or upper.metrics())
+        self.assertEqual(upper.status, 2, "numbers would begin again")
+        self.assertIn("4 users a site", upper.log())
 
     def test_dry_run_knows_that_the_cursors_are_elsewhere(self) -> None:
         pool = self.serving(Pool(rig=["upper"]))

@@ -110,6 +110,10 @@ class GatheredVerdicts(FaultTest):
         serve(pool)
         upper = pool.upper
         pool.stop(upper)
+        # It refuses another size while it finds its cursors, as 0.4.0 and a program on the library do not.
+        cursors = {file: file.read_bytes() for file in (upper.spool / upper.name).iterdir()}
+        for file in cursors:
+            file.unlink()
         files = [upper.folder / name for name in ("scenario.yaml", "pool.yaml")]
         before = {file: edit(file, "^  users: 4$", f"  users: {users}") for file in files}
         pool.start(upper)
@@ -118,11 +122,14 @@ class GatheredVerdicts(FaultTest):
         pool.stop(upper)
         for file, text in before.items():
             file.write_text(text)
+        for file, content in cursors.items():
+            file.write_bytes(content)
         pool.start(upper)
         pool.until("it runs", upper.metrics)
         serve(pool)
         for nodes in pool.sites, pool.running():
             pool.stop(*nodes)
+        self.assertTrue(upper.history("deliver"), "the history cannot be read")
         ranpool("gather", *pool.folders(), "--out", "run")
         ran = ranpool("check", "run", check=False)
         self.assertIn(ran.status, (0, BROKEN), ran.output)

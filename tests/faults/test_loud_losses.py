@@ -29,6 +29,20 @@ class LoudLosses(FaultTest):
         pool.start()
         self.expect_alarms(pool)
 
+    def test_upper_node_crashes_before_it_logs_a_loss(self) -> None:
+        pool = self.serving(Pool())
+        pool.serve(200)
+        pool.destroy(pool.site, pool.upper)
+        pool.start()
+        upper = pool.upper
+        losses = "lost_blocks_total", "users_cut_short_total"
+        pool.until("it counts the loss", lambda: any(map(upper.metrics().get, losses)))
+        pool.kill(upper)
+        # Whether or not it had logged that, which it does only once a second.
+        before = upper.log().count(" critical ")
+        pool.start()
+        pool.expect("a log line", lambda: upper.log().count(" critical ") > before)
+
     def test_application_loses_its_disk_as_its_site_reboots(self) -> None:
         pool = self.serving(Pool())
         pool.serve(200)

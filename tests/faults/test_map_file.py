@@ -1,6 +1,7 @@
 """The default map, which is a file in the pool's folder."""
 
 import os
+import shutil
 
 from harness import PROGRAM, FaultTest, Pool, run
 
@@ -24,6 +25,31 @@ class MapFile(FaultTest):
         pool.plug(pool.site)
         pool.expect_service(200)
         pool.judge()
+
+    def test_map_command_is_given_in_a_copy_of_a_used_folder(self) -> None:
+        pool = self.serving(Pool())
+        used, copy = pool.servers[:2]
+        pool.stop(used, copy)
+        shutil.copytree(used.folder / "facts", copy.folder / "facts", dirs_exist_ok=True)
+        pool.start(used)
+        pool.allow(0.5)
+        pool.start(copy)
+        name = f"{copy.name}.*.json"
+        pool.until("it has left facts", lambda: len(list((copy.folder / "facts").glob(name))) > 1)
+        ran = pool.command("drain", pool.site, on=copy, check=False)
+        self.assertEqual(ran.status, 2, ran.output)
+
+    def test_map_command_is_given_in_a_folder_that_two_hosts_use(self) -> None:
+        pool = self.serving(Pool())
+        one, other = pool.servers[:2]
+        pool.until(
+            "both have left facts", lambda: all(any(n.folder.glob("facts/*.json")) for n in (one, other))
+        )
+        for file in one.folder.glob("facts/*.json"):
+            (other.folder / "facts" / file.name).symlink_to(file)
+        pool.allow(0.5)
+        ran = pool.command("drain", pool.site, on=other, check=False)
+        self.assertEqual(ran.status, 0, ran.output)
 
     def test_map_command_is_given_under_a_strict_umask(self) -> None:
         as_nodes = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups"]

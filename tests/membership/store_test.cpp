@@ -125,6 +125,12 @@ TEST_P(StoreTest, AStoreThatHasGoneBackIsNotObeyedUntilItIsAdvanced) {
   EXPECT_EQ(warnings, 1);
 }
 
+TEST_P(StoreTest, AdvancingHasADrainedNodeSaySoAgain) {
+  Roster roster = set(kServer, State::kDrained);
+  roster.advance_to(7);
+  EXPECT_EQ(roster.state(kServer), State::kDraining);
+}
+
 TEST_P(StoreTest, AdvancingAddsNobodyAnew) {
   set(kServer, State::kOut);
   Roster roster = set(kServer, State::kIn);

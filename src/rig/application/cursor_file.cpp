@@ -23,10 +23,14 @@ std::size_t whole_pages(std::size_t bytes) {
 constexpr Disk::FileNumber kServerCounts = 1 << 11;
 constexpr Disk::FileNumber kCounts = kServerCounts << 14;
 constexpr int kMostUppers = 1000;
+constexpr int kMostUsersPerSite = 4096 * protocol::Settings::kMaxCarriersPerSite;
 
 // All that must agree for a place in the file to mean the same blocks.
+Disk::FileNumber pool_number(int users_per_site, int uppers, const Disk& disk) {
+  return mix(mix(disk.epoch(), users_per_site), uppers);
+}
 Disk::FileNumber pool_number(const protocol::Settings& settings, int uppers, const Disk& disk) {
-  return mix(mix(disk.epoch(), settings.users_per_site()), uppers);
+  return pool_number(settings.users_per_site(), uppers, disk);
 }
 
 Disk::FileNumber counts_of(const protocol::Settings& settings) {
@@ -43,6 +47,18 @@ void refuse_other_uppers(const protocol::Settings& settings, Disk::FileNumber fi
   }
 }
 
+// Every place would start at 0, and its numbers be used again.
+void refuse_other_users(const protocol::Settings& settings, Disk::FileNumber file, const Disk& disk) {
+  for (int users = 1; users <= kMostUsersPerSite; ++users) {
+    if (file - pool_number(users, settings.uppers, disk) >= kCounts) continue;
+    throw InputError(
+        fmt::format("the cursors in {}.spool were saved for {} users a site, so carrier.users and "
+                    "carriers_per_site cannot change within an epoch_ns. If nothing was ever delivered, "
+                    "remove that file",
+                    file, users));
+  }
+}
+
 /// Of the pool's files, in rising order.
 std::vector<Disk::FileNumber> counts_on(Disk& disk, const protocol::Settings& settings) {
   const Disk::FileNumber pool = pool_number(settings, settings.uppers, disk);
@@ -53,6 +69,10 @@ std::vector<Disk::FileNumber> counts_on(Disk& disk, const protocol::Settings& se
     } else {
       refuse_other_uppers(settings, file, disk);
     }
+  }
+  // Beside the right one, such a file is what a mistyped start of an earlier release left.
+  if (counts.empty()) {
+    for (const auto& [file, size] : disk.files()) refuse_other_users(settings, file, disk);
   }
   if (disk.may_have_more()) throw InputError("the application's cursors may be on a disk that is away");
   std::ranges::sort(counts);
