@@ -1,45 +1,50 @@
 # T2: promise 5 breaks in some surges and overloads
 
-**Status:** open: fewer schedules are late, but some still are
+**Status:** open: far fewer slots are late, but a crash in a surge still breaks the promise in about 1 drawn schedule in 500
 
 **Found by** models that searched 0.3.0's simulator and played it at true time.
 
-**How it showed.** Promise 5 broke in 42 of 6,000 drawn surges and 24 of 500,000 fault schedules (simulated), and in 14 of 28 plays of one surge and crash at true time. It also breaks in a lasting overload and when a host slows down.
+**How it showed.** Promise 5 broke in 42 of 6,000 drawn surges and 24 of 500,000 fault schedules (simulated), and in 14 of 28 plays of one surge and crash at true time. It also broke in two lasting overloads that 0.3.0 kept, and when a host slowed down.
 
-**Cause.** Not one cause. Those of T1 were among them. The schedule that was looked at has a crash in the first slot of a surge both ways, and its cause was not traced. The cost scale remembers 128 slots (`server/admission/cost_scale.h`), so it is slow to learn of a slower host. It also stops at 16, and drifts back to the table under light load.
+**Causes that are mended**, beside those of [T1](T1-crash-early-in-surge.md). Each was traced in a simulated schedule.
 
-**Fix.** None of its own. With T1's fix, 2 of 600 fresh surge schedules broke promise 5, where 16f391b broke it in 5 (`search --kinds surges --seed 920000`, simulated). One of the two had no crash. It was not played again at true time.
+| cause | fix | test |
+| --- | --- | --- |
+| The crash test kept time for one partner, but a rack's servers die together. Each of them could also fill half of one survivor's time | It keeps time for a failure domain, whose servers share that half | `cases.sim-admit-rack-dies-in-surge`, `server.Ledger.ServersThatDieTogetherShareThatHalf` |
+| After a crash the upper layers hand a survivor more than their 20% of its port. And a server granted before its partners' plans had come | The uplink's share shrinks by that much, and partners count for at least their last slot | `cases.sim-admit-ports-full-after-crash` |
+| A slot's first block could be larger than the port, slot after slot. These were the two overloads | Later slots wait until it has drained, and `most_block_prbs` counts the port | `cases.sim-admit-thin-ports`, `sim-admit-thin-ports-tdd` |
+| Small blocks and the downlink were lent 400 and 500 us beyond the time that a crash leaves | They have the last eighth of that time, and nothing beyond it | `server.LedgerWithLoans.*` |
+| With two servers left, a wrong suspicion sent a fresh block's copy to the back of the repair queue | A suspect gets the copy if no other server can | `server.TwoCopies.ASuspectGetsTheCopyIfNoOtherServerCan` |
+| The cost scale took tens of slots to follow a slower host | It follows three slots in a row that are over 15% slower | `server.CostScale.FollowsAHostThatSlowsDownWithinThreeSlots` |
 
-**Test.** `cases.sim-admit-surges-and-brief-crash`, which is marked as open. It has seed 920237, since its first schedule now passes. `server.LedgerWithLoans.*`, also marked, show that the time lent to small blocks is more than a crash in the worst slot leaves. No test shows the lasting overload or the slowing host: four simulated overloads kept the promise, and a scenario cannot slow a host in mid-run.
+**Result.** Simulated, on schedules that prompted none of the fixes. 0.4.0 counts a late refusal as early, and these figures do not ([T8](T8-late-refusal.md)).
 
-**Worse than 0.3.0.** Of 600 small random scenarios that a model simulated on both, two break promise 5 where 0.3.0 kept it. Both are lasting overloads with an MTU of 1500 and ports of 2 Gbit/s, in which 94% of PRBs are refused. The first misses 7 of 498 admitted slots, and has 484 late packets where 0.3.0 has 50. The second misses 1 of 330. Their causes were not traced, and neither is a test.
+| | 0.4.0 | now |
+| --- | --- | --- |
+| 2,500 schedules of `search --kinds surges --seed 6200000` that break promise 5 | 18 | 5 |
+| Their late slots in all, and the most in one | 13,828 and 7,121 | 47 and 26 |
+| PRBs refused and downlink blank, mean of their shares | 38.2% and 9.4% | 38.9% and 11.7% |
+| Uplink delivered, geometric mean | 1 | 0.989 |
+| `sim-admit-crash-early-in-surge` on 16 seeds: late slots | 13 | 0 |
+| A crash at each of 31 moments of a surge's first 30 ms: late slots on three servers, and on four | 10 and 0 | 1 and 0 |
+| The same: Mbit/s delivered | 7,949 and 11,381 | 7,692 and 11,194 |
 
-```yaml
-seed: 91
-duration_s: 0.15
-simulation: {phy: modelled}
-sites: 2
-carriers_per_site: 4
-carrier: {prbs: 273, users: 2, tdd: none, antennas: 4}
-pool: {servers: 2, cores_per_server: 4, port_gbps: 2}
-fronthaul: {gbps: 3, mtu: 1500, distance_km: 15}
-harq: {deadline_us: 2000, plan_lead_slots: 2}
-downlink: {lead_slots: 3}
-traffic: {uplink_load: 0.05, downlink_load: 0.03, snr_db: [5, 28], target_bler: 0.1}
-```
+None of the runs of the last three rows broke the promise. Neither version was played at true time for this.
 
-```yaml
-seed: 177
-duration_s: 0.15
-simulation: {phy: modelled}
-sites: 8
-carriers_per_site: 2
-carrier: {prbs: 273, users: 2, tdd: DDDSU, antennas: 4}
-pool: {servers: 3, cores_per_server: 1, port_gbps: 2}
-fronthaul: {gbps: 10, mtu: 1500, distance_km: 0}
-harq: {deadline_us: 2000, plan_lead_slots: 1}
-downlink: {lead_slots: 3}
-traffic: {uplink_load: 0.05, downlink_load: 0.06, snr_db: [-8, 0], target_bler: 0.1}
-```
+**What is left.** All five have a crash.
 
-**Tried.** An admission that did not land tried this: see [the time that TDD leaves](../speed-left-out.md). It was late in 36 of 5,000 schedules, and 0.2.0 in 29.
+- Two, and the marked test, have servers of one to three cores and a downlink that surges just before the crash or a restart. Receiving that downlink is in no ledger until it has been measured, which takes about eight slots.
+- Three have code blocks of over 200 us, which nothing can interrupt. In two an answer came after its slot, and in one a block of the dead server was late.
+- When every server of a full pool slows to half at once, 13 to 38 slots of 18,000 are late, against 48 to 101 (with a patched simulator, since a scenario cannot slow a host). Four slots are granted before any job can show it.
+
+**Test.** `cases.sim-admit-surges-and-brief-crash`, which is marked as open.
+
+**Cost.** As in the table. Where half of the sites fill two-core servers, 2% of the downlink is blank, against 0.2%. A surge on eight servers in three racks carries 30% less.
+On ports of under about 2.5 Gbit/s for each antenna, a MAC that keeps to `most_block_prbs` makes narrower blocks.
+
+**Tried.**
+
+- No loan at all: twice as many bystanders refused, and 3 to 5% of the downlink blank, in `sim-admit-wide-surge-bystanders`.
+- That case has a heavy bystander whose waiting wide blocks kept its small ones out of its cut plans. A plan of up to 16 entries is now not cut. A least headroom of 4 did as well, but cost a deep overload 14% of its uplink.
+- A cost scale that follows two slots had fewer late slots when the hosts slowed, but took a slow decoder's spread for a slowdown.
+- An admission that did not land: see [the time that TDD leaves](../speed-left-out.md). It was late in 36 of 5,000 schedules, and 0.2.0 in 29.

@@ -15,3 +15,4 @@
 **Cost.** An owner that is very late has 320 us less to grant what its standby would refuse. A stall of a server that made refusals late now shows as late slots. That was not measured at true time.
 
 **Tried.** Half of that time. At 30 km it leaves 144 us, which a busy shard's round overran in four slots of one crash.
+None of that time mended two late schedules of 2,500, with code blocks of 220 us. It was left out, since `sim.Schedules.UnderLoadStandbysDoNotRepeatOrdinaryWork` then failed, with 21 hedges where it allows 19. Twelve seeds had as many hedges with it as without.

@@ -75,16 +75,22 @@ TEST_P(Shards, AServerLeavesOnlyOnceAllHaveHandedOver) {
 INSTANTIATE_TEST_SUITE_P(, Shards, testing::Values(1, 3, 8), testing::PrintToStringParamName());
 
 TEST(Heartbeats, AShardThatIsFloodedDoesNotHoldThemUp) {
-  Simulator simulator(twelve_sites(
-      "{at_s: 0.01, do: surge, uplink_load: 1, downlink_load: 1}",
-      {"pool.shards=1", "pool.policy=fifo", "carrier.prbs=273", "fronthaul.mtu=1500", "duration_s=0.03"}));
-  simulator.run_until(millis(30));
-  for (int index = 0; index < 3; ++index) {
-    EXPECT_GT(simulator.counter(NodeId::server(index), Counter::rx_on_time), 1000);
-    // The first batch to lag may have been standing in for a heartbeat.
-    EXPECT_LE(simulator.counter(NodeId::server(index), Counter::suspicions), 1);
+  std::int64_t suspicions = 0;
+  for (int seed = 1; seed <= 10; ++seed) {
+    Simulator simulator(
+        twelve_sites("{at_s: 0.01, do: surge, uplink_load: 1, downlink_load: 1}",
+                     {"pool.shards=1", "pool.policy=fifo", "carrier.prbs=273", "fronthaul.mtu=1500",
+                      "duration_s=0.03", "seed=" + std::to_string(seed)}));
+    simulator.run_until(millis(30));
+    for (int index = 0; index < 3; ++index) {
+      EXPECT_GT(simulator.counter(NodeId::server(index), Counter::rx_on_time), 1000);
+      // A sender's own cores may hold a heartbeat up once in a while.
+      EXPECT_LE(simulator.counter(NodeId::server(index), Counter::suspicions), 1) << seed;
+      suspicions += simulator.counter(NodeId::server(index), Counter::suspicions);
+    }
+    EXPECT_GT(simulator.counter(NodeId::site(0), Counter::missed), 0) << "the shard was not flooded";
   }
-  EXPECT_GT(simulator.counter(NodeId::site(0), Counter::missed), 0) << "the shard was not flooded";
+  EXPECT_LE(suspicions, 3);
 }
 
 TEST(Datagrams, ASiteGetsFewerThanThreeASlot) {

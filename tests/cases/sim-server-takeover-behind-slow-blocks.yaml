@@ -1,0 +1,13 @@
+# As sim-server-takeover-early-in-surge, with every core in a code block of about 200 us.
+# open bug: T3
+# seeds: 403 to 409
+# expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
+# expect: failovers[0].reassign_us <= 300
+duration_s: 0.05
+sites: 30
+pool: {servers: 3, cores_per_server: 8}
+decoder: {kind: tunable, us_per_block: 200}
+simulation: {phy: modelled}
+events:
+  - {at_s: 0.03, do: surge, sites: 0-29, uplink_load: 0.5, for_s: 0.04}
+  - {at_s: 0.046, do: kill, node: busiest}
