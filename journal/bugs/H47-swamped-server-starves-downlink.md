@@ -9,8 +9,9 @@
 **Cause.** An overdue carrier went only if the booked slots had slack. That slack left out the time that is kept for the downlink itself. Overdue uplink blocks used up all the rest, so it was never above 0.
 
 **Fix.** The time kept for the downlink counts as the overdue carrier's (`CoreLedger::could_start_downlink`).
+That was not enough in 1 of 3,000 fresh disasters (seed 6301517), where starved blocks overbooked the cores without a break. So a carrier that has been refused 16 times and takes under 30 us needs no slack.
 
-**Test.** `tests/search/fixed/swamped-server-starves-downlink.yaml`.
+**Test.** `tests/search/fixed/swamped-server-starves-downlink.yaml` and `starved-blocks-leave-no-slack.yaml`.
 
 **Cost.** None was measured.
 

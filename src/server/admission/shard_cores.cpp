@@ -8,6 +8,8 @@ namespace {
 
 // An overdue block that has been refused this often no longer waits for the crash test.
 constexpr int kStarved = 16;
+// Starved blocks can leave a swamped host no slack at all. A carrier as starved goes if it takes no longer.
+constexpr double kCrumb = micros(30);
 // A burst's packets may take this much of the time that the jobs' window leaves over.
 constexpr double kBurstShare = 0.3;
 
@@ -115,15 +117,22 @@ std::optional<Cause> ShardCores::refuses_packets(const Request& request) const {
 std::optional<Cause> ShardCores::try_uplink(const Request& request) {
   CoreLedger& lane = lanes_[request.place.lane];
   const CoreLedger::Block work = work_of(request);
+  const std::optional<Cause> cause = refuses_packets(request);
+  const auto ends_in_time = [&](Nanos on_one_core, Nanos after) {
+    return meter_.scale() * static_cast<double>(on_one_core) + static_cast<double>(after) <
+           kCoreUse * static_cast<double>(timing_.last_result - timing_.samples_due);
+  };
+  // Packets cannot be cut, and a wide block's may be more than a shard ever takes.
+  const bool has_shard = !cause || (cause == Cause::kCores && packets_.free() > 0 &&
+                                    ends_in_time(request.work.all(), kSlotTime));
   // Blocks are cut to half of what an empty queue takes, so one that has starved goes whatever a partner
   // asks.
-  const bool has_starved = request.waited == UINT8_MAX ||
-                           (request.waited >= kStarved && lane.free() > 0 && !refuses_packets(request));
+  const bool has_starved =
+      request.waited == UINT8_MAX || (request.waited >= kStarved && lane.free() > 0 && has_shard);
   if (request.owed && has_starved && !lane.has_queue() && port_queue_ == 0 &&
-      meter_.scale() * static_cast<double>(request.code_block) <
-          kCoreUse * static_cast<double>(timing_.last_result - timing_.samples_due)) {
+      ends_in_time(request.code_block, 0)) {
     lane.add(work);
-  } else if (const std::optional<Cause> cause = refuses_packets(request)) {
+  } else if (cause) {
     return cause;
   } else if (!lane.try_add(work)) {
     return Cause::kCores;
@@ -138,8 +147,10 @@ std::optional<Cause> ShardCores::try_downlink(const Request& request) {
   const Slot slot = competing_at(slot_start(aired) + timing_.submitted);
   CoreLedger& lane = lanes_[request.place.lane];
   // An overdue carrier that is the first in its slot goes whatever its size, or a large one never would.
-  const bool has_time = (request.owed && !lane.has_downlink(slot) && lane.could_start_downlink() &&
-                         packets_.could_start_downlink()) ||
+  const bool is_crumb =
+      request.waited >= kStarved && meter_.scale() * static_cast<double>(request.work.all()) < kCrumb;
+  const bool has_time = (request.owed && !lane.has_downlink(slot) &&
+                         (is_crumb || lane.could_start_downlink()) && packets_.could_start_downlink()) ||
                         (request.work.all() <= lane.downlink_room(slot, request.tokens) &&
                          request.work.packets <= packets_.downlink_room(slot, request.tokens));
   const bool fits = has_time && port_[aired].downlink.try_add(aired, request.bytes, 0,
