@@ -10,12 +10,13 @@
 
 **Fix.** A file with no stamp is stale, and epoch 0 is an epoch like any other. Every 20 ms a site notes in `DIR/NODE.age` how far it has come, and a state that is behind that counts as a reboot.
 The note also says when it was written. No restore can put back a file's change time, so a note that was changed later puts the state *in doubt*, which the state itself remembers. Such a site keeps its third copies, serves nobody, and reports only its marks until all below them is safe. Then its users are ended as orphans, with the usual proof or a named gap, and it takes new numbers.
+The last note of a site that was stopped says so. Its state is then old only if a later start has served, and none serves without a `Welcome`. So it carries on if the upper node's last start of it is the one that stopped.
 
 **What no node can tell.** Take a snapshot below the file system, which brings back the change times too, and restore it within one boot of the host, after the upper node has been away since the snapshot and both holders have lost their disks. Every node is then bit for bit as if the site had been killed at the snapshot, when all its blocks must come and its users carry on.
 The same holds if the state alone is put back and its note is deleted, or is from the site's last 20 ms. Reboot a host whose disk is rolled back, or remove its `node-state`.
 
-**Test.** `faults.whole_host_is_written_back_in_place`, `site_files_change_their_mode_while_it_has_the_last_copies`, `old_state_has_lost_its_stamp`, `old_state_is_written_over_the_same_file` and `copy_of_a_state_is_used_with_no_epoch`; `custody.ApartFromItsCursors.ASiteInDoubt*`.
+**Test.** `faults.whole_host_is_written_back_in_place`, `backup_from_a_planned_stop_is_written_back_in_place`, `site_files_change_their_mode_*`, `old_state_has_lost_its_stamp`, `old_state_is_written_over_the_same_file` and `copy_of_a_state_is_used_with_no_epoch`; `custody.ApartFromItsCursors.ASiteInDoubt*`.
 
-**Cost.** Two more system calls for each site every 20 ms. A `chown` or `chmod` of the folder while the site is down ends its users at its next start, with the alarm if two domains have restarted too. Blocks that were acknowledged above a hole then need a server's copy.
+**Cost.** Two more system calls for each site every 20 ms. A `chown`, `chmod` or hard link in the folder after the site has crashed ends its users at its next start, with the alarm if two domains have restarted too. Blocks that were acknowledged above a hole then need a server's copy.
 
-**Tried.** On paper only. Ending the users after every start that the servers cannot vouch for needs no note, but names a false gap at each restart of a whole pool. Counting a changed note as a reboot would let a `chown` destroy third copies. A note in System V memory leaks, and does not outlive a container.
+**Tried.** The first fix did not ask whether the site had stopped, and a model that retested it got false gaps from a `chmod -R` during a planned stop of the pool. The rest is on paper only. Ending the users after every start that the servers cannot vouch for needs no note, but names a false gap at each restart of a whole pool. Counting a changed note as a reboot would let a `chown` destroy third copies. A note in System V memory leaks, and does not outlive a container.

@@ -13,17 +13,19 @@
 | the cursor is right because | shown by |
 | --- | --- |
 | the site's memory is old | a number beyond it that a server has held, or the upper node has seen; or the site's files, which were written back ([L31](L31-old-state-trusted.md)) |
-| its users were ended, as it was replaced or removed | the application's record, which now has when each site's users last became orphans. The site keeps that time from its last `Welcome` |
+| its users were ended, as it was replaced or removed | the application's record, which now has when each site's users last became orphans. The site keeps that time from its last `Welcome`. 0.4.0 noted none, so a site that has ever been removed or added believes its first `Welcome` after the upgrade |
 
 A site that keeps no block has nothing to lose, and takes new numbers.
 
 The upper node confirms nothing below its first cursor until the site or a server has shown a number that high, so the servers keep their copies too. A site that has rebooted cannot disown anything. Its users are not ended while two intact servers hold blocks more than a window below a cursor that none of them knows.
 
-**What no node can tell.** A cursor is only a number, so in two cases every node is in the very state that a right cursor would have left:
+**What no node can tell.** A cursor is only a number, so in these cases every node is in the very state that a right cursor would have left:
 - The cursor is too high, but not beyond the site's mark, and no other place gives the application away. A life of the upper node that nobody heard could have delivered and synced exactly those blocks, and died before it confirmed one. Withholding marks from a silent upper node would narrow that to its last moments, at the price of holding acknowledged blocks back in a one-way cut.
 - The site has rebooted, and the servers cannot bear witness, as after a power cut: a spool holds blocks that were delivered long ago. If two domains have failed, the users' ends raise the alarm for a loss anyway.
+- The site has rebooted, and the cursor is within a window of the servers' last block, or at a later user's first. Only the site knew whether its MAC had given those blocks up, or its user had left. A model that retested the fix lost 60 to 74 blocks in silence that way.
+- The site's files are in doubt too, as a restored site's are.
 
-In both, the application has broken its side: it did not return the cursors that it saved.
+In each, the application has broken its side: it did not return the cursors that it saved.
 
 **Test.** `tests/faults/test_application_cursors.py`: longer cursors, and those of later users, with a site that runs, restarts or reboots. Each then loses the site's memory, puts the cursors right and expects every block. `custody.ApartFromItsCursors.*` has each witness.
 

@@ -15,7 +15,7 @@ If the cursors give less, the application has gone back. Each generation that a 
 
 **Test.** `faults.backup_is_restored_after_a_power_cut_and_the_holders_start_late`.
 
-**Cost.** 28 bytes in each `Vouch` and `Holding`, and a `Vouch` to each server for each user that ends. A server syncs a file of one line a site at most 10 times a second while users end, and otherwise once in 10 s.
+**Cost.** 28 bytes in each `Vouch` and `Holding`, and a `Vouch` to each server for each user that ends. A server syncs a file of one line a site at most 10 times a second while users end, and otherwise once in 10 s. A stop waits 0.1 s at most for that (`faults.server_stops_while_its_disk_does_not_sync`).
 After a restore, a place may be told of a gap and an end for users that only other places have had. If it has no room to set them all aside, its site waits for the silent servers.
 
 **Tried.** On paper only. A generation drawn from the time is fresh only while users leave more slowly than it runs, and 28 bits do not last for both. The generations that it skips could not be set aside, so what the late servers hold of them would be dropped, or named in a false gap at every such start.

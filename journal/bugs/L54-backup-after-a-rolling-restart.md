@@ -13,3 +13,5 @@
 **Test.** `faults.backup_is_restored_after_a_rolling_restart_with_its_site_off`.
 
 **Cost.** The sums do not say which place has gone back, so a user that has lost nothing gets such a gap too.
+
+**Tried.** The first fix told the servers nothing in a life of the upper node that had not met the site, so a model that retested it still lost blocks once every server had been replaced in such a life. What any server answers is now passed on to the others (`faults.backup_is_restored_after_a_rolling_restart_that_began_with_the_upper_node`).

@@ -84,8 +84,8 @@ class SiteRole final : public daemon::Role {
   void after_reboot(NodeId /*node*/, MutableBytes surviving) const override {
     daemon::forget_own_site(deployment.settings, surviving);
   }
-  void doubt(NodeId /*node*/, MutableBytes surviving) const override {
-    daemon::doubt_own_site(deployment.settings, surviving);
+  void doubt(NodeId /*node*/, MutableBytes surviving, bool has_stopped) const override {
+    daemon::doubt_own_site(deployment.settings, surviving, has_stopped);
   }
   std::unique_ptr<daemon::Attachment> attach(const live::AddressBook& book) const override {
     if (book.hosted_with(options.node).size() > 1) {

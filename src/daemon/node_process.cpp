@@ -11,6 +11,7 @@
 #include "daemon/lingering.h"
 #include "daemon/preflight.h"
 #include "daemon/spool_places.h"
+#include "daemon/state_age.h"
 #include "daemon/stop_signal.h"
 #include "live/server_runtime.h"
 #include "live/shared_runtime.h"
@@ -51,7 +52,7 @@ NodeProcess::NodeProcess(const Role& role)
   // Of the last life, until the spool has been read.
   if (!options_.supervised) memory_.counters(options_.node).set(node::Counter::spool_unread, 0);
   if (!options_.supervised && options_.node.kind() == NodeKind::kServer)
-    progress_.emplace(options_.folder, deployment_.settings, options_.node);
+    progress_ = std::make_shared<ProgressFile>(options_.folder, deployment_.settings, options_.node);
   if (options_.polls && cpus_.size() < threads()) {
     throw InputError(
         fmt::format("--poll needs {} CPUs, and this process may use {}", threads(), cpus_.size()));
@@ -162,6 +163,10 @@ void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
     is_replaced = lingering.are_replaced();
   }
   attendant.finish();
+  if (state_.saved) {
+    const StateAge age(options_);
+    for (const NodeId node : nodes_) age.note(memory_, node, true);
+  }
   if (is_replaced) {
     throw ReplacedError(fmt::format(
         "a later process has run as {} while this one was away. To take its place on purpose, make "

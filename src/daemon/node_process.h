@@ -59,7 +59,7 @@ class NodeProcess {
   std::deque<history::RingRecorder> recorders_;
   live::Senders senders_;
   node::KnownMap known_map_{never_joined(book_)};
-  std::optional<ProgressFile> progress_;  ///< a server's, but not under `ranpool run`
+  std::shared_ptr<ProgressFile> progress_;  ///< a server's, but not under `ranpool run`
   std::unique_ptr<live::FileDisk> disk_;
   std::string spool_note_;
   std::optional<LineageFiles> lineages_;  ///< none under `ranpool run`

@@ -2,7 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <condition_variable>
 #include <fstream>
+#include <future>
 
 #include "daemon/folder.h"
 #include "history/file.h"
@@ -15,6 +17,7 @@ constexpr live::WallNanos kLook = live::kWallSecond / 50;
 // Each save is a sync, which the spool may share its disk with.
 constexpr int kLooksBetweenSaves = 5;
 constexpr int kLooksForBlocks = 500;
+constexpr std::chrono::milliseconds kLastSave(100);
 
 }  // namespace
 
@@ -48,6 +51,9 @@ bool ProgressFile::save(bool for_blocks) {
   for (const node::Progress& site : now)
     text += fmt::format("{} {} {} {}\n", site.generations, site.ended, site.blocks, site.highest);
   try {
+    // A program's earlier run call may have left a save behind, and two must not share one draft.
+    static std::mutex drafts;
+    const std::scoped_lock lock(drafts);
     replace_file(path_, text, server_);
     history::File(path_.parent_path(), history::File::Mode::kRead).sync();
     saved_ = std::move(now);
@@ -57,13 +63,23 @@ bool ProgressFile::save(bool for_blocks) {
   return true;
 }
 
+void ProgressFile::save_until(const std::stop_token& stop) {
+  for (int looks = kLooksBetweenSaves; !stop.stop_requested(); live::sleep_for(kLook)) {
+    looks = std::min(looks + 1, kLooksForBlocks);
+    if (looks >= kLooksBetweenSaves && save(looks == kLooksForBlocks)) looks = 0;
+  }
+  save(true);
+}
+
 std::jthread ProgressFile::keep_saving() {
-  return std::jthread([this](const std::stop_token& stop) {
-    for (int looks = kLooksBetweenSaves; !stop.stop_requested(); live::sleep_for(kLook)) {
-      looks = std::min(looks + 1, kLooksForBlocks);
-      if (looks >= kLooksBetweenSaves && save(looks == kLooksForBlocks)) looks = 0;
-    }
-    save(true);
+  return std::jthread([self = shared_from_this()](const std::stop_token& stop) {
+    std::packaged_task<void()> saving([self, stop] { self->save_until(stop); });
+    const std::future<void> saved = saving.get_future();
+    std::thread saver(std::move(saving));
+    std::mutex unshared;
+    std::unique_lock lock(unshared);
+    std::condition_variable_any().wait(lock, stop, [] { return false; });
+    saved.wait_for(kLastSave) == std::future_status::ready ? saver.join() : saver.detach();
   });
 }
 

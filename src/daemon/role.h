@@ -24,7 +24,7 @@ class Role {
   /// Leaves in `surviving` what outlives the node's host too.
   virtual void after_reboot(NodeId /*node*/, MutableBytes /*surviving*/) const {}
   /// Marks a site's `surviving` as what may be an older copy.
-  virtual void doubt(NodeId /*node*/, MutableBytes /*surviving*/) const {}
+  virtual void doubt(NodeId /*node*/, MutableBytes /*surviving*/, bool /*has_stopped*/) const {}
   /// Further parts of the state.
   virtual std::vector<Need> other_needs() const { return {}; }
 

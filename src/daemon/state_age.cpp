@@ -30,12 +30,12 @@ live::WallNanos change_time(const live::Descriptor& file) {
 StateAge::StateAge(const NodeOptions& options)
     : folder_(options.folder), state_(name_of(stamp_for(state_path(options), 0))) {}
 
-void StateAge::note(const NodeMemory& memory, NodeId node) const {
+void StateAge::note(const NodeMemory& memory, NodeId node, bool has_stopped) const {
   if (node.kind() != NodeKind::kSite) return;
   const std::filesystem::path path = path_of(node);
   const live::Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
   futimens(file.number(), nullptr);
-  const Note note{state_, datagrams_of(memory, node), change_time(file)};
+  const Note note{state_, datagrams_of(memory, node), change_time(file), has_stopped ? 1U : 0U};
   if (pwrite(file.number(), &note, sizeof note, 0) != sizeof note && file.number() >= 0) unlink(path.c_str());
 }
 
@@ -57,8 +57,8 @@ StateAge::Verdict StateAge::judge(const NodeMemory& memory, NodeId node) const {
   // A crash while the counters are upgraded leaves 0.
   const std::int64_t datagrams = datagrams_of(memory, node);
   if (datagrams != 0 && datagrams < note.datagrams) return Verdict::kOld;
-  return is_there && change_time(file) > note.written + kLongestWrite ? Verdict::kInDoubt
-                                                                      : Verdict::kNothingAmiss;
+  if (!is_there || change_time(file) <= note.written + kLongestWrite) return Verdict::kNothingAmiss;
+  return note.has_stopped != 0 && datagrams == note.datagrams ? Verdict::kStoppedInDoubt : Verdict::kInDoubt;
 }
 
 }  // namespace ranpool::daemon

@@ -12,13 +12,13 @@ inline constexpr const char* kStateAgeExtension = ".age";
 /// written back too, so it also says when it was written: a file's change time cannot be put back.
 class StateAge {
  public:
-  enum class Verdict : std::uint8_t { kNothingAmiss, kInDoubt, kOld };
+  enum class Verdict : std::uint8_t { kNothingAmiss, kStoppedInDoubt, kInDoubt, kOld };
 
   /// Of the state file that is there now.
   explicit StateAge(const NodeOptions& options);
 
   /// If the disk refuses, there is no note, which only shows less.
-  void note(const NodeMemory& memory, NodeId node) const;
+  void note(const NodeMemory& memory, NodeId node, bool has_stopped = false) const;
   /// A change of the note's owner or mode leaves the state in doubt too.
   Verdict judge(const NodeMemory& memory, NodeId node) const;
 
@@ -27,6 +27,7 @@ class StateAge {
     std::uint64_t state = 0;  ///< which file, in which boot of the host
     std::int64_t datagrams = 0;
     live::WallNanos written = 0;  ///< by its file system's clock
+    std::uint64_t has_stopped = 0;
   };
 
   std::filesystem::path path_of(NodeId node) const { return folder_ / (node.name() + kStateAgeExtension); }

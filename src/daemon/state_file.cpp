@@ -254,12 +254,13 @@ void drop_if_old(StateFile& state, const NodeMemory& memory, const Role& role,
     const history::Archive archive(role.options.folder, node, {});
     const std::optional<history::Piece>& newest = archive.found();
     const StateAge::Verdict verdict = age.judge(memory, node);
-    if (verdict == StateAge::Verdict::kInDoubt) {
-      role.doubt(node, memory.surviving(node));
+    const bool has_stopped = verdict == StateAge::Verdict::kStoppedInDoubt;
+    if (has_stopped || verdict == StateAge::Verdict::kInDoubt) {
+      role.doubt(node, memory.surviving(node), has_stopped);
       state.note = fmt::format(
           "the files of {} were changed while it was down, and may be older copies: its users end once their "
-          "blocks are delivered",
-          node.name());
+          "blocks are delivered{}",
+          node.name(), has_stopped ? ", unless its upper node knows that it has not run since" : "");
     }
     const bool is_old =
         ring.life() != 0 && ((newest && ring.is_behind(*newest)) || verdict == StateAge::Verdict::kOld);

@@ -89,7 +89,8 @@ void Incarnations::on_alive(const Context& context, const node::Envelope& from, 
 
 void Incarnations::adopt(NodeId node, const node::Start& start, Nanos met, Nanos last_sent) {
   Known& known = of(node);
-  if (std::exchange(known.start, start).boot != start.boot) {
+  if (const Boot was = std::exchange(known.start, start).boot; was != start.boot) {
+    known.earlier = was;
     ++known.round;
     known.met = met;
     known.last_sent = last_sent;

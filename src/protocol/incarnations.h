@@ -31,6 +31,8 @@ class Incarnations {
   bool is_current(Context& context, const node::Datagram& datagram);
   /// Of the node's newest known life, or 0.
   Boot boot_of(NodeId node) const { return of(node).start.boot; }
+  /// Of the one that it knew before that, or 0.
+  Boot earlier_boot_of(NodeId node) const { return of(node).earlier; }
   Life life_of(NodeId node) const { return of(node).start.life; }
   /// For a peer that may not have heard that start itself.
   Latest latest_of(const Context& context, NodeId node) const;
@@ -45,6 +47,7 @@ class Incarnations {
  private:
   struct Known {
     node::Start start;
+    Boot earlier = 0;
     Life highest = 0;         ///< above the start's life only at a site
     std::uint32_t round = 0;  ///< rises with each change of its boot
     Nanos met = kLongAgo;     ///< as `began_`

@@ -89,8 +89,9 @@ struct Welcome {
   bool has_orphans = false;  ///< blocks of the site's earlier users may still come
   bool is_vouched = false;   ///< a number beyond the Disowned was used, so the site's memory is old
   Nanos orphaned = 0;        ///< when the site's users last became orphans, which moves the places on; or 0
+  Boot earlier = 0;          ///< the site's last start before this one, as far as the upper node knows
   constexpr auto fields() {
-    return std::tie(site, attempt, first, next, has_orphans, is_vouched, orphaned, length);
+    return std::tie(site, attempt, first, next, has_orphans, is_vouched, orphaned, earlier, length);
   }
 };
 

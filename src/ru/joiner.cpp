@@ -121,6 +121,9 @@ bool Joiner::on_welcome(const protocol::Welcome& welcome, Bytes places) {
     return context_.settings.site_of_user(place.safe.user) == context_.self.index();
   };
   if (!protocol::for_each_entry<protocol::Place>(places, is_ours)) return false;
+  // No start serves without a Welcome, so this memory is the newest.
+  if (kept_.is_in_doubt() && welcome.earlier != 0 && welcome.earlier == kept_.stopped_start())
+    kept_.set_joined(true);
   const auto is_as_it_was = [&](const protocol::Place& place) {
     return !has_moved_on(place) && !is_foreign(place.safe);
   };

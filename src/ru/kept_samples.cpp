@@ -42,6 +42,11 @@ KeptSamples::KeptSamples(protocol::Context& context, MutableBytes memory)
       first_user_(context.self.index() * context.settings.users_per_site()),
       users_(context.settings.users_per_site()) {
   assert(memory.size() >= memory_bytes(context.settings));
+  if (header_.joined == kStoppedInDoubt) {
+    header_.joined = kInDoubt;
+    stopped_start_ = header_.boot;
+  }
+  header_.boot = context.boot;
   rebuild();
 }
 

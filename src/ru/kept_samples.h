@@ -33,9 +33,12 @@ class KeptSamples {
   void set_joined(bool joined) { header_.joined = joined ? kJoined : 0; }
   /// It may be an older copy, so its samples are good, but its next numbers may have been used.
   bool is_in_doubt() const { return header_.joined == kInDoubt; }
-  static void doubt(MutableBytes memory) {
-    if (has_joined(memory)) reinterpret_cast<Header*>(memory.data())->joined = kInDoubt;
+  static void doubt(MutableBytes memory, bool has_stopped) {
+    std::atomic<std::uint32_t>& joined = reinterpret_cast<Header*>(memory.data())->joined;
+    if (joined != 0) joined = has_stopped && joined == kJoined ? kStoppedInDoubt : kInDoubt;
   }
+  /// If it is in doubt, but all that this start of the site did is in it. Otherwise 0.
+  Boot stopped_start() const { return stopped_start_; }
   /// As in the last Welcome that it took.
   Nanos orphaned() const { return header_.orphaned; }
   void set_orphaned(Nanos orphaned) { header_.orphaned = orphaned; }
@@ -99,11 +102,13 @@ class KeptSamples {
   static constexpr std::uint32_t kNone = UINT32_MAX;
   static constexpr std::uint32_t kJoined = 1;
   static constexpr std::uint32_t kInDoubt = 2;
+  static constexpr std::uint32_t kStoppedInDoubt = 3;  ///< only until the next start reads it
 
   struct alignas(64) Header {
     std::atomic<std::uint32_t> joined;
     std::atomic<std::uint32_t> pages_touched;
     std::atomic<Nanos> orphaned;  ///< 0 from releases before 0.5.0
+    std::atomic<Boot> boot;       ///< of the last start
   };
   /// Apart from the pages, so that freeing them does not fetch them.
   struct Link {
@@ -140,6 +145,7 @@ class KeptSamples {
   std::span<Link> links_;
   std::uint8_t* pages_;
   std::size_t stated_pages_;
+  Boot stopped_start_ = 0;
   std::uint32_t free_ = kNone;
   std::size_t pages_in_use_ = 0;
   std::size_t later_pages_ = 0;

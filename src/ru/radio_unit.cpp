@@ -118,7 +118,7 @@ void forget_kept_memory(const Settings& settings, MutableBytes kept) {
   std::ranges::fill(kept.first(KeptSamples::index_bytes(settings)), 0);
 }
 
-void doubt_kept_memory(MutableBytes kept) { KeptSamples::doubt(kept); }
+void doubt_kept_memory(MutableBytes kept, bool has_stopped) { KeptSamples::doubt(kept, has_stopped); }
 
 std::unique_ptr<node::Node> make_radio_unit(const Settings& settings, int site, node::Host& host, Mac& mac,
                                             Radio& radio, MutableBytes kept) {

@@ -109,6 +109,9 @@ void Census::on_mark(const protocol::BlockId& mark) {
 
 void Census::on_progress(const node::Progress& progress) {
   has_compared_ = true;
+  // The other servers are told at once, since this one may be the next to be replaced.
+  if (progress > heard_ && !is_accepted_) std::ranges::fill(vouched_, Told{});
+  heard_ = std::max(heard_, progress);
   if (progress <= progress_) return;
   if (std::exchange(is_new_, false)) restart(sweep_, 0);
   has_gone_back_ = true;
@@ -135,7 +138,8 @@ void Census::vouch() {
   const bool tells_progress = is_accepted_ && has_compared_;
   if (tells_progress && reorder_.take_ended(site_)) progress_ = reorder_.progress(site_);
   // A user's end is news, and a block is not.
-  if (tells_progress) vouch.progress = {progress_.generations, progress_.ended};
+  const auto furthest = [&] { return tells_progress ? std::max(progress_, heard_) : heard_; };
+  vouch.progress = {furthest().generations, furthest().ended};
   const protocol::Latest site = site_start();
   const bool has_lineage = site.start.lineage != 0;
   const Told news{views_.boot_in(views_.number(), server), vouch, has_lineage ? site.start.boot : 0};
@@ -143,7 +147,8 @@ void Census::vouch() {
   if (news.server == 0 || (vouch == protocol::Vouch{site_} && !has_lineage) ||
       (std::exchange(vouched_[server], news) == news && !repeats))
     return;
-  if (tells_progress) vouch.progress = progress_ = reorder_.progress(site_);
+  if (tells_progress) progress_ = reorder_.progress(site_);
+  vouch.progress = furthest();
   protocol::Outbox& outbox = servers_.to(NodeId::server(server), site_);
   outbox.add(vouch);
   // So a failover need not wait for the two to meet.

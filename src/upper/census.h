@@ -114,6 +114,7 @@ class Census {
   node::MapVersion removed_ = 0;
   std::vector<Told> vouched_;  ///< by server
   node::Progress progress_;    ///< the application's at the start, or when it was last told
+  node::Progress heard_;       ///< the furthest that a server has been told, which is passed on in any case
   /// Wrong cursors would leave a progress that the right ones never reach, so none is told until the site
   /// has taken them, or its users have ended.
   bool is_accepted_ = false;

@@ -233,8 +233,11 @@ void SiteLink::welcome() {
   if (next == flags_.size() && std::exchange(starts_clean_, false))
     census_.on_closed(views_.number(), views_.members().version);
   send_view();
+  // 0.4.0 ended a removed site's users without a record of that.
+  const Nanos orphaned =
+      std::max<Nanos>(views_.orphaning(index()).time, views_.members().of(outbox_.to()).since > 0 ? 1 : 0);
   outbox_.add_with(Welcome{boot_, join_.attempt, join_.first, next, 0, census_.has_orphans(), is_vouched_,
-                           views_.orphaning(index()).time},
+                           orphaned, context_.incarnations.earlier_boot_of(outbox_.to())},
                    Bytes(bytes.data(), places.at()));
   outbox_.flush();
 }

@@ -1,5 +1,6 @@
 // A whole small pool, in which the ends lose what they knew.
 #include "custody/whole_pool.h"
+#include "upper/map_record.h"
 
 namespace ranpool::custody {
 namespace {
@@ -186,6 +187,17 @@ TEST_F(ApartFromItsCursors, ASiteWhoseUsersBecameOrphansIsServedOnTheRecordsWord
   stage.start_servers();
   start_ends();
   EXPECT_EQ(cell.mark(kUser), first_seq(2));
+  EXPECT_EQ(disowned(), 0);
+}
+
+// The fourth release noted no orphaning, at either end.
+TEST_F(ApartFromItsCursors, ASiteThatTheFourthReleaseRemovedIsServedOnceItIsAdded) {
+  application.cursors[kUser] = first_seq(1);
+  const node::Members added{2, {{kSite, {false, 2}}}};
+  application.save_map(upper::map_record(added));
+  stage.start_servers();
+  start_ends();
+  EXPECT_EQ(cell.mark(kUser), first_seq(1));
   EXPECT_EQ(disowned(), 0);
 }
 

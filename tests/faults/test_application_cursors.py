@@ -68,7 +68,7 @@ class ApplicationCursors(FaultTest):
             pool.stop(pool.upper)
         pool.upper.cursors.write_bytes(backup)
 
-    def test_backup_is_restored_after_a_rolling_restart_with_its_site_off(self) -> None:
+    def restore_after_a_rolling_restart(self, upper_restarts: bool) -> None:
         pool = self.serving(Pool())
         pool.until_synced()
         backup = pool.upper.cursors.read_bytes()
@@ -76,6 +76,12 @@ class ApplicationCursors(FaultTest):
         pool.quiet()
         pool.until("all is safe", lambda: not pool.site.metric("unsafe_users"))
         pool.power_off(pool.site)
+        if upper_restarts:
+            pool.allow(0.2)
+            pool.stop(pool.upper)
+            pool.start(pool.upper)
+            pool.until("it is back", pool.upper.metrics)
+            pool.allow(0.1)
         for server in pool.servers:
             pool.destroy(server)
             pool.start(server)
@@ -86,6 +92,12 @@ class ApplicationCursors(FaultTest):
         pool.start()
         pool.expect_service()
         pool.judge(named_loss_from=0)
+
+    def test_backup_is_restored_after_a_rolling_restart_with_its_site_off(self) -> None:
+        self.restore_after_a_rolling_restart(upper_restarts=False)
+
+    def test_backup_is_restored_after_a_rolling_restart_that_began_with_the_upper_node(self) -> None:
+        self.restore_after_a_rolling_restart(upper_restarts=True)
 
     def set_users_aside(self) -> tuple[Pool, bytes]:
         """Their last blocks are on the first two servers, which are paused. Returns an earlier backup."""

@@ -134,6 +134,41 @@ class SiteState(FaultTest):
         pool.expect_service()
         pool.judge(may_alarm=True)
 
+    def test_site_files_change_their_mode_during_a_planned_stop(self) -> None:
+        pool = self.serving(Pool())
+        pool.quiet()
+        pool.stop(pool.site)
+        pool.stop(pool.upper, *pool.servers)
+        pool.allow(0.05)
+        run("chmod", "-R", "o-w", pool.site.folder)
+        pool.site.turn(load=0.3)
+        pool.start()
+        pool.expect_service()
+        pool.judge()
+        self.assertEqual(pool.upper.records("end", "gap"), [])
+
+    def test_backup_from_a_planned_stop_is_written_back_in_place(self) -> None:
+        pool = self.serving(Pool(settings={"history.mb": "off"}))
+        pool.quiet()
+        pool.stop(pool.site)
+        paths = [*pool.site.host.memory.iterdir(), *pool.site.folder.glob("*.age")]
+        old = {path: path.read_bytes() for path in paths}
+        pool.upper.turn(sync_slots=0)
+        pool.until("syncs stall", pool.upper.has_turned)
+        pool.site.turn(load=0.3)
+        pool.start()
+        pool.serve()
+        pool.kill(pool.site)
+        pool.power_off(pool.upper)
+        pool.destroy(*pool.servers)
+        for path, content in old.items():
+            with path.open("r+b") as file:
+                file.write(content)
+        pool.upper.turn(sync_slots=4)
+        pool.start()
+        pool.expect_service()
+        pool.judge(named_loss_from=0)
+
     def test_copy_of_a_state_is_used_with_no_epoch(self) -> None:
         pool = self.use(Pool(rig=["site", "upper"], settings={"traffic.uplink_load": 0.1}))
         for node in pool.nodes:

@@ -24,6 +24,17 @@ class SlowStop(FaultTest):
         # A busy host can only add to a wait.
         self.assertLess(min(waits), 0.25, waits)
 
+    def test_server_stops_while_its_disk_does_not_sync(self) -> None:
+        pool = self.serving(Pool(settings={"history.mb": "off"}))
+        server = pool.servers[0]
+        pool.allow(0.1)
+        # Longer than the test's patience.
+        server.host.fail_disk(".progress", sync_s=100)
+        pool.allow(0.3)
+        server.may_exit = True
+        server.send(signal.SIGTERM)
+        pool.expect("it stops", lambda: server.status is not None)
+
     def test_server_stops_while_the_name_server_is_silent(self) -> None:
         pool = self.use(Pool())
         server = pool.servers[0]

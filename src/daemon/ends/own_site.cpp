@@ -93,8 +93,8 @@ void forget_own_site(const protocol::Settings& settings, MutableBytes surviving)
   std::ranges::fill(surviving.first(own), 0);
 }
 
-void doubt_own_site(const protocol::Settings& settings, MutableBytes surviving) {
-  ru::doubt_kept_memory(surviving.subspan(FapiMac::State(settings, {}).size));
+void doubt_own_site(const protocol::Settings& settings, MutableBytes surviving, bool has_stopped) {
+  ru::doubt_kept_memory(surviving.subspan(FapiMac::State(settings, {}).size), has_stopped);
 }
 
 std::unique_ptr<node::Node> make_own_site(const config::Deployment& deployment, int index, node::Host& host,

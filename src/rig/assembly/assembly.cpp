@@ -57,8 +57,8 @@ void after_reboot(const Scenario& scenario, NodeId id, MutableBytes surviving) {
   ru::forget_kept_memory(scenario.settings, surviving.subspan(Cell::surviving_bytes(scenario)));
 }
 
-void doubt_site(const Scenario& scenario, MutableBytes surviving) {
-  ru::doubt_kept_memory(surviving.subspan(Cell::surviving_bytes(scenario)));
+void doubt_site(const Scenario& scenario, MutableBytes surviving, bool has_stopped) {
+  ru::doubt_kept_memory(surviving.subspan(Cell::surviving_bytes(scenario)), has_stopped);
 }
 
 std::unique_ptr<node::Node> make_node(const Scenario& scenario, NodeId id, node::Host& host,

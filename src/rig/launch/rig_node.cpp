@@ -54,7 +54,9 @@ class RigRole final : public daemon::Role {
   void after_reboot(NodeId node, MutableBytes surviving) const override {
     rig::after_reboot(scenario_, node, surviving);
   }
-  void doubt(NodeId /*node*/, MutableBytes surviving) const override { doubt_site(scenario_, surviving); }
+  void doubt(NodeId /*node*/, MutableBytes surviving, bool has_stopped) const override {
+    doubt_site(scenario_, surviving, has_stopped);
+  }
   std::vector<daemon::Need> other_needs() const override {
     return is(NodeKind::kSwitch) ? switch_needs(scenario_, 0) : std::vector<daemon::Need>{};
   }
