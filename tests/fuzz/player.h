@@ -198,7 +198,7 @@ class Player {
         next[user] = std::max(first_seq(generation_of(next[user]) + 1), first_seq(generation_of(seq)));
       require(seq == next[user]++, "delivered out of order");
       if (std::ranges::count(application.in_doubt, protocol::BlockId{user, seq}) > 0) {
-        require(is_orphan(user, seq), "in doubt while its site serves");
+        require(is_forgotten(user, seq), "in doubt while its site serves");
       } else {
         require(seq < marks_[{user, generation_of(seq)}], "delivered past the mark");
       }
