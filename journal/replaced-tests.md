@@ -84,3 +84,22 @@ A model that wrote none of the three read each.
 | `operate.PrometheusTest.ScrapesARun...` (999ab3e) | As strict. The workload and assertions are the same, and none is about speed. Prometheus's low priority cannot lose the last scrape, since the run waits for it |
 | `scenarios.kestrel-x10` (af152be) | It plays and asserts the same, but its 300 s were the only limit on the simulator's cost, and the new 900 s hid [O18](bugs/O18-census-adds-every-site.md). A limit on wall time fails with the host, so it stays. `faults.further_servers_take_little_memory_for_each_site` now guards the memory; nothing guards the time more closely |
 | `deliveries` in `test_growth.py` (a242f1f) | Stricter: it matches blocks of every generation, and the old one only the first. Both gave nothing for a history that cannot be read, with which `count_of_upper_nodes_is_changed` passed. That test now requires deliveries, and the helper all three of the scenario's counts |
+
+## The fixes of 0.5.0
+
+A model that wrote none of these read each against the test that it replaced.
+
+| test | verdict |
+| --- | --- |
+| `faults.whole_host_is_written_back_in_place` | Stricter: every file at the top of the folder goes back, and the mark is off |
+| `faults.application_has_longer_cursors_as_its_site_restarts` | Stricter: any alarm did, and now it must name the cursors, and every block must come afterwards |
+| `faults.late_name_of_a_shared_host_ends_the_node` | As strict. It takes away the two new ways in which the node could know the host, so that it still reaches its assertions |
+| `faults.spool_disks_are_mounted_late`, `released.GrownPool.ASpareFinds...`, `incarnations.SitesWord.*` | The same steps and assertions, through a helper or a new argument |
+| `fapi.OwnMac.APlacesNextUeWaits...` | As strict about the wait, which is now to a given slot. Its stall went with the timer that it tested |
+| `custody.ReplacementSearch` | Wider: upper nodes are replaced too, and absences may be short. It now plays only nodes that keep lineages, as real ones do |
+| `custody.Views.ASiteThatWasCutOff...` | It follows the fix of H34, by which a site may serve on the word of servers that ran throughout. So two servers now restart, and the site must still be joining after 100 ms in place of 10. The old case is no longer refused, on purpose |
+| `model.joining_holds` | It assumes more: two servers know of a replacement, where none had to. `lineages.pml` is to show that. It also plays restarts, and a further rule must be needed |
+| `server.LedgerWithLoans.*` | Stricter: the bound that was marked as open is now required |
+| `sim.Heartbeats.AShardThatIsFlooded...` | Stricter: ten seeds with the same limit each, and a limit on their sum |
+| `cases.sim-server-takeover-2000` | The same limits on three seeds, with a larger pool and faster links. The old workload now has only 1,253 blocks in flight, under the floor of 1,400. Played again, it meets the other limits (174 us, none late), and `...-at-a-slots-start` keeps its pool |
+| `faults.size_of_two_sites_from_very_short_runs`, which is gone | It was marked, so it could not fail. [T11](bugs/T11-refusals-after-a-crash.md) is now held to be no bug, and its case requires that nothing is late and that the refusals end. Nothing asks any longer that such short runs find a size |

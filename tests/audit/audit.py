@@ -68,6 +68,8 @@ def take_node_line(line: record.Line, setting: record.Setting, found: Findings) 
         setting.lives.add((node, line["life"]))
     elif line["ev"] == "late":
         setting.late.setdefault(node, []).append((line["from_us"], line["to_us"]))
+    elif node == "switch" and line["ev"] in ("plays_loss", "lost_packet"):
+        pass  # Lateness is judged here only where no packet can have been lost.
     elif setting.follows_a_reboot(node, line["t_us"]):
         setting.forgot_us.setdefault(node, []).append(line["t_us"])
     else:

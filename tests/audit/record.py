@@ -165,5 +165,8 @@ def node_lines(program: Path, folder: Path, node: str) -> tuple[list[Line], int]
     total = 0
     for batch in batches(program, folder, "--node", node):
         total += len(batch)
-        own += map(json.loads, re.findall(rb'{"ev":"(?:late|start|forgot)".*', b"".join(batch)))
+        own += map(
+            json.loads,
+            re.findall(rb'{"ev":"(?:late|start|forgot|plays_loss|lost_packet)".*', b"".join(batch)),
+        )
     return own, total - len(own)
