@@ -10,6 +10,6 @@
 
 **Fix.** Those users become orphans, and end like any other: after what the servers hold, and with proof.
 
-**Test.** `faults.backup_is_from_before_users_were_set_aside`.
+**Test.** `faults.backup_is_from_before_users_were_set_aside`. The fuzzers' rule for blocks in doubt had the same premise, and now allows one of a user below its site's mark of a later generation. A user that its site serves still may have none.
 
 **Cost.** After a restore, a place's present user waits for a census, and for silent servers if there is no room to set the earlier ones aside.
