@@ -9,7 +9,7 @@ with small blocks left none for the next outage's large ones, while admission, w
 | TLSF for everything | not built: it needs a header for each block, and touches both neighbours at every free |
 | Short free lists in front, and joined runs behind | chosen |
 
-Each class keeps up to a sixty-fourth of the arena, or 4 MB, newest first, so the slot path still pops and pushes a list. Beyond that a freed
+Each class keeps up to a sixty-fourth of the arena, or 4 MB (64 kB for blocks above 1 kB, since [O13](bugs/O13-memory-follows-peaks.md)), newest first, so the slot path still pops and pushes a list. Beyond that a freed
 block joins its free neighbours. Callers give the size back, so blocks need no header: one bit a grain marks the ends of free runs. An allocation
 that would fail first empties the lists, which is the only step that is not constant in time.
 

@@ -1,6 +1,6 @@
 # O13: a service's memory is not flat within 1 MB on a host that stalls
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that ran `tests/service/service.py` with its strict judgement, for [C5](C5-weakened-tests.md).
 
@@ -16,8 +16,21 @@
 
 The sites', the upper node's and the switch's own regions grew by 0.5 to 1.3 MB, ever more slowly.
 
-**Fix.** None.
+**Fix.** Both were wrong in part. Two runs of 5 minutes, side by side on a loaded host, had the same large peak at the start of each half:
 
-**Test.** `tests/service/service.py`, which is not in CI. It has not been run on a quiet host.
+| Between peaks, minutes 3 to 5 | A server's resident memory rose by |
+| --- | --- |
+| each size keeps 4 MB | 0.5 to 1.5 MB |
+| each keeps 64 kB | 0.2 to 0.3 MB |
 
-**Tried.** With 32 kB kept for each size, the servers' resident memory rose by 0.06 to 0.27 MB from the second minute to the fourth, against 0.85 to 1.13, and ended 2 to 3 MB lower (one run each). That was left out, since its cost on the slot path was not measured. The run still failed on a site's peak, and then restarted every node on a full disk.
+- The arena crept. A size above 1 kB now keeps 64 kB, and the rest of its memory serves any size.
+- The test took a stall of its host for growth: a sample that met a backlog, or a record stall in the second half. It now begins with the worst peak, by stalling each node, and the upper node until the third copies are full. It takes what is allocated as each minute's least, which a leak raises and a backlog does not. Its limits are the same.
+
+Pages that a peak has touched still stay resident. The next peak needs them, and giving them back would put page faults on the slot path.
+
+**Test.** `base.Arena.ThePeaksOfLargeSizesDoNotAddUp`, in which six peaks of 2 MB took 12 MB before. `tests/service/service.py`, which is not in CI, passed its 20 minutes at true time on three shared CPUs, with 5,510,820 blocks. In the second half no node's resident memory rose by over 0.45 MB, nor what was allocated by over 0.15.
+
+**Cost.** None measured: `ranpool bench server --cores 2` took 10.1 to 13.5 us a carrier's slot, against 10.8 to 13.2 (four runs each, on a loaded host).
+
+**Tried.** 64 kB for small sizes too left so few blocks scattered that large ones were carved between them, and 20% of a small arena was lost. A second peak in the second half is no fair test, since the backlog falls on the servers differently each time.
+Three runs at idle priority on a host with twice as many threads as CPUs ended for lack of traffic. There 0.4.0 carried none either.

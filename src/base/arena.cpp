@@ -44,6 +44,10 @@ std::size_t largest_class_in(std::size_t grains) { return class_of(grains + 1).i
 // Ample for what a few slots allocate and free, so that they seldom join or split a run.
 constexpr std::size_t kMostRecentBytes = std::size_t{4} << 20;
 constexpr std::size_t kRecentShare = 64;
+// What one size keeps serves no other, so the sizes' separate peaks add up. Large blocks are most of that,
+// and are few enough to be joined and split.
+constexpr std::size_t kLargeBytes = 1024;
+constexpr std::size_t kMostRecentLargeBytes = std::size_t{64} << 10;
 
 constexpr std::size_t edge_bytes(std::size_t grains) { return grains / 8 + 1; }
 
@@ -117,7 +121,8 @@ RANPOOL_READS_FREE_MEMORY void Arena::release(void* memory, std::size_t size) {
   ASAN_POISON_MEMORY_REGION(memory, grains * kGrain);
   allocated_.store(allocated_.load(kRelaxed) - grains, kRelaxed);
   Recent& recent = recent_[index];
-  if (recent.grains > most_recent_) return give_back(memory, grains);
+  if (recent.grains > most_recent_ || (size > kLargeBytes && recent.grains * kGrain > kMostRecentLargeBytes))
+    return give_back(memory, grains);
   static_cast<Free*>(memory)->next = recent.newest;
   recent = {static_cast<Free*>(memory), recent.grains + grains};
 }

@@ -60,6 +60,17 @@ TEST(Arena, MemoryThatOneSizeFreedServesAnyOther) {
   EXPECT_NE(arena.allocate(kCapacity), nullptr);
 }
 
+TEST(Arena, ThePeaksOfLargeSizesDoNotAddUp) {
+  constexpr std::size_t kPeak = 2 << 20;
+  const std::size_t before = Arena::usage().touched;
+  Arena arena(std::size_t{384} << 20, 0);
+  for (const std::size_t size : {1500, 2500, 5000, 9000, 20'000, 40'000}) {
+    std::vector<Buffer> held(kPeak / Arena::footprint_of_buffer(size));
+    for (Buffer& buffer : held) buffer = arena.buffer(size);
+  }
+  EXPECT_LE(Arena::usage().touched - before, kPeak * 3 / 2);
+}
+
 TEST(Arena, GivesNothingRatherThanFailWhenFull) {
   Arena arena(4096, 4096);
   EXPECT_FALSE(arena.buffer(4096));

@@ -5,6 +5,9 @@ It must carry traffic both ways throughout, its disk use and its resident, alloc
 be flat over the second half of the time, and every node must then restart on a full disk, with its state and
 without. Exits with 1 if not.
 
+Resident memory is the highest peak so far, and a stall of the host is a peak. So the run begins with the
+worst one, and what is allocated is judged between peaks, where a leak shows and a backlog does not.
+
 The disk is a tmpfs in a private mount namespace. Where the kernel allows none, the full disk is left out.
 """
 
@@ -12,6 +15,7 @@ import argparse
 import contextlib
 import os
 import shutil
+import signal
 import statistics
 import subprocess
 import sys
@@ -28,6 +32,9 @@ IN_NAMESPACE = "RANPOOL_SERVICE_IN_NAMESPACE"
 MOST_GROWTH_MB, MOST_GROWTH_SHARE = 1, 0.02
 SAMPLES = 20
 SPOOL_MB = 64
+STALL_S = 1
+# Of two carriers' default `radio.kept_mb`, near where a site starts to refuse.
+FULL_BYTES = 0.7 * 2 * 16 * 2**20
 # A spool's open file fills to a 32nd of its size with blocks that a stall made late, and is then replaced.
 MOST_SPOOLS_MB = SERVERS * 2 * SPOOL_MB / 32
 FLOWS = [
@@ -59,8 +66,25 @@ def measure(pool: Pool) -> dict[str, float]:
     }
 
 
+def play_worst_peak(pool: Pool, time_scale: float) -> None:
+    """Stalls each node, and the upper node until the sites' third copies are full."""
+    sites = [f"site-{n}" for n in range(SITES)]
+    for node in NODES:
+        pool.processes[node].send_signal(signal.SIGSTOP)
+        time.sleep(STALL_S * time_scale)
+        if node == "upper-0":
+            pool.wait_until(
+                "full third copies",
+                lambda: all(pool.metric(site, "kept_bytes") > FULL_BYTES for site in sites),
+            )
+            time.sleep(STALL_S * time_scale)
+        pool.processes[node].send_signal(signal.SIGCONT)
+        require_traffic(pool, f"after {node} stalled")
+    pool.wait_until("the backlog goes", lambda: pool.disk_mb("spool/server-*/*") <= MOST_SPOOLS_MB / 2)
+
+
 def watch(pool: Pool, seconds: float, by_medians: bool) -> dict[str, list[float]]:
-    """Each use at the end of each period, or its median over the period, which no stall's backlog moves."""
+    """Each use at the end of each period, or its median over the period. Of what is allocated, the least."""
     periods: list[dict[str, float]] = []
     began, count = time.monotonic(), SAMPLES // 2 if by_medians else SAMPLES
     for period in range(1, count + 1):
@@ -68,8 +92,12 @@ def watch(pool: Pool, seconds: float, by_medians: bool) -> dict[str, list[float]
         samples = [measure(pool)]
         while time.monotonic() < began + seconds * period / count:
             time.sleep(seconds / count / 20)
-            samples = [*(samples if by_medians else []), measure(pool)]
-        periods.append({name: statistics.median(sample[name] for sample in samples) for name in samples[0]})
+            samples.append(measure(pool))
+        periods.append({})
+        for name in samples[0]:
+            figures = [sample[name] for sample in samples]
+            usual = statistics.median(figures) if by_medians else figures[-1]
+            periods[-1][name] = min(figures) if name.endswith("allocated") else usual
     use = {name: [period[name] for period in periods] for name in periods[0]}
     for name, figures in use.items():
         print(f"{name:20}", *(f"{figure:7.2f}" for figure in figures))
@@ -173,6 +201,9 @@ def serve(options: argparse.Namespace, work: Path) -> None:
     try:
         for node in NODES:
             pool.start(node)
+        if not options.no_trend:
+            require_traffic(pool, "at the start")
+            play_worst_peak(pool, options.time_scale)
         use = watch(pool, options.seconds, by_medians=options.no_trend)
         grown = growths(
             {name: use[name] for name in ("disk but spools", "spools")} if options.no_trend else use
