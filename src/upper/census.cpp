@@ -38,6 +38,7 @@ Census::Census(protocol::Context& context, int site, Reorder& reorder, ServerLin
       progress_(reorder.progress(site)),
       has_compared_(!reorder.has_aside(site)),
       has_gone_back_(views.orphaning(site).has_gone_back),
+      first_given_(context.settings.servers),
       round_(context.boot) {
   if (has_gone_back_) reorder_.doubt_aside(site);
   for (const Stream stream : reorder_.aside_of(site)) {
@@ -57,6 +58,10 @@ void Census::on_closed(Views::Number view, node::MapVersion version) {
 }
 
 void Census::on_given() {
+  for (int index = 0; index < std::ssize(first_given_); ++index) {
+    const NodeId server = NodeId::server(index);
+    if (is_unused(server) && !views_.members().of(server).is_idle()) first_given_[index] = views_.number();
+  }
   given_ = views_.members();
   is_empty_ = false;
   given_reads_ = context_.host.known_map().reads_begun();
@@ -133,7 +138,7 @@ void Census::skip(UserId user, Seq next) {
 // A server that has been told is told again only now and then, in case that was lost.
 void Census::vouch() {
   const int server = static_cast<int>(++ticks_ % vouched_.size());
-  const Boot intact = views_.was_away_after(closed_, server) ? 0 : views_.boot_in(closed_, server);
+  const Boot intact = boot_since(closed_, server);
   protocol::Vouch vouch{site_, intact, fenced_, views_.members().version, removed_};
   const bool tells_progress = is_accepted_ && has_compared_;
   if (tells_progress && reorder_.take_ended(site_)) progress_ = reorder_.progress(site_);
@@ -272,13 +277,13 @@ bool Census::judge() {
   // A copy of the map may have a server removed that has since been added again.
   const bool is_fresh =
       views_.first_hand_read() > stale_reads_ || context_.planted(protocol::PlantedBug::kTrustStaleMap);
-  // No ACK can rest on a server that was added after the site's last view. Any answer may tell which that
-  // was.
+  // No ACK can rest on a server that was added after the site's last view, or on an earlier boot of one that already ran when the site was first given it.
   std::vector<Witness> witnesses = witnesses_;
   for (int index = 0; index < std::ssize(witnesses); ++index) {
     const NodeId server = NodeId::server(index);
     const bool is_added =
-        is_new_ || given_.is_out_since(server, fenced_) || given_.is_drained_since(server, fenced_);
+        is_new_ || is_unused(server) ||
+ boot_since(first_given_[index], index) != 0;
     // Nor on one that has been drained since the last view that the site closed.
     if ((witnesses[index] == Witness::kHarmed && is_added) ||
         views_.members().is_drained_since(server, fenced_))

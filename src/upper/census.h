@@ -89,6 +89,10 @@ class Census {
   bool judge_copies(const Asked& asked);
   bool judge(const Asked& asked, Harm harm);
   bool is_foreign(const Asked& asked, Harm harm) const;
+  /// Whether it is in no view that the site may still rest on. Any answer may tell which those are.
+  bool is_unused(NodeId server) const { return given_.is_out_since(server, fenced_) || given_.is_drained_since(server, fenced_); }
+  /// The server's boot if it has run, and been heard, from that view on, and otherwise 0.
+  Boot boot_since(Views::Number view, int server) const { return views_.was_away_after(view, server) ? 0 : views_.boot_in(view, server); }
   bool is_closing_due() const;
   /// Whether a server may hold blocks that this node's map knows nothing of.
   bool is_map_behind() const;
@@ -121,6 +125,8 @@ class Census {
   /// Nor, if users were aside at the start, before a server has said what it was told.
   bool has_compared_;
   bool has_gone_back_;
+  /// By server that was unused: the first view with it that the site was given.
+  std::vector<Views::Number> first_given_;
   std::size_t ticks_ = 0;
   Views::Number quiet_view_ = 0;
   Slot view_slots_ = 0;   ///< since that view began
