@@ -1,6 +1,6 @@
 # C6: no schedule changes the map, and no test mixes versions
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model, by reading.
 
@@ -10,7 +10,8 @@
 
 **Fix.** It has both, and `--kinds stale` draws changes of the map: see [views](../views.md). It has one process for each node, so `custody.Seeds/ReplacementSearch` tells the stories of replaced servers and sites, and of a running site that is removed by force, on the tests' stage. Spin checks replacement in `views.pml`, and joining, removal and replacement together in `joining.pml`.
 
-What is open: no search replaces an upper node, and no test mixes versions.
+Those stories now also replace the upper node, reboot a replaced host and wipe servers. One application stands for both of an upper node's, so they show no block that goes to the wrong one.
+`faults.server_hears_nodes_of_an_earlier_release` sends a server what 0.4.0's nodes sent. No two releases share a protocol yet, so none are run together.
 
 **Test.** 600 stories held, of which the tests keep 24. With the rules for a replaced or removed node taken out, 7 of those 24 failed. In the simulator, 5,000 `stale` and `disasters` schedules from seed 970000000 held.
 

@@ -1,6 +1,6 @@
 # L42: a replaced host that boots again takes the place back
 
-**Status:** mended
+**Status:** mended, but for [L60](L60-replaced-upper-and-an-unaware-server.md) and [L61](L61-lineage-never-saved.md)
 
 **Found by** a model, on real processes, while it tried the fixes of L2, L21 and L39.
 

@@ -10,12 +10,17 @@
 
 **Fix.** The [proof by views](../views.md) mends the first two. For the third, a site now waits only for blocks that were acknowledged.
 
-What is open: a server's restart while another domain is dead is not forgiven if the site is absent, or has acknowledged blocks that wait behind one that never passes.
+[W21](W21-drained-shutdown.md) and [W22](W22-view-that-a-site-cannot-close.md) were two more causes. A server that was added counted as harmed until a view was closed, and is now intact if it ran before the site was first given it.
+With no added server excused, that took 2,500 `stale` schedules from 8 false gaps to 3. In those three, the server was cut off from the upper node as it was added, and the search now excuses only an addition that a fault may have hidden.
 
-**Test.** `tests/faults/test_false_alarms.py`, whose last test is marked as open.
+**What is open.** A server restarts while another domain is dead, and the site is absent or cannot close a view. Take a second run, in which the dead server and the site were only cut off, and got one more block acknowledged with the other just before all three died.
+The upper node sees the same in both, and the second has lost a block. So it names a gap, which is the loud error. A spare that was added and not started, an added server that was cut off, and one that heard nobody for 250 ms each count as a failed domain for the same reason.
+
+**Test.** `tests/faults/test_false_alarms.py`, whose last test is marked as open, and `custody.Views.AnAddedServerThatRanBeforeTheSiteWasGivenItIsUnharmed`.
 
 **Cost.** None.
 
-**Tried.** Nothing for the open part. The servers that are left cannot show what the dead one and the restarted one shared.
+**Tried.** On paper: servers that promise not to serve a silent site until it has joined again. That is H34's outage.
 
-**Not traced.** Four of about 77 runs of a model's seeded load on the last fixes had gaps of unknown length, though fewer than two failure domains had failed. In two a server had been cut off for over 250 ms, and in one a spare had been added and not started. None was played again.
+**Not traced.** `ranpool search` names a false gap in seed 992002552 of `stale`, and in 90741 of `disasters,stale`, which 0.4.0 fails too. In both a spare site is added while the upper node is cut from the map, and that node then reboots.
+The four runs of a model's seeded load were explained by reading, and not played again.

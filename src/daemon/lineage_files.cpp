@@ -103,7 +103,9 @@ std::jthread LineageFiles::keep_saving(std::function<void(const std::string&)> o
       } catch (const std::system_error& error) {
         if (failed_looks == 0)
           on_trouble(
-              fmt::format("{}. Until that is mended, a restart forgets who has been replaced", error.what()));
+              fmt::format("{}. Until that is mended, a restart counts as a replacement, and forgets who has "
+                          "been replaced",
+                          error.what()));
       }
       ++failed_looks;
       // Nothing waits for a disk that refuses.

@@ -277,13 +277,12 @@ bool Census::judge() {
   // A copy of the map may have a server removed that has since been added again.
   const bool is_fresh =
       views_.first_hand_read() > stale_reads_ || context_.planted(protocol::PlantedBug::kTrustStaleMap);
-  // No ACK can rest on a server that was added after the site's last view, or on an earlier boot of one that already ran when the site was first given it.
+  // No ACK can rest on a server that was added after the site's last view, or on an earlier boot of one that
+  // already ran when the site was first given it.
   std::vector<Witness> witnesses = witnesses_;
   for (int index = 0; index < std::ssize(witnesses); ++index) {
     const NodeId server = NodeId::server(index);
-    const bool is_added =
-        is_new_ || is_unused(server) ||
- boot_since(first_given_[index], index) != 0;
+    const bool is_added = is_new_ || is_unused(server) || boot_since(first_given_[index], index) != 0;
     // Nor on one that has been drained since the last view that the site closed.
     if ((witnesses[index] == Witness::kHarmed && is_added) ||
         views_.members().is_drained_since(server, fenced_))

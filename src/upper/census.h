@@ -90,9 +90,13 @@ class Census {
   bool judge(const Asked& asked, Harm harm);
   bool is_foreign(const Asked& asked, Harm harm) const;
   /// Whether it is in no view that the site may still rest on. Any answer may tell which those are.
-  bool is_unused(NodeId server) const { return given_.is_out_since(server, fenced_) || given_.is_drained_since(server, fenced_); }
+  bool is_unused(NodeId server) const {
+    return given_.is_out_since(server, fenced_) || given_.is_drained_since(server, fenced_);
+  }
   /// The server's boot if it has run, and been heard, from that view on, and otherwise 0.
-  Boot boot_since(Views::Number view, int server) const { return views_.was_away_after(view, server) ? 0 : views_.boot_in(view, server); }
+  Boot boot_since(Views::Number view, int server) const {
+    return views_.was_away_after(view, server) ? 0 : views_.boot_in(view, server);
+  }
   bool is_closing_due() const;
   /// Whether a server may hold blocks that this node's map knows nothing of.
   bool is_map_behind() const;

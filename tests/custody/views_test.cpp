@@ -168,6 +168,30 @@ TEST_F(Views, AServerThatWasDrainedLongAgoIsNeitherAwaitedNorHarmed) {
   EXPECT_THAT(application.gaps, IsEmpty());
 }
 
+TEST_F(Views, AnAddedServerThatRanBeforeTheSiteWasGivenItIsUnharmed) {
+  const NodeId added = NodeId::server(2);
+  send(1);
+  show_map(kUpper, {1, {{added, {true, 1}}}});
+  // Neither the site nor the servers close another view.
+  stage.passes = [](const fake::Packet& packet, NodeId /*to*/) {
+    const auto is_closing = [](const protocol::PairNotice& notice) { return notice.view.closed > 0; };
+    return !packet.has(protocol::Census::kType) &&
+           std::ranges::none_of(packet.entries<protocol::PairNotice>(), is_closing);
+  };
+  stage.start(added);
+  stage.start(kOwner);
+  stage.run_for(millis(5));
+  show_map(kUpper, {2, {{added, {false, 2}}}});
+  // As the site would have been told with its next report.
+  stage.say({kSite}, kUpper, protocol::PairNotice{slot_at(stage.now()) + 9, {kOwner, kStandby}, true});
+  reboot_site();
+  stage.run_for(millis(3));
+  stage.passes = {};
+  stage.run_for(millis(60));
+  EXPECT_EQ(std::ssize(application.ends), stage.settings.users_per_site());
+  EXPECT_THAT(application.gaps, IsEmpty());
+}
+
 TEST_F(Views, ADrainedSiteThatHasNoMapIsBarred) {
   show_map(kUpper, {2, {{kSite, {.is_drained = true}}}});
   EXPECT_TRUE(cell.is_barred);

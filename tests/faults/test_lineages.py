@@ -4,7 +4,7 @@ import re
 import shutil
 from pathlib import Path
 
-from harness import FaultTest, Node, Pool, now
+from harness import FaultTest, Node, Pool, now, open_bug
 
 
 def move(pool: Pool, old: Node) -> Node:
@@ -49,3 +49,41 @@ class Lineages(FaultTest):
         pool.start(old)
         pool.expect_service()
         pool.judge()
+
+    def expect_the_old_host_takes_nothing(self, pool: Pool, old: Node, *others: Node) -> None:
+        pool.network.give_address(old.host)
+        old.may_exit = True
+        since = now()
+        pool.start(old, *others)
+        pool.allow(0.4)
+        self.assertEqual(old.count("deliver", "gap", "end", since=since), 0)
+
+    @open_bug("L60")
+    def test_replaced_host_boots_beside_a_server_that_missed_the_replacement(self) -> None:
+        pool = self.serving(Pool())
+        old, server = pool.upper, pool.servers[0]
+        pool.until_synced()
+        pool.leave_blocks_waiting()
+        pool.power_off(server)
+        pool.site.turn(load=0.3)
+        pool.power_off(move(pool, old), *pool.servers[1:])
+        self.expect_the_old_host_takes_nothing(pool, old, server)
+
+    @open_bug("L61")
+    def test_replaced_host_that_could_not_save_its_lineage_boots(self) -> None:
+        pool = self.use(Pool())
+        old = pool.upper
+        old.host.fail_disk("lineage", writes=True, syncs=True)
+        pool.start()
+        pool.serve()
+        pool.power_off(move(pool, old))
+        pool.serve(20)
+        self.expect_the_old_host_takes_nothing(pool, old)
+
+    @open_bug("H55")
+    def test_server_is_installed_anew_while_another_and_the_upper_node_are_down(self) -> None:
+        pool = self.serving(Pool())
+        pool.power_off(pool.upper, pool.servers[0])
+        pool.destroy(pool.servers[1])
+        pool.start(pool.servers[1])
+        self.assertTrue(pool.allow_service(0.6, 10))

@@ -203,7 +203,8 @@ TEST(Verdict, CountsAnAddedServerAsHarmedOnlyIfTheSiteMayHaveUsedIt) {
     const RunFacts facts = simulator.finish();
     return is_sure_of_its_copies({simulator.scenario(), facts.faults, simulator.map_history()});
   };
-  EXPECT_FALSE(is_sure(0.105));
+  EXPECT_TRUE(is_sure(0.105));
+  EXPECT_FALSE(is_sure(0.105, "{at_s: 0.104, do: pause, node: upper-0, for_s: 0.002},"));
   EXPECT_TRUE(is_sure(0.12));
   EXPECT_FALSE(is_sure(0.12, "{at_s: 0.13, do: kill, node: upper-0, for_s: 0.002},"));
 }

@@ -81,12 +81,14 @@ Nanos adding_is_harmless_from(const Played& played) {
   return from;
 }
 
-/// Whether the upper node may have given a view with a server that was added then before it heard that server,
-/// or may have forgotten that it did.
+/// Whether the upper node may have given a view with a server that was added then before it heard that
+/// server, or may have forgotten that it did.
 bool may_go_unheard(const Played& played, Nanos added) {
   return std::ranges::any_of(played.scenario.events, [&](const Event& event) {
-    constexpr std::array kHarmless = {Action::kPool, Action::kCutMap, Action::kLagMap, Action::kSurge, Action::kFade};
-    if (std::ranges::count(kHarmless, event.action) > 0 || is_server_crash(event) || is_site_reboot(event)) return false;
+    constexpr std::array kHarmless = {Action::kPool, Action::kCutMap, Action::kLagMap, Action::kSurge,
+                                      Action::kFade};
+    if (std::ranges::count(kHarmless, event.action) > 0 || is_server_crash(event) || is_site_reboot(event))
+      return false;
     return over_at(event) >= added && (ends_a_life(event.action) || event.start <= added + kPeace);
   });
 }
@@ -128,7 +130,8 @@ bool is_sure_of_its_copies(const Played& played) {
     if (empties_a_server(fault) && fault.end >= *peace && !(fault.start < *peace && is_out(then, fault.node)))
       harmed.push_back(fault.node);
   }
-  // Nobody can tell the first boot of a server that was added unheard from a later one, so it is as a restart.
+  // Nobody can tell the first boot of a server that was added unheard from a later one, so it is as a
+  // restart.
   const Nanos harmless_from = adding_is_harmless_from(played);
   for (const auto& [written, roster] : played.maps) {
     if (written < *peace || written > harmless_from || !may_go_unheard(played, written)) continue;

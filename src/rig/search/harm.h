@@ -16,8 +16,8 @@ struct Played {
 /// Whether a server may have died before the pool could repair another's death.
 bool crashes_overlap(const Played& played);
 /// Whether the pool can know that nothing was lost: it had some peace before any site went, and the servers
-/// that stopped from then on, or were added unheard while a site could still come to use them, are of one failure
-/// domain at most.
+/// that stopped from then on, or were added unheard while a site could still come to use them, are of one
+/// failure domain at most.
 bool is_sure_of_its_copies(const Played& played);
 /// Of servers that were removed by force, and those that an old state folder replaced and a later one put
 /// back.

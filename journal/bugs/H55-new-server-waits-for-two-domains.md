@@ -1,0 +1,15 @@
+# H55: a server with no saved lineage is of no use while the upper node and another domain are down
+
+**Status:** open
+
+**Found by** a model that retested [lineages](../lineages.md) on real processes. L20's fix brought it in.
+
+**How it showed.** Of three servers one was dead, and another was installed anew while the upper node was away. There was no ACK until one of the two was back. The same follows a plain restart of a server whose disk has refused every write since its first start, and if all servers are such, a restart of all.
+
+**Cause.** Such a server holds nothing until the upper node or two other domains know of it. It cannot tell a dead domain from one that is cut off and still listens to the server that it replaced.
+
+**Fix.** None. This is an outage, and L20 lost blocks in silence, so that fix stays.
+
+**Test.** `faults.server_is_installed_anew_while_another_and_the_upper_node_are_down`, marked as open.
+
+**Tried.** In the model, one witness is not enough (`model.lineages_need_TWO_DOMAINS`). Keeping "known" in `node-state` too would spare the restart on a full disk.
