@@ -103,3 +103,5 @@ A model that wrote none of these read each against the test that it replaced.
 | `sim.Heartbeats.AShardThatIsFlooded...` | Stricter: ten seeds with the same limit each, and a limit on their sum |
 | `cases.sim-server-takeover-2000` | The same limits on three seeds, with a larger pool and faster links. The old workload now has only 1,253 blocks in flight, under the floor of 1,400. Played again, it meets the other limits (174 us, none late), and `...-at-a-slots-start` keeps its pool |
 | `faults.size_of_two_sites_from_very_short_runs`, which is gone | It was marked, so it could not fail. [T11](bugs/T11-refusals-after-a-crash.md) is now held to be no bug, and its case requires that nothing is late and that the refusals end. Nothing asks any longer that such short runs find a size |
+| `tests/fuzz/player.h` (9897ed0) | It accepts more: doubt for a user below its site's mark of a later generation, which is what the fix of L58 delivers. A user that its site serves still may have none, and the harness still notices its three planted bugs. A second model met the same input by fuzzing, and made the same change |
+| `tests/service/service.py` (ecdc064) | The same limits, over a harder start. It is less strict about memory that follows peaks, on purpose: the worst peak comes first, which could hide a smaller leak in resident memory, and allocated memory is each period's least. A leak still raises that least. Read, and not played |

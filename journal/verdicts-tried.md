@@ -11,4 +11,4 @@ A model played all of this after the fixes of V19 to V25.
 Two of those are worth knowing. An empty scenario file is Kestrel, since every key is optional. `network.yaml` with tabs, non-breaking spaces or bare CRs is refused with its line and only the parser's words.
 
 Each fuzzer of `tests/fuzz` ran for 10 minutes under ASan and UBSan, on a busy machine: 111 million inputs for `envelope`, 144,164 for `scenario`, 20,969 for `inventory`, 19,126 for `site` and 9,959 for `server`, with no finding.
-`upper` stopped at a block that came in doubt after its site had sent a later user's mark. The fix for restored backups does that on purpose, and the harness already allowed gaps and ends there, so it now allows doubt too.
+`upper` stopped at a block that came in doubt after its site had sent a later user's mark. The fix for restored backups does that on purpose, and the harness already allowed gaps and ends there, so it now allows doubt too. It then ran 22,674 inputs in 10 minutes with no finding.

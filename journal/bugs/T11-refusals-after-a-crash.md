@@ -14,3 +14,5 @@
 **Test.** `cases.sim-server-owner-dies-in-tiny-pool`: nothing is late, and the refusals end. It replaces the marked `faults.size_of_two_sites_from_very_short_runs`.
 
 **Tried.** On paper, letting the standby grant a plan that fits its site's share. The owner may have refused those blocks for its cores and lent the share on, so grants could pass the link.
+
+**In the pages' tests.** They sized three sites in runs of 0.2 s, which is on the limit: a crash refused over 0.1% on 6 of 24 seeds in 0.4.0, and on 10 of 24 in 0.5.0 (means of 0.064 and 0.073%, simulated). `docs.tutorial` then found no size. They now play 1 s, as the tutorial's own command does.

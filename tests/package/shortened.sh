@@ -30,7 +30,8 @@ else
       ((sites <= 12)) || arguments+=(--set sites=12 --set pool.servers=4 --set 'events=[]')
       ;;
     simulate) shorten_to 0.03 ;;
-    size) arguments+=(--runs 2 --seconds 0.2 --set sites=3 --set traffic.small_share=1) ;;
+    # Shorter runs of so few sites are decided by the 2 ms for which a crash refuses uplink.
+    size) arguments+=(--runs 2 --seconds 1 --set sites=3 --set traffic.small_share=1) ;;
     capacity)
       shorten_to 0.02
       arguments+=(--simulated --set sites=4 --set pool.cores_per_server=1 --set simulation.phy=modelled)
