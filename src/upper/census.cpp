@@ -10,6 +10,9 @@ using Tail = Reorder::Tail;
 constexpr Slot kShortestRound = 4;
 constexpr Slot kLongestRound = 64;
 constexpr std::size_t kQuestionsPerRound = protocol::Census::kMostBlocks;
+// A holder looks each block of a mask up in cold memory, within one turn. A backlog must make no slot late.
+constexpr std::int64_t kMaskedPerRound = 512;
+constexpr std::int64_t kQuestionsPerMasked = 8;
 constexpr std::size_t kPassesBetweenVouches = 128;
 // Setting an orphan aside decides nothing, so a timer may do it.
 constexpr Slot kOrphanPatience = slot_at(millis(10));
@@ -196,8 +199,13 @@ std::int64_t Census::ask() {
     if (doubt.limit == Held::kNone && !stream.is_aside() && --orphans_ == 0) is_accepted_ = true;
     return true;
   });
-  for (; asked_.size() < std::min(unswept_.size(), kQuestionsPerRound);)
+  std::int64_t in_masks = 0;
+  while (asked_.size() < std::min(unswept_.size(), kQuestionsPerRound) && in_masks < kMaskedPerRound) {
     asked_.push_back(unswept_[asked_.size()]);
+    const auto& [user, from] = asked_.back().from;
+    const Seq known = std::max({reorder_.place(user).mark, reorder_.place(user).after, from}) - from;
+    if (sweep_ == Sweep::kClosing) in_masks += static_cast<std::int64_t>(std::min(known, Held::kMaskBlocks));
+  }
   // A wait for silent servers may last for days, and one question finds out when it is over.
   std::size_t aside_left = had_proof_ && !is_busy() ? kQuestionsPerRound : 1;
   auto next = doubts_.lower_bound(next_asked_);
@@ -217,7 +225,7 @@ std::int64_t Census::ask() {
     WireWriter blocks = servers_.to(NodeId::server(server), site_).add(census, length);
     for (const Asked& asked : asked_) blocks.put(asked.from);
   }
-  return std::ssize(asked_) * context_.settings.servers;
+  return std::ssize(asked_) * context_.settings.servers + kQuestionsPerMasked * in_masks;
 }
 
 Witness Census::witness_of(int server, const protocol::Holding& holding) const {
