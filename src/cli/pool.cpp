@@ -45,26 +45,21 @@ struct Pool {
   live::AddressBook book;
 };
 
-/// Whether the facts of other hosts' nodes came with a copy of the folder. Those stand still from then on, so
-/// the latest lives of no two hosts overlap.
+/// Whether the facts of other hosts' nodes may have come with a copy of the folder. Those stand still, while
+/// one host's go on.
 bool is_a_copy(const Options& options, const Pool& pool) {
-  std::map<NodeId, daemon::ProcessFacts> latest;
+  std::map<decltype(live::Address::host), Nanos> last_written;
   for (const daemon::ProcessFacts& facts : rig::read_process_facts(options.folder)) {
-    const NodeId node = facts.nodes.front();
-    if (facts.epoch == pool.book.epoch && pool.book.nodes.contains(node) && facts.life >= latest[node].life)
-      latest[node] = facts;
+    const auto node = pool.book.nodes.find(facts.nodes.front());
+    if (facts.epoch != pool.book.epoch || node == pool.book.nodes.end()) continue;
+    Nanos& last = last_written.try_emplace(node->second.host, facts.written).first->second;
+    last = std::max(last, facts.written);
   }
+  std::multiset<Nanos, std::greater<>> times;
+  for (const auto& [host, written] : last_written) times.insert(written);
   // Facts are written once a second.
   const auto lag = static_cast<Nanos>(3 * live::kWallSecond / pool.book.time_scale);
-  bool has_two_hosts = false;
-  for (const auto& [node, one] : latest) {
-    for (const auto& [other_node, other] : latest) {
-      if (pool.book.nodes.at(node).host == pool.book.nodes.at(other_node).host) continue;
-      if (std::max(one.started, other.started) <= std::min(one.written, other.written) + lag) return false;
-      has_two_hosts = true;
-    }
-  }
-  return has_two_hosts;
+  return times.size() >= 2 && *times.begin() - *std::next(times.begin()) > lag;
 }
 
 // Nodes leave files in their folder, under their own names.

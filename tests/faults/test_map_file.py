@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import time
 
 from harness import PROGRAM, FaultTest, Pool, run
 
@@ -36,6 +37,20 @@ class MapFile(FaultTest):
         pool.start(copy)
         name = f"{copy.name}.*.json"
         pool.until("it has left facts", lambda: len(list((copy.folder / "facts").glob(name))) > 1)
+        ran = pool.command("drain", pool.site, on=copy, check=False)
+        self.assertEqual(ran.status, 2, ran.output)
+
+    def test_map_command_is_given_in_a_copy_from_a_running_host(self) -> None:
+        pool = self.serving(Pool())
+        used, copy = pool.servers[:2]
+        pool.until(
+            "both have left facts", lambda: all(any(n.folder.glob("facts/*.json")) for n in (used, copy))
+        )
+        for file in used.folder.glob("facts/*.json"):
+            shutil.copy(file, copy.folder / "facts")
+        (own,) = copy.folder.glob(f"facts/{copy.name}.*.json")
+        copied = time.time()
+        pool.until("its own are 5 s newer", lambda: own.stat().st_mtime > copied + 5)
         ran = pool.command("drain", pool.site, on=copy, check=False)
         self.assertEqual(ran.status, 2, ran.output)
 
