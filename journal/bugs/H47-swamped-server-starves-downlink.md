@@ -11,7 +11,7 @@
 **Fix.** The time kept for the downlink counts as the overdue carrier's (`CoreLedger::could_start_downlink`).
 That was not enough in 1 of 3,000 fresh disasters (seed 6301517), where starved blocks overbooked the cores without a break. So a carrier that has been refused 16 times and takes under 30 us needs no slack.
 
-**Test.** `tests/search/fixed/swamped-server-starves-downlink.yaml` and `starved-blocks-leave-no-slack.yaml`.
+**Test.** `tests/search/fixed/swamped-server-starves-downlink.yaml` and `server.OneHost.ASmallCarrierThatHasStarvedNeedsNoSlack`.
 
 **Cost.** None was measured.
 

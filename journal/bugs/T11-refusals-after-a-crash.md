@@ -1,18 +1,21 @@
 # T11: after an owner's crash, a tiny pool refuses uplink on an idle link
 
-**Status:** not a bug
+**Status:** open: a standby now has link bytes of its own, but one slot can still be refused
 
 **Found by** the test of V9's long heading, once T5 was mended. A model traced it by reading.
 
-**How it showed.** `size --seconds 0.05` found no size for two sites: 1.3% of PRBs were refused for the link at any rate (simulated). It still finds none on two seeds of six. With 0.2 s or more it found one.
+**How it showed.** `size --seconds 0.05` found no size for two sites: 1.3% of PRBs were refused for the link at any rate (simulated). The tutorial's shortened `size` later failed in the same way.
 
-**Cause.** It is the cost of [T5](T5-pair-cut-overgrants.md)'s fix. For about 2 ms a standby cannot tell a dead owner from one that only it does not hear, so it leaves that owner's share of the link alone. In a tiny pool there is no other share.
+**Cause.** It is the cost of [T5](T5-pair-cut-overgrants.md)'s fix. For about 2 ms a standby cannot tell a dead owner from one that only it does not hear, so it leaves that owner's share of the link alone. In a tiny pool there is no other share, and the dealer may be the one that died.
 
-**Why it is no bug.** Until the site's plans say otherwise, the two cases look the same to the standby, and in one of them the owner is spending the share. So it must refuse, or grants may pass the link, or part of the link must lie idle for good. Promise 5 asks for the first: the refusals are early, and nothing is late or lost.
-`size` is right too, since 2 ms are more of a 50 ms run than it allows to be refused.
+**Fix.** In a pool with fewer sites than servers, a site brings 1/32 of its uplink share to its standby, and the rest to its owner. The sum is the same whoever is cut off, so grants stay within the link. A lone site had 20 to 42 attempts refused at its owner's crash, and now has none on eight seeds.
 
-**Test.** `cases.sim-server-owner-dies-in-tiny-pool`: nothing is late, and the refusals end. It replaces the marked `faults.size_of_two_sites_from_very_short_runs`.
+**What is left.** With three sites on eleven servers, a standby that owns a site still refuses one slot of the dead dealer's site, on three seeds of eight. That was not traced. Of twelve short runs of `size` on two or three sites, one still found no size for it.
 
-**Tried.** On paper, letting the standby grant a plan that fits its site's share. The owner may have refused those blocks for its cores and lent the share on, so grants could pass the link.
+**Test.** `cases.sim-server-owner-dies-in-tiny-pool`, which replaces the marked `faults.size_of_two_sites_from_very_short_runs`. `sim-server-dealer-dies-in-sparse-pool` is marked as open.
 
-**In the pages' tests.** They sized three sites in runs of 0.2 s, which is on the limit: a crash refused over 0.1% on 6 of 24 seeds in 0.4.0, and on 10 of 24 in 0.5.0 (means of 0.064 and 0.073%, simulated). `docs.tutorial` then found no size. They now play 1 s, as the tutorial's own command does.
+**Cost.** While a standby is dead and its sites have not moved, 1/32 of their share is unused.
+
+**Tried.** The same part in every pool raised the refusals of the stadium's bystanders from 0.09 to 0.11%. Keeping all idle bytes back from a dealer that did not answer for the last slot changed nothing.
+
+**In the pages' tests.** They sized three sites in runs of 0.2 s, which is on the limit: a crash refused over 0.1% on 6 of 24 seeds in 0.4.0, and on 10 of 24 in 0.5.0 before this fix (means of 0.064 and 0.073%, simulated). `docs.tutorial` then found no size. They now play 1 s, as the tutorial's own command does.

@@ -1,8 +1,8 @@
-# A standby with no link share of its own refuses until its site has noticed the owner's crash. Within 10 ms that is over.
+# The owner and dealer dies, and the standby owns no site. It must still have link bytes until the site has noticed.
 # seeds: 1 to 4
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time
-# expect: sum(timeline.refused[3:]) == 0
+# expect: uplink.refused == 0
 duration_s: 0.1
 sites: 1
 carriers_per_site: 1

@@ -7,6 +7,7 @@
 #include "rig/search/draw.h"
 #include "rig/search/harm.h"
 #include "rig/sim/simulator.h"
+#include "support/open_bug.h"
 
 namespace ranpool::rig::search {
 namespace {
@@ -307,6 +308,16 @@ TEST(Search, OldFailuresStayFixed) {
     }
   }
   EXPECT_GE(coverage.schedules, 3U);
+}
+
+TEST(Search, SwampedServersServeEverySite) {
+  const test::OpenBug open_bug("H54");
+  Coverage coverage;
+  const auto failure =
+      judge(load_scenario(RANPOOL_SOURCE_DIR "/tests/search/open/swamped-servers-starve-a-site.yaml",
+                          {"spool.mb=off"}),
+            coverage);
+  EXPECT_FALSE(failure) << failure.value_or(Failure{}).headline;
 }
 
 }  // namespace

@@ -172,6 +172,25 @@ TEST_F(OneHost, HasSpareTimeOnlyWhileItsCoresAreNotAllWanted) {
   EXPECT_TRUE(host->has_spare_time());
 }
 
+TEST_F(OneHost, ASmallCarrierThatHasStarvedNeedsNoSlack) {
+  const auto answer = [&](std::uint8_t waited, Nanos jobs) {
+    start();
+    const protocol::Timing timing(settings);
+    const Nanos now = slot_start(10) + timing.submitted;
+    host->tick(now, {});
+    host->add_unplanned(0, 20 * kSlotTime);
+    const SiteSlot place{.slot = 10, .site = static_cast<std::uint16_t>(sites.front()), .partner = {}};
+    std::vector<Request> requests{{.place = place, .work = {jobs}, .bytes = 100, .waited = waited}};
+    host->post({.direction = Direction::kDownlink, .place = place, .message_bytes = 0}, requests);
+    std::vector<Request> answered;
+    host->decide(Direction::kDownlink, now, answered);
+    return answered.at(0).answer;
+  };
+  EXPECT_EQ(answer(16, micros(10)), Answer::kGranted);
+  EXPECT_EQ(answer(15, micros(10)), Answer::kRefused);
+  EXPECT_EQ(answer(16, micros(100)), Answer::kRefused);
+}
+
 TEST_F(OneHost, TheBaselineGrantsEverything) {
   settings.policy = protocol::Policy::kFifo;
   start();

@@ -51,7 +51,8 @@ struct Posting {
   Direction direction = Direction::kUplink;
   SiteSlot place;
   /// If this server has the site's share of the link: what its messages take of that.
-  std::optional<std::int64_t> message_bytes;
+  std::optional<std::int64_t> message_bytes = {};
+  bool at_standby = false;  ///< it is an uplink plan that has just come to the standby
 };
 
 }  // namespace ranpool::server

@@ -13,6 +13,9 @@ constexpr Nanos kPoll = micros(20);
 constexpr Nanos kWorthOffering = micros(25);
 // A site that has been silent for this many slots has stopped.
 constexpr Slot kStoppedSlots = 128;
+// A site brings this part of its uplink share to its standby, which may have no other when the owner and the
+// dealer die.
+constexpr double kStandbysPart = 1.0 / 32;
 
 bool is_open(const Request& request) { return request.answer == Answer::kNone; }
 
@@ -119,10 +122,24 @@ void TrunkAdmission::add_unplanned(int lane, Nanos work) {
   if (has_spare_time_ || work < 0) look_for_spare_time();
 }
 
+std::int64_t TrunkAdmission::standbys_part() const {
+  // Otherwise each server has a site of its own.
+  if (settings_.sites >= settings_.servers) return 0;
+  return static_cast<std::int64_t>(kStandbysPart * static_cast<double>(guarantee(ticked_)));
+}
+
+void TrunkAdmission::on_partners_plan(Slot slot) {
+  Queue& queue = open(Direction::kUplink, slot);
+  ++queue.plans;
+  queue.bytes += standbys_part();
+}
+
 void TrunkAdmission::post(const Posting& posting, std::span<Request> requests) {
   Queue& queue = open(posting.direction, posting.place.slot);
   ++queue.plans;
+  if (posting.at_standby) queue.bytes += standbys_part();
   if (posting.message_bytes) {
+    if (posting.direction == Direction::kUplink && posting.place.partner) queue.bytes -= standbys_part();
     const double use = posting.direction == Direction::kDownlink
                            ? kDownlinkUse * static_cast<double>(timing_.downlink_window) / kSlotTime
                            : 1;

@@ -27,7 +27,7 @@ class TrunkAdmission final : public AdmissionPolicy {
     cores_.on_handed_in(slot_at(arrived), static_cast<std::int64_t>(bytes));
   }
   void on_takeover(NodeId partner, bool is_lost) override { cores_.on_takeover(partner, is_lost); }
-  void on_partners_plan(Slot slot) override { ++open(Direction::kUplink, slot).plans; }
+  void on_partners_plan(Slot slot) override;
   void expect(const SiteSlot& place, Work more) override { cores_.expect(place, more); }
   bool is_settled(Slot slot, Nanos now) const override;
   void take_offer(Request& request) override;
@@ -62,6 +62,7 @@ class TrunkAdmission final : public AdmissionPolicy {
   Queue& open(Direction direction, Slot slot);
   Nanos quickest_trip(Slot slot) const;
   std::int64_t guarantee(Slot slot) const;
+  std::int64_t standbys_part() const;
   void serve(Direction direction, Queue& queue, Nanos now);
   void grant_together(Direction direction, std::span<Request> requests);
   void serve_conforming(Direction direction, std::span<Request> requests, Nanos later, bool is_last_chance);

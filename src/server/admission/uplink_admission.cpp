@@ -84,9 +84,8 @@ void UplinkAdmission::on_plan(UplinkSlot& slot) {
   SlotAdmission& admission = slot.admission;
   for (const Attempt& attempt : slot.attempts) admission.asked += attempt.work;
   slot.site->heard_owner = !slot.is_owner && slot.site_hears_partner ? slot.partner : NodeId();
-  // An owner that is silent only to this server has brought the site's share of the link itself.
   if (slot.is_owner || (!admission.in_hand && parts_.peers.is_absent(slot.partner)))
-    return request(slot, slot.site->heard_owner != slot.partner);
+    return request(slot, true);
   policy_.on_partners_plan(slot.slot);
   // Until the owner says, it is expected to grant as it last did. If both servers went by that alone, they
   // would take turns at granting all and nothing.
@@ -123,7 +122,7 @@ Request UplinkAdmission::request_for_records(const UplinkSlot& slot) const {
           .is_recovery = true};
 }
 
-void UplinkAdmission::request(UplinkSlot& slot, bool has_share) {
+void UplinkAdmission::request(UplinkSlot& slot, bool is_new) {
   slot.admission.in_hand = true;
   // With one server left nothing can be acknowledged, so nothing is worth sending.
   const bool has_partner = parts_.peers.can_hold(slot.partner);
@@ -142,8 +141,10 @@ void UplinkAdmission::request(UplinkSlot& slot, bool has_share) {
                                                                    attempt.entry.waited < UINT8_MAX &&
                                                                    attempt.work.jobs > attempt.work.packets;
   }
-  Posting posting{.direction = Direction::kUplink, .place = slot.place()};
-  if (has_share) {
+  Posting posting{
+      .direction = Direction::kUplink, .place = slot.place(), .at_standby = is_new && !slot.is_owner};
+  // An owner that is silent only to this server has brought the site's share of the link itself.
+  if (is_new && (slot.is_owner || !slot.site_hears_partner)) {
     posting.message_bytes =
         parts_.context.settings.uplink_copies *
         (protocol::kUplinkBytesPerSite + kMessageBytesPerBlock * std::ssize(slot.attempts));

@@ -33,7 +33,8 @@ class UplinkAdmission {
   fronthaul::Section section_of(const UplinkSlot& slot, const Attempt& attempt) const;
   Request request_for(const UplinkSlot& slot, const Attempt& attempt) const;
   Request request_for_records(const UplinkSlot& slot) const;
-  void request(UplinkSlot& slot, bool has_share);
+  /// A plan that `is_new` has yet to bring its link bytes.
+  void request(UplinkSlot& slot, bool is_new);
   void on_answer(const Request& request);
   void grant(UplinkSlot& slot, Attempt& attempt);
   void refuse(UplinkSlot& slot, Attempt& attempt, Cause cause);

@@ -1,4 +1,4 @@
-# Starved uplink blocks leave swamped servers no slack at all. Each site's downlink must still be served.
+# Swamped one-core servers serve little but starved blocks. Each site must still be served within 40 ms.
 seed: 6301517
 time_scale: 1
 duration_s: 0.166419
