@@ -44,6 +44,7 @@ On ports of under about 2.5 Gbit/s for each antenna, a MAC that keeps to `most_b
 
 **Tried.**
 
+- Sharing a survivor's half among all of a rack's servers that might stand by on it, though they own no site, refused up to 43% in large racks with few sites.
 - No loan at all: twice as many bystanders refused, and 3 to 5% of the downlink blank, in `sim-admit-wide-surge-bystanders`.
 - That case has a heavy bystander whose waiting wide blocks kept its small ones out of its cut plans. A plan of up to 16 entries is now not cut. A least headroom of 4 did as well, but cost a deep overload 14% of its uplink.
 - A cost scale that follows two slots had fewer late slots when the hosts slowed, but took a slow decoder's spread for a slowdown.

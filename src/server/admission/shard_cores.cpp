@@ -1,6 +1,7 @@
 #include "server/admission/shard_cores.h"
 
 #include <algorithm>
+#include <set>
 
 namespace ranpool::server {
 
@@ -27,10 +28,11 @@ ShardCores::ShardCores(const AdmissionSetup& setup)
       port_share_(port_shares_.uplink) {
   for (CoreBooks& lane : setup.books.lanes) lanes_.emplace_back(lane, settings_.tdd_pattern);
   while (jobs_.size() < lanes_.size()) jobs_.emplace_back(setup.books.slots);
-  for (int index = 0; index < settings_.servers; ++index) {
-    const NodeId server = NodeId::server(index);
-    if (server == setup.self || settings_.apart(server, setup.self)) continue;
-    for (const NodeId standby : setup.map.standbys_of(server)) ++owners_[standby.index()];
+  std::set<std::pair<int, int>> counted;
+  for (int site = 0; site < settings_.sites; ++site) {
+    const auto [owner, standby] = setup.map.pair(site);
+    if (owner == setup.self || settings_.apart(owner, setup.self)) continue;
+    if (counted.emplace(owner.index(), standby.index()).second) ++owners_[standby.index()];
   }
 }
 
