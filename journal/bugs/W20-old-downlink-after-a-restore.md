@@ -12,4 +12,6 @@
 
 **Test.** `faults.application_returns_from_a_backup_with_downlink_for_an_ended_ue`.
 
+**Tried.** The first fix left a restarted site's downlink blank while the end of one of its UEs was not synced, as a model found. The upper node now tells each place's generation while a `Welcome` waits for a sync, and echoes the `Leave` of a user that it has ended (`faults.site_restarts_while_the_end_of_a_ue_is_not_synced`).
+
 **Cost.** At such a site, after its own restart or its upper node's, the downlink is blank until the two have heard each other, and `downlink.lead_slots` more.

@@ -138,7 +138,9 @@ bool SiteLink::on_mark(const BlockId& mark, bool last) {
   // A removed site gets no Vacancy, which is how any other learns that a user's last blocks are safe.
   if (last && !may_serve(0) && count_of(mark.seq) > 0 && generation_of(place.safe) > generation_of(mark.seq))
     outbox_.add(Safe{mark});
-  if (!last && generation_of(mark.seq) == generation_of(place.cursor)) outbox_.add(Mark{mark});
+  // A Leave is repeated until its Vacancy, which waits for a sync. The site's downlink must not.
+  const Generation present = generation_of(place.cursor);
+  if (last ? generation_of(mark.seq) < present : generation_of(mark.seq) == present) outbox_.add(Mark{mark});
   if (place.cursor < place.mark && !std::exchange(flags_[mark.user - first_user_].lagging, true))
     lagging_.push_back({mark.user});
   return true;
@@ -213,6 +215,14 @@ bool SiteLink::on_join(const Join& join) {
   return true;
 }
 
+// So the site can air its downlink while its Welcome waits for a sync. No more at once than that would take.
+void SiteLink::tell_generations() {
+  for (std::size_t left = std::min(kPlacesPerWelcome, flags_.size()); left > 0; --left) {
+    const auto user = static_cast<UserId>(first_user_ + next_told_++ % flags_.size());
+    outbox_.add(Mark{{user, first_seq(generation_of(reorder_.place(user).cursor))}});
+  }
+}
+
 void SiteLink::welcome() {
   if (census_.is_busy() && !(must_renew_ && !census_.is_new())) return;
   // The first generation is for a site that no life of this node can have welcomed.
@@ -225,7 +235,7 @@ void SiteLink::welcome() {
   for (; next < flags_.size() && places.at() < bytes.data() + bytes.size(); ++next) {
     const Reorder::Place& place = reorder_.place(first_user_ + next);
     // A generation that the application could still lose the start of must not be used.
-    if (generation_of(place.safe) != generation_of(place.cursor)) return;
+    if (generation_of(place.safe) != generation_of(place.cursor)) return tell_generations();
     const Seq mark = std::max(place.mark, place.cursor);
     if (mark > 0 || place.after > 0) places.put(Place{{first_user_ + next, place.safe}, mark, place.after});
   }

@@ -53,6 +53,7 @@ class SiteLink {
   bool on_join(const protocol::Join& join);
   bool may_serve(node::MapVersion since) const;
   void send_view();
+  void tell_generations();
   void welcome();
   Census::Trace trace();
   bool is_all_synced() const;
@@ -78,6 +79,7 @@ class SiteLink {
   bool owes_welcome_ = false;  ///< to that
   bool must_renew_ = false;    ///< its present generations are not meant for that attempt
   bool starts_clean_ = false;  ///< that attempt is fresh, and has had no welcome
+  std::size_t next_told_ = 0;
   bool has_served_ = false;
   bool is_vouched_ = false;  ///< as in Welcome
   Slot ticks_;

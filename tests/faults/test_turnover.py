@@ -1,6 +1,6 @@
 """A place's next UE gets none of the last one's downlink, whatever the clocks and the cursors say (P4)."""
 
-from harness import FaultTest, Pool
+from harness import FaultTest, Pool, now
 from harness.records import generation_of
 
 
@@ -53,3 +53,16 @@ class Turnover(FaultTest):
         aired = pool.site.count("air")
         pool.expect("the downlink is back", lambda: pool.site.count("air") > aired + 100)
         self.assertEqual(stale_slots(pool), [])
+
+    def test_site_restarts_while_the_end_of_a_ue_is_not_synced(self) -> None:
+        pool = self.use(Pool())
+        pool.site.turn(load=0.1, leave=0.01)
+        pool.start()
+        pool.until("UEs end", lambda: pool.site.count("ue_ended") > 6)
+        pool.upper.turn(sync_slots=0)
+        pool.until("it stops syncing", pool.upper.has_turned)
+        pool.until("UEs wait for their ends", lambda: pool.site.count("left") >= pool.site.count("ue_ended") + 4)
+        pool.kill(pool.site)
+        pool.start()
+        since = now()
+        pool.expect("the downlink airs", lambda: pool.site.count("air", since=since) > 50)
