@@ -14,7 +14,7 @@ All is mended but the live cases' lateness, which still cannot fail CI.
 
 | Test | Now | It shows |
 | --- | --- | --- |
-| `live-server-*` | The limit of lateness is always evaluated, and a miss is printed. It fails only with `--quiet-host` | not played at true time, which takes 12 idle CPUs |
+| `live-server-*` | The limit of lateness is always evaluated, and a miss is printed. It fails only with `--quiet-host` | [T12](T12-spool-removal-stalls-a-core.md) and [T15](T15-closing-sweep-over-a-backlog.md). One play in six still missed the limit on a quiet host |
 | `service.py` | Judges peaks, the whole disk and resident memory. CI's 12 s still judge the disk by medians, since one stall moves a peak | [O13](O13-memory-follows-peaks.md) |
 | `search.PlantedBugs` | Each bug must show by its own whole symptom | passes |
 | `server.LedgerWithLoans` | Plays a crash in every slot with the loans that ship. The overrun must stay within the loan | [T2](T2-late-in-surges.md): 3.4 ms of work is queued where 2.6 fit, and 2.85 beside a downlink |

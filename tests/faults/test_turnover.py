@@ -61,7 +61,9 @@ class Turnover(FaultTest):
         pool.until("UEs end", lambda: pool.site.count("ue_ended") > 6)
         pool.upper.turn(sync_slots=0)
         pool.until("it stops syncing", pool.upper.has_turned)
-        pool.until("UEs wait for their ends", lambda: pool.site.count("left") >= pool.site.count("ue_ended") + 4)
+        pool.until(
+            "UEs wait for their ends", lambda: pool.site.count("left") >= pool.site.count("ue_ended") + 4
+        )
         pool.kill(pool.site)
         pool.start()
         since = now()
