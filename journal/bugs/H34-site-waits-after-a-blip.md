@@ -1,6 +1,6 @@
 # H34: while its upper node is away, a site stops serving after a jump of the clock or a blip
 
-**Status:** mended for a jump, a cut and a pause
+**Status:** open: a site that was cut off still waits for its upper node if its servers have restarted meanwhile, and so does one that was drained
 
 **Found by** a model, on real processes, while it tried the fixes of L2, L21 and L39.
 
@@ -15,5 +15,6 @@ That is sound since [L49](L49-replaced-site-and-an-unaware-server.md): no user i
 
 **Test.** `faults.jump_of_the_pools_clock_is_no_absence`, `faults.site_is_cut_off_for_a_moment_while_its_upper_node_is_away`, and `model.needs_OLD_BOOTS`.
 `custody.Views.ASiteThatWasCutOffTakesNoAckUntilItHasJoinedAgain` asserted the outage itself. `ASiteThatWasCutOffTakesNoWordOfServersThatHaveRestartedSince` takes its place.
+`faults.servers_restart_while_the_site_is_cut_off_and_its_upper_node_is_away` shows what is left, and is marked as open.
 
 **Cost.** None.

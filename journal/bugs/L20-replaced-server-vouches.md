@@ -1,6 +1,6 @@
 # L20: a replaced server that returns gives proof as if it had run throughout
 
-**Status:** mended, but for one disk that runs twice
+**Status:** open: if a server's disk runs twice, the first copy can still give a false proof, and acknowledged blocks are lost with no gap
 
 **Found by** a model, on real processes (`replaced_server_vouches`).
 
@@ -16,6 +16,7 @@ In a pool of two domains they also miss an old server that kept hearing a site o
 
 **Test.** `faults.replaced_server_returns_after_a_power_cut`, `faults.both_holders_are_replaced_*`, `custody.UpperNode/ReplacedServer.*`, `custody.Replacement.*`, and `model.lineages_*`.
 The test that was marked expected service from a server that rightly stops, since the other had heard its replacement. It now installs that one anew, and a second test replaces both at once.
+`faults.server_runs_twice_and_the_first_keeps_hearing_another_site` shows what is left, and is marked as open.
 
 **Cost.** While the upper node is away, a server with a new disk is of no use unless two other domains run, and in a pool of two domains for 250 ms ([H55](H55-new-server-waits-for-two-domains.md)).
 A server that hears nobody for 250 ms, another domain's restart, and a site's reboot together give a gap of unknown length that may be false.

@@ -1,6 +1,6 @@
 # L31: old state is trusted, and numbers are used twice
 
-**Status:** mended
+**Status:** open: an old state that is put back with its note deleted is still trusted if the upper node was away and the holders have lost their disks, and blocks come with other bytes
 
 **Found by** models that restored and damaged the state under 0.3.0.
 
@@ -16,6 +16,7 @@ The last note of a site that was stopped says so. Its state is then old only if 
 The same holds if the state alone is put back and its note is deleted, or is from the site's last 20 ms. Reboot a host whose disk is rolled back, or remove its `node-state`.
 
 **Test.** `faults.whole_host_is_written_back_in_place`, `backup_from_a_planned_stop_is_written_back_in_place`, `site_files_change_their_mode_*`, `old_state_has_lost_its_stamp`, `old_state_is_written_over_the_same_file` and `copy_of_a_state_is_used_with_no_epoch`; `custody.ApartFromItsCursors.ASiteInDoubt*`.
+`faults.old_state_is_written_back_and_its_note_is_deleted` shows what is left, and is marked as open.
 
 **Cost.** Two more system calls for each site every 20 ms. A `chown`, `chmod` or hard link in the folder after the site has crashed ends its users at its next start, with the alarm if two domains have restarted too. Blocks that were acknowledged above a hole then need a server's copy.
 

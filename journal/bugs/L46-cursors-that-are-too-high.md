@@ -1,6 +1,6 @@
 # L46: cursors that are too high are believed, and new blocks are dropped in silence
 
-**Status:** mended
+**Status:** open: after a reboot of the site, a cursor that is too high by less than 64 blocks is still believed, and acknowledged blocks are skipped with no alarm
 
 **Found by** a model that checked the replaced test of [L15](L15-foreign-cursors.md), and played its first workload again on real processes.
 
@@ -28,6 +28,7 @@ The upper node confirms nothing below its first cursor until the site or a serve
 In each, the application has broken its side: it did not return the cursors that it saved.
 
 **Test.** `tests/faults/test_application_cursors.py`: longer cursors, and those of later users, with a site that runs, restarts or reboots. Each then loses the site's memory, puts the cursors right and expects every block. `custody.ApartFromItsCursors.*` has each witness.
+`faults.application_has_slightly_longer_cursors_as_its_site_reboots` shows what is left, and is marked as open.
 
 **Cost.** The record changes at each reboot or removal of a site, and has 11 more bytes for such a site. A server answers a census for every place that it has served. Copies whose confirmation was lost with the upper node stay until their site is back or removed.
 A site whose disk is rolled back below its file system, while the upper node and all servers restart, is refused with the same alarm until its `node-state` is removed.

@@ -1,6 +1,6 @@
 # L53: after a restore and a power cut, numbers are used twice and blocks come with another user's bytes
 
-**Status:** mended
+**Status:** open: a restore still uses numbers twice if the holders are silent and every server that answers has lost its disk, or was away since the backup
 
 **Found by** a model that restored backups under 0.4.0, on real processes (`backup_reuses_numbers`).
 
@@ -14,6 +14,7 @@ If the cursors give less, the application has gone back. Each generation that a 
 **What is left.** The witness is any server that answers. If each of those has lost its disk, or was away for all the time since the backup, while the holders are silent, the nodes that run are just as they would be with no restore. Only waiting for the silent servers could tell, and one dead server would then keep every site out after a power cut. After a restore, start the servers first.
 
 **Test.** `faults.backup_is_restored_after_a_power_cut_and_the_holders_start_late`.
+`faults.backup_is_restored_beside_servers_with_new_disks_and_the_holders_start_late` shows what is left, and is marked as open.
 
 **Cost.** 28 bytes in each `Vouch` and `Holding`, and a `Vouch` to each server for each user that ends. A server syncs a file of one line a site at most 10 times a second while users end, and otherwise once in 10 s. A stop waits 0.1 s at most for that (`faults.server_stops_while_its_disk_does_not_sync`).
 After a restore, a place may be told of a gap and an end for users that only other places have had. If it has no room to set them all aside, its site waits for the silent servers.

@@ -1,6 +1,6 @@
 # W21: a shutdown with every site drained raises the alarm for a loss
 
-**Status:** mended for a site that was drained or removed
+**Status:** open: the false alarm still comes if the drained site is added while the upper node is down, if the store is away at the start, or if the upper node never read of the drain
 
 **Found by** a model, on real processes.
 
@@ -15,5 +15,6 @@ The note counts only while the store itself still has the site drained or remove
 A site that is only stopped gives no such promise, so drain the sites before all hosts reboot.
 
 **Test.** `faults.drained_site_and_all_other_hosts_reboot`, and `removed_site_`.
+`faults.drained_site_is_added_while_all_hosts_are_off` shows what is left, and is marked as open.
 
 **Cost.** A site that is called back serves only once its upper node has saved that map.

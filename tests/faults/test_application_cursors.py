@@ -3,7 +3,7 @@
 import re
 from collections.abc import Callable
 
-from harness import FaultTest, Pool, first_seq, generation_of, now
+from harness import FaultTest, Pool, first_seq, generation_of, now, open_bug
 
 PLACES = 4
 
@@ -137,7 +137,7 @@ class ApplicationCursors(FaultTest):
         ledger = pool.judge(named_loss_from=0)
         self.assertEqual([ack for ack in ledger.missing() if generation_of(ack.seq) == 0], [])
 
-    def test_backup_is_restored_after_a_power_cut_and_the_holders_start_late(self) -> None:
+    def restore_while_the_holders_are_off(self, others_lose_disks: bool) -> None:
         pool = self.serving(Pool(servers=5))
         pool.until_synced()
         backup = pool.upper.cursors.read_bytes()
@@ -147,13 +147,25 @@ class ApplicationCursors(FaultTest):
         pool.leave_blocks_waiting()
         holders = sorted(pool.servers, key=lambda server: server.metric("held_blocks"))[2:]
         pool.power_off(*pool.nodes)
+        if others_lose_disks:
+            pool.destroy(*(server for server in pool.servers if server not in holders))
         self.restore(pool, backup)
         pool.site.turn(load=0.3)
         pool.start(*(node for node in pool.nodes if node not in holders))
-        pool.expect_service()
+        if others_lose_disks:
+            pool.allow_service(0.5)
+        else:
+            pool.expect_service()
         pool.start()
         pool.serve(400)
         pool.judge(named_loss_from=0)
+
+    def test_backup_is_restored_after_a_power_cut_and_the_holders_start_late(self) -> None:
+        self.restore_while_the_holders_are_off(others_lose_disks=False)
+
+    @open_bug("L53")
+    def test_backup_is_restored_beside_servers_with_new_disks_and_the_holders_start_late(self) -> None:
+        self.restore_while_the_holders_are_off(others_lose_disks=True)
 
     def start_with_longer_cursors(self, change_record: Callable[[str], str], reboots: bool = False) -> None:
         pool = self.serving(Pool())
@@ -224,3 +236,19 @@ class ApplicationCursors(FaultTest):
         self.hold_blocks_until_cursors_are_right(
             lambda own: lengthened(own, first_seq(3)), lambda pool: pool.kill(pool.site)
         )
+
+    @open_bug("L46")
+    def test_application_has_slightly_longer_cursors_as_its_site_reboots(self) -> None:
+        pool = self.serving(Pool())
+        pool.until_synced()
+        pool.kill(pool.upper)
+        pool.serve()
+        pool.until_spooled()
+        pool.power_off(pool.site)
+        own = pool.upper.cursors.read_text()
+        pool.upper.cursors.write_text(lengthened(own, 50))
+        pool.site.turn(load=0.3)
+        pool.start()
+        pool.allow_service(0.3)
+        if not pool.allow(0.2, pool.alarms):
+            pool.judge()

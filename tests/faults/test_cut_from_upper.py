@@ -1,6 +1,6 @@
 """A site leaves servers that cannot deliver its blocks."""
 
-from harness import FaultTest, Pool
+from harness import FaultTest, Pool, open_bug
 
 
 class CutFromUpper(FaultTest):
@@ -13,3 +13,16 @@ class CutFromUpper(FaultTest):
         pool.allow(0.5)
         pool.expect_service(100)
         pool.judge()
+
+    @open_bug("H34")
+    def test_servers_restart_while_the_site_is_cut_off_and_its_upper_node_is_away(self) -> None:
+        pool = self.serving(Pool())
+        pool.site.turn(load=0.02)
+        pool.kill(pool.upper)
+        pool.unplug(pool.site)
+        pool.kill(*pool.servers)
+        pool.start(*pool.servers)
+        pool.until("they are back", lambda: all(server.metrics() for server in pool.servers))
+        pool.allow(0.15)
+        pool.plug(pool.site)
+        pool.expect_service(1)

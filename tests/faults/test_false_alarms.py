@@ -94,6 +94,19 @@ class FalseAlarms(FaultTest):
         pool.expect_service()
         self.assertEqual(pool.judge().open_ended_gaps(), [])
 
+    @open_bug("W21")
+    def test_drained_site_is_added_while_all_hosts_are_off(self) -> None:
+        pool = self.serving(Pool(etcd=True))
+        pool.drain(pool.site)
+        pool.until_map_is_read(*pool.nodes)
+        pool.allow(0.2)
+        pool.stop(*pool.nodes)
+        pool.power_off(*pool.nodes)
+        pool.add(pool.site)
+        pool.start()
+        pool.expect_service()
+        self.assertEqual(pool.judge().open_ended_gaps(), [])
+
     def test_removed_site_and_all_other_hosts_reboot(self) -> None:
         pool = self.serving(Pool(etcd=True))
         pool.command("remove", pool.site, "--force")

@@ -4,7 +4,7 @@ import os
 import shutil
 from pathlib import Path
 
-from harness import FaultTest, Pool, edit, now, run
+from harness import FaultTest, Pool, edit, now, open_bug, run
 
 STATE = "node-state"
 
@@ -15,7 +15,7 @@ def leave_only_third_copies(pool: Pool) -> None:
     pool.kill(pool.site)
 
 
-def roll_back(pool: Pool, head: bytes, *more: Path) -> None:
+def roll_back(pool: Pool, head: bytes, *more: Path, deletes_note: bool = False) -> None:
     """With all else lost, the site's files get their older contents back, and its state this head."""
     pool.power_off(pool.upper)
     pool.serve(20)
@@ -28,6 +28,8 @@ def roll_back(pool: Pool, head: bytes, *more: Path) -> None:
     for path, content in old.items():
         with path.open("r+b") as file:
             file.write(head + content[len(head) :] if path.name == STATE else content)
+    if deletes_note:
+        (pool.site.folder / "site-0.age").unlink()
     pool.site.may_exit = True
     pool.start()
     if not pool.allow_service(0.3, 100) and not pool.site.is_running:
@@ -103,6 +105,10 @@ class SiteState(FaultTest):
 
     def test_old_state_is_written_over_the_same_file(self) -> None:
         roll_back(self.serving(Pool(settings={"history.mb": "off"})), b"")
+
+    @open_bug("L31")
+    def test_old_state_is_written_back_and_its_note_is_deleted(self) -> None:
+        roll_back(self.serving(Pool(settings={"history.mb": "off"})), b"", deletes_note=True)
 
     def test_old_state_is_behind_the_note_of_the_fourth_release(self) -> None:
         pool = self.serving(Pool(settings={"history.mb": "off"}))

@@ -6,7 +6,7 @@ import socket
 import time
 from pathlib import Path
 
-from harness import FaultTest, Pool, run
+from harness import FaultTest, Pool, open_bug, run
 from harness.network import OPERATOR
 from harness.tools import write
 
@@ -31,6 +31,20 @@ class SlowStop(FaultTest):
         # Longer than the test's patience.
         server.host.fail_disk(".progress", sync_s=100)
         pool.allow(0.3)
+        server.may_exit = True
+        server.send(signal.SIGTERM)
+        pool.expect("it stops", lambda: server.status is not None)
+
+    @open_bug("O26")
+    def test_server_stops_while_its_lineage_does_not_sync(self) -> None:
+        pool = self.serving(Pool(settings={"history.mb": "off"}))
+        server = pool.servers[0]
+        # Longer than the test's patience.
+        server.host.fail_disk("lineage", sync_s=100)
+        # A peer's new start is something to save.
+        pool.kill(pool.site)
+        pool.start()
+        pool.serve()
         server.may_exit = True
         server.send(signal.SIGTERM)
         pool.expect("it stops", lambda: server.status is not None)

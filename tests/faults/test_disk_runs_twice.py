@@ -1,0 +1,40 @@
+"""A virtual machine is taken for dead, and started again from its disk while it still runs."""
+
+import shutil
+
+from harness import FaultTest, Node, Pool, now, open_bug
+
+
+def twin_of(pool: Pool, old: Node) -> Node:
+    """A copy of the folder would begin a new lineage, so the twin gets the folder itself."""
+    twin = pool.replace(old)
+    (old.folder / "lineage").rename(twin.folder / "lineage")
+    shutil.copytree(twin.folder / "lineage", old.folder / "lineage")
+    return twin
+
+
+class DiskRunsTwice(FaultTest):
+    @open_bug("L20")
+    def test_server_runs_twice_and_the_first_keeps_hearing_another_site(self) -> None:
+        pool = self.serving(Pool(servers=2, sites=2))
+        (old, other), (site, far_site) = pool.servers, pool.sites
+        old.may_exit = True
+        pool.power_off(pool.upper)
+        pool.cut([far_site], [other])
+        pool.cut([old], [other, site], one_way=True)
+        twin = twin_of(pool, old)
+        pool.cut([twin], [far_site], one_way=True)
+        # On its side of the split, the address is still the first one's.
+        far_site.host.run("ip", "neigh", "replace", old.host.address, "lladdr", old.host.mac, "dev", "eth0")
+        pool.start(twin)
+        pool.serve(50, site)
+        pool.power_off(site, twin, other)
+        pool.network.give_address(old.host)
+        pool.network.heal()
+        since = now()
+        pool.start(pool.upper, site)
+        pool.allow(0.3, lambda: pool.upper.count("end", since=since))
+        pool.start(other)
+        pool.kill(old)
+        pool.start(old)
+        pool.judge(named_loss_from=0)
