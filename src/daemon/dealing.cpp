@@ -18,6 +18,8 @@ using Hosts = std::vector<std::string>;
 // The fingerprint has 16 bits of a dealing, so more would often find a wrong one.
 constexpr int kMostTries = 2000;
 
+bool is_loopback(const std::string& host) { return host == "localhost" || host.starts_with("127."); }
+
 /// Moves each of `unknown` to each other host in turn, and leaves the first dealing that fits in the
 /// settings.
 bool search(std::uint32_t fingerprint, protocol::Settings& settings, const Hosts& hosts,
@@ -54,6 +56,13 @@ Hosts hosts_of_servers(const live::AddressBook& book, int servers, const Dealing
                                               : NodeId::server(index).name());
   }
   const auto is_unresolved = [&](int index) { return book.unresolved.contains(NodeId::server(index)); };
+  // A trial's dealing is empty, so `known` cannot say that its servers are all on one host.
+  std::set<std::string> resolved;
+  for (int index = 0; index < servers; ++index) {
+    if (!is_unresolved(index)) resolved.insert(hosts[index]);
+  }
+  if (known.empty() && resolved.size() == 1 && is_loopback(*resolved.begin()))
+    std::ranges::fill(hosts, *resolved.begin());
   const int remembered = std::min(servers, static_cast<int>(known.size()));
   for (int index = 0; index < remembered; ++index) {
     for (int other = 0; other < remembered && is_unresolved(index); ++other) {
@@ -68,7 +77,7 @@ Hosts hosts_of_servers(const live::AddressBook& book, int servers, const Dealing
 Dealing dealing_of(const Hosts& hosts) {
   Dealing dealing;
   const auto distinct = std::set(hosts.begin(), hosts.end()).size();
-  const bool is_trial = distinct == 1 && (hosts[0] == "localhost" || hosts[0].starts_with("127."));
+  const bool is_trial = distinct == 1 && is_loopback(hosts[0]);
   if (is_trial || distinct == hosts.size()) return dealing;
   for (const std::string& host : hosts)
     dealing.push_back(static_cast<int>(std::ranges::find(hosts, host) - hosts.begin()));

@@ -141,7 +141,7 @@ live::AddressBook read_book(const NodeOptions& options, config::Deployment& depl
   take_from_book(deployment.settings, book, read_dealing(options.folder, book.epoch));
   // A start does not wait for the map. It ends if the map then shows that the node has moved.
   add_joined(book, options.folder, deployment.settings, options.node,
-             [&](live::Address saved) { return !is_dry_run && is_own(saved); });
+             [&](live::Address saved) { return !is_dry_run && is_own(saved) && !is_running(saved); });
   require_one_domain(book, deployment.settings, options);
   return book;
 }

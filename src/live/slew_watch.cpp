@@ -17,8 +17,19 @@ constexpr WallNanos kSlowestSlew = 500;
 constexpr WallNanos kFastestSlew = 8;
 constexpr WallNanos kShortestSuspension = 50'000'000;
 constexpr Nanos kOverAfter = millis(20);
+// Peers correct a node by less than this for other reasons.
+constexpr Nanos kLeastJudged = millis(1);
+// A slew that goes on so far beyond the host's error mends none.
+constexpr Nanos kMostBeyondError = millis(250);
 
 }  // namespace
+
+// Taking a slew out changes the host's lead by as much, unless the node's peers put it back.
+bool SlewWatch::is_raw_clock_wrong(Nanos host_lead) const {
+  const Nanos taken_out = std::abs(hidden());
+  return (taken_out > kLeastJudged && std::abs(host_lead - lead_before_) < taken_out / 2) ||
+         taken_out > std::abs(lead_before_) + kMostBeyondError;
+}
 
 Nanos SlewWatch::look(const Timebase& timebase, Nanos time, Nanos host_lead) {
   const Nanos since = time - std::exchange(looked_, time);
@@ -35,7 +46,11 @@ Nanos SlewWatch::look(const Timebase& timebase, Nanos time, Nanos host_lead) {
       last_slewed_ = time;
     }
   }
-  hidden_ = has_arrived || time > last_slewed_ + kOverAfter ? 0 : hidden() + slewed;
+  if (hidden() == 0) lead_before_ = host_lead;
+  const bool is_over = has_arrived || time > last_slewed_ + kOverAfter;
+  goes_with_host_ = !is_over && (goes_with_host_ || is_raw_clock_wrong(host_lead));
+  if (goes_with_host_) slewed = 0;
+  hidden_ = is_over || goes_with_host_ ? 0 : hidden() + slewed;
   return -slewed;
 }
 

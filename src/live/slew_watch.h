@@ -9,7 +9,8 @@ namespace ranpool::live {
 
 /// Keeps a node out of a fast slew of its host's clocks, if it does not run at its host's time anyway. A time
 /// daemon may slew by 8%, which no rounds of pings can keep up with, and that moves the monotonic clock too.
-/// The node is shown the whole slew as one step, once it is over.
+/// The node is shown the whole slew as one step, once it is over. But the slewed rate may be the true one,
+/// or that of all hosts. The node goes with it once that shows.
 class SlewWatch {
  public:
   bool is_due(Nanos time) const { return time >= looked_ + kSlotTime; }
@@ -20,9 +21,13 @@ class SlewWatch {
   Nanos hidden() const { return hidden_.load(std::memory_order_relaxed); }
 
  private:
+  bool is_raw_clock_wrong(Nanos host_lead) const;
+
   Nanos looked_ = kLongAgo;
   Nanos last_slewed_ = kLongAgo;
-  std::optional<Lead> raw_;  ///< at the last look
+  std::optional<Lead> raw_;      ///< at the last look
+  Nanos lead_before_ = 0;        ///< the host's, when this slew began
+  bool goes_with_host_ = false;  ///< until this slew is over
   std::atomic<Nanos> hidden_ = 0;
 };
 

@@ -1,5 +1,7 @@
 """A spare that has joined is a member like the first ones (P88, P94)."""
 
+import socket
+
 from harness import FaultTest, Node, Pool
 from test_growth import add_room_for_a_site
 
@@ -76,6 +78,20 @@ class JoinedSpares(FaultTest):
         self.assertEqual(spare.reap(), 3)
         pool.start(spare)
         self.expect_it_to_serve(pool, spare)
+
+    def test_joined_spare_leaves_a_port_that_is_taken(self) -> None:
+        pool, spare = self.with_a_removed_spare()
+        with spare.host.inside():
+            other_service = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        with other_service:
+            other_service.bind((spare.host.address, spare.port))
+            spare.port += 500
+            pool.command("add", f"{spare.name}={spare.address}")
+            spare.may_exit = True
+            pool.start(spare)
+            pool.until("it runs or exits", lambda: not spare.is_running or spare.metrics())
+            self.assertTrue(spare.is_running, spare.log())
+            self.expect_it_to_serve(pool, spare)
 
     def test_joined_spare_restarts_while_another_is_added_on_its_host(self) -> None:
         pool = self.serving(Pool(servers=4, spare_servers=2, etcd=True))

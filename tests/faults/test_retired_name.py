@@ -18,7 +18,7 @@ class RetiredName(FaultTest):
         if Path("/etc/nsswitch.conf").exists():
             run("mount", "--bind", write("nsswitch.conf", "hosts: files\n"), "/etc/nsswitch.conf")
         for book in (folder / "network.yaml" for folder in pool.folders()):
-            book.write_text(book.read_text().replace(f"{old.host.address}:", "old-host:"))
+            book.write_text(book.read_text().replace(old.address, f"old-host:{old.port}"))
         return hosts
 
     def retire(self, pool: Pool, old: Node, hosts: Path) -> None:
@@ -125,3 +125,17 @@ class RetiredName(FaultTest):
 
     def test_new_host_of_a_site_never_knew_a_removed_name(self) -> None:
         self.replace_without_the_name(lambda pool: pool.site)
+
+    def test_pool_on_one_host_restarts_without_a_removed_name(self) -> None:
+        pool = self.use(Pool(servers=4, one_host=True))
+        old = pool.servers[3]
+        hosts = self.give_name(pool, old)
+        self.retire(pool, old, hosts)
+        pool.kill(pool.upper)
+        pool.serve()
+        pool.upper.may_exit = True
+        pool.start(pool.upper)
+        pool.until("it misses the name", lambda: "cannot resolve 'old-host:" in pool.upper.log())
+        pool.allow(0.3, lambda: not pool.upper.is_running)
+        self.assertTrue(pool.upper.is_running, pool.upper.log())
+        pool.judge()

@@ -94,3 +94,28 @@ class SlewedClock(FaultTest):
             pool.site.count("air", since=since), pool.upper.count("submit", since=since) * 2 / 3
         )
         pool.judge()
+
+    def gain_on_the_raw_clock(
+        self, pool: Pool, ahead_s: dict[Node, float], rate: float, for_s: float
+    ) -> float:
+        """All hosts keep one rate, which is not their oscillators'. Returns when the last 0.5 s began."""
+        since = now()
+        while (passed := now() - since) < for_s:
+            for node in pool.nodes:
+                node.host.set_clock(ahead_s.get(node, 0) + passed * rate, frozen_s=-passed * rate)
+            time.sleep(0.001)
+        return since + for_s - 0.5
+
+    def is_served_though_the_raw_clock_is_out(self, ahead_s: float) -> None:
+        pool = self.use(Pool(sites=3))
+        odd = pool.sites[2]
+        self.start_with(pool, odd, ahead_s)
+        since = self.gain_on_the_raw_clock(pool, {odd: ahead_s}, 0.02, 1.5)
+        self.assertGreater(odd.count("pass", since=since), pool.site.count("pass", since=since) * 3 / 4)
+        pool.judge()
+
+    def test_site_whose_host_is_ahead_leaves_a_wrong_raw_clock(self) -> None:
+        self.is_served_though_the_raw_clock_is_out(BEHIND_S)
+
+    def test_site_whose_host_is_behind_leaves_a_wrong_raw_clock(self) -> None:
+        self.is_served_though_the_raw_clock_is_out(-BEHIND_S)
