@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import FaultTest, Pool, run
+from harness import FaultTest, Pool, open_bug, run
 
 
 class BadDisks(FaultTest):
@@ -68,3 +68,20 @@ class BadDisks(FaultTest):
         pool.start(server)
         pool.expect("it gives no proof", lambda: server.metric("spool_unread") == 1)
         pool.expect("it says why", lambda: "is mounted over" in server.log())
+
+    @open_bug("L62")
+    def test_spool_files_are_deleted_while_blocks_wait(self) -> None:
+        pool = self.serving(Pool(servers=2))
+        pool.kill(pool.upper)
+        pool.until("they have spooled", lambda: all(s.metric("spool_writes_total") > 1 for s in pool.servers))
+        for server in pool.servers:
+            for file in server.spool.rglob("*.spool"):
+                file.unlink()
+        pool.until("they notice", lambda: all(s.metric("spool_errors_total") for s in pool.servers))
+        pool.site.turn(sending=0)
+        pool.allow(0.3)
+        pool.power_off(*pool.running())
+        pool.site.turn(sending=1)
+        pool.start()
+        pool.expect_service()
+        pool.judge(may_alarm=True)
