@@ -12,6 +12,8 @@
 | 0.15 | 2 | 16 and 18 | 48 and 70 | 0.6 and 0.8 | 40 and 46 |
 | 0.15 | none | 18 and 34 | 28 and 50 | 0.1 and 2 | 13 and 21 |
 
+It shows on servers of three cores too. At true time `crashes.yaml`, which overloads that host, blanked 21.7 to 22.8% of its downlink on three seeds, against 6.3 to 7.1% on 0.4.0.
+
 **Cause.** Not traced. By reading, the downlink is no longer lent time that a crash would need, and with racks a crash needs twice as much. The uplink is decided first and takes what is left, though the downlink should rank above it.
 
 **Fix.** None was tried. The uplink's crash test could keep more for the downlink. T2's fixes stay, since promise 5 ranks above both.
