@@ -1,6 +1,6 @@
 # L62: a server whose spool files vanish does not write their blocks again
 
-**Status:** open
+**Status:** mended where a write notices the loss
 
 **Found by** a model that swapped the spool disks of running servers, on real processes.
 
@@ -8,6 +8,10 @@
 
 **Cause.** Only the write that failed is tried again. The blocks of earlier files still count as spooled.
 
-**Fix.** None.
+**Fix.** The disk tells a file that was deleted, cut or replaced from any other failure. The log then moves the blocks of all its files to new ones, oldest first, as it does to save room. A file that is still there stays until its blocks are synced again. A failed sync or a full disk moves nothing.
 
-**Test.** `faults.spool_files_are_deleted_while_blocks_wait`, marked as open.
+**Test.** `faults.spool_files_are_deleted_while_blocks_wait`; `live.FileDisk.TellsALostFileFromAFailedSync`.
+
+**Cost.** All held blocks are written once more after such a loss. `spool_overdue_seconds_total` does not count that time.
+
+**What remains.** Only a write that continues the missing file notices. A server that writes nothing more, that begins a new file just then, or that loses only older files, keeps those blocks in memory alone.

@@ -155,6 +155,7 @@ void FileDisk::wait() {
 
 void FileDisk::start(const Order& order) {
   order_ = order;
+  has_lost_a_file_ = false;
   state_ = State::kBusy;
   bell_.ring(1);
 }
@@ -203,6 +204,7 @@ bool FileDisk::prepare_file(const Order& order) {
   if ((is_known && known->second != identity) || (order.offset > 0 && fs::file_size(path) != order.offset)) {
     if (order.offset == 0) known->second = identity;
     is_folder_synced_ = false;
+    has_lost_a_file_ = true;
     throw std::system_error(ESTALE, std::generic_category());
   }
   if (order.offset > 0 || (is_known && identity)) return false;

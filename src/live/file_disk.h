@@ -47,6 +47,7 @@ class FileDisk final : public node::Disk {
   void wait() override;
   void start(const Order& order) override;
   State state() override { return state_; }
+  bool has_lost_a_file() const override { return has_lost_a_file_; }
 
  private:
   /// Its device and inode.
@@ -72,6 +73,7 @@ class FileDisk final : public node::Disk {
   std::map<FileNumber, std::optional<Identity>> known_;
   std::deque<Removed> removed_;  ///< which have no name, and still take room
   bool is_folder_synced_ = false;
+  bool has_lost_a_file_ = false;
   Order order_;
   std::atomic<State> state_ = State::kDone;
   std::atomic<bool> stop_ = false;

@@ -49,6 +49,8 @@ class Disk {
   virtual void start(const Order& order) = 0;
   /// Of the latest order.
   virtual State state() = 0;
+  /// After kFailed: the order found its file deleted, cut or replaced, so earlier files may be gone too.
+  virtual bool has_lost_a_file() const { return false; }
 };
 
 }  // namespace ranpool::node

@@ -37,6 +37,7 @@ class Log {
     node::Disk::FileNumber number = 0;
     std::size_t size = 0;
     Queue blocks;
+    bool may_be_lost = false;
   };
   struct Write {
     std::uint8_t* buffer = nullptr;

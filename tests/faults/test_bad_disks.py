@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import FaultTest, Pool, open_bug, run
+from harness import FaultTest, Pool, run
 
 
 class BadDisks(FaultTest):
@@ -69,7 +69,6 @@ class BadDisks(FaultTest):
         pool.expect("it gives no proof", lambda: server.metric("spool_unread") == 1)
         pool.expect("it says why", lambda: "is mounted over" in server.log())
 
-    @open_bug("L62")
     def test_spool_files_are_deleted_while_blocks_wait(self) -> None:
         pool = self.serving(Pool(servers=2))
         pool.kill(pool.upper)

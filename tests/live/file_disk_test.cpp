@@ -96,6 +96,19 @@ TEST(FileDisk, DoesNotWriteOnInAFileThatWasDeletedOrCut) {
   for (const int file : {1, 2}) EXPECT_EQ(carry_out(disk, {{}, 0U + file, kPage, kBytes}), State::kFailed);
 }
 
+TEST(FileDisk, TellsALostFileFromAFailedSync) {
+  const TempDir folder;
+  const auto fail = [] { throw std::system_error(ENOSPC, std::generic_category()); };
+  FileDisk disk({.folder = folder.path(), .before_sync = fail});
+  EXPECT_EQ(carry_out(disk, {{}, 0, 0, kBytes}), State::kFailed);
+  EXPECT_FALSE(disk.has_lost_a_file());
+  std::filesystem::remove(FileDisk::path_of(folder.path(), 0));
+  EXPECT_EQ(carry_out(disk, {{}, 0, kPage, kBytes}), State::kFailed);
+  EXPECT_TRUE(disk.has_lost_a_file());
+  EXPECT_EQ(carry_out(disk, {{}, 1, 0, kBytes}), State::kFailed);
+  EXPECT_FALSE(disk.has_lost_a_file());
+}
+
 TEST(FileDisk, NeitherOverwritesNorRemovesAFileThatItHasNotRead) {
   const TempDir folder;
   FileDisk disk({folder.path()});
