@@ -13,3 +13,6 @@
 **Test.** `faults.replaced_host_boots_beside_a_server_that_missed_the_replacement`, marked as open.
 
 **Tried.** Nothing yet. Waiting for more than half of the failure domains would mend it, but a pool of two must deliver with one dead (P17), so it needs a rule of its own.
+
+**Next design** (not built, not modelled). `seek_recognition` in `upper/endpoint.cpp` would count failure domains, and begin once more than half have saved and recognised this lineage. The old node's majority and the replacement's then share a domain, which stops the old node unless it has lost its disk.
+The cost is that an ordinary restart beside one domain of three delivers nothing until a second is up: it sees what the replaced node sees. In a pool of two, a replacement that began beside one domain and an old node that boots beside the other cannot know of each other, so the bug would stay there.

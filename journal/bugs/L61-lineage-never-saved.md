@@ -13,3 +13,5 @@
 **Test.** `faults.replaced_host_that_could_not_save_its_lineage_boots`, marked as open.
 
 **Tried.** Nothing yet. Peers could remember a name that needs no write, made of the host and the folder.
+
+**Next design** (not built, not modelled). A node that finds no lineage file sends that name with its answer. Peers save it beside the lineage, and stop a start whose name belongs to a lineage that was replaced. A host that is installed anew must get another name, or it would be stopped by mistake.
