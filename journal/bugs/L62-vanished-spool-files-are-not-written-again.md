@@ -1,6 +1,6 @@
 # L62: a server whose spool files vanish does not write their blocks again
 
-**Status:** mended where a write notices the loss
+**Status:** open where no write notices the loss, and mended where one does
 
 **Found by** a model that swapped the spool disks of running servers, on real processes.
 
@@ -14,4 +14,4 @@
 
 **Cost.** All held blocks are written once more after such a loss. `spool_overdue_seconds_total` does not count that time.
 
-**What remains.** Only a write that continues the missing file notices. A server that writes nothing more, that begins a new file just then, or that loses only older files, keeps those blocks in memory alone.
+**What remains.** Only a write that continues the missing file notices. A server that writes nothing more, that begins a new file just then, or that loses only older files, keeps those blocks in memory alone. `faults.spool_files_are_deleted_after_the_last_write` shows it, marked as open. Not tried: the disk's thread could look for its files at intervals.

@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import FaultTest, Pool, run
+from harness import FaultTest, Pool, open_bug, run
 
 
 class BadDisks(FaultTest):
@@ -78,6 +78,23 @@ class BadDisks(FaultTest):
                 file.unlink()
         pool.until("they notice", lambda: all(s.metric("spool_errors_total") for s in pool.servers))
         pool.site.turn(sending=0)
+        pool.allow(0.3)
+        pool.power_off(*pool.running())
+        pool.site.turn(sending=1)
+        pool.start()
+        pool.expect_service()
+        pool.judge(may_alarm=True)
+
+    @open_bug("L62")
+    def test_spool_files_are_deleted_after_the_last_write(self) -> None:
+        pool = self.serving(Pool(servers=2))
+        pool.kill(pool.upper)
+        pool.until("they have spooled", lambda: all(s.metric("spool_writes_total") > 1 for s in pool.servers))
+        pool.site.turn(sending=0)
+        pool.allow(0.3)
+        for server in pool.servers:
+            for file in server.spool.rglob("*.spool"):
+                file.unlink()
         pool.allow(0.3)
         pool.power_off(*pool.running())
         pool.site.turn(sending=1)
