@@ -105,3 +105,14 @@ A model that wrote none of these read each against the test that it replaced.
 | `faults.size_of_two_sites_from_very_short_runs`, which is gone | It was marked, so it could not fail. [T11](bugs/T11-refusals-after-a-crash.md) is now held to be no bug, and its case requires that nothing is late and that the refusals end. Nothing asks any longer that such short runs find a size |
 | `tests/fuzz/player.h` (9897ed0) | It accepts more: doubt for a user below its site's mark of a later generation, which is what the fix of L58 delivers. A user that its site serves still may have none, and the harness still notices its three planted bugs. A second model met the same input by fuzzing, and made the same change |
 | `tests/service/service.py` (ecdc064) | The same limits, over a harder start. It is less strict about memory that follows peaks, on purpose: the worst peak comes first, which could hide a smaller leak in resident memory, and allocated memory is each period's least. A leak still raises that least. Read, and not played |
+
+Another model read these, and did not run them.
+
+| test | verdict |
+| --- | --- |
+| `tests/package/shortened.sh`, stretched 100 or 200 times in place of 40 | Less strict about lateness, which the pages' commands do not claim |
+| the same, with `size --seconds 1` in place of 0.2 | Less strict, and changed after `docs.tutorial` failed. 0.2 s also failed on 6 of 24 seeds of 0.4.0, so the test was wrong. It now fails on 10, which this no longer shows ([T11](bugs/T11-refusals-after-a-crash.md)) |
+| `let_run_until`, and `until` in `clock_steps` | As strict: they discount only stalls of over 0.1 s |
+| `launch.RunTest.TheDrainWaits...` | As strict: the pause still outlasts the traffic |
+| `tests/audit`: the drill's SIGTERM, and the switch's lines | The first was wrong. The second excuses nothing |
+| `inventory.Cells.AnEmptyValueIsRefused...` | Stricter: it compares with the sheet's own value |

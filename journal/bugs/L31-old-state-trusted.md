@@ -15,6 +15,8 @@ The last note of a site that was stopped says so. Its state is then old only if 
 **What no node can tell.** Take a snapshot below the file system, which brings back the change times too, and restore it within one boot of the host, after the upper node has been away since the snapshot and both holders have lost their disks. Every node is then bit for bit as if the site had been killed at the snapshot, when all its blocks must come and its users carry on.
 The same holds if the state alone is put back and its note is deleted, or is from the site's last 20 ms. Reboot a host whose disk is rolled back, or remove its `node-state`.
 
+**Also open.** A model wrote back a site's backup from a planned stop together with its upper node's `lineage/` file, and wiped every server. 110 and 122 numbers were used again in two plays, with no gap or alarm. By reading, the old file clears the site's doubt. No test plays that yet.
+
 **Test.** `faults.whole_host_is_written_back_in_place`, `backup_from_a_planned_stop_is_written_back_in_place`, `site_files_change_their_mode_*`, `old_state_has_lost_its_stamp`, `old_state_is_written_over_the_same_file` and `copy_of_a_state_is_used_with_no_epoch`; `custody.ApartFromItsCursors.ASiteInDoubt*`.
 `faults.old_state_is_written_back_and_its_note_is_deleted` shows what is left, and is marked as open.
 

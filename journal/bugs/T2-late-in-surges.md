@@ -37,6 +37,8 @@ None of the runs of the last three rows broke the promise. Neither version was p
 - Three have code blocks of over 200 us, which nothing can interrupt. In two an answer came after its slot, and in one a block of the dead server was late.
 - When every server of a full pool slows to half at once, 13 to 38 slots of 18,000 are late, against 48 to 101 (with a patched simulator, since a scenario cannot slow a host). Four slots are granted before any job can show it.
 
+At true time a surge with a crash still breaks it in most plays on the default transport: see [the costs](../true-time-costs.md).
+
 **Test.** `cases.sim-admit-surges-and-brief-crash`, which is marked as open.
 
 **Cost.** As in the table. Where half of the sites fill two-core servers, 2% of the downlink is blank, against 0.2%. A surge on eight servers in three racks carries 30% less. One-core servers lose much more ([T14](T14-small-servers-shed-downlink.md)).

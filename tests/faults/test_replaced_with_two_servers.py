@@ -2,7 +2,7 @@
 
 from unittest.mock import patch
 
-from harness import FaultTest, Pool, run
+from harness import FaultTest, Pool, open_bug, run
 from harness.network import NOWHERE
 
 
@@ -34,3 +34,25 @@ class ReplacedWithTwoServers(FaultTest):
         pool.expect_service()
         pool.promise_patience_s = 5
         pool.judge()
+
+    @open_bug("L49")
+    def test_site_and_two_servers_are_replaced_and_serve_on_in_their_rack(self) -> None:
+        pool = self.serving(Pool(servers=4))
+        old = [pool.site, *pool.servers[2:]]
+        run("ip", "link", "add", "name", "rack", "mtu", 9000, "up", "type", "bridge")
+        for node in old:
+            run("ip", "link", "set", "dev", node.host.name, "master", "rack")
+            node.may_exit = True
+        pool.until_synced()
+        announce = pool.network.announce
+        rack = [node.host for node in old]
+        with patch.object(
+            pool.network, "announce", lambda: announce(h for h in pool.network.hosts if h not in rack)
+        ):
+            new = [pool.replace(node) for node in old]
+        pool.start(*new)
+        pool.serve(200, pool.site)
+        pool.allow_service(0.3, 200, old[0])
+        pool.kill(*old)
+        pool.promise_patience_s = 3
+        pool.judge(may_alarm=True)
