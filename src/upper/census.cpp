@@ -141,7 +141,8 @@ void Census::skip(UserId user, Seq next) {
 // A server that has been told is told again only now and then, in case that was lost.
 void Census::vouch() {
   const int server = static_cast<int>(++ticks_ % vouched_.size());
-  const Boot intact = boot_since(closed_, server);
+  // One that is returning may get this before it is heard, and would take it for a word on its absence.
+  const Boot intact = views_.is_away(server, context_.steady(context_.now)) ? 0 : boot_since(closed_, server);
   protocol::Vouch vouch{site_, intact, fenced_, views_.members().version, removed_};
   const bool tells_progress = is_accepted_ && has_compared_;
   if (tells_progress && reorder_.take_ended(site_)) progress_ = reorder_.progress(site_);

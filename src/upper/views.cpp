@@ -36,6 +36,8 @@ Views::Views(protocol::Context& context, Application& application)
   tick();
 }
 
+bool Views::is_away(int server, Nanos now) const { return now - noted_[server].heard > protocol::kCutOff; }
+
 void Views::on_server(NodeId server, Boot boot, Nanos now) {
   Noted& noted = noted_[server.index()];
   const Nanos silence = now - std::exchange(noted.heard, now);

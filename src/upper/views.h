@@ -44,6 +44,8 @@ class Views {
   bool has(NodeId server, node::MapVersion from) const {
     return server && !members_.of(server).is_idle() && members_.of(server).since <= from;
   }
+  /// Whether `on_server` will take the server to have been away.
+  bool is_away(int server, Nanos now) const;
   /// Whether it has been silent since that view, for long enough to have been replaced unheard.
   bool was_away_after(Number view, int server) const { return noted_[server].returned > view; }
   /// The last read of the store that `members` is up to date with.
