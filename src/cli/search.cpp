@@ -8,7 +8,6 @@
 #include <chrono>
 #include <csignal>
 #include <filesystem>
-#include <thread>
 
 #include "cli/commands.h"
 #include "rig/check/parallel.h"
@@ -87,7 +86,9 @@ ExitStatus run_search(Arguments& arguments) {
   const search::Result result = search::run(options);
   const std::chrono::duration<double> took = std::chrono::steady_clock::now() - began;
   std::vector<search::Failure> shrunk = result.failures;
-  rig::parallel_for(shrunk.size(), options.threads, [&](std::size_t item, int) {
+  // Whether any beyond these were begun depends on how the threads ran, and one can take minutes.
+  const std::size_t asked_for = std::min(shrunk.size(), options.max_failures);
+  rig::parallel_for(asked_for, options.threads, [&](std::size_t item, int) {
     const auto earlier = std::span(result.failures).first(item);
     if (std::ranges::count(earlier, shrunk[item].headline, &search::Failure::headline) >=
         kShrunkOfEachSymptom)
@@ -105,7 +106,7 @@ ExitStatus run_search(Arguments& arguments) {
 void add_search(CLI::App& app, ExitStatus& status) {
   auto arguments = std::make_shared<Arguments>();
   search::Options& options = arguments->options;
-  options.threads = static_cast<int>(std::max(1U, std::thread::hardware_concurrency()));
+  options.threads = rig::thread_count(0);
   CLI::App* command = app.add_subcommand(
       "search", "Simulate random networks under random faults, and check safety and progress in each");
   command->add_option("--seed", options.first_seed, "The first schedule; the rest count up from it")
