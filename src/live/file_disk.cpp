@@ -22,6 +22,7 @@ using history::File;
 constexpr const char* kExtension = ".spool";
 constexpr std::size_t kChunkBytes = std::size_t{1} << 20;
 constexpr WallNanos kPauseBetweenFrees = kWallSecond / 10'000;
+constexpr WallNanos kPauseBetweenLooks = kWallSecond / 10;
 // A whole spool's.
 constexpr std::size_t kMostRemovedFiles = 32;
 
@@ -131,7 +132,11 @@ std::optional<FileDisk::Contents> FileDisk::read(FileNumber file) {
   try {
     const File opened(path_of(options_.folder, file), File::Mode::kRead);
     contents.is_whole = read_all(opened, contents.bytes);
-    if (contents.is_whole) known_[file] = identity_of(file);
+    if (contents.is_whole) {
+      const std::scoped_lock lock(known_lock_);
+      known_[file] = {identity_of(file), contents.bytes.size()};
+      bell_.ring(1);
+    }
     opened.sync();
     contents.is_synced = true;
     opened.drop_cache();
@@ -155,7 +160,6 @@ void FileDisk::wait() {
 
 void FileDisk::start(const Order& order) {
   order_ = order;
-  has_lost_a_file_ = false;
   state_ = State::kBusy;
   bell_.ring(1);
 }
@@ -163,12 +167,14 @@ void FileDisk::start(const Order& order) {
 void FileDisk::work() {
   if (!options_.cpus.empty()) run_on(options_.cpus);
   for (std::uint32_t rings = bell_.rings(); !stop_; rings = bell_.rings()) {
+    const WallNanos pause = look_for_files() ? kPauseBetweenLooks : 3600 * kWallSecond;
     if (state_ != State::kBusy) {
       if (!removed_.empty()) free_a_little();
-      bell_.wait(rings, removed_.empty() ? 3600 * kWallSecond : kPauseBetweenFrees);
+      bell_.wait(rings, removed_.empty() ? pause : kPauseBetweenFrees);
       continue;
     }
     try {
+      const std::scoped_lock lock(known_lock_);
       carry_out(order_);
       state_ = State::kDone;
     } catch (const std::system_error&) {
@@ -177,9 +183,25 @@ void FileDisk::work() {
   }
 }
 
+bool FileDisk::look_for_files() {
+  const std::scoped_lock lock(known_lock_);
+  if (known_.empty() || !options_.is_written) return false;
+  if (monotonic_now() < next_look_) return true;
+  next_look_ = monotonic_now() + kPauseBetweenLooks;
+  for (const auto& [file, known] : known_) {
+    try {
+      if (identity_of(file) != known.identity || fs::file_size(path_of(options_.folder, file)) < known.size)
+        note_lost(file);
+    } catch (const std::system_error&) {
+      // A disk that fails would take no new file either. The next look sees the one that takes its place.
+    }
+  }
+  return true;
+}
+
 void FileDisk::remove(FileNumber file) {
   const auto known = known_.extract(file);
-  if (!known || known.mapped() != identity_of(file)) return;
+  if (!known || known.mapped().identity != identity_of(file)) return;
   const fs::path path = path_of(options_.folder, file);
   Descriptor opened(open(path.c_str(), O_WRONLY | O_CLOEXEC));
   fs::remove(path);
@@ -201,17 +223,18 @@ bool FileDisk::prepare_file(const Order& order) {
   const std::optional<Identity> identity = identity_of(order.file);
   const bool is_known = known != known_.end();
   // Somebody has deleted, cut or replaced it, so what its writer does not write again is gone.
-  if ((is_known && known->second != identity) || (order.offset > 0 && fs::file_size(path) != order.offset)) {
-    if (order.offset == 0) known->second = identity;
+  if ((is_known && known->second.identity != identity) ||
+      (order.offset > 0 && fs::file_size(path) != order.offset)) {
+    if (order.offset == 0) known->second = {identity};
     is_folder_synced_ = false;
-    has_lost_a_file_ = true;
+    note_lost(order.file);
     throw std::system_error(ESTALE, std::generic_category());
   }
   if (order.offset > 0 || (is_known && identity)) return false;
   if (!is_mounted()) throw std::system_error(ENODEV, std::generic_category());
   if (!fs::is_directory(options_.folder)) claim_folder();
   const Descriptor made(checked(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), "open"));
-  known_[order.file] = identity_of(order.file);
+  known_[order.file] = {identity_of(order.file)};
   return true;
 }
 
@@ -239,6 +262,7 @@ void FileDisk::carry_out(const Order& order) {
   file.sync();
   if (named.valid()) named.get();
   is_folder_synced_ = true;
+  known_[order.file].size = order.offset + order.bytes.size();
 }
 
 }  // namespace ranpool::live

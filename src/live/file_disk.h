@@ -3,6 +3,7 @@
 #include <deque>
 #include <filesystem>
 #include <functional>
+#include <mutex>
 #include <optional>
 #include <thread>
 
@@ -11,7 +12,7 @@
 
 namespace ranpool::live {
 
-/// A folder as a server's disk. A thread of its own carries out the orders, and sleeps when there is none.
+/// A folder as a server's disk. A thread of its own carries out the orders, and looks for lost files.
 class FileDisk final : public node::Disk {
  public:
   struct Options {
@@ -47,11 +48,15 @@ class FileDisk final : public node::Disk {
   void wait() override;
   void start(const Order& order) override;
   State state() override { return state_; }
-  bool has_lost_a_file() const override { return has_lost_a_file_; }
+  FileNumber intact_from() const override { return intact_from_; }
 
  private:
   /// Its device and inode.
   using Identity = std::pair<std::uint64_t, std::uint64_t>;
+  struct Known {
+    std::optional<Identity> identity;
+    std::size_t size = 0;  ///< at least
+  };
   struct Removed {
     Descriptor file;
     std::size_t size;
@@ -59,6 +64,9 @@ class FileDisk final : public node::Disk {
 
   std::optional<Identity> identity_of(FileNumber file) const;
   void work();
+  void note_lost(FileNumber file) { intact_from_ = std::max(intact_from(), file + 1); }
+  /// Returns whether there is any to look for.
+  bool look_for_files();
   bool is_mounted() const { return !options_.is_mounted || options_.is_mounted(); }
   void claim_folder();
   void carry_out(const Order& order);
@@ -70,10 +78,12 @@ class FileDisk final : public node::Disk {
   Options options_;
   Descriptor claim_;
   /// Those that it has read or made. Any other may be a last copy, on a disk that has come since.
-  std::map<FileNumber, std::optional<Identity>> known_;
+  std::map<FileNumber, Known> known_;
+  std::mutex known_lock_;
+  WallNanos next_look_ = 0;
   std::deque<Removed> removed_;  ///< which have no name, and still take room
   bool is_folder_synced_ = false;
-  bool has_lost_a_file_ = false;
+  std::atomic<FileNumber> intact_from_ = 0;
   Order order_;
   std::atomic<State> state_ = State::kDone;
   std::atomic<bool> stop_ = false;

@@ -49,8 +49,8 @@ class Disk {
   virtual void start(const Order& order) = 0;
   /// Of the latest order.
   virtual State state() = 0;
-  /// After kFailed: the order found its file deleted, cut or replaced, so earlier files may be gone too.
-  virtual bool has_lost_a_file() const { return false; }
+  /// Files with a lower number may have been deleted, cut or replaced. It only rises, and needs no order.
+  virtual FileNumber intact_from() const { return 0; }
 };
 
 }  // namespace ranpool::node

@@ -103,10 +103,7 @@ bool Log::step(Queue& due, std::size_t held_bytes) {
   if (busy_) {
     const Disk::State state = disk_.state();
     busy_ = state == Disk::State::kBusy;
-    if (state == Disk::State::kFailed) {
-      context_.count(Counter::spool_errors);
-      for (File& file : files_) file.may_be_lost |= disk_.has_lost_a_file();
-    }
+    if (state == Disk::State::kFailed) context_.count(Counter::spool_errors);
     if (!busy_ && busy_writing_) conclude(state == Disk::State::kDone);
   }
   // An eighth of the spool is kept for moving blocks, which is how a few that stay long give up their files.
@@ -114,12 +111,20 @@ bool Log::step(Queue& due, std::size_t held_bytes) {
   bool more = gather(due, gathering_->fresh, limit_ - reserve);
   const bool is_wasteful = bytes_ > held_bytes + held_bytes / 2 + reserve || files_.size() > kSpareFiles;
   // Moved, and not made due again, so that a file which is still there stays until its blocks are synced.
-  const bool may_be_lost = !files_.empty() && files_.front().may_be_lost;
+  const bool may_be_lost = note_losses();
   if (!more && (may_be_lost || (is_wasteful && files_.size() > 1))) {
     more = gather(files_.front().blocks, gathering_->moved, limit_);
   }
   if (!busy_) order();
   return more;
+}
+
+bool Log::note_losses() {
+  const Disk::FileNumber before = std::exchange(intact_from_, disk_.intact_from());
+  if (files_.empty() || files_.front().number >= intact_from_) return false;
+  if (intact_from_ != before) context_.count(Counter::spool_errors);
+  if (files_.back().number < intact_from_) last_is_open_ = false;
+  return true;
 }
 
 void Log::conclude(bool synced) {

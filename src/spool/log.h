@@ -37,7 +37,6 @@ class Log {
     node::Disk::FileNumber number = 0;
     std::size_t size = 0;
     Queue blocks;
-    bool may_be_lost = false;
   };
   struct Write {
     std::uint8_t* buffer = nullptr;
@@ -51,6 +50,8 @@ class Log {
 
   bool gather(Queue& from, Queue& to, std::size_t limit);
   void conclude(bool synced);
+  /// Returns whether the oldest file may be lost.
+  bool note_losses();
   std::optional<node::Disk::FileNumber> drop_a_file();
   void order();
 
@@ -67,6 +68,7 @@ class Log {
   std::vector<File> files_;           ///< oldest first
   std::size_t bytes_ = 0;
   node::Disk::FileNumber next_number_ = 0;
+  node::Disk::FileNumber intact_from_ = 0;
   bool is_unread_ = false;
   bool last_is_open_ = false;
   bool busy_ = false;

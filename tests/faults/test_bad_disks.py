@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import FaultTest, Pool, open_bug, run
+from harness import FaultTest, Pool, run
 
 
 class BadDisks(FaultTest):
@@ -85,7 +85,6 @@ class BadDisks(FaultTest):
         pool.expect_service()
         pool.judge(may_alarm=True)
 
-    @open_bug("L62")
     def test_spool_files_are_deleted_after_the_last_write(self) -> None:
         pool = self.serving(Pool(servers=2))
         pool.kill(pool.upper)
@@ -95,6 +94,7 @@ class BadDisks(FaultTest):
         for server in pool.servers:
             for file in server.spool.rglob("*.spool"):
                 file.unlink()
+        pool.expect("they notice", lambda: all(s.metric("spool_errors_total") for s in pool.servers))
         pool.allow(0.3)
         pool.power_off(*pool.running())
         pool.site.turn(sending=1)

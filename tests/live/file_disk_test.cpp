@@ -101,12 +101,32 @@ TEST(FileDisk, TellsALostFileFromAFailedSync) {
   const auto fail = [] { throw std::system_error(ENOSPC, std::generic_category()); };
   FileDisk disk({.folder = folder.path(), .before_sync = fail});
   EXPECT_EQ(carry_out(disk, {{}, 0, 0, kBytes}), State::kFailed);
-  EXPECT_FALSE(disk.has_lost_a_file());
+  EXPECT_EQ(disk.intact_from(), 0);
   std::filesystem::remove(FileDisk::path_of(folder.path(), 0));
   EXPECT_EQ(carry_out(disk, {{}, 0, kPage, kBytes}), State::kFailed);
-  EXPECT_TRUE(disk.has_lost_a_file());
+  EXPECT_EQ(disk.intact_from(), 1);
   EXPECT_EQ(carry_out(disk, {{}, 1, 0, kBytes}), State::kFailed);
-  EXPECT_FALSE(disk.has_lost_a_file());
+  EXPECT_EQ(disk.intact_from(), 1);
+}
+
+TEST(FileDisk, NoticesWithNoOrderThatAFileIsDeletedCutOrReplaced) {
+  const TempDir folder;
+  folder.write("0.spool", "of an earlier life");
+  FileDisk disk({folder.path()});
+  const auto reaches = [&](FileDisk::FileNumber file) {
+    for (int tries = 0; tries < 20'000 && disk.intact_from() < file; ++tries) sleep_for(kWallSecond / 1000);
+    return disk.intact_from();
+  };
+  ASSERT_TRUE(disk.read(0));
+  std::filesystem::remove(FileDisk::path_of(folder.path(), 0));
+  EXPECT_EQ(reaches(1), 1);
+  for (const unsigned file : {1, 2, 3, 4}) ASSERT_EQ(carry_out(disk, {{}, file, 0, kBytes}), State::kDone);
+  ASSERT_EQ(carry_out(disk, {.remove = 4}), State::kDone);
+  std::filesystem::resize_file(FileDisk::path_of(folder.path(), 1), 1);
+  EXPECT_EQ(reaches(2), 2);
+  std::filesystem::rename(folder.write("other", std::string(kPage, 'x')),
+                          FileDisk::path_of(folder.path(), 2));
+  EXPECT_EQ(reaches(3), 3);
 }
 
 TEST(FileDisk, NeitherOverwritesNorRemovesAFileThatItHasNotRead) {

@@ -17,7 +17,7 @@
   X(single_copy_blocks, "server: blocks held with no known second copy, now")                       \
   X(spooled_blocks, "server: blocks taken for the disk spool")                                      \
   X(spool_writes, "server: writes to the spool that were synced")                                   \
-  X(spool_errors, "server or upper: writes, syncs or removals on its disk that failed")             \
+  X(spool_errors, "server or upper: writes, syncs or removals that failed, and files that it lost") \
   X(spool_bytes, "server: the size of its spool now")                                               \
   X(spool_lag_ns, "server: how long a block has been due for the spool and not synced, now")        \
   X(spool_overdue_ns, "server: time in which a block older than the spool's bound was not synced")  \
