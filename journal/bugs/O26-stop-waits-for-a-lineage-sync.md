@@ -1,15 +1,15 @@
 # O26: SIGTERM waits for a lineage sync on a hung disk
 
-**Status:** open
+**Status:** mended
 
 **Found by** a model that retested [lineages](../lineages.md) on real processes.
 
 **How it showed.** A site restarted while each sync on a server's disk took 10 s of wall time. That server then took 20 s to stop. No node may wait over 0.25 s of air time (P80).
 
-**Cause.** A stop joins the thread that saves `DIR/lineage` (`LineageFiles::keep_saving`), with no limit. A save syncs the file and then its folder.
+**Cause.** A stop joined the thread that saves `DIR/lineage`, with no limit. A save syncs the file and then its folder.
 
-**Fix.** None. Kill a node that does not stop.
+**Fix.** A stop waits 0.1 s for it, as for `NODE.progress`, and both use `start_saver`. Nothing rests on a lineage before it is saved, so that is no worse than a crash. In a program on the library, the next run call's saver begins only once the one that was left behind has ended, so an older text never comes last.
 
-**Test.** `faults.server_stops_while_its_lineage_does_not_sync`, marked as open.
+**Test.** `faults.server_stops_while_its_lineage_does_not_sync`.
 
-**Tried.** Nothing yet. The wait for `NODE.progress` has a limit of 0.1 s ([L53](L53-backup-reuses-numbers.md)), and this one could have the same.
+**Cost.** One more sleeping thread. A disk that begins to refuse at the very stop is not logged.

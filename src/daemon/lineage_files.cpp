@@ -6,6 +6,7 @@
 
 #include "base/random.h"
 #include "daemon/folder.h"
+#include "daemon/saver.h"
 #include "daemon/state_file.h"
 #include "history/digest.h"
 #include "history/file.h"
@@ -88,30 +89,43 @@ void LineageFiles::save(File& file) const {
   file.lineages.note_saved(file.saved = changes);
 }
 
-std::jthread LineageFiles::keep_saving(std::function<void(const std::string&)> on_trouble) {
-  return std::jthread([this, on_trouble = std::move(on_trouble)](const std::stop_token& stop) {
-    int failed_looks = 0;
-    for (bool last = false; !last;) {
-      live::sleep_for(kLook);
-      last = stop.stop_requested();
-      try {
-        if (last || failed_looks % kLooksPerRetry == 0) {
-          for (File& file : files_) save(file);
-          failed_looks = 0;
-          continue;
-        }
-      } catch (const std::system_error& error) {
-        if (failed_looks == 0)
-          on_trouble(
-              fmt::format("{}. Until that is mended, a restart counts as a replacement, and forgets who has "
-                          "been replaced",
-                          error.what()));
+void LineageFiles::save_until(const std::stop_token& stop,
+                              const std::function<void(const std::string&)>& on_trouble) {
+  int failed_looks = 0;
+  for (bool last = false; !last;) {
+    live::sleep_for(kLook);
+    last = stop.stop_requested();
+    try {
+      if (last || failed_looks % kLooksPerRetry == 0) {
+        for (File& file : files_) save(file);
+        failed_looks = 0;
+        continue;
       }
-      ++failed_looks;
-      // Nothing waits for a disk that refuses.
-      for (File& file : files_) file.lineages.note_saved(file.lineages.changes());
+    } catch (const std::system_error& error) {
+      if (failed_looks == 0)
+        on_trouble(
+            fmt::format("{}. Until that is mended, a restart counts as a replacement, and forgets who has "
+                        "been replaced",
+                        error.what()));
     }
-  });
+    ++failed_looks;
+    // Nothing waits for a disk that refuses.
+    for (File& file : files_) file.lineages.note_saved(file.lineages.changes());
+  }
+}
+
+std::jthread LineageFiles::keep_saving(std::function<void(const std::string&)> on_trouble) {
+  const auto save = [self = shared_from_this(),
+                     on_trouble = std::move(on_trouble)](const std::stop_token& stop) {
+    // A stop may leave this thread behind, and must first wait for a call that has begun.
+    std::mutex calling;
+    const std::stop_callback wait_for_call(stop, [&] { const std::scoped_lock lock(calling); });
+    self->save_until(stop, [&](const std::string& trouble) {
+      const std::scoped_lock lock(calling);
+      if (!stop.stop_requested()) on_trouble(trouble);
+    });
+  };
+  return start_saver(path_of(files_.front().node), save);
 }
 
 }  // namespace ranpool::daemon

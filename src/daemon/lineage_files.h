@@ -3,6 +3,7 @@
 #include <deque>
 #include <filesystem>
 #include <functional>
+#include <memory>
 #include <thread>
 
 #include "node/lineages.h"
@@ -13,7 +14,7 @@ namespace ranpool::daemon {
 /// DIR/lineage/NODE-HOME.txt: the node::Lineages of a process's nodes. HOME stands for this host and this
 /// very folder. So a node that is started from a copy, or on another host that shares the folder, finds none,
 /// and is a replacement.
-class LineageFiles {
+class LineageFiles : public std::enable_shared_from_this<LineageFiles> {
  public:
   /// A file that cannot be read, or is of another pool, counts as none.
   LineageFiles(const std::filesystem::path& pool_folder, const protocol::Settings& settings,
@@ -22,7 +23,8 @@ class LineageFiles {
   node::Lineages& of(NodeId node);
   /// The files that keep these nodes from taking over, as a shell's words.
   std::string names() const;
-  /// Saves each change until the thread is stopped. `on_trouble` is told when the disk begins to refuse.
+  /// Saves each change until the thread is stopped, which waits only briefly for the disk. Until then,
+  /// `on_trouble` is told when the disk begins to refuse.
   std::jthread keep_saving(std::function<void(const std::string&)> on_trouble);
 
  private:
@@ -36,6 +38,7 @@ class LineageFiles {
 
   std::filesystem::path path_of(NodeId node) const;
   void save(File& file) const;
+  void save_until(const std::stop_token& stop, const std::function<void(const std::string&)>& on_trouble);
 
   std::filesystem::path folder_;
   std::int64_t epoch_;

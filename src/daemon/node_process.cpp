@@ -48,7 +48,8 @@ NodeProcess::NodeProcess(const Role& role)
       cpus_(options_.polls ? live::allowed_cpus() : std::vector<int>{}) {
   if (!options_.supervised) require_one_domain(book_, deployment_.settings, options_);
   if (!options_.supervised) drop_if_old(state_, memory_, role, nodes_);
-  if (!options_.supervised) lineages_.emplace(options_.folder, deployment_.settings, nodes_);
+  if (!options_.supervised)
+    lineages_ = std::make_shared<LineageFiles>(options_.folder, deployment_.settings, nodes_);
   // Of the last life, until the spool has been read.
   if (!options_.supervised) memory_.counters(options_.node).set(node::Counter::spool_unread, 0);
   if (!options_.supervised && options_.node.kind() == NodeKind::kServer)

@@ -62,7 +62,7 @@ class NodeProcess {
   std::shared_ptr<ProgressFile> progress_;  ///< a server's, but not under `ranpool run`
   std::unique_ptr<live::FileDisk> disk_;
   std::string spool_note_;
-  std::optional<LineageFiles> lineages_;  ///< none under `ranpool run`
+  std::shared_ptr<LineageFiles> lineages_;  ///< none under `ranpool run`
 };
 
 /// For a class that has `run` as Runtime has.

@@ -2,11 +2,10 @@
 
 #include <fmt/core.h>
 
-#include <condition_variable>
 #include <fstream>
-#include <future>
 
 #include "daemon/folder.h"
+#include "daemon/saver.h"
 #include "history/file.h"
 #include "live/system.h"
 
@@ -17,7 +16,6 @@ constexpr live::WallNanos kLook = live::kWallSecond / 50;
 // Each save is a sync, which the spool may share its disk with.
 constexpr int kLooksBetweenSaves = 5;
 constexpr int kLooksForBlocks = 500;
-constexpr std::chrono::milliseconds kLastSave(100);
 
 }  // namespace
 
@@ -51,9 +49,6 @@ bool ProgressFile::save(bool for_blocks) {
   for (const node::Progress& site : now)
     text += fmt::format("{} {} {} {}\n", site.generations, site.ended, site.blocks, site.highest);
   try {
-    // A program's earlier run call may have left a save behind, and two must not share one draft.
-    static std::mutex drafts;
-    const std::scoped_lock lock(drafts);
     replace_file(path_, text, server_);
     history::File(path_.parent_path(), history::File::Mode::kRead).sync();
     saved_ = std::move(now);
@@ -72,15 +67,7 @@ void ProgressFile::save_until(const std::stop_token& stop) {
 }
 
 std::jthread ProgressFile::keep_saving() {
-  return std::jthread([self = shared_from_this()](const std::stop_token& stop) {
-    std::packaged_task<void()> saving([self, stop] { self->save_until(stop); });
-    const std::future<void> saved = saving.get_future();
-    std::thread saver(std::move(saving));
-    std::mutex unshared;
-    std::unique_lock lock(unshared);
-    std::condition_variable_any().wait(lock, stop, [] { return false; });
-    saved.wait_for(kLastSave) == std::future_status::ready ? saver.join() : saver.detach();
-  });
+  return start_saver(path_, std::bind_front(&ProgressFile::save_until, shared_from_this()));
 }
 
 }  // namespace ranpool::daemon

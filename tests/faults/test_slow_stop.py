@@ -6,7 +6,7 @@ import socket
 import time
 from pathlib import Path
 
-from harness import FaultTest, Pool, open_bug, run
+from harness import FaultTest, Pool, run
 from harness.network import OPERATOR
 from harness.tools import write
 
@@ -35,7 +35,6 @@ class SlowStop(FaultTest):
         server.send(signal.SIGTERM)
         pool.expect("it stops", lambda: server.status is not None)
 
-    @open_bug("O26")
     def test_server_stops_while_its_lineage_does_not_sync(self) -> None:
         pool = self.serving(Pool(settings={"history.mb": "off"}))
         server = pool.servers[0]
