@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "daemon/folder.h"
 #include "daemon/saver.h"
+#include "history/digest.h"
 #include "history/file.h"
 #include "live/system.h"
 
@@ -17,6 +19,21 @@ constexpr live::WallNanos kLook = live::kWallSecond / 50;
 constexpr int kLooksBetweenSaves = 5;
 constexpr int kLooksForBlocks = 500;
 
+// A figure that is too high would be passed on to every server, and never fall again.
+std::string with_checksum(const std::string& text) {
+  const Bytes bytes(reinterpret_cast<const std::uint8_t*>(text.data()), text.size());
+  return fmt::format("{}checksum {:016x}\n", text, history::digest(bytes));
+}
+
+/// Empty unless it is whole.
+std::string read_checked(const std::filesystem::path& path) {
+  std::string whole;
+  std::ifstream file(path);
+  std::getline(file, whole, '\0');
+  const std::string text = whole.substr(0, whole.rfind("checksum"));
+  return with_checksum(text) == whole ? text : std::string();
+}
+
 }  // namespace
 
 ProgressFile::ProgressFile(const std::filesystem::path& folder, const protocol::Settings& settings,
@@ -26,7 +43,7 @@ ProgressFile::ProgressFile(const std::filesystem::path& folder, const protocol::
       head_(fmt::format("ranpool-progress-1 {} {}", settings.epoch, settings.users_per_site())),
       progresses_(settings.sites),
       saved_(settings.sites) {
-  std::ifstream file(path_);
+  std::istringstream file(read_checked(path_));
   std::string head;
   if (!std::getline(file, head) || head != head_) return;
   node::Progress found;
@@ -49,7 +66,7 @@ bool ProgressFile::save(bool for_blocks) {
   for (const node::Progress& site : now)
     text += fmt::format("{} {} {} {}\n", site.generations, site.ended, site.blocks, site.highest);
   try {
-    replace_file(path_, text, server_);
+    replace_file(path_, with_checksum(text), server_);
     history::File(path_.parent_path(), history::File::Mode::kRead).sync();
     saved_ = std::move(now);
   } catch (const std::system_error&) {

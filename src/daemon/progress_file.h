@@ -13,7 +13,7 @@ namespace ranpool::daemon {
 /// an application has been restored from a backup.
 class ProgressFile : public std::enable_shared_from_this<ProgressFile> {
  public:
-  /// A file that cannot be read, or is of another pool or of other places, counts as none.
+  /// A file that cannot be read, is damaged, or is of another pool or of other places, counts as none.
   ProgressFile(const std::filesystem::path& folder, const protocol::Settings& settings, NodeId server);
 
   node::Progresses& progresses() { return progresses_; }
