@@ -62,6 +62,13 @@ std::vector<NodeId> never_joined(const live::AddressBook& book) {
   return spares;
 }
 
+std::vector<NodeId> drop_false_spares(live::AddressBook& book, const node::Lineages& known) {
+  std::vector<NodeId> have_run = never_joined(book);
+  std::erase_if(have_run, [&](NodeId spare) { return known.of(spare).life == 0; });
+  for (const NodeId node : have_run) std::erase(book.spares, node);
+  return have_run;
+}
+
 void save_joined(const fs::path& folder, NodeId self, const membership::Roster& roster) {
   replace_file(folder / kJoinedFile, roster.json(), self);
 }

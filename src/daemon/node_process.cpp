@@ -10,7 +10,6 @@
 #include "daemon/folder.h"
 #include "daemon/lingering.h"
 #include "daemon/preflight.h"
-#include "daemon/spool_places.h"
 #include "daemon/state_age.h"
 #include "daemon/stop_signal.h"
 #include "live/server_runtime.h"
@@ -50,6 +49,8 @@ NodeProcess::NodeProcess(const Role& role)
   if (!options_.supervised) drop_if_old(state_, memory_, role, nodes_);
   if (!options_.supervised)
     lineages_ = std::make_shared<LineageFiles>(options_.folder, deployment_.settings, nodes_);
+  if (lineages_) false_spares_ = drop_false_spares(book_, lineages_->of(nodes_.front()));
+  known_map_.emplace(never_joined(book_));
   // Of the last life, until the spool has been read.
   if (!options_.supervised) memory_.counters(options_.node).set(node::Counter::spool_unread, 0);
   if (!options_.supervised && options_.node.kind() == NodeKind::kServer)
@@ -61,7 +62,7 @@ NodeProcess::NodeProcess(const Role& role)
   if (auto disk = role.disk(book_)) {
     // On the spare CPU if there is one, and otherwise away from core 0, which starts with the turns.
     if (options_.polls) disk->cpus = {cpus_.back()};
-    if (!options_.supervised) spool_note_ = claim_spool_place(options_, deployment_, *disk);
+    if (!options_.supervised) spool_claim_ = claim_spool_place(options_, deployment_, *disk);
     disk_ = std::make_unique<live::FileDisk>(std::move(*disk));
   }
   // So that top and perf tell the nodes apart.
@@ -103,7 +104,7 @@ std::vector<live::NodeSetup> NodeProcess::setups() {
          [this, node](node::Host& host) { return role_.make_node(node, host, memory_.surviving(node)); },
          &senders_});
     all.back().duty = [this](NodeId of) -> node::Duty& { return memory_.control(of).duty; };
-    all.back().known_map = &known_map_;
+    all.back().known_map = &*known_map_;
     all.back().disk = disk_.get();
     if (lineages_) all.back().lineages = &lineages_->of(node);
     if (progress_) all.back().progresses = &progress_->progresses();
@@ -142,13 +143,20 @@ void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
                          return make();
                        }).get();
   if (options_.supervised) {
-    const auto follower = follow_map_supervised(deployment_.settings, options_.folder, known_map_);
+    const auto follower = follow_map_supervised(deployment_.settings, options_.folder, *known_map_);
     return runtime.run(wait_for_start(runtime), stop_);
   }
   // Its threads keep off the polling cores, if the process has others.
   if (options_.polls && cpus_.size() > threads()) live::run_on({cpus_.back()});
   Attendant attendant({role_, deployment_, book_, memory_, senders_, nodes_, attachment_->sockets(), options_,
-                       state_, spool_note_, attachment_->to_watch(), attachment_->routes(), known_map_});
+                       state_, spool_claim_.trouble, attachment_->to_watch(), attachment_->routes(),
+                       *known_map_});
+  for (const NodeId node : false_spares_) {
+    attendant.log_error(fmt::format(
+        "{0} is in `spares`, but has run in this pool, so it is out only if the pool map says so. Give it an "
+        "address with `ranpool pool add`, or list it in `nodes` again",
+        node.name()));
+  }
   bool is_replaced = false;
   {
     const std::jthread saving_progress = progress_ ? progress_->keep_saving() : std::jthread();

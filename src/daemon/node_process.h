@@ -6,6 +6,7 @@
 #include "daemon/lineage_files.h"
 #include "daemon/progress_file.h"
 #include "daemon/role.h"
+#include "daemon/spool_places.h"
 #include "daemon/state_file.h"
 #include "live/environment.h"
 #include "live/hosted_node.h"
@@ -58,10 +59,11 @@ class NodeProcess {
   std::vector<int> cpus_;
   std::deque<history::RingRecorder> recorders_;
   live::Senders senders_;
-  node::KnownMap known_map_{never_joined(book_)};
+  std::vector<NodeId> false_spares_;
+  std::optional<node::KnownMap> known_map_;
   std::shared_ptr<ProgressFile> progress_;  ///< a server's, but not under `ranpool run`
   std::unique_ptr<live::FileDisk> disk_;
-  std::string spool_note_;
+  SpoolClaim spool_claim_;
   std::shared_ptr<LineageFiles> lineages_;  ///< none under `ranpool run`
 };
 

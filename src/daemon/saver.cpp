@@ -19,6 +19,12 @@ std::shared_ptr<std::mutex> turn_on(const std::filesystem::path& file) {
 
 }  // namespace
 
+bool sleep_unless_stopped(const std::stop_token& stop, std::chrono::milliseconds span) {
+  std::mutex unshared;
+  std::unique_lock lock(unshared);
+  return !std::condition_variable_any().wait_for(lock, stop, span, [&] { return stop.stop_requested(); });
+}
+
 std::jthread start_saver(const std::filesystem::path& file,
                          std::function<void(const std::stop_token&)> save_until) {
   return std::jthread(
@@ -29,9 +35,7 @@ std::jthread start_saver(const std::filesystem::path& file,
         });
         const std::future<void> saved = saving.get_future();
         std::thread saver(std::move(saving));
-        std::mutex unshared;
-        std::unique_lock lock(unshared);
-        std::condition_variable_any().wait(lock, stop, [] { return false; });
+        while (!stop.stop_requested()) sleep_unless_stopped(stop, std::chrono::hours(1));
         saved.wait_for(kLastSave) == std::future_status::ready ? saver.join() : saver.detach();
       });
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <functional>
 #include <thread>
@@ -10,5 +11,7 @@ namespace ranpool::daemon {
 /// all that it uses. It begins once any that an earlier run call left behind on `file` has ended.
 std::jthread start_saver(const std::filesystem::path& file,
                          std::function<void(const std::stop_token&)> save_until);
+/// False if it was stopped.
+bool sleep_unless_stopped(const std::stop_token& stop, std::chrono::milliseconds span);
 
 }  // namespace ranpool::daemon

@@ -1,12 +1,17 @@
 #include "daemon/spool_places.h"
 
 #include <fmt/format.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 
 #include <fstream>
+#include <random>
 #include <sstream>
 
 #include "base/error.h"
 #include "daemon/folder.h"
+#include "daemon/saver.h"
+#include "daemon/state_file.h"
 #include "history/file.h"
 
 namespace ranpool::daemon {
@@ -14,13 +19,19 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kLabelFile = "label";
+constexpr std::chrono::seconds kLook(1);
+
 struct Place {
   fs::path folder;  ///< relative, if it is inside the node's folder
   fs::path mount;   ///< empty if it is there whenever the node's folder is
   /// What of its disk is mounted there. If a bind mount was made before its source's disk was mounted, only
   /// this shows it.
   fs::path root = {};
+  /// Of the folder, if it has a mount. Only this tells two disks at one mount point apart.
+  std::string label = {};
   bool operator==(const Place&) const = default;
+  bool is_at(const Place& other) const { return folder == other.folder && has_mount_of(other); }
   bool has_mount_of(const Place& other) const { return mount == other.mount && root == other.root; }
 };
 
@@ -78,20 +89,46 @@ Place place_of(const fs::path& folder, const fs::path& node_folder) {
   return place;
 }
 
+// A label in memory is expected to go with the boot, so it names that.
+std::string boot_suffix() { return fmt::format("@{:016x}", stamp_for({}, 0).boot); }
+
+std::string read_label(const fs::path& folder) {
+  std::string label;
+  std::ifstream(folder / kLabelFile) >> label;
+  return label;
+}
+
+void make_label(const fs::path& folder) {
+  live::FileDisk::make_folder(folder);
+  std::random_device random;
+  std::string label = fmt::format("{:08x}{:08x}", random(), random());
+  if (struct statfs system{}; statfs(folder.c_str(), &system) == 0 && system.f_type == TMPFS_MAGIC)
+    label += boot_suffix();
+  replace_file(folder / kLabelFile, label + '\n');
+  history::File(folder, history::File::Mode::kRead).sync();
+}
+
 class Places {
  public:
   Places(const NodeOptions& options, const config::Deployment& deployment)
-      : options_(options),
-        deployment_(deployment),
-        file_(options.folder / (options.node.name() + kSpoolPlacesExtension)),
-        here_(place_of(fs::absolute(spool_folder(options)), options.folder)),
-        awaited_(here_) {
+      : home_(options.folder),
+        spool_(fs::absolute(spool_folder(options))),
+        epoch_(deployment.settings.epoch),
+        file_(home_ / (options.node.name() + kSpoolPlacesExtension)),
+        here_(place_of(spool_, home_)) {
+    if (!here_.mount.empty()) here_.label = read_label(spool_);
+    awaited_ = here_;
     std::ifstream file(file_);
     if (!file && errno != ENOENT) troubles_.push_back("cannot read " + file_.string());
     is_readable_ = troubles_.empty();
-    for (Place place; file >> place.folder >> place.mount; noted_.push_back(place)) {
-      // 0.4.0 noted no root.
-      if (file.peek() == ' ' && file >> place.root) continue;
+    for (Place place; file >> place.folder >> place.mount; noted_.push_back(std::exchange(place, {}))) {
+      // 0.4.0 noted no root and no label.
+      if (file.peek() == ' ' && file >> place.root) {
+        if (file.peek() == ' ') file >> place.label;
+        if (place.label.find('@') != std::string::npos && !place.label.ends_with(boot_suffix()))
+          place.label.clear();
+        continue;
+      }
       const Place now = place_of(place.folder, options.folder);
       place.root = now.mount == place.mount ? now.root : fs::path();
       lacks_roots_ |= !place.root.empty();
@@ -100,99 +137,133 @@ class Places {
     std::vector<Place> all = noted_;
     if (all.empty()) all = {place_of(spool_folder({.folder = {}, .node = options.node}), options.folder)};
     for (const Place& place : all) look_at(place);
-    if (awaited_ == here_ && std::ranges::count(wanted_, here_) == 0) wanted_.push_back(here_);
     // Nothing can be written behind such a link, and its mount is not known yet.
-    if (!dangling_link(spool_folder(options)).empty() && std::ranges::count(noted_, here_) == 0)
-      std::erase(wanted_, here_);
+    notes_here_ |= awaited_ == here_ && dangling_link(spool_).empty();
   }
 
-  /// The only place that may be written.
-  const Place& awaited() const { return awaited_; }
+  /// Says whether the only place that may be written is there.
+  std::function<bool()> test_of_mount() const {
+    return [awaited = awaited_, home = home_] {
+      const Place now = place_of(awaited.folder, home);
+      return now.mount == awaited.mount && (awaited.root.empty() || now.root == awaited.root);
+    };
+  }
   std::string trouble() const {
     if (troubles_.empty()) return {};
     return fmt::format("{}. If what was there is gone for good, remove {} and any such files",
                        fmt::join(troubles_, "; "), file_.string());
   }
-  void save() const {
-    if (!is_readable_ || (wanted_ == noted_ && !lacks_roots_)) return;
+  /// A disk that is swapped under a running node gets all that the last had, and so takes its place.
+  void label() {
+    if (!notes_here_ || here_.mount.empty() || !test_of_mount()()) return;
+    if (!fs::exists(spool_ / kLabelFile)) make_label(spool_);
+    if (std::string found = read_label(spool_); !found.empty()) here_.label = std::move(found);
+  }
+  void save() {
+    std::vector<Place> wanted = others_;
+    if (notes_here_ && std::ranges::count(wanted, here_) == 0) wanted.push_back(here_);
+    if (!is_readable_ || (wanted == noted_ && !lacks_roots_)) return;
     std::ostringstream text;
-    for (const Place& place : wanted_) {
+    for (const Place& place : wanted) {
       text << place.folder << ' ' << place.mount;
       if (!place.root.empty()) text << ' ' << place.root;
+      if (!place.label.empty()) text << ' ' << place.label;
       text << '\n';
     }
     replace_file(file_, text.str());
-    history::File(options_.folder, history::File::Mode::kRead).sync();
+    history::File(home_, history::File::Mode::kRead).sync();
+    noted_ = std::move(wanted);
+    lacks_roots_ = false;
   }
+  /// Returns what failed.
+  std::string note(bool is_written) {
+    try {
+      if (is_written) label();
+    } catch (const std::system_error&) {
+      // Such a disk takes no block either, which is counted.
+    }
+    try {
+      save();
+      return {};
+    } catch (const std::system_error& error) {
+      return error.what();
+    }
+  }
+  const fs::path& file() const { return file_; }
 
  private:
   void look_at(const Place& place) {
-    if (place == here_) return wanted_.push_back(place);
-    const fs::path folder = options_.folder / place.folder;
-    const Place now = place_of(place.folder, options_.folder);
-    if (now.has_mount_of(place) || noted_.empty()) {
+    if (place.is_at(here_) && (place.label.empty() || place.label == here_.label)) {
+      notes_here_ = !noted_.empty();
+      return;
+    }
+    const fs::path folder = home_ / place.folder;
+    const Place now = place_of(place.folder, home_);
+    if (place.is_at(here_)) {
+      // It is written all the same, since the other may have been replaced for good.
+      troubles_.push_back(fmt::format("an earlier life had another disk in {}, with '{}' in its file `{}`",
+                                      folder.string(), place.label, kLabelFile));
+    } else if (now.has_mount_of(place) || noted_.empty()) {
       if (!has_files(folder)) return;
       troubles_.push_back(
           fmt::format("an earlier life left files in {}, which are not read", folder.string()));
     } else if (now.mount == place.mount) {
       troubles_.push_back(fmt::format("{} is in a mount of {}, and was in one of {}", folder.string(),
                                       now.root.string(), place.root.string()));
-      if (now == here_) awaited_ = place;
+      if (now.is_at(here_)) awaited_ = place;
     } else if (place.mount.empty() || is_within(now.mount, place.mount)) {
       troubles_.push_back(
           fmt::format("a disk is mounted over what an earlier life left in {}", folder.string()));
     } else {
       troubles_.push_back(fmt::format("the disk of {} is not mounted", folder.string()));
       // What was written now would be hidden once it is.
-      if (now == here_) awaited_ = place;
+      if (now.is_at(here_)) awaited_ = place;
     }
-    wanted_.push_back(place);
+    others_.push_back(place);
   }
 
   bool has_files(const fs::path& folder) const {
     std::error_code absent;
-    if (fs::equivalent(folder, spool_folder(options_), absent)) return false;
+    if (fs::equivalent(folder, spool_, absent)) return false;
     try {
       return std::ranges::any_of(live::FileDisk::files_in(folder), [&](const auto& file) {
         const fs::path there = live::FileDisk::path_of(folder, file.first);
-        return !is_of_another_pool(there, deployment_.settings.epoch);
+        return !is_of_another_pool(there, epoch_);
       });
     } catch (const std::system_error&) {
       return true;
     }
   }
 
-  const NodeOptions& options_;
-  const config::Deployment& deployment_;
+  fs::path home_;
+  fs::path spool_;
+  std::int64_t epoch_;
   fs::path file_;
   Place here_;
   Place awaited_;
   bool is_readable_ = true;
   bool lacks_roots_ = false;
+  bool notes_here_ = false;
   std::vector<Place> noted_;
-  std::vector<Place> wanted_;
+  std::vector<Place> others_;  ///< which may have files that are not read
   std::vector<std::string> troubles_;
 };
 
 }  // namespace
 
-std::string claim_spool_place(const NodeOptions& options, const config::Deployment& deployment,
-                              live::FileDisk::Options& disk) {
-  const Places places(options, deployment);
-  std::string trouble = places.trouble();
+SpoolClaim claim_spool_place(const NodeOptions& options, const config::Deployment& deployment,
+                             live::FileDisk::Options& disk) {
+  const auto places = std::make_shared<Places>(options, deployment);
+  const std::string trouble = places->trouble();
   disk.may_have_more = !trouble.empty();
   if (disk.may_have_more && options.node.kind() == NodeKind::kUpper)
     throw InputError("the application's cursors may be elsewhere: " + trouble);
-  disk.is_mounted = [awaited = places.awaited(), folder = options.folder] {
-    const Place now = place_of(awaited.folder, folder);
-    return now.mount == awaited.mount && (awaited.root.empty() || now.root == awaited.root);
+  disk.is_mounted = places->test_of_mount();
+  const std::string failure = places->note(disk.is_written);
+  const auto keep_noting = [places, is_written = disk.is_written](const std::stop_token& stop) {
+    while (sleep_unless_stopped(stop, kLook)) places->note(is_written);
   };
-  try {
-    places.save();
-  } catch (const std::system_error& error) {
-    if (trouble.empty()) trouble = error.what();
-  }
-  return trouble;
+  return {trouble.empty() ? failure : trouble, start_saver(places->file(), keep_noting)};
 }
 
 std::string describe_spool_places(const NodeOptions& options, const config::Deployment& deployment) {

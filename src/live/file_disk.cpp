@@ -33,13 +33,6 @@ void sync_folder(const fs::path& folder) {
   checked(fsync(opened.number()), what);
 }
 
-void make_folder(const fs::path& folder) {
-  if (fs::is_directory(folder)) return;
-  make_folder(folder.parent_path());
-  fs::create_directory(folder);
-  sync_folder(folder.parent_path());
-}
-
 bool is_fault_of_disk(const std::system_error& error) {
   constexpr std::array kOfThePath = {EACCES, EPERM, EEXIST, ENOENT, ENOTDIR, ELOOP, ENAMETOOLONG};
   return std::ranges::count(kOfThePath, error.code().value()) == 0;
@@ -96,6 +89,13 @@ void FileDisk::claim_folder() {
   fs::permissions(folder, fs::perms::owner_all);
   checked(access(folder.c_str(), W_OK), "access");
   sync_folder(folder);
+}
+
+void FileDisk::make_folder(const fs::path& folder) {
+  if (fs::is_directory(folder)) return;
+  make_folder(folder.parent_path());
+  fs::create_directory(folder);
+  sync_folder(folder.parent_path());
 }
 
 bool FileDisk::is_in_use(const fs::path& folder) {

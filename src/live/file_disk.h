@@ -35,6 +35,8 @@ class FileDisk final : public node::Disk {
   explicit FileDisk(Options options);
   ~FileDisk() override;
 
+  /// With those above it, so that they outlast a power cut. Throws std::system_error.
+  static void make_folder(const std::filesystem::path& folder);
   /// Whether any process has a disk in this folder now.
   static bool is_in_use(const std::filesystem::path& folder);
   /// The files in a folder that need not exist. Throws std::system_error.

@@ -2,7 +2,7 @@
 
 import socket
 
-from harness import FaultTest, Node, Pool
+from harness import FaultTest, Node, Pool, edit
 from test_growth import add_room_for_a_site
 
 
@@ -42,6 +42,50 @@ class JoinedSpares(FaultTest):
         pool.kill(spare, *pool.servers[:2])
         pool.start(spare)
         pool.expect_service(200)
+
+    def list_as_spares(self, pool: Pool, servers: list[Node]) -> None:
+        for folder in pool.folders():
+            for server in servers:
+                edit(folder / "network.yaml", rf"^  {server.name}: .*\n", "")
+            edit(folder / "network.yaml", "^nodes:$", f"spares: {servers}\nnodes:")
+        pool.spares = servers
+
+    def test_holders_are_listed_as_spares_and_added_again(self) -> None:
+        pool = self.serving(Pool(servers=4, etcd=True))
+        others, holders = pool.servers[:2], pool.servers[2:]
+        pool.kill(*others)
+        pool.serve()
+        lineage = pool.upper.folder / "lineage"
+        pool.until(
+            "the upper node has saved that they run",
+            lambda: any(all(h.name in file.read_text() for h in holders) for file in lineage.glob("*.txt")),
+        )
+        pool.leave_blocks_waiting()
+        pool.power_off(*pool.nodes)
+        self.list_as_spares(pool, holders)
+        pool.site.turn(load=0.3)
+        pool.start()
+        pool.expect_service()
+        pool.allow(0.2, lambda: pool.upper.count("end"))
+        pool.add(*holders)
+        pool.start()
+        pool.expect("the users end", lambda: pool.upper.count("end") >= 4)
+        pool.judge(may_alarm=True)
+
+    def test_removed_servers_are_listed_as_spares(self) -> None:
+        pool = self.serving(Pool(servers=4, etcd=True))
+        removed = pool.servers[2:]
+        pool.drain(*removed)
+        pool.command("remove", *removed)
+        pool.until_map_is_read(*pool.nodes)
+        pool.leave_blocks_waiting()
+        pool.power_off(*pool.nodes)
+        self.list_as_spares(pool, removed)
+        pool.site.turn(load=0.3)
+        pool.start()
+        pool.expect("the users end", lambda: pool.upper.count("end") >= 4)
+        pool.expect_service()
+        pool.judge(may_alarm=True)
 
     def with_a_removed_spare(self) -> tuple[Pool, Node]:
         pool, spare = self.with_a_joined_spare()

@@ -1,8 +1,10 @@
 """A spool that was not read is no proof that its server holds nothing, and what is written can be read."""
 
+import shutil
 from collections.abc import Callable
 
 from harness import FaultTest, Node, Pool, edit, now, run
+from harness.tools import write
 
 
 def cut_power(pool: Pool) -> None:
@@ -32,6 +34,18 @@ def mount(servers: list[Node]) -> None:
 def unmount(servers: list[Node]) -> None:
     for server in servers:
         run("umount", server.host.disk / "mounted")
+
+
+def swap_disks(servers: list[Node]) -> None:
+    """For the other of two, of which one is at first empty. Both show as the same mount."""
+    unmount(servers)
+    for server in servers:
+        data, other, aside = (server.host.disk / name for name in ("data", "other", "aside"))
+        other.mkdir(exist_ok=True)
+        data.rename(aside)
+        other.rename(data)
+        aside.rename(other)
+    mount(servers)
 
 
 def start_and_mend(pool: Pool, mend: Callable[[], object]) -> None:
@@ -68,6 +82,77 @@ class UnreadSpools(FaultTest):
         give_spool_disks(pool.servers)
         pool.start()
         pool.serve()
+        cut_power(pool)
+        unmount(pool.servers)
+        start_and_mend(pool, lambda: mount(pool.servers))
+
+    def with_spool_disks(self) -> Pool:
+        pool = self.use(Pool())
+        give_spool_disks(pool.servers)
+        pool.start()
+        pool.serve()
+        return pool
+
+    def test_wrong_spool_disks_are_mounted_at_one_start(self) -> None:
+        pool = self.with_spool_disks()
+        cut_power(pool)
+        swap_disks(pool.servers)
+        start_and_mend(pool, lambda: swap_disks(pool.servers))
+
+    def test_spool_disks_are_replaced_for_good(self) -> None:
+        pool = self.with_spool_disks()
+        pool.power_off(*pool.servers)
+        swap_disks(pool.servers)
+        pool.start()
+        pool.expect_service()
+        cut_power(pool)
+        for server in pool.servers:
+            self.assertIn("had another disk", server.log())
+            (server.folder / f"{server.name}.spools").unlink()
+        pool.start()
+        pool.expect("the users end", lambda: pool.upper.count("end") >= 4)
+        pool.judge(may_alarm=True)
+
+    def test_spool_disks_are_wiped_under_running_servers(self) -> None:
+        pool = self.with_spool_disks()
+        pool.leave_blocks_waiting()
+        holders = [server for server in pool.servers if server.metric("held_blocks")]
+        notes = {note: note.read_text() for server in pool.servers for note in server.folder.glob("*.spools")}
+        for server in pool.servers:
+            (server.host.disk / "data" / server.name).rename(server.host.disk / "wiped")
+        pool.expect("they notice", lambda: all(server.metric("spool_errors_total") for server in holders))
+        pool.expect("they note it", lambda: all(note.read_text() != was for note, was in notes.items()))
+        pool.allow(0.3)
+        pool.power_off(*pool.nodes)
+        pool.start()
+        pool.expect("the users end", lambda: pool.upper.count("end") >= 4)
+        pool.judge(may_alarm=True)
+
+    def test_spool_in_memory_is_gone_after_a_reboot(self) -> None:
+        pool = self.use(Pool())
+        server = pool.servers[0]
+        memory = server.host.small_disk("memory", 16)
+        server.options = ["--spool", memory]
+        pool.start(server)
+        pool.until("it runs", server.metrics)
+        pool.power_off(server)
+        shutil.rmtree(memory / server.name)
+        check = [*server.command(), *server.options, "--dry-run"]
+        self.assertIn("had another disk", server.host.run(*check, check=False).output)
+        # In the test's own mount namespace.
+        run("mount", "--bind", write("boot_id", "the-next-boot\n"), "/proc/sys/kernel/random/boot_id")
+        self.assertEqual(server.host.run(*check, check=False).status, 0)
+
+    def test_spools_are_first_used_while_their_places_cannot_be_noted(self) -> None:
+        pool = self.use(Pool())
+        give_spool_disks(pool.servers)
+        for server in pool.servers:
+            server.host.fail_disk(str(server.folder), writes=True)
+        pool.start()
+        pool.serve()
+        for server in pool.servers:
+            server.host.fail_disk()
+        pool.expect("they are noted", lambda: all(any(s.folder.glob("*.spools")) for s in pool.servers))
         cut_power(pool)
         unmount(pool.servers)
         start_and_mend(pool, lambda: mount(pool.servers))
@@ -109,7 +194,7 @@ class UnreadSpools(FaultTest):
         pool.start()
         pool.serve()
         self.assertEqual(server.metric("spool_unread"), 0)
-        self.assertRegex(noted.read_text(), r'^"spool/server-0" "spool" ".*/data"\n$')
+        self.assertRegex(noted.read_text(), r'^"spool/server-0" "spool" ".*/data" \S+\n$')
 
     def test_spools_are_switched_off_at_one_start(self) -> None:
         pool = self.serving(Pool())
