@@ -23,7 +23,7 @@ The six fault tests still have a smaller site than the script had. `sim-loss-map
 | --- | --- |
 | `operate.WrongClocks.*` | They step a mock of the host's clock, with the same offsets and limits, and so no longer run under the sanitizers. Only `launch.Events/FaultTest` steps a process's clock there |
 | `faults.application_has_cursors_of_a_longer_run`, `fapi.SavedState.MayBeAhead...` (7323c0d) | They changed with the code, which refuses less. The first now also alters the record's epoch, and the second empties the record. **The dropped case loses blocks in silence.** It is [L46](bugs/L46-cursors-that-are-too-high.md), and the first workload is a test again |
-| `faults.size_with_a_long_heading` (cda891d) | It plays 0.2 s, since 0.05 no longer finds a size. It is as strict about the heading. The dropped workload is a marked test of [T11](bugs/T11-refusals-after-a-crash.md), so that regression cannot fail CI |
+| `faults.size_with_a_long_heading` (cda891d) | It plays 0.2 s, since 0.05 no longer finds a size. It is as strict about the heading. The dropped workload showed [T11](bugs/T11-refusals-after-a-crash.md), which has cases of its own |
 | `search --kinds surges` (96906ec) | It draws no more sites than the link has room for the plans of. Such a pool is now refused at its start, so none that can run is left out |
 | `sim-admit-switch-stutters-on-any-seed` (b0a452a) | Ten seeds in place of twenty. It is marked as open (T10) |
 | `test::eventually` (b0a452a) | Under the sanitizers it waits 80 s in place of 20, which is the same air time as without them |
@@ -102,7 +102,7 @@ A model that wrote none of these read each against the test that it replaced.
 | `server.LedgerWithLoans.*` | Stricter: the bound that was marked as open is now required |
 | `sim.Heartbeats.AShardThatIsFlooded...` | Stricter: ten seeds with the same limit each, and a limit on their sum |
 | `cases.sim-server-takeover-2000` | The same limits on three seeds, with a larger pool and faster links. The old workload now has only 1,253 blocks in flight, under the floor of 1,400. Played again, it meets the other limits (174 us, none late), and `...-at-a-slots-start` keeps its pool |
-| `faults.size_of_two_sites_from_very_short_runs`, which is gone | It was marked, so it could not fail. [T11](bugs/T11-refusals-after-a-crash.md) is now held to be no bug, and its case requires that nothing is late and that the refusals end. Nothing asks any longer that such short runs find a size |
+| `faults.size_of_two_sites_from_very_short_runs`, which is gone | It was marked, so it could not fail. [T11](bugs/T11-refusals-after-a-crash.md) is open, and its two cases are judged below. Nothing asks any longer that such short runs find a size |
 | `tests/fuzz/player.h` (9897ed0) | It accepts more: doubt for a user below its site's mark of a later generation, which is what the fix of L58 delivers. A user that its site serves still may have none, and the harness still notices its three planted bugs. A second model met the same input by fuzzing, and made the same change |
 | `tests/service/service.py` (ecdc064) | The same limits, over a harder start. It is less strict about memory that follows peaks, on purpose: the worst peak comes first, which could hide a smaller leak in resident memory, and allocated memory is each period's least. A leak still raises that least. Read, and not played |
 
@@ -116,3 +116,16 @@ Another model read these, and did not run them.
 | `launch.RunTest.TheDrainWaits...` | As strict: the pause still outlasts the traffic |
 | `tests/audit`: the drill's SIGTERM, and the switch's lines | The first was wrong. The second excuses nothing |
 | `inventory.Cells.AnEmptyValueIsRefused...` | Stricter: it compares with the sheet's own value |
+
+A third model read the rest, and played them.
+
+| test | verdict |
+| --- | --- |
+| `cases.sim-server-owner-dies-in-tiny-pool` (9a63a0f) | Stricter: no attempt may be refused, where the first 10 ms were free. 0.4.0 fails all four seeds, with 27 to 33 refused. Seeds 5 to 24 hold too |
+| `cases.sim-server-dealer-dies-in-sparse-pool` | New, and marked. T11 shows on two of its five seeds, and on four in 0.4.0. It asks nothing of promises 1 to 5 |
+| `search.Search.SwampedServersServeEverySite` (9a63a0f) | **Less strict, and mended.** Its schedule had passed among the fixed ones, and was marked when T11's fix made [H54](bugs/H54-swamped-servers-starve-an-uplink.md) show. The mark hid any failure, a loss too. It now covers that symptom alone |
+| `search.Verdict.CountsAnAddedServer...` (7c71c77) | Stricter: the search excuses fewer gaps, and the case that it still excuses is asserted |
+| `faults.both_holders_are_replaced_and_return_unknown...` | As strict about loss, and its mark is off. It asks less about service: an old server that stops itself is installed anew first |
+| `give_name` in `test_retired_name.py` (55fe48e) | As strict: it renames the same entry, by address and port, so that it also suits one host |
+| `faults.backup_is_restored_after_a_power_cut...`, `roll_back` (852844a) | The same steps and assertions, through a helper or a new argument |
+| `faults.spool_files_are_deleted_while_blocks_wait`, `site_restarts_while_the_end_of_a_ue...` | One lost its mark, and the other had a line wrapped |

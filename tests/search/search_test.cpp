@@ -311,12 +311,16 @@ TEST(Search, OldFailuresStayFixed) {
 }
 
 TEST(Search, SwampedServersServeEverySite) {
-  const test::OpenBug open_bug("H54");
   Coverage coverage;
   const auto failure =
       judge(load_scenario(RANPOOL_SOURCE_DIR "/tests/search/open/swamped-servers-starve-a-site.yaml",
                           {"spool.mb=off"}),
             coverage);
+  // The mark covers this symptom alone.
+  if (failure) {
+    EXPECT_EQ(failure->headline, "left a site without uplink");
+  }
+  const test::OpenBug open_bug("H54");
   EXPECT_FALSE(failure) << failure.value_or(Failure{}).headline;
 }
 
