@@ -14,3 +14,5 @@ foreach(scenario IN LISTS scenarios)
     set_tests_properties(cases.${name} PROPERTIES LABELS live RUN_SERIAL ON SKIP_RETURN_CODE 77)
   endif()
 endforeach()
+# Its 40 servers take one thread 90 s, and CI plays it beside two sanitized builds, so it starts first.
+set_tests_properties(cases.sim-server-five-neighbours-die PROPERTIES TIMEOUT 900 COST 900)

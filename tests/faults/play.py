@@ -12,7 +12,8 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 
 SKIPPED = 77
-LIMIT_S = 150
+# Only against a hang. The longest test takes 50 s, and a slow and busy machine needs a few times that.
+LIMIT_S = 270
 INSIDE = "FAULTS_INSIDE"
 
 

@@ -2,6 +2,9 @@
 
 from harness import FaultTest, Node, Pool
 
+# No server fails here. By default one whose only partner waits 2 ms for a CPU refuses blocks, and rightly.
+PATIENT = {"pool.silence_us": 10_000}
+
 
 def is_hardly_refused(site: Node, first_place: int, since: int) -> bool:
     records = site.records("pass", "fail", "refused")[since:]
@@ -11,9 +14,8 @@ def is_hardly_refused(site: Node, first_place: int, since: int) -> bool:
 
 class SharedMemoryLimits(FaultTest):
     def test_faded_ues_leave_room_for_the_others(self) -> None:
-        pool = self.use(
-            Pool(servers=2, settings={"carrier.prbs": 273, "carrier.users": 8, "radio.kept_mb": 2})
-        )
+        settings = {"carrier.prbs": 273, "carrier.users": 8, "radio.kept_mb": 2}
+        pool = self.use(Pool(servers=2, settings={**PATIENT, **settings}))
         pool.site.turn(faded=0b1111, prbs=24, processes=8, load=0.1)
         pool.start()
         pool.serve()
@@ -22,7 +24,7 @@ class SharedMemoryLimits(FaultTest):
         pool.expect("the healthy UEs are served", lambda: is_hardly_refused(pool.site, 4, since))
 
     def test_dead_sites_backlog_leaves_room_for_the_others(self) -> None:
-        pool = self.use(Pool(servers=2, sites=2, settings={"pool.held_mb": 0.1}))
+        pool = self.use(Pool(servers=2, sites=2, settings={**PATIENT, "pool.held_mb": 0.1}))
         heavy, light = pool.sites
         heavy.turn(prbs=12, mcs=22, snr_db=35, load=1)
         pool.start()

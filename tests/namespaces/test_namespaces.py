@@ -19,10 +19,13 @@ from pathlib import Path
 from typing import Any
 
 RANPOOL = os.environ["RANPOOL"]
-TIME_SCALE = 25
+# Slots must be on time, so a deadline is longer than the time for which a host may hold a process up.
+TIME_SCALE = 100
 NODES = ["server-0", "server-1", "server-2", "site-0", "site-1", "upper-0"]
 DURATION_S = 0.16
 START_IN_S = 3
+# Before a killed server is started again, or the stretch would make it too short to be noticed.
+OUTAGE_S = 0.006
 SCENARIO = f"""
 duration_s: {DURATION_S}
 time_scale: {TIME_SCALE}
@@ -155,6 +158,7 @@ class Pool(unittest.TestCase):
         time.sleep(max(0, epoch + DURATION_S / 4 * TIME_SCALE - time.time()))
         self.processes["server-0"].kill()
         self.processes["server-0"].wait()
+        time.sleep(OUTAGE_S * TIME_SCALE)
         self.start("server-0")
         time.sleep(max(0, epoch + (DURATION_S + 0.06) * TIME_SCALE - time.time()))
         for process in self.processes.values():
@@ -254,7 +258,8 @@ class FaultsOfTheSwitch(Pool):
         set_mtu(9000)
         self.configure(
             "--multicast 239.192.0.0:20000 --set fronthaul.mtu=9000 --set fronthaul.priority=46 "
-            "--set duration_s=forever --set traffic.uplink_load=0.001 --set traffic.downlink_load=0.001",
+            "--set duration_s=forever --set traffic.uplink_load=0.001 --set traffic.downlink_load=0.001 "
+            "--set time_scale=25",
             start_in_s=0,
         )
         run("ip link set server-1 mtu 1500 && ip link set site-1 nomaster && ip link set upper-0 down")

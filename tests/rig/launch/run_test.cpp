@@ -67,9 +67,9 @@ class RunTest : public testing::Test {
 
   /// For a test that wants exit status 0. In so short a run that allows no late slot, so time is stretched
   /// until a host's stalls of some tens of milliseconds make none.
-  Child::Command play_on_time(const std::string& keys) const {
+  Child::Command play_on_time(const std::string& keys, int time_scale = 100) const {
     Child::Command run = play(keys);
-    run.arguments.insert(run.arguments.end(), {"--set", "time_scale=100"});
+    run.arguments.insert(run.arguments.end(), {"--set", "time_scale=" + std::to_string(time_scale)});
     return run;
   }
 
@@ -178,9 +178,11 @@ TEST_F(RunTest, ADrainedServerIsStoppedAndReturns) {
 }
 
 TEST_F(RunTest, DamagedAndMisroutedDatagramsAreCountedAndDropped) {
+  // Stretched further, since a slot that the loss makes late is the rig's if a stall of 250 us falls in it.
   EXPECT_EQ(
       status_of(play_on_time("duration_s: 0.1, events: [{at_s: 0.01, do: impair, links: all, loss: 0.01, "
-                             "corrupt: 0.02, misroute: 0.02, duplicate: 0.02, jitter_us: 100}]")),
+                             "corrupt: 0.02, misroute: 0.02, duplicate: 0.02, jitter_us: 100}]",
+                             200)),
       0);
   expect_safe();
   EXPECT_GT(read_run_facts(out).counter(Counter::rejected_datagrams), 10);
