@@ -41,7 +41,7 @@ At true time a surge with a crash still breaks it in most plays on the default t
 
 **Test.** `cases.sim-admit-surges-and-brief-crash`, which is marked as open.
 
-**Cost.** As in the table. Where half of the sites fill two-core servers, 2% of the downlink is blank, against 0.2%. A surge on eight servers in three racks carries 30% less. One-core servers lose much more ([T14](T14-small-servers-shed-downlink.md)).
+**Cost.** As in the table. Where half of the sites fill two-core servers, 2% of the downlink is blank, against 0.2%. A surge on eight servers in three racks carries 30% less. One-core servers in two racks refuse much more, and shed their downlink until that was mended ([T14](T14-small-servers-shed-downlink.md)).
 On ports of under about 2.5 Gbit/s for each antenna, a MAC that keeps to `most_block_prbs` makes narrower blocks.
 
 **Tried.**

@@ -1,5 +1,4 @@
 # One-core servers in an uplink overload must refuse uplink before they leave the downlink blank.
-# open bug: T14
 # expect: promises.on_time
 # expect: downlink.blank_share <= 0.02
 duration_s: 0.1

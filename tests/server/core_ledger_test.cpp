@@ -134,6 +134,22 @@ TEST_F(Ledger, TheDownlinkKeepsItsUsualTimeBesideAFullUplink) {
   EXPECT_NEAR(static_cast<double>(uplink), kSlotOfWork - kDownlink, kSmall);
 }
 
+TEST_F(Ledger, APartnerThatOverdrawsTheTimeForACrashTakesTheDownlinksOnlyOnceItIsLost) {
+  constexpr Nanos kDownlink = micros(100);
+  constexpr Slot kSlots = 100;
+  for (Slot slot = 0; slot <= kSlots; ++slot) {
+    advance(slot);
+    ledger.expect(slot + kLead, kPartner, micros(400), kSlotOfWork);
+    ledger.look_at(slot + kLead);
+    if (slot < kSlots) ledger.add_downlink(slot, kDownlink, true, false);
+  }
+  ASSERT_LT(ledger.slack().after_crash, -kDownlink);
+  EXPECT_NEAR(static_cast<double>(ledger.downlink_room(kSlots, 1)), kDownlink, kSmall);
+  EXPECT_LE(ledger.downlink_room(kSlots, 0), 0);
+  ledger.on_takeover(kPartner, true);
+  EXPECT_LE(ledger.downlink_room(kSlots, 1), 0);
+}
+
 TEST_F(Ledger, ADownlinkThatStartsBesideAFullUplinkIsSoonLetIn) {
   constexpr Nanos kDownlink = micros(500);
   int admitted = 0;

@@ -105,7 +105,7 @@ void CoreLedger::look_at(Slot slot) {
              .free = supply(slot_, kSlotTime) - ahead.backlog,
              .queue = supply(slot_, windows_.queue) - ahead.backlog,
              .crash = crash_supply(slot_, windows_.crash - windows_.lent) - ahead.after_crash,
-             .lent = crash_supply(slot_, windows_.crash) - ahead.after_crash,
+             .lent = crash_supply(slot_, windows_.crash - windows_.lent / 2) - ahead.after_crash,
              .repeat = supply(slot_, windows_.repeat) - ahead.backlog};
 }
 
@@ -191,8 +191,15 @@ Nanos CoreLedger::downlink_room(Slot slot, double tokens) const {
   const double booked = real(page(slot).downlink.get(slot));
   const double free = supply(slot, kSlotTime) - ahead_of(slot).backlog - real(page(slot).uplink.get(slot));
   const Slack slack = slack_from(slot);
-  const double most =
-      std::min(slack.as_it_is, slack.after_crash - (1 - tokens) * crash_rate_ * real(windows_.lent));
+  const double lent = crash_rate_ * real(windows_.lent);
+  double before_crash = slack.after_crash - (1 - tokens) * lent;
+  // Partners' grants can overdraw the time for a crash for good, and blank slots would not win it back: only
+  // one slot's downlink is ahead of a crash. So it has its usual time until a partner is really lost.
+  if (lost_.empty()) {
+    const double usual = tokens * (downlink_forecast_ + lent / 2);
+    before_crash = std::max(before_crash, usual - std::max(booked, downlink_forecast_));
+  }
+  const double most = std::min(slack.as_it_is, before_crash);
   const double kept = std::max(downlink_forecast_ - booked, 0.0);
   double room = kept + std::lerp(std::min(most, std::max(free, 0.0)), most, tokens);
   // Leaving a small carrier blank wins back little, so it may also use the time that is kept for a repeat.

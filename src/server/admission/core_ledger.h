@@ -22,8 +22,8 @@ class CoreLedger {
     Nanos queue = 0;   ///< until its work must have ended
     Nanos repeat = 0;  ///< the same if its largest block were done twice
     Nanos crash = 0;   ///< the same if a partner's work were added
-    /// The end of `crash`, which is only for sites with tokens: for small uplink blocks, and for the
-    /// downlink.
+    /// The end of `crash`, which is only for sites with tokens: for the downlink, and half of it for small
+    /// uplink blocks too.
     Nanos lent = 0;
   };
   /// Uplink work that wants a place: a block, or several.
