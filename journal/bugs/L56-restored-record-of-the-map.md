@@ -12,4 +12,4 @@
 
 **Test.** `faults.application_is_restored_from_before_two_spares_joined`.
 
-**Cost.** Four bytes in each answer. Orphans that need such servers wait until the upper node has the map. If no server that answers has a map or has run since, nobody in reach knows of the spares, and the end is named as a gap.
+**Cost.** Four bytes in each answer. Orphans that need such servers wait until the upper node has the map. [L70](L70-servers-forget-the-maps-version.md) makes the version outlast a power cut.

@@ -21,6 +21,8 @@ std::vector<NodeId> never_joined(const live::AddressBook& book);
 /// A node that is known to have run may hold blocks, so no edit of the book makes it a spare that is out.
 /// Returns those that it took from the spares. They have no address until the map gives them one.
 std::vector<NodeId> drop_false_spares(live::AddressBook& book, const node::Lineages& known);
+/// Of the map that the folder's addresses are from. 0 unless that is known to be this pool's.
+node::MapVersion joined_version(const std::filesystem::path& folder, std::int64_t epoch);
 /// Throws std::system_error.
 void save_joined(const std::filesystem::path& folder, NodeId self, const membership::Roster& roster);
 

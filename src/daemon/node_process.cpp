@@ -53,8 +53,12 @@ NodeProcess::NodeProcess(const Role& role)
   known_map_.emplace(never_joined(book_));
   // Of the last life, until the spool has been read.
   if (!options_.supervised) memory_.counters(options_.node).set(node::Counter::spool_unread, 0);
-  if (!options_.supervised && options_.node.kind() == NodeKind::kServer)
+  if (!options_.supervised && options_.node.kind() == NodeKind::kServer) {
     progress_ = std::make_shared<ProgressFile>(options_.folder, deployment_.settings, options_.node);
+    // After a power cut, nothing else may show that an application's record of the map is from a backup.
+    known_map_->require(
+        std::max(progress_->progresses().map(), joined_version(options_.folder, book_.epoch)));
+  }
   if (options_.polls && cpus_.size() < threads()) {
     throw InputError(
         fmt::format("--poll needs {} CPUs, and this process may use {}", threads(), cpus_.size()));

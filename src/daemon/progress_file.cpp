@@ -45,7 +45,8 @@ ProgressFile::ProgressFile(const std::filesystem::path& folder, const protocol::
       saved_(settings.sites) {
   std::istringstream file(read_checked(path_));
   std::string head;
-  if (!std::getline(file, head) || head != head_) return;
+  if (!std::getline(file, head) || head != head_ || !(file >> head >> saved_map_)) return;
+  progresses_.raise_map(saved_map_);
   node::Progress found;
   for (int site = 0;
        site < settings.sites && file >> found.generations >> found.ended >> found.blocks >> found.highest;
@@ -55,20 +56,22 @@ ProgressFile::ProgressFile(const std::filesystem::path& folder, const protocol::
 
 bool ProgressFile::save(bool for_blocks) {
   std::vector<node::Progress> now;
-  bool is_due = false;
+  const node::MapVersion map = progresses_.map();
+  bool is_due = map != saved_map_;
   for (const node::Progress& saved : saved_) {
     const node::Progress& site = now.emplace_back(progresses_.of(static_cast<int>(now.size())));
     is_due |=
         site.generations != saved.generations || site.ended != saved.ended || (for_blocks && site != saved);
   }
   if (!is_due) return false;
-  std::string text = head_ + '\n';
+  std::string text = fmt::format("{}\nmap {}\n", head_, map);
   for (const node::Progress& site : now)
     text += fmt::format("{} {} {} {}\n", site.generations, site.ended, site.blocks, site.highest);
   try {
     replace_file(path_, with_checksum(text), server_);
     history::File(path_.parent_path(), history::File::Mode::kRead).sync();
     saved_ = std::move(now);
+    saved_map_ = map;
   } catch (const std::system_error&) {
     // It is tried again.
   }

@@ -22,7 +22,7 @@ class ProgressFile : public std::enable_shared_from_this<ProgressFile> {
   std::jthread keep_saving();
 
  private:
-  /// Returns whether it tried. Blocks move all the time, and only a user's end hurries.
+  /// Returns whether it tried. Blocks move all the time, and only a user's end or a new map hurries.
   bool save(bool for_blocks);
 
   void save_until(const std::stop_token& stop);
@@ -32,6 +32,7 @@ class ProgressFile : public std::enable_shared_from_this<ProgressFile> {
   std::string head_;
   node::Progresses progresses_;
   std::vector<node::Progress> saved_;
+  node::MapVersion saved_map_ = 0;
 };
 
 }  // namespace ranpool::daemon

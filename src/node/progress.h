@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "base/spin_lock.h"
+#include "node/known_map.h"
 
 namespace ranpool::node {
 
@@ -20,8 +21,8 @@ struct Progress {
   auto operator<=>(const Progress&) const = default;
 };
 
-/// The furthest that a server has been told of each site. Its parts write it, and its process may save it, on
-/// any threads.
+/// The furthest that a server has been told of each site, and of the pool map. Its parts write it, and its
+/// process may save it, on any threads.
 class Progresses {
  public:
   explicit Progresses(int sites) : sites_(sites) {}
@@ -34,10 +35,17 @@ class Progresses {
     const std::scoped_lock lock(lock_);
     return sites_[site];
   }
+  void raise_map(MapVersion to) {
+    if (to <= map_) return;
+    const std::scoped_lock lock(lock_);
+    map_ = std::max(map(), to);
+  }
+  MapVersion map() const { return map_; }
 
  private:
   mutable SpinLock lock_;
   std::vector<Progress> sites_;
+  std::atomic<MapVersion> map_ = 0;
 };
 
 }  // namespace ranpool::node

@@ -1,6 +1,8 @@
 """An upper node whose record of the map is restored from a backup gives up nothing that servers hold."""
 
-from harness import FaultTest, Pool, now
+from pathlib import Path
+
+from harness import FaultTest, Node, Pool, now
 
 
 class RestoredMap(FaultTest):
@@ -30,3 +32,68 @@ class RestoredMap(FaultTest):
         ledger = pool.settle()
         self.assertEqual(ledger.breaches(0), [])
         self.assertEqual([ack for ack in ledger.missing() if ack.time > since], [])
+
+    def restore_after_a_power_cut(
+        self, pool: Pool, backup: bytes, holders: list[Node], snapshot: Path | None = None
+    ) -> None:
+        """The other servers have heard of the map that added the holders. Those start late.
+
+        So does the store, unless it is restored too.
+        """
+        assert pool.etcd
+        pool.kill(*(server for server in pool.servers if server not in holders))
+        pool.serve()
+        pool.until_synced()
+        pool.destroy(pool.upper)
+        since = now()
+        pool.serve()
+        pool.until_spooled()
+        pool.power_off(*pool.nodes)
+        version = pool.map_version()
+        pool.etcd.stop()
+        if snapshot:
+            pool.etcd.restore(snapshot)
+            pool.until("etcd answers", pool.etcd.answers)
+        pool.upper.cursors.write_bytes(backup)
+        pool.site.turn(load=0.3)
+        pool.start(*(node for node in pool.nodes if node not in holders))
+        pool.allow(0.3)
+        if snapshot:
+            pool.add(*holders)
+            pool.command("advance", version, check=False)
+        else:
+            pool.etcd.start()
+        pool.start()
+        pool.expect_service()
+        ledger = pool.settle()
+        self.assertEqual(ledger.breaches(0), [])
+        self.assertEqual([ack for ack in ledger.missing() if ack.time > since], [])
+
+    def test_application_is_restored_after_a_power_cut_from_before_two_spares_joined(self) -> None:
+        pool = self.serving(Pool(servers=4, spare_servers=2, etcd=True))
+        joined = pool.servers[2:]
+        pool.until_synced()
+        backup = pool.upper.cursors.read_bytes()
+        pool.add(*joined)
+        pool.until_map_is_read(*pool.running())
+        pool.start(*joined)
+        self.restore_after_a_power_cut(pool, backup, joined)
+
+    def test_application_and_store_are_restored_after_a_power_cut_from_before_two_servers_returned(
+        self,
+    ) -> None:
+        pool = self.serving(Pool(servers=4, etcd=True))
+        others, returned = pool.servers[:2], pool.servers[2:]
+        pool.drain(*returned)
+        pool.command("remove", *returned)
+        pool.until_map_is_read(*pool.nodes)
+        pool.serve(200)
+        pool.until_synced()
+        backup = pool.upper.cursors.read_bytes()
+        assert pool.etcd
+        snapshot = pool.etcd.snapshot()
+        pool.add(*returned)
+        saved = f"\nmap {pool.map_version()}\n"
+        files = [server.folder / f"{server.name}.progress" for server in others]
+        pool.until("the others save that", lambda: all(saved in file.read_text() for file in files))
+        self.restore_after_a_power_cut(pool, backup, returned, snapshot)

@@ -60,7 +60,9 @@ class Peers {
   bool on_version(int site, node::MapVersion version);
   node::MapVersion version_of(int site) const { return sites_[site].saved; }
   /// That, or of this process's own map.
-  node::MapVersion newest_version(int site) const { return std::max(version_of(site), map_version_); }
+  node::MapVersion newest_version(int site) const {
+    return std::max({version_of(site), map_version_, context_.host.known_map().required()});
+  }
   /// The same for the version of a site's own view. Nor may it work for one from before the site's removal.
   bool on_view(int site, node::MapVersion version);
   /// The upper node is ending the site's users from before that version.

@@ -174,6 +174,7 @@ void Recovery::forget(Wanted& wanted) {
 }
 
 void Recovery::tick() {
+  progresses_.raise_map(context_.host.known_map().version());
   slots_unsaved_ = context_.lineages != nullptr && context_.lineages->owes_a_save() ? slots_unsaved_ + 1 : 0;
   while (!arriving_.empty() && context_.now > arriving_.front().heard + kGiveUp) forget(arriving_.front());
   start_jobs();
@@ -184,6 +185,7 @@ bool Recovery::on_vouch(const Vouch& vouch, Nanos sent) {
   peers_.on_version(vouch.site, vouch.saved);
   peers_.on_removed(vouch.site, vouch.removed);
   progresses_.raise(vouch.site, vouch.progress);
+  progresses_.raise_map(vouch.saved);
   Vouched& known = vouched_[vouch.site];
   if (vouch.boot == context_.boot && vouch.fenced >= known.fenced)
     known = {vouch.fenced, std::max(known.sent, context_.steady(std::min(sent, context_.now))),
