@@ -90,8 +90,10 @@ struct Welcome {
   bool is_vouched = false;   ///< a number beyond the Disowned was used, so the site's memory is old
   Nanos orphaned = 0;        ///< when the site's users last became orphans, which moves the places on; or 0
   Boot earlier = 0;          ///< the site's last start before this one, as far as the upper node knows
+  Nanos renewed = 0;         ///< the last `orphaned` that was for a start with no memory
+  std::uint64_t generations = 0;  ///< as in the furthest Progress that a server has been told
   constexpr auto fields() {
-    return std::tie(site, attempt, first, next, has_orphans, is_vouched, orphaned, earlier, length);
+    return std::tie(site, attempt, first, next, has_orphans, is_vouched, orphaned, earlier, renewed, generations, length);
   }
 };
 

@@ -127,11 +127,13 @@ struct Settings {
   int upper_of_site(int site) const { return site % uppers; }
   int shard_of_site(int site) const { return site < std::ssize(site_shards) ? site_shards[site] : 0; }
   /// Whether two servers are in different failure domains, and so may hold the two copies of a block.
+  /// A host may have servers of several racks, so two that are not apart from a third may be apart.
   bool apart(NodeId one, NodeId other) const {
-    const int a = one.index();
-    const int b = other.index();
-    return a != b && (domains == 0 || a % domains != b % domains) &&
-           (server_hosts.empty() || server_hosts[a] != server_hosts[b]);
+    return rack_of(one) != rack_of(other) && host_of(one) != host_of(other);
+  }
+  int rack_of(NodeId server) const { return domains == 0 ? server.index() : server.index() % domains; }
+  int host_of(NodeId server) const {
+    return server_hosts.empty() ? server.index() : static_cast<int>(server_hosts[server.index()]);
   }
   Nanos deadline_of(Slot slot) const { return slot_end(slot) + deadline; }
 };

@@ -73,6 +73,19 @@ bool Joiner::is_behind(const protocol::Place& place) {
   return (place.mark > mac_.given_up_until(user) && count_of(place.mark) > 0) || unknown_block;
 }
 
+// The application's record shows that. If it was restored from before, the servers know of more users' ends
+// than this memory does, which can be counted once all places are known.
+bool Joiner::is_superseded(const protocol::Welcome& welcome) const {
+  if (!kept_.has_joined() || kept_.is_in_doubt()) return false;
+  if (welcome.renewed > kept_.orphaned()) return true;
+  if (resumes_ || welcome.next < places_) return false;
+  std::uint64_t generations = mac_.departures().size();
+  const UserId first = context_.self.index() * places_;
+  for (UserId user = first; user < first + places_; ++user)
+    generations += generation_of(std::max(mac_.mark(user), marks_.safe(user)));
+  return generations < welcome.generations;
+}
+
 // By more than the end of a user that has left. Another process may then have had users there.
 bool Joiner::has_moved_on(const protocol::Place& place) const {
   const Seq next = first_seq(generation_of(mac_.mark(place.safe.user)) + 1);
@@ -140,11 +153,11 @@ bool Joiner::on_welcome(const protocol::Welcome& welcome, Bytes places) {
   });
   next_place_ = welcome.next;
   has_orphans_ = welcome.has_orphans;
-  if (behind) renew();
+  if (behind || is_superseded(welcome)) renew();
   if (is_asking()) {
     ask();
   } else if (!kept_.is_in_doubt()) {
-    kept_.set_orphaned(welcome.orphaned);
+    kept_.set_orphaned(std::max(kept_.orphaned(), welcome.orphaned));
     kept_.set_joined(true);
     resumes_ = true;
     context_.counters.set(node::Counter::joining, 0);

@@ -47,7 +47,7 @@ Census::Census(protocol::Context& context, int site, Reorder& reorder, ServerLin
   for (const Stream stream : reorder_.aside_of(site)) {
     doubts_[stream] = {};
     trace_ = std::max(
-        trace_, count_of(reorder_.place(stream).cursor) > 0 ? Trace::kPresentUsers : Trace::kEndedUsers);
+        trace_, count_of(reorder_.place(stream).cursor) > 0 || views.may_have_served(site) ? Trace::kPresentUsers : Trace::kEndedUsers);
   }
 }
 

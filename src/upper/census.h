@@ -38,6 +38,8 @@ class Census {
   bool has_orphans() const { return orphans_ > 0 || reorder_.has_aside(site_); }
   /// As in Orphaning.
   bool has_gone_back() const { return has_gone_back_; }
+  /// As in the furthest Progress that a server has been told.
+  std::uint64_t generations_heard() const { return heard_.generations; }
   /// Whether it has never been welcomed, by any life.
   bool is_new() const { return is_new_; }
   /// Whether the map was read after the site last joined or lost a block.

@@ -11,13 +11,14 @@ constexpr std::uint8_t kOut = 1;
 constexpr std::uint8_t kDrained = 2;
 constexpr std::uint8_t kHasDrainedSince = 4;
 constexpr std::uint8_t kEmpty = 8;
-// In place of that byte. A time follows, and no term.
+// In place of that byte. Two times follow, and no term.
 constexpr std::uint8_t kOrphaning = 128;
-constexpr std::uint8_t kGoneBack = kOrphaning | 1;
+constexpr std::uint8_t kGoneBack = 1;
+constexpr std::uint8_t kWelcomed = 2;
 }  // namespace
 
 std::vector<std::uint8_t> map_record(const node::Members& members, const Orphanings& orphanings) {
-  std::vector<std::uint8_t> record(5 + 11 * (members.terms.size() + orphanings.size()));
+  std::vector<std::uint8_t> record(5 + 11 * members.terms.size() + 19 * orphanings.size());
   WireWriter writer(record.data());
   writer.put(kFormat, members.version);
   for (const auto& [node, term] : members.terms) {
@@ -26,8 +27,10 @@ std::vector<std::uint8_t> map_record(const node::Members& members, const Orphani
     writer.put(node, static_cast<std::uint8_t>(flags), term.since);
     if (term.drained_since != 0) writer.put(term.drained_since);
   }
-  for (const auto& [site, its] : orphanings)
-    writer.put(NodeId::site(site), its.has_gone_back ? kGoneBack : kOrphaning, its.time);
+  for (const auto& [site, its] : orphanings) {
+    const int flags = kOrphaning | (its.has_gone_back ? kGoneBack : 0) | (its.was_welcomed ? kWelcomed : 0);
+    writer.put(NodeId::site(site), static_cast<std::uint8_t>(flags), its.time, its.renewed);
+  }
   record.resize(writer.at() - record.data());
   return record;
 }
@@ -41,10 +44,10 @@ node::Members read_map_record(Bytes record, Orphanings* orphanings) {
   node::MapVersion since = 0;
   bool is_whole = true;
   for (std::uint8_t flags = 0; is_whole && reader.get(node, flags);) {
-    if (flags == kOrphaning || flags == kGoneBack) {
-      Nanos time = 0;
-      is_whole = reader.get(time);
-      if (orphanings != nullptr) (*orphanings)[node.index()] = {time, flags == kGoneBack};
+    if ((flags & ~(kGoneBack | kWelcomed)) == kOrphaning) {
+      Orphaning its{.has_gone_back = (flags & kGoneBack) != 0, .was_welcomed = (flags & kWelcomed) != 0};
+      is_whole = reader.get(its.time, its.renewed);
+      if (orphanings != nullptr) (*orphanings)[node.index()] = its;
       continue;
     }
     is_whole = reader.get(since);

@@ -3,7 +3,7 @@
 #include <span>
 
 #include "node/known_map.h"
-#include "protocol/settings.h"
+#include "protocol/spread.h"
 
 namespace ranpool::upper {
 
@@ -27,22 +27,22 @@ struct Harm {
 inline Harm weigh(const protocol::Settings& settings, const node::Members& members, bool is_fresh,
                   node::MapVersion closed, std::span<const Witness> servers) {
   Harm harm;
-  NodeId harmed;
-  NodeId in_doubt;
+  protocol::Spread harmed(settings);
+  protocol::Spread in_doubt(settings);
   for (int index = 0; index < settings.servers; ++index) {
     const NodeId server = NodeId::server(index);
     if (servers[index] == Witness::kIntact || members.is_out_since(server, closed)) continue;
-    harm.two_in_doubt |= in_doubt && settings.apart(in_doubt, server);
-    if (!in_doubt) in_doubt = server;
+    in_doubt.add(server);
     if (servers[index] >= Witness::kCutOff) continue;
     harm.unaccounted |= servers[index] != Witness::kHarmed && !(members.of(server).is_out && is_fresh);
-    harm.two_domains |= harmed && settings.apart(harmed, server);
-    if (!harmed) harmed = server;
+    harmed.add(server);
   }
   // A long absence counts beside real harm, but an outage of the office's network alone raises no alarm.
-  for (int index = 0; index < settings.servers && harmed; ++index)
-    harm.two_domains |=
-        servers[index] == Witness::kLongCutOff && settings.apart(harmed, NodeId::server(index));
+  for (int index = 0; index < settings.servers && !harmed.is_empty(); ++index) {
+    if (servers[index] == Witness::kLongCutOff) harmed.add(NodeId::server(index));
+  }
+  harm.two_domains = harmed.has_two_domains();
+  harm.two_in_doubt = in_doubt.has_two_domains();
   return harm;
 }
 

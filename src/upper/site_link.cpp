@@ -126,7 +126,7 @@ bool SiteLink::on_disowned(const Disowned& disowned) {
 }
 
 void SiteLink::end_users(node::MapVersion removed) {
-  views_.on_orphaning(index(), context_.now);
+  views_.on_orphaning(index(), context_.now, removed == 0);
   census_.end_users(trace(), removed);
 }
 
@@ -165,7 +165,7 @@ bool SiteLink::on_gone(const Gone& gone) {
 }
 
 Census::Trace SiteLink::trace() {
-  Census::Trace trace = has_served_ ? Census::Trace::kPresentUsers : Census::Trace::kNone;
+  Census::Trace trace = has_served_ || views_.may_have_served(index()) ? Census::Trace::kPresentUsers : Census::Trace::kNone;
   for (UserId user = first_user_; user - first_user_ < flags_.size(); ++user) {
     const Reorder::Place& place = reorder_.place(user);
     const Seq furthest = std::max({place.cursor, place.mark, place.after});
@@ -240,6 +240,7 @@ void SiteLink::welcome() {
     if (mark > 0 || place.after > 0) places.put(Place{{first_user_ + next, place.safe}, mark, place.after});
   }
   has_served_ = true;
+  views_.on_welcome(index());
   if (next == flags_.size() && std::exchange(starts_clean_, false))
     census_.on_closed(views_.number(), views_.members().version);
   send_view();
@@ -247,7 +248,7 @@ void SiteLink::welcome() {
   const Nanos orphaned =
       std::max<Nanos>(views_.orphaning(index()).time, views_.members().of(outbox_.to()).since > 0 ? 1 : 0);
   outbox_.add_with(Welcome{boot_, join_.attempt, join_.first, next, 0, census_.has_orphans(), is_vouched_,
-                           orphaned, context_.incarnations.earlier_boot_of(outbox_.to())},
+                           orphaned, context_.incarnations.earlier_boot_of(outbox_.to()), views_.orphaning(index()).renewed, census_.generations_heard()},
                    Bytes(bytes.data(), places.at()));
   outbox_.flush();
 }

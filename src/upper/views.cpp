@@ -48,10 +48,15 @@ void Views::on_server(NodeId server, Boot boot, Nanos now) {
   }
 }
 
-void Views::on_orphaning(int site, Nanos now) {
-  Nanos& time = orphanings_[site].time;
-  time = std::max(time + 1, now);
+void Views::on_orphaning(int site, Nanos now, bool is_renewal) {
+  Orphaning& its = orphanings_[site];
+  its.time = std::max(its.time + 1, now);
+  if (is_renewal) its.renewed = its.time;
   save_again();
+}
+
+void Views::on_welcome(int site) {
+  if (!std::exchange(orphanings_[site].was_welcomed, true)) save_again();
 }
 
 void Views::note_gone_back(int site, bool has_gone_back) {

@@ -19,11 +19,16 @@ class Views {
   void on_server(NodeId server, Boot boot, Nanos now);
   /// Before the site's users become orphans. The record then shows a later life why its cursors have passed
   /// what the site remembers.
-  void on_orphaning(int site, Nanos now);
+  void on_orphaning(int site, Nanos now, bool is_renewal);
+  void on_welcome(int site);
   void note_gone_back(int site, bool has_gone_back);
   /// Its time is 0 at first, and rises each time.
   Orphaning orphaning(int site) const {
     return orphanings_.contains(site) ? orphanings_.at(site) : Orphaning{};
+  }
+  /// Whether the record shows that the site may have sent blocks that the application lacks.
+  bool may_have_served(int site) const {
+    return orphaning(site).was_welcomed && !members_.of(NodeId::site(site)).is_empty;
   }
   /// The application has all of its blocks, and it can have no more under the present view.
   void on_emptied(NodeId site);

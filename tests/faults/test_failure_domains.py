@@ -34,3 +34,18 @@ class FailureDomains(FaultTest):
         pool.start(first)
         pool.expect("the server that was there first runs again", first.metrics)
         pool.judge()
+
+    def test_hosts_cross_racks_and_both_holders_are_silent(self) -> None:
+        pool = self.use(Pool(servers=6, sites=4, server_hosts=3, settings={"pool.domains": 2}))
+        for site in pool.sites:
+            site.turn(load=0.1)
+        pool.start()
+        pool.serve()
+        pool.leave_blocks_waiting()
+        pool.power_off(*pool.sites)
+        # The last two are apart, though the first shares a rack with one and a host with the other.
+        pool.kill(*(pool.servers[index] for index in (0, 2, 3)))
+        pool.start(pool.upper, *pool.sites)
+        pool.allow(0.4, lambda: pool.upper.count("set_aside") >= 16)
+        pool.start()
+        pool.judge(may_alarm=True)

@@ -29,6 +29,36 @@ class LoudLosses(FaultTest):
         pool.start()
         self.expect_alarms(pool)
 
+    def lose_the_next_blocks(self, pool: Pool) -> None:
+        pool.allow(0.05)
+        pool.until_synced()
+        pool.power_off(pool.upper)
+        pool.site.turn(load=0.3)
+        pool.serve()
+        pool.power_off(pool.site)
+        pool.destroy(*pool.servers)
+
+    def test_first_blocks_of_a_site_are_lost(self) -> None:
+        pool = self.use(Pool())
+        pool.site.turn(load=0)
+        pool.start()
+        pool.until("it joins", lambda: pool.site.count("air") > 100 and not pool.site.metric("joining"))
+        self.lose_the_next_blocks(pool)
+        pool.start()
+        self.expect_alarms(pool)
+
+    def test_first_blocks_of_new_users_are_lost_and_their_site_is_removed(self) -> None:
+        pool = self.serving(Pool(etcd=True))
+        pool.quiet()
+        since = now()
+        pool.site.turn(leave=1)
+        pool.until("the users leave", lambda: pool.site.count("ue_ended", since=since) >= 4)
+        pool.quiet()
+        self.lose_the_next_blocks(pool)
+        pool.command("remove", pool.site, "--force")
+        pool.start(*pool.servers, pool.upper)
+        self.expect_alarms(pool)
+
     def test_upper_node_crashes_before_it_logs_a_loss(self) -> None:
         pool = self.serving(Pool())
         pool.serve(200)

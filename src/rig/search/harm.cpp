@@ -5,6 +5,8 @@
 #include "rig/search/timeline.h"
 #include "rig/sim/simulator.h"
 
+#include "protocol/spread.h"
+
 namespace ranpool::rig::search {
 namespace {
 
@@ -125,10 +127,10 @@ bool is_sure_of_its_copies(const Played& played) {
   const Roster& then =
       std::prev(std::ranges::lower_bound(played.maps, *peace, {}, &sim::MapHistory::value_type::first))
           ->second;
-  std::vector<NodeId> harmed;
+  protocol::Spread harmed(played.scenario.settings);
   for (const Fault& fault : played.faults) {
     if (empties_a_server(fault) && fault.end >= *peace && !(fault.start < *peace && is_out(then, fault.node)))
-      harmed.push_back(fault.node);
+      harmed.add(fault.node);
   }
   // Nobody can tell the first boot of a server that was added unheard from a later one, so it is as a
   // restart.
@@ -136,11 +138,10 @@ bool is_sure_of_its_copies(const Played& played) {
   for (const auto& [written, roster] : played.maps) {
     if (written < *peace || written > harmless_from || !may_go_unheard(played, written)) continue;
     for (const auto& [node, term] : roster.members().terms) {
-      if (is_server(node) && !term.is_out && is_out(then, node)) harmed.push_back(node);
+      if (is_server(node) && !term.is_out && is_out(then, node)) harmed.add(node);
     }
   }
-  return std::ranges::none_of(
-      harmed, [&](NodeId one) { return played.scenario.settings.apart(harmed.front(), one); });
+  return !harmed.has_two_domains();
 }
 
 std::vector<ReturnedSpool> returned_spools(const Played& played) {

@@ -50,12 +50,14 @@ class Pool:
         spare_sites: int = 0,
         etcd: bool = False,
         one_host: bool = False,
+        server_hosts: int = 0,
         rig: Iterable[str] = (),
         configure: Iterable[Word] = (),
         start_in_s: int = 1,
     ) -> None:
         """Each node has a host, with a copy of the folder. With `one_host`, all share one, and loopback.
 
+        With `server_hosts`, the servers are dealt in turn to so many hosts.
         `settings` are a scenario's keys. The spares are the last of their kind. The kinds in `rig`, `site` or
         `upper`, are the program's own, and leave no record. `configure` are more options for that command.
         """
@@ -67,9 +69,11 @@ class Pool:
         shared = self.network.add_host("host") if one_host else None
         if shared:
             shared.address = "127.0.0.1"
-        self.nodes = [
-            Node(n, shared or self.network.add_host(n), 22000, n.split("-")[0] in rig) for n in names
-        ]
+        hosts: list[Host] = []
+        for number, name in enumerate(names):
+            is_dealt = 0 < server_hosts <= number < servers
+            hosts.append(hosts[number - server_hosts] if is_dealt else shared or self.network.add_host(name))
+        self.nodes = [Node(n, on, 22000, n.split("-")[0] in rig) for n, on in zip(names, hosts, strict=True)]
         self.network.announce()
         self.servers, self.sites, self.uppers = ([n for n in self.nodes if n.kind == kind] for kind in counts)
         self.site, self.upper = self.sites[0], self.uppers[0]
