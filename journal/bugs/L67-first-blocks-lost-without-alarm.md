@@ -2,7 +2,7 @@
 
 **Status:** mended
 
-**Found by** a model that checked its own record against the promises, on real processes. It is the rest of [L34](L34-gaps-without-alarm.md).
+**Found by** a model that checked its own record against the promises, on real processes. It is the rest of [L34](L34-loss-without-alarm.md).
 
 **How it showed.** The upper node lost power before any block of the present users was delivered. About 100 were acknowledged, and then the site lost power and the servers their disks. The application got its gaps, but there was no log line, metric or exit 1, in 6 plays of 6.
 

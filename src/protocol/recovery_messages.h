@@ -93,7 +93,8 @@ struct Welcome {
   Nanos renewed = 0;         ///< the last `orphaned` that was for a start with no memory
   std::uint64_t generations = 0;  ///< as in the furthest Progress that a server has been told
   constexpr auto fields() {
-    return std::tie(site, attempt, first, next, has_orphans, is_vouched, orphaned, earlier, renewed, generations, length);
+    return std::tie(site, attempt, first, next, has_orphans, is_vouched, orphaned, earlier, renewed,
+                    generations, length);
   }
 };
 

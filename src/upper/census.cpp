@@ -46,8 +46,9 @@ Census::Census(protocol::Context& context, int site, Reorder& reorder, ServerLin
   if (has_gone_back_) reorder_.doubt_aside(site);
   for (const Stream stream : reorder_.aside_of(site)) {
     doubts_[stream] = {};
-    trace_ = std::max(
-        trace_, count_of(reorder_.place(stream).cursor) > 0 || views.may_have_served(site) ? Trace::kPresentUsers : Trace::kEndedUsers);
+    trace_ = std::max(trace_, count_of(reorder_.place(stream).cursor) > 0 || views.may_have_served(site)
+                                  ? Trace::kPresentUsers
+                                  : Trace::kEndedUsers);
   }
 }
 

@@ -165,7 +165,8 @@ bool SiteLink::on_gone(const Gone& gone) {
 }
 
 Census::Trace SiteLink::trace() {
-  Census::Trace trace = has_served_ || views_.may_have_served(index()) ? Census::Trace::kPresentUsers : Census::Trace::kNone;
+  Census::Trace trace =
+      has_served_ || views_.may_have_served(index()) ? Census::Trace::kPresentUsers : Census::Trace::kNone;
   for (UserId user = first_user_; user - first_user_ < flags_.size(); ++user) {
     const Reorder::Place& place = reorder_.place(user);
     const Seq furthest = std::max({place.cursor, place.mark, place.after});
@@ -248,7 +249,8 @@ void SiteLink::welcome() {
   const Nanos orphaned =
       std::max<Nanos>(views_.orphaning(index()).time, views_.members().of(outbox_.to()).since > 0 ? 1 : 0);
   outbox_.add_with(Welcome{boot_, join_.attempt, join_.first, next, 0, census_.has_orphans(), is_vouched_,
-                           orphaned, context_.incarnations.earlier_boot_of(outbox_.to()), views_.orphaning(index()).renewed, census_.generations_heard()},
+                           orphaned, context_.incarnations.earlier_boot_of(outbox_.to()),
+                           views_.orphaning(index()).renewed, census_.generations_heard()},
                    Bytes(bytes.data(), places.at()));
   outbox_.flush();
 }
