@@ -129,3 +129,6 @@ A third model read the rest, and played them.
 | `give_name` in `test_retired_name.py` (55fe48e) | As strict: it renames the same entry, by address and port, so that it also suits one host |
 | `faults.backup_is_restored_after_a_power_cut...`, `roll_back` (852844a) | The same steps and assertions, through a helper or a new argument |
 | `faults.spool_files_are_deleted_while_blocks_wait`, `site_restarts_while_the_end_of_a_ue...` | One lost its mark, and the other had a line wrapped |
+| `live.FileDisk.TellsALostFileFromAFailedSync` (1e89af8) | As strict, through a new call. A failed sync marks no file as lost, before a deletion or after it, and the deletion marks exactly one |
+| `faults.bound_spool_was_noted_by_the_fourth_release` (426976f) | As strict: the whole note is still matched, and must now end in the disk's label |
+| `faults.spool_files_are_deleted_after_the_last_write` (1e89af8) | Its mark is off. It now waits until the servers notice, so it does not bound that time, which was 0.3 s. The test of `FileDisk` does not either. The loss is judged as before |

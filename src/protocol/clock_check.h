@@ -76,6 +76,7 @@ class ClockCheck {
   void ask();
   void call_other_sites();
   void on_pong(const node::Datagram& datagram, const Pong& pong);
+  bool is_asking_about_pause() const;
   void rule_out_pause();
 
   // These return whether they moved the clock.

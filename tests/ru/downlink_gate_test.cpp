@@ -192,6 +192,29 @@ TEST_F(Gate, AfterALargeStepNothingIsAiredWhileNoPeerTellsTheTime) {
   EXPECT_EQ(cell.aired, Aired());
 }
 
+TEST_F(Gate, AnAnswerRulesOutOnlyTheStepsBeforeItsPing) {
+  const auto airs_after_an_answer = [&](Nanos later_step) {
+    std::optional<std::pair<NodeId, protocol::Ping>> asked;
+    stage.passes = [&](const Packet& packet, NodeId to) {
+      for (const protocol::Ping& ping : packet.entries<protocol::Ping>()) asked = {to, ping};
+      return false;
+    };
+    stage.host(kSite).host_lead += millis(100);
+    for (int slots = 0; slots < 10 && !asked; ++slots) stage.run_for(kSlotTime);
+    stage.passes = {};
+    const auto [server, ping] = asked.value();  // NOLINT(bugprone-unchecked-optional-access)
+    stage.host(kSite).host_lead += later_step;
+    stage.say({server}, kSite, protocol::Pong{ping.asked, ping.asked, stage.host(kSite).boot()});
+    stage.run_for(millis(5));
+    cell.aired.clear();
+    send(packets({.context = {slot_at(stage.now()) + 2, 1}}));
+    stage.run_for(millis(5));
+    return !cell.aired.empty();
+  };
+  EXPECT_TRUE(airs_after_an_answer(0));
+  EXPECT_FALSE(airs_after_an_answer(millis(100)));
+}
+
 TEST_F(Gate, AForeignCarrierAndOverlappingSectionsAreNotAired) {
   send(packets({.eaxc = 2}));
   send(packets({.eaxc = 0, .second_prb = 169}));

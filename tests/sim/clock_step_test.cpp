@@ -190,6 +190,15 @@ TEST_P(AllHosts, AreNotFollowedIntoASpike) {
                     [&](Simulator& simulator) { expect_to_be_at_true_time(simulator, pool.all); });
 }
 
+TEST_P(AllHosts, AirOnWhileSmallStepsFollowALargeOne) {
+  for (const double every : {0.0005, 0.001}) {
+    Pool stepped(GetParam());
+    stepped.clock(stepped.all, 0.02, 50'000);
+    for (int count = 1; count * every < 0.11; ++count) stepped.clock(stepped.all, 0.02 + count * every, 5);
+    expect_usual_rate(stepped, millis(30));
+  }
+}
+
 TEST_P(AllHosts, AreFollowedOnceTheyHaveLongAgreedOnALaterTime) {
   pool.clock(pool.all, 0.02, 100'000);
   const Nanos from = millis(20) + protocol::ClockCheck::kPatience + kBackWithin;
