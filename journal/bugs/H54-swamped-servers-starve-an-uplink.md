@@ -1,13 +1,22 @@
 # H54: swamped one-core servers can leave a site's uplink unserved for 40 ms
 
-**Status:** open
+**Status:** open: every site now gets grants, but a site of wide blocks may still end none in 40 ms
 
 **Found by** the search (`--kinds disasters --seed 6301517`), in 1 of 6,000 schedules. 0.4.0 fails that seed too.
 
 **How it showed.** Thirteen one-core servers of half the usual speed refuse 88% of their uplink. In a surge of 40 ms one site has no block acknowledged, and is served again after it (simulated).
 
-**Cause.** Not traced. Packets take nearly all of these cores, so a server's rate is at its floor, and it grants little but starved blocks. By reading, a site is owed one of those in up to 64 slots, which is most of the 40 ms.
+**Cause.** A starved block went only if its host had no queue. Polling leaves these hosts the least rate, and their partners' packets alone were more than that. So the queue stood for good, and one site had no grant for over 130 slots.
 
-**Fix.** None was tried. [H47](H47-swamped-server-starves-downlink.md) mended the downlink of the same schedule.
+**Fix.** A starved block also goes if its host has granted no uplink for about eight slots, and the shard and the port have room for it (`ShardCores::try_uplink`). That schedule left a site without uplink on 22 of 24 seeds, and now does on 3 of 48.
 
-**Test.** `search.Search.SwampedServersServeEverySite`, which is marked. Whether it shows changes with small changes of timing.
+**What is left.** Such a host cuts a wide block into many parts, and grants a site one part in 5 to 16 slots. The site ends about two blocks in 40 ms, and sometimes none. Three other schedules do so on 1 to 4 seeds of 24, with this fix or without.
+
+**Test.** `tests/search/fixed/swamped-servers-starve-a-site.yaml` for the cause. `search.Search.SwampedServersServeEverySite` is marked, and plays what is left.
+
+**Cost.** None was measured.
+
+**Tried.**
+
+- Waiting only for the four booked slots served the worst site twice as often. It was left out, since `swamped-server-starves-downlink.yaml` then met what is left.
+- Putting a starved block first once a part of it had been decoded did nothing for the three other schedules.

@@ -313,7 +313,7 @@ TEST(Search, OldFailuresStayFixed) {
 TEST(Search, SwampedServersServeEverySite) {
   Coverage coverage;
   const auto failure =
-      judge(load_scenario(RANPOOL_SOURCE_DIR "/tests/search/open/swamped-servers-starve-a-site.yaml",
+      judge(load_scenario(RANPOOL_SOURCE_DIR "/tests/search/open/swamped-servers-end-no-block.yaml",
                           {"spool.mb=off"}),
             coverage);
   // The mark covers this symptom alone.

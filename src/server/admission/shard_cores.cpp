@@ -76,9 +76,11 @@ void ShardCores::look_at(Slot slot) {
   for (CoreLedger& lane : lanes_) lane.look_at(slot);
   packets_.look_at(slot);
   port_queue_ = 0;
+  has_granted_ = false;
   for (Slot earlier = slot - port_.size() / 2; earlier < slot; ++earlier) {
     const std::int64_t bytes = port_[earlier].own.get(earlier) + port_[earlier].partners.get(earlier);
     port_queue_ = std::max<std::int64_t>(port_queue_ + bytes - port_share_ - port_shares_.spare, 0);
+    has_granted_ |= port_[earlier].own.get(earlier) > 0;
   }
 }
 
@@ -131,7 +133,11 @@ std::optional<Cause> ShardCores::try_uplink(const Request& request) {
   // asks.
   const bool has_starved =
       request.waited == UINT8_MAX || (request.waited >= kStarved && lane.free() > 0 && has_shard);
-  if (request.owed && has_starved && !lane.has_queue() && port_queue_ == 0 &&
+  // What partners send can keep a queue standing for good on a swamped host, though it grants nothing itself.
+  const bool is_hosts_turn = request.waited >= kStarved && !cause && !has_granted_ &&
+                             port_[request.place.slot].own.get(request.place.slot) == 0 &&
+                             ends_in_time(request.work.all(), kSlotTime);
+  if (request.owed && (is_hosts_turn || (has_starved && !lane.has_queue())) && port_queue_ == 0 &&
       ends_in_time(request.code_block, 0)) {
     lane.add(work);
   } else if (cause) {

@@ -68,6 +68,7 @@ class ShardCores {
   std::vector<int> owners_;      ///< as in a Block, by partner
   std::int64_t port_share_ = 0;  ///< of a slot, for the uplink
   std::int64_t port_queue_ = 0;  ///< the bytes that earlier slots leave ahead of the one that is looked at
+  bool has_granted_ = false;     ///< any uplink of its own, in the several slots before that one
   Slot present_ = slot_at(kLongAgo);
 };
 
