@@ -5,6 +5,7 @@
 #include "base/slot_ring.h"
 #include "protocol/clock_check.h"
 #include "upper/blank_slots.h"
+#include "upper/recognisers.h"
 #include "upper/site_link.h"
 #include "upper/submission_limit.h"
 
@@ -82,16 +83,17 @@ class Endpoint final : public node::Node {
   SiteLink* site_of(UserId user) { return find(context_.settings.site_of_user(user)); }
 
   // This start may have been replaced, and blocks come to whoever has the address. So it reads nothing until
-  // a server has taken it for the present one. Returns whether this datagram says so.
+  // enough servers have taken it for the present one. Returns whether they have.
   bool seek_recognition(const node::Datagram& datagram) {
     const node::Envelope& from = datagram.envelope;
     if (!context_.is_server(from.from)) return false;
     fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
       return type != Recognition::kType || for_each_entry<Recognition>(payload, [&](const Recognition& said) {
-               is_recognised_ |= said.boot == context_.boot;
+               if (said.boot == context_.boot) recognisers_.add(from.from);
              });
     });
-    if (!is_recognised_ && !std::exchange(has_inquired_, true))
+    is_recognised_ = recognisers_.has(from.from) && recognisers_.are_enough(views_.members());
+    if (!recognisers_.has(from.from) && !std::exchange(has_inquired_, true))
       servers_.to_shard(from.from, from.shard).add(Inquiry{context_.boot, true});
     return is_recognised_;
   }
@@ -224,6 +226,7 @@ class Endpoint final : public node::Node {
   SlotTimer submissions_;
   SubmissionLimit limit_{context_.settings};
   SlotTimer ticks_;
+  Recognisers recognisers_{context_.settings};
   bool is_recognised_ = context_.lineages == nullptr;
   bool has_inquired_ = false;  ///< in this slot
   std::int64_t questions_ = 0;

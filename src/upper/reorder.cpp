@@ -175,6 +175,8 @@ bool Reorder::on_mark(int site, const protocol::BlockId& mark) {
 bool Reorder::on_leave(int site, const protocol::BlockId& mark) {
   if (!on_mark(site, mark)) return false;
   User& user = *find(mark.user);
+  // The place's next user may never send the mark that shows its cursor to be right.
+  if (first_seq(generation_of(mark.seq) + 1) == user.start) user.after = std::max(user.after, user.start);
   if (generation_of(mark.seq) != generation_of(user.cursor) &&
       !(context_.planted(PlantedBug::kTrustOldLeave) && count_of(user.cursor) > 0)) {
     return true;

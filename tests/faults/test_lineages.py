@@ -58,7 +58,6 @@ class Lineages(FaultTest):
         pool.allow(0.4)
         self.assertEqual(old.count("deliver", "gap", "end", since=since), 0)
 
-    @open_bug("L60")
     def test_replaced_host_boots_beside_a_server_that_missed_the_replacement(self) -> None:
         pool = self.serving(Pool())
         old, server = pool.upper, pool.servers[0]
