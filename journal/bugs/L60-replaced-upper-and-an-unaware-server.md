@@ -1,6 +1,6 @@
 # L60: a replaced upper node boots beside a server that missed the replacement
 
-**Status:** open
+**Status:** open where two domains missed the replacement, or the pool has only two. Mended where one of three or more did
 
 **Found by** a model that retested [lineages](../lineages.md) on real processes. 0.4.0 shows it too. It is a part of L42.
 
@@ -8,11 +8,14 @@
 
 **Cause.** One server's recognition lets an upper node begin. It stops as soon as a server that knows is up.
 
-**Fix.** None. Keep a replaced upper host from starting its node.
+**Fix.** An upper node begins once servers of two domains have recognised its start, or one has and all other servers in service lie in one domain. Service needs two domains anyway.
 
-**Test.** `faults.replaced_host_boots_beside_a_server_that_missed_the_replacement`, marked as open.
+**What is left.** In a pool of two, a replacement that began beside one domain and an old node that boots beside the other cannot know of each other, and each must deliver with one domain dead (P17).
+In a larger pool, it takes two domains that were both down at the replacement, and boot with the old host before any other. Keep a replaced upper host from starting its node.
 
-**Tried.** Nothing yet. Waiting for more than half of the failure domains would mend it, but a pool of two must deliver with one dead (P17), so it needs a rule of its own.
+**Test.** `faults.replaced_host_boots_beside_a_server_that_missed_the_replacement`. It waited for the sync of an application that it had killed, and no longer does.
+`replaced_host_boots_beside_the_other_server_of_two` shows what is left, and is marked as open.
 
-**Next design** (not built, not modelled). `seek_recognition` in `upper/endpoint.cpp` would count failure domains, and begin once more than half have saved and recognised this lineage. The old node's majority and the replacement's then share a domain, which stops the old node unless it has lost its disk.
-The cost is that an ordinary restart beside one domain of three delivers nothing until a second is up: it sees what the replaced node sees. In a pool of two, a replacement that began beside one domain and an old node that boots beside the other cannot know of each other, so the bug would stay there.
+**Cost.** An upper node that starts while only one domain of three or more runs delivers nothing, and reads nothing from its sites, until a second is up or the others are removed.
+
+**Tried.** On paper: a majority of the servers. That would mend larger pools too, but an upper node that restarts beside two servers of four would then serve nobody, where its sites' new users start today. The Spin model has no upper node's lineage, so neither rule is in it.

@@ -9,7 +9,8 @@ from harness import FaultTest, Node, Pool, now, open_bug
 
 def move(pool: Pool, old: Node) -> Node:
     """To a new host, which serves for a while."""
-    pool.until_synced()
+    if old.is_running:
+        pool.until_synced()
     pool.power_off(old)
     new = pool.replace(old)
     shutil.copytree(old.folder / "lineage", new.folder / "lineage")
@@ -57,6 +58,19 @@ class Lineages(FaultTest):
         pool.start(old, *others)
         pool.allow(0.4)
         self.assertEqual(old.count("deliver", "gap", "end", since=since), 0)
+
+    @open_bug("L60")
+    def test_replaced_host_boots_beside_the_other_server_of_two(self) -> None:
+        pool = self.serving(Pool(servers=2))
+        old, (unaware, aware) = pool.upper, pool.servers
+        pool.leave_blocks_waiting()
+        pool.power_off(unaware)
+        new = pool.replace(old)
+        since = now()
+        pool.start(new)
+        pool.until("the replacement delivers", lambda: new.count("deliver", since=since) >= 20)
+        pool.power_off(new, aware)
+        self.expect_the_old_host_takes_nothing(pool, old, unaware)
 
     def test_replaced_host_boots_beside_a_server_that_missed_the_replacement(self) -> None:
         pool = self.serving(Pool())
