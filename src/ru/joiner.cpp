@@ -73,17 +73,14 @@ bool Joiner::is_behind(const protocol::Place& place) {
   return (place.mark > mac_.given_up_until(user) && count_of(place.mark) > 0) || unknown_block;
 }
 
-// The application's record shows that. If it was restored from before, the servers know of more users' ends
-// than this memory does, which can be counted once all places are known.
-bool Joiner::is_superseded(const protocol::Welcome& welcome) const {
-  if (!kept_.has_joined() || kept_.is_in_doubt()) return false;
-  if (welcome.renewed > kept_.orphaned()) return true;
-  if (resumes_ || welcome.next < places_) return false;
-  std::uint64_t generations = mac_.departures().size();
+// A departure does not count, since its Leave may never have been sent. If it was, and the application has
+// not gone back, the Welcome has moved the place on.
+std::uint64_t Joiner::generations() const {
+  std::uint64_t sum = 0;
   const UserId first = context_.self.index() * places_;
   for (UserId user = first; user < first + places_; ++user)
-    generations += generation_of(std::max(mac_.mark(user), marks_.safe(user)));
-  return generations < welcome.generations;
+    sum += generation_of(std::max(mac_.mark(user), marks_.safe(user)));
+  return sum;
 }
 
 // By more than the end of a user that has left. Another process may then have had users there.
@@ -153,7 +150,14 @@ bool Joiner::on_welcome(const protocol::Welcome& welcome, Bytes places) {
   });
   next_place_ = welcome.next;
   has_orphans_ = welcome.has_orphans;
-  if (behind || is_superseded(welcome)) renew();
+  // Another start, with another memory, may have served since. If the application was restored from before
+  // that, only the servers know of the users that it ended.
+  const bool is_trusted = kept_.has_joined() && !kept_.is_in_doubt();
+  if (behind || (is_trusted && welcome.renewed > kept_.orphaned())) {
+    renew();
+  } else if (is_trusted && !resumes_ && !is_asking() && generations() < welcome.generations) {
+    kept_.set_in_doubt();
+  }
   if (is_asking()) {
     ask();
   } else if (!kept_.is_in_doubt()) {

@@ -48,8 +48,8 @@ class Joiner {
   void renew();
   void ask();
   bool is_behind(const protocol::Place& place);
-  /// Whether another start, with another memory, has served since this memory was last used.
-  bool is_superseded(const protocol::Welcome& welcome) const;
+  /// As in node::Progress, by this memory.
+  std::uint64_t generations() const;
   bool is_foreign(const protocol::BlockId& safe);
   /// Returns whether it had to.
   bool disown(Bytes places);

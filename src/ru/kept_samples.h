@@ -33,6 +33,7 @@ class KeptSamples {
   void set_joined(bool joined) { header_.joined = joined ? kJoined : 0; }
   /// It may be an older copy, so its samples are good, but its next numbers may have been used.
   bool is_in_doubt() const { return header_.joined == kInDoubt; }
+  void set_in_doubt() { header_.joined = kInDoubt; }
   static void doubt(MutableBytes memory, bool has_stopped) {
     std::atomic<std::uint32_t>& joined = reinterpret_cast<Header*>(memory.data())->joined;
     if (joined != 0) joined = has_stopped && joined == kJoined ? kStoppedInDoubt : kInDoubt;

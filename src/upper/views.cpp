@@ -16,7 +16,9 @@ void keep_dates(node::Members& next, const node::Members& last) {
     if (node.kind() == NodeKind::kServer && last.of(node).is_drained && !term.is_idle())
       term.since = next.version;
     term.drained_since = term.is_idle() ? last.of(node).drained_since : 0;
-    term.is_empty = term.is_idle() && last.of(node).is_empty && term.since == last.of(node).since;
+    // To be called back and then removed takes two versions.
+    term.is_empty = term.is_idle() && last.of(node).is_empty &&
+                    (term.since == last.of(node).since || next.version == last.version + 1);
     if (term.is_drained && term.drained_since == 0) term.drained_since = next.version;
   }
   std::erase_if(next.terms, [](const auto& entry) { return entry.second == node::Members::Term{}; });

@@ -94,6 +94,20 @@ class FalseAlarms(FaultTest):
         pool.expect_service()
         self.assertEqual(pool.judge().open_ended_gaps(), [])
 
+    def test_drained_site_is_removed_while_all_hosts_are_off(self) -> None:
+        pool = self.serving(Pool(sites=2, etcd=True))
+        leaving = pool.sites[1]
+        pool.drain(leaving)
+        pool.until_map_is_read(*pool.nodes)
+        pool.allow(0.2)
+        pool.stop(leaving, *pool.servers, pool.upper)
+        pool.power_off(leaving, *pool.servers, pool.upper)
+        pool.command("remove", leaving)
+        since = now()
+        pool.start(*pool.servers, pool.upper)
+        pool.expect("the orphans end", lambda: pool.upper.count("end", since=since) >= 4)
+        self.assertEqual(pool.judge().open_ended_gaps(), [])
+
     @open_bug("W21")
     def test_drained_site_is_added_while_all_hosts_are_off(self) -> None:
         pool = self.serving(Pool(etcd=True))

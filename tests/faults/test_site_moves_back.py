@@ -47,6 +47,12 @@ class SiteMovesBack(FaultTest):
         pool.judge(may_alarm=True)
 
     def test_site_moves_back_and_its_application_is_restored(self) -> None:
+        self.roll_a_move_back(keeps_ues=1)
+
+    def test_site_moves_back_without_its_ues_and_its_application_is_restored(self) -> None:
+        self.roll_a_move_back(keeps_ues=0)
+
+    def roll_a_move_back(self, keeps_ues: int) -> None:
         pool = self.serving(Pool())
         first = move(pool)
         pool.until_synced()
@@ -57,6 +63,7 @@ class SiteMovesBack(FaultTest):
         pool.until_synced()
         pool.stop(pool.upper)
         pool.upper.cursors.write_bytes(backup)
+        first.turn(keeps_ues=keeps_ues)
         restored = now()
         pool.start(pool.upper, first)
         pool.expect_service(100)

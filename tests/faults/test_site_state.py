@@ -106,7 +106,6 @@ class SiteState(FaultTest):
     def test_old_state_is_written_over_the_same_file(self) -> None:
         roll_back(self.serving(Pool(settings={"history.mb": "off"})), b"")
 
-    @open_bug("L31")
     def test_old_state_is_written_back_and_its_note_is_deleted(self) -> None:
         roll_back(self.serving(Pool(settings={"history.mb": "off"})), b"", deletes_note=True)
 
@@ -154,10 +153,18 @@ class SiteState(FaultTest):
         self.assertEqual(pool.upper.records("end", "gap"), [])
 
     def test_backup_from_a_planned_stop_is_written_back_in_place(self) -> None:
+        self.write_back_a_planned_stop(with_lineage=False)
+
+    @open_bug("L31")
+    def test_backup_from_a_planned_stop_is_written_back_with_the_upper_nodes_lineage(self) -> None:
+        self.write_back_a_planned_stop(with_lineage=True)
+
+    def write_back_a_planned_stop(self, with_lineage: bool) -> None:
         pool = self.serving(Pool(settings={"history.mb": "off"}))
         pool.quiet()
         pool.stop(pool.site)
         paths = [*pool.site.host.memory.iterdir(), *pool.site.folder.glob("*.age")]
+        paths += pool.upper.folder.glob("lineage/*") if with_lineage else []
         old = {path: path.read_bytes() for path in paths}
         pool.upper.turn(sync_slots=0)
         pool.until("syncs stall", pool.upper.has_turned)
