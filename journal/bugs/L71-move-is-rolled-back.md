@@ -8,7 +8,7 @@
 
 **Cause.** The site's old memory and the backup agree, so its marks showed nothing. The servers knew that the application had been further, but that was acted on only for orphans.
 
-**Fix.** A `Welcome` has the sum of generations that the servers were told of. A site whose memory gives less joins as one that has rebooted, so its users become orphans and end with gaps.
+**Fix.** A `Welcome` has the sum of generations that the servers were told of. A site whose memory gives less is in doubt: it hands its blocks over, and its users become orphans and end with gaps. The first fix missed [L74](L74-unsent-leaves-hide-an-old-memory.md).
 The witness is the one of [L53](L53-backup-reuses-numbers.md), and has its limit.
 
 **Test.** `faults.site_moves_back_and_its_application_is_restored`.
