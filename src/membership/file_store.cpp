@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "base/error.h"
 #include "live/system.h"
@@ -24,25 +25,38 @@ live::Descriptor open_or_throw(const std::filesystem::path& path, int flags) {
       live::checked(open(path.c_str(), flags | O_CLOEXEC, 0644), "cannot open " + path.string()));
 }
 
-// The map's first key is the number of the inode that it was written to, which a copy does not have.
+// The map's first key names the inode that it was written to, which a copy does not have.
 constexpr std::string_view kStamp = "{\n  \"inode\": ";
 
-std::uint64_t inode_of(const live::Descriptor& file) {
-  struct stat status {};
-  fstat(file.number(), &status);
-  return status.st_ino;
+/// A number is soon used again, but not with the same birth time.
+struct Inode {
+  std::uint64_t number = 0;
+  std::int64_t born = 0;  ///< not every file system, or every client of one, tells it
+  bool may_be(const Inode& other) const {
+    return number == other.number && (born == other.born || born == 0 || other.born == 0);
+  }
+};
+
+Inode inode_of(const live::Descriptor& file) {
+  struct statx status {};
+  statx(file.number(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status);
+  if ((status.stx_mask & STATX_BTIME) == 0) return {status.stx_ino};
+  return {status.stx_ino, status.stx_btime.tv_sec * live::kWallSecond + status.stx_btime.tv_nsec};
 }
 
-std::string stamped(const std::string& text, std::uint64_t inode) {
-  return text.starts_with("{\n") ? fmt::format("{}{},{}", kStamp, inode, text.substr(1)) : text;
+std::string stamped(const std::string& text, const Inode& inode) {
+  if (!text.starts_with("{\n")) return text;
+  return fmt::format("{}\"{} {}\",{}", kStamp, inode.number, inode.born, text.substr(1));
 }
 
 // Earlier releases wrote no stamp.
-MapStore::Stored unstamped(const std::string& text, std::uint64_t inode) {
+MapStore::Stored unstamped(const std::string& text, const Inode& inode) {
   const std::size_t end = text.find(',');
   if (!text.starts_with(kStamp) || end == std::string::npos) return {text};
-  const std::string plain = '{' + text.substr(end + 1);
-  return {.text = plain, .is_copy = stamped(plain, inode) != text, .stamped = text};
+  Inode written;
+  std::istringstream(text.substr(kStamp.size(), end - kStamp.size())).ignore() >> written.number >>
+      written.born;
+  return {.text = '{' + text.substr(end + 1), .is_copy = !written.may_be(inode), .stamped = text};
 }
 
 }  // namespace
@@ -78,7 +92,7 @@ bool FileStore::replace(const Stored& expected, const std::string& text, const s
   std::ofstream out(next);
   if (!out) throw std::runtime_error("cannot write " + next.string());
   const live::Descriptor written = open_or_throw(next, O_RDONLY);
-  if (!(out << stamped(text, expected.is_copy ? 0 : inode_of(written)) << std::flush))
+  if (!(out << stamped(text, expected.is_copy ? Inode{} : inode_of(written)) << std::flush))
     throw std::runtime_error("cannot write " + next.string());
   // Whatever the writer's umask is, the nodes' user must be able to read it.
   live::checked(fchmod(written.number(), 0644), "cannot write " + next.string());

@@ -1,6 +1,10 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
+#include <fstream>
 #include <future>
+#include <regex>
 
 #include "membership/etcd_server.h"
 #include "membership/follower_thread.h"
@@ -47,6 +51,29 @@ class StoreTest : public testing::TestWithParam<std::string> {
   node::KnownMap known_map;
   std::atomic<int> warnings = 0;
 };
+
+TEST(FileStore, TakesABackupThatGetsItsOldInodeNumberForACopy) {
+  const TempDir folder;
+  const protocol::Settings settings;
+  const auto store = open_store(folder.path());
+  update(*store, settings, [](Roster& roster) { roster.set(kServer, State::kOut); });
+  const MapStore::Stored backup = store->read({});
+  EXPECT_FALSE(backup.is_copy);
+  // Birth times are as coarse as the kernel's tick.
+  pause_for(Millis(30), {});
+  update(*store, settings, [](Roster& roster) { roster.set(kServer, State::kIn); });
+
+  const std::filesystem::path file = folder.path() / "pool-map.json";
+  struct statx status {};
+  ASSERT_EQ(statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &status), 0);
+  if ((status.stx_mask & STATX_BTIME) == 0) GTEST_SKIP() << "this file system has no birth times";
+  // As on ext4, where a few numbers take turns.
+  std::ofstream(file) << std::regex_replace(backup.stamped, std::regex("[0-9]+"),
+                                            std::to_string(status.stx_ino),
+                                            std::regex_constants::format_first_only);
+  EXPECT_EQ(store->read({}).text, backup.text);
+  EXPECT_TRUE(store->read({}).is_copy);
+}
 
 TEST_P(StoreTest, AWriteOverAnOlderVersionIsRefused) {
   const auto store = open_store(folder.path());
