@@ -34,9 +34,19 @@ void StateAge::note(const NodeMemory& memory, NodeId node, bool has_stopped) con
   if (node.kind() != NodeKind::kSite) return;
   const std::filesystem::path path = path_of(node);
   const live::Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
-  futimens(file.number(), nullptr);
-  const Note note{state_, datagrams_of(memory, node), change_time(file), has_stopped ? 1U : 0U};
-  if (pwrite(file.number(), &note, sizeof note, 0) != sizeof note && file.number() >= 0) unlink(path.c_str());
+  if (file.number() < 0) return;
+  // One write says when it was made, since a crash may come between two calls. A second corrects a bad guess.
+  for (int tries = 0; tries < 2; ++tries) {
+    const Note note{state_, datagrams_of(memory, node), live::wall_now() + disk_ahead_,
+                    has_stopped ? 1U : 0U};
+    if (pwrite(file.number(), &note, sizeof note, 0) != sizeof note) {
+      unlink(path.c_str());
+      return;
+    }
+    const live::WallNanos changed = change_time(file);
+    if (std::abs(changed - note.written) <= kLongestWrite / 2) return;
+    disk_ahead_ = changed - live::wall_now();
+  }
 }
 
 StateAge::Note StateAge::released_note(NodeId node) const {

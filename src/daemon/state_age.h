@@ -36,6 +36,7 @@ class StateAge {
 
   std::filesystem::path folder_;
   std::uint64_t state_;
+  mutable live::WallNanos disk_ahead_ = 0;  ///< a file server has a clock of its own
 };
 
 }  // namespace ranpool::daemon

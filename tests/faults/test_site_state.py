@@ -1,7 +1,9 @@
 """A site's state is never thrown away while it may have last copies, and never trusted when it is old."""
 
+import ctypes
 import os
 import shutil
+import signal
 from pathlib import Path
 
 from harness import FaultTest, Pool, edit, now, open_bug, run
@@ -128,6 +130,30 @@ class SiteState(FaultTest):
     def test_whole_host_is_written_back_in_place(self) -> None:
         pool = self.serving(Pool(settings={"history.mb": "off"}))
         roll_back(pool, b"", *(path for path in pool.site.folder.iterdir() if path.is_file()))
+
+    def test_site_on_a_slow_disk_is_killed_just_as_it_changes_its_note(self) -> None:
+        pool = self.use(Pool())
+        site, libc, modify_or_attrib = pool.site, ctypes.CDLL(None), 2 | 4
+        # On one CPU, the change itself wakes this test in the site's place.
+        cpu = min(os.sched_getaffinity(0))
+        site.wrapper = ["taskset", "-c", cpu]
+        site.host.fail_disk("history", sync_s=0.015)
+        pool.start()
+        pool.serve()
+        os.sched_setaffinity(0, {cpu})
+        for _ in range(8):
+            pool.allow(0.05)
+            changes = libc.inotify_init()
+            if libc.inotify_add_watch(changes, bytes(site.folder / "site-0.age"), modify_or_attrib) < 0:
+                self.skipTest("this user has no inotify watch left")
+            os.read(changes, 4096)
+            site.send(signal.SIGKILL)
+            os.close(changes)
+            pool.kill(site)
+            pool.start()
+            pool.expect_service()
+        self.assertEqual(site.records("ue_ended"), [])
+        pool.judge()
 
     def test_site_files_change_their_mode_while_it_has_the_last_copies(self) -> None:
         pool = self.serving(Pool())
