@@ -6,7 +6,7 @@ import socket
 import time
 from pathlib import Path
 
-from harness import FaultTest, Pool, run
+from harness import FaultTest, Pool, open_bug, run
 from harness.network import OPERATOR
 from harness.tools import write
 
@@ -47,6 +47,16 @@ class SlowStop(FaultTest):
         server.may_exit = True
         server.send(signal.SIGTERM)
         pool.expect("it stops", lambda: server.status is not None)
+
+    @open_bug("O27")
+    def test_server_stops_while_its_history_does_not_sync(self) -> None:
+        pool = self.serving(Pool())
+        server = pool.servers[0]
+        server.host.fail_disk("history", sync_s=100)
+        pool.allow(0.1)
+        server.may_exit = True
+        server.send(signal.SIGTERM)
+        self.assertTrue(pool.allow(0.6, lambda: server.status is not None))
 
     def test_server_stops_while_the_name_server_is_silent(self) -> None:
         pool = self.use(Pool())
