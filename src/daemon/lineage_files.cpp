@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <fstream>
+#include <set>
+#include <sstream>
 
 #include "base/random.h"
 #include "daemon/folder.h"
@@ -45,23 +47,41 @@ std::string text_of(const Record& record, std::int64_t epoch) {
 
 void sync_folder(const fs::path& folder) { history::File(folder, history::File::Mode::kRead).sync(); }
 
-std::uint64_t machine() {
-  std::string id;
-  std::ifstream("/etc/machine-id") >> id;
-  return history::digest({reinterpret_cast<const std::uint8_t*>(id.data()), id.size()});
+std::uint64_t digest_of_word_in(const char* path) {
+  std::string word;
+  std::ifstream(path) >> word;
+  return history::digest({reinterpret_cast<const std::uint8_t*>(word.data()), word.size()});
+}
+
+std::string home_of(const fs::path& folder) {
+  const std::uint64_t home = mix(digest_of_word_in("/etc/machine-id"), stamp_for(folder, 0).file);
+  return fmt::format("-{:08x}-", static_cast<std::uint32_t>(home));
+}
+
+Life read_link(const fs::path& path, std::int64_t epoch) {
+  std::error_code absent;
+  std::istringstream text(fs::read_symlink(path, absent).string());
+  std::int64_t its_epoch = 0;
+  Life own = 0;
+  return text >> its_epoch >> own && its_epoch == epoch ? own : 0;
 }
 
 }  // namespace
 
 LineageFiles::LineageFiles(const fs::path& pool_folder, const protocol::Settings& settings,
                            const std::vector<NodeId>& nodes)
-    : folder_(pool_folder / "lineage"), epoch_(settings.epoch) {
+    : folder_(pool_folder / "lineage"),
+      epoch_(settings.epoch),
+      host_name_(static_cast<std::uint32_t>(digest_of_word_in("/proc/sys/kernel/hostname"))) {
+  find_files(nodes);
   for (const NodeId node : nodes) {
     // A site's word binds nobody, so it need not remember.
     const auto peers = node.kind() == NodeKind::kSite
                            ? std::array{0, 0, 0}
                            : std::array{settings.servers, settings.sites, settings.uppers};
-    files_.emplace_back(node, peers, read_record(path_of(node), epoch_));
+    Record record = read_record(path_of(node), epoch_);
+    record.own = std::max(record.own, read_link(link_of(node), epoch_));
+    files_.emplace_back(node, peers, record);
   }
 }
 
@@ -69,15 +89,59 @@ node::Lineages& LineageFiles::of(NodeId node) {
   return std::ranges::find(files_, node, &File::node)->lineages;
 }
 
+// A host may be renamed, as a container is each time it is made. But two names beside one id show that hosts
+// were cloned, or have none.
+void LineageFiles::find_files(const std::vector<NodeId>& nodes) {
+  const std::string own = home_of(folder_);
+  std::set<std::string> endings;
+  std::error_code absent;
+  for (fs::directory_iterator file(folder_, absent), end; file != end; file.increment(absent)) {
+    const std::string name = file->path().filename();
+    if (const std::size_t at = name.find(own); at != std::string::npos && name.ends_with(".txt"))
+      endings.insert(name.substr(at));
+  }
+  if (endings.size() != 1) return;
+  for (const NodeId node : nodes) {
+    const fs::path path = folder_ / (node.name() + *endings.begin());
+    if (fs::exists(path, absent)) found_[node] = path;
+  }
+}
+
 fs::path LineageFiles::path_of(NodeId node) const {
-  const auto home = static_cast<std::uint32_t>(mix(machine(), stamp_for(folder_, 0).file));
-  return folder_ / fmt::format("{}-{:08x}.txt", node.name(), home);
+  if (found_.contains(node)) return found_.at(node);
+  return folder_ / fmt::format("{}{}{:08x}.txt", node.name(), home_of(folder_), host_name_);
 }
 
 std::string LineageFiles::names() const {
   std::string words;
-  for (const File& file : files_) words += (words.empty() ? "" : " ") + path_of(file.node).string();
+  std::error_code absent;
+  for (const File& file : files_) {
+    for (const fs::path& path : {path_of(file.node), link_of(file.node)}) {
+      if (fs::exists(fs::symlink_status(path, absent))) words += (words.empty() ? "" : " ") + path.string();
+    }
+  }
   return words;
+}
+
+fs::path LineageFiles::link_of(NodeId node) const {
+  const fs::path pool = folder_.parent_path();
+  return pool / fmt::format("{}{}{:08x}.lineage", node.name(), home_of(pool), host_name_);
+}
+
+void LineageFiles::save_link(File& file) const {
+  const Life own = file.lineages.own();
+  if (file.lineages.is_inherited() || own == file.linked) return;
+  const fs::path link = link_of(file.node);
+  const fs::path draft = link.string() + ".draft";
+  try {
+    fs::remove(draft);
+    fs::create_symlink(fmt::format("{} {}", epoch_, own), draft);
+    fs::rename(draft, link);
+    sync_folder(link.parent_path());
+    file.linked = own;
+  } catch (const std::system_error&) {
+    // The file's failure has been told.
+  }
 }
 
 void LineageFiles::save(File& file) const {
@@ -86,6 +150,8 @@ void LineageFiles::save(File& file) const {
   if (fs::create_directory(folder_)) sync_folder(folder_.parent_path());
   replace_file(path_of(file.node), text_of(file.lineages.record(), epoch_));
   sync_folder(folder_);
+  fs::remove(link_of(file.node));
+  file.linked = 0;
   file.lineages.note_saved(file.saved = changes);
 }
 
@@ -104,13 +170,14 @@ void LineageFiles::save_until(const std::stop_token& stop,
     } catch (const std::system_error& error) {
       if (failed_looks == 0)
         on_trouble(
-            fmt::format("{}. Until that is mended, a restart counts as a replacement, and forgets who has "
+            fmt::format("{}. Until that is mended, a restart may count as a replacement, and forgets who has "
                         "been replaced",
                         error.what()));
     }
     ++failed_looks;
     // Nothing waits for a disk that refuses.
     for (File& file : files_) file.lineages.note_saved(file.lineages.changes());
+    for (File& file : files_) save_link(file);
   }
 }
 

@@ -11,9 +11,10 @@
 
 namespace ranpool::daemon {
 
-/// DIR/lineage/NODE-HOME.txt: the node::Lineages of a process's nodes. HOME stands for this host and this
-/// very folder. So a node that is started from a copy, or on another host that shares the folder, finds none,
-/// and is a replacement.
+/// DIR/lineage/NODE-HOME-NAME.txt: the node::Lineages of a process's nodes. HOME stands for this host's id
+/// and this very folder. So a node that is started from a copy, or on another host that shares the folder,
+/// finds none, and is a replacement. NAME stands for the host's name, which counts only where hosts share an
+/// id.
 class LineageFiles : public std::enable_shared_from_this<LineageFiles> {
  public:
   /// A file that cannot be read, or is of another pool, counts as none.
@@ -34,14 +35,22 @@ class LineageFiles : public std::enable_shared_from_this<LineageFiles> {
     NodeId node;
     node::Lineages lineages;
     std::uint64_t saved = 0;
+    Life linked = 0;
   };
 
   std::filesystem::path path_of(NodeId node) const;
+  void find_files(const std::vector<NodeId>& nodes);
+  /// DIR/NODE-HOME-NAME.lineage: a link whose text is only the node's own lineage, for as long as the file
+  /// cannot be written. A short link needs no room, where a file or a folder does.
+  std::filesystem::path link_of(NodeId node) const;
+  void save_link(File& file) const;
   void save(File& file) const;
   void save_until(const std::stop_token& stop, const std::function<void(const std::string&)>& on_trouble);
 
   std::filesystem::path folder_;
   std::int64_t epoch_;
+  std::uint32_t host_name_;
+  std::map<NodeId, std::filesystem::path> found_;  ///< whatever name the host then had
   std::deque<File> files_;
 };
 

@@ -2,9 +2,11 @@
 
 import re
 import shutil
+import sys
+from collections.abc import Callable
 from pathlib import Path
 
-from harness import FaultTest, Node, Pool, now, open_bug
+from harness import FaultTest, Node, Pool, now, open_bug, run
 
 
 def move(pool: Pool, old: Node) -> Node:
@@ -17,6 +19,12 @@ def move(pool: Pool, old: Node) -> Node:
     pool.start(new)
     pool.expect_service(100)
     return new
+
+
+def name_host(node: Node, name: str) -> None:
+    """For its later starts. All hosts have this machine's id."""
+    rename = "import os, socket, sys; socket.sethostname(sys.argv[1]); os.execv(sys.argv[2], sys.argv[2:])"
+    node.wrapper = ["unshare", "--uts", sys.executable, "-c", rename, name]
 
 
 class Lineages(FaultTest):
@@ -38,7 +46,9 @@ class Lineages(FaultTest):
 
     def test_node_moves_back_to_its_first_host_as_the_message_says(self) -> None:
         pool = self.serving(Pool(servers=2))
-        old = pool.servers[0]
+        self.move_back(pool, pool.servers[0])
+
+    def move_back(self, pool: Pool, old: Node) -> None:
         pool.stop(move(pool, old))
         pool.network.give_address(old.host)
         old.may_exit = True
@@ -82,11 +92,73 @@ class Lineages(FaultTest):
         pool.power_off(move(pool, old), *pool.servers[1:])
         self.expect_the_old_host_takes_nothing(pool, old, server)
 
-    @open_bug("L61")
+    def replace_on_a_shared_folder(self, name_of: Callable[[Node], str]) -> None:
+        pool = self.use(Pool())
+        for node in pool.nodes:
+            node.folder = pool.folder
+            name_host(node, name_of(node))
+        pool.start()
+        pool.serve()
+        lineage = pool.folder / "lineage"
+        pool.until("all have saved", lambda: len(list(lineage.glob("*.txt"))) == len(pool.nodes))
+        pool.until_synced()
+        old = pool.upper
+        pool.power_off(old)
+        new = pool.replace(old)
+        new.folder, new.may_exit = pool.folder, True
+        name_host(new, name_of(new))
+        pool.start(new)
+        pool.until("it delivers", lambda: new.count("deliver", since=new.started) > 100)
+        self.expect_the_old_host_takes_nothing(pool, old)
+        self.assertTrue(new.is_running)
+
+    def test_replaced_host_boots_where_all_share_a_folder_and_a_machine_id(self) -> None:
+        self.replace_on_a_shared_folder(lambda node: node.label)
+
+    @open_bug("L68")
+    def test_replaced_host_boots_that_has_its_replacements_id_and_name(self) -> None:
+        self.replace_on_a_shared_folder(lambda node: node.name)
+
+    def test_renamed_host_keeps_its_lineage(self) -> None:
+        pool = self.serving(Pool())
+        server = pool.servers[0]
+        for name in "first", "second", "first":
+            pool.until("it has saved", lambda: any(server.folder.glob("lineage/*.txt")))
+            pool.power_off(server)
+            name_host(server, name)
+            pool.start(server)
+            pool.until("it runs", server.metrics)
+            pool.expect_service(200)
+        self.assertEqual(len(list(server.folder.glob("lineage/*.txt"))), 1)
+        pool.judge()
+
     def test_replaced_host_that_could_not_save_its_lineage_boots(self) -> None:
         pool = self.use(Pool())
         old = pool.upper
         old.host.fail_disk("lineage", writes=True, syncs=True)
+        pool.start()
+        pool.serve()
+        pool.power_off(move(pool, old))
+        pool.serve(20)
+        self.expect_the_old_host_takes_nothing(pool, old)
+
+    def test_node_that_could_not_save_its_lineage_moves_back_as_the_message_says(self) -> None:
+        pool = self.use(Pool())
+        old = pool.servers[0]
+        old.host.fail_disk("lineage", writes=True, syncs=True)
+        pool.start()
+        pool.serve()
+        pool.until(
+            "it has left a link", lambda: any(path.suffix == ".lineage" for path in old.folder.iterdir())
+        )
+        self.move_back(pool, old)
+
+    @open_bug("L61")
+    def test_replaced_host_with_a_read_only_folder_boots(self) -> None:
+        pool = self.use(Pool(settings={"history.mb": "off"}))
+        old = pool.upper
+        (old.folder / "lineage").mkdir()
+        run("mount", "--bind", "-o", "ro", old.folder, old.folder)
         pool.start()
         pool.serve()
         pool.power_off(move(pool, old))
