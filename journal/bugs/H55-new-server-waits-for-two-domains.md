@@ -12,6 +12,6 @@
 
 **Test.** `faults.server_is_installed_anew_while_another_and_the_upper_node_are_down`, marked as open.
 
-**Tried.** In the model, one witness is not enough (`model.lineages_need_TWO_DOMAINS`). Keeping "known" in `node-state` too would spare the restart on a full disk.
+**Tried.** In the model, one witness is not enough (`model.lineages_need_TWO_DOMAINS`). On paper: keeping only "known" through a restart on a full disk. It also means that the server has been told who was replaced, and one that has forgotten that would serve a replaced site.
 
-**Next design** (not built, not modelled). Keep "known" in `node-state`, with the lineage that it is about. That mends only the plain restart on a full disk. The marked test's new disk would still wait, since it has one witness.
+**Next design** (not built, not modelled). Keep the whole record in `node-state`, with its peers. That mends only the plain restart on a full disk. The marked test's new disk would still wait, since it has one witness.
