@@ -21,5 +21,5 @@ Both versions by turns on a quiet 32-vCPU AMD virtual machine, on seeds 771 to 7
 
 The later version also counts a refusal that comes after its slot as late ([T8](bugs/T8-late-refusal.md)).
 
-One of its UDP runs of the surge, on seed 772, read false for every promise, as a report does when a history overflows its buffer. So that seed was played 24 times more. One run did the same, with exit 3 and 674,237 events lost.
+One of its UDP runs of the surge, on seed 772, read false for every promise, as a report then did when a history overflowed its buffer ([V31](bugs/V31-overflowed-history-accuses.md)). So that seed was played 24 times more. One run did the same, with exit 3 and 674,237 events lost.
 The other 23 kept promises 1 to 4, and 7 kept promise 5. They were 99.82 to 99.95% on time, and 10 lost soft buffers, 44 of 61 at worst. 0.4.0 was not played so often.

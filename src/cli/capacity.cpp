@@ -48,9 +48,9 @@ class Search {
     });
     return sites ? figures.at(*sites) : Json();
   }
-  bool was_safe() const {
-    return std::ranges::all_of(reports_,
-                               [](const auto& entry) { return !entry.second || entry.second->safe; });
+  bool any_report(const std::function<bool(const rig::Report&)>& test) const {
+    return std::ranges::any_of(reports_,
+                               [&](const auto& entry) { return entry.second && test(*entry.second); });
   }
 
  private:
@@ -73,7 +73,9 @@ class Search {
     }
     rig::Report report = arguments_.simulated ? capacity::play_simulated(trial)
                                               : capacity::play_live(trial, arguments_.launch);
-    const char* unheld = capacity::is_carried(report, scenario_) ? "carries" : "fails";
+    const char* unheld = !report.complete                          ? "unknown"
+                         : capacity::is_carried(report, scenario_) ? "carries"
+                                                                   : "fails";
     fmt::print(stderr, "{:5} sites, seed {}: {:7}  {}\n", sites, trial.seed, report.held ? "holds" : unheld,
                report.held_figures());
     return report;
@@ -106,12 +108,19 @@ ExitStatus find_capacity(Arguments& arguments) {
   const Json carried =
       search.most(held.is_null() ? scenario.settings.sites : held.at("sites").get<int>(),
                   [&](const rig::Report& report) { return capacity::is_carried(report, scenario); });
-  if (held.is_null()) fmt::print(stderr, "Not even one site held.\n");
+  const bool is_unsure = search.any_report([](const rig::Report& report) { return !report.complete; });
+  if (is_unsure) {
+    fmt::print(stderr, "Not every trial could be judged, so the pool may hold more than this.\n");
+  } else if (held.is_null()) {
+    fmt::print(stderr, "Not even one site held.\n");
+  }
   Json answer = held;
   answer["held"] = held;
   answer["carried"] = carried;
   fmt::print("{}\n", answer.dump(2));
-  return search.was_safe() && !held.is_null() ? kOk : kBroken;
+  if (search.any_report([](const rig::Report& report) { return report.complete && !report.safe; }))
+    return kBroken;
+  return is_unsure ? kCouldNotRun : held.is_null() ? kBroken : kOk;
 }
 
 }  // namespace

@@ -7,7 +7,8 @@ namespace {
 
 constexpr live::WallNanos kInterval = live::kWallSecond / 50;
 constexpr std::chrono::minutes kQuiet(1);
-// About a minute of the deepest overload that one machine plays. Beyond it, the rings overflow.
+// A site of four carriers that is refused everything records 10 MB/s, so this is 6 s of 36 of them.
+// Beyond it, the rings overflow.
 constexpr std::size_t kMostTakenBytes = std::size_t{2} << 30;
 
 }  // namespace

@@ -54,6 +54,7 @@ SortedHistory::SortedHistory(const protocol::Settings& settings, std::span<const
   for (const history::Stream& stream : streams) {
     notes_[stream.node()];
     lost_events_ += stream.header().lost;
+    if (stream.header().lost > 0) lost_events_by_node_[stream.node()] = stream.header().lost;
     longest_first.push_back(&stream);
   }
   for (const auto& [kind, count] :

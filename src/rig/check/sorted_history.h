@@ -50,6 +50,8 @@ class SortedHistory {
   const NodeNotes& notes(NodeId node) const;
   std::uint64_t events() const { return events_; }
   std::uint64_t lost_events() const { return lost_events_; }
+  /// Of the nodes that lost any.
+  const std::map<NodeId, std::uint64_t>& lost_events_by_node() const { return lost_events_by_node_; }
 
  private:
   struct Chunk {
@@ -66,6 +68,7 @@ class SortedHistory {
   std::vector<std::vector<Chunk>> carriers_;
   std::map<NodeId, NodeNotes> notes_;
   std::uint64_t lost_events_ = 0;
+  std::map<NodeId, std::uint64_t> lost_events_by_node_;
 
   std::mutex mutex_;
   std::uint64_t events_ = 0;

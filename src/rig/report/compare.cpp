@@ -66,11 +66,14 @@ constexpr auto kFigures = std::to_array<Figure>({
 });
 
 constexpr std::string_view kAbsent = "-";
+constexpr std::string_view kUnknown = "unknown";
 
 std::string cell(const Json& report, const Figure& figure) {
   const Json::json_pointer pointer(figure.pointer);
-  if (!report.contains(pointer)) return std::string(kAbsent);
+  const bool is_complete = report.value("/history/lost_events"_json_pointer, std::uint64_t{0}) == 0;
+  if (!report.contains(pointer)) return std::string(is_complete ? kAbsent : kUnknown);
   const Json& value = report[pointer];
+  if (!is_complete && value.is_null()) return std::string(kUnknown);
   if (value.is_boolean()) return value ? "yes" : "NO";
   if (!value.is_number()) return value.is_string() ? value.get<std::string>() : value.dump();
   const double number = value;

@@ -295,10 +295,35 @@ bool is_rig_limited(const RunFacts& facts, const Json& downlink) {
          ratio(downlink["blank_for"]["rig"], downlink["slots_with_data"]) > kMostBlank / 2;
 }
 
+/// The worst few are enough to tell one node's trouble from the whole host's.
+std::string why_incomplete(const SortedHistory& history) {
+  constexpr std::size_t kNodesNamed = 3;
+  std::vector<std::pair<NodeId, std::uint64_t>> nodes(history.lost_events_by_node().begin(),
+                                                      history.lost_events_by_node().end());
+  std::ranges::stable_sort(nodes, std::greater{}, &decltype(nodes)::value_type::second);
+  std::string names;
+  for (std::size_t i = 0; i < std::min(nodes.size(), kNodesNamed); ++i)
+    names += fmt::format("{}{} {}", i > 0 ? ", " : "", nodes[i].first.name(), nodes[i].second);
+  if (nodes.size() > kNodesNamed) names += fmt::format(", and {} more nodes", nodes.size() - kNodesNamed);
+  return fmt::format("the history lost {} events ({}), because its buffers were not emptied in time",
+                     history.lost_events(), names);
+}
+
+/// A lost record looks like a block that never came, so all that was worked out from the history goes.
+void withdraw_findings(Json& json) {
+  for (Json& promise : json["promises"]) promise = nullptr;
+  for (const char* key :
+       {"loss", "payload_mbps_per_core", "rig_limited", "held", "lateness_excused", "uplink", "downlink",
+        "failovers", "surges", "outages", "sites", "users", "power_cuts", "violations", "stuck_users"})
+    json.at(key) = nullptr;
+  for (const char* key : {"copies_unverified", "deliveries_unverified", "slots_unverified"})
+    json["history"].at(key) = nullptr;
+}
+
 std::vector<std::string> why_not_held(const RunContext& run, const Report& report, const Json& uplink,
                                       const Json& downlink) {
   std::vector<std::string> reasons;
-  if (!report.complete) return {"the history is not complete"};
+  if (!report.complete) return {why_incomplete(run.history)};
   if (report.lost_blocks > 0)
     reasons.push_back(fmt::format("{} acknowledged blocks were not delivered", report.lost_blocks));
   if (!report.safe || !report.on_time) reasons.emplace_back("a promise did not hold");
@@ -351,7 +376,7 @@ Report judge(const RunContext& run, const Findings& findings) {
 
   Report report;
   report.complete = run.history.lost_events() == 0;
-  report.stuck_users = findings.of(Rule::kProgress).count();
+  report.stuck_users = report.complete ? findings.of(Rule::kProgress).count() : 0;
   report.lost_blocks = report.complete ? findings.loss.blocks() : 0;
   report.safe = report.complete;
   Json promises;
@@ -435,6 +460,7 @@ Report judge(const RunContext& run, const Findings& findings) {
         {"deliveries_unverified", findings.deliveries_unverified},
         {"slots_unverified", findings.slots_unverified}}},
       {"counters", facts.counters}};
+  if (!report.complete) withdraw_findings(report.json);
   return report;
 }
 

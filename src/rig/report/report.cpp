@@ -17,11 +17,12 @@ Report check_run(const Scenario& scenario, const RunFacts& facts, std::span<cons
   const RunContext run(scenario, facts, history);
   const Findings findings = check_carriers(run, threads);
   Report report = judge(run, findings);
-  report.charts = chart_data(run, findings);
+  report.charts = report.complete ? chart_data(run, findings) : Report::Json{{"timeline", nullptr}};
   return report;
 }
 
 std::string Report::held_figures() const {
+  if (!complete) return json.at("not_held_because").at(0);
   const auto percent = [&](const char* key) {
     const Json& value = json.at("uplink").at(key);
     return value.is_number() ? 100 * value.get<double>() : 0.0;

@@ -20,7 +20,7 @@ struct Report {  // NOLINT(bugprone-exception-escape): the JSON library allocate
   bool safe = false;  ///< promises 1 to 4 held
   bool on_time = false;
   bool held = false;
-  bool complete = false;          ///< no event was lost, so the verdict can be trusted
+  bool complete = false;          ///< no event was lost; otherwise every finding in `json` is null
   std::uint64_t lost_blocks = 0;  ///< acknowledged and not delivered, for whatever reason
   /// Users with a block that was never acknowledged, or that went and were never ended.
   std::uint64_t stuck_users = 0;
@@ -31,7 +31,7 @@ struct Report {  // NOLINT(bugprone-exception-escape): the JSON library allocate
 
   /// A screen of text for a person, with the first few violations of each promise.
   std::string summary() const;
-  /// One line with the figures that decide `held`.
+  /// One line with the figures that decide `held`, or why there are none.
   std::string held_figures() const;
 };
 

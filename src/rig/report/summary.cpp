@@ -82,14 +82,14 @@ void add_heading(Page& page, const Json& json) {
   page.line();
 }
 
-void add_promises(Page& page, const Json& json, bool complete) {
+void add_promises(Page& page, const Json& json) {
   const Json& uplink = json["uplink"];
   const Json& downlink = json["downlink"];
   int number = 0;
   const auto promise = [&](const std::string& name, const std::string& evidence) {
     const bool kept = json["promises"][name];
     const bool excused = name == "on_time" && json["lateness_excused"];
-    const char* verdict = !complete ? "UNKNOWN" : kept ? "kept" : excused ? "excused" : "BROKEN";
+    const char* verdict = kept ? "kept" : excused ? "excused" : "BROKEN";
     const bool violated = json["violations"].contains(name) && json["violations"][name]["count"] > 0;
     page.line(fmt::format("{} {:<12}{:<9}{}", ++number, name, verdict,
                           violated ? count(json["violations"][name]["count"]) + " violations" : evidence));
@@ -209,20 +209,20 @@ void add_violations(Page& page, const std::string& name, const Json& violations)
 
 std::string Report::summary() const {
   Page page;
-  if (complete) add_loss(page, json["loss"]);
+  if (!complete) {
+    add_heading(page, json);
+    page.line(fmt::format("NO VERDICT: {}.", held_figures()));
+    page.line("No promise is known to be kept or broken. Run it again, on a host and disk with less to do.");
+    return page.take();
+  }
+  add_loss(page, json["loss"]);
   add_heading(page, json);
-  add_promises(page, json, complete);
+  add_promises(page, json);
   add_figures(page, json);
   add_events(page, json);
   for (const auto& rule : json["violations"].items()) add_violations(page, rule.key(), rule.value());
   add_violations(page, "stuck user", json["stuck_users"]);
   page.line();
-  if (!complete) {
-    page.line(
-        fmt::format("The history lost {} events because it was not written to disk fast enough, so the check "
-                    "proves nothing either way.",
-                    count(json["history"]["lost_events"])));
-  }
   if (const Json& unverified = json["history"]["slots_unverified"];
       json["history"]["gaps"] == 0 && unverified > 0)
     page.line(fmt::format("The bits of {} downlink slots were not recorded, and are not verified.",

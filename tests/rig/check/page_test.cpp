@@ -32,6 +32,17 @@ ReportedRun eventful_run(const std::string& name, bool broken) {
   return {name, report.json, report.charts};
 }
 
+/// A block was delivered, but the record of that was lost.
+ReportedRun overflowed_run() {
+  Story story;
+  story.good_block(10, 9, 0);
+  std::vector<history::Stream> all = story.streams();
+  *std::ranges::find(all, NodeId::upper(0), &history::Stream::node) =
+      history::Stream({.node = NodeId::upper(0), .lost = 3}, {});
+  const Report report = check_run(story.scenario, story.facts, all);
+  return {"overflowed", report.json, report.charts};
+}
+
 /// The page's body after headless Chromium has run its scripts, up to the scripts themselves.
 std::string rendered(const std::vector<ReportedRun>& runs) {
   const TempDir dir;
@@ -73,6 +84,20 @@ TEST(Page, SetsUnlikeRunsSideBySideAndKeepsNamesAsText) {
       rendered({eventful_run("</script><img src=x>", false), {"idle", idle.json, idle.charts}}),
       AllOf(HasSubstr("data-charts=\"15\""), HasSubstr("&lt;/script&gt;&lt;img src=x&gt;"),
             Not(HasSubstr("<img")), HasSubstr("This run had no such failover."), Not(HasSubstr("NaN"))));
+}
+
+TEST(Page, ClaimsNothingOfAHistoryThatOverflowed) {
+  EXPECT_THAT(rendered({overflowed_run()}),
+              AllOf(HasSubstr("data-charts=\"0\""), HasSubstr("No verdict: the history lost 3 events"),
+                    HasSubstr("2. Two copies</h3><b class=\"\">Unknown"), Not(HasSubstr("Violations")),
+                    Not(HasSubstr("user 9")), Not(HasSubstr(">NO<")), Not(HasSubstr("undefined"))));
+}
+
+TEST(Compare, ClaimsNothingOfAHistoryThatOverflowed) {
+  const std::string table = comparison(std::array{eventful_run("good", false), overflowed_run()});
+  EXPECT_THAT(table, testing::ContainsRegex("2 Two copies +yes +unknown"));
+  EXPECT_THAT(table, testing::ContainsRegex("not delivered +0 +unknown"));
+  EXPECT_THAT(table, Not(HasSubstr("NO\n")));
 }
 
 TEST(Compare, MarksWhatDiffers) {

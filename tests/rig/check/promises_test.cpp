@@ -342,6 +342,21 @@ TEST_F(Promises, LostEventsNeverPass) {
   EXPECT_THAT(report.summary(), HasSubstr("lost 3 events"));
 }
 
+TEST_F(Promises, LostEventsAccuseNobody) {
+  std::vector<history::Stream> all = streams();
+  // The delivery is among the events that were lost.
+  *std::ranges::find(all, NodeId::upper(0), &history::Stream::node) =
+      history::Stream({.node = NodeId::upper(0), .lost = 3}, {});
+  const Report report = check_run(scenario, facts, all);
+  for (const auto& promise : report.json["promises"]) EXPECT_EQ(promise, nullptr);
+  for (const char* key : {"held", "loss", "violations", "stuck_users", "uplink", "downlink"})
+    EXPECT_EQ(report.json.at(key), nullptr) << key;
+  EXPECT_THAT(report.summary(), HasSubstr("lost 3 events (upper-0 3)"));
+  for (const char* claim : {"violations", "two_copies, 1 of", "Not held", "blocks delivered"})
+    EXPECT_THAT(report.summary(), testing::Not(HasSubstr(claim)));
+  EXPECT_THAT(report.held_figures(), HasSubstr("lost 3 events"));
+}
+
 TEST_F(Promises, AMissingNodeOrAnotherRunsHistoryIsBadInput) {
   std::vector<history::Stream> all = streams();
   all.erase(all.begin() + 2);

@@ -29,8 +29,10 @@ const PROMISES = {
     (surges.length > 0 ? `; ${percent(Math.min(...surges.map((s) => s.on_time_share_pool)))} in the worst surge` : "")],
 };
 
+const isComplete = (report) => report.history.lost_events === 0;
+
 function standing(report, key) {
-  if (report.history.lost_events > 0) return ["warn", "Unknown"];
+  if (!isComplete(report)) return ["warn", "Unknown"];
   if (report.promises[key]) return ["good", "Kept"];
   return key === "on_time" && report.lateness_excused ? ["warn", "Excused by the faults"] : ["bad", "Broken"];
 }
@@ -38,11 +40,11 @@ function standing(report, key) {
 function addVerdict(grid, { name, report }) {
   const card = add(grid, "section", comparing ? "card" : "card wide");
   const { loss } = report;
-  if (loss?.blocks > 0 && report.history.lost_events === 0) {
+  if (loss?.blocks > 0 && isComplete(report)) {
     add(card, "p", "verdict bad", `Data lost: ${whole(loss.blocks)} acknowledged blocks, of ${whole(loss.users)} users at ` +
       `${loss.sites.length} sites, were not delivered. The application was told of ${whole(loss.named)}.`);
   }
-  if (loss?.users_cut_short > 0 && report.history.lost_events === 0) {
+  if (loss?.users_cut_short > 0 && isComplete(report)) {
     add(card, "p", "verdict bad", `Data may be lost: the application was told of gaps in ${whole(loss.users_cut_short)} users' ` +
       "last blocks. The record of which were acknowledged went with their sites' hosts.");
   }
@@ -53,18 +55,22 @@ function addVerdict(grid, { name, report }) {
     `(${+report.carriers_per_core.toPrecision(3)} a core), ${report.decoder} decoder` +
     `${report.phy_modelled ? " (modelled)" : ""}, ${report.duration_s} s of air time, seed ${report.seed}`);
   if (report.cells) add(card, "p", "note", `Cells from ${report.cells.file || "the scenario"}. ${report.cells.reading}`);
-  const broken = report.stuck_users.count > 0 || Object.keys(PROMISES).some((key) => standing(report, key)[0] === "bad");
+  const broken = isComplete(report) &&
+    (report.stuck_users.count > 0 || Object.keys(PROMISES).some((key) => standing(report, key)[0] === "bad"));
   add(card, "p", `verdict ${report.held ? "good" : broken ? "bad" : "warn"}`,
-    report.held ? "Held: the pool carried this load." : `Not held: ${report.not_held_because.join("; ")}.`);
+    report.held ? "Held: the pool carried this load." :
+      `${isComplete(report) ? "Not held" : "No verdict"}: ${report.not_held_because.join("; ")}.`);
   const promises = add(card, "div", "promises");
   for (const [key, [title, evidence]] of Object.entries(PROMISES)) {
     const [tone, word] = standing(report, key);
     const promise = add(promises, "div", `promise ${tone}`);
     add(promise, "h3", "", title);
     add(promise, "b", "", word);
+    if (!isComplete(report)) continue;
     const violations = report.violations[key]?.count;
     add(promise, "p", "note", violations ? `Violations: ${whole(violations)}` : evidence(report));
   }
+  if (!isComplete(report)) return;
   for (const [rule, found] of Object.entries({ ...report.violations, stuck_users: report.stuck_users })) {
     for (const { subject, what, events } of found.first) {
       const details = add(card, "details");
@@ -171,12 +177,14 @@ function addFigures() {
 document.title = `ranpool: ${runs.map((run) => run.name).join(" against ")}`;
 const verdicts = section();
 for (const run of runs) addVerdict(verdicts, run);
-for (const [title, panels] of Object.entries(PANELS)) {
-  const grid = section(title);
-  for (const panel of panels) addPanel(grid, panel);
+if (runs.every((run) => isComplete(run.report))) {
+  for (const [title, panels] of Object.entries(PANELS)) {
+    const grid = section(title);
+    for (const panel of panels) addPanel(grid, panel);
+  }
+  addSurges();
+  addFailovers();
+  addSites();
 }
-addSurges();
-addFailovers();
-addSites();
 addFigures();
 document.body.dataset.charts = Object.keys(Chart.instances).length;
