@@ -40,9 +40,11 @@ void StateAge::note(const NodeMemory& memory, NodeId node, bool has_stopped) con
     const Note note{state_, datagrams_of(memory, node), live::wall_now() + disk_ahead_,
                     has_stopped ? 1U : 0U};
     if (pwrite(file.number(), &note, sizeof note, 0) != sizeof note) {
+      memory.control(node).has_age_note = false;
       unlink(path.c_str());
       return;
     }
+    memory.control(node).has_age_note = true;
     const live::WallNanos changed = change_time(file);
     if (std::abs(changed - note.written) <= kLongestWrite / 2) return;
     disk_ahead_ = changed - live::wall_now();
@@ -63,11 +65,13 @@ StateAge::Verdict StateAge::judge(const NodeMemory& memory, NodeId node) const {
   const live::Descriptor file(open(path_of(node).c_str(), O_RDONLY | O_CLOEXEC));
   const bool is_there = pread(file.number(), &note, sizeof note, 0) == sizeof note;
   if (!is_there) note = released_note(node);
-  if (note.state != state_) return Verdict::kNothingAmiss;
+  const Verdict unnoted = memory.control(node).has_age_note ? Verdict::kInDoubt : Verdict::kNothingAmiss;
+  if (note.state != state_) return unnoted;
   // A crash while the counters are upgraded leaves 0.
   const std::int64_t datagrams = datagrams_of(memory, node);
   if (datagrams != 0 && datagrams < note.datagrams) return Verdict::kOld;
-  if (!is_there || change_time(file) <= note.written + kLongestWrite) return Verdict::kNothingAmiss;
+  if (!is_there) return unnoted;
+  if (change_time(file) <= note.written + kLongestWrite) return Verdict::kNothingAmiss;
   return note.has_stopped != 0 && datagrams == note.datagrams ? Verdict::kStoppedInDoubt : Verdict::kInDoubt;
 }
 

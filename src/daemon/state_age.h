@@ -19,7 +19,7 @@ class StateAge {
 
   /// If the disk refuses, there is no note, which only shows less.
   void note(const NodeMemory& memory, NodeId node, bool has_stopped = false) const;
-  /// A change of the note's owner or mode leaves the state in doubt too.
+  /// A note that has gone, or a change of its owner or mode, leaves the state in doubt too.
   Verdict judge(const NodeMemory& memory, NodeId node) const;
 
  private:

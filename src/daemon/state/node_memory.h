@@ -45,6 +45,7 @@ class NodeMemory {
     std::atomic<Life> started;            ///< the newest life that did
     std::atomic<Nanos> started_at;
     std::atomic<Life> lives_forgotten;  ///< by reboots: the protocol's count is behind the history's
+    std::atomic<bool> has_age_note;     ///< as in StateAge. It lies in what earlier releases left 0
     alignas(64) node::Duty duty;
   };
 
