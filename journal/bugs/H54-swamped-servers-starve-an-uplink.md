@@ -8,9 +8,10 @@
 
 **Cause.** A starved block went only if its host had no queue. Polling leaves these hosts the least rate, and their partners' packets alone were more than that. So the queue stood for good, and one site had no grant for over 130 slots.
 
-**Fix.** A starved block also goes if its host has granted no uplink for about eight slots, and the shard and the port have room for it (`ShardCores::try_uplink`). That schedule left a site without uplink on 22 of 24 seeds, and now does on 3 of 48.
+**Fix.** A starved block also goes if its host has granted no uplink in the booked slots, and the shard and the port have room for it (`ShardCores::try_uplink`). That schedule left a site without uplink on 22 of 24 seeds, and now does on none of 24.
 
-**What is left.** Such a host cuts a wide block into many parts, and grants a site one part in 5 to 16 slots. The site ends about two blocks in 40 ms, and sometimes none. Three other schedules do so on 1 to 4 seeds of 24, with this fix or without.
+**What is left.** Such a host cuts a wide block into many parts, and grants a site one part in 5 to 16 slots. The site ends about two blocks in 40 ms, and sometimes none. Four other schedules do so on 1 to 4 seeds of 24, with this fix or without.
+One of them is `swamped-server-starves-downlink.yaml`, so a small change of timing can fail `search.Search.OldFailuresStayFixed`.
 
 **Test.** `tests/search/fixed/swamped-servers-starve-a-site.yaml` for the cause. `search.Search.SwampedServersServeEverySite` is marked, and plays what is left.
 
@@ -18,5 +19,6 @@
 
 **Tried.**
 
-- Waiting only for the four booked slots served the worst site twice as often. It was left out, since `swamped-server-starves-downlink.yaml` then met what is left.
-- Putting a starved block first once a part of it had been decoded did nothing for the three other schedules.
+- Waiting for eight slots with no grant served the worst site half as often.
+- Parts of at least twice a starved block's packets left no site unserved in two schedules, on 24 seeds each. But twice as many slots were late in one of them.
+- Putting a starved block first once a part of it had been decoded did nothing for the other schedules.

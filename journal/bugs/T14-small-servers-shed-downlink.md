@@ -24,6 +24,7 @@ In the test two servers granted no uplink at all and were still 400 us short. Th
 
 **Cost.** A crash on a swamped small server finds more downlink ahead of it. Of 783 drawn surges with a crash on servers of up to four cores, 6 broke promise 5, against 3, and 14% of the downlink was blank, against 20%.
 Fourteen schedules that had been late under either rule were played on 16 or 20 more seeds each: 101 of 244 runs broke it, against 95.
+The fix of a standby's late refusals ([T2](T2-late-in-surges.md)) won that back: 3 of the 783 break it, and 3 of 469 fresh ones, against 4 before both fixes.
 The refusals in two racks stay. They come from T2's sharing of a survivor's half.
 
 **Tried.**

@@ -16,6 +16,10 @@
 | Small blocks and the downlink were lent 400 and 500 us beyond the time that a crash leaves | They have the last eighth of that time, and nothing beyond it | `server.LedgerWithLoans.*` |
 | With two servers left, a wrong suspicion sent a fresh block's copy to the back of the repair queue | A suspect gets the copy if no other server can | `server.TwoCopies.ASuspectGetsTheCopyIfNoOtherServerCan` |
 | The cost scale took tens of slots to follow a slower host | It follows three slots in a row that are over 15% slower | `server.CostScale.FollowsAHostThatSlowsDownWithinThreeSlots` |
+| A standby held its refusals for an owner that had died until 243 us before they were due, and a busy shard's next round took longer | It sends them when it covers for the owner | `cases.sim-admit-standby-refuses-in-time` |
+
+The last was mended after the table below was measured. Five schedules that had been late were played on 12 seeds each: it cut their late slots from 1,167 to 90, and the runs that broke the promise from 37 to 14.
+Its cost is that a very late owner has about 80 us less to grant what its standby would refuse.
 
 **Result.** Simulated, on schedules that prompted none of the fixes. 0.4.0 counts a late refusal as early, and these figures do not ([T8](T8-late-refusal.md)).
 
@@ -35,6 +39,8 @@ None of the runs of the last three rows broke the promise. Neither version was p
 
 - Two, and the marked test, have servers of one to three cores and a downlink that surges just before the crash or a restart. Receiving that downlink is in no ledger until it has been measured, which takes about eight slots.
 - Three have code blocks of over 200 us, which nothing can interrupt. In two an answer came after its slot, and in one a block of the dead server was late.
+- Seed 993000966 has no crash. Its code blocks of 275 us hold up a shard's round, so the refusal of a block that was offered to the standby leaves too late. It broke the promise on 2 of 16 seeds.
+- With 25 or more sites to a core, a surge's plans alone can put a shard behind (seeds 7101927 and 7301915). Seed 7301735 is late in its first slots, before any surge. That was not traced.
 - When every server of a full pool slows to half at once, 13 to 38 slots of 18,000 are late, against 48 to 101 (with a patched simulator, since a scenario cannot slow a host). Four slots are granted before any job can show it.
 
 At true time a surge with a crash still breaks it in most plays on the default transport: see [the costs](../true-time-costs.md).

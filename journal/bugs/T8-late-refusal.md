@@ -8,7 +8,7 @@
 
 **Cause.** `Uplink::on_refusal` took a refusal until the slot's deadline. And a server that waited for its partner's grant sent its refusal only at the slot's end, so each of those was late by the fibre.
 
-**Fix.** The site ignores a refusal that comes after its slot, as it does a late grant, and the attempt is missed. A waiting refusal leaves when a quarter of the time from the standby's cover to the last useful instant has gone: 243 us early by default. It does not wait for an owner that the site no longer hears.
+**Fix.** The site ignores a refusal that comes after its slot, as it does a late grant, and the attempt is missed. A waiting refusal leaves when a quarter of the time from the standby's cover to the last useful instant has gone: 243 us early by default. It does not wait for an owner that the site no longer hears. A standby's own refusal now leaves at its cover ([T2](T2-late-in-surges.md)).
 
 **Test.** `faults.no_refusal_comes_after_its_slot`. `cases.sim-admit-wide-surge-bystanders` fell below promise 5 with the first half alone.
 

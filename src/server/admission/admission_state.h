@@ -9,7 +9,7 @@ struct AttemptAdmission {
   enum class State : std::uint8_t {
     kOpen,
     kOffered,       ///< to the standby. A refusal follows, as in the next state, unless it comes back
-    kRefusalWaits,  ///< as long as it can, since the partner may grant it
+    kRefusalWaits,  ///< for a time, since the partner may grant it
     kAnswered,
   };
   State state = State::kOpen;

@@ -80,7 +80,7 @@ void ShardCores::look_at(Slot slot) {
   for (Slot earlier = slot - port_.size() / 2; earlier < slot; ++earlier) {
     const std::int64_t bytes = port_[earlier].own.get(earlier) + port_[earlier].partners.get(earlier);
     port_queue_ = std::max<std::int64_t>(port_queue_ + bytes - port_share_ - port_shares_.spare, 0);
-    has_granted_ |= port_[earlier].own.get(earlier) > 0;
+    has_granted_ |= earlier >= present_ && port_[earlier].own.get(earlier) > 0;
   }
 }
 

@@ -192,7 +192,7 @@ void UplinkAdmission::refuse(UplinkSlot& slot, Attempt& attempt, Cause cause) {
   attempt.admission = {State::kRefusalWaits, cause};
   parts_.context.count(protocol::counters_of(cause).at_server);
   // An owner that the site hears may yet grant the block, and the site follows the first answer.
-  if (!slot.is_owner && slot.site_hears_partner && !refusals_.passed(slot.slot)) {
+  if (!slot.is_owner && slot.site_hears_partner && !cover_.passed(slot.slot)) {
     slot.admission.refusals_wait = true;
   } else {
     send_refusal(slot, attempt);
@@ -284,6 +284,12 @@ void UplinkAdmission::on_load(NodeId partner, const protocol::SlotLoad& load) {
 // Each of the pair now answers what the other has not.
 void UplinkAdmission::cover(UplinkSlot& slot) {
   if (slot.missing_entries > 0 || slot.attempts.empty()) return;
+  // An owner's answer has left by now, and a busy shard's next round may end too late for the site.
+  if (slot.admission.refusals_wait) {
+    for (Attempt& attempt : slot.attempts) {
+      if (attempt.admission.state == State::kRefusalWaits) send_refusal(slot, attempt);
+    }
+  }
   // The owner's work stays expected, since its grants may have left.
   if (!slot.admission.in_hand) return request(slot, false);
   if (!slot.is_owner || !slot.admission.refusals_wait || slot.admission.told) return;
