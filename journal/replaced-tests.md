@@ -132,3 +132,12 @@ A third model read the rest, and played them.
 | `live.FileDisk.TellsALostFileFromAFailedSync` (1e89af8) | As strict, through a new call. A failed sync marks no file as lost, before a deletion or after it, and the deletion marks exactly one |
 | `faults.bound_spool_was_noted_by_the_fourth_release` (426976f) | As strict: the whole note is still matched, and must now end in the disk's label |
 | `faults.spool_files_are_deleted_after_the_last_write` (1e89af8) | Its mark is off. It now waits until the servers notice, so it does not bound that time, which was 0.3 s. The test of `FileDisk` does not either. The loss is judged as before |
+| `faults.faded_ues_leave_room...`, `dead_sites_backlog_leaves_room...` (8dbd67d, C11) | As strict about memory: workload, limit and patience are the same, and only a refusal for a silent partner is gone. No server fails in them. They no longer play the default `pool.silence_us` |
+| `namespaces.*` (8dbd67d, C12) | As strict in air time: the same workload, seed and assertions, and a failover must still show. A host's CPU time counts a quarter as much, so they notice less of a slower program, which they were not written for |
+| `launch.RunTest.DamagedAndMisrouted...` (8dbd67d, C12) | As strict: only the stretch differs, and it still wants exit 0 and over 10 rejected datagrams |
+| `cases.sim-server-five-neighbours-die`, `LIMIT_S` in `play.py` (8dbd67d, C13) | As strict: both only end a hang. A simulation's result does not depend on them, and each `expect` still has 60 s |
+| `search.Search.SwampedServersServeEverySite` (83bfb41, 3742692) | Stricter: any other failure is now outside the mark. Its old schedule is among the fixed ones, unmarked, and it plays a new one |
+| `move` in `test_lineages.py` (0a8606c) | As strict: it skips only the wait for an application that is off, and so cannot sync. The one test that does so has waited for the sync before. The others take the same steps |
+| `faults.node_moves_back_to_its_first_host...` (08fe74d) | The same steps and assertions, through a helper |
+| `Pool(server_hosts=)` in the harness | Without the argument each node has the host that it had |
+| The marks of T14, L31, L60 and L61 | Stricter: they came off tests that are otherwise unchanged |

@@ -9,7 +9,7 @@
 **Cause.** `NODE.spools` had the mount point and the mount's root, which are the same for any whole disk.
 
 **Fix.** A spool on a mount of its own gets a file `label` with a random number, which `NODE.spools` has too. A server that finds another label, or none, sets `spool_unread`. It still writes there, since the old disk may be dead, and notes both. `ranpool upper` does not start.
-A disk that is swapped under a running server gets all its blocks ([L62](L62-vanished-spool-files-are-not-written-again.md)), and takes the old one's place in the note within a second. A label in memory counts only within its boot.
+A disk that is swapped under a running server gets all its blocks ([L62](L62-vanished-spool-files-are-not-written-again.md)), and takes the old one's place in the note once it has them ([L75](L75-swapped-disk-is-adopted-early.md)). A label in memory counts only within its boot.
 
 **Test.** `faults.wrong_spool_disks_are_mounted_at_one_start`. The uses that must go on working are in `spool_disks_are_replaced_for_good`, `spool_disks_are_wiped_under_running_servers` and `spool_in_memory_is_gone_after_a_reboot`.
 

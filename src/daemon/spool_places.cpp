@@ -153,9 +153,15 @@ class Places {
     return fmt::format("{}. If what was there is gone for good, remove {} and any such files",
                        fmt::join(troubles_, "; "), file_.string());
   }
-  /// A disk that is swapped under a running node gets all that the last had, and so takes its place.
+  void on_whole(live::WallNanos since) { whole_since_ = since; }
+  /// A disk that is swapped under a running node takes the last one's place once it has all that this had.
   void label() {
     if (!notes_here_ || here_.mount.empty() || !test_of_mount()()) return;
+    if (has_begun_ && !here_.label.empty() && read_label(spool_) != here_.label) {
+      if (!swapped_) swapped_ = live::monotonic_now();
+      if (whole_since_ <= *swapped_) return;
+    }
+    swapped_.reset();
     if (!fs::exists(spool_ / kLabelFile)) make_label(spool_);
     if (std::string found = read_label(spool_); !found.empty()) here_.label = std::move(found);
   }
@@ -182,6 +188,7 @@ class Places {
     } catch (const std::system_error&) {
       // Such a disk takes no block either, which is counted.
     }
+    has_begun_ = true;
     try {
       save();
       return {};
@@ -244,6 +251,9 @@ class Places {
   bool is_readable_ = true;
   bool lacks_roots_ = false;
   bool notes_here_ = false;
+  bool has_begun_ = false;
+  std::optional<live::WallNanos> swapped_;  ///< when another label was first seen
+  std::atomic<live::WallNanos> whole_since_ = 0;
   std::vector<Place> noted_;
   std::vector<Place> others_;  ///< which may have files that are not read
   std::vector<std::string> troubles_;
@@ -259,6 +269,7 @@ SpoolClaim claim_spool_place(const NodeOptions& options, const config::Deploymen
   if (disk.may_have_more && options.node.kind() == NodeKind::kUpper)
     throw InputError("the application's cursors may be elsewhere: " + trouble);
   disk.is_mounted = places->test_of_mount();
+  disk.on_whole = [places](live::WallNanos since) { places->on_whole(since); };
   const std::string failure = places->note(disk.is_written);
   const auto keep_noting = [places, is_written = disk.is_written](const std::stop_token& stop) {
     while (sleep_unless_stopped(stop, kLook)) places->note(is_written);

@@ -167,7 +167,7 @@ void FileDisk::start(const Order& order) {
 void FileDisk::work() {
   if (!options_.cpus.empty()) run_on(options_.cpus);
   for (std::uint32_t rings = bell_.rings(); !stop_; rings = bell_.rings()) {
-    const WallNanos pause = look_for_files() ? kPauseBetweenLooks : 3600 * kWallSecond;
+    const WallNanos pause = look_for_files() ? kPauseBetweenLooks : kWallSecond;
     if (state_ != State::kBusy) {
       if (!removed_.empty()) free_a_little();
       bell_.wait(rings, removed_.empty() ? pause : kPauseBetweenFrees);
@@ -185,18 +185,25 @@ void FileDisk::work() {
 
 bool FileDisk::look_for_files() {
   const std::scoped_lock lock(known_lock_);
-  if (known_.empty() || !options_.is_written) return false;
-  if (monotonic_now() < next_look_) return true;
-  next_look_ = monotonic_now() + kPauseBetweenLooks;
-  for (const auto& [file, known] : known_) {
+  if (!options_.is_written) return false;
+  const WallNanos began = monotonic_now();
+  if (began < next_look_) return true;
+  next_look_ = began + kPauseBetweenLooks;
+  bool is_whole = true;
+  for (auto& [file, known] : known_) {
     try {
-      if (identity_of(file) != known.identity || fs::file_size(path_of(options_.folder, file)) < known.size)
-        note_lost(file);
+      if (identity_of(file) == known.identity && fs::file_size(path_of(options_.folder, file)) >= known.size)
+        continue;
+      note_lost(file);
+      if (!std::exchange(known.is_lost, true)) ++losses_;
     } catch (const std::system_error&) {
       // A disk that fails would take no new file either. The next look sees the one that takes its place.
     }
+    // A lost file is known until what it had has been written again.
+    is_whole = false;
   }
-  return true;
+  if (is_whole && options_.on_whole) options_.on_whole(began);
+  return !known_.empty();
 }
 
 void FileDisk::remove(FileNumber file) {
@@ -263,6 +270,7 @@ void FileDisk::carry_out(const Order& order) {
   if (named.valid()) named.get();
   is_folder_synced_ = true;
   known_[order.file].size = order.offset + order.bytes.size();
+  known_[order.file].is_lost = false;
 }
 
 }  // namespace ranpool::live

@@ -25,6 +25,8 @@ class FileDisk final : public node::Disk {
     bool may_have_more = false;
     /// Asked before a file or the folder is made. While it says no, writes fail.
     std::function<bool()> is_mounted = {};
+    /// Called on the thread after each look that finds all files, with the monotonic time at which it began.
+    std::function<void(WallNanos)> on_whole = {};
   };
 
   /// Freeing a whole file's pages takes milliseconds, of a CPU that this thread may share with one that
@@ -51,6 +53,7 @@ class FileDisk final : public node::Disk {
   void start(const Order& order) override;
   State state() override { return state_; }
   FileNumber intact_from() const override { return intact_from_; }
+  std::uint64_t losses() const override { return losses_; }
 
  private:
   /// Its device and inode.
@@ -58,6 +61,7 @@ class FileDisk final : public node::Disk {
   struct Known {
     std::optional<Identity> identity;
     std::size_t size = 0;  ///< at least
+    bool is_lost = false;
   };
   struct Removed {
     Descriptor file;
@@ -86,6 +90,7 @@ class FileDisk final : public node::Disk {
   std::deque<Removed> removed_;  ///< which have no name, and still take room
   bool is_folder_synced_ = false;
   std::atomic<FileNumber> intact_from_ = 0;
+  std::atomic<std::uint64_t> losses_ = 0;
   Order order_;
   std::atomic<State> state_ = State::kDone;
   std::atomic<bool> stop_ = false;

@@ -51,6 +51,8 @@ class Disk {
   virtual State state() = 0;
   /// Files with a lower number may have been deleted, cut or replaced. It only rises, and needs no order.
   virtual FileNumber intact_from() const { return 0; }
+  /// Rises whenever that is found of a file, for a writer that makes the same file again.
+  virtual std::uint64_t losses() const { return 0; }
 };
 
 }  // namespace ranpool::node

@@ -68,6 +68,20 @@ class CursorFile(FaultTest):
         pool.expect_service()
         pool.expect("blocks come", lambda: upper.metric("delivered_total"))
 
+    def test_cursor_file_is_lost_under_an_idle_node(self) -> None:
+        pool = self.use(Pool(rig=["upper"]))
+        disk = pool.upper.host.small_disk("cursors", 8)
+        pool.upper.options = ["--spool", disk]
+        pool.start()
+        pool.serve()
+        pool.stop(pool.site)
+        pool.until("all is synced", lambda: not any(server.metric("held_blocks") for server in pool.servers))
+        pool.allow(0.1)
+        (file,) = disk.rglob("*.spool")
+        whole = file.read_bytes()
+        file.unlink()
+        pool.expect("it is written again", lambda: file.read_bytes() == whole)
+
     def test_cursor_file_is_lost_under_a_running_node(self) -> None:
         pool = self.use(Pool(rig=["upper"], settings={"carrier.users": 512}))
         upper = pool.upper

@@ -108,6 +108,21 @@ class FalseAlarms(FaultTest):
         pool.expect("the orphans end", lambda: pool.upper.count("end", since=since) >= 4)
         self.assertEqual(pool.judge().open_ended_gaps(), [])
 
+    def test_new_pool_starts_with_two_servers_late(self) -> None:
+        self.start_two_servers_late().judge()
+
+    @open_bug("W28")
+    def test_late_servers_of_a_new_pool_give_no_gap(self) -> None:
+        self.assertEqual(self.start_two_servers_late().judge().open_ended_gaps(), [])
+
+    def start_two_servers_late(self) -> Pool:
+        pool = self.use(Pool(servers=4))
+        pool.start(*pool.servers[:2], pool.upper, pool.site)
+        pool.serve(200)
+        pool.start()
+        pool.expect("the unused first users end", lambda: pool.upper.count("end") >= 4)
+        return pool
+
     @open_bug("W21")
     def test_drained_site_is_added_while_all_hosts_are_off(self) -> None:
         pool = self.serving(Pool(etcd=True))

@@ -33,7 +33,7 @@ def mount(servers: list[Node]) -> None:
 
 def unmount(servers: list[Node]) -> None:
     for server in servers:
-        run("umount", server.host.disk / "mounted")
+        run("umount", "--lazy", server.host.disk / "mounted")
 
 
 def swap_disks(servers: list[Node]) -> None:
@@ -127,6 +127,20 @@ class UnreadSpools(FaultTest):
         pool.start()
         pool.expect("the users end", lambda: pool.upper.count("end") >= 4)
         pool.judge(may_alarm=True)
+
+    def test_spool_disks_are_swapped_for_ones_that_take_no_block(self) -> None:
+        pool = self.with_spool_disks()
+        pool.leave_blocks_waiting()
+        for server in pool.servers:
+            (server.host.disk / "other" / server.name).mkdir(parents=True)
+            (server.host.disk / "other" / server.name / "label").write_text("another\n")
+            server.host.fail_disk("mounted", writes=True)
+        swap_disks(pool.servers)
+        pool.allow(0.4)
+        pool.power_off(*pool.nodes)
+        for server in pool.servers:
+            server.host.fail_disk()
+        start_and_mend(pool, lambda: swap_disks(pool.servers))
 
     def test_spool_in_memory_is_gone_after_a_reboot(self) -> None:
         pool = self.use(Pool())

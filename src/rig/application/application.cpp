@@ -74,7 +74,7 @@ std::size_t ReferenceApplication::unsynced(Nanos now) {
   }
   syncing_ = log_.unsynced();
   const SavedMap::Record map = written_map_.latest();
-  if (syncing_ == 0 && map.serial == synced_map_.latest().serial) return 0;
+  if (syncing_ == 0 && map.serial == synced_map_.latest().serial && !(file_ && file_->is_lost())) return 0;
   if (std::exchange(syncing_serial_, map.serial) != map.serial)
     syncing_map_.assign(map.bytes.begin(), map.bytes.end());
   sync_ends_ = now + kSyncTime;

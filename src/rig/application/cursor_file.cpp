@@ -229,6 +229,14 @@ void CursorFile::write(std::span<const Seq> cursors, bool aside_changed, const S
   start(std::exchange(is_whole_, true) ? layout_.places * sizeof(Seq) : layout_.bytes);
 }
 
+bool CursorFile::is_lost() {
+  if (const std::uint64_t losses = disk_.losses(); std::exchange(losses_, losses) != losses) {
+    is_lost_ = true;
+    is_whole_ = false;
+  }
+  return is_lost_;
+}
+
 void CursorFile::start(std::size_t bytes) {
   disk_.start({.file = file_, .bytes = image_.first(whole_pages(bytes))});
   writing_ = true;
@@ -246,6 +254,7 @@ Disk::State CursorFile::state() {
     start(layout_.places * sizeof(Seq));
     return Disk::State::kBusy;
   }
+  is_lost_ &= !writing_ || state != Disk::State::kDone;
   writing_ = state == Disk::State::kBusy;
   return state;
 }

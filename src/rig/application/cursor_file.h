@@ -40,6 +40,8 @@ class CursorFile {
   void write(std::span<const Seq> cursors, bool aside_changed, const SavedMap::Record& map);
   /// Of the last write. A failure is counted, and told once.
   node::Disk::State state();
+  /// Whether it must be written though nothing has changed. Not while a write is under way.
+  bool is_lost();
 
  private:
   struct Layout {
@@ -74,6 +76,8 @@ class CursorFile {
   bool aside_unsynced_ = false;
   bool map_unsynced_ = false;
   bool is_whole_ = false;
+  bool is_lost_ = false;
+  std::uint64_t losses_ = 0;  ///< the disk's
 };
 
 }  // namespace ranpool::rig
