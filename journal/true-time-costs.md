@@ -1,5 +1,34 @@
 # What the fixes of 0.5.0 cost at true time
 
+## With the fixes of T14, and all but the last of T2
+
+Both versions by turns on a quiet 32-vCPU AMD virtual machine, on seeds 881 to 883, each played once. The later one is 15895ce. Shares on time count the rig's late slots.
+
+| `ranpool run` | | 0.4.0 | 0.5.0 |
+| --- | --- | --- | --- |
+| `capacity.yaml`, DPDK, 30 Gbit/s, 3 s, 24 sites | PRBs refused, % | 0 to 0.03 | 0 to 0.01 |
+| with 36 sites | PRBs refused, % | 0.1 to 4.2 | 0.1 to 9.4 |
+| with 48 sites | PRBs refused, % | 41 to 85 | 3 to 92 |
+| | downlink blank, % | 0.28 to 0.46 | 0.18 to 0.47 |
+| `crashes.yaml` | runs that kept all five promises | 3 | 3 |
+| | on time, % | 99.77 to 99.87 | 99.85 to 99.87 |
+| | downlink blank, % | 6.2 to 6.5 | 4.6 to 5.9 |
+| | takeovers over 300 us, of 150; the longest | 31; 427 | 18; 339 |
+| a surge and a crash on 36 sites, UDP | runs that kept all five promises | 2 | 3 |
+| | on time, % | 99.74 to 99.85 | 99.77 to 99.89 |
+| | reassigned in, us | 203 to 260 | 259 to 416 |
+| | soft buffers kept | 52 of 56 | 61 of 64 |
+| the same on DPDK | runs that kept all five promises | 3 | 3 |
+| | on time, % | 99.83 to 99.97 | 99.38 to 99.96 |
+| | reassigned in, us | 261 to 329 | 271 to 327 |
+| | soft buffers kept | 39 of 40 | 56 of 60 |
+
+All 18 runs of `capacity.yaml` kept the five promises. Three plays cannot show that the surge on UDP is better than below.
+
+## Before them
+
+A ladder of four two-core servers on DPDK carried 8 carriers a core, against 0.3.0's 10, and failed by blank downlink ([T14](bugs/T14-small-servers-shed-downlink.md)).
+
 Both versions by turns on a quiet 32-vCPU AMD virtual machine, on seeds 771 to 773, each played once. The later one is c8214b0. Shares on time leave the rig's late slots out, unless they say "all".
 
 | `ranpool run` | | 0.4.0 | 0.5.0 |
