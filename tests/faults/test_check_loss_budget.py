@@ -2,8 +2,8 @@
 
 from pathlib import Path
 
-from harness import FaultTest, HarnessError, open_bug, ranpool
-from harness.tools import BROKEN, read_json, try_simulate, write
+from harness import FaultTest, HarnessError, ranpool
+from harness.tools import BROKEN, REFUSED, read_json, try_simulate, write
 
 STALL = """duration_s: 0.5
 sites: 4
@@ -41,10 +41,11 @@ class CheckLossBudget(FaultTest):
             self.assertEqual(ran.status, 0, ran.output)
             self.assertFalse(read_json("out/report.json")["promises"]["on_time"])
 
-    @open_bug("V29")
     def test_stall_is_not_excused_once_the_switchs_history_is_gone(self) -> None:
         loss = "  - {at_s: 0, do: impair, loss: 0.03, links: all}\n"
         if try_simulate(write("net.yaml", STALL + loss), "events.0.for_s=0.005").status != BROKEN:
             raise HarnessError("the stall was excused from the start")
         Path("out/history/switch").unlink()
-        self.assertNotEqual(ranpool("check", "out", check=False).status, 0)
+        ran = ranpool("check", "out", check=False)
+        self.assertEqual(ran.status, REFUSED, ran.output)
+        self.assertIn("history/switch is missing", ran.output)

@@ -108,7 +108,12 @@ RunFacts read_run_facts(const std::filesystem::path& run_dir) {
 void require_files_of_one_run(const std::filesystem::path& run_dir, const RunFacts& facts,
                               std::span<const history::Stream> streams) {
   if (facts.files.empty()) return;
-  for (const auto& [name, mark] : marks_of(run_dir, streams)) {
+  const std::map<std::string, std::uint64_t> marks = marks_of(run_dir, streams);
+  for (const auto& [name, mark] : facts.files) {
+    if (!marks.contains(name))
+      throw InputError(fmt::format("{}: {} is missing, so the run cannot be judged", run_dir.string(), name));
+  }
+  for (const auto& [name, mark] : marks) {
     if (const auto known = facts.files.find(name); known != facts.files.end() && known->second == mark)
       continue;
     throw InputError(

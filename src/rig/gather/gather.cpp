@@ -154,6 +154,7 @@ class Gathering {
       const Nanos last_act = lives[i].last_act;
       const auto heard = last_heard_.find({node, life});
       const Nanos death = heard == last_heard_.end() ? last_act : std::max(last_act, heard->second);
+      if (i + 1 == lives.size()) require_end(node, lives[i], death);
       Nanos restart = kNever;
       if (i + 1 < lives.size()) {
         const auto next = started_.find({node, lives[i + 1].life});
@@ -217,6 +218,19 @@ class Gathering {
           "be checked. Give the folder of every host that it has run on",
           node.name(), static_cast<double>(heard->second) / 1e9, life));
     }
+  }
+
+  // Only a site knows what was acknowledged, and only an upper node what was delivered. With no later life to
+  // say where it had got to, what an older copy lacks would read as a breach, or hide one.
+  void require_end(NodeId node, const RecordedLife& last, Nanos heard) const {
+    if (node.kind() == NodeKind::kServer || stopped_.contains({node, last.life})) return;
+    const Nanos recorded = std::max(last.last_act, Nanos{0});
+    if (heard <= recorded + unsynced() + kSilence) return;
+    throw InputError(
+        fmt::format("{} was heard until {:.3f} s, but its history in these folders ends at {:.3f} s, so the "
+                    "run cannot be "
+                    "checked. Give a later copy of its folder",
+                    node.name(), static_cast<double>(heard) / 1e9, static_cast<double>(recorded) / 1e9));
   }
 
   bool was_missed(const OneLife& life, Nanos death) const {
@@ -284,6 +298,8 @@ RunFacts gather(std::span<const fs::path> folders, const std::vector<std::string
   const std::vector<history::Stream> streams = history::find_streams(folders);
   const bool has_switch = std::ranges::any_of(
       processes, [](const ProcessFacts& process) { return process.nodes.front() == NodeId::the_switch(); });
+  if (has_switch && std::ranges::count(streams, NodeId::the_switch(), &history::Stream::node) == 0)
+    throw InputError("the switch has run, but these folders lack its history, so the run cannot be checked");
   std::erase_if(scenario.events, [&](const Event& event) {
     return event.start > scenario.duration || (is_of_the_network(event.action) && !has_switch);
   });

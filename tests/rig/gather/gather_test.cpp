@@ -149,6 +149,44 @@ TEST_F(GatherTest, ASpareNeedsNoHistoryUnlessItHasRun) {
   EXPECT_THROW(gather_and_check(), InputError);
 }
 
+TEST_F(GatherTest, ASwitchThatHasRunNeedsItsHistory) {
+  write_facts();
+  fs::remove(machines.path() / "history/switch");
+  gather(std::array{machines.path()}, {}, out.path());
+  ProcessFacts of_switch;
+  of_switch.nodes = {NodeId::the_switch()};
+  of_switch.fronthaul = FronthaulFacts{};
+  write_process_facts(machines.path(), of_switch);
+  EXPECT_THAT([&] { gather(std::array{machines.path()}, {}, out.path()); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("the switch has run")));
+}
+
+class OlderCopy : public GatherTest {
+ protected:
+  void expect_a_refusal(NodeId node) {
+    story.node(node).set_last_act(millis(500) + ahead[node]);
+    EXPECT_THAT([&] { gather_and_check(); },
+                testing::ThrowsMessage<InputError>(
+                    testing::StartsWith(node.name() + " was heard until 1.100 s, but its history in these "
+                                                      "folders ends at 0.500 s")));
+  }
+};
+
+TEST_F(OlderCopy, OfAnUpperNodesFolderIsRefused) { expect_a_refusal(NodeId::upper(0)); }
+
+TEST_F(OlderCopy, OfASitesFolderIsRefused) { expect_a_refusal(NodeId::site(0)); }
+
+TEST_F(OlderCopy, IsNotWhatACrashLeavesSoALossIsStillFound) {
+  const NodeId upper = NodeId::upper(0);
+  for (const int server : {0, 2}) story.hold(server, 0, 0, Story::at(150, 600));
+  story.ack(150, 0, 0);
+  story.node(upper).set_last_act(slot_start(100) + ahead[upper]);
+  last_heard[upper] = slot_start(140);
+  const Report report = gather_and_check();
+  EXPECT_EQ(report.exit_status, 1);
+  EXPECT_EQ(report.lost_blocks, 1);
+}
+
 TEST_F(GatherTest, OnlyTheMomentsThatALostMachineTookAreExcusedAndTheyAreCounted) {
   story.server(1).set_last_act(slot_start(100) + ahead[NodeId::server(1)]);
   last_heard[NodeId::server(1)] = slot_start(110);
