@@ -4,6 +4,11 @@ namespace ranpool::ru {
 namespace {
 constexpr Slot kRepeatSlots = 4;
 constexpr Slot kSweepSlots = 32;
+// An upper node answers any report within a few slots.
+constexpr Slot kSilentSlots = 32;
+// Of each list, in one report. A silent node may still hear, so it gets a few.
+constexpr std::size_t kMostRepeats = 256;
+constexpr std::size_t kMostRepeatsInSilence = 8;
 }  // namespace
 
 MarkReporter::MarkReporter(protocol::Context& context, Mac& mac, KeptSamples& kept, SiteView& view)
@@ -47,12 +52,14 @@ void MarkReporter::on_ack(const protocol::BlockId& block) {
 
 void MarkReporter::on_mark_moved(UserId user) {
   list(user);
+  users_[user - first_user_].due = true;
   update_safety(user);
   news_ = true;
 }
 
 void MarkReporter::on_upper(const node::Envelope& envelope) {
   turnover_.on_upper(envelope);
+  upper_heard_ = reports_;
   if (std::exchange(upper_, envelope.boot) != envelope.boot) list_all();
 }
 
@@ -96,6 +103,35 @@ void MarkReporter::sweep() {
   }
 }
 
+template <typename Users, typename Repeat>
+void MarkReporter::take_turns(const Users& users, std::size_t& next, Repeat repeat) {
+  const bool is_silent = reports_ - upper_heard_ > kSilentSlots;
+  const std::size_t most = is_silent ? kMostRepeatsInSilence : kMostRepeats;
+  if (users.size() <= most) next = 0;
+  for (std::size_t left = std::min(users.size(), most); left > 0; --left) {
+    if (next >= users.size()) next = 0;
+    repeat(users[next++]);
+  }
+  news_ |= !is_silent && users.size() > most;
+}
+
+void MarkReporter::report_marks() {
+  std::erase_if(unechoed_, [&](UserId id) {
+    User& user = users_[id - first_user_];
+    // Even a user with no block shows an application that has gone back which users it lacks.
+    user.listed = mac_.mark(id) > user.echoed;
+    return !user.listed;
+  });
+  take_turns(unechoed_, next_mark_, [&](UserId id) { users_[id - first_user_].due = true; });
+  std::erase_if(unechoed_, [&](UserId id) {
+    User& user = users_[id - first_user_];
+    if (!std::exchange(user.due, false)) return false;
+    outbox_.add(protocol::Mark{{id, mac_.mark(id)}});
+    user.listed = !context_.planted(protocol::PlantedBug::kMarksOnce);
+    return !user.listed;
+  });
+}
+
 void MarkReporter::report(Slot slot, protocol::Pair pair, Standing standing, std::uint32_t awaits) {
   const bool joining = standing != Standing::kJoined;
   if (++reports_ % kSweepSlots == 0 && unsafe_users_ > 0) sweep();
@@ -109,22 +145,16 @@ void MarkReporter::report(Slot slot, protocol::Pair pair, Standing standing, std
   for (const protocol::BlockId& block : overtaken_) outbox_.add(protocol::Overtaken{upper_, block});
   context_.host.history().record(history::Report(context_.self, context_.boot, slot));
   if (standing == Standing::kAsking) return outbox_.flush();
-  std::erase_if(unechoed_, [&](UserId id) {
-    User& user = users_[id - first_user_];
-    const Seq mark = mac_.mark(id);
-    // Even a user with no block shows an application that has gone back which users it lacks.
-    user.listed = mark > user.echoed;
-    if (user.listed) outbox_.add(protocol::Mark{{id, mark}});
-    if (context_.planted(protocol::PlantedBug::kMarksOnce)) user.listed = false;
-    return !user.listed;
-  });
+  report_marks();
   // What lies above an old mark may have been acknowledged since.
   if (joining) return outbox_.flush();
-  for (const UserId user : mac_.giving_up()) {
+  take_turns(mac_.giving_up(), next_given_up_, [&](UserId user) {
     const protocol::GivenUp given_up{{user, mac_.mark(user)}, mac_.given_up_until(user)};
     if (given_up.next > given_up.block.seq) outbox_.add(given_up);
-  }
-  for (const UserId user : mac_.departures()) outbox_.add(protocol::Leave{{user, mac_.mark(user)}});
+  });
+  take_turns(mac_.departures(), next_leave_, [&](UserId user) {
+    outbox_.add(protocol::Leave{{user, mac_.mark(user)}});
+  });
   outbox_.flush();
 }
 

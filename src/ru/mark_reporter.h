@@ -14,7 +14,7 @@ enum class Standing : std::uint8_t { kAsking, kHandingOver, kJoined };
 /// Tells the upper node how far each user is acknowledged, and learns how far it is safe. Marks come from the
 /// devices, which outlive the radio unit, and repeat until the upper node's present life has echoed them.
 /// Those of users that have left repeat until it has ended them, and those at a given-up block until the gap
-/// is safe.
+/// is safe. Admission books no room for repeats, so long lists of them take turns.
 class MarkReporter {
  public:
   MarkReporter(protocol::Context& context, Mac& mac, KeptSamples& kept, SiteView& view);
@@ -41,6 +41,7 @@ class MarkReporter {
     Seq safe = 0;
     Seq acked = 0;  ///< one more than the highest number that this start has had an ACK for
     bool listed = false;
+    bool due = false;  ///< its mark has moved since it was last sent, or has its turn
     bool unsafe = false;
     bool stalled = false;  ///< it was unsafe at the last sweep, and has heard nothing since
   };
@@ -50,6 +51,10 @@ class MarkReporter {
   void list_all();
   void update_safety(UserId id);
   void sweep();
+  void report_marks();
+  /// Calls `repeat` for those whose turn it is, from `next` on.
+  template <typename Users, typename Repeat>
+  void take_turns(const Users& users, std::size_t& next, Repeat repeat);
 
   protocol::Context& context_;
   Mac& mac_;
@@ -65,6 +70,10 @@ class MarkReporter {
   Boot upper_ = 0;
   bool news_ = false;
   Slot reports_ = 0;
+  Slot upper_heard_ = 0;  ///< `reports_` at the time
+  std::size_t next_mark_ = 0;
+  std::size_t next_given_up_ = 0;
+  std::size_t next_leave_ = 0;
   protocol::PairNotice notice_{.slot = slot_at(kLongAgo), .pair = {}};
 };
 
