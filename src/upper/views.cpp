@@ -9,6 +9,8 @@ namespace {
 void keep_dates(node::Members& next, const node::Members& last) {
   for (const auto& [node, was] : last.terms) {
     node::Members::Term& term = next.terms[node];
+    // Nobody has removed a server that this store has never seen added.
+    if (node.kind() == NodeKind::kServer && term.is_out && term.since == 0 && !was.is_out) term = was;
     if (term.since <= was.since) term.since = term.is_out == was.is_out ? was.since : next.version;
   }
   for (auto& [node, term] : next.terms) {

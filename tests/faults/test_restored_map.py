@@ -97,3 +97,26 @@ class RestoredMap(FaultTest):
         files = [server.folder / f"{server.name}.progress" for server in others]
         pool.until("the others save that", lambda: all(saved in file.read_text() for file in files))
         self.restore_after_a_power_cut(pool, backup, returned, snapshot)
+
+    def test_spares_are_added_to_an_emptied_store_one_at_a_time(self) -> None:
+        pool = self.serving(Pool(servers=5, spare_servers=3, etcd=True))
+        assert pool.etcd
+        joined = pool.servers[2:]
+        pool.add(*joined)
+        pool.start(*joined)
+        pool.until_map_is_read(*pool.nodes)
+        pool.serve()
+        pool.stop(*pool.servers[:3])
+        pool.serve()
+        pool.leave_blocks_waiting()
+        pool.power_off(*pool.nodes)
+        pool.etcd.restore(None)
+        pool.until("etcd answers", pool.etcd.answers)
+        pool.site.turn(load=0.3)
+        pool.start(pool.upper, pool.site, *pool.servers[:3])
+        for server in joined:
+            pool.command("add", f"{server.name}={server.address}")
+            pool.allow(0.3)
+        pool.start()
+        pool.expect_service()
+        pool.judge(may_alarm=True)
