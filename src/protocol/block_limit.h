@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/composer.h"
+#include "protocol/messages.h"
 #include "protocol/port_shares.h"
 #include "protocol/timing.h"
 
@@ -27,6 +28,8 @@ inline int most_block_prbs(const Settings& settings) {
 
 /// A site's plan, its marks and the headers of its last datagram cross the link whatever is granted.
 inline constexpr std::int64_t kUplinkBytesPerSite = 520;
+/// Beside those, for each entry of its plan.
+inline constexpr std::int64_t kMessageBytesPerBlock = wire_size<PlanEntry>() + wire_size<Mark>();
 
 /// With more sites, those messages would leave the link no room for any block.
 inline int most_sites_on_link(const Settings& settings) {

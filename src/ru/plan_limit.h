@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/random.h"
-#include "protocol/settings.h"
+#include "protocol/block_limit.h"
 #include "ru/mac.h"
 
 namespace ranpool::ru {
@@ -20,7 +20,7 @@ class PlanLimit {
  public:
   explicit PlanLimit(const protocol::Settings& settings)
       : most_headroom_(std::max(kFlood * settings.servers / settings.sites, kLeastBurst)),
-        short_plan_(std::min(kFlood * settings.servers / settings.sites, kLeastBurst)),
+        short_plan_(std::min({kFlood * settings.servers / settings.sites, kLeastBurst, link_room(settings)})),
         headroom_(most_headroom_) {
     chosen_.reserve(protocol::Settings::kMaxBlocksPerPlan);
   }
@@ -65,6 +65,14 @@ class PlanLimit {
   static constexpr int kLeastBurst = 16;
   /// Samples that were granted before a pair died are lost for this long, and that is no congestion.
   static constexpr int kSlotsOfACrash = 8;
+
+  /// The entries that take a quarter of what a site's share of the link leaves. Plans that booked all of it
+  /// would never be granted, and so never get shorter.
+  static int link_room(const protocol::Settings& settings) {
+    const double share = settings.link_gbps / 8 * kSlotTime / settings.sites / settings.uplink_copies;
+    const double entries = (share - protocol::kUplinkBytesPerSite) / 4 / protocol::kMessageBytesPerBlock;
+    return static_cast<int>(std::clamp<double>(entries, 0, kLeastBurst));
+  }
 
   std::size_t most_headroom_;
   std::size_t short_plan_;  ///< which is no flood. Cut, its few wide blocks would keep the small ones out

@@ -17,7 +17,6 @@ using Answer = Request::Answer;
 using State = AttemptAdmission::State;
 
 // Its entry in the plan and its mark cross the link whether or not it is granted.
-constexpr std::int64_t kMessageBytesPerBlock = wire_size<protocol::PlanEntry>() + wire_size<protocol::Mark>();
 constexpr std::size_t kMaxOffers = 8192;
 constexpr Nanos kOfferPoll = micros(50);
 
@@ -147,7 +146,7 @@ void UplinkAdmission::request(UplinkSlot& slot, bool is_new) {
   if (is_new && (slot.is_owner || !slot.site_hears_partner)) {
     posting.message_bytes =
         parts_.context.settings.uplink_copies *
-        (protocol::kUplinkBytesPerSite + kMessageBytesPerBlock * std::ssize(slot.attempts));
+        (protocol::kUplinkBytesPerSite + protocol::kMessageBytesPerBlock * std::ssize(slot.attempts));
   }
   slot.admission.unanswered = requests_.size();
   if (slot.is_owner && slot.site->record_bytes > 0) requests_.push_back(request_for_records(slot));

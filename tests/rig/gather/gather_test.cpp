@@ -4,6 +4,7 @@
 #include "rig/check/story.h"
 #include "rig/gather/clock_offsets.h"
 #include "rig/gather/history_pieces.h"
+#include "support/open_bug.h"
 #include "support/temp_dir.h"
 
 namespace ranpool::rig {
@@ -175,6 +176,17 @@ class OlderCopy : public GatherTest {
 TEST_F(OlderCopy, OfAnUpperNodesFolderIsRefused) { expect_a_refusal(NodeId::upper(0)); }
 
 TEST_F(OlderCopy, OfASitesFolderIsRefused) { expect_a_refusal(NodeId::site(0)); }
+
+TEST_F(OlderCopy, FromAnUpperNodesLastMomentsShowsNoLoss) {
+  const test::OpenBug open_bug("V30");
+  // The block was delivered after the copy was made, so these folders are also those of a crash.
+  const NodeId upper = NodeId::upper(0);
+  for (const int server : {0, 2}) story.hold(server, 0, 0, Story::at(110, 600));
+  story.ack(110, 0, 0);
+  story.node(upper).set_last_act(slot_start(100) + ahead[upper]);
+  last_heard[upper] = slot_start(140);
+  EXPECT_EQ(gather_and_check().lost_blocks, 0);
+}
 
 TEST_F(OlderCopy, IsNotWhatACrashLeavesSoALossIsStillFound) {
   const NodeId upper = NodeId::upper(0);

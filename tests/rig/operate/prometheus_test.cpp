@@ -2,6 +2,7 @@
 #include <regex>
 
 #include "rig/operate/operator.h"
+#include "support/open_bug.h"
 
 namespace ranpool::rig {
 namespace {
@@ -81,6 +82,13 @@ TEST_F(PrometheusTest, ScrapesARunAndAgreesWithItsReport) {
 TEST_F(PrometheusTest, TheRulesFireWhenTheyShould) {
   EXPECT_EQ(run({"promtool", "check", "rules", RANPOOL_SOURCE_DIR "/deploy/alerts.yml"}), 0) << text();
   EXPECT_EQ(run({"promtool", "test", "rules", RANPOOL_SOURCE_DIR "/tests/rig/operate/alerts_test.yml"}), 0)
+      << text();
+}
+
+TEST_F(PrometheusTest, ASecondLossOfTheSameSizePages) {
+  const test::OpenBug open_bug("O29");
+  EXPECT_EQ(run({"promtool", "test", "rules", RANPOOL_SOURCE_DIR "/tests/rig/operate/second_loss_test.yml"}),
+            0)
       << text();
 }
 
