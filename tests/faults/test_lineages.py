@@ -132,6 +132,30 @@ class Lineages(FaultTest):
         self.assertEqual(len(list(server.folder.glob("lineage/*.txt"))), 1)
         pool.judge()
 
+    @open_bug("H59")
+    def test_host_is_renamed_and_gets_its_name_back(self) -> None:
+        pool = self.use(Pool(servers=4, one_host=True))
+        upper, late = pool.upper, pool.servers[-1]
+        others = [node for node in pool.nodes if node is not late]
+
+        def have_saved(nodes: list[Node]) -> bool:
+            return all(any(pool.folder.glob(f"lineage/{node.name}-*.txt")) for node in nodes)
+
+        for node in others:
+            name_host(node, "first")
+        pool.start(*others)
+        pool.serve()
+        pool.until("they have saved", lambda: have_saved(others))
+        name_host(late, "second")
+        pool.start(late)
+        pool.until("it has saved", lambda: have_saved([late]))
+        for name in "second", "first":
+            pool.stop(upper)
+            name_host(upper, name)
+            pool.start(upper)
+            pool.expect("it delivers", lambda: upper.count("deliver", since=upper.started) >= 50)
+        pool.judge()
+
     def test_replaced_host_that_could_not_save_its_lineage_boots(self) -> None:
         pool = self.use(Pool())
         old = pool.upper
