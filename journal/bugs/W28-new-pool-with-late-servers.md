@@ -1,6 +1,6 @@
 # W28: a new pool raises the alarm for a loss if two servers start over a second late
 
-**Status:** open: the application still gets a false gap, and the alarm still comes if the upper node restarts before all servers have first run
+**Status:** open
 
 **Found by** a model that tested the library on real processes. 0.4.0 shows it too.
 
@@ -8,10 +8,8 @@
 
 **Cause.** After a second the site is no longer taken for new, since its application may have lost its state. Its unused first users are set aside. Their successors' blocks then counted as a trace of them.
 
-**Fix.** A user that was set aside with no trace raises the alarm only by a block of its own.
+**Fix.** None. Start a new pool's servers first. An upper node that restarts before they have all run needs no second to show it.
 
-**What is left.** It still ends with a gap of unknown length, since the late servers cannot show that they never ran before ([W7](W7-false-gaps.md)). That it had no trace is known only to that life of the upper node. Start a new pool's servers first.
+**Test.** `faults.new_pool_starts_with_two_servers_late`, marked as open.
 
-**Test.** `faults.new_pool_starts_with_two_servers_late`. `late_servers_of_a_new_pool_give_no_gap` shows what is left, and is marked as open.
-
-**Cost.** None.
+**Tried.** A user that was set aside with no trace raised the alarm only by a block of its own. That ended the false alarm, but also a true one ([L77](L77-quieter-alarm.md)), so it was undone. The late servers' `lineage/` could be better evidence, unless they have lost that too.

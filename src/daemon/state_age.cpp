@@ -45,6 +45,7 @@ void StateAge::note(const NodeMemory& memory, NodeId node, bool has_stopped) con
       return;
     }
     memory.control(node).has_age_note = true;
+    memory.control(node).noted_stop = has_stopped ? note.datagrams : 0;
     const live::WallNanos changed = change_time(file);
     if (std::abs(changed - note.written) <= kLongestWrite / 2) return;
     disk_ahead_ = changed - live::wall_now();
@@ -65,10 +66,13 @@ StateAge::Verdict StateAge::judge(const NodeMemory& memory, NodeId node) const {
   const live::Descriptor file(open(path_of(node).c_str(), O_RDONLY | O_CLOEXEC));
   const bool is_there = pread(file.number(), &note, sizeof note, 0) == sizeof note;
   if (!is_there) note = released_note(node);
-  const Verdict unnoted = memory.control(node).has_age_note ? Verdict::kInDoubt : Verdict::kNothingAmiss;
+  const std::int64_t datagrams = datagrams_of(memory, node);
+  const NodeMemory::Control& own = memory.control(node);
+  const bool has_stopped = datagrams != 0 && datagrams == own.noted_stop;
+  const Verdict in_doubt = has_stopped ? Verdict::kStoppedInDoubt : Verdict::kInDoubt;
+  const Verdict unnoted = own.has_age_note ? in_doubt : Verdict::kNothingAmiss;
   if (note.state != state_) return unnoted;
   // A crash while the counters are upgraded leaves 0.
-  const std::int64_t datagrams = datagrams_of(memory, node);
   if (datagrams != 0 && datagrams < note.datagrams) return Verdict::kOld;
   if (!is_there) return unnoted;
   if (change_time(file) <= note.written + kLongestWrite) return Verdict::kNothingAmiss;

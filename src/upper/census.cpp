@@ -373,8 +373,7 @@ bool Census::judge(const Asked& asked, Harm harm) {
   }
   // No alarm for users that are not known to have sent anything, such as those of a site removed long ago.
   const bool had_users = trace_ == Trace::kPresentUsers || (trace_ == Trace::kEndedUsers && has_rebooted_);
-  doubt.is_unknown &= asked.first_held == Held::kNone && count_of(reorder_.place(stream).cursor) == 0;
-  const Tail lost = had_users && !doubt.is_unknown ? Tail::kMayBeLost : Tail::kOfUnknownUser;
+  const Tail lost = had_users ? Tail::kMayBeLost : Tail::kOfUnknownUser;
   if (stands && harm.is_proof())
     reorder_.skip_or_end(
         stream, asked.first_held,
@@ -382,10 +381,8 @@ bool Census::judge(const Asked& asked, Harm harm) {
   if (!harm.is_proof() && slots_asking_ > kOrphanPatience && !std::exchange(doubt.counted, true))
     context_.count(node::Counter::users_awaiting_servers);
   if (new_users_wait_ && is_open(stream, doubt) && has_waited(kOrphanPatience)) {
-    if (const std::optional<Stream> aside = reorder_.set_aside(stream, asked.first_held)) {
+    if (const std::optional<Stream> aside = reorder_.set_aside(stream, asked.first_held))
       doubts_[*aside] = doubt;
-      doubts_[*aside].is_unknown = trace_ == Trace::kNone;
-    }
   }
   return reorder_.place(stream).cursor != asked.from.seq;
 }

@@ -58,8 +58,6 @@ class Census {
     Seq limit = protocol::Held::kNone;  ///< of a gap; none for an orphan
     bool counted = false;               ///< as waiting for silent servers
     bool is_empty = false;              ///< its site was, so no fault of the servers can have lost a block
-    /// It was set aside with no trace of any user. The traces since may be those of the next.
-    bool is_unknown = false;
   };
   struct Told {
     Boot server = 0;

@@ -1,5 +1,7 @@
 """Where one failure domain at most has failed at a time, no gap of unknown length is named, and no loss."""
 
+import shutil
+
 from harness import FaultTest, Node, Pool, now, open_bug
 
 
@@ -108,20 +110,27 @@ class FalseAlarms(FaultTest):
         pool.expect("the orphans end", lambda: pool.upper.count("end", since=since) >= 4)
         self.assertEqual(pool.judge().open_ended_gaps(), [])
 
-    def test_new_pool_starts_with_two_servers_late(self) -> None:
-        self.start_two_servers_late().judge()
+    def test_folder_of_a_site_is_installed_anew_during_a_planned_stop(self) -> None:
+        pool = self.serving(Pool())
+        pool.quiet()
+        pool.settle()
+        pool.stop(pool.site)
+        pool.stop(*pool.nodes)
+        shutil.rmtree(pool.site.folder)
+        pool.install(pool.site.host)
+        pool.site.turn(load=0.3)
+        pool.start()
+        pool.expect_service()
+        self.assertEqual(pool.judge().open_ended_gaps(), [])
 
     @open_bug("W28")
-    def test_late_servers_of_a_new_pool_give_no_gap(self) -> None:
-        self.assertEqual(self.start_two_servers_late().judge().open_ended_gaps(), [])
-
-    def start_two_servers_late(self) -> Pool:
+    def test_new_pool_starts_with_two_servers_late(self) -> None:
         pool = self.use(Pool(servers=4))
         pool.start(*pool.servers[:2], pool.upper, pool.site)
         pool.serve(200)
         pool.start()
         pool.expect("the unused first users end", lambda: pool.upper.count("end") >= 4)
-        return pool
+        self.assertEqual(pool.judge().open_ended_gaps(), [])
 
     @open_bug("W21")
     def test_drained_site_is_added_while_all_hosts_are_off(self) -> None:

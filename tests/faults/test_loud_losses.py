@@ -59,6 +59,16 @@ class LoudLosses(FaultTest):
         pool.start(*pool.servers, pool.upper)
         self.expect_alarms(pool)
 
+    def test_all_disks_are_lost_and_two_servers_start_late(self) -> None:
+        pool = self.serving(Pool(servers=4))
+        pool.leave_blocks_waiting()
+        pool.destroy(*pool.nodes)
+        pool.site.turn(load=0.3)
+        pool.start(*pool.servers[2:], pool.upper, pool.site)
+        pool.serve(200)
+        pool.start()
+        pool.expect("the loss raises an alarm", pool.alarms)
+
     def test_upper_node_crashes_before_it_logs_a_loss(self) -> None:
         pool = self.serving(Pool())
         pool.serve(200)
