@@ -8,8 +8,8 @@
 
 **Cause.** The note took the new disk's label within a second, whether or not the blocks had been written again.
 
-**Fix.** It takes the label only after a look, begun since the swap, has found every file of the spool. Until then a start finds another disk, and gives no proof.
+**Fix.** It forgets the old label only after a look, begun since the swap, has found every file of the spool. Until then a start finds another disk, and gives no proof.
 
 **Test.** `faults.spool_disks_are_swapped_for_ones_that_take_no_block`.
 
-**Cost.** A swap is noted up to a second later. An upper node that also has cursor files from before its pool grew does not write those again, so after a swap its next start asks for `NODE.spools` to be removed.
+**Cost.** The first fix brought in [L78](L78-swapped-disk-is-never-noted.md), which has the cost.

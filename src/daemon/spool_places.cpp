@@ -154,19 +154,21 @@ class Places {
                        fmt::join(troubles_, "; "), file_.string());
   }
   void on_whole(live::WallNanos since) { whole_since_ = since; }
-  /// A disk that is swapped under a running node takes the last one's place once it has all that this had.
+  /// A disk that is swapped under a running node is noted beside the last one, until it has all that this
+  /// had.
   void label() {
     if (!notes_here_ || here_.mount.empty() || !test_of_mount()()) return;
-    if (has_begun_ && !here_.label.empty() && read_label(spool_) != here_.label) {
-      if (!swapped_) swapped_ = live::monotonic_now();
-      if (whole_since_ <= *swapped_) return;
-    }
-    swapped_.reset();
     if (!fs::exists(spool_ / kLabelFile)) make_label(spool_);
-    if (std::string found = read_label(spool_); !found.empty()) here_.label = std::move(found);
+    if (std::string found = read_label(spool_); !found.empty() && found != here_.label) {
+      if (!here_.label.empty()) swapped_out_.push_back(here_);
+      swapped_ = live::monotonic_now();
+      here_.label = std::move(found);
+    }
+    if (whole_since_ > swapped_) swapped_out_.clear();
   }
   void save() {
     std::vector<Place> wanted = others_;
+    wanted.insert(wanted.end(), swapped_out_.begin(), swapped_out_.end());
     if (notes_here_ && std::ranges::count(wanted, here_) == 0) wanted.push_back(here_);
     if (!is_readable_ || (wanted == noted_ && !lacks_roots_)) return;
     std::ostringstream text;
@@ -188,7 +190,6 @@ class Places {
     } catch (const std::system_error&) {
       // Such a disk takes no block either, which is counted.
     }
-    has_begun_ = true;
     try {
       save();
       return {};
@@ -251,8 +252,8 @@ class Places {
   bool is_readable_ = true;
   bool lacks_roots_ = false;
   bool notes_here_ = false;
-  bool has_begun_ = false;
-  std::optional<live::WallNanos> swapped_;  ///< when another label was first seen
+  std::vector<Place> swapped_out_;
+  live::WallNanos swapped_ = 0;  ///< when the present label was first seen
   std::atomic<live::WallNanos> whole_since_ = 0;
   std::vector<Place> noted_;
   std::vector<Place> others_;  ///< which may have files that are not read

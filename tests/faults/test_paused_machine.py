@@ -2,7 +2,7 @@
 
 import time
 
-from harness import TIME_SCALE, FaultTest, Pool, now
+from harness import TIME_SCALE, FaultTest, Pool, now, open_bug
 
 SLOT_S = 0.0005
 PAUSE_S = 0.1
@@ -48,3 +48,24 @@ class PausedMachine(FaultTest):
             # A turn may have been under way, with two slots due.
             self.assertLessEqual(len(stale), 2, stale)
         pool.expect("it airs again", lambda: site.count("air", since=resumed) > 50)
+
+    @open_bug("H58")
+    def test_small_steps_follow_a_pause_of_the_sites_machine(self) -> None:
+        # Too long to be followed at once, and too short for one answer to move the site.
+        pause_s, step_s = 0.03, 5e-6
+        pool = self.serving(Pool(sites=3))
+        site = pool.sites[2]
+        pool.pause(site)
+        pool.until_paused(site)
+        began = now()
+        time.sleep(pause_s * TIME_SCALE)
+        frozen = now() - began
+        site.host.set_clock(0, frozen)
+        resumed, steps = now(), 0
+        pool.resume(site)
+        while now() < resumed + 0.2:
+            steps += 1
+            site.host.set_clock(steps % 20 * step_s, frozen)
+            time.sleep(SLOT_S / 2 * TIME_SCALE)
+        self.assertGreater(site.count("air", since=resumed), pool.site.count("air", since=resumed) * 3 / 4)
+        pool.judge()

@@ -2,9 +2,12 @@
 
 import shutil
 from collections.abc import Callable
+from pathlib import Path
 
 from harness import FaultTest, Node, Pool, edit, now, run
 from harness.tools import write
+
+RELEASED_SPOOLS = Path(__file__).resolve().parents[1] / "released/0.1.0/by-hand/spool"
 
 
 def cut_power(pool: Pool) -> None:
@@ -140,6 +143,22 @@ class UnreadSpools(FaultTest):
         pool.power_off(*pool.nodes)
         for server in pool.servers:
             server.host.fail_disk()
+        start_and_mend(pool, lambda: swap_disks(pool.servers))
+
+    def test_swapped_spool_disks_that_are_not_yet_whole_are_swapped_back(self) -> None:
+        pool = self.use(Pool())
+        give_spool_disks(pool.servers)
+        for server in pool.servers:
+            # Another pool's file is left alone, so no new disk ever has it.
+            shutil.copytree(RELEASED_SPOOLS / server.name, server.host.disk / "data" / server.name)
+        pool.start()
+        pool.serve()
+        swap_disks(pool.servers)
+        pool.allow(0.3)
+        pool.leave_blocks_waiting()
+        pool.allow(0.3)
+        pool.power_off(*pool.nodes)
+        swap_disks(pool.servers)
         start_and_mend(pool, lambda: swap_disks(pool.servers))
 
     def test_spool_in_memory_is_gone_after_a_reboot(self) -> None:
