@@ -73,3 +73,14 @@ All simulated.
 | --- | --- | --- | --- | --- | --- | --- |
 | `--schedules 3000 --seed 4000000` | 5,887 | 3,987 | 697 | 0 | 0 | 3 |
 | `--schedules 10000 --seed 3000000 --kinds faults,disasters` | 26,768 | 20,124 | 3,564 | 0 | 0 | 0 |
+
+## The last searches of 0.5.0
+
+With `--kinds faults,disasters,stale`, simulated.
+
+| seeds | program | failures |
+| --- | --- | --- |
+| 12,000 from 31000000, and 30,000 from 32000000 | 90fa26d | 11 of [H54](bugs/H54-swamped-servers-starve-an-uplink.md)'s symptom, 4 that did not drain ([O28](bugs/O28-copies-outstay-a-user.md)), 2 false gaps ([W7](bugs/W7-false-gaps.md)) and 2 losses |
+| 16,000 from 33000000 | 0f8b91b | 1 of H54's symptom |
+
+The two losses are seeds 32006196 and 32019396. Both run with the third copy planted off, no room in the spool, a backlog of 0.4 s and two crashes 30 ms apart, which outran repair. With the third copy, their cut-down schedules lose nothing.

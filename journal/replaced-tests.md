@@ -141,3 +141,6 @@ A third model read the rest, and played them.
 | `faults.node_moves_back_to_its_first_host...` (08fe74d) | The same steps and assertions, through a helper |
 | `Pool(server_hosts=)` in the harness | Without the argument each node has the host that it had |
 | The marks of T14, L31, L60 and L61 | Stricter: they came off tests that are otherwise unchanged |
+| `faults.stall_is_not_excused_once_the_switchs_history_is_gone` (06f5111) | Stricter: its mark is off, and it wants exit 2 and the file's name, where any status but 0 did |
+| `unmount` in `test_unread_spools.py` (`--lazy`) | As strict, by reading: it no longer fails while a file is open. Where it succeeded before, it does the same |
+| `gather_test.cpp`, `prometheus_test.cpp` (75b907e) | Lines were only added |

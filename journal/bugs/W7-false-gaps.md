@@ -24,3 +24,4 @@ The upper node sees the same in both, and the second has lost a block. So it nam
 
 **Not traced.** `ranpool search` names a false gap in seed 992002552 of `stale`, and in 90741 of `disasters,stale`, which 0.4.0 fails too. In both a spare site is added while the upper node is cut from the map, and that node then reboots.
 The four runs of a model's seeded load were explained by reading, and not played again.
+Seeds 32001809 and 32029679 of `faults,disasters,stale` named one too, in 30,000 schedules. Both have a spare site's first start and a restart of its upper node.

@@ -2,7 +2,7 @@
 
 import time
 
-from harness import TIME_SCALE, FaultTest, HarnessError, Pool, edit, ranpool
+from harness import TIME_SCALE, FaultTest, HarnessError, Pool, edit, open_bug, ranpool
 from harness.system import Word
 from harness.tools import BROKEN, REFUSED, Json, read_json
 
@@ -141,3 +141,19 @@ class GatheredVerdicts(FaultTest):
 
     def test_run_is_checked_after_a_start_with_too_few_users(self) -> None:
         self.assert_safe_after_a_start_with(2)
+
+    @open_bug("V33")
+    def test_history_fails_before_a_normal_stop(self) -> None:
+        load: dict[str, Word] = {"traffic.uplink_load": 0.1, "traffic.small_share": 1}
+        pool = self.use(Pool(rig=("site", "upper"), settings=load))
+        pool.start()
+        serve(pool)
+        pool.allow(0.1)
+        pool.upper.host.fail_disk("history", writes=True)
+        pool.allow(0.3)
+        for nodes in pool.sites, pool.running():
+            pool.stop(*nodes)
+        gathered = ranpool("gather", *(node.folder for node in pool.nodes), "--out", "run", check=False)
+        if gathered.status != REFUSED:
+            checked = ranpool("check", "run", check=False)
+            self.assertNotIn("DATA LOST", checked.output)
