@@ -45,7 +45,14 @@ std::string text_of(const Record& record, std::int64_t epoch) {
   return text + "end\n";
 }
 
-void sync_folder(const fs::path& folder) { history::File(folder, history::File::Mode::kRead).sync(); }
+void sync_folder(const fs::path& folder) {
+  try {
+    history::File(folder, history::File::Mode::kRead).sync();
+  } catch (const std::system_error& error) {
+    // Some network file systems have no such call, since a name is on the server once it is made.
+    if (error.code() != std::errc::invalid_argument) throw;
+  }
+}
 
 std::uint64_t digest_of_word_in(const char* path) {
   std::string word;
@@ -138,7 +145,7 @@ void LineageFiles::save_link(File& file) const {
     fs::create_symlink(fmt::format("{} {}", epoch_, own), draft);
     fs::rename(draft, link);
     sync_folder(link.parent_path());
-    file.linked = own;
+    file.lineages.note_on_disk(file.linked = own);
   } catch (const std::system_error&) {
     // The file's failure has been told.
   }
@@ -148,9 +155,13 @@ void LineageFiles::save(File& file) const {
   const std::uint64_t changes = file.lineages.changes();
   if (changes == file.saved) return;
   if (fs::create_directory(folder_)) sync_folder(folder_.parent_path());
-  replace_file(path_of(file.node), text_of(file.lineages.record(), epoch_));
+  const Record record = file.lineages.record();
+  replace_file(path_of(file.node), text_of(record, epoch_));
   sync_folder(folder_);
-  fs::remove(link_of(file.node));
+  file.lineages.note_on_disk(record.own);
+  // `lineage/` may be a disk of its own, in a folder that is read-only.
+  std::error_code stays;
+  fs::remove(link_of(file.node), stays);
   file.linked = 0;
   file.lineages.note_saved(file.saved = changes);
 }
@@ -161,6 +172,7 @@ void LineageFiles::save_until(const std::stop_token& stop,
   for (bool last = false; !last;) {
     live::sleep_for(kLook);
     last = stop.stop_requested();
+    std::string refusal;
     try {
       if (last || failed_looks % kLooksPerRetry == 0) {
         for (File& file : files_) save(file);
@@ -168,16 +180,18 @@ void LineageFiles::save_until(const std::stop_token& stop,
         continue;
       }
     } catch (const std::system_error& error) {
-      if (failed_looks == 0)
-        on_trouble(
-            fmt::format("{}. Until that is mended, a restart may count as a replacement, and forgets who has "
-                        "been replaced",
-                        error.what()));
+      refusal = error.what();
     }
-    ++failed_looks;
-    // Nothing waits for a disk that refuses.
+    // No answer about a peer waits for a disk that refuses.
     for (File& file : files_) file.lineages.note_saved(file.lineages.changes());
     for (File& file : files_) save_link(file);
+    if (failed_looks++ > 0) continue;
+    const File& first = files_.front();
+    const bool waits = first.node.kind() == NodeKind::kUpper && !first.lineages.is_own_on_disk();
+    on_trouble(fmt::format("{}. Until that is mended, {}", refusal,
+                           waits
+                               ? "it cannot note that it has run here, and so takes no block"
+                               : "a restart may count as a replacement, and forgets who has been replaced"));
   }
 }
 

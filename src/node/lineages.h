@@ -34,7 +34,7 @@ class Lineages {
 
   /// `nodes` is how many peers it keeps of each kind.
   Lineages(const std::array<int, 3>& nodes, const Record& saved)
-      : own_(saved.own), is_known_(saved.is_known), is_inherited_(saved.own != 0) {
+      : own_(saved.own), own_on_disk_(saved.own), is_known_(saved.is_known), is_inherited_(saved.own != 0) {
     for (std::size_t kind = 0; kind < nodes.size(); ++kind) peers_[kind].resize(nodes[kind]);
     for (const auto& [peer, start] : saved.peers) note(peer, start);
     changes_ = fences_ = 0;
@@ -49,6 +49,10 @@ class Lineages {
     own_ = to;
     ++changes_;
   }
+
+  /// Whether a reboot would find `own`. If not, the next start may pass for a replacement.
+  bool is_own_on_disk() const { return own_on_disk_ == own(); }
+  void note_on_disk(Life own) { own_on_disk_ = own; }
 
   bool is_known() const { return is_known_; }
   void set_known() {
@@ -100,6 +104,7 @@ class Lineages {
 
   mutable SpinLock lock_;
   std::atomic<Life> own_;
+  std::atomic<Life> own_on_disk_;
   std::atomic<bool> is_known_;
   bool is_inherited_;
   std::array<std::vector<Start>, 3> peers_;

@@ -189,6 +189,11 @@ void Incarnations::on_superseded(Context& context, const node::Envelope& from, c
     if (is_replaced_) return context.count(node::Counter::replaced);
     outrank(context, said.latest.start);
   }
+  // A host that has forgotten that it ran would take the place back, for an application that was replaced.
+  // Other kinds lose no block that way, so they do not wait for a disk. The server asks again.
+  if (!is_from_site && context.self.kind() == NodeKind::kUpper && lineages_ != nullptr &&
+      !lineages_->is_own_on_disk())
+    return;
   if (is_from_site || lineages_ != nullptr)
     answer_alone(context, from, Alive{from.boot, said.round, lineages_ != nullptr ? lineages_->own() : 0});
 }

@@ -177,17 +177,53 @@ class Lineages(FaultTest):
         )
         self.move_back(pool, old)
 
-    @open_bug("L61")
     def test_replaced_host_with_a_read_only_folder_boots(self) -> None:
         pool = self.use(Pool(settings={"history.mb": "off"}))
         old = pool.upper
         (old.folder / "lineage").mkdir()
         run("mount", "--bind", "-o", "ro", old.folder, old.folder)
         pool.start()
-        pool.serve()
-        pool.power_off(move(pool, old))
+        pool.until("it says so", lambda: "Read-only file system" in old.log())
+        pool.allow_service(0.3)
+        pool.power_off(old)
+        new = pool.replace(old)
+        pool.start(new)
+        pool.expect("the new one delivers", lambda: new.count("deliver", since=new.started) > 100)
+        pool.power_off(new)
         pool.serve(20)
         self.expect_the_old_host_takes_nothing(pool, old)
+        pool.power_off(old)
+        pool.network.give_address(new.host)
+        pool.start(new)
+        pool.expect_service()
+        pool.judge()
+
+    def test_upper_node_serves_once_its_read_only_folder_has_a_disk_for_lineages(self) -> None:
+        pool = self.use(Pool(settings={"history.mb": "off"}))
+        upper = pool.upper
+        (upper.folder / "lineage").mkdir()
+        run("mount", "--bind", "-o", "ro", upper.folder, upper.folder)
+        pool.start()
+        pool.expect("it says why it waits", lambda: "takes no block" in upper.log())
+        run("mount", "-t", "tmpfs", "disk", upper.folder / "lineage")
+        pool.expect("it delivers", lambda: upper.count("deliver") > 50)
+        pool.judge()
+
+    @open_bug("H62")
+    def test_replaced_server_with_a_read_only_folder_boots(self) -> None:
+        pool = self.use(Pool(settings={"history.mb": "off"}))
+        old = pool.servers[0]
+        (old.folder / "lineage").mkdir()
+        run("mount", "--bind", "-o", "ro", old.folder, old.folder)
+        pool.start()
+        pool.serve()
+        pool.stop(move(pool, old))
+        pool.network.give_address(old.host)
+        old.may_exit = True
+        pool.start(old)
+        has_stopped = pool.allow(0.3, lambda: not old.is_running)
+        pool.judge()
+        self.assertTrue(has_stopped)
 
     @open_bug("H55")
     def test_server_is_installed_anew_while_another_and_the_upper_node_are_down(self) -> None:

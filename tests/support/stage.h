@@ -183,7 +183,10 @@ class Stage {
       actor.jobs_due = kNever;
     }
     const Nanos wanted = actor.node->on_time(now_);
-    if (node::Lineages* lineages = actor.host->lineages()) lineages->note_saved(lineages->changes());
+    if (node::Lineages* lineages = actor.host->lineages()) {
+      lineages->note_saved(lineages->changes());
+      lineages->note_on_disk(lineages->own());
+    }
     if (!actor.host->jobs.empty()) actor.jobs_due = std::min(actor.jobs_due, now_ + kJobTime);
     const Nanos wake = std::max(std::min(wanted, actor.jobs_due), now_ + 1);
     if (std::exchange(actor.wake, wake) != wake) add({.at = wake, .node = id});
