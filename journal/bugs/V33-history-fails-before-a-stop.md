@@ -1,13 +1,9 @@
-# V33: `check` names a loss in a clean run if a history's disk gave errors before a normal stop
+**Cause.** `gather` took a life that was asked to stop to have written out its history. A hole is noted in the history itself, which a failing disk does not take.
+A restart on the same state had the same mistake: the next life's piece seemed to follow the last that was written.
 
-**Status:** open
+**Fix.** A process's facts have each node's last act, and say whether it still ran. `gather` is exit 2 if a stopped life's history does not reach that act. A life that ended while it was stopping counts as a crash.
+A node that finds its ring emptied further than its last piece reaches begins the next after a hole, which is exit 2 too.
 
-**Found by** a model that retested the fix of V30 on real processes. It is older than that fix.
+**Test.** `faults.history_fails_before_a_normal_stop` and `history_fails_before_a_restart`, `Rings.RecordsThatAnEarlierLifeDiscardedShow`, and `OlderCopy.OfAStopped*` and `OfANodeThatWasStillStopping*`.
 
-**How it showed.** Writes to a site's or an upper node's history gave EIO for the last 0.3 s. The node logged that, and was stopped. `gather` passed, and `check` called 937 delivered blocks lost, or broke promises, in 5 plays of 5. A full disk gives exit 3.
-
-**Cause.** By reading, `gather` takes a life that was stopped to have written out its history.
-
-**Fix.** None was tried, for lack of time. `require_end` could hold such a life to the time of its stop.
-
-**Test.** `faults.history_fails_before_a_normal_stop`, marked as open.
+**Cost.** Two more keys in `facts/`. Those that 0.5.0 wrote lack them, so its stops are still taken on trust.

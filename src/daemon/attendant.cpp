@@ -262,6 +262,8 @@ void Attendant::save_facts(bool stopped) {
   facts.started = started_;
   facts.stop_asked = stop_asked_;
   facts.written = timebase_.now();
+  facts.running = !stopped;
+  for (const NodeId node : facts.nodes) facts.last_acts.push_back(memory.ring(node).last_act());
   facts.cpu_s = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
   facts.heard = process_.senders.heard();
   facts.correction = process_.senders.correction();

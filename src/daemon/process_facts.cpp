@@ -29,9 +29,9 @@ namespace fs = std::filesystem;
 
 // With defaults, for the files of earlier versions.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProcessFacts, epoch, time_scale, nodes, life, without_state,
-                                                started, stop_asked, written, cpu_s, counters, heard,
-                                                correction, blocks_created, blocks_acked, blocks_delivered,
-                                                fronthaul)
+                                                started, stop_asked, written, running, last_acts, cpu_s,
+                                                counters, heard, correction, blocks_created, blocks_acked,
+                                                blocks_delivered, fronthaul)
 
 void forget_old_facts(const fs::path& folder, NodeId node) {
   constexpr std::size_t kLivesKept = 500;

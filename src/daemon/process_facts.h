@@ -28,6 +28,8 @@ struct ProcessFacts {  // NOLINT(bugprone-exception-escape): the JSON library al
   Nanos started = 0;
   Nanos stop_asked = kNever;
   Nanos written = 0;
+  bool running = false;          ///< its nodes had not stopped yet
+  std::vector<Nanos> last_acts;  ///< of `nodes`, which their histories are to reach
   double cpu_s = 0;
   std::map<std::string, std::int64_t> counters;  ///< summed over its nodes, in this life; no gauges
   std::vector<live::Senders::Heard> heard;

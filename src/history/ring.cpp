@@ -106,6 +106,8 @@ RingDrain::RingDrain(Ring ring, const std::filesystem::path& run_dir, NodeId nod
   // The last drain may have died between its write and its note of it, or the ring may be an old copy.
   const Life life = found->header().life;
   const std::uint64_t end = found->seal().ring == shared.first_life ? found->seal().ring_end : 0;
+  // The last drain discarded records, and its disk may have taken no word of that.
+  if (end > 0 && shared.tail > end) archive_.note_hole();
   std::uint64_t written = std::min(end, life == ring_.life() ? head() : shared.life_began.load());
   if (life > shared.previous_life && life < ring_.life()) written = shared.life_began;
   shared.tail = std::max(shared.tail.load(), written);

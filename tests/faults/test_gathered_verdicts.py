@@ -2,7 +2,7 @@
 
 import time
 
-from harness import TIME_SCALE, FaultTest, HarnessError, Pool, edit, open_bug, ranpool
+from harness import TIME_SCALE, FaultTest, HarnessError, Pool, edit, ranpool
 from harness.system import Word
 from harness.tools import BROKEN, REFUSED, Json, read_json
 
@@ -142,8 +142,7 @@ class GatheredVerdicts(FaultTest):
     def test_run_is_checked_after_a_start_with_too_few_users(self) -> None:
         self.assert_safe_after_a_start_with(2)
 
-    @open_bug("V33")
-    def test_history_fails_before_a_normal_stop(self) -> None:
+    def fail_the_upper_nodes_history(self) -> Pool:
         load: dict[str, Word] = {"traffic.uplink_load": 0.1, "traffic.small_share": 1}
         pool = self.use(Pool(rig=("site", "upper"), settings=load))
         pool.start()
@@ -151,9 +150,24 @@ class GatheredVerdicts(FaultTest):
         pool.allow(0.1)
         pool.upper.host.fail_disk("history", writes=True)
         pool.allow(0.3)
+        pool.until("records are dropped", lambda: pool.upper.metric("history_dropped_bytes_total"))
+        return pool
+
+    def assert_gather_refuses(self, pool: Pool, cause: str) -> None:
         for nodes in pool.sites, pool.running():
             pool.stop(*nodes)
         gathered = ranpool("gather", *(node.folder for node in pool.nodes), "--out", "run", check=False)
-        if gathered.status != REFUSED:
-            checked = ranpool("check", "run", check=False)
-            self.assertNotIn("DATA LOST", checked.output)
+        self.assertEqual(gathered.status, REFUSED, gathered.output)
+        self.assertIn(cause, gathered.output)
+
+    def test_history_fails_before_a_normal_stop(self) -> None:
+        self.assert_gather_refuses(self.fail_the_upper_nodes_history(), "upper-0 ran until its stop")
+
+    def test_history_fails_before_a_restart(self) -> None:
+        pool = self.fail_the_upper_nodes_history()
+        pool.stop(pool.upper)
+        pool.upper.host.fail_disk()
+        pool.start(pool.upper)
+        pool.until("it runs", pool.upper.metrics)
+        serve(pool)
+        self.assert_gather_refuses(pool, "never written")

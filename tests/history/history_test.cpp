@@ -201,6 +201,20 @@ TEST_F(Rings, DiscardedRecordsShowWhetherOrNotMoreFollow) {
   expect_refused_as_trimmed();
 }
 
+TEST_F(Rings, RecordsThatAnEarlierLifeDiscardedShow) {
+  {
+    RingRecorder recorder(ring, 1);
+    record(recorder, 5);
+    RingDrain(ring, dir.path(), kNode).drain();
+    record(recorder, 5);
+    // With no piece open it writes nothing, as on a disk that fails.
+    RingDrain(ring, dir.path(), kNode).discard();
+  }
+  const RingRecorder recorder(ring, 2);
+  RingDrain(ring, dir.path(), kNode).drain();
+  expect_refused_as_trimmed();
+}
+
 TEST_F(Rings, AFolderThatIsClearedUnderItsWriterIsNotTakenForWhole) {
   RingRecorder recorder(ring, 1);
   RingDrain drain(ring, dir.path(), kNode);

@@ -57,7 +57,8 @@ void DeliveryCheck::on(const history::Deliver& deliver, NodeId node) {
     if (unacked) ++findings_.delivered_without_ack;
   }
   const bool unverified =
-      !in_doubt && (block == nullptr || block->acked == kNever) && was_there_unrecorded(user, deliver.t);
+      !in_doubt && (block == nullptr || block->acked == kNever) &&
+      (was_there_unrecorded(user, deliver.t) || (user.is_at_its_site() && site_leaves_undecided(deliver.t)));
   if (unverified) ++findings_.deliveries_unverified;
   if (block == nullptr) {
     if (!in_doubt && !unverified) broke("delivered, but no device sent it");
@@ -79,6 +80,13 @@ bool DeliveryCheck::was_there_unrecorded(const User& user, Nanos time) const {
   // The history cannot say which start afresh ended a user that it has no attempt of.
   return until != kLongAgo && next_start != forgot.end() &&
          (user.blocks.empty() || user.forgotten <= *next_start);
+}
+
+bool DeliveryCheck::is_undecided(NodeId node, Nanos from, Nanos to) {
+  const HistoryGap* end = run_.unrecorded_end(node);
+  if (end == nullptr || end->to + run_.clock_doubt < from || to < end->from - run_.clock_doubt) return false;
+  findings_.undecided.insert(node);
+  return true;
 }
 
 void DeliveryCheck::time_delivery(User& user, const Block& block, Nanos t) {
@@ -127,7 +135,8 @@ void DeliveryCheck::on(const history::Gap& gap, NodeId node) {
   while (unexplained < gap.next && is_given_up(unexplained)) ++unexplained;
   // One over an acknowledged block is judged as a loss.
   const Block* first = user.offered(unexplained);
-  if (unexplained < gap.next && first != nullptr && first->acked == kNever && !user.has_lost_its_site())
+  if (unexplained < gap.next && first != nullptr && first->acked == kNever && !user.has_lost_its_site() &&
+      !site_leaves_undecided(gap.t))
     ledger_.report(Rule::kInOrder, gap.t, {id.user, unexplained},
                    "named as a gap while its MAC still sent it");
   if (!user.cut_short && unexplained < gap.next && may_hide_an_ack(user, gap)) {
@@ -229,7 +238,8 @@ void DeliveryCheck::on_end(BlockId id, User& user, Nanos t) {
   if (!step(id, next).empty()) ledger_.report(Rule::kInOrder, t, id, "its user ended twice, or out of turn");
   Seq& cursor = ledger_.place(id.user).cursor_of(generation_of(id.seq));
   cursor = std::max(cursor, next);
-  if (t < user.left && t < user.forgotten && user.orphaned == kNever && !was_there_unrecorded(user, t))
+  if (t < user.left && t < user.forgotten && user.orphaned == kNever && !was_there_unrecorded(user, t) &&
+      !(user.is_at_its_site() && site_leaves_undecided(t)))
     ledger_.report(Rule::kInOrder, t, id, "its user ended without its site's word");
   user.ended = t;
 }
@@ -266,12 +276,14 @@ void DeliveryCheck::count_loss(BlockId id, const User& user, const Block& block,
 void DeliveryCheck::finish_user(BlockId first, const User& user) {
   if (user.ended != kNever) ++findings_.users_ended;
   if (user.was_given_up()) ++findings_.users_given_up;
-  const bool is_over =
-      generation_of(ledger_.place(first.user).cursor_of(generation_of(first.seq))) > generation_of(first.seq);
+  const Seq cursor = ledger_.place(first.user).cursor_of(generation_of(first.seq));
+  const bool is_over = generation_of(cursor) > generation_of(first.seq);
   if (!is_over && user.left != kNever && !user.dismissed) {
-    ledger_.report(Rule::kProgress, user.left, {first.user, first.seq + user.last_mark},
-                   "left, but never ended");
-  } else if (!is_over && user.forgotten != kNever && !user.blocks.empty()) {
+    if (!upper_leaves_undecided(user.left))
+      ledger_.report(Rule::kProgress, user.left, {first.user, first.seq + user.last_mark},
+                     "left, but never ended");
+  } else if (!is_over && user.forgotten != kNever && !user.blocks.empty() &&
+             !upper_leaves_undecided(user.forgotten)) {
     ledger_.report(Rule::kProgress, user.forgotten, first, "its site forgot it, but it never ended");
   }
   const bool device_has_gone = user.forgotten != kNever || (user.is_orphan() && is_over);
@@ -283,12 +295,18 @@ void DeliveryCheck::finish_user(BlockId first, const User& user) {
     if (block.acked == kNever) {
       if (block.given_up != kNever && block.fate != Fate::kOpen) continue;
       if (stuck || device_has_gone || (user.left != kNever && count >= user.last_mark)) continue;
+      if (block.given_up == kNever ? user.is_at_its_site() && site_leaves_undecided(kNever)
+                                   : upper_leaves_undecided(block.given_up))
+        continue;
       stuck = true;
       ledger_.report(Rule::kProgress, std::min(block.offered, user.blocks.back().offered), id,
                      block.given_up == kNever ? "never acknowledged" : "given up, but never named as a gap");
     } else if (block.fate == Fate::kDelivered) {
       ++findings_.blocks_delivered;
       findings_.delivered_bytes += block.counted_bytes;
+    } else if (block.fate == Fate::kOpen && !stuck && id.seq >= cursor &&
+               upper_leaves_undecided(block.acked)) {
+      ++findings_.deliveries_unverified;
     } else {
       has_loss = true;
       count_loss(id, user, block, stuck);

@@ -27,6 +27,11 @@ class DeliveryCheck {
   std::string_view step(BlockId id, Seq next);
   /// Whether the user was there when its site's host took the last of its history with it.
   bool was_there_unrecorded(const User& user, Nanos time) const;
+  /// Whether the node may have done, between these times, what its history would have had next. If so, it
+  /// notes that the run is undecided. Ask only where the answer decides a breach.
+  bool is_undecided(NodeId node, Nanos from, Nanos to);
+  bool site_leaves_undecided(Nanos by) { return is_undecided(NodeId::site(site_), kLongAgo, by); }
+  bool upper_leaves_undecided(Nanos since) { return is_undecided(upper_, since, kNever); }
   /// Whether a block of the gap may have been acknowledged in moments that its site's history lost.
   bool may_hide_an_ack(const User& user, const history::Gap& gap) const;
   void skip_unrecorded(const history::Rewind& rewind, Nanos until);

@@ -72,6 +72,7 @@ void Findings::merge(const Findings& other) {
   deliveries_unverified += other.deliveries_unverified;
   slots_unverified += other.slots_unverified;
   copies_unverified += other.copies_unverified;
+  undecided.insert(other.undecided.begin(), other.undecided.end());
   users_ended += other.users_ended;
   users_given_up += other.users_given_up;
   in_doubt += other.in_doubt;

@@ -190,6 +190,8 @@ struct Findings {
   std::uint64_t deliveries_unverified = 0;  ///< whose ACK or delivery may be in a HistoryGap
   std::uint64_t slots_unverified = 0;       ///< aired, and perhaps submitted in one
   std::uint64_t copies_unverified = 0;      ///< acknowledged blocks whose second hold may be in a HistoryGap
+  /// Sites and upper nodes whose unrecorded last moments decide whether a promise held.
+  std::set<NodeId> undecided;
   std::uint64_t users_ended = 0;
   std::uint64_t users_given_up = 0;
   std::uint64_t in_doubt = 0;

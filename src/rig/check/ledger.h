@@ -59,6 +59,8 @@ class Ledger {
     /// By an operator's order, as far as the history can tell.
     bool was_given_up() const { return is_orphan() && forgotten == kNever && !blocks.empty(); }
     bool has_lost_its_site() const { return forgotten != kNever || is_orphan(); }
+    /// As far as the site's history goes.
+    bool is_at_its_site() const { return left == kNever && forgotten == kNever; }
     /// Null unless the site recorded an attempt of it.
     Block* offered(Seq seq) {
       const Seq count = count_of(seq);

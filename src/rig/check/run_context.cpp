@@ -130,6 +130,15 @@ Nanos RunContext::unrecorded_until(NodeId node, Nanos time) const {
   return until;
 }
 
+const HistoryGap* RunContext::unrecorded_end(NodeId node) const {
+  const auto end = std::ranges::find_if(facts.history_gaps, [&](const HistoryGap& gap) {
+    if (gap.node != node) return false;
+    const std::map<Life, Nanos>& lives = history.notes(node).last_acts;
+    return lives.upper_bound(gap.life) == lives.end();
+  });
+  return end == facts.history_gaps.end() ? nullptr : &*end;
+}
+
 void RunContext::count_load(Findings& findings, Direction direction, CarrierId carrier,
                             std::uint64_t prbs) const {
   const auto index = static_cast<std::size_t>(direction);

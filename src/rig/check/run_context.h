@@ -49,6 +49,8 @@ class RunContext {
   Nanos holds_until(NodeId server, Nanos time) const;
   /// The end of the node's last unrecorded moments that began by `time`; kLongAgo if there were none.
   Nanos unrecorded_until(NodeId node, Nanos time) const;
+  /// The node's unrecorded last moments, if no later life says where it had got to. Otherwise null.
+  const HistoryGap* unrecorded_end(NodeId node) const;
   /// Adds what a carrier played of one direction, and what the scenario wanted of it.
   void count_load(Findings& findings, Direction direction, CarrierId carrier, std::uint64_t prbs) const;
   /// Adds a carrier's sums for one slot to every period that the slot belongs to.

@@ -118,9 +118,14 @@ class Gathering {
         facts_(sum_up(scenario, processes)) {
     facts_.clocks = clocks_.all();
     for (const ProcessFacts& process : processes) {
-      for (const NodeId node : process.nodes) {
+      for (std::size_t index = 0; index < process.nodes.size(); ++index) {
+        const NodeId node = process.nodes[index];
         started_[{node, process.life}] = process.started - offset_of(node, process.life);
-        if (process.stop_asked != kNever) stopped_.insert({node, process.life});
+        if (process.stop_asked != kNever && !process.running) {
+          const Nanos last_act = index < process.last_acts.size() ? process.last_acts[index] : kLongAgo;
+          stopped_[{node, process.life}] =
+              last_act == kLongAgo ? kLongAgo : last_act - offset_of(node, process.life);
+        }
         if (const auto raised = process.counters.find("lives_raised");
             raised != process.counters.end() && raised->second > 0)
           raised_.insert({node, process.life});
@@ -147,6 +152,8 @@ class Gathering {
     const NodeId node = stream.node();
     const std::vector<RecordedLife> lives = join_pieces(
         stream, [&](Life life) { return offset_of(node, life); }, run_dir, &order_);
+    // A history that tells of its own loss gets no verdict from `check`.
+    if (stream.header().lost == 0) require_stops(node, lives);
     if (node.kind() == NodeKind::kSwitch) return;
     require_heard_lives(node, lives);
     for (std::size_t i = 0; i < lives.size(); ++i) {
@@ -220,6 +227,19 @@ class Gathering {
     }
   }
 
+  // A disk that takes no write cannot be told that records are missing.
+  void require_stops(NodeId node, std::span<const RecordedLife> lives) const {
+    for (const RecordedLife& recorded : lives) {
+      const auto stop = stopped_.find({node, recorded.life});
+      if (stop == stopped_.end() || recorded.last_act >= stop->second) continue;
+      throw InputError(fmt::format(
+          "{} ran until its stop at {:.3f} s, but its history in these folders ends at {:.3f} s, so the run "
+          "cannot be checked. Its disk failed, as its log would say, or the copy was made too early",
+          node.name(), static_cast<double>(stop->second) / 1e9,
+          static_cast<double>(std::max(recorded.last_act, Nanos{0})) / 1e9));
+    }
+  }
+
   // Only a site knows what was acknowledged, and only an upper node what was delivered. With no later life to
   // say where it had got to, what an older copy lacks would read as a breach, or hide one.
   void require_end(NodeId node, const RecordedLife& last, Nanos heard) const {
@@ -260,7 +280,8 @@ class Gathering {
   std::map<OneLife, Nanos> started_;
   std::set<OneLife> rebooted_;  ///< lives that began without state
   std::set<OneLife> raised_;
-  std::set<OneLife> stopped_;  ///< lives that were asked to stop, and so wrote out their histories
+  /// Lives that stopped when asked to, with their last acts. Facts up to 0.5.0 have none.
+  std::map<OneLife, Nanos> stopped_;
   std::map<OneLife, Nanos> last_heard_;
   std::map<OneLife, Nanos> fell_silent_;  ///< the same, by those that then heard nothing for a while
   Nanos end_of_run_ = kLongAgo;

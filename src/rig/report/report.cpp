@@ -17,6 +17,16 @@ Report check_run(const Scenario& scenario, const RunFacts& facts, std::span<cons
   const RunContext run(scenario, facts, history);
   const Findings findings = check_carriers(run, threads);
   Report report = judge(run, findings);
+  if (report.complete && report.safe && report.stuck_users == 0 && !findings.undecided.empty()) {
+    const HistoryGap& end = *run.unrecorded_end(*findings.undecided.begin());
+    throw InputError(fmt::format(
+        "the history of {} ends at {:.3f} s, and whether the promises held depends on what it did until "
+        "{:.3f} s, "
+        "so the run cannot be judged. Gather a later copy of its folder. If it crashed, start it again and "
+        "stop it first",
+        end.node.name(), static_cast<double>(std::max(end.from, Nanos{0})) / 1e9,
+        static_cast<double>(end.to) / 1e9));
+  }
   report.charts = report.complete ? chart_data(run, findings) : Report::Json{{"timeline", nullptr}};
   return report;
 }

@@ -4,7 +4,6 @@
 #include "rig/check/story.h"
 #include "rig/gather/clock_offsets.h"
 #include "rig/gather/history_pieces.h"
-#include "support/open_bug.h"
 #include "support/temp_dir.h"
 
 namespace ranpool::rig {
@@ -171,21 +170,87 @@ class OlderCopy : public GatherTest {
                     testing::StartsWith(node.name() + " was heard until 1.100 s, but its history in these "
                                                       "folders ends at 0.500 s")));
   }
+  void lose_last_moments(NodeId node) {
+    story.node(node).set_last_act(slot_start(100) + ahead[node]);
+    last_heard[node] = slot_start(140);
+  }
+  void expect_no_verdict(NodeId node) {
+    EXPECT_THAT([&] { gather_and_check(); }, testing::ThrowsMessage<InputError>(testing::StartsWith(
+                                                 "the history of " + node.name() + " ends at 0.050 s")));
+  }
 };
 
 TEST_F(OlderCopy, OfAnUpperNodesFolderIsRefused) { expect_a_refusal(NodeId::upper(0)); }
 
 TEST_F(OlderCopy, OfASitesFolderIsRefused) { expect_a_refusal(NodeId::site(0)); }
 
-TEST_F(OlderCopy, FromAnUpperNodesLastMomentsShowsNoLoss) {
-  const test::OpenBug open_bug("V30");
+TEST_F(OlderCopy, OfAStoppedNodesHistoryIsRefusedHoweverLittleItLacks) {
+  write_facts();
+  for (ProcessFacts process : read_process_facts(machines.path())) {
+    const NodeId node = process.nodes.front();
+    process.stop_asked = kEnd + ahead[node] - millis(1);
+    process.last_acts = {kEnd + ahead[node] + 1};
+    write_process_facts(machines.path(), process);
+    EXPECT_THAT([&] { gather(std::array{machines.path()}, {}, out.path()); },
+                testing::ThrowsMessage<InputError>(testing::StartsWith(node.name() + " ran until its stop")));
+    --process.last_acts.front();
+    write_process_facts(machines.path(), process);
+    gather(std::array{machines.path()}, {}, out.path());
+  }
+}
+
+TEST_F(OlderCopy, OfANodeThatWasStillStoppingIsRefused) {
+  story.node(NodeId::site(0)).set_last_act(millis(500));
+  write_facts();
+  for (ProcessFacts process : read_process_facts(machines.path())) {
+    process.stop_asked = millis(400);
+    process.running = true;
+    write_process_facts(machines.path(), process);
+  }
+  EXPECT_THAT([&] { gather(std::array{machines.path()}, {}, out.path()); },
+              testing::ThrowsMessage<InputError>(testing::StartsWith("site-0 was heard until")));
+}
+
+TEST_F(OlderCopy, FromAnUpperNodesLastMomentsGetsNoVerdict) {
   // The block was delivered after the copy was made, so these folders are also those of a crash.
   const NodeId upper = NodeId::upper(0);
   for (const int server : {0, 2}) story.hold(server, 0, 0, Story::at(110, 600));
   story.ack(110, 0, 0);
   story.node(upper).set_last_act(slot_start(100) + ahead[upper]);
   last_heard[upper] = slot_start(140);
-  EXPECT_EQ(gather_and_check().lost_blocks, 0);
+  expect_no_verdict(upper);
+}
+
+TEST_F(OlderCopy, FromASitesLastMomentsGetsNoVerdict) {
+  const NodeId site = NodeId::site(0);
+  story.deliver(0, 0, slot_start(110) + ahead[NodeId::upper(0)]);
+  story.node(NodeId::upper(0))
+      .record(
+          history::Ending{0, 1, history::Ending::Step::kEnded, slot_start(120) + ahead[NodeId::upper(0)]});
+  lose_last_moments(site);
+  expect_no_verdict(site);
+}
+
+TEST_F(OlderCopy, GetsAVerdictIfNothingDependsOnWhatItLacks) {
+  block(10, 0, 700);
+  for (const NodeId node : {NodeId::site(0), NodeId::upper(0)}) lose_last_moments(node);
+  EXPECT_EQ(gather_and_check().exit_status, 0);
+}
+
+TEST_F(OlderCopy, HidesNoBreachThatItsRecordsProve) {
+  // Block 0 of user 0 was passed over, user 1's is unknown, and user 2's came before the site's history ends.
+  for (const auto& [user, seq] : {std::pair<UserId, Seq>{0, 0}, {0, 1}, {1, 0}}) {
+    for (const int server : {0, 2}) story.hold(server, user, seq, Story::at(50 + seq, 600));
+    story.ack(50 + seq, user, seq);
+  }
+  story.deliver(0, 1, slot_start(60) + ahead[NodeId::upper(0)]);
+  story.deliver(2, 0, slot_start(70) + ahead[NodeId::upper(0)]);
+  for (const NodeId node : {NodeId::site(0), NodeId::upper(0)}) lose_last_moments(node);
+  const Report report = gather_and_check();
+  EXPECT_EQ(report.exit_status, 1);
+  EXPECT_EQ(report.lost_blocks, 1);
+  EXPECT_EQ(report.json["history"]["deliveries_unverified"], 1);
+  EXPECT_THAT(violations(report), testing::Contains("one_outcome: delivered, but no device sent it"));
 }
 
 TEST_F(OlderCopy, IsNotWhatACrashLeavesSoALossIsStillFound) {
