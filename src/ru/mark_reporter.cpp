@@ -9,6 +9,8 @@ constexpr Slot kSilentSlots = 32;
 // Of each list, in one report. A silent node may still hear, so it gets a few.
 constexpr std::size_t kMostRepeats = 256;
 constexpr std::size_t kMostRepeatsInSilence = 8;
+// So many that wait for a sync cost the link nothing worth saving.
+constexpr std::size_t kFewWaiting = 32;
 }  // namespace
 
 MarkReporter::MarkReporter(protocol::Context& context, Mac& mac, KeptSamples& kept, SiteView& view)
@@ -21,6 +23,7 @@ MarkReporter::MarkReporter(protocol::Context& context, Mac& mac, KeptSamples& ke
       first_user_(context.self.index() * context.settings.users_per_site()),
       users_(context.settings.users_per_site()) {
   unechoed_.reserve(users_.size());
+  leaving_.reserve(users_.size());
   list_all();
   for (UserId index = 0; index < users_.size(); ++index) update_safety(first_user_ + index);
 }
@@ -32,6 +35,7 @@ void MarkReporter::list(UserId user) {
 void MarkReporter::list_all() {
   for (UserId index = 0; index < users_.size(); ++index) {
     users_[index].echoed = 0;
+    users_[index].is_leave_echoed = false;
     list(first_user_ + index);
   }
 }
@@ -67,6 +71,7 @@ bool MarkReporter::on_echo(const protocol::BlockId& mark) {
   const UserId index = mark.user - first_user_;
   if (index >= users_.size()) return false;
   users_[index].echoed = std::max(users_[index].echoed, mark.seq);
+  users_[index].is_leave_echoed |= users_[index].left_at == mark.seq;
   turnover_.on_reached(mark);
   return true;
 }
@@ -83,6 +88,7 @@ bool MarkReporter::on_safe(const protocol::BlockId& safe) {
     context_.count(node::Counter::mac_gave_up, static_cast<std::int64_t>(passed));
     on_mark_moved(safe.user);
   }
+  answered_ += safe.seq > user.safe && std::exchange(user.swept, false) ? 1 : 0;
   user.safe = std::max(user.safe, safe.seq);
   user.stalled = false;
   kept_.release(safe);
@@ -91,15 +97,26 @@ bool MarkReporter::on_safe(const protocol::BlockId& safe) {
   return true;
 }
 
-// The upper node says only once that a block is safe, unless it hears the mark again.
+// The upper node says only once that a block is safe or a place vacant, unless it is asked again. Asking is
+// of no use while its application cannot sync, so it grows only with the answers.
 void MarkReporter::sweep() {
-  for (UserId index = 0; index < users_.size(); ++index) {
+  std::size_t left = kFewWaiting + 2 * std::exchange(answered_, 0);
+  const std::size_t first = next_swept_;
+  for (std::size_t step = 0; step < users_.size(); ++step) {
+    const std::size_t index = (first + step) % users_.size();
+    const auto id = static_cast<UserId>(first_user_ + index);
     User& user = users_[index];
-    if (!std::exchange(user.stalled, user.unsafe) || !user.unsafe) continue;
+    user.swept = false;
+    const bool waits = user.unsafe || has_echoed_leave(id);
+    if (!std::exchange(user.stalled, waits) || !waits || left == 0) continue;
     // One that has not been echoed is being repeated already.
-    if (user.echoed < mac_.mark(first_user_ + index)) continue;
+    if (user.echoed < mac_.mark(id)) continue;
+    if (--left == 0) next_swept_ = index + 1;
+    user.swept = true;
+    user.is_leave_echoed = false;
+    if (!user.unsafe) continue;
     user.echoed = 0;
-    list(first_user_ + index);
+    list(id);
   }
 }
 
@@ -132,9 +149,28 @@ void MarkReporter::report_marks() {
   });
 }
 
+bool MarkReporter::has_echoed_leave(UserId id) const {
+  const User& user = users_[id - first_user_];
+  return user.is_leave_echoed && user.left_at == mac_.mark(id);
+}
+
+void MarkReporter::report_leaves() {
+  const std::span<const UserId> departures = mac_.departures();
+  leaving_.clear();
+  for (const UserId id : departures) {
+    if (departures.size() <= kFewWaiting || !has_echoed_leave(id)) leaving_.push_back(id);
+  }
+  take_turns(leaving_, next_leave_, [&](UserId id) {
+    User& user = users_[id - first_user_];
+    const Seq mark = mac_.mark(id);
+    if (std::exchange(user.left_at, mark) != mark) user.is_leave_echoed = false;
+    outbox_.add(protocol::Leave{{id, mark}});
+  });
+}
+
 void MarkReporter::report(Slot slot, protocol::Pair pair, Standing standing, std::uint32_t awaits) {
   const bool joining = standing != Standing::kJoined;
-  if (++reports_ % kSweepSlots == 0 && unsafe_users_ > 0) sweep();
+  if (++reports_ % kSweepSlots == 0 && (unsafe_users_ > 0 || !mac_.departures().empty())) sweep();
   if (!news_ && pair == notice_.pair && slot < notice_.slot + kRepeatSlots) return;
   news_ = joining;
   notice_ = {slot, pair, !joining, view_.report(), 0, awaits};
@@ -152,9 +188,7 @@ void MarkReporter::report(Slot slot, protocol::Pair pair, Standing standing, std
     const protocol::GivenUp given_up{{user, mac_.mark(user)}, mac_.given_up_until(user)};
     if (given_up.next > given_up.block.seq) outbox_.add(given_up);
   });
-  take_turns(mac_.departures(), next_leave_, [&](UserId user) {
-    outbox_.add(protocol::Leave{{user, mac_.mark(user)}});
-  });
+  report_leaves();
   outbox_.flush();
 }
 

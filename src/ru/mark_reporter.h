@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "protocol/outbox.h"
@@ -14,7 +15,8 @@ enum class Standing : std::uint8_t { kAsking, kHandingOver, kJoined };
 /// Tells the upper node how far each user is acknowledged, and learns how far it is safe. Marks come from the
 /// devices, which outlive the radio unit, and repeat until the upper node's present life has echoed them.
 /// Those of users that have left repeat until it has ended them, and those at a given-up block until the gap
-/// is safe. Admission books no room for repeats, so long lists of them take turns.
+/// is safe. Admission books no room for repeats, so long lists of them take turns, and what has been echoed
+/// and only waits for a sync is repeated seldom.
 class MarkReporter {
  public:
   MarkReporter(protocol::Context& context, Mac& mac, KeptSamples& kept, SiteView& view);
@@ -39,11 +41,14 @@ class MarkReporter {
   struct User {
     Seq echoed = 0;
     Seq safe = 0;
-    Seq acked = 0;  ///< one more than the highest number that this start has had an ACK for
+    Seq acked = 0;               ///< one more than the highest number that this start has had an ACK for
+    std::optional<Seq> left_at;  ///< the mark of its place's last Leave
+    bool is_leave_echoed = false;
     bool listed = false;
     bool due = false;  ///< its mark has moved since it was last sent, or has its turn
     bool unsafe = false;
-    bool stalled = false;  ///< it was unsafe at the last sweep, and has heard nothing since
+    bool stalled = false;  ///< it waited for a sync at the last sweep, and has heard nothing since
+    bool swept = false;    ///< that sweep asked about it
   };
 
   void on_mark_moved(UserId user);
@@ -52,6 +57,8 @@ class MarkReporter {
   void update_safety(UserId id);
   void sweep();
   void report_marks();
+  bool has_echoed_leave(UserId id) const;
+  void report_leaves();
   /// Calls `repeat` for those whose turn it is, from `next` on.
   template <typename Users, typename Repeat>
   void take_turns(const Users& users, std::size_t& next, Repeat repeat);
@@ -65,7 +72,9 @@ class MarkReporter {
   UserId first_user_;
   std::vector<User> users_;
   std::vector<UserId> unechoed_;
+  std::vector<UserId> leaving_;  ///< those whose Leave takes turns in this report
   std::int64_t unsafe_users_ = 0;
+  std::size_t answered_ = 0;  ///< of those that the last sweep asked about
   std::vector<protocol::BlockId> overtaken_;
   Boot upper_ = 0;
   bool news_ = false;
@@ -74,6 +83,7 @@ class MarkReporter {
   std::size_t next_mark_ = 0;
   std::size_t next_given_up_ = 0;
   std::size_t next_leave_ = 0;
+  std::size_t next_swept_ = 0;
   protocol::PairNotice notice_{.slot = slot_at(kLongAgo), .pair = {}};
 };
 

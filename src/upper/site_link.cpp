@@ -13,6 +13,8 @@ constexpr Slot kEchoSlots = 4;
 // A block is released before its mark is reported, so one that is this much later has met a fault.
 constexpr Slot kWantSlots = 8;
 constexpr int kWantedPerRound = 128;
+// One slow sync can end thousands of users, and grants would wait behind them on a thin link.
+constexpr int kVacanciesPerRound = 256;
 // One datagram at the smallest MTU.
 constexpr std::size_t kPlacesPerWelcome = 36;
 
@@ -260,16 +262,20 @@ void SiteLink::on_safe(UserId user) {
 }
 
 void SiteLink::tell_safe() {
-  for (const UserId user : owed_safe_) {
-    flags_[user - first_user_].owed_safe = false;
+  int vacancies = 0;
+  std::erase_if(owed_safe_, [&](UserId user) {
     const Reorder::Place& place = reorder_.place(user);
     const Seq safe = place.safe;
     if (count_of(safe) > 0) outbox_.add(Safe{{user, safe}});
     // Not to a removed site, whose places may yet move on again. It joins when it is added.
     const bool is_ending = place.orphaned || generation_of(place.cursor) != generation_of(safe);
-    if (count_of(safe) == 0 && safe > 0 && !is_ending && may_serve(0)) outbox_.add(Vacancy{{user, safe}});
-  }
-  owed_safe_.clear();
+    if (count_of(safe) == 0 && safe > 0 && !is_ending && may_serve(0)) {
+      if (++vacancies > kVacanciesPerRound) return false;
+      outbox_.add(Vacancy{{user, safe}});
+    }
+    flags_[user - first_user_].owed_safe = false;
+    return true;
+  });
 }
 
 void SiteLink::want_missing() {

@@ -1,6 +1,6 @@
 # While an application cannot sync, its sites repeat many Leaves. Admitted slots must stay on time.
-# open bug: T17
 # expect: promises.on_time
+# expect: stuck_users.count == 0 and drained
 sites: 4
 duration_s: 0.8
 carrier: {users: 4096}

@@ -50,5 +50,48 @@ TEST_F(Repeats, AreFewWhileItIsSilentAndLeaveNobodyOut) {
   expect_all_in_turns_of<protocol::Leave>(8);
 }
 
+/// The upper node echoes all that it hears, but its application does not sync.
+class RepeatsWhileNothingIsSynced : public Repeats {
+ protected:
+  RepeatsWhileNothingIsSynced() { echo_for(32); }
+
+  /// These return the places whose Leave was sent, once for each time.
+  std::multiset<UserId> echo_for(int slots) {
+    return answer_for(slots, [](const protocol::BlockId& mark) { return protocol::Mark{mark}; });
+  }
+  template <typename Answer>
+  std::multiset<UserId> answer_for(int slots, Answer answer) {
+    std::multiset<UserId> users;
+    for (int slot = 0; slot < slots; ++slot) {
+      stage.log.clear();
+      stage.run_for(kSlotTime);
+      for (const auto& leave : stage.sent<protocol::Leave>(kSite, kUpper)) {
+        users.insert(leave.block.user);
+        stage.say({kUpper, 2}, kSite, answer(leave.block));
+      }
+      stage.say({kUpper, 2}, kSite, protocol::Hello{});
+    }
+    return users;
+  }
+};
+
+TEST_F(RepeatsWhileNothingIsSynced, AreFewAndLeaveNobodyOut) {
+  const std::multiset<UserId> users = echo_for(1100);
+  EXPECT_LE(users.size(), 1100 * 2);
+  EXPECT_EQ(std::set(users.begin(), users.end()).size(), kPlaces);
+}
+
+TEST_F(RepeatsWhileNothingIsSynced, SoonFetchVacanciesThatWereLost) {
+  answer_for(200, [](const protocol::BlockId& mark) { return protocol::Vacancy{{mark.user, first_seq(1)}}; });
+  EXPECT_EQ(cell.departed.size(), 0);
+}
+
+TEST_F(RepeatsWhileNothingIsSynced, AllGoAtOnceToANewLife) {
+  stage.say({kUpper, 3}, kSite, protocol::Hello{});
+  stage.log.clear();
+  stage.run_for(8 * kSlotTime);
+  expect_all_in_turns_of<protocol::Leave>(256);
+}
+
 }  // namespace
 }  // namespace ranpool::ru
