@@ -100,8 +100,9 @@ void ClockCheck::send(NodeId to, const Entry& entry) {
 void ClockCheck::tick() {
   context_.counters.set(Counter::clock_unset, is_set() ? 0 : 1);
   if (maybe_paused_ > 0 && ticks_ + 1 >= wait_ticks_ && asked_ != kNever) rule_out_pause();
-  if (!is_asking_about_pause() && watch_host()) return;
+  const bool has_stepped = !is_asking_about_pause() && watch_host();
   ++ticks_;
+  if (has_stepped) return;
   if (!is_set()) {
     if (!has_taken_time_ && (asked_ == kNever || ticks_ >= wait_ticks_) && !take_the_time()) ask();
   } else if (ticks_ >= period()) {
@@ -188,10 +189,11 @@ void ClockCheck::on_pong(const node::Datagram& datagram, const Pong& pong) {
   if (!is_set() && std::ranges::all_of(witnesses_, &Witness::is_set)) take_the_time();
 }
 
-// A step drops the round, so further ones wait for its end, or frequent ones would let none finish. They
-// count in `latest_time` meanwhile, and this round does not rule them out.
+// A step drops the round, so further ones wait until it has been acted on, or frequent ones would let none
+// finish. They count in `latest_time` meanwhile, and this round does not rule them out.
 bool ClockCheck::is_asking_about_pause() const {
-  return maybe_paused_ > 0 && (asked_ == kNever ? ticks_ + 1 >= period() : ticks_ + 1 < wait_ticks_);
+  const bool may_be_behind = maybe_paused_ > 0 || (is_set() && host_lead_ != kNever && host_lead_ > kNear);
+  return may_be_behind && (asked_ == kNever ? ticks_ + 1 >= period() : ticks_ < wait_ticks_);
 }
 
 // Any that is ahead decides, since the others may have been paused too.

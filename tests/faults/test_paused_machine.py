@@ -1,8 +1,9 @@
 """A virtual machine that is paused with all its clocks airs no old slot when it resumes."""
 
+import threading
 import time
 
-from harness import TIME_SCALE, FaultTest, Pool, now, open_bug
+from harness import TIME_SCALE, FaultTest, Node, Pool, now
 
 SLOT_S = 0.0005
 PAUSE_S = 0.1
@@ -49,23 +50,36 @@ class PausedMachine(FaultTest):
             self.assertLessEqual(len(stale), 2, stale)
         pool.expect("it airs again", lambda: site.count("air", since=resumed) > 50)
 
-    @open_bug("H58")
-    def test_small_steps_follow_a_pause_of_the_sites_machine(self) -> None:
-        # Too long to be followed at once, and too short for one answer to move the site.
+    def small_steps_follow_a_pause(self, pool: Pool, node: Node, site: Node) -> None:
+        # Too long to be followed at once, and too short for one answer to move the node.
         pause_s, step_s = 0.03, 5e-6
-        pool = self.serving(Pool(sites=3))
-        site = pool.sites[2]
-        pool.pause(site)
-        pool.until_paused(site)
+        pool.pause(node)
         began = now()
         time.sleep(pause_s * TIME_SCALE)
         frozen = now() - began
-        site.host.set_clock(0, frozen)
-        resumed, steps = now(), 0
-        pool.resume(site)
-        while now() < resumed + 0.2:
-            steps += 1
-            site.host.set_clock(steps % 20 * step_s, frozen)
-            time.sleep(SLOT_S / 2 * TIME_SCALE)
-        self.assertGreater(site.count("air", since=resumed), pool.site.count("air", since=resumed) * 3 / 4)
+        node.host.set_clock(0, frozen)
+        resumed, is_back = now(), threading.Event()
+
+        def keep_stepping() -> None:
+            steps = 0
+            while not is_back.wait(SLOT_S / 2 * TIME_SCALE):
+                steps += 1
+                node.host.set_clock(steps % 20 * step_s, frozen)
+
+        stepper = threading.Thread(target=keep_stepping)
+        stepper.start()
+        try:
+            pool.resume(node)
+            pool.expect("it airs while the steps go on", lambda: site.count("air", since=resumed) > 300)
+        finally:
+            is_back.set()
+            stepper.join()
         pool.judge()
+
+    def test_small_steps_follow_a_pause_of_the_sites_machine(self) -> None:
+        pool = self.serving(Pool(sites=3))
+        self.small_steps_follow_a_pause(pool, pool.sites[2], pool.sites[2])
+
+    def test_small_steps_follow_a_pause_of_the_upper_nodes_machine(self) -> None:
+        pool = self.serving(Pool(sites=3))
+        self.small_steps_follow_a_pause(pool, pool.upper, pool.site)

@@ -1,0 +1,57 @@
+#include "protocol/clock_check.h"
+
+#include <gtest/gtest.h>
+
+#include "support/fake_host.h"
+
+namespace ranpool::protocol {
+namespace {
+
+/// One node's check, whose peers all have the true time and answer at once.
+class PausedMachine : public testing::TestWithParam<NodeId> {
+ protected:
+  void step_host(Nanos by) {
+    host_error += by;
+    host.host_lead += by;
+  }
+  Nanos own_time() const { return true_time + host_error - host.host_lead; }
+  void play_slot() {
+    true_time += kSlotTime;
+    context.now = own_time();
+    check.tick();
+    for (const fake::Packet& sent : std::exchange(host.sent, {})) {
+      const Pong pong{sent.entries<Ping>().at(0).asked, true_time, host.boot()};
+      const fake::Packet answer = fake::compose(settings, {sent.envelope.to}, GetParam(), true_time,
+                                                [&](Outbox& outbox) { outbox.add(pong); })[0];
+      check.on_datagram({answer.envelope, answer.messages(), context.now + micros(20)});
+    }
+  }
+
+  const Settings settings = fake::small_pool();
+  fake::Host host;
+  Context context{settings, GetParam(), host, 4096, 0};
+  ClockCheck check{context};
+  Nanos true_time = millis(1000);
+  Nanos host_error = 0;
+};
+
+TEST_P(PausedMachine, IsBackWithinARoundThoughItsHostsClockIsSteppedOften) {
+  for (const int slots_between_steps : {1, 2, 3, 4}) {
+    for (const Nanos pause : {millis(21), millis(30), millis(59)}) {
+      for (Slot slot = 0; slot < slot_at(millis(50)); ++slot) play_slot();
+      true_time += pause;
+      host.host_lead += pause;
+      for (Slot slot = 0; slot < slot_at(ClockCheck::kPeriod + millis(5)); ++slot) {
+        if (slot % slots_between_steps == 0) step_host(host_error > 0 ? -micros(5) : micros(5));
+        play_slot();
+      }
+      EXPECT_LE(std::abs(own_time() - true_time), micros(20)) << slots_between_steps << ' ' << pause;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(EveryKind, PausedMachine,
+                         testing::Values(NodeId::server(0), NodeId::site(0), NodeId::upper(0)));
+
+}  // namespace
+}  // namespace ranpool::protocol
