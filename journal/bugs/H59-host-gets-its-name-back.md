@@ -1,15 +1,16 @@
 # H59: a host that is renamed and gets its name back stops its own node as replaced
 
-**Status:** open
+**Status:** open, as the price of [L68](L68-hosts-share-a-machine-id.md)'s fix
 
-**Found by** a model that retested the fix of [L68](L68-hosts-share-a-machine-id.md) on real processes. That fix brought it in.
+**Found by** a model that retested that fix on real processes.
 
 **How it showed.** A pool ran from one folder on one host. While the host had another name, one more server first started, and the upper node restarted. At its next restart, under the first name, the upper node stopped as replaced, in 3 plays of 3.
 
 **Cause.** Two names beside one machine id pass for two hosts. So the start under the second name began a lineage, and the next one inherited the older.
+Since the second part of L68's fix, an upper node stops whenever it has run under another name in between. A server or a site stops only if some node first started in its folder meanwhile.
 
-**Fix.** None. The node says which file to remove. This is an outage, and L68 gave blocks to the wrong application, so that fix stays.
+**Fix.** None is possible without L68's loss. Starts under the names A, B and A with one id are a host that got its name back, or a clone that returns after its replacement. The folder and the peers see the same in both, and in the second, blocks go to the old application. So the node stops, and says which file to remove.
 
 **Test.** `faults.host_is_renamed_and_gets_its_name_back`, marked as open.
 
-**Tried.** Nothing. The folder then looks just as it does when a cloned host has replaced the node, and the old one boots.
+**Tried,** on paper. The boot id would show one host if it had not rebooted, but containers share it. That B no longer runs proves nothing after a power cut. L68 says why the hardware does not help.

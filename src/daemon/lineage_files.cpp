@@ -6,6 +6,7 @@
 #include <set>
 #include <sstream>
 
+#include "base/error.h"
 #include "base/random.h"
 #include "daemon/folder.h"
 #include "daemon/saver.h"
@@ -20,6 +21,7 @@ namespace fs = std::filesystem;
 using Record = node::Lineages::Record;
 
 constexpr std::string_view kFormat = "ranpool-lineage-1";
+constexpr const char* kTurn = ".turn";
 constexpr live::WallNanos kLook = live::kWallSecond / 100;
 constexpr int kLooksPerRetry = 100;
 
@@ -67,10 +69,23 @@ std::string home_of(const fs::path& folder) {
 
 Life read_link(const fs::path& path, std::int64_t epoch) {
   std::error_code absent;
-  std::istringstream text(fs::read_symlink(path, absent).string());
+  std::string words = fs::read_symlink(path, absent);
+  if (words.empty()) std::getline(std::ifstream(path), words);
+  std::istringstream text(words);
   std::int64_t its_epoch = 0;
   Life own = 0;
   return text >> its_epoch >> own && its_epoch == epoch ? own : 0;
+}
+
+void write_link(const fs::path& link, std::int64_t epoch, Life number) {
+  const fs::path draft = link.string() + ".draft";
+  fs::remove(draft);
+  const std::string text = fmt::format("{} {}", epoch, number);
+  std::error_code no_link;
+  fs::create_symlink(text, draft, no_link);
+  // Not every file system has links.
+  no_link ? replace_file(link, text) : fs::rename(draft, link);
+  sync_folder(link.parent_path());
 }
 
 }  // namespace
@@ -89,6 +104,7 @@ LineageFiles::LineageFiles(const fs::path& pool_folder, const protocol::Settings
     Record record = read_record(path_of(node), epoch_);
     record.own = std::max(record.own, read_link(link_of(node), epoch_));
     files_.emplace_back(node, peers, record);
+    if (node.kind() == NodeKind::kUpper) take_turn(files_.back());
   }
 }
 
@@ -115,8 +131,39 @@ void LineageFiles::find_files(const std::vector<NodeId>& nodes) {
 }
 
 fs::path LineageFiles::path_of(NodeId node) const {
-  if (found_.contains(node)) return found_.at(node);
+  return found_.contains(node) ? found_.at(node) : own_path_of(node);
+}
+
+fs::path LineageFiles::own_path_of(NodeId node) const {
   return folder_ / fmt::format("{}{}{:08x}.txt", node.name(), home_of(folder_), host_name_);
+}
+
+// A name that comes back may be a replaced clone's, whose application would get the blocks.
+void LineageFiles::take_turn(const File& file) const {
+  const fs::path own = own_path_of(file.node).replace_extension(kTurn);
+  const std::string prefix = file.node.name() + home_of(folder_);
+  Life last = 0;
+  std::error_code absent;
+  for (fs::directory_iterator other(folder_, absent), end; other != end; other.increment(absent)) {
+    if (other->path().filename().string().starts_with(prefix) && other->path().extension() == kTurn)
+      last = std::max(last, read_link(other->path(), epoch_));
+  }
+  const Life turn = read_link(own, epoch_);
+  if (turn != 0 && turn < last) {
+    throw ReplacedError(fmt::format(
+        "{} has since run from this folder under another host name, with this machine id. If that was this "
+        "host, or the other is gone, remove {}, and start this one again",
+        file.node.name(), own.string()));
+  }
+  const fs::path first = path_of(file.node).replace_extension(kTurn);
+  if (turn != 0 || (last == 0 && (first == own || !file.lineages.is_inherited()))) return;
+  try {
+    if (last == 0) write_link(first, epoch_, ++last);
+    write_link(own, epoch_, last + 1);
+  } catch (const std::system_error& error) {
+    throw InputError(fmt::format("{} last ran here under another host name, and cannot note this one: {}",
+                                 file.node.name(), error.what()));
+  }
 }
 
 std::string LineageFiles::names() const {
@@ -138,13 +185,8 @@ fs::path LineageFiles::link_of(NodeId node) const {
 void LineageFiles::save_link(File& file) const {
   const Life own = file.lineages.own();
   if (file.lineages.is_inherited() || own == file.linked) return;
-  const fs::path link = link_of(file.node);
-  const fs::path draft = link.string() + ".draft";
   try {
-    fs::remove(draft);
-    fs::create_symlink(fmt::format("{} {}", epoch_, own), draft);
-    fs::rename(draft, link);
-    sync_folder(link.parent_path());
+    write_link(link_of(file.node), epoch_, own);
     file.lineages.note_on_disk(file.linked = own);
   } catch (const std::system_error&) {
     // The file's failure has been told.

@@ -17,7 +17,8 @@ namespace ranpool::daemon {
 /// id.
 class LineageFiles : public std::enable_shared_from_this<LineageFiles> {
  public:
-  /// A file that cannot be read, or is of another pool, counts as none.
+  /// A file that cannot be read, or is of another pool, counts as none. Throws ReplacedError if an upper node
+  /// has run from its file under another name since it last had this one.
   LineageFiles(const std::filesystem::path& pool_folder, const protocol::Settings& settings,
                const std::vector<NodeId>& nodes);
 
@@ -39,10 +40,15 @@ class LineageFiles : public std::enable_shared_from_this<LineageFiles> {
   };
 
   std::filesystem::path path_of(NodeId node) const;
+  /// Under the name that the host has now.
+  std::filesystem::path own_path_of(NodeId node) const;
   void find_files(const std::vector<NodeId>& nodes);
   /// DIR/NODE-HOME-NAME.lineage: a link whose text is only the node's own lineage, for as long as the file
   /// cannot be written. A short link needs no room, where a file or a folder does.
   std::filesystem::path link_of(NodeId node) const;
+  /// DIR/lineage/NODE-HOME-NAME.turn: a link whose text is that name's place among those that have shared one
+  /// file. There is none until a second name has.
+  void take_turn(const File& file) const;
   void save_link(File& file) const;
   void save(File& file) const;
   void save_until(const std::stop_token& stop, const std::function<void(const std::string&)>& on_trouble);

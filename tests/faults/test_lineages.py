@@ -119,6 +119,55 @@ class Lineages(FaultTest):
     def test_replaced_host_boots_that_has_its_replacements_id_and_name(self) -> None:
         self.replace_on_a_shared_folder(lambda node: node.name)
 
+    def test_replaced_clone_boots_on_a_folder_that_only_upper_nodes_share(self) -> None:
+        pool = self.use(Pool())
+        old = pool.upper
+        name_host(old, "active")
+        pool.start()
+        pool.serve()
+        pool.until_synced()
+        pool.power_off(old)
+        new = pool.replace(old)
+        new.folder = old.folder
+        name_host(new, "standby")
+        pool.start(new)
+        pool.until("it delivers", lambda: new.count("deliver", since=new.started) > 100)
+        pool.power_off(new)
+        pool.serve(20)
+        self.expect_the_old_host_takes_nothing(pool, old)
+        pool.expect("the old one stops", lambda: not old.is_running)
+        self.assertIn("under another host name", old.log())
+        pool.power_off(old)
+        pool.network.give_address(new.host)
+        pool.start(new)
+        pool.expect_service()
+        pool.judge()
+
+    def test_upper_nodes_host_gets_its_name_back_as_the_message_says(self) -> None:
+        pool = self.use(Pool())
+        upper = pool.upper
+
+        def start_as(name: str) -> None:
+            pool.power_off(upper)
+            name_host(upper, name)
+            pool.start(upper)
+
+        def expect_blocks() -> None:
+            pool.expect("it delivers", lambda: upper.count("deliver", since=upper.started) >= 20)
+
+        pool.start(*pool.servers, pool.site)
+        for name in "first", "second", "second":
+            start_as(name)
+            expect_blocks()
+        upper.may_exit = True
+        for name in "first", "second":
+            start_as(name)
+            pool.expect("it stops", lambda: not upper.is_running)
+            Path(re.findall(r"remove (\S+), and start", upper.log())[-1]).unlink()
+            start_as(name)
+            expect_blocks()
+        pool.judge()
+
     def test_renamed_host_keeps_its_lineage(self) -> None:
         pool = self.serving(Pool())
         server = pool.servers[0]
