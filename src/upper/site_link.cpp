@@ -230,8 +230,9 @@ void SiteLink::welcome() {
   if (census_.is_busy() && !(must_renew_ && !census_.is_new())) return;
   // The first generation is for a site that no life of this node can have welcomed.
   if (std::exchange(must_renew_, false) && !census_.is_new()) return end_users(0);
-  owes_welcome_ = false;
-  if (!may_serve(join_.since)) return;
+  // Or a later life could lose the site's first blocks, and know of no reason for the alarm.
+  owes_welcome_ = may_serve(join_.since) && !views_.note_welcome(index());
+  if (owes_welcome_ || !may_serve(join_.since)) return;
   std::array<std::uint8_t, kPlacesPerWelcome * wire_size<Place>()> bytes{};
   WireWriter places(bytes.data());
   std::uint32_t next = join_.first;
@@ -243,7 +244,6 @@ void SiteLink::welcome() {
     if (mark > 0 || place.after > 0) places.put(Place{{first_user_ + next, place.safe}, mark, place.after});
   }
   has_served_ = true;
-  views_.on_welcome(index());
   if (next == flags_.size() && std::exchange(starts_clean_, false))
     census_.on_closed(views_.number(), views_.members().version);
   send_view();

@@ -59,8 +59,12 @@ void Views::on_orphaning(int site, Nanos now, bool is_renewal) {
   save_again();
 }
 
-void Views::on_welcome(int site) {
-  if (!std::exchange(orphanings_[site].was_welcomed, true)) save_again();
+bool Views::note_welcome(int site) {
+  if (!std::exchange(orphanings_[site].was_welcomed, true)) {
+    awaiting_welcome_.insert(site);
+    save_again();
+  }
+  return !awaiting_welcome_.contains(site);
 }
 
 void Views::note_gone_back(int site, bool has_gone_back) {
@@ -80,8 +84,7 @@ void Views::on_emptied(NodeId site) {
 void Views::save_again() {
   std::vector<std::uint8_t> record = map_record(saving_, orphanings_);
   application_.save_map(record);
-  // Only a new map is waited for.
-  if (!record_.empty()) record_ = std::move(record);
+  if (awaits_map_ || !awaiting_welcome_.empty()) record_ = std::move(record);
 }
 
 void Views::tick() {
@@ -93,17 +96,21 @@ void Views::tick() {
     keep_dates(known, saving_);
     if (!store_is_behind_ && (!exist_ || known != saving_)) {
       saving_ = std::move(known);
-      record_ = map_record(saving_, orphanings_);
-      application_.save_map(record_);
+      awaits_map_ = true;
+      save_again();
     }
   }
   if (!record_.empty() && std::ranges::equal(application_.synced_map(), record_)) {
     record_.clear();
+    awaiting_welcome_.clear();
+  }
+  if (awaits_map_ && record_.empty()) {
+    awaits_map_ = false;
     members_ = saving_;
     exist_ = true;
     ++number_;
   }
-  if (record_.empty() && !store_is_behind_) std::tie(read_, first_hand_read_) = std::pair(read, first_hand);
+  if (!awaits_map_ && !store_is_behind_) std::tie(read_, first_hand_read_) = std::pair(read, first_hand);
 }
 
 }  // namespace ranpool::upper

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/context.h"
 #include "upper/application.h"
 #include "upper/map_record.h"
@@ -20,7 +22,8 @@ class Views {
   /// Before the site's users become orphans. The record then shows a later life why its cursors have passed
   /// what the site remembers.
   void on_orphaning(int site, Nanos now, bool is_renewal);
-  void on_welcome(int site);
+  /// Before each Welcome. Returns whether the application has synced that the site may have served.
+  bool note_welcome(int site);
   void note_gone_back(int site, bool has_gone_back);
   /// Its time is 0 at first, and rises each time.
   Orphaning orphaning(int site) const {
@@ -75,7 +78,9 @@ class Views {
   Orphanings orphanings_;
   node::Members members_;
   node::Members saving_;
-  std::vector<std::uint8_t> record_;  ///< of that, until it is synced
+  std::vector<std::uint8_t> record_;  ///< the last that was saved, while anything waits for its sync
+  bool awaits_map_ = false;
+  std::set<int> awaiting_welcome_;  ///< sites
   std::uint64_t changes_ = UINT64_MAX;
   std::uint64_t read_ = 0;
   std::uint64_t first_hand_read_ = 0;

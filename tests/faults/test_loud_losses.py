@@ -47,6 +47,21 @@ class LoudLosses(FaultTest):
         pool.start()
         self.expect_alarms(pool)
 
+    def test_upper_node_loses_power_before_it_has_synced_a_sites_first_welcome(self) -> None:
+        pool = self.use(Pool())
+        pool.start(*pool.servers, pool.upper)
+        pool.until("the first record is synced", lambda: pool.upper.count("synced"))
+        pool.upper.turn(sync_slots=0)
+        pool.until("syncs stall", pool.upper.has_turned)
+        pool.start()
+        pool.allow_service(0.3)
+        pool.power_off(pool.upper, pool.site)
+        pool.destroy(*pool.servers)
+        pool.upper.turn(sync_slots=4)
+        pool.start()
+        pool.expect_service()
+        pool.judge(named_loss_from=0)
+
     def test_first_blocks_of_new_users_are_lost_and_their_site_is_removed(self) -> None:
         pool = self.serving(Pool(etcd=True))
         pool.quiet()
