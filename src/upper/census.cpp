@@ -147,9 +147,9 @@ void Census::vouch() {
   protocol::Vouch vouch{site_, intact, fenced_, views_.members().version, removed_};
   const bool tells_progress = is_accepted_ && has_compared_;
   if (tells_progress && reorder_.take_ended(site_)) progress_ = reorder_.progress(site_);
-  // A user's end is news, and a block is not.
+  // A user's end is news, and of blocks only the first.
   const auto furthest = [&] { return tells_progress ? std::max(progress_, heard_) : heard_; };
-  vouch.progress = {furthest().generations, furthest().ended};
+  vouch.progress = {furthest().generations, furthest().ended, std::min<std::uint64_t>(furthest().blocks, 1)};
   const protocol::Latest site = site_start();
   const bool has_lineage = site.start.lineage != 0;
   const Told news{views_.boot_in(views_.number(), server), vouch, has_lineage ? site.start.boot : 0};
@@ -269,6 +269,12 @@ bool Census::has_waited(Slot slots) const {
          std::ssize(witnesses_) - std::ranges::count(witnesses_, Witness::kSilent) >= 2;
 }
 
+// Servers that have been told nothing of a site that has served have lost their disks. Only one with lineages
+// ever had any.
+bool Census::has_witness() const {
+  return is_accepted_ || heard_ != node::Progress{} || progress_ == node::Progress{} || context_.lineages == nullptr;
+}
+
 bool Census::is_open(Stream stream, const Doubt& doubt) const {
   return doubt.limit == Held::kNone ? reorder_.is_orphan(stream)
                                     : reorder_.place(stream).cursor < doubt.limit;
@@ -380,7 +386,8 @@ bool Census::judge(const Asked& asked, Harm harm) {
         !doubt.is_empty && (harm.two_domains || trace_ == Trace::kNone) ? lost : Tail::kNone);
   if (!harm.is_proof() && slots_asking_ > kOrphanPatience && !std::exchange(doubt.counted, true))
     context_.count(node::Counter::users_awaiting_servers);
-  if (new_users_wait_ && is_open(stream, doubt) && has_waited(kOrphanPatience)) {
+  // The next generation may have been used, if these cursors are from a backup.
+  if (new_users_wait_ && is_open(stream, doubt) && has_waited(kOrphanPatience) && has_witness()) {
     if (const std::optional<Stream> aside = reorder_.set_aside(stream, asked.first_held))
       doubts_[*aside] = doubt;
   }

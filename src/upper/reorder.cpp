@@ -426,9 +426,9 @@ void Reorder::confirm_synced() {
     const auto& [cursor, holders, sets_aside, passed] = unsynced_.front();
     const protocol::BlockId last{cursor.user, cursor.seq - 1};
     const Stream stream = sets_aside ? Stream{cursor.user} : stream_of(last);
-    find(stream)->safe = cursor.seq;
+    const bool is_first = std::exchange(find(stream)->safe, cursor.seq) == 0;
     if (stream.is_aside() && generation_of(cursor.seq) > stream.generation) aside_.erase(stream);
-    if (count_of(cursor.seq) == 0) has_ended_[context_.settings.site_of_user(cursor.user)] = true;
+    if (is_first || count_of(cursor.seq) == 0) has_ended_[context_.settings.site_of_user(cursor.user)] = true;
     confirm(last, holders);
     for (const auto& [id, its_holders] : passed) confirm(id, its_holders);
     on_safe_(cursor.user);

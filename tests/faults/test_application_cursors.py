@@ -163,7 +163,6 @@ class ApplicationCursors(FaultTest):
     def test_backup_is_restored_after_a_power_cut_and_the_holders_start_late(self) -> None:
         self.restore_while_the_holders_are_off(others_lose_disks=False)
 
-    @open_bug("L53")
     def test_backup_is_restored_beside_servers_with_new_disks_and_the_holders_start_late(self) -> None:
         self.restore_while_the_holders_are_off(others_lose_disks=True)
 
