@@ -38,7 +38,7 @@ Incarnations::Incarnations(const Settings& settings, NodeId self, node::Lineages
              std::vector<Known>(self.kind() == NodeKind::kSite ? 0 : settings.sites),
              std::vector<Known>(settings.uppers)} {
   if (lineages == nullptr) return;
-  for (const auto& [peer, start] : lineages->record().peers) adopt(peer, start, kLongAgo, kLongAgo);
+  for (const auto& [peer, start] : lineages->record().peers) adopt(peer, of(peer).saved = start, kLongAgo, kLongAgo);
 }
 
 bool Incarnations::is_current(Context& context, const node::Datagram& datagram) {
@@ -91,6 +91,7 @@ void Incarnations::adopt(NodeId node, const node::Start& start, Nanos met, Nanos
   Known& known = of(node);
   if (const Boot was = std::exchange(known.start, start).boot; was != start.boot) {
     known.earlier = was;
+    known.is_earlier_from_disk = was == known.saved.boot && known.last_sent == kLongAgo;
     ++known.round;
     known.met = met;
     known.last_sent = last_sent;

@@ -33,6 +33,10 @@ class Incarnations {
   Boot boot_of(NodeId node) const { return of(node).start.boot; }
   /// Of the one that it knew before that, or 0.
   Boot earlier_boot_of(NodeId node) const { return of(node).earlier; }
+  /// Whether it has only its own file's word for that one.
+  bool is_earlier_from_disk(NodeId node) const { return of(node).is_earlier_from_disk; }
+  /// Whether the node has begun a new lineage since this start read its file.
+  bool was_replaced(NodeId node) const { return of(node).start.lineage != of(node).saved.lineage; }
   Life life_of(NodeId node) const { return of(node).start.life; }
   /// For a peer that may not have heard that start itself.
   Latest latest_of(const Context& context, NodeId node) const;
@@ -47,7 +51,9 @@ class Incarnations {
  private:
   struct Known {
     node::Start start;
+    node::Start saved;  ///< as this start found it
     Boot earlier = 0;
+    bool is_earlier_from_disk = false;
     Life highest = 0;         ///< above the start's life only at a site
     std::uint32_t round = 0;  ///< rises with each change of its boot
     Nanos met = kLongAgo;     ///< as `began_`

@@ -226,6 +226,23 @@ void SiteLink::tell_generations() {
   }
 }
 
+// This node's file may have been put back together with the site's. A holder would then have shown the blocks of
+// a later start, unless both have lost their disks, or one has and the other is silent.
+Boot SiteLink::earlier_boot() const {
+  const Incarnations& known = context_.incarnations;
+  Spread no_witnesses(context_.settings);
+  bool has_new_disk = false;
+  for (int index = 0; index < context_.settings.servers; ++index) {
+    const NodeId server = NodeId::server(index);
+    const bool is_silent = views_.boot_in(views_.number(), index) == 0;
+    if (views_.members().of(server).is_idle() || !(is_silent || known.was_replaced(server))) continue;
+    has_new_disk |= !is_silent;
+    no_witnesses.add(server);
+  }
+  const bool is_unconfirmed = has_new_disk && no_witnesses.has_two_domains();
+  return is_unconfirmed && known.is_earlier_from_disk(outbox_.to()) ? 0 : known.earlier_boot_of(outbox_.to());
+}
+
 void SiteLink::welcome() {
   if (census_.is_busy() && !(must_renew_ && !census_.is_new())) return;
   // The first generation is for a site that no life of this node can have welcomed.
@@ -251,7 +268,7 @@ void SiteLink::welcome() {
   const Nanos orphaned =
       std::max<Nanos>(views_.orphaning(index()).time, views_.members().of(outbox_.to()).since > 0 ? 1 : 0);
   outbox_.add_with(Welcome{boot_, join_.attempt, join_.first, next, 0, census_.has_orphans(), is_vouched_,
-                           orphaned, context_.incarnations.earlier_boot_of(outbox_.to()),
+                           orphaned, earlier_boot(),
                            views_.orphaning(index()).renewed, census_.generations_heard()},
                    Bytes(bytes.data(), places.at()));
   outbox_.flush();

@@ -54,6 +54,8 @@ class SiteLink {
   bool may_serve(node::MapVersion since) const;
   void send_view();
   void tell_generations();
+  /// As in Welcome.
+  Boot earlier_boot() const;
   void welcome();
   Census::Trace trace();
   bool is_all_synced() const;

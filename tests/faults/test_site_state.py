@@ -181,7 +181,6 @@ class SiteState(FaultTest):
     def test_backup_from_a_planned_stop_is_written_back_in_place(self) -> None:
         self.write_back_a_planned_stop(with_lineage=False)
 
-    @open_bug("L31")
     def test_backup_from_a_planned_stop_is_written_back_with_the_upper_nodes_lineage(self) -> None:
         self.write_back_a_planned_stop(with_lineage=True)
 
