@@ -38,7 +38,7 @@ class Shard final : public node::Node {
   void on_datagram(const node::Datagram& datagram, Nanos now) override {
     context_.now = now;
     if (datagram.envelope.shard != context_.shard) return context_.count(node::Counter::missteered_datagrams);
-    peers_.host().note_reached(context_.steady(datagram.arrived));
+    peers_.host().note_reached(datagram.envelope.from, context_.steady(datagram.arrived));
     // One that has left still answers for what it holds, or a proof would wait for it.
     const bool is_deaf = drain_.has_left() && datagram.envelope.from.kind() != NodeKind::kUpper;
     if (is_deaf || store_.is_catching_up() || !context_.accepts(datagram)) return;

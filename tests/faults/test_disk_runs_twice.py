@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import FaultTest, Node, Pool, now, open_bug
+from harness import FaultTest, Node, Pool, now
 
 
 def twin_of(pool: Pool, old: Node) -> Node:
@@ -14,7 +14,6 @@ def twin_of(pool: Pool, old: Node) -> Node:
 
 
 class DiskRunsTwice(FaultTest):
-    @open_bug("L20")
     def test_server_runs_twice_and_the_first_keeps_hearing_another_site(self) -> None:
         pool = self.serving(Pool(servers=2, sites=2))
         (old, other), (site, far_site) = pool.servers, pool.sites

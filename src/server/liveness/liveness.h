@@ -54,11 +54,12 @@ class Liveness {
   void on_hello(NodeId server, const protocol::Hello& hello);
   /// For any datagram. While they come, no other process has this server's address. These three take
   /// times as Context::steady gives them.
-  void note_reached(Nanos arrived);
-  /// Whether none has come for kCutOff, or for kLongCutOff, at any time after that one.
+  void note_reached(NodeId from, Nanos arrived);
+  /// Whether none has come for kCutOff, at any time after that one, from a node that could tell of such a process.
   bool was_cut_off(Nanos after, Nanos now) const {
-    return now > reached_ + protocol::kCutOff || cut_off_ >= after;
+    return now > witnessed_ + protocol::kCutOff || cut_off_ >= after;
   }
+  /// The same for kLongCutOff, and any node.
   bool was_long_cut_off(Nanos after, Nanos now) const {
     return now > reached_ + kLongCutOff || long_cut_off_ >= after;
   }
@@ -120,6 +121,7 @@ class Liveness {
   bool change(Peer& other, Edit&& edit);
 
   const protocol::Settings& settings_;
+  NodeId self_;
   protocol::PoolMap map_;
   std::function<void(int)> hurry_;
   std::vector<Peer> peers_;
@@ -130,6 +132,7 @@ class Liveness {
   std::atomic<std::uint64_t> version_ = 0;
   std::atomic<Nanos> lagged_ = kLongAgo;
   std::atomic<Nanos> reached_ = kLongAgo;
+  std::atomic<Nanos> witnessed_ = kLongAgo;
   std::atomic<Nanos> cut_off_ = kLongAgo;  ///< when the last such silence had become one
   std::atomic<Nanos> long_cut_off_ = kLongAgo;
   alignas(64) mutable SpinLock lock_;
