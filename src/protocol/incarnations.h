@@ -37,6 +37,8 @@ class Incarnations {
   bool is_earlier_from_disk(NodeId node) const { return of(node).is_earlier_from_disk; }
   /// Whether the node has begun a new lineage since this start read its file.
   bool was_replaced(NodeId node) const { return of(node).start.lineage != of(node).saved.lineage; }
+  /// Whether its file shows that the node has run in this pool.
+  bool has_run(NodeId node) const { return of(node).saved.lineage != 0; }
   Life life_of(NodeId node) const { return of(node).start.life; }
   /// For a peer that may not have heard that start itself.
   Latest latest_of(const Context& context, NodeId node) const;

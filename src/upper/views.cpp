@@ -9,8 +9,6 @@ namespace {
 void keep_dates(node::Members& next, const node::Members& last) {
   for (const auto& [node, was] : last.terms) {
     node::Members::Term& term = next.terms[node];
-    // Nobody has removed a server that this store has never seen added.
-    if (node.kind() == NodeKind::kServer && term.is_out && term.since == 0 && !was.is_out) term = was;
     if (term.since <= was.since) term.since = term.is_out == was.is_out ? was.since : next.version;
   }
   for (auto& [node, term] : next.terms) {
@@ -29,7 +27,8 @@ void keep_dates(node::Members& next, const node::Members& last) {
 }  // namespace
 
 Views::Views(protocol::Context& context, Application& application)
-    : known_(context.host.known_map()),
+    : incarnations_(context.incarnations),
+      known_(context.host.known_map()),
       application_(application),
       noted_(context.settings.servers),
       members_(read_map_record(application.synced_map(), &orphanings_)),
@@ -81,6 +80,17 @@ void Views::on_emptied(NodeId site) {
   save_again();
 }
 
+// A store that was emptied or restored has a server out from before it was last added, and one that was written
+// from an edited folder has it as a spare. Nobody has said that it is dead.
+void Views::keep_servers(node::Members& next) const {
+  for (auto& [node, term] : next.terms) {
+    const node::Members::Term was = saving_.of(node);
+    if (node.kind() != NodeKind::kServer || !term.is_out || was.is_out || term.since > was.since) continue;
+    // The record also lacks the spares of a pool that has grown since.
+    if (saving_.terms.contains(node) || incarnations_.has_run(node)) term = was;
+  }
+}
+
 void Views::save_again() {
   std::vector<std::uint8_t> record = map_record(saving_, orphanings_);
   application_.save_map(record);
@@ -93,6 +103,7 @@ void Views::tick() {
   if (const std::uint64_t changes = known_.changes(); std::exchange(changes_, changes) != changes) {
     node::Members known = known_.members();
     store_is_behind_ = known.version < saving_.version;
+    keep_servers(known);
     keep_dates(known, saving_);
     if (!store_is_behind_ && (!exist_ || known != saving_)) {
       saving_ = std::move(known);

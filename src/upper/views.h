@@ -69,8 +69,10 @@ class Views {
     Nanos heard = 0;
   };
 
+  void keep_servers(node::Members& next) const;
   void save_again();
 
+  const protocol::Incarnations& incarnations_;
   node::KnownMap& known_;
   Application& application_;
   std::vector<Noted> noted_;

@@ -2,6 +2,8 @@
 
 import socket
 
+from collections.abc import Callable
+
 from harness import FaultTest, Node, Pool, edit
 from test_growth import add_room_for_a_site
 
@@ -51,6 +53,19 @@ class JoinedSpares(FaultTest):
         pool.spares = servers
 
     def test_holders_are_listed_as_spares_and_added_again(self) -> None:
+        self.list_holders_as_spares(lambda pool, holders: pool.add(*holders))
+
+    def test_holders_are_listed_as_spares_and_added_again_one_at_a_time(self) -> None:
+        def add(pool: Pool, holders: list[Node]) -> None:
+            # This writes both into the map as spares.
+            pool.command("advance", pool.map_version())
+            for holder in holders:
+                pool.allow(0.3, lambda: pool.upper.count("end"))
+                pool.add(holder)
+
+        self.list_holders_as_spares(add)
+
+    def list_holders_as_spares(self, add: Callable[[Pool, list[Node]], None]) -> None:
         pool = self.serving(Pool(servers=4, etcd=True))
         others, holders = pool.servers[:2], pool.servers[2:]
         pool.kill(*others)
@@ -67,7 +82,7 @@ class JoinedSpares(FaultTest):
         pool.start()
         pool.expect_service()
         pool.allow(0.2, lambda: pool.upper.count("end"))
-        pool.add(*holders)
+        add(pool, holders)
         pool.start()
         pool.expect("the users end", lambda: pool.upper.count("end") >= 4)
         pool.judge(may_alarm=True)

@@ -120,3 +120,30 @@ class RestoredMap(FaultTest):
         pool.start()
         pool.expect_service()
         pool.judge(may_alarm=True)
+
+    def test_store_is_restored_from_before_removed_servers_were_added_again(self) -> None:
+        pool = self.serving(Pool(servers=4, etcd=True))
+        assert pool.etcd
+        others, holders = pool.servers[:2], pool.servers[2:]
+        pool.drain(*holders)
+        pool.command("remove", *holders)
+        pool.until_map_is_read(*pool.nodes)
+        snapshot = pool.etcd.snapshot()
+        pool.add(*holders)
+        pool.until_map_is_read(*pool.nodes)
+        pool.stop(*others)
+        pool.serve()
+        pool.leave_blocks_waiting()
+        pool.power_off(*pool.nodes)
+        pool.etcd.restore(snapshot)
+        pool.until("etcd answers", pool.etcd.answers)
+        pool.site.turn(load=0.3)
+        pool.start(pool.upper, pool.site, *others)
+        # The first command reaches the known version, while the store still has the earlier removal.
+        pool.command("drain", pool.site)
+        pool.add(pool.site)
+        pool.allow(0.3, lambda: pool.upper.count("end"))
+        pool.add(*holders)
+        pool.start()
+        pool.expect_service()
+        pool.judge(may_alarm=True)
