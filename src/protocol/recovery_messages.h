@@ -273,7 +273,18 @@ struct Held {
   Seq after = 0;           ///< one more than its highest number of the place
   std::uint64_t mask = 0;  ///< bit n is the block n after the one that was named
   Seq synced = 0;          ///< one more than the highest number of the place that was confirmed to it
-  constexpr auto fields() { return std::tie(index, first, after, mask, synced); }
+  bool is_first_hand = false;  ///< this life took part in that highest block's ACK. A spool's may be long delivered
+  bool is_passed = false;      ///< a Passing has told it of a cursor as far as the block that was named
+  constexpr auto fields() { return std::tie(index, first, after, mask, synced, is_first_hand, is_passed); }
+};
+
+/// Upper node: the place's cursor is about to pass given-up blocks, up to this one. No block shows that, and a later
+/// life must tell it from a cursor that is too high. The server echoes it.
+struct Passing {
+  static constexpr std::uint8_t kType = 143;
+  Boot upper = 0;
+  BlockId next;
+  constexpr auto fields() { return std::tie(upper, next); }
 };
 
 /// Upper node: this boot of the server is older than any block of the site that is not safe, and the site has

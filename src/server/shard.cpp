@@ -196,6 +196,10 @@ class Shard final : public node::Node {
         case Vouch::kType:
           return for_each_entry<Vouch>(
               payload, [&](const Vouch& vouch) { return recovery_.on_vouch(vouch, datagram.envelope.sent); });
+        case Passing::kType:
+          return for_each_entry<Passing>(payload, [&](const Passing& passing) {
+            return recovery_.on_passing(datagram.envelope.from, passing);
+          });
         case Census::kType:
           return for_each_entry<Census>(payload, [&](const Census& census, Bytes blocks) {
             return recovery_.on_census(datagram.envelope.from, census, blocks);

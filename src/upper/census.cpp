@@ -246,7 +246,11 @@ bool Census::on_holding(NodeId server, const protocol::Holding& holding, Bytes e
     Asked& asked = asked_[held.index];
     if (!reorder_.stream_of(asked.from).is_aside() || held.first < last_seq_of(asked.from.seq))
       asked.first_held = std::min(asked.first_held, held.first);
-    if (held.after > 0 && witness_of(server.index(), holding) == Witness::kIntact) ++asked.holders;
+    if (held.after > 0 && witness_of(server.index(), holding) == Witness::kIntact) {
+      ++asked.holders;
+      asked.is_first_hand |= held.is_first_hand;
+    }
+    asked.is_passed |= held.is_passed;
     asked.masks.emplace_back(server, held.mask);
     if (can_end(held.after)) reorder_.note_held(asked.from.user, held.after);
     if (can_end(held.synced)) reorder_.note_synced(asked.from.user, held.synced);
@@ -353,14 +357,13 @@ bool Census::judge_sweep(Harm harm) {
   return true;
 }
 
-// A rebooted site cannot disown a cursor. But if it were right, the blocks just below it would be known to a
-// server, where older ones are still held twice. A gap of given-up blocks is no longer than a window.
+// A rebooted site cannot disown a cursor. But if it were right, a server would know of the block or the gap
+// just below it, where older blocks are still held twice.
 bool Census::is_foreign(const Asked& asked, Harm harm) const {
   const auto& [user, cursor] = asked.from;
   return has_rebooted_ && harm.is_proof() && !harm.two_in_doubt && asked.holders >= 2 &&
          !reorder_.stream_of(asked.from).is_aside() && reorder_.is_unwitnessed(user) &&
-         count_of(cursor) > 0 && cursor != last_seq_of(cursor) &&
-         reorder_.witnessed(user) + protocol::Settings::kWindow < cursor;
+         count_of(cursor) > 0 && cursor != last_seq_of(cursor) && asked.is_first_hand && !asked.is_passed;
 }
 
 bool Census::judge(const Asked& asked, Harm harm) {

@@ -139,6 +139,13 @@ class Endpoint final : public node::Node {
           return site != nullptr && site->census().on_holding(server, holding, entries);
         });
       }
+      if (type == Passing::kType) {
+        return for_each_entry<Passing>(payload, [&](const Passing& passing) {
+          SiteLink* site = site_of(passing.next.user);
+          if (site != nullptr) site->on_passing(server, passing);
+          return site != nullptr;
+        });
+      }
       if (type == Paired::kType) {
         return for_each_entry<Paired>(payload, [&](const Paired& paired) {
           const bool was_in_view =

@@ -24,6 +24,7 @@ SiteLink::SiteLink(Context& context, int site, Pair pair, Reorder& reorder, Serv
                    Views& views)
     : context_(context),
       reorder_(reorder),
+      servers_(servers),
       views_(views),
       duty_(context.host.duty(NodeId::site(site))),
       outbox_(context, NodeId::site(site)),
@@ -154,8 +155,38 @@ bool SiteLink::on_given_up(const GivenUp& given_up) {
       !on_mark(given_up.block, false))
     return false;
   // If the cursor is not there yet, a repeat will find it there.
-  if (reorder_.place(user).cursor >= seq) reorder_.give_up(user, given_up.next);
+  if (const Seq cursor = reorder_.place(user).cursor; cursor >= seq && cursor < given_up.next)
+    announce_gap(user, given_up.next);
   return true;
+}
+
+// First to the site's pair. If the site has to repeat itself for long, to all.
+void SiteLink::announce_gap(UserId user, Seq next) {
+  auto found = gaps_.find(user);
+  if (found != gaps_.end() && found->second.next <= reorder_.place(user).cursor) {
+    gaps_.erase(found);
+    found = gaps_.end();
+  }
+  const bool is_new = found == gaps_.end();
+  if (is_new) found = gaps_.emplace(user, Gap{next, ticks_, Recognisers(context_.settings)}).first;
+  Gap& gap = found->second;
+  if (!is_new && ticks_ < gap.told + kWantSlots) return;
+  gap.told = ticks_;
+  for (int server = 0; server < context_.settings.servers; ++server) {
+    const NodeId id = NodeId::server(server);
+    if (is_new ? id == pair().owner || id == pair().standby : !gap.echoes.has(id))
+      servers_.to(id, index()).add(Passing{context_.boot, {user, gap.next}});
+  }
+}
+
+void SiteLink::on_passing(NodeId server, const Passing& passing) {
+  const auto& [user, next] = passing.next;
+  const auto found = gaps_.find(user);
+  if (passing.upper != context_.boot || found == gaps_.end() || found->second.next != next) return;
+  found->second.echoes.add(server);
+  if (!found->second.echoes.are_enough(views_.members())) return;
+  gaps_.erase(found);
+  reorder_.give_up(user, next);
 }
 
 bool SiteLink::on_gone(const Gone& gone) {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "upper/census.h"
+#include "upper/recognisers.h"
 
 namespace ranpool::upper {
 
@@ -24,6 +25,8 @@ class SiteLink {
 
   /// Whether the datagram was good.
   bool on_datagram(const node::Datagram& datagram);
+  /// For a server's echo, of one of the site's places.
+  void on_passing(NodeId server, const protocol::Passing& passing);
   /// The site is owed the place's synced cursor.
   void on_safe(UserId user);
   /// Once a slot. `questions` is as for Census::tick.
@@ -41,10 +44,17 @@ class SiteLink {
     Seq cursor = 0;  ///< at the last look
     bool looked = false;
   };
+  /// Given-up blocks that the cursor passes once enough servers know.
+  struct Gap {
+    Seq next = 0;
+    Slot told = 0;  ///< as `ticks_`
+    Recognisers echoes;
+  };
 
   bool on_notice(const protocol::PairNotice& notice);
   bool on_mark(const protocol::BlockId& mark, bool last);
   bool on_given_up(const protocol::GivenUp& given_up);
+  void announce_gap(UserId user, Seq next);
   bool on_overtaken(const protocol::Overtaken& overtaken);
   bool on_disowned(const protocol::Disowned& disowned);
   void end_users(node::MapVersion removed);
@@ -65,6 +75,7 @@ class SiteLink {
 
   protocol::Context& context_;
   Reorder& reorder_;
+  ServerLinks& servers_;
   Views& views_;
   node::Duty& duty_;
   protocol::Outbox outbox_;
@@ -73,6 +84,7 @@ class SiteLink {
   std::vector<Flags> flags_;
   std::vector<UserId> owed_safe_;
   std::vector<Lagging> lagging_;
+  std::map<UserId, Gap> gaps_;
 
   protocol::PairNotice notice_;
   Boot boot_ = 0;

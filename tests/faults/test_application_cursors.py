@@ -236,7 +236,6 @@ class ApplicationCursors(FaultTest):
             lambda own: lengthened(own, first_seq(3)), lambda pool: pool.kill(pool.site)
         )
 
-    @open_bug("L46")
     def test_application_has_slightly_longer_cursors_as_its_site_reboots(self) -> None:
         pool = self.serving(Pool())
         pool.until_synced()

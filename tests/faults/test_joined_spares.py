@@ -1,7 +1,6 @@
 """A spare that has joined is a member like the first ones (P88, P94)."""
 
 import socket
-
 from collections.abc import Callable
 
 from harness import FaultTest, Node, Pool, edit

@@ -28,10 +28,18 @@ class HeldBlocks {
     HeldBlock* first = first_from(id);
     return first != nullptr && first->id.seq == id.seq ? first : nullptr;
   }
-  /// One more than the place's highest number, or 0.
-  Seq after_last(UserId user) const {
+  /// The place's highest-numbered block, or null.
+  const HeldBlock* last(UserId user) const {
     const Place* place = place_of(user);
-    return place == nullptr || place->empty() ? 0 : place->rbegin()->id.seq + 1;
+    return place == nullptr || place->empty() ? nullptr : &*place->rbegin();
+  }
+  /// The furthest that a protocol::Passing has named, or 0.
+  Seq passed(UserId user) const { return place_of(user) == nullptr ? 0 : place_of(user)->passed; }
+  /// Of one of the pool's sites. False if the arena is full.
+  bool note_passed(const protocol::BlockId& next) {
+    Place* place = make_place(next.user);
+    if (place != nullptr) place->passed = std::max(place->passed, next.seq);
+    return place != nullptr;
   }
   /// One more than the place's highest number that has been confirmed, or 0.
   Seq synced(UserId user) const { return place_of(user) == nullptr ? 0 : place_of(user)->synced; }
@@ -47,12 +55,11 @@ class HeldBlocks {
 
   /// The block must be absent, and of one of the pool's sites. Null if the arena is full.
   HeldBlock* insert(const protocol::BlockId& id) {
-    ArenaArray<Place>& places = sites_[id.user / places_per_site_];
-    if (places.empty()) places = {arena_, places_per_site_};
-    HeldBlock* block = places.empty() ? nullptr : arena_.create<HeldBlock>();
+    Place* place = make_place(id.user);
+    HeldBlock* block = place == nullptr ? nullptr : arena_.create<HeldBlock>();
     if (block == nullptr) return nullptr;
     block->id = id;
-    places[id.user % places_per_site_].insert(*block);
+    place->insert(*block);
     ++size_;
     return block;
   }
@@ -77,7 +84,14 @@ class HeldBlocks {
   struct Place : boost::intrusive::set<HeldBlock, boost::intrusive::key_of_value<SeqOf>,
                                        boost::intrusive::constant_time_size<false>> {
     Seq synced = 0;
+    Seq passed = 0;
   };
+
+  Place* make_place(UserId user) {
+    ArenaArray<Place>& places = sites_[user / places_per_site_];
+    if (places.empty()) places = {arena_, places_per_site_};
+    return places.empty() ? nullptr : &places[user % places_per_site_];
+  }
 
   Place* place_of(UserId user) const {
     const UserId site = user / places_per_site_;

@@ -17,6 +17,7 @@ class Recovery {
   /// These return whether the datagram, or the message, was good.
   bool on_site_datagram(const node::Datagram& datagram);
   bool on_census(NodeId upper, const protocol::Census& census, Bytes blocks);
+  bool on_passing(NodeId upper, const protocol::Passing& passing);
   bool on_vouch(const protocol::Vouch& vouch, Nanos sent);
   /// Whether the job was one of its own.
   bool on_job_done(node::Job& done);

@@ -22,6 +22,8 @@ class Releaser {
   /// The upper node waits for it, so it is the next to be repeated.
   void hurry(HeldBlock& block);
   void on_lacking(HeldBlock& block);
+  /// It leaves with the next releases.
+  protocol::Outbox& to(NodeId upper) { return uppers_[upper.index()].outbox; }
   /// For a repeat. The block is null if it has been confirmed meanwhile.
   void on_receipt(NodeId from, HeldBlock* block);
   /// Whether to read the datagram: not if it is from an earlier life.

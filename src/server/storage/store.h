@@ -24,6 +24,8 @@ class Store {
   bool holds(const protocol::BlockId& id) { return blocks_.find(id) != nullptr; }
   HeldBlock* find(const protocol::BlockId& id) { return blocks_.find(id); }
   const HeldBlocks& blocks() const { return blocks_; }
+  /// As in HeldBlocks.
+  bool note_passed(const protocol::BlockId& next) { return blocks_.note_passed(next); }
   /// Its disk may have more blocks than it holds.
   bool has_unread_spool() const { return spool_.is_unread(); }
   /// Whether there is memory to admit the block.
