@@ -60,8 +60,8 @@ bool ProgressFile::save(bool for_blocks) {
   bool is_due = map != saved_map_;
   for (const node::Progress& saved : saved_) {
     const node::Progress& site = now.emplace_back(progresses_.of(static_cast<int>(now.size())));
-    is_due |=
-        site.generations != saved.generations || site.ended != saved.ended || ((for_blocks || saved == node::Progress{}) && site != saved);
+    is_due |= site.generations != saved.generations || site.ended != saved.ended ||
+              ((for_blocks || saved == node::Progress{}) && site != saved);
   }
   if (!is_due) return false;
   std::string text = fmt::format("{}\nmap {}\n", head_, map);

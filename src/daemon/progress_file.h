@@ -22,7 +22,8 @@ class ProgressFile : public std::enable_shared_from_this<ProgressFile> {
   std::jthread keep_saving();
 
  private:
-  /// Returns whether it tried. Blocks move all the time, and only a site's first, a user's end or a new map hurries.
+  /// Returns whether it tried. Blocks move all the time, and only a site's first, a user's end or a new map
+  /// hurries.
   bool save(bool for_blocks);
 
   void save_until(const std::stop_token& stop);

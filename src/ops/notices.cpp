@@ -29,6 +29,9 @@ Notices::Notices(const protocol::Settings& settings, std::vector<Watched> nodes)
            "users were ended too soon, and their later blocks are LOST: was a running node removed with "
            "--force?"},
           {Counter::replaced, critical, "times it was told that a later process has taken its place"},
+          {Counter::refused_by_sites, err,
+           "sites have met a replacement of this node, which takes none of their blocks. Stop it, or if that "
+           "one is gone for good, start it again without its file in lineage/"},
           {Counter::users_awaiting_servers, warn,
            "users of a site that has gone wait for silent servers, which may hold their last blocks: start "
            "or remove them"},

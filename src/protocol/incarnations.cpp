@@ -38,7 +38,8 @@ Incarnations::Incarnations(const Settings& settings, NodeId self, node::Lineages
              std::vector<Known>(self.kind() == NodeKind::kSite ? 0 : settings.sites),
              std::vector<Known>(settings.uppers)} {
   if (lineages == nullptr) return;
-  for (const auto& [peer, start] : lineages->record().peers) adopt(peer, of(peer).saved = start, kLongAgo, kLongAgo);
+  for (const auto& [peer, start] : lineages->record().peers)
+    adopt(peer, of(peer).saved = start, kLongAgo, kLongAgo);
 }
 
 bool Incarnations::is_current(Context& context, const node::Datagram& datagram) {

@@ -54,6 +54,22 @@ inline constexpr Nanos kCutOff = millis(100);
 
 // Between a site and its upper node.
 
+/// Upper node, once servers have recognised it. It reads nothing else of a site until it has a Recognition,
+/// since a site may outlast a power cut in which all the servers that knew of a replacement are off.
+struct Introduction {
+  static constexpr std::uint8_t kType = 144;
+  Life lineage = 0;
+  bool is_new = false;  ///< this start began that lineage, so it is the replacement whatever its clock says
+  constexpr auto fields() { return std::tie(lineage, is_new); }
+};
+
+/// Site, in place of that Recognition: it has met a later lineage.
+struct Outranked {
+  static constexpr std::uint8_t kType = 145;
+  Boot upper = 0;
+  constexpr auto fields() { return std::tie(upper); }
+};
+
 /// Site, from its start until it has been welcomed to all of its places.
 struct Join {
   static constexpr std::uint8_t kType = 121;
@@ -273,13 +289,14 @@ struct Held {
   Seq after = 0;           ///< one more than its highest number of the place
   std::uint64_t mask = 0;  ///< bit n is the block n after the one that was named
   Seq synced = 0;          ///< one more than the highest number of the place that was confirmed to it
-  bool is_first_hand = false;  ///< this life took part in that highest block's ACK. A spool's may be long delivered
-  bool is_passed = false;      ///< a Passing has told it of a cursor as far as the block that was named
+  bool is_first_hand =
+      false;  ///< this life took part in that highest block's ACK. A spool's may be long delivered
+  bool is_passed = false;  ///< a Passing has told it of a cursor as far as the block that was named
   constexpr auto fields() { return std::tie(index, first, after, mask, synced, is_first_hand, is_passed); }
 };
 
-/// Upper node: the place's cursor is about to pass given-up blocks, up to this one. No block shows that, and a later
-/// life must tell it from a cursor that is too high. The server echoes it.
+/// Upper node: the place's cursor is about to pass given-up blocks, up to this one. No block shows that, and
+/// a later life must tell it from a cursor that is too high. The server echoes it.
 struct Passing {
   static constexpr std::uint8_t kType = 143;
   Boot upper = 0;

@@ -183,6 +183,11 @@ bool Custody::from_upper(const node::Datagram& datagram) {
         return for_each_entry<Welcome>(payload, [&](const Welcome& welcome, Bytes places) {
           return joiner_.on_welcome(welcome, places);
         });
+      case Introduction::kType:
+        // One to a message, so that the answers are bounded too.
+        return payload.size() == wire_size<Introduction>() &&
+               for_each_entry<Introduction>(payload,
+                                            [&](const auto& said) { joiner_.on_introduction(said); });
       case Settled::kType:
         return for_each_entry<Settled>(payload, [&](const Settled& settled) { joiner_.on_settled(settled); });
       case Want::kType:

@@ -62,6 +62,16 @@ void Joiner::on_upper(Boot boot) {
   ask();
 }
 
+void Joiner::on_introduction(const protocol::Introduction& said) {
+  if (said.lineage < upper_lineage_ && !said.is_new) {
+    outbox_.add(protocol::Outranked{upper_});
+  } else {
+    upper_lineage_ = said.lineage;
+    outbox_.add(protocol::Recognition{upper_});
+  }
+  outbox_.flush();
+}
+
 // The MAC's memory can only be older than the truth if it was restored from a copy.
 bool Joiner::is_behind(const protocol::Place& place) {
   const UserId user = place.safe.user;

@@ -24,6 +24,7 @@ class Joiner {
   void rejoin() { begin(resumes_); }
   /// For any datagram from the upper node.
   void on_upper(Boot boot);
+  void on_introduction(const protocol::Introduction& said);
   /// Whether the message was good.
   bool on_welcome(const protocol::Welcome& welcome, Bytes places);
   /// The same, for a Safe or a Vacancy. If it cannot be of this site's blocks, it frees nothing, and the site
@@ -68,6 +69,7 @@ class Joiner {
   Absence absence_{context_};
   Life life_;
   Boot upper_ = 0;
+  Life upper_lineage_ = 0;  ///< the latest that it has recognised
   std::uint64_t map_changes_ = UINT64_MAX;
   node::MapVersion since_ = 0;
   bool is_removed_ = false;

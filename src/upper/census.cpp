@@ -276,7 +276,8 @@ bool Census::has_waited(Slot slots) const {
 // Servers that have been told nothing of a site that has served have lost their disks. Only one with lineages
 // ever had any.
 bool Census::has_witness() const {
-  return is_accepted_ || heard_ != node::Progress{} || progress_ == node::Progress{} || context_.lineages == nullptr;
+  return is_accepted_ || heard_ != node::Progress{} || progress_ == node::Progress{} ||
+         context_.lineages == nullptr;
 }
 
 bool Census::is_open(Stream stream, const Doubt& doubt) const {

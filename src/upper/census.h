@@ -71,9 +71,9 @@ class Census {
     std::vector<std::pair<NodeId, std::uint64_t>> masks = {};
     std::uint64_t suspects = ~std::uint64_t{0};  ///< the blocks that have been in one domain in every round
     int rounds = 0;
-    int holders = 0;  ///< intact servers that hold any block of the place
+    int holders = 0;             ///< intact servers that hold any block of the place
     bool is_first_hand = false;  ///< as in the Held of one of those
-    bool is_passed = false;  ///< as in any
+    bool is_passed = false;      ///< as in any
   };
 
   void restart(Sweep sweep, Slot wait);

@@ -7,7 +7,8 @@
 
 namespace ranpool::upper {
 
-/// The servers that have answered an upper node, such as those that take this start of it for the present one.
+/// The servers that have answered an upper node, such as those that take this start of it for the present
+/// one.
 class Recognisers {
  public:
   /// The settings outlive it.
@@ -16,7 +17,8 @@ class Recognisers {
   void add(NodeId server) { has_[server.index()] = true; }
   bool has(NodeId server) const { return has_[server.index()]; }
 
-  /// One domain may have been down while this start was replaced, or may forget what it was told, so it takes two. A pool of two must deliver with one dead.
+  /// One domain may have been down while this start was replaced, or may forget what it was told, so it takes
+  /// two. A pool of two must deliver with one dead.
   bool are_enough(const node::Members& members) const {
     protocol::Spread heard(settings_);
     protocol::Spread silent(settings_);

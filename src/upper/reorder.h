@@ -86,7 +86,8 @@ class Reorder {
   void doubt_aside(int site);
   /// What is synced of the site.
   node::Progress progress(int site);
-  /// Whether the application has synced an end, a setting aside or a place's very first block of the site since the last call.
+  /// Whether the application has synced an end, a setting aside or a place's very first block of the site
+  /// since the last call.
   bool take_ended(int site);
   /// No copy is left of the blocks from the cursor up to `next`, but for those that wait here.
   void skip_to(Stream stream, Seq next);

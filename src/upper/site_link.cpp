@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "protocol/aired_messages.h"
+
 namespace ranpool::upper {
 namespace {
 
@@ -46,33 +48,61 @@ bool SiteLink::on_datagram(const node::Datagram& datagram) {
     join_ = {};
     owes_welcome_ = false;
   }
-  return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
-    switch (type) {
-      case PairNotice::kType:
-        return for_each_entry<PairNotice>(payload, [&](const PairNotice& notice) {
-          context_.host.history().record(history::Report(outbox_.to(), datagram.envelope.boot, notice.slot));
-          return on_notice(notice);
-        });
-      case Mark::kType:
-        return for_each_entry<Mark>(payload, [&](const Mark& mark) { return on_mark(mark.block, false); });
-      case Leave::kType:
-        return for_each_entry<Leave>(payload, [&](const Leave& leave) { return on_mark(leave.block, true); });
-      case GivenUp::kType:
-        return for_each_entry<GivenUp>(payload, [&](const GivenUp& said) { return on_given_up(said); });
-      case Overtaken::kType:
-        return for_each_entry<Overtaken>(payload, [&](const Overtaken& said) { return on_overtaken(said); });
-      case Disowned::kType:
-        return for_each_entry<Disowned>(payload, [&](const Disowned& said) { return on_disowned(said); });
-      case Gone::kType:
-        return for_each_entry<Gone>(payload, [&](const Gone& gone) { return on_gone(gone); });
-      case Join::kType:
-        // One to a datagram, so that the answers are bounded too.
-        return payload.size() == wire_size<Join>() &&
-               for_each_entry<Join>(payload, [&](const Join& join) { return on_join(join); });
-      default:
-        return false;
-    }
-  });
+  const bool is_good = fronthaul::for_each_message(
+      datagram.messages, [&](std::uint8_t type, Bytes payload) { return on_message(type, payload); });
+  introduce();
+  return is_good;
+}
+
+// Each start of the site is told, so that it can refuse a lineage that this one has replaced.
+void SiteLink::introduce() {
+  const node::Lineages* lineages = context_.lineages;
+  if (lineages == nullptr || recognised_by_ == boot_ || ticks_ < next_introduction_) return;
+  next_introduction_ = ticks_ + kEchoSlots;
+  outbox_.add(Introduction{lineages->own(), !lineages->is_inherited()});
+  outbox_.flush();
+}
+
+bool SiteLink::on_message(std::uint8_t type, Bytes payload) {
+  if (type == Recognition::kType) {
+    return for_each_entry<Recognition>(payload, [&](const Recognition& said) {
+      if (said.boot == context_.boot) recognised_by_ = boot_;
+    });
+  }
+  if (type == Outranked::kType) {
+    return for_each_entry<Outranked>(payload, [&](const Outranked& said) {
+      if (said.upper == context_.boot && !std::exchange(is_outranked_, true))
+        context_.count(node::Counter::refused_by_sites);
+    });
+  }
+  // Its clock and its blank slots are for others to read.
+  if (context_.lineages != nullptr && recognised_by_ == 0)
+    return type != Ping::kType && type != Pong::kType && type != Aired::kType;
+  switch (type) {
+    case PairNotice::kType:
+      return for_each_entry<PairNotice>(payload, [&](const PairNotice& notice) {
+        context_.host.history().record(history::Report(outbox_.to(), boot_, notice.slot));
+        return on_notice(notice);
+      });
+    case Mark::kType:
+      return for_each_entry<Mark>(payload, [&](const Mark& mark) { return on_mark(mark.block, false); });
+    case Leave::kType:
+      return for_each_entry<Leave>(payload, [&](const Leave& leave) { return on_mark(leave.block, true); });
+    case GivenUp::kType:
+      return for_each_entry<GivenUp>(payload, [&](const GivenUp& said) { return on_given_up(said); });
+    case Overtaken::kType:
+      return for_each_entry<Overtaken>(payload, [&](const Overtaken& said) { return on_overtaken(said); });
+    case Disowned::kType:
+      return for_each_entry<Disowned>(payload, [&](const Disowned& said) { return on_disowned(said); });
+    case Gone::kType:
+      return for_each_entry<Gone>(payload, [&](const Gone& gone) { return on_gone(gone); });
+    case Join::kType:
+      // One to a datagram, so that the answers are bounded too.
+      return payload.size() == wire_size<Join>() &&
+             for_each_entry<Join>(payload, [&](const Join& join) { return on_join(join); });
+    default:
+      return false;
+  }
 }
 
 bool SiteLink::on_notice(const PairNotice& notice) {
@@ -257,8 +287,8 @@ void SiteLink::tell_generations() {
   }
 }
 
-// This node's file may have been put back together with the site's. A holder would then have shown the blocks of
-// a later start, unless both have lost their disks, or one has and the other is silent.
+// This node's file may have been put back together with the site's. A holder would then have shown the blocks
+// of a later start, unless both have lost their disks, or one has and the other is silent.
 Boot SiteLink::earlier_boot() const {
   const Incarnations& known = context_.incarnations;
   Spread no_witnesses(context_.settings);
@@ -298,10 +328,10 @@ void SiteLink::welcome() {
   // 0.4.0 ended a removed site's users without a record of that.
   const Nanos orphaned =
       std::max<Nanos>(views_.orphaning(index()).time, views_.members().of(outbox_.to()).since > 0 ? 1 : 0);
-  outbox_.add_with(Welcome{boot_, join_.attempt, join_.first, next, 0, census_.has_orphans(), is_vouched_,
-                           orphaned, earlier_boot(),
-                           views_.orphaning(index()).renewed, census_.generations_heard()},
-                   Bytes(bytes.data(), places.at()));
+  outbox_.add_with(
+      Welcome{boot_, join_.attempt, join_.first, next, 0, census_.has_orphans(), is_vouched_, orphaned,
+              earlier_boot(), views_.orphaning(index()).renewed, census_.generations_heard()},
+      Bytes(bytes.data(), places.at()));
   outbox_.flush();
 }
 

@@ -51,6 +51,8 @@ class SiteLink {
     Recognisers echoes;
   };
 
+  bool on_message(std::uint8_t type, Bytes payload);
+  void introduce();
   bool on_notice(const protocol::PairNotice& notice);
   bool on_mark(const protocol::BlockId& mark, bool last);
   bool on_given_up(const protocol::GivenUp& given_up);
@@ -89,10 +91,13 @@ class SiteLink {
   protocol::PairNotice notice_;
   Boot boot_ = 0;
   bool heard_ = false;
-  protocol::Join join_;        ///< the latest of that boot
-  bool owes_welcome_ = false;  ///< to that
-  bool must_renew_ = false;    ///< its present generations are not meant for that attempt
-  bool starts_clean_ = false;  ///< that attempt is fresh, and has had no welcome
+  Boot recognised_by_ = 0;  ///< the site's latest start that has taken this one for the present one
+  bool is_outranked_ = false;
+  Slot next_introduction_ = 0;  ///< as `ticks_`
+  protocol::Join join_;         ///< the latest of that boot
+  bool owes_welcome_ = false;   ///< to that
+  bool must_renew_ = false;     ///< its present generations are not meant for that attempt
+  bool starts_clean_ = false;   ///< that attempt is fresh, and has had no welcome
   std::size_t next_told_ = 0;
   bool has_served_ = false;
   bool is_vouched_ = false;  ///< as in Welcome

@@ -80,8 +80,8 @@ void Views::on_emptied(NodeId site) {
   save_again();
 }
 
-// A store that was emptied or restored has a server out from before it was last added, and one that was written
-// from an edited folder has it as a spare. Nobody has said that it is dead.
+// A store that was emptied or restored has a server out from before it was last added, and one that was
+// written from an edited folder has it as a spare. Nobody has said that it is dead.
 void Views::keep_servers(node::Members& next) const {
   for (auto& [node, term] : next.terms) {
     const node::Members::Term was = saving_.of(node);

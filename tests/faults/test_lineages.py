@@ -69,7 +69,6 @@ class Lineages(FaultTest):
         pool.allow(0.4)
         self.assertEqual(old.count("deliver", "gap", "end", since=since), 0)
 
-    @open_bug("L60")
     def test_replaced_host_boots_beside_the_other_server_of_two(self) -> None:
         pool = self.serving(Pool(servers=2))
         old, (unaware, aware) = pool.upper, pool.servers

@@ -6,7 +6,7 @@ import shutil
 import signal
 from pathlib import Path
 
-from harness import FaultTest, Pool, edit, now, open_bug, run
+from harness import FaultTest, Pool, edit, now, run
 
 STATE = "node-state"
 

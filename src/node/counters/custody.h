@@ -35,6 +35,7 @@
   X(users_cut_short, "upper: users whose last blocks may have been lost")                           \
   X(cursors_disowned, "upper: cursors of the application that are beyond all that their site sent") \
   X(false_proofs, "upper: users that were ended too soon, and had more acknowledged blocks")        \
+  X(refused_by_sites, "upper: sites that have met its replacement, and that it does not serve")     \
   X(users_ended, "upper: users that the application has been told have ended")                      \
   X(users_set_aside, "upper: orphans that made way for new users before they had ended")            \
   X(users_awaiting_servers, "upper: orphans whose end has had to wait for silent servers")          \

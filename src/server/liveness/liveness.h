@@ -55,7 +55,8 @@ class Liveness {
   /// For any datagram. While they come, no other process has this server's address. These three take
   /// times as Context::steady gives them.
   void note_reached(NodeId from, Nanos arrived);
-  /// Whether none has come for kCutOff, at any time after that one, from a node that could tell of such a process.
+  /// Whether none has come for kCutOff, at any time after that one, from a node that could tell of such a
+  /// process.
   bool was_cut_off(Nanos after, Nanos now) const {
     return now > witnessed_ + protocol::kCutOff || cut_off_ >= after;
   }

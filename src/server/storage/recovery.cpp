@@ -222,14 +222,16 @@ bool Recovery::on_census(NodeId upper, const Census& census, Bytes blocks) {
   const bool good = for_each_entry<BlockId>(blocks, [&](const BlockId& from) {
     HeldBlock* first = store_.blocks().first_from(from);
     const HeldBlock* last = store_.blocks().last(from.user);
-    Held held{index++, first != nullptr ? first->id.seq : Held::kNone, last != nullptr ? last->id.seq + 1 : 0};
+    Held held{index++, first != nullptr ? first->id.seq : Held::kNone,
+              last != nullptr ? last->id.seq + 1 : 0};
     held.is_first_hand = last != nullptr && (last->was_acked || last->acked_with);
     held.is_passed = !census.wants_masks && from.seq > 0 && from.seq <= store_.blocks().passed(from.user);
     held.synced = store_.blocks().synced(from.user);
     for (Seq bit = 0; census.wants_masks && first != nullptr && bit < Held::kMaskBlocks; ++bit)
       held.mask |= store_.holds({from.user, from.seq + bit}) ? std::uint64_t{1} << bit : 0;
     if (first != nullptr && !census.wants_masks) releaser_.hurry(*first);
-    if (first != nullptr || held.after > 0 || held.is_passed || held.synced > (census.wants_masks ? from.seq : 0))
+    if (first != nullptr || held.after > 0 || held.is_passed ||
+        held.synced > (census.wants_masks ? from.seq : 0))
       held_.push_back(held);
     return index <= Census::kMostBlocks && context_.settings.site_of_user(from.user) == census.site;
   });
