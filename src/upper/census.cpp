@@ -246,7 +246,9 @@ bool Census::on_holding(NodeId server, const protocol::Holding& holding, Bytes e
     Asked& asked = asked_[held.index];
     if (!reorder_.stream_of(asked.from).is_aside() || held.first < last_seq_of(asked.from.seq))
       asked.first_held = std::min(asked.first_held, held.first);
-    if (held.after > 0 && witness_of(server.index(), holding) == Witness::kIntact) {
+    // One that has left service asks for no confirmation, so its blocks may be long delivered.
+    if (held.after > 0 && witness_of(server.index(), holding) == Witness::kIntact &&
+        !views_.members().of(server).is_idle()) {
       ++asked.holders;
       asked.is_first_hand |= held.is_first_hand;
     }

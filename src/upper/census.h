@@ -42,6 +42,8 @@ class Census {
   std::uint64_t generations_heard() const { return heard_.generations; }
   /// Whether it has never been welcomed, by any life.
   bool is_new() const { return is_new_; }
+  /// Whether anybody could have shown that the application has gone back.
+  bool has_witness() const;
   /// Whether the map was read after the site last joined or lost a block.
   bool has_fresh_map() const { return views_.read() > stale_reads_; }
 
@@ -104,8 +106,6 @@ class Census {
   bool is_closing_due() const;
   /// Whether a server may hold blocks that this node's map knows nothing of.
   bool is_map_behind() const;
-  /// Whether anybody could have shown that the application has gone back.
-  bool has_witness() const;
   bool is_open(Stream stream, const Doubt& doubt) const;
   /// Whether a pair's worth of servers has answered, and the others have had this long.
   bool has_waited(Slot slots) const;

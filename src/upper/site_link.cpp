@@ -300,7 +300,7 @@ Boot SiteLink::earlier_boot() const {
     has_new_disk |= !is_silent;
     no_witnesses.add(server);
   }
-  const bool is_unconfirmed = has_new_disk && no_witnesses.has_two_domains();
+  const bool is_unconfirmed = (has_new_disk && no_witnesses.has_two_domains()) || !census_.has_witness();
   return is_unconfirmed && known.is_earlier_from_disk(outbox_.to()) ? 0 : known.earlier_boot_of(outbox_.to());
 }
 

@@ -221,6 +221,60 @@ TEST_F(ApartFromItsCursors, ASiteInDoubtHandsOverItsLastCopiesAndThenTakesNewNum
   EXPECT_EQ(cell.mark(kUser), first_seq(1));
 }
 
+TEST_F(ApartFromItsCursors, ARebootedSitesServersKeepTheirBlocksFromACursorThatIsOneTooHigh) {
+  cell.forget();
+  application.cursors[kUser] = 3;
+  start_ends();
+  EXPECT_EQ(disowned(), 1);
+  application.cursors[kUser] = 1;
+  start_ends();
+  EXPECT_THAT(delivered(), ElementsAre(0, 1));
+}
+
+TEST_F(CatchingUp, ACursorPassesGivenUpBlocksOnceTheServersKnowAndIsThenBelieved) {
+  bool hears_passing = false;
+  stage.passes = [&](const fake::Packet& packet, NodeId /*to*/) {
+    return !packet.has(protocol::Confirm::kType) && (hears_passing || !packet.has(protocol::Passing::kType));
+  };
+  send(1);
+  for (const bool hears : {false, true}) {
+    hears_passing = hears;
+    stage.say({kSite}, kUpper, protocol::GivenUp{{kUser, 1}, 4});
+    stage.run_for(millis(5));
+    EXPECT_EQ(application.cursor(kUser), hears ? 4 : 1);
+  }
+  stage.kill(kUpper);
+  reboot_site();
+  stage.run_for(millis(5));
+  ASSERT_EQ(held(), 2);
+  stage.start(kUpper);
+  stage.run_for(millis(30));
+  EXPECT_EQ(stage.counter(kUpper, Counter::cursors_disowned), 0);
+  EXPECT_EQ(cell.mark(kUser), first_seq(1));
+}
+
+// As after both have read them back from their spools.
+TEST_F(CatchingUp, OldCopiesOnRestartedServersDisownNoCursor) {
+  send(3);
+  const std::vector<fake::Packet> old = stage.log;
+  stage.start_servers();
+  stage.run_for(millis(50));
+  stage.kill(kUpper);
+  const auto copy = std::ranges::find_if(old, [](const auto& one) { return one.has(protocol::Copy::kType); });
+  const fake::Block block = fake::block_of(kUser, 0, application.delivered.front().bytes.size());
+  stage.play({NodeId::server(0), 2}, NodeId::server(1), [&](protocol::Outbox& outbox) {
+    outbox.add_with(copy->entries<protocol::Copy>().front(), block);
+  });
+  stage.kill(NodeId::server(0));
+  reboot_site();
+  stage.run_for(millis(20));
+  ASSERT_EQ(stage.counter(NodeId::server(2), Counter::held_blocks), 1);
+  stage.start(kUpper);
+  stage.run_for(millis(30));
+  EXPECT_EQ(stage.counter(kUpper, Counter::cursors_disowned), 0);
+  EXPECT_EQ(cell.mark(kUser), first_seq(1));
+}
+
 TEST_F(CatchingUp, ALaterLifeStillKnowsThatAUserAsideIsFromABackup) {
   send(2);
   reboot_site();

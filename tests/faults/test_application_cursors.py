@@ -166,6 +166,27 @@ class ApplicationCursors(FaultTest):
     def test_backup_is_restored_beside_servers_with_new_disks_and_the_holders_start_late(self) -> None:
         self.restore_while_the_holders_are_off(others_lose_disks=True)
 
+    @open_bug("L53")
+    def test_backup_is_restored_beside_servers_that_were_off_since_and_the_holders_start_late(self) -> None:
+        pool = self.serving(Pool(servers=4))
+        others = pool.servers[2:]
+        pool.until_synced()
+        backup = pool.upper.cursors.read_bytes()
+        pool.stop(*others)
+        pool.power_off(pool.site)
+        pool.start(pool.site)
+        pool.serve(200)
+        pool.leave_blocks_waiting()
+        pool.power_off(*pool.nodes)
+        self.restore(pool, backup)
+        pool.site.turn(load=0.3)
+        pool.start(*others, pool.upper, pool.site)
+        pool.allow_service(0.5)
+        pool.start()
+        pool.serve(400)
+        pool.promise_patience_s = 3
+        pool.judge(named_loss_from=0)
+
     def start_with_longer_cursors(self, change_record: Callable[[str], str], reboots: bool = False) -> None:
         pool = self.serving(Pool())
         pool.until_synced()
@@ -237,6 +258,13 @@ class ApplicationCursors(FaultTest):
         )
 
     def test_application_has_slightly_longer_cursors_as_its_site_reboots(self) -> None:
+        self.lengthen_cursors_as_the_site_reboots(50)
+
+    @open_bug("L46")
+    def test_application_has_longer_cursors_that_its_blocks_have_reached(self) -> None:
+        self.lengthen_cursors_as_the_site_reboots(2)
+
+    def lengthen_cursors_as_the_site_reboots(self, by: int) -> None:
         pool = self.serving(Pool())
         pool.until_synced()
         pool.kill(pool.upper)
@@ -244,7 +272,7 @@ class ApplicationCursors(FaultTest):
         pool.until_spooled()
         pool.power_off(pool.site)
         own = pool.upper.cursors.read_text()
-        pool.upper.cursors.write_text(lengthened(own, 50))
+        pool.upper.cursors.write_text(lengthened(own, by))
         pool.site.turn(load=0.3)
         pool.start()
         pool.allow_service(0.3)

@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import FaultTest, Node, Pool, now
+from harness import FaultTest, Node, Pool, now, open_bug
 
 
 def twin_of(pool: Pool, old: Node) -> Node:
@@ -27,6 +27,30 @@ class DiskRunsTwice(FaultTest):
         far_site.host.run("ip", "neigh", "replace", old.host.address, "lladdr", old.host.mac, "dev", "eth0")
         pool.start(twin)
         pool.serve(50, site)
+        pool.power_off(site, twin, other)
+        pool.network.give_address(old.host)
+        pool.network.heal()
+        since = now()
+        pool.start(pool.upper, site)
+        pool.allow(0.3, lambda: pool.upper.count("end", since=since))
+        pool.start(other)
+        pool.kill(old)
+        pool.start(old)
+        pool.judge(named_loss_from=0)
+
+    @open_bug("L20")
+    def test_server_runs_twice_and_the_first_keeps_hearing_another_domain(self) -> None:
+        pool = self.serving(Pool())
+        (old, other, far), site = pool.servers, pool.site
+        old.may_exit = True
+        pool.power_off(pool.upper)
+        pool.cut([far], [other, site])
+        pool.cut([old], [other, site], one_way=True)
+        twin = twin_of(pool, old)
+        pool.cut([twin], [far], one_way=True)
+        far.host.run("ip", "neigh", "replace", old.host.address, "lladdr", old.host.mac, "dev", "eth0")
+        pool.start(twin)
+        pool.serve()
         pool.power_off(site, twin, other)
         pool.network.give_address(old.host)
         pool.network.heal()

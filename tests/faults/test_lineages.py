@@ -70,6 +70,14 @@ class Lineages(FaultTest):
         self.assertEqual(old.count("deliver", "gap", "end", since=since), 0)
 
     def test_replaced_host_boots_beside_the_other_server_of_two(self) -> None:
+        pool, old = self.boot_beside_the_other_server_of_two(site_restarts=False)
+        pool.expect("its log says why", lambda: "met a replacement" in old.log())
+
+    @open_bug("L60")
+    def test_replaced_host_boots_beside_the_other_server_of_two_and_a_restarted_site(self) -> None:
+        self.boot_beside_the_other_server_of_two(site_restarts=True)
+
+    def boot_beside_the_other_server_of_two(self, site_restarts: bool) -> tuple[Pool, Node]:
         pool = self.serving(Pool(servers=2))
         old, (unaware, aware) = pool.upper, pool.servers
         pool.leave_blocks_waiting()
@@ -79,7 +87,11 @@ class Lineages(FaultTest):
         pool.start(new)
         pool.until("the replacement delivers", lambda: new.count("deliver", since=since) >= 20)
         pool.power_off(new, aware)
+        if site_restarts:
+            pool.kill(pool.site)
+            pool.start(pool.site)
         self.expect_the_old_host_takes_nothing(pool, old, unaware)
+        return pool, old
 
     def test_replaced_host_boots_beside_a_server_that_missed_the_replacement(self) -> None:
         pool = self.serving(Pool())

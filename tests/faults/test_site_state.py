@@ -6,7 +6,7 @@ import shutil
 import signal
 from pathlib import Path
 
-from harness import FaultTest, Pool, edit, now, run
+from harness import FaultTest, Pool, edit, now, open_bug, run
 
 STATE = "node-state"
 
@@ -184,8 +184,16 @@ class SiteState(FaultTest):
     def test_backup_from_a_planned_stop_is_written_back_with_the_upper_nodes_lineage(self) -> None:
         self.write_back_a_planned_stop(with_lineage=True)
 
-    def write_back_a_planned_stop(self, with_lineage: bool) -> None:
+    def test_backup_from_a_planned_stop_is_written_back_and_the_upper_node_starts_twice(self) -> None:
+        self.write_back_a_planned_stop(with_lineage=True, upper_starts_twice=True)
+
+    @open_bug("L31")
+    def test_backup_from_a_planned_stop_is_written_back_beside_a_server_that_was_off_since(self) -> None:
+        self.write_back_a_planned_stop(with_lineage=True, upper_starts_twice=True, servers_off=1)
+
+    def write_back_a_planned_stop(self, with_lineage: bool, upper_starts_twice: bool = False, servers_off: int = 0) -> None:
         pool = self.serving(Pool(settings={"history.mb": "off"}))
+        off, holders = pool.servers[:servers_off], pool.servers[servers_off:]
         pool.quiet()
         pool.stop(pool.site)
         paths = [*pool.site.host.memory.iterdir(), *pool.site.folder.glob("*.age")]
@@ -193,16 +201,24 @@ class SiteState(FaultTest):
         old = {path: path.read_bytes() for path in paths}
         pool.upper.turn(sync_slots=0)
         pool.until("syncs stall", pool.upper.has_turned)
+        pool.stop(*off)
         pool.site.turn(load=0.3)
-        pool.start()
+        pool.start(pool.site)
         pool.serve()
         pool.kill(pool.site)
         pool.power_off(pool.upper)
-        pool.destroy(*pool.servers)
+        pool.destroy(*holders)
         for path, content in old.items():
             with path.open("r+b") as file:
                 file.write(content)
         pool.upper.turn(sync_slots=4)
+        if upper_starts_twice:
+            pool.start(*pool.servers, pool.upper)
+            pool.until("it runs", pool.upper.metrics)
+            pool.allow(0.1)
+            pool.stop(pool.upper)
+        if off:
+            pool.promise_patience_s = 10
         pool.start()
         pool.expect_service()
         pool.judge(named_loss_from=0)

@@ -14,11 +14,12 @@ Newcomer::Newcomer(protocol::Context& context, const Liveness& liveness)
       liveness_(liveness),
       outbox_(context, NodeId::upper(0)),
       is_known_(context.lineages == nullptr || context.lineages->is_known()),
+      is_ready_(context.lineages == nullptr),
       uppers_(context.settings.uppers) {}
 
 void Newcomer::ask(NodeId node) {
   outbox_.readdress(node);
-  outbox_.add(protocol::Inquiry{context_.boot, !is_known_});
+  outbox_.add(protocol::Inquiry{context_.boot, !is_ready_});
   outbox_.flush();
 }
 
@@ -37,7 +38,7 @@ bool Newcomer::has_two_other_domains() const {
 void Newcomer::tick() {
   if (context_.lineages == nullptr) return;
   const Slot tick = ticks_++;
-  if (is_known_) {
+  if (is_ready_) {
     if (context_.shard == 0 && (tick + context_.self.index()) % kKnownAsksEvery == 0)
       ask(NodeId::upper(static_cast<int>(tick / kKnownAsksEvery % std::ssize(uppers_))));
     return;
@@ -45,9 +46,12 @@ void Newcomer::tick() {
   witnessed_ticks_ += first_witness_ ? 1 : 0;
   if (tick % kAskEvery != 0) return;
   // With only one other domain, it waits until the server that it replaces must have noticed its own absence.
-  is_known_ = std::ranges::count(uppers_, false) == 0 || has_second_witness_ ||
-              (witnessed_ticks_ > slot_at(Liveness::kLongCutOff) && !has_two_other_domains());
-  if (is_known_) return context_.lineages->set_known();
+  const bool has_waited = is_known_
+                              ? tick > slot_at(protocol::kCutOff)
+                              : witnessed_ticks_ > slot_at(Liveness::kLongCutOff) && !has_two_other_domains();
+  is_ready_ = std::ranges::count(uppers_, false) == 0 || has_second_witness_ || has_waited;
+  is_known_ |= is_ready_;
+  if (is_ready_) return context_.lineages->set_known();
   for (int index = 0; index < std::ssize(uppers_); ++index) {
     if (!uppers_[index]) ask(NodeId::upper(index));
   }
