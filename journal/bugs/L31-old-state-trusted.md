@@ -1,6 +1,6 @@
 # L31: old state is trusted, and numbers are used twice
 
-**Status:** open: an old state is still trusted if it is put back below the file system, or with the upper node's `lineage/`, and the holders have lost their disks, and blocks come with other bytes
+**Status:** open: an old state is still trusted, and blocks come with other bytes, if it is put back below the file system and the holders have lost their disks. With the upper node's `lineage/` put back, it takes a server that was off and two starts of that node too
 
 **Found by** models that restored and damaged the state under 0.3.0.
 
@@ -15,10 +15,12 @@ The last note of a site that was stopped says so. Its state is then old only if 
 **What no node can tell.** Take a snapshot below the file system, which brings back the change times too, and restore it within one boot of the host, after the upper node has been away since the snapshot and both holders have lost their disks. Every node is then bit for bit as if the site had been killed at the snapshot, when all its blocks must come and its users carry on.
 The same holds for a state from the site's last 20 ms. Reboot a host whose disk is rolled back, or remove its `node-state`.
 
-**Also open.** A model wrote back a site's backup from a planned stop together with its upper node's `lineage/` file, and wiped every server. 110 and 122 numbers were used again in two plays, with no gap or alarm. The old file clears the site's doubt. Two fixes were weighed and not built. A server could confirm the file, but one that has already met the new start has forgotten the last, so a `chmod -R` would give false gaps again. The application's record could name the last start, but every restart of a site would then wait for a sync, and the record has only two bytes a site left.
+**With the upper node's file.** A model wrote back a site's backup from a planned stop together with its upper node's `lineage/` file, and wiped every server. 110 and 122 numbers were used again in two plays, with no gap or alarm, since the old file cleared the site's doubt.
+The file's word now counts only while a holder of any later block must still have its disk. It does not once servers of two domains have begun a new lineage since the file was read, or one has and another is silent, or no server knows anything of the site ([L53](L53-backup-reuses-numbers.md)). A `chmod -R` alone still ends nobody.
+What is left: the upper node starts, notes the new lineages, and starts again before the site does, beside a server that was off since the backup. The application's record could name the site's last start, but every restart of a site would then wait for a sync, and a backup of the host has the record too.
 
 **Test.** `faults.whole_host_is_written_back_in_place`, `backup_from_a_planned_stop_is_written_back_in_place`, `site_files_change_their_mode_*`, `old_state_has_lost_its_stamp`, `old_state_is_written_over_the_same_file` and `copy_of_a_state_is_used_with_no_epoch`; `custody.ApartFromItsCursors.ASiteInDoubt*`.
-`faults.old_state_is_written_back_and_its_note_is_deleted` has the note that has gone. `backup_from_a_planned_stop_is_written_back_with_the_upper_nodes_lineage` shows what is left, and is marked as open.
+`faults.old_state_is_written_back_and_its_note_is_deleted` has the note that has gone. `backup_from_a_planned_stop_is_written_back_with_the_upper_nodes_lineage` and `_and_the_upper_node_starts_twice` have the upper node's file. `_beside_a_server_that_was_off_since` shows what is left, and is marked as open.
 
 **Cost.** Two more system calls for each site every 20 ms. A `chown`, `chmod` or hard link in the folder after the site has crashed, or a note that is deleted while it is down, ends its users at its next start, with the alarm if two domains have restarted too. Blocks that were acknowledged above a hole then need a server's copy.
 

@@ -1,6 +1,6 @@
 # L46: cursors that are too high are believed, and new blocks are dropped in silence
 
-**Status:** open: after a reboot of the site, a cursor that is too high by less than 64 blocks is still believed, and acknowledged blocks are skipped with no alarm
+**Status:** open: a cursor that is too high is still believed if acknowledged blocks reach that far, which no node can tell from a right one
 
 **Found by** a model that checked the replaced test of [L15](L15-foreign-cursors.md), and played its first workload again on real processes.
 
@@ -17,21 +17,24 @@
 
 A site that keeps no block has nothing to lose, and takes new numbers.
 
-The upper node confirms nothing below its first cursor until the site or a server has shown a number that high, so the servers keep their copies too. A site that has rebooted cannot disown anything. Its users are not ended while two intact servers hold blocks more than a window below a cursor that none of them knows.
+The upper node confirms nothing below its first cursor until the site or a server has shown a number that high, so the servers keep their copies too. A site that has rebooted cannot disown anything. Its users are not ended while two intact servers in service hold blocks below a cursor that no server knows, and one of them took part in the last one's ACK ([H61](H61-right-cursors-disowned.md)).
+That check first let a cursor be 64 blocks out, since only the site knew whether its MAC had given those up. A model that retested it lost 60 to 74 blocks in silence that way. Now the upper node tells servers of two domains (`Passing`), and names the gap only once they have echoed it. So one block too many shows.
 
 **What no node can tell.** A cursor is only a number, so in these cases every node is in the very state that a right cursor would have left:
 - The cursor is too high, but not beyond the site's mark, and no other place gives the application away. A life of the upper node that nobody heard could have delivered and synced exactly those blocks, and died before it confirmed one. Withholding marks from a silent upper node would narrow that to its last moments, at the price of holding acknowledged blocks back in a one-way cut.
 - The site has rebooted, and the servers cannot bear witness, as after a power cut: a spool holds blocks that were delivered long ago. If two domains have failed, the users' ends raise the alarm for a loss anyway.
-- The site has rebooted, and the cursor is within a window of the servers' last block, or at a later user's first. Only the site knew whether its MAC had given those blocks up, or its user had left. A model that retested the fix lost 60 to 74 blocks in silence that way.
+- The site has rebooted, and the cursor is at a later user's first block. Only the site knew whether its user had left. Telling the servers first would cost a round trip for each user that leaves, and catch only a wrong cursor whose count is exactly 0.
 - The site's files are in doubt too, as a restored site's are.
 
 In each, the application has broken its side: it did not return the cursors that it saved.
 
 **Test.** `tests/faults/test_application_cursors.py`: longer cursors, and those of later users, with a site that runs, restarts or reboots. Each then loses the site's memory, puts the cursors right and expects every block. `custody.ApartFromItsCursors.*` has each witness.
-`faults.application_has_slightly_longer_cursors_as_its_site_reboots` shows what is left, and is marked as open.
+`faults.application_has_slightly_longer_cursors_as_its_site_reboots` and `custody.CatchingUp.ACursorPassesGivenUpBlocks*` have the given-up blocks. `faults.application_has_longer_cursors_that_its_blocks_have_reached` shows what is left, and is marked as open.
 
 **Cost.** The record changes at each reboot or removal of a site, and has 11 more bytes for such a site. A server answers a census for every place that it has served. Copies whose confirmation was lost with the upper node stay until their site is back or removed.
+Protocol 8. A given-up block's gap waits for a round trip to the site's pair, or after 4 ms to any servers of two domains. In a pool of two, one server is enough.
 A site whose disk is rolled back below its file system, while the upper node and all servers restart, is refused with the same alarm until its `node-state` is removed.
 
 **Tried.** L15's first fix refused the first state, and with it a host that was rolled back to a snapshot, which must start. Taking the map's dates as the witness of an end left a replaced site out for good, once everybody had restarted (`custody.ReplacementSearch`, seed 21).
 On paper only: generations drawn from the pool's time. Another run's cursor would then seldom be in the site's generation, but could still be above it, so the witnesses are needed all the same. And an application that has gone back is told of an end for each generation between.
+Also on paper: a bound on the cursors in the application's record. It would show every cursor that is too high, but only if it were saved before each slot's deliveries, and programs that follow 0.5.0 sync each record at once.

@@ -21,3 +21,4 @@ The blocks that they acknowledge meanwhile belong to users that have ended. The 
 **Cost.** A server's answer waits for its disk after a replacement, for 250 ms at most.
 
 **Tried.** Four more bytes in each `Copy` failed `cases.sim-server-takeover-2000` and one seed of `AreOnTimeWithinEachSurge`.
+On paper: a lease, so that a site or a server stops some time after it last heard its upper node. The replacement could then wait that out, but the same timer would end the uplink in every longer absence of an upper node (P40). Those three nodes get no datagram that differs between the two runs, so any rule that stops them in one stops them in the other.

@@ -1,6 +1,6 @@
 # L53: after a restore and a power cut, numbers are used twice and blocks come with another user's bytes
 
-**Status:** open: a restore still uses numbers twice if the holders are silent and every server that answers has lost its disk, or was away since the backup
+**Status:** open: a restore still uses numbers twice if the holders are silent, and no server that answers has been told of anything since the backup, though one has kept its disk
 
 **Found by** a model that restored backups under 0.4.0, on real processes (`backup_reuses_numbers`).
 
@@ -11,12 +11,16 @@
 **Fix.** Every server is told. A `Vouch` has the site's `Progress`: sums over its places of what the application has synced, and the highest generation. It is sent at each synced end, and saved in `DIR/NODE.progress`. A census brings it back.
 If the cursors give less, the application has gone back. Each generation that a place may have reached then becomes an orphan in turn. Each is set aside or ended with proof, gets what the servers still hold, and ends with a gap. New users start after the last of them. [L54](L54-backup-after-a-rolling-restart.md) and [L55](L55-backup-with-users-aside.md) use the same witness.
 
-**What is left.** The witness is any server that answers. If each of those has lost its disk, or was away for all the time since the backup, while the holders are silent, the nodes that run are just as they would be with no restore. Only waiting for the silent servers could tell, and one dead server would then keep every site out after a power cut. After a restore, start the servers first.
+A server with a new disk is no witness. If the application has synced anything of the site and no server that answers knows of that, nobody is set aside: the site waits until a silent server is back or removed.
+
+**What is left.** A server that was away for all the time since the backup is a witness that knows nothing. Beside only such servers, the nodes that run are just as they would be with no restore. So they are if the backup is from before the site's first block, or is empty, and all that answer have new disks.
+To tell, the servers that must save a new generation and those that must answer after a restart would have to overlap. With four domains or more, either half may have to serve alone (P31), so they cannot. After a restore, start the servers first.
 
 **Test.** `faults.backup_is_restored_after_a_power_cut_and_the_holders_start_late`.
-`faults.backup_is_restored_beside_servers_with_new_disks_and_the_holders_start_late` shows what is left, and is marked as open.
+`faults.backup_is_restored_beside_servers_with_new_disks_and_the_holders_start_late` has the new disks. `backup_is_restored_beside_servers_that_were_off_since_and_the_holders_start_late` shows what is left, and is marked as open.
 
 **Cost.** 28 bytes in each `Vouch` and `Holding`, and a `Vouch` to each server for each user that ends. A server syncs a file of one line a site at most 10 times a second while users end, and otherwise once in 10 s. A stop waits 0.1 s at most for that (`faults.server_stops_while_its_disk_does_not_sync`).
 After a restore, a place may be told of a gap and an end for users that only other places have had. If it has no room to set them all aside, its site waits for the silent servers.
+So does a rebooted site beside a restarted upper node, with no restore, if every server that answers has a new disk. A place's very first block costs a `Vouch` to each server, if it is the site's first.
 
 **Tried.** On paper only. A generation drawn from the time is fresh only while users leave more slowly than it runs, and 28 bits do not last for both. The generations that it skips could not be set aside, so what the late servers hold of them would be dropped, or named in a false gap at every such start.

@@ -9,8 +9,8 @@
 **Cause.** Only the life of the upper node that had welcomed a site knew that it may have sent blocks.
 
 **Fix.** The application's record has that. It holds until the site is known to be empty, and counts for users that are set aside too.
-The first `Welcome` of a new site does not wait for that sync. If the upper node's host fails within it, such a loss still has only its gap.
+A site's first `Welcome` waits until that is synced. It did not at first, so the loss had only its gap if the upper node's host failed within that sync.
 
-**Test.** `faults.first_blocks_of_a_site_are_lost`, and `first_blocks_of_new_users_are_lost_and_their_site_is_removed`.
+**Test.** `faults.first_blocks_of_a_site_are_lost`, `upper_node_loses_power_before_it_has_synced_a_sites_first_welcome`, and `first_blocks_of_new_users_are_lost_and_their_site_is_removed`.
 
-**Cost.** `save_map` is called once more for each site, whose entry has 19 bytes.
+**Cost.** `save_map` is called once more for each site, whose entry has 19 bytes. A site's first start takes one sync longer, and waits while the application cannot sync.

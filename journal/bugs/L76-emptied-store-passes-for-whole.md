@@ -9,8 +9,8 @@
 **Cause.** The upper node took a spare that this store had never seen added for one that had just been removed.
 
 **Fix.** It keeps such a server as its record has it.
-By reading, a snapshot that has an earlier removal of the same server still counts once it passes the known version. That cannot be told from a removal that the operator has repeated after the restore.
+So it does if the store's removal is no later than the server's last addition, as in a snapshot that has an earlier removal. That lost 65 blocks in a play. `ranpool pool advance` dates every removal anew, so it is the operator's word that the map is right.
 
-**Test.** `faults.spares_are_added_to_an_emptied_store_one_at_a_time`.
+**Test.** `faults.spares_are_added_to_an_emptied_store_one_at_a_time`, and `store_is_restored_from_before_removed_servers_were_added_again`.
 
-**Cost.** A joined server that is dead for good must be added to a restored store, and then removed.
+**Cost.** A joined server that is dead for good must be added to a restored store, and then removed. So must one whose removal was repeated there at such an early version, unless `advance` follows.

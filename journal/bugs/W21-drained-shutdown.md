@@ -18,3 +18,5 @@ A site that is only stopped gives no such promise, so drain the sites before all
 `faults.drained_site_is_added_while_all_hosts_are_off` shows what is left, and is marked as open.
 
 **Cost.** A site that is called back serves only once its upper node has saved that map.
+
+**Tried.** On paper: keeping the note through an `add` that the upper node has not yet acted on. A backup from the drain has the same record, after the site has served again and lost blocks, so that would hide a true alarm. The servers' saved version of the map does not tell the two apart, since they read the `add` from the store themselves.
