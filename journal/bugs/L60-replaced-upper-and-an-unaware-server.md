@@ -15,7 +15,7 @@ Each site is a witness too, since it may outlast the office's power cut. An uppe
 In a larger pool, it takes two domains that were both down at the replacement, and boot with the old host before any other. Keep a replaced upper host from starting its node.
 
 **Test.** `faults.replaced_host_boots_beside_a_server_that_missed_the_replacement`. It waited for the sync of an application that it had killed, and no longer does.
-`replaced_host_boots_beside_the_other_server_of_two` has the site's word. `_and_a_restarted_site` shows what is left, and is marked as open.
+`replaced_host_boots_beside_the_other_server_of_two` has the site's word. `_and_a_rebooted_site` shows what is left, and is marked as open.
 
 **Cost.** An upper node that starts while only one domain of three or more runs delivers nothing, and reads nothing from its sites, until a second is up or the others are removed.
 Protocol 8. Each start of an upper node takes one round trip more to each site, and delivers nothing of a site that cannot hear it.

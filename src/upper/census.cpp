@@ -147,9 +147,10 @@ void Census::vouch() {
   protocol::Vouch vouch{site_, intact, fenced_, views_.members().version, removed_};
   const bool tells_progress = is_accepted_ && has_compared_;
   if (tells_progress && reorder_.take_ended(site_)) progress_ = reorder_.progress(site_);
-  // A user's end is news, and of blocks only the first.
+  // A user's end is news. A block is not, but for the first, which makes a server's disk a witness.
   const auto furthest = [&] { return tells_progress ? std::max(progress_, heard_) : heard_; };
-  vouch.progress = {furthest().generations, furthest().ended, std::min<std::uint64_t>(furthest().blocks, 1)};
+  vouch.progress = {furthest().generations, furthest().ended};
+  if (context_.lineages != nullptr && furthest().blocks > 0) vouch.progress.blocks = 1;
   const protocol::Latest site = site_start();
   const bool has_lineage = site.start.lineage != 0;
   const Told news{views_.boot_in(views_.number(), server), vouch, has_lineage ? site.start.boot : 0};

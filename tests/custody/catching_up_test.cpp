@@ -222,6 +222,7 @@ TEST_F(ApartFromItsCursors, ASiteInDoubtHandsOverItsLastCopiesAndThenTakesNewNum
 }
 
 TEST_F(ApartFromItsCursors, ARebootedSitesServersKeepTheirBlocksFromACursorThatIsOneTooHigh) {
+  stage.kill(kSite);
   cell.forget();
   application.cursors[kUser] = 3;
   start_ends();

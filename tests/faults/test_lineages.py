@@ -38,7 +38,7 @@ class Lineages(FaultTest):
         since = now()
         pool.start(*pool.servers, old)
         pool.expect("the old one stops", lambda: not old.is_running)
-        self.assertEqual(old.count("deliver", "gap", "end", since=since), 0)
+        self.assertEqual(old.count("deliver", "in_doubt", "gap", "end", since=since), 0)
         pool.network.give_address(new.host)
         pool.start(new)
         pool.expect_service()
@@ -67,17 +67,17 @@ class Lineages(FaultTest):
         since = now()
         pool.start(old, *others)
         pool.allow(0.4)
-        self.assertEqual(old.count("deliver", "gap", "end", since=since), 0)
+        self.assertEqual(old.count("deliver", "in_doubt", "gap", "end", since=since), 0)
 
     def test_replaced_host_boots_beside_the_other_server_of_two(self) -> None:
-        pool, old = self.boot_beside_the_other_server_of_two(site_restarts=False)
+        pool, old = self.boot_beside_the_other_server_of_two(site_reboots=False)
         pool.expect("its log says why", lambda: "met a replacement" in old.log())
 
     @open_bug("L60")
-    def test_replaced_host_boots_beside_the_other_server_of_two_and_a_restarted_site(self) -> None:
-        self.boot_beside_the_other_server_of_two(site_restarts=True)
+    def test_replaced_host_boots_beside_the_other_server_of_two_and_a_rebooted_site(self) -> None:
+        self.boot_beside_the_other_server_of_two(site_reboots=True)
 
-    def boot_beside_the_other_server_of_two(self, site_restarts: bool) -> tuple[Pool, Node]:
+    def boot_beside_the_other_server_of_two(self, site_reboots: bool) -> tuple[Pool, Node]:
         pool = self.serving(Pool(servers=2))
         old, (unaware, aware) = pool.upper, pool.servers
         pool.leave_blocks_waiting()
@@ -87,10 +87,13 @@ class Lineages(FaultTest):
         pool.start(new)
         pool.until("the replacement delivers", lambda: new.count("deliver", since=since) >= 20)
         pool.power_off(new, aware)
-        if site_restarts:
-            pool.kill(pool.site)
+        if site_reboots:
+            pool.power_off(pool.site)
             pool.start(pool.site)
-        self.expect_the_old_host_takes_nothing(pool, old, unaware)
+            # With one server, the time is taken only after a second.
+            pool.start(unaware)
+            pool.until("the site has the time", lambda: not pool.site.metric("clock_unset"))
+        self.expect_the_old_host_takes_nothing(pool, old, *([] if site_reboots else [unaware]))
         return pool, old
 
     def test_replaced_host_boots_beside_a_server_that_missed_the_replacement(self) -> None:
