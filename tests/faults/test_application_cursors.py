@@ -278,3 +278,24 @@ class ApplicationCursors(FaultTest):
         pool.allow_service(0.3)
         if not pool.allow(0.2, pool.alarms):
             pool.judge()
+
+    def test_site_and_upper_node_reboot_beside_drained_servers_with_old_blocks(self) -> None:
+        pool = self.serving(Pool(servers=4, etcd=True))
+        pool.kill(pool.upper)
+        pool.serve()
+        holders = sorted(pool.servers, key=lambda server: server.metric("held_blocks"))[2:]
+        pool.drain(*holders)
+        pool.start(pool.upper)
+        pool.serve(600)
+        # The others then forget how far the first place had come.
+        pool.site.turn(sending=0b1110)
+        pool.serve(100)
+        for server in [server for server in pool.servers if server not in holders]:
+            pool.stop(server)
+            pool.start(server)
+            pool.serve(300)
+        pool.power_off(pool.site, pool.upper)
+        pool.site.turn(sending=-1)
+        pool.start()
+        pool.expect_service()
+        pool.judge()

@@ -91,6 +91,9 @@ TEST_F(Endpoint, AGivenUpBlockIsNamedInItsTurnAndItsCopyIsDropped) {
   EXPECT_EQ(stage.counter(kUpper, Counter::given_up_blocks), 0);
   release(0);
   for (int repeat = 0; repeat < 2; ++repeat) stage.say({kSite}, kUpper, given_up);
+  stage.run_for(millis(1));
+  for (const NodeId server : {NodeId::server(0), NodeId::server(1)})
+    stage.say({server}, kUpper, stage.sent<protocol::Passing>(kUpper).at(0));
   stage.run_for(millis(4));
   EXPECT_EQ(stage.sent<protocol::Safe>(kUpper, kSite).back().block.seq, 2);
   mark(3);
