@@ -8,20 +8,25 @@
 namespace ranpool::protocol {
 
 /// The widest uplink block that a MAC should make: its samples cross the shared link, the site's own and a
-/// server's port within a slot, and within the time that the deadline leaves. That is the whole carrier on
-/// all but thin links. A larger block waits for the dealer's credit, or is refused if it could never be on
-/// time.
+/// server's port within a slot, and within the time that the deadline leaves, in which one core must also
+/// demodulate them. That is the whole carrier but for thin links and short deadlines. A larger block waits
+/// for the dealer's credit, or is refused if it could never be on time.
 inline int most_block_prbs(const Settings& settings) {
   // The dealer lends to a block that takes a little more of that time than this.
   constexpr double kMostOfWindow = 0.9;
   const Timing timing(settings);
-  const double time = std::min<double>(
-      kSlotTime, kMostOfWindow * static_cast<double>(timing.last_result - timing.samples_due));
+  const Nanos window = timing.last_result - timing.samples_due;
+  const double time = std::min<double>(kSlotTime, kMostOfWindow * static_cast<double>(window));
   const double bytes = std::min(std::min(settings.link_gbps, settings.site_gbps) / 8 * time,
                                 static_cast<double>(PortShares(settings).uplink));
-  int prbs = settings.prbs;
+  // More cores speed up neither a block's demodulation nor its packets. The poll loops' rounds and one code
+  // block take the rest of the time.
+  constexpr Nanos kForAnyBlock = micros(150);
+  constexpr Nanos kPerPrbAndStream = 400;
+  const Nanos by_one_core = (window - kForAnyBlock) / kPerPrbAndStream / settings.phy.streams();
   // The narrowest block that holds its own check at any MCS.
   constexpr int kLeastPrbs = 4;
+  auto prbs = static_cast<int>(std::min<Nanos>(std::max<Nanos>(by_one_core, kLeastPrbs), settings.prbs));
   while (prbs > kLeastPrbs && static_cast<double>(uplink_bytes(settings, prbs, phy::kMaxMcs)) > bytes) --prbs;
   return prbs;
 }

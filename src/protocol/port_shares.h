@@ -1,6 +1,8 @@
 #pragma once
 
-#include "protocol/settings.h"
+#include <algorithm>
+
+#include "protocol/timing.h"
 
 namespace ranpool::protocol {
 
@@ -9,7 +11,7 @@ namespace ranpool::protocol {
 struct PortShares {
   explicit PortShares(const Settings& settings)
       : submissions(static_cast<std::int64_t>(settings.port_gbps / 8 * kSlotTime / 5)),
-        uplink(13 * submissions / 4),
+        uplink(within_deadline(13 * submissions / 4, Timing(settings))),
         spare(4 * submissions - uplink),
         downlink(5 * submissions / 2),
         upper_submissions(3 * submissions) {}
@@ -20,6 +22,14 @@ struct PortShares {
   std::int64_t downlink;     ///< out, beside copies and releases
   /// Out of an upper node's port, which is as fast. With a surge's half as much again it still fits.
   std::int64_t upper_submissions;
+
+ private:
+  /// A slot's last samples wait in the port, and its copies then cross it between the next slot's samples.
+  /// Both take of the time for decoding, so with under two slots of that the port must be emptier.
+  static std::int64_t within_deadline(std::int64_t bytes, const Timing& timing) {
+    const double share = static_cast<double>(timing.last_result - timing.samples_due) / (2 * kSlotTime);
+    return static_cast<std::int64_t>(std::min(share, 1.0) * static_cast<double>(bytes));
+  }
 };
 
 }  // namespace ranpool::protocol

@@ -1,0 +1,32 @@
+# T18: with a short deadline, wide blocks are late, and a user can be stuck
+
+**Status:** mended, but for the extremes under "What is left"
+
+**Found by** a model that read the fix of [H56](H56-widest-block-never-granted.md). Another confirmed it in the simulator.
+
+**How it showed.** With a deadline of 920 us, ports of 1 Gbit/s and no fault, 55% of admitted slots were on time. One block missed every deadline, and six acknowledged blocks waited behind it for good.
+With ports of 100 Gbit/s, an idle pool was late for whole carriers of two or four antennas (all simulated).
+
+**Cause.** The uplink had 65% of a port whatever the deadline. But a slot's last samples wait in the port, and its copies cross it between the next slot's samples, and both take of W.
+The ledger also spreads a block's work over all cores, though one core demodulates it.
+
+**Fix.** Where W is under two slots, the uplink's share of a port shrinks in proportion (`PortShares`). That bounds both a slot's grants and `most_block_prbs`.
+`most_block_prbs` also allows one PRB of one stream for each 400 ns by which W is over 150 us. Neither changes anything at the default deadline and distance.
+
+**Result.** Simulated, on 500 drawn pools that prompted neither rule: deadlines of 890 to 2,000 us, ports of 0.5 to 10 Gbit/s, 1 to 4 antennas and loads of 2 to 50%.
+
+| | 0.5.0 | now |
+| --- | --- | --- |
+| Runs that broke promise 5 or left a user stuck | 128 | 1 |
+| Runs with a stuck user | 6 | 0 |
+| Late slots | 28,595 | 670 |
+| Uplink delivered, geometric mean | 1 | 0.71 |
+
+**What is left.** That one run has the default deadline, and overloads ports of 0.5 Gbit/s with datagrams of 9,000 bytes. It was not traced.
+With ports of 100 Gbit/s, 3 of 300 pools still break the promise, against 21. They have several antennas, half load and a deadline of at most 950 us.
+
+**Test.** `cases.sim-admit-thin-ports-short-deadline` and `cases.sim-admit-wide-block-short-deadline`.
+
+**Cost.** At the shortest deadline a port carries a fifth of the uplink that it did, and a block has at most 125 PRBs, divided by its streams. The whole carrier needs a W of 260 us for one stream, and 590 us for four. The FAPI end refuses wider PDUs with their cause.
+
+**Tried.** On 300 other pools, of which 85 failed, a port that shrinks only below a W of 500 us left 13 failing, and below 800 us one. With 300 ns for a PRB, 6 of the pools with fast ports failed.
