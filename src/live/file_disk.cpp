@@ -231,7 +231,8 @@ bool FileDisk::prepare_file(const Order& order) {
   const bool is_known = known != known_.end();
   // Somebody has deleted, cut or replaced it, so what its writer does not write again is gone.
   if ((is_known && known->second.identity != identity) ||
-      (order.offset > 0 && fs::file_size(path) != order.offset)) {
+      (order.offset > 0 ? fs::file_size(path) != order.offset
+                        : is_known && identity && fs::file_size(path) < known->second.size)) {
     if (order.offset == 0) known->second = {identity};
     is_folder_synced_ = false;
     note_lost(order.file);
@@ -269,8 +270,10 @@ void FileDisk::carry_out(const Order& order) {
   file.sync();
   if (named.valid()) named.get();
   is_folder_synced_ = true;
-  known_[order.file].size = order.offset + order.bytes.size();
-  known_[order.file].is_lost = false;
+  Known& known = known_[order.file];
+  // A file that is overwritten keeps its tail.
+  known.size = std::max(known.size, order.offset + order.bytes.size());
+  known.is_lost = false;
 }
 
 }  // namespace ranpool::live

@@ -99,6 +99,20 @@ TEST(CursorFile, KeepsEachUsersOwnCursorUntilItsEnd) {
   EXPECT_THAT(next.application.cursors_aside(1), testing::ElementsAre(first_seq(1) + 3));
 }
 
+TEST(CursorFile, IsPutRightWithinASecondIfAnOlderCopyIsWrittenOverIt) {
+  TearingDisk disk;
+  Booted first(disk);
+  first.application.gap(1, 0, 5, 0);
+  first.sync();
+  const Image older = disk.image;
+  first.application.set_aside(1, 5, first_seq(1), 0);
+  first.sync();
+  const Image newest = std::exchange(disk.image, older);
+  first.now += millis(1000);
+  first.sync();
+  EXPECT_EQ(disk.image, newest);
+}
+
 Image map_of(upper::Application& application) {
   const Bytes record = application.synced_map();
   return {record.begin(), record.end()};

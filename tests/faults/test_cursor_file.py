@@ -1,5 +1,7 @@
 """The cursors of `ranpool upper`."""
 
+import os
+
 from harness import FaultTest, Pool, edit, run
 
 
@@ -103,3 +105,41 @@ class CursorFile(FaultTest):
         other.write_bytes(bytes(len(whole)))
         other.replace(file)
         pool.expect("another file in its place is written whole", is_whole_again)
+
+    def test_cursor_file_is_cut_under_a_busy_node(self) -> None:
+        pool = self.use(Pool(rig=["upper"], settings={"carrier.users": 512}))
+        upper = pool.upper
+        disk = upper.host.small_disk("cursors", 8)
+        upper.options = ["--spool", disk]
+        pool.start()
+        pool.serve()
+        pool.until("it syncs", lambda: upper.metric("delivered_total") > 50)
+        (file,) = disk.rglob("*.spool")
+        size = file.stat().st_size
+        for _ in range(5):
+            os.truncate(file, 0)
+            pool.expect("it is written whole", lambda: file.stat().st_size == size)
+        # A cut just before a whole write costs nothing.
+        pool.expect("that is counted", lambda: upper.metric("spool_errors_total"))
+
+    def test_cursor_file_is_lost_or_older_at_a_restart_with_no_traffic(self) -> None:
+        pool = self.use(Pool(rig=["upper"]))
+        upper = pool.upper
+        disk = upper.host.small_disk("cursors", 8)
+        upper.options = ["--spool", disk]
+        pool.start()
+        pool.until("it syncs", lambda: upper.metric("delivered_total") > 50)
+        (file,) = disk.rglob("*.spool")
+        older = file.read_bytes()
+        pool.serve(200)
+        pool.stop(pool.site)
+        pool.until("all is synced", lambda: not any(server.metric("held_blocks") for server in pool.servers))
+        pool.stop(upper)
+        cursors = file.read_bytes()[:4096]
+        for is_put_back in False, True:
+            file.unlink()
+            if is_put_back:
+                file.write_bytes(older)
+            pool.start(upper)
+            pool.expect("it is written again", lambda: file.read_bytes()[:4096] == cursors)
+            pool.stop(upper)

@@ -61,6 +61,9 @@ ReferenceApplication::ReferenceApplication(const Scenario& scenario, int upper, 
   written_map_.go_back_to(synced_map_);
   log_.start_from_disk(file_->cursors());
   log_.record_start();
+  if (!std::ranges::equal(state_.log.synced, file_->cursors()) ||
+      synced_map_.latest().serial > file_->map().serial)
+    file_->distrust();
 }
 
 std::size_t ReferenceApplication::unsynced(Nanos now) {
@@ -72,12 +75,18 @@ std::size_t ReferenceApplication::unsynced(Nanos now) {
     synced_map_.put({syncing_serial_, syncing_map_});
     log_.sync(log_.unsynced() - syncing_, now);
   }
+  // Nothing shows an older copy that is written over the file in place.
+  if (file_ && now >= next_whole_write_) {
+    next_whole_write_ = kNever;
+    file_->distrust();
+  }
   syncing_ = log_.unsynced();
   const SavedMap::Record map = written_map_.latest();
   if (syncing_ == 0 && map.serial == synced_map_.latest().serial && !(file_ && file_->is_lost())) return 0;
   if (std::exchange(syncing_serial_, map.serial) != map.serial)
     syncing_map_.assign(map.bytes.begin(), map.bytes.end());
   sync_ends_ = now + kSyncTime;
+  next_whole_write_ = std::min(next_whole_write_, now + kBetweenWholeWrites);
   if (file_) file_->write(state_.log.cursors, log_.take_aside_changed(), map);
   return syncing_;
 }

@@ -17,6 +17,7 @@ class ReferenceApplication final : public upper::Application {
  public:
   /// Of one sync, at least. The next begins when it ends.
   static constexpr Nanos kSyncTime = millis(2);
+  static constexpr Nanos kBetweenWholeWrites = millis(1000);
 
   using State = daemon::UpperState;
 
@@ -65,6 +66,7 @@ class ReferenceApplication final : public upper::Application {
   std::uint64_t syncing_serial_ = 0;
   std::vector<std::uint8_t> syncing_map_;
   Nanos sync_ends_ = kLongAgo;
+  Nanos next_whole_write_ = kNever;  ///< a start that never writes may have a mistyped size
 };
 
 }  // namespace ranpool::rig

@@ -229,11 +229,13 @@ void CursorFile::write(std::span<const Seq> cursors, bool aside_changed, const S
   start(std::exchange(is_whole_, true) ? layout_.places * sizeof(Seq) : layout_.bytes);
 }
 
+void CursorFile::distrust() {
+  is_lost_ = true;
+  is_whole_ = false;
+}
+
 bool CursorFile::is_lost() {
-  if (const std::uint64_t losses = disk_.losses(); std::exchange(losses_, losses) != losses) {
-    is_lost_ = true;
-    is_whole_ = false;
-  }
+  if (const std::uint64_t losses = disk_.losses(); std::exchange(losses_, losses) != losses) distrust();
   return is_lost_;
 }
 

@@ -42,6 +42,8 @@ class CursorFile {
   node::Disk::State state();
   /// Whether it must be written though nothing has changed. Not while a write is under way.
   bool is_lost();
+  /// Takes it for lost.
+  void distrust();
 
  private:
   struct Layout {
