@@ -294,6 +294,20 @@ TEST_F(OwnMac, ABlockIsNotGivenUpWhileAnotherUesRetransmissionsLeaveItNoRoom) {
   EXPECT_THAT(mac->giving_up(), ElementsAre(3));
 }
 
+TEST_F(OwnMac, NorIsOneFromBeforeARestart) {
+  end(send(0), End::kFailed);
+  end(plan({{3, 1, 0, 2, 9}}).at(0), End::kAcked);
+  site.kept = true;
+  begin_life();
+  const auto wide = static_cast<std::uint16_t>(deployment.settings.prbs - 9);
+  for (int turn = 0; turn < 3 * fapi::Site::kPatience; ++turn)
+    end(plan({{4, 0, 0, wide, 9}}).at(0), End::kFailed);
+  EXPECT_THAT(mac->giving_up(), IsEmpty());
+  for (int turn = 0; turn < 2 * fapi::Site::kPatience; ++turn)
+    end(plan({{5, 0, 0, static_cast<std::uint16_t>(wide - 1), 9}}).at(0), End::kFailed);
+  EXPECT_THAT(mac->giving_up(), ElementsAre(3));
+}
+
 TEST_F(OwnMac, ADroppedBlockIsGivenUpThoughALaterOneThatCannotGoBeforeItIsResent) {
   end(send(0), End::kFailed);
   for (int turn = 0; turn < fapi::Site::kPatience + 20; ++turn)

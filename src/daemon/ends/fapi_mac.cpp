@@ -186,6 +186,14 @@ Seq FapiMac::awaited_until(UserId user) {
   return own.mark;
 }
 
+int FapiMac::prbs_at_most(UserId user, const Process& open) const {
+  if (open.pdu.rb_size != 0) return open.pdu.rb_size;
+  // It is from an earlier life.
+  const int widest = ues_[index_of(user)].at_start.widest;
+  const int most = std::min(most_prbs_, deployment_.settings.prbs_of(deployment_.settings.carrier_of(user)));
+  return widest == 0 ? most : std::min(widest, most);
+}
+
 void FapiMac::sweep() {
   for (UserId user = first_user_; user - first_user_ < ues_.size(); ++user) {
     const UeWindow& own = window(user);
@@ -193,7 +201,7 @@ void FapiMac::sweep() {
     // Other UEs' retransmissions may crowd a block out.
     for (Seq seq = own.mark; seq < own.next(); ++seq) {
       Process& open = process(user, seq);
-      if (open.pdu.rb_size > spare_prbs(user)) open.idle_since = requests_;
+      if (prbs_at_most(user, open) > spare_prbs(user)) open.idle_since = requests_;
     }
     const Seq until = awaited_until(user);
     for (Seq seq = own.mark; seq < until; ++seq) {
@@ -219,6 +227,7 @@ void FapiMac::schedule(Slot slot, const PuschPdu& pdu) {
   Process& open = process(pdu.ue, pdu.seq);
   UeWindow& own = window(pdu.ue);
   if (pdu.seq == own.next()) {
+    own.widest = std::max<std::uint16_t>(own.blocks == 0 ? 0 : own.widest, pdu.rb_size);
     ++own.blocks;
     open = {};
   } else {

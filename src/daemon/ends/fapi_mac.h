@@ -97,6 +97,7 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   void tell_ends(Slot slot);
   /// The UE's open blocks below this one hold up a later block, a new one or a drain.
   Seq awaited_until(UserId user);
+  int prbs_at_most(UserId user, const Process& open) const;
   /// Moves on the streams that would otherwise stand for ever.
   void sweep();
   /// Whether an earlier life had the block acknowledged, and may have died before the MAC heard. True once.
