@@ -12,4 +12,4 @@
 
 **Test.** `faults.folder_of_a_site_is_installed_anew_during_a_planned_stop`.
 
-**Cost.** If the upper node's and the servers' folders are all installed anew as well, nobody knows that, and by reading the users end with gaps.
+**Cost.** If the upper node's folder is installed anew as well, the users end with gaps ([W32](W32-planned-stop-is-forgotten.md)).

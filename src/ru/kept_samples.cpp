@@ -43,8 +43,8 @@ KeptSamples::KeptSamples(protocol::Context& context, MutableBytes memory)
       users_(context.settings.users_per_site()) {
   assert(memory.size() >= memory_bytes(context.settings));
   if (header_.joined == kStoppedInDoubt) {
+    header_.stopped_start = header_.boot.load();
     header_.joined = kInDoubt;
-    stopped_start_ = header_.boot;
   }
   header_.boot = context.boot;
   rebuild();

@@ -30,7 +30,10 @@ class KeptSamples {
   /// Whether an upper node has welcomed the users that this memory belongs with.
   bool has_joined() const { return header_.joined != 0; }
   static bool has_joined(Bytes memory) { return reinterpret_cast<const Header*>(memory.data())->joined != 0; }
-  void set_joined(bool joined) { header_.joined = joined ? kJoined : 0; }
+  void set_joined(bool joined) {
+    header_.stopped_start = 0;
+    header_.joined = joined ? kJoined : 0;
+  }
   /// It may be an older copy, so its samples are good, but its next numbers may have been used.
   bool is_in_doubt() const { return header_.joined == kInDoubt; }
   void set_in_doubt() { header_.joined = kInDoubt; }
@@ -39,7 +42,7 @@ class KeptSamples {
     if (joined != 0) joined = has_stopped && joined == kJoined ? kStoppedInDoubt : kInDoubt;
   }
   /// If it is in doubt, but all that this start of the site did is in it. Otherwise 0.
-  Boot stopped_start() const { return stopped_start_; }
+  Boot stopped_start() const { return header_.stopped_start; }
   /// As in the last Welcome that it took.
   Nanos orphaned() const { return header_.orphaned; }
   void set_orphaned(Nanos orphaned) { header_.orphaned = orphaned; }
@@ -108,8 +111,9 @@ class KeptSamples {
   struct alignas(64) Header {
     std::atomic<std::uint32_t> joined;
     std::atomic<std::uint32_t> pages_touched;
-    std::atomic<Nanos> orphaned;  ///< 0 from releases before 0.5.0
-    std::atomic<Boot> boot;       ///< of the last start
+    std::atomic<Nanos> orphaned;      ///< 0 from releases before 0.5.0
+    std::atomic<Boot> boot;           ///< of the last start
+    std::atomic<Boot> stopped_start;  ///< outlives starts that stay in doubt; 0 from releases before 0.6.0
   };
   /// Apart from the pages, so that freeing them does not fetch them.
   struct Link {
@@ -146,7 +150,6 @@ class KeptSamples {
   std::span<Link> links_;
   std::uint8_t* pages_;
   std::size_t stated_pages_;
-  Boot stopped_start_ = 0;
   std::uint32_t free_ = kNone;
   std::size_t pages_in_use_ = 0;
   std::size_t later_pages_ = 0;

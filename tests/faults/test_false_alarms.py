@@ -110,7 +110,7 @@ class FalseAlarms(FaultTest):
         pool.expect("the orphans end", lambda: pool.upper.count("end", since=since) >= 4)
         self.assertEqual(pool.judge().open_ended_gaps(), [])
 
-    def test_folder_of_a_site_is_installed_anew_during_a_planned_stop(self) -> None:
+    def stopped_with_a_new_folder_for_its_site(self) -> Pool:
         pool = self.serving(Pool())
         pool.quiet()
         pool.settle()
@@ -119,9 +119,29 @@ class FalseAlarms(FaultTest):
         shutil.rmtree(pool.site.folder)
         pool.install(pool.site.host)
         pool.site.turn(load=0.3)
+        return pool
+
+    def expect_a_start_with_no_gap(self, pool: Pool) -> None:
         pool.start()
         pool.expect_service()
         self.assertEqual(pool.judge().open_ended_gaps(), [])
+
+    def test_folder_of_a_site_is_installed_anew_during_a_planned_stop(self) -> None:
+        self.expect_a_start_with_no_gap(self.stopped_with_a_new_folder_for_its_site())
+
+    def test_site_with_a_new_folder_is_started_alone_and_stopped_again(self) -> None:
+        pool = self.stopped_with_a_new_folder_for_its_site()
+        pool.start(pool.site)
+        pool.until("it runs", pool.site.metrics)
+        pool.stop(pool.site)
+        self.expect_a_start_with_no_gap(pool)
+
+    @open_bug("W32")
+    def test_folders_of_a_site_and_its_upper_node_are_installed_anew_during_a_planned_stop(self) -> None:
+        pool = self.stopped_with_a_new_folder_for_its_site()
+        shutil.rmtree(pool.upper.folder)
+        pool.install(pool.upper.host)
+        self.expect_a_start_with_no_gap(pool)
 
     @open_bug("W28")
     def test_new_pool_starts_with_two_servers_late(self) -> None:
