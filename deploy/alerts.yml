@@ -2,21 +2,31 @@
 groups:
   - name: ranpool
     rules:
-      # A loss often comes just after a start, before any scrape has seen the counter at zero.
+      # A loss often comes just after a start, before any scrape has seen the counter at zero. So a count also
+      # pages unless it was there 15 minutes ago, and has not begun anew since. A node may have been down then.
       - alert: RanpoolDataLost
-        expr: increase(ranpool_lost_blocks_total[15m]) > 0 or (ranpool_lost_blocks_total > 0 unless ranpool_lost_blocks_total offset 15m)
+        expr: >-
+          increase(ranpool_lost_blocks_total[15m]) > 0
+          or (ranpool_lost_blocks_total > 0 unless ranpool_lost_blocks_total == last_over_time(ranpool_lost_blocks_total[1d] offset 15m))
+          or (ranpool_lost_blocks_total > 0 and ranpool_counting_since_seconds != last_over_time(ranpool_counting_since_seconds[1d] offset 15m))
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} has named acknowledged blocks to its application as lost"
           description: "A site lost its memory together with other copies: look for shared power or a shared host. The application has been told, and streams go on."
       - alert: RanpoolUsersCutShort
-        expr: increase(ranpool_users_cut_short_total[15m]) > 0 or (ranpool_users_cut_short_total > 0 unless ranpool_users_cut_short_total offset 15m)
+        expr: >-
+          increase(ranpool_users_cut_short_total[15m]) > 0
+          or (ranpool_users_cut_short_total > 0 unless ranpool_users_cut_short_total == last_over_time(ranpool_users_cut_short_total[1d] offset 15m))
+          or (ranpool_users_cut_short_total > 0 and ranpool_counting_since_seconds != last_over_time(ranpool_counting_since_seconds[1d] offset 15m))
         labels: {severity: page}
         annotations:
           summary: "Users of {{ $labels.node }} may have lost their last blocks with their site"
           description: "A site lost its memory together with other copies: look for shared power or a shared host. The application has been told, and streams go on."
       - alert: RanpoolCursorsDisowned
-        expr: increase(ranpool_cursors_disowned_total[15m]) > 0 or (ranpool_cursors_disowned_total > 0 unless ranpool_cursors_disowned_total offset 15m)
+        expr: >-
+          increase(ranpool_cursors_disowned_total[15m]) > 0
+          or (ranpool_cursors_disowned_total > 0 unless ranpool_cursors_disowned_total == last_over_time(ranpool_cursors_disowned_total[1d] offset 15m))
+          or (ranpool_cursors_disowned_total > 0 and ranpool_counting_since_seconds != last_over_time(ranpool_counting_since_seconds[1d] offset 15m))
         labels: {severity: page}
         annotations:
           summary: "The application of {{ $labels.node }} has cursors beyond all that their site has sent"
@@ -50,7 +60,11 @@ groups:
           summary: "{{ $labels.node }} has the last copy of a block that no server decodes"
           description: "Its user waits. Start a server with the decoder and `decoder.max_iterations` that passed it. Removing the site with `--force` gives the block up."
       - alert: RanpoolNodeDown
-        expr: up{job="ranpool"} == 0 unless on (member) label_replace(ranpool_spare, "member", "$1", "spare", "(.+)")
+        # A node with an older map may still take a member for a spare.
+        expr: >-
+          up{job="ranpool"} == 0 unless on (member) label_replace(
+            ranpool_spare unless on (member) ranpool_map_version < scalar(max(ranpool_map_version)),
+            "member", "$1", "spare", "(.+)")
         for: 10s
         labels: {severity: page}
         annotations:

@@ -55,7 +55,8 @@ struct Checkpoint {
   }
 
   void save(const std::string& path) const {
-    const int file = open_file(path + ".new");
+    // A crash may have left a longer one, whose end would pass for part of the map.
+    const int file = open_file(path + ".new", O_WRONLY | O_CREAT | O_TRUNC);
     require(write(file, &progress, sizeof progress) == sizeof progress &&
                 write(file, cursors.data(), size()) == size() &&
                 write(file, map.data(), map.size()) == std::ssize(map) && fdatasync(file) == 0 &&

@@ -102,9 +102,13 @@ std::vector<live::NodeSetup> NodeProcess::setups() {
     if (!options_.supervised) life = std::max(life, next_life_by_hand(memory_, options_.folder, book_, node));
   }
   for (const NodeId node : nodes_) {
+    // A count can be reset and reach its old value between two scrapes.
+    node::Counters& counters = memory_.counters(node);
+    if (!options_.supervised && counters.get(node::Counter::counting_since_ns) == 0)
+      counters.set(node::Counter::counting_since_ns, live::wall_now());
     all.push_back(
         {node, life - memory_.control(node).lives_forgotten,
-         &recorders_.emplace_back(memory_.ring(node), life), &memory_.counters(node),
+         &recorders_.emplace_back(memory_.ring(node), life), &counters,
          [this, node](node::Host& host) { return role_.make_node(node, host, memory_.surviving(node)); },
          &senders_});
     all.back().duty = [this](NodeId of) -> node::Duty& { return memory_.control(of).duty; };

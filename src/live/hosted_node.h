@@ -66,6 +66,7 @@ class HostedNode final : public node::Host {
   void hand_back(node::Job& job) { node_->on_job_done(job, now_); }
   /// Calls Node::on_time.
   void end_turn();
+  void stop() { node_->on_stop(); }
   /// Jobs submitted and not yet taken away.
   std::vector<node::Job*>& submitted() { return submitted_; }
   /// Notes that what was due at `due` was done at `done`.

@@ -116,6 +116,7 @@ void SharedRuntime::run(const Timebase& timebase, const std::atomic<bool>& stop)
     busy_ += now - start;
     next.counters().add(node::Counter::busy_ns, timebase_.wall_span(now - start));
   }
+  for (HostedNode& node : nodes_) node.stop();
 }
 
 }  // namespace ranpool::live

@@ -87,6 +87,8 @@ class Node {
   virtual void on_job_done(Job& /*job*/, Nanos /*now*/) {}
   /// Returns when it wants its next turn if nothing arrives; `now` or earlier means at once.
   virtual Nanos on_time(Nanos now) = 0;
+  /// After the last turn of a site or an upper node that does not crash. It sends nothing.
+  virtual void on_stop() {}
 
   /// A server is its shards and then its heartbeats. A runtime with several cores drives these in place of
   /// the whole, each with the datagrams whose envelope names it.

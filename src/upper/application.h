@@ -87,7 +87,8 @@ class Application {
   /// Asked at start. Knowing costs two datagrams a site every 4 ms.
   virtual bool wants_blank_slots() const { return false; }
   /// The slot had blocks, and did not go on the air. It is said within 5 ms. If the site does not answer
-  /// within 32 ms, or stalled in the middle of airing it, it is said anyway, and is not certain.
+  /// within 32 ms or before this node stops, or stalled in the middle of airing it, it is said anyway, and
+  /// is not certain.
   virtual void downlink_blank(CarrierId /*carrier*/, Slot /*slot*/, bool /*is_certain*/) {}
 };
 

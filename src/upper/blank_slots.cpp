@@ -31,12 +31,16 @@ bool BlankSlots::on_datagram(const node::Datagram& datagram) {
 
 void BlankSlots::tick() {
   const Slot now = slot_at(context_.now);
-  for (; !unanswered_.empty() && unanswered_.front().slot + Aired::kSlots < now; unanswered_.pop_front())
-    tell(unanswered_.front(), false);
+  stop_waiting(now - Aired::kSlots);
   if (unanswered_.empty() || unanswered_.front().slot > now || now < asked_ + kAskSlots) return;
   asked_ = now;
   outbox_.add(protocol::AskAired{unanswered_.front().slot});
   outbox_.flush();
+}
+
+void BlankSlots::stop_waiting(Slot before) {
+  for (; !unanswered_.empty() && unanswered_.front().slot < before; unanswered_.pop_front())
+    tell(unanswered_.front(), false);
 }
 
 void BlankSlots::tell(const Aired& blank, bool is_certain) {

@@ -20,6 +20,8 @@ class BlankSlots {
   bool on_datagram(const node::Datagram& datagram);
   /// Once a slot.
   void tick();
+  /// Tells of the unanswered slots before this one, as not certain.
+  void stop_waiting(Slot before);
 
  private:
   void tell(const protocol::Aired& blank, bool is_certain);

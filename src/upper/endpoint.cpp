@@ -70,6 +70,10 @@ class Endpoint final : public node::Node {
     }));
   }
 
+  void on_stop() override {
+    for (BlankSlots& blanks : blanks_) blanks.stop_waiting(slot_at(kNever));
+  }
+
  private:
   SiteLink* find(int site) {
     const Settings& settings = context_.settings;

@@ -28,3 +28,15 @@ class Examples(FaultTest):
         pool.expect("play_iq ends", lambda: not pool.site.is_running)
         self.assertEqual(pool.site.status, 0)
         pool.expect("the copy is whole", lambda: copy.read_bytes() == sent.read_bytes())
+
+    def test_receivers_checkpoint_has_nothing_of_one_that_a_crash_left(self) -> None:
+        pool = self.use(Pool(one_host=True))
+        shutil.copytree(pool.site.keys, pool.folder / "node-keys", dirs_exist_ok=True)
+        left, same_file = Path("copy.checkpoint.new"), Path("first")
+        left.write_bytes(b"left over" * 100)
+        # The next checkpoint soon takes its name.
+        same_file.hardlink_to(left)
+        pool.upper.other_command = [EXAMPLES / "receive_file", pool.folder, Path("copy")]
+        pool.start(pool.upper)
+        pool.until("it runs", pool.upper.metrics)
+        self.assertNotIn(b"left over", same_file.read_bytes())

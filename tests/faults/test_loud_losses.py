@@ -104,3 +104,14 @@ class LoudLosses(FaultTest):
         pool.destroy(pool.site, pool.upper)
         pool.start()
         self.expect_alarms(pool)
+
+    def test_counts_begin_anew_at_a_reboot_and_not_at_a_restart(self) -> None:
+        pool = self.use(Pool())
+        began = []
+        for end in pool.kill, pool.power_off, pool.kill:
+            pool.start(pool.upper)
+            pool.until("it runs", pool.upper.metrics)
+            began.append(pool.upper.metric("counting_since_seconds"))
+            end(pool.upper)
+        self.assertEqual(began[0], began[1])
+        self.assertNotEqual(began[1], began[2])

@@ -21,6 +21,7 @@ class OwningNode final : public node::Node {
     parts_.after_turn();
     return wake;
   }
+  void on_stop() override { parts_.product->on_stop(); }
 
  private:
   Parts parts_;

@@ -34,6 +34,7 @@
   X(lost_blocks, "upper: acknowledged blocks named to the application as lost")                     \
   X(users_cut_short, "upper: users whose last blocks may have been lost")                           \
   X(cursors_disowned, "upper: cursors of the application that are beyond all that their site sent") \
+  X(counting_since_ns, "upper: the Unix time when its counts began, as of now")                     \
   X(false_proofs, "upper: users that were ended too soon, and had more acknowledged blocks")        \
   X(refused_by_sites, "upper: sites that have met its replacement, and that it does not serve")     \
   X(users_ended, "upper: users that the application has been told have ended")                      \

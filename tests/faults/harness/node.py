@@ -37,6 +37,7 @@ APPLICATION_KNOBS: dict[str, Word] = {
     "sync_slots": 4,  # between syncs; 0 stalls them
     "most_aside": 7,
     "downlink": 1,  # a block in each slot, for the places in turn
+    "blank_slots": 0,  # it asks to be told of them, from its next start on
 }
 
 

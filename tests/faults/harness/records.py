@@ -12,6 +12,7 @@
 | gap, given_up, set_aside | an application | value: `next` |
 | end | an application | seq: `next` |
 | submit | an application | place: the carrier; value: the block's place; seq: that place's cursor |
+| blank | an application | place: the carrier; value: it is certain |
 | turned, returned | both | it has read its knobs; its run call has returned |
 """
 

@@ -117,6 +117,12 @@ class Recorder final : public upper::Application {
     return {&block_, 1};
   }
 
+  bool wants_blank_slots() const override { return program_.whole("blank_slots") != 0; }
+
+  void downlink_blank(CarrierId carrier, Slot slot, bool is_certain) override {
+    program_.note("blank", carrier, 0, is_certain ? 1 : 0, slot);
+  }
+
  private:
   void called(std::string_view kind, UserId user, Seq seq, std::uint64_t value) {
     program_.note(kind, user, seq, value);

@@ -55,6 +55,21 @@ tests:
           - {labels: '{alertname="RanpoolNodeDown", member="server-1"}', value: 1}
           - {labels: '{alertname="RanpoolStateUnsaved", member="server-0"}', value: 1}
           - {labels: '{alertname="RanpoolHistoryDropped", member="server-0"}', value: 1}
+  - name: a server that is down, and that only a stale map still has as a spare
+    interval: 5s
+    input_series:
+      - {series: 'up{job="ranpool", member="server-2"}', values: 0+0x50}
+      - {series: 'up{job="ranpool", member="server-3"}', values: 0+0x50}
+      - {series: 'ranpool_map_version{member="server-0"}', values: 2+0x50}
+      - {series: 'ranpool_spare{member="server-0", spare="server-3"}', values: 1+0x50}
+      - {series: 'ranpool_map_version{member="server-1"}', values: 1+0x50}
+      - {series: 'ranpool_spare{member="server-1", spare="server-2"}', values: 1+0x50}
+      - {series: 'ranpool_spare{member="server-1", spare="server-3"}', values: 1+0x50}
+    promql_expr_test:
+      - expr: count by (alertname, member) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="RanpoolNodeDown", member="server-2"}', value: 1}
   - name: a loss in service, one before the first scrape, and waits that stay
     interval: 5s
     input_series:

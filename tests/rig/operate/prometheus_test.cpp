@@ -2,7 +2,6 @@
 #include <regex>
 
 #include "rig/operate/operator.h"
-#include "support/open_bug.h"
 
 namespace ranpool::rig {
 namespace {
@@ -86,7 +85,6 @@ TEST_F(PrometheusTest, TheRulesFireWhenTheyShould) {
 }
 
 TEST_F(PrometheusTest, ASecondLossOfTheSameSizePages) {
-  const test::OpenBug open_bug("O29");
   EXPECT_EQ(run({"promtool", "test", "rules", RANPOOL_SOURCE_DIR "/tests/rig/operate/second_loss_test.yml"}),
             0)
       << text();
