@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "daemon/state/node_memory.h"
+#include "history/syncer.h"
 
 namespace ranpool::daemon {
 
@@ -28,7 +29,10 @@ class Archivist {
   /// Without limits it keeps everything, in memory while the disk stalls, and gives up at the first failure.
   Archivist(const NodeMemory& memory, const std::vector<NodeId>& nodes, const std::filesystem::path& run_dir,
             std::optional<Limits> limits = {});
-  ~Archivist() { stop_ = true; }
+  ~Archivist() {
+    stop_ = true;
+    patience_.note_stop();
+  }
 
   /// Whether it has given up. `finish` throws the cause.
   bool has_failed() const { return thread_.wait_for(std::chrono::seconds(0)) == std::future_status::ready; }
@@ -52,6 +56,7 @@ class Archivist {
   std::vector<Kept> nodes_;
   std::optional<std::chrono::steady_clock::time_point> told_;
   std::atomic<bool> stop_ = false;
+  history::SyncPatience patience_;
   std::mutex mutex_;
   std::deque<std::pair<Kept*, history::RingDrain::Taken>> taken_;  ///< under the mutex
   std::atomic<std::size_t> taken_bytes_ = 0;

@@ -212,6 +212,7 @@ void Attendant::look_after(bool stopped) {
   if (process_.deployment.history_limit() == 0) return;
   // The facts are for checking the run, and the node carries on without them.
   try {
+    const history::Syncer syncer(patience_);
     save_facts(stopped);
     told_of_disk_ = false;
   } catch (const std::exception& error) {
@@ -220,6 +221,7 @@ void Attendant::look_after(bool stopped) {
 }
 
 void Attendant::finish() {
+  patience_.note_stop();
   saving_.reset();
   archivist_.finish();
   for (const NodeId node : process_.nodes) {

@@ -96,6 +96,7 @@ class Attendant {
   bool told_of_spool_ = false;
   bool told_of_map_ = false;
   bool told_of_end_ = false;
+  history::SyncPatience patience_;
   std::optional<ops::Chore> saving_;
 };
 

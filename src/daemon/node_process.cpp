@@ -67,7 +67,7 @@ NodeProcess::NodeProcess(const Role& role)
     // On the spare CPU if there is one, and otherwise away from core 0, which starts with the turns.
     if (options_.polls) disk->cpus = {cpus_.back()};
     if (!options_.supervised) spool_claim_ = claim_spool_place(options_, deployment_, *disk);
-    disk_ = std::make_unique<live::FileDisk>(std::move(*disk));
+    disk_.reset(new live::FileDisk(std::move(*disk)));
   }
   // So that top and perf tell the nodes apart.
   if (options_.stop == nullptr) prctl(PR_SET_NAME, ("ranpool-" + options_.node.kind_name()).c_str());
@@ -179,6 +179,7 @@ void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
     runtime.run(timebase, lingering.stop());
     is_replaced = lingering.are_replaced();
   }
+  if (disk_) disk_->note_stop();
   attendant.finish();
   if (state_.saved) {
     const StateAge age(options_);

@@ -62,7 +62,7 @@ class NodeProcess {
   std::vector<NodeId> false_spares_;
   std::optional<node::KnownMap> known_map_;
   std::shared_ptr<ProgressFile> progress_;  ///< a server's, but not under `ranpool run`
-  std::unique_ptr<live::FileDisk> disk_;
+  std::unique_ptr<live::FileDisk, live::FileDisk::Closer> disk_;
   SpoolClaim spool_claim_;
   std::shared_ptr<LineageFiles> lineages_;  ///< none under `ranpool run`
 };

@@ -7,6 +7,8 @@
 #include <system_error>
 #include <utility>
 
+#include "history/syncer.h"
+
 namespace ranpool::history {
 namespace {
 
@@ -72,7 +74,7 @@ void File::write(std::uint64_t offset, Bytes bytes) const {
 }
 
 void File::sync() const {
-  if (::fdatasync(descriptor_) != 0) fail("sync", name_);
+  if (Syncer::sync(descriptor_) != 0) fail("sync", name_);
 }
 
 void File::bypass_cache() const { ::fcntl(descriptor_, F_SETFL, O_DIRECT); }

@@ -80,6 +80,12 @@ FileDisk::~FileDisk() {
   thread_.join();
 }
 
+void FileDisk::Closer::operator()(FileDisk* disk) const {
+  std::unique_ptr<FileDisk> owned(disk);
+  if (disk->state_ == State::kBusy && disk->is_left_syncing())
+    std::thread([left = std::move(owned)]() mutable { left.reset(); }).detach();
+}
+
 void FileDisk::claim_folder() {
   const fs::path& folder = options_.folder;
   make_folder(fs::absolute(folder));
@@ -155,11 +161,12 @@ std::optional<FileDisk::Identity> FileDisk::identity_of(FileNumber file) const {
 }
 
 void FileDisk::wait() {
-  while (state_ == State::kBusy) sleep_for(kWallSecond / 1000);
+  while (state_ == State::kBusy && !is_left_syncing()) sleep_for(kWallSecond / 1000);
 }
 
 void FileDisk::start(const Order& order) {
   order_ = order;
+  is_syncing_ = false;
   state_ = State::kBusy;
   bell_.ring(1);
 }
@@ -266,6 +273,7 @@ void FileDisk::carry_out(const Order& order) {
     file.write(order.offset + done,
                order.bytes.subspan(done, std::min(kChunkBytes, order.bytes.size() - done)));
   }
+  is_syncing_ = true;
   if (options_.before_sync) options_.before_sync();
   file.sync();
   if (named.valid()) named.get();

@@ -7,6 +7,7 @@
 #include <optional>
 #include <thread>
 
+#include "history/syncer.h"
 #include "live/system.h"
 #include "node/disk.h"
 
@@ -36,6 +37,14 @@ class FileDisk final : public node::Disk {
   /// Makes the folder if need be. A full or failing disk only makes orders fail. Throws InputError.
   explicit FileDisk(Options options);
   ~FileDisk() override;
+
+  /// Once the node has stopped. `wait` then soon returns if an order lacks only its sync, which is as a
+  /// crash.
+  void note_stop() { patience_.note_stop(); }
+  /// Leaves a disk that still syncs to a thread of its own. It has done with the order's bytes by then.
+  struct Closer {
+    void operator()(FileDisk* disk) const;
+  };
 
   /// With those above it, so that they outlast a power cut. Throws std::system_error.
   static void make_folder(const std::filesystem::path& folder);
@@ -73,6 +82,7 @@ class FileDisk final : public node::Disk {
   void note_lost(FileNumber file) { intact_from_ = std::max(intact_from(), file + 1); }
   /// Returns whether there is any to look for.
   bool look_for_files();
+  bool is_left_syncing() const { return patience_.is_over() && is_syncing_; }
   bool is_mounted() const { return !options_.is_mounted || options_.is_mounted(); }
   void claim_folder();
   void carry_out(const Order& order);
@@ -93,6 +103,8 @@ class FileDisk final : public node::Disk {
   std::atomic<std::uint64_t> losses_ = 0;
   Order order_;
   std::atomic<State> state_ = State::kDone;
+  std::atomic<bool> is_syncing_ = false;
+  history::SyncPatience patience_;
   std::atomic<bool> stop_ = false;
   Bell bell_;
   std::thread thread_;

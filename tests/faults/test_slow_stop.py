@@ -6,7 +6,7 @@ import socket
 import time
 from pathlib import Path
 
-from harness import FaultTest, Pool, open_bug, run
+from harness import FaultTest, Pool, ranpool, run
 from harness.network import OPERATOR
 from harness.tools import write
 
@@ -48,7 +48,6 @@ class SlowStop(FaultTest):
         server.send(signal.SIGTERM)
         pool.expect("it stops", lambda: server.status is not None)
 
-    @open_bug("O27")
     def test_server_stops_while_its_history_does_not_sync(self) -> None:
         pool = self.serving(Pool())
         server = pool.servers[0]
@@ -57,6 +56,37 @@ class SlowStop(FaultTest):
         server.may_exit = True
         server.send(signal.SIGTERM)
         self.assertTrue(pool.allow(0.6, lambda: server.status is not None))
+
+    def test_server_stops_while_no_file_syncs_and_its_spool_is_written(self) -> None:
+        pool = self.serving(Pool(servers=2))
+        server = pool.servers[0]
+        # Longer than the test's patience.
+        server.host.fail_disk(str(server.folder), sync_s=100)
+        pool.power_off(pool.upper)
+        pool.until("a write hangs", lambda: server.metric("spool_overdue_seconds_total"))
+        server.may_exit = True
+        server.send(signal.SIGTERM)
+        pool.expect("it stops", lambda: server.status is not None)
+        self.assertEqual(server.reap(), 0)
+        server.host.fail_disk()
+        pool.start()
+        pool.expect_service()
+        pool.judge()
+
+    def test_history_is_whole_after_a_stop_that_left_its_syncs(self) -> None:
+        pool = self.use(Pool(rig=["site", "upper"], settings={"traffic.uplink_load": 0.1}))
+        pool.start()
+        pool.until("blocks come", lambda: pool.upper.metric("delivered_total") > 50)
+        for node in pool.nodes:
+            node.host.fail_disk(str(node.folder / "history"), sync_s=100)
+            node.may_exit = True
+        pool.allow(0.05)
+        for node in pool.site, *pool.servers, pool.upper:
+            node.send(signal.SIGTERM)
+            pool.expect("the site stops", lambda: pool.site.status is not None)
+        pool.expect("all stop", lambda: not pool.running())
+        ranpool("gather", *(node.folder for node in pool.nodes), "--out", "run")
+        self.assertNotEqual(ranpool("check", "run", check=False).status, 2)
 
     def test_server_stops_while_the_name_server_is_silent(self) -> None:
         pool = self.use(Pool())
