@@ -276,8 +276,10 @@ struct Holding {
   bool was_cut_off = false;      ///< since that Vouch
   node::MapVersion newest = 0;   ///< of any map that it has heard of
   node::Progress progress = {};  ///< the furthest that any Vouch has told it of
+  node::MapVersion emptied = 0;
   constexpr auto fields() {
-    return std::tie(site, round, served, intact, unread, was_cut_off, fenced, newest, progress, length);
+    return std::tie(site, round, served, intact, unread, was_cut_off, fenced, emptied, newest, progress,
+                    length);
   }
 };
 
@@ -314,7 +316,8 @@ struct Vouch {
   node::MapVersion saved = 0;    ///< by the upper node
   node::MapVersion removed = 0;  ///< the site's users from before this version are ended, and get no ACK
   node::Progress progress = {};  ///< of the application
-  constexpr auto fields() { return std::tie(site, boot, fenced, saved, removed, progress); }
+  node::MapVersion emptied = 0;  ///< of the last view that the servers closed for the site. It is kept too
+  constexpr auto fields() { return std::tie(site, boot, fenced, emptied, saved, removed, progress); }
   bool operator==(const Vouch&) const = default;
 };
 

@@ -144,7 +144,7 @@ void Census::vouch() {
   const int server = static_cast<int>(++ticks_ % vouched_.size());
   // One that is returning may get this before it is heard, and would take it for a word on its absence.
   const Boot intact = views_.is_away(server, context_.steady(context_.now)) ? 0 : boot_since(closed_, server);
-  protocol::Vouch vouch{site_, intact, fenced_, views_.members().version, removed_};
+  protocol::Vouch vouch{site_, intact, fenced_, views_.members().version, removed_, {}, emptied_};
   const bool tells_progress = is_accepted_ && has_compared_;
   if (tells_progress && reorder_.take_ended(site_)) progress_ = reorder_.progress(site_);
   // A user's end is news. A block is not, but for the first, which makes a server's disk a witness.
@@ -263,6 +263,7 @@ bool Census::on_holding(NodeId server, const protocol::Holding& holding, Bytes e
   if (!good || !can_end(first_seq(holding.progress.highest))) return false;
   if (holding.served) trace_ = std::max(trace_, Trace::kEndedUsers);
   fenced_ = std::max(fenced_, holding.fenced);
+  emptied_ = std::max(emptied_, holding.emptied);
   newest_ = std::max(newest_, holding.newest);
   witnesses_[server.index()] = witness_of(server.index(), holding);
   if ((holding.served || (holding.intact && closed_ == 0)) && std::exchange(is_new_, false))
@@ -296,26 +297,40 @@ bool Census::is_map_behind() const {
          });
 }
 
+// The application's record went back with it, and an emptied store may reach the known version again without
+// all of its additions. The servers' lineages still show who has run.
+bool Census::lacks_a_joined_spare() const {
+  return has_gone_back_ && std::ranges::any_of(views_.members().terms, [&](const auto& entry) {
+           const auto& [node, term] = entry;
+           return context_.is_server(node) && term.is_out && term.since == 0 &&
+                  witnesses_[node.index()] == Witness::kSilent && context_.incarnations.life_of(node) != 0;
+         });
+}
+
 bool Census::judge() {
   if (asked_.empty()) return false;
   // A copy of the map may have a server removed that has since been added again.
   const bool is_fresh =
       views_.first_hand_read() > stale_reads_ || context_.planted(protocol::PlantedBug::kTrustStaleMap);
+  const node::MapVersion closed =
+      is_new_ ? views_.members().version : std::max(fenced_, is_fresh ? emptied_ : 0);
   // No ACK can rest on a server that was added after the site's last view, or on an earlier boot of one that
   // already ran when the site was first given it.
   std::vector<Witness> witnesses = witnesses_;
   for (int index = 0; index < std::ssize(witnesses); ++index) {
     const NodeId server = NodeId::server(index);
     const bool is_added = is_new_ || is_unused(server) || boot_since(first_given_[index], index) != 0;
-    // Nor on one that has been drained since the last view that the site closed.
+    // Nor on one that has been drained since the last closed view. The servers' closing does not bind the
+    // site, which could use one that has started since with no map.
+    const bool is_same_boot = views_.boot_in(closed_, index) == views_.boot_in(views_.number(), index);
+    const bool is_stopped = witnesses[index] == Witness::kSilent && (is_new_ || is_same_boot);
     if ((witnesses[index] == Witness::kHarmed && is_added) ||
-        views_.members().is_drained_since(server, fenced_))
+        views_.members().is_drained_since(server, is_stopped ? closed : fenced_))
       witnesses[index] = Witness::kIntact;
   }
-  const node::MapVersion closed =
-      is_new_ ? views_.members().version : std::max(fenced_, is_fresh ? emptied_ : 0);
   Harm harm = weigh(context_.settings, views_.members(), is_fresh, closed, witnesses);
   if (is_map_behind() && !weigh(context_.settings, {}, false, 0, witnesses_).is_proof()) harm = {true, true};
+  harm.unaccounted |= harm.two_domains && lacks_a_joined_spare();
   // Across a restart or a removal, a block may have moved to a server that had already answered.
   if (round_view_ != views_.number() && sweep_ != Sweep::kRollCall) harm = {true, true};
   if (sweep_ != Sweep::kNone) return judge_sweep(harm);

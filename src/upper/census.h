@@ -106,6 +106,7 @@ class Census {
   bool is_closing_due() const;
   /// Whether a server may hold blocks that this node's map knows nothing of.
   bool is_map_behind() const;
+  bool lacks_a_joined_spare() const;
   bool is_open(Stream stream, const Doubt& doubt) const;
   /// Whether a pair's worth of servers has answered, and the others have had this long.
   bool has_waited(Slot slots) const;

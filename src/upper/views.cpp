@@ -80,12 +80,12 @@ void Views::on_emptied(NodeId site) {
   save_again();
 }
 
-// A store that was emptied or restored has a server out from before it was last added, and one that was
+// A store that was emptied or restored has a node out from before it was last added, and one that was
 // written from an edited folder has it as a spare. Nobody has said that it is dead.
-void Views::keep_servers(node::Members& next) const {
+void Views::keep_members(node::Members& next) const {
   for (auto& [node, term] : next.terms) {
     const node::Members::Term was = saving_.of(node);
-    if (node.kind() != NodeKind::kServer || !term.is_out || was.is_out || term.since > was.since) continue;
+    if (!term.is_out || was.is_out || term.since > was.since) continue;
     // The record also lacks the spares of a pool that has grown since.
     if (saving_.terms.contains(node) || incarnations_.has_run(node)) term = was;
   }
@@ -103,7 +103,7 @@ void Views::tick() {
   if (const std::uint64_t changes = known_.changes(); std::exchange(changes_, changes) != changes) {
     node::Members known = known_.members();
     store_is_behind_ = known.version < saving_.version;
-    keep_servers(known);
+    keep_members(known);
     keep_dates(known, saving_);
     if (!store_is_behind_ && (!exist_ || known != saving_)) {
       saving_ = std::move(known);

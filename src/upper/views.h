@@ -69,7 +69,7 @@ class Views {
     Nanos heard = 0;
   };
 
-  void keep_servers(node::Members& next) const;
+  void keep_members(node::Members& next) const;
   void save_again();
 
   const protocol::Incarnations& incarnations_;

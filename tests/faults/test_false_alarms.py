@@ -43,6 +43,38 @@ class FalseAlarms(FaultTest):
         pool.expect_two_holders()
         self.assertEqual(pool.stop(pool.upper), [0])
 
+    def drain_two_servers_while_a_site_is_off(self) -> Pool:
+        pool = self.serving(Pool(servers=4, sites=2, etcd=True))
+        pool.power_off(pool.site)
+        for server in pool.servers[2:]:
+            pool.drain(server)
+            pool.until_map_is_read(pool.upper)
+            pool.allow(0.3)
+            pool.stop(server)
+        return pool
+
+    def test_two_servers_are_drained_and_stopped_while_a_site_is_off(self) -> None:
+        self.expect_clean_ends(self.drain_two_servers_while_a_site_is_off())
+
+    def test_upper_node_restarts_after_two_servers_were_removed_while_a_site_was_off(self) -> None:
+        pool = self.drain_two_servers_while_a_site_is_off()
+        pool.command("remove", *pool.servers[2:])
+        pool.until_map_is_read(pool.upper)
+        pool.allow(0.3)
+        pool.stop(pool.upper)
+        self.expect_clean_ends(pool)
+
+    def test_site_is_added_beside_two_drained_and_stopped_servers(self) -> None:
+        pool = self.serving(Pool(servers=4, sites=2, spare_sites=1, etcd=True))
+        drained, added = pool.servers[2:], pool.sites[1]
+        pool.drain(*drained)
+        pool.stop(*drained)
+        pool.add(added)
+        pool.start(added)
+        pool.expect_service(20, added)
+        self.assertEqual(pool.upper.count("set_aside", "end"), 0)
+        pool.judge()
+
     def test_site_with_a_ue_out_of_coverage_reboots(self) -> None:
         pool = self.use(Pool(servers=4))
         pool.site.turn(faded=0b1)

@@ -147,3 +147,63 @@ class RestoredMap(FaultTest):
         pool.start()
         pool.expect_service()
         pool.judge(may_alarm=True)
+
+    def test_spares_are_added_to_an_emptied_store_one_at_a_time_beside_a_restored_application(self) -> None:
+        pool = self.serving(Pool(servers=5, spare_servers=3, etcd=True))
+        assert pool.etcd
+        joined = pool.servers[2:]
+        pool.until_synced()
+        backup = pool.upper.cursors.read_bytes()
+        pool.add(*joined)
+        pool.start(*joined)
+        pool.until_map_is_read(*pool.nodes)
+        pool.serve()
+        pool.allow(0.15)
+        pool.stop(*pool.servers[:3])
+        pool.serve()
+        pool.until_synced()
+        pool.kill(pool.upper)
+        since = now()
+        pool.leave_blocks_waiting()
+        pool.power_off(*pool.nodes)
+        pool.etcd.restore(None)
+        pool.until("etcd answers", pool.etcd.answers)
+        pool.upper.cursors.write_bytes(backup)
+        pool.site.turn(load=0.3)
+        pool.start(pool.upper, pool.site, *pool.servers[:3])
+        for server in joined:
+            pool.command("add", f"{server.name}={server.address}")
+            pool.allow(0.3)
+        pool.start()
+        pool.expect_service()
+        ledger = pool.settle()
+        self.assertEqual(ledger.breaches(0), [])
+        self.assertEqual([ack for ack in ledger.missing() if ack.time > since], [])
+
+    def test_sites_are_added_to_an_emptied_store_one_at_a_time(self) -> None:
+        pool = self.serving(Pool(sites=3, spare_sites=2, etcd=True))
+        assert pool.etcd
+        joined, last = pool.sites[1:], pool.sites[2]
+        for site in pool.sites:
+            site.turn(load=0.1)
+        pool.add(*joined)
+        pool.start(*joined)
+        pool.until_map_is_read(*pool.nodes)
+        pool.serve(20, last)
+        pool.kill(pool.upper)
+        pool.serve(50, last)
+        pool.quiet()
+        # Only the sites' third copies are left.
+        pool.power_off(pool.upper)
+        pool.destroy(*pool.servers)
+        pool.unplug(last)
+        pool.etcd.restore(None)
+        pool.until("etcd answers", pool.etcd.answers)
+        pool.start(pool.upper, *pool.servers)
+        for site in joined:
+            pool.command("add", f"{site.name}={site.address}")
+            pool.allow(0.5, lambda: pool.upper.count("end"))
+        pool.plug(last)
+        last.turn(load=0.3)
+        pool.expect_service(50, last)
+        pool.judge()

@@ -189,7 +189,7 @@ bool Recovery::on_vouch(const Vouch& vouch, Nanos sent) {
   Vouched& known = vouched_[vouch.site];
   if (vouch.boot == context_.boot && vouch.fenced >= known.fenced)
     known = {vouch.fenced, std::max(known.sent, context_.steady(std::min(sent, context_.now))),
-             context_.host.life()};
+             context_.host.life(), std::max(known.emptied, vouch.emptied)};
   return true;
 }
 
@@ -249,7 +249,7 @@ bool Recovery::on_census(NodeId upper, const Census& census, Bytes blocks) {
   WireWriter entries = answers_.add(
       Holding{census.site, census.round, store_.blocks().has_served(census.site), intact, vouch.fenced,
               length, store_.has_unread_spool(), peers_.host().was_cut_off(vouch.sent, now),
-              peers_.newest_version(census.site), progresses_.of(census.site)},
+              peers_.newest_version(census.site), progresses_.of(census.site), vouch.emptied},
       length);
   for (const Held& held : held_) entries.put(held);
   answers_.flush();

@@ -38,6 +38,7 @@ class Recovery {
     node::MapVersion fenced = 0;
     Nanos sent = kLongAgo;
     Life life = 0;  ///< of this server, at that time
+    node::MapVersion emptied = 0;
   };
   /// Of the records in `wanted_`.
   struct Use {
