@@ -207,3 +207,27 @@ class RestoredMap(FaultTest):
         last.turn(load=0.3)
         pool.expect_service(50, last)
         pool.judge()
+
+    def test_application_is_restored_from_an_earlier_drain_of_its_site(self) -> None:
+        pool = self.serving(Pool(etcd=True))
+
+        def drain() -> None:
+            pool.drain(pool.site)
+            pool.until_map_is_read(*pool.nodes)
+            pool.allow(0.1)
+            pool.until_synced()
+
+        drain()
+        backup = pool.upper.cursors.read_bytes()
+        pool.add(pool.site)
+        pool.serve(200)
+        drain()
+        pool.destroy(*pool.servers)
+        pool.power_off(pool.site, pool.upper)
+        pool.upper.cursors.write_bytes(backup)
+        since = now()
+        pool.start()
+        pool.expect("the orphans end", lambda: pool.upper.count("end", since=since) >= 4)
+        pool.add(pool.site)
+        pool.expect_service()
+        pool.judge(named_loss_from=0)
