@@ -299,3 +299,23 @@ class ApplicationCursors(FaultTest):
         pool.start()
         pool.expect_service()
         pool.judge()
+
+    def test_site_and_upper_node_reboot_after_giving_blocks_up_beyond_a_cut(self) -> None:
+        pool = self.serving(Pool())
+        pool.upper.turn(sync_slots=0)
+        pool.until("syncs stall", pool.upper.has_turned)
+        pool.serve()
+        pool.quiet()
+        pool.until("all have come", lambda: not pool.ledger().missing())
+        # So the holders never get their confirmations.
+        heal = pool.cut(pool.servers, [pool.site, pool.upper])
+        pool.upper.turn(sync_slots=4)
+        pool.site.turn(load=1, gives_up_after=1, any_nack_fails=1)
+        pool.until("the MAC gives blocks up", lambda: pool.site.count("gave_up"))
+        pool.allow(0.2)
+        pool.power_off(pool.site, pool.upper)
+        heal()
+        pool.site.turn(load=0.3, gives_up_after=0, any_nack_fails=0)
+        pool.start()
+        pool.expect_service()
+        pool.judge()

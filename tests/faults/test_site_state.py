@@ -191,7 +191,9 @@ class SiteState(FaultTest):
     def test_backup_from_a_planned_stop_is_written_back_beside_a_server_that_was_off_since(self) -> None:
         self.write_back_a_planned_stop(with_lineage=True, upper_starts_twice=True, servers_off=1)
 
-    def write_back_a_planned_stop(self, with_lineage: bool, upper_starts_twice: bool = False, servers_off: int = 0) -> None:
+    def write_back_a_planned_stop(
+        self, with_lineage: bool, upper_starts_twice: bool = False, servers_off: int = 0
+    ) -> None:
         pool = self.serving(Pool(settings={"history.mb": "off"}))
         off, holders = pool.servers[:servers_off], pool.servers[servers_off:]
         pool.quiet()

@@ -24,6 +24,7 @@ SITE_KNOBS: dict[str, Word] = {
     "fades": 0.05,  # the chance that a transmission is only noise
     "faded": 0,  # a bit for each place of which all are
     "gives_up_after": 0,  # failures; 0 is never
+    "any_nack_fails": 0,  # a refusal or a miss counts as one of those
     "resends_by_process": 0,  # the lowest HARQ process first, and not the oldest block
     "claims_blocks": 0,  # `will_resend` is true of each that is open
     "closes_descriptors": 0,  # 0 to 2, before its run call. It then hears no knobs

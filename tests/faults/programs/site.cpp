@@ -101,7 +101,9 @@ class Mac final : public fapi::Site {
     Block& block = block_of(pdu);
     if (block.seq != pdu.seq) return;
     block.is_on_air = false;
-    if (status == TbCrcStatus::kFail) ++block.failures;
+    if (status == TbCrcStatus::kFail ||
+        (status != TbCrcStatus::kPass && program_.whole("any_nack_fails") != 0))
+      ++block.failures;
     if (status == TbCrcStatus::kPass) block.is_open = false;
   }
 
