@@ -44,6 +44,20 @@ class ThirdCopy(FaultTest):
         pool.start()
         pool.judge()
 
+    def test_last_copies_have_redundancy_versions_in_another_order(self) -> None:
+        pool = self.use(Pool())
+        pool.site.turn(mcs=9, snr_db=30, fades=0, load=0.1)
+        pool.start()
+        pool.serve()
+        pool.power_off(pool.upper)
+        pool.site.turn(counts_rv_up=1, snr_db=0)
+        pool.allow(0.3)
+        pool.site.turn(snr_db=30)
+        pool.quiet()
+        pool.destroy(*pool.servers)
+        pool.start()
+        pool.judge()
+
     def test_ack_comes_after_a_long_fade(self) -> None:
         pool = self.use(Pool(servers=4))
         first, others = pool.servers[:2], pool.servers[2:]

@@ -34,6 +34,10 @@ class RealDecoding : public SmallPool {
     cell.add(kSlot, kUser, 0, 40);
     ASSERT_EQ(end_of(kSlot), End::kFailed);
   }
+  void fail_at(Slot slot, std::uint8_t transmission) {
+    cell.add(slot, kUser, 0, 40).allocation.transmission = transmission;
+    ASSERT_EQ(end_of(slot), End::kFailed);
+  }
   End retransmit(Slot slot) {
     cell.add(slot, kUser, 0, 40).allocation.transmission = 1;
     return end_of(slot);
@@ -104,6 +108,22 @@ TEST_F(RealDecoding, ARestartedOwnerFetchesTheSoftStateThatItLost) {
   stage.start(kOwner);
   EXPECT_EQ(retransmit(kSlot + 12), End::kAcked);
   EXPECT_GT(stage.counter(kStandby, node::Counter::repair_bytes), 0);
+}
+
+// The site's record would not decode again: a RedecodeJob combines attempts only in the order of their slots.
+TEST_F(RealDecoding, ATransmissionThatThePartnerHasFromAnEarlierRoundIsNotCombined) {
+  cell.on_air = [](const auto& /*block*/, auto& /*bytes*/, double& snr_db) { snr_db = -10; };
+  fail_at(kSlot, 0);
+  fail_at(kSlot + 8, 1);
+  const auto passed = stage.passes;
+  stage.passes = [](const fake::Packet& packet, NodeId to) {
+    return to != kStandby || packet.entries<protocol::PlanEntry>().empty();
+  };
+  fail_at(kSlot + 16, 0);
+  stage.passes = passed;
+  fail_at(kSlot + 24, 2);
+  ASSERT_GT(stage.counter(kStandby, node::Counter::repair_bytes), 0);
+  EXPECT_EQ(stage.host(kOwner).combines.back().held, 1);
 }
 
 TEST_F(RealDecoding, TheDownlinkIsTheEncodersOutputWhicheverServerSendsIt) {

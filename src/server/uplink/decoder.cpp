@@ -46,8 +46,13 @@ bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& atte
     soft_.forget_unkept(entry.block, {attempt.kept_from, slot.slot}, attempt.is_cut());
   if (entry.transmission > 0) {
     SoftStore::Block* soft = soft_.find(entry.block);
+    Slot last = slot_at(kLongAgo);
     for (int transmission = 0; soft != nullptr && transmission < entry.transmission; ++transmission) {
-      if (const Kept* kept = soft->earlier(entry, transmission)) add(*kept);
+      const Kept* kept = soft->earlier(entry, transmission);
+      // A partner may still hand over one from an earlier round, and a RedecodeJob would never try that.
+      if (kept == nullptr || kept->reception.allocation.slot <= last) continue;
+      last = kept->reception.allocation.slot;
+      add(*kept);
     }
     context.host.history().record(history::Combine{slot.slot, entry.block.user, entry.block.seq,
                                                    entry.transmission,

@@ -20,6 +20,7 @@ SITE_KNOBS: dict[str, Word] = {
     "prbs": 3,
     "mcs": 9,
     "snr_db": 25,
+    "counts_rv_up": 0,  # its rv_index goes 0, 1, 2, 3
     "processes": 16,  # a UE's unacknowledged blocks
     "fades": 0.05,  # the chance that a transmission is only noise
     "faded": 0,  # a bit for each place of which all are

@@ -73,8 +73,9 @@ class Mac final : public fapi::Site {
         Block* block = next_block(place, ues, network_.carrier_prbs[carrier] - prb);
         if (block == nullptr) continue;
         block->is_on_air = true;
+        const auto round = static_cast<std::uint8_t>(block->failures % kRedundancyVersions.size());
         plan_.push_back({place, block->seq, static_cast<std::uint16_t>(prb), block->prbs, block->mcs,
-                         kRedundancyVersions[block->failures % kRedundancyVersions.size()]});
+                         program_.whole("counts_rv_up") != 0 ? round : kRedundancyVersions[round]});
         prb += block->prbs;
         program_.note("plan", place, block->seq, digest(payload(*block)), slot);
       }
