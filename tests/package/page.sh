@@ -14,6 +14,8 @@ for name in build test lint; do
   printf '#!/bin/sh\nexec %q --help >/dev/null\n' "$here/../../scripts/$name" >"scripts/$name"
   chmod +x "scripts/$name"
 done
+# They install no make.
+for name in gmake make; do ln -s /bin/false "build/$name"; done
 
 # A test must never act as root or on another machine, even if a page has no mark.
 readonly beyond='(^|[ ;|&(])(sudo|ssh|scp|rsync|systemctl|apt|apt-get|docker|sysctl|chronyc|ptp4l|etcdctl) '
