@@ -121,6 +121,7 @@ class Gathering {
       for (std::size_t index = 0; index < process.nodes.size(); ++index) {
         const NodeId node = process.nodes[index];
         started_[{node, process.life}] = process.started - offset_of(node, process.life);
+        if (!process.running) with_final_facts_.insert({node, process.life});
         if (process.stop_asked != kNever && !process.running) {
           const Nanos last_act = index < process.last_acts.size() ? process.last_acts[index] : kLongAgo;
           stopped_[{node, process.life}] =
@@ -156,6 +157,10 @@ class Gathering {
     if (stream.header().lost == 0) require_stops(node, lives);
     if (node.kind() == NodeKind::kSwitch) return;
     require_heard_lives(node, lives);
+    // A site that died left facts that are up to a second old, or none, and attempts that it never recorded.
+    if (node.kind() == NodeKind::kSite && !lives.empty() &&
+        !with_final_facts_.contains({node, lives.back().life}))
+      facts_.drained = false;
     for (std::size_t i = 0; i < lives.size(); ++i) {
       const Life life = lives[i].life;
       const Nanos last_act = lives[i].last_act;
@@ -280,6 +285,7 @@ class Gathering {
   std::map<OneLife, Nanos> started_;
   std::set<OneLife> rebooted_;  ///< lives that began without state
   std::set<OneLife> raised_;
+  std::set<OneLife> with_final_facts_;
   /// Lives that stopped when asked to, with their last acts. Facts up to 0.5.0 have none.
   std::map<OneLife, Nanos> stopped_;
   std::map<OneLife, Nanos> last_heard_;

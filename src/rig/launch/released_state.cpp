@@ -42,6 +42,10 @@ constexpr std::string_view kSecondCounters =
     "users_cut_short downlink_rejected users_ended turn_ns orphaned_users overhead_ns stalls stalled_ns "
     "busy_ns ";
 
+constexpr std::uint64_t kPage = PartTable::kPageBytes;
+
+constexpr std::uint64_t whole_pages(std::uint64_t bytes) { return (bytes + kPage - 1) / kPage * kPage; }
+
 /// An upper node's surviving memory, as the two releases had it.
 struct OldUpper {
   OldUpper(const protocol::Settings& settings, int upper, bool is_first, SurvivingLayout&& layout) {
@@ -73,10 +77,9 @@ struct OldNode {
 class Upgrade {
  public:
   Upgrade(const Scenario& scenario, bool is_first) : scenario_(scenario), is_first_(is_first) {
-    constexpr std::uint64_t kPage = PartTable::kPageBytes;
     constexpr std::size_t kControlBytes = 256;
     const auto next = [this](std::size_t size) {
-      return PartTable::Extent{std::exchange(end_, end_ + (size + kPage - 1) / kPage * kPage), size};
+      return PartTable::Extent{std::exchange(end_, end_ + whole_pages(size)), size};
     };
     for (const NodeId node : daemon::all_nodes(scenario.settings)) {
       nodes_.push_back(
@@ -86,12 +89,16 @@ class Upgrade {
     }
   }
 
-  /// 0.2.0 stamped a digest of the sizes. 0.1.0 did not, but only the switch's parts follow the nodes'.
+  /// 0.2.0 stamped a digest of the sizes. 0.1.0 did not, and knew its own file by the exact size.
   bool fits(const daemon::Stamp& stamp, std::uint64_t file_size) const {
+    return is_first_ && stamp.table == 0 ? file_size == first_release_file_bytes() : stamp.table == digest();
+  }
+
+  std::uint64_t digest() const {
     std::uint64_t digest = 0;
     for (const OldNode& node : nodes_)
       digest = mix(mix(mix(digest, node.id.raw()), node.ring.size), node.surviving.size);
-    return is_first_ ? file_size >= end_ : digest == stamp.table;
+    return digest;
   }
 
   /// Returns where the table is. Only the switch's figures are dropped, and nothing else is overwritten.
@@ -119,6 +126,15 @@ class Upgrade {
   }
 
  private:
+  // The nodes' parts were followed by the figures of each of the switch's ports, and by a capture.
+  std::uint64_t first_release_file_bytes() const {
+    constexpr std::uint64_t kPorts = 16;
+    constexpr std::uint64_t kIntervalBytes = 56;
+    constexpr std::uint64_t kCaptureBytes = 256'000'000;
+    const std::uint64_t intervals = std::min(scenario_.duration, millis(3'600'000)) / millis(10) + 2;
+    return end_ + kPorts * whole_pages(intervals * kIntervalBytes) + whole_pages(kCaptureBytes);
+  }
+
   // Not through the mapping, where a hole in a full folder is a SIGBUS.
   static bool has_run(const live::Descriptor& file, const OldNode& node) {
     std::array<std::uint64_t, 8> head{};
@@ -175,7 +191,7 @@ bool upgrade_state(const daemon::NodeOptions& options, const Scenario& scenario)
   const live::Descriptor lock = daemon::lock_state(options);
   const live::Descriptor file = daemon::open_if_there(path);
   if (file.number() < 0) return false;
-  const daemon::Stamp then = daemon::Stamp::of(file);
+  daemon::Stamp then = daemon::Stamp::of(file);
   daemon::Stamp now =
       daemon::stamp_for(path, live::read_address_book(options.folder / kAddressBookFile).epoch);
   const bool is_first = then.format == daemon::kReleasedFormats[0];
@@ -190,9 +206,12 @@ bool upgrade_state(const daemon::NodeOptions& options, const Scenario& scenario)
   if (!upgrade.fits(then, std::filesystem::file_size(path))) {
     throw InputError(fmt::format(
         "{} is of this pool and an earlier release, with other sizes than {} now has. Put the scenario back "
-        "until it is upgraded, or remove the file, which is as a reboot",
+        "until `ranpool upgrade` has run, or remove the file, which is as a reboot",
         path.string(), kScenarioFile));
   }
+  // The size is about to change, and a crash must leave a file that still fits.
+  then.table = upgrade.digest();
+  then.write_to(file);
   now.table = upgrade.carry_out(file);
   now.write_to(file);
   return true;

@@ -161,6 +161,25 @@ TEST_F(GatherTest, ASwitchThatHasRunNeedsItsHistory) {
               testing::ThrowsMessage<InputError>(testing::HasSubstr("the switch has run")));
 }
 
+TEST_F(GatherTest, ASiteThatDiedForGoodHasNotDrainedWhateverItsLastFactsSay) {
+  story.hold(0, 0, 0, kEnd - micros(100));
+  EXPECT_THAT(violations(gather_and_check()),
+              ElementsAre("two_copies: a server held a block that no device sent"));
+
+  for (ProcessFacts process : read_process_facts(machines.path())) {
+    process.running = process.nodes.front() == NodeId::site(0);
+    write_process_facts(machines.path(), process);
+  }
+  for (const bool has_facts : {true, false}) {
+    if (!has_facts) fs::remove(machines.path() / "facts/site-0.1.json");
+    facts = gather(std::array{machines.path()}, {}, out.path());
+    facts.phy_modelled = true;
+    EXPECT_FALSE(facts.drained) << has_facts;
+    EXPECT_THAT(violations(check_run(story.scenario, facts, history::open_streams(out.path()), 1)),
+                testing::IsEmpty());
+  }
+}
+
 class OlderCopy : public GatherTest {
  protected:
   void expect_a_refusal(NodeId node) {

@@ -72,6 +72,26 @@ TEST_F(Upgrade, AConfiguredFolderCarriesTraffic) {
   EXPECT_THAT(text(), HasSubstr(R"("ev":"air")"));
 }
 
+TEST_F(Upgrade, OfTheFirstReleasesStateIsRefusedOnceThePoolHasGrown) {
+  unpack_state();
+  const Words upgrade = {"ranpool", "upgrade", path("by-hand")};
+  const std::string yaml = text("by-hand/scenario.yaml");
+  const std::string network = text("by-hand/network.yaml");
+  for (const auto& [before, after, added] :
+       {std::array<std::string, 3>{"servers: 3", "servers: 4", "server-3"},
+        {"sites: 2", "sites: 3", "site-2"}}) {
+    std::ofstream(path("by-hand/scenario.yaml"))
+        << std::string(yaml).replace(yaml.find(before), before.size(), after);
+    std::ofstream(path("by-hand/network.yaml")) << network << "  " << added << ": 127.0.0.1:27108\n";
+    EXPECT_EQ(run(upgrade), 2) << after;
+    EXPECT_THAT(text(), HasSubstr("with other sizes"));
+  }
+  std::ofstream(path("by-hand/scenario.yaml")) << yaml;
+  std::ofstream(path("by-hand/network.yaml")) << network;
+  EXPECT_EQ(run(upgrade), 0) << text();
+  EXPECT_THAT(text(), HasSubstr("node-state: upgraded"));
+}
+
 /// With 0.1.0's state, or as after a reboot.
 class UpgradeOfSpools : public Upgrade, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(State, UpgradeOfSpools, testing::Bool());
