@@ -41,6 +41,7 @@ class Custody {
   void on_presence(const node::Envelope& from, Slot heard) { joiner_.on_presence(from, heard); }
   void rejoin() { joiner_.rejoin(); }
   bool is_joining() const { return joiner_.is_joining(); }
+  bool is_recalling() const { return recaller_.is_recalling(); }
   /// Whether blocks of its earlier users may still be on their way to the application.
   bool may_have_orphans() const { return is_joining() || joiner_.awaits() != 0; }
   bool is_removed() const { return joiner_.is_removed(); }

@@ -107,12 +107,16 @@ void PairChooser::note_change(protocol::Pair before) {
   }
 }
 
-bool PairChooser::is_fit(std::size_t rank) const {
+bool PairChooser::answers(std::size_t rank) const {
   if (view_.exists() && !view_.has(candidates_[rank].id) &&
       !context_.planted(protocol::PlantedBug::kTrustStaleMap))
     return false;
   const bool member = rank == owner_ || rank == standby_;
-  return candidates_[rank].last.has_partner && candidates_[rank].unanswered < (member ? gone_ : overdue_);
+  return candidates_[rank].unanswered < (member ? gone_ : overdue_);
+}
+
+bool PairChooser::is_fit(std::size_t rank) const {
+  return candidates_[rank].last.has_partner && answers(rank);
 }
 
 bool PairChooser::is_apart(std::size_t rank, std::size_t other) const {
@@ -136,11 +140,22 @@ void PairChooser::move_off() {
   if (standing(spare) < standing(standby_) && candidates_[owner_].last.caught_up) standby_ = spare;
 }
 
+void PairChooser::take_lone_owner() {
+  if (!is_recalling_ || answers(owner_)) return;
+  if (answers(standby_)) return std::swap(owner_, standby_);
+  for (std::size_t rank = 0; rank < candidates_.size(); ++rank) {
+    if (!answers(rank) || standing(rank) == Standing::kPlanless) continue;
+    owner_ = rank;
+    for (std::size_t other = 0; !is_apart(owner_, standby_); ++other) standby_ = other;
+    return;
+  }
+}
+
 void PairChooser::choose() {
   if ((!is_good(owner_) || !is_good(standby_)) && is_fit(owner_) && is_fit(standby_)) return move_off();
   std::size_t best = 0;
   while (best < candidates_.size() && !is_fit(best)) ++best;
-  if (best == candidates_.size()) return;
+  if (best == candidates_.size()) return take_lone_owner();
   // The standby has the soft state, so it comes before a better-ranked stranger.
   const std::size_t owner = is_fit(owner_) ? owner_ : is_fit(standby_) ? standby_ : best_beside(owner_, best);
   std::size_t unheard = owner == standby_ ? owner_ : standby_;

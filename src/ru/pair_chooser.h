@@ -21,6 +21,9 @@ class PairChooser {
   void on_decoding(NodeId server, bool passed);
   /// Settles the pair for a new plan, and probes the servers that might join it.
   protocol::PlanHeader start_plan(Slot slot, protocol::Outbox& outbox);
+  /// Before `start_plan`. A server with no partner acknowledges nothing, but can decode kept samples again,
+  /// which only an owner grants.
+  void set_recalling(bool is_recalling) { is_recalling_ = is_recalling; }
   protocol::Pair pair() const { return {candidates_[owner_].id, candidates_[standby_].id}; }
 
  private:
@@ -38,6 +41,7 @@ class PairChooser {
   /// From the most welcome in a pair to the least. Any is better than no server.
   enum class Standing : std::uint8_t { kGood, kPoor, kLeaving, kPlanless };
 
+  bool answers(std::size_t rank) const;
   bool is_fit(std::size_t rank) const;
   Standing standing(std::size_t rank) const;
   bool is_good(std::size_t rank) const { return standing(rank) == Standing::kGood; }
@@ -48,6 +52,7 @@ class PairChooser {
   bool compare_hearing();
   void note_change(protocol::Pair before);
   void move_off();
+  void take_lone_owner();
   void choose();
   void probe(std::size_t rank, protocol::Outbox& outbox) const;
 
@@ -59,6 +64,7 @@ class PairChooser {
   std::size_t owner_ = 0;
   std::size_t standby_ = 1;
   std::size_t swept_ = 0;
+  bool is_recalling_ = false;
   Slot slot_ = slot_at(kLongAgo);
   Slot settled_from_ = slot_at(kLongAgo);
   Nanos delay_from_owner_ = protocol::PlanHeader::kNoDelay;

@@ -13,6 +13,8 @@ constexpr int kStepsPerSlot = 8;
 // A block rests this much longer after each failure, so that it does not take the pool's cores.
 constexpr Nanos kRestPerFailure = millis(2);
 constexpr Nanos kLongestRest = millis(1000);
+// Long enough to find a server that answers.
+constexpr Nanos kRecallLasts = millis(20);
 
 std::uint8_t try_of(const KeptSamples::Block& block) { return static_cast<std::uint8_t>(block.failures); }
 
@@ -56,9 +58,12 @@ bool Recaller::on_want(const protocol::Want& want, protocol::Pair pair) {
     KeptSamples::Block* block = kept_.find({user, first + std::countr_zero(missing)});
     if (block == nullptr || block->id.seq >= mark || context_.now < block->rests_until) continue;
     to(next_server(*block, pair)).add(protocol::Recall{block->id, try_of(*block)});
+    recalled_ = context_.now;
   }
   return true;
 }
+
+bool Recaller::is_recalling() const { return context_.now < recalled_ + kRecallLasts; }
 
 void Recaller::on_pull(NodeId server, const protocol::Pull& pull) {
   const KeptSamples::Block* block = kept_.find(pull.block);

@@ -19,6 +19,8 @@ class Recaller {
   void on_pull(NodeId server, const protocol::Pull& pull);
   void on_undecodable(const protocol::Undecodable& said);
   void on_grant(const protocol::RecordBytes& grant);
+  /// Whether it has lately asked a server for a block.
+  bool is_recalling() const;
   /// Once a slot.
   void tick(NodeId owner);
   /// Sends what is due, and returns when more is.
@@ -54,6 +56,7 @@ class Recaller {
   std::int64_t credit_ = 0;
   std::int64_t step_bytes_ = 0;
   Nanos next_step_ = kLongAgo;
+  Nanos recalled_ = kLongAgo;
 };
 
 }  // namespace ranpool::ru

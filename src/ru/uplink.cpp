@@ -26,6 +26,7 @@ Uplink::OpenSlot* Uplink::find(Slot slot) { return slots_[slot].slot == slot ? &
 void Uplink::plan(Slot slot) {
   if (oldest_ > newest_) oldest_ = slot;
   newest_ = slot;
+  chooser_.set_recalling(custody_.is_recalling());
   protocol::PlanHeader header = chooser_.start_plan(slot, outbox_);
   const std::span<const PlannedBlock> blocks = custody_.plan(slot);
   OpenSlot& open = slots_[slot];

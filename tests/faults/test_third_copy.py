@@ -28,6 +28,19 @@ class ThirdCopy(FaultTest):
         pool.expect_service()
         pool.judge(may_alarm=True)
 
+    def test_last_server_decodes_the_last_copies(self) -> None:
+        pool = self.serving(Pool(etcd=True))
+        pool.leave_blocks_waiting()
+        first, second, _ = sorted(pool.servers, key=lambda server: -server.metric("held_blocks"))
+        pool.destroy(first, second)
+        pool.command("remove", first, "--force")
+        pool.start(pool.upper)
+        pool.expect("every acknowledged block comes", lambda: not pool.ledger().missing())
+        pool.start(second)
+        pool.site.turn(load=0.3)
+        pool.expect_service()
+        pool.judge()
+
     def test_last_copies_meet_weak_decoders(self) -> None:
         pool = self.use(Pool())
         pool.site.turn(snr_db=5, prbs=10, fades=0)
