@@ -129,6 +129,7 @@ std::map<FileDisk::FileNumber, std::size_t> FileDisk::files() {
     return files_in(options_.folder);
   } catch (const std::system_error&) {
     options_.may_have_more = true;
+    has_unread_ = true;
     return {};
   }
 }
@@ -149,6 +150,7 @@ std::optional<FileDisk::Contents> FileDisk::read(FileNumber file) {
   } catch (const std::system_error& error) {
     if (error.code().value() == ENOENT) return std::nullopt;
   }
+  if (!contents.is_whole) has_unread_ = true;
   return contents;
 }
 
@@ -196,7 +198,7 @@ bool FileDisk::look_for_files() {
   const WallNanos began = monotonic_now();
   if (began < next_look_) return true;
   next_look_ = began + kPauseBetweenLooks;
-  bool is_whole = true;
+  bool is_whole = !has_unread_;
   for (auto& [file, known] : known_) {
     try {
       if (identity_of(file) == known.identity && fs::file_size(path_of(options_.folder, file)) >= known.size)

@@ -96,6 +96,7 @@ class FileDisk final : public node::Disk {
   /// Those that it has read or made. Any other may be a last copy, on a disk that has come since.
   std::map<FileNumber, Known> known_;
   std::mutex known_lock_;
+  std::atomic<bool> has_unread_ = false;  ///< so no other disk can come to have all that this one has
   WallNanos next_look_ = 0;
   std::deque<Removed> removed_;  ///< which have no name, and still take room
   bool is_folder_synced_ = false;

@@ -161,6 +161,25 @@ class UnreadSpools(FaultTest):
         swap_disks(pool.servers)
         start_and_mend(pool, lambda: swap_disks(pool.servers))
 
+    def test_unreadable_spool_disks_are_swapped_under_running_servers(self) -> None:
+        pool = self.use(Pool(servers=2))
+        give_spool_disks(pool.servers)
+        pool.start()
+        pool.serve()
+        cut_power(pool)
+        for server in pool.servers:
+            server.host.fail_disk(".spool", unreadable_tail=1 << 30)
+        pool.start(*pool.servers)
+        pool.until("they say so", lambda: all(server.metric("spool_unread") for server in pool.servers))
+        notes = {note: note.read_text() for server in pool.servers for note in server.folder.glob("*.spools")}
+        swap_disks(pool.servers)
+        for server in pool.servers:
+            server.host.fail_disk()
+        pool.until("they note it", lambda: all(note.read_text() != was for note, was in notes.items()))
+        pool.allow(0.3)
+        pool.kill(*pool.servers)
+        start_and_mend(pool, lambda: swap_disks(pool.servers))
+
     def test_spool_in_memory_is_gone_after_a_reboot(self) -> None:
         pool = self.use(Pool())
         server = pool.servers[0]
