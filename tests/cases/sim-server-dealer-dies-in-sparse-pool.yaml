@@ -1,5 +1,4 @@
 # The link is idle, so an owner's crash must cost no refusal for it, though the owner was the dealer.
-# open bug: T11
 # seeds: 1 to 5
 # expect: uplink.refused_for.link == 0
 duration_s: 0.06

@@ -22,8 +22,9 @@ class LinkArbiter {
     bool operator==(const Wants&) const = default;
   };
 
-  LinkArbiter(SlotRing<LinkPage>& pages, protocol::Timing::Round timing)
-      : pages_(pages), timing_(timing), reports_(timing.opens, 1) {}
+  /// A pool `is_sparse` if it has fewer sites than servers.
+  LinkArbiter(SlotRing<LinkPage>& pages, protocol::Timing::Round timing, bool is_sparse)
+      : pages_(pages), timing_(timing), is_sparse_(is_sparse), reports_(timing.opens, 1) {}
 
   void bring(Slot slot, std::int64_t bytes, int plans);
   /// What one shard waits for has changed.
@@ -58,6 +59,7 @@ class LinkArbiter {
 
   SlotRing<LinkPage>& pages_;
   protocol::Timing::Round timing_;
+  bool is_sparse_;
   SlotTimer reports_;
   std::optional<Slot> gathering_;
   SlotRing<std::optional<Slot>> reported_{8};

@@ -19,6 +19,9 @@ constexpr double kStandbysPart = 1.0 / 32;
 
 bool is_open(const Request& request) { return request.answer == Answer::kNone; }
 
+// Otherwise each server has a site of its own.
+bool is_sparse(const protocol::Settings& settings) { return settings.sites < settings.servers; }
+
 // A list grows beyond this only when most of the other servers are dead.
 std::size_t usual_requests(const protocol::Settings& settings, Direction direction) {
   const int sites = std::min(settings.sites, 2 * (settings.sites / settings.servers / settings.shards + 1));
@@ -48,7 +51,7 @@ TrunkAdmission::Way TrunkAdmission::way(Direction direction, const AdmissionSetu
   std::vector<double> weights(settings_.sites);
   for (int site = 0; site < settings_.sites; ++site) weights[site] = setup.map.weight(site);
   Way way{{setup.books.link[static_cast<std::size_t>(direction)],
-           direction == Direction::kUplink ? timing_.uplink : timing_.downlink},
+           direction == Direction::kUplink ? timing_.uplink : timing_.downlink, is_sparse(settings_)},
           TokenBuckets(weights),
           SlotRing<Queue>(timing_.open_slots)};
   for (Queue& queue : way.queues) queue.requests.reserve(usual_requests(settings_, direction));
@@ -123,8 +126,7 @@ void TrunkAdmission::add_unplanned(int lane, Nanos work) {
 }
 
 std::int64_t TrunkAdmission::standbys_part() const {
-  // Otherwise each server has a site of its own.
-  if (settings_.sites >= settings_.servers) return 0;
+  if (!is_sparse(settings_)) return 0;
   return static_cast<std::int64_t>(kStandbysPart * static_cast<double>(guarantee(ticked_)));
 }
 
