@@ -1,15 +1,30 @@
 """`capacity` scales all of a scenario's load with its sites, or refuses at once (P113)."""
 
 import json
+import signal
+import time
+from pathlib import Path
 
-from harness import FaultTest, Ran, ranpool
-from harness.tools import REFUSED, write
+from harness import FaultTest, Ran, ranpool, run
+from harness.system import PROGRAM, spawn
+from harness.tools import BROKEN, REFUSED, read_json, write
 
 POOL = "duration_s: 0.05\npool: {servers: 2, cores_per_server: 1}\nsimulation: {phy: modelled}\n"
 SURGE = """carriers_per_site: 2
 traffic: {uplink_load: 0.01, downlink_load: 0.01, small_share: 1}
 events: [{at_s: 0, do: surge, sites: all, uplink_load: 0.1}]
 """
+# Nearly all is refused again and again, so that the site fills its history's buffer within 2 wall seconds.
+OVERLOAD = """duration_s: 0.6
+time_scale: 10
+sites: 1
+carriers_per_site: 4
+carrier: {users: 256}
+pool: {servers: 2, cores_per_server: 1}
+fronthaul: {gbps: 1}
+traffic: {uplink_load: 1, downlink_load: 0, small_share: 1}
+"""
+NO_VERDICT = 3
 
 
 def capacity(scenario: str) -> Ran:
@@ -44,3 +59,26 @@ class Capacity(FaultTest):
         ran = ranpool("capacity", net, "--simulated", "--set", "sites=1", check=False)
         self.assertEqual(ran.status, 0, ran.output)
         self.assertIn("pool.policy: dedicated gives each site cores of its own", ran.output)
+
+    def test_capacity_does_not_judge_a_trial_whose_history_overflowed(self) -> None:
+        run("ip", "link", "set", "lo", "up")
+        log, trial = Path("log"), Path("out/sites-1-seed-1")
+        search = spawn(
+            [PROGRAM, "capacity", write("net.yaml", OVERLOAD), "--trials", 1, "--out", "out"], log, {}
+        )
+        self.addCleanup(search.kill)
+        while search.poll() is None and not any(
+            file.stat().st_size > 10_000 for file in trial.glob("history/site-0")
+        ):
+            time.sleep(0.05)
+        search.send_signal(signal.SIGSTOP)
+        time.sleep(5)
+        search.send_signal(signal.SIGCONT)
+        search.communicate()
+        output = log.read_text()
+        print(output)
+        # A site that its host starved has recorded too little, and then the overload is judged.
+        overflowed = read_json(trial / "report.json")["promises"]["on_time"] is None
+        self.assertEqual(search.returncode, NO_VERDICT if overflowed else BROKEN)
+        for words in "seed 1: unknown", "may hold more than this":
+            self.assertEqual(words in output, overflowed, words)
