@@ -34,19 +34,31 @@ class Search {
   /// The figures of the most sites that pass, or null.
   Json most(int start, const std::function<bool(const rig::Report&)>& passes) {
     std::map<int, Json> figures;
-    const auto sites = capacity::most_sites(start, [&](int count) {
+    std::map<int, bool> lacks_link;
+    const auto holds = [&](int count) {
       for (int group = 0; group < arguments_.seeds; ++group) {
         const bool passed = capacity::by_majority(trials_, [&](int trial) {
           const std::optional<rig::Report>& report = play(count, group + trial * arguments_.seeds);
-          if (!report || !passes(*report)) return false;
+          if (!report || !passes(*report)) {
+            lacks_link[count] = report && capacity::lacks_only_link(*report);
+            return false;
+          }
           figures[count] = figures_of(report->json, count);
           return true;
         });
         if (!passed) return false;
       }
       return true;
-    });
+    };
+    const auto sites = capacity::most_sites(start, holds, [&](int count) { return lacks_link.at(count); });
     return sites ? figures.at(*sites) : Json();
+  }
+  std::optional<int> most_seen_to_hold() const {
+    std::optional<int> sites;
+    for (const auto& [trial, report] : reports_) {
+      if (report && report->held) sites = trial.first;
+    }
+    return sites;
   }
   bool any_report(const std::function<bool(const rig::Report&)>& test) const {
     return std::ranges::any_of(reports_,
@@ -104,10 +116,13 @@ ExitStatus find_capacity(Arguments& arguments) {
   if (!arguments.simulated && scenario.events.empty())
     scenario.duration = std::min(scenario.duration, static_cast<Nanos>(arguments.trial_s * millis(1000)));
   Search search(scenario, arguments);
-  const Json held = search.most(scenario.settings.sites, &rig::Report::held);
-  const Json carried =
-      search.most(held.is_null() ? scenario.settings.sites : held.at("sites").get<int>(),
-                  [&](const rig::Report& report) { return capacity::is_carried(report, scenario); });
+  Json carried = search.most(scenario.settings.sites, [&](const rig::Report& report) {
+    return capacity::is_carried(report, scenario);
+  });
+  // Near the limit a size can fail below one that holds, so this goes on from the best that has been seen.
+  const Json held =
+      search.most(search.most_seen_to_hold().value_or(scenario.settings.sites), &rig::Report::held);
+  if (!held.is_null() && (carried.is_null() || held.at("sites") > carried.at("sites"))) carried = held;
   const bool is_unsure = search.any_report([](const rig::Report& report) { return !report.complete; });
   if (is_unsure) {
     fmt::print(stderr, "Not every trial could be judged, so the pool may hold more than this.\n");

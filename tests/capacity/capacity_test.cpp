@@ -21,6 +21,20 @@ TEST(MostSites, GivesNothingIfNothingHolds) {
   EXPECT_FALSE(most_sites(10, [](int /*sites*/) { return false; }));
 }
 
+TEST(MostSites, GoesOnPastSizesThatAreTooFewForTheirLink) {
+  const auto lacks_link = [](int sites) { return sites <= 130; };
+  for (const int limit : {130, 70}) {
+    const auto holds = [&](int sites) { return sites == 20 || (sites >= 50 && sites <= limit); };
+    for (const int start : {1, 10, 20, 80, 300}) {
+      const int found = most_sites(start, holds, lacks_link).value_or(0);
+      EXPECT_LE(found, limit);
+      EXPECT_GE(found, limit - limit * 3 / 100) << "from " << start;
+    }
+  }
+  EXPECT_FALSE(most_sites(
+      10, [](int /*sites*/) { return false; }, lacks_link));
+}
+
 TEST(ByMajority, OneStallDoesNotFailASizeAndOneLuckyTrialDoesNotPassIt) {
   for (const int odd : {0, 1, 2}) {
     int played = 0;

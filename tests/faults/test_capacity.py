@@ -1,6 +1,7 @@
 """`capacity` scales all of a scenario's load with its sites, or refuses at once (P113)."""
 
 import json
+import re
 import signal
 import time
 from pathlib import Path
@@ -82,3 +83,12 @@ class Capacity(FaultTest):
         self.assertEqual(search.returncode, NO_VERDICT if overflowed else BROKEN)
         for words in "seed 1: unknown", "may hold more than this":
             self.assertEqual(words in output, overflowed, words)
+
+    def test_capacity_from_too_few_sites_for_their_link(self) -> None:
+        ran = capacity("sites: 1\ncarriers_per_site: 1\nfronthaul: {gbps: 0.3}\n")
+        self.assertNotIn(" 1 sites, seed 1: holds", ran.output)
+        self.assertEqual(ran.status, 0)
+        answer, _ = json.JSONDecoder().raw_decode(ran.output, ran.output.index("{\n"))
+        self.assertEqual(
+            answer["sites"], max(map(int, re.findall(r"(\d+) sites, seed 1: holds", ran.output)))
+        )

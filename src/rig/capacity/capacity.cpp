@@ -104,4 +104,31 @@ std::optional<int> most_sites(int start, const std::function<bool(int sites)>& h
   return held;
 }
 
+bool lacks_only_link(const Report& report) {
+  if (!report.complete) return false;
+  const Report::Json& json = report.json;
+  const auto count = [&](const char* name) { return json.at("counters").value(name, std::int64_t{0}); };
+  const std::int64_t for_pool =
+      count("refused_for_cores") + count("refused_for_port") + count("refused_for_memory");
+  // A host's stalls cause a few of those at any size.
+  if (count("refused_for_link") > 10 * for_pool) return true;
+  // Nothing counts why downlink was shed.
+  const double core_s = json.at("pool_cores").get<double>() * json.at("duration_s").get<double>() *
+                        json.at("time_scale").get<double>();
+  return for_pool == 0 && count("downlink_shed") > 0 && json.at("pool_busy_s") < core_s / 2;
+}
+
+std::optional<int> most_sites(int start, const std::function<bool(int sites)>& holds,
+                              const std::function<bool(int sites)>& may_be_too_few) {
+  std::optional<int> most;
+  const auto try_out = [&](int sites) {
+    if (!holds(sites)) return false;
+    most = std::max(most.value_or(0), sites);
+    return true;
+  };
+  const auto of_pool = most_sites(start, [&](int sites) { return try_out(sites) || may_be_too_few(sites); });
+  if (of_pool != most) most_sites(*of_pool, try_out);
+  return most;
+}
+
 }  // namespace ranpool::rig::capacity

@@ -33,4 +33,12 @@ bool by_majority(int trials, const std::function<bool(int trial)>& passes);
 /// answer was itself tried. Nothing if not even one site holds.
 std::optional<int> most_sites(int start, const std::function<bool(int sites)>& holds);
 
+/// Whether the trial was short of its shared link, and not of the pool. That link grows with the sites, whose
+/// bursts then even out, so more of them may pass where these did not.
+bool lacks_only_link(const Report& report);
+
+/// The same search, but it goes on upwards past each size that fails and `may_be_too_few`.
+std::optional<int> most_sites(int start, const std::function<bool(int sites)>& holds,
+                              const std::function<bool(int sites)>& may_be_too_few);
+
 }  // namespace ranpool::rig::capacity
