@@ -164,7 +164,7 @@ void change_map(const Options& options, Change change) {
           fmt::format("the map is at version {}, not {}", newest.version(), *options.if_version));
     }
     newest.leave_out(pool.book.spares);
-    for (const auto& [spare, address] : joining) newest.join(spare, address, pool.book);
+    for (const auto& [spare, address] : joining) newest.join(spare, address, pool.book, nodes);
     for (const NodeId spare : pool.book.spares) {
       if (change == Change::kAdd && std::ranges::count(nodes, spare) > 0 &&
           !newest.addresses().contains(spare))

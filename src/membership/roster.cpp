@@ -61,8 +61,9 @@ Roster::Roster(const protocol::Settings& settings, const std::string& json) : Ro
       exceptions_[node_named(name)] = static_cast<State>(state - kStateNames.begin());
   }
   // Releases before 0.4.0 stored no dates. This version is the latest at which a node can have gone.
+  has_dates_ = document.contains("since");
   for (const auto& [node, state] : exceptions_) {
-    if (state == State::kOut && version_ > 0 && !document.contains("since")) since_[node] = version_;
+    if (state == State::kOut && version_ > 0 && !has_dates_) since_[node] = version_;
   }
   const Json since = document.value("since", Json::object());
   if (!since.is_object()) throw InputError("'since' must give nodes with versions");
@@ -121,12 +122,19 @@ node::Members Roster::members() const {
 void Roster::leave_out(std::span<const NodeId> spares) {
   for (const NodeId spare : spares) {
     if (addresses_.contains(spare)) continue;
+    // A date is the operator's word that it has gone, which an edit neither gives nor takes back.
+    if (state(spare) != State::kOut || !has_dates_) since_.erase(spare);
     exceptions_[spare] = State::kOut;
-    since_.erase(spare);
   }
 }
 
-void Roster::join(NodeId spare, live::Address address, const live::AddressBook& book) {
+void Roster::declare_dead(NodeId node) {
+  set(node, State::kOut);
+  since_.try_emplace(node, version_ + 1);
+}
+
+void Roster::join(NodeId spare, live::Address address, const live::AddressBook& book,
+                  std::span<const NodeId> added) {
   if (book.unresolved.contains(spare))
     throw InputError(spare.name() + " is no spare, and a node keeps its address");
   std::map<NodeId, live::Address> all = book.nodes;
@@ -142,8 +150,11 @@ void Roster::join(NodeId spare, live::Address address, const live::AddressBook& 
   }
   for (const auto& [other, its] : all) {
     const bool both_sites = spare.kind() == NodeKind::kSite && other.kind() == NodeKind::kSite;
-    // A running process cannot take on another site.
-    if (its == address && !(both_sites && state(other) == State::kOut && addresses_.contains(other)))
+    // Sites that one command adds may share a process. A running one cannot take on another, and one that was
+    // removed is still hosted at its address.
+    const bool joins_too =
+        state(other) == State::kOut && addresses_.contains(other) && std::ranges::count(added, other) > 0;
+    if (its == address && !(both_sites && joins_too))
       throw InputError(fmt::format("{} is the address of {}", address.text(), other.name()));
     if (its.is_loopback() != address.is_loopback())
       throw InputError(fmt::format("{} and {}, where {} is, cannot reach each other", address.text(),
@@ -205,7 +216,9 @@ void apply(Roster& roster, Change change, std::span<const NodeId> nodes) {
     }
     if (change == Change::kAdd) {
       roster.set(node, State::kIn);
-    } else if (change != Change::kDrain) {
+    } else if (change == Change::kRemoveUndrained) {
+      roster.declare_dead(node);
+    } else if (change == Change::kRemove) {
       roster.set(node, State::kOut);
     } else if (was == State::kIn) {
       roster.set(node, State::kDraining);

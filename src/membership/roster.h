@@ -40,14 +40,17 @@ class Roster {
   State state(NodeId node) const;
   /// A change for the next version.
   void set(NodeId node, State state);
+  /// The same for `out`, with a date even if it is out already as a spare.
+  void declare_dead(NodeId node);
   node::Members members() const;
   /// Of the spares that have joined.
   const std::map<NodeId, live::Address>& addresses() const { return addresses_; }
   /// Those that have not joined are out, whatever is stored.
   void leave_out(std::span<const NodeId> spares);
   /// Gives a spare of the book its address, or a removed one another. Throws InputError if it cannot have
-  /// that one.
-  void join(NodeId spare, live::Address address, const live::AddressBook& book);
+  /// that one. `added` are all the nodes of this command.
+  void join(NodeId spare, live::Address address, const live::AddressBook& book,
+            std::span<const NodeId> added = {});
   bool operator==(const Roster&) const = default;
 
   /// Reads `server-N` or `site-N` of this pool. Throws InputError.
@@ -64,6 +67,7 @@ class Roster {
   std::map<NodeId, State> exceptions_;        ///< all but those that are in
   std::map<NodeId, node::MapVersion> since_;  ///< of all that were ever added or removed
   std::map<NodeId, live::Address> addresses_;
+  bool has_dates_ = true;  ///< they were stored, and not assumed
 };
 
 enum class Change : std::uint8_t { kAdd, kDrain, kRemove, kRemoveUndrained };

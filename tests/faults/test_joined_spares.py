@@ -101,6 +101,49 @@ class JoinedSpares(FaultTest):
         pool.expect_service()
         pool.judge(may_alarm=True)
 
+    def test_dead_servers_are_listed_as_spares_and_then_removed(self) -> None:
+        pool = self.serving(Pool(servers=4, etcd=True))
+        dead = pool.servers[2:]
+        pool.drain(*dead)
+        pool.until_map_is_read(*pool.nodes)
+        pool.add(*dead)
+        pool.until_map_is_read(*pool.nodes)
+        pool.serve()
+        pool.quiet()
+        pool.settle()
+        pool.power_off(*pool.nodes)
+        self.list_as_spares(pool, dead)
+        pool.site.turn(load=0.3)
+        pool.start()
+        pool.command("remove", *dead, "--force")
+        pool.expect("the users end", lambda: pool.upper.count("end") >= 4)
+        pool.expect_service()
+        pool.judge(may_alarm=True)
+
+    def test_servers_are_removed_and_listed_as_spares_while_all_hosts_are_off(self) -> None:
+        pool = self.serving(Pool(servers=4, etcd=True))
+        dead = pool.servers[2:]
+        pool.serve(200)
+        pool.quiet()
+        pool.settle()
+        pool.power_off(*pool.nodes)
+        pool.command("remove", *dead, "--force")
+        self.list_as_spares(pool, dead)
+        pool.site.turn(load=0.3)
+        pool.start()
+        pool.expect("the users end", lambda: pool.upper.count("end") >= 4)
+        pool.expect_service()
+        pool.judge(may_alarm=True)
+
+    def test_spare_site_is_given_the_address_of_a_removed_one(self) -> None:
+        pool = self.serving(Pool(sites=3, spare_sites=2, etcd=True))
+        removed, spare = pool.sites[1:]
+        pool.add(removed)
+        pool.command("remove", removed, "--force")
+        refusal = pool.command("add", f"{spare.name}={removed.address}", check=False)
+        self.assertEqual(refusal.status, 2)
+        self.assertIn(f"is the address of {removed.name}", refusal.output)
+
     def with_a_removed_spare(self) -> tuple[Pool, Node]:
         pool, spare = self.with_a_joined_spare()
         pool.until("it is noted", (spare.folder / "joined.json").exists)
