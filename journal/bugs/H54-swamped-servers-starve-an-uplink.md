@@ -10,15 +10,26 @@
 
 **Fix.** A starved block also goes if its host has granted no uplink in the booked slots, and the shard and the port have room for it (`ShardCores::try_uplink`). That schedule left a site without uplink on 22 of 24 seeds, and now does on none of 24.
 
+With TDD a block was also slow to count as overdue or starved, since only uplink slots refuse it: 16 refusals take 40 ms under DDDSU. Each refusal now counts for the slots between two uplink slots (`slots_waited`).
+Of 1,200 drawn swamped TDD pools that did not prompt it, 123 left a site unserved for 40 ms, and now 85 do (simulated).
+
 **What is left.** Such a host cuts a wide block into many parts, and grants a site one part in 5 to 16 slots. The site ends about two blocks in 40 ms, and sometimes none. Four other schedules do so on 1 to 4 seeds of 24, with this fix or without.
 One of them is `swamped-server-starves-downlink.yaml`, so a small change of timing can fail `search.Search.OldFailuresStayFixed`.
 
-**Test.** `tests/search/fixed/swamped-servers-starve-a-site.yaml` for the cause. `search.Search.SwampedServersServeEverySite` is marked, and plays what is left.
+**Test.** `tests/search/fixed/swamped-servers-starve-a-site.yaml` and `swamped-servers-starve-a-tdd-site.yaml` for the causes. `search.Search.SwampedServersServeEverySite` is marked, and plays what is left.
 
-**Cost.** None was measured.
+**Cost.** In those TDD pools 8.7% of the downlink is blank, against 7.1%. Two of them broke promise 5, as before, and they delivered 7% more uplink. On 147 TDD schedules of `search --kinds surges`, neither lateness nor the downlink changed.
 
 **Tried.**
 
 - Waiting for eight slots with no grant served the worst site half as often.
 - Parts of at least twice a starved block's packets left no site unserved in two schedules, on 24 seeds each. But twice as many slots were late in one of them.
 - Putting a starved block first once a part of it had been decoded did nothing for the other schedules.
+- The hosts are 30 to 60% busy meanwhile, so they could be granted more. But each way that was tried broke promise 5 more often, which ranks higher. On 800 drawn swamped pools, half with a crash (simulated):
+
+| an idle host grants | pools with a site unserved | that broke promise 5 |
+| --- | --- | --- |
+| as now | 32 | 8 |
+| any block after 4 refusals, owed or not | 22 | 10 |
+| the same after 8, and a starved block's parts take 30% of W | 20 | 18 |
+| the same with 45% | 18 | 24 |

@@ -26,6 +26,14 @@ Nanos last_refusal(const protocol::Context& context) {
   return cover + (kSlotTime - context.settings.fibre_delay - cover) / 4;
 }
 
+// A block is refused only in uplink slots, but starves in all. The top count must stay a real one.
+std::uint8_t slots_waited(std::string_view tdd_pattern, std::uint8_t refusals) {
+  const auto uplink_slots = std::ranges::count(tdd_pattern, 'U');
+  if (uplink_slots == 0 || refusals == UINT8_MAX) return refusals;
+  return static_cast<std::uint8_t>(
+      std::min<std::int64_t>(refusals * std::ssize(tdd_pattern) / uplink_slots, UINT8_MAX - 1));
+}
+
 }  // namespace
 
 UplinkAdmission::UplinkAdmission(const Parts& parts, UplinkSlots& slots, Store& store)
@@ -104,7 +112,7 @@ Request UplinkAdmission::request_for(const UplinkSlot& slot, const Attempt& atte
           .code_block = attempt.work.jobs / attempt.code_blocks,
           .bytes = attempt.link_bytes,
           .index = slot.id_of(attempt).index,
-          .waited = attempt.entry.waited};
+          .waited = slots_waited(parts_.context.settings.tdd_pattern, attempt.entry.waited)};
 }
 
 Request UplinkAdmission::request_for_records(const UplinkSlot& slot) const {
