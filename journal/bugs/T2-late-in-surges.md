@@ -1,6 +1,6 @@
 # T2: promise 5 breaks in some surges and overloads
 
-**Status:** open: far fewer slots are late, but a crash in a surge still breaks the promise in about 1 drawn schedule in 500
+**Status:** open: far fewer slots are late, but a crash in a surge still breaks the promise in a few drawn schedules
 
 **Found by** models that searched 0.3.0's simulator and played it at true time.
 
@@ -17,9 +17,11 @@
 | With two servers left, a wrong suspicion sent a fresh block's copy to the back of the repair queue | A suspect gets the copy if no other server can | `server.TwoCopies.ASuspectGetsTheCopyIfNoOtherServerCan` |
 | The cost scale took tens of slots to follow a slower host | It follows three slots in a row that are over 15% slower | `server.CostScale.FollowsAHostThatSlowsDownWithinThreeSlots` |
 | A standby held its refusals for an owner that had died until 243 us before they were due, and a busy shard's next round took longer | It sends them when it covers for the owner | `cases.sim-admit-standby-refuses-in-time` |
+| Receiving a downlink that surges was in no ledger until it had been measured, which takes about eight slots | A rise of the bytes that are handed in comes off the host's rate at once, if it takes over 3% of the cores | `cases.sim-admit-surges-and-brief-crash` |
 
-The last was mended after the table below was measured. Five schedules that had been late were played on 12 seeds each: it cut their late slots from 1,167 to 90, and the runs that broke the promise from 37 to 14.
+The last two were mended after the table below was measured. For the standby's refusals, five schedules that had been late were played on 12 seeds each: it cut their late slots from 1,167 to 90, and the runs that broke the promise from 37 to 14.
 Its cost is that a very late owner has about 80 us less to grant what its standby would refuse.
+For the downlink, 120 schedules were drawn with one to four cores, a surge both ways and a crash at its start. 11 broke the promise, with 95 late slots, and now 4 do, with 14. They deliver 6.5% less uplink, and 39.2% of their downlink is blank, against 38.3%.
 
 **Result.** Simulated, on schedules that prompted none of the fixes. 0.4.0 counts a late refusal as early, and these figures do not ([T8](T8-late-refusal.md)).
 
@@ -37,7 +39,7 @@ None of the runs of the last three rows broke the promise. Neither version was p
 
 **What is left.** All five have a crash.
 
-- Two, and the marked test, have servers of one to three cores and a downlink that surges just before the crash or a restart. Receiving that downlink is in no ledger until it has been measured, which takes about eight slots.
+- Two have servers of one to three cores and a downlink that surges just before the crash or a restart. They were not played again. In the four drawn surges of that kind that still fail, the late slots are the dead server's. That was not traced.
 - Three have code blocks of over 200 us, which nothing can interrupt. In two an answer came after its slot, and in one a block of the dead server was late.
 - Seed 993000966 has no crash. Its code blocks of 275 us hold up a shard's round, so the refusal of a block that was offered to the standby leaves too late. It broke the promise on 2 of 16 seeds.
 - With 25 or more sites to a core, a surge's plans alone can put a shard behind (seeds 7101927 and 7301915). Seed 7301735 is late in its first slots, before any surge. That was not traced.
@@ -45,7 +47,7 @@ None of the runs of the last three rows broke the promise. Neither version was p
 
 At true time a surge with a crash still breaks it in most plays on the default transport: see [the costs](../true-time-costs.md).
 
-**Test.** `cases.sim-admit-surges-and-brief-crash`, which is marked as open.
+**Test.** `cases.sim-admit-crash-as-downlink-surges`, which is marked as open.
 
 **Cost.** As in the table. Where half of the sites fill two-core servers, 2% of the downlink is blank, against 0.2%. A surge on eight servers in three racks carries 30% less. One-core servers in two racks refuse much more, and shed their downlink until that was mended ([T14](T14-small-servers-shed-downlink.md)).
 On ports of under about 2.5 Gbit/s for each antenna, a MAC that keeps to `most_block_prbs` makes narrower blocks.
@@ -53,6 +55,7 @@ On ports of under about 2.5 Gbit/s for each antenna, a MAC that keeps to `most_b
 **Tried.**
 
 - Sharing a survivor's half among all of a rack's servers that might stand by on it, though they own no site, refused up to 43% in large racks with few sites.
+- Charging 0.5 ns for each byte of a rising downlink, where it is 0.2, refused more and was no better.
 - No loan at all: twice as many bystanders refused, and 3 to 5% of the downlink blank, in `sim-admit-wide-surge-bystanders`.
 - That case has a heavy bystander whose waiting wide blocks kept its small ones out of its cut plans. A plan of up to 16 entries is now not cut. A least headroom of 4 did as well, but cost a deep overload 14% of its uplink.
 - A cost scale that follows two slots had fewer late slots when the hosts slowed, but took a slow decoder's spread for a slowdown.

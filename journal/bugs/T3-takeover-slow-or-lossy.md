@@ -14,4 +14,5 @@ At true time, on three seeds of `crashes.yaml`, 41 of 150 takeovers took over 30
 
 **Test.** `cases.sim-server-takeover-in-surge` for the soft state, and two marked cases for the time. `sim-server-takeover-behind-slow-blocks` takes up to 394 us. `sim-server-takeover-early-in-surge` seldom shows it now.
 
-**Tried.** Heartbeats of their own on every server changed nothing, since servers of eight shards have them already. A shorter `pool.silence_us` would take off as much as it is shorter, for more wrong suspicions, and was not tried.
+**Tried.** Heartbeats of their own on every server changed nothing, since servers of eight shards have them already.
+A shorter `pool.silence_us` was played on the seven seeds of `sim-server-takeover-behind-slow-blocks`. At 200 us three took over 300 us, at 150 two, and at 100 none. But 4 and 15 times as many blocks were decoded a second time, in a pool that is full, so the default stays.

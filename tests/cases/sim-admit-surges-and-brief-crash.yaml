@@ -1,5 +1,4 @@
 # Most sites surge to full load both ways, and a server is away for 9 ms from the surge's first slot (search seed 920237).
-# open bug: T2
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: promises.on_time
 seed: 920237

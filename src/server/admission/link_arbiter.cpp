@@ -70,7 +70,8 @@ std::optional<protocol::LinkReport> LinkArbiter::take_report(Nanos now, Nanos po
   // Servers with no site get equal parts of what is idle, so where there are such, any that came back counts.
   const std::int64_t unused = pages_[slot - 1].left.get(slot - 1);
   const std::int64_t half = pages_[slot - 1].brought.get(slot - 1) / 2;
-  const std::int64_t kept = std::max<std::int64_t>({unused - half, is_sparse_ ? std::min(unused, half) : 0, 0}) / 2;
+  const std::int64_t kept =
+      std::max<std::int64_t>({unused - half, is_sparse_ ? std::min(unused, half) : 0, 0}) / 2;
   std::uint32_t spare = on_wire(left - needed - (wanted.overdue > 0 ? 0 : kept));
   // Another shard may be spending them.
   while (spare > 0 && !page.left.try_add(slot, -std::int64_t{spare}, spare, SlotCounter::kMost)) spare /= 2;

@@ -13,6 +13,10 @@ constexpr int kStarved = 16;
 constexpr double kCrumb = micros(30);
 // A burst's packets may take this much of the time that the jobs' window leaves over.
 constexpr double kBurstShare = 0.3;
+// What receiving a byte of downlink takes, whether or not it is admitted.
+constexpr double kNanosPerByteHandedIn = 0.2;
+// The share of the cores that is not handed out absorbs a smaller rise of that.
+constexpr double kAbsorbedShare = (1 - kCoreUse) / 2;
 
 }  // namespace
 
@@ -41,6 +45,14 @@ void ShardCores::on_queued(int lane, Slot slot, Nanos work) {
   (work > 0 ? jobs.queued : jobs.ended).add(slot, std::abs(work));
 }
 
+// The meter takes several slots to see it, and the uplink that is granted meanwhile would be late.
+double ShardCores::follow_handed_in(std::int64_t bytes) {
+  const double more = static_cast<double>(bytes) - usually_handed_in_;
+  usually_handed_in_ += more / kLoadSlots;
+  const double rate = more * kNanosPerByteHandedIn / kSlotTime;
+  return meter_.scale() * rate > kAbsorbedShare * settings_.cores_per_server ? rate : 0;
+}
+
 void ShardCores::tick(Nanos now, const Measurements& measured, Nanos lag) {
   Nanos booked = 0;
   for (const CoreLedger& lane : lanes_) booked += lane.booked();
@@ -52,6 +64,9 @@ void ShardCores::tick(Nanos now, const Measurements& measured, Nanos lag) {
   const std::int64_t over =
       (handed_in(slot_at(now) - 1) + handed_in(slot_at(now) - 2)) / 2 - port_shares_.submissions;
   port_share_ = port_shares_.uplink - std::clamp<std::int64_t>(over, 0, port_shares_.uplink * 3 / 4);
+  const double unmeasured =
+      follow_handed_in(std::max(handed_in(slot_at(now) - 1), handed_in(slot_at(now) - 2)));
+  const auto left_of = [&](double rate) { return std::max(rate - unmeasured, rate / 2); };
   const Nanos whole = timing_.last_result - timing_.samples_due;
   const Nanos time = std::max(whole - lag, whole / 2);
   const auto queue = static_cast<Nanos>(kQueueShare * static_cast<double>(time));
@@ -67,7 +82,8 @@ void ShardCores::tick(Nanos now, const Measurements& measured, Nanos lag) {
     for (Slot slot = slot_at(start - timing_.last_result) + 1; slot < present_; ++slot)
       unfinished += jobs_[lane][slot].queued.get(slot) - jobs_[lane][slot].ended.get(slot);
     const int own = cores / lanes + (lane < cores % lanes ? 1 : 0);
-    lanes_[lane].advance(present_, meter_.host_rate() * own / cores, meter_.crash_rate() * own / cores,
+    lanes_[lane].advance(present_, left_of(meter_.host_rate()) * own / cores,
+                         left_of(meter_.crash_rate()) * own / cores,
                          {queue, std::max(time - settings_.silence, queue), time, lent}, unfinished);
   }
 }

@@ -53,6 +53,8 @@ class ShardCores {
     return settings_.policy == protocol::Policy::kDedicated ? NodeId() : place.partner;
   }
   Slot competing_at(Nanos time) const { return slot_at(time - timing_.samples_due + kSlotTime); }
+  /// Once a slot. Returns the part of the host's rate that a rise of the downlink takes.
+  double follow_handed_in(std::int64_t bytes);
   CoreLedger::Block work_of(const Request& request) const;
   CoreLedger::Block packets_of(const Request& request) const;
 
@@ -65,10 +67,11 @@ class ShardCores {
   std::deque<SlotRing<Jobs>> jobs_;  ///< by lane
   CoreBooks packet_books_;
   CoreLedger packets_;
-  std::vector<int> owners_;      ///< as in a Block, by partner
-  std::int64_t port_share_ = 0;  ///< of a slot, for the uplink
-  std::int64_t port_queue_ = 0;  ///< the bytes that earlier slots leave ahead of the one that is looked at
-  bool has_granted_ = false;     ///< any uplink of its own, in the several slots before that one
+  std::vector<int> owners_;       ///< as in a Block, by partner
+  std::int64_t port_share_ = 0;   ///< of a slot, for the uplink
+  std::int64_t port_queue_ = 0;   ///< the bytes that earlier slots leave ahead of the one that is looked at
+  bool has_granted_ = false;      ///< any uplink of its own, in the several slots before that one
+  double usually_handed_in_ = 0;  ///< in a slot
   Slot present_ = slot_at(kLongAgo);
 };
 
