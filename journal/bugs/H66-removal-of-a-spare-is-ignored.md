@@ -4,7 +4,7 @@
 
 **Found by** a model, on real processes. The fix of [L76](L76-emptied-store-passes-for-whole.md) caused it.
 
-**How it showed.** A dead server was moved into `spares`, and `remove --force` exited with 0. A rebooted site's users then waited for it without end, in 3 plays of 3. So they did if it had been removed first, while the upper node was down.
+**How it showed.** A dead server was moved into `spares`, and `remove --force` exited with 0. A rebooted site's users then waited for it without end, in 3 plays of 3. So they did if it had been removed first, and a command from the edited folder came before the upper node had read that.
 
 **Cause.** The upper node believes only a removal that has a date. A spare with no address lost its date, and removing a node that was out already gave it none.
 
