@@ -144,3 +144,17 @@ A third model read the rest, and played them.
 | `faults.stall_is_not_excused_once_the_switchs_history_is_gone` (06f5111) | Stricter: its mark is off, and it wants exit 2 and the file's name, where any status but 0 did |
 | `unmount` in `test_unread_spools.py` (`--lazy`) | As strict, by reading: it no longer fails while a file is open. Where it succeeded before, it does the same |
 | `gather_test.cpp`, `prometheus_test.cpp` (75b907e) | Lines were only added |
+
+## The fixes of 0.6.0
+
+A model that wrote none of these changes judged them by reading.
+
+| test | verdict |
+| --- | --- |
+| `faults.small_steps_follow_a_pause_of_the_sites_machine` (H58) | **Looser.** While it was marked as open, it wanted three quarters of a healthy site's slots within 0.2 s, which a busy host missed with the fix too. It now waits for 300 slots, and can pass without the fix. The bound is in `protocol.EveryKind/PausedMachine.*` |
+| `faults.replaced_host_with_a_read_only_folder_boots` (L61) | Looser in that the read-only node need not serve, which is the fix. Stricter in the rest: the run is judged, and the replacement must serve again |
+| `OlderCopy.FromAnUpperNodesLastMoments...` (V30) | Another claim: exit 2, where the marked test wanted a verdict with no loss. Two more tests guard against refusing too much |
+| `faults.history_fails_before_a_normal_stop` (V33) | Stricter: it wants exit 2 and the cause |
+| `test_lineages.py` (L60), `second_loss_test.yml` (O29), `sim-upper-cannot-sync-while-users-leave` (T17) | Stricter. The second has the new gauge in its input |
+| The tests of L31, L46, L66 and W30 | The same steps and assertions, through helpers |
+| `tests/support/stage.h` | Neutral: its disk saves a lineage at once, so no staged test sees L61's wait |
