@@ -139,12 +139,18 @@ void Census::skip(UserId user, Seq next) {
   doubt.limit = std::max(doubt.limit, next);
 }
 
+// An earlier life may have ended the site's users. One that has been added since must join again in any case.
+node::MapVersion Census::ended_before() const {
+  const node::Members::Term term = views_.members().of(NodeId::site(site_));
+  return std::max(removed_, !term.is_out || term.is_empty ? term.since : 0);
+}
+
 // A server that has been told is told again only now and then, in case that was lost.
 void Census::vouch() {
   const int server = static_cast<int>(++ticks_ % vouched_.size());
   // One that is returning may get this before it is heard, and would take it for a word on its absence.
   const Boot intact = views_.is_away(server, context_.steady(context_.now)) ? 0 : boot_since(closed_, server);
-  protocol::Vouch vouch{site_, intact, fenced_, views_.members().version, removed_, {}, emptied_};
+  protocol::Vouch vouch{site_, intact, fenced_, views_.members().version, ended_before(), {}, emptied_};
   const bool tells_progress = is_accepted_ && has_compared_;
   if (tells_progress && reorder_.take_ended(site_)) progress_ = reorder_.progress(site_);
   // A user's end is news. A block is not, but for the first, which makes a server's disk a witness.

@@ -79,6 +79,8 @@ class Census {
   };
 
   void restart(Sweep sweep, Slot wait);
+  /// As `removed` in Vouch.
+  node::MapVersion ended_before() const;
   void vouch();
   protocol::Latest site_start() const {
     return context_.incarnations.latest_of(context_, NodeId::site(site_));

@@ -152,3 +152,42 @@ class StaleMap(FaultTest):
         tell(pool)
         pool.expect_service()
         pool.judge(may_alarm=True)
+
+    def remove_a_site_that_hears_only_servers(self) -> Pool:
+        pool = self.serving(Pool(sites=2, etcd=True))
+        pool.cut([pool.site], [pool.upper])
+        pool.cut_from_etcd(pool.site)
+        pool.command("remove", pool.site, "--force")
+        pool.expect("its users end", lambda: pool.upper.count("end") >= 4)
+        pool.until_synced()
+        return pool
+
+    def restart_servers_and_expect_no_loss(self, pool: Pool) -> None:
+        for server in pool.servers:
+            pool.stop(server)
+            pool.start(server)
+            pool.until("it is back", server.metrics)
+            pool.allow(0.1)
+        pool.allow_service(0.1, 50, pool.site)
+        pool.power_off(pool.site)
+        pool.network.heal()
+        pool.add(pool.site)
+        pool.start()
+        pool.expect_service()
+        pool.judge(may_alarm=True)
+
+    def test_removed_site_is_added_unawares_and_the_office_restarts_in_turn(self) -> None:
+        pool = self.remove_a_site_that_hears_only_servers()
+        pool.add(pool.site)
+        pool.until_map_is_read(pool.upper)
+        pool.stop(pool.upper)
+        pool.start(pool.upper)
+        pool.until_map_is_read(pool.upper)
+        # So only the upper node can tell them.
+        pool.cut_from_etcd(*pool.servers)
+        self.restart_servers_and_expect_no_loss(pool)
+
+    def test_servers_restart_beside_a_removed_site_while_the_upper_node_is_away(self) -> None:
+        pool = self.remove_a_site_that_hears_only_servers()
+        pool.stop(pool.upper)
+        self.restart_servers_and_expect_no_loss(pool)

@@ -15,11 +15,17 @@ Peers::Peers(protocol::Context& context, Liveness& liveness, Listener listener)
 
 void Peers::follow_map() {
   const node::KnownMap& known = context_.host.known_map();
+  const bool is_first = !std::exchange(has_read_map_, known.last_read() > 0);
   if (const std::uint64_t changes = known.changes(); std::exchange(map_changes_, changes) == changes) return;
   const node::Members members = known.members();
   map_version_ = members.version;
   for (int index = 0; index < std::ssize(peers_); ++index)
     peers_[index].term = members.of(NodeId::server(index));
+  // An earlier life may have been told that a site's users have ended. One that is removed later may still drain.
+  for (int site = 0; site < std::ssize(sites_); ++site) {
+    const node::Members::Term term = members.of(NodeId::site(site));
+    if (is_first || !term.is_out) on_removed(site, term.since);
+  }
 }
 
 bool Peers::on_version(int site, node::MapVersion version) {

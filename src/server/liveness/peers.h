@@ -122,6 +122,7 @@ class Peers {
   std::vector<Versions> sites_;
   std::uint64_t map_changes_ = UINT64_MAX;
   node::MapVersion map_version_ = 0;
+  bool has_read_map_ = false;
 };
 
 }  // namespace ranpool::server
