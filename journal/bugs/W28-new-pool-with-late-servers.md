@@ -14,4 +14,4 @@
 
 **Tried.** A user that was set aside with no trace raised the alarm only by a block of its own. That ended the false alarm, but also a true one ([L77](L77-quieter-alarm.md)), so it was undone. The late servers' `lineage/` could be better evidence, unless they have lost that too.
 That evidence does not exist. In L77's test every disk is new, the late servers' too, so each node has the same files and gets the same messages as in this bug's test. Only the clocks differ, and a pool may first start at any time after its epoch. No rule can raise the alarm in one and not in the other.
-A spare site's first start after a restart of its upper node is alike (seeds 34002368, 34011575 and 34015250). A record that shows no `Welcome` of the site proves nothing, since it may be from a backup. Taking the site for new would then name no gap for a real loss.
+A spare site whose upper node restarts between its `add` and its first start is alike (seeds 34002368, 34011575 and 34015250). A record that shows no `Welcome` of the site proves nothing, since it may be from a backup. Taking the site for new would then name no gap for a real loss.

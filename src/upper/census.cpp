@@ -182,11 +182,18 @@ bool Census::is_closing_due() const {
          (quiet_slots_ < context_.timing.open_slots && is_due(view_slots_, kClosingPatience));
 }
 
+// By the store itself, since the record may be from a backup. A server that knows better still says so.
+bool Census::is_unused_spare() const {
+  const node::Members::Term term = views_.members().of(NodeId::site(site_));
+  return term.is_out && term.since == 0 && views_.first_hand_read() > 0 && trace_ == Trace::kNone && progress_ == node::Progress{} && heard_ == node::Progress{} && !views_.orphaning(site_).was_welcomed;
+}
+
 void Census::tick(std::int64_t& questions) {
   has_gone_back_ = has_gone_back_ && has_orphans();
   vouch();
   // A record that the store has not confirmed may be from a backup.
   is_empty_ |= views_.first_hand_read() > given_reads_ && views_.members().of(NodeId::site(site_)).is_empty;
+  if (!was_spare_ && is_unused_spare()) is_new_ = was_spare_ = true;
   ++slots_asking_;
   if (std::exchange(quiet_view_, views_.number()) != views_.number()) quiet_slots_ = view_slots_ = 0;
   ++quiet_slots_;
@@ -272,7 +279,7 @@ bool Census::on_holding(NodeId server, const protocol::Holding& holding, Bytes e
   emptied_ = std::max(emptied_, holding.emptied);
   newest_ = std::max(newest_, holding.newest);
   witnesses_[server.index()] = witness_of(server.index(), holding);
-  if ((holding.served || (holding.intact && closed_ == 0)) && std::exchange(is_new_, false))
+  if ((holding.served || (holding.intact && closed_ == 0 && !was_spare_)) && std::exchange(is_new_, false))
     restart(sweep_, 0);
   on_progress(holding.progress);
   return true;

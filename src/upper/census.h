@@ -106,6 +106,7 @@ class Census {
     return views_.was_away_after(view, server) ? 0 : views_.boot_in(view, server);
   }
   bool is_closing_due() const;
+  bool is_unused_spare() const;
   /// Whether a server may hold blocks that this node's map knows nothing of.
   bool is_map_behind() const;
   bool lacks_a_joined_spare() const;
@@ -124,6 +125,7 @@ class Census {
   node::MapVersion emptied_ = 0;  ///< and that the servers did, which does not bind the site
   node::Members given_;           ///< the last that the site may have had, or the servers have closed
   bool is_new_;
+  bool was_spare_ = false;  ///< in this life, so it is new whatever earlier ones did
   bool is_empty_ = false;  ///< as in its term, and it has been given no view since
   std::uint64_t given_reads_ = 0;
   node::MapVersion newest_ = 0;  ///< that any server has heard of

@@ -175,6 +175,23 @@ class FalseAlarms(FaultTest):
         pool.install(pool.upper.host)
         self.expect_a_start_with_no_gap(pool)
 
+    def test_spare_site_first_starts_after_a_stop_of_the_pool_beside_a_stopped_server(self) -> None:
+        pool = self.serving(Pool(servers=4, sites=2, spare_sites=1, etcd=True))
+        new, server = pool.sites[1], pool.servers[3]
+        pool.stop(pool.site)
+        pool.stop(*pool.running())
+        pool.start()
+        pool.serve()
+        pool.drain(server)
+        pool.stop(server)
+        pool.add(new)
+        pool.start(new)
+        pool.expect_service()
+        pool.start()
+        pool.add(server)
+        pool.allow(0.2)
+        self.assertEqual(pool.judge().open_ended_gaps(), [])
+
     @open_bug("W28")
     def test_new_pool_starts_with_two_servers_late(self) -> None:
         pool = self.use(Pool(servers=4))
