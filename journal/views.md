@@ -17,7 +17,7 @@ and in 7.5 million if the upper node's copy of the map may lag. Each rule, taken
 | A removal is the operator's word | A server that is added and starts with no map does not know that it was added, and a site that never got the narrower view takes its ACKs | The word counts only from a read of the store that began after the blocks in question were acknowledged |
 | "Irrelevant if it was out before the view" | A server may be added and removed again between two maps that one life sees | Irrelevant if it has been out *since* the closed version. So servers keep one number, and no set |
 | Only the site closes a view | A rolling restart while the site has no power gives every user a false gap | While the site is silent, the servers close it by showing each block in two domains, with the same question |
-| | The model found that a removed server which still ran could be counted as the second of those | Nothing is closed while a removed server holds a block |
+| | The model found that a removed server which still ran could be counted as the second of those | Its copies do not count, and each needs two on servers in service |
 | | An ACK on its way can rest on a boot that has since ended | The question waits out one deadline. This is the only use of time, and it rests on a clock's rate, not its reading |
 | | The servers' closing does not bind the site, which may still use the old view beyond a split | It makes a removed server irrelevant only together with a fresh read |
 

@@ -185,7 +185,8 @@ bool Census::is_closing_due() const {
 // By the store itself, since the record may be from a backup. A server that knows better still says so.
 bool Census::is_unused_spare() const {
   const node::Members::Term term = views_.members().of(NodeId::site(site_));
-  return term.is_out && term.since == 0 && views_.first_hand_read() > 0 && trace_ == Trace::kNone && progress_ == node::Progress{} && heard_ == node::Progress{} && !views_.orphaning(site_).was_welcomed;
+  return term.is_out && term.since == 0 && views_.first_hand_read() > 0 && trace_ == Trace::kNone &&
+         progress_ == node::Progress{} && heard_ == node::Progress{} && !views_.orphaning(site_).was_welcomed;
 }
 
 void Census::tick(std::int64_t& questions) {
@@ -356,9 +357,8 @@ bool Census::judge() {
 bool Census::judge_copies(const Asked& asked) {
   std::uint64_t suspects = 0;
   for (auto [server, alone] : asked.masks) {
-    if (views_.members().of(server).is_out) return false;
     for (const auto& [other, mask] : asked.masks) {
-      if (context_.settings.apart(server, other) && !views_.members().of(other).is_drained) alone &= ~mask;
+      if (context_.settings.apart(server, other) && !views_.members().of(other).is_idle()) alone &= ~mask;
     }
     suspects |= alone & asked.suspects;
   }

@@ -126,7 +126,7 @@ class Census {
   node::Members given_;           ///< the last that the site may have had, or the servers have closed
   bool is_new_;
   bool was_spare_ = false;  ///< in this life, so it is new whatever earlier ones did
-  bool is_empty_ = false;  ///< as in its term, and it has been given no view since
+  bool is_empty_ = false;   ///< as in its term, and it has been given no view since
   std::uint64_t given_reads_ = 0;
   node::MapVersion newest_ = 0;  ///< that any server has heard of
   std::uint64_t stale_reads_ = 0;

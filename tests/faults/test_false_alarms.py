@@ -192,6 +192,27 @@ class FalseAlarms(FaultTest):
         pool.allow(0.2)
         self.assertEqual(pool.judge().open_ended_gaps(), [])
 
+    def test_servers_restart_in_turn_beside_a_dead_site_and_a_removed_server_that_runs(self) -> None:
+        pool = self.use(Pool(servers=4, etcd=True))
+        # Its later blocks stay on the servers, above a hole.
+        pool.site.turn(fades=0.4, load=0.8)
+        pool.start()
+        pool.serve(200)
+        pool.power_off(pool.site)
+        pool.allow(0.1)
+        removed, *others = sorted(pool.servers, key=lambda server: -server.metric("held_blocks"))
+        pool.drain(removed)
+        pool.command("remove", removed)
+        pool.until_map_is_read(*pool.running())
+        pool.allow(0.1)
+        for server in others[:2]:
+            pool.stop(server)
+            pool.start(server)
+            pool.until("it is back", server.metrics)
+            pool.allow(0.4)
+        pool.site.turn(fades=0.05, load=0.3)
+        self.expect_clean_ends(pool)
+
     @open_bug("W28")
     def test_new_pool_starts_with_two_servers_late(self) -> None:
         pool = self.use(Pool(servers=4))

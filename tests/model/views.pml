@@ -76,7 +76,7 @@ inline restart(s) {
 #ifdef NO_MEMBERS_ONLY
 #define doubled (listed == 0 || two(listed))
 #else
-#define doubled (listed == 0 || (two(listed) && (listed & ~members(saved)) == 0))
+#define doubled (listed == 0 || two((listed & members(saved))))
 #endif
 
 /* The pure function. */

@@ -21,7 +21,8 @@ void Peers::follow_map() {
   map_version_ = members.version;
   for (int index = 0; index < std::ssize(peers_); ++index)
     peers_[index].term = members.of(NodeId::server(index));
-  // An earlier life may have been told that a site's users have ended. One that is removed later may still drain.
+  // An earlier life may have been told that a site's users have ended. One that is removed later may still
+  // drain.
   for (int site = 0; site < std::ssize(sites_); ++site) {
     const node::Members::Term term = members.of(NodeId::site(site));
     if (is_first || !term.is_out) on_removed(site, term.since);
