@@ -72,6 +72,23 @@ TEST_F(Views, ASiteThatWasAddedAgainWaitsUntilItsUpperNodeKnows) {
   EXPECT_THAT(delivered(), ElementsAre(0));
 }
 
+TEST_F(Views, ARemovedSiteGetsNoAckThroughAServerThatMissedOnlyTheFence) {
+  send(1);
+  bool is_owner_cut = false;
+  stage.passes = [&](const fake::Packet& packet, NodeId to) {
+    if (packet.envelope.from == kUpper) return to != kSite && !(is_owner_cut && to == kOwner);
+    return packet.envelope.from != kSite || to != kUpper;
+  };
+  show_map(kUpper, {1, {{kSite, {true, 1}}}});
+  stage.run_for(millis(85));
+  is_owner_cut = true;
+  stage.run_for(millis(55));
+  ASSERT_EQ(std::ssize(application.ends), stage.settings.users_per_site());
+  for (Slot ahead = 4; ahead < 200; ++ahead) cell.add(slot_at(stage.now()) + ahead, kUser, 1);
+  stage.run_for(millis(110));
+  EXPECT_EQ(cell.mark(kUser), 1);
+}
+
 class RemovedWhileItRuns : public Views {
  protected:
   /// The site hears only servers, and its users are ended.

@@ -59,7 +59,9 @@ class Peers {
   /// the site: not while it is out, nor before that node knows that it has been added, nor as a Newcomer.
   bool on_version(int site, node::MapVersion version);
   node::MapVersion version_of(int site) const { return sites_[site].saved; }
-  /// That, or of this process's own map.
+  /// The version of the last view in which this shard has worked for the site.
+  node::MapVersion served(int site) const { return sites_[site].served; }
+  /// `version_of`, or that of this process's own map.
   node::MapVersion newest_version(int site) const {
     return std::max({version_of(site), map_version_, context_.host.known_map().required()});
   }
@@ -70,8 +72,8 @@ class Peers {
     sites_[site].removed = std::max(sites_[site].removed, version);
   }
   bool is_ended(int site, node::MapVersion version) const;
-  /// Whether that holds for the last view in which this shard has worked for the site.
-  bool has_ended(int site) const { return is_ended(site, sites_[site].served); }
+  /// Whether that holds for `served`.
+  bool has_ended(int site) const { return is_ended(site, served(site)); }
   /// Whether the server is in the site's view, as far as this process's map tells.
   bool is_in_view(int site, NodeId server) const;
   /// Whether that map is as new as the view.

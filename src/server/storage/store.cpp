@@ -201,7 +201,9 @@ bool Store::pair(HeldBlock& block, NodeId partner, bool partner_knows_later_life
 
 void Store::write_copy(const HeldBlock& block, protocol::Outbox& outbox) const {
   protocol::Copy copy = block.as_copy();
-  copy.version = peers_.version_of(block.attempt.site);
+  // A holder that knows the site's users to have ended must refuse it, even if this server does not know.
+  const int site = block.attempt.site;
+  copy.version = is_fresh(block.attempt) ? peers_.served(site) : peers_.version_of(site);
   copy.site_life = block.site_life < life_of_site(block) ? 0 : block.site_life;
   outbox.add_with(copy, block.bytes.bytes());
 }
