@@ -23,7 +23,7 @@ struct Members {
     /// removed.
     MapVersion drained_since = 0;
     /// Likewise, of a site: it has left service under such a view, or its users have ended since its removal,
-    /// so the application has all its blocks.
+    /// so the application has all its blocks. Of a server: it is drained, or was when it was removed.
     bool is_empty = false;
     /// It may be stopped at any time, so nothing new may rest on it.
     bool is_idle() const { return is_out || is_drained; }

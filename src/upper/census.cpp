@@ -335,9 +335,10 @@ bool Census::judge() {
     const NodeId server = NodeId::server(index);
     const bool is_added = is_new_ || is_unused(server) || boot_since(first_given_[index], index) != 0;
     // Nor on one that has been drained since the last closed view. The servers' closing does not bind the
-    // site, which could use one that has started since with no map.
+    // site, which could use one that has been called back, or has started since with no map.
     const bool is_same_boot = views_.boot_in(closed_, index) == views_.boot_in(views_.number(), index);
-    const bool is_stopped = witnesses[index] == Witness::kSilent && (is_new_ || is_same_boot);
+    const bool is_stopped = witnesses[index] == Witness::kSilent && views_.members().of(server).is_empty &&
+                            (is_new_ || is_same_boot);
     if ((witnesses[index] == Witness::kHarmed && is_added) ||
         views_.members().is_drained_since(server, is_stopped ? closed : fenced_))
       witnesses[index] = Witness::kIntact;

@@ -21,6 +21,7 @@ void keep_dates(node::Members& next, const node::Members& last, bool may_be_a_ba
     // To be called back and then removed takes two versions.
     term.is_empty = term.is_idle() && last.of(node).is_empty && !(term.is_drained && may_have_served) &&
                     (term.since == last.of(node).since || next.version == last.version + 1);
+    term.is_empty |= node.kind() == NodeKind::kServer && term.is_drained;
     if (term.is_drained && term.drained_since == 0) term.drained_since = next.version;
   }
   std::erase_if(next.terms, [](const auto& entry) { return entry.second == node::Members::Term{}; });
