@@ -8,8 +8,8 @@
 
 **Cause.** The check took a gap of given-up blocks to be no longer than a window. But each synced gap opens the window again, and the cut had kept the last confirmations from the holders.
 
-**Fix.** The cursor passes given-up blocks only once the servers know ([L46](L46-cursors-that-are-too-high.md)).
+**Fix.** The cursor passes given-up blocks only once the servers know, or the application's record says that they do not ([L46](L46-cursors-that-are-too-high.md)).
 
 **Test.** `faults.site_and_upper_node_reboot_after_giving_blocks_up_beyond_a_cut`.
 
-**Cost.** While an upper node hears no servers, it names no given-up block, so a user that goes on giving them up stops after 64.
+**Cost.** See [H72](H72-given-up-blocks-wait-for-servers.md).

@@ -24,6 +24,7 @@ That check first let a cursor be 64 blocks out, since only the site knew whether
 - The cursor is too high, but not beyond the site's mark, and no other place gives the application away. A life of the upper node that nobody heard could have delivered and synced exactly those blocks, and died before it confirmed one. Withholding marks from a silent upper node would narrow that to its last moments, at the price of holding acknowledged blocks back in a one-way cut.
 - The site has rebooted, and the servers cannot bear witness, as after a power cut: a spool holds blocks that were delivered long ago. If two domains have failed, the users' ends raise the alarm for a loss anyway.
 - The site has rebooted, and the cursor is at a later user's first block. Only the site knew whether its user had left. Telling the servers first would cost a round trip for each user that leaves, and catch only a wrong cursor whose count is exactly 0.
+- The site has rebooted, and since its last reboot its MAC gave blocks up while the servers could not be told.
 - The site's files are in doubt too, as a restored site's are.
 
 In each, the application has broken its side: it did not return the cursors that it saved.
@@ -32,7 +33,7 @@ In each, the application has broken its side: it did not return the cursors that
 `faults.application_has_slightly_longer_cursors_as_its_site_reboots` and `custody.CatchingUp.ACursorPassesGivenUpBlocks*` have the given-up blocks. `faults.application_has_longer_cursors_that_its_blocks_have_reached` shows what is left, and is marked as open.
 
 **Cost.** The record changes at each reboot or removal of a site, and has 11 more bytes for such a site. A server answers a census for every place that it has served. Copies whose confirmation was lost with the upper node stay until their site is back or removed.
-Protocol 8. A given-up block's gap waits for a round trip to the site's pair, or after 4 ms to any servers of two domains. In a pool of two, one server is enough.
+Protocol 8. A given-up block's gap waits for a round trip to the site's pair, or after 4 ms to any servers of two domains. In a pool of two, one server is enough. After 20 ms it waits no more ([H72](H72-given-up-blocks-wait-for-servers.md)).
 A site whose disk is rolled back below its file system, while the upper node and all servers restart, is refused with the same alarm until its `node-state` is removed.
 
 **Tried.** L15's first fix refused the first state, and with it a host that was rolled back to a snapshot, which must start. Taking the map's dates as the witness of an end left a replaced site out for good, once everybody had restarted (`custody.ReplacementSearch`, seed 21).

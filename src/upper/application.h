@@ -72,8 +72,8 @@ class Application {
   virtual std::size_t unsynced(Nanos now) = 0;
   /// Save this record of the pool and its map in place of the last, and no later than any cursor that moves
   /// after it. Sync it promptly, even if nothing else is to be synced: no site is served by a map until then.
-  /// It has `most_map_bytes` at most, and changes only with the map, as a site first joins, or as its orphans
-  /// come and go. It does not count in `unsynced`.
+  /// It has `most_map_bytes` at most, and changes only with the map, as a site first joins, once if a gap
+  /// cannot be told to the servers, or as its orphans come and go. It does not count in `unsynced`.
   virtual void save_map(Bytes record) = 0;
   /// The last record that would survive the application's host, or none. Valid until the next call. Asked at
   /// start, and once a slot until it is the one that was saved last.

@@ -292,10 +292,10 @@ bool Census::has_waited(Slot slots) const {
 }
 
 // Servers that have been told nothing of a site that has served have lost their disks. Only one with lineages
-// ever had any.
+// ever had any, and releases before 0.5.0, which noted no Welcome, told them nothing.
 bool Census::has_witness() const {
   return is_accepted_ || heard_ != node::Progress{} || progress_ == node::Progress{} ||
-         context_.lineages == nullptr;
+         context_.lineages == nullptr || !views_.orphaning(site_).was_welcomed;
 }
 
 bool Census::is_open(Stream stream, const Doubt& doubt) const {
@@ -396,7 +396,8 @@ bool Census::is_foreign(const Asked& asked, Harm harm) const {
   const auto& [user, cursor] = asked.from;
   return has_rebooted_ && harm.is_proof() && !harm.two_in_doubt && asked.holders >= 2 &&
          !reorder_.stream_of(asked.from).is_aside() && reorder_.is_unwitnessed(user) &&
-         count_of(cursor) > 0 && cursor != last_seq_of(cursor) && asked.is_first_hand && !asked.is_passed;
+         count_of(cursor) > 0 && cursor != last_seq_of(cursor) && asked.is_first_hand && !asked.is_passed &&
+         !views_.orphaning(site_).has_untold_gaps;
 }
 
 bool Census::judge(const Asked& asked, Harm harm) {

@@ -15,6 +15,7 @@ constexpr std::uint8_t kEmpty = 8;
 constexpr std::uint8_t kOrphaning = 128;
 constexpr std::uint8_t kGoneBack = 1;
 constexpr std::uint8_t kWelcomed = 2;
+constexpr std::uint8_t kUntoldGaps = 4;
 }  // namespace
 
 std::vector<std::uint8_t> map_record(const node::Members& members, const Orphanings& orphanings) {
@@ -28,7 +29,8 @@ std::vector<std::uint8_t> map_record(const node::Members& members, const Orphani
     if (term.drained_since != 0) writer.put(term.drained_since);
   }
   for (const auto& [site, its] : orphanings) {
-    const int flags = kOrphaning | (its.has_gone_back ? kGoneBack : 0) | (its.was_welcomed ? kWelcomed : 0);
+    const int flags = kOrphaning | (its.has_gone_back ? kGoneBack : 0) | (its.was_welcomed ? kWelcomed : 0) |
+                      (its.has_untold_gaps ? kUntoldGaps : 0);
     writer.put(NodeId::site(site), static_cast<std::uint8_t>(flags), its.time, its.renewed);
   }
   record.resize(writer.at() - record.data());
@@ -44,8 +46,10 @@ node::Members read_map_record(Bytes record, Orphanings* orphanings) {
   node::MapVersion since = 0;
   bool is_whole = true;
   for (std::uint8_t flags = 0; is_whole && reader.get(node, flags);) {
-    if ((flags & ~(kGoneBack | kWelcomed)) == kOrphaning) {
-      Orphaning its{.has_gone_back = (flags & kGoneBack) != 0, .was_welcomed = (flags & kWelcomed) != 0};
+    if ((flags & ~(kGoneBack | kWelcomed | kUntoldGaps)) == kOrphaning) {
+      Orphaning its{.has_gone_back = (flags & kGoneBack) != 0,
+                    .was_welcomed = (flags & kWelcomed) != 0,
+                    .has_untold_gaps = (flags & kUntoldGaps) != 0};
       is_whole = reader.get(its.time, its.renewed);
       if (orphanings != nullptr) (*orphanings)[node.index()] = its;
       continue;

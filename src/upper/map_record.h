@@ -11,10 +11,11 @@
 namespace ranpool::upper {
 
 struct Orphaning {
-  Nanos time = 0;              ///< when the site's users last became orphans
-  bool has_gone_back = false;  ///< the application has, and not all orphans from then have ended
-  Nanos renewed = 0;           ///< the last such time at which that was for a start with no memory
-  bool was_welcomed = false;   ///< so its users may have blocks that nobody has heard of
+  Nanos time = 0;                ///< when the site's users last became orphans
+  bool has_gone_back = false;    ///< the application has, and not all orphans from then have ended
+  Nanos renewed = 0;             ///< the last such time at which that was for a start with no memory
+  bool was_welcomed = false;     ///< so its users may have blocks that nobody has heard of
+  bool has_untold_gaps = false;  ///< their cursors may have passed given-up blocks that no server knows of
   bool operator==(const Orphaning&) const = default;
 };
 /// By site.

@@ -14,6 +14,7 @@ using namespace protocol;  // NOLINT(google-build-using-namespace): this file ro
 constexpr Slot kEchoSlots = 4;
 // A block is released before its mark is reported, so one that is this much later has met a fault.
 constexpr Slot kWantSlots = 8;
+constexpr Slot kGapPatience = slot_at(millis(20));
 constexpr int kWantedPerRound = 128;
 // One slow sync can end thousands of users, and grants would wait behind them on a thin link.
 constexpr int kVacanciesPerRound = 256;
@@ -190,7 +191,8 @@ bool SiteLink::on_given_up(const GivenUp& given_up) {
   return true;
 }
 
-// First to the site's pair. If the site has to repeat itself for long, to all.
+// First to the site's pair. If the site has to repeat itself for long, to all. If too few answer, the
+// application's record says so instead, which it saves no later than the cursor.
 void SiteLink::announce_gap(UserId user, Seq next) {
   auto found = gaps_.find(user);
   if (found != gaps_.end() && found->second.next <= reorder_.place(user).cursor) {
@@ -198,8 +200,13 @@ void SiteLink::announce_gap(UserId user, Seq next) {
     found = gaps_.end();
   }
   const bool is_new = found == gaps_.end();
-  if (is_new) found = gaps_.emplace(user, Gap{next, ticks_, Recognisers(context_.settings)}).first;
+  if (is_new) found = gaps_.emplace(user, Gap{next, ticks_, ticks_, Recognisers(context_.settings)}).first;
   Gap& gap = found->second;
+  if (views_.exist() && ticks_ > gap.began + kGapPatience) views_.note_untold_gaps(index(), true);
+  if (views_.orphaning(index()).has_untold_gaps) {
+    gaps_.erase(found);
+    return reorder_.give_up(user, next);
+  }
   if (!is_new && ticks_ < gap.told + kWantSlots) return;
   gap.told = ticks_;
   for (int server = 0; server < context_.settings.servers; ++server) {
@@ -322,8 +329,10 @@ void SiteLink::welcome() {
     if (mark > 0 || place.after > 0) places.put(Place{{first_user_ + next, place.safe}, mark, place.after});
   }
   has_served_ = true;
-  if (next == flags_.size() && std::exchange(starts_clean_, false))
+  if (next == flags_.size() && std::exchange(starts_clean_, false)) {
     census_.on_closed(views_.number(), views_.members().version);
+    views_.note_untold_gaps(index(), false);
+  }
   send_view();
   // 0.4.0 ended a removed site's users without a record of that.
   const Nanos orphaned =

@@ -47,7 +47,8 @@ class SiteLink {
   /// Given-up blocks that the cursor passes once enough servers know.
   struct Gap {
     Seq next = 0;
-    Slot told = 0;  ///< as `ticks_`
+    Slot began = 0;  ///< as `ticks_`
+    Slot told = 0;
     Recognisers echoes;
   };
 

@@ -69,6 +69,10 @@ bool Views::note_welcome(int site) {
   return !awaiting_welcome_.contains(site);
 }
 
+void Views::note_untold_gaps(int site, bool has_any) {
+  if (std::exchange(orphanings_[site].has_untold_gaps, has_any) != has_any) save_again();
+}
+
 void Views::note_gone_back(int site, bool has_gone_back) {
   // The first record must be the map's.
   if (!exist_) return;

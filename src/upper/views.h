@@ -24,6 +24,7 @@ class Views {
   void on_orphaning(int site, Nanos now, bool is_renewal);
   /// Before each Welcome. Returns whether the application has synced that the site may have served.
   bool note_welcome(int site);
+  void note_untold_gaps(int site, bool has_any);
   void note_gone_back(int site, bool has_gone_back);
   /// Its time is 0 at first, and rises each time.
   Orphaning orphaning(int site) const {

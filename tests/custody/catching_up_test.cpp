@@ -254,6 +254,27 @@ TEST_F(CatchingUp, ACursorPassesGivenUpBlocksOnceTheServersKnowAndIsThenBelieved
   EXPECT_EQ(cell.mark(kUser), first_seq(1));
 }
 
+TEST_F(CatchingUp, IfNoServerCanBeToldOfGivenUpBlocksTheRecordIsInstead) {
+  stage.passes = [](const fake::Packet& packet, NodeId /*to*/) {
+    return !packet.has(protocol::Confirm::kType) && !packet.has(protocol::Passing::kType);
+  };
+  send(1);
+  for (int repeat = 0; repeat < 6; ++repeat) {
+    stage.say({kSite}, kUpper, protocol::GivenUp{{kUser, 1}, 4});
+    stage.run_for(millis(5));
+  }
+  EXPECT_EQ(application.cursor(kUser), 4);
+  stage.kill(kUpper);
+  reboot_site();
+  stage.run_for(millis(5));
+  stage.start(kUpper);
+  stage.run_for(millis(30));
+  EXPECT_EQ(cell.mark(kUser), first_seq(1));
+  upper::Orphanings record;
+  upper::read_map_record(application.synced_map(), &record);
+  EXPECT_FALSE(record.at(0).has_untold_gaps);
+}
+
 // As after both have read them back from their spools.
 TEST_F(CatchingUp, OldCopiesOnRestartedServersDisownNoCursor) {
   send(3);
@@ -336,6 +357,25 @@ TEST_F(CatchingUp, AGenerationThatCouldWrapIsRefused) {
   stage.say({kSite}, kUpper, protocol::Leave{{kUser, first_seq(generation_of(~Seq{0}))}});
   EXPECT_THAT(application.ends, IsEmpty());
   EXPECT_EQ(stage.counter(kUpper, Counter::bad_messages), 1);
+}
+
+class WithDisks : public WholePool {
+ protected:
+  WithDisks() : WholePool(fake::small_pool(), 1, true) {}
+};
+
+// That release told its servers no progress, and its record has only the map.
+TEST_F(WithDisks, ASiteServesAfterAnUpgradeFromTheFourthReleaseWithOneServerOff) {
+  send(2);
+  stage.kill(kUpper);
+  application.save_map(upper::map_record({}));
+  stage.start_servers();
+  stage.kill(NodeId::server(2));
+  reboot_site();
+  stage.run_for(millis(5));
+  stage.start(kUpper);
+  stage.run_for(millis(100));
+  EXPECT_EQ(cell.mark(kUser), first_seq(1));
 }
 
 TEST(FirstStart, AfterSlot0AndWithAServerMissingRaisesNoAlarm) {

@@ -26,3 +26,14 @@ class CutFromUpper(FaultTest):
         pool.allow(0.15)
         pool.plug(pool.site)
         pool.expect_service(1)
+
+    def test_mac_gives_blocks_up_while_the_upper_node_reaches_one_domain(self) -> None:
+        pool = self.use(Pool())
+        pool.site.turn(gives_up_after=1)
+        pool.start()
+        pool.serve()
+        heal = pool.cut([pool.upper], pool.servers[1:])
+        # More than the users' windows hold.
+        pool.expect_service(600)
+        heal()
+        pool.judge()
