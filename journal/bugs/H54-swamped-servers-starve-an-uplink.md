@@ -14,7 +14,8 @@ With TDD a block was also slow to count as overdue or starved, since only uplink
 Of 1,200 drawn swamped TDD pools that did not prompt it, 123 left a site unserved for 40 ms, and now 85 do (simulated).
 
 **What is left.** Such a host cuts a wide block into many parts, and grants a site one part in 5 to 16 slots. The site ends about two blocks in 40 ms, and sometimes none. Four other schedules do so on 1 to 4 seeds of 24, with this fix or without.
-One of them is `swamped-server-starves-downlink.yaml`, so a small change of timing can fail `search.Search.OldFailuresStayFixed`.
+One of the 1,200 TDD pools is still decoding the parts of a surge 2 s after it, so it ends with 4 users stuck, and with 2 in 0.5.0. It has four antennas, and code blocks of 200 us.
+One of the four schedules is `swamped-server-starves-downlink.yaml`, so a small change of timing can fail `search.Search.OldFailuresStayFixed`.
 
 **Test.** `tests/search/fixed/swamped-servers-starve-a-site.yaml` and `swamped-servers-starve-a-tdd-site.yaml` for the causes. `search.Search.SwampedServersServeEverySite` is marked, and plays what is left.
 

@@ -1,6 +1,6 @@
 # T18: with a short deadline, wide blocks are late, and a user can be stuck
 
-**Status:** mended, but for the extremes under "What is left"
+**Status:** open: both causes are mended, but the extremes under "What is left" are still late
 
 **Found by** a model that read the fix of [H56](H56-widest-block-never-granted.md). Another confirmed it in the simulator.
 
@@ -25,7 +25,7 @@ The ledger also spreads a block's work over all cores, though one core demodulat
 **What is left.** That one run has the default deadline, and overloads ports of 0.5 Gbit/s with datagrams of 9,000 bytes. It was not traced.
 With ports of 100 Gbit/s, 3 of 300 pools still break the promise, against 21. They have several antennas, half load and a deadline of at most 950 us.
 
-**Test.** `cases.sim-admit-thin-ports-short-deadline` and `cases.sim-admit-wide-block-short-deadline`.
+**Test.** `cases.sim-admit-thin-ports-short-deadline` and `cases.sim-admit-wide-block-short-deadline`. `sim-admit-jumbo-frames-on-thin-ports` is marked as open.
 
 **Cost.** At the shortest deadline a port carries a fifth of the uplink that it did, and a block has at most 125 PRBs, divided by its streams. The whole carrier needs a W of 260 us for one stream, and 590 us for four. The FAPI end refuses wider PDUs with their cause.
 
