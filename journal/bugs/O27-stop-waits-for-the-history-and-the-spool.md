@@ -13,6 +13,7 @@ The spool's sync stays on its own thread, since its bound has no time for anothe
 
 **Test.** `faults.server_stops_while_its_history_does_not_sync`, `server_stops_while_no_file_syncs_and_its_spool_is_written` and `history_is_whole_after_a_stop_that_left_its_syncs`.
 
-**Cost.** One more sleeping thread. A stop still waits for a disk that takes no write, and the kernel ends no process while one of its threads is in a call that it cannot interrupt.
+**Cost.** Two more sleeping threads. A stop still waits for a disk that takes no write, and the kernel ends no process while one of its threads is in a call that it cannot interrupt.
 
 **Tried.** On paper: leaving the whole threads behind, as for O26. They use the node's state and buffers, which a run call of the library must give back.
+A new thread for each save of the facts. `service.py` then failed in its 20 minutes, when a server's address space grew by one thread's stack.

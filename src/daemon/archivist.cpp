@@ -24,7 +24,7 @@ Archivist::Archivist(const NodeMemory& memory, const std::vector<NodeId>& nodes,
   thread_ = std::async(std::launch::async, [this] {
     // It may share a core with the thread that plays faults on time.
     live::yield_to_others(5);
-    const history::Syncer syncer(patience_);
+    const history::Syncer::Use use(syncer_);
     for (; !stop_; live::sleep_for(kInterval)) move_all();
   });
   if (limits_) return;
@@ -39,7 +39,7 @@ void Archivist::finish() {
   stop_ = true;
   patience_.note_stop();
   thread_.get();
-  const history::Syncer syncer(patience_);
+  const history::Syncer::Use use(syncer_);
   if (taker_.valid()) {
     taker_.get();
     take_all();

@@ -57,6 +57,7 @@ class Archivist {
   std::optional<std::chrono::steady_clock::time_point> told_;
   std::atomic<bool> stop_ = false;
   history::SyncPatience patience_;
+  history::Syncer syncer_{patience_};
   std::mutex mutex_;
   std::deque<std::pair<Kept*, history::RingDrain::Taken>> taken_;  ///< under the mutex
   std::atomic<std::size_t> taken_bytes_ = 0;

@@ -212,7 +212,7 @@ void Attendant::look_after(bool stopped) {
   if (process_.deployment.history_limit() == 0) return;
   // The facts are for checking the run, and the node carries on without them.
   try {
-    const history::Syncer syncer(patience_);
+    const history::Syncer::Use use(syncer_);
     save_facts(stopped);
     told_of_disk_ = false;
   } catch (const std::exception& error) {

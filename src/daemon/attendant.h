@@ -97,6 +97,7 @@ class Attendant {
   bool told_of_map_ = false;
   bool told_of_end_ = false;
   history::SyncPatience patience_;
+  history::Syncer syncer_{patience_};
   std::optional<ops::Chore> saving_;
 };
 

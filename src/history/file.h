@@ -29,7 +29,7 @@ class File {
   /// Fills `out`, unless the file ends first. Returns the bytes read.
   std::size_t read(std::uint64_t offset, MutableBytes out) const;
   void write(std::uint64_t offset, Bytes bytes) const;
-  /// Returns once what was written would outlast a power cut, unless this thread has a Syncer.
+  /// Returns once what was written would outlast a power cut, unless this thread uses a Syncer.
   void sync() const;
   /// From now on past the page cache, if the file system can. Addresses, offsets and sizes must then be whole
   /// pages.

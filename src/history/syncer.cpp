@@ -39,12 +39,13 @@ struct Syncer::Desk {
   bool is_closed = false;
 };
 
-Syncer::Syncer(const SyncPatience& patience) : patience_(patience), desk_(std::make_shared<Desk>()) {
-  of_this_thread = this;
-}
+Syncer::Use::Use(Syncer& syncer) { of_this_thread = &syncer; }
+
+Syncer::Use::~Use() { of_this_thread = nullptr; }
+
+Syncer::Syncer(const SyncPatience& patience) : patience_(patience), desk_(std::make_shared<Desk>()) {}
 
 Syncer::~Syncer() {
-  of_this_thread = nullptr;
   if (!worker_.joinable()) return;
   std::unique_lock lock(desk_->mutex);
   desk_->is_closed = true;

@@ -22,17 +22,25 @@ class SyncPatience {
   std::atomic<Clock::time_point> end_ = Clock::time_point::max();
 };
 
-/// While it lives, `File::sync` on the thread that made it runs on another, which can be left behind. Only
-/// for files on whose sync no promise rests.
+/// Syncs on a thread that can be left behind. Only for files on whose sync no promise rests.
 class Syncer {
  public:
+  /// While it lives, `File::sync` on the thread that made it goes through that Syncer.
+  class Use {
+   public:
+    explicit Use(Syncer& syncer);
+    Use(const Use&) = delete;
+    Use& operator=(const Use&) = delete;
+    ~Use();
+  };
+
   /// `patience` outlives it.
   explicit Syncer(const SyncPatience& patience);
   Syncer(const Syncer&) = delete;
   Syncer& operator=(const Syncer&) = delete;
   ~Syncer();
 
-  /// As fdatasync, by the calling thread's Syncer if it has one.
+  /// As fdatasync, by the Syncer that the calling thread uses, if any.
   static int sync(int descriptor);
 
  private:
