@@ -143,3 +143,21 @@ class CursorFile(FaultTest):
             pool.start(upper)
             pool.expect("it is written again", lambda: file.read_bytes()[:4096] == cursors)
             pool.stop(upper)
+
+    def test_older_cursor_file_is_written_over_that_of_a_node_that_restarted_idle(self) -> None:
+        pool = self.use(Pool(rig=["upper"]))
+        upper = pool.upper
+        pool.start()
+        pool.until("it syncs", lambda: upper.metric("delivered_total") > 50)
+        (file,) = upper.spool.rglob("*.spool")
+        older = file.read_bytes()
+        pool.serve(200)
+        pool.stop(pool.site)
+        pool.until("all is synced", lambda: not any(server.metric("held_blocks") for server in pool.servers))
+        pool.stop(upper)
+        cursors = file.read_bytes()[:4096]
+        pool.start(upper)
+        pool.until("it runs", upper.metrics)
+        with file.open("r+b") as in_place:
+            in_place.write(older)
+        pool.expect("it is written again", lambda: file.read_bytes()[:4096] == cursors)

@@ -80,6 +80,8 @@ std::size_t ReferenceApplication::unsynced(Nanos now) {
     next_whole_write_ = kNever;
     file_->distrust();
   }
+  if (file_ && file_->is_inherited())
+    next_whole_write_ = std::min(next_whole_write_, now + kBetweenWholeWrites);
   syncing_ = log_.unsynced();
   const SavedMap::Record map = written_map_.latest();
   if (syncing_ == 0 && map.serial == synced_map_.latest().serial && !(file_ && file_->is_lost())) return 0;

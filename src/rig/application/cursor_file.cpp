@@ -158,7 +158,8 @@ CursorFile::CursorFile(const protocol::Settings& settings, int upper, Disk& disk
       image_(load()),
       cursors_(reinterpret_cast<Seq*>(image_.data()), layout_.cursors),
       map_(image_.subspan(layout_.map_at, layout_.map_bytes)),
-      found_(layout_.cursors) {
+      found_(layout_.cursors),
+      is_inherited_(std::ranges::any_of(image_, [](std::uint8_t byte) { return byte != 0; })) {
   take_over(settings, upper);
   merge(image_, layout_);
   aside_unsynced_ = !std::ranges::equal(found_, cursors_);

@@ -36,6 +36,8 @@ class CursorFile {
   /// As found at the start; zeros if there was no file.
   std::span<const Seq> cursors() const { return found_; }
   SavedMap::Record map() const { return map_.latest(); }
+  /// Whether an earlier life saved anything for this very size.
+  bool is_inherited() const { return is_inherited_; }
   /// Only when it is not busy.
   void write(std::span<const Seq> cursors, bool aside_changed, const SavedMap::Record& map);
   /// Of the last write. A failure is counted, and told once.
@@ -74,6 +76,7 @@ class CursorFile {
   SavedMap map_;
   std::vector<Seq> of_places_;  ///< that wait for the others' sync
   std::vector<Seq> found_;
+  bool is_inherited_;
   bool writing_ = false;
   bool aside_unsynced_ = false;
   bool map_unsynced_ = false;
