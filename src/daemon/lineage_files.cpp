@@ -1,6 +1,7 @@
 #include "daemon/lineage_files.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <set>
@@ -56,6 +57,8 @@ void sync_folder(const fs::path& folder) {
   }
 }
 
+bool is_writable(const fs::path& folder) { return eaccess(folder.c_str(), W_OK) == 0; }
+
 std::uint64_t digest_of_word_in(const char* path) {
   std::string word;
   std::ifstream(path) >> word;
@@ -88,6 +91,11 @@ void write_link(const fs::path& link, std::int64_t epoch, Life number) {
   sync_folder(link.parent_path());
 }
 
+[[noreturn]] void refuse_new_name(NodeId node, std::string_view cause) {
+  throw InputError(fmt::format("{} last ran here under another host name, and cannot note this one: {}",
+                               node.name(), cause));
+}
+
 }  // namespace
 
 LineageFiles::LineageFiles(const fs::path& pool_folder, const protocol::Settings& settings,
@@ -104,7 +112,7 @@ LineageFiles::LineageFiles(const fs::path& pool_folder, const protocol::Settings
     Record record = read_record(path_of(node), epoch_);
     record.own = std::max(record.own, read_link(link_of(node), epoch_));
     files_.emplace_back(node, peers, record);
-    if (node.kind() == NodeKind::kUpper) take_turn(files_.back());
+    if (node.kind() == NodeKind::kUpper) new_turns(node);
   }
 }
 
@@ -116,17 +124,20 @@ node::Lineages& LineageFiles::of(NodeId node) {
 // were cloned, or have none.
 void LineageFiles::find_files(const std::vector<NodeId>& nodes) {
   const std::string own = home_of(folder_);
+  // To save over another name's file that has no lineage would hide that the name has changed.
+  const auto has_lineage = [&](const fs::path& path) { return read_record(path, epoch_).own != 0; };
   std::set<std::string> endings;
   std::error_code absent;
   for (fs::directory_iterator file(folder_, absent), end; file != end; file.increment(absent)) {
     const std::string name = file->path().filename();
-    if (const std::size_t at = name.find(own); at != std::string::npos && name.ends_with(".txt"))
+    const std::size_t at = name.find(own);
+    if (at != std::string::npos && name.ends_with(".txt") && has_lineage(file->path()))
       endings.insert(name.substr(at));
   }
   if (endings.size() != 1) return;
   for (const NodeId node : nodes) {
     const fs::path path = folder_ / (node.name() + *endings.begin());
-    if (fs::exists(path, absent)) found_[node] = path;
+    if (has_lineage(path)) found_[node] = path;
   }
 }
 
@@ -139,9 +150,9 @@ fs::path LineageFiles::own_path_of(NodeId node) const {
 }
 
 // A name that comes back may be a replaced clone's, whose application would get the blocks.
-void LineageFiles::take_turn(const File& file) const {
-  const fs::path own = own_path_of(file.node).replace_extension(kTurn);
-  const std::string prefix = file.node.name() + home_of(folder_);
+std::vector<LineageFiles::Turn> LineageFiles::new_turns(NodeId node) const {
+  const fs::path own = own_path_of(node).replace_extension(kTurn);
+  const std::string prefix = node.name() + home_of(folder_);
   Life last = 0;
   std::error_code absent;
   for (fs::directory_iterator other(folder_, absent), end; other != end; other.increment(absent)) {
@@ -153,16 +164,32 @@ void LineageFiles::take_turn(const File& file) const {
     throw ReplacedError(fmt::format(
         "{} has since run from this folder under another host name, with this machine id. If that was this "
         "host, or the other is gone, remove {}, and start this one again",
-        file.node.name(), own.string()));
+        node.name(), own.string()));
   }
-  const fs::path first = path_of(file.node).replace_extension(kTurn);
-  if (turn != 0 || (last == 0 && (first == own || !file.lineages.is_inherited()))) return;
-  try {
-    if (last == 0) write_link(first, epoch_, ++last);
-    write_link(own, epoch_, last + 1);
-  } catch (const std::system_error& error) {
-    throw InputError(fmt::format("{} last ran here under another host name, and cannot note this one: {}",
-                                 file.node.name(), error.what()));
+  const fs::path first = path_of(node).replace_extension(kTurn);
+  if (turn != 0 || (last == 0 && first == own)) return {};
+  if (!is_writable(folder_)) refuse_new_name(node, "cannot write in " + folder_.string());
+  if (last == 0) return {{first, 1}, {own, 2}};
+  return {{own, last + 1}};
+}
+
+void LineageFiles::take_turns() const {
+  for (const File& file : files_) {
+    if (file.node.kind() != NodeKind::kUpper) continue;
+    try {
+      for (const auto& [link, number] : new_turns(file.node)) write_link(link, epoch_, number);
+    } catch (const std::system_error& error) {
+      refuse_new_name(file.node, error.what());
+    }
+  }
+}
+
+void LineageFiles::require_savable() const {
+  if (is_writable(folder_) || is_writable(folder_.parent_path())) return;
+  for (const File& file : files_) {
+    if (file.node.kind() != NodeKind::kUpper || file.lineages.is_inherited()) continue;
+    throw InputError(fmt::format("{} would take no block, since it cannot note in {} that it has run here",
+                                 file.node.name(), folder_.string()));
   }
 }
 

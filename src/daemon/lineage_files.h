@@ -18,9 +18,16 @@ namespace ranpool::daemon {
 class LineageFiles : public std::enable_shared_from_this<LineageFiles> {
  public:
   /// A file that cannot be read, or is of another pool, counts as none. Throws ReplacedError if an upper node
-  /// has run from its file under another name since it last had this one.
+  /// has run from its file under another name since it last had this one, and InputError if it may not note a
+  /// new one. It writes nothing.
   LineageFiles(const std::filesystem::path& pool_folder, const protocol::Settings& settings,
                const std::vector<NodeId>& nodes);
+
+  /// Notes an upper node's new host name, which stops the earlier ones. So it comes after all else that can
+  /// refuse a start, and before the first turn.
+  void take_turns() const;
+  /// Throws InputError if an upper node has no lineage, and may not write one.
+  void require_savable() const;
 
   node::Lineages& of(NodeId node);
   /// The files that keep these nodes from taking over, as a shell's words.
@@ -48,7 +55,9 @@ class LineageFiles : public std::enable_shared_from_this<LineageFiles> {
   std::filesystem::path link_of(NodeId node) const;
   /// DIR/lineage/NODE-HOME-NAME.turn: a link whose text is that name's place among those that have shared one
   /// file. There is none until a second name has.
-  void take_turn(const File& file) const;
+  using Turn = std::pair<std::filesystem::path, Life>;
+  /// Those that this start must write. Throws as the constructor does.
+  std::vector<Turn> new_turns(NodeId node) const;
   void save_link(File& file) const;
   void save(File& file) const;
   void save_until(const std::stop_token& stop, const std::function<void(const std::string&)>& on_trouble);

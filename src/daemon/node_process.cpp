@@ -165,6 +165,7 @@ void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
         "address with `ranpool pool add`, or list it in `nodes` again",
         node.name()));
   }
+  lineages_->take_turns();
   bool is_replaced = false;
   {
     const std::jthread saving_progress = progress_ ? progress_->keep_saving() : std::jthread();

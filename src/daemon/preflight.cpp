@@ -10,6 +10,7 @@
 #include "daemon/attachment.h"
 #include "daemon/folder.h"
 #include "daemon/joined.h"
+#include "daemon/lineage_files.h"
 #include "daemon/spool_folder.h"
 #include "daemon/spool_places.h"
 #include "daemon/state/node_memory.h"
@@ -199,6 +200,7 @@ std::string dry_run(const Role& role) {
     require_own(address);
     addresses.push_back(address.text());
   }
+  LineageFiles(options.folder, deployment.settings, hosted_nodes(book, options.node)).require_savable();
   std::string unresolved;
   for (const auto& [node, name] : book.unresolved)
     unresolved += fmt::format("no address:  {}, since '{}' does not resolve\n", node.name(), name);

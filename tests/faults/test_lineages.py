@@ -6,7 +6,7 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
-from harness import FaultTest, Node, Pool, now, open_bug, run
+from harness import FaultTest, Node, Pool, edit, now, open_bug, run
 
 
 def move(pool: Pool, old: Node) -> Node:
@@ -156,6 +156,92 @@ class Lineages(FaultTest):
         pool.start(new)
         pool.expect_service()
         pool.judge()
+
+    def test_replaced_clone_boots_on_a_folder_that_an_earlier_pool_has_used(self) -> None:
+        pool = self.use(Pool())
+        old = pool.upper
+        books = [folder / "network.yaml" for folder in pool.folders()]
+        earlier = f"epoch_ns: {(pool.epoch_s - 50) * 10**9}"
+        today = {book: edit(book, r"^epoch_ns: \d+", earlier) for book in books}
+        name_host(old, "left")
+        # The earlier pool's application has files of its own.
+        own = [word for word in old.command() if not str(word).startswith(("record=", "cursors="))]
+        old.other_command = [*own, f"record={old.host.disk}/record-0", f"cursors={old.host.disk}/cursors-0"]
+        pool.start(*pool.servers, old)
+        pool.until("it has saved", lambda: any(old.folder.glob("lineage/*.txt")))
+        pool.power_off(*pool.servers, old)
+        for book, text in today.items():
+            book.write_text(text)
+        old.other_command = []
+        name_host(old, "right")
+        pool.start()
+        pool.serve()
+        pool.until_synced()
+        pool.power_off(old)
+        new = pool.replace(old)
+        new.folder = old.folder
+        name_host(new, "left")
+        pool.start(new)
+        pool.until("it delivers", lambda: new.count("deliver", since=new.started) > 100)
+        pool.power_off(new)
+        pool.serve(20)
+        self.expect_the_old_host_takes_nothing(pool, old)
+
+    def test_start_under_another_host_name_is_refused(self) -> None:
+        pool = self.use(Pool(rig=["upper"]))
+        upper = pool.upper
+        name_host(upper, "host")
+        pool.start()
+        pool.until("it syncs", lambda: upper.metric("delivered_total") > 50)
+        pool.stop(upper)
+        name_host(upper, "box")
+        upper.may_exit, upper.options = True, ["--spool", upper.host.disk / "typo"]
+        pool.start(upper)
+        pool.until("it is refused", lambda: not upper.is_running)
+        self.assertEqual(upper.reap(), 2)
+        name_host(upper, "host")
+        upper.may_exit, upper.options = False, []
+        pool.start(upper)
+        pool.expect_service()
+
+    def test_dry_run_foresees_a_lineage_that_stops_an_upper_node(self) -> None:
+        pool = self.use(Pool(rig=["upper"], settings={"history.mb": "off"}))
+        upper = pool.upper
+        upper.options = ["--spool", upper.host.small_disk("cursors", 8)]
+
+        def dry_run(name: str) -> int:
+            name_host(upper, name)
+            words = [*upper.wrapper, *upper.command(), *upper.options, "--dry-run"]
+            return upper.host.run(*words, check=False).status
+
+        def dry_runs_if_read_only(*names: str) -> list[int]:
+            run("mount", "--bind", "-o", "ro", upper.folder, upper.folder)
+            statuses = [dry_run(name) for name in names]
+            run("umount", upper.folder)
+            return statuses
+
+        self.assertEqual(dry_runs_if_read_only("first"), [2])
+        for name in "first", "second":
+            self.assertEqual(dry_run(name), 0)
+            pool.start()
+            pool.until("it runs", upper.metrics)
+            pool.until("it has saved", lambda: any(upper.folder.glob("lineage/*.txt")))
+            pool.expect_service(100)
+            pool.stop(upper)
+        self.assertEqual(dry_runs_if_read_only("first", "second", "third"), [4, 0, 2])
+
+    @open_bug("O34")
+    def test_upper_node_has_a_new_host_name_at_each_start(self) -> None:
+        pool = self.use(Pool())
+        upper = pool.upper
+        entries = []
+        for start in range(4):
+            name_host(upper, f"container-{start}")
+            pool.start()
+            pool.until("it delivers", lambda: upper.count("deliver", since=upper.started) >= 20)
+            pool.kill(upper)
+            entries.append(sum(path.suffix != ".draft" for path in (upper.folder / "lineage").iterdir()))
+        self.assertEqual(entries[-1], entries[1])
 
     def test_upper_nodes_host_gets_its_name_back_as_the_message_says(self) -> None:
         pool = self.use(Pool())
