@@ -12,7 +12,7 @@
 - Every 32 slots the site sent the mark of every user that was not yet safe.
 - When the sync came, all of its `Vacancy` messages left at once, and grants waited behind them.
 
-**Fix.** With over 32 departures, a `Leave` that has been echoed is repeated only by the sweep. A sweep asks about 32 users, and two more for each answer to the last one. An upper node sends a site 256 `Vacancy` messages in four slots at most.
+**Fix.** With over 32 departures, a `Leave` that has been echoed is repeated only by the sweep. A sweep asks about 32 unsafe users and 32 others ([H69](H69-removed-site-waits-for-the-sweep.md)), and two more of each for each answer to the last one. An upper node sends a site 256 `Vacancy` messages in four slots at most.
 
 **Result.** Simulated, on eight seeds at 0.5 Gbit/s, 3 to 60 slots were late, and now none is. At 0.3 Gbit/s, 1,022 to 3,094 were late on four seeds, 22 to 46 with the first two changes, and none with all three.
 

@@ -11,9 +11,9 @@ With ports of 100 Gbit/s, an idle pool was late for whole carriers of two or fou
 The ledger also spreads a block's work over all cores, though one core demodulates it.
 
 **Fix.** Where W is under two slots, the uplink's share of a port shrinks in proportion (`PortShares`). That bounds both a slot's grants and `most_block_prbs`.
-`most_block_prbs` also allows one PRB of one stream for each 400 ns by which W is over 150 us. Neither changes anything at the default deadline and distance.
+`most_block_prbs` also allows one PRB of one stream for each 400 ns by which W is over 115 us. Neither changes anything at the default deadline and distance.
 
-**Result.** Simulated, on 500 drawn pools that prompted neither rule: deadlines of 890 to 2,000 us, ports of 0.5 to 10 Gbit/s, 1 to 4 antennas and loads of 2 to 50%.
+**Result.** Simulated, on 500 drawn pools that prompted neither rule: deadlines of 890 to 2,000 us, ports of 0.5 to 10 Gbit/s, 1 to 4 antennas and loads of 2 to 50%. These figures and those below are from before [V36](V36-short-deadline-cuts-the-rigs-downlink.md)'s fix, with 150 us for 115 and less downlink played.
 
 | | 0.5.0 | now |
 | --- | --- | --- |
@@ -27,6 +27,6 @@ With ports of 100 Gbit/s, 3 of 300 pools still break the promise, against 21. Th
 
 **Test.** `cases.sim-admit-thin-ports-short-deadline` and `cases.sim-admit-wide-block-short-deadline`. `sim-admit-jumbo-frames-on-thin-ports` is marked as open.
 
-**Cost.** At the shortest deadline a port carries a fifth of the uplink that it did, and a block has at most 125 PRBs, divided by its streams. The whole carrier needs a W of 260 us for one stream, and 590 us for four. The FAPI end refuses wider PDUs with their cause.
+**Cost.** At the shortest deadline a port carries a fifth of the uplink that it did, and a block has at most 212 PRBs, divided by its streams. The whole carrier needs a W of 225 us for one stream, and 552 us for four. The FAPI end refuses wider PDUs with their cause.
 
 **Tried.** On 300 other pools, of which 85 failed, a port that shrinks only below a W of 500 us left 13 failing, and below 800 us one. With 300 ns for a PRB, 6 of the pools with fast ports failed.

@@ -21,7 +21,7 @@ inline int most_block_prbs(const Settings& settings) {
                                 static_cast<double>(PortShares(settings).uplink));
   // More cores speed up neither a block's demodulation nor its packets. The poll loops' rounds and one code
   // block take the rest of the time.
-  constexpr Nanos kForAnyBlock = micros(150);
+  constexpr Nanos kForAnyBlock = micros(115);
   constexpr Nanos kPerPrbAndStream = 400;
   const Nanos by_one_core = (window - kForAnyBlock) / kPerPrbAndStream / settings.phy.streams();
   // The narrowest block that holds its own check at any MCS.

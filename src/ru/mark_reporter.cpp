@@ -100,18 +100,25 @@ bool MarkReporter::on_safe(const protocol::BlockId& safe) {
 // The upper node says only once that a block is safe or a place vacant, unless it is asked again. Asking is
 // of no use while its application cannot sync, so it grows only with the answers.
 void MarkReporter::sweep() {
-  std::size_t left = kFewWaiting + 2 * std::exchange(answered_, 0);
-  const std::size_t first = next_swept_;
+  const std::size_t most = kFewWaiting + 2 * std::exchange(answered_, 0);
+  // A removed site gets no Vacancy, so those who wait for one must not take the others' turns.
+  sweep_those(true, next_unsafe_, most);
+  sweep_those(false, next_unvacated_, most);
+}
+
+void MarkReporter::sweep_those(bool unsafe, std::size_t& next, std::size_t left) {
+  const std::size_t first = next;
   for (std::size_t step = 0; step < users_.size(); ++step) {
     const std::size_t index = (first + step) % users_.size();
     const auto id = static_cast<UserId>(first_user_ + index);
     User& user = users_[index];
+    if (user.unsafe != unsafe) continue;
     user.swept = false;
     const bool waits = user.unsafe || has_echoed_leave(id);
     if (!std::exchange(user.stalled, waits) || !waits || left == 0) continue;
     // One that has not been echoed is being repeated already.
     if (user.echoed < mac_.mark(id)) continue;
-    if (--left == 0) next_swept_ = index + 1;
+    if (--left == 0) next = index + 1;
     user.swept = true;
     user.is_leave_echoed = false;
     if (!user.unsafe) continue;

@@ -56,6 +56,8 @@ class MarkReporter {
   void list_all();
   void update_safety(UserId id);
   void sweep();
+  /// Asks again about up to `left` users that are `unsafe`, or are not, from `next` on.
+  void sweep_those(bool unsafe, std::size_t& next, std::size_t left);
   void report_marks();
   bool has_echoed_leave(UserId id) const;
   void report_leaves();
@@ -83,7 +85,8 @@ class MarkReporter {
   std::size_t next_mark_ = 0;
   std::size_t next_given_up_ = 0;
   std::size_t next_leave_ = 0;
-  std::size_t next_swept_ = 0;
+  std::size_t next_unsafe_ = 0;
+  std::size_t next_unvacated_ = 0;
   protocol::PairNotice notice_{.slot = slot_at(kLongAgo), .pair = {}};
 };
 

@@ -86,6 +86,18 @@ TEST_F(RepeatsWhileNothingIsSynced, SoonFetchVacanciesThatWereLost) {
   EXPECT_EQ(cell.departed.size(), 0);
 }
 
+// A removed site gets no Vacancy, and hears that a user's last blocks are safe only in answer to its Leave.
+TEST_F(RepeatsWhileNothingIsSynced, DoNotKeepUnsafeUsersBehindThoseThatOnlyLackAVacancy) {
+  for (UserId user = 0; user < kPlaces; ++user) {
+    if (user % 64 == 0) cell.marks[user] = 2;
+    stage.say({kUpper, 2}, kSite, protocol::Safe{{user, 1}});
+  }
+  echo_for(64);
+  ASSERT_EQ(stage.counter(kSite, node::Counter::unsafe_users), kPlaces / 64);
+  answer_for(40, [](const protocol::BlockId& mark) { return protocol::Safe{mark}; });
+  EXPECT_EQ(stage.counter(kSite, node::Counter::unsafe_users), 0);
+}
+
 TEST_F(RepeatsWhileNothingIsSynced, AllGoAtOnceToANewLife) {
   stage.say({kUpper, 3}, kSite, protocol::Hello{});
   stage.log.clear();

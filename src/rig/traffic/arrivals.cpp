@@ -32,7 +32,8 @@ double mean_width(int narrowest, int widest) {
 }  // namespace
 
 TrafficModel::TrafficModel(const Scenario& scenario, int site, Direction direction, double load, int index)
-    : seed_(mix(mix(scenario.seed, kArrivalsLabel), static_cast<std::uint64_t>(direction))),
+    : direction_(direction),
+      seed_(mix(mix(scenario.seed, kArrivalsLabel), static_cast<std::uint64_t>(direction))),
       narrowest_(std::clamp(prbs_of(scenario, site, index), 1, kNarrowestBurst)),
       widest_(std::max(prbs_of(scenario, site, index), 1)),
       log_width_range_(std::log((widest_ + 1.0) / narrowest_)),

@@ -16,6 +16,7 @@ class TrafficModel {
 
   /// No slot has any load.
   bool silent() const;
+  Direction direction() const { return direction_; }
 
  private:
   friend class Arrivals;
@@ -26,6 +27,7 @@ class TrafficModel {
 
   int draw_width(Random& random) const;
 
+  Direction direction_;
   std::uint64_t seed_;
   std::vector<Step>
       steps_;  ///< the first is from slot 0, and the last is no load from the end of the traffic

@@ -12,7 +12,8 @@ constexpr Slot kLongestAbsence = slot_at(millis(10'000));
 ModelDemand::ModelDemand(const Scenario& scenario, const TrafficModel& model, const Channel& channel,
                          CarrierId carrier, Slot first, std::span<Backlog> backlogs, UndoLog& log)
     : most_waiting_prbs_(kMostSlotsWaiting * scenario.settings.prbs_of(carrier)),
-      most_block_prbs_(protocol::most_block_prbs(scenario.settings)),
+      most_block_prbs_(model.direction() == Direction::kUplink ? protocol::most_block_prbs(scenario.settings)
+                                                               : scenario.settings.prbs),
       first_user_(carrier * scenario.settings.users_per_carrier),
       backlogs_(backlogs),
       log_(log),
