@@ -16,3 +16,5 @@ The search's operator no longer hands a returning server the newer map.
 **Cost.** After the file has been restored or moved, users that wait for a removed server go on waiting until a command is repeated. A file that 0.4.0 wrote has no stamp, and is believed.
 
 **Tried.** On paper: the folder's inode. An operator who runs commands with `--shared` on two copies still has two stores, which no node can tell.
+
+The test once cut the pool before it powered two servers off. On a loaded host they acknowledged blocks in between, and lost them together with the site, which no promise covers: 0.5.0 failed 3 plays of 4. They now go off first.

@@ -137,8 +137,12 @@ class StaleMap(FaultTest):
     def test_servers_return_with_no_map_to_a_site_that_missed_their_removal(self) -> None:
         pool = self.serving(Pool(servers=4))
         near, far = [pool.upper, *pool.servers[:2]], pool.servers[2:]
-        join_office, join_site = pool.cut(near, far), pool.cut(near, [pool.site])
+        # Before the cut, beyond which they could acknowledge blocks, and lose them together with the site.
         pool.power_off(*far)
+        off = now()
+        pool.serve()
+        pool.until("their blocks have come", lambda: not pool.ledger().missing(off))
+        join_office, join_site = pool.cut(near, far), pool.cut(near, [pool.site])
         pool.command("remove", *far, "--force", "--shared")
         tell(pool)
         pool.command("add", *far, "--shared")
