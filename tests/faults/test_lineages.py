@@ -13,10 +13,20 @@ def move(pool: Pool, old: Node) -> Node:
     """To a new host, which serves for a while."""
     if old.is_running:
         pool.until_synced()
+    peers = [server for server in pool.servers if server.is_running and server is not old]
+
+    def saved_lineages() -> set[str]:
+        files = [file for peer in peers for file in peer.folder.glob("lineage/*.txt")]
+        return {it for file in files for it in re.findall(rf"(?m)^{old.name} (\d+)", file.read_text())}
+
+    pool.until("a peer has saved the old one", saved_lineages)
     pool.power_off(old)
+    earlier = saved_lineages()
     new = pool.replace(old)
     shutil.copytree(old.folder / "lineage", new.folder / "lineage")
     pool.start(new)
+    # The others give service without it.
+    pool.until("a peer has saved the new one", lambda: saved_lineages() - earlier)
     pool.expect_service(100)
     return new
 
