@@ -8,10 +8,10 @@
 
 **Cause.** A block's size was known only to the life that had sent it, so an earlier one seemed to fit anywhere.
 
-**Fix.** Each UE's window keeps the size of its widest open block, in two bytes that were padding. A block from an earlier life counts as that wide, and one from an earlier release as the widest that the carrier takes.
+**Fix.** Each UE's window keeps the size of its widest open block, in two bytes that were padding. A block from an earlier life counts as that wide, unless its kept samples say ([H68](H68-dropped-block-after-an-upgrade.md)).
 
 **Test.** `fapi.OwnMac.NorIsOneFromBeforeARestart`.
 
 **Cost.** A MAC that drops such a block in silence waits longer for it to be given up, if other UEs' retransmissions often leave less room than that.
 
-**Not changed.** For the same reason, a MAC that breaks the rule and changes a block's size across a restart gets no `error_indication`. That was seen only by reading.
+**Since.** A change of size across a restart is refused ([L88](L88-block-resized-across-a-restart.md)).

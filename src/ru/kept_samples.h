@@ -85,6 +85,10 @@ class KeptSamples {
       if (label(block.attempts.back()).attempt.slot < slot && is_idle(block.id)) start_afresh(block);
     }
   }
+  /// Calls `visit(id, its last attempt)`.
+  void for_each_block(auto&& visit) const {
+    for (const Block& block : by_age_) visit(block.id, label(block.attempts.back()).attempt);
+  }
   /// Of its oldest attempt, if it has any.
   std::optional<Slot> first_slot(const Block& block) const;
 

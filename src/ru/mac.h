@@ -50,6 +50,8 @@ class Mac {
   /// All of the user's blocks below this one have been acknowledged, or given up and passed to `on_safe`.
   virtual Seq mark(UserId user) const = 0;
 
+  /// Before a life's first plan, for each block that an earlier one sent and still keeps.
+  virtual void on_kept(UserId /*user*/, Seq /*seq*/, std::uint16_t /*prbs*/, std::uint8_t /*mcs*/) {}
   /// Whether the block has no attempt open and no ACK, so that nothing rests on its samples. A MAC that
   /// always resends its oldest block first need not say.
   virtual bool is_idle(UserId /*user*/, Seq /*seq*/) const { return false; }

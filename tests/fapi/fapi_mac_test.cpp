@@ -308,6 +308,43 @@ TEST_F(OwnMac, NorIsOneFromBeforeARestart) {
   EXPECT_THAT(mac->giving_up(), ElementsAre(3));
 }
 
+// Its UE has dropped block 0, of 10 PRBs, while another's retransmissions leave room for just that.
+class DroppedAtARestart : public OwnMac {
+ protected:
+  DroppedAtARestart() {
+    end(send(0), End::kFailed);
+    end(send(1), End::kAcked);
+    site.kept = true;
+  }
+  ru::PlannedBlock send_wide() { return plan({{3, 2, 0, 50, 9}}).at(0); }
+  void expect_it_is_given_up() {
+    const auto rest = static_cast<std::uint16_t>(deployment.settings.prbs - 10);
+    for (int turn = 0; turn < fapi::Site::kPatience + 20; ++turn)
+      end(plan({{4, 0, 0, rest, 9}}).at(0), End::kFailed);
+    EXPECT_EQ(mac->given_up_until(3), 1);
+  }
+};
+
+TEST_F(DroppedAtARestart, IsGivenUpInABusyCellAfterAnUpgrade) {
+  state.windows[3].widest = 0;
+  begin_life();
+  expect_it_is_given_up();
+}
+
+TEST_F(DroppedAtARestart, IsGivenUpInABusyCellThoughAWiderBlockOnceFollowedIt) {
+  end(send_wide(), End::kAcked);
+  idle(20);
+  begin_life();
+  expect_it_is_given_up();
+}
+
+TEST_F(DroppedAtARestart, CountsAsWideAsItsKeptSamples) {
+  end(send_wide(), End::kFailed);
+  begin_life();
+  mac->on_kept(3, 0, 10, 9);
+  expect_it_is_given_up();
+}
+
 TEST_F(OwnMac, ADroppedBlockIsGivenUpThoughALaterOneThatCannotGoBeforeItIsResent) {
   end(send(0), End::kFailed);
   for (int turn = 0; turn < fapi::Site::kPatience + 20; ++turn)

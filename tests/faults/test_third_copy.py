@@ -1,6 +1,6 @@
 """A site keeps the samples of each acknowledged block until the application has synced it."""
 
-from harness import FaultTest, Pool, edit, now
+from harness import FaultTest, Pool, edit, now, open_bug
 
 
 def pause_servers_over_a_hole(pool: Pool) -> bool:
@@ -38,6 +38,31 @@ class ThirdCopy(FaultTest):
         pool.expect("every acknowledged block comes", lambda: not pool.ledger().missing())
         pool.start(second)
         pool.site.turn(load=0.3)
+        pool.expect_service()
+        pool.judge()
+
+    @open_bug("H71")
+    def test_site_restarts_beside_the_last_server(self) -> None:
+        pool = self.serving(Pool())
+        pool.leave_blocks_waiting()
+        first, second, _ = sorted(pool.servers, key=lambda server: -server.metric("held_blocks"))
+        pool.destroy(first, second)
+        pool.kill(pool.site)
+        pool.start(pool.site, pool.upper)
+        came = pool.allow(0.3, lambda: not pool.ledger().missing())
+        self.assertTrue(came, "acknowledged blocks wait for a second server")
+
+    def test_mac_changes_the_mcs_of_open_blocks_at_a_restart(self) -> None:
+        pool = self.serving(Pool())
+        site = pool.site
+        site.turn(faded=1, processes=1)
+        pool.until("the UE is in its fade", site.has_turned)
+        since = now()
+        pool.until("it fails", lambda: sum(r.place == 0 for r in site.records("fail", since=since)) > 8)
+        pool.kill(site)
+        site.turn(faded=0, breaks_mcs=4)
+        pool.start(site)
+        pool.expect("the MAC is told", lambda: "a block keeps its rb_size and mcs_index" in site.log())
         pool.expect_service()
         pool.judge()
 

@@ -95,6 +95,10 @@ FapiMac::FapiMac(const config::Deployment& deployment, int index, const State& s
   }
 }
 
+void FapiMac::on_kept(UserId user, Seq seq, std::uint16_t prbs, std::uint8_t mcs) {
+  if (window(user).is_open(seq)) process(user, seq).pdu = {user, seq, 0, prbs, mcs};
+}
+
 std::size_t FapiMac::index_of(UserId user) const {
   if (user - first_user_ >= state_.windows.size())
     throw InputError(fmt::format("UE {} is not of this site, whose first is {}", user, first_user_));
@@ -188,21 +192,24 @@ Seq FapiMac::awaited_until(UserId user) {
 
 int FapiMac::prbs_at_most(UserId user, const Process& open) const {
   if (open.pdu.rb_size != 0) return open.pdu.rb_size;
-  // It is from an earlier life.
-  const int widest = ues_[index_of(user)].at_start.widest;
+  // An earlier life planned it and never sent it. If that was an earlier release, it seems to fit anywhere.
   const int most = std::min(most_prbs_, deployment_.settings.prbs_of(deployment_.settings.carrier_of(user)));
-  return widest == 0 ? most : std::min(widest, most);
+  return std::min<int>(ues_[index_of(user)].at_start.widest, most);
 }
 
 void FapiMac::sweep() {
   for (UserId user = first_user_; user - first_user_ < ues_.size(); ++user) {
-    const UeWindow& own = window(user);
+    UeWindow& own = window(user);
     if (!ru::has_numbers_left(own.mark) && !own.has_left()) release(user);
-    // Other UEs' retransmissions may crowd a block out.
+    int widest = 0;
     for (Seq seq = own.mark; seq < own.next(); ++seq) {
       Process& open = process(user, seq);
-      if (prbs_at_most(user, open) > spare_prbs(user)) open.idle_since = requests_;
+      const int prbs = prbs_at_most(user, open);
+      // Other UEs' retransmissions may crowd a block out.
+      if (prbs > spare_prbs(user)) open.idle_since = requests_;
+      if (own.is_open(seq)) widest = std::max(widest, prbs);
     }
+    own.widest = static_cast<std::uint16_t>(widest);
     const Seq until = awaited_until(user);
     for (Seq seq = own.mark; seq < until; ++seq) {
       Process& open = process(user, seq);

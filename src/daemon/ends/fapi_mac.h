@@ -37,6 +37,7 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   std::span<const ru::PlannedBlock> plan(Slot slot) override;
   void on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) override;
   Seq mark(UserId user) const override { return window(user).mark; }
+  void on_kept(UserId user, Seq seq, std::uint16_t prbs, std::uint8_t mcs) override;
   bool is_idle(UserId user, Seq seq) const override {
     return window(user).is_open(seq) &&
            ues_[index_of(user)].processes[seq % protocol::Settings::kWindow].on_air == kNoSlot;

@@ -20,6 +20,7 @@ SITE_KNOBS: dict[str, Word] = {
     "prbs": 3,
     "mcs": 9,
     "snr_db": 25,
+    "breaks_mcs": 0,  # it starts with this MCS in the blocks that it has kept
     "counts_rv_up": 0,  # its rv_index goes 0, 1, 2, 3
     "processes": 16,  # a UE's unacknowledged blocks
     "fades": 0.05,  # the chance that a transmission is only noise

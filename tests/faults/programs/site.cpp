@@ -46,8 +46,13 @@ class Mac final : public fapi::Site {
     void* memory = mmap(nullptr, places * sizeof(Ue), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
     checked(memory == MAP_FAILED ? -1 : 0, path);
     ues_ = {static_cast<Ue*>(memory), places};
-    for (Ue& ue : ues_)
-      for (Block& block : ue) block.is_on_air = false;
+    const auto wrong_mcs = static_cast<std::uint8_t>(program.whole("breaks_mcs"));
+    for (Ue& ue : ues_) {
+      for (Block& block : ue) {
+        block.is_on_air = false;
+        if (wrong_mcs != 0) block.mcs = wrong_mcs;
+      }
+    }
     program.note("start", 0, 0, has_kept_ues_ ? 1 : 0);
   }
 
