@@ -30,9 +30,8 @@ Custody::Custody(Context& context, Mac& mac, MutableBytes memory)
       joiner_(context, mac, kept_, marks_),
       recaller_(context, mac, kept_, view_) {
   allowed_.reserve(Settings::kMaxBlocksPerPlan);
-  kept_.for_each_block([&](const BlockId& id, const KeptAttempt& last) {
-    mac.on_kept(id.user, id.seq, last.prbs, last.mcs);
-  });
+  kept_.for_each_block(
+      [&](const BlockId& id, const KeptAttempt& last) { mac.on_kept(id.user, id.seq, last.prbs, last.mcs); });
 }
 
 // Memory that is full while all is safe holds only blocks that wait for an ACK or behind one that does. It

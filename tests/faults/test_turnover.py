@@ -1,6 +1,6 @@
 """A place's next UE gets none of the last one's downlink, whatever the clocks and the cursors say (P4)."""
 
-from harness import FaultTest, Pool, now
+from harness import FaultTest, Pool, now, open_bug
 from harness.records import generation_of
 
 
@@ -31,6 +31,13 @@ class Turnover(FaultTest):
         self.assertEqual(stale_slots(pool), [])
 
     def test_application_returns_from_a_backup_with_downlink_for_an_ended_ue(self) -> None:
+        self.restore_beside_an_ended_ue(site_reboots=False)
+
+    @open_bug("W42")
+    def test_application_returns_from_a_backup_with_downlink_for_a_rebooted_site(self) -> None:
+        self.restore_beside_an_ended_ue(site_reboots=True)
+
+    def restore_beside_an_ended_ue(self, site_reboots: bool) -> None:
         pool = self.use(Pool(settings={"carrier.users": 1}))
         pool.site.turn(load=0.1)
         pool.start()
@@ -45,6 +52,8 @@ class Turnover(FaultTest):
         pool.allow(0.02)
         pool.kill(pool.upper)
         pool.upper.cursors.write_bytes(backup)
+        if site_reboots:
+            pool.power_off(pool.site)
         # The site does not hear the new life, and so does not repeat its marks.
         heal = pool.cut([pool.upper], [pool.site], one_way=True)
         pool.start()
