@@ -12,4 +12,4 @@
 
 **Test.** `faults.application_is_restored_from_an_earlier_drain_of_its_site`.
 
-**Cost.** W21's false alarm also comes if the map changes three times or more while the upper node is down.
+**Cost.** False alarms, which [W44](W44-staged-shutdown-alarms.md) narrows.

@@ -6,9 +6,7 @@ namespace ranpool::upper {
 namespace {
 
 // A store that was restored may have lost its dates, so a change that has none is dated here.
-void keep_dates(node::Members& next, const node::Members& last, bool may_be_a_backup) {
-  // To be called back and drained again takes three versions, and moves no date.
-  const bool may_have_served = may_be_a_backup && next.version >= last.version + 3;
+void keep_dates(node::Members& next, const node::Members& last) {
   for (const auto& [node, was] : last.terms) {
     node::Members::Term& term = next.terms[node];
     if (term.since <= was.since) term.since = term.is_out == was.is_out ? was.since : next.version;
@@ -19,7 +17,7 @@ void keep_dates(node::Members& next, const node::Members& last, bool may_be_a_ba
       term.since = next.version;
     term.drained_since = term.is_idle() ? last.of(node).drained_since : 0;
     // To be called back and then removed takes two versions.
-    term.is_empty = term.is_idle() && last.of(node).is_empty && !(term.is_drained && may_have_served) &&
+    term.is_empty = term.is_idle() && last.of(node).is_empty &&
                     (term.since == last.of(node).since || next.version == last.version + 1);
     term.is_empty |= node.kind() == NodeKind::kServer && term.is_drained;
     if (term.is_drained && term.drained_since == 0) term.drained_since = next.version;
@@ -92,9 +90,27 @@ void Views::on_emptied(NodeId site) {
 void Views::keep_members(node::Members& next) const {
   for (auto& [node, term] : next.terms) {
     const node::Members::Term was = saving_.of(node);
+    // A spare that cannot have been added is still a spare after `remove --force`.
+    if (term.is_out && was.is_out && was.since == 0 && term.since <= saving_.version + 1 &&
+        incarnations_.life_of(node) == 0)
+      term = was;
     if (!term.is_out || was.is_out || term.since > was.since) continue;
     // The record also lacks the spares of a pool that has grown since.
     if (saving_.terms.contains(node) || incarnations_.has_run(node)) term = was;
+  }
+}
+
+// The record may be from a backup. To be called back and drained again takes three versions, and moves no
+// date.
+void Views::doubt_old_drains(node::Members& next) {
+  std::erase_if(once_empty_, [&](int site) {
+    const NodeId node = NodeId::site(site);
+    return !next.of(node).is_drained && !(next.of(node).is_out && next.version <= saving_.version + 1);
+  });
+  if (first_hand_read_ != 0 || next.version < saving_.version + 3) return;
+  for (auto& [node, term] : next.terms) {
+    if (node.kind() == NodeKind::kSite && term.is_drained && std::exchange(term.is_empty, false))
+      once_empty_.insert(node.index());
   }
 }
 
@@ -111,7 +127,8 @@ void Views::tick() {
     node::Members known = known_.members();
     store_is_behind_ = known.version < saving_.version;
     keep_members(known);
-    keep_dates(known, saving_, first_hand_read_ == 0);
+    keep_dates(known, saving_);
+    if (!store_is_behind_) doubt_old_drains(known);
     if (!store_is_behind_ && (!exist_ || known != saving_)) {
       saving_ = std::move(known);
       awaits_map_ = true;

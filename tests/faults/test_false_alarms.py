@@ -128,6 +128,42 @@ class FalseAlarms(FaultTest):
         pool.expect_service()
         self.assertEqual(pool.judge().open_ended_gaps(), [])
 
+    def test_map_changes_thrice_while_a_drained_site_and_all_other_hosts_are_off(self) -> None:
+        pool = self.serving(Pool(etcd=True))
+        pool.drain(pool.site)
+        pool.until_map_is_read(*pool.nodes)
+        pool.allow(0.2)
+        pool.stop(*pool.nodes)
+        pool.power_off(*pool.nodes)
+        for _ in range(2):
+            pool.command("drain", pool.servers[0])
+            pool.add(pool.servers[0])
+        since = now()
+        pool.start()
+        pool.expect("the orphans end", lambda: pool.upper.count("end", since=since) >= 4)
+        pool.add(pool.site)
+        pool.expect_service()
+        self.assertEqual(pool.judge().open_ended_gaps(), [])
+
+    def test_spare_site_is_removed_by_force_before_its_first_start(self) -> None:
+        pool = self.serving(Pool(sites=2, spare_sites=1, etcd=True))
+        spare = pool.sites[1]
+        pool.command("remove", spare, "--force")
+        pool.until_map_is_read(pool.upper)
+        pool.allow(0.2, lambda: pool.upper.count("end"))
+        pool.add(spare)
+        pool.start(spare)
+        pool.expect_service(20, spare)
+        self.assertEqual(pool.judge().open_ended_gaps(), [])
+
+    def test_dead_server_and_a_spare_are_removed_by_force(self) -> None:
+        pool = self.serving(Pool(servers=5, spare_servers=1, etcd=True))
+        dead, spare = pool.servers[3:]
+        pool.serve(400)
+        pool.power_off(pool.site, pool.upper, dead)
+        pool.command("remove", dead, spare, "--force")
+        self.expect_clean_ends(pool)
+
     def test_drained_site_is_removed_while_all_hosts_are_off(self) -> None:
         pool = self.serving(Pool(sites=2, etcd=True))
         leaving = pool.sites[1]
