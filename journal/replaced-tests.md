@@ -158,3 +158,4 @@ A model that wrote none of these changes judged them by reading.
 | `test_lineages.py` (L60), `second_loss_test.yml` (O29), `sim-upper-cannot-sync-while-users-leave` (T17) | Stricter. The second has the new gauge in its input |
 | The tests of L31, L46, L66 and W30 | The same steps and assertions, through helpers |
 | `tests/support/stage.h` | Neutral: its disk saves a lineage at once, so no staged test sees L61's wait |
+| `Endpoint.AGivenUpBlock...` (L46), `views.pml` (W40) | Changed by their author to follow the new message and rule. No second model judged them |

@@ -1,6 +1,19 @@
-# What the fixes of 0.5.0 cost at true time
+# What the fixes of 0.5.0 and 0.6.0 cost at true time
 
-## With the fixes of T14, and all but the last of T2
+## 0.6.0
+
+b594965, on a quiet 32-vCPU Zen 3 virtual machine, on seeds from 991, each played once. 0.5.0 was not played beside it, so the rows below are no fair comparison.
+
+| | |
+| --- | --- |
+| `ladder.py --small` on DPDK, from 8 carriers a core, by turns with 0.3.0 | both carried 12, and neither held 8 |
+| `crashes.yaml`, three runs | all kept the five promises. 99.65 to 99.84% on time with the rig's late slots, 5.1 to 5.9% blank, 35 of 150 takeovers over 300 us, and 676 at most |
+| a surge and a crash on 36 sites, UDP | two runs kept the five promises, with 99.4% of PRBs refused, 20% blank, and 34 of 37 soft buffers kept |
+| the same on DPDK | one run of two kept them, with 98% refused, takeovers of 323 and 357 us, and 35 of 37 soft buffers kept |
+
+Two more runs of the surge ended with exit 3, and gave no verdict. Their cause was not looked at; in 0.5.0 it was an overflow of the history ([V31](bugs/V31-overflowed-history-accuses.md)).
+
+## 0.5.0, with the fixes of T14, and all but the last of T2
 
 Both versions by turns on a quiet 32-vCPU AMD virtual machine, on seeds 881 to 883, each played once. The later one is 15895ce. Shares on time count the rig's late slots.
 

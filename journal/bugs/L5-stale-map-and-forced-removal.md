@@ -12,4 +12,4 @@
 
 **Test.** `tests/faults/test_stale_map.py`, `custody.RemovedWhileItRuns.*`, and `model.needs_SERVER_FENCE`.
 
-**Cost.** A removed site that runs gets no answers from servers. If two servers restart while the upper node and the map are away, and that site has heard servers throughout but neither the map nor its upper node, it can still get ACKs. That takes a false `--force`, and raises the alarm.
+**Cost.** A removed site that runs gets no answers from servers. If two servers restart while the upper node and the map are away, and that site has heard servers throughout but neither the map nor its upper node, it can still get ACKs. That takes a false `--force`, and is [L86](L86-fence-of-a-removed-site-is-forgotten.md).

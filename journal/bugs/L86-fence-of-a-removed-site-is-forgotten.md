@@ -1,6 +1,6 @@
 # L86: restarts forget that a removed site's users have ended
 
-**Status:** mended
+**Status:** open if the servers restart with neither the map nor the upper node, and mended otherwise
 
 **Found by** a model that tested the core on real processes. It is the rest of [L5](L5-stale-map-and-forced-removal.md).
 
@@ -13,4 +13,6 @@
 **Test.** `faults.removed_site_is_added_unawares_and_the_office_restarts_in_turn`, and `servers_restart_beside_a_removed_site_while_the_upper_node_is_away`.
 
 **Cost.** A site that is removed and added again gets no ACK until it has heard its upper node, even if it missed both. A server that restarts does not help a removed site to drain.
-Servers that restart with neither the map nor the upper node still cannot know, as in L5.
+
+**What is left.** Servers that restart with neither the map nor the upper node still cannot know. `faults.servers_restart_beside_a_removed_site_with_neither_the_map_nor_the_upper_node` shows it, and is marked as open: 1,056 and 1,145 blocks were lost in silence, since the site then rebooted.
+The fence would have to be on the servers' disks. There was no time to try that.

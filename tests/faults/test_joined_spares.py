@@ -1,9 +1,10 @@
 """A spare that has joined is a member like the first ones (P88, P94)."""
 
+import shutil
 import socket
 from collections.abc import Callable
 
-from harness import FaultTest, Node, Pool, edit
+from harness import FaultTest, Node, Pool, edit, open_bug
 from test_growth import add_room_for_a_site
 
 
@@ -64,7 +65,13 @@ class JoinedSpares(FaultTest):
 
         self.list_holders_as_spares(add)
 
-    def list_holders_as_spares(self, add: Callable[[Pool, list[Node]], None]) -> None:
+    @open_bug("L66")
+    def test_holders_are_listed_as_spares_beside_an_upper_node_in_a_new_folder(self) -> None:
+        self.list_holders_as_spares(lambda pool, holders: pool.add(*holders), keeps_lineage=False)
+
+    def list_holders_as_spares(
+        self, add: Callable[[Pool, list[Node]], None], keeps_lineage: bool = True
+    ) -> None:
         pool = self.serving(Pool(servers=4, etcd=True))
         others, holders = pool.servers[:2], pool.servers[2:]
         pool.kill(*others)
@@ -76,6 +83,8 @@ class JoinedSpares(FaultTest):
         )
         pool.leave_blocks_waiting()
         pool.power_off(*pool.nodes)
+        if not keeps_lineage:
+            shutil.rmtree(lineage)
         self.list_as_spares(pool, holders)
         pool.site.turn(load=0.3)
         pool.start()

@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import FaultTest, Pool, now
+from harness import FaultTest, Pool, now, open_bug
 
 MAP = "pool-map.json"
 
@@ -188,6 +188,13 @@ class StaleMap(FaultTest):
         pool.start(pool.upper)
         pool.until_map_is_read(pool.upper)
         # So only the upper node can tell them.
+        pool.cut_from_etcd(*pool.servers)
+        self.restart_servers_and_expect_no_loss(pool)
+
+    @open_bug("L86")
+    def test_servers_restart_beside_a_removed_site_with_neither_the_map_nor_the_upper_node(self) -> None:
+        pool = self.remove_a_site_that_hears_only_servers()
+        pool.stop(pool.upper)
         pool.cut_from_etcd(*pool.servers)
         self.restart_servers_and_expect_no_loss(pool)
 
