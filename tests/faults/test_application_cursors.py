@@ -187,6 +187,16 @@ class ApplicationCursors(FaultTest):
         pool.promise_patience_s = 3
         pool.judge(named_loss_from=0)
 
+    @open_bug("H75")
+    def test_site_reboots_beside_two_servers_with_new_disks_while_the_third_is_off(self) -> None:
+        pool = self.serving(Pool())
+        pool.serve(200)
+        pool.until_synced()
+        pool.destroy(*pool.servers[:2])
+        pool.power_off(*pool.running())
+        pool.start(*pool.servers[:2], pool.upper, pool.site)
+        pool.expect_service()
+
     def start_with_longer_cursors(self, change_record: Callable[[str], str], reboots: bool = False) -> None:
         pool = self.serving(Pool())
         pool.until_synced()
