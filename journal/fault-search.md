@@ -84,6 +84,7 @@ With `--kinds faults,disasters,stale`, simulated.
 | 16,000 from 33000000 | 0f8b91b | 1 of H54's symptom |
 | 50,000 from 34000000 | b650c9e | 6 of H54's symptom, 5 false gaps at a spare site's first start, 1 stuck user (H61) and 1 loss |
 | 30,000 from 35000000 | b650c9e | 4 of H54's symptom, 3 false gaps at a spare site's first start, 1 other false gap (35020754) and 1 named loss |
+| 14,000 from 37000000 | 0a526df, for 0.6.0 | 1 of H54's symptom, and 1 false gap at a spare site's first start |
 
 The three losses are seeds 32006196, 32019396 and 34021446. All run with the third copy planted off, no room in the spool, a backlog of 0.2 to 0.4 s and two crashes 30 to 37 ms apart, which outran repair. In the last, repair had run all that time, at about 12 blocks a millisecond for each site. With the third copy, their cut-down schedules lose nothing.
 

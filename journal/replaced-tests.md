@@ -159,3 +159,5 @@ A model that wrote none of these changes judged them by reading.
 | The tests of L31, L46, L66 and W30 | The same steps and assertions, through helpers |
 | `tests/support/stage.h` | Neutral: its disk saves a lineage at once, so no staged test sees L61's wait |
 | `Endpoint.AGivenUpBlock...` (L46), `views.pml` (W40) | Changed by their author to follow the new message and rule. No second model judged them |
+| `move` in `test_lineages.py` (c64918d) | As strict: it only adds waits. These tests no longer cover a power cut before a peer has saved a replacement |
+| `faults.servers_return_with_no_map...` (61335cb) | The same assertions and trigger. It no longer has ACKs by the far pair beyond the cut, whose loss takes both holders and the site |

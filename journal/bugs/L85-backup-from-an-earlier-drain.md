@@ -12,4 +12,4 @@
 
 **Test.** `faults.application_is_restored_from_an_earlier_drain_of_its_site`.
 
-**Cost.** False alarms, which [W44](W44-staged-shutdown-alarms.md) narrows.
+**Cost.** A false alarm if the map changes three times while the upper node is down ([W44](W44-staged-shutdown-alarms.md)).

@@ -67,7 +67,7 @@ void Census::on_given() {
     if (is_unused(server) && !views_.members().of(server).is_idle()) first_given_[index] = views_.number();
   }
   given_ = views_.members();
-  is_empty_ = was_once_empty_ = false;
+  is_empty_ = false;
   given_reads_ = context_.host.known_map().reads_begun();
 }
 
@@ -96,7 +96,7 @@ void Census::end_users(Trace trace, node::MapVersion removed) {
   if (has_rebooted_) stale_reads_ = context_.host.known_map().reads_begun();
   const UserId users = context_.settings.users_per_site();
   for (UserId user = site_ * users; user < (site_ + 1) * users; ++user) {
-    doubts_[{user}] = {.is_empty = is_empty_, .was_once_empty = was_once_empty_};
+    doubts_[{user}] = {.is_empty = is_empty_};
     reorder_.orphan(user);
   }
   orphans_ = users;
@@ -194,7 +194,6 @@ void Census::tick(std::int64_t& questions) {
   vouch();
   // A record that the store has not confirmed may be from a backup.
   is_empty_ |= views_.first_hand_read() > given_reads_ && views_.members().of(NodeId::site(site_)).is_empty;
-  was_once_empty_ |= views_.first_hand_read() > given_reads_ && views_.was_once_empty(site_);
   if (!was_spare_ && is_unused_spare()) is_new_ = was_spare_ = true;
   ++slots_asking_;
   if (std::exchange(quiet_view_, views_.number()) != views_.number()) quiet_slots_ = view_slots_ = 0;
@@ -418,11 +417,10 @@ bool Census::judge(const Asked& asked, Harm harm) {
   // No alarm for users that are not known to have sent anything, such as those of a site removed long ago.
   const bool had_users = trace_ == Trace::kPresentUsers || (trace_ == Trace::kEndedUsers && has_rebooted_);
   const Tail lost = had_users ? Tail::kMayBeLost : Tail::kOfUnknownUser;
-  // A server that has kept its disk would have shown that the site has served since.
-  const bool is_empty = doubt.is_empty || (doubt.was_once_empty && heard_ != node::Progress{});
   if (stands && harm.is_proof())
-    reorder_.skip_or_end(stream, asked.first_held,
-                         !is_empty && (harm.two_domains || trace_ == Trace::kNone) ? lost : Tail::kNone);
+    reorder_.skip_or_end(
+        stream, asked.first_held,
+        !doubt.is_empty && (harm.two_domains || trace_ == Trace::kNone) ? lost : Tail::kNone);
   if (!harm.is_proof() && slots_asking_ > kOrphanPatience && !std::exchange(doubt.counted, true))
     context_.count(node::Counter::users_awaiting_servers);
   // The next generation may have been used, if these cursors are from a backup.

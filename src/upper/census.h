@@ -60,7 +60,6 @@ class Census {
     Seq limit = protocol::Held::kNone;  ///< of a gap; none for an orphan
     bool counted = false;               ///< as waiting for silent servers
     bool is_empty = false;              ///< its site was, so no fault of the servers can have lost a block
-    bool was_once_empty = false;        ///< as in Views
   };
   struct Told {
     Boot server = 0;
@@ -126,9 +125,8 @@ class Census {
   node::MapVersion emptied_ = 0;  ///< and that the servers did, which does not bind the site
   node::Members given_;           ///< the last that the site may have had, or the servers have closed
   bool is_new_;
-  bool was_spare_ = false;       ///< in this life, so it is new whatever earlier ones did
-  bool is_empty_ = false;        ///< as in its term, and it has been given no view since
-  bool was_once_empty_ = false;  ///< likewise, as in Views
+  bool was_spare_ = false;  ///< in this life, so it is new whatever earlier ones did
+  bool is_empty_ = false;   ///< as in its term, and it has been given no view since
   std::uint64_t given_reads_ = 0;
   node::MapVersion newest_ = 0;  ///< that any server has heard of
   std::uint64_t stale_reads_ = 0;

@@ -6,7 +6,9 @@ namespace ranpool::upper {
 namespace {
 
 // A store that was restored may have lost its dates, so a change that has none is dated here.
-void keep_dates(node::Members& next, const node::Members& last) {
+void keep_dates(node::Members& next, const node::Members& last, bool may_be_a_backup) {
+  // To be called back and drained again takes three versions, and moves no date.
+  const bool may_have_served = may_be_a_backup && next.version >= last.version + 3;
   for (const auto& [node, was] : last.terms) {
     node::Members::Term& term = next.terms[node];
     if (term.since <= was.since) term.since = term.is_out == was.is_out ? was.since : next.version;
@@ -17,7 +19,7 @@ void keep_dates(node::Members& next, const node::Members& last) {
       term.since = next.version;
     term.drained_since = term.is_idle() ? last.of(node).drained_since : 0;
     // To be called back and then removed takes two versions.
-    term.is_empty = term.is_idle() && last.of(node).is_empty &&
+    term.is_empty = term.is_idle() && last.of(node).is_empty && !(term.is_drained && may_have_served) &&
                     (term.since == last.of(node).since || next.version == last.version + 1);
     term.is_empty |= node.kind() == NodeKind::kServer && term.is_drained;
     if (term.is_drained && term.drained_since == 0) term.drained_since = next.version;
@@ -100,20 +102,6 @@ void Views::keep_members(node::Members& next) const {
   }
 }
 
-// The record may be from a backup. To be called back and drained again takes three versions, and moves no
-// date.
-void Views::doubt_old_drains(node::Members& next) {
-  std::erase_if(once_empty_, [&](int site) {
-    const NodeId node = NodeId::site(site);
-    return !next.of(node).is_drained && !(next.of(node).is_out && next.version <= saving_.version + 1);
-  });
-  if (first_hand_read_ != 0 || next.version < saving_.version + 3) return;
-  for (auto& [node, term] : next.terms) {
-    if (node.kind() == NodeKind::kSite && term.is_drained && std::exchange(term.is_empty, false))
-      once_empty_.insert(node.index());
-  }
-}
-
 void Views::save_again() {
   std::vector<std::uint8_t> record = map_record(saving_, orphanings_);
   application_.save_map(record);
@@ -127,8 +115,7 @@ void Views::tick() {
     node::Members known = known_.members();
     store_is_behind_ = known.version < saving_.version;
     keep_members(known);
-    keep_dates(known, saving_);
-    if (!store_is_behind_) doubt_old_drains(known);
+    keep_dates(known, saving_, first_hand_read_ == 0);
     if (!store_is_behind_ && (!exist_ || known != saving_)) {
       saving_ = std::move(known);
       awaits_map_ = true;

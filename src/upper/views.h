@@ -34,8 +34,6 @@ class Views {
   bool may_have_served(int site) const {
     return orphaning(site).was_welcomed && !members_.of(NodeId::site(site)).is_empty;
   }
-  /// Whether the record had the site drained and empty, but is so old that it may have served since.
-  bool was_once_empty(int site) const { return once_empty_.contains(site); }
   /// The application has all of its blocks, and it can have no more under the present view.
   void on_emptied(NodeId site);
   /// Once a slot.
@@ -73,7 +71,6 @@ class Views {
   };
 
   void keep_members(node::Members& next) const;
-  void doubt_old_drains(node::Members& next);
   void save_again();
 
   const protocol::Incarnations& incarnations_;
@@ -87,7 +84,6 @@ class Views {
   std::vector<std::uint8_t> record_;  ///< the last that was saved, while anything waits for its sync
   bool awaits_map_ = false;
   std::set<int> awaiting_welcome_;  ///< sites
-  std::set<int> once_empty_;
   std::uint64_t changes_ = UINT64_MAX;
   std::uint64_t read_ = 0;
   std::uint64_t first_hand_read_ = 0;

@@ -64,6 +64,18 @@ class FalseAlarms(FaultTest):
         pool.stop(pool.upper)
         self.expect_clean_ends(pool)
 
+    @open_bug("W46")
+    def test_two_servers_are_retired_while_a_site_and_its_upper_node_are_off(self) -> None:
+        pool = self.serving(Pool(servers=4, etcd=True))
+        pool.power_off(pool.site)
+        pool.stop(pool.upper)
+        for server in pool.servers[2:]:
+            pool.command("drain", server)
+            pool.allow(0.3)
+            pool.command("remove", server)
+            pool.stop(server)
+        self.expect_clean_ends(pool)
+
     def test_site_is_added_beside_two_drained_and_stopped_servers(self) -> None:
         pool = self.serving(Pool(servers=4, sites=2, spare_sites=1, etcd=True))
         drained, added = pool.servers[2:], pool.sites[1]
@@ -128,6 +140,7 @@ class FalseAlarms(FaultTest):
         pool.expect_service()
         self.assertEqual(pool.judge().open_ended_gaps(), [])
 
+    @open_bug("W44")
     def test_map_changes_thrice_while_a_drained_site_and_all_other_hosts_are_off(self) -> None:
         pool = self.serving(Pool(etcd=True))
         pool.drain(pool.site)

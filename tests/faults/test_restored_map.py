@@ -1,8 +1,9 @@
 """An upper node whose record of the map is restored from a backup gives up nothing that servers hold."""
 
+import shutil
 from pathlib import Path
 
-from harness import FaultTest, Node, Pool, now
+from harness import FaultTest, Node, Pool, now, open_bug
 
 
 class RestoredMap(FaultTest):
@@ -209,20 +210,27 @@ class RestoredMap(FaultTest):
         pool.judge()
 
     def test_application_is_restored_from_an_earlier_drain_of_its_site(self) -> None:
+        self.restore_from_an_earlier_drain(servers_off=0)
+
+    def test_application_is_restored_from_an_earlier_drain_beside_a_server_that_was_off_since(self) -> None:
+        self.restore_from_an_earlier_drain(servers_off=1)
+
+    def restore_from_an_earlier_drain(self, servers_off: int) -> None:
         pool = self.serving(Pool(etcd=True))
 
         def drain() -> None:
             pool.drain(pool.site)
-            pool.until_map_is_read(*pool.nodes)
+            pool.until_map_is_read(*pool.running())
             pool.allow(0.1)
             pool.until_synced()
 
         drain()
         backup = pool.upper.cursors.read_bytes()
+        pool.stop(*pool.servers[:servers_off])
         pool.add(pool.site)
         pool.serve(200)
         drain()
-        pool.destroy(*pool.servers)
+        pool.destroy(*pool.servers[servers_off:])
         pool.power_off(pool.site, pool.upper)
         pool.upper.cursors.write_bytes(backup)
         since = now()
@@ -231,3 +239,27 @@ class RestoredMap(FaultTest):
         pool.add(pool.site)
         pool.expect_service()
         pool.judge(named_loss_from=0)
+
+    @open_bug("H76")
+    def test_joined_site_is_forced_out_of_a_restored_store_beside_a_new_folder(self) -> None:
+        pool = self.serving(Pool(sites=2, spare_sites=1, etcd=True))
+        assert pool.etcd
+        spare = pool.sites[1]
+        pool.drain(pool.servers[0])
+        pool.add(pool.servers[0])
+        pool.until_map_is_read(*pool.running())
+        pool.serve()
+        pool.until_synced()
+        backup, snapshot = pool.upper.cursors.read_bytes(), pool.etcd.snapshot()
+        pool.add(spare)
+        pool.start(spare)
+        pool.serve(100, spare)
+        pool.power_off(pool.upper, spare)
+        shutil.rmtree(pool.upper.folder / "lineage")
+        pool.etcd.restore(snapshot)
+        pool.until("etcd answers", pool.etcd.answers)
+        pool.upper.cursors.write_bytes(backup)
+        pool.command("remove", spare, "--force")
+        since = now()
+        pool.start(pool.upper)
+        pool.expect("its users end", lambda: pool.upper.count("end", since=since) >= 4)
