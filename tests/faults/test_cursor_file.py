@@ -2,7 +2,13 @@
 
 import os
 
-from harness import FaultTest, Pool, edit, run
+from harness import FaultTest, Node, Pool, edit, open_bug, run
+
+
+def give_machine_id(node: Node, digit: str) -> None:
+    file = node.host.disk / "machine-id"
+    file.write_text(digit * 32 + "\n")
+    node.wrapper = ["unshare", "-m", "sh", "-c", f'mount --bind {file} /etc/machine-id && exec "$@"', "sh"]
 
 
 class CursorFile(FaultTest):
@@ -161,3 +167,29 @@ class CursorFile(FaultTest):
         with file.open("r+b") as in_place:
             in_place.write(older)
         pool.expect("it is written again", lambda: file.read_bytes()[:4096] == cursors)
+
+    @open_bug("W47")
+    def test_replaced_upper_node_runs_on_beside_the_cursor_file_of_its_replacement(self) -> None:
+        pool = self.use(Pool(rig=["upper"]))
+        old = pool.upper
+        give_machine_id(old, "a")
+        pool.start()
+        pool.serve(100)
+        pool.unplug(old)
+        old.may_exit = True
+        new = pool.replace(old)
+        new.folder = old.folder
+        give_machine_id(new, "b")
+        pool.start(new)
+        pool.until("it delivers", lambda: new.metric("delivered_total") > 300)
+        pool.quiet()
+        pool.allow(0.1)
+        (file,) = new.spool.rglob("*.spool")
+        cursors = file.read_bytes()[:32]
+        pool.allow(1.3, lambda: file.read_bytes()[:32] != cursors)
+        pool.stop(new)
+        pool.power_off(old, new)
+        pool.start(new)
+        pool.until("it runs", new.metrics)
+        pool.allow(0.3, pool.alarms)
+        self.assertEqual(pool.alarms(), [])

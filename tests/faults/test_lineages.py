@@ -197,6 +197,30 @@ class Lineages(FaultTest):
         pool.serve(20)
         self.expect_the_old_host_takes_nothing(pool, old)
 
+    @open_bug("L93")
+    def test_replaced_clone_of_a_site_boots_while_its_replacement_is_cut_off(self) -> None:
+        pool = self.use(Pool())
+        old = pool.site
+        name_host(old, "left")
+        pool.start()
+        pool.serve()
+        pool.until_synced()
+        pool.unplug(old)
+        new = pool.replace(old)
+        old.may_exit = new.may_exit = True
+        new.folder = old.folder
+        name_host(new, "right")
+        pool.start(new)
+        pool.serve(100, new)
+        pool.power_off(old)
+        pool.unplug(new)
+        pool.plug(old)
+        pool.network.give_address(old.host)
+        since = now()
+        pool.start(old)
+        pool.allow(0.5, lambda: old.count("pass", since=since))
+        self.assertEqual(old.count("pass", since=since), 0)
+
     def test_start_under_another_host_name_is_refused(self) -> None:
         pool = self.use(Pool(rig=["upper"]))
         upper = pool.upper

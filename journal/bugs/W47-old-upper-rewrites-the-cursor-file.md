@@ -1,0 +1,17 @@
+# W47: a replaced `ranpool upper` that runs on overwrites its replacement's cursors
+
+**Status:** open
+
+**Found by** a model that tried the fixes of L79 and W41, on real processes. They caused it.
+
+**How it showed.** Two hosts shared a folder. The old upper node was unplugged and ran on. Once traffic stopped, the cursor file went back within 1.3 air seconds. After a reboot the replacement named 308 to 325 delivered blocks as lost, in 6 plays of 6. 0.5.0 did so in none of 4.
+
+**Cause.** `ranpool upper` writes its whole cursor file each second, from its own memory.
+
+**Fix.** None: it was found too late to have one tested. L79's fix stays, since that loss was silent. Stop the old node, or give the new one a spool of its own.
+
+**Test.** `faults.replaced_upper_node_runs_on_beside_the_cursor_file_of_its_replacement`, which is marked as open.
+
+**Cost.** None.
+
+**Tried.** On paper: to read the file first, and write it only where it is behind.
