@@ -7,6 +7,7 @@
 #include <span>
 
 #include "daemon/folder.h"
+#include "live/durable_file.h"
 #include "protocol/fingerprint.h"
 
 namespace ranpool::daemon {
@@ -111,8 +112,8 @@ Dealing read_dealing(const fs::path& folder, live::WallNanos epoch) {
 
 void save_dealing(const fs::path& folder, live::WallNanos epoch, NodeId self, const Dealing& dealing) {
   if (read_dealing(folder, epoch) == dealing) return;
-  replace_file(folder / kDealingFile, nlohmann::json{{"epoch_ns", epoch}, {"hosts", dealing}}.dump() + '\n',
-               self);
+  live::replace_file(folder / kDealingFile,
+                     nlohmann::json{{"epoch_ns", epoch}, {"hosts", dealing}}.dump() + '\n', self.name());
 }
 
 }  // namespace ranpool::daemon

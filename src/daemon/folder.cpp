@@ -3,31 +3,11 @@
 #include <fstream>
 
 #include "base/error.h"
-#include "history/file.h"
 #include "protocol/pool_map.h"
 
 namespace ranpool::daemon {
 
 namespace fs = std::filesystem;
-
-namespace {
-
-void replace_by_draft(const fs::path& file, std::string_view text, const fs::path& draft) {
-  const history::File out(draft, history::File::Mode::kReplace);
-  out.write(0, {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
-  out.sync();
-  fs::rename(draft, file);
-}
-
-}  // namespace
-
-void replace_file(const fs::path& file, std::string_view text) {
-  replace_by_draft(file, text, fs::path(file).replace_extension("draft"));
-}
-
-void replace_file(const fs::path& file, std::string_view text, NodeId writer) {
-  replace_by_draft(file, text, file.string() + '.' + writer.name());
-}
 
 std::string key_text(const node::Key& master, NodeId node) {
   return node::to_hex(node.kind() == NodeKind::kSite ? node::derive_site_key(master, node.index()) : master) +

@@ -15,12 +15,6 @@ inline constexpr const char* kAddressBookFile = "network.yaml";
 inline constexpr const char* kStateFile = "node-state";
 inline constexpr const char* kKeyFolder = "node-keys";
 
-/// So that a reader or a power cut finds the old text or the new. One writer at a time. Throws
-/// std::system_error.
-void replace_file(const std::filesystem::path& file, std::string_view text);
-/// The same for a file that all the nodes of a folder may write at once.
-void replace_file(const std::filesystem::path& file, std::string_view text, NodeId writer);
-
 /// A site's own key, or for a server or an upper node the master key, in hex and with a line's end.
 std::string key_text(const node::Key& master, NodeId node);
 /// `files` hold the `key_text` of each of `nodes`, in turn. Throws InputError.

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "config/reading.h"
 #include "daemon/folder.h"
+#include "live/durable_file.h"
 #include "membership/map_store.h"
 
 namespace ranpool::daemon {
@@ -80,7 +81,7 @@ node::MapVersion joined_version(const fs::path& folder, std::int64_t epoch) {
 }
 
 void save_joined(const fs::path& folder, NodeId self, const membership::Roster& roster) {
-  replace_file(folder / kJoinedFile, roster.json(), self);
+  live::replace_file(folder / kJoinedFile, roster.json(), self.name());
 }
 
 }  // namespace ranpool::daemon

@@ -13,7 +13,7 @@
 #include "daemon/saver.h"
 #include "daemon/state_file.h"
 #include "history/digest.h"
-#include "history/file.h"
+#include "live/durable_file.h"
 
 namespace ranpool::daemon {
 namespace {
@@ -48,15 +48,6 @@ std::string text_of(const Record& record, std::int64_t epoch) {
   return text + "end\n";
 }
 
-void sync_folder(const fs::path& folder) {
-  try {
-    history::File(folder, history::File::Mode::kRead).sync();
-  } catch (const std::system_error& error) {
-    // Some network file systems have no such call, since a name is on the server once it is made.
-    if (error.code() != std::errc::invalid_argument) throw;
-  }
-}
-
 bool is_writable(const fs::path& folder) { return eaccess(folder.c_str(), W_OK) == 0; }
 
 std::uint64_t digest_of_word_in(const char* path) {
@@ -87,8 +78,8 @@ void write_link(const fs::path& link, std::int64_t epoch, Life number) {
   std::error_code no_link;
   fs::create_symlink(text, draft, no_link);
   // Not every file system has links.
-  no_link ? replace_file(link, text) : fs::rename(draft, link);
-  sync_folder(link.parent_path());
+  no_link ? live::replace_file(link, text) : fs::rename(draft, link);
+  live::sync_folder(link.parent_path());
 }
 
 [[noreturn]] void refuse_new_name(NodeId node, std::string_view cause) {
@@ -223,10 +214,9 @@ void LineageFiles::save_link(File& file) const {
 void LineageFiles::save(File& file) const {
   const std::uint64_t changes = file.lineages.changes();
   if (changes == file.saved) return;
-  if (fs::create_directory(folder_)) sync_folder(folder_.parent_path());
+  if (fs::create_directory(folder_)) live::sync_folder(folder_.parent_path());
   const Record record = file.lineages.record();
-  replace_file(path_of(file.node), text_of(record, epoch_));
-  sync_folder(folder_);
+  live::replace_file(path_of(file.node), text_of(record, epoch_));
   file.lineages.note_on_disk(record.own);
   // `lineage/` may be a disk of its own, in a folder that is read-only.
   std::error_code stays;

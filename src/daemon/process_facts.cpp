@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "daemon/folder.h"
+#include "live/durable_file.h"
 
 namespace ranpool {
 
@@ -49,7 +50,7 @@ void write_process_facts(const fs::path& folder, const ProcessFacts& facts) {
   fs::create_directories(folder / kFactsFolder);
   const fs::path file =
       folder / kFactsFolder / fmt::format("{}.{}.json", facts.nodes.front().name(), facts.life);
-  replace_file(file, nlohmann::json(facts).dump() + "\n");
+  live::replace_file(file, nlohmann::json(facts).dump() + "\n");
 }
 
 ProcessFacts read_facts_file(const fs::path& file) {

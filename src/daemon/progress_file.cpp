@@ -8,7 +8,7 @@
 #include "daemon/folder.h"
 #include "daemon/saver.h"
 #include "history/digest.h"
-#include "history/file.h"
+#include "live/durable_file.h"
 #include "live/system.h"
 
 namespace ranpool::daemon {
@@ -68,8 +68,7 @@ bool ProgressFile::save(bool for_blocks) {
   for (const node::Progress& site : now)
     text += fmt::format("{} {} {} {}\n", site.generations, site.ended, site.blocks, site.highest);
   try {
-    replace_file(path_, with_checksum(text), server_);
-    history::File(path_.parent_path(), history::File::Mode::kRead).sync();
+    live::replace_file(path_, with_checksum(text), server_.name());
     saved_ = std::move(now);
     saved_map_ = map;
   } catch (const std::system_error&) {

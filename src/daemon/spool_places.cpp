@@ -12,7 +12,7 @@
 #include "daemon/folder.h"
 #include "daemon/saver.h"
 #include "daemon/state_file.h"
-#include "history/file.h"
+#include "live/durable_file.h"
 
 namespace ranpool::daemon {
 namespace {
@@ -104,8 +104,7 @@ void make_label(const fs::path& folder) {
   std::string label = fmt::format("{:08x}{:08x}", random(), random());
   if (struct statfs system{}; statfs(folder.c_str(), &system) == 0 && system.f_type == TMPFS_MAGIC)
     label += boot_suffix();
-  replace_file(folder / kLabelFile, label + '\n');
-  history::File(folder, history::File::Mode::kRead).sync();
+  live::replace_file(folder / kLabelFile, label + '\n');
 }
 
 class Places {
@@ -178,8 +177,7 @@ class Places {
       if (!place.label.empty()) text << ' ' << place.label;
       text << '\n';
     }
-    replace_file(file_, text.str());
-    history::File(home_, history::File::Mode::kRead).sync();
+    live::replace_file(file_, text.str());
     noted_ = std::move(wanted);
     lacks_roots_ = false;
   }

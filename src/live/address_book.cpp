@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "live/durable_file.h"
 
 namespace ranpool::live {
 namespace {
@@ -232,7 +233,7 @@ void write_address_book(const std::filesystem::path& file, const AddressBook& bo
   for (const auto& [id, address] : book.nodes) nodes.force_insert(id.name(), text_of(address, hosts));
   root["nodes"] = nodes;
   for (const NodeId spare : book.spares) root["spares"].push_back(spare.name());
-  if (!(std::ofstream(file) << root << std::endl)) throw std::runtime_error("cannot write " + file.string());
+  replace_file(file, YAML::Dump(root) + '\n');
 }
 
 }  // namespace ranpool::live

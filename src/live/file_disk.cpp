@@ -12,6 +12,7 @@
 
 #include "base/error.h"
 #include "history/file.h"
+#include "live/durable_file.h"
 
 namespace ranpool::live {
 namespace {
@@ -25,13 +26,6 @@ constexpr WallNanos kPauseBetweenFrees = kWallSecond / 10'000;
 constexpr WallNanos kPauseBetweenLooks = kWallSecond / 10;
 // A whole spool's.
 constexpr std::size_t kMostRemovedFiles = 32;
-
-// A file's own sync says nothing of its name.
-void sync_folder(const fs::path& folder) {
-  const std::string what = "cannot sync " + folder.string();
-  const Descriptor opened(checked(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), what));
-  checked(fsync(opened.number()), what);
-}
 
 bool is_fault_of_disk(const std::system_error& error) {
   constexpr std::array kOfThePath = {EACCES, EPERM, EEXIST, ENOENT, ENOTDIR, ELOOP, ENAMETOOLONG};

@@ -6,10 +6,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <fstream>
 #include <sstream>
 
 #include "base/error.h"
+#include "live/durable_file.h"
 #include "live/system.h"
 
 namespace ranpool::membership {
@@ -22,7 +22,7 @@ constexpr Millis kLongestLockWait{10'000};
 
 live::Descriptor open_or_throw(const std::filesystem::path& path, int flags) {
   return live::Descriptor(
-      live::checked(open(path.c_str(), flags | O_CLOEXEC, 0644), "cannot open " + path.string()));
+      live::checked(open(path.c_str(), flags | O_CLOEXEC), "cannot open " + path.string()));
 }
 
 // The map's first key names the inode that it was written to, which a copy does not have.
@@ -86,19 +86,11 @@ bool FileStore::replace(const Stored& expected, const std::string& text, const s
   }
   if (read(stop).text != expected.text) return false;
 
-  const std::filesystem::path next = name() + ".next";
-  // One that a crashed writer left may belong to another user.
-  remove(next);
-  std::ofstream out(next);
-  if (!out) throw std::runtime_error("cannot write " + next.string());
-  const live::Descriptor written = open_or_throw(next, O_RDONLY);
-  if (!(out << stamped(text, expected.is_copy ? Inode{} : inode_of(written)) << std::flush))
-    throw std::runtime_error("cannot write " + next.string());
-  // Whatever the writer's umask is, the nodes' user must be able to read it.
-  live::checked(fchmod(written.number(), 0644), "cannot write " + next.string());
-  live::checked(fsync(written.number()), "cannot write " + next.string());
-  rename(next, file_);
-  live::checked(fsync(folder.number()), "cannot write " + name());
+  live::replace_file(file_, [&](const std::filesystem::path& draft) {
+    // Whatever the writer's umask is, the nodes' user must be able to read it.
+    live::checked(chmod(draft.c_str(), 0644), "cannot write " + draft.string());
+    return stamped(text, expected.is_copy ? Inode{} : inode_of(open_or_throw(draft, O_RDONLY)));
+  });
   return true;
 }
 

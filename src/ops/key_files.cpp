@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "live/durable_file.h"
 #include "live/system.h"
 
 namespace ranpool::ops {
@@ -28,6 +29,7 @@ void write_key(const fs::path& file, const node::Key& key) {
       live::checked(open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), what));
   const std::string line = node::to_hex(key) + '\n';
   live::checked(write(out.number(), line.data(), line.size()) == std::ssize(line) ? 0 : -1, what);
+  live::checked(fdatasync(out.number()), what);
 }
 
 }  // namespace
@@ -56,6 +58,7 @@ int generate_keys(const fs::path& folder, int sites) {
     }
   }
   for (const auto& [file, key] : missing) write_key(file, key);
+  if (!missing.empty()) live::sync_folder(folder);
   return static_cast<int>(missing.size());
 }
 

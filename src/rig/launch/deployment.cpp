@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "config/reading.h"
 #include "history/digest.h"
+#include "live/durable_file.h"
 #include "rig/check/run_facts.h"
 
 namespace ranpool::rig {
@@ -47,15 +48,8 @@ std::optional<int> first_uppers(const fs::path& folder) {
 
 void write_deployment(const fs::path& folder, const Scenario& scenario) {
   // Nodes that share the folder may be starting.
-  const fs::path draft = folder / fmt::format("{}.{}", config::kDeploymentFile, getpid());
-  try {
-    write_text(draft, with_heading(deployment_yaml(scenario)));
-  } catch (const std::system_error&) {
-    std::error_code ignored;
-    fs::remove(draft, ignored);
-    throw;
-  }
-  fs::rename(draft, folder / config::kDeploymentFile);
+  live::replace_file(folder / config::kDeploymentFile, with_heading(deployment_yaml(scenario)),
+                     std::to_string(getpid()));
 }
 
 Scenario read_configured(const fs::path& folder) {
@@ -79,8 +73,10 @@ bool refresh_deployment(const fs::path& folder, const Scenario& scenario) {
 }
 
 void note_uppers(const fs::path& folder, const Scenario& scenario) {
-  if (!first_uppers(folder))
-    write_text(folder / kFirstUppersFile, fmt::format("{} {}\n", epoch_in(folder), scenario.settings.uppers));
+  if (first_uppers(folder)) return;
+  live::replace_file(folder / kFirstUppersFile,
+                     fmt::format("{} {}\n", epoch_in(folder), scenario.settings.uppers),
+                     std::to_string(getpid()));
 }
 
 void require_first_uppers(const fs::path& folder, const Scenario& scenario) {
