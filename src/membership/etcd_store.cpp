@@ -9,23 +9,24 @@ namespace ranpool::membership {
 namespace {
 
 using nlohmann::json;
+using Clock = std::chrono::steady_clock;
 
 constexpr Millis kRequestLimit{3000};
+// For a user who is refused. A login costs etcd tens of milliseconds, and every node looks once a second.
+constexpr Millis kBetweenLogins{8000};
 constexpr int kHttpOk = 200;
-constexpr int kHttpUnauthorized = 401;
 constexpr int kHttpForbidden = 403;
+constexpr int kHttpNotFound = 404;
 constexpr std::size_t kMostOfAnError = 200;
 
 /// etcd itself answered.
 struct Refusal : std::runtime_error {
   Refusal(int http_status, const std::string& cause)
       : std::runtime_error(fmt::format("status {}, {}", http_status, cause)),
-        of_token(http_status == kHttpUnauthorized || cause.find("auth token") != std::string::npos ||
-                 cause.find("auth store is old") != std::string::npos ||
-                 cause.find("revision in header is old") != std::string::npos),
-        of_user(http_status == kHttpForbidden || cause.find("authentication failed") != std::string::npos) {}
-  bool of_token;  ///< a new login will help
-  bool of_user;   ///< every member would say the same
+        of_user(http_status == kHttpForbidden || cause.find("authentication failed") != std::string::npos),
+        needs_no_login(cause.find("authentication is not enabled") != std::string::npos) {}
+  bool of_user;  ///< every member would say the same
+  bool needs_no_login;
 };
 
 const unsigned char* bytes_of(const std::string& text) {
@@ -57,34 +58,47 @@ json EtcdStore::call_once(const std::string& method, const json& request, const 
   const HttpClient::Reply reply = http_.post({url(method), request.dump(), token_, kRequestLimit}, stop);
   json body = json::parse(reply.body, nullptr, false);
   if (reply.status == kHttpOk && body.contains("header")) return body;
-  std::string cause = body.is_object() ? body.value("message", reply.body) : reply.body;
+  const bool has_message = body.contains("message") && body.at("message").is_string();
+  std::string cause = has_message ? body.at("message").get<std::string>() : reply.body;
   cause.resize(std::min(cause.size(), kMostOfAnError));
   std::erase_if(cause, [](unsigned char c) { return std::iscntrl(c) != 0; });
+  // The gateway's own errors are JSON.
+  if (reply.status == kHttpNotFound && !body.is_object()) {
+    cause +=
+        ": this is not etcd's JSON gateway. An etcd that is started from a configuration file needs "
+        "`enable-grpc-gateway: true` in it";
+  }
   throw Refusal(reply.status, cause);
 }
 
-// A login costs etcd tens of milliseconds, even one that it refuses, and every node looks once a second.
 void EtcdStore::log_in(const std::stop_token& stop) {
-  constexpr Millis kAfterRefusal{8000};
-  if (std::chrono::steady_clock::now() < next_login_) std::rethrow_exception(refusal_);
+  if (Clock::now() < next_login_) std::rethrow_exception(refusal_);
   try {
     token_ = call_once("auth/authenticate", {{"name", config_.user}, {"password", config_.password}}, stop)
                  .at("token");
+    logged_in_ = Clock::now();
   } catch (const Refusal& refusal) {
+    // Clients get their passwords before authentication is turned on.
+    if (refusal.needs_no_login) return;
     refusal_ = std::current_exception();
-    if (refusal.of_user) next_login_ = std::chrono::steady_clock::now() + kAfterRefusal;
+    if (refusal.of_user) next_login_ = Clock::now() + kBetweenLogins;
     throw;
   }
 }
 
-// A token is good on every member, until it expires.
+// A token is good on every member, until it expires. But etcd does not always say that one is bad: a restored
+// store leaves it unanswered, and some builds close the connection. So any failure costs the token.
 json EtcdStore::call_as_user(const std::string& method, const json& request, const std::stop_token& stop) {
   if (!token_.empty()) {
     try {
       return call_once(method, request, stop);
     } catch (const Refusal& refusal) {
-      if (!refusal.of_token) throw;
+      if (refusal.of_user && Clock::now() < logged_in_ + kBetweenLogins) throw;
       token_.clear();
+    } catch (const std::runtime_error&) {
+      token_.clear();
+      // A member that hangs is not waited for twice.
+      if (config_.endpoints.size() > 1) throw;
     }
   }
   if (!config_.user.empty()) log_in(stop);

@@ -36,6 +36,7 @@ class EtcdStore final : public MapStore {
   HttpClient http_;
   std::size_t endpoint_ = 0;
   std::string token_;
+  std::chrono::steady_clock::time_point logged_in_;
   std::exception_ptr refusal_;  ///< of the last login
   std::chrono::steady_clock::time_point next_login_;
 };

@@ -40,6 +40,7 @@ class Port {
   std::string url(const std::string& scheme = "http") const {
     return fmt::format("{}://127.0.0.1:{}", scheme, number_);
   }
+  int descriptor() const { return socket_.number(); }
 
  private:
   live::Descriptor socket_;
@@ -49,6 +50,8 @@ class Port {
 /// A one-member etcd on loopback. A secure one wants TLS, a client certificate and a password.
 class EtcdServer {
  public:
+  static constexpr const char* kPassword = "a \"quoted\" secret";
+
   explicit EtcdServer(bool secure = false) : config_{{clients_.url(secure ? "https" : "http")}} {
     if (secure) {
       // The gateway refuses a client certificate that has a common name, once there are users.
@@ -57,7 +60,10 @@ class EtcdServer {
       config_.key_file = path("server.key");
     }
     start();
-    if (!secure) return;
+    if (secure) require_passwords();
+  }
+
+  void require_passwords() {
     admin("auth/user/add", {{"name", "root"}, {"password", "for the test only"}});
     admin("auth/user/grant", {{"user", "root"}, {"role", "root"}});
     admin("auth/user/add", {{"name", "pool"}, {"password", kPassword}});
@@ -70,7 +76,8 @@ class EtcdServer {
     config_.password = kPassword;
   }
 
-  void start() {
+  /// Without `has_gateway` it is like one that was started from a configuration file.
+  void start(bool has_gateway = true) {
     const std::string& url = config_.endpoints[0];
     std::vector<std::string> arguments = {"etcd",
                                           "--data-dir=" + path("data"),
@@ -81,15 +88,18 @@ class EtcdServer {
                                           "--initial-cluster=default=" + peers_.url(),
                                           "--heartbeat-interval=20",
                                           "--election-timeout=200",
-                                          "--bcrypt-cost=4"};
+                                          "--bcrypt-cost=4",
+                                          fmt::format("--enable-grpc-gateway={}", has_gateway)};
     if (!config_.ca_file.empty()) {
       arguments.insert(arguments.end(), {"--cert-file=" + config_.cert_file, "--key-file=" + config_.key_file,
                                          "--trusted-ca-file=" + config_.ca_file, "--client-cert-auth"});
     }
     process_.emplace(logged(path("log"), arguments));
-    const bool up = test::eventually([this] {
+    const bool up = test::eventually([&] {
       try {
-        return EtcdStore(config_).read({}).seen > 0;
+        return has_gateway
+                   ? EtcdStore(config_).read({}).seen > 0
+                   : HttpClient(config_).post({url + "/metrics", "", "", Millis(1000)}, {}).status == 200;
       } catch (const std::runtime_error&) {
         return false;
       }
@@ -97,6 +107,14 @@ class EtcdServer {
     if (!up) throw std::runtime_error("etcd did not start; is etcd-server installed?");
   }
   void kill() { process_.reset(); }
+  /// As after a restore, it has the same users, and counts its log from 1 again.
+  void start_afresh() {
+    kill();
+    std::filesystem::remove_all(path("data"));
+    config_.user.clear();
+    start();
+    require_passwords();
+  }
   void signal(int number) const { process_->signal(number); }
 
   /// Forgets all revisions before this one. Not for a secure server.
@@ -138,7 +156,6 @@ class EtcdServer {
   }
 
  private:
-  static constexpr const char* kPassword = "a \"quoted\" secret";
   static constexpr const char* kKeyInBase64 = "cmFucG9vbC9tYXA=";
 
   std::string path(const std::string& name) const { return folder_.path() / name; }

@@ -270,6 +270,62 @@ TEST(SecureEtcd, OnlyATokenThatHasExpiredCostsANewLogin) {
   EXPECT_GT(store.read({}).seen, 0);
 }
 
+TEST(SecureEtcd, ATokenFromBeforeARestoreIsGivenUp) {
+  EtcdServer etcd(true);
+  // A token names the log's index at its login, and etcd answers none that lies ahead.
+  for (int i = 0; i < 40; ++i) etcd.set_password_again();
+  EtcdConfig config = etcd.config();
+  EtcdStore alone(config);
+  config.endpoints.push_back(config.endpoints.front());
+  EtcdStore of_two(config);
+  for (EtcdStore* store : {&alone, &of_two}) store->read({});
+  etcd.start_afresh();
+  ASSERT_TRUE(EtcdStore(config).replace({}, "restored", {}));
+  for (EtcdStore* store : {&alone, &of_two}) EXPECT_EQ(store->read({}).text, "restored");
+}
+
+TEST(Etcd, ATokenIsGivenUpHoweverItIsRefused) {
+  for (const std::string refusal : {"", "HTTP/1.0 200 OK\r\n\r\n", "HTTP/1.0 500 Oops\r\n\r\n{}",
+                                    "HTTP/1.0 400 Bad\r\n\r\n{\"message\": 7}"}) {
+    const Port port;
+    ASSERT_EQ(listen(port.descriptor(), 4), 0);
+    const auto good = [](const std::string& token) {
+      return "HTTP/1.0 200 OK\r\n\r\n" +
+             nlohmann::json{{"header", {{"revision", "7"}}}, {"token", token}}.dump();
+    };
+    auto requests = std::async(std::launch::async, [&] {
+      std::string last;
+      for (const std::string& reply : {good("first"), good(""), refusal, good("second"), good("")}) {
+        const live::Descriptor client(accept(port.descriptor(), nullptr, nullptr));
+        last.clear();
+        for (char c = 0; c != '}' && read(client.number(), &c, 1) == 1;) last += c;
+        send(client.number(), reply.data(), reply.size(), MSG_NOSIGNAL);
+      }
+      return last;
+    });
+    EtcdStore store({.endpoints = {port.url()}, .user = "pool", .password = "word"});
+    for (int look = 0; look < 2; ++look) EXPECT_NO_THROW(store.read({})) << refusal;
+    shutdown(port.descriptor(), SHUT_RDWR);
+    EXPECT_THAT(requests.get(), HasSubstr("Authorization: second")) << refusal;
+  }
+}
+
+TEST(Etcd, AUserWorksBeforeAndAfterAuthenticationIsTurnedOn) {
+  EtcdServer etcd;
+  EtcdStore store({.endpoints = etcd.config().endpoints, .user = "pool", .password = EtcdServer::kPassword});
+  ASSERT_TRUE(store.replace(store.read({}), "early", {}));
+  etcd.require_passwords();
+  EXPECT_EQ(store.read({}).text, "early");
+}
+
+TEST(Etcd, AMissingGatewayIsNamed) {
+  EtcdServer etcd;
+  etcd.kill();
+  etcd.start(false);
+  EXPECT_THAT([&] { EtcdStore(etcd.config()).read({}); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("enable-grpc-gateway: true")));
+}
+
 TEST(SecureEtcd, AWrongPasswordIsNotTriedAtEveryLook) {
   EtcdServer etcd(true);
   EtcdConfig config = etcd.config();
