@@ -63,20 +63,26 @@ usable_cores() {
   echo "$cores"
 }
 
-# One job a core, but no more than fit in memory at 1.5 GiB each, which is what a heavy compile takes.
+# How many jobs fit in memory at 1.5 GiB each, which is what a heavy compile takes.
+jobs_that_fit() {
+  local mib limit
+  mib=$(awk '/^MemAvailable:/ { print int($2 / 1024) }' /proc/meminfo)
+  if read -r limit 2>/dev/null </sys/fs/cgroup/memory.max && [[ $limit != max ]]; then
+    mib=$((limit >> 20 < mib ? limit >> 20 : mib))
+  fi
+  echo $((mib / 1536))
+}
+
+# One job a core, but no more than fit in memory.
 parallel_jobs() {
   if [[ -n ${RANPOOL_JOBS:-} ]]; then
     [[ $RANPOOL_JOBS =~ ^[1-9][0-9]*$ ]] || die "RANPOOL_JOBS must be a positive number, not '$RANPOOL_JOBS'" 2
     echo "$RANPOOL_JOBS"
     return
   fi
-  local cores mib limit fit
+  local cores fit
   cores=$(usable_cores)
-  mib=$(awk '/^MemAvailable:/ { print int($2 / 1024) }' /proc/meminfo)
-  if read -r limit 2>/dev/null </sys/fs/cgroup/memory.max && [[ $limit != max ]]; then
-    mib=$((limit >> 20 < mib ? limit >> 20 : mib))
-  fi
-  fit=$((mib / 1536))
+  fit=$(jobs_that_fit)
   echo $((fit < 1 ? 1 : fit < cores ? fit : cores))
 }
 
@@ -86,6 +92,5 @@ configure() {
   shift
   # A folder that was configured by hand keeps its generator.
   [[ -f $folder/CMakeCache.txt ]] || generator=(-G Ninja)
-  cmake -S . -B "$folder" "${generator[@]}" --log-level=WARNING -DCMAKE_BUILD_TYPE=Release \
-    -DCMAKE_CXX_COMPILER_LAUNCHER="$(command -v ccache || true)" "$@" >/dev/null
+  cmake -S . -B "$folder" "${generator[@]}" --log-level=WARNING -DCMAKE_BUILD_TYPE=Release "$@" >/dev/null
 }

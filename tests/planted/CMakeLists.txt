@@ -3,6 +3,7 @@
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*.cpp)
 add_library(ranpool_planted OBJECT)
 add_library(ranpool::planted ALIAS ranpool_planted)
+ranpool_precompile(ranpool_planted standard)
 foreach(source IN LISTS sources)
   file(STRINGS ${source} asks REGEX "(\\.|is_)planted\\(")
   if(asks)

@@ -1,0 +1,120 @@
+"""Runs the live tests of several build folders side by side, for scripts/test.
+
+They mostly wait for the clock, but other work on their CPUs makes them late. So each gets CPUs that no other
+has, and a network and a /dev/shm of its own. CTest runs and judges each one.
+"""
+
+import argparse
+import json
+import os
+import re
+import subprocess
+import sys
+import time
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from dataclasses import dataclass
+
+# The tests that are not live have already made the installation.
+CTEST = ["ctest", "--fixture-exclude-setup", "installed", "--output-on-failure", "--no-tests=error"]
+PREPARE = "ip link set lo up && mount -t tmpfs shm /dev/shm"
+if os.geteuid() == 0:
+    ISOLATED = ["unshare", "-nm", "sh", "-c", f'{PREPARE} && exec "$@"', "sh"]
+else:
+    AS_USER = f"unshare --map-user={os.geteuid()} --map-group={os.getegid()}"
+    ISOLATED = ["unshare", "-rnm", "sh", "-c", f'{PREPARE} && exec {AS_USER} "$@"', "sh"]
+
+
+@dataclass(frozen=True)
+class Test:
+    folder: str
+    name: str
+    cpus: int
+    limit_s: float
+
+
+@dataclass(frozen=True)
+class Result:
+    test: Test
+    outcome: str
+    seconds: float
+    output: str
+
+
+def find_tests(folder: str, cpus: int, left_out: str) -> list[Test]:
+    command = [*CTEST, "--test-dir", folder, "--show-only=json-v1", "-L", "^live$", "-E", left_out]
+    tests = []
+    for test in json.loads(subprocess.check_output(command))["tests"]:
+        properties = {one["name"]: one["value"] for one in test["properties"]}
+        tests.append(Test(folder, test["name"], cpus, properties.get("TIMEOUT", 0)))
+    if not tests:
+        sys.exit(f"{folder} has no live tests")
+    return tests
+
+
+def run(test: Test, cpus: list[int], wrapper: list[str]) -> Result:
+    only = "^" + re.sub(r"[][\\^$.|?*+()]", r"\\\g<0>", test.name) + "$"
+    pinned = ["taskset", "--cpu-list", ",".join(map(str, cpus))]
+    start = time.monotonic()
+    done = subprocess.run(
+        [*pinned, *wrapper, *CTEST, "--test-dir", test.folder, "-R", only],
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        errors="replace",
+    )
+    outcome = "FAILED" if done.returncode else "skipped" if "(Skipped)" in done.stdout else "passed"
+    return Result(test, outcome, time.monotonic() - start, done.stdout)
+
+
+def run_all(tests: list[Test], free: list[int], wrapper: list[str]) -> list[Result]:
+    results = []
+    waiting = list(tests)
+    running: dict[Future[Result], list[int]] = {}
+    with ThreadPoolExecutor(len(free)) as threads:
+        while waiting or running:
+            # Without networks of their own, tests could want the same port.
+            while waiting and (not running or (wrapper and waiting[0].cpus <= len(free))):
+                test = waiting.pop(0)
+                cpus, free = free[: test.cpus], free[test.cpus :]
+                running[threads.submit(run, test, cpus, wrapper)] = cpus
+            for ended in wait(running, return_when=FIRST_COMPLETED).done:
+                free = sorted(free + running.pop(ended))
+                results.append(result := ended.result())
+                if result.outcome == "FAILED":
+                    print(result.output)
+                print(f"{len(results)}/{len(tests)} {describe(result)}", flush=True)
+    return results
+
+
+def describe(result: Result) -> str:
+    return f"{result.test.folder} {result.test.name} {result.outcome} in {result.seconds:.1f} s"
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cpus", type=int, required=True, help="how many to use in all")
+    parser.add_argument("--exclude", default="^$", help="a regular expression for tests' names")
+    parser.add_argument("builds", nargs="+", metavar="FOLDER:CPUS", help="with the CPUs that each test gets")
+    options = parser.parse_args()
+
+    tests = []
+    for build in options.builds:
+        folder, cpus = build.rsplit(":", 1)
+        tests += find_tests(folder, int(cpus), options.exclude)
+    # The widest and longest first, so that the last to start leave no CPUs idle for long.
+    tests.sort(key=lambda test: (-test.cpus, -test.limit_s))
+    wrapper = ISOLATED if subprocess.run([*ISOLATED, "true"]).returncode == 0 else []
+    if not wrapper:
+        print("This user may not make namespaces, so the live tests run one at a time.")
+    results = run_all(tests, sorted(os.sched_getaffinity(0))[-options.cpus :], wrapper)
+
+    failed = [result for result in results if result.outcome == "FAILED"]
+    for result in failed:
+        print(describe(result))
+    skipped = sum(result.outcome == "skipped" for result in results)
+    print(f"{len(results) - len(failed) - skipped} passed, {len(failed)} failed, {skipped} skipped")
+    return int(bool(failed))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
