@@ -2,7 +2,8 @@
 
 A line is a Python expression over the fields of report.json, the exit `status` and charts.json's `timeline`.
 With `# or refused: KEY`, an exit status of 2 with a message that names the key holds too.
-A case with `# open bug: ID` never fails, and prints whether the bug showed. Its fix takes that line off.
+A case with `# open bug: ID` must be played to its end and, if it is simulated, miss an expectation.
+The fix takes that line off.
 Files named sim-* are simulated, and others run live, at true time, which takes 12 CPUs.
 One stall of the host can fail an `# expect on a quiet host:` line, so a miss fails only with --quiet-host,
 and is otherwise printed. With `# seeds: FIRST to LAST`, the case must hold on each of them.
@@ -20,6 +21,10 @@ from types import SimpleNamespace
 
 DEFAULT_PROGRAM = Path(__file__).resolve().parents[2] / "build" / "ranpool"
 LIVE_CPUS, SKIPPED = 12, 77
+
+
+class NotPlayed(Exception):
+    """No mark of an open bug excuses it."""
 
 
 def marks(scenario: Path, mark: str) -> list[str]:
@@ -53,7 +58,7 @@ def shortfalls(program: Path, scenario: Path, quiet_host: bool) -> list[str]:
 def play(program: Path, scenario: Path, quiet_host: bool, options: list[str]) -> list[str]:
     expectations = marks(scenario, "expect(?: on a quiet host)?" if quiet_host else "expect")
     if not expectations:
-        return ["the scenario expects nothing"]
+        raise NotPlayed("the scenario expects nothing")
     verb = ["simulate", "--threads", "1"] if scenario.name.startswith("sim-") else ["run"]
     verb += [str(scenario), *options]
     with tempfile.TemporaryDirectory() as folder:
@@ -64,13 +69,28 @@ def play(program: Path, scenario: Path, quiet_host: bool, options: list[str]) ->
         if done.returncode == 2 and any(key in done.stderr for key in marks(scenario, "or refused")):
             return []
         if done.returncode not in (0, 1):
-            return [f"exit status {done.returncode}"]
+            raise NotPlayed(" ".join([f"exit status {done.returncode}", *options]))
         names = fields_of(Path(folder, "report.json"))
         names["timeline"] = fields_of(Path(folder, "charts.json"))["timeline"]
     names |= {"status": done.returncode, "true": True, "false": False}
     for miss in [] if quiet_host else missed(marks(scenario, "expect on a quiet host"), names):
         print(f"{scenario.stem}: MISSED, by the pool or by a stall of this host: {miss}")
     return missed(expectations, names)
+
+
+def judge(program: Path, scenario: Path, quiet_host: bool) -> tuple[bool, str]:
+    """Whether the case passes, and why."""
+    try:
+        problems = "; ".join(shortfalls(program, scenario, quiet_host))
+    except NotPlayed as error:
+        return False, str(error)
+    bugs = ", ".join(marks(scenario, "open bug"))
+    if not bugs:
+        return not problems, problems or "holds"
+    if problems:
+        return True, f"open bug {bugs} showed: {problems}"
+    is_live = not scenario.name.startswith("sim-")
+    return is_live, f"open bug {bugs} did not show. If it is mended, take the mark off"
 
 
 def main() -> int:
@@ -84,13 +104,10 @@ def main() -> int:
     ):
         print(f"A live case takes {LIVE_CPUS} CPUs.")
         return SKIPPED
-    found = {path: shortfalls(options.program, path, options.quiet_host) for path in options.scenarios}
-    for path, problems in found.items():
-        verdict = "; ".join(problems) or "holds"
-        if bugs := ", ".join(marks(path, "open bug")):
-            verdict = f"open bug {bugs} showed: {verdict}" if problems else f"open bug {bugs} did not show"
-        print(f"{path.stem}: {verdict}")
-    return int(any(problems and not marks(path, "open bug") for path, problems in found.items()))
+    verdicts = {path: judge(options.program, path, options.quiet_host) for path in options.scenarios}
+    for path, (_, why) in verdicts.items():
+        print(f"{path.stem}: {why}")
+    return int(not all(passes for passes, _ in verdicts.values()))
 
 
 if __name__ == "__main__":

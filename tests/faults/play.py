@@ -17,12 +17,20 @@ LIMIT_S = 270
 INSIDE = "FAULTS_INSIDE"
 
 
+def skip(reason: str) -> int:
+    """CI has all that the tests need, so there a skip would only hide that nothing was tested."""
+    if os.environ.get("CI") == "true":
+        print(f"NOT PLAYED, WHICH IS A FAILURE IN CI: {reason}")
+        return 1
+    print(f"SKIPPED: {reason}")
+    return SKIPPED
+
+
 def enter_namespaces() -> int:
     unshare = ["unshare", "-nm" if os.geteuid() == 0 else "-rnm"]
     probe = "mount -t tmpfs none /run && ip link add name br0 type bridge && ip netns add probe"
     if subprocess.run([*unshare, "sh", "-c", probe]).returncode != 0:
-        print("SKIPPED: this user may not make network namespaces")
-        return SKIPPED
+        return skip("this user may not make network namespaces")
     os.execvpe("unshare", [*unshare, sys.executable, *sys.argv], os.environ | {INSIDE: "1"})
 
 
@@ -48,16 +56,15 @@ def play(name: str) -> int:
     signal.alarm(0)
     for _, trace in result.errors + result.failures:
         print(trace)
+    if result.errors:
+        print("THE HARNESS FAILED")
+        return 1
     if result.skipped:
-        print(f"SKIPPED: {result.skipped[0][1]}")
-        return SKIPPED
+        return skip(result.skipped[0][1])
     if bugs := getattr(test, "open_bugs", None):
-        outcome = (
-            "the harness failed" if result.errors else "it showed" if result.failures else "it did not show"
-        )
-        print(f"OPEN BUG {' '.join(bugs)}: {outcome}")
+        print(f"OPEN BUG {' '.join(bugs)}: {'it showed' if result.failures else 'it did not show'}")
         return 0
-    print("THE HARNESS FAILED" if result.errors else "A PROMISE BROKE" if result.failures else "HELD")
+    print("A PROMISE BROKE" if result.failures else "HELD")
     return 0 if result.wasSuccessful() else 1
 
 
