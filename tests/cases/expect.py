@@ -2,7 +2,7 @@
 
 A line is a Python expression over the fields of report.json, the exit `status` and charts.json's `timeline`.
 With `# or refused: KEY`, an exit status of 2 with a message that names the key holds too.
-A case with `# open bug: ID` must be played to its end and, if it is simulated, miss an expectation.
+A case with `# open bug: ID` may miss its last expectation and no other, and must if it is simulated.
 The fix takes that line off.
 Files named sim-* are simulated, and others run live, at true time, which takes 12 CPUs.
 One stall of the host can fail an `# expect on a quiet host:` line, so a miss fails only with --quiet-host,
@@ -81,11 +81,12 @@ def play(program: Path, scenario: Path, quiet_host: bool, options: list[str]) ->
 def judge(program: Path, scenario: Path, quiet_host: bool) -> tuple[bool, str]:
     """Whether the case passes, and why."""
     try:
-        problems = "; ".join(shortfalls(program, scenario, quiet_host))
+        found = shortfalls(program, scenario, quiet_host)
     except NotPlayed as error:
         return False, str(error)
-    bugs = ", ".join(marks(scenario, "open bug"))
-    if not bugs:
+    problems, bugs = "; ".join(found), ", ".join(marks(scenario, "open bug"))
+    excused = marks(scenario, "expect(?: on a quiet host)?")[-1] + " (is "
+    if not bugs or not all(excused in problem for problem in found):
         return not problems, problems or "holds"
     if problems:
         return True, f"open bug {bugs} showed: {problems}"
