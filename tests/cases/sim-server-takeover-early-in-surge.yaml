@@ -1,5 +1,4 @@
 # The busiest server of a full pool dies 16 ms into a surge. Its work must be reassigned in 300 us.
-# open bug: T3
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: failovers[0].reassign_us <= 300
 seed: 402
