@@ -104,7 +104,13 @@ class Drill:
         for share, step in sorted(steps, key=lambda step: step[0]):
             self.wait_until((episode + share) * self.every_us + self.delay_us)
             step()
-        self.wait_until(max((episode + 1) * self.every_us, self.rig.air_us() + 0.1 * self.every_us))
+        # An episode leaves a copy of each block only if the pool has recovered from the last, and on a busy
+        # machine a node takes ten times as long to start.
+        restarted = [self.hosts[blow.node] for blow in blows if blow.how in ("kill", "term")]
+        for one in restarted:
+            one.wait_until_up()
+        rest_us = (0.3 if restarted else 0.1) * self.every_us
+        self.wait_until(max((episode + 1) * self.every_us, self.rig.air_us() + rest_us))
 
     def wait_until(self, air_us: float) -> None:
         time.sleep(max(0, (air_us - self.rig.air_us()) * self.rig.number("network.yaml", "time_scale") / 1e6))

@@ -66,6 +66,7 @@ class Host:
         self.wrecks = rig.memory / "wrecks" / node
         self.log = rig.folder("logs") / node
         self.process: subprocess.Popen[bytes] | None = None
+        self.logged_before = 0
         for folder in (self.state, self.disk, self.wrecks):
             folder.mkdir(parents=True, exist_ok=True)
 
@@ -139,7 +140,15 @@ class Host:
         if self.log.exists():
             self.note("kill" if lose == "nothing" else "reboot", stopped_us)
         with self.log.open("ab") as log:
+            self.logged_before = log.tell()
             self.process = subprocess.Popen(self.command(), stdout=log, stderr=log)
+
+    def wait_until_up(self) -> None:
+        end = time.monotonic() + PATIENCE_S
+        while b" is up " not in self.log.read_bytes()[self.logged_before :]:
+            if time.monotonic() > end:
+                raise Failure(f"{self.node} did not start:\n{self.log.read_text()[-1000:]}")
+            time.sleep(0.01)
 
     def send(self, number: signal.Signals) -> None:
         assert self.process is not None

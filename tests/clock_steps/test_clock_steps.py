@@ -8,6 +8,7 @@ import tempfile
 import time
 import unittest
 import urllib.request
+from collections.abc import Callable
 from pathlib import Path
 
 RANPOOL = os.environ["RANPOOL"]
@@ -25,6 +26,9 @@ fronthaul: {{mtu: 1500}}
 traffic: {{uplink_load: 0.1, downlink_load: 0.1, small_share: 1}}
 """
 STALL_S = 0.1
+# What a start takes beyond this is the host's doing, and counts as a stall.
+USUAL_START_S = 0.3
+PATIENCE_S = 40
 BACK_WITHIN = 0.15
 MEASURED = 0.3
 # With no step, that time has 2,960 ACKs and 1,520 downlink slots.
@@ -51,6 +55,7 @@ class Steps(unittest.TestCase):
             f"--servers {hosts('server')} --sites {hosts('site')} --uppers {hosts('upper')}"
         )
         self.stalled_s = 0.0
+        self.starts = dict.fromkeys(NODES, 0)
         self.clocks = {}
         for node in NODES:
             (self.folder / f"{node}.clock").write_bytes(bytes(8))
@@ -65,7 +70,18 @@ class Steps(unittest.TestCase):
         for node in nodes:
             self.clocks[node][0] = round(ahead * TIME_SCALE * 1e9)
 
+    def log(self, node: str) -> str:
+        return (self.folder / f"{node}.log").read_text()
+
+    def wait_for(self, condition: Callable[[], bool]) -> None:
+        end = time.monotonic() + PATIENCE_S
+        while not condition():
+            self.assertLess(time.monotonic(), end, "".join(map(self.log, NODES)))
+            time.sleep(0.01)
+
     def start(self, *nodes: str) -> None:
+        """A node sees no step before it is up, and one that restarts gives way to other work till then."""
+        began = max(time.time(), self.epoch)
         for node in nodes:
             kind, number = node.split("-")
             mock = {"LD_PRELOAD": f"{self.folder}/clock.so", "HOST_CLOCK": f"{self.folder}/{node}.clock"}
@@ -74,11 +90,17 @@ class Steps(unittest.TestCase):
                 self.running[node] = subprocess.Popen(
                     command, cwd=self.folder, stderr=log, env=os.environ | mock
                 )
+            self.starts[node] += 1
+        self.wait_for(lambda: all(self.log(node).count(" is up ") == self.starts[node] for node in nodes))
+        self.stalled_s += max(0, time.time() - began - USUAL_START_S)
 
     def kill(self, *nodes: str) -> None:
         for node in nodes:
             self.running[node].kill()
             self.running.pop(node).wait()
+
+    def now(self) -> float:
+        return (time.time() - self.epoch - self.stalled_s) / TIME_SCALE
 
     def until(self, air_time: float) -> None:
         """Time for which the host stood still does not count, since the pool could not use it."""
@@ -90,7 +112,7 @@ class Steps(unittest.TestCase):
     def metric(self, node: str, name: str) -> float:
         (address,) = re.findall(rf"{node}: (\S+)", (self.folder / "pool/network.yaml").read_text())
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(f"http://{address}/metrics", timeout=5) as page:
+        with opener.open(f"http://{address}/metrics", timeout=PATIENCE_S) as page:
             values = re.findall(rf"^ranpool_{name}(?:{{.*}})? (\S+)$", page.read().decode(), re.M)
         self.assertTrue(values, name)
         return sum(map(float, values))
@@ -99,10 +121,10 @@ class Steps(unittest.TestCase):
         least = {("site-0", "acked_total"): LEAST_ACKED, ("site-0", "slots_aired_total"): LEAST_AIRED}
         least |= {("upper-0", "delivered_total"): LEAST_ACKED}
         least |= {(node, "code_blocks_decoded_total"): 100 for node in NODES if node.startswith("server")}
-        now = (time.time() - self.epoch - self.stalled_s) / TIME_SCALE
-        self.until(now + BACK_WITHIN)
+        self.until(self.now() + BACK_WITHIN)
         before = {key: self.metric(*key) for key in least}
-        self.until(now + BACK_WITHIN + MEASURED)
+        # From the last answer, since metrics give way to other work.
+        self.until(self.now() + MEASURED)
         for key, count in least.items():
             self.assertGreaterEqual(self.metric(*key) - before[key], count, key)
         self.assertEqual(self.metric("upper-0", "lost_blocks_total"), 0)
@@ -110,7 +132,7 @@ class Steps(unittest.TestCase):
 
     def expect_logged(self, stepped: list[str], last_step: float) -> None:
         for node in stepped:
-            steps = re.findall(r"the last by (\S+) s", (self.folder / f"{node}.log").read_text())
+            steps = re.findall(r"the last by (\S+) s", self.log(node))
             self.assertIn(round(last_step, 3), [round(float(step), 3) for step in steps], node)
 
     def test_boots_ahead(self) -> None:

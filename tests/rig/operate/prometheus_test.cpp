@@ -1,4 +1,5 @@
 // Needs Prometheus and its promtool.
+#include <csignal>
 #include <regex>
 
 #include "rig/operate/operator.h"
@@ -24,16 +25,21 @@ class PrometheusTest : public OperatorTest {
 };
 
 TEST_F(PrometheusTest, ScrapesARunAndAgreesWithItsReport) {
+  // Prometheus starts first, with nothing to scrape, since its start would take the pool's two CPUs.
+  Child prometheus(command({"prometheus", "--config.file", folder.write("prometheus.yml", ""),
+                            "--storage.tsdb.path", path("data"), "--web.listen-address", "127.0.0.1:0"},
+                           "prometheus.log"));
+  ASSERT_TRUE(eventually([&] { return text("prometheus.log").find("Server is ready") != std::string::npos; }))
+      << text("prometheus.log");
   // Loss, so that no total that is compared is zero. The rig must be on time for that to be excused, so time
-  // is stretched past a host's stalls, and Prometheus, which starts on the same two CPUs, gives way.
+  // is stretched past a host's stalls.
   Child ranpool(command({"ranpool", "run", scenario, "--out", path("out"), "--set", "time_scale=100", "--set",
                          "events=[{at_s: 0.02, do: impair, loss: 0.05, corrupt: 0.01, for_s: 0.05}]",
                          "--metrics", "0", "--metrics-wait", "60"},
                         "run.log"));
   ASSERT_TRUE(eventually([&] { return !text("out/prometheus.yml").empty(); })) << text("run.log");
-  Child prometheus(command({"nice", "-n", "19", "prometheus", "--config.file", path("out/prometheus.yml"),
-                            "--storage.tsdb.path", path("data"), "--web.listen-address", "127.0.0.1:0"},
-                           "prometheus.log"));
+  for (const std::string file : {"alerts.yml", "prometheus.yml"}) folder.write(file, text("out/" + file));
+  prometheus.signal(SIGHUP);
   ASSERT_EQ(status_of(ranpool), 0) << text("run.log");
   const std::string log = text("prometheus.log");
   std::smatch listening;
