@@ -14,9 +14,22 @@ class ByHandTest : public OperatorTest {
   void configure(const Words& more = {}, int sites = 2) {
     ASSERT_EQ(run({"ranpool", "keygen", "--out", path("keys"), "--sites", std::to_string(sites)}), 0)
         << text();
-    Words words = {"ranpool",   "configure",   scenario,     "--out",   path("pool"),          "--set",
-                   kTimeScale,  "--servers",   "localhost",  "--sites", "localhost,localhost", "--uppers",
-                   "localhost", "--no-switch", "--start-in", "3"};
+    Words words = {"ranpool",
+                   "configure",
+                   scenario,
+                   "--out",
+                   path("pool"),
+                   "--set",
+                   kTimeScale,
+                   "--servers",
+                   "localhost",
+                   "--sites",
+                   "localhost,localhost",
+                   "--uppers",
+                   "localhost",
+                   "--no-switch",
+                   "--start-in",
+                   std::to_string(start_in_s)};
     words.insert(words.end(), more.begin(), more.end());
     ASSERT_EQ(run(words), 0) << text();
     book = live::read_address_book(path("pool/network.yaml"));
@@ -54,6 +67,7 @@ class ByHandTest : public OperatorTest {
 
   void let_run_until(Nanos time) const { test::let_run_until({book.epoch, book.time_scale}, time); }
 
+  int start_in_s = 3;
   live::AddressBook book;
   std::map<NodeId, live::Socket> sockets;
   std::map<NodeId, Words> wrappers;  ///< what comes before a node's command

@@ -18,7 +18,6 @@ pool: {servers: 2, cores_per_server: 2, shards: 2}
 traffic: {uplink_load: 0.1}
 events: [{at_s: 0.03, do: surge, uplink_load: 1, downlink_load: 1, for_s: 0.01}]
 )");
-  configure();
   const auto start_polling = [&](int index) {
     const NodeId node = NodeId::server(index);
     const std::string name = node.name();
@@ -30,16 +29,36 @@ events: [{at_s: 0.03, do: surge, uplink_load: 1, downlink_load: 1, for_s: 0.01}]
     sockets.erase(node);
     children.try_emplace(node, server);
   };
-  for (const auto& [node, address] : book.nodes)
-    node.kind() == NodeKind::kServer ? start_polling(node.index()) : start(node);
+  const auto is_up = [&](NodeId node) {
+    return text(node.name() + ".log").find(" is up ") != std::string::npos;
+  };
+  const auto are_all_up = [&] {
+    return std::ranges::all_of(book.nodes, [&](const auto& entry) { return is_up(entry.first); });
+  };
+  // A server's start takes seconds of CPU under a sanitizer, and the traffic does not wait for it. So the
+  // pool is set up with more notice until all its nodes are up before the traffic begins.
+  for (;; start_in_s *= 2) {
+    ASSERT_NO_FATAL_FAILURE(configure());
+    for (const auto& [node, address] : book.nodes)
+      node.kind() == NodeKind::kServer ? start_polling(node.index()) : start(node);
+    sleep_until(0);
+    if (are_all_up()) break;
+    ASSERT_LT(start_in_s, 40) << text("server-0.log") << text("server-1.log");
+    children.clear();
+    for (const auto& entry : std::filesystem::directory_iterator(folder.path())) {
+      if (entry.path() != scenario) std::filesystem::remove_all(entry);
+    }
+  }
 
   sleep_until(millis(50));
   children.at(NodeId::upper(0)).signal(SIGSTOP);
   sleep_until(millis(80));
   children.erase(NodeId::server(1));
+  std::filesystem::remove(path("server-1.log"));
   start_polling(1);
   children.at(NodeId::upper(0)).signal(SIGCONT);
-  let_run_until(millis(300));
+  ASSERT_TRUE(test::eventually(are_all_up)) << text("server-1.log");
+  let_run_until(live::Timebase(book.epoch, book.time_scale).now() + millis(220));
   stop_all();
 
   Words gather = {"ranpool", "gather", "--out", path("run")};
