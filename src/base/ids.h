@@ -16,7 +16,7 @@ using UserId = std::uint32_t;
 /// Counts the users of one place from 0.
 using Generation = std::uint32_t;
 /// An uplink block's number in its place: its user's generation, above the count of that user's earlier
-/// blocks. So no number is used twice, and all of an earlier user's are below any of a later one's.
+/// blocks. So all of an earlier user's numbers are below any of a later one's.
 using Seq = std::uint64_t;
 /// A node's incarnation number: it rises with each start, from 1.
 using Life = std::uint32_t;
@@ -24,6 +24,11 @@ using Life = std::uint32_t;
 /// echoes it was sent after that start.
 using Boot = std::uint64_t;
 constexpr Boot boot_from(std::uint64_t random) { return random == 0 ? 1 : random; }
+
+/// A run is one spell of a site's service. Each start of the site, and each return from a drain, draws a
+/// random id, so nothing that one run sends has the name of anything that another sent. What releases before
+/// 0.7.0 stored is of run 0.
+using RunId = std::uint64_t;
 
 /// A block in every slot for 397 days, and 268 million users a place.
 inline constexpr int kCountBits = 36;

@@ -9,8 +9,7 @@
 #include "node/envelope.h"
 #include "node/job.h"
 #include "node/known_map.h"
-#include "node/lineages.h"
-#include "node/progress.h"
+#include "node/turns.h"
 
 /// The seam between the protocol and its two runtimes: real sockets and threads, and the simulator.
 namespace ranpool::node {
@@ -33,8 +32,8 @@ class Host {
   virtual Life life() const = 0;
   virtual void raise_life(Life to) = 0;
   virtual Boot boot() const = 0;
-  /// It outlives the node. None in a runtime that never runs two processes for one node.
-  virtual Lineages* lineages() { return nullptr; }
+  /// The random id that a server or a site keeps in its folder, or 0 if it could not save one.
+  virtual FolderId folder_id() const { return 0; }
   /// Copies a datagram (envelope and messages, no tag), to be sealed and sent by the end of the turn, in the
   /// order given. It may be lost.
   virtual void send(Bytes datagram) = 0;
@@ -68,10 +67,12 @@ class Host {
   virtual Duty& duty(NodeId node) = 0;
   /// This process's, and forgotten with it. It outlives the node.
   virtual KnownMap& known_map() = 0;
+  /// An upper node's. They outlive it.
+  virtual Turns& turns() = 0;
   /// For a server's spool, if there is one. It outlives the node.
   virtual Disk* disk() { return nullptr; }
-  /// A server's, if its host keeps them through its restarts. They outlive the node.
-  virtual Progresses* progresses() { return nullptr; }
+  /// For rare news that a counter cannot tell, since it names nodes.
+  virtual void log(bool /*is_trouble*/, const std::string& /*text*/) {}
 
   static constexpr int kMaxJobs = 1 << 16;
 };

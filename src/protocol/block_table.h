@@ -18,10 +18,10 @@ using List = boost::intrusive::list<T, boost::intrusive::member_hook<T, ListHook
                                     boost::intrusive::constant_time_size<false>>;
 
 struct BlockEntry : boost::intrusive::unordered_set_base_hook<> {
-  BlockId id;
+  CopyId id;
 };
 
-/// Objects derived from BlockEntry, by block, in an arena. It is chained and never rehashes, since a rehash
+/// Objects derived from BlockEntry, by copy, in an arena. It is chained and never rehashes, since a rehash
 /// would stall a slot.
 template <typename T>
 class BlockTable {
@@ -35,12 +35,12 @@ class BlockTable {
   BlockTable(const BlockTable&) = delete;
   BlockTable& operator=(const BlockTable&) = delete;
 
-  T* find(const BlockId& id) {
+  T* find(const CopyId& id) {
     const auto found = set_.find(id);
     return found == set_.end() ? nullptr : &*found;
   }
   /// The block must be absent. Null if the arena is full.
-  T* insert(const BlockId& id) {
+  T* insert(const CopyId& id) {
     T* entry = arena_.create<T>();
     if (entry == nullptr) return nullptr;
     entry->id = id;
@@ -57,11 +57,11 @@ class BlockTable {
 
  private:
   struct Key {
-    using type = BlockId;
-    const BlockId& operator()(const T& entry) const { return entry.id; }
+    using type = CopyId;
+    const CopyId& operator()(const T& entry) const { return entry.id; }
   };
   struct Hash {
-    std::size_t operator()(const BlockId& id) const { return mix(id.user, 0) + id.seq; }
+    std::size_t operator()(const CopyId& id) const { return mix(id.user, id.run) + id.seq; }
   };
   using Set =
       boost::intrusive::unordered_set<T, boost::intrusive::key_of_value<Key>, boost::intrusive::hash<Hash>,

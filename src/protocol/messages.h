@@ -7,15 +7,13 @@
 
 #include "base/time.h"
 #include "base/wire.h"
-#include "node/known_map.h"
-#include "node/lineages.h"
 
 /// The pool's own messages. Each is an eCPRI vendor message that holds any number of entries of one type. An
 /// entry with a `length` is followed by that many bytes. All are safe to receive twice, late or out of order.
 namespace ranpool::protocol {
 
 /// Changes whenever a layout or a meaning does.
-inline constexpr std::uint32_t kVersion = 8;
+inline constexpr std::uint32_t kVersion = 9;
 
 struct Pair {
   NodeId owner;
@@ -53,13 +51,26 @@ struct BlockId {
   bool operator==(const BlockId&) const = default;
 };
 
-/// The latest start of some node that the sender knows of.
-struct Latest {
-  node::Start start = {};
-  Nanos known_for = 0;         ///< how long ago it was first heard, at least
-  Nanos last_sent = kLongAgo;  ///< of its datagrams
-  constexpr auto fields() { return std::tie(start, known_for, last_sent); }
-  bool operator==(const Latest&) const = default;
+/// A decoded block, or anything else that the pool has of it, by the run that sent it. Two runs may give one
+/// number to different bytes, so nothing of one ever stands in for the other's.
+struct CopyId {
+  RunId run = 0;
+  UserId user = 0;
+  Seq seq = 0;
+  BlockId block() const { return {user, seq}; }
+  constexpr auto fields() { return std::tie(run, user, seq); }
+  bool operator==(const CopyId&) const = default;
+};
+
+/// What the ledger needs to tell a block that is sent again from another with its number. It stays with each
+/// copy. In a plan it is a message, and covers the PlanEntry entries up to the next Origin or PlanHeader.
+/// Until the first, the users are of the plan's own run.
+struct Origin {
+  static constexpr std::uint8_t kType = 78;
+  RunId run = 0;           ///< in which the block's user attached
+  bool is_resent = false;  ///< an earlier run had begun the block
+  constexpr auto fields() { return std::tie(run, is_resent); }
+  bool operator==(const Origin&) const = default;
 };
 
 // Between a site and a server.
@@ -92,9 +103,9 @@ struct PlanHeader {
   bool hears_standby = true;
   /// The latest trip from the owner, by their two clocks.
   std::int32_t delay_from_owner = kNoDelay;
-  node::MapVersion version = 0;  ///< of the site's view
+  RunId run = 0;
   constexpr auto fields() {
-    return std::tie(slot, pair, total, first, hears_owner, hears_standby, delay_from_owner, version);
+    return std::tie(slot, pair, total, first, hears_owner, hears_standby, delay_from_owner, run);
   }
 };
 
@@ -122,8 +133,7 @@ struct KeptFrom {
 struct Probe {
   static constexpr std::uint8_t kType = 68;
   Slot slot = 0;
-  node::MapVersion version = 0;  ///< of the site's view
-  constexpr auto fields() { return std::tie(slot, version); }
+  constexpr auto fields() { return std::tie(slot); }
 };
 
 /// Server: echoes the site's latest plan or probe, which proves that the path works both ways, now.
@@ -149,7 +159,7 @@ struct Refusal {
 struct Verdict {
   static constexpr std::uint8_t kType = 71;
   AttemptId attempt;
-  BlockId block;
+  CopyId block;
   bool ack = false;
   NodeId other_holder = {};
   bool in_part = false;  ///< a NACK of a block that was not all tried, and so says nothing of the decoder
@@ -161,8 +171,8 @@ struct Manifest {
   static constexpr std::uint8_t kType = 72;
   std::uint8_t eaxc = 0;
   std::uint16_t sections = 0;
-  Boot site_boot = 0;  ///< from the Submission. A site airs only what echoes its present boot
-  constexpr auto fields() { return std::tie(eaxc, sections, site_boot); }
+  RunId run = 0;  ///< from the Submission. A site airs only what names its present run
+  constexpr auto fields() { return std::tie(eaxc, sections, run); }
 };
 
 // Between servers.
@@ -204,39 +214,29 @@ struct Offer {
 /// The sender holds this block.
 struct Copy {
   static constexpr std::uint8_t kType = 83;
-  BlockId block;
+  CopyId block;
   AttemptId attempt;
   bool at_mark = false;  ///< it was the user's first unacknowledged block
   Snr snr = {};
-  std::uint16_t length = 0;
-  node::MapVersion version = 0;  ///< the latest that the site's upper node is known to have saved
-  Life site_life = 1;            ///< that made the attempt, or 0 if the sender knows a later one
+  Origin origin = {};
+  std::uint32_t length = 0;
   /// `attempt.site` is not sent, since the user tells it.
   constexpr auto fields() {
     return std::tuple_cat(std::tuple(Int48{&attempt.slot}),
-                          std::tie(attempt.index, block, at_mark, snr, version, site_life, length));
+                          std::tie(attempt.index, block, at_mark, snr, origin, length));
   }
 };
 
 struct Receipt {
   static constexpr std::uint8_t kType = 84;
-  BlockId block;
+  CopyId block;
   constexpr auto fields() { return std::tie(block); }
-};
-
-/// In place of a Receipt: the sender holds the block, but knows a later life of its site than the Copy named.
-/// No ACK to a life before that one may rest on it.
-struct OutlivedReceipt {
-  static constexpr std::uint8_t kType = 90;
-  BlockId block;
-  Latest site = {};
-  constexpr auto fields() { return std::tie(block, site); }
 };
 
 /// Asks for one earlier transmission of a block.
 struct Fetch {
   static constexpr std::uint8_t kType = 85;
-  BlockId block;
+  CopyId block;
   std::uint8_t transmission = 0;
   constexpr auto fields() { return std::tie(block, transmission); }
 };
@@ -245,11 +245,12 @@ struct Fetch {
 struct SoftChunk {
   static constexpr std::uint8_t kType = 86;
   PlanEntry entry;
+  RunId run = 0;
   Slot slot = 0;
   std::uint8_t width = 0;
   std::uint32_t offset = 0;
   std::uint16_t length = 0;
-  constexpr auto fields() { return std::tie(entry, slot, width, offset, length); }
+  constexpr auto fields() { return std::tie(entry, run, slot, width, offset, length); }
 };
 
 /// Up the dealing tree: link bytes that the senders give up for good, and bytes that they still want.
@@ -295,96 +296,34 @@ struct SlotLoad {
 /// Server: a held block. Without its bytes it is a reminder, which gets a Confirm, a Lacking or nothing.
 struct Release {
   static constexpr std::uint8_t kType = 96;
-  BlockId block;
-  NodeId other_holder;
+  CopyId block;
+  Origin origin = {};
+  NodeId other_holder = {};
   Slot slot = 0;  ///< of the attempt that passed
   Snr snr = {};
-  bool acked = false;  ///< it had two holders of the site's view in time for an ACK
-  std::uint16_t length = 0;
-  constexpr auto fields() { return std::tie(block, other_holder, slot, snr, acked, length); }
+  std::uint32_t length = 0;
+  constexpr auto fields() { return std::tie(block, origin, other_holder, slot, snr, length); }
 };
 
-/// Server, beside a Release: the block had two holders in time for an ACK, but this server's map could not
-/// tell whether they were in the site's view.
-struct Paired {
-  static constexpr std::uint8_t kType = 138;
-  BlockId block;
-  NodeId other_holder;
-  node::MapVersion version = 0;  ///< of that view
-  constexpr auto fields() { return std::tie(block, other_holder, version); }
-};
-
-/// Upper node: the application has synced the block.
+/// Upper node: the application has synced the copy, or its run has said that it was never acknowledged.
+/// Nothing else frees a copy.
 struct Confirm {
   static constexpr std::uint8_t kType = 97;
-  BlockId block;
+  CopyId block;
   constexpr auto fields() { return std::tie(block); }
 };
 
-/// Upper node: it was reminded of a block that it does not have.
+/// Upper node: it was reminded of a copy that it does not have.
 struct Lacking {
   static constexpr std::uint8_t kType = 108;
-  BlockId block;
+  CopyId block;
   constexpr auto fields() { return std::tie(block); }
 };
 
 /// Server: this datagram has the block's bytes again. The upper node answers with a Receipt.
 struct Repeat {
   static constexpr std::uint8_t kType = 109;
-  BlockId block;
-  constexpr auto fields() { return std::tie(block); }
-};
-
-/// The numbers count within one boot of the upper node, so a replay says nothing to a later one.
-struct ViewReport {
-  Boot upper = 0;
-  std::uint32_t held = 0;
-  std::uint32_t closed = 0;  ///< all that the site sent before it had this view is safe
-  node::MapVersion closed_version = 0;
-  constexpr auto fields() { return std::tie(upper, held, closed, closed_version); }
-};
-
-/// Site: where its downlink should go, and its view.
-struct PairNotice {
-  static constexpr std::uint8_t kType = 98;
-  Slot slot = 0;
-  Pair pair;
-  bool joined = false;
-  ViewReport view = {};
-  node::MapVersion left = 0;  ///< the version of its map, if it has left service
-  std::uint32_t awaits =
-      0;  ///< the attempt at joining, if its Welcome told of orphans and no Settled has come
-  constexpr auto fields() { return std::tie(slot, pair, joined, view, left, awaits); }
-};
-
-/// Site: all of the user's blocks below `seq` are acknowledged. The upper node echoes it.
-struct Mark {
-  static constexpr std::uint8_t kType = 99;
-  BlockId block;
-  constexpr auto fields() { return std::tie(block); }
-};
-
-/// Site: a Mark that is the user's last. None of its blocks from `seq` on is or will be acknowledged.
-struct Leave {
-  static constexpr std::uint8_t kType = 101;
-  BlockId block;
-  constexpr auto fields() { return std::tie(block); }
-};
-
-/// Site: a Mark that stands at blocks which the MAC has given up. None from `seq` up to `next` is or will be
-/// acknowledged. The mark passes them only once they are Safe, so a mark never covers a block with no ACK
-/// that the application could still be handed.
-struct GivenUp {
-  static constexpr std::uint8_t kType = 103;
-  BlockId block;
-  Seq next = 0;
-  constexpr auto fields() { return std::tie(block, next); }
-};
-
-/// Upper node: the application has ended the place's earlier users, and the next one starts at this block.
-struct Vacancy {
-  static constexpr std::uint8_t kType = 102;
-  BlockId block;
+  CopyId block;
   constexpr auto fields() { return std::tie(block); }
 };
 
@@ -397,9 +336,9 @@ struct Submission {
   Pair pair;
   std::uint8_t carriers = 0;  ///< how many of the site's carriers have data
   std::uint8_t eaxc = 0;
-  std::uint16_t length = 0;
-  Boot site_boot = 0;  ///< the latest that the upper node has heard
-  constexpr auto fields() { return std::tie(slot, site, site_boot, pair, carriers, eaxc, length); }
+  std::uint32_t length = 0;
+  RunId run = 0;  ///< whose users the application takes to be there
+  constexpr auto fields() { return std::tie(slot, site, run, pair, carriers, eaxc, length); }
 };
 
 struct SubmittedBlock {
@@ -407,7 +346,7 @@ struct SubmittedBlock {
   std::uint16_t first_prb = 0;
   std::uint16_t prbs = 0;
   std::uint8_t mcs = 0;
-  std::uint16_t length = 0;
+  std::uint32_t length = 0;
   constexpr auto fields() { return std::tie(user, first_prb, prbs, mcs, length); }
 };
 
@@ -416,7 +355,7 @@ struct SubmittedBlock {
 /// A server asks another whether it holds the block.
 struct Question {
   static constexpr std::uint8_t kType = 112;
-  BlockId block;
+  CopyId block;
   std::uint64_t round = 0;
   constexpr auto fields() { return std::tie(block, round); }
 };
@@ -424,7 +363,7 @@ struct Question {
 /// Yes. Silence is no.
 struct Answer {
   static constexpr std::uint8_t kType = 113;
-  BlockId block;
+  CopyId block;
   std::uint64_t round = 0;
   constexpr auto fields() { return std::tie(block, round); }
 };

@@ -34,10 +34,15 @@ enum class PlantedBug : std::uint8_t {
   kNoThirdCopy,      ///< a site never supplies a lost block; breaks 2 if both holders crash
   kIgnoreSiteBoot,  ///< nodes go by their hosts' clocks, and a site airs what was not for its start; breaks 4
   kConfirmUnsynced,  ///< frees what the application has not synced; breaks 2
-  kReuseNumbers,     ///< a rebooted site keeps its generations; breaks 2
-  kTrustStaleMap,    ///< servers are used without regard to the view; breaks 2
-  kTrustOldReport,   ///< a report closes the present view without echoing it; breaks 2
-  kEndAddedSite,     ///< the upper node serves a site that its map has removed; breaks 2
+  kReuseNumbers,     ///< a rebooted site keeps its generations; breaks 3
+  // Each of these takes away one rule of tests/model/streams.pml.
+  kSameRun,          ///< all of a site's runs have one id (FRESH_RUN); breaks 2
+  kAnyDigest,        ///< another run's block with the same number counts as the same (SAME_DIGEST); breaks 2
+  kDropBelowCursor,  ///< a copy below the cursor is freed (HOLES); breaks 2
+  kLateInOrder,      ///< or is delivered as if it were next (LATE); breaks 3
+  kNoOpenDigests,    ///< a block that is sent again leaves no digest (OPEN_DIGESTS); breaks 1
+  kAskNobody,        ///< an orphan ends before any server has answered (ASK); breaks 3
+  kTrustSuccessor,   ///< a run is settled as soon as it is replaced (OWN_SEAL); hides a loss
 };
 
 /// What all nodes of one pool agree on. The defaults are Kestrel Mobile's network.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -18,66 +20,59 @@ struct DownlinkBlock {
   Bytes bytes;  ///< as long as the transport block of these PRBs and this MCS
 };
 
-/// How a block was received, as in FAPI's RX_Data.indication.
-struct RxData {
-  UserId user = 0;
+/// One of the users that take a place in turn.
+struct User {
+  UserId place = 0;
+  Generation generation = 0;
+  bool operator==(const User&) const = default;
+};
+
+/// An uplink block and how it was received, as in FAPI's RX_Data.indication.
+struct Block {
+  UserId user = 0;  ///< a place. `generation_of(seq)` tells its users apart
   Seq seq = 0;
+  Bytes bytes;    ///< valid during the call. The last 8 are the check, already verified
   Slot slot = 0;  ///< of a transmission that was decoded
   /// Of that transmission, to 0.5 dB. NaN for a block that was read back from a spool or decoded again.
   float snr_db = 0;
+  RunId run = 0;     ///< of the site, that sent it
+  RunId origin = 0;  ///< in which its user attached. A late block may be of another user with this generation
 };
 
-/// The size of the longest record that `Application::save_map` gets.
-constexpr std::size_t most_map_bytes(int servers, int sites) {
-  return 256 + 32 * static_cast<std::size_t>(servers + sites);
-}
+/// What is known of a late block.
+struct Flags {
+  bool in_doubt = false;    ///< nobody can vouch for its ACK, so its device may have been told that it failed
+  bool may_repeat = false;  ///< the application may have had these very bytes under this number
+  bool operator==(const Flags&) const = default;
+};
 
-/// What the upper layers implement. A UserId is a place, and `generation_of(seq)` tells its users apart.
-/// A call has a default only if leaving it alone can lose nothing and hide no loss.
-class Application {
+/// One user's blocks from `seq` up to `next`.
+struct Range {
+  UserId user = 0;
+  Seq seq = 0;
+  Seq next = 0;
+  bool operator==(const Range&) const = default;
+};
+
+/// One line of a site's ledger. The application saves it in place of the site's last one with that key, and need
+/// not understand it. The value has a checksum.
+struct Entry {
+  std::uint32_t site = 0;
+  std::uint32_t key = 0;  ///< below Application::most_entries. Low keys are used first
+  std::array<std::uint8_t, 56> value = {};
+  /// An empty one may be forgotten together with the one that it replaces.
+  bool is_empty() const { return value[0] == 0; }
+  bool operator==(const Entry&) const = default;
+};
+
+/// The downlink's side of the upper layers, which need not be saved.
+class Sender {
  public:
-  virtual ~Application() = default;
+  virtual ~Sender() = default;
 
-  /// The place's first block that the application does not have safely. Asked at start. A block comes
-  /// exactly once if the application saves this together with the block.
-  virtual Seq cursor(UserId user) const = 0;
-  /// Just before each `deliver` or `deliver_in_doubt`.
-  virtual void rx_data_indication(const RxData& /*rx*/) {}
-  /// The user's next block, which its device has had acknowledged. Its last 8 bytes are the check, already
-  /// verified.
-  virtual void deliver(UserId user, Seq seq, Bytes block, Nanos now) = 0;
-  /// The same for an intact block whose ACK nobody can vouch for, because its site has gone. Its device may
-  /// have been told that it failed.
-  virtual void deliver_in_doubt(UserId user, Seq seq, Bytes block, Nanos now) = 0;
-  /// No copy is left of the user's blocks from `seq` up to `next`, and its stream goes on there. Save `next`
-  /// as the cursor. If that is `last_seq_of` the user, nobody knows how many there were, if any.
-  virtual void gap(UserId user, Seq seq, Seq next, Nanos now) = 0;
-  /// A gap that is no loss: the site's MAC gave these blocks up, and none of them was acknowledged.
-  virtual void given_up(UserId user, Seq seq, Seq next, Nanos now) { gap(user, seq, next, now); }
-  /// The place's user has ended, and no more of its blocks will come. It may have sent none. This is said
-  /// exactly once if the application saves `next` as the place's cursor together with dropping the user.
-  virtual void end(UserId user, Seq next, Nanos now) = 0;
-  /// How many users of one place the application can have set aside at once. Without room, a site that has
-  /// rebooted gets no new users while its old ones wait for silent servers.
-  virtual std::size_t most_aside() const = 0;
-  /// The place's user has gone, but may have blocks left on servers that are silent. Send it no more
-  /// downlink. Save `seq` as that user's own cursor, together with `next` as the place's. Its blocks, gaps
-  /// and end still come, in order, among later users', and move only its own cursor. The end's `next` is then
-  /// one generation after its own.
-  virtual void set_aside(UserId user, Seq seq, Seq next, Nanos now) = 0;
-  /// The cursors of the place's users that are set aside and have not ended. Asked at start.
-  virtual std::vector<Seq> cursors_aside(UserId user) const = 0;
-  /// How many of the latest deliveries, gaps, ends and settings aside would be lost with the application's
-  /// host. The pool keeps what they need until they are no longer counted here. Asked once a slot.
-  virtual std::size_t unsynced(Nanos now) = 0;
-  /// Save this record of the pool and its map in place of the last, and no later than any cursor that moves
-  /// after it. Sync it promptly, even if nothing else is to be synced: no site is served by a map until then.
-  /// It has `most_map_bytes` at most, and changes only with the map, as a site first joins, once if a gap
-  /// cannot be told to the servers, or as its orphans come and go. It does not count in `unsynced`.
-  virtual void save_map(Bytes record) = 0;
-  /// The last record that would survive the application's host, or none. Valid until the next call. Asked at
-  /// start, and once a slot until it is the one that was saved last.
-  virtual Bytes synced_map() = 0;
+  /// The place's downlink goes to this user from now on, so send none that was meant for another. Said for each
+  /// place after a start, and whenever its user changes. Earlier users' blocks and ends may still come.
+  virtual void attached(const User& /*user*/) {}
   /// The carrier's downlink blocks for the slot, in PRB order without overlap. Valid until the next call.
   /// Asked `downlink_lead_slots` ahead, once for each of this node's carriers. Slots only go up, and are
   /// skipped after a stall.
@@ -90,6 +85,42 @@ class Application {
   /// within 32 ms or before this node stops, or stalled in the middle of airing it, it is said anyway, and
   /// is not certain.
   virtual void downlink_blank(CarrierId /*carrier*/, Slot /*slot*/, bool /*is_certain*/) {}
+};
+
+/// What the upper layers implement. DurableApplication does all but the downlink for you.
+///
+/// Each call that has an Entry must be saved together with it, or not at all, and calls must reach the disk in
+/// their order. A call has a default only if leaving it alone can lose nothing and hide no loss.
+class Application : public Sender {
+ public:
+  /// From now on the site's storage takes no write of an earlier claimant, and none of this one once another has
+  /// claimed it or it has been restored. A claimant that finds out throws ReplacedError.
+  virtual void claim(int site) = 0;
+  /// The site's entries, all synced, in any order. Asked after `claim`, once a slot until there is an answer.
+  virtual std::optional<std::vector<Entry>> ledger(int site) = 0;
+  /// How many entries a site may have, and at least 16 for each place and 1,024. Asked at start. Beyond that the
+  /// oldest are erased, and a copy of their blocks that turns up is `recovered` as one that may repeat.
+  virtual std::size_t most_entries() const { return 65'536; }
+
+  /// The user's next block. Its device has had it acknowledged, and it comes in order and exactly once.
+  virtual void deliver(const Block& block, const Entry& entry, Nanos now) = 0;
+  /// The same for an intact block whose ACK nobody can vouch for, because its site has gone.
+  virtual void deliver_in_doubt(const Block& block, const Entry& entry, Nanos now) = 0;
+  /// An intact block that has turned up after its user's stream had passed its number, or ended.
+  virtual void recovered(const Block& block, Flags flags, const Entry& entry, Nanos now) = 0;
+  /// Neither the site nor any server that answers has these blocks, and the stream goes on after them. Any that
+  /// turns up is `recovered`.
+  virtual void gap(const Range& range, const Entry& entry, Nanos now) = 0;
+  /// A gap that is no loss: the site's MAC gave these blocks up, and none of them was acknowledged.
+  virtual void given_up(const Range& range, const Entry& entry, Nanos now) { gap(range, entry, now); }
+  /// The user has ended, and nothing more of it is delivered, though blocks may be `recovered`. It may have sent
+  /// none. Unless it `is_settled`, it may have had more acknowledged blocks than anybody knows of.
+  virtual void end(const User& user, bool is_settled, const Entry& entry, Nanos now) = 0;
+  /// Any other change of the ledger. Sync it promptly even if nothing else is to be synced, since a start waits.
+  virtual void note(const Entry& entry, Nanos now) = 0;
+  /// How many of the latest calls with an Entry would be lost with the application's host. The pool keeps what
+  /// they need until they are no longer counted here. Asked once a slot.
+  virtual std::size_t unsynced(Nanos now) = 0;
 };
 
 }  // namespace ranpool::upper

@@ -4,7 +4,7 @@
 #define RANPOOL_CUSTODY_COUNTERS(X)                                                                 \
   X(lives_raised, "times a peer had known its incarnation number before, and it took the next")     \
   X(replaced, "times it was told that a later process has taken its place, and stopped")            \
-  X(joining, "site: 1 if it waits for its upper node to welcome it now")                            \
+  X(joining, "site: 1 if it waits for its run to be in the ledger now")                            \
   X(kept_bytes, "site: memory that holds the third copy now")                                       \
   X(unsafe_users, "site: users with acknowledged blocks that the application has not synced, now")  \
   X(mac_gave_up, "site: blocks that its MAC gave up, once the application has synced their gaps")   \
@@ -24,20 +24,24 @@
   X(spool_restored_blocks, "server: blocks read back from the spool at a start")                    \
   X(spool_torn_files, "server: spool files that ended in a torn or damaged record")                 \
   X(spool_foreign_files, "server: spool files that it cannot use and leaves alone, now")            \
-  X(spool_unread, "server: 1 if it gives no proof, since it could not read all of its spool, now")  \
+  X(spool_unread, "server: 1 if it could not read all of its spool, so that gaps wait for it, now")  \
   X(delivered, "upper: blocks delivered")                                                           \
   X(delivered_bytes, "upper: bytes delivered")                                                      \
   X(delivered_in_doubt, "upper: blocks delivered whose ACK nobody can vouch for")                   \
   X(unsynced_blocks, "upper: blocks, gaps and ends that the application has not synced, now")       \
   X(gaps, "upper: gaps of known length named to the application")                                   \
   X(given_up_blocks, "upper: blocks named to the application as given up by their MAC")             \
-  X(lost_blocks, "upper: acknowledged blocks named to the application as lost")                     \
-  X(users_cut_short, "upper: users whose last blocks may have been lost")                           \
-  X(cursors_disowned, "upper: cursors of the application that are beyond all that their site sent") \
+  X(lost_blocks, "upper: acknowledged blocks in gaps, which no server has")                     \
   X(counting_since_ns, "upper: the Unix time when its counts began, as of now")                     \
-  X(false_proofs, "upper: users that were ended too soon, and had more acknowledged blocks")        \
-  X(refused_by_sites, "upper: sites that have met its replacement, and that it does not serve")     \
+  X(recovered_blocks, "upper: blocks that were handed over late, out of order") \
+  X(missing_blocks, "upper: acknowledged blocks in gaps, which a silent server may have, now") \
+  X(earlier_blocks, "upper: blocks in gaps from before an empty ledger was adopted") \
+  X(runs_in_doubt, "upper: sites of which a loss cannot be ruled out now") \
+  X(ledgers_behind, "upper: sites whose ledger has gone back or was adopted, now") \
+  X(ledgers_stale, "upper: sites whose turn another ledger has taken, so that it stops now") \
+  X(awaits_turn, "upper: 1 if it waits for its ledgers or the map's store, and serves nobody now") \
+  X(users_disowned, "upper: users that were ended since another run had used their numbers") \
+  X(stray_blocks, "site: acknowledged blocks of ended users that the application has not synced, now") \
   X(users_ended, "upper: users that the application has been told have ended")                      \
-  X(users_set_aside, "upper: orphans that made way for new users before they had ended")            \
   X(users_awaiting_servers, "upper: orphans whose end has had to wait for silent servers")          \
   X(orphaned_users, "upper: users that have lost their site and not ended yet, now")

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <optional>
+
+namespace ranpool::node {
+
+/// Tells one folder of a server or a site from that of its replacement. 0 is none.
+using FolderId = std::uint64_t;
+
+/// The map's store has one for each site, and the ledger that has its value is the site's present one.
+struct Turn {
+  std::uint32_t number = 0;  ///< 0 until the first
+  std::uint64_t value = 0;   ///< random
+  bool is_adopted = false;   ///< `ranpool pool adopt`: any ledger may take the next turn
+  bool is_accepted = false;  ///< `ranpool pool accept`: the site's open doubts are to be forgotten
+  bool operator==(const Turn&) const = default;
+};
+
+/// What passes between an upper node and the follower of the map, on any threads.
+class Turns {
+ public:
+  using BySite = std::map<int, Turn>;
+  struct Swap {
+    Turn from;
+    Turn to;
+  };
+  struct Wishes {
+    std::map<int, Swap> swaps;        ///< by site
+    std::map<int, FolderId> folders;  ///< of the sites that the node has heard last
+  };
+
+  // For the upper node.
+
+  /// As last read. Nothing until the store has answered in this life.
+  std::optional<Turn> stored(int site) const {
+    const std::scoped_lock lock(lock_);
+    if (!stored_) return std::nullopt;
+    const auto found = stored_->find(site);
+    return found == stored_->end() ? Turn{} : found->second;
+  }
+  /// Moves with `stored`, and takes no lock.
+  std::uint64_t changes() const { return changes_; }
+  /// The follower writes `to` if the store still has `from`. Either way `stored` shows the outcome.
+  void swap(int site, const Swap& swap) {
+    const std::scoped_lock lock(lock_);
+    wishes_.swaps[site] = swap;
+    wake_();
+  }
+  /// A site needs no right to write to the store, so its upper node tells which folder has its place.
+  void note_folder(int site, FolderId folder) {
+    const std::scoped_lock lock(lock_);
+    wishes_.folders[site] = folder;
+    wake_();
+  }
+
+  // For the follower.
+
+  /// `wake` must not block or call these.
+  void on_wish(std::function<void()> wake) {
+    const std::scoped_lock lock(lock_);
+    wake_ = std::move(wake);
+  }
+  Wishes wishes() const {
+    const std::scoped_lock lock(lock_);
+    return wishes_;
+  }
+  /// After each read and each write. A swap is forgotten once the store no longer has its `from`.
+  void set_stored(const BySite& stored) {
+    const std::scoped_lock lock(lock_);
+    std::erase_if(wishes_.swaps, [&](const auto& wish) {
+      const auto found = stored.find(wish.first);
+      return (found == stored.end() ? Turn{} : found->second) != wish.second.from;
+    });
+    if (stored_ == stored) return;
+    stored_ = stored;
+    ++changes_;
+  }
+
+ private:
+  mutable std::mutex lock_;
+  std::optional<BySite> stored_;
+  Wishes wishes_;
+  std::function<void()> wake_ = [] {};
+  std::atomic<std::uint64_t> changes_ = 0;
+};
+
+}  // namespace ranpool::node
