@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string>
+
 #include "base/arena.h"
 #include "history/events.h"
 #include "node/air_clock.h"

@@ -17,8 +17,7 @@ Context::Context(const Settings& node_settings, NodeId node, node::Host& node_ho
       host(node_host),
       counters(host.counters()),
       arena(arena_bytes, host.prefault() ? prefault_bytes : 0),
-      lineages(host.lineages()),
-      incarnations(settings, self, lineages) {}
+      incarnations(settings, self) {}
 
 Slice Context::keep(const node::Datagram& datagram, Bytes part) {
   if (datagram.memory != nullptr) return {part, *datagram.memory};
@@ -28,15 +27,16 @@ Slice Context::keep(const node::Datagram& datagram, Bytes part) {
   return {bytes, std::move(copy)};
 }
 
-bool Context::accepts(const node::Datagram& datagram) {
-  const node::Envelope& envelope = datagram.envelope;
+bool Context::is_of_this_pool(const node::Envelope& envelope) const {
   const NodeId from = envelope.from;
   const bool known = is_server(from) || (from.kind() == NodeKind::kSite && from.index() < settings.sites) ||
                      (from.kind() == NodeKind::kUpper && from.index() < settings.uppers);
-  if (known && from != self && envelope.fingerprint == fingerprint && is_plausible(slot_at(envelope.sent))) {
-    return incarnations.is_current(*this, datagram);
-  }
-  counters.add_mismatch({from, envelope.fingerprint});
+  return known && from != self && envelope.fingerprint == fingerprint && is_plausible(slot_at(envelope.sent));
+}
+
+bool Context::accepts(const node::Datagram& datagram) {
+  if (is_of_this_pool(datagram.envelope)) return incarnations.is_current(*this, datagram);
+  counters.add_mismatch({datagram.envelope.from, datagram.envelope.fingerprint});
   return false;
 }
 

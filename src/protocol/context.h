@@ -18,6 +18,8 @@ struct Context {
   /// Whether the sender is the present life of a node of this pool that has the same settings. Counts it if
   /// its settings differ.
   bool accepts(const node::Datagram& datagram);
+  /// The same of any life, for the blocks that a replaced server hands over.
+  bool is_of_this_pool(const node::Envelope& envelope) const;
   bool is_server(NodeId node) const {
     return node.kind() == NodeKind::kServer && node.index() < settings.servers;
   }
@@ -45,7 +47,6 @@ struct Context {
   node::Host& host;
   node::Counters& counters;
   Arena arena;
-  node::Lineages* const lineages;
   Incarnations incarnations;
   Nanos now = kLongAgo;
 };

@@ -69,7 +69,9 @@ class Host final : public node::Host, private history::Recorder {
   Life life() const override { return life_; }
   void raise_life(Life to) override { life_ = to; }
   Boot boot() const override { return boot_; }
-  node::Lineages* lineages() override { return its_lineages.get(); }
+  node::FolderId folder_id() const override { return folder; }
+  node::Turns& turns() override { return turns_; }
+  void log(bool /*is_trouble*/, const std::string& text) override { logged.push_back(text); }
   void send(Bytes datagram) override { sent.emplace_back(datagram); }
   void submit(node::Job& job) override { jobs.push_back(&job); }
   Nanos overhead_time() const override { return 0; }
@@ -87,7 +89,8 @@ class Host final : public node::Host, private history::Recorder {
   Nanos held_up = 0;  ///< in the present turn
   Nanos host_lead = 0;
   node::Disk* its_disk = nullptr;
-  std::unique_ptr<node::Lineages> its_lineages;
+  node::FolderId folder = 0;
+  std::vector<std::string> logged;
   std::vector<Packet> sent;
   std::vector<node::Job*> jobs;
   std::vector<history::Hold> holds;
@@ -114,6 +117,7 @@ class Host final : public node::Host, private history::Recorder {
   Boot boot_;
   node::Duty duty_;
   node::KnownMap known_map_;
+  node::Turns turns_;
   node::Counters counters_;
 };
 
