@@ -15,6 +15,7 @@ namespace ranpool::phy {
 
 inline constexpr int kMaxPrbs = 273;
 inline constexpr int kMaxMcs = 27;
+inline constexpr int kMaxStreams = 4;
 /// A block starts afresh after this many transmissions.
 inline constexpr int kMaxTransmissions = 4;
 inline constexpr std::array<int, kMaxTransmissions> kRedundancyVersions = {0, 2, 3, 1};
@@ -110,8 +111,11 @@ struct Config {
 };
 
 /// The size of Reception::data.
+constexpr std::size_t sample_bytes(int streams, int prbs, int width) {
+  return bfp_prb_bytes(width) * prbs * kSymbolsPerSlot * streams;
+}
 inline std::size_t sample_bytes(const Config& config, int prbs, int width) {
-  return bfp_prb_bytes(width) * prbs * kSymbolsPerSlot * config.streams();
+  return sample_bytes(config.streams(), prbs, width);
 }
 std::size_t scratch_bytes(const Config& config, int prbs, int reception_count);
 /// The narrowest block-floating-point width that keeps the receiver on its link curve.

@@ -40,7 +40,7 @@ class Composer {
   }
   template <typename Entry>
   void add_with(Entry entry, Bytes bytes) {
-    entry.length = static_cast<std::uint16_t>(bytes.size());
+    entry.length = static_cast<decltype(entry.length)>(bytes.size());
     add(entry, bytes.size()).put_bytes(bytes);
   }
 

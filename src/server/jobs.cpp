@@ -81,7 +81,7 @@ Nanos DecodeJob::prepare_in(phy::Phy& phy, std::uint8_t* symbols, std::uint8_t* 
 void DecodeJob::conclude(phy::Phy& phy) {
   crc_passed = phy.finish(decoding);
   passed =
-      crc_passed && (trusts_crc || protocol::block_check_passes(entry.block.user, entry.block.seq, block()));
+      crc_passed && (trusts_crc || protocol::block_check_passes(id.user, id.seq, block()));
   if (passed) digest = history::digest(block());
 }
 
@@ -105,7 +105,7 @@ Nanos EncodeJob::run_task(int task, phy::Phy& phy) {
   Nanos cost = 0;
   for (Carrier& carrier : own) {
     const CarrierId id = site * settings->carriers_per_site + carrier.eaxc;
-    train.add_in(context, protocol::Manifest{carrier.eaxc, carrier.count, site_boot});
+    train.add_in(context, protocol::Manifest{carrier.eaxc, carrier.count, run});
     int next = 0;
     protocol::for_each_entry<protocol::SubmittedBlock>(
         carrier.blocks.bytes, [&](const auto& block, Bytes bytes) {

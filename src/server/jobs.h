@@ -30,7 +30,7 @@ struct DecodeJob final : ServerJob {
   static constexpr std::uint64_t kAllCodeBlocks = ~std::uint64_t{0};
 
   protocol::AttemptId attempt;
-  protocol::PlanEntry entry;
+  protocol::CopyId id;
   const phy::BlockShape* shape = nullptr;
   /// The code blocks that its tasks decode, in order, as bits.
   std::uint64_t code_blocks = kAllCodeBlocks;
@@ -76,7 +76,7 @@ struct EncodeJob final : ServerJob {
 
   const protocol::Settings* settings = nullptr;
   protocol::SlotContext context;
-  Boot site_boot = 0;
+  RunId run = 0;
   int site = 0;
   ArenaArray<Carrier> carriers;
   Buffer memory;  ///< of all datagrams

@@ -2,6 +2,7 @@
 
 #include "protocol/clock_check.h"
 #include "server/downlink/downlink.h"
+#include "server/storage/census.h"
 #include "server/storage/drain.h"
 #include "server/storage/recovery.h"
 #include "server/uplink/uplink.h"
@@ -31,7 +32,8 @@ class Shard final : public node::Node {
         uplink_(parts_, store_, soft_),
         downlink_(parts_),
         drain_(context_, peers_, sites_, store_),
-        recovery_(context_, peers_, sites_, jobs_, store_, releaser_),
+        recovery_(context_, sites_, jobs_, store_, releaser_),
+        census_(context_, store_, releaser_),
         clock_(context_),
         ticks_(0, 1) {}
 
@@ -39,7 +41,7 @@ class Shard final : public node::Node {
     context_.now = now;
     if (datagram.envelope.shard != context_.shard) return context_.count(node::Counter::missteered_datagrams);
     peers_.host().note_reached(datagram.envelope.from, context_.steady(datagram.arrived));
-    // One that has left still answers for what it holds, or a proof would wait for it.
+    // One that has left still answers for what it holds, until that is confirmed.
     const bool is_deaf = drain_.has_left() && datagram.envelope.from.kind() != NodeKind::kUpper;
     if (is_deaf || store_.is_catching_up() || !context_.accepts(datagram)) return;
     bool good = true;
@@ -52,6 +54,7 @@ class Shard final : public node::Node {
     } else if (datagram.envelope.from.kind() == NodeKind::kUpper) {
       admission_.policy().on_handed_in(datagram.arrived, datagram.messages.size());
       good = !releaser_.on_datagram(datagram) || from_upper(datagram);
+      census_.flush();
     } else {
       good = !peers_.on_datagram(datagram) || from_server(datagram);
     }
@@ -84,17 +87,12 @@ class Shard final : public node::Node {
       admission_.tick();
       soft_.tick();
       drain_.tick();
-      // After the order to serve, which follows the map that gave it.
       peers_.follow_map();
       recovery_.tick();
-      if (!drain_.has_left()) peers_.newcomer().tick();
       if (context_.shard == 0 && !drain_.has_left()) clock_.tick();
     });
     // The first shard writes the spool for the others, which may not have left.
-    if (drain_.has_left()) {
-      releaser_.release_wanted();
-      return std::min(tick, store_.write_spool());
-    }
+    if (drain_.has_left()) return std::min({tick, releaser_.release_remaining(), store_.write_spool()});
     const Nanos wake = std::min({tick, uplink_.on_time(), downlink_.on_time(), store_.on_time(spare)});
     // Sites first: a partner that is told of a NACK must be able to rely on its having left.
     return std::min({wake, sites_.flush(), peers_.flush(), releaser_.on_time(spare)});
@@ -104,21 +102,6 @@ class Shard final : public node::Node {
     uplink_.on_peer_change(peer, change);
 
     if (change != Peers::Change::kCleared) store_.on_peer_change(peer, change);
-  }
-
-  bool about_lineages(NodeId from, std::uint8_t type, Bytes payload) {
-    Newcomer& newcomer = peers_.newcomer();
-    if (type == Inquiry::kType) {
-      // One to a message, so that the answers are bounded too.
-      return payload.size() == wire_size<Inquiry>() &&
-             for_each_entry<Inquiry>(payload, [&](const auto& asked) { newcomer.on_inquiry(from, asked); });
-    }
-    if (type == Recognition::kType)
-      return for_each_entry<Recognition>(payload,
-                                         [&](const auto& said) { newcomer.on_recognition(from, said); });
-    return type == Acquaintance::kType && for_each_entry<Acquaintance>(payload, [&](const auto& said) {
-             return context_.incarnations.learn(context_, said);
-           });
   }
 
   bool from_server(const node::Datagram& datagram) {
@@ -137,9 +120,6 @@ class Shard final : public node::Node {
         case Receipt::kType:
           return for_each_entry<Receipt>(
               payload, [&](const Receipt& receipt) { store_.on_receipt(from, receipt.block); });
-        case OutlivedReceipt::kType:
-          return for_each_entry<OutlivedReceipt>(
-              payload, [&](const auto& receipt) { store_.on_receipt(from, receipt.block, receipt.site); });
         case Done::kType:
           return for_each_entry<Done>(payload, [&](const Done& done) {
             if (done.step != Done::Step::kDownlink) return uplink_.on_done(from, done);
@@ -170,7 +150,7 @@ class Shard final : public node::Node {
         case Answer::kType:
           return for_each_entry<Answer>(payload, [&](const auto& answer) { drain_.on_answer(from, answer); });
         default:
-          return about_lineages(from, type, payload);
+          return false;
       }
     });
   }
@@ -193,22 +173,14 @@ class Shard final : public node::Node {
           return for_each_entry<Lacking>(payload, [&](const Lacking& lacking) {
             if (HeldBlock* block = store_.find(lacking.block)) releaser_.on_lacking(*block);
           });
-        case Vouch::kType:
-          return for_each_entry<Vouch>(
-              payload, [&](const Vouch& vouch) { return recovery_.on_vouch(vouch, datagram.envelope.sent); });
-        case Passing::kType:
-          return for_each_entry<Passing>(payload, [&](const Passing& passing) {
-            return recovery_.on_passing(datagram.envelope.from, passing);
-          });
         case Census::kType:
-          return for_each_entry<Census>(payload, [&](const Census& census, Bytes blocks) {
-            return recovery_.on_census(datagram.envelope.from, census, blocks);
-          });
+          return for_each_entry<Census>(
+              payload, [&](const Census& census) { return census_.on_census(datagram.envelope.from, census); });
         case Hello::kType:
           return for_each_entry<Hello>(
               payload, [&](const Hello& hello) { releaser_.on_hello(datagram.envelope.from, hello); });
         default:
-          return about_lineages(datagram.envelope.from, type, payload);
+          return false;
       }
     });
   }
@@ -226,6 +198,7 @@ class Shard final : public node::Node {
   Downlink downlink_;
   Drain drain_;
   Recovery recovery_;
+  CensusTaker census_;
   ClockCheck clock_;
   SlotTimer ticks_;
 };

@@ -6,8 +6,9 @@ namespace ranpool::spool {
 
 /// What the spool knows of a held block.
 struct Entry {
-  protocol::BlockId id;
+  protocol::CopyId id;
   Buffer bytes;
+  protocol::Origin origin;
   protocol::AttemptId attempt;  ///< its latest
   bool at_mark = false;
   protocol::Snr snr;      ///< not kept on the disk
@@ -15,7 +16,7 @@ struct Entry {
   Nanos spool_due = 0;
   protocol::ListHook spool_hook;
 
-  protocol::Copy as_copy() const { return {id, attempt, at_mark, snr}; }
+  protocol::Copy as_copy() const { return {id, attempt, at_mark, snr, origin}; }
 };
 
 using Queue = protocol::List<Entry, &Entry::spool_hook>;

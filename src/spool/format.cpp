@@ -14,7 +14,19 @@ constexpr std::size_t kChecksumBytes = 8;
 constexpr std::size_t kPreambleBytes = kMagic.size() + sizeof kVersion + kChecksumBytes;
 
 static_assert(Format::kHeaderBytes == kPreambleBytes + wire_size<Owner>() + kChecksumBytes);
-static_assert(wire_size<Record>() == 27, "the spool's records have changed: raise spool::kVersion");
+static_assert(wire_size<Record>() == 46, "the spool's records have changed: raise spool::kVersion");
+
+/// A record of version 1, which releases before 0.7.0 wrote. Its copy is of run 0, and so is its user.
+struct FirstRecord {
+  protocol::BlockId block;
+  protocol::AttemptId attempt;
+  bool at_mark = false;
+  std::uint16_t length = 0;
+  constexpr auto fields() { return std::tie(block, attempt, at_mark, length); }
+  explicit operator protocol::Copy() const {
+    return {.block = {0, block.user, block.seq}, .attempt = attempt, .at_mark = at_mark, .length = length};
+  }
+};
 
 /// Adds the checksum of all that was written from `start`.
 std::uint64_t seal(WireWriter& out, const std::uint8_t* start, std::uint64_t seed) {
@@ -40,7 +52,7 @@ Owner owner_of(const protocol::Settings& settings, NodeId server, std::int64_t e
   return {epoch, server, static_cast<std::uint32_t>(settings.users_per_site())};
 }
 
-Format::Format(const Owner& owner, std::uint32_t version) {
+Format::Format(const Owner& owner, std::uint32_t version) : owner_(owner) {
   WireWriter out(header_.data());
   out.put(kMagic, version);
   seal(out, header_.data(), 0);
@@ -52,7 +64,7 @@ std::size_t Format::append(std::uint8_t* write, std::size_t size, protocol::Copy
   WireWriter out(write + size);
   if (size == 0) out.put_bytes(header_);
   const std::uint8_t* start = out.at();
-  copy.length = static_cast<std::uint16_t>(block.size());
+  copy.length = static_cast<std::uint32_t>(block.size());
   out.put(kRecordTag, Record{copy});
   out.put_bytes(block);
   seal(out, start, seed_);
@@ -64,7 +76,14 @@ Bytes Format::pad(std::uint8_t* write, std::size_t size) {
   return {write, padded(size)};
 }
 
-Reading Format::read(Bytes file, const std::function<void(const protocol::Copy&, Bytes)>& visit) const {
+Reading Format::read(Bytes file, const Visit& visit) const {
+  const Format first(owner_, 1);
+  return starts_with(file, Bytes(first.header_).first(kPreambleBytes)) ? first.read_as<FirstRecord>(file, visit)
+                                                                       : read_as<Record>(file, visit);
+}
+
+template <typename Stored>
+Reading Format::read_as(Bytes file, const Visit& visit) const {
   if (!starts_with(file, header_)) {
     const bool our_version = starts_with(file, Bytes(header_).first(kPreambleBytes));
     if (!is_sealed(file, our_version ? kHeaderBytes : kPreambleBytes, 0)) return Reading::kTorn;
@@ -77,11 +96,11 @@ Reading Format::read(Bytes file, const std::function<void(const protocol::Copy&,
       size = kHeaderBytes;
     } else if (file.front() != 0) {
       // There is no looking for the next record past damage: a device could have put one in its payload.
-      Record copy;
+      Stored copy;
       if (!WireReader(file.subspan(1)).get(copy)) return Reading::kTorn;
-      size = kRecordOverheadBytes + copy.length;
+      size = 1 + wire_size<Stored>() + copy.length + kChecksumBytes;
       if (!is_sealed(file, size, seed_)) return Reading::kTorn;
-      visit(copy, file.subspan(1 + wire_size<Record>(), copy.length));
+      visit(static_cast<protocol::Copy>(copy), file.subspan(1 + wire_size<Stored>(), copy.length));
     }
     file = file.subspan(size);
   }

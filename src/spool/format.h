@@ -10,13 +10,13 @@
 /// no write touches a page that an earlier one has synced. Fields are big-endian, and checksums are XXH3-64.
 ///
 ///     header: "RPSPOOL\n", version (4), checksum of those two (8), Owner, checksum of all that (8)
-///     record: 'B', protocol::Copy, the block's bytes, checksum of all that, seeded with the header's (8)
+///     record: 'B', Record, the block's bytes, checksum of all that, seeded with the header's (8)
 ///
-/// A block's bytes never change within an epoch, so a whole record is true wherever and however late it is
+/// A copy's bytes never change, so a whole record is true wherever and however late it is
 /// found.
 namespace ranpool::spool {
 
-inline constexpr std::uint32_t kVersion = 1;
+inline constexpr std::uint32_t kVersion = 2;
 inline constexpr std::size_t kPageBytes = node::Disk::kPageBytes;
 
 /// What must agree for a record to mean the same block. Other settings may change under a spool.
@@ -33,19 +33,21 @@ Owner owner_of(const protocol::Settings& settings, NodeId server, std::int64_t e
 enum class Reading : std::uint8_t {
   kWhole,
   kTorn,       ///< up to a record or header that is cut short or damaged
-  kForeign,    ///< not at all: it has another version or owner
+  kForeign,    ///< not at all: it has an unknown version, or another owner
   kOtherPool,  ///< the same, and it is known to be of another epoch
 };
 
 /// What is stored of a copy. The message may gain fields, and this may not.
 struct Record : protocol::Copy {
-  constexpr auto fields() { return std::tie(block, attempt, at_mark, length); }
+  constexpr auto fields() { return std::tie(block, origin, attempt, at_mark, length); }
 };
 
 class Format {
  public:
   static constexpr std::size_t kHeaderBytes = 42;
   static constexpr std::size_t kRecordOverheadBytes = 1 + wire_size<Record>() + 8;
+
+  using Visit = std::function<void(const protocol::Copy&, Bytes)>;
 
   explicit Format(const Owner& owner, std::uint32_t version = kVersion);
 
@@ -57,10 +59,14 @@ class Format {
   /// Completes a write.
   static Bytes pad(std::uint8_t* write, std::size_t size);
 
-  /// Visits the records in order.
-  Reading read(Bytes file, const std::function<void(const protocol::Copy&, Bytes)>& visit) const;
+  /// Visits the records in order. A file of version 1 is read too.
+  Reading read(Bytes file, const Visit& visit) const;
 
  private:
+  template <typename Stored>
+  Reading read_as(Bytes file, const Visit& visit) const;
+
+  Owner owner_;
   std::array<std::uint8_t, kHeaderBytes> header_{};
   std::uint64_t seed_ = 0;
 };

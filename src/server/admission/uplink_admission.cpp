@@ -138,7 +138,7 @@ void UplinkAdmission::request(UplinkSlot& slot, bool is_new) {
   requests_.clear();
   for (Attempt& attempt : slot.attempts) {
     if (attempt.admission.state != State::kOpen) continue;
-    if (is_alone || !store_.has_room(attempt.entry)) {
+    if (is_alone || !store_.has_room(attempt.id(), attempt.entry.above_mark)) {
       refuse(slot, attempt, is_alone ? Cause::kAlone : Cause::kMemory);
       continue;
     }

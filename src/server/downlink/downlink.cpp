@@ -66,7 +66,7 @@ bool Downlink::on_submission(const node::Datagram& datagram, const protocol::Sub
     slot.site = site;
     slot.slot = submission.slot;
     slot.submitter = submitter;
-    slot.site_boot = submission.site_boot;
+    slot.run = submission.run;
     slot.partner = submission.pair.other_than(context.self);
     slot.is_owner = submission.pair.owner == context.self;
     // An owner that was silent before the slot was handed in, to the site too, has not lent the site's share.
@@ -78,7 +78,7 @@ bool Downlink::on_submission(const node::Datagram& datagram, const protocol::Sub
       slot.carriers = {context.arena, static_cast<std::size_t>(carriers)};
     }
   }
-  if (slot.taken || slot.submitter != submitter) return true;
+  if (slot.taken || slot.submitter != submitter || slot.run != submission.run) return true;
   if (!blocks.empty() && !slot.carriers.empty() && !slot.carriers[submission.eaxc].blocks) {
     // The owner is about to step through the blocks, of which most are small. The standby seldom has to.
     if (slot.is_owner) prefetch(blocks.first(std::min(blocks.size(), kSmallBlocksBytes)));
@@ -164,7 +164,7 @@ void Downlink::encode(OpenSlot& slot) {
   }
   job->settings = &context.settings;
   job->context = {slot.slot, slot.submitter};
-  job->site_boot = slot.site_boot;
+  job->run = slot.run;
   job->site = slot.site->index;
   job->is_downlink = true;
   job->by_table = sum.by_table;

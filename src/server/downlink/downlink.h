@@ -32,7 +32,7 @@ class Downlink {
     Site* site = nullptr;
     Slot slot = 0;
     std::uint32_t submitter = 0;
-    Boot site_boot = 0;
+    RunId run = 0;
     NodeId partner;
     bool is_owner = false;
     bool has_share = false;  ///< of the link, which the site brings to one server of its pair

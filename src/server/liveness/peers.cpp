@@ -5,49 +5,18 @@ namespace ranpool::server {
 Peers::Peers(protocol::Context& context, Liveness& liveness, Listener listener)
     : context_(context),
       liveness_(liveness),
-      newcomer_(context, liveness),
       listener_(std::move(listener)),
-      peers_(context.settings.servers),
-      sites_(context.settings.sites) {
+      peers_(context.settings.servers) {
   waiting_.reserve(peers_.size());
   follow_map();
 }
 
 void Peers::follow_map() {
   const node::KnownMap& known = context_.host.known_map();
-  const bool is_first = !std::exchange(has_read_map_, known.last_read() > 0);
   if (const std::uint64_t changes = known.changes(); std::exchange(map_changes_, changes) == changes) return;
   const node::Members members = known.members();
-  map_version_ = members.version;
   for (int index = 0; index < std::ssize(peers_); ++index)
-    peers_[index].term = members.of(NodeId::server(index));
-  // An earlier life may have been told that a site's users have ended. One that is removed later may still
-  // drain.
-  for (int site = 0; site < std::ssize(sites_); ++site) {
-    const node::Members::Term term = members.of(NodeId::site(site));
-    if (is_first || !term.is_out) on_removed(site, term.since);
-  }
-}
-
-bool Peers::on_version(int site, node::MapVersion version) {
-  sites_[site].saved = std::max(sites_[site].saved, version);
-  return is_in_view(site, context_.self) && newcomer_.may_serve(site);
-}
-
-bool Peers::on_view(int site, node::MapVersion version) {
-  if (!on_version(site, version) || is_ended(site, version)) return false;
-  sites_[site].served = std::max(sites_[site].served, version);
-  return true;
-}
-
-bool Peers::is_ended(int site, node::MapVersion version) const {
-  return version < sites_[site].removed && !context_.planted(protocol::PlantedBug::kTrustStaleMap);
-}
-
-bool Peers::is_in_view(int site, NodeId server) const {
-  const node::Members::Term term = peer(server).term;
-  return (!term.is_idle() && term.since <= version_of(site)) ||
-         context_.planted(protocol::PlantedBug::kTrustStaleMap);
+    peers_[index].is_idle = members.of(NodeId::server(index)).is_idle();
 }
 
 bool Peers::on_datagram(const node::Datagram& datagram) {
@@ -81,15 +50,14 @@ bool Peers::any_up() const {
 
 NodeId Peers::holder_for(int site, NodeId preferred, NodeId avoided) const {
   if (preferred != avoided && can_hold(preferred)) return preferred;
+  // One that is idle comes last, and is not ruled out, since this map may lack its return.
   const auto rank = [&](NodeId server) {
-    return std::tuple(!is_in_view(site, server), server == avoided, !map().pair(site).has(server),
+    return std::tuple(!is_in_service(server), server == avoided, !map().pair(site).has(server),
                       map().spare_rank(site, server));
   };
   NodeId best;
   for (const NodeId server : contacts()) {
-    // A map that is older than the view may lack an addition, and the server itself refuses if it is out.
-    const bool may_be_in_view = is_in_view(site, server) || !knows_view(site);
-    if (can_hold(server) && may_be_in_view && (!best || rank(server) < rank(best))) best = server;
+    if (can_hold(server) && (!best || rank(server) < rank(best))) best = server;
   }
   // A suspect is usually only slow, and repair would be too late for an ACK.
   return !best && preferred && is_absent(preferred) && !is_down(preferred) ? preferred : best;

@@ -5,7 +5,7 @@
 
 #include "node/scheduler.h"
 #include "protocol/outbox.h"
-#include "server/liveness/newcomer.h"
+#include "server/liveness/liveness.h"
 
 namespace ranpool::server {
 
@@ -22,7 +22,6 @@ class Peers {
   Peers(protocol::Context& context, Liveness& liveness, Listener listener);
 
   Liveness& host() { return liveness_; }
-  Newcomer& newcomer() { return newcomer_; }
   const protocol::PoolMap& map() const { return liveness_.map(); }
   std::span<const NodeId> contacts() const { return liveness_.contacts(); }
   /// From now on the two exchange beacons.
@@ -55,33 +54,8 @@ class Peers {
   bool can_hold(NodeId server) const {
     return is_reachable(server) && context_.settings.apart(context_.self, server);
   }
-  /// The site's upper node has saved this version of the map. Returns whether this server may then work for
-  /// the site: not while it is out, nor before that node knows that it has been added, nor as a Newcomer.
-  bool on_version(int site, node::MapVersion version);
-  node::MapVersion version_of(int site) const { return sites_[site].saved; }
-  /// The version of the last view in which this shard has worked for the site.
-  node::MapVersion served(int site) const { return sites_[site].served; }
-  /// `version_of`, or that of this process's own map.
-  node::MapVersion newest_version(int site) const {
-    return std::max({version_of(site), map_version_, context_.host.known_map().required()});
-  }
-  /// The same for the version of a site's own view. Nor may it work for one from before the site's removal.
-  bool on_view(int site, node::MapVersion version);
-  /// The upper node is ending the site's users from before that version.
-  void on_removed(int site, node::MapVersion version) {
-    sites_[site].removed = std::max(sites_[site].removed, version);
-  }
-  bool is_ended(int site, node::MapVersion version) const;
-  /// Whether that holds for `served`.
-  bool has_ended(int site) const { return is_ended(site, served(site)); }
-  /// Whether the server is in the site's view, as far as this process's map tells.
-  bool is_in_view(int site, NodeId server) const;
-  /// Whether that map is as new as the view.
-  bool knows_view(int site) const { return map_version_ >= version_of(site); }
-  /// A newer one does not tell who was drained in it.
-  bool is_surely_in_view(int site, NodeId server) const {
-    return map_version_ == version_of(site) && is_in_view(site, server);
-  }
+  /// Neither out of the pool nor drained, by this process's map.
+  bool is_in_service(NodeId server) const { return !peer(server).is_idle; }
   /// Once a slot.
   void follow_map();
   /// Whether any server could hold a second copy, or is only suspected.
@@ -99,16 +73,9 @@ class Peers {
   struct Peer {
     Liveness::State state;
     std::unique_ptr<protocol::Outbox> outbox;
-    node::Members::Term term;
+    bool is_idle = false;
     Nanos flushed = kLongAgo;
     Nanos flush_due = kNever;
-  };
-
-  /// Each site's own, so that none can change what another gets.
-  struct Versions {
-    node::MapVersion saved = 0;
-    node::MapVersion served = 0;
-    node::MapVersion removed = 0;
   };
 
   Peer& peer(NodeId server) { return peers_[place(server)]; }
@@ -116,15 +83,11 @@ class Peers {
 
   protocol::Context& context_;
   Liveness& liveness_;
-  Newcomer newcomer_;
   Listener listener_;
   std::vector<Peer> peers_;
   std::vector<Peer*> waiting_;  ///< those with a batch
   std::uint64_t version_ = 0;
-  std::vector<Versions> sites_;
   std::uint64_t map_changes_ = UINT64_MAX;
-  node::MapVersion map_version_ = 0;
-  bool has_read_map_ = false;
 };
 
 }  // namespace ranpool::server

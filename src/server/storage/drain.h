@@ -12,7 +12,7 @@ class Drain {
 
   /// Once a slot.
   void tick();
-  /// The server holds nothing that matters, and must be as silent as if it had stopped.
+  /// The server holds nothing that matters, and speaks only to the upper nodes, of what it holds.
   bool has_left() const { return step_ == Step::kLeft; }
 
   void on_question(NodeId from, const protocol::Question& question);

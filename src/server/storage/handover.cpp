@@ -36,7 +36,7 @@ bool Handover::is_apart_from_holders(const Progress& progress, NodeId server) co
 std::vector<NodeId> Handover::servers_for(const HeldBlock& block) const {
   std::vector<NodeId> servers;
   std::ranges::copy_if(peers_.contacts(), std::back_inserter(servers), [&](NodeId server) {
-    return peers_.is_reachable(server) && peers_.is_in_view(block.attempt.site, server);
+    return peers_.is_reachable(server) && peers_.is_in_service(server);
   });
   std::ranges::sort(servers, {}, [&](NodeId server) {
     return std::pair(server != block.partner, sites_.map().spare_rank(block.attempt.site, server));
@@ -54,7 +54,7 @@ std::size_t Handover::ask(const HeldBlock& block, Progress& progress, int server
     asked = server;
     // Its partner has most likely got the bytes.
     if (!first_try || server != block.partner) {
-      store_.write_copy(block, peers_.to(server));
+      Store::write_copy(block, peers_.to(server));
       sent += block.bytes.size();
     }
     peers_.to(server).add(protocol::Question{block.id, round_});
@@ -68,7 +68,7 @@ bool Handover::advance() {
   const std::size_t shards = context_.settings.shards;
   for (std::size_t left = std::min(pending_.size(), kBlocksPerSlot / shards);
        left > 0 && sent < kBytesPerSlot / shards; --left) {
-    const protocol::BlockId id = pending_.front();
+    const protocol::CopyId id = pending_.front();
     pending_.pop_front();
     const HeldBlock* block = store_.find(id);
     Progress& progress = progress_of(id);
@@ -86,7 +86,7 @@ bool Handover::advance() {
 }
 
 void Handover::on_answer(NodeId from, const protocol::Answer& answer) {
-  const auto found = progress_.find({answer.block.user, answer.block.seq});
+  const auto found = progress_.find({answer.block.run, answer.block.user, answer.block.seq});
   if (answer.round != round_ || found == progress_.end()) return;
   auto& holders = found->second.holders;
   if (holders.size() < holders.capacity() && is_apart_from_holders(found->second, from)) {

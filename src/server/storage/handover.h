@@ -30,12 +30,12 @@ class Handover {
     boost::container::static_vector<Holder, 4> holders;
     Nanos asked = kLongAgo;
   };
-  using Key = std::pair<UserId, Seq>;
+  using Key = std::tuple<RunId, UserId, Seq>;
 
-  Progress& progress_of(const protocol::BlockId& id) { return progress_[{id.user, id.seq}]; }
-  /// Drops the holders that have been lost, and returns how many more are needed.
+  Progress& progress_of(const protocol::CopyId& id) { return progress_[{id.run, id.user, id.seq}]; }
   bool is_apart_from_holders(const Progress& progress, NodeId server) const;
   std::vector<NodeId> servers_for(const HeldBlock& block) const;
+  /// Drops the holders that have been lost, and returns how many more are needed.
   int missing(Progress& progress) const;
   /// Returns the bytes sent.
   std::size_t ask(const HeldBlock& block, Progress& progress, int servers);
@@ -46,7 +46,7 @@ class Handover {
   Store& store_;
   std::uint64_t round_ = 0;
   std::map<Key, Progress> progress_;
-  std::deque<protocol::BlockId> pending_;
+  std::deque<protocol::CopyId> pending_;
 };
 
 }  // namespace ranpool::server

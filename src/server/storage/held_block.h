@@ -12,7 +12,7 @@ struct HeldBlock : boost::intrusive::set_base_hook<boost::intrusive::link_mode<b
                    spool::Entry {
   enum class Copy : std::uint8_t { kWanted, kSent, kPaired };
   /// Who answers the site. This server does on the receipt if the site may not hear the partner.
-  enum class Ack : std::uint8_t { kByPartner, kOnReceipt, kSent, kWithheld };
+  enum class Ack : std::uint8_t { kByPartner, kOnReceipt, kSent };
 
   // Beside the spool's, so that a neighbour in any list is written in one cache line.
   protocol::ListHook copy_hook;
@@ -24,10 +24,6 @@ struct HeldBlock : boost::intrusive::set_base_hook<boost::intrusive::link_mode<b
   Nanos copy_time = 0;              ///< when it was last sent, or paired
   Ack ack = Ack::kByPartner;
   NodeId heard_from;       ///< only for the history, which must not take the pairing's word
-  bool was_acked = false;  ///< it had two holders of the site's view in time for an ACK
-  NodeId acked_with;       ///< as in Paired
-  ranpool::node::MapVersion acked_in = 0;
-  Life site_life = 0;  ///< that made its latest attempt
 
   Nanos release_due = 0;
 };

@@ -17,35 +17,29 @@ class HeldBlocks {
     }
   }
 
-  /// The place's lowest-numbered block from this one on, or null.
-  HeldBlock* first_from(const protocol::BlockId& id) const {
+  HeldBlock* find(const protocol::CopyId& id) const {
     Place* place = place_of(id.user);
     if (place == nullptr) return nullptr;
-    const auto first = place->lower_bound(id.seq);
-    return first == place->end() ? nullptr : &*first;
+    const auto found = place->find({id.run, id.seq});
+    return found == place->end() ? nullptr : &*found;
   }
-  HeldBlock* find(const protocol::BlockId& id) const {
-    HeldBlock* first = first_from(id);
-    return first != nullptr && first->id.seq == id.seq ? first : nullptr;
+  /// Visits the place's lowest block of each generation from each run.
+  template <typename Visit>
+  void for_each_lowest(UserId user, Visit&& visit) const {
+    Place* place = place_of(user);
+    if (place == nullptr) return;
+    for (auto block = place->begin(); block != place->end();
+         block = place->upper_bound({block->id.run, last_seq_of(block->id.seq)}))
+      visit(*block);
   }
-  /// The place's highest-numbered block, or null.
-  const HeldBlock* last(UserId user) const {
+  /// Visits the place's highest erased copy of each of the last two runs that have had one.
+  template <typename Visit>
+  void for_each_freed(UserId user, Visit&& visit) const {
     const Place* place = place_of(user);
-    return place == nullptr || place->empty() ? nullptr : &*place->rbegin();
-  }
-  /// The furthest that a protocol::Passing has named, or 0.
-  Seq passed(UserId user) const { return place_of(user) == nullptr ? 0 : place_of(user)->passed; }
-  /// Of one of the pool's sites. False if the arena is full.
-  bool note_passed(const protocol::BlockId& next) {
-    Place* place = make_place(next.user);
-    if (place != nullptr) place->passed = std::max(place->passed, next.seq);
-    return place != nullptr;
-  }
-  /// One more than the place's highest number that has been confirmed, or 0.
-  Seq synced(UserId user) const { return place_of(user) == nullptr ? 0 : place_of(user)->synced; }
-  /// Of a block that is held.
-  void note_synced(const protocol::BlockId& id) {
-    place_of(id.user)->synced = std::max(synced(id.user), id.seq + 1);
+    if (place == nullptr) return;
+    for (const Freed& freed : place->freed) {
+      if (freed.after > 0) visit(protocol::CopyId{freed.run, user, freed.after - 1});
+    }
   }
   /// Hints that the place will soon be looked at.
   void warm(UserId user) const { __builtin_prefetch(place_of(user)); }
@@ -54,7 +48,7 @@ class HeldBlocks {
   std::size_t size() const { return size_; }
 
   /// The block must be absent, and of one of the pool's sites. Null if the arena is full.
-  HeldBlock* insert(const protocol::BlockId& id) {
+  HeldBlock* insert(const protocol::CopyId& id) {
     Place* place = make_place(id.user);
     HeldBlock* block = place == nullptr ? nullptr : arena_.create<HeldBlock>();
     if (block == nullptr) return nullptr;
@@ -64,7 +58,14 @@ class HeldBlocks {
     return block;
   }
   void erase(HeldBlock& block) {
-    place_of(block.id.user)->erase(Place::s_iterator_to(block));
+    Place& place = *place_of(block.id.user);
+    auto& [last, earlier] = place.freed;
+    if (last.run != block.id.run) {
+      std::swap(last, earlier);
+      if (last.run != block.id.run) last = {block.id.run};
+    }
+    last.after = std::max(last.after, block.id.seq + 1);
+    place.erase(Place::s_iterator_to(block));
     arena_.destroy(&block);
     --size_;
   }
@@ -77,14 +78,17 @@ class HeldBlocks {
   }
 
  private:
-  struct SeqOf {
-    using type = Seq;
-    const Seq& operator()(const HeldBlock& block) const { return block.id.seq; }
+  struct KeyOf {
+    using type = std::pair<RunId, Seq>;
+    type operator()(const HeldBlock& block) const { return {block.id.run, block.id.seq}; }
   };
-  struct Place : boost::intrusive::set<HeldBlock, boost::intrusive::key_of_value<SeqOf>,
+  struct Freed {
+    RunId run = 0;
+    Seq after = 0;  ///< one more than the highest number, or 0
+  };
+  struct Place : boost::intrusive::set<HeldBlock, boost::intrusive::key_of_value<KeyOf>,
                                        boost::intrusive::constant_time_size<false>> {
-    Seq synced = 0;
-    Seq passed = 0;
+    std::array<Freed, 2> freed;  ///< the latest first
   };
 
   Place* make_place(UserId user) {

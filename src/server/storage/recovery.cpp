@@ -7,34 +7,32 @@ using namespace protocol;  // NOLINT(google-build-using-namespace): this file ro
 
 constexpr std::size_t kMostWanted = 1024;
 constexpr std::size_t kMostRecordBytes = KeptAttempt::kMostRecordBytes;
+// Not by today's settings: a record may be from before a carrier was narrowed, or lost antennas.
+constexpr std::size_t kLongestRecord =
+    KeptAttempt::kMostPerBlock * (wire_size<KeptAttempt>() + phy::sample_bytes(phy::kMaxStreams, phy::kMaxPrbs, 16));
 constexpr std::size_t kMostRunning = 8;
 constexpr Nanos kGiveUp = millis(50);
-// A disk that hangs must not keep users from ending.
-constexpr Slot kDiskPatience = slot_at(millis(250));
 // Behind everything that has a real deadline. Admission has left the time for it.
 constexpr Nanos kDeadline = millis(1000);
 
 }  // namespace
 
-Recovery::Recovery(Context& context, Peers& peers, Sites& sites, JobQueue& jobs, Store& store,
+Recovery::Recovery(Context& context, Sites& sites, JobQueue& jobs, Store& store,
                    Releaser& releaser)
     : context_(context),
-      peers_(peers),
       sites_(sites),
       jobs_(jobs),
       store_(store),
       releaser_(releaser),
       wanted_(context.arena, kMostWanted),
-      use_(context.settings.sites),
-      vouched_(context.settings.sites),
-      answers_(context, NodeId::upper(0)) {
+      use_(context.settings.sites) {
   running_.reserve(kMostRunning);
 }
 
 bool Recovery::on_site_datagram(const node::Datagram& datagram) {
   Site* site = sites_.find(datagram.envelope.from.index());
   if (site == nullptr) return false;
-  const auto is_its = [&](const BlockId& id) {
+  const auto is_its = [&](const CopyId& id) {
     return context_.settings.site_of_user(id.user) == site->index;
   };
   return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
@@ -76,6 +74,7 @@ Recovery::Wanted* Recovery::begin(Site& site, const RecordPart& part) {
   if (wanted == nullptr) return nullptr;
   std::ranges::fill(arrived, false);
   wanted->site = &site;
+  wanted->origin = part.origin;
   wanted->parts_missing = arrived.size();
   wanted->arrived = std::move(arrived);
   wanted->record = std::move(record);
@@ -87,10 +86,7 @@ Recovery::Wanted* Recovery::begin(Site& site, const RecordPart& part) {
 
 bool Recovery::on_part(Site& site, const RecordPart& part, Bytes bytes) {
   const std::size_t at = part.index * RecordPart::kBytes;
-  constexpr int kWidest = 16;
-  const std::size_t longest =
-      wire_size<KeptAttempt>() + phy::sample_bytes(context_.settings.phy, context_.settings.prbs, kWidest);
-  if (part.total > KeptAttempt::kMostPerBlock * longest || at >= part.total ||
+  if (part.total > kLongestRecord || at >= part.total ||
       bytes.size() != std::min(RecordPart::kBytes, part.total - at))
     return false;
   Wanted* wanted = wanted_.find(part.block);
@@ -137,7 +133,7 @@ void Recovery::start_jobs() {
 void Recovery::hold(const RedecodeJob& job, const Wanted& wanted) {
   const AttemptId attempt{job.attempts.front().allocation.slot,
                           static_cast<std::uint16_t>(wanted.site->index)};
-  store_.on_recovered({job.id, attempt}, job.block());
+  store_.on_recovered({.block = job.id, .attempt = attempt, .origin = wanted.origin}, job.block());
   context_.count(node::Counter::redecoded_blocks);
 }
 
@@ -174,86 +170,8 @@ void Recovery::forget(Wanted& wanted) {
 }
 
 void Recovery::tick() {
-  progresses_.raise_map(context_.host.known_map().version());
-  slots_unsaved_ = context_.lineages != nullptr && context_.lineages->owes_a_save() ? slots_unsaved_ + 1 : 0;
   while (!arriving_.empty() && context_.now > arriving_.front().heard + kGiveUp) forget(arriving_.front());
   start_jobs();
-}
-
-bool Recovery::on_vouch(const Vouch& vouch, Nanos sent) {
-  if (vouch.site >= vouched_.size()) return false;
-  peers_.on_version(vouch.site, vouch.saved);
-  peers_.on_removed(vouch.site, vouch.removed);
-  progresses_.raise(vouch.site, vouch.progress);
-  progresses_.raise_map(vouch.saved);
-  Vouched& known = vouched_[vouch.site];
-  if (vouch.boot == context_.boot && vouch.fenced >= known.fenced)
-    known = {vouch.fenced, std::max(known.sent, context_.steady(std::min(sent, context_.now))),
-             context_.host.life(), std::max(known.emptied, vouch.emptied)};
-  return true;
-}
-
-bool Recovery::on_passing(NodeId upper, const Passing& passing) {
-  const auto site = static_cast<std::size_t>(context_.settings.site_of_user(passing.next.user));
-  if (site >= vouched_.size()) return false;
-  if (store_.note_passed(passing.next)) releaser_.to(upper).add(passing);
-  return true;
-}
-
-bool Recovery::awaits_disk() const {
-  return context_.lineages != nullptr && context_.lineages->owes_a_save() && slots_unsaved_ < kDiskPatience;
-}
-
-bool Recovery::on_census(NodeId upper, const Census& census, Bytes blocks) {
-  // "None" from another shard than the site's would pass for proof.
-  if (census.site >= vouched_.size() || context_.settings.shard_of_site(census.site) != context_.shard)
-    return false;
-  peers_.on_removed(census.site, census.removed);
-  // The answer is also a promise to acknowledge nothing more to a site that has been replaced.
-  context_.incarnations.learn(context_, NodeId::site(census.site), census.site_start);
-  if (awaits_disk()) return true;
-  // A removed site may still run, and its open slots may yet add to what is held.
-  const Site* site = sites_.known(census.site);
-  if (site != nullptr && peers_.has_ended(census.site) &&
-      site->planned > slot_at(context_.now) - context_.timing.open_slots)
-    return true;
-  held_.clear();
-  std::uint16_t index = 0;
-  const bool good = for_each_entry<BlockId>(blocks, [&](const BlockId& from) {
-    HeldBlock* first = store_.blocks().first_from(from);
-    const HeldBlock* last = store_.blocks().last(from.user);
-    Held held{index++, first != nullptr ? first->id.seq : Held::kNone,
-              last != nullptr ? last->id.seq + 1 : 0};
-    held.is_first_hand = last != nullptr && (last->was_acked || last->acked_with);
-    held.is_passed = !census.wants_masks && from.seq > 0 && from.seq <= store_.blocks().passed(from.user);
-    held.synced = store_.blocks().synced(from.user);
-    for (Seq bit = 0; census.wants_masks && first != nullptr && bit < Held::kMaskBlocks; ++bit)
-      held.mask |= store_.holds({from.user, from.seq + bit}) ? std::uint64_t{1} << bit : 0;
-    if (first != nullptr && !census.wants_masks) releaser_.hurry(*first);
-    if (first != nullptr || held.after > 0 || held.is_passed ||
-        held.synced > (census.wants_masks ? from.seq : 0))
-      held_.push_back(held);
-    return index <= Census::kMostBlocks && context_.settings.site_of_user(from.user) == census.site;
-  });
-  if (!good) return false;
-  // A vouch lapses if another process may have held blocks in this server's name since.
-  const Vouched& vouch = vouched_[census.site];
-  const Nanos now = context_.steady(context_.now);
-  const bool intact = vouch.life == context_.host.life() && !peers_.host().was_long_cut_off(vouch.sent, now);
-  const auto length = static_cast<std::uint16_t>(held_.size() * wire_size<Held>());
-  answers_.readdress(upper);
-  // The upper node may be listening to a server that has been replaced, or may have forgotten the site's.
-  context_.incarnations.introduce(context_, NodeKind::kServer, answers_);
-  if (const NodeId of = NodeId::site(census.site); context_.lineages != nullptr)
-    answers_.add(Acquaintance{of, context_.incarnations.latest_of(context_, of)});
-  WireWriter entries = answers_.add(
-      Holding{census.site, census.round, store_.blocks().has_served(census.site), intact, vouch.fenced,
-              length, store_.has_unread_spool(), peers_.host().was_cut_off(vouch.sent, now),
-              peers_.newest_version(census.site), progresses_.of(census.site), vouch.emptied},
-      length);
-  for (const Held& held : held_) entries.put(held);
-  answers_.flush();
-  return true;
 }
 
 }  // namespace ranpool::server

@@ -5,14 +5,14 @@
 
 namespace ranpool::server {
 
-bool RedecodeJob::load(protocol::Context& context, const protocol::BlockId& of_block, Buffer of_record) {
+bool RedecodeJob::load(protocol::Context& context, const protocol::CopyId& of_block, Buffer of_record) {
   const protocol::Settings& settings = context.settings;
   id = of_block;
   record = std::move(of_record);
   WireReader reader(record.bytes());
   for (protocol::KeptAttempt kept; !reader.rest().empty();) {
     if (!reader.get(kept) || attempts.size() == attempts.capacity()) return false;
-    const protocol::PlanEntry entry{id, kept.first_prb, kept.prbs, kept.mcs, kept.transmission};
+    const protocol::PlanEntry entry{id.block(), kept.first_prb, kept.prbs, kept.mcs, kept.transmission};
     Bytes samples;
     if (!is_valid(settings, entry) || !protocol::is_plausible(kept.slot)) return false;
     if (kept.is_decoded()) {

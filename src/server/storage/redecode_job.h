@@ -12,7 +12,7 @@ namespace ranpool::server {
 /// blocks that pass stay passed, as they did then.
 struct RedecodeJob final : node::Job {
   /// False if the record is malformed, or there is no memory. One that is the block itself has `passed`.
-  bool load(protocol::Context& context, const protocol::BlockId& of_block, Buffer of_record);
+  bool load(protocol::Context& context, const protocol::CopyId& of_block, Buffer of_record);
   /// False if there is none left.
   bool next_combination();
   Bytes block() const { return {progress.data(), shape->bytes}; }
@@ -21,7 +21,7 @@ struct RedecodeJob final : node::Job {
   Nanos run_task(int task, phy::Phy& phy) override { return phy.decode(decoding, task); }
   Nanos finish(phy::Phy& phy) override;
 
-  protocol::BlockId id;
+  protocol::CopyId id;
   boost::container::static_vector<phy::Reception, protocol::KeptAttempt::kMostPerBlock> attempts;
   const phy::BlockShape* shape = nullptr;
   phy::Decoding decoding;

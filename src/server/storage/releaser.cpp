@@ -44,9 +44,7 @@ void Releaser::release(const HeldBlock& block) { write(block, block.bytes.bytes(
 
 void Releaser::write(const HeldBlock& block, Bytes bytes) {
   upper_of(block).outbox.add_with(
-      protocol::Release{block.id, block.partner, block.attempt.slot, block.snr, block.was_acked}, bytes);
-  if (block.acked_with)
-    upper_of(block).outbox.add(protocol::Paired{block.id, block.acked_with, block.acked_in});
+      protocol::Release{block.id, block.origin, block.partner, block.attempt.slot, block.snr}, bytes);
 }
 
 void Releaser::hurry(HeldBlock& block) { move(block, upper_of(block).wanted, 0); }
@@ -107,8 +105,8 @@ void Releaser::expire(Upper& upper) const {
 
 void Releaser::repeat(Upper& upper, Queue& queue) {
   // The messages about it, with their headers.
-  constexpr std::size_t kAround = wire_size<protocol::Release>() + wire_size<protocol::Paired>() +
-                                  wire_size<protocol::Repeat>() + 3 * fronthaul::kEcpriOverheadBytes;
+  constexpr std::size_t kAround = wire_size<protocol::Release>() +
+                                  wire_size<protocol::Repeat>() + 2 * fronthaul::kEcpriOverheadBytes;
   while (!queue.empty() && allowance_.has_room() && upper.pace.has_room()) {
     HeldBlock& block = queue.front();
     const std::size_t size = block.bytes.size() + kAround;
@@ -161,8 +159,17 @@ void Releaser::for_each_upper(bool has_spare_time, Speak speak) {
   }
 }
 
-void Releaser::release_wanted() {
-  for_each_upper(true, [&](Upper& upper) { repeat(upper, upper.wanted); });
+void Releaser::speak_of_blocks(Upper& upper) {
+  if (is_silent(upper)) return try_one(upper);
+  repeat(upper, upper.wanted);
+  repeat(upper, upper.forgotten);
+  remind(upper, upper.recent);
+  remind(upper, upper.old);
+}
+
+Nanos Releaser::release_remaining() {
+  for_each_upper(true, [&](Upper& upper) { speak_of_blocks(upper); });
+  return due_;
 }
 
 Nanos Releaser::on_time(bool has_spare_time) {
@@ -172,11 +179,7 @@ Nanos Releaser::on_time(bool has_spare_time) {
       upper.greeted = context_.now;
       upper.greet_gap = std::min(2 * upper.greet_gap, kGreetEvery);
     }
-    if (is_silent(upper)) return try_one(upper);
-    repeat(upper, upper.wanted);
-    repeat(upper, upper.forgotten);
-    remind(upper, upper.recent);
-    remind(upper, upper.old);
+    speak_of_blocks(upper);
   });
   return due_;
 }

@@ -22,8 +22,6 @@ class Releaser {
   /// The upper node waits for it, so it is the next to be repeated.
   void hurry(HeldBlock& block);
   void on_lacking(HeldBlock& block);
-  /// It leaves with the next releases.
-  protocol::Outbox& to(NodeId upper) { return uppers_[upper.index()].outbox; }
   /// For a repeat. The block is null if it has been confirmed meanwhile.
   void on_receipt(NodeId from, HeldBlock* block);
   /// Whether to read the datagram: not if it is from an earlier life.
@@ -35,8 +33,8 @@ class Releaser {
   void keep_in_touch(int site);
   /// Whether it has had time to answer.
   bool misses_upper_of(int site) const;
-  /// In place of `on_time`, for a server that has left: it says nothing that it has not been asked for.
-  void release_wanted();
+  /// In place of `on_time`, for a server that has left: it speaks only of the blocks that it holds.
+  Nanos release_remaining();
   Nanos on_time(bool has_spare_time);
 
  private:
@@ -70,6 +68,7 @@ class Releaser {
   void repeat(Upper& upper, Queue& queue);
   void remind(Upper& upper, Queue& queue);
   void try_one(Upper& upper);
+  void speak_of_blocks(Upper& upper);
   static void flush(Upper& upper);
   /// At most once a slot.
   template <typename Speak>

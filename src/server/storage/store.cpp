@@ -48,25 +48,25 @@ Store::Store(protocol::Context& context, Peers& peers, Sites& sites, Releaser& r
   spool_.restore([this](const protocol::Copy& copy, Bytes bytes) { return restore(copy, bytes); });
 }
 
-bool Store::has_room(const protocol::PlanEntry& entry) {
+bool Store::has_room(const protocol::CopyId& id, std::uint8_t above_mark) {
   const std::size_t limit = context_.settings.held_bytes;
-  if (entry.above_mark >= protocol::Settings::kWindow) return false;
+  if (above_mark >= protocol::Settings::kWindow) return false;
   // One upper node's absence must not take the others' room.
   if (bytes_ + spool_.held_by_others() < limit / 4 * 3 ||
-      bytes_of_upper(entry.block.user) < limit / 2 / bytes_by_upper_.size() / context_.settings.shards)
+      bytes_of_upper(id.user) < limit / 2 / bytes_by_upper_.size() / context_.settings.shards)
     return true;
   // Nor may the blocks of a site that has gone, which stay when their upper node is back.
-  if (bytes_of_site(entry.block.user) < limit / 4 / bytes_by_site_.size() &&
-      releaser_.hears_upper_of(entry.block.user))
+  if (bytes_of_site(id.user) < limit / 4 / bytes_by_site_.size() &&
+      releaser_.hears_upper_of(id.user))
     return true;
   if (context_.planted(PlantedBug::kNoRoomAtTheMark)) return false;
   // Later blocks wait for the one at the mark, so it has a quarter that they cannot take.
-  if (holds(entry.block)) return true;
-  if (entry.above_mark != 0) return false;
+  if (holds(id)) return true;
+  if (above_mark != 0) return false;
   if (at_mark_bytes_ < limit / 4 / context_.settings.shards) return true;
   // That quarter can fill with blocks whose ACKs were lost, while refused ones keep their retries out of the
   // plans. So a block that the upper layers would take at once always gets in: at most one for each user.
-  return releaser_.hears_upper_of(entry.block.user) && !holds({entry.block.user, entry.block.seq - 1});
+  return releaser_.hears_upper_of(id.user) && !holds({id.run, id.user, id.seq - 1});
 }
 
 std::size_t& Store::bytes_of_upper(UserId user) {
@@ -74,7 +74,7 @@ std::size_t& Store::bytes_of_upper(UserId user) {
 }
 
 bool Store::is_sound(const protocol::Copy& copy, Bytes bytes) {
-  const protocol::BlockId& id = copy.block;
+  const protocol::CopyId& id = copy.block;
   return sites_.find(copy.attempt.site) != nullptr &&
          context_.settings.site_of_user(id.user) == copy.attempt.site &&
          protocol::is_plausible(copy.attempt.slot) &&
@@ -94,7 +94,7 @@ HeldBlock* Store::insert(const protocol::Copy& copy, Bytes bytes) {
   block->attempt = copy.attempt;
   block->at_mark = copy.at_mark;
   block->snr = copy.snr;
-  block->site_life = copy.site_life;
+  block->origin = copy.origin;
   bytes_ += size;
   bytes_of_upper(copy.block.user) += size;
   bytes_of_site(copy.block.user) += size;
@@ -118,7 +118,6 @@ HeldBlock* Store::hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t di
     if (copy.attempt.slot > block->attempt.slot) {
       block->attempt = copy.attempt;
       block->snr = copy.snr;
-      block->site_life = copy.site_life;
     }
     return block;
   }
@@ -169,11 +168,7 @@ void Store::detach(HeldBlock& block) {
   block.copy_hook.unlink();
 }
 
-Life Store::life_of_site(const HeldBlock& block) const {
-  return std::max(context_.incarnations.life_of(NodeId::site(block.attempt.site)), Life{1});
-}
-
-bool Store::pair(HeldBlock& block, NodeId partner, bool partner_knows_later_life) {
+bool Store::pair(HeldBlock& block, NodeId partner) {
   if (peers_.is_down(partner) || !context_.settings.apart(context_.self, partner)) {
     if (!block.copy_hook.is_linked()) wanted_.push_front(block);
     return false;
@@ -183,29 +178,15 @@ bool Store::pair(HeldBlock& block, NodeId partner, bool partner_knows_later_life
   block.partner = partner;
   block.partner_epoch = peers_.epoch(partner);
   block.copy_time = context_.now;
-  // A site that has been replaced may still run, and the upper node has ended its users.
-  const bool may_ack = !partner_knows_later_life && block.site_life >= life_of_site(block);
-  if (!may_ack) block.ack = HeldBlock::Ack::kWithheld;
-  // To a server that does not know the time yet, every block seems fresh.
-  if (may_ack && is_fresh(block.attempt) && context_.now > slot_start(block.attempt.slot)) {
-    block.was_acked |= peers_.is_surely_in_view(block.attempt.site, partner);
-    if (!block.was_acked)
-      std::tie(block.acked_with, block.acked_in) = std::pair(partner, peers_.version_of(block.attempt.site));
-  }
   Partner& state = partners_[peers_.place(partner)];
   state.paired.push_back(block);
   ++state.count;
   ++paired_;
-  return may_ack;
+  return true;
 }
 
-void Store::write_copy(const HeldBlock& block, protocol::Outbox& outbox) const {
-  protocol::Copy copy = block.as_copy();
-  // A holder that knows the site's users to have ended must refuse it, even if this server does not know.
-  const int site = block.attempt.site;
-  copy.version = is_fresh(block.attempt) ? peers_.served(site) : peers_.version_of(site);
-  copy.site_life = block.site_life < life_of_site(block) ? 0 : block.site_life;
-  outbox.add_with(copy, block.bytes.bytes());
+void Store::write_copy(const HeldBlock& block, protocol::Outbox& outbox) {
+  outbox.add_with(block.as_copy(), block.bytes.bytes());
 }
 
 void Store::send_copy(HeldBlock& block, NodeId preferred, NodeId avoided) {
@@ -268,32 +249,20 @@ void Store::on_recovered(const protocol::Copy& copy, Bytes bytes) {
 
 bool Store::on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes) {
   if (!is_sound(copy, bytes)) return false;
-  if (!peers_.on_version(copy.attempt.site, copy.version)) return true;
-  // No ACK may rest on it. Its sender tries again once it is too late for one.
-  if (peers_.is_ended(copy.attempt.site, copy.version) && is_fresh(copy.attempt)) return true;
   HeldBlock* block = hold(copy, bytes, history::digest(bytes), copy.at_mark && is_fresh(copy.attempt));
   if (block == nullptr) return true;
   if (context_.settings.apart(context_.self, from)) block->heard_from = from;
-  if (pair(*block, from, copy.site_life == 0)) acknowledge(*block);
+  if (pair(*block, from)) acknowledge(*block);
   releaser_.release(*block);
-  protocol::Outbox& outbox = peers_.to(from, context_.now + context_.timing.heartbeat);
-  if (copy.site_life < life_of_site(*block)) {
-    outbox.add(protocol::OutlivedReceipt{
-        copy.block, context_.incarnations.latest_of(context_, NodeId::site(copy.attempt.site))});
-  } else {
-    outbox.add(protocol::Receipt{copy.block});
-  }
+  peers_.to(from, context_.now + context_.timing.heartbeat).add(protocol::Receipt{copy.block});
   return true;
 }
 
-void Store::on_receipt(NodeId from, const protocol::BlockId& id, const protocol::Latest& site) {
+void Store::on_receipt(NodeId from, const protocol::CopyId& id) {
   HeldBlock* block = blocks_.find(id);
-  // The site may not reach that server, and must be told to stop, or to take a later life.
-  if (block != nullptr && site.start.life != 0)
-    context_.incarnations.learn(context_, NodeId::site(block->attempt.site), site);
   if (block != nullptr && context_.settings.apart(context_.self, from)) block->heard_from = from;
   repair_wait_ = kShortestRepairWait;
-  if (block == nullptr || is_paired(*block) || !pair(*block, from, block->site_life < site.start.life))
+  if (block == nullptr || is_paired(*block) || !pair(*block, from))
     return;
   if (block->ack == HeldBlock::Ack::kOnReceipt) acknowledge(*block);
 }
@@ -304,18 +273,15 @@ bool Store::on_confirms(Bytes payload) {
     return protocol::for_each_entry<protocol::Confirm>(
         payload, [&](const protocol::Confirm& confirm) { visit(confirm.block); });
   };
-  for_each([&](const protocol::BlockId& id) { blocks_.warm(id.user); });
-  for_each([&](const protocol::BlockId& id) {
+  for_each([&](const protocol::CopyId& id) { blocks_.warm(id.user); });
+  for_each([&](const protocol::CopyId& id) {
     const HeldBlock* block = blocks_.find(id);
     if (block == nullptr) return;
     prefetch_to_write(block, sizeof *block);
     prefetch_to_write(block->bytes.data() - Buffer::kHeaderBytes, 1);
   });
-  return for_each([&](const protocol::BlockId& id) {
-    HeldBlock* block = blocks_.find(id);
-    if (block == nullptr) return;
-    blocks_.note_synced(id);
-    forget(*block);
+  return for_each([&](const protocol::CopyId& id) {
+    if (HeldBlock* block = blocks_.find(id)) forget(*block);
   });
 }
 

@@ -21,15 +21,13 @@ class Store {
   /// Takes some of the restored blocks into its care. Returns when to go on.
   Nanos catch_up();
 
-  bool holds(const protocol::BlockId& id) { return blocks_.find(id) != nullptr; }
-  HeldBlock* find(const protocol::BlockId& id) { return blocks_.find(id); }
+  bool holds(const protocol::CopyId& id) { return blocks_.find(id) != nullptr; }
+  HeldBlock* find(const protocol::CopyId& id) { return blocks_.find(id); }
   const HeldBlocks& blocks() const { return blocks_; }
-  /// As in HeldBlocks.
-  bool note_passed(const protocol::BlockId& next) { return blocks_.note_passed(next); }
   /// Its disk may have more blocks than it holds.
   bool has_unread_spool() const { return spool_.is_unread(); }
-  /// Whether there is memory to admit the block.
-  bool has_room(const protocol::PlanEntry& entry);
+  /// Whether there is memory to admit the block. `above_mark` is as in its PlanEntry.
+  bool has_room(const protocol::CopyId& id, std::uint8_t above_mark);
 
   struct Passed {
     protocol::Copy copy;
@@ -43,11 +41,10 @@ class Store {
   /// The block was acknowledged long ago, and has been decoded again.
   void on_recovered(const protocol::Copy& copy, Bytes bytes);
 
-  void write_copy(const HeldBlock& block, protocol::Outbox& outbox) const;
+  static void write_copy(const HeldBlock& block, protocol::Outbox& outbox);
   /// Whether the message was good.
   bool on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes);
-  /// `site` is as in an OutlivedReceipt.
-  void on_receipt(NodeId from, const protocol::BlockId& id, const protocol::Latest& site = {});
+  void on_receipt(NodeId from, const protocol::CopyId& id);
   /// Confirm entries. Returns whether they were good.
   bool on_confirms(Bytes payload);
   void on_peer_change(NodeId peer, Peers::Change change);
@@ -73,11 +70,8 @@ class Store {
   void forget(HeldBlock& block);
   /// Takes the block out of its queue, as one that wants a copy.
   void detach(HeldBlock& block);
-  /// Counts on the partner's copy, unless the partner has been silent too long. Returns whether an ACK may
-  /// follow. None may if either of the two knows a later life of the site than the attempt's.
-  bool pair(HeldBlock& block, NodeId partner, bool partner_knows_later_life);
-  /// The latest that this server knows of.
-  Life life_of_site(const HeldBlock& block) const;
+  /// Counts on the partner's copy, unless the partner has been silent too long. Returns whether it does.
+  bool pair(HeldBlock& block, NodeId partner);
   /// Sends to `preferred` if it can be reached, and otherwise to the next of the site's servers that can.
   void send_copy(HeldBlock& block, NodeId preferred, NodeId avoided);
   /// An ACK may still wait for its copy.

@@ -43,9 +43,9 @@ bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& atte
     decoding.receptions[decoding.reception_count++] = kept.reception;
   };
   if (entry.transmission > 0 || attempt.is_cut())
-    soft_.forget_unkept(entry.block, {attempt.kept_from, slot.slot}, attempt.is_cut());
+    soft_.forget_unkept(attempt.id(), {attempt.kept_from, slot.slot}, attempt.is_cut());
   if (entry.transmission > 0) {
-    SoftStore::Block* soft = soft_.find(entry.block);
+    SoftStore::Block* soft = soft_.find(attempt.id());
     Slot last = slot_at(kLongAgo);
     for (int transmission = 0; soft != nullptr && transmission < entry.transmission; ++transmission) {
       const Kept* kept = soft->earlier(entry, transmission);
@@ -60,7 +60,7 @@ bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& atte
   }
   // A block that is decoded in parts may need more attempts than HARQ has before it starts afresh.
   if (entry.transmission > 0 || attempt.is_cut()) {
-    Progress earlier = soft_.take_progress(entry);
+    Progress earlier = soft_.take_progress(attempt.id(), entry);
     job.progress = std::move(earlier.bytes);
     job.is_unkept = earlier.is_unkept;
   }
@@ -92,9 +92,9 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
     takeovers_.push_back({slot.slot, entry.block.user});
   }
   // An earlier attempt passed, and its ACK was late or lost. The radio unit must still have that attempt.
-  const HeldBlock* held = entry.waited > 0 ? store_.find(entry.block) : nullptr;
+  const HeldBlock* held = entry.waited > 0 ? store_.find(attempt.id()) : nullptr;
   const bool is_held = held != nullptr && KeptSlots{attempt.kept_from, slot.slot}.has(held->attempt.slot);
-  const Progress whole = entry.transmission > 0 || attempt.is_cut() ? soft_.find_whole(entry) : Progress{};
+  const Progress whole = entry.transmission > 0 || attempt.is_cut() ? soft_.find_whole(attempt.id(), entry) : Progress{};
   if (is_held || whole.bytes) {
     if (entry.transmission > 0) {
       context.host.history().record(history::Combine{slot.slot, entry.block.user, entry.block.seq,
@@ -109,7 +109,7 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
   auto job = parts_.jobs.make<DecodeJob>();
   if (!job) return;
   job->attempt = slot.id_of(attempt);
-  job->entry = entry;
+  job->id = attempt.id();
   job->shape = &attempt.shape();
   job->task_count = attempt.code_blocks;
   if (!gather(*job, slot, attempt)) {
@@ -144,9 +144,9 @@ void Decoder::on_job_done(Arena::Ptr<DecodeJob> job) {
   // time.
   const bool is_whole = job->passed && job->is_unkept;
   if (is_whole || (!job->crc_passed && (job->decoding.resume || decoded > 0) &&
-                   store_.find(job->entry.block) == nullptr)) {
+                   store_.find(job->id) == nullptr)) {
     const phy::Allocation& of = job->decoding.receptions[job->decoding.reception_count - 1].allocation;
-    soft_.keep_progress(job->entry.block, {job->progress, of, job->is_unkept, is_whole});
+    soft_.keep_progress(job->id, {job->progress, of, job->is_unkept, is_whole});
   }
   const auto [slot, found] = find_attempt(slots_, job->attempt.site, job->attempt.slot, job->attempt.index);
   if (found == nullptr || found->job != job.get()) return;
@@ -165,11 +165,11 @@ void Decoder::on_job_done(Arena::Ptr<DecodeJob> job) {
 void Decoder::pass(UplinkSlot& slot, Attempt& attempt, Bytes block, std::uint64_t digest, protocol::Snr snr) {
   const protocol::AttemptId id = slot.id_of(attempt);
   const Store::Passed passed{
-      {.block = attempt.entry.block,
+      {.block = attempt.id(),
        .attempt = id,
        .at_mark = attempt.entry.above_mark == 0,
        .snr = snr,
-       .site_life = slot.site_life},
+       .origin = attempt.origin},
       slot.partner,
       slot.site_hears_partner,
       !attempt.mine && parts_.context.now > slot_start(slot.slot) + parts_.context.timing.hedge};
@@ -183,7 +183,7 @@ void Decoder::pass(UplinkSlot& slot, Attempt& attempt, Bytes block, std::uint64_
 // An ACK would have no third copy.
 void Decoder::hand_to_site(UplinkSlot& slot, Attempt& attempt, Bytes block) {
   using protocol::DecodedPart;
-  const protocol::BlockId& id = attempt.entry.block;
+  const protocol::CopyId id = attempt.id();
   protocol::Outbox& site = parts_.sites.to(*slot.site);
   site.add(protocol::Verdict{slot.id_of(attempt), id, false, {}, true});
   for (std::size_t at = 0; at < block.size(); at += DecodedPart::kBytes) {
@@ -198,7 +198,7 @@ void Decoder::fail(UplinkSlot& slot, Attempt& attempt, DecodeJob& job) {
   const protocol::PlanEntry& entry = attempt.entry;
   // A part that fails says as much of the decoder as a whole block does.
   const bool in_part = attempt.is_cut() && job.has_passed_all_tasks();
-  parts_.sites.to(*slot.site).add(protocol::Verdict{job.attempt, entry.block, false, {}, in_part});
+  parts_.sites.to(*slot.site).add(protocol::Verdict{job.attempt, attempt.id(), false, {}, in_part});
   // Having decoded with some soft state missing, leave the partner its chance with what it has. It also
   // gets a block's last chance, in case this decoder is at fault.
   if (job.decoding.reception_count > entry.transmission &&
@@ -207,7 +207,7 @@ void Decoder::fail(UplinkSlot& slot, Attempt& attempt, DecodeJob& job) {
   }
   const int latest = job.decoding.reception_count - 1;
   Kept kept{job.decoding.receptions[latest], job.samples[latest]};
-  soft_.keep(entry.block, std::move(kept));
+  soft_.keep(attempt.id(), std::move(kept));
   attempt.kept = true;
   resolve(attempt, false);
 }
@@ -232,7 +232,7 @@ void Decoder::resolve(Attempt& attempt, bool passed) {
   if (!passed || std::exchange(attempt.passed, true)) return;
   attempt.samples = {};
   if (attempt.entry.transmission > 0 || attempt.entry.waited > 0 || attempt.kept)
-    soft_.forget(attempt.entry.block);
+    soft_.forget(attempt.id());
 }
 
 void Decoder::close(UplinkSlot& slot, Attempt& attempt) {
@@ -244,7 +244,7 @@ void Decoder::close(UplinkSlot& slot, Attempt& attempt) {
     return;
   Kept kept = room_for_samples(slot, attempt);
   if (kept.buffer && attempt.samples.copy_to(slot.slot, kept.buffer.data()))
-    soft_.keep(attempt.entry.block, std::move(kept));
+    soft_.keep(attempt.id(), std::move(kept));
 }
 
 }  // namespace ranpool::server

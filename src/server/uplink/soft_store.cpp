@@ -37,7 +37,7 @@ const Kept* SoftStore::Block::earlier(const protocol::PlanEntry& entry, int tran
 SoftStore::SoftStore(protocol::Context& context, Peers& peers)
     : context_(context), peers_(peers), blocks_(context.arena, 1 << 12) {}
 
-SoftStore::Block* SoftStore::touch(const protocol::BlockId& id) {
+SoftStore::Block* SoftStore::touch(const protocol::CopyId& id) {
   Block* block = blocks_.find(id);
   if (block == nullptr) block = blocks_.insert(id);
   if (block == nullptr) return nullptr;
@@ -47,7 +47,7 @@ SoftStore::Block* SoftStore::touch(const protocol::BlockId& id) {
   return block;
 }
 
-void SoftStore::keep(const protocol::BlockId& id, Kept kept) {
+void SoftStore::keep(const protocol::CopyId& id, Kept kept) {
   const std::size_t transmission = kept.reception.allocation.transmission;
   // A block starts afresh after its last transmission, and only its progress is then of use.
   if (transmission + 1 == phy::kMaxTransmissions) {
@@ -61,28 +61,28 @@ void SoftStore::keep(const protocol::BlockId& id, Kept kept) {
   block->kept[transmission] = std::move(kept);
 }
 
-void SoftStore::keep_progress(const protocol::BlockId& id, Progress progress) {
+void SoftStore::keep_progress(const protocol::CopyId& id, Progress progress) {
   Block* block = touch(id);
   if (block != nullptr && (progress.is_whole || !block->progress.is_whole))
     block->progress = std::move(progress);
 }
 
-Progress SoftStore::take_progress(const protocol::PlanEntry& entry) {
-  Block* block = blocks_.find(entry.block);
+Progress SoftStore::take_progress(const protocol::CopyId& id, const protocol::PlanEntry& entry) {
+  Block* block = blocks_.find(id);
   return block != nullptr && block->progress.is_for(entry) ? std::exchange(block->progress, {}) : Progress{};
 }
 
-Progress SoftStore::find_whole(const protocol::PlanEntry& entry) {
-  const Block* block = blocks_.find(entry.block);
+Progress SoftStore::find_whole(const protocol::CopyId& id, const protocol::PlanEntry& entry) {
+  const Block* block = blocks_.find(id);
   return block != nullptr && block->progress.is_whole && block->progress.is_for(entry) ? block->progress
                                                                                        : Progress{};
 }
 
-void SoftStore::keep_alive(const protocol::BlockId& id) {
+void SoftStore::keep_alive(const protocol::CopyId& id) {
   if (blocks_.find(id) != nullptr) touch(id);
 }
 
-void SoftStore::forget_unkept(const protocol::BlockId& id, KeptSlots slots, bool in_parts) {
+void SoftStore::forget_unkept(const protocol::CopyId& id, KeptSlots slots, bool in_parts) {
   Block* block = blocks_.find(id);
   if (block == nullptr) return;
   for (Kept& kept : block->kept) {
@@ -93,31 +93,32 @@ void SoftStore::forget_unkept(const protocol::BlockId& id, KeptSlots slots, bool
   if (!in_parts) block->progress = {};
 }
 
-void SoftStore::forget(const protocol::BlockId& id) {
+void SoftStore::forget(const protocol::CopyId& id) {
   if (Block* block = blocks_.find(id)) blocks_.erase(*block);
 }
 
-bool SoftStore::prepare(const protocol::PlanEntry& entry, NodeId partner) {
-  const Block* block = touch(entry.block);
+bool SoftStore::prepare(const protocol::CopyId& id, const protocol::PlanEntry& entry, NodeId partner) {
+  const Block* block = touch(id);
   bool all = true;
   for (std::uint8_t transmission = 0; transmission < entry.transmission; ++transmission) {
     if (block != nullptr && block->earlier(entry, transmission) != nullptr) continue;
     if (context_.settings.soft_state == protocol::SoftState::kNone) continue;
     // A partner that is down may only be a stranger, as the owner is to a new standby in a large pool.
-    peers_.to(partner).add(protocol::Fetch{entry.block, transmission});
+    peers_.to(partner).add(protocol::Fetch{id, transmission});
     all &= peers_.is_down(partner);
   }
   return all;
 }
 
-void SoftStore::send(NodeId partner, const protocol::BlockId& id, int transmission) {
+void SoftStore::send(NodeId partner, const protocol::CopyId& id, int transmission) {
   const Block* block = blocks_.find(id);
   if (block == nullptr || transmission >= std::ssize(block->kept)) return;
   const auto& [reception, buffer] = block->kept[transmission];
   if (!buffer || block->arrived[transmission] != buffer.size()) return;
   const phy::Allocation& allocation = reception.allocation;
   protocol::SoftChunk chunk{
-      .entry = {id, allocation.first_prb, allocation.prbs, allocation.mcs, allocation.transmission},
+      .entry = {id.block(), allocation.first_prb, allocation.prbs, allocation.mcs, allocation.transmission},
+      .run = id.run,
       .slot = allocation.slot,
       .width = reception.width};
   const Bytes all(reception.data, buffer.size());
@@ -137,7 +138,7 @@ bool SoftStore::on_chunk(const protocol::SoftChunk& chunk, Bytes bytes) {
   const phy::Allocation allocation = allocation_of(context_.settings, chunk.slot, entry);
   const std::size_t size = phy::sample_bytes(context_.settings.phy, allocation.prbs, chunk.width);
   if (chunk.offset + bytes.size() > size) return false;
-  Block* block = touch(entry.block);
+  Block* block = touch({chunk.run, entry.block.user, entry.block.seq});
   if (block == nullptr) return true;
   Kept& kept = block->kept[entry.transmission];
   std::size_t& arrived = block->arrived[entry.transmission];

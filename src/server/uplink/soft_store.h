@@ -56,24 +56,24 @@ class SoftStore {
     const Kept* earlier(const protocol::PlanEntry& entry, int transmission) const;
   };
 
-  Block* find(const protocol::BlockId& id) { return blocks_.find(id); }
-  void keep(const protocol::BlockId& id, Kept kept);
-  void keep_progress(const protocol::BlockId& id, Progress progress);
+  Block* find(const protocol::CopyId& id) { return blocks_.find(id); }
+  void keep(const protocol::CopyId& id, Kept kept);
+  void keep_progress(const protocol::CopyId& id, Progress progress);
   /// With no bytes unless there is some for a block of that shape.
-  Progress take_progress(const protocol::PlanEntry& entry);
+  Progress take_progress(const protocol::CopyId& id, const protocol::PlanEntry& entry);
   /// The same for a whole block, which stays.
-  Progress find_whole(const protocol::PlanEntry& entry);
+  Progress find_whole(const protocol::CopyId& id, const protocol::PlanEntry& entry);
   /// A plan names the block, whether or not it is granted.
-  void keep_alive(const protocol::BlockId& id);
-  void forget(const protocol::BlockId& id);
+  void keep_alive(const protocol::CopyId& id);
+  void forget(const protocol::CopyId& id);
   /// Forgets what rests on attempts that the site has dropped. A block that is decoded `in_parts` might never
   /// end without its progress, so that is only marked.
-  void forget_unkept(const protocol::BlockId& id, KeptSlots slots, bool in_parts);
+  void forget_unkept(const protocol::CopyId& id, KeptSlots slots, bool in_parts);
 
   /// A retransmission is planned: keeps what is here alive, and asks for the rest. Returns whether all is
   /// here.
-  bool prepare(const protocol::PlanEntry& entry, NodeId partner);
-  void send(NodeId partner, const protocol::BlockId& id, int transmission);
+  bool prepare(const protocol::CopyId& id, const protocol::PlanEntry& entry, NodeId partner);
+  void send(NodeId partner, const protocol::CopyId& id, int transmission);
   /// Whether the message was good.
   bool on_chunk(const protocol::SoftChunk& chunk, Bytes bytes);
 
@@ -81,7 +81,7 @@ class SoftStore {
   void tick();
 
  private:
-  Block* touch(const protocol::BlockId& id);
+  Block* touch(const protocol::CopyId& id);
 
   protocol::Context& context_;
   Peers& peers_;

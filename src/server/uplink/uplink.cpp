@@ -31,6 +31,7 @@ bool Uplink::on_site_datagram(const node::Datagram& datagram) {
   if (site == nullptr) return false;
   UplinkSlot* slot = nullptr;
   std::size_t next_entry = 0;
+  protocol::Origin origin;
   return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload, Bytes& rest) {
     switch (type) {
       case fronthaul::SampleRun::kType:
@@ -55,8 +56,11 @@ bool Uplink::on_site_datagram(const node::Datagram& datagram) {
           }
           slot = on_plan_header(datagram, *site, header);
           next_entry = header.first;
+          origin = {header.run};
           return true;
         });
+      case protocol::Origin::kType:
+        return for_each_entry<protocol::Origin>(payload, [&](const protocol::Origin& said) { origin = said; });
       case protocol::KeptFrom::kType:
         return for_each_entry<protocol::KeptFrom>(payload, [&](const protocol::KeptFrom& kept) {
           if (slot != nullptr && next_entry < slot->attempts.size())
@@ -64,12 +68,12 @@ bool Uplink::on_site_datagram(const node::Datagram& datagram) {
         });
       case PlanEntry::kType:
         return slot == nullptr || for_each_entry<PlanEntry>(payload, [&](const auto& entry) {
-                 return on_plan_entry(*slot, next_entry++, entry);
+                 return on_plan_entry(*slot, next_entry++, entry, origin);
                });
       case protocol::Probe::kType:
         return for_each_entry<protocol::Probe>(payload, [&](const auto& probe) {
           // A server whose clock is too far out to take the site's plans stands aside.
-          if (is_in_window(probe.slot) && parts_.peers.on_view(site->index, probe.version))
+          if (is_in_window(probe.slot))
             parts_.sites.on_probe(*site, probe.slot);
           return true;
         });
@@ -95,16 +99,17 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
     parts_.admission.policy().on_round_trip(
         context.now, header.delay_from_owner + (datagram.arrived - datagram.envelope.sent) +
                          2 * (context.settings.fibre_delay - context.settings.fibre_of(site.index)));
-  if (!is_in_window(header.slot) || !parts_.peers.on_view(site.index, header.version)) return nullptr;
+  if (!is_in_window(header.slot)) return nullptr;
   UplinkSlot& slot = slots_.at(site, header.slot);
   if (slot.site != nullptr && slot.slot == header.slot) {
-    return slot.site_life == datagram.envelope.life ? &slot : nullptr;
+    return slot.run == header.run && slot.site_boot == datagram.envelope.boot ? &slot : nullptr;
   }
   close(slot);
   const bool is_owner = header.pair.owner == context.self;
   slot = {.site = &site,
           .slot = header.slot,
-          .site_life = datagram.envelope.life,
+          .run = header.run,
+.site_boot = datagram.envelope.boot,
           .partner = header.pair.other_than(context.self),
           .is_owner = is_owner,
           .site_hears_partner = is_owner ? header.hears_standby : header.hears_owner,
@@ -117,18 +122,21 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
   return &slot;
 }
 
-bool Uplink::on_plan_entry(UplinkSlot& slot, std::size_t index, const PlanEntry& entry) {
+bool Uplink::on_plan_entry(UplinkSlot& slot, std::size_t index, const PlanEntry& entry, protocol::Origin origin) {
   const protocol::Settings& settings = parts_.context.settings;
   if (index >= slot.attempts.size() || !is_valid(settings, entry) ||
       settings.site_of_user(entry.block.user) != slot.site->index) {
     return false;
   }
-  if (slot.attempts[index].entry.prbs != 0) return true;
-  slot.attempts[index].entry = entry;
-  admission_.measure(slot.attempts[index]);
-  if (entry.transmission == 0 && (entry.waited > 0 || slot.attempts[index].is_cut()))
-    soft_.keep_alive(entry.block);
-  if (entry.transmission > 0 && !soft_.prepare(entry, slot.partner)) Sites::on_missing_soft_state(*slot.site);
+  Attempt& attempt = slot.attempts[index];
+  if (attempt.entry.prbs != 0) return true;
+  attempt.entry = entry;
+  attempt.run = slot.run;
+  attempt.origin = origin;
+  admission_.measure(attempt);
+  if (entry.transmission == 0 && (entry.waited > 0 || attempt.is_cut())) soft_.keep_alive(attempt.id());
+  if (entry.transmission > 0 && !soft_.prepare(attempt.id(), entry, slot.partner))
+    Sites::on_missing_soft_state(*slot.site);
   if (--slot.missing_entries == 0) admission_.on_plan(slot);
   return true;
 }
@@ -140,7 +148,7 @@ UplinkSlot* Uplink::on_samples(const node::Datagram& datagram, Slot number) {
                        : since > timing.finish_target ? Counter::rx_late
                                                       : Counter::rx_on_time);
   UplinkSlot* slot = slots_.find(datagram.envelope.from.index(), number);
-  if (slot == nullptr || slot->site_life != datagram.envelope.life) return nullptr;
+  if (slot == nullptr || slot->site_boot != datagram.envelope.boot) return nullptr;
   prefetch_to_write(slot->attempts.span().data(),
                     std::min(slot->attempts.size(), kUsualAttempts) * sizeof(Attempt));
   return slot;
@@ -239,7 +247,7 @@ void Uplink::on_copy(const protocol::Copy& copy) {
     return;
   }
   Attempt& attempt = slot->attempts[copy.attempt.index];
-  if (attempt.entry.block == copy.block) decoder_.resolve(attempt, true);
+  if (attempt.id() == copy.block) decoder_.resolve(attempt, true);
   send_verdicts_if_all(*slot);
 }
 

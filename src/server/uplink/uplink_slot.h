@@ -8,6 +8,8 @@ namespace ranpool::server {
 /// One entry of a plan, as one server of the pair sees it.
 struct Attempt {
   protocol::PlanEntry entry;  ///< `prbs` is 0 until it arrives
+  RunId run = 0;
+  protocol::Origin origin;
   fronthaul::SampleRuns samples;
   Work work;
   std::int32_t link_bytes = 0;
@@ -23,6 +25,7 @@ struct Attempt {
   bool in_flight = false;
   Slot kept_from = slot_at(kLongAgo);  ///< its site has dropped the block's attempts from before
 
+  protocol::CopyId id() const { return {run, entry.block.user, entry.block.seq}; }
   const phy::BlockShape& shape() const { return phy::shape(entry.prbs, entry.mcs); }
   /// Otherwise the site has all of the block's attempts, or the block itself.
   bool has_unkept() const { return kept_from != slot_at(kLongAgo); }
@@ -33,7 +36,9 @@ struct Attempt {
 struct UplinkSlot {
   Site* site = nullptr;
   Slot slot = 0;
-  Life site_life = 0;
+  /// Of the first plan that came. A clone of the site may send another, and samples for it.
+  RunId run = 0;
+  Boot site_boot = 0;
   NodeId partner;
   bool is_owner = false;
   bool site_hears_partner = true;

@@ -1,0 +1,44 @@
+#include "server/storage/census.h"
+
+namespace ranpool::server {
+namespace {
+
+using protocol::Held;
+using protocol::Holding;
+
+// They fit one datagram. Only a place with blocks of thousands of users or runs could have more.
+constexpr std::size_t kMostEntries = 2048;
+
+}  // namespace
+
+bool CensusTaker::on_census(NodeId upper, const protocol::Census& census) {
+  const protocol::Settings& settings = context_.settings;
+  const auto places = static_cast<std::uint32_t>(settings.users_per_site());
+  // "None" from another shard than the site's would pass for the server's word.
+  if (census.site >= settings.sites || settings.shard_of_site(census.site) != context_.shard ||
+      census.first > places)
+    return false;
+  const HeldBlocks& blocks = store_.blocks();
+  Holding holding{census.site, census.round, census.first,
+                  blocks.has_served(census.site) ? census.first : places, store_.has_unread_spool()};
+  entries_.clear();
+  for (; holding.next < places && entries_.size() < Holding::kEnough; ++holding.next) {
+    const UserId user = census.site * places + holding.next;
+    blocks.for_each_freed(user, [&](const protocol::CopyId& id) { entries_.push_back({id, true}); });
+    blocks.for_each_lowest(user, [&](HeldBlock& block) {
+      releaser_.hurry(block);
+      if (entries_.size() < kMostEntries) {
+        entries_.push_back({block.id, false});
+      } else {
+        holding.unread = true;
+      }
+    });
+  }
+  holding.length = static_cast<std::uint16_t>(entries_.size() * wire_size<Held>());
+  if (answers_.to() != upper) answers_.readdress(upper);
+  WireWriter out = answers_.add(holding, holding.length);
+  for (const Held& held : entries_) out.put(held);
+  return true;
+}
+
+}  // namespace ranpool::server
