@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/composer.h"
-#include "protocol/messages.h"
+#include "protocol/ledger_messages.h"
 #include "protocol/port_shares.h"
 #include "protocol/timing.h"
 

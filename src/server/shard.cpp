@@ -40,7 +40,6 @@ class Shard final : public node::Node {
   void on_datagram(const node::Datagram& datagram, Nanos now) override {
     context_.now = now;
     if (datagram.envelope.shard != context_.shard) return context_.count(node::Counter::missteered_datagrams);
-    peers_.host().note_reached(datagram.envelope.from, context_.steady(datagram.arrived));
     // One that has left still answers for what it holds, until that is confirmed.
     const bool is_deaf = drain_.has_left() && datagram.envelope.from.kind() != NodeKind::kUpper;
     if (is_deaf || store_.is_catching_up() || !context_.accepts(datagram)) return;
@@ -174,8 +173,9 @@ class Shard final : public node::Node {
             if (HeldBlock* block = store_.find(lacking.block)) releaser_.on_lacking(*block);
           });
         case Census::kType:
-          return for_each_entry<Census>(
-              payload, [&](const Census& census) { return census_.on_census(datagram.envelope.from, census); });
+          return for_each_entry<Census>(payload, [&](const Census& census) {
+            return census_.on_census(datagram.envelope.from, census);
+          });
         case Hello::kType:
           return for_each_entry<Hello>(
               payload, [&](const Hello& hello) { releaser_.on_hello(datagram.envelope.from, hello); });

@@ -78,8 +78,9 @@ Bytes Format::pad(std::uint8_t* write, std::size_t size) {
 
 Reading Format::read(Bytes file, const Visit& visit) const {
   const Format first(owner_, 1);
-  return starts_with(file, Bytes(first.header_).first(kPreambleBytes)) ? first.read_as<FirstRecord>(file, visit)
-                                                                       : read_as<Record>(file, visit);
+  return starts_with(file, Bytes(first.header_).first(kPreambleBytes))
+             ? first.read_as<FirstRecord>(file, visit)
+             : read_as<Record>(file, visit);
 }
 
 template <typename Stored>

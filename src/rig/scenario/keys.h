@@ -64,9 +64,13 @@ void scenario_keys(S& s, const Key& key) {
              "ignore_site_boot",
              "confirm_unsynced",
              "reuse_numbers",
-             "trust_stale_map",
-             "trust_old_report",
-             "end_added_site"});
+             "same_run",
+             "any_digest",
+             "drop_below_cursor",
+             "late_in_order",
+             "no_open_digests",
+             "ask_nobody",
+             "trust_successor"});
 }
 
 }  // namespace ranpool::rig

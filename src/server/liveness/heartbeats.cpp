@@ -37,7 +37,6 @@ bool Heartbeats::is_silent() const {
 void Heartbeats::on_datagram(const node::Datagram& datagram, Nanos now) {
   context_.now = now;
   const NodeId from = datagram.envelope.from;
-  liveness_.note_reached(from, context_.steady(datagram.arrived));
   if (is_silent() || !context_.accepts(datagram)) return;
   const auto on_hello = [&](const Hello& hello) {
     if (!liveness_.hear(datagram, now)) return;

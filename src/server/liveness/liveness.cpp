@@ -85,21 +85,6 @@ bool Liveness::hear(const node::Datagram& datagram, Nanos now) {
   return true;
 }
 
-void Liveness::note_reached(NodeId from, Nanos arrived) {
-  const auto note = [&](std::atomic<Nanos>& reached, Nanos limit, std::atomic<Nanos>& cut_off) {
-    const Nanos last = reached.load(kRelaxed);
-    // Seldom, since all shards read it.
-    if (arrived < last + kSlotTime) return;
-    if (arrived > last + limit) cut_off = last + limit;
-    reached = arrived;
-  };
-  note(reached_, kLongCutOff, long_cut_off_);
-  // A site stops nobody, and a server's own domain may be cut off with it.
-  const bool is_server = from.kind() == NodeKind::kServer && from.index() < settings_.servers;
-  if (from.kind() == NodeKind::kUpper || (is_server && settings_.apart(self_, from)))
-    note(witnessed_, protocol::kCutOff, cut_off_);
-}
-
 void Liveness::on_hello(NodeId server, const protocol::Hello& hello) {
   change(peer(server), [&](State& state) {
     state.hears_me = hello.hears_you;

@@ -29,8 +29,6 @@ class Liveness {
     std::uint64_t stalled = 0;  ///< as Hello::stalled
     bool operator==(const State&) const = default;
   };
-  /// Long enough for it to be taken for dead, and for another to start and serve in its place.
-  static constexpr Nanos kLongCutOff = millis(250);
   /// In the order in which a shard goes through them.
   enum class Stage : std::uint8_t { kStarting, kServing, kRetiring, kLeft };
 
@@ -52,18 +50,6 @@ class Liveness {
   /// Returns whether to read the datagram: not if it is from a life known to be dead.
   bool hear(const node::Datagram& datagram, Nanos now);
   void on_hello(NodeId server, const protocol::Hello& hello);
-  /// For any datagram. While they come, no other process has this server's address. These three take
-  /// times as Context::steady gives them.
-  void note_reached(NodeId from, Nanos arrived);
-  /// Whether none has come for kCutOff, at any time after that one, from a node that could tell of such a
-  /// process.
-  bool was_cut_off(Nanos after, Nanos now) const {
-    return now > witnessed_ + protocol::kCutOff || cut_off_ >= after;
-  }
-  /// The same for kLongCutOff, and any node.
-  bool was_long_cut_off(Nanos after, Nanos now) const {
-    return now > reached_ + kLongCutOff || long_cut_off_ >= after;
-  }
   /// These do nothing if the server has been heard after `since`. They return whether anything changed.
   bool suspect(NodeId server, Nanos since);
   bool lose(NodeId server, Nanos since);
@@ -132,10 +118,6 @@ class Liveness {
   std::atomic<std::size_t> contact_count_ = 0;
   std::atomic<std::uint64_t> version_ = 0;
   std::atomic<Nanos> lagged_ = kLongAgo;
-  std::atomic<Nanos> reached_ = kLongAgo;
-  std::atomic<Nanos> witnessed_ = kLongAgo;
-  std::atomic<Nanos> cut_off_ = kLongAgo;  ///< when the last such silence had become one
-  std::atomic<Nanos> long_cut_off_ = kLongAgo;
   alignas(64) mutable SpinLock lock_;
 };
 

@@ -5,8 +5,8 @@
 
 namespace ranpool::server {
 
-/// Tells an upper node what this shard holds and has freed of a site. It reads the store's index, so a site that
-/// it has never served costs nothing, and a backlog costs one entry for each user.
+/// Tells an upper node what this shard holds and has freed of a site. It reads the store's index, so a site
+/// that it has never served costs nothing, and a backlog costs one entry for each user.
 class CensusTaker {
  public:
   CensusTaker(protocol::Context& context, const Store& store, Releaser& releaser)

@@ -23,7 +23,7 @@ struct HeldBlock : boost::intrusive::set_base_hook<boost::intrusive::link_mode<b
   std::uint32_t partner_epoch = 0;  ///< kPaired holds only while this is the partner's epoch
   Nanos copy_time = 0;              ///< when it was last sent, or paired
   Ack ack = Ack::kByPartner;
-  NodeId heard_from;       ///< only for the history, which must not take the pairing's word
+  NodeId heard_from;  ///< only for the history, which must not take the pairing's word
 
   Nanos release_due = 0;
 };

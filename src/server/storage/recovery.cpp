@@ -9,7 +9,8 @@ constexpr std::size_t kMostWanted = 1024;
 constexpr std::size_t kMostRecordBytes = KeptAttempt::kMostRecordBytes;
 // Not by today's settings: a record may be from before a carrier was narrowed, or lost antennas.
 constexpr std::size_t kLongestRecord =
-    KeptAttempt::kMostPerBlock * (wire_size<KeptAttempt>() + phy::sample_bytes(phy::kMaxStreams, phy::kMaxPrbs, 16));
+    KeptAttempt::kMostPerBlock *
+    (wire_size<KeptAttempt>() + phy::sample_bytes(phy::kMaxStreams, phy::kMaxPrbs, 16));
 constexpr std::size_t kMostRunning = 8;
 constexpr Nanos kGiveUp = millis(50);
 // Behind everything that has a real deadline. Admission has left the time for it.
@@ -17,8 +18,7 @@ constexpr Nanos kDeadline = millis(1000);
 
 }  // namespace
 
-Recovery::Recovery(Context& context, Sites& sites, JobQueue& jobs, Store& store,
-                   Releaser& releaser)
+Recovery::Recovery(Context& context, Sites& sites, JobQueue& jobs, Store& store, Releaser& releaser)
     : context_(context),
       sites_(sites),
       jobs_(jobs),

@@ -6,13 +6,12 @@
 
 namespace ranpool::server {
 
-/// A server's part in finding a block that the upper node lacks: it releases one that it holds, or decodes one
-/// again from its site's record. The upper node repeats what it wants, so whatever is dropped here costs only
-/// time.
+/// A server's part in finding a block that the upper node lacks: it releases one that it holds, or decodes
+/// one again from its site's record. The upper node repeats what it wants, so whatever is dropped here costs
+/// only time.
 class Recovery {
  public:
-  Recovery(protocol::Context& context, Sites& sites, JobQueue& jobs, Store& store,
-           Releaser& releaser);
+  Recovery(protocol::Context& context, Sites& sites, JobQueue& jobs, Store& store, Releaser& releaser);
 
   /// Whether the datagram was good.
   bool on_site_datagram(const node::Datagram& datagram);

@@ -105,8 +105,8 @@ void Releaser::expire(Upper& upper) const {
 
 void Releaser::repeat(Upper& upper, Queue& queue) {
   // The messages about it, with their headers.
-  constexpr std::size_t kAround = wire_size<protocol::Release>() +
-                                  wire_size<protocol::Repeat>() + 2 * fronthaul::kEcpriOverheadBytes;
+  constexpr std::size_t kAround =
+      wire_size<protocol::Release>() + wire_size<protocol::Repeat>() + 2 * fronthaul::kEcpriOverheadBytes;
   while (!queue.empty() && allowance_.has_room() && upper.pace.has_room()) {
     HeldBlock& block = queue.front();
     const std::size_t size = block.bytes.size() + kAround;

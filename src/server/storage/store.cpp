@@ -56,8 +56,7 @@ bool Store::has_room(const protocol::CopyId& id, std::uint8_t above_mark) {
       bytes_of_upper(id.user) < limit / 2 / bytes_by_upper_.size() / context_.settings.shards)
     return true;
   // Nor may the blocks of a site that has gone, which stay when their upper node is back.
-  if (bytes_of_site(id.user) < limit / 4 / bytes_by_site_.size() &&
-      releaser_.hears_upper_of(id.user))
+  if (bytes_of_site(id.user) < limit / 4 / bytes_by_site_.size() && releaser_.hears_upper_of(id.user))
     return true;
   if (context_.planted(PlantedBug::kNoRoomAtTheMark)) return false;
   // Later blocks wait for the one at the mark, so it has a quarter that they cannot take.
@@ -262,8 +261,7 @@ void Store::on_receipt(NodeId from, const protocol::CopyId& id) {
   HeldBlock* block = blocks_.find(id);
   if (block != nullptr && context_.settings.apart(context_.self, from)) block->heard_from = from;
   repair_wait_ = kShortestRepairWait;
-  if (block == nullptr || is_paired(*block) || !pair(*block, from))
-    return;
+  if (block == nullptr || is_paired(*block) || !pair(*block, from)) return;
   if (block->ack == HeldBlock::Ack::kOnReceipt) acknowledge(*block);
 }
 

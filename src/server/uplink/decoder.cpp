@@ -94,7 +94,8 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
   // An earlier attempt passed, and its ACK was late or lost. The radio unit must still have that attempt.
   const HeldBlock* held = entry.waited > 0 ? store_.find(attempt.id()) : nullptr;
   const bool is_held = held != nullptr && KeptSlots{attempt.kept_from, slot.slot}.has(held->attempt.slot);
-  const Progress whole = entry.transmission > 0 || attempt.is_cut() ? soft_.find_whole(attempt.id(), entry) : Progress{};
+  const Progress whole =
+      entry.transmission > 0 || attempt.is_cut() ? soft_.find_whole(attempt.id(), entry) : Progress{};
   if (is_held || whole.bytes) {
     if (entry.transmission > 0) {
       context.host.history().record(history::Combine{slot.slot, entry.block.user, entry.block.seq,
@@ -143,8 +144,8 @@ void Decoder::on_job_done(Arena::Ptr<DecodeJob> job) {
   // What passed stays, however the attempt ends. But CRCs that passed a wrong block must not be believed next
   // time.
   const bool is_whole = job->passed && job->is_unkept;
-  if (is_whole || (!job->crc_passed && (job->decoding.resume || decoded > 0) &&
-                   store_.find(job->id) == nullptr)) {
+  if (is_whole ||
+      (!job->crc_passed && (job->decoding.resume || decoded > 0) && store_.find(job->id) == nullptr)) {
     const phy::Allocation& of = job->decoding.receptions[job->decoding.reception_count - 1].allocation;
     soft_.keep_progress(job->id, {job->progress, of, job->is_unkept, is_whole});
   }
@@ -231,8 +232,7 @@ void Decoder::resolve(Attempt& attempt, bool passed) {
   drop_work(attempt);
   if (!passed || std::exchange(attempt.passed, true)) return;
   attempt.samples = {};
-  if (attempt.entry.transmission > 0 || attempt.entry.waited > 0 || attempt.kept)
-    soft_.forget(attempt.id());
+  if (attempt.entry.transmission > 0 || attempt.entry.waited > 0 || attempt.kept) soft_.forget(attempt.id());
 }
 
 void Decoder::close(UplinkSlot& slot, Attempt& attempt) {

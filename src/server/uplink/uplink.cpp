@@ -60,7 +60,8 @@ bool Uplink::on_site_datagram(const node::Datagram& datagram) {
           return true;
         });
       case protocol::Origin::kType:
-        return for_each_entry<protocol::Origin>(payload, [&](const protocol::Origin& said) { origin = said; });
+        return for_each_entry<protocol::Origin>(payload,
+                                                [&](const protocol::Origin& said) { origin = said; });
       case protocol::KeptFrom::kType:
         return for_each_entry<protocol::KeptFrom>(payload, [&](const protocol::KeptFrom& kept) {
           if (slot != nullptr && next_entry < slot->attempts.size())
@@ -73,8 +74,7 @@ bool Uplink::on_site_datagram(const node::Datagram& datagram) {
       case protocol::Probe::kType:
         return for_each_entry<protocol::Probe>(payload, [&](const auto& probe) {
           // A server whose clock is too far out to take the site's plans stands aside.
-          if (is_in_window(probe.slot))
-            parts_.sites.on_probe(*site, probe.slot);
+          if (is_in_window(probe.slot)) parts_.sites.on_probe(*site, probe.slot);
           return true;
         });
       default:
@@ -109,7 +109,7 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
   slot = {.site = &site,
           .slot = header.slot,
           .run = header.run,
-.site_boot = datagram.envelope.boot,
+          .site_boot = datagram.envelope.boot,
           .partner = header.pair.other_than(context.self),
           .is_owner = is_owner,
           .site_hears_partner = is_owner ? header.hears_standby : header.hears_owner,
@@ -122,7 +122,8 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
   return &slot;
 }
 
-bool Uplink::on_plan_entry(UplinkSlot& slot, std::size_t index, const PlanEntry& entry, protocol::Origin origin) {
+bool Uplink::on_plan_entry(UplinkSlot& slot, std::size_t index, const PlanEntry& entry,
+                           protocol::Origin origin) {
   const protocol::Settings& settings = parts_.context.settings;
   if (index >= slot.attempts.size() || !is_valid(settings, entry) ||
       settings.site_of_user(entry.block.user) != slot.site->index) {

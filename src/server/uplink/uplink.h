@@ -27,7 +27,8 @@ class Uplink {
   bool is_in_window(Slot number) const;
   /// Null if the plan is of no use here.
   UplinkSlot* on_plan_header(const node::Datagram& datagram, Site& site, const protocol::PlanHeader& header);
-  bool on_plan_entry(UplinkSlot& slot, std::size_t index, const protocol::PlanEntry& entry, protocol::Origin origin);
+  bool on_plan_entry(UplinkSlot& slot, std::size_t index, const protocol::PlanEntry& entry,
+                     protocol::Origin origin);
   UplinkSlot* on_samples(const node::Datagram& datagram, Slot number);
   bool on_run(UplinkSlot& slot, const node::Datagram& datagram, const fronthaul::SampleRun& run,
               Bytes messages);
