@@ -24,11 +24,12 @@ constexpr Nanos kMemoryRefusalLasts = millis(4);
 Custody::Custody(Context& context, Mac& mac, MutableBytes memory)
     : context_(context),
       mac_(mac),
-      kept_(context, memory),
-      view_(context, mac, kept_),
-      marks_(context, mac, kept_, view_),
-      joiner_(context, mac, kept_, marks_),
-      recaller_(context, mac, kept_, view_) {
+      memory_(context.settings, memory),
+      kept_(context, memory_),
+      run_(context, mac, memory_, kept_),
+      roll_(context, mac, memory_, kept_, run_),
+      marks_(context, mac, kept_, run_, roll_),
+      recaller_(context, mac, kept_, run_, roll_) {
   allowed_.reserve(Settings::kMaxBlocksPerPlan);
   kept_.for_each_block(
       [&](const BlockId& id, const KeptAttempt& last) { mac.on_kept(id.user, id.seq, last.prbs, last.mcs); });
@@ -46,8 +47,8 @@ bool Custody::has_room(const PlannedBlock& block) {
 }
 
 void Custody::on_ack(const BlockId& block, Slot slot) {
-  view_.on_ack(block, slot);
-  marks_.on_ack(block);
+  roll_.on_ack(block, slot);
+  marks_.on_mark_moved(block.user);
   servers_full_until_ = kLongAgo;
 }
 
@@ -55,7 +56,6 @@ void Custody::on_memory_refusal() { servers_full_until_ = context_.now + kMemory
 
 std::span<const PlannedBlock> Custody::plan(Slot slot) {
   using node::Counter;
-  joiner_.tick();
   const std::span<const PlannedBlock> blocks = mac_.plan(slot);
   // Blocks that the MAC does not offer would never yield their room.
   if (kept_.fullness() >= kFullForLaterBlocks && is_all_safe() &&
@@ -65,17 +65,17 @@ std::span<const PlannedBlock> Custody::plan(Slot slot) {
                            [&](const BlockId& id) { return mac_.is_idle(id.user, id.seq); });
   }
   const bool is_full = kept_.fullness() >= kFullForLaterBlocks;
-  if (!is_joining() && !is_full && context_.now >= servers_full_until_) return blocks;
+  if (run_.is_serving() && !is_full && context_.now >= servers_full_until_) return blocks;
   allowed_.clear();
   for (const PlannedBlock& block : blocks) {
-    if (!is_joining() && has_room(block)) {
+    if (run_.is_serving() && has_room(block)) {
       allowed_.push_back(block);
       continue;
     }
-    context_.count(is_joining() ? Counter::refused_for_joining
-                   : is_full    ? Counter::refused_kept
-                                : Counter::refused_for_memory);
-    if (is_full && !is_joining()) yield_room(block);
+    context_.count(!run_.is_serving() ? Counter::refused_for_joining
+                   : is_full          ? Counter::refused_kept
+                                      : Counter::refused_for_memory);
+    if (is_full && run_.is_serving()) yield_room(block);
     const bool has_no_room = kept_.fullness() >= 1 || context_.now < servers_full_until_;
     mac_.on_outcome(block, {.end = history::End::kRefused,
                             .t = context_.now,
@@ -110,7 +110,10 @@ bool Custody::may_go_on(const PlannedBlock& block, const KeptSamples::Block& kep
 
 std::optional<Slot> Custody::make_room(const PlannedBlock& block) {
   KeptSamples::Block* kept = kept_of(block);
-  if (kept == nullptr || kept->is_decoded) return std::nullopt;
+  if (kept == nullptr) return std::nullopt;
+  // Servers combine no attempts of two runs.
+  if (kept->run != run_.id()) kept_.start_afresh(*kept);
+  if (kept->is_decoded) return std::nullopt;
   if (!may_go_on(block, *kept)) kept_.start_afresh(*kept);
   if (kept->has_all_attempts) return std::nullopt;
   return kept_.first_slot(*kept).value_or(block.allocation.slot);
@@ -118,15 +121,23 @@ std::optional<Slot> Custody::make_room(const PlannedBlock& block) {
 
 // Nothing else would ever free memory. The block is being planned, so it has no ACK that rests on these.
 void Custody::yield_room(const PlannedBlock& block) {
-  if (KeptSamples::Block* kept = is_all_safe() ? kept_of(block) : nullptr) kept_.start_afresh(*kept);
+  if (KeptSamples::Block* kept = is_all_safe() ? kept_of(block) : nullptr) kept_.yield_samples(*kept);
 }
 
 bool Custody::keep(const PlannedBlock& block, int width, Bytes samples) {
   const phy::Allocation& at = block.allocation;
-  const KeptAttempt attempt{at.slot, at.first_prb,    at.prbs,
-                            at.mcs,  at.transmission, static_cast<std::uint8_t>(width)};
-  view_.on_sent(at.slot);
-  if (kept_.keep({at.user, block.seq}, attempt, samples)) return true;
+  const KeptAttempt attempt{at.slot,
+                            at.first_prb,
+                            at.prbs,
+                            at.mcs,
+                            at.transmission,
+                            static_cast<std::uint8_t>(width),
+                            static_cast<std::uint8_t>(context_.settings.phy.streams())};
+  // Its user has been ended since it was planned.
+  if (block.seq < mac_.mark(at.user)) return false;
+  roll_.on_sent(at.slot);
+  if (kept_.keep({run_.id(), at.user, block.seq}, run_.origin({at.user, block.seq}), attempt, samples))
+    return true;
   context_.count(node::Counter::attempts_not_kept);
   yield_room(block);
   return false;
@@ -153,53 +164,87 @@ bool Custody::on_decoded(const DecodedPart& part, Bytes bytes) {
 
 void Custody::report(Slot slot, Pair pair) {
   pair_ = pair;
-  // Its silence is what lets the upper node end its users.
-  if (!is_removed() || !context_.host.duty(context_.self).has_left())
-    marks_.report(slot, pair, joiner_.standing(), joiner_.awaits());
+  if (!is_silent_) marks_.report(slot, pair);
   recaller_.tick(pair.owner);
+}
+
+void Custody::try_to_seal() {
+  if (!kept_.has_strays() && marks_.is_all_echoed()) run_.seal();
+}
+
+void Custody::begin_next_run() {
+  run_.renew();
+  roll_.on_new_run();
+  marks_.start_over();
+}
+
+bool Custody::on_recorded(const Recorded& recorded) {
+  if (run_.phase() == Run::Phase::kFresh && !run_.is_recorded()) {
+    if (recorded.first < run_.least_generation() || !can_end(first_seq(recorded.first))) return false;
+    const UserId places = context_.settings.users_per_site();
+    const UserId first_user = context_.self.index() * places;
+    for (UserId user = first_user; user - first_user < places; ++user) {
+      const BlockId first{user, first_seq(recorded.first)};
+      // A new MAC has the first generation already.
+      if (recorded.first == 0) run_.attach(first);
+      marks_.on_vacancy({first});
+    }
+  }
+  run_.on_recorded(recorded.is_sealed);
+  return true;
 }
 
 bool Custody::from_upper(const node::Datagram& datagram) {
   if (datagram.envelope.from != NodeId::upper(context_.settings.upper_of_site(context_.self.index())))
     return false;
   marks_.on_upper(datagram.envelope);
-  joiner_.on_upper(datagram.envelope.boot);
-  return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
-    switch (type) {
-      case Mark::kType:
-        return for_each_entry<Mark>(payload, [&](const Mark& echo) { return marks_.on_echo(echo.block); });
-      case Overtaken::kType:
-        return for_each_entry<Overtaken>(payload, [&](const Overtaken& echo) { marks_.on_echo(echo); });
-      case Safe::kType:
-        return for_each_entry<Safe>(payload, [&](const Safe& safe) { return joiner_.on_safe(safe.block); });
-      case Vacancy::kType:
-        return for_each_entry<Vacancy>(payload, [&](const Vacancy& vacancy) {
-          return count_of(vacancy.block.seq) == 0 && joiner_.on_safe(vacancy.block);
-        });
-      case View::kType:
-        return for_each_entry<View>(payload, [&](const View& view, Bytes members) {
-          if (view.site == context_.boot) joiner_.on_added(view.site_since);
-          return view_.on_view(datagram.envelope.boot, view, members);
-        });
-      case Welcome::kType:
-        return for_each_entry<Welcome>(payload, [&](const Welcome& welcome, Bytes places) {
-          return joiner_.on_welcome(welcome, places);
-        });
-      case Introduction::kType:
-        // One to a message, so that the answers are bounded too.
-        return payload.size() == wire_size<Introduction>() &&
-               for_each_entry<Introduction>(payload,
-                                            [&](const auto& said) { joiner_.on_introduction(said); });
-      case Settled::kType:
-        return for_each_entry<Settled>(payload, [&](const Settled& settled) { joiner_.on_settled(settled); });
-      case Want::kType:
-        return joiner_.standing() == Standing::kAsking ||
-               for_each_entry<Want>(payload,
-                                    [&](const Want& want) { return recaller_.on_want(want, pair_); });
-      default:
-        return type == Hello::kType;
-    }
+  std::optional<RunId> named;
+  const bool good = fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+    if (type == RunContext::kType)
+      return for_each_entry<RunContext>(payload, [&](const RunContext& context) { named = context.run; });
+    if (!named) return type == Hello::kType;
+    return named != run_.id() || for_this_run(datagram.envelope.boot, type, payload);
   });
+  if (named != run_.id()) return good;
+  marks_.on_named();
+  if (run_.phase() != Run::Phase::kServing && run_.is_recorded() && roll_.is_own() &&
+      turnover().is_informed()) {
+    roll_.save();
+    run_.serve();
+  }
+  return good;
+}
+
+bool Custody::for_this_run(Boot upper, std::uint8_t type, Bytes payload) {
+  if (type == Recorded::kType)
+    return for_each_entry<Recorded>(payload, [&](const Recorded& recorded) { return on_recorded(recorded); });
+  if (type == Roll::kType) {
+    return for_each_entry<Roll>(
+        payload, [&](const Roll& roll, Bytes members) { return roll_.on_roll(upper, roll, members); });
+  }
+  // The rest is about users.
+  if (!memory_.has_users()) return true;
+  switch (type) {
+    case Mark::kType:
+      return for_each_entry<Mark>(payload, [&](const Mark& echo) { return marks_.on_echo(echo.block); });
+    case Safe::kType:
+      return for_each_entry<Safe>(payload, [&](const Safe& safe) { return marks_.on_safe(safe.block); });
+    case Vacancy::kType:
+      return for_each_entry<Vacancy>(payload,
+                                     [&](const Vacancy& vacancy) { return marks_.on_vacancy(vacancy); });
+    case Want::kType:
+      return for_each_entry<Want>(payload, [&](const Want& want) { return recaller_.on_want(want, pair_); });
+    case Lacking::kType:
+      return for_each_entry<Lacking>(payload,
+                                     [&](const Lacking& said) { recaller_.on_lacking(said.block, pair_); });
+    case Confirm::kType:
+      return for_each_entry<Confirm>(payload, [&](const Confirm& confirm) {
+        KeptSamples::Block* block = kept_.find_copy(confirm.block);
+        if (block != nullptr && block->is_stray()) kept_.drop(*block);
+      });
+    default:
+      return type == Hello::kType;
+  }
 }
 
 bool Custody::from_server(NodeId server, std::uint8_t type, Bytes payload) {

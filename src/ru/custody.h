@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ru/joiner.h"
+#include "ru/mark_reporter.h"
 #include "ru/recaller.h"
 
 namespace ranpool::ru {
@@ -9,7 +9,7 @@ namespace ranpool::ru {
 /// lets an attempt go only if the upper node would take the block, and its samples can be kept until then.
 class Custody {
  public:
-  /// `memory` is as for KeptSamples.
+  /// `memory` is as for KeptMemory.
   Custody(protocol::Context& context, Mac& mac, MutableBytes memory);
 
   /// The MAC's plan, less what has been refused here. Valid until the next call.
@@ -26,7 +26,7 @@ class Custody {
   void on_memory_refusal();
   /// Whether a refusal for memory would last, since nothing that is on its way frees any.
   bool would_wait_for_mark(const PlannedBlock& block) const {
-    return !is_joining() && !is_at_mark(block) && is_all_safe();
+    return run_.is_serving() && !is_at_mark(block) && is_all_safe();
   }
   /// Once a slot.
   void report(Slot slot, protocol::Pair pair);
@@ -37,21 +37,21 @@ class Custody {
   /// The same for one message.
   bool from_server(NodeId server, std::uint8_t type, Bytes payload);
 
-  void on_heard() { joiner_.on_heard(); }
-  void on_presence(const node::Envelope& from, Slot heard) { joiner_.on_presence(from, heard); }
-  void rejoin() { joiner_.rejoin(); }
-  bool is_joining() const { return joiner_.is_joining(); }
+  /// The MAC is barred, and has no open block. The run is sealed if the upper node has all that it needs.
+  void try_to_seal();
+  void begin_next_run();
+  /// A site that has left and is removed has nothing to report.
+  void set_silent(bool is_silent) { is_silent_ = is_silent; }
+
   bool is_recalling() const { return recaller_.is_recalling(); }
-  /// Whether blocks of its earlier users may still be on their way to the application.
-  bool may_have_orphans() const { return is_joining() || joiner_.awaits() != 0; }
-  bool is_removed() const { return joiner_.is_removed(); }
+  const Run& run() const { return run_; }
   const Turnover& turnover() const { return marks_.turnover(); }
-  const SiteView& view() const { return view_; }
+  const SiteRoll& roll() const { return roll_; }
   bool is_all_safe() const { return marks_.is_all_safe(); }
 
  private:
   struct Arriving {
-    protocol::BlockId id;
+    protocol::CopyId id;
     std::vector<std::uint8_t> bytes;
     std::uint64_t missing = 0;  ///< a bit for each part. The widest block has under 40
   };
@@ -65,15 +65,19 @@ class Custody {
   bool may_go_on(const PlannedBlock& block, const KeptSamples::Block& kept);
   void yield_room(const PlannedBlock& block);
   bool on_decoded(const protocol::DecodedPart& part, Bytes bytes);
+  bool for_this_run(Boot upper, std::uint8_t type, Bytes payload);
+  bool on_recorded(const protocol::Recorded& recorded);
 
   protocol::Context& context_;
   Mac& mac_;
+  KeptMemory memory_;
   KeptSamples kept_;
-  SiteView view_;
+  Run run_;
+  SiteRoll roll_;
   MarkReporter marks_;
-  Joiner joiner_;
   Recaller recaller_;
   protocol::Pair pair_;
+  bool is_silent_ = false;
   Nanos servers_full_until_ = kLongAgo;
   /// The one block whose attempts stay whatever memory they take, and the slot of its latest.
   protocol::BlockId favoured_;

@@ -12,10 +12,11 @@ fronthaul::Assembly* home_of(const fronthaul::Piece& piece, const DownlinkGate::
 
 }  // namespace
 
-DownlinkGate::DownlinkGate(protocol::Context& context, const protocol::ClockCheck& clock,
+DownlinkGate::DownlinkGate(protocol::Context& context, const protocol::ClockCheck& clock, const Run& run,
                            const Turnover& turnover, Radio& radio)
     : context_(context),
       clock_(clock),
+      run_(run),
       turnover_(turnover),
       radio_(radio),
       slots_(context.timing.open_slots),
@@ -55,9 +56,8 @@ DownlinkGate::Gathering* DownlinkGate::open(const protocol::SlotContext& slot,
 bool DownlinkGate::on_manifest(Gathering& slot, const protocol::Manifest& manifest) {
   if (manifest.eaxc >= context_.settings.carriers_per_site || manifest.sections > context_.settings.prbs)
     return false;
-  // What was meant for an earlier start may have been aired by it, whatever this one's clock says.
-  if (manifest.site_boot != context_.boot && !context_.planted(protocol::PlantedBug::kIgnoreSiteBoot))
-    return true;
+  // What was meant for an earlier run may have been aired by it, whatever this one's clock says.
+  if (manifest.run != run_.id() && !context_.planted(protocol::PlantedBug::kIgnoreSiteBoot)) return true;
   auto& sections = slot.carriers[manifest.eaxc].sections;
   if (sections.empty()) sections = {context_.arena, manifest.sections};
   return sections.size() == manifest.sections;

@@ -8,17 +8,18 @@
 #include "protocol/clock_check.h"
 #include "protocol/outbox.h"
 #include "ru/radio.h"
+#include "ru/run.h"
 #include "ru/turnover.h"
 
 namespace ranpool::ru {
 
 /// Lets a carrier's slot on the air only if it is whole, in time, and of one submission for this very slot
-/// and this start of the site. Owner and standby encode the same bytes, so their datagrams may be mixed, and
+/// and this run of the site. Owner and standby encode the same bytes, so their datagrams may be mixed, and
 /// come in any order.
 class DownlinkGate {
  public:
-  DownlinkGate(protocol::Context& context, const protocol::ClockCheck& clock, const Turnover& turnover,
-               Radio& radio);
+  DownlinkGate(protocol::Context& context, const protocol::ClockCheck& clock, const Run& run,
+               const Turnover& turnover, Radio& radio);
 
   struct Gathering;
   /// Where the messages under this context go; null if they are early, late or of another submission.
@@ -51,6 +52,7 @@ class DownlinkGate {
 
   protocol::Context& context_;
   const protocol::ClockCheck& clock_;
+  const Run& run_;
   const Turnover& turnover_;
   Radio& radio_;
   SlotRing<Gathering> slots_;

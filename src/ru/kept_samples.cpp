@@ -1,52 +1,22 @@
 #include "ru/kept_samples.h"
 
 #include <algorithm>
-#include <cassert>
 
 namespace ranpool::ru {
 
 using protocol::KeptAttempt;
 
-std::size_t KeptSamples::stated_pages(const protocol::Settings& settings) {
-  return settings.kept_bytes * settings.carriers_per_site * settings.phy.streams() / kPageBytes;
-}
-
-std::size_t KeptSamples::page_count(const protocol::Settings& settings) {
-  constexpr int kWidest = 16;
-  // Each PRB may be a block, and each block rounds up to a page.
-  const std::size_t of_a_slot = settings.prbs * pages_for(phy::sample_bytes(settings.phy, 1, kWidest));
-  const std::size_t planned = of_a_slot * settings.carriers_per_site * (settings.plan_lead_slots + 2);
-  // The links fill whole cache lines, so that the pages are aligned.
-  return (stated_pages(settings) + planned + 7) / 8 * 8;
-}
-
-std::size_t KeptSamples::memory_bytes(const protocol::Settings& settings) {
-  return index_bytes(settings) + page_count(settings) * kPageBytes;
-}
-
-std::size_t KeptSamples::index_bytes(const protocol::Settings& settings) {
-  return sizeof(Header) + page_count(settings) * sizeof(Link);
-}
-
 // Each block has a page at least, and the arena rounds up to a cache line.
-std::size_t KeptSamples::arena_bytes(const protocol::Settings& settings) {
-  return page_count(settings) * (sizeof(Block) + 63);
+std::size_t KeptSamples::arena_bytes(std::size_t memory_bytes) {
+  return memory_bytes / kPageBytes * (sizeof(Block) + 63);
 }
 
-KeptSamples::KeptSamples(protocol::Context& context, MutableBytes memory)
+KeptSamples::KeptSamples(protocol::Context& context, KeptMemory& memory)
     : context_(context),
-      header_(*reinterpret_cast<Header*>(memory.data())),
-      links_(reinterpret_cast<Link*>(&memory[sizeof(Header)]), page_count(context.settings)),
-      pages_(&memory[index_bytes(context.settings)]),
-      stated_pages_(stated_pages(context.settings)),
+      memory_(memory),
+      links_(memory.links()),
       first_user_(context.self.index() * context.settings.users_per_site()),
       users_(context.settings.users_per_site()) {
-  assert(memory.size() >= memory_bytes(context.settings));
-  if (header_.joined == kStoppedInDoubt) {
-    header_.stopped_start = header_.boot.load();
-    header_.joined = kInDoubt;
-  }
-  header_.boot = context.boot;
   rebuild();
 }
 
@@ -57,11 +27,11 @@ KeptSamples::~KeptSamples() {
 void KeptSamples::rebuild() {
   // Pages that are in the free list are touched here, and not on the slot path.
   const std::size_t warm = context_.host.prefault() ? links_.size() / 32 : 0;
-  header_.pages_touched = std::max<std::uint32_t>(header_.pages_touched, warm);
+  while (memory_.pages_touched() < warm) memory_.touch_page();
   std::vector<std::uint32_t> attempts;
-  std::vector<bool> in_use(header_.pages_touched);
+  std::vector<bool> in_use(memory_.pages_touched());
   for (std::uint32_t first = 0; first < in_use.size(); ++first) {
-    if (links_[first].starts_attempt == 0) continue;
+    if (links_[first].start == Start::kNothing) continue;
     attempts.push_back(first);
     for (std::uint32_t at = first; at != kNone; at = links_[at].next) in_use[at] = true;
   }
@@ -75,12 +45,21 @@ void KeptSamples::rebuild() {
   for (const std::uint32_t first : attempts) index(first);
   for (Block& block : by_age_) block.has_all_attempts = false;
   context_.counters.set(node::Counter::kept_bytes, static_cast<std::int64_t>(pages_in_use_ * kPageBytes));
+  context_.counters.set(node::Counter::stray_blocks, 0);
+}
+
+KeptAttempt KeptSamples::attempt_of(std::uint32_t first) const {
+  KeptAttempt attempt = label(first).attempt;
+  if (!has_old_label(first)) return attempt;
+  const std::size_t of_a_stream = phy::bfp_prb_bytes(attempt.width) * attempt.prbs * kSymbolsPerSlot;
+  attempt.streams = static_cast<std::uint8_t>(std::max<std::size_t>(label(first).bytes / of_a_stream, 1));
+  return attempt;
 }
 
 template <typename Visit>
 void KeptSamples::for_each_part(std::uint32_t first, Visit&& visit) const {
   const std::size_t bytes = label(first).bytes;
-  std::size_t skip = sizeof(Label);
+  std::size_t skip = has_old_label(first) ? offsetof(Label, run) : sizeof(Label);
   for (std::size_t offset = 0, at = first; offset < bytes; at = links_[at].next, skip = 0) {
     const MutableBytes part(page(at) + skip, std::min(kPageBytes - skip, bytes - offset));
     visit(part, offset);
@@ -89,13 +68,11 @@ void KeptSamples::for_each_part(std::uint32_t first, Visit&& visit) const {
 }
 
 std::uint32_t KeptSamples::take_page() {
-  if (free_ != kNone) return std::exchange(free_, links_[free_].next);
-  const std::uint32_t fresh = header_.pages_touched.load(std::memory_order_relaxed);
-  header_.pages_touched.store(fresh + 1, std::memory_order_relaxed);
-  return fresh;
+  return free_ == kNone ? memory_.touch_page() : std::exchange(free_, links_[free_].next);
 }
 
-bool KeptSamples::keep(const protocol::BlockId& id, const KeptAttempt& attempt, Bytes samples) {
+bool KeptSamples::keep(const protocol::CopyId& id, const protocol::Origin& origin, const KeptAttempt& attempt,
+                       Bytes samples) {
   const std::size_t count = pages_for(samples.size());
   if (pages_in_use_ + count > links_.size()) return false;
   pages_in_use_ += count;
@@ -105,25 +82,26 @@ bool KeptSamples::keep(const protocol::BlockId& id, const KeptAttempt& attempt, 
   for (std::size_t taken = 1; taken < count; ++taken) last = links_[last].next = take_page();
   links_[last].next = kNone;
 
-  label(first) = {id, attempt, samples.size()};
+  label(first) = {id.block(), attempt, samples.size(), id.run, origin};
   for_each_part(first, [&](MutableBytes part, std::size_t offset) {
     std::memcpy(part.data(), &samples[offset], part.size());
   });
-  links_[first].starts_attempt.store(1, std::memory_order_release);
+  links_[first].start.store(Start::kLabel, std::memory_order_release);
   return index(first);
 }
 
-std::size_t KeptSamples::bytes_to_decode(const protocol::BlockId& id) {
-  const Block* block = find(id);
+std::size_t KeptSamples::bytes_to_decode(const protocol::CopyId& id) {
+  const Block* block = find_copy(id);
   if (block == nullptr || block->is_decoded) return 0;
   const KeptAttempt& attempt = label(block->attempts.back()).attempt;
   return phy::shape(attempt.prbs, attempt.mcs).bytes;
 }
 
-void KeptSamples::keep_decoded(const protocol::BlockId& id, Bytes bytes) {
-  KeptAttempt attempt = label(find(id)->attempts.back()).attempt;
+void KeptSamples::keep_decoded(const protocol::CopyId& id, Bytes bytes) {
+  const Block& block = *find_copy(id);
+  KeptAttempt attempt = attempt_of(block.attempts.back());
   attempt.width = KeptAttempt::kDecoded;
-  keep(id, attempt, bytes);
+  keep(id, block.origin, attempt, bytes);
 }
 
 bool KeptSamples::index(std::uint32_t first) {
@@ -142,12 +120,16 @@ bool KeptSamples::index(std::uint32_t first) {
     blocks.insert(after, *block);
     by_age_.push_back(*block);
   }
-  if (block->is_decoded) {
+  const bool is_stub = kept.bytes == 0;
+  const RunId run = has_old_label(first) ? 0 : kept.run;
+  if (block->is_decoded && block->run == run && !is_stub) {
     free_attempt(first);
     return true;
   }
-  block->is_decoded = kept.attempt.is_decoded();
-  if (block->is_decoded || kept.bytes == 0 || !first_slot(*block)) free_attempts(*block);
+  block->is_decoded = kept.attempt.is_decoded() && !is_stub;
+  if (block->is_decoded || is_stub || block->run != run || !first_slot(*block)) free_attempts(*block);
+  block->run = run;
+  block->origin = has_old_label(first) ? protocol::Origin{} : kept.origin;
   if (block->attempts.size() == block->attempts.capacity()) {
     free_attempt(first);
     return false;
@@ -164,7 +146,7 @@ std::optional<Slot> KeptSamples::first_slot(const Block& block) const {
 
 // What a server has made of the later attempts may rest on the earlier ones, so they go together.
 void KeptSamples::start_afresh(Block& block) {
-  if (block.is_decoded) return;
+  block.is_decoded = false;
   block.has_all_attempts = false;
   const std::uint32_t stub = block.attempts.back();
   if (block.attempts.size() > phy::kMaxTransmissions) later_pages_ -= pages_for(label(stub).bytes);
@@ -187,7 +169,7 @@ void KeptSamples::free_attempts(Block& block) {
 }
 
 void KeptSamples::free_attempt(std::uint32_t first) {
-  links_[first].starts_attempt.store(0, std::memory_order_relaxed);
+  links_[first].start.store(Start::kNothing, std::memory_order_relaxed);
   std::atomic_signal_fence(std::memory_order_seq_cst);
   free_pages(first);
 }
@@ -202,13 +184,15 @@ void KeptSamples::free_pages(std::uint32_t first) {
 }
 
 void KeptSamples::drop(Block& block) {
+  if (block.is_stray())
+    context_.counters.set(node::Counter::stray_blocks, static_cast<std::int64_t>(--stray_count_));
   free_attempts(block);
   context_.arena.destroy(&block);
 }
 
-void KeptSamples::release(const protocol::BlockId& safe) {
-  OfUser& blocks = users_[safe.user - first_user_];
-  while (!blocks.empty() && blocks.front().id.seq < safe.seq) drop(blocks.front());
+void KeptSamples::add_stray(Block& block) {
+  strays_.push_back(block);
+  context_.counters.set(node::Counter::stray_blocks, static_cast<std::int64_t>(++stray_count_));
 }
 
 KeptSamples::Block* KeptSamples::first_from(const protocol::BlockId& id) {
@@ -223,6 +207,20 @@ KeptSamples::Block* KeptSamples::find(const protocol::BlockId& id) {
   return block != nullptr && block->id == id ? block : nullptr;
 }
 
+KeptSamples::Block* KeptSamples::find_copy(const protocol::CopyId& id) {
+  Block* block = find(id.block());
+  return block != nullptr && block->run == id.run ? block : nullptr;
+}
+
+Seq KeptSamples::end_of_range(const Block& first) const {
+  const OfUser& blocks = users_[first.id.user - first_user_];
+  Seq end = first.id.seq;
+  for (auto at = blocks.iterator_to(first); at != blocks.end() && at->id.seq == end && at->run == first.run;
+       ++at)
+    ++end;
+  return end;
+}
+
 std::size_t KeptSamples::record_bytes(const Block& block) const {
   std::size_t bytes = 0;
   for (const std::uint32_t first : block.attempts) bytes += wire_size<KeptAttempt>() + label(first).bytes;
@@ -232,7 +230,7 @@ std::size_t KeptSamples::record_bytes(const Block& block) const {
 void KeptSamples::write_record(const Block& block, std::uint8_t* out) const {
   WireWriter writer(out);
   for (const std::uint32_t first : block.attempts) {
-    writer.put(label(first).attempt);
+    writer.put(attempt_of(first));
     for_each_part(first, [&](Bytes part, std::size_t /*offset*/) { writer.put_bytes(part); });
   }
 }

@@ -49,6 +49,10 @@ class Mac {
   virtual bool hears_in_hindsight() const { return false; }
   /// All of the user's blocks below this one have been acknowledged, or given up and passed to `on_safe`.
   virtual Seq mark(UserId user) const = 0;
+  /// The first number that the user has not begun.
+  virtual Seq next_seq(UserId user) const = 0;
+  /// Of one of the present user's blocks from its mark on.
+  virtual bool is_acked(UserId user, Seq seq) const = 0;
 
   /// Before a life's first plan, for each block that an earlier one sent and still keeps.
   virtual void on_kept(UserId /*user*/, Seq /*seq*/, std::uint16_t /*prbs*/, std::uint8_t /*mcs*/) {}

@@ -13,28 +13,38 @@ constexpr std::size_t kMostRepeatsInSilence = 8;
 constexpr std::size_t kFewWaiting = 32;
 }  // namespace
 
-MarkReporter::MarkReporter(protocol::Context& context, Mac& mac, KeptSamples& kept, SiteView& view)
+MarkReporter::MarkReporter(protocol::Context& context, Mac& mac, KeptSamples& kept, Run& run, SiteRoll& roll)
     : context_(context),
       mac_(mac),
       kept_(kept),
-      view_(view),
+      run_(run),
+      roll_(roll),
       turnover_(context, mac),
       outbox_(context, NodeId::upper(context.settings.upper_of_site(context.self.index()))),
       first_user_(context.self.index() * context.settings.users_per_site()),
       users_(context.settings.users_per_site()) {
   unechoed_.reserve(users_.size());
   leaving_.reserve(users_.size());
-  list_all();
-  for (UserId index = 0; index < users_.size(); ++index) update_safety(first_user_ + index);
+  start_over();
+  for (UserId user = first_user_; user - first_user_ < users_.size(); ++user) {
+    // What is left of the place's earlier users was acknowledged, or it would have gone with them.
+    kept_.release({user, first_seq(generation_of(mac_.mark(user)))},
+                  [](const auto& /*block*/) { return true; });
+    update_safety(user);
+  }
 }
 
 void MarkReporter::list(UserId user) {
   if (!std::exchange(users_[user - first_user_].listed, true)) unechoed_.push_back(user);
 }
 
-void MarkReporter::list_all() {
+void MarkReporter::start_over() {
+  outbox_.set_run(run_.id());
+  turnover_.doubt_all();
+  is_named_ = false;
+  news_ = true;
   for (UserId index = 0; index < users_.size(); ++index) {
-    users_[index].echoed = 0;
+    users_[index].echoed.reset();
     users_[index].is_leave_echoed = false;
     list(first_user_ + index);
   }
@@ -48,12 +58,6 @@ void MarkReporter::update_safety(UserId id) {
   context_.counters.set(node::Counter::unsafe_users, unsafe_users_);
 }
 
-void MarkReporter::on_ack(const protocol::BlockId& block) {
-  Seq& acked = users_[block.user - first_user_].acked;
-  acked = std::max(acked, block.seq + 1);
-  on_mark_moved(block.user);
-}
-
 void MarkReporter::on_mark_moved(UserId user) {
   list(user);
   users_[user - first_user_].due = true;
@@ -64,26 +68,46 @@ void MarkReporter::on_mark_moved(UserId user) {
 void MarkReporter::on_upper(const node::Envelope& envelope) {
   turnover_.on_upper(envelope);
   upper_heard_ = reports_;
-  if (std::exchange(upper_, envelope.boot) != envelope.boot) list_all();
+  if (std::exchange(upper_, envelope.boot) != envelope.boot) start_over();
+}
+
+bool MarkReporter::is_silent() const { return reports_ - upper_heard_ > kSilentSlots; }
+
+bool MarkReporter::is_all_echoed() {
+  if (!unechoed_.empty()) return false;
+  if (!is_silent()) return true;
+  users_.front().echoed.reset();
+  list(first_user_);
+  return false;
 }
 
 bool MarkReporter::on_echo(const protocol::BlockId& mark) {
   const UserId index = mark.user - first_user_;
   if (index >= users_.size()) return false;
-  users_[index].echoed = std::max(users_[index].echoed, mark.seq);
+  if (generation_of(mark.seq) != generation_of(mac_.mark(mark.user))) return true;
+  users_[index].echoed = std::max(users_[index].echoed.value_or(0), mark.seq);
   users_[index].is_leave_echoed |= users_[index].left_at == mark.seq;
   turnover_.on_reached(mark);
   return true;
 }
 
-bool MarkReporter::on_safe(const protocol::BlockId& safe) {
-  if (safe.user - first_user_ >= users_.size()) return false;
+// Before the MAC moves on, while it still knows which blocks had an ACK. So all that is kept below a mark had
+// one, after a crash too. A cursor that was imported for run 0 may be wrong, and frees nothing.
+void MarkReporter::release(const protocol::BlockId& end, Seq safe) {
+  kept_.release(end, [&](const KeptSamples::Block& block) {
+    const auto& [user, seq] = block.id;
+    return (seq >= safe || block.run == 0) && (seq < mac_.mark(user) || mac_.is_acked(user, seq));
+  });
+  roll_.on_safe(end);
+}
+
+bool MarkReporter::on_safe(const protocol::BlockId& said) {
+  if (said.user - first_user_ >= users_.size()) return false;
+  if (generation_of(said.seq) != generation_of(mac_.mark(said.user))) return true;
+  // It cannot be of this run's blocks beyond what the run has told.
+  const protocol::BlockId safe{said.user, std::min(said.seq, mac_.given_up_until(said.user))};
   User& user = users_[safe.user - first_user_];
-  if (user.acked > user.safe && generation_of(safe.seq) > generation_of(user.acked) &&
-      std::ranges::count(mac_.departures(), safe.user) == 0)
-    overtaken_.push_back({safe.user, user.acked - 1});
-  turnover_.on_reached(safe);
-  if (count_of(safe.seq) == 0) turnover_.on_vacancy(safe);
+  release(safe, safe.seq);
   if (const Seq passed = mac_.on_safe(safe.user, safe.seq); passed > 0) {
     context_.count(node::Counter::mac_gave_up, static_cast<std::int64_t>(passed));
     on_mark_moved(safe.user);
@@ -91,9 +115,25 @@ bool MarkReporter::on_safe(const protocol::BlockId& safe) {
   answered_ += safe.seq > user.safe && std::exchange(user.swept, false) ? 1 : 0;
   user.safe = std::max(user.safe, safe.seq);
   user.stalled = false;
-  kept_.release(safe);
-  view_.on_safe(safe);
   update_safety(safe.user);
+  return true;
+}
+
+bool MarkReporter::on_vacancy(const protocol::Vacancy& vacancy) {
+  const auto& [id, first] = vacancy.block;
+  if (id - first_user_ >= users_.size() || count_of(first) != 0) return false;
+  if (const Seq mark = mac_.mark(id); first > mark) {
+    User& user = users_[id - first_user_];
+    release(vacancy.block, generation_of(vacancy.safe) == generation_of(mark) ? vacancy.safe : 0);
+    if (kept_.first_from({id, first_seq(generation_of(mark))}) == nullptr) mac_.on_safe(id, mark);
+    run_.attach(vacancy.block);
+    turnover_.on_vacancy(vacancy.block);
+    answered_ += std::exchange(user.swept, false) ? 1 : 0;
+    user.echoed.reset();
+    user.stalled = false;
+    on_mark_moved(id);
+  }
+  turnover_.on_reached(vacancy.block);
   return true;
 }
 
@@ -122,27 +162,25 @@ void MarkReporter::sweep_those(bool unsafe, std::size_t& next, std::size_t left)
     user.swept = true;
     user.is_leave_echoed = false;
     if (!user.unsafe) continue;
-    user.echoed = 0;
+    user.echoed.reset();
     list(id);
   }
 }
 
 template <typename Users, typename Repeat>
 void MarkReporter::take_turns(const Users& users, std::size_t& next, Repeat repeat) {
-  const bool is_silent = reports_ - upper_heard_ > kSilentSlots;
-  const std::size_t most = is_silent ? kMostRepeatsInSilence : kMostRepeats;
+  const std::size_t most = is_silent() ? kMostRepeatsInSilence : kMostRepeats;
   if (users.size() <= most) next = 0;
   for (std::size_t left = std::min(users.size(), most); left > 0; --left) {
     if (next >= users.size()) next = 0;
     repeat(users[next++]);
   }
-  news_ |= !is_silent && users.size() > most;
+  news_ |= !is_silent() && users.size() > most;
 }
 
 void MarkReporter::report_marks() {
   std::erase_if(unechoed_, [&](UserId id) {
     User& user = users_[id - first_user_];
-    // Even a user with no block shows an application that has gone back which users it lacks.
     user.listed = mac_.mark(id) > user.echoed;
     return !user.listed;
   });
@@ -150,7 +188,11 @@ void MarkReporter::report_marks() {
   std::erase_if(unechoed_, [&](UserId id) {
     User& user = users_[id - first_user_];
     if (!std::exchange(user.due, false)) return false;
-    outbox_.add(protocol::Mark{{id, mac_.mark(id)}});
+    if (const protocol::Splice splice = run_.splice(id); splice.origin == run_.id()) {
+      outbox_.add(protocol::Mark{splice.block});
+    } else {
+      outbox_.add(splice);
+    }
     user.listed = !context_.planted(protocol::PlantedBug::kMarksOnce);
     return !user.listed;
   });
@@ -171,31 +213,35 @@ void MarkReporter::report_leaves() {
     User& user = users_[id - first_user_];
     const Seq mark = mac_.mark(id);
     if (std::exchange(user.left_at, mark) != mark) user.is_leave_echoed = false;
-    outbox_.add(protocol::Leave{{id, mark}});
+    outbox_.add(protocol::Leave{run_.splice(id)});
   });
 }
 
-void MarkReporter::report(Slot slot, protocol::Pair pair, Standing standing, std::uint32_t awaits) {
-  const bool joining = standing != Standing::kJoined;
+void MarkReporter::report(Slot slot, protocol::Pair pair) {
   if (++reports_ % kSweepSlots == 0 && (unsafe_users_ > 0 || !mac_.departures().empty())) sweep();
+  strays_due_ |= reports_ % kSweepSlots == 0 && kept_.has_strays();
   if (!news_ && pair == notice_.pair && slot < notice_.slot + kRepeatSlots) return;
-  news_ = joining;
-  notice_ = {slot, pair, !joining, view_.report(), 0, awaits};
+  news_ = false;
+  if (!is_named_) outbox_.add(protocol::RunStart{upper_, context_.host.folder_id(), run_.least_generation()});
+  notice_ = {slot, pair, run_.phase(), roll_.echo()};
   // The duty follows the map, so it is read second.
   const node::MapVersion version = context_.host.known_map().version();
   if (context_.host.duty(context_.self).has_left()) notice_.left = version;
   outbox_.add(notice_);
-  for (const protocol::BlockId& block : overtaken_) outbox_.add(protocol::Overtaken{upper_, block});
   context_.host.history().record(history::Report(context_.self, context_.boot, slot));
-  if (standing == Standing::kAsking) return outbox_.flush();
+  if (run_.phase() == Run::Phase::kFresh && !run_.is_recorded()) return outbox_.flush();
   report_marks();
-  // What lies above an old mark may have been acknowledged since.
-  if (joining) return outbox_.flush();
   take_turns(mac_.giving_up(), next_given_up_, [&](UserId user) {
-    const protocol::GivenUp given_up{{user, mac_.mark(user)}, mac_.given_up_until(user)};
-    if (given_up.next > given_up.block.seq) outbox_.add(given_up);
+    const protocol::GivenUp given_up{run_.splice(user), mac_.given_up_until(user)};
+    if (given_up.until > given_up.mark.block.seq) outbox_.add(given_up);
   });
   report_leaves();
+  if (std::exchange(strays_due_, false)) {
+    kept_.next_strays(is_silent() ? kMostRepeatsInSilence : kMostRepeats,
+                      [&](const KeptSamples::Block& block) { outbox_.add(protocol::Stray{block.copy()}); });
+  }
+  if (run_.is_sealed() && !run_.is_seal_recorded() && unechoed_.empty() && !kept_.has_strays())
+    outbox_.add(protocol::Seal{upper_});
   outbox_.flush();
 }
 

@@ -3,14 +3,11 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/outbox.h"
-#include "ru/site_view.h"
+#include "protocol/run_outbox.h"
+#include "ru/site_roll.h"
 #include "ru/turnover.h"
 
 namespace ranpool::ru {
-
-/// A site whose memory is in doubt serves nobody, and only waits until all below its marks is safe.
-enum class Standing : std::uint8_t { kAsking, kHandingOver, kJoined };
 
 /// Tells the upper node how far each user is acknowledged, and learns how far it is safe. Marks come from the
 /// devices, which outlive the radio unit, and repeat until the upper node's present life has echoed them.
@@ -19,29 +16,32 @@ enum class Standing : std::uint8_t { kAsking, kHandingOver, kJoined };
 /// and only waits for a sync is repeated seldom.
 class MarkReporter {
  public:
-  MarkReporter(protocol::Context& context, Mac& mac, KeptSamples& kept, SiteView& view);
+  MarkReporter(protocol::Context& context, Mac& mac, KeptSamples& kept, Run& run, SiteRoll& roll);
 
-  void on_ack(const protocol::BlockId& block);
+  void on_mark_moved(UserId user);
   /// For any datagram from the upper node.
   void on_upper(const node::Envelope& envelope);
+  /// For one that names this run.
+  void on_named() { is_named_ = true; }
   /// These return whether the message was good.
   bool on_echo(const protocol::BlockId& mark);
-  void on_echo(const protocol::Overtaken& overtaken) { std::erase(overtaken_, overtaken.block); }
-  /// At the start of a generation, it also makes the place vacant.
   bool on_safe(const protocol::BlockId& safe);
+  bool on_vacancy(const protocol::Vacancy& vacancy);
+  /// The upper node has to hear everything again.
+  void start_over();
+  /// Whether the upper node has echoed every mark, and was heard just now. If it was not, it is asked.
+  bool is_all_echoed();
 
   const Turnover& turnover() const { return turnover_; }
-  Seq safe(UserId user) const { return users_[user - first_user_].safe; }
   /// Whether the application has synced every block that is below a mark.
   bool is_all_safe() const { return unsafe_users_ == 0; }
-  /// Once a slot. A site that is asking cannot trust its marks yet, and names only its pair.
-  void report(Slot slot, protocol::Pair pair, Standing standing, std::uint32_t awaits);
+  /// Once a slot.
+  void report(Slot slot, protocol::Pair pair);
 
  private:
   struct User {
-    Seq echoed = 0;
+    std::optional<Seq> echoed;  ///< of its present generation
     Seq safe = 0;
-    Seq acked = 0;               ///< one more than the highest number that this start has had an ACK for
     std::optional<Seq> left_at;  ///< the mark of its place's last Leave
     bool is_leave_echoed = false;
     bool listed = false;
@@ -51,9 +51,9 @@ class MarkReporter {
     bool swept = false;    ///< that sweep asked about it
   };
 
-  void on_mark_moved(UserId user);
   void list(UserId user);
-  void list_all();
+  bool is_silent() const;
+  void release(const protocol::BlockId& end, Seq safe);
   void update_safety(UserId id);
   void sweep();
   /// Asks again about up to `left` users that are `unsafe`, or are not, from `next` on.
@@ -68,17 +68,19 @@ class MarkReporter {
   protocol::Context& context_;
   Mac& mac_;
   KeptSamples& kept_;
-  SiteView& view_;
+  Run& run_;
+  SiteRoll& roll_;
   Turnover turnover_;
-  protocol::Outbox outbox_;
+  protocol::RunOutbox outbox_;
   UserId first_user_;
   std::vector<User> users_;
   std::vector<UserId> unechoed_;
   std::vector<UserId> leaving_;  ///< those whose Leave takes turns in this report
   std::int64_t unsafe_users_ = 0;
   std::size_t answered_ = 0;  ///< of those that the last sweep asked about
-  std::vector<protocol::BlockId> overtaken_;
   Boot upper_ = 0;
+  bool is_named_ = false;  ///< that boot has sent this run something
+  bool strays_due_ = false;
   bool news_ = false;
   Slot reports_ = 0;
   Slot upper_heard_ = 0;  ///< `reports_` at the time

@@ -19,9 +19,9 @@ constexpr int kFailuresOnRetrial = 16;
 constexpr Slot kLongestRest = slot_at(millis(4000));
 constexpr Slot kShortestRest = slot_at(millis(25));
 
-PairChooser::PairChooser(protocol::Context& context, const SiteView& view)
+PairChooser::PairChooser(protocol::Context& context, const SiteRoll& roll)
     : context_(context),
-      view_(view),
+      roll_(roll),
       overdue_(static_cast<int>(4 + 2 * context.settings.fibre_delay / kSlotTime)),
       gone_(2 * overdue_) {
   const protocol::PoolMap map(context.settings);
@@ -108,9 +108,7 @@ void PairChooser::note_change(protocol::Pair before) {
 }
 
 bool PairChooser::answers(std::size_t rank) const {
-  if (view_.exists() && !view_.has(candidates_[rank].id) &&
-      !context_.planted(protocol::PlantedBug::kTrustStaleMap))
-    return false;
+  if (roll_.exists() && !roll_.has(candidates_[rank].id)) return false;
   const bool member = rank == owner_ || rank == standby_;
   return candidates_[rank].unanswered < (member ? gone_ : overdue_);
 }
@@ -173,7 +171,7 @@ void PairChooser::choose() {
 void PairChooser::probe(std::size_t rank, protocol::Outbox& outbox) const {
   if (rank == owner_ || rank == standby_) return;
   outbox.readdress(candidates_[rank].id);
-  outbox.add(protocol::Probe{slot_, view_.version()});
+  outbox.add(protocol::Probe{slot_});
   outbox.flush();
 }
 
@@ -196,8 +194,7 @@ PlanHeader PairChooser::start_plan(Slot slot, protocol::Outbox& outbox) {
                           .pair = pair(),
                           .hears_owner = candidates_[owner_].unanswered < overdue_,
                           .hears_standby = candidates_[standby_].unanswered < overdue_,
-                          .delay_from_owner = static_cast<std::int32_t>(delay_from_owner_),
-                          .version = view_.version()};
+                          .delay_from_owner = static_cast<std::int32_t>(delay_from_owner_)};
   const bool searching = !header.hears_owner || !header.hears_standby || !is_fit(owner_) ||
                          !is_fit(standby_) || !is_good(owner_) || !is_good(standby_) || seeks_upper;
   for (Candidate& candidate : candidates_) candidate.unanswered = std::min(candidate.unanswered + 1, gone_);

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "protocol/outbox.h"
-#include "ru/site_view.h"
+#include "ru/site_roll.h"
 
 namespace ranpool::ru {
 
@@ -14,7 +14,7 @@ namespace ranpool::ru {
 /// nothing, or alone misses the upper node.
 class PairChooser {
  public:
-  PairChooser(protocol::Context& context, const SiteView& view);
+  PairChooser(protocol::Context& context, const SiteRoll& roll);
 
   void on_presence(const node::Datagram& datagram, const protocol::Presence& presence);
   /// The server has tried a whole block.
@@ -57,7 +57,7 @@ class PairChooser {
   void probe(std::size_t rank, protocol::Outbox& outbox) const;
 
   protocol::Context& context_;
-  const SiteView& view_;
+  const SiteRoll& roll_;
   std::vector<Candidate> candidates_;  ///< all servers, by rank
   int overdue_;                        ///< unanswered plans after which the site looks for another server
   int gone_;                           ///< and after which it takes one

@@ -16,13 +16,13 @@ class RadioUnit final : public node::Node {
  public:
   RadioUnit(const Settings& settings, int site, node::Host& host, Mac& mac, Radio& radio, MutableBytes kept)
       : context_(settings, NodeId::site(site), host,
-                 32 * kMegabyte * settings.carriers_per_site + KeptSamples::arena_bytes(settings),
+                 32 * kMegabyte * settings.carriers_per_site + KeptSamples::arena_bytes(kept.size()),
                  kMegabyte * settings.carriers_per_site),
         custody_(context_, mac, kept),
-        chooser_(context_, custody_.view()),
+        chooser_(context_, custody_.roll()),
         uplink_(context_, mac, radio, chooser_, custody_),
         clock_(context_),
-        gate_(context_, clock_, custody_.turnover(), radio),
+        gate_(context_, clock_, custody_.run(), custody_.turnover(), radio),
         drain_(context_, mac, custody_),
         ticks_(context_.timing.plan_sent, 1) {}
 
@@ -31,7 +31,6 @@ class RadioUnit final : public node::Node {
     if (!context_.accepts(datagram)) return;
     if (!node::AirClock::is_set(now)) return static_cast<void>(clock_.on_datagram(datagram));
     clock_.overhear(datagram);
-    custody_.on_heard();
     const bool good =
         context_.is_server(datagram.envelope.from) ? from_server(datagram) : custody_.from_upper(datagram);
     if (!good && !clock_.on_datagram(datagram) && !gate_.answer(datagram))
@@ -90,10 +89,8 @@ class RadioUnit final : public node::Node {
             return is_plausible(verdict.attempt.slot) && uplink_.on_verdict(datagram, verdict);
           });
         case Presence::kType:
-          return for_each_entry<Presence>(payload, [&](const auto& presence) {
-            if (is_plausible(presence.heard)) custody_.on_presence(datagram.envelope, presence.heard);
-            chooser_.on_presence(datagram, presence);
-          });
+          return for_each_entry<Presence>(
+              payload, [&](const auto& presence) { chooser_.on_presence(datagram, presence); });
         default:
           return custody_.from_server(datagram.envelope.from, type, payload);
       }
@@ -112,13 +109,9 @@ class RadioUnit final : public node::Node {
 
 }  // namespace
 
-std::size_t kept_memory_bytes(const Settings& settings) { return KeptSamples::memory_bytes(settings); }
+std::size_t kept_memory_bytes(const Settings& settings) { return KeptMemory::bytes(settings); }
 
-void forget_kept_memory(const Settings& settings, MutableBytes kept) {
-  std::ranges::fill(kept.first(KeptSamples::index_bytes(settings)), 0);
-}
-
-void doubt_kept_memory(MutableBytes kept, bool has_stopped) { KeptSamples::doubt(kept, has_stopped); }
+void forget_kept_memory(MutableBytes kept) { KeptMemory::forget(kept); }
 
 std::unique_ptr<node::Node> make_radio_unit(const Settings& settings, int site, node::Host& host, Mac& mac,
                                             Radio& radio, MutableBytes kept) {

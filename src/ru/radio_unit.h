@@ -12,10 +12,7 @@ namespace ranpool::ru {
 /// The size of the memory in which a radio unit keeps the third copy.
 std::size_t kept_memory_bytes(const protocol::Settings& settings);
 /// As zeroing it, without touching all of it.
-void forget_kept_memory(const protocol::Settings& settings, MutableBytes kept);
-/// For memory that may be an older copy. The site hands over the blocks in it, and then has its users ended.
-/// If it is from a start that `has_stopped`, and the upper node knows no later one, they carry on.
-void doubt_kept_memory(MutableBytes kept, bool has_stopped = false);
+void forget_kept_memory(MutableBytes kept);
 
 /// One site's radio unit. The arguments outlive it. `kept` is 64-byte aligned. It is zeroed whenever the MAC
 /// has lost its users, and is otherwise as the last life left it.

@@ -20,13 +20,15 @@ std::uint8_t try_of(const KeptSamples::Block& block) { return static_cast<std::u
 
 }  // namespace
 
-Recaller::Recaller(protocol::Context& context, const Mac& mac, KeptSamples& kept, const SiteView& view)
+Recaller::Recaller(protocol::Context& context, const Mac& mac, KeptSamples& kept, const Run& run,
+                   const SiteRoll& roll)
     : context_(context),
       mac_(mac),
       kept_(kept),
-      view_(view),
+      run_(run),
+      roll_(roll),
       outbox_(context, NodeId::upper(context.settings.upper_of_site(context.self.index()))),
-      upper_(outbox_.to()),
+      upper_(context, outbox_.to()),
       transfers_(kMostTransfers),
       most_bytes_(static_cast<std::int64_t>(std::min(context.settings.site_gbps, context.settings.link_gbps) *
                                             kSlotTime / 8 / 2)) {}
@@ -41,7 +43,7 @@ NodeId Recaller::next_server(KeptSamples::Block& block, protocol::Pair pair) con
   if (block.failures < 2) return block.failures == 0 ? pair.owner : pair.standby;
   for (int left = context_.settings.servers; left > 0; --left) {
     const NodeId server = NodeId::server(block.recalls++ % context_.settings.servers);
-    if (view_.has(server)) return server;
+    if (roll_.has(server)) return server;
   }
   return pair.owner;
 }
@@ -50,23 +52,39 @@ bool Recaller::on_want(const protocol::Want& want, protocol::Pair pair) {
   const auto& [user, first] = want.block;
   if (context_.settings.site_of_user(user) != context_.self.index()) return false;
   const Seq mark = mac_.mark(user);
-  if (first >= mark) return true;
+  if (first >= mark || generation_of(first) != generation_of(mark)) return true;
+  if (upper_.run() != run_.id()) upper_.set_run(run_.id());
   const KeptSamples::Block* oldest = kept_.first_from(want.block);
   if (oldest == nullptr || oldest->id.seq > first)
-    to(upper_).add(protocol::Gone{want.block, oldest == nullptr ? mark : std::min(oldest->id.seq, mark)});
+    upper_.add(protocol::Gone{want.block, oldest == nullptr ? mark : std::min(oldest->id.seq, mark)});
+  Seq vouched = first;
   for (std::uint64_t missing = want.missing; missing != 0; missing &= missing - 1) {
     KeptSamples::Block* block = kept_.find({user, first + std::countr_zero(missing)});
-    if (block == nullptr || block->id.seq >= mark || context_.now < block->rests_until) continue;
-    to(next_server(*block, pair)).add(protocol::Recall{block->id, try_of(*block)});
-    recalled_ = context_.now;
+    if (block == nullptr || block->id.seq >= mark) continue;
+    if (block->run != run_.id() && block->id.seq >= vouched) {
+      vouched = std::min(kept_.end_of_range(*block), mark);
+      upper_.add(protocol::OldMark{block->copy(), vouched});
+    }
+    recall(*block, pair);
   }
   return true;
+}
+
+void Recaller::on_lacking(const protocol::CopyId& stray, protocol::Pair pair) {
+  KeptSamples::Block* block = kept_.find_copy(stray);
+  if (block != nullptr && block->is_stray()) recall(*block, pair);
+}
+
+void Recaller::recall(KeptSamples::Block& block, protocol::Pair pair) {
+  if (context_.now < block.rests_until) return;
+  to(next_server(block, pair)).add(protocol::Recall{block.copy(), try_of(block)});
+  recalled_ = context_.now;
 }
 
 bool Recaller::is_recalling() const { return context_.now < recalled_ + kRecallLasts; }
 
 void Recaller::on_pull(NodeId server, const protocol::Pull& pull) {
-  const KeptSamples::Block* block = kept_.find(pull.block);
+  const KeptSamples::Block* block = kept_.find_copy(pull.block);
   if (block == nullptr || try_of(*block) != pull.failures) return;
   const bool under_way = std::ranges::any_of(
       transfers_, [&](const Transfer& other) { return other.id == pull.block && other.server == server; });
@@ -93,14 +111,14 @@ void Recaller::on_grant(const protocol::RecordBytes& grant) {
 }
 
 void Recaller::on_undecodable(const protocol::Undecodable& said) {
-  KeptSamples::Block* block = kept_.find(said.block);
+  KeptSamples::Block* block = kept_.find_copy(said.block);
   if (block == nullptr || try_of(*block) != said.failures) return;
   block->rests_until = context_.now + std::min(block->failures++ * kRestPerFailure, kLongestRest);
   context_.count(node::Counter::recalls_failed);
 }
 
 bool Recaller::advance(Transfer& transfer, std::int64_t& room) {
-  const KeptSamples::Block* block = kept_.find(transfer.id);
+  const KeptSamples::Block* block = kept_.find_copy(transfer.id);
   if (block == nullptr) return true;
   if (!std::exchange(transfer.has_begun, true)) {
     record_.resize(kept_.record_bytes(*block));
@@ -113,7 +131,7 @@ bool Recaller::advance(Transfer& transfer, std::int64_t& room) {
     const Bytes part = record.subspan(at, std::min(RecordPart::kBytes, record.size() - at));
     to(transfer.server)
         .add_with(RecordPart{transfer.id, static_cast<std::uint32_t>(record.size()), transfer.next_part++,
-                             transfer.failures},
+                             transfer.failures, block->origin},
                   part);
     room -= std::ssize(part);
   }
@@ -125,11 +143,12 @@ void Recaller::tick(NodeId owner) {
   asked_ = std::max<std::int64_t>(std::min(asked_, most_bytes_), RecordPart::kBytes);
   std::int64_t waiting = -credit_;
   for (auto next = transfers_.begin(); next != transfers_.end() && waiting < asked_; ++next) {
-    if (const KeptSamples::Block* block = kept_.find(next->id))
+    if (const KeptSamples::Block* block = kept_.find_copy(next->id))
       waiting += static_cast<std::int64_t>(kept_.record_bytes(*block) - next->next_part * RecordPart::kBytes);
   }
   if (waiting > 0)
     to(owner).add(protocol::RecordBytes{static_cast<std::uint32_t>(std::min(waiting, asked_))});
+  upper_.flush();
   outbox_.flush();
 }
 

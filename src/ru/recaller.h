@@ -2,8 +2,8 @@
 
 #include <boost/circular_buffer.hpp>
 
-#include "protocol/outbox.h"
-#include "ru/site_view.h"
+#include "protocol/run_outbox.h"
+#include "ru/site_roll.h"
 
 namespace ranpool::ru {
 
@@ -12,10 +12,12 @@ namespace ranpool::ru {
 /// A block that fails is tried on every server in turn, without end: one of them has passed it before.
 class Recaller {
  public:
-  Recaller(protocol::Context& context, const Mac& mac, KeptSamples& kept, const SiteView& view);
+  Recaller(protocol::Context& context, const Mac& mac, KeptSamples& kept, const Run& run,
+           const SiteRoll& roll);
 
   /// Whether the message was good.
   bool on_want(const protocol::Want& want, protocol::Pair pair);
+  void on_lacking(const protocol::CopyId& stray, protocol::Pair pair);
   void on_pull(NodeId server, const protocol::Pull& pull);
   void on_undecodable(const protocol::Undecodable& said);
   void on_grant(const protocol::RecordBytes& grant);
@@ -28,7 +30,7 @@ class Recaller {
 
  private:
   struct Transfer {
-    protocol::BlockId id;
+    protocol::CopyId id;
     NodeId server;
     std::uint8_t failures = 0;
     bool has_begun = false;  ///< only the first can have
@@ -36,6 +38,7 @@ class Recaller {
   };
 
   NodeId next_server(KeptSamples::Block& block, protocol::Pair pair) const;
+  void recall(KeptSamples::Block& block, protocol::Pair pair);
   /// Returns whether it is over.
   bool advance(Transfer& transfer, std::int64_t& room);
   protocol::Outbox& to(NodeId node);
@@ -43,9 +46,10 @@ class Recaller {
   protocol::Context& context_;
   const Mac& mac_;
   KeptSamples& kept_;
-  const SiteView& view_;
+  const Run& run_;
+  const SiteRoll& roll_;
   protocol::Outbox outbox_;
-  NodeId upper_;
+  protocol::RunOutbox upper_;
   boost::circular_buffer<Transfer> transfers_;
   /// Of the transfer that has begun. It is on the heap, since recovery must not wait for new blocks' memory.
   std::vector<std::uint8_t> record_;

@@ -5,9 +5,9 @@
 namespace ranpool::ru {
 
 /// Takes a site out of service when its duty says so, and puts it back. It starts no new block, finishes
-/// those that it has begun, and has left once the application has them all safely. It goes on sending empty
-/// plans, which lend its share of the link to other sites. Once it is removed too, its users leave.
-/// It may miss a removal, so it always joins again before it goes back into service.
+/// those that it has begun, and seals its run. It has left once the application has synced all that. It goes
+/// on sending empty plans, which lend its share of the link to other sites. Once it is removed too, its users
+/// leave. It goes back into service as a new run.
 class SiteDrain {
  public:
   SiteDrain(protocol::Context& context, Mac& mac, Custody& custody)
@@ -17,11 +17,15 @@ class SiteDrain {
   void tick();
 
  private:
+  /// By this process's map.
+  bool is_removed();
+
   protocol::Context& context_;
   Mac& mac_;
   Custody& custody_;
   node::Duty& duty_;
-  bool had_left_ = false;
+  std::uint64_t map_changes_ = UINT64_MAX;
+  bool is_removed_ = false;
 };
 
 }  // namespace ranpool::ru

@@ -7,29 +7,29 @@ Turnover::Turnover(const protocol::Context& context, Mac& mac)
       mac_(mac),
       first_user_(context.self.index() * context.settings.users_per_site()),
       is_in_doubt_(context.settings.users_per_site()) {
-  for (UserId index = 0; index < is_in_doubt_.size(); ++index)
-    has_had_ends_ |= generation_of(mac_.mark(first_user_ + index)) > 0;
+  doubt_all();
+}
+
+void Turnover::doubt_all() {
+  in_doubt_ = is_in_doubt_.size();
+  is_in_doubt_.assign(in_doubt_, true);
+  informed_from_ = slot_at(kNever);
 }
 
 void Turnover::on_upper(const node::Envelope& envelope) {
   handed_in_ = slot_at(envelope.sent - context_.timing.submitted);
-  if (std::exchange(upper_, envelope.boot) == envelope.boot) return;
-  for (UserId index = 0; index < is_in_doubt_.size(); ++index)
-    is_in_doubt_[index] = generation_of(mac_.mark(first_user_ + index)) > 0;
-  in_doubt_ = std::ranges::count(is_in_doubt_, true);
-  informed_from_ = slot_at(in_doubt_ == 0 ? kLongAgo : kNever);
+  upper_ = envelope.boot;
 }
 
 void Turnover::on_reached(const protocol::BlockId& block) {
   if (in_doubt_ == 0 || !is_in_doubt_[block.user - first_user_] ||
-      generation_of(block.seq) < generation_of(mac_.mark(block.user)))
+      generation_of(block.seq) != generation_of(mac_.mark(block.user)))
     return;
   is_in_doubt_[block.user - first_user_] = false;
   if (--in_doubt_ == 0) informed_from_ = handed_in_ + 1;
 }
 
 void Turnover::on_vacancy(const protocol::BlockId& first) {
-  has_had_ends_ |= first.seq > 0;
   // A slot has passed the gate before the plan that is made at its start.
   mac_.on_vacancy(first.user, first.seq, handed_in_ + context_.settings.plan_lead_slots);
 }

@@ -16,23 +16,25 @@ class Turnover {
 
   /// For any datagram from the upper node, before its messages.
   void on_upper(const node::Envelope& envelope);
+  /// For a new boot of the upper node, or a new run.
+  void doubt_all();
   /// That datagram shows that the application has got to this block's user.
   void on_reached(const protocol::BlockId& block);
-  /// And that it has ended the earlier ones.
+  /// It gives the place to a new user.
   void on_vacancy(const protocol::BlockId& first);
-  /// Not from an upper node that may still take an ended user for the present one, as after a restore.
+  /// Whether the upper node has answered for every place.
+  bool is_informed() const { return in_doubt_ == 0; }
+  /// Not from an upper node that may take another user for the present one, as after a restore.
   bool may_air(const protocol::SlotContext& slot) const {
-    return !has_had_ends_ ||
-           (slot.submitter == protocol::submitter_of(upper_) && slot.slot >= informed_from_);
+    return slot.submitter == protocol::submitter_of(upper_) && slot.slot >= informed_from_;
   }
 
  private:
   const protocol::Context& context_;
   Mac& mac_;
   UserId first_user_;
-  std::vector<bool> is_in_doubt_;  ///< by place: whether this life of the upper node knows its generation
+  std::vector<bool> is_in_doubt_;  ///< by place: this boot of the upper node may not know its user
   std::size_t in_doubt_ = 0;
-  bool has_had_ends_ = false;
   Boot upper_ = 0;
   Slot handed_in_ = slot_at(kLongAgo);  ///< at the latest, when that datagram left
   Slot informed_from_ = slot_at(kNever);

@@ -47,19 +47,26 @@ void Uplink::plan(Slot slot) {
     }
   }
 
+  header.run = custody_.run().id();
   header.total = static_cast<std::uint16_t>(open.attempts.size());
   outbox_.readdress(header.pair.owner, header.pair.standby);
   outbox_.add(header);
+  protocol::Origin covering{header.run};
   for (std::uint16_t index = 0; index < header.total; ++index) {
     const PlannedBlock& block = open.attempts[index].block;
     const phy::Allocation& allocation = block.allocation;
     const std::optional<Slot> kept_from = custody_.make_room(block);
-    const std::size_t more = kept_from ? fronthaul::kEcpriOverheadBytes + wire_size<protocol::KeptFrom>() : 0;
+    const protocol::Origin origin = custody_.run().origin({allocation.user, block.seq});
+    const std::size_t more =
+        (kept_from ? fronthaul::kEcpriOverheadBytes + wire_size<protocol::KeptFrom>() : 0) +
+        (origin != covering ? fronthaul::kEcpriOverheadBytes + wire_size<protocol::Origin>() : 0);
     if (!outbox_.fits(wire_size<protocol::PlanEntry>() + more)) {
       outbox_.flush();
       header.first = index;
       outbox_.add(header);
+      covering = {header.run};
     }
+    if (std::exchange(covering, origin) != origin) outbox_.add(origin);
     if (kept_from) outbox_.add(protocol::KeptFrom{*kept_from});
     const auto above_mark =
         static_cast<std::uint8_t>(std::min<Seq>(block.seq - mac_.mark(allocation.user), 255));
@@ -126,11 +133,13 @@ bool Uplink::on_refusal(const node::Datagram& datagram, Slot slot, const protoco
 
 bool Uplink::on_verdict(const node::Datagram& datagram, const protocol::Verdict& verdict) {
   OpenSlot* open = find(verdict.attempt.slot);
-  if (open == nullptr || datagram.arrived > context_.settings.deadline_of(open->slot)) return true;
+  if (open == nullptr || verdict.block.run != custody_.run().id() ||
+      datagram.arrived > context_.settings.deadline_of(open->slot))
+    return true;
   if (verdict.attempt.index >= open->attempts.size()) return false;
   Attempt& attempt = open->attempts[verdict.attempt.index];
   const UserId user = attempt.block.allocation.user;
-  if (verdict.block != protocol::BlockId{user, attempt.block.seq}) return false;
+  if (verdict.block.block() != protocol::BlockId{user, attempt.block.seq}) return false;
   if (attempt.ended || attempt.outcome.samples_sent == kNever) return true;
   // If the clock was set back while the datagram waited, its arrival reads earlier than its cause.
   const Nanos arrived = std::max(datagram.arrived, attempt.outcome.samples_sent);
@@ -139,15 +148,13 @@ bool Uplink::on_verdict(const node::Datagram& datagram, const protocol::Verdict&
         context_.now + context_.host.time_in_turn() > context_.settings.deadline_of(open->slot))
       return true;
     // Its user may have been ended.
-    if (custody_.is_joining()) return true;
-    const SiteView& view = custody_.view();
-    if ((!view.has(datagram.envelope.from) || !view.has(verdict.other_holder)) &&
-        !context_.planted(protocol::PlantedBug::kTrustStaleMap))
-      return true;
+    if (!custody_.run().is_serving() || attempt.block.seq < mac_.mark(user)) return true;
+    const SiteRoll& roll = custody_.roll();
+    if (!roll.has(datagram.envelope.from) || !roll.has(verdict.other_holder)) return true;
     // After a NACK it is the other server that has passed it.
     if (attempt.outcome.end != End::kFailed) chooser_.on_decoding(attempt.outcome.server, true);
     end(attempt, End::kAcked, arrived);
-    custody_.on_ack(verdict.block, open->slot);
+    custody_.on_ack(verdict.block.block(), open->slot);
   } else if (attempt.outcome.end == End::kMissed) {
     // Not final: the other server may have more soft state, and its ACK beats this.
     if (!verdict.in_part) chooser_.on_decoding(datagram.envelope.from, false);

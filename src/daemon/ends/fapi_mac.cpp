@@ -335,7 +335,7 @@ bool FapiMac::release(UserId ue) {
 
 void FapiMac::set_barred(bool barred) {
   barred_ = barred;
-  // It serves only once it has joined, and the UEs have been ended by then.
+  // It serves only once its run is recorded, and the UEs have been ended by then.
   has_lost_state_ &= barred;
 }
 
@@ -345,7 +345,7 @@ void FapiMac::dismiss_users() {
 
 void FapiMac::on_vacancy(UserId user, Seq first, Slot from) {
   if (first <= window(user).mark) return;
-  ues_[index_of(user)].ended_safely = window(user).has_departed() || is_safe(user);
+  ues_[index_of(user)].ended_safely = is_safe(user);
   edit(user, [&](UeWindow& own) { own = UeWindow::ended_for(first); });
   std::erase_if(endings_, [&](const Ending& ending) { return ending.user == user; });
   endings_.push_back({user, from});

@@ -37,6 +37,8 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   std::span<const ru::PlannedBlock> plan(Slot slot) override;
   void on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) override;
   Seq mark(UserId user) const override { return window(user).mark; }
+  Seq next_seq(UserId user) const override { return window(user).next(); }
+  bool is_acked(UserId user, Seq seq) const override { return window(user).is_acked(seq); }
   void on_kept(UserId user, Seq seq, std::uint16_t prbs, std::uint8_t mcs) override;
   bool is_idle(UserId user, Seq seq) const override {
     return window(user).is_open(seq) &&
@@ -82,7 +84,6 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   static constexpr Slot kNoSlot = slot_at(kLongAgo);
 
   bool may_start(UserId ue) const override;
-  Seq next_seq(UserId ue) const override { return window(ue).next(); }
   bool give_up(UserId ue, Seq seq) override;
   bool is_safe(UserId ue) const override;
   bool release(UserId ue) override;

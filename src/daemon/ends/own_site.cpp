@@ -3,7 +3,7 @@
 #include "daemon/ends/fapi_mac.h"
 #include "daemon/ends/owning_node.h"
 #include "nr/modulation/aligned_vector.h"
-#include "ru/kept_samples.h"
+#include "ru/kept_memory.h"
 #include "ru/radio_unit.h"
 #include "ru/signal/radios.h"
 
@@ -51,7 +51,7 @@ struct SiteParts {
         state(deployment.settings, SurvivingLayout(surviving)),
         log(state.log.front(), host.history()) {
     mac = std::make_unique<FapiMac>(deployment, index, state, log, host.counters(), site,
-                                    ru::KeptSamples::has_joined(surviving.subspan(state.size)));
+                                    ru::KeptMemory::has_users(surviving.subspan(state.size)));
     radio = ru::make_subcarrier_radio(deployment.settings.phy,
                                       std::make_unique<FrontEnd>(deployment.settings, *mac, site));
     product =
@@ -89,12 +89,8 @@ std::size_t own_site_bytes(const protocol::Settings& settings) {
 // The kept memory first: a life that finds it zeroed takes new generations, whatever the windows say.
 void forget_own_site(const protocol::Settings& settings, MutableBytes surviving) {
   const std::size_t own = FapiMac::State(settings, {}).size;
-  ru::forget_kept_memory(settings, surviving.subspan(own));
+  ru::forget_kept_memory(surviving.subspan(own));
   std::ranges::fill(surviving.first(own), 0);
-}
-
-void doubt_own_site(const protocol::Settings& settings, MutableBytes surviving, bool has_stopped) {
-  ru::doubt_kept_memory(surviving.subspan(FapiMac::State(settings, {}).size), has_stopped);
 }
 
 std::unique_ptr<node::Node> make_own_site(const config::Deployment& deployment, int index, node::Host& host,

@@ -17,8 +17,6 @@ struct SiteStop {
 std::size_t own_site_bytes(const protocol::Settings& settings);
 /// Leaves in `surviving` what a reboot would.
 void forget_own_site(const protocol::Settings& settings, MutableBytes surviving);
-/// As ru::doubt_kept_memory.
-void doubt_own_site(const protocol::Settings& settings, MutableBytes surviving, bool has_stopped);
 /// One life. The arguments outlive it, and it sets `stop` as it goes.
 std::unique_ptr<node::Node> make_own_site(const config::Deployment& deployment, int index, node::Host& host,
                                           MutableBytes surviving, fapi::Site& site, SiteStop& stop);

@@ -23,7 +23,7 @@ struct SiteRig {
 
   void after_turn() {
     using node::Counter;
-    cell.set_waiting(counters.get(Counter::unsafe_users) > 0 ||
+    cell.set_waiting(counters.get(Counter::unsafe_users) > 0 || counters.get(Counter::stray_blocks) > 0 ||
                      counters.get(Counter::joining) > counters.get(Counter::out_of_service));
   }
 
@@ -54,11 +54,7 @@ void after_reboot(const Scenario& scenario, NodeId id, MutableBytes surviving) {
   if (id.kind() == NodeKind::kUpper) ReferenceApplication::after_reboot(scenario, id.index(), surviving);
   if (id.kind() != NodeKind::kSite) return;
   Cell::after_reboot(scenario, surviving);
-  ru::forget_kept_memory(scenario.settings, surviving.subspan(Cell::surviving_bytes(scenario)));
-}
-
-void doubt_site(const Scenario& scenario, MutableBytes surviving, bool has_stopped) {
-  ru::doubt_kept_memory(surviving.subspan(Cell::surviving_bytes(scenario)), has_stopped);
+  ru::forget_kept_memory(surviving.subspan(Cell::surviving_bytes(scenario)));
 }
 
 std::unique_ptr<node::Node> make_node(const Scenario& scenario, NodeId id, node::Host& host,

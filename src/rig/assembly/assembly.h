@@ -14,8 +14,6 @@ std::size_t surviving_bytes(const Scenario& scenario, NodeId id);
 
 /// Leaves in `surviving` what outlives the node's host too.
 void after_reboot(const Scenario& scenario, NodeId id, MutableBytes surviving);
-/// As ru::doubt_kept_memory.
-void doubt_site(const Scenario& scenario, MutableBytes surviving, bool has_stopped);
 
 /// One life of a server, site or upper node. `surviving` is 64-byte aligned, zeroed before the first life,
 /// and otherwise as the last life left it, at whatever instruction it died. The arguments outlive the node.

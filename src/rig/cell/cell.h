@@ -28,6 +28,8 @@ class Cell final : public ru::Mac, public Devices, private Grid {
   void on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) override;
   bool hears_in_hindsight() const override { return true; }
   Seq mark(UserId user) const override { return harq_.mark(user); }
+  Seq next_seq(UserId user) const override { return harq_.next_seq(user); }
+  bool is_acked(UserId user, Seq seq) const override { return harq_.is_acked(user, seq); }
   std::span<const UserId> giving_up() const override { return harq_.giving_up(); }
   Seq given_up_until(UserId user) const override { return harq_.given_up_until(user); }
   Seq on_safe(UserId user, Seq safe) override;

@@ -67,6 +67,10 @@ class Harq {
 
   Seq mark(UserId user) const { return state_.windows[user - first_user_].mark; }
   Seq next_seq(UserId user) const { return state_.windows[user - first_user_].next; }
+  bool is_acked(UserId user, Seq seq) const {
+    const Window& window = state_.windows[user - first_user_];
+    return seq - window.mark < window.next - window.mark && (window.acked >> (seq - window.mark) & 1) != 0;
+  }
   const Upload& upload() const { return upload_; }
   bool has_room() const { return !free_.empty() || state_.blocks_used.front() < state_.blocks.size(); }
   /// Whether the user has a free process and room in its window.

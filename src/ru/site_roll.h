@@ -1,31 +1,31 @@
 #pragma once
 
-#include "ru/kept_samples.h"
-#include "ru/mac.h"
+#include "ru/run.h"
 
 namespace ranpool::ru {
 
-/// The view that the upper node has given the site. It is the fence: an ACK counts only if both holders are
-/// in it. The site closes a view once all that was acknowledged of what it sent before is safe.
-class SiteView {
+/// The roll that the upper node has given the site: an ACK counts only if both holders are in it. The site
+/// closes a roll once all that was acknowledged of what it sent before is safe.
+class SiteRoll {
  public:
-  SiteView(protocol::Context& context, const Mac& mac, KeptSamples& kept);
+  SiteRoll(protocol::Context& context, const Mac& mac, KeptMemory& memory, const KeptSamples& kept,
+           const Run& run);
 
   /// Whether the message was good.
-  bool on_view(Boot upper, const protocol::View& view, Bytes members);
+  bool on_roll(Boot upper, const protocol::Roll& roll, Bytes members);
+  /// For the next run, if this one crashes.
+  void save() { memory_.save_roll(members_); }
+  void on_new_run() { echo_ = {}; }
   void on_sent(Slot slot) { last_sent_ = slot; }
   /// Of an attempt in that slot.
   void on_ack(const protocol::BlockId& block, Slot slot);
+  /// The place's acknowledged blocks below this one are safe, or are strays.
   void on_safe(const protocol::BlockId& safe);
   /// For the next report.
-  const protocol::ViewReport& report();
+  const protocol::RollEcho& echo();
 
-  node::MapVersion version() const { return held_.version; }
-  /// Its upper node then counts on its starting no block, unless the store itself has gone back.
-  bool says_drained() const {
-    const node::KnownMap& map = context_.host.known_map();
-    return held_.is_drained && (map.last_first_hand_read() == 0 || map.version() >= held_.version);
-  }
+  /// Whether it was given to this run.
+  bool is_own() const { return echo_.upper != 0; }
   bool exists() const { return !members_.empty(); }
   bool has(NodeId server) const {
     return server.kind() == NodeKind::kServer && server.index() / 8U < members_.size() &&
@@ -34,11 +34,13 @@ class SiteView {
 
  private:
   protocol::Context& context_;
+  KeptMemory& memory_;
+  const KeptSamples& kept_;
+  const Run& run_;
   UserId first_user_;
   std::vector<std::uint8_t> members_;
-  protocol::View held_;
-  protocol::View closing_;
-  protocol::ViewReport report_;
+  protocol::RollEcho echo_;
+  std::uint32_t closing_ = 0;
   Slot last_sent_ = slot_at(kLongAgo);
   Slot closing_sent_ = slot_at(kLongAgo);  ///< that, when the closing began
   /// By place: the end of what has been acknowledged and is not safe, or 0; and the same when the closing

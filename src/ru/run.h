@@ -1,0 +1,68 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/context.h"
+#include "protocol/ledger_messages.h"
+#include "ru/kept_samples.h"
+#include "ru/mac.h"
+
+namespace ranpool::ru {
+
+/// The site's present spell of service: its id, how far it has got, and where its users come from.
+class Run {
+ public:
+  using Phase = protocol::PairNotice::Phase;
+
+  Run(protocol::Context& context, const Mac& mac, KeptMemory& memory, const KeptSamples& kept);
+
+  RunId id() const { return id_; }
+  Phase phase() const { return phase_; }
+  bool is_recorded() const { return is_recorded_; }
+  /// It takes no ACK from here on.
+  bool is_sealed() const { return is_sealed_; }
+  bool is_seal_recorded() const { return is_seal_recorded_; }
+  bool is_serving() const { return phase_ == Phase::kServing && !is_sealed_; }
+
+  /// As in RunStart.
+  Generation least_generation() const;
+  /// The user's mark, as the ledger needs it.
+  protocol::Splice splice(UserId user) const;
+  protocol::Origin origin(const protocol::BlockId& block) const {
+    const User& user = users_[block.user - first_user_];
+    return {user.origin, block.seq < user.next};
+  }
+
+  /// Just before the MAC takes a new user, whose blocks start with this one.
+  void attach(const protocol::BlockId& first);
+  /// A fresh run has attached all of its users by now.
+  void on_recorded(bool is_sealed);
+  void serve();
+  void seal();
+  /// The next run, after a seal.
+  void renew();
+
+ private:
+  struct User {
+    RunId origin = 0;
+    Seq next = 0;  ///< as in Splice
+  };
+
+  void begin();
+  void set_phase(Phase phase);
+
+  protocol::Context& context_;
+  const Mac& mac_;
+  KeptMemory& memory_;
+  const KeptSamples& kept_;
+  UserId first_user_;
+  std::vector<User> users_;
+  std::uint64_t renewals_ = 0;
+  RunId id_ = 0;
+  Phase phase_ = Phase::kFresh;
+  bool is_recorded_ = false;
+  bool is_sealed_ = false;
+  bool is_seal_recorded_ = false;
+};
+
+}  // namespace ranpool::ru
