@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/random.h"
@@ -62,6 +63,8 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
     kept = {static_cast<std::uint8_t*>(std::align(64, room - 64, start, room)),
             ru::kept_memory_bytes(settings_)};
     marks.clear();
+    begun.clear();
+    acked_above.clear();
   }
 
   /// Adds a block after the last of its carrier. Users are added in order.
@@ -78,12 +81,16 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
   std::span<const ru::PlannedBlock> plan(Slot slot) override {
     if (before_plan) before_plan(slot);
     planned += plans_[slot].size();
+    for (const ru::PlannedBlock& block : plans_[slot])
+      begun[block.allocation.user] = std::max(begun[block.allocation.user], block.seq + 1);
     return plans_[slot];
   }
   void on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) override {
     ended.push_back({block, outcome});
     Seq& mark = marks[block.allocation.user];
-    if (outcome.end == history::End::kAcked && block.seq == mark) ++mark;
+    if (outcome.end != history::End::kAcked) return;
+    if (block.seq > mark) acked_above.emplace(block.allocation.user, block.seq);
+    if (block.seq == mark) ++mark;
   }
   bool hears_in_hindsight() const override { return has_hindsight; }
   std::span<const UserId> departures() const override { return departed; }
@@ -96,6 +103,10 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
   void set_barred(bool barred) override { is_barred = barred; }
   bool has_open_blocks() const override { return false; }
   Seq mark(UserId user) const override { return marks.contains(user) ? marks.at(user) : 0; }
+  Seq next_seq(UserId user) const override {
+    return std::max(mark(user), begun.contains(user) ? begun.at(user) : 0);
+  }
+  bool is_acked(UserId user, Seq seq) const override { return acked_above.contains({user, seq}); }
   void receive(std::span<const ru::UplinkSection> sections) override { radio_->receive(sections); }
   bool foresees() const override { return knows_ahead; }
   void transmit(CarrierId carrier, Slot slot, std::span<const ru::DownlinkSection> sections) override {
@@ -115,6 +126,8 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
   bool has_hindsight = true;
   MutableBytes kept;
   std::map<UserId, Seq> marks;
+  std::map<UserId, Seq> begun;
+  std::set<std::pair<UserId, Seq>> acked_above;
   std::vector<UserId> departed;
   std::size_t planned = 0;
   std::vector<Ended> ended;
@@ -154,6 +167,18 @@ class Application final : public MemoryApplication {
     bool operator==(const Gap&) const = default;
   };
 
+  struct Recovered {
+    Delivered block;
+    upper::Flags flags;
+    bool operator==(const Recovered&) const = default;
+  };
+  struct End {
+    UserId user;
+    Generation generation;
+    bool is_settled = true;
+    bool operator==(const End&) const = default;
+  };
+
   const upper::DownlinkBlock& add(CarrierId carrier, Slot slot, UserId user, int first_prb, int prbs,
                                   int mcs) {
     const Block& bytes = payloads_.emplace_back(random_bytes(mix(slot, user), phy::shape(prbs, mcs).bytes));
@@ -163,43 +188,33 @@ class Application final : public MemoryApplication {
     return blocks.back();
   }
 
-  Seq cursor(UserId user) const override { return cursors.contains(user) ? cursors.at(user) : 0; }
-  void deliver(UserId user, Seq seq, Bytes block, Nanos /*now*/) override {
-    delivered.push_back({user, seq, {block.begin(), block.end()}});
-    ++cursor_of(user, seq);
-    ++unsynced_;
+  void deliver(const upper::Block& block, const upper::Entry& entry, Nanos now) override {
+    delivered.push_back({block.user, block.seq, {block.bytes.begin(), block.bytes.end()}});
+    received.push_back(block);
+    received.back().bytes = {};
+    note(entry, now);
   }
-  void rx_data_indication(const upper::RxData& rx) override { received.push_back(rx); }
+  void recovered(const upper::Block& block, upper::Flags flags, const upper::Entry& entry,
+                 Nanos now) override {
+    late.push_back({{block.user, block.seq, {block.bytes.begin(), block.bytes.end()}}, flags});
+    note(entry, now);
+  }
+  void attached(const upper::User& user) override { present[user.place] = user.generation; }
   bool wants_blank_slots() const override { return blanks.has_value(); }
   void downlink_blank(CarrierId carrier, Slot slot, bool is_certain) override {
     blanks.value().emplace_back(carrier, slot, is_certain);
   }
-  void deliver_in_doubt(UserId user, Seq seq, Bytes block, Nanos now) override {
-    in_doubt.push_back({user, seq});
-    deliver(user, seq, block, now);
+  void deliver_in_doubt(const upper::Block& block, const upper::Entry& entry, Nanos now) override {
+    in_doubt.push_back({block.user, block.seq});
+    deliver(block, entry, now);
   }
-  void gap(UserId user, Seq seq, Seq next, Nanos /*now*/) override {
-    gaps.push_back({user, seq, next});
-    cursor_of(user, seq) = next;
-    ++unsynced_;
+  void gap(const upper::Range& range, const upper::Entry& entry, Nanos now) override {
+    gaps.push_back({range.user, range.seq, range.next});
+    note(entry, now);
   }
-  std::size_t unsynced(Nanos /*now*/) override { return syncs ? unsynced_ = 0 : unsynced_; }
-  void end(UserId user, Seq next, Nanos /*now*/) override {
-    ends.push_back({user, std::exchange(cursor_of(user, next - 1), next)});
-    aside[user].erase(generation_of(next - 1));
-    ++unsynced_;
-  }
-  std::size_t most_aside() const override { return room_aside; }
-  void set_aside(UserId user, Seq seq, Seq next, Nanos /*now*/) override {
-    aside[user][generation_of(seq)] = seq;
-    cursors[user] = next;
-    ++unsynced_;
-  }
-  std::vector<Seq> cursors_aside(UserId user) const override {
-    std::vector<Seq> own;
-    if (!aside.contains(user)) return own;
-    for (const auto& [generation, seq] : aside.at(user)) own.push_back(seq);
-    return own;
+  void end(const upper::User& user, bool is_settled, const upper::Entry& entry, Nanos now) override {
+    ends.push_back({user.place, user.generation, is_settled});
+    note(entry, now);
   }
   std::span<const upper::DownlinkBlock> downlink(CarrierId carrier, Slot slot) override {
     const auto found = downlink_.find({carrier, slot});
@@ -213,22 +228,15 @@ class Application final : public MemoryApplication {
 
   std::vector<std::tuple<CarrierId, Slot, std::string>> rejected;
   std::vector<Delivered> delivered;
-  std::vector<upper::RxData> received;
+  std::vector<upper::Block> received;  ///< the same, without their bytes
+  std::vector<Recovered> late;
   std::optional<std::vector<std::tuple<CarrierId, Slot, bool>>> blanks;
-  std::vector<protocol::BlockId> ends;  ///< with the cursor that each user had come to
+  std::vector<End> ends;
   std::vector<protocol::BlockId> in_doubt;
   std::vector<Gap> gaps;
-  std::map<UserId, Seq> cursors;
-  std::map<UserId, std::map<Generation, Seq>> aside;
-  std::size_t room_aside = 0;
-  bool syncs = true;
+  std::map<UserId, Generation> present;
 
  private:
-  Seq& cursor_of(UserId user, Seq seq) {
-    return aside[user].contains(generation_of(seq)) ? aside[user][generation_of(seq)] : cursors[user];
-  }
-
-  std::size_t unsynced_ = 0;
   std::vector<Block> payloads_;
   std::map<std::pair<CarrierId, Slot>, std::vector<upper::DownlinkBlock>> downlink_;
 };

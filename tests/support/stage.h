@@ -3,6 +3,7 @@
 #include <queue>
 
 #include "protocol/recovery_messages.h"
+#include "protocol/run_outbox.h"
 #include "server/server.h"
 #include "support/fake_ends.h"
 #include "support/fake_host.h"
@@ -25,14 +26,10 @@ class Stage {
     Actor& actor = actors_[id];
     actor.node.reset();
     const Life next = actor.host ? actor.host->life() + 1 : 1;
-    const bool has_folder = actor.host && actor.host->its_lineages;
-    const auto saved = has_folder ? actor.host->its_lineages->record() : node::Lineages::Record{};
+    const node::FolderId folder = actor.host ? actor.host->folder : 0;
     actor.host = std::make_unique<Host>(claimed != 0 ? claimed : next, ++actor.starts);
     actor.host->its_disk = disk;
-    if (keeps_lineages) {
-      const int peers = id.kind() == NodeKind::kSite ? 0 : std::max(settings.servers, settings.sites);
-      actor.host->its_lineages = std::make_unique<node::Lineages>(std::array{peers, peers, peers}, saved);
-    }
+    actor.host->folder = folder != 0 ? folder : ++folders_;
     actor.node = make(id, *actor.host);
     actor.wake = now_;
     add({.at = now_, .node = id});
@@ -49,7 +46,7 @@ class Stage {
   /// Its next start is from a new folder.
   void destroy(NodeId id) {
     kill(id);
-    host(id).its_lineages.reset();
+    host(id).folder = 0;
   }
   /// Cuts the node's process off, and starts another in its place.
   void replace(NodeId id, Life claimed = 0) {
@@ -110,6 +107,15 @@ class Stage {
     play(from, to, [&](protocol::Outbox& outbox) { outbox.add(entry); });
   }
 
+  /// The same between a site and its upper node, for that run.
+  template <typename Entry>
+  void say(Role from, NodeId to, RunId run, const Entry& entry) {
+    play(from, to, [&](protocol::Outbox& outbox) {
+      outbox.add(protocol::RunContext{run});
+      outbox.add(entry);
+    });
+  }
+
   /// The entries of one type in the log. "Nobody" matches any node.
   template <typename Entry>
   std::vector<Entry> sent(NodeId from = {}, NodeId to = {}) const {
@@ -124,6 +130,8 @@ class Stage {
   Nanos now() const { return now_; }
   Host& host(NodeId id) { return *actors_.at(id).host; }
   std::int64_t counter(NodeId id, node::Counter which) { return host(id).counters().get(which); }
+  /// The last that the site has named.
+  RunId run(int site = 0) const { return runs_.at(site); }
   Cell& cell(int site = 0) { return cells_.try_emplace(site, settings).first->second; }
 
   const protocol::Settings settings;
@@ -132,9 +140,11 @@ class Stage {
   std::function<bool(const Packet&, NodeId to)> passes;
   /// Sees each datagram that a living node is handed.
   std::function<void(const Packet&, NodeId to)> on_arrival;
+  bool admits = true;  ///< sites, while no upper node has been started
   bool logging = true;
-  /// As nodes that are started by hand do. Each is saved at the end of the turn that changed it.
-  bool keeps_lineages = false;
+  /// The turns in the map's store. Upper nodes read and write it in each of theirs, while it `has_store`.
+  node::Turns::BySite turns;
+  bool has_store = true;
   std::vector<Packet> log;  ///< all that real nodes sent
 
  private:
@@ -183,31 +193,42 @@ class Stage {
       actor.jobs_due = kNever;
     }
     const Nanos wanted = actor.node->on_time(now_);
-    if (node::Lineages* lineages = actor.host->lineages()) {
-      lineages->note_saved(lineages->changes());
-      lineages->note_on_disk(lineages->own());
-    }
+    if (id.kind() == NodeKind::kUpper && has_store) follow_store(actor.host->turns());
     if (!actor.host->jobs.empty()) actor.jobs_due = std::min(actor.jobs_due, now_ + kJobTime);
     const Nanos wake = std::max(std::min(wanted, actor.jobs_due), now_ + 1);
     if (std::exchange(actor.wake, wake) != wake) add({.at = wake, .node = id});
   }
 
-  /// In place of an upper node that the test never starts, so that a site serves.
-  void welcome(const Packet& packet) {
-    if (actors_.contains(packet.envelope.to)) return;
-    for (const protocol::Join& join : packet.entries<protocol::Join>()) {
-      const auto places = static_cast<std::uint32_t>(settings.users_per_site());
+  void follow_store(node::Turns& known) {
+    for (const auto& [site, swap] : known.wishes().swaps) {
+      if (turns[site] == swap.from) turns[site] = swap.to;
+    }
+    known.set_stored(turns);
+  }
+
+  /// In place of an upper node that the test never starts, so that a site serves. It echoes no later mark.
+  void admit(const Packet& packet) {
+    const NodeId site = packet.envelope.from;
+    if (site.kind() != NodeKind::kSite) return;
+    for (const auto& context : packet.entries<protocol::RunContext>()) runs_[site.index()] = context.run;
+    if (actors_.contains(packet.envelope.to) || !admits) return;
+    for (const protocol::RunStart& start : packet.entries<protocol::RunStart>()) {
       const auto write = [&](protocol::Outbox& outbox) {
-        outbox.add_with(protocol::View{packet.envelope.boot, 1}, Block((settings.servers + 7) / 8, 0xFF));
-        outbox.add(protocol::Welcome{packet.envelope.boot, join.attempt, 0, places});
+        outbox.add(protocol::RunContext{run(site.index())});
+        outbox.add(protocol::Recorded{start.least});
+        outbox.add_with(protocol::Roll{1}, Block((settings.servers + 7) / 8, 0xFF));
+        for (int place = 0; place < settings.users_per_site(); ++place) {
+          const UserId user = site.index() * settings.users_per_site() + place;
+          const Generation present = generation_of(cell(site.index()).mark(user));
+          outbox.add(protocol::Mark{{user, first_seq(std::max(present, start.least))}});
+        }
       };
-      deliver(compose(settings, {packet.envelope.to}, packet.envelope.from, now_, write).at(0),
-              packet.envelope.from);
+      deliver(compose(settings, {packet.envelope.to}, site, now_, write).at(0), site);
     }
   }
 
   void send(Packet packet) {
-    welcome(packet);
+    admit(packet);
     const NodeId from = packet.envelope.from;
     for (const NodeId to : {packet.envelope.to, packet.envelope.also_to}) {
       if (!to || (passes && !passes(packet, to))) continue;
@@ -221,6 +242,8 @@ class Stage {
   std::map<int, Cell> cells_;
   std::map<NodeId, Actor> actors_;
   std::priority_queue<Event> events_;
+  std::map<int, RunId> runs_;
+  node::FolderId folders_ = 0;
   std::uint64_t next_order_ = 0;
   Nanos now_ = kStart;
 };
