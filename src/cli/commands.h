@@ -9,6 +9,7 @@ enum ExitStatus : int { kOk = 0, kBroken = 1, kBadInput = 2, kCouldNotRun = 3, k
 // Each adds its subcommands, whose callbacks set `status` or throw.
 void add_run_command(CLI::App& app, ExitStatus& status);
 void add_node_commands(CLI::App& app, ExitStatus& status);
+void add_salvage(CLI::App& app, ExitStatus& status);
 void add_pool_commands(CLI::App& app);
 void add_operator_commands(CLI::App& app);
 void add_codec_commands(CLI::App& app, ExitStatus& status);
@@ -25,6 +26,7 @@ void add_capacity(CLI::App& app, ExitStatus& status);
 inline void add_commands(CLI::App& app, ExitStatus& status) {
   add_run_command(app, status);
   add_node_commands(app, status);
+  add_salvage(app, status);
   add_pool_commands(app);
   add_operator_commands(app);
   add_codec_commands(app, status);

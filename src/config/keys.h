@@ -44,7 +44,7 @@ void pool_keys(D& s, const Key& key) {
   key("spool.bound_ms", pool.spool.bound, Number{1, 60'000, 1000 * kMicros});
   key("history.mb", s.history_bytes, Or<Or<Number>>{"auto", {"off", {0.1, 1e7, 1024 * 1024}}, -1});
   key("decoder.kind", pool.phy.kind, Choice{"ldpc", "tunable"});
-  key("decoder.max_iterations", pool.phy.max_iterations, Whole{1, 100});
+  key("decoder.max_iterations", pool.phy.max_iterations, Whole{1, phy::kMaxIterations});
   key("decoder.us_per_block", pool.phy.us_per_block, Number{0, 100'000});
   key("decoder.spread", pool.phy.spread, Number{0, 3});
   key("fronthaul.gbps", pool.link_gbps, kGbps);

@@ -31,7 +31,7 @@ class LdpcPhy final : public Phy {
       : config_(config),
         place_(place),
         decoder_(decoder ? std::move(decoder) : std::make_unique<nr::BuiltInDecoder>()),
-        demodulator_(config.streams()),
+        demodulator_(kMaxStreams),
         planes_(kMaxTransmissions * 8 * plane_stride(nr::kMaxDataElements)) {}
 
   Nanos prepare(Decoding& decoding) override {
@@ -55,9 +55,9 @@ class LdpcPhy final : public Phy {
     for (int at = 0; at < decoding.reception_count; ++at) {
       soft[at] = code_block_soft_bits(decoding, at, progress.format(), code_block);
     }
-    const nr::DecodeResult result =
-        decoder_->decode(progress.format(), code_block, std::span(soft).first(decoding.reception_count),
-                         {.max_iterations = config_.max_iterations}, progress.block());
+    const nr::DecodeResult result = decoder_->decode(
+        progress.format(), code_block, std::span(soft).first(decoding.reception_count),
+        {.max_iterations = decoding.is_patient ? kMaxIterations : config_.max_iterations}, progress.block());
     progress.record(code_block, result.passed);
     const int tracked = equaliser_of(decoding, 0).is_flat ? 0 : config_.streams();
     return code_block_cost(decoding.receptions[0].allocation, decoding.reception_count, tracked,
@@ -82,13 +82,19 @@ class LdpcPhy final : public Phy {
   }
 
  private:
+  int streams_of(const Reception& reception) const {
+    return reception.streams != 0 ? reception.streams : config_.streams();
+  }
+
   CompressedGrid grid_of(const Reception& reception, const nr::TransportFormat& format) const {
-    return {place_(reception.allocation), format.qm, reception.width, reception.data, config_.streams()};
+    return {place_(reception.allocation), format.qm, reception.width, reception.data, streams_of(reception)};
   }
 
   void* equaliser_memory(const Decoding& decoding, int reception) const {
-    return decoding.scratch +
-           reception * ldpc_scratch_bytes(decoding.receptions[0].allocation.prbs, config_.streams());
+    std::uint8_t* memory = decoding.scratch;
+    for (const Reception& earlier : std::span(decoding.receptions).first(reception))
+      memory += ldpc_scratch_bytes(earlier.allocation.prbs, streams_of(earlier));
+    return memory;
   }
 
   const nr::Equaliser& equaliser_of(const Decoding& decoding, int reception) const {

@@ -16,6 +16,7 @@ namespace ranpool::phy {
 inline constexpr int kMaxPrbs = 273;
 inline constexpr int kMaxMcs = 27;
 inline constexpr int kMaxStreams = 4;
+inline constexpr int kMaxIterations = 100;
 /// A block starts afresh after this many transmissions.
 inline constexpr int kMaxTransmissions = 4;
 inline constexpr std::array<int, kMaxTransmissions> kRedundancyVersions = {0, 2, 3, 1};
@@ -67,6 +68,8 @@ struct Reception {
   /// wire.
   std::uint8_t width = 0;
   const std::uint8_t* data = nullptr;
+  /// In `data`, or 0 for as many as the Config has. A third copy may be from before that was changed.
+  std::uint8_t streams = 0;
 };
 
 /// One decoding of one block, shared by the workers that take its code blocks.
@@ -79,6 +82,8 @@ struct Decoding {
   std::uint8_t* progress = nullptr;
   /// Whether `progress` is what an earlier, finished decoding of this block left. Otherwise it is garbage.
   bool resume = false;
+  /// LDPC: allow kMaxIterations, whatever the Config says.
+  bool is_patient = false;
   /// `scratch_bytes` long, 64-byte aligned garbage: for channel estimates and the like.
   std::uint8_t* scratch = nullptr;
   /// Set by `prepare`: that of the newest reception, on a data element, with the antennas combined. Not a

@@ -1,5 +1,7 @@
 #include "server/storage/redecode_job.h"
 
+#include <bit>
+
 #include "protocol/block_check.h"
 #include "server/uplink/soft_store.h"
 
@@ -14,7 +16,7 @@ bool RedecodeJob::load(protocol::Context& context, const protocol::CopyId& of_bl
     if (!reader.get(kept) || attempts.size() == attempts.capacity()) return false;
     const protocol::PlanEntry entry{id.block(), kept.first_prb, kept.prbs, kept.mcs, kept.transmission};
     Bytes samples;
-    if (!is_valid(settings, entry) || !protocol::is_plausible(kept.slot)) return false;
+    if (!is_valid(settings, entry, phy::kMaxPrbs) || !protocol::is_plausible(kept.slot)) return false;
     if (kept.is_decoded()) {
       shape = &phy::shape(kept.prbs, kept.mcs);
       attempts.push_back({allocation_of(settings, kept.slot, entry)});
@@ -23,22 +25,27 @@ bool RedecodeJob::load(protocol::Context& context, const protocol::CopyId& of_bl
                protocol::block_check_passes(id.user, id.seq, block());
       return passed;
     }
-    if (kept.width < 2 || kept.width > 16 ||
-        !reader.get_bytes(phy::sample_bytes(settings.phy, kept.prbs, kept.width), samples)) {
+    if (kept.width < 2 || kept.width > 16 || !std::has_single_bit(kept.streams) ||
+        kept.streams > phy::kMaxStreams ||
+        !reader.get_bytes(phy::sample_bytes(kept.streams, kept.prbs, kept.width), samples)) {
       return false;
     }
-    attempts.push_back({allocation_of(settings, kept.slot, entry), kept.width, samples.data()});
+    attempts.push_back({allocation_of(settings, kept.slot, entry), kept.width, samples.data(), kept.streams});
     if (kept.prbs != attempts[0].allocation.prbs || kept.mcs != attempts[0].allocation.mcs) return false;
   }
   if (attempts.empty()) return false;
   const phy::Allocation& first = attempts[0].allocation;
   shape = &phy::shape(first.prbs, first.mcs);
   progress = context.arena.buffer(phy::progress_bytes(first.prbs, first.mcs));
-  scratch = context.arena.buffer(phy::scratch_bytes(settings.phy, first.prbs, phy::kMaxTransmissions));
+  phy::Config widest = settings.phy;
+  widest.antennas = std::ranges::max(attempts, {}, &phy::Reception::streams).streams;
+  widest.combine_at_radio = false;
+  scratch = context.arena.buffer(phy::scratch_bytes(widest, first.prbs, phy::kMaxTransmissions));
   if (!progress || !scratch) return false;
   decoding.progress = progress.data();
   decoding.scratch = scratch.data();
-  task_count = sweeps_left = shape->code_blocks;
+  task_count = shape->code_blocks;
+  sweeps_left = 2 * task_count;
   by_table = phy::expected_decode_cost(settings.phy, first.prbs, first.mcs);
   return true;
 }
@@ -47,6 +54,7 @@ bool RedecodeJob::load(protocol::Context& context, const protocol::CopyId& of_bl
 bool RedecodeJob::next_combination() {
   if (combination.size() <= 1 && (combination.empty() || combination.front() == 0)) {
     if (sweeps_left-- == 0) return false;
+    decoding.is_patient = sweeps_left < task_count;
     combination = {attempts.size()};
   }
   const auto transmission = [&](std::size_t index) { return attempts[index].allocation.transmission; };

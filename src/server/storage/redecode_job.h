@@ -9,7 +9,8 @@ namespace ranpool::server {
 
 /// Decodes a block from its radio unit's record. Nobody knows any longer which of the attempts the first
 /// decoding combined, so the job is run for one possible combination after another, the likeliest first. Code
-/// blocks that pass stay passed, as they did then.
+/// blocks that pass stay passed, as they did then. The record alone says how wide the block is and how many
+/// antennas took it, since the configuration may have changed.
 struct RedecodeJob final : node::Job {
   /// False if the record is malformed, or there is no memory. One that is the block itself has `passed`.
   bool load(protocol::Context& context, const protocol::CopyId& of_block, Buffer of_record);
@@ -30,7 +31,8 @@ struct RedecodeJob final : node::Job {
   Buffer scratch;
   /// Indices of attempts, latest first.
   boost::container::static_vector<std::size_t, phy::kMaxTransmissions> combination;
-  /// A decoder may stop at a code block that only a later combination passes, so there is one for each.
+  /// A decoder may stop at a code block that only a later combination passes, so there is one for each. As
+  /// many again follow with the most iterations, in case the first decoding was allowed more than today.
   int sweeps_left = 0;
   bool passed = false;
 };

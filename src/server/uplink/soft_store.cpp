@@ -20,8 +20,8 @@ phy::Allocation allocation_of(const protocol::Settings& settings, Slot slot,
           entry.transmission};
 }
 
-bool is_valid(const protocol::Settings& settings, const protocol::PlanEntry& entry) {
-  return entry.prbs > 0 && entry.first_prb + entry.prbs <= settings.prbs && entry.mcs <= phy::kMaxMcs &&
+bool is_valid(const protocol::Settings& settings, const protocol::PlanEntry& entry, int prbs) {
+  return entry.prbs > 0 && entry.first_prb + entry.prbs <= prbs && entry.mcs <= phy::kMaxMcs &&
          entry.transmission < phy::kMaxTransmissions &&
          settings.carrier_of(entry.block.user) < static_cast<CarrierId>(settings.carriers());
 }
@@ -131,8 +131,9 @@ void SoftStore::send(NodeId partner, const protocol::CopyId& id, int transmissio
 
 bool SoftStore::on_chunk(const protocol::SoftChunk& chunk, Bytes bytes) {
   const protocol::PlanEntry& entry = chunk.entry;
-  if (!is_valid(context_.settings, entry) || entry.transmission + 1 == phy::kMaxTransmissions ||
-      chunk.width < 2 || chunk.width > 16 || !protocol::is_plausible(chunk.slot)) {
+  if (!is_valid(context_.settings, entry, context_.settings.prbs) ||
+      entry.transmission + 1 == phy::kMaxTransmissions || chunk.width < 2 || chunk.width > 16 ||
+      !protocol::is_plausible(chunk.slot)) {
     return false;
   }
   const phy::Allocation allocation = allocation_of(context_.settings, chunk.slot, entry);

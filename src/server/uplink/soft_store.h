@@ -15,8 +15,8 @@ struct Kept {
 
 phy::Allocation allocation_of(const protocol::Settings& settings, Slot slot,
                               const protocol::PlanEntry& entry);
-/// Whether the entry describes a block that could exist.
-bool is_valid(const protocol::Settings& settings, const protocol::PlanEntry& entry);
+/// Whether the entry describes a block that could exist on a carrier of that many PRBs.
+bool is_valid(const protocol::Settings& settings, const protocol::PlanEntry& entry, int prbs);
 
 /// The slots of a block's attempts that its site still has, with all that they could rest on.
 struct KeptSlots {

@@ -125,7 +125,7 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
 bool Uplink::on_plan_entry(UplinkSlot& slot, std::size_t index, const PlanEntry& entry,
                            protocol::Origin origin) {
   const protocol::Settings& settings = parts_.context.settings;
-  if (index >= slot.attempts.size() || !is_valid(settings, entry) ||
+  if (index >= slot.attempts.size() || !is_valid(settings, entry, settings.prbs) ||
       settings.site_of_user(entry.block.user) != slot.site->index) {
     return false;
   }
