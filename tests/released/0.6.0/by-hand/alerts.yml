@@ -1,0 +1,187 @@
+# Prometheus alert rules. Each one's description says what to do.
+groups:
+  - name: ranpool
+    rules:
+      # A loss often comes just after a start, before any scrape has seen the counter at zero. So a count also
+      # pages unless it was there 15 minutes ago, and has not begun anew since. A node may have been down then.
+      - alert: RanpoolDataLost
+        expr: >-
+          increase(ranpool_lost_blocks_total[15m]) > 0
+          or (ranpool_lost_blocks_total > 0 unless ranpool_lost_blocks_total == last_over_time(ranpool_lost_blocks_total[1d] offset 15m))
+          or (ranpool_lost_blocks_total > 0 and ranpool_counting_since_seconds != last_over_time(ranpool_counting_since_seconds[1d] offset 15m))
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has named acknowledged blocks to its application as lost"
+          description: "A site lost its memory together with other copies: look for shared power or a shared host. The application has been told, and streams go on."
+      - alert: RanpoolUsersCutShort
+        expr: >-
+          increase(ranpool_users_cut_short_total[15m]) > 0
+          or (ranpool_users_cut_short_total > 0 unless ranpool_users_cut_short_total == last_over_time(ranpool_users_cut_short_total[1d] offset 15m))
+          or (ranpool_users_cut_short_total > 0 and ranpool_counting_since_seconds != last_over_time(ranpool_counting_since_seconds[1d] offset 15m))
+        labels: {severity: page}
+        annotations:
+          summary: "Users of {{ $labels.node }} may have lost their last blocks with their site"
+          description: "A site lost its memory together with other copies: look for shared power or a shared host. The application has been told, and streams go on."
+      - alert: RanpoolCursorsDisowned
+        expr: >-
+          increase(ranpool_cursors_disowned_total[15m]) > 0
+          or (ranpool_cursors_disowned_total > 0 unless ranpool_cursors_disowned_total == last_over_time(ranpool_cursors_disowned_total[1d] offset 15m))
+          or (ranpool_cursors_disowned_total > 0 and ranpool_counting_since_seconds != last_over_time(ranpool_counting_since_seconds[1d] offset 15m))
+        labels: {severity: page}
+        annotations:
+          summary: "The application of {{ $labels.node }} has cursors beyond all that their site has sent"
+          description: "They may be another run's. The site's blocks are held, and it serves nobody. Start the upper node with the right cursors, or `ranpool pool remove --force` the site, which gives the blocks up."
+      - alert: RanpoolUsersWaiting
+        expr: ranpool_orphaned_users > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Users of {{ $labels.node }} wait for a silent server, which may hold their last copies"
+          description: "A silent server may hold their last copies. Bring it back with its spool, or `ranpool pool remove --force` it, which gives those up."
+      - alert: RanpoolSiteJoining
+        expr: ranpool_joining > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} carries no uplink until its upper node answers"
+          description: "Bring back the site's upper node, or mend the path to it."
+      - alert: RanpoolKeptMemoryFull
+        expr: rate(ranpool_refused_kept_total[30s]) + rate(ranpool_attempts_not_kept_total[30s]) > 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has no room for the third copy of new blocks"
+          description: "The application is away, or slow to sync. Bring it back, and restart no site's host meanwhile. A larger `radio.kept_mb` bridges longer."
+      - alert: RanpoolThirdCopyDoesNotDecode
+        expr: rate(ranpool_recalls_failed_total[30s]) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has the last copy of a block that no server decodes"
+          description: "Its user waits. Start a server with the decoder and `decoder.max_iterations` that passed it. Removing the site with `--force` gives the block up."
+      - alert: RanpoolNodeDown
+        # A node with an older map may still take a member for a spare.
+        expr: >-
+          up{job="ranpool"} == 0 unless on (member) label_replace(
+            ranpool_spare unless on (member) ranpool_map_version < scalar(max(ranpool_map_version)),
+            "member", "$1", "spare", "(.+)")
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ or $labels.member \"The run\" }} does not answer at {{ $labels.instance }}"
+          description: "Restart or replace it. A `drained` or `out` node raises none."
+      - alert: RanpoolNetworkFault
+        expr: ranpool_link_down + ranpool_hears_nobody + ranpool_narrow_paths + ranpool_multicast_gaps > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has no link, hears nobody, or loses full packets or multicast: its log says which"
+          description: "The node's log names the path and the likely cause."
+      - alert: RanpoolSingleCopy
+        # A block has one copy for microseconds in the ordinary way, so a scrape can catch a few.
+        expr: min_over_time(ranpool_single_copy_blocks[15s]) > 0 and rate(ranpool_code_blocks_decoded_total[15s]) == 0 or min_over_time(ranpool_single_copy_blocks[15s]) > 100
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} holds blocks that no other server is known to hold"
+          description: "The server reaches no partner. Do not stop it. Bring back a server in another failure domain, or mend its link."
+      - alert: RanpoolMissingDeadlines
+        expr: sum(rate(ranpool_missed_total[1m])) / sum(rate(ranpool_missed_total[1m]) + rate(ranpool_acked_total[1m]) + rate(ranpool_failed_total[1m])) > 0.001
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of admitted attempts miss their deadline"
+          description: "Look at the cause. `no_grant`: servers, links or clocks. `unsent`: the site's host. `no_verdict`: loss, or a server's stalls."
+      - alert: RanpoolSiteUnserved
+        expr: rate(ranpool_missed_total[30s]) > 0 and rate(ranpool_acked_total[30s]) == 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has traffic, and none of it is acknowledged"
+          description: "Check the site's link, key, settings and clock."
+      - alert: RanpoolUpperLayersBehind
+        expr: rate(ranpool_refused_memory_total[30s]) > 0 and min_over_time(ranpool_held_bytes[30s]) > 16 * 1024 * 1024
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} refuses blocks because those it holds are not being confirmed"
+          description: "Bring back the upper node. Stop no server until `held_bytes` has fallen."
+      - alert: RanpoolSpoolBehind
+        expr: rate(ranpool_spool_overdue_seconds_total[30s]) > 0.01
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "A power cut would lose more of {{ $labels.node }}'s blocks than the spool's bound allows"
+          description: "The spool is full (`spool_bytes` near `spool.mb`), or its disk is slow or failing, so old blocks are in memory only. Bring back the upper node."
+      - alert: RanpoolSpoolTrouble
+        expr: rate(ranpool_spool_errors_total[5m]) > 0 or ranpool_spool_foreign_files > 0 or ranpool_spool_unread > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} cannot write its spool, or cannot use files that are in it"
+          description: "Check the disk. Unusable files may hold blocks of an earlier configuration: go back to it, or delete them."
+      - alert: RanpoolSettingsDisagree
+        expr: rate(ranpool_mismatched_datagrams_total[1m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} hears a node with other settings; its log says which and how"
+          description: "The node's log names the other node and the setting. Copy the configuration again."
+      - alert: RanpoolRefusing
+        expr: sum(rate(ranpool_refused_total[5m])) / sum(rate(ranpool_refused_total[5m]) + rate(ranpool_acked_total[5m]) + rate(ranpool_failed_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The pool refuses {{ $value | humanizePercentage }} of attempts"
+          description: "The sites' `refused_for_*` counters say what the pool is short of."
+      - alert: RanpoolOutsideWindow
+        expr: (rate(ranpool_rx_early_total[1m]) + rate(ranpool_rx_late_total[1m])) / rate(ranpool_rx_on_time_total[1m]) > 0.01
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Samples reach {{ $labels.node }} outside their window"
+          description: "Early means clocks. Late means clocks, or a queue on the link."
+      - alert: RanpoolHostStalls
+        expr: rate(ranpool_stalled_seconds_total[5m]) > 0.001
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} is behind its schedule {{ $value | humanizePercentage }} of the time"
+          description: "Stop the node and run `ranpool doctor` on its CPUs."
+      - alert: RanpoolBadDatagrams
+        expr: rate(ranpool_rejected_datagrams_total[1m]) + rate(ranpool_replayed_datagrams_total[1m]) > 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} drops forged, damaged or replayed datagrams"
+          description: "A wrong key, a damaged link or an attack. Capture on the node's port to see the source."
+      - alert: RanpoolOutOfMemory
+        expr: rate(ranpool_out_of_memory_total[1m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} drops work for lack of memory"
+          description: "The node's arena is full. Lower the load or `pool.held_mb`."
+      - alert: RanpoolClockOffset
+        expr: abs(ranpool_clock_offset_seconds) > 0.0001
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }}'s clock is {{ $value | humanizeDuration }} ahead of its peers'"
+          description: "Check PTP on that host. A correction only bridges the time until then."
+      - alert: RanpoolMapUnreachable
+        expr: ranpool_map_unreachable > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} cannot follow the pool map"
+          description: "The log says why. Traffic is unaffected, but `ranpool pool` does not reach that node."
+      - alert: RanpoolStateUnsaved
+        expr: ranpool_state_unsaved > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} found its state folder full, so its next crash is as a reboot"
+          description: "Make room in the `--state` folder. Then drain the node and restart it."
+      - alert: RanpoolHistoryDropped
+        expr: rate(ranpool_history_dropped_bytes_total[5m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} keeps no history: its disk is nearly full, or failing"
+          description: "Make room on the disk, lower `spool.mb`, or turn `history.mb` off. Traffic is unaffected."
