@@ -45,17 +45,10 @@ class UpperRole final : public daemon::Role {
   std::size_t released_surviving_bytes(NodeId node) const override {
     return daemon::UpperState(deployment.settings, node.index(), {}).size;
   }
-  void after_reboot(NodeId node, MutableBytes surviving) const override {
-    daemon::RecordedApplication::after_reboot(deployment.settings, node.index(), surviving);
-  }
   std::unique_ptr<node::Node> make_node(NodeId node, node::Host& host,
                                         MutableBytes surviving) const override {
     return std::make_unique<daemon::OwningNode<daemon::UpperParts<daemon::RecordedApplication>>>(
-        deployment, node.index(), host, surviving, application_, options.supervised);
-  }
-  bool awaits_sync_of_map(const daemon::NodeMemory& memory) const override {
-    return daemon::RecordedApplication::awaits_sync_of_map(deployment.settings, options.node.index(),
-                                                           memory.surviving(options.node));
+        deployment, node.index(), host, surviving, application_);
   }
   void add_facts(const daemon::NodeMemory& memory, bool /*stopped*/,
                  daemon::ProcessFacts& facts) const override {

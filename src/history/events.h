@@ -74,6 +74,11 @@ struct Combine {
   std::uint8_t held = 0;
 };
 
+/// A digest of all the entries of a site's ledger. Each of the application's calls is recorded with the one that
+/// it leads to, and each start with the one that it finds. That shows which calls a crash, a reboot or a
+/// restore has taken back, whatever the application is. Releases before 0.7.0 have 0.
+using LedgerDigest = std::uint64_t;
+
 /// Upper layers: the application has the block.
 struct Deliver {
   UserId user = 0;
@@ -81,17 +86,39 @@ struct Deliver {
   std::uint64_t digest = 0;
   Nanos t = 0;
   bool in_doubt = false;  ///< nobody can vouch for its ACK, and the application was told so
+  LedgerDigest ledger = 0;
 };
 
-/// Upper layers: the blocks from `seq` up to but not including `next` are named to the application as lost.
+/// Upper layers: the application has the block, out of order.
+struct Recovered {
+  UserId user = 0;
+  Seq seq = 0;
+  std::uint64_t digest = 0;
+  Nanos t = 0;
+  bool in_doubt = false;
+  bool may_repeat = false;
+  LedgerDigest ledger = 0;
+};
+
+/// Upper layers: the site's ledger has changed in another way, or a life has found it so.
+struct Noted {
+  std::uint16_t site = 0;
+  Nanos t = 0;
+  bool is_found = false;  ///< calls since the ledger was last like this have been taken back
+  LedgerDigest ledger = 0;
+};
+
+/// Upper layers: the blocks from `seq` up to but not including `next` are named to the application as missing.
 struct Gap {
   UserId user = 0;
   Seq seq = 0;
   Seq next = 0;
   Nanos t = 0;
+  bool is_given_up = false;  ///< it was told that none of them was acknowledged
+  LedgerDigest ledger = 0;
 };
 
-/// Upper layers: after a reboot, the application's cursor of this place went back to `seq`. Deliveries, gaps
+/// Upper layers, before 0.7.0: after a reboot, the application's cursor of this place went back to `seq`. Deliveries, gaps
 /// and ends from there on are repeats, and count once.
 struct Rewind {
   UserId user = 0;
@@ -110,8 +137,8 @@ struct Ending {
     kLeft,       ///< site: the user has gone, and `seq` is its last mark
     kDismissed,  ///< site: the same, because the site was removed
     kOrphaned,   ///< upper layers: its site is removed and silent, so they wait for no more marks
-    kEnded,      ///< upper layers: the application has been told, with its cursor at `seq`
-    /// Upper layers: the user has a cursor of its own, at `seq`, and its place goes on with the next
+    kEnded,      ///< upper layers: the application has been told. `seq` follows the last that this life passed
+    /// Upper layers, before 0.7.0: the user has a cursor of its own, at `seq`, and its place goes on with the next
     /// generation. For a user that was set aside before, it is as a Rewind.
     kSetAside
   };
@@ -119,6 +146,8 @@ struct Ending {
   Seq seq = 0;
   Step step = Step::kLeft;
   Nanos t = 0;
+  bool is_unsettled = false;  ///< of kEnded: it was told that the user may have had more blocks
+  LedgerDigest ledger = 0;
 };
 
 /// Upper layers: one downlink block was handed in. Its bytes are `fill_payload(payload_seed)`. A carrier's
@@ -158,6 +187,8 @@ class Recorder {
   virtual void record(const Takeover& event) = 0;
   virtual void record(const Combine& event) = 0;
   virtual void record(const Deliver& event) = 0;
+  virtual void record(const Recovered& event) = 0;
+  virtual void record(const Noted& event) = 0;
   virtual void record(const Gap& event) = 0;
   virtual void record(const Rewind& event) = 0;
   virtual void record(const Forgot& event) = 0;

@@ -16,7 +16,7 @@ static_assert(std::endian::native == std::endian::little);
 
 struct FileHeader {
   static constexpr std::array<char, 8> kMagic = {'R', 'A', 'N', 'P', 'H', 'I', 'S', 'T'};
-  static constexpr std::uint16_t kVersion = 4;
+  static constexpr std::uint16_t kVersion = 5;
 
   std::array<char, 8> magic = kMagic;
   std::uint16_t version = kVersion;
@@ -53,7 +53,7 @@ struct LostPacket {
 
 /// A record's kind is its place here.
 using Kinds = std::tuple<StoredAttempt, Hold, Takeover, Combine, Deliver, Submit, Air, Late, Start, Ending,
-                         Gap, Rewind, Forgot, Acknowledge, Report, PlaysLoss, LostPacket>;
+                         Gap, Rewind, Forgot, Acknowledge, Report, PlaysLoss, LostPacket, Recovered, Noted>;
 
 inline constexpr std::size_t kRecordPrefixBytes = 2;
 inline constexpr std::size_t kMaxRecordBytes = 128;
@@ -78,12 +78,27 @@ void fields(auto& io, Combine& e) { io.numbers(e.slot, e.user, e.seq, e.wanted, 
 void fields(auto& io, Deliver& e) {
   io.numbers(e.user, e.seq, e.t);
   io.word(e.digest);
-  io.last_flag(e.in_doubt);
+  io.last_flag_and_word(e.in_doubt, e.ledger);
 }
-void fields(auto& io, Gap& e) { io.numbers(e.user, e.seq, e.next, e.t); }
+void fields(auto& io, Recovered& e) {
+  io.numbers(e.user, e.seq, e.t, e.in_doubt, e.may_repeat);
+  io.word(e.digest);
+  io.word(e.ledger);
+}
+void fields(auto& io, Noted& e) {
+  io.numbers(e.site, e.t, e.is_found);
+  io.word(e.ledger);
+}
+void fields(auto& io, Gap& e) {
+  io.numbers(e.user, e.seq, e.next, e.t);
+  io.last_flag_and_word(e.is_given_up, e.ledger);
+}
 void fields(auto& io, Rewind& e) { io.numbers(e.user, e.seq, e.t); }
 void fields(auto& io, Forgot& e) { io.numbers(e.t); }
-void fields(auto& io, Ending& e) { io.numbers(e.user, e.seq, e.step, e.t); }
+void fields(auto& io, Ending& e) {
+  io.numbers(e.user, e.seq, e.step, e.t);
+  io.last_flag_and_word(e.is_unsettled, e.ledger);
+}
 void fields(auto& io, Submit& e) {
   io.numbers(e.slot, e.user, e.first_prb, e.prbs, e.mcs, e.digested);
   io.word(e.payload_seed);
@@ -116,6 +131,11 @@ class FieldWriter {
   void last_flag(bool set) {
     if (set) number(set);
   }
+  void last_flag_and_word(bool set, std::uint64_t value) {
+    if (value == 0) return last_flag(set);
+    number(set);
+    word(value);
+  }
   void time_near(Slot slot, Nanos time) { number(static_cast<Nanos>(time - origin_of(slot))); }
 
  private:
@@ -147,6 +167,10 @@ class FieldReader {
   }
   void last_flag(bool& set) {
     if (at_ != end_) number(set);
+  }
+  void last_flag_and_word(bool& set, std::uint64_t& value) {
+    last_flag(set);
+    if (at_ != end_) word(value);
   }
   void time_near(Slot slot, Nanos& time) {
     number(time);

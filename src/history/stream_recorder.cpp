@@ -32,6 +32,8 @@ void StreamRecorder::record(const Combine& event) { store(event); }
 void StreamRecorder::record(const Deliver& event) { store(in_true_time(event, clock_offset_)); }
 void StreamRecorder::record(const Gap& event) { store(in_true_time(event, clock_offset_)); }
 void StreamRecorder::record(const Rewind& event) { store(in_true_time(event, clock_offset_)); }
+void StreamRecorder::record(const Recovered& event) { store(in_true_time(event, clock_offset_)); }
+void StreamRecorder::record(const Noted& event) { store(in_true_time(event, clock_offset_)); }
 void StreamRecorder::record(const Forgot& event) { store(in_true_time(event, clock_offset_)); }
 void StreamRecorder::record(const Ending& event) { store(in_true_time(event, clock_offset_)); }
 void StreamRecorder::record(const Submit& event) { store(event); }

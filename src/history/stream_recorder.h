@@ -20,6 +20,8 @@ class StreamRecorder : public Recorder {
   void record(const Deliver& event) final;
   void record(const Gap& event) final;
   void record(const Rewind& event) final;
+  void record(const Recovered& event) final;
+  void record(const Noted& event) final;
   void record(const Forgot& event) final;
   void record(const Ending& event) final;
   void record(const Submit& event) final;

@@ -104,6 +104,8 @@ class Host final : public node::Host, private history::Recorder {
   void record(const history::Deliver& /*event*/) override {}
   void record(const history::Gap& /*event*/) override {}
   void record(const history::Rewind& /*event*/) override {}
+  void record(const history::Recovered& /*event*/) override {}
+  void record(const history::Noted& /*event*/) override {}
   void record(const history::Forgot& /*event*/) override {}
   void record(const history::Ending& /*event*/) override {}
   void record(const history::Submit& /*event*/) override {}

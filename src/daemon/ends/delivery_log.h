@@ -1,96 +1,68 @@
 #pragma once
 
-#include <deque>
-#include <functional>
-#include <utility>
+#include <vector>
 
 #include "daemon/state/layout.h"
 #include "daemon/state/undo_log.h"
-#include "protocol/messages.h"
 #include "protocol/settings.h"
+#include "upper/application.h"
 
 namespace ranpool::daemon {
 
-/// Records each thing that an application is told and moves the place's cursor in one step, which is all
-/// that exactly-once delivery asks. It also has each cursor as it was last synced, which is all that
-/// outlives a reboot.
-///
-/// Cursors lie in rows of one for each place. The first row has the places' own. In the others, a user that
-/// is set aside has its cursor plus one, and 0 is free.
+/// Records each thing that an application is told, with a digest of the ledger that it leads to.
 class DeliveryLog {
  public:
-  static constexpr std::size_t kMostAside = 7;
-
   struct Totals {
     std::atomic<std::uint64_t> published;  ///< `delivered`, once it is committed
     std::uint64_t delivered;
-    std::atomic<bool> rewinding;  ///< the cursors must go back to the synced ones
+    std::atomic<bool> rewinding;  ///< the reference application must go back to what it had synced
   };
   struct State {
+    /// Of the cursors that releases before 0.7.0 kept. The first row has each place's own. In the others, a user
+    /// that was set aside has its cursor plus one, and 0 is free.
+    static constexpr std::size_t kRows = 8;
+
     State(const protocol::Settings& settings, int upper, SurvivingLayout& layout);
     std::span<Totals> totals;
     std::span<UndoLog::State> log;
-    std::span<Seq> cursors;
+    std::span<Seq> cursors;  ///< these two are only imported
     std::span<Seq> synced;
   };
 
   /// The arguments outlive it. This life must not have recorded anything yet.
   DeliveryLog(const protocol::Settings& settings, int upper, const State& state, history::Recorder& history);
 
-  /// Before anything else is called but `handed_over` and `synced`: this life starts from these cursors.
-  void start_from(const std::function<Seq(UserId)>& cursor,
-                  const std::function<std::vector<Seq>(UserId)>& aside);
-  /// The same, from its own.
-  void start();
-  /// The same, from what was synced: to a disk, or by its own account if that is further.
-  void start_from_disk(std::span<const Seq> saved);
-  /// The history will be told where every cursor starts, since its files may be ahead of this state or
-  /// behind.
-  void record_start() { records_start_ = true; }
+  /// What is edited through it is committed by the next call that is recorded.
+  UndoLog& undo_log() { return log_; }
 
-  Seq handed_over(UserId user) const { return state_.cursors[place_of(user)]; }
-  Seq synced(UserId user) const { return state_.synced[place_of(user)]; }
-  std::vector<Seq> synced_aside(UserId user) const { return aside_in(state_.synced, user); }
-  std::size_t places() const { return places_; }
+  /// This life starts from this ledger.
+  void found(int site, std::span<const upper::Entry> entries);
+  /// `found` has no time to date it by. The calls below do this first.
+  void record_found(Nanos now);
 
-  void deliver(UserId user, Seq seq, Bytes block, Nanos now, bool in_doubt);
-  void gap(UserId user, Seq seq, Seq next, Nanos now);
-  void end(UserId user, Seq next, Nanos now);
-  void set_aside(UserId user, Seq seq, Seq next, Nanos now);
-  /// Whether any row but the first has changed since the last call.
-  bool take_aside_changed() { return std::exchange(aside_changed_, false); }
-
-  /// Of this life's deliveries, gaps, ends and settings aside.
-  std::size_t unsynced() const { return unsynced_.size(); }
-  /// All but this many of the latest are synced.
-  void sync(std::size_t but, Nanos now);
+  void deliver(const upper::Block& block, bool in_doubt, const upper::Entry& entry, Nanos now);
+  void recovered(const upper::Block& block, upper::Flags flags, const upper::Entry& entry, Nanos now);
+  void gap(const upper::Range& range, bool is_given_up, const upper::Entry& entry, Nanos now);
+  void end(const upper::User& user, bool is_settled, const upper::Entry& entry, Nanos now);
+  void note(const upper::Entry& entry, Nanos now);
 
  private:
-  std::size_t place_of(UserId user) const;
-  UserId user_at(std::size_t place) const;
-  std::vector<Seq> aside_in(std::span<const Seq> cursors, UserId user) const;
-  /// Where the cursor of the block's user lies.
-  std::size_t index_of(UserId user, Seq seq) const;
-  void rewind(Nanos now);
-  /// Moves the cursor of the user that `seq` belongs to, and returns where it was.
-  Seq move(UserId user, Seq seq, Seq next, Nanos now);
-
-  /// One call's change to one cursor, and to a second if it set a user aside.
-  struct Change {
-    std::size_t index = 0;
-    Seq word = 0;
-    std::size_t aside_index = 0;
-    Seq aside_word = 0;
+  struct Site {
+    history::LedgerDigest digest = 1;
+    std::vector<std::uint64_t> by_key;
   };
 
+  history::LedgerDigest apply(const upper::Entry& entry);
+  history::LedgerDigest apply(const upper::Entry& entry, Nanos now);
+  Seq& passed(UserId place);
+
   const protocol::Settings& settings_;
-  int upper_;
-  State state_;
-  std::size_t places_;
+  Totals& totals_;
+  history::Recorder& history_;
   UndoLog log_;
-  std::deque<Change> unsynced_;
-  bool aside_changed_ = false;
-  bool records_start_ = false;
+  std::vector<Site> sites_;
+  std::vector<int> found_;
+  std::vector<Seq> passed_;  ///< by place
 };
 
 /// What outlives an upper node's crashes.

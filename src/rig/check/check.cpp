@@ -51,6 +51,8 @@ void attach_events(const RunContext& run, Violation& violation, SlotEncoder& enc
   run.history.for_each(violation.carrier, [&]<typename Event>(const Event& event, NodeId node) {
     if constexpr (std::is_same_v<Event, history::Forgot>) {
       if (violation.block && event.t >= 0) new_line(node).add(event);
+    } else if constexpr (std::is_same_v<Event, history::Noted>) {
+      if (violation.block && event.t > 0) new_line(node).add(event);
     } else if constexpr (kIsOneOf<Event, history::Ending, history::Gap, history::Rewind>) {
       if (violation.block && violation.block->user == event.user &&
           generation_of(violation.block->seq) == generation_of(event.seq)) {

@@ -12,7 +12,10 @@ DeliveryCheck::DeliveryCheck(const RunContext& run, Ledger& ledger, Findings& fi
       ledger_(ledger),
       findings_(findings),
       site_(run.settings.site_of_carrier(ledger.carrier())),
-      upper_(NodeId::upper(run.settings.upper_of_site(site_))) {}
+      upper_(NodeId::upper(run.settings.upper_of_site(site_))) {
+  const auto& resumptions = run.history.notes(upper_).resumptions;
+  if (const auto own = resumptions.find(site_); own != resumptions.end()) resumptions_ = own->second;
+}
 
 Ledger::User& DeliveryCheck::user_at(BlockId id, Nanos t) {
   User& user = ledger_.user(id);
@@ -23,53 +26,121 @@ Ledger::User& DeliveryCheck::user_at(BlockId id, Nanos t) {
   return user;
 }
 
-std::string_view DeliveryCheck::step(BlockId id, Seq next) {
-  const Generation generation = generation_of(id.seq);
-  Seq& cursor = ledger_.place(id.user).cursor_of(generation);
-  if (generation < generation_of(cursor)) return "after its user had ended";
-  if (generation > generation_of(cursor)) {
-    // An end may skip generations.
-    if (cursor == 0 || count_of(cursor) > 0) return "before its place's last user had ended";
-    cursor = first_seq(generation);
+void DeliveryCheck::begin_call(BlockId id, User& user, history::LedgerDigest ledger) {
+  if (ledger == 0) return move_place(id);
+  if (!resumptions_.empty()) calls_.push_back({&user, user.cursor, user.ended, fates_.size()});
+}
+
+void DeliveryCheck::set_fate(User& user, Seq count, Fate fate) {
+  const Fate before = std::exchange(user.blocks[count].fate, fate);
+  if (!resumptions_.empty() && !calls_.empty()) fates_.emplace_back(count, before);
+}
+
+void DeliveryCheck::name_as_lost(User& user, Seq from, Seq to, Nanos t) {
+  for (Seq count = from; count < std::min<Seq>(to, user.blocks.size()); ++count) {
+    if (user.blocks[count].fate != Fate::kOpen) continue;
+    set_fate(user, count, Fate::kNamedLost);
+    user.blocks[count].named = t;
   }
-  const Seq expected = std::exchange(cursor, std::max(cursor, next));
-  if (id.seq == expected) return {};
-  return id.seq > expected ? "while an earlier block was missing" : "after its turn";
+}
+
+void DeliveryCheck::skip_unrecorded(User& user, Seq to, Nanos until) {
+  for (Seq count = user.cursor; count < std::min<Seq>(to, user.blocks.size()); ++count) {
+    if (user.blocks[count].acked > until || user.blocks[count].fate == Fate::kRecovered) continue;
+    user.blocks[count].fate = Fate::kDelivered;
+    ++findings_.deliveries_unverified;
+  }
+  user.cursor = std::max(user.cursor, to);
+}
+
+std::string_view DeliveryCheck::step(User& user, BlockId id, Seq next) {
+  if (user.is_over()) return "after its user had ended";
+  const Seq count = count_of(id.seq);
+  if (const Nanos until = std::exchange(user.unrecorded_until, kLongAgo); until != kLongAgo)
+    skip_unrecorded(user, count, until);
+  const Seq expected = std::exchange(user.cursor, std::max(user.cursor, count_of(next)));
+  if (count == expected) return {};
+  return count > expected ? "while an earlier block was missing" : "after its turn";
+}
+
+Ledger::Block* DeliveryCheck::take(BlockId id, User& user, std::uint64_t digest, Nanos t, bool in_doubt) {
+  const auto broke = [&](std::string_view what) { ledger_.report(Rule::kOneOutcome, t, id, what); };
+  Block* block = user.offered(id.seq);
+  const bool unacked = block == nullptr || t < block->acked;
+  if (in_doubt && user.doubted.insert(count_of(id.seq)).second) {
+    ++findings_.in_doubt;
+    if (unacked) ++findings_.delivered_without_ack;
+  }
+  const bool unverified = !in_doubt && (block == nullptr || block->acked == kNever) &&
+                          (was_there_unrecorded(user, t) || (user.is_at_its_site() && site_leaves_undecided(t)));
+  if (unverified) ++findings_.deliveries_unverified;
+  if (block != nullptr && digest != block->digest) broke("delivered with other bytes than the device sent");
+  if (unacked && !in_doubt && !unverified) {
+    broke(block == nullptr         ? "delivered, but no device sent it"
+          : block->acked == kNever ? "delivered, but never acknowledged"
+                                   : "delivered before it was acknowledged");
+  }
+  return block;
 }
 
 void DeliveryCheck::on(const history::Deliver& deliver, NodeId node) {
   const BlockId id{deliver.user, deliver.seq};
   const auto broke = [&](std::string_view what) { ledger_.report(Rule::kOneOutcome, deliver.t, id, what); };
   if (node != upper_) return broke("delivered at an upper node that does not serve its site");
-  if (const std::string_view when = step(id, id.seq + 1); !when.empty())
+  User& user = user_at(id, deliver.t);
+  begin_call(id, user, deliver.ledger);
+  if (const std::string_view when = step(user, id, id.seq + 1); !when.empty())
     ledger_.report(Rule::kInOrder, deliver.t, id, "delivered " + std::string(when));
 
-  User& user = user_at(id, deliver.t);
-  Block* block = user.offered(id.seq);
-  const bool unacked = block == nullptr || deliver.t < block->acked;
+  const bool unacked = user.offered(id.seq) == nullptr || deliver.t < user.offered(id.seq)->acked;
   const bool in_doubt =
       deliver.in_doubt || (unacked && user.is_orphan() && !run_.history.notes(node).marks_doubt);
   if (in_doubt && deliver.t < user.forgotten && !user.is_orphan())
     broke("delivered in doubt, though its site could say whether it was acknowledged");
-  if (in_doubt && count_of(id.seq) >= user.doubted_up_to) {
-    user.doubted_up_to = count_of(id.seq) + 1;
-    ++findings_.in_doubt;
-    if (unacked) ++findings_.delivered_without_ack;
-  }
-  const bool unverified =
-      !in_doubt && (block == nullptr || block->acked == kNever) &&
-      (was_there_unrecorded(user, deliver.t) || (user.is_at_its_site() && site_leaves_undecided(deliver.t)));
-  if (unverified) ++findings_.deliveries_unverified;
-  if (block == nullptr) {
-    if (!in_doubt && !unverified) broke("delivered, but no device sent it");
+  Block* block = take(id, user, deliver.digest, deliver.t, in_doubt);
+  if (block == nullptr) return;
+  if (block->has_arrived()) broke("delivered twice");
+  set_fate(user, count_of(id.seq), Fate::kDelivered);
+  if (!unacked && !std::exchange(block->ever_delivered, true)) time_delivery(user, *block, deliver.t);
+}
+
+void DeliveryCheck::on(const history::Recovered& recovered, NodeId node) {
+  const BlockId id{recovered.user, recovered.seq};
+  const auto broke = [&](Rule rule, std::string_view what) { ledger_.report(rule, recovered.t, id, what); };
+  if (node != upper_) return broke(Rule::kOneOutcome, "recovered at an upper node that does not serve its site");
+  User& user = user_at(id, recovered.t);
+  begin_call(id, user, recovered.ledger);
+  const Block* block = take(id, user, recovered.digest, recovered.t, recovered.in_doubt);
+  if (block == nullptr) return;
+  if (block->has_arrived()) {
+    if (!recovered.may_repeat) broke(Rule::kOneOutcome, "came twice, and was not flagged as one that may repeat");
     return;
   }
-  if (deliver.digest != block->digest) broke("delivered with other bytes than the device sent");
-  if (std::exchange(block->fate, Fate::kDelivered) == Fate::kDelivered) return broke("delivered twice");
-  if (!unacked && !std::exchange(block->ever_delivered, true)) time_delivery(user, *block, deliver.t);
-  if (!unacked || in_doubt || unverified) return;
-  broke(block->acked == kNever ? "delivered, but never acknowledged"
-                               : "delivered before it was acknowledged");
+  if (block->acked <= recovered.t && user.is_at_its_site() && !user.is_orphan() &&
+      user.unrecorded_until == kLongAgo && !site_leaves_undecided(recovered.t))
+    broke(Rule::kInOrder, "came out of order, though its site had it");
+  set_fate(user, count_of(id.seq), Fate::kRecovered);
+}
+
+// What the application had from there on is gone, and is owed to it again.
+void DeliveryCheck::on(const history::Noted& found, NodeId node) {
+  if (node != upper_) reject_event(node);
+  const Resumption& resumption = resumptions_.front();
+  resumptions_ = resumptions_.subspan(1);
+  if (resumption.calls.empty()) {
+    const Nanos until = run_.unrecorded_until(node, found.t);
+    ledger_.for_each_user(
+        [&](BlockId, User& user) { user.unrecorded_until = std::max(user.unrecorded_until, until); });
+    return;
+  }
+  const std::size_t kept = resumption.calls[ledger_.carrier() % run_.settings.carriers_per_site];
+  for (; calls_.size() > kept; calls_.pop_back()) {
+    const Call& call = calls_.back();
+    call.user->cursor = call.cursor;
+    call.user->ended = call.ended;
+    for (; fates_.size() > call.fates; fates_.pop_back())
+      call.user->blocks[fates_.back().first].fate = fates_.back().second;
+  }
 }
 
 bool DeliveryCheck::was_there_unrecorded(const User& user, Nanos time) const {
@@ -125,11 +196,12 @@ bool DeliveryCheck::may_hide_an_ack(const User& user, const history::Gap& gap) c
 void DeliveryCheck::on(const history::Gap& gap, NodeId node) {
   if (node != upper_) reject_event(node);
   const BlockId id{gap.user, gap.seq};
+  User& user = user_at(id, gap.t);
+  begin_call(id, user, gap.ledger);
   if (gap.next <= gap.seq || generation_of(gap.next) != generation_of(gap.seq))
     return ledger_.report(Rule::kInOrder, gap.t, id, "a gap that is empty, or runs into the next user");
-  if (const std::string_view when = step(id, gap.next); !when.empty())
+  if (const std::string_view when = step(user, id, gap.next); !when.empty())
     ledger_.report(Rule::kInOrder, gap.t, id, "named as lost " + std::string(when));
-  User& user = user_at(id, gap.t);
   const auto is_given_up = [&](Seq seq) { return user.offered(seq) && user.offered(seq)->given_up <= gap.t; };
   Seq unexplained = gap.seq;
   while (unexplained < gap.next && is_given_up(unexplained)) ++unexplained;
@@ -146,50 +218,10 @@ void DeliveryCheck::on(const history::Gap& gap, NodeId node) {
     ledger_.report(Rule::kTwoCopies, gap.t, id,
                    "named as lost, and its ACK may have gone with its site's history");
   }
-  std::vector<Block>& blocks = user.blocks;
-  for (Seq count = count_of(gap.seq); count < std::min<Seq>(count_of(gap.next), blocks.size()); ++count) {
-    if (blocks[count].fate != Fate::kOpen) continue;
-    blocks[count].fate = Fate::kNamedLost;
-    blocks[count].named = gap.t;
+  for (Seq count = count_of(gap.seq); count < std::min<Seq>(count_of(gap.next), user.blocks.size()); ++count) {
+    // To call an acknowledged block given up is to lose it in silence.
+    if (!gap.is_given_up || user.blocks[count].acked == kNever) name_as_lost(user, count, count + 1, gap.t);
   }
-}
-
-// What the application had from there on went with its host, and is owed to it again.
-void DeliveryCheck::on(const history::Rewind& rewind, NodeId node) {
-  if (node != upper_) reject_event(node);
-  Ledger::Place& place = ledger_.place(rewind.user);
-  if (rewind.seq > place.cursor) {
-    const Nanos until = run_.unrecorded_until(node, rewind.t);
-    if (until != kLongAgo) return skip_unrecorded(rewind, until);
-    if (count_of(rewind.seq) > 0 || !step({rewind.user, rewind.seq}, rewind.seq).empty())
-      ledger_.report(Rule::kInOrder, rewind.t, {rewind.user, rewind.seq}, "a reboot moved its cursor on");
-    return;
-  }
-  place.cursor = rewind.seq;
-  place.aside.erase(place.aside.lower_bound(generation_of(rewind.seq)), place.aside.end());
-  for (auto at = place.users.lower_bound(generation_of(rewind.seq)); at != place.users.end(); ++at) {
-    auto& [generation, user] = *at;
-    user.ended = kNever;
-    // No site has been given a generation whose start was not synced, so it may yet get a real user.
-    if (generation > generation_of(rewind.seq)) user.orphaned = kNever;
-    const Seq first = generation == generation_of(rewind.seq) ? count_of(rewind.seq) : 0;
-    for (Seq count = first; count < user.blocks.size(); ++count) user.blocks[count].fate = Fate::kOpen;
-  }
-}
-
-// The application had synced more than its history had. Only what was acknowledged by then can be among it.
-void DeliveryCheck::skip_unrecorded(const history::Rewind& rewind, Nanos until) {
-  Ledger::Place& place = ledger_.place(rewind.user);
-  for (auto& [generation, user] : place.users) {
-    for (Seq count = 0; count < user.blocks.size(); ++count) {
-      const Seq seq = first_seq(generation) + count;
-      Block& block = user.blocks[count];
-      if (seq < place.cursor || seq >= rewind.seq || block.acked > until) continue;
-      block.fate = Fate::kDelivered;
-      ++findings_.deliveries_unverified;
-    }
-  }
-  place.cursor = rewind.seq;
 }
 
 void DeliveryCheck::on(const history::Ending& ending, NodeId node) {
@@ -197,50 +229,22 @@ void DeliveryCheck::on(const history::Ending& ending, NodeId node) {
   if (node != upper_) reject_event(node);
   const BlockId id{ending.user, ending.seq};
   User& user = user_at(id, ending.t);
-  if (ending.step == history::Ending::Step::kEnded) return on_end(id, user, ending.t);
+  if (ending.step == history::Ending::Step::kEnded) return on_end(id, user, ending);
   if (ending.step == history::Ending::Step::kSetAside) return on_set_aside(id, user, node, ending.t);
   user.orphaned = std::min(user.orphaned, ending.t);
 }
 
-void DeliveryCheck::on_set_aside(BlockId id, User& user, NodeId node, Nanos t) {
-  Ledger::Place& place = ledger_.place(id.user);
-  const Generation generation = generation_of(id.seq);
-  const auto broke = [&](std::string_view what) { ledger_.report(Rule::kInOrder, t, id, what); };
-  const Nanos until = run_.unrecorded_until(node, t);
-  const bool is_known = place.aside.contains(generation);
-  if (!is_known && (until == kLongAgo || generation >= generation_of(place.cursor))) {
-    if (user.orphaned == kNever) broke("set aside, though it was no orphan");
-    if (!step(id, first_seq(generation + 1)).empty()) broke("set aside twice, or out of turn");
-    place.aside[generation] = id.seq;
-    return;
-  }
-  // What its history lost came after that end, and so cannot have set the user aside.
-  if (!is_known && user.ended != kNever) return broke("set aside after it had ended");
-  // The application has restarted, and says where the user's own cursor is.
-  Seq& cursor = place.aside.try_emplace(generation, id.seq).first->second;
-  if (id.seq > cursor && until == kLongAgo) return broke("a reboot moved its cursor on");
-  for (Seq count = 0; count < user.blocks.size(); ++count) {
-    Block& block = user.blocks[count];
-    if (count >= count_of(id.seq)) {
-      block.fate = Fate::kOpen;
-    } else if (first_seq(generation) + count >= cursor && block.acked <= until) {
-      block.fate = Fate::kDelivered;
-      ++findings_.deliveries_unverified;
-    }
-  }
-  cursor = id.seq;
-  user.ended = kNever;
-  user.orphaned = std::min(user.orphaned, t);
-}
-
-void DeliveryCheck::on_end(BlockId id, User& user, Nanos t) {
-  const Seq next = first_seq(generation_of(id.seq) + 1);
-  if (!step(id, next).empty()) ledger_.report(Rule::kInOrder, t, id, "its user ended twice, or out of turn");
-  Seq& cursor = ledger_.place(id.user).cursor_of(generation_of(id.seq));
-  cursor = std::max(cursor, next);
+void DeliveryCheck::on_end(BlockId id, User& user, const history::Ending& ending) {
+  const Nanos t = ending.t;
+  begin_call(id, user, ending.ledger);
+  if (user.is_over() || (ending.ledger == 0 && count_of(id.seq) != user.cursor))
+    ledger_.report(Rule::kInOrder, t, id, "its user ended twice, or out of turn");
   if (t < user.left && t < user.forgotten && user.orphaned == kNever && !was_there_unrecorded(user, t) &&
       !(user.is_at_its_site() && site_leaves_undecided(t)))
     ledger_.report(Rule::kInOrder, t, id, "its user ended without its site's word");
+  if (const Nanos until = std::exchange(user.unrecorded_until, kLongAgo); until != kLongAgo)
+    skip_unrecorded(user, user.blocks.size(), until);
+  if (ending.is_unsettled) name_as_lost(user, user.cursor, user.blocks.size(), t);
   user.ended = t;
 }
 
@@ -251,7 +255,10 @@ void DeliveryCheck::count_loss(BlockId id, const User& user, const Block& block,
   if (user.was_given_up()) ++loss.of_orphans;
   if (block.acked < run_.last_power_cut_end) ++loss.before_a_power_cut;
   const auto broke = [&](Rule rule, std::string_view what) { ledger_.report(rule, block.acked, id, what); };
-  if (block.fate == Fate::kNamedLost) {
+  // A page that still stands at the end names what went with every copy.
+  const bool is_paged = user.has_lost_its_site() && block.held_until != kNever &&
+                        run_.facts.counter(node::Counter::runs_in_doubt) > 0;
+  if (block.fate == Fate::kNamedLost || is_paged) {
     ++loss.named;
     if (!user.has_lost_its_site()) return broke(Rule::kTwoCopies, "named as lost, though its site had it");
     if ((block.has_returned ? block.held_before_return : block.held_until) > block.named)
@@ -261,7 +268,7 @@ void DeliveryCheck::count_loss(BlockId id, const User& user, const Block& block,
   }
   ++loss.unnamed;
   const auto is_for_good = [&](const Fault& fault) { return fault.node == upper_ && fault.end == kNever; };
-  if (block.held_until == kNever && id.seq >= ledger_.place(id.user).cursor_of(generation_of(id.seq)) &&
+  if (block.held_until == kNever && !user.is_over() && count_of(id.seq) >= user.cursor &&
       run_.facts.live && std::ranges::any_of(run_.facts.faults, is_for_good)) {
     ++loss.awaiting_upper;
   }
@@ -276,8 +283,8 @@ void DeliveryCheck::count_loss(BlockId id, const User& user, const Block& block,
 void DeliveryCheck::finish_user(BlockId first, const User& user) {
   if (user.ended != kNever) ++findings_.users_ended;
   if (user.was_given_up()) ++findings_.users_given_up;
-  const Seq cursor = ledger_.place(first.user).cursor_of(generation_of(first.seq));
-  const bool is_over = generation_of(cursor) > generation_of(first.seq);
+  // Its end may be among what the history lost.
+  const bool is_over = user.is_over() || std::min(user.left, user.forgotten) <= user.unrecorded_until;
   if (!is_over && user.left != kNever && !user.dismissed) {
     if (!upper_leaves_undecided(user.left))
       ledger_.report(Rule::kProgress, user.left, {first.user, first.seq + user.last_mark},
@@ -293,7 +300,7 @@ void DeliveryCheck::finish_user(BlockId first, const User& user) {
     const Block& block = user.blocks[count];
     const BlockId id{first.user, first.seq + count};
     if (block.acked == kNever) {
-      if (block.given_up != kNever && block.fate != Fate::kOpen) continue;
+      if (block.given_up != kNever && (block.fate != Fate::kOpen || block.given_up <= user.unrecorded_until)) continue;
       if (stuck || device_has_gone || (user.left != kNever && count >= user.last_mark)) continue;
       if (block.given_up == kNever ? user.is_at_its_site() && site_leaves_undecided(kNever)
                                    : upper_leaves_undecided(block.given_up))
@@ -304,8 +311,10 @@ void DeliveryCheck::finish_user(BlockId first, const User& user) {
     } else if (block.fate == Fate::kDelivered) {
       ++findings_.blocks_delivered;
       findings_.delivered_bytes += block.counted_bytes;
-    } else if (block.fate == Fate::kOpen && !stuck && id.seq >= cursor &&
-               upper_leaves_undecided(block.acked)) {
+    } else if (block.fate == Fate::kRecovered) {
+      ++findings_.blocks_recovered;
+    } else if (block.fate == Fate::kOpen && !user.is_over() && count >= user.cursor &&
+               (block.acked <= user.unrecorded_until || (!stuck && upper_leaves_undecided(block.acked)))) {
       ++findings_.deliveries_unverified;
     } else {
       has_loss = true;

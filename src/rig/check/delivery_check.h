@@ -11,6 +11,8 @@ class DeliveryCheck {
   DeliveryCheck(const RunContext& run, Ledger& ledger, Findings& findings);
 
   void on(const history::Deliver& deliver, NodeId node);
+  void on(const history::Recovered& recovered, NodeId node);
+  void on(const history::Noted& found, NodeId node);
   void on(const history::Gap& gap, NodeId node);
   void on(const history::Rewind& rewind, NodeId node);
   void on(const history::Ending& ending, NodeId node);
@@ -23,8 +25,18 @@ class DeliveryCheck {
 
   /// The user that an event of the upper layers is about.
   User& user_at(BlockId id, Nanos t);
-  /// Moves the place's cursor from `id` to `next`, and says what is out of order about that, if anything.
-  std::string_view step(BlockId id, Seq next);
+  /// Before a call changes anything of the user, so that it can be taken back.
+  void begin_call(BlockId id, User& user, history::LedgerDigest ledger);
+  void set_fate(User& user, Seq count, Fate fate);
+  void name_as_lost(User& user, Seq from, Seq to, Nanos t);
+  /// Moves the user's cursor from `id` to `next`, and says what is out of order about that, if anything.
+  std::string_view step(User& user, BlockId id, Seq next);
+  /// Judges a block that the application is handed, and returns what is known of it.
+  Block* take(BlockId id, User& user, std::uint64_t digest, Nanos t, bool in_doubt);
+  /// Takes the user's acknowledged blocks below the count for delivered, in moments that the history lost.
+  void skip_unrecorded(User& user, Seq to, Nanos until);
+  /// Before 0.7.0 a place had one user at a time, unless that was set aside.
+  void move_place(BlockId id);
   /// Whether the user was there when its site's host took the last of its history with it.
   bool was_there_unrecorded(const User& user, Nanos time) const;
   /// Whether the node may have done, between these times, what its history would have had next. If so, it
@@ -34,18 +46,28 @@ class DeliveryCheck {
   bool upper_leaves_undecided(Nanos since) { return is_undecided(upper_, since, kNever); }
   /// Whether a block of the gap may have been acknowledged in moments that its site's history lost.
   bool may_hide_an_ack(const User& user, const history::Gap& gap) const;
-  void skip_unrecorded(const history::Rewind& rewind, Nanos until);
   void on_set_aside(BlockId id, User& user, NodeId node, Nanos t);
-  void on_end(BlockId id, User& user, Nanos t);
+  void on_end(BlockId id, User& user, const history::Ending& ending);
   void time_delivery(User& user, const Block& block, Nanos t);
   void count_loss(BlockId id, const User& user, const Block& block, bool behind_an_unacked_block);
   void finish_user(BlockId first, const User& user);
+
+  /// How a user was before a call.
+  struct Call {
+    User* user = nullptr;
+    Seq cursor = 0;
+    Nanos ended = kNever;
+    std::size_t fates = 0;  ///< the length of `fates_`
+  };
 
   const RunContext& run_;
   Ledger& ledger_;
   Findings& findings_;
   int site_;
   NodeId upper_;
+  std::span<const Resumption> resumptions_;  ///< that are yet to come
+  std::vector<Call> calls_;                  ///< kept only while one is
+  std::vector<std::pair<Seq, Fate>> fates_;
 };
 
 }  // namespace ranpool::rig

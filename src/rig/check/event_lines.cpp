@@ -79,8 +79,18 @@ void EventLines::add(const history::Deliver& event) {
 }
 
 void EventLines::add(const history::Gap& event) {
-  line("gap", FMT_COMPILE(R"("user":{},"seq":{},"next":{},"t_us":{})"), user_of(event), count_of(event.seq),
-       count_of(event.next), us(event.t));
+  line("gap", FMT_COMPILE(R"("user":{},"seq":{},"next":{},"t_us":{}{})"), user_of(event), count_of(event.seq),
+       count_of(event.next), us(event.t), std::string_view(event.is_given_up ? R"(,"given_up":true)" : ""));
+}
+
+void EventLines::add(const history::Recovered& event) {
+  line("recovered", FMT_COMPILE(R"("user":{},"seq":{},"digest":"{}","t_us":{},"in_doubt":{},"may_repeat":{})"),
+       user_of(event), count_of(event.seq), Hex(event.digest).text(), us(event.t), event.in_doubt, event.may_repeat);
+}
+
+void EventLines::add(const history::Noted& event) {
+  line(event.is_found ? "resume" : "note", FMT_COMPILE(R"("site":{},"ledger":"{}","t_us":{})"), event.site,
+       Hex(event.ledger).text(), us(event.t));
 }
 
 void EventLines::add(const history::Rewind& event) {
@@ -94,8 +104,8 @@ void EventLines::add(const history::Forgot& event) {
 
 void EventLines::add(const history::Ending& event) {
   line(kStepNames[static_cast<std::size_t>(event.step)],
-       FMT_COMPILE(R"("user":{},"place":{},"seq":{},"t_us":{})"), user_of(event), event.user,
-       count_of(event.seq), us(event.t));
+       FMT_COMPILE(R"("user":{},"place":{},"seq":{},"t_us":{}{})"), user_of(event), event.user,
+       count_of(event.seq), us(event.t), std::string_view(event.is_unsettled ? R"(,"unsettled":true)" : ""));
 }
 
 namespace {

@@ -23,6 +23,8 @@ class EventLines {
   void add(const history::Deliver& event);
   void add(const history::Gap& event);
   void add(const history::Rewind& event);
+  void add(const history::Recovered& event);
+  void add(const history::Noted& event);
   void add(const history::Forgot& event);
   void add(const history::Ending& event);
   void add(const history::Air& event);

@@ -76,6 +76,7 @@ void Findings::merge(const Findings& other) {
   users_ended += other.users_ended;
   users_given_up += other.users_given_up;
   in_doubt += other.in_doubt;
+  blocks_recovered += other.blocks_recovered;
   delivered_without_ack += other.delivered_without_ack;
   loss.merge(other.loss);
   merge_each(load, other.load);

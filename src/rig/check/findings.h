@@ -139,7 +139,7 @@ struct FailoverFindings {
 
 /// Acknowledged blocks that the application does not have at the end.
 struct LossFindings {
-  std::uint64_t named = 0;  ///< to the application, as lost
+  std::uint64_t named = 0;  ///< by a gap, an unsettled end or a page
   /// Of those: their site had lost its memory, and every server that held them had died.
   std::uint64_t with_every_copy = 0;
   std::uint64_t unnamed = 0;  ///< lost in silence, or stuck
@@ -197,6 +197,7 @@ struct Findings {
   std::uint64_t in_doubt = 0;
   std::uint64_t delivered_without_ack = 0;  ///< of those
   std::uint64_t blocks_delivered = 0;
+  std::uint64_t blocks_recovered = 0;  ///< acknowledged ones that came late, and not in order
   std::uint64_t delivered_bytes = 0;  ///< of blocks that were sent within the scenario's duration
   std::array<PlayedLoad, 2> load;     ///< by Direction
   std::uint64_t submitted_prbs = 0;

@@ -11,7 +11,7 @@ namespace ranpool::rig {
 class Ledger {
  public:
   /// What the application has of a block now. Its reboot can take that back.
-  enum class Fate : std::uint8_t { kOpen, kDelivered, kNamedLost };
+  enum class Fate : std::uint8_t { kOpen, kDelivered, kRecovered, kNamedLost };
 
   struct Block {
     std::uint64_t digest = 0;  ///< the device's
@@ -37,18 +37,25 @@ class Ledger {
     bool acked_alone = false;  ///< by a server that had heard of no copy in another failure domain
     bool ever_delivered = false;
     bool has_returned = false;
+
+    bool has_arrived() const { return fate == Fate::kDelivered || fate == Fate::kRecovered; }
   };
 
   struct User {
     std::vector<Block> blocks;  ///< by count
     Nanos latest_delivered_ack = kLongAgo;
     Seq last_mark = 0;      ///< a count
-    Seq doubted_up_to = 0;  ///< the count after the last block that was handed over in doubt
+    std::set<Seq> doubted;  ///< the counts that were handed over in doubt
     Nanos left = kNever;
     bool dismissed = false;
     Nanos forgotten = kNever;  ///< when its site started without it
     Nanos orphaned = kNever;   ///< the first time
+    Seq cursor = 0;  ///< the application's, as a count
     Nanos ended = kNever;
+    /// The application may have had the blocks that were acknowledged by then, in moments that its history lost.
+    Nanos unrecorded_until = kLongAgo;
+    bool is_passed = false;  ///< before 0.7.0: its place went on to a later user, which is as an end
+    bool is_aside = false;   ///< before 0.7.0: its place went on, and it did not end
     std::optional<history::Hold> unsent;  ///< the first hold of a block that has no recorded attempt
     /// By count, of blocks with no recorded ACK. Kept only where a host may have taken that record with it.
     std::map<Seq, std::set<NodeId>> holders_without_ack;
@@ -59,6 +66,7 @@ class Ledger {
     /// By an operator's order, as far as the history can tell.
     bool was_given_up() const { return is_orphan() && forgotten == kNever && !blocks.empty(); }
     bool has_lost_its_site() const { return forgotten != kNever || is_orphan(); }
+    bool is_over() const { return ended != kNever || is_passed; }
     /// As far as the site's history goes.
     bool is_at_its_site() const { return left == kNever && forgotten == kNever; }
     /// Null unless the site recorded an attempt of it.
@@ -70,13 +78,7 @@ class Ledger {
 
   struct Place {
     std::map<Generation, User> users;
-    Seq cursor = 0;                   ///< the application's
-    std::map<Generation, Seq> aside;  ///< the cursors of the users that were set aside
-
-    Seq& cursor_of(Generation generation) {
-      const auto own = aside.find(generation);
-      return own == aside.end() ? cursor : own->second;
-    }
+    Generation generation = 0;  ///< before 0.7.0: the latest that the application had heard of
   };
 
   Ledger(const RunContext& run, CarrierId carrier, Findings& findings)

@@ -20,7 +20,7 @@ constexpr NodeKind recorded_by([[maybe_unused]] const Event& event) {
     return event.step < history::Ending::Step::kOrphaned ? NodeKind::kSite : NodeKind::kUpper;
   }
   if (kIsOneOf<Event, history::StoredAttempt, history::Air>) return NodeKind::kSite;
-  return kIsOneOf<Event, history::Deliver, history::Gap, history::Rewind, history::Submit>
+  return kIsOneOf<Event, history::Deliver, history::Recovered, history::Gap, history::Rewind, history::Submit>
              ? NodeKind::kUpper
              : NodeKind::kServer;
 }
@@ -95,6 +95,11 @@ void SortedHistory::sort_stream(const protocol::Settings& settings, const histor
   };
   notes.marks_doubt = stream.header().version > 2;
   MistypedLives mistyped(settings, stream);
+  Resumptions resumptions(settings, stream);
+  const auto add_to_site = [&](int site, Bytes record) {
+    for (int index = 0; index < settings.carriers_per_site; ++index)
+      add(site * settings.carriers_per_site + index, record);
+  };
   stream.for_each([&]<typename Event>(const Event& event, Bytes record) {
     if (mistyped.passes_over(event)) return;
     if (!in_range(settings, event)) reject_event(node);
@@ -111,11 +116,18 @@ void SortedHistory::sort_stream(const protocol::Settings& settings, const histor
     } else if constexpr (std::is_same_v<Event, history::Forgot>) {
       if (node.kind() != NodeKind::kSite) reject_event(node);
       notes.forgot.push_back(event.t);
-      for (int index = 0; index < settings.carriers_per_site; ++index)
-        add(node.index() * settings.carriers_per_site + index, record);
+      add_to_site(node.index(), record);
+    } else if constexpr (std::is_same_v<Event, history::Noted>) {
+      if (node.kind() != NodeKind::kUpper) reject_event(node);
+      // A start with a mistyped size claims sites that there are not.
+      if (event.site >= settings.sites) return;
+      if (!event.is_found) return resumptions.note(event.site, event.ledger);
+      notes.resumptions[event.site].push_back(resumptions.resume(event.site, event.ledger));
+      add_to_site(event.site, record);
     } else {
       if (node.kind() != recorded_by(event)) reject_event(node);
       add(carrier_of(settings, event), record);
+      if constexpr (requires { event.ledger; }) resumptions.call(carrier_of(settings, event), event.ledger);
       ++events;
     }
   });

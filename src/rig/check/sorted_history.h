@@ -10,6 +10,7 @@
 #include "history/format.h"
 #include "history/stream.h"
 #include "protocol/settings.h"
+#include "rig/check/resumptions.h"
 
 namespace ranpool::rig {
 
@@ -21,6 +22,8 @@ struct NodeNotes {
   bool marks_doubt = true;     ///< release 0.1.0 did not
   std::set<Nanos> plays_loss;  ///< the switch's: the starts of the events whose losses it recorded
   std::vector<history::LostPacket> lost_packets;  ///< in order
+
+  std::map<int, std::vector<Resumption>> resumptions;  ///< an upper node's, by site and in order
 
   bool late_during(Nanos from, Nanos to) const;
 };

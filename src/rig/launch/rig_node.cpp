@@ -7,6 +7,7 @@
 #include "daemon/node_process.h"
 #include "daemon/preflight.h"
 #include "rig/application/application.h"
+#include "rig/application/released_cursors.h"
 #include "rig/assembly/assembly.h"
 #include "rig/check/facts_json.h"
 #include "rig/launch/deployment.h"
@@ -65,7 +66,7 @@ class RigRole final : public daemon::Role {
                                         MutableBytes surviving) const override {
     if (!syncs_cursors()) return rig::make_node(scenario_, node, host, surviving);
     node::Disk& disk = *host.disk();
-    CursorFile::date(scenario_.settings, node.index(), least_sites(options, disk.epoch()), disk);
+    released::date(scenario_.settings, node.index(), least_sites(options, disk.epoch()), disk);
     return make_upper_on_disk(scenario_, node.index(), host, surviving);
   }
 
@@ -197,7 +198,8 @@ std::string dry_run(const NodeOptions& options) {
   if (options.node.kind() == NodeKind::kUpper) {
     live::FileDisk disk(
         {.folder = spool_folder(options), .epoch = scenario.settings.epoch, .is_written = false});
-    CursorFile::find_missing_date(scenario.settings, options.node.index(), least_sites(options, disk.epoch()),
+    if (!LedgerFiles::read(scenario.settings, disk))
+      released::find_missing_date(scenario.settings, options.node.index(), least_sites(options, disk.epoch()),
                                   disk);
   }
   return text;

@@ -148,6 +148,7 @@ Json uplink_figures(const RunContext& run, const Findings& findings, const Sums&
       {"missed", all[Sums::kMissed]},
       {"code_blocks", all[Sums::kCodeBlocks]},
       {"delivered", findings.blocks_delivered},
+      {"recovered", findings.blocks_recovered},
       {"lost", findings.loss.named},
       {"in_doubt", findings.in_doubt},
       {"played_share", played_share(findings, Direction::kUplink)},

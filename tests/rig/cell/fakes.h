@@ -14,6 +14,8 @@ class FakeRecorder final : public history::Recorder {
   void record(const history::Deliver& event) override { add(deliveries, event); }
   void record(const history::Gap& event) override { add(gaps, event); }
   void record(const history::Rewind& event) override { add(rewinds, event); }
+  void record(const history::Recovered& event) override { add(recovered, event); }
+  void record(const history::Noted& event) override { add(noted, event); }
   void record(const history::Forgot& event) override { add(forgettings, event); }
   void record(const history::Ending& event) override { add(endings, event); }
   void record(const history::Submit& event) override { add(submits, event); }
@@ -31,6 +33,8 @@ class FakeRecorder final : public history::Recorder {
   std::vector<history::Deliver> deliveries;
   std::vector<history::Gap> gaps;
   std::vector<history::Rewind> rewinds;
+  std::vector<history::Recovered> recovered;
+  std::vector<history::Noted> noted;
   std::vector<history::Forgot> forgettings;
   std::vector<history::Submit> submits;
   std::vector<history::Air> aired;

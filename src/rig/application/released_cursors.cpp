@@ -1,4 +1,4 @@
-#include "rig/application/cursor_file.h"
+#include "rig/application/released_cursors.h"
 
 #include <fmt/format.h>
 
@@ -8,8 +8,9 @@
 #include "base/error.h"
 #include "base/random.h"
 #include "daemon/ends/delivery_log.h"
+#include "upper/import.h"
 
-namespace ranpool::rig {
+namespace ranpool::rig::released {
 
 using node::Disk;
 
@@ -103,9 +104,26 @@ bool can_have_users_aside(Bytes file, std::size_t places) {
   return any;
 }
 
+constexpr std::size_t kRows = daemon::DeliveryLog::State::kRows;
+
+std::size_t places_of(const protocol::Settings& settings, int upper) {
+  return std::size_t{1} * daemon::sites_of_upper(settings, upper) * settings.users_per_site();
+}
+
+/// For each place, keeps whichever is further, and `file`'s if neither is.
+void merge(Bytes file, std::size_t places, std::span<Seq> rows) {
+  std::vector<Seq> saved(places * kRows);
+  std::copy_n(file.begin(), std::min(file.size(), saved.size() * sizeof(Seq)), reinterpret_cast<std::uint8_t*>(saved.data()));
+  const std::size_t own = rows.size() / kRows;
+  for (std::size_t place = 0; place < std::min(places, own); ++place) {
+    if (saved[place] < rows[place]) continue;
+    for (std::size_t row = 0; row < kRows; ++row) rows[row * own + place] = saved[row * places + place];
+  }
+}
+
 }  // namespace
 
-std::optional<Disk::FileNumber> CursorFile::find_missing_date(const protocol::Settings& settings, int upper,
+std::optional<Disk::FileNumber> find_missing_date(const protocol::Settings& settings, int upper,
                                                               int least_sites, Disk& disk) {
   const Disk::FileNumber pool = pool_number(settings, settings.uppers, disk);
   const std::vector<Disk::FileNumber> counts = counts_on(disk, settings);
@@ -115,12 +133,11 @@ std::optional<Disk::FileNumber> CursorFile::find_missing_date(const protocol::Se
 
   std::vector<std::string> choices;
   std::optional<Disk::FileNumber> smaller;
-  const Layout today(settings, upper);
   protocol::Settings then = settings;
   for (then.sites = std::max(least_sites, upper + 1); then.sites <= settings.sites; ++then.sites) {
-    const Layout layout(then, upper);
-    const bool is_today = layout.places == today.places;
-    if (layout.map_at != file.size() || !(is_today || can_have_users_aside(file, layout.places))) continue;
+    const std::size_t places = places_of(then, upper);
+    const bool is_today = places == places_of(settings, upper);
+    if (whole_pages(places * kRows * sizeof(Seq)) != file.size() || !(is_today || can_have_users_aside(file, places))) continue;
     choices.push_back(fmt::format("{}.spool for {}", pool + counts_of(then), then.sites));
     if (!is_today) smaller = pool + counts_of(then);
   }
@@ -132,7 +149,7 @@ std::optional<Disk::FileNumber> CursorFile::find_missing_date(const protocol::Se
                   pool, fmt::join(choices, ", ")));
 }
 
-void CursorFile::date(const protocol::Settings& settings, int upper, int least_sites, Disk& disk) {
+void date(const protocol::Settings& settings, int upper, int least_sites, Disk& disk) {
   const std::optional<Disk::FileNumber> file = find_missing_date(settings, upper, least_sites, disk);
   if (!file) return;
   alignas(Disk::kPageBytes) const std::array<std::uint8_t, Disk::kPageBytes> zeros{};
@@ -142,124 +159,40 @@ void CursorFile::date(const protocol::Settings& settings, int upper, int least_s
     throw std::runtime_error(fmt::format("cannot make {}.spool beside the application's cursors", *file));
 }
 
-CursorFile::Layout::Layout(const protocol::Settings& settings, int upper)
-    : places(std::size_t{1} * daemon::sites_of_upper(settings, upper) * settings.users_per_site()),
-      cursors(places * (1 + daemon::DeliveryLog::kMostAside)),
-      map_at(whole_pages(cursors * sizeof(Seq))),
-      map_bytes(SavedMap::bytes_for(settings)),
-      bytes(map_at + whole_pages(map_bytes)) {}
-
-CursorFile::CursorFile(const protocol::Settings& settings, int upper, Disk& disk, node::Counters& counters)
-    : disk_(disk),
-      counters_(counters),
-      file_(pool_number(settings, settings.uppers, disk) + counts_of(settings)),
-      layout_(settings, upper),
-      pages_(2 * layout_.bytes, 0),
-      image_(load()),
-      cursors_(reinterpret_cast<Seq*>(image_.data()), layout_.cursors),
-      map_(image_.subspan(layout_.map_at, layout_.map_bytes)),
-      found_(layout_.cursors),
-      is_inherited_(std::ranges::any_of(image_, [](std::uint8_t byte) { return byte != 0; })) {
-  take_over(settings, upper);
-  merge(image_, layout_);
-  aside_unsynced_ = !std::ranges::equal(found_, cursors_);
-}
-
-std::vector<std::uint8_t> CursorFile::read(Disk::FileNumber file, const Layout& layout) const {
-  std::vector<std::uint8_t> bytes = read_whole(disk_, file);
-  bytes.resize(layout.bytes);
-  return bytes;
-}
-
-MutableBytes CursorFile::load() {
-  const MutableBytes image(static_cast<std::uint8_t*>(pages_.allocate(layout_.bytes)), layout_.bytes);
-  std::ranges::copy(read(file_, layout_), image.begin());
-  return image;
-}
-
-void CursorFile::take_over(const protocol::Settings& settings, int upper) {
+void add_saved_cursors(const protocol::Settings& settings, int upper, Disk& disk, std::span<Seq> rows) {
   const Disk::FileNumber own = counts_of(settings);
-  const Disk::FileNumber pool = file_ - own;
-  std::vector<Disk::FileNumber> counts = counts_on(disk_, settings);
-  // An earlier release's file has the counts of the first that followed it, which so must be there.
-  if (counts == std::vector<Disk::FileNumber>{0}) {
-    start(layout_.bytes);
-    disk_.wait();
-    state();
-  }
+  const Disk::FileNumber pool = pool_number(settings, settings.uppers, disk);
+  std::vector<Disk::FileNumber> counts = counts_on(disk, settings);
+  // The file of 0.3.0 has the counts of the first that followed it.
   const Disk::FileNumber first = counts.size() > 1 ? counts[1] : own;
   // Oldest first. A pool only grows, so larger counts than today's were a slip.
   std::rotate(counts.begin(), std::ranges::upper_bound(counts, own), counts.end());
   for (const Disk::FileNumber its : counts) {
     protocol::Settings then = settings;
     then.sites = static_cast<int>((its == 0 ? first : its) / kServerCounts);
-    then.servers = static_cast<int>((its == 0 ? first : its) % kServerCounts);
-    if (its == own || then.sites <= upper) continue;
-    const Layout layout(then, upper);
-    std::vector<std::uint8_t> file = read(pool + its, layout);
-    merge(file, layout);
-    const SavedMap::Record map =
-        SavedMap(MutableBytes(file).subspan(layout.map_at, layout.map_bytes)).latest();
-    if (layout.map_bytes <= layout_.map_bytes) keep(map);
+    if (then.sites > upper) merge(read_whole(disk, pool + its), places_of(then, upper), rows);
   }
 }
 
-void CursorFile::merge(Bytes file, const Layout& layout) {
-  const std::span<const Seq> saved(reinterpret_cast<const Seq*>(file.data()), layout.cursors);
-  for (std::size_t place = 0; place < std::min(layout.places, layout_.places); ++place) {
-    if (saved[place] < found_[place]) continue;
-    for (std::size_t row = 0; row <= daemon::DeliveryLog::kMostAside; ++row)
-      found_[row * layout_.places + place] = saved[row * layout.places + place];
+std::vector<upper::Entry> ledgers_from(const protocol::Settings& settings, int upper, std::span<const Seq> rows) {
+  std::vector<upper::Entry> entries;
+  if (std::ranges::all_of(rows, [](Seq word) { return word == 0; })) return entries;
+  const std::size_t places = rows.size() / kRows;
+  std::size_t place = 0;
+  for (int site = upper; site < settings.sites; site += settings.uppers) {
+    std::vector<upper::StoredCursor> cursors;
+    for (int index = 0; index < settings.users_per_site(); ++index, ++place) {
+      const auto user = static_cast<UserId>(site * settings.users_per_site() + index);
+      cursors.push_back({user, rows[place]});
+      for (std::size_t at = place + places; at < rows.size(); at += places) {
+        // A disk got this one before the place's, which made it count.
+        if (rows[at] != 0 && generation_of(rows[at] - 1) < generation_of(rows[place]))
+          cursors.push_back({user, rows[at] - 1});
+      }
+    }
+    std::ranges::copy(upper::imported_ledger(settings.epoch, site, cursors), std::back_inserter(entries));
   }
+  return entries;
 }
 
-void CursorFile::keep(const SavedMap::Record& map) {
-  if (map.serial > map_.latest().serial) map_.put(map, !std::exchange(map_unsynced_, true));
-}
-
-void CursorFile::write(std::span<const Seq> cursors, bool aside_changed, const SavedMap::Record& map) {
-  keep(map);
-  aside_unsynced_ |= aside_changed || map_unsynced_;
-  if (aside_unsynced_) {
-    of_places_.assign(cursors.begin(), cursors.begin() + static_cast<std::ptrdiff_t>(layout_.places));
-    std::ranges::copy(cursors.subspan(layout_.places), cursors_.subspan(layout_.places).begin());
-    return start(layout_.bytes);
-  }
-  std::ranges::copy(cursors.first(layout_.places), cursors_.begin());
-  // The first takes the file's whole room, while the disk has some. After a failure the rest may be gone.
-  start(std::exchange(is_whole_, true) ? layout_.places * sizeof(Seq) : layout_.bytes);
-}
-
-void CursorFile::distrust() {
-  is_lost_ = true;
-  is_whole_ = false;
-}
-
-bool CursorFile::is_lost() {
-  if (const std::uint64_t losses = disk_.losses(); std::exchange(losses_, losses) != losses) distrust();
-  return is_lost_;
-}
-
-void CursorFile::start(std::size_t bytes) {
-  disk_.start({.file = file_, .bytes = image_.first(whole_pages(bytes))});
-  writing_ = true;
-}
-
-Disk::State CursorFile::state() {
-  const Disk::State state = writing_ ? disk_.state() : Disk::State::kDone;
-  if (state == Disk::State::kFailed) {
-    counters_.add(node::Counter::spool_errors);
-    is_whole_ = false;
-  }
-  if (writing_ && state == Disk::State::kDone && std::exchange(aside_unsynced_, false)) {
-    std::ranges::copy(of_places_, cursors_.begin());
-    map_unsynced_ = false;
-    start(layout_.places * sizeof(Seq));
-    return Disk::State::kBusy;
-  }
-  is_lost_ &= !writing_ || state != Disk::State::kDone;
-  writing_ = state == Disk::State::kBusy;
-  return state;
-}
-
-}  // namespace ranpool::rig
+}  // namespace ranpool::rig::released
