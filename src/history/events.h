@@ -74,8 +74,8 @@ struct Combine {
   std::uint8_t held = 0;
 };
 
-/// A digest of all the entries of a site's ledger. Each of the application's calls is recorded with the one that
-/// it leads to, and each start with the one that it finds. That shows which calls a crash, a reboot or a
+/// A digest of all the entries of a site's ledger. Each of the application's calls is recorded with the one
+/// that it leads to, and each start with the one that it finds. That shows which calls a crash, a reboot or a
 /// restore has taken back, whatever the application is. Releases before 0.7.0 have 0.
 using LedgerDigest = std::uint64_t;
 
@@ -108,7 +108,8 @@ struct Noted {
   LedgerDigest ledger = 0;
 };
 
-/// Upper layers: the blocks from `seq` up to but not including `next` are named to the application as missing.
+/// Upper layers: the blocks from `seq` up to but not including `next` are named to the application as
+/// missing.
 struct Gap {
   UserId user = 0;
   Seq seq = 0;
@@ -118,8 +119,8 @@ struct Gap {
   LedgerDigest ledger = 0;
 };
 
-/// Upper layers, before 0.7.0: after a reboot, the application's cursor of this place went back to `seq`. Deliveries, gaps
-/// and ends from there on are repeats, and count once.
+/// Upper layers, before 0.7.0: after a reboot, the application's cursor of this place went back to `seq`.
+/// Deliveries, gaps and ends from there on are repeats, and count once.
 struct Rewind {
   UserId user = 0;
   Seq seq = 0;
@@ -137,9 +138,9 @@ struct Ending {
     kLeft,       ///< site: the user has gone, and `seq` is its last mark
     kDismissed,  ///< site: the same, because the site was removed
     kOrphaned,   ///< upper layers: its site is removed and silent, so they wait for no more marks
-    kEnded,      ///< upper layers: the application has been told. `seq` follows the last that this life passed
-    /// Upper layers, before 0.7.0: the user has a cursor of its own, at `seq`, and its place goes on with the next
-    /// generation. For a user that was set aside before, it is as a Rewind.
+    kEnded,  ///< upper layers: the application has been told. `seq` follows the last that this life passed
+    /// Upper layers, before 0.7.0: the user has a cursor of its own, at `seq`, and its place goes on with the
+    /// next generation. For a user that was set aside before, it is as a Rewind.
     kSetAside
   };
   UserId user = 0;

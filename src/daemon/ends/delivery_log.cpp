@@ -1,5 +1,7 @@
 #include "daemon/ends/delivery_log.h"
 
+#include <utility>
+
 #include "base/random.h"
 #include "history/digest.h"
 
@@ -27,10 +29,8 @@ bool UpperState::begin_slot(Slot first, Slot slot, Nanos end_of_traffic) const {
 DeliveryLog::State::State(const protocol::Settings& settings, int upper, SurvivingLayout& layout)
     : totals(layout.take<Totals>()),
       log(layout.take<UndoLog::State>()),
-      cursors(
-          layout.take<Seq>(sites_of_upper(settings, upper) * settings.users_per_site() * kRows)),
-      synced(
-          layout.take<Seq>(sites_of_upper(settings, upper) * settings.users_per_site() * kRows)) {}
+      cursors(layout.take<Seq>(sites_of_upper(settings, upper) * settings.users_per_site() * kRows)),
+      synced(layout.take<Seq>(sites_of_upper(settings, upper) * settings.users_per_site() * kRows)) {}
 
 DeliveryLog::DeliveryLog(const protocol::Settings& settings, int upper, const State& state,
                          history::Recorder& history)
@@ -72,7 +72,8 @@ void DeliveryLog::found(int site, std::span<const upper::Entry> entries) {
 
 void DeliveryLog::record_found(Nanos now) {
   for (const int site : found_) {
-    history_.record(history::Noted{static_cast<std::uint16_t>(site), now, true, sites_[site / settings_.uppers].digest});
+    history_.record(
+        history::Noted{static_cast<std::uint16_t>(site), now, true, sites_[site / settings_.uppers].digest});
   }
   found_.clear();
 }
@@ -85,7 +86,8 @@ void DeliveryLog::deliver(const upper::Block& block, bool in_doubt, const upper:
   totals_.published.store(totals_.delivered, std::memory_order_release);
 }
 
-void DeliveryLog::recovered(const upper::Block& block, upper::Flags flags, const upper::Entry& entry, Nanos now) {
+void DeliveryLog::recovered(const upper::Block& block, upper::Flags flags, const upper::Entry& entry,
+                            Nanos now) {
   const history::LedgerDigest ledger = apply(entry, now);
   if (!flags.may_repeat) ++log_.edit(totals_.delivered);
   log_.commit(history::Recovered{block.user, block.seq, history::digest(block.bytes), now, flags.in_doubt,
@@ -100,7 +102,8 @@ void DeliveryLog::gap(const upper::Range& range, bool is_given_up, const upper::
 
 void DeliveryLog::end(const upper::User& user, bool is_settled, const upper::Entry& entry, Nanos now) {
   const Seq last = passed(user.place);
-  log_.commit(history::Ending{user.place, generation_of(last) == user.generation ? last : first_seq(user.generation),
+  log_.commit(history::Ending{user.place,
+                              generation_of(last) == user.generation ? last : first_seq(user.generation),
                               history::Ending::Step::kEnded, now, !is_settled, apply(entry, now)});
 }
 

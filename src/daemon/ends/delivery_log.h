@@ -18,8 +18,8 @@ class DeliveryLog {
     std::atomic<bool> rewinding;  ///< the reference application must go back to what it had synced
   };
   struct State {
-    /// Of the cursors that releases before 0.7.0 kept. The first row has each place's own. In the others, a user
-    /// that was set aside has its cursor plus one, and 0 is free.
+    /// Of the cursors that releases before 0.7.0 kept. The first row has each place's own. In the others, a
+    /// user that was set aside has its cursor plus one, and 0 is free.
     static constexpr std::size_t kRows = 8;
 
     State(const protocol::Settings& settings, int upper, SurvivingLayout& layout);

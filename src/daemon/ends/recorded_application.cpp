@@ -57,7 +57,8 @@ void RecordedApplication::given_up(const upper::Range& range, const upper::Entry
   outside_.given_up(range, entry, now);
 }
 
-void RecordedApplication::end(const upper::User& user, bool is_settled, const upper::Entry& entry, Nanos now) {
+void RecordedApplication::end(const upper::User& user, bool is_settled, const upper::Entry& entry,
+                              Nanos now) {
   log_.end(user, is_settled, entry, now);
   outside_.end(user, is_settled, entry, now);
 }

@@ -21,7 +21,8 @@ class RecordedApplication final : public upper::Application {
   std::size_t most_entries() const override { return outside_.most_entries(); }
   void deliver(const upper::Block& block, const upper::Entry& entry, Nanos now) override;
   void deliver_in_doubt(const upper::Block& block, const upper::Entry& entry, Nanos now) override;
-  void recovered(const upper::Block& block, upper::Flags flags, const upper::Entry& entry, Nanos now) override;
+  void recovered(const upper::Block& block, upper::Flags flags, const upper::Entry& entry,
+                 Nanos now) override;
   void gap(const upper::Range& range, const upper::Entry& entry, Nanos now) override;
   void given_up(const upper::Range& range, const upper::Entry& entry, Nanos now) override;
   void end(const upper::User& user, bool is_settled, const upper::Entry& entry, Nanos now) override;

@@ -28,7 +28,8 @@ std::size_t ReferenceApplication::released_surviving_bytes(const Scenario& scena
 }
 
 void ReferenceApplication::after_reboot(const Scenario& scenario, int upper, MutableBytes surviving) {
-  daemon::UpperState(scenario.settings, upper, SurvivingLayout(surviving)).log.totals.front().rewinding = true;
+  daemon::UpperState(scenario.settings, upper, SurvivingLayout(surviving)).log.totals.front().rewinding =
+      true;
 }
 
 std::uint64_t ReferenceApplication::blocks_delivered(Bytes surviving) {
@@ -71,7 +72,8 @@ void ReferenceApplication::claim(int /*site*/) {
 void ReferenceApplication::move_stamp(std::uint64_t by) {
   if (stamp_ != head_.stamp) {
     throw ReplacedError(
-        "the application's ledgers have been claimed by another process, or restored. To take them back, start "
+        "the application's ledgers have been claimed by another process, or restored. To take them back, "
+        "start "
         "this one again");
   }
   stamp_ = head_.stamp += by;
@@ -113,8 +115,9 @@ void ReferenceApplication::load() {
     head_.format = kFormat;
   }
   if (saved) {
-    const auto others = std::ranges::partition(
-        saved->entries, [&](const upper::Entry& entry) { return static_cast<int>(entry.site) < settings.sites; });
+    const auto others = std::ranges::partition(saved->entries, [&](const upper::Entry& entry) {
+      return static_cast<int>(entry.site) < settings.sites;
+    });
     of_other_sites_.assign(others.begin(), others.end());
     // The memory is further only if a file has been lost, or an older one put back.
     if (saved->version >= head_.on_disk) start_from({saved->entries.begin(), others.begin()});

@@ -13,8 +13,8 @@ namespace ranpool::rig {
 using daemon::DeliveryLog;
 using daemon::SurvivingLayout;
 
-/// One life of the reference application. It records each uplink block, syncs its ledgers in batches to a disk or a
-/// model of one, and sends the model's downlink.
+/// One life of the reference application. It records each uplink block, syncs its ledgers in batches to a
+/// disk or a model of one, and sends the model's downlink.
 class ReferenceApplication final : public upper::Application {
  public:
   /// Of one sync, at least. The next begins when it ends.
@@ -22,17 +22,19 @@ class ReferenceApplication final : public upper::Application {
   static constexpr Nanos kBetweenWholeWrites = millis(1000);
 
   static std::size_t surviving_bytes(const Scenario& scenario, int upper);
-  /// What earlier releases have in common with today's memory is this long. What they had beyond it is ignored.
+  /// What earlier releases have in common with today's memory is this long. What they had beyond it is
+  /// ignored.
   static std::size_t released_surviving_bytes(const Scenario& scenario, int upper);
   static void after_reboot(const Scenario& scenario, int upper, MutableBytes surviving);
   /// Repeats after a reboot count again. Safe to call from another process.
   static std::uint64_t blocks_delivered(Bytes surviving);
 
   /// The arguments outlive it. This life must not have recorded anything yet.
-  ReferenceApplication(const Scenario& scenario, int upper, history::Recorder& history, MutableBytes surviving);
+  ReferenceApplication(const Scenario& scenario, int upper, history::Recorder& history,
+                       MutableBytes surviving);
   /// For a host that can really lose `surviving`.
-  ReferenceApplication(const Scenario& scenario, int upper, history::Recorder& history, MutableBytes surviving,
-                       node::Disk& disk, node::Counters& counters);
+  ReferenceApplication(const Scenario& scenario, int upper, history::Recorder& history,
+                       MutableBytes surviving, node::Disk& disk, node::Counters& counters);
 
   /// One claim is for all of the node's sites.
   void claim(int site) override;
@@ -44,7 +46,8 @@ class ReferenceApplication final : public upper::Application {
   void deliver_in_doubt(const upper::Block& block, const upper::Entry& entry, Nanos now) override {
     log_.deliver(block, true, write(entry, now), now);
   }
-  void recovered(const upper::Block& block, upper::Flags flags, const upper::Entry& entry, Nanos now) override {
+  void recovered(const upper::Block& block, upper::Flags flags, const upper::Entry& entry,
+                 Nanos now) override {
     log_.recovered(block, flags, write(entry, now), now);
   }
   void gap(const upper::Range& range, const upper::Entry& entry, Nanos now) override {
@@ -100,7 +103,8 @@ class ReferenceApplication final : public upper::Application {
   std::optional<LedgerFiles> files_;
   std::optional<std::uint64_t> stamp_;  ///< once it has claimed
   bool is_loaded_ = false;
-  std::vector<upper::Entry> of_other_sites_;  ///< that a larger pool saved, and a mistyped start must not erase
+  std::vector<upper::Entry>
+      of_other_sites_;  ///< that a larger pool saved, and a mistyped start must not erase
   std::deque<upper::Entry> unsynced_;
   std::size_t syncing_ = 0;
   std::optional<LedgerFiles::Version> syncing_version_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "base/error.h"
 #include "base/random.h"
@@ -37,21 +38,23 @@ struct Head {
 };
 
 std::uint64_t check_of(Bytes file, const Head& head) {
-  return history::digest(file.first(sizeof head + head.entries * sizeof(upper::Entry)).subspan(sizeof head.check));
+  return history::digest(
+      file.first(sizeof head + head.entries * sizeof(upper::Entry)).subspan(sizeof head.check));
 }
 
 void refuse_another_shape(const protocol::Settings& settings, const Head& head, Disk::FileNumber file) {
   // Sites would go to upper nodes that lack their ledgers.
   if (head.uppers != settings.uppers) {
     throw InputError(fmt::format(
-        "the ledgers in {}.spool were saved with pool.uppers: {}, which cannot change within an epoch_ns", file,
-        head.uppers));
+        "the ledgers in {}.spool were saved with pool.uppers: {}, which cannot change within an epoch_ns",
+        file, head.uppers));
   }
   if (head.users_per_site != settings.users_per_site()) {
-    throw InputError(fmt::format(
-        "the ledgers in {}.spool were saved for {} users a site, so carrier.users and carriers_per_site cannot "
-        "change within an epoch_ns. If nothing was ever delivered, remove that folder's files",
-        file, head.users_per_site));
+    throw InputError(
+        fmt::format("the ledgers in {}.spool were saved for {} users a site, so carrier.users and "
+                    "carriers_per_site cannot "
+                    "change within an epoch_ns. If nothing was ever delivered, remove that folder's files",
+                    file, head.users_per_site));
   }
 }
 
@@ -70,7 +73,8 @@ std::optional<LedgerFiles::Saved> LedgerFiles::read(const protocol::Settings& se
     Head head{};
     if (bytes.size() >= sizeof head) std::memcpy(&head, bytes.data(), sizeof head);
     if (head.check == 0) continue;
-    if (head.entries > (bytes.size() - sizeof head) / sizeof(upper::Entry) || head.check != check_of(bytes, head)) {
+    if (head.entries > (bytes.size() - sizeof head) / sizeof(upper::Entry) ||
+        head.check != check_of(bytes, head)) {
       // One write is under way at a time.
       if (torn && claim_of(*torn) == claim_of(file))
         throw InputError(fmt::format("the ledgers in {}.spool and {}.spool are both damaged", *torn, file));
@@ -107,7 +111,8 @@ LedgerFiles::Version LedgerFiles::write(std::span<const upper::Entry> entries) {
   pages_.resize((sizeof head + entries.size_bytes()) / sizeof(Page) + 1);
   const MutableBytes file(reinterpret_cast<std::uint8_t*>(pages_.data()), pages_.size() * sizeof(Page));
   std::memcpy(file.data(), &head, sizeof head);
-  std::copy_n(reinterpret_cast<const std::uint8_t*>(entries.data()), entries.size_bytes(), &file[sizeof head]);
+  std::copy_n(reinterpret_cast<const std::uint8_t*>(entries.data()), entries.size_bytes(),
+              &file[sizeof head]);
   head.check = check_of(file, head);
   std::memcpy(file.data(), &head, sizeof head);
   std::optional<Disk::FileNumber> remove;
@@ -120,9 +125,10 @@ LedgerFiles::Version LedgerFiles::write(std::span<const upper::Entry> entries) {
 }
 
 void LedgerFiles::start(std::optional<Disk::FileNumber> remove) {
-  disk_.start({.remove = remove,
-               .file = first_file(disk_) + 2 * version_.claim + version_.serial % 2,
-               .bytes = {reinterpret_cast<const std::uint8_t*>(pages_.data()), pages_.size() * sizeof(Page)}});
+  disk_.start(
+      {.remove = remove,
+       .file = first_file(disk_) + 2 * version_.claim + version_.serial % 2,
+       .bytes = {reinterpret_cast<const std::uint8_t*>(pages_.data()), pages_.size() * sizeof(Page)}});
   writing_ = true;
 }
 
@@ -144,9 +150,10 @@ Disk::State LedgerFiles::state() {
   // It has just written one, so the folder could not be listed.
   if (files.empty()) return Disk::State::kFailed;
   if (claim_of(files.back()) > version_.claim) {
-    throw ReplacedError(fmt::format(
-        "another process has claimed this node's ledgers, in {}.spool. To take them back, start this one again",
-        files.back()));
+    throw ReplacedError(
+        fmt::format("another process has claimed this node's ledgers, in {}.spool. To take them back, start "
+                    "this one again",
+                    files.back()));
   }
   ++version_.serial;
   writes_owed_ = std::max(0, writes_owed_ - 1);

@@ -10,11 +10,12 @@
 
 namespace ranpool::rig {
 
-/// The reference application's ledgers on a real disk. Each sync writes all entries over the older of two files, so
-/// a torn write leaves the sync before it, and a full disk allows the next.
+/// The reference application's ledgers on a real disk. Each sync writes all entries over the older of two
+/// files, so a torn write leaves the sync before it, and a full disk allows the next.
 ///
-/// Each claimant has two files of its own, with higher numbers than any before. It makes one before it reads the
-/// others', and looks for a later claimant's after each write. So whatever it calls synced, the next one reads.
+/// Each claimant has two files of its own, with higher numbers than any before. It makes one before it reads
+/// the others', and looks for a later claimant's after each write. So whatever it calls synced, the next one
+/// reads.
 class LedgerFiles {
  public:
   struct Version {
@@ -27,12 +28,13 @@ class LedgerFiles {
     std::vector<upper::Entry> entries;
   };
 
-  /// The latest that is whole, if any claimant has finished a write. Throws rather than start from less than was
-  /// saved, and InputError if the pool has been changed in a way that its ledgers cannot follow.
+  /// The latest that is whole, if any claimant has finished a write. Throws rather than start from less than
+  /// was saved, and InputError if the pool has been changed in a way that its ledgers cannot follow.
   static std::optional<Saved> read(const protocol::Settings& settings, node::Disk& disk);
 
   /// The arguments outlive it. Its claim will be later than `known`.
-  LedgerFiles(const protocol::Settings& settings, node::Disk& disk, node::Counters& counters, std::uint64_t known);
+  LedgerFiles(const protocol::Settings& settings, node::Disk& disk, node::Counters& counters,
+              std::uint64_t known);
   LedgerFiles(const LedgerFiles&) = delete;
   LedgerFiles& operator=(const LedgerFiles&) = delete;
   ~LedgerFiles() { disk_.wait(); }
@@ -41,7 +43,8 @@ class LedgerFiles {
   bool claim();
   /// Only when it is not busy. Returns the version that it will be.
   Version write(std::span<const upper::Entry> entries);
-  /// Of the last write. A failure is counted, and told once. Throws ReplacedError if there is a later claimant.
+  /// Of the last write. A failure is counted, and told once. Throws ReplacedError if there is a later
+  /// claimant.
   node::Disk::State state();
   /// Whether it must be written though nothing has changed. Not while a write is under way.
   bool is_lost();
@@ -58,8 +61,8 @@ class LedgerFiles {
   const protocol::Settings& settings_;
   node::Disk& disk_;
   node::Counters& counters_;
-  Version version_;  ///< of the next write
-  std::vector<node::Disk::FileNumber> earlier_;  ///< claimants' files, which go once both of its own are whole
+  Version version_;                              ///< of the next write
+  std::vector<node::Disk::FileNumber> earlier_;  ///< claimants' files, which go once one of its own is whole
   std::vector<Page> pages_;
   bool writing_ = false;
   int writes_owed_ = 2;

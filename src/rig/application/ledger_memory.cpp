@@ -27,11 +27,14 @@ LedgerMemory::Value& LedgerMemory::value_of(const upper::Entry& entry) {
   return values[entry.key];
 }
 
-void LedgerMemory::put(const upper::Entry& entry, daemon::UndoLog& log) { log.edit(value_of(entry)) = entry.value; }
+void LedgerMemory::put(const upper::Entry& entry, daemon::UndoLog& log) {
+  log.edit(value_of(entry)) = entry.value;
+}
 
 void LedgerMemory::append(std::size_t row, std::vector<upper::Entry>& entries) const {
   for (std::uint32_t key = 0; key < used_[row]; ++key) {
-    const upper::Entry entry{static_cast<std::uint32_t>(row * uppers_ + upper_), key, values_[row * most_entries_ + key]};
+    const upper::Entry entry{static_cast<std::uint32_t>(row * uppers_ + upper_), key,
+                             values_[row * most_entries_ + key]};
     if (!entry.is_empty()) entries.push_back(entry);
   }
 }

@@ -7,8 +7,8 @@
 
 namespace ranpool::rig {
 
-/// One copy of the ledgers of an upper node's sites, in memory that outlives a crash. Only the keys that have been
-/// used are ever touched.
+/// One copy of the ledgers of an upper node's sites, in memory that outlives a crash. Only the keys that have
+/// been used are ever touched.
 class LedgerMemory {
  public:
   static std::size_t most_entries(const protocol::Settings& settings);

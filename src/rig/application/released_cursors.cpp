@@ -113,7 +113,8 @@ std::size_t places_of(const protocol::Settings& settings, int upper) {
 /// For each place, keeps whichever is further, and `file`'s if neither is.
 void merge(Bytes file, std::size_t places, std::span<Seq> rows) {
   std::vector<Seq> saved(places * kRows);
-  std::copy_n(file.begin(), std::min(file.size(), saved.size() * sizeof(Seq)), reinterpret_cast<std::uint8_t*>(saved.data()));
+  std::copy_n(file.begin(), std::min(file.size(), saved.size() * sizeof(Seq)),
+              reinterpret_cast<std::uint8_t*>(saved.data()));
   const std::size_t own = rows.size() / kRows;
   for (std::size_t place = 0; place < std::min(places, own); ++place) {
     if (saved[place] < rows[place]) continue;
@@ -124,7 +125,7 @@ void merge(Bytes file, std::size_t places, std::span<Seq> rows) {
 }  // namespace
 
 std::optional<Disk::FileNumber> find_missing_date(const protocol::Settings& settings, int upper,
-                                                              int least_sites, Disk& disk) {
+                                                  int least_sites, Disk& disk) {
   const Disk::FileNumber pool = pool_number(settings, settings.uppers, disk);
   const std::vector<Disk::FileNumber> counts = counts_on(disk, settings);
   std::vector<std::uint8_t> file;
@@ -137,7 +138,9 @@ std::optional<Disk::FileNumber> find_missing_date(const protocol::Settings& sett
   for (then.sites = std::max(least_sites, upper + 1); then.sites <= settings.sites; ++then.sites) {
     const std::size_t places = places_of(then, upper);
     const bool is_today = places == places_of(settings, upper);
-    if (whole_pages(places * kRows * sizeof(Seq)) != file.size() || !(is_today || can_have_users_aside(file, places))) continue;
+    if (whole_pages(places * kRows * sizeof(Seq)) != file.size() ||
+        !(is_today || can_have_users_aside(file, places)))
+      continue;
     choices.push_back(fmt::format("{}.spool for {}", pool + counts_of(then), then.sites));
     if (!is_today) smaller = pool + counts_of(then);
   }
@@ -174,7 +177,8 @@ void add_saved_cursors(const protocol::Settings& settings, int upper, Disk& disk
   }
 }
 
-std::vector<upper::Entry> ledgers_from(const protocol::Settings& settings, int upper, std::span<const Seq> rows) {
+std::vector<upper::Entry> ledgers_from(const protocol::Settings& settings, int upper,
+                                       std::span<const Seq> rows) {
   std::vector<upper::Entry> entries;
   if (std::ranges::all_of(rows, [](Seq word) { return word == 0; })) return entries;
   const std::size_t places = rows.size() / kRows;

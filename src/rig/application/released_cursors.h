@@ -6,8 +6,8 @@
 #include "protocol/settings.h"
 #include "upper/application.h"
 
-/// The cursors that the reference application kept before 0.7.0, in its state and in one file for each size of its
-/// pool. They lie in rows, as daemon::DeliveryLog::State says. They are read once, and never written.
+/// The cursors that the reference application kept before 0.7.0, in its state and in one file for each size
+/// of its pool. They lie in rows, as daemon::DeliveryLog::State says. They are read once, and never written.
 namespace ranpool::rig::released {
 
 /// A file of 0.3.0 or earlier does not say how many sites its pool had, so an empty one beside it must.
@@ -23,6 +23,7 @@ void date(const protocol::Settings& settings, int upper, int least_sites, node::
 void add_saved_cursors(const protocol::Settings& settings, int upper, node::Disk& disk, std::span<Seq> rows);
 
 /// The first ledgers of the upper node's sites. There are none if no cursor has ever moved.
-std::vector<upper::Entry> ledgers_from(const protocol::Settings& settings, int upper, std::span<const Seq> rows);
+std::vector<upper::Entry> ledgers_from(const protocol::Settings& settings, int upper,
+                                       std::span<const Seq> rows);
 
 }  // namespace ranpool::rig::released

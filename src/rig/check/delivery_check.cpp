@@ -71,8 +71,9 @@ Ledger::Block* DeliveryCheck::take(BlockId id, User& user, std::uint64_t digest,
     ++findings_.in_doubt;
     if (unacked) ++findings_.delivered_without_ack;
   }
-  const bool unverified = !in_doubt && (block == nullptr || block->acked == kNever) &&
-                          (was_there_unrecorded(user, t) || (user.is_at_its_site() && site_leaves_undecided(t)));
+  const bool unverified =
+      !in_doubt && (block == nullptr || block->acked == kNever) &&
+      (was_there_unrecorded(user, t) || (user.is_at_its_site() && site_leaves_undecided(t)));
   if (unverified) ++findings_.deliveries_unverified;
   if (block != nullptr && digest != block->digest) broke("delivered with other bytes than the device sent");
   if (unacked && !in_doubt && !unverified) {
@@ -107,13 +108,15 @@ void DeliveryCheck::on(const history::Deliver& deliver, NodeId node) {
 void DeliveryCheck::on(const history::Recovered& recovered, NodeId node) {
   const BlockId id{recovered.user, recovered.seq};
   const auto broke = [&](Rule rule, std::string_view what) { ledger_.report(rule, recovered.t, id, what); };
-  if (node != upper_) return broke(Rule::kOneOutcome, "recovered at an upper node that does not serve its site");
+  if (node != upper_)
+    return broke(Rule::kOneOutcome, "recovered at an upper node that does not serve its site");
   User& user = user_at(id, recovered.t);
   begin_call(id, user, recovered.ledger);
   const Block* block = take(id, user, recovered.digest, recovered.t, recovered.in_doubt);
   if (block == nullptr) return;
   if (block->has_arrived()) {
-    if (!recovered.may_repeat) broke(Rule::kOneOutcome, "came twice, and was not flagged as one that may repeat");
+    if (!recovered.may_repeat)
+      broke(Rule::kOneOutcome, "came twice, and was not flagged as one that may repeat");
     return;
   }
   if (block->acked <= recovered.t && user.is_at_its_site() && !user.is_orphan() &&
@@ -218,7 +221,8 @@ void DeliveryCheck::on(const history::Gap& gap, NodeId node) {
     ledger_.report(Rule::kTwoCopies, gap.t, id,
                    "named as lost, and its ACK may have gone with its site's history");
   }
-  for (Seq count = count_of(gap.seq); count < std::min<Seq>(count_of(gap.next), user.blocks.size()); ++count) {
+  for (Seq count = count_of(gap.seq); count < std::min<Seq>(count_of(gap.next), user.blocks.size());
+       ++count) {
     // To call an acknowledged block given up is to lose it in silence.
     if (!gap.is_given_up || user.blocks[count].acked == kNever) name_as_lost(user, count, count + 1, gap.t);
   }
@@ -268,8 +272,8 @@ void DeliveryCheck::count_loss(BlockId id, const User& user, const Block& block,
   }
   ++loss.unnamed;
   const auto is_for_good = [&](const Fault& fault) { return fault.node == upper_ && fault.end == kNever; };
-  if (block.held_until == kNever && !user.is_over() && count_of(id.seq) >= user.cursor &&
-      run_.facts.live && std::ranges::any_of(run_.facts.faults, is_for_good)) {
+  if (block.held_until == kNever && !user.is_over() && count_of(id.seq) >= user.cursor && run_.facts.live &&
+      std::ranges::any_of(run_.facts.faults, is_for_good)) {
     ++loss.awaiting_upper;
   }
   if (behind_an_unacked_block && user.ended == kNever) {
@@ -300,7 +304,8 @@ void DeliveryCheck::finish_user(BlockId first, const User& user) {
     const Block& block = user.blocks[count];
     const BlockId id{first.user, first.seq + count};
     if (block.acked == kNever) {
-      if (block.given_up != kNever && (block.fate != Fate::kOpen || block.given_up <= user.unrecorded_until)) continue;
+      if (block.given_up != kNever && (block.fate != Fate::kOpen || block.given_up <= user.unrecorded_until))
+        continue;
       if (stuck || device_has_gone || (user.left != kNever && count >= user.last_mark)) continue;
       if (block.given_up == kNever ? user.is_at_its_site() && site_leaves_undecided(kNever)
                                    : upper_leaves_undecided(block.given_up))

@@ -84,8 +84,10 @@ void EventLines::add(const history::Gap& event) {
 }
 
 void EventLines::add(const history::Recovered& event) {
-  line("recovered", FMT_COMPILE(R"("user":{},"seq":{},"digest":"{}","t_us":{},"in_doubt":{},"may_repeat":{})"),
-       user_of(event), count_of(event.seq), Hex(event.digest).text(), us(event.t), event.in_doubt, event.may_repeat);
+  line("recovered",
+       FMT_COMPILE(R"("user":{},"seq":{},"digest":"{}","t_us":{},"in_doubt":{},"may_repeat":{})"),
+       user_of(event), count_of(event.seq), Hex(event.digest).text(), us(event.t), event.in_doubt,
+       event.may_repeat);
 }
 
 void EventLines::add(const history::Noted& event) {

@@ -198,8 +198,8 @@ struct Findings {
   std::uint64_t delivered_without_ack = 0;  ///< of those
   std::uint64_t blocks_delivered = 0;
   std::uint64_t blocks_recovered = 0;  ///< acknowledged ones that came late, and not in order
-  std::uint64_t delivered_bytes = 0;  ///< of blocks that were sent within the scenario's duration
-  std::array<PlayedLoad, 2> load;     ///< by Direction
+  std::uint64_t delivered_bytes = 0;   ///< of blocks that were sent within the scenario's duration
+  std::array<PlayedLoad, 2> load;      ///< by Direction
   std::uint64_t submitted_prbs = 0;
 
   std::vector<Sums> timeline;  ///< by RunContext::bin_of; the last is the drain

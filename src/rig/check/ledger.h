@@ -50,9 +50,10 @@ class Ledger {
     bool dismissed = false;
     Nanos forgotten = kNever;  ///< when its site started without it
     Nanos orphaned = kNever;   ///< the first time
-    Seq cursor = 0;  ///< the application's, as a count
+    Seq cursor = 0;            ///< the application's, as a count
     Nanos ended = kNever;
-    /// The application may have had the blocks that were acknowledged by then, in moments that its history lost.
+    /// The application may have had the blocks that were acknowledged by then, in moments that its history
+    /// lost.
     Nanos unrecorded_until = kLongAgo;
     bool is_passed = false;  ///< before 0.7.0: its place went on to a later user, which is as an end
     bool is_aside = false;   ///< before 0.7.0: its place went on, and it did not end

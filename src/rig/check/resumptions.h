@@ -10,12 +10,13 @@ namespace ranpool::rig {
 
 /// How a life of an upper node found a site's ledger.
 struct Resumption {
-  /// For each of the site's carriers, how many of the application's calls still stood. Empty if the history has
-  /// no such ledger.
+  /// For each of the site's carriers, how many of the application's calls still stood. Empty if the history
+  /// has no such ledger.
   std::vector<std::size_t> calls;
 };
 
-/// Follows an upper node's history, and finds for each start the call after which the ledger was as it found it.
+/// Follows an upper node's history, and finds for each start the call after which the ledger was as it found
+/// it.
 class Resumptions {
  public:
   Resumptions(const protocol::Settings& settings, const history::Stream& stream);

@@ -96,10 +96,11 @@ void add_promises(Page& page, const Json& json) {
   };
   promise("one_outcome", count(uplink["attempts"]) + " attempts");
   promise("two_copies", count(uplink["acked"]) + " blocks acknowledged");
-  promise("in_order",
-          count(uplink["delivered"]) + " blocks delivered" +
-              (uplink.value("recovered", 0) > 0 ? "; " + count(uplink["recovered"]) + " recovered late" : "") +
-              (uplink["in_doubt"] > 0 ? "; " + count(uplink["in_doubt"]) + " handed over in doubt" : ""));
+  promise(
+      "in_order",
+      count(uplink["delivered"]) + " blocks delivered" +
+          (uplink.value("recovered", 0) > 0 ? "; " + count(uplink["recovered"]) + " recovered late" : "") +
+          (uplink["in_doubt"] > 0 ? "; " + count(uplink["in_doubt"]) + " handed over in doubt" : ""));
   promise("downlink", fmt::format("{} slots with data, {} blank ({})", count(downlink["slots_with_data"]),
                                   count(downlink["blank"]), percent(real(downlink["blank_share"]))));
   std::string on_time = fmt::format("{} of {} admitted slots", percent(real(uplink["on_time_share"])),
