@@ -90,12 +90,10 @@ void require_one_map(const Options& options, const Pool& pool) {
 }
 
 /// As `0-3, 7`.
-std::string numbers_in(const Roster& roster, NodeKind kind, State state) {
-  const auto is_in = [&](int index) {
-    return index < roster.count(kind) && roster.state({kind, index}) == state;
-  };
+std::string numbers_where(int count, const std::function<bool(int)>& holds) {
+  const auto is_in = [&](int index) { return index < count && holds(index); };
   std::vector<std::string> runs;
-  for (int last = 0; last < roster.count(kind); ++last) {
+  for (int last = 0; last < count; ++last) {
     if (!is_in(last)) continue;
     const int first = last;
     while (is_in(last + 1)) ++last;
@@ -108,7 +106,9 @@ void print_status(const membership::MapStore& store, const Roster& roster) {
   fmt::print("Version {}, in {}\n", roster.version(), store.name());
   for (const NodeKind kind : {NodeKind::kServer, NodeKind::kSite}) {
     for (const State state : {State::kIn, State::kDraining, State::kDrained, State::kOut}) {
-      const std::string numbers = numbers_in(roster, kind, state);
+      const std::string numbers = numbers_where(roster.count(kind), [&](int index) {
+        return roster.state({kind, index}) == state;
+      });
       if (numbers.empty()) continue;
       fmt::print("{:<8} {:<9} {}\n", NodeId(kind, 0).kind_name() + "s", name_of(state), numbers);
     }
@@ -117,6 +117,53 @@ void print_status(const membership::MapStore& store, const Roster& roster) {
     fmt::print("Only {} failure domains have servers in service: the loss of one would stop the uplink.\n",
                *domains);
   }
+}
+
+void print_turns(const membership::TurnBook& book, int sites) {
+  for (const auto& [name, flag] :
+       {std::pair{"adopted", &node::Turn::is_adopted}, {"accepted", &node::Turn::is_accepted}}) {
+    const std::string numbers = numbers_where(sites, [&book, flag = flag](int site) {
+      return book.turns.contains(site) && book.turns.at(site).*flag;
+    });
+    if (!numbers.empty())
+      fmt::print("{:<8} {:<9} {}, until their upper node takes its next turn\n", "sites", name, numbers);
+  }
+}
+
+/// All of them if none is named.
+std::set<int> sites_named(const std::vector<std::string>& names, const protocol::Settings& settings) {
+  std::set<int> sites;
+  for (int site = 0; names.empty() && site < settings.sites; ++site) sites.insert(site);
+  for (const std::string& name : names) {
+    const NodeId node = NodeId::parse(name).value_or(NodeId::the_switch());
+    const bool is_upper = node.kind() == NodeKind::kUpper;
+    if ((!is_upper && node.kind() != NodeKind::kSite) ||
+        node.index() >= (is_upper ? settings.uppers : settings.sites)) {
+      throw InputError(fmt::format("'{}' is not one of this pool's upper-0 to upper-{}, or site-0 to site-{}",
+                                   name, settings.uppers - 1, settings.sites - 1));
+    }
+    for (int site = 0; site < settings.sites; ++site) {
+      if ((is_upper ? settings.upper_of_site(site) : site) == node.index()) sites.insert(site);
+    }
+  }
+  return sites;
+}
+
+void flag_turns(const Options& options, bool node::Turn::*flag) {
+  const Pool pool(options.folder);
+  const std::set<int> sites = sites_named(options.nodes, pool.settings);
+  const auto store = membership::open_turn_store(options.folder, pool.settings);
+  const auto set_flags = [&](membership::TurnBook& book) {
+    bool has_any = false;
+    for (auto& [site, turn] : book.turns) {
+      if (sites.contains(site)) has_any = turn.*flag = true;
+    }
+    if (has_any) return;
+    throw InputError(
+        fmt::format("no upper node has taken a turn for those sites in {}. Give the folder that it runs from",
+                    store->name()));
+  };
+  print_turns(update_turns(*store, pool.settings, set_flags), pool.settings.sites);
 }
 
 Roster wait_until_drained(membership::MapStore& store, const protocol::Settings& settings,
@@ -211,8 +258,10 @@ void add_pool_commands(CLI::App& app) {
     const auto stored = store->read({});
     Roster roster = roster_of(*store, stored, known.settings);
     roster.leave_out(known.book.spares);
-    options->json ? fmt::print("{}", stored.stamped.empty() ? roster.json() : stored.stamped)
-                  : print_status(*store, roster);
+    if (options->json) return fmt::print("{}", roster.json());
+    print_status(*store, roster);
+    const auto turns = membership::open_turn_store(options->folder, known.settings);
+    print_turns(turn_book_of(*turns, turns->read({}), known.settings), known.settings.sites);
   });
 
   const auto add_shared_flag = [&](CLI::App* command) {
@@ -236,6 +285,18 @@ void add_pool_commands(CLI::App& app) {
   add_change(Change::kRemove, "remove", "Mark drained servers or sites as gone", " server-4")
       ->add_flag("--force", options->force,
                  "Also one that has not drained: it is dead, or not installed yet");
+
+  const auto add_flagging = [&](bool node::Turn::*flag, const char* name, const char* what,
+                                const char* example) {
+    CLI::App* command = add_verb(*pool, *options, name, what, example);
+    command->add_option("NODE", options->nodes,
+                        "site-N, or upper-N for all of its sites; by default every site");
+    command->callback([options, flag] { flag_turns(*options, flag); });
+  };
+  add_flagging(&node::Turn::is_adopted, "adopt", "Let an upper node go on from a ledger that is old or empty",
+               " upper-0");
+  add_flagging(&node::Turn::is_accepted, "accept",
+               "Clear the page that a loss cannot be ruled out, or that a ledger went back", " site-17");
 
   CLI::App* advance = add_verb(*pool, *options, "advance",
                                "Have nodes follow a store that has gone back to an older map", " 17");

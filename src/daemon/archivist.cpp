@@ -70,7 +70,6 @@ void Archivist::write_taken() {
 }
 
 void Archivist::move_all() {
-  if (limits_) limits_->on_round();
   if (!limits_) return write_taken();
   for (Kept& node : nodes_) {
     move_within(*limits_, node);

@@ -22,8 +22,6 @@ class Archivist {
     std::function<std::uint64_t()> keep_free;
     /// Told why records are being dropped, at most once a minute.
     std::function<void(const std::string&)> on_trouble;
-    /// Called before each round, whether or not a history is kept.
-    std::function<void()> on_round = [] {};
   };
 
   /// Without limits it keeps everything, in memory while the disk stalls, and gives up at the first failure.

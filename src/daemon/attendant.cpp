@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "daemon/folder.h"
 #include "daemon/joined.h"
+#include "daemon/lingering.h"
 #include "daemon/preflight.h"
 #include "daemon/spool_folder.h"
 #include "protocol/fingerprint.h"
@@ -54,7 +55,8 @@ Attendant::Attendant(const Process& process)
           {{},
            process.options.metrics ? std::optional(process.sockets.front().address().port) : std::nullopt,
            process.sockets.front().address().host,
-           true}),
+           true,
+           &process.news}),
       archivist_(process.memory, process.nodes, process.options.folder, history_limits()) {
   tell_of_start();
   remember(process.deployment.settings.server_hosts);
@@ -73,11 +75,21 @@ Archivist::Limits Attendant::history_limits() const {
           [spools = SpoolRoom(process_.options, process_.deployment, process_.book)]() mutable {
             return kDiskMargin + spools.unused();
           },
-          [this](const std::string& trouble) { monitor_.log(spdlog::level::err, trouble); },
-          [this, age = StateAge(process_.options)] {
-            if (!process_.state.saved) return;
-            for (const NodeId node : process_.nodes) age.note(process_.memory, node);
-          }};
+          [this](const std::string& trouble) { monitor_.log(spdlog::level::err, trouble); }};
+}
+
+membership::FollowerThread Attendant::follow_map() {
+  membership::Follower::Process process =
+      following(process_.memory, process_.nodes, process_.known_map, monitor_);
+  process.on_roster = [this](const membership::Roster& roster) {
+    welcome(roster);
+    publish_spares(roster);
+  };
+  process.spares = never_joined(process_.book);
+  if (process_.nodes.front().kind() == NodeKind::kUpper) process.turns = &process_.turns;
+  for (auto& [id, counters, folder] : process.nodes) folder = process_.folder_ids.at(id);
+  const protocol::Settings& settings = process_.deployment.settings;
+  return {settings, membership::open_stores(process_.options.folder, settings), std::move(process)};
 }
 
 void Attendant::welcome(const membership::Roster& roster) {
@@ -129,14 +141,10 @@ void Attendant::tell_of_start() {
   }
   // A crash can come between a loss and its line.
   const node::Counters& earlier = process.memory.counters(process.nodes.front());
-  const std::int64_t blocks = earlier.get(node::Counter::lost_blocks);
-  const std::int64_t users = earlier.get(node::Counter::users_cut_short);
-  if (blocks + users > 0) {
+  if (const std::int64_t blocks = earlier.get(node::Counter::lost_blocks); blocks > 0) {
     monitor_.log(
         spdlog::level::critical,
-        fmt::format("its earlier lives on this node-state named {} acknowledged blocks as LOST, and {} users "
-                    "that may have lost their last",
-                    blocks, users));
+        fmt::format("its earlier lives on this node-state named {} acknowledged blocks as LOST", blocks));
   }
   if (!process.spool_note.empty()) monitor_.log(spdlog::level::err, process.spool_note);
   for (const NodeId node : process.nodes)
@@ -194,16 +202,9 @@ void Attendant::look_after(bool stopped) {
       !std::exchange(told_of_spool_, true)) {
     monitor_.log(
         spdlog::level::err,
-        fmt::format("could not read all of the spool, so no block is given up on this server's word. Mend "
+        fmt::format("could not read all of the spool, so no block is called lost on this server's word. Mend "
                     "the disk or the settings, or delete what is lost for good from {}, and restart it",
                     spool_folder(process_.options).string()));
-  }
-  const bool awaits_map = process_.role.awaits_sync_of_map(process_.memory);
-  if (std::exchange(told_of_map_, awaits_map) != awaits_map && awaits_map) {
-    monitor_.log(
-        spdlog::level::err,
-        "waits for the application to sync the record that save_map gave it, and to return it from "
-        "synced_map. Until then it does not follow the pool map, and at a first start takes no block");
   }
   if (now >= process_.deployment.duration && !std::exchange(told_of_end_, true)) {
     monitor_.log(spdlog::level::warn,
@@ -226,8 +227,7 @@ void Attendant::finish() {
   archivist_.finish();
   for (const NodeId node : process_.nodes) {
     const node::Counters& counters = process_.memory.counters(node);
-    if (counters.get(node::Counter::unsafe_users) == 0 && counters.get(node::Counter::kept_bytes) == 0)
-      continue;
+    if (node.kind() != NodeKind::kSite || !has_unsynced_blocks(counters)) continue;
     monitor_.log(
         spdlog::level::warn,
         fmt::format("{} stops with blocks that the application may not have synced. They wait until it "

@@ -4,7 +4,6 @@
 #include "daemon/dealing.h"
 #include "daemon/joined.h"
 #include "daemon/map_following.h"
-#include "daemon/state_age.h"
 #include "daemon/state_file.h"
 #include "live/name_watch.h"
 #include "ops/monitor.h"
@@ -39,6 +38,9 @@ class Attendant {
     ops::NetworkWatch::Subject network;
     live::Routes& routes;
     node::KnownMap& known_map;
+    node::Turns& turns;
+    const std::map<NodeId, node::FolderId>& folder_ids;
+    live::News& news;
   };
 
   /// Metrics are served over TCP, at the address and port number of the process's first socket.
@@ -52,13 +54,12 @@ class Attendant {
   bool has_misplaced_servers() const { return has_misplaced_servers_; }
   /// From any thread. The pool map has a spare of this process at another address than it listens on.
   bool has_moved() const { return has_moved_; }
-  /// From any thread.
-  void log_error(const std::string& text) { monitor_.log(spdlog::level::err, text); }
   /// Once the nodes have stopped.
   void finish();
 
  private:
   Archivist::Limits history_limits() const;
+  membership::FollowerThread follow_map();
   void welcome(const membership::Roster& roster);
   void publish_spares(const membership::Roster& roster) const;
   void tell_of_start();
@@ -80,21 +81,13 @@ class Attendant {
   std::map<std::string, std::int64_t> counters_at_start_;
   std::map<NodeId, live::Address> joined_;
   ops::Monitor monitor_;
-  membership::FollowerThread follower_ = follow_map(
-      process_.deployment.settings, process_.options.folder, process_.memory, process_.nodes,
-      process_.known_map, monitor_,
-      [this](const membership::Roster& roster) {
-        welcome(roster);
-        publish_spares(roster);
-      },
-      never_joined(process_.book));
+  membership::FollowerThread follower_ = follow_map();
   Archivist archivist_;
   std::optional<ops::NetworkWatch> network_;
   live::NameWatch names_{process_.book};
   std::uint32_t fingerprint_tried_ = 0;
   bool told_of_disk_ = false;
   bool told_of_spool_ = false;
-  bool told_of_map_ = false;
   bool told_of_end_ = false;
   history::SyncPatience patience_;
   history::Syncer syncer_{patience_};

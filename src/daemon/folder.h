@@ -13,6 +13,7 @@ namespace ranpool::daemon {
 
 inline constexpr const char* kAddressBookFile = "network.yaml";
 inline constexpr const char* kStateFile = "node-state";
+inline constexpr const char* kLogFile = "ranpool.log";  ///< of `ranpool run`
 inline constexpr const char* kKeyFolder = "node-keys";
 
 /// A site's own key, or for a server or an upper node the master key, in hex and with a line's end.

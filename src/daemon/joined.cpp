@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
@@ -62,22 +61,6 @@ std::vector<NodeId> never_joined(const live::AddressBook& book) {
   std::vector<NodeId> spares = book.spares;
   std::erase_if(spares, [&](NodeId spare) { return book.nodes.contains(spare); });
   return spares;
-}
-
-std::vector<NodeId> drop_false_spares(live::AddressBook& book, const node::Lineages& known) {
-  std::vector<NodeId> have_run = never_joined(book);
-  std::erase_if(have_run, [&](NodeId spare) { return known.of(spare).life == 0; });
-  for (const NodeId node : have_run) std::erase(book.spares, node);
-  return have_run;
-}
-
-node::MapVersion joined_version(const fs::path& folder, std::int64_t epoch) {
-  try {
-    const nlohmann::json saved = nlohmann::json::parse(std::ifstream(folder / kJoinedFile));
-    return saved.at("epoch_ns") == epoch ? saved.at("version").get<node::MapVersion>() : 0;
-  } catch (const std::exception&) {
-    return 0;
-  }
 }
 
 void save_joined(const fs::path& folder, NodeId self, const membership::Roster& roster) {

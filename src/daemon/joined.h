@@ -3,7 +3,6 @@
 #include <functional>
 
 #include "membership/roster.h"
-#include "node/lineages.h"
 
 /// The addresses of spares that have joined. A node keeps the last that it saw, so that it can reach them
 /// after a restart while the pool map is away.
@@ -18,11 +17,6 @@ void add_joined(live::AddressBook& book, const std::filesystem::path& folder,
                 const std::function<bool(live::Address)>& is_likely);
 /// The book's spares that are not known to have joined. Only those are out in a map that does not name them.
 std::vector<NodeId> never_joined(const live::AddressBook& book);
-/// A node that is known to have run may hold blocks, so no edit of the book makes it a spare that is out.
-/// Returns those that it took from the spares. They have no address until the map gives them one.
-std::vector<NodeId> drop_false_spares(live::AddressBook& book, const node::Lineages& known);
-/// Of the map that the folder's addresses are from. 0 unless that is known to be this pool's.
-node::MapVersion joined_version(const std::filesystem::path& folder, std::int64_t epoch);
 /// Throws std::system_error.
 void save_joined(const std::filesystem::path& folder, NodeId self, const membership::Roster& roster);
 

@@ -13,15 +13,21 @@ constexpr Nanos kQuiet = millis(40);
 
 }  // namespace
 
+bool has_unsynced_blocks(const node::Counters& counters) {
+  return std::ranges::any_of(
+      std::array{Counter::held_blocks, Counter::unsafe_users, Counter::stray_blocks, Counter::kept_bytes},
+      [&](Counter gauge) { return counters.get(gauge) != 0; });
+}
+
 Lingering::Lingering(const std::atomic<bool>& asked, const NodeMemory& memory,
-                     const std::vector<NodeId>& nodes, live::Timebase timebase,
+                     const std::vector<NodeId>& nodes, live::Timebase timebase, std::int64_t replaced,
                      std::function<void()> on_asked, std::function<bool()> must_stop)
-    : stop_(asked.load()), memory_(memory), nodes_(nodes), timebase_(timebase) {
+    : stop_(asked.load()), memory_(memory), nodes_(nodes), timebase_(timebase), replacements_(replaced) {
   // The last life may have been killed while it lingered.
   unbar_sites();
   thread_ = std::jthread([this, &asked, on_asked = std::move(on_asked),
                           must_stop = std::move(must_stop)](const std::stop_token& ended) {
-    const auto is_over = [&] { return are_replaced() || must_stop(); };
+    const auto is_over = [&] { return (are_replaced() && has_handed_over()) || must_stop(); };
     for (; !asked && !ended.stop_requested() && !is_over(); live::sleep_for(kLook)) is_quiet();
     if (asked) on_asked();
     if (!is_over()) linger(ended);
@@ -38,10 +44,27 @@ void Lingering::unbar_sites() {
   for (const NodeId node : nodes_) memory_.control(node).duty.forget_stop();
 }
 
-std::int64_t Lingering::replacements() const {
-  std::int64_t sum = 0;
-  for (const NodeId node : nodes_) sum += memory_.counters(node).get(Counter::replaced);
-  return sum;
+std::int64_t Lingering::sum(Counter counter) const {
+  std::int64_t total = 0;
+  for (const NodeId node : nodes_) total += memory_.counters(node).get(counter);
+  return total;
+}
+
+bool Lingering::has_handed_over() {
+  if (nodes_.front().kind() == NodeKind::kUpper) return true;
+  // Its other sites stop with it.
+  bar_sites();
+  if (std::ranges::all_of(nodes_, [&](NodeId node) { return memory_.control(node).duty.has_left(); }))
+    return true;
+  const std::int64_t left = sum(Counter::held_blocks) + sum(Counter::kept_bytes);
+  if (left < least_left_) {
+    least_left_ = left;
+    last_progress_ = live::monotonic_now();
+  }
+  const bool is_on_disk = sum(Counter::spool_bytes) > 0 && sum(Counter::spool_lag_ns) == 0;
+  const bool would_drop =
+      sum(Counter::held_blocks) > 0 ? !is_on_disk : left > 0 && sum(Counter::state_unsaved) > 0;
+  return !would_drop && live::monotonic_now() > last_progress_ + kLongestStall;
 }
 
 void Lingering::linger(const std::stop_token& ended) {

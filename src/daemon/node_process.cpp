@@ -2,15 +2,16 @@
 
 #include <fmt/core.h>
 #include <sys/prctl.h>
+#include <unistd.h>
 
 #include <future>
 
 #include "base/error.h"
 #include "daemon/attendant.h"
 #include "daemon/folder.h"
+#include "daemon/folder_id.h"
 #include "daemon/lingering.h"
 #include "daemon/preflight.h"
-#include "daemon/state_age.h"
 #include "daemon/stop_signal.h"
 #include "live/server_runtime.h"
 #include "live/shared_runtime.h"
@@ -46,19 +47,9 @@ NodeProcess::NodeProcess(const Role& role)
       nodes_(hosted_nodes(book_, options_.node)),
       cpus_(options_.polls ? live::allowed_cpus() : std::vector<int>{}) {
   if (!options_.supervised) require_one_domain(book_, deployment_.settings, options_);
-  if (!options_.supervised) drop_if_old(state_, memory_, role, nodes_);
-  if (!options_.supervised)
-    lineages_ = std::make_shared<LineageFiles>(options_.folder, deployment_.settings, nodes_);
-  if (lineages_) false_spares_ = drop_false_spares(book_, lineages_->of(nodes_.front()));
-  known_map_.emplace(never_joined(book_));
+  if (!options_.supervised) state_.lost = lacks_last_life(memory_, options_, nodes_);
   // Of the last life, until the spool has been read.
   if (!options_.supervised) memory_.counters(options_.node).set(node::Counter::spool_unread, 0);
-  if (!options_.supervised && options_.node.kind() == NodeKind::kServer) {
-    progress_ = std::make_shared<ProgressFile>(options_.folder, deployment_.settings, options_.node);
-    // After a power cut, nothing else may show that an application's record of the map is from a backup.
-    known_map_->require(
-        std::max(progress_->progresses().map(), joined_version(options_.folder, book_.epoch)));
-  }
   if (options_.polls && cpus_.size() < threads()) {
     throw InputError(
         fmt::format("--poll needs {} CPUs, and this process may use {}", threads(), cpus_.size()));
@@ -69,6 +60,7 @@ NodeProcess::NodeProcess(const Role& role)
     if (!options_.supervised) spool_claim_ = claim_spool_place(options_, deployment_, *disk);
     disk_.reset(new live::FileDisk(std::move(*disk)));
   }
+  keep_folder_ids();
   // So that top and perf tell the nodes apart.
   if (options_.stop == nullptr) prctl(PR_SET_NAME, ("ranpool-" + options_.node.kind_name()).c_str());
 }
@@ -78,9 +70,18 @@ std::size_t NodeProcess::threads() const {
                                                    : attachment_->sockets().size();
 }
 
-std::int64_t NodeProcess::losses() const {
-  const node::Counters& counters = memory_.counters(options_.node);
-  return counters.get(node::Counter::lost_blocks) + counters.get(node::Counter::users_cut_short);
+void NodeProcess::keep_folder_ids() {
+  for (const NodeId node : nodes_) {
+    node::FolderId& id = folder_ids_[node];
+    // All lives of a launcher's node have one folder.
+    if (options_.supervised || (node.kind() != NodeKind::kServer && node.kind() != NodeKind::kSite)) continue;
+    try {
+      id = keep_folder_id(options_.folder, node);
+    } catch (const std::system_error& error) {
+      news_.post({true, fmt::format("{} has no folder id, so it retires nobody and cannot be retired: {}",
+                                    node.name(), error.what())});
+    }
+  }
 }
 
 live::Environment NodeProcess::environment() {
@@ -112,10 +113,11 @@ std::vector<live::NodeSetup> NodeProcess::setups() {
          [this, node](node::Host& host) { return role_.make_node(node, host, memory_.surviving(node)); },
          &senders_});
     all.back().duty = [this](NodeId of) -> node::Duty& { return memory_.control(of).duty; };
-    all.back().known_map = &*known_map_;
+    all.back().known_map = &known_map_;
     all.back().disk = disk_.get();
-    if (lineages_) all.back().lineages = &lineages_->of(node);
-    if (progress_) all.back().progresses = &progress_->progresses();
+    all.back().turns = &turns_;
+    all.back().folder = folder_ids_.at(node);
+    all.back().news = &news_;
     all.back().clock = &memory_.control(node).clock;
     if (options_.supervised) all.back().played_steps = &memory_.control(node).clock_offset;
   }
@@ -123,7 +125,8 @@ std::vector<live::NodeSetup> NodeProcess::setups() {
 }
 
 bool NodeProcess::run() {
-  const std::int64_t before = losses();
+  const node::Counters& counters = memory_.counters(options_.node);
+  const std::int64_t lost_before = counters.get(node::Counter::lost_blocks);
   // The first look-up builds the tables, which would make the first slot late.
   phy::shape(1, 0);
   const live::Environment process = environment();
@@ -133,7 +136,8 @@ bool NodeProcess::run() {
                ? make_runtime<live::ServerRuntime>(process, setups().front(), cores)
                : make_runtime<live::SharedRuntime>(process, setups());
   });
-  return losses() == before;
+  return counters.get(node::Counter::lost_blocks) == lost_before &&
+         counters.get(node::Counter::missing_blocks) == 0 && counters.get(node::Counter::runs_in_doubt) == 0;
 }
 
 void NodeProcess::run(const std::function<Runtime(const live::NodeSetup&)>& make) {
@@ -150,30 +154,65 @@ void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
                            live::yield_to_others(10);
                          return make();
                        }).get();
-  if (options_.supervised) {
-    const auto follower = follow_map_supervised(deployment_.settings, options_.folder, *known_map_);
-    return runtime.run(wait_for_start(runtime), stop_);
+  options_.supervised ? run_supervised(runtime) : run_by_hand(runtime);
+}
+
+// The launcher gives the orders. The follower runs on its CPUs, since the process's own may all poll.
+void NodeProcess::run_supervised(const Runtime& runtime) {
+  const protocol::Settings& settings = deployment_.settings;
+  membership::Follower::Process process{{}, &known_map_};
+  std::optional<ops::Monitor> monitor;
+  if (options_.node.kind() == NodeKind::kUpper) {
+    monitor.emplace(
+        settings, std::vector<ops::Watched>{},
+        ops::Monitor::Options{.log_file = options_.folder / kLogFile, .metrics_port = {}, .news = &news_});
+    process.turns = &turns_;
   }
+  const membership::FollowerThread follower(settings, membership::open_stores(options_.folder, settings),
+                                            std::move(process), membership::FollowerThread::kFirstWait,
+                                            live::allowed_cpus(getppid()));
+  runtime.run(wait_for_start(runtime), stop_);
+}
+
+std::string NodeProcess::why_replaced() const {
+  const std::string name = options_.node.name();
+  if (options_.node.kind() == NodeKind::kUpper) {
+    return fmt::format(
+        "the ledger of {0} is stale: another has taken a turn since, or this one was restored. To go on from "
+        "it on purpose, make sure that no other {0} runs, run `ranpool pool adopt {1} {0}`, and start it "
+        "again",
+        name, options_.folder.string());
+  }
+  std::string files;
+  bool has_blocks = false;
+  for (const NodeId node : nodes_) {
+    files += ' ' + folder_id_file(options_.folder, node).string();
+    has_blocks |= has_unsynced_blocks(memory_.counters(node));
+  }
+  return fmt::format(
+      "{} has since run from another folder. {}To take its place on purpose, make sure that it is gone, "
+      "remove{}, and start this one again",
+      name,
+      has_blocks
+          ? "This one could not hand over all of its blocks: keep its spool and its state, and start it "
+            "once more where it has the node's address. "
+          : "",
+      files);
+}
+
+void NodeProcess::run_by_hand(const Runtime& runtime) {
+  std::int64_t replaced = 0;
+  for (const NodeId node : nodes_) replaced += memory_.counters(node).get(node::Counter::replaced);
   // Its threads keep off the polling cores, if the process has others.
   if (options_.polls && cpus_.size() > threads()) live::run_on({cpus_.back()});
   Attendant attendant({role_, deployment_, book_, memory_, senders_, nodes_, attachment_->sockets(), options_,
                        state_, spool_claim_.trouble, attachment_->to_watch(), attachment_->routes(),
-                       *known_map_});
-  for (const NodeId node : false_spares_) {
-    attendant.log_error(fmt::format(
-        "{0} is in `spares`, but has run in this pool, so it is out only if the pool map says so. Give it an "
-        "address with `ranpool pool add`, or list it in `nodes` again",
-        node.name()));
-  }
-  lineages_->take_turns();
+                       known_map_, turns_, folder_ids_, news_});
   bool is_replaced = false;
   {
-    const std::jthread saving_progress = progress_ ? progress_->keep_saving() : std::jthread();
     const live::Timebase timebase = wait_for_start(runtime);
-    const std::jthread saving =
-        lineages_->keep_saving([&](const std::string& trouble) { attendant.log_error(trouble); });
     const Lingering lingering(
-        stop_, memory_, nodes_, timebase, [&] { attendant.note_stop_asked(); },
+        stop_, memory_, nodes_, timebase, replaced, [&] { attendant.note_stop_asked(); },
         [&] {
           return attendant.has_lost_card() || attendant.has_misplaced_servers() || attendant.has_moved();
         });
@@ -182,16 +221,7 @@ void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
   }
   if (disk_) disk_->note_stop();
   attendant.finish();
-  if (state_.saved) {
-    const StateAge age(options_);
-    for (const NodeId node : nodes_) age.note(memory_, node, true);
-  }
-  if (is_replaced) {
-    throw ReplacedError(fmt::format(
-        "a later process has run as {} while this one was away. To take its place on purpose, make "
-        "sure that it is gone, remove {}, and start this one again",
-        options_.node.name(), lineages_->names()));
-  }
+  if (is_replaced) throw ReplacedError(why_replaced());
   if (attendant.has_lost_card())
     throw std::runtime_error("the interface under DPDK's device has gone. Start again once it is back");
   if (attendant.has_moved())

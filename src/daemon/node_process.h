@@ -3,8 +3,6 @@
 #include <deque>
 
 #include "daemon/joined.h"
-#include "daemon/lineage_files.h"
-#include "daemon/progress_file.h"
 #include "daemon/role.h"
 #include "daemon/spool_places.h"
 #include "daemon/state_file.h"
@@ -26,7 +24,7 @@ class NodeProcess {
   explicit NodeProcess(const Role& role);
 
   /// Until NodeOptions::stop, or without one until SIGINT or SIGTERM. False if it named a loss to its
-  /// application.
+  /// application, or cannot rule one out.
   bool run();
   /// The same with a runtime of the caller's, which gets the first node's new life.
   void run(const std::function<Runtime(const live::NodeSetup&)>& make);
@@ -39,11 +37,13 @@ class NodeProcess {
 
  private:
   std::size_t threads() const;
-  /// Over all the lives that the state has seen.
-  std::int64_t losses() const;
+  void keep_folder_ids();
   live::Environment environment();
   std::vector<live::NodeSetup> setups();
   void make_and_run(const std::function<Runtime()>& make);
+  void run_supervised(const Runtime& runtime);
+  void run_by_hand(const Runtime& runtime);
+  std::string why_replaced() const;
   live::Timebase wait_for_start(const Runtime& runtime);
 
   const Role& role_;
@@ -59,12 +59,12 @@ class NodeProcess {
   std::vector<int> cpus_;
   std::deque<history::RingRecorder> recorders_;
   live::Senders senders_;
-  std::vector<NodeId> false_spares_;
-  std::optional<node::KnownMap> known_map_;
-  std::shared_ptr<ProgressFile> progress_;  ///< a server's, but not under `ranpool run`
+  node::KnownMap known_map_{never_joined(book_)};
+  node::Turns turns_;
+  live::News news_;
+  std::map<NodeId, node::FolderId> folder_ids_;
   std::unique_ptr<live::FileDisk, live::FileDisk::Closer> disk_;
   SpoolClaim spool_claim_;
-  std::shared_ptr<LineageFiles> lineages_;  ///< none under `ranpool run`
 };
 
 /// For a class that has `run` as Runtime has.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <ifaddrs.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <set>
@@ -10,7 +11,6 @@
 #include "daemon/attachment.h"
 #include "daemon/folder.h"
 #include "daemon/joined.h"
-#include "daemon/lineage_files.h"
 #include "daemon/spool_folder.h"
 #include "daemon/spool_places.h"
 #include "daemon/state/node_memory.h"
@@ -68,6 +68,20 @@ bool is_running(live::Address on_this_host) {
     return false;
   } catch (const std::system_error& error) {
     return error.code() == std::errc::address_in_use;
+  }
+}
+
+std::string describe_store(const NodeOptions& options, const protocol::Settings& settings) {
+  const membership::Stores stores = membership::open_stores(options.folder, settings);
+  if (options.node.kind() != NodeKind::kUpper) return stores.map->name();
+  try {
+    turn_book_of(*stores.turns, stores.turns->read({}), settings);
+    if (!fs::exists(options.folder / membership::kEtcdFile))
+      live::checked(access(options.folder.c_str(), W_OK), "cannot write " + stores.turns->name());
+    return stores.map->name();
+  } catch (const std::runtime_error& error) {
+    throw InputError(fmt::format("{} could not take its turn, and would wait for the pool map's store: {}",
+                                 options.node.name(), error.what()));
   }
 }
 
@@ -192,7 +206,7 @@ std::string dry_run(const Role& role) {
   const live::AddressBook book = read_book(options, deployment, true);
   keys_by_hand(options, deployment, book);
   check_transport(options, deployment, book);
-  const std::string map = membership::open_store(options.folder)->name();
+  const std::string map = describe_store(options, deployment.settings);
   std::vector<std::string> names;
   for (const NodeId node : hosted_nodes(book, options.node)) names.push_back(node.name());
   std::vector<std::string> addresses;
@@ -200,7 +214,6 @@ std::string dry_run(const Role& role) {
     require_own(address);
     addresses.push_back(address.text());
   }
-  LineageFiles(options.folder, deployment.settings, hosted_nodes(book, options.node)).require_savable();
   std::string unresolved;
   for (const auto& [node, name] : book.unresolved)
     unresolved += fmt::format("no address:  {}, since '{}' does not resolve\n", node.name(), name);

@@ -21,10 +21,6 @@ class Role {
   virtual std::size_t surviving_bytes(NodeId /*node*/) const { return 0; }
   /// What the last release had, if that was less. It is kept as the start, and zeros follow.
   virtual std::size_t released_surviving_bytes(NodeId node) const { return surviving_bytes(node); }
-  /// Leaves in `surviving` what outlives the node's host too.
-  virtual void after_reboot(NodeId /*node*/, MutableBytes /*surviving*/) const {}
-  /// Marks a site's `surviving` as what may be an older copy.
-  virtual void doubt(NodeId /*node*/, MutableBytes /*surviving*/, bool /*has_stopped*/) const {}
   /// Further parts of the state.
   virtual std::vector<Need> other_needs() const { return {}; }
 
@@ -37,8 +33,6 @@ class Role {
   }
   /// Nothing for a node that has no use for a disk.
   virtual std::optional<live::FileDisk::Options> disk(const live::AddressBook& book) const;
-  /// Whether its application has long had a record of the pool map to sync. Asked off the slot path.
-  virtual bool awaits_sync_of_map(const NodeMemory& /*memory*/) const { return false; }
   /// Once a second, off the slot path, and when the nodes have `stopped`.
   virtual void add_facts(const NodeMemory& /*memory*/, bool /*stopped*/, ProcessFacts& /*facts*/) const {}
 

@@ -90,7 +90,7 @@ Place place_of(const fs::path& folder, const fs::path& node_folder) {
 }
 
 // A label in memory is expected to go with the boot, so it names that.
-std::string boot_suffix() { return fmt::format("@{:016x}", stamp_for({}, 0).boot); }
+std::string boot_suffix() { return fmt::format("@{:016x}", stamp_for(0).boot); }
 
 std::string read_label(const fs::path& folder) {
   std::string label;

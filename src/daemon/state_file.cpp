@@ -13,10 +13,8 @@
 #include <sstream>
 
 #include "base/error.h"
-#include "base/random.h"
 #include "daemon/folder.h"
 #include "daemon/preflight.h"
-#include "daemon/state_age.h"
 #include "history/digest.h"
 
 namespace ranpool::daemon {
@@ -37,13 +35,6 @@ fs::path nearest_folder(const fs::path& folder) {
 live::Descriptor open_or_throw(const fs::path& path, int flags) {
   return live::Descriptor(
       live::checked(open(path.c_str(), flags | O_CLOEXEC, 0600), "cannot open " + path.string()));
-}
-
-// An inode's number is soon used again, but not with the same birth time.
-std::uint64_t identity_of(const fs::path& path) {
-  struct statx status {};
-  statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status);
-  return mix(mix(status.stx_ino, status.stx_btime.tv_sec), status.stx_btime.tv_nsec);
 }
 
 struct Found {
@@ -72,13 +63,11 @@ Found look_at(const fs::path& path, live::WallNanos epoch) {
   const live::Descriptor file = open_if_there(path);
   if (file.number() < 0 || fs::file_size(path) == 0) return {};
   const Stamp theirs = Stamp::of(file);
-  const Stamp ours = stamp_for(path, epoch);
+  const Stamp ours = stamp_for(epoch);
   if (theirs.epoch == 0 && theirs.format == 0) return {.stale = "a time that it has no stamp to tell"};
   // The first release stamped nothing but the epoch.
-  if (theirs.format != kReleasedFormats[0]) {
-    if (theirs.boot != ours.boot) return {.stale = "before the host's last boot"};
-    if (theirs.file != ours.file) return {.stale = "a copy"};
-  }
+  if (theirs.format != kReleasedFormats[0] && theirs.boot != ours.boot)
+    return {.stale = "before the host's last boot"};
   if (theirs.epoch != ours.epoch) {
     if (theirs.format == ours.format && !has_served(PartTable(file)) && !is_open_elsewhere(file))
       return {.stale = "a pool with another epoch_ns"};
@@ -202,13 +191,12 @@ live::Descriptor lock_state(const NodeOptions& options) {
   return lock;
 }
 
-Stamp stamp_for(const fs::path& path, live::WallNanos epoch) {
+Stamp stamp_for(live::WallNanos epoch) {
   std::string boot_id;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
   return {.epoch = epoch,
           .format = Stamp::kFormat,
-          .boot = history::digest({reinterpret_cast<const std::uint8_t*>(boot_id.data()), boot_id.size()}),
-          .file = identity_of(path)};
+          .boot = history::digest({reinterpret_cast<const std::uint8_t*>(boot_id.data()), boot_id.size()})};
 }
 
 StateFile open_state(const Role& role, const live::AddressBook& book) {
@@ -233,7 +221,7 @@ StateFile open_state(const Role& role, const live::AddressBook& book) {
   try {
     if (not_made) throw std::system_error(not_made, "cannot make " + folder_of(options).string());
     state.file = open_or_throw(path, O_RDWR | O_CREAT);
-    if (!found.usable) stamp_for(path, book.epoch).write_to(state.file);
+    if (!found.usable) stamp_for(book.epoch).write_to(state.file);
     take_room(state.file, role, needs, path);
   } catch (const std::system_error& error) {
     if (!is_lack_of_room(error)) throw;
@@ -246,29 +234,12 @@ StateFile open_state(const Role& role, const live::AddressBook& book) {
   return state;
 }
 
-void drop_if_old(StateFile& state, const NodeMemory& memory, const Role& role,
-                 const std::vector<NodeId>& nodes) {
-  const StateAge age(role.options);
-  for (const NodeId node : nodes) {
+bool lacks_last_life(const NodeMemory& memory, const NodeOptions& options, const std::vector<NodeId>& nodes) {
+  return std::ranges::any_of(nodes, [&](NodeId node) {
     const history::Ring ring = memory.ring(node);
-    const history::Archive archive(role.options.folder, node, {});
-    const std::optional<history::Piece>& newest = archive.found();
-    const StateAge::Verdict verdict = age.judge(memory, node);
-    const bool has_stopped = verdict == StateAge::Verdict::kStoppedInDoubt;
-    if (has_stopped || verdict == StateAge::Verdict::kInDoubt) {
-      role.doubt(node, memory.surviving(node), has_stopped);
-      state.note = fmt::format(
-          "the files of {} were changed while it was down, and may be older copies: its users end once their "
-          "blocks are delivered{}",
-          node.name(), has_stopped ? ", unless its upper node knows that it has not run since" : "");
-    }
-    const bool is_old =
-        ring.life() != 0 && ((newest && ring.is_behind(*newest)) || verdict == StateAge::Verdict::kOld);
-    state.lost |= is_old || ring.life() == 0;
-    if (!is_old) continue;
-    role.after_reboot(node, memory.surviving(node));
-    state.note = fmt::format("the state of {} is an older copy: starting as after a reboot", node.name());
-  }
+    const history::Archive archive(options.folder, node, {});
+    return ring.life() == 0 || (archive.found() && ring.is_behind(*archive.found()));
+  });
 }
 
 std::string describe_state(const Role& role, const live::AddressBook& book) {

@@ -20,8 +20,8 @@ live::Descriptor open_if_there(const std::filesystem::path& path);
 bool is_open_elsewhere(const live::Descriptor& file);
 /// Keeps others from changing the file's table, or replacing it.
 live::Descriptor lock_state(const NodeOptions& options);
-/// What this host would stamp on that file now.
-Stamp stamp_for(const std::filesystem::path& path, live::WallNanos epoch);
+/// What this host would stamp on a file now.
+Stamp stamp_for(live::WallNanos epoch);
 /// The Stamp::format of releases whose state must first be upgraded: 0.1.0's and 0.2.0's.
 inline constexpr std::array<std::uint64_t, 2> kReleasedFormats = {0, 0xFA71'260A'624F'DC5D};
 
@@ -30,10 +30,8 @@ inline constexpr std::array<std::uint64_t, 2> kReleasedFormats = {0, 0xFA71'260A
 /// could still use.
 StateFile open_state(const Role& role, const live::AddressBook& book);
 
-/// Before a life begins. A state that is behind the node's history or its StateAge is an old copy, whose
-/// devices would come back from the past, so it counts as lost. One that only may be is put in doubt.
-void drop_if_old(StateFile& state, const NodeMemory& memory, const Role& role,
-                 const std::vector<NodeId>& nodes);
+/// Before a life begins: whether any of the nodes has no state of its last life, by its history.
+bool lacks_last_life(const NodeMemory& memory, const NodeOptions& options, const std::vector<NodeId>& nodes);
 
 /// For a dry run. Throws as `open_state` would, and also for want of room.
 std::string describe_state(const Role& role, const live::AddressBook& book);

@@ -7,6 +7,7 @@
 
 #include "history/stream_recorder.h"
 #include "live/lateness.h"
+#include "live/news.h"
 #include "live/outbox.h"
 #include "live/senders.h"
 #include "live/slew_watch.h"
@@ -26,8 +27,9 @@ struct NodeSetup {
   std::function<node::Duty&(NodeId)> duty = {};
   node::KnownMap* known_map = nullptr;
   node::Disk* disk = nullptr;
-  node::Lineages* lineages = nullptr;
-  node::Progresses* progresses = nullptr;
+  node::Turns* turns = nullptr;
+  node::FolderId folder = 0;
+  News* news = nullptr;
   /// Without it, the node starts at the timebase's time.
   node::AirClock* clock = nullptr;
   /// A rig's steps of the host's clock, which are for this node alone. Anyone may change it.
@@ -75,8 +77,7 @@ class HostedNode final : public node::Host {
   Life life() const override { return first_->life_; }
   void raise_life(Life to) override;
   Boot boot() const override { return boot_; }
-  node::Lineages* lineages() override { return setup_.lineages; }
-  node::Progresses* progresses() override { return setup_.progresses; }
+  node::FolderId folder_id() const override { return setup_.folder; }
   void send(Bytes datagram) override;
   void send_in_place(MutableBytes datagram, const Buffer& memory) override;
   void submit(node::Job& job) override { submitted_.push_back(&job); }
@@ -95,6 +96,10 @@ class HostedNode final : public node::Host {
   node::Counters& counters() override { return *setup_.counters; }
   node::Duty& duty(NodeId node) override { return setup_.duty(node); }
   node::KnownMap& known_map() override { return *setup_.known_map; }
+  node::Turns& turns() override { return *setup_.turns; }
+  void log(bool is_trouble, const std::string& text) override {
+    if (setup_.news != nullptr) setup_.news->post({is_trouble, text});
+  }
   node::Disk* disk() override { return setup_.disk; }
 
  private:

@@ -1,12 +1,9 @@
 #include "membership/file_store.h"
 
 #include <fcntl.h>
-#include <fmt/core.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
-
-#include <sstream>
 
 #include "base/error.h"
 #include "live/durable_file.h"
@@ -25,40 +22,6 @@ live::Descriptor open_or_throw(const std::filesystem::path& path, int flags) {
       live::checked(open(path.c_str(), flags | O_CLOEXEC), "cannot open " + path.string()));
 }
 
-// The map's first key names the inode that it was written to, which a copy does not have.
-constexpr std::string_view kStamp = "{\n  \"inode\": ";
-
-/// A number is soon used again, but not with the same birth time.
-struct Inode {
-  std::uint64_t number = 0;
-  std::int64_t born = 0;  ///< not every file system, or every client of one, tells it
-  bool may_be(const Inode& other) const {
-    return number == other.number && (born == other.born || born == 0 || other.born == 0);
-  }
-};
-
-Inode inode_of(const live::Descriptor& file) {
-  struct statx status {};
-  statx(file.number(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status);
-  if ((status.stx_mask & STATX_BTIME) == 0) return {status.stx_ino};
-  return {status.stx_ino, status.stx_btime.tv_sec * live::kWallSecond + status.stx_btime.tv_nsec};
-}
-
-std::string stamped(const std::string& text, const Inode& inode) {
-  if (!text.starts_with("{\n")) return text;
-  return fmt::format("{}\"{} {}\",{}", kStamp, inode.number, inode.born, text.substr(1));
-}
-
-// Earlier releases wrote no stamp.
-MapStore::Stored unstamped(const std::string& text, const Inode& inode) {
-  const std::size_t end = text.find(',');
-  if (!text.starts_with(kStamp) || end == std::string::npos) return {text};
-  Inode written;
-  std::istringstream(text.substr(kStamp.size(), end - kStamp.size())).ignore() >> written.number >>
-      written.born;
-  return {.text = '{' + text.substr(end + 1), .is_copy = !written.may_be(inode), .stamped = text};
-}
-
 }  // namespace
 
 MapStore::Stored FileStore::read(const std::stop_token& /*stop*/) {
@@ -73,7 +36,7 @@ MapStore::Stored FileStore::read(const std::stop_token& /*stop*/) {
     size = ::read(file.number(), part.data(), part.size());
     if (size < 0) throw std::runtime_error("cannot read " + name());
   }
-  return unstamped(text, inode_of(file));
+  return {text};
 }
 
 bool FileStore::replace(const Stored& expected, const std::string& text, const std::stop_token& stop) {
@@ -89,7 +52,7 @@ bool FileStore::replace(const Stored& expected, const std::string& text, const s
   live::replace_file(file_, [&](const std::filesystem::path& draft) {
     // Whatever the writer's umask is, the nodes' user must be able to read it.
     live::checked(chmod(draft.c_str(), 0644), "cannot write " + draft.string());
-    return stamped(text, expected.is_copy ? Inode{} : inode_of(open_or_throw(draft, O_RDONLY)));
+    return text;
   });
   return true;
 }

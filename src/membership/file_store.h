@@ -4,7 +4,7 @@
 
 namespace ranpool::membership {
 
-/// The map as a file, for the nodes of one machine. Writers lock its folder, and readers need no lock since
+/// A file, for the nodes that share its folder. Writers lock its folder, and readers need no lock since
 /// the file is only ever replaced whole.
 class FileStore final : public MapStore {
  public:

@@ -2,15 +2,13 @@
 
 #include <fmt/core.h>
 
-#include <set>
-
 namespace ranpool::membership {
 namespace {
 
 std::vector<NodeId> followed_by(const protocol::Settings& settings,
                                 const std::vector<Follower::Hosted>& nodes) {
   std::set<NodeId> followed;
-  for (const auto& [id, counters] : nodes) {
+  for (const auto& [id, counters, folder] : nodes) {
     if (id.kind() == NodeKind::kServer || id.kind() == NodeKind::kSite) followed.insert(id);
     if (id.kind() != NodeKind::kUpper) continue;
     for (int site = 0; site < settings.sites; ++site) {
@@ -22,48 +20,74 @@ std::vector<NodeId> followed_by(const protocol::Settings& settings,
 
 }  // namespace
 
-Follower::Follower(const protocol::Settings& settings, MapStore& store, Process process)
+Follower::Follower(const protocol::Settings& settings, Stores stores, Process process)
     : settings_(&settings),
-      store_(&store),
+      store_(stores.map),
+      keeper_(settings, std::move(stores)),
       process_(std::move(process)),
       followed_(followed_by(settings, process_.nodes)) {
   set_gauge(node::Counter::map_unreachable, 1);
+  if (!process_.nodes.empty()) heard_ = process_.nodes.front().counters->get(node::Counter::datagrams_in);
 }
 
 std::optional<MapStore::Stored> Follower::look(const std::stop_token& stop) {
+  std::optional<MapStore::Stored> stored = follow_map(stop);
+  keep_turns(stored.has_value(), stop);
+  if (!stop.stop_requested()) set_gauge(node::Counter::map_unreachable, stored && !lacks_turns_ ? 0 : 1);
+  return stored;
+}
+
+void Follower::keep_turns(bool has_map, const std::stop_token& stop) {
+  try {
+    if (process_.turns != nullptr) {
+      keeper_.serve(*process_.turns, has_map ? obeyed_ : std::nullopt, stop);
+    } else if (has_map) {
+      enter_folder(stop);
+    }
+    if (std::exchange(lacks_turns_, false)) process_.log(false, "the store of turns is back");
+  } catch (const std::exception& error) {
+    if (stop.stop_requested() || std::exchange(lacks_turns_, true)) return;
+    process_.log(true, fmt::format("{}: {}",
+                                   process_.turns != nullptr
+                                       ? "cannot take a turn, which an upper node needs to start"
+                                       : "cannot enter its folder's id, so it retires no earlier one yet",
+                                   error.what()));
+  }
+}
+
+// Only while it hears its peers: a start that does not have the address replaces nothing.
+void Follower::enter_folder(const std::stop_token& stop) {
+  if (process_.nodes.empty() || has_entered_folder_) return;
+  const auto& [id, counters, folder] = process_.nodes.front();
+  if (id.kind() != NodeKind::kServer || folder == 0) return;
+  const std::int64_t heard = counters->get(node::Counter::datagrams_in);
+  if (std::exchange(heard_, heard) != heard)
+    has_entered_folder_ = keeper_.enter({{id, folder}}, *obeyed_, stop);
+}
+
+std::optional<MapStore::Stored> Follower::follow_map(const std::stop_token& stop) {
   const auto give_up = [this](Trouble trouble, const std::string& why) {
-    set_gauge(node::Counter::map_unreachable, 1);
     if (std::exchange(trouble_, trouble) != trouble)
       process_.log(true, "carrying on with the last pool map: " + why);
     return std::nullopt;
   };
   try {
-    const std::uint64_t read = process_.known_map->begin_read();
     MapStore::Stored stored = store_->read(stop);
     Roster roster = roster_of(*store_, stored, *settings_);
     roster.leave_out(process_.spares);
-    const std::int64_t known =
-        std::max<std::int64_t>(process_.known_map->required(), obeyed_ ? obeyed_->version() : 0);
-    if (roster.version() < process_.known_map->required() ||
-        (obeyed_ && roster.version() <= obeyed_->version() && roster.members() != obeyed_->members())) {
+    if (obeyed_ && roster.version() <= obeyed_->version() && roster.members() != obeyed_->members()) {
       return give_up(
           Trouble::kGoneBack,
           fmt::format("{0} has gone back from version {1} to {2}. Put the newer map back, or repeat "
                       "the commands that this one lacks and run `ranpool pool advance DIR {1}`",
-                      store_->name(), known, roster.version()));
+                      store_->name(), obeyed_->version(), roster.version()));
     }
     // First, so that a node that is called back into service knows since when.
-    process_.known_map->finish_read(read, roster.members(), stored.is_copy);
-    if (!std::exchange(reads_a_copy_, stored.is_copy) && stored.is_copy) {
-      process_.log(true, store_->name() +
-                             " is a copy, and may lag, so no server counts as dead on its word. If it is "
-                             "the pool's only map, repeat your last `ranpool pool` command on it");
-    }
+    process_.known_map->learn(roster.members());
     obey(roster);
     report_drained(stored, roster, stop);
     if (std::exchange(trouble_, Trouble::kNone) != Trouble::kNone)
       process_.log(false, "the pool map is back: " + store_->name());
-    set_gauge(node::Counter::map_unreachable, 0);
     return stored;
   } catch (const std::exception& error) {
     return stop.stop_requested() ? std::nullopt : give_up(Trouble::kUnreadable, error.what());
@@ -72,9 +96,16 @@ std::optional<MapStore::Stored> Follower::look(const std::stop_token& stop) {
 
 void Follower::obey(const Roster& roster) {
   if (obeyed_ == roster) return;
+  for (const auto& [id, counters, folder] : process_.nodes) {
+    if (!roster.is_retired(id, folder) || !retired_.insert(id).second) continue;
+    process_.duty(id).set_leaving(true);
+    counters->add_shared(node::Counter::replaced, 1);
+    process_.log(true, id.name() + " has since run from another folder, so this one hands over and stops");
+  }
   std::string news;
   int changes = 0;
   for (const NodeId node : followed_) {
+    if (is_retired(node)) continue;
     const State state = roster.state(node);
     const bool changed = state != (obeyed_ ? obeyed_->state(node) : State::kIn);
     // A site's word to its upper node is for one version: one that was missed here may have called it back.
@@ -96,7 +127,7 @@ void Follower::obey(const Roster& roster) {
 void Follower::report_drained(const MapStore::Stored& stored, Roster roster, const std::stop_token& stop) {
   draining_ = false;
   for (const NodeId id : followed_) {
-    if (roster.state(id) != State::kDraining) continue;
+    if (roster.state(id) != State::kDraining || is_retired(id)) continue;
     draining_ = true;
     node::Duty& duty = process_.duty(id);
     // The end of a scenario's event may have called it off.
@@ -114,7 +145,7 @@ void Follower::report_drained(const MapStore::Stored& stored, Roster roster, con
 }
 
 void Follower::set_gauge(node::Counter gauge, std::int64_t value) const {
-  for (const auto& [id, counters] : process_.nodes) counters->set(gauge, value);
+  for (const auto& [id, counters, folder] : process_.nodes) counters->set(gauge, value);
 }
 
 }  // namespace ranpool::membership

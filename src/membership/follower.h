@@ -1,21 +1,23 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
-#include "membership/map_store.h"
+#include "membership/turn_keeper.h"
 #include "node/counters.h"
 #include "node/duty.h"
 
 namespace ranpool::membership {
 
-/// Keeps one process's known map and duties up to date with the store, and writes into the map when one of
-/// its nodes, or a site of its upper nodes, has drained. It has no thread and no clock: a FollowerThread or
-/// the simulator says when to look.
+/// Keeps one process's known map, duties and turns up to date with the store. It writes there when one of its
+/// nodes, or a site of its upper nodes, has drained, and when one has a new folder. It has no thread and no
+/// clock: a FollowerThread or the simulator says when to look.
 class Follower {
  public:
   struct Hosted {
     NodeId id;
     node::Counters* counters;
+    node::FolderId folder = 0;
   };
   struct Process {
     /// None for a process whose orders come from another's follower.
@@ -28,29 +30,41 @@ class Follower {
     std::function<void(const Roster&)> on_roster = {};
     /// Those of the address book.
     std::vector<NodeId> spares = {};
+    /// An upper node's.
+    node::Turns* turns = nullptr;
   };
 
-  /// `settings`, the store and the known map outlive it.
-  Follower(const protocol::Settings& settings, MapStore& store, Process process);
+  /// `settings`, the known map and the turns outlive it.
+  Follower(const protocol::Settings& settings, Stores stores, Process process);
 
-  /// Returns what it read, unless that was of no use. The nodes then keep their last orders.
+  /// Returns the map that it read, unless that was of no use. The nodes then keep their last orders.
   std::optional<MapStore::Stored> look(const std::stop_token& stop);
   /// One of its nodes has been ordered out and has not finished, so a look may have something to write.
   bool is_draining() const { return draining_; }
 
  private:
+  enum class Trouble : std::uint8_t { kNone, kUnreadable, kGoneBack };
+
+  std::optional<MapStore::Stored> follow_map(const std::stop_token& stop);
+  void keep_turns(bool has_map, const std::stop_token& stop);
+  void enter_folder(const std::stop_token& stop);
+  bool is_retired(NodeId node) const { return retired_.contains(node); }
   void obey(const Roster& roster);
   void report_drained(const MapStore::Stored& stored, Roster roster, const std::stop_token& stop);
   void set_gauge(node::Counter gauge, std::int64_t value) const;
 
   const protocol::Settings* settings_;
-  MapStore* store_;
+  std::shared_ptr<MapStore> store_;
+  TurnKeeper keeper_;
   Process process_;
   std::vector<NodeId> followed_;  ///< its own servers and sites, and the sites of its upper nodes
   std::optional<Roster> obeyed_;
-  bool reads_a_copy_ = false;
+  std::set<NodeId> retired_;  ///< of its own
+  bool has_entered_folder_ = false;
+  std::int64_t heard_ = 0;  ///< datagrams, at the last look
   bool draining_ = false;
-  enum class Trouble : std::uint8_t { kNone, kUnreadable, kGoneBack } trouble_ = Trouble::kNone;
+  Trouble trouble_ = Trouble::kNone;
+  bool lacks_turns_ = false;
 };
 
 }  // namespace ranpool::membership

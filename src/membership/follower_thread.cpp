@@ -14,9 +14,13 @@ constexpr Millis kLongestGap{900};
 
 }  // namespace
 
-FollowerThread::FollowerThread(const protocol::Settings& settings, std::unique_ptr<MapStore> store,
-                               Follower::Process process, Millis first_wait, std::vector<int> cpus)
-    : store_(std::move(store)), follower_(settings, *store_, std::move(process)), cpus_(std::move(cpus)) {
+FollowerThread::FollowerThread(const protocol::Settings& settings, Stores stores, Follower::Process process,
+                               Millis first_wait, std::vector<int> cpus)
+    : stores_(std::move(stores)),
+      turns_(process.turns),
+      follower_(settings, stores_, std::move(process)),
+      cpus_(std::move(cpus)) {
+  if (turns_ != nullptr) turns_->on_wish([this] { wake(); });
   std::promise<void> looked;
   const std::future<void> first = looked.get_future();
   thread_ = std::jthread(
@@ -24,14 +28,32 @@ FollowerThread::FollowerThread(const protocol::Settings& settings, std::unique_p
   first.wait_for(first_wait);
 }
 
+FollowerThread::~FollowerThread() {
+  if (turns_ != nullptr) turns_->on_wish([] {});
+}
+
+std::stop_source FollowerThread::begin_round() {
+  const std::scoped_lock lock(lock_);
+  return round_ = std::stop_source();
+}
+
+void FollowerThread::wake() {
+  const std::scoped_lock lock(lock_);
+  round_.request_stop();
+}
+
 void FollowerThread::follow(std::promise<void>& looked, const std::stop_token& stop) {
+  std::stop_source round = begin_round();
   std::optional<MapStore::Stored> known = follower_.look(stop);
   looked.set_value();
-  cpus_.empty() ? live::yield_to_others(kNiceness) : live::run_on(cpus_);
-  for (Millis retry = kFirstRetry;; known = follower_.look(stop)) {
-    pause_for(known ? kLeastGap : retry, stop);
+  if (!cpus_.empty()) live::run_on(cpus_);
+  if (cpus_.empty() && turns_ == nullptr) live::yield_to_others(kNiceness);
+  for (Millis retry = kFirstRetry;; round = begin_round(), known = follower_.look(stop)) {
+    const std::stop_callback end_round(stop, [round]() mutable { round.request_stop(); });
+    pause_for(known ? kLeastGap : retry, round.get_token());
     retry = known ? kFirstRetry : std::min(2 * retry, kLongestGap);
-    if (known) store_->wait(*known, follower_.is_draining() ? kWhileDraining : kLongestGap, stop);
+    if (known && !round.stop_requested())
+      stores_.map->wait(*known, follower_.is_draining() ? kWhileDraining : kLongestGap, round.get_token());
     if (stop.stop_requested()) return;
   }
 }

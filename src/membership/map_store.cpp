@@ -11,36 +11,78 @@ namespace {
 // Each lost race means that another writer succeeded, so this is more than any number of operators and nodes
 // need.
 constexpr int kMaxTries = 10'000;
-}  // namespace
 
-std::unique_ptr<MapStore> open_store(const std::filesystem::path& folder) {
-  if (is_symlink(folder / kEtcdFile) || exists(folder / kEtcdFile)) {
-    return std::make_unique<EtcdStore>(read_etcd_config(folder / kEtcdFile));
-  }
-  return std::make_unique<FileStore>(folder / kMapFile);
+bool has_etcd(const std::filesystem::path& folder) {
+  return is_symlink(folder / kEtcdFile) || exists(folder / kEtcdFile);
 }
 
-Roster roster_of(const MapStore& store, const MapStore::Stored& stored, const protocol::Settings& settings) {
+template <typename Parse>
+auto naming(const MapStore& store, Parse&& parse) {
   try {
-    return stored.text ? Roster(settings, *stored.text) : Roster(settings);
+    return parse();
   } catch (const InputError& error) {
     throw InputError(store.name() + ": " + error.what());
   }
 }
 
-Roster update(MapStore& store, const protocol::Settings& settings,
-              const std::function<void(Roster&)>& change) {
+/// `text_for` returns nothing if there is nothing to write.
+void swap_in(MapStore& store,
+             const std::function<std::optional<std::string>(const MapStore::Stored&)>& text_for) {
   for (int tries = 0; tries < kMaxTries; ++tries) {
-    MapStore::Stored stored = store.read({});
-    const Roster before = roster_of(store, stored, settings);
-    Roster after = before;
-    change(after);
-    // A command is the operator's word that this is the store, even if it changes nothing.
-    if (!std::exchange(stored.is_copy, false) && after == before) return after;
-    if (after != before && after.version() == before.version()) after.next_version();
-    if (store.replace(stored, after.json(), {})) return after;
+    const MapStore::Stored stored = store.read({});
+    const std::optional<std::string> text = text_for(stored);
+    if (!text || store.replace(stored, *text, {})) return;
   }
   throw std::runtime_error(store.name() + " keeps being changed by others");
+}
+
+}  // namespace
+
+std::unique_ptr<MapStore> open_store(const std::filesystem::path& folder) {
+  if (has_etcd(folder)) return std::make_unique<EtcdStore>(read_etcd_config(folder / kEtcdFile));
+  return std::make_unique<FileStore>(folder / kMapFile);
+}
+
+std::unique_ptr<MapStore> open_turn_store(const std::filesystem::path& folder,
+                                          const protocol::Settings& settings) {
+  if (!has_etcd(folder)) return std::make_unique<FileStore>(folder / kTurnsFile);
+  EtcdConfig config = read_etcd_config(folder / kEtcdFile);
+  // A key outlives its pool, and nobody need have written the map.
+  config.key += "/turns/" + std::to_string(settings.epoch);
+  return std::make_unique<EtcdStore>(std::move(config));
+}
+
+TurnBook turn_book_of(const MapStore& store, const MapStore::Stored& stored,
+                      const protocol::Settings& settings) {
+  return naming(store, [&] { return stored.text ? TurnBook(settings, *stored.text) : TurnBook(); });
+}
+
+Roster roster_of(const MapStore& store, const MapStore::Stored& stored, const protocol::Settings& settings) {
+  return naming(store, [&] { return stored.text ? Roster(settings, *stored.text) : Roster(settings); });
+}
+
+Roster update(MapStore& store, const protocol::Settings& settings,
+              const std::function<void(Roster&)>& change) {
+  Roster after(settings);
+  swap_in(store, [&](const MapStore::Stored& stored) -> std::optional<std::string> {
+    const Roster before = after = roster_of(store, stored, settings);
+    change(after);
+    if (after == before) return std::nullopt;
+    if (after.version() == before.version()) after.next_version();
+    return after.json();
+  });
+  return after;
+}
+
+TurnBook update_turns(MapStore& store, const protocol::Settings& settings,
+                      const std::function<void(TurnBook&)>& change) {
+  TurnBook after;
+  swap_in(store, [&](const MapStore::Stored& stored) {
+    const TurnBook before = after = turn_book_of(store, stored, settings);
+    change(after);
+    return after == before ? std::nullopt : std::optional(after.json(settings));
+  });
+  return after;
 }
 
 void pause_for(Millis span, const std::stop_token& stop) {

@@ -7,25 +7,26 @@
 #include <stop_token>
 
 #include "membership/roster.h"
+#include "membership/turn_book.h"
 
 namespace ranpool::membership {
 
 inline constexpr const char* kMapFile = "pool-map.json";
+inline constexpr const char* kTurnsFile = "pool-turns.json";
 inline constexpr const char* kEtcdFile = "etcd.yaml";
 /// Several times what the largest pool needs.
 inline constexpr std::size_t kMaxMapBytes = std::size_t{4} << 20;
 
 using Millis = std::chrono::milliseconds;
 
-/// Where the map is kept. Calls block, and throw std::runtime_error while it cannot be reached.
+/// Where the map or the TurnBook is kept. Calls block, and throw std::runtime_error while it cannot be
+/// reached.
 class MapStore {
  public:
   struct Stored {
     std::optional<std::string> text;  ///< nothing until the first change
     std::int64_t written = 0;         ///< etcd's revisions: of the text,
     std::int64_t seen = 0;            ///< and of the whole store when it was read
-    bool is_copy = false;             ///< no command wrote it here, so a later version may be elsewhere
-    std::string stamped = {};         ///< the text with what tells that, if the store adds anything
   };
 
   virtual ~MapStore() = default;
@@ -40,15 +41,29 @@ class MapStore {
 /// The etcd that `folder`/etcd.yaml names, or without one the folder's own file. It touches neither yet.
 /// Throws InputError.
 std::unique_ptr<MapStore> open_store(const std::filesystem::path& folder);
+/// The same for the TurnBook. It is a key below the map's, or a file beside it.
+std::unique_ptr<MapStore> open_turn_store(const std::filesystem::path& folder,
+                                          const protocol::Settings& settings);
 
-/// Throws InputError, with the store's name, for a damaged map.
+struct Stores {
+  std::shared_ptr<MapStore> map;
+  std::shared_ptr<MapStore> turns;
+};
+inline Stores open_stores(const std::filesystem::path& folder, const protocol::Settings& settings) {
+  return {open_store(folder), open_turn_store(folder, settings)};
+}
+
+/// These throw InputError, with the store's name, for a damaged text.
+TurnBook turn_book_of(const MapStore& store, const MapStore::Stored& stored,
+                      const protocol::Settings& settings);
 Roster roster_of(const MapStore& store, const MapStore::Stored& stored, const protocol::Settings& settings);
 
 /// Applies `change` to the newest map and stores it as the next version, from the start again whenever
-/// another writer comes first. Returns the map as it then stands. Writes nothing if nothing changes, unless
-/// it is a copy.
+/// another writer comes first. Returns the map as it then stands. Writes nothing if nothing changes.
 Roster update(MapStore& store, const protocol::Settings& settings,
               const std::function<void(Roster&)>& change);
+TurnBook update_turns(MapStore& store, const protocol::Settings& settings,
+                      const std::function<void(TurnBook&)>& change);
 
 void pause_for(Millis span, const std::stop_token& stop);
 

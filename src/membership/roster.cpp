@@ -4,50 +4,25 @@
 
 #include <algorithm>
 #include <limits>
-#include <nlohmann/json.hpp>
+#include <utility>
 
 #include "base/error.h"
+#include "membership/document.h"
 
 namespace ranpool::membership {
 namespace {
 
-using Json = nlohmann::ordered_json;
-
-// Releases before 0.4.0 must not write it, since they would drop its dates.
-constexpr int kFormat = 2;
+// Earlier releases must not write it, since they would drop what it has retired.
+constexpr int kFormat = 3;
 constexpr std::int64_t kMaxVersion = std::numeric_limits<node::MapVersion>::max();
-
-std::int64_t number(const Json& document, const char* key) {
-  const auto found = document.find(key);
-  if (found == document.end() || !found->is_number_unsigned() || found->get<std::uint64_t>() > kMaxVersion) {
-    throw InputError(fmt::format("'{}' must be a whole number", key));
-  }
-  return found->get<std::int64_t>();
-}
 
 }  // namespace
 
 Roster::Roster(const protocol::Settings& settings, const std::string& json) : Roster(settings) {
-  Json document;
-  try {
-    document = Json::parse(json);
-  } catch (const Json::exception& error) {
-    throw InputError(error.what());
-  }
-  if (number(document, "format") < 1 || number(document, "format") > kFormat) {
-    throw InputError(
-        fmt::format("it has format {}, and this program reads {}", number(document, "format"), kFormat));
-  }
-  // Releases before 0.4.0 did not say whose it is, and nor does the map of a `ranpool run`.
-  const Json epoch = document.value("epoch_ns", Json(settings.epoch));
-  if (settings.epoch != 0 && epoch != settings.epoch) {
-    throw InputError(
-        fmt::format("it is the map of another pool, whose epoch_ns is {} and not {}. Give each pool "
-                    "a file, or a `key` in etcd.yaml, of its own",
-                    epoch.dump(), settings.epoch));
-  }
+  Json document = parse_document(json, kFormat, settings);
   // A pool grows in place.
-  if (number(document, "servers") > settings.servers || number(document, "sites") > settings.sites) {
+  if (std::cmp_greater(number(document, "servers"), settings.servers) ||
+      std::cmp_greater(number(document, "sites"), settings.sites)) {
     throw InputError(fmt::format("it is for {} servers and {} sites, and this pool has {} and {}",
                                  number(document, "servers"), number(document, "sites"), settings.servers,
                                  settings.sites));
@@ -78,16 +53,22 @@ Roster::Roster(const protocol::Settings& settings, const std::string& json) : Ro
     if (!address) throw InputError(name + " must have an IPv4 address and a port");
     addresses_[node_named(name)] = *address;
   }
+  const Json retired = document.value("retired", Json::object());
+  for (const auto& [name, folders] : retired.items()) {
+    for (const Json& folder : folders) retire(node_named(name), id_of(folder));
+  }
 }
 
 std::string Roster::json() const {
-  Json nodes = Json::object();
+  using Ordered = nlohmann::ordered_json;
+  Ordered nodes = Ordered::object();
   for (const auto& [node, state] : exceptions_) nodes[node.name()] = name_of(state);
-  Json document{{"format", kFormat},         {"version", version_}, {"servers", settings_->servers},
-                {"sites", settings_->sites}, {"nodes", nodes},      {"since", Json::object()}};
+  Ordered document{{"format", kFormat},         {"version", version_}, {"servers", settings_->servers},
+                   {"sites", settings_->sites}, {"nodes", nodes},      {"since", Ordered::object()}};
   if (settings_->epoch != 0) document["epoch_ns"] = settings_->epoch;
   for (const auto& [node, version] : since_) document["since"][node.name()] = version;
   for (const auto& [node, address] : addresses_) document["addresses"][node.name()] = address.text();
+  for (const auto& [node, folder] : retired_) document["retired"][node.name()].push_back(text_of_id(folder));
   return document.dump(2) + '\n';
 }
 

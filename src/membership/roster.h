@@ -2,11 +2,13 @@
 
 #include <array>
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 
 #include "live/address_book.h"
 #include "node/known_map.h"
+#include "node/turns.h"
 #include "protocol/settings.h"
 
 /// The part of the pool map that changes while traffic flows: which servers and sites are in service. Where
@@ -22,7 +24,7 @@ enum class State : std::uint8_t {
 inline constexpr std::array<std::string_view, 4> kStateNames = {"in", "draining", "drained", "out"};
 constexpr std::string_view name_of(State state) { return kStateNames.at(static_cast<std::size_t>(state)); }
 
-/// One version of the map. Version 0, which is never stored, has everything in service.
+/// One version of the map. Version 0 has everything in service.
 class Roster {
  public:
   /// `settings` outlives it.
@@ -51,6 +53,9 @@ class Roster {
   /// that one. `added` are all the nodes of this command.
   void join(NodeId spare, live::Address address, const live::AddressBook& book,
             std::span<const NodeId> added = {});
+  /// Another folder has taken that one's place, for good. It does not move the version.
+  void retire(NodeId node, node::FolderId folder) { retired_.emplace(node, folder); }
+  bool is_retired(NodeId node, node::FolderId folder) const { return retired_.contains({node, folder}); }
   bool operator==(const Roster&) const = default;
 
   /// Reads `server-N` or `site-N` of this pool. Throws InputError.
@@ -67,6 +72,7 @@ class Roster {
   std::map<NodeId, State> exceptions_;        ///< all but those that are in
   std::map<NodeId, node::MapVersion> since_;  ///< of all that were ever added or removed
   std::map<NodeId, live::Address> addresses_;
+  std::set<std::pair<NodeId, node::FolderId>> retired_;
   bool has_dates_ = true;  ///< they were stored, and not assumed
 };
 

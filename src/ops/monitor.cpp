@@ -31,7 +31,10 @@ Monitor::Monitor(const protocol::Settings& settings, const std::vector<Watched>&
     : logger_(make_logger(options.log_file)),
       metrics_(serve(nodes, options)),
       notices_(settings, nodes),
-      logging_([this](bool last) {
+      logging_([this, news = options.news](bool last) {
+        for (const auto& [is_trouble, text] :
+             news != nullptr ? news->take() : std::vector<live::News::Line>{})
+          log(is_trouble ? spdlog::level::err : spdlog::level::info, text);
         for (const Notice& notice : notices_.look(last)) log(notice.level, notice.text);
         if (!last) listen_again();
       }) {}

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "live/news.h"
 #include "ops/chore.h"
 #include "ops/metrics.h"
 #include "ops/notices.h"
@@ -19,6 +20,8 @@ class Monitor {
     std::uint32_t metrics_host = INADDR_LOOPBACK;
     /// For a node in service, which any TCP connection of its host could otherwise keep from starting.
     bool waits_for_metrics_port = false;
+    /// What the nodes have to say themselves. It outlives the monitor.
+    live::News* news = nullptr;
   };
 
   /// `settings` and the counters outlive it. Its threads may use the CPUs that the calling thread may.

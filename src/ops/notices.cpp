@@ -20,22 +20,21 @@ Notices::Notices(const protocol::Settings& settings, std::vector<Watched> nodes)
       nodes_(std::move(nodes)),
       topics_{
           {Counter::lost_blocks, critical, "acknowledged blocks are LOST, and were named to the application"},
-          {Counter::users_cut_short, critical, "users may have LOST their last blocks with their site"},
-          {Counter::cursors_disowned, critical,
-           "of the application's cursors are beyond all that their site has sent: are they another run's? "
-           "The site's blocks are held, and it serves nobody. Start again with the right cursors, or give "
-           "the blocks up with `ranpool pool remove --force` of the site"},
-          {Counter::false_proofs, critical,
-           "users were ended too soon, and their later blocks are LOST: was a running node removed with "
-           "--force?"},
-          {Counter::replaced, critical, "times it was told that a later process has taken its place"},
-          {Counter::refused_by_sites, err,
-           "sites have met a replacement of this node, which takes none of their blocks. Stop it, or if that "
-           "one is gone for good, start it again without its file in lineage/"},
+          {Counter::missing_blocks, critical,
+           "acknowledged blocks are missing, and were named to the application: start the silent servers, "
+           "which may have them"},
+          {Counter::runs_in_doubt, critical,
+           "sites of which a loss cannot be ruled out: start what is awaited, or run `ranpool pool accept`"},
+          {Counter::ledgers_behind, critical,
+           "sites whose ledger has gone back or was adopted, so that blocks may come again or be gone: check "
+           "the application's storage, and run `ranpool pool accept`"},
+          {Counter::replaced, critical, "times it found that another has taken its place"},
+          {Counter::users_disowned, warn,
+           "users ended, since another run of their site had used their numbers"},
+          {Counter::recovered_blocks, warn, "blocks handed over late, out of order"},
           {Counter::users_awaiting_servers, warn,
            "users of a site that has gone wait for silent servers, which may hold their last blocks: start "
            "or remove them"},
-          {Counter::users_set_aside, info, "users of a rebooted site set aside, so that new ones can start"},
           {Counter::delivered_in_doubt, warn, "blocks delivered in doubt: nobody can vouch for their ACKs"},
           {Counter::mac_gave_up, warn, "blocks given up by the MAC, and named to the application as a gap"},
           {Counter::attempts_not_kept, warn,
@@ -80,7 +79,8 @@ Notices::Notices(const protocol::Settings& settings, std::vector<Watched> nodes)
           {Counter::pair_changes, info, "changes of owner or standby"}} {
   // Counters can outlive a process, and an earlier life has told its own.
   for (Topic& topic : topics_) {
-    for (const Watched& node : nodes_) topic.told.push_back(node.counters->get(topic.counter));
+    const bool is_gauge = node::kCounterInfo[static_cast<std::size_t>(topic.counter)].is_gauge();
+    for (const Watched& node : nodes_) topic.told.push_back(is_gauge ? 0 : node.counters->get(topic.counter));
   }
 }
 

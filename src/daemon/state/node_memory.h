@@ -44,9 +44,7 @@ class NodeMemory {
     std::atomic<Nanos> start_at;          ///< when it is to
     std::atomic<Life> started;            ///< the newest life that did
     std::atomic<Nanos> started_at;
-    std::atomic<Life> lives_forgotten;     ///< by reboots: the protocol's count is behind the history's
-    std::atomic<bool> has_age_note;        ///< as in StateAge. It lies in what earlier releases left 0
-    std::atomic<std::int64_t> noted_stop;  ///< that note's datagrams if it was of a stop, or 0
+    std::atomic<Life> lives_forgotten;  ///< by reboots: the protocol's count is behind the history's
     alignas(64) node::Duty duty;
   };
 

@@ -17,7 +17,6 @@ struct Stamp {
   std::uint64_t format = 0;
   std::uint64_t boot = 0;   ///< of the host: what a disk kept through a power cut may be a mix of any ages
   std::uint64_t table = 0;  ///< where the PartTable is
-  std::uint64_t file = 0;   ///< tells it from its copies, which may be of any age too
 
   /// Zeros if the file has none.
   static Stamp of(const live::Descriptor& file);

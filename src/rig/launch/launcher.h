@@ -2,12 +2,13 @@
 
 #include <filesystem>
 
+#include "daemon/folder.h"
 #include "rig/capture/buffer.h"
 #include "rig/scenario/scenario.h"
 
 namespace ranpool::rig {
 
-inline constexpr const char* kLogFile = "ranpool.log";
+using daemon::kLogFile;
 
 struct LaunchOptions {
   /// An empty folder.

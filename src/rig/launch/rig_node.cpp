@@ -52,12 +52,6 @@ class RigRole final : public daemon::Role {
                ? ReferenceApplication::released_surviving_bytes(scenario_, node.index())
                : surviving_bytes(node);
   }
-  void after_reboot(NodeId node, MutableBytes surviving) const override {
-    rig::after_reboot(scenario_, node, surviving);
-  }
-  void doubt(NodeId /*node*/, MutableBytes surviving, bool has_stopped) const override {
-    doubt_site(scenario_, surviving, has_stopped);
-  }
   std::vector<daemon::Need> other_needs() const override {
     return is(NodeKind::kSwitch) ? switch_needs(scenario_, 0) : std::vector<daemon::Need>{};
   }

@@ -34,7 +34,7 @@ void Machine::start_at(Nanos time) { expect(time, kFirstStart); }
 
 void Machine::start() {
   node_.reset();
-  world_.map.start(counters_);
+  world_.map.start(counters_, folder_);
   recorder_.begin_life(++starts_);
   ++life_;
   boot_ = boot_from(mix(mix(world_.scenario.seed, id_.raw()), starts_));
@@ -61,6 +61,7 @@ void Machine::reboot(const StateFolder& found) {
   world_.map.reboot();
   life_ = found.life;
   air_clock_.forget();
+  if (found.folder != 0) folder_ = found.folder;
   if (found.spool) disk_.put_back(*found.spool);
   after_reboot(world_.scenario, id_, surviving_);
 }

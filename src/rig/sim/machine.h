@@ -30,6 +30,7 @@ class Machine : public Actor, public Process, protected node::Host {
   struct StateFolder {
     Life life = 0;
     std::optional<ModelledDisk::Files> spool{};  ///< empty leaves the spool as it is
+    node::FolderId folder = 0;                   ///< 0 leaves its id as it is
   };
 
   Machine(const World& world, NodeId id);
@@ -40,7 +41,7 @@ class Machine : public Actor, public Process, protected node::Host {
   void resume() override;
   /// Steps its host's clock.
   void shift_clock(Nanos by) { host_offset_ += by; }
-  StateFolder state_folder() const { return {life_, disk_.snapshot()}; }
+  StateFolder state_folder() const { return {life_, disk_.snapshot(), folder_}; }
   /// For a dead machine: its host comes back with this.
   void reboot(const StateFolder& found);
   /// The first life, on its own lane: making thousands of nodes takes seconds.
@@ -49,6 +50,7 @@ class Machine : public Actor, public Process, protected node::Host {
   node::Counters& counters() final { return counters_; }
   Bytes surviving() const { return surviving_; }
   history::Stream finish_history() { return recorder_.finish(); }
+  const std::vector<std::string>& logged() const { return logged_; }
   std::uint64_t socket_drops() const { return socket_drops_; }
 
  protected:
@@ -96,6 +98,9 @@ class Machine : public Actor, public Process, protected node::Host {
   history::Recorder& history() final { return recorder_; }
   node::Duty& duty(NodeId node) final { return world_.map.duty(node); }
   node::KnownMap& known_map() final { return world_.map.known_map(); }
+  node::Turns& turns() final { return world_.map.turns(); }
+  node::FolderId folder_id() const final { return folder_; }
+  void log(bool /*is_trouble*/, const std::string& text) final { logged_.push_back(text); }
   node::Disk* disk() final { return &disk_; }
   void happen(Happening& happening) final;
   void receive(Arrival arrival);
@@ -108,6 +113,8 @@ class Machine : public Actor, public Process, protected node::Host {
   live::Mapping pages_;  ///< which cost nothing until they are touched
   MutableBytes surviving_;
   ModelledDisk disk_;
+  node::FolderId folder_ = mix(world_.scenario.seed, id_.raw()) | 1;
+  std::vector<std::string> logged_;
   Socket socket_;
   std::uint64_t socket_drops_ = 0;
   std::vector<PacketRef> outbox_;

@@ -5,10 +5,11 @@
 namespace ranpool::rig::sim {
 namespace {
 
-std::vector<const Event*> map_faults(const Scenario& scenario, NodeId id) {
+std::vector<const Event*> map_faults(const Scenario& scenario, NodeId id, bool may_lag) {
   std::vector<const Event*> faults;
   for (const Event& event : scenario.events) {
-    const bool is_fault = event.action == Event::Action::kCutMap || event.action == Event::Action::kLagMap;
+    const bool is_fault =
+        event.action == Event::Action::kCutMap || (may_lag && event.action == Event::Action::kLagMap);
     if (is_fault && std::ranges::count(event.nodes, id) > 0) faults.push_back(&event);
   }
   return faults;
@@ -24,33 +25,42 @@ membership::MapStore::Stored ModelledStore::read(const std::stop_token& /*stop*/
     if (fault->action == Event::Action::kCutMap) throw std::runtime_error("cut off from " + name());
     as_of = std::min(as_of, fault->age > 0 ? now - fault->age : fault->start);
   }
-  const auto later = std::ranges::lower_bound(log_.entries, as_of, {}, &MapLog::Entry::written);
-  if (later == log_.entries.begin()) return {.text = {}, .is_copy = as_of != kNever};
-  return {
-      .text = std::prev(later)->text, .written = later - log_.entries.begin(), .is_copy = as_of != kNever};
+  const auto later = std::ranges::lower_bound(log_, as_of, {}, &MapLog::Entry::written);
+  if (later == log_.begin()) return {};
+  return {.text = std::prev(later)->text, .written = later - log_.begin()};
 }
 
 bool ModelledStore::replace(const Stored& expected, const std::string& text,
                             const std::stop_token& /*stop*/) {
-  if (expected.written != std::ssize(log_.entries)) return false;
-  log_.entries.push_back({now_(), text});
+  if (expected.written != std::ssize(log_)) return false;
+  log_.push_back({now_(), text});
   return true;
 }
 
-MapClient::MapClient(const Scenario& scenario, NodeId id, MapLog& log, const Lane& lane)
-    : settings_(scenario.settings),
-      id_(id),
-      log_(log),
-      store_(
-          log, [&lane] { return lane.now(); }, map_faults(scenario, id)) {}
+MapClient::MapClient(const Scenario& scenario, NodeId id, MapLog& log, Lane& lane,
+                     std::function<void()> on_wish)
+    : settings_(scenario.settings), id_(id), log_(log), lane_(lane), on_wish_(std::move(on_wish)) {
+  const auto now = [&lane] { return lane.now(); };
+  stores_ = {std::make_shared<ModelledStore>(log.entries, now, map_faults(scenario, id, true)),
+             std::make_shared<ModelledStore>(log.turns, now, map_faults(scenario, id, false))};
+}
 
-void MapClient::start(node::Counters& counters) {
+void MapClient::start(node::Counters& counters, node::FolderId folder) {
   known_map_.emplace(log_.spares);
+  turns_.emplace().on_wish([this] {
+    if (!std::exchange(has_wish_, true)) lane_.add(lane_.now() + kWishDelay, this, 0);
+  });
   membership::Follower::Process process{
-      {{id_, &counters}}, &*known_map_, [this](NodeId node) -> node::Duty& { return duty(node); }};
+      {{id_, &counters, folder}}, &*known_map_, [this](NodeId node) -> node::Duty& { return duty(node); }};
   process.spares = log_.spares;
-  follower_.emplace(settings_, store_, std::move(process));
+  if (id_.kind() == NodeKind::kUpper) process.turns = &*turns_;
+  follower_.emplace(settings_, stores_, std::move(process));
   look();
+}
+
+void MapClient::happen(Happening& /*happening*/) {
+  has_wish_ = false;
+  on_wish_();
 }
 
 }  // namespace ranpool::rig::sim

@@ -12,6 +12,7 @@ struct MapLog {
     std::string text;
   };
   std::vector<Entry> entries;
+  std::vector<Entry> turns;    ///< of the TurnBook
   std::vector<NodeId> spares;  ///< as an address book would have them
 };
 
@@ -19,7 +20,8 @@ struct MapLog {
 class ModelledStore final : public membership::MapStore {
  public:
   /// The arguments outlive it.
-  ModelledStore(MapLog& log, std::function<Nanos()> now, std::vector<const Event*> faults = {})
+  ModelledStore(std::vector<MapLog::Entry>& log, std::function<Nanos()> now,
+                std::vector<const Event*> faults = {})
       : log_(log), now_(std::move(now)), faults_(std::move(faults)) {}
 
   std::string name() const override { return "the simulated store"; }
@@ -29,19 +31,22 @@ class ModelledStore final : public membership::MapStore {
   }
 
  private:
-  MapLog& log_;
+  std::vector<MapLog::Entry>& log_;
   std::function<Nanos()> now_;
   std::vector<const Event*> faults_;
 };
 
 /// What one node's host has of the pool map: the live follower, and what that keeps up to date.
-class MapClient {
+class MapClient final : private Actor {
  public:
-  /// The arguments outlive it.
-  MapClient(const Scenario& scenario, NodeId id, MapLog& log, const Lane& lane);
+  /// From an upper node's wish to its follower's look. It is longer than lanes play ahead.
+  static constexpr Nanos kWishDelay = millis(1);
+
+  /// The arguments outlive it. `on_wish` is to have it look.
+  MapClient(const Scenario& scenario, NodeId id, MapLog& log, Lane& lane, std::function<void()> on_wish);
 
   /// For a new process, whose last node has been destroyed. It knows nothing, and takes its first look.
-  void start(node::Counters& counters);
+  void start(node::Counters& counters, node::FolderId folder);
   /// The duties are in the state folder, which a crash leaves.
   void reboot() { duties_.clear(); }
   void look() { follower_->look({}); }
@@ -50,12 +55,19 @@ class MapClient {
 
   node::Duty& duty(NodeId node) { return duties_[node]; }
   node::KnownMap& known_map() { return *known_map_; }
+  node::Turns& turns() { return *turns_; }
 
  private:
+  void happen(Happening& happening) override;
+
   const protocol::Settings& settings_;
   NodeId id_;
   const MapLog& log_;
-  ModelledStore store_;
+  Lane& lane_;
+  std::function<void()> on_wish_;
+  bool has_wish_ = false;
+  membership::Stores stores_;
+  std::optional<node::Turns> turns_;
   std::map<NodeId, node::Duty> duties_;
   std::optional<node::KnownMap> known_map_;
   std::optional<membership::Follower> follower_;

@@ -22,7 +22,7 @@ MapPlayer::MapPlayer(const Scenario& scenario, Hosts hosts)
     : scenario_(scenario),
       settings_(scenario.settings),
       hosts_(std::move(hosts)),
-      store_(log_, hosts_.now),
+      store_(log_.entries, hosts_.now),
       random_(mix(scenario.seed, kMapSeed)) {
   for (const Event& event : scenario.events) {
     if (event.action == Event::Action::kPool && event.change == Change::kSpare)
@@ -31,8 +31,8 @@ MapPlayer::MapPlayer(const Scenario& scenario, Hosts hosts)
   log_.spares.assign(out_.begin(), out_.end());
 }
 
-MapClient& MapPlayer::add_client(NodeId id, const Lane& lane) {
-  return clients_.try_emplace(id, scenario_, id, log_, lane).first->second;
+MapClient& MapPlayer::add_client(NodeId id, Lane& lane) {
+  return clients_.try_emplace(id, scenario_, id, log_, lane, [this, id] { look(id); }).first->second;
 }
 
 void MapPlayer::start() {
@@ -81,6 +81,11 @@ void MapPlayer::play(const Event& event) {
 void MapPlayer::edit(const std::function<void(Roster&)>& change) {
   update(store_, settings_, change);
   for (const auto& [id, client] : clients_) look(id);
+}
+
+void MapPlayer::edit_turns(const std::function<void(membership::TurnBook&)>& change) {
+  ModelledStore store(log_.turns, hosts_.now);
+  update_turns(store, settings_, change);
 }
 
 MapHistory MapPlayer::history() const {

@@ -26,13 +26,15 @@ class MapPlayer {
   /// `scenario` outlives it.
   MapPlayer(const Scenario& scenario, Hosts hosts);
 
-  MapClient& add_client(NodeId id, const Lane& lane);
+  MapClient& add_client(NodeId id, Lane& lane);
   MapClient& client(NodeId id) { return clients_.at(id); }
   /// Once all clients have been added.
   void start();
   void play(const Event& event);
   /// Writes what the operator would not, and every node that can sees it at once.
   void edit(const std::function<void(membership::Roster&)>& change);
+  /// As `ranpool pool adopt` and `accept` do.
+  void edit_turns(const std::function<void(membership::TurnBook&)>& change);
 
   /// Each version with when it was written, from version 0.
   MapHistory history() const;

@@ -54,6 +54,9 @@ class ServerMachine final : public Machine {
     node::Counters& counters() override { return own_counters.own(); }
     node::Duty& duty(NodeId node) override { return whole.duty(node); }
     node::KnownMap& known_map() override { return whole.known_map(); }
+    node::Turns& turns() override { return whole.turns(); }
+    node::FolderId folder_id() const override { return whole.folder_id(); }
+    void log(bool is_trouble, const std::string& text) override { whole.log(is_trouble, text); }
     node::Disk* disk() override { return whole.disk(); }
 
     ServerMachine& machine;

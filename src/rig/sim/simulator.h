@@ -55,12 +55,15 @@ class Simulator final : private Actor {
   node::Duty& duty(NodeId node) { return map_.client(node).duty(node); }
   /// For a test whose operator may be wrong: no node is stopped or started. All that can see it at once.
   void edit_map(const std::function<void(membership::Roster&)>& change) { map_.edit(change); }
+  void edit_turns(const std::function<void(membership::TurnBook&)>& change) { map_.edit_turns(change); }
   MapHistory map_history() const { return map_.history(); }
   /// Of the node's latest life.
   const node::KnownMap& known_map(NodeId node) { return map_.client(node).known_map(); }
 
   /// Summed over the node's lives; a dead node's gauges are 0.
   std::int64_t counter(NodeId node, node::Counter which) { return machine(node).counters().get(which); }
+  /// What the node has logged, in all of its lives.
+  const std::vector<std::string>& log_of(NodeId node) { return machine(node).logged(); }
   /// The living server with the most code blocks in flight.
   NodeId busiest();
   const Scenario& scenario() const { return scenario_; }

@@ -1,0 +1,30 @@
+#include "daemon/folder_id.h"
+
+#include <fmt/core.h>
+
+#include <fstream>
+#include <random>
+
+#include "live/durable_file.h"
+
+namespace ranpool::daemon {
+
+namespace fs = std::filesystem;
+
+fs::path folder_id_file(const fs::path& folder, NodeId node) { return folder / (node.name() + ".id"); }
+
+node::FolderId keep_folder_id(const fs::path& folder, NodeId node) {
+  const fs::path path = folder_id_file(folder, node);
+  node::FolderId id = 0;
+  std::ifstream file(path);
+  if (file >> std::hex >> id && id != 0) return id;
+  // It may be readable at the next start, and a new id would have retired it.
+  if (file.bad() || (!file.is_open() && errno != ENOENT))
+    throw std::system_error(errno, std::generic_category(), "cannot read " + path.string());
+  std::random_device random;
+  id = std::uniform_int_distribution<node::FolderId>(1)(random);
+  live::replace_file(path, fmt::format("{:016x}\n", id));
+  return id;
+}
+
+}  // namespace ranpool::daemon

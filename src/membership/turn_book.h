@@ -1,0 +1,24 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "node/turns.h"
+#include "protocol/settings.h"
+
+namespace ranpool::membership {
+
+/// Which ledger and which folder has each place. It lies beside the map, since it changes with every start of
+/// a site, and every node reads every change of the map.
+struct TurnBook {
+  TurnBook() = default;
+  /// Throws InputError, also for that of another pool.
+  TurnBook(const protocol::Settings& settings, const std::string& json);
+  std::string json(const protocol::Settings& settings) const;
+  bool operator==(const TurnBook&) const = default;
+
+  node::Turns::BySite turns;
+  std::map<NodeId, node::FolderId> folders;
+};
+
+}  // namespace ranpool::membership
