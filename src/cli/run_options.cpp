@@ -8,7 +8,7 @@
 #include "cli/scenario_argument.h"
 #include "daemon/folder.h"
 #include "daemon/spool_places.h"
-#include "daemon/state_age.h"
+#include "daemon/state_file.h"
 #include "ops/key_files.h"
 #include "rig/launch/deployment.h"
 
@@ -32,7 +32,7 @@ bool is_there(const fs::path& path) { return fs::exists(fs::symlink_status(path)
 std::optional<fs::path> find_sign_of_deployment(const fs::path& out, bool is_configuring) {
   for (const fs::path& file : fs::directory_iterator(out)) {
     if (file.filename() == daemon::kStateFile || file.extension() == daemon::kSpoolPlacesExtension ||
-        file.extension() == daemon::kStateAgeExtension)
+        file.extension() == ".id" || file.extension() == ".age")
       return file;
   }
   // Only `ranpool run` leaves the epoch open.
