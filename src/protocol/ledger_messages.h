@@ -25,8 +25,8 @@ struct RollEcho {
   constexpr auto fields() { return std::tie(upper, held, closed); }
 };
 
-/// Site, every few slots, before the rest of its report: where its downlink should go, and how its run stands.
-/// The upper node reads nothing else of a run until it has had one.
+/// Site, every few slots, before the rest of its report: where its downlink should go, and how its run
+/// stands. The upper node reads nothing else of a run until it has had one.
 struct PairNotice {
   static constexpr std::uint8_t kType = 98;
   enum class Phase : std::uint8_t {
@@ -42,8 +42,8 @@ struct PairNotice {
   constexpr auto fields() { return std::tie(slot, pair, phase, roll, left); }
 };
 
-/// Site, just before each PairNotice until this boot of the upper node has sent the run anything. The upper node
-/// takes no run for the present one without it.
+/// Site, just before each PairNotice until this boot of the upper node has sent the run anything. The upper
+/// node takes no run for the present one without it.
 struct RunStart {
   static constexpr std::uint8_t kType = 120;
   Boot upper = 0;  ///< so that a replay begins no run. With any other, the upper node only says Hello
@@ -77,10 +77,10 @@ struct Seal {
   constexpr auto fields() { return std::tie(upper); }
 };
 
-/// Site: all of the user's blocks below `seq` are acknowledged, or given up and safe. The user attached in this
-/// run. A run that is not fresh tells each boot of the upper node of every place, even one that has sent nothing.
-/// The upper node echoes it as a Mark once the application takes that user for the place's present one. It
-/// answers with a Vacancy instead if the user has ended, or if another run has used its numbers.
+/// Site: all of the user's blocks below `seq` are acknowledged, or given up and safe. The user attached in
+/// this run. A run that is not fresh tells each boot of the upper node of every place, even one that has sent
+/// nothing. The upper node echoes it as a Mark once the application takes that user for the place's present
+/// one. It answers with a Vacancy instead if the user has ended, or if another run has used its numbers.
 struct Mark {
   static constexpr std::uint8_t kType = 99;
   BlockId block;
@@ -104,8 +104,8 @@ struct Leave {
   constexpr auto fields() { return std::tie(mark); }
 };
 
-/// Site: a mark that stands at blocks which the MAC has given up. The run has no ACK from `seq` up to `until`,
-/// and will take none. The mark passes them only once they are Safe.
+/// Site: a mark that stands at blocks which the MAC has given up. The run has no ACK from `seq` up to
+/// `until`, and will take none. The mark passes them only once they are Safe.
 struct GivenUp {
   static constexpr std::uint8_t kType = 103;
   Splice mark;
@@ -120,8 +120,8 @@ struct Safe {
   constexpr auto fields() { return std::tie(block); }
 };
 
-/// Upper node: the place's user is over, and the next one starts at this block. It frees no acknowledged block
-/// from `safe` on. Those become strays.
+/// Upper node: the place's user is over, and the next one starts at this block. It frees no acknowledged
+/// block from `safe` on. Those become strays.
 struct Vacancy {
   static constexpr std::uint8_t kType = 102;
   BlockId block;
@@ -188,8 +188,8 @@ struct Holding {
   constexpr auto fields() { return std::tie(site, round, first, next, unread, length); }
 };
 
-/// The lowest copy that the server holds of one generation from one run. Or the highest that this boot has freed
-/// of one run, which it remembers for each place's last two runs.
+/// The lowest copy that the server holds of one generation from one run. Or the highest that this boot has
+/// freed of one run, which it remembers for each place's last two runs.
 struct Held {
   CopyId block;
   bool is_freed = false;

@@ -54,8 +54,8 @@ struct Range {
   bool operator==(const Range&) const = default;
 };
 
-/// One line of a site's ledger. The application saves it in place of the site's last one with that key, and need
-/// not understand it. The value has a checksum.
+/// One line of a site's ledger. The application saves it in place of the site's last one with that key, and
+/// need not understand it. The value has a checksum.
 struct Entry {
   std::uint32_t site = 0;
   std::uint32_t key = 0;  ///< below Application::most_entries. Low keys are used first
@@ -70,8 +70,8 @@ class Sender {
  public:
   virtual ~Sender() = default;
 
-  /// The place's downlink goes to this user from now on, so send none that was meant for another. Said for each
-  /// place after a start, and whenever its user changes. Earlier users' blocks and ends may still come.
+  /// The place's downlink goes to this user from now on, so send none that was meant for another. Said for
+  /// each place after a start, and whenever its user changes. Earlier users' blocks and ends may still come.
   virtual void attached(const User& /*user*/) {}
   /// The carrier's downlink blocks for the slot, in PRB order without overlap. Valid until the next call.
   /// Asked `downlink_lead_slots` ahead, once for each of this node's carriers. Slots only go up, and are
@@ -89,17 +89,17 @@ class Sender {
 
 /// What the upper layers implement. DurableApplication does all but the downlink for you.
 ///
-/// Each call that has an Entry must be saved together with it, or not at all, and calls must reach the disk in
-/// their order. A call has a default only if leaving it alone can lose nothing and hide no loss.
+/// Each call that has an Entry must be saved together with it, or not at all, and calls must reach the disk
+/// in their order. A call has a default only if leaving it alone can lose nothing and hide no loss.
 class Application : public Sender {
  public:
-  /// From now on the site's storage takes no write of an earlier claimant, and none of this one once another has
-  /// claimed it or it has been restored. A claimant that finds out throws ReplacedError.
+  /// From now on the site's storage takes no write of an earlier claimant, and none of this one once another
+  /// has claimed it or it has been restored. A claimant that finds out throws ReplacedError.
   virtual void claim(int site) = 0;
   /// The site's entries, all synced, in any order. Asked after `claim`, once a slot until there is an answer.
   virtual std::optional<std::vector<Entry>> ledger(int site) = 0;
-  /// How many entries a site may have, and at least 16 for each place and 1,024. Asked at start. Beyond that the
-  /// oldest are erased, and a copy of their blocks that turns up is `recovered` as one that may repeat.
+  /// How many entries a site may have, and at least 16 for each place and 1,024. Asked at start. Beyond that
+  /// the oldest are erased, and a copy of their blocks that turns up is `recovered` as one that may repeat.
   virtual std::size_t most_entries() const { return 65'536; }
 
   /// The user's next block. Its device has had it acknowledged, and it comes in order and exactly once.
@@ -108,18 +108,19 @@ class Application : public Sender {
   virtual void deliver_in_doubt(const Block& block, const Entry& entry, Nanos now) = 0;
   /// An intact block that has turned up after its user's stream had passed its number, or ended.
   virtual void recovered(const Block& block, Flags flags, const Entry& entry, Nanos now) = 0;
-  /// Neither the site nor any server that answers has these blocks, and the stream goes on after them. Any that
-  /// turns up is `recovered`.
+  /// Neither the site nor any server that answers has these blocks, and the stream goes on after them. Any
+  /// that turns up is `recovered`.
   virtual void gap(const Range& range, const Entry& entry, Nanos now) = 0;
   /// A gap that is no loss: the site's MAC gave these blocks up, and none of them was acknowledged.
   virtual void given_up(const Range& range, const Entry& entry, Nanos now) { gap(range, entry, now); }
-  /// The user has ended, and nothing more of it is delivered, though blocks may be `recovered`. It may have sent
-  /// none. Unless it `is_settled`, it may have had more acknowledged blocks than anybody knows of.
+  /// The user has ended, and nothing more of it is delivered, though blocks may be `recovered`. It may have
+  /// sent none. Unless it `is_settled`, it may have had more acknowledged blocks than anybody knows of.
   virtual void end(const User& user, bool is_settled, const Entry& entry, Nanos now) = 0;
-  /// Any other change of the ledger. Sync it promptly even if nothing else is to be synced, since a start waits.
+  /// Any other change of the ledger. Sync it promptly even if nothing else is to be synced, since a start
+  /// waits.
   virtual void note(const Entry& entry, Nanos now) = 0;
-  /// How many of the latest calls with an Entry would be lost with the application's host. The pool keeps what
-  /// they need until they are no longer counted here. Asked once a slot.
+  /// How many of the latest calls with an Entry would be lost with the application's host. The pool keeps
+  /// what they need until they are no longer counted here. Asked once a slot.
   virtual std::size_t unsynced(Nanos now) = 0;
 };
 

@@ -5,7 +5,6 @@
 #include "base/slot_ring.h"
 #include "protocol/clock_check.h"
 #include "upper/blank_slots.h"
-#include "upper/recognisers.h"
 #include "upper/site_link.h"
 #include "upper/submission_limit.h"
 
@@ -13,6 +12,7 @@ namespace ranpool::upper {
 namespace {
 
 using namespace protocol;  // NOLINT(google-build-using-namespace): this file routes its messages
+using node::Counter;
 
 constexpr std::size_t kArenaBytes = std::size_t{768} << 20;
 constexpr std::size_t kPrefaultBytes = std::size_t{32} << 20;
@@ -26,47 +26,48 @@ class Endpoint final : public node::Node {
         application_(application),
         map_(settings),
         servers_(context_),
-        views_(context_, application),
-        reorder_(context_, application, servers_, [this](UserId user) { site_of(user)->on_safe(user); }),
         clock_(context_),
         submissions_(context_.timing.submitted, 2),
         ticks_(kSlotTime / 2, 1) {
-    for (int site = index; site < settings.sites; site += settings.uppers)
-      sites_.emplace_back(context_, site, map_.pair(site), reorder_, servers_, views_);
-    for (const SiteLink& site : sites_) {
-      in_turn_.push_back(site.index());
-      if (application.wants_blank_slots()) blanks_.emplace_back(context_, site.index(), application);
+    for (const Counter gauge : {Counter::orphaned_users, Counter::missing_blocks, Counter::runs_in_doubt,
+                                Counter::ledgers_behind, Counter::ledgers_stale})
+      context_.counters.set(gauge, 0);
+    context_.counters.set(Counter::awaits_turn, 1);
+    for (int site = index; site < settings.sites; site += settings.uppers) {
+      application.claim(site);
+      in_turn_.push_back(site);
+      if (application.wants_blank_slots()) blanks_.emplace_back(context_, site, application);
     }
+    sites_.resize(in_turn_.size());
+    read_ledgers();
     for (std::vector<std::uint8_t>& bytes : packed_) bytes.resize(node::kMaxDatagramBytes);
   }
 
   void on_datagram(const node::Datagram& datagram, Nanos now) override {
     context_.now = now;
-    if (!context_.accepts(datagram)) return;
-    const NodeId from = datagram.envelope.from;
-    if (!is_recognised_ && !seek_recognition(datagram)) return;
-    if (!(context_.is_server(from) ? from_server(datagram) : from_site(datagram)))
-      context_.count(node::Counter::bad_messages);
+    if (!is_serving_) return;
+    const bool is_server = context_.is_server(datagram.envelope.from);
+    if (!context_.accepts(datagram)) {
+      if (is_server && context_.is_of_this_pool(datagram.envelope)) take_releases(datagram);
+    } else if (!(is_server ? from_server(datagram) : from_site(datagram))) {
+      context_.count(Counter::bad_messages);
+    }
   }
 
   Nanos on_time(Nanos now) override {
     context_.now = now;
     const Nanos wake = submissions_.advance(now, [&](Slot slot) {
-      for (const SiteLink& site : sites_) limit_.on_site(slot, site.pair());
-      std::ranges::sort(in_turn_, [&](int site, int other) { return limit_.goes_before(site, other); });
-      for (const int site : in_turn_) submit(*find(site), slot);
-      reorder_.confirm_synced();
+      if (is_stale_) return;
+      if (is_serving_) submit_all(slot);
+      calls_.look();
+      if (!is_serving_) return;
+      for (const auto& site : sites_) site->follow_syncs();
       servers_.flush();
     });
     return std::min(wake, ticks_.advance(now, [&](Slot /*slot*/) {
-      questions_ = std::min(questions_ + kQuestionsPerSlot, kQuestionsPerSlot);
-      has_inquired_ = false;
-      views_.tick();
-      ++first_site_;
-      for (std::size_t turn = 0; turn < sites_.size(); ++turn)
-        sites_[(first_site_ + turn) % sites_.size()].tick(questions_);
-      for (BlankSlots& blanks : blanks_) blanks.tick();
-      clock_.tick();
+      if (is_stale_ || !read_ledgers()) return;
+      take_turns();
+      if (is_serving_) tick();
     }));
   }
 
@@ -79,88 +80,99 @@ class Endpoint final : public node::Node {
     const Settings& settings = context_.settings;
     const bool ours =
         site >= 0 && site < settings.sites && settings.upper_of_site(site) == context_.self.index();
-    return ours ? &sites_[site / settings.uppers] : nullptr;
+    return ours ? sites_[site / settings.uppers].get() : nullptr;
   }
   BlankSlots* blanks_of(int site) {
     return blanks_.empty() ? nullptr : &blanks_[site / context_.settings.uppers];
   }
-  SiteLink* site_of(UserId user) { return find(context_.settings.site_of_user(user)); }
 
-  // This start may have been replaced, and blocks come to whoever has the address. So it reads nothing until
-  // enough servers have taken it for the present one. Returns whether they have.
-  bool seek_recognition(const node::Datagram& datagram) {
-    const node::Envelope& from = datagram.envelope;
-    if (!context_.is_server(from.from)) return false;
-    fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
-      return type != Recognition::kType || for_each_entry<Recognition>(payload, [&](const Recognition& said) {
-               if (said.boot == context_.boot) recognisers_.add(from.from);
-             });
-    });
-    is_recognised_ = recognisers_.has(from.from) && recognisers_.are_enough(views_.members());
-    if (!recognisers_.has(from.from) && !std::exchange(has_inquired_, true))
-      servers_.to_shard(from.from, from.shard).add(Inquiry{context_.boot, true});
-    return is_recognised_;
+  /// Returns whether it has them all.
+  bool read_ledgers() {
+    for (std::size_t index = 0; index < sites_.size() && !is_serving_; ++index) {
+      if (sites_[index]) continue;
+      const int site = in_turn_[index];
+      if (const std::optional<std::vector<Entry>> entries = application_.ledger(site)) {
+        sites_[index] = std::make_unique<SiteLink>(SiteLink::Shared{context_, calls_, servers_, boots_}, site,
+                                                   map_.pair(site), *entries);
+      }
+    }
+    return is_serving_ || std::count(sites_.begin(), sites_.end(), nullptr) == 0;
   }
 
-  // A server that it hears of may have held blocks, like one that it hears.
-  bool learn(const Acquaintance& said) {
-    const bool is_server = context_.is_server(said.node);
-    const Boot known = is_server ? context_.incarnations.boot_of(said.node) : 0;
-    if (!context_.incarnations.learn(context_, said)) return false;
-    if (const Boot boot = is_server ? context_.incarnations.boot_of(said.node) : 0; boot != known)
-      views_.on_server(said.node, boot, context_.steady(context_.now));
-    return true;
+  // Blocks come to whoever has the address, and this start may have been replaced. So it reads and says
+  // nothing until the store has shown that its ledgers are the latest, and outranks another start only by
+  // showing that again.
+  void take_turns() {
+    if (rival_ == 0 && context_.incarnations.rival() != 0) {
+      rival_ = context_.incarnations.rival();
+      for (const auto& site : sites_) site->turn().renew();
+    }
+    std::int64_t stale = 0;
+    bool has_all = true;
+    bool is_taking = false;
+    for (const auto& site : sites_) {
+      site->follow_store();
+      stale += site->turn().is_stale() ? 1 : 0;
+      has_all &= site->turn().has_turn();
+      is_taking |= site->turn().is_taking();
+    }
+    is_stale_ = stale > 0;
+    is_serving_ = has_all && !is_stale_;
+    context_.counters.set(Counter::awaits_turn, is_serving_ ? 0 : 1);
+    if (is_stale_) {
+      context_.counters.set(Counter::ledgers_stale, stale);
+      context_.count(Counter::replaced);
+    } else if (rival_ != 0 && !is_taking) {
+      context_.incarnations.prevail_over(std::exchange(rival_, 0));
+    }
+  }
+
+  void tick() {
+    questions_ = std::min(questions_ + kQuestionsPerSlot, kQuestionsPerSlot);
+    boots_.tick();
+    ++first_site_;
+    for (std::size_t turn = 0; turn < sites_.size(); ++turn)
+      sites_[(first_site_ + turn) % sites_.size()]->tick(questions_);
+    for (BlankSlots& blanks : blanks_) blanks.tick();
+    clock_.tick();
+  }
+
+  bool on_releases(NodeId server, Bytes payload) {
+    return for_each_entry<Release>(payload, [&](const Release& release, Bytes block) {
+      SiteLink* site = find(context_.settings.site_of_user(release.block.user));
+      return site != nullptr && site->on_release(server, release, block);
+    });
+  }
+
+  // A server that has been replaced may still have the last copy of a block.
+  void take_releases(const node::Datagram& datagram) {
+    fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+      return type != Release::kType || on_releases(datagram.envelope.from, payload);
+    });
   }
 
   bool from_server(const node::Datagram& datagram) {
     const NodeId server = datagram.envelope.from;
     servers_.on_heard(server, datagram.envelope.shard);
-    views_.on_server(server, datagram.envelope.boot, context_.steady(context_.now));
+    boots_.on_heard(server, datagram.envelope.boot);
     return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
-      if (type == Hello::kType) {
-        return for_each_entry<Hello>(payload, [&](const Hello& hello) {
-          if (!hello.hears_you) servers_.to_shard(server, datagram.envelope.shard).add(Hello{true});
-        });
+      switch (type) {
+        case Hello::kType:
+          return for_each_entry<Hello>(payload, [&](const Hello& hello) {
+            if (!hello.hears_you) servers_.to_shard(server, datagram.envelope.shard).add(Hello{true});
+          });
+        case Repeat::kType:
+          return for_each_entry<Repeat>(payload, [&](const Repeat& repeat) {
+            servers_.to_shard(server, datagram.envelope.shard).add(Receipt{repeat.block});
+          });
+        case Holding::kType:
+          return for_each_entry<Holding>(payload, [&](const Holding& holding, Bytes entries) {
+            SiteLink* site = find(holding.site);
+            return site != nullptr && site->census().on_holding(datagram.envelope, holding, entries);
+          });
+        default:
+          return type == Release::kType && on_releases(server, payload);
       }
-      if (type == Inquiry::kType) {
-        return payload.size() == wire_size<Inquiry>() &&
-               for_each_entry<Inquiry>(payload, [&](const Inquiry& inquiry) {
-                 context_.incarnations.answer(context_, inquiry,
-                                              servers_.to_shard(server, datagram.envelope.shard));
-               });
-      }
-      if (type == Recognition::kType) return true;
-      if (type == Acquaintance::kType)
-        return for_each_entry<Acquaintance>(payload, [&](const Acquaintance& said) { return learn(said); });
-      if (type == Repeat::kType) {
-        return for_each_entry<Repeat>(payload, [&](const Repeat& repeat) {
-          servers_.to_shard(server, datagram.envelope.shard).add(Receipt{repeat.block});
-        });
-      }
-      if (type == Holding::kType) {
-        return for_each_entry<Holding>(payload, [&](const Holding& holding, Bytes entries) {
-          SiteLink* site = find(holding.site);
-          return site != nullptr && site->census().on_holding(server, holding, entries);
-        });
-      }
-      if (type == Passing::kType) {
-        return for_each_entry<Passing>(payload, [&](const Passing& passing) {
-          SiteLink* site = site_of(passing.next.user);
-          if (site != nullptr) site->on_passing(server, passing);
-          return site != nullptr;
-        });
-      }
-      if (type == Paired::kType) {
-        return for_each_entry<Paired>(payload, [&](const Paired& paired) {
-          const bool was_in_view =
-              views_.has(server, paired.version) && views_.has(paired.other_holder, paired.version);
-          return !was_in_view || reorder_.on_acked(paired.block);
-        });
-      }
-      return type == Release::kType &&
-             for_each_entry<Release>(payload, [&](const Release& release, Bytes block) {
-               return reorder_.on_release(server, release, block);
-             });
     });
   }
 
@@ -173,18 +185,24 @@ class Endpoint final : public node::Node {
            (blanks != nullptr && blanks->on_datagram(datagram));
   }
 
+  void submit_all(Slot slot) {
+    for (const auto& site : sites_) limit_.on_site(slot, site->pair());
+    std::ranges::sort(in_turn_, [&](int site, int other) { return limit_.goes_before(site, other); });
+    for (const int site : in_turn_) submit(*find(site), slot);
+  }
+
   /// Writes a carrier's blocks as SubmittedBlock entries.
   Bytes pack(CarrierId carrier, Slot slot, MutableBytes out) {
     const std::span<const DownlinkBlock> blocks = application_.downlink(carrier, slot);
     if (const std::string_view fault = downlink_fault(context_.settings, carrier, blocks); !fault.empty()) {
-      context_.count(node::Counter::downlink_rejected);
+      context_.count(Counter::downlink_rejected);
       application_.downlink_rejected(carrier, slot, fault);
       return {};
     }
     WireWriter writer(out.data());
     for (const DownlinkBlock& block : blocks) {
       writer.put(SubmittedBlock{block.user, block.first_prb, block.prbs, block.mcs,
-                                static_cast<std::uint16_t>(block.bytes.size())});
+                                static_cast<std::uint32_t>(block.bytes.size())});
       writer.put_bytes(block.bytes);
     }
     return out.first(writer.at() - out.data());
@@ -195,7 +213,7 @@ class Endpoint final : public node::Node {
     const int index = site.index();
     const Pair pair = site.pair();
     Submission submission{.slot = slot, .site = static_cast<std::uint16_t>(index), .pair = pair};
-    submission.site_boot = context_.incarnations.boot_of(NodeId::site(index));
+    submission.run = site.run();
     std::array<Bytes, Settings::kMaxCarriersPerSite> carriers;
     std::size_t bytes = 0;
     std::uint16_t with_data = 0;
@@ -211,7 +229,7 @@ class Endpoint final : public node::Node {
         bytes += carriers[eaxc].size();
       } else {
         carriers[eaxc] = {};
-        context_.count(node::Counter::downlink_shed);
+        context_.count(Counter::downlink_shed);
       }
     }
     limit_.on_submitted(index, bytes);
@@ -228,18 +246,18 @@ class Endpoint final : public node::Node {
   Application& application_;
   PoolMap map_;
   ServerLinks servers_;
-  Views views_;
-  Reorder reorder_;
-  std::deque<SiteLink> sites_;
+  Calls calls_{context_, application_};
+  Boots boots_{context_};
+  std::vector<std::unique_ptr<SiteLink>> sites_;  ///< null until its ledger is read
   std::vector<int> in_turn_;       ///< their numbers, in the order in which their downlink goes
   std::deque<BlankSlots> blanks_;  ///< by site; none unless the application wants them
   ClockCheck clock_;
   SlotTimer submissions_;
   SubmissionLimit limit_{context_.settings};
   SlotTimer ticks_;
-  Recognisers recognisers_{context_.settings};
-  bool is_recognised_ = context_.lineages == nullptr;
-  bool has_inquired_ = false;  ///< in this slot
+  bool is_serving_ = false;
+  bool is_stale_ = false;
+  Boot rival_ = 0;  ///< that the turns which are being taken are to outrank
   std::int64_t questions_ = 0;
   std::size_t first_site_ = 0;
   std::array<std::vector<std::uint8_t>, Settings::kMaxCarriersPerSite> packed_;

@@ -1,0 +1,158 @@
+#include "upper/alarm.h"
+
+#include <fmt/format.h>
+
+#include "protocol/spread.h"
+
+namespace ranpool::upper {
+namespace {
+
+using node::Counter;
+using protocol::PlantedBug;
+
+constexpr Slot kPageAfter = slot_at(millis(1000));
+constexpr Slot kSilentServer = slot_at(millis(250));
+constexpr Slot kSlotsPerLook = 16;
+
+std::string names_of(const std::vector<NodeId>& nodes) {
+  std::vector<std::string> names;
+  std::ranges::transform(nodes, std::back_inserter(names), &NodeId::name);
+  return names.empty() ? "none" : fmt::format("{}", fmt::join(names, ", "));
+}
+
+}  // namespace
+
+Alarm::Alarm(protocol::Context& context, Ledger& ledger, Handing& handing, Places& places, const Boots& boots,
+             Census& census)
+    : context_(context), ledger_(ledger), handing_(handing), places_(places), boots_(boots), census_(census) {
+  on_runs();
+}
+
+void Alarm::on_runs() {
+  const RunId present = ledger_.head().present;
+  if (are_earlier_settled_) unsettled_ = boots_.now();
+  are_earlier_settled_ = std::ranges::all_of(
+      ledger_.runs(), [&](const Run& run) { return run.is_settled || (run.id == present && present != 0); });
+  if (are_earlier_settled_) return;
+  replaced_ = boots_.now() + slot_at(context_.timing.deadline);
+  census_.hurry(replaced_);
+}
+
+void Alarm::settle_earlier() {
+  for (Run run : ledger_.runs()) {
+    run.is_settled |= run.id != ledger_.head().present || run.id == 0;
+    ledger_.set_run(run);
+  }
+  are_earlier_settled_ = true;
+}
+
+void Alarm::accept(bool is_silent) {
+  settle_earlier();
+  if (const Run* present = ledger_.run(ledger_.head().present); present != nullptr && is_silent)
+    ledger_.set_run({present->id, present->order, present->is_sealed, true});
+  for (const auto& [gap, blocks] : ledger_.missing()) ledger_.end_missing(gap);
+  missing_.set(0);
+}
+
+void Alarm::judge_freed(const protocol::CopyId& copy) {
+  const Run* run = ledger_.run(copy.run);
+  if ((run != nullptr && run->is_settled) || ledger_.listing(copy) != Ledger::Listing::kAbsent) return;
+  if (ledger_.is_accounted_for(copy.block())) return;
+  ledger_.note_behind(ledger_.is_blank() ? Head::Behind::kBeganEmpty : Head::Behind::kGoneBack);
+  places_.on_freed(copy);
+}
+
+void Alarm::judge_missing(const Census::Answers& answers) {
+  std::int64_t missing = 0;
+  for (const auto& [gap, blocks] : ledger_.missing()) {
+    const auto held = answers.lowest.find({gap.user, generation_of(gap.first)});
+    if (blocks > 0 && (!answers.has_all || (held != answers.lowest.end() && held->second < gap.next))) {
+      missing += blocks;
+      continue;
+    }
+    ledger_.end_missing(gap);
+    context_.count(Counter::lost_blocks, blocks);
+  }
+  missing_.set(missing);
+}
+
+bool Alarm::judge(const Census::Answers& answers) {
+  wants_freed_ = false;
+  for (const protocol::CopyId& copy : answers.freed) judge_freed(copy);
+  protocol::Spread harmed(context_.settings);
+  protocol::Spread no_witnesses(context_.settings);
+  for (int server = 0; server < context_.settings.servers; ++server) {
+    const BootTag boot = ledger_.roll()[server];
+    if (boot != 0 && answers.boots[server] != boot) harmed.add(NodeId::server(server));
+    if ((boot != 0 && answers.boots[server] != boot) || answers.holds_earlier_runs[server])
+      no_witnesses.add(NodeId::server(server));
+  }
+  if (missing_.get() > 0) judge_missing(answers);
+  const bool has_moved = places_.judge(answers, are_earlier_settled_ || !harmed.has_two_domains());
+  // One copy is enough to keep its user waiting.
+  if (!are_earlier_settled_ && answers.asked >= replaced_ && !no_witnesses.has_two_domains() &&
+      !places_.has_orphans())
+    settle_earlier();
+  return has_moved;
+}
+
+Alarm::Unwitnessed Alarm::unwitnessed() const {
+  Unwitnessed servers;
+  protocol::Spread spread(context_.settings);
+  for (int index = 0; index < context_.settings.servers; ++index) {
+    const BootTag boot = ledger_.roll()[index];
+    const bool has_restarted = boots_.of(index) != 0 && boots_.of(index) != boot;
+    if (boot == 0 || (!has_restarted && boots_.silence_of(index) <= kSilentServer)) continue;
+    (has_restarted ? servers.restarted : servers.silent).push_back(NodeId::server(index));
+    spread.add(NodeId::server(index));
+  }
+  servers.has_two_domains = spread.has_two_domains();
+  return servers;
+}
+
+void Alarm::page(Slot silence) {
+  const std::string site = NodeId::site(ledger_.site()).name();
+  const Run* present = ledger_.head().present == 0 ? nullptr : ledger_.run(ledger_.head().present);
+  const bool is_silent = present != nullptr && !present->is_settled && silence >= kPageAfter;
+  const bool is_replaced = !are_earlier_settled_ && boots_.now() - unsettled_ >= kPageAfter;
+  const Unwitnessed servers = is_silent || is_replaced ? unwitnessed() : Unwitnessed{};
+  if (in_doubt_.set(servers.has_two_domains ? 1 : 0)) {
+    context_.host.log(
+        servers.has_two_domains,
+        servers.has_two_domains
+            ? fmt::format(
+                  "{}: a loss cannot be ruled out. It {} without a clean stop, and servers of two failure "
+                  "domains cannot vouch for its last blocks. Awaited: {}. Restarted: {}. Start what is "
+                  "awaited. If that does not clear this, run `ranpool pool accept`",
+                  site, is_replaced ? "has restarted or been removed" : "has gone silent",
+                  names_of(servers.silent), names_of(servers.restarted))
+            : fmt::format("{}: a loss is no longer in question", site));
+  }
+  if (const std::vector<NodeId> silent = census_.silent(); !silent.empty()) {
+    const std::int64_t users = places_.count_overdue();
+    context_.count(Counter::users_awaiting_servers, users);
+    if (users > 0) {
+      context_.host.log(
+          true, fmt::format("{}: {} users wait for servers that may have their blocks: {}. Start them, "
+                            "or remove them with --force",
+                            site, users, names_of(silent)));
+    }
+  }
+}
+
+void Alarm::tick(Slot silence, std::int64_t& questions) {
+  if (context_.planted(PlantedBug::kTrustSuccessor) && !are_earlier_settled_) settle_earlier();
+  wants_freed_ |= silence == kPageAfter;
+  if (places_.has_doubts() && (are_earlier_settled_ || context_.planted(PlantedBug::kAskNobody)))
+    places_.end_settled();
+  if (handing_.take_news_of_gaps()) judge_missing({});
+  if (wants_freed_ || places_.has_doubts() || !are_earlier_settled_ || missing_.get() > 0) {
+    census_.tick(questions, [this](const Census::Answers& answers) { return judge(answers); });
+  } else {
+    census_.rest();
+  }
+  behind_.set(ledger_.head().behind != Head::Behind::kNo ? 1 : 0);
+  if ((boots_.now() + ledger_.site()) % kSlotsPerLook == 0) page(silence);
+}
+
+}  // namespace ranpool::upper

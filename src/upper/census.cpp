@@ -1,0 +1,128 @@
+#include "upper/census.h"
+
+#include "protocol/spread.h"
+
+namespace ranpool::upper {
+namespace {
+
+using protocol::Held;
+
+constexpr Slot kShortestWait = 4;
+// A round that has asked again after this long begins anew, so that no answer is old.
+constexpr Slot kLongestWait = 64;
+// Rounds that move nothing grow rare.
+constexpr Slot kLongestPause = slot_at(millis(250));
+constexpr Slot kPatience = slot_at(millis(100));
+
+}  // namespace
+
+void Census::hurry(Slot at) {
+  asked_.clear();
+  due_ = at;
+  pause_ = 0;
+}
+
+void Census::rest() {
+  asked_ = {};
+  answered_ = {};
+  answers_ = {};
+}
+
+void Census::begin() {
+  const int servers = context_.settings.servers;
+  ++round_;
+  asked_.assign(servers, {});
+  if (answered_.empty()) answered_.assign(servers, boots_.now());
+  answers_ = {.asked = boots_.now(),
+              .boots = std::vector<BootTag>(servers),
+              .holds_earlier_runs = std::vector<bool>(servers)};
+  // Releases before 0.7.0 kept no roll.
+  awaits_all_ = ledger_.run(0) != nullptr && !ledger_.run(0)->is_settled;
+  wait_ = kShortestWait;
+}
+
+void Census::ask(int server) {
+  const int site = ledger_.site();
+  servers_.to(NodeId::server(server), site)
+      .add(protocol::Census{static_cast<std::uint16_t>(site), round_, asked_[server].next});
+}
+
+bool Census::on_holding(const node::Envelope& from, const protocol::Holding& holding, Bytes entries) {
+  const int server = from.from.index();
+  const std::uint32_t places = ledger_.end_user() - ledger_.first_user();
+  if (holding.next <= holding.first || holding.next > places) return false;
+  if (holding.round != round_ || asked_.empty() || holding.first != asked_[server].next) return true;
+  const bool is_good = protocol::for_each_entry<Held>(entries, [&](const Held& held) {
+    const auto& [run, user, seq] = held.block;
+    if (!ledger_.has_place(user) || !can_end(seq)) return false;
+    if (held.is_freed) {
+      answers_.freed.push_back(held.block);
+      return true;
+    }
+    Seq& lowest = answers_.lowest.try_emplace({user, generation_of(seq)}, seq).first->second;
+    lowest = std::min(lowest, seq);
+    if (run != ledger_.head().present || run == 0) answers_.holds_earlier_runs[server] = true;
+    return true;
+  });
+  if (!is_good) return false;
+  asked_[server] = {holding.next, holding.unread};
+  if (holding.next < places) {
+    ask(server);
+  } else {
+    answers_.boots[server] = Boots::tag_of(from.boot);
+    if (!holding.unread) answered_[server] = boots_.now();
+  }
+  return true;
+}
+
+// A drained server has handed its blocks over, and the operator has given a removed one's up.
+bool Census::lacks(int server) const {
+  return !boots_.is_idle(server) && (awaits_all_ || ledger_.roll()[server] != 0) &&
+         (answers_.boots[server] == 0 || asked_[server].unread);
+}
+
+bool Census::is_overdue(int server) const {
+  return std::max(boots_.now() - answered_[server], boots_.silence_of(server)) > kPatience;
+}
+
+std::vector<NodeId> Census::silent() const {
+  std::vector<NodeId> servers;
+  for (int server = 0; server < std::ssize(asked_); ++server) {
+    if (lacks(server) && is_overdue(server)) servers.push_back(NodeId::server(server));
+  }
+  return servers;
+}
+
+bool Census::has_enough() {
+  protocol::Spread lacking(context_.settings);
+  for (int server = 0; server < std::ssize(asked_); ++server) {
+    if (!lacks(server)) continue;
+    if (!is_overdue(server)) return false;
+    lacking.add(NodeId::server(server));
+  }
+  answers_.has_all = lacking.is_empty();
+  // One that has only just come back needs time to answer.
+  return !lacking.has_two_domains() &&
+         boots_.now() - answers_.asked >= (answers_.has_all ? 1 : kShortestWait);
+}
+
+void Census::tick(std::int64_t& questions, const std::function<bool(const Answers&)>& judge) {
+  const Slot now = boots_.now();
+  if (!asked_.empty() && has_enough()) {
+    asked_.clear();
+    pause_ = std::clamp(2 * pause_, kShortestWait, kLongestPause);
+    due_ = now + pause_;
+    if (judge(answers_)) hurry(now + kShortestWait);
+  }
+  if (now < due_ || questions <= 0) return;
+  wait_ *= 2;
+  if (asked_.empty() || wait_ > kLongestWait) begin();
+  for (int server = 0; server < std::ssize(asked_); ++server) {
+    if (answers_.boots[server] != 0) continue;
+    ask(server);
+    --questions;
+  }
+  due_ = now + wait_;
+}
+
+}  // namespace ranpool::upper

@@ -1,0 +1,99 @@
+#include "upper/handing.h"
+
+#include "protocol/block_check.h"
+
+namespace ranpool::upper {
+namespace {
+
+using node::Counter;
+using protocol::PlantedBug;
+using Kind = Span::Kind;
+
+Block block_of(const Copy& copy) {
+  return {copy.id.user, copy.id.seq, copy.bytes, copy.slot, copy.snr.db(), copy.id.run, copy.origin.run};
+}
+
+Span span_of(Kind kind, const Copy& copy) {
+  Span span{kind, copy.id.user, copy.id.run, copy.origin.run, copy.id.seq, copy.id.seq + 1};
+  if (span.has_digest()) WireReader(copy.bytes.last(protocol::kBlockCheckBytes)).get(span.digest);
+  return span;
+}
+
+}  // namespace
+
+void Handing::deliver(const Copy& copy, bool is_marked) {
+  // Only then can another run have sent the same block, which must be recognised however late it comes.
+  const bool needs_digest =
+      !is_marked || (copy.origin.is_resent && !context_.planted(PlantedBug::kNoOpenDigests));
+  const Entry entry = ledger_.add(span_of(needs_digest ? Kind::kDigest : Kind::kTaken, copy));
+  if (is_marked) {
+    calls_.application().deliver(block_of(copy), entry, context_.now);
+  } else {
+    calls_.application().deliver_in_doubt(block_of(copy), entry, context_.now);
+    context_.count(Counter::delivered_in_doubt);
+  }
+  context_.count(Counter::delivered);
+  context_.count(Counter::delivered_bytes, std::ssize(copy.bytes));
+  unsynced_.push_back({calls_.last(), copy.id, copy.holders, copy.id.seq + 1});
+}
+
+void Handing::pass(const Copy& copy, bool is_marked) {
+  if (ledger_.listing(copy.id) != Ledger::Listing::kAbsent || context_.planted(PlantedBug::kDropBelowCursor))
+    return confirm_when_synced(copy);
+  const Span span = span_of(Kind::kLate, copy);
+  const Ledger::Match match = ledger_.match(copy.id, copy.origin.run, span.digest);
+  if (match.is_same) {
+    ledger_.note(span);
+  } else if (context_.planted(PlantedBug::kLateInOrder)) {
+    calls_.application().deliver_in_doubt(block_of(copy), ledger_.add(span), context_.now);
+  } else {
+    const Flags flags{.in_doubt = !is_marked && !match.is_marked, .may_repeat = match.may_repeat};
+    calls_.application().recovered(block_of(copy), flags, ledger_.add(span), context_.now);
+    context_.count(Counter::recovered_blocks);
+    has_news_of_gaps_ |= match.is_gap;
+  }
+  confirm_when_synced(copy);
+}
+
+void Handing::give_up(const Span& span) {
+  calls_.application().given_up({span.user, span.first, span.next}, ledger_.add(span), context_.now);
+  context_.count(Counter::given_up_blocks, static_cast<std::int64_t>(span.next - span.first));
+  on_moved(span);
+}
+
+void Handing::name_gap(Span gap) {
+  // A ledger that began empty cannot tell a loss from what the application before it had.
+  const bool is_earlier = ledger_.head().behind == Head::Behind::kBeganEmpty;
+  const auto blocks = static_cast<std::int64_t>(gap.next - gap.first);
+  gap.is_missing &= !is_earlier;
+  calls_.application().gap({gap.user, gap.first, gap.next}, ledger_.add(gap), context_.now);
+  context_.count(Counter::gaps);
+  if (gap.is_marked && !gap.is_missing)
+    context_.count(is_earlier ? Counter::earlier_blocks : Counter::lost_blocks, blocks);
+  has_news_of_gaps_ = true;
+  on_moved(gap);
+}
+
+void Handing::end(const Span& span, bool is_settled) {
+  calls_.application().end({span.user, generation_of(span.first)}, is_settled, ledger_.add(span),
+                           context_.now);
+  context_.count(Counter::users_ended);
+  on_moved(span);
+}
+
+void Handing::confirm(const protocol::CopyId& id, const Holders& holders) {
+  for (const NodeId holder : holders) {
+    if (holder) servers_.to(holder, ledger_.site()).add(protocol::Confirm{id});
+  }
+}
+
+void Handing::follow_syncs(const std::function<void(UserId, Seq)>& on_safe) {
+  ledger_.follow_syncs();
+  for (; !unsynced_.empty() && calls_.is_synced(unsynced_.front().call); unsynced_.pop_front()) {
+    const Unsynced& call = unsynced_.front();
+    confirm(call.id, call.holders);
+    if (call.cursor != 0) on_safe(call.id.user, call.cursor);
+  }
+}
+
+}  // namespace ranpool::upper

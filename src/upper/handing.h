@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+
+#include "upper/ledger.h"
+#include "upper/server_links.h"
+
+namespace ranpool::upper {
+
+/// One that finds no place here reminds this node of the copy, and is answered then.
+using Holders = std::array<NodeId, 4>;
+
+struct Copy {
+  protocol::CopyId id;
+  protocol::Origin origin;
+  Bytes bytes;
+  Slot slot = 0;
+  protocol::Snr snr;
+  Holders holders;
+};
+
+/// Hands one site's blocks, gaps and ends to the application, each with its entry of the ledger. A copy's
+/// holders are told to free it only once the application has synced an entry that lists it.
+class Handing {
+ public:
+  /// The arguments outlive it.
+  Handing(protocol::Context& context, Calls& calls, Ledger& ledger, ServerLinks& servers)
+      : context_(context), calls_(calls), ledger_(ledger), servers_(servers) {}
+
+  protocol::Context& context() const { return context_; }
+
+  /// A copy that is at its user's cursor.
+  void deliver(const Copy& copy, bool is_marked);
+  /// One that never will be. It comes late, unless the application has had that very block.
+  void pass(const Copy& copy, bool is_marked);
+  void give_up(const Span& span);
+  void name_gap(Span gap);
+  void end(const Span& span, bool is_settled);
+
+  void confirm(const protocol::CopyId& id, const Holders& holders);
+  void confirm_when_synced(const Copy& copy) { unsynced_.push_back({calls_.last(), copy.id, copy.holders}); }
+  /// Once a slot. Calls `on_safe(user, cursor)` for each move of a cursor that has been synced.
+  void follow_syncs(const std::function<void(UserId, Seq)>& on_safe);
+  /// Whether a gap has been named, or a block has come late, since the last call.
+  bool take_news_of_gaps() { return std::exchange(has_news_of_gaps_, false); }
+
+ private:
+  struct Unsynced {
+    Calls::Number call = 0;
+    protocol::CopyId id;
+    Holders holders = {};
+    Seq cursor = 0;  ///< after the call, if it moved one
+  };
+
+  void on_moved(const Span& span) { unsynced_.push_back({calls_.last(), {0, span.user}, {}, span.next}); }
+
+  protocol::Context& context_;
+  Calls& calls_;
+  Ledger& ledger_;
+  ServerLinks& servers_;
+  /// Bounded by the servers' held memory, which each of these takes a part of.
+  std::deque<Unsynced> unsynced_;
+  bool has_news_of_gaps_ = true;
+};
+
+}  // namespace ranpool::upper

@@ -1,0 +1,312 @@
+#include "upper/ledger.h"
+
+#include <fmt/core.h>
+
+#include <ranges>
+#include <set>
+
+#include "base/error.h"
+
+namespace ranpool::upper {
+
+using Kind = Span::Kind;
+using protocol::PlantedBug;
+
+Ledger::Ledger(protocol::Context& context, Calls& calls, int site, std::span<const Entry> entries)
+    : context_(context),
+      calls_(calls),
+      site_(site),
+      first_user_(site * context.settings.users_per_site()),
+      most_entries_(calls.application().most_entries()),
+      head_{.epoch = context.settings.epoch},
+      roll_(context.settings.servers),
+      places_(context.settings.users_per_site()) {
+  std::vector<bool> is_used;
+  for (const Entry& entry : entries) {
+    if (entry.is_empty()) continue;
+    const Line line = line_of(site, entry);
+    is_used.resize(std::max<std::size_t>(is_used.size(), entry.key + std::size_t{1}));
+    synced_.resize(is_used.size());
+    if (is_used[entry.key]) {
+      throw InputError(fmt::format(
+          "site-{}'s ledger has two entries with key {}. Only the last is to be kept", site, entry.key));
+    }
+    is_used[entry.key] = true;
+    load(entry.key, line);
+  }
+  for (auto key = static_cast<Key>(is_used.size()); key-- > 0;) {
+    if (!is_used[key]) free_keys_.push_back(key);
+  }
+  if (head_.epoch != context.settings.epoch) {
+    throw InputError(
+        fmt::format("site-{}'s ledger is of another pool or run, whose epoch_ns is {} and not {}", site,
+                    head_.epoch, context.settings.epoch));
+  }
+}
+
+void Ledger::load(Key key, const Line& line) {
+  if (const auto* head = std::get_if<Head>(&line)) {
+    head_ = *head;
+    head_key_ = key;
+  } else if (const auto* run = std::get_if<Run>(&line)) {
+    runs_[run->id] = {*run, key};
+  } else if (const auto* part = std::get_if<RollPart>(&line)) {
+    roll_keys_[part->first] = key;
+    for (std::size_t index = 0; index < RollPart::kServers && part->first + index < roll_.size(); ++index)
+      roll_[part->first + index] = part->boots[index];
+  } else if (const Span& span = std::get<Span>(line); !has_place(span.user)) {
+    throw InputError(
+        fmt::format("site-{}'s ledger has place {}, which is not the site's. It is of a pool with other "
+                    "carriers or users",
+                    site_, span.user));
+  } else {
+    keep({span, key});
+    synced_[key].next = span.next;
+  }
+}
+
+void Ledger::keep(const Keyed<Span>& span) {
+  Place& its = place(span.line.user);
+  if (span.line.kind == Kind::kFloor) {
+    its.floor = span.line.next;
+    its.floor_key = span.key;
+  } else if (span.line.has_digest()) {
+    its.digests.emplace(span.line.first, span);
+  } else {
+    its.ranges.push_back(span);
+  }
+}
+
+Ledger::Key Ledger::take_key() {
+  if (free_keys_.empty() && synced_.size() < most_entries_) {
+    free_keys_.push_back(static_cast<Key>(synced_.size()));
+    synced_.emplace_back();
+  }
+  while (free_keys_.empty()) erase_lowest();
+  const Key key = free_keys_.back();
+  free_keys_.pop_back();
+  synced_[key] = {calls_.last() + 1, 0};
+  return key;
+}
+
+// Half of the fullest place's spans, so that this is seldom needed.
+void Ledger::erase_lowest() {
+  const auto size_of = [](const Place& its) { return its.ranges.size() + its.digests.size(); };
+  Place& its = *std::ranges::max_element(places_, {}, size_of);
+  if (size_of(its) < 2) throw InputError("the application's most_entries is too low for a site of this pool");
+  std::vector<Seq> ends;
+  for (const auto& range : its.ranges) ends.push_back(range.line.next);
+  for (const auto& [seq, digest] : its.digests) ends.push_back(digest.line.next);
+  const auto middle = ends.begin() + (std::ssize(ends) - 1) / 2;
+  std::ranges::nth_element(ends, middle);
+  const auto is_erased = [&](const Keyed<Span>& span) {
+    if (span.line.next <= *middle) free_keys_.push_back(span.key);
+    return span.line.next <= *middle;
+  };
+  std::erase_if(its.ranges, is_erased);
+  std::erase_if(its.digests, [&](const auto& digest) { return is_erased(digest.second); });
+  if (!its.floor_key) {
+    its.floor_key = free_keys_.back();
+    free_keys_.pop_back();
+  }
+  its.floor = std::max(its.floor, *middle);
+  const auto user = static_cast<UserId>(first_user_ + (&its - places_.data()));
+  write(*its.floor_key, Span{.kind = Kind::kFloor, .user = user, .next = its.floor});
+}
+
+void Ledger::write(Key key, const Line& line) {
+  calls_.add();
+  calls_.application().note(entry_of(site_, key, line), context_.now);
+}
+
+void Ledger::set_head(const Head& head) {
+  if (head_key_ && head == head_) return;
+  if (!head_key_) head_key_ = take_key();
+  head_ = head;
+  write(*head_key_, head);
+}
+
+void Ledger::note_behind(Head::Behind how) {
+  Head head = head_;
+  head.behind = std::max(head.behind, how);
+  set_head(head);
+}
+
+const Run* Ledger::run(RunId id) const {
+  const auto found = runs_.find(id);
+  return found == runs_.end() ? nullptr : &found->second.line;
+}
+
+std::vector<Run> Ledger::runs() const {
+  std::vector<Run> all;
+  for (const auto& [id, run] : runs_) all.push_back(run.line);
+  return all;
+}
+
+void Ledger::set_run(Run run) {
+  auto found = runs_.find(run.id);
+  if (found == runs_.end()) {
+    for (const auto& [id, other] : runs_) run.order = std::max(run.order, other.line.order + 1);
+    // Unsettled runs share one roll, and are settled together. So one of many can be forgotten.
+    if (runs_.size() >= kMostRuns) {
+      const auto oldest = std::ranges::min_element(runs_, {}, [](const auto& other) {
+        return std::pair(!other.second.line.is_settled, other.second.line.order);
+      });
+      free_keys_.push_back(oldest->second.key);
+      runs_.erase(oldest);
+    }
+    found = runs_.emplace(run.id, Keyed<Run>{run, take_key()}).first;
+  } else if (std::exchange(found->second.line, run) == run) {
+    return;
+  }
+  write(found->second.key, run);
+}
+
+// Each server's part of a roll holds by itself, so the parts need not be saved together.
+void Ledger::set_roll(const std::vector<BootTag>& roll) {
+  for (std::size_t first = 0; first < roll.size(); first += RollPart::kServers) {
+    const auto boots = std::span(roll).subspan(first, std::min(RollPart::kServers, roll.size() - first));
+    if (std::equal(boots.begin(), boots.end(), &roll_[first])) continue;
+    RollPart part{static_cast<std::uint16_t>(first)};
+    std::ranges::copy(boots, part.boots.begin());
+    if (!roll_keys_.contains(first)) roll_keys_[first] = take_key();
+    write(roll_keys_[first], part);
+  }
+  roll_ = roll;
+}
+
+Entry Ledger::add(const Span& span) {
+  const auto is_continued = [&](const Keyed<Span>& other) {
+    const Span& last = other.line;
+    if (last.next != span.first || !span.moves_cursor()) return false;
+    if (last.kind == Kind::kVacant) return !span.has_digest();
+    return last.is_run_of_copies() && span.is_run_of_copies() && last.run == span.run &&
+           last.origin == span.origin;
+  };
+  auto ranges = std::views::reverse(place(span.user).ranges);
+  const auto last = std::ranges::find_if(ranges, is_continued);
+  Keyed<Span> kept{span};
+  if (last == ranges.end()) {
+    kept.key = take_key();
+    keep(kept);
+  } else {
+    if (last->line.kind == Kind::kTaken) kept.line.kind = Kind::kTaken;
+    kept.line.first = last->line.first;
+    kept.key = last->key;
+    *last = kept;
+  }
+  unsynced_.push_back({calls_.add(), kept.key, span.next});
+  return entry_of(site_, kept.key, kept.line);
+}
+
+void Ledger::follow_syncs() {
+  for (; !unsynced_.empty() && calls_.is_synced(unsynced_.front().call); unsynced_.pop_front()) {
+    const auto& [call, key, next] = unsynced_.front();
+    if (call >= synced_[key].began) synced_[key].next = next;
+  }
+}
+
+template <typename Visit>
+void Ledger::for_each_span(UserId user, Seq first, Seq next, Visit visit) const {
+  const Place& its = place(user);
+  for (const auto& range : its.ranges) {
+    if (range.line.first < next && (range.line.next > first || range.line.first == first)) visit(range);
+  }
+  for (auto one = its.digests.lower_bound(first); one != its.digests.end() && one->first < next; ++one)
+    visit(one->second);
+}
+
+Ledger::Listing Ledger::listing(const protocol::CopyId& copy) const {
+  Listing best = Listing::kAbsent;
+  for_each_span(copy.user, copy.seq, copy.seq + 1, [&](const Keyed<Span>& kept) {
+    const Span& span = kept.line;
+    if ((span.is_run_of_copies() || span.has_digest()) && span.run == copy.run && span.has(copy.seq))
+      best = std::max(best, copy.seq < synced_[kept.key].next ? Listing::kSynced : Listing::kUnsynced);
+  });
+  return best;
+}
+
+Ledger::Match Ledger::match(const protocol::CopyId& copy, RunId origin, std::uint64_t digest) const {
+  Match found{.may_repeat = copy.seq < place(copy.user).floor};
+  for_each_span(copy.user, copy.seq, copy.seq + 1, [&](const Keyed<Span>& kept) {
+    const Span& span = kept.line;
+    if (!span.has(copy.seq)) return;
+    found.is_gap |= span.is_gap();
+    found.is_marked |= span.is_marked && span.run == copy.run;
+    if (span.origin != origin) return;
+    found.may_repeat |= span.kind == Kind::kTaken;
+    found.is_same |= context_.planted(PlantedBug::kAnyDigest) ? span.has_digest() || span.kind == Kind::kTaken
+                                                              : span.has_digest() && span.digest == digest;
+  });
+  return found;
+}
+
+bool Ledger::is_accounted_for(const protocol::BlockId& block) const {
+  return block.seq < place(block.user).floor || match({0, block.user, block.seq}, 0, 0).is_gap;
+}
+
+std::optional<Ledger::Standing> Ledger::standing(UserId user, Generation generation) const {
+  const Seq end = first_seq(generation + 1);
+  Standing its{.cursor = first_seq(generation)};
+  for_each_span(user, its.cursor, end, [&](const Keyed<Span>& kept) {
+    const Span& span = kept.line;
+    if (!span.moves_cursor()) return;
+    its.cursor = std::max(its.cursor, span.next);
+    its.is_listed = true;
+    if (span.kind != Kind::kVacant) its.origin = span.origin;
+  });
+  if (!its.is_listed) its.cursor = std::max(its.cursor, place(user).floor);
+  return its.cursor < end ? std::optional(its) : std::nullopt;
+}
+
+std::vector<Generation> Ledger::open_generations(UserId user) const {
+  std::set<Generation> listed;
+  for_each_span(user, 0, ~Seq{0}, [&](const Keyed<Span>& kept) {
+    const Span& span = kept.line;
+    if (span.moves_cursor() && (count_of(span.next) > 0 || span.next == span.first))
+      listed.insert(generation_of(span.next));
+  });
+  std::erase_if(listed, [&](Generation generation) { return !standing(user, generation); });
+  return {listed.begin(), listed.end()};
+}
+
+Generation Ledger::top(UserId user) const {
+  const Place& its = place(user);
+  Seq highest = std::max(first_seq(head_.base), its.floor);
+  for (const auto& range : its.ranges) highest = std::max(highest, range.line.next);
+  if (!its.digests.empty()) highest = std::max(highest, its.digests.rbegin()->first);
+  return generation_of(highest);
+}
+
+bool Ledger::has_passed(UserId user, Seq begun, RunId run) const {
+  bool has = false;
+  for_each_span(user, first_seq(generation_of(begun)), last_seq_of(begun), [&](const Keyed<Span>& kept) {
+    const Span& span = kept.line;
+    has |= span.kind == Kind::kHole ||
+           (span.moves_cursor() && span.kind != Kind::kGone && span.run != run && span.next > begun);
+  });
+  return has;
+}
+
+std::vector<std::pair<Span, std::int64_t>> Ledger::missing() const {
+  std::vector<std::pair<Span, std::int64_t>> gaps;
+  for (const Place& its : places_) {
+    for (const auto& [gap, key] : its.ranges) {
+      if (!gap.is_missing) continue;
+      auto blocks = static_cast<std::int64_t>(gap.next - gap.first);
+      for (auto late = its.digests.lower_bound(gap.first);
+           late != its.digests.end() && late->first < gap.next; late = its.digests.upper_bound(late->first))
+        --blocks;
+      gaps.emplace_back(gap, blocks);
+    }
+  }
+  return gaps;
+}
+
+void Ledger::end_missing(const Span& gap) {
+  for (auto& [span, key] : place(gap.user).ranges) {
+    if (span.first == gap.first && std::exchange(span.is_missing, false)) write(key, span);
+  }
+}
+
+}  // namespace ranpool::upper

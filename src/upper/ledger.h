@@ -1,0 +1,132 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "protocol/messages.h"
+#include "upper/calls.h"
+#include "upper/lines.h"
+
+namespace ranpool::upper {
+
+/// One site's ledger, as the application has it or is about to. Every change goes to the application at once,
+/// and any prefix of the changes is a ledger that can be started from.
+class Ledger {
+ public:
+  /// The first two outlive it. Throws InputError if an entry is damaged, or of another pool.
+  Ledger(protocol::Context& context, Calls& calls, int site, std::span<const Entry> entries);
+
+  int site() const { return site_; }
+  UserId first_user() const { return first_user_; }
+  UserId end_user() const { return first_user_ + static_cast<UserId>(places_.size()); }
+  bool has_place(UserId user) const { return user - first_user_ < places_.size(); }
+  /// Whether it knows of no run and no block.
+  bool is_blank() const { return runs_.empty(); }
+
+  const Head& head() const { return head_; }
+  void set_head(const Head& head);
+  void note_behind(Head::Behind how);
+
+  /// Null if the ledger does not know it. Only the last kMostRuns are kept.
+  const Run* run(RunId id) const;
+  void set_run(Run run);
+  std::vector<Run> runs() const;
+
+  /// By server.
+  const std::vector<BootTag>& roll() const { return roll_; }
+  void set_roll(const std::vector<BootTag>& roll);
+
+  /// Adds the span, or lengthens the one that it continues. The caller gives the entry to the application at
+  /// once.
+  Entry add(const Span& span);
+  void note(const Span& span) { calls_.application().note(add(span), context_.now); }
+  /// Once a slot.
+  void follow_syncs();
+
+  enum class Listing : std::uint8_t { kAbsent, kUnsynced, kSynced };
+  Listing listing(const protocol::CopyId& copy) const;
+  /// What the ledger has under the number of a copy that it does not list.
+  struct Match {
+    bool is_same = false;     ///< a block of that user with this digest
+    bool may_repeat = false;  ///< or one with no digest to compare
+    bool is_gap = false;
+    bool is_marked = false;  ///< the copy's own run had marked that gap
+  };
+  Match match(const protocol::CopyId& copy, RunId origin, std::uint64_t digest) const;
+
+  /// Whether the number lies in a gap, or below the floor.
+  bool is_accounted_for(const protocol::BlockId& block) const;
+
+  /// A user that has not ended.
+  struct Standing {
+    Seq cursor = 0;
+    std::optional<RunId> origin;  ///< none until it has a block or a gap
+    bool is_listed = false;       ///< it has a span, and so is found again after a restart
+  };
+  std::optional<Standing> standing(UserId user, Generation generation) const;
+  /// Those that are listed and have not ended.
+  std::vector<Generation> open_generations(UserId user) const;
+  /// The highest that the place's users may have been given.
+  Generation top(UserId user) const;
+  /// Whether the user's stream went on beyond `begun` without that run, or was given up for an orphan's.
+  bool has_passed(UserId user, Seq begun, RunId run) const;
+
+  /// The gaps that are `is_missing`, each with how many of its blocks have not come since.
+  std::vector<std::pair<Span, std::int64_t>> missing() const;
+  void end_missing(const Span& gap);
+
+ private:
+  static constexpr std::size_t kMostRuns = 64;
+  using Key = std::uint32_t;
+  template <typename T>
+  struct Keyed {
+    T line;
+    Key key = 0;
+  };
+  struct Place {
+    std::vector<Keyed<Span>> ranges;          ///< in the order made, so the busy one is last
+    std::multimap<Seq, Keyed<Span>> digests;  ///< by number. A fault can leave thousands
+    Seq floor = 0;
+    std::optional<Key> floor_key;
+  };
+  /// By key: how far the span is synced.
+  struct Synced {
+    Calls::Number began = 0;
+    Seq next = 0;
+  };
+  struct Unsynced {
+    Calls::Number call = 0;
+    Key key = 0;
+    Seq next = 0;
+  };
+
+  Place& place(UserId user) { return places_[user - first_user_]; }
+  const Place& place(UserId user) const { return places_[user - first_user_]; }
+  void load(Key key, const Line& line);
+  void keep(const Keyed<Span>& span);
+  Key take_key();
+  void erase_lowest();
+  void write(Key key, const Line& line);
+  /// Calls `visit(keyed span)` for each that reaches into the numbers from `first` up to `next`.
+  template <typename Visit>
+  void for_each_span(UserId user, Seq first, Seq next, Visit visit) const;
+
+  protocol::Context& context_;
+  Calls& calls_;
+  int site_;
+  UserId first_user_;
+  std::size_t most_entries_;
+  Head head_;
+  std::optional<Key> head_key_;
+  std::map<RunId, Keyed<Run>> runs_;
+  std::vector<BootTag> roll_;
+  std::map<std::size_t, Key> roll_keys_;  ///< by first server
+  std::vector<Place> places_;
+  std::vector<Synced> synced_;
+  /// An erased entry stays with the application until its key is used again, which is harmless.
+  std::vector<Key> free_keys_;
+  std::deque<Unsynced> unsynced_;
+};
+
+}  // namespace ranpool::upper

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <variant>
+
+#include "base/wire.h"
+#include "upper/application.h"
+
+/// What the entries of a site's ledger say. Their layout is a stored format.
+namespace ranpool::upper {
+
+/// One to a ledger.
+struct Head {
+  /// Whether the application lacks what an earlier one had synced. It pages until `ranpool pool accept`.
+  enum class Behind : std::uint8_t { kNo, kGoneBack, kBeganEmpty };
+  std::int64_t epoch = 0;
+  /// The store has one of these two values, unless another ledger has taken a turn. `turn` is `last_turn`'s.
+  std::uint32_t turn = 0;
+  std::uint64_t last_turn = 0;
+  std::uint64_t next_turn = 0;
+  RunId present = 0;    ///< none before the first run, and after the site's removal
+  Generation base = 0;  ///< the users of all earlier generations have lost their site
+  Behind behind = Behind::kNo;
+  constexpr auto fields() { return std::tie(epoch, turn, last_turn, next_turn, present, base, behind); }
+  bool operator==(const Head&) const = default;
+};
+
+struct Run {
+  RunId id = 0;
+  std::uint32_t order = 0;  ///< in which the ledger came to know them
+  bool is_sealed = false;
+  bool is_settled = false;  ///< nothing that it acknowledged can be missing unnoticed
+  constexpr auto fields() { return std::tie(id, order, is_sealed, is_settled); }
+  bool operator==(const Run&) const = default;
+};
+
+/// A server's boot as a roll has it. 0 is a server that the site may not use.
+using BootTag = std::uint32_t;
+
+/// Some servers of the roll, from `first` on.
+struct RollPart {
+  static constexpr std::size_t kServers = 11;
+  std::uint16_t first = 0;
+  std::array<BootTag, kServers> boots = {};
+  constexpr auto fields() { return std::tie(first, boots); }
+};
+
+/// What became of a place's numbers from `first` up to `next`. A user's cursor is the end of its last span,
+/// and it has ended once that reaches the next generation. So one entry says all that one call did.
+struct Span {
+  enum class Kind : std::uint8_t {
+    kTaken,  ///< lists the run's copies. It may run on through users that left, and blocks that were given up
+    kVoid,   ///< the same, if none of them was delivered
+    kDigest,    ///< lists one copy that was delivered in order, and has its digest
+    kLate,      ///< the same for one that came late, or had come already from another run. It moves no cursor
+    kGone,      ///< a gap in a user that still has its site
+    kHole,      ///< a gap in one that has not
+    kEnd,       ///< the end of such a user. Like a gap, it lists no copy
+    kVacant,    ///< a user that has sent nothing yet, whose origin is not known
+    kImported,  ///< a cursor of a release before 0.7.0
+    kFloor,     ///< spans that end at `next` or below may have been erased
+  };
+  Kind kind = Kind::kTaken;
+  UserId user = 0;
+  RunId run = 0;  ///< of a gap: whose mark had passed it, if `is_marked`
+  RunId origin = 0;
+  Seq first = 0;
+  Seq next = 0;
+  std::uint64_t digest = 0;
+  bool is_marked = false;   ///< a gap of blocks that are known to have been acknowledged
+  bool is_missing = false;  ///< and that a silent server may have, so that they are not yet counted as lost
+  constexpr auto fields() {
+    return std::tie(kind, user, run, origin, first, next, digest, is_marked, is_missing);
+  }
+
+  bool has(Seq seq) const { return first <= seq && seq < next; }
+  bool is_run_of_copies() const { return kind == Kind::kTaken || kind == Kind::kVoid; }
+  bool has_digest() const { return kind == Kind::kDigest || kind == Kind::kLate; }
+  bool is_gap() const { return kind == Kind::kGone || kind == Kind::kHole; }
+  bool moves_cursor() const { return kind != Kind::kLate && kind != Kind::kFloor; }
+};
+
+/// The index is stored, so add only at the end.
+using Line = std::variant<Head, Run, RollPart, Span>;
+
+Entry entry_of(int site, std::uint32_t key, const Line& line);
+/// Throws InputError unless the entry is as `entry_of` made it for that site.
+Line line_of(int site, const Entry& entry);
+
+}  // namespace ranpool::upper

@@ -1,0 +1,397 @@
+#include "upper/places.h"
+
+#include <bit>
+
+#include "protocol/block_check.h"
+
+namespace ranpool::upper {
+namespace {
+
+using node::Counter;
+using protocol::PlantedBug;
+
+constexpr int kWantedPerRound = 128;
+// One slow sync can end thousands of users, and grants would wait behind them on a thin link.
+constexpr int kVacanciesPerRound = 256;
+// A new run's copy may come before its first notice.
+constexpr Slot kRivalPatience = slot_at(millis(20));
+constexpr Slot kLongWait = slot_at(millis(100));
+
+}  // namespace
+
+Places::Places(protocol::Context& context, Calls& calls, Ledger& ledger, Handing& handing, const Boots& boots,
+               Census& census)
+    : context_(context),
+      calls_(calls),
+      ledger_(ledger),
+      handing_(handing),
+      boots_(boots),
+      census_(census),
+      places_(context.settings.users_per_site()) {
+  for (UserId user = ledger.first_user(); user < ledger.end_user(); ++user) {
+    for (const Generation generation : ledger.open_generations(user)) {
+      open({user, generation});
+      if (generation < ledger.head().base) orphan({user, generation});
+    }
+  }
+}
+
+Stream* Places::find(Name name) {
+  auto& streams = place(name.first).streams;
+  const auto found = streams.find(name.second);
+  return found == streams.end() ? nullptr : &found->second;
+}
+
+Stream* Places::open(Name name) {
+  if (Stream* stream = find(name)) return stream;
+  const auto& [user, generation] = name;
+  const std::optional<Ledger::Standing> standing = ledger_.standing(user, generation);
+  return standing ? &place(user).streams.try_emplace(generation, handing_, user, *standing).first->second
+                  : nullptr;
+}
+
+Stream* Places::claimed(UserId user) {
+  const std::optional<Claim>& claim = place(user).claim;
+  return claim && claim->is_marked ? find({user, claim->generation}) : nullptr;
+}
+
+void Places::doubt(Name name) {
+  // The site's last attempts may still be decoding.
+  const Slot since = boots_.now() + slot_at(context_.timing.deadline);
+  if (doubts_.try_emplace(name, Doubt{since}).second && doubts_.size() == 1) census_.hurry(since);
+}
+
+void Places::orphan(Name name) {
+  Stream& stream = *find(name);
+  if (stream.is_orphan()) return;
+  doubts_.erase(name);
+  doubt(name);
+  stream.orphan();
+  tidy(name);
+}
+
+void Places::tidy(Name name) {
+  Place& its = place(name.first);
+  const Stream* stream = find(name);
+  if (stream == nullptr) return;
+  if (!doubts_.empty() && (stream->has_ended() || !stream->is_in_doubt())) doubts_.erase(name);
+  if (!stream->has_ended()) return;
+  its.streams.erase(name.second);
+  // Only a Leave ends a user that the site has.
+  if (its.claim && its.claim->is_marked && its.claim->generation == name.second)
+    vacate(name, std::min(its.claim->mark, last_seq_of(first_seq(name.second))));
+}
+
+Places::Reply Places::on_copy(const Copy& copy, bool is_void) {
+  const protocol::CopyId& id = copy.id;
+  const Name name{id.user, generation_of(id.seq)};
+  Stream* stream = find(name);
+  if (stream != nullptr && stream->add_holders(id, copy.holders)) return Reply::kNothing;
+  if (const Ledger::Listing listing = ledger_.listing(id); listing != Ledger::Listing::kAbsent)
+    return listing == Ledger::Listing::kSynced ? Reply::kConfirm : Reply::kNothing;
+  if (is_void && stream != nullptr && id.seq >= stream->cursor()) return Reply::kConfirm;
+  if (copy.bytes.empty()) return Reply::kLacking;
+  if (!protocol::block_check_passes(id.user, id.seq, copy.bytes) &&
+      !context_.planted(PlantedBug::kSkipBlockCheck))
+    return Reply::kBadBlock;
+
+  const std::optional<Claim>& claim = place(id.user).claim;
+  if (stream == nullptr && open(name) != nullptr) {
+    // A later generation of the present run's is one whose first mark is on its way.
+    if (name.second < (claim ? claim->generation : ledger_.head().base) ||
+        (claim && name.second > claim->generation && copy.origin.run != present()))
+      orphan(name);
+    stream = find(name);
+  }
+  if (stream == nullptr) {
+    handing_.pass(copy, false);
+    return Reply::kNothing;
+  }
+  stream->on_copy(copy);
+  if (id.run != present() && stream == claimed(id.user) && id.seq >= claim->begun)
+    rivalled_.try_emplace(id.user, boots_.now());
+  tidy(name);
+  return Reply::kNothing;
+}
+
+Generation Places::top(UserId user) {
+  const auto& streams = place(user).streams;
+  return std::max(ledger_.top(user), streams.empty() ? 0 : streams.rbegin()->first);
+}
+
+void Places::set_claim(UserId user, const Claim& claim) {
+  Place& its = place(user);
+  its.claim = claim;
+  rivalled_.erase(user);
+  for (auto next = its.streams.begin(); next != its.streams.end();) {
+    if (const Generation other = (next++)->first; other != claim.generation) orphan({user, other});
+  }
+  if (std::exchange(its.attached, claim.generation) != claim.generation)
+    calls_.application().attached({user, claim.generation});
+}
+
+void Places::vacate(Name name, Seq left_at) {
+  const UserId user = name.first;
+  Generation next = std::max(top(user), name.second + 1);
+  // The run may have that one already, if this is for a replay of its old mark.
+  if (const Stream* stream = find({user, next});
+      stream != nullptr && (stream->is_orphan() || stream->origin().value_or(present()) != present()))
+    ++next;
+  if (next > ledger_.top(user))
+    ledger_.note(
+        {.kind = Span::Kind::kVacant, .user = user, .first = first_seq(next), .next = first_seq(next)});
+  set_claim(user, {.generation = next, .offered_by = calls_.last(), .left_at = left_at});
+  owe(user);
+}
+
+Stream* Places::claim(const protocol::Splice& mark) {
+  const UserId user = mark.block.user;
+  const Name name{user, generation_of(mark.block.seq)};
+  const std::optional<Claim>& known = place(user).claim;
+  if (known && known->is_marked && known->generation == name.second) return find(name);
+  // Within a run generations only rise.
+  if (known && name.second < known->generation) {
+    if (!known->is_marked) owe(user);
+    return nullptr;
+  }
+  // A site is given a generation only once the application has synced that.
+  if (name.second > ledger_.top(user)) ledger_.note_behind(Head::Behind::kGoneBack);
+  const Seq begun = std::max(mark.next, first_seq(name.second));
+  Stream* stream = open(name);
+  if (stream == nullptr || stream->is_orphan() || stream->origin().value_or(mark.origin) != mark.origin ||
+      stream->has_marks_beside(present(), begun) || ledger_.has_passed(user, begun, present())) {
+    if (stream != nullptr && !stream->is_orphan()) context_.count(Counter::users_disowned);
+    vacate(name);
+    return nullptr;
+  }
+  set_claim(user, {.generation = name.second, .is_marked = true, .begun = begun});
+  stream->set_origin(mark.origin);
+  if (stream->has_copies_beside(present(), begun)) rivalled_.try_emplace(user, boots_.now());
+  return stream;
+}
+
+Stream* Places::take_mark(const protocol::Splice& mark, Seq until) {
+  const auto& [user, seq] = mark.block;
+  const Name name{user, generation_of(seq)};
+  Stream* stream = claim(mark);
+  if (stream == nullptr) {
+    // It still vouches for its own blocks of a user that it has lost.
+    if (Stream* lost = find(name); lost != nullptr && lost->origin().value_or(mark.origin) == mark.origin)
+      lost->on_mark(present(), first_seq(name.second), seq);
+    tidy(name);
+    return nullptr;
+  }
+  Place& its = place(user);
+  its.claim->mark = std::max(its.claim->mark, until);
+  stream->on_mark(present(), first_seq(name.second), seq);
+  if (stream->safe() >= seq) owe(user);
+  if (stream->cursor() < stream->mark() && !std::exchange(its.is_lagging, true)) lagging_.push_back({user});
+  tidy(name);
+  return find(name);
+}
+
+void Places::on_mark(const protocol::Splice& mark, protocol::RunOutbox& outbox) {
+  if (take_mark(mark, mark.block.seq) != nullptr) outbox.add(protocol::Mark{mark.block});
+}
+
+void Places::on_leave(const protocol::Splice& mark, protocol::RunOutbox& outbox) {
+  const auto& [user, seq] = mark.block;
+  const Name name{user, generation_of(seq)};
+  if (Stream* stream = take_mark(mark, seq)) stream->on_leave(present(), seq);
+  tidy(name);
+  if (Stream* later = claimed(user); later != nullptr && later != find(name) &&
+                                     count_of(later->cursor()) > 0 &&
+                                     context_.planted(PlantedBug::kTrustOldLeave)) {
+    later->on_leave(present(), later->cursor());
+    tidy({user, place(user).claim->generation});
+  }
+  // A Leave is repeated until its Vacancy, which waits for a sync. The site's downlink must not.
+  if (place(user).claim->generation > name.second) outbox.add(protocol::Mark{mark.block});
+}
+
+void Places::on_given_up(const protocol::GivenUp& given_up, protocol::RunOutbox& outbox) {
+  const auto& [user, seq] = given_up.mark.block;
+  Stream* stream = take_mark(given_up.mark, given_up.until);
+  if (stream == nullptr) return;
+  outbox.add(protocol::Mark{{user, seq}});
+  stream->on_given_up(present(), seq, given_up.until);
+  tidy({user, generation_of(seq)});
+}
+
+void Places::on_old_mark(const protocol::OldMark& mark) {
+  const auto& [run, user, seq] = mark.block;
+  const Name name{user, generation_of(seq)};
+  if (Stream* stream = find(name)) stream->on_mark(run, seq, mark.next);
+  tidy(name);
+}
+
+void Places::on_gone(const protocol::Gone& gone) {
+  const auto& [user, seq] = gone.block;
+  const Name name{user, generation_of(seq)};
+  Stream* stream = find(name);
+  if (stream == nullptr || stream->cursor() != seq) return;
+  doubt(name);
+  stream->on_gone(gone.next);
+  tidy(name);
+}
+
+void Places::on_run() {
+  for (Place& its : places_) its.claim.reset();
+  rivalled_.clear();
+}
+
+Generation Places::orphan_all(Generation least) {
+  Generation next = least;
+  for (UserId user = ledger_.first_user(); user < ledger_.end_user(); ++user) {
+    Place& its = place(user);
+    // One that has sent nothing ends too, since it may have had downlink.
+    if (present() != 0) open({user, its.claim ? its.claim->generation : ledger_.top(user)});
+    next = std::max(next, top(user) + 1);
+    its.claim.reset();
+    for (auto stream = its.streams.begin(); stream != its.streams.end();) {
+      const Generation generation = (stream++)->first;
+      // So that a later life ends it.
+      if (const auto standing = ledger_.standing(user, generation); standing && !standing->is_listed) {
+        ledger_.note(
+            {.kind = Span::Kind::kVacant, .user = user, .first = standing->cursor, .next = standing->cursor});
+      }
+      orphan({user, generation});
+    }
+  }
+  return next;
+}
+
+void Places::attach_all(Generation generation) {
+  for (UserId user = ledger_.first_user(); user < ledger_.end_user(); ++user)
+    set_claim(user, {.generation = generation, .offered_by = calls_.last()});
+}
+
+void Places::on_seal(RunId run) {
+  for (Place& its : places_) {
+    for (auto& [generation, stream] : its.streams) stream.on_seal(run);
+  }
+}
+
+bool Places::has_all_marked() const {
+  return std::ranges::all_of(places_, [](const Place& its) {
+    const auto stream = its.claim ? its.streams.find(its.claim->generation) : its.streams.end();
+    return stream == its.streams.end() || stream->second.cursor() >= stream->second.mark();
+  });
+}
+
+bool Places::has_users() const {
+  return std::ranges::any_of(places_, [](const Place& its) {
+    return std::ranges::any_of(its.streams, [](const auto& stream) { return !stream.second.is_orphan(); });
+  });
+}
+
+bool Places::has_orphans() const {
+  return std::ranges::any_of(doubts_, [&](const auto& doubt) {
+    const auto& [user, generation] = doubt.first;
+    return places_[user - ledger_.first_user()].streams.at(generation).is_orphan();
+  });
+}
+
+void Places::on_freed(const protocol::CopyId& copy) {
+  const Name name{copy.user, generation_of(copy.seq)};
+  const std::optional<Claim>& claim = place(copy.user).claim;
+  // The site's marks say how far its own user has come.
+  if ((claim ? name.second == claim->generation : name.second >= ledger_.head().base) ||
+      open(name) == nullptr)
+    return;
+  find(name)->on_freed(copy.seq + 1);
+  orphan(name);
+}
+
+bool Places::judge(const Census::Answers& answers, bool is_settled) {
+  bool has_moved = false;
+  for (auto next = doubts_.begin(); next != doubts_.end();) {
+    const auto [name, doubt] = *next++;
+    // It needs another round soon.
+    has_moved |= doubt.since > answers.asked;
+    if (doubt.since > answers.asked) continue;
+    Stream& stream = *find(name);
+    const auto held = answers.lowest.find(name);
+    has_moved |= held != answers.lowest.end();
+    stream.skip(held == answers.lowest.end() ? std::nullopt : std::optional(held->second), answers.has_all,
+                is_settled);
+    tidy(name);
+  }
+  return has_moved;
+}
+
+void Places::end_settled() {
+  for (auto next = doubts_.begin(); next != doubts_.end();) {
+    const Name name = (next++)->first;
+    if (name.second >= ledger_.head().base) continue;
+    find(name)->skip(std::nullopt, true, true);
+    tidy(name);
+  }
+}
+
+std::int64_t Places::count_overdue() {
+  std::int64_t count = 0;
+  for (auto& [name, doubt] : doubts_)
+    count += boots_.now() > doubt.since + kLongWait && !std::exchange(doubt.is_counted, true) ? 1 : 0;
+  return count;
+}
+
+void Places::owe(UserId user) {
+  if (!std::exchange(place(user).is_owed, true)) owed_.push_back(user);
+}
+
+void Places::follow_syncs() {
+  handing_.follow_syncs([&](UserId user, Seq cursor) {
+    Stream* stream = find({user, generation_of(cursor - 1)});
+    if (stream == nullptr) return;
+    stream->on_safe(cursor);
+    if (stream == claimed(user)) owe(user);
+  });
+}
+
+void Places::disown_rivalled(Slot heard) {
+  for (auto next = rivalled_.begin(); next != rivalled_.end();) {
+    const auto [user, since] = *next++;
+    if (heard <= since + kRivalPatience) continue;
+    rivalled_.erase(user);
+    const Stream* stream = claimed(user);
+    if (stream == nullptr || !stream->has_copies_beside(present(), place(user).claim->begun)) continue;
+    context_.count(Counter::users_disowned);
+    vacate({user, place(user).claim->generation});
+  }
+}
+
+void Places::tell_safe(protocol::RunOutbox& outbox) {
+  int vacancies = 0;
+  std::erase_if(owed_, [&](UserId user) {
+    const std::optional<Claim>& claim = place(user).claim;
+    if (claim && !claim->is_marked) {
+      if (!calls_.is_synced(claim->offered_by) || ++vacancies > kVacanciesPerRound) return false;
+      outbox.add(protocol::Vacancy{{user, first_seq(claim->generation)}, claim->left_at});
+    } else if (const Seq safe = claim ? std::min(claimed(user)->safe(), claim->mark) : 0;
+               count_of(safe) > 0) {
+      outbox.add(protocol::Safe{{user, safe}});
+    }
+    place(user).is_owed = false;
+    return true;
+  });
+}
+
+void Places::want_missing(protocol::RunOutbox& outbox) {
+  std::erase_if(lagging_, [&](const Lagging& lagging) {
+    const Stream* stream = claimed(lagging.user);
+    return !(place(lagging.user).is_lagging = stream != nullptr && stream->cursor() < stream->mark());
+  });
+  int wanted = 0;
+  auto next = lagging_.begin();
+  for (; next != lagging_.end() && wanted < kWantedPerRound; ++next) {
+    const Stream& stream = *claimed(next->user);
+    if (std::exchange(next->cursor, stream.cursor()) != stream.cursor()) continue;
+    const protocol::Want want{{next->user, stream.cursor()}, stream.missing()};
+    outbox.add(want);
+    wanted += std::popcount(want.missing);
+  }
+  std::rotate(lagging_.begin(), next, lagging_.end());
+}
+
+}  // namespace ranpool::upper

@@ -1,0 +1,123 @@
+#pragma once
+
+#include <set>
+
+#include "protocol/run_outbox.h"
+#include "upper/census.h"
+#include "upper/stream.h"
+
+namespace ranpool::upper {
+
+/// One site's places: which user the present run has on each, the streams of all users that have not ended,
+/// and what the site is owed about them.
+class Places {
+ public:
+  /// The arguments outlive it.
+  Places(protocol::Context& context, Calls& calls, Ledger& ledger, Handing& handing, const Boots& boots,
+         Census& census);
+
+  /// What a holder of the copy is to be told, if anything.
+  enum class Reply : std::uint8_t { kNothing, kConfirm, kLacking, kBadBlock };
+  /// Without its bytes, it is a reminder. `is_void`: its run is sealed, and the application has synced that.
+  Reply on_copy(const Copy& copy, bool is_void);
+
+  // The present run's word.
+  void on_mark(const protocol::Splice& mark, protocol::RunOutbox& outbox);
+  void on_leave(const protocol::Splice& mark, protocol::RunOutbox& outbox);
+  void on_given_up(const protocol::GivenUp& given_up, protocol::RunOutbox& outbox);
+  void on_old_mark(const protocol::OldMark& mark);
+  void on_gone(const protocol::Gone& gone);
+
+  /// Another run is the present one, and will say which users it has.
+  void on_run();
+  /// The site has lost all of its users. Returns a generation, `least` or later, that no place has had.
+  Generation orphan_all(Generation least);
+  /// The present run has users of that generation on all places.
+  void attach_all(Generation generation);
+  void on_seal(RunId run);
+  /// Whether the application has been given every block below the present run's marks.
+  bool has_all_marked() const;
+  bool has_users() const;
+  bool has_orphans() const;
+
+  /// Whether a stream waits for the servers' answers.
+  bool has_doubts() const { return !doubts_.empty(); }
+  /// A server has freed a copy that the ledger lacks.
+  void on_freed(const protocol::CopyId& copy);
+  /// Moves those streams on. Returns whether any did.
+  bool judge(const Census::Answers& answers, bool is_settled);
+  /// The same with no answers, for the users of runs that are all settled.
+  void end_settled();
+  /// Returns how many streams have waited long for the servers, and were not counted before.
+  std::int64_t count_overdue();
+
+  /// Once a slot.
+  void follow_syncs();
+  /// The site was heard at that tick, so it is not its successor whose copies wait.
+  void disown_rivalled(Slot heard);
+  void tell_safe(protocol::RunOutbox& outbox);
+  void want_missing(protocol::RunOutbox& outbox);
+
+ private:
+  using Name = std::pair<UserId, Generation>;
+  /// The present run's user of a place.
+  struct Claim {
+    Generation generation = 0;
+    bool is_marked = false;  ///< otherwise it is only offered, as below
+    Seq begun = 0;           ///< as `next` in a Splice
+    Seq mark = 0;            ///< with what is given up just above it
+    Calls::Number offered_by = 0;
+    Seq left_at = 0;  ///< as `safe` in a Vacancy
+  };
+  struct Place {
+    std::map<Generation, Stream> streams;
+    std::optional<Claim> claim;
+    std::optional<Generation> attached;  ///< as the application was told
+    bool is_owed = false;
+    bool is_lagging = false;
+  };
+  /// A user whose cursor was below its mark.
+  struct Lagging {
+    UserId user = 0;
+    std::optional<Seq> cursor = {};  ///< at the last look
+  };
+  struct Doubt {
+    Slot since = 0;
+    bool is_counted = false;
+  };
+
+  Place& place(UserId user) { return places_[user - ledger_.first_user()]; }
+  RunId present() const { return ledger_.head().present; }
+  Stream* find(Name name);
+  /// The same, but it makes one for a user that has not ended.
+  Stream* open(Name name);
+  /// The stream of the user that the present run has marked.
+  Stream* claimed(UserId user);
+  /// Null if the run's user is over.
+  Stream* claim(const protocol::Splice& mark);
+  Stream* take_mark(const protocol::Splice& mark, Seq until);
+  /// Offers the present run a user after that one.
+  void vacate(Name name, Seq left_at = 0);
+  void set_claim(UserId user, const Claim& claim);
+  Generation top(UserId user);
+  void orphan(Name name);
+  void doubt(Name name);
+  /// After any call that may have ended the stream, or its doubt.
+  void tidy(Name name);
+  void owe(UserId user);
+
+  protocol::Context& context_;
+  Calls& calls_;
+  Ledger& ledger_;
+  Handing& handing_;
+  const Boots& boots_;
+  Census& census_;
+  std::vector<Place> places_;
+  std::map<Name, Doubt> doubts_;
+  std::map<UserId, Slot>
+      rivalled_;  ///< since when another run's copy has waited among a claimed user's new numbers
+  std::vector<UserId> owed_;
+  std::vector<Lagging> lagging_;
+};
+
+}  // namespace ranpool::upper

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "protocol/run_outbox.h"
+#include "upper/boots.h"
+#include "upper/ledger.h"
+
+namespace ranpool::upper {
+
+/// Keeps the ledger's roll true: whatever the site has acknowledged and the application lacks was held by
+/// servers of that roll, in its boots or later ones. So a server is saved before the site may use it, and a
+/// later boot, or a server's leaving, only once the site has echoed that all it sent before is safe.
+class RollCall {
+ public:
+  /// The arguments outlive it.
+  RollCall(protocol::Context& context, Calls& calls, Ledger& ledger, const Boots& boots)
+      : context_(context), calls_(calls), ledger_(ledger), boots_(boots) {}
+
+  /// An echo is good only for the run that was sent the roll. If `is_clean`, nothing that is acknowledged can
+  /// be missing, so no echo is needed.
+  void on_run(bool is_clean);
+  /// For each of the run's notices. The echo counts only if the site's earlier runs are settled, since they
+  /// share the roll.
+  void on_echo(const protocol::RollEcho& echo, bool are_earlier_settled, protocol::RunOutbox& outbox);
+
+ private:
+  void draw();
+
+  protocol::Context& context_;
+  Calls& calls_;
+  Ledger& ledger_;
+  const Boots& boots_;
+  std::uint64_t changes_ = 0;
+  std::uint32_t number_ = 0;
+  std::map<std::uint32_t, std::vector<BootTag>> unsaved_;  ///< by number
+  std::vector<std::uint8_t> members_;                      ///< of the last, as in protocol::Roll
+  Calls::Number saved_by_ = 0;
+};
+
+}  // namespace ranpool::upper

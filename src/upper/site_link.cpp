@@ -1,0 +1,247 @@
+#include "upper/site_link.h"
+
+namespace ranpool::upper {
+namespace {
+
+using namespace protocol;  // NOLINT(google-build-using-namespace): this file routes its messages
+using Phase = PairNotice::Phase;
+
+// Echoes only spare the site from repeating itself, so they can wait to share a datagram.
+constexpr Slot kEchoSlots = 4;
+// A block is released before its mark is reported, so one that is this much later has met a fault.
+constexpr Slot kWantSlots = 8;
+// A site that is removed while it runs reports until it has drained, and is left to do so.
+constexpr Slot kSilentSlots = slot_at(millis(100));
+// So that a site which starts with the pool has all servers in its first roll.
+constexpr Slot kServersPatience = slot_at(millis(20));
+
+}  // namespace
+
+SiteLink::SiteLink(const Shared& shared, int site, Pair pair, std::span<const Entry> entries)
+    : context_(shared.context),
+      calls_(shared.calls),
+      servers_(shared.servers),
+      boots_(shared.boots),
+      duty_(context_.host.duty(NodeId::site(site))),
+      outbox_(context_, NodeId::site(site)),
+      ledger_(context_, calls_, site, entries),
+      notice_{slot_at(kLongAgo), pair} {}
+
+bool SiteLink::on_release(NodeId server, const Release& release, Bytes block) {
+  if (!is_own(release.block.block()) || (release.other_holder && !context_.is_server(release.other_holder)))
+    return false;
+  // A holder keeps releasing only while it hears from this node.
+  Outbox& outbox = servers_.to(server, index());
+  const Copy copy{release.block, release.origin, block,
+                  release.slot,  release.snr,    {server, release.other_holder}};
+  const Places::Reply reply = places_.on_copy(copy, is_sealed(copy.id.run) && calls_.is_synced(recorded_by_));
+  if (reply == Places::Reply::kConfirm) handing_.confirm(copy.id, copy.holders);
+  if (reply == Places::Reply::kLacking) outbox.add(Lacking{copy.id});
+  return reply != Places::Reply::kBadBlock;
+}
+
+bool SiteLink::on_datagram(const node::Datagram& datagram) {
+  Reading reading;
+  return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+    if (type == PairNotice::kType && reading.run != 0) {
+      return for_each_entry<PairNotice>(payload, [&](const PairNotice& notice) {
+        context_.host.history().record(history::Report(outbox_.to(), datagram.envelope.boot, notice.slot));
+        return on_notice(reading, notice);
+      });
+    }
+    return on_message(reading, type, payload);
+  });
+}
+
+bool SiteLink::on_message(Reading& reading, std::uint8_t type, Bytes payload) {
+  if (type == RunContext::kType)
+    return for_each_entry<RunContext>(payload, [&](const RunContext& context) { reading = {context.run}; });
+  if (reading.run == 0) return false;
+  if (type == RunStart::kType) {
+    return for_each_entry<RunStart>(payload, [&](const RunStart& start) {
+      reading.start = start;
+      return can_end(first_seq(start.least)) && generation_of(first_seq(start.least)) == start.least;
+    });
+  }
+  if (reading.run != run()) return true;
+  if (type == Stray::kType) {
+    return for_each_entry<Stray>(payload, [&](const Stray& stray) {
+      if (is_own(stray.block.block())) on_stray(stray.block);
+      return is_own(stray.block.block());
+    });
+  }
+  return !is_present() || on_report(type, payload);
+}
+
+bool SiteLink::on_report(std::uint8_t type, Bytes payload) {
+  const auto each = [&]<typename Said>(auto is_good, auto take) {
+    return for_each_entry<Said>(payload, [&](const Said& said) {
+      if (is_good(said)) take(said);
+      return is_good(said);
+    });
+  };
+  const auto has_own_block = [&](const auto& said) { return is_own(said.block); };
+  switch (type) {
+    case Mark::kType:
+      return each.operator()<Mark>(has_own_block, [&](const Mark& mark) {
+        places_.on_mark({mark.block, run()}, outbox_);
+      });
+    case Splice::kType:
+      return each.operator()<Splice>(has_own_block,
+                                     [&](const Splice& mark) { places_.on_mark(mark, outbox_); });
+    case Leave::kType:
+      return each.operator()<Leave>([&](const Leave& leave) { return is_own(leave.mark.block); },
+                                    [&](const Leave& leave) { places_.on_leave(leave.mark, outbox_); });
+    case GivenUp::kType:
+      return each.operator()<GivenUp>(
+          [&](const GivenUp& said) {
+            const Seq seq = said.mark.block.seq;
+            return is_own(said.mark.block) && said.until - seq <= Settings::kWindow &&
+                   said.until <= last_seq_of(seq);
+          },
+          [&](const GivenUp& said) { places_.on_given_up(said, outbox_); });
+    case OldMark::kType:
+      return each.operator()<OldMark>(
+          [&](const OldMark& mark) {
+            return is_own(mark.block.block()) && mark.block.seq < mark.next &&
+                   mark.next <= last_seq_of(mark.block.seq);
+          },
+          [&](const OldMark& mark) { places_.on_old_mark(mark); });
+    case Gone::kType:
+      return each.operator()<Gone>(has_own_block, [&](const Gone& gone) { places_.on_gone(gone); });
+    case Seal::kType:
+      return for_each_entry<Seal>(payload, [&](const Seal& seal) {
+        if (seal.upper == context_.boot) on_seal();
+      });
+    default:
+      return false;
+  }
+}
+
+bool SiteLink::on_notice(const Reading& reading, const PairNotice& notice) {
+  const auto& [owner, standby] = notice.pair;
+  if (!context_.is_server(owner) || !context_.is_server(standby) || owner == standby ||
+      notice.phase > Phase::kServing)
+    return false;
+  if (reading.run != run() && reading.start && reading.start->upper == context_.boot)
+    on_start(reading.run, *reading.start, notice.phase);
+  if (reading.run != run()) {
+    // It must learn this life's boot.
+    if (std::exchange(greeted_, boots_.now()) == boots_.now()) return true;
+    Outbox plain(context_, outbox_.to());
+    plain.add(Hello{true});
+    plain.flush();
+    return true;
+  }
+  owes_answer_ = true;
+  if (notice.slot <= notice_.slot) return true;
+  notice_ = notice;
+  heard_ = boots_.now();
+  // It was taken for dead, or its tail was accepted, and it may acknowledge more.
+  if (!is_sealed(run()) && notice.phase == Phase::kServing &&
+      (!is_present() || ledger_.run(run())->is_settled))
+    record(run(), 0, notice.phase);
+  if (!is_sealed(run()) && is_present()) roll_.on_echo(notice.roll, alarm_.are_earlier_settled(), outbox_);
+
+  if (!calls_.is_synced(recorded_by_)) return true;
+  // A drain is over only when the application has the blocks of the site's earlier users too.
+  const bool has_left = is_sealed(run()) && !places_.has_orphans();
+  if (has_left || (is_present() && notice.phase != Phase::kServing)) {
+    outbox_.add(Recorded{ledger_.head().base, has_left});
+    outbox_.flush();
+  }
+  // The site's word is for one version of the map, so that a drain which was called off does not count for
+  // the next.
+  const node::Duty::Order order = duty_.order();
+  if (node::Duty::is_to_leave(order) && notice.left != 0 &&
+      notice.left >= context_.host.known_map().version() && !places_.has_orphans())
+    duty_.report_left(order);
+  return true;
+}
+
+void SiteLink::on_start(RunId run, const RunStart& start, Phase phase) {
+  const bool is_known = run == ledger_.head().present;
+  if (is_sealed(run) && this->run() != 0) return;
+  if (phase != Phase::kServing && !is_known &&
+      (is_out() || (boots_.now() < kServersPatience && !boots_.has_heard_all())))
+    return;
+  outbox_.set_run(run);
+  // The last one's clock may have been ahead.
+  notice_.slot = slot_at(kLongAgo);
+  if (start.folder != 0) context_.host.turns().note_folder(index(), start.folder);
+  if (is_known) {
+    roll_.on_run(false);
+  } else if (!is_sealed(run)) {
+    record(run, start.least, phase);
+  }
+}
+
+void SiteLink::record(RunId run, Generation least, Phase phase) {
+  const bool is_blank = ledger_.is_blank() && ledger_.head().behind == Head::Behind::kNo;
+  // Some ledger gave it its users.
+  if (ledger_.is_blank() && phase != Phase::kFresh) ledger_.note_behind(Head::Behind::kBeganEmpty);
+  Generation base = ledger_.head().base;
+  if (phase == Phase::kFresh && !context_.planted(PlantedBug::kReuseNumbers))
+    base = is_blank && least == 0 && !places_.has_users() ? 0 : places_.orphan_all(least);
+  const Run* known = ledger_.run(run);
+  ledger_.set_run({run, known != nullptr ? known->order : 0});
+  Head head = ledger_.head();
+  if (std::exchange(head.present, run) != run) places_.on_run();
+  head.base = base;
+  ledger_.set_head(head);
+  alarm_.on_runs();
+  roll_.on_run(phase != Phase::kServing && alarm_.are_earlier_settled());
+  if (phase == Phase::kFresh) places_.attach_all(base);
+  recorded_by_ = calls_.last();
+  turn_.renew();
+}
+
+void SiteLink::on_seal() {
+  if (is_sealed(run()) || !places_.has_all_marked()) return;
+  ledger_.set_run({run(), ledger_.run(run())->order, true, true});
+  recorded_by_ = calls_.last();
+  places_.on_seal(run());
+}
+
+void SiteLink::on_stray(const CopyId& block) {
+  const Places::Reply reply = places_.on_copy({.id = block}, false);
+  if (reply == Places::Reply::kConfirm) outbox_.add(Confirm{block});
+  if (reply == Places::Reply::kLacking) outbox_.add(Lacking{block});
+}
+
+void SiteLink::watch_removal() {
+  // A spare that has never been in has had no users.
+  const node::Members::Term term = boots_.members().of(outbox_.to());
+  removed_slots_ = term.is_out && term.since > 0 ? removed_slots_ + 1 : 0;
+  const RunId present = ledger_.head().present;
+  const bool has_gone =
+      std::min(removed_slots_, silence()) >= kSilentSlots || (present != 0 && is_sealed(present));
+  if (removed_slots_ == 0 || !has_gone) return;
+  if (present == 0 && (removed_slots_ % kSilentSlots != 0 || !places_.has_users())) return;
+  const Generation base = places_.orphan_all(0);
+  Head head = ledger_.head();
+  head.present = 0;
+  head.base = base;
+  ledger_.set_head(head);
+  alarm_.on_runs();
+}
+
+void SiteLink::follow_store() {
+  if (turn_.tick()) alarm_.accept(run() == 0 || silence() > kSilentSlots);
+}
+
+void SiteLink::tick(std::int64_t& questions) {
+  watch_removal();
+  alarm_.tick(silence(), questions);
+  places_.disown_rivalled(heard_);
+  // Sites take turns.
+  const Slot turn = boots_.now() + index() / context_.settings.uppers;
+  if (turn % kWantSlots == 0) places_.want_missing(outbox_);
+  if (turn % kEchoSlots != 0) return;
+  places_.tell_safe(outbox_);
+  // Even with nothing to echo, the site must know that it is heard.
+  if (std::exchange(owes_answer_, false) && outbox_.empty()) outbox_.add(Hello{true});
+  outbox_.flush();
+}
+
+}  // namespace ranpool::upper

@@ -1,0 +1,86 @@
+#pragma once
+
+#include "upper/alarm.h"
+#include "upper/roll_call.h"
+#include "upper/turn_taker.h"
+
+namespace ranpool::upper {
+
+/// All that an upper node has of one site once its ledger is read. It follows the site's runs: records each,
+/// seals it, and takes its users away if the site is removed.
+class SiteLink {
+ public:
+  /// What the sites of one node share.
+  struct Shared {
+    protocol::Context& context;
+    Calls& calls;
+    ServerLinks& servers;
+    const Boots& boots;
+  };
+
+  /// What `shared` names outlives it.
+  SiteLink(const Shared& shared, int site, protocol::Pair pair, std::span<const Entry> entries);
+
+  int index() const { return ledger_.site(); }
+  protocol::Pair pair() const { return notice_.pair; }
+  bool is_leaving() const { return duty_.is_leaving(); }
+  /// The run that this life has heard last, or 0.
+  RunId run() const { return outbox_.run(); }
+  TurnTaker& turn() { return turn_; }
+  Census& census() { return census_; }
+
+  /// These return whether the datagram or the message was good.
+  bool on_datagram(const node::Datagram& datagram);
+  bool on_release(NodeId server, const protocol::Release& release, Bytes block);
+  /// These three are for once a slot. The last is only for a node that has its turns, and its `questions` is
+  /// as for Census::tick.
+  void follow_syncs() { places_.follow_syncs(); }
+  void follow_store();
+  void tick(std::int64_t& questions);
+
+ private:
+  /// Of the datagram that is being read.
+  struct Reading {
+    RunId run = 0;
+    std::optional<protocol::RunStart> start = {};
+  };
+
+  bool on_message(Reading& reading, std::uint8_t type, Bytes payload);
+  bool on_report(std::uint8_t type, Bytes payload);
+  bool on_notice(const Reading& reading, const protocol::PairNotice& notice);
+  void on_start(RunId run, const protocol::RunStart& start, protocol::PairNotice::Phase phase);
+  void record(RunId run, Generation least, protocol::PairNotice::Phase phase);
+  void on_seal();
+  void on_stray(const protocol::CopyId& block);
+  bool is_own(const protocol::BlockId& block) const {
+    return ledger_.has_place(block.user) && can_end(block.seq);
+  }
+  bool is_present() const { return run() != 0 && run() == ledger_.head().present; }
+  bool is_sealed(RunId id) const { return ledger_.run(id) != nullptr && ledger_.run(id)->is_sealed; }
+  bool is_out() const { return boots_.members().of(outbox_.to()).is_out; }
+  Slot silence() const { return boots_.now() - heard_; }
+  void watch_removal();
+
+  protocol::Context& context_;
+  Calls& calls_;
+  ServerLinks& servers_;
+  const Boots& boots_;
+  node::Duty& duty_;
+  protocol::RunOutbox outbox_;
+  Ledger ledger_;
+  TurnTaker turn_{context_, calls_, ledger_};
+  RollCall roll_{context_, calls_, ledger_, boots_};
+  Census census_{context_, ledger_, boots_, servers_};
+  Handing handing_{context_, calls_, ledger_, servers_};
+  Places places_{context_, calls_, ledger_, handing_, boots_, census_};
+  Alarm alarm_{context_, ledger_, handing_, places_, boots_, census_};
+
+  protocol::PairNotice notice_;
+  Calls::Number recorded_by_ = 0;  ///< the run, or its seal
+  Slot heard_ = 0;                 ///< as Boots::now: the present run
+  Slot greeted_ = -1;
+  Slot removed_slots_ = 0;
+  bool owes_answer_ = false;
+};
+
+}  // namespace ranpool::upper

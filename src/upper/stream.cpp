@@ -1,0 +1,232 @@
+#include "upper/stream.h"
+
+#include <cassert>
+#include <ranges>
+
+namespace ranpool::upper {
+
+using node::Counter;
+using protocol::PlantedBug;
+using Kind = Span::Kind;
+
+Stream::Stream(Handing& handing, UserId user, const Ledger::Standing& standing)
+    : handing_(handing),
+      user_(user),
+      generation_(generation_of(standing.cursor)),
+      origin_(standing.origin),
+      cursor_(standing.cursor),
+      safe_(standing.cursor),
+      mark_(standing.cursor) {}
+
+Stream::~Stream() {
+  waiting_.clear_and_dispose([&](Waiting* waiting) { handing_.context().arena.destroy(waiting); });
+}
+
+bool Stream::is_marked(const protocol::CopyId& id) const {
+  return std::ranges::any_of(marks_,
+                             [&](const Marked& marked) {
+                               return marked.run == id.run && marked.first <= id.seq && id.seq < marked.next;
+                             }) ||
+         handing_.context().planted(PlantedBug::kDeliverPastMark);
+}
+
+bool Stream::add_holders(const protocol::CopyId& id, const Holders& holders) {
+  for (auto same = waiting_.lower_bound(id.seq); same != waiting_.end() && same->copy.id.seq == id.seq;
+       ++same) {
+    if (same->copy.id != id) continue;
+    for (const NodeId holder : holders) {
+      Holders& known = same->copy.holders;
+      auto* const place = std::ranges::find_if(known, [&](NodeId one) { return !one || one == holder; });
+      if (holder && place != known.end()) *place = holder;
+    }
+    return true;
+  }
+  return false;
+}
+
+void Stream::on_copy(const Copy& copy) {
+  protocol::Context& context = handing_.context();
+  if (copy.id.seq < cursor_ || is_rival(copy)) return handing_.pass(copy, is_marked(copy.id));
+  if (context.planted(PlantedBug::kSkipGaps)) {
+    cursor_ = copy.id.seq;
+    marks_.assign(1, {copy.id.run, 0, cursor_ + 1});
+  }
+  // The next block needs no memory, so a full arena cannot stop a user for good.
+  if (copy.id.seq == cursor_ && (is_marked(copy.id) || is_in_doubt())) {
+    deliver(copy);
+    return advance();
+  }
+  Buffer memory = context.arena.copy_of(copy.bytes);
+  Waiting* waiting = memory ? context.arena.create<Waiting>() : nullptr;
+  if (waiting == nullptr) return context.count(Counter::out_of_memory);
+  waiting->copy = copy;
+  waiting->copy.bytes = memory.bytes();
+  waiting->memory = std::move(memory);
+  waiting_.insert(waiting_.end(), *waiting);
+  context.count(Counter::held_blocks);
+  context.count(Counter::held_bytes, std::ssize(copy.bytes));
+}
+
+void Stream::forget(Waiting& waiting) {
+  protocol::Context& context = handing_.context();
+  context.count(Counter::held_blocks, -1);
+  context.count(Counter::held_bytes, -std::ssize(waiting.copy.bytes));
+  waiting_.erase(waiting_.iterator_to(waiting));
+  context.arena.destroy(&waiting);
+}
+
+void Stream::pass_rivals() {
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
+    Waiting& waiting = *next++;
+    if (!is_rival(waiting.copy)) continue;
+    handing_.pass(waiting.copy, false);
+    forget(waiting);
+  }
+}
+
+void Stream::set_origin(RunId origin) {
+  if (std::exchange(origin_, origin) != origin) pass_rivals();
+}
+
+void Stream::deliver(const Copy& copy) {
+  assert(copy.id.seq == cursor_);
+  set_origin(copy.origin.run);
+  handing_.deliver(copy, is_marked(copy.id));
+  ++cursor_;
+}
+
+Stream::Waiting* Stream::next_waiting() {
+  Waiting* unmarked = nullptr;
+  for (auto next = waiting_.begin(); next != waiting_.end() && next->copy.id.seq == cursor_; ++next) {
+    if (is_marked(next->copy.id)) return &*next;
+    unmarked = &*next;
+  }
+  return is_in_doubt() ? unmarked : nullptr;
+}
+
+void Stream::advance() {
+  while (!waiting_.empty()) {
+    Waiting* waiting = &*waiting_.begin();
+    if (waiting->copy.id.seq < cursor_) {
+      handing_.pass(waiting->copy, is_marked(waiting->copy.id));
+    } else if (waiting = next_waiting(); waiting != nullptr) {
+      deliver(waiting->copy);
+    } else {
+      break;
+    }
+    forget(*waiting);
+  }
+  if (!leave_ || has_ended() ||
+      (cursor_ < leave_->second && !handing_.context().planted(PlantedBug::kEndAtOnce)))
+    return;
+  end(span_to(Kind::kVoid, leave_->first, first_seq(generation_ + 1)), true);
+}
+
+void Stream::on_mark(RunId run, Seq first, Seq next) {
+  mark_ = std::max(mark_, next);
+  const auto known = std::ranges::find_if(marks_, [&](const Marked& marked) {
+    return marked.run == run && marked.first <= next && first <= marked.next;
+  });
+  if (known == marks_.end()) {
+    // A copy that needs one of these comes late, and only its flag depends on it.
+    constexpr std::size_t kMostPassed = 16;
+    const auto passed =
+        std::ranges::find_if(marks_, [&](const Marked& marked) { return marked.next <= cursor_; });
+    if (marks_.size() >= kMostPassed && passed != marks_.end()) marks_.erase(passed);
+    marks_.push_back({run, first, next});
+  } else {
+    *known = {run, std::min(known->first, first), std::max(known->next, next)};
+  }
+  advance();
+}
+
+void Stream::on_leave(RunId run, Seq mark) {
+  leave_ = {run, mark};
+  advance();
+}
+
+// If the cursor is not there yet, a repeat will find it there.
+void Stream::on_given_up(RunId run, Seq first, Seq next) {
+  if (cursor_ < first || cursor_ >= next) return;
+  handing_.give_up(span_to(Kind::kVoid, run, next));
+  cursor_ = next;
+  advance();
+}
+
+void Stream::on_gone(Seq next) {
+  gone_ = std::max(gone_, std::min(next, mark_));
+  advance();
+}
+
+void Stream::on_seal(RunId run) {
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
+    Waiting& waiting = *next++;
+    if (waiting.copy.id.run != run) continue;
+    handing_.confirm_when_synced(waiting.copy);
+    forget(waiting);
+  }
+}
+
+void Stream::orphan() {
+  if (std::exchange(is_orphan_, true)) return;
+  protocol::Context& context = handing_.context();
+  context.count(Counter::orphaned_users);
+  context.host.history().record(
+      history::Ending{user_, cursor_, history::Ending::Step::kOrphaned, context.now});
+  advance();
+}
+
+void Stream::name_gap(Seq next, bool has_all_answers) {
+  if (next <= cursor_) return;
+  Span gap = span_to(is_orphan_ ? Kind::kHole : Kind::kGone, 0, next);
+  gap.is_marked = next <= mark_;
+  gap.is_missing = gap.is_marked && !has_all_answers;
+  for (const Marked& marked : marks_) {
+    if (marked.first <= cursor_ && next <= marked.next) gap.run = marked.run;
+  }
+  handing_.name_gap(gap);
+  cursor_ = next;
+}
+
+void Stream::skip(std::optional<Seq> held, bool has_all_answers, bool is_settled) {
+  if (!waiting_.empty()) held = std::min(held.value_or(~Seq{0}), waiting_.begin()->copy.id.seq);
+  const Seq next = is_orphan_ ? held.value_or(mark_) : std::min(held.value_or(gone_), gone_);
+  name_gap(std::min(next, mark_), has_all_answers);
+  name_gap(next, has_all_answers);
+  advance();
+  if (is_orphan_ && !held && !has_ended())
+    end(span_to(Kind::kEnd, 0, first_seq(generation_ + 1)), is_settled);
+}
+
+void Stream::end(Span span, bool is_settled) {
+  handing_.end(span, is_settled);
+  cursor_ = span.next;
+  if (is_orphan_) handing_.context().count(Counter::orphaned_users, -1);
+  while (!waiting_.empty()) {
+    handing_.pass(waiting_.begin()->copy, is_marked(waiting_.begin()->copy.id));
+    forget(*waiting_.begin());
+  }
+}
+
+std::uint64_t Stream::missing() const {
+  constexpr Seq kBits = 64;
+  const Seq count = std::min(mark_ - cursor_, kBits);
+  std::uint64_t bits = count == kBits ? ~std::uint64_t{0} : (std::uint64_t{1} << count) - 1;
+  for (const Waiting& waiting : waiting_) {
+    if (waiting.copy.id.seq >= cursor_ + count) break;
+    if (is_marked(waiting.copy.id)) bits &= ~(std::uint64_t{1} << (waiting.copy.id.seq - cursor_));
+  }
+  return bits;
+}
+
+bool Stream::has_marks_beside(RunId run, Seq seq) const {
+  return std::ranges::any_of(marks_,
+                             [&](const Marked& marked) { return marked.run != run && marked.next > seq; });
+}
+
+bool Stream::has_copies_beside(RunId run, Seq seq) const {
+  return std::any_of(waiting_.lower_bound(seq), waiting_.end(),
+                     [&](const Waiting& waiting) { return waiting.copy.id.run != run; });
+}
+
+}  // namespace ranpool::upper

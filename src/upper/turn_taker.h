@@ -1,0 +1,46 @@
+#pragma once
+
+#include "upper/ledger.h"
+
+namespace ranpool::upper {
+
+/// Shows, by the map's store, that a ledger is its site's latest. It saves a random value in the ledger
+/// beside the store's last, and then swaps it into the store. So a backup or a copy from before that has
+/// neither value.
+class TurnTaker {
+ public:
+  /// The arguments outlive it.
+  TurnTaker(protocol::Context& context, Calls& calls, Ledger& ledger)
+      : context_(context), calls_(calls), ledger_(ledger), inherited_(ledger.head().next_turn) {}
+
+  /// Whether this life has taken one.
+  bool has_turn() const { return has_turn_; }
+  /// Another ledger has. It lasts.
+  bool is_stale() const { return is_stale_; }
+  /// Takes another, in the background.
+  void renew() { is_wanted_ = true; }
+  bool is_taking() const { return is_wanted_ || step_ != Step::kIdle; }
+
+  /// Once a slot. Returns whether the operator has accepted the site's doubts.
+  bool tick();
+
+ private:
+  enum class Step : std::uint8_t { kIdle, kSaving, kSwapping };
+
+  void propose(const node::Turn& stored, bool is_ours);
+
+  protocol::Context& context_;
+  Calls& calls_;
+  Ledger& ledger_;
+  std::uint64_t inherited_;  ///< the last life's swap may reach the store after this one has read it
+  std::uint64_t changes_ = 0;
+  std::uint64_t drawn_ = 0;
+  Step step_ = Step::kIdle;
+  node::Turn from_;
+  Calls::Number saved_by_ = 0;
+  bool is_wanted_ = true;
+  bool has_turn_ = false;
+  bool is_stale_ = false;
+};
+
+}  // namespace ranpool::upper
