@@ -442,8 +442,11 @@ TEST_F(OwnMac, AUeThatLeftSafelyIsSafeWhenItsEndIsTold) {
   site.on_end = [&] { safe.push_back(site.ues->is_safe(3)); };
   end(send(0), End::kAcked);
   ASSERT_TRUE(site.ues->release(3));
+  mac->on_safe(3, 1);
   vacate(first_seq(1));
+  // Its end alone does not say that the application has its blocks.
   end(send(first_seq(1)), End::kAcked);
+  ASSERT_TRUE(site.ues->release(3));
   vacate(first_seq(2));
   EXPECT_THAT(safe, ElementsAre(true, false));
 }

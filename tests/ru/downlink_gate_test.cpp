@@ -12,7 +12,7 @@ constexpr Slot kSlot = 6000;
 /// One carrier's slot of two sections, as a server would send it.
 struct Encoded {
   protocol::SlotContext context{kSlot, 1};
-  Boot site_boot = 1;
+  RunId run = kRun;
   std::uint8_t eaxc = 1;
   std::uint16_t second_prb = 173;
   bool apart = false;  ///< the manifest and each C-plane message have a datagram of their own
@@ -30,7 +30,7 @@ struct Encoded {
     const auto [first, second] = sections();
     const std::array<fronthaul::SectionData, 2> data{
         {{first, bytes.data()}, {second, &bytes[first.bytes()]}}};
-    outbox.add_in(context, protocol::Manifest{eaxc, 2, site_boot});
+    outbox.add_in(context, protocol::Manifest{eaxc, 2, run});
     for (const fronthaul::Section& section : sections()) {
       if (apart) outbox.flush();
       outbox.add_control(context, section);
@@ -44,6 +44,7 @@ struct Encoded {
 class Gate : public PlayedPool {
  protected:
   Gate() {
+    stage.run_until(0);
     stage.stall(kSite, slot_start(kSlot - 4));
     stage.run_until(slot_start(kSlot - 2));
   }
@@ -222,11 +223,30 @@ TEST_F(Gate, AForeignCarrierAndOverlappingSectionsAreNotAired) {
   EXPECT_EQ(aired(), right);
 }
 
-TEST_F(Gate, WhatWasMeantForAnotherStartIsNotAired) {
-  for (const Boot boot : {Boot{0}, Boot{2}, 1 + (Boot{1} << 63)})
-    send(packets({.context = {kSlot + 1, 1}, .site_boot = boot}));
+TEST_F(Gate, WhatWasMeantForAnotherRunIsNotAired) {
+  for (const RunId run : {RunId{0}, RunId{2}, kRun + (RunId{1} << 63)})
+    send(packets({.context = {kSlot + 1, 1}, .run = run}));
   send(packets());
   EXPECT_EQ(aired(), right);
+}
+
+// Its application may have been restored, and take another user for a place's present one.
+TEST_F(Gate, ANewBootOfTheUpperNodeIsNotAiredUntilItHasAnsweredForEveryPlace) {
+  stage.admits = false;
+  const auto airs = [&] {
+    cell.aired.clear();
+    stage.run_for(millis(3));
+    send(packets({.context = {slot_at(stage.now()) + 2, 2}}));
+    stage.run_for(millis(3));
+    return !cell.aired.empty();
+  };
+  for (UserId user = 1; std::cmp_less(user, stage.settings.users_per_site()); ++user)
+    stage.say({kUpper, 2}, kSite, kRun, protocol::Mark{{user, 0}});
+  stage.say({kUpper, 2}, kSite, kRun, protocol::Mark{{0, first_seq(1)}});
+  stage.say({kUpper, 2}, kSite, kRun + 1, protocol::Mark{{0, 0}});
+  EXPECT_FALSE(airs());
+  stage.say({kUpper, 2}, kSite, kRun, protocol::Mark{{0, 0}});
+  EXPECT_TRUE(airs());
 }
 
 TEST_F(Gate, OnlyServersAreListenedTo) {

@@ -11,6 +11,8 @@ inline constexpr NodeId kUpper = NodeId::upper(0);
 inline constexpr NodeId kOwner = NodeId::server(0);
 inline constexpr NodeId kStandby = NodeId::server(1);
 inline constexpr NodeId kSpare = NodeId::server(2);
+/// Of the site's first start.
+inline constexpr RunId kRun = 1;
 
 /// A real radio unit. The test plays the pool.
 class PlayedPool : public testing::Test {

@@ -5,6 +5,9 @@
 namespace ranpool::ru {
 namespace {
 
+protocol::BlockId block_of(const protocol::Mark& mark) { return mark.block; }
+protocol::BlockId block_of(const protocol::Leave& leave) { return leave.mark.block; }
+
 /// Every user of a large site has left, and the upper node has answered none of that.
 class Repeats : public PlayedPool {
  protected:
@@ -12,6 +15,7 @@ class Repeats : public PlayedPool {
 
   Repeats() : PlayedPool(crowded()) {
     stage.run_for(millis(2));
+    stage.admits = false;
     for (UserId user = 0; user < kPlaces; ++user) {
       cell.marks[user] = 1;
       cell.departed.push_back(user);
@@ -29,7 +33,7 @@ class Repeats : public PlayedPool {
     const auto sent = stage.sent<Message>(kSite, kUpper);
     EXPECT_LE(sent.size(), most * stage.sent<protocol::PairNotice>(kSite, kUpper).size());
     std::set<UserId> users;
-    for (const Message& message : sent) users.insert(message.block.user);
+    for (const Message& message : sent) users.insert(block_of(message).user);
     EXPECT_EQ(users.size(), kPlaces);
   }
 };
@@ -66,8 +70,8 @@ class RepeatsWhileNothingIsSynced : public Repeats {
       stage.log.clear();
       stage.run_for(kSlotTime);
       for (const auto& leave : stage.sent<protocol::Leave>(kSite, kUpper)) {
-        users.insert(leave.block.user);
-        stage.say({kUpper, 2}, kSite, answer(leave.block));
+        users.insert(block_of(leave).user);
+        stage.say({kUpper, 2}, kSite, kRun, answer(block_of(leave)));
       }
       stage.say({kUpper, 2}, kSite, protocol::Hello{});
     }
@@ -90,7 +94,7 @@ TEST_F(RepeatsWhileNothingIsSynced, SoonFetchVacanciesThatWereLost) {
 TEST_F(RepeatsWhileNothingIsSynced, DoNotKeepUnsafeUsersBehindThoseThatOnlyLackAVacancy) {
   for (UserId user = 0; user < kPlaces; ++user) {
     if (user % 64 == 0) cell.marks[user] = 2;
-    stage.say({kUpper, 2}, kSite, protocol::Safe{{user, 1}});
+    stage.say({kUpper, 2}, kSite, kRun, protocol::Safe{{user, 1}});
   }
   echo_for(64);
   ASSERT_EQ(stage.counter(kSite, node::Counter::unsafe_users), kPlaces / 64);

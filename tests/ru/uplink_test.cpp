@@ -7,7 +7,7 @@ using history::End;
 using protocol::Outbox;
 
 constexpr Slot kSlot = 4;
-constexpr protocol::BlockId kBlock{1, 5};
+constexpr protocol::CopyId kBlock{kRun, 1, 5};
 
 class Uplink : public PlayedPool {
  protected:
@@ -158,8 +158,12 @@ TEST_F(Latch, AnAckForAnythingElseIsIgnored) {
   for (const Slot other : {kSlot - 5120, kSlot - 16, kSlot - 1, kSlot + 16, kSlot + 5120})
     stage.say({kOwner}, kSite, protocol::Verdict{{other, 0, 0}, kBlock, true, kStandby});
   stage.say({kOwner}, kSite, protocol::Verdict{{kSlot, 0, 1}, kBlock, true, kStandby});
-  stage.say({kOwner}, kSite, protocol::Verdict{{kSlot, 0, 0}, {kBlock.user, kBlock.seq - 1}, true, kStandby});
-  stage.say({kOwner}, kSite, protocol::Verdict{{kSlot, 0, 0}, {kBlock.user + 1, kBlock.seq}, true, kStandby});
+  stage.say({kOwner}, kSite,
+            protocol::Verdict{{kSlot, 0, 0}, {kRun, kBlock.user, kBlock.seq - 1}, true, kStandby});
+  stage.say({kOwner}, kSite,
+            protocol::Verdict{{kSlot, 0, 0}, {kRun, kBlock.user + 1, kBlock.seq}, true, kStandby});
+  stage.say({kOwner}, kSite,
+            protocol::Verdict{{kSlot, 0, 0}, {kRun + 1, kBlock.user, kBlock.seq}, true, kStandby});
   stage.say({kUpper}, kSite, protocol::Verdict{{kSlot, 0, 0}, kBlock, true, kStandby});
   EXPECT_EQ(only_outcome().end, End::kMissed);
 }
@@ -283,7 +287,9 @@ class Marks : public Latch {
     stage.log.clear();
     stage.run_for(span);
     std::vector<Seq> marks;
-    for (const auto& mark : stage.sent<protocol::Mark>(kSite, kUpper)) marks.push_back(mark.block.seq);
+    for (const auto& mark : stage.sent<protocol::Mark>(kSite, kUpper)) {
+      if (mark.block.user == kBlock.user) marks.push_back(mark.block.seq);
+    }
     return marks;
   }
 };
@@ -292,14 +298,15 @@ TEST_F(Marks, FollowAnAckWithinASlotAndRepeatUntilThePresentLifeEchoesThem) {
   grant();
   verdict_at(deadline - micros(900), true);
   EXPECT_EQ(reported_in_the_next(kSlotTime), std::vector{kBlock.seq + 1});
-  stage.say({kUpper, 1}, kSite, protocol::Mark{kBlock});
+  stage.say({kUpper, 1}, kSite, kRun, protocol::Mark{kBlock.block()});
+  stage.say({kUpper, 1}, kSite, kRun + 1, protocol::Mark{{kBlock.user, kBlock.seq + 1}});
   EXPECT_GT(reported_in_the_next(millis(10)).size(), 1);
   const protocol::Mark echo{{kBlock.user, kBlock.seq + 1}};
-  stage.say({kUpper, 1}, kSite, echo);
+  stage.say({kUpper, 1}, kSite, kRun, echo);
   EXPECT_TRUE(reported_in_the_next(millis(10)).empty());
 
   stage.say({kUpper, 2}, kSite, protocol::Hello{});
-  stage.say({kUpper, 1}, kSite, echo);
+  stage.say({kUpper, 1}, kSite, kRun, echo);
   EXPECT_GT(reported_in_the_next(millis(10)).size(), 1);
 }
 
@@ -307,8 +314,9 @@ TEST_F(Marks, OutliveAUnitThatDiedBeforeReportingThem) {
   grant();
   verdict_at(deadline - micros(900), true);
   stage.start(kSite);
-  // It joins in one slot, and reports in the next.
-  EXPECT_EQ(reported_in_the_next(2 * kSlotTime).at(0), kBlock.seq + 1);
+  stage.log.clear();
+  stage.run_for(kSlotTime);
+  EXPECT_EQ(stage.sent<protocol::Splice>().at(kBlock.user).block.seq, kBlock.seq + 1);
 }
 
 }  // namespace
