@@ -8,6 +8,8 @@ namespace {
 using namespace protocol;  // NOLINT(google-build-using-namespace): the tests are made of its messages
 using history::End;
 using node::Counter;
+using testing::AllOf;
+using testing::Contains;
 using testing::Each;
 using testing::ElementsAre;
 using testing::Field;
