@@ -50,11 +50,11 @@ void check_fits(const Scenario& scenario) {
 
 void add_answers(const Timing& timing, const node::Envelope& envelope, Bytes messages,
                  std::vector<Answer>& answers) {
-  const auto add_bytes = [&](const BlockId& block, Bytes bytes) {
+  const auto add_bytes = [&](const CopyId& block, Bytes bytes) {
     answers.push_back({mix(mix(block.user, block.seq), history::digest(bytes))});
     return true;
   };
-  const auto add_outcome = [&](const AttemptId& attempt, const BlockId& block, bool passed) {
+  const auto add_outcome = [&](const AttemptId& attempt, const CopyId& block, bool passed) {
     answers.push_back({mix(mix(mix(attempt.slot, block.user), block.seq), passed ? 1 : 0),
                        slot_start(attempt.slot) + timing.last_result});
   };

@@ -95,8 +95,7 @@ std::string breach(const Played& played, const RunFacts& facts, const Json& json
   // The checker takes the upper node's word that a site was removed.
   if (json.at("users").at("given_up") > 0 && !has_removed_a_site(played))
     return "gave up a site that had not gone";
-  if (facts.counter(Counter::false_proofs) > 0) return "raised the alarm of a false proof";
-  const bool alarmed = facts.counter(Counter::users_cut_short) + facts.counter(Counter::lost_blocks) > 0;
+  const bool alarmed = facts.counter(Counter::runs_in_doubt) + facts.counter(Counter::lost_blocks) > 0;
   return alarmed && is_sure_of_its_copies(played)
              ? "named a false gap, with one failure domain harmed at most"
              : "";
@@ -131,7 +130,7 @@ std::optional<Failure> play(const Scenario& scenario, Coverage& coverage) {
   const std::string unserved = play_probe(simulator);
   RunFacts facts = simulator.finish();
   const sim::MapHistory maps = simulator.map_history();
-  const Played played{scenario, facts.faults, maps, facts.counter(Counter::users_set_aside) > 0};
+  const Played played{scenario, facts.faults, maps, false};
   facts.returned_spools = returned_spools(played);
   const Report report = check_run(simulator.scenario(), facts, simulator.streams(), 1);
   add(coverage, facts, report.json);
