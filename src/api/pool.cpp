@@ -74,11 +74,11 @@ class SiteRole final : public daemon::Role {
   std::size_t surviving_bytes(NodeId /*node*/) const override {
     return daemon::own_site_bytes(deployment.settings);
   }
-  void after_reboot(NodeId /*node*/, MutableBytes surviving) const override {
-    daemon::forget_own_site(deployment.settings, surviving);
+  std::size_t released_surviving_bytes(NodeId /*node*/) const override {
+    return daemon::released_own_site_bytes(deployment.settings);
   }
-  void doubt(NodeId /*node*/, MutableBytes surviving, bool has_stopped) const override {
-    daemon::doubt_own_site(deployment.settings, surviving, has_stopped);
+  bool describes_itself(NodeId /*node*/, Bytes surviving) const override {
+    return daemon::own_site_describes_itself(deployment.settings, surviving);
   }
   std::unique_ptr<daemon::Attachment> attach(const live::AddressBook& book) const override {
     if (book.hosted_with(options.node).size() > 1) {

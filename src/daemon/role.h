@@ -21,6 +21,8 @@ class Role {
   virtual std::size_t surviving_bytes(NodeId /*node*/) const { return 0; }
   /// What the last release had, if that was less. It is kept as the start, and zeros follow.
   virtual std::size_t released_surviving_bytes(NodeId node) const { return surviving_bytes(node); }
+  /// Whether the node can go on from this memory of another size. It is kept whole, and grows as above.
+  virtual bool describes_itself(NodeId /*node*/, Bytes /*surviving*/) const { return false; }
   /// Further parts of the state.
   virtual std::vector<Need> other_needs() const { return {}; }
 

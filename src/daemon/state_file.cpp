@@ -98,7 +98,8 @@ std::vector<Need> needs_of(const Role& role, const live::AddressBook& book) {
 bool has_other_size(const PartTable& table, const Role& role, const Need& need) {
   const auto found = table.find(need.node, need.part);
   return need.part == Part::kSurviving && found && found->size != need.size &&
-         found->size != role.released_surviving_bytes(need.node);
+         found->size != role.released_surviving_bytes(need.node) &&
+         !role.describes_itself(need.node, table.read(need.node, need.part));
 }
 
 // It may hold the last copy of a block, and the configuration may be the mistake.

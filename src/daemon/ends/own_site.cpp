@@ -86,11 +86,13 @@ std::size_t own_site_bytes(const protocol::Settings& settings) {
   return FapiMac::State(settings, {}).size + ru::kept_memory_bytes(settings);
 }
 
-// The kept memory first: a life that finds it zeroed takes new generations, whatever the windows say.
-void forget_own_site(const protocol::Settings& settings, MutableBytes surviving) {
+std::size_t released_own_site_bytes(const protocol::Settings& settings) {
+  return FapiMac::State(settings, {}).size + ru::KeptMemory::released_bytes(settings);
+}
+
+bool own_site_describes_itself(const protocol::Settings& settings, Bytes surviving) {
   const std::size_t own = FapiMac::State(settings, {}).size;
-  ru::forget_kept_memory(surviving.subspan(own));
-  std::ranges::fill(surviving.first(own), 0);
+  return ru::KeptMemory::describes_itself(settings, surviving.subspan(std::min(own, surviving.size())));
 }
 
 std::unique_ptr<node::Node> make_own_site(const config::Deployment& deployment, int index, node::Host& host,

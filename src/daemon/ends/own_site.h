@@ -15,8 +15,9 @@ struct SiteStop {
 };
 
 std::size_t own_site_bytes(const protocol::Settings& settings);
-/// Leaves in `surviving` what a reboot would.
-void forget_own_site(const protocol::Settings& settings, MutableBytes surviving);
+/// As daemon::Role's calls of like names.
+std::size_t released_own_site_bytes(const protocol::Settings& settings);
+bool own_site_describes_itself(const protocol::Settings& settings, Bytes surviving);
 /// One life. The arguments outlive it, and it sets `stop` as it goes.
 std::unique_ptr<node::Node> make_own_site(const config::Deployment& deployment, int index, node::Host& host,
                                           MutableBytes surviving, fapi::Site& site, SiteStop& stop);

@@ -91,9 +91,12 @@ PartTable::Extent provide(PartTable& table, const Need& need) {
   const auto found = table.find(need.node, need.part);
   // A ring of any size will do, and holds what is not on the disk yet.
   if (found && (found->size == need.size || need.part == Part::kRing)) return *found;
-  const bool has_grown = found && need.part == Part::kSurviving && found->size < need.size;
-  return table.add(need.node, need.part, need.size,
-                   has_grown ? table.read(need.node, need.part) : std::vector<std::uint8_t>{});
+  const bool survives = found && need.part == Part::kSurviving;
+  // A site's third copies may lie anywhere in what it had.
+  if (survives && found->size > need.size && need.node.kind() == NodeKind::kSite) return *found;
+  return table.add(
+      need.node, need.part, need.size,
+      survives && found->size < need.size ? table.read(need.node, need.part) : std::vector<std::uint8_t>{});
 }
 
 NodeMemory::NodeMemory(const live::Descriptor& file)

@@ -4,21 +4,37 @@
 
 #include "daemon/ends/owning_node.h"
 #include "rig/application/application.h"
-#include "rig/cell/cell.h"
+#include "rig/cell/fapi_cell.h"
+#include "ru/kept_memory.h"
 #include "ru/radio_unit.h"
 #include "server/server.h"
 
 namespace ranpool::rig {
 namespace {
 
+/// A site's memory has the cell's, the FapiCell's if there is one, and then the radio unit's.
+std::size_t kept_at(const Scenario& scenario) {
+  return Cell::surviving_bytes(scenario) +
+         (scenario.mac == Simulation::Mac::kFapi ? FapiCell::surviving_bytes(scenario) : 0);
+}
+
+std::unique_ptr<ru::Mac> make_fapi_cell(const Scenario& scenario, int site, node::Host& host, Cell& cell,
+                                        MutableBytes surviving) {
+  if (scenario.mac != Simulation::Mac::kFapi) return nullptr;
+  return std::make_unique<FapiCell>(scenario, site, host.history(), cell,
+                                    surviving.subspan(Cell::surviving_bytes(scenario)),
+                                    ru::KeptMemory::has_users(surviving.subspan(kept_at(scenario))));
+}
+
 struct SiteRig {
   SiteRig(const Scenario& scenario, int site, node::Host& host, MutableBytes surviving)
       : cell(scenario, site, host.history(), host.counters(), surviving),
+        fapi(make_fapi_cell(scenario, site, host, cell, surviving)),
         radio(make_radio({scenario.settings.phy, scenario.settings.prbs, scenario.time_samples, scenario.seed,
                           scenario.propagation},
                          cell)),
-        product(ru::make_radio_unit(scenario.settings, site, host, cell, *radio,
-                                    surviving.subspan(Cell::surviving_bytes(scenario)))),
+        product(ru::make_radio_unit(scenario.settings, site, host, fapi ? *fapi : cell, *radio,
+                                    surviving.subspan(kept_at(scenario)))),
         counters(host.counters()) {}
 
   void after_turn() {
@@ -28,6 +44,7 @@ struct SiteRig {
   }
 
   Cell cell;
+  std::unique_ptr<ru::Mac> fapi;
   std::unique_ptr<ru::Radio> radio;
   std::unique_ptr<node::Node> product;
   const node::Counters& counters;
@@ -44,8 +61,7 @@ void touch_pages(Bytes memory) {
 }  // namespace
 
 std::size_t surviving_bytes(const Scenario& scenario, NodeId id) {
-  if (id.kind() == NodeKind::kSite)
-    return Cell::surviving_bytes(scenario) + ru::kept_memory_bytes(scenario.settings);
+  if (id.kind() == NodeKind::kSite) return kept_at(scenario) + ru::kept_memory_bytes(scenario.settings);
   if (id.kind() == NodeKind::kUpper) return ReferenceApplication::surviving_bytes(scenario, id.index());
   return 0;
 }
@@ -53,8 +69,18 @@ std::size_t surviving_bytes(const Scenario& scenario, NodeId id) {
 void after_reboot(const Scenario& scenario, NodeId id, MutableBytes surviving) {
   if (id.kind() == NodeKind::kUpper) ReferenceApplication::after_reboot(scenario, id.index(), surviving);
   if (id.kind() != NodeKind::kSite) return;
+  ru::forget_kept_memory(surviving.subspan(kept_at(scenario)));
+  std::ranges::fill(surviving.first(kept_at(scenario)), 0);
   Cell::after_reboot(scenario, surviving);
-  ru::forget_kept_memory(surviving.subspan(Cell::surviving_bytes(scenario)));
+}
+
+std::size_t released_site_bytes(const Scenario& scenario) {
+  return kept_at(scenario) + ru::KeptMemory::released_bytes(scenario.settings);
+}
+
+bool site_describes_itself(const Scenario& scenario, Bytes surviving) {
+  return ru::KeptMemory::describes_itself(scenario.settings,
+                                          surviving.subspan(std::min(surviving.size(), kept_at(scenario))));
 }
 
 std::unique_ptr<node::Node> make_node(const Scenario& scenario, NodeId id, node::Host& host,

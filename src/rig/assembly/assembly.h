@@ -11,6 +11,10 @@ namespace ranpool::rig {
 
 /// The size of what outlives the node's crashes: a site's devices, an application's cursors. 0 for a server.
 std::size_t surviving_bytes(const Scenario& scenario, NodeId id);
+/// A site's in releases 0.2.0 to 0.6.0, which is the start of today's.
+std::size_t released_site_bytes(const Scenario& scenario);
+/// As ru::KeptMemory::describes_itself.
+bool site_describes_itself(const Scenario& scenario, Bytes surviving);
 
 /// Leaves in `surviving` what outlives the node's host too.
 void after_reboot(const Scenario& scenario, NodeId id, MutableBytes surviving);

@@ -1,1 +1,1 @@
-ranpool_library(cell ranpool::traffic ranpool::air ranpool::protocol)
+ranpool_library(cell ranpool::traffic ranpool::air ranpool::ends)

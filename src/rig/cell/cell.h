@@ -41,6 +41,10 @@ class Cell final : public ru::Mac, public Devices, private Grid {
     return state_.harq.progress.front().created != state_.harq.progress.front().acked;
   }
 
+  /// The user starts no more blocks in this life.
+  void close(UserId user) { harq_.close(user); }
+  bool has_given_up(UserId user, Seq seq) const { return harq_.has_given_up(user, seq); }
+
   void set_waiting(bool waiting) const {
     state_.harq.progress.front().waiting.store(waiting ? 1 : 0, std::memory_order_relaxed);
   }

@@ -97,6 +97,10 @@ class Harq {
   Seq given_up_until(UserId user) const {
     return mark(user) + std::countr_one(processes_[user - first_user_].given_up);
   }
+  bool has_given_up(UserId user, Seq seq) const {
+    return seq - mark(user) < protocol::Settings::kWindow &&
+           (processes_[user - first_user_].given_up >> (seq - mark(user)) & 1) != 0;
+  }
   Seq on_safe(UserId user, Seq safe);
   /// The user starts no more blocks in this life. Returns whether that is news.
   bool close(UserId user) { return !std::exchange(processes_[user - first_user_].closed, true); }

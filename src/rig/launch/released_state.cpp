@@ -145,7 +145,8 @@ class Upgrade {
   std::size_t surviving_bytes_then(NodeId node) const {
     if (node.kind() == NodeKind::kUpper)
       return OldUpper(scenario_.settings, node.index(), is_first_, SurvivingLayout()).size;
-    if (node.kind() == NodeKind::kSite && is_first_) return Cell::first_release_bytes(scenario_);
+    if (node.kind() == NodeKind::kSite)
+      return is_first_ ? Cell::first_release_bytes(scenario_) : released_site_bytes(scenario_);
     return surviving_bytes(scenario_, node);
   }
 

@@ -48,9 +48,13 @@ class RigRole final : public daemon::Role {
 
   std::size_t surviving_bytes(NodeId node) const override { return rig::surviving_bytes(scenario_, node); }
   std::size_t released_surviving_bytes(NodeId node) const override {
+    if (node.kind() == NodeKind::kSite) return released_site_bytes(scenario_);
     return node.kind() == NodeKind::kUpper
                ? ReferenceApplication::released_surviving_bytes(scenario_, node.index())
                : surviving_bytes(node);
+  }
+  bool describes_itself(NodeId node, Bytes surviving) const override {
+    return node.kind() == NodeKind::kSite && site_describes_itself(scenario_, surviving);
   }
   std::vector<daemon::Need> other_needs() const override {
     return is(NodeKind::kSwitch) ? switch_needs(scenario_, 0) : std::vector<daemon::Need>{};

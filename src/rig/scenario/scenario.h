@@ -112,6 +112,7 @@ constexpr bool ends_a_life(Event::Action action) {
 /// The `simulation` keys, which live runs ignore.
 struct Simulation {
   enum class PhyMode : std::uint8_t { kAuto, kReal, kModelled };
+  enum class Mac : std::uint8_t { kRig, kFapi };
   static constexpr double kLeastSlowdown = 0.1;
   static constexpr double kMostSlowdown = 16;
 
@@ -122,6 +123,7 @@ struct Simulation {
   int sized_for_cores = 0;  ///< if not 0, `slowdown` includes what `size` charges servers of this many cores
   double stalls_per_s = 0;  ///< of each server core, beside `core_stalls`
   Nanos stall = millis(3);
+  Mac mac = Mac::kRig;
 };
 
 /// What is wrong with a disk, live or simulated.
@@ -154,6 +156,7 @@ struct Scenario : config::Deployment {
   DiskFaults disk;
   Traffic traffic;
   Simulation simulation;
+  Simulation::Mac mac = Simulation::Mac::kRig;  ///< in force: only the simulator follows `simulation.mac`
   std::vector<Event> events;
 };
 

@@ -22,6 +22,7 @@ constexpr Nanos kSettleRemoval = millis(150);
 constexpr Nanos kDrainPoll = millis(1);
 
 Scenario prepared(Scenario scenario) {
+  scenario.mac = scenario.simulation.mac;
   check_simulable(scenario);
   scenario.settings.phy.modelled = models_phy(scenario);
   return scenario;
