@@ -197,6 +197,7 @@ Pool::Pool(fs::path folder, std::chrono::milliseconds wait) : folder_(std::move(
   for (int site = 0; site < settings.sites; ++site) network_.site_names.push_back(deployment.site_name(site));
   for (int carrier = 0; carrier < settings.carriers(); ++carrier)
     network_.carrier_prbs.push_back(settings.prbs_of(carrier));
+  network_.epoch = live::read_address_book(folder_ / daemon::kAddressBookFile).epoch;
   decodes_ = !settings.phy.samples_carry_payload();
 }
 

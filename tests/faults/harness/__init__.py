@@ -5,10 +5,12 @@ from .host import Host
 from .judge import Ledger
 from .node import Node
 from .pool import Pool
-from .records import Record, count_of, first_seq, generation_of
+from .records import IN_DOUBT, MAY_REPEAT, Record, count_of, first_seq, generation_of
 from .system import PROGRAM, TIME_SCALE, HarnessError, Ran, edit, now, ranpool, run
 
 __all__ = [
+    "IN_DOUBT",
+    "MAY_REPEAT",
     "PROGRAM",
     "TIME_SCALE",
     "FaultTest",

@@ -4,11 +4,12 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable
 
-from .records import Record, first_seq, generation_of
+from .records import IN_DOUBT, MAY_REPEAT, Record, count_of, generation_of
 
 Block = tuple[int, int]
+User = tuple[int, int]
 OUTCOMES = ("pass", "fail", "refused", "missed", "error")
-CALLS = ("deliver", "in_doubt", "gap", "given_up", "end", "set_aside")
+CALLS = ("deliver", "in_doubt", "recovered", "gap", "given_up", "end")
 
 
 def synced_and_later_calls(records: Iterable[Record]) -> list[Record]:
@@ -22,21 +23,28 @@ def synced_and_later_calls(records: Iterable[Record]) -> list[Record]:
     return calls
 
 
+def user_of(record: Record) -> User:
+    return record.place, generation_of(record.seq) - (record.kind == "end")
+
+
 class Ledger:
     def __init__(self, applications: list[list[Record]], sites: list[list[Record]]) -> None:
         """Read the applications' records first: each call's cause is then among the sites'."""
         self.acked: dict[Block, Record] = {}
         self.delivered: dict[Block, Record] = {}
+        self.recovered: list[Record] = []
         self.gaps: list[Record] = []
         # PDUs that had no indication when their run call returned.
         self.unanswered: list[Record] = []
         self._breaches: dict[str, list[Record]] = defaultdict(list)
         self._sent: dict[Block, set[int]] = defaultdict(set)
-        self._acked_digests: dict[Block, set[int]] = defaultdict(set)
+        # By digest too, since a site that has gone back or been cloned gives a number to other bytes.
+        self._acks: dict[tuple[Block, int], Record] = {}
+        self._arrived: set[tuple[Block, int]] = set()
         # A site may be killed between saving an ACK and telling its MAC.
-        self._perhaps_acked: set[Block] = set()
-        self._cursors: dict[int, int] = defaultdict(int)
-        self._aside: dict[tuple[int, int], int] = {}
+        self._perhaps_acked: set[tuple[Block, int]] = set()
+        self._cursors: dict[User, int] = defaultdict(int)
+        self._ends: dict[User, Record] = {}
         for records in sites:
             self._read_uplink(records)
             self._read_downlink(records)
@@ -50,7 +58,7 @@ class Ledger:
         for record in records:
             block, pdu = (record.place, record.seq), (record.place, record.slot)
             if record.kind == "start":
-                self._perhaps_acked |= {(plan.place, plan.seq) for plan in open_pdus.values()}
+                self._perhaps_acked |= {((plan.place, plan.seq), plan.value) for plan in open_pdus.values()}
                 open_pdus.clear()
             elif record.kind == "returned":
                 self.unanswered += open_pdus.values()
@@ -65,10 +73,10 @@ class Ledger:
                     self._breaches["1: a second outcome, or one of no PDU"].append(record)
                 elif record.kind == "pass":
                     self.acked.setdefault(block, record)
-                    self._acked_digests[block].add(plan.value)
+                    self._acks.setdefault((block, plan.value), record)
                     if (*block, plan.value) not in received:
                         self._breaches["2: an ACK of a block that was never received"].append(record)
-        self._perhaps_acked |= {(plan.place, plan.seq) for plan in open_pdus.values()}
+        self._perhaps_acked |= {((plan.place, plan.seq), plan.value) for plan in open_pdus.values()}
 
     def _read_downlink(self, records: list[Record]) -> None:
         aired = set()
@@ -82,55 +90,61 @@ class Ledger:
             aired.add((record.place, record.slot))
 
     def _read_call(self, call: Record) -> None:
-        block = (call.place, call.seq)
-        user = (call.place, generation_of(call.seq) - (call.kind == "end"))
-        cursor = self._aside.get(user, self._cursors[call.place])
-        if call.seq <= cursor if call.kind == "end" else call.seq != cursor:
+        user = user_of(call)
+        if call.kind == "recovered":
+            self.recovered.append(call)
+            self._read_block(call, bool(call.slot & IN_DOUBT), bool(call.slot & MAY_REPEAT))
+            return
+        if user in self._ends or (call.kind != "end" and count_of(call.seq) != self._cursors[user]):
             self._breaches["3: a call is not at its user's cursor"].append(call)
-        following = call.seq if call.kind == "end" else call.value
-        if call.kind in ("deliver", "in_doubt"):
-            following = call.seq + 1
-            self._read_delivery(call, block)
-        elif call.kind == "gap":
-            self.gaps.append(call)
-
-        if call.kind == "set_aside":
-            self._aside[user], self._cursors[call.place] = call.seq, following
-        elif user not in self._aside:
-            self._cursors[call.place] = following
-        elif call.kind == "end":
-            del self._aside[user]
+        if call.kind == "end":
+            self._ends[user] = call
+        elif call.kind in ("deliver", "in_doubt"):
+            self._cursors[user] = count_of(call.seq) + 1
+            self.delivered.setdefault((call.place, call.seq), call)
+            self._read_block(call, call.kind == "in_doubt", False)
         else:
-            self._aside[user] = following
+            self._cursors[user] = count_of(call.value)
+            self.gaps += [call] if call.kind == "gap" else []
 
-    def _read_delivery(self, call: Record, block: Block) -> None:
-        if self.delivered.setdefault(block, call) is not call:
+    def _read_block(self, call: Record, in_doubt: bool, may_repeat: bool) -> None:
+        block = (call.place, call.seq)
+        copy = (block, call.value)
+        if copy in self._arrived and not may_repeat:
             self._breaches["1: a block comes twice"].append(call)
-        if call.value not in self._sent[block] or self._acked_digests[block] - {call.value}:
-            self._breaches["1: a block comes with other bytes than were sent and acknowledged"].append(call)
-        if call.kind == "deliver" and block not in self.acked and block not in self._perhaps_acked:
+        self._arrived.add(copy)
+        if call.value not in self._sent[block]:
+            self._breaches["1: a block comes with other bytes than were sent"].append(call)
+        if not in_doubt and copy not in self._acks and copy not in self._perhaps_acked:
             self._breaches["1: a block comes with no ACK, and not as in doubt"].append(call)
 
     def missing(self, before: float = math.inf) -> list[Record]:
         """The ACKs, before that time, of blocks that the application lacks."""
-        return [ack for block, ack in self.acked.items() if block not in self.delivered and ack.time < before]
+        return [ack for copy, ack in self._acks.items() if copy not in self._arrived and ack.time < before]
+
+    def late(self) -> list[Record]:
+        """The calls by which acknowledged blocks came out of order, or again."""
+        return [call for call in self.recovered if ((call.place, call.seq), call.value) in self._acks]
 
     def is_named(self, ack: Record) -> bool:
+        """By a gap, or by an unsettled end before it."""
+        end = self._ends.get(user_of(ack))
+        if end and not end.value and count_of(ack.seq) >= self._cursors[user_of(ack)]:
+            return True
         return any(gap.place == ack.place and gap.seq <= ack.seq < gap.value for gap in self.gaps)
 
     def is_passed(self, ack: Record) -> bool:
-        """Whether its user's cursor is beyond it, so that it can never come."""
-        return ack.seq < self._aside.get((ack.place, generation_of(ack.seq)), self._cursors[ack.place])
+        """Whether its user's stream is beyond it, so that it can only be recovered."""
+        return user_of(ack) in self._ends or count_of(ack.seq) < self._cursors[user_of(ack)]
 
     def waiting(self, before: float = math.inf) -> list[Record]:
         return [ack for ack in self.missing(before) if not self.is_passed(ack)]
 
-    def open_ended_gaps(self) -> list[Record]:
-        """Those of unknown length."""
-        return [gap for gap in self.gaps if gap.value + 1 == first_seq(generation_of(gap.value) + 1)]
+    def unsettled_ends(self) -> list[Record]:
+        return [end for end in self._ends.values() if not end.value]
 
-    def breaches(self, named_loss_from: float = math.inf) -> list[str]:
-        """Blocks that were acknowledged from that time on may be lost, if a gap names them."""
+    def breaches(self, named_loss_from: float = math.inf, may_be_late: bool = False) -> list[str]:
+        """Blocks that were acknowledged from that time on may be lost, if they are named, or be late."""
         found = defaultdict(list, {what: list(records) for what, records in self._breaches.items()})
         for ack in self.missing():
             if not self.is_passed(ack):
@@ -138,5 +152,8 @@ class Ledger:
             elif not self.is_named(ack):
                 found["2: an acknowledged block is lost in silence"].append(ack)
             elif ack.time < named_loss_from:
-                found["2: an acknowledged block is lost in a gap"].append(ack)
+                found["2: an acknowledged block is lost in a gap or an unsettled end"].append(ack)
+        for call in [] if may_be_late else self.late():
+            if self._acks[(call.place, call.seq), call.value].time < named_loss_from:
+                found["3: an acknowledged block comes late"].append(call)
         return [f"promise {what}: {len(all_)} times, first {all_[0]}" for what, all_ in found.items()]

@@ -38,7 +38,7 @@ SITE_KNOBS: dict[str, Word] = {
 }
 APPLICATION_KNOBS: dict[str, Word] = {
     "sync_slots": 4,  # between syncs; 0 stalls them
-    "most_aside": 7,
+    "most_entries": 65536,
     "downlink": 1,  # a block in each slot, for the places in turn
     "blank_slots": 0,  # it asks to be told of them, from its next start on
 }
@@ -59,7 +59,10 @@ class Node:
         self.other_command: list[Word] = []
         # Set this where a refusal, or stopping by itself, keeps the promise.
         self.may_exit = False
-        self.cursors = host.disk / f"{name}.cursors"
+        # An application's storage. Lines `cursor PLACE SEQ` in it are imported at the next start.
+        self.ledgers = host.disk / f"{name}.ledgers"
+        # The one whose storage it shares, and so whose calls come before its own.
+        self.predecessor: Node | None = None
         self.record = RecordFile(ROOT / f"{self.label}.record")
         self.log_file = ROOT / f"{self.label}.log"
         self.log_file.touch()
@@ -99,7 +102,7 @@ class Node:
             "keys": self.keys,
             "state": self.state,
         }
-        knobs |= self.decoder_knobs | {"record": self.record.path, "cursors": self.cursors}
+        knobs |= self.decoder_knobs | {"record": self.record.path, "ledgers": self.ledgers}
         knobs |= {"ues": self.host.memory / f"{self.name}.ues"}
         program = ENDS / ("faults_application" if self.kind == "upper" else f"faults_{self.kind}")
         return [program, *(f"{knob}={value}" for knob, value in knobs.items())]
@@ -170,6 +173,10 @@ class Node:
             elif record.kind in ("left", "ue_ended"):
                 blocks = {block for block in blocks if block[0] != record.place}
         return blocks
+
+    def storage_records(self) -> list[Record]:
+        """Of all that have written to this application's storage."""
+        return (self.predecessor.storage_records() if self.predecessor else []) + self.record.read()
 
     def records(self, *kinds: str, since: float = 0) -> list[Record]:
         return [record for record in self.record.read() if record.kind in kinds and record.time >= since]

@@ -27,7 +27,8 @@ SETTINGS: dict[str, Word] = {
     "carrier.users": 4,
     "pool.cores_per_server": 1,
 }
-ALARMS = ("lost_blocks_total", "users_cut_short_total", "false_proofs_total")
+PAGES = ("runs_in_doubt", "missing_blocks", "ledgers_behind")
+ALARMS = ("lost_blocks_total", *PAGES)
 POLL_S = 0.05
 SPOOL_BOUND_S = 0.05
 # Between a server's clock and the records'. An ACK follows its second copy by only a few microseconds.
@@ -175,17 +176,21 @@ class Pool:
         for node in nodes:
             node.send(signal.SIGCONT)
 
-    def replace(self, old: Node) -> Node:
+    def replace(self, old: Node, *, shares_storage: bool = False) -> Node:
         """A node, not yet started, on a new host that takes the old one's address. Unplug that first.
 
-        An application's replacement has its synced cursors. The judge hears both of two sites.
+        An application's replacement has a copy of its synced ledgers, or `shares_storage` with it.
+        The judge hears both of two sites.
         """
         label = f"{old.name}-{len(self.nodes)}"
         new = Node(old.name, self.network.add_host(label, old.host.address), old.port, old.is_program, label)
         new.knobs = dict(old.knobs)
         self.install(new.host)
-        if old.cursors.exists():
-            shutil.copy(old.cursors, new.cursors)
+        if shares_storage:
+            new.ledgers, new.predecessor = old.ledgers, old
+        elif old.ledgers.exists():
+            new.predecessor = old.predecessor
+            shutil.copy(old.ledgers, new.ledgers)
             shutil.copy(old.record.path, new.record.path)
         self.nodes.append(new)
         kind = {"server": self.servers, "site": self.sites, "upper": self.uppers}[old.kind]
@@ -233,6 +238,15 @@ class Pool:
         words = [f"{node.name}={node.address}" if node in self.spares else node.name for node in nodes]
         self.until(f"{nodes} are added", lambda: self.command("add", *words, check=False).status == 0)
         self.spares = [spare for spare in self.spares if spare not in nodes]
+
+    def adopt(self, *nodes: Node) -> Ran:
+        """Lets the next start of these upper nodes, or of these sites' own, go on from a stale ledger."""
+        return self.command("adopt", *nodes)
+
+    def accept(self, *sites: Node) -> None:
+        """Accepts a loss that cannot be ruled out, or a ledger that went back, and waits until no page stands."""
+        self.command("accept", *sites)
+        self.expect("the pages clear", lambda: not self.pages())
 
     def map_version(self) -> int:
         """The store's."""
@@ -294,7 +308,7 @@ class Pool:
     def until_synced(self) -> None:
         """Until each application has synced all that it has been told so far."""
         for upper in self.uppers:
-            calls = len(synced_and_later_calls(upper.record.read()))
+            calls = len(synced_and_later_calls(upper.storage_records()))
             self.until(f"{upper} syncs", partial(upper.has_synced, calls))
 
     def quiet(self) -> None:
@@ -338,11 +352,14 @@ class Pool:
     def ledger(self) -> Ledger:
         # Only then is it known what they have lost.
         self.until("the applications start", lambda: not any(upper.is_starting() for upper in self.uppers))
-        applications = [list(upper.record.read()) for upper in self.uppers]
+        applications = [upper.storage_records() for upper in self.uppers]
         return Ledger(applications, [node.record.read() for node in self.nodes if node.kind == "site"])
 
-    def settle(self) -> Ledger:
-        """Stops new blocks, and waits until each acknowledged one has come or never can."""
+    def settle(self, all_before: float = 0) -> Ledger:
+        """Stops new blocks, and waits until each acknowledged one has come or been passed.
+
+        It also waits for the passed ones that were acknowledged before that time.
+        """
         for site in self.nodes:
             if "load" in site.knobs:
                 site.turn(load=0, leave=0)
@@ -351,7 +368,7 @@ class Pool:
         def is_settled() -> bool:
             nonlocal ledger
             ledger = self.ledger()
-            return not ledger.waiting()
+            return not ledger.waiting() and not ledger.missing(all_before)
 
         self._holds_within(self.promise_patience_s, is_settled)
         return ledger
@@ -400,22 +417,29 @@ class Pool:
         said = []
         for upper in self.uppers:
             said += [f"{upper}: {line}" for line in upper.log().splitlines() if " critical " in line]
+        return said + self.pages(ALARMS)
+
+    def pages(self, names: Iterable[str] = PAGES) -> list[str]:
+        """Those that stand now."""
+        said = []
+        for upper in self.uppers:
             if upper.is_running and not upper.is_paused:
                 self.until(f"{upper} answers", upper.metrics)
                 counters = upper.metrics()
-                said += [f"{upper}: {name} is {counters[name]:.0f}" for name in ALARMS if counters.get(name)]
+                said += [f"{upper}: {name} is {counters[name]:.0f}" for name in names if counters.get(name)]
         return said
 
-    def judge(self, *, may_alarm: bool = False, named_loss_from: float = math.inf) -> Ledger:
+    def judge(self, *, may_alarm: bool = False, may_be_late: bool = False, named_loss_from: float = math.inf) -> Ledger:
         """Settles, and asserts promises 1 to 4, and that no upper node speaks of a loss.
 
         Where a site's host and two failure domains have failed, the pool cannot know what it lost, and
-        `may_alarm`. Blocks that were acknowledged from `named_loss_from` on may be lost, with gap and alarm.
+        `may_alarm`. Blocks that were acknowledged from `named_loss_from` on may be lost, if they are named and
+        raise an alarm. With `may_be_late`, blocks may be `recovered`, and it waits for them.
         """
-        ledger = self.settle()
+        ledger = self.settle(named_loss_from if may_be_late else 0)
         if not ledger.acked:
             raise HarnessError("no block was acknowledged")
-        breaches = ledger.breaches(named_loss_from)
+        breaches = ledger.breaches(named_loss_from, may_be_late)
         if not may_alarm and named_loss_from == math.inf:
             breaches += self.alarms()
         print(f"{len(ledger.acked)} blocks acknowledged, {len(ledger.missing())} of them not delivered")

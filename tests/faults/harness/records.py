@@ -9,9 +9,10 @@
 | paused | a site | as the call in which it pauses itself |
 | start, synced | an application | value: how many calls it has on its disk |
 | deliver, in_doubt | an application | value: the payload's digest |
-| gap, given_up, set_aside | an application | value: `next` |
-| end | an application | seq: `next` |
-| submit | an application | place: the carrier; value: the block's place; seq: that place's cursor |
+| recovered | an application | value: the payload's digest; slot: the sum of IN_DOUBT and MAY_REPEAT |
+| gap, given_up | an application | value: `next` |
+| end | an application | seq: the first of the generation after its user's; value: it is settled |
+| submit | an application | place: the carrier; value: the block's place; seq: the first of its attached user |
 | blank | an application | place: the carrier; value: it is certain |
 | turned, returned | both | it has read its knobs; its run call has returned |
 """
@@ -22,6 +23,7 @@ from typing import NamedTuple
 from .system import TIME_SCALE
 
 COUNT_BITS = 36
+IN_DOUBT, MAY_REPEAT = 1, 2
 
 
 def generation_of(seq: int) -> int:

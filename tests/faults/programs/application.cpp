@@ -1,110 +1,147 @@
-// An application that records what it gets, and saves its cursors as docs/library.md says. Whatever it has
+// An application that records what it gets, and saves its ledgers as upper/application.h says. Whatever it has
 // not synced is lost when it ends. harness/node.py explains its knobs.
+#include <fmt/format.h>
+#include <sys/file.h>
+
 #include <fstream>
+#include <random>
 
 #include "faults/programs/program.h"
+#include "upper/import.h"
 
 namespace ranpool::faults {
 namespace {
 
-/// Its file has a line of a word and two numbers for each value, so that a test can edit it.
+/// Its file has a line for each value, so that a test can edit it.
 struct Saved {
-  void load(const std::string& path) {
+  static Saved load(const std::string& path) {
+    Saved saved;
     std::ifstream file(path);
-    std::uint64_t key = 0;
-    std::uint64_t value = 0;
-    for (std::string word; file >> word >> key >> value;) {
-      if (word == "calls") calls = value;
-      if (word == "cursor") cursors[key] = value;
-      if (word == "aside") aside[{key, generation_of(value)}] = value;
-      if (word == "map") map.push_back(value);
+    for (std::string word; file >> word;) {
+      if (word == "claim") file >> saved.claim;
+      if (word == "calls") file >> saved.calls;
+      if (word == "cursor") file >> saved.cursors.emplace_back().user >> saved.cursors.back().seq;
+      if (word != "entry") continue;
+      upper::Entry entry;
+      file >> entry.site >> entry.key >> word;
+      for (std::size_t at = 0; at < entry.value.size(); ++at)
+        entry.value[at] = std::stoi(word.substr(2 * at, 2), nullptr, 16);
+      saved.put(entry);
     }
+    return saved;
   }
 
   void save(const std::string& path) const {
     std::ofstream file(path + ".new");
     file.exceptions(std::ios::failbit | std::ios::badbit);
-    file << "calls 0 " << calls << '\n';
-    for (const auto& [place, cursor] : cursors) file << "cursor " << place << ' ' << cursor << '\n';
-    for (const auto& [user, cursor] : aside) file << "aside " << user.first << ' ' << cursor << '\n';
-    for (const int byte : map) file << "map 0 " << byte << '\n';
+    file << "claim " << claim << "\ncalls " << calls << '\n';
+    for (const auto& [key, entry] : entries)
+      file << fmt::format("entry {} {} {:02x}\n", entry.site, entry.key, fmt::join(entry.value, ""));
     file.close();
     std::filesystem::rename(path + ".new", path);
   }
 
-  bool operator==(const Saved&) const = default;
+  void put(const upper::Entry& entry) {
+    entries[{entry.site, entry.key}] = entry;
+    if (entry.is_empty()) entries.erase({entry.site, entry.key});
+  }
 
+  std::uint64_t claim = 0;  ///< new with each save, so that a restore shows as another's claim does
   std::uint64_t calls = 0;  ///< tells the judge how much of the record a start still has
-  std::map<UserId, Seq> cursors;
-  std::map<std::pair<UserId, Generation>, Seq> aside;
-  std::vector<std::uint8_t> map;
+  std::map<std::pair<std::uint32_t, std::uint32_t>, upper::Entry> entries;
+  std::vector<upper::StoredCursor> cursors;  ///< as of an earlier release, to be imported
+};
+
+/// Among the processes that share the file.
+class Lock {
+ public:
+  explicit Lock(const std::string& path) : file_(checked(open((path + ".lock").c_str(), O_RDWR | O_CREAT, 0644), path)) {
+    checked(flock(file_, LOCK_EX), path);
+  }
+  Lock(const Lock&) = delete;
+  Lock& operator=(const Lock&) = delete;
+  ~Lock() { close(file_); }
+
+ private:
+  int file_;
 };
 
 class Recorder final : public upper::Application {
  public:
-  Recorder(Program& program, Network network) : program_(program), network_(std::move(network)) {
-    now_.load(program.text("cursors"));
-    synced_ = now_;
-    program.note("start", 0, 0, now_.calls);
+  Recorder(Program& program, Network network) : program_(program), network_(std::move(network)) {}
+
+  void claim(int /*site*/) override {
+    if (now_.claim != 0) return;
+    const Lock lock(program_.text("ledgers"));
+    now_ = Saved::load(program_.text("ledgers"));
+    std::map<int, std::vector<upper::StoredCursor>> by_site;
+    for (const upper::StoredCursor& cursor : now_.cursors)
+      by_site[static_cast<int>(cursor.user) / (network_.users() / network_.sites)].push_back(cursor);
+    for (const auto& [site, cursors] : by_site) {
+      for (const upper::Entry& entry : upper::imported_ledger(network_.epoch, site, cursors)) now_.put(entry);
+    }
+    save();
+    program_.note("start", 0, 0, now_.calls);
   }
 
-  Seq cursor(UserId user) const override { return now_.cursors.contains(user) ? now_.cursors.at(user) : 0; }
-
-  std::vector<Seq> cursors_aside(UserId user) const override {
-    std::vector<Seq> cursors;
-    for (const auto& [owner, cursor] : now_.aside)
-      if (owner.first == user) cursors.push_back(cursor);
-    return cursors;
+  std::optional<std::vector<upper::Entry>> ledger(int site) override {
+    std::vector<upper::Entry> entries;
+    for (const auto& [key, entry] : now_.entries)
+      if (static_cast<int>(entry.site) == site) entries.push_back(entry);
+    return entries;
   }
 
-  std::size_t most_aside() const override {
+  std::size_t most_entries() const override {
     if (gettid() != getpid()) program_.note("other_thread");
-    return program_.whole("most_aside");
+    return program_.whole("most_entries");
   }
 
-  void deliver(UserId user, Seq seq, Bytes block, Nanos /*now*/) override {
-    take("deliver", user, seq, block);
+  void deliver(const upper::Block& block, const upper::Entry& entry, Nanos /*now*/) override {
+    take("deliver", block, {}, entry);
   }
 
-  void deliver_in_doubt(UserId user, Seq seq, Bytes block, Nanos /*now*/) override {
-    take("in_doubt", user, seq, block);
+  void deliver_in_doubt(const upper::Block& block, const upper::Entry& entry, Nanos /*now*/) override {
+    take("in_doubt", block, {}, entry);
   }
 
-  void gap(UserId user, Seq seq, Seq next, Nanos /*now*/) override {
-    called("gap", user, seq, next);
-    cursor_of(user, seq) = next;
+  void recovered(const upper::Block& block, upper::Flags flags, const upper::Entry& entry, Nanos /*now*/) override {
+    take("recovered", block, flags, entry);
   }
 
-  void given_up(UserId user, Seq seq, Seq next, Nanos /*now*/) override {
-    called("given_up", user, seq, next);
-    cursor_of(user, seq) = next;
+  void gap(const upper::Range& range, const upper::Entry& entry, Nanos /*now*/) override {
+    program_.note("gap", range.user, range.seq, range.next);
+    called(entry);
   }
 
-  void end(UserId user, Seq next, Nanos /*now*/) override {
-    called("end", user, next, 0);
-    if (now_.aside.erase({user, generation_of(next) - 1}) == 0) now_.cursors[user] = next;
+  void given_up(const upper::Range& range, const upper::Entry& entry, Nanos /*now*/) override {
+    program_.note("given_up", range.user, range.seq, range.next);
+    called(entry);
   }
 
-  void set_aside(UserId user, Seq seq, Seq next, Nanos /*now*/) override {
-    called("set_aside", user, seq, next);
-    now_.aside[{user, generation_of(seq)}] = seq;
-    now_.cursors[user] = next;
+  void end(const upper::User& user, bool is_settled, const upper::Entry& entry, Nanos /*now*/) override {
+    program_.note("end", user.place, first_seq(user.generation + 1), is_settled ? 1 : 0);
+    called(entry);
   }
 
-  void save_map(Bytes record) override { now_.map.assign(record.begin(), record.end()); }
-
-  Bytes synced_map() override { return synced_.map; }
+  void note(const upper::Entry& entry, Nanos /*now*/) override {
+    now_.put(entry);
+    ++unsynced_;
+  }
 
   std::size_t unsynced(Nanos /*now*/) override {
     program_.read_knobs();
     const int every = program_.whole("sync_slots");
-    if (every > 0 && ++slots_ % every == 0 && now_ != synced_) {
-      now_.save(program_.text("cursors"));
-      synced_ = now_;
+    if (every > 0 && ++slots_ % every == 0 && unsynced_ > 0) {
+      const Lock lock(program_.text("ledgers"));
+      if (Saved::load(program_.text("ledgers")).claim != now_.claim)
+        throw ReplacedError("the ledgers have been claimed by another process, or restored");
+      save();
       program_.note("synced", 0, 0, now_.calls);
     }
-    return now_.calls - synced_.calls;
+    return unsynced_;
   }
+
+  void attached(const upper::User& user) override { attached_[user.place] = user.generation; }
 
   std::span<const upper::DownlinkBlock> downlink(CarrierId carrier, Slot slot) override {
     if (program_.whole("downlink") == 0) return {};
@@ -113,7 +150,7 @@ class Recorder final : public upper::Application {
     bytes_.resize(bytes_.size() + kCheckBytes);
     write_check(pdu.ue, pdu.seq, bytes_);
     block_ = {pdu.ue, pdu.rb_start, pdu.rb_size, pdu.mcs_index, bytes_};
-    program_.note("submit", carrier, cursor(pdu.ue), pdu.ue, slot);
+    program_.note("submit", carrier, first_seq(attached_[pdu.ue]), pdu.ue, slot);
     return {&block_, 1};
   }
 
@@ -124,25 +161,29 @@ class Recorder final : public upper::Application {
   }
 
  private:
-  void called(std::string_view kind, UserId user, Seq seq, std::uint64_t value) {
-    program_.note(kind, user, seq, value);
+  void called(const upper::Entry& entry) {
+    note(entry, 0);
     ++now_.calls;
   }
 
-  void take(std::string_view kind, UserId user, Seq seq, Bytes block) {
-    called(kind, user, seq, digest(block.first(block.size() - kCheckBytes)));
-    cursor_of(user, seq) = seq + 1;
+  void take(std::string_view kind, const upper::Block& block, upper::Flags flags, const upper::Entry& entry) {
+    program_.note(kind, block.user, block.seq, digest(block.bytes.first(block.bytes.size() - kCheckBytes)),
+                  (flags.in_doubt ? 1 : 0) + (flags.may_repeat ? 2 : 0));
+    called(entry);
   }
 
-  Seq& cursor_of(UserId user, Seq seq) {
-    const auto own = now_.aside.find({user, generation_of(seq)});
-    return own != now_.aside.end() ? own->second : now_.cursors[user];
+  void save() {
+    now_.claim = std::uniform_int_distribution<std::uint64_t>(1)(random_);
+    now_.save(program_.text("ledgers"));
+    unsynced_ = 0;
   }
 
   Program& program_;
   Network network_;
   Saved now_;
-  Saved synced_;
+  std::size_t unsynced_ = 0;
+  std::random_device random_;
+  std::map<UserId, Generation> attached_;
   std::uint64_t slots_ = 0;
   std::vector<std::uint8_t> bytes_;
   upper::DownlinkBlock block_;

@@ -125,6 +125,7 @@ inline int run(int argc, char** argv, void (*live)(Program&, const Pool&)) try {
   return 0;
 } catch (const std::exception& error) {
   std::cerr << "threw: " << error.what() << '\n';
+  if (dynamic_cast<const ReplacedError*>(&error) != nullptr) return 4;
   return dynamic_cast<const InputError*>(&error) != nullptr ? 2 : 1;
 }
 
