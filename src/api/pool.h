@@ -34,7 +34,8 @@ struct Network {
   int antennas = 1;
   /// As the inventory has them, or else `site-N`.
   std::vector<std::string> site_names = {};
-  std::int64_t epoch = 0;  ///< `epoch_ns`, which tells one pool's ledgers from another's. 0 under `ranpool run`
+  std::int64_t epoch =
+      0;  ///< `epoch_ns`, which tells one pool's ledgers from another's. 0 under `ranpool run`
 
   int users() const { return sites * carriers_per_site * users_per_carrier; }
 };

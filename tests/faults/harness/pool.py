@@ -239,14 +239,18 @@ class Pool:
         self.until(f"{nodes} are added", lambda: self.command("add", *words, check=False).status == 0)
         self.spares = [spare for spare in self.spares if spare not in nodes]
 
-    def adopt(self, *nodes: Node) -> Ran:
-        """Lets the next start of these upper nodes, or of these sites' own, go on from a stale ledger."""
-        return self.command("adopt", *nodes)
+    def _flag_turns(self, verb: str, nodes: tuple[Node, ...]) -> None:
+        # Without etcd, an upper node's store is in its own folder.
+        for upper in [None] if self.etcd else {upper.folder: upper for upper in self.uppers}.values():
+            self.command(verb, *nodes, on=upper)
 
-    def accept(self, *sites: Node) -> None:
-        """Accepts a loss that cannot be ruled out, or a ledger that went back, and waits until no page stands."""
-        self.command("accept", *sites)
-        self.expect("the pages clear", lambda: not self.pages())
+    def adopt(self, *nodes: Node) -> None:
+        """Lets these upper nodes or sites, or all, go on from a ledger that is old or empty."""
+        self._flag_turns("adopt", nodes)
+
+    def accept(self, *nodes: Node) -> None:
+        """Accepts a loss that cannot be ruled out, or a ledger that went back."""
+        self._flag_turns("accept", nodes)
 
     def map_version(self) -> int:
         """The store's."""

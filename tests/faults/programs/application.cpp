@@ -1,5 +1,5 @@
-// An application that records what it gets, and saves its ledgers as upper/application.h says. Whatever it has
-// not synced is lost when it ends. harness/node.py explains its knobs.
+// An application that records what it gets, and saves its ledgers as upper/application.h says. Whatever it
+// has not synced is lost when it ends. harness/node.py explains its knobs.
 #include <fmt/format.h>
 #include <sys/file.h>
 
@@ -55,7 +55,8 @@ struct Saved {
 /// Among the processes that share the file.
 class Lock {
  public:
-  explicit Lock(const std::string& path) : file_(checked(open((path + ".lock").c_str(), O_RDWR | O_CREAT, 0644), path)) {
+  explicit Lock(const std::string& path)
+      : file_(checked(open((path + ".lock").c_str(), O_RDWR | O_CREAT, 0644), path)) {
     checked(flock(file_, LOCK_EX), path);
   }
   Lock(const Lock&) = delete;
@@ -104,7 +105,8 @@ class Recorder final : public upper::Application {
     take("in_doubt", block, {}, entry);
   }
 
-  void recovered(const upper::Block& block, upper::Flags flags, const upper::Entry& entry, Nanos /*now*/) override {
+  void recovered(const upper::Block& block, upper::Flags flags, const upper::Entry& entry,
+                 Nanos /*now*/) override {
     take("recovered", block, flags, entry);
   }
 
