@@ -1,1 +1,1 @@
-ranpool_library(api ranpool::daemon ranpool::ends)
+ranpool_library(api ranpool::daemon ranpool::durable ranpool::ends)

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "api/pool.h"
+#include "upper/import.h"  // IWYU pragma: export
+
+namespace ranpool {
+
+/// One thing that the pool has said of a user's uplink. upper::Application explains each kind.
+struct Record {
+  enum class Kind : std::uint8_t { kDeliver, kDeliverInDoubt, kRecovered, kGap, kGivenUp, kEnd };
+
+  Kind kind = Kind::kDeliver;
+  /// Counts the log's records from 0. A record that is replayed has the number that it had.
+  std::uint64_t number = 0;
+  /// `user` and `seq` are set for every kind: a gap begins at `seq`, and an end has its user's first. Only
+  /// the first three kinds have bytes.
+  upper::Block block = {};
+  upper::Flags flags = {};  ///< of kRecovered
+  Seq next = 0;             ///< of kGap and kGivenUp: the first number after them
+  bool is_settled = false;  ///< of kEnd
+};
+
+/// A program's side of a DurableApplication. The calls take turns on a thread that is not the pool's, so they
+/// may block, though nothing is synced meanwhile. What they throw comes out of `Pool::run_upper`.
+class Receiver {
+ public:
+  virtual ~Receiver() = default;
+
+  /// First at each start: go back to this checkpoint, which is empty for a new log. The records since then
+  /// come again.
+  virtual void restore(Bytes checkpoint) = 0;
+  /// The next record, which is on the disk already.
+  virtual void take(const Record& record) = 0;
+  /// Make all that has been taken last through a power cut, and return what `restore` needs, up to 1 GiB. The
+  /// log then forgets those records.
+  virtual std::vector<std::uint8_t> checkpoint() = 0;
+};
+
+struct DurableOptions {
+  upper::Sender* sender = nullptr;  ///< of the downlink, if there is any. It is called on the pool's thread
+  std::size_t checkpoint_bytes = std::size_t{64} << 20;  ///< of the log, between checkpoints
+};
+
+/// An upper::Application that keeps a log in a folder, so that a Receiver gets each record exactly once
+/// through crashes and power cuts. It serves one `Pool::run_upper`.
+///
+/// That run throws ReplacedError if another process starts on the folder, or the folder is restored from a
+/// backup, and InputError if the log is damaged.
+class DurableApplication final : public upper::Application {
+ public:
+  /// Makes the first log of a program that kept cursors for an earlier release: all of them, and what its
+  /// `restore` is to get. Throws InputError if the folder has a log, or a cursor is of no place.
+  static void import(const std::filesystem::path& folder, const Network& network,
+                     std::span<const upper::StoredCursor> cursors, Bytes checkpoint);
+
+  /// Makes the folder if need be, but not its parent. The receiver and the sender outlive it.
+  DurableApplication(const std::filesystem::path& folder, Receiver& receiver,
+                     const DurableOptions& options = {});
+  DurableApplication(const DurableApplication&) = delete;
+  DurableApplication& operator=(const DurableApplication&) = delete;
+  /// Without `finish`, it is as a crash.
+  ~DurableApplication() override;
+
+  /// After the run: waits until the receiver has taken everything and made a checkpoint. Throws as the run
+  /// does.
+  void finish();
+
+  void claim(int site) override;
+  std::optional<std::vector<upper::Entry>> ledger(int site) override;
+  void deliver(const upper::Block& block, const upper::Entry& entry, Nanos now) override;
+  void deliver_in_doubt(const upper::Block& block, const upper::Entry& entry, Nanos now) override;
+  void recovered(const upper::Block& block, upper::Flags flags, const upper::Entry& entry,
+                 Nanos now) override;
+  void gap(const upper::Range& range, const upper::Entry& entry, Nanos now) override;
+  void given_up(const upper::Range& range, const upper::Entry& entry, Nanos now) override;
+  void end(const upper::User& user, bool is_settled, const upper::Entry& entry, Nanos now) override;
+  void note(const upper::Entry& entry, Nanos now) override;
+  std::size_t unsynced(Nanos now) override;
+
+  void attached(const upper::User& user) override { sender_.attached(user); }
+  std::span<const upper::DownlinkBlock> downlink(CarrierId carrier, Slot slot) override {
+    return sender_.downlink(carrier, slot);
+  }
+  void downlink_rejected(CarrierId carrier, Slot slot, std::string_view reason) override {
+    sender_.downlink_rejected(carrier, slot, reason);
+  }
+  bool wants_blank_slots() const override { return sender_.wants_blank_slots(); }
+  void downlink_blank(CarrierId carrier, Slot slot, bool is_certain) override {
+    sender_.downlink_blank(carrier, slot, is_certain);
+  }
+
+ private:
+  class Writer;
+
+  upper::Sender& sender_;
+  std::unique_ptr<Writer> writer_;
+};
+
+}  // namespace ranpool

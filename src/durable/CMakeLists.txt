@@ -1,0 +1,1 @@
+ranpool_library(durable ranpool::history ranpool::base fmt::fmt)

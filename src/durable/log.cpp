@@ -1,0 +1,209 @@
+#include "durable/log.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <charconv>
+#include <random>
+#include <set>
+#include <utility>
+
+#include "base/error.h"
+
+namespace ranpool::durable {
+namespace {
+
+namespace fs = std::filesystem;
+using history::File;
+
+constexpr std::string_view kClaim = ".claim";
+constexpr std::string_view kLog = ".log";
+constexpr std::string_view kUnfinished = ".new";
+
+/// The numbers of the folder's files of these kinds.
+std::set<std::uint64_t> numbers_in(const fs::path& folder, std::initializer_list<std::string_view> kinds) {
+  std::set<std::uint64_t> numbers;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    const std::string name = entry.path().filename();
+    std::int64_t number = 0;
+    std::from_chars(name.data(), name.data() + name.size(), number);
+    for (const std::string_view kind : kinds) {
+      if (number > 0 && name == fmt::format("{}{}", number, kind)) numbers.insert(number);
+    }
+  }
+  return numbers;
+}
+
+std::uint64_t highest_claim(const fs::path& folder) {
+  const std::set<std::uint64_t> claims = numbers_in(folder, {kClaim, kLog});
+  return claims.empty() ? 0 : *claims.rbegin();
+}
+
+void sync_folder(const fs::path& folder) { File(folder, File::Mode::kRead).sync(); }
+
+/// Nothing if it has gone.
+std::optional<File> open_if_there(const fs::path& path) try {
+  return File(path, File::Mode::kRead);
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::no_such_file_or_directory) throw;
+  return std::nullopt;
+}
+
+std::vector<std::uint8_t> read_whole(const File& file) {
+  constexpr std::size_t kStep = 1 << 20;
+  std::vector<std::uint8_t> bytes;
+  for (std::size_t got = kStep; got == kStep;) {
+    const std::size_t size = bytes.size();
+    bytes.resize(size + kStep);
+    got = file.read(size, MutableBytes(bytes).subspan(size));
+    bytes.resize(size + got);
+  }
+  return bytes;
+}
+
+std::vector<std::uint8_t> seal_for(std::uint64_t salt, std::uint64_t offset) {
+  Batch batch;
+  batch.add(Bytes());
+  const Bytes seal = batch.place(salt, offset, offset);
+  return {seal.begin(), seal.end()};
+}
+
+}  // namespace
+
+void Log::prepare(const fs::path& folder) {
+  std::error_code error;
+  fs::create_directory(folder, error);
+  if (error)
+    throw InputError(fmt::format("cannot make the log's folder {}: {}", folder.string(), error.message()));
+  sync_folder(folder / "..");
+}
+
+bool Log::exists(const fs::path& folder) { return !numbers_in(folder, {kLog}).empty(); }
+
+fs::path Log::path_of(std::uint64_t claim, std::string_view kind) const {
+  return folder_ / fmt::format("{}{}", claim, kind);
+}
+
+Log::Log(fs::path folder) : folder_(std::move(folder)) {
+  int made = -1;
+  while (made < 0) {
+    claim_ = std::max(claim_, highest_claim(folder_)) + 1;
+    made = open(path_of(claim_, kClaim).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644);
+    if (made < 0 && errno != EEXIST)
+      throw std::system_error(errno, std::generic_category(), "cannot claim " + folder_.string());
+  }
+  close(made);
+  sync_folder(folder_);
+}
+
+void Log::read(const std::function<void(Bytes body)>& visit) const {
+  // An earlier claimant removes a log once its own has taken that one's place, so a listing may miss both, or
+  // name one that has gone. Two that agree have neither fault.
+  std::set<std::uint64_t> logs;
+  std::optional<File> file;
+  for (bool is_first = true;; is_first = false) {
+    check_claim();
+    const std::set<std::uint64_t> before = std::exchange(logs, numbers_in(folder_, {kLog}));
+    if (!is_first && logs == before) break;
+    file.reset();
+    if (logs.empty()) continue;
+    if (std::optional<File> opened = open_if_there(path_of(*logs.rbegin(), kLog)))
+      file.emplace(std::move(*opened));
+  }
+  if (logs.empty()) return;
+  const auto damaged = [&](std::string_view cause) {
+    return InputError(
+        fmt::format("the log {} is damaged: {}", path_of(*logs.rbegin(), kLog).string(), cause));
+  };
+  if (!file) throw damaged("it cannot be opened");
+  const std::vector<std::uint8_t> bytes = read_whole(*file);
+  // Its writer may have died before it did.
+  file->sync();
+  std::vector<Bytes> bodies;
+  try {
+    bodies = read_frames(bytes);
+  } catch (const InputError& error) {
+    throw damaged(error.what());
+  }
+  try {
+    for (const Bytes body : bodies) visit(body);
+  } catch (const Unreadable&) {
+    throw damaged("it has a record of no known form");
+  }
+}
+
+void Log::check_claim() const {
+  const auto refuse = [&](std::string_view what) {
+    throw ReplacedError(
+        fmt::format("the log in {} {}. To go on from what is there now, start this program again",
+                    folder_.string(), what));
+  };
+  const bool is_there = fs::exists(folder_);
+  if (is_there && highest_claim(folder_) > claim_) refuse("has been claimed by another process");
+  bool is_own = is_there && fs::exists(path_of(claim_, kClaim));
+  if (is_own && file_) {
+    // Only this very log has this seal, and no backup of it has a seal that came later.
+    const std::optional<File> named = open_if_there(path_of(claim_, kLog));
+    std::array<std::uint8_t, sizeof(FrameHead)> found{};
+    is_own = named && named->read(seal_at_, found) == found.size() &&
+             std::ranges::equal(found, seal_for(salt_, seal_at_));
+  }
+  if (is_own) return;
+  refuse(is_there && highest_claim(folder_) > claim_ ? "has been claimed by another process"
+                                                     : "has been restored or removed");
+}
+
+// It is synced with the next batch.
+void Log::seal() {
+  seal_at_ = end_;
+  file_->write(end_, seal_for(salt_, end_));
+  end_ += sizeof(FrameHead);
+}
+
+void Log::restart(Bytes first, Bytes second) {
+  check_claim();
+  std::random_device random;
+  const FileHead head{.salt = std::uint64_t{random()} << 32 | random()};
+  Batch batch;
+  batch.add(first, second);
+  const Bytes bytes = batch.place(head.salt, sizeof head, 0);
+  File file(path_of(claim_, kUnfinished), File::Mode::kReplace);
+  file.write(0, bytes_of(head));
+  file.write(sizeof head, bytes);
+  file.sync();
+  check_claim();
+  std::error_code error;
+  fs::rename(path_of(claim_, kUnfinished), path_of(claim_, kLog), error);
+  if (error) {
+    check_claim();
+    throw fs::filesystem_error("cannot replace the log", path_of(claim_, kLog), error);
+  }
+  sync_folder(folder_);
+  file_.emplace(std::move(file));
+  salt_ = head.salt;
+  end_ = sizeof head + bytes.size();
+  seal();
+  first_end_ = end_;
+  check_claim();
+  for (const std::uint64_t earlier : numbers_in(folder_, {kClaim, kLog, kUnfinished})) {
+    if (earlier >= claim_) break;
+    for (const std::string_view kind : {kLog, kUnfinished, kClaim}) fs::remove(path_of(earlier, kind));
+  }
+}
+
+void Log::append(Batch& batch) {
+  check_claim();
+  const Bytes bytes = batch.place(salt_, end_, seal_at_);
+  file_->write(end_, bytes);
+  file_->sync();
+  // The last seal shows a backup that was written over the file, and the next one a backup that took its
+  // name.
+  check_claim();
+  end_ += bytes.size();
+  seal();
+  check_claim();
+}
+
+}  // namespace ranpool::durable

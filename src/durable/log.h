@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "durable/frames.h"
+#include "history/file.h"
+
+namespace ranpool::durable {
+
+/// One claimant's log in a folder, which may be shared between hosts. All calls block.
+///
+/// A claimant makes `N.claim`, with a higher number than any there, before it reads the latest log. It writes
+/// only to `N.log`, and looks for a higher number after each sync. So whatever it calls synced, the next one
+/// reads, and no lock is held that a paused process could keep.
+class Log {
+ public:
+  /// Makes it if need be. Throws InputError.
+  static void prepare(const std::filesystem::path& folder);
+  static bool exists(const std::filesystem::path& folder);
+
+  /// Claims the folder.
+  explicit Log(std::filesystem::path folder);
+
+  /// Visits the bodies that earlier claimants have left. Throws InputError, with the file's name, if they are
+  /// damaged, or if `visit` throws Unreadable.
+  void read(const std::function<void(Bytes body)>& visit) const;
+  struct Unreadable : std::exception {};
+
+  /// These return once it is synced, and throw ReplacedError if the claim is void. The first puts a new log,
+  /// of this one frame, in the place of all others.
+  void restart(Bytes first, Bytes second);
+  void append(Batch& batch);
+  /// Throws ReplacedError if the claim is void.
+  void check_claim() const;
+  /// Since the last restart.
+  std::uint64_t appended() const { return end_ - first_end_; }
+
+ private:
+  std::filesystem::path path_of(std::uint64_t claim, std::string_view kind) const;
+  void seal();
+
+  std::filesystem::path folder_;
+  std::uint64_t claim_ = 0;
+  std::optional<history::File> file_;
+  std::uint64_t salt_ = 0;
+  std::uint64_t first_end_ = 0;
+  std::uint64_t end_ = 0;
+  std::uint64_t seal_at_ = 0;  ///< of the last
+};
+
+}  // namespace ranpool::durable
