@@ -13,31 +13,44 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has named acknowledged blocks to its application as lost"
           description: "A site lost its memory together with other copies: look for shared power or a shared host. The application has been told, and streams go on."
-      - alert: RanpoolUsersCutShort
-        expr: >-
-          increase(ranpool_users_cut_short_total[15m]) > 0
-          or (ranpool_users_cut_short_total > 0 unless ranpool_users_cut_short_total == last_over_time(ranpool_users_cut_short_total[1d] offset 15m))
-          or (ranpool_users_cut_short_total > 0 and ranpool_counting_since_seconds != last_over_time(ranpool_counting_since_seconds[1d] offset 15m))
+      - alert: RanpoolBlocksMissing
+        expr: ranpool_missing_blocks > 0
         labels: {severity: page}
         annotations:
-          summary: "Users of {{ $labels.node }} may have lost their last blocks with their site"
-          description: "A site lost its memory together with other copies: look for shared power or a shared host. The application has been told, and streams go on."
-      - alert: RanpoolCursorsDisowned
-        expr: >-
-          increase(ranpool_cursors_disowned_total[15m]) > 0
-          or (ranpool_cursors_disowned_total > 0 unless ranpool_cursors_disowned_total == last_over_time(ranpool_cursors_disowned_total[1d] offset 15m))
-          or (ranpool_cursors_disowned_total > 0 and ranpool_counting_since_seconds != last_over_time(ranpool_counting_since_seconds[1d] offset 15m))
+          summary: "{{ $labels.node }} lacks {{ $value }} acknowledged blocks, which a silent server may have"
+          description: "Bring the silent servers back with their spools, and the blocks are handed over late. If one is gone for good, `ranpool salvage` its spool, and then remove it."
+      - alert: RanpoolLossNotRuledOut
+        expr: ranpool_runs_in_doubt > 0
         labels: {severity: page}
         annotations:
-          summary: "The application of {{ $labels.node }} has cursors beyond all that their site has sent"
-          description: "They may be another run's. The site's blocks are held, and it serves nobody. Start the upper node with the right cursors, or `ranpool pool remove --force` the site, which gives the blocks up."
+          summary: "A loss cannot be ruled out at {{ $value }} sites of {{ $labels.node }}"
+          description: "The upper node's log names who is awaited and who has restarted. It clears when they answer. If that cannot happen, run `ranpool pool accept`."
+      - alert: RanpoolLedgerBehind
+        expr: ranpool_ledgers_behind > 0
+        labels: {severity: page}
+        annotations:
+          summary: "The application of {{ $labels.node }} has gone back, or was adopted, for {{ $value }} sites"
+          description: "Blocks that it had synced may be gone, or come again. Recover them from its other storage if you can, and then run `ranpool pool accept`."
+      - alert: RanpoolUpperAwaitsTurn
+        expr: ranpool_awaits_turn > 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} serves nobody until it has its ledgers and the pool map's store"
+          description: "Its log says why the store is away. Otherwise its application has not answered or synced."
+      - alert: RanpoolNodeReplaced
+        expr: increase(ranpool_replaced_total[5m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} runs at {{ $labels.instance }}, though another has taken its place"
+          description: "It hands over its blocks, and exits with 4. Keep that host from starting it again."
       - alert: RanpoolUsersWaiting
         expr: ranpool_orphaned_users > 0
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "Users of {{ $labels.node }} wait for a silent server, which may hold their last copies"
-          description: "A silent server may hold their last copies. Bring it back with its spool, or `ranpool pool remove --force` it, which gives those up."
+          summary: "Users of {{ $labels.node }} have lost their site, and cannot be ended yet"
+          description: "Silent servers may hold their last copies. Bring those back with their spools, or `ranpool pool remove --force` them."
       - alert: RanpoolSiteJoining
         expr: ranpool_joining > 0
         for: 30s
@@ -172,7 +185,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} cannot follow the pool map"
-          description: "The log says why. Traffic is unaffected, but `ranpool pool` does not reach that node."
+          description: "The log says why. Traffic is unaffected, but `ranpool pool` does not reach that node, and an upper node cannot restart."
       - alert: RanpoolStateUnsaved
         expr: ranpool_state_unsaved > 0
         labels: {severity: page}

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "protocol/incarnation_messages.h"
 #include "support/stage.h"
 
 namespace ranpool::protocol {
@@ -39,16 +40,55 @@ INSTANTIATE_TEST_SUITE_P(EveryKind, Incarnations,
 
 class Replaced : public testing::TestWithParam<NodeId> {};
 
-TEST_P(Replaced, ANodeThatReturnsStopsAndTakesNothingBack) {
+/// An upper node is replaced, and its process then has the address again.
+class ReplacedUpper : public testing::Test {
+ protected:
+  static constexpr NodeId kUpper = NodeId::upper(0);
+
+  ReplacedUpper() {
+    stage.start_all();
+    stage.run_for(millis(100));
+    stage.replace(kUpper);
+    stage.run_for(millis(20));
+    stage.log.clear();
+  }
+  void expect_to_take_nothing_back() {
+    stage.bring_back(kUpper);
+    stage.cell().add(slot_at(stage.now()) + 5, 0, stage.cell().mark(0));
+    stage.run_for(millis(50));
+    EXPECT_EQ(stage.host(kUpper).life(), 1);
+    EXPECT_TRUE(stage.sent<Alive>(kUpper).empty());
+    EXPECT_TRUE(stage.application.delivered.empty());
+  }
+
   fake::Stage stage;
-  stage.start_all();
-  stage.run_for(millis(100));
-  stage.replace(GetParam());
-  stage.run_for(millis(20));
-  stage.bring_back(GetParam());
-  stage.run_for(millis(20));
-  EXPECT_GT(stage.counter(GetParam(), Counter::replaced), 0);
-  EXPECT_EQ(stage.host(GetParam()).life(), 1);
+};
+
+TEST_F(ReplacedUpper, StopsAndTakesNothingBack) {
+  expect_to_take_nothing_back();
+  EXPECT_GT(stage.counter(kUpper, Counter::replaced), 0);
+}
+
+TEST_F(ReplacedUpper, TakesNothingBackWhileItHasNoStore) {
+  stage.has_store = false;
+  expect_to_take_nothing_back();
+}
+
+TEST(ServerOrSite, ThatAnswersAtTheAddressServesWithoutAStore) {
+  for (const NodeId node : {NodeId::server(0), NodeId::site(0)}) {
+    fake::Stage stage;
+    stage.start_all();
+    stage.run_for(millis(100));
+    stage.kill(NodeId::server(2));
+    stage.replace(node);
+    stage.run_for(millis(20));
+    stage.bring_back(node);
+    stage.run_for(millis(200));
+    EXPECT_EQ(stage.host(node).life(), 3);
+    stage.cell().add(slot_at(stage.now()) + 5, 0, stage.cell().mark(0));
+    stage.run_for(millis(20));
+    EXPECT_EQ(stage.application.delivered.size(), 1) << node.name();
+  }
 }
 
 TEST_P(Replaced, ANodeThatKeepsItsAddressOutlivesAStartBesideIt) {
@@ -76,10 +116,9 @@ TEST_P(SitesWord, NeitherRaisesNorStopsANodeOfTheOffice) {
   fake::Stage stage;
   stage.start_all();
   stage.run_for(millis(100));
-  for (const Nanos known_for : {millis(1), millis(1000)}) {
-    stage.say({NodeId::site(0)}, GetParam(),
-              Superseded{stage.host(GetParam()).boot(),
-                         {{UINT32_MAX - 1, UINT32_MAX - 1, 9}, known_for, stage.now()}});
+  for (int times = 0; times < 2; ++times) {
+    stage.say({NodeId::site(0)}, GetParam(), Superseded{stage.host(GetParam()).boot(), UINT32_MAX - 1, 9});
+    stage.run_for(millis(10));
   }
   EXPECT_EQ(stage.host(GetParam()).life(), 1);
   EXPECT_EQ(stage.counter(GetParam(), Counter::replaced), 0);

@@ -69,7 +69,8 @@ class EtcdServer {
     admin("auth/user/add", {{"name", "pool"}, {"password", kPassword}});
     admin("auth/role/add", {{"name", "pool"}});
     admin("auth/role/grant",
-          {{"name", "pool"}, {"perm", {{"permType", "READWRITE"}, {"key", kKeyInBase64}}}});
+          {{"name", "pool"},
+           {"perm", {{"permType", "READWRITE"}, {"key", kKeyInBase64}, {"range_end", kPrefixEndInBase64}}}});
     admin("auth/user/grant", {{"user", "pool"}, {"role", "pool"}});
     admin("auth/enable", nlohmann::json::object());
     config_.user = "pool";
@@ -157,6 +158,7 @@ class EtcdServer {
 
  private:
   static constexpr const char* kKeyInBase64 = "cmFucG9vbC9tYXA=";
+  static constexpr const char* kPrefixEndInBase64 = "cmFucG9vbC9tYXE=";
 
   std::string path(const std::string& name) const { return folder_.path() / name; }
   std::string admin(const std::string& method, const nlohmann::json& request,

@@ -1,13 +1,7 @@
-#include <fcntl.h>
-#include <gmock/gmock.h>
-#include <sys/stat.h>
-
 #include <fstream>
 #include <future>
-#include <regex>
 
-#include "membership/etcd_server.h"
-#include "membership/follower_thread.h"
+#include "membership/store_fixture.h"
 
 namespace ranpool::membership {
 namespace {
@@ -17,62 +11,14 @@ using test::eventually;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-constexpr NodeId kServer = NodeId::server(1);
-
-class StoreTest : public testing::TestWithParam<std::string> {
- protected:
-  StoreTest() {
-    if (GetParam() != "file") etcd.emplace(GetParam() == "secure_etcd").write_config(folder);
-  }
-  Roster set(NodeId node, State state) const {
-    return update(*open_store(folder.path()), settings, [&](Roster& roster) { roster.set(node, state); });
-  }
-  Roster stored() const {
-    return update(*open_store(folder.path()), settings, [](Roster&) {});
-  }
-  FollowerThread follow(Millis first_wait = Millis(60'000)) {
-    return {settings,
-            open_store(folder.path()),
-            {{{kServer, &counters}},
-             &known_map,
-             [this](NodeId /*node*/) -> node::Duty& { return duty; },
-             [this](bool trouble, const std::string& /*text*/) { warnings += trouble ? 1 : 0; }},
-            first_wait};
-  }
-  bool shows(Counter gauge, std::int64_t value) const {
-    return eventually([&] { return counters.get(gauge) == value; });
-  }
-
-  protocol::Settings settings;
-  TempDir folder;
-  std::optional<EtcdServer> etcd;
-  node::Counters counters;
-  node::Duty duty;
-  node::KnownMap known_map;
-  std::atomic<int> warnings = 0;
-};
-
-TEST(FileStore, TakesABackupThatGetsItsOldInodeNumberForACopy) {
+TEST(FileStore, OpensAMapThatNamesItsInode) {
   const TempDir folder;
+  std::ofstream(folder.path() / kMapFile) << R"({
+  "inode": "12 34", "format": 2, "version": 7, "servers": 2, "sites": 1, "nodes": {"server-1": "out"}})";
   const protocol::Settings settings;
   const auto store = open_store(folder.path());
-  update(*store, settings, [](Roster& roster) { roster.set(kServer, State::kOut); });
-  const MapStore::Stored backup = store->read({});
-  EXPECT_FALSE(backup.is_copy);
-  // Birth times are as coarse as the kernel's tick.
-  pause_for(Millis(30), {});
-  update(*store, settings, [](Roster& roster) { roster.set(kServer, State::kIn); });
-
-  const std::filesystem::path file = folder.path() / "pool-map.json";
-  struct statx status {};
-  ASSERT_EQ(statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &status), 0);
-  if ((status.stx_mask & STATX_BTIME) == 0) GTEST_SKIP() << "this file system has no birth times";
-  // As on ext4, where a few numbers take turns.
-  std::ofstream(file) << std::regex_replace(backup.stamped, std::regex("[0-9]+"),
-                                            std::to_string(status.stx_ino),
-                                            std::regex_constants::format_first_only);
-  EXPECT_EQ(store->read({}).text, backup.text);
-  EXPECT_TRUE(store->read({}).is_copy);
+  EXPECT_EQ(roster_of(*store, store->read({}), settings).members(),
+            (node::Members{7, {{kServer, {true, 7}}}}));
 }
 
 TEST_P(StoreTest, AWriteOverAnOlderVersionIsRefused) {
@@ -129,14 +75,6 @@ TEST_P(StoreTest, ADamagedMapLeavesTheLastOrdersStanding) {
   EXPECT_EQ(warnings, 1);
 }
 
-TEST_P(StoreTest, AMapThatDoesNotChangeIsStillReadAgain) {
-  const Roster roster = set(kServer, State::kOut);
-  const FollowerThread follower = follow();
-  EXPECT_EQ(known_map.members(), roster.members());
-  const std::uint64_t begun = known_map.reads_begun();
-  EXPECT_TRUE(eventually([&] { return known_map.last_read() > begun; }));
-}
-
 TEST_P(StoreTest, AStoreThatHasGoneBackIsNotObeyedUntilItIsAdvanced) {
   const std::string old = set(kServer, State::kOut).json();
   const Roster newest = set(kServer, State::kIn);
@@ -165,19 +103,11 @@ TEST_P(StoreTest, AdvancingAddsNobodyAnew) {
   EXPECT_EQ(roster.members(), (node::Members{8, {{kServer, {false, 2}}}}));
 }
 
-TEST_P(StoreTest, AStoreThatIsBehindAnEarlierLifeIsNotObeyedEither) {
-  known_map.require(set(kServer, State::kOut).version() + 1);
-  const FollowerThread follower = follow();
-  EXPECT_EQ(counters.get(Counter::map_unreachable), 1);
-  EXPECT_FALSE(duty.is_leaving());
-  EXPECT_EQ(warnings, 1);
-}
-
 TEST_P(StoreTest, AnUpperNodeWritesThatItsSiteHasDrained) {
   const NodeId site = NodeId::site(0);
   set(site, State::kDraining);
   const FollowerThread follower(
-      settings, open_store(folder.path()),
+      settings, open_stores(folder.path(), settings),
       {{{NodeId::upper(0), &counters}}, &known_map, [this](NodeId /*node*/) -> node::Duty& { return duty; }},
       Millis(60'000));
   EXPECT_EQ(stored().state(site), State::kDraining);

@@ -74,7 +74,12 @@ tests:
     interval: 5s
     input_series:
       - {series: 'ranpool_lost_blocks_total{node="upper-0"}', values: 0+0x10 1+0x400}
-      - {series: 'ranpool_users_cut_short_total{node="upper-1"}', values: 4+0x400}
+      - {series: 'ranpool_lost_blocks_total{node="upper-1"}', values: 4+0x400}
+      - {series: 'ranpool_missing_blocks{node="upper-3"}', values: 2+0x50 0+0x350}
+      - {series: 'ranpool_runs_in_doubt{node="upper-3"}', values: 2+0x50 0+0x350}
+      - {series: 'ranpool_ledgers_behind{node="upper-3"}', values: 2+0x50 0+0x350}
+      - {series: 'ranpool_awaits_turn{node="upper-3"}', values: 2+0x50 0+0x350}
+      - {series: 'ranpool_replaced_total{node="server-1"}', values: 0+0x10 1+0x400}
       - {series: 'ranpool_lost_blocks_total{node="upper-2"}', values: 0+0x400}
       - {series: 'ranpool_orphaned_users{node="upper-2"}', values: 9+0x50 0+0x350}
       - {series: 'ranpool_joining{node="site-0"}', values: 1+0x50 0+0x350}
@@ -85,7 +90,12 @@ tests:
         eval_time: 3m
         exp_samples:
           - {labels: '{alertname="RanpoolDataLost", node="upper-0"}', value: 1}
-          - {labels: '{alertname="RanpoolUsersCutShort", node="upper-1"}', value: 1}
+          - {labels: '{alertname="RanpoolDataLost", node="upper-1"}', value: 1}
+          - {labels: '{alertname="RanpoolBlocksMissing", node="upper-3"}', value: 1}
+          - {labels: '{alertname="RanpoolLossNotRuledOut", node="upper-3"}', value: 1}
+          - {labels: '{alertname="RanpoolLedgerBehind", node="upper-3"}', value: 1}
+          - {labels: '{alertname="RanpoolUpperAwaitsTurn", node="upper-3"}', value: 1}
+          - {labels: '{alertname="RanpoolNodeReplaced", node="server-1"}', value: 1}
           - {labels: '{alertname="RanpoolUsersWaiting", node="upper-2"}', value: 1}
           - {labels: '{alertname="RanpoolSiteJoining", node="site-0"}', value: 1}
           - {labels: '{alertname="RanpoolKeptMemoryFull", node="site-1"}', value: 1}

@@ -4,20 +4,18 @@ tests:
   - name: a second loss of the same size pages, though a reboot has reset the counter
     interval: 5s
     input_series:
-      - {series: 'ranpool_users_cut_short_total{node="upper-0"}', values: '4x240 stale 4x240'}
       - {series: 'ranpool_lost_blocks_total{node="upper-0"}', values: '9x240 stale 9x240'}
-      - {series: 'ranpool_cursors_disowned_total{node="upper-0"}', values: '1x240 stale 1x240'}
       - {series: 'ranpool_counting_since_seconds{node="upper-0"}', values: '1x240 stale 2x240'}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 19m, exp_samples: []}
-      - {expr: 'count(ALERTS)', eval_time: 21m, exp_samples: [{labels: '{}', value: 3}]}
+      - {expr: 'count(ALERTS)', eval_time: 21m, exp_samples: [{labels: '{}', value: 1}]}
       - {expr: ALERTS, eval_time: 37m, exp_samples: []}
   - name: neither a plain restart nor a reboot pages for an old loss
     interval: 5s
     input_series:
-      - {series: 'ranpool_users_cut_short_total{node="upper-0"}', values: '4x240 stale _x11 4x240'}
+      - {series: 'ranpool_lost_blocks_total{node="upper-0"}', values: '4x240 stale _x11 4x240'}
       - {series: 'ranpool_counting_since_seconds{node="upper-0"}', values: '1x240 stale _x11 1x240'}
-      - {series: 'ranpool_users_cut_short_total{node="upper-1"}', values: '4x240 stale _x11 0x240'}
+      - {series: 'ranpool_lost_blocks_total{node="upper-1"}', values: '4x240 stale _x11 0x240'}
       - {series: 'ranpool_counting_since_seconds{node="upper-1"}', values: '1x240 stale _x11 2x240'}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS[24m])', eval_time: 40m, exp_samples: []}

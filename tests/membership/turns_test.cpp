@@ -1,0 +1,140 @@
+#include "membership/store_fixture.h"
+
+namespace ranpool::membership {
+namespace {
+
+using node::Counter;
+using node::Turn;
+using test::eventually;
+using testing::HasSubstr;
+
+constexpr NodeId kUpper = NodeId::upper(0);
+constexpr NodeId kSite = NodeId::site(0);
+
+/// A process whose follower looks when the test says.
+struct Player {
+  Player(const protocol::Settings& settings, const TempDir& folder, NodeId id, node::FolderId folder_id = 0)
+      : follower(settings, open_stores(folder.path(), settings),
+                 {.nodes = {{id, &counters, folder_id}},
+                  .known_map = &known_map,
+                  .duty = [this](NodeId /*node*/) -> node::Duty& { return duty; },
+                  .log = [this](bool /*trouble*/, const std::string& text) { log += text; },
+                  .turns = id == kUpper ? &turns : nullptr}) {}
+
+  void look() { follower.look({}); }
+  void hear_and_look() {
+    counters.add(Counter::datagrams_in);
+    look();
+  }
+  bool is_retired() {
+    look();
+    return counters.get(Counter::replaced) == 1 && duty.is_leaving();
+  }
+
+  node::Counters counters;
+  node::KnownMap known_map;
+  node::Duty duty;
+  node::Turns turns;
+  std::string log;
+  Follower follower;
+};
+
+class TurnsTest : public StoreTest {};
+INSTANTIATE_TEST_SUITE_P(Stores, TurnsTest, testing::Values("file", "etcd", "secure_etcd"));
+
+TEST_P(TurnsTest, OfTwoSwapsFromOneTurnOnlyTheFirstSucceedsAndTheMapIsLeftAlone) {
+  Player first(settings, folder, kUpper);
+  Player second(settings, folder, kUpper);
+  EXPECT_FALSE(first.turns.stored(0));
+  second.look();
+  const Turn won{1, UINT64_MAX};
+  first.turns.swap(0, {{}, won});
+  second.turns.swap(0, {{}, {1, 7}});
+  second.turns.swap(1, {{}, {1, 8}});
+  first.look();
+  second.look();
+  EXPECT_EQ(first.turns.stored(0), won);
+  EXPECT_EQ(second.turns.stored(0), won);
+  EXPECT_EQ(second.turns.stored(1), (Turn{1, 8}));
+  EXPECT_TRUE(second.turns.wishes().swaps.empty());
+  EXPECT_FALSE(open_store(folder.path())->read({}).text);
+}
+
+TEST_P(TurnsTest, AThreadGrantsWishesAndShowsTheOperatorsFlags) {
+  node::Turns turns;
+  const FollowerThread follower(settings, open_stores(folder.path(), settings),
+                                {.known_map = &known_map, .turns = &turns});
+  for (std::uint32_t number = 0; number < 20; ++number) {
+    const Turn next{number + 1, number + 1};
+    turns.swap(0, {{number, number}, next});
+    ASSERT_TRUE(eventually([&] { return turns.stored(0) == next; }));
+  }
+  update_turns(*open_turn_store(folder.path(), settings), settings,
+               [](TurnBook& book) { book.turns.at(0).is_accepted = true; });
+  EXPECT_TRUE(eventually([&] { return turns.stored(0) == Turn{20, 20, false, true}; }));
+}
+
+TEST_P(TurnsTest, DamagedTurnsAreNeverTakenForNone) {
+  const auto store = open_turn_store(folder.path(), settings);
+  for (const char* text :
+       {"", "[]", R"({"format": 1})", R"({"format": 2, "turns": {}, "folders": {}})",
+        R"({"format": 1, "turns": {"site-0": {"number": 1, "value": "x"}}, "folders": {}})"}) {
+    ASSERT_TRUE(store->replace(store->read({}), text, {}));
+    Player upper(settings, folder, kUpper);
+    upper.look();
+    EXPECT_FALSE(upper.turns.stored(0)) << text;
+    EXPECT_EQ(upper.counters.get(Counter::map_unreachable), 1);
+    EXPECT_THAT(upper.log, HasSubstr(store->name()));
+  }
+}
+
+TEST_P(TurnsTest, AServersNewFolderRetiresTheLastForGoodOnceItHearsItsPeers) {
+  Player old(settings, folder, kServer, 11);
+  old.hear_and_look();
+  Player fresh(settings, folder, kServer, 12);
+  fresh.look();
+  EXPECT_FALSE(old.is_retired());
+  fresh.hear_and_look();
+  EXPECT_TRUE(old.is_retired());
+
+  Player returned(settings, folder, kServer, 11);
+  returned.hear_and_look();
+  EXPECT_TRUE(returned.is_retired());
+  EXPECT_FALSE(fresh.is_retired());
+  EXPECT_EQ(stored().version(), 0);
+}
+
+TEST_P(TurnsTest, AServerWithNoIdRetiresNobody) {
+  Player old(settings, folder, kServer, 11);
+  old.hear_and_look();
+  Player unsaved(settings, folder, kServer, 0);
+  unsaved.hear_and_look();
+  EXPECT_FALSE(old.is_retired());
+  EXPECT_FALSE(unsaved.is_retired());
+}
+
+TEST_P(TurnsTest, ARetiredServerReportsNoDrainAndIsNotCalledBack) {
+  Player old(settings, folder, kServer, 11);
+  old.hear_and_look();
+  Player(settings, folder, kServer, 12).hear_and_look();
+  set(kServer, State::kDraining);
+  old.look();
+  old.duty.report_left(old.duty.order());
+  old.look();
+  EXPECT_EQ(stored().state(kServer), State::kDraining);
+  set(kServer, State::kIn);
+  EXPECT_TRUE(old.is_retired());
+}
+
+TEST_P(TurnsTest, AnUpperNodeRetiresItsSitesFoldersAndNeverTakesOneBack) {
+  Player upper(settings, folder, kUpper);
+  for (const node::FolderId heard : {11, 12, 0, 11}) {
+    upper.turns.note_folder(0, heard);
+    upper.look();
+  }
+  EXPECT_TRUE(Player(settings, folder, kSite, 11).is_retired());
+  EXPECT_FALSE(Player(settings, folder, kSite, 12).is_retired());
+}
+
+}  // namespace
+}  // namespace ranpool::membership
