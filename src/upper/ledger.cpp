@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <ranges>
 #include <set>
 
 #include "base/error.h"
@@ -89,29 +88,33 @@ Ledger::Key Ledger::take_key() {
   return key;
 }
 
-// Half of the fullest place's spans, so that this is seldom needed.
+// The floor goes first, and a user's last span last, so that no cursor goes back if the host fails meanwhile.
 void Ledger::erase_lowest() {
+  constexpr std::size_t kMostAtOnce = 256;
   const auto size_of = [](const Place& its) { return its.ranges.size() + its.digests.size(); };
   Place& its = *std::ranges::max_element(places_, {}, size_of);
   if (size_of(its) < 2) throw InputError("the application's most_entries is too low for a site of this pool");
-  std::vector<Seq> ends;
-  for (const auto& range : its.ranges) ends.push_back(range.line.next);
-  for (const auto& [seq, digest] : its.digests) ends.push_back(digest.line.next);
-  const auto middle = ends.begin() + (std::ssize(ends) - 1) / 2;
-  std::ranges::nth_element(ends, middle);
-  const auto is_erased = [&](const Keyed<Span>& span) {
-    if (span.line.next <= *middle) free_keys_.push_back(span.key);
-    return span.line.next <= *middle;
-  };
+  std::vector<std::pair<Seq, Key>> lowest;
+  for (const auto& [span, key] : its.ranges) lowest.emplace_back(span.next, key);
+  for (const auto& [seq, digest] : its.digests) lowest.emplace_back(digest.line.next, digest.key);
+  const std::size_t count = std::min(lowest.size() / 2, kMostAtOnce);
+  std::partial_sort(lowest.begin(), lowest.begin() + static_cast<std::ptrdiff_t>(count), lowest.end());
+  lowest.resize(count);
+  const std::pair last = lowest.back();
+  const auto is_erased = [&](const Keyed<Span>& span) { return std::pair(span.line.next, span.key) <= last; };
   std::erase_if(its.ranges, is_erased);
   std::erase_if(its.digests, [&](const auto& digest) { return is_erased(digest.second); });
-  if (!its.floor_key) {
-    its.floor_key = free_keys_.back();
-    free_keys_.pop_back();
-  }
-  its.floor = std::max(its.floor, *middle);
+
+  if (!its.floor_key) its.floor_key = lowest.front().second;
+  its.floor = std::max(its.floor, last.first);
   const auto user = static_cast<UserId>(first_user_ + (&its - places_.data()));
   write(*its.floor_key, Span{.kind = Kind::kFloor, .user = user, .next = its.floor});
+  for (const auto& [next, key] : lowest) {
+    if (key == its.floor_key) continue;
+    calls_.add();
+    calls_.application().note({static_cast<std::uint32_t>(site_), key}, context_.now);
+    free_keys_.push_back(key);
+  }
 }
 
 void Ledger::write(Key key, const Line& line) {
@@ -183,10 +186,10 @@ Entry Ledger::add(const Span& span) {
     return last.is_run_of_copies() && span.is_run_of_copies() && last.run == span.run &&
            last.origin == span.origin;
   };
-  auto ranges = std::views::reverse(place(span.user).ranges);
-  const auto last = std::ranges::find_if(ranges, is_continued);
+  auto& ranges = place(span.user).ranges;
+  const auto last = std::find_if(ranges.rbegin(), ranges.rend(), is_continued);
   Keyed<Span> kept{span};
-  if (last == ranges.end()) {
+  if (last == ranges.rend()) {
     kept.key = take_key();
     keep(kept);
   } else {

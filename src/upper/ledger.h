@@ -124,7 +124,6 @@ class Ledger {
   std::map<std::size_t, Key> roll_keys_;  ///< by first server
   std::vector<Place> places_;
   std::vector<Synced> synced_;
-  /// An erased entry stays with the application until its key is used again, which is harmless.
   std::vector<Key> free_keys_;
   std::deque<Unsynced> unsynced_;
 };

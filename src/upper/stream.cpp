@@ -1,7 +1,6 @@
 #include "upper/stream.h"
 
 #include <cassert>
-#include <ranges>
 
 namespace ranpool::upper {
 

@@ -1,63 +1,14 @@
-#include <gmock/gmock.h>
-
 #include <set>
 
-#include "support/stage.h"
+#include "upper/played_pool.h"
 
 namespace ranpool::upper {
 namespace {
 
-using node::Counter;
-using protocol::Confirm;
 using protocol::Mark;
 using protocol::Submission;
-using Seqs = std::vector<Seq>;
 
-constexpr NodeId kUpper = NodeId::upper(1);
-// Sites 1 and 3 are this node's, with users 8 to 15 and 24 to 31.
-constexpr NodeId kSite = NodeId::site(1);
-constexpr UserId kUser = 9;
-
-protocol::Settings two_uppers() {
-  protocol::Settings settings = fake::small_pool();
-  settings.sites = 4;
-  settings.uppers = 2;
-  return settings;
-}
-
-class Endpoint : public testing::Test {
- protected:
-  Endpoint() { stage.start(kUpper); }
-
-  void release(protocol::BlockId id, const fake::Block& bytes, int server = 0, int other = 1) {
-    stage.play({NodeId::server(server)}, kUpper, [&](auto& outbox) {
-      outbox.add_with(protocol::Release{id, NodeId::server(other)}, bytes);
-    });
-  }
-  void release(Seq seq, int server = 0, int other = 1) {
-    release({kUser, seq}, fake::block_of(kUser, seq), server, other);
-  }
-  void mark(Seq seq, UserId user = kUser) {
-    stage.say({NodeId::site(stage.settings.site_of_user(user))}, kUpper, Mark{{user, seq}});
-  }
-  Seqs delivered(UserId of_user = kUser) {
-    Seqs seqs;
-    for (const auto& [user, seq, bytes] : stage.application.delivered) {
-      EXPECT_EQ(bytes, fake::block_of(user, seq));
-      if (user == of_user) seqs.push_back(seq);
-    }
-    return seqs;
-  }
-  Seqs confirmed_to(int server) {
-    stage.run_for(millis(1));
-    Seqs seqs;
-    for (const Confirm& confirm : stage.sent<Confirm>(kUpper, NodeId::server(server)))
-      seqs.push_back(confirm.block.seq);
-    return seqs;
-  }
-
-  fake::Stage stage{two_uppers()};
-};
+using Endpoint = PlayedPool;
 
 TEST_F(Endpoint, DeliversOnlyBelowTheMarkAndConfirmsOnlyWhatItDelivered) {
   for (const Seq seq : {0, 1, 2}) release(seq);
@@ -76,7 +27,7 @@ TEST_F(Endpoint, SilenceNeverSkipsAGapAndOneUsersGapStopsNoOther) {
   release(2);
   release(1);
   mark(1, 24);
-  release({24, 0}, fake::block_of(24, 0));
+  release({run, 24, 0}, fake::block_of(24, 0));
   stage.run_for(millis(3000));
   EXPECT_EQ(delivered(), Seqs());
   EXPECT_EQ(delivered(24), Seqs{0});
@@ -85,15 +36,12 @@ TEST_F(Endpoint, SilenceNeverSkipsAGapAndOneUsersGapStopsNoOther) {
 }
 
 TEST_F(Endpoint, AGivenUpBlockIsNamedInItsTurnAndItsCopyIsDropped) {
-  const protocol::GivenUp given_up{{kUser, 1}, 2};
+  const protocol::GivenUp given_up{kept(1), 2};
   for (const Seq seq : {1, 2}) release(seq);
-  stage.say({kSite}, kUpper, given_up);
+  say(given_up);
   EXPECT_EQ(stage.counter(kUpper, Counter::given_up_blocks), 0);
   release(0);
-  for (int repeat = 0; repeat < 2; ++repeat) stage.say({kSite}, kUpper, given_up);
-  stage.run_for(millis(1));
-  for (const NodeId server : {NodeId::server(0), NodeId::server(1)})
-    stage.say({server}, kUpper, stage.sent<protocol::Passing>(kUpper).at(0));
+  for (int repeat = 0; repeat < 2; ++repeat) say(given_up);
   stage.run_for(millis(4));
   EXPECT_EQ(stage.sent<protocol::Safe>(kUpper, kSite).back().block.seq, 2);
   mark(3);
@@ -103,7 +51,7 @@ TEST_F(Endpoint, AGivenUpBlockIsNamedInItsTurnAndItsCopyIsDropped) {
   for (const Counter none : {Counter::lost_blocks, Counter::gaps, Counter::held_blocks})
     EXPECT_EQ(stage.counter(kUpper, none), 0);
 
-  for (const Seq next : {Seq{2}, Seq{68}}) stage.say({kSite}, kUpper, protocol::GivenUp{{kUser, 3}, next});
+  for (const Seq next : {Seq{2}, Seq{68}}) say(protocol::GivenUp{kept(3), next});
   EXPECT_EQ(stage.counter(kUpper, Counter::bad_messages), 2);
 }
 
@@ -122,8 +70,8 @@ TEST_F(Endpoint, ADamagedOrMislabelledBlockDoesNotTakeTheRightOnesPlace) {
   damaged[3] ^= 1;
   for (const fake::Block& wrong :
        {damaged, fake::block_of(kUser, 1), fake::block_of(kUser + 1, 0), fake::Block(40), fake::Block(1)})
-    release({kUser, 0}, wrong);
-  release({kUser, 0}, fake::Block());  // a reminder, which is no block either
+    release({run, kUser, 0}, wrong);
+  release({run, kUser, 0}, fake::Block());  // a reminder, which is no block either
   mark(1);
   EXPECT_EQ(delivered(), Seqs());
   EXPECT_EQ(stage.counter(kUpper, Counter::bad_messages), 5);
@@ -134,7 +82,7 @@ TEST_F(Endpoint, ADamagedOrMislabelledBlockDoesNotTakeTheRightOnesPlace) {
 TEST_F(Endpoint, OnlyTheUsersOwnSiteMovesItsMarkAndOnlyForward) {
   release(0);
   for (const NodeId other : {NodeId::site(3), NodeId::site(0), NodeId::server(0), NodeId::upper(0)})
-    stage.say({other}, kUpper, Mark{{kUser, 1}});
+    say(Mark{{kUser, 1}}, other);
   EXPECT_EQ(delivered(), Seqs());
   mark(2);
   mark(1);
@@ -143,7 +91,7 @@ TEST_F(Endpoint, OnlyTheUsersOwnSiteMovesItsMarkAndOnlyForward) {
 }
 
 TEST_F(Endpoint, AnotherNodesUsersAreNotTaken) {
-  for (const UserId user : {0U, 16U, 32U, 40U, ~0U}) release({user, 0}, fake::block_of(user, 0));
+  for (const UserId user : {0U, 16U, 32U, 40U, ~0U}) release({run, user, 0}, fake::block_of(user, 0));
   EXPECT_EQ(stage.counter(kUpper, Counter::bad_messages), 5);
   EXPECT_EQ(stage.counter(kUpper, Counter::held_blocks), 0);
 }
@@ -152,8 +100,7 @@ TEST_F(Endpoint, EchoesMarksAndShowsASiteItsNewLife) {
   mark(4);
   stage.run_for(millis(3));
   EXPECT_EQ(stage.sent<Mark>(kUpper, kSite).at(0).block, (protocol::BlockId{kUser, 4}));
-  stage.start(kUpper);
-  stage.say({kSite}, kUpper, protocol::PairNotice{0, {NodeId::server(0), NodeId::server(1)}});
+  restart_upper();
   stage.run_for(millis(3));
   EXPECT_TRUE(std::ranges::any_of(stage.log, [](const fake::Packet& packet) {
     return packet.envelope.to == kSite && packet.envelope.life == 2;
@@ -164,7 +111,8 @@ TEST_F(Endpoint, ARestartResumesAtTheApplicationsCursorAndWaitsForAFreshMark) {
   mark(3);
   release(0);
   release(2);
-  stage.start(kUpper);
+  restart_upper();
+  begin(run);
   for (const Seq seq : {0, 1, 2}) release(seq);
   EXPECT_EQ(delivered(), Seqs{0});
   EXPECT_EQ(confirmed_to(0), Seqs{0});
@@ -178,7 +126,8 @@ TEST_F(Endpoint, AnyOrderOfReleasesMarksAndRestartsGivesEachBlockOnce) {
   for (int step = 0; step < 3000; ++step) {
     const Seq near = std::max<Seq>(delivered().size() + random() % 8, 3) - 3;
     if (random() % 100 == 0) {
-      stage.start(kUpper);
+      restart_upper();
+      begin(run);
     } else if (random() % 4 == 0) {
       mark(near);
       highest_mark = std::max(highest_mark, near);
@@ -195,50 +144,53 @@ TEST_F(Endpoint, AnyOrderOfReleasesMarksAndRestartsGivesEachBlockOnce) {
 }
 
 TEST_F(Endpoint, AUserEndsRightAfterItsLastBlockAndItsLeftoversAreFreed) {
-  const protocol::Leave leave{{kUser, 2}};
+  const protocol::Leave leave{kept(2)};
   for (const Seq seq : {1, 2}) release(seq);
-  stage.say({kSite}, kUpper, leave);
+  say(leave);
   stage.run_for(millis(100));
   EXPECT_TRUE(stage.application.ends.empty());
   EXPECT_TRUE(stage.sent<protocol::Vacancy>(kUpper, kSite).empty());
   release(0);
-  EXPECT_EQ(stage.application.ends, std::vector{leave.block});
+  EXPECT_THAT(stage.application.ends, testing::ElementsAre(testing::FieldsAre(kUser, 0, true)));
   stage.run_for(kSlotTime);
   release(3);
   EXPECT_EQ(delivered(), (Seqs{0, 1}));
   EXPECT_THAT(confirmed_to(0), testing::UnorderedElementsAre(0, 1, 2, 3));
   EXPECT_EQ(stage.counter(kUpper, Counter::held_blocks), 0);
-  stage.say({kSite}, kUpper, leave);
+  say(leave);
   stage.run_for(millis(3));
   EXPECT_EQ(stage.sent<protocol::Vacancy>(kUpper, kSite).at(0).block.seq, first_seq(1));
 }
 
-// Such a mark says that the application came back with old cursors, so the users below it may be given up.
+// Such a mark says that the application came back with an old ledger, so the users below it are orphans.
 TEST_F(Endpoint, AMarkOfALaterUserVouchesForNothingOfAnEarlierOne) {
   const Seq first = first_seq(1);
-  stage.say({kSite}, kUpper, protocol::Leave{{kUser, 0}});
-  stage.start(kUpper);
+  say(protocol::Leave{kept(0)});
+  restart_upper();
+  begin(run);
   release(first);
   release(0);
-  release({kUser, first + 1}, fake::block_of(kUser, 1));
+  release({run, kUser, first + 1}, fake::block_of(kUser, 1));
   mark(5);
   mark(first_seq(2) + 1);
   stage.run_for(millis(1));
-  EXPECT_THAT(delivered(), testing::Each(first));
-  EXPECT_EQ(stage.application.in_doubt.size(), delivered().size());
+  EXPECT_EQ(delivered(), Seqs{first});
+  EXPECT_EQ(stage.application.in_doubt.size(), 1);
+  EXPECT_EQ(counter(Counter::ledgers_behind), 1);
 }
 
 TEST_F(Endpoint, NothingOfAnEarlierUserIsTakenForALaterOnesEvenAfterARestart) {
-  const protocol::Leave leave{{kUser, 0}};
+  const protocol::Leave leave{kept(0)};
   const Seq first = first_seq(1);
-  stage.say({kSite}, kUpper, leave);
-  stage.start(kUpper);
+  say(leave);
+  restart_upper();
+  begin(run);
   release(first);
   release(0);
-  release({kUser, first + 1}, fake::block_of(kUser, 1));
+  release({run, kUser, first + 1}, fake::block_of(kUser, 1));
   mark(5);
-  stage.say({kSite}, kUpper, leave);
-  stage.say({NodeId::site(3)}, kUpper, protocol::Leave{{kUser, first}});
+  say(leave);
+  say(protocol::Leave{kept(first)}, NodeId::site(3));
   EXPECT_EQ(delivered(), Seqs());
   mark(first + 2);
   EXPECT_EQ(delivered(), Seqs{first});
@@ -246,18 +198,19 @@ TEST_F(Endpoint, NothingOfAnEarlierUserIsTakenForALaterOnesEvenAfterARestart) {
 }
 
 TEST_F(Endpoint, SubmitsToBothServersOfTheSitesLatestPair) {
-  const protocol::Pair pair{NodeId::server(2), NodeId::server(0)};
-  stage.say({kSite}, kUpper, protocol::PairNotice{-7, pair});
-  stage.say({kSite}, kUpper, protocol::PairNotice{-8, {NodeId::server(1), NodeId::server(0)}});
-  stage.application.add(3, 5, 12, 0, 273, 27);
-  stage.run_until(slot_start(5));
+  pair = {NodeId::server(2), NodeId::server(0)};
+  say(protocol::PairNotice{1001, pair});
+  say(protocol::PairNotice{1000, {NodeId::server(1), NodeId::server(0)}});
+  stage.application.add(3, 50, 12, 0, 273, 27);
+  stage.run_until(slot_start(50));
   std::set<NodeId> receivers;
   for (const fake::Packet& packet : stage.log) {
     for (const Submission& submission : packet.entries<Submission>()) {
       if (submission.carriers == 0) continue;
-      EXPECT_EQ(std::tuple(submission.slot, submission.site, submission.eaxc, submission.pair),
-                std::tuple(5, 1, 1, pair));
-      EXPECT_EQ(packet.envelope.sent, slot_start(5 - stage.settings.downlink_lead_slots));
+      EXPECT_EQ(
+          std::tuple(submission.slot, submission.site, submission.eaxc, submission.pair, submission.run),
+          std::tuple(50, 1, 1, pair, run));
+      EXPECT_EQ(packet.envelope.sent, slot_start(50 - stage.settings.downlink_lead_slots));
       receivers.insert(packet.envelope.to);
     }
   }
@@ -265,18 +218,18 @@ TEST_F(Endpoint, SubmitsToBothServersOfTheSitesLatestPair) {
 }
 
 TEST_F(Endpoint, TellsTheApplicationOfOverlappingBlocks) {
-  stage.application.add(3, 5, 12, 0, 10, 5);
-  stage.application.add(3, 5, 13, 9, 10, 5);
-  stage.application.add(3, 6, 13, 9, 10, 5);
-  stage.run_until(slot_start(6));
+  stage.application.add(3, 50, 12, 0, 10, 5);
+  stage.application.add(3, 50, 13, 9, 10, 5);
+  stage.application.add(3, 51, 13, 9, 10, 5);
+  stage.run_until(slot_start(51));
   EXPECT_THAT(stage.application.rejected,
-              testing::ElementsAre(testing::FieldsAre(3, 5, testing::HasSubstr("overlap"))));
+              testing::ElementsAre(testing::FieldsAre(3, 50, testing::HasSubstr("overlap"))));
   EXPECT_EQ(stage.counter(kUpper, Counter::downlink_rejected), 1);
   std::set<Slot> submitted;
   for (const Submission& submission : stage.sent<Submission>()) {
     if (submission.carriers > 0) submitted.insert(submission.slot);
   }
-  EXPECT_EQ(submitted, std::set<Slot>{6});
+  EXPECT_EQ(submitted, std::set<Slot>{51});
 }
 
 TEST(EndpointWithCells, AsksOnlyForCarriersThatExistAndKeepsEachToItsOwnWidth) {

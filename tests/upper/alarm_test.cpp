@@ -1,0 +1,196 @@
+#include "upper/played_pool.h"
+
+namespace ranpool::upper {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::IsEmpty;
+
+constexpr RunId kSecondRun = 200;
+constexpr Nanos kLongEnoughToPage = millis(1100);
+
+class Alarm : public PlayedPool {
+ protected:
+  // The other site reports nothing, and must not page.
+  Alarm() { say(protocol::Seal{upper_boot}, NodeId::site(3)); }
+
+  void restart(std::initializer_list<int> indices) {
+    for (const int server : indices) ++servers[server].life;
+    pass(millis(5));
+  }
+};
+
+TEST_F(Alarm, ASitesRebootBesideOneRestartedDomainDoesNotPage) {
+  reports = false;
+  restart({0});
+  begin(kSecondRun, Phase::kFresh);
+  reports = true;
+  pass(millis(50));
+  restart({1, 2});
+  pass(kLongEnoughToPage);
+  EXPECT_THAT(ends(), ElementsAre(FieldsAre(kUser, 0, true)));
+  EXPECT_EQ(counter(Counter::runs_in_doubt), 0);
+}
+
+TEST_F(Alarm, NorDoesOneAfterARollingRestart) {
+  for (const int server : {0, 1, 2}) restart({server});
+  begin(kSecondRun, Phase::kFresh);
+  pass(kLongEnoughToPage);
+  EXPECT_EQ(counter(Counter::runs_in_doubt), 0);
+}
+
+TEST_F(Alarm, NorDoesASealedSiteWhateverRestarts) {
+  say(protocol::Seal{upper_boot});
+  reports = false;
+  restart({0, 1, 2});
+  restart_upper();
+  pass(kLongEnoughToPage);
+  begin(kSecondRun, Phase::kFresh);
+  pass(kLongEnoughToPage);
+  EXPECT_EQ(counter(Counter::runs_in_doubt), 0);
+  EXPECT_THAT(ends(), ElementsAre(FieldsAre(kUser, 0, true)));
+}
+
+TEST_F(Alarm, TwoRestartedDomainsPageThroughARestartUntilThatIsAccepted) {
+  reports = false;
+  restart({0, 1});
+  begin(kSecondRun, Phase::kFresh);
+  reports = true;
+  pass(kLongEnoughToPage);
+  EXPECT_THAT(ends(), ElementsAre(FieldsAre(kUser, 0, false)));
+  EXPECT_EQ(counter(Counter::runs_in_doubt), 1);
+  EXPECT_EQ(counter(Counter::lost_blocks), 0);
+  EXPECT_THAT(testing::PrintToString(stage.host(kUpper).logged),
+              testing::HasSubstr("Restarted: server-0, server-1"));
+  for (const int pages : {1, 0}) {
+    restart_upper();
+    begin(run);
+    pass(kLongEnoughToPage);
+    EXPECT_EQ(counter(Counter::runs_in_doubt), pages);
+    accept();
+    EXPECT_EQ(counter(Counter::runs_in_doubt), 0);
+  }
+}
+
+TEST_F(Alarm, ASilentSitePagesBesideTwoSilentDomainsUntilEitherAnswers) {
+  for (const bool site_returns : {false, true}) {
+    reports = servers[0].is_up = servers[1].is_up = false;
+    pass(kLongEnoughToPage);
+    EXPECT_EQ(counter(Counter::runs_in_doubt), 1);
+    (site_returns ? reports : servers[0].is_up) = true;
+    pass(millis(20));
+    EXPECT_EQ(counter(Counter::runs_in_doubt), 0);
+  }
+}
+
+TEST_F(Alarm, AMarkedGapIsMissingWhileAServerIsSilentAndLostOnlyAfterwards) {
+  mark(3);
+  servers[2].is_up = false;
+  begin(kSecondRun, Phase::kFresh);
+  pass(millis(90));
+  EXPECT_THAT(stage.application.gaps, IsEmpty());
+  pass(millis(60));
+  EXPECT_THAT(stage.application.gaps, ElementsAre(FieldsAre(kUser, 0, 3)));
+  restart_upper();
+  EXPECT_EQ(counter(Counter::missing_blocks), 3);
+  EXPECT_EQ(counter(Counter::lost_blocks), 0);
+  servers[2].is_up = true;
+  release_of(kFirstRun, 1, 2, 1);
+  EXPECT_THAT(stage.application.late, ElementsAre(FieldsAre(FieldsAre(kUser, 1, testing::_), Flags{})));
+  pass(millis(50));
+  EXPECT_EQ(counter(Counter::missing_blocks), 0);
+  EXPECT_EQ(counter(Counter::lost_blocks), 2);
+}
+
+TEST_F(Alarm, AServerShowsThatTheApplicationHasGoneBackWhileItsSiteIsAway) {
+  const auto backup = stage.application.ledgers;
+  release(0);
+  mark(1);
+  reports = false;
+  servers[0].census = {{{run, kUser, 0}, true}};
+  pass(kLongEnoughToPage);
+  EXPECT_EQ(counter(Counter::ledgers_behind), 0);
+  stage.application.ledgers = backup;
+  restart_upper();
+  pass(millis(20));
+  EXPECT_EQ(counter(Counter::ledgers_stale), 0);
+  EXPECT_EQ(counter(Counter::ledgers_behind), 1);
+  begin(kSecondRun, Phase::kFresh);
+  pass(millis(20));
+  EXPECT_EQ(counter(Counter::lost_blocks), 1);
+}
+
+using Turns = Alarm;
+
+TEST_F(Turns, ALedgerFromBeforeTheLastRunIsStaleUntilItIsAdopted) {
+  const auto backup = stage.application.ledgers;
+  begin(kSecondRun);
+  pass(millis(5));
+  stage.application.ledgers = backup;
+  stage.log.clear();
+  restart_upper();
+  pass(millis(5));
+  EXPECT_EQ(counter(Counter::ledgers_stale), 1);
+  EXPECT_EQ(counter(Counter::replaced), 1);
+  EXPECT_THAT(stage.log, IsEmpty());
+  restore(backup);
+  EXPECT_EQ(counter(Counter::awaits_turn), 0);
+  EXPECT_GE(counter(Counter::ledgers_behind), 1);
+  accept();
+  EXPECT_EQ(counter(Counter::ledgers_behind), 0);
+}
+
+TEST_F(Turns, AnEmptyLedgerThatIsAdoptedCallsNothingLost) {
+  restore({});
+  begin(run);
+  mark(500);
+  say(protocol::Gone{{kUser, 0}, 500});
+  pass(millis(20));
+  EXPECT_THAT(stage.application.gaps, ElementsAre(FieldsAre(kUser, 0, 500)));
+  EXPECT_EQ(counter(Counter::earlier_blocks), 500);
+  EXPECT_EQ(counter(Counter::lost_blocks), 0);
+  EXPECT_EQ(counter(Counter::ledgers_behind), 2);
+}
+
+TEST_F(Turns, AStartWaitsForTheStoreAndServiceDoesNot) {
+  stage.has_store = false;
+  begin(kSecondRun);
+  origin = {run};
+  release(0);
+  mark(1);
+  EXPECT_EQ(delivered(), Seqs{0});
+  stage.log.clear();
+  restart_upper();
+  pass(millis(50));
+  EXPECT_EQ(counter(Counter::awaits_turn), 1);
+  EXPECT_THAT(stage.log, IsEmpty());
+  stage.has_store = true;
+  pass(millis(5));
+  EXPECT_EQ(counter(Counter::awaits_turn), 0);
+}
+
+TEST_F(Turns, AStoreThatHasGoneBackStopsNobody) {
+  const auto snapshot = stage.turns;
+  for (const RunId next : {201, 202, 203}) {
+    begin(next);
+    pass(millis(5));
+  }
+  const std::uint32_t number = stage.turns[1].number;
+  stage.turns = snapshot;
+  pass(millis(5));
+  EXPECT_EQ(counter(Counter::replaced), 0);
+  EXPECT_GE(stage.turns[1].number, number);
+}
+
+TEST_F(Turns, ARunningNodeStopsOnceAnotherLedgerHasTheTurn) {
+  stage.turns[1] = {stage.turns[1].number + 1, 7};
+  pass(millis(2));
+  release(0);
+  mark(1);
+  EXPECT_EQ(counter(Counter::replaced), 1);
+  EXPECT_THAT(delivered(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace ranpool::upper

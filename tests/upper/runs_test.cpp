@@ -1,0 +1,236 @@
+#include "base/error.h"
+#include "upper/import.h"
+#include "upper/played_pool.h"
+
+namespace ranpool::upper {
+namespace {
+
+using protocol::Vacancy;
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::IsEmpty;
+
+constexpr RunId kSecondRun = 200;
+constexpr Flags kInDoubt{.in_doubt = true};
+
+using Runs = PlayedPool;
+
+auto is_late(Seq seq, const fake::Block& bytes, Flags flags) {
+  return FieldsAre(FieldsAre(kUser, seq, bytes), flags);
+}
+
+TEST_F(Runs, NothingIsFreedOrCalledSafeBeforeItsSync) {
+  stage.application.syncs = false;
+  release(0);
+  mark(1);
+  pass(millis(20));
+  release({run, kUser, 0}, {});
+  EXPECT_EQ(delivered(), Seqs{0});
+  EXPECT_THAT(confirmed_to(0), IsEmpty());
+  EXPECT_THAT(stage.sent<protocol::Safe>(), IsEmpty());
+  stage.application.syncs = true;
+  pass(millis(4));
+  EXPECT_EQ(confirmed_to(0), Seqs{0});
+  EXPECT_EQ(stage.sent<protocol::Safe>().at(0).block.seq, 1);
+}
+
+TEST_F(Runs, ABlockThatIsSentAgainAfterACrashComesOnceHoweverLateItsFirstCopyIs) {
+  begin(kSecondRun);
+  origin.is_resent = true;
+  release(0);
+  say(kept(1, 1));
+  restart_upper();
+  origin.is_resent = false;
+  release_of(kFirstRun, 0, 2, 1);
+  EXPECT_EQ(confirmed_to(2), Seqs{0});
+  EXPECT_EQ(delivered(), Seqs{0});
+  EXPECT_THAT(stage.application.late, IsEmpty());
+  EXPECT_THAT(stage.application.in_doubt, IsEmpty());
+}
+
+TEST_F(Runs, AMarkVouchesOnlyForItsOwnRunsCopies) {
+  release(0);
+  begin(kSecondRun);
+  say(kept(1, 1));
+  pass(millis(10));
+  EXPECT_THAT(delivered(), IsEmpty());
+  EXPECT_THAT(stage.sent<protocol::Want>().at(0), FieldsAre(FieldsAre(kUser, 0), 1));
+  say(protocol::OldMark{{kFirstRun, kUser, 0}, 1});
+  EXPECT_EQ(delivered(), Seqs{0});
+  EXPECT_THAT(stage.application.in_doubt, IsEmpty());
+}
+
+TEST_F(Runs, AGiveUpFreesOnlyTheCopiesOfTheRunThatMadeIt) {
+  release(0);
+  begin(kSecondRun);
+  say(protocol::GivenUp{kept(0, 1), 1});
+  EXPECT_THAT(stage.application.late, ElementsAre(is_late(0, fake::block_of(kUser, 0), kInDoubt)));
+}
+
+TEST_F(Runs, AfterARollbackTheRivalOfEachBlockComesLateAndItsUserEnds) {
+  for (const Seq seq : {0, 1}) release(seq);
+  mark(2);
+  pass(millis(4));
+  stage.log.clear();
+  begin(kSecondRun);
+  release({run, kUser, 1}, rival_of(kUser, 1));
+  say(kept(2, 1));
+  pass(millis(20));
+  EXPECT_EQ(delivered(), (Seqs{0, 1}));
+  EXPECT_THAT(stage.application.late, ElementsAre(is_late(1, rival_of(kUser, 1), {true, true})));
+  EXPECT_THAT(stage.sent<protocol::Safe>(), IsEmpty());
+  EXPECT_THAT(stage.sent<Vacancy>().at(0), FieldsAre(FieldsAre(kUser, first_seq(1)), 0));
+  EXPECT_EQ(ends().size(), 1);
+  EXPECT_EQ(stage.application.present.at(kUser), 1);
+
+  // The site's third copy is freed only by name.
+  for (const Seq seq : {1, 2}) say(protocol::Stray{{run, kUser, seq}});
+  pass(millis(4));
+  EXPECT_THAT(stage.sent<protocol::Confirm>(kUpper, kSite), ElementsAre(FieldsAre(FieldsAre(run, kUser, 1))));
+  EXPECT_THAT(stage.sent<protocol::Lacking>(kUpper, kSite), ElementsAre(FieldsAre(FieldsAre(run, kUser, 2))));
+}
+
+TEST_F(Runs, ABlockThatARolledBackSiteKnowsNothingOfDoesNotWaitForEver) {
+  begin(kSecondRun);
+  say(kept(0, 0));
+  release_of(kFirstRun, 0);
+  pass(millis(40));
+  EXPECT_EQ(delivered(), Seqs{0});
+  EXPECT_EQ(stage.application.in_doubt.size(), 1);
+  EXPECT_EQ(counter(Counter::users_disowned), 1);
+}
+
+TEST_F(Runs, AnotherUsersEqualBytesAreAnotherBlock) {
+  origin.is_resent = true;
+  release(0);
+  mark(1);
+  origin = {kSecondRun};
+  release_of(kSecondRun, 0);
+  EXPECT_THAT(stage.application.late, ElementsAre(is_late(0, fake::block_of(kUser, 0), kInDoubt)));
+}
+
+TEST_F(Runs, ARebootedSitesNewUsersDoNotWaitForItsOldOnes) {
+  release(1);
+  servers[1].is_up = servers[2].is_up = false;
+  begin(kSecondRun, Phase::kFresh);
+  pass(millis(500));
+  begin(run, Phase::kFresh);
+  EXPECT_EQ(stage.sent<protocol::Recorded>().back().first, 1);
+  EXPECT_EQ(stage.application.present.at(kUser), 1);
+  origin = {run};
+  release(first_seq(1));
+  mark(first_seq(1) + 1);
+  EXPECT_EQ(delivered(), Seqs{first_seq(1)});
+  EXPECT_THAT(ends(), IsEmpty());
+
+  restart_upper();
+  origin = {kFirstRun};
+  servers[1].is_up = servers[2].is_up = true;
+  for (const Seq seq : {1, 0}) release_of(kFirstRun, seq, 1, 2);
+  pass(millis(50));
+  EXPECT_EQ(delivered(), (Seqs{first_seq(1), 0, 1}));
+  EXPECT_THAT(ends(), ElementsAre(FieldsAre(kUser, 0, true)));
+  EXPECT_EQ(stage.application.ends.size(), stage.settings.users_per_site());
+}
+
+TEST_F(Runs, AnOrphanWaitsForWhatAServerHolds) {
+  release(1);
+  servers[2].census = {{{kFirstRun, kUser, 0}}};
+  begin(kSecondRun, Phase::kFresh);
+  pass(millis(300));
+  EXPECT_THAT(delivered(), IsEmpty());
+  release_of(kFirstRun, 0, 2, 1);
+  servers[2].census = {};
+  pass(millis(20));
+  EXPECT_EQ(delivered(), (Seqs{0, 1}));
+  EXPECT_THAT(stage.application.gaps, IsEmpty());
+  EXPECT_EQ(ends().size(), 1);
+}
+
+TEST_F(Runs, ASealedRunsUnacknowledgedCopiesAreFreedButOnlyOnceAllThatItMarkedHasCome) {
+  release(1);
+  mark(1);
+  say(protocol::Seal{upper_boot});
+  pass(millis(4));
+  EXPECT_THAT(confirmed_to(0), IsEmpty());
+  release(0);
+  say(protocol::Seal{upper_boot + 1});
+  pass(millis(4));
+  EXPECT_EQ(confirmed_to(0), Seqs{0});
+  say(protocol::Seal{upper_boot});
+  pass(millis(4));
+  EXPECT_EQ(confirmed_to(0), (Seqs{0, 1}));
+  EXPECT_EQ(delivered(), Seqs{0});
+  EXPECT_TRUE(stage.sent<protocol::Recorded>().back().is_sealed);
+}
+
+TEST_F(Runs, AReplayBeginsNoRun) {
+  --upper_boot;
+  begin(kSecondRun, Phase::kFresh);
+  ++upper_boot;
+  run = kFirstRun;
+  pass(millis(50));
+  EXPECT_THAT(stage.application.ends, IsEmpty());
+}
+
+TEST_F(Runs, AnImportedCursorThatIsTooHighDropsNothing) {
+  decltype(fake::Application::ledgers) imported;
+  for (const Entry& entry : imported_ledger(0, 1, std::array{StoredCursor{kUser, 2}}))
+    imported[1][entry.key] = entry;
+  stage.turns.clear();
+  stage.application.ledgers = imported;
+  restart_upper();
+  origin = {};
+  for (const Seq seq : {1, 2}) release_of(0, seq);
+  begin(kSecondRun);
+  say(protocol::Splice{{kUser, 3}, 0, 3});
+  say(protocol::OldMark{{0, kUser, 2}, 3});
+  EXPECT_THAT(stage.application.late, ElementsAre(is_late(1, fake::block_of(kUser, 1), {true, true})));
+  EXPECT_EQ(delivered(), Seqs{2});
+  EXPECT_EQ(counter(Counter::ledgers_behind), 0);
+}
+
+TEST_F(Runs, UsersThatComeAndGoDoNotGrowTheLedger) {
+  const auto serve = [&](Generation generation) {
+    release(first_seq(generation));
+    say(protocol::Leave{kept(first_seq(generation) + 1)});
+    pass(millis(3));
+  };
+  serve(0);
+  const std::size_t entries = stage.application.ledgers[1].size();
+  for (Generation generation = 1; generation < 50; ++generation) serve(generation);
+  EXPECT_EQ(stage.application.ledgers[1].size(), entries);
+  restart_upper();
+  for (Generation generation = 0; generation < 50; ++generation) release(first_seq(generation), 2, 1);
+  EXPECT_EQ(confirmed_to(2).size(), 50);
+  EXPECT_EQ(delivered().size(), 50);
+  EXPECT_THAT(stage.application.late, IsEmpty());
+}
+
+TEST_F(Runs, AFullLedgerForgetsItsLowestNumbersAndFlagsThem) {
+  const Seq most = stage.application.most_entries();
+  stage.logging = false;
+  begin(kSecondRun, Phase::kFresh);
+  for (Seq seq = 0; seq < most + 10; ++seq) release_of(kFirstRun, seq);
+  EXPECT_EQ(delivered().size(), most + 10);
+  EXPECT_LT(stage.application.ledgers[1].rbegin()->first, most);
+  restart_upper();
+  for (const Seq seq : {Seq{0}, most + 9}) release_of(kFirstRun, seq);
+  EXPECT_THAT(stage.application.late, ElementsAre(is_late(0, fake::block_of(kUser, 0), {true, true})));
+  EXPECT_EQ(delivered().size(), most + 10);
+}
+
+TEST_F(Runs, AnEditedEntryIsRefused) {
+  release(0);
+  mark(1);
+  const auto ledgers = stage.application.ledgers;
+  for (const auto& [key, entry] : ledgers.at(1)) {
+    stage.application.ledgers = ledgers;
+    stage.application.ledgers[1][key].value[20] ^= 1;
+    EXPECT_THAT([&] { stage.start(kUpper); },
+                testing::ThrowsMessage<InputError>(testing::HasSubstr("site-1's ledger")));
+  }
+}
+
+}  // namespace
+}  // namespace ranpool::upper
