@@ -2,7 +2,7 @@
 
 **Status:** open
 
-All is mended but the live cases' lateness, which still cannot fail CI.
+All is mended but the live cases' lateness, which still cannot fail CI, since one stall of a shared host would. `scripts/test release` does fail on it.
 
 **Found by** a model that reviewed the tests of 0.3.0.
 

@@ -105,7 +105,7 @@ class Drill:
             self.wait_until((episode + share) * self.every_us + self.delay_us)
             step()
         # An episode leaves a copy of each block only if the pool has recovered from the last, and on a busy
-        # machine a node takes ten times as long to start.
+        # machine a node is slow to start.
         restarted = [self.hosts[blow.node] for blow in blows if blow.how in ("kill", "term")]
         for one in restarted:
             one.wait_until_up()
