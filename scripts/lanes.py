@@ -11,9 +11,12 @@ import re
 import subprocess
 import sys
 import time
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import dataclass
+from queue import SimpleQueue
 
+# The least on which the tests must pass.
+CPUS_EACH = 2
 # The tests that are not live have already made the installation.
 CTEST = ["ctest", "--fixture-exclude-setup", "installed", "--output-on-failure", "--no-tests=error"]
 PREPARE = "ip link set lo up && mount -t tmpfs shm /dev/shm"
@@ -28,8 +31,7 @@ else:
 class Test:
     folder: str
     name: str
-    cpus: int
-    limit_s: float
+    cost: float
 
 
 @dataclass(frozen=True)
@@ -40,12 +42,12 @@ class Result:
     output: str
 
 
-def find_tests(folder: str, cpus: int, left_out: str) -> list[Test]:
+def find_tests(folder: str, left_out: str) -> list[Test]:
     command = [*CTEST, "--test-dir", folder, "--show-only=json-v1", "-L", "^live$", "-E", left_out]
     tests = []
     for test in json.loads(subprocess.check_output(command))["tests"]:
         properties = {one["name"]: one["value"] for one in test["properties"]}
-        tests.append(Test(folder, test["name"], cpus, properties.get("TIMEOUT", 0)))
+        tests.append(Test(folder, test["name"], properties.get("COST", properties.get("TIMEOUT", 0))))
     if not tests:
         sys.exit(f"{folder} has no live tests")
     return tests
@@ -66,23 +68,28 @@ def run(test: Test, cpus: list[int], wrapper: list[str]) -> Result:
     return Result(test, outcome, time.monotonic() - start, done.stdout)
 
 
-def run_all(tests: list[Test], free: list[int], wrapper: list[str]) -> list[Result]:
+def run_all(tests: list[Test], lanes: list[list[int]], wrapper: list[str]) -> list[Result]:
+    free: SimpleQueue[list[int]] = SimpleQueue()
+    for lane in lanes:
+        free.put(lane)
+
+    def run_in_a_lane(test: Test) -> Result:
+        lane = free.get()
+        try:
+            return run(test, lane, wrapper)
+        finally:
+            free.put(lane)
+
     results = []
-    waiting = list(tests)
-    running: dict[Future[Result], list[int]] = {}
-    with ThreadPoolExecutor(len(free)) as threads:
-        while waiting or running:
-            # Without networks of their own, tests could want the same port.
-            while waiting and (not running or (wrapper and waiting[0].cpus <= len(free))):
-                test = waiting.pop(0)
-                cpus, free = free[: test.cpus], free[test.cpus :]
-                running[threads.submit(run, test, cpus, wrapper)] = cpus
-            for ended in wait(running, return_when=FIRST_COMPLETED).done:
-                free = sorted(free + running.pop(ended))
-                results.append(result := ended.result())
-                if result.outcome == "FAILED":
-                    print(result.output)
-                print(f"{len(results)}/{len(tests)} {describe(result)}", flush=True)
+    threads = ThreadPoolExecutor(len(lanes))
+    try:
+        for ended in as_completed([threads.submit(run_in_a_lane, test) for test in tests]):
+            results.append(result := ended.result())
+            if result.outcome == "FAILED":
+                print(result.output)
+            print(f"{len(results)}/{len(tests)} {describe(result)}", flush=True)
+    finally:
+        threads.shutdown(cancel_futures=True)
     return results
 
 
@@ -94,19 +101,19 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cpus", type=int, required=True, help="how many to use in all")
     parser.add_argument("--exclude", default="^$", help="a regular expression for tests' names")
-    parser.add_argument("builds", nargs="+", metavar="FOLDER:CPUS", help="with the CPUs that each test gets")
+    parser.add_argument("folders", nargs="+")
     options = parser.parse_args()
 
-    tests = []
-    for build in options.builds:
-        folder, cpus = build.rsplit(":", 1)
-        tests += find_tests(folder, int(cpus), options.exclude)
-    # The widest and longest first, so that the last to start leave no CPUs idle for long.
-    tests.sort(key=lambda test: (-test.cpus, -test.limit_s))
-    wrapper = ISOLATED if subprocess.run([*ISOLATED, "true"]).returncode == 0 else []
-    if not wrapper:
-        print("This user may not make namespaces, so the live tests run one at a time.")
-    results = run_all(tests, sorted(os.sched_getaffinity(0))[-options.cpus :], wrapper)
+    tests = [test for folder in options.folders for test in find_tests(folder, options.exclude)]
+    # The longest first, so that the last to start leave no CPUs idle for long.
+    tests.sort(key=lambda test: -test.cost)
+    cpus = sorted(os.sched_getaffinity(0))[-options.cpus :]
+    lanes = [cpus[first : first + CPUS_EACH] for first in range(0, len(cpus) - CPUS_EACH + 1, CPUS_EACH)]
+    wrapper = ISOLATED
+    if subprocess.run([*ISOLATED, "true"]).returncode != 0 or not lanes:
+        print("Without namespaces, or CPUs to share out, the live tests run one at a time.")
+        lanes, wrapper = [cpus], []
+    results = run_all(tests, lanes, wrapper)
 
     failed = [result for result in results if result.outcome == "FAILED"]
     for result in failed:
