@@ -91,8 +91,8 @@ void write_control(EcpriWriter& writer, Slot slot, const Section& section) {
   writer.open(kRealTimeControl);
   WireWriter out = writer.extend(control_bytes(section) - kEcpriOverheadBytes);
   // udCompHdr tells the radio unit how to compress, so O-RAN has it 0 on the downlink.
-  out.put(PlaneHeader{.eaxc = section.eaxc,
-                      .sequence = writer.sequence(section.eaxc).control++,
+  out.put(PlaneHeader{.eaxc = PlaneHeader::eaxc_of(section.eaxc, 0),
+                      .sequence = writer.sequence(section.eaxc, 0).control++,
                       .timing = PlaneHeader::timing_of(section.direction, slot, 0)},
           description_count(section), kSectionType,
           downlink ? CompressionHeader() : CompressionHeader::of(section.direction, section.width));
@@ -111,11 +111,11 @@ std::optional<Section> read_control(Bytes payload, Slot slot, int carrier_prbs) 
   std::uint8_t type = 0;
   CompressionHeader compression;
   if (!reader.get(plane, count, type, compression) || !plane.is_in(slot) || plane.symbol() != 0 ||
-      type != kSectionType || plane.eaxc >= EcpriWriter::kMaxEaxc ||
+      type != kSectionType || plane.carrier() >= EcpriWriter::kMaxEaxc || plane.antenna() != 0 ||
       (plane.direction() == Direction::kUplink && !compression.suits(Direction::kUplink))) {
     return std::nullopt;
   }
-  Section section{.eaxc = static_cast<std::uint8_t>(plane.eaxc),
+  Section section{.eaxc = static_cast<std::uint8_t>(plane.carrier()),
                   .width = compression.width(),
                   .direction = plane.direction()};
   const auto comes_next = [&](const Description& expected) {

@@ -88,7 +88,7 @@ class EcpriWriter {
     size_ = header_ + messages.size();
     copy_bytes(messages, &bytes_[header_]);
   }
-  Sequence& sequence(int eaxc) { return sequences_[eaxc]; }
+  Sequence& sequence(int carrier, int antenna) { return sequences_[antenna * kMaxEaxc + carrier]; }
 
   MutableBytes bytes() { return bytes_.first(size_); }
   void clear() { size_ = prefix_; }

@@ -14,9 +14,6 @@ enum class Direction : std::uint8_t { kUplink, kDownlink };
 /// A section header's PRB count is one byte, and 0 there means the whole carrier.
 inline constexpr int kMaxPrbsPerHeader = 255;
 
-/// An eAxC is a carrier's index within its site, with the antenna above it.
-inline constexpr int kCarrierBits = 4;
-
 /// One block's PRBs in all 14 symbols: block floating point up, modulation compression down.
 ///
 /// On the wire it may be several of O-RAN's sections, each with its own sectionId. On the downlink there is
@@ -73,6 +70,15 @@ struct PlaneHeader {
   std::uint8_t last_and_subsequence = 0x80;
   std::uint32_t timing = 0;
   constexpr auto fields() { return std::tie(eaxc, sequence, last_and_subsequence, timing); }
+
+  /// The eAxC ends in the RU port, which is the antenna. Above it is the CC, a carrier's index within its
+  /// site.
+  static constexpr int kRuPortBits = 4;
+  static std::uint16_t eaxc_of(int carrier, int antenna) {
+    return static_cast<std::uint16_t>(carrier << kRuPortBits | antenna);
+  }
+  int carrier() const { return eaxc >> kRuPortBits; }
+  int antenna() const { return eaxc & ((1 << kRuPortBits) - 1); }
 
   static std::uint32_t timing_of(Direction direction, Slot slot, int symbol) {
     constexpr Slot kWrap = Slot{256} * kSlotsPerFrame;

@@ -14,10 +14,10 @@ class SequenceCounter {
   void stamp(MutableBytes messages) {
     for_each_message(messages, [&](std::uint8_t type, Bytes payload) {
       if (type != kIqData && type != kRealTimeControl) return true;
-      std::uint16_t eaxc = 0;
-      WireReader(payload).get(eaxc);
-      EcpriWriter::Sequence& next = sequences_[eaxc];
-      messages[payload.data() - messages.data() + sizeof(eaxc)] =
+      PlaneHeader plane;
+      WireReader(payload).get(plane.eaxc);
+      EcpriWriter::Sequence& next = sequences_[plane.carrier()];
+      messages[payload.data() - messages.data() + sizeof(plane.eaxc)] =
           type == kIqData ? next.user++ : next.control++;
       return true;
     });

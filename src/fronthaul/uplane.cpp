@@ -64,7 +64,7 @@ bool UplaneWriter::fill_section(EcpriWriter& shared) {
   constexpr std::size_t kHeaders = kUplaneOverheadBytes - kEcpriOverheadBytes;
   while (row < rows) {
     const int symbol = row % kSymbolsPerSlot;
-    const auto eaxc = static_cast<std::uint16_t>(row / kSymbolsPerSlot << kCarrierBits | section.eaxc);
+    const int antenna = row / kSymbolsPerSlot;
     const int width = section.width_at(symbol);
     const std::size_t prb_bytes = Section::prb_bytes(section.direction, width);
     if (writer.room() < kUplaneOverheadBytes + prb_bytes) break;
@@ -76,8 +76,8 @@ bool UplaneWriter::fill_section(EcpriWriter& shared) {
     const std::size_t size = prbs * prb_bytes;
     writer.open(kIqData);
     WireWriter out = writer.extend(kHeaders + size);
-    out.put(PlaneHeader{.eaxc = eaxc,
-                        .sequence = writer.sequence(eaxc).user++,
+    out.put(PlaneHeader{.eaxc = PlaneHeader::eaxc_of(section.eaxc, antenna),
+                        .sequence = writer.sequence(section.eaxc, antenna).user++,
                         .timing = timing | static_cast<std::uint32_t>(symbol)},
             SectionHeader::of(section.id_at(symbol, prb), section.first_prb + prb, prbs),
             CompressionHeader::of(section.direction, width));

@@ -104,7 +104,7 @@ bool for_each_piece(Bytes payload, Direction direction, Slot slot, Visit&& visit
   PlaneHeader plane;
   const int antennas = direction == Direction::kUplink ? nr::kMaxAntennas : 1;
   if (!reader.get(plane) || plane.direction() != direction || !plane.is_in(slot) ||
-      plane.eaxc >> kCarrierBits >= antennas) {
+      plane.carrier() >= EcpriWriter::kMaxEaxc || plane.antenna() >= antennas) {
     return false;
   }
   while (!reader.rest().empty()) {
@@ -115,12 +115,11 @@ bool for_each_piece(Bytes payload, Direction direction, Slot slot, Visit&& visit
     const std::size_t prb_bytes = Section::prb_bytes(direction, compression.width());
     const auto [first_prb, prbs] = header.range(header.prbs() == 0 ? reader.rest().size() / prb_bytes : 0);
     if (prbs == 0 || header.skips_prbs() || header.next_symbols()) return false;
-    Piece piece{
-        .part = {header.id(), first_prb, prbs, static_cast<std::uint8_t>(plane.eaxc % EcpriWriter::kMaxEaxc),
-                 compression.width(), direction},
-        .symbol = plane.symbol(),
-        .data = {},
-        .antenna = plane.eaxc >> kCarrierBits};
+    Piece piece{.part = {header.id(), first_prb, prbs, static_cast<std::uint8_t>(plane.carrier()),
+                         compression.width(), direction},
+                .symbol = plane.symbol(),
+                .data = {},
+                .antenna = plane.antenna()};
     if (!reader.get_bytes(prbs * prb_bytes, piece.data) || !visit(piece)) return false;
   }
   return true;

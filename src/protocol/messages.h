@@ -15,7 +15,7 @@
 namespace ranpool::protocol {
 
 /// Changes whenever a layout or a meaning does.
-inline constexpr std::uint32_t kVersion = 8;
+inline constexpr std::uint32_t kVersion = 9;
 
 struct Pair {
   NodeId owner;

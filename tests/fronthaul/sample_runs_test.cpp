@@ -94,7 +94,7 @@ TEST_F(Runs, CarryEveryAntennaOnAnEaxcOfItsOwn) {
     ASSERT_TRUE(runs.whole());
     EXPECT_EQ(read(runs), samples);
     EXPECT_FALSE(fitted);
-    EXPECT_EQ(eaxcs, (antennas == 2 ? std::set{1, 17} : std::set{1, 17, 33, 49}));
+    EXPECT_EQ(eaxcs, (antennas == 2 ? std::set{16, 17} : std::set{16, 17, 18, 19}));
 
     std::array<std::uint8_t, 64> memory{};
     EcpriWriter writer(0, memory);

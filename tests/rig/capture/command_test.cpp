@@ -49,7 +49,7 @@ TEST_F(PcapOption, EachSendersSequenceNumbersRunOnThroughACrash) {
   std::map<Row, int> last;
   for (Row row : tshark.rows("oran_fh_cus && eth.src[3] == 0",
                              {"eth.src", "eth.dst", "ecpri.type", "oran_fh_cus.data_direction",
-                              "oran_fh_cus.ru_port_id", "oran_fh_cus.sequence_id"})) {
+                              "oran_fh_cus.cc_id", "oran_fh_cus.sequence_id"})) {
     const int sequence = std::stoi(row.back());
     row.pop_back();
     int& before = last.try_emplace(row, sequence - 1).first->second;

@@ -125,9 +125,9 @@ class Dissection : public testing::TestWithParam<int> {
       expected.insert(row);
     }
     Row fields = {"eth.src", "eth.dst"};
-    for (const char* name : {"data_direction", "ru_port_id", "frameId", "subframe_id", "slotId",
-                             "sectionType", "udCompHdrMeth", "udCompHdrWidth", "sectionId", "symInc",
-                             "startPrbc", "numPrbc", "reMask", "numSymbol", "modcompscaler"}) {
+    for (const char* name : {"data_direction", "cc_id", "frameId", "subframe_id", "slotId", "sectionType",
+                             "udCompHdrMeth", "udCompHdrWidth", "sectionId", "symInc", "startPrbc", "numPrbc",
+                             "reMask", "numSymbol", "modcompscaler"}) {
       fields.push_back(std::string("oran_fh_cus.") + name);
     }
     const std::vector<Row> rows = tshark.rows("ecpri.type == 2", fields);
@@ -137,8 +137,8 @@ class Dissection : public testing::TestWithParam<int> {
 
   void expect_user_plane(const Tshark& tshark, const std::vector<Sent>& blocks) {
     Row fields;
-    for (const char* name : {"data_direction", "ru_port_id", "startSymbolId", "sectionId", "startPrbu",
-                             "numPrbu", "iq_user_data", "exponent", "refa", "sequence_id"}) {
+    for (const char* name : {"data_direction", "cc_id", "startSymbolId", "sectionId", "startPrbu", "numPrbu",
+                             "iq_user_data", "exponent", "refa", "sequence_id"}) {
       fields.push_back(std::string("oran_fh_cus.") + name);
     }
     Prbs read;
