@@ -75,6 +75,9 @@ Notices::Notices(const protocol::Settings& settings, std::vector<Watched> nodes)
           {Counter::refused_alone, warn, "blocks refused since no other server answers, to hold a copy"},
           {Counter::refused_link, info, "blocks refused for link bytes"},
           {Counter::refused_cores, info, "blocks refused for core time"},
+          {Counter::downlink_blank, warn, "downlink slots had data, and did not air or may not have"},
+          {Counter::downlink_not_submitted, warn,
+           "downlink slots were not handed in: is its upper node running?"},
           {Counter::downlink_shed, info, "downlink slots left blank at admission"},
           {Counter::suspicions, info, "times a partner fell silent"},
           {Counter::pair_changes, info, "changes of owner or standby"}} {

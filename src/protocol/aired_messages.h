@@ -2,15 +2,16 @@
 
 #include "protocol/messages.h"
 
-/// How an upper node learns which downlink slots went on the air. It asks only if its application wants to
-/// know.
+/// How an upper node learns which downlink slots went on the air, and a site which were handed in.
 namespace ranpool::protocol {
 
-/// Upper node: which carriers aired, from this slot on?
+/// Upper node: which carriers aired, from this slot on? It is sent with no downlink too.
 struct AskAired {
   static constexpr std::uint8_t kType = 200;
   Slot first = 0;
-  constexpr auto fields() { return std::tie(first); }
+  Slot newest = 0;
+  std::uint64_t submitted = 0;  ///< bit N: it has handed in the slot `newest` - N, with or without data
+  constexpr auto fields() { return std::tie(first, newest, submitted); }
 };
 
 /// Site: one for each slot that has begun, and that this life remembers.

@@ -48,6 +48,7 @@ DownlinkGate::Gathering* DownlinkGate::open(const protocol::SlotContext& slot,
   if (!gathering.context || gathering.context->slot != wanted.slot) {
     gathering = {};
     gathering.context = wanted;
+    missing_.on_submitted(wanted.slot);
   }
   return gathering.context == wanted ? &gathering : nullptr;
 }
@@ -89,11 +90,12 @@ bool DownlinkGate::on_piece(Gathering& slot, const fronthaul::Piece& piece) {
 
 bool DownlinkGate::answer(const node::Datagram& datagram) {
   using protocol::Aired;
-  if (datagram.envelope.from != answers_.to()) return false;
+  if (datagram.envelope.from != answers_.to() || datagram.messages.empty()) return false;
   return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
     // One to a datagram, so that the answer is bounded too.
     if (type != protocol::AskAired::kType || payload.size() != wire_size<protocol::AskAired>()) return false;
     return protocol::for_each_entry<protocol::AskAired>(payload, [&](const protocol::AskAired& ask) {
+      missing_.on_question(ask);
       // The gate passes a slot just before it starts.
       const Slot oldest = slot_at(context_.now) + 2 - Aired::kSlots;
       for (Slot slot = std::max({ask.first, first_slot_, oldest}); gate_.passed(slot); ++slot) {
@@ -108,6 +110,7 @@ Nanos DownlinkGate::on_time() {
   // The last life may have aired this slot and the next.
   first_slot_ = std::min(first_slot_, slot_at(context_.now) + 2);
   return gate_.advance(context_.now, [&](Slot slot) {
+    missing_.on_gate(slot);
     Gathering& gathering = slots_[slot];
     if (!gathering.context || gathering.context->slot != slot) return;
     const int carriers = turnover_.may_air(*gathering.context) ? context_.settings.carriers_per_site : 0;

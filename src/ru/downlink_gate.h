@@ -7,6 +7,7 @@
 #include "protocol/aired_messages.h"
 #include "protocol/clock_check.h"
 #include "protocol/outbox.h"
+#include "ru/missing_submissions.h"
 #include "ru/radio.h"
 #include "ru/turnover.h"
 
@@ -60,6 +61,7 @@ class DownlinkGate {
   SlotRing<std::optional<Slot>> doubted_{protocol::Aired::kSlots};
   Slot first_slot_ = slot_at(kNever);   ///< of this life
   Slot overtaken_ = slot_at(kLongAgo);  ///< by the pool's time, this slot and all before it are over
+  MissingSubmissions missing_{context_};
   protocol::Outbox answers_;
   std::vector<DownlinkSection> sections_;
 };

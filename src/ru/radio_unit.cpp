@@ -30,12 +30,13 @@ class RadioUnit final : public node::Node {
     context_.now = now;
     if (!context_.accepts(datagram)) return;
     if (!node::AirClock::is_set(now)) return static_cast<void>(clock_.on_datagram(datagram));
+    // It is only for counting, so nothing else is made of it.
+    if (gate_.answer(datagram)) return;
     clock_.overhear(datagram);
     custody_.on_heard();
     const bool good =
         context_.is_server(datagram.envelope.from) ? from_server(datagram) : custody_.from_upper(datagram);
-    if (!good && !clock_.on_datagram(datagram) && !gate_.answer(datagram))
-      context_.count(node::Counter::bad_messages);
+    if (!good && !clock_.on_datagram(datagram)) context_.count(node::Counter::bad_messages);
   }
 
   Nanos on_time(Nanos now) override {

@@ -161,6 +161,7 @@ void Uplink::end(Attempt& attempt, End how, Nanos when) {
   attempt.ended = true;
   attempt.outcome.end = how;
   attempt.outcome.t = when;
+  failing_.on_outcome(attempt.block.allocation.carrier, how);
   mac_.on_outcome(attempt.block, attempt.outcome);
 }
 

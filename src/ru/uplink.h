@@ -4,6 +4,7 @@
 
 #include "base/slot_ring.h"
 #include "ru/custody.h"
+#include "ru/failing_carriers.h"
 #include "ru/pair_chooser.h"
 #include "ru/plan_limit.h"
 #include "ru/radio.h"
@@ -65,6 +66,7 @@ class Uplink {
   Custody& custody_;
   protocol::Outbox outbox_;
   PlanLimit limit_;
+  FailingCarriers failing_{context_};
   Nanos phase_;
   SlotRing<OpenSlot> slots_;
   SlotTimer plans_;

@@ -84,7 +84,7 @@ class Application {
   virtual std::span<const DownlinkBlock> downlink(CarrierId carrier, Slot slot) = 0;
   /// What `downlink` returned cannot be sent, so the slot is blank.
   virtual void downlink_rejected(CarrierId /*carrier*/, Slot /*slot*/, std::string_view /*reason*/) {}
-  /// Asked at start. Knowing costs two datagrams a site every 4 ms.
+  /// Asked at start. Knowing this soon costs two datagrams a site every 4 ms, and not every 8.
   virtual bool wants_blank_slots() const { return false; }
   /// The slot had blocks, and did not go on the air. It is said within 5 ms. If the site does not answer
   /// within 32 ms or before this node stops, or stalled in the middle of airing it, it is said anyway, and

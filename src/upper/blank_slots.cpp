@@ -5,36 +5,52 @@ namespace {
 
 using protocol::Aired;
 
-// One question covers this many, and is repeated as often.
-constexpr Slot kAskSlots = 8;
+// One question covers this many, and is repeated as often. The site remembers long enough for three tries.
+constexpr Slot kAskSlots = 16;
+constexpr Slot kAskSlotsIfWanted = 8;
 
 }  // namespace
 
 BlankSlots::BlankSlots(protocol::Context& context, int site, Application& application)
-    : context_(context), application_(application), outbox_(context, NodeId::site(site)) {}
+    : context_(context),
+      application_(application),
+      is_wanted_(application.wants_blank_slots()),
+      outbox_(context, NodeId::site(site)) {}
 
 void BlankSlots::on_data(Slot slot, std::uint16_t carriers) {
+  const Slot step = slot - std::exchange(ask_.newest, slot);
+  ask_.submitted = (step >= 0 && step < Aired::kSlots ? ask_.submitted << step : 0) | 1;
   if (carriers != 0) unanswered_.push_back({slot, carriers});
 }
 
 bool BlankSlots::on_datagram(const node::Datagram& datagram) {
-  return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
-    return type == Aired::kType && protocol::for_each_entry<Aired>(payload, [&](const Aired& aired) {
-             const auto had = std::ranges::lower_bound(unanswered_, aired.slot, {}, &Aired::slot);
-             if (had == unanswered_.end() || had->slot != aired.slot) return;
-             const auto blank = static_cast<std::uint16_t>(had->carriers & ~aired.carriers);
-             unanswered_.erase(had);
-             tell({aired.slot, blank}, true);
-           });
-  });
+  return !datagram.messages.empty() &&
+         fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
+           return type == Aired::kType && protocol::for_each_entry<Aired>(payload, [&](const Aired& aired) {
+                    const auto had = std::ranges::lower_bound(unanswered_, aired.slot, {}, &Aired::slot);
+                    if (had == unanswered_.end() || had->slot != aired.slot) return;
+                    const auto blank = static_cast<std::uint16_t>(had->carriers & ~aired.carriers);
+                    unanswered_.erase(had);
+                    tell({aired.slot, blank}, true);
+                  });
+         });
 }
 
 void BlankSlots::tick() {
   const Slot now = slot_at(context_.now);
   stop_waiting(now - Aired::kSlots);
-  if (unanswered_.empty() || unanswered_.front().slot > now || now < asked_ + kAskSlots) return;
+  const bool is_due = !unanswered_.empty() && unanswered_.front().slot <= now;
+  // Sites take turns, so that no slot has all their questions.
+  const Slot period = is_due && is_wanted_ ? kAskSlotsIfWanted : kAskSlots;
+  const auto turn_of = [&](Slot slot) {
+    return (slot + outbox_.to().index() / context_.settings.uppers) / period;
+  };
+  if (turn_of(now) == turn_of(asked_)) return;
+  // A spare may have no address.
+  if (!is_due && context_.incarnations.boot_of(outbox_.to()) == 0) return;
   asked_ = now;
-  outbox_.add(protocol::AskAired{unanswered_.front().slot});
+  ask_.first = is_due ? unanswered_.front().slot : ask_.newest + 1;
+  outbox_.add(ask_);
   outbox_.flush();
 }
 
@@ -48,7 +64,7 @@ void BlankSlots::tell(const Aired& blank, bool is_certain) {
   for (int eaxc = 0; eaxc < count; ++eaxc) {
     if ((blank.carriers >> eaxc & 1) == 0) continue;
     context_.count(node::Counter::downlink_blank);
-    application_.downlink_blank(outbox_.to().index() * count + eaxc, blank.slot, is_certain);
+    if (is_wanted_) application_.downlink_blank(outbox_.to().index() * count + eaxc, blank.slot, is_certain);
   }
 }
 

@@ -8,13 +8,15 @@
 
 namespace ranpool::upper {
 
-/// Tells the application which of one site's downlink slots had data and did not go on the air.
+/// Counts which of one site's downlink slots had data and did not go on the air, and tells the application if
+/// it wants to know.
 class BlankSlots {
  public:
   /// The arguments outlive it.
   BlankSlots(protocol::Context& context, int site, Application& application);
 
-  /// `carriers` has a bit for each that the application gave blocks for, whether or not they were sent.
+  /// For each slot that is handed in. `carriers` has a bit for each that the application gave blocks for,
+  /// whether or not they were sent.
   void on_data(Slot slot, std::uint16_t carriers);
   /// Whether it was the site's answer.
   bool on_datagram(const node::Datagram& datagram);
@@ -28,7 +30,9 @@ class BlankSlots {
 
   protocol::Context& context_;
   Application& application_;
+  bool is_wanted_;
   protocol::Outbox outbox_;
+  protocol::AskAired ask_;
   std::deque<protocol::Aired> unanswered_;  ///< oldest first; a site's memory bounds it
   Slot asked_ = slot_at(kLongAgo);
 };

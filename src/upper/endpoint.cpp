@@ -35,7 +35,7 @@ class Endpoint final : public node::Node {
       sites_.emplace_back(context_, site, map_.pair(site), reorder_, servers_, views_);
     for (const SiteLink& site : sites_) {
       in_turn_.push_back(site.index());
-      if (application.wants_blank_slots()) blanks_.emplace_back(context_, site.index(), application);
+      blanks_.emplace_back(context_, site.index(), application);
     }
     for (std::vector<std::uint8_t>& bytes : packed_) bytes.resize(node::kMaxDatagramBytes);
   }
@@ -81,9 +81,7 @@ class Endpoint final : public node::Node {
         site >= 0 && site < settings.sites && settings.upper_of_site(site) == context_.self.index();
     return ours ? &sites_[site / settings.uppers] : nullptr;
   }
-  BlankSlots* blanks_of(int site) {
-    return blanks_.empty() ? nullptr : &blanks_[site / context_.settings.uppers];
-  }
+  BlankSlots& blanks_of(int site) { return blanks_[site / context_.settings.uppers]; }
   SiteLink* site_of(UserId user) { return find(context_.settings.site_of_user(user)); }
 
   // This start may have been replaced, and blocks come to whoever has the address. So it reads nothing until
@@ -168,9 +166,8 @@ class Endpoint final : public node::Node {
     const NodeId from = datagram.envelope.from;
     SiteLink* site = from.kind() == NodeKind::kSite ? find(from.index()) : nullptr;
     if (site == nullptr) return false;
-    BlankSlots* blanks = blanks_of(site->index());
-    return site->on_datagram(datagram) || clock_.on_datagram(datagram) ||
-           (blanks != nullptr && blanks->on_datagram(datagram));
+    return blanks_of(site->index()).on_datagram(datagram) || site->on_datagram(datagram) ||
+           clock_.on_datagram(datagram);
   }
 
   /// Writes a carrier's blocks as SubmittedBlock entries.
@@ -178,6 +175,7 @@ class Endpoint final : public node::Node {
     const std::span<const DownlinkBlock> blocks = application_.downlink(carrier, slot);
     if (const std::string_view fault = downlink_fault(context_.settings, carrier, blocks); !fault.empty()) {
       context_.count(node::Counter::downlink_rejected);
+      context_.count(node::Counter::downlink_blank);
       application_.downlink_rejected(carrier, slot, fault);
       return {};
     }
@@ -215,7 +213,7 @@ class Endpoint final : public node::Node {
       }
     }
     limit_.on_submitted(index, bytes);
-    if (BlankSlots* blanks = blanks_of(index)) blanks->on_data(slot, with_data);
+    blanks_of(index).on_data(slot, with_data);
     if (submission.carriers == 0) servers_.to(pair.owner, index).add(submission);
     for (submission.eaxc = 0; submission.eaxc < count; ++submission.eaxc) {
       if (carriers[submission.eaxc].empty()) continue;
@@ -232,7 +230,7 @@ class Endpoint final : public node::Node {
   Reorder reorder_;
   std::deque<SiteLink> sites_;
   std::vector<int> in_turn_;       ///< their numbers, in the order in which their downlink goes
-  std::deque<BlankSlots> blanks_;  ///< by site; none unless the application wants them
+  std::deque<BlankSlots> blanks_;  ///< by site
   ClockCheck clock_;
   SlotTimer submissions_;
   SubmissionLimit limit_{context_.settings};

@@ -76,9 +76,8 @@ bool SiteLink::on_message(std::uint8_t type, Bytes payload) {
         context_.count(node::Counter::refused_by_sites);
     });
   }
-  // Its clock and its blank slots are for others to read.
-  if (context_.lineages != nullptr && recognised_by_ == 0)
-    return type != Ping::kType && type != Pong::kType && type != Aired::kType;
+  // Its clock is for others to read.
+  if (context_.lineages != nullptr && recognised_by_ == 0) return type != Ping::kType && type != Pong::kType;
   switch (type) {
     case PairNotice::kType:
       return for_each_entry<PairNotice>(payload, [&](const PairNotice& notice) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/aired_messages.h"
+#include "ru/failing_carriers.h"
 #include "support/stage.h"
 
 namespace ranpool::upper {
@@ -61,6 +62,82 @@ TEST_F(BlankSlots, AreNotCertainIfTheSiteHasForgotten) {
   EXPECT_THAT(stage.application.blanks,
               testing::Optional(
                   ElementsAre(FieldsAre(0, 20, false), FieldsAre(0, 21, false), FieldsAre(0, 22, false))));
+}
+
+class BlankCounts : public testing::Test {
+ protected:
+  static constexpr NodeId kSite = NodeId::site(0);
+  static constexpr NodeId kUpper = NodeId::upper(0);
+
+  BlankCounts() {
+    stage.start_all();
+    stage.run_until(slot_start(200));
+  }
+  std::int64_t blank() { return stage.counter(kUpper, node::Counter::downlink_blank); }
+  /// Of each carrier.
+  std::int64_t not_submitted() {
+    return stage.counter(kSite, node::Counter::downlink_not_submitted) / stage.settings.carriers_per_site;
+  }
+
+  fake::Stage stage;
+};
+
+TEST_F(BlankCounts, HaveEverySlotThatWasLostOrRejectedThoughTheApplicationDoesNotAsk) {
+  for (Slot slot = 210; slot < 310; ++slot) stage.application.add(0, slot, 1, 0, 4, 5);
+  stage.application.add(0, 250, 1, 0, 4, 5);
+  stage.passes = [](const fake::Packet& packet, NodeId to) {
+    return to != kSite || !packet.has(fronthaul::kIqData) ||
+           packet.entries<protocol::SlotContext>().at(0).slot % 5 != 1;
+  };
+  stage.run_until(slot_start(500));
+  EXPECT_EQ(stage.cell().aired.size(), 79);
+  EXPECT_EQ(blank(), 21);
+  EXPECT_EQ(not_submitted(), 0);
+}
+
+TEST_F(BlankCounts, HaveTheSlotsOfASiteThatIsCutOff) {
+  for (Slot slot = 210; slot < 220; ++slot) stage.application.add(0, slot, 1, 0, 4, 5);
+  stage.passes = [](const fake::Packet& /*packet*/, NodeId to) { return to != kSite; };
+  stage.run_until(slot_start(400));
+  EXPECT_EQ(blank(), 10);
+}
+
+TEST_F(BlankCounts, StayAtZeroInAnIdlePoolThatLosesQuestions) {
+  stage.passes = [count = 0](const fake::Packet& packet, NodeId /*to*/) mutable {
+    return !packet.has(protocol::AskAired::kType) || ++count % 3 == 0;
+  };
+  stage.run_until(slot_start(1000));
+  EXPECT_EQ(blank() + not_submitted(), 0);
+}
+
+TEST_F(BlankCounts, HaveTheSlotsThatAStalledUpperNodeSkipped) {
+  stage.stall(kUpper, slot_start(212));
+  stage.run_until(slot_start(400));
+  // It catches up with the last two.
+  EXPECT_EQ(not_submitted(), 10);
+}
+
+TEST_F(BlankCounts, GoOnWhileTheUpperNodeIsAway) {
+  stage.stall(kUpper, slot_start(2000));
+  stage.run_until(slot_start(400));
+  const std::int64_t before = not_submitted();
+  stage.run_until(slot_start(1400));
+  EXPECT_EQ(not_submitted() - before, 1000);
+}
+
+TEST(FailingCarriers, AreFoundBesideOneThatDecodesUntilABlockPasses) {
+  fake::Stage stage;
+  stage.start(NodeId::site(0));
+  protocol::Context context(stage.settings, NodeId::site(0), stage.host(NodeId::site(0)), 1 << 20, 0);
+  ru::FailingCarriers carriers(context);
+  for (int attempt = 0; attempt < ru::FailingCarriers::kFailures; ++attempt) {
+    EXPECT_EQ(context.counters.get(node::Counter::failing_carriers), 0);
+    carriers.on_outcome(0, history::End::kAcked);
+    for (const auto end : {history::End::kFailed, history::End::kMissed}) carriers.on_outcome(1, end);
+  }
+  EXPECT_EQ(context.counters.get(node::Counter::failing_carriers), 1);
+  carriers.on_outcome(1, history::End::kAcked);
+  EXPECT_EQ(context.counters.get(node::Counter::failing_carriers), 0);
 }
 
 struct FromALaterRelease {

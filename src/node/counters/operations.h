@@ -23,8 +23,9 @@ inline constexpr std::array kLatencyBounds = {micros(250),  micros(500),  micros
   X(verdicts_by_4000us, "site: verdicts within that time, and not the one before")                      \
   X(verdicts_later, "site: verdicts that took longer still")                                            \
   X(verdicts_latency_ns, "site: the sum of those times, in nanoseconds")                                \
-  X(downlink_blank,                                                                                     \
-    "upper: carriers' slots that had data, and did not air or may not have, if its application asks")   \
+  X(downlink_blank, "upper: carriers' slots that had data, and did not air or may not have")            \
+  X(downlink_not_submitted, "site: carriers' slots that its upper node is not known to have handed in") \
+  X(failing_carriers, "site: carriers whose last 256 decoded attempts have all failed, now")            \
   X(history_bytes, "the size of its history on the disk now")                                           \
   X(history_dropped_bytes, "history that was not kept, because its disk was full or failing")           \
   X(state_unsaved, "1 if its state folder had no room, so that a crash is as a reboot now")             \
