@@ -1,4 +1,7 @@
 # Prometheus alert rules. Each one's description says what to do.
+#
+# They work at any scrape interval up to a minute. A short window may then hold too few samples for a rate, so
+# `rate(x[30s]) or irate(x[3m])` falls back on the last two.
 groups:
   - name: ranpool
     rules:
@@ -46,14 +49,16 @@ groups:
           summary: "{{ $labels.node }} carries no uplink until its upper node answers"
           description: "Bring back the site's upper node, or mend the path to it."
       - alert: RanpoolKeptMemoryFull
-        expr: rate(ranpool_refused_kept_total[30s]) + rate(ranpool_attempts_not_kept_total[30s]) > 0
+        expr: >-
+          (rate(ranpool_refused_kept_total[30s]) or irate(ranpool_refused_kept_total[3m])) > 0
+          or (rate(ranpool_attempts_not_kept_total[30s]) or irate(ranpool_attempts_not_kept_total[3m])) > 0
         for: 10s
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} has no room for the third copy of new blocks"
           description: "The application is away, or slow to sync. Bring it back, and restart no site's host meanwhile. A larger `radio.kept_mb` bridges longer."
       - alert: RanpoolThirdCopyDoesNotDecode
-        expr: rate(ranpool_recalls_failed_total[30s]) > 0
+        expr: (rate(ranpool_recalls_failed_total[30s]) or irate(ranpool_recalls_failed_total[3m])) > 0
         for: 1m
         labels: {severity: page}
         annotations:
@@ -77,37 +82,89 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has no link, hears nobody, or loses full packets or multicast: its log says which"
           description: "The node's log names the path and the likely cause."
+      # A block has one copy for microseconds in the ordinary way, so a single scrape proves nothing.
+      - record: ranpool:single_copy_blocks:least
+        expr: >-
+          min_over_time(ranpool_single_copy_blocks[15s]) and count_over_time(ranpool_single_copy_blocks[15s]) > 1
+          or min_over_time(ranpool_single_copy_blocks[3m])
       - alert: RanpoolSingleCopy
-        # A block has one copy for microseconds in the ordinary way, so a scrape can catch a few.
-        expr: min_over_time(ranpool_single_copy_blocks[15s]) > 0 and rate(ranpool_code_blocks_decoded_total[15s]) == 0 or min_over_time(ranpool_single_copy_blocks[15s]) > 100
+        expr: >-
+          ranpool:single_copy_blocks:least > 100
+          or ranpool:single_copy_blocks:least > 0 and (rate(ranpool_code_blocks_decoded_total[15s]) or irate(ranpool_code_blocks_decoded_total[3m])) == 0
         for: 15s
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} holds blocks that no other server is known to hold"
           description: "The server reaches no partner. Do not stop it. Bring back a server in another failure domain, or mend its link."
       - alert: RanpoolMissingDeadlines
-        expr: sum(rate(ranpool_missed_total[1m])) / sum(rate(ranpool_missed_total[1m]) + rate(ranpool_acked_total[1m]) + rate(ranpool_failed_total[1m])) > 0.001
+        expr: >-
+          sum(rate(ranpool_missed_total[1m]) or irate(ranpool_missed_total[3m]))
+          / sum((rate(ranpool_missed_total[1m]) or irate(ranpool_missed_total[3m]))
+          + (rate(ranpool_acked_total[1m]) or irate(ranpool_acked_total[3m]))
+          + (rate(ranpool_failed_total[1m]) or irate(ranpool_failed_total[3m]))) > 0.001
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "{{ $value | humanizePercentage }} of admitted attempts miss their deadline"
           description: "Look at the cause. `no_grant`: servers, links or clocks. `unsent`: the site's host. `no_verdict`: loss, or a server's stalls."
       - alert: RanpoolSiteUnserved
-        expr: rate(ranpool_missed_total[30s]) > 0 and rate(ranpool_acked_total[30s]) == 0
+        expr: >-
+          (rate(ranpool_missed_total[30s]) or irate(ranpool_missed_total[3m])) > 0
+          and (rate(ranpool_acked_total[30s]) or irate(ranpool_acked_total[3m])) == 0
         for: 10s
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} has traffic, and none of it is acknowledged"
           description: "Check the site's link, key, settings and clock."
+      - alert: RanpoolCellDecodesNothing
+        # The gauge finds one carrier beside others that work. The rates find a site with too little traffic for it.
+        expr: >-
+          (rate(ranpool_failed_total[1m]) or irate(ranpool_failed_total[3m])) > 0
+          and (ranpool_failing_carriers > 0 or (rate(ranpool_acked_total[1m]) or irate(ranpool_acked_total[3m])) == 0)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Every block of a carrier of {{ $labels.node }} fails its check"
+          description: "Its samples arrive in time, and do not decode. Check the antenna, the radio's timing and interference, and that the MAC's RNTI, scrambling and MCS are the devices'."
+      - alert: RanpoolDeliveryStalled
+        expr: >-
+          sum(rate(ranpool_delivered_total[1m]) or irate(ranpool_delivered_total[3m]))
+          < 0.5 * sum(rate(ranpool_acked_total[1m]) or irate(ranpool_acked_total[3m]))
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Under half of the acknowledged blocks reach the application"
+          description: "Blocks wait for an earlier one, or for an upper node that is away or behind. Look at `held_blocks` of each server and upper node, and at the upper nodes' logs."
+      - alert: RanpoolDownlinkBlank
+        # Against one upper node's share of what airs, so that a large pool does not hide one site.
+        expr: >-
+          (rate(ranpool_downlink_blank_total[1m]) or irate(ranpool_downlink_blank_total[3m])) > 0.001
+          * scalar(sum(rate(ranpool_slots_aired_total[1m]) or irate(ranpool_slots_aired_total[3m])) or vector(0))
+          / scalar(count(ranpool_downlink_blank_total))
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanize }} downlink slots a second of {{ $labels.node }}'s sites have data, and do not air"
+          description: "`downlink_shed` means too few cores or too little link, and `downlink_rejected` the application. Otherwise look for a site that is down, or whose `rx_late` rises or `slots_aired` falls, and check its link and clock."
+      - alert: RanpoolDownlinkNotSubmitted
+        # A thousandth of one carrier's slots.
+        expr: (rate(ranpool_downlink_not_submitted_total[1m]) or irate(ranpool_downlink_not_submitted_total[3m])) > 2
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The upper node of {{ $labels.node }} does not hand its downlink slots in"
+          description: "Bring back the site's upper node or mend the path to it. If it runs, look at its `stalls`: the application may take too long."
       - alert: RanpoolUpperLayersBehind
-        expr: rate(ranpool_refused_memory_total[30s]) > 0 and min_over_time(ranpool_held_bytes[30s]) > 16 * 1024 * 1024
+        expr: >-
+          (rate(ranpool_refused_memory_total[30s]) or irate(ranpool_refused_memory_total[3m])) > 0
+          and (min_over_time(ranpool_held_bytes[30s]) or ranpool_held_bytes) > 16 * 1024 * 1024
         for: 10s
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} refuses blocks because those it holds are not being confirmed"
           description: "Bring back the upper node. Stop no server until `held_bytes` has fallen."
       - alert: RanpoolSpoolBehind
-        expr: rate(ranpool_spool_overdue_seconds_total[30s]) > 0.01
+        expr: (rate(ranpool_spool_overdue_seconds_total[30s]) or irate(ranpool_spool_overdue_seconds_total[3m])) > 0.01
         for: 10s
         labels: {severity: page}
         annotations:
@@ -120,7 +177,7 @@ groups:
           summary: "{{ $labels.node }} cannot write its spool, or cannot use files that are in it"
           description: "Check the disk. Unusable files may hold blocks of an earlier configuration: go back to it, or delete them."
       - alert: RanpoolSettingsDisagree
-        expr: rate(ranpool_mismatched_datagrams_total[1m]) > 0
+        expr: (rate(ranpool_mismatched_datagrams_total[1m]) or irate(ranpool_mismatched_datagrams_total[3m])) > 0
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} hears a node with other settings; its log says which and how"
@@ -133,7 +190,10 @@ groups:
           summary: "The pool refuses {{ $value | humanizePercentage }} of attempts"
           description: "The sites' `refused_for_*` counters say what the pool is short of."
       - alert: RanpoolOutsideWindow
-        expr: (rate(ranpool_rx_early_total[1m]) + rate(ranpool_rx_late_total[1m])) / rate(ranpool_rx_on_time_total[1m]) > 0.01
+        expr: >-
+          ((rate(ranpool_rx_early_total[1m]) or irate(ranpool_rx_early_total[3m]))
+          + (rate(ranpool_rx_late_total[1m]) or irate(ranpool_rx_late_total[3m])))
+          / (rate(ranpool_rx_on_time_total[1m]) or irate(ranpool_rx_on_time_total[3m])) > 0.01
         for: 1m
         labels: {severity: ticket}
         annotations:
@@ -147,14 +207,16 @@ groups:
           summary: "{{ $labels.node }} is behind its schedule {{ $value | humanizePercentage }} of the time"
           description: "Stop the node and run `ranpool doctor` on its CPUs."
       - alert: RanpoolBadDatagrams
-        expr: rate(ranpool_rejected_datagrams_total[1m]) + rate(ranpool_replayed_datagrams_total[1m]) > 1
+        expr: >-
+          (rate(ranpool_rejected_datagrams_total[1m]) or irate(ranpool_rejected_datagrams_total[3m]))
+          + (rate(ranpool_replayed_datagrams_total[1m]) or irate(ranpool_replayed_datagrams_total[3m])) > 1
         for: 1m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} drops forged, damaged or replayed datagrams"
           description: "A wrong key, a damaged link or an attack. Capture on the node's port to see the source."
       - alert: RanpoolOutOfMemory
-        expr: rate(ranpool_out_of_memory_total[1m]) > 0
+        expr: (rate(ranpool_out_of_memory_total[1m]) or irate(ranpool_out_of_memory_total[3m])) > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} drops work for lack of memory"
