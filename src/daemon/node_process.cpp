@@ -193,7 +193,8 @@ void NodeProcess::make_and_run(const std::function<Runtime()>& make) {
         options_.node.name(), lineages_->names()));
   }
   if (attendant.has_lost_card())
-    throw std::runtime_error("the interface under DPDK's device has gone. Start again once it is back");
+    throw std::runtime_error(
+        "DPDK's device has been reset, or it or the interface under it has gone. Start again");
   if (attendant.has_moved())
     throw std::runtime_error("the pool map has given it another address. Start it there");
   if (attendant.has_misplaced_servers())

@@ -20,7 +20,7 @@ class Card {
   virtual ~Card() = default;
   /// Nothing if the card does not answer.
   virtual std::optional<Reading> read() = 0;
-  /// Whether it has gone, and the ports cannot use one that takes its place.
+  /// Whether it has gone or been reset, so that only new ports can use it or one that takes its place.
   virtual bool is_lost() const { return false; }
   /// One line for the log, which may change.
   virtual std::string describe() const = 0;

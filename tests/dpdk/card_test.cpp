@@ -97,6 +97,37 @@ class Server {
   DpdkOptions options_;
 };
 
+TEST(Card, IsLostAtAResetOrRemovalUntilItIsOpenedAgain) {
+  for (const rte_eth_event_type event :
+       {RTE_ETH_EVENT_INTR_RESET, RTE_ETH_EVENT_INTR_RMV, RTE_ETH_EVENT_RECOVERY_FAILED}) {
+    Server server(iavf());
+    EXPECT_TRUE(server.card.config.intr_conf.rmv);
+    server.card.raise(RTE_ETH_EVENT_INTR_LSC);
+    EXPECT_FALSE(server.watched->is_lost());
+    server.card.raise(event);
+    EXPECT_TRUE(server.watched->is_lost());
+    server.ports.clear();
+    server.watched.reset();
+    server.open();
+    EXPECT_EQ(server.card.resets, 1);
+    EXPECT_FALSE(server.watched->is_lost());
+  }
+}
+
+TEST(Card, HasItsMemoryOnItsOwnNumaNode) {
+  const Server server({.name = "net_i40e", .numa_node = 0});
+  EXPECT_EQ(server.card.pool->socket_id, 0);
+  EXPECT_THAT(server.card.numa_nodes_of_queues, testing::ElementsAre(0));
+  EXPECT_THAT(server.watched->describe(), Not(HasSubstr("NUMA")));
+}
+
+TEST(Card, OnANumaNodeWithoutMemoryWorksAndSaysSo) {
+  Server server({.name = "net_i40e", .numa_node = 999});
+  server.arrive(Mac::of(kSelf, 0), 7);
+  EXPECT_THAT(server.numbers_at(0), testing::ElementsAre(7));
+  EXPECT_THAT(server.watched->describe(), HasSubstr("NUMA node 999 has too few huge pages"));
+}
+
 struct Case {
   std::string name;
   Driver driver;

@@ -78,6 +78,12 @@ int MockCard::arrive(const Frame& frame) {
   return queue;
 }
 
+void MockCard::raise(rte_eth_event_type event) const {
+  for (const auto& [wanted, callback] : callbacks) {
+    if (wanted == event) callback.first(id, event, callback.second, nullptr);
+  }
+}
+
 }  // namespace ranpool::test
 
 using ranpool::test::card;
@@ -92,7 +98,24 @@ std::uint16_t rte_eth_find_next(std::uint16_t first) {
 const rte_bus* rte_dev_bus(const rte_device*) { return nullptr; }
 const char* rte_bus_name(const rte_bus*) { return "pci"; }
 
+int rte_eth_dev_socket_id(std::uint16_t) { return card->driver.numa_node; }
+
+int rte_eth_dev_callback_register(std::uint16_t, rte_eth_event_type event, rte_eth_dev_cb_fn call,
+                                  void* with) {
+  card->callbacks.emplace(event, std::pair(call, with));
+  return 0;
+}
+
+int rte_eth_dev_reset(std::uint16_t) {
+  ++card->resets;
+  card->is_started = false;
+  card->rules.clear();
+  return 0;
+}
+
 int rte_eth_dev_info_get(std::uint16_t, rte_eth_dev_info* info) {
+  static constexpr std::uint32_t kFlags = RTE_ETH_DEV_INTR_RMV;
+  info->dev_flags = &kFlags;
   info->driver_name = card->driver.name.c_str();
   info->max_rx_queues = info->max_tx_queues = card->driver.max_queues;
   info->if_index = card->driver.if_index;
@@ -111,13 +134,16 @@ int rte_eth_dev_configure(std::uint16_t, std::uint16_t queues, std::uint16_t, co
 }
 
 int rte_eth_dev_adjust_nb_rx_tx_desc(std::uint16_t, std::uint16_t*, std::uint16_t*) { return 0; }
-int rte_eth_tx_queue_setup(std::uint16_t, std::uint16_t, std::uint16_t, unsigned, const rte_eth_txconf*) {
+int rte_eth_tx_queue_setup(std::uint16_t, std::uint16_t, std::uint16_t, unsigned numa_node,
+                           const rte_eth_txconf*) {
+  card->numa_nodes_of_queues.insert(static_cast<int>(numa_node));
   return 0;
 }
 
-int rte_eth_rx_queue_setup(std::uint16_t, std::uint16_t, std::uint16_t, unsigned, const rte_eth_rxconf*,
-                           rte_mempool* pool) {
+int rte_eth_rx_queue_setup(std::uint16_t, std::uint16_t, std::uint16_t, unsigned numa_node,
+                           const rte_eth_rxconf*, rte_mempool* pool) {
   card->pool = pool;
+  card->numa_nodes_of_queues.insert(static_cast<int>(numa_node));
   // Without scatter, a frame must fit one buffer.
   return rte_pktmbuf_data_room_size(pool) >= RTE_PKTMBUF_HEADROOM + card->config.rxmode.mtu + 26 ? 0
                                                                                                  : -EINVAL;

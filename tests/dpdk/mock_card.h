@@ -4,6 +4,7 @@
 
 #include <array>
 #include <deque>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -35,6 +36,7 @@ struct Driver {
   std::uint16_t max_queues = 16;
   /// Of the kernel's interface, if the driver shares the card with it.
   unsigned if_index = 0;
+  int numa_node = SOCKET_ID_ANY;
 };
 
 using Frame = std::vector<std::uint8_t>;
@@ -51,6 +53,8 @@ class MockCard {
   /// From the wire. Returns the queue that it went to, or -1.
   int arrive(const Frame& frame);
 
+  void raise(rte_eth_event_type event) const;
+
   struct Rule {
     Address to;
     int vlan;  ///< or -1 for any, with our EtherType
@@ -61,6 +65,9 @@ class MockCard {
   std::uint16_t id;
   rte_eth_conf config{};
   rte_mempool* pool = nullptr;
+  std::set<int> numa_nodes_of_queues;
+  std::multimap<rte_eth_event_type, std::pair<rte_eth_dev_cb_fn, void*>> callbacks;
+  int resets = 0;
   std::set<Address> addresses;
   std::set<int> vlans;
   bool is_started = false;

@@ -36,10 +36,14 @@ rte_mempool* make_pool(std::uint16_t device, const DpdkOptions& options) {
   const std::string name = fmt::format("frames-{}-{}-{}", device, frame_count(options), frame_room(options));
   // The device's queues may still point into an earlier life's pool, so none is ever freed.
   if (rte_mempool* earlier = rte_mempool_lookup(name.c_str())) return earlier;
-  rte_mempool* pool =
-      check(rte_pktmbuf_pool_create(name.c_str(), frame_count(options), kThreadCache, 0,
-                                    static_cast<std::uint16_t>(frame_room(options)), SOCKET_ID_ANY),
-            fmt::format("cannot get {} MiB for frames", dpdk_megabytes(options)));
+  const auto create = [&](int numa_node) {
+    return rte_pktmbuf_pool_create(name.c_str(), frame_count(options), kThreadCache, 0,
+                                   static_cast<std::uint16_t>(frame_room(options)), numa_node);
+  };
+  // Beside the card. Memory on another NUMA node is slower but works, and the log says so.
+  rte_mempool* near = create(rte_eth_dev_socket_id(device));
+  rte_mempool* pool = check(near != nullptr ? near : create(SOCKET_ID_ANY),
+                            fmt::format("cannot get {} MiB for frames", dpdk_megabytes(options)));
   const auto touch = [](rte_mempool*, void*, rte_mempool_memhdr* chunk, unsigned) {
     const std::size_t lead = reinterpret_cast<std::uintptr_t>(chunk->addr) % kHugePageBytes;
     populate(
@@ -47,6 +51,20 @@ rte_mempool* make_pool(std::uint16_t device, const DpdkOptions& options) {
   };
   if (options.prefault) rte_mempool_mem_iter(pool, touch, nullptr);
   return pool;
+}
+
+/// By device: whether it passes no frame until it is set up anew.
+std::array<std::atomic<bool>, RTE_MAX_ETHPORTS> is_dead;
+
+// A virtual function's host resets it for as little as a change of its `trust`.
+void watch_for_death(std::uint16_t device) {
+  const auto note = [](std::uint16_t dead, rte_eth_event_type /*event*/, void* /*ours*/, void* /*drivers*/) {
+    is_dead.at(dead) = true;
+    return 0;
+  };
+  for (const rte_eth_event_type event :
+       {RTE_ETH_EVENT_INTR_RESET, RTE_ETH_EVENT_INTR_RMV, RTE_ETH_EVENT_RECOVERY_FAILED})
+    check(rte_eth_dev_callback_register(device, event, note, nullptr), "cannot watch the device");
 }
 
 /// A virtual device may lie on one of the kernel's.
@@ -74,19 +92,25 @@ class DpdkCard final : public Card {
                    static_cast<std::uint32_t>(stats.ierrors + stats.oerrors)};
   }
 
-  // AF_PACKET's sockets stay bound to the index.
-  bool is_lost() const override { return under_ && !Interface::numbered(under_index_) && errno == ENXIO; }
+  bool is_lost() const override {
+    // AF_PACKET's sockets stay bound to the index.
+    return is_dead.at(device_.id) || (under_ && !Interface::numbered(under_index_) && errno == ENXIO);
+  }
 
   std::string describe() const override {
-    if (!device_.intake || device_.intake->steers()) return "DPDK's " + driver_;
+    std::string card = "DPDK's " + driver_;
+    if (numa_node_ != SOCKET_ID_ANY && numa_node_ != device_.pool->socket_id)
+      card += fmt::format(", whose NUMA node {} has too few huge pages for its frames", numa_node_);
+    if (!device_.intake || device_.intake->steers()) return card;
     return fmt::format(
-        "DPDK's {}, which does not steer frames to shards ({}), so the shards take turns to sort them",
-        driver_, why_unsteered_);
+        "{}, which does not steer frames to shards ({}), so the shards take turns to sort them", card,
+        why_unsteered_);
   }
 
  private:
   DpdkDevice device_;
   std::string driver_;
+  int numa_node_ = rte_eth_dev_socket_id(device_.id);
   std::optional<Interface> under_;
   unsigned under_index_;
   std::string why_unsteered_;
@@ -119,6 +143,7 @@ void start_device(const DpdkDevice& device, const rte_eth_dev_info& info, const 
   }
   rte_eth_conf config{};
   config.rxmode.mtu = mtu_for(info, options);
+  config.intr_conf.rmv = (*info.dev_flags & RTE_ETH_DEV_INTR_RMV) != 0 ? 1 : 0;
   // A virtual function neither gets nor sends a VLAN that it has not asked for.
   const auto vlan = static_cast<std::uint16_t>(options.ethernet.vlan);
   if (vlan != 0) config.rxmode.offloads = info.rx_offload_capa & RTE_ETH_RX_OFFLOAD_VLAN_FILTER;
@@ -127,9 +152,9 @@ void start_device(const DpdkDevice& device, const rte_eth_dev_info& info, const 
   std::uint16_t transmit = kDescriptors;
   check(rte_eth_dev_adjust_nb_rx_tx_desc(device.id, &receive, &transmit), "cannot size the queues");
   for (std::uint16_t queue = 0; queue < queues; ++queue) {
-    check(rte_eth_rx_queue_setup(device.id, queue, receive, SOCKET_ID_ANY, nullptr, device.pool),
+    check(rte_eth_rx_queue_setup(device.id, queue, receive, device.pool->socket_id, nullptr, device.pool),
           "cannot set up a receive queue");
-    check(rte_eth_tx_queue_setup(device.id, queue, transmit, SOCKET_ID_ANY, nullptr),
+    check(rte_eth_tx_queue_setup(device.id, queue, transmit, device.pool->socket_id, nullptr),
           "cannot set up a transmit queue");
   }
   check(rte_eth_dev_start(device.id), "cannot start the device");
@@ -146,7 +171,12 @@ std::shared_ptr<void> claim(std::uint16_t device) {
   const std::scoped_lock lock(mutex);
   const auto [last, is_first] = claims.try_emplace(device);
   if (!last->second.expired()) throw InputError("DPDK: another node of this process has the device");
-  if (!is_first) {
+  if (is_first) {
+    watch_for_death(device);
+  } else if (is_dead.at(device)) {
+    check(rte_eth_dev_reset(device), "cannot reset the device");
+    is_dead.at(device) = false;
+  } else {
     rte_flow_error error{};
     // A driver with no flow rules refuses.
     rte_flow_flush(device, &error);
@@ -183,7 +213,7 @@ std::vector<std::unique_ptr<Port>> open_dpdk_ports(const DpdkOptions& options, n
   if (!options.nodes.empty()) {
     admit_addresses(id, info, options);
     if (options.queues > 1) unsteered = steer_to_shards(id, options);
-    device.intake = std::make_shared<DpdkIntake>(id, options, !unsteered, counters);
+    device.intake = std::make_shared<DpdkIntake>(id, device.pool->socket_id, options, !unsteered, counters);
   }
   if (card != nullptr)
     *card =

@@ -8,7 +8,7 @@
 
 namespace ranpool::live {
 
-DpdkIntake::DpdkIntake(std::uint16_t device, const DpdkOptions& options, bool steers,
+DpdkIntake::DpdkIntake(std::uint16_t device, int numa_node, const DpdkOptions& options, bool steers,
                        node::Counters& counters)
     : device_(device),
       nodes_(options.nodes),
@@ -19,7 +19,7 @@ DpdkIntake::DpdkIntake(std::uint16_t device, const DpdkOptions& options, bool st
   for (int queue = 0; queue < options.queues; ++queue) {
     const std::string name = fmt::format("shard-{}-{}", device, queue);
     lanes_[queue].ring =
-        check(rte_ring_create(name.c_str(), kRingFrames, SOCKET_ID_ANY, RING_F_SC_DEQ), "cannot make a ring");
+        check(rte_ring_create(name.c_str(), kRingFrames, numa_node, RING_F_SC_DEQ), "cannot make a ring");
   }
 }
 

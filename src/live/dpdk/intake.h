@@ -21,7 +21,8 @@ class DpdkIntake {
   static constexpr unsigned kRingFrames = 1024;
 
   /// `counters` outlives it.
-  DpdkIntake(std::uint16_t device, const DpdkOptions& options, bool steers, node::Counters& counters);
+  DpdkIntake(std::uint16_t device, int numa_node, const DpdkOptions& options, bool steers,
+             node::Counters& counters);
   DpdkIntake(const DpdkIntake&) = delete;
   DpdkIntake& operator=(const DpdkIntake&) = delete;
   ~DpdkIntake();
