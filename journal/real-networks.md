@@ -17,7 +17,7 @@ Across namespaces, with time stretched 25 times, interrupts held for 20 us of ai
 
 A small MTU on one path passes until a crash sends full packets there. Smaller pieces would hide it inside the office, but a host cannot shrink what others send to it, so it is found and named instead.
 
-Probes go one way, and the receiver judges: four small ones without a full one, or without one to a group. No answer is needed, a dead peer is no finding, and each probe carries its sender's verdict on the other direction. They wrap a port, so
+Probes go one way, and the receiver judges: four rounds without a full one, or without one to a group, in which as many bytes came in small ones ([O37](bugs/O37-congestion-taken-for-mtu.md)). No answer is needed, a dead peer is no finding, and each probe carries its sender's verdict on the other direction. They wrap a port, so
 both transports have them and no node knows. One every 10 ms from each of Kestrel's sites would have been 1.7 Gbit/s, so the interval follows from a thousandth of the link. A bad host is then still visited within a second by somebody, but one given pair only every
 30 s to 2 minutes. On the test's bridge, a narrow port and lost multicast were named at both ends within 4 s of the start.
 

@@ -9,6 +9,7 @@
 #include "live/idler.h"
 #include "live/network_check.h"
 #include "live/udp_port.h"
+#include "protocol/fingerprint.h"
 
 namespace ranpool::daemon {
 
@@ -57,11 +58,10 @@ std::vector<live::Port*> Attachment::open_ports(node::Counters& counters, const 
   ports_ = make_ports(counters);
   std::vector<live::Port*> ports(ports_.size());
   std::ranges::transform(ports_, ports.begin(), &std::unique_ptr<live::Port>::get);
+  if (options_->supervised) return ports;
   const live::Address own = sockets_.front().address();
-  // Under DPDK the address serves only for metrics.
-  if (options_->supervised || (own.is_loopback() && deployment_->transport == config::Transport::kUdp))
-    return ports;
-  if (const auto interface = live::Interface::with(own); interface && !card_)
+  // Under DPDK the address serves only for metrics, and the card is DPDK's.
+  if (const auto interface = live::Interface::with(own); interface && !card_ && !own.is_loopback())
     card_ = std::make_unique<live::Interface>(*interface);
   // On a server that is the heartbeats' queue, which no site waits for.
   probe_ = std::make_unique<live::PathProbe>(*ports.back(), probe_options(), keys, counters);
@@ -76,16 +76,17 @@ live::PathProbe::Options Attachment::probe_options() const {
   for (const auto& [node, address] : book_->nodes) {
     if ((node.kind() == NodeKind::kSite) == (self.kind() == NodeKind::kSite)) on_this_side.insert(address);
   }
-  // All of them together take a thousandth of the shared link at most.
+  // All of them together take a thousandth of the shared link at most. A round has the MTU twice.
   const double air_nanos =
-      1000.0 * 8 * settings.mtu * static_cast<double>(on_this_side.size()) / settings.link_gbps;
+      1000.0 * 2 * 8 * settings.mtu * static_cast<double>(on_this_side.size()) / settings.link_gbps;
   return {.self = self,
           .peers = live::peers_of(*book_, self),
           .server_queue = static_cast<std::uint8_t>(queues_of(settings, NodeId::server(0)) - 1),
           .full_bytes = settings.mtu - node::kIpUdpBytes,
           .multicast = book_->multicast.has_value(),
           .interval =
-              std::max(live::kWallSecond / 10, static_cast<live::WallNanos>(air_nanos * book_->time_scale))};
+              std::max(live::kWallSecond / 10, static_cast<live::WallNanos>(air_nanos * book_->time_scale)),
+          .settings = protocol::values_to_compare(settings)};
 }
 
 ops::NetworkWatch::Subject Attachment::to_watch() {
@@ -93,7 +94,7 @@ ops::NetworkWatch::Subject Attachment::to_watch() {
                                      .group_sockets = group_sockets_,
                                      .card = card_.get(),
                                      .probe = probe_.get(),
-                                     .mtu = deployment_->settings.mtu,
+                                     .settings = &deployment_->settings,
                                      .vlan = deployment_->vlan,
                                      .is_dpdk = deployment_->transport == config::Transport::kDpdk};
   for (const auto* sockets : {&sockets_, &group_sockets_}) {

@@ -7,12 +7,18 @@
 namespace ranpool::live {
 namespace {
 
-// One eCPRI message after the envelope: its kind, the faults that its sender sees, and padding.
+// One eCPRI message after the envelope: its kind, the faults that its sender sees, the round, that round's
+// number of parts, and the settings or padding.
 constexpr std::uint8_t kRevision = 0x10;
 constexpr std::uint8_t kProbeType = 0xFD;
 constexpr std::size_t kHeaderBytes = 4;
-constexpr std::size_t kSmallBytes = node::kEnvelopeBytes + kHeaderBytes + 4 + node::kTagBytes;
+constexpr std::size_t kFieldBytes = 4;
+constexpr std::size_t kSmallBytes = node::kEnvelopeBytes + kHeaderBytes + kFieldBytes + node::kTagBytes;
+// Well below the least fronthaul.mtu.
+constexpr std::size_t kPartBytes = 1024;
 constexpr std::size_t kLongestBurst = 4096;
+
+std::size_t parts_of(std::size_t full_bytes) { return (full_bytes + kPartBytes - 1) / kPartBytes; }
 
 bool looks_like_probe(const Received& one) {
   return one.datagram.size() >= kSmallBytes && one.datagram[node::kEnvelopeBytes + 1] == kProbeType;
@@ -26,7 +32,11 @@ PathProbe::PathProbe(Port& port, Options options, const node::Keyring& keys, nod
       sealer_(keys),
       counters_(&counters),
       peers_(options_.peers.size()),
-      memory_(options_.full_bytes + 2 * kSmallBytes) {
+      settings_(options_.settings.size() * sizeof(std::uint32_t)),
+      memory_(options_.full_bytes + parts_of(options_.full_bytes) * kPartBytes + 2 * kSmallBytes +
+              settings_.size()) {
+  WireWriter writer(settings_.data());
+  for (const std::uint32_t value : options_.settings) writer.put(value);
   rest_.reserve(kLongestBurst);
 }
 
@@ -52,16 +62,20 @@ void PathProbe::send_round() {
   const node::Envelope envelope{
       .from = options_.self, .to = peer, .shard = to_server ? options_.server_queue : std::uint8_t{0}};
   const std::uint8_t faults = peers_[index].faults();
-  const MutableBytes memory(memory_);
-  send_probe(Kind::kFull, envelope, faults, memory.first(options_.full_bytes));
+  auto next_bytes = [rest = MutableBytes(memory_)](std::size_t size) mutable {
+    return std::exchange(rest, rest.subspan(size)).first(size);
+  };
+  send_probe(Kind::kFull, envelope, faults, next_bytes(options_.full_bytes));
+  for (std::size_t part = 0; part < parts_of(options_.full_bytes); ++part)
+    send_probe(Kind::kPart, envelope, faults, next_bytes(kPartBytes));
   if (options_.multicast && to_server && options_.self.kind() != NodeKind::kServer) {
     // Servers come first among the peers.
     const NodeId next = options_.peers[(index + 1) % peers_.size()];
     node::Envelope to_pair = envelope;
     to_pair.also_to = next.kind() == NodeKind::kServer ? next : options_.peers.front();
-    send_probe(Kind::kGroup, to_pair, faults, memory.subspan(options_.full_bytes, kSmallBytes));
+    send_probe(Kind::kGroup, to_pair, faults, next_bytes(kSmallBytes));
   }
-  send_probe(Kind::kSmall, envelope, faults, memory.last(kSmallBytes));
+  send_probe(Kind::kLast, envelope, faults, next_bytes(kSmallBytes + settings_.size()));
   port_->flush();
 }
 
@@ -69,8 +83,10 @@ void PathProbe::send_probe(Kind kind, const node::Envelope& envelope, std::uint8
                            MutableBytes memory) {
   node::write_envelope(envelope, memory);
   const auto payload = static_cast<std::uint16_t>(node::messages_of(memory).size() - kHeaderBytes);
-  WireWriter(&memory[node::kEnvelopeBytes])
-      .put(kRevision, kProbeType, payload, static_cast<std::uint8_t>(kind), faults);
+  WireWriter writer(&memory[node::kEnvelopeBytes]);
+  writer.put(kRevision, kProbeType, payload, static_cast<std::uint8_t>(kind), faults,
+             static_cast<std::uint8_t>(rounds_), static_cast<std::uint8_t>(parts_of(options_.full_bytes)));
+  if (kind == Kind::kLast) std::ranges::copy(settings_, writer.at());
   if (!sealer_.seal(memory)) return;
   port_->send(envelope, memory);
   counters_->add_shared(node::Counter::probes_out, 1);
@@ -86,15 +102,46 @@ bool PathProbe::take(Bytes datagram) {
   ++heard_;
   peer.heard_in = rounds_.load();
   peer.told = payload[1];
-  if (const auto kind = static_cast<Kind>(payload[0]); kind != Kind::kSmall) {
-    (kind == Kind::kFull ? peer.since_full : peer.since_group) = 0;
-    return true;
+  if (std::exchange(peer.round, payload[2]) != payload[2]) peer.parts = 0;
+  switch (static_cast<Kind>(payload[0])) {
+    case Kind::kFull:
+      peer.since_full = peer.congested = 0;
+      break;
+    case Kind::kGroup:
+      peer.since_group = 0;
+      break;
+    case Kind::kPart:
+      peer.parts = std::min(peer.parts + 1, int{payload[3]});
+      break;
+    case Kind::kLast:
+      judge(envelope->from, peer, std::exchange(peer.parts, 0) == payload[3]);
+      compare_settings(envelope->from, payload.subspan(kFieldBytes));
+      break;
   }
-  peer.since_full = std::min(peer.since_full + 1, kRounds);
-  const bool sends_to_groups =
-      options_.self.kind() == NodeKind::kServer && envelope->from.kind() != NodeKind::kServer;
-  if (options_.multicast && sends_to_groups) peer.since_group = std::min(peer.since_group + 1, kRounds);
   return true;
+}
+
+void PathProbe::judge(NodeId from, Peer& peer, bool has_all_parts) const {
+  const auto raise = [](std::atomic<int>& rounds) { rounds = std::min(rounds + 1, kRounds); };
+  if (!has_all_parts) return raise(peer.congested);
+  peer.congested = 0;
+  raise(peer.since_full);
+  const bool sends_to_groups = options_.self.kind() == NodeKind::kServer && from.kind() != NodeKind::kServer;
+  if (options_.multicast && sends_to_groups) raise(peer.since_group);
+}
+
+void PathProbe::compare_settings(NodeId from, Bytes theirs) {
+  if (std::ranges::equal(theirs.first(theirs.size() / 4 * 4), settings_)) return;
+  Stranger stranger{from, {}};
+  WireReader reader(theirs);
+  for (std::uint32_t value = 0; reader.get(value);) stranger.settings.push_back(value);
+  const std::scoped_lock lock(stranger_lock_);
+  stranger_ = std::move(stranger);
+}
+
+std::optional<PathProbe::Stranger> PathProbe::take_stranger() {
+  const std::scoped_lock lock(stranger_lock_);
+  return std::exchange(stranger_, std::nullopt);
 }
 
 std::vector<PathProbe::Path> PathProbe::faulty_paths() const {

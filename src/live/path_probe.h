@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 #include <vector>
 
 #include "live/port.h"
@@ -12,12 +13,15 @@ namespace ranpool::live {
 /// A port that also finds paths which pass small packets and drop full ones, or unicast and not multicast.
 /// Light traffic does not show either, and a crash then would.
 ///
-/// It visits one peer after another, and sends each a few rounds of probes: a full one, one to a group if
-/// there are groups, and a small one. The receiver judges, and tells in its own probes, so both ends know.
-/// Nothing is answered, and the node sees none of it.
+/// It visits one peer after another, and sends each a few rounds of probes: a full one, as many bytes in
+/// small parts, one to a group if there are groups, and a last one. A full queue drops some of the parts too,
+/// and a low MTU none. The receiver judges, and tells in its own probes, so both ends know. Nothing is
+/// answered, and the node sees none of it.
+///
+/// The last probe has the sender's settings, of which other datagrams have only a fingerprint.
 class PathProbe final : public Port {
  public:
-  /// So many small probes in a row must come without the others.
+  /// So many rounds in a row must show a fault.
   static constexpr int kRounds = 4;
 
   struct Options {
@@ -30,9 +34,10 @@ class PathProbe final : public Port {
     bool multicast = false;
     /// Between rounds.
     WallNanos interval = 0;
+    std::vector<std::uint32_t> settings = {};
   };
 
-  enum Fault : std::uint8_t { kNarrow = 1, kNoMulticast = 2 };
+  enum Fault : std::uint8_t { kNarrow = 1, kNoMulticast = 2, kCongested = 4 };
   struct Path {
     NodeId peer;
     /// Faults, on the way from the peer and to it.
@@ -40,12 +45,19 @@ class PathProbe final : public Port {
     std::uint8_t to = 0;
   };
 
+  struct Stranger {
+    NodeId peer;
+    std::vector<std::uint32_t> settings;
+  };
+
   /// `port` and `counters` outlive it.
   PathProbe(Port& port, Options options, const node::Keyring& keys, node::Counters& counters);
 
-  /// Of peers that have been heard lately. Any thread may call these two.
+  /// Of peers that have been heard lately. Any thread may call these three.
   std::vector<Path> faulty_paths() const;
   std::int64_t probes_heard() const { return heard_; }
+  /// The last peer with other settings, if one has been heard since the last call.
+  std::optional<Stranger> take_stranger();
 
   std::span<const Received> receive() override;
   bool has_more() const override { return port_->has_more(); }
@@ -56,16 +68,22 @@ class PathProbe final : public Port {
   void discard() override { port_->discard(); }
 
  private:
-  enum class Kind : std::uint8_t { kSmall, kFull, kGroup };
+  enum class Kind : std::uint8_t { kLast, kFull, kGroup, kPart };
   struct Peer {
+    /// Rounds without the full probe, in which all parts came, and in which they did not.
     std::atomic<int> since_full = 0;
+    std::atomic<int> congested = 0;
     std::atomic<int> since_group = 0;
     std::atomic<std::uint8_t> told = 0;
     /// By our own count of rounds, which stands still while we do.
     std::atomic<std::int64_t> heard_in = 0;
 
+    std::uint8_t round = 0;
+    int parts = 0;  ///< of that round
+
     std::uint8_t faults() const {
-      return (since_full >= kRounds ? kNarrow : 0) | (since_group >= kRounds ? kNoMulticast : 0);
+      return (since_full >= kRounds ? kNarrow : 0) | (since_group >= kRounds ? kNoMulticast : 0) |
+             (congested >= kRounds ? kCongested : 0);
     }
   };
 
@@ -73,17 +91,22 @@ class PathProbe final : public Port {
   void send_probe(Kind kind, const node::Envelope& envelope, std::uint8_t faults, MutableBytes memory);
   /// False if it is no probe.
   bool take(Bytes datagram);
+  void judge(NodeId from, Peer& peer, bool has_all_parts) const;
+  void compare_settings(NodeId from, Bytes theirs);
 
   Port* port_;
   Options options_;
   node::Sealer sealer_;
   node::Counters* counters_;
   std::vector<Peer> peers_;
+  std::vector<std::uint8_t> settings_;  ///< as on the wire
   std::vector<std::uint8_t> memory_;
   std::vector<Received> rest_;
   WallNanos next_round_ = 0;
   std::atomic<std::int64_t> rounds_ = 0;
   std::atomic<std::int64_t> heard_ = 0;
+  std::mutex stranger_lock_;
+  std::optional<Stranger> stranger_;
 };
 
 }  // namespace ranpool::live

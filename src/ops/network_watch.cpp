@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/fingerprint.h"
+
 namespace ranpool::ops {
 namespace {
 
@@ -46,7 +48,10 @@ std::vector<Notice> NetworkWatch::look(bool running) {
   if (subject_.card != nullptr) look_at_card();
   look_at_sockets();
   rejoin_groups();
-  if (subject_.probe != nullptr) look_at_paths();
+  if (subject_.probe != nullptr) {
+    look_at_paths();
+    look_at_strangers();
+  }
   listen(running);
   return std::exchange(notices_, {});
 }
@@ -92,31 +97,51 @@ void NetworkWatch::rejoin_groups() {
 void NetworkWatch::look_at_paths() {
   const std::vector<PathProbe::Path> paths = subject_.probe->faulty_paths();
   const bool may_tell = ++looks_since_paths_ >= kPatience;
-  for (const PathProbe::Fault fault : {PathProbe::kNarrow, PathProbe::kNoMulticast}) {
-    const bool narrow = fault == PathProbe::kNarrow;
+  for (const PathProbe::Fault fault : {PathProbe::kNarrow, PathProbe::kNoMulticast, PathProbe::kCongested}) {
     const std::size_t count =
         std::ranges::count_if(paths, [&](const auto& path) { return ((path.from | path.to) & fault) != 0; });
-    change(narrow ? Counter::narrow_paths : Counter::multicast_gaps, static_cast<std::int64_t>(count));
+    if (fault != PathProbe::kCongested)
+      change(fault == PathProbe::kNarrow ? Counter::narrow_paths : Counter::multicast_gaps,
+             static_cast<std::int64_t>(count));
     // Again only when their number has doubled, or all are gone.
-    std::size_t& told = paths_told_[narrow ? 0 : 1];
+    std::size_t& told = paths_told_[fault];
     if (!may_tell || (count == 0 ? told == 0 : count < 2 * told)) continue;
     told = count;
     looks_since_paths_ = 0;
-    if (count == 0) {
-      tell(info, narrow ? "no path drops full packets any more" : "no path drops multicast any more");
-    } else if (narrow) {
-      tell(err, fmt::format(
-                    "full packets are lost {}, and small ones arrive: a host or switch on the way has an MTU "
-                    "below fronthaul.mtu, which is {}",
-                    ends_of(paths, fault), subject_.mtu));
-    } else {
-      tell(err, fmt::format("multicast is lost {}, and unicast arrives: {}, or configure without --multicast",
-                            ends_of(paths, fault),
-                            subject_.is_dpdk
-                                ? "let the switch pass the groups 03:..., and trust a virtual function"
-                                : "a switch with IGMP snooping needs an IGMP querier. Turn one on"));
-    }
+    tell_of_paths(fault, ends_of(paths, fault));
   }
+}
+
+void NetworkWatch::tell_of_paths(PathProbe::Fault fault, const std::string& ends) {
+  switch (fault) {
+    case PathProbe::kNarrow:
+      if (ends.empty()) return tell(info, "no path drops full packets any more");
+      return tell(err, fmt::format("full packets are lost {}, and small ones arrive: a host or switch on the "
+                                   "way has an MTU below fronthaul.mtu, which is {}",
+                                   ends, subject_.settings->mtu));
+    case PathProbe::kNoMulticast:
+      if (ends.empty()) return tell(info, "no path drops multicast any more");
+      return tell(
+          err,
+          fmt::format("multicast is lost {}, and unicast arrives: {}, or configure without --multicast", ends,
+                      subject_.is_dpdk ? "let the switch pass the groups 03:..., and trust a virtual function"
+                                       : "a switch with IGMP snooping needs an IGMP querier. Turn one on"));
+    case PathProbe::kCongested:
+      if (ends.empty()) return tell(info, "no path is congested any more");
+      return tell(
+          spdlog::level::warn,
+          fmt::format("packets of all sizes are lost {}: a link on the way is congested or lossy", ends));
+  }
+}
+
+void NetworkWatch::look_at_strangers() {
+  const std::optional<PathProbe::Stranger> stranger = subject_.probe->take_stranger();
+  if (!stranger) return;
+  const std::string text = protocol::explain_values(*subject_.settings, stranger->settings);
+  // To the odd one out, all its peers differ in the same way.
+  if (std::ranges::any_of(differences_told_, [&](const auto& told) { return told.second == text; })) return;
+  differences_told_[stranger->peer] = text;
+  tell(err, fmt::format("{} has other settings: {}", stranger->peer.name(), text));
 }
 
 void NetworkWatch::listen(bool running) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "live/card.h"
 #include "live/path_probe.h"
 #include "ops/notices.h"
@@ -22,8 +24,8 @@ class NetworkWatch {
     std::vector<const live::Socket*> sockets = {};
     std::span<live::Socket> group_sockets = {};
     live::Card* card = nullptr;
-    const live::PathProbe* probe = nullptr;
-    int mtu = 0;
+    live::PathProbe* probe = nullptr;
+    const protocol::Settings* settings = nullptr;
     int vlan = 0;
     bool is_dpdk = false;
   };
@@ -38,6 +40,8 @@ class NetworkWatch {
   void look_at_sockets();
   void rejoin_groups();
   void look_at_paths();
+  void tell_of_paths(live::PathProbe::Fault fault, const std::string& ends);
+  void look_at_strangers();
   void listen(bool running);
   std::string causes_of_silence() const;
   std::int64_t total(node::Counter counter) const;
@@ -54,7 +58,8 @@ class NetworkWatch {
   std::int64_t unusable_ = 0;  ///< when it last heard somebody
   bool told_of_groups_ = false;
   int silent_looks_ = 0;
-  std::array<std::size_t, 2> paths_told_{};
+  std::map<live::PathProbe::Fault, std::size_t> paths_told_;
+  std::map<NodeId, std::string> differences_told_;
   int looks_since_paths_ = kPatience;
 };
 

@@ -4,11 +4,15 @@
 
 #include <array>
 #include <cmath>
+#include <set>
 
 #include "base/random.h"
 
 namespace ranpool::protocol {
 namespace {
+
+// Short enough that a difference in it can be told from one in another term.
+constexpr std::int64_t kMostDigest = (1 << 16) - 1;
 
 struct Term {
   std::string_view name;
@@ -18,13 +22,14 @@ struct Term {
   std::array<std::string_view, 3> words = {};
 
   std::string text(std::int64_t other) const {
-    if (!words[0].empty()) return std::string(words.at(other));
+    if (!words[0].empty() && other <= most) return std::string(words.at(other));
     return fmt::format("{:g}", static_cast<double>(other) / per_unit);
   }
+  std::string difference(std::uint32_t theirs) const {
+    if (most == kMostDigest) return fmt::format("its {} differs from ours", name);
+    return fmt::format("its {} is {}, and ours is {}", name, text(theirs), text(value));
+  }
 };
-
-// Short enough that a difference in it can be told from one in another term.
-constexpr std::int64_t kMostDigest = (1 << 16) - 1;
 
 template <typename Values>
 Term digest_term(std::string_view name, const Values& values) {
@@ -38,6 +43,26 @@ Term digest_term(std::string_view name, const Values& values) {
 Term word_term(std::string_view name, std::uint64_t word) {
   return {name, static_cast<std::int64_t>(mix(0, word) & kMostDigest), kMostDigest};
 }
+
+constexpr std::string_view kHosts = "dealing of servers to hosts";
+constexpr std::string_view kPlacement = "placement of sites (from seed, traffic and pool.placement)";
+constexpr std::string_view kWidths = "list of the carriers' widths";
+constexpr std::string_view kFibres = "list of the sites' fibre lengths";
+
+/// A term, and one that is worked out from it unless it is given.
+constexpr auto kConsequences =
+    std::to_array<std::pair<std::string_view, std::string_view>>({{"sites", "pool.uppers"},
+                                                                  {"sites", "pool.shards"},
+                                                                  {"sites", kPlacement},
+                                                                  {"sites", kWidths},
+                                                                  {"sites", kFibres},
+                                                                  {"carriers_per_site", kWidths},
+                                                                  {"pool.servers", "pool.shards"},
+                                                                  {"pool.servers", kHosts},
+                                                                  {"carrier.tdd", kPlacement},
+                                                                  {kWidths, "carrier.prbs"},
+                                                                  {kWidths, kPlacement},
+                                                                  {kFibres, "fronthaul.distance_km"}});
 
 // Add new terms at the end: a term's place gives its weight.
 auto terms_of(const Settings& s, std::uint32_t version) {
@@ -59,15 +84,15 @@ auto terms_of(const Settings& s, std::uint32_t version) {
                     Term{"pool.soft_state", static_cast<int>(s.soft_state), 1, 1, {"samples", "none"}},
                     Term{"pool.domains", s.domains, 2000},
                     Term{"pool.shards", s.shards, 255},
-                    digest_term("dealing of servers to hosts", s.server_hosts),
+                    digest_term(kHosts, s.server_hosts),
                     Term{"fronthaul.site_gbps", std::llround(s.site_gbps * 1000), 100'000, 1000},
                     digest_term("carrier.tdd", s.tdd_pattern),
-                    digest_term("placement of sites (from seed, traffic and pool.placement)", s.site_weights),
+                    digest_term(kPlacement, s.site_weights),
                     Term{"count of uplink streams (from carrier.antennas and radio.combining)",
                          s.phy.streams(), nr::kMaxAntennas},
                     Term{"pool.port_gbps", std::llround(s.port_gbps * 1000), 1'000'000, 1000},
-                    digest_term("list of the carriers' widths", s.carrier_prbs),
-                    digest_term("list of the sites' fibre lengths", s.site_fibre),
+                    digest_term(kWidths, s.carrier_prbs),
+                    digest_term(kFibres, s.site_fibre),
                     word_term("epoch_ns", s.epoch),
                     digest_term("time_scale", std::array{s.time_scale}),
                     word_term("multicast or switch in network.yaml", mix(s.multicast, s.uplink_copies)),
@@ -101,17 +126,37 @@ std::string explain_fingerprint(const Settings& ours, std::uint32_t theirs) {
   const std::uint32_t difference = theirs - fingerprint_of(ours);
   if (difference == 0) return "its settings agree, but its name or its time is impossible in this pool";
   const auto terms = terms_of(ours, kVersion);
-  std::vector<std::string_view> names;
   for (std::size_t i = 0; i < terms.size(); ++i) {
     const Term& term = terms[i];
     const std::uint32_t value = static_cast<std::uint32_t>(term.value) + difference * inverse(weight(i));
-    if (value <= term.most) {
-      if (term.most == kMostDigest) return fmt::format("its {} differs from ours", term.name);
-      return fmt::format("its {} is {}, and ours is {}", term.name, term.text(value), term.text(term.value));
-    }
-    names.push_back(term.name);
+    if (value <= term.most) return term.difference(value);
   }
-  return fmt::format("it differs in several of: {}", fmt::join(names, ", "));
+  return "a line of its own names the setting once that node's probe has come. If none does, compare the "
+         "release, epoch_ns and the keys";
+}
+
+std::vector<std::uint32_t> values_to_compare(const Settings& settings) {
+  std::vector<std::uint32_t> values;
+  for (const Term& term : terms_of(settings, kVersion))
+    values.push_back(static_cast<std::uint32_t>(term.value));
+  return values;
+}
+
+std::string explain_values(const Settings& ours, std::span<const std::uint32_t> theirs) {
+  const auto terms = terms_of(ours, kVersion);
+  if (theirs.size() != terms.size()) return "it is of another release";
+  const auto differs = [&](std::size_t i) { return theirs[i] != static_cast<std::uint32_t>(terms[i].value); };
+  std::set<std::string_view> consequences;
+  for (std::size_t i = 0; i < terms.size(); ++i) {
+    for (const auto& [cause, consequence] : kConsequences) {
+      if (differs(i) && terms[i].name == cause) consequences.insert(consequence);
+    }
+  }
+  std::vector<std::string> named;
+  for (std::size_t i = 0; i < terms.size(); ++i) {
+    if (differs(i) && !consequences.contains(terms[i].name)) named.push_back(terms[i].difference(theirs[i]));
+  }
+  return fmt::to_string(fmt::join(named, "; "));
 }
 
 }  // namespace ranpool::protocol

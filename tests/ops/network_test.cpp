@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "live/network_check.h"
 #include "ops/network_watch.h"
+#include "protocol/fingerprint.h"
 
 namespace ranpool::ops {
 namespace {
@@ -27,21 +28,26 @@ struct Network {
 
 class Host final : public live::Port, public live::Card {
  public:
-  Host(Network& network, NodeId self) : network_(&network), self_(self) {
+  Host(Network& network, NodeId self, protocol::Settings settings = {})
+      : network_(&network), self_(self), settings_(std::move(settings)) {
     std::vector<NodeId> peers(kNodes.begin(), kNodes.end());
     std::erase(peers, self);
     node::Keyring keys;
     keys.pool.emplace();
     keys.sites[0] = {};
-    probe.emplace(
-        *this, live::PathProbe::Options{.self = self, .peers = peers, .full_bytes = 8972, .multicast = true},
-        keys, counters);
+    probe.emplace(*this,
+                  live::PathProbe::Options{.self = self,
+                                           .peers = peers,
+                                           .full_bytes = 8972,
+                                           .multicast = true,
+                                           .settings = protocol::values_to_compare(settings_)},
+                  keys, counters);
     watch.emplace(NetworkWatch::Subject{.first = self,
                                         .counters = &counters,
                                         .all_counters = {&counters},
                                         .card = this,
                                         .probe = &*probe,
-                                        .mtu = 9000});
+                                        .settings = &settings_});
   }
 
   std::span<const live::Received> receive() override {
@@ -72,6 +78,7 @@ class Host final : public live::Port, public live::Card {
  private:
   Network* network_;
   NodeId self_;
+  protocol::Settings settings_;
   std::vector<std::vector<std::uint8_t>> held_;
   std::vector<live::Received> burst_;
 };
@@ -118,6 +125,39 @@ TEST_F(Watching, BothEndsNameAPathThatDropsFullPacketsUntilItIsMended) {
   pass(4);
   EXPECT_THAT(hosts[2].log, ElementsAre(HasSubstr("any more")));
   EXPECT_EQ(hosts[1].counters.get(Counter::narrow_paths), 0);
+}
+
+TEST_F(Watching, AFullQueueIsNotTakenForALowMtuOrForLostMulticast) {
+  // Each round finds that much room in the queue. The group's probe is always lost, and the last never.
+  for (const std::size_t room_at_first : {300, 3000, 8900}) {
+    network.drops = [&, room = std::size_t{0}](const node::Envelope& envelope, std::size_t bytes) mutable {
+      if (envelope.from != kNodes[2]) return false;
+      if (bytes == 8972) room = room_at_first;
+      if (envelope.is_for_two_servers() || bytes + (bytes > 300 ? 300 : 0) > room) return true;
+      room -= bytes;
+      return false;
+    };
+    pass(10);
+    for (const Host& host : hosts) {
+      EXPECT_THAT(host.log, testing::AllOf(testing::Not(IsEmpty()), testing::Each(HasSubstr("congested"))));
+      EXPECT_EQ(host.counters.get(Counter::narrow_paths) + host.counters.get(Counter::multicast_gaps), 0);
+    }
+    network = {};
+    pass(4);
+    EXPECT_THAT(hosts[2].log, ElementsAre(HasSubstr("no path is congested")));
+  }
+}
+
+TEST_F(Watching, EverySettingInWhichAPeerDiffersIsNamedOnce) {
+  protocol::Settings other;
+  other.deadline = micros(2500);
+  other.pacing = false;
+  hosts.pop_back();
+  hosts.emplace_back(network, kNodes[2], other).watch->look(true);
+  pass(10);
+  EXPECT_THAT(hosts[0].log, ElementsAre("server-0: site-0 has other settings: its harq.deadline_us is 2500, "
+                                        "and ours is 2000; its fronthaul.pacing is false, and ours is true"));
+  EXPECT_THAT(hosts[2].log, ElementsAre(HasSubstr("its harq.deadline_us is 2000, and ours is 2500")));
 }
 
 TEST_F(Watching, MulticastThatStopsIsNamed) {

@@ -31,7 +31,7 @@ TEST(Fingerprint, NamesTheOneSettingThatDiffersAndItsValue) {
             "its pool.soft_state is none, and ours is samples");
   EXPECT_THAT(explain_fingerprint(ours, fingerprint_of(ours, protocol::kVersion + 1)),
               HasSubstr("its protocol version is"));
-  EXPECT_THAT(explained([](Settings& s) { s.sites = s.servers = 6; }), HasSubstr("differs in several"));
+  EXPECT_THAT(explained([](Settings& s) { s.sites = s.servers = 6; }), HasSubstr("a line of its own"));
   EXPECT_THAT(explained([](Settings& s) { s.cores_per_server = 2; }), HasSubstr("settings agree"));
 }
 
@@ -43,7 +43,7 @@ TEST(Fingerprint, RarelyBlamesTheWrongSetting) {
     theirs.sites = sites;
     single += explain_fingerprint({}, fingerprint_of(theirs)).starts_with("its sites is") ? 1 : 0;
     theirs.mtu = 1500;
-    several += explain_fingerprint({}, fingerprint_of(theirs)).starts_with("it differs in several") ? 1 : 0;
+    several += explain_fingerprint({}, fingerprint_of(theirs)).starts_with("a line of its own") ? 1 : 0;
   }
   EXPECT_EQ(single, 9999);
   EXPECT_GT(several, 9980);

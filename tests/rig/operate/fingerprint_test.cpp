@@ -4,6 +4,7 @@
 
 #include "config/keys.h"
 #include "daemon/folder.h"
+#include "rig/scenario/scenario.h"
 #include "support/temp_dir.h"
 
 namespace ranpool::config {
@@ -103,6 +104,27 @@ TEST_F(Fingerprint, ChangesWithEverySettingButThoseInWhichNodesMayDiffer) {
 TEST_F(Fingerprint, ChangesWithAnyCarriersWidthAndAnySitesFibre) {
   EXPECT_NE(of_sheet("B,51,10"), of_sheet("B,106,10"));
   EXPECT_NE(of_sheet("B,51,10"), of_sheet("B,51,5"));
+}
+
+TEST_F(Fingerprint, OneChangeIsNamedWithoutWhatFollowsFromIt) {
+  const auto settings_of = [&](const std::string& keys, const std::string& second_row) {
+    folder.write("cells.csv", "site,prbs,fibre_km,ul_prb_util\nA,106,10,0.1\n" + second_row + "\n");
+    return rig::load_scenario(folder.write("scenario.yaml", keys)).settings;
+  };
+  const auto named = [&](const protocol::Settings& theirs, const protocol::Settings& ours) {
+    return protocol::explain_values(ours, protocol::values_to_compare(theirs));
+  };
+  const std::string sheet = "cells: cells.csv";
+  const protocol::Settings ours = settings_of(sheet, "B,51,5,0.2");
+  for (const char* row : {"B,78,5,0.2", "B,273,5,0.2"})
+    EXPECT_EQ(named(settings_of(sheet, row), ours), "its list of the carriers' widths differs from ours");
+  EXPECT_EQ(named(settings_of(sheet, "B,51,15,0.2"), ours),
+            "its list of the sites' fibre lengths differs from ours");
+  EXPECT_EQ(named(settings_of(sheet, "B,51,5,0.2\nC,51,5,0.2"), ours), "its sites is 3, and ours is 2");
+  const protocol::Settings plain = settings_of("seed: 1", "");
+  EXPECT_EQ(named(settings_of("sites: 100", ""), plain), "its sites is 100, and ours is 240");
+  EXPECT_EQ(named(settings_of("pool: {servers: 80}", ""), plain), "its pool.servers is 80, and ours is 40");
+  EXPECT_EQ(named(settings_of("carrier: {tdd: DDDSU}", ""), plain), "its carrier.tdd differs from ours");
 }
 
 TEST_F(Fingerprint, ChangesWithTheNetworksTimeAndShape) {
