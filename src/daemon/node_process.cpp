@@ -223,7 +223,8 @@ void NodeProcess::run_by_hand(const Runtime& runtime) {
   attendant.finish();
   if (is_replaced) throw ReplacedError(why_replaced());
   if (attendant.has_lost_card())
-    throw std::runtime_error("the interface under DPDK's device has gone. Start again once it is back");
+    throw std::runtime_error(
+        "DPDK's device has been reset, or it or the interface under it has gone. Start again");
   if (attendant.has_moved())
     throw std::runtime_error("the pool map has given it another address. Start it there");
   if (attendant.has_misplaced_servers())

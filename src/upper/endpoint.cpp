@@ -36,7 +36,7 @@ class Endpoint final : public node::Node {
     for (int site = index; site < settings.sites; site += settings.uppers) {
       application.claim(site);
       in_turn_.push_back(site);
-      if (application.wants_blank_slots()) blanks_.emplace_back(context_, site, application);
+      blanks_.emplace_back(context_, site, application);
     }
     sites_.resize(in_turn_.size());
     read_ledgers();
@@ -82,9 +82,7 @@ class Endpoint final : public node::Node {
         site >= 0 && site < settings.sites && settings.upper_of_site(site) == context_.self.index();
     return ours ? sites_[site / settings.uppers].get() : nullptr;
   }
-  BlankSlots* blanks_of(int site) {
-    return blanks_.empty() ? nullptr : &blanks_[site / context_.settings.uppers];
-  }
+  BlankSlots& blanks_of(int site) { return blanks_[site / context_.settings.uppers]; }
 
   /// Returns whether it has them all.
   bool read_ledgers() {
@@ -180,9 +178,8 @@ class Endpoint final : public node::Node {
     const NodeId from = datagram.envelope.from;
     SiteLink* site = from.kind() == NodeKind::kSite ? find(from.index()) : nullptr;
     if (site == nullptr) return false;
-    BlankSlots* blanks = blanks_of(site->index());
-    return site->on_datagram(datagram) || clock_.on_datagram(datagram) ||
-           (blanks != nullptr && blanks->on_datagram(datagram));
+    return blanks_of(site->index()).on_datagram(datagram) || site->on_datagram(datagram) ||
+           clock_.on_datagram(datagram);
   }
 
   void submit_all(Slot slot) {
@@ -196,6 +193,7 @@ class Endpoint final : public node::Node {
     const std::span<const DownlinkBlock> blocks = application_.downlink(carrier, slot);
     if (const std::string_view fault = downlink_fault(context_.settings, carrier, blocks); !fault.empty()) {
       context_.count(Counter::downlink_rejected);
+      context_.count(Counter::downlink_blank);
       application_.downlink_rejected(carrier, slot, fault);
       return {};
     }
@@ -233,7 +231,7 @@ class Endpoint final : public node::Node {
       }
     }
     limit_.on_submitted(index, bytes);
-    if (BlankSlots* blanks = blanks_of(index)) blanks->on_data(slot, with_data);
+    blanks_of(index).on_data(slot, with_data);
     if (submission.carriers == 0) servers_.to(pair.owner, index).add(submission);
     for (submission.eaxc = 0; submission.eaxc < count; ++submission.eaxc) {
       if (carriers[submission.eaxc].empty()) continue;
@@ -250,7 +248,7 @@ class Endpoint final : public node::Node {
   Boots boots_{context_};
   std::vector<std::unique_ptr<SiteLink>> sites_;  ///< null until its ledger is read
   std::vector<int> in_turn_;       ///< their numbers, in the order in which their downlink goes
-  std::deque<BlankSlots> blanks_;  ///< by site; none unless the application wants them
+  std::deque<BlankSlots> blanks_;  ///< by site
   ClockCheck clock_;
   SlotTimer submissions_;
   SubmissionLimit limit_{context_.settings};
