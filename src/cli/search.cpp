@@ -70,6 +70,13 @@ void print_totals(const search::Result& result, std::uint64_t first_seed, double
       result.failures.size(), c.schedules, first_seed, seconds, fmt::join(kinds, ", "), c.events,
       c.server_crashes, c.reboots, c.power_cuts, c.drains, c.map_changes, c.surges_judged, c.blocks_delivered,
       c.blocks_hedged, c.blocks_restored, c.blocks_in_doubt, c.blocks_named_lost);
+  if (c.restores + c.replacements == 0) return;
+  fmt::print(
+      "{} nodes were restored and {} replaced, and {} ledgers adopted. {} blocks came late and {} twice, "
+      "with "
+      "their flags. {} were lost with a page, and {} with none where an assumption was broken.\n",
+      c.restores, c.replacements, c.adoptions, c.blocks_late, c.blocks_repeated, c.blocks_paged_for,
+      c.blocks_unseen);
 }
 
 ExitStatus run_search(Arguments& arguments) {
@@ -129,7 +136,7 @@ void add_search(CLI::App& app, ExitStatus& status) {
     families.emplace(name, static_cast<search::Family>(families.size()));
   command->add_option("--kinds", options.families, "Which schedules to draw; all unless given")
       ->transform(CLI::CheckedTransformer(families).description(""))
-      ->type_name("faults,disasters,surges,stale")
+      ->type_name("faults,disasters,surges,stale,ledger")
       ->delimiter(',');
   command->add_flag("--power-cuts", options.power_cuts,
                     "End each schedule with the upper layers stopped and a power cut of every server");

@@ -10,6 +10,7 @@
 #include "rig/capture/pcap.h"
 #include "rig/launch/cores.h"
 #include "rig/sim/simulator.h"
+#include "rig/witness/verdict.h"
 
 namespace ranpool::cli {
 namespace {
@@ -35,11 +36,23 @@ void play(rig::sim::Simulator& simulator) {
   }
 }
 
+/// These ends keep no history, so there is nothing to write.
+ExitStatus play_to_witness(const rig::Scenario& scenario) {
+  const rig::witness::Verdict verdict = rig::witness::play(scenario);
+  fmt::print(
+      "{}{} blocks were handed over: {} in doubt, {} late and {} twice. {} were lost, {} with no page.\n",
+      verdict.log, verdict.blocks, verdict.in_doubt, verdict.late, verdict.repeated, verdict.lost,
+      verdict.unseen);
+  if (verdict.breach) fmt::print("BROKEN: the pool {} ({})\n", verdict.breach->what, verdict.breach->where);
+  return verdict.breach ? kBroken : kOk;
+}
+
 ExitStatus simulate(const RunOptions& options, const CaptureFlags& flags, int threads) {
   const rig::Scenario scenario = rig::load_playable_scenario(options.scenario, options.overrides);
   rig::sim::check_simulable(scenario);
   // A simulation stretches no time, so its decoder must fit as at true time.
   rig::check_decoder_at_true_time(scenario);
+  if (scenario.simulation.ends == rig::Simulation::Ends::kWitness) return play_to_witness(scenario);
   const std::optional<rig::CaptureOptions> wanted = flags.for_scenario(scenario);
   options.prepare_out();
   rig::write_scenario(options.out, scenario);

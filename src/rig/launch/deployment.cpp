@@ -94,6 +94,8 @@ void refuse_planted_bug(const Scenario& scenario) {
 }
 
 void refuse_map_events(const Scenario& scenario) {
+  if (std::ranges::any_of(scenario.events, forks, &Event::action))
+    throw InputError("restore and replace events can only be simulated");
   if (std::ranges::any_of(scenario.events, is_of_the_map, &Event::action))
     throw InputError(
         "pool, cut_map and lag_map events can only be simulated: change a live map with `ranpool pool`");

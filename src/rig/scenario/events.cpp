@@ -8,8 +8,8 @@ namespace {
 using Action = Event::Action;
 
 form::Choice actions() {
-  return {"surge", "fade",  "kill",   "pause",     "partition", "impair",  "replay",
-          "clock", "drain", "reboot", "full_disk", "pool",      "cut_map", "lag_map"};
+  return {"surge", "fade",   "kill",      "pause", "partition", "impair",  "replay",  "clock",
+          "drain", "reboot", "full_disk", "pool",  "cut_map",   "lag_map", "restore", "replace"};
 }
 
 /// The table of one event's keys, as scenario_keys is of the rest. `length` is `for_s`; negative leaves it
@@ -41,6 +41,16 @@ void event_keys(Event& e, Nanos& length, const protocol::Settings& settings, con
     case Action::kFullDisk:
       key("node", e.node, nodes);
       break;
+    case Action::kRestore:
+      key("node", e.node, nodes);
+      key("age_s", e.age, Number{1e-6, kLongestSeconds, kSeconds});
+      break;
+    case Action::kReplace:
+      key("nodes", e.nodes, nodes);
+      key("then", e.then, Choice{"stop", "return", "visit"});
+      key("shares", e.shares, Flag{});
+      key("reaches_map", e.reaches_map, Flag{});
+      [[fallthrough]];
     case Action::kReboot:
       key("node", e.node, Or<Nodes>{"busiest", nodes});
       key("state", e.state, Choice{"empty", "old"});
@@ -157,8 +167,11 @@ Event read_event(const EventValues& written, const Scenario& scenario) {
   event_keys(event, length, scenario.settings, form::reader(values));
   event.end = length > 0 ? event.start + length : end_without_length(event, scenario);
 
-  if (event.action == Action::kReboot && event.state == Event::State::kOld) need_any(written, {"age_s"});
-  if (event.action == Action::kReboot && event.state == Event::State::kEmpty && values.contains("age_s")) {
+  if (event.action == Action::kRestore || event.state == Event::State::kOld) need_any(written, {"age_s"});
+  if (forks(event.action) && scenario.simulation.ends != Simulation::Ends::kWitness)
+    values.at("do").fail("this event can only be simulated, with `simulation.ends: witness`");
+  if ((event.action == Action::kReboot || event.action == Action::kReplace) &&
+      event.state == Event::State::kEmpty && values.contains("age_s")) {
     values.at("age_s").fail("only `state: old` has an age");
   }
   if (event.action == Action::kFullDisk && !on_a_server(event) && event.node.kind() != NodeKind::kUpper) {

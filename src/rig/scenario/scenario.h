@@ -53,12 +53,16 @@ struct Event {
     kFullDisk,
     kPool,
     kCutMap,
-    kLagMap
+    kLagMap,
+    kRestore,
+    kReplace
   };
   /// What an operator does to the pool map. A spare has been out from the start.
   enum class Change : std::uint8_t { kAdd, kDrain, kRemove, kSpare };
   /// What a rebooted host finds in its state folder.
   enum class State : std::uint8_t { kEmpty, kOld };
+  /// What becomes of a replaced host: it is stopped, it takes the address back, or it has it for a while.
+  enum class Then : std::uint8_t { kStop, kReturn, kVisit };
   enum class Links : std::uint8_t { kFronthaul, kPool, kAll };
 
   Action action = Action::kSurge;
@@ -74,7 +78,7 @@ struct Event {
   NodeId node;  ///< kill, reboot, pause, clock, drain, full_disk; nobody means the busiest server
   Nanos offset = 0;
 
-  std::vector<NodeId> nodes;  ///< partition, pool, cut_map, lag_map
+  std::vector<NodeId> nodes;  ///< partition, pool, cut_map, lag_map, replace
   std::vector<NodeId> from;   ///< empty means all others
   bool one_way = false;
 
@@ -89,8 +93,12 @@ struct Event {
   Change change = Change::kAdd;  ///< pool
   bool force = false;
 
-  State state = State::kEmpty;  ///< reboot
-  Nanos age = 0;                ///< replay, lag_map, and a reboot with old state
+  State state = State::kEmpty;  ///< reboot, replace
+  Nanos age = 0;                ///< replay, lag_map, restore, and old state
+
+  Then then = Then::kStop;  ///< replace
+  bool shares = false;
+  bool reaches_map = false;
 
   bool active_at(Nanos time) const { return start <= time && time < end; }
   std::vector<NodeId> named_nodes() const;
@@ -105,6 +113,10 @@ constexpr bool is_of_the_network(Event::Action action) {
   return action == Event::Action::kPartition || action == Event::Action::kImpair ||
          action == Event::Action::kReplay;
 }
+/// A node goes on from two places in its history. Only the simulator's witness can judge that.
+constexpr bool forks(Event::Action action) {
+  return action == Event::Action::kRestore || action == Event::Action::kReplace;
+}
 constexpr bool ends_a_life(Event::Action action) {
   return action == Event::Action::kKill || action == Event::Action::kReboot;
 }
@@ -113,10 +125,12 @@ constexpr bool ends_a_life(Event::Action action) {
 struct Simulation {
   enum class PhyMode : std::uint8_t { kAuto, kReal, kModelled };
   enum class Mac : std::uint8_t { kRig, kFapi };
+  enum class Ends : std::uint8_t { kRig, kWitness };
   static constexpr double kLeastSlowdown = 0.1;
   static constexpr double kMostSlowdown = 16;
 
   PhyMode phy = PhyMode::kAuto;
+  Ends ends = Ends::kRig;
   bool bundles = true;
   bool core_stalls = false;
   double slowdown = 1;      ///< the servers' cores take this many times as long

@@ -1,1 +1,1 @@
-ranpool_library(search ranpool::sim Threads::Threads)
+ranpool_library(search ranpool::sim ranpool::witness Threads::Threads)

@@ -31,4 +31,8 @@ Scenario draw_surges(std::uint64_t seed, Dice& dice);
 /// clocks into replays. Ends with a probe.
 Scenario draw_stale(std::uint64_t seed, Dice& dice);
 
+/// A tiny network with the witness's ends, whose nodes are restored from snapshots, cloned, and replaced
+/// while they run on.
+Scenario draw_ledger(std::uint64_t seed, Dice& dice);
+
 }  // namespace ranpool::rig::search

@@ -202,7 +202,7 @@ class FaultDraw {
     s.phy.kind = phy::Config::Kind::kTunable;
     const int largest = phy::shape(s.prbs, phy::kMaxMcs).code_blocks;
     s.phy.us_per_block = std::min(150, 400 * std::max(1, s.cores_per_server - 1) / largest);
-    scenario_.simulation = {Simulation::PhyMode::kModelled, false};
+    scenario_.simulation = {.phy = Simulation::PhyMode::kModelled, .bundles = false};
     longest_ = scenario_.duration;
     for (int i = dice_.pick({1, 2, 4}); i > 0; --i) events_.push_back(draw_fault(Action::kSurge));
   }

@@ -66,8 +66,6 @@ std::optional<Nanos> last_peace(const Played& played, Nanos limit) {
 
 /// From then on, a server that is added is in no view that a site had before it lost its users.
 Nanos adding_is_harmless_from(const Played& played) {
-  // Their site is welcomed, with the newest view, while they are still in doubt.
-  if (played.has_set_users_aside) return kNever;
   Nanos from = kLongAgo;
   for (const Event& event : played.scenario.events) {
     // A site's blow may wait a slot, and a new upper node cannot know what the last one gave.

@@ -10,7 +10,6 @@ struct Played {
   const Scenario& scenario;
   const std::vector<Fault>& faults;
   const sim::MapHistory& maps;
-  bool has_set_users_aside = false;
 };
 
 /// Whether a server may have died before the pool could repair another's death.

@@ -14,6 +14,7 @@ Scenario draw(std::uint64_t seed, Family family, bool power_cut) {
   Dice dice(seed);
   if (family == Family::kSurges) return draw_surges(seed, dice);
   if (family == Family::kStale) return draw_stale(seed, dice);
+  if (family == Family::kLedger) return draw_ledger(seed, dice);
   Scenario scenario = draw_small_network(seed, dice);
   // Much else that goes wrong can hide what a disaster would show.
   if (family == Family::kFaults || dice.chance(0.5)) draw_faults(scenario, dice);

@@ -16,8 +16,10 @@ enum class Family : std::uint8_t {
   kDisasters,  ///< also reboots, crashes together and power cuts
   kSurges,     ///< surges and one death, in a network from the whole documented range
   kStale,      ///< changes of the map that some do not hear of, and replays with reboots and wrong clocks
+  kLedger,     ///< restored, cloned and replaced nodes
 };
-inline constexpr std::array<std::string_view, 4> kFamilyNames = {"faults", "disasters", "surges", "stale"};
+inline constexpr std::array<std::string_view, 5> kFamilyNames = {"faults", "disasters", "surges", "stale",
+                                                                 "ledger"};
 
 /// Takes away events for as long as the scenario fails in the same way.
 Failure shrink(Failure failure);
@@ -28,9 +30,9 @@ struct Options {
   int threads = 1;
   std::size_t max_failures = 10;  ///< no schedule is begun after this many
   std::vector<std::string> overrides;
-  std::vector<Family> families = {Family::kFaults, Family::kDisasters, Family::kSurges,
-                                  Family::kStale};  ///< seeds are dealt to them in turn
-  bool power_cuts = false;                          ///< every schedule ends in one
+  std::vector<Family> families = {Family::kFaults, Family::kDisasters, Family::kSurges, Family::kStale,
+                                  Family::kLedger};  ///< seeds are dealt to them in turn
+  bool power_cuts = false;                           ///< every schedule ends in one
   /// Called on the schedule's own thread, before it is played.
   std::function<void(std::uint64_t seed)> on_begin;
 };

@@ -9,6 +9,7 @@
 #include "rig/search/harm.h"
 #include "rig/search/timeline.h"
 #include "rig/sim/simulator.h"
+#include "rig/witness/verdict.h"
 
 namespace ranpool::rig::search {
 namespace {
@@ -130,7 +131,7 @@ std::optional<Failure> play(const Scenario& scenario, Coverage& coverage) {
   const std::string unserved = play_probe(simulator);
   RunFacts facts = simulator.finish();
   const sim::MapHistory maps = simulator.map_history();
-  const Played played{scenario, facts.faults, maps, false};
+  const Played played{scenario, facts.faults, maps};
   facts.returned_spools = returned_spools(played);
   const Report report = check_run(simulator.scenario(), facts, simulator.streams(), 1);
   add(coverage, facts, report.json);
@@ -151,14 +152,38 @@ std::optional<Failure> play(const Scenario& scenario, Coverage& coverage) {
   return std::nullopt;
 }
 
+std::optional<Failure> play_to_witness(const Scenario& scenario, Coverage& coverage) {
+  const witness::Verdict verdict = witness::play(scenario);
+  const auto events = [&](Action action) {
+    return static_cast<std::uint64_t>(std::ranges::count(scenario.events, action, &Event::action));
+  };
+  coverage.merge({.reboots = events(Action::kReboot),
+                  .map_changes = verdict.map_changes,
+                  .blocks_delivered = verdict.blocks,
+                  .blocks_in_doubt = verdict.in_doubt,
+                  .restores = events(Action::kRestore),
+                  .replacements = events(Action::kReplace),
+                  .adoptions = verdict.adoptions,
+                  .blocks_late = verdict.late,
+                  .blocks_repeated = verdict.repeated,
+                  .blocks_paged_for = verdict.lost - verdict.unseen,
+                  .blocks_unseen = verdict.unseen});
+  if (!verdict.breach) return std::nullopt;
+  return Failure{verdict.is_stuck ? Kind::kStuck : Kind::kUnsafe, verdict.breach->what,
+                 fmt::format("{}: {}\n{}", verdict.breach->what, verdict.breach->where, verdict.log),
+                 scenario};
+}
+
 }  // namespace
 
 void Coverage::merge(const Coverage& other) {
   using C = Coverage;
   for (const auto field :
-       {&C::schedules, &C::events, &C::server_crashes, &C::reboots, &C::power_cuts, &C::drains,
-        &C::map_changes, &C::surges_judged, &C::blocks_delivered, &C::blocks_hedged, &C::blocks_restored,
-        &C::blocks_in_doubt, &C::blocks_named_lost}) {
+       {&C::schedules,         &C::events,          &C::server_crashes,   &C::reboots,
+        &C::power_cuts,        &C::drains,          &C::map_changes,      &C::surges_judged,
+        &C::blocks_delivered,  &C::blocks_hedged,   &C::blocks_restored,  &C::blocks_in_doubt,
+        &C::blocks_named_lost, &C::restores,        &C::replacements,     &C::adoptions,
+        &C::blocks_late,       &C::blocks_repeated, &C::blocks_paged_for, &C::blocks_unseen}) {
     this->*field += other.*field;
   }
 }
@@ -166,7 +191,8 @@ void Coverage::merge(const Coverage& other) {
 std::optional<Failure> judge(const Scenario& scenario, Coverage& coverage) {
   coverage.merge({.schedules = 1, .events = scenario.events.size()});
   try {
-    return play(scenario, coverage);
+    return scenario.simulation.ends == Simulation::Ends::kWitness ? play_to_witness(scenario, coverage)
+                                                                  : play(scenario, coverage);
   } catch (const InputError&) {
     throw;
   } catch (const std::exception& error) {

@@ -39,6 +39,14 @@ struct Coverage {
   std::uint64_t blocks_restored = 0;
   std::uint64_t blocks_in_doubt = 0;
   std::uint64_t blocks_named_lost = 0;
+  // Only the witness counts these.
+  std::uint64_t restores = 0;
+  std::uint64_t replacements = 0;
+  std::uint64_t adoptions = 0;
+  std::uint64_t blocks_late = 0;
+  std::uint64_t blocks_repeated = 0;
+  std::uint64_t blocks_paged_for = 0;
+  std::uint64_t blocks_unseen = 0;  ///< lost with no page, where an assumption was broken
 
   void merge(const Coverage& other);
 };

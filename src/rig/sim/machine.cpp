@@ -37,12 +37,12 @@ void Machine::start() {
   world_.map.start(counters_, folder_);
   recorder_.begin_life(++starts_);
   ++life_;
-  boot_ = boot_from(mix(mix(world_.scenario.seed, id_.raw()), starts_));
+  boot_ = boot_from(mix(mix(world_.scenario.seed, id_.raw()), starts_ + (world_.serial << 32)));
   senders_.emplace();
   alive_ = true;
   clock_ = timer_ = kLongAgo;
   begin_turn();
-  node_ = make_node(world_.scenario, id_, *this, surviving_);
+  node_ = world_.make_node ? world_.make_node(*this) : make_node(world_.scenario, id_, *this, surviving_);
   arm_timer();
 }
 

@@ -20,6 +20,9 @@ struct World {
   const std::filesystem::path& run_dir;  ///< empty keeps the histories in memory
   Lane& lane;
   MapClient& map;
+  std::uint64_t serial = 0;  ///< tells apart the machines that have one node's name
+  /// In place of the rig's ends.
+  std::function<std::unique_ptr<node::Node>(node::Host&)> make_node = {};
 };
 
 /// One node through all of its lives, with its clock, socket, history and surviving state. A subclass
@@ -113,7 +116,7 @@ class Machine : public Actor, public Process, protected node::Host {
   live::Mapping pages_;  ///< which cost nothing until they are touched
   MutableBytes surviving_;
   ModelledDisk disk_;
-  node::FolderId folder_ = mix(world_.scenario.seed, id_.raw()) | 1;
+  node::FolderId folder_ = mix(world_.scenario.seed, id_.raw() + (world_.serial << 16)) | 1;
   std::vector<std::string> logged_;
   Socket socket_;
   std::uint64_t socket_drops_ = 0;

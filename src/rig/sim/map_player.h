@@ -28,6 +28,8 @@ class MapPlayer {
 
   MapClient& add_client(NodeId id, Lane& lane);
   MapClient& client(NodeId id) { return clients_.at(id); }
+  /// For a client that is not its own.
+  MapLog& log() { return log_; }
   /// Once all clients have been added.
   void start();
   void play(const Event& event);

@@ -24,6 +24,8 @@ constexpr Nanos kDrainPoll = millis(1);
 Scenario prepared(Scenario scenario) {
   scenario.mac = scenario.simulation.mac;
   check_simulable(scenario);
+  if (scenario.simulation.ends != Simulation::Ends::kRig)
+    throw InputError("only `ranpool simulate` and `search` play simulation.ends: witness");
   scenario.settings.phy.modelled = models_phy(scenario);
   return scenario;
 }

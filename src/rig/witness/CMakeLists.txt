@@ -1,0 +1,1 @@
+ranpool_library(witness ranpool::air ranpool::ends ranpool::sim)
