@@ -12,6 +12,7 @@ class Duty {
   /// Odd for an order to leave. Each new order has a new number, so that an old answer is not taken for one.
   using Order = std::uint64_t;
   static constexpr bool is_to_leave(Order order) { return order % 2 == 1; }
+  static constexpr bool is_to_stop(Order order) { return (order & kToStop) != 0; }
 
   void set_leaving(bool leaving) {
     // If this fails, another writer has just given the same order.

@@ -168,8 +168,15 @@ void Custody::report(Slot slot, Pair pair) {
   recaller_.tick(pair.owner);
 }
 
+bool Custody::has_acks_above_marks() const {
+  return std::ranges::any_of(users(), [&](UserId user) {
+    return std::ranges::any_of(std::views::iota(mac_.mark(user), mac_.next_seq(user)),
+                               [&](Seq seq) { return mac_.is_acked(user, seq); });
+  });
+}
+
 void Custody::try_to_seal() {
-  if (!kept_.has_strays() && marks_.is_all_echoed()) run_.seal();
+  if (!kept_.has_strays() && !has_acks_above_marks() && marks_.is_all_echoed()) run_.seal();
 }
 
 void Custody::begin_next_run() {
@@ -181,14 +188,16 @@ void Custody::begin_next_run() {
 bool Custody::on_recorded(const Recorded& recorded) {
   if (run_.phase() == Run::Phase::kFresh && !run_.is_recorded()) {
     if (recorded.first < run_.least_generation() || !can_end(first_seq(recorded.first))) return false;
-    const UserId places = context_.settings.users_per_site();
-    const UserId first_user = context_.self.index() * places;
-    for (UserId user = first_user; user - first_user < places; ++user) {
+    for (const UserId user : users()) {
       const BlockId first{user, first_seq(recorded.first)};
       // A new MAC has the first generation already.
       if (recorded.first == 0) run_.attach(first);
       marks_.on_vacancy({first});
     }
+  }
+  // A seal is recorded after all that its marks vouch for. A removed site gets no Safe after that.
+  if (recorded.is_sealed && run_.is_sealed() && !run_.is_seal_recorded()) {
+    for (const UserId user : users()) marks_.on_safe({user, mac_.mark(user)});
   }
   run_.on_recorded(recorded.is_sealed);
   return true;

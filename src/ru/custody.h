@@ -1,5 +1,7 @@
 #pragma once
 
+#include <ranges>
+
 #include "ru/mark_reporter.h"
 #include "ru/recaller.h"
 
@@ -37,12 +39,14 @@ class Custody {
   /// The same for one message.
   bool from_server(NodeId server, std::uint8_t type, Bytes payload);
 
-  /// The MAC is barred, and has no open block. The run is sealed if the upper node has all that it needs.
+  /// Seals the run if the upper node has been told of its every ACK.
   void try_to_seal();
   void begin_next_run();
   /// A site that has left and is removed has nothing to report.
   void set_silent(bool is_silent) { is_silent_ = is_silent; }
 
+  /// Whether the application has synced every acknowledged block.
+  bool has_handed_over() const { return is_all_safe() && !kept_.has_strays() && !has_acks_above_marks(); }
   bool is_recalling() const { return recaller_.is_recalling(); }
   const Run& run() const { return run_; }
   const Turnover& turnover() const { return marks_.turnover(); }
@@ -56,6 +60,11 @@ class Custody {
     std::uint64_t missing = 0;  ///< a bit for each part. The widest block has under 40
   };
 
+  auto users() const {
+    const UserId places = context_.settings.users_per_site();
+    return std::views::iota(context_.self.index() * places, (context_.self.index() + 1) * places);
+  }
+  bool has_acks_above_marks() const;
   bool is_at_mark(const PlannedBlock& block) const { return block.seq == mac_.mark(block.allocation.user); }
   bool has_room(const PlannedBlock& block);
   KeptSamples::Block* kept_of(const PlannedBlock& block) {

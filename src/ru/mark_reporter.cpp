@@ -30,6 +30,10 @@ MarkReporter::MarkReporter(protocol::Context& context, Mac& mac, KeptSamples& ke
     // What is left of the place's earlier users was acknowledged, or it would have gone with them.
     kept_.release({user, first_seq(generation_of(mac_.mark(user)))},
                   [](const auto& /*block*/) { return true; });
+    // Only a Safe frees a block below the mark. The first release kept none.
+    const Seq mark = mac_.mark(user);
+    const KeptSamples::Block* oldest = kept_.first_from({user, first_seq(generation_of(mark))});
+    if (run_.splice(user).origin != 0 && (oldest == nullptr || oldest->id.seq >= mark)) on_safe({user, mark});
     update_safety(user);
   }
 }

@@ -1,6 +1,10 @@
 #include "ru/site_drain.h"
 
 namespace ranpool::ru {
+namespace {
+// A process that is stopping waits 250 ms at most. Blocks that are still open then are left to the next run.
+constexpr Slot kStopPatience = slot_at(millis(200));
+}  // namespace
 
 void SiteDrain::tick() {
   const node::Duty::Order order = duty_.order();
@@ -8,8 +12,12 @@ void SiteDrain::tick() {
   const Run& run = custody_.run();
   if (run.is_sealed() && !leaving) custody_.begin_next_run();
   mac_.set_barred(leaving || !run.is_serving());
-  if (leaving && run.is_serving() && !mac_.has_open_blocks()) custody_.try_to_seal();
-  if (leaving && run.is_seal_recorded() && custody_.is_all_safe()) duty_.report_left(order);
+  stopping_for_ = node::Duty::is_to_stop(order) ? stopping_for_ + 1 : 0;
+  if (leaving && run.is_serving() && (!mac_.has_open_blocks() || stopping_for_ > kStopPatience))
+    custody_.try_to_seal();
+  // No ledger takes a new run of a removed site, and one that has not served has nothing to seal.
+  const bool is_over = run.phase() == Run::Phase::kServing ? run.is_seal_recorded() : is_removed();
+  if (leaving && is_over && custody_.has_handed_over()) duty_.report_left(order);
   const bool left = duty_.has_left();
   if (left && is_removed()) mac_.dismiss_users();
   custody_.set_silent(left && is_removed());

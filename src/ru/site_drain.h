@@ -26,6 +26,7 @@ class SiteDrain {
   node::Duty& duty_;
   std::uint64_t map_changes_ = UINT64_MAX;
   bool is_removed_ = false;
+  Slot stopping_for_ = 0;
 };
 
 }  // namespace ranpool::ru

@@ -1,4 +1,4 @@
-// What the upper node asks of servers while its application is far behind.
+// What servers tell the upper node while its application is far behind.
 #include "custody/whole_pool.h"
 
 namespace ranpool::custody {
@@ -16,7 +16,7 @@ class Backlog : public WholePool {
   Backlog() : WholePool(many_users()) {}
 };
 
-TEST_F(Backlog, AClosingSweepAsksAboutFewOfItsBlocksAtOnce) {
+TEST_F(Backlog, ACensusNamesOneBlockOfEachUserHoweverManyAreHeld) {
   constexpr UserId kUsers = 24;
   constexpr Seq kBlocks = 64;
   stage.logging = false;
@@ -29,22 +29,13 @@ TEST_F(Backlog, AClosingSweepAsksAboutFewOfItsBlocksAtOnce) {
   ASSERT_EQ(cell.mark(kUsers - 1), kBlocks);
 
   stage.logging = true;
-  stage.start(NodeId::server(2), nullptr, 1);
+  stage.start(kSite);
   stage.run_for(millis(100));
-  std::vector<std::size_t> questions;
-  for (const fake::Packet& packet : stage.log) {
-    packet.for_each(protocol::Census::kType, [&](Bytes payload, Slot /*slot*/) {
-      protocol::for_each_entry<protocol::Census>(payload, [&](const protocol::Census& census, Bytes blocks) {
-        if (!census.wants_masks) return true;
-        std::size_t& about_backlog = questions.emplace_back();
-        return protocol::for_each_entry<protocol::BlockId>(blocks, [&](const protocol::BlockId& from) {
-          about_backlog += from.user < kUsers && from.seq < kBlocks ? 1 : 0;
-        });
-      });
-    });
-  }
-  EXPECT_THAT(questions, testing::Contains(testing::Gt(0)));
-  EXPECT_THAT(questions, testing::Each(testing::Le(8)));
+  std::vector<std::size_t> entries;
+  for (const protocol::Holding& holding : stage.sent<protocol::Holding>())
+    entries.push_back(holding.length / wire_size<protocol::Held>());
+  EXPECT_THAT(entries, testing::Contains(kUsers));
+  EXPECT_THAT(entries, testing::Each(testing::Le(kUsers)));
 }
 
 }  // namespace

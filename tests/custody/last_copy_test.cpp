@@ -79,7 +79,7 @@ TEST_F(LastCopy, OutlastsAnyNumberOfFailuresUntilAServerOutsideThePairDecodesIt)
     if (to == strong || !packet.has(protocol::RecordPart::kType)) return true;
     const auto write = [&](protocol::Outbox& outbox) {
       outbox.add(protocol::Undecodable{
-          {kUser, 0}, static_cast<std::uint8_t>(stage.counter(kSite, Counter::recalls_failed))});
+          {stage.run(), kUser, 0}, static_cast<std::uint8_t>(stage.counter(kSite, Counter::recalls_failed))});
     };
     fake::Packet answer = fake::compose(stage.settings, {to, 2}, kSite, stage.now(), write).at(0);
     answer.envelope.boot = stage.host(to).boot();
@@ -194,10 +194,11 @@ TEST_F(LargeMemory, AnIndexOfManyBlocksLeavesRoomForNewOnesAndForRecovery) {
   stage.kill(kSite);
   {
     fake::Host host;
-    protocol::Context context(stage.settings, kSite, host, ru::KeptSamples::arena_bytes(stage.settings), 0);
-    ru::KeptSamples kept(context, cell.kept);
+    protocol::Context context(stage.settings, kSite, host, ru::KeptSamples::arena_bytes(cell.kept.size()), 0);
+    ru::KeptMemory memory(stage.settings, cell.kept);
+    ru::KeptSamples kept(context, memory);
     for (UserId user = kUser + 1; user < 1024; ++user) {
-      for (Seq seq = 0; seq < 270; ++seq) ASSERT_TRUE(kept.keep({user, seq}, {}, fake::Block(8)));
+      for (Seq seq = 0; seq < 270; ++seq) ASSERT_TRUE(kept.keep({stage.run(), user, seq}, {}, {}, fake::Block(8)));
     }
   }
   stage.start(kSite);

@@ -41,7 +41,7 @@ TEST_F(Repeats, OfOneFailureToDecodeLeaveTheThirdCopyForTheStandby) {
   send_and_lose_the_office(1);
   stage.run_for(millis(30));
   for (int copy = 0; copy < 8; ++copy)
-    stage.say({NodeId::server(0), 2}, kSite, protocol::Undecodable{{kUser, 0}, 0});
+    stage.say({NodeId::server(0), 2}, kSite, protocol::Undecodable{{stage.run(), kUser, 0}, 0});
   stage.start(kUpper);
   stage.run_for(millis(50));
   EXPECT_THAT(delivered(), ElementsAre(0));
@@ -57,15 +57,14 @@ protocol::Settings two_shards() {
   return settings;
 }
 
-TEST(WrongShard, GivesNoAnswerThatCouldPassForProof) {
+TEST(WrongShard, GivesNoAnswerThatCouldPassForAWitness) {
   fake::Stage stage(two_shards());
   fake::Host host;
   const std::unique_ptr<node::Node> server = stage.make(NodeId::server(0), host);
   const auto answers = [&](int part, int addressed_to) {
     const auto write = [&](protocol::Outbox& outbox) {
       outbox.set_shard(addressed_to);
-      constexpr std::size_t kLength = wire_size<protocol::BlockId>();
-      outbox.add(protocol::Census{0, 1, false, kLength}, kLength).put(protocol::BlockId{kUser, 0});
+      outbox.add(protocol::Census{0, 1});
     };
     const fake::Packet packet = fake::compose(stage.settings, {kUpper}, NodeId::server(0), 0, write).at(0);
     server->part(part).on_datagram({packet.envelope, packet.messages(), 0}, 0);
@@ -89,7 +88,7 @@ TEST(HeldMemory, HasOneCeilingForAllShardsAndForPartnersCopies) {
     stage.play({NodeId::server(1)}, NodeId::server(0), [&](protocol::Outbox& outbox) {
       const UserId user = site * stage.settings.users_per_site();
       outbox.set_shard(site);
-      outbox.add_with(protocol::Copy{{user, seq}, {slot, site}, at_mark},
+      outbox.add_with(protocol::Copy{{1, user, seq}, {slot, site}, at_mark},
                       fake::block_of(user, seq, kBlockBytes));
     });
     stage.run_for(micros(150));

@@ -1,5 +1,4 @@
-// Random stories of nodes that are replaced and return, and of a running site that is removed by force. The
-// simulator's search cannot tell them, since it has one process for each node.
+// Random stories of nodes that are replaced and return, and of a running site that is removed by force.
 #include <random>
 #include <set>
 
@@ -8,13 +7,15 @@
 namespace ranpool::custody {
 namespace {
 
-using Number = std::pair<UserId, Seq>;
+/// Two runs may give one number to two blocks.
+using Number = std::pair<RunId, Seq>;
 
 class ReplacementSearch : public WholePool, public testing::WithParamInterface<int> {
  protected:
-  ReplacementSearch() : WholePool(fake::small_pool(), 7, true), random_(GetParam()) {
+  ReplacementSearch() : random_(GetParam()) {
     stage.logging = false;
     stage.passes = [this](const fake::Packet& packet, NodeId to) {
+      for (const auto& plan : packet.entries<protocol::PlanHeader>()) runs_[plan.slot] = plan.run;
       return cut_off_ != to && cut_off_ != packet.envelope.from;
     };
   }
@@ -29,12 +30,11 @@ class ReplacementSearch : public WholePool, public testing::WithParamInterface<i
       present.before_plan = [&present](Slot slot) {
         if (slot % 10 == 0 && !present.is_barred) present.add(slot, kUser, present.mark(kUser));
       };
-      node::KnownMap& known = stage.host(kUpper).known_map();
-      known.finish_read(known.begin_read(), members_);
+      stage.host(kUpper).known_map().learn(members_);
       stage.run_for(millis(5));
       for (const auto& [block, outcome] : std::exchange(present.ended, {})) {
         if (outcome.end != history::End::kAcked) continue;
-        EXPECT_TRUE(acked_.insert({kUser, block.seq}).second) << "acknowledged twice: " << block.seq;
+        EXPECT_TRUE(acked_.insert({runs_.at(block.allocation.slot), block.seq}).second) << "acknowledged twice: " << block.seq;
       }
       for (const NodeId node : {kSite, kUpper, NodeId::server(0), NodeId::server(1), NodeId::server(2)}) {
         if (stage.counter(node, Counter::replaced) == 0) continue;
@@ -49,7 +49,7 @@ class ReplacementSearch : public WholePool, public testing::WithParamInterface<i
     stage.start(node);
   }
   std::int64_t alarms_of_this_life() {
-    return stage.counter(kUpper, Counter::users_cut_short) + stage.counter(kUpper, Counter::lost_blocks);
+    return stage.counter(kUpper, Counter::runs_in_doubt) + stage.counter(kUpper, Counter::missing_blocks) + stage.counter(kUpper, Counter::lost_blocks);
   }
 
   void take_a_step() {
@@ -90,6 +90,7 @@ class ReplacementSearch : public WholePool, public testing::WithParamInterface<i
   node::Members members_;
   std::set<NodeId> away_;
   NodeId cut_off_;
+  std::map<Slot, RunId> runs_;
   std::set<Number> acked_;
   std::int64_t alarms_ = 0;
 };
@@ -104,15 +105,21 @@ TEST_P(ReplacementSearch, LosesNothingInSilenceAndServesOn) {
   play_for(50);
   EXPECT_GT(acked_.size(), before.size());
 
+  stage.run_for(millis(1100));
+
+  std::set<Seq> numbers;
   std::set<Number> got;
-  for (const auto& [user, seq, bytes] : application.delivered)
-    EXPECT_TRUE(got.insert({user, seq}).second) << "delivered twice: " << seq;
-  for (const Number& block : before) {
-    if (got.contains(block)) continue;
-    const auto covers = [&](const Gap& gap) {
-      return gap.user == block.first && gap.seq <= block.second && block.second < gap.next;
-    };
-    EXPECT_TRUE(std::ranges::any_of(application.gaps, covers)) << "lost in silence: " << block.second;
+  for (const upper::Block& block : application.received) {
+    EXPECT_TRUE(numbers.insert(block.seq).second) << "delivered twice: " << block.seq;
+    got.insert({block.run, block.seq});
+  }
+  for (const auto& one : application.late) got.insert({one.run, one.block.seq});
+  for (const auto& [run, seq] : before) {
+    if (got.contains({run, seq})) continue;
+    const auto covers = [seq = seq](const Gap& gap) { return gap.user == kUser && gap.seq <= seq && seq < gap.next; };
+    EXPECT_TRUE(std::ranges::any_of(application.gaps, covers) ||
+                std::ranges::count(application.ends, End{kUser, generation_of(seq), false}) > 0)
+        << "lost in silence: " << seq;
     EXPECT_GT(alarms_ + alarms_of_this_life(), 0);
   }
 }

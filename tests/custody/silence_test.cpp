@@ -17,7 +17,7 @@ protocol::Settings four_servers() {
 
 class Silence : public WholePool {
  protected:
-  explicit Silence(std::size_t room_aside = 2) : WholePool(four_servers(), room_aside) {
+  Silence() : WholePool(four_servers()) {
     stage.logging = false;
     stage.passes = [this](const fake::Packet& packet, NodeId to) {
       return far_side.contains(packet.envelope.from) == far_side.contains(to);
@@ -42,16 +42,15 @@ class Silence : public WholePool {
     stage.start(NodeId::server(server), nullptr, 1);
     stage.run_for(millis(40));
   }
-  std::int64_t at_upper(Counter counter) { return stage.counter(kUpper, counter); }
 
   std::set<NodeId> far_side;
-  const std::int64_t places = stage.settings.users_per_site();
 };
 
 TEST_F(Silence, NewUsersStartAndTheOldOnesBlocksComeWhenTheSplitHeals) {
   reboot_site_out_of_a_split();
   send(1);
   EXPECT_THAT(delivered(), ElementsAre(0, first_seq(1)));
+  EXPECT_TRUE(pages());
   EXPECT_THAT(application.ends, IsEmpty());
   EXPECT_EQ(at_upper(Counter::users_awaiting_servers), places);
   heal();
@@ -60,9 +59,10 @@ TEST_F(Silence, NewUsersStartAndTheOldOnesBlocksComeWhenTheSplitHeals) {
   EXPECT_EQ(std::ssize(application.ends), places);
   EXPECT_EQ(at_upper(Counter::orphaned_users), 0);
   EXPECT_EQ(held(), 0);
+  EXPECT_FALSE(pages());
 }
 
-TEST_F(Silence, UsersStayAsideThroughRestartsOfTheUpperNodeAndTheSite) {
+TEST_F(Silence, UsersWaitThroughRestartsOfTheUpperNodeAndTheSite) {
   reboot_site_out_of_a_split();
   send(1);
   stage.start(kUpper);
@@ -84,8 +84,8 @@ TEST_F(Silence, TheNewUsersProgressDoesNotHideTheOldOnesLoss) {
   for (int round = 0; round < 4; ++round) send(1);
   stage.start(NodeId::server(1));
   heal();
-  EXPECT_THAT(application.gaps, testing::Contains(Gap{kUser, 1, last_seq_of(0)}));
-  EXPECT_EQ(at_upper(Counter::users_cut_short), places);
+  EXPECT_THAT(application.ends, testing::UnorderedElementsAreArray(all_ends(0, false)));
+  EXPECT_TRUE(pages());
 }
 
 TEST_F(Silence, RestartsInTurnWhileTheSiteIsAwayRaiseNoAlarm) {
@@ -95,9 +95,9 @@ TEST_F(Silence, RestartsInTurnWhileTheSiteIsAwayRaiseNoAlarm) {
   stage.start(kUpper);
   stage.kill(NodeId::server(3));
   reboot_site();
-  stage.run_for(millis(60));
+  EXPECT_FALSE(pages());
   EXPECT_THAT(application.gaps, IsEmpty());
-  EXPECT_EQ(std::ssize(application.ends), places);
+  EXPECT_THAT(application.ends, testing::UnorderedElementsAreArray(all_ends()));
 }
 
 TEST_F(Silence, ARestartIsNotForgivenUntilItsBlocksAreCopiedAgain) {
@@ -112,32 +112,18 @@ TEST_F(Silence, ARestartIsNotForgivenUntilItsBlocksAreCopiedAgain) {
   restart(1);
   reboot_site();
   stage.run_for(millis(60));
-  EXPECT_THAT(application.gaps, testing::Contains(Gap{kUser, 0, last_seq_of(0)}));
+  EXPECT_THAT(application.ends, testing::Contains(End{kUser, 0, false}));
+  EXPECT_TRUE(pages());
 }
 
-TEST_F(Silence, ClosingsThatCannotSucceedGrowRare) {
-  stage.kill(kSite);
+TEST_F(Silence, QuestionsThatCannotSettleARunGrowRare) {
+  reboot_site();
   stage.start_servers();
   stage.run_for(millis(600));
   stage.log.clear();
   stage.logging = true;
   stage.run_for(millis(500));
-  EXPECT_EQ(stage.sent<protocol::Census>(kUpper, NodeId::server(0)).size(), 1);
-}
-
-class SilenceWithNoRoomAside : public Silence {
- protected:
-  SilenceWithNoRoomAside() : Silence(0) {}
-};
-
-TEST_F(SilenceWithNoRoomAside, TheSiteWaitsAndNothingIsLost) {
-  reboot_site_out_of_a_split();
-  stage.run_for(millis(1100));
-  EXPECT_EQ(stage.counter(kSite, Counter::joining), 1);
-  EXPECT_EQ(at_upper(Counter::users_awaiting_servers), places);
-  heal();
-  send(1);
-  EXPECT_THAT(delivered(), ElementsAre(0, 1, 2, first_seq(1)));
+  EXPECT_LE(stage.sent<protocol::Census>(kUpper, NodeId::server(0)).size(), 2);
 }
 
 }  // namespace

@@ -7,34 +7,32 @@ namespace {
 
 // Each has one call. With a virtual base, they add up to an application.
 struct Base : virtual Application {
-  Seq cursor(UserId /*user*/) const override { return 0; }
-  void deliver(UserId /*user*/, Seq /*seq*/, Bytes /*block*/, Nanos /*now*/) override {}
-  void end(UserId /*user*/, Seq /*next*/, Nanos /*now*/) override {}
+  void deliver(const Block& /*block*/, const Entry& /*entry*/, Nanos /*now*/) override {}
   std::span<const DownlinkBlock> downlink(CarrierId /*carrier*/, Slot /*slot*/) override { return {}; }
 };
+struct Claim : virtual Application {
+  void claim(int /*site*/) override {}
+};
+struct Ledger : virtual Application {
+  std::optional<std::vector<Entry>> ledger(int /*site*/) override { return {}; }
+};
 struct DeliverInDoubt : virtual Application {
-  void deliver_in_doubt(UserId /*user*/, Seq /*seq*/, Bytes /*block*/, Nanos /*now*/) override {}
+  void deliver_in_doubt(const Block& /*block*/, const Entry& /*entry*/, Nanos /*now*/) override {}
+};
+struct Recovered : virtual Application {
+  void recovered(const Block& /*block*/, Flags /*flags*/, const Entry& /*entry*/, Nanos /*now*/) override {}
 };
 struct Gap : virtual Application {
-  void gap(UserId /*user*/, Seq /*seq*/, Seq /*next*/, Nanos /*now*/) override {}
+  void gap(const Range& /*range*/, const Entry& /*entry*/, Nanos /*now*/) override {}
 };
-struct MostAside : virtual Application {
-  std::size_t most_aside() const override { return 0; }
+struct End : virtual Application {
+  void end(const User& /*user*/, bool /*is_settled*/, const Entry& /*entry*/, Nanos /*now*/) override {}
 };
-struct SetAside : virtual Application {
-  void set_aside(UserId /*user*/, Seq /*seq*/, Seq /*next*/, Nanos /*now*/) override {}
-};
-struct CursorsAside : virtual Application {
-  std::vector<Seq> cursors_aside(UserId /*user*/) const override { return {}; }
+struct Note : virtual Application {
+  void note(const Entry& /*entry*/, Nanos /*now*/) override {}
 };
 struct Unsynced : virtual Application {
   std::size_t unsynced(Nanos /*now*/) override { return 0; }
-};
-struct SaveMap : virtual Application {
-  void save_map(Bytes /*record*/) override {}
-};
-struct SyncedMap : virtual Application {
-  Bytes synced_map() override { return {}; }
 };
 
 template <typename Call>
@@ -44,18 +42,18 @@ struct AllBut : Base, std::conditional_t<std::is_same_v<Calls, LeftOut>, Nothing
 
 template <typename LeftOut>
 constexpr bool kIsRequired = std::is_abstract_v<
-    AllBut<LeftOut, DeliverInDoubt, Gap, MostAside, SetAside, CursorsAside, Unsynced, SaveMap, SyncedMap>>;
+    AllBut<LeftOut, Claim, Ledger, DeliverInDoubt, Recovered, Gap, End, Note, Unsynced>>;
 
 TEST(Application, CannotLeaveOutACallThatKeepsDataOrTellsOfALoss) {
   EXPECT_FALSE(kIsRequired<void>);
   EXPECT_TRUE(kIsRequired<DeliverInDoubt>);
   EXPECT_TRUE(kIsRequired<Gap>);
-  EXPECT_TRUE(kIsRequired<MostAside>);
-  EXPECT_TRUE(kIsRequired<SetAside>);
-  EXPECT_TRUE(kIsRequired<CursorsAside>);
+  EXPECT_TRUE(kIsRequired<Claim>);
+  EXPECT_TRUE(kIsRequired<Ledger>);
+  EXPECT_TRUE(kIsRequired<Recovered>);
   EXPECT_TRUE(kIsRequired<Unsynced>);
-  EXPECT_TRUE(kIsRequired<SaveMap>);
-  EXPECT_TRUE(kIsRequired<SyncedMap>);
+  EXPECT_TRUE(kIsRequired<End>);
+  EXPECT_TRUE(kIsRequired<Note>);
 }
 
 }  // namespace

@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "base/error.h"
-#include "history/buffer_recorder.h"
 #include "support/fake_ends.h"
+#include "support/fake_host.h"
 
 namespace ranpool::daemon {
 namespace {
@@ -22,10 +22,14 @@ class SavedState : public testing::Test {
     deployment.settings.epoch = 1;
     return deployment;
   }
-  void deliver_one(Memory& state) {
-    history::BufferRecorder history(NodeId::upper(0));
-    RecordedApplication life(deployment, 0, history, state, application, false);
-    life.deliver(0, life.cursor(0), fake::Block(16), 0);
+  /// Returns whether the node has got to propose its turn.
+  bool start(Memory& state) {
+    fake::Host host;
+    host.turns().set_stored({});
+    RecordedApplication life(deployment, 0, host.history(), state, application);
+    const auto node = upper::make_endpoint(deployment.settings, 0, host, life);
+    for (Slot slot = 0; slot < 8; ++slot) node->on_time(slot_start(slot));
+    return !host.turns().wishes().swaps.empty();
   }
 
   config::Deployment deployment = small();
@@ -35,20 +39,13 @@ class SavedState : public testing::Test {
 };
 
 TEST_F(SavedState, OfAnotherEpochIsRefusedOnAnyHost) {
-  deliver_one(here);
+  ASSERT_TRUE(start(here));
   ++deployment.settings.epoch;
-  EXPECT_THAT([&] { deliver_one(elsewhere); }, ThrowsMessage<InputError>(HasSubstr("epoch_ns")));
+  EXPECT_THAT([&] { start(elsewhere); }, ThrowsMessage<InputError>(HasSubstr("epoch_ns")));
 }
 
-TEST_F(SavedState, MayBeAheadOfTheNodeOnlyWithARecordOrAfterAReboot) {
-  deliver_one(here);
-  deliver_one(elsewhere);
-  deliver_one(here);
-  application.cursors[0] += 5;
-  application.save_map({});
-  EXPECT_THAT([&] { deliver_one(here); }, ThrowsMessage<InputError>(HasSubstr("another run")));
-  RecordedApplication::after_reboot(deployment.settings, 0, here);
-  EXPECT_NO_THROW(deliver_one(here));
+TEST_F(SavedState, MayMoveBetweenHosts) {
+  for (Memory* state : {&here, &elsewhere, &here}) EXPECT_TRUE(start(*state));
 }
 
 }  // namespace

@@ -214,6 +214,26 @@ TEST_F(Serving, ItSealsOnceItsMarksAreEchoedAndHasLeftOnceThatIsRecorded) {
   EXPECT_TRUE(stage.host(kSite).duty(kSite).has_left());
 }
 
+TEST_F(Serving, AStopSealsInTheEndThoughBlocksAreOpenUnlessAnAckWaitsForThem) {
+  cell.has_open = true;
+  const auto seals_within = [&](int ms) {
+    stage.log.clear();
+    for (; ms > 0; ms -= 5) {
+      echo_marks();
+      stage.run_for(millis(5));
+    }
+    return !stage.sent<Seal>().empty();
+  };
+  order_to_leave();
+  EXPECT_FALSE(seals_within(300));
+  order_to_leave(false);
+  attempt(1);
+  stage.host(kSite).duty(kSite).leave_to_stop();
+  EXPECT_FALSE(seals_within(300));
+  cell.marks[kUser] = 2;
+  EXPECT_TRUE(seals_within(10));
+}
+
 TEST_F(Serving, ItDoesNotSealWhileTheUpperNodeIsSilent) {
   stage.run_for(millis(30));
   order_to_leave();

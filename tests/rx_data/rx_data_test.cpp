@@ -6,6 +6,7 @@
 namespace ranpool::upper {
 namespace {
 
+using testing::_;
 using testing::ElementsAre;
 using testing::FieldsAre;
 using testing::FloatNear;
@@ -19,9 +20,9 @@ TEST(UpperLayers, LearnEachBlocksSlotAndSnrAlsoIfItWaitedForAnEarlierOne) {
     snr_db = block.seq == 0 ? 17 : 24.5;
   };
   stage.run_until(slot_start(30));
-  stage.say({NodeId::site(0)}, NodeId::upper(0), protocol::Mark{{1, 2}});
+  stage.say({NodeId::site(0)}, NodeId::upper(0), stage.run(), protocol::Mark{{1, 2}});
   EXPECT_THAT(stage.application.received,
-              ElementsAre(FieldsAre(1, 0, 23, FloatNear(17, 1)), FieldsAre(1, 1, 20, FloatNear(24.5, 1))));
+              ElementsAre(FieldsAre(1, 0, _, 23, FloatNear(17, 1), stage.run(), stage.run()), FieldsAre(1, 1, _, 20, FloatNear(24.5, 1), stage.run(), stage.run())));
 }
 
 class BlankSlots : public testing::Test {
@@ -71,12 +72,13 @@ struct FromALaterRelease {
 
 TEST(NeighbouringReleases, AnOptionalMessageIsSkippedAndTheRestOfItsDatagramIsRead) {
   fake::Stage stage;
-  stage.start(NodeId::upper(0));
-  stage.play({NodeId::server(0)}, NodeId::upper(0), [](auto& outbox) {
+  stage.start_all();
+  stage.run_until(millis(10));
+  stage.play({NodeId::server(0)}, NodeId::upper(0), [&](auto& outbox) {
     outbox.add(FromALaterRelease{7});
-    outbox.add_with(protocol::Release{{1, 0}, NodeId::server(1)}, fake::block_of(1, 0));
+    outbox.add_with(protocol::Release{{stage.run(), 1, 0}, {stage.run()}, NodeId::server(1)}, fake::block_of(1, 0));
   });
-  stage.say({NodeId::site(0)}, NodeId::upper(0), protocol::Mark{{1, 1}});
+  stage.say({NodeId::site(0)}, NodeId::upper(0), stage.run(), protocol::Mark{{1, 1}});
   EXPECT_EQ(stage.application.delivered.size(), 1);
   EXPECT_EQ(stage.counter(NodeId::upper(0), node::Counter::bad_messages), 0);
 }

@@ -101,7 +101,7 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
   }
   void dismiss_users() override {}
   void set_barred(bool barred) override { is_barred = barred; }
-  bool has_open_blocks() const override { return false; }
+  bool has_open_blocks() const override { return has_open; }
   Seq mark(UserId user) const override { return marks.contains(user) ? marks.at(user) : 0; }
   Seq next_seq(UserId user) const override {
     return std::max(mark(user), begun.contains(user) ? begun.at(user) : 0);
@@ -123,6 +123,7 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
   std::function<void(const ru::PlannedBlock&, Block& bytes, double& snr_db)> on_air;
   bool knows_ahead = false;
   bool is_barred = false;
+  bool has_open = false;
   bool has_hindsight = true;
   MutableBytes kept;
   std::map<UserId, Seq> marks;
@@ -170,6 +171,7 @@ class Application final : public MemoryApplication {
   struct Recovered {
     Delivered block;
     upper::Flags flags;
+    RunId run = 0;
     bool operator==(const Recovered&) const = default;
   };
   struct End {
@@ -196,7 +198,7 @@ class Application final : public MemoryApplication {
   }
   void recovered(const upper::Block& block, upper::Flags flags, const upper::Entry& entry,
                  Nanos now) override {
-    late.push_back({{block.user, block.seq, {block.bytes.begin(), block.bytes.end()}}, flags});
+    late.push_back({{block.user, block.seq, {block.bytes.begin(), block.bytes.end()}}, flags, block.run});
     note(entry, now);
   }
   void attached(const upper::User& user) override { present[user.place] = user.generation; }

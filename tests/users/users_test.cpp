@@ -129,8 +129,9 @@ TEST(Removal, DoesNotWaitForServersThatWereRemovedLongBefore) {
   });
   simulator.at(millis(100), [&] { simulator.kill(kSite); });
   simulator.at(millis(110), [&] { set_removed(simulator, kSite, true); });
+  simulator.run_until(millis(1500));
+  EXPECT_EQ(simulator.counter(kUpper, Counter::runs_in_doubt), 0);
   EXPECT_EQ(expect_kept(simulator).json["users"]["ended"], kPlacesOfASite);
-  EXPECT_EQ(simulator.counter(kUpper, Counter::users_cut_short), 0);
 }
 
 TEST(Removal, ADeadSiteThatIsNotRemovedKeepsItsUsers) {
