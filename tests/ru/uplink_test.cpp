@@ -14,6 +14,7 @@ class Uplink : public PlayedPool {
   using PlayedPool::PlayedPool;
 
   void plan(int prbs = 4) {
+    stage.run_until(millis(-2));
     cell.marks[kBlock.user] = kBlock.seq;
     prbs_ = cell.add(kSlot, kBlock.user, kBlock.seq, prbs).allocation.prbs;
     stage.run_until(slot_start(kSlot - 1));
