@@ -88,7 +88,8 @@ bool Alarm::judge(const Census::Answers& answers) {
       no_witnesses.add(NodeId::server(server));
   }
   if (missing_.get() > 0) judge_missing(answers);
-  const bool has_moved = places_.judge(answers, are_earlier_settled_ || !harmed.has_two_domains());
+  const bool has_moved =
+      places_.judge(answers, !is_behind() && (are_earlier_settled_ || !harmed.has_two_domains()));
   // One copy is enough to keep its user waiting.
   if (!are_earlier_settled_ && answers.asked >= replaced_ && !no_witnesses.has_two_domains() &&
       !places_.has_orphans())
@@ -143,7 +144,8 @@ void Alarm::page(Slot silence) {
 void Alarm::tick(Slot silence, std::int64_t& questions) {
   if (context_.planted(PlantedBug::kTrustSuccessor) && !are_earlier_settled_) settle_earlier();
   wants_freed_ |= silence == kPageAfter;
-  if (places_.has_doubts() && (are_earlier_settled_ || context_.planted(PlantedBug::kAskNobody)))
+  if (places_.has_doubts() &&
+      ((are_earlier_settled_ && !is_behind()) || context_.planted(PlantedBug::kAskNobody)))
     places_.end_settled();
   if (handing_.take_news_of_gaps()) judge_missing({});
   if (wants_freed_ || places_.has_doubts() || !are_earlier_settled_ || missing_.get() > 0) {
@@ -151,7 +153,7 @@ void Alarm::tick(Slot silence, std::int64_t& questions) {
   } else {
     census_.rest();
   }
-  behind_.set(ledger_.head().behind != Head::Behind::kNo ? 1 : 0);
+  behind_.set(is_behind() ? 1 : 0);
   if ((boots_.now() + ledger_.site()) % kSlotsPerLook == 0) page(silence);
 }
 

@@ -31,6 +31,8 @@ class Alarm {
     bool has_two_domains = false;
   };
 
+  /// There may then have been runs that the ledger knows nothing of.
+  bool is_behind() const { return ledger_.head().behind != Head::Behind::kNo; }
   void settle_earlier();
   bool judge(const Census::Answers& answers);
   void judge_freed(const protocol::CopyId& copy);

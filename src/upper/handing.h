@@ -38,7 +38,6 @@ class Handing {
   void end(const Span& span, bool is_settled);
 
   void confirm(const protocol::CopyId& id, const Holders& holders);
-  void confirm_when_synced(const Copy& copy) { unsynced_.push_back({calls_.last(), copy.id, copy.holders}); }
   /// Once a slot. Calls `on_safe(user, cursor)` for each move of a cursor that has been synced.
   void follow_syncs(const std::function<void(UserId, Seq)>& on_safe);
   /// Whether a gap has been named, or a block has come late, since the last call.
@@ -52,6 +51,7 @@ class Handing {
     Seq cursor = 0;  ///< after the call, if it moved one
   };
 
+  void confirm_when_synced(const Copy& copy) { unsynced_.push_back({calls_.last(), copy.id, copy.holders}); }
   void on_moved(const Span& span) { unsynced_.push_back({calls_.last(), {0, span.user}, {}, span.next}); }
 
   protocol::Context& context_;

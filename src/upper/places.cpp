@@ -82,14 +82,13 @@ void Places::tidy(Name name) {
     vacate(name, std::min(its.claim->mark, last_seq_of(first_seq(name.second))));
 }
 
-Places::Reply Places::on_copy(const Copy& copy, bool is_void) {
+Places::Reply Places::on_copy(const Copy& copy) {
   const protocol::CopyId& id = copy.id;
   const Name name{id.user, generation_of(id.seq)};
   Stream* stream = find(name);
   if (stream != nullptr && stream->add_holders(id, copy.holders)) return Reply::kNothing;
   if (const Ledger::Listing listing = ledger_.listing(id); listing != Ledger::Listing::kAbsent)
     return listing == Ledger::Listing::kSynced ? Reply::kConfirm : Reply::kNothing;
-  if (is_void && stream != nullptr && id.seq >= stream->cursor()) return Reply::kConfirm;
   if (copy.bytes.empty()) return Reply::kLacking;
   if (!protocol::block_check_passes(id.user, id.seq, copy.bytes) &&
       !context_.planted(PlantedBug::kSkipBlockCheck))
@@ -264,12 +263,6 @@ Generation Places::orphan_all(Generation least) {
 void Places::attach_all(Generation generation) {
   for (UserId user = ledger_.first_user(); user < ledger_.end_user(); ++user)
     set_claim(user, {.generation = generation, .offered_by = calls_.last()});
-}
-
-void Places::on_seal(RunId run) {
-  for (Place& its : places_) {
-    for (auto& [generation, stream] : its.streams) stream.on_seal(run);
-  }
 }
 
 bool Places::has_all_marked() const {

@@ -18,8 +18,8 @@ class Places {
 
   /// What a holder of the copy is to be told, if anything.
   enum class Reply : std::uint8_t { kNothing, kConfirm, kLacking, kBadBlock };
-  /// Without its bytes, it is a reminder. `is_void`: its run is sealed, and the application has synced that.
-  Reply on_copy(const Copy& copy, bool is_void);
+  /// Without its bytes, it is a reminder.
+  Reply on_copy(const Copy& copy);
 
   // The present run's word.
   void on_mark(const protocol::Splice& mark, protocol::RunOutbox& outbox);
@@ -34,7 +34,6 @@ class Places {
   Generation orphan_all(Generation least);
   /// The present run has users of that generation on all places.
   void attach_all(Generation generation);
-  void on_seal(RunId run);
   /// Whether the application has been given every block below the present run's marks.
   bool has_all_marked() const;
   bool has_users() const;

@@ -34,7 +34,7 @@ bool SiteLink::on_release(NodeId server, const Release& release, Bytes block) {
   Outbox& outbox = servers_.to(server, index());
   const Copy copy{release.block, release.origin, block,
                   release.slot,  release.snr,    {server, release.other_holder}};
-  const Places::Reply reply = places_.on_copy(copy, is_sealed(copy.id.run) && calls_.is_synced(recorded_by_));
+  const Places::Reply reply = places_.on_copy(copy);
   if (reply == Places::Reply::kConfirm) handing_.confirm(copy.id, copy.holders);
   if (reply == Places::Reply::kLacking) outbox.add(Lacking{copy.id});
   return reply != Places::Reply::kBadBlock;
@@ -200,11 +200,10 @@ void SiteLink::on_seal() {
   if (is_sealed(run()) || !places_.has_all_marked()) return;
   ledger_.set_run({run(), ledger_.run(run())->order, true, true});
   recorded_by_ = calls_.last();
-  places_.on_seal(run());
 }
 
 void SiteLink::on_stray(const CopyId& block) {
-  const Places::Reply reply = places_.on_copy({.id = block}, false);
+  const Places::Reply reply = places_.on_copy({.id = block});
   if (reply == Places::Reply::kConfirm) outbox_.add(Confirm{block});
   if (reply == Places::Reply::kLacking) outbox_.add(Lacking{block});
 }

@@ -157,15 +157,6 @@ void Stream::on_gone(Seq next) {
   advance();
 }
 
-void Stream::on_seal(RunId run) {
-  for (auto next = waiting_.begin(); next != waiting_.end();) {
-    Waiting& waiting = *next++;
-    if (waiting.copy.id.run != run) continue;
-    handing_.confirm_when_synced(waiting.copy);
-    forget(waiting);
-  }
-}
-
 void Stream::orphan() {
   if (std::exchange(is_orphan_, true)) return;
   protocol::Context& context = handing_.context();

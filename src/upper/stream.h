@@ -42,8 +42,6 @@ class Stream {
   void on_given_up(RunId run, Seq first, Seq next);
   /// The site has no samples up to there, and can no longer say which run had their ACKs.
   void on_gone(Seq next);
-  /// The run had no ACK for what still waits.
-  void on_seal(RunId run);
   /// An application had synced the numbers up to there, and this one has not.
   void on_freed(Seq next) { mark_ = std::max(mark_, next); }
   /// Its site will say no more of it.

@@ -147,21 +147,21 @@ TEST_F(Runs, AnOrphanWaitsForWhatAServerHolds) {
   EXPECT_EQ(ends().size(), 1);
 }
 
-TEST_F(Runs, ASealedRunsUnacknowledgedCopiesAreFreedButOnlyOnceAllThatItMarkedHasCome) {
+TEST_F(Runs, ASealCountsOnlyOnceAllThatTheRunMarkedHasComeAndFreesNothing) {
+  const auto is_sealed = [&] {
+    pass(millis(4));
+    return std::ranges::any_of(stage.sent<protocol::Recorded>(), &protocol::Recorded::is_sealed);
+  };
   release(1);
   mark(1);
   say(protocol::Seal{upper_boot});
-  pass(millis(4));
-  EXPECT_THAT(confirmed_to(0), IsEmpty());
+  EXPECT_FALSE(is_sealed());
   release(0);
   say(protocol::Seal{upper_boot + 1});
-  pass(millis(4));
-  EXPECT_EQ(confirmed_to(0), Seqs{0});
+  EXPECT_FALSE(is_sealed());
   say(protocol::Seal{upper_boot});
-  pass(millis(4));
-  EXPECT_EQ(confirmed_to(0), (Seqs{0, 1}));
-  EXPECT_EQ(delivered(), Seqs{0});
-  EXPECT_TRUE(stage.sent<protocol::Recorded>().back().is_sealed);
+  EXPECT_TRUE(is_sealed());
+  EXPECT_EQ(confirmed_to(0), Seqs{0});
 }
 
 TEST_F(Runs, AReplayBeginsNoRun) {
