@@ -55,7 +55,7 @@ bool Incarnations::is_current(Context& context, const node::Datagram& datagram) 
   if (envelope.life > (envelope.boot == known.boot ? known.life : known.highest)) adopt(envelope);
   if (envelope.boot == known.boot) {
     known.last_sent = std::max(known.last_sent, envelope.sent);
-    if (envelope.life == known.life) return true;
+    if (envelope.life == known.life) return known.follows == 0;
   } else if (context.planted(PlantedBug::kTrustDeadLife)) {
     return true;
   } else {
@@ -70,7 +70,13 @@ bool Incarnations::is_current(Context& context, const node::Datagram& datagram) 
 void Incarnations::prevail_over(Boot rival) {
   std::shift_right(beaten_.begin(), beaten_.end(), 1);
   beaten_.front() = rival;
-  if (rival_ == rival) rival_ = 0;
+  rival_ = 0;
+  for (std::vector<Known>& of_kind : known_) {
+    for (Known& known : of_kind) {
+      if (known.follows == rival) known.follows = 0;
+      if (known.follows != 0) rival_ = known.follows;
+    }
+  }
 }
 
 void Incarnations::adopt(const node::Envelope& from) {
@@ -88,7 +94,7 @@ void Incarnations::on_superseded(Context& context, const node::Envelope& from, c
   const bool is_from_site = from.from.kind() == NodeKind::kSite;
   if (!is_from_site && (said.latest_life < context.host.life() || said.latest_life + 1 == 0)) return;
   if (context.self.kind() == NodeKind::kUpper && std::ranges::count(beaten_, said.latest_boot) == 0) {
-    rival_ = said.latest_boot;
+    rival_ = of(from.from).follows = said.latest_boot;
   } else if (is_from_site) {
     answer_alone(context, from, Alive{from.boot, said.round});
   } else {

@@ -17,7 +17,8 @@ struct Superseded;
 /// life before it, nor ignored for long, whatever its disk and its clock say.
 ///
 /// A site's word raises nobody's life. A node only shows that site that it is running.
-/// An upper node does neither until it has taken a further turn, which one that was replaced cannot do.
+/// An upper node does neither until it has taken a further turn, which one that was replaced cannot do. Until
+/// then it reads nothing of a peer that follows another start.
 class Incarnations {
  public:
   Incarnations(const Settings& settings, NodeId self);
@@ -39,6 +40,7 @@ class Incarnations {
     Boot boot = 0;
     Life highest = 0;         ///< above `life` only at a site
     std::uint32_t round = 0;  ///< rises with each change of its boot
+    Boot follows = 0;         ///< a rival of this upper node
     Nanos last_sent = kLongAgo;
     Nanos corrected = kLongAgo;
   };

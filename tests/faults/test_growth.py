@@ -38,7 +38,7 @@ def deliveries(*uppers: Node) -> Counter[tuple[int, int]]:
         sites, carriers, users = re.findall(
             r"^(?:sites|carriers_per_site|  users): (\d+)$", scenario, re.MULTILINE
         )
-        for event in upper.history("deliver"):
+        for event in upper.history("deliver") + upper.history("recovered"):
             generation, place = divmod(event["user"], int(sites) * int(carriers) * int(users))
             found[place, first_seq(generation) + event["seq"]] += 1
     return found
@@ -70,7 +70,7 @@ class Growth(FaultTest):
         ledger = pool.ledger()
         self.assertEqual([ack for ack in ledger.missing() if ledger.is_passed(ack)], [])
 
-    def stopped_with_users_set_aside(self) -> tuple[Pool, set[tuple[int, int]]]:
+    def stopped_with_blocks_missing(self) -> tuple[Pool, set[tuple[int, int]]]:
         pool = self.serving(Pool(servers=4, rig=["upper"]))
         holders, others = pool.servers[:2], pool.servers[2:]
         pool.kill(*others)
@@ -79,20 +79,20 @@ class Growth(FaultTest):
         acked = {(ack.place, ack.seq) for ack in pool.site.records("pass")}
         pool.power_off(pool.site, *holders)
         pool.start(pool.upper, pool.site, *others)
-        pool.until("the users are set aside", lambda: pool.upper.metric("users_set_aside_total") >= 4)
+        pool.until("the users end", lambda: pool.upper.metric("users_ended_total") >= 4)
         pool.until("that is synced", lambda: not pool.upper.metric("unsynced_blocks"))
         pool.stop(*pool.nodes)
         return pool, acked
 
-    def test_pool_grows_while_users_are_set_aside(self) -> None:
-        pool, acked = self.stopped_with_users_set_aside()
+    def test_pool_grows_while_blocks_are_missing(self) -> None:
+        pool, acked = self.stopped_with_blocks_missing()
         forget_map(pool)
         add_room_for_a_site(pool)
         pool.start()
         pool.expect("every block comes", lambda: has_refused(pool) or acked <= deliveries(pool.upper).keys())
 
     def test_pool_is_upgraded_and_grows_in_one_stop(self) -> None:
-        pool, acked = self.stopped_with_users_set_aside()
+        pool, acked = self.stopped_with_blocks_missing()
         upper = pool.upper
         # The file of 0.3.0 had no counts in its number, and no record of the map after the cursors.
         (file,) = (upper.spool / upper.name).iterdir()

@@ -12,7 +12,7 @@ class JoinedFile(FaultTest):
         assert pool.etcd
         pool.etcd.restore(None)
         pool.until("etcd answers", pool.etcd.answers)
-        pool.upper.cursors.unlink()
+        pool.upper.ledgers.unlink()
         for folder in pool.folders():
             edit(folder / "network.yaml", r"^epoch_ns: \d+$", f"epoch_ns: {pool.epoch_s + 3}000000000")
         pool.start(*pool.servers[:3], pool.upper, pool.site)

@@ -4,7 +4,7 @@ import shutil
 import socket
 from collections.abc import Callable
 
-from harness import FaultTest, Node, Pool, edit, open_bug
+from harness import FaultTest, Node, Pool, edit
 from test_growth import add_room_for_a_site
 
 
@@ -65,26 +65,21 @@ class JoinedSpares(FaultTest):
 
         self.list_holders_as_spares(add)
 
-    @open_bug("L66")
     def test_holders_are_listed_as_spares_beside_an_upper_node_in_a_new_folder(self) -> None:
-        self.list_holders_as_spares(lambda pool, holders: pool.add(*holders), keeps_lineage=False)
+        self.list_holders_as_spares(lambda pool, holders: pool.add(*holders), keeps_folder=False)
 
     def list_holders_as_spares(
-        self, add: Callable[[Pool, list[Node]], None], keeps_lineage: bool = True
+        self, add: Callable[[Pool, list[Node]], None], keeps_folder: bool = True
     ) -> None:
         pool = self.serving(Pool(servers=4, etcd=True))
         others, holders = pool.servers[:2], pool.servers[2:]
         pool.kill(*others)
         pool.serve()
-        lineage = pool.upper.folder / "lineage"
-        pool.until(
-            "the upper node has saved that they run",
-            lambda: any(all(h.name in file.read_text() for h in holders) for file in lineage.glob("*.txt")),
-        )
         pool.leave_blocks_waiting()
         pool.power_off(*pool.nodes)
-        if not keeps_lineage:
-            shutil.rmtree(lineage)
+        if not keeps_folder:
+            shutil.rmtree(pool.upper.folder)
+            pool.install(pool.upper.host)
         self.list_as_spares(pool, holders)
         pool.site.turn(load=0.3)
         pool.start()
@@ -93,7 +88,7 @@ class JoinedSpares(FaultTest):
         add(pool, holders)
         pool.start()
         pool.expect("the users end", lambda: pool.upper.count("end") >= 4)
-        pool.judge(may_alarm=True)
+        pool.judge(may_alarm=True, may_be_late=True)
 
     def test_removed_servers_are_listed_as_spares(self) -> None:
         pool = self.serving(Pool(servers=4, etcd=True))

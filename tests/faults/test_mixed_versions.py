@@ -32,4 +32,3 @@ class MixedVersions(FaultTest):
                 out.sendto(datagram, (server.host.address, server.port))
         pool.expect("all are counted", lambda: server.metric("mismatched_datagrams_total") == len(datagrams))
         pool.expect("the log says why", lambda: "its protocol version is 6" in server.log())
-        self.assertEqual(list((server.folder / "lineage").glob("*")), [])

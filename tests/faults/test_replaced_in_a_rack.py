@@ -4,6 +4,7 @@ from unittest.mock import patch
 
 from harness import FaultTest, Node, Pool, now, run
 from harness.network import NOWHERE
+from test_retired_folders import until_entered
 
 
 def cut_off(*rack: Node) -> None:
@@ -29,7 +30,7 @@ def replace_beside(pool: Pool, old: Node, mate: Node) -> Node:
 
 class ReplacedInARack(FaultTest):
     def test_replaced_upper_node_returns_with_its_rack(self) -> None:
-        pool = self.serving(Pool(sites=2))
+        pool = self.serving(Pool(sites=2, etcd=True))
         old, mate = pool.upper, pool.sites[1]
         new = replace_beside(pool, old, mate)
         since = now()
@@ -45,8 +46,9 @@ class ReplacedInARack(FaultTest):
         pool.judge()
 
     def test_replaced_server_returns_with_its_rack(self) -> None:
-        pool = self.serving(Pool(servers=4))
+        pool = self.serving(Pool(servers=4, etcd=True))
         old, mate = pool.servers[2:]
+        until_entered(pool, old)
         new = replace_beside(pool, old, mate)
         pool.start(new)
         pool.until("the replacement runs", new.metrics)

@@ -87,7 +87,7 @@ class ReplacedNodes(FaultTest):
         pool.judge(may_alarm=True)
 
     def test_replaced_upper_node_returns(self) -> None:
-        pool = self.serving(Pool())
+        pool = self.serving(Pool(etcd=True))
         old = pool.upper
         # As its host is cut off, its application syncs what it has, which the replacement starts from.
         pool.unplug(old)
@@ -107,7 +107,7 @@ class ReplacedNodes(FaultTest):
         pool.judge()
 
     def test_replaced_site_returns_after_its_peers_have_rebooted(self) -> None:
-        pool = self.serving(Pool())
+        pool = self.serving(Pool(etcd=True))
         old = pool.site
         new = replace(pool, old)
         pool.serve()
@@ -187,7 +187,7 @@ class ReplacedNodes(FaultTest):
         pool.judge(named_loss_from=0)
 
     def test_replaced_host_boots_and_starts_its_node(self) -> None:
-        pool = self.serving(Pool())
+        pool = self.serving(Pool(etcd=True))
         old = pool.upper
         pool.unplug(old)
         pool.power_off(old)

@@ -2,8 +2,9 @@
 
 from unittest.mock import patch
 
-from harness import FaultTest, Pool, open_bug, run
+from harness import FaultTest, Pool, run
 from harness.network import NOWHERE
+from test_retired_folders import until_entered
 
 
 class ReplacedWithTwoServers(FaultTest):
@@ -35,9 +36,10 @@ class ReplacedWithTwoServers(FaultTest):
         pool.promise_patience_s = 5
         pool.judge()
 
-    @open_bug("L49")
     def test_site_and_two_servers_are_replaced_and_serve_on_in_their_rack(self) -> None:
-        pool = self.serving(Pool(servers=4))
+        pool = self.serving(Pool(servers=4, etcd=True))
+        for node in pool.site, *pool.servers:
+            until_entered(pool, node)
         old = [pool.site, *pool.servers[2:]]
         run("ip", "link", "add", "name", "rack", "mtu", 9000, "up", "type", "bridge")
         for node in old:
@@ -52,7 +54,12 @@ class ReplacedWithTwoServers(FaultTest):
             new = [pool.replace(node) for node in old]
         pool.start(*new)
         pool.serve(200, pool.site)
-        pool.allow_service(0.3, 200, old[0])
-        pool.kill(*old)
-        pool.promise_patience_s = 3
-        pool.judge(may_alarm=True)
+        pool.serve(200, old[0])
+        pool.quiet()
+        self.assertTrue(pool.ledger().missing())
+        self.assertTrue(pool.pages(), "the rack's blocks are awaited in silence")
+        # The replacements keep the addresses, so the rack can only send.
+        pool.plug(*old)
+        pool.expect("the rack stops", lambda: not any(node.is_running for node in old))
+        self.assertEqual([node.reap() for node in old], [4, 4, 4])
+        pool.judge(may_alarm=True, may_be_late=True)

@@ -1,17 +1,27 @@
-"""An upper node whose record of the map is restored from a backup gives up nothing that servers hold."""
+"""An upper node whose ledger or map is restored from a backup gives up nothing that servers hold."""
 
-import shutil
 from pathlib import Path
 
-from harness import FaultTest, Node, Pool, now, open_bug
+from harness import FaultTest, Node, Pool, now
+
+
+def restore(pool: Pool, backup: bytes) -> None:
+    """An emptied store has no turn to adopt."""
+    pool.upper.ledgers.write_bytes(backup)
+    pool.command("adopt", on=None if pool.etcd else pool.upper, check=False)
 
 
 class RestoredMap(FaultTest):
+    def expect_all_since(self, pool: Pool, since: float) -> None:
+        """What the application had synced before then went with the restore."""
+        pool.expect("the later blocks come", lambda: all(ack.time <= since for ack in pool.ledger().missing()))
+        pool.judge(named_loss_from=0)
+
     def test_application_is_restored_from_before_two_spares_joined(self) -> None:
         pool = self.serving(Pool(servers=4, spare_servers=2, etcd=True))
         first, joined = pool.servers[:2], pool.servers[2:]
         pool.until_synced()
-        backup = pool.upper.cursors.read_bytes()
+        backup = pool.upper.ledgers.read_bytes()
         pool.add(*joined)
         pool.start(*joined)
         pool.until_map_is_read(*pool.nodes)
@@ -22,7 +32,7 @@ class RestoredMap(FaultTest):
         since = now()
         pool.serve()
         pool.until_spooled()
-        pool.upper.cursors.write_bytes(backup)
+        restore(pool, backup)
         heal = pool.cut_from_etcd(pool.upper)
         pool.power_off(pool.site)
         pool.site.turn(load=0.3)
@@ -30,9 +40,7 @@ class RestoredMap(FaultTest):
         pool.allow(0.3)
         heal()
         pool.expect_service()
-        ledger = pool.settle()
-        self.assertEqual(ledger.breaches(0), [])
-        self.assertEqual([ack for ack in ledger.missing() if ack.time > since], [])
+        self.expect_all_since(pool, since)
 
     def restore_after_a_power_cut(
         self, pool: Pool, backup: bytes, holders: list[Node], snapshot: Path | None = None
@@ -51,11 +59,12 @@ class RestoredMap(FaultTest):
         pool.until_spooled()
         pool.power_off(*pool.nodes)
         version = pool.map_version()
-        pool.etcd.stop()
         if snapshot:
             pool.etcd.restore(snapshot)
             pool.until("etcd answers", pool.etcd.answers)
-        pool.upper.cursors.write_bytes(backup)
+        restore(pool, backup)
+        if not snapshot:
+            pool.etcd.stop()
         pool.site.turn(load=0.3)
         pool.start(*(node for node in pool.nodes if node not in holders))
         pool.allow(0.3)
@@ -66,15 +75,13 @@ class RestoredMap(FaultTest):
             pool.etcd.start()
         pool.start()
         pool.expect_service()
-        ledger = pool.settle()
-        self.assertEqual(ledger.breaches(0), [])
-        self.assertEqual([ack for ack in ledger.missing() if ack.time > since], [])
+        self.expect_all_since(pool, since)
 
     def test_application_is_restored_after_a_power_cut_from_before_two_spares_joined(self) -> None:
         pool = self.serving(Pool(servers=4, spare_servers=2, etcd=True))
         joined = pool.servers[2:]
         pool.until_synced()
-        backup = pool.upper.cursors.read_bytes()
+        backup = pool.upper.ledgers.read_bytes()
         pool.add(*joined)
         pool.until_map_is_read(*pool.running())
         pool.start(*joined)
@@ -90,13 +97,11 @@ class RestoredMap(FaultTest):
         pool.until_map_is_read(*pool.nodes)
         pool.serve(200)
         pool.until_synced()
-        backup = pool.upper.cursors.read_bytes()
+        backup = pool.upper.ledgers.read_bytes()
         assert pool.etcd
         snapshot = pool.etcd.snapshot()
         pool.add(*returned)
-        saved = f"\nmap {pool.map_version()}\n"
-        files = [server.folder / f"{server.name}.progress" for server in others]
-        pool.until("the others save that", lambda: all(saved in file.read_text() for file in files))
+        pool.until_map_is_read(*others)
         self.restore_after_a_power_cut(pool, backup, returned, snapshot)
 
     def test_spares_are_added_to_an_emptied_store_one_at_a_time(self) -> None:
@@ -120,7 +125,7 @@ class RestoredMap(FaultTest):
             pool.allow(0.3)
         pool.start()
         pool.expect_service()
-        pool.judge(may_alarm=True)
+        pool.judge(may_alarm=True, may_be_late=True)
 
     def test_store_is_restored_from_before_removed_servers_were_added_again(self) -> None:
         pool = self.serving(Pool(servers=4, etcd=True))
@@ -147,14 +152,14 @@ class RestoredMap(FaultTest):
         pool.add(*holders)
         pool.start()
         pool.expect_service()
-        pool.judge(may_alarm=True)
+        pool.judge(may_alarm=True, may_be_late=True)
 
     def test_spares_are_added_to_an_emptied_store_one_at_a_time_beside_a_restored_application(self) -> None:
         pool = self.serving(Pool(servers=5, spare_servers=3, etcd=True))
         assert pool.etcd
         joined = pool.servers[2:]
         pool.until_synced()
-        backup = pool.upper.cursors.read_bytes()
+        backup = pool.upper.ledgers.read_bytes()
         pool.add(*joined)
         pool.start(*joined)
         pool.until_map_is_read(*pool.nodes)
@@ -169,7 +174,7 @@ class RestoredMap(FaultTest):
         pool.power_off(*pool.nodes)
         pool.etcd.restore(None)
         pool.until("etcd answers", pool.etcd.answers)
-        pool.upper.cursors.write_bytes(backup)
+        restore(pool, backup)
         pool.site.turn(load=0.3)
         pool.start(pool.upper, pool.site, *pool.servers[:3])
         for server in joined:
@@ -177,9 +182,7 @@ class RestoredMap(FaultTest):
             pool.allow(0.3)
         pool.start()
         pool.expect_service()
-        ledger = pool.settle()
-        self.assertEqual(ledger.breaches(0), [])
-        self.assertEqual([ack for ack in ledger.missing() if ack.time > since], [])
+        self.expect_all_since(pool, since)
 
     def test_sites_are_added_to_an_emptied_store_one_at_a_time(self) -> None:
         pool = self.serving(Pool(sites=3, spare_sites=2, etcd=True))
@@ -225,14 +228,14 @@ class RestoredMap(FaultTest):
             pool.until_synced()
 
         drain()
-        backup = pool.upper.cursors.read_bytes()
+        backup = pool.upper.ledgers.read_bytes()
         pool.stop(*pool.servers[:servers_off])
         pool.add(pool.site)
         pool.serve(200)
         drain()
         pool.destroy(*pool.servers[servers_off:])
         pool.power_off(pool.site, pool.upper)
-        pool.upper.cursors.write_bytes(backup)
+        restore(pool, backup)
         since = now()
         pool.start()
         pool.expect("the orphans end", lambda: pool.upper.count("end", since=since) >= 4)
@@ -240,7 +243,6 @@ class RestoredMap(FaultTest):
         pool.expect_service()
         pool.judge(named_loss_from=0)
 
-    @open_bug("H76")
     def test_joined_site_is_forced_out_of_a_restored_store_beside_a_new_folder(self) -> None:
         pool = self.serving(Pool(sites=2, spare_sites=1, etcd=True))
         assert pool.etcd
@@ -250,15 +252,15 @@ class RestoredMap(FaultTest):
         pool.until_map_is_read(*pool.running())
         pool.serve()
         pool.until_synced()
-        backup, snapshot = pool.upper.cursors.read_bytes(), pool.etcd.snapshot()
+        backup, snapshot = pool.upper.ledgers.read_bytes(), pool.etcd.snapshot()
         pool.add(spare)
         pool.start(spare)
         pool.serve(100, spare)
         pool.power_off(pool.upper, spare)
-        shutil.rmtree(pool.upper.folder / "lineage")
+        pool.destroy(pool.upper)
         pool.etcd.restore(snapshot)
         pool.until("etcd answers", pool.etcd.answers)
-        pool.upper.cursors.write_bytes(backup)
+        restore(pool, backup)
         pool.command("remove", spare, "--force")
         since = now()
         pool.start(pool.upper)

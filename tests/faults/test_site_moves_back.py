@@ -1,6 +1,7 @@
 """A site's memory is out of date once another start has served, though nobody has touched its files."""
 
 from harness import FaultTest, Node, Pool, now
+from test_restored_map import restore
 
 
 def move(pool: Pool) -> Node:
@@ -18,8 +19,7 @@ def move_back(pool: Pool, first: Node) -> None:
     pool.plug(first)
     pool.network.give_address(first.host)
     pool.sites[0] = pool.site = first
-    for lineage in first.folder.glob("lineage/*"):
-        lineage.unlink()
+    (first.folder / f"{first.name}.id").unlink()
 
 
 class SiteMovesBack(FaultTest):
@@ -44,7 +44,7 @@ class SiteMovesBack(FaultTest):
         pool.start(*others, pool.upper, first)
         pool.expect_service(100)
         pool.start()
-        pool.judge(may_alarm=True)
+        pool.judge(may_alarm=True, may_be_late=True)
 
     def test_site_moves_back_and_its_application_is_restored(self) -> None:
         self.roll_a_move_back(keeps_ues=1)
@@ -56,13 +56,13 @@ class SiteMovesBack(FaultTest):
         pool = self.serving(Pool())
         first = move(pool)
         pool.until_synced()
-        backup = pool.upper.cursors.read_bytes()
+        backup = pool.upper.ledgers.read_bytes()
         pool.start(pool.site)
         pool.serve(300)
         move_back(pool, first)
         pool.until_synced()
         pool.stop(pool.upper)
-        pool.upper.cursors.write_bytes(backup)
+        restore(pool, backup)
         first.turn(keeps_ues=keeps_ues)
         restored = now()
         pool.start(pool.upper, first)

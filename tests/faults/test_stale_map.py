@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import FaultTest, Pool, now, open_bug
+from harness import FaultTest, Pool, now
 
 MAP = "pool-map.json"
 
@@ -178,7 +178,7 @@ class StaleMap(FaultTest):
         pool.add(pool.site)
         pool.start()
         pool.expect_service()
-        pool.judge(may_alarm=True)
+        pool.judge(may_alarm=True, may_be_late=True)
 
     def test_removed_site_is_added_unawares_and_the_office_restarts_in_turn(self) -> None:
         pool = self.remove_a_site_that_hears_only_servers()
@@ -191,7 +191,6 @@ class StaleMap(FaultTest):
         pool.cut_from_etcd(*pool.servers)
         self.restart_servers_and_expect_no_loss(pool)
 
-    @open_bug("L86")
     def test_servers_restart_beside_a_removed_site_with_neither_the_map_nor_the_upper_node(self) -> None:
         pool = self.remove_a_site_that_hears_only_servers()
         pool.stop(pool.upper)

@@ -5,7 +5,7 @@ from harness import FaultTest, Pool
 
 class StartBesideANode(FaultTest):
     def test_replaced_upper_node_restarts_and_hears_nobody(self) -> None:
-        pool = self.serving(Pool())
+        pool = self.serving(Pool(etcd=True))
         old = pool.upper
         pool.unplug(old)
         pool.until_synced()

@@ -92,7 +92,7 @@ TEST_F(RosterTest, ABadMapNamesItsFault) {
   for (const auto& bad : std::vector<std::pair<std::string, std::string>>{
            {"", "parse error"},
            {"[]", "'format'"},
-           {R"({"format": 3})", "format 3"},
+           {R"({"format": 4})", "format 4"},
            {R"({"format": 1, "servers": 4, "sites": 2})", "4 servers"},
            {R"({"format": 1, "servers": 3, "sites": 2, "version": -1})", "'version'"},
            {head + R"("nodes": []})", "'nodes'"},

@@ -1,6 +1,8 @@
 """An etcd of the test's own, for the pool map."""
 
+import base64
 import http.client
+import json
 import shutil
 import subprocess
 import unittest
@@ -40,6 +42,17 @@ class Etcd:
         try:
             connection.request("POST", "/v3/kv/range", '{"key": "AA=="}')
             return connection.getresponse().status == http.client.OK
+        finally:
+            connection.close()
+
+    def text(self, suffix: str) -> str:
+        """Of the key that has this after the map's."""
+        connection = http.client.HTTPConnection(OPERATOR, PORT, timeout=10)
+        try:
+            key = base64.b64encode(f"ranpool/map{suffix}".encode()).decode()
+            connection.request("POST", "/v3/kv/range", json.dumps({"key": key}))
+            found = json.load(connection.getresponse()).get("kvs")
+            return base64.b64decode(found[0]["value"]).decode() if found else ""
         finally:
             connection.close()
 

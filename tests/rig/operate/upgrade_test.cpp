@@ -52,7 +52,7 @@ class Upgrade : public Released {
     unpack_state();
     const live::Descriptor file = open_state();
     const daemon::Stamp then = daemon::Stamp::of(file);
-    daemon::Stamp here = daemon::stamp_for(path("by-hand/node-state"), epoch);
+    daemon::Stamp here = daemon::stamp_for(epoch);
     here.format = then.format;
     here.table = then.table;
     here.write_to(file);
