@@ -42,8 +42,9 @@ class Custody {
   /// Seals the run if the upper node has been told of its every ACK.
   void try_to_seal();
   void begin_next_run();
-  /// A site that has left and is removed has nothing to report.
+  /// A site that has left and is removed has nothing to plan or report, and no server is to wait for it.
   void set_silent(bool is_silent) { is_silent_ = is_silent; }
+  bool is_silent() const { return is_silent_; }
 
   /// Whether the application has synced every acknowledged block.
   bool has_handed_over() const { return is_all_safe() && !kept_.has_strays() && !has_acks_above_marks(); }

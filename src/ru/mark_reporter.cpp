@@ -78,7 +78,8 @@ void MarkReporter::on_upper(const node::Envelope& envelope) {
 bool MarkReporter::is_silent() const { return reports_ - upper_heard_ > kSilentSlots; }
 
 bool MarkReporter::is_all_echoed() {
-  if (!unechoed_.empty()) return false;
+  const auto is_unechoed = [&](UserId id) { return mac_.mark(id) > users_[id - first_user_].echoed; };
+  if (std::ranges::any_of(unechoed_, is_unechoed)) return false;
   if (!is_silent()) return true;
   users_.front().echoed.reset();
   list(first_user_);

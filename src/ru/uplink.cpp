@@ -24,6 +24,8 @@ Uplink::Uplink(protocol::Context& context, Mac& mac, Radio& radio, PairChooser& 
 Uplink::OpenSlot* Uplink::find(Slot slot) { return slots_[slot].slot == slot ? &slots_[slot] : nullptr; }
 
 void Uplink::plan(Slot slot) {
+  // It serves nobody, so this refuses whatever the MAC still offers.
+  if (custody_.is_silent()) return static_cast<void>(custody_.plan(slot));
   if (oldest_ > newest_) oldest_ = slot;
   newest_ = slot;
   chooser_.set_recalling(custody_.is_recalling());

@@ -88,16 +88,19 @@ TEST_F(Silence, TheNewUsersProgressDoesNotHideTheOldOnesLoss) {
   EXPECT_TRUE(pages());
 }
 
-TEST_F(Silence, RestartsInTurnWhileTheSiteIsAwayRaiseNoAlarm) {
+// Only the site could have echoed a roll with their new boots.
+TEST_F(Silence, RestartsInTurnWhileACrashedSiteIsAwayPageUntilAcceptedAndCountNothingAsLost) {
   send(1);
   stage.kill(kSite);
   for (int server = 0; server < 4; ++server) restart(server);
   stage.start(kUpper);
   stage.kill(NodeId::server(3));
   reboot_site();
-  EXPECT_FALSE(pages());
+  EXPECT_TRUE(pages());
   EXPECT_THAT(application.gaps, IsEmpty());
-  EXPECT_THAT(application.ends, testing::UnorderedElementsAreArray(all_ends()));
+  EXPECT_EQ(std::ssize(application.ends), places);
+  stage.turns[0].is_accepted = true;
+  EXPECT_FALSE(pages());
 }
 
 TEST_F(Silence, ARestartIsNotForgivenUntilItsBlocksAreCopiedAgain) {

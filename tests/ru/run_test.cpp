@@ -86,9 +86,12 @@ TEST_F(Runs, AFreshOneSaysOnlyThatItHasStartedUntilItIsRecorded) {
 
 TEST_F(Runs, OneServesOnlyWithARecordedARollAndAnAnswerForEachPlace) {
   say(Recorded{});
+  EXPECT_EQ(notice().phase, Phase::kFresh);
+  restart();
+  say(Recorded{});
   echo_marks(1);
   give_roll();
-  EXPECT_NE(notice().phase, Phase::kServing);
+  EXPECT_EQ(notice().phase, Phase::kWaiting);
   EXPECT_TRUE(cell.is_barred);
   say(Vacancy{{0, first_seq(1)}});
   EXPECT_EQ(notice().phase, Phase::kServing);

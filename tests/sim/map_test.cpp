@@ -77,7 +77,7 @@ TEST(PoolEvents, AFollowerThatIsCutOffOrLagsDoesSoInItsNextLifeToo) {
         {{at_s: 0.04, do: kill, node: upper-0, for_s: 0.01}})",
                                          fault)));
     EXPECT_EQ(term_at(simulator, millis(85), kUpper), Term{}) << fault;
-    EXPECT_EQ(simulator.known_map(kUpper).last_read() == 0, fault == std::string("cut_map"));
+    EXPECT_EQ(simulator.counter(kUpper, Counter::awaits_turn) == 1, fault == std::string("cut_map"));
     EXPECT_EQ(term_at(simulator, millis(85), NodeId::site(0)), (Term{true, 1}));
     EXPECT_EQ(term_at(simulator, millis(111), kUpper), (Term{true, 1}));
   }

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/ledger_messages.h"
 #include "protocol/outbox.h"
 #include "rig/sim/simulator.h"
 

@@ -2,14 +2,14 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/recovery_messages.h"
+#include "protocol/ledger_messages.h"
 #include "rig/cell/fakes.h"
 #include "support/fake_host.h"
 
 namespace ranpool::rig {
 namespace {
 
-/// Runs one node with nobody to talk to, but for a welcome to a site.
+/// Runs one node with nobody to talk to, but for what it needs to begin.
 class Alone final : public node::Host {
  public:
   Alone(const Scenario& scenario, NodeId id)
@@ -20,13 +20,20 @@ class Alone final : public node::Host {
     const std::unique_ptr<node::Node> node = make_node(scenario_, id_, *this, memory.bytes());
     if (id_.kind() == NodeKind::kSite) {
       const NodeId upper = NodeId::upper(scenario_.settings.upper_of_site(id_.index()));
-      const auto places = static_cast<std::uint32_t>(scenario_.settings.users_per_site());
-      const fake::Packet welcome = fake::compose(scenario_.settings, {upper}, id_, now_, [&](auto& outbox) {
-                                     outbox.add(protocol::Welcome{boot(), 1, 0, places});
-                                   }).at(0);
-      node->on_datagram({welcome.envelope, welcome.messages(), now_}, now_);
+      const auto admit = [&](protocol::Outbox& outbox) {
+        outbox.add(protocol::RunContext{boot()});
+        outbox.add(protocol::Recorded{});
+        outbox.add_with(protocol::Roll{1}, std::array<std::uint8_t, 1>{0b111});
+      };
+      const fake::Packet answer = fake::compose(scenario_.settings, {upper}, id_, now_, admit).at(0);
+      node->on_datagram({answer.envelope, answer.messages(), now_}, now_);
     }
-    while (now_ < end) now_ = std::max(node->on_time(now_), now_ + micros(1));
+    node::Turns::BySite stored;
+    while (now_ < end) {
+      for (const auto& [site, swap] : turns_.wishes().swaps) stored[site] = swap.to;
+      turns_.set_stored(stored);
+      now_ = std::max(node->on_time(now_), now_ + micros(1));
+    }
   }
 
   Life life() const override { return life_; }
@@ -40,6 +47,7 @@ class Alone final : public node::Host {
   node::Counters& counters() override { return counters_; }
   node::Duty& duty(NodeId /*node*/) override { return duty_; }
   node::KnownMap& known_map() override { return known_map_; }
+  node::Turns& turns() override { return turns_; }
 
   SurvivingMemory memory;
   FakeRecorder recorded;
@@ -53,6 +61,7 @@ class Alone final : public node::Host {
   node::Counters counters_;
   node::Duty duty_;
   node::KnownMap known_map_;
+  node::Turns turns_;
 };
 
 constexpr const char* kNetwork = "{sites: 4, duration_s: 0.02, pool: {servers: 3, uppers: 2}}";

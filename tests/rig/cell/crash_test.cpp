@@ -171,19 +171,22 @@ TEST(Crash, EveryTraceRowBecomesExactlyOneBlock) {
   crash_a_site_everywhere({"traffic.trace=" + folder.write("t.csv", csv).string(), "duration_s=0.02"}, 12);
 }
 
-TEST(Crash, ACursorMovesIfAndOnlyIfTheDeliveryIsRecorded) {
+TEST(Crash, AnEntryIsKeptIfAndOnlyIfTheDeliveryIsRecorded) {
   const Scenario scenario = parse_scenario("{sites: 1, carriers_per_site: 1, carrier: {users: 2}}");
   const std::array<std::uint8_t, 16> block{};
   FakeRecorder history;
   SurvivingMemory memory(ReferenceApplication::surviving_bytes(scenario, 0));
   ReferenceApplication first(scenario, 0, history, memory.bytes());
+  first.claim(0);
   const auto crashes = every_crash(memory.bytes(), history, 0, [&] {
-    for (Seq seq = 0; seq < 2; ++seq) first.deliver(1, seq, block, 0);
+    for (std::uint32_t key = 0; key < 2; ++key) first.deliver({1, key, block}, {0, key, {1}}, 0);
   });
   ASSERT_GT(crashes.size(), 15);
   for (const Remains& remains : crashes) {
     restore(remains, memory.bytes(), history);
-    ASSERT_EQ(ReferenceApplication(scenario, 0, history, memory.bytes()).cursor(1), remains.events);
+    ReferenceApplication next(scenario, 0, history, memory.bytes());
+    next.claim(0);
+    ASSERT_THAT(next.ledger(0), testing::Optional(testing::SizeIs(remains.events)));
     ASSERT_EQ(ReferenceApplication::blocks_delivered(memory.bytes()), remains.events);
   }
 }
@@ -237,7 +240,8 @@ TEST(ReferenceApplication, SyncsNothingWhileItsDiskIsFull) {
   FakeRecorder history;
   SurvivingMemory memory(ReferenceApplication::surviving_bytes(scenario, 0));
   ReferenceApplication application(scenario, 0, history, memory.bytes());
-  application.deliver(1, 0, std::array<std::uint8_t, 9>{}, 0);
+  application.claim(0);
+  application.deliver({1, 0, std::array<std::uint8_t, 9>{}}, {0, 0, {1}}, 0);
   for (Nanos now = 0; now <= millis(100); now += millis(1)) ASSERT_EQ(application.unsynced(now), 1);
   EXPECT_EQ(application.unsynced(millis(100) + ReferenceApplication::kSyncTime), 0);
 }
