@@ -44,13 +44,11 @@ class PoolTest : public testing::Test {
 
 class Counting : public fake::MemoryApplication {
  public:
-  Seq cursor(UserId user) const override { return cursors.at(user); }
-  void deliver(UserId user, Seq seq, Bytes /*block*/, Nanos /*now*/) override {
-    EXPECT_EQ(seq, cursors.at(user)++);
+  void deliver(const upper::Block& block, const upper::Entry& entry, Nanos now) override {
+    EXPECT_EQ(block.seq, cursors.at(block.user)++);
+    note(entry, now);
     if (++blocks == 50) stop.request_stop();
   }
-  void gap(UserId user, Seq /*seq*/, Seq next, Nanos /*now*/) override { cursors.at(user) = next; }
-  void end(UserId user, Seq next, Nanos /*now*/) override { cursors.at(user) = next; }
   std::span<const upper::DownlinkBlock> downlink(CarrierId /*carrier*/, Slot /*slot*/) override {
     return sent;
   }

@@ -26,7 +26,7 @@ SAFETY = ("one_outcome", "two_copies", "in_order", "downlink")
 SLOT_SETS = {"covered": "that promise 5 covers", "surge": "of those within a surge"}
 OUTCOMES = ("acked", "failed", "refused", "missed")
 COMPARED = {
-    "uplink": (*OUTCOMES, "delivered", "lost", "in_doubt", "slots_admitted", "slots_on_time"),
+    "uplink": (*OUTCOMES, "delivered", "recovered", "lost", "in_doubt", "slots_admitted", "slots_on_time"),
     "downlink": ("slots_with_data", "blank"),
     "history": ("copies_unverified",),
     "users": ("ended", "delivered_in_doubt"),
@@ -68,6 +68,8 @@ def take_node_line(line: record.Line, setting: record.Setting, found: Findings) 
         setting.lives.add((node, line["life"]))
     elif line["ev"] == "late":
         setting.late.setdefault(node, []).append((line["from_us"], line["to_us"]))
+    elif line["ev"] in ("note", "resume"):
+        pass
     elif node == "switch" and line["ev"] in ("plays_loss", "lost_packet"):
         pass  # Lateness is judged here only where no packet can have been lost.
     elif setting.follows_a_reboot(node, line["t_us"]):

@@ -39,13 +39,12 @@ class Streams:
         self.left: dict[int, Line] = {}
         self.orphans: list[Line] = []
         self.orphaned_us: dict[int, float] = {}
-        self.words: list[Line] = []  # every gap, end and setting aside
+        self.words: list[Line] = []  # every gap and end
         # What the application has. A reboot takes some of it back.
         self.cursors: Counter[int] = Counter()
-        self.taken: dict[int, list[Line]] = defaultdict(list)  # by place
-        self.aside: dict[int, list[Line]] = {}  # by user: what it has taken since it was set aside
+        self.taken: list[Line] = []
         self.gaps: dict[int, list[Line]] = defaultdict(list)
-        self.ended: set[int] = set()
+        self.ended: dict[int, Line] = {}
         self.forgot_us = setting.forgot_us.get(site, [])
         self.deaths = setting.death_times()
 
@@ -89,84 +88,54 @@ class Streams:
         self.orphans.append(line)
         self.orphaned_us.setdefault(line["user"], line["t_us"])
 
-    def has_place(self, user: int) -> bool:
-        earlier = user - self.setting.places
-        return earlier < 0 or earlier in self.ended or earlier in self.aside
-
-    def take(self, line: Line) -> None:
-        self.aside.get(line["user"], self.taken[line["user"] % self.setting.places]).append(line)
-
     def advance(self, line: Line, to: int) -> None:
         user = line["user"]
         if user in self.ended:
             self.found.add("delivered_after_end", str(line))
-        if not self.has_place(user):
-            self.found.add("place_taken_early", str(line))
         if line["seq"] != self.cursors[user] or to <= line["seq"]:
             self.found.add("out_of_order", f"{line} while the cursor was {self.cursors[user]}")
         self.cursors[user] = to
-        self.take(line)
+
+    def take_block(self, line: Line) -> None:
+        block = self.block(line)
+        if block.kept and not line.get("may_repeat"):
+            self.found.add("delivered_twice", str(line))
+        block.kept = block.kept or line
+        block.deliveries.append(line)
+        self.taken.append(line)
 
     def deliver(self, line: Line) -> None:
         self.advance(line, line["seq"] + 1)
-        block = self.block(line)
-        if block.kept:
-            self.found.add("delivered_twice", str(line))
-        block.kept = line
-        block.deliveries.append(line)
+        self.take_block(line)
 
     def gap(self, line: Line) -> None:
         self.advance(line, line["next"])
         self.gaps[line["user"]].append(line)
+        self.taken.append(line)
         self.words.append(line)
 
     def end(self, line: Line) -> None:
-        user = line["user"]
-        if user in self.ended or not self.has_place(user) or line["seq"] != self.cursors[user]:
-            self.found.add("ended_out_of_turn", f"{line} while the cursor was {self.cursors[user]}")
-        self.ended.add(user)
-        self.take(line)
+        if line["user"] in self.ended:
+            self.found.add("ended_twice", str(line))
+        self.ended[line["user"]] = line
+        self.taken.append(line)
         self.words.append(line)
 
-    def set_aside(self, line: Line) -> None:
-        """The place goes to the next user. Said again, it is where a restart found the user's own cursor."""
-        user = line["user"]
-        if user in self.aside:
-            self.undo(self.aside[user], line)
-        if user in self.ended or not self.has_place(user) or line["seq"] != self.cursors[user]:
-            self.found.add("aside_out_of_turn", f"{line} while the cursor was {self.cursors[user]}")
-        if user not in self.aside:
-            self.take(line)
-            self.words.append(line)
-            self.aside[user] = []
-
-    def rewind(self, line: Line) -> None:
+    def undo(self, line: Line) -> None:
         """Whatever the application lost is owed to it again."""
         if not self.setting.follows_a_reboot(line["node"], line["t_us"]):
-            self.found.add("rewound_without_reboot", str(line))
-        self.undo(self.taken[line["user"] % self.setting.places], line)
-
-    def undo(self, taken: list[Line], back_to: Line) -> None:
-        while taken and (taken[-1]["user"], taken[-1]["seq"]) >= (back_to["user"], back_to["seq"]):
-            undone = taken.pop()
-            if undone["ev"] == "aside":
-                self.undo(self.aside.pop(undone["user"]), undone)
-            elif back_to["ev"] == "aside" and not self.may_have_lost(undone, back_to):
-                self.found.add("rewound_without_reboot", str(back_to))
-            self.cursors[undone["user"]] = undone["seq"]
-            if undone["ev"] == "deliver":
-                self.block(undone).kept = None
-                self.found.counts["undone by a reboot"] += 1
-            elif undone["ev"] == "gap":
+            self.found.add("undone_without_reboot", str(line))
+        for _ in range(min(line["calls"], len(self.taken))):
+            undone = self.taken.pop()
+            if undone["ev"] in ("deliver", "gap"):
+                self.cursors[undone["user"]] = undone["seq"]
+            if undone["ev"] == "gap":
                 self.gaps[undone["user"]].pop()
             elif undone["ev"] == "end":
-                self.ended.discard(undone["user"])
-
-    def may_have_lost(self, undone: Line, back_to: Line) -> bool:
-        """A line that is undone because its user's setting aside was, needs no reboot of its own."""
-        return undone["t_us"] >= back_to["t_us"] or self.setting.follows_a_reboot(
-            back_to["node"], back_to["t_us"]
-        )
+                self.ended.pop(undone["user"], None)
+            elif self.block(undone).kept is undone:
+                self.block(undone).kept = None
+                self.found.counts["undone by a reboot"] += 1
 
     def abandoned_us(self, user: int) -> float:
         """When its site could no longer speak for the user: it lost its memory, or was removed."""
@@ -191,14 +160,14 @@ class Streams:
                 self.found.measure("ACK to delivery", block.kept["t_us"] - block.acked_us, block)
             if block.kept:
                 self.found.counts["in_doubt"] += block.kept.get("in_doubt", False)
-                self.found.counts["delivered_in_doubt" if block.acked_us is None else "delivered"] += 1
+                came = "delivered" if block.kept["ev"] == "deliver" else "recovered"
+                self.found.counts["delivered_in_doubt" if block.acked_us is None else came] += 1
             elif block.acked_us is not None:
                 self.judge_loss(block, abandoned_us[block.user])
 
     def judge_users(self) -> None:
         found = self.found
         found.counts["ended"] += len(self.ended)
-        found.counts["set aside"] += len(self.aside)
         # The line is the product's own word, and excuses much, so a reboot or the operator must bear it out.
         for line in self.orphans:
             if self.site not in self.setting.removed and line["t_us"] < self.abandoned_us(line["user"]):
@@ -209,11 +178,9 @@ class Streams:
             if line["ev"] == "gap":
                 if not all(self.was_given_up(line, seq) for seq in range(line["seq"], line["next"])):
                     found.add("gap_without_cause", str(line))
-            elif line["ev"] == "aside":
-                found.add("aside_without_cause", str(line))
             elif line["user"] not in self.left or line["t_us"] < self.left[line["user"]]["t_us"]:
                 found.add("ended_without_word", str(line))
-        for user in (self.first_seen_us.keys() | self.left.keys()) - self.ended:
+        for user in (self.first_seen_us.keys() | self.left.keys()) - self.ended.keys():
             if user in self.left or self.abandoned_us(user) < math.inf:
                 found.add("never_ended", f"user {user}, at seq {self.cursors[user]}")
 
@@ -242,8 +209,10 @@ class Streams:
         sent = [block.digest] if block.digest else [digest for _, _, digest in block.holds]
         if line.get("differs") or any(digest != line["digest"] for digest in sent):
             self.found.add("delivered_corrupt", str(block))
+        if line["ev"] == "recovered" and block.acked_us is not None and line["t_us"] < abandoned_us:
+            self.found.add("late_without_cause", str(block))
         if line.get("in_doubt"):
-            if line["t_us"] < abandoned_us:
+            if line["t_us"] < abandoned_us and line["ev"] == "deliver":
                 self.found.add("doubted_without_cause", str(block))
         elif block.acked_us is None:
             self.found.add("delivered_without_ack", str(block))
@@ -252,7 +221,10 @@ class Streams:
 
     def judge_loss(self, block: Block, abandoned_us: float) -> None:
         """Every loss breaks promise 2. The rule only says whether the pool could have done better."""
-        gap = next((gap for gap in self.gaps[block.user] if gap["seq"] <= block.seq < gap["next"]), None)
+        gaps = (gap for gap in self.gaps[block.user] if not gap.get("given_up"))
+        gap = next((gap for gap in gaps if gap["seq"] <= block.seq < gap["next"]), None)
+        if self.ended.get(block.user, {}).get("unsettled") and block.seq >= self.cursors[block.user]:
+            gap = self.ended[block.user]
         if gap is None:
             self.found.add("lost_in_silence", str(block))
             return

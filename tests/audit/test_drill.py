@@ -57,7 +57,7 @@ class Drill(unittest.TestCase):
     def test_a_site_reboots_while_its_holders_are_silent(self) -> None:
         found = self.play("--kind=split", "--kind=site-returns", "--servers=4", "--every=4")
         self.assertFalse(found.promises_broken() - {"on_time"}, found.examples)
-        self.assertGreater(found.counts["set aside"], 0)
+        self.assertGreater(found.counts["ended"], 0)
 
     def test_a_blackouts_losses_are_named_and_the_ledger_is_what_counts(self) -> None:
         found = self.play("--kind=blackout")

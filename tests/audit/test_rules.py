@@ -39,6 +39,10 @@ def deliver(seq: int, t_us: int) -> Line:
     return {"ev": "deliver", "node": "upper-0", "user": 7, "seq": seq, "t_us": t_us} | data(seq)
 
 
+def recovered(seq: int, **flags: bool) -> Line:
+    return deliver(seq, 700_000) | {"ev": "recovered"} | flags
+
+
 def gap(seq: int, t_us: int) -> Line:
     return {"ev": "gap", "node": "upper-0", "user": 7, "seq": seq, "next": 2, "t_us": t_us}
 
@@ -49,7 +53,7 @@ def ending(ev: str, t_us: int, user: int = 7, seq: int = 2) -> Line:
 
 
 LEAVE, END = ending("leave", 70_000), ending("end", 600_000)
-ASIDE = ending("aside", 550_000)
+UNDO: Line = {"ev": "undo", "node": "upper-0", "calls": 1, "t_us": 520_000}
 NEXT_USER = {"user": 7 + Setting().places}
 
 
@@ -105,10 +109,7 @@ class History:
         return self
 
     def upper_reboots(self) -> "History":
-        return self.fault("reboot", "upper-0", 510_000, 520_000).add(ending("rewind", 520_000, seq=1))
-
-    def set_aside(self) -> "History":
-        return self.site_reboots().drop("deliver 1").add(ASIDE | {"seq": 1})
+        return self.fault("reboot", "upper-0", 510_000, 520_000).add(UNDO)
 
     def name_as_lost(self) -> "History":
         return self.drop("deliver 1").add(gap(1, 550_000), END)
@@ -170,7 +171,7 @@ PLANTED: list[tuple[str, Callable[[History], History]]] = [
     ("delivered_without_ack", lambda h: h.site_reboots().change("ack 1", end="missed")),
     ("delivered_corrupt", lambda h: h.upper_reboots().add(deliver(1, 530_000) | {"digest": "other"})),
     ("delivered_twice", lambda h: h.upper_reboots().add(deliver(0, 530_000))),
-    ("rewound_without_reboot", lambda h: h.add(ending("rewind", 520_000, seq=1), deliver(1, 530_000))),
+    ("undone_without_reboot", lambda h: h.add(UNDO, deliver(1, 530_000))),
     ("sent_after_ack", lambda h: h.site_reboots().add(attempt(900, 0, "acked"))),
     ("never_ended", lambda h: h.site_reboots()),
     ("out_of_order", lambda h: h.site_reboots().drop("deliver 1").add(gap(0, 550_000))),
@@ -197,18 +198,13 @@ PLANTED: list[tuple[str, Callable[[History], History]]] = [
     ("delivered_after_end", lambda h: h.drop("deliver 1").add(LEAVE, END, deliver(1, 700_000))),
     ("ended_without_word", lambda h: h.add(END)),
     ("ended_without_word", lambda h: h.add(ending("leave", 600_001), END)),
-    ("ended_out_of_turn", lambda h: h.add(LEAVE, END | {"seq": 1})),
-    ("ended_out_of_turn", lambda h: h.add(LEAVE, END, END)),
-    ("place_taken_early", lambda h: h.add(deliver(0, 700_000) | NEXT_USER)),
-    ("aside_without_cause", lambda h: h.add(ASIDE)),
-    ("aside_out_of_turn", lambda h: h.site_reboots().add(ASIDE | {"seq": 1})),
-    ("aside_out_of_turn", lambda h: h.site_reboots().add(END, ASIDE | {"seq": 3})),
-    ("never_ended", lambda h: h.site_reboots().add(ASIDE)),
-    ("lost_in_silence", lambda h: h.set_aside().add(END | {"seq": 1})),
-    (
-        "rewound_without_reboot",
-        lambda h: h.set_aside().add(deliver(1, 560_000), ending("aside", 570_000, seq=1)),
-    ),
+    ("ended_twice", lambda h: h.add(LEAVE, END, END)),
+    ("late_without_cause", lambda h: h.name_as_lost().add(recovered(1))),
+    ("delivered_twice", lambda h: h.site_reboots().add(END, recovered(1))),
+    ("delivered_corrupt", lambda h: h.site_reboots().name_as_lost().add(recovered(1) | {"digest": "other"})),
+    ("delivered_without_ack", lambda h: h.give_up().add(gap(1, 550_000), recovered(1))),
+    ("lost_in_silence", lambda h: h.site_reboots().drop("deliver 1").add(gap(1, 550_000) | {"given_up": True})),
+    ("lost_with_a_copy_left", lambda h: h.site_reboots().drop("deliver 1").add(END | {"unsettled": True})),
     ("never_ended", lambda h: h.add(LEAVE)),
     ("given_up_in_silence", lambda h: h.give_up()),
     ("gap_without_cause", lambda h: h.give_up().add(gap(1, 56_999))),
@@ -286,16 +282,15 @@ class Rules(unittest.TestCase):
         found = History().upper_reboots().add(deliver(1, 530_000)).judge()
         self.assertEqual((found.broken, found.counts["delivered"]), ({}, 2))
 
-    def test_a_user_that_is_set_aside_goes_on_among_later_ones_through_reboots(self) -> None:
-        later = ending("end", 555_000, seq=0) | NEXT_USER
-        history = History().set_aside().add(later, deliver(1, 560_000))
-        history.fault("reboot", "upper-0", 565_000, 570_000).add(ending("aside", 570_000, seq=1))
-        history.add(deliver(1, 575_000)).fault("reboot", "upper-0", 580_000, 585_000)
-        history.add(
-            ending("rewind", 585_000, seq=1), ending("aside", 586_000, seq=1), deliver(1, 590_000), END
-        )
+    def test_a_late_block_has_arrived_and_may_repeat_only_with_the_flag(self) -> None:
+        history = History().site_reboots().name_as_lost().add(recovered(1), recovered(0, may_repeat=True))
         found = history.judge()
-        self.assertEqual((found.broken, found.counts["delivered"], found.counts["ended"]), ({}, 2, 1))
+        self.assertEqual((found.broken, found.counts["delivered"], found.counts["recovered"]), ({}, 1, 1))
+
+    def test_an_earlier_user_goes_on_among_later_ones(self) -> None:
+        later = ending("end", 555_000, seq=0) | NEXT_USER
+        found = History().site_reboots().drop("deliver 1").add(later, deliver(1, 560_000), END).judge()
+        self.assertEqual((found.broken, found.counts["delivered"], found.counts["ended"]), ({}, 2, 2))
 
     def test_each_surge_is_judged_by_itself(self) -> None:
         found = Findings()

@@ -21,7 +21,7 @@ from findings import Findings
 from record import CRASHES, Fault, Line, Setting
 
 ROLLBACKS = "histories rolled back"
-CALLS = ("deliver", "gap", "end", "aside", "rewind")
+CALLS = ("deliver", "gap", "recovered", "end", "undo")
 
 
 def read_lines(path: Path) -> Iterator[Line]:
@@ -38,9 +38,13 @@ def files(folders: Sequence[Path], name: str) -> Iterator[Line]:
     return map(json.loads, lines)
 
 
+def call_of(line: Line) -> tuple[object, ...]:
+    return line["ev"], line.get("user"), line.get("seq") if line["ev"] != "end" else None
+
+
 def identity(line: Line) -> tuple[object, ...]:
     if line["ev"] in CALLS:  # They repeat after a reboot.
-        return line["ev"], line["user"], line["seq"], line["t_us"]
+        return *call_of(line), line["t_us"]
     return tuple(line.get(key) for key in ("ev", "node", "life", "user", "seq", "slot", "end", "digest"))
 
 
@@ -152,11 +156,9 @@ class Testimony(audit.Sources):
             sort_by_time(lines)
         yield from self.without_ghosts((line for line in lines if line["ev"] not in CALLS), site)
         # Only the upper node's history has its times on the run's clock, and those are all that it is asked.
-        times = {
-            (line["ev"], line["user"], line["seq"]): line["t_us"] for line in lines if line["ev"] in CALLS
-        }
+        times = {call_of(line): line["t_us"] for line in lines if line["ev"] in CALLS}
         for line in read_lines(self.folder / "testimony" / str(carrier)):
-            yield line | {"t_us": times.get((line["ev"], line["user"], line["seq"]), line["t_us"])}
+            yield line | {"t_us": times.get(call_of(line), line["t_us"])}
 
 
 def judge(

@@ -26,9 +26,8 @@ Ledger::User& DeliveryCheck::user_at(BlockId id, Nanos t) {
   return user;
 }
 
-void DeliveryCheck::begin_call(BlockId id, User& user, history::LedgerDigest ledger) {
-  if (ledger == 0) return move_place(id);
-  if (!resumptions_.empty()) calls_.push_back({&user, user.cursor, user.ended, fates_.size()});
+void DeliveryCheck::begin_call(User& user, history::LedgerDigest ledger) {
+  if (ledger != 0 && !resumptions_.empty()) calls_.push_back({&user, user.cursor, user.ended, fates_.size()});
 }
 
 void DeliveryCheck::set_fate(User& user, Seq count, Fate fate) {
@@ -53,7 +52,8 @@ void DeliveryCheck::skip_unrecorded(User& user, Seq to, Nanos until) {
   user.cursor = std::max(user.cursor, to);
 }
 
-std::string_view DeliveryCheck::step(User& user, BlockId id, Seq next) {
+std::string_view DeliveryCheck::step(User& user, BlockId id, Seq next, history::LedgerDigest ledger) {
+  if (ledger == 0 && !move_place(id)) return "before its place's last user had ended";
   if (user.is_over()) return "after its user had ended";
   const Seq count = count_of(id.seq);
   if (const Nanos until = std::exchange(user.unrecorded_until, kLongAgo); until != kLongAgo)
@@ -89,8 +89,8 @@ void DeliveryCheck::on(const history::Deliver& deliver, NodeId node) {
   const auto broke = [&](std::string_view what) { ledger_.report(Rule::kOneOutcome, deliver.t, id, what); };
   if (node != upper_) return broke("delivered at an upper node that does not serve its site");
   User& user = user_at(id, deliver.t);
-  begin_call(id, user, deliver.ledger);
-  if (const std::string_view when = step(user, id, id.seq + 1); !when.empty())
+  begin_call(user, deliver.ledger);
+  if (const std::string_view when = step(user, id, id.seq + 1, deliver.ledger); !when.empty())
     ledger_.report(Rule::kInOrder, deliver.t, id, "delivered " + std::string(when));
 
   const bool unacked = user.offered(id.seq) == nullptr || deliver.t < user.offered(id.seq)->acked;
@@ -111,7 +111,7 @@ void DeliveryCheck::on(const history::Recovered& recovered, NodeId node) {
   if (node != upper_)
     return broke(Rule::kOneOutcome, "recovered at an upper node that does not serve its site");
   User& user = user_at(id, recovered.t);
-  begin_call(id, user, recovered.ledger);
+  begin_call(user, recovered.ledger);
   const Block* block = take(id, user, recovered.digest, recovered.t, recovered.in_doubt);
   if (block == nullptr) return;
   if (block->has_arrived()) {
@@ -200,10 +200,10 @@ void DeliveryCheck::on(const history::Gap& gap, NodeId node) {
   if (node != upper_) reject_event(node);
   const BlockId id{gap.user, gap.seq};
   User& user = user_at(id, gap.t);
-  begin_call(id, user, gap.ledger);
+  begin_call(user, gap.ledger);
   if (gap.next <= gap.seq || generation_of(gap.next) != generation_of(gap.seq))
     return ledger_.report(Rule::kInOrder, gap.t, id, "a gap that is empty, or runs into the next user");
-  if (const std::string_view when = step(user, id, gap.next); !when.empty())
+  if (const std::string_view when = step(user, id, gap.next, gap.ledger); !when.empty())
     ledger_.report(Rule::kInOrder, gap.t, id, "named as lost " + std::string(when));
   const auto is_given_up = [&](Seq seq) { return user.offered(seq) && user.offered(seq)->given_up <= gap.t; };
   Seq unexplained = gap.seq;
@@ -240,8 +240,8 @@ void DeliveryCheck::on(const history::Ending& ending, NodeId node) {
 
 void DeliveryCheck::on_end(BlockId id, User& user, const history::Ending& ending) {
   const Nanos t = ending.t;
-  begin_call(id, user, ending.ledger);
-  if (user.is_over() || (ending.ledger == 0 && count_of(id.seq) != user.cursor))
+  begin_call(user, ending.ledger);
+  if (ending.ledger == 0 ? !step(user, id, id.seq, 0).empty() : user.is_over())
     ledger_.report(Rule::kInOrder, t, id, "its user ended twice, or out of turn");
   if (t < user.left && t < user.forgotten && user.orphaned == kNever && !was_there_unrecorded(user, t) &&
       !(user.is_at_its_site() && site_leaves_undecided(t)))

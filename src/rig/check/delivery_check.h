@@ -26,17 +26,18 @@ class DeliveryCheck {
   /// The user that an event of the upper layers is about.
   User& user_at(BlockId id, Nanos t);
   /// Before a call changes anything of the user, so that it can be taken back.
-  void begin_call(BlockId id, User& user, history::LedgerDigest ledger);
+  void begin_call(User& user, history::LedgerDigest ledger);
   void set_fate(User& user, Seq count, Fate fate);
   void name_as_lost(User& user, Seq from, Seq to, Nanos t);
   /// Moves the user's cursor from `id` to `next`, and says what is out of order about that, if anything.
-  std::string_view step(User& user, BlockId id, Seq next);
+  std::string_view step(User& user, BlockId id, Seq next, history::LedgerDigest ledger);
   /// Judges a block that the application is handed, and returns what is known of it.
   Block* take(BlockId id, User& user, std::uint64_t digest, Nanos t, bool in_doubt);
   /// Takes the user's acknowledged blocks below the count for delivered, in moments that the history lost.
   void skip_unrecorded(User& user, Seq to, Nanos until);
-  /// Before 0.7.0 a place had one user at a time, unless that was set aside.
-  void move_place(BlockId id);
+  /// Before 0.7.0 a place had one user at a time, unless that was set aside. False if it is not this one's
+  /// turn yet.
+  bool move_place(BlockId id);
   /// Whether the user was there when its site's host took the last of its history with it.
   bool was_there_unrecorded(const User& user, Nanos time) const;
   /// Whether the node may have done, between these times, what its history would have had next. If so, it

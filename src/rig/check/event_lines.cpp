@@ -95,6 +95,10 @@ void EventLines::add(const history::Noted& event) {
        Hex(event.ledger).text(), us(event.t));
 }
 
+void EventLines::add_undo(CarrierId carrier, std::size_t calls, Nanos t) {
+  line("undo", FMT_COMPILE(R"("carrier":{},"calls":{},"t_us":{})"), carrier, calls, us(t));
+}
+
 void EventLines::add(const history::Rewind& event) {
   line("rewind", FMT_COMPILE(R"("user":{},"place":{},"seq":{},"t_us":{})"), user_of(event), event.user,
        count_of(event.seq), us(event.t));

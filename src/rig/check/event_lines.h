@@ -35,6 +35,9 @@ class EventLines {
   /// A whole downlink slot, with the digest that it should have on the air.
   void add_submission(CarrierId carrier, Slot slot, std::uint64_t digest);
 
+  /// A start found that the application had lost so many of the carrier's latest calls.
+  void add_undo(CarrierId carrier, std::size_t calls, Nanos t);
+
   void set_life(Life life) { life_ = life; }
 
  private:

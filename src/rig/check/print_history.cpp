@@ -12,6 +12,7 @@
 #include "rig/check/event_range.h"
 #include "rig/check/mistyped_lives.h"
 #include "rig/check/parallel.h"
+#include "rig/check/resumptions.h"
 #include "rig/check/run_facts.h"
 #include "rig/check/slot_encoder.h"
 #include "rig/check/user_number.h"
@@ -24,6 +25,7 @@ struct Piece {
   const history::Stream* stream = nullptr;
   Life life = 0;  ///< at its start
   std::vector<std::uint8_t> records;
+  std::vector<Resumption> resumptions = {};
 };
 
 bool same_submission(const protocol::Settings& settings, const history::Submit& last,
@@ -50,6 +52,17 @@ bool wanted(const protocol::Settings& settings, const HistoryFilter& filter, con
   return false;
 }
 
+void add_undone(const protocol::Settings& settings, const HistoryFilter& filter, const history::Noted& found,
+                const Resumption& resumption, EventLines& lines) {
+  CarrierId carrier = found.site * settings.carriers_per_site;
+  for (const std::size_t calls : resumption.undone) {
+    const bool has_user = !filter.user || settings.carrier_of(*filter.user % settings.users()) == carrier;
+    if (calls > 0 && has_user && filter.carrier.value_or(carrier) == carrier)
+      lines.add_undo(carrier, calls, found.t);
+    ++carrier;
+  }
+}
+
 std::string text_of(const protocol::Settings& settings, const HistoryFilter& filter, const Piece& piece) {
   std::string text;
   text.reserve(8 * piece.records.size());
@@ -62,9 +75,14 @@ std::string text_of(const protocol::Settings& settings, const HistoryFilter& fil
     lines.add_submission(carrier, submission.front().slot, encoder.digest(carrier, submission));
     submission.clear();
   };
+  auto resumption = piece.resumptions.begin();
   piece.stream->visit_run(piece.records, [&]<typename Event>(const Event& event, Bytes) {
     if (!in_range(settings, event)) reject_event(piece.stream->node());
     if constexpr (std::is_same_v<Event, history::Start>) lines.set_life(event.life);
+    if constexpr (std::is_same_v<Event, history::Noted>) {
+      finish_submission();
+      if (event.is_found) add_undone(settings, filter, event, *resumption++, lines);
+    }
     if (!wanted(settings, filter, event)) return;
     if constexpr (std::is_same_v<Event, history::Submit>) {
       if (!submission.empty() && !same_submission(settings, submission.back(), event)) finish_submission();
@@ -85,6 +103,7 @@ void cut(const protocol::Settings& settings, const history::Stream& stream, cons
   Life life = 0;
   history::Submit last_submit;
   MistypedLives mistyped(settings, stream);
+  Resumptions resumptions(settings, stream);
   stream.for_each([&]<typename Event>(const Event& event, Bytes record) {
     if (mistyped.passes_over(event)) return;
     bool may_cut = true;
@@ -93,6 +112,7 @@ void cut(const protocol::Settings& settings, const history::Stream& stream, cons
     }
     if (may_cut && piece.records.size() >= kPieceBytes) take(std::exchange(piece, {&stream, life, {}}));
     if constexpr (std::is_same_v<Event, history::Start>) life = event.life;
+    if (const auto resumption = resumptions.follow(event)) piece.resumptions.push_back(*resumption);
     piece.records.insert(piece.records.end(), record.begin(), record.end());
   });
   take(std::move(piece));

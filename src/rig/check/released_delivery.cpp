@@ -4,15 +4,34 @@
 
 namespace ranpool::rig {
 
-void DeliveryCheck::move_place(BlockId id) {
+namespace {
+
+/// The generation that the place's cursor was in.
+Generation open_generation(Ledger::Place& place) {
+  const Ledger::User& last = place.users[place.generation];
+  return place.generation + (last.is_over() || last.is_aside ? 1 : 0);
+}
+
+void pass_users_before(Ledger::Place& place, Generation generation) {
+  for (auto at = place.users.lower_bound(place.generation); at != place.users.lower_bound(generation); ++at)
+    at->second.is_passed = !at->second.is_aside;
+  place.generation = generation;
+}
+
+}  // namespace
+
+bool DeliveryCheck::move_place(BlockId id) {
   Ledger::Place& place = ledger_.place(id.user);
   const Generation generation = generation_of(id.seq);
   User& own = place.users[generation];
   if (generation < place.generation && !own.is_aside) own.is_passed = true;
-  if (generation <= place.generation) return;
-  for (auto at = place.users.lower_bound(place.generation); at->first < generation; ++at)
-    at->second.is_passed = !at->second.is_aside;
-  place.generation = generation;
+  if (generation <= place.generation) return true;
+  // An end may skip generations.
+  if (open_generation(place) == place.generation &&
+      (place.generation == 0 || place.users[place.generation].cursor > 0))
+    return false;
+  pass_users_before(place, generation);
+  return true;
 }
 
 // What the application had from there on went with its host, and is owed to it again.
@@ -23,8 +42,7 @@ void DeliveryCheck::on(const history::Rewind& rewind, NodeId node) {
   const Generation own = generation_of(id.seq);
   const Nanos until = run_.unrecorded_until(node, rewind.t);
   if (id.seq > first_seq(place.generation) + place.users[place.generation].cursor) {
-    const User& last = place.users[place.generation];
-    if (until == kLongAgo && (count_of(id.seq) > 0 || !(last.is_over() || last.is_aside)))
+    if (until == kLongAgo && (count_of(id.seq) > 0 || !move_place(id)))
       return ledger_.report(Rule::kInOrder, rewind.t, id, "a reboot moved its cursor on");
     // The application had synced more than its history had.
     place.users[own];
@@ -33,7 +51,7 @@ void DeliveryCheck::on(const history::Rewind& rewind, NodeId node) {
       if (!user.is_over() && !user.is_aside)
         skip_unrecorded(user, at->first == own ? count_of(id.seq) : user.blocks.size(), until);
     }
-    return move_place(id);
+    return pass_users_before(place, own);
   }
   place.generation = own;
   for (auto at = place.users.lower_bound(own); at != place.users.end(); ++at) {
@@ -51,10 +69,10 @@ void DeliveryCheck::on_set_aside(BlockId id, User& user, NodeId node, Nanos t) {
   const auto broke = [&](std::string_view what) { ledger_.report(Rule::kInOrder, t, id, what); };
   const Nanos until = run_.unrecorded_until(node, t);
   const Seq cursor = count_of(id.seq);
-  if (!user.is_aside && (until == kLongAgo || generation_of(id.seq) >= ledger_.place(id.user).generation)) {
+  if (!user.is_aside &&
+      (until == kLongAgo || generation_of(id.seq) >= open_generation(ledger_.place(id.user)))) {
     if (user.orphaned == kNever) broke("set aside, though it was no orphan");
-    move_place(id);
-    if (!step(user, id, id.seq).empty()) broke("set aside twice, or out of turn");
+    if (!step(user, id, id.seq, 0).empty()) broke("set aside twice, or out of turn");
     user.is_aside = true;
     return;
   }

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
+#include "history/events.h"
 #include "history/stream.h"
 #include "protocol/settings.h"
 
@@ -13,6 +15,7 @@ struct Resumption {
   /// For each of the site's carriers, how many of the application's calls still stood. Empty if the history
   /// has no such ledger.
   std::vector<std::size_t> calls;
+  std::vector<std::size_t> undone;  ///< the same, of the latest ones that were taken back
 };
 
 /// Follows an upper node's history, and finds for each start the call after which the ledger was as it found
@@ -21,11 +24,23 @@ class Resumptions {
  public:
   Resumptions(const protocol::Settings& settings, const history::Stream& stream);
 
+  /// For each event in turn. Returns something for a ledger that a life has found.
+  template <typename Event>
+  std::optional<Resumption> follow(const Event& event) {
+    if constexpr (std::is_same_v<Event, history::Noted>) {
+      if (event.is_found) return resume(event.site, event.ledger);
+      note(event.site, event.ledger);
+    } else if constexpr (requires { event.ledger; }) {
+      call(settings_.carrier_of(event.user), event.ledger);
+    }
+    return std::nullopt;
+  }
+
+ private:
   void call(CarrierId carrier, history::LedgerDigest ledger);
   void note(int site, history::LedgerDigest ledger);
   Resumption resume(int site, history::LedgerDigest ledger);
 
- private:
   struct Moment {
     std::size_t changes = 0;
     std::vector<std::size_t> calls;
@@ -35,7 +50,7 @@ class Resumptions {
     std::map<history::LedgerDigest, Moment> found;  ///< by some life. `calls` is empty until it has been so
   };
 
-  int carriers_per_site_;
+  const protocol::Settings& settings_;
   std::map<int, Site> sites_;
 };
 

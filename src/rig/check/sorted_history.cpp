@@ -103,6 +103,7 @@ void SortedHistory::sort_stream(const protocol::Settings& settings, const histor
   stream.for_each([&]<typename Event>(const Event& event, Bytes record) {
     if (mistyped.passes_over(event)) return;
     if (!in_range(settings, event)) reject_event(node);
+    [[maybe_unused]] const std::optional<Resumption> resumption = resumptions.follow(event);
     if constexpr (std::is_same_v<Event, history::Start>) {
       notes.last_acts[event.previous_life] = event.previous_last_act;
     } else if constexpr (std::is_same_v<Event, history::Late>) {
@@ -120,14 +121,12 @@ void SortedHistory::sort_stream(const protocol::Settings& settings, const histor
     } else if constexpr (std::is_same_v<Event, history::Noted>) {
       if (node.kind() != NodeKind::kUpper) reject_event(node);
       // A start with a mistyped size claims sites that there are not.
-      if (event.site >= settings.sites) return;
-      if (!event.is_found) return resumptions.note(event.site, event.ledger);
-      notes.resumptions[event.site].push_back(resumptions.resume(event.site, event.ledger));
+      if (!resumption || event.site >= settings.sites) return;
+      notes.resumptions[event.site].push_back(*resumption);
       add_to_site(event.site, record);
     } else {
       if (node.kind() != recorded_by(event)) reject_event(node);
       add(carrier_of(settings, event), record);
-      if constexpr (requires { event.ledger; }) resumptions.call(carrier_of(settings, event), event.ledger);
       ++events;
     }
   });

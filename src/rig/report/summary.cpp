@@ -61,10 +61,11 @@ void add_loss(Page& page, const Json& loss) {
                           count(loss["named"]), count(loss["unnamed"])));
   }
   if (loss["users_cut_short"] > 0) {
-    page.line(fmt::format(
-        "DATA MAY BE LOST: the application was told of gaps in {} users' last blocks. The record of "
-        "which were acknowledged went with their sites' hosts.",
-        count(loss["users_cut_short"])));
+    page.line(
+        fmt::format("A LOSS CANNOT BE RULED OUT: the application was told of gaps in {} users' last blocks. "
+                    "The record of "
+                    "which were acknowledged went with their sites' hosts.",
+                    count(loss["users_cut_short"])));
   }
   if (loss["blocks"] > 0 || loss["users_cut_short"] > 0) page.line();
 }

@@ -63,7 +63,7 @@ Ledger::Ledger(const std::string& path, std::size_t length, std::chrono::millise
       interval_(interval),
       differs_(std::move(differs)),
       waiting_(touched_batch()) {
-  // What a killed life wrote may not be on the disk yet, and the cursors are about to vouch for it.
+  // What a killed life wrote may not be on the disk yet, and the ledgers are about to vouch for it.
   require(file_ >= 0 && ftruncate(file_, static_cast<off_t>(length)) == 0 && fsync(file_) == 0, path);
   sync_folder_of(path);
   writer_ = std::jthread([this](const std::stop_token& stop) { write_batches(stop); });

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <ranpool/api/pool.h>
+
 #include <atomic>
 #include <chrono>
 #include <cstdint>
@@ -14,10 +16,9 @@ namespace witness {
 
 using Bytes = std::span<const std::uint8_t>;
 
-/// One call of the pool's. Each carries its place's next cursor, so a cursor is saved with its data or not at
-/// all.
+/// One call of the pool's. Each carries the pool's own entry, so that is saved with its data or not at all.
 struct Entry {
-  enum class Kind : std::uint16_t { kBlock, kBlockInDoubt, kGap, kEnd, kAside, kMap };
+  enum class Kind : std::uint16_t { kBlock, kRecovered, kGap, kGivenUp, kEnd, kUnsettledEnd, kNote };
   std::uint64_t checksum = 0;  ///< of the rest, and of the bytes that follow
   std::uint64_t seq = 0;
   std::uint64_t next = 0;
@@ -26,7 +27,9 @@ struct Entry {
   std::uint32_t bytes = 0;
   Kind kind = Kind::kBlock;
   std::uint16_t differs = 0;  ///< from what the device sent
-  std::uint32_t unused = 0;
+  std::uint16_t in_doubt = 0;
+  std::uint16_t may_repeat = 0;
+  ranpool::upper::Entry pools;
 };
 
 /// Visits the entries up to the first that a crash tore, and returns their length.

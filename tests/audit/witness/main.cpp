@@ -6,7 +6,6 @@
 
 #include <csignal>
 #include <cstring>
-#include <deque>
 #include <fstream>
 #include <iomanip>
 #include <iostream>
@@ -17,9 +16,8 @@
 namespace witness {
 namespace {
 
+namespace upper = ranpool::upper;
 using ranpool::Nanos;
-using ranpool::Seq;
-using ranpool::UserId;
 using ranpool::upper::DownlinkBlock;
 using Kind = Entry::Kind;
 
@@ -55,45 +53,39 @@ class Witness final : public ranpool::upper::Application {
  public:
   Witness(const ranpool::Network& network, const std::string& path, std::uint64_t seed, int sync_ms)
       : users_per_carrier_(network.users_per_carrier),
-        cursors_(network.users()),
-        aside_(network.users()),
-        ledger_(path, read_ledger(path, [&](const Entry& entry, Bytes bytes) { take_up(entry, bytes); }),
-                std::chrono::milliseconds(sync_ms), [seed](const Entry& entry, Bytes block) {
-                  return entry.kind != Kind::kMap && differs_from_sent(seed, entry, block);
-                }) {}
+        ledger_(path, read_ledger(path, [&](const Entry& entry, Bytes) { take_up(entry.pools); }),
+                std::chrono::milliseconds(sync_ms),
+                [seed](const Entry& entry, Bytes block) { return differs_from_sent(seed, entry, block); }) {}
 
-  Seq cursor(UserId user) const override { return cursors_[user]; }
-  void deliver(UserId user, Seq seq, Bytes block, Nanos now) override {
-    take(Kind::kBlock, user, seq, seq + 1, now, block);
+  // A drill has one of these at a time, and never restores its file.
+  void claim(int /*site*/) override {}
+  std::optional<std::vector<upper::Entry>> ledger(int site) override {
+    std::vector<upper::Entry> entries;
+    for (const auto& [key, entry] : found_[site]) entries.push_back(entry);
+    return entries;
   }
-  void deliver_in_doubt(UserId user, Seq seq, Bytes block, Nanos now) override {
-    take(Kind::kBlockInDoubt, user, seq, seq + 1, now, block);
+  void deliver(const upper::Block& block, const upper::Entry& entry, Nanos now) override {
+    take(Kind::kBlock, block, {}, entry, now);
   }
-  void gap(UserId user, Seq seq, Seq next, Nanos now) override { take(Kind::kGap, user, seq, next, now); }
-  void end(UserId user, Seq next, Nanos now) override {
-    const auto own = aside_[user].find(ranpool::generation_of(next) - 1);
-    take(Kind::kEnd, user, own == aside_[user].end() ? cursors_[user] : own->second, next, now);
+  void deliver_in_doubt(const upper::Block& block, const upper::Entry& entry, Nanos now) override {
+    take(Kind::kBlock, block, {.in_doubt = true}, entry, now);
   }
-  std::size_t most_aside() const override { return 100; }
-  void set_aside(UserId user, Seq seq, Seq next, Nanos now) override {
-    take(Kind::kAside, user, seq, next, now);
+  void recovered(const upper::Block& block, upper::Flags flags, const upper::Entry& entry,
+                 Nanos now) override {
+    take(Kind::kRecovered, block, flags, entry, now);
   }
-  std::vector<Seq> cursors_aside(UserId user) const override {
-    std::vector<Seq> all;
-    for (const auto& [generation, seq] : aside_[user]) all.push_back(seq);
-    return all;
+  void gap(const upper::Range& range, const upper::Entry& entry, Nanos now) override {
+    take(Kind::kGap, range, entry, now);
   }
-  std::size_t unsynced(Nanos /*now*/) override {
-    const std::size_t entries = ledger_.unsynced();
-    for (; !maps_.empty() && maps_.front().first + entries < entries_; maps_.pop_front())
-      synced_map_ = maps_.front().second;
-    return entries - maps_.size();
+  void given_up(const upper::Range& range, const upper::Entry& entry, Nanos now) override {
+    take(Kind::kGivenUp, range, entry, now);
   }
-  void save_map(Bytes record) override {
-    ledger_.append({.kind = Kind::kMap}, record);
-    maps_.emplace_back(entries_++, std::vector(record.begin(), record.end()));
+  void end(const upper::User& user, bool is_settled, const upper::Entry& entry, Nanos now) override {
+    take(is_settled ? Kind::kEnd : Kind::kUnsettledEnd, {user.place, ranpool::first_seq(user.generation)},
+         entry, now);
   }
-  Bytes synced_map() override { return synced_map_; }
+  void note(const upper::Entry& entry, Nanos now) override { take(Kind::kNote, {}, entry, now); }
+  std::size_t unsynced(Nanos /*now*/) override { return ledger_.unsynced(); }
 
   // No two slots are alike, so a wrong one on the air shows.
   std::span<const DownlinkBlock> downlink(ranpool::CarrierId carrier, ranpool::Slot slot) override {
@@ -106,38 +98,34 @@ class Witness final : public ranpool::upper::Application {
   }
 
  private:
-  void take(Kind kind, UserId user, Seq seq, Seq next, Nanos now, Bytes block = {}) {
-    const Entry entry{.seq = seq, .next = next, .now = now, .place = user, .kind = kind};
-    ledger_.append(entry, block);
-    ++entries_;
-    move_cursor(entry);
+  void take(Kind kind, const upper::Block& block, upper::Flags flags, const upper::Entry& entry, Nanos now) {
+    ledger_.append({.seq = block.seq,
+                    .now = now,
+                    .place = block.user,
+                    .kind = kind,
+                    .in_doubt = static_cast<std::uint16_t>(flags.in_doubt),
+                    .may_repeat = static_cast<std::uint16_t>(flags.may_repeat),
+                    .pools = entry},
+                   block.bytes);
   }
 
-  void take_up(const Entry& entry, Bytes bytes) {
-    if (entry.kind != Kind::kMap) return move_cursor(entry);
-    synced_map_.assign(bytes.begin(), bytes.end());
+  void take(Kind kind, const upper::Range& range, const upper::Entry& entry, Nanos now) {
+    ledger_.append({.seq = range.seq,
+                    .next = range.next,
+                    .now = now,
+                    .place = range.user,
+                    .kind = kind,
+                    .pools = entry});
   }
 
-  void move_cursor(const Entry& entry) {
-    std::map<ranpool::Generation, Seq>& aside = aside_.at(entry.place);
-    const ranpool::Generation generation = ranpool::generation_of(entry.seq);
-    if (!aside.contains(generation)) {
-      cursors_[entry.place] = entry.next;
-      if (entry.kind == Kind::kAside) aside[generation] = entry.seq;
-    } else if (entry.kind == Kind::kEnd) {
-      aside.erase(generation);
-    } else {
-      aside[generation] = entry.next;
-    }
+  void take_up(const upper::Entry& entry) {
+    auto& own = found_[static_cast<int>(entry.site)];
+    own[entry.key] = entry;
+    if (entry.is_empty()) own.erase(entry.key);
   }
 
   int users_per_carrier_;
-  std::vector<Seq> cursors_;
-  std::vector<std::map<ranpool::Generation, Seq>> aside_;
-  std::vector<std::uint8_t> synced_map_;
-  /// Those that are not synced yet, each with the count of this life's entries before it.
-  std::deque<std::pair<std::size_t, std::vector<std::uint8_t>>> maps_;
-  std::size_t entries_ = 0;
+  std::map<int, std::map<std::uint32_t, upper::Entry>> found_;
   Ledger ledger_;
   std::vector<std::uint8_t> reply_bytes_ = std::vector<std::uint8_t>(ranpool::block_bytes(4, 4));
   DownlinkBlock reply_{.first_prb = 0, .prbs = 4, .mcs = 4, .bytes = reply_bytes_};
@@ -167,22 +155,22 @@ void print(const ranpool::Network& network, const std::string& path, const std::
     files.emplace_back(folder / std::to_string(carrier)).exceptions(std::ios::failbit | std::ios::badbit);
   }
   read_ledger(path, [&](const Entry& entry, Bytes block) {
-    if (entry.kind == Kind::kMap) return;
+    if (entry.kind == Kind::kNote) return;
     std::ofstream& line = files.at(entry.place / network.users_per_carrier);
     const std::uint64_t user =
         std::uint64_t{ranpool::generation_of(entry.seq)} * network.users() + entry.place;
     line << R"({"node":"upper-0","user":)" << user << R"(,"seq":)" << ranpool::count_of(entry.seq)
          << R"(,"t_us":)" << entry.now / 1000 << R"(,"ev":)";
-    if (entry.kind == Kind::kEnd) {
-      line << R"("end")";
-    } else if (entry.kind == Kind::kAside) {
-      line << R"("aside")";
-    } else if (entry.kind == Kind::kGap) {
-      line << R"("gap","next":)" << ranpool::count_of(entry.next);
+    if (entry.kind == Kind::kEnd || entry.kind == Kind::kUnsettledEnd) {
+      line << R"("end")" << (entry.kind == Kind::kUnsettledEnd ? R"(,"unsettled":true)" : "");
+    } else if (entry.kind == Kind::kGap || entry.kind == Kind::kGivenUp) {
+      line << R"("gap","next":)" << ranpool::count_of(entry.next)
+           << (entry.kind == Kind::kGivenUp ? R"(,"given_up":true)" : "");
     } else {
-      line << R"("deliver","digest":")" << std::hex << std::setfill('0') << std::setw(16)
-           << XXH3_64bits(block.data(), block.size()) << std::dec << '"'
-           << (entry.kind == Kind::kBlockInDoubt ? R"(,"in_doubt":true)" : "")
+      line << (entry.kind == Kind::kBlock ? R"("deliver")" : R"("recovered")") << R"(,"digest":")" << std::hex
+           << std::setfill('0') << std::setw(16) << XXH3_64bits(block.data(), block.size()) << std::dec << '"'
+           << (entry.in_doubt != 0 ? R"(,"in_doubt":true)" : "")
+           << (entry.may_repeat != 0 ? R"(,"may_repeat":true)" : "")
            << (entry.differs != 0 ? R"(,"differs":true)" : "");
     }
     line << "}\n";

@@ -163,5 +163,118 @@ TEST_F(Loss, ARewindSkipsNothing) {
   EXPECT_THAT(found(), ElementsAre("in_order: a reboot moved its cursor on"));
 }
 
+/// The same as this release records it. Each call leads to a ledger with a new digest.
+class LateBlocks : public Loss {
+ protected:
+  void take(Seq seq, UserId user = 9) {
+    upper().record(history::Deliver{user, seq, digest(user, seq), millis(60), false, ++ledger});
+  }
+  void recover(Seq seq, bool in_doubt = false, bool may_repeat = false) {
+    upper().record(history::Recovered{9, seq, digest(9, seq), millis(70), in_doubt, may_repeat, ++ledger});
+  }
+  void pass(Seq seq, Seq next, bool is_given_up = false) {
+    upper().record(history::Gap{9, seq, next, millis(60), is_given_up, ++ledger});
+  }
+  void finish(bool is_settled) {
+    upper().record(history::Ending{9, 0, history::Ending::Step::kEnded, millis(60), !is_settled, ++ledger});
+  }
+  void restart_with(history::LedgerDigest found) {
+    upper().record(history::Noted{1, millis(60), true, found});
+  }
+
+  history::LedgerDigest ledger = 100;
+};
+
+TEST_F(LateBlocks, HaveArrivedButNotInOrder) {
+  forget();
+  pass(1, 2);
+  finish(false);
+  recover(2);
+  recover(1);
+  const Report report = check();
+  EXPECT_THAT(violations(report), IsEmpty());
+  EXPECT_EQ(report.json["uplink"]["delivered"], 1);
+  EXPECT_EQ(report.json["uplink"]["recovered"], 2);
+  EXPECT_EQ(report.json["uplink"]["lost"], 0);
+}
+
+TEST_F(LateBlocks, BreakTheOrderWhileTheirSiteStands) {
+  pass(1, 2);
+  take(2);
+  recover(1);
+  EXPECT_THAT(found(), ElementsAre("in_order: came out of order, though its site had it"));
+}
+
+TEST_F(LateBlocks, MayComeTwiceOnlyWithTheFlagAndNeverByDeliver) {
+  forget();
+  take(1);
+  recover(1, false, true);
+  recover(2);
+  EXPECT_THAT(found(), IsEmpty());
+  recover(1);
+  take(2);
+  EXPECT_THAT(found(), testing::UnorderedElementsAre(StartsWith("one_outcome: came twice"),
+                                                     "one_outcome: delivered twice"));
+}
+
+TEST_F(LateBlocks, NeedAnAckOrTheFlagAndTheDevicesBytes) {
+  end(13, 9, 3, End::kMissed);
+  end(14, 9, 4, End::kMissed);
+  forget();
+  take(1);
+  recover(3, true);
+  recover(4);
+  upper().record(history::Recovered{9, 2, 1, millis(70), false, false, ++ledger});
+  EXPECT_THAT(found(),
+              testing::UnorderedElementsAre("one_outcome: delivered, but never acknowledged",
+                                            "one_outcome: delivered with other bytes than the device sent"));
+}
+
+TEST_F(LateBlocks, AnUnsettledEndNamesALoss) {
+  forget();
+  kill_holders();
+  finish(false);
+  EXPECT_EQ(check().json["loss"]["named_with_every_copy_gone"], 2);
+}
+
+TEST_F(LateBlocks, ASettledEndOrAGiveUpNamesNoneButAPageDoes) {
+  forget();
+  kill_holders();
+  pass(1, 2, true);
+  finish(true);
+  EXPECT_THAT(found(), Contains(kSilent).Times(2));
+  facts.counters["runs_in_doubt"] = 1;
+  EXPECT_EQ(check().json["loss"]["named_with_every_copy_gone"], 2);
+}
+
+TEST_F(LateBlocks, WhatAStartDoesNotFindIsOwedAgainAndWhatItFindsIsNot) {
+  for (const Slot count : {0, 1}) {
+    save(20 + count, 12, count);
+    ack(20 + count, 12, count);
+  }
+  forget();
+  take(1);
+  take(0, 12);
+  const history::LedgerDigest synced = ledger;
+  take(1, 12);
+  finish(false);
+  recover(2);
+  restart_with(synced);
+  EXPECT_THAT(found(), Contains(kSilent).Times(2));
+  take(1, 12);
+  take(2);
+  finish(true);
+  EXPECT_THAT(found(), IsEmpty());
+  restart_with(ledger);
+  take(1, 12);
+  EXPECT_THAT(found(), Contains("one_outcome: delivered twice"));
+}
+
+TEST_F(LateBlocks, ALedgerThatTheHistoryLacksSkipsNothing) {
+  restart_with(7);
+  take(2);
+  EXPECT_THAT(found(), Contains("in_order: delivered while an earlier block was missing"));
+}
+
 }  // namespace
 }  // namespace ranpool::rig

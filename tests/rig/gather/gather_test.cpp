@@ -360,7 +360,7 @@ class Blackout : public GatherTest {
     EXPECT_THAT(violations(report),
                 ElementsAre(testing::StartsWith("two_copies: named as lost, and its ACK")));
     EXPECT_EQ(report.json["loss"]["users_cut_short"], 1);
-    EXPECT_THAT(report.summary(), testing::StartsWith("DATA MAY BE LOST"));
+    EXPECT_THAT(report.summary(), testing::StartsWith("A LOSS CANNOT BE RULED OUT"));
   }
 };
 

@@ -45,7 +45,7 @@ function addVerdict(grid, { name, report }) {
       `${loss.sites.length} sites, were not delivered. The application was told of ${whole(loss.named)}.`);
   }
   if (loss?.users_cut_short > 0 && isComplete(report)) {
-    add(card, "p", "verdict bad", `Data may be lost: the application was told of gaps in ${whole(loss.users_cut_short)} users' ` +
+    add(card, "p", "verdict bad", `A loss cannot be ruled out: the application was told of gaps in ${whole(loss.users_cut_short)} users' ` +
       "last blocks. The record of which were acknowledged went with their sites' hosts.");
   }
   add(card, "h1", "", name);

@@ -1,0 +1,340 @@
+#include "api/durable_application.h"
+
+#include <gmock/gmock.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstring>
+#include <fstream>
+#include <numeric>
+#include <thread>
+
+#include "base/random.h"
+#include "durable/frames.h"
+#include "support/temp_dir.h"
+
+namespace ranpool {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+using Image = std::vector<std::uint8_t>;
+
+Image block_of(Seq seq) { return Image(9 + seq * 37 % 700, static_cast<std::uint8_t>(seq)); }
+
+/// A ledger of one entry, which counts the blocks.
+upper::Entry entry_after(Seq blocks) {
+  upper::Entry entry{0, 0, {1}};
+  std::memcpy(&entry.value[8], &blocks, sizeof blocks);
+  return entry;
+}
+
+/// Its state is how many blocks it has had, and it takes only the right next one.
+class Counter final : public Receiver {
+ public:
+  void restore(Bytes saved) override {
+    blocks = 0;
+    if (!saved.empty()) std::memcpy(&blocks, saved.data(), sizeof blocks);
+    restored = blocks;
+  }
+  void take(const Record& record) override {
+    if (record.number != blocks || record.block.seq != blocks ||
+        !std::ranges::equal(record.block.bytes, block_of(blocks)))
+      throw std::logic_error("not the next block");
+    ++blocks;
+  }
+  Image checkpoint() override {
+    const Bytes bytes = durable::bytes_of(blocks);
+    return {bytes.begin(), bytes.end()};
+  }
+
+  Seq blocks = 0;
+  Seq restored = 0;
+};
+
+std::vector<upper::Entry> start(upper::Application& application, int site = 0) {
+  application.claim(site);
+  while (true) {
+    if (const auto entries = application.ledger(site)) return *entries;
+    std::this_thread::yield();
+  }
+}
+
+void sync(upper::Application& application) {
+  while (application.unsynced(0) > 0) std::this_thread::yield();
+}
+
+/// Plays the pool, which goes on from the ledger.
+struct Life {
+  explicit Life(const fs::path& folder, const DurableOptions& options = {})
+      : application(folder, counter, options) {
+    for (const upper::Entry& entry : start(application)) std::memcpy(&next, &entry.value[8], sizeof next);
+    if (counter.blocks != next) throw std::logic_error("the ledger and the receiver differ");
+  }
+  void send(int count) {
+    for (; count > 0; --count, ++next) {
+      const Image bytes = block_of(next);
+      application.deliver({.seq = next, .bytes = bytes}, entry_after(next + 1), 0);
+    }
+  }
+  void save(int count) {
+    send(count);
+    sync(application);
+  }
+
+  Counter counter;
+  DurableApplication application;
+  Seq next = 0;
+};
+
+class Durable : public testing::Test {
+ protected:
+  fs::path log() const {
+    for (const fs::path& file : fs::directory_iterator(folder)) {
+      if (file.extension() == ".log") return file;
+    }
+    return {};
+  }
+  Image read() const {
+    std::ifstream file(log(), std::ios::binary);
+    return {std::istreambuf_iterator(file), {}};
+  }
+  static void write(const fs::path& path, const Image& image) {
+    std::ofstream(path, std::ios::binary)
+        .write(reinterpret_cast<const char*>(image.data()), std::ssize(image));
+  }
+  /// How many blocks a start finds in this log.
+  Seq blocks_in(const Image& image) const {
+    write(log(), image);
+    return Life(folder).next;
+  }
+
+  TempDir temporary;
+  fs::path folder = temporary.path() / "log";
+};
+
+TEST_F(Durable, ReplaysWhatCameAfterTheLastCheckpoint) {
+  {
+    Life first(folder);
+    first.send(3);
+    first.application.finish();
+    EXPECT_EQ(first.counter.blocks, 3);
+  }
+  Life(folder).save(4);
+  const Life third(folder);
+  EXPECT_EQ(third.counter.restored, 3);
+  EXPECT_EQ(third.next, 7);
+}
+
+TEST_F(Durable, PassesOnEveryKindOfCallAndKeepsEachSitesLatestEntries) {
+  struct Keeper final : Receiver {
+    void restore(Bytes /*saved*/) override {}
+    void take(const Record& record) override { records.push_back(record); }
+    Image checkpoint() override { return {}; }
+    std::vector<Record> records;
+  } keeper;
+  const Image bytes(16);
+  const upper::Block block{5, 6, bytes, 7, 8.5F, 9, 10};
+  {
+    DurableApplication first(folder, keeper);
+    start(first);
+    first.deliver_in_doubt(block, {1, 0, {1}}, 0);
+    first.recovered(block, {.may_repeat = true}, {1, 1, {2}}, 0);
+    first.note({1, 0, {}}, 0);
+    first.gap({5, 1, 3}, {1, 1, {3}}, 0);
+    first.given_up({5, 3, 4}, {2, 1, {4}}, 0);
+    first.end({5, 2}, true, {2, 4, {5}}, 0);
+    sync(first);
+  }
+  keeper.records.clear();
+  DurableApplication second(folder, keeper);
+  EXPECT_THAT(start(second, 1), ElementsAre(upper::Entry{1, 1, {3}}));
+  EXPECT_THAT(start(second, 2), ElementsAre(upper::Entry{2, 1, {4}}, upper::Entry{2, 4, {5}}));
+  using enum Record::Kind;
+  using testing::_;
+  using testing::FieldsAre;
+  const auto whole = FieldsAre(5, 6, testing::SizeIs(16), 7, 8.5F, 9, 10);
+  const auto at = [](Seq seq) { return FieldsAre(5, seq, testing::IsEmpty(), _, _, _, _); };
+  ASSERT_EQ(keeper.records.size(), 5);
+  const auto is = [&](int index, const auto& matcher) {
+    return testing::Value(keeper.records[index], matcher);
+  };
+  EXPECT_TRUE(is(0, FieldsAre(kDeliverInDoubt, 0, whole, upper::Flags{}, _, _)));
+  EXPECT_TRUE(is(1, FieldsAre(kRecovered, 1, whole, upper::Flags{.may_repeat = true}, _, _)));
+  EXPECT_TRUE(is(2, FieldsAre(kGap, 2, at(1), _, 3, _)));
+  EXPECT_TRUE(is(3, FieldsAre(kGivenUp, 3, at(3), _, 4, _)));
+  EXPECT_TRUE(is(4, FieldsAre(kEnd, 4, at(first_seq(2)), _, _, true)));
+}
+
+TEST_F(Durable, CompactsItsLog) {
+  {
+    Life life(folder, {.checkpoint_bytes = 10'000});
+    for (int batch = 0; batch < 100; ++batch) life.save(5);
+  }
+  EXPECT_LT(fs::file_size(log()), 15'000);
+  EXPECT_EQ(Life(folder).next, 500);
+  EXPECT_EQ(std::distance(fs::directory_iterator(folder), {}), 2);
+}
+
+TEST_F(Durable, HasAllThatItCalledSyncedAfterAKillAtAnyMoment) {
+  auto& synced = *static_cast<std::atomic<Seq>*>(
+      mmap(nullptr, sizeof(Seq), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+  Random random(1);
+  for (int kill = 0; kill < 60; ++kill) {
+    const Seq before = synced;
+    const pid_t child = fork();
+    if (child == 0) {
+      try {
+        Life life(folder, {.checkpoint_bytes = 20'000});
+        if (life.next < before) _exit(1);
+        while (true) {
+          life.send(3);
+          synced = life.next - life.application.unsynced(0);
+          std::this_thread::sleep_for(std::chrono::microseconds(50));
+        }
+      } catch (...) {
+        _exit(2);
+      }
+    }
+    // Every third dies as it starts.
+    int status = 0;
+    while (kill % 3 != 0 && synced <= before) ASSERT_EQ(waitpid(child, &status, WNOHANG), 0) << status;
+    std::this_thread::sleep_for(std::chrono::microseconds(static_cast<int>(random.uniform() * 5000)));
+    ::kill(child, SIGKILL);
+    waitpid(child, &status, 0);
+    ASSERT_TRUE(WIFSIGNALED(status)) << WEXITSTATUS(status);
+  }
+  EXPECT_GE(Life(folder).next, synced);
+  EXPECT_GE(synced, 40);
+}
+
+TEST_F(Durable, TakesATornTailForNoDamage) {
+  Image before;
+  {
+    Life life(folder);
+    life.save(2);
+    before = read();
+    life.save(12);
+  }
+  // The power goes before the second batch is synced, and with it the first one's seal.
+  Image whole = read();
+  whole.resize(whole.size() - sizeof(durable::FrameHead));
+  const std::size_t synced = before.size() - sizeof(durable::FrameHead);
+  std::set<Seq> found;
+  for (std::size_t at = synced; at < whole.size(); at += 61) {
+    Image holed = whole;
+    std::fill_n(&holed[at], std::min<std::size_t>(512, whole.size() - at), 0xA5);
+    found.insert(blocks_in(holed));
+    found.insert(blocks_in({whole.begin(), whole.begin() + static_cast<std::ptrdiff_t>(at)}));
+  }
+  found.insert(blocks_in(whole));
+  std::vector<Seq> all(13);
+  std::iota(all.begin(), all.end(), 2);
+  EXPECT_THAT(found, testing::ElementsAreArray(all));
+}
+
+TEST_F(Durable, RefusesALogInWhichAnySyncedByteHasChangedAndLeavesItAlone) {
+  {
+    Life life(folder);
+    life.save(2);
+    life.save(1);
+  }
+  const Image whole = read();
+  std::size_t refused = 0;
+  for (std::size_t at = 0; at < whole.size() - sizeof(durable::FrameHead); ++at) {
+    Image changed = whole;
+    changed[at] ^= 4;
+    try {
+      // Only padding may change unseen.
+      EXPECT_EQ(durable::read_frames(changed).size(), 4) << at;
+    } catch (const InputError&) {
+      ++refused;
+    }
+  }
+  EXPECT_GT(refused, whole.size() - sizeof(durable::FrameHead) - 24);
+  Image changed = whole;
+  changed[whole.size() - 60] ^= 1;
+  EXPECT_THAT([&] { blocks_in(changed); }, ThrowsMessage<InputError>(testing::AllOf(
+                                               HasSubstr("1.log is damaged"), HasSubstr("was synced"))));
+  EXPECT_EQ(read(), changed);
+  EXPECT_THAT([&] { blocks_in({}); }, ThrowsMessage<InputError>(HasSubstr("cut short")));
+  EXPECT_EQ(blocks_in(whole), 3);
+}
+
+TEST_F(Durable, CallsNothingSyncedOnceAnotherHasClaimedIt) {
+  Life old(folder);
+  old.save(2);
+  Life replacement(folder);
+  EXPECT_THAT([&] { old.save(5); }, ThrowsMessage<ReplacedError>(HasSubstr("claimed by another")));
+  replacement.save(1);
+  EXPECT_EQ(Life(folder).next, 3);
+}
+
+TEST_F(Durable, GivesALaterClaimantAllThatARunningOneCalledSynced) {
+  auto old = std::make_unique<Life>(folder, DurableOptions{.checkpoint_bytes = 3000});
+  for (int round = 0; round < 40; ++round) {
+    Seq synced = 0;
+    std::jthread running([&] {
+      try {
+        while (true) {
+          old->save(2);
+          synced = old->next;
+        }
+      } catch (const ReplacedError&) {
+        return;
+      }
+    });
+    std::this_thread::sleep_for(std::chrono::microseconds(100 * round));
+    auto next = std::make_unique<Life>(folder, DurableOptions{.checkpoint_bytes = 3000});
+    running.join();
+    ASSERT_GE(next->next, synced);
+    old = std::move(next);
+  }
+}
+
+TEST_F(Durable, CallsNothingSyncedOnceItsFolderIsRestored) {
+  const fs::path backup = temporary.path() / "backup";
+  for (const bool is_in_place : {false, true}) {
+    Life life(folder);
+    life.save(1);
+    const Seq saved = life.next;
+    fs::remove_all(backup);
+    fs::copy(folder, backup);
+    life.save(1);
+    if (!is_in_place) fs::remove_all(folder);
+    fs::copy(backup, folder, fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+    EXPECT_THAT([&] { life.save(1); }, ThrowsMessage<ReplacedError>(HasSubstr("restored")));
+    EXPECT_EQ(Life(folder).next, saved);
+  }
+}
+
+TEST_F(Durable, HandsThePoolWhatTheReceiverThrows) {
+  Life life(folder);
+  life.next = 5;
+  life.send(1);
+  EXPECT_THROW(life.application.finish(), std::logic_error);
+  EXPECT_THROW(life.application.unsynced(0), std::logic_error);
+}
+
+TEST_F(Durable, ImportsCursorsOnce) {
+  const Network network{.sites = 2, .carriers_per_site = 1, .users_per_carrier = 2, .epoch = 7};
+  const std::vector<upper::StoredCursor> cursors{{0, 4}, {1, 0}, {2, first_seq(1)}, {2, 9}, {3, 1}};
+  const std::vector<upper::StoredCursor> stranger{{4, 0}};
+  EXPECT_THAT([&] { DurableApplication::import(folder, network, stranger, {}); },
+              ThrowsMessage<InputError>(HasSubstr("has 4 places")));
+  DurableApplication::import(folder, network, cursors, durable::bytes_of(Seq{4}));
+  EXPECT_THAT([&] { DurableApplication::import(folder, network, cursors, {}); },
+              ThrowsMessage<InputError>(HasSubstr("has a log already")));
+  Counter counter;
+  DurableApplication application(folder, counter);
+  EXPECT_THAT(start(application, 1), testing::UnorderedElementsAreArray(
+                                         upper::imported_ledger(7, 1, std::span(cursors).subspan(2))));
+  EXPECT_EQ(counter.restored, 4);
+}
+
+}  // namespace
+}  // namespace ranpool

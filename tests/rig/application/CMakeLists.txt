@@ -1,0 +1,1 @@
+ranpool_test(application ONE_THREAD ranpool::application ranpool::sim)
