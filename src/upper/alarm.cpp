@@ -83,9 +83,9 @@ bool Alarm::judge(const Census::Answers& answers) {
   protocol::Spread no_witnesses(context_.settings);
   for (int server = 0; server < context_.settings.servers; ++server) {
     const BootTag boot = ledger_.roll()[server];
-    if (boot != 0 && answers.boots[server] != boot) harmed.add(NodeId::server(server));
-    if ((boot != 0 && answers.boots[server] != boot) || answers.holds_earlier_runs[server])
-      no_witnesses.add(NodeId::server(server));
+    const bool is_harmed = boots_.may_hold(server, boot) && answers.boots[server] != boot;
+    if (is_harmed) harmed.add(NodeId::server(server));
+    if (is_harmed || answers.holds_earlier_runs[server]) no_witnesses.add(NodeId::server(server));
   }
   if (missing_.get() > 0) judge_missing(answers);
   const bool has_moved =
@@ -103,7 +103,8 @@ Alarm::Unwitnessed Alarm::unwitnessed() const {
   for (int index = 0; index < context_.settings.servers; ++index) {
     const BootTag boot = ledger_.roll()[index];
     const bool has_restarted = boots_.of(index) != 0 && boots_.of(index) != boot;
-    if (boot == 0 || (!has_restarted && boots_.silence_of(index) <= kSilentServer)) continue;
+    if (!boots_.may_hold(index, boot) || (!has_restarted && boots_.silence_of(index) <= kSilentServer))
+      continue;
     (has_restarted ? servers.restarted : servers.silent).push_back(NodeId::server(index));
     spread.add(NodeId::server(index));
   }

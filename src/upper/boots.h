@@ -15,7 +15,9 @@ class Boots {
   explicit Boots(protocol::Context& context)
       : known_(context.host.known_map()), servers_(context.settings.servers) {}
 
-  static BootTag tag_of(Boot boot) { return std::max(static_cast<BootTag>(boot ^ boot >> 32), 1U); }
+  static BootTag tag_of(Boot boot) {
+    return std::max(static_cast<BootTag>(boot ^ boot >> 32), kUnknownBoot + 1);
+  }
 
   void on_heard(NodeId server, Boot boot) {
     Server& its = servers_[server.index()];
@@ -29,8 +31,12 @@ class Boots {
       return;
     members_ = known_.members();
     for (int index = 0; index < std::ssize(servers_); ++index) {
-      const bool is_idle = members_.of(NodeId::server(index)).is_idle();
-      if (std::exchange(servers_[index].is_idle, is_idle) != is_idle) ++changes_;
+      const node::Members::Term term = members_.of(NodeId::server(index));
+      Server& its = servers_[index];
+      if (std::exchange(its.is_idle, term.is_idle()) == term.is_idle()) continue;
+      ++changes_;
+      its.drained = term.is_drained && silence_of(index) <= kInTouch ? its.boot : 0;
+      if (!its.is_idle) its.called = now_;
     }
   }
 
@@ -44,15 +50,32 @@ class Boots {
   bool is_idle(int server) const { return servers_[server].is_idle; }
   /// In slots. A server that serves greets each upper node every 50 ms.
   Slot silence_of(int server) const { return now_ - servers_[server].heard; }
+  /// The boot that the map's word on its drain is about, or 0 if this node cannot tell.
+  BootTag drained_in(int server) const { return servers_[server].drained; }
+  /// Of a server that has been called back: its boot, kUnknownBoot, or kDrained while it may yet be heard in
+  /// time.
+  BootTag returned_in(int server) const {
+    const Server& its = servers_[server];
+    if (now_ - its.called > kInTouch) return kUnknownBoot;
+    return its.heard >= its.called && its.boot != 0 ? its.boot : kDrained;
+  }
+  /// Whether a block may rest on the server that a roll has with this boot.
+  bool may_hold(int server, BootTag boot) const {
+    return boot != 0 && !(boot == kDrained && is_idle(server));
+  }
   bool has_heard_all() const {
     return std::ranges::all_of(servers_, [](const Server& its) { return its.is_idle || its.boot != 0; });
   }
 
  private:
+  /// Too short for a server to restart, serve and drain or restart again unheard.
+  static constexpr Slot kInTouch = slot_at(millis(500));
   struct Server {
     BootTag boot = 0;
     bool is_idle = false;
     Slot heard = 0;
+    BootTag drained = 0;
+    Slot called = slot_at(kLongAgo);
   };
 
   const node::KnownMap& known_;

@@ -35,6 +35,10 @@ struct Run {
 
 /// A server's boot as a roll has it. 0 is a server that the site may not use.
 using BootTag = std::uint32_t;
+/// In place of a boot: the server has drained, and so handed on all that it held.
+inline constexpr BootTag kDrained = 1;
+/// It has been called back since, and may have served and restarted unheard.
+inline constexpr BootTag kUnknownBoot = 2;
 
 /// Some servers of the roll, from `first` on.
 struct RollPart {

@@ -20,6 +20,25 @@ void RollCall::draw() {
   unsaved_[++number_] = std::move(drawn);
 }
 
+void RollCall::follow_drains() {
+  if (std::exchange(followed_, boots_.changes()) == boots_.changes() && !awaits_return_) return;
+  awaits_return_ = false;
+  std::vector<BootTag> roll = ledger_.roll();
+  for (int server = 0; server < std::ssize(roll); ++server) {
+    BootTag& boot = roll[server];
+    if (boots_.is_idle(server)) {
+      if (boot != 0 && boot == boots_.drained_in(server)) boot = kDrained;
+    } else if (boot == kDrained) {
+      boot = boots_.returned_in(server);
+      awaits_return_ |= boot == kDrained;
+    } else if (boot == 0) {
+      // Another's drain may hand it blocks.
+      boot = boots_.of(server);
+    }
+  }
+  ledger_.set_roll(roll);
+}
+
 void RollCall::on_run(bool is_clean) {
   unsaved_.clear();
   draw();

@@ -21,6 +21,9 @@ class RollCall {
   /// For each of the run's notices. The echo counts only if the site's earlier runs are settled, since they
   /// share the roll.
   void on_echo(const protocol::RollEcho& echo, bool are_earlier_settled, protocol::RunOutbox& outbox);
+  /// Once a slot while a run is unsettled. A drain harms no block, so it needs no echo, and a rolling restart
+  /// pages for no site that is off.
+  void follow_drains();
 
  private:
   void draw();
@@ -30,6 +33,8 @@ class RollCall {
   Ledger& ledger_;
   const Boots& boots_;
   std::uint64_t changes_ = 0;
+  std::uint64_t followed_ = UINT64_MAX;
+  bool awaits_return_ = false;
   std::uint32_t number_ = 0;
   std::map<std::uint32_t, std::vector<BootTag>> unsaved_;  ///< by number
   std::vector<std::uint8_t> members_;                      ///< of the last, as in protocol::Roll

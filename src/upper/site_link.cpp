@@ -231,6 +231,8 @@ void SiteLink::follow_store() {
 
 void SiteLink::tick(std::int64_t& questions) {
   watch_removal();
+  const Run* present = ledger_.run(ledger_.head().present);
+  if (!alarm_.are_earlier_settled() || (present != nullptr && !present->is_settled)) roll_.follow_drains();
   alarm_.tick(silence(), questions);
   places_.disown_rivalled(heard_);
   // Sites take turns.

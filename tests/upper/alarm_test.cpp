@@ -40,6 +40,27 @@ TEST_F(Alarm, NorDoesOneAfterARollingRestart) {
   EXPECT_EQ(counter(Counter::runs_in_doubt), 0);
 }
 
+TEST_F(Alarm, NorDoDrainsWhileASiteIsOffButTheyHideNoCrash) {
+  reports = false;
+  node::Members members;
+  const auto restart_drained = [&](int server) {
+    for (const bool is_drained : {true, false}) {
+      members.terms[NodeId::server(server)].is_drained = is_drained;
+      ++members.version;
+      stage.host(kUpper).known_map().learn(members);
+      pass(millis(1));
+      if (is_drained) restart({server});
+    }
+  };
+  for (const int server : {0, 1, 2, 0}) restart_drained(server);
+  pass(kLongEnoughToPage);
+  EXPECT_EQ(counter(Counter::runs_in_doubt), 0);
+  restart({0, 1});
+  for (const int server : {0, 1}) restart_drained(server);
+  pass(millis(20));
+  EXPECT_EQ(counter(Counter::runs_in_doubt), 1);
+}
+
 TEST_F(Alarm, NorDoesASealedSiteWhateverRestarts) {
   say(protocol::Seal{upper_boot});
   reports = false;
@@ -97,7 +118,8 @@ TEST_F(Alarm, AMarkedGapIsMissingWhileAServerIsSilentAndLostOnlyAfterwards) {
   EXPECT_EQ(counter(Counter::lost_blocks), 0);
   servers[2].is_up = true;
   release_of(kFirstRun, 1, 2, 1);
-  EXPECT_THAT(stage.application.late, ElementsAre(FieldsAre(FieldsAre(kUser, 1, testing::_), Flags{})));
+  EXPECT_THAT(stage.application.late,
+              ElementsAre(FieldsAre(FieldsAre(kUser, 1, testing::_), Flags{}, kFirstRun)));
   pass(millis(50));
   EXPECT_EQ(counter(Counter::missing_blocks), 0);
   EXPECT_EQ(counter(Counter::lost_blocks), 2);

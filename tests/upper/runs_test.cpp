@@ -16,7 +16,7 @@ constexpr Flags kInDoubt{.in_doubt = true};
 using Runs = PlayedPool;
 
 auto is_late(Seq seq, const fake::Block& bytes, Flags flags) {
-  return FieldsAre(FieldsAre(kUser, seq, bytes), flags);
+  return FieldsAre(FieldsAre(kUser, seq, bytes), flags, testing::_);
 }
 
 TEST_F(Runs, NothingIsFreedOrCalledSafeBeforeItsSync) {
