@@ -21,9 +21,10 @@
 - `clock_steps` waits until each node is up, and counts a start's time beyond 0.3 s as a stall. Its measured window begins when the first metrics have been read.
 - Prometheus starts before the pool, at normal priority, and is then told what to scrape.
 - `PollingShards` sets its pool up again with twice the notice until all nodes are up before the traffic. It also waits for the restarted server.
+- Three tests that allow no late slot stretch time three times as much under ThreadSanitizer: `Scrapes…`, and `launch.RunTest.KeepsThePromises…` and `DamagedAndMisrouted…`. At a load average of 60 they failed 6 plays of 9, and then none of 10. The first two fell behind at the same burst of large blocks, for want of CPU.
 
 **Test.** Those, beside the same loops. The drill passed seven plays of seven, the other tests passed one play each, and Prometheus's took 37 s.
 
-**Cost.** None on a quiet host.
+**Cost.** About 50 s more for each of those three under ThreadSanitizer, and otherwise none on a quiet host.
 
 **Left.** The drill's traffic ends at a set time, so on a loaded host its last episodes may have none. Other tests of pools started by hand still give their nodes 3 s to start.

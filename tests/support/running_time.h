@@ -5,6 +5,14 @@
 
 namespace ranpool::test {
 
+/// For a small pool on two CPUs that must have no late slot. Under ThreadSanitizer its bursts of large blocks
+/// would take nearly all of both at the usual stretch.
+#ifdef __SANITIZE_THREAD__
+inline constexpr int kOnTimeScale = 300;
+#else
+inline constexpr int kOnTimeScale = 100;
+#endif
+
 /// Sleeps until this air time, and on for as long as the host stood still meanwhile. A pool that must have
 /// drained by then so gets the same time to run on any host.
 inline void let_run_until(const live::Timebase& timebase, Nanos time) {

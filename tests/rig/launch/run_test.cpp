@@ -67,7 +67,7 @@ class RunTest : public testing::Test {
 
   /// For a test that wants exit status 0. In so short a run that allows no late slot, so time is stretched
   /// until a host's stalls of some tens of milliseconds make none.
-  Child::Command play_on_time(const std::string& keys, int time_scale = 100) const {
+  Child::Command play_on_time(const std::string& keys, int time_scale = test::kOnTimeScale) const {
     Child::Command run = play(keys);
     run.arguments.insert(run.arguments.end(), {"--set", "time_scale=" + std::to_string(time_scale)});
     return run;
@@ -182,7 +182,7 @@ TEST_F(RunTest, DamagedAndMisroutedDatagramsAreCountedAndDropped) {
   EXPECT_EQ(
       status_of(play_on_time("duration_s: 0.1, events: [{at_s: 0.01, do: impair, links: all, loss: 0.01, "
                              "corrupt: 0.02, misroute: 0.02, duplicate: 0.02, jitter_us: 100}]",
-                             200)),
+                             2 * test::kOnTimeScale)),
       0);
   expect_safe();
   EXPECT_GT(read_run_facts(out).counter(Counter::rejected_datagrams), 10);

@@ -3,6 +3,7 @@
 #include <regex>
 
 #include "rig/operate/operator.h"
+#include "support/running_time.h"
 
 namespace ranpool::rig {
 namespace {
@@ -33,7 +34,8 @@ TEST_F(PrometheusTest, ScrapesARunAndAgreesWithItsReport) {
       << text("prometheus.log");
   // Loss, so that no total that is compared is zero. The rig must be on time for that to be excused, so time
   // is stretched past a host's stalls.
-  Child ranpool(command({"ranpool", "run", scenario, "--out", path("out"), "--set", "time_scale=100", "--set",
+  Child ranpool(command({"ranpool", "run", scenario, "--out", path("out"), "--set",
+                         "time_scale=" + std::to_string(test::kOnTimeScale), "--set",
                          "events=[{at_s: 0.02, do: impair, loss: 0.05, corrupt: 0.01, for_s: 0.05}]",
                          "--metrics", "0", "--metrics-wait", "60"},
                         "run.log"));
