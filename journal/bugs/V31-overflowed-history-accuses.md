@@ -12,7 +12,7 @@ The summary and the page listed them, and `compare` said NO five times. `capacit
 **Fix.** In such a report every promise and every finding is `null`. The summary, the page and `compare` say that there is no verdict, and the first two name the nodes that lost most.
 `capacity` calls the trial unknown, says that its answer is a lower bound, and exits with 3. An older `report.json` keeps its claims until `check` writes it again.
 
-**Test.** `check.Promises.LostEventsAccuseNobody`, and `ClaimsNothingOfAHistoryThatOverflowed` of `check.Page` and `check.Compare`. `faults.capacity_does_not_judge_a_trial_whose_history_overflowed` stops its launcher for 5 s.
+**Test.** `check.Promises.LostEventsAccuseNobody`, and `ClaimsNothingOfAHistoryThatOverflowed` of `check.Page` and `check.Compare`. Since [H80](H80-no-verdict-on-a-stalling-host.md), a launcher that is stopped for 5 s loses no event.
 
 **Cost.** Such a run has no charts, nor has a comparison with it.
 

@@ -8,7 +8,7 @@ namespace {
 constexpr live::WallNanos kInterval = live::kWallSecond / 50;
 constexpr std::chrono::minutes kQuiet(1);
 // A site of four carriers that is refused everything records 10 MB/s, so this is 6 s of 36 of them.
-// Beyond it, the rings overflow.
+// Beyond it, the nodes wait.
 constexpr std::size_t kMostTakenBytes = std::size_t{2} << 30;
 
 }  // namespace
@@ -28,6 +28,7 @@ Archivist::Archivist(const NodeMemory& memory, const std::vector<NodeId>& nodes,
     for (; !stop_; live::sleep_for(kInterval)) move_all();
   });
   if (limits_) return;
+  for (const NodeId node : nodes) memory.ring(node).set_lossless(true);
   taker_ = std::async(std::launch::async, [this] {
     for (; !stop_; live::sleep_for(kInterval)) {
       if (taken_bytes_ < kMostTakenBytes) take_all();

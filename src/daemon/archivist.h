@@ -27,6 +27,7 @@ class Archivist {
   };
 
   /// Without limits it keeps everything, in memory while the disk stalls, and gives up at the first failure.
+  /// A node whose ring is full then waits for it.
   Archivist(const NodeMemory& memory, const std::vector<NodeId>& nodes, const std::filesystem::path& run_dir,
             std::optional<Limits> limits = {});
   ~Archivist() {

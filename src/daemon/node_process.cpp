@@ -207,7 +207,9 @@ live::Timebase NodeProcess::wait_for_start(const Runtime& runtime) {
   const Life life = memory_.ring(nodes_.front()).life();
   control.ready = life;
   while (options_.supervised && memory_.epoch() == 0 && !stop_) live::sleep_for(kGatePoll);
-  const live::Timebase timebase(options_.supervised ? memory_.epoch().load() : book_.epoch, book_.time_scale);
+  const live::Instant now = live::read_clocks();
+  const live::Timebase timebase(
+      options_.supervised ? memory_.epoch() + now.wall - now.monotonic : book_.epoch, book_.time_scale);
   node::Sealer sealer(keys_);
   const auto wait_left = [&] {
     // The pool has begun, whatever this host's clock says, and will tell the time.

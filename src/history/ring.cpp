@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <atomic>
 #include <bit>
+#include <chrono>
+#include <thread>
 
 #include "history/format.h"
 
@@ -11,6 +13,9 @@ namespace {
 
 constexpr std::size_t kPageBytes = 4096;
 constexpr std::size_t kMaxCapacity = std::size_t{1} << 30;
+constexpr std::chrono::milliseconds kBetweenLooks(1);
+/// Counted and not timed, so that a host that stands still uses up none.
+constexpr int kMostLooks = 60'000;
 constexpr auto kRelaxed = std::memory_order_relaxed;
 
 /// The first number at or above `base` that ends in these 32 bits.
@@ -32,6 +37,7 @@ struct Ring::Shared {
   std::atomic<Life> previous_life;
   std::atomic<std::uint64_t> life_began;        ///< bytes written before the newest life
   alignas(64) std::atomic<std::uint64_t> tail;  ///< bytes that are in the file
+  std::atomic<bool> lossless;
 };
 
 std::size_t Ring::bytes_for(std::size_t capacity) {
@@ -53,6 +59,8 @@ bool Ring::is_drained() const {
   return widen(tail, shared_->commit) == tail;
 }
 Nanos Ring::last_act() const { return life() == 0 ? kLongAgo : shared_->last_act.load(kRelaxed); }
+
+void Ring::set_lossless(bool lossless) { shared_->lossless = lossless; }
 
 RingRecorder::RingRecorder(Ring ring, Life life) : ring_(ring) {
   // Reading a page of shared memory maps it for writing too.
@@ -77,10 +85,21 @@ void RingRecorder::set_last_act(Nanos time) { ring_.shared_->last_act.store(time
 
 void RingRecorder::append(Bytes record) { put(record, 1); }
 
+void RingRecorder::find_room(std::size_t bytes) {
+  Ring::Shared& shared = *ring_.shared_;
+  for (int looks = 0;; ++looks) {
+    limit_ = shared.tail.load(std::memory_order_acquire) + ring_.data_.size();
+    if (head_ + bytes <= limit_ || !shared.lossless) return;
+    // The drain has gone, and an outside program outlives it.
+    if (looks == kMostLooks) shared.lossless = false;
+    std::this_thread::sleep_for(kBetweenLooks);
+  }
+}
+
 void RingRecorder::put(Bytes record, std::uint64_t events) {
   Ring::Shared& shared = *ring_.shared_;
   const MutableBytes data = ring_.data_;
-  if (head_ + record.size() > limit_) limit_ = shared.tail.load(std::memory_order_acquire) + data.size();
+  if (head_ + record.size() > limit_) find_room(record.size());
   if (head_ + record.size() > limit_) {
     shared.lost.fetch_add(1, kRelaxed);
   } else {

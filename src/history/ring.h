@@ -29,6 +29,9 @@ class Ring {
   bool is_drained() const;
   /// Of the newest life, in true air time; kLongAgo if there was none.
   Nanos last_act() const;
+  /// Whether the node waits for room, for up to a minute, instead of losing events. That is for a run that
+  /// is played to be judged, whose drain is sure to come back.
+  void set_lossless(bool lossless);
 
  private:
   friend class RingRecorder;
@@ -39,8 +42,8 @@ class Ring {
   MutableBytes data_;
 };
 
-/// One life's end of the ring. It touches every page at the start, and after that never blocks: an event that
-/// does not fit is counted as lost, and the check then refuses to pass the run.
+/// One life's end of the ring. It touches every page at the start, and after that blocks only on a lossless
+/// ring. Otherwise an event that does not fit is counted as lost, and the check then refuses to pass the run.
 class RingRecorder final : public StreamRecorder {
  public:
   RingRecorder(Ring ring, Life life);
@@ -51,6 +54,7 @@ class RingRecorder final : public StreamRecorder {
  private:
   void append(Bytes record) override;
   void put(Bytes record, std::uint64_t events);
+  void find_room(std::size_t bytes);
 
   Ring ring_;
   std::uint64_t head_ = 0;

@@ -1,5 +1,6 @@
 """A pool by hand, whose hosts' clocks are stepped as phc2sys or chrony would. Times are air seconds."""
 
+import json
 import mmap
 import os
 import re
@@ -179,6 +180,25 @@ class Steps(unittest.TestCase):
         self.kill(*NODES)
         self.start(*NODES)
         self.expect_usual_rate(NODES, -1)
+
+    def test_during_a_run(self) -> None:
+        """The server's last life is a process that begins after the step."""
+        kills = [{"at_s": at, "do": "kill", "node": "server-1", "for_s": 0.02} for at in (0.1, 0.15)]
+        command = [RANPOOL, "run", "s.yaml", "--out", "run", "--set", "duration_s=0.3"]
+        mock = {"LD_PRELOAD": f"{self.folder}/clock.so", "HOST_CLOCK": f"{self.folder}/site-0.clock"}
+        run = self.running["run"] = subprocess.Popen(
+            [*command, "--set", f"events={json.dumps(kills)}"], cwd=self.folder, env=os.environ | mock
+        )
+        history = self.folder / "run/history/site-0"
+        while run.poll() is None and not (history.exists() and history.stat().st_size > 1000):
+            time.sleep(0.01)
+        self.set_clock(0.05, "site-0")
+        self.assertIn(run.wait(), (0, 1))
+        report = json.loads((self.folder / "run/report.json").read_text())
+        self.assertGreater(report["uplink"]["acked"], 1000)
+        self.assertEqual(
+            {name: found["first"] for name, found in report["violations"].items() if found["count"]}, {}
+        )
 
     def follow_and_come_back(self, ahead: float) -> None:
         """A step this small is followed. The office's goes the other way than the sites'."""

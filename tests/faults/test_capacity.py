@@ -25,7 +25,6 @@ pool: {servers: 2, cores_per_server: 1}
 fronthaul: {gbps: 1}
 traffic: {uplink_load: 1, downlink_load: 0, small_share: 1}
 """
-NO_VERDICT = 3
 
 
 def capacity(scenario: str) -> Ran:
@@ -61,7 +60,7 @@ class Capacity(FaultTest):
         self.assertEqual(ran.status, 0, ran.output)
         self.assertIn("pool.policy: dedicated gives each site cores of its own", ran.output)
 
-    def test_capacity_does_not_judge_a_trial_whose_history_overflowed(self) -> None:
+    def test_capacity_judges_a_trial_whose_launcher_was_held_up(self) -> None:
         run("ip", "link", "set", "lo", "up")
         log, trial = Path("log"), Path("out/sites-1-seed-1")
         search = spawn(
@@ -78,11 +77,10 @@ class Capacity(FaultTest):
         search.communicate()
         output = log.read_text()
         print(output)
-        # A site that its host starved has recorded too little, and then the overload is judged.
-        overflowed = read_json(trial / "report.json")["promises"]["on_time"] is None
-        self.assertEqual(search.returncode, NO_VERDICT if overflowed else BROKEN)
+        self.assertEqual(read_json(trial / "report.json")["history"]["lost_events"], 0)
+        self.assertEqual(search.returncode, BROKEN)
         for words in "seed 1: unknown", "may hold more than this":
-            self.assertEqual(words in output, overflowed, words)
+            self.assertNotIn(words, output)
 
     def test_capacity_from_too_few_sites_for_their_link(self) -> None:
         ran = capacity("sites: 1\ncarriers_per_site: 1\nfronthaul: {gbps: 0.3}\n")

@@ -53,7 +53,8 @@ class NodeMemory {
   /// With the parts that the file has now.
   explicit NodeMemory(const live::Descriptor& file);
 
-  /// 0 until the launcher has chosen one.
+  /// 0 until the launcher has chosen one. By the monotonic clock, on which all of a run's processes agree
+  /// even if the host's is stepped between their starts.
   std::atomic<live::WallNanos>& epoch() const;
   Control& control(NodeId node) const;
   /// By the node's clock, or while that is unset by its host's.

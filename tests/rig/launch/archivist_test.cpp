@@ -49,5 +49,28 @@ TEST(Archivist, ADiskThatStallsCostsARunNoEvents) {
   EXPECT_GT(stream.header().length, 10 * seq);
 }
 
+TEST(Archivist, ANodeOfARunWaitsForRoomInItsRing) {
+  constexpr NodeId kNode = NodeId::server(0);
+  constexpr Seq kEvents = 10'000;  // which fill the ring 30 times over
+  const live::Descriptor shared(memfd_create("rings", MFD_CLOEXEC));
+  PartTable table(shared);
+  provide(table, {kNode, Part::kCounters, sizeof(node::Counters)});
+  provide(table, {kNode, Part::kRing, history::Ring::bytes_for(1 << 12)});
+  const NodeMemory memory(shared);
+  const TempDir folder;
+  Archivist archivist(memory, {kNode}, folder.path());
+  history::RingRecorder recorder(memory.ring(kNode), 1);
+  for (Seq seq = 0; seq < kEvents; ++seq) recorder.record(history::Hold{7, seq, 0, 0});
+  archivist.finish();
+
+  const history::Stream stream = history::open_streams(folder.path()).at(0);
+  EXPECT_EQ(stream.header().lost, 0);
+  Seq next = 0;
+  stream.for_each([&]<typename Event>(const Event& event, Bytes /*record*/) {
+    if constexpr (std::is_same_v<Event, history::Hold>) next += event.seq == next ? 1 : 0;
+  });
+  EXPECT_EQ(next, kEvents);
+}
+
 }  // namespace
 }  // namespace ranpool::daemon
