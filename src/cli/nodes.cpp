@@ -68,7 +68,7 @@ void add_configure_command(CLI::App& app) {
     if (!(options->start_in_s >= 0 && options->start_in_s <= 86'400)) {
       throw InputError("--start-in is 0 to 86400 seconds");
     }
-    const rig::Scenario scenario = rig::load_scenario(options->run.scenario, options->run.overrides);
+    const rig::Scenario scenario = rig::load_users_scenario(options->run.scenario, options->run.overrides);
     options->run.prepare_out(true);
     const live::WallNanos now = live::wall_now();
     const live::WallNanos epoch =

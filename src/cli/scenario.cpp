@@ -49,7 +49,7 @@ void add_scenario_command(CLI::App& app) {
       "scenario", "Check a scenario and print it with every key spelt out, without running it");
   command->footer("Example:\n  ranpool scenario scenarios/small.yaml --set pool.servers=4");
   options->add_scenario_to(*command);
-  command->callback([options] { describe(rig::load_scenario(options->scenario, options->overrides)); });
+  command->callback([options] { describe(rig::load_users_scenario(options->scenario, options->overrides)); });
 }
 
 }  // namespace ranpool::cli

@@ -77,13 +77,6 @@ Words words_of(std::string_view heading, bool at_capitals = false) {
   return words;
 }
 
-/// The same for any letter case and spacing.
-std::string folded(std::string_view heading) {
-  std::string key = text::lower(text::one_line(narrowed(heading)));
-  std::erase_if(key, [](char c) { return c == ' ' || c == '_' || c == '-'; });
-  return key;
-}
-
 bool is_in(std::string_view list, const std::string& word) {
   return std::ranges::count(words_of(list), word) > 0;
 }
@@ -133,6 +126,12 @@ std::string without_it(const ColumnFacts& facts) {
 
 }  // namespace
 
+std::string folded(std::string_view heading) {
+  std::string key = text::lower(text::one_line(narrowed(heading)));
+  std::erase_if(key, [](char c) { return c == ' ' || c == '_' || c == '-'; });
+  return key;
+}
+
 Headings::Headings(const Csv::Fields& fields, const SheetGuide& guide) {
   for (const std::string_view field : fields) {
     headings_.push_back(text::one_line(field));
@@ -172,6 +171,7 @@ void Headings::take(Column column, std::size_t place) {
       if (unit == nullptr) continue;
       found_[column].has_two_units |= taken != nullptr && taken != unit;
       if (may_be_no_unit(column, headings_[place], word)) found_[column].doubtful_unit = word;
+      found_[column].has_unit = true;
       found_[column].per_unit = (taken = unit)->per_unit;
     }
     if (taken != nullptr) return;
@@ -252,6 +252,41 @@ std::string Headings::lines_to_paste(const SheetGuide& guide) const {
   std::ranges::transform(guide.ignored, std::back_inserter(ignored), text::yaml_string);
   std::ranges::transform(with_use(Use::kUnknown), std::back_inserter(ignored), text::yaml_string);
   return lines + fmt::format("cells_ignore: [{}]", fmt::join(ignored, ", "));
+}
+
+bool Headings::take_units(const Csv& row) {
+  constexpr std::array kNumbers = {kBandwidth, kPrbs, kAntennas, kFibre, kUplink, kDownlink, kSpacing};
+  // What a row of units has where there is none, and the units that a column cannot but have.
+  constexpr std::string_view kNoUnit = "n a na none unit units count number no of share ratio fraction";
+  const auto is_plain = [&](Column column, const std::string& word) {
+    return is_in(kNoUnit, word) || is_in(kNames[column].needs, word) || is_in(kNames[column].allows, word);
+  };
+  // A row that names something needs a real unit, or a site whose values are all `none` would pass for one.
+  bool has_units = headings_.size() > 1 &&
+                   std::ranges::all_of(std::array{kSite, kSiteId, kCell, kCellId},
+                                       [&](Column key) { return words_of(row.field(place(key))).empty(); });
+  for (const Column column : kNumbers) {
+    const std::string_view field = row.field(place(column));
+    if (field.find_first_of("0123456789") != std::string_view::npos) return false;
+    for (const std::string& word : words_of(field)) has_units |= unit_called(column, word) != nullptr;
+  }
+  if (!has_units) return false;
+  for (const Column column : kNumbers) {
+    Found& found = found_[column];
+    const std::string_view field = row.field(found.place);
+    for (const std::string& word : words_of(field)) {
+      const Unit* unit = unit_called(column, word);
+      if (unit == nullptr && is_plain(column, word)) continue;
+      if (unit == nullptr || (found.has_unit && found.per_unit != unit->per_unit)) {
+        row.fail(fmt::format("this row of units has {} under {}, which {}", text::quote(field),
+                             text::quote(headings_[found.place]),
+                             unit == nullptr ? "is no unit of that column" : "has another unit already"));
+      }
+      found.per_unit = unit->per_unit;
+      found.has_unit = true;
+    }
+  }
+  return true;
 }
 
 SheetReading Headings::reading() const {

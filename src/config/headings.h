@@ -5,6 +5,9 @@
 
 namespace ranpool::config {
 
+/// The same for any letter case and spacing.
+std::string folded(std::string_view heading);
+
 /// Which of a sheet's headings is which column. A heading is read if the scenario maps it, or if it is one of
 /// the column's names. Any other must be ignored by name: nothing is guessed.
 class Headings {
@@ -19,6 +22,9 @@ class Headings {
   /// Why the sheet cannot be read under this header, and what to add to the scenario. Empty if it can.
   std::string fault(const SheetGuide& guide) const;
   SheetReading reading() const;
+  /// If the row has units and no numbers, it applies them and returns true. Throws InputError for a unit that
+  /// it does not know, or that is not the heading's.
+  bool take_units(const Csv& row);
 
   bool has(Column column) const { return found_[column].place != kNowhere; }
   std::size_t place(Column column) const { return found_[column].place; }
@@ -32,6 +38,7 @@ class Headings {
   struct Found {
     std::size_t place = kNowhere;
     double per_unit = 1;
+    bool has_unit = false;
     bool has_two_units = false;
     std::string doubtful_unit;
   };

@@ -50,7 +50,12 @@ class InventoryCsv {
 
   Inventory read() {
     while (csv_.next_row([this] { return hash_begins_a_name(); })) {
-      is_total() ? totals_.push_back(csv_.line()) : add_row();
+      if (keys_.empty() && units_line_ == 0 && !Headings(csv_.fields(), guide_).is_header() &&
+          headings_.take_units(csv_)) {
+        units_line_ = csv_.line();
+      } else {
+        is_total() ? totals_.push_back(csv_.line()) : add_row();
+      }
     }
     if (inventory_.sites.empty()) csv_.fail("there are no rows under the header");
     // Nothing else shows that this sheet has merged cells.
@@ -64,6 +69,7 @@ class InventoryCsv {
     }
     tell_namesakes_apart();
     inventory_.reading = headings_.reading();
+    if (units_line_ != 0) inventory_.reading.left_out = fmt::format("Units: line {}.", units_line_);
     note_left_out("totals", totals_);
     note_left_out("comments", comments_);
     return std::move(inventory_);
@@ -365,6 +371,7 @@ class InventoryCsv {
   std::vector<Key> keys_;  ///< by site
   std::map<std::string, std::size_t> numbers_;
   std::map<std::pair<std::size_t, std::string>, std::int64_t> cells_;
+  std::int64_t units_line_ = 0;
   std::vector<std::int64_t> totals_;
   std::vector<std::int64_t> comments_;
   bool repeats_names_ = false;  ///< so the file has no merged cells

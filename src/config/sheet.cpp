@@ -8,6 +8,10 @@
 
 namespace ranpool::config {
 
+std::string read_as(const std::string& heading, std::string_view name) {
+  return heading == name ? heading : fmt::format("{} as {}", text::quote(heading), name);
+}
+
 std::vector<Column> SheetReading::from_scenario() const {
   using enum Column;
   std::vector<Column> missing;
@@ -23,7 +27,7 @@ std::string SheetReading::text() const {
   for (const auto& [column, name, key] : kColumns) {
     const std::string& heading = headings[column];
     if (heading.empty()) continue;
-    read.push_back(heading == name ? heading : fmt::format("{} as {}", text::quote(heading), name));
+    read.push_back(read_as(heading, name));
   }
   std::vector<std::string_view> missing;
   for (const Column column : from_scenario()) missing.push_back(facts_of(column).name);

@@ -63,12 +63,15 @@ struct SheetGuide {
   ByColumn<bool> stated;             ///< it gives the column's key itself, and not by default
 };
 
+/// For a list of what was read: the column's name, after its heading if that differs.
+std::string read_as(const std::string& heading, std::string_view name);
+
 /// How a sheet was read. It is saved beside the rows, so that a run's report can tell.
 struct SheetReading {
   std::string file;                ///< empty for a table inside the scenario
   ByColumn<std::string> headings;  ///< empty for a column that the sheet lacks
   std::vector<std::string> ignored;
-  std::string left_out;  ///< rows of totals and comments, in words
+  std::string left_out;  ///< rows of units, totals and comments, in words
 
   /// The columns whose values are all the scenario's.
   std::vector<Column> from_scenario() const;

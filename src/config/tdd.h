@@ -12,6 +12,8 @@ enum class Direction : std::uint8_t { kUplink, kDownlink };
 /// Which slots carry which direction, the same at every site.
 struct Tdd {
   static constexpr std::size_t kLongestPattern = 80;
+  /// A real cell's pattern repeats after this many slots.
+  static constexpr std::size_t kCycle = 40;
 
   /// D, U or S for each slot from slot 0, repeating. A special slot (S) carries no data. Empty means both
   /// directions in every slot.
@@ -26,6 +28,12 @@ struct Tdd {
     if (pattern.empty()) return 1;
     return static_cast<double>(std::ranges::count(pattern, letter(direction))) /
            static_cast<double>(pattern.size());
+  }
+  bool is_standard() const {
+    for (std::size_t slot = 0; slot < pattern.size(); ++slot) {
+      if (pattern[slot] != pattern[(slot + kCycle) % pattern.size()]) return false;
+    }
+    return true;
   }
   bool operator==(const Tdd&) const = default;
 

@@ -64,6 +64,24 @@ TEST_F(Cells, GiveEachSiteItsOwnCarriersAndFibreAndReadBackTheSame) {
   EXPECT_EQ(to_yaml(parse_scenario(to_yaml(scenario))), to_yaml(scenario));
 }
 
+TEST_F(Cells, TakeTheirUnitsFromARowUnderTheHeader) {
+  const std::string expected =
+      load("site,bandwidth_mhz,antennas,fibre_km,ul_prb_util\nA,20,2,0.8,0.005\n").inventory.csv();
+  const std::string header = "site,bandwidth,antennas,fibre_km,ul_prb_util\n";
+  for (const char* rows : {",MHz,,km,%\nA,20,2,0.8,0.5", "name,[kHz],count,(km),share\nA,20000,2,0.8,0.005",
+                           ",,-,,\nA,20,2,0.8,0.005", "-,-,-,-,percent\nA,20,2,0.8,0.5%"}) {
+    const Scenario scenario = load(header + rows);
+    EXPECT_EQ(scenario.inventory.csv(), expected) << rows;
+    EXPECT_THAT(scenario.inventory.reading.text(), HasSubstr("Units: line 2."));
+  }
+  EXPECT_THAT(error_of(header + ",MHz,,m,%\nA,20,2,800,1"),
+              HasSubstr("'m' under 'fibre_km', which has another"));
+  EXPECT_THAT(error_of(header + ",GHz,,km,%\nA,0.02,2,1,1"),
+              HasSubstr("'GHz' under 'bandwidth', which is no unit"));
+  EXPECT_THAT(error_of(header + "A,none,none,none,none\nB,20,2,1,1"),
+              HasSubstr(":2: bandwidth_mhz is 'none'"));
+}
+
 TEST_F(Cells, ReadTheSameHoweverTheyWereSaved) {
   const std::string expected =
       "site,prbs,antennas,fibre_km,ul_prb_util,dl_prb_util\n"

@@ -40,6 +40,19 @@ std::string SnrRange::write(const Traffic& field) {
   return fmt::format("[{}, {}]", field.snr_low_db, field.snr_high_db);
 }
 
+void Text::read(const Value& value, std::string& field) { field = value.is_empty() ? "" : value.text(); }
+std::string Text::write(const std::string& field) { return field.empty() ? "" : text::yaml_string(field); }
+
+void Texts::read(const Value& value, std::vector<std::string>& field) {
+  if (value.is_empty()) return;
+  for (const Value& item : value.items()) field.push_back(item.text());
+}
+std::string Texts::write(const std::vector<std::string>& field) {
+  std::vector<std::string> items;
+  std::ranges::transform(field, std::back_inserter(items), text::yaml_string);
+  return field.empty() ? "" : fmt::format("[{}]", fmt::join(items, ", "));
+}
+
 void Path::read(const Value& value, std::filesystem::path& field) {
   field = value.is_empty() ? "" : value.text();
 }

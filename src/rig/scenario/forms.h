@@ -24,6 +24,17 @@ struct SnrRange {
   static std::string write(const Traffic& field);
 };
 
+/// Left out if it is empty, as is a list of none.
+struct Text {
+  static void read(const Value& value, std::string& field);
+  static std::string write(const std::string& field);
+};
+
+struct Texts {
+  static void read(const Value& value, std::vector<std::string>& field);
+  static std::string write(const std::vector<std::string>& field);
+};
+
 struct Path {
   static void read(const Value& value, std::filesystem::path& field);
   static std::string write(const std::filesystem::path& field);

@@ -34,6 +34,11 @@ void scenario_keys(S& s, const Key& key) {
   key("traffic.target_bler", s.traffic.target_bler, Number{1e-6, 0.99});
   key("traffic.user_stay_s", s.traffic.user_stay, Or<Number>{"forever", {0.001, kLongestSeconds, kSeconds}});
   key("traffic.trace", s.traffic.trace, Path{});
+  for (std::size_t column = 0; column < kTraceColumns.size(); ++column)
+    key(fmt::format("trace_columns.{}", kTraceColumns[column]), s.traffic.trace_guide.headings[column],
+        Text{});
+  key("trace_ignore", s.traffic.trace_guide.ignored, Texts{});
+  key("trace_read", s.traffic.trace_read, Text{});
   key("traffic.file", s.traffic.file, Path{});
   key("traffic.file_user", s.traffic.file_user, Whole{0, 4'000'000});
   key("traffic.file_prbs", s.traffic.file_prbs, Whole{4, phy::kMaxPrbs});

@@ -72,7 +72,10 @@ void check_upload(const Values& values, const fs::path& folder, Scenario& scenar
 void read_trace(const Value& written, const fs::path& folder, Scenario& scenario) {
   fs::path& trace = scenario.traffic.trace;
   find_file(written, folder, trace);
-  scenario.traffic.trace_rows = std::make_shared<Trace>(trace, scenario.settings);
+  scenario.traffic.trace_rows =
+      std::make_shared<Trace>(trace, scenario.settings, scenario.traffic.trace_guide);
+  if (const std::string& reading = scenario.traffic.trace_rows->reading(); !reading.empty())
+    scenario.traffic.trace_read = reading;
   if (const Slot first = scenario.traffic.trace_rows->first_slot(); slot_start(first) >= scenario.duration) {
     written.fail(fmt::format(
         "its first slot is {}, after the traffic ends; slots count from 0, 2000 a second", first));
@@ -174,6 +177,18 @@ void apply_inventory(Scenario& scenario) {
   scenario.traffic.downlink_load = load(Direction::kDownlink);
 }
 
+std::string trace_reading(const Scenario& scenario) {
+  const Trace& trace = *scenario.traffic.trace_rows;
+  std::string reading = scenario.traffic.trace_read;
+  if (slot_start(trace.last_slot()) < scenario.duration) return reading;
+  std::uint64_t late = 0;
+  for (int site = 0; site < scenario.settings.sites; ++site) {
+    for (TraceCursor rows = trace.rows(site); const TraceRow* row = rows.peek(); rows.pop())
+      late += slot_start(row->slot) < scenario.duration ? 0 : 1;
+  }
+  return fmt::format("{}{}Left out {} rows from duration_s on.", reading, reading.empty() ? "" : " ", late);
+}
+
 Scenario load_recorded_scenario(const fs::path& file) {
   return read(Value::parse(config::read_file(file, "scenario"), file.string(), true), file.parent_path(), {},
               Use::kToJudge);
@@ -182,6 +197,29 @@ Scenario load_recorded_scenario(const fs::path& file) {
 Scenario load_scenario(const fs::path& file, const std::vector<std::string>& overrides) {
   return read(Value::parse(config::read_file(file, "scenario"), file.string(), true), file.parent_path(),
               overrides);
+}
+
+Scenario load_users_scenario(const fs::path& file, const std::vector<std::string>& overrides) {
+  const Value root = Value::parse(config::read_file(file, "scenario"), file.string(), true);
+  Scenario scenario = read(root, file.parent_path(), overrides);
+  const auto say = [](const fs::path& about, const std::string& words) {
+    if (!words.empty()) fmt::print(stderr, "ranpool: {}: {}\n", about.string(), words);
+  };
+  if (Document(root).values().empty()) {
+    say(file,
+        fmt::format("the file sets no key, so this is the default network, Kestrel Mobile's{}: {} sites "
+                    "on {} servers",
+                    overrides.empty() ? "" : ", but for --set", scenario.settings.sites,
+                    scenario.settings.servers));
+  }
+  if (!scenario.tdd.is_standard()) {
+    say(file,
+        fmt::format("carrier.tdd has a period of {} slots, which no NR cell can have: a period must divide "
+                    "{} slots (20 ms, TS 38.213 11.1). It is played as written",
+                    scenario.tdd.pattern.size(), config::Tdd::kCycle));
+  }
+  if (scenario.traffic.trace_rows) say(scenario.traffic.trace, trace_reading(scenario));
+  return scenario;
 }
 
 void check_decoder_at_true_time(const Scenario& scenario) {
@@ -215,7 +253,7 @@ void check_duration(const Scenario& scenario) {
 }
 
 Scenario load_playable_scenario(const fs::path& file, const std::vector<std::string>& overrides) {
-  Scenario scenario = load_scenario(file, overrides);
+  Scenario scenario = load_users_scenario(file, overrides);
   check_duration(scenario);
   refuse_idle_events(scenario);
   for (const Event& event : scenario.events) {

@@ -8,6 +8,7 @@
 
 #include "config/deployment.h"
 #include "rig/air/propagation.h"
+#include "rig/scenario/trace_guide.h"
 
 namespace ranpool::rig {
 
@@ -32,7 +33,9 @@ struct Traffic {
   Nanos user_stay = 0;                      ///< the mean; 0 is for ever
   std::filesystem::path trace;              ///< absolute; empty for the model
   std::shared_ptr<const Trace> trace_rows;  ///< what was read from it
-  std::filesystem::path file;               ///< absolute; what `file_user` sends, if not empty
+  TraceGuide trace_guide;
+  std::string trace_read;      ///< how its CSV file was read, which a saved scenario keeps
+  std::filesystem::path file;  ///< absolute; what `file_user` sends, if not empty
   UserId file_user = 0;
   int file_prbs = 16;
 };
@@ -163,8 +166,13 @@ DiskFaults disk_faults(const Scenario& scenario, NodeId node);
 /// Sets the sizes and loads that follow from the scenario's inventory.
 void apply_inventory(Scenario& scenario);
 
+/// What the run reads and leaves out of the scenario's trace, in words.
+std::string trace_reading(const Scenario& scenario);
+
 /// Reads and checks a scenario file. Each override is `key.path=value`. Throws InputError.
 Scenario load_scenario(const std::filesystem::path& file, const std::vector<std::string>& overrides = {});
+/// The same for a file that a user names. It prints what may be a mistake, and how a trace was read.
+Scenario load_users_scenario(const std::filesystem::path& file, const std::vector<std::string>& overrides);
 /// The same for a run that is played to its end, which must then come within a day.
 Scenario load_playable_scenario(const std::filesystem::path& file, const std::vector<std::string>& overrides);
 /// Throws InputError if it does not.

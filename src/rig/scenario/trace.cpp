@@ -49,7 +49,8 @@ bool read_at(int file, std::uint64_t offset, T* items, std::size_t count) {
 std::uint64_t order_of(const TraceRow& row) { return std::uint64_t{row.site} << 32 | row.slot; }
 
 /// Writes the rows to `to` in sorted runs, and returns a cursor over each.
-std::vector<RunCursor> sorted_runs(const fs::path& csv, const protocol::Settings& settings, const File& to) {
+std::vector<RunCursor> sorted_runs(const fs::path& csv, const protocol::Settings& settings,
+                                   const TraceGuide& guide, const File& to, std::string& reading) {
   std::vector<RunCursor> runs;
   std::vector<WrittenRow> run;
   const auto end_run = [&] {
@@ -58,7 +59,7 @@ std::vector<RunCursor> sorted_runs(const fs::path& csv, const protocol::Settings
     runs.emplace_back(fileno(to.get()), runs.size() * kRowsPerRun * sizeof(WrittenRow), run.size());
     run.clear();
   };
-  read_trace_csv(csv, settings, [&](const WrittenRow& row) {
+  reading = read_trace_csv(csv, settings, guide, [&](const WrittenRow& row) {
     run.push_back(row);
     if (run.size() == kRowsPerRun) end_run();
   });
@@ -112,7 +113,7 @@ bool RowCursor<Row>::refill() {
 
 template class RowCursor<TraceRow>;
 
-Trace::Trace(const fs::path& file, const protocol::Settings& settings)
+Trace::Trace(const fs::path& file, const protocol::Settings& settings, const TraceGuide& guide)
     : sites_(settings.sites), prbs_per_site_(settings.carriers_per_site * settings.prbs) {
   const auto word = [](int value) { return static_cast<std::uint32_t>(value); };
   header_.identity = {kMagic,
@@ -124,7 +125,7 @@ Trace::Trace(const fs::path& file, const protocol::Settings& settings)
   if (file.extension() == kSavedExtension) {
     open_saved(file);
   } else {
-    sort_csv(file, settings);
+    sort_csv(file, settings, guide);
   }
 }
 
@@ -141,9 +142,9 @@ void Trace::open_saved(const fs::path& file) {
   header_ = found;
 }
 
-void Trace::sort_csv(const fs::path& file, const protocol::Settings& settings) {
+void Trace::sort_csv(const fs::path& file, const protocol::Settings& settings, const TraceGuide& guide) {
   const File runs_file = temporary_file();
-  std::vector<RunCursor> runs = sorted_runs(file, settings, runs_file);
+  std::vector<RunCursor> runs = sorted_runs(file, settings, guide, runs_file, reading_);
 
   file_ = temporary_file();
   check_written(std::fseek(file_.get(), static_cast<long>(offset_of(0)), SEEK_SET) == 0);

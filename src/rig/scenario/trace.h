@@ -43,8 +43,10 @@ class Trace {
   static constexpr std::string_view kSavedExtension = ".rows";
 
   /// Throws InputError.
-  Trace(const std::filesystem::path& file, const protocol::Settings& settings);
+  Trace(const std::filesystem::path& file, const protocol::Settings& settings, const TraceGuide& guide = {});
 
+  /// What was read and left out of a CSV file, in words. Empty for a saved trace.
+  const std::string& reading() const { return reading_; }
   /// The site's rows from its `first`, by slot. The trace outlives the cursor.
   TraceCursor rows(int site, std::uint64_t first = 0) const;
   /// The share of the site's PRBs that its rows take, up to the trace's last slot.
@@ -69,10 +71,12 @@ class Trace {
   };
 
   void open_saved(const std::filesystem::path& file);
-  void sort_csv(const std::filesystem::path& file, const protocol::Settings& settings);
+  void sort_csv(const std::filesystem::path& file, const protocol::Settings& settings,
+                const TraceGuide& guide);
   std::uint64_t offset_of(std::uint64_t row) const;
   std::uint64_t size() const { return offset_of(sites_.back().first_row + sites_.back().rows); }
 
+  std::string reading_;
   Header header_;
   std::vector<Site> sites_;
   int prbs_per_site_;

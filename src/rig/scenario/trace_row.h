@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "protocol/settings.h"
+#include "rig/scenario/trace_guide.h"
 
 namespace ranpool::rig {
 
@@ -26,8 +27,9 @@ struct WrittenRow : TraceRow {
   std::uint32_t line = 0;
 };
 
-/// Streams a CSV trace's rows, each checked against the network. Throws InputError with the file and line.
-void read_trace_csv(const std::filesystem::path& file, const protocol::Settings& settings,
-                    const std::function<void(const WrittenRow&)>& take);
+/// Streams a CSV trace's rows, each checked against the network, and returns in words what it read and left
+/// out. Throws InputError with the file and line.
+std::string read_trace_csv(const std::filesystem::path& file, const protocol::Settings& settings,
+                           const TraceGuide& guide, const std::function<void(const WrittenRow&)>& take);
 
 }  // namespace ranpool::rig

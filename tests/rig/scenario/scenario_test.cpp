@@ -1,5 +1,6 @@
 #include "rig/scenario/scenario.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <numeric>
@@ -7,6 +8,7 @@
 #include "base/error.h"
 #include "protocol/fingerprint.h"
 #include "rig/scenario/site_loads.h"
+#include "support/temp_dir.h"
 
 namespace ranpool::rig {
 namespace {
@@ -252,6 +254,22 @@ TEST(SiteLoads, KeepTheMeanAndShareOutTheExcess) {
   EXPECT_NE(loads, site_loads(parse_scenario(to_yaml(skewed), {"seed=2"}), Direction::kUplink));
   EXPECT_THAT(site_loads(parse_scenario("traffic: {uplink_load: 0.9}"), Direction::kUplink),
               testing::Each(testing::DoubleNear(0.9, 1e-9)));
+}
+
+TEST(UsersScenario, TellsOfWhatMayBeAMistake) {
+  const TempDir folder;
+  const auto told = [&](const std::string& yaml) {
+    testing::internal::CaptureStderr();
+    load_users_scenario(folder.write("told.yaml", yaml), {});
+    return testing::internal::GetCapturedStderr();
+  };
+  for (const char* empty : {"", "# a comment\n", "{}", "pool:\n"})
+    EXPECT_THAT(told(empty), HasSubstr("sets no key, so this is the default network")) << empty;
+  EXPECT_THAT(told("carrier: {tdd: DDDDDDSUU}"), HasSubstr("a period of 9 slots"));
+  for (const char* pattern : {"none", "DDSU", "DDDSUDDSUU", "DDDSUDDDSUDDDSU"})
+    EXPECT_EQ(told(fmt::format("carrier: {{tdd: {}}}", pattern)), "") << pattern;
+  folder.write("load.csv", "slot,site,carrier,user,prbs,mcs\n0,0,0,0,4,9\n1,0,0,0,4,28\n");
+  EXPECT_THAT(told("traffic: {trace: load.csv}"), HasSubstr("Left out 1 retransmissions"));
 }
 
 }  // namespace

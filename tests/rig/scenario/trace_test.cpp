@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/random.h"
+#include "nr/coding/mcs.h"
 #include "rig/scenario/scenario.h"
 #include "support/temp_dir.h"
 
@@ -28,13 +29,13 @@ std::vector<TraceRow> rows_of(const Scenario& scenario) {
 
 class TraceFile : public testing::Test {
  protected:
-  Scenario load(const std::string& csv) const {
+  Scenario load(const std::string& csv, const std::string& keys = "") const {
     folder.write("load.csv", csv);
-    return load_scenario(folder.write("in.yaml", "sites: 3\ntraffic: {trace: load.csv}"));
+    return load_scenario(folder.write("in.yaml", "sites: 3\ntraffic: {trace: load.csv}\n" + keys));
   }
-  std::string error_of(const std::string& csv) const {
+  std::string error_of(const std::string& csv, const std::string& keys = "") const {
     try {
-      load(csv);
+      load(csv, keys);
     } catch (const InputError& error) {
       return error.what();
     }
@@ -58,8 +59,9 @@ TEST_F(TraceFile, ReadsTheSameHoweverItWasSaved) {
            "# slot site carrier user prbs mcs\n  3  2 3 63 273 27\n# a \"remark\n7 0 1 5 20 9 \n",
            "slot,site,carrier,user,prbs,mcs\n7,0,1,5,20,9\nslot,site,carrier,user,prbs,mcs\n3,2,3,63,273,"
            "27\n",
+           "slot,site,carrier,user,prbs,mcs\n(slots),-,-,RNTI,PRBs,index\n3,2,3,63,273,27\n7,0,1,5,20,9",
        }) {
-    EXPECT_EQ(rows_of(load(csv)), expected) << csv;
+    EXPECT_EQ(rows_of(load(csv, "trace_ignore: [note]")), expected) << csv;
   }
 }
 
@@ -77,6 +79,74 @@ TEST_F(TraceFile, TakesASchedulersRntisAndLeavesOutItsRetransmissions) {
     EXPECT_EQ(rows_of(load(csv)), expected) << csv;
   }
   EXPECT_THAT(error_of(std::string(kHeader) + "1,0,0,0,4,32"), HasSubstr("mcs is 32"));
+}
+
+TEST_F(TraceFile, HasEachColumnReadMappedOrIgnoredByName) {
+  const std::string csv = "slot,site,carrier,C-RNTI,nof_prb,mcs,ndi,Rank\n1,0,0,460a,4,9,0,1\n";
+  const std::string message = error_of(csv);
+  EXPECT_THAT(message, HasSubstr("needs exactly one of: user, prbs"));
+  EXPECT_THAT(message, HasSubstr(R"(trace_ignore: ["C-RNTI", "nof_prb", "ndi", "Rank"])"));
+  const std::string mapped = "trace_columns: {user: c-rnti, prbs: nof_prb, layers: rank}\n";
+  const std::string of_ndi = error_of(csv, mapped);
+  EXPECT_THAT(of_ndi, HasSubstr("nothing says what to do with 'ndi'"));
+
+  const Scenario scenario = load(csv, of_ndi.substr(of_ndi.find("\ntrace_columns:")));
+  EXPECT_EQ(rows_of(scenario), (std::vector<TraceRow>{{.slot = 1, .prbs = 4, .mcs = 9}}));
+  const std::string reading =
+      "Read: slot, site, carrier, 'C-RNTI' as user, 'nof_prb' as prbs, mcs, 'Rank' as layers. Ignored: "
+      "'ndi'.";
+  EXPECT_EQ(trace_reading(parse_scenario(to_yaml(scenario))), reading);
+  save_scenario(scenario, folder.path() / "saved.yaml");
+  EXPECT_EQ(trace_reading(load_scenario(folder.path() / "saved.yaml")), reading);
+
+  const std::string unnamed = ",slot,site,carrier,user,prbs,mcs\n0,1,0,0,0,4,9\n";
+  EXPECT_THAT(error_of(unnamed), HasSubstr("column 1 has '0' under no heading"));
+  EXPECT_EQ(error_of(unnamed, R"(trace_ignore: [""])"), "accepted");
+  EXPECT_THAT(error_of("slot,site,carrier,user,rnti,prbs,mcs\n"), HasSubstr("what to do with 'rnti'"));
+  EXPECT_THAT(error_of("slot,site,carrier,user,prbs,mcs,layers,layers\n"), HasSubstr("'layers', 'layers'"));
+  EXPECT_THAT(error_of(kHeader, "trace_columns: {layers: rank}"), HasSubstr("exactly one of: layers"));
+}
+
+TEST_F(TraceFile, PlaysOnlyNewUplinkBlocksOfOneLayer) {
+  const std::string header = "slot,site,carrier,user,prbs,mcs,MCS Table,Direction,new-data,layers\n";
+  const Scenario scenario = load(header +
+                                 "1,0,0,0,4,28,64QAM,UL,TRUE,1\n2,0,0,0,4,27,2.0,pusch,1,1\n"
+                                 "3,0,0,0,4,9,qam256,UL,0,1\n4,0,0,0,4,29,qam64,UL,no,1\n"
+                                 "5,0,0,0,4,9,qam1024,DL,1,4\n6,0,0,0,4,0,qam64LowSE,UL,1,1\n");
+  EXPECT_EQ(rows_of(scenario), (std::vector<TraceRow>{{.slot = 1, .prbs = 4, .mcs = 21},
+                                                      {.slot = 2, .prbs = 4, .mcs = 27},
+                                                      {.slot = 6, .prbs = 4, .mcs = 0}}));
+  for (const char* words : {"1 downlink rows", "2 retransmissions", "1 rows of a 64QAM", "1 rows are below"})
+    EXPECT_THAT(trace_reading(scenario), HasSubstr(words));
+  for (const auto& [row, cause] : {std::pair{"9,qam64,UL,1,2", ":2: layers is 2"},
+                                   {"9,qam64,UL,1,", "has no layers"},
+                                   {"9,qam1024,UL,1,1", "mcs_table is 'qam1024'"},
+                                   {"9,,UL,1,1", "has no mcs_table"},
+                                   {"9,qam64,1,1,1", "direction is '1'"},
+                                   {"9,qam64,UL,2,1", "new_data is '2'"},
+                                   {"28,qam256,UL,1,1", "only for retransmissions"},
+                                   {"9,qam64,DL,1,1", "no rows to play"},
+                                   {"9,qam64,ul uplink,1,1", "direction is"}})
+    EXPECT_THAT(error_of(header + "1,0,0,0,4," + row), HasSubstr(cause));
+  EXPECT_THAT(error_of(std::string(kHeader) + "ms,,,,,\n1,0,0,0,4,9"), HasSubstr("slot is 'ms'"));
+}
+
+TEST_F(TraceFile, KeepsTheBitsOfEachMcsOfThe64QamTablesInTheMean) {
+  constexpr int kRows = 2000;
+  // Spectral efficiencies, as TS 38.214 tables 5.1.3.1-1 and -3 print them.
+  for (const auto& [table, index, efficiency] : {std::tuple{1, 1, 0.3066},
+                                                 {1, 9, 1.3262},
+                                                 {1, 17, 2.5664},
+                                                 {1, 27, 5.3320},
+                                                 {3, 13, 1.0273},
+                                                 {3, 28, 4.5234}}) {
+    std::string csv = "slot,site,carrier,user,prbs,mcs,mcs_table\n";
+    for (int slot = 0; slot < kRows; ++slot) csv += fmt::format("{},0,0,0,4,{},{}\n", slot, index, table);
+    double bits = 0;
+    for (const TraceRow& row : rows_of(load(csv)))
+      bits += nr::kMcsTable[row.mcs].qm * nr::kMcsTable[row.mcs].rate;
+    EXPECT_NEAR(bits / 1024 / kRows / efficiency, 1, 0.015) << table << " " << index;
+  }
 }
 
 TEST_F(TraceFile, ANewRntiTakesThePlaceThatHasBeenIdleLongest) {
@@ -104,7 +174,8 @@ TEST_F(TraceFile, ErrorsNameTheLineAndTheCause) {
   EXPECT_THAT(error_of(good + "1,000,0,0,0,4,9"), HasSubstr("7 values, but the header has 6"));
   EXPECT_THAT(error_of(good + "2.000,0,0,0,4,9"), HasSubstr("thousands separator"));
   EXPECT_THAT(error_of(good + "\"1,0,0,0,4,9"), HasSubstr("inside a quoted value"));
-  EXPECT_THAT(error_of("slot,site,carrier,user,prb,mcs\n"), HasSubstr("line 1 needs exactly one of: prbs"));
+  EXPECT_THAT(error_of("slot,site,carrier,user,prb,mcs\n"),
+              HasSubstr(":1: the header needs exactly one of: prbs"));
   EXPECT_THAT(error_of(good + "#N/A,0,0,0,4,9"), HasSubstr("slot is '#N/A'"));
   EXPECT_THAT(error_of(kHeader), HasSubstr("no rows"));
   EXPECT_THAT(error_of(""), HasSubstr("found no header"));
