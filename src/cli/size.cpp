@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <chrono>
 #include <cmath>
 #include <future>
@@ -125,19 +126,31 @@ ExitStatus run_size(const Arguments& arguments) {
                         int run) { return sizing::play(sizing::with_a_loss(scenario, size, run)); },
                     jobs);
   // Beside the search, whose steps leave cores idle.
+  std::atomic<bool> needs_boxes = true;
   auto boxes = std::async(std::launch::async, [&] {
     return sizing::size_boxes(runs, scenario.settings.sites, (options.search_runs + 1) / 2,
                               [&](int site, int cores, int run) {
+                                if (!needs_boxes) return sizing::Trial{.sound = true};
                                 return sizing::play(sizing::site_alone(scenario, site, cores, run));
                               });
   });
   const sizing::Answer answer = sizing::find_size(runs, options);
+  needs_boxes = answer.size.has_value();
+  // Of the size that failed in the end, or else of the largest that had too few cores.
+  const std::optional<sizing::Verdict> failed = answer.check.held ? answer.cores.too_small : answer.check;
+  std::vector<std::string> limits;
+  if (failed)
+    limits =
+        sizing::hidden_limits(scenario, failed->size, failed->worst, runs.play(failed->size, failed->worst));
+  for (const std::string& limit : limits)
+    fmt::print(stderr, "With {}: {}\n", sizing::describe(failed->size), limit);
   if (!answer.size) {
     fmt::print(stderr, "No size held, so something other than cores and link rates is in the way: {}.\n",
                answer.check.note);
     return kBroken;
   }
-  const auto summary = sizing::summarise(scenario, options, answer, boxes.get());
+  auto summary = sizing::summarise(scenario, options, answer, boxes.get());
+  summary["other_limits"] = limits;
   fmt::print("{}\n", summary.dump(2));
   if (!arguments.out.empty()) {
     rig::write_text(arguments.out / "size.json", summary.dump(2) + "\n");

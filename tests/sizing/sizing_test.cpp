@@ -148,10 +148,10 @@ TEST(Sizing, SaysWhatNoSizeMends) {
       2);
   const Answer answer = find_size(flawed, network.options);
   EXPECT_FALSE(answer.check.held);
-  EXPECT_EQ(answer.check.failures, 6);
+  EXPECT_EQ(answer.check.failures, 4);  // three of the 60 may fail
   EXPECT_EQ(answer.size, network.answer().size);
   EXPECT_THAT(page(summarise(parse_scenario("{}"), network.options, answer, {100, 200}), {}),
-              testing::AllOf(HasSubstr("54 of 60"), HasSubstr("&lt;flaw>"), HasSubstr("fewer cores"),
+              testing::AllOf(HasSubstr("30 of 34"), HasSubstr("&lt;flaw>"), HasSubstr("fewer cores"),
                              HasSubstr("<h1>No size held"), HasSubstr("carrier.tdd is not set")));
 }
 
@@ -258,6 +258,37 @@ TEST(Sizing, AsksAsMuchOfASizeThatHasGrown) {
       },
       2);
   EXPECT_GE(find_size(runs, network.options).size.value().gbps, 1.2 * first);
+}
+
+TEST(Sizing, StopsPlayingASizeOnceItCannotHold) {
+  const Network network;
+  std::map<Size, int> played;
+  Runs runs(
+      [&](const Size& size, int run) {
+        if (run < network.options.search_runs) return network.play(size, run);
+        ++played[size];
+        return Trial{false, "no size helps"};
+      },
+      1);
+  const Answer answer = find_size(runs, network.options);
+  EXPECT_FALSE(answer.check.held);
+  // One more than may fail.
+  EXPECT_EQ(played.at(answer.check.size), network.options.final_runs / 20 + 1);
+}
+
+TEST(Trials, NameTheMtuAndTheOneSiteThatNoSizeHelps) {
+  const auto limits = [](const Size& size, const std::vector<std::string>& overrides) {
+    const Scenario scenario =
+        parse_scenario("{duration_s: 0.1, carrier: {antennas: 4, tdd: DDDSU}}", overrides);
+    const Trial trial = play(with_a_loss(scenario, size, 1));
+    EXPECT_GT(trial.strain(), 1);
+    return hidden_limits(scenario, size, 1, trial);
+  };
+  const std::string sheet = "cells=\"site,ul_prb_util\\nQuiet,1%\\nMall,30%\\nMall,30%\\nMall,30%\\n\"";
+  EXPECT_THAT(limits({3, 16, 1000, 400, 400}, {sheet, "fronthaul={mtu: 1500, compression: 9}"}),
+              testing::ElementsAre(HasSubstr("The MTU is a limit"), HasSubstr("One site is a limit: Mall")));
+  EXPECT_THAT(limits({3, 1, 1000, 400, 400}, {"sites=60", "carrier.prbs=51", "traffic.site_skew=0"}),
+              testing::IsEmpty());
 }
 
 TEST(Trials, BlameNoSizeForTheChannel) {

@@ -108,10 +108,10 @@ Verdict Runs::judge(const Size& size, const Batch& batch) {
     const Trial trial = play(size, batch.first + index);
     const std::scoped_lock lock(tallying);
     so_far.add(index, trial);
-    return batch.plays_all || so_far.may_hold();
+    return so_far.may_hold();
   });
   Tally tally(batch);
-  for (int run = batch.first; run < batch.first + batch.count && (batch.plays_all || tally.may_hold()); ++run)
+  for (int run = batch.first; run < batch.first + batch.count && tally.may_hold(); ++run)
     tally.add(run, play(size, run));
   return tally.verdict(size);
 }

@@ -28,8 +28,7 @@ struct Batch {
   int first = 0;
   int count = 1;
   int may_be_unsound = 0;
-  double share_of_limits = 1;  ///< that the means may reach
-  bool plays_all = false;
+  double share_of_limits = 1;                      ///< that the means may reach
   int may_fail = std::numeric_limits<int>::max();  ///< each by itself
 };
 

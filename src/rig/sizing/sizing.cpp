@@ -73,7 +73,7 @@ class Search {
     Verdict verdict = runs_.judge(size, batch);
     const std::scoped_lock lock(telling_);
     // Steps that round to one size are told once.
-    if (options_.on_verdict && told_.emplace(size, batch.first, batch.plays_all).second)
+    if (options_.on_verdict && told_.emplace(size, batch.first, batch.share_of_limits).second)
       options_.on_verdict(step, verdict);
     return verdict;
   }
@@ -155,8 +155,7 @@ class Search {
 
   /// A step more of the first thing with much more of which the worst run is relieved and the batch holds.
   /// Nothing if there is no such thing.
-  std::optional<Size> grown(const Verdict& failed, Batch batch) {
-    batch.plays_all = false;
+  std::optional<Size> grown(const Verdict& failed, const Batch& batch) {
     const Size& size = failed.size;
     const auto with = [&](double cores, double gbps, double site_gbps = 1) {
       Size larger = size;
@@ -184,7 +183,7 @@ class Search {
     runs_.for_each(static_cast<int>(much_and_step.size()), [&](int index) { return !helps(index); });
     for (int index = 0; index < std::ssize(much_and_step); ++index) {
       const auto& [much, step] = much_and_step[index];
-      if (helps(index) && runs_.judge(much, batch).held) return step;
+      if (helps(index) && judge("much more", much, batch).held) return step;
     }
     return std::nullopt;
   }
@@ -204,14 +203,14 @@ class Search {
     Batch batch{options_.search_runs, options_.final_runs, 0, kFinalShareOfLimits};
     // The failures may all be among the crashes within a peak, of which 19 of 20 must hold too.
     batch.may_fail = (options_.has_peaks ? batch.count * kRunsInPeaks / kRunsInTurn : batch.count) / 20;
-    const auto to_the_limits = [&] { return Batch{batch.first, batch.count, batch.count / 20, 1, true}; };
+    const auto to_the_limits = [&] { return Batch{batch.first, batch.count, batch.count / 20}; };
     for (int round = 1; round < kMostChecks; ++round, batch.first += batch.count) {
       Verdict verdict = judge(step, size, batch);
       if (verdict.held) return verdict;
       std::optional<Size> larger = grown(verdict, batch);
       if (!larger) {
         // A crash refuses a little at any size, so there may be none with room to spare.
-        verdict = judge(step, size, to_the_limits());
+        verdict = judge("no reserve", size, to_the_limits());
         if (!verdict.held) larger = grown(verdict, to_the_limits());
         if (!larger) return verdict;
       }
@@ -225,7 +224,7 @@ class Search {
   Batch batch_;
   Size plenty_;
   std::mutex telling_;
-  std::set<std::tuple<Size, int, bool>> told_;
+  std::set<std::tuple<Size, int, double>> told_;
 };
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <optional>
 
 #include "base/error.h"
 #include "base/random.h"
@@ -90,6 +91,33 @@ std::vector<NodeId> victims(const protocol::Settings& settings, int run) {
   for (int server = first; server < settings.servers; server += settings.domains)
     rack.push_back(NodeId::server(server));
   return rack;
+}
+
+/// The network cut down to one site, with its load and the events that name it.
+Scenario only_site(const Scenario& scenario, int site) {
+  Scenario alone = scenario;
+  Traffic& traffic = alone.traffic;
+  traffic.uplink_load =
+      traffic.trace_rows ? traffic.trace_rows->load(site) : site_loads(scenario, Direction::kUplink)[site];
+  traffic.downlink_load = site_loads(scenario, Direction::kDownlink)[site];
+  traffic.trace = traffic.file = "";
+  traffic.trace_rows = nullptr;
+  traffic.file_user = 0;
+  std::erase_if(alone.events,
+                [&](const Event& event) { return !std::ranges::binary_search(event.sites, site); });
+  for (Event& event : alone.events) event.sites = {0};
+  alone.settings.sites = alone.settings.uppers = 1;
+  if (!alone.inventory.sites.empty()) alone.inventory.sites = {scenario.inventory.sites[site]};
+  return alone;
+}
+
+int worst_site(const Report::Json& sites) {
+  const auto trouble = [](const Report::Json& site) {
+    const auto of = [&](const char* key) { return site.at(key).get<double>(); };
+    return of("attempts") * (of("refused_prb_share") + 1 - of("on_time_share") + of("downlink_blank_share"));
+  };
+  const auto less = [&](const auto& one, const auto& other) { return trouble(one) < trouble(other); };
+  return static_cast<int>(std::max_element(sites.begin(), sites.end(), less) - sites.begin());
 }
 
 }  // namespace
@@ -182,29 +210,15 @@ Scenario with_a_loss(const Scenario& scenario, const Size& size, int run) {
 }
 
 Scenario site_alone(const Scenario& scenario, int site, int cores, int run) {
-  Scenario alone = for_run(scenario, run);
+  Scenario alone = for_run(only_site(scenario, site), run);
   alone.seed += site;
-  Traffic& traffic = alone.traffic;
-  traffic.uplink_load =
-      traffic.trace_rows ? traffic.trace_rows->load(site) : site_loads(scenario, Direction::kUplink)[site];
-  traffic.downlink_load = site_loads(scenario, Direction::kDownlink)[site];
-  traffic.trace = traffic.file = "";
-  traffic.file_user = 0;
-  std::erase_if(alone.events,
-                [&](const Event& event) { return !std::ranges::binary_search(event.sites, site); });
-  for (Event& event : alone.events) event.sites = {0};
-
   // The protocol needs a second server for its copies. Its cores are not counted, and it takes no load.
   constexpr double kNoLink = 1000;
   protocol::Settings& settings = alone.settings;
   resize(alone, {2, cores, kNoLink, kNoLink, kNoLink});
-  settings.sites = settings.uppers = 1;
   settings.domains = 0;
   settings.fibre_delay = 0;
-  if (!alone.inventory.sites.empty()) {
-    alone.inventory.sites = {scenario.inventory.sites[site]};
-    alone.inventory.sites.front().fibre_delay = 0;
-  }
+  for (Inventory::Site& one : alone.inventory.sites) one.fibre_delay = 0;
   settings.policy = protocol::Policy::kPooled;
   settings.share_between_servers = false;
   return checked(alone);
@@ -227,7 +241,39 @@ Trial play(const Scenario& scenario) {
           report.json.at("fronthaul").at("uplink_gbps").get<double>(),
           uplink.at("refused_prb_share").get<double>(),
           report.json.at("downlink").at("blank_share").get<double>(),
-          uplink.at("refused_for").get<std::map<std::string, std::int64_t>>()};
+          uplink.at("refused_for").get<std::map<std::string, std::int64_t>>(),
+          worst_site(report.json.at("sites"))};
+}
+
+std::vector<std::string> hidden_limits(const Scenario& scenario, const Size& size, int run,
+                                       const Trial& failed) {
+  constexpr int kJumboFrames = 9000;
+  // Nothing if the changed scenario cannot be played, which says nothing of this one.
+  const auto strain_of = [&](const Scenario& changed) -> std::optional<double> {
+    try {
+      return play(with_a_loss(changed, size, run)).strain();
+    } catch (const InputError&) {
+      return std::nullopt;
+    }
+  };
+  std::vector<std::string> limits;
+  if (const int mtu = scenario.settings.mtu; mtu < kJumboFrames) {
+    Scenario jumbo = scenario;
+    jumbo.settings.mtu = kJumboFrames;
+    if (const auto strain = strain_of(jumbo); strain && *strain < std::max(1.0, failed.strain() / 4)) {
+      limits.push_back(
+          fmt::format("The MTU is a limit: with fronthaul.mtu at {} and not {}, the worst run {}.",
+                      kJumboFrames, mtu, *strain <= 1 ? "holds" : "comes much nearer to holding"));
+    }
+  }
+  const auto alone = strain_of(only_site(scenario, failed.worst_site));
+  if (alone && *alone > 1 && (!failed.sound || *alone >= failed.strain() / 2)) {
+    limits.push_back(fmt::format(
+        "One site is a limit: {} is not held even with these servers to itself, since it is served by two of "
+        "them, and its packets by one core. Give its carriers to several radio units.",
+        scenario.site_name(failed.worst_site)));
+  }
+  return limits;
 }
 
 }  // namespace ranpool::rig::sizing

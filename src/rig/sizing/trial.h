@@ -39,6 +39,7 @@ struct Trial {
   double refused = 0;  ///< of PRBs
   double blank = 0;    ///< of downlink slots
   std::map<std::string, std::int64_t> refused_for = {};
+  int worst_site = 0;
 
   /// Above 1 if the run by itself is not held.
   double strain() const {
@@ -77,5 +78,10 @@ Scenario site_alone(const Scenario& scenario, int site, int cores, int run);
 
 /// Judged as by the report's `held`, but for what no size can change.
 Trial play(const Scenario& scenario);
+
+/// For a run of `with_a_loss` that `failed`: whether the MTU or a single site is to blame, in sentences.
+/// More servers and faster links help against neither. It plays the run up to twice more.
+std::vector<std::string> hidden_limits(const Scenario& scenario, const Size& size, int run,
+                                       const Trial& failed);
 
 }  // namespace ranpool::rig::sizing
