@@ -141,13 +141,20 @@ struct Air {
   std::uint64_t digest = 0;
 };
 
+/// The rig's upper layers: they were asked for this slot's downlink, whether or not they had any.
+struct Asked {
+  /// In place of a slot: this life records each one.
+  static constexpr Slot kFromNowOn = -1;
+  Slot slot = 0;
+};
+
 /// Any node's runtime: it ran over 250 us behind its schedule during this time.
 struct Late {
   Nanos from = 0;
   Nanos to = 0;
 };
 
-/// Where one node's events go. One thread at a time calls it, and no call blocks or allocates.
+/// Where one node's events go. One thread at a time calls it, and no call allocates. In service none blocks.
 class Recorder {
  public:
   virtual ~Recorder() = default;
@@ -163,6 +170,7 @@ class Recorder {
   virtual void record(const Forgot& event) = 0;
   virtual void record(const Ending& event) = 0;
   virtual void record(const Submit& event) = 0;
+  virtual void record(const Asked& event) = 0;
   virtual void record(const Air& event) = 0;
   virtual void record(const Late& event) = 0;
 

@@ -23,6 +23,7 @@ class StreamRecorder : public Recorder {
   void record(const Forgot& event) final;
   void record(const Ending& event) final;
   void record(const Submit& event) final;
+  void record(const Asked& event) final;
   void record(const Air& event) final;
   void record(const Late& event) final;
   void record(const PlaysLoss& event);

@@ -94,6 +94,9 @@ def audit(sources: Sources) -> Findings:
 
 def disagreements(found: Findings, folder: Path) -> list[str]:
     report = record.read_json(folder / "report.json")
+    # No line of the history tells of these, since the checker draws them from the scenario.
+    for key in COMPARED["downlink"]:
+        report["downlink"][key] -= report["downlink"].get("unsubmitted", 0)
     pairs = [("lines", found.counts["lines"], found.counts["lines_recorded"])]
     pairs += [("lost in silence", found.broken["lost_in_silence"], report["loss"]["unnamed"])]
     pairs += [("causes of refusals", found.counts["refused"], sum(report["uplink"]["refused_for"].values()))]

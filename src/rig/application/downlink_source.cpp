@@ -30,13 +30,15 @@ DownlinkSource::DownlinkSource(const Scenario& scenario, int upper, history::Rec
                             std::span(backlogs_).subspan(demands_.size() * users, users), log_);
     }
   }
+  history_.record(history::Asked{asked_});
 }
 
 std::span<const upper::DownlinkBlock> DownlinkSource::blocks(CarrierId carrier, Slot slot) {
   const protocol::Settings& settings = scenario_.settings;
-  if (!std::exchange(started_, true)) {
+  if (asked_ == history::Asked::kFromNowOn) {
     for (ModelDemand& demand : demands_) demand.skip_to(slot);
   }
+  if (std::exchange(asked_, slot) != slot) history_.record(history::Asked{slot});
   const int site = settings.site_of_carrier(carrier);
   ModelDemand& demand =
       demands_[site / settings.uppers * settings.carriers_per_site + carrier % settings.carriers_per_site];

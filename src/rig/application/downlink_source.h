@@ -37,7 +37,7 @@ class DownlinkSource final : private Grid {
   std::vector<ModelDemand::Backlog> backlogs_;
   std::deque<Site> sites_;
   std::vector<ModelDemand> demands_;
-  bool started_ = false;
+  Slot asked_ = history::Asked::kFromNowOn;
 
   // The slot being made.
   std::vector<upper::DownlinkBlock> blocks_;

@@ -88,6 +88,14 @@ std::vector<Slot> DownlinkCheck::finish() {
     run_.count(findings_, carrier_, slot, sums);
     ++findings_.blank_slots[static_cast<std::size_t>(run_.cause_of_blank(carrier_, slot))];
   }
+  for (const Slot slot : run_.unsubmitted_slots(carrier_)) {
+    // The record of its submission may have gone with the upper node's host.
+    if (std::ranges::binary_search(aired_, slot, {}, &Aired::slot)) continue;
+    run_.count(findings_, carrier_, slot, sums);
+    ++findings_.slots_unsubmitted;
+    const bool in_an_outage = run_.cause_of_blank(carrier_, slot) == BlankCause::kOutage;
+    ++findings_.blank_slots[static_cast<std::size_t>(in_an_outage ? BlankCause::kOutage : BlankCause::kRig)];
+  }
   return std::move(blank_);
 }
 

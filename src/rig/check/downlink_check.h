@@ -14,7 +14,7 @@ class DownlinkCheck {
 
   void on(const history::Air& air, NodeId node);
   void on(const history::Submit& submit, NodeId node);
-  /// Returns the slots that had data and went out blank, in order.
+  /// Returns the slots that were submitted and went out blank, in order.
   std::vector<Slot> finish();
 
  private:

@@ -5,7 +5,7 @@
 #include "rig/check/sorted_history.h"
 
 /// Which late slots are not the pool's fault: only those that a stopped site or switch, a partition or lost
-/// packets can have caused, by site and by time.
+/// packets can have caused, by site and by time, and that no other server could have saved.
 namespace ranpool::rig {
 
 /// How long after a fault its effects are still blamed on it.
@@ -21,9 +21,27 @@ struct Excuse {
   std::optional<std::size_t> unrecorded_loss;
 };
 
-/// For a slot of this site that was missed.
-Excuse excuse_for(const Scenario& scenario, const RunFacts& facts, const NodeNotes& of_switch, NodeId site,
-                  Slot slot);
+class Excuses {
+ public:
+  /// The arguments outlive it.
+  Excuses(const Scenario& scenario, const RunFacts& facts, const NodeNotes& of_switch);
+
+  /// For a slot of this site that was missed.
+  Excuse of(NodeId site, Slot slot) const;
+
+ private:
+  struct Partition {
+    const Event* event = nullptr;
+    bool is_news = true;  ///< the same nodes had not been cut off just before
+  };
+
+  bool leaves_two_servers(NodeId site, Nanos time) const;
+
+  const Scenario& scenario_;
+  const RunFacts& facts_;
+  const NodeNotes& of_switch_;
+  std::vector<Partition> partitions_;
+};
 
 /// A generous bound on how many slots an event's lost, corrupted and misrouted packets can have made late,
 /// of those that `sums` adds up.

@@ -82,6 +82,7 @@ void Findings::merge(const Findings& other) {
   merge_each(outage_bystanders, other.outage_bystanders);
   blocks_delivered += other.blocks_delivered;
   delivered_bytes += other.delivered_bytes;
+  slots_unsubmitted += other.slots_unsubmitted;
   submitted_prbs += other.submitted_prbs;
   merge_each(timeline, other.timeline);
   merge_each(sites, other.sites);

@@ -200,6 +200,7 @@ struct Findings {
   std::uint64_t delivered_bytes = 0;  ///< of blocks that were sent within the scenario's duration
   std::array<PlayedLoad, 2> load;     ///< by Direction
   std::uint64_t submitted_prbs = 0;
+  std::uint64_t slots_unsubmitted = 0;  ///< of the blank ones
 
   std::vector<Sums> timeline;  ///< by RunContext::bin_of; the last is the drain
   std::vector<Sums> sites;

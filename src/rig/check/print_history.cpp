@@ -69,7 +69,7 @@ std::string text_of(const protocol::Settings& settings, const HistoryFilter& fil
     if constexpr (std::is_same_v<Event, history::Submit>) {
       if (!submission.empty() && !same_submission(settings, submission.back(), event)) finish_submission();
       submission.push_back(event);
-    } else if constexpr (!std::is_same_v<Event, history::Report>) {
+    } else if constexpr (!kIsOneOf<Event, history::Report, history::Asked>) {
       finish_submission();
       lines.add(event);
     }

@@ -57,7 +57,8 @@ RunContext::RunContext(const Scenario& run_scenario, const RunFacts& run_facts,
       phy(phy_of(run_scenario, run_facts)),
       bin_width(((run_scenario.duration - 1) / (kMaxBins * FronthaulFacts::kInterval) + 1) *
                 FronthaulFacts::kInterval),
-      wanted_{WantedLoad(scenario, Direction::kUplink), WantedLoad(scenario, Direction::kDownlink)} {
+      wanted_{WantedLoad(scenario, Direction::kUplink), WantedLoad(scenario, Direction::kDownlink)},
+      excuses_(scenario, facts, history.notes(NodeId::the_switch())) {
   for (const ClockOffset& clock : facts.clocks) clock_doubt = std::max(clock_doubt, 2 * clock.doubt);
   time_to_notice_a_death = std::min(time_to_notice(scenario) + clock_doubt, kLongestToNotice);
   for (const Fault& fault : facts.faults) {
@@ -139,11 +140,33 @@ const HistoryGap* RunContext::unrecorded_end(NodeId node) const {
   return end == facts.history_gaps.end() ? nullptr : &*end;
 }
 
-void RunContext::count_load(Findings& findings, Direction direction, CarrierId carrier,
-                            std::uint64_t prbs) const {
+void RunContext::count_load(Findings& findings, Direction direction, CarrierId carrier, std::uint64_t prbs,
+                            std::span<const WantedLoad::Retransmission> retransmissions) const {
   const auto index = static_cast<std::size_t>(direction);
-  const WantedLoad::OfCarrier wanted = wanted_[index].of(carrier);
+  const WantedLoad::OfCarrier wanted = wanted_[index].of(carrier, retransmissions);
   findings.load[index].merge({wanted.prbs, wanted.surged ? std::min(prbs, wanted.prbs) : prbs});
+}
+
+std::vector<Slot> RunContext::unsubmitted_slots(CarrierId carrier) const {
+  const NodeId site = NodeId::site(settings.site_of_carrier(carrier));
+  const NodeNotes& of_site = history.notes(site);
+  // Nothing is due to a site before it is first started, or after it has stopped for good.
+  const bool started_late =
+      !of_site.forgot.empty() && std::ranges::none_of(facts.faults, [&](const Fault& f) {
+        return f.node == site && ends_a_life(f.action) && f.start <= of_site.forgot.front();
+      });
+  Nanos last_act = kLongAgo;
+  for (const auto& [life, act] : of_site.last_acts) last_act = std::max(last_act, act);
+  const Slot to = slot_at(std::min(scenario.duration, last_act));
+  const AskedSlots& asked = history.notes(NodeId::upper(settings.upper_of_site(site.index()))).asked;
+  const Slot from = asked.first_missed(started_late ? slot_at(of_site.forgot.front()) : 0, to);
+  std::vector<Slot> slots;
+  if (from == to) return slots;
+  wanted_[static_cast<std::size_t>(Direction::kDownlink)].for_each_slot_with_data(
+      carrier, from, to, [&](Slot slot) {
+        if (asked.first_missed(slot, to) == slot) slots.push_back(slot);
+      });
+  return slots;
 }
 
 std::size_t RunContext::bin_of(Slot slot) const {
@@ -249,8 +272,7 @@ BlankCause RunContext::cause_of_blank(CarrierId carrier, Slot slot) const {
 }
 
 Excuse RunContext::excuse_of_miss(CarrierId carrier, Slot slot) const {
-  return excuse_for(scenario, facts, history.notes(NodeId::the_switch()),
-                    NodeId::site(settings.site_of_carrier(carrier)), slot);
+  return excuses_.of(NodeId::site(settings.site_of_carrier(carrier)), slot);
 }
 
 }  // namespace ranpool::rig

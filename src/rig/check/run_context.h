@@ -52,7 +52,10 @@ class RunContext {
   /// The node's unrecorded last moments, if no later life says where it had got to. Otherwise null.
   const HistoryGap* unrecorded_end(NodeId node) const;
   /// Adds what a carrier played of one direction, and what the scenario wanted of it.
-  void count_load(Findings& findings, Direction direction, CarrierId carrier, std::uint64_t prbs) const;
+  void count_load(Findings& findings, Direction direction, CarrierId carrier, std::uint64_t prbs,
+                  std::span<const WantedLoad::Retransmission> retransmissions = {}) const;
+  /// The downlink slots that would have had data, and that the carrier's upper node never got to. In order.
+  std::vector<Slot> unsubmitted_slots(CarrierId carrier) const;
   /// Adds a carrier's sums for one slot to every period that the slot belongs to.
   void count(Findings& findings, CarrierId carrier, Slot slot, const Sums& sums) const;
   void count_lossy(Findings& findings, Slot slot, std::size_t event) const;
@@ -67,6 +70,7 @@ class RunContext {
   bool link_troubled(Nanos from, Nanos to) const;
 
   std::array<WantedLoad, 2> wanted_;  ///< by Direction
+  Excuses excuses_;
 };
 
 }  // namespace ranpool::rig

@@ -48,6 +48,10 @@ void SlotCount::finish_slot(std::span<const Outcome> outcomes) {
   Sums sums;
   for (std::size_t i = 0; i < outcomes.size(); ++i) {
     add(sums, outcomes[i]);
+    if (const Outcome& one = outcomes[i];
+        !one.first_try && (one.end == End::kAcked || one.end == End::kFailed))
+      retransmissions_.push_back(
+          {slot, static_cast<int>(one.user % run_.settings.users_per_carrier), one.prbs});
     if (i == 0 || outcomes[i].sender() != outcomes[i - 1].sender()) continue;
     const BlockId id{outcomes[i].user, outcomes[i].seq};
     findings_.of(Rule::kOneOutcome).add({slot_end(slot), carrier_, id, 0, "an attempt has two outcomes", {}});
@@ -85,7 +89,7 @@ void SlotCount::finish() {
     finish_slot({first, last});
     first = last;
   }
-  run_.count_load(findings_, Direction::kUplink, carrier_, new_prbs_);
+  run_.count_load(findings_, Direction::kUplink, carrier_, new_prbs_, retransmissions_);
 }
 
 }  // namespace ranpool::rig

@@ -37,6 +37,7 @@ class SlotCount {
   CarrierId carrier_;
   Findings& findings_;
   std::vector<Outcome> outcomes_;
+  std::vector<WantedLoad::Retransmission> retransmissions_;
   std::uint64_t new_prbs_ = 0;  ///< within the scenario's duration
 };
 

@@ -102,6 +102,8 @@ void SortedHistory::sort_stream(const protocol::Settings& settings, const histor
       notes.last_acts[event.previous_life] = event.previous_last_act;
     } else if constexpr (std::is_same_v<Event, history::Late>) {
       notes.late.push_back(event);
+    } else if constexpr (std::is_same_v<Event, history::Asked>) {
+      notes.asked.on(event);
     } else if constexpr (std::is_same_v<Event, history::PlaysLoss>) {
       notes.plays_loss.insert(event.start);
     } else if constexpr (std::is_same_v<Event, history::LostPacket>) {
@@ -115,6 +117,7 @@ void SortedHistory::sort_stream(const protocol::Settings& settings, const histor
         add(node.index() * settings.carriers_per_site + index, record);
     } else {
       if (node.kind() != recorded_by(event)) reject_event(node);
+      if constexpr (std::is_same_v<Event, history::Submit>) notes.asked.on(event);
       add(carrier_of(settings, event), record);
       ++events;
     }
@@ -124,6 +127,7 @@ void SortedHistory::sort_stream(const protocol::Settings& settings, const histor
   }
   notes.last_acts[stream.header().life] = std::clamp(stream.header().last_act, kLongAgo, kNever);
   notes.late = without_overlap(std::move(notes.late));
+  notes.asked.finish();
   std::sort(notes.lost_packets.begin(), notes.lost_packets.end());
   const std::scoped_lock lock(mutex_);
   events_ += events;

@@ -10,6 +10,7 @@
 #include "history/format.h"
 #include "history/stream.h"
 #include "protocol/settings.h"
+#include "rig/check/asked_slots.h"
 
 namespace ranpool::rig {
 
@@ -21,6 +22,7 @@ struct NodeNotes {
   bool marks_doubt = true;     ///< release 0.1.0 did not
   std::set<Nanos> plays_loss;  ///< the switch's: the starts of the events whose losses it recorded
   std::vector<history::LostPacket> lost_packets;  ///< in order
+  AskedSlots asked;
 
   bool late_during(Nanos from, Nanos to) const;
 };

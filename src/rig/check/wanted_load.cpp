@@ -1,8 +1,11 @@
 #include "rig/check/wanted_load.h"
 
+#include <deque>
+
 #include "rig/scenario/site_loads.h"
 #include "rig/scenario/trace.h"
 #include "rig/traffic/arrivals.h"
+#include "rig/traffic/demand.h"
 
 namespace ranpool::rig {
 namespace {
@@ -13,10 +16,62 @@ constexpr Slot kMostSlotsDrawn = slot_at(millis(1'000'000));
 constexpr Nanos kLastSurgeDrawn = millis(86'400'000);
 /// A surge asks for all that the air can carry, on purpose, and retransmissions come on top.
 constexpr double kSurgeShareOfTheAir = 0.5;
-/// A busy carrier's own bursts queue for the air, whatever the pool does. It is let off what would still wait
-/// if new data had this share of the air, up to this many slots of it.
-constexpr double kNewDataShareOfTheAir = 0.8;
+/// A carrier that is asked for more than its air can carry in the mean is let off only this many slots of it.
 constexpr double kMostSlotsLetOff = 25;
+
+TrafficModel model_of(const Scenario& scenario, Direction direction, CarrierId carrier, double load) {
+  const protocol::Settings& settings = scenario.settings;
+  return {scenario, settings.site_of_carrier(carrier), direction, load,
+          static_cast<int>(carrier) % settings.carriers_per_site};
+}
+
+/// One carrier's users before a pool that takes everything. It is kept apart from the devices' own queue, so
+/// that it also shows what the rig holds back.
+class IdealCarrier {
+ public:
+  using Retransmissions = std::span<const WantedLoad::Retransmission>;
+
+  IdealCarrier(const Scenario& scenario, Direction direction, CarrierId carrier)
+      : tdd_(scenario.tdd),
+        direction_(direction),
+        width_(scenario.settings.prbs_of(carrier)),
+        backlogs_(scenario.settings.users_per_carrier) {}
+
+  void add(const Arrivals::Arrival& arrival) {
+    if (waiting_ >= kMostSlotsWaiting * width_) return;
+    if (backlogs_[arrival.user] == 0) queue_.push_back(arrival.user);
+    backlogs_[arrival.user] += arrival.prbs;
+    waiting_ += arrival.prbs;
+  }
+
+  /// Returns the new PRBs that the slot carries. A user sends one block, and `retransmissions` go first.
+  int serve(Slot slot, Retransmissions retransmissions = {}) {
+    if (!tdd_.carries(direction_, slot)) return 0;
+    int room = width_;
+    for (const auto& block : retransmissions) room -= block.prbs;
+    int sent = 0;
+    for (std::size_t users = queue_.size(); users > 0 && sent < room; --users) {
+      const int user = queue_.front();
+      queue_.pop_front();
+      if (std::ranges::count(retransmissions, user, &WantedLoad::Retransmission::user) == 0) {
+        const int prbs = std::min(backlogs_[user], room - sent);
+        backlogs_[user] -= prbs;
+        sent += prbs;
+      }
+      if (backlogs_[user] > 0) queue_.push_back(user);
+    }
+    waiting_ -= sent;
+    return sent;
+  }
+
+ private:
+  const config::Tdd& tdd_;
+  Direction direction_;
+  int width_;
+  std::vector<int> backlogs_;
+  std::deque<int> queue_;
+  int waiting_ = 0;
+};
 
 }  // namespace
 
@@ -36,46 +91,75 @@ std::uint64_t WantedLoad::traced_prbs(CarrierId carrier) const {
   return prbs;
 }
 
-WantedLoad::OfCarrier WantedLoad::of(CarrierId carrier) const {
-  const int site = scenario_.settings.site_of_carrier(carrier);
-  const bool traced = direction_ == Direction::kUplink && scenario_.traffic.trace_rows;
-  OfCarrier wanted{.prbs = traced ? traced_prbs(carrier) : 0};
+double WantedLoad::usual_load(CarrierId carrier) const {
+  return is_traced() ? 0 : carrier_load(scenario_, direction_, site_loads_, carrier);
+}
+
+WantedLoad::OfCarrier WantedLoad::of(CarrierId carrier,
+                                     std::span<const Retransmission> retransmissions) const {
+  OfCarrier wanted{.prbs = is_traced() ? traced_prbs(carrier) : 0};
+  const double load = usual_load(carrier);
+  const TrafficModel model = model_of(scenario_, direction_, carrier, load);
+  if (model.silent()) return wanted;
 
   std::vector<const Event*> surges;
+  Slot drawn = kMostSlotsDrawn;
   for (const Event& event : scenario_.events) {
     const auto& surged = direction_ == Direction::kUplink ? event.uplink_load : event.downlink_load;
-    if (surged && std::ranges::binary_search(event.sites, site)) surges.push_back(&event);
+    if (!surged || !std::ranges::binary_search(event.sites, scenario_.settings.site_of_carrier(carrier)))
+      continue;
+    surges.push_back(&event);
+    drawn = std::max(drawn, slot_at(std::min(event.end, kLastSurgeDrawn)));
   }
-  const double load = traced ? 0 : carrier_load(scenario_, direction_, site_loads_, carrier);
-  const int width = scenario_.settings.prbs_of(carrier);
-  const TrafficModel model(scenario_, site, direction_, load,
-                           static_cast<int>(carrier) % scenario_.settings.carriers_per_site);
-  if (model.silent()) return wanted;
-  const double air = width * scenario_.tdd.share(direction_);
+  const Slot last = std::min(drawn, slot_at(scenario_.duration));
+  drawn = std::min(drawn, end_);
+
+  IdealCarrier ideal(scenario_, direction_, carrier);
+  Arrivals arrivals(model, carrier, 0);
   double usual_prbs = 0;
-  double waiting = 0;
   double surge_prbs = 0;
   double surge_slots = 0;
-  Slot drawn = kMostSlotsDrawn;
-  for (const Event* surge : surges) drawn = std::max(drawn, slot_at(std::min(surge->end, kLastSurgeDrawn)));
-  drawn = std::min(drawn, end_);
-  usual_prbs = static_cast<double>(end_ - drawn) * load * width;
-  for (Arrivals arrivals(model, carrier, 0); arrivals.slot() < drawn;) {
-    const Nanos now = slot_start(arrivals.slot());
-    int prbs = 0;
-    arrivals.step([&](const Arrivals::Arrival& one) { prbs += one.prbs; });
-    if (std::ranges::any_of(surges, [&](const Event* surge) { return surge->active_at(now); })) {
-      surge_prbs += prbs;
-      ++surge_slots;
-    } else {
-      usual_prbs += prbs;
-      waiting = std::max(0.0, waiting + prbs - kNewDataShareOfTheAir * air);
+  double sent = 0;
+  double sent_again = 0;
+  auto next = std::ranges::lower_bound(retransmissions, 0, {}, &Retransmission::slot);
+  for (Slot slot = 0; slot < last; ++slot) {
+    if (slot < drawn) {
+      const bool in_a_surge =
+          std::ranges::any_of(surges, [&](const Event* surge) { return surge->active_at(slot_start(slot)); });
+      surge_slots += in_a_surge ? 1 : 0;
+      arrivals.step([&](const Arrivals::Arrival& one) {
+        (in_a_surge ? surge_prbs : usual_prbs) += one.prbs;
+        ideal.add(one);
+      });
     }
+    const auto first = next;
+    for (; next != retransmissions.end() && next->slot == slot; ++next) sent_again += next->prbs;
+    sent += ideal.serve(slot, {first, next});
   }
-  wanted.prbs += static_cast<std::uint64_t>(usual_prbs - std::min(waiting, kMostSlotsLetOff * air) +
-                                            std::min(surge_prbs, kSurgeShareOfTheAir * air * surge_slots));
+
+  const int width = scenario_.settings.prbs_of(carrier);
+  const double air = width * scenario_.tdd.share(direction_);
+  const double asked = usual_prbs + std::min(surge_prbs, kSurgeShareOfTheAir * air * surge_slots);
+  const bool overloads_the_air = sent_again >= (air - load * width) * static_cast<double>(last);
+  const double offered = overloads_the_air ? std::max(sent, asked - kMostSlotsLetOff * air) : sent;
+  wanted.prbs +=
+      static_cast<std::uint64_t>(std::min(asked, offered) + static_cast<double>(end_ - drawn) * load * width);
   wanted.surged = surge_slots > 0;
   return wanted;
+}
+
+void WantedLoad::for_each_slot_with_data(CarrierId carrier, Slot from, Slot to,
+                                         const std::function<void(Slot)>& take) const {
+  const TrafficModel model = model_of(scenario_, direction_, carrier, usual_load(carrier));
+  if (model.silent()) return;
+  IdealCarrier ideal(scenario_, direction_, carrier);
+  // Another draw of the same load serves for a range that is too far on to be reached from slot 0.
+  Arrivals arrivals(model, carrier, from < kMostSlotsDrawn ? 0 : from);
+  to = std::min(to, from + slot_at(kLastSurgeDrawn));
+  for (Slot slot = arrivals.slot(); slot < to; ++slot) {
+    arrivals.step([&](const Arrivals::Arrival& one) { ideal.add(one); });
+    if (ideal.serve(slot) > 0 && slot >= from) take(slot);
+  }
 }
 
 }  // namespace ranpool::rig

@@ -1,24 +1,41 @@
 #pragma once
 
+#include <functional>
+#include <span>
+
 #include "rig/scenario/scenario.h"
 
 namespace ranpool::rig {
 
-/// What the scenario asks of one direction, worked out from the scenario alone, to hold against what was
-/// played. It draws the very arrivals that the devices draw, since the mean load says little of a short,
-/// bursty run.
+/// What the scenario offers the pool in one direction, to hold against what was played. It draws the very
+/// arrivals that the devices draw, since the mean load says little of a short, bursty run. Then it sends them
+/// over each carrier's air as if the pool took everything, since a burst may wait for the air alone.
 class WantedLoad {
  public:
   WantedLoad(const Scenario& scenario, Direction direction);
 
+  /// An attempt that the channel made necessary, and not the pool: its block had been decoded, and had
+  /// failed.
+  struct Retransmission {
+    Slot slot = 0;
+    int user = 0;  ///< within the carrier
+    int prbs = 0;
+  };
   struct OfCarrier {
     std::uint64_t prbs = 0;
     bool surged = false;  ///< more than `prbs` may have been played, and says nothing of other carriers
   };
-  OfCarrier of(CarrierId carrier) const;
+  /// `retransmissions` are in the order of their slots.
+  OfCarrier of(CarrierId carrier, std::span<const Retransmission> retransmissions = {}) const;
+
+  /// Of the traffic model's slots in the range, those that would have had data.
+  void for_each_slot_with_data(CarrierId carrier, Slot from, Slot to,
+                               const std::function<void(Slot)>& take) const;
 
  private:
+  bool is_traced() const { return direction_ == Direction::kUplink && scenario_.traffic.trace_rows; }
   std::uint64_t traced_prbs(CarrierId carrier) const;
+  double usual_load(CarrierId carrier) const;
 
   const Scenario& scenario_;
   Direction direction_;

@@ -24,6 +24,10 @@ bool separates(const Event& event, NodeId inside, NodeId outside) {
 
 }  // namespace
 
+bool cuts(const Event& partition, NodeId from, NodeId to) {
+  return separates(partition, from, to) || (!partition.one_way && separates(partition, to, from));
+}
+
 void apply_damage(std::uint64_t damage, MutableBytes datagram) {
   if (damage == 0 || datagram.empty()) return;
   Random random(damage);
@@ -151,10 +155,8 @@ void Router::deliver(NodeId from, NodeId to, Nanos now, Nanos at) {
 }
 
 bool Router::is_cut(NodeId from, NodeId to, Nanos time) const {
-  return std::any_of(partitions_.begin(), partitions_.end(), [&](const Event* event) {
-    return event->active_at(time) &&
-           (separates(*event, from, to) || (!event->one_way && separates(*event, to, from)));
-  });
+  return std::any_of(partitions_.begin(), partitions_.end(),
+                     [&](const Event* event) { return event->active_at(time) && cuts(*event, from, to); });
 }
 
 // Works on the copies for one receiver, which are those from `first` on.

@@ -25,6 +25,9 @@ inline double lost_share(const Event& event) {
   return event.action == Event::Action::kImpair ? event.loss + event.corrupt + event.misroute : 0;
 }
 
+/// Whether a partition, while it lasts, loses what one node sends to another.
+bool cuts(const Event& partition, NodeId from, NodeId to);
+
 /// One copy of a datagram that reaches a node.
 struct Delivery {
   NodeId to;  ///< not among the envelope's receivers if it was misrouted

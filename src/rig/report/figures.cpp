@@ -16,6 +16,7 @@ constexpr double kMostLeftOut = 0.01;
 /// A thread that is busier than this queues its work.
 constexpr double kRigKeepsUpBelow = 0.9;
 constexpr double kMostBlank = 0.005;
+constexpr double kMostRefused = 0.001;
 /// A quiet time shorter than this says too little about the usual demand.
 constexpr Nanos kShortestBaseline = millis(50);
 
@@ -168,6 +169,7 @@ Json uplink_figures(const RunContext& run, const Findings& findings, const Sums&
 Json downlink_figures(const RunContext& run, const Findings& findings, const Sums& all, const Sums& in_time) {
   return {{"slots_with_data", all[Sums::kDownlinkSlots]},
           {"blank", all[Sums::kDownlinkBlank]},
+          {"unsubmitted", findings.slots_unsubmitted},
           {"blank_for", blank_figures(run.facts, findings)},
           {"blank_share", share(in_time, Sums::kDownlinkBlank, Sums::kDownlinkSlots)},
           {"offered_load", load(run.settings, findings.submitted_prbs, run.scenario.duration)},
@@ -312,12 +314,26 @@ std::string why_incomplete(const SortedHistory& history) {
 /// A lost record looks like a block that never came, so all that was worked out from the history goes.
 void withdraw_findings(Json& json) {
   for (Json& promise : json["promises"]) promise = nullptr;
-  for (const char* key :
-       {"loss", "payload_mbps_per_core", "rig_limited", "held", "lateness_excused", "uplink", "downlink",
-        "failovers", "surges", "outages", "sites", "users", "power_cuts", "violations", "stuck_users"})
+  for (const char* key : {"loss", "payload_mbps_per_core", "rig_limited", "held", "not_carried",
+                          "lateness_excused", "uplink", "downlink", "failovers", "surges", "outages", "sites",
+                          "users", "power_cuts", "violations", "stuck_users"})
     json.at(key) = nullptr;
   for (const char* key : {"copies_unverified", "deliveries_unverified", "slots_unverified"})
     json["history"].at(key) = nullptr;
+}
+
+/// Promises cover only what was admitted, so a pool that carries nothing can keep all five.
+std::vector<std::string> not_carried(const Json& uplink, const Json& downlink) {
+  std::vector<std::string> parts;
+  const auto add = [&](double share, double most, std::string_view what) {
+    if (share > most) parts.push_back(fmt::format("{:.3g}% of {}", 100 * share, what));
+  };
+  add(uplink["refused_prb_share"], kMostRefused, "the uplink's planned PRBs were refused");
+  add(1 - uplink["played_share"].get<double>(), 1 - kLeastLoadPlayed, "the uplink's load was never sent");
+  add(downlink["blank_share"], kMostBlank, "the downlink's slots were blank");
+  add(1 - downlink["played_share"].get<double>(), 1 - kLeastLoadPlayed,
+      "the downlink's load was never handed in");
+  return parts;
 }
 
 std::vector<std::string> why_not_held(const RunContext& run, const Report& report, const Json& uplink,
@@ -340,7 +356,7 @@ std::vector<std::string> why_not_held(const RunContext& run, const Report& repor
     if (value > most)
       reasons.push_back(fmt::format("{:.3g}% of {}, over {:.3g}%", 100 * value, what, 100 * most));
   };
-  limit(uplink["refused_prb_share"], 0.001, "PRBs were refused");
+  limit(uplink["refused_prb_share"], kMostRefused, "PRBs were refused");
   limit(ratio(uplink["slots_rig_late"], uplink["slots_admitted"]), 0.002, "admitted slots were rig-late");
   limit(downlink["blank_share"], kMostBlank, "downlink slots were blank");
   limit(uplink["first_try_bler"], 1.3 * run.scenario.traffic.target_bler, "first tries failed");
@@ -423,6 +439,7 @@ Report judge(const RunContext& run, const Findings& findings) {
       {"duration_s", seconds(run.scenario.duration)},
       {"carriers", run.settings.real_carriers()},
       {"cells", sheet_figures(run.scenario.inventory)},
+      {"trace", run.scenario.traffic.trace_rows ? Json(trace_reading(run.scenario)) : Json()},
       {"pool_cores", cores},
       {"carriers_per_core", ratio(run.settings.real_carriers(), cores)},
       {"payload_mbps_per_core", ratio(payload_mbps, cores)},
@@ -433,6 +450,7 @@ Report judge(const RunContext& run, const Findings& findings) {
       {"rig_busiest", {{"thread", facts.busiest_rig_thread}, {"busy_share", facts.busiest_rig_share}}},
       {"held", report.held},
       {"not_held_because", reasons},
+      {"not_carried", not_carried(uplink, downlink)},
       {"promises", promises},
       {"lateness_excused", excused},
       {"uplink", uplink},

@@ -69,6 +69,13 @@ void add_loss(Page& page, const Json& loss) {
   if (loss["blocks"] > 0 || loss["users_cut_short"] > 0) page.line();
 }
 
+void add_shortfall(Page& page, const Json& not_carried) {
+  if (not_carried.empty()) return;
+  page.line(fmt::format("NOT CARRIED: {}.", fmt::join(not_carried.get<std::vector<std::string>>(), "; ")));
+  page.line("The promises below speak only of the rest.");
+  page.line();
+}
+
 void add_heading(Page& page, const Json& json) {
   std::string mode = json["mode"] == "live" ? "Live" : "Simulated";
   if (json["time_scale"] != 1)
@@ -79,6 +86,7 @@ void add_heading(Page& page, const Json& json) {
                         json["phy_modelled"] ? " (modelled)" : "", real(json["duration_s"])));
   if (const Json& cells = json["cells"]; !cells.is_null())
     page.line(fmt::format("Cells: {}", text(cells["reading"])));
+  if (!json["trace"].is_null()) page.line(fmt::format("Trace: {}", text(json["trace"])));
   page.line();
 }
 
@@ -216,6 +224,7 @@ std::string Report::summary() const {
     return page.take();
   }
   add_loss(page, json["loss"]);
+  add_shortfall(page, json["not_carried"]);
   add_heading(page, json);
   add_promises(page, json);
   add_figures(page, json);

@@ -31,24 +31,31 @@ TEST(OnTime, NeedsThreeNines) {
 
 // The misses are of site 0, at 0.050 and 0.055 s.
 TEST(OnTime, IsExcusedOnlyByWhatCanHaveCausedTheMiss) {
-  for (const auto& [event, status] : {std::pair{"at_s: 0, do: impair, loss: 0.01", 0},
-                                      {"at_s: 0.06, do: impair, loss: 0.01", 1},
-                                      {"at_s: 0, do: impair, loss: 0.01, for_s: 0.02", 1},
-                                      {"at_s: 0, do: impair, jitter_us: 200", 1},
-                                      {"at_s: 0, do: partition, nodes: [server-1]", 0},
-                                      {"at_s: 0, do: partition, nodes: [site-0]", 0},
-                                      {"at_s: 0, do: partition, nodes: [server-1], from: [site-0]", 0},
-                                      {"at_s: 0, do: partition, nodes: [server-1], from: [site-1]", 1},
-                                      {"at_s: 0, do: partition, nodes: [site-1]", 1},
-                                      {"at_s: 0, do: partition, nodes: [upper-0]", 1},
-                                      {"at_s: 0.06, do: partition, nodes: [site-0]", 1},
-                                      {"at_s: 0, do: pause, node: switch", 0},
-                                      {"at_s: 0, do: kill, node: site-0", 0},
-                                      {"at_s: 0, do: reboot, node: site-0", 0},
-                                      {"at_s: 0.06, do: kill, node: site-0", 1},
-                                      {"at_s: 0, do: kill, node: site-1", 1},
-                                      {"at_s: 0, do: kill, node: upper-0", 1},
-                                      {"at_s: 0, do: kill, node: server-2", 1}}) {
+  for (const auto& [event, status] :
+       {std::pair{"at_s: 0, do: impair, loss: 0.01", 0},
+        {"at_s: 0.06, do: impair, loss: 0.01", 1},
+        {"at_s: 0, do: impair, loss: 0.01, for_s: 0.02", 1},
+        {"at_s: 0, do: impair, jitter_us: 200", 1},
+        {"at_s: 0.04, do: partition, nodes: [server-1]", 0},
+        {"at_s: 0, do: partition, nodes: [server-1]", 1},
+        {"at_s: 0, do: partition, nodes: [server-1, server-2], from: [server-0]", 1},
+        {"at_s: 0, do: partition, nodes: [server-1, server-2]", 0},
+        {"at_s: 0, do: partition, nodes: [server-1, server-2], one_way: true", 0},
+        {"at_s: 0, do: partition, nodes: [site-0]", 0},
+        {"at_s: 0.04, do: partition, nodes: [server-1], from: [site-0]", 0},
+        {"at_s: 0, do: partition, nodes: [server-1], from: [site-0]", 1},
+        {"at_s: 0, do: partition, nodes: [server-0, server-1], from: [site-0]", 0},
+        {"at_s: 0.04, do: partition, nodes: [server-1], from: [site-1]", 1},
+        {"at_s: 0, do: partition, nodes: [site-1]", 1},
+        {"at_s: 0, do: partition, nodes: [upper-0]", 1},
+        {"at_s: 0.06, do: partition, nodes: [site-0]", 1},
+        {"at_s: 0, do: pause, node: switch", 0},
+        {"at_s: 0, do: kill, node: site-0", 0},
+        {"at_s: 0, do: reboot, node: site-0", 0},
+        {"at_s: 0.06, do: kill, node: site-0", 1},
+        {"at_s: 0, do: kill, node: site-1", 1},
+        {"at_s: 0, do: kill, node: upper-0", 1},
+        {"at_s: 0, do: kill, node: server-2", 1}}) {
     Story story = story_with_misses(1000, 2, std::string("[{") + event + "}]");
     if (const Event& only = story.scenario.events[0]; only.node)
       story.facts.faults.push_back({only.action, only.node, 1, only.start, only.end});
@@ -57,6 +64,19 @@ TEST(OnTime, IsExcusedOnlyByWhatCanHaveCausedTheMiss) {
     EXPECT_EQ(report.exit_status, status) << event;
     EXPECT_EQ(report.json["lateness_excused"], status == 0) << event;
   }
+}
+
+TEST(OnTime, AServerThatIsCutOffAgainExcusesNothingUnlessItCannotBeLeft) {
+  const std::string again = "{at_s: 0.045, do: partition, nodes: [server-1], for_s: 0.001}";
+  const auto after_a_cut_of = [&](const std::string& node) {
+    return story_with_misses(1000, 2,
+                             "[" + again + ", {at_s: 0, do: partition, for_s: 0.001, nodes: " + node + "}]");
+  };
+  EXPECT_EQ(after_a_cut_of("server-1").check().exit_status, 1);
+  EXPECT_EQ(after_a_cut_of("server-2").check().exit_status, 0);
+  Story no_other = after_a_cut_of("server-1");
+  no_other.facts.faults.push_back({Event::Action::kPause, NodeId::server(2), 1, 0, kNever});
+  EXPECT_EQ(no_other.check().exit_status, 0);
 }
 
 TEST(OnTime, HoldsWithinEachSurgeToo) {

@@ -78,6 +78,16 @@ TEST(Page, BeginsWithAnyLoss) {
   EXPECT_LT(page.find("Data lost: 1 acknowledged blocks"), page.find("<h1"));
 }
 
+TEST(Page, BeginsWithWhatWasNotCarriedAndShowsNoPromiseInGreen) {
+  Story story;
+  for (Slot slot = 0; slot < 4; ++slot) story.end(slot, 0, 0, history::End::kRefused);
+  story.good_block(10, 0, 0);
+  const Report report = story.check();
+  const std::string page = rendered({{"night", report.json, report.charts}});
+  EXPECT_LT(page.find("Not carried: 80% of the uplink's planned PRBs were refused"), page.find("<h1"));
+  EXPECT_THAT(page, Not(HasSubstr("promise good")));
+}
+
 TEST(Page, SetsUnlikeRunsSideBySideAndKeepsNamesAsText) {
   const Report idle = Story().check();
   EXPECT_THAT(

@@ -33,7 +33,7 @@ const isComplete = (report) => report.history.lost_events === 0;
 
 function standing(report, key) {
   if (!isComplete(report)) return ["warn", "Unknown"];
-  if (report.promises[key]) return ["good", "Kept"];
+  if (report.promises[key]) return report.not_carried?.length > 0 ? ["warn", "Kept for what was carried"] : ["good", "Kept"];
   return key === "on_time" && report.lateness_excused ? ["warn", "Excused by the faults"] : ["bad", "Broken"];
 }
 
@@ -48,6 +48,7 @@ function addVerdict(grid, { name, report }) {
     add(card, "p", "verdict bad", `Data may be lost: the application was told of gaps in ${whole(loss.users_cut_short)} users' ` +
       "last blocks. The record of which were acknowledged went with their sites' hosts.");
   }
+  if (report.not_carried?.length > 0) add(card, "p", "verdict bad", `Not carried: ${report.not_carried.join("; ")}.`);
   add(card, "h1", "", name);
   const mode = (report.mode === "live" ? "Live" : "Simulated") +
     (report.time_scale === 1 ? "" : `, with time stretched ${+report.time_scale.toPrecision(3)} times`);
@@ -55,6 +56,7 @@ function addVerdict(grid, { name, report }) {
     `(${+report.carriers_per_core.toPrecision(3)} a core), ${report.decoder} decoder` +
     `${report.phy_modelled ? " (modelled)" : ""}, ${report.duration_s} s of air time, seed ${report.seed}`);
   if (report.cells) add(card, "p", "note", `Cells from ${report.cells.file || "the scenario"}. ${report.cells.reading}`);
+  if (report.trace) add(card, "p", "note", `Trace: ${report.trace}`);
   const broken = isComplete(report) &&
     (report.stuck_users.count > 0 || Object.keys(PROMISES).some((key) => standing(report, key)[0] === "bad"));
   add(card, "p", `verdict ${report.held ? "good" : broken ? "bad" : "warn"}`,

@@ -1,0 +1,1 @@
+ranpool_test(verdicts ONE_THREAD ranpool::sim)
