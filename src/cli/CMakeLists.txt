@@ -12,6 +12,7 @@ target_link_libraries(ranpool PRIVATE
   ranpool::launch
   ranpool::membership
   ranpool::ops
+  ranpool::phy_vectors
   ranpool::report
   ranpool::scenario
   ranpool::search

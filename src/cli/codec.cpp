@@ -136,6 +136,7 @@ void add_codec_commands(CLI::App& app, ExitStatus& status) {
   decoder->callback([arguments, &status] { status = decode(*arguments); });
 
   add_receive_command(*codec, status);
+  add_vectors_command(*codec);
 }
 
 }  // namespace ranpool::cli

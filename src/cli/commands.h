@@ -13,6 +13,7 @@ void add_pool_commands(CLI::App& app);
 void add_operator_commands(CLI::App& app);
 void add_codec_commands(CLI::App& app, ExitStatus& status);
 void add_receive_command(CLI::App& codec, ExitStatus& status);
+void add_vectors_command(CLI::App& codec);
 void add_bench_commands(CLI::App& app);
 void add_bench_server_command(CLI::App& bench);
 void add_check_commands(CLI::App& app, ExitStatus& status);

@@ -10,10 +10,10 @@ namespace ranpool::phy {
 namespace {
 
 /// A capture names its own identities, which need not be ones that the pool would give.
-nr::Placement as_named(const Allocation& allocation) {
-  nr::Placement named = placement(allocation);
+nr::PuschPdu as_named(const Allocation& allocation) {
+  nr::PuschPdu named = placement(allocation);
   named.rnti = static_cast<int>(allocation.user);
-  named.n_id = named.dmrs_id = static_cast<int>(allocation.carrier);
+  named.data_scrambling_id = named.dmrs_scrambling_id = static_cast<int>(allocation.carrier);
   return named;
 }
 

@@ -2,21 +2,19 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/container/static_vector.hpp>
 #include <cmath>
 #include <new>
 
 #include "base/prefetch.h"
 #include "nr/coding/decoder.h"
-#include "nr/modulation/aligned_vector.h"
-#include "phy/demodulator.h"
+#include "phy/compressed_grid.h"
 #include "phy/placement.h"
 #include "phy/progress.h"
 #include "phy/transmitter.h"
 
 namespace ranpool::phy {
 namespace {
-
-constexpr std::size_t plane_stride(int symbols) { return nr::round_up(symbols, 64) + nr::kPadding; }
 
 /// Within 0.03 dB, from the float's exponent and a parabola through its mantissa.
 float decibels(float ratio) {
@@ -31,15 +29,17 @@ class LdpcPhy final : public Phy {
       : config_(config),
         place_(place),
         decoder_(decoder ? std::move(decoder) : std::make_unique<nr::BuiltInDecoder>()),
-        demodulator_(config.streams()),
-        planes_(kMaxTransmissions * 8 * plane_stride(nr::kMaxDataElements)) {}
+        receiver_({.antennas = config.streams(),
+                   .layers = 1,
+                   .transform_precoding = false,
+                   .transmissions = kMaxTransmissions}) {}
 
   Nanos prepare(Decoding& decoding) override {
     const Progress progress(decoding);
     progress.start(decoding.resume);
     for (int at = 0; at < decoding.reception_count; ++at) {
       const Reception& reception = decoding.receptions[at];
-      demodulator_.estimate(grid_of(reception, progress.format()), equaliser_memory(decoding, at));
+      receiver_.estimate(place_(reception.allocation), grid_of(reception), equaliser_memory(decoding, at));
     }
     const float snr = equaliser_of(decoding, decoding.reception_count - 1).snr;
     decoding.snr_db = snr > 0 ? decibels(snr) : NAN;
@@ -51,12 +51,14 @@ class LdpcPhy final : public Phy {
     if (!progress.worth_decoding(config_, code_block)) return 0;
     const std::size_t segment = progress.format().segment_bytes();
     prefetch(&progress.block()[code_block * segment], segment);
-    std::array<nr::SoftBits, kMaxTransmissions> soft;
+    boost::container::static_vector<CompressedGrid, kMaxTransmissions> grids;
+    std::array<nr::PuschReception, kMaxTransmissions> receptions;
     for (int at = 0; at < decoding.reception_count; ++at) {
-      soft[at] = code_block_soft_bits(decoding, at, progress.format(), code_block);
+      grids.push_back(grid_of(decoding.receptions[at]));
+      receptions[at] = {&equaliser_of(decoding, at), &progress.format(), &grids.back()};
     }
     const nr::DecodeResult result =
-        decoder_->decode(progress.format(), code_block, std::span(soft).first(decoding.reception_count),
+        receiver_.decode(std::span(receptions).first(decoding.reception_count), code_block, *decoder_,
                          {.max_iterations = config_.max_iterations}, progress.block());
     progress.record(code_block, result.passed);
     const int tracked = equaliser_of(decoding, 0).is_flat ? 0 : config_.streams();
@@ -82,8 +84,8 @@ class LdpcPhy final : public Phy {
   }
 
  private:
-  CompressedGrid grid_of(const Reception& reception, const nr::TransportFormat& format) const {
-    return {place_(reception.allocation), format.qm, reception.width, reception.data, config_.streams()};
+  CompressedGrid grid_of(const Reception& reception) const {
+    return {reception.data, reception.width, reception.allocation.prbs, config_.streams()};
   }
 
   void* equaliser_memory(const Decoding& decoding, int reception) const {
@@ -95,24 +97,11 @@ class LdpcPhy final : public Phy {
     return *std::launder(static_cast<const nr::Equaliser*>(equaliser_memory(decoding, reception)));
   }
 
-  nr::SoftBits code_block_soft_bits(const Decoding& decoding, int at, const nr::TransportFormat& format,
-                                    int code_block) {
-    const Reception& reception = decoding.receptions[at];
-    const int rv = kRedundancyVersions[reception.allocation.transmission % kMaxTransmissions];
-    const int first = format.first_symbol(code_block);
-    const int count = format.symbols_of(code_block);
-    const std::size_t stride = plane_stride(count);
-    std::int8_t* planes = &planes_[at * format.qm * stride];
-    demodulator_.demap(grid_of(reception, format), equaliser_of(decoding, at), first, count, planes, stride);
-    return {planes, stride, rv};
-  }
-
   Config config_;
   PlacementRule place_;
   std::unique_ptr<nr::CodeBlockDecoder> decoder_;
-  Demodulator demodulator_;
+  nr::PuschReceiver receiver_;
   Transmitter transmitter_;
-  nr::AlignedVector<std::int8_t> planes_;
 };
 
 }  // namespace

@@ -6,15 +6,19 @@
 
 namespace ranpool::phy {
 
+std::span<const nr::Point> Transmitter::map(const nr::PuschPdu& pdu, const nr::TransportFormat& format,
+                                            Bytes block) {
+  return mapper_.map(nr::as_pdsch(pdu), format, scrambler_.encode(pdu, format, block)).layer(0);
+}
+
 std::span<const nr::Point> Transmitter::map(const Allocation& allocation, Bytes block) {
-  return mapper_.map(placement(allocation), format(allocation), kRedundancyVersions[allocation.transmission],
-                     block);
+  return map(placement(allocation), format(allocation), block);
 }
 
 void Transmitter::encode(const Allocation& allocation, Bytes block, MutableBytes out) {
-  const int qm = format(allocation).qm;
-  compression::compress_modulation(map(allocation, block), qm,
-                                   out.first(downlink_bytes(allocation.prbs, qm)));
+  const nr::TransportFormat& own = format(allocation);
+  compression::compress_modulation(map(placement(allocation, own), own, block), own.qm,
+                                   out.first(downlink_bytes(allocation.prbs, own.qm)));
 }
 
 }  // namespace ranpool::phy

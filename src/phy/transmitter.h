@@ -1,6 +1,7 @@
 #pragma once
 
 #include "nr/modulation/mapper.h"
+#include "nr/modulation/scrambler.h"
 #include "phy/phy.h"
 
 namespace ranpool::phy {
@@ -9,12 +10,14 @@ namespace ranpool::phy {
 /// is one thread's scratch memory.
 class Transmitter {
  public:
-  /// As nr::Mapper::map.
+  /// The 14 symbols' points, followed by nr::kPadding. They last until the next call.
+  std::span<const nr::Point> map(const nr::PuschPdu& pdu, const nr::TransportFormat& format, Bytes block);
   std::span<const nr::Point> map(const Allocation& allocation, Bytes block);
   /// As Phy::encode.
   void encode(const Allocation& allocation, Bytes block, MutableBytes out);
 
  private:
+  nr::Scrambler scrambler_;
   nr::Mapper mapper_;
 };
 

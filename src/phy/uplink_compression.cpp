@@ -28,15 +28,15 @@ void recompress_spurs(const nr::Iq* grid, int prbs, int width, std::uint8_t* out
 
 }  // namespace
 
-void compress_uplink(const Config& config, const nr::Placement& placement, std::span<const nr::Iq> samples,
+void compress_uplink(const Config& config, const nr::PuschPdu& pdu, std::span<const nr::Iq> samples,
                      int width, MutableBytes out) {
-  if (config.streams() < config.antennas) samples = combiner().combine(placement, samples);
+  if (config.streams() < config.antennas) samples = combiner().combine(pdu, samples);
   compression::compress_bfp(samples, width, out);
-  const std::size_t stream_bytes = bfp_prb_bytes(width) * placement.prbs * nr::kGridSymbols;
+  const std::size_t stream_bytes = bfp_prb_bytes(width) * pdu.rb_size * nr::kGridSymbols;
   for (int stream = 0; stream < config.streams(); ++stream) {
-    const nr::Iq* grid = &samples[stream * nr::grid_elements(placement.prbs)];
-    if (nr::may_have_spur(grid, placement.prbs))
-      recompress_spurs(grid, placement.prbs, width, &out[stream * stream_bytes]);
+    const nr::Iq* grid = &samples[stream * nr::grid_elements(pdu.rb_size)];
+    if (nr::may_have_spur(grid, pdu.rb_size))
+      recompress_spurs(grid, pdu.rb_size, width, &out[stream * stream_bytes]);
   }
 }
 

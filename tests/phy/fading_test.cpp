@@ -6,6 +6,7 @@
 #include "rig/air/link_model.h"
 #include "support/every_target.h"
 #include "support/fading_points.h"
+#include "support/two_layer_link.h"
 
 namespace ranpool::phy {
 namespace {
@@ -21,6 +22,12 @@ int failures(PhyLink& link, int prbs, int mcs, double snr_db, int blocks) {
 /// Three standard deviations above the mean.
 double most_failures(double share, int blocks) {
   return share * blocks + 3 * std::sqrt(share * (1 - share) * blocks);
+}
+
+TEST(Conformance, EveryRowWithTwoLayersPasses) {
+  TwoLayerLink link(1, 9);
+  for (const TwoLayerRow& row : kTwoLayerRows)
+    EXPECT_GE(link.throughput(row, 40), 0.7) << row.reference_channel << ", " << row.antennas;
 }
 
 TEST(Conformance, EveryRowOfTheStandardsTablePasses) {

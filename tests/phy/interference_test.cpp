@@ -89,7 +89,7 @@ TEST(Interference, DeadPortsDoNotSetTheLevelWhereTheRadioUnitCombines) {
 // Capacity rests on it.
 TEST(Interference, IsSeldomSuspectedOnACleanFlatChannel) {
   PhyLink link;
-  Demodulator demodulator(1);
+  nr::PuschReceiver receiver({.antennas = 1});
   nr::AlignedVector<std::uint8_t> memory(nr::Equaliser::bytes(kMaxPrbs, 1));
   int flat = 0;
   constexpr int kBlocks = 2000;
@@ -100,8 +100,8 @@ TEST(Interference, IsSeldomSuspectedOnACleanFlatChannel) {
     link.send(waterfall(mcs, prbs).half_db + block % 7);
     const Reception& got = link.decoding().receptions[0];
     flat +=
-        demodulator
-            .estimate({placement(got.allocation), shape(prbs, mcs).qm, got.width, got.data}, memory.data())
+        receiver
+            .estimate(placement(got.allocation), CompressedGrid(got.data, got.width, prbs, 1), memory.data())
             .is_flat;
   }
   RecordProperty("flat", flat);

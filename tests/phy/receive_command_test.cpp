@@ -11,8 +11,9 @@
 #include <random>
 
 #include "nr/modulation/constellation.h"
-#include "nr/modulation/mapper.h"
+#include "phy/placement.h"
 #include "phy/tables.h"
+#include "phy/transmitter.h"
 #include "support/command.h"
 #include "support/shake128.h"
 
@@ -48,9 +49,12 @@ class ReceiveCommand : public Command {
 
   /// At the edges of every identity's range.
   std::string transmission(int rv, int slot, int antennas, double amplitude, double snr_db) {
-    const nr::Placement placement{65535, 1023, 1023, 0, slot % 20, 264, 11};
+    nr::PuschPdu pdu = placement({.slot = slot, .first_prb = 264, .prbs = 11, .mcs = 9});
+    pdu.rnti = 65535;
+    pdu.data_scrambling_id = pdu.dmrs_scrambling_id = 1023;
+    pdu.rv_index = rv;
     std::vector<nr::Complex> grid(nr::grid_elements(11));
-    nr::points_to_values(nr::Mapper().map(placement, format(11, 9), rv, bytes), 4, grid.data(), 132);
+    nr::points_to_values(Transmitter().map(pdu, format(11, 9), bytes), 4, grid.data(), 132);
     return through_the_air(grid, antennas, amplitude, snr_db);
   }
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "phy/demodulator.h"
+#include "phy/compressed_grid.h"
 #include "phy/placement.h"
 #include "phy/tables.h"
 
@@ -13,20 +13,23 @@ class Demodulation {
  public:
   void operator()(const phy::Reception& reception, int streams) {
     const nr::TransportFormat& format = phy::format(reception.allocation);
-    const phy::CompressedGrid grid{phy::placement(reception.allocation), format.qm, reception.width,
-                                   reception.data, streams};
-    const nr::Equaliser& equaliser = demodulator_.estimate(grid, memory_.data());
-    for (int code_block = 0; code_block < format.code_blocks; ++code_block) {
-      const int count = format.symbols_of(code_block);
-      demodulator_.demap(grid, equaliser, format.first_symbol(code_block), count, planes_.data(),
-                         nr::round_up(count, 64) + nr::kPadding);
-    }
+    const phy::CompressedGrid grid(reception.data, reception.width, reception.allocation.prbs, streams);
+    const nr::Equaliser& equaliser =
+        receiver_.estimate(phy::placement(reception.allocation), grid, memory_.data());
+    const nr::PuschReception own{&equaliser, &format, &grid};
+    for (int code_block = 0; code_block < format.code_blocks; ++code_block)
+      receiver_.decode({&own, 1}, code_block, no_decoder_, {}, {});
   }
 
  private:
-  phy::Demodulator demodulator_{nr::kMaxAntennas};
-  nr::AlignedVector<std::int8_t> planes_ =
-      nr::AlignedVector<std::int8_t>(8 * (nr::kMaxDataElements + 2 * nr::kPadding));
+  struct : nr::CodeBlockDecoder {
+    nr::DecodeResult decode(const nr::TransportFormat& /*format*/, int /*code_block*/,
+                            std::span<const nr::SoftBits> /*transmissions*/,
+                            const nr::DecodeOptions& /*options*/, MutableBytes /*block*/) override {
+      return {.passed = true};
+    }
+  } no_decoder_;
+  nr::PuschReceiver receiver_{{.layers = 1, .transform_precoding = false, .transmissions = 1}};
   nr::AlignedVector<std::uint8_t> memory_ =
       nr::AlignedVector<std::uint8_t>(nr::Equaliser::bytes(phy::kMaxPrbs, nr::kMaxAntennas));
 };

@@ -6,8 +6,8 @@
 #include <string_view>
 
 #include "nr/modulation/constellation.h"
-#include "nr/modulation/mapper.h"
 #include "phy/tables.h"
+#include "phy/transmitter.h"
 #include "support/phy_link.h"
 
 namespace ranpool {
@@ -110,15 +110,16 @@ class Interference {
   std::vector<nr::Complex> other_user(const phy::Allocation& allocation) {
     std::vector<nr::Complex> grid(nr::grid_elements(allocation.prbs));
     if (kind_ != Kind::kOtherCell && kind_ != Kind::kSamePilots && kind_ != Kind::kNeighbour) return grid;
-    nr::Placement placement = phy::placement(allocation);
-    placement.rnti ^= 1;
-    if (kind_ != Kind::kSamePilots) placement.dmrs_id = (placement.dmrs_id + 1 + below(1000)) % 1008;
+    nr::PuschPdu pdu = phy::placement(allocation);
+    pdu.rv_index = 0;
+    pdu.rnti ^= 1;
+    if (kind_ != Kind::kSamePilots)
+      pdu.dmrs_scrambling_id = (pdu.dmrs_scrambling_id + 1 + below(1000)) % 1008;
     const nr::TransportFormat& format = phy::format(allocation);
     std::vector<std::uint8_t> block(phy::shape(allocation.prbs, allocation.mcs).bytes);
     history::fill_payload(random_(), block);
-    thread_local nr::Mapper mapper;
-    nr::points_to_values(mapper.map(placement, format, 0, block), format.qm, grid.data(),
-                         placement.subcarriers());
+    thread_local phy::Transmitter transmitter;
+    nr::points_to_values(transmitter.map(pdu, format, block), format.qm, grid.data(), pdu.subcarriers());
     return grid;
   }
 

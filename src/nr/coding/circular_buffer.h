@@ -19,15 +19,19 @@ class CircularBuffer {
   constexpr explicit CircularBuffer(const Code& code) : code_(code) {}
 
   constexpr int begin() const { return std::min(kPuncturedColumns * code_.z, code_.message_bits); }
-  constexpr int end() const { return parity(row_count(code_.graph)); }
+  constexpr int end() const {
+    return code_.buffer_bits == 0 ? parity(row_count(code_.graph)) : position_of(code_.buffer_bits);
+  }
   /// Where a row's parity column starts.
   constexpr int parity(int row) const { return code_.message_bits + row * code_.z; }
 
   /// k0 of table 5.4.2.1-2.
   constexpr int start(int rv) const {
-    const int column = kPuncturedColumns + kStartColumns[code_.graph == BaseGraph::k1 ? 0 : 1][rv];
-    const int row = column - message_columns(code_.graph);
-    return row >= 0 ? parity(row) : std::min(column * code_.z, code_.message_bits);
+    int column = kStartColumns[code_.graph == BaseGraph::k1 ? 0 : 1][rv];
+    if (code_.buffer_bits == 0) return position_of(column * code_.z);
+    column = column * code_.buffer_bits / (sent_columns(code_.graph) * code_.z);
+    const int position = position_of(column * code_.z);
+    return position == end() ? begin() : position;
   }
 
   /// Calls `run(position, done, count)` for each unbroken run of the next `bits`, and returns the position
@@ -55,6 +59,13 @@ class CircularBuffer {
   }
 
  private:
+  /// Of the standard's d_k, or of what follows it if it is a filler bit.
+  constexpr int position_of(int k) const {
+    const int bit = kPuncturedColumns * code_.z + k;
+    const int into_parity = bit - message_columns(code_.graph) * code_.z;
+    return into_parity >= 0 ? parity(0) + into_parity : std::min(bit, code_.message_bits);
+  }
+
   static constexpr std::array<std::array<int, 4>, 2> kStartColumns = {{{0, 17, 33, 56}, {0, 13, 25, 43}}};
   Code code_;
 };

@@ -31,30 +31,39 @@ void add_soft_bits(const std::int8_t* from, int count, std::int8_t* to) {
   }
 }
 
+/// With what it leaves to the format filled in.
+SoftBits sized(SoftBits transmission, int qm, int symbols) {
+  if (transmission.qm == 0) transmission.qm = qm;
+  if (transmission.symbols == 0) transmission.symbols = symbols;
+  return transmission;
+}
+
 /// Rate recovery: sums the transmissions by position. Leaves the parity of rows after `rows` as garbage.
 void combine(const Code& code, std::uint64_t rows, int qm, int symbols,
              std::span<const SoftBits> transmissions, std::int8_t* received) {
   const CircularBuffer buffer(code);
-  const int bits = qm * symbols;
   const int end = buffer.parity(std::bit_width(rows));
 
   // The usual first transmission lands on nothing, and is copied.
   int filled = 0;
-  if (!transmissions.empty() && transmissions[0].rv == 0 && buffer.begin() + bits <= buffer.end()) {
-    std::memset(received, 0, buffer.begin());
-    filled = buffer.begin();
-    for (int j = 0; j < qm; ++j, filled += symbols) {
-      copy_soft_bits(transmissions[0].planes + j * transmissions[0].stride, symbols, received + filled);
+  if (!transmissions.empty() && transmissions[0].rv == 0) {
+    const SoftBits first = sized(transmissions[0], qm, symbols);
+    if (buffer.begin() + first.qm * first.symbols <= buffer.end()) {
+      std::memset(received, 0, buffer.begin());
+      filled = buffer.begin();
+      for (int j = 0; j < first.qm; ++j, filled += first.symbols)
+        copy_soft_bits(first.planes + j * first.stride, first.symbols, received + filled);
+      transmissions = transmissions.subspan(1);
     }
-    transmissions = transmissions.subspan(1);
   }
   std::memset(received + filled, 0, end - filled);
 
-  for (const SoftBits& transmission : transmissions) {
+  for (const SoftBits& given : transmissions) {
+    const SoftBits transmission = sized(given, qm, symbols);
     int position = buffer.start(transmission.rv);
-    for (int j = 0; j < qm; ++j) {
+    for (int j = 0; j < transmission.qm; ++j) {
       const std::int8_t* plane = transmission.planes + j * transmission.stride;
-      position = buffer.walk(position, symbols, [&](int to, int done, int count) HWY_ATTR {
+      position = buffer.walk(position, transmission.symbols, [&](int to, int done, int count) HWY_ATTR {
         add_soft_bits(plane + done, count, received + to);
       });
     }
@@ -97,7 +106,10 @@ DecodeResult decode_by(const Code& code, int qm, int symbols, std::span<const So
                        const DecodeOptions& options, Decoder::Workspace& workspace) {
   const CircularBuffer buffer(code);
   std::uint64_t rows = kCoreRowBits;
-  for (const SoftBits& transmission : transmissions) rows |= buffer.rows_used(transmission.rv, qm * symbols);
+  for (const SoftBits& given : transmissions) {
+    const SoftBits transmission = sized(given, qm, symbols);
+    rows |= buffer.rows_used(transmission.rv, transmission.qm * transmission.symbols);
+  }
   // Combined transmissions mostly pass in their first iteration, which priming cannot shorten.
   const bool primes = options.stop_early && transmissions.size() == 1;
   // First, so that its routes are on their way during rate recovery.

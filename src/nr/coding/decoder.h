@@ -22,6 +22,9 @@ struct SoftBits {
   const std::int8_t* planes = nullptr;
   std::size_t stride = 0;
   int rv = 0;
+  /// Of a transmission whose modulation or length is not the format's. With 0 they are the format's.
+  int qm = 0;
+  int symbols = 0;
 };
 
 struct DecodeOptions {
@@ -55,9 +58,9 @@ class Decoder {
   Decoder(const Decoder&) = delete;
   Decoder& operator=(const Decoder&) = delete;
 
-  /// Combines `transmissions`, each of `format.symbols_of(code_block)` symbols, and decodes. `block` is
-  /// `format.decoded_bytes()` long. Only this code block's segment of it is written, and only if it passed,
-  /// so other decoders may work on the other code blocks at the same time, or on a later attempt.
+  /// Combines `transmissions`, by default each of `format.symbols_of(code_block)` symbols, and decodes.
+  /// `block` is `format.decoded_bytes()` long. Only this code block's segment of it is written, and only if
+  /// it passed, so other decoders may work on the other code blocks at the same time, or on a later attempt.
   DecodeResult decode(const TransportFormat& format, int code_block, std::span<const SoftBits> transmissions,
                       const DecodeOptions& options, MutableBytes block);
 

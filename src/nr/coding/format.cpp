@@ -10,11 +10,7 @@ namespace {
 constexpr int kMaxGraph2Bits = 3840;
 constexpr int kMaxCrc16Bits = 3824;
 
-BaseGraph choose_graph(int block_bits, double rate) {
-  const bool second =
-      block_bits <= 292 || (block_bits <= kMaxCrc16Bits && rate <= 0.67 * 1024) || rate <= 256;
-  return second ? BaseGraph::k2 : BaseGraph::k1;
-}
+Crc block_crc(int bytes) { return 8 * bytes > kMaxCrc16Bits ? Crc::k24A : Crc::k16; }
 
 /// K_b, for a block of `bits` with its CRC.
 int used_columns(BaseGraph graph, int bits) {
@@ -45,38 +41,66 @@ void validate(int block_bits, Mcs mcs, int coded_bits) {
 
 }  // namespace
 
-TransportFormat make_format(int block_bits, Mcs mcs, int coded_bits) {
-  validate(block_bits, mcs, coded_bits);
+BaseGraph choose_graph(int block_bits, double rate) {
+  const bool second =
+      block_bits <= 292 || (block_bits <= kMaxCrc16Bits && rate <= 0.67 * 1024) || rate <= 256;
+  return second ? BaseGraph::k2 : BaseGraph::k1;
+}
+
+int count_code_blocks(int bytes, BaseGraph graph) {
+  const int bits = 8 * bytes + crc_bits(block_crc(bytes));
+  const int largest = graph == BaseGraph::k1 ? kMaxCodeBlockBits : kMaxGraph2Bits;
+  return bits <= largest ? 1 : divide_up(bits, largest - 24);
+}
+
+bool splits_evenly(int bytes, BaseGraph graph) {
+  return (bytes + crc_bits(block_crc(bytes)) / 8) % count_code_blocks(bytes, graph) == 0;
+}
+
+TransportFormat make_format(const Codeword& codeword) {
   TransportFormat format;
-  format.bytes = block_bits / 8;
-  format.qm = mcs.qm;
-  format.symbols = coded_bits / mcs.qm;
-  format.crc = block_bits > kMaxCrc16Bits ? Crc::k24A : Crc::k16;
+  format.bytes = codeword.bytes;
+  format.qm = codeword.qm;
+  format.layers = codeword.layers;
+  format.symbols = codeword.elements * codeword.layers;
+  format.crc = block_crc(codeword.bytes);
+  format.code_blocks = count_code_blocks(codeword.bytes, codeword.graph);
 
   Code& code = format.code;
-  code.graph = choose_graph(block_bits, mcs.rate);
-  const int bits = block_bits + crc_bits(format.crc);
-  const int largest = code.graph == BaseGraph::k1 ? kMaxCodeBlockBits : kMaxGraph2Bits;
-  const bool whole = bits <= largest;
-  format.code_blocks = whole ? 1 : divide_up(bits, largest - 24);
-  if (bits % (8 * format.code_blocks) != 0) {
-    throw InputError(fmt::format(
-        "{} bits is not a transport block size at this rate: with its CRC it does not split into {} equal "
-        "code blocks of whole bytes",
-        block_bits, format.code_blocks));
-  }
-  if (format.symbols < format.code_blocks) {
-    throw InputError(fmt::format("{} coded bits are less than a symbol for each of {} code blocks",
-                                 coded_bits, format.code_blocks));
-  }
+  code.graph = codeword.graph;
+  const int bits = 8 * codeword.bytes + crc_bits(format.crc);
+  const bool whole = format.code_blocks == 1;
   code.crc = whole ? format.crc : Crc::k24B;
   code.message_bits = whole ? bits : bits / format.code_blocks + 24;
   code.z = std::max(2, divide_up(code.message_bits, used_columns(code.graph, bits)));
   while (lifting_set(code.z) < 0) ++code.z;
+  // N_ref of 5.4.2.1, whose code rate is 2/3.
+  const int limit = 12 * codeword.lbrm_bytes / format.code_blocks;
+  if (limit < sent_columns(code.graph) * code.z) code.buffer_bits = limit;
 
-  format.short_symbols = format.symbols / format.code_blocks;
-  format.short_blocks = format.code_blocks - format.symbols % format.code_blocks;
+  format.short_symbols = codeword.elements / format.code_blocks * codeword.layers;
+  format.short_blocks = format.code_blocks - codeword.elements % format.code_blocks;
   return format;
+}
+
+TransportFormat make_format(int block_bits, Mcs mcs, int coded_bits) {
+  validate(block_bits, mcs, coded_bits);
+  const Codeword codeword{.bytes = block_bits / 8,
+                          .graph = choose_graph(block_bits, mcs.rate),
+                          .qm = mcs.qm,
+                          .elements = coded_bits / mcs.qm};
+  const int code_blocks = count_code_blocks(codeword.bytes, codeword.graph);
+  if (!splits_evenly(codeword.bytes, codeword.graph)) {
+    throw InputError(fmt::format(
+        "{} bits is not a transport block size at this rate: with its CRC it does not split into {} equal "
+        "code blocks of whole bytes",
+        block_bits, code_blocks));
+  }
+  if (codeword.elements < code_blocks) {
+    throw InputError(fmt::format("{} coded bits are less than a symbol for each of {} code blocks",
+                                 coded_bits, code_blocks));
+  }
+  return make_format(codeword);
 }
 
 TransportFormat make_format(Mcs mcs, int prbs) {

@@ -14,12 +14,18 @@ namespace {
 /// One value for each subcarrier.
 using Column = std::vector<double>;
 
+/// The subcarriers that have pilots.
+struct Comb {
+  int lead;
+  int spacing;
+};
+
 /// The covariance of two subcarriers, by their distance. Power falls off exponentially on both sides of the
 /// mean delay, which leaves room for a weak, late echo, and ends a little beyond the cyclic prefix.
-Column covariance(const DelaySpread& spread) {
+Column covariance(const DelaySpread& spread, Comb comb) {
   constexpr int kSteps = 200;
   const double farthest_nanos = std::min(3000.0, 10 * spread.rms_nanos);
-  Column by_distance(spread.window_prbs * kSubcarriersPerPrb);
+  Column by_distance(comb.lead + spread.window_prbs * kSubcarriersPerPrb);
   double sum = 0;
   for (int step = 0; step < kSteps; ++step) {
     const double nanos = (step + 0.5) * farthest_nanos / kSteps;
@@ -51,17 +57,17 @@ std::vector<Column> factorise(const Column& by_distance, int size) {
   }
 }
 
-double dot_at_pilots(const Column& a, const Column& b) {
+double dot_at_pilots(Comb comb, const Column& a, const Column& b) {
   double sum = 0;
-  for (std::size_t at = 0; at < a.size(); at += 2) sum += a[at] * b[at];
+  for (std::size_t at = comb.lead; at < a.size(); at += comb.spacing) sum += a[at] * b[at];
   return sum;
 }
 
 /// Jacobi's rotation, which keeps the sum of the outer products. False if there was no need.
-bool make_orthogonal_at_pilots(Column& a, Column& b) {
-  const double across = dot_at_pilots(a, b);
-  const double first = dot_at_pilots(a, a);
-  const double second = dot_at_pilots(b, b);
+bool make_orthogonal_at_pilots(Comb comb, Column& a, Column& b) {
+  const double across = dot_at_pilots(comb, a, b);
+  const double first = dot_at_pilots(comb, a, a);
+  const double second = dot_at_pilots(comb, b, b);
   if (across * across <= 1e-14 * first * second + 1e-24) return false;
   const auto turn = std::polar(1.0, std::atan2(2 * across, first - second) / 2);
   for (std::size_t at = 0; at < a.size(); ++at) {
@@ -72,24 +78,25 @@ bool make_orthogonal_at_pilots(Column& a, Column& b) {
   return true;
 }
 
-ChannelModes make_modes(const Column& by_distance, int prbs) {
-  const int subcarriers = prbs * kSubcarriersPerPrb;
+ChannelModes make_modes(const Column& by_distance, Comb comb, int prbs) {
+  const int subcarriers = comb.lead + prbs * kSubcarriersPerPrb;
   std::vector<Column> columns = factorise(by_distance, subcarriers);
   for (bool moved = true; moved;) {
     moved = false;
     for (std::size_t a = 0; a < columns.size(); ++a) {
       for (std::size_t b = a + 1; b < columns.size(); ++b)
-        moved |= make_orthogonal_at_pilots(columns[a], columns[b]);
+        moved |= make_orthogonal_at_pilots(comb, columns[a], columns[b]);
     }
   }
-  const auto energy_of = [](const Column& column) { return dot_at_pilots(column, column); };
+  const auto energy_of = [comb](const Column& column) { return dot_at_pilots(comb, column, column); };
   std::erase_if(columns, [&](const Column& column) { return energy_of(column) < 1e-7; });
   std::ranges::sort(columns, std::greater(), energy_of);
   const int count = std::min<int>(columns.size(), ChannelModes::kMost);
 
   ChannelModes modes;
-  modes.stride = round_up(subcarriers, kMaxFloatLanes);
-  modes.at_pilots.resize(prbs * kPilotsPerPrb * ChannelModes::kMost);
+  modes.lead = comb.lead;
+  modes.stride = round_up(comb.lead + round_up(prbs * kSubcarriersPerPrb, kMaxFloatLanes), kMaxFloatLanes);
+  modes.at_pilots.resize(prbs * kSubcarriersPerPrb / comb.spacing * ChannelModes::kMost);
   modes.at_subcarriers.resize(count * modes.stride);
   for (int mode = 0; mode < count; ++mode) {
     const double energy = energy_of(columns[mode]);
@@ -97,25 +104,32 @@ ChannelModes make_modes(const Column& by_distance, int prbs) {
     for (int at = 0; at < subcarriers; ++at) {
       const float value = columns[mode][at] / std::sqrt(energy);
       modes.at_subcarriers[mode * modes.stride + at] = value;
-      if (at % 2 == 0) modes.at_pilots[at / 2 * ChannelModes::kMost + mode] = value;
+      if (at % comb.spacing == comb.lead)
+        modes.at_pilots[at / comb.spacing * ChannelModes::kMost + mode] = value;
     }
   }
   return modes;
 }
 
+auto make_all_modes(Comb comb) {
+  std::array<std::vector<ChannelModes>, kDelaySpreads.size()> all;
+  for (std::size_t at = 0; at < all.size(); ++at) {
+    const Column by_distance = covariance(kDelaySpreads[at], comb);
+    for (int length = 1; length <= kDelaySpreads[at].window_prbs; ++length)
+      all[at].push_back(make_modes(by_distance, comb, length));
+  }
+  return all;
+}
+
 }  // namespace
 
-const ChannelModes& channel_modes(int spread, int prbs) {
-  static const auto kModes = [] {
-    std::array<std::vector<ChannelModes>, kDelaySpreads.size()> all;
-    for (std::size_t at = 0; at < all.size(); ++at) {
-      const Column by_distance = covariance(kDelaySpreads[at]);
-      for (int length = 1; length <= kDelaySpreads[at].window_prbs; ++length)
-        all[at].push_back(make_modes(by_distance, length));
-    }
-    return all;
-  }();
-  return kModes[spread][prbs - 1];
+const ChannelModes& channel_modes(int combs, int spread, int prbs) {
+  if (combs == 1) {
+    static const auto kAlone = make_all_modes({.lead = 0, .spacing = 2});
+    return kAlone[spread][prbs - 1];
+  }
+  static const auto kShared = make_all_modes({.lead = 3, .spacing = 4});
+  return kShared[spread][prbs - 1];
 }
 
 }  // namespace ranpool::nr

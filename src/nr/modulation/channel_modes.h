@@ -10,6 +10,7 @@
 namespace ranpool::nr {
 
 struct DelaySpread {
+  /// At 30 kHz. At 15 kHz the same modes stand for twice the delay, as the cyclic prefix is twice as long.
   double rms_nanos;
   /// The longest window. A longer one averages more noise away, but needs more modes.
   int window_prbs;
@@ -23,14 +24,17 @@ struct ChannelModes {
 
   /// Each mode's energy at the pilots of a channel of unit power, greatest first.
   alignas(64) std::array<float, kMost> energy{};
-  /// For each pilot, its value in every mode. The modes are orthonormal here.
+  /// For each pilot of a comb, its value in every mode. The modes are orthonormal here.
   AlignedVector<float> at_pilots;
-  /// For each mode, its value on every subcarrier, padded to `stride`.
+  /// For each mode, its value on every subcarrier, padded to `stride`. The first pilot is on subcarrier
+  /// `lead`, so that combs that start up to that far into a window can share the table.
   AlignedVector<float> at_subcarriers;
   int stride = 0;
+  int lead = 0;
 };
 
-/// `spread` is an index into kDelaySpreads, and `prbs` at most its window. The first call builds all.
-const ChannelModes& channel_modes(int spread, int prbs);
+/// `spread` is an index into kDelaySpreads, and `prbs` at most its window. A CDM group's pilots form 1 or 2
+/// `combs`, and the first call for either builds all its tables.
+const ChannelModes& channel_modes(int combs, int spread, int prbs);
 
 }  // namespace ranpool::nr

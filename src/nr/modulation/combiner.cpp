@@ -61,26 +61,27 @@ float level_of(std::span<const PilotReadings> antennas, const Track& track) {
 
 Combiner::Combiner()
     : readings_(kMaxAntennas),
-      planes_(Track::floats(kMaxGridPrbs, kMaxAntennas)),
+      tracker_(1),
+      planes_(Track::floats(kMaxGridPrbs, kMaxAntennas, 1)),
       combined_(grid_elements(kMaxGridPrbs) + kPadding) {
   prepare_gold_tables();
 }
 
-std::span<const Iq> Combiner::combine(const Placement& placement, std::span<const Iq> samples) {
-  const std::size_t elements = grid_elements(placement.prbs);
-  const std::size_t antennas = samples.size() / elements;
-  std::array<PilotSymbols, kMaxAntennas> pilots{};
-  for (std::size_t antenna = 0; antenna < antennas; ++antenna) {
-    for (int at = 0; at < 2; ++at)
-      pilots[antenna][at] = &samples[antenna * elements + kPilotSymbols[at] * placement.subcarriers()];
-  }
-  read_pilots(placement, std::span(pilots).first(antennas), readings_.data());
+std::span<const Iq> Combiner::combine(const PuschPdu& pdu, std::span<const Iq> samples) {
+  const std::size_t elements = grid_elements(pdu.rb_size);
+  const std::size_t row = pdu.subcarriers();
+  PilotSamples pilots{.antenna_stride = elements, .antennas = static_cast<int>(samples.size() / elements)};
+  for (int symbol = 0; symbol < kGridSymbols; ++symbol) pilots.symbols[symbol] = &samples[symbol * row];
+  const PilotPattern pattern = read_pilots(pdu, pilots, readings_.data());
   Track track{.planes = planes_.data()};
-  const std::size_t row = placement.subcarriers();
-  const int first = GridStrip::first_prb(placement.prbs) * kSubcarriersPerPrb;
-  const GridStrip strip{&samples[first], first,
-                        std::min(placement.prbs, GridStrip::kPrbs) * kSubcarriersPerPrb, row, elements};
-  tracker_.follow(std::span(readings_).first(antennas), 0, strip, track);
+  const int first = GridStrip::first_prb(pdu.rb_size) * kSubcarriersPerPrb;
+  const GridStrip strip{&samples[first],
+                        first,
+                        std::min(pdu.rb_size, GridStrip::kPrbs) * kSubcarriersPerPrb,
+                        row,
+                        elements,
+                        pdu.symbols() & ~pdu.dmrs_symb_pos};
+  tracker_.follow(pattern, std::span(readings_).first(pilots.antennas), 0, strip, track);
   HWY_DYNAMIC_DISPATCH(combine_symbols)(track, samples.data(), level_of(readings_, track), combined_.data());
   return {combined_.data(), elements};
 }

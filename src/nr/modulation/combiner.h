@@ -13,9 +13,9 @@ class Combiner {
  public:
   Combiner();
 
-  /// `samples` are the 14 symbols of 2 or 4 antennas in turn, followed by kPadding. The result lasts until
-  /// the next call.
-  std::span<const Iq> combine(const Placement& placement, std::span<const Iq> samples);
+  /// `samples` are the 14 symbols of 2 or 4 antennas in turn, followed by kPadding, and `pdu` has one layer.
+  /// The result lasts until the next call.
+  std::span<const Iq> combine(const PuschPdu& pdu, std::span<const Iq> samples);
 
  private:
   AlignedVector<PilotReadings> readings_;

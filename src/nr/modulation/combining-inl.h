@@ -15,7 +15,7 @@ namespace ranpool::nr::HWY_NAMESPACE {
 template <int Antennas, bool Drifts, bool Weighted, class Use>
 HWY_INLINE void combine_of(const Track& track, int symbol, int from, int count, const Iq* samples,
                            std::size_t stride, Use use) {
-  const FloatVector time = all(pilot_time(symbol));
+  const FloatVector time = all(track.time[symbol]);
   const std::size_t plane = Track::plane_floats(track.subcarriers);
   const float* planes = track.planes + from;
   const float* weights = track.weights(0) + from;

@@ -66,6 +66,11 @@ HWY_INLINE ComplexVector operator*(ComplexVector a, ComplexVector b) {
   return {hn::NegMulAdd(a.im, b.im, a.re * b.re), hn::MulAdd(a.im, b.re, a.re * b.im)};
 }
 
+/// `a` times the conjugate of `b`.
+HWY_INLINE ComplexVector correlation(ComplexVector a, ComplexVector b) {
+  return {hn::MulAdd(a.re, b.re, a.im * b.im), hn::NegMulAdd(a.re, b.im, a.im * b.re)};
+}
+
 /// Each adds to `sum`.
 HWY_INLINE ComplexVector add_product(ComplexVector sum, ComplexVector a, FloatVector b) {
   return {hn::MulAdd(a.re, b, sum.re), hn::MulAdd(a.im, b, sum.im)};
@@ -73,7 +78,6 @@ HWY_INLINE ComplexVector add_product(ComplexVector sum, ComplexVector a, FloatVe
 HWY_INLINE ComplexVector add_product(ComplexVector sum, ComplexVector a, ComplexVector b) {
   return add_product({hn::NegMulAdd(a.im, b.im, sum.re), hn::MulAdd(a.re, b.im, sum.im)}, a, b.re);
 }
-/// `a` times the conjugate of `b`.
 HWY_INLINE ComplexVector add_correlation(ComplexVector sum, ComplexVector a, ComplexVector b) {
   return add_product({hn::MulAdd(a.im, b.im, sum.re), hn::NegMulAdd(a.re, b.im, sum.im)}, a, b.re);
 }

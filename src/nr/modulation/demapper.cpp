@@ -1,6 +1,7 @@
 #include "nr/modulation/demapper.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "nr/modulation/gold.h"
 
@@ -9,7 +10,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "nr/modulation/combining-inl.h"
+#include "nr/modulation/equalising-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace ranpool::nr::HWY_NAMESPACE {
@@ -17,12 +18,13 @@ namespace ranpool::nr::HWY_NAMESPACE {
 using Words = hn::ScalableTag<std::int16_t>;
 using WordVector = hn::Vec<Words>;
 
-/// The largest soft bit for a symbol at level 1, on a channel that is not flat. It limits each element alone:
-/// scaling all by the strongest would leave faded ones too small for the decoder, however clean they are.
-constexpr float kMaxTrackedSoftBit = 63;
-/// By modulation. Folding understates the soft bits of outer points, which tells on faded elements, where few
-/// are certain. Fitted to errors on TDL channels.
-constexpr std::array<float, 4> kTrackedConfidence = {0.95F, 1.1F, 1.2F, 1.4F};
+/// A vector of equalised symbols, in the units of soft bits.
+struct Symbols {
+  WordVector i;
+  WordVector q;
+  /// Between neighbouring levels.
+  WordVector step;
+};
 
 struct Output {
   BitPlanes scrambling;
@@ -49,80 +51,111 @@ HWY_INLINE void demap_axis(WordVector distance, WordVector step, const std::uint
   }
 }
 
-template <int Qm>
-HWY_INLINE void demap_vector(WordVector i, WordVector q, WordVector step, std::size_t at, Output out) {
-  const auto* bits = reinterpret_cast<const std::uint8_t*>(out.scrambling.words) + at / 8;
-  const std::size_t bits_stride = out.scrambling.stride * sizeof *out.scrambling.words;
-  demap_axis<Qm>(i, step, bits, bits_stride, out.planes + at, out.stride);
-  demap_axis<Qm>(q, step, bits + bits_stride, bits_stride, out.planes + out.stride + at, out.stride);
-}
+/// A flat channel's symbols come straight from the samples, in 16-bit integers.
+class FlatSymbols {
+ public:
+  HWY_INLINE FlatSymbols(const Equaliser::Flat& flat, const Iq* samples)
+      : values_(reinterpret_cast<const std::int16_t*>(samples)),
+        re_(hn::Set(Words(), flat.re)),
+        im_(hn::Set(Words(), flat.im)),
+        step_(hn::Set(Words(), flat.step)) {}
 
-/// One pass, in 16-bit integers.
-template <int Qm>
-void demap_flat(const Equaliser::Flat& flat, const DataElements& elements, Output out) {
-  const Words d;
-  const auto* values = reinterpret_cast<const std::int16_t*>(elements.samples);
-  const WordVector re = hn::Set(d, flat.re);
-  const WordVector im = hn::Set(d, flat.im);
-  const WordVector step = hn::Set(d, flat.step);
-  for (std::size_t at = 0, count = elements.count; at < count; at += hn::Lanes(d)) {
-    const WordVector low = hn::LoadU(d, values + 2 * at);
-    const WordVector high = hn::LoadU(d, values + 2 * at + hn::Lanes(d));
+  HWY_INLINE Symbols at(std::size_t first) const {
+    const Words d;
+    const WordVector low = hn::LoadU(d, values_ + 2 * first);
+    const WordVector high = hn::LoadU(d, values_ + 2 * first + hn::Lanes(d));
     const WordVector i = hn::ConcatEven(d, high, low);
     const WordVector q = hn::ConcatOdd(d, high, low);
-    demap_vector<Qm>(hn::SaturatedAdd(hn::MulFixedPoint15(i, re), hn::MulFixedPoint15(q, im)),
-                     hn::SaturatedSub(hn::MulFixedPoint15(q, re), hn::MulFixedPoint15(i, im)), step, at, out);
+    return {hn::SaturatedAdd(hn::MulFixedPoint15(i, re_), hn::MulFixedPoint15(q, im_)),
+            hn::SaturatedSub(hn::MulFixedPoint15(q, re_), hn::MulFixedPoint15(i, im_)), step_};
   }
+
+ private:
+  const std::int16_t* values_;
+  WordVector re_;
+  WordVector im_;
+  WordVector step_;
+};
+
+struct TrackedSymbols {
+  Equalised values;
+
+  HWY_INLINE Symbols at(std::size_t first) const {
+    const std::int16_t* i = values.first + first;
+    return {hn::LoadU(Words(), i), hn::LoadU(Words(), i + values.stride),
+            hn::LoadU(Words(), i + 2 * values.stride)};
+  }
+};
+
+HWY_INLINE Equalised equalised_in(std::int16_t* memory, const PuschPdu& pdu, const DataElements& elements) {
+  // Beside pilots, a stretch takes twice its room for a moment.
+  const int room = elements.count + (pdu.has_data_beside_pilots() ? pdu.subcarriers() / 2 : 0);
+  return {memory, static_cast<std::size_t>(round_up(room * pdu.nr_of_layers, kPadding) + kPadding)};
 }
 
-/// Writes three planes: I, Q and the distance between levels.
-void equalise(const Track& track, int qm, const DataElements& elements, std::int16_t* out,
-              std::size_t stride) {
-  const float level = unit_level(qm);
-  const float slope = kTrackedConfidence[qm / 2 - 1] * soft_slope(qm) * (1 << kSoftFractionBits);
-  const FloatVector per_power = all(level / (kMaxTrackedSoftBit * (1 << kSoftFractionBits)));
-  const FloatVector spacing = all(2 * level);
-  const auto put = [](FloatVector value, std::int16_t* to) HWY_ATTR {
-    const hn::Rebind<std::int16_t, Floats> d16;
-    hn::StoreU(hn::DemoteTo(d16, hn::NearestInt(value)), d16, to);
-  };
-  const int subcarriers = track.subcarriers;
-  int data_symbol = elements.first / subcarriers;
-  for (int at = 0, from = elements.first % subcarriers; at < elements.count; from = 0, ++data_symbol) {
-    const int count = std::min(elements.count - at, subcarriers - from);
-    const int symbol = kDataSymbols[data_symbol];
-    const ComplexVector back = all(track.correction[symbol]);
-    const FloatVector least = all(track.noise[symbol] / slope);
-    std::int16_t* first = out + at;
-    combine(track, symbol, from, count, elements.samples + at, elements.stride,
-            [=](int index, ComplexVector matched, FloatVector gain, FloatVector /*full_gain*/) HWY_ATTR {
-              const FloatVector weight = hn::ApproximateReciprocal(hn::Max(least, gain * per_power));
-              const ComplexVector value = matched * back * weight;
-              put(value.re, first + index);
-              put(value.im, first + stride + index);
-              put(gain * spacing * weight, first + 2 * stride + index);
-            });
-    at += count;
+template <int Qm, class Source>
+HWY_INLINE void demap_from(Source source, std::size_t count, Output out) {
+  const std::size_t bits_stride = out.scrambling.stride * sizeof *out.scrambling.words;
+  for (std::size_t at = 0; at < count; at += hn::Lanes(Words())) {
+    const auto [i, q, step] = source.at(at);
+    const auto* bits = reinterpret_cast<const std::uint8_t*>(out.scrambling.words) + at / 8;
+    demap_axis<Qm>(i, step, bits, bits_stride, out.planes + at, out.stride);
+    demap_axis<Qm>(q, step, bits + bits_stride, bits_stride, out.planes + out.stride + at, out.stride);
   }
 }
 
 template <int Qm>
-void demap_of(const Equaliser& equaliser, const DataElements& elements, std::int16_t* equalised, Output out) {
-  if (equaliser.is_flat) return demap_flat<Qm>(equaliser.flat, elements, out);
-  const Words d;
-  const std::size_t count = elements.count;
-  const std::size_t stride = round_up(count, kPadding) + kPadding;
-  equalise(equaliser.track, Qm, elements, equalised, stride);
-  for (std::size_t at = 0; at < count; at += hn::Lanes(d)) {
-    demap_vector<Qm>(hn::Load(d, equalised + at), hn::Load(d, equalised + stride + at),
-                     hn::Load(d, equalised + 2 * stride + at), at, out);
-  }
+void demap_of(const Equaliser& equaliser, const DataElements& elements, std::int16_t* values,
+              Complex* transformed, Output out) {
+  if (equaliser.is_flat)
+    return demap_from<Qm>(FlatSymbols(equaliser.flat, elements.samples), elements.count, out);
+  const Equalised equalised = equalised_in(values, equaliser.pdu, elements);
+  equalise(equaliser, elements, transformed, equalised);
+  demap_from<Qm>(TrackedSymbols{equalised}, elements.count * equaliser.pdu.nr_of_layers, out);
 }
 
-void demap_elements(int qm, const Equaliser& equaliser, const DataElements& elements, std::int16_t* equalised,
-                    BitPlanes scrambling, std::int8_t* planes, std::size_t stride) {
+void demap_elements(const Equaliser& equaliser, const DataElements& elements, std::int16_t* values,
+                    Complex* transformed, BitPlanes scrambling, std::int8_t* planes, std::size_t stride) {
   static constexpr std::array kByQm = {demap_of<2>, demap_of<4>, demap_of<6>, demap_of<8>};
-  kByQm[qm / 2 - 1](equaliser, elements, equalised, {scrambling, planes, stride});
+  kByQm[equaliser.pdu.qam_mod_order / 2 - 1](equaliser, elements, values, transformed,
+                                             {scrambling, planes, stride});
+}
+
+/// Of `count` symbols from `first` on. Half of any signal's levels are the outer ones.
+template <class Source>
+HWY_INLINE bool is_silent(const Source& source, int qm, int first, int count) {
+  constexpr int kEnough = 256;
+  const Words d;
+  count = std::min(count, kEnough);
+  int inner = 0;
+  for (int at = 0; at < count; at += hn::Lanes(d)) {
+    const Symbols symbols = source.at(first + at);
+    const WordVector middle = hn::ShiftLeftSame(symbols.step, qm / 2 - 2);
+    const int seen = std::min<int>(count, at + hn::Lanes(d));
+    const auto inside = hn::FirstN(d, seen - at);
+    inner += hn::CountTrue(d, hn::And(inside, hn::Abs(symbols.i) < middle)) +
+             hn::CountTrue(d, hn::And(inside, hn::Abs(symbols.q) < middle));
+    if (2 * inner < 3 * seen) return false;
+  }
+  // A signal gets this far in about one symbol of 50,000 at the most.
+  return static_cast<float>(inner) > 1.4F * count + 1.3F * std::sqrt(static_cast<float>(count));
+}
+
+SymbolMask silent_symbols(const Equaliser& equaliser, const DataElements& elements, std::int16_t* values) {
+  const PuschPdu& pdu = equaliser.pdu;
+  const auto search = [&](const auto& source) HWY_ATTR {
+    SymbolMask silent = 0;
+    int first = 0;
+    for (Stretches stretches(pdu, elements.first, elements.count); !stretches.done();) {
+      const Stretch stretch = stretches.next();
+      const int count = stretch.elements * pdu.nr_of_layers;
+      if (is_silent(source, pdu.qam_mod_order, first, count)) silent |= 1U << stretch.symbol;
+      first += count;
+    }
+    return silent;
+  };
+  return equaliser.is_flat ? search(FlatSymbols(equaliser.flat, elements.samples))
+                           : search(TrackedSymbols{equalised_in(values, pdu, elements)});
 }
 
 }  // namespace ranpool::nr::HWY_NAMESPACE
@@ -132,18 +165,39 @@ HWY_AFTER_NAMESPACE();
 namespace ranpool::nr {
 
 HWY_EXPORT(demap_elements);
+HWY_EXPORT(silent_symbols);
 
-Demapper::Demapper()
-    : scrambling_(8 * plane_words(kMaxDataElements)), equalised_(3 * (kMaxDataElements + 2 * kPadding)) {
+Demapper::Demapper(const PuschCapability& capability)
+    : scrambling_(8 * plane_words(kMaxElements * capability.layers)),
+      equalised_(3 * (kMaxElements * capability.layers + 2 * kPadding)),
+      transformed_(capability.transform_precoding ? 2 * kTransformStride : 0) {
   prepare_gold_tables();
+  if (capability.transform_precoding) prepare_transforms();
 }
 
-void Demapper::demap(const Placement& placement, int qm, const Equaliser& equaliser,
-                     const DataElements& elements, std::int8_t* planes, std::size_t stride) {
-  const BitPlanes scrambling{scrambling_.data(), plane_words(elements.count)};
-  gold_planes(placement.scrambling_seed(), qm, elements.first, elements.count, scrambling);
+void Demapper::demap(const Equaliser& equaliser, const DataElements& elements, SymbolMask silent,
+                     std::int8_t* planes, std::size_t stride) {
+  const PuschPdu& pdu = equaliser.pdu;
+  const int symbols = elements.count * pdu.nr_of_layers;
+  const BitPlanes scrambling{scrambling_.data(), plane_words(symbols)};
+  gold_planes(pdu.scrambling_seed(), pdu.qam_mod_order, elements.first * pdu.nr_of_layers, symbols,
+              scrambling);
   HWY_DYNAMIC_DISPATCH(demap_elements)
-  (qm, equaliser, elements, equalised_.data(), scrambling, planes, stride);
+  (equaliser, elements, equalised_.data(), transformed_.data(), scrambling, planes, stride);
+  if (silent == 0) return;
+  for (Stretches stretches(pdu, elements.first, elements.count); !stretches.done();) {
+    const Stretch stretch = stretches.next();
+    const int count = stretch.elements * pdu.nr_of_layers;
+    for (int plane = 0; plane < pdu.qam_mod_order && has_bit(silent, stretch.symbol); ++plane)
+      std::fill_n(planes + plane * stride, count, 0);
+    planes += count;
+  }
+}
+
+SymbolMask Demapper::find_silence(const Equaliser& equaliser, const DataElements& elements) {
+  // QPSK has no inner levels, and without a signal its soft bits are small anyway.
+  if (equaliser.pdu.qam_mod_order == 2) return 0;
+  return HWY_DYNAMIC_DISPATCH(silent_symbols)(equaliser, elements, equalised_.data());
 }
 
 }  // namespace ranpool::nr

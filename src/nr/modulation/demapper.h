@@ -1,36 +1,45 @@
 #pragma once
 
 #include <cstddef>
-#include <span>
 
 #include "nr/modulation/aligned_vector.h"
 #include "nr/modulation/equaliser.h"
 
 namespace ranpool::nr {
 
-/// A stretch of a block's data elements. The first antenna's are at `samples`, and each next one's `stride`
-/// later. They are shifted by the equaliser's gain, and followed by kPadding.
+/// Consecutive resource elements of a PUSCH. `first` counts those with data or UCI before them.
 struct DataElements {
   int first = 0;
   int count = 0;
+  /// The subcarriers of their stretches back to back, at the first antenna. Each next one's are `stride`
+  /// later. They are shifted by the equaliser's gain, and followed by kPadding.
   const Iq* samples = nullptr;
   std::size_t stride = 0;
 };
 
-/// Equalises, combines the antennas, demaps and descrambles. An instance is one thread's scratch
-/// memory, and only the constructor allocates.
+/// Equalises, demaps and descrambles. An instance is one thread's scratch memory, and only the constructor
+/// allocates.
 class Demapper {
  public:
-  Demapper();
+  static constexpr int kTransformStride = round_up(kMaxSubcarriers, kPadding) + kPadding;
 
-  /// Writes qm planes as the decoder takes them. `stride` leaves kPadding after each.
-  void demap(const Placement& placement, int qm, const Equaliser& equaliser, const DataElements& elements,
-             std::int8_t* planes, std::size_t stride);
+  explicit Demapper(const PuschCapability& capability);
+
+  /// Writes qm planes as the decoder takes them, with the layers of each element in turn. `stride` leaves
+  /// kPadding after each. The soft bits of `silent` symbols are 0.
+  void demap(const Equaliser& equaliser, const DataElements& elements, SymbolMask silent, std::int8_t* planes,
+             std::size_t stride);
+
+  /// Of the elements that were last demapped: the symbols in which they hold no signal. Their soft bits would
+  /// vouch for the innermost levels.
+  SymbolMask find_silence(const Equaliser& equaliser, const DataElements& elements);
 
  private:
   AlignedVector<std::uint64_t> scrambling_;
   /// For a channel that is not flat: each element's I, Q and step, in the units of soft bits.
   AlignedVector<std::int16_t> equalised_;
+  /// One symbol before the inverse DFT, and after it.
+  AlignedVector<Complex> transformed_;
 };
 
 }  // namespace ranpool::nr

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <cassert>
 #include <cmath>
 #include <new>
 #include <optional>
@@ -19,10 +18,11 @@ constexpr float kMaxUnitSoftBit = 36;
 
 /// The noise on an element, if the two symbols disagree by no more than the empty subcarriers explain. Then
 /// their difference measures it too. A jammer or a spur makes it uneven, which shows in its squares.
-std::optional<float> noise_if_still(const PilotReadings& readings, float quantisation) {
+std::optional<float> noise_if_still(const PilotPattern& pattern, const PilotReadings& readings,
+                                    float quantisation) {
   const float count = readings.count;
   const float least = least_noise(readings.mean_power(), quantisation);
-  const float by_change = 4 * readings.change_energy / count;
+  const float by_change = 2 * pattern.gain * readings.change_energy / count;
   if (by_change > (readings.empty_noise + least) * (1 + 4.3F / std::sqrt(count) + 8 / count))
     return std::nullopt;
   const float noise = (2 * readings.empty_noise + by_change) / 3;
@@ -35,10 +35,9 @@ std::optional<float> noise_if_still(const PilotReadings& readings, float quantis
 /// Whether `noise` alone explains how the readings differ from their mean: in scatter, in slope across the
 /// band, and from one symbol to the other. A flat channel fails about twice in a hundred times, which only
 /// costs time.
-bool looks_flat(const PilotReadings& readings, float noise) {
+bool looks_flat(const PilotPattern& pattern, const PilotReadings& readings, float noise) {
   const float count = readings.count;
-  // The mean of two symbols, each 3 dB up.
-  const float mean_noise = noise / 4;
+  const float mean_noise = noise / (2 * pattern.gain);
   const float scatter = (readings.energy - power(readings.sum) / count) / (count - 1);
   const float squared_distances = count * (count * count - 1) / 12;
   // In a narrow, weak block even half a microsecond of delay hardly stands out, so less evidence must do.
@@ -67,26 +66,36 @@ void make_flat(int qm, Complex channel, float noise, Equaliser& out) {
 
 }  // namespace
 
-Estimator::Estimator() : readings_(kMaxAntennas) { prepare_gold_tables(); }
+Estimator::Estimator(int layers)
+    : readings_(layers > 2 ? PilotReadings::kMost : kMaxAntennas), tracker_(layers) {
+  prepare_gold_tables();
+}
 
-const Equaliser& Estimator::estimate(const Placement& placement, int qm,
-                                     std::span<const PilotSymbols> antennas, float quantisation, void* memory,
-                                     const GridStrip& strip) {
-  assert(std::has_single_bit(antennas.size()) && antennas.size() <= kMaxAntennas);
-  read_pilots(placement, antennas, readings_.data());
+const Equaliser& Estimator::estimate(const PuschPdu& pdu, const PilotSamples& pilots, const GridStrip& strip,
+                                     float quantisation, void* memory) {
+  const PilotPattern pattern = read_pilots(pdu, pilots, readings_.data());
   auto* equaliser = new (memory) Equaliser;
+  auto* planes = reinterpret_cast<float*>(equaliser + 1);
+  equaliser->pdu = pdu;
+  if (pdu.uci.coded_bits() > 0) {
+    float* after = planes + Track::floats(pdu.rb_size, pilots.antennas, pdu.nr_of_layers);
+    equaliser->uci = UciMap(pdu, reinterpret_cast<UciMap::Position*>(after));
+  }
 
+  // The flat path is only a shortcut, and it takes empty subcarriers and two symbols to tell that it is safe.
+  const bool may_be_flat =
+      pilots.antennas == 1 && pattern.has_empty && pattern.count > 1 && !pdu.transform_precoding;
   const PilotReadings& first = readings_[0];
   const std::optional<float> noise =
-      antennas.size() == 1 ? noise_if_still(first, quantisation) : std::nullopt;
-  equaliser->is_flat = noise && looks_flat(first, *noise);
+      may_be_flat ? noise_if_still(pattern, first, quantisation) : std::nullopt;
+  equaliser->is_flat = noise && looks_flat(pattern, first, *noise);
   if (equaliser->is_flat) {
-    make_flat(qm, first.sum / static_cast<float>(first.count), *noise, *equaliser);
+    make_flat(pdu.qam_mod_order, first.sum / static_cast<float>(first.count), *noise, *equaliser);
   } else {
     equaliser->gain_shift = 0;
-    equaliser->track.planes = reinterpret_cast<float*>(equaliser + 1);
-    equaliser->snr =
-        tracker_.follow(std::span(readings_).first(antennas.size()), quantisation, strip, equaliser->track);
+    equaliser->track.planes = planes;
+    equaliser->snr = tracker_.follow(pattern, std::span(readings_).first(pilots.antennas * pattern.groups()),
+                                     quantisation, strip, equaliser->track);
   }
   return *equaliser;
 }

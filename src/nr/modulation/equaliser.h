@@ -5,6 +5,8 @@
 
 #include "nr/coding/decoder.h"
 #include "nr/modulation/robust_tracker.h"
+#include "nr/modulation/uci.h"
+#include "nr/modulation/validator.h"
 
 namespace ranpool::nr {
 
@@ -14,8 +16,8 @@ inline constexpr int kSoftFractionBits = 3;
 /// The soft bit of a sample y between the two innermost levels is this times `Re(y conj(h)) / noise`.
 constexpr float soft_slope(int qm) { return 4 * kLlrScale * unit_level(qm); }
 
-/// What the demapper needs to know of the channel and the noise. It starts a region of `bytes`, whose rest
-/// holds the track's planes.
+/// What the demapper needs to know of a transmission, its channel and its noise. It starts a region of
+/// `bytes`, whose rest holds the track's planes and the UCI's positions.
 struct alignas(64) Equaliser {
   /// A sample times the conjugate of (re, im), in Q15, is in the units of soft bits, and there neighbouring
   /// levels are `step` apart.
@@ -25,17 +27,23 @@ struct alignas(64) Equaliser {
     std::int16_t step;
   };
 
+  PuschPdu pdu;
+  UciMap uci;
   /// Samples are to be shifted left by this much, which brings a flat channel's to about 13 bits.
   std::int16_t gain_shift;
   /// One antenna, whose channel is the same on every element: `flat` holds, and otherwise `track`.
   bool is_flat;
   Flat flat;
-  /// On a data element, with the antennas combined.
+  /// Of one layer on a data element, with the antennas combined.
   float snr;
   Track track;
 
-  static constexpr std::size_t bytes(int prbs, int antennas) {
-    return sizeof(Equaliser) + sizeof(float) * Track::floats(prbs, antennas);
+  static constexpr std::size_t bytes(int prbs, int antennas, int layers = 1, int uci_elements = 0) {
+    return sizeof(Equaliser) + sizeof(float) * Track::floats(prbs, antennas, layers) +
+           sizeof(UciMap::Position) * uci_elements;
+  }
+  static constexpr std::size_t bytes(const PuschPdu& pdu, int antennas) {
+    return bytes(pdu.rb_size, antennas, pdu.nr_of_layers, pdu.elements_of(pdu.uci.coded_bits()));
   }
 };
 
@@ -43,13 +51,14 @@ struct alignas(64) Equaliser {
 /// the tracker. An instance is one thread's scratch memory, and only the constructor allocates.
 class Estimator {
  public:
-  Estimator();
+  /// For up to so many layers.
+  explicit Estimator(int layers);
 
-  /// There are 1, 2 or 4 `antennas`. `quantisation` is the share of the samples' power that their compression
+  /// There are 1, 2 or 4 antennas. `quantisation` is the share of the samples' power that their compression
   /// turned to noise, which empty subcarriers do not show if they were rounded to 0. `memory` is
-  /// `Equaliser::bytes` long and aligned for one. Four antennas need a `strip`.
-  const Equaliser& estimate(const Placement& placement, int qm, std::span<const PilotSymbols> antennas,
-                            float quantisation, void* memory, const GridStrip& strip = {});
+  /// `Equaliser::bytes` long and aligned for one. Four antennas with one layer need a `strip`.
+  const Equaliser& estimate(const PuschPdu& pdu, const PilotSamples& pilots, const GridStrip& strip,
+                            float quantisation, void* memory);
 
  private:
   AlignedVector<PilotReadings> readings_;

@@ -4,12 +4,14 @@
 #include <cstdint>
 
 #include "nr/coding/encoder.h"
-#include "nr/modulation/grid.h"
+#include "nr/modulation/pdu.h"
 
 namespace ranpool::nr {
 
+inline constexpr int kMaxCodedSymbols = kMaxElements * kMaxLayers;
+
 /// The pseudo-random sequence of TS 38.211 5.2.1 as qm planes: bit i of plane j is `c((first + i) qm + j)`.
-/// Costs the same wherever it starts. `first + symbols` is at most kMaxDataElements.
+/// Costs the same wherever it starts. `first + symbols` is at most kMaxCodedSymbols.
 void gold_planes(std::uint32_t c_init, int qm, int first, int symbols, BitPlanes out);
 
 /// Builds the tables, which the first call of `gold_planes` would otherwise do.
@@ -18,9 +20,10 @@ void prepare_gold_tables();
 /// The signs of one symbol's pilots: plane 0 for I and plane 1 for Q.
 class PilotBits {
  public:
-  PilotBits(const Placement& placement, int symbol) {
-    gold_planes(placement.pilot_seed(symbol), 2, placement.first_prb * kPilotsPerPrb,
-                placement.prbs * kPilotsPerPrb, {words_.data(), kStride});
+  /// `first_prb` counts from where the sequence starts.
+  void generate(const Pdu& pdu, int symbol, int first_prb, int prbs) {
+    gold_planes(pdu.pilot_seed(symbol), 2, first_prb * kPilotsPerPrb, prbs * kPilotsPerPrb,
+                {words_.data(), kStride});
   }
   const std::uint64_t* plane(int index) const { return &words_[index * kStride]; }
 

@@ -3,8 +3,6 @@
 #include <bit>
 #include <vector>
 
-#include "nr/modulation/gold.h"
-
 namespace ranpool::nr {
 namespace {
 

@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "nr/coding/encoder.h"
-#include "nr/modulation/grid.h"
+#include "nr/modulation/gold.h"
 
 namespace ranpool::nr {
 
@@ -17,7 +17,7 @@ struct GoldTable {
   /// N is affine in the seed, so it is the sum of one entry for each of the seed's nibbles.
   alignas(64) std::array<std::array<Numerators, 16>, 8> numerators{};
   /// 1 / D, lowest bit first, after one word of zeros.
-  std::array<std::uint64_t, plane_words(kMaxDataElements) + 2> series{};
+  std::array<std::uint64_t, plane_words(kMaxCodedSymbols) + 2> series{};
 };
 
 const GoldTable& gold_table(int qm);

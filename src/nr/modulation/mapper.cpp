@@ -1,6 +1,8 @@
 #include "nr/modulation/mapper.h"
 
-#include "nr/coding/encoder.h"
+#include <algorithm>
+#include <utility>
+
 #include "nr/modulation/gold.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -16,16 +18,16 @@ const std::uint8_t* as_bytes(const std::uint64_t* words) {
   return reinterpret_cast<const std::uint8_t*>(words);
 }
 
-/// Scrambles in place, and turns the Gray code of TS 38.211 5.1 into the bits of a Point's fields.
+/// Turns the Gray code of TS 38.211 5.1 into the bits of a Point's fields, in place.
 template <int Qm>
-void scramble(BitPlanes coded, const std::uint64_t* scrambling, int symbols) {
+void decode_gray(BitPlanes coded, int symbols) {
   const hn::ScalableTag<std::uint64_t> d;
   for (std::size_t word = 0; word * 64 < static_cast<std::size_t>(symbols); word += hn::Lanes(d)) {
     for (int axis = 0; axis < 2; ++axis) {
       auto bits = hn::Zero(d);
       for (int plane = axis; plane < Qm; plane += 2) {
         const std::size_t at = plane * coded.stride + word;
-        bits ^= hn::LoadU(d, coded.words + at) ^ hn::LoadU(d, scrambling + at);
+        bits ^= hn::LoadU(d, coded.words + at);
         if (plane >= 4) bits = hn::Not(bits);
         hn::StoreU(bits, d, coded.words + at);
       }
@@ -49,38 +51,124 @@ void gather_points(BitPlanes planes, std::size_t first, std::size_t count, Point
   }
 }
 
-void place_pilots(const Placement& placement, int symbol, Point* out) {
-  // A lane is a pilot and the empty subcarrier after it.
+/// Fills one symbol of every layer with its pilots, and with 0 between them.
+void place_pilots(const PdschPdu& pdu, int symbol, std::size_t layer_stride, Point* out) {
+  // A lane is a pilot and the other subcarrier of its pair.
   const hn::ScalableTag<std::uint16_t> d;
   const hn::Repartition<Point, decltype(d)> d8;
-  const PilotBits bits(placement, symbol);
-  for (int at = 0; at < placement.prbs * kPilotsPerPrb; at += hn::Lanes(d)) {
-    const auto i = hn::IfThenElseZero(hn::LoadMaskBits(d, as_bytes(bits.plane(0)) + at / 8), hn::Set(d, 2));
-    const auto q = hn::IfThenElseZero(hn::LoadMaskBits(d, as_bytes(bits.plane(1)) + at / 8), hn::Set(d, 1));
-    hn::StoreU(hn::BitCast(d8, i | q), d8, out + 2 * at);
+  pdu.rb_bitmap.for_each_run([&](int first, int prbs) HWY_ATTR {
+    PilotBits bits;
+    bits.generate(pdu, symbol, first - pdu.ref_point_crb, prbs);
+    for (int layer = 0; layer < pdu.nr_of_layers; ++layer) {
+      const int port = pdu.dmrs_ports[layer];
+      const auto negated = hn::OddEven(hn::Set(d, port % 2 * 3), hn::Zero(d));
+      for (int at = 0; at < prbs * kPilotsPerPrb; at += hn::Lanes(d)) {
+        const auto i =
+            hn::IfThenElseZero(hn::LoadMaskBits(d, as_bytes(bits.plane(0)) + at / 8), hn::Set(d, 2));
+        const auto q =
+            hn::IfThenElseZero(hn::LoadMaskBits(d, as_bytes(bits.plane(1)) + at / 8), hn::Set(d, 1));
+        hn::StoreU(hn::BitCast(d8, hn::ShiftLeftSame((i | q) ^ negated, port / 2 * 8)), d8,
+                   out + layer * layer_stride + 2 * at);
+      }
+    }
+    out += prbs * kSubcarriersPerPrb;
+  });
+}
+
+/// Deals `elements` points to each layer's row.
+void deal(const Point* points, int layers, int elements, Point* out, std::size_t stride) {
+  const hn::ScalableTag<Point> d;
+  for (int at = 0; at < elements; at += hn::Lanes(d)) {
+    hn::Vec<decltype(d)> each[kMaxLayers] = {hn::LoadU(d, points + at)};
+    if (layers == 2) hn::LoadInterleaved2(d, points + 2 * at, each[0], each[1]);
+    if (layers == 3) hn::LoadInterleaved3(d, points + 3 * at, each[0], each[1], each[2]);
+    if (layers == 4) hn::LoadInterleaved4(d, points + 4 * at, each[0], each[1], each[2], each[3]);
+    for (int layer = 0; layer < layers; ++layer) hn::StoreU(each[layer], d, out + layer * stride + at);
   }
 }
 
+/// Calls `visit(subcarriers)` with those that have data, for each allocated PRB of a symbol.
+template <class Visit>
+HWY_INLINE void for_each_prb(const PdschPdu& pdu, int symbol, Visit visit) {
+  const SubcarrierMask unreserved = pdu.data_subcarriers(symbol);
+  pdu.rb_bitmap.for_each_run([&](int first, int prbs) HWY_ATTR {
+    for (int prb = first; prb < first + prbs; ++prb)
+      visit(unreserved & ~pdu.reserved_subcarriers(symbol, prb));
+  });
+}
+
+/// Adds each layer's points to a symbol that has pilots or reserved elements.
+void spread(const PdschPdu& pdu, int symbol, const Point* points, std::size_t stride, Point* out,
+            std::size_t layer_stride) {
+  const hn::FixedTag<Point, 16> d;
+  SubcarrierMask known = ~0U;
+  auto sources = hn::Zero(d);
+  int count = 0;
+  for_each_prb(pdu, symbol, [&](SubcarrierMask subcarriers) HWY_ATTR {
+    if (std::exchange(known, subcarriers) != subcarriers) {
+      alignas(16) Point indices[16];
+      count = 0;
+      for (int at = 0; at < 16; ++at) indices[at] = has_bit(subcarriers, at) ? count++ : 0x80;
+      sources = hn::Load(d, indices);
+    }
+    for (int layer = 0; layer < pdu.nr_of_layers; ++layer) {
+      Point* prb = out + layer * layer_stride;
+      const auto data = hn::TableLookupBytesOr0(hn::LoadU(d, points + layer * stride), sources);
+      hn::StoreU(hn::LoadU(d, prb) | data, d, prb);
+    }
+    points += count;
+    out += kSubcarriersPerPrb;
+  });
+}
+
+/// Goes through the symbols in order, so that each overwrites what the last one's final vector spilled.
+/// `layer_stride` leaves room for the last one's.
 template <int Qm>
-void fill_grid_of(const Placement& placement, BitPlanes coded, const std::uint64_t* scrambling, Point* grid) {
-  scramble<Qm>(coded, scrambling, placement.prbs * kDataElementsPerPrb);
-  std::size_t mapped = 0;
-  // In order, so that each run overwrites what the last one's final vector spilled.
-  for (const SymbolRun& run : kSymbolRuns) {
-    Point* out = grid + run.first * placement.subcarriers();
-    if (run.pilots) {
-      place_pilots(placement, run.first, out);
+void fill_grid_of(const PdschPdu& pdu, int coded_symbols, BitPlanes bits, Point* in_transit, Point* grid,
+                  std::size_t layer_stride) {
+  decode_gray<Qm>(bits, coded_symbols);
+  const int layers = pdu.nr_of_layers;
+  const int row = pdu.subcarriers();
+  const SymbolMask with_data = pdu.data_symbols();
+  SymbolMask whole = pdu.symbols() & ~pdu.dmrs_symb_pos;
+  for (const ReservedPattern& pattern : pdu.reserved) whole &= ~pattern.symbols;
+  Point* dealt = in_transit + (kMaxSubcarriers + 2 * kPadding) * layers;
+  constexpr std::size_t kDealtStride = kMaxSubcarriers + kPadding;
+  int mapped = 0;
+  const auto deal_next = [&](int elements, Point* out, std::size_t stride) HWY_ATTR {
+    gather_points<Qm>(bits, mapped - mapped % 8, mapped % 8 + elements * layers, in_transit);
+    deal(in_transit + mapped % 8, layers, elements, out, stride);
+    mapped += elements * layers;
+  };
+  for (int symbol = 0; symbol < kGridSymbols; ++symbol) {
+    Point* out = grid + symbol * row;
+    if (has_bit(whole, symbol) && layers == 1 && mapped % 8 == 0) {
+      const int run = std::countr_one(whole >> symbol);
+      gather_points<Qm>(bits, mapped, run * row, out);
+      mapped += run * row;
+      symbol += run - 1;
+    } else if (has_bit(whole, symbol)) {
+      deal_next(row, out, layer_stride);
     } else {
-      gather_points<Qm>(coded, mapped, run.count * placement.subcarriers(), out);
-      mapped += run.count * placement.subcarriers();
+      if (has_bit(pdu.dmrs_symb_pos, symbol)) {
+        place_pilots(pdu, symbol, layer_stride, out);
+      } else {
+        for (int layer = 0; layer < layers; ++layer) std::fill_n(out + layer * layer_stride, row, 0);
+      }
+      if (!has_bit(with_data, symbol)) continue;
+      int elements = 0;
+      for_each_prb(pdu, symbol,
+                   [&](SubcarrierMask subcarriers) HWY_ATTR { elements += std::popcount(subcarriers); });
+      deal_next(elements, dealt, kDealtStride);
+      spread(pdu, symbol, dealt, kDealtStride, out, layer_stride);
     }
   }
 }
 
-void fill_grid(const Placement& placement, int qm, BitPlanes coded, const std::uint64_t* scrambling,
-               Point* grid) {
-  constexpr std::array kByQm = {fill_grid_of<2>, fill_grid_of<4>, fill_grid_of<6>, fill_grid_of<8>};
-  kByQm[qm / 2 - 1](placement, coded, scrambling, grid);
+void fill_grid(const PdschPdu& pdu, int coded_symbols, BitPlanes bits, Point* in_transit, Point* grid,
+               std::size_t layer_stride) {
+  static constexpr std::array kByQm = {fill_grid_of<2>, fill_grid_of<4>, fill_grid_of<6>, fill_grid_of<8>};
+  kByQm[pdu.qam_mod_order / 2 - 1](pdu, coded_symbols, bits, in_transit, grid, layer_stride);
 }
 
 }  // namespace ranpool::nr::HWY_NAMESPACE
@@ -91,20 +179,17 @@ namespace ranpool::nr {
 
 HWY_EXPORT(fill_grid);
 
-Mapper::Mapper()
-    : coded_(8 * plane_words(kMaxDataElements)),
-      scrambling_(coded_.size()),
-      points_(grid_elements(kMaxGridPrbs) + kPadding) {
+Mapper::Mapper(int layers)
+    : points_((kMaxElements + kPadding) * layers),
+      in_transit_(2 * (kMaxSubcarriers + 2 * kPadding) * layers) {
   prepare_gold_tables();
 }
 
-std::span<const Point> Mapper::map(const Placement& placement, const TransportFormat& format, int rv,
-                                   Bytes block) {
-  const BitPlanes coded{coded_.data(), plane_words(format.symbols)};
-  encode(format, rv, block, coded);
-  gold_planes(placement.scrambling_seed(), format.qm, 0, format.symbols, {scrambling_.data(), coded.stride});
-  HWY_DYNAMIC_DISPATCH(fill_grid)(placement, format.qm, coded, scrambling_.data(), points_.data());
-  return {points_.data(), static_cast<std::size_t>(grid_elements(placement.prbs))};
+PointGrid Mapper::map(const PdschPdu& pdu, const TransportFormat& format, BitPlanes bits) {
+  const PointGrid grid{points_.data(), static_cast<std::size_t>(grid_elements(pdu.rb_bitmap.count()))};
+  HWY_DYNAMIC_DISPATCH(fill_grid)
+  (pdu, format.symbols, bits, in_transit_.data(), points_.data(), grid.elements + kPadding);
+  return grid;
 }
 
 }  // namespace ranpool::nr

@@ -2,27 +2,35 @@
 
 #include <span>
 
-#include "base/bytes.h"
-#include "nr/coding/format.h"
+#include "nr/coding/encoder.h"
 #include "nr/modulation/aligned_vector.h"
-#include "nr/modulation/grid.h"
+#include "nr/modulation/pdu.h"
 
 namespace ranpool::nr {
 
-/// The shared channel's transmitter, from a transport block to constellation points. An instance is one
-/// thread's scratch memory, and only the constructor allocates.
+/// For each layer, 14 symbols of the allocated subcarriers, followed by kPadding.
+struct PointGrid {
+  const Point* points;
+  std::size_t elements;
+
+  std::span<const Point> layer(int index) const { return {points + index * (elements + kPadding), elements}; }
+};
+
+/// The site's half of the transmitter, from scrambled bits to constellation points. precoder.h takes them on
+/// to the antenna ports. An instance is one thread's scratch memory, and only the constructor allocates.
 class Mapper {
  public:
-  Mapper();
+  /// For up to so many layers.
+  explicit Mapper(int layers = 1);
 
-  /// Encodes, scrambles, maps and adds the pilots. The result holds the 14 symbols back to back, is followed
-  /// by kPadding, and lasts until the next call.
-  std::span<const Point> map(const Placement& placement, const TransportFormat& format, int rv, Bytes block);
+  /// Maps `bits`, as Scrambler::encode makes them, around the reserved elements, and adds the pilots. It
+  /// overwrites `bits`. The result lasts until the next call.
+  PointGrid map(const PdschPdu& pdu, const TransportFormat& format, BitPlanes bits);
 
  private:
-  AlignedVector<std::uint64_t> coded_;
-  AlignedVector<std::uint64_t> scrambling_;
   AlignedVector<Point> points_;
+  /// A symbol's data before they are dealt to the layers, and after.
+  AlignedVector<Point> in_transit_;
 };
 
 }  // namespace ranpool::nr

@@ -15,7 +15,7 @@ HWY_BEFORE_NAMESPACE();
 namespace ranpool::nr::HWY_NAMESPACE {
 
 inline constexpr int kModes = ChannelModes::kMost;
-/// One antenna's coefficients in one window: the early symbol's real and imaginary parts, then the late
+/// One comb's coefficients in one window: the early symbol's real and imaginary parts, then the late
 /// one's.
 inline constexpr int kWindowFloats = 4 * kModes;
 
@@ -31,7 +31,7 @@ struct Windows {
   /// The first modes, which alone stand out of the noise.
   int used;
   float* coefficients;
-  /// For each mode, over all windows and antennas: both symbols' energy, and the late one times the conjugate
+  /// For each mode, over all windows and combs: both symbols' energy, and the late one times the conjugate
   /// of the early one.
   alignas(64) float energy[kModes];
   alignas(64) float cross[2 * kModes];
@@ -40,33 +40,36 @@ struct Windows {
 /// The whitened readings in one delay spread's modes. The allocation is cut into nearly equal windows.
 class Projection {
  public:
-  void project(std::span<const PilotReadings> antennas, const float* whitening, int spread, float snr,
-               float* memory) {
-    const int prbs = antennas[0].count / kPilotsPerPrb;
+  /// `whitening` has a value for each of `groups`, and each of those has so many `combs`.
+  void project(std::span<const PilotReadings> groups, int combs, const float* whitening, int spread,
+               float snr, float* memory) {
+    const int prbs = groups[0].count / kPilotsPerPrb;
     const int count = divide_up(prbs, kDelaySpreads[spread].window_prbs);
     const int length = prbs / count;
     const int longer = prbs % count;
     lengths_ = longer == 0 ? 1 : 2;
     for (int at = 0; at < lengths_; ++at) {
       Windows& windows = windows_[at];
-      windows.modes = &channel_modes(spread, length + at);
+      windows.modes = &channel_modes(combs, spread, length + at);
       windows.first_prb = at * (count - longer) * length;
       windows.prbs = length + at;
       windows.count = at == 0 ? count - longer : longer;
       windows.coefficients = memory;
-      memory += windows.count * antennas.size() * kWindowFloats;
+      memory += windows.count * groups.size() * combs * kWindowFloats;
       windows.used = 1;
       while (windows.used < kModes && 2 * snr * windows.modes->energy[windows.used] > kLeastModeSnr)
         ++windows.used;
       for (int mode = 0; mode < windows.used; mode += kFloatLanes)
-        project(antennas, whitening, mode, windows);
+        combs == 1 ? project<1>(groups, whitening, mode, windows)
+                   : project<2>(groups, whitening, mode, windows);
     }
   }
 
   std::span<const Windows> lengths() const { return {windows_.data(), static_cast<std::size_t>(lengths_)}; }
 
  private:
-  static void project(std::span<const PilotReadings> antennas, const float* whitening, int mode,
+  template <int Combs>
+  static void project(std::span<const PilotReadings> groups, const float* whitening, int mode,
                       Windows& windows) {
     const int pilots = windows.prbs * kPilotsPerPrb;
     const float* values = &windows.modes->at_pilots[mode];
@@ -74,28 +77,33 @@ class Projection {
     FloatVector energy = all(0.0F);
     ComplexVector cross = all(Complex());
     for (int window = 0; window < windows.count; ++window) {
-      for (std::size_t antenna = 0; antenna < antennas.size(); ++antenna, out += kWindowFloats) {
-        const float* readings =
-            antennas[antenna].symbol(0) + windows.first_prb * kPilotsPerPrb + window * pilots;
+      for (std::size_t group = 0; group < groups.size(); ++group) {
+        const float* readings = groups[group].symbol(0) + windows.first_prb * kPilotsPerPrb + window * pilots;
         const auto reading = [readings](int symbol, int at) HWY_ATTR {
           const float* re = readings + 2 * symbol * PilotReadings::kStride + at;
           return ComplexVector{all(re[0]), all(re[PilotReadings::kStride])};
         };
-        // Even and odd pilots apart, so that more additions are in flight.
+        // Even and odd pilots apart: they are the two combs, and with one comb more additions are in flight.
         ComplexVector sums[2][2] = {{all(Complex()), all(Complex())}, {all(Complex()), all(Complex())}};
         for (int at = 0; at < pilots; at += 2) {
           for (int odd = 0; odd < 2; ++odd) {
-            const FloatVector value = hn::Load(Floats(), values + (at + odd) * kModes);
+            const FloatVector value = hn::Load(Floats(), values + (Combs == 1 ? at + odd : at >> 1) * kModes);
             sums[0][odd] = add_product(sums[0][odd], reading(0, at + odd), value);
             sums[1][odd] = add_product(sums[1][odd], reading(1, at + odd), value);
           }
         }
-        const ComplexVector early = (sums[0][0] + sums[0][1]) * all(whitening[antenna]);
-        const ComplexVector late = (sums[1][0] + sums[1][1]) * all(whitening[antenna]);
-        store(early, out, kModes);
-        store(late, out + 2 * kModes, kModes);
-        energy = add_power(add_power(energy, early), late);
-        cross = add_correlation(cross, late, early);
+        for (int comb = 0; comb < Combs; ++comb, out += kWindowFloats) {
+          const auto sum_in = [&](int symbol) HWY_ATTR {
+            return (Combs == 1 ? sums[symbol][0] + sums[symbol][1] : sums[symbol][comb]) *
+                   all(whitening[group]);
+          };
+          const ComplexVector early = sum_in(0);
+          const ComplexVector late = sum_in(1);
+          store(early, out, kModes);
+          store(late, out + 2 * kModes, kModes);
+          energy = add_power(add_power(energy, early), late);
+          cross = add_correlation(cross, late, early);
+        }
       }
     }
     hn::Store(energy, Floats(), windows.energy + mode);
@@ -107,18 +115,18 @@ class Projection {
 };
 
 /// Adds up the modes on every subcarrier of one window, for `Planes` planes of coefficients.
-/// Writes whole vectors.
+/// The comb's first pilot is on subcarrier `offset`. Writes whole vectors.
 template <int Planes>
-HWY_INLINE void add_up_modes(const Windows& windows, const float* coefficients, float* out,
+HWY_INLINE void add_up_modes(const Windows& windows, int offset, const float* coefficients, float* out,
                              std::size_t stride) {
   const int used = windows.used;
   const int mode_stride = windows.modes->stride;
-  const float* values = windows.modes->at_subcarriers.data();
+  const float* values = windows.modes->at_subcarriers.data() + windows.modes->lead - offset;
   for (int at = 0; at < windows.prbs * kSubcarriersPerPrb; at += kFloatLanes) {
     FloatVector sums[Planes];
     for (FloatVector& sum : sums) sum = all(0.0F);
     for (int mode = 0; mode < used; ++mode) {
-      const FloatVector value = hn::Load(Floats(), values + mode * mode_stride + at);
+      const FloatVector value = hn::LoadU(Floats(), values + mode * mode_stride + at);
       for (int plane = 0; plane < Planes; ++plane)
         sums[plane] = hn::MulAdd(value, all(coefficients[plane * kModes + mode]), sums[plane]);
     }

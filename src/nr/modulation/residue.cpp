@@ -21,7 +21,7 @@ HWY_INLINE ComplexVector load_at_pilots(const float* re, std::size_t stride) {
   return {hn::ConcatEven(Floats(), high.re, low.re), hn::ConcatEven(Floats(), high.im, low.im)};
 }
 
-/// Sums over the strip's data. Noise is whitened to 2.
+/// Sums over the strip's data. Noise is whitened to PilotPattern::gain.
 struct Agreement {
   struct Symbol {
     /// What remains of an antenna's samples beyond what the others foretell, scaled to the noise if they
@@ -30,10 +30,13 @@ struct Agreement {
     /// What remains of all antennas' samples beyond their combination.
     FloatVector left;
   };
-  Symbol symbols[kDataSymbols.size()];
+  Symbol memory[kGridSymbols - 1];
+  int symbol_count;
   /// The correlation of an antenna's matched samples with the others', and what that should be.
   FloatVector correlation[kMaxAntennas];
   FloatVector expected[kMaxAntennas];
+
+  std::span<const Symbol> symbols() const { return std::span(memory).first(symbol_count); }
 };
 
 /// To `sums`, for `count` subcarriers.
@@ -59,9 +62,10 @@ void add_agreement(const Track& track, const GridStrip& strip, int count, Agreem
       drift[antenna] = track.drifts ? within(load(own + 2 * plane, plane)) * root : all(Complex());
       scale[antenna] = root * all(track.whitening[antenna]);
     }
-    for (std::size_t index = 0; index < kDataSymbols.size(); ++index) {
-      const int symbol = kDataSymbols[index];
-      Agreement::Symbol& own = sums.symbols[index];
+    sums.symbol_count = 0;
+    for (SymbolMask symbols = strip.symbols; symbols != 0; symbols &= symbols - 1) {
+      const int symbol = std::countr_zero(symbols);
+      Agreement::Symbol& own = sums.memory[sums.symbol_count++];
       ComplexVector channel[kMaxAntennas];
       ComplexVector sample[kMaxAntennas];
       ComplexVector matched[kMaxAntennas];
@@ -69,7 +73,7 @@ void add_agreement(const Track& track, const GridStrip& strip, int count, Agreem
       const Iq* first = strip.samples + symbol * strip.symbol_stride + at;
       HWY_UNROLL(4)
       for (int antenna = 0; antenna < kMaxAntennas; ++antenna) {
-        channel[antenna] = add_product(mean[antenna], drift[antenna], all(pilot_time(symbol)));
+        channel[antenna] = add_product(mean[antenna], drift[antenna], all(track.time[symbol]));
         sample[antenna] = widen(load_pairs(first + antenna * strip.antenna_stride)) * scale[antenna];
         matched[antenna] = add_correlation(all(Complex()), sample[antenna], channel[antenna]);
         gain[antenna] = add_power(zero, channel[antenna]);
@@ -95,15 +99,21 @@ void add_agreement(const Track& track, const GridStrip& strip, int count, Agreem
 
 }  // namespace
 
-void residue_of(const PilotReadings& readings, const Track& track, int antenna, const Tracker::Result& fit,
-                PilotResidue& out) {
+HWY_FLATTEN void residue_of(const PilotPattern& pattern, const PilotReadings* groups, const Track& track,
+                            int antenna, const Tracker::Result& fit, PilotResidue& out) {
+  const PilotReadings& readings = groups[0];
   const std::size_t plane = Track::plane_floats(track.subcarriers);
   const float* channel = track.channel(antenna);
+  const std::size_t layer_stride = track.channel(antenna, 1) - channel;
+  const bool drifts = track.drifts;
+  const int layers = pattern.layers;
+  const bool has_empty = pattern.has_empty;
   const float unwhitening = 1 / track.whitening[antenna];
-  const ComplexVector early_turn = all(std::conj(track.correction[kPilotSymbols[0]]) * unwhitening);
-  const ComplexVector late_turn = all(std::conj(track.correction[kPilotSymbols[1]]) * unwhitening);
-  // A filter takes in some of the noise too.
-  const FloatVector scale = all(1 / std::max(1 - fit.unknown_share, 0.5F));
+  const ComplexVector early_turn = all(std::conj(fit.half_turn) * unwhitening);
+  const ComplexVector late_turn = all(fit.half_turn * unwhitening);
+  // A filter takes in some of the noise too, and most of it where layers share their pilots.
+  const float noise_left = std::max(1 - fit.unknown_share, layers == 1 ? 0.5F : 0.1F);
+  const FloatVector scale = all(pattern.gain / (2 * pattern.independent() * noise_left));
   std::optional<Ramp> ramp;
   if (fit.ramp != 0) ramp.emplace(-fit.ramp);
   FloatVector fitted = all(0.0F);
@@ -114,23 +124,36 @@ void residue_of(const PilotReadings& readings, const Track& track, int antenna, 
   for (int at = 0; at < readings.count; at += kFloatLanes) {
     const auto inside = hn::FirstN(Floats(), std::min(readings.count - at, kFloatLanes));
     const ComplexVector back = ramp ? ramp->next() : all(Complex(1));
-    const ComplexVector mean = load_at_pilots(channel + 2 * at, plane) * back;
-    const ComplexVector drift =
-        track.drifts ? load_at_pilots(channel + 2 * plane + 2 * at, plane) * back : all(Complex());
-    const ComplexVector early = load(readings.symbol(0) + at, PilotReadings::kStride);
-    const ComplexVector late = load(readings.symbol(1) + at, PilotReadings::kStride);
-    const FloatVector left = add_power(add_power(all(0.0F), early - (mean - drift) * early_turn),
-                                       late - (mean + drift) * late_turn);
-    const FloatVector level = hn::IfThenElseZero(inside, left * scale);
-    const FloatVector empty = hn::Load(Floats(), &readings.empty[at]);
-    const FloatVector power = add_power(add_power(all(0.0F), early), late) * all(0.5F);
+    FloatVector power;
+    const auto level_in = [&](int group) HWY_ATTR {
+      const auto at_pilots = [&](const float* first) HWY_ATTR {
+        first += 2 * group * layer_stride + 2 * at + group;
+        const ComplexVector own = load_at_pilots(first, plane);
+        if (layers == 1) return own * back;
+        return add_product(own, load_at_pilots(first + layer_stride, plane),
+                           hn::OddEven(all(-1.0F), all(1.0F))) *
+               back;
+      };
+      const ComplexVector mean = at_pilots(channel);
+      const ComplexVector drift = drifts ? at_pilots(channel + 2 * plane) : all(Complex());
+      const ComplexVector early = load(groups[group].symbol(0) + at, PilotReadings::kStride);
+      const ComplexVector late = load(groups[group].symbol(1) + at, PilotReadings::kStride);
+      const FloatVector left = add_power(add_power(all(0.0F), early - (mean - drift) * early_turn),
+                                         late - (mean + drift) * late_turn);
+      if (group == 0) power = add_power(add_power(all(0.0F), early), late) * all(0.5F);
+      fitted += hn::IfThenElseZero(inside, add_power(add_power(all(0.0F), mean), drift));
+      return hn::IfThenElseZero(inside, left * scale);
+    };
+    const FloatVector level = level_in(0);
+    FloatVector above = has_empty ? hn::Load(Floats(), &readings.empty[at]) : level;
+    if (layers > 2) above = level_in(1);
     hn::Store(level, Floats(), &out.left[at]);
+    hn::Store(above, Floats(), &out.above[at]);
     hn::Store(power, Floats(), &out.power[at]);
-    hn::Store(level + empty, Floats(), both + at);
-    sum += level + empty;
-    peak = hn::Max(peak, hn::Max(level, empty));
+    hn::Store(level + above, Floats(), both + at);
+    sum += level + above;
+    peak = hn::Max(peak, hn::Max(level, above));
     least_power = hn::IfThenElse(inside, hn::Min(least_power, power), least_power);
-    fitted += hn::IfThenElseZero(inside, add_power(add_power(all(0.0F), mean), drift));
   }
   out.fitted_energy = 2 * total(fitted);
   out.sum = total(sum);
@@ -148,15 +171,15 @@ void residue_of(const PilotReadings& readings, const Track& track, int antenna, 
   out.most_in_a_prb = hn::GetLane(hn::MaxOfLanes(Floats(), most));
 }
 
-int false_antenna_of(const Track& track, const GridStrip& strip) {
+int false_antenna_of(const PilotPattern& pattern, const Track& track, const GridStrip& strip) {
   // Beyond two vectors, one that is not full is not worth its time.
   const int count = std::min(strip.subcarriers, 2 * kMaxFloatLanes);
   Agreement sums{};
   add_agreement(track, strip, count, sums);
   const auto over_symbols = [&](auto pick) HWY_ATTR {
     FloatVector sum = all(0.0F);
-    for (const Agreement::Symbol& symbol : sums.symbols) sum += *pick(symbol);
-    return total(sum) / kDataSymbols.size();
+    for (const Agreement::Symbol& symbol : sums.symbols()) sum += *pick(symbol);
+    return total(sum) / sums.symbol_count;
   };
   PerAntenna surprise{};
   for (int antenna = 0; antenna < kMaxAntennas; ++antenna)
@@ -164,7 +187,7 @@ int false_antenna_of(const Track& track, const GridStrip& strip) {
   const int worst = std::ranges::max_element(surprise) - surprise.begin();
   const auto spare = static_cast<float>(count_used(track.whitening) - 2);
   const float left = over_symbols([](const auto& symbol) { return &symbol.left; });
-  const float others = std::max<float>((left - surprise[worst]) / spare, count);
+  const float others = std::max((left - surprise[worst]) / spare, count * pattern.gain / 2);
   if (surprise[worst] <= 1.15F * others) return -1;
 
   // With this much more noise than it is taken to have, three antennas are better than four.
@@ -181,7 +204,7 @@ int false_antenna_of(const Track& track, const GridStrip& strip) {
   if (total(sums.correlation[worst]) < 0.4F * total(sums.expected[worst])) return worst;
   // A code block may lie in a few symbols.
   const float burst = 2.3F + 4 / std::sqrt(static_cast<float>(count));
-  for (const Agreement::Symbol& symbol : sums.symbols) {
+  for (const Agreement::Symbol& symbol : sums.symbols()) {
     const float own = total(symbol.surprise[worst]);
     if (own > burst * others && own > burst * (total(symbol.left) - own) / spare) return worst;
   }
@@ -197,13 +220,14 @@ namespace ranpool::nr {
 HWY_EXPORT(residue_of);
 HWY_EXPORT(false_antenna_of);
 
-void find_residue(const PilotReadings& readings, const Track& track, int antenna, const Tracker::Result& fit,
-                  PilotResidue& out) {
-  HWY_DYNAMIC_DISPATCH(residue_of)(readings, track, antenna, fit, out);
+void find_residue(const PilotPattern& pattern, const PilotReadings* groups, const Track& track, int antenna,
+                  const Tracker::Result& fit, PilotResidue& out) {
+  HWY_DYNAMIC_DISPATCH(residue_of)(pattern, groups, track, antenna, fit, out);
 }
 
-int find_false_antenna(const Track& track, const GridStrip& strip) {
-  return count_used(track.whitening) < 3 ? -1 : HWY_DYNAMIC_DISPATCH(false_antenna_of)(track, strip);
+int find_false_antenna(const PilotPattern& pattern, const Track& track, const GridStrip& strip) {
+  if (count_used(track.whitening) < 3 || pattern.layers > 1 || strip.symbols == 0) return -1;
+  return HWY_DYNAMIC_DISPATCH(false_antenna_of)(pattern, track, strip);
 }
 
 }  // namespace ranpool::nr

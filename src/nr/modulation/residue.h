@@ -7,13 +7,16 @@ namespace ranpool::nr {
 
 /// Of one antenna, for each pilot, as the mean of both symbols.
 struct PilotResidue {
-  /// As the power on a resource element, like PilotReadings::empty.
+  /// As the power on a resource element.
   alignas(64) std::array<float, PilotReadings::kStride> left;
+  /// The same on the subcarrier above: what is on it if it is empty, or the residue of its own pilots. If it
+  /// has data, `left` stands for it.
+  alignas(64) std::array<float, PilotReadings::kStride> above;
   /// Of the readings themselves.
   alignas(64) std::array<float, PilotReadings::kStride> power;
   /// Of the track's channel at all pilots, whitened.
   float fitted_energy;
-  /// Of `left` and PilotReadings::empty together: the sum, the greatest, and the greatest sum over a PRB's
+  /// Of `left` and `above` together: the sum, the greatest, and the greatest sum over a PRB's
   /// width if there are several.
   float sum;
   float peak;
@@ -21,17 +24,18 @@ struct PilotResidue {
   float least_power;
 };
 
-/// The readings have had `fit.ramp` taken out.
-void find_residue(const PilotReadings& readings, const Track& track, int antenna, const Tracker::Result& fit,
-                  PilotResidue& out);
+/// `groups` are the antenna's own, and have had `fit.ramp` taken out.
+void find_residue(const PilotPattern& pattern, const PilotReadings* groups, const Track& track, int antenna,
+                  const Tracker::Result& fit, PilotResidue& out);
 
-/// Some subcarriers of all 14 symbols, followed by kPadding.
+/// Some subcarriers of the symbols without pilots, each at its place among the 14, followed by kPadding.
 struct GridStrip {
   const Iq* samples = nullptr;
   int first_subcarrier = 0;
   int subcarriers = 0;
   std::size_t symbol_stride = 0;
   std::size_t antenna_stride = 0;
+  SymbolMask symbols = 0;
 
   /// Enough to tell a false antenna at the least SNR of any MCS.
   static constexpr int kPrbs = 3;
@@ -40,7 +44,7 @@ struct GridStrip {
 
 /// The antenna whose data disagree with what the others heard, or -1. Its pilots may look sound: a
 /// neighbouring cell can share them, and a loose connector or oscillator can spare them. It takes three
-/// antennas to tell.
-int find_false_antenna(const Track& track, const GridStrip& strip);
+/// antennas and a single layer to tell.
+int find_false_antenna(const PilotPattern& pattern, const Track& track, const GridStrip& strip);
 
 }  // namespace ranpool::nr

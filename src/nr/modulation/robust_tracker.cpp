@@ -22,7 +22,8 @@ void copy_readings(const PilotReadings& from, PilotReadings& to) {
 
 }  // namespace
 
-RobustTracker::RobustTracker() : mended_(kMaxAntennas), residue_(1) {}
+RobustTracker::RobustTracker(int layers)
+    : tracker_(layers), mended_(layers > 2 ? PilotReadings::kMost : kMaxAntennas), residue_(1) {}
 
 bool RobustTracker::Findings::agree_with(const Findings& earlier, int prbs) const {
   float least = INFINITY;
@@ -38,15 +39,16 @@ bool RobustTracker::Findings::agree_with(const Findings& earlier, int prbs) cons
          chance * least >= 1;
 }
 
-RobustTracker::Findings RobustTracker::survey_all(std::span<const PilotReadings> antennas,
+RobustTracker::Findings RobustTracker::survey_all(const PilotPattern& pattern,
+                                                  std::span<const PilotReadings> groups,
                                                   const Tracker::Result& fit, float quantisation,
                                                   bool first_fit, const Track& track) {
-  Findings findings{.unknown_share = fit.unknown_share};
+  Findings findings{.unknown_share = fit.unknown_share * pattern.independent() * pattern.groups()};
   for (int antenna = 0; antenna < track.antennas; ++antenna) {
     if (track.whitening[antenna] == 0) continue;
-    find_residue(antennas[antenna], track, antenna, fit, residue_[0]);
-    const Survey found =
-        survey(antennas[antenna], residue_[0], quantisation, first_fit, track.weights(antenna));
+    const PilotReadings& first = groups[antenna * pattern.groups()];
+    find_residue(pattern, &first, track, antenna, fit, residue_[0]);
+    const Survey found = survey(pattern, first, residue_[0], quantisation, first_fit, track.weights(antenna));
     findings.noise[antenna] = found.noise;
     findings.disturbed[antenna] = found.disturbed;
     findings.fitted_energy[antenna] = residue_[0].fitted_energy;
@@ -54,19 +56,22 @@ RobustTracker::Findings RobustTracker::survey_all(std::span<const PilotReadings>
   return findings;
 }
 
-RobustTracker::Findings RobustTracker::refit(std::span<const PilotReadings> antennas,
-                                             const Findings& findings, float quantisation, Track& out) {
-  for (int antenna = 0; antenna < out.antennas; ++antenna) {
+RobustTracker::Findings RobustTracker::refit(const PilotPattern& pattern,
+                                             std::span<const PilotReadings> groups, const Findings& findings,
+                                             float quantisation, Track& out) {
+  for (std::size_t at = 0; at < groups.size(); ++at) {
+    const int antenna = pattern.antenna_of(at);
     if (findings.disturbed[antenna] > 0 && findings.noise[antenna] > 0) {
-      mend(antennas[antenna], out.weights(antenna), findings.noise[antenna], mended_[antenna]);
+      mend(pattern, groups[at], out.weights(antenna) + at % pattern.groups(), findings.noise[antenna],
+           mended_[at]);
     } else {
-      copy_readings(antennas[antenna], mended_[antenna]);
+      copy_readings(groups[at], mended_[at]);
     }
   }
-  out.whitening = whitening_of(findings.noise, out.subcarriers / kSubcarriersPerPrb);
-  Tracker::Result fit = tracker_.follow(std::span(mended_).first(antennas.size()), out);
+  out.whitening = whitening_of(pattern, findings.noise, out.subcarriers / kSubcarriersPerPrb);
+  Tracker::Result fit = tracker_.follow(pattern, std::span(mended_).first(groups.size()), out);
   fit.ramp = 0;
-  return survey_all(antennas, fit, quantisation, false, out);
+  return survey_all(pattern, groups, fit, quantisation, false, out);
 }
 
 float RobustTracker::Findings::fitted_sum() const {
@@ -93,20 +98,20 @@ void RobustTracker::leave_out_deaf(const Findings& findings, Track& out) {
   }
 }
 
-float RobustTracker::follow(std::span<PilotReadings> antennas, float quantisation, const GridStrip& strip,
-                            Track& out) {
-  const int prbs = antennas[0].count / kPilotsPerPrb;
-  Findings used{.noise = noise_between_pilots(antennas, quantisation)};
-  out.whitening = whitening_of(used.noise, prbs);
-  const Tracker::Result first = tracker_.follow(antennas, out);
-  Findings found = survey_all(antennas, first, quantisation, true, out);
+float RobustTracker::follow(const PilotPattern& pattern, std::span<PilotReadings> groups, float quantisation,
+                            const GridStrip& strip, Track& out) {
+  const int prbs = groups[0].count / kPilotsPerPrb;
+  Findings used{.noise = noise_between_pilots(pattern, groups, quantisation)};
+  out.whitening = whitening_of(pattern, used.noise, prbs);
+  const Tracker::Result first = tracker_.follow(pattern, groups, out);
+  Findings found = survey_all(pattern, groups, first, quantisation, true, out);
 
   float ramp = first.ramp;
   const auto settle = [&](bool must) {
     for (int refits = 0; refits < kMostRefits && (must || !found.agree_with(used, prbs)); ++refits) {
-      restore_ramp(antennas, std::exchange(ramp, 0));
+      restore_ramp(groups, std::exchange(ramp, 0));
       used = found;
-      found = refit(antennas, used, quantisation, out);
+      found = refit(pattern, groups, used, quantisation, out);
       must = false;
     }
     out.is_weighted = found.disturbed != std::array<int, kMaxAntennas>{};
@@ -116,13 +121,13 @@ float RobustTracker::follow(std::span<PilotReadings> antennas, float quantisatio
     }
   };
   settle(false);
-  const int suspect = find_false_antenna(out, strip);
+  const int suspect = find_false_antenna(pattern, out, strip);
   if (suspect >= 0 && found.can_spare(suspect, out.subcarriers)) {
     found.noise[suspect] = 0;
     settle(true);
   }
   if (out.antennas > 1) leave_out_deaf(found, out);
-  return found.fitted_sum() / (2.0F * out.subcarriers);
+  return found.fitted_sum() / (pattern.gain * pattern.layers * out.subcarriers);
 }
 
 }  // namespace ranpool::nr

@@ -9,12 +9,14 @@ namespace ranpool::nr {
 /// and fit again. An instance is one thread's scratch memory, and only the constructor allocates.
 class RobustTracker {
  public:
-  RobustTracker();
+  /// For up to so many layers.
+  explicit RobustTracker(int layers);
 
   /// Overwrites the readings. `quantisation` is as for Estimator::estimate. `strip` is needed only with four
-  /// antennas. `out.planes` is given, with room for `Track::floats`. Returns the SNR with the antennas
-  /// combined, without what is disturbed.
-  float follow(std::span<PilotReadings> antennas, float quantisation, const GridStrip& strip, Track& out);
+  /// antennas and one layer. `out.planes` is given, with room for `Track::floats`. Returns a layer's SNR with
+  /// the antennas combined, without what is disturbed.
+  float follow(const PilotPattern& pattern, std::span<PilotReadings> groups, float quantisation,
+               const GridStrip& strip, Track& out);
 
  private:
   struct Findings {
@@ -31,10 +33,10 @@ class RobustTracker {
     bool agree_with(const Findings& earlier, int prbs) const;
   };
 
-  Findings survey_all(std::span<const PilotReadings> antennas, const Tracker::Result& fit, float quantisation,
-                      bool first_fit, const Track& track);
-  Findings refit(std::span<const PilotReadings> antennas, const Findings& findings, float quantisation,
-                 Track& out);
+  Findings survey_all(const PilotPattern& pattern, std::span<const PilotReadings> groups,
+                      const Tracker::Result& fit, float quantisation, bool first_fit, const Track& track);
+  Findings refit(const PilotPattern& pattern, std::span<const PilotReadings> groups, const Findings& findings,
+                 float quantisation, Track& out);
   /// Of antennas whose channel is little more than filtered noise.
   static void leave_out_deaf(const Findings& findings, Track& out);
 

@@ -16,32 +16,38 @@ struct Prb {
 };
 
 /// Each of a PRB's subcarriers, by two samples.
-std::array<float, kSubcarriersPerPrb> levels_in(const PilotReadings& readings, const PilotResidue& residue,
-                                                int prb) {
+std::array<float, kSubcarriersPerPrb> levels_in(const PilotResidue& residue, int prb) {
   std::array<float, kSubcarriersPerPrb> levels;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   for (int at = 0; at < kPilotsPerPrb; ++at) {
     levels[2 * at] = residue.left[prb * kPilotsPerPrb + at];
-    levels[2 * at + 1] = readings.empty[prb * kPilotsPerPrb + at];
+    levels[2 * at + 1] = residue.above[prb * kPilotsPerPrb + at];
   }
   return levels;
 }
 
-Prb sum_up(const PilotReadings& readings, const PilotResidue& residue, int prb) {
+Prb sum_up(const PilotResidue& residue, int prb) {
   Prb sums{};
   for (int at = prb * kPilotsPerPrb; at < (prb + 1) * kPilotsPerPrb; ++at) {
-    sums.level += residue.left[at] + readings.empty[at];
-    sums.peak = std::max(sums.peak, std::max(residue.left[at], readings.empty[at]));
+    sums.level += residue.left[at] + residue.above[at];
+    sums.peak = std::max(sums.peak, std::max(residue.left[at], residue.above[at]));
     sums.power += residue.power[at];
   }
   return {sums.level / kSubcarriersPerPrb, sums.peak, sums.power / kPilotsPerPrb};
 }
 
 /// How far above the noise a PRB's level and a subcarrier's must be. Chance passes each in about one block of
-/// a hundred, which costs time and little else.
+/// a hundred, which costs time and little else. They are wider where a level rests on one sample
+/// instead of two, and where the odd subcarriers' are only copies.
 struct Limits {
-  explicit Limits(int prbs)
+  Limits(const PilotPattern& pattern, int prbs)
       : prb(2.1F + 0.05F * std::log(static_cast<float>(prbs))),
-        spur(5.5F + 0.5F * std::log(static_cast<float>(prbs))) {}
+        spur(5.5F + 0.5F * std::log(static_cast<float>(prbs))) {
+    if (pattern.count == 1) {
+      prb = 1.5F * prb - 0.5F;
+      spur *= 1.7F;
+    }
+    if (!pattern.has_empty && pattern.groups() == 1) prb = 1.5F * prb - 0.5F;
+  }
 
   float prb;
   float spur;
@@ -109,19 +115,19 @@ struct Guess {
 
 }  // namespace
 
-Survey survey(const PilotReadings& readings, const PilotResidue& residue, float quantisation, bool first_fit,
-              float* weights) {
+Survey survey(const PilotPattern& pattern, const PilotReadings& readings, const PilotResidue& residue,
+              float quantisation, bool first_fit, float* weights) {
   const int count = readings.count / kPilotsPerPrb;
-  const Limits limits(count);
+  const Limits limits(pattern, count);
   const float least = least_noise(readings.mean_power(), quantisation);
   if (is_even(residue, count, least, limits)) return {std::max(residue.sum / (2.0F * readings.count), least)};
   std::array<Prb, kMaxGridPrbs> memory;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   const std::span prbs(memory.data(), count);
   for (int at = 0; at < count; ++at) {
-    Prb& prb = prbs[at] = sum_up(readings, residue, at);
+    Prb& prb = prbs[at] = sum_up(residue, at);
     // Only then can it hold a spur, which must not count for the rest of it.
     if (prb.peak < 0.6F * limits.spur * prb.level) continue;
-    const auto levels = levels_in(readings, residue, at);
+    const auto levels = levels_in(residue, at);
     const float limit = spur_limit(levels, usual_level(prb, 0, quantisation), limits);
     float sum = 0;
     float clean = 0;
@@ -165,7 +171,7 @@ Survey survey(const PilotReadings& readings, const PilotResidue& residue, float 
       if (residue.power[at * kPilotsPerPrb + pilot] == 0) disturb(first + 2 * pilot, 1, 0);
     }
     if (prb.peak <= limits.spur * usual) continue;
-    const auto levels = levels_in(readings, residue, at);
+    const auto levels = levels_in(residue, at);
     const float limit = spur_limit(levels, usual, limits);
     for (int subcarrier = 0; subcarrier < kSubcarriersPerPrb; ++subcarrier) {
       // Worse than it looks, if a radio unit has taken out most of it, and the data too.
@@ -176,18 +182,20 @@ Survey survey(const PilotReadings& readings, const PilotResidue& residue, float 
   return found;
 }
 
-// Kalman's smoother, for a channel that is a random walk across the band.
-void mend(const PilotReadings& readings, const float* weights, float noise, PilotReadings& out) {
+// Kalman's smoother, for a channel that is a random walk along each comb.
+void mend(const PilotPattern& pattern, const PilotReadings& readings, const float* weights, float noise,
+          PilotReadings& out) {
   const int count = readings.count;
+  const int combs = pattern.combs();
   const auto own = [&](int at) {
     return Guess{{reading(readings, 0, at), reading(readings, 1, at)}, weights[2 * at]};
   };
   Complex turn;
   float energy = 0;
   float weight = 1e-6F;
-  for (int at = 1; at < count; ++at) {
+  for (int at = combs; at < count; ++at) {
     const Guess here = own(at);
-    const Guess below = own(at - 1);
+    const Guess below = own(at - combs);
     const float both = here.weight * below.weight;
     for (int symbol = 0; symbol < 2; ++symbol) {
       turn += both * times(here.value[symbol], std::conj(below.value[symbol]));
@@ -197,18 +205,20 @@ void mend(const PilotReadings& readings, const float* weights, float noise, Pilo
   }
   turn = power(turn) > 0 ? turn / std::abs(turn) : 1;
   // That of a delay spread of about 200 ns.
-  const float wander = 0.005F * energy / (weight * noise);
+  const float wander = 0.005F * combs * combs * energy / (weight * noise);
 
   std::array<Guess, kStride> from_below;
-  Guess guess;
+  std::array<Guess, 2> guesses;
   for (int at = 0; at < count; ++at) {
+    Guess& guess = guesses[at & (combs - 1)];
     from_below[at] = guess.joined(own(at));
     guess = from_below[at].moved(turn, wander);
   }
-  guess = {};
+  guesses = {};
   out.count = count;
   out.energy = out.change_energy = 0;
   for (int at = count - 1; at >= 0; --at) {
+    Guess& guess = guesses[at & (combs - 1)];
     const Guess here = own(at);
     const Guess best = from_below[at].joined(guess);
     for (int symbol = 0; symbol < 2; ++symbol) {

@@ -15,11 +15,13 @@ struct Survey {
 
 /// `weights` gets, for each subcarrier, `noise` over its own. `quantisation` is as for Estimator::estimate.
 /// A `first_fit` is one of readings that have not been mended.
-Survey survey(const PilotReadings& readings, const PilotResidue& residue, float quantisation, bool first_fit,
-              float* weights);
+Survey survey(const PilotPattern& pattern, const PilotReadings& readings, const PilotResidue& residue,
+              float quantisation, bool first_fit, float* weights);
 
 /// Copies the readings, with those of little weight replaced by what their neighbours suggest, as far as that
-/// is the better guess. A filter for even noise can then run over them.
-void mend(const PilotReadings& readings, const float* weights, float noise, PilotReadings& out);
+/// is the better guess. A filter for even noise can then run over them. `weights` starts at the
+/// subcarrier of the first reading.
+void mend(const PilotPattern& pattern, const PilotReadings& readings, const float* weights, float noise,
+          PilotReadings& out);
 
 }  // namespace ranpool::nr

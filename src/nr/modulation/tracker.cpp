@@ -42,16 +42,16 @@ struct ModeVector {
   }
 };
 
-HWY_INLINE ModeVector modes_at(const Windows& windows, int antennas, int mode) {
-  return {all(static_cast<float>(windows.count * antennas)),
+HWY_INLINE ModeVector modes_at(const Windows& windows, int combs, int mode) {
+  return {all(static_cast<float>(windows.count * combs)),
           hn::Load(Floats(), &windows.modes->energy[mode]) * all(2.0F),
           hn::Load(Floats(), windows.energy + mode), load(windows.cross + mode, kModes)};
 }
 
 template <class Visit>
-HWY_INLINE void for_each_mode(const Projection& projection, int antennas, Visit visit) {
+HWY_INLINE void for_each_mode(const Projection& projection, int combs, Visit visit) {
   for (const Windows& windows : projection.lengths()) {
-    for (int mode = 0; mode < windows.used; mode += kFloatLanes) visit(modes_at(windows, antennas, mode));
+    for (int mode = 0; mode < windows.used; mode += kFloatLanes) visit(modes_at(windows, combs, mode));
   }
 }
 
@@ -64,11 +64,11 @@ struct Fit {
   Complex cross;
 };
 
-Fit fit_of(const Projection& projection, int antennas, float snr) {
+Fit fit_of(const Projection& projection, int combs, float snr) {
   FloatVector explained = all(0.0F);
   FloatVector price = explained;
   ComplexVector cross = all(Complex());
-  for_each_mode(projection, antennas, [&](const ModeVector& modes) HWY_ATTR {
+  for_each_mode(projection, combs, [&](const ModeVector& modes) HWY_ATTR {
     const FloatVector gain = modes.gain(snr);
     explained = hn::MulAdd(gain, modes.energy, explained);
     cross = add_product(cross, modes.cross, gain);
@@ -89,11 +89,11 @@ float trusted_angle(Complex cross) {
 
 /// The drift's power. It is 0 unless it stands a standard deviation above the noise and is worth following,
 /// which doubles the work.
-float drift_snr_of(const Projection& projection, int antennas, float snr, Complex turn) {
+float drift_snr_of(const Projection& projection, int combs, float snr, Complex turn) {
   FloatVector excess = all(0.0F);
   FloatVector variance = excess;
   FloatVector per_power = excess;
-  for_each_mode(projection, antennas, [&](const ModeVector& modes) HWY_ATTR {
+  for_each_mode(projection, combs, [&](const ModeVector& modes) HWY_ATTR {
     const FloatVector gain = modes.gain(snr);
     excess = hn::MulAdd(gain, modes.drift_energy(turn) - modes.count, excess);
     variance = hn::MulAdd(gain * gain, modes.count, variance);
@@ -110,18 +110,18 @@ struct Filter {
   float drift_snr;
   /// The turn from the early pilots to the late ones.
   float angle;
-  /// From the middle of the slot to the late pilots.
+  /// From the middle of the pilots to the late pilots.
   Complex half_turn;
 };
 
 /// The noise on a data element. What the filter leaves of the readings' `energy` is a second measure of it,
 /// beside the empty subcarriers, and the estimate's own error comes on top.
-float noise_of(const Projection& projection, int antennas, const Filter& filter, float energy, float readings,
-               float& unknowns) {
+float noise_of(const PilotPattern& pattern, const Projection& projection, int combs, const Filter& filter,
+               float energy, float readings, float& unknowns) {
   const Complex turn = times(filter.half_turn, filter.half_turn);
   FloatVector removed = all(0.0F);
   FloatVector fitted = removed;
-  for_each_mode(projection, antennas, [&](const ModeVector& modes) HWY_ATTR {
+  for_each_mode(projection, combs, [&](const ModeVector& modes) HWY_ATTR {
     const FloatVector mean = modes.gain(filter.snr);
     const FloatVector drift = modes.gain(filter.drift_snr);
     const FloatVector drift_energy = modes.drift_energy(turn);
@@ -132,7 +132,9 @@ float noise_of(const Projection& projection, int antennas, const Filter& filter,
   unknowns = total(fitted);
   const float reading_noise =
       (readings + std::max(0.0F, energy - total(removed))) / (2 * readings - unknowns);
-  return reading_noise * (2 + unknowns / readings);
+  // A layer's channel is the mean of its group's combs, and every layer's error falls on every element.
+  const float errors = pattern.layers > 2 ? 0.5F * pattern.layers : 1;
+  return reading_noise * (pattern.gain + errors * pattern.independent() * unknowns / readings);
 }
 
 void write_planes(const Windows& windows, const Filter& filter, const Track& out) {
@@ -148,7 +150,10 @@ void write_planes(const Windows& windows, const Filter& filter, const Track& out
   const float* coefficients = windows.coefficients;
   for (int window = 0; window < windows.count; ++window) {
     float* first = out.planes + (windows.first_prb + window * windows.prbs) * kSubcarriersPerPrb;
-    for (int antenna = 0; antenna < out.antennas; ++antenna, coefficients += kWindowFloats) {
+    for (int comb = 0; comb < out.antennas * out.paths; ++comb, coefficients += kWindowFloats) {
+      // The even subcarriers' two combs, and then the odd ones'.
+      const int own = comb & (out.paths - 1);
+      const int offset = own % 2 * 2 + own / 2;
       alignas(64) float filtered[kWindowFloats];
       for (int mode = 0; mode < windows.used; mode += kFloatLanes) {
         const ComplexVector early = load(coefficients + mode, kModes) * forward;
@@ -158,9 +163,30 @@ void write_planes(const Windows& windows, const Filter& filter, const Track& out
               kModes);
       }
       if (out.drifts) {
-        add_up_modes<4>(windows, filtered, first + 4 * antenna * stride, stride);
+        add_up_modes<4>(windows, offset, filtered, first + 4 * comb * stride, stride);
       } else {
-        add_up_modes<2>(windows, filtered, first + 2 * antenna * stride, stride);
+        add_up_modes<2>(windows, offset, filtered, first + 2 * comb * stride, stride);
+      }
+    }
+  }
+}
+
+/// From each group's two combs, which show the sum and the difference of its layers, to those layers. The
+/// odd subcarriers lie half a reading further along the `ramp`.
+void separate_combs(float ramp, const Track& out) {
+  const std::size_t stride = Track::plane_floats(out.subcarriers);
+  for (int layer = 0; layer < out.paths; layer += 2) {
+    const ComplexVector half = all(std::polar(0.5F, -ramp * layer / 4));
+    for (int antenna = 0; antenna < out.antennas; ++antenna) {
+      for (int part = 0; part < (out.drifts ? 2 : 1); ++part) {
+        float* first = out.channel(antenna, layer) + 2 * part * stride;
+        float* second = out.channel(antenna, layer + 1) + 2 * part * stride;
+        for (int at = 0; at < out.subcarriers; at += kFloatLanes) {
+          const ComplexVector sum = load(first + at, stride);
+          const ComplexVector difference = load(second + at, stride);
+          store((sum + difference) * half, first + at, stride);
+          store((sum - difference) * half, second + at, stride);
+        }
       }
     }
   }
@@ -168,69 +194,78 @@ void write_planes(const Windows& windows, const Filter& filter, const Track& out
 
 /// Chooses the turn and the drift. In a deep fade the phase swings without any frequency offset, and a
 /// straight line follows that better than an arc, so a large drift weakens the turn.
-Filter filter_of(const Projection& projection, int antennas, float snr, Complex cross) {
+Filter filter_of(const Projection& projection, int combs, float snr, Complex cross) {
   const auto turned_by = [&](float angle) HWY_ATTR {
     const Complex half_turn = std::polar(1.0F, angle / 2);
-    return Filter{snr, drift_snr_of(projection, antennas, snr, times(half_turn, half_turn)), angle,
-                  half_turn};
+    return Filter{snr, drift_snr_of(projection, combs, snr, times(half_turn, half_turn)), angle, half_turn};
   };
   const Filter whole = turned_by(trusted_angle(cross));
   const float doubt = 7 * whole.drift_snr / snr;
   return doubt < 0.2F ? whole : turned_by(whole.angle / (1 + doubt * doubt));
 }
 
-/// Two pilots cannot show a bend, but a channel that drifts by this much has one, which counts as noise.
+/// A straight line cannot show a bend, but a channel that drifts by this much has one, which counts as noise.
 /// By Clarke's model its power is about a third of the drift's squared, over the channel's.
-void write_symbols(const Filter& filter, float noise, Track& out) {
+void write_symbols(const PilotPattern& pattern, const Filter& filter, float noise, Track& out) {
   // That of about 550 Hz. More is a fade, and no sign of speed.
   constexpr float kMostDrift = 0.15F;
   const float drift = std::min(filter.drift_snr / filter.snr, kMostDrift);
-  const Complex half_step = std::polar(1.0F, -filter.angle / (2 * (kPilotSymbols[1] - kPilotSymbols[0])));
-  const Complex step = times(half_step, half_step);
-  Complex back = half_step;
-  for (int late = kGridSymbols / 2; late < kGridSymbols; ++late, back = times(back, step)) {
-    const int early = kGridSymbols - 1 - late;
-    const float bend = 1 - pilot_time(late) * pilot_time(late);
-    out.correction[late] = back;
-    out.correction[early] = std::conj(out.correction[late]);
-    out.noise[late] = out.noise[early] = noise + 0.3F * bend * bend * drift * filter.drift_snr;
+  const PilotPattern::Clock clock = pattern.clock();
+  const Complex step = std::polar(1.0F, -filter.angle / 2 * clock.step);
+  Complex back = std::polar(1.0F, -filter.angle / 2 * clock.first);
+  const float bend_noise = 0.3F * pattern.groups() * drift * filter.drift_snr;
+  for (int symbol = 0; symbol < kGridSymbols; ++symbol, back = times(back, step)) {
+    const float time = out.time[symbol] = clock.first + symbol * clock.step;
+    const float bend = 1 - time * time;
+    out.correction[symbol] = back;
+    out.noise[symbol] = noise + bend * bend * bend_noise;
   }
 }
 
+/// One value for each group of each antenna.
+using PerGroup = std::array<float, PilotReadings::kMost>;
+
 /// One loud antenna must not set the timing against others that hear well, since it may hear another cell.
-PerAntenna without_dominance(std::span<const PilotReadings> antennas, PerAntenna whitening) {
-  if (antennas.size() < kMaxAntennas) return whitening;
+PerGroup without_dominance(const PilotPattern& pattern, std::span<const PilotReadings> groups,
+                           PerGroup whitening) {
+  if (pattern.antenna_of(groups.size()) < kMaxAntennas) return whitening;
   PerAntenna powers{};
-  for (int at = 0; at < kMaxAntennas; ++at)
-    powers[at] = antennas[at].mean_power() * whitening[at] * whitening[at];
+  for (std::size_t at = 0; at < groups.size(); ++at)
+    powers[pattern.antenna_of(at)] += groups[at].mean_power() * whitening[at] * whitening[at];
   const auto loudest = std::ranges::max_element(powers);
   const float most = std::exchange(*loudest, 0);
   const float second = std::ranges::max(powers);
-  if (second > 3) whitening[loudest - powers.begin()] *= std::sqrt(second / most);
+  for (int group = 0; group < pattern.groups() && second > 3; ++group)
+    whitening[(loudest - powers.begin()) * pattern.groups() + group] *= std::sqrt(second / most);
   return whitening;
 }
 
 }  // namespace
 
-void turn_readings(std::span<PilotReadings> antennas, float ramp) {
+void turn_readings(std::span<PilotReadings> groups, float ramp) {
   if (ramp == 0) return;
-  apply_ramp(ramp, 2 * static_cast<int>(antennas.size()), antennas[0].count, PilotReadings::kStride,
-             [&](int row) { return antennas[row / 2].symbol(row % 2); });
+  apply_ramp(ramp, 2 * static_cast<int>(groups.size()), groups[0].count, PilotReadings::kStride,
+             [&](int row) { return groups[row / 2].symbol(row % 2); });
 }
 
-void follow_channel(std::span<PilotReadings> antennas, std::array<float*, 2> memory, Track& out,
-                    Tracker::Result& result) {
-  const int used = count_used(out.whitening);
-  const float* whitening = out.whitening.data();
-  const int count = antennas[0].count;
-  const float readings = 2.0F * count * used;
+void follow_channel(const PilotPattern& pattern, std::span<PilotReadings> groups,
+                    std::array<float*, 2> memory, Track& out, Tracker::Result& result) {
+  const int heard = count_used(out.whitening);
+  const int used = heard * out.paths;
+  const int count = groups[0].count;
+  const float all_readings = 2.0F * count * heard * pattern.groups();
+  const float readings = all_readings * pattern.independent();
+  PerGroup whitening{};
   float energy = 0;
-  for (int at = 0; at < out.antennas; ++at)
-    energy += 2 * count * antennas[at].mean_power() * whitening[at] * whitening[at];
-  const float snr = std::max(energy / readings - 1, 0.1F);
+  for (std::size_t at = 0; at < groups.size(); ++at) {
+    whitening[at] = out.whitening[pattern.antenna_of(at)];
+    energy += 2 * count * groups[at].mean_power() * whitening[at] * whitening[at];
+  }
+  const float snr = std::max((energy - readings) / all_readings, 0.1F);
 
-  const float ramp = find_ramp(antennas, without_dominance(antennas, out.whitening).data(), snr);
-  turn_readings(antennas, -ramp);
+  const float ramp =
+      find_ramp(groups, pattern.combs(), without_dominance(pattern, groups, whitening).data(), snr);
+  turn_readings(groups, -ramp);
 
   // Wider spreads are tried while they do better, or while more is left over than noise: a far echo shows
   // only in the widest.
@@ -239,7 +274,7 @@ void follow_channel(std::span<PilotReadings> antennas, std::array<float*, 2> mem
   int best = 0;
   Fit fit;
   for (int spread = 0; spread < std::ssize(kDelaySpreads); ++spread) {
-    projections[1 - best].project(antennas, whitening, spread, snr, memory[1 - best]);
+    projections[1 - best].project(groups, pattern.combs(), whitening.data(), spread, snr, memory[1 - best]);
     const Fit next = fit_of(projections[1 - best], used, snr);
     if (next.likelihood > fit.likelihood) {
       fit = next;
@@ -253,12 +288,14 @@ void follow_channel(std::span<PilotReadings> antennas, std::array<float*, 2> mem
   const Filter filter = filter_of(projection, used, snr, fit.cross);
   out.drifts = filter.drift_snr > 0;
   float unknowns = 0;
-  write_symbols(filter, noise_of(projection, used, filter, energy, readings, unknowns), out);
-  result = {ramp, unknowns / readings};
+  write_symbols(pattern, filter, noise_of(pattern, projection, used, filter, energy, readings, unknowns),
+                out);
+  result = {ramp, unknowns / readings, filter.half_turn};
   for (const Windows& windows : projection.lengths()) write_planes(windows, filter, out);
+  if (out.paths > 1) separate_combs(ramp, out);
   if (ramp != 0) {
     const std::size_t stride = Track::plane_floats(out.subcarriers);
-    apply_ramp(ramp / 2, (out.drifts ? 2 : 1) * out.antennas, out.subcarriers, stride,
+    apply_ramp(ramp / 2, (out.drifts ? 2 : 1) * out.antennas * out.paths, out.subcarriers, stride,
                [planes = out.planes, stride](int row) { return planes + 2 * row * stride; });
   }
 }
@@ -272,24 +309,26 @@ namespace ranpool::nr {
 HWY_EXPORT(follow_channel);
 HWY_EXPORT(turn_readings);
 
-Tracker::Tracker() {
-  channel_modes(0, 1);  // builds the tables now, and not on the slot path
+Tracker::Tracker(int layers) {
+  // Builds the tables now, and not on the slot path.
+  for (int combs = 1; combs <= std::min(layers, 2); ++combs) channel_modes(combs, 0, 1);
   const int most_windows = divide_up(kMaxGridPrbs, kDelaySpreads.back().window_prbs);
   for (AlignedVector<float>& memory : coefficients_)
-    memory.resize(most_windows * kMaxAntennas * 4 * ChannelModes::kMost);
+    memory.resize(most_windows * kMaxAntennas * PilotPattern::paths(layers) * 4 * ChannelModes::kMost);
 }
 
-Tracker::Result Tracker::follow(std::span<PilotReadings> antennas, Track& out) {
-  out.antennas = antennas.size();
-  out.subcarriers = 2 * antennas[0].count;
+Tracker::Result Tracker::follow(const PilotPattern& pattern, std::span<PilotReadings> groups, Track& out) {
+  out.antennas = pattern.antenna_of(groups.size());
+  out.paths = PilotPattern::paths(pattern.layers);
+  out.subcarriers = 2 * groups[0].count;
   Result result{};
   HWY_DYNAMIC_DISPATCH(follow_channel)
-  (antennas, {coefficients_[0].data(), coefficients_[1].data()}, out, result);
+  (pattern, groups, {coefficients_[0].data(), coefficients_[1].data()}, out, result);
   return result;
 }
 
-void restore_ramp(std::span<PilotReadings> antennas, float ramp) {
-  HWY_DYNAMIC_DISPATCH(turn_readings)(antennas, ramp);
+void restore_ramp(std::span<PilotReadings> groups, float ramp) {
+  HWY_DYNAMIC_DISPATCH(turn_readings)(groups, ramp);
 }
 
 }  // namespace ranpool::nr

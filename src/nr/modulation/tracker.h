@@ -9,34 +9,40 @@
 
 namespace ranpool::nr {
 
-/// Every antenna's channel on every resource element: `(mean + pilot_time(symbol) drift) /
+/// Every layer's channel to every antenna, on every resource element: `(mean + time[symbol] drift) /
 /// correction[symbol]`. It is that of the samples times `whitening`, which gives all antennas the same noise,
 /// and is 0 for one that is left out.
 struct Track {
   int antennas;
+  /// For each antenna, by PilotPattern::paths.
+  int paths;
   int subcarriers;
   bool drifts;
   /// Whether some subcarriers have more noise than that. If not, `weights` is garbage.
   bool is_weighted;
   /// On one element of each symbol, the estimate's own error included.
   std::array<float, kGridSymbols> noise;
+  /// By PilotPattern::clock.
+  std::array<float, kGridSymbols> time;
   PerAntenna whitening;
   /// Takes a frequency offset's turn out of each symbol.
   std::array<Complex, kGridSymbols> correction;
   float* planes;
 
   /// The mean's real and imaginary parts by subcarrier, and then the drift's if it `drifts`.
-  float* channel(int antenna) const {
-    return planes + antenna * (drifts ? 4 : 2) * plane_floats(subcarriers);
+  float* channel(int antenna, int layer = 0) const {
+    return planes + (antenna * paths + layer) * (drifts ? 4 : 2) * plane_floats(subcarriers);
   }
   /// By subcarrier, the usual noise over its own.
-  float* weights(int antenna) const { return planes + (4 * antennas + antenna) * plane_floats(subcarriers); }
+  float* weights(int antenna) const {
+    return planes + (4 * antennas * paths + antenna) * plane_floats(subcarriers);
+  }
 
   static constexpr std::size_t plane_floats(int subcarriers) {
     return round_up(subcarriers, kMaxFloatLanes) + kMaxFloatLanes;
   }
-  static constexpr std::size_t floats(int prbs, int antennas) {
-    return 5 * antennas * plane_floats(prbs * kSubcarriersPerPrb);
+  static constexpr std::size_t floats(int prbs, int antennas, int layers) {
+    return (4 * PilotPattern::paths(layers) + 1) * antennas * plane_floats(prbs * kSubcarriersPerPrb);
   }
 };
 
@@ -45,17 +51,20 @@ struct Track {
 /// only the constructor allocates.
 class Tracker {
  public:
-  Tracker();
+  /// For up to so many layers.
+  explicit Tracker(int layers);
 
   struct Result {
     /// The timing offset that was taken out of the readings, in radians from one to the next.
     float ramp;
     /// What the filter fitted, for each reading.
     float unknown_share;
+    /// The turn from the middle of the pilots to the late ones.
+    Complex half_turn;
   };
 
   /// `out.whitening` is given, and `out.planes` with room for `Track::floats`.
-  Result follow(std::span<PilotReadings> antennas, Track& out);
+  Result follow(const PilotPattern& pattern, std::span<PilotReadings> groups, Track& out);
 
  private:
   /// The readings in the modes of the best delay spread so far, and in those of the next one tried.
@@ -63,6 +72,6 @@ class Tracker {
 };
 
 /// Undoes what Tracker::follow did to the readings.
-void restore_ramp(std::span<PilotReadings> antennas, float ramp);
+void restore_ramp(std::span<PilotReadings> groups, float ramp);
 
 }  // namespace ranpool::nr

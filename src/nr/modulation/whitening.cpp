@@ -6,18 +6,22 @@
 
 namespace ranpool::nr {
 
-PerAntenna noise_between_pilots(std::span<const PilotReadings> antennas, float quantisation) {
+PerAntenna noise_between_pilots(const PilotPattern& pattern, std::span<const PilotReadings> groups,
+                                float quantisation) {
   PerAntenna noise{};
-  for (std::size_t at = 0; at < antennas.size(); ++at) {
-    const PilotReadings& readings = antennas[at];
-    if (readings.mean_power() > 0)
-      noise[at] = std::max(readings.empty_noise, least_noise(readings.mean_power(), quantisation));
+  const float share = 1.0F / pattern.groups();
+  for (std::size_t at = 0; at < groups.size(); ++at) {
+    const PilotReadings& readings = groups[at];
+    if (readings.mean_power() > 0) {
+      noise[pattern.antenna_of(at)] +=
+          share * std::max(readings.empty_noise, least_noise(readings.mean_power(), quantisation));
+    }
   }
   if (count_used(noise) == 0) noise[0] = least_noise(0, quantisation);
   return noise;
 }
 
-PerAntenna whitening_of(PerAntenna noise, int prbs) {
+PerAntenna whitening_of(const PilotPattern& pattern, PerAntenna noise, int prbs) {
   // A PRB has only 12 empty elements, so antennas share one estimate unless chance cannot explain their own.
   const float chance = 1 + 3 / std::sqrt(static_cast<float>(prbs * kPilotsPerPrb));
   PerAntenna sorted = noise;
@@ -29,7 +33,8 @@ PerAntenna whitening_of(PerAntenna noise, int prbs) {
   }
   const float mean = std::reduce(alike.begin(), alike.end()) / static_cast<float>(alike.size());
   for (float& value : noise) {
-    if (value > 0) value = std::sqrt(2 / (value >= alike.front() && value <= alike.back() ? mean : value));
+    if (value > 0)
+      value = std::sqrt(pattern.gain / (value >= alike.front() && value <= alike.back() ? mean : value));
   }
   return noise;
 }

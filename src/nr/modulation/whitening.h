@@ -19,12 +19,13 @@ using PerAntenna = std::array<float, kMaxAntennas>;
 
 inline int count_used(const PerAntenna& values) { return kMaxAntennas - std::ranges::count(values, 0.0F); }
 
-/// The noise on a resource element, by the empty subcarriers alone. An antenna that is silent is left out.
+/// The noise on a resource element, before any fit. An antenna that is silent is left out.
 /// `quantisation` is as for Estimator::estimate.
-PerAntenna noise_between_pilots(std::span<const PilotReadings> antennas, float quantisation);
+PerAntenna noise_between_pilots(const PilotPattern& pattern, std::span<const PilotReadings> groups,
+                                float quantisation);
 
 /// What to multiply each antenna's readings by, so that each has a noise power of 1. `noise` was measured on
 /// so many `prbs`.
-PerAntenna whitening_of(PerAntenna noise, int prbs);
+PerAntenna whitening_of(const PilotPattern& pattern, PerAntenna noise, int prbs);
 
 }  // namespace ranpool::nr

@@ -30,8 +30,8 @@ TEST_P(Gold, AnyStretchMatchesTheDefinition) {
   for (int trial = 0; trial < 24; ++trial) {
     const int qm = 2 + 2 * (trial % 4);
     const std::uint32_t c_init = trial < 4 ? 0 : random() >> 33;
-    const int first = trial < 8 ? 0 : random() % (kMaxDataElements - 1);
-    const int symbols = trial % 3 == 0 ? kMaxDataElements - first : 1 + random() % (kMaxDataElements - first);
+    const int first = trial < 8 ? 0 : random() % (kMaxCodedSymbols - 1);
+    const int symbols = trial % 3 == 0 ? kMaxCodedSymbols - first : 1 + random() % (kMaxCodedSymbols - first);
     const std::size_t stride = plane_words(symbols);
     std::vector<std::uint64_t> words(qm * stride);
     gold_planes(c_init, qm, first, symbols, {words.data(), stride});

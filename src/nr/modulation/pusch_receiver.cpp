@@ -1,0 +1,151 @@
+#include "nr/modulation/pusch_receiver.h"
+
+#include <algorithm>
+
+#include "nr/modulation/stretches.h"
+
+namespace ranpool::nr {
+namespace {
+
+constexpr std::size_t padded(int count) { return round_up(count, kPadding) + kPadding; }
+
+GridStrip read_strip(const PuschPdu& pdu, const PuschSamples& samples, Iq* out) {
+  const int prbs = pdu.rb_size;
+  const int first = GridStrip::first_prb(prbs);
+  const int count = std::min(prbs, GridStrip::kPrbs);
+  const std::size_t row = count * kSubcarriersPerPrb;
+  const std::size_t stride = padded(kGridSymbols * row);
+  const SymbolMask symbols = pdu.symbols() & ~pdu.dmrs_symb_pos;
+  if (count == prbs) {
+    samples.read(pdu.start_symbol_index * prbs, pdu.nr_of_symbols * prbs, 0,
+                 out + pdu.start_symbol_index * row, stride);
+  } else {
+    for (SymbolMask left = symbols; left != 0; left &= left - 1) {
+      const int symbol = std::countr_zero(left);
+      samples.read(symbol * prbs + first, count, 0, out + symbol * row, stride);
+    }
+  }
+  return {out, first * kSubcarriersPerPrb, static_cast<int>(row), row, stride, symbols};
+}
+
+/// Counts through the subcarriers of all symbols that have data.
+struct SubcarrierRange {
+  int first;
+  int count;
+};
+
+SubcarrierRange subcarriers_of(const PuschPdu& pdu, const DataElements& elements) {
+  if (!pdu.has_data_beside_pilots() && !pdu.transform_precoding) return {elements.first, elements.count};
+  Stretches stretches(pdu, elements.first, elements.count);
+  const Stretch first = stretches.next();
+  const int symbols_before = std::popcount(pdu.data_symbols() & ((1U << first.symbol) - 1));
+  SubcarrierRange range{symbols_before * pdu.subcarriers() + first.first_subcarrier, first.subcarriers};
+  while (!stretches.done()) range.count += stretches.next().subcarriers;
+  return range;
+}
+
+/// Reads whole PRBs, and each run of neighbouring symbols at once. Sets `elements.samples` and its stride.
+void read_elements(const Equaliser& equaliser, const PuschSamples& samples, Iq* out, DataElements& elements) {
+  const int prbs = equaliser.pdu.rb_size;
+  const SubcarrierRange range = subcarriers_of(equaliser.pdu, elements);
+  const int begin = range.first / kSubcarriersPerPrb;
+  const int end = divide_up(range.first + range.count, kSubcarriersPerPrb);
+  elements.samples = out + range.first % kSubcarriersPerPrb;
+  elements.stride = padded((end - begin) * kSubcarriersPerPrb);
+  SymbolMask left = equaliser.pdu.data_symbols();
+  int next = 0;
+  for (int run_start = 0; run_start < end;) {
+    const int symbol = std::countr_zero(left);
+    const int run = std::countr_one(left >> symbol);
+    const int from = std::max(begin, run_start);
+    const int to = std::min(end, run_start + run * prbs);
+    if (from < to) {
+      samples.read(symbol * prbs + from - run_start, to - from, equaliser.gain_shift,
+                   out + (from - begin) * kSubcarriersPerPrb, elements.stride);
+    }
+    next = symbol * prbs + to - run_start;
+    run_start += run * prbs;
+    left &= ~0U << (symbol + run);
+  }
+  // The next code block's, while this one is decoded.
+  if (next < (equaliser.pdu.start_symbol_index + equaliser.pdu.nr_of_symbols) * prbs)
+    samples.prefetch(next, end - begin);
+}
+
+}  // namespace
+
+PuschReceiver::PuschReceiver(const PuschCapability& capability)
+    : estimator_(capability.layers),
+      demapper_(capability),
+      samples_(capability.antennas * padded(kMaxElements)),
+      transmission_bytes_(8 * padded(kMaxElements * capability.layers)),
+      planes_(capability.transmissions * transmission_bytes_),
+      soft_bits_(capability.transmissions) {}
+
+const Equaliser& PuschReceiver::estimate(const PuschPdu& pdu, const PuschSamples& samples, void* memory) {
+  const int prbs = pdu.rb_size;
+  PilotSamples pilots;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  int rows = 0;
+  for (SymbolMask left = pdu.dmrs_symb_pos; left != 0; left &= left - 1) {
+    const int symbol = std::countr_zero(left);
+    samples.prefetch(symbol * prbs, prbs);
+    pilots.symbols[symbol] = &samples_[rows++ * pdu.subcarriers()];
+  }
+  samples.prefetch(pdu.start_symbol_index * prbs, pdu.nr_of_symbols * prbs);
+  pilots.antennas = samples.antennas();
+  pilots.antenna_stride = padded(rows * pdu.subcarriers());
+  Iq* out = samples_.data();
+  for (SymbolMask left = pdu.dmrs_symb_pos; left != 0; left &= left - 1, out += pdu.subcarriers())
+    samples.read(std::countr_zero(left) * prbs, prbs, 0, out, pilots.antenna_stride);
+  const GridStrip strip = pilots.antennas == kMaxAntennas && pdu.nr_of_layers == 1
+                              ? read_strip(pdu, samples, &samples_[kMaxAntennas * pilots.antenna_stride])
+                              : GridStrip{};
+  return estimator_.estimate(pdu, pilots, strip, samples.quantisation(), memory);
+}
+
+SoftBits PuschReceiver::demap(const PuschReception& reception, int code_block, int transmission,
+                              SymbolMask silent, DataElements& elements) {
+  const Equaliser& equaliser = *reception.equaliser;
+  const PuschPdu& pdu = equaliser.pdu;
+  const int symbols = reception.format->symbols_of(code_block);
+  elements.first = reception.format->first_symbol(code_block) / pdu.nr_of_layers;
+  elements.count = symbols / pdu.nr_of_layers;
+  const UciMap& uci = equaliser.uci;
+  if (!uci.empty()) {
+    const int last = uci.position_of(elements.first + elements.count - 1);
+    elements.first = uci.position_of(elements.first);
+    elements.count = last + 1 - elements.first;
+  }
+  read_elements(equaliser, *reception.samples, samples_.data(), elements);
+
+  std::int8_t* planes = &planes_[transmission * transmission_bytes_];
+  const std::size_t stride = padded(elements.count * pdu.nr_of_layers);
+  demapper_.demap(equaliser, elements, silent, planes, stride);
+  if (!uci.empty()) uci.take_out(pdu, elements.first, elements.first + elements.count, planes, stride);
+  return {planes, stride, pdu.rv_index, pdu.qam_mod_order, symbols};
+}
+
+DecodeResult PuschReceiver::decode(std::span<const PuschReception> receptions, int code_block,
+                                   CodeBlockDecoder& decoder, const DecodeOptions& options,
+                                   MutableBytes block) {
+  const int count = static_cast<int>(receptions.size());
+  DataElements elements;
+  const auto erase_silence = [&](int at) {
+    const SymbolMask silent = demapper_.find_silence(*receptions[at].equaliser, elements);
+    if (silent != 0) soft_bits_[at] = demap(receptions[at], code_block, at, silent, elements);
+    return silent != 0;
+  };
+  const auto run_decoder = [&] {
+    return decoder.decode(*receptions[0].format, code_block, std::span(soft_bits_).first(count), options,
+                          block);
+  };
+  for (int at = 0; at < count; ++at) {
+    soft_bits_[at] = demap(receptions[at], code_block, at, 0, elements);
+    if (at + 1 < count) erase_silence(at);
+  }
+  // Silence is rare and most code blocks pass, so the newest transmission is searched only after a failure.
+  const DecodeResult result = run_decoder();
+  return !result.passed && erase_silence(count - 1) ? run_decoder() : result;
+}
+
+}  // namespace ranpool::nr

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <span>
+
+#include "nr/coding/code_block_decoder.h"
+#include "nr/modulation/demapper.h"
+
+namespace ranpool::nr {
+
+/// A PUSCH's samples, in whatever form they are kept: each antenna's 14 symbols of the allocated PRBs. A
+/// position counts PRBs from the start of symbol 0, through all symbols. Only allocated symbols are read.
+class PuschSamples {
+ public:
+  virtual ~PuschSamples() = default;
+
+  virtual int antennas() const = 0;
+  /// The share of the samples' power that their compression turned to noise.
+  virtual float quantisation() const = 0;
+  /// Writes the first antenna's at `out` and each next one's `stride` later, shifted left by `gain_shift`.
+  /// May write kPadding past each.
+  virtual void read(int first, int prbs, int gain_shift, Iq* out, std::size_t stride) const = 0;
+  /// A hint that these are read soon. They may go past the last symbol.
+  virtual void prefetch(int first, int prbs) const = 0;
+};
+
+/// One transmission of a block, after `estimate`.
+struct PuschReception {
+  const Equaliser* equaliser;
+  /// This transmission's own.
+  const TransportFormat* format;
+  const PuschSamples* samples;
+};
+
+/// From a PUSCH's samples to its code blocks. `estimate` runs once for a transmission. After
+/// that any receivers may take its code blocks, in any order and at the same time. Only the samples that a
+/// code block needs are read, so they stay in the first-level cache.
+///
+/// An instance is one thread's scratch memory, and only the constructor allocates. Any samples are safe, but
+/// a PDU must have passed `find_fault` with this capability.
+class PuschReceiver {
+ public:
+  explicit PuschReceiver(const PuschCapability& capability);
+
+  /// `memory` is `Equaliser::bytes` long and aligned to 64. It holds the result, which must not be moved.
+  const Equaliser& estimate(const PuschPdu& pdu, const PuschSamples& samples, void* memory);
+
+  /// Demaps one code block from each of a block's `receptions`, oldest first, and has `decoder` combine them.
+  /// `block` is as for Decoder::decode. The decoder is called again if it failed on a symbol that turns out
+  /// to be silent.
+  DecodeResult decode(std::span<const PuschReception> receptions, int code_block, CodeBlockDecoder& decoder,
+                      const DecodeOptions& options, MutableBytes block);
+
+ private:
+  /// Leaves `elements` as Demapper::find_silence needs them.
+  SoftBits demap(const PuschReception& reception, int code_block, int transmission, SymbolMask silent,
+                 DataElements& elements);
+
+  Estimator estimator_;
+  Demapper demapper_;
+  AlignedVector<Iq> samples_;
+  std::size_t transmission_bytes_;
+  AlignedVector<std::int8_t> planes_;
+  std::vector<SoftBits> soft_bits_;
+};
+
+}  // namespace ranpool::nr

@@ -1,0 +1,29 @@
+#include "phy/compressed_grid.h"
+
+#include <algorithm>
+
+#include "base/prefetch.h"
+#include "compression/bfp.h"
+
+namespace ranpool::phy {
+
+const std::uint8_t* CompressedGrid::bytes_at(int antenna, int first) const {
+  return bytes_ + (antenna * antenna_prbs_ + first) * compression::bfp_prb_bytes(width_);
+}
+
+float CompressedGrid::quantisation() const { return compression::bfp_noise_share(width_); }
+
+void CompressedGrid::read(int first, int prbs, int gain_shift, nr::Iq* out, std::size_t stride) const {
+  for (int antenna = 0; antenna < antennas_; ++antenna)
+    compression::expand_bfp(bytes_at(antenna, first), width_, prbs, gain_shift, out + antenna * stride);
+}
+
+// The samples were written by another core, or long ago, so waiting for them costs more than the arithmetic.
+void CompressedGrid::prefetch(int first, int prbs) const {
+  constexpr std::size_t kMostBytes = 4096;
+  const std::size_t bytes = std::min(prbs, antenna_prbs_ - first) * compression::bfp_prb_bytes(width_);
+  for (int antenna = 0; antenna < antennas_; ++antenna)
+    ranpool::prefetch(bytes_at(antenna, first), std::min(bytes, kMostBytes));
+}
+
+}  // namespace ranpool::phy
