@@ -75,9 +75,13 @@ function(ranpool_test name)
   target_compile_definitions(test_${name} PRIVATE RANPOOL_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
                                                   RANPOOL_PROGRAM="${PROJECT_BINARY_DIR}/ranpool")
   target_link_libraries(test_${name} PRIVATE GTest::gmock GTest::gtest_main ${test_UNPARSED_ARGUMENTS})
-  # By their cost, the tests with the longest limits start first.
+  # By their cost, the tests with the longest limits start first, and among equals those that simulate a pool.
+  set(cost ${test_TIMEOUT})
+  if(ranpool::sim IN_LIST test_UNPARSED_ARGUMENTS)
+    math(EXPR cost "${cost} + 1")
+  endif()
   gtest_discover_tests(test_${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 TEST_PREFIX ${name}.
-                       PROPERTIES TIMEOUT ${test_TIMEOUT} COST ${test_TIMEOUT} ${properties})
+                       PROPERTIES TIMEOUT ${test_TIMEOUT} COST ${cost} ${properties})
 endfunction()
 
 # ranpool_benchmark(name dependencies...): this folder's sources as the Google Benchmark program bench_name.
