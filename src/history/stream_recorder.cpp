@@ -37,6 +37,7 @@ void StreamRecorder::record(const Noted& event) { store(in_true_time(event, cloc
 void StreamRecorder::record(const Forgot& event) { store(in_true_time(event, clock_offset_)); }
 void StreamRecorder::record(const Ending& event) { store(in_true_time(event, clock_offset_)); }
 void StreamRecorder::record(const Submit& event) { store(event); }
+void StreamRecorder::record(const Asked& event) { store(event); }
 void StreamRecorder::record(const Air& event) { store(event); }
 void StreamRecorder::record(const Late& event) { store(event); }
 void StreamRecorder::record(const PlaysLoss& event) { store(event); }

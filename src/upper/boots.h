@@ -16,7 +16,7 @@ class Boots {
       : known_(context.host.known_map()), servers_(context.settings.servers) {}
 
   static BootTag tag_of(Boot boot) {
-    return std::max(static_cast<BootTag>(boot ^ boot >> 32), kUnknownBoot + 1);
+    return static_cast<BootTag>(kUnknownBoot + 1 + boot % (UINT32_MAX - kUnknownBoot));
   }
 
   void on_heard(NodeId server, Boot boot) {
