@@ -211,6 +211,7 @@ bool Custody::from_upper(const node::Datagram& datagram) {
   const bool good = fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
     if (type == RunContext::kType)
       return for_each_entry<RunContext>(payload, [&](const RunContext& context) { named = context.run; });
+    if (!named && type == Hello::kType) marks_.on_unnamed();
     if (!named) return type == Hello::kType;
     return named != run_.id() || for_this_run(datagram.envelope.boot, type, payload);
   });

@@ -23,6 +23,10 @@ class MarkReporter {
   void on_upper(const node::Envelope& envelope);
   /// For one that names this run.
   void on_named() { is_named_ = true; }
+  /// The upper node has answered without naming the run, so it has taken another for the present one.
+  void on_unnamed() {
+    if (is_named_) start_over();
+  }
   /// These return whether the message was good.
   bool on_echo(const protocol::BlockId& mark);
   bool on_safe(const protocol::BlockId& safe);

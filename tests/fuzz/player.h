@@ -36,7 +36,9 @@ class Player {
   std::size_t successes() const { return successes_; }
 
  private:
-  using BlockKey = std::pair<UserId, Seq>;
+  using CopyKey = std::tuple<RunId, UserId, Seq>;
+  using User = std::pair<UserId, Generation>;
+  static CopyKey key_of(const protocol::CopyId& id) { return {id.run, id.user, id.seq}; }
   /// After this many, waits are stalls, so that a long script is no slow one.
   static constexpr int kMostTurns = 1500;
 
@@ -58,9 +60,39 @@ class Player {
     run_jobs();
   }
 
-  void note_mark(const protocol::BlockId& block) {
-    Seq& mark = marks_[{block.user, generation_of(block.seq)}];
-    mark = std::max(mark, block.seq);
+  /// A site that has one run, and one user on a place, gives no cause for doubt.
+  void note_name(const protocol::CopyId& id, RunId origin) {
+    std::set<RunId>& runs = runs_[stage_.settings.site_of_user(id.user)];
+    runs.insert({id.run, origin});
+    if (generation_of(id.seq) > 0) turned_over_.insert(id.user);
+  }
+  void note_mark(RunId run, const protocol::Splice& said) {
+    const auto& [user, seq] = said.block;
+    note_name({run, user, std::max(seq, said.next)}, said.origin);
+    Seq& mark = marks_[{run, {user, generation_of(seq)}}];
+    mark = std::max(mark, seq);
+  }
+
+  /// Any run that a datagram names may be the one that its messages are for.
+  void note_report(const fake::Packet& packet, RunId run) {
+    const UserId first_user = packet.envelope.from.index() * stage_.settings.users_per_site();
+    note_name({run, first_user}, run);
+    for (const auto& start : packet.entries<protocol::RunStart>()) {
+      if (start.least > 0) note_name({run, first_user}, ~run);
+    }
+    for (const auto& [block] : packet.entries<protocol::Mark>()) note_mark(run, {block, run});
+    for (const auto& mark : packet.entries<protocol::Splice>()) note_mark(run, mark);
+    for (const auto& [block, next] : packet.entries<protocol::OldMark>())
+      note_mark(block.run, {{block.user, next}, run});
+    for (const auto& given_up : packet.entries<protocol::GivenUp>()) {
+      note_mark(run, given_up.mark);
+      gone_.insert(given_up.mark.block.user);
+    }
+    for (const auto& [mark] : packet.entries<protocol::Leave>()) {
+      note_mark(run, mark);
+      leaves_.emplace(mark.block.user, mark.block.seq);
+    }
+    for (const auto& [block, next] : packet.entries<protocol::Gone>()) gone_.insert(block.user);
   }
 
   void receive(Bytes datagram) {
@@ -69,45 +101,18 @@ class Player {
     envelope->fingerprint = fingerprint_;
     const fake::Packet packet(datagram);
     if (envelope->from.kind() == NodeKind::kServer && envelope->from != self_) {
-      for (const auto& copy : packet.entries<protocol::Copy>())
-        elsewhere_.emplace(copy.block.user, copy.block.seq);
-      for (const auto& [block] : packet.entries<protocol::Receipt>())
-        elsewhere_.emplace(block.user, block.seq);
-      for (const auto& receipt : packet.entries<protocol::OutlivedReceipt>())
-        elsewhere_.emplace(receipt.block.user, receipt.block.seq);
+      for (const auto& copy : packet.entries<protocol::Copy>()) elsewhere_.insert(key_of(copy.block));
+      for (const auto& [block] : packet.entries<protocol::Receipt>()) elsewhere_.insert(key_of(block));
     }
-    for (const auto& [block] : packet.entries<protocol::Mark>()) note_mark(block);
-    for (const auto& given_up : packet.entries<protocol::GivenUp>()) {
-      note_mark(given_up.block);
-      gone_.insert(given_up.block.user);
-    }
-    for (const auto& [block] : packet.entries<protocol::Leave>()) {
-      note_mark(block);
-      leaves_.emplace(block.user, block.seq);
-    }
-    for (const protocol::Join& join : packet.entries<protocol::Join>()) {
-      const UserId users = stage_.settings.users_per_site();
-      for (UserId user = envelope->from.index() * users;
-           join.fresh && user < (envelope->from.index() + 1) * users; ++user)
-        forgotten_[user] = generation_of(stage_.application.cursor(user));
-    }
+    for (const auto& [run] : packet.entries<protocol::RunContext>()) note_report(packet, run);
     for (const auto& release : packet.entries<protocol::Release>())
-      held_.emplace(release.block.user, release.block.seq);
-    packet.for_each(protocol::Holding::kType, [&](Bytes payload, Slot /*slot*/) {
-      protocol::for_each_entry<protocol::Holding>(payload, [&](const auto& holding, Bytes entries) {
-        return protocol::for_each_entry<protocol::Held>(entries, [&](const protocol::Held& held) {
-          const auto user = asked_.find({holding.round, held.index});
-          if (held.first != protocol::Held::kNone && user != asked_.end())
-            held_.emplace(user->second, held.first);
-        });
-      });
-    });
-    for (const auto& [block, next] : packet.entries<protocol::Gone>()) gone_.insert(block.user);
+      note_name(release.block, release.origin.run);
     node_->on_datagram({*envelope, packet.messages(), now_}, now_);
   }
 
   void end_turn() {
     const std::size_t aired = stage_.cell().aired.size();
+    stage_.follow_store(host_.turns());
     for (int turns = 0; (wake_ = node_->on_time(now_)) <= now_; ++turns)
       require(turns < 100, "the node asks for turns without end");
     if (!host_.jobs.empty()) wake_ = std::min(wake_, now_ + fake::Stage::kJobTime);
@@ -125,22 +130,12 @@ class Player {
     require(packet.bytes.size() + node::kTagBytes <= limit, "sent a datagram that is too long");
     require(fronthaul::for_each_message(packet.messages(), [](auto... /*message*/) { return true; }),
             "sent a malformed datagram");
-    packet.for_each(protocol::Census::kType, [&](Bytes payload, Slot /*slot*/) {
-      protocol::for_each_entry<protocol::Census>(payload, [&](const auto& census, Bytes blocks) {
-        int index = 0;
-        return protocol::for_each_entry<protocol::BlockId>(blocks, [&](const protocol::BlockId& from) {
-          asked_[{census.round, index++}] = from.user;
-        });
-      });
-    });
     for (const protocol::Verdict& verdict : packet.entries<protocol::Verdict>()) {
       if (!verdict.ack) continue;
-      const BlockKey block{verdict.block.user, verdict.block.seq};
-      require(elsewhere_.contains(block), "acknowledged without word of a second copy");
-      require(std::ranges::any_of(host_.holds,
-                                  [&](auto hold) {
-                                    return BlockKey{hold.user, hold.seq} == block;
-                                  }),
+      const protocol::CopyId& block = verdict.block;
+      require(elsewhere_.contains(key_of(block)), "acknowledged without word of a second copy");
+      require(std::ranges::any_of(
+                  host_.holds, [&](auto hold) { return hold.user == block.user && hold.seq == block.seq; }),
               "acknowledged a block that it never held");
       ++successes_;
     }
@@ -168,50 +163,42 @@ class Player {
     require(earlier + cell.plan(last).size() == planned, "an attempt never ended");
   }
 
-  /// A later user is one too if it is found on a server while the earlier one is being ended.
-  bool is_orphan(UserId user, Seq seq) const {
-    if (!forgotten_.contains(user)) return false;
-    const auto held = held_.lower_bound({user, first_seq(generation_of(seq))});
-    const bool was_held = held != held_.end() && held->first == user;
-    const bool was_welcomed = marks_.contains({user, generation_of(seq)});
-    return generation_of(seq) <= forgotten_.at(user) || (was_held && !was_welcomed);
-  }
-
-  /// Whether the site has said that it no longer has the user of this block.
-  bool is_forgotten(UserId user, Seq seq) const {
-    const auto later = marks_.upper_bound({user, generation_of(seq)});
-    return is_orphan(user, seq) || (later != marks_.end() && later->first.first == user);
+  bool may_be_orphan(UserId user) {
+    return runs_[stage_.settings.site_of_user(user)].size() > 1 || turned_over_.contains(user);
   }
 
   void check_deliveries() {
     const fake::Application& application = stage_.application;
-    std::map<UserId, Seq> next;
-    for (const auto& [user, seq, bytes] : application.delivered) {
-      for (const fake::Application::Gap& gap : application.gaps) {
-        if (gap.user == user && gap.seq == next[user] && gap.seq < seq) next[user] = gap.next;
-        if (gap.user == user && gap.seq == first_seq(generation_of(seq)) && next[user] < gap.seq &&
-            std::ranges::count(application.ends, protocol::BlockId{user, next[user]}) > 0) {
-          next[user] = gap.next;
-        }
+    std::map<User, Seq> counts;
+    const auto cursor_of = [&](const User& user) {
+      for (const auto& [place, seq, next] : application.gaps) {
+        if (place == user.first && seq == first_seq(user.second) + counts[user])
+          counts[user] = count_of(next);
       }
-      if (std::ranges::count(application.ends, protocol::BlockId{user, next[user]}) > 0)
-        next[user] = std::max(first_seq(generation_of(next[user]) + 1), first_seq(generation_of(seq)));
-      require(seq == next[user]++, "delivered out of order");
-      if (std::ranges::count(application.in_doubt, protocol::BlockId{user, seq}) > 0) {
-        require(is_forgotten(user, seq), "in doubt while its site serves");
+      return first_seq(user.second) + counts[user];
+    };
+    for (std::size_t index = 0; index < application.delivered.size(); ++index) {
+      const auto& [place, seq, bytes] = application.delivered[index];
+      const User user{place, generation_of(seq)};
+      require(seq == cursor_of(user), "delivered out of order");
+      ++counts[user];
+      if (std::ranges::count(application.in_doubt, protocol::BlockId{place, seq}) > 0) {
+        require(may_be_orphan(place) || gone_.contains(place), "in doubt while its site serves");
       } else {
-        require(seq < marks_[{user, generation_of(seq)}], "delivered past the mark");
+        require(seq < marks_[{application.received[index].run, user}], "delivered past its run's mark");
       }
-      require(protocol::block_check_passes(user, seq, bytes), "delivered a damaged block");
+      require(protocol::block_check_passes(place, seq, bytes), "delivered a damaged block");
       ++successes_;
     }
+    for (const auto& [block, flags, run] : application.late)
+      require(protocol::block_check_passes(block.user, block.seq, block.bytes), "recovered a damaged block");
     for (const auto& [user, seq, after] : application.gaps)
-      require(gone_.contains(user) || is_forgotten(user, seq), "a gap without its site's word");
-    for (const auto& [user, cursor] : application.ends) {
-      if (is_forgotten(user, cursor)) continue;
-      const auto leave = leaves_.lower_bound({user, first_seq(generation_of(cursor))});
-      require(leave != leaves_.end() && leave->first == user, "ended without its site's word");
-      require(leave->second <= cursor, "ended before its last block");
+      require(gone_.contains(user) || may_be_orphan(user), "a gap without its site's word");
+    for (const auto& [place, generation, is_settled] : application.ends) {
+      if (may_be_orphan(place)) continue;
+      const auto leave = leaves_.lower_bound({place, first_seq(generation)});
+      require(leave != leaves_.end() && leave->first == place, "ended without its site's word");
+      require(leave->second <= cursor_of({place, generation}), "ended before its last block");
     }
   }
 
@@ -224,13 +211,12 @@ class Player {
   Nanos now_ = fake::Stage::kStart;
   Nanos wake_ = fake::Stage::kStart;
   int turns_left_ = kMostTurns;
-  std::set<BlockKey> elsewhere_;
-  std::set<BlockKey> leaves_;
-  std::map<UserId, Generation> forgotten_;  ///< at its site's latest fresh start
-  std::set<BlockKey> held_;
-  std::map<std::pair<std::uint64_t, int>, UserId> asked_;  ///< by round and index
+  std::set<CopyKey> elsewhere_;
+  std::set<std::pair<UserId, Seq>> leaves_;
+  std::map<int, std::set<RunId>> runs_;  ///< by site
+  std::set<UserId> turned_over_;
   std::set<UserId> gone_;
-  std::map<std::pair<UserId, Generation>, Seq> marks_;
+  std::map<std::pair<RunId, User>, Seq> marks_;
   std::set<std::pair<CarrierId, Slot>> aired_;
   std::size_t successes_ = 0;
 };

@@ -1,17 +1,14 @@
-#include <fmt/core.h>
-
 #include <cstdlib>
 #include <fstream>
 
 #include "base/error.h"
+#include "daemon/folder_id.h"
 #include "daemon/joined.h"
-#include "daemon/lineage_files.h"
-#include "daemon/progress_file.h"
 #include "daemon/spool_places.h"
-#include "history/digest.h"
 #include "history/stream.h"
 #include "membership/map_store.h"
-#include "upper/map_record.h"
+#include "spool/format.h"
+#include "upper/lines.h"
 
 namespace ranpool {
 namespace {
@@ -31,12 +28,6 @@ class Folder {
     if (mkdtemp(path_.data()) == nullptr) std::abort();
     settings_.servers = settings_.sites = 4;
     settings_.epoch = 1;
-    // The lineage file's name depends on the host and the folder.
-    const auto files = std::make_shared<daemon::LineageFiles>(path_, settings_, std::vector{kServer});
-    files->of(kServer).raise_own(1);
-    const std::jthread saving = files->keep_saving([](const std::string& /*trouble*/) { std::abort(); });
-    while (files->names().empty()) std::this_thread::yield();
-    lineage_ = files->names();
   }
   Folder(const Folder&) = delete;
   Folder& operator=(const Folder&) = delete;
@@ -53,18 +44,19 @@ class Folder {
   }
   void joined(const std::string& text) const {
     put(daemon::kJoinedFile, text);
-    daemon::joined_version(path_, settings_.epoch);
     live::AddressBook book;
     book.spares = {kServer};
     daemon::add_joined(book, path_, settings_, kServer, [](live::Address /*address*/) { return true; });
   }
-  void lineage(const std::string& text) const {
-    put(lineage_, text);
-    daemon::LineageFiles(path_, settings_, {kServer}).of(kServer).record();
+  void turns(const std::string& text) const {
+    const membership::TurnBook book(settings_, text);
+    if (membership::TurnBook(settings_, book.json(settings_)) != book) std::abort();
   }
-  void progress(const std::string& text) const {
-    put("server-0.progress", fmt::format("{}checksum {:016x}\n", text, history::digest(bytes_of(text))));
-    const daemon::ProgressFile file(path_, settings_, kServer);
+  void folder_id(const std::string& text) const {
+    put(daemon::folder_id_file({}, kServer), text);
+    if (const node::FolderId id = daemon::keep_folder_id(path_, kServer);
+        id != daemon::keep_folder_id(path_, kServer))
+      std::abort();
   }
   void spool_places(const std::string& text) const {
     // The file names folders, which must not lie outside this one.
@@ -80,29 +72,25 @@ class Folder {
   void put(const fs::path& name, const std::string& text) const { std::ofstream(path_ / name) << text; }
 
   std::string path_;
-  fs::path lineage_;
   config::Deployment deployment_;
   protocol::Settings& settings_ = deployment_.settings;
 };
 
-void map_record(Bytes record) {
-  const auto saved_again = [](Bytes bytes) {
-    upper::Orphanings orphanings;
-    const node::Members members = upper::read_map_record(bytes, &orphanings);
-    return upper::map_record(members, orphanings);
-  };
-  const std::vector<std::uint8_t> saved = saved_again(record);
-  if (saved_again(saved) != saved) std::abort();
+void entry(Bytes value) {
+  upper::Entry entry;
+  copy_bytes(value.first(std::min(value.size(), entry.value.size())), entry.value.data());
+  if (!entry.is_empty()) upper::line_of(0, entry);
 }
 
 void read_as(char kind, const std::string& text) {
   static const Folder folder;
   if (kind == 'm') folder.map(text);
   if (kind == 'j') folder.joined(text);
-  if (kind == 'l') folder.lineage(text);
-  if (kind == 'p') folder.progress(text);
+  if (kind == 't') folder.turns(text);
+  if (kind == 'i') folder.folder_id(text);
   if (kind == 's') folder.spool_places(text);
-  if (kind == 'r') map_record(bytes_of(text));
+  if (kind == 'e') entry(bytes_of(text));
+  if (kind == 'b') spool::Format({1, kServer, 4}).read(bytes_of(text), [](const auto&... /*record*/) {});
   if (kind == 'h') history::Stream({}, bytes_of(text)).for_each([](const auto&... /*event*/) {});
 }
 

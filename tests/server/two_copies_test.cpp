@@ -166,7 +166,7 @@ class PlayedPartner : public testing::Test {
   /// Whether an ACK follows.
   bool copy(Life life, const fake::Block& bytes = fake::block_of(kUser, 0)) {
     stage.run_for(micros(10));
-    const Copy copy{{kUser, 0}, {slot_at(stage.now()) - 2, 0, 0}};
+    const Copy copy{{1, kUser, 0}, {slot_at(stage.now()) - 2, 0, 0}};
     stage.play({kOwner, life}, kStandby, [&](auto& outbox) { outbox.add_with(copy, bytes); });
     stage.run_for(micros(150));
     return !stage.sent<protocol::Verdict>().empty();
@@ -181,16 +181,6 @@ TEST_F(PlayedPartner, ACopyFromALifeKnownToBeDeadDoesNotCount) {
   EXPECT_TRUE(copy(2));
 }
 
-TEST_F(PlayedPartner, ACopyForAnEarlierLifeOfTheSiteIsHeldWithNoAck) {
-  stage.say({kSite, 2}, kStandby, protocol::Probe{});
-  EXPECT_FALSE(copy(1));
-  stage.run_for(millis(1));
-  EXPECT_EQ(stage.counter(kStandby, Counter::held_blocks), 1);
-  EXPECT_EQ(stage.sent<protocol::OutlivedReceipt>().size(), 1);
-  EXPECT_TRUE(stage.sent<protocol::Receipt>().empty());
-  EXPECT_TRUE(stage.sent<protocol::Verdict>().empty());
-}
-
 TEST_F(PlayedPartner, ADamagedCopyIsNeitherHeldNorReceipted) {
   hello(1);
   EXPECT_FALSE(copy(1, fake::block_of(kUser, 1)));
@@ -201,10 +191,10 @@ TEST_F(PlayedPartner, ADamagedCopyIsNeitherHeldNorReceipted) {
 TEST_F(PlayedPartner, AConfirmationFromAnEarlierLifeFreesNothing) {
   ASSERT_TRUE(copy(1));
   stage.say({kUpper, 2}, kStandby, protocol::Hello{true});
-  stage.say({kUpper, 1}, kStandby, protocol::Confirm{{kUser, 0}});
-  stage.say({kSite}, kStandby, protocol::Confirm{{kUser, 0}});
+  stage.say({kUpper, 1}, kStandby, protocol::Confirm{{1, kUser, 0}});
+  stage.say({kSite}, kStandby, protocol::Confirm{{1, kUser, 0}});
   EXPECT_EQ(stage.counter(kStandby, Counter::held_blocks), 1);
-  stage.say({kUpper, 2}, kStandby, protocol::Confirm{{kUser, 0}});
+  stage.say({kUpper, 2}, kStandby, protocol::Confirm{{1, kUser, 0}});
   EXPECT_EQ(stage.counter(kStandby, Counter::held_blocks), 0);
 }
 

@@ -34,7 +34,7 @@ struct Holder {
 
   /// Its slot has just ended.
   void hold(Seq seq, std::size_t size = 1000) {
-    spool->track(*keep({{0, seq}, {slot_at(now()) - 1, 0, 0}}, payload(seq, size)));
+    spool->track(*keep({{1, 0, seq}, {slot_at(now()) - 1, 0, 0}}, payload(seq, size)));
   }
   void confirm(Seq seq) {
     held_bytes -= held.at(seq).bytes.size() + Format::kRecordOverheadBytes;

@@ -127,6 +127,14 @@ class Stage {
     return all;
   }
 
+  /// As an upper node's follower does.
+  void follow_store(node::Turns& known) {
+    for (const auto& [site, swap] : known.wishes().swaps) {
+      if (turns[site] == swap.from) turns[site] = swap.to;
+    }
+    known.set_stored(turns);
+  }
+
   Nanos now() const { return now_; }
   Host& host(NodeId id) { return *actors_.at(id).host; }
   std::int64_t counter(NodeId id, node::Counter which) { return host(id).counters().get(which); }
@@ -197,13 +205,6 @@ class Stage {
     if (!actor.host->jobs.empty()) actor.jobs_due = std::min(actor.jobs_due, now_ + kJobTime);
     const Nanos wake = std::max(std::min(wanted, actor.jobs_due), now_ + 1);
     if (std::exchange(actor.wake, wake) != wake) add({.at = wake, .node = id});
-  }
-
-  void follow_store(node::Turns& known) {
-    for (const auto& [site, swap] : known.wishes().swaps) {
-      if (turns[site] == swap.from) turns[site] = swap.to;
-    }
-    known.set_stored(turns);
   }
 
   /// In place of an upper node that the test never starts, so that a site serves. It echoes no later mark.

@@ -162,7 +162,9 @@ void Estate::end_replacement(const Event& event) {
 
 void Estate::end_visit(Address& address, Nanos from) {
   at(from, [this, &address] {
-    if (address.holder->is_replaced()) return end_visit(address, now() + kLookPeriod);
+    // A server may be one that its site cannot do without, and then it serves on.
+    if (address.holder->is_replaced() && address.holder->memory() != nullptr)
+      return end_visit(address, now() + kLookPeriod);
     address.is_visited = false;
     address.holder->destroy();
     address.holder = std::exchange(address.hidden, nullptr);

@@ -48,7 +48,8 @@ class Estate final : private sim::Actor {
   void begin(const Event& event);
   void replace(const Event& event);
   void end_replacement(const Event& event);
-  /// The hidden host has the address for a while, and longer if it has learnt that it must hand over.
+  /// The hidden host has the address for a while, and a site for longer if it has learnt that it must hand
+  /// over.
   void end_visit(Address& address, Nanos from);
   void note_who_is_cut_off();
   void operate();

@@ -71,7 +71,7 @@ class Judge {
 
   Found find_twins() const {
     if (!estate_.has_twins()) return {};
-    return Breach{"left a retired node handing over for ever", ""};
+    return Breach{"left a retired site handing over for ever", ""};
   }
   Found find_unserved(Nanos since) {
     for (int site = 0; site < settings_.sites; ++site) {

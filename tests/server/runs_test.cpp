@@ -1,0 +1,206 @@
+#include "server/small_pool.h"
+
+namespace ranpool::server {
+namespace {
+
+using namespace protocol;  // NOLINT(google-build-using-namespace): these tests play its messages
+using node::Counter;
+
+/// The standby alone is real, and the test plays the rest.
+class PlayedPool : public testing::Test {
+ protected:
+  explicit PlayedPool(const Settings& settings = a_site_each()) : stage(settings) { stage.start(kStandby); }
+
+  void hold(const CopyId& id, Origin origin = {}, std::size_t size = 40) {
+    const Copy copy{.block = id, .attempt = {slot_at(stage.now()) - 100}, .origin = origin};
+    stage.play({kOwner}, kStandby,
+               [&](auto& outbox) { outbox.add_with(copy, fake::block_of(id.user, id.seq, size)); });
+    stage.run_for(micros(200));
+  }
+  void confirm(const CopyId& id) { stage.say({kUpper}, kStandby, Confirm{id}); }
+  std::int64_t held() { return stage.counter(kStandby, Counter::held_blocks); }
+
+  using Entries = std::set<std::tuple<RunId, UserId, Seq, bool>>;
+  std::pair<Holding, Entries> census(std::uint16_t site = 0, std::uint32_t first = 0) {
+    stage.log.clear();
+    stage.say({kUpper}, kStandby, Census{site, 7, first});
+    Entries entries;
+    for (const fake::Packet& packet : stage.log) {
+      packet.for_each(Holding::kType, [&](Bytes payload, Slot /*slot*/) {
+        for_each_entry<Holding>(payload, [&](const Holding& /*holding*/, Bytes bytes) {
+          return for_each_entry<Held>(bytes, [&](const Held& one) {
+            entries.emplace(one.block.run, one.block.user, one.block.seq, one.is_freed);
+          });
+        });
+      });
+    }
+    return {stage.sent<Holding>().at(0), entries};
+  }
+
+  fake::Stage stage;
+};
+
+TEST_F(PlayedPool, TwoRunsCopiesOfOneNumberAreHeldReleasedAndFreedApart) {
+  hold({1, kUser, 0}, {1}, 40);
+  hold({2, kUser, 0}, {1, true}, 50);
+  EXPECT_EQ(held(), 2);
+  stage.run_for(millis(1));
+  std::set<std::tuple<RunId, bool, std::uint32_t>> released;
+  for (const Release& release : stage.sent<Release>())
+    released.emplace(release.block.run, release.origin.is_resent, release.length);
+  EXPECT_EQ(released, (decltype(released){{1, false, 40}, {2, true, 50}}));
+  confirm({3, kUser, 0});
+  confirm({2, kUser, 0});
+  EXPECT_EQ(census().second, (Entries{{1, kUser, 0, false}, {2, kUser, 0, true}}));
+}
+
+TEST_F(PlayedPool, ACopyIsTakenFromAnEarlierLifeOfItsSite) {
+  stage.say({kSite, 2}, kStandby, Probe{});
+  hold({1, kUser, 0});
+  EXPECT_EQ(held(), 1);
+  EXPECT_EQ(stage.sent<Receipt>().size(), 1);
+}
+
+TEST_F(PlayedPool, TheCensusNamesEachUsersLowestCopyAndTheHighestFreedOfTheLastTwoRuns) {
+  for (const Seq seq : {Seq{4}, Seq{5}, first_seq(1) + 2, first_seq(1) + 3}) hold({9, kUser, seq});
+  for (const CopyId& id : {CopyId{1, kUser, 1}, {2, kUser, 8}, {3, kUser, 2}, {2, kUser, 6}}) {
+    hold(id);
+    confirm(id);
+  }
+  const auto [holding, entries] = census();
+  EXPECT_EQ(holding.round, 7);
+  EXPECT_EQ(holding.next, stage.settings.users_per_site());
+  EXPECT_EQ(entries, (Entries{{9, kUser, 4, false},
+                              {9, kUser, first_seq(1) + 2, false},
+                              {2, kUser, 8, true},
+                              {3, kUser, 2, true}}));
+  stage.run_for(millis(1));
+  EXPECT_EQ(stage.sent<Repeat>().size(), 2);
+  EXPECT_EQ(census(1).first.next, stage.settings.users_per_site());
+  EXPECT_TRUE(census(1).second.empty());
+}
+
+class ManyPlaces : public PlayedPool {
+ protected:
+  ManyPlaces()
+      : PlayedPool([] {
+          Settings settings = a_site_each();
+          settings.users_per_carrier = 200;
+          return settings;
+        }()) {}
+};
+
+TEST_F(ManyPlaces, TheCensusGoesOnFromWhereItsLastAnswerStopped) {
+  for (UserId user = 0; user < 300; ++user) hold({1, user, 0});
+  const auto [holding, entries] = census();
+  EXPECT_EQ(holding.next, Holding::kEnough);
+  EXPECT_EQ(entries.size() + census(0, holding.next).second.size(), 300);
+}
+
+TEST_F(SmallPool, ABlockKeepsTheOriginThatItsPlanGaveIt) {
+  cell.add(kSlot, kUser, 0);
+  lose<Verdict>();
+  ASSERT_EQ(end_of(kSlot), history::End::kMissed);
+  const RunId first = stage.run();
+  stage.passes = nullptr;
+  stage.start(kSite);
+  cell.add(kSlot + 40, kUser, 0);
+  ASSERT_EQ(end_of(kSlot + 40), history::End::kAcked);
+  stage.run_for(millis(1));
+  std::map<RunId, Origin> origins;
+  for (const Release& release : stage.sent<Release>()) origins[release.block.run] = release.origin;
+  EXPECT_EQ(origins, (std::map<RunId, Origin>{{first, {first, false}}, {stage.run(), {first, true}}}));
+}
+
+TEST_F(SmallPool, APlanOfAnotherRunTakesNoPartInAnOpenSlot) {
+  constexpr RunId kClone = 99;
+  cell.add(kSlot, kUser, 0);
+  // The clone's plan is there first, and has the same entry.
+  stage.run_until(slot_start(kSlot - 3));
+  for (const NodeId server : {kOwner, kStandby}) {
+    stage.play({kSite}, server, [&](Outbox& outbox) {
+      outbox.add(PlanHeader{.slot = kSlot, .pair = {kOwner, kStandby}, .total = 1, .run = kClone});
+    });
+  }
+  EXPECT_NE(end_of(kSlot), history::End::kAcked);
+  EXPECT_EQ(holders(), 0);
+}
+
+TEST_F(SmallPool, AServerThatHasLeftStillReleasesItsBlocksAndFreesThem) {
+  cell.add(kSlot, kUser, 0);
+  ASSERT_EQ(end_of(kSlot), history::End::kAcked);
+  stage.host(kOwner).duty(kOwner).set_leaving(true);
+  stage.run_for(millis(100));
+  ASSERT_TRUE(stage.host(kOwner).duty(kOwner).has_left());
+  for (const NodeId node : {kStandby, kSpare, kSite}) stage.kill(node);
+  stage.start(kUpper);
+  stage.log.clear();
+  stage.run_for(millis(100));
+  const std::vector<Release> released = stage.sent<Release>(kOwner);
+  ASSERT_FALSE(released.empty());
+  stage.say({kUpper}, kOwner, Confirm{released.front().block});
+  stage.log.clear();
+  stage.run_for(millis(100));
+  EXPECT_TRUE(stage.sent<Release>(kOwner).empty());
+}
+
+/// What a radio unit kept under one configuration, and what the server has now.
+struct Change {
+  const char* name;
+  phy::Config then;
+  phy::Config now;
+  int prbs_now = 106;
+  double snr_db = 35;
+};
+
+void PrintTo(const Change& change, std::ostream* out) { *out << change.name; }
+
+class ThirdCopy : public testing::TestWithParam<Change> {};
+
+TEST_P(ThirdCopy, IsDecodedWhateverTheConfigurationHasBecome) {
+  constexpr int kPrbs = 100;
+  constexpr int kWidth = 16;
+  const Change& change = GetParam();
+  Settings settings = fake::small_pool();
+  settings.phy = change.then;
+  fake::Cell cell(settings);
+  cell.on_air = [&](const auto& /*block*/, fake::Block& /*bytes*/, double& snr_db) {
+    snr_db = change.snr_db;
+  };
+  const phy::Allocation sent = cell.add(kSlot, kUser, 0, kPrbs).allocation;
+  const auto streams = static_cast<std::uint8_t>(change.then.streams());
+  const std::size_t size = wire_size<KeptAttempt>() + phy::sample_bytes(streams, kPrbs, kWidth);
+  fake::Block record(size + phy::kReadPadding);
+  WireWriter(record.data()).put(KeptAttempt{kSlot, 0, kPrbs, sent.mcs, 0, kWidth, streams});
+  const ru::UplinkSection section{sent, kWidth,
+                                  MutableBytes(record).first(size).subspan(wire_size<KeptAttempt>())};
+  cell.receive({&section, 1});
+
+  settings.phy = change.now;
+  settings.prbs = change.prbs_now;
+  fake::Stage stage(settings);
+  stage.start(kOwner);
+  stage.play({kSite}, kOwner, [&](Outbox& outbox) {
+    for (std::uint32_t index = 0; index * RecordPart::kBytes < size; ++index) {
+      const Bytes rest = Bytes(record).first(size).subspan(index * RecordPart::kBytes);
+      outbox.add_with(RecordPart{{5, kUser, 0}, static_cast<std::uint32_t>(size), index, 0, {4, true}},
+                      rest.first(std::min(rest.size(), RecordPart::kBytes)));
+    }
+  });
+  stage.run_for(millis(5));
+  ASSERT_EQ(stage.host(kOwner).holds.size(), 1);
+  EXPECT_EQ(stage.host(kOwner).holds[0].digest,
+            history::digest(fake::block_of(kUser, 0, phy::shape(kPrbs, sent.mcs).bytes)));
+  EXPECT_EQ(stage.sent<Release>().at(0).origin, (Origin{4, true}));
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Changes, ThirdCopy,
+    testing::Values(Change{"narrower", {.antennas = 4}, {}, 1},
+                    Change{"fewer_antennas", {.antennas = 4}, {.antennas = 2}},
+                    Change{"more_antennas", {}, {.antennas = 4}},
+                    Change{"combined_now", {.antennas = 2}, {.antennas = 2, .combine_at_radio = true}},
+                    Change{"fewer_iterations", {}, {.max_iterations = 1}, 106, 10.5}));
+
+}  // namespace
+}  // namespace ranpool::server
