@@ -147,7 +147,7 @@ void add_node_command(CLI::App& app, ExitStatus& status, NodeKind kind, const st
   // Any node takes it, since a host's units share their options, and histories leave the spools their room.
   command
       ->add_option("--spool", options->node.spool,
-                   "A folder on a disk, for servers' unconfirmed blocks and upper nodes' cursors; by default "
+                   "A folder on a disk, for servers' unconfirmed blocks and upper nodes' ledgers; by default "
                    "DIR/spool")
       ->check(check_parent);
   if (numbered) {

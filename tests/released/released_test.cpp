@@ -20,7 +20,7 @@ class EachRelease : public testing::WithParamInterface<std::string>, public Rele
  protected:
   EachRelease() : Released(GetParam()) {}
 };
-INSTANTIATE_TEST_SUITE_P(Releases, EachRelease, testing::Values("0.1.0", "0.2.0", "0.3.0"));
+INSTANTIATE_TEST_SUITE_P(Releases, EachRelease, testing::Values("0.1.0", "0.2.0", "0.3.0", "0.6.0"));
 
 TEST_P(EachRelease, HistoriesPrintEveryFieldOfEveryLine) {
   for (const std::string name : {"run", "by-hand"}) {

@@ -20,7 +20,7 @@ TEST(Lingering, AnOrderToServeDoesNotCallOffASitesStop) {
   node::Duty& duty = memory.control(nodes[0]).duty;
   std::atomic<bool> asked = false;
   {
-    const Lingering lingering(asked, memory, nodes, {live::wall_now() - live::kWallSecond, 40}, [] {});
+    const Lingering lingering(asked, memory, nodes, {live::wall_now() - live::kWallSecond, 40}, 0, [] {});
     asked = true;
     ASSERT_TRUE(eventually([&] { return duty.is_leaving(); }));
     // As the follower does with the first pool map that it reads.

@@ -14,24 +14,19 @@ using fapi::TbCrcStatus;
 
 class Sink : public fake::MemoryApplication {
  public:
-  Seq cursor(UserId user) const override { return cursors_.contains(user) ? cursors_.at(user) : 0; }
-  void deliver(UserId user, Seq seq, Bytes /*block*/, Nanos /*now*/) override {
-    cursors_[user] = seq + 1;
-    seqs.push_back(count_of(seq));
+  void deliver(const upper::Block& block, const upper::Entry& entry, Nanos now) override {
+    note(entry, now);
+    seqs.push_back(count_of(block.seq));
     ++blocks;
   }
-  void end(UserId user, Seq next, Nanos /*now*/) override { cursors_[user] = next; }
-  void gap(UserId user, Seq seq, Seq next, Nanos /*now*/) override {
-    cursors_[user] = next;
-    if (count_of(seq) > 0) ++gaps_in_streams;
+  void end(const upper::User& /*user*/, bool is_settled, const upper::Entry& entry, Nanos now) override {
+    note(entry, now);
+    if (!is_settled) ++unsettled_ends;
   }
 
   std::vector<Seq> seqs;
   std::atomic<std::size_t> blocks = 0;
-  std::atomic<std::size_t> gaps_in_streams = 0;
-
- private:
-  std::map<UserId, Seq> cursors_;
+  std::atomic<std::size_t> unsettled_ends = 0;
 };
 
 /// One UE sends 100 blocks, or as many as it may. The fourth is never heard, and is dropped after four tries.
@@ -162,7 +157,7 @@ TEST_F(OwnEnds, AnApplicationIsToldOfALossAndGoesOn) {
     std::filesystem::remove_all(path(node.name()));
     start(node);
   }
-  ASSERT_TRUE(test::eventually([&] { return sink.gaps_in_streams > 0; }));
+  ASSERT_TRUE(test::eventually([&] { return sink.unsettled_ends > 0; }));
 
   const std::size_t before = sink.blocks;
   EXPECT_TRUE(test::eventually([&] { return sink.blocks > before + 50; }));

@@ -32,6 +32,24 @@ class Upgrade : public Released {
       start(node);
     }
   }
+  /// Under the release's own map, in which a spare has joined.
+  void start_those_in_the_map(NodeId joined, const std::vector<int>& servers) {
+    for (auto& [id, address] : book.nodes) address = hold_port(id);
+    live::write_address_book(path("by-hand/network.yaml"), book, {});
+    const std::string address = fmt::format("127.0.0.1:{}", hold_port(joined).port);
+    for (const std::string name : {"by-hand/pool-map.json", "by-hand/joined.json"}) {
+      Json map = json(name);
+      map["addresses"][joined.name()] = address;
+      std::ofstream(path(name)) << map;
+    }
+    fs::rename(path("by-hand/node-keys"), path("keys"));
+    std::vector nodes = {joined, NodeId::site(0), NodeId::site(1), NodeId::upper(0)};
+    for (const int server : servers) nodes.push_back(NodeId::server(server));
+    for (const NodeId node : nodes) {
+      fs::create_directory_symlink(path("by-hand"), path(node.name()));
+      start(node);
+    }
+  }
   /// Returns the history, as `output`.
   void stop_after_deliveries(std::uint64_t count) {
     EXPECT_TRUE(test::eventually([&] {
@@ -150,24 +168,6 @@ class UpgradeOfUsersAside : public Upgrade, public testing::WithParamInterface<b
  protected:
   UpgradeOfUsersAside() : Upgrade("0.3.0") {}
 
-  /// All but the removed server and the spare that never joined, under the release's own map.
-  void start_those_in_the_map() {
-    for (auto& [id, address] : book.nodes) address = hold_port(id);
-    live::write_address_book(path("by-hand/network.yaml"), book, {});
-    const std::string address = fmt::format("127.0.0.1:{}", hold_port(kJoined).port);
-    for (const std::string name : {"by-hand/pool-map.json", "by-hand/joined.json"}) {
-      Json map = json(name);
-      map["addresses"][kJoined.name()] = address;
-      std::ofstream(path(name)) << map;
-    }
-    fs::rename(path("by-hand/node-keys"), path("keys"));
-    for (const NodeId node : {NodeId::server(0), NodeId::server(1), NodeId::server(3), kJoined,
-                              NodeId::site(0), NodeId::site(1), NodeId::upper(0)}) {
-      fs::create_directory_symlink(path("by-hand"), path(node.name()));
-      start(node);
-    }
-  }
-
   static constexpr NodeId kJoined = NodeId::server(4);
 };
 INSTANTIATE_TEST_SUITE_P(State, UpgradeOfUsersAside, testing::Bool());
@@ -178,7 +178,7 @@ TEST_P(UpgradeOfUsersAside, TheirLastBlocksAreDeliveredAndTheyEnd) {
   if (GetParam()) adopt_state(book.epoch);
   const Blocks acked = blocks("by-hand.jsonl", "end", "acked");
   ASSERT_GT(acked.size(), blocks("by-hand.jsonl", "ev", "deliver").size() + 5);
-  start_those_in_the_map();
+  start_those_in_the_map(kJoined, {0, 1, 3});
 
   const auto has_ended = [&](UserId user) {
     return std::ranges::any_of(lines("output"), [&](const Json& line) {
@@ -197,6 +197,48 @@ TEST_P(UpgradeOfUsersAside, TheirLastBlocksAreDeliveredAndTheyEnd) {
     if (std::get<Seq>(block) != 0) continue;
     EXPECT_EQ(delivered.count(block), 1);
   }
+}
+
+/// What is left of a pool of 0.6.0 whose nodes were all killed.
+enum class Left : std::uint8_t { kAll, kDisks, kState };
+class UpgradeOfCursors : public Upgrade, public testing::WithParamInterface<Left> {
+ protected:
+  UpgradeOfCursors() : Upgrade("0.6.0") {}
+};
+INSTANTIATE_TEST_SUITE_P(Left, UpgradeOfCursors, testing::Values(Left::kAll, Left::kDisks, Left::kState));
+
+TEST_P(UpgradeOfCursors, EveryBlockBeyondThemIsDeliveredAndNoCountChangesItsName) {
+  book = live::read_address_book(path("by-hand/network.yaml"));
+  if (live::wall_now() < book.epoch) GTEST_SKIP() << "this host's clock is before the spools' slot 0";
+  if (GetParam() != Left::kDisks) adopt_state(book.epoch);
+  for (int server = 0; server < 4 && GetParam() == Left::kState; ++server)
+    fs::remove(path(fmt::format("by-hand/spool/server-{}/0.spool", server)));
+  const Blocks acked = blocks("by-hand.jsonl", "end", "acked");
+  ASSERT_GT(acked.size(), blocks("by-hand.jsonl", "ev", "deliver").size() + 30);
+  start_those_in_the_map(NodeId::server(3), {0, 1, 2});
+
+  EXPECT_TRUE(test::eventually([&] {
+    return run({"ranpool", "history", path("by-hand")}) == 0 &&
+           std::ranges::all_of(acked, [delivered = blocks("output", "ev", "deliver")](const auto& block) {
+             return delivered.contains(block);
+           });
+  })) << text("upper-0.log");
+  stop_after_deliveries(1);
+  const Blocks delivered = blocks("output", "ev", "deliver");
+  for (const auto& block : acked) {
+    if (std::get<Seq>(block) != 0) continue;
+    EXPECT_EQ(delivered.count(block), 1) << "the cursors were not imported";
+  }
+  if (GetParam() == Left::kDisks) return;
+  EXPECT_THAT(statuses, testing::Each(testing::Pair(testing::_, 0))) << text("upper-0.log");
+  const live::Descriptor file = open_state();
+  const daemon::NodeMemory memory(file);
+  const node::Counters& counters = memory.counters(NodeId::upper(0));
+  EXPECT_GE(counters.get(node::Counter::delivered), acked.size());
+  for (const auto alarm :
+       {node::Counter::lost_blocks, node::Counter::missing_blocks, node::Counter::earlier_blocks,
+        node::Counter::ledgers_behind, node::Counter::users_disowned})
+    EXPECT_EQ(counters.get(alarm), 0);
 }
 
 }  // namespace
