@@ -1,0 +1,40 @@
+# Runs and a ledger
+
+**Problem.** About 280 bugs were mended from 0.3.0 to 0.6.0, and the open ones went from 31 to 23, 28 and 34. Nine still lost acknowledged blocks and nine answered wrongly.
+Nearly all had one shape. The upper node inferred that no copy of a block was left, moved a cursor past it, and then freed any copy below that cursor. Each fix added a witness to the inference: [views](views.md), [lineages](lineages.md), progress files, host names, file times. Each witness could be rolled back too.
+
+**Choice.** One invariant in place of the inference: a server frees a copy only when the application has synced an entry that lists it. A copy's name has a random run id, so names never repeat. One that turns up late goes to a call of its own.
+The census and the roll are still inferences, but they now decide only when a stream stops waiting and whether to page. A wrong one makes a block late or a page needless. `tests/model/streams.pml` has the rules, and [Guarantees](../docs/guarantees.md#3-order) states them.
+
+## Where the code differs from the model
+
+| The model | The code | Why |
+| --- | --- | --- |
+| A cursor for each user, named by the run in which it attached | One stream for each place and generation. The first origin takes it, and a rival's blocks all come late | `deliver` then never repeats a (place, number), so no application or checker has to key on runs. The origin only keeps two users' equal bytes apart |
+| A splice rides on copies until the ledger has it | Every copy has its origin and one flag | No table of splices, and a restored ledger cannot have lost one. It costs 9 bytes on links inside the office. In a plan it is sent only for kept users |
+| A successor repeats its predecessors' marks | Only when the upper node asks, from the run that labels each kept attempt | The site needs no new state. It costs one round of asking, 4 to 8 ms, after a crash |
+| A seal lists final marks, and frees the run's other copies | It is sent once the marks are echoed, and frees nothing | A drained run leaves no unlisted copy. Freeing by the seal was built, and deleted: it was the only way to free a copy that no entry lists |
+| A roll for each run | One for each site, which moves only while all earlier runs are settled | An unsettled earlier run is either about to settle or already paging |
+| Servers are never drained | A server that drains from its roll's start is no harm | See below |
+| The site frees third copies as servers do | It frees below a cursor, but only while no other run has used the user's numbers. Otherwise by name, as *strays* | A confirmation for each block would double the upper node's traffic to sites |
+| A census tells the servers where to look | They answer with the lowest that they hold of each run and generation | One question serves all of a site's places |
+
+## The ledger's form
+
+An entry is 64 bytes with a dense key, so an application can keep a flat array. Each call writes exactly one: a *span* of one place's numbers. A cursor is not stored. It is the end of the user's last span.
+That makes every prefix of the calls a ledger that can be started from, with no rule about which entries go together.
+
+| Option | Verdict |
+| --- | --- |
+| One entry for each user, with its cursor, ranges and digests | Not built. A spool that returns with 1,000 late blocks of one user would rewrite 1,000 digests each time |
+| One span for each user | Not built. With a user a second on each of 256 places, 65,536 entries last four minutes, and an older spool would come back as possible repeats |
+| A span runs on through users that leave | Built. A Leave says that the run had no more ACKs, so the rest of the generation is listed too. `Runs.UsersThatComeAndGoDoNotGrowTheLedger` shows no growth over 50 users |
+| A paged welcome with each place's generation | Deleted. A rebooted site gets one generation for all places, above any that was used |
+
+## Wrong guesses
+
+- **That an erased entry could stay with the application until its key was used again.** The first test of a full ledger showed otherwise. A user's early spans could come back after a restart without its end, and `deliver` would repeat. Entries are now erased at once, lowest first, behind their floor.
+- **That only the site's echo need move a roll.** A site that has lost power echoes nothing, so the documented rolling restart paged for it. Moving the roll by a census was considered. It needs each of the tail's copies shown in two domains between two restarts, which is the closing of views again.
+  A drain already proves that: the server has handed all that it held to two others. So the roll follows drains. It does so only if the upper node heard that server within 500 ms of the map's word, or a crash before the drain could hide behind it.
+  A map in a file is read five times a second, so a restart that is quicker than that can still page needlessly.
+- **That the application needs no word of a new user.** Orphans may end long after their places' new users start, so `end` no longer says whose downlink a place has. `attached` does, and needs no entry.
