@@ -1,4 +1,4 @@
-// Turns the FILE.checkpoint that receive_file kept before 0.7.0 into the log that it keeps now. A program of
+// Turns the FILE.checkpoint that receive_file kept before 0.7.0 into the log in FILE.records. A program of
 // your own imports its cursors with the same call.
 #include <ranpool/api/durable_application.h>
 
@@ -26,7 +26,7 @@ int main(int argc, char** argv) try {
   if (!file || (file.peek() != EOF && static_cast<std::int64_t>(next()) != network.epoch))
     throw ranpool::InputError(path + " is of another pool");
 
-  ranpool::DurableApplication::import(std::string(argv[2]) + ".log", network, cursors, got.saved());
+  ranpool::DurableApplication::import(std::string(argv[2]) + ".records", network, cursors, got.saved());
   std::filesystem::rename(path, path + ".imported");
   std::cerr << "import_cursors: " << cursors.size() << " cursors, and " << got.bytes
             << " bytes of the file\n";

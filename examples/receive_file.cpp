@@ -14,6 +14,7 @@ struct FileReceiver final : ranpool::Receiver {
   void restore(ranpool::Bytes saved) override {
     if (saved.size() == sizeof got) std::memcpy(&got, saved.data(), sizeof got);
     require(ftruncate(file, static_cast<off_t>(got.bytes)) == 0, "truncate");
+    replier.bytes = got.bytes;
     std::cerr << "receive_file: starting at byte " << got.bytes << '\n';
   }
   // A device that starts afresh sends the file again from its start, so any block with the next count will
@@ -27,6 +28,7 @@ struct FileReceiver final : ranpool::Receiver {
     require(pwrite(file, bytes.data(), bytes.size(), static_cast<off_t>(got.bytes)) == std::ssize(bytes),
             "write");
     got = {got.blocks + 1, got.bytes + bytes.size(), is_last ? 1U : 0U};
+    replier.bytes = got.bytes;
     if (got.bytes >= crash_at) require(std::raise(SIGKILL) == 0, "raise");
   }
   std::vector<std::uint8_t> checkpoint() override {
@@ -37,6 +39,7 @@ struct FileReceiver final : ranpool::Receiver {
   int file = -1;
   std::size_t crash_at = SIZE_MAX;
   Progress got;
+  Replier replier;
 };
 
 int main(int argc, char** argv) try {
@@ -47,7 +50,7 @@ int main(int argc, char** argv) try {
   FileReceiver receiver;
   require((receiver.file = open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644)) >= 0, path);
   if (argc == 4) receiver.crash_at = std::stoul(argv[3]);
-  ranpool::DurableApplication application(path + ".log", receiver);
+  ranpool::DurableApplication application(path + ".records", receiver, {.sender = &receiver.replier});
   ranpool::Pool(argv[1]).run_upper(0, application);
   application.finish();
   std::cerr << "receive_file: " << receiver.got.bytes << " bytes in " << receiver.got.blocks << " blocks"

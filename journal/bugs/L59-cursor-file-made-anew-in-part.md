@@ -10,6 +10,6 @@
 
 **Fix.** The disk knows each file by its device and inode, and fails one order if that has changed. After any failure the application writes the whole file. A file that has been replaced is not removed either, since it may be another disk's last copy.
 
-**Test.** `faults.cursor_file_is_lost_under_a_running_node`.
+**Test.** `faults.ledger_files_are_lost_replaced_or_cut_under_a_busy_node`.
 
 **Cost.** One `stat` for each write. Such a swap counts once in `spool_errors`.

@@ -10,6 +10,6 @@
 
 **Fix.** It remembers the most, and checks before every write. An older copy that is written over the file in place has the same size and inode, so a node that has written its file also writes all of it once a second.
 
-**Test.** `faults.cursor_file_is_cut_under_a_busy_node` and `custody.CursorFile.IsPutRightWithinASecondIfAnOlderCopyIsWrittenOverIt`.
+**Test.** `faults.ledger_files_are_lost_replaced_or_cut_under_a_busy_node` and `application.LedgerFiles.ArePutRightWithinASecondIfOlderCopiesAreWrittenOverThem`.
 
 **Cost.** One more `stat` for each write, and one whole write each air second, also while idle.

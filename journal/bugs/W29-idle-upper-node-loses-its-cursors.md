@@ -10,6 +10,6 @@
 
 **Fix.** The disk's look for lost files, ten times a second, now makes it write the whole file.
 
-**Test.** `faults.cursor_file_is_lost_under_an_idle_node`.
+**Test.** `faults.ledger_files_are_lost_under_an_idle_node`.
 
 **Cost.** None.

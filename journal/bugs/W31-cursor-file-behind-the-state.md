@@ -10,6 +10,6 @@
 
 **Fix.** A start whose cursors or record of the map are ahead of the file writes all of it at once.
 
-**Test.** `faults.cursor_file_is_lost_or_older_at_a_restart_with_no_traffic`.
+**Test.** `faults.ledger_files_are_lost_or_older_at_a_restart_with_no_traffic`.
 
 **Cost.** None.

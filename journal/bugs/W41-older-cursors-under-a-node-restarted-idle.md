@@ -10,6 +10,6 @@
 
 **Fix.** It also begins at a start that finds something saved for its very size.
 
-**Test.** `faults.older_cursor_file_is_written_over_that_of_a_node_that_restarted_idle`.
+**Test.** `faults.older_ledger_files_are_written_over_those_of_an_idle_node`.
 
 **Cost.** One whole write each air second in such a life too. As after L79, a copy that comes in the last second before a stop is not put right.

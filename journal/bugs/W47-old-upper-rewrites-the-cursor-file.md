@@ -10,7 +10,7 @@
 
 **Fix.** None: it was found too late to have one tested. L79's fix stays, since that loss was silent. Stop the old node, or give the new one a spool of its own.
 
-**Test.** `faults.replaced_upper_node_runs_on_beside_the_cursor_file_of_its_replacement`, which is marked as open.
+**Test.** `faults.replaced_upper_node_runs_on_beside_the_ledger_files_of_its_replacement`, which is marked as open.
 
 **Cost.** None.
 

@@ -5,7 +5,7 @@ import shutil
 from pathlib import Path
 
 from harness import FaultTest, Pool, run
-from harness.system import BUILD
+from harness.system import BUILD, ROOT
 
 EXAMPLES = BUILD / "examples"
 
@@ -29,14 +29,23 @@ class Examples(FaultTest):
         self.assertEqual(pool.site.status, 0)
         pool.expect("the copy is whole", lambda: copy.read_bytes() == sent.read_bytes())
 
-    def test_receivers_checkpoint_has_nothing_of_one_that_a_crash_left(self) -> None:
-        pool = self.use(Pool(one_host=True))
-        shutil.copytree(pool.site.keys, pool.folder / "node-keys", dirs_exist_ok=True)
-        left, same_file = Path("copy.checkpoint.new"), Path("first")
-        left.write_bytes(b"left over" * 100)
-        # The next checkpoint soon takes its name.
-        same_file.hardlink_to(left)
-        pool.upper.other_command = [EXAMPLES / "receive_file", pool.folder, Path("copy")]
-        pool.start(pool.upper)
-        pool.until("it runs", pool.upper.metrics)
-        self.assertNotIn(b"left over", same_file.read_bytes())
+    def test_receiver_is_started_twice_on_one_log(self) -> None:
+        pool = self.use(Pool(etcd=True, start_in_s=2))
+        old = pool.upper
+        sent, copy = ROOT / "sent", ROOT / "copy"
+        sent.write_bytes(random.Random(2).randbytes(400_000))
+        for node in pool.site, old:
+            shutil.copytree(node.keys, node.folder / "node-keys", dirs_exist_ok=True)
+            node.may_exit = True
+        run(EXAMPLES / "record_iq", pool.folder, sent, ROOT / "sent.iq")
+        pool.site.other_command = [EXAMPLES / "play_iq", pool.site.folder, ROOT / "sent.iq"]
+        old.other_command = [EXAMPLES / "receive_file", old.folder, copy]
+        pool.start()
+        pool.until("the file begins", lambda: copy.stat().st_size)
+        pool.unplug(old)
+        new = pool.replace(old)
+        shutil.copytree(new.keys, new.folder / "node-keys", dirs_exist_ok=True)
+        new.other_command = [EXAMPLES / "receive_file", new.folder, copy]
+        pool.start(new)
+        pool.expect("the first one stops", lambda: old.status == 4)
+        pool.expect("the copy is whole", lambda: copy.read_bytes() == sent.read_bytes())

@@ -21,7 +21,7 @@ ranpool run outside --out "$pool" --outside upper-0 --set traffic.file=sent --se
   --set 'events.1={at_s: 0.06, do: kill, node: site-0, for_s: 0.02}' >summary &
 run=$!
 expect 137 'starting at byte 0' $receive "$pool" received 20000
-expect 2 'was not saved with every block' $receive "$pool" forgetful
+expect 4 'ranpool pool adopt' $receive "$pool" forgetful
 expect 2 'was not started with --outside server-1' examples/own_decoder "$pool" 1 8
 expect 137 'starting at byte 1' $receive "$pool" received 60000
 $receive "$pool" received 2>log &
@@ -51,7 +51,7 @@ fi
 # State from another run is refused, and a program ends with its run even if that is killed.
 ranpool run outside --out again --outside upper-0 --set traffic.file=sent --set duration_s=60 >/dev/null &
 run=$!
-expect 2 'is from another run' $receive again received
+expect 2 'is of another pool or run' $receive again received
 $receive again fresh 2>log &
 receiver=$!
 until [[ -s fresh ]]; do kill -0 $receiver && sleep 0.05; done

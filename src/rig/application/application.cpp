@@ -102,7 +102,7 @@ void ReferenceApplication::recover() {
 void ReferenceApplication::load() {
   if (files_ && !files_->claim()) return;
   const protocol::Settings& settings = scenario_.settings;
-  std::optional<LedgerFiles::Saved> saved = files_ ? LedgerFiles::read(settings, *disk_) : std::nullopt;
+  std::optional<LedgerFiles::Saved> saved = files_ ? files_->load() : std::nullopt;
   if (head_.format == kFormat) {
     recover();
   } else {

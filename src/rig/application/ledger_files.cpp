@@ -83,7 +83,7 @@ std::optional<LedgerFiles::Saved> LedgerFiles::read(const protocol::Settings& se
     }
     refuse_another_shape(settings, head, file);
     if (latest && head.version < latest->version) continue;
-    latest = {head.version, std::vector<upper::Entry>(head.entries)};
+    latest = {head.version, file, std::vector<upper::Entry>(head.entries)};
     std::ranges::copy(bytes.subspan(sizeof head, head.entries * sizeof(upper::Entry)),
                       reinterpret_cast<std::uint8_t*>(latest->entries.data()));
   }
@@ -92,8 +92,9 @@ std::optional<LedgerFiles::Saved> LedgerFiles::read(const protocol::Settings& se
 
 LedgerFiles::LedgerFiles(const protocol::Settings& settings, Disk& disk, node::Counters& counters,
                          std::uint64_t known)
-    : settings_(settings), disk_(disk), counters_(counters), earlier_(files_on(disk)) {
-  version_.claim = std::max(known, earlier_.empty() ? 0 : claim_of(earlier_.back())) + 1;
+    : settings_(settings), disk_(disk), counters_(counters) {
+  const std::vector<Disk::FileNumber> files = files_on(disk);
+  version_.claim = std::max(known, files.empty() ? 0 : claim_of(files.back())) + 1;
 }
 
 bool LedgerFiles::claim() {
@@ -103,7 +104,16 @@ bool LedgerFiles::claim() {
   writing_ = false;
   if (disk_.state() == Disk::State::kDone) return true;
   counters_.add(node::Counter::spool_errors);
-  return false;
+  // Its name is all that counts, and a full disk has room for that.
+  return disk_.files().contains(first_file(disk_) + 2 * version_.claim);
+}
+
+std::optional<LedgerFiles::Saved> LedgerFiles::load() {
+  std::optional<Saved> saved = read(settings_, disk_);
+  earlier_ = files_on(disk_);
+  std::erase_if(earlier_, [&](Disk::FileNumber file) { return claim_of(file) >= version_.claim; });
+  std::ranges::partition(earlier_, [&](Disk::FileNumber file) { return saved && file == saved->file; });
+  return saved;
 }
 
 LedgerFiles::Version LedgerFiles::write(std::span<const upper::Entry> entries) {
@@ -116,7 +126,7 @@ LedgerFiles::Version LedgerFiles::write(std::span<const upper::Entry> entries) {
   head.check = check_of(file, head);
   std::memcpy(file.data(), &head, sizeof head);
   std::optional<Disk::FileNumber> remove;
-  if (version_.serial > 0 && !earlier_.empty()) {
+  if (earlier_.size() > (version_.serial > 0 ? 0U : 1U)) {
     remove = earlier_.back();
     earlier_.pop_back();
   }

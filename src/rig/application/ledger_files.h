@@ -25,6 +25,7 @@ class LedgerFiles {
   };
   struct Saved {
     Version version;
+    node::Disk::FileNumber file = 0;
     std::vector<upper::Entry> entries;
   };
 
@@ -39,8 +40,10 @@ class LedgerFiles {
   LedgerFiles& operator=(const LedgerFiles&) = delete;
   ~LedgerFiles() { disk_.wait(); }
 
-  /// Blocks. False if the disk has failed to take it.
+  /// These two block. False if the disk has failed to take it.
   bool claim();
+  /// As `read`, once it has claimed.
+  std::optional<Saved> load();
   /// Only when it is not busy. Returns the version that it will be.
   Version write(std::span<const upper::Entry> entries);
   /// Of the last write. A failure is counted, and told once. Throws ReplacedError if there is a later
@@ -61,8 +64,10 @@ class LedgerFiles {
   const protocol::Settings& settings_;
   node::Disk& disk_;
   node::Counters& counters_;
-  Version version_;                              ///< of the next write
-  std::vector<node::Disk::FileNumber> earlier_;  ///< claimants' files, which go once one of its own is whole
+  Version version_;  ///< of the next write
+  /// Claimants' files. The first was loaded, and stays until one of its own is whole. The others make room
+  /// for that.
+  std::vector<node::Disk::FileNumber> earlier_;
   std::vector<Page> pages_;
   bool writing_ = false;
   int writes_owed_ = 2;

@@ -1,5 +1,7 @@
 #include "rig/check/resumptions.h"
 
+#include <algorithm>
+
 #include "history/format.h"
 
 namespace ranpool::rig {
@@ -11,40 +13,48 @@ Resumptions::Resumptions(const protocol::Settings& settings, const history::Stre
     if constexpr (std::is_same_v<Event, history::Noted>) {
       if (!event.is_found) return;
       Site& site = sites_[event.site];
-      site.now.calls.resize(settings_.carriers_per_site);
+      site.standing = site.now = Calls(settings.carriers_per_site);
       site.found[event.ledger];
+      site.counts.push_back(false);
+    } else if constexpr (requires { event.ledger; }) {
+      const auto site = sites_.find(settings.site_of_user(event.user));
+      if (event.ledger != 0 && site != sites_.end()) site->second.counts.back() = true;
     }
   });
+  for (auto& [number, site] : sites_) site.counts.back() = true;
 }
 
 void Resumptions::call(CarrierId carrier, history::LedgerDigest ledger) {
-  const auto site = sites_.find(static_cast<int>(carrier) / settings_.carriers_per_site);
+  const auto site = sites_.find(settings_.site_of_carrier(carrier));
   if (ledger == 0 || site == sites_.end()) return;
-  ++site->second.now.calls[carrier % settings_.carriers_per_site];
+  const std::size_t index = carrier % settings_.carriers_per_site;
+  site->second.now[index] = ++site->second.standing[index];
   note(site->first, ledger);
 }
 
 void Resumptions::note(int site, history::LedgerDigest ledger) {
   const auto known = sites_.find(site);
   if (known == sites_.end()) return;
-  auto& [now, found] = known->second;
-  ++now.changes;
-  if (const auto moment = found.find(ledger); moment != found.end()) moment->second = now;
+  const auto moment = known->second.found.find(ledger);
+  if (moment != known->second.found.end()) moment->second = known->second.now;
 }
 
 Resumption Resumptions::resume(int site, history::LedgerDigest ledger) {
-  auto& [now, found] = sites_.at(site);
-  const Moment& moment = found.at(ledger);
-  if (moment.calls.empty()) {
-    note(site, ledger);
+  auto& [standing, now, found, counts] = sites_.at(site);
+  const bool does_count = counts.front();
+  counts.pop_front();
+  Calls& moment = found.at(ledger);
+  if (moment.empty()) {
+    moment = now = standing;
     return {};
   }
-  Resumption resumption{moment.calls, now.calls};
-  for (std::size_t index = 0; index < now.calls.size(); ++index)
-    resumption.undone[index] -= moment.calls[index];
   now = moment;
-  for (auto& [digest, other] : found) {
-    if (other.changes > now.changes) other = {};
+  const Calls before = standing;
+  if (does_count) standing = now;
+  Resumption resumption{standing, before};
+  for (std::size_t index = 0; index < before.size(); ++index) resumption.undone[index] -= standing[index];
+  for (auto& [digest, calls] : found) {
+    if (!std::ranges::equal(calls, standing, std::less_equal())) calls.clear();
   }
   return resumption;
 }

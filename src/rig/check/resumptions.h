@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <vector>
@@ -41,13 +42,14 @@ class Resumptions {
   void note(int site, history::LedgerDigest ledger);
   Resumption resume(int site, history::LedgerDigest ledger);
 
-  struct Moment {
-    std::size_t changes = 0;
-    std::vector<std::size_t> calls;
-  };
+  using Calls = std::vector<std::size_t>;  ///< by carrier
   struct Site {
-    Moment now;
-    std::map<history::LedgerDigest, Moment> found;  ///< by some life. `calls` is empty until it has been so
+    Calls standing;
+    Calls now;                                     ///< that the present life's ledger has
+    std::map<history::LedgerDigest, Calls> found;  ///< by some life. Empty until the ledger has been so
+    /// For each life that is yet to come. One that made no call, as when it was given the wrong storage and
+    /// was refused, takes nothing back unless it is the last.
+    std::deque<bool> counts;
   };
 
   const protocol::Settings& settings_;

@@ -270,6 +270,17 @@ TEST_F(LateBlocks, WhatAStartDoesNotFindIsOwedAgainAndWhatItFindsIsNot) {
   EXPECT_THAT(found(), Contains("one_outcome: delivered twice"));
 }
 
+TEST_F(LateBlocks, AStartOnTheWrongStorageThatMadeNoCallTakesNothingBack) {
+  restart_with(1);
+  take(1);
+  restart_with(1);
+  EXPECT_THAT(found(), Contains(kSilent).Times(2));
+  upper().record(history::Noted{1, millis(60), false, 2});
+  restart_with(ledger);
+  take(2);
+  EXPECT_THAT(found(), IsEmpty());
+}
+
 TEST_F(LateBlocks, ALedgerThatTheHistoryLacksSkipsNothing) {
   restart_with(7);
   take(2);
