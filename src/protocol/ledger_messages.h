@@ -87,13 +87,17 @@ struct Mark {
   constexpr auto fields() { return std::tie(block); }
 };
 
-/// Site: the Mark of a user that the run has kept from an earlier one.
+/// Site: the Mark of a user that the run has kept from an earlier one, or whose mark has passed blocks
+/// that were given up.
 struct Splice {
   static constexpr std::uint8_t kType = 136;
   BlockId block;
   RunId origin = 0;  ///< the run in which the user attached
   Seq next = 0;      ///< the first number that no earlier run had begun. It never changes within a run
-  constexpr auto fields() { return std::tie(block, origin, next); }
+  /// The end of the last such blocks. The mark vouches for nothing below it, since a ledger that was restored
+  /// does not know which had no ACK.
+  Seq passed = 0;
+  constexpr auto fields() { return std::tie(block, origin, next, passed); }
 };
 
 /// Site: a mark that is the user's last. The run has no ACK from `seq` on, and will take none. For a user of

@@ -187,7 +187,12 @@ void Custody::begin_next_run() {
 
 bool Custody::on_recorded(const Recorded& recorded) {
   if (run_.phase() == Run::Phase::kFresh && !run_.is_recorded()) {
-    if (recorded.first < run_.least_generation() || !can_end(first_seq(recorded.first))) return false;
+    if (!can_end(first_seq(recorded.first))) return false;
+    // The MAC has released a user since the run asked, and the upper node answers each run only one way.
+    if (recorded.first < run_.least_generation()) {
+      begin_next_run();
+      return true;
+    }
     for (const UserId user : users()) {
       const BlockId first{user, first_seq(recorded.first)};
       // A new MAC has the first generation already.

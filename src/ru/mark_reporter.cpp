@@ -115,6 +115,7 @@ bool MarkReporter::on_safe(const protocol::BlockId& said) {
   release(safe, safe.seq);
   if (const Seq passed = mac_.on_safe(safe.user, safe.seq); passed > 0) {
     context_.count(node::Counter::mac_gave_up, static_cast<std::int64_t>(passed));
+    run_.on_passed(safe);
     on_mark_moved(safe.user);
   }
   answered_ += safe.seq > user.safe && std::exchange(user.swept, false) ? 1 : 0;
@@ -193,7 +194,7 @@ void MarkReporter::report_marks() {
   std::erase_if(unechoed_, [&](UserId id) {
     User& user = users_[id - first_user_];
     if (!std::exchange(user.due, false)) return false;
-    if (const protocol::Splice splice = run_.splice(id); splice.origin == run_.id()) {
+    if (const protocol::Splice splice = run_.splice(id); splice.origin == run_.id() && splice.passed == 0) {
       outbox_.add(protocol::Mark{splice.block});
     } else {
       outbox_.add(splice);

@@ -49,7 +49,8 @@ Generation Run::least_generation() const {
 }
 
 protocol::Splice Run::splice(UserId user) const {
-  return {{user, mac_.mark(user)}, users_[user - first_user_].origin, users_[user - first_user_].next};
+  const auto& [origin, next, passed] = users_[user - first_user_];
+  return {{user, mac_.mark(user)}, origin, next, passed};
 }
 
 void Run::attach(const protocol::BlockId& first) {

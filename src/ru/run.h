@@ -33,6 +33,8 @@ class Run {
     return {user.origin, block.seq < user.next};
   }
 
+  /// The mark has passed blocks that were given up, up to this one.
+  void on_passed(const protocol::BlockId& end) { users_[end.user - first_user_].passed = end.seq; }
   /// Just before the MAC takes a new user, whose blocks start with this one.
   void attach(const protocol::BlockId& first);
   /// A fresh run has attached all of its users by now.
@@ -45,7 +47,8 @@ class Run {
  private:
   struct User {
     RunId origin = 0;
-    Seq next = 0;  ///< as in Splice
+    Seq next = 0;    ///< as in Splice
+    Seq passed = 0;  ///< the same
   };
 
   void begin();

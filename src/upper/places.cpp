@@ -172,17 +172,18 @@ Stream* Places::claim(const protocol::Splice& mark) {
 Stream* Places::take_mark(const protocol::Splice& mark, Seq until) {
   const auto& [user, seq] = mark.block;
   const Name name{user, generation_of(seq)};
+  const Seq vouched_from = std::clamp(mark.passed, first_seq(name.second), seq);
   Stream* stream = claim(mark);
   if (stream == nullptr) {
     // It still vouches for its own blocks of a user that it has lost.
     if (Stream* lost = find(name); lost != nullptr && lost->origin().value_or(mark.origin) == mark.origin)
-      lost->on_mark(present(), first_seq(name.second), seq);
+      lost->on_mark(present(), vouched_from, seq);
     tidy(name);
     return nullptr;
   }
   Place& its = place(user);
   its.claim->mark = std::max(its.claim->mark, until);
-  stream->on_mark(present(), first_seq(name.second), seq);
+  stream->on_mark(present(), vouched_from, seq);
   if (stream->safe() >= seq) owe(user);
   if (stream->cursor() < stream->mark() && !std::exchange(its.is_lagging, true)) lagging_.push_back({user});
   tidy(name);

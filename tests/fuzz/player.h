@@ -105,8 +105,11 @@ class Player {
       for (const auto& [block] : packet.entries<protocol::Receipt>()) elsewhere_.insert(key_of(block));
     }
     for (const auto& [run] : packet.entries<protocol::RunContext>()) note_report(packet, run);
+    // No run sends a block before it is recorded, so such a one is an earlier run's.
     for (const auto& release : packet.entries<protocol::Release>())
-      note_name(release.block, release.origin.run);
+      note_name(release.block, recorded_.contains(stage_.settings.site_of_user(release.block.user))
+                                   ? release.origin.run
+                                   : ~release.block.run);
     node_->on_datagram({*envelope, packet.messages(), now_}, now_);
   }
 
@@ -130,6 +133,7 @@ class Player {
     require(packet.bytes.size() + node::kTagBytes <= limit, "sent a datagram that is too long");
     require(fronthaul::for_each_message(packet.messages(), [](auto... /*message*/) { return true; }),
             "sent a malformed datagram");
+    if (packet.has(protocol::Recorded::kType)) recorded_.insert(packet.envelope.to.index());
     for (const protocol::Verdict& verdict : packet.entries<protocol::Verdict>()) {
       if (!verdict.ack) continue;
       const protocol::CopyId& block = verdict.block;
@@ -214,6 +218,7 @@ class Player {
   std::set<CopyKey> elsewhere_;
   std::set<std::pair<UserId, Seq>> leaves_;
   std::map<int, std::set<RunId>> runs_;  ///< by site
+  std::set<int> recorded_;
   std::set<UserId> turned_over_;
   std::set<UserId> gone_;
   std::map<std::pair<RunId, User>, Seq> marks_;

@@ -72,7 +72,11 @@ TEST(Outbox, SplitsEntriesOverDatagramsAndRepeatsTheirSlot) {
 
 class EachNode : public testing::TestWithParam<NodeId> {
  protected:
-  void SetUp() override { stage.start(GetParam()); }
+  // An upper node reads nothing until it has taken its turn.
+  void SetUp() override {
+    stage.start(GetParam());
+    stage.run_for(millis(3));
+  }
   void send(const Settings& settings, NodeId from) {
     const auto write = [](Outbox& outbox) { outbox.add(Hello{}); };
     stage.deliver(fake::compose(settings, {from}, GetParam(), stage.now(), write).at(0), GetParam());

@@ -129,7 +129,7 @@ TEST_F(Serving, AfterACrashItServesAtOnceOnItsRollAndSplicesItsUsers) {
   EXPECT_EQ(attempt(2), End::kAcked);
   EXPECT_THAT(stage.sent<Origin>(), ElementsAre(Origin{kRun, true}, Origin{kRun, true}, Origin{kRun, false}));
   EXPECT_THAT(stage.sent<Mark>(), IsEmpty());
-  EXPECT_THAT(next<Splice>(), Contains(FieldsAre(BlockId{kUser, 3}, kRun, 2)));
+  EXPECT_THAT(next<Splice>(), Contains(FieldsAre(BlockId{kUser, 3}, kRun, 2, 0)));
 }
 
 TEST_F(Serving, AUserKeepsItsOriginThroughAChainOfCrashes) {
@@ -139,8 +139,9 @@ TEST_F(Serving, AUserKeepsItsOriginThroughAChainOfCrashes) {
   EXPECT_THAT(next<Mark>(), Contains(Field(&Mark::block, BlockId{kUser, first_seq(1)})));
   restart();
   restart();
-  EXPECT_THAT(next<Splice>(), AllOf(Contains(FieldsAre(BlockId{0, 0}, kRun, 0)),
-                                    Contains(FieldsAre(BlockId{kUser, first_seq(1)}, second, first_seq(1)))));
+  EXPECT_THAT(next<Splice>(),
+              AllOf(Contains(FieldsAre(BlockId{0, 0}, kRun, 0, 0)),
+                    Contains(FieldsAre(BlockId{kUser, first_seq(1)}, second, first_seq(1), 0))));
 }
 
 TEST_F(Serving, WantedBlocksAreVouchedForAndRecalledUnderTheRunThatSentThemLast) {

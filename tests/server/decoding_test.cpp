@@ -128,9 +128,12 @@ TEST_F(RealDecoding, ATransmissionThatThePartnerHasFromAnEarlierRoundIsNotCombin
 
 TEST_F(RealDecoding, TheDownlinkIsTheEncodersOutputWhicheverServerSendsIt) {
   stage.start(kUpper);
+  // A site airs nothing until its run is in the ledger.
+  constexpr Slot kFirst = 10;
   std::vector<fake::Cell::Aired> expected;
-  for (Slot slot = 0; slot < 30; ++slot) {
-    const upper::DownlinkBlock block = stage.application.add(1, slot, 5, 3, 9 * (slot + 1), slot % 28);
+  for (int index = 0; index < 30; ++index) {
+    const Slot slot = kFirst + index;
+    const upper::DownlinkBlock block = stage.application.add(1, slot, 5, 3, 9 * (index + 1), index % 28);
     fake::Block symbols(phy::downlink_bytes(block.prbs, phy::shape(block.prbs, block.mcs).qm));
     fake::Block padded(block.bytes.begin(), block.bytes.end());
     padded.resize(padded.size() + phy::kReadPadding);
@@ -138,13 +141,13 @@ TEST_F(RealDecoding, TheDownlinkIsTheEncodersOutputWhicheverServerSendsIt) {
                               Bytes(padded).first(block.bytes.size()), symbols);
     expected.push_back({1, slot, symbols});
   }
-  stage.run_until(slot_start(8) + micros(130));
+  stage.run_until(slot_start(kFirst + 8) + micros(130));
   EXPECT_EQ(stage.counter(kStandby, node::Counter::hedged_downlink), 0);
   stage.kill(kOwner);
-  stage.run_until(slot_start(31));
+  stage.run_until(slot_start(kFirst + 31));
   EXPECT_GT(stage.counter(kStandby, node::Counter::hedged_downlink), 0);
   for (const fake::Cell::Aired& aired : cell.aired)
-    EXPECT_TRUE(aired == expected.at(aired.slot)) << aired.slot;
+    EXPECT_TRUE(aired == expected.at(aired.slot - kFirst)) << aired.slot;
   // The owner was the dealer too, and took one slot's spare link bytes with it.
   EXPECT_GE(cell.aired.size(), expected.size() - 1);
 }

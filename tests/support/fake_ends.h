@@ -81,8 +81,9 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
   std::span<const ru::PlannedBlock> plan(Slot slot) override {
     if (before_plan) before_plan(slot);
     planned += plans_[slot].size();
-    for (const ru::PlannedBlock& block : plans_[slot])
-      begun[block.allocation.user] = std::max(begun[block.allocation.user], block.seq + 1);
+    for (const ru::PlannedBlock& block : plans_[slot]) {
+      if (!is_barred) begun[block.allocation.user] = std::max(begun[block.allocation.user], block.seq + 1);
+    }
     return plans_[slot];
   }
   void on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) override {

@@ -126,6 +126,15 @@ void add(Coverage& coverage, const RunFacts& facts, const Json& json) {
        .blocks_named_lost = json.at("uplink").at("lost")});
 }
 
+/// A history that the checker refuses is this schedule's failure, and no bad input of the user's.
+Report check(const sim::Simulator& simulator, const RunFacts& facts) {
+  try {
+    return check_run(simulator.scenario(), facts, simulator.streams(), 1);
+  } catch (const InputError& error) {
+    throw std::runtime_error(error.what());
+  }
+}
+
 std::optional<Failure> play(const Scenario& scenario, Coverage& coverage) {
   sim::Simulator simulator(scenario);
   const std::string unserved = play_probe(simulator);
@@ -133,7 +142,7 @@ std::optional<Failure> play(const Scenario& scenario, Coverage& coverage) {
   const sim::MapHistory maps = simulator.map_history();
   const Played played{scenario, facts.faults, maps};
   facts.returned_spools = returned_spools(played);
-  const Report report = check_run(simulator.scenario(), facts, simulator.streams(), 1);
+  const Report report = check(simulator, facts);
   add(coverage, facts, report.json);
   const auto failure = [&](Kind kind, const std::string& headline) {
     return Failure{kind, headline, report.summary(), scenario};
