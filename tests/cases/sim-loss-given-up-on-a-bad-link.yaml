@@ -1,7 +1,7 @@
 # Every failure is final, while the links lose, repeat and replay what names the gaps. Lost ACKs leave copies of given-up blocks on servers.
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: uplink.delivered == uplink.acked
-# expect: uplink.lost == 0 and counters.lost_blocks == 0 and counters.users_cut_short == 0
+# expect: uplink.lost == 0 and counters.lost_blocks == 0 and users.unsettled == 0
 # expect: counters.mac_gave_up > 1000
 # expect: stuck_users.count == 0 and drained
 # expect: counters.gaps == 0 and uplink.in_doubt == 0

@@ -1,7 +1,7 @@
 # A MAC gives a block up after two failures, in a fade. Sites and the upper node crash while gaps are unnamed, unsynced or unheard.
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: uplink.delivered == uplink.acked
-# expect: uplink.lost == 0 and counters.lost_blocks == 0 and counters.users_cut_short == 0
+# expect: uplink.lost == 0 and counters.lost_blocks == 0 and users.unsettled == 0
 # expect: counters.mac_gave_up > 1000
 # expect: stuck_users.count == 0 and drained
 # expect: counters.gaps < 200

@@ -4,7 +4,7 @@
 # expect: loss.blocks == 0
 # expect: stuck_users.count == 0
 # expect: counters.map_changes_refused == 0
-# expect: counters.users_cut_short == 0
+# expect: users.unsettled == 0
 duration_s: 1.4
 sites: 1
 pool: {servers: 4, cores_per_server: 1}

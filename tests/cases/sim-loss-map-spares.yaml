@@ -2,7 +2,7 @@
 # expect: promises.one_outcome and promises.two_copies and promises.in_order and promises.downlink
 # expect: loss.blocks == 0
 # expect: stuck_users.count == 0
-# expect: counters.users_cut_short == 0
+# expect: users.unsettled == 0
 duration_s: 1.4
 sites: 1
 pool: {servers: 4, cores_per_server: 1}

@@ -129,9 +129,9 @@ TEST(Removal, DoesNotWaitForServersThatWereRemovedLongBefore) {
   });
   simulator.at(millis(100), [&] { simulator.kill(kSite); });
   simulator.at(millis(110), [&] { set_removed(simulator, kSite, true); });
-  simulator.run_until(millis(1500));
-  EXPECT_EQ(simulator.counter(kUpper, Counter::runs_in_doubt), 0);
-  EXPECT_EQ(expect_kept(simulator).json["users"]["ended"], kPlacesOfASite);
+  const Report report = expect_kept(simulator);
+  EXPECT_EQ(report.json["users"]["ended"], kPlacesOfASite);
+  EXPECT_EQ(report.json["users"]["unsettled"], 0);
 }
 
 TEST(Removal, ADeadSiteThatIsNotRemovedKeepsItsUsers) {

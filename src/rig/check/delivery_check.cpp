@@ -248,6 +248,7 @@ void DeliveryCheck::on_end(BlockId id, User& user, const history::Ending& ending
     ledger_.report(Rule::kInOrder, t, id, "its user ended without its site's word");
   if (const Nanos until = std::exchange(user.unrecorded_until, kLongAgo); until != kLongAgo)
     skip_unrecorded(user, user.blocks.size(), until);
+  findings_.users_unsettled += ending.is_unsettled ? 1 : 0;
   if (ending.is_unsettled) name_as_lost(user, user.cursor, user.blocks.size(), t);
   user.ended = t;
 }

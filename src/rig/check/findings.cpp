@@ -74,6 +74,7 @@ void Findings::merge(const Findings& other) {
   copies_unverified += other.copies_unverified;
   undecided.insert(other.undecided.begin(), other.undecided.end());
   users_ended += other.users_ended;
+  users_unsettled += other.users_unsettled;
   users_given_up += other.users_given_up;
   in_doubt += other.in_doubt;
   blocks_recovered += other.blocks_recovered;

@@ -193,6 +193,7 @@ struct Findings {
   /// Sites and upper nodes whose unrecorded last moments decide whether a promise held.
   std::set<NodeId> undecided;
   std::uint64_t users_ended = 0;
+  std::uint64_t users_unsettled = 0;  ///< ends that could not rule out a loss
   std::uint64_t users_given_up = 0;
   std::uint64_t in_doubt = 0;
   std::uint64_t delivered_without_ack = 0;  ///< of those

@@ -464,6 +464,7 @@ Report judge(const RunContext& run, const Findings& findings) {
       {"users",
        {{"places", run.settings.users()},
         {"ended", findings.users_ended},
+        {"unsettled", findings.users_unsettled},
         {"given_up", findings.users_given_up},
         {"delivered_in_doubt", findings.delivered_without_ack},
         {"dropped_with_orphans", findings.loss.of_orphans}}},
