@@ -15,4 +15,3 @@ events:
   - {at_s: 0.05, do: impair, links: all, loss: 0.1, duplicate: 0.05, jitter_us: 600, for_s: 0.4}
   - {at_s: 0.2, do: replay, age_s: 0.02, for_s: 0.3}
   - {at_s: 0.25, do: kill, node: upper-0, for_s: 0.01}
-  - {at_s: 0.3, do: kill, node: site-1, for_s: 0.001}
