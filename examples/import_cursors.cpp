@@ -1,5 +1,6 @@
 // Turns the FILE.checkpoint that receive_file kept before 0.7.0 into the log in FILE.records. A program of
 // your own imports its cursors with the same call.
+#include <endian.h>
 #include <ranpool/api/durable_application.h>
 
 #include <fstream>
@@ -23,7 +24,7 @@ int main(int argc, char** argv) try {
   std::vector<ranpool::upper::StoredCursor> cursors(network.users());
   for (ranpool::UserId user = 0; user < cursors.size(); ++user) cursors[user] = {user, next()};
   // The pool's own record followed, and began with its epoch. Before 0.4.0 there was none.
-  if (!file || (file.peek() != EOF && static_cast<std::int64_t>(next()) != network.epoch))
+  if (!file || (file.peek() != EOF && static_cast<std::int64_t>(be64toh(next())) != network.epoch))
     throw ranpool::InputError(path + " is of another pool");
 
   ranpool::DurableApplication::import(std::string(argv[2]) + ".records", network, cursors, got.saved());

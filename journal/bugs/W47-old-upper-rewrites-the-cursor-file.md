@@ -1,6 +1,6 @@
 # W47: a replaced `ranpool upper` that runs on overwrites its replacement's cursors
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tried the fixes of L79 and W41, on real processes. They caused it.
 
@@ -8,10 +8,10 @@
 
 **Cause.** `ranpool upper` writes its whole cursor file each second, from its own memory.
 
-**Fix.** None: it was found too late to have one tested. L79's fix stays, since that loss was silent. Stop the old node, or give the new one a spool of its own.
+**Fix.** Each start claims the ledgers with files of its own, under a higher number. An earlier process can only write its own files, finds the later claim after its next write, and exits with 4. See [the durable application](../durable-application.md).
 
-**Test.** `faults.replaced_upper_node_runs_on_beside_the_ledger_files_of_its_replacement`, which is marked as open.
+**Test.** `faults.replaced_upper_node_runs_on_beside_the_ledger_files_of_its_replacement`.
 
-**Cost.** None.
+**Cost.** One listing of the folder for each sync.
 
 **Tried.** On paper: to read the file first, and write it only where it is behind.

@@ -5,47 +5,63 @@ import shutil
 from pathlib import Path
 
 from harness import FaultTest, Pool, run
-from harness.system import BUILD, ROOT
+from harness.system import BUILD
 
 EXAMPLES = BUILD / "examples"
+RELEASED = Path(__file__).resolve().parent.parent / "released"
+SENT, COPY, LOG = Path("sent"), Path("copy"), Path("copy.records")
 
 
 class Examples(FaultTest):
-    def test_receiver_is_away_for_longer_than_the_recording_lasts(self) -> None:
+    def begin_to_copy(self) -> Pool:
         pool = self.use(Pool(one_host=True, start_in_s=2))
         shutil.copytree(pool.site.keys, pool.folder / "node-keys", dirs_exist_ok=True)
-        sent, copy = Path("sent"), Path("copy")
-        sent.write_bytes(random.Random(1).randbytes(200_000))
-        run(EXAMPLES / "record_iq", pool.folder, sent, "sent.iq")
+        SENT.write_bytes(random.Random(1).randbytes(200_000))
+        run(EXAMPLES / "record_iq", pool.folder, SENT, "sent.iq")
         pool.site.other_command = [EXAMPLES / "play_iq", pool.folder, "sent.iq"]
         pool.site.may_exit = True
-        pool.upper.other_command = [EXAMPLES / "receive_file", pool.folder, copy]
+        pool.upper.other_command = [EXAMPLES / "receive_file", pool.folder, COPY]
         pool.start()
-        pool.until("the file begins", lambda: copy.stat().st_size)
+        pool.until("the file begins", lambda: COPY.stat().st_size)
+        return pool
+
+    def expect_whole_copy(self, pool: Pool) -> None:
+        pool.expect("play_iq ends", lambda: not pool.site.is_running)
+        self.assertEqual(pool.site.status, 0)
+        pool.expect("the copy is whole", lambda: COPY.read_bytes() == SENT.read_bytes())
+
+    def test_receiver_is_away_for_longer_than_the_recording_lasts(self) -> None:
+        pool = self.begin_to_copy()
         pool.kill(pool.upper)
         pool.allow(0.6, lambda: not pool.site.is_running)
         pool.start(pool.upper)
-        pool.expect("play_iq ends", lambda: not pool.site.is_running)
-        self.assertEqual(pool.site.status, 0)
-        pool.expect("the copy is whole", lambda: copy.read_bytes() == sent.read_bytes())
+        self.expect_whole_copy(pool)
 
-    def test_receiver_is_started_twice_on_one_log(self) -> None:
-        pool = self.use(Pool(etcd=True, start_in_s=2))
-        old = pool.upper
-        sent, copy = ROOT / "sent", ROOT / "copy"
-        sent.write_bytes(random.Random(2).randbytes(400_000))
-        for node in pool.site, old:
-            shutil.copytree(node.keys, node.folder / "node-keys", dirs_exist_ok=True)
-            node.may_exit = True
-        run(EXAMPLES / "record_iq", pool.folder, sent, ROOT / "sent.iq")
-        pool.site.other_command = [EXAMPLES / "play_iq", pool.site.folder, ROOT / "sent.iq"]
-        old.other_command = [EXAMPLES / "receive_file", old.folder, copy]
-        pool.start()
-        pool.until("the file begins", lambda: copy.stat().st_size)
-        pool.unplug(old)
-        new = pool.replace(old)
-        shutil.copytree(new.keys, new.folder / "node-keys", dirs_exist_ok=True)
-        new.other_command = [EXAMPLES / "receive_file", new.folder, copy]
-        pool.start(new)
-        pool.expect("the first one stops", lambda: old.status == 4)
-        pool.expect("the copy is whole", lambda: copy.read_bytes() == sent.read_bytes())
+    def test_receivers_log_is_taken_away_under_it_and_put_back(self) -> None:
+        pool = self.begin_to_copy()
+        pool.upper.may_exit = True
+        LOG.rename("away")
+        pool.expect("it stops", lambda: not pool.upper.is_running)
+        self.assertEqual(pool.upper.reap(), 4)
+        Path("away").rename(LOG)
+        pool.start(pool.upper)
+        self.expect_whole_copy(pool)
+
+    def test_receivers_checkpoint_of_release_060_is_imported_once(self) -> None:
+        pool = self.use(Pool(one_host=True))
+        shutil.copytree(pool.site.keys, pool.folder / "node-keys", dirs_exist_ok=True)
+        saved = (RELEASED / "0.6.0" / "receive_file.checkpoint").read_bytes()
+        Path("copy.checkpoint").write_bytes(saved)
+        COPY.write_bytes(bytes(int.from_bytes(saved[8:16], "little")))
+        receive, convert = ([EXAMPLES / name, pool.folder, COPY] for name in ("receive_file", "import_cursors"))
+        self.assertIn("run import_cursors", run(*receive, check=False).output)
+        self.assertIn("of another pool", run(*convert, check=False).output)
+
+        # It has 24 bytes, a cursor for each of the 4 places, and the epoch.
+        Path("copy.checkpoint").write_bytes(saved[:56] + (pool.epoch_s * 10**9).to_bytes(8, "big") + saved[64:])
+        run(*convert)
+        self.assertEqual(run(*convert, check=False).status, 2)
+        pool.upper.other_command = [*receive]
+        pool.start(pool.upper)
+        pool.expect("it takes its turn", lambda: not pool.upper.metric("awaits_turn"))
+        self.assertIn(f"starting at byte {int.from_bytes(saved[8:16], 'little')}\n", pool.upper.log())
