@@ -1,22 +1,57 @@
-"""An application that has no room for orphans, or comes back with other cursors than it left."""
+"""An application that comes back with an old ledger, an empty one, or other cursors than it left."""
 
+import math
 import re
+import shutil
 from collections.abc import Callable
 
-from harness import FaultTest, Pool, first_seq, generation_of, now, open_bug
+from harness import FaultTest, Pool, edit, first_seq, generation_of, now
+from harness.judge import synced_and_later_calls
 
 PLACES = 4
+REFUSED = 2
+# As in upper/lines.h: a span's first byte, and where its `next` is, in hexadecimal digits.
+SPAN, NEXT = "04", slice(60, 76)
 
 
 def lengthened(own: str, by: int = 5000) -> str:
-    return re.sub(r"(?m)^(cursor \d+) (\d+)$", lambda line: f"{line[1]} {int(line[2]) + by}", own)
+    def lengthen(entry: re.Match[str]) -> str:
+        value = entry[2]
+        return f"{entry[1]} {value[: NEXT.start]}{int(value[NEXT], 16) + by:016x}{value[NEXT.stop :]}"
+
+    return re.sub(rf"(?m)^(entry \d+ \d+) ({SPAN}\w+)$", lengthen, own)
+
+
+def as_cursors(pool: Pool, by: int) -> str:
+    """The storage of a release that kept cursors, with each one too high by so much."""
+    calls = int(re.findall(r"calls (\d+)", pool.upper.ledgers.read_text())[0])
+    synced = synced_and_later_calls(pool.upper.storage_records())[:calls]
+    cursors = {call.place: call.seq + 1 + by for call in synced}
+    return f"calls {calls}\n" + "".join(f"cursor {place} {seq}\n" for place, seq in cursors.items())
+
+
+def spool_blocks(pool: Pool) -> float:
+    """Returns a time from which all that is acknowledged is on two spools."""
+    pool.power_off(pool.upper)
+    since = now()
+    pool.leave_blocks_waiting()
+    return since
+
+
+def restart_site(pool: Pool) -> None:
+    pool.kill(pool.site)
+
+
+def reboot_site(pool: Pool) -> None:
+    pool.until_spooled()
+    pool.power_off(pool.site)
+    pool.site.turn(load=0.3)
 
 
 class ApplicationCursors(FaultTest):
     def test_site_is_not_taken_for_new_while_its_holders_are_silent(self) -> None:
         pool = self.use(Pool(servers=4, start_in_s=3))
         others, holders = pool.servers[:2], pool.servers[2:]
-        pool.upper.turn(most_aside=0)
         heal = pool.cut([pool.site], others)
         pool.start()
         pool.serve()
@@ -35,14 +70,13 @@ class ApplicationCursors(FaultTest):
         pool.resume(*holders)
         pool.expect_service()
         # The application has itself lost what it had synced.
-        ledger = pool.settle()
-        self.assertEqual(ledger.breaches(named_loss_from=0), [])
-        self.assertEqual([ack for ack in ledger.missing() if ack.time > unsynced_from], [])
+        pool.expect("what it had not comes", lambda: all(a.time < unsynced_from for a in pool.ledger().missing()))
+        pool.judge(named_loss_from=0)
 
     def restore_backup_after_users_left(self, rounds: int) -> None:
         pool = self.serving(Pool())
         pool.until_synced()
-        backup = pool.upper.cursors.read_bytes()
+        backup = pool.upper.ledgers.read_bytes()
         for _ in range(rounds):
             pool.site.turn(load=0.3, leave=0)
             pool.serve()
@@ -52,9 +86,8 @@ class ApplicationCursors(FaultTest):
             pool.until("the users leave", lambda: pool.site.count("ue_ended", since=since) >= PLACES)  # noqa: B023
         pool.quiet()
         pool.until_synced()
-        pool.stop(pool.upper)
-        pool.upper.cursors.write_bytes(backup)
-        pool.start()
+        self.restore(pool, backup)
+        pool.start_adopting()
         pool.judge(named_loss_from=0)
 
     def test_backup_is_restored_after_its_users_left(self) -> None:
@@ -66,12 +99,12 @@ class ApplicationCursors(FaultTest):
     def restore(self, pool: Pool, backup: bytes) -> None:
         if pool.upper.is_running:
             pool.stop(pool.upper)
-        pool.upper.cursors.write_bytes(backup)
+        pool.upper.ledgers.write_bytes(backup)
 
     def restore_after_a_rolling_restart(self, upper_restarts: bool) -> None:
         pool = self.serving(Pool())
         pool.until_synced()
-        backup = pool.upper.cursors.read_bytes()
+        backup = pool.upper.ledgers.read_bytes()
         pool.serve(200)
         pool.quiet()
         pool.until("all is safe", lambda: not pool.site.metric("unsafe_users"))
@@ -89,6 +122,7 @@ class ApplicationCursors(FaultTest):
             pool.allow(0.1)
         self.restore(pool, backup)
         pool.site.turn(load=0.3)
+        pool.start_adopting()
         pool.start()
         pool.expect_service()
         pool.judge(named_loss_from=0)
@@ -99,65 +133,68 @@ class ApplicationCursors(FaultTest):
     def test_backup_is_restored_after_a_rolling_restart_that_began_with_the_upper_node(self) -> None:
         self.restore_after_a_rolling_restart(upper_restarts=True)
 
-    def set_users_aside(self) -> tuple[Pool, bytes]:
+    def leave_users_waiting(self) -> tuple[Pool, bytes]:
         """Their last blocks are on the first two servers, which are paused. Returns an earlier backup."""
         pool = self.serving(Pool(servers=4))
         holders, others = pool.servers[:2], pool.servers[2:]
         pool.kill(*others)
         pool.serve()
         pool.leave_blocks_waiting()
-        backup = pool.upper.cursors.read_bytes()
+        backup = pool.upper.ledgers.read_bytes()
         pool.pause(*holders)
         pool.power_off(pool.site)
         pool.site.turn(load=0.3)
         pool.start()
-        pool.until("the users are set aside", lambda: pool.upper.count("set_aside") >= PLACES)
+        pool.until("the users wait", lambda: pool.upper.metric("orphaned_users") >= PLACES)
         pool.serve()
         pool.until_synced()
         return pool, backup
 
-    def test_backup_has_users_aside_that_have_since_ended(self) -> None:
-        pool, _ = self.set_users_aside()
-        backup = pool.upper.cursors.read_bytes()
+    def test_backup_has_waiting_users_that_have_since_ended(self) -> None:
+        pool, _ = self.leave_users_waiting()
+        backup = pool.upper.ledgers.read_bytes()
         pool.resume(*pool.servers)
         pool.until("they end", lambda: pool.upper.count("end") >= PLACES)
         pool.serve(200)
         pool.allow(0.2)
         self.restore(pool, backup)
-        pool.start()
+        pool.start_adopting()
         pool.judge(named_loss_from=0)
 
-    def test_backup_is_from_before_users_were_set_aside(self) -> None:
-        pool, backup = self.set_users_aside()
+    def test_backup_is_from_before_users_had_to_wait(self) -> None:
+        pool, backup = self.leave_users_waiting()
         self.restore(pool, backup)
-        pool.start()
-        pool.until("the application has the old cursors", lambda: not pool.upper.is_starting())
+        pool.start_adopting()
+        pool.until("the application has the old ledger", lambda: not pool.upper.is_starting())
         pool.allow(0.1)
         pool.resume(*pool.servers)
-        ledger = pool.judge(named_loss_from=0)
-        self.assertEqual([ack for ack in ledger.missing() if generation_of(ack.seq) == 0], [])
+        pool.expect("their blocks come", lambda: all(generation_of(a.seq) for a in pool.ledger().missing()))
+        pool.judge(named_loss_from=0)
 
     def restore_while_the_holders_are_off(self, others_lose_disks: bool) -> None:
         pool = self.serving(Pool(servers=5))
         pool.until_synced()
-        backup = pool.upper.cursors.read_bytes()
+        backup = pool.upper.ledgers.read_bytes()
         pool.power_off(pool.site)
         pool.start()
         pool.serve(200)
-        pool.leave_blocks_waiting()
+        spooled_from = spool_blocks(pool)
         holders = sorted(pool.servers, key=lambda server: server.metric("held_blocks"))[2:]
         pool.power_off(*pool.nodes)
         if others_lose_disks:
             pool.destroy(*(server for server in pool.servers if server not in holders))
         self.restore(pool, backup)
         pool.site.turn(load=0.3)
-        pool.start(*(node for node in pool.nodes if node not in holders))
-        if others_lose_disks:
-            pool.allow_service(0.5)
-        else:
-            pool.expect_service()
+        self.assertTrue(pool.start_adopting())
+        pool.start(pool.site, *(server for server in pool.servers if server not in holders))
+        pool.expect_service()
+        self.expect_all_once_the_holders_start(pool, spooled_from)
+
+    def expect_all_once_the_holders_start(self, pool: Pool, spooled_from: float) -> None:
         pool.start()
         pool.serve(400)
+        pool.quiet()
+        pool.expect("their blocks come", lambda: all(a.time < spooled_from for a in pool.ledger().missing()))
         pool.judge(named_loss_from=0)
 
     def test_backup_is_restored_after_a_power_cut_and_the_holders_start_late(self) -> None:
@@ -166,28 +203,24 @@ class ApplicationCursors(FaultTest):
     def test_backup_is_restored_beside_servers_with_new_disks_and_the_holders_start_late(self) -> None:
         self.restore_while_the_holders_are_off(others_lose_disks=True)
 
-    @open_bug("L53")
     def test_backup_is_restored_beside_servers_that_were_off_since_and_the_holders_start_late(self) -> None:
         pool = self.serving(Pool(servers=4))
         others = pool.servers[2:]
         pool.until_synced()
-        backup = pool.upper.cursors.read_bytes()
+        backup = pool.upper.ledgers.read_bytes()
         pool.stop(*others)
         pool.power_off(pool.site)
         pool.start(pool.site)
         pool.serve(200)
-        pool.leave_blocks_waiting()
+        spooled_from = spool_blocks(pool)
         pool.power_off(*pool.nodes)
         self.restore(pool, backup)
         pool.site.turn(load=0.3)
-        pool.start(*others, pool.upper, pool.site)
-        pool.allow_service(0.5)
-        pool.start()
-        pool.serve(400)
-        pool.promise_patience_s = 3
-        pool.judge(named_loss_from=0)
+        self.assertTrue(pool.start_adopting())
+        pool.start(*others, pool.site)
+        pool.expect_service()
+        self.expect_all_once_the_holders_start(pool, spooled_from)
 
-    @open_bug("H75")
     def test_site_reboots_beside_two_servers_with_new_disks_while_the_third_is_off(self) -> None:
         pool = self.serving(Pool())
         pool.serve(200)
@@ -196,98 +229,103 @@ class ApplicationCursors(FaultTest):
         pool.power_off(*pool.running())
         pool.start(*pool.servers[:2], pool.upper, pool.site)
         pool.expect_service()
-
-    def start_with_longer_cursors(self, change_record: Callable[[str], str], reboots: bool = False) -> None:
-        pool = self.serving(Pool())
-        pool.until_synced()
-        (pool.power_off if reboots else pool.kill)(pool.upper)
-        own = pool.upper.cursors.read_text()
-        pool.upper.cursors.write_text(change_record(lengthened(own)))
-        pool.upper.may_exit = True
+        pool.expect("a loss cannot be ruled out", pool.pages)
         pool.start()
-        pool.allow_service(0.3, 200)
-        pool.expect(
-            "they are an error, or every block comes",
-            lambda: not pool.upper.is_running or pool.alarms() or not pool.ledger().missing(),
-        )
-        if pool.upper.is_running:
-            pool.kill(pool.upper)
-        pool.upper.cursors.write_text(own)
-        pool.start(pool.upper)
-        pool.expect_service()
-        pool.judge(may_alarm=True)
+        pool.judge(named_loss_from=0)
 
-    def test_application_has_cursors_of_a_longer_run(self) -> None:
-        # That run's record of its pool, which starts with its epoch.
-        self.start_with_longer_cursors(
-            lambda saved: re.sub(
-                r"(?m)^map 0 (\d+)$", lambda line: f"map 0 {int(line[1]) - 1}", saved, count=1
-            )
-        )
-
-    def test_application_has_longer_cursors_beside_this_pools_record(self) -> None:
-        self.start_with_longer_cursors(lambda saved: saved)
-
-    def test_application_has_longer_cursors_and_no_record_after_a_reboot(self) -> None:
-        self.start_with_longer_cursors(lambda saved: re.sub(r"(?m)^map .*\n", "", saved), reboots=True)
-
-    def hold_blocks_until_cursors_are_right(
-        self, change: Callable[[str], str], hit_site: Callable[[Pool], None]
+    def hold_blocks_until_the_ledger_is_right(
+        self, change: Callable[[Pool], str], cause: str, hit_site: Callable[[Pool], None]
     ) -> None:
         pool = self.serving(Pool())
         pool.until_synced()
         pool.kill(pool.upper)
         pool.serve()
         hit_site(pool)
-        own = pool.upper.cursors.read_text()
-        pool.upper.cursors.write_text(change(own))
+        own = pool.upper.ledgers.read_text()
+        pool.upper.ledgers.write_text(change(pool))
+        pool.upper.may_exit = True
         pool.start()
-        pool.expect(
-            "the alarm names the cursors", lambda: any("cursors are" in said for said in pool.alarms())
-        )
-        pool.kill(pool.upper)
+        pool.expect("it refuses the ledger", lambda: pool.upper.status == REFUSED)
+        self.assertIn(cause, pool.upper.log())
         # The servers must have kept their copies too.
         pool.power_off(pool.site)
-        pool.upper.cursors.write_text(own)
+        pool.upper.ledgers.write_text(own)
+        pool.upper.reap()
         pool.start()
         pool.expect_service()
-        pool.judge(may_alarm=True)
+        pool.judge()
 
-    def test_application_has_longer_cursors_as_its_site_restarts(self) -> None:
-        self.hold_blocks_until_cursors_are_right(lengthened, lambda pool: pool.kill(pool.site))
+    def test_application_has_the_ledger_of_a_longer_run(self) -> None:
+        def of_another_run(pool: Pool) -> str:
+            upper = pool.upper
+            upper.ledgers.write_text(as_cursors(pool, 5000))
+            upper.folder = upper.host.disk / "another pool"
+            shutil.copytree(pool.folder, upper.folder)
+            edit(upper.folder / "network.yaml", f"epoch_ns: {pool.epoch_s}", f"epoch_ns: {pool.epoch_s - 1}")
+            upper.state = upper.host.disk
+            pool.start(upper)
+            pool.until("it has imported them", lambda: not upper.is_starting())
+            pool.kill(upper)
+            upper.folder, upper.state = upper.host.folder, upper.host.memory
+            return upper.ledgers.read_text()
 
-    def test_application_has_longer_cursors_as_its_site_reboots(self) -> None:
-        self.hold_blocks_until_cursors_are_right(lengthened, lambda pool: pool.power_off(pool.site))
+        self.hold_blocks_until_the_ledger_is_right(of_another_run, "of another pool or run", lambda _: None)
 
-    def test_application_has_cursors_of_later_users(self) -> None:
-        self.hold_blocks_until_cursors_are_right(lambda own: lengthened(own, first_seq(3)), lambda pool: None)
-
-    def test_application_has_cursors_of_later_users_as_its_site_restarts(self) -> None:
-        self.hold_blocks_until_cursors_are_right(
-            lambda own: lengthened(own, first_seq(3)), lambda pool: pool.kill(pool.site)
+    def edit_cursors(self, by: int, hit_site: Callable[[Pool], None] = lambda _: None) -> None:
+        self.hold_blocks_until_the_ledger_is_right(
+            lambda pool: lengthened(pool.upper.ledgers.read_text(), by), "is not as the application", hit_site
         )
 
-    def test_application_has_slightly_longer_cursors_as_its_site_reboots(self) -> None:
-        self.lengthen_cursors_as_the_site_reboots(50)
-
-    @open_bug("L46")
-    def test_application_has_longer_cursors_that_its_blocks_have_reached(self) -> None:
-        self.lengthen_cursors_as_the_site_reboots(2)
-
-    def lengthen_cursors_as_the_site_reboots(self, by: int) -> None:
+    def import_cursors(self, by: int, hit_site: Callable[[Pool], None]) -> None:
+        """Nothing can check these, so what lies below them must come late."""
         pool = self.serving(Pool())
         pool.until_synced()
-        pool.kill(pool.upper)
+        pool.power_off(pool.upper)
         pool.serve()
-        pool.until_spooled()
-        pool.power_off(pool.site)
-        own = pool.upper.cursors.read_text()
-        pool.upper.cursors.write_text(lengthened(own, by))
+        hit_site(pool)
+        pool.upper.ledgers.write_text(as_cursors(pool, by))
         pool.site.turn(load=0.3)
+        self.assertTrue(pool.start_adopting())
         pool.start()
-        pool.allow_service(0.3)
-        if not pool.allow(0.2, pool.alarms):
-            pool.judge()
+        pool.expect_service()
+        ledger = pool.settle(all_before=math.inf)
+        # The judge knows only the right cursors.
+        self.assertEqual([b for b in ledger.breaches(may_be_late=True) if "its user's cursor" not in b], [])
+        in_order = [(call.place, call.seq) for call in pool.upper.records("deliver", "in_doubt", since=pool.upper.started)]
+        for place in range(PLACES):
+            its = [seq for at, seq in in_order if at == place and not generation_of(seq)]
+            self.assertEqual(its, sorted(set(its)))
+        self.assertNotEqual(pool.pages(), [])
+
+    def test_application_has_longer_cursors(self) -> None:
+        self.edit_cursors(5000)
+
+    def test_application_has_longer_cursors_as_its_site_restarts(self) -> None:
+        self.edit_cursors(5000, restart_site)
+
+    def test_application_has_longer_cursors_as_its_site_reboots(self) -> None:
+        self.edit_cursors(5000, reboot_site)
+
+    def test_application_has_cursors_of_later_users(self) -> None:
+        self.edit_cursors(first_seq(3))
+
+    def test_application_has_cursors_of_later_users_as_its_site_restarts(self) -> None:
+        self.edit_cursors(first_seq(3), restart_site)
+
+    def test_application_has_slightly_longer_cursors_as_its_site_reboots(self) -> None:
+        self.edit_cursors(50, reboot_site)
+
+    def test_application_has_longer_cursors_that_its_blocks_have_reached(self) -> None:
+        self.edit_cursors(2, reboot_site)
+
+    def test_application_imports_longer_cursors_after_a_reboot(self) -> None:
+        self.import_cursors(5000, lambda _: None)
+
+    def test_application_imports_cursors_of_later_users_as_its_site_restarts(self) -> None:
+        self.import_cursors(first_seq(3), restart_site)
+
+    def test_application_imports_longer_cursors_that_its_blocks_have_reached(self) -> None:
+        self.import_cursors(2, reboot_site)
 
     def test_site_and_upper_node_reboot_beside_drained_servers_with_old_blocks(self) -> None:
         pool = self.serving(Pool(servers=4, etcd=True))

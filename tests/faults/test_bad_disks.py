@@ -49,7 +49,7 @@ class BadDisks(FaultTest):
         pool.power_off(*pool.nodes)
         option, server.options = server.options, []
         pool.start(server)
-        pool.expect("it gives no proof", lambda: server.metric("spool_unread") == 1)
+        pool.expect("it says that it is unread", lambda: server.metric("spool_unread") == 1)
         pool.kill(server)
         server.options = option
         pool.start(server)
@@ -66,7 +66,7 @@ class BadDisks(FaultTest):
         self.assertEqual(list(server.spool.iterdir()), [])
         pool.kill(server)
         pool.start(server)
-        pool.expect("it gives no proof", lambda: server.metric("spool_unread") == 1)
+        pool.expect("it says that it is unread", lambda: server.metric("spool_unread") == 1)
         pool.expect("it says why", lambda: "is mounted over" in server.log())
 
     def test_spool_files_are_deleted_while_blocks_wait(self) -> None:

@@ -1,6 +1,6 @@
 """A site leaves servers that cannot deliver its blocks."""
 
-from harness import FaultTest, Pool, open_bug
+from harness import FaultTest, Pool
 
 
 class CutFromUpper(FaultTest):
@@ -14,7 +14,6 @@ class CutFromUpper(FaultTest):
         pool.expect_service(100)
         pool.judge()
 
-    @open_bug("H34")
     def test_servers_restart_while_the_site_is_cut_off_and_its_upper_node_is_away(self) -> None:
         pool = self.serving(Pool())
         pool.site.turn(load=0.02)
@@ -26,6 +25,21 @@ class CutFromUpper(FaultTest):
         pool.allow(0.15)
         pool.plug(pool.site)
         pool.expect_service(1)
+        pool.start()
+        pool.judge()
+
+    def test_drained_site_is_called_back_while_its_upper_node_is_away(self) -> None:
+        pool = self.serving(Pool(etcd=True))
+        pool.drain(pool.site)
+        pool.kill(pool.upper)
+        pool.add(pool.site)
+        # A run that the ledger lacks could be lost whole, with no page.
+        pool.expect("it says that it waits", lambda: pool.site.metric("joining"))
+        self.assertFalse(pool.allow_service(0.2, 1))
+        pool.start()
+        pool.expect_service()
+        pool.judge()
+        self.assertEqual(pool.upper.records("end", "gap"), [])
 
     def test_mac_gives_blocks_up_while_the_upper_node_reaches_one_domain(self) -> None:
         pool = self.use(Pool())

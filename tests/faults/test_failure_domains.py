@@ -46,6 +46,6 @@ class FailureDomains(FaultTest):
         # The last two are apart, though the first shares a rack with one and a host with the other.
         pool.kill(*(pool.servers[index] for index in (0, 2, 3)))
         pool.start(pool.upper, *pool.sites)
-        pool.allow(0.4, lambda: pool.upper.count("set_aside") >= 16)
+        pool.allow(0.4, lambda: pool.upper.count("end") >= 16)
         pool.start()
         pool.judge(may_alarm=True)

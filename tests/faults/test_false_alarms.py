@@ -1,8 +1,11 @@
-"""Where one failure domain at most has failed at a time, no gap of unknown length is named, and no loss."""
+"""Where one failure domain at most has failed at a time, no user's end is unsettled, and nothing pages."""
 
 import shutil
 
-from harness import FaultTest, Node, Pool, now, open_bug
+from harness import FaultTest, Node, Pool, now
+
+# A doubt pages after a second.
+PAGE_S = 1.1
 
 
 def restart_carefully(pool: Pool, server: Node) -> None:
@@ -22,7 +25,18 @@ class FalseAlarms(FaultTest):
         pool.start(*[node for node in (pool.upper, pool.site) if not node.is_running])
         pool.expect_service()
         pool.expect("the orphans end", lambda: pool.upper.count("end", since=since) >= places)
-        self.assertEqual([gap for gap in pool.judge().open_ended_gaps() if gap.time > since], [])
+        self.assertEqual([end for end in pool.judge().unsettled_ends() if end.time > since], [])
+
+    def expect_a_page_that_does_not_say_lost(self, pool: Pool) -> None:
+        """Where a run with a loss would look the same to the upper node."""
+        pool.start(*[node for node in (pool.upper, pool.site) if not node.is_running])
+        pool.expect_service()
+        pool.expect("it pages", lambda: "a loss cannot be ruled out" in pool.upper.log())
+        self.assertEqual(pool.alarms()[-1:], ["upper-0: runs_in_doubt is 1"])
+        pool.judge(may_alarm=True)
+        pool.accept()
+        pool.expect("the page clears", lambda: not pool.pages())
+        self.assertEqual(pool.upper.metric("lost_blocks_total"), 0)
 
     def test_site_and_upper_node_reboot_beside_spares(self) -> None:
         pool = self.serving(Pool(servers=4, spare_servers=2, etcd=True))
@@ -64,7 +78,6 @@ class FalseAlarms(FaultTest):
         pool.stop(pool.upper)
         self.expect_clean_ends(pool)
 
-    @open_bug("W46")
     def test_two_servers_are_retired_while_a_site_and_its_upper_node_are_off(self) -> None:
         pool = self.serving(Pool(servers=4, etcd=True))
         pool.power_off(pool.site)
@@ -74,7 +87,7 @@ class FalseAlarms(FaultTest):
             pool.allow(0.3)
             pool.command("remove", server)
             pool.stop(server)
-        self.expect_clean_ends(pool)
+        self.expect_a_page_that_does_not_say_lost(pool)
 
     def test_site_is_added_beside_two_drained_and_stopped_servers(self) -> None:
         pool = self.serving(Pool(servers=4, sites=2, spare_sites=1, etcd=True))
@@ -84,7 +97,7 @@ class FalseAlarms(FaultTest):
         pool.add(added)
         pool.start(added)
         pool.expect_service(20, added)
-        self.assertEqual(pool.upper.count("set_aside", "end"), 0)
+        self.assertEqual(pool.upper.count("end"), 0)
         pool.judge()
 
     def test_site_with_a_ue_out_of_coverage_reboots(self) -> None:
@@ -114,7 +127,7 @@ class FalseAlarms(FaultTest):
             restart_carefully(pool, server)
         self.expect_clean_ends(pool, 12)
 
-    def test_servers_restart_in_turn_while_the_site_cannot_close_a_view(self) -> None:
+    def test_servers_restart_in_turn_while_the_site_cannot_close_a_roll(self) -> None:
         pool = self.serving(Pool())
         pool.upper.turn(sync_slots=0)
         pool.site.turn(load=0.02)
@@ -138,9 +151,8 @@ class FalseAlarms(FaultTest):
         pool.expect("the orphans end", lambda: pool.upper.count("end", since=since) >= 4)
         pool.add(pool.site)
         pool.expect_service()
-        self.assertEqual(pool.judge().open_ended_gaps(), [])
+        self.assertEqual(pool.judge().unsettled_ends(), [])
 
-    @open_bug("W44")
     def test_map_changes_thrice_while_a_drained_site_and_all_other_hosts_are_off(self) -> None:
         pool = self.serving(Pool(etcd=True))
         pool.drain(pool.site)
@@ -156,7 +168,7 @@ class FalseAlarms(FaultTest):
         pool.expect("the orphans end", lambda: pool.upper.count("end", since=since) >= 4)
         pool.add(pool.site)
         pool.expect_service()
-        self.assertEqual(pool.judge().open_ended_gaps(), [])
+        self.assertEqual(pool.judge().unsettled_ends(), [])
 
     def test_spare_site_is_removed_by_force_before_its_first_start(self) -> None:
         pool = self.serving(Pool(sites=2, spare_sites=1, etcd=True))
@@ -167,7 +179,7 @@ class FalseAlarms(FaultTest):
         pool.add(spare)
         pool.start(spare)
         pool.expect_service(20, spare)
-        self.assertEqual(pool.judge().open_ended_gaps(), [])
+        self.assertEqual(pool.judge().unsettled_ends(), [])
 
     def test_dead_server_and_a_spare_are_removed_by_force(self) -> None:
         pool = self.serving(Pool(servers=5, spare_servers=1, etcd=True))
@@ -189,7 +201,7 @@ class FalseAlarms(FaultTest):
         since = now()
         pool.start(*pool.servers, pool.upper)
         pool.expect("the orphans end", lambda: pool.upper.count("end", since=since) >= 4)
-        self.assertEqual(pool.judge().open_ended_gaps(), [])
+        self.assertEqual(pool.judge().unsettled_ends(), [])
 
     def stopped_with_a_new_folder_for_its_site(self) -> Pool:
         pool = self.serving(Pool())
@@ -205,7 +217,7 @@ class FalseAlarms(FaultTest):
     def expect_a_start_with_no_gap(self, pool: Pool) -> None:
         pool.start()
         pool.expect_service()
-        self.assertEqual(pool.judge().open_ended_gaps(), [])
+        self.assertEqual(pool.judge().unsettled_ends(), [])
 
     def test_folder_of_a_site_is_installed_anew_during_a_planned_stop(self) -> None:
         self.expect_a_start_with_no_gap(self.stopped_with_a_new_folder_for_its_site())
@@ -217,7 +229,6 @@ class FalseAlarms(FaultTest):
         pool.stop(pool.site)
         self.expect_a_start_with_no_gap(pool)
 
-    @open_bug("W32")
     def test_folders_of_a_site_and_its_upper_node_are_installed_anew_during_a_planned_stop(self) -> None:
         pool = self.stopped_with_a_new_folder_for_its_site()
         shutil.rmtree(pool.upper.folder)
@@ -239,7 +250,7 @@ class FalseAlarms(FaultTest):
         pool.start()
         pool.add(server)
         pool.allow(0.2)
-        self.assertEqual(pool.judge().open_ended_gaps(), [])
+        self.assertEqual(pool.judge().unsettled_ends(), [])
 
     def test_servers_restart_in_turn_beside_a_dead_site_and_a_removed_server_that_runs(self) -> None:
         pool = self.use(Pool(servers=4, etcd=True))
@@ -262,16 +273,15 @@ class FalseAlarms(FaultTest):
         pool.site.turn(fades=0.05, load=0.3)
         self.expect_clean_ends(pool)
 
-    @open_bug("W28")
     def test_new_pool_starts_with_two_servers_late(self) -> None:
         pool = self.use(Pool(servers=4))
         pool.start(*pool.servers[:2], pool.upper, pool.site)
         pool.serve(200)
         pool.start()
-        pool.expect("the unused first users end", lambda: pool.upper.count("end") >= 4)
-        self.assertEqual(pool.judge().open_ended_gaps(), [])
+        pool.serve(200)
+        pool.allow(PAGE_S, pool.alarms)
+        self.assertEqual(pool.judge().unsettled_ends(), [])
 
-    @open_bug("W21")
     def test_drained_site_is_added_while_all_hosts_are_off(self) -> None:
         pool = self.serving(Pool(etcd=True))
         pool.drain(pool.site)
@@ -282,7 +292,7 @@ class FalseAlarms(FaultTest):
         pool.add(pool.site)
         pool.start()
         pool.expect_service()
-        self.assertEqual(pool.judge().open_ended_gaps(), [])
+        self.assertEqual(pool.judge().unsettled_ends(), [])
 
     def test_removed_site_and_all_other_hosts_reboot(self) -> None:
         pool = self.serving(Pool(etcd=True))
@@ -296,9 +306,8 @@ class FalseAlarms(FaultTest):
         pool.allow(0.2)
         pool.add(pool.site)
         pool.expect_service()
-        self.assertEqual(pool.judge().open_ended_gaps(), [])
+        self.assertEqual(pool.judge().unsettled_ends(), [])
 
-    @open_bug("W7")
     def test_server_restarts_beside_a_dead_one_while_the_site_is_absent(self) -> None:
         pool = self.serving(Pool(servers=4))
         dead, restarted = pool.servers[:2]
@@ -311,5 +320,23 @@ class FalseAlarms(FaultTest):
         pool.allow(0.1)
         pool.start()
         pool.site.turn(load=0.3)
-        pool.expect_service()
-        pool.judge()
+        self.expect_a_page_that_does_not_say_lost(pool)
+
+    def test_servers_are_restarted_promptly_in_turn_beside_a_retired_one_while_a_site_is_off(self) -> None:
+        pool = self.use(Pool(servers=5, sites=2, etcd=True))
+        pool.upper.turn(sync_slots=30)
+        pool.start()
+        pool.serve()
+        pool.power_off(pool.site)
+        retired = pool.servers[3]
+        pool.drain(retired)
+        pool.command("remove", retired)
+        pool.stop(retired)
+        for server in [server for server in pool.servers if server is not retired] * 2:
+            pool.drain(server)
+            pool.stop(server)
+            pool.start(server)
+            pool.add(server)
+            pool.until("it serves", lambda: not server.metric("out_of_service"))  # noqa: B023
+        pool.allow(PAGE_S, pool.alarms)
+        self.expect_clean_ends(pool)

@@ -1,15 +1,14 @@
-"""A loss that the documents allow is still a gap, a log line and a metric."""
+"""A loss that the documents allow is still a gap or an unsettled end, a log line and a page."""
 
 from harness import FaultTest, Pool, now
+from harness.pool import ALARMS
 
 
 class LoudLosses(FaultTest):
     def expect_alarms(self, pool: Pool) -> None:
         self.assertNotEqual(pool.judge(named_loss_from=0).missing(), [])
         pool.expect("a log line", lambda: " critical " in pool.upper.log())
-        self.assertGreater(
-            pool.upper.metric("lost_blocks_total") + pool.upper.metric("users_cut_short_total"), 0
-        )
+        self.assertNotEqual(pool.pages(ALARMS), [])
 
     def test_power_fails_under_users_that_the_upper_node_never_heard(self) -> None:
         pool = self.serving(Pool(settings={"spool.mb": "off"}))
@@ -47,10 +46,10 @@ class LoudLosses(FaultTest):
         pool.start()
         self.expect_alarms(pool)
 
-    def test_upper_node_loses_power_before_it_has_synced_a_sites_first_welcome(self) -> None:
+    def test_upper_node_loses_power_before_it_has_synced_a_sites_first_run(self) -> None:
         pool = self.use(Pool())
         pool.start(*pool.servers, pool.upper)
-        pool.until("the first record is synced", lambda: pool.upper.count("synced"))
+        pool.until("it has its turn", lambda: not pool.upper.metric("awaits_turn"))
         pool.upper.turn(sync_slots=0)
         pool.until("syncs stall", pool.upper.has_turned)
         pool.start()
@@ -90,8 +89,8 @@ class LoudLosses(FaultTest):
         pool.destroy(pool.site, pool.upper)
         pool.start()
         upper = pool.upper
-        losses = "lost_blocks_total", "users_cut_short_total"
-        pool.until("it counts the loss", lambda: any(map(upper.metrics().get, losses)))
+        pool.until("it counts the loss", lambda: any(map(upper.metrics().get, ALARMS)))
+        pool.until_synced()
         pool.kill(upper)
         # Whether or not it had logged that, which it does only once a second.
         before = upper.log().count(" critical ")
@@ -104,6 +103,23 @@ class LoudLosses(FaultTest):
         pool.destroy(pool.site, pool.upper)
         pool.start()
         self.expect_alarms(pool)
+
+    def test_upper_node_in_a_new_folder_calls_no_delivered_block_lost(self) -> None:
+        pool = self.serving(Pool())
+        pool.serve(200)
+        pool.until_synced()
+        pool.destroy(pool.upper)
+        since = now()
+        pool.serve()
+        pool.start()
+        pool.expect("it counts the earlier blocks", lambda: pool.upper.metric("earlier_blocks_total") >= 200)
+        pool.expect_service()
+        ledger = pool.judge(named_loss_from=0)
+        self.assertEqual([ack for ack in ledger.missing() if ack.time > since], [])
+        self.assertEqual(pool.pages(ALARMS), ["upper-0: ledgers_behind is 1"])
+        pool.expect("the log blames the ledger", lambda: "ranpool pool accept" in pool.upper.log())
+        pool.accept()
+        pool.expect("the page clears", lambda: not pool.pages(ALARMS))
 
     def test_counts_begin_anew_at_a_reboot_and_not_at_a_restart(self) -> None:
         pool = self.use(Pool())
@@ -125,7 +141,7 @@ class LoudLosses(FaultTest):
         pool.quiet()
         pool.settle()
         pool.until_synced()
-        # The servers close a view without the holders, of which the site never hears.
+        # The site never hears of a roll without the holders.
         heal = pool.cut([pool.site], [pool.upper])
         pool.drain(*holders)
         pool.until_map_is_read(pool.upper)

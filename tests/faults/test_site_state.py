@@ -1,12 +1,10 @@
-"""A site's state is never thrown away while it may have last copies, and never trusted when it is old."""
+"""A site's state is never thrown away while it may have last copies, and an old one reuses no block's name."""
 
-import ctypes
 import os
 import shutil
-import signal
 from pathlib import Path
 
-from harness import FaultTest, Pool, edit, now, open_bug, run
+from harness import FaultTest, Pool, edit, now, run
 
 STATE = "node-state"
 
@@ -17,7 +15,7 @@ def leave_only_third_copies(pool: Pool) -> None:
     pool.kill(pool.site)
 
 
-def roll_back(pool: Pool, head: bytes, *more: Path, deletes_note: bool = False) -> None:
+def roll_back(pool: Pool, head: bytes, *more: Path) -> None:
     """With all else lost, the site's files get their older contents back, and its state this head."""
     pool.power_off(pool.upper)
     pool.serve(20)
@@ -30,8 +28,6 @@ def roll_back(pool: Pool, head: bytes, *more: Path, deletes_note: bool = False) 
     for path, content in old.items():
         with path.open("r+b") as file:
             file.write(head + content[len(head) :] if path.name == STATE else content)
-    if deletes_note:
-        (pool.site.folder / "site-0.age").unlink()
     pool.site.may_exit = True
     pool.start()
     if not pool.allow_service(0.3, 100) and not pool.site.is_running:
@@ -108,51 +104,36 @@ class SiteState(FaultTest):
     def test_old_state_is_written_over_the_same_file(self) -> None:
         roll_back(self.serving(Pool(settings={"history.mb": "off"})), b"")
 
-    def test_old_state_is_written_back_and_its_note_is_deleted(self) -> None:
-        roll_back(self.serving(Pool(settings={"history.mb": "off"})), b"", deletes_note=True)
-
-    def test_old_state_is_behind_the_note_of_the_fourth_release(self) -> None:
+    def test_old_state_is_written_back_while_the_upper_node_runs(self) -> None:
         pool = self.serving(Pool(settings={"history.mb": "off"}))
         pool.pause(pool.site)
-        old = (pool.site.state / STATE).read_bytes()
+        old = {path: path.read_bytes() for path in pool.site.host.memory.iterdir()}
         pool.resume(pool.site)
-        pool.serve()
+        pool.serve(200)
         pool.kill(pool.site)
-        # That had no time, and all of a folder's sites in one file.
-        note = pool.site.folder / "site-0.age"
-        (pool.site.folder / "node-state.age").write_bytes(note.read_bytes()[:16])
-        note.unlink()
-        with (pool.site.state / STATE).open("r+b") as file:
-            file.write(old)
+        for path, content in old.items():
+            with path.open("r+b") as file:
+                file.write(content)
         pool.start()
-        pool.expect("it counts as a reboot", lambda: "is an older copy" in pool.site.log())
+        pool.expect("its users end", lambda: pool.upper.count("end") >= 4)
+        pool.expect_service()
+        pool.judge(may_be_late=True)
 
     def test_whole_host_is_written_back_in_place(self) -> None:
         pool = self.serving(Pool(settings={"history.mb": "off"}))
         roll_back(pool, b"", *(path for path in pool.site.folder.iterdir() if path.is_file()))
 
-    def test_site_on_a_slow_disk_is_killed_just_as_it_changes_its_note(self) -> None:
+    def test_site_on_a_slow_disk_is_killed_again_and_again(self) -> None:
         pool = self.use(Pool())
-        site, libc, modify_or_attrib = pool.site, ctypes.CDLL(None), 2 | 4
-        # On one CPU, the change itself wakes this test in the site's place.
-        cpu = min(os.sched_getaffinity(0))
-        site.wrapper = ["taskset", "-c", cpu]
-        site.host.fail_disk("history", sync_s=0.015)
+        pool.site.host.fail_disk("history", sync_s=0.015)
         pool.start()
         pool.serve()
-        os.sched_setaffinity(0, {cpu})
         for _ in range(8):
             pool.allow(0.05)
-            changes = libc.inotify_init()
-            if libc.inotify_add_watch(changes, bytes(site.folder / "site-0.age"), modify_or_attrib) < 0:
-                self.skipTest("this user has no inotify watch left")
-            os.read(changes, 4096)
-            site.send(signal.SIGKILL)
-            os.close(changes)
-            pool.kill(site)
+            pool.kill(pool.site)
             pool.start()
             pool.expect_service()
-        self.assertEqual(site.records("ue_ended"), [])
+        self.assertEqual(pool.site.records("ue_ended"), [])
         pool.judge()
 
     def test_site_files_change_their_mode_while_it_has_the_last_copies(self) -> None:
@@ -179,27 +160,26 @@ class SiteState(FaultTest):
         self.assertEqual(pool.upper.records("end", "gap"), [])
 
     def test_backup_from_a_planned_stop_is_written_back_in_place(self) -> None:
-        self.write_back_a_planned_stop(with_lineage=False)
+        self.write_back_a_planned_stop(with_turns=False)
 
-    def test_backup_from_a_planned_stop_is_written_back_with_the_upper_nodes_lineage(self) -> None:
-        self.write_back_a_planned_stop(with_lineage=True)
+    def test_backup_from_a_planned_stop_is_written_back_with_the_upper_nodes_turns(self) -> None:
+        self.write_back_a_planned_stop(with_turns=True)
 
     def test_backup_from_a_planned_stop_is_written_back_and_the_upper_node_starts_twice(self) -> None:
-        self.write_back_a_planned_stop(with_lineage=True, upper_starts_twice=True)
+        self.write_back_a_planned_stop(with_turns=True, upper_starts_twice=True)
 
-    @open_bug("L31")
     def test_backup_from_a_planned_stop_is_written_back_beside_a_server_that_was_off_since(self) -> None:
-        self.write_back_a_planned_stop(with_lineage=True, upper_starts_twice=True, servers_off=1)
+        self.write_back_a_planned_stop(with_turns=True, upper_starts_twice=True, servers_off=1)
 
     def write_back_a_planned_stop(
-        self, with_lineage: bool, upper_starts_twice: bool = False, servers_off: int = 0
+        self, with_turns: bool, upper_starts_twice: bool = False, servers_off: int = 0
     ) -> None:
         pool = self.serving(Pool(settings={"history.mb": "off"}))
         off, holders = pool.servers[:servers_off], pool.servers[servers_off:]
         pool.quiet()
         pool.stop(pool.site)
-        paths = [*pool.site.host.memory.iterdir(), *pool.site.folder.glob("*.age")]
-        paths += pool.upper.folder.glob("lineage/*") if with_lineage else []
+        paths = [*pool.site.host.memory.iterdir(), *pool.site.folder.glob("*.id")]
+        paths += pool.upper.folder.glob("pool-turns.json") if with_turns else []
         old = {path: path.read_bytes() for path in paths}
         pool.upper.turn(sync_slots=0)
         pool.until("syncs stall", pool.upper.has_turned)
@@ -219,8 +199,6 @@ class SiteState(FaultTest):
             pool.until("it runs", pool.upper.metrics)
             pool.allow(0.1)
             pool.stop(pool.upper)
-        if off:
-            pool.promise_patience_s = 10
         pool.start()
         pool.expect_service()
         pool.judge(named_loss_from=0)

@@ -29,21 +29,11 @@ class SlowStop(FaultTest):
         server = pool.servers[0]
         pool.allow(0.1)
         # Longer than the test's patience.
-        server.host.fail_disk(".progress", sync_s=100)
-        pool.allow(0.3)
-        server.may_exit = True
-        server.send(signal.SIGTERM)
-        pool.expect("it stops", lambda: server.status is not None)
-
-    def test_server_stops_while_its_lineage_does_not_sync(self) -> None:
-        pool = self.serving(Pool(settings={"history.mb": "off"}))
-        server = pool.servers[0]
-        # Longer than the test's patience.
-        server.host.fail_disk("lineage", sync_s=100)
-        # A peer's new start is something to save.
+        server.host.fail_disk(str(server.folder), sync_s=100)
         pool.kill(pool.site)
         pool.start()
         pool.serve()
+        pool.allow(0.3)
         server.may_exit = True
         server.send(signal.SIGTERM)
         pool.expect("it stops", lambda: server.status is not None)

@@ -1,6 +1,6 @@
 """A site keeps the samples of each acknowledged block until the application has synced it."""
 
-from harness import FaultTest, Pool, edit, now, open_bug
+from harness import FaultTest, Pool, edit, now
 
 
 def pause_servers_over_a_hole(pool: Pool) -> bool:
@@ -41,7 +41,6 @@ class ThirdCopy(FaultTest):
         pool.expect_service()
         pool.judge()
 
-    @open_bug("H71")
     def test_site_restarts_beside_the_last_server(self) -> None:
         pool = self.serving(Pool())
         pool.leave_blocks_waiting()
@@ -49,8 +48,8 @@ class ThirdCopy(FaultTest):
         pool.destroy(first, second)
         pool.kill(pool.site)
         pool.start(pool.site, pool.upper)
-        came = pool.allow(0.3, lambda: not pool.ledger().missing())
-        self.assertTrue(came, "acknowledged blocks wait for a second server")
+        pool.expect("every acknowledged block comes", lambda: not pool.ledger().missing())
+        pool.judge(may_alarm=True)
 
     def test_mac_changes_the_mcs_of_open_blocks_at_a_restart(self) -> None:
         pool = self.serving(Pool())

@@ -1,6 +1,6 @@
-"""A place's next UE gets none of the last one's downlink, whatever the clocks and the cursors say (P4)."""
+"""A place's next UE gets none of the last one's downlink, whatever the clocks and the ledger say (P4)."""
 
-from harness import FaultTest, Pool, now, open_bug
+from harness import FaultTest, Pool, now
 from harness.records import generation_of
 
 
@@ -33,7 +33,6 @@ class Turnover(FaultTest):
     def test_application_returns_from_a_backup_with_downlink_for_an_ended_ue(self) -> None:
         self.restore_beside_an_ended_ue(site_reboots=False)
 
-    @open_bug("W42")
     def test_application_returns_from_a_backup_with_downlink_for_a_rebooted_site(self) -> None:
         self.restore_beside_an_ended_ue(site_reboots=True)
 
@@ -42,7 +41,7 @@ class Turnover(FaultTest):
         pool.site.turn(load=0.1)
         pool.start()
         pool.serve(20)
-        backup, ended = pool.upper.cursors.read_bytes(), pool.site.count("ue_ended")
+        backup, ended = pool.upper.ledgers.read_bytes(), pool.site.count("ue_ended")
         pool.site.turn(leave=0.02)
         pool.until("a UE leaves", lambda: pool.site.count("ue_ended") > ended)
         pool.site.turn(leave=0)
@@ -51,7 +50,7 @@ class Turnover(FaultTest):
         pool.until_synced()
         pool.allow(0.02)
         pool.kill(pool.upper)
-        pool.upper.cursors.write_bytes(backup)
+        pool.upper.ledgers.write_bytes(backup)
         if site_reboots:
             pool.power_off(pool.site)
         # The site does not hear the new life, and so does not repeat its marks.

@@ -1,4 +1,4 @@
-"""A spool that was not read is no proof that its server holds nothing, and what is written can be read."""
+"""The blocks of a spool that was not read come once it is, and what is written can be read."""
 
 import shutil
 from collections.abc import Callable
@@ -51,7 +51,7 @@ def swap_disks(servers: list[Node]) -> None:
     mount(servers)
 
 
-def start_and_mend(pool: Pool, mend: Callable[[], object]) -> None:
+def start_and_mend(pool: Pool, mend: Callable[[], object], may_be_late: bool = False) -> None:
     since = now()
     for server in pool.servers:
         server.may_exit = True
@@ -60,7 +60,7 @@ def start_and_mend(pool: Pool, mend: Callable[[], object]) -> None:
     pool.kill(*pool.servers)
     mend()
     pool.start()
-    pool.judge(may_alarm=True)
+    pool.judge(may_alarm=True, may_be_late=may_be_late)
 
 
 class UnreadSpools(FaultTest):
@@ -70,7 +70,8 @@ class UnreadSpools(FaultTest):
         pool.destroy(pool.servers[1])
         host = pool.servers[0].host
         host.fail_disk(".spool", unreadable_tail=4096)
-        start_and_mend(pool, host.fail_disk)
+        # One failure domain is not waited for.
+        start_and_mend(pool, host.fail_disk, may_be_late=True)
 
     def test_spool_is_on_a_disk_whose_syncs_fail(self) -> None:
         pool = self.serving(Pool(servers=2))
@@ -232,7 +233,7 @@ class UnreadSpools(FaultTest):
         bind(has_disk=False)
         start_and_mend(pool, lambda: bind(has_disk=True))
         pool.expect(
-            "they give proof", lambda: not any(server.metric("spool_unread") for server in pool.servers)
+            "they have read all", lambda: not any(server.metric("spool_unread") for server in pool.servers)
         )
 
     def test_bound_spool_was_noted_by_the_fourth_release(self) -> None:

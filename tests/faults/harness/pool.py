@@ -29,6 +29,7 @@ SETTINGS: dict[str, Word] = {
 }
 PAGES = ("runs_in_doubt", "missing_blocks", "ledgers_behind")
 ALARMS = ("lost_blocks_total", *PAGES)
+REPLACED = 4
 POLL_S = 0.05
 SPOOL_BOUND_S = 0.05
 # Between a server's clock and the records'. An ACK follows its second copy by only a few microseconds.
@@ -251,6 +252,21 @@ class Pool:
     def accept(self, *nodes: Node) -> None:
         """Accepts a loss that cannot be ruled out, or a ledger that went back."""
         self._flag_turns("accept", nodes)
+
+    def start_adopting(self) -> bool:
+        """Starts the upper node. If that finds its ledgers stale, they are adopted. Returns whether they were."""
+        upper = self.upper
+        upper.may_exit = True
+        self.start(upper)
+        self.until("it has its turn or ends", lambda: not upper.is_running or not upper.metric("awaits_turn"))
+        upper.may_exit = False
+        if upper.is_running:
+            return False
+        if (status := upper.reap()) != REPLACED:
+            raise AssertionError(f"{upper} ended by itself, with status {status}")
+        self.adopt()
+        self.start(upper)
+        return True
 
     def map_version(self) -> int:
         """The store's."""
