@@ -49,6 +49,13 @@ def reboot_site(pool: Pool) -> None:
 
 
 class ApplicationCursors(FaultTest):
+    def expect_all_that_it_had_not_synced(self, pool: Pool, since: float) -> None:
+        """The ledger may know nothing of the earlier blocks' users, so only the page speaks for those."""
+        pool.quiet()
+        pool.expect("the later blocks come", lambda: all(ack.time < since for ack in pool.ledger().missing()))
+        pool.expect("it pages", lambda: pool.upper.metric("ledgers_behind"))
+        self.assertEqual(pool.ledger().breaches(excused_before=since, may_be_late=True), [])
+
     def test_site_is_not_taken_for_new_while_its_holders_are_silent(self) -> None:
         pool = self.use(Pool(servers=4, start_in_s=3))
         others, holders = pool.servers[:2], pool.servers[2:]
@@ -70,10 +77,9 @@ class ApplicationCursors(FaultTest):
         pool.resume(*holders)
         pool.expect_service()
         # The application has itself lost what it had synced.
-        pool.expect("what it had not comes", lambda: all(a.time < unsynced_from for a in pool.ledger().missing()))
-        pool.judge(named_loss_from=0)
+        self.expect_all_that_it_had_not_synced(pool, unsynced_from)
 
-    def restore_backup_after_users_left(self, rounds: int) -> None:
+    def restore_backup_after_users_left(self, rounds: int) -> Pool:
         pool = self.serving(Pool())
         pool.until_synced()
         backup = pool.upper.ledgers.read_bytes()
@@ -88,13 +94,18 @@ class ApplicationCursors(FaultTest):
         pool.until_synced()
         self.restore(pool, backup)
         pool.start_adopting()
-        pool.judge(named_loss_from=0)
+        return pool
 
     def test_backup_is_restored_after_its_users_left(self) -> None:
-        self.restore_backup_after_users_left(1)
+        self.restore_backup_after_users_left(1).judge(named_loss_from=0)
 
     def test_backup_is_restored_several_users_later(self) -> None:
-        self.restore_backup_after_users_left(3)
+        pool = self.restore_backup_after_users_left(3)
+        since = now()
+        pool.site.turn(load=0.3)
+        pool.expect_service()
+        self.expect_all_that_it_had_not_synced(pool, since)
+        pool.expect("the backup's users end, unsettled", lambda: len(pool.ledger().unsettled_ends()) >= PLACES)
 
     def restore(self, pool: Pool, backup: bytes) -> None:
         if pool.upper.is_running:
@@ -193,9 +204,7 @@ class ApplicationCursors(FaultTest):
     def expect_all_once_the_holders_start(self, pool: Pool, spooled_from: float) -> None:
         pool.start()
         pool.serve(400)
-        pool.quiet()
-        pool.expect("their blocks come", lambda: all(a.time < spooled_from for a in pool.ledger().missing()))
-        pool.judge(named_loss_from=0)
+        self.expect_all_that_it_had_not_synced(pool, spooled_from)
 
     def test_backup_is_restored_after_a_power_cut_and_the_holders_start_late(self) -> None:
         self.restore_while_the_holders_are_off(others_lose_disks=False)

@@ -110,9 +110,10 @@ class GatheredVerdicts(FaultTest):
         serve(pool)
         upper = pool.upper
         pool.stop(upper)
-        # It refuses another size while it finds its cursors, as 0.4.0 and a program on the library do not.
-        cursors = {file: file.read_bytes() for file in (upper.spool / upper.name).iterdir()}
-        for file in cursors:
+        # It refuses another size while it finds its ledgers, so it starts as a new pool's would.
+        stored = [*(upper.spool / upper.name).iterdir(), upper.folder / "pool-turns.json"]
+        ledgers = {file: file.read_bytes() for file in stored}
+        for file in ledgers:
             file.unlink()
         files = [upper.folder / name for name in ("scenario.yaml", "pool.yaml")]
         before = {file: edit(file, "^  users: 4$", f"  users: {users}") for file in files}
@@ -122,7 +123,7 @@ class GatheredVerdicts(FaultTest):
         pool.stop(upper)
         for file, text in before.items():
             file.write_text(text)
-        for file, content in cursors.items():
+        for file, content in ledgers.items():
             file.write_bytes(content)
         pool.start(upper)
         pool.until("it runs", upper.metrics)

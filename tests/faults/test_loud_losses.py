@@ -74,11 +74,13 @@ class LoudLosses(FaultTest):
         self.expect_alarms(pool)
 
     def test_all_disks_are_lost_and_two_servers_start_late(self) -> None:
-        pool = self.serving(Pool(servers=4))
+        # With the store lost too, this would be a new pool in every bit.
+        pool = self.serving(Pool(servers=4, etcd=True))
         pool.leave_blocks_waiting()
         pool.destroy(*pool.nodes)
         pool.site.turn(load=0.3)
-        pool.start(*pool.servers[2:], pool.upper, pool.site)
+        self.assertTrue(pool.start_adopting())
+        pool.start(*pool.servers[2:], pool.site)
         pool.serve(200)
         pool.start()
         pool.expect("the loss raises an alarm", pool.alarms)

@@ -15,16 +15,27 @@ def leave_only_third_copies(pool: Pool) -> None:
     pool.kill(pool.site)
 
 
+def expect_a_page_for_the_loss(pool: Pool, lost_until: float) -> None:
+    """No node has a trace of what was acknowledged after the backup, so its users may carry on over it."""
+    pool.quiet()
+    pool.expect("the later blocks come", lambda: all(ack.time < lost_until for ack in pool.ledger().missing()))
+    pool.expect("a loss cannot be ruled out", lambda: pool.upper.metric("runs_in_doubt"))
+    if breaches := pool.ledger().breaches(excused_before=lost_until):
+        raise AssertionError("\n".join(breaches))
+
+
 def roll_back(pool: Pool, head: bytes, *more: Path) -> None:
     """With all else lost, the site's files get their older contents back, and its state this head."""
     pool.power_off(pool.upper)
     pool.serve(20)
     pool.pause(pool.site)
+    saved = now()
     old = {path: path.read_bytes() for path in [*pool.site.host.memory.iterdir(), *more]}
     pool.resume(pool.site)
     pool.serve()
     pool.kill(pool.site)
     pool.destroy(*pool.servers)
+    lost_until = now()
     for path, content in old.items():
         with path.open("r+b") as file:
             file.write(head + content[len(head) :] if path.name == STATE else content)
@@ -33,7 +44,11 @@ def roll_back(pool: Pool, head: bytes, *more: Path) -> None:
     if not pool.allow_service(0.3, 100) and not pool.site.is_running:
         pool.power_off(pool.site)
         pool.start()
-    pool.judge(named_loss_from=0)
+    expect_a_page_for_the_loss(pool, lost_until)
+    if head:
+        pool.judge(named_loss_from=0)
+    elif lost := pool.ledger().missing(before=saved):
+        raise AssertionError(f"the state had {lost[0]}")
 
 
 class SiteState(FaultTest):
@@ -181,15 +196,18 @@ class SiteState(FaultTest):
         paths = [*pool.site.host.memory.iterdir(), *pool.site.folder.glob("*.id")]
         paths += pool.upper.folder.glob("pool-turns.json") if with_turns else []
         old = {path: path.read_bytes() for path in paths}
+        pool.stop(*off)
+        pool.start(pool.site)
+        # After a stop, it serves only once the application has synced its run.
+        pool.until("it serves", lambda: pool.site.count("air", since=pool.site.started) and not pool.site.metric("joining"))
         pool.upper.turn(sync_slots=0)
         pool.until("syncs stall", pool.upper.has_turned)
-        pool.stop(*off)
         pool.site.turn(load=0.3)
-        pool.start(pool.site)
         pool.serve()
         pool.kill(pool.site)
         pool.power_off(pool.upper)
         pool.destroy(*holders)
+        lost_until = now()
         for path, content in old.items():
             with path.open("r+b") as file:
                 file.write(content)
@@ -201,7 +219,7 @@ class SiteState(FaultTest):
             pool.stop(pool.upper)
         pool.start()
         pool.expect_service()
-        pool.judge(named_loss_from=0)
+        expect_a_page_for_the_loss(pool, lost_until)
 
     def test_copy_of_a_state_is_used_with_no_epoch(self) -> None:
         pool = self.use(Pool(rig=["site", "upper"], settings={"traffic.uplink_load": 0.1}))

@@ -143,10 +143,13 @@ class Ledger:
     def unsettled_ends(self) -> list[Record]:
         return [end for end in self._ends.values() if not end.value]
 
-    def breaches(self, named_loss_from: float = math.inf, may_be_late: bool = False) -> list[str]:
-        """Blocks that were acknowledged from that time on may be lost, if they are named, or be late."""
+    def breaches(self, named_loss_from: float = math.inf, may_be_late: bool = False, excused_before: float = 0) -> list[str]:
+        """Blocks that were acknowledged from that time on may be lost, if they are named, or be late.
+
+        Those before `excused_before` are ones that the application has itself lost.
+        """
         found = defaultdict(list, {what: list(records) for what, records in self._breaches.items()})
-        for ack in self.missing():
+        for ack in [ack for ack in self.missing() if ack.time >= excused_before]:
             if not self.is_passed(ack):
                 found["2: an acknowledged block has not come"].append(ack)
             elif not self.is_named(ack):
