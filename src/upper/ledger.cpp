@@ -140,6 +140,11 @@ const Run* Ledger::run(RunId id) const {
   return found == runs_.end() ? nullptr : &found->second.line;
 }
 
+void Ledger::expect_run(RunId id) {
+  if (runs_.size() < kMostRuns && !runs_.contains(id))
+    note_behind(is_blank() ? Head::Behind::kBeganEmpty : Head::Behind::kGoneBack);
+}
+
 std::vector<Run> Ledger::runs() const {
   std::vector<Run> all;
   for (const auto& [id, run] : runs_) all.push_back(run.line);

@@ -93,6 +93,7 @@ Places::Reply Places::on_copy(const Copy& copy) {
   if (!protocol::block_check_passes(id.user, id.seq, copy.bytes) &&
       !context_.planted(PlantedBug::kSkipBlockCheck))
     return Reply::kBadBlock;
+  if (copy.origin.run != present()) ledger_.expect_run(copy.origin.run);
 
   const std::optional<Claim>& claim = place(id.user).claim;
   if (stream == nullptr && open(name) != nullptr) {

@@ -233,7 +233,9 @@ class SiteState(FaultTest):
         if pool.site.status == 2:
             return
         pool.kill(pool.site)
-        ended = pool.upper.metric("users_ended_total")
+        delivered = pool.upper.metric("delivered_total")
         Path(shutil.copy(pool.site.state / STATE, pool.site.state / "copy")).replace(pool.site.state / STATE)
         pool.start()
-        pool.expect("it counts as a reboot", lambda: pool.upper.metric("users_ended_total") > ended)
+        pool.expect("blocks come again", lambda: pool.upper.metric("delivered_total") > delivered + 100)
+        self.assertEqual(pool.pages(["gaps_total", "recovered_blocks_total", "users_ended_total"]), [])
+        self.assertEqual(pool.alarms(), [])
