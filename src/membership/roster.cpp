@@ -40,12 +40,14 @@ Roster::Roster(const protocol::Settings& settings, const std::string& json) : Ro
   for (const auto& [node, state] : exceptions_) {
     if (state == State::kOut && version_ > 0 && !has_dates_) since_[node] = version_;
   }
-  const Json since = document.value("since", Json::object());
-  if (!since.is_object()) throw InputError("'since' must give nodes with versions");
-  for (const auto& [name, value] : since.items()) {
-    const std::int64_t version = number(since, name.c_str());
-    if (version > version_) throw InputError(name + " cannot have changed after this version");
-    if (version > 0) since_[node_named(name)] = version;
+  for (const auto& [key, dates] : {std::pair{"since", &since_}, std::pair{"called", &called_}}) {
+    const Json stored = document.value(key, Json::object());
+    if (!stored.is_object()) throw InputError(fmt::format("'{}' must give nodes with versions", key));
+    for (const auto& [name, value] : stored.items()) {
+      const std::int64_t version = number(stored, name.c_str());
+      if (version > version_) throw InputError(name + " cannot have changed after this version");
+      if (version > 0) (*dates)[node_named(name)] = version;
+    }
   }
   const Json addresses = document.value("addresses", Json::object());
   for (const auto& [name, value] : addresses.items()) {
@@ -67,6 +69,7 @@ std::string Roster::json() const {
                    {"sites", settings_->sites}, {"nodes", nodes},      {"since", Ordered::object()}};
   if (settings_->epoch != 0) document["epoch_ns"] = settings_->epoch;
   for (const auto& [node, version] : since_) document["since"][node.name()] = version;
+  for (const auto& [node, version] : called_) document["called"][node.name()] = version;
   for (const auto& [node, address] : addresses_) document["addresses"][node.name()] = address.text();
   for (const auto& [node, folder] : retired_) document["retired"][node.name()].push_back(text_of_id(folder));
   return document.dump(2) + '\n';
@@ -86,6 +89,7 @@ void Roster::advance_to(std::int64_t known) {
   }
   // It may have been called back since, and hold blocks again.
   for (auto& [node, exception] : exceptions_) {
+    if (node.kind() == NodeKind::kServer) called_[node] = version_;
     if (exception == State::kDrained) exception = State::kDraining;
   }
 }
@@ -93,6 +97,7 @@ void Roster::advance_to(std::int64_t known) {
 node::Members Roster::members() const {
   node::Members members{static_cast<node::MapVersion>(version_), {}};
   for (const auto& [node, version] : since_) members.terms[node].since = version;
+  for (const auto& [node, version] : called_) members.terms[node].called = version;
   for (const auto& [node, state] : exceptions_) {
     if (state == State::kOut) members.terms[node].is_out = true;
     if (state == State::kDrained) members.terms[node].is_drained = true;
@@ -156,6 +161,8 @@ State Roster::state(NodeId node) const {
 
 void Roster::set(NodeId node, State state) {
   if ((state == State::kOut) != (this->state(node) == State::kOut)) since_[node] = version_ + 1;
+  if (node.kind() == NodeKind::kServer && state == State::kIn && this->state(node) != State::kIn)
+    called_[node] = version_ + 1;
   exceptions_[node] = state;
   if (state == State::kIn) exceptions_.erase(node);
 }

@@ -69,8 +69,9 @@ class Roster {
  private:
   const protocol::Settings* settings_;
   std::int64_t version_ = 0;
-  std::map<NodeId, State> exceptions_;        ///< all but those that are in
-  std::map<NodeId, node::MapVersion> since_;  ///< of all that were ever added or removed
+  std::map<NodeId, State> exceptions_;         ///< all but those that are in
+  std::map<NodeId, node::MapVersion> since_;   ///< of all that were ever added or removed
+  std::map<NodeId, node::MapVersion> called_;  ///< of servers that were ever put back into service
   std::map<NodeId, live::Address> addresses_;
   std::set<std::pair<NodeId, node::FolderId>> retired_;
   bool has_dates_ = true;  ///< they were stored, and not assumed

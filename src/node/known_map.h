@@ -19,6 +19,7 @@ struct Members {
     bool is_out = false;
     MapVersion since = 0;  ///< the version that last added or removed it
     bool is_drained = false;
+    MapVersion called = 0;  ///< the version that last put it back into service
     /// It may be stopped at any time, so nothing new may rest on it.
     bool is_idle() const { return is_out || is_drained; }
     bool operator==(const Term&) const = default;

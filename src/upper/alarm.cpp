@@ -116,7 +116,9 @@ void Alarm::page(Slot silence) {
   const std::string site = NodeId::site(ledger_.site()).name();
   const Run* present = ledger_.head().present == 0 ? nullptr : ledger_.run(ledger_.head().present);
   const bool is_silent = present != nullptr && !present->is_settled && silence >= kPageAfter;
-  const bool is_replaced = !are_earlier_settled_ && boots_.now() - unsettled_ >= kPageAfter;
+  // A page for a silent run stands on when the run is replaced.
+  const bool is_replaced =
+      !are_earlier_settled_ && (in_doubt_.get() > 0 || boots_.now() - unsettled_ >= kPageAfter);
   const Unwitnessed servers = is_silent || is_replaced ? unwitnessed() : Unwitnessed{};
   if (in_doubt_.set(servers.has_two_domains ? 1 : 0)) {
     context_.host.log(

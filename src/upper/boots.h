@@ -16,7 +16,7 @@ class Boots {
       : known_(context.host.known_map()), servers_(context.settings.servers) {}
 
   static BootTag tag_of(Boot boot) {
-    return static_cast<BootTag>(kUnknownBoot + 1 + boot % (UINT32_MAX - kUnknownBoot));
+    return static_cast<BootTag>(kUnknownBoot + 1 + boot % (kDrained - kUnknownBoot - 1));
   }
 
   void on_heard(NodeId server, Boot boot) {
@@ -33,10 +33,12 @@ class Boots {
     for (int index = 0; index < std::ssize(servers_); ++index) {
       const node::Members::Term term = members_.of(NodeId::server(index));
       Server& its = servers_[index];
-      if (std::exchange(its.is_idle, term.is_idle()) == term.is_idle()) continue;
+      const bool was_called = std::exchange(its.as_drained, kDrained | term.called) != its.as_drained;
+      const bool was_idle = std::exchange(its.is_idle, term.is_idle());
+      if (was_idle == its.is_idle && !was_called) continue;
       ++changes_;
       its.drained = term.is_drained && silence_of(index) <= kInTouch ? its.boot : 0;
-      if (!its.is_idle) its.called = now_;
+      if (was_idle && !its.is_idle) its.called = now_;
     }
   }
 
@@ -52,16 +54,17 @@ class Boots {
   Slot silence_of(int server) const { return now_ - servers_[server].heard; }
   /// The boot that the map's word on its drain is about, or 0 if this node cannot tell.
   BootTag drained_in(int server) const { return servers_[server].drained; }
-  /// Of a server that has been called back: its boot, kUnknownBoot, or kDrained while it may yet be heard in
-  /// time.
+  /// What a roll has of a server that has drained since it was last called into service.
+  BootTag as_drained(int server) const { return servers_[server].as_drained; }
+  /// Of a server that has been called back: its boot, kUnknownBoot, or 0 while it may yet be heard in time.
   BootTag returned_in(int server) const {
     const Server& its = servers_[server];
     if (now_ - its.called > kInTouch) return kUnknownBoot;
-    return its.heard >= its.called && its.boot != 0 ? its.boot : kDrained;
+    return its.heard >= its.called ? its.boot : 0;
   }
   /// Whether a block may rest on the server that a roll has with this boot.
   bool may_hold(int server, BootTag boot) const {
-    return boot != 0 && !(boot == kDrained && is_idle(server));
+    return boot != 0 && !(boot == as_drained(server) && is_idle(server));
   }
   bool has_heard_all() const {
     return std::ranges::all_of(servers_, [](const Server& its) { return its.is_idle || its.boot != 0; });
@@ -75,6 +78,7 @@ class Boots {
     bool is_idle = false;
     Slot heard = 0;
     BootTag drained = 0;
+    BootTag as_drained = kDrained;
     Slot called = slot_at(kLongAgo);
   };
 

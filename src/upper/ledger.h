@@ -31,8 +31,8 @@ class Ledger {
   /// Null if the ledger does not know it. Only the last kMostRuns are kept.
   const Run* run(RunId id) const;
   void set_run(Run run);
-  /// A user has attached in that run, which some ledger had synced by then. If it was not this one, this one is
-  /// behind.
+  /// A user has attached in that run, which some ledger had synced by then. If it was not this one, this one
+  /// is behind.
   void expect_run(RunId id);
   std::vector<Run> runs() const;
 

@@ -35,8 +35,10 @@ struct Run {
 
 /// A server's boot as a roll has it. 0 is a server that the site may not use.
 using BootTag = std::uint32_t;
-/// In place of a boot: the server has drained, and so handed on all that it held.
-inline constexpr BootTag kDrained = 1;
+/// In place of a boot: the server has drained, and so handed on all that it held. The other bits are the
+/// map's date of its last call into service before that, so that a later call shows even if it has left
+/// again.
+inline constexpr BootTag kDrained = BootTag{1} << 31;
 /// It has been called back since, and may have served and restarted unheard.
 inline constexpr BootTag kUnknownBoot = 2;
 

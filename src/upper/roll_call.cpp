@@ -27,10 +27,11 @@ void RollCall::follow_drains() {
   for (int server = 0; server < std::ssize(roll); ++server) {
     BootTag& boot = roll[server];
     if (boots_.is_idle(server)) {
-      if (boot != 0 && boot == boots_.drained_in(server)) boot = kDrained;
-    } else if (boot == kDrained) {
-      boot = boots_.returned_in(server);
-      awaits_return_ |= boot == kDrained;
+      if (boot != 0 && boot == boots_.drained_in(server)) boot = boots_.as_drained(server);
+    } else if (boot >= kDrained) {
+      const BootTag returned = boots_.returned_in(server);
+      if (returned != 0) boot = returned;
+      awaits_return_ |= returned == 0;
     } else if (boot == 0) {
       // Another's drain may hand it blocks.
       boot = boots_.of(server);

@@ -53,17 +53,17 @@ TEST_F(RosterTest, ANodeIsRemovedOnlyOnceDrainedOrByForce) {
 
 using Term = node::Members::Term;
 
-TEST_F(RosterTest, OnlyAddingAndRemovingDateANode) {
+TEST_F(RosterTest, AddingAndRemovingDateANodeAndACallBackIsDatedApart) {
   const auto term = [&] { return Roster(settings, roster.json()).members().of(NodeId::server(1)); };
   change(Change::kDrain, {"server-1"});
   change(Change::kAdd, {"server-1"});
-  EXPECT_EQ(term(), Term{});
+  EXPECT_EQ(term(), (Term{.called = 2}));
   change(Change::kRemoveUndrained, {"server-1"});
   change(Change::kRemove, {"server-1"});
-  EXPECT_EQ(term(), (Term{true, 3}));
+  EXPECT_EQ(term(), (Term{true, 3, false, 2}));
   change(Change::kAdd, {"server-1"});
   change(Change::kDrain, {"server-1"});
-  EXPECT_EQ(term(), (Term{false, 5}));
+  EXPECT_EQ(term(), (Term{false, 5, false, 5}));
 }
 
 TEST_F(RosterTest, AMapWithoutDatesGetsThemForGoodAtTheNextChange) {

@@ -86,7 +86,7 @@ TEST_P(StoreTest, AStoreThatHasGoneBackIsNotObeyedUntilItIsAdvanced) {
   EXPECT_EQ(known_map.members(), newest.members());
   update(*store, settings, [&](Roster& roster) { roster.advance_to(newest.version()); });
   ASSERT_TRUE(shows(Counter::map_unreachable, 0));
-  EXPECT_EQ(known_map.members(), (node::Members{3, {{kServer, {true, 3}}}}));
+  EXPECT_EQ(known_map.members(), (node::Members{3, {{kServer, {true, 3, false, 3}}}}));
   EXPECT_EQ(warnings, 1);
 }
 
@@ -100,7 +100,7 @@ TEST_P(StoreTest, AdvancingAddsNobodyAnew) {
   set(kServer, State::kOut);
   Roster roster = set(kServer, State::kIn);
   roster.advance_to(7);
-  EXPECT_EQ(roster.members(), (node::Members{8, {{kServer, {false, 2}}}}));
+  EXPECT_EQ(roster.members(), (node::Members{8, {{kServer, {false, 2, false, 2}}}}));
 }
 
 TEST_P(StoreTest, AnUpperNodeWritesThatItsSiteHasDrained) {
