@@ -19,7 +19,7 @@ void SiteDrain::tick() {
   const bool is_over = run.phase() == Run::Phase::kServing ? run.is_seal_recorded() : is_removed();
   if (leaving && is_over && custody_.has_handed_over()) duty_.report_left(order);
   const bool left = duty_.has_left();
-  if (left && is_removed()) mac_.dismiss_users();
+  if (left && is_removed() && run.phase() != Run::Phase::kFresh) mac_.dismiss_users();
   custody_.set_silent(left && is_removed());
   context_.counters.set(node::Counter::draining, leaving && !left ? 1 : 0);
   context_.counters.set(node::Counter::out_of_service, left ? 1 : 0);

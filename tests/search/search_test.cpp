@@ -113,6 +113,20 @@ TEST(Draw, ChangesTheMapInEveryWayAndReplaysToRebootedNodesWithWrongClocks) {
   EXPECT_EQ(replayed_to.size(), 3U);
 }
 
+TEST(Draw, RestoresAndReplacesEveryKindOfNodeInEveryWay) {
+  std::set<NodeKind> restored;
+  std::set<std::tuple<NodeKind, Event::State, Event::Then>> replaced;
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    for (const Event& event : schedule(seed, only(Family::kLedger)).events) {
+      if (event.action == Event::Action::kRestore) restored.insert(event.node.kind());
+      if (event.action == Event::Action::kReplace)
+        replaced.emplace(event.node.kind(), event.state, event.then);
+    }
+  }
+  EXPECT_EQ(restored.size(), 3U);
+  EXPECT_EQ(replaced.size(), 18U);
+}
+
 TEST(Draw, SurgesSpanTheDocumentedRange) {
   std::set<int> cores;
   std::set<int> mtus;
@@ -151,6 +165,14 @@ TEST_P(RandomSchedules, LoseNothingToAStaleMapAReplayOrAWrongClock) {
   const Result result = search(Family::kStale, 1 + GetParam() * kEach, kEach);
   expect_no_failure(result);
   EXPECT_GT(result.coverage.map_changes, kEach);
+}
+
+TEST_P(RandomSchedules, DropNothingWhenNodesAreRestoredClonedOrReplaced) {
+  constexpr std::uint64_t kEach = 50;
+  const Result result = search(Family::kLedger, 1 + GetParam() * kEach, kEach);
+  expect_no_failure(result);
+  EXPECT_GT(result.coverage.blocks_late, 0U);
+  EXPECT_GT(result.coverage.blocks_paged_for, 0U);
 }
 
 TEST_P(RandomSchedules, AreOnTimeWithinEachSurge) {
@@ -262,6 +284,8 @@ constexpr const char* kSilentLoss =
     "broke one_outcome (acknowledged, but never delivered) and two_copies (acknowledged, but never "
     "delivered)";
 
+constexpr const char* kFreed = "freed an acknowledged block that no application had";
+
 std::vector<Planted> planted_bugs() {
   using enum Family;
   return {
@@ -287,9 +311,12 @@ std::vector<Planted> planted_bugs() {
        "other bytes than the device sent)",
        kDisasters, 4},
       {"ignore_site_boot", "broke downlink (aired twice)", kStale, 5},
-      {"trust_stale_map", kSilentLoss, kStale, 32},
-      {"trust_old_report", kSilentLoss, kStale, 22},
-      {"end_added_site", kSilentLoss, kStale, 269},
+      {"same_run", kFreed, kLedger, 2},
+      {"any_digest", kFreed, kLedger, 10},
+      {"drop_below_cursor", kFreed, kLedger, 5},
+      {"late_in_order", "delivered a number again or out of order", kLedger, 7},
+      {"no_open_digests", "repeated a block though no site went back", kLedger, 39},
+      {"trust_successor", "lost a block in silence", kLedger, 16},
   };
 }
 
