@@ -161,3 +161,26 @@ A model that wrote none of these changes judged them by reading.
 | `Endpoint.AGivenUpBlock...` (L46), `views.pml` (W40) | Changed by their author to follow the new message and rule. No second model judged them |
 | `move` in `test_lineages.py` (c64918d) | As strict: it only adds waits. These tests no longer cover a power cut before a peer has saved a replacement |
 | `faults.servers_return_with_no_map...` (61335cb) | The same assertions and trigger. It no longer has ACKs by the far pair beyond the cut, whose loss takes both holders and the site |
+
+## The ledger: cursors, alarms and a site's state
+
+These were changed by the model that ported them, and no second model has judged them. Throughout, a gap of unknown length is now an end that is not settled, and the alarm is one of the ledger's pages.
+
+| Test in `faults` | What changed, and why |
+| --- | --- |
+| `servers_restart_in_turn_with_many_blocks_of_an_absent_site`, `_while_the_site_cannot_close_a_roll`, `_beside_a_dead_site_and_a_removed_server_that_runs` | **Less strict.** 0.6.0 raised no alarm, since it surveyed the copies between restarts. A roll moves only by the site's echo or a drain, so these page. They assert that no block is missing or counted as lost, and that `pool accept` clears the page |
+| The tests of W7 and W46 | The same page, where they had asked for none and were expected to fail |
+| `old_state_is_written_over_the_same_file`, `whole_host_is_written_back_in_place`, `backup_from_a_planned_stop_*` | **Less strict.** Every copy of the later blocks is destroyed. 0.6.0 saw the rollback in a file's time, and named a gap. Now the users carry on, and the test asserts the page, that all later blocks come, and no other breach. The last four stall the syncs after the site's start, since it now needs one, and put back the turns in place of `lineage/` |
+| `site_is_not_taken_for_new_...`, `backup_is_restored_several_users_later`, `backup_is_restored_*_the_holders_start_late` | **Less strict** for blocks that the application had synced and then lost itself: `ledgers_behind` must page, but no gap need name a user that the ledger never had. Stricter for the rest: the site must serve at once, and every block that was not synced must come, in order or late |
+| `all_disks_are_lost_and_two_servers_start_late` | **Less strict.** It now has etcd, which survives. With the store lost too, it is the test of W28 in every bit, and 0.6.0 raised the alarm in both |
+| `spool_cannot_be_read_at_one_start` | **Less strict.** One failure domain is not waited for, so its blocks may come late. All must come |
+| `application_has_*cursors*`, `application_has_the_ledger_of_a_longer_run` | An edit or another run's ledger must be refused with exit 2 and its cause. With the right ledger every block must then come, and now with no alarm. Three `application_imports_*` tests have the wrong cursors that nothing can check, one of them in place of `_and_no_record_after_a_reboot`. They waive only the judge's own cursor, and assert rising numbers |
+| Other tests of a restored backup | They adopt the ledger if it is stale. Users that were "set aside" now wait |
+| `copy_of_a_state_is_used_with_no_epoch` | A copied state is no longer a reboot. Its users must carry on, with no gap, late block or alarm |
+| `old_state_is_written_back_and_its_note_is_deleted`, `old_state_is_behind_the_note_of_the_fourth_release` | The note is gone. The first is now the same as `old_state_is_written_over_the_same_file`, and is deleted. The second's rollback is `old_state_is_written_back_while_the_upper_node_runs`, which loses no block |
+| `site_on_a_slow_disk_is_killed_again_and_again` | It can no longer time its kills by the note |
+| `server_stops_while_its_disk_does_not_sync`, `_its_lineage_does_not_sync` | Both files are gone. One test has both triggers, and stalls the whole folder |
+| `new_pool_starts_with_two_servers_late` | No unused users end any more. It waits longer than a page takes |
+| `upper_node_crashes_before_it_logs_a_loss` | It lets the application sync the page before the crash, since the ledger is what keeps it |
+| `run_is_checked_after_a_start_with_too_*_users` | They move the turns aside with the ledgers, or the mistyped start would exit as stale |
+| The tests of H34, H71 and H75 | Stricter: they now end with the judge |

@@ -1,6 +1,8 @@
 # H34: while its upper node is away, a site stops serving after a jump of the clock or a blip
 
-**Status:** open: a site that was cut off still waits for its upper node if its servers have restarted meanwhile, and so does one that was drained
+**Status:** mended, but for the wait after a drain or a stop, which is by design
+
+**With the [ledger](../ledger.md).** A site that was cut off serves on with any server of its roll, restarted or not. After a seal it waits for its upper node, or the alarm could miss a whole run. Nothing is acknowledged meanwhile, and its users carry on afterwards. `faults.servers_restart_while_the_site_is_cut_off_and_its_upper_node_is_away` and `drained_site_is_called_back_while_its_upper_node_is_away` play the two. The rest of this file describes 0.6.0.
 
 **Found by** a model, on real processes, while it tried the fixes of L2, L21 and L39.
 

@@ -1,6 +1,8 @@
 # H71: with one server left, a site that restarts does not offer its third copies
 
-**Status:** open
+**Status:** mended
+
+**With the [ledger](../ledger.md).** A site that kept its state serves and offers its third copies at once, and needs no server's word. `faults.site_restarts_beside_the_last_server` plays it. The rest of this file describes 0.6.0.
 
 **Found by** a model that tested on real processes, with time stretched 10 times. It is the rest of H65.
 

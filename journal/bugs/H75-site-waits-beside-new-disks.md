@@ -1,6 +1,8 @@
 # H75: a rebooted site serves nobody while only servers with new disks answer
 
-**Status:** open, as the price of L53's fix
+**Status:** mended
+
+**With the [ledger](../ledger.md).** New users take their generation from the ledger, and service waits for no witness. The pool pages, since the site and two failure domains have failed. `faults.site_reboots_beside_two_servers_with_new_disks_while_the_third_is_off` plays it. The rest of this file describes 0.6.0.
 
 **Found by** a model that checked its own record on real processes. It is the price of [L53](L53-backup-reuses-numbers.md)'s fix.
 

@@ -1,6 +1,8 @@
 # L31: old state is trusted, and numbers are used twice
 
-**Status:** open: an old state is still trusted, and blocks come with other bytes, if it is put back below the file system and the holders have lost their disks. With the upper node's `lineage/` put back, it takes a server that was off and two starts of that node too
+**Status:** mended
+
+**With the [ledger](../ledger.md).** Each start of a site is a run with a random id, so an old state reuses no copy's name, and nothing reads a file's time. If the upper node has seen the later blocks, it ends the users. If the upper node was away and both holders lost their disks, no trace of those blocks is left: the users carry on with no gap, and the pool pages that a loss cannot be ruled out. `faults.backup_from_a_planned_stop_*`, `old_state_*` and `whole_host_is_written_back_in_place` play it. The rest of this file describes 0.6.0.
 
 **Found by** models that restored and damaged the state under 0.3.0.
 

@@ -1,6 +1,8 @@
 # L46: cursors that are too high are believed, and new blocks are dropped in silence
 
-**Status:** open: a cursor that is too high is still believed if acknowledged blocks reach that far, which no node can tell from a right one
+**Status:** mended, given that storage returns a block and its entry together
+
+**With the [ledger](../ledger.md).** Each entry has a checksum, so an edited cursor stops the upper node with exit 2 before it frees anything. An imported cursor cannot be checked, and is a floor: the blocks below it come by `recovered`. `faults.application_has_*cursors*` and `application_imports_*` play it. The rest of this file describes 0.6.0.
 
 **Found by** a model that checked the replaced test of [L15](L15-foreign-cursors.md), and played its first workload again on real processes.
 

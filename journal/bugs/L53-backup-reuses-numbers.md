@@ -1,6 +1,8 @@
 # L53: after a restore and a power cut, numbers are used twice and blocks come with another user's bytes
 
-**Status:** open: a restore still uses numbers twice if the holders are silent, and no server that answers has been told of anything since the backup, though one has kept its disk
+**Status:** mended
+
+**With the [ledger](../ledger.md).** A ledger from before a run is stale, so the upper node exits until `ranpool pool adopt`, which pages. A user's name includes the run in which it attached, so the late holders' blocks come by `recovered`, and never in another user's stream. What the application had synced after its backup is gone. If the backup knows nothing of those users, no gap names them, and only `ledgers_behind` does. `faults.backup_is_restored_*_the_holders_start_late` play it. The rest of this file describes 0.6.0.
 
 **Found by** a model that restored backups under 0.4.0, on real processes (`backup_reuses_numbers`).
 

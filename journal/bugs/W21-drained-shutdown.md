@@ -1,6 +1,8 @@
 # W21: a shutdown with every site drained raises the alarm for a loss
 
-**Status:** open: the false alarm still comes if the drained site is added while the upper node is down, if the store is away at the start, or if the upper node never read of the drain
+**Status:** mended
+
+**With the [ledger](../ledger.md).** A drained site seals its run, and the ledger keeps that for good, whatever the map does later. `faults.drained_site_is_added_while_all_hosts_are_off` plays it. The rest of this file describes 0.6.0.
 
 **Found by** a model, on real processes.
 

@@ -1,6 +1,8 @@
 # W28: a new pool raises the alarm for a loss if two servers start over a second late
 
-**Status:** open
+**Status:** mended
+
+**With the [ledger](../ledger.md).** A new ledger has no earlier run, so there is nobody to wait for or to doubt. The map's store tells a new pool from one that has lost its disks, which this file found that no node could. `faults.new_pool_starts_with_two_servers_late` and `all_disks_are_lost_and_two_servers_start_late` play the two. The rest of this file describes 0.6.0.
 
 **Found by** a model that tested the library on real processes. 0.4.0 shows it too.
 

@@ -1,6 +1,8 @@
 # W32: a site with a new folder gives false gaps if it is started twice, or its upper node's folder is new too
 
-**Status:** open if the upper node's folder is new too, or a peer heard the start in between, and mended otherwise
+**Status:** mended
+
+**With the [ledger](../ledger.md).** A stop seals the run in the application's ledger, so no file in a folder is needed to remember it. `faults.folders_of_a_site_and_its_upper_node_are_installed_anew_during_a_planned_stop` plays it. The rest of this file describes 0.6.0.
 
 **Found by** a model that tested the library and `ranpool upper` on real processes, with time stretched 10 times. It is the rest of [W30](W30-folder-installed-anew.md).
 

@@ -1,6 +1,8 @@
 # W42: a rebooted site airs a restored application's downlink for a UE that had ended
 
-**Status:** open
+**Status:** mended
+
+**With the [ledger](../ledger.md).** Downlink names the run that it is for, and a rebooted site is a new run. `faults.application_returns_from_a_backup_with_downlink_for_a_rebooted_site` plays it. The rest of this file describes 0.6.0.
 
 **Found by** a model, on real processes. 0.5.0 has it too.
 

@@ -1,6 +1,8 @@
 # W44: a staged shutdown with no fault raises the loss alarm
 
-**Status:** open, as the price of L85's fix
+**Status:** mended
+
+**With the [ledger](../ledger.md).** A drained site seals its run, and the ledger keeps that for good, whatever the map does later. `faults.map_changes_thrice_while_a_drained_site_and_all_other_hosts_are_off` plays it. The rest of this file describes 0.6.0.
 
 **Found by** a model that tried the fix of [L85](L85-backup-from-an-earlier-drain.md), on real processes. That fix caused it.
 

@@ -1,6 +1,8 @@
 # W7: false gaps and loss alarms
 
-**Status:** open
+**Status:** mended: it still pages, and no longer says lost
+
+**With the [ledger](../ledger.md).** The pool pages that a loss cannot be ruled out, names the servers, counts no block as lost, and `ranpool pool accept` clears it. A run with a real loss looks the same. Servers that crash in turn while a crashed site is away now page too, where 0.6.0 surveyed their copies. Servers that are drained first do not. `faults.server_restarts_beside_a_dead_one_while_the_site_is_absent` and `servers_restart_in_turn_*` play it. The rest of this file describes 0.6.0.
 
 **Found by** models, on real processes (`stale-map.sh`, `unheard_ue_stops_horizon`, `false_gap_after_rolling_restart`).
 

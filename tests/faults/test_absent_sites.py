@@ -47,7 +47,27 @@ class AbsentSites(FaultTest):
         pool.until("all is synced", lambda: not any(server.metric("held_blocks") for server in pool.servers))
         pool.stop(*pool.nodes)
         pool.start(*pool.servers)
-        pool.until("they read old blocks back", lambda: sum(s.metric("spool_restored_blocks_total") for s in pool.servers))
+        pool.until(
+            "they read old blocks back",
+            lambda: sum(s.metric("spool_restored_blocks_total") for s in pool.servers),
+        )
         pool.start(pool.upper, pool.site)
-        pool.expect("they free them", lambda: not any(server.metric("held_blocks") for server in pool.servers))
+        pool.expect(
+            "they free them", lambda: not any(server.metric("held_blocks") for server in pool.servers)
+        )
         pool.judge()
+
+    def test_drained_sites_reboot_during_an_upgrade(self) -> None:
+        pool = self.serving(Pool(sites=2, one_host=True))
+        pool.drain(*pool.sites)
+        pool.stop(*pool.nodes)
+        pool.power_off(*pool.nodes)
+        # What a release with no ledgers leaves.
+        pool.upper.ledgers.write_text(pool.upper.as_cursors())
+        (pool.folder / "pool-turns.json").unlink()
+        pool.start()
+        pool.add(*pool.sites)
+        pool.expect_service()
+        pool.expect("the old users end", lambda: pool.upper.count("end") >= 8)
+        pool.allow(1.1, pool.alarms)
+        self.assertEqual(pool.judge().unsettled_ends(), [])

@@ -6,7 +6,6 @@ import shutil
 from collections.abc import Callable
 
 from harness import FaultTest, Pool, edit, first_seq, generation_of, now
-from harness.judge import synced_and_later_calls
 
 PLACES = 4
 REFUSED = 2
@@ -20,14 +19,6 @@ def lengthened(own: str, by: int = 5000) -> str:
         return f"{entry[1]} {value[: NEXT.start]}{int(value[NEXT], 16) + by:016x}{value[NEXT.stop :]}"
 
     return re.sub(rf"(?m)^(entry \d+ \d+) ({SPAN}\w+)$", lengthen, own)
-
-
-def as_cursors(pool: Pool, by: int) -> str:
-    """The storage of a release that kept cursors, with each one too high by so much."""
-    calls = int(re.findall(r"calls (\d+)", pool.upper.ledgers.read_text())[0])
-    synced = synced_and_later_calls(pool.upper.storage_records())[:calls]
-    cursors = {call.place: call.seq + 1 + by for call in synced}
-    return f"calls {calls}\n" + "".join(f"cursor {place} {seq}\n" for place, seq in cursors.items())
 
 
 def spool_blocks(pool: Pool) -> float:
@@ -105,7 +96,9 @@ class ApplicationCursors(FaultTest):
         pool.site.turn(load=0.3)
         pool.expect_service()
         self.expect_all_that_it_had_not_synced(pool, since)
-        pool.expect("the backup's users end, unsettled", lambda: len(pool.ledger().unsettled_ends()) >= PLACES)
+        pool.expect(
+            "the backup's users end, unsettled", lambda: len(pool.ledger().unsettled_ends()) >= PLACES
+        )
 
     def restore(self, pool: Pool, backup: bytes) -> None:
         if pool.upper.is_running:
@@ -267,7 +260,7 @@ class ApplicationCursors(FaultTest):
     def test_application_has_the_ledger_of_a_longer_run(self) -> None:
         def of_another_run(pool: Pool) -> str:
             upper = pool.upper
-            upper.ledgers.write_text(as_cursors(pool, 5000))
+            upper.ledgers.write_text(pool.upper.as_cursors(5000))
             upper.folder = upper.host.disk / "another pool"
             shutil.copytree(pool.folder, upper.folder)
             edit(upper.folder / "network.yaml", f"epoch_ns: {pool.epoch_s}", f"epoch_ns: {pool.epoch_s - 1}")
@@ -292,7 +285,7 @@ class ApplicationCursors(FaultTest):
         pool.power_off(pool.upper)
         pool.serve()
         hit_site(pool)
-        pool.upper.ledgers.write_text(as_cursors(pool, by))
+        pool.upper.ledgers.write_text(pool.upper.as_cursors(by))
         pool.site.turn(load=0.3)
         self.assertTrue(pool.start_adopting())
         pool.start()
@@ -300,7 +293,10 @@ class ApplicationCursors(FaultTest):
         ledger = pool.settle(all_before=math.inf)
         # The judge knows only the right cursors.
         self.assertEqual([b for b in ledger.breaches(may_be_late=True) if "its user's cursor" not in b], [])
-        in_order = [(call.place, call.seq) for call in pool.upper.records("deliver", "in_doubt", since=pool.upper.started)]
+        in_order = [
+            (call.place, call.seq)
+            for call in pool.upper.records("deliver", "in_doubt", since=pool.upper.started)
+        ]
         for place in range(PLACES):
             its = [seq for at, seq in in_order if at == place and not generation_of(seq)]
             self.assertEqual(its, sorted(set(its)))

@@ -1,4 +1,4 @@
-"""Where nothing is lost, nothing is called lost. It pages only once a site and two failure domains have failed."""
+"""Nothing is wrongly called lost, and it pages only once a site and two failure domains have failed."""
 
 import shutil
 

@@ -1,4 +1,4 @@
-"""A site's state is never thrown away while it may have last copies, and an old one reuses no block's name."""
+"""A site's state is never thrown away while it may have last copies, and an old one reuses no name."""
 
 import os
 import shutil
@@ -18,7 +18,9 @@ def leave_only_third_copies(pool: Pool) -> None:
 def expect_a_page_for_the_loss(pool: Pool, lost_until: float) -> None:
     """No node has a trace of what was acknowledged after the backup, so its users may carry on over it."""
     pool.quiet()
-    pool.expect("the later blocks come", lambda: all(ack.time < lost_until for ack in pool.ledger().missing()))
+    pool.expect(
+        "the later blocks come", lambda: all(ack.time < lost_until for ack in pool.ledger().missing())
+    )
     pool.expect("a loss cannot be ruled out", lambda: pool.upper.metric("runs_in_doubt"))
     if breaches := pool.ledger().breaches(excused_before=lost_until):
         raise AssertionError("\n".join(breaches))
@@ -199,7 +201,10 @@ class SiteState(FaultTest):
         pool.stop(*off)
         pool.start(pool.site)
         # After a stop, it serves only once the application has synced its run.
-        pool.until("it serves", lambda: pool.site.count("air", since=pool.site.started) and not pool.site.metric("joining"))
+        pool.until(
+            "it serves",
+            lambda: pool.site.count("air", since=pool.site.started) and not pool.site.metric("joining"),
+        )
         pool.upper.turn(sync_slots=0)
         pool.until("syncs stall", pool.upper.has_turned)
         pool.site.turn(load=0.3)

@@ -65,6 +65,21 @@ class ThirdCopy(FaultTest):
         pool.expect_service()
         pool.judge()
 
+    def test_carrier_is_narrowed_while_its_site_has_the_last_copies(self) -> None:
+        pool = self.use(Pool())
+        pool.site.turn(prbs=12, load=0.8)
+        pool.start()
+        pool.serve()
+        pool.leave_blocks_waiting()
+        pool.destroy(*pool.servers)
+        pool.stop(pool.site)
+        for folder in pool.folders():
+            edit(folder / "pool.yaml", "prbs: 51$", "prbs: 24")
+        pool.site.turn(prbs=3, load=0.3)
+        pool.start()
+        pool.expect_service()
+        pool.judge(may_alarm=True)
+
     def test_last_copies_meet_weak_decoders(self) -> None:
         pool = self.use(Pool())
         pool.site.turn(snr_db=5, prbs=10, fades=0)

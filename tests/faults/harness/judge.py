@@ -143,7 +143,9 @@ class Ledger:
     def unsettled_ends(self) -> list[Record]:
         return [end for end in self._ends.values() if not end.value]
 
-    def breaches(self, named_loss_from: float = math.inf, may_be_late: bool = False, excused_before: float = 0) -> list[str]:
+    def breaches(
+        self, named_loss_from: float = math.inf, may_be_late: bool = False, excused_before: float = 0
+    ) -> list[str]:
         """Blocks that were acknowledged from that time on may be lost, if they are named, or be late.
 
         Those before `excused_before` are ones that the application has itself lost.

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from .host import Host
+from .judge import synced_and_later_calls
 from .records import Record, RecordFile
 from .system import ENDS, PROGRAM, ROOT, TIME_SCALE, Word, now, ranpool, spawn
 
@@ -173,6 +174,13 @@ class Node:
             elif record.kind in ("left", "ue_ended"):
                 blocks = {block for block in blocks if block[0] != record.place}
         return blocks
+
+    def as_cursors(self, too_high_by: int = 0) -> str:
+        """This application's storage as a release that kept cursors would have left it."""
+        calls = int(re.findall(r"calls (\d+)", self.ledgers.read_text())[0])
+        synced = synced_and_later_calls(self.storage_records())[:calls]
+        cursors = {call.place: call.seq + 1 + too_high_by for call in synced}
+        return f"calls {calls}\n" + "".join(f"cursor {place} {seq}\n" for place, seq in cursors.items())
 
     def storage_records(self) -> list[Record]:
         """Of all that have written to this application's storage."""

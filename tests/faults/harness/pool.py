@@ -449,7 +449,9 @@ class Pool:
                 said += [f"{upper}: {name} is {counters[name]:.0f}" for name in names if counters.get(name)]
         return said
 
-    def judge(self, *, may_alarm: bool = False, may_be_late: bool = False, named_loss_from: float = math.inf) -> Ledger:
+    def judge(
+        self, *, may_alarm: bool = False, may_be_late: bool = False, named_loss_from: float = math.inf
+    ) -> Ledger:
         """Settles, and asserts promises 1 to 4, and that no upper node speaks of a loss.
 
         Where a site's host and two failure domains have failed, the pool cannot know what it lost, and
