@@ -1,6 +1,6 @@
 # W47: a replaced `ranpool upper` that runs on overwrites its replacement's cursors
 
-**Status:** fixed
+**Status:** mended in 0.7.0
 
 **Found by** a model that tried the fixes of L79 and W41, on real processes. They caused it.
 
