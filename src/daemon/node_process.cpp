@@ -171,7 +171,20 @@ void NodeProcess::run_supervised(const Runtime& runtime) {
   const membership::FollowerThread follower(settings, membership::open_stores(options_.folder, settings),
                                             std::move(process), membership::FollowerThread::kFirstWait,
                                             live::allowed_cpus(getppid()));
-  runtime.run(wait_for_start(runtime), stop_);
+  if (!monitor) return runtime.run(wait_for_start(runtime), stop_);
+
+  // A program of your own may have come with the wrong storage.
+  const auto replaced = [&] { return memory_.counters(options_.node).get(node::Counter::replaced); };
+  const std::int64_t before = replaced();
+  const live::Timebase timebase = wait_for_start(runtime);
+  alignas(64) std::atomic<bool> stop = false;
+  const std::jthread watcher([&](const std::stop_token& ended) {
+    if (const std::vector<int> cpus = live::allowed_cpus(getppid()); !cpus.empty()) live::run_on(cpus);
+    while (!ended.stop_requested() && !stop_ && replaced() == before) live::sleep_for(kGatePoll);
+    stop = true;
+  });
+  runtime.run(timebase, stop);
+  if (replaced() != before) throw ReplacedError(why_replaced());
 }
 
 std::string NodeProcess::why_replaced() const {

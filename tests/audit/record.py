@@ -64,6 +64,7 @@ class Setting:
     faults: list[Fault] = field(default_factory=list)
     lives: set[Life] = field(default_factory=set)
     forgot_us: dict[str, list[float]] = field(default_factory=dict)  # by site
+    rolled_back_us: dict[str, list[float]] = field(default_factory=dict)  # when a site got an old state
     # Only of a run on separate machines: how far ahead a node's host was, and a life's unrecorded end.
     clocks_us: dict[str, list[float]] = field(default_factory=dict)
     clock_doubt_us: float = 0

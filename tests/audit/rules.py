@@ -61,7 +61,7 @@ class CarrierAudit:
                 taker(line)
         streams.judge()
         copies = Copies(self.setting, self.found)
-        for block in streams.blocks.values():
+        for block in streams.all_blocks():
             copies.judge(block)
         self.judge_downlink()
         self.count_slots()

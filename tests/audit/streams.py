@@ -35,7 +35,12 @@ class Streams:
         self.site = site
         self.found = found
         self.blocks: dict[tuple[int, int], Block] = {}
+        # The rig's devices are in their site's state, so an old state has copies of them, which use numbers again.
+        self.rolled_back_us = setting.rolled_back_us.get(site, [])
+        self.rivals: dict[tuple[int, int, str], Block] = {}
+        self.last_held: dict[tuple[str, int, int], Block] = {}
         self.first_seen_us: dict[int, float] = {}
+        self.last_acked_us: dict[int, float] = {}
         self.left: dict[int, Line] = {}
         self.orphans: list[Line] = []
         self.orphaned_us: dict[int, float] = {}
@@ -53,19 +58,33 @@ class Streams:
         block = self.blocks.get(key)
         if block is None:
             block = self.blocks[key] = Block(*key)
+        if self.rolled_back_us and "digest" in line:
+            first = block.digest or next((digest for _, _, digest in block.holds), line["digest"])
+            if line["digest"] != first and line["t_us"] >= self.rolled_back_us[0]:
+                return self.rivals.setdefault((*key, line["digest"]), Block(*key))
         return block
 
+    def all_blocks(self) -> list[Block]:
+        return [*self.blocks.values(), *self.rivals.values()]
+
+    def is_repeated(self, since_us: float, line: Line) -> bool:
+        """Whether the site has since gone back to before then."""
+        return any(since_us < t_us + FAULT_MARGIN_US and t_us <= line["t_us"] for t_us in self.rolled_back_us)
+
     def attempt(self, line: Line) -> None:
-        if line["user"] in self.left:
+        if line["user"] in self.left and not self.is_repeated(self.left[line["user"]]["t_us"], line):
             self.found.add("sent_after_leaving", str(line))
         self.first_seen_us.setdefault(line["user"], line["slot"] * SLOT_US)
+        if line["end"] == "acked":
+            self.last_acked_us[line["user"]] = line["t_us"]
         block = self.block(line)
         if not block.digest:
             block.digest, block.first_slot = line["digest"], line["slot"]
         elif block.digest != line["digest"]:
             self.found.add("resent_with_other_bytes", str(line))
         if block.acked_us is not None:
-            self.found.add("sent_after_ack", str(line))
+            if not self.is_repeated(block.acked_us, line):
+                self.found.add("sent_after_ack", str(line))
         elif line["end"] == "acked":
             block.acked_us, block.acked_slot = line["t_us"], line["slot"]
         if block.given_up_us < math.inf or (line.get("gives_up") and block.acked_us is not None):
@@ -78,10 +97,13 @@ class Streams:
         self.left[line["user"]] = line
 
     def hold(self, line: Line) -> None:
-        self.block(line).holds.append(((line["node"], line["life"]), line["t_us"], line["digest"]))
+        block = self.block(line)
+        if self.rolled_back_us:
+            self.last_held[line["node"], line["user"], line["seq"]] = block
+        block.holds.append(((line["node"], line["life"]), line["t_us"], line["digest"]))
 
     def acknowledge(self, line: Line) -> None:
-        block = self.block(line)
+        block = self.last_held.get((line["node"], line["user"], line["seq"])) or self.block(line)
         block.acks_sent.append((line, any(life[0] == line["node"] for life, _, _ in block.holds)))
 
     def orphan(self, line: Line) -> None:
@@ -152,7 +174,7 @@ class Streams:
         self.judge_users()
         users = {user for user, _ in self.blocks}
         abandoned_us = {user: self.abandoned_us(user) for user in users}
-        for block in self.blocks.values():
+        for block in self.all_blocks():
             self.judge_sending(block, abandoned_us[block.user] < math.inf)
             for line in block.deliveries:
                 self.judge_delivery(block, line, abandoned_us[block.user])
@@ -181,7 +203,9 @@ class Streams:
             elif line["user"] not in self.left or line["t_us"] < self.left[line["user"]]["t_us"]:
                 found.add("ended_without_word", str(line))
         for user in (self.first_seen_us.keys() | self.left.keys()) - self.ended.keys():
-            if user in self.left or self.abandoned_us(user) < math.inf:
+            # An old state carries on with its users, which ends none that has sent nothing since.
+            carries_on = bool(self.rolled_back_us) and self.last_acked_us.get(user, -1) > self.forgot_us[-1] - FAULT_MARGIN_US
+            if user in self.left or (self.abandoned_us(user) < math.inf and not carries_on):
                 found.add("never_ended", f"user {user}, at seq {self.cursors[user]}")
 
     def was_given_up(self, gap: Line, seq: int) -> bool:

@@ -287,6 +287,15 @@ class Rules(unittest.TestCase):
         found = history.judge()
         self.assertEqual((found.broken, found.counts["delivered"], found.counts["recovered"]), ({}, 1, 1))
 
+    def test_both_blocks_must_come_if_an_old_state_uses_a_number_again(self) -> None:
+        other = {"digest": "other"}
+        history = History().site_reboots().add(END)
+        history.add(hold(0, 1, 450_600) | other, hold(1, 1, 450_700) | other, attempt(900, 1, "acked") | other)
+        self.assertIn("resent_with_other_bytes", history.judge().broken)
+        history.setting.rolled_back_us = {"site-0": [390_000]}
+        self.assertEqual(set(history.judge().broken), {"lost_in_silence"})
+        self.assertEqual(history.add(recovered(1) | other).judge().broken, {})
+
     def test_an_earlier_user_goes_on_among_later_ones(self) -> None:
         later = ending("end", 555_000, seq=0) | NEXT_USER
         found = History().site_reboots().drop("deliver 1").add(later, deliver(1, 560_000), END).judge()

@@ -104,6 +104,9 @@ class Testimony(audit.Sources):
         setting.faults = [fault for fault in setting.faults if fault.action not in CRASHES]
         setting.faults += [deed for deed in self.deeds if deed.action in ("pause", "full_disk")]
         setting.unrecorded_us = []
+        for deed in self.deeds:
+            if deed.action == "restore":
+                setting.rolled_back_us.setdefault(deed.node, []).append(deed.end_us - record.FAULT_MARGIN_US)
         for node, crashes in self.crashes.items():
             setting.faults += crashes
             setting.forgot_us[node] = [crash.end_us for crash in crashes if crash.action == "reboot"]
