@@ -95,6 +95,27 @@ TEST_F(LastCopy, OutlastsAnyNumberOfFailuresUntilAServerOutsideThePairDecodesIt)
   EXPECT_THAT(application.gaps, IsEmpty());
 }
 
+TEST_F(LastCopy, IsDecodedAfterItsCarrierIsNarrowedAndGetsMoreAntennas) {
+  stage.kill(kUpper);
+  attempt({kUser}, 0, 100);
+  protocol::Settings settings = stage.settings;
+  settings.prbs = 24;
+  settings.phy.antennas = 2;
+  fake::Stage later(settings);
+  // So that its next boots are not the first stage's.
+  later.start_all();
+  later.kill(kSite);
+  later.kill(kUpper);
+  std::ranges::copy(cell.kept, later.cell().kept.begin());
+  later.cell().marks = cell.marks;
+  later.application.ledgers = application.ledgers;
+  later.turns = stage.turns;
+  later.start_all();
+  later.run_for(millis(100));
+  ASSERT_EQ(later.application.delivered.size(), 1);
+  EXPECT_EQ(later.application.delivered[0].bytes, fake::block_of(kUser, 0, phy::shape(100, 10).bytes));
+}
+
 class SmallMemory : public LastCopy {
  protected:
   static constexpr int kUsers = 40;

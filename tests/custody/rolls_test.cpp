@@ -165,6 +165,15 @@ TEST_F(Rolls, ARemovedSiteThatRestartsHasLeftAtOnce) {
   EXPECT_THAT(application.ends, UnorderedElementsAreArray(all_ends()));
 }
 
+TEST_F(Rolls, ARemovedSiteThatRebootsHasNoUsersToDismiss) {
+  reboot_site();
+  stage.host(kSite).duty(kSite).set_leaving(true);
+  stage.kill(kUpper);
+  show_map(kSite, {1, {{kSite, {true, 1}}}});
+  EXPECT_EQ(stage.counter(kSite, Counter::out_of_service), 1);
+  EXPECT_FALSE(cell.has_dismissed);
+}
+
 TEST_F(Rolls, ASiteThatIsAddedAgainServesWhileItsOrphansWait) {
   stage.kill(kSite);
   stage.kill(kOwner);

@@ -345,6 +345,14 @@ TEST_F(DroppedAtARestart, CountsAsWideAsItsKeptSamples) {
   expect_it_is_given_up();
 }
 
+TEST_F(DroppedAtARestart, IsGivenUpIfItsCarrierIsNowTooNarrowForIt) {
+  deployment.settings.prbs = 8;
+  begin_life();
+  mac->on_kept(3, 0, 10, 9);
+  idle(fapi::Site::kPatience + 20);
+  EXPECT_EQ(mac->given_up_until(3), 1);
+}
+
 TEST_F(OwnMac, ADroppedBlockIsGivenUpThoughALaterOneThatCannotGoBeforeItIsResent) {
   end(send(0), End::kFailed);
   for (int turn = 0; turn < fapi::Site::kPatience + 20; ++turn)

@@ -100,7 +100,7 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
     marks[user] = first;
     std::erase(departed, user);
   }
-  void dismiss_users() override {}
+  void dismiss_users() override { has_dismissed = true; }
   void set_barred(bool barred) override { is_barred = barred; }
   bool has_open_blocks() const override { return has_open; }
   Seq mark(UserId user) const override { return marks.contains(user) ? marks.at(user) : 0; }
@@ -125,6 +125,7 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
   bool knows_ahead = false;
   bool is_barred = false;
   bool has_open = false;
+  bool has_dismissed = false;
   bool has_hindsight = true;
   MutableBytes kept;
   std::map<UserId, Seq> marks;

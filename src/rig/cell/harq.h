@@ -27,7 +27,7 @@ class Harq {
     std::atomic<std::uint64_t> acked;
     std::atomic<std::uint64_t> leaving;  ///< users whose ends the site waits for
     std::atomic<std::uint64_t>
-        waiting;  ///< 1 until the site has joined, and while any of its blocks is not safe
+        waiting;  ///< 1 until the site serves, and while any of its blocks is not safe
   };
   struct alignas(64) Block {
     enum class Stage : std::uint8_t { kFree, kWaiting, kOnAir };
