@@ -6,7 +6,7 @@ void RollCall::draw() {
   constexpr std::size_t kMostUnsaved = 8;
   std::vector<BootTag> saved = ledger_.roll();
   std::vector<BootTag> drawn(saved.size());
-  members_.assign((saved.size() + 7) / 8, 0);
+  const auto before = std::exchange(members_, std::vector<std::uint8_t>((saved.size() + 7) / 8));
   for (int server = 0; server < std::ssize(saved); ++server) {
     if (boots_.is_idle(server)) continue;
     drawn[server] = boots_.of(server) != 0 ? boots_.of(server) : saved[server];
@@ -14,7 +14,9 @@ void RollCall::draw() {
     if (drawn[server] != 0) members_[server / 8] |= 1 << server % 8;
   }
   ledger_.set_roll(saved);
-  saved_by_ = calls_.last();
+  // Only a server that is new to the site has to be saved first.
+  if (!std::ranges::equal(members_, before, [](auto now, auto then) { return (now & ~then) == 0; }))
+    saved_by_ = calls_.last();
   changes_ = boots_.changes();
   if (unsaved_.size() == kMostUnsaved) unsaved_.erase(unsaved_.begin());
   unsaved_[++number_] = std::move(drawn);

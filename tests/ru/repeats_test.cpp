@@ -73,7 +73,7 @@ class RepeatsWhileNothingIsSynced : public Repeats {
         users.insert(block_of(leave).user);
         stage.say({kUpper, 2}, kSite, kRun, answer(block_of(leave)));
       }
-      stage.say({kUpper, 2}, kSite, protocol::Hello{});
+      stage.say({kUpper, 2}, kSite, kRun, protocol::Hello{});
     }
     return users;
   }

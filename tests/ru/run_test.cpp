@@ -105,6 +105,8 @@ TEST_F(Runs, AFreshOneTakesNoGenerationThatItsMacHasHad) {
   EXPECT_EQ(next<RunStart>().back().least, 5);
   say(Recorded{4});
   EXPECT_EQ(cell.mark(0), 0);
+  EXPECT_EQ(next<RunStart>().back().least, 5);
+  EXPECT_NE(stage.run(), kRun);
   say(Recorded{5});
   say(Recorded{6});
   EXPECT_EQ(cell.mark(0), first_seq(5));

@@ -13,17 +13,17 @@ namespace ranpool::rig {
 namespace {
 
 /// A site's memory has the cell's, the FapiCell's if there is one, and then the radio unit's.
-std::size_t kept_at(const Scenario& scenario) {
-  return Cell::surviving_bytes(scenario) +
+std::size_t kept_at(const Scenario& scenario, Bytes surviving = {}) {
+  return Cell::surviving_bytes(scenario, surviving) +
          (scenario.mac == Simulation::Mac::kFapi ? FapiCell::surviving_bytes(scenario) : 0);
 }
 
 std::unique_ptr<ru::Mac> make_fapi_cell(const Scenario& scenario, int site, node::Host& host, Cell& cell,
                                         MutableBytes surviving) {
   if (scenario.mac != Simulation::Mac::kFapi) return nullptr;
-  return std::make_unique<FapiCell>(scenario, site, host.history(), cell,
-                                    surviving.subspan(Cell::surviving_bytes(scenario)),
-                                    ru::KeptMemory::has_users(surviving.subspan(kept_at(scenario))));
+  return std::make_unique<FapiCell>(
+      scenario, site, host.history(), cell, surviving.subspan(Cell::surviving_bytes(scenario, surviving)),
+      ru::KeptMemory::has_users(surviving.subspan(kept_at(scenario, surviving))));
 }
 
 struct SiteRig {
@@ -34,7 +34,7 @@ struct SiteRig {
                           scenario.propagation},
                          cell)),
         product(ru::make_radio_unit(scenario.settings, site, host, fapi ? *fapi : cell, *radio,
-                                    surviving.subspan(kept_at(scenario)))),
+                                    surviving.subspan(kept_at(scenario, surviving)))),
         counters(host.counters()) {}
 
   void after_turn() {
@@ -79,8 +79,10 @@ std::size_t released_site_bytes(const Scenario& scenario) {
 }
 
 bool site_describes_itself(const Scenario& scenario, Bytes surviving) {
-  return ru::KeptMemory::describes_itself(scenario.settings,
-                                          surviving.subspan(std::min(surviving.size(), kept_at(scenario))));
+  const std::size_t at = kept_at(scenario, surviving);
+  const std::size_t room = std::max(surviving.size(), surviving_bytes(scenario, NodeId::site(0)));
+  return at < surviving.size() && at + ru::kept_memory_bytes(scenario.settings) <= room &&
+         ru::KeptMemory::describes_itself(scenario.settings, surviving.subspan(at));
 }
 
 std::unique_ptr<node::Node> make_node(const Scenario& scenario, NodeId id, node::Host& host,

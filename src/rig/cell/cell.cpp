@@ -12,8 +12,8 @@ std::vector<double> modelled_loads(const Scenario& scenario) {
 
 }  // namespace
 
-Cell::State::State(const Scenario& scenario, SurvivingLayout&& layout)
-    : harq(scenario, layout),
+Cell::State::State(const Scenario& scenario, SurvivingLayout&& layout, std::uint32_t room)
+    : harq(scenario, layout, room),
       log(layout.take<UndoLog::State>()),
       next_slot(layout.take<std::atomic<Slot>>()),
       origin(layout.take<Origin>()),
@@ -21,8 +21,8 @@ Cell::State::State(const Scenario& scenario, SurvivingLayout&& layout)
       trace(scenario, layout),
       size(layout.size()) {}
 
-std::size_t Cell::surviving_bytes(const Scenario& scenario) {
-  return State(scenario, SurvivingLayout()).size;
+std::size_t Cell::surviving_bytes(const Scenario& scenario, Bytes surviving) {
+  return State(scenario, SurvivingLayout(), Harq::State::room_in(surviving)).size;
 }
 
 void Cell::after_reboot(const Scenario& scenario, MutableBytes surviving) {
@@ -40,7 +40,7 @@ Cell::Cell(const Scenario& scenario, int site, history::Recorder& history, node:
       history_(history),
       first_carrier_(site * scenario.settings.carriers_per_site),
       first_user_(site * scenario.settings.users_per_site()),
-      state_(scenario, SurvivingLayout(surviving)),
+      state_(scenario, SurvivingLayout(surviving), Harq::State::room_in(surviving)),
       log_(state_.log.front(), history),
       harq_(scenario, site, state_.harq, log_, counters),
       channel_(scenario, site),
@@ -109,7 +109,11 @@ void Cell::plan_retransmissions(int carrier) {
   auto next = waiting.begin();
   for (; next != waiting.end() && next_prb_ < prbs && plan_.size() < most_blocks_; ++next) {
     Harq::Block& block = **next;
-    if (served(block.user) || block.prbs > prbs - next_prb_) {
+    if (block.prbs > prbs && !served(block.user)) {
+      // The carrier has been narrowed since an earlier life began it.
+      harq_.give_up(block, slot_, time_of_plan(slot_));
+      pass_over(block.user);
+    } else if (served(block.user) || block.prbs > prbs - next_prb_) {
       *kept++ = &block;
     } else {
       harq_.resend(block, slot_);

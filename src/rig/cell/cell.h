@@ -11,7 +11,8 @@ namespace ranpool::rig {
 /// life left in the surviving memory.
 class Cell final : public ru::Mac, public Devices, private Grid {
  public:
-  static std::size_t surviving_bytes(const Scenario& scenario);
+  /// Of what an earlier life has left in `surviving`, if any has.
+  static std::size_t surviving_bytes(const Scenario& scenario, Bytes surviving = {});
   static void after_reboot(const Scenario& scenario, MutableBytes surviving);
   /// Of the memory as 0.1.0 laid it out, and its contents in today's layout.
   static std::size_t first_release_bytes(const Scenario& scenario);
@@ -55,7 +56,7 @@ class Cell final : public ru::Mac, public Devices, private Grid {
  private:
   enum class Origin : std::uint8_t { kNew, kRebooted, kHasPlanned };
   struct State {
-    State(const Scenario& scenario, SurvivingLayout&& layout);
+    State(const Scenario& scenario, SurvivingLayout&& layout, std::uint32_t room = 0);
     Harq::State harq;
     std::span<UndoLog::State> log;
     std::span<std::atomic<Slot>> next_slot;  ///< every slot below this has had its plan

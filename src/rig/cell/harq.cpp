@@ -36,11 +36,20 @@ std::uint64_t acked_in(const Harq::Window& window) {
 
 }  // namespace
 
-Harq::State::State(const Scenario& scenario, SurvivingLayout& layout)
+Harq::State::State(const Scenario& scenario, SurvivingLayout& layout, std::uint32_t its_room)
     : progress(layout.take<Progress>()),
       blocks_used(layout.take<std::uint32_t>()),
+      room(layout.take<std::uint32_t>()),
       windows(layout.take<Window>(scenario.settings.users_per_site())),
-      blocks(layout.take<Block>(scenario.settings.carriers_per_site * blocks_per_carrier(scenario))) {}
+      blocks(layout.take<Block>(
+          its_room != 0 ? its_room : scenario.settings.carriers_per_site * blocks_per_carrier(scenario))) {}
+
+std::uint32_t Harq::State::room_in(Bytes surviving) {
+  constexpr std::size_t kAt = sizeof(Progress) + sizeof(std::uint32_t);
+  std::uint32_t room = 0;
+  if (surviving.size() >= kAt + sizeof room) std::memcpy(&room, &surviving[kAt], sizeof room);
+  return room;
+}
 
 Harq::Harq(const Scenario& scenario, int site, const State& state, UndoLog& log, node::Counters& counters)
     : settings_(scenario.settings),
@@ -55,6 +64,7 @@ Harq::Harq(const Scenario& scenario, int site, const State& state, UndoLog& log,
       processes_(state.windows.size()),
       next_of_user_(state.blocks.size()),
       waiting_(settings_.carriers_per_site) {
+  state.room.front() = static_cast<std::uint32_t>(state.blocks.size());
   free_.reserve(state.blocks.size());
   for (auto& blocks : waiting_) {
     blocks.reserve(std::min<std::size_t>(state.blocks.size(), settings_.users_per_carrier * most_processes_));
@@ -222,10 +232,19 @@ Bytes Harq::bytes(Block& block) const {
 }
 
 void Harq::end_attempt(Block& block, const ru::Outcome& outcome) {
-  if (block.digest == 0) bytes(block);
   // A file is of use only if it is whole.
-  const bool gives_up =
-      outcome.end == End::kFailed && block.failures + 1 == most_failures_ && !upload_.is_from(block.user);
+  end_attempt(
+      block, outcome,
+      outcome.end == End::kFailed && block.failures + 1 == most_failures_ && !upload_.is_from(block.user));
+}
+
+void Harq::give_up(Block& block, Slot slot, Nanos now) {
+  resend(block, slot);
+  end_attempt(block, {.end = End::kRefused, .t = now, .server = {}}, true);
+}
+
+void Harq::end_attempt(Block& block, const ru::Outcome& outcome, bool gives_up) {
+  if (block.digest == 0) bytes(block);
   const history::Attempt attempt{.slot = block.slot,
                                  .user = block.user,
                                  .seq = block.seq,

@@ -26,8 +26,7 @@ class Harq {
     std::atomic<std::uint64_t> created;  ///< less those that their users gave up
     std::atomic<std::uint64_t> acked;
     std::atomic<std::uint64_t> leaving;  ///< users whose ends the site waits for
-    std::atomic<std::uint64_t>
-        waiting;  ///< 1 until the site serves, and while any of its blocks is not safe
+    std::atomic<std::uint64_t> waiting;  ///< 1 until the site serves, and while any of its blocks is not safe
   };
   struct alignas(64) Block {
     enum class Stage : std::uint8_t { kFree, kWaiting, kOnAir };
@@ -55,9 +54,14 @@ class Harq {
     Stage stage;
   };
   struct State {
-    State(const Scenario& scenario, SurvivingLayout& layout);
+    /// `its_room` is for that many blocks, or 0 for as many as the scenario needs.
+    State(const Scenario& scenario, SurvivingLayout& layout, std::uint32_t its_room = 0);
+    /// As a life has left it in this memory, which then keeps it under other carriers too.
+    static std::uint32_t room_in(Bytes surviving);
+
     std::span<Progress> progress;
     std::span<std::uint32_t> blocks_used;  ///< no block from here on has ever been used
+    std::span<std::uint32_t> room;         ///< padding before 0.7.0
     std::span<Window> windows;
     std::span<Block> blocks;
   };
@@ -88,6 +92,8 @@ class Harq {
   Bytes bytes(Block& block) const;
   /// Records the attempt, and frees the block or has it wait.
   void end_attempt(Block& block, const ru::Outcome& outcome);
+  /// For a waiting block that can never go again. Whoever calls it takes the block out.
+  void give_up(Block& block, Slot slot, Nanos now);
   /// Ends as missed the attempts that an earlier life left open, if their deadlines have come.
   void expire_orphans(Nanos now);
 
@@ -120,6 +126,7 @@ class Harq {
     bool closed = false;
   };
 
+  void end_attempt(Block& block, const ru::Outcome& outcome, bool gives_up);
   void link(std::uint32_t index);
   void unlink(const Block& block);
   void wait(Block& block);
