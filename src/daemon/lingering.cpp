@@ -64,7 +64,8 @@ bool Lingering::has_handed_over() {
   const bool is_on_disk = sum(Counter::spool_bytes) > 0 && sum(Counter::spool_lag_ns) == 0;
   const bool would_drop =
       sum(Counter::held_blocks) > 0 ? !is_on_disk : left > 0 && sum(Counter::state_unsaved) > 0;
-  return !would_drop && live::monotonic_now() > last_progress_ + kLongestStall;
+  return !would_drop &&
+         live::monotonic_now() > last_progress_ + std::max(kLongestStall, timebase_.wall_span(kLongest));
 }
 
 void Lingering::linger(const std::stop_token& ended) {

@@ -19,8 +19,9 @@ class Lingering {
   static constexpr Nanos kLongest = millis(250);
   static constexpr live::WallNanos kLongestOnTheWall = 10 * live::kWallSecond;
 
-  /// A replaced node that can hand over nothing for this long stops, if its copies outlive the process.
-  static constexpr live::WallNanos kLongestStall = 10 * live::kWallSecond;
+  /// A replaced node that can hand over nothing for this long, and for kLongest, stops, if its copies outlive
+  /// the process.
+  static constexpr live::WallNanos kLongestStall = 3 * live::kWallSecond;
 
   /// `asked`, `memory` and `nodes` outlive it. Once `must_stop()`, they stop unasked and at once.
   /// `replaced` is the sum of that counter before they read the map.

@@ -31,7 +31,10 @@ Follower::Follower(const protocol::Settings& settings, Stores stores, Process pr
 }
 
 std::optional<MapStore::Stored> Follower::look(const std::stop_token& stop) {
+  // A peer may have told it, before a read that hangs or during one.
+  stop_retired();
   std::optional<MapStore::Stored> stored = follow_map(stop);
+  stop_retired();
   keep_turns(stored.has_value(), stop);
   if (!stop.stop_requested()) set_gauge(node::Counter::map_unreachable, stored && !lacks_turns_ ? 0 : 1);
   return stored;
@@ -94,14 +97,20 @@ std::optional<MapStore::Stored> Follower::follow_map(const std::stop_token& stop
   }
 }
 
-void Follower::obey(const Roster& roster) {
-  if (obeyed_ == roster) return;
+void Follower::stop_retired() {
   for (const auto& [id, counters, folder] : process_.nodes) {
-    if (!roster.is_retired(id, folder) || !retired_.insert(id).second) continue;
+    if (std::ranges::count(process_.known_map->retired_of(id), folder) == 0 || !retired_.insert(id).second)
+      continue;
     process_.duty(id).set_leaving(true);
     counters->add_shared(node::Counter::replaced, 1);
     process_.log(true, id.name() + " has since run from another folder, so this one hands over and stops");
   }
+}
+
+void Follower::obey(const Roster& roster) {
+  if (obeyed_ == roster) return;
+  for (const auto& [node, folder] : roster.retired()) process_.known_map->retire(node, folder);
+  stop_retired();
   std::string news;
   int changes = 0;
   for (const NodeId node : followed_) {

@@ -48,6 +48,7 @@ class Follower {
   std::optional<MapStore::Stored> follow_map(const std::stop_token& stop);
   void keep_turns(bool has_map, const std::stop_token& stop);
   void enter_folder(const std::stop_token& stop);
+  void stop_retired();
   bool is_retired(NodeId node) const { return retired_.contains(node); }
   void obey(const Roster& roster);
   void report_drained(const MapStore::Stored& stored, Roster roster, const std::stop_token& stop);

@@ -56,6 +56,7 @@ class Roster {
   /// Another folder has taken that one's place, for good. It does not move the version.
   void retire(NodeId node, node::FolderId folder) { retired_.emplace(node, folder); }
   bool is_retired(NodeId node, node::FolderId folder) const { return retired_.contains({node, folder}); }
+  const std::set<std::pair<NodeId, node::FolderId>>& retired() const { return retired_; }
   bool operator==(const Roster&) const = default;
 
   /// Reads `server-N` or `site-N` of this pool. Throws InputError.

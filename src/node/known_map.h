@@ -1,12 +1,15 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <map>
 #include <mutex>
 #include <span>
+#include <vector>
 
 #include "base/ids.h"
+#include "node/turns.h"
 
 namespace ranpool::node {
 
@@ -52,6 +55,17 @@ class KnownMap {
     ++changes_;
   }
 
+  /// Another folder has taken that one's place, by the map or by the word of a peer that has read it.
+  void retire(NodeId node, FolderId folder) {
+    const std::scoped_lock lock(lock_);
+    if (std::ranges::count(retired_[node], folder) == 0) retired_[node].push_back(folder);
+  }
+  std::vector<FolderId> retired_of(NodeId node) const {
+    const std::scoped_lock lock(lock_);
+    const auto found = retired_.find(node);
+    return found == retired_.end() ? std::vector<FolderId>{} : found->second;
+  }
+
   /// Moves with `members`, and takes no lock.
   std::uint64_t changes() const { return changes_; }
   MapVersion version() const { return version_; }
@@ -63,6 +77,7 @@ class KnownMap {
  private:
   mutable std::mutex lock_;
   Members members_;
+  std::map<NodeId, std::vector<FolderId>> retired_;
   std::atomic<MapVersion> version_ = 0;
   std::atomic<std::uint64_t> changes_ = 0;
 };

@@ -92,6 +92,8 @@ void Incarnations::adopt(const node::Envelope& from) {
 void Incarnations::on_superseded(Context& context, const node::Envelope& from, const Superseded& said) {
   if (said.boot != context.boot || said.latest_boot == context.boot) return;
   const bool is_from_site = from.from.kind() == NodeKind::kSite;
+  if (!is_from_site && said.retired != 0 && said.retired == context.host.folder_id())
+    context.host.known_map().retire(context.self, said.retired);
   if (!is_from_site && (said.latest_life < context.host.life() || said.latest_life + 1 == 0)) return;
   if (context.self.kind() == NodeKind::kUpper && std::ranges::count(beaten_, said.latest_boot) == 0) {
     rival_ = of(from.from).follows = said.latest_boot;
@@ -107,7 +109,10 @@ void Incarnations::correct(Context& context, const node::Envelope& stale) {
   Known& known = of(stale.from);
   if (context.now < known.corrected + kCorrectionGap) return;
   known.corrected = context.now;
-  answer_alone(context, stale, Superseded{stale.boot, known.life, known.boot, known.round});
+  const std::vector<node::FolderId> retired = context.host.known_map().retired_of(stale.from);
+  answer_alone(context, stale,
+               Superseded{stale.boot, known.life, known.boot, known.round,
+                          retired.empty() ? 0 : retired[known.corrections++ % retired.size()]});
 }
 
 }  // namespace ranpool::protocol

@@ -41,6 +41,7 @@ class Incarnations {
     Life highest = 0;         ///< above `life` only at a site
     std::uint32_t round = 0;  ///< rises with each change of its boot
     Boot follows = 0;         ///< a rival of this upper node
+    std::uint32_t corrections = 0;
     Nanos last_sent = kLongAgo;
     Nanos corrected = kLongAgo;
   };

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/random.h"
 #include "protocol/context.h"
 #include "upper/lines.h"
 
@@ -15,14 +16,15 @@ class Boots {
   explicit Boots(protocol::Context& context)
       : known_(context.host.known_map()), servers_(context.settings.servers) {}
 
-  static BootTag tag_of(Boot boot) {
-    return static_cast<BootTag>(kUnknownBoot + 1 + boot % (kDrained - kUnknownBoot - 1));
+  /// A server takes a new life whenever another may have had its address, which is as bad as a restart.
+  static BootTag tag_of(const node::Envelope& from) {
+    return static_cast<BootTag>(kUnknownBoot + 1 + mix(from.boot, from.life) % (kDrained - kUnknownBoot - 1));
   }
 
-  void on_heard(NodeId server, Boot boot) {
-    Server& its = servers_[server.index()];
+  void on_heard(const node::Envelope& from) {
+    Server& its = servers_[from.from.index()];
     its.heard = now_;
-    if (std::exchange(its.boot, tag_of(boot)) != its.boot) ++changes_;
+    if (std::exchange(its.boot, tag_of(from)) != its.boot) ++changes_;
   }
   /// Once a slot.
   void tick() {

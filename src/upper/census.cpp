@@ -69,7 +69,7 @@ bool Census::on_holding(const node::Envelope& from, const protocol::Holding& hol
   if (holding.next < places) {
     ask(server);
   } else {
-    answers_.boots[server] = Boots::tag_of(from.boot);
+    answers_.boots[server] = Boots::tag_of(from);
     if (!holding.unread) answered_[server] = boots_.now();
   }
   return true;

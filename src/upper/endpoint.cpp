@@ -152,7 +152,7 @@ class Endpoint final : public node::Node {
   bool from_server(const node::Datagram& datagram) {
     const NodeId server = datagram.envelope.from;
     servers_.on_heard(server, datagram.envelope.shard);
-    boots_.on_heard(server, datagram.envelope.boot);
+    boots_.on_heard(datagram.envelope);
     return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
       switch (type) {
         case Hello::kType:

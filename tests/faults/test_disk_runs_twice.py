@@ -1,6 +1,7 @@
 """A virtual machine is taken for dead, and started again from its disk while it still runs."""
 
 import shutil
+from unittest.mock import patch
 
 from harness import FaultTest, Node, Pool, now
 
@@ -25,6 +26,9 @@ class DiskRunsTwice(FaultTest):
         far_site.host.run("ip", "neigh", "replace", old.host.address, "lladdr", old.host.mac, "dev", "eth0")
         pool.start(twin)
         pool.serve(50, site)
+        # The far site has one server, so it never has sent all.
+        with patch.object(pool, "sites", [site]):
+            pool.until_spooled()
         pool.power_off(site, twin, other)
         pool.network.give_address(old.host)
         pool.network.heal()
@@ -48,6 +52,7 @@ class DiskRunsTwice(FaultTest):
         far.host.run("ip", "neigh", "replace", old.host.address, "lladdr", old.host.mac, "dev", "eth0")
         pool.start(twin)
         pool.serve()
+        pool.until_spooled()
         pool.power_off(site, twin, other)
         pool.network.give_address(old.host)
         pool.network.heal()

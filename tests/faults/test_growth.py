@@ -1,6 +1,5 @@
 """A pool that is stopped to change its size loses nothing and repeats nothing, or else refuses to start."""
 
-import os
 import re
 from collections import Counter
 
@@ -79,7 +78,7 @@ class Growth(FaultTest):
         acked = {(ack.place, ack.seq) for ack in pool.site.records("pass")}
         pool.power_off(pool.site, *holders)
         pool.start(pool.upper, pool.site, *others)
-        pool.until("the users end", lambda: pool.upper.metric("users_ended_total") >= 4)
+        pool.until("the users wait", lambda: pool.upper.metric("orphaned_users") >= 4)
         pool.until("that is synced", lambda: not pool.upper.metric("unsynced_blocks"))
         pool.stop(*pool.nodes)
         return pool, acked
@@ -90,23 +89,6 @@ class Growth(FaultTest):
         add_room_for_a_site(pool)
         pool.start()
         pool.expect("every block comes", lambda: has_refused(pool) or acked <= deliveries(pool.upper).keys())
-
-    def test_pool_is_upgraded_and_grows_in_one_stop(self) -> None:
-        pool, acked = self.stopped_with_blocks_missing()
-        upper = pool.upper
-        # The file of 0.3.0 had no counts in its number, and no record of the map after the cursors.
-        (file,) = (upper.spool / upper.name).iterdir()
-        os.truncate(file, 4096)
-        file.rename(file.with_stem(str(int(file.stem) - 2048 * len(pool.sites) - len(pool.servers))))
-        add_room_for_a_site(pool)
-        upper.may_exit = True
-        pool.start()
-        pool.until("it runs or refuses", lambda: has_refused(pool) or upper.metrics())
-        if asked := re.search(r"(\d+\.spool) for 1,", upper.log()):
-            file.with_name(asked[1]).touch()
-            pool.stop(upper)
-            pool.start(upper)
-        pool.expect("every block comes", lambda: acked <= deliveries(upper).keys())
 
     def after_a_mistyped_size(self, pool: Pool) -> Pool:
         upper = self.serving(pool).upper

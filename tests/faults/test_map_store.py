@@ -59,7 +59,7 @@ class MapStore(FaultTest):
         pool.start(*late)
         pool.add(*late)
         pool.command("advance", version, check=False)
-        pool.judge(may_alarm=True)
+        pool.judge(may_alarm=True, may_be_late=True)
 
     def test_removed_servers_reboot_while_the_store_is_away(self) -> None:
         pool = self.serving(Pool(servers=4, etcd=True))

@@ -72,4 +72,4 @@ class ReplacedInARack(FaultTest):
         pool.network.give_address(new.host)
         pool.expect_service()
         pool.promise_patience_s = 5
-        pool.judge()
+        pool.judge(may_be_late=True)

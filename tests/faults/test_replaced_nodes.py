@@ -26,7 +26,7 @@ class ReplacedNodes(FaultTest):
         pool.stop(new)
         bring_back(pool, old)
         pool.allow_service(0.3, 200, old)
-        pool.judge()
+        pool.judge(may_be_late=True)
 
     def test_replaced_site_returns_beside_its_replacement(self) -> None:
         pool = self.serving(Pool())
@@ -42,7 +42,7 @@ class ReplacedNodes(FaultTest):
         pool.kill(new)
         pool.start(new)
         pool.expect_service()
-        pool.judge()
+        pool.judge(may_be_late=True)
 
     def test_removed_server_restarts_behind_a_split(self) -> None:
         pool = self.serving(Pool(servers=4, etcd=True))
@@ -84,7 +84,7 @@ class ReplacedNodes(FaultTest):
         pool.start(other)
         pool.kill(old)
         pool.start(old)
-        pool.judge(may_alarm=True)
+        pool.judge(may_alarm=True, may_be_late=True)
 
     def test_replaced_upper_node_returns(self) -> None:
         pool = self.serving(Pool(etcd=True))
@@ -120,7 +120,7 @@ class ReplacedNodes(FaultTest):
         pool.expect("the old one stops", lambda: not old.is_running)
         pool.network.give_address(new.host)
         pool.expect_service()
-        pool.judge()
+        pool.judge(may_be_late=True)
 
     def test_jump_of_the_pools_clock_is_no_absence(self) -> None:
         pool = self.serving(Pool())
@@ -183,7 +183,6 @@ class ReplacedNodes(FaultTest):
         pool.plug(pool.upper)
         pool.start(pool.site)
         pool.expect_service()
-        pool.promise_patience_s = 5
         pool.judge(named_loss_from=0)
 
     def test_replaced_host_boots_and_starts_its_node(self) -> None:

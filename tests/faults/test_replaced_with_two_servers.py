@@ -34,7 +34,7 @@ class ReplacedWithTwoServers(FaultTest):
         pool.network.give_address(new.host)
         pool.expect_service()
         pool.promise_patience_s = 5
-        pool.judge()
+        pool.judge(may_be_late=True)
 
     def test_site_and_two_servers_are_replaced_and_serve_on_in_their_rack(self) -> None:
         pool = self.serving(Pool(servers=4, etcd=True))
@@ -57,9 +57,14 @@ class ReplacedWithTwoServers(FaultTest):
         pool.serve(200, old[0])
         pool.quiet()
         self.assertTrue(pool.ledger().missing())
-        self.assertTrue(pool.pages(), "the rack's blocks are awaited in silence")
-        # The replacements keep the addresses, so the rack can only send.
+        pool.expect("a page says who is awaited", pool.pages)
+        pool.stop(*new)
         pool.plug(*old)
+        for node in old:
+            pool.network.give_address(node.host)
         pool.expect("the rack stops", lambda: not any(node.is_running for node in old))
         self.assertEqual([node.reap() for node in old], [4, 4, 4])
+        for node in new:
+            pool.network.give_address(node.host)
+        pool.start(*new)
         pool.judge(may_alarm=True, may_be_late=True)

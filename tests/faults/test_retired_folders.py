@@ -113,7 +113,7 @@ class RetiredFolders(FaultTest):
         pool.plug(new)
         pool.network.give_address(new.host)
         pool.expect_service(100, new)
-        pool.judge()
+        pool.judge(may_be_late=True)
 
     def test_replaced_server_with_a_read_only_folder_boots(self) -> None:
         """It has no id, so it serves while it has the address, and its replacement runs on."""

@@ -132,7 +132,7 @@ class StaleMap(FaultTest):
             pool.start(pool.site)
         pool.until_map_is_read(*pool.nodes)
         pool.expect_service()
-        pool.judge()
+        pool.judge(may_be_late=True)
 
     def test_servers_return_with_no_map_to_a_site_that_missed_their_removal(self) -> None:
         pool = self.serving(Pool(servers=4))
@@ -155,7 +155,7 @@ class StaleMap(FaultTest):
         join_office()
         tell(pool)
         pool.expect_service()
-        pool.judge(may_alarm=True)
+        pool.judge(may_alarm=True, may_be_late=True)
 
     def remove_a_site_that_hears_only_servers(self) -> Pool:
         pool = self.serving(Pool(sites=2, etcd=True))

@@ -91,6 +91,26 @@ TEST(ServerOrSite, ThatAnswersAtTheAddressServesWithoutAStore) {
   }
 }
 
+TEST(Server, IsToldThatItsFolderIsRetiredByTheOfficeAlone) {
+  for (const NodeId teller : {NodeId::server(1), NodeId::upper(0), NodeId::site(0)}) {
+    const NodeId node = NodeId::server(0);
+    fake::Stage stage;
+    stage.start_all();
+    stage.run_for(millis(20));
+    const node::FolderId folder = stage.host(node).folder;
+    stage.replace(node);
+    stage.run_for(millis(20));
+    stage.host(teller).known_map().retire(node, folder);
+    stage.passes = [&](const fake::Packet& packet, NodeId /*to*/) {
+      return !packet.has(Superseded::kType) || packet.envelope.from == teller;
+    };
+    stage.bring_back(node);
+    stage.run_for(millis(120));
+    EXPECT_EQ(stage.host(node).known_map().retired_of(node).size(), teller.kind() == NodeKind::kSite ? 0 : 1)
+        << teller.name();
+  }
+}
+
 TEST_P(Replaced, ANodeThatKeepsItsAddressOutlivesAStartBesideIt) {
   fake::Stage stage;
   stage.start_all();

@@ -37,6 +37,7 @@ bool Heartbeats::is_silent() const {
 void Heartbeats::on_datagram(const node::Datagram& datagram, Nanos now) {
   context_.now = now;
   const NodeId from = datagram.envelope.from;
+  liveness_.note_reached(context_, datagram);
   if (is_silent() || !context_.accepts(datagram)) return;
   const auto on_hello = [&](const Hello& hello) {
     if (!liveness_.hear(datagram, now)) return;
@@ -164,7 +165,10 @@ void Heartbeats::greet_a_stranger() {
 Nanos Heartbeats::on_time(Nanos now) {
   context_.now = now;
   overhead_.store(context_.host.overhead_time(), std::memory_order_relaxed);
-  if (is_silent()) return now + kLongestNap;
+  if (is_silent()) {
+    liveness_.expect_silence();
+    return now + kLongestNap;
+  }
   update();
   const Nanos watch_due = watch();
   update();

@@ -85,6 +85,19 @@ bool Liveness::hear(const node::Datagram& datagram, Nanos now) {
   return true;
 }
 
+void Liveness::note_reached(protocol::Context& context, const node::Datagram& datagram) {
+  constexpr Nanos kCutOff = millis(100);
+  const Nanos arrived = context.steady(datagram.arrived);
+  const Nanos last = reached_;
+  // Seldom, since all shards read it.
+  if (arrived < last + kSlotTime) return;
+  if (last != kLongAgo && arrived > last + kCutOff) {
+    context.host.raise_life(context.host.life() + 1);
+    context.count(node::Counter::lives_raised);
+  }
+  reached_ = arrived;
+}
+
 void Liveness::on_hello(NodeId server, const protocol::Hello& hello) {
   change(peer(server), [&](State& state) {
     state.hears_me = hello.hears_you;
