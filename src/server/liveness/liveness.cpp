@@ -86,12 +86,13 @@ bool Liveness::hear(const node::Datagram& datagram, Nanos now) {
 }
 
 void Liveness::note_reached(protocol::Context& context, const node::Datagram& datagram) {
-  constexpr Nanos kCutOff = millis(100);
   const Nanos arrived = context.steady(datagram.arrived);
   const Nanos last = reached_;
   // Seldom, since all shards read it.
   if (arrived < last + kSlotTime) return;
-  if (last != kLongAgo && arrived > last + kCutOff) {
+  // Starting another takes wall time, and peers that are there speak far more often than either span.
+  const Nanos cut_off = std::max(millis(20), static_cast<Nanos>(millis(100) / settings_.time_scale));
+  if (last != kLongAgo && arrived > last + cut_off) {
     context.host.raise_life(context.host.life() + 1);
     context.count(node::Counter::lives_raised);
   }
