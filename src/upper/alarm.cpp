@@ -12,6 +12,7 @@ using protocol::PlantedBug;
 
 constexpr Slot kPageAfter = slot_at(millis(1000));
 constexpr Slot kSilentServer = slot_at(millis(250));
+constexpr Slot kToNameUsers = slot_at(millis(20));
 constexpr Slot kSlotsPerLook = 16;
 
 std::string names_of(const std::vector<NodeId>& nodes) {
@@ -30,6 +31,7 @@ Alarm::Alarm(protocol::Context& context, Ledger& ledger, Handing& handing, Place
 
 void Alarm::on_runs() {
   const RunId present = ledger_.head().present;
+  users_named_ = boots_.now() + kToNameUsers;
   if (are_earlier_settled_) unsettled_ = boots_.now();
   are_earlier_settled_ = std::ranges::all_of(
       ledger_.runs(), [&](const Run& run) { return run.is_settled || (run.id == present && present != 0); });
@@ -146,7 +148,7 @@ void Alarm::page(Slot silence) {
 
 void Alarm::tick(Slot silence, std::int64_t& questions) {
   if (context_.planted(PlantedBug::kTrustSuccessor) && !are_earlier_settled_) settle_earlier();
-  wants_freed_ |= silence == kPageAfter;
+  wants_freed_ |= silence == kPageAfter || (is_behind() && boots_.now() == users_named_);
   if (places_.has_doubts() &&
       ((are_earlier_settled_ && !is_behind()) || context_.planted(PlantedBug::kAskNobody)))
     places_.end_settled();

@@ -51,6 +51,8 @@ class Alarm {
   Slot unsettled_ = 0;  ///< and since when there have been unsettled ones
   /// Only the servers can show that an application has gone back while its site is away.
   bool wants_freed_ = true;
+  /// And, once a new run has named its users, which later ones a ledger that is behind has lost.
+  Slot users_named_ = 0;
   Share in_doubt_{context_.counters, node::Counter::runs_in_doubt};
   Share missing_{context_.counters, node::Counter::missing_blocks};
   Share behind_{context_.counters, node::Counter::ledgers_behind};

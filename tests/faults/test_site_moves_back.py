@@ -1,6 +1,6 @@
 """A site's memory is out of date once another start has served, though nobody has touched its files."""
 
-from harness import FaultTest, Node, Pool
+from harness import FaultTest, Node, Pool, now
 from test_restored_map import restore
 
 
@@ -64,9 +64,10 @@ class SiteMovesBack(FaultTest):
         pool.stop(pool.upper)
         restore(pool, backup)
         first.turn(keeps_ues=keeps_ues)
+        restored = now()
         pool.start(pool.upper, first)
         pool.expect_service(100)
         first.turn(leave=0.002)
         pool.serve(300)
-        self.assertTrue(pool.pages(), "the restore lost blocks in silence")
+        self.assertGreater(pool.upper.count("gap", since=restored), 0, "the restore lost blocks in silence")
         pool.judge(named_loss_from=0)

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <fstream>
+#include <regex>
 
 #include "daemon/state_file.h"
 #include "released/released.h"
@@ -197,6 +198,21 @@ TEST_P(UpgradeOfUsersAside, TheirLastBlocksAreDeliveredAndTheyEnd) {
     if (std::get<Seq>(block) != 0) continue;
     EXPECT_EQ(delivered.count(block), 1);
   }
+}
+
+TEST_P(UpgradeOfUsersAside, AskHowManySitesThereWereIfThePoolHasGrownInTheSameStop) {
+  const std::string yaml = text("by-hand/scenario.yaml");
+  std::ofstream(path("by-hand/scenario.yaml"))
+      << std::string(yaml).replace(yaml.find("sites: 2"), 8, "sites: 3");
+  std::ofstream(path("by-hand/network.yaml"), std::ios::app) << "  - site-2\n";
+  if (GetParam()) fs::remove_all(path("by-hand/facts"));
+  const Words dry_run = {"ranpool", "upper", path("by-hand"), "0", "--dry-run"};
+  ASSERT_EQ(run(dry_run), 2) << text();
+  const std::string refusal = text();
+  std::smatch asked;
+  ASSERT_TRUE(std::regex_search(refusal, asked, std::regex(R"((\d+\.spool) for 2)"))) << refusal;
+  std::ofstream(path("by-hand/spool/upper-0/" + asked.str(1))).flush();
+  EXPECT_EQ(run(dry_run), 0) << text();
 }
 
 /// What is left of a pool of 0.6.0 whose nodes were all killed.
