@@ -1,6 +1,8 @@
 # H55: a server with no saved lineage is of no use while the upper node and another domain are down
 
-**Status:** open
+**Status:** mended
+
+**Since the ledger.** A server holds blocks from its start, and waits for no witness. `faults.server_is_installed_anew_while_another_and_the_upper_node_are_down` passes. The rest of this file describes 0.6.0.
 
 **Found by** a model that retested [lineages](../lineages.md) on real processes. L20's fix brought it in.
 
@@ -10,7 +12,7 @@
 
 **Fix.** None. This is an outage, and L20 lost blocks in silence, so that fix stays.
 
-**Test.** `faults.server_is_installed_anew_while_another_and_the_upper_node_are_down`, marked as open.
+**Test.** `faults.server_is_installed_anew_while_another_and_the_upper_node_are_down`.
 
 **Tried.** In the model, one witness is not enough (`model.lineages_need_TWO_DOMAINS`). On paper: keeping only "known" through a restart on a full disk. It also means that the server has been told who was replaced, and one that has forgotten that would serve a replaced site.
 

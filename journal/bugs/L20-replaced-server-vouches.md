@@ -1,6 +1,8 @@
 # L20: a replaced server that returns gives proof as if it had run throughout
 
-**Status:** open: if a server's disk runs twice and the first copy keeps hearing an upper node or a third domain, it can still give a false proof, and acknowledged blocks are lost with no gap
+**Status:** mended, under the assumption that one host at a time has the address
+
+**Since the ledger.** No proof drops a block, so every copy that is left comes, late if need be. While two hosts have one address, the first can still pass for a witness. Blocks that no spool had yet are then lost with their site, with no page. The two `faults.server_runs_twice_*` wait for the spools before the power cut, and then for every block. The rest of this file describes 0.6.0.
 
 **Found by** a model, on real processes (`replaced_server_vouches`).
 
@@ -19,7 +21,7 @@ Counting only the site and its own upper node would close it. But after every lo
 
 **Test.** `faults.replaced_server_returns_after_a_power_cut`, `faults.both_holders_are_replaced_*`, `custody.UpperNode/ReplacedServer.*`, `custody.Replacement.*`, and `model.lineages_*`.
 The test that was marked expected service from a server that rightly stops, since the other had heard its replacement. It now installs that one anew, and a second test replaces both at once.
-`faults.server_runs_twice_and_the_first_keeps_hearing_another_site` has both holes. `_another_domain` shows what is left, and is marked as open.
+`faults.server_runs_twice_and_the_first_keeps_hearing_another_site` has both holes. `_another_domain` shows what is left.
 
 **Cost.** While the upper node is away, a server with a new disk is of no use unless two other domains run, and in a pool of two domains for 250 ms ([H55](H55-new-server-waits-for-two-domains.md)).
 A restarted server holds nothing for a round trip, or for 100 ms if its upper node is away and fewer than two other domains run. In a pool of two, if the upper node and one domain were away together for 100 ms, a rebooted site's orphans end only once that domain is back or removed.

@@ -1,6 +1,8 @@
 # L49: a replaced site gets ACKs through a server that has not heard its replacement
 
-**Status:** open: what is left is a case that no protocol can mend
+**Status:** mended, under the assumption that a replaced node is reconnected before its copies die
+
+**Since the ledger.** The upper node pages while the rack is away. Once the three have their addresses again, they hand over every block and exit with 4. `faults.site_and_two_servers_are_replaced_and_serve_on_in_their_rack` asserts that. The rest of this file describes 0.6.0.
 
 **Found by** a model that retested L2's and L41's fixes on real processes, with time stretched 10 times. It is older than L41's fix.
 
@@ -16,7 +18,7 @@ Users end only once all but one domain have answered, so no two unaware servers 
 **What is left.** The old site and two old servers are cut off together and are all replaced, or a pool of two domains loses the disk of the one that knew. They then see exactly what they see when the rest of the pool has lost power, in which they must serve (P40).
 The blocks that they acknowledge meanwhile belong to users that have ended. The site logs that it stops with unsynced blocks, and the upper node raises the alarm if one reaches it.
 
-**Test.** `faults.replaced_site_is_served_by_a_server_that_never_heard_the_other` and `_by_two_servers_`, `custody.Replacement.*`, and `model.lineages_*`. `faults.site_and_two_servers_are_replaced_and_serve_on_in_their_rack` shows what is left, and is marked as open.
+**Test.** `faults.replaced_site_is_served_by_a_server_that_never_heard_the_other` and `_by_two_servers_`, `custody.Replacement.*`, and `model.lineages_*`. `faults.site_and_two_servers_are_replaced_and_serve_on_in_their_rack` shows what is left.
 
 **Cost.** A server's answer waits for its disk after a replacement, for 250 ms at most.
 

@@ -1,6 +1,8 @@
 # L60: a replaced upper node boots beside a server that missed the replacement
 
-**Status:** open where a site has restarted since the replacement, or missed it, and so did two domains, or one in a pool of two
+**Status:** mended
+
+**Since the ledger.** An upper node takes [turns](../turns.md) in the store, so it needs no peer that remembers. The old ledger is stale, and its node exits with 4. `faults.replaced_host_boots_beside_the_other_server_of_two_and_a_rebooted_site` asserts that, with etcd. The rest of this file describes 0.6.0.
 
 **Found by** a model that retested [lineages](../lineages.md) on real processes. 0.4.0 shows it too. It is a part of L42.
 
@@ -15,7 +17,7 @@ Each site is a witness too, since it may outlast the office's power cut. An uppe
 In a larger pool, it takes two domains that were both down at the replacement, and boot with the old host before any other. Keep a replaced upper host from starting its node.
 
 **Test.** `faults.replaced_host_boots_beside_a_server_that_missed_the_replacement`. It waited for the sync of an application that it had killed, and no longer does.
-`replaced_host_boots_beside_the_other_server_of_two` has the site's word. `_and_a_rebooted_site` shows what is left, and is marked as open.
+`replaced_host_boots_beside_the_other_server_of_two` has the site's word. `_and_a_rebooted_site` shows what is left.
 
 **Cost.** An upper node that starts while only one domain of three or more runs delivers nothing, and reads nothing from its sites, until a second is up or the others are removed.
 Protocol 8. Each start of an upper node takes one round trip more to each site, and delivers nothing of a site that cannot hear it.

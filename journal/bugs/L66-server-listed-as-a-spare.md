@@ -1,6 +1,8 @@
 # L66: a server that is moved into `spares` by hand counts as removed
 
-**Status:** open if the upper node's folder is new, and mended otherwise
+**Status:** mended
+
+**Since the ledger.** A server frees a copy only once the application has synced it, so the blocks come when it is added again, late if need be. `faults.holders_are_listed_as_spares_beside_an_upper_node_in_a_new_folder` waits for them all. The rest of this file describes 0.6.0.
 
 **Found by** a model that followed a lead, on real processes.
 
@@ -12,7 +14,7 @@
 A `ranpool pool` command from an edited folder writes every spare that has no address into the map as out, with no date. That counted as a removal too, and lost 69 blocks in a play. The upper node now keeps such a server as its record has it ([L76](L76-emptied-store-passes-for-whole.md)).
 
 **Test.** `faults.holders_are_listed_as_spares_and_added_again`, and `_one_at_a_time`. `removed_servers_are_listed_as_spares` shows that the edit still works after a removal.
-`holders_are_listed_as_spares_beside_an_upper_node_in_a_new_folder` shows what is left, and is marked as open.
+`holders_are_listed_as_spares_beside_an_upper_node_in_a_new_folder` shows what is left.
 
 **Cost.** Orphans wait for such a server. The log line comes for one that was rightly removed too, until it is added. One that is dead must be added and then removed.
 

@@ -1,6 +1,8 @@
 # L68: on a shared folder, a replaced host with the same or no machine id takes the place back
 
-**Status:** open if the two hosts have the same name too, and mended otherwise
+**Status:** mended
+
+**Since the ledger.** The ledger's [turns](../turns.md) tell the two apart, and nothing reads a host's id or name. `faults.replaced_host_boots_that_has_its_replacements_id_and_name` passes. The rest of this file describes 0.6.0.
 
 **Found by** a model that tested the operator's tools on real processes.
 
@@ -16,7 +18,7 @@ An upper node that takes its file under a new name notes the order of the names,
 It has the same id, name, address and folder in both, a new boot id in both, and its peers have seen the same starts. So only the hardware could tell. Give each host its own id or name.
 
 **Test.** `faults.replaced_host_boots_where_all_share_a_folder_and_a_machine_id`, `replaced_clone_boots_on_a_folder_that_only_upper_nodes_share`, `renamed_host_keeps_its_lineage` and `upper_nodes_host_gets_its_name_back_as_the_message_says`.
-`replaced_host_boots_that_has_its_replacements_id_and_name` shows what is left, and is marked as open.
+`replaced_host_boots_that_has_its_replacements_id_and_name` shows what is left.
 
 **Cost.** Where the folder shows two names for one id, a start under a new name counts as a replacement. An upper node whose host gets an earlier name back stops ([H59](H59-host-gets-its-name-back.md)). One that cannot note a new name, as in a read-only folder, exits with 2.
 

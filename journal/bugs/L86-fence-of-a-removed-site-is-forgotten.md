@@ -1,6 +1,8 @@
 # L86: restarts forget that a removed site's users have ended
 
-**Status:** open if the servers restart with neither the map nor the upper node, and mended otherwise
+**Status:** mended
+
+**Since the ledger.** There is no fence to forget. Blocks of ended users are handed over late. `faults.servers_restart_beside_a_removed_site_with_neither_the_map_nor_the_upper_node` waits for them all. The rest of this file describes 0.6.0.
 
 **Found by** a model that tested the core on real processes. It is the rest of [L5](L5-stale-map-and-forced-removal.md).
 
@@ -14,5 +16,5 @@
 
 **Cost.** A site that is removed and added again gets no ACK until it has heard its upper node, even if it missed both. A server that restarts does not help a removed site to drain.
 
-**What is left.** Servers that restart with neither the map nor the upper node still cannot know. `faults.servers_restart_beside_a_removed_site_with_neither_the_map_nor_the_upper_node` shows it, and is marked as open: 1,056 and 1,145 blocks were lost in silence, since the site then rebooted.
+**What is left.** Servers that restart with neither the map nor the upper node still cannot know. `faults.servers_restart_beside_a_removed_site_with_neither_the_map_nor_the_upper_node` shows it: 1,056 and 1,145 blocks were lost in silence, since the site then rebooted.
 The fence would have to be on the servers' disks. There was no time to try that.

@@ -47,12 +47,19 @@ class SiteMovesBack(FaultTest):
         pool.judge(may_alarm=True, may_be_late=True)
 
     def test_site_moves_back_and_its_application_is_restored(self) -> None:
-        self.roll_a_move_back(keeps_ues=1)
+        pool, restored = self.roll_a_move_back(keeps_ues=1)
+        self.assertGreater(pool.upper.count("gap", since=restored), 0, "the restore lost blocks in silence")
+        pool.judge(named_loss_from=0)
 
     def test_site_moves_back_without_its_ues_and_its_application_is_restored(self) -> None:
-        self.roll_a_move_back(keeps_ues=0)
+        pool, restored = self.roll_a_move_back(keeps_ues=0)
+        # Its new users take the generation of those that the application has lost, so only the page names those.
+        self.assertEqual(pool.upper.metric("ledgers_behind"), 1)
+        pool.quiet()
+        pool.expect("the later blocks come", lambda: all(ack.time < restored for ack in pool.ledger().missing()))
+        self.assertEqual(pool.ledger().breaches(excused_before=restored), [])
 
-    def roll_a_move_back(self, keeps_ues: int) -> None:
+    def roll_a_move_back(self, keeps_ues: int) -> tuple[Pool, float]:
         pool = self.serving(Pool())
         first = move(pool)
         pool.until_synced()
@@ -69,5 +76,4 @@ class SiteMovesBack(FaultTest):
         pool.expect_service(100)
         first.turn(leave=0.002)
         pool.serve(300)
-        self.assertGreater(pool.upper.count("gap", since=restored), 0, "the restore lost blocks in silence")
-        pool.judge(named_loss_from=0)
+        return pool, restored
