@@ -134,6 +134,8 @@ class Host:
             self.set_state_aside(keep_file=lose == "snapshot")
             if lose != "state":
                 shutil.rmtree(self.spool, ignore_errors=True)
+                # As its operator says that the disk is gone for good. Until then users wait for it.
+                (self.rig.pool / f"{self.node}.spools").unlink(missing_ok=True)
             if lose in RESTORES:
                 self.restore(history_too=lose == "snapshot")
             self.state.mkdir(exist_ok=True)

@@ -168,6 +168,8 @@ def node_lines(program: Path, folder: Path, node: str) -> tuple[list[Line], int]
         total += len(batch)
         own += map(
             json.loads,
-            re.findall(rb'{"ev":"(?:late|start|forgot|plays_loss|lost_packet|note|resume)".*', b"".join(batch)),
+            re.findall(
+                rb'{"ev":"(?:late|start|forgot|plays_loss|lost_packet|note|resume)".*', b"".join(batch)
+            ),
         )
     return own, total - len(own)

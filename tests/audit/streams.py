@@ -35,7 +35,7 @@ class Streams:
         self.site = site
         self.found = found
         self.blocks: dict[tuple[int, int], Block] = {}
-        # The rig's devices are in their site's state, so an old state has copies of them, which use numbers again.
+        # The rig's devices are in their site's state, so an old state uses their numbers again.
         self.rolled_back_us = setting.rolled_back_us.get(site, [])
         self.rivals: dict[tuple[int, int, str], Block] = {}
         self.last_held: dict[tuple[str, int, int], Block] = {}
@@ -204,7 +204,10 @@ class Streams:
                 found.add("ended_without_word", str(line))
         for user in (self.first_seen_us.keys() | self.left.keys()) - self.ended.keys():
             # An old state carries on with its users, which ends none that has sent nothing since.
-            carries_on = bool(self.rolled_back_us) and self.last_acked_us.get(user, -1) > self.forgot_us[-1] - FAULT_MARGIN_US
+            carries_on = (
+                bool(self.rolled_back_us)
+                and self.last_acked_us.get(user, -1) > self.forgot_us[-1] - FAULT_MARGIN_US
+            )
             if user in self.left or (self.abandoned_us(user) < math.inf and not carries_on):
                 found.add("never_ended", f"user {user}, at seq {self.cursors[user]}")
 

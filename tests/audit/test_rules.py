@@ -203,7 +203,10 @@ PLANTED: list[tuple[str, Callable[[History], History]]] = [
     ("delivered_twice", lambda h: h.site_reboots().add(END, recovered(1))),
     ("delivered_corrupt", lambda h: h.site_reboots().name_as_lost().add(recovered(1) | {"digest": "other"})),
     ("delivered_without_ack", lambda h: h.give_up().add(gap(1, 550_000), recovered(1))),
-    ("lost_in_silence", lambda h: h.site_reboots().drop("deliver 1").add(gap(1, 550_000) | {"given_up": True})),
+    (
+        "lost_in_silence",
+        lambda h: h.site_reboots().drop("deliver 1").add(gap(1, 550_000) | {"given_up": True}),
+    ),
     ("lost_with_a_copy_left", lambda h: h.site_reboots().drop("deliver 1").add(END | {"unsettled": True})),
     ("never_ended", lambda h: h.add(LEAVE)),
     ("given_up_in_silence", lambda h: h.give_up()),
@@ -290,7 +293,9 @@ class Rules(unittest.TestCase):
     def test_both_blocks_must_come_if_an_old_state_uses_a_number_again(self) -> None:
         other = {"digest": "other"}
         history = History().site_reboots().add(END)
-        history.add(hold(0, 1, 450_600) | other, hold(1, 1, 450_700) | other, attempt(900, 1, "acked") | other)
+        history.add(
+            hold(0, 1, 450_600) | other, hold(1, 1, 450_700) | other, attempt(900, 1, "acked") | other
+        )
         self.assertIn("resent_with_other_bytes", history.judge().broken)
         history.setting.rolled_back_us = {"site-0": [390_000]}
         self.assertEqual(set(history.judge().broken), {"lost_in_silence"})

@@ -53,12 +53,16 @@ class Examples(FaultTest):
         saved = (RELEASED / "0.6.0" / "receive_file.checkpoint").read_bytes()
         Path("copy.checkpoint").write_bytes(saved)
         COPY.write_bytes(bytes(int.from_bytes(saved[8:16], "little")))
-        receive, convert = ([EXAMPLES / name, pool.folder, COPY] for name in ("receive_file", "import_cursors"))
+        receive, convert = (
+            [EXAMPLES / name, pool.folder, COPY] for name in ("receive_file", "import_cursors")
+        )
         self.assertIn("run import_cursors", run(*receive, check=False).output)
         self.assertIn("of another pool", run(*convert, check=False).output)
 
         # It has 24 bytes, a cursor for each of the 4 places, and the epoch.
-        Path("copy.checkpoint").write_bytes(saved[:56] + (pool.epoch_s * 10**9).to_bytes(8, "big") + saved[64:])
+        Path("copy.checkpoint").write_bytes(
+            saved[:56] + (pool.epoch_s * 10**9).to_bytes(8, "big") + saved[64:]
+        )
         run(*convert)
         self.assertEqual(run(*convert, check=False).status, 2)
         pool.upper.other_command = [*receive]

@@ -144,7 +144,7 @@ class LedgerFiles(FaultTest):
         older = {file: file.read_bytes() for file in disk.rglob("*.spool")}
         pool.serve(200)
         come_to_rest(pool, disk)
-        for put_back in {}, older:
+        for put_back in dict[Path, bytes](), older:
             pool.stop(pool.upper)
             for file in disk.rglob("*.spool"):
                 file.unlink()

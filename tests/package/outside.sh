@@ -23,12 +23,14 @@ run=$!
 expect 137 'starting at byte 0' $receive "$pool" received 20000
 expect 4 'ranpool pool adopt' $receive "$pool" forgetful
 expect 2 'was not started with --outside server-1' examples/own_decoder "$pool" 1 8
-expect 137 'starting at byte 1' $receive "$pool" received 60000
+expect 137 'starting at byte 0' $receive "$pool" received 60000
 $receive "$pool" received 2>log &
 receiver=$!
 until (($(stat -c %s received) > 70000)); do kill -0 $receiver && sleep 0.05; done
 expect 2 'another program is attached' $receive "$pool" second
 wait $receiver || fail "$(cat log)"
+# The second life made a checkpoint of all that the first had logged.
+grep -q 'starting at byte 2' log || fail "$(cat log)"
 wait $run || fail "$(cat summary)"
 cmp sent received
 grep -E '^4 downlink +kept +[1-9]' summary || fail "nothing was aired: $(cat summary)"

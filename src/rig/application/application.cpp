@@ -115,12 +115,12 @@ void ReferenceApplication::load() {
     head_.format = kFormat;
   }
   if (saved) {
-    const auto others = std::ranges::partition(saved->entries, [&](const upper::Entry& entry) {
-      return static_cast<int>(entry.site) < settings.sites;
-    });
-    of_other_sites_.assign(others.begin(), others.end());
+    const auto others = std::partition(
+        saved->entries.begin(), saved->entries.end(),
+        [&](const upper::Entry& entry) { return static_cast<int>(entry.site) < settings.sites; });
+    of_other_sites_.assign(others, saved->entries.end());
     // The memory is further only if a file has been lost, or an older one put back.
-    if (saved->version >= head_.on_disk) start_from({saved->entries.begin(), others.begin()});
+    if (saved->version >= head_.on_disk) start_from({saved->entries.begin(), others});
   }
   is_loaded_ = true;
 }

@@ -112,7 +112,8 @@ std::optional<LedgerFiles::Saved> LedgerFiles::load() {
   std::optional<Saved> saved = read(settings_, disk_);
   earlier_ = files_on(disk_);
   std::erase_if(earlier_, [&](Disk::FileNumber file) { return claim_of(file) >= version_.claim; });
-  std::ranges::partition(earlier_, [&](Disk::FileNumber file) { return saved && file == saved->file; });
+  std::partition(earlier_.begin(), earlier_.end(),
+                 [&](Disk::FileNumber file) { return saved && file == saved->file; });
   return saved;
 }
 

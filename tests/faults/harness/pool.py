@@ -254,7 +254,7 @@ class Pool:
         self._flag_turns("accept", nodes)
 
     def start_adopting(self) -> bool:
-        """Starts the upper node. If that finds its ledgers stale, they are adopted. Returns whether they were."""
+        """Starts the upper node. Returns whether it found its ledgers stale, and they were adopted."""
         upper = self.upper
         upper.may_exit = True
         self.start(upper)
@@ -455,8 +455,8 @@ class Pool:
         """Settles, and asserts promises 1 to 4, and that no upper node speaks of a loss.
 
         Where a site's host and two failure domains have failed, the pool cannot know what it lost, and
-        `may_alarm`. Blocks that were acknowledged from `named_loss_from` on may be lost, if they are named and
-        raise an alarm. With `may_be_late`, blocks may be `recovered`, and it waits for them.
+        `may_alarm`. Blocks that were acknowledged from `named_loss_from` on may be lost, if they are named
+        and raise an alarm. With `may_be_late`, blocks may be `recovered`, and it waits for them.
         """
         ledger = self.settle(named_loss_from if may_be_late else 0)
         if not ledger.acked:
