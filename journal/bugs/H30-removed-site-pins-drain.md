@@ -10,6 +10,6 @@
 
 **Fix.** The servers refuse a removed site's plans (L5).
 
-**Test.** `custody.Views.ARemovedSiteThatStillRunsKeepsNoServerFromDraining`.
+**Test.** `custody.Rolls.ARemovedSiteThatStillRunsKeepsNoServerFromDraining`.
 
 **Cost.** None.

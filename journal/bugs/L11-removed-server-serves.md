@@ -10,6 +10,6 @@
 
 **Fix.** The [proof by views](../views.md): a server that is out serves nobody, and a site takes no ACK that names it.
 
-**Test.** `faults.removed_server_restarts_behind_a_split`, and `custody.Views.ASiteTakesNoAckThatNamesARemovedHolder`.
+**Test.** `faults.removed_server_restarts_behind_a_split`, and `custody.Rolls.ASiteTakesNoAckThatNamesARemovedHolder`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Fix.** A drained server is in no view, and peers send it no copy.
 
-**Test.** `custody.Views.ADrainedServerThatHasNoMapGetsNoWork`.
+**Test.** `custody.Rolls.ADrainedServerThatHasNoMapGetsNoWork`.
 
 **Cost.** A drained server is no last resort, and after `add` is of use only once the upper node has read the map.

@@ -10,6 +10,6 @@
 
 **Fix.** With such a map it tries the others too, after those that it knows to be in.
 
-**Test.** `custody.Views.AServerWithAnOldMapCopiesToOneThatWasCalledBack`.
+**Test.** `custody.Rolls.AServerWithAnOldMapCopiesToOneThatWasCalledBack`.
 
 **Cost.** None.

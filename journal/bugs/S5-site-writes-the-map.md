@@ -10,6 +10,6 @@
 
 **Fix.** It tells its upper node, which writes that too. So a site's user can be read-only, and a site ignores a write that fails.
 
-**Test.** `membership.Stores/StoreTest.AnUpperNodeWritesThatItsSiteHasDrained`, and `custody.Views.TheUpperNodeKnowsThatASiteHasDrainedOnlyByItsWordForThatMap`. It was not played against etcd's roles.
+**Test.** `membership.Stores/StoreTest.AnUpperNodeWritesThatItsSiteHasDrained`, and `custody.Rolls.TheUpperNodeKnowsThatASiteHasDrainedOnlyByItsWordForThatMap`. It was not played against etcd's roles.
 
 **Cost.** The operator must give sites that user.

@@ -10,7 +10,7 @@
 
 **Fix.** The upper node saves since when its maps have had a server drained. One that has been since the last view that the site closed is irrelevant.
 
-**Test.** `custody.Views.AServerThatWasDrainedLongAgoIsNeitherAwaitedNorHarmed`.
+**Test.** `custody.Rolls.AServerThatWasDrainedLongAgoIsNeitherAwaitedNorHarmed`.
 
 **Cost.** None.
 

@@ -13,7 +13,7 @@ constexpr Slot kWantSlots = 8;
 // A site that is removed while it runs reports until it has drained, and is left to do so.
 constexpr Slot kSilentSlots = slot_at(millis(100));
 // So that a site which starts with the pool has all servers in its first roll.
-constexpr Slot kServersPatience = slot_at(millis(20));
+constexpr Slot kServersPatience = slot_at(millis(15));
 
 }  // namespace
 

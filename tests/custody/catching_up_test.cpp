@@ -320,8 +320,7 @@ TEST(FirstStart, AfterSlot0AndWithAServerMissingRaisesNoAlarm) {
   stage.logging = false;
   stage.run_until(millis(100));
   for (const NodeId node : {NodeId::server(0), NodeId::server(1), kSite, kUpper}) stage.start(node);
-  // The first roll waits 20 ms for the last server.
-  stage.run_for(millis(25));
+  stage.run_for(millis(20));
   EXPECT_EQ(stage.counter(kSite, Counter::joining), 0);
   stage.run_for(millis(1080));
   EXPECT_EQ(stage.cell().mark(kUser), 0);

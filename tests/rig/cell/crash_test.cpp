@@ -9,6 +9,7 @@
 
 #include "rig/application/application.h"
 #include "rig/cell/fakes.h"
+#include "ru/kept_memory.h"
 #include "support/temp_dir.h"
 
 namespace ranpool::rig {
@@ -191,6 +192,30 @@ TEST(Crash, AnEntryIsKeptIfAndOnlyIfTheDeliveryIsRecorded) {
   }
 }
 
+TEST(Crash, APlacesOriginAndTheRollAreNeverHalfWritten) {
+  const protocol::Settings settings = parse_scenario("{sites: 1, carriers_per_site: 1, carrier: {users: 2}}").settings;
+  SurvivingMemory memory(ru::KeptMemory::bytes(settings));
+  const MutableBytes head = memory.bytes().first(8192);
+  const std::vector<std::uint8_t> old_roll = {1, 2};
+  const std::vector<std::uint8_t> new_roll = {3, 4, 5};
+  ru::KeptMemory kept(settings, memory.bytes());
+  kept.set_has_users();
+  kept.set_origin(1, 0, 4, 11);
+  kept.save_roll(old_roll);
+  FakeRecorder history;
+  const auto crashes = every_crash(head, history, 0, [&] {
+    kept.set_origin(1, 4, 5, 12);
+    kept.save_roll(new_roll);
+  });
+  ASSERT_GT(crashes.size(), 4);
+  for (const Remains& remains : crashes) {
+    restore(remains, head, history);
+    const ru::KeptMemory next(settings, memory.bytes());
+    ASSERT_EQ(next.origin(1, 4), 11);
+    ASSERT_TRUE(std::ranges::equal(next.roll(), old_roll) || std::ranges::equal(next.roll(), new_roll));
+  }
+}
+
 TEST(Crash, RecoveryItselfMayDie) {
   struct Memory {
     UndoLog::State log;
@@ -232,6 +257,25 @@ TEST(Crash, OpenAttemptsEndAsMissedAtTheirDeadlinesAndGoAgain) {
     EXPECT_EQ(attempt.t, site.scenario.settings.deadline_of(attempt.slot));
   }
   EXPECT_TRUE(site.drained());
+}
+
+TEST(Crash, BlocksThatANarrowedCarrierCannotTakeAreGivenUp) {
+  FakeSite site(parse_scenario("{sites: 1, duration_s: 0.025, traffic: {uplink_load: 0.5}}"));
+  site.run(50);
+  site.scenario.settings.prbs = 11;
+  site.restart();
+  site.run(200);
+  int given_up = 0;
+  for (const history::Attempt& attempt : site.history.attempts) {
+    given_up += attempt.gives_up ? 1 : 0;
+    EXPECT_TRUE(attempt.slot < 50 || attempt.gives_up == (attempt.prbs > 11));
+  }
+  EXPECT_GT(given_up, 0);
+  while (!site.cell->giving_up().empty()) {
+    const UserId user = site.cell->giving_up().front();
+    ASSERT_GT(site.cell->on_safe(user, site.cell->given_up_until(user)), 0);
+  }
+  EXPECT_FALSE(site.cell->has_open_blocks());
 }
 
 TEST(ReferenceApplication, SyncsNothingWhileItsDiskIsFull) {
