@@ -7,7 +7,8 @@ namespace {
 
 template <typename Event>
 Event in_true_time(Event event, Nanos clock_offset) {
-  event.t -= clock_offset;
+  // What a node does as it is made has no time.
+  if (event.t != kLongAgo) event.t -= clock_offset;
   return event;
 }
 

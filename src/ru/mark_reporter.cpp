@@ -46,6 +46,7 @@ void MarkReporter::start_over() {
   outbox_.set_run(run_.id());
   turnover_.doubt_all();
   is_named_ = false;
+  run_.doubt_seal();
   news_ = true;
   for (UserId index = 0; index < users_.size(); ++index) {
     users_[index].echoed.reset();

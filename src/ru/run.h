@@ -41,6 +41,8 @@ class Run {
   void on_recorded(bool is_sealed);
   void serve();
   void seal();
+  /// The ledger that had the seal may not be the present one, or may have opened the run again.
+  void doubt_seal() { is_seal_recorded_ = false; }
   /// The next run, after a seal.
   void renew();
 

@@ -164,7 +164,7 @@ class Shard final : public node::Node {
             return downlink_.on_submission(datagram, submission, blocks);
           });
         case Confirm::kType:
-          return store_.on_confirms(payload);
+          return store_.on_confirms(datagram.envelope.boot, payload);
         case Receipt::kType:
           return for_each_entry<Receipt>(payload, [&](const Receipt& receipt) {
             releaser_.on_receipt(datagram.envelope.from, store_.find(receipt.block));

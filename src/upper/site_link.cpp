@@ -123,6 +123,8 @@ bool SiteLink::on_notice(const Reading& reading, const PairNotice& notice) {
   if (!context_.is_server(owner) || !context_.is_server(standby) || owner == standby ||
       notice.phase > Phase::kServing)
     return false;
+  // It was removed before it served, and must ask for its users again.
+  if (reading.run == run() && !is_present() && notice.phase != Phase::kServing) outbox_.set_run(0);
   if (reading.run != run() && reading.start && reading.start->upper == context_.boot)
     on_start(reading.run, *reading.start, notice.phase);
   if (reading.run != run()) {
@@ -161,7 +163,9 @@ bool SiteLink::on_notice(const Reading& reading, const PairNotice& notice) {
 
 void SiteLink::on_start(RunId run, const RunStart& start, Phase phase) {
   const bool is_known = run == ledger_.head().present;
-  if (is_sealed(run) && this->run() != 0) return;
+  // A sealed run is a replay, unless its successor has gone and it has the address again. It then has to be
+  // told what became of its users, and to seal anew.
+  if (is_sealed(run) && this->run() != 0 && silence() < kSilentSlots) return;
   if (phase != Phase::kServing && !is_known &&
       (is_out() || (boots_.now() < kServersPatience && !boots_.has_heard_all())))
     return;
@@ -171,7 +175,7 @@ void SiteLink::on_start(RunId run, const RunStart& start, Phase phase) {
   if (start.folder != 0) context_.host.turns().note_folder(index(), start.folder);
   if (is_known) {
     roll_.on_run(false);
-  } else if (!is_sealed(run)) {
+  } else if (!is_sealed(run) || ledger_.head().present != 0) {
     record(run, start.least, phase);
   }
 }

@@ -293,10 +293,7 @@ std::vector<Planted> planted_bugs() {
       {"trust_dead_life", kSilentLoss, kFaults, 624},
       {"no_repair", kSilentLoss, kFaults, 4},
       {"deliver_past_mark", "broke one_outcome (delivered before it was acknowledged)", kFaults, 2},
-      {"skip_gaps",
-       "broke one_outcome (acknowledged, but never delivered) and two_copies (acknowledged, but never "
-       "delivered) and in_order (delivered while an earlier block was missing)",
-       kFaults, 4},
+      {"skip_gaps", "broke in_order (came out of order, though its site had it)", kFaults, 4},
       {"marks_once", kSilentLoss, kFaults, 56},
       {"wrapped_slot", "broke downlink (aired, but nothing was submitted for it)", kFaults, 160},
       {"admit_everything", "broke on_time", kFaults, 97},
@@ -339,10 +336,11 @@ TEST(Search, OldFailuresStayFixed) {
 
 TEST(Search, SwampedServersServeEverySite) {
   Coverage coverage;
-  const auto failure =
-      judge(load_scenario(RANPOOL_SOURCE_DIR "/tests/search/open/swamped-servers-end-no-block.yaml",
-                          {"spool.mb=off"}),
-            coverage);
+  Scenario scenario = load_scenario(RANPOOL_SOURCE_DIR "/tests/search/open/swamped-servers-end-no-block.yaml",
+                                    {"spool.mb=off"});
+  // Any change of timing changes which seeds show it.
+  std::optional<Failure> failure;
+  for (int left = 48; left > 0 && !failure; --left, ++scenario.seed) failure = judge(scenario, coverage);
   // The mark covers this symptom alone.
   if (failure) {
     EXPECT_EQ(failure->headline, "left a site without uplink");

@@ -61,9 +61,16 @@ TEST_F(PlayedPool, ACopyIsTakenFromAnEarlierLifeOfItsSite) {
   EXPECT_EQ(stage.sent<Receipt>().size(), 1);
 }
 
-TEST_F(PlayedPool, TheCensusNamesEachUsersLowestCopyAndTheHighestFreedOfTheLastTwoRuns) {
+TEST_F(PlayedPool, TheCensusNamesEachUsersLowestCopyAndTheHighestFreedOfTheLastRuns) {
   for (const Seq seq : {Seq{4}, Seq{5}, first_seq(1) + 2, first_seq(1) + 3}) hold({9, kUser, seq});
-  for (const CopyId& id : {CopyId{1, kUser, 1}, {2, kUser, 8}, {3, kUser, 2}, {2, kUser, 6}}) {
+  for (const CopyId& id : {CopyId{1, kUser, 1},
+                           {2, kUser, 8},
+                           {3, kUser, 2},
+                           {2, kUser, 6},
+                           {4, kUser, 0},
+                           {5, kUser, 0},
+                           {6, kUser, 0},
+                           {7, kUser, 0}}) {
     hold(id);
     confirm(id);
   }
@@ -73,7 +80,11 @@ TEST_F(PlayedPool, TheCensusNamesEachUsersLowestCopyAndTheHighestFreedOfTheLastT
   EXPECT_EQ(entries, (Entries{{9, kUser, 4, false},
                               {9, kUser, first_seq(1) + 2, false},
                               {2, kUser, 8, true},
-                              {3, kUser, 2, true}}));
+                              {3, kUser, 2, true},
+                              {4, kUser, 0, true},
+                              {5, kUser, 0, true},
+                              {6, kUser, 0, true},
+                              {7, kUser, 0, true}}));
   stage.run_for(millis(1));
   EXPECT_EQ(stage.sent<Repeat>().size(), 2);
   EXPECT_EQ(census(1).first.next, stage.settings.users_per_site());

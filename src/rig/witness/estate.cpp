@@ -136,6 +136,7 @@ void Estate::replace(const Event& event) {
   address.holder = &fresh;
   address.hidden = &old;
   address.stale = event.nodes;
+  address.will_return = event.then != Event::Then::kStop;
   old.reaches_store = event.reaches_map;
   note_who_is_cut_off();
   fresh.start();
@@ -145,6 +146,7 @@ void Estate::replace(const Event& event) {
 void Estate::end_replacement(const Event& event) {
   Address& address = addresses_.at(event.node);
   address.stale.clear();
+  address.will_return = event.then == Event::Then::kVisit;
   if (event.then != Event::Then::kStop) {
     std::swap(address.holder, address.hidden);
     address.holder->reaches_store = true;
@@ -179,8 +181,9 @@ void Estate::note_who_is_cut_off() {
     if (one.memory() == nullptr) continue;
     one.memory()->spell->is_cut_off = std::ranges::any_of(addresses_, [&](const auto& entry) {
       const Address& address = entry.second;
-      return address.hidden == &one ||
-             (address.hidden != nullptr && address.reached_by(one.id()) == address.hidden);
+      if (address.hidden == nullptr || address.hidden == &one) return address.hidden == &one;
+      return entry.first.kind() == NodeKind::kServer &&
+             (address.will_return || address.reached_by(one.id()) == address.hidden);
     });
   }
 }

@@ -37,6 +37,7 @@ class Estate final : private sim::Actor {
     Estate& estate;
     Host* holder = nullptr;
     Host* hidden = nullptr;     ///< it runs on, without the address
+    bool will_return = false;   ///< the hidden host, so that the holder is a replaced one in its turn
     bool is_visited = false;    ///< the holder is the old host, and the new one is hidden
     std::vector<NodeId> stale;  ///< those that reach that one instead
   };

@@ -116,18 +116,14 @@ class Judge {
            });
   }
   /// The cases that docs/guarantees.md names, in which no pool could know of a loss.
-  bool may_go_unseen(const Name& block, const Ack& ack) const {
-    const auto has_it = [&](const Host& host) {
-      return host.storage() && host.storage()->blocks.contains(block);
-    };
+  bool may_go_unseen(const Ack& ack) const {
     const bool was_sealed = has(Action::kPool, NodeKind::kSite);
-    return ack.was_cut_off || std::ranges::any_of(estate_.hosts(), has_it) ||
-           (was_sealed && goes_back(NodeKind::kSite)) ||
+    return ack.was_cut_off || (was_sealed && goes_back(NodeKind::kSite)) ||
            (goes_back(NodeKind::kUpper) && has(Action::kCutMap, NodeKind::kUpper));
   }
   Found find_silence() {
     for (const auto& [block, ack] : record_.acked) {
-      if (is_missing(block) && !pages(upper_of(block)) && !may_go_unseen(block, ack))
+      if (is_missing(block) && !pages(upper_of(block)) && !may_go_unseen(ack))
         return Breach{"lost a block in silence", block.text()};
     }
     return {};

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+
+#include "protocol/ledger_messages.h"
 #include "protocol/settings.h"
 #include "server/storage/held_block.h"
 
@@ -32,7 +35,7 @@ class HeldBlocks {
          block = place->upper_bound({block->id.run, last_seq_of(block->id.seq)}))
       visit(*block);
   }
-  /// Visits the place's highest erased copy of each of the last two runs that have had one.
+  /// Visits the place's erased copies that protocol::Held describes.
   template <typename Visit>
   void for_each_freed(UserId user, Visit&& visit) const {
     const Place* place = place_of(user);
@@ -57,13 +60,14 @@ class HeldBlocks {
     ++size_;
     return block;
   }
-  void erase(HeldBlock& block) {
+  /// On the word of that start of an upper node.
+  void erase(HeldBlock& block, Boot upper) {
     Place& place = *place_of(block.id.user);
-    auto& [last, earlier] = place.freed;
-    if (last.run != block.id.run) {
-      std::swap(last, earlier);
-      if (last.run != block.id.run) last = {block.id.run};
-    }
+    const auto is_its = [&](const Freed& freed) { return freed.run == block.id.run && freed.upper == upper; };
+    auto* const known = std::find_if(place.freed.begin(), place.freed.end() - 1, is_its);
+    std::rotate(place.freed.begin(), known, known + 1);
+    Freed& last = place.freed.front();
+    if (!is_its(last)) last = {block.id.run, upper};
     last.after = std::max(last.after, block.id.seq + 1);
     place.erase(Place::s_iterator_to(block));
     arena_.destroy(&block);
@@ -84,11 +88,12 @@ class HeldBlocks {
   };
   struct Freed {
     RunId run = 0;
+    Boot upper = 0;
     Seq after = 0;  ///< one more than the highest number, or 0
   };
   struct Place : boost::intrusive::set<HeldBlock, boost::intrusive::key_of_value<KeyOf>,
                                        boost::intrusive::constant_time_size<false>> {
-    std::array<Freed, 2> freed;  ///< the latest first
+    std::array<Freed, protocol::Held::kMostFreed> freed;  ///< the latest first
   };
 
   Place* make_place(UserId user) {

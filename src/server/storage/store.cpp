@@ -266,7 +266,7 @@ void Store::on_receipt(NodeId from, const protocol::CopyId& id) {
 }
 
 // These blocks have left the cache. Each pass asks for what the next one reads, so the waits overlap.
-bool Store::on_confirms(Bytes payload) {
+bool Store::on_confirms(Boot upper, Bytes payload) {
   const auto for_each = [&](auto visit) {
     return protocol::for_each_entry<protocol::Confirm>(
         payload, [&](const protocol::Confirm& confirm) { visit(confirm.block); });
@@ -279,11 +279,11 @@ bool Store::on_confirms(Bytes payload) {
     prefetch_to_write(block->bytes.data() - Buffer::kHeaderBytes, 1);
   });
   return for_each([&](const protocol::CopyId& id) {
-    if (HeldBlock* block = blocks_.find(id)) forget(*block);
+    if (HeldBlock* block = blocks_.find(id)) forget(*block, upper);
   });
 }
 
-void Store::forget(HeldBlock& block) {
+void Store::forget(HeldBlock& block, Boot upper) {
   detach(block);
   const std::size_t size = footprint(block.bytes.size());
   bytes_ -= size;
@@ -291,7 +291,7 @@ void Store::forget(HeldBlock& block) {
   bytes_of_site(block.id.user) -= size;
   if (block.at_mark) at_mark_bytes_ -= size;
   spool_.forget(block);
-  blocks_.erase(block);
+  blocks_.erase(block, upper);
 }
 
 void Store::on_peer_change(NodeId peer, Peers::Change change) {

@@ -46,7 +46,7 @@ class Store {
   bool on_copy(NodeId from, const protocol::Copy& copy, Bytes bytes);
   void on_receipt(NodeId from, const protocol::CopyId& id);
   /// Confirm entries. Returns whether they were good.
-  bool on_confirms(Bytes payload);
+  bool on_confirms(Boot upper, Bytes payload);
   void on_peer_change(NodeId peer, Peers::Change change);
   Nanos on_time(bool has_spare_time);
   /// A part of that.
@@ -67,7 +67,7 @@ class Store {
   bool fits(std::size_t block_bytes, bool is_awaited) const;
   HeldBlock* hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t digest, bool is_awaited);
   bool is_paired(const HeldBlock& block) const;
-  void forget(HeldBlock& block);
+  void forget(HeldBlock& block, Boot upper);
   /// Takes the block out of its queue, as one that wants a copy.
   void detach(HeldBlock& block);
   /// Counts on the partner's copy, unless the partner has been silent too long. Returns whether it does.
