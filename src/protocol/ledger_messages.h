@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bit>
+
 #include "node/known_map.h"
 #include "node/turns.h"
 #include "protocol/messages.h"
@@ -114,7 +116,12 @@ struct GivenUp {
   static constexpr std::uint8_t kType = 103;
   Splice mark;
   Seq until = 0;
-  constexpr auto fields() { return std::tie(mark, until); }
+  /// What has become of the blocks after that, up to the first that is still open. Bit n is block `until +
+  /// n`. So one sync covers all the gaps of a window.
+  std::uint64_t acked = 0;
+  std::uint64_t given_up = 0;
+  constexpr auto fields() { return std::tie(mark, until, acked, given_up); }
+  Seq end() const { return until + std::countr_one(acked | given_up); }
 };
 
 /// Upper node: the application has synced all of the user's blocks below `seq`.

@@ -65,8 +65,10 @@ class Mac {
   virtual std::span<const UserId> giving_up() const { return {}; }
   /// The first block from the mark on that is not given up.
   virtual Seq given_up_until(UserId user) const { return mark(user); }
+  /// Of one of the present user's blocks from its mark on.
+  virtual bool has_given_up(UserId /*user*/, Seq /*seq*/) const { return false; }
   /// The application has synced the user's stream up to `safe`, so the mark passes what is given up below
-  /// that. Returns how many such blocks it passed.
+  /// that, as far as one gap reaches. Returns how many such blocks it passed.
   virtual Seq on_safe(UserId /*user*/, Seq /*safe*/) { return 0; }
 
   /// The places whose users have left. Such a user has no attempt open and no ACK above its mark, and its

@@ -107,16 +107,27 @@ void MarkReporter::release(const protocol::BlockId& end, Seq safe) {
   roll_.on_safe(end);
 }
 
+protocol::GivenUp MarkReporter::given_up(UserId user) const {
+  protocol::GivenUp said{run_.splice(user), mac_.given_up_until(user)};
+  for (Seq seq = said.until; seq < mac_.next_seq(user); ++seq) {
+    const bool is_acked = mac_.is_acked(user, seq);
+    if (!is_acked && !mac_.has_given_up(user, seq)) break;
+    (is_acked ? said.acked : said.given_up) |= std::uint64_t{1} << (seq - said.until);
+  }
+  return said;
+}
+
 bool MarkReporter::on_safe(const protocol::BlockId& said) {
   if (said.user - first_user_ >= users_.size()) return false;
   if (generation_of(said.seq) != generation_of(mac_.mark(said.user))) return true;
   // It cannot be of this run's blocks beyond what the run has told.
-  const protocol::BlockId safe{said.user, std::min(said.seq, mac_.given_up_until(said.user))};
+  const protocol::BlockId safe{said.user, std::min(said.seq, given_up(said.user).end())};
   User& user = users_[safe.user - first_user_];
   release(safe, safe.seq);
-  if (const Seq passed = mac_.on_safe(safe.user, safe.seq); passed > 0) {
+  for (Seq gap = mac_.mark(safe.user), passed = 0; (passed = mac_.on_safe(safe.user, safe.seq)) > 0;
+       gap = mac_.mark(safe.user)) {
     context_.count(node::Counter::mac_gave_up, static_cast<std::int64_t>(passed));
-    run_.on_passed(safe);
+    run_.on_passed({safe.user, gap + passed});
     on_mark_moved(safe.user);
   }
   answered_ += safe.seq > user.safe && std::exchange(user.swept, false) ? 1 : 0;
@@ -239,8 +250,7 @@ void MarkReporter::report(Slot slot, protocol::Pair pair) {
   if (run_.phase() == Run::Phase::kFresh && !run_.is_recorded()) return outbox_.flush();
   report_marks();
   take_turns(mac_.giving_up(), next_given_up_, [&](UserId user) {
-    const protocol::GivenUp given_up{run_.splice(user), mac_.given_up_until(user)};
-    if (given_up.until > given_up.mark.block.seq) outbox_.add(given_up);
+    if (const protocol::GivenUp said = given_up(user); said.until > said.mark.block.seq) outbox_.add(said);
   });
   report_leaves();
   if (std::exchange(strays_due_, false)) {

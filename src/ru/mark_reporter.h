@@ -29,7 +29,7 @@ class MarkReporter {
   }
   /// These return whether the message was good.
   bool on_echo(const protocol::BlockId& mark);
-  bool on_safe(const protocol::BlockId& safe);
+  bool on_safe(const protocol::BlockId& said);
   bool on_vacancy(const protocol::Vacancy& vacancy);
   /// The upper node has to hear everything again.
   void start_over();
@@ -57,6 +57,7 @@ class MarkReporter {
 
   void list(UserId user);
   bool is_silent() const;
+  protocol::GivenUp given_up(UserId user) const;
   void release(const protocol::BlockId& end, Seq safe);
   void update_safety(UserId id);
   void sweep();

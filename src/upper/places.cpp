@@ -215,7 +215,18 @@ void Places::on_given_up(const protocol::GivenUp& given_up, protocol::RunOutbox&
   Stream* stream = take_mark(given_up.mark, given_up.until);
   if (stream == nullptr) return;
   outbox.add(protocol::Mark{{user, seq}});
-  stream->on_given_up(present(), seq, given_up.until);
+  // Nothing beyond a gap is taken before the gap is named, or the site's reboot would have it counted as
+  // lost.
+  Seq next = given_up.until;
+  stream->on_given_up(present(), seq, next);
+  while (next < given_up.end() && stream->cursor() >= next) {
+    const Seq first = next;
+    const int acked = std::countr_one(given_up.acked >> (first - given_up.until));
+    next += acked > 0 ? acked
+                      : std::countr_one((given_up.given_up & ~given_up.acked) >> (first - given_up.until));
+    acked > 0 ? stream->on_mark(present(), first, next) : stream->on_given_up(present(), first, next);
+  }
+  place(user).claim->mark = std::max(place(user).claim->mark, next);
   tidy({user, generation_of(seq)});
 }
 

@@ -97,7 +97,7 @@ bool SiteLink::on_report(std::uint8_t type, Bytes payload) {
           [&](const GivenUp& said) {
             const Seq seq = said.mark.block.seq;
             return is_own(said.mark.block) && said.until - seq <= Settings::kWindow &&
-                   said.until <= last_seq_of(seq);
+                   said.end() - seq <= Settings::kWindow && said.end() <= last_seq_of(seq);
           },
           [&](const GivenUp& said) { places_.on_given_up(said, outbox_); });
     case OldMark::kType:

@@ -86,6 +86,8 @@ class Player {
       note_mark(block.run, {{block.user, next}, run});
     for (const auto& given_up : packet.entries<protocol::GivenUp>()) {
       note_mark(run, given_up.mark);
+      if (given_up.acked != 0)
+        note_mark(run, {{given_up.mark.block.user, given_up.end()}, given_up.mark.origin});
       gone_.insert(given_up.mark.block.user);
     }
     for (const auto& [mark] : packet.entries<protocol::Leave>()) {

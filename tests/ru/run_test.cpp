@@ -118,6 +118,18 @@ class Serving : public Runs {
   Serving() { admit(); }
 };
 
+TEST_F(Serving, OneSafePassesAllTheGapsBelowTheFirstOpenBlock) {
+  for (Seq seq = 0; seq < 7; ++seq) attempt(seq, seq == 1 || seq == 3 || seq == 6);
+  cell.given_up = {{kUser, 0}, {kUser, 2}, {kUser, 4}};
+  cell.givers = {kUser};
+  const GivenUp said = next<GivenUp>().back();
+  EXPECT_THAT(said, testing::FieldsAre(testing::_, 1, 0b0101, 0b1010));
+  say(Safe{{kUser, 7}});
+  EXPECT_EQ(cell.mark(kUser), 5);
+  EXPECT_EQ(counter(Counter::mac_gave_up), 3);
+  EXPECT_EQ(next<Splice>().back().passed, 5);
+}
+
 TEST_F(Serving, AfterACrashItServesAtOnceOnItsRollAndSplicesItsUsers) {
   give_roll(2, 0b011);
   attempt(0);

@@ -108,6 +108,19 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
     return std::max(mark(user), begun.contains(user) ? begun.at(user) : 0);
   }
   bool is_acked(UserId user, Seq seq) const override { return acked_above.contains({user, seq}); }
+  std::span<const UserId> giving_up() const override { return givers; }
+  bool has_given_up(UserId user, Seq seq) const override { return given_up.contains({user, seq}); }
+  Seq given_up_until(UserId user) const override {
+    Seq until = mark(user);
+    while (has_given_up(user, until)) ++until;
+    return until;
+  }
+  Seq on_safe(UserId user, Seq safe) override {
+    const Seq passed = std::clamp(safe, mark(user), given_up_until(user)) - mark(user);
+    if (passed == 0) return 0;
+    for (marks[user] += passed; acked_above.erase({user, mark(user)}) > 0;) ++marks[user];
+    return passed;
+  }
   void receive(std::span<const ru::UplinkSection> sections) override { radio_->receive(sections); }
   bool foresees() const override { return knows_ahead; }
   void transmit(CarrierId carrier, Slot slot, std::span<const ru::DownlinkSection> sections) override {
@@ -131,6 +144,8 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
   std::map<UserId, Seq> marks;
   std::map<UserId, Seq> begun;
   std::set<std::pair<UserId, Seq>> acked_above;
+  std::set<std::pair<UserId, Seq>> given_up;
+  std::vector<UserId> givers;
   std::vector<UserId> departed;
   std::size_t planned = 0;
   std::vector<Ended> ended;

@@ -55,6 +55,24 @@ TEST_F(Endpoint, AGivenUpBlockIsNamedInItsTurnAndItsCopyIsDropped) {
   EXPECT_EQ(stage.counter(kUpper, Counter::bad_messages), 2);
 }
 
+TEST_F(Endpoint, AllTheGapsOfAWindowAreNamedBeforeTheFirstIsSafe) {
+  // Blocks 0, 2 and 4 are given up, and 1, 3 and 5 acknowledged.
+  const protocol::GivenUp given_up{kept(0), 1, 0b10101, 0b01010};
+  for (const Seq seq : {1, 2, 5, 6}) release(seq);
+  say(given_up);
+  EXPECT_EQ(delivered(), Seqs{1});
+  EXPECT_EQ(stage.counter(kUpper, Counter::given_up_blocks), 2);
+  release(3);
+  say(given_up);
+  EXPECT_EQ(delivered(), (Seqs{1, 3, 5}));
+  EXPECT_EQ(stage.counter(kUpper, Counter::given_up_blocks), 3);
+  stage.run_for(millis(4));
+  EXPECT_EQ(stage.sent<protocol::Safe>(kUpper, kSite).back().block.seq, 6);
+
+  say(protocol::GivenUp{kept(6), 7, ~std::uint64_t{0}});
+  EXPECT_EQ(stage.counter(kUpper, Counter::bad_messages), 1);
+}
+
 TEST_F(Endpoint, EveryHolderThatAsksIsConfirmed) {
   release(0, 0, 1);
   release(0, 2, 1);

@@ -46,6 +46,7 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   }
   std::span<const UserId> giving_up() const override { return giving_up_; }
   Seq given_up_until(UserId user) const override { return window(user).given_up_until(); }
+  bool has_given_up(UserId user, Seq seq) const override { return window(user).has_given_up(seq); }
   Seq on_safe(UserId user, Seq safe) override;
   std::span<const UserId> departures() const override { return departures_; }
   void on_vacancy(UserId user, Seq first, Slot from) override;

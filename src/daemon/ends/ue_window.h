@@ -24,6 +24,7 @@ struct UeWindow {
   bool has_departed() const { return has_left() && blocks == 0; }
   /// Started, and neither acknowledged nor given up.
   bool is_open(Seq seq) const { return seq - mark < blocks && ((acked | given_up) & bit_of(seq)) == 0; }
+  bool has_given_up(Seq seq) const { return seq - mark < blocks && (given_up & bit_of(seq)) != 0; }
   /// False also for a block below one that was given up and passed.
   bool is_acked(Seq seq) const;
 

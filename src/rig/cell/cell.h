@@ -33,6 +33,7 @@ class Cell final : public ru::Mac, public Devices, private Grid {
   bool is_acked(UserId user, Seq seq) const override { return harq_.is_acked(user, seq); }
   std::span<const UserId> giving_up() const override { return harq_.giving_up(); }
   Seq given_up_until(UserId user) const override { return harq_.given_up_until(user); }
+  bool has_given_up(UserId user, Seq seq) const override { return harq_.has_given_up(user, seq); }
   Seq on_safe(UserId user, Seq safe) override;
   std::span<const UserId> departures() const override { return harq_.departures(); }
   void on_vacancy(UserId user, Seq first, Slot from) override;
@@ -44,7 +45,6 @@ class Cell final : public ru::Mac, public Devices, private Grid {
 
   /// The user starts no more blocks in this life.
   void close(UserId user) { harq_.close(user); }
-  bool has_given_up(UserId user, Seq seq) const { return harq_.has_given_up(user, seq); }
 
   void set_waiting(bool waiting) const {
     state_.harq.progress.front().waiting.store(waiting ? 1 : 0, std::memory_order_relaxed);

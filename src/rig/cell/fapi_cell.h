@@ -28,6 +28,7 @@ class FapiCell final : public ru::Mac, private fapi::Site {
   bool is_idle(UserId user, Seq seq) const override { return mac_.is_idle(user, seq); }
   std::span<const UserId> giving_up() const override { return mac_.giving_up(); }
   Seq given_up_until(UserId user) const override { return mac_.given_up_until(user); }
+  bool has_given_up(UserId user, Seq seq) const override { return mac_.has_given_up(user, seq); }
   Seq on_safe(UserId user, Seq safe) override;
   std::span<const UserId> departures() const override { return mac_.departures(); }
   void on_vacancy(UserId user, Seq first, Slot from) override;
