@@ -13,6 +13,12 @@ def pause_servers_over_a_hole(pool: Pool) -> bool:
     return any(ack.place == place and ack.seq > seq for place, seq in pool.site.open_blocks() for ack in acks)
 
 
+def narrow_carriers(pool: Pool) -> None:
+    for folder in pool.folders():
+        for file in {"pool.yaml", "scenario.yaml"} & {path.name for path in folder.iterdir()}:
+            edit(folder / file, "prbs: 51$", "prbs: 24")
+
+
 class ThirdCopy(FaultTest):
     def test_site_program_restarts_with_the_last_copies(self) -> None:
         pool = self.serving(Pool())
@@ -73,12 +79,37 @@ class ThirdCopy(FaultTest):
         pool.leave_blocks_waiting()
         pool.destroy(*pool.servers)
         pool.stop(pool.site)
-        for folder in pool.folders():
-            edit(folder / "pool.yaml", "prbs: 51$", "prbs: 24")
+        narrow_carriers(pool)
         pool.site.turn(prbs=3, load=0.3)
         pool.start()
         pool.expect_service()
         pool.judge(may_alarm=True)
+
+    def test_carrier_is_narrowed_below_a_block_that_later_ones_wait_for(self) -> None:
+        pool = self.use(Pool())
+        pool.site.turn(prbs=30, fades=0.4, load=0.6)
+        pool.start()
+        pool.until("a UE has a hole", lambda: pause_servers_over_a_hole(pool))
+        pool.kill(*pool.nodes)
+        narrow_carriers(pool)
+        pool.site.turn(prbs=3, fades=0, load=0)
+        pool.start()
+        pool.judge(may_alarm=True)
+
+    def test_carrier_of_the_rigs_site_is_narrowed_below_its_open_blocks(self) -> None:
+        traffic = {"traffic.uplink_load": 0.5, "traffic.small_share": 0}
+        pool = self.use(Pool(rig=["site", "upper"], etcd=True, settings=traffic))
+        pool.start()
+        pool.until("blocks come", lambda: pool.upper.metric("delivered_total") > 20)
+        pool.stop(*pool.servers)
+        missed = pool.site.metric("missed_total")
+        pool.until("blocks are left open", lambda: pool.site.metric("missed_total") > missed + 100)
+        pool.stop(*pool.running())
+        narrow_carriers(pool)
+        pool.start()
+        pool.expect("they are given up", lambda: pool.upper.metric("given_up_blocks_total"))
+        self.assertEqual(pool.command("drain", pool.site, "--wait", 60, check=False).status, 0)
+        self.assertEqual(pool.upper.metric("lost_blocks_total"), 0)
 
     def test_last_copies_meet_weak_decoders(self) -> None:
         pool = self.use(Pool())
