@@ -175,6 +175,18 @@ TEST_F(Turns, AnEmptyLedgerThatIsAdoptedCallsNothingLost) {
   EXPECT_EQ(counter(Counter::ledgers_behind), 2);
 }
 
+TEST_F(Turns, ACopyShowsThatTheLedgerWasLostTogetherWithTheStore) {
+  reports = false;
+  stage.application.ledgers = {};
+  stage.turns = {};
+  restart_upper();
+  release(5);
+  begin(kSecondRun, Phase::kFresh);
+  pass(millis(20));
+  EXPECT_EQ(counter(Counter::ledgers_behind), 1);
+  EXPECT_THAT(ends(), ElementsAre(FieldsAre(kUser, 0, false)));
+}
+
 TEST_F(Turns, AStartWaitsForTheStoreAndServiceDoesNot) {
   stage.has_store = false;
   begin(kSecondRun);
