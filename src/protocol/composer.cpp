@@ -38,11 +38,11 @@ std::size_t fronthaul_limit(const Settings& settings) {
   return std::min(settings.mtu - node::kIpUdpBytes, node::kMaxDatagramBytes) - node::kTagBytes;
 }
 
-Nanos next_paced(const Settings& settings, int site, Nanos start, std::size_t done, std::size_t total) {
-  if (!settings.pacing) return start;
+Nanos next_paced(const Settings& settings, int site, Nanos window, std::size_t done, std::size_t total) {
+  if (!settings.pacing) return 0;
   const std::size_t next = std::min<std::size_t>(settings.mtu, total - done);
   const double position = static_cast<double>(done) + phase_of(site) * static_cast<double>(next);
-  return start + static_cast<Nanos>(position / static_cast<double>(total) * kSlotTime);
+  return static_cast<Nanos>(position / static_cast<double>(total) * static_cast<double>(window));
 }
 
 std::int64_t link_bytes(const Settings& settings, const fronthaul::Section& section) {

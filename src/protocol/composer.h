@@ -72,9 +72,8 @@ class Composer {
 /// The longest datagram that crosses the fronthaul, without its tag.
 std::size_t fronthaul_limit(const Settings& settings);
 
-/// When a paced stream's next datagram is due: its `total` bytes are spread evenly over one slot from
-/// `start`.
-Nanos next_paced(const Settings& settings, int site, Nanos start, std::size_t done, std::size_t total);
+/// How far into the window a paced stream's next datagram is due. Its `total` bytes are spread evenly.
+Nanos next_paced(const Settings& settings, int site, Nanos window, std::size_t done, std::size_t total);
 
 /// The most that a section takes of the shared link, with its part of every header around it.
 std::int64_t link_bytes(const Settings& settings, const fronthaul::Section& section);

@@ -302,11 +302,12 @@ struct Release {
   Slot slot = 0;  ///< of the attempt that passed
   Snr snr = {};
   std::uint32_t length = 0;
-  constexpr auto fields() { return std::tie(block, origin, other_holder, slot, snr, length); }
+  constexpr auto fields() {
+    return std::tuple_cat(std::tuple(Int48{&slot}), std::tie(block, origin, other_holder, snr, length));
+  }
 };
 
-/// Upper node: the application has synced the copy, or its run has said that it was never acknowledged.
-/// Nothing else frees a copy.
+/// Upper node: the application has synced the copy, or that its run gave it up. Nothing else frees a copy.
 struct Confirm {
   static constexpr std::uint8_t kType = 97;
   CopyId block;

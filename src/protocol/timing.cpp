@@ -44,6 +44,11 @@ Timing::Timing(const Settings& settings)
   finish_target = samples_due + percent(last_result - samples_due, 50);
   verdicts = samples_due + percent(last_result - samples_due, 15);
   hedge = samples_due + percent(last_result - samples_due, 65);
+  // A block waits for a round of each of its holders, which a short deadline has no time for. Samples that
+  // leave a tenth sooner still fit the switch's queue, and never arrive later.
+  constexpr Nanos kEnoughToDecode = micros(300);
+  samples_window =
+      kSlotTime - std::clamp<Nanos>(kEnoughToDecode - (last_result - samples_due), 0, kSlotTime / 10);
 
   last_downlink = gate - fibre;
   downlink_window = std::min(percent(last_downlink - submitted, 50), kSlotTime);

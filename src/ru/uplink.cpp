@@ -232,7 +232,8 @@ Nanos Uplink::advance(OpenSlot& open) {
     start_stream(open);
   }
   while (!open.stream.done()) {
-    const Nanos due = protocol::next_paced(settings, context_.self.index(), slot_end(open.slot),
+    const Nanos due = slot_end(open.slot) +
+                      protocol::next_paced(settings, context_.self.index(), context_.timing.samples_window,
                                            open.stream.bytes_done(), open.stream.bytes());
     if (now < due) return due;
     std::size_t done = open.stream.sections_done();

@@ -208,9 +208,8 @@ bool Downlink::send(OpenSlot& slot) {
   const Nanos start = slot_start(slot.slot);
   for (EncodeJob::Carrier& carrier : slot.encoded->carriers) {
     while (!carrier.datagrams.empty() && context.now <= start + context.timing.last_downlink) {
-      slot.due = slot.paced_from +
-                 protocol::next_paced(context.settings, slot.site->index, 0, slot.bytes_sent, slot.bytes) *
-                     slot.paced_for / kSlotTime;
+      slot.due = slot.paced_from + protocol::next_paced(context.settings, slot.site->index, slot.paced_for,
+                                                        slot.bytes_sent, slot.bytes);
       if (context.now < slot.due) return true;
       const MutableBytes datagram = protocol::Train::pop(carrier.datagrams);
       // Each header says where the next is.
