@@ -113,7 +113,8 @@ Nanos DownlinkGate::on_time() {
     missing_.on_gate(slot);
     Gathering& gathering = slots_[slot];
     if (!gathering.context || gathering.context->slot != slot) return;
-    const bool may_air = turnover_.may_air(*gathering.context) || context_.planted(protocol::PlantedBug::kIgnoreSiteBoot);
+    const bool may_air =
+        turnover_.may_air(*gathering.context) || context_.planted(protocol::PlantedBug::kIgnoreSiteBoot);
     const int carriers = may_air ? context_.settings.carriers_per_site : 0;
     for (int eaxc = 0; eaxc < carriers; ++eaxc) air(slot, eaxc, gathering.carriers[eaxc]);
     gathering = {};

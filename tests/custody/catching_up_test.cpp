@@ -219,7 +219,9 @@ TEST_F(CatchingUp, AChainOfCrashesWhileTheUpperNodeIsAwayCostsNothingThoughTheSe
 }
 
 TEST_F(CatchingUp, ABlockThatPassedUnheardAndIsSentAgainAfterACrashComesOnce) {
-  stage.passes = [](const fake::Packet& packet, NodeId /*to*/) { return !packet.has(protocol::Verdict::kType); };
+  stage.passes = [](const fake::Packet& packet, NodeId /*to*/) {
+    return !packet.has(protocol::Verdict::kType);
+  };
   cell.add(slot_at(stage.now()) + 4, kUser, 0);
   stage.run_for(millis(10));
   ASSERT_EQ(held(), 2);
@@ -233,7 +235,9 @@ TEST_F(CatchingUp, ABlockThatPassedUnheardAndIsSentAgainAfterACrashComesOnce) {
 }
 
 TEST_F(CatchingUp, GivenUpBlocksAreNoLossToALaterLife) {
-  stage.passes = [](const fake::Packet& packet, NodeId /*to*/) { return !packet.has(protocol::Confirm::kType); };
+  stage.passes = [](const fake::Packet& packet, NodeId /*to*/) {
+    return !packet.has(protocol::Confirm::kType);
+  };
   send(1);
   stage.say({kSite}, kUpper, stage.run(), protocol::GivenUp{{{kUser, 1}, stage.run()}, 4});
   stage.kill(kUpper);
@@ -325,7 +329,8 @@ TEST(FirstStart, AfterSlot0AndWithAServerMissingRaisesNoAlarm) {
   stage.run_for(millis(1080));
   EXPECT_EQ(stage.cell().mark(kUser), 0);
   EXPECT_THAT(stage.application.gaps, IsEmpty());
-  for (const Counter alarm : {Counter::gaps, Counter::lost_blocks, Counter::runs_in_doubt, Counter::ledgers_behind})
+  for (const Counter alarm :
+       {Counter::gaps, Counter::lost_blocks, Counter::runs_in_doubt, Counter::ledgers_behind})
     EXPECT_EQ(stage.counter(kUpper, alarm), 0);
 }
 

@@ -219,7 +219,8 @@ TEST_F(LargeMemory, AnIndexOfManyBlocksLeavesRoomForNewOnesAndForRecovery) {
     ru::KeptMemory memory(stage.settings, cell.kept);
     ru::KeptSamples kept(context, memory);
     for (UserId user = kUser + 1; user < 1024; ++user) {
-      for (Seq seq = 0; seq < 270; ++seq) ASSERT_TRUE(kept.keep({stage.run(), user, seq}, {}, {}, fake::Block(8)));
+      for (Seq seq = 0; seq < 270; ++seq)
+        ASSERT_TRUE(kept.keep({stage.run(), user, seq}, {}, {}, fake::Block(8)));
     }
   }
   stage.start(kSite);

@@ -34,7 +34,8 @@ class ReplacementSearch : public WholePool, public testing::WithParamInterface<i
       stage.run_for(millis(5));
       for (const auto& [block, outcome] : std::exchange(present.ended, {})) {
         if (outcome.end != history::End::kAcked) continue;
-        EXPECT_TRUE(acked_.insert({runs_.at(block.allocation.slot), block.seq}).second) << "acknowledged twice: " << block.seq;
+        EXPECT_TRUE(acked_.insert({runs_.at(block.allocation.slot), block.seq}).second)
+            << "acknowledged twice: " << block.seq;
       }
       for (const NodeId node : {kSite, kUpper, NodeId::server(0), NodeId::server(1), NodeId::server(2)}) {
         if (stage.counter(node, Counter::replaced) == 0) continue;
@@ -49,7 +50,8 @@ class ReplacementSearch : public WholePool, public testing::WithParamInterface<i
     stage.start(node);
   }
   std::int64_t alarms_of_this_life() {
-    return stage.counter(kUpper, Counter::runs_in_doubt) + stage.counter(kUpper, Counter::missing_blocks) + stage.counter(kUpper, Counter::lost_blocks);
+    return stage.counter(kUpper, Counter::runs_in_doubt) + stage.counter(kUpper, Counter::missing_blocks) +
+           stage.counter(kUpper, Counter::lost_blocks);
   }
 
   void take_a_step() {
@@ -116,7 +118,9 @@ TEST_P(ReplacementSearch, LosesNothingInSilenceAndServesOn) {
   for (const auto& one : application.late) got.insert({one.run, one.block.seq});
   for (const auto& [run, seq] : before) {
     if (got.contains({run, seq})) continue;
-    const auto covers = [seq = seq](const Gap& gap) { return gap.user == kUser && gap.seq <= seq && seq < gap.next; };
+    const auto covers = [seq = seq](const Gap& gap) {
+      return gap.user == kUser && gap.seq <= seq && seq < gap.next;
+    };
     EXPECT_TRUE(std::ranges::any_of(application.gaps, covers) ||
                 std::ranges::count(application.ends, End{kUser, generation_of(seq), false}) > 0)
         << "lost in silence: " << seq;

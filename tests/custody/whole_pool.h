@@ -52,8 +52,9 @@ class WholePool : public testing::Test {
   /// Whether any page stands once it has had time to.
   bool pages() {
     stage.run_for(millis(1100));
-    return at_upper(Counter::runs_in_doubt) + at_upper(Counter::missing_blocks) + at_upper(Counter::lost_blocks) +
-           at_upper(Counter::ledgers_behind) > 0;
+    return at_upper(Counter::runs_in_doubt) + at_upper(Counter::missing_blocks) +
+               at_upper(Counter::lost_blocks) + at_upper(Counter::ledgers_behind) >
+           0;
   }
   std::int64_t at_upper(Counter counter) { return stage.counter(kUpper, counter); }
   /// The node's pool map is this one from now on.

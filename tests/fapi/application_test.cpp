@@ -41,8 +41,8 @@ template <typename LeftOut, typename... Calls>
 struct AllBut : Base, std::conditional_t<std::is_same_v<Calls, LeftOut>, Nothing<Calls>, Calls>... {};
 
 template <typename LeftOut>
-constexpr bool kIsRequired = std::is_abstract_v<
-    AllBut<LeftOut, Claim, Ledger, DeliverInDoubt, Recovered, Gap, End, Note, Unsynced>>;
+constexpr bool kIsRequired =
+    std::is_abstract_v<AllBut<LeftOut, Claim, Ledger, DeliverInDoubt, Recovered, Gap, End, Note, Unsynced>>;
 
 TEST(Application, CannotLeaveOutACallThatKeepsDataOrTellsOfALoss) {
   EXPECT_FALSE(kIsRequired<void>);

@@ -23,7 +23,8 @@ TEST(UpperLayers, LearnEachBlocksSlotAndSnrAlsoIfItWaitedForAnEarlierOne) {
   stage.run_until(slot_start(30));
   stage.say({NodeId::site(0)}, NodeId::upper(0), stage.run(), protocol::Mark{{1, 2}});
   EXPECT_THAT(stage.application.received,
-              ElementsAre(FieldsAre(1, 0, _, 23, FloatNear(17, 1), stage.run(), stage.run()), FieldsAre(1, 1, _, 20, FloatNear(24.5, 1), stage.run(), stage.run())));
+              ElementsAre(FieldsAre(1, 0, _, 23, FloatNear(17, 1), stage.run(), stage.run()),
+                          FieldsAre(1, 1, _, 20, FloatNear(24.5, 1), stage.run(), stage.run())));
 }
 
 class BlankSlots : public testing::Test {
@@ -153,7 +154,8 @@ TEST(NeighbouringReleases, AnOptionalMessageIsSkippedAndTheRestOfItsDatagramIsRe
   stage.run_until(millis(10));
   stage.play({NodeId::server(0)}, NodeId::upper(0), [&](auto& outbox) {
     outbox.add(FromALaterRelease{7});
-    outbox.add_with(protocol::Release{{stage.run(), 1, 0}, {stage.run()}, NodeId::server(1)}, fake::block_of(1, 0));
+    outbox.add_with(protocol::Release{{stage.run(), 1, 0}, {stage.run()}, NodeId::server(1)},
+                    fake::block_of(1, 0));
   });
   stage.say({NodeId::site(0)}, NodeId::upper(0), stage.run(), protocol::Mark{{1, 1}});
   EXPECT_EQ(stage.application.delivered.size(), 1);

@@ -51,7 +51,8 @@ Report site_dies_before_its_mark(const std::string& bug) {
   simulator.set_tap([&](const Packet& packet, Delivery& delivery) {
     // The first marks after the restart are lost too, and no new block comes to bring another.
     if (simulator.now() < back + millis(20) && simulator.now() > millis(55) &&
-        (carries(packet, protocol::Mark::kType) || carries(packet, protocol::Splice::kType)) && packet.envelope.from == kSite) {
+        (carries(packet, protocol::Mark::kType) || carries(packet, protocol::Splice::kType)) &&
+        packet.envelope.from == kSite) {
       if (death == kNever) death = simulator.now();
       if (simulator.now() == death || simulator.now() > back) delivery.at = kNever;
       if (simulator.now() == death) simulator.kill(kSite, back);

@@ -192,8 +192,8 @@ Seq FapiMac::awaited_until(UserId user) {
 
 int FapiMac::prbs_at_most(UserId user, const Process& open) const {
   const int most = std::min(most_prbs_, deployment_.settings.prbs_of(deployment_.settings.carrier_of(user)));
-  // With no PDU, an earlier life planned it and never sent it. If that was an earlier release, it seems to fit
-  // anywhere. One that is wider than its carrier now is must not wait for room.
+  // With no PDU, an earlier life planned it and never sent it. If that was an earlier release, it seems to
+  // fit anywhere. One that is wider than its carrier now is must not wait for room.
   return std::min<int>(open.pdu.rb_size != 0 ? open.pdu.rb_size : ues_[index_of(user)].at_start.widest, most);
 }
 

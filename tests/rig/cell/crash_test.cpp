@@ -193,7 +193,8 @@ TEST(Crash, AnEntryIsKeptIfAndOnlyIfTheDeliveryIsRecorded) {
 }
 
 TEST(Crash, APlacesOriginAndTheRollAreNeverHalfWritten) {
-  const protocol::Settings settings = parse_scenario("{sites: 1, carriers_per_site: 1, carrier: {users: 2}}").settings;
+  const protocol::Settings settings =
+      parse_scenario("{sites: 1, carriers_per_site: 1, carrier: {users: 2}}").settings;
   SurvivingMemory memory(ru::KeptMemory::bytes(settings));
   const MutableBytes head = memory.bytes().first(8192);
   const std::vector<std::uint8_t> old_roll = {1, 2};
