@@ -169,10 +169,12 @@ void Custody::report(Slot slot, Pair pair) {
 }
 
 bool Custody::has_acks_above_marks() const {
-  return std::ranges::any_of(users(), [&](UserId user) {
-    return std::ranges::any_of(std::views::iota(mac_.mark(user), mac_.next_seq(user)),
-                               [&](Seq seq) { return mac_.is_acked(user, seq); });
-  });
+  for (const UserId user : users()) {
+    for (Seq seq = mac_.mark(user); seq < mac_.next_seq(user); ++seq) {
+      if (mac_.is_acked(user, seq)) return true;
+    }
+  }
+  return false;
 }
 
 void Custody::try_to_seal() {

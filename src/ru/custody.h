@@ -1,6 +1,6 @@
 #pragma once
 
-#include <ranges>
+#include <boost/range/irange.hpp>
 
 #include "ru/mark_reporter.h"
 #include "ru/recaller.h"
@@ -63,7 +63,7 @@ class Custody {
 
   auto users() const {
     const UserId places = context_.settings.users_per_site();
-    return std::views::iota(context_.self.index() * places, (context_.self.index() + 1) * places);
+    return boost::irange<UserId>(context_.self.index() * places, (context_.self.index() + 1) * places);
   }
   bool has_acks_above_marks() const;
   bool is_at_mark(const PlannedBlock& block) const { return block.seq == mac_.mark(block.allocation.user); }
