@@ -1,1 +1,1 @@
-ranpool_benchmark(phy ranpool::air)
+ranpool_benchmark(phy ranpool::air ranpool::phy_vectors)

@@ -153,6 +153,8 @@ int run(int argc, char** argv) {
   const CLI::App* conformance =
       app.add_subcommand("conformance", "TS 38.104's throughput; exits 1 under 70%");
   const CLI::App* layers = app.add_subcommand("layers", "the same with two layers");
+  const CLI::App* shapes =
+      app.add_subcommand("shapes", "the SNR that other pilots, layers and waveforms need");
   const CLI::App* interference = app.add_subcommand(
       "interference", "the loss to a bad antenna or a jammer, against blanking it; exits 1 over 0.5 dB");
   const CLI::App* losses = app.add_subcommand("losses", "the table of what channels and antennas change");
@@ -163,6 +165,7 @@ int run(int argc, char** argv) {
   if (fading->parsed()) return compare_on_fading(options);
   if (conformance->parsed()) return check_conformance(options);
   if (layers->parsed()) return check_two_layers(options);
+  if (shapes->parsed()) return compare_shapes(options);
   if (interference->parsed()) return compare_with_blanking(options);
   if (losses->parsed()) return print_losses(options);
   return curve->parsed() ? compare_with_reference(options) : print_tables(options);

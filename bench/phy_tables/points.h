@@ -72,6 +72,7 @@ inline double snr_for(PhyLink& link, const Options& options, int prbs, int mcs, 
 int compare_on_fading(const Options& options);
 int check_conformance(const Options& options);
 int check_two_layers(const Options& options);
+int compare_shapes(const Options& options);
 int compare_with_blanking(const Options& options);
 int print_losses(const Options& options);
 

@@ -139,6 +139,19 @@ TEST_P(AnyShape, TheLargestBlockDecodes) {
   EXPECT_TRUE(delivers(pdu, {.antennas = 4, .snr_db = 34}));
 }
 
+// These fill the receiver's buffers.
+TEST_P(AnyShape, OneCodeBlockMaySpanTheWidestAllocation) {
+  for (const int layers : {1, 2, 4}) {
+    PuschPdu pdu = pusch_of(275, {8, 120});
+    pdu.nr_of_layers = layers;
+    pdu.dmrs_symb_pos = 1U << 2;
+    pdu.num_dmrs_cdm_grps_no_data = layers > 2 ? 2 : 1;
+    pdu.tb_size = 100;
+    if (layers == 2) pdu.uci.g_csi1 = 8 * layers * (nr::uci_room(pdu).csi - 1);
+    EXPECT_TRUE(delivers(pdu, {.antennas = 4})) << describe(pdu);
+  }
+}
+
 TEST_P(AnyShape, RetransmissionsCombineInAnyOrderAndShape) {
   for (int trial = 0; trial < 24; ++trial) {
     // Each carries under two thirds of the block, even without noise.

@@ -38,11 +38,12 @@ class CircularBuffer {
   /// that follows.
   template <typename Run>
   constexpr int walk(int position, int bits, Run run) const {
+    const int limit = end();
     for (int done = 0; done < bits;) {
-      const int count = std::min(bits - done, end() - position);
+      const int count = std::min(bits - done, limit - position);
       run(position, done, count);
       done += count;
-      position = position + count == end() ? begin() : position + count;
+      position = position + count == limit ? begin() : position + count;
     }
     return position;
   }

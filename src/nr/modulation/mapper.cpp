@@ -51,26 +51,29 @@ void gather_points(BitPlanes planes, std::size_t first, std::size_t count, Point
   }
 }
 
-/// Fills one symbol of every layer with its pilots, and with 0 between them.
-void place_pilots(const PdschPdu& pdu, int symbol, std::size_t layer_stride, Point* out) {
+/// Writes one port's pilots on neighbouring PRBs, and 0 between them.
+HWY_INLINE void write_pilots(const PilotBits& bits, int port, int count, Point* out) {
   // A lane is a pilot and the other subcarrier of its pair.
   const hn::ScalableTag<std::uint16_t> d;
   const hn::Repartition<Point, decltype(d)> d8;
+  const auto q = hn::Set(d, port < 2 ? 1 : 256);
+  const auto i = q + q;
+  const auto negated = (port & 1) == 0 ? hn::Zero(d) : hn::OddEven(i | q, hn::Zero(d));
+  for (int at = 0; at < count; at += hn::Lanes(d)) {
+    const auto where = [&](int plane)
+                           HWY_ATTR { return hn::LoadMaskBits(d, as_bytes(bits.plane(plane)) + at / 8); };
+    const auto points = hn::IfThenElseZero(where(0), i) | hn::IfThenElseZero(where(1), q);
+    hn::StoreU(hn::BitCast(d8, points ^ negated), d8, out + 2 * at);
+  }
+}
+
+/// In one symbol of every layer.
+HWY_FLATTEN void place_pilots(const PdschPdu& pdu, int symbol, std::size_t layer_stride, Point* out) {
   pdu.rb_bitmap.for_each_run([&](int first, int prbs) HWY_ATTR {
     PilotBits bits;
     bits.generate(pdu, symbol, first - pdu.ref_point_crb, prbs);
-    for (int layer = 0; layer < pdu.nr_of_layers; ++layer) {
-      const int port = pdu.dmrs_ports[layer];
-      const auto negated = hn::OddEven(hn::Set(d, port % 2 * 3), hn::Zero(d));
-      for (int at = 0; at < prbs * kPilotsPerPrb; at += hn::Lanes(d)) {
-        const auto i =
-            hn::IfThenElseZero(hn::LoadMaskBits(d, as_bytes(bits.plane(0)) + at / 8), hn::Set(d, 2));
-        const auto q =
-            hn::IfThenElseZero(hn::LoadMaskBits(d, as_bytes(bits.plane(1)) + at / 8), hn::Set(d, 1));
-        hn::StoreU(hn::BitCast(d8, hn::ShiftLeftSame((i | q) ^ negated, port / 2 * 8)), d8,
-                   out + layer * layer_stride + 2 * at);
-      }
-    }
+    for (int layer = 0; layer < pdu.nr_of_layers; ++layer)
+      write_pilots(bits, pdu.dmrs_ports[layer], prbs * kPilotsPerPrb, out + layer * layer_stride);
     out += prbs * kSubcarriersPerPrb;
   });
 }

@@ -10,11 +10,14 @@
 namespace ranpool::phy {
 namespace {
 
+/// A server's scratch memory is not cleared either. These bytes make floats that are not numbers.
+constexpr std::uint8_t kGarbage = 0xFF;
+
 /// A transmission as a server keeps it.
 struct Held {
   Held(const PuschTransmission& sent, int width, nr::PuschReceiver& receiver)
       : bytes(sent.samples.size() / nr::kSubcarriersPerPrb * bfp_prb_bytes(width) + kReadPadding),
-        memory(nr::Equaliser::bytes(sent.pdu, sent.antennas)),
+        memory(nr::Equaliser::bytes(sent.pdu, sent.antennas), kGarbage),
         grid(bytes.data(), width, sent.pdu.rb_size, sent.antennas),
         format(nr::make_format(sent.pdu)) {
     compression::compress_bfp(sent.samples, width, std::span(bytes).first(bytes.size() - kReadPadding));
