@@ -108,5 +108,23 @@ TEST(Interference, IsSeldomSuspectedOnACleanFlatChannel) {
   EXPECT_GE(flat, 0.95 * kBlocks);
 }
 
+TEST(SilentSymbol, ThePoolsOwnChainDeliversTheBlock) {
+  for (const Config config :
+       {Config{}, {.antennas = 2}, {.antennas = 4}, {.antennas = 4, .combine_at_radio = true}}) {
+    PhyLink link({.phy = config});
+    for (int symbol = 0; symbol < nr::kGridSymbols; ++symbol) {
+      link.disturb = [=](const Allocation& allocation, std::span<nr::Iq> samples) {
+        const std::size_t row = allocation.prbs * nr::kSubcarriersPerPrb;
+        for (std::size_t at = symbol * row; at < samples.size(); at += nr::kGridSymbols * row)
+          std::ranges::fill(samples.subspan(at, row), nr::Iq{});
+      };
+      for (const auto& [prbs, mcs] : {std::pair{25, 13}, {3, 22}, {50, 2}}) {
+        EXPECT_TRUE(link.first_try_delivers(prbs, mcs, waterfall(mcs, prbs).half_db + 5))
+            << config.antennas << " antennas, symbol " << symbol << ", MCS " << mcs;
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace ranpool::phy

@@ -2,7 +2,7 @@
 
 #include <array>
 
-/// Modulation and coding schemes, and transport block sizes (TS 38.214 5.1.3), for one layer.
+/// Modulation and coding schemes, and transport block sizes (TS 38.214 5.1.3).
 namespace ranpool::nr {
 
 struct Mcs {
@@ -20,7 +20,7 @@ inline constexpr std::array<Mcs, 28> kMcsTable = {{
 /// Data resource elements in a PRB of 14 symbols, two of which hold pilots and no data.
 inline constexpr int kDataElementsPerPrb = 144;
 
-/// The size in bits, without CRCs, by 5.1.3.2.
+/// The size in bits, without CRCs, by 5.1.3.2. With several layers, `prbs` counts those of each.
 int transport_block_size(Mcs mcs, int prbs, int elements_per_prb = kDataElementsPerPrb);
 
 }  // namespace ranpool::nr
