@@ -59,6 +59,8 @@ Millions of instructions for `bench_phy`'s mixes, by callgrind with AVX2. Each m
 | downlink | 65.1 | | 68.0 |
 | downlink, 1 to 4 PRBs | 121 | 137 | 130 |
 
-TIMES
+CPU time with AVX-512, as the median of 11 pairs by turns on a loaded virtual Xeon, is 1.03 times 0.6.0's for the flat uplink, 1.01 for its small blocks, and 1.03 with four antennas.
+The downlink's is 1.10, and 1.02 for small blocks. Single pairs ranged from 0.80 to 1.35, so the counts are the better measure.
+
 The first version cut every code block into a list of symbols and searched each for silence, which cost small blocks a tenth of their time. Now the flat path cuts nothing, and [silence](silent-symbols.md) is sought after a failure.
 What is left is about 400 to 700 instructions a block: building the PDU, and in the downlink a second pass over the bits, since scrambling and mapping are now separate steps.

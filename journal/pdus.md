@@ -16,4 +16,6 @@ FAPI's position of DC is not in the PDU. Erasing that subcarrier would take a tw
 A PUSCH has no DM-RS ports either: the estimator takes layer i on port i, and two users on one PRB are not separated.
 
 The data's route round the UCI was checked against a transmitter that keeps the standard's sets of subcarriers and its order of steps. Both were written by one model, so the vectors from srsUE and OCUDU are the independent check.
+That test first asked only that blocks decode. Over 3,600 draws 18 did not, all with much UCI, probably since a long run of punctured bits is more than a code of rate 0.83 can spare. It now compares every soft bit, and 8,000 draws had none wrong.
+
 Ten minutes each of `fuzz_vectors` (1.15 million inputs) and `fuzz_pdu` (200,000) under AddressSanitizer and UndefinedBehaviorSanitizer found nothing.

@@ -5,6 +5,7 @@
 #include "nr/modulation/transform_precoding.h"
 #include "support/any_shape_link.h"
 #include "support/every_target.h"
+#include "support/plain_samples.h"
 
 namespace ranpool::phy {
 namespace {
@@ -101,15 +102,51 @@ TEST_P(AnyShape, RandomShapesDecodeNearCapacity) {
   }
 }
 
-// At this rate a few misplaced elements fail the block.
+/// Stands in for the decoder, and compares each soft bit with the coded bit that belongs there.
+struct BitCheck final : nr::CodeBlockDecoder {
+  nr::DecodeResult decode(const nr::TransportFormat& format, int code_block,
+                          std::span<const nr::SoftBits> transmissions, const nr::DecodeOptions& /*options*/,
+                          MutableBytes /*block*/) override {
+    const nr::SoftBits& soft = transmissions[0];
+    for (int at = 0; at < soft.symbols * soft.qm; ++at, ++seen) {
+      const int value = soft.planes[at % soft.qm * soft.stride + at / soft.qm];
+      const bool is_one = coded.at(format.first_symbol(code_block) * soft.qm + at) == 1;
+      erased += value == 0 ? 1 : 0;
+      wrong += value != 0 && (value < 0) != is_one ? 1 : 0;
+    }
+    return {.passed = true};
+  }
+
+  reference::Bits coded;
+  int seen = 0;
+  int erased = 0;
+  int wrong = 0;
+};
+
 TEST_P(AnyShape, UciIsTakenOutWhereverItLies) {
-  for (int trial = 0; trial < 60; ++trial) {
-    PuschPdu pdu = pusch_of(2 + below(14), {2 + 2 * below(4), 900}, [&](PuschPdu& own) { draw_shape(own); });
-    pdu.uci = draw_uci(pdu, trial % 2 == 0 ? 9 : nr::uci_room(pdu).ack / 4);
-    const int lost =
-        pdu.elements_of(pdu.uci.displacing_bits() + (pdu.uci.ack_punctures() ? 2 * pdu.uci.g_ack : 0));
-    size_block(pdu, pdu.elements() - lost, 850);
-    EXPECT_TRUE(delivers(pdu, {.antennas = 4, .snr_db = 45})) << describe(pdu) << ", trial " << trial;
+  Random random(3);
+  nr::PuschReceiver receiver({});
+  for (int trial = 0; trial < 80; ++trial) {
+    PuschPdu pdu = pusch_of(2 + below(14), {2 + 2 * below(4), 600}, [&](PuschPdu& own) { draw_shape(own); });
+    pdu.uci = draw_uci(pdu, trial % 2 == 0 ? 7 : nr::uci_room(pdu).ack / 4);
+    ASSERT_FALSE(nr::find_fault(pdu, 4)) << describe(pdu);
+    const nr::TransportFormat format = nr::make_format(pdu);
+    const std::vector<std::uint8_t> block = random_bytes(pdu.tb_size, random);
+    const PuschTransmission heard = EchoChannel{.antennas = 4, .snr_db = 50}.carry(pdu, block, random);
+    const PlainSamples samples(heard.samples, 4);
+    nr::AlignedVector<std::uint8_t> memory(nr::Equaliser::bytes(pdu, 4));
+    const nr::PuschReception reception{&receiver.estimate(pdu, samples, memory.data()), &format, &samples};
+    BitCheck check;
+    check.coded = reference::rate_match(pdu, block, format.coded_bits());
+    for (int code_block = 0; code_block < format.code_blocks; ++code_block)
+      receiver.decode({&reception, 1}, code_block, check, {}, {});
+    SCOPED_TRACE(fmt::format("{}, trial {}", describe(pdu), trial));
+    EXPECT_EQ(check.seen, format.coded_bits());
+    EXPECT_EQ(check.wrong, 0);
+    // HARQ-ACK may puncture CSI part 2 instead.
+    const int punctured = pdu.uci.ack_punctures() ? pdu.uci.g_ack : 0;
+    EXPECT_LE(check.erased, punctured);
+    EXPECT_GE(check.erased, punctured - pdu.uci.g_csi2);
   }
 }
 
