@@ -77,8 +77,10 @@ bool Census::on_holding(const node::Envelope& from, const protocol::Holding& hol
 
 // A drained server has handed its blocks over, and the operator has given a removed one's up.
 bool Census::lacks(int server) const {
-  return !boots_.is_idle(server) && (awaits_all_ || ledger_.roll()[server] != 0) &&
-         (answers_.boots[server] == 0 || asked_[server].unread);
+  const BootTag boot = ledger_.roll()[server];
+  // What a spool had before the roll's boot began, the application has had since.
+  const bool may_hide = asked_[server].unread && (awaits_all_ || answers_.boots[server] != boot);
+  return !boots_.is_idle(server) && (awaits_all_ || boot != 0) && (answers_.boots[server] == 0 || may_hide);
 }
 
 bool Census::is_overdue(int server) const {
