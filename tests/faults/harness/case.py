@@ -39,8 +39,9 @@ class FaultTest(unittest.TestCase):
         return pool
 
     def serving(self, pool: Pool) -> Pool:
-        """Also starts it, and waits until each site has had some ACKs."""
+        """Also starts it, and waits until each server answers and each site has had some ACKs."""
         self.use(pool).start()
+        pool.until("the servers answer", lambda: all(s.metrics() for s in pool.servers if s.is_running))
         pool.serve()
         return pool
 
