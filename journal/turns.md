@@ -2,7 +2,7 @@
 
 ## The problem
 
-0.6.0 told a replaced node from a restarted one by [lineages](lineages.md): files that were named by the host's id and name, which every peer saved and passed on. L60, L68, L93, H55, H59, H62 and O34 were open, and L68 showed that no such file can tell two clones apart. [The ledger](one-ledger.md) drops no copy on anybody's word, so a replaced server or site no longer has to be stopped in order to lose nothing. Only two applications must be kept apart.
+0.6.0 told a replaced node from a restarted one by [lineages](lineages.md): files that were named by the host's id and name, which every peer saved and passed on. L60, L68, L93, H55, H59, H62 and O34 were open, and L68 showed that no such file can tell two clones apart. [The ledger](ledger.md) drops no copy on anybody's word, so a replaced server or site no longer has to be stopped in order to lose nothing. Only two applications must be kept apart.
 
 ## What was chosen
 

@@ -1,4 +1,4 @@
-"""An upper node needs its application and the map's store to start, and says so. Once it runs, it needs no store."""
+"""An upper node needs its application and the map's store to start, and says so."""
 
 from harness import FaultTest, Pool, run
 

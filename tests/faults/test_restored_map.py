@@ -14,7 +14,9 @@ def restore(pool: Pool, backup: bytes) -> None:
 class RestoredMap(FaultTest):
     def expect_all_since(self, pool: Pool, since: float) -> None:
         """What the application had synced before then went with the restore."""
-        pool.expect("the later blocks come", lambda: all(ack.time <= since for ack in pool.ledger().missing()))
+        pool.expect(
+            "the later blocks come", lambda: all(ack.time <= since for ack in pool.ledger().missing())
+        )
         pool.judge(named_loss_from=0)
 
     def test_application_is_restored_from_before_two_spares_joined(self) -> None:

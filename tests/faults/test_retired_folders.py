@@ -14,10 +14,10 @@ def is_retired(pool: Pool, node: Node) -> bool:
 
 def until_entered(pool: Pool, node: Node) -> None:
     """Until the store has its folder's id."""
-    etcd = pool.etcd
-    assert etcd
-    file = node.folder / f"{node.name}.id"
-    pool.until(f"{node} is entered", lambda: file.read_text().strip() in etcd.text(f"/turns/{pool.epoch_s}000000000"))
+    assert pool.etcd
+    text = pool.etcd.text
+    file, key = node.folder / f"{node.name}.id", f"/turns/{pool.epoch_s}000000000"
+    pool.until(f"{node} is entered", lambda: file.read_text().strip() in text(key))
 
 
 def move(pool: Pool, old: Node) -> Node:

@@ -53,10 +53,12 @@ class SiteMovesBack(FaultTest):
 
     def test_site_moves_back_without_its_ues_and_its_application_is_restored(self) -> None:
         pool, restored = self.roll_a_move_back(keeps_ues=0)
-        # Its new users take the generation of those that the application has lost, so only the page names those.
+        # Its new users take the generation of those that the restore lost, so only the page tells of them.
         self.assertEqual(pool.upper.metric("ledgers_behind"), 1)
         pool.quiet()
-        pool.expect("the later blocks come", lambda: all(ack.time < restored for ack in pool.ledger().missing()))
+        pool.expect(
+            "the later blocks come", lambda: all(ack.time < restored for ack in pool.ledger().missing())
+        )
         self.assertEqual(pool.ledger().breaches(excused_before=restored), [])
 
     def roll_a_move_back(self, keeps_ues: int) -> tuple[Pool, float]:

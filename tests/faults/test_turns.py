@@ -1,4 +1,4 @@
-"""Of two ledgers of a site, the one that took the last turn has its place, until the operator adopts the other."""
+"""Of two ledgers of a site, the one that took the last turn has its place, until another is adopted."""
 
 import sys
 
@@ -158,7 +158,9 @@ class Turns(FaultTest):
             pool.until("it delivers", lambda: upper.count("deliver", since=upper.started) >= 20)
             pool.kill(upper)
             files = [path.relative_to(upper.folder) for path in upper.folder.rglob("*")]
-            entries.append({f for f in files if f.parts[0] not in ("facts", "history") and f.suffix != ".draft"})
+            entries.append(
+                {f for f in files if f.parts[0] not in ("facts", "history") and f.suffix != ".draft"}
+            )
         self.assertEqual(entries[-1], entries[1])
 
     def test_host_is_renamed_and_gets_its_name_back(self) -> None:
