@@ -45,7 +45,8 @@ std::unique_ptr<MapStore> open_store(const std::filesystem::path& folder) {
 
 std::unique_ptr<MapStore> open_turn_store(const std::filesystem::path& folder,
                                           const protocol::Settings& settings) {
-  if (!has_etcd(folder)) return std::make_unique<FileStore>(folder / kTurnsFile);
+  // An upper node must be able to restart on a full disk.
+  if (!has_etcd(folder)) return std::make_unique<FileStore>(folder / kTurnsFile, true);
   EtcdConfig config = read_etcd_config(folder / kEtcdFile);
   // A key outlives its pool, and nobody need have written the map.
   config.key += "/turns/" + std::to_string(settings.epoch);

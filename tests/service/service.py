@@ -168,7 +168,7 @@ def restart_on_a_full_disk(pool: Pool, disk: Path) -> None:
     for node in NODES:
         pool.kill(node)
     (pool.folder / "node-state").unlink()
-    # The application keeps its cursors: it could sync nothing new, and so would take no more blocks.
+    # The application keeps its ledgers: it could sync nothing new, and so would take no more blocks.
     for pattern in ("history", "facts", "spool/server-*"):
         for folder in pool.folder.glob(pattern):
             shutil.rmtree(folder)
