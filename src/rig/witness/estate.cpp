@@ -181,7 +181,9 @@ void Estate::note_who_is_cut_off() {
     if (one.memory() == nullptr) continue;
     one.memory()->spell->is_cut_off = std::ranges::any_of(addresses_, [&](const auto& entry) {
       const Address& address = entry.second;
-      if (address.hidden == nullptr || address.hidden == &one) return address.hidden == &one;
+      if (address.hidden == nullptr) return false;
+      if (entry.first == one.id())
+        return address.reached_by(NodeId::upper(scenario_.settings.upper_of_site(one.id().index()))) != &one;
       return entry.first.kind() == NodeKind::kServer &&
              (address.will_return || address.reached_by(one.id()) == address.hidden);
     });
