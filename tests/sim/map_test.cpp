@@ -52,7 +52,7 @@ TEST(PoolEvents, ANodeThatIsRemovedByForceIsDeadUntilItIsAdded) {
   const std::int64_t sent = simulator.counter(kServer, Counter::datagrams_out);
   simulator.run_until(millis(79));
   EXPECT_EQ(simulator.counter(kServer, Counter::datagrams_out), sent);
-  EXPECT_EQ(term_at(simulator, millis(90), kServer), (Term{false, 2}));
+  EXPECT_EQ(term_at(simulator, millis(90), kServer), (Term{.since = 2, .called = 2}));
   EXPECT_GT(simulator.counter(kServer, Counter::datagrams_out), sent);
   expect_kept(simulator);
 }
@@ -64,7 +64,7 @@ TEST(PoolEvents, SparesAreOutFromTheStartAndServeOnceAdded) {
       {at_s: 0.05, do: pool, change: add, nodes: [server-3, site-1]})"));
   EXPECT_EQ(term_at(simulator, millis(49), kUpper), (Term{true, 0}));
   EXPECT_EQ(simulator.counter(kServer, Counter::datagrams_out), 0);
-  EXPECT_EQ(term_at(simulator, millis(60), kUpper), (Term{false, 1}));
+  EXPECT_EQ(term_at(simulator, millis(60), kUpper), (Term{.since = 1, .called = 1}));
   expect_kept(simulator);
   EXPECT_GT(simulator.counter(NodeId::site(1), Counter::acked), 0);
 }
