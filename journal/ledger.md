@@ -38,3 +38,24 @@ That makes every prefix of the calls a ledger that can be started from, with no 
   A drain already proves that: the server has handed all that it held to two others. So the roll follows drains. It does so only if the upper node heard that server within 500 ms of the map's word, or a crash before the drain could hide behind it.
   A map in a file is read five times a second, so a restart that is quicker than that can still page needlessly.
 - **That the application needs no word of a new user.** Orphans may end long after their places' new users start, so `end` no longer says whose downlink a place has. `attached` does, and needs no entry.
+- **That the slot path's few new bytes would not show.** `cases.sim-admit-overload-both-ways` fell from 3,842 to 3,796 Mbit/s, under its limit, and the short-deadline case missed a third slot. Both had passed by their seeds: 0.6.0 misses the first limit on seed 2, and the second on 3 of 20 seeds.
+  A release's slot now takes six bytes, and the first is at 3,819. The second had a cause of its own, which [T18](bugs/T18-short-deadline-and-thin-ports.md) has.
+
+## What it costs
+
+The slot path has no new round trip and no new disk write. A copy between servers has 11 more bytes, a release 16, a verdict, receipt or confirmation 8, and a plan's header 4.
+
+These are five runs each by turns, at true time, on an otherwise idle 32-vCPU AMD EPYC (family 25) virtual machine, with radios and fibre simulated. The live runs are `capacity.yaml` for 3 s on seed 7102, and all 20 kept the five promises.
+The new build also has the general receiver, which alone takes 1 to 2% more instructions up and 4 to 7% down, and the count of blank slots. They were not timed apart.
+
+| us of a pool core for a carrier's slot: median (range) | 0.6.0 | with the ledger |
+| --- | --- | --- |
+| DPDK, 30 sites | 30.1 (28.9 to 32.4) | 31.4 (30.2 to 31.6) |
+| UDP, 12 sites | 57.9 (55.4 to 61.4) | 58.3 (54.9 to 60.2) |
+| `bench server --cores 4 --sites-per-core 6` | 17.6 (17.0 to 17.8) | 17.7 (17.5 to 17.9) |
+
+On DPDK 1.3% of PRBs were refused (0.9 to 2.5), against 0.7% (0.3 to 2.8). The fronthaul carries 0.3% more.
+
+The upper node pays most. With the reference application it takes 4,950 instructions for each block delivered, against 3,650, by callgrind over 56,493 simulated blocks of 20 sites. That includes its downlink. No one function has over 3% of it but the hashes and the copy, which were there before.
+
+The protocol has 57 messages in place of 63. `upper/` grew from 2,800 lines to 3,500 and `ru/` from 3,400 to 3,800, while `daemon/` and `server/` lost 900. So the code is no smaller, though nothing in it reads a host name or a file's time.

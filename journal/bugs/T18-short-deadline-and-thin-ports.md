@@ -22,6 +22,8 @@ The ledger also spreads a block's work over all cores, though one core demodulat
 | Late slots | 28,595 | 670 |
 | Uplink delivered, geometric mean | 1 | 0.71 |
 
+Where W is under 300 us, a site also paces its samples over up to a tenth less than the slot, since a block waits for a round of each holder. On 20 seeds of the wide-block case that leaves 7 late slots of 14, and breaks the promise on one seed in place of two.
+
 **What is left.** That one run has the default deadline, and overloads ports of 0.5 Gbit/s with datagrams of 9,000 bytes. It was not traced.
 With ports of 100 Gbit/s, 3 of 300 pools still break the promise, against 21. They have several antennas, half load and a deadline of at most 950 us.
 
