@@ -98,7 +98,7 @@ bool Lingering::is_quiet() {
   if (first.kind() == NodeKind::kSwitch) return false;
   const std::int64_t work = counters.get(Counter::code_blocks_decoded) + counters.get(Counter::delivered);
   if (std::exchange(work_, work) != work || counters.get(Counter::held_blocks) > 0 ||
-      counters.get(Counter::unsynced_blocks) > 0) {
+      counters.get(Counter::unsynced_blocks) > 0 || counters.get(Counter::sites_serving) > 0) {
     last_work_ = now;
   }
   return counters.get(Counter::out_of_service) > 0 || now > last_work_ + kQuiet;

@@ -11,8 +11,8 @@ bool has_unsynced_blocks(const node::Counters& counters);
 
 /// Stands between a request to stop and the runtime, so that a pool whose nodes are all told at once leaves
 /// no block open. A site starts no new block and waits until its last ones are safe. A server or an upper
-/// node waits for the traffic to end. It also stops nodes that have been replaced, once they have handed
-/// over.
+/// node waits for the traffic to end, and the latter for its sites' seals. It also stops nodes that have been
+/// replaced, once they have handed over.
 class Lingering {
  public:
   /// A node stops after this much air time or this much wall time, whatever is left.

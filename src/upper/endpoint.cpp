@@ -30,7 +30,7 @@ class Endpoint final : public node::Node {
         submissions_(context_.timing.submitted, 2),
         ticks_(kSlotTime / 2, 1) {
     for (const Counter gauge : {Counter::orphaned_users, Counter::missing_blocks, Counter::runs_in_doubt,
-                                Counter::ledgers_behind, Counter::ledgers_stale})
+                                Counter::ledgers_behind, Counter::ledgers_stale, Counter::sites_serving})
       context_.counters.set(gauge, 0);
     context_.counters.set(Counter::awaits_turn, 1);
     for (int site = index; site < settings.sites; site += settings.uppers) {
@@ -131,6 +131,7 @@ class Endpoint final : public node::Node {
     ++first_site_;
     for (std::size_t turn = 0; turn < sites_.size(); ++turn)
       sites_[(first_site_ + turn) % sites_.size()]->tick(questions_);
+    context_.counters.set(Counter::sites_serving, std::ranges::count_if(sites_, &SiteLink::is_serving));
     for (BlankSlots& blanks : blanks_) blanks.tick();
     clock_.tick();
   }

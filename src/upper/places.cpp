@@ -126,8 +126,18 @@ void Places::set_claim(UserId user, const Claim& claim) {
   for (auto next = its.streams.begin(); next != its.streams.end();) {
     if (const Generation other = (next++)->first; other != claim.generation) orphan({user, other});
   }
-  if (std::exchange(its.attached, claim.generation) != claim.generation)
-    calls_.application().attached({user, claim.generation});
+  announce(user, claim.generation);
+}
+
+void Places::announce(UserId user, Generation generation) {
+  if (std::exchange(place(user).attached, generation) != generation)
+    calls_.application().attached({user, generation});
+}
+
+void Places::announce_all(Generation generation) {
+  for (UserId user = ledger_.first_user(); user < ledger_.end_user(); ++user) {
+    if (!place(user).claim) announce(user, generation);
+  }
 }
 
 void Places::vacate(Name name, Seq left_at) {

@@ -34,6 +34,8 @@ class Places {
   Generation orphan_all(Generation least);
   /// The present run has users of that generation on all places.
   void attach_all(Generation generation);
+  /// Only tells the application so, for a run that an earlier life has recorded.
+  void announce_all(Generation generation);
   /// Whether the application has been given every block below the present run's marks.
   bool has_all_marked() const;
   bool has_users() const;
@@ -98,6 +100,7 @@ class Places {
   /// Offers the present run a user after that one.
   void vacate(Name name, Seq left_at = 0);
   void set_claim(UserId user, const Claim& claim);
+  void announce(UserId user, Generation generation);
   Generation top(UserId user);
   void orphan(Name name);
   void doubt(Name name);

@@ -174,6 +174,8 @@ void SiteLink::on_start(RunId run, const RunStart& start, Phase phase) {
   notice_.slot = slot_at(kLongAgo);
   if (start.folder != 0) context_.host.turns().note_folder(index(), start.folder);
   if (is_known) {
+    // It takes Recorded as the word that the application knows its users.
+    if (phase == Phase::kFresh) places_.announce_all(ledger_.head().base);
     roll_.on_run(false);
   } else if (!is_sealed(run) || ledger_.head().present != 0) {
     record(run, start.least, phase);
@@ -227,6 +229,10 @@ void SiteLink::watch_removal() {
   head.base = base;
   ledger_.set_head(head);
   alarm_.on_runs();
+}
+
+bool SiteLink::is_serving() const {
+  return is_present() && notice_.phase == Phase::kServing && !is_sealed(run()) && silence() < kSilentSlots;
 }
 
 void SiteLink::follow_store() {

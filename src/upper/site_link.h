@@ -26,6 +26,8 @@ class SiteLink {
   bool is_leaving() const { return duty_.is_leaving(); }
   /// The run that this life has heard last, or 0.
   RunId run() const { return outbox_.run(); }
+  /// Whether the site is heard, and has yet to seal its run.
+  bool is_serving() const;
   TurnTaker& turn() { return turn_; }
   Census& census() { return census_; }
 

@@ -34,6 +34,19 @@ TEST_F(Runs, NothingIsFreedOrCalledSafeBeforeItsSync) {
   EXPECT_EQ(stage.sent<protocol::Safe>().at(0).block.seq, 1);
 }
 
+TEST_F(Runs, TheApplicationKnowsAFreshRunsUsersBeforeTheRunHearsOfThemFromALaterLife) {
+  begin(kSecondRun, Phase::kFresh);
+  reports = false;
+  pass(millis(4));
+  const Generation generation = stage.application.present.at(kUser);
+  restart_upper();
+  stage.application.present.clear();
+  stage.log.clear();
+  begin(kSecondRun, Phase::kFresh);
+  EXPECT_THAT(stage.sent<protocol::Recorded>(), ElementsAre(FieldsAre(generation, false)));
+  EXPECT_THAT(stage.application.present, testing::Contains(testing::Pair(kUser, generation)));
+}
+
 TEST_F(Runs, ABlockThatIsSentAgainAfterACrashComesOnceHoweverLateItsFirstCopyIs) {
   begin(kSecondRun);
   origin.is_resent = true;
@@ -159,8 +172,10 @@ TEST_F(Runs, ASealCountsOnlyOnceAllThatTheRunMarkedHasComeAndFreesNothing) {
   release(0);
   say(protocol::Seal{upper_boot + 1});
   EXPECT_FALSE(is_sealed());
+  EXPECT_EQ(stage.counter(kUpper, Counter::sites_serving), 1);
   say(protocol::Seal{upper_boot});
   EXPECT_TRUE(is_sealed());
+  EXPECT_EQ(stage.counter(kUpper, Counter::sites_serving), 0);
   EXPECT_EQ(confirmed_to(0), Seqs{0});
 }
 

@@ -40,6 +40,7 @@
   X(ledgers_behind, "upper: sites whose ledger has gone back or was adopted, now")                     \
   X(ledgers_stale, "upper: sites whose turn another ledger has taken, so that it stops now")           \
   X(awaits_turn, "upper: 1 if it waits for its ledgers or the map's store, and serves nobody now")     \
+  X(sites_serving, "upper: sites that it hears and that have not sealed their runs, now")              \
   X(users_disowned, "upper: users that were ended since another run had used their numbers")           \
   X(stray_blocks, "site: acknowledged blocks of ended users that the application has not synced, now") \
   X(users_ended, "upper: users that the application has been told have ended")                         \

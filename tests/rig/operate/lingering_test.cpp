@@ -33,5 +33,24 @@ TEST(Lingering, AnOrderToServeDoesNotCallOffASitesStop) {
   EXPECT_FALSE(duty.is_leaving());
 }
 
+TEST(Lingering, AnUpperNodeWithNothingToDeliverWaitsForItsSitesSeals) {
+  const std::vector<NodeId> nodes = {NodeId::upper(0)};
+  const live::Descriptor file(memfd_create("state", MFD_CLOEXEC));
+  PartTable table(file);
+  for (const Need& need : common_needs({})) provide(table, need);
+  for (const Need& need : own_needs({}, 1, nodes[0], 100)) provide(table, need);
+  const NodeMemory memory(file);
+  memory.counters(nodes[0]).set(node::Counter::sites_serving, 1);
+  const live::Timebase timebase{live::wall_now() - live::kWallSecond, 40};
+  std::atomic<bool> asked = false;
+  const Lingering lingering(asked, memory, nodes, timebase, 0, [] {});
+  const Nanos later = timebase.now() + Lingering::kLongest / 4;
+  asked = true;
+  ASSERT_TRUE(eventually([&] { return timebase.now() > later; }));
+  EXPECT_FALSE(lingering.stop());
+  memory.counters(nodes[0]).set(node::Counter::sites_serving, 0);
+  EXPECT_TRUE(eventually([&] { return lingering.stop().load(); }));
+}
+
 }  // namespace
 }  // namespace ranpool::daemon
