@@ -122,13 +122,14 @@ groups:
           description: "Look at the cause. `no_grant`: servers, links or clocks. `unsent`: the site's host. `no_verdict`: loss, or a server's stalls."
       - alert: RanpoolSiteUnserved
         expr: >-
-          (rate(ranpool_missed_total[30s]) or irate(ranpool_missed_total[3m])) > 0
+          (rate(ranpool_missed_total[30s]) or irate(ranpool_missed_total[3m]))
+          + (rate(ranpool_refused_total[30s]) or irate(ranpool_refused_total[3m])) > 0
           and (rate(ranpool_acked_total[30s]) or irate(ranpool_acked_total[3m])) == 0
         for: 10s
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} has traffic, and none of it is acknowledged"
-          description: "Check the site's link, key, settings and clock."
+          description: "If its blocks are refused, ranpool_refused_for_* says why. Otherwise check the site's link, key, settings and clock."
       - alert: RanpoolCellDecodesNothing
         # The gauge finds one carrier beside others that work. The rates find a site with too little traffic for it.
         expr: >-
