@@ -95,6 +95,7 @@ class Host final : public node::Host, private history::Recorder {
   std::vector<node::Job*> jobs;
   std::vector<history::Hold> holds;
   std::vector<history::Combine> combines;
+  std::vector<history::Rewind> rewinds;
 
  private:
   void record(const history::Hold& event) override { holds.push_back(event); }
@@ -103,7 +104,7 @@ class Host final : public node::Host, private history::Recorder {
   void record(const history::Takeover& /*event*/) override {}
   void record(const history::Deliver& /*event*/) override {}
   void record(const history::Gap& /*event*/) override {}
-  void record(const history::Rewind& /*event*/) override {}
+  void record(const history::Rewind& event) override { rewinds.push_back(event); }
   void record(const history::Recovered& /*event*/) override {}
   void record(const history::Noted& /*event*/) override {}
   void record(const history::Forgot& /*event*/) override {}

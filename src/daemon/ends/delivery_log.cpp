@@ -2,14 +2,34 @@
 
 #include <utility>
 
+#include "base/error.h"
 #include "base/random.h"
 #include "history/digest.h"
+#include "upper/lines.h"
 
 namespace ranpool::daemon {
 namespace {
 
 /// Far above any real one, so that a damaged key cannot take all memory.
 constexpr std::uint32_t kMostKeys = 1 << 24;
+
+std::optional<std::map<UserId, std::set<Seq>>> imported_cursors(int site,
+                                                                std::span<const upper::Entry> entries) try {
+  std::map<UserId, std::set<Seq>> cursors;
+  for (const upper::Entry& entry : entries) {
+    if (entry.is_empty()) continue;
+    const upper::Line line = upper::line_of(site, entry);
+    if (const auto* head = std::get_if<upper::Head>(&line);
+        head != nullptr && *head != upper::Head{head->epoch})
+      return std::nullopt;
+    if (const auto* span = std::get_if<upper::Span>(&line);
+        span != nullptr && span->kind == upper::Span::Kind::kImported)
+      cursors[span->user].insert(span->next);
+  }
+  return entries.empty() ? std::nullopt : std::optional(cursors);
+} catch (const InputError&) {
+  return std::nullopt;  // The endpoint refuses such a ledger, and says why.
+}
 
 }  // namespace
 
@@ -61,7 +81,7 @@ history::LedgerDigest DeliveryLog::apply(const upper::Entry& entry, Nanos now) {
 }
 
 void DeliveryLog::found(int site, std::span<const upper::Entry> entries) {
-  sites_.at(site / settings_.uppers) = {};
+  sites_.at(site / settings_.uppers) = {.imported = imported_cursors(site, entries)};
   for (upper::Entry entry : entries) {
     // The endpoint refuses a ledger with another site's entry, and says so.
     entry.site = site;
@@ -74,8 +94,23 @@ void DeliveryLog::record_found(Nanos now) {
   for (const int site : found_) {
     history_.record(
         history::Noted{static_cast<std::uint16_t>(site), now, true, sites_[site / settings_.uppers].digest});
+    record_imported(site, now);
   }
   found_.clear();
+}
+
+// The earlier release's history has no ledger to go back to, so this is said as that release said it.
+void DeliveryLog::record_imported(int site, Nanos now) {
+  auto imported = std::exchange(sites_[site / settings_.uppers].imported, std::nullopt);
+  if (!imported) return;
+  for (int index = 0; index < settings_.users_per_site(); ++index) {
+    const auto place = static_cast<UserId>(site * settings_.users_per_site() + index);
+    std::set<Seq>& cursors = (*imported)[place];
+    history_.record(
+        history::Rewind{place, cursors.empty() ? 0 : cursors.extract(--cursors.end()).value(), now});
+    for (const Seq aside : cursors)
+      history_.record(history::Ending{place, aside, history::Ending::Step::kSetAside, now});
+  }
 }
 
 void DeliveryLog::deliver(const upper::Block& block, bool in_doubt, const upper::Entry& entry, Nanos now) {

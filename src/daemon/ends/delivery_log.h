@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <optional>
+#include <set>
 #include <vector>
 
 #include "daemon/state/layout.h"
@@ -49,11 +52,14 @@ class DeliveryLog {
  private:
   struct Site {
     history::LedgerDigest digest = 1;
-    std::vector<std::uint64_t> by_key;
+    std::vector<std::uint64_t> by_key = {};
+    /// By place, and only if nothing has been added to the ledger since its import.
+    std::optional<std::map<UserId, std::set<Seq>>> imported = {};
   };
 
   history::LedgerDigest apply(const upper::Entry& entry);
   history::LedgerDigest apply(const upper::Entry& entry, Nanos now);
+  void record_imported(int site, Nanos now);
   Seq& passed(UserId place);
 
   const protocol::Settings& settings_;

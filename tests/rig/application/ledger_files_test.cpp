@@ -9,6 +9,7 @@
 #include "sim/watch.h"
 #include "support/fake_host.h"
 #include "upper/import.h"
+#include "upper/lines.h"
 
 namespace ranpool::rig {
 namespace {
@@ -259,6 +260,22 @@ TEST_F(ReleasedCursors, AreTheFurthestOfEverySizeWithTheUsersThatWereSetAside) {
   // The last was left by a sync that was cut short.
   add_file(2, 3, {first_seq(1), 5 + 1, first_seq(1) + 1});
   EXPECT_THAT(Booted(&disk, "sites=3").start(), UnorderedElementsAreArray(imported({first_seq(1), 5})));
+}
+
+TEST_F(ReleasedCursors, AreRecordedSoThatWhatWasNotSyncedMayComeAgain) {
+  add_file(1, 3, {4});
+  Booted first(&disk);
+  first.start();
+  first.idle();
+  ASSERT_EQ(first.host.rewinds.size(), kPlaces);
+  EXPECT_EQ(first.host.rewinds[0].seq, 0);
+  EXPECT_EQ(first.host.rewinds[1].seq, 4);
+
+  first.save({upper::entry_of(0, 0, upper::Head{.next_turn = 7})});
+  Booted second(&disk);
+  second.start();
+  second.idle();
+  EXPECT_THAT(second.host.rewinds, IsEmpty());
 }
 
 TEST_F(ReleasedCursors, AreImportedOnce) {
