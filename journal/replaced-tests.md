@@ -184,3 +184,27 @@ These were changed by the model that ported them, and no second model has judged
 | `upper_node_crashes_before_it_logs_a_loss` | It lets the application sync the page before the crash, since the ledger is what keeps it |
 | `run_is_checked_after_a_start_with_too_*_users` | They move the turns aside with the ledgers, or the mistyped start would exit as stale |
 | The tests of H34, H71 and H75 | Stricter: they now end with the judge |
+
+## A second model's verdict on 0.7.0
+
+A model that wrote none of these changes judged them by reading. It read the whole difference for the fault harness's judge and pool, the cases, `custody`'s catching up, silence, replacement and backlog, four files of fault tests (false alarms, loud losses, site state, third copy), the audit's streams, most of the fuzzer's player, and the tests of C14 and C15. Of the other unit tests it saw only the lines in which just a number or the kind of assertion changed. It did not read the other fault tests' changes, and compared deleted files with their successors by name alone.
+
+| kind of change | verdict |
+| --- | --- |
+| The judge of the fault tests | As strict. A late acknowledged block is a breach unless a test allows it, and blocks are now told apart by digest. It no longer asks that a place's users come one after another, which the interface no longer promises |
+| `excused_before`, in the tests of a site's old state | **Less strict**, as the table above says. A page stands in for a gap that named the user. `roll_back` still asks for every block that the old state had |
+| A page where 0.6.0 raised none: three tests of restarts in turn, and `custody.Silence.RestartsInTurn…` | **Less strict**, and a step back for operators. Servers that are restarted without a drain while a crashed site is away now page falsely. The table above omits the last test |
+| `cases.sim-loss-given-up-on-a-bad-link`, split in two | **Less strict**, and not listed above. The half that keeps the site's crash had `uplink.in_doubt == 0`, and now lets a given-up block come late, in doubt. It asks as much about loss |
+| `users.unsettled` in place of `users_cut_short` in the cases | As strict |
+| `custody.Replacement.*` | **Less strict** about fencing, by design: a replaced site may be served again, and the test asks that its block comes late. Three tests of what servers remember of a replacement are gone. Waits rose from 15-100 ms to 110-300 ms of simulated time, so the earlier bounds no longer hold |
+| `custody.ReplacementSearch` | **Less strict** in that two runs may acknowledge one number, and the page has 1.1 s more. As strict about silence: each block is followed by its run |
+| `custody.Silence.Questions…GrowRare`, at most 2 in place of exactly 1 | Slightly less strict. It also passes if nothing is asked |
+| `custody.CatchingUp.*` | As strict about loss. The tests of disowned cursors went with their mechanism, and the new ones ask for both runs' bytes |
+| The audit's streams | As strict, but for `place_taken_early` and an end's cursor, which the interface no longer has. A given-up gap no longer excuses a loss, which is stricter |
+| `tests/fuzz/player.h` | **Less strict.** Once a site has had two runs, or a place two users, any doubt, gap or end passes there. It had asked that of each user. Order, marks and block checks are as strict |
+| The search's planted bugs | As strict. Three went with their mechanisms, and six came |
+| `Search.SwampedServers…`, on up to 48 seeds | As strict: the first failure of any other kind still fails it |
+| Deleted: lineages, cursor file, progress file, views, and three models | Their mechanisms are gone. By name, the triggers of replacement and of lost or old files are in `test_turns.py`, `test_retired_folders.py` and `test_ledger_files.py` |
+| `figures_test.cpp`'s partitions, `second_loss_test.yml`, `outside.sh`, `sizing_test.cpp` | Stricter for the first. The others follow a changed interface, and are as strict |
+| C14's marks | Stricter |
+| C15's waits | As strict about results. `clock_steps` no longer counts a start's time beyond 0.3 s, and its window begins after the first scrape, so on a slow host it bounds the time to recover less tightly. The threefold stretch under ThreadSanitizer is less strict about lateness, in that build only |
