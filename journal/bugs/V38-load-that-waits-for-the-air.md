@@ -12,4 +12,4 @@
 
 **Test.** `verdicts.Load.*`.
 
-**Cost.** After a restart a node draws other arrivals than the checker, as before.
+**Cost.** After a restart a node drew other arrivals than the checker, which is [V62](V62-restarted-node-draws-other-arrivals.md).

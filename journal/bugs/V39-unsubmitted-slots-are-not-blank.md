@@ -12,6 +12,6 @@
 
 **Test.** `verdicts.Downlink.*`.
 
-**Cost.** One record a slot at each upper node. On a host that stalls, the slots that an upper node skips now count, so `held` is harder there. An outside application's missing slots are unknown.
+**Cost.** One record a slot at each upper node. On a host that stalls, the slots that an upper node skips now count, so `held` is harder there. An outside application's missing slots were left to [V63](V63-outside-applications-missing-slots.md).
 
 **Tried.** Comparing the draw with the submissions needs no record, but would accuse a healthy pool: widened blocks are paid for by dropping later arrivals, and a restarted node draws afresh.

@@ -47,6 +47,7 @@ class RecordedApplication final : public upper::Application {
   UpperState state_;
   DeliveryLog log_;
   Slot first_slot_;
+  std::optional<Slot> asked_;
   std::unique_ptr<phy::Phy> phy_;  ///< only in a run with an end, whose check needs each block's symbols
   std::vector<std::uint8_t> padded_;
   std::vector<std::uint8_t> symbols_;

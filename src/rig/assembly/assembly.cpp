@@ -116,6 +116,10 @@ SiteProgress site_progress(Bytes surviving) {
   return {created + progress.leaving + progress.waiting, acked};
 }
 
+void give_up_open_blocks(const Scenario& scenario, MutableBytes surviving) {
+  Cell::give_up_open_blocks(scenario, surviving);
+}
+
 std::uint64_t blocks_delivered(Bytes surviving) { return ReferenceApplication::blocks_delivered(surviving); }
 
 }  // namespace ranpool::rig

@@ -36,6 +36,9 @@ struct SiteProgress {
 /// New blocks stop at `duration`, but retransmissions go on. The pool has drained when, over all sites, the
 /// blocks created and acknowledged are equal in number, and no server holds any.
 SiteProgress site_progress(Bytes surviving);
+/// From now on the site's devices give up each block that they would send again, so that the acknowledged
+/// ones behind it are due to the application. Safe to call from another process.
+void give_up_open_blocks(const Scenario& scenario, MutableBytes surviving);
 /// Blocks that an upper node's application has been given. Safe to call from another process.
 std::uint64_t blocks_delivered(Bytes surviving);
 

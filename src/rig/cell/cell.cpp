@@ -17,6 +17,7 @@ Cell::State::State(const Scenario& scenario, SurvivingLayout&& layout, std::uint
       log(layout.take<UndoLog::State>()),
       next_slot(layout.take<std::atomic<Slot>>()),
       origin(layout.take<Origin>()),
+      gives_up(layout.take<std::atomic<bool>>()),
       backlogs(layout.take<ModelDemand::Backlog>(scenario.settings.users_per_site())),
       trace(scenario, layout),
       size(layout.size()) {}
@@ -32,6 +33,10 @@ void Cell::after_reboot(const Scenario& scenario, MutableBytes surviving) {
 
 const Harq::Progress& Cell::progress(Bytes surviving) {
   return *reinterpret_cast<const Harq::Progress*>(surviving.data());  // the layout's first piece
+}
+
+void Cell::give_up_open_blocks(const Scenario& scenario, MutableBytes surviving) {
+  State(scenario, SurvivingLayout(surviving), Harq::State::room_in(surviving)).gives_up.front() = true;
 }
 
 Cell::Cell(const Scenario& scenario, int site, history::Recorder& history, node::Counters& counters,
@@ -51,6 +56,8 @@ Cell::Cell(const Scenario& scenario, int site, history::Recorder& history, node:
   if (scenario.traffic.trace_rows) trace_.emplace(scenario, site, channel_, state_.trace, log_);
   if (scenario.traffic.user_stay > 0) churn_.emplace(scenario, site, state_.next_slot.front().load(), harq_);
   if (model_.silent()) return;
+  // The checker draws the same arrivals.
+  if (const Slot first = state_.next_slot.front(); first != 0) history_.record(history::Asked{first});
   demands_.reserve(settings.carriers_per_site);
   const std::size_t users = settings.users_per_carrier;
   for (int carrier = 0; carrier < settings.carriers_per_site; ++carrier) {
@@ -105,12 +112,13 @@ void Cell::plan_carrier(int carrier) {
 void Cell::plan_retransmissions(int carrier) {
   std::vector<Harq::Block*>& waiting = harq_.waiting(carrier);
   const int prbs = scenario_.settings.prbs_of(carrier_);
+  const bool gives_up = state_.gives_up.front();
   auto kept = waiting.begin();
   auto next = waiting.begin();
   for (; next != waiting.end() && next_prb_ < prbs && plan_.size() < most_blocks_; ++next) {
     Harq::Block& block = **next;
-    if (block.prbs > prbs && !served(block.user)) {
-      // The carrier has been narrowed since an earlier life began it.
+    // A block is too wide if the carrier has been narrowed since an earlier life began it.
+    if ((gives_up || block.prbs > prbs) && !served(block.user)) {
       harq_.give_up(block, slot_, time_of_plan(slot_));
       pass_over(block.user);
     } else if (served(block.user) || block.prbs > prbs - next_prb_) {

@@ -18,6 +18,8 @@ class Cell final : public ru::Mac, public Devices, private Grid {
   static std::size_t first_release_bytes(const Scenario& scenario);
   static void upgrade_first_release(const Scenario& scenario, MutableBytes then, MutableBytes now);
   static const Harq::Progress& progress(Bytes surviving);
+  /// As rig::give_up_open_blocks.
+  static void give_up_open_blocks(const Scenario& scenario, MutableBytes surviving);
 
   /// The arguments outlive it. This life must not have recorded anything yet.
   Cell(const Scenario& scenario, int site, history::Recorder& history, node::Counters& counters,
@@ -61,6 +63,7 @@ class Cell final : public ru::Mac, public Devices, private Grid {
     std::span<UndoLog::State> log;
     std::span<std::atomic<Slot>> next_slot;  ///< every slot below this has had its plan
     std::span<Origin> origin;
+    std::span<std::atomic<bool>> gives_up;  ///< padding before 0.7.0
     std::span<ModelDemand::Backlog> backlogs;
     TraceDemand::State trace;
     std::size_t size;

@@ -6,7 +6,10 @@ namespace ranpool::rig {
 
 void AskedSlots::on(const history::Asked& asked) {
   is_recorded_ = true;
-  if (asked.slot == history::Asked::kFromNowOn) return;
+  if (asked.slot == history::Asked::kFromNowOn) {
+    is_modelled_ = true;
+    return;
+  }
   if (spans_.empty() || spans_.back().to != asked.slot) spans_.push_back({asked.slot, asked.slot});
   ++spans_.back().to;
 }
@@ -25,6 +28,12 @@ void AskedSlots::finish() {
     merged.back().to = std::max(merged.back().to, span.to);
   }
   spans_ = std::move(merged);
+}
+
+Slot AskedSlots::count() const {
+  Slot slots = 0;
+  for (const Span& span : spans_) slots += span.to - span.from;
+  return slots;
 }
 
 Slot AskedSlots::first_missed(Slot from, Slot to) const {

@@ -6,7 +6,7 @@
 
 namespace ranpool::rig {
 
-/// The slots for which an upper node's traffic model was asked, and so had its chance to submit.
+/// The slots for which an upper node's application was asked, and so had its chance to submit.
 class AskedSlots {
  public:
   /// In the order of the node's history.
@@ -15,8 +15,11 @@ class AskedSlots {
   void finish();
 
   /// The first slot of the range that is known not to have been asked for, or else `to`. Nothing is known of
-  /// an outside application, or of an earlier release's lives.
+  /// an earlier release's lives.
   Slot first_missed(Slot from, Slot to) const;
+  Slot count() const;
+  /// Only the rig's traffic model announces each of its lives.
+  bool is_modelled() const { return is_modelled_; }
 
  private:
   struct Span {
@@ -25,6 +28,7 @@ class AskedSlots {
   };
 
   bool is_recorded_ = false;
+  bool is_modelled_ = false;
   Slot known_from_ = 0;
   std::vector<Span> spans_;
 };

@@ -305,15 +305,16 @@ void DeliveryCheck::finish_user(BlockId first, const User& user) {
     const Block& block = user.blocks[count];
     const BlockId id{first.user, first.seq + count};
     if (block.acked == kNever) {
-      if (block.given_up != kNever && (block.fate != Fate::kOpen || block.given_up <= user.unrecorded_until))
+      const bool was_sent_to_the_end = block.given_up == kNever || block.outlasted_the_run;
+      if (!was_sent_to_the_end && (block.fate != Fate::kOpen || block.given_up <= user.unrecorded_until))
         continue;
       if (stuck || device_has_gone || (user.left != kNever && count >= user.last_mark)) continue;
-      if (block.given_up == kNever ? user.is_at_its_site() && site_leaves_undecided(kNever)
-                                   : upper_leaves_undecided(block.given_up))
+      if (was_sent_to_the_end ? user.is_at_its_site() && site_leaves_undecided(kNever)
+                              : upper_leaves_undecided(block.given_up))
         continue;
       stuck = true;
       ledger_.report(Rule::kProgress, std::min(block.offered, user.blocks.back().offered), id,
-                     block.given_up == kNever ? "never acknowledged" : "given up, but never named as a gap");
+                     was_sent_to_the_end ? "never acknowledged" : "given up, but never named as a gap");
     } else if (block.fate == Fate::kDelivered) {
       ++findings_.blocks_delivered;
       findings_.delivered_bytes += block.counted_bytes;

@@ -88,7 +88,7 @@ std::vector<Slot> DownlinkCheck::finish() {
     run_.count(findings_, carrier_, slot, sums);
     ++findings_.blank_slots[static_cast<std::size_t>(run_.cause_of_blank(carrier_, slot))];
   }
-  for (const Slot slot : run_.unsubmitted_slots(carrier_)) {
+  for (const Slot slot : run_.unsubmitted_slots(carrier_, aired_.size() + blank_.size())) {
     // The record of its submission may have gone with the upper node's host.
     if (std::ranges::binary_search(aired_, slot, {}, &Aired::slot)) continue;
     run_.count(findings_, carrier_, slot, sums);

@@ -36,6 +36,7 @@ class Ledger {
     Fate fate = Fate::kOpen;
     bool acked_alone = false;  ///< by a server that had heard of no copy in another failure domain
     bool ever_delivered = false;
+    bool outlasted_the_run = false;  ///< it was given up only because the pool did not drain
     bool has_returned = false;
 
     bool has_arrived() const { return fate == Fate::kDelivered || fate == Fate::kRecovered; }

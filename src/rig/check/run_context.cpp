@@ -143,11 +143,15 @@ const HistoryGap* RunContext::unrecorded_end(NodeId node) const {
 void RunContext::count_load(Findings& findings, Direction direction, CarrierId carrier, std::uint64_t prbs,
                             std::span<const WantedLoad::Retransmission> retransmissions) const {
   const auto index = static_cast<std::size_t>(direction);
-  const WantedLoad::OfCarrier wanted = wanted_[index].of(carrier, retransmissions);
+  const int site = settings.site_of_carrier(carrier);
+  const NodeId sender =
+      direction == Direction::kUplink ? NodeId::site(site) : NodeId::upper(settings.upper_of_site(site));
+  const WantedLoad::OfCarrier wanted =
+      wanted_[index].of(carrier, retransmissions, history.notes(sender).new_draws);
   findings.load[index].merge({wanted.prbs, wanted.surged ? std::min(prbs, wanted.prbs) : prbs});
 }
 
-std::vector<Slot> RunContext::unsubmitted_slots(CarrierId carrier) const {
+std::vector<Slot> RunContext::unsubmitted_slots(CarrierId carrier, std::size_t submitted) const {
   const NodeId site = NodeId::site(settings.site_of_carrier(carrier));
   const NodeNotes& of_site = history.notes(site);
   // Nothing is due to a site before it is first started, or after it has stopped for good.
@@ -162,6 +166,18 @@ std::vector<Slot> RunContext::unsubmitted_slots(CarrierId carrier) const {
   const Slot from = asked.first_missed(started_late ? slot_at(of_site.forgot.front()) : 0, to);
   std::vector<Slot> slots;
   if (from == to) return slots;
+  if (!asked.is_modelled()) {
+    // An outside application is taken to have had data as often as when it was asked.
+    const double share = static_cast<double>(submitted) / static_cast<double>(asked.count());
+    double due = 0;
+    for (Slot slot = from; share > 0 && slot < to; slot = asked.first_missed(slot + 1, to)) {
+      due += share;
+      if (due < 1 || !scenario.tdd.carries(Direction::kDownlink, slot)) continue;
+      slots.push_back(slot);
+      --due;
+    }
+    return slots;
+  }
   wanted_[static_cast<std::size_t>(Direction::kDownlink)].for_each_slot_with_data(
       carrier, from, to, [&](Slot slot) {
         if (asked.first_missed(slot, to) == slot) slots.push_back(slot);

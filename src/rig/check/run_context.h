@@ -55,7 +55,8 @@ class RunContext {
   void count_load(Findings& findings, Direction direction, CarrierId carrier, std::uint64_t prbs,
                   std::span<const WantedLoad::Retransmission> retransmissions = {}) const;
   /// The downlink slots that would have had data, and that the carrier's upper node never got to. In order.
-  std::vector<Slot> unsubmitted_slots(CarrierId carrier) const;
+  /// `submitted` is the number of those that it handed in.
+  std::vector<Slot> unsubmitted_slots(CarrierId carrier, std::size_t submitted) const;
   /// Adds a carrier's sums for one slot to every period that the slot belongs to.
   void count(Findings& findings, CarrierId carrier, Slot slot, const Sums& sums) const;
   void count_lossy(Findings& findings, Slot slot, std::size_t event) const;

@@ -48,7 +48,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryGap, node, life, from, to)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunFacts, live, time_scale, phy_modelled, pool_cpu_s, rig_cpu_s,
                                    busiest_rig_thread, busiest_rig_share, server_busy_s,
                                    pool_busy_ns_by_interval, fronthaul, faults, clocks, history_gaps,
-                                   counters, drained, cut_short, files)
+                                   counters, drained, gave_up, cut_short, files)
 
 void RunFacts::add_counters(const node::Counters& of_one_node) {
   for (std::size_t i = 0; i < node::kCounterInfo.size(); ++i) {
@@ -97,6 +97,7 @@ RunFacts read_run_facts(const std::filesystem::path& run_dir) {
     // Folders of earlier releases lack these.
     json.emplace("busiest_rig_thread", "");
     json.emplace("busiest_rig_share", 0);
+    json.emplace("gave_up", false);
     json.emplace("cut_short", false);
     json.emplace("files", nlohmann::json::object());
     return json;

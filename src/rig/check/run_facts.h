@@ -81,7 +81,8 @@ struct RunFacts {
   std::vector<ReturnedSpool> returned_spools;    ///< only the search knows them, and they are not saved
   std::map<std::string, std::int64_t> counters;  ///< by name, summed over nodes and lives
   bool drained = false;                          ///< the pool drained before the runtime gave up waiting
-  bool cut_short = false;                        ///< by an interrupt or an error, with work in flight
+  bool gave_up = false;    ///< it did not, so the devices were told to give up their open blocks
+  bool cut_short = false;  ///< by an interrupt or an error, with work in flight
   /// Marks of scenario.yaml and of each node's history, by which another run's are known. Those of releases
   /// up to 0.3.0 have none.
   std::map<std::string, std::uint64_t> files;

@@ -94,6 +94,7 @@ void SortedHistory::sort_stream(const protocol::Settings& settings, const histor
     bytes.clear();
   };
   notes.marks_doubt = stream.header().version > 2;
+  Slot last_asked = 0;
   MistypedLives mistyped(settings, stream);
   Resumptions resumptions(settings, stream);
   const auto add_to_site = [&](int site, Bytes record) {
@@ -109,7 +110,9 @@ void SortedHistory::sort_stream(const protocol::Settings& settings, const histor
     } else if constexpr (std::is_same_v<Event, history::Late>) {
       notes.late.push_back(event);
     } else if constexpr (std::is_same_v<Event, history::Asked>) {
-      notes.asked.on(event);
+      const bool begins = std::exchange(last_asked, event.slot) == history::Asked::kFromNowOn;
+      if (begins || node.kind() == NodeKind::kSite) notes.new_draws.insert(event.slot);
+      if (node.kind() == NodeKind::kUpper) notes.asked.on(event);
     } else if constexpr (std::is_same_v<Event, history::PlaysLoss>) {
       notes.plays_loss.insert(event.start);
     } else if constexpr (std::is_same_v<Event, history::LostPacket>) {

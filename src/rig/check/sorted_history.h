@@ -24,6 +24,7 @@ struct NodeNotes {
   std::set<Nanos> plays_loss;  ///< the switch's: the starts of the events whose losses it recorded
   std::vector<history::LostPacket> lost_packets;  ///< in order
   AskedSlots asked;
+  std::set<Slot> new_draws;  ///< from which a life of the rig's site or upper node drew its arrivals afresh
 
   std::map<int, std::vector<Resumption>> resumptions;  ///< an upper node's, by site and in order
 

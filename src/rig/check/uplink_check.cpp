@@ -46,6 +46,7 @@ void UplinkCheck::on(const history::StoredAttempt& attempt, NodeId node) {
     if (attempt.end == End::kAcked || block.acked != kNever)
       ledger_.report(Rule::kOneOutcome, attempt.t, id, "both acknowledged and given up");
     block.given_up = attempt.t;
+    block.outlasted_the_run = run_.facts.gave_up && attempt.end != End::kFailed;
   }
 
   const Nanos by_own_clock = attempt.t + attempt.clock_offset;

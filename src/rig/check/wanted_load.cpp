@@ -1,6 +1,7 @@
 #include "rig/check/wanted_load.h"
 
 #include <deque>
+#include <optional>
 
 #include "rig/scenario/site_loads.h"
 #include "rig/scenario/trace.h"
@@ -95,8 +96,8 @@ double WantedLoad::usual_load(CarrierId carrier) const {
   return is_traced() ? 0 : carrier_load(scenario_, direction_, site_loads_, carrier);
 }
 
-WantedLoad::OfCarrier WantedLoad::of(CarrierId carrier,
-                                     std::span<const Retransmission> retransmissions) const {
+WantedLoad::OfCarrier WantedLoad::of(CarrierId carrier, std::span<const Retransmission> retransmissions,
+                                     const std::set<Slot>& new_draws) const {
   OfCarrier wanted{.prbs = is_traced() ? traced_prbs(carrier) : 0};
   const double load = usual_load(carrier);
   const TrafficModel model = model_of(scenario_, direction_, carrier, load);
@@ -115,7 +116,7 @@ WantedLoad::OfCarrier WantedLoad::of(CarrierId carrier,
   drawn = std::min(drawn, end_);
 
   IdealCarrier ideal(scenario_, direction_, carrier);
-  Arrivals arrivals(model, carrier, 0);
+  std::optional<Arrivals> arrivals(std::in_place, model, carrier, 0);
   double usual_prbs = 0;
   double surge_prbs = 0;
   double surge_slots = 0;
@@ -123,11 +124,15 @@ WantedLoad::OfCarrier WantedLoad::of(CarrierId carrier,
   double sent_again = 0;
   auto next = std::ranges::lower_bound(retransmissions, 0, {}, &Retransmission::slot);
   for (Slot slot = 0; slot < last; ++slot) {
+    if (new_draws.contains(slot)) {
+      // As Cell and DownlinkSource begin.
+      arrivals.emplace(model, carrier, direction_ == Direction::kUplink ? slot : 0).skip_to(slot);
+    }
     if (slot < drawn) {
       const bool in_a_surge =
           std::ranges::any_of(surges, [&](const Event* surge) { return surge->active_at(slot_start(slot)); });
       surge_slots += in_a_surge ? 1 : 0;
-      arrivals.step([&](const Arrivals::Arrival& one) {
+      arrivals->step([&](const Arrivals::Arrival& one) {
         (in_a_surge ? surge_prbs : usual_prbs) += one.prbs;
         ideal.add(one);
       });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <span>
 
 #include "rig/scenario/scenario.h"
@@ -25,8 +26,10 @@ class WantedLoad {
     std::uint64_t prbs = 0;
     bool surged = false;  ///< more than `prbs` may have been played, and says nothing of other carriers
   };
-  /// `retransmissions` are in the order of their slots.
-  OfCarrier of(CarrierId carrier, std::span<const Retransmission> retransmissions = {}) const;
+  /// `retransmissions` are in the order of their slots. `new_draws` is as in NodeNotes, of the node that
+  /// sends.
+  OfCarrier of(CarrierId carrier, std::span<const Retransmission> retransmissions = {},
+               const std::set<Slot>& new_draws = {}) const;
 
   /// Of the traffic model's slots in the range, those that would have had data.
   void for_each_slot_with_data(CarrierId carrier, Slot from, Slot to,

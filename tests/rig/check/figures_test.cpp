@@ -157,6 +157,20 @@ TEST(Downlink, EachBlankSlotHasOneCause) {
   EXPECT_EQ(story.check().json["downlink"]["blank_for"]["refused"], 8);
 }
 
+TEST(Downlink, ThatAnOutsideApplicationWasNeverAskedForIsBlankAsOftenAsItHadData) {
+  Story story;
+  for (Slot slot = 0; slot < 1000; ++slot) {
+    story.upper().record(history::Asked{slot});
+    if (slot % 4 == 0) story.air(0, slot, story.submit(0, slot));
+  }
+  story.node(NodeId::site(0)).set_last_act(slot_start(2000));
+  story.node(NodeId::site(1)).set_last_act(slot_start(2000));
+  const Report report = story.check();
+  EXPECT_EQ(report.json["downlink"]["unsubmitted"], 250);
+  EXPECT_EQ(report.json["downlink"]["blank_share"], 0.5);
+  EXPECT_FALSE(report.held);
+}
+
 TEST(OnTime, ALateRigCannotHideMuch) {
   for (const auto& [misses, on_time, held] :
        {std::tuple{2, true, true}, {3, true, false}, {11, false, false}}) {

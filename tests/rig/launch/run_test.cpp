@@ -212,6 +212,21 @@ TEST_F(RunTest, TheDrainWaitsForANodeThatItsHostHoldsUp) {
   EXPECT_TRUE(read_run_facts(out).drained);
 }
 
+TEST_F(RunTest, ABlockBehindOneThatIsNeverAcknowledgedIsDeliveredAndItsUserIsStuck) {
+  // The fade outlasts the drain, and all but the first block decode in it.
+  std::string rows = "slot,site,carrier,user,prbs,mcs\n10,0,0,0,8,27\n20,0,0,0,8,0\n";
+  for (int row = 0; row < 120; ++row)
+    rows += std::to_string(row / 4) + ",1,0," + std::to_string(row % 8) + ",8,0\n";
+  folder.write("rows.csv", rows);
+  EXPECT_EQ(status_of(play("duration_s: 0.05, traffic: {trace: rows.csv, snr_db: 28, downlink_load: 0}, "
+                           "events: [{at_s: 0, do: fade, db: 25, for_s: 5}]")),
+            1);
+  expect_safe();
+  EXPECT_EQ(report()["uplink"]["delivered"], 121);
+  EXPECT_EQ(report()["stuck_users"]["count"], 1);
+  EXPECT_FALSE(read_run_facts(out).drained);
+}
+
 class SignalTest : public RunTest, public testing::WithParamInterface<int> {};
 
 TEST_P(SignalTest, LeavesNoProcessBehindNotEvenAStoppedOne) {

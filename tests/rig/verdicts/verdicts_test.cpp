@@ -34,6 +34,17 @@ TEST(Load, ThatWaitsForTheAirAloneIsNotHeldAgainstThePool) {
   }
 }
 
+TEST(Load, IsThatWhichARestartedNodeDraws) {
+  for (const auto& [node, direction] : {std::pair{"site-0", "uplink"}, {"upper-0", "downlink"}}) {
+    for (int seed = 1; seed <= 6; ++seed) {
+      const Report report =
+          play({fmt::format("seed={}", seed), "sites=1",
+                fmt::format("events=[{{at_s: 0.002, do: kill, node: {}, for_s: 0.0005}}]", node)});
+      EXPECT_NEAR(real(report, direction, "played_share"), 1, 0.05) << node << " with seed " << seed;
+    }
+  }
+}
+
 TEST(Load, ThatThePoolHeldBackCountsAgainstIt) {
   // The last refuses nothing: its link only narrows each user's blocks.
   for (const std::vector<std::string>& pool :
