@@ -16,6 +16,8 @@ constexpr Nanos kStep = millis(5);
 constexpr Nanos kSettle = millis(30);
 // For each of: a visit's end, service, delivery and the page, which is due after a second.
 constexpr Nanos kPatience = millis(1500);
+// An upper node waits 100 ms for a server.
+constexpr Nanos kShortCut = millis(80);
 
 class Judge {
  public:
@@ -133,9 +135,14 @@ class Judge {
   void judge_flags() {
     if (!record_.repeated.empty() && !goes_back(NodeKind::kSite))
       record_.breach("repeated a block though no site went back", *record_.repeated.begin());
-    const bool all_answered = std::ranges::all_of(scenario_.events, [](const Event& event) {
-      return ends_a_life(event.action) && event.node.kind() != NodeKind::kServer;
-    });
+    Nanos cut = 0;
+    for (const Event& event : scenario_.events)
+      cut += event.action == Action::kPartition ? event.end - event.start : 0;
+    const bool all_answered =
+        cut < kShortCut && std::ranges::all_of(scenario_.events, [](const Event& event) {
+          return event.action == Action::kPartition || event.action == Action::kFullDisk ||
+                 (ends_a_life(event.action) && event.node.kind() != NodeKind::kServer);
+        });
     for (const Name& block : record_.late) {
       if (all_answered && record_.acked.contains(block))
         record_.breach("handed over a block late though every server answered", block);
