@@ -38,5 +38,5 @@ If a host loses the end of its history, the ledger that it finds is not in the h
 ## Found on the way
 
 - The epoch in a 0.6.0 checkpoint is big-endian, and the cursors beside it are not. The import was wrong about that until it was tried on a file that 0.6.0 had written, which is now in `tests/released`.
-- Under `ranpool run --outside`, a program with an empty log was silent until the run ended, where 0.6.0 refused it at once. It now exits with 4, as it does by hand.
+- Under `ranpool run --outside`, a program with an empty log was silent until the run ended, where 0.6.0 refused it at once. It now exits with 4, as it does by hand. Such a run has no epoch, so an earlier run's log was accepted too. The first life now requires empty ledgers.
 - A server whose disk was emptied says that it cannot read all of its spool, until its operator removes `NODE.spools`. If all servers say so, a rebooted site's users wait for that. The audit's drill passed on 0.6.0 without that step, and now takes it.

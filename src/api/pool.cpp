@@ -48,7 +48,7 @@ class UpperRole final : public daemon::Role {
   std::unique_ptr<node::Node> make_node(NodeId node, node::Host& host,
                                         MutableBytes surviving) const override {
     return std::make_unique<daemon::OwningNode<daemon::UpperParts<daemon::RecordedApplication>>>(
-        deployment, node.index(), host, surviving, application_);
+        deployment, node.index(), host, surviving, application_, options.supervised);
   }
   void add_facts(const daemon::NodeMemory& memory, bool /*stopped*/,
                  daemon::ProcessFacts& facts) const override {

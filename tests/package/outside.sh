@@ -53,7 +53,7 @@ fi
 # State from another run is refused, and a program ends with its run even if that is killed.
 ranpool run outside --out again --outside upper-0 --set traffic.file=sent --set duration_s=60 >/dev/null &
 run=$!
-expect 2 'is of another pool or run' $receive again received
+expect 2 'is from another run' $receive again received
 $receive again fresh 2>log &
 receiver=$!
 until [[ -s fresh ]]; do kill -0 $receiver && sleep 0.05; done

@@ -2,32 +2,39 @@
 
 #include <utility>
 
+#include "base/error.h"
 #include "history/digest.h"
 #include "upper/endpoint.h"
 
 namespace ranpool::daemon {
 
 std::size_t RecordedApplication::surviving_bytes(const protocol::Settings& settings, int upper) {
-  constexpr std::size_t kCacheLine = 64;  // that the state of 0.6.0 has beyond it
+  constexpr std::size_t kCacheLine = 64;
   return UpperState(settings, upper, {}).size + kCacheLine;
 }
 
 RecordedApplication::RecordedApplication(const config::Deployment& deployment, int upper,
                                          history::Recorder& history, MutableBytes surviving,
-                                         upper::Application& outside)
+                                         upper::Application& outside, bool sees_every_life)
     : deployment_(deployment),
       history_(history),
       outside_(outside),
       state_(deployment.settings, upper, SurvivingLayout(surviving)),
       log_(deployment.settings, upper, state_.log, history_),
       first_slot_(state_.next_slot.front()),
+      sees_every_life_(sees_every_life),
+      has_begun_(surviving[state_.size]),
       phy_(deployment.duration == kNever ? nullptr : phy::make_phy(deployment.settings.phy)),
       padded_(phy::shape(phy::kMaxPrbs, phy::kMaxMcs).bytes + phy::kReadPadding),
       symbols_(phy::downlink_bytes(phy::kMaxPrbs, phy::shape(1, phy::kMaxMcs).qm) + phy::kReadPadding) {}
 
 std::optional<std::vector<upper::Entry>> RecordedApplication::ledger(int site) {
   std::optional<std::vector<upper::Entry>> entries = outside_.ledger(site);
-  if (entries) log_.found(site, *entries);
+  if (!entries) return entries;
+  if (sees_every_life_ && has_begun_ == 0 && !entries->empty())
+    throw InputError("the application's storage is from another run: this one has given it nothing yet");
+  has_begun_ = 1;
+  log_.found(site, *entries);
   return entries;
 }
 

@@ -12,9 +12,10 @@ class RecordedApplication final : public upper::Application {
  public:
   static std::size_t surviving_bytes(const protocol::Settings& settings, int upper);
 
-  /// The arguments outlive it.
+  /// The arguments outlive it. With `sees_every_life`, `surviving` is as old as the pool, which has no epoch
+  /// to tell its ledgers by.
   RecordedApplication(const config::Deployment& deployment, int upper, history::Recorder& history,
-                      MutableBytes surviving, upper::Application& outside);
+                      MutableBytes surviving, upper::Application& outside, bool sees_every_life = false);
 
   void claim(int site) override { outside_.claim(site); }
   std::optional<std::vector<upper::Entry>> ledger(int site) override;
@@ -48,6 +49,8 @@ class RecordedApplication final : public upper::Application {
   DeliveryLog log_;
   Slot first_slot_;
   std::optional<Slot> asked_;
+  bool sees_every_life_;
+  std::uint8_t& has_begun_;        ///< 1 once a life has found a ledger
   std::unique_ptr<phy::Phy> phy_;  ///< only in a run with an end, whose check needs each block's symbols
   std::vector<std::uint8_t> padded_;
   std::vector<std::uint8_t> symbols_;
