@@ -208,3 +208,7 @@ A model that wrote none of these changes judged them by reading. It read the who
 | `figures_test.cpp`'s partitions, `second_loss_test.yml`, `outside.sh`, `sizing_test.cpp` | Stricter for the first. The others follow a changed interface, and are as strict |
 | C14's marks | Stricter |
 | C15's waits | As strict about results. `clock_steps` no longer counts a start's time beyond 0.3 s, and its window begins after the first scrape, so on a slow host it bounds the time to recover less tightly. The threefold stretch under ThreadSanitizer is less strict about lateness, in that build only |
+
+## T2's marked case
+
+`sim-admit-crash-as-downlink-surges` showed T2 on its one seed, and stopped doing so when the messages grew by a few bytes. T2 is not mended: it shows on 4 of the seeds 5076 to 5200. The case now plays 15 seeds, must keep promises 1 to 4 on all, and must show T2 on one.
