@@ -36,6 +36,7 @@ With it forced on, 1,500 schedules of `faults`, `disasters`, `stale` and `surges
 - A removed site was to leave service only after its seal was recorded. But no ledger takes a new run of a removed site, so one that restarted would have drained for ever. It has left at once if it has not served and keeps no acknowledged block.
 - Servers used to refuse a removed site. Without that, its empty plans kept a draining server waiting, so it now falls silent.
 - Decoding a narrowed carrier's blocks by their own width was thought to be enough. The site still never drained, because its open blocks no longer fitted ([H93](bugs/H93-block-wider-than-its-carrier.md)).
+- A limit of 256 repeats in a report was thought to hold whatever they were. A Leave now has three times the bytes, and every place is marked after each Vacancy. With 16,384 places a site on a link of 0.3 Gbit/s, the simulated link collapsed, and 5.6% of slots were on time where 0.6.0 had all. Each list now takes at most a quarter of the site's share of the link, and a Leave or an empty user's mark waits four slots for its echo. All are on time again (`sim-upper-syncs-after-many-users-left`). The two changes were not measured apart.
 
 ## Tests that changed
 
@@ -46,3 +47,5 @@ With it forced on, 1,500 schedules of `faults`, `disasters`, `stale` and `surges
 | `RemovedWhileItRuns.*` and `Replacement.*`, which expected no ACK | The ACK may come, and its block must be recovered |
 | `Silence.RestartsInTurn...`, which expected no alarm | It pages, counts nothing as lost, and `pool accept` clears it. Only drained servers are excused |
 | `Kept.*` | In `tests/ru` |
+
+`sim-loss-site-returns-after-rolling-restart` drains through the pool map, as an operator does. A `drain` event orders the server alone, so the upper node takes its restart for a crash, and all 256 of the absent site's users end unsettled. 0.6.0 raised no alarm there.

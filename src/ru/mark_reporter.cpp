@@ -3,12 +3,16 @@
 namespace ranpool::ru {
 namespace {
 constexpr Slot kRepeatSlots = 4;
+// Echoes wait up to four slots. What no block waits for is not repeated sooner.
+constexpr Slot kEchoSlots = 4;
 constexpr Slot kSweepSlots = 32;
 // An upper node answers any report within a few slots.
 constexpr Slot kSilentSlots = 32;
 // Of each list, in one report. A silent node may still hear, so it gets a few.
 constexpr std::size_t kMostRepeats = 256;
 constexpr std::size_t kMostRepeatsInSilence = 8;
+// Of the site's even share of the link, which all sites may want at once.
+constexpr double kRepeatsShare = 0.25;
 // So many that wait for a sync cost the link nothing worth saving.
 constexpr std::size_t kFewWaiting = 32;
 }  // namespace
@@ -21,6 +25,8 @@ MarkReporter::MarkReporter(protocol::Context& context, Mac& mac, KeptSamples& ke
       roll_(roll),
       turnover_(context, mac),
       outbox_(context, NodeId::upper(context.settings.upper_of_site(context.self.index()))),
+      most_bytes_(static_cast<std::size_t>(context.settings.link_gbps * kSlotTime / 8 /
+                                           context.settings.sites * kRepeatsShare)),
       first_user_(context.self.index() * context.settings.users_per_site()),
       users_(context.settings.users_per_site()) {
   unechoed_.reserve(users_.size());
@@ -185,9 +191,10 @@ void MarkReporter::sweep_those(bool unsafe, std::size_t& next, std::size_t left)
   }
 }
 
-template <typename Users, typename Repeat>
+template <typename Entry, typename Users, typename Repeat>
 void MarkReporter::take_turns(const Users& users, std::size_t& next, Repeat repeat) {
-  const std::size_t most = is_silent() ? kMostRepeatsInSilence : kMostRepeats;
+  const std::size_t most =
+      std::clamp(is_silent() ? 0 : most_bytes_ / wire_size<Entry>(), kMostRepeatsInSilence, kMostRepeats);
   if (users.size() <= most) next = 0;
   for (std::size_t left = std::min(users.size(), most); left > 0; --left) {
     if (next >= users.size()) next = 0;
@@ -202,10 +209,14 @@ void MarkReporter::report_marks() {
     user.listed = mac_.mark(id) > user.echoed;
     return !user.listed;
   });
-  take_turns(unechoed_, next_mark_, [&](UserId id) { users_[id - first_user_].due = true; });
+  take_turns<protocol::Splice>(unechoed_, next_mark_, [&](UserId id) {
+    User& user = users_[id - first_user_];
+    user.due |= count_of(mac_.mark(id)) > 0 || reports_ >= user.mark_sent + kEchoSlots;
+  });
   std::erase_if(unechoed_, [&](UserId id) {
     User& user = users_[id - first_user_];
     if (!std::exchange(user.due, false)) return false;
+    user.mark_sent = reports_;
     if (const protocol::Splice splice = run_.splice(id); splice.origin == run_.id() && splice.passed == 0) {
       outbox_.add(protocol::Mark{splice.block});
     } else {
@@ -227,10 +238,12 @@ void MarkReporter::report_leaves() {
   for (const UserId id : departures) {
     if (departures.size() <= kFewWaiting || !has_echoed_leave(id)) leaving_.push_back(id);
   }
-  take_turns(leaving_, next_leave_, [&](UserId id) {
+  take_turns<protocol::Leave>(leaving_, next_leave_, [&](UserId id) {
     User& user = users_[id - first_user_];
+    if (reports_ < user.leave_sent + kEchoSlots) return;
     const Seq mark = mac_.mark(id);
     if (std::exchange(user.left_at, mark) != mark) user.is_leave_echoed = false;
+    user.leave_sent = reports_;
     outbox_.add(protocol::Leave{run_.splice(id)});
   });
 }
@@ -249,7 +262,7 @@ void MarkReporter::report(Slot slot, protocol::Pair pair) {
   context_.host.history().record(history::Report(context_.self, context_.boot, slot));
   if (run_.phase() == Run::Phase::kFresh && !run_.is_recorded()) return outbox_.flush();
   report_marks();
-  take_turns(mac_.giving_up(), next_given_up_, [&](UserId user) {
+  take_turns<protocol::GivenUp>(mac_.giving_up(), next_given_up_, [&](UserId user) {
     if (const protocol::GivenUp said = given_up(user); said.until > said.mark.block.seq) outbox_.add(said);
   });
   report_leaves();

@@ -46,7 +46,9 @@ class MarkReporter {
   struct User {
     std::optional<Seq> echoed;  ///< of its present generation
     Seq safe = 0;
-    std::optional<Seq> left_at;  ///< the mark of its place's last Leave
+    std::optional<Seq> left_at;           ///< the mark of its place's last Leave
+    Slot mark_sent = slot_at(kLongAgo);   ///< as `reports_`
+    Slot leave_sent = slot_at(kLongAgo);  ///< the same
     bool is_leave_echoed = false;
     bool listed = false;
     bool due = false;  ///< its mark has moved since it was last sent, or has its turn
@@ -67,7 +69,7 @@ class MarkReporter {
   bool has_echoed_leave(UserId id) const;
   void report_leaves();
   /// Calls `repeat` for those whose turn it is, from `next` on.
-  template <typename Users, typename Repeat>
+  template <typename Entry, typename Users, typename Repeat>
   void take_turns(const Users& users, std::size_t& next, Repeat repeat);
 
   protocol::Context& context_;
@@ -77,6 +79,7 @@ class MarkReporter {
   SiteRoll& roll_;
   Turnover turnover_;
   protocol::RunOutbox outbox_;
+  std::size_t most_bytes_;  ///< of each list, in one report
   UserId first_user_;
   std::vector<User> users_;
   std::vector<UserId> unechoed_;
