@@ -23,6 +23,10 @@ def until_entered(pool: Pool, node: Node) -> None:
 def move(pool: Pool, old: Node) -> Node:
     until_entered(pool, old)
     pool.power_off(old)
+    return retire(pool, old)
+
+
+def retire(pool: Pool, old: Node) -> Node:
     new = pool.replace(old)
     pool.start(new)
     pool.expect("the old folder is retired", lambda: is_retired(pool, old))
@@ -63,8 +67,12 @@ class RetiredFolders(FaultTest):
         pool = self.serving(Pool(servers=2, etcd=True))
         old, other = pool.servers
         pool.leave_blocks_waiting()
-        new = move(pool, old)
+        until_entered(pool, old)
+        pool.power_off(old)
+        # Before the replacement starts, or it would be given new copies.
         pool.destroy(pool.site, other)
+        pool.start(other)
+        new = retire(pool, old)
         pool.site.turn(load=0.3)
         pool.start()
         pool.expect_service()
