@@ -6,9 +6,9 @@
 
 **How it showed.** The pool's folder had no block and no inode left. The upper node restarted, and served nobody. 0.6.0 served.
 
-**Cause.** The turns are a file, which was replaced by way of a new one.
+**Cause.** The turns are a file, which was replaced by way of a new one. And each start of the rig's application claims its ledgers with two new files.
 
-**Fix.** A spare file keeps room. On a full disk the text is written there, and the two files trade names.
+**Fix.** A spare file keeps room. On a full disk the text is written there, and the two files trade names. The application's new files there take the room of its last start's, by renaming.
 
 **Test.** `service.short`.
 

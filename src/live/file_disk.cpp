@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -209,6 +210,24 @@ bool FileDisk::look_for_files() {
   return !known_.empty();
 }
 
+bool FileDisk::reuse(const Order& order) {
+  struct statvfs room {};
+  if (!options_.reuses_files || order.bytes.empty() || statvfs(options_.folder.c_str(), &room) != 0)
+    return false;
+  const bool is_full =
+      room.f_bavail * room.f_frsize < order.bytes.size() || (room.f_files > 0 && room.f_favail == 0);
+  const auto known = known_.find(*order.remove);
+  if (!is_full || known == known_.end() || known->second.identity != identity_of(*order.remove)) return false;
+  const fs::path from = path_of(options_.folder, *order.remove);
+  const fs::path to = path_of(options_.folder, order.file);
+  if (fs::hard_link_count(from) > 1 || (fs::exists(to) && fs::file_size(to) >= fs::file_size(from)))
+    return false;
+  fs::rename(from, to);
+  known_[order.file] = known_.extract(known).mapped();
+  is_folder_synced_ = false;
+  return true;
+}
+
 void FileDisk::remove(FileNumber file) {
   const auto known = known_.extract(file);
   if (!known || known.mapped().identity != identity_of(file)) return;
@@ -250,7 +269,7 @@ bool FileDisk::prepare_file(const Order& order) {
 }
 
 void FileDisk::carry_out(const Order& order) {
-  if (order.remove) remove(*order.remove);
+  if (order.remove && !reuse(order)) remove(*order.remove);
   if (order.bytes.empty()) return;
   std::error_code failed;
   if (!removed_.empty() && fs::space(options_.folder, failed).available < order.bytes.size() + kChunkBytes)

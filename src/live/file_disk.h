@@ -28,6 +28,9 @@ class FileDisk final : public node::Disk {
     std::function<bool()> is_mounted = {};
     /// Called on the thread after each look that finds all files, with the monotonic time at which it began.
     std::function<void(WallNanos)> on_whole = {};
+    /// On a full disk, an order's file takes the room of the one that it removes. It then has that one's
+    /// bytes until it is written, so its reader must not go by its number.
+    bool reuses_files = false;
   };
 
   /// Freeing a whole file's pages takes milliseconds, of a CPU that this thread may share with one that
@@ -86,6 +89,8 @@ class FileDisk final : public node::Disk {
   bool is_mounted() const { return !options_.is_mounted || options_.is_mounted(); }
   void claim_folder();
   void carry_out(const Order& order);
+  /// Returns whether it has renamed the one to the other.
+  bool reuse(const Order& order);
   void remove(FileNumber file);
   void free_a_little();
   /// Returns whether it had to be made.

@@ -98,14 +98,17 @@ LedgerFiles::LedgerFiles(const protocol::Settings& settings, Disk& disk, node::C
 }
 
 bool LedgerFiles::claim() {
-  pages_.assign(1, {});
-  start({});
-  disk_.wait();
-  writing_ = false;
-  if (disk_.state() == Disk::State::kDone) return true;
-  counters_.add(node::Counter::spool_errors);
-  // Its name is all that counts, and a full disk has room for that.
-  return disk_.files().contains(first_file(disk_) + 2 * version_.claim);
+  const auto make_file = [&](std::optional<Disk::FileNumber> remove) {
+    pages_.assign(1, {});
+    start(remove);
+    disk_.wait();
+    writing_ = false;
+    if (disk_.state() == Disk::State::kFailed) counters_.add(node::Counter::spool_errors);
+    // Its name is all that counts.
+    return disk_.files().contains(first_file(disk_) + 2 * version_.claim);
+  };
+  // A disk that has no room even for a name has that of an older file.
+  return make_file({}) || (load() && earlier_.size() > 1 && make_file(earlier_.back()));
 }
 
 std::optional<LedgerFiles::Saved> LedgerFiles::load() {

@@ -76,7 +76,9 @@ class RigRole final : public daemon::Role {
   }
 
   std::optional<live::FileDisk::Options> disk(const live::AddressBook& book) const override {
-    if (syncs_cursors()) return live::FileDisk::Options{spool_folder(options), book.epoch};
+    if (syncs_cursors())
+      return live::FileDisk::Options{
+          .folder = spool_folder(options), .epoch = book.epoch, .reuses_files = true};
     auto disk = Role::disk(book);
     if (disk) disk->before_sync = misbehaviour({book.epoch, book.time_scale});
     return disk;
