@@ -8,7 +8,7 @@
 
 **Cause.** The turns are a file, which was replaced by way of a new one. And each start of the rig's application claims its ledgers with two new files.
 
-**Fix.** A spare file keeps room. On a full disk the text is written there, and the two files trade names. The application's new files there take the room of its last start's, by renaming.
+**Fix.** A spare file keeps room. On a full disk the text is written there, and the two files trade names. The application's new files there take the room of its last start's, by renaming, and are kept at least twice as long as the ledgers.
 
 **Test.** `service.short`.
 

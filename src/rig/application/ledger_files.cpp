@@ -122,7 +122,11 @@ std::optional<LedgerFiles::Saved> LedgerFiles::load() {
 
 LedgerFiles::Version LedgerFiles::write(std::span<const upper::Entry> entries) {
   Head head{0, version_, entries.size(), settings_.uppers, settings_.users_per_site()};
-  pages_.resize((sizeof head + entries.size_bytes()) / sizeof(Page) + 1);
+  const std::size_t needed = (sizeof head + entries.size_bytes()) / sizeof(Page) + 1;
+  // A file grows well ahead of the ledgers, since they go on growing on a full disk. If that fails, the next
+  // write is no longer than it must be.
+  std::size_t& room = room_[version_.serial % 2];
+  pages_.resize(room < 2 * needed ? room = 4 * needed : needed);
   const MutableBytes file(reinterpret_cast<std::uint8_t*>(pages_.data()), pages_.size() * sizeof(Page));
   std::memcpy(file.data(), &head, sizeof head);
   std::copy_n(reinterpret_cast<const std::uint8_t*>(entries.data()), entries.size_bytes(),

@@ -69,6 +69,7 @@ class LedgerFiles {
   /// for that.
   std::vector<node::Disk::FileNumber> earlier_;
   std::vector<Page> pages_;
+  std::array<std::size_t, 2> room_ = {};  ///< the pages that it has tried to give each file
   bool writing_ = false;
   int writes_owed_ = 2;
   std::uint64_t losses_ = 0;  ///< the disk's
