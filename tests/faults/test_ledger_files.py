@@ -10,8 +10,8 @@ HEAD_BYTES = 24
 
 
 def contents(folder: Path) -> list[bytes]:
-    """Of each file of ledgers, but for what changes with every write."""
-    return [file.read_bytes()[HEAD_BYTES:] for file in folder.rglob("*.spool")]
+    """Of each file of ledgers, but for what changes with every write, and the room after them."""
+    return [file.read_bytes()[HEAD_BYTES:].rstrip(b"\0") for file in folder.rglob("*.spool")]
 
 
 def come_to_rest(pool: Pool, folder: Path) -> list[bytes]:

@@ -125,8 +125,7 @@ LedgerFiles::Version LedgerFiles::write(std::span<const upper::Entry> entries) {
   const std::size_t needed = (sizeof head + entries.size_bytes()) / sizeof(Page) + 1;
   // A file grows well ahead of the ledgers, since they go on growing on a full disk. If that fails, the next
   // write is no longer than it must be.
-  std::size_t& room = room_[version_.serial % 2];
-  pages_.resize(room < 2 * needed ? room = 4 * needed : needed);
+  pages_.resize(room_[version_.serial % 2] < 2 * needed && !has_failed_ ? 4 * needed : needed);
   const MutableBytes file(reinterpret_cast<std::uint8_t*>(pages_.data()), pages_.size() * sizeof(Page));
   std::memcpy(file.data(), &head, sizeof head);
   std::copy_n(reinterpret_cast<const std::uint8_t*>(entries.data()), entries.size_bytes(),
@@ -160,7 +159,8 @@ Disk::State LedgerFiles::state() {
   const Disk::State state = disk_.state();
   if (state == Disk::State::kBusy) return state;
   writing_ = false;
-  if (state == Disk::State::kFailed) {
+  has_failed_ = state == Disk::State::kFailed;
+  if (has_failed_) {
     counters_.add(node::Counter::spool_errors);
     return state;
   }
@@ -173,7 +173,8 @@ Disk::State LedgerFiles::state() {
                     "this one again",
                     files.back()));
   }
-  ++version_.serial;
+  std::size_t& room = room_[version_.serial++ % 2];
+  room = std::max(room, pages_.size());
   writes_owed_ = std::max(0, writes_owed_ - 1);
   return state;
 }

@@ -52,7 +52,10 @@ class LedgerFiles {
   /// Whether it must be written though nothing has changed. Not while a write is under way.
   bool is_lost();
   /// Takes both files for lost.
-  void distrust() { writes_owed_ = 2; }
+  void distrust() {
+    writes_owed_ = 2;
+    room_ = {};
+  }
 
  private:
   struct alignas(node::Disk::kPageBytes) Page {
@@ -69,7 +72,8 @@ class LedgerFiles {
   /// for that.
   std::vector<node::Disk::FileNumber> earlier_;
   std::vector<Page> pages_;
-  std::array<std::size_t, 2> room_ = {};  ///< the pages that it has tried to give each file
+  std::array<std::size_t, 2> room_ = {};  ///< the pages that each file is known to have
+  bool has_failed_ = false;
   bool writing_ = false;
   int writes_owed_ = 2;
   std::uint64_t losses_ = 0;  ///< the disk's
