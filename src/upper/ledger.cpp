@@ -250,7 +250,12 @@ Ledger::Match Ledger::match(const protocol::CopyId& copy, RunId origin, std::uin
 }
 
 bool Ledger::is_accounted_for(const protocol::BlockId& block) const {
-  return block.seq < place(block.user).floor || match({0, block.user, block.seq}, 0, 0).is_gap;
+  // A gap that no mark had passed was counted as no loss.
+  bool is_counted = false;
+  for_each_span(block.user, block.seq, block.seq + 1, [&](const Keyed<Span>& kept) {
+    is_counted |= kept.line.is_gap() && kept.line.is_marked && kept.line.has(block.seq);
+  });
+  return is_counted || block.seq < place(block.user).floor;
 }
 
 std::optional<Ledger::Standing> Ledger::standing(UserId user, Generation generation) const {

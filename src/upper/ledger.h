@@ -58,7 +58,7 @@ class Ledger {
   };
   Match match(const protocol::CopyId& copy, RunId origin, std::uint64_t digest) const;
 
-  /// Whether the number lies in a gap, or below the floor.
+  /// Whether the number lies in a gap of acknowledged blocks, or below the floor.
   bool is_accounted_for(const protocol::BlockId& block) const;
 
   /// A user that has not ended.
