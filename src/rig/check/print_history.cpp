@@ -103,7 +103,7 @@ void cut(const protocol::Settings& settings, const history::Stream& stream, cons
   Life life = 0;
   history::Submit last_submit;
   MistypedLives mistyped(settings, stream);
-  Resumptions resumptions(settings, stream);
+  Resumptions resumptions(settings, stream, mistyped);
   stream.for_each([&]<typename Event>(const Event& event, Bytes record) {
     if (mistyped.passes_over(event)) return;
     bool may_cut = true;

@@ -6,10 +6,12 @@
 
 namespace ranpool::rig {
 
-Resumptions::Resumptions(const protocol::Settings& settings, const history::Stream& stream)
+Resumptions::Resumptions(const protocol::Settings& settings, const history::Stream& stream,
+                         MistypedLives mistyped)
     : settings_(settings) {
   if (stream.node().kind() != NodeKind::kUpper) return;
   stream.for_each([&]<typename Event>(const Event& event, Bytes) {
+    if (mistyped.passes_over(event)) return;
     if constexpr (std::is_same_v<Event, history::Noted>) {
       if (!event.is_found) return;
       Site& site = sites_[event.site];

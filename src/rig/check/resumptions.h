@@ -8,6 +8,7 @@
 #include "history/events.h"
 #include "history/stream.h"
 #include "protocol/settings.h"
+#include "rig/check/mistyped_lives.h"
 
 namespace ranpool::rig {
 
@@ -23,7 +24,8 @@ struct Resumption {
 /// it.
 class Resumptions {
  public:
-  Resumptions(const protocol::Settings& settings, const history::Stream& stream);
+  /// `mistyped` has been given no event yet, and `follow` must get none that it passes over.
+  Resumptions(const protocol::Settings& settings, const history::Stream& stream, MistypedLives mistyped);
 
   /// For each event in turn. Returns something for a ledger that a life has found.
   template <typename Event>

@@ -96,7 +96,7 @@ void SortedHistory::sort_stream(const protocol::Settings& settings, const histor
   notes.marks_doubt = stream.header().version > 2;
   Slot last_asked = 0;
   MistypedLives mistyped(settings, stream);
-  Resumptions resumptions(settings, stream);
+  Resumptions resumptions(settings, stream, mistyped);
   const auto add_to_site = [&](int site, Bytes record) {
     for (int index = 0; index < settings.carriers_per_site; ++index)
       add(site * settings.carriers_per_site + index, record);

@@ -281,6 +281,19 @@ TEST_F(LateBlocks, AStartOnTheWrongStorageThatMadeNoCallTakesNothingBack) {
   EXPECT_THAT(found(), IsEmpty());
 }
 
+TEST_F(LateBlocks, TheStartAfterOneThatIsPassedOverStillTakesBackWhatWasNotSynced) {
+  restart_with(1);
+  take(1);
+  const history::LedgerDigest synced = ledger;
+  take(2);
+  upper().begin_life(2);
+  restart_with(777);
+  upper().begin_life(3);
+  restart_with(synced);
+  take(2);
+  EXPECT_THAT(found(), IsEmpty());
+}
+
 TEST_F(LateBlocks, ALedgerThatTheHistoryLacksSkipsNothing) {
   restart_with(7);
   take(2);
