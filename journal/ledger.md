@@ -36,7 +36,7 @@ That makes every prefix of the calls a ledger that can be started from, with no 
 - **That an erased entry could stay with the application until its key was used again.** The first test of a full ledger showed otherwise. A user's early spans could come back after a restart without its end, and `deliver` would repeat. Entries are now erased at once, lowest first, behind their floor.
 - **That only the site's echo need move a roll.** A site that has lost power echoes nothing, so the documented rolling restart paged for it. Moving the roll by a census was considered. It needs each of the tail's copies shown in two domains between two restarts, which is the closing of views again.
   A drain already proves that: the server has handed all that it held to two others. So the roll follows drains. It does so only if the upper node heard that server within 500 ms of the map's word, or a crash before the drain could hide behind it.
-  A map in a file is read five times a second, so a restart that is quicker than that can still page needlessly.
+  A map in a file is read five times a second, and a scenario's `drain` event never reaches it. So a server that has drained also tells the upper nodes itself, and its next boot takes its place in the roll.
 - **That the application needs no word of a new user.** Orphans may end long after their places' new users start, so `end` no longer says whose downlink a place has. `attached` does, and needs no entry.
 - **That the slot path's few new bytes would not show.** `cases.sim-admit-overload-both-ways` fell from 3,842 to 3,796 Mbit/s, under its limit, and the short-deadline case missed a third slot. Both had passed by their seeds: 0.6.0 misses the first limit on seed 2, and the second on 3 of 20 seeds.
   A release's slot now takes six bytes, and the first is at 3,819. The second had a cause of its own, which [T18](bugs/T18-short-deadline-and-thin-ports.md) has.
@@ -58,4 +58,4 @@ On DPDK 1.3% of PRBs were refused (0.9 to 2.5), against 0.7% (0.3 to 2.8). The f
 
 The upper node pays most. With the reference application it takes 4,950 instructions for each block delivered, against 3,650, by callgrind over 56,493 simulated blocks of 20 sites. That includes its downlink. No one function has over 3% of it but the hashes and the copy, which were there before.
 
-The protocol has 57 messages in place of 63. `upper/` grew from 2,800 lines to 3,500 and `ru/` from 3,400 to 3,800, while `daemon/` and `server/` lost 900. So the code is no smaller, though nothing in it reads a host name or a file's time.
+The protocol has 58 messages in place of 63. `upper/` grew from 2,800 lines to 3,500 and `ru/` from 3,400 to 3,800, while `daemon/` and `server/` lost 900. So the code is no smaller, though nothing in it reads a host name or a file's time.

@@ -175,6 +175,14 @@ struct Gone {
 
 // Between an upper node and the site's shard of a server.
 
+/// Server, in place of its greetings: it has drained, and two others hold each of its blocks. The map says so
+/// too, but may say it only after the server has been restarted.
+struct HandedOn {
+  static constexpr std::uint8_t kType = 144;
+  Boot boot = 0;
+  constexpr auto fields() { return std::tie(boot); }
+};
+
 /// Upper node: what do you hold, and what have you freed, of the site's places from `first` on? They are
 /// counted within the site. The server also releases at once each copy that it names.
 struct Census {

@@ -92,6 +92,7 @@ class Shard final : public node::Node {
       if (context_.shard == 0 && !drain_.has_left()) clock_.tick();
     });
     // The first shard writes the spool for the others, which may not have left.
+    if (drain_.has_left() && context_.host.duty(context_.self).has_left()) releaser_.tell_handed_on();
     if (drain_.has_left()) return std::min({tick, releaser_.release_remaining(), store_.write_spool()});
     const Nanos wake = std::min({tick, uplink_.on_time(), downlink_.on_time(), store_.on_time(spare)});
     // Sites first: a partner that is told of a NACK must be able to rely on its having left.

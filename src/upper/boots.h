@@ -23,9 +23,14 @@ class Boots {
 
   void on_heard(const node::Envelope& from) {
     Server& its = servers_[from.from.index()];
-    its.heard = now_;
-    if (std::exchange(its.boot, tag_of(from)) != its.boot) ++changes_;
+    const bool is_in_touch = now_ - std::exchange(its.heard, now_) <= kInTouch;
+    const BootTag last = std::exchange(its.boot, tag_of(from));
+    if (last == its.boot) return;
+    ++changes_;
+    its.forebear = std::exchange(its.has_handed_on, false) && is_in_touch ? last : 0;
   }
+  /// By the present boot's own word. One that greets is serving again.
+  void set_handed_on(NodeId server, bool has) { servers_[server.index()].has_handed_on = has; }
   /// Once a slot.
   void tick() {
     ++now_;
@@ -56,6 +61,8 @@ class Boots {
   Slot silence_of(int server) const { return now_ - servers_[server].heard; }
   /// The boot that the map's word on its drain is about, or 0 if this node cannot tell.
   BootTag drained_in(int server) const { return servers_[server].drained; }
+  /// The boot before the present one, if it had handed on all that it held, and otherwise 0.
+  BootTag forebear_of(int server) const { return servers_[server].forebear; }
   /// What a roll has of a server that has drained since it was last called into service.
   BootTag as_drained(int server) const { return servers_[server].as_drained; }
   /// Of a server that has been called back: its boot, kUnknownBoot, or 0 while it may yet be heard in time.
@@ -79,6 +86,8 @@ class Boots {
     BootTag boot = 0;
     bool is_idle = false;
     Slot heard = 0;
+    bool has_handed_on = false;
+    BootTag forebear = 0;
     BootTag drained = 0;
     BootTag as_drained = kDrained;
     Slot called = slot_at(kLongAgo);

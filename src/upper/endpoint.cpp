@@ -156,7 +156,12 @@ class Endpoint final : public node::Node {
     boots_.on_heard(datagram.envelope);
     return fronthaul::for_each_message(datagram.messages, [&](std::uint8_t type, Bytes payload) {
       switch (type) {
+        case HandedOn::kType:
+          return for_each_entry<HandedOn>(payload, [&](const HandedOn& said) {
+            boots_.set_handed_on(server, said.boot == datagram.envelope.boot);
+          });
         case Hello::kType:
+          boots_.set_handed_on(server, false);
           return for_each_entry<Hello>(payload, [&](const Hello& hello) {
             if (!hello.hears_you) servers_.to_shard(server, datagram.envelope.shard).add(Hello{true});
           });

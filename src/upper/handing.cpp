@@ -78,6 +78,7 @@ void Handing::end(const Span& span, bool is_settled) {
   calls_.application().end({span.user, generation_of(span.first)}, is_settled, ledger_.add(span),
                            context_.now);
   context_.count(Counter::users_ended);
+  if (!is_settled) context_.count(Counter::users_cut_short);
   on_moved(span);
 }
 

@@ -28,6 +28,7 @@ void RollCall::follow_drains() {
   std::vector<BootTag> roll = ledger_.roll();
   for (int server = 0; server < std::ssize(roll); ++server) {
     BootTag& boot = roll[server];
+    if (boot != 0 && boot == boots_.forebear_of(server)) boot = boots_.of(server);
     if (boots_.is_idle(server)) {
       if (boot != 0 && boot == boots_.drained_in(server)) boot = boots_.as_drained(server);
     } else if (boot >= kDrained) {

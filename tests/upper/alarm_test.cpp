@@ -61,6 +61,19 @@ TEST_F(Alarm, NorDoDrainsWhileASiteIsOffButTheyHideNoCrash) {
   EXPECT_EQ(counter(Counter::runs_in_doubt), 1);
 }
 
+TEST_F(Alarm, NorDoThoseThatOnlyTheServersTellOfUnlessTheyServedAgain) {
+  reports = false;
+  for (const bool serves_again : {false, true}) {
+    for (const int server : {0, 1, 2}) {
+      say(server, protocol::HandedOn{servers[server].life});
+      if (serves_again) say(server, protocol::Hello{true});
+      restart({server});
+    }
+    pass(kLongEnoughToPage);
+    EXPECT_EQ(counter(Counter::runs_in_doubt), serves_again ? 1 : 0);
+  }
+}
+
 TEST_F(Alarm, NorDoesASealedSiteWhateverRestarts) {
   say(protocol::Seal{upper_boot});
   reports = false;

@@ -43,6 +43,7 @@
   X(sites_serving, "upper: sites that it hears and that have not sealed their runs, now")              \
   X(users_disowned, "upper: users that were ended since another run had used their numbers")           \
   X(stray_blocks, "site: acknowledged blocks of ended users that the application has not synced, now") \
+  X(users_cut_short, "upper: users whose end was not settled, so that their last blocks may be lost")  \
   X(users_ended, "upper: users that the application has been told have ended")                         \
   X(users_awaiting_servers, "upper: orphans whose end has had to wait for silent servers")             \
   X(orphaned_users, "upper: users that have lost their site and not ended yet, now")

@@ -1,5 +1,7 @@
 #include "server/storage/releaser.h"
 
+#include "protocol/ledger_messages.h"
+
 namespace ranpool::server {
 namespace {
 
@@ -167,6 +169,17 @@ void Releaser::speak_of_blocks(Upper& upper) {
   remind(upper, upper.old);
 }
 
+void Releaser::tell_handed_on() {
+  for (Upper& upper : uppers_) {
+    if (context_.now < upper.told_handed_on + kGreetEvery) continue;
+    upper.told_handed_on = context_.now;
+    // If it is called back, it takes that back at once.
+    upper.greeted = kLongAgo;
+    upper.outbox.add(protocol::HandedOn{context_.boot});
+    flush(upper);
+  }
+}
+
 Nanos Releaser::release_remaining() {
   for_each_upper(true, [&](Upper& upper) { speak_of_blocks(upper); });
   return due_;
@@ -177,6 +190,7 @@ Nanos Releaser::on_time(bool has_spare_time) {
     if (context_.now >= upper.greeted + upper.greet_gap) {
       upper.outbox.add(protocol::Hello{true});
       upper.greeted = context_.now;
+      upper.told_handed_on = kLongAgo;
       upper.greet_gap = std::min(2 * upper.greet_gap, kGreetEvery);
     }
     speak_of_blocks(upper);

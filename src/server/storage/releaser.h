@@ -35,6 +35,8 @@ class Releaser {
   bool misses_upper_of(int site) const;
   /// In place of `on_time`, for a server that has left: it speaks only of the blocks that it holds.
   Nanos release_remaining();
+  /// At once, since it may be stopped at any time, and then as often as it would greet.
+  void tell_handed_on();
   Nanos on_time(bool has_spare_time);
 
  private:
@@ -49,6 +51,7 @@ class Releaser {
     Nanos heard = kLongAgo;
     Nanos repeated = kLongAgo;
     Nanos greeted = kLongAgo;
+    Nanos told_handed_on = kLongAgo;
     Nanos greet_gap = kSlotTime;
     Nanos asked = kLongAgo;
     Nanos unheard_since = kNever;  ///< by the upper node's word
