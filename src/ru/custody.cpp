@@ -76,11 +76,10 @@ std::span<const PlannedBlock> Custody::plan(Slot slot) {
                    : is_full          ? Counter::refused_kept
                                       : Counter::refused_for_memory);
     if (is_full && run_.is_serving()) yield_room(block);
-    const bool has_no_room = kept_.fullness() >= 1 || context_.now < servers_full_until_;
     mac_.on_outcome(block, {.end = history::End::kRefused,
                             .t = context_.now,
                             .server = {},
-                            .waits_for_mark = has_no_room && would_wait_for_mark(block)});
+                            .waits_for_mark = waits_for_mark(block)});
   }
   return allowed_;
 }

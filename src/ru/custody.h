@@ -30,6 +30,10 @@ class Custody {
   bool would_wait_for_mark(const PlannedBlock& block) const {
     return run_.is_serving() && !is_at_mark(block) && is_all_safe();
   }
+  /// The same for a refusal of the site's own, whatever its cause: memory would have kept the block out too.
+  bool waits_for_mark(const PlannedBlock& block) const {
+    return (kept_.fullness() >= 1 || servers_full_until_ != kLongAgo) && would_wait_for_mark(block);
+  }
   /// Once a slot.
   void report(Slot slot, protocol::Pair pair);
   Nanos on_time() { return recaller_.on_time(); }

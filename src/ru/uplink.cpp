@@ -45,7 +45,10 @@ void Uplink::plan(Slot slot) {
       attempt.outcome.t = context_.settings.deadline_of(slot);
     } else {
       context_.count(node::Counter::refused_for_plan_limit);
-      mac_.on_outcome(blocks[index], {.end = End::kRefused, .t = context_.now, .server = {}});
+      mac_.on_outcome(blocks[index], {.end = End::kRefused,
+                                      .t = context_.now,
+                                      .server = {},
+                                      .waits_for_mark = custody_.waits_for_mark(blocks[index])});
     }
   }
 
