@@ -33,6 +33,8 @@ class Handing {
   void deliver(const Copy& copy, bool is_marked);
   /// One that never will be. It comes late, unless the application has had that very block.
   void pass(const Copy& copy, bool is_marked);
+  /// For a span that no call of the application's carries.
+  void note(const Span& span) { ledger_.note(span); }
   void give_up(const Span& span);
   void name_gap(Span gap);
   void end(const Span& span, bool is_settled);

@@ -13,6 +13,7 @@ Stream::Stream(Handing& handing, UserId user, const Ledger::Standing& standing)
       user_(user),
       generation_(generation_of(standing.cursor)),
       origin_(standing.origin),
+      is_origin_saved_(origin_.has_value()),
       cursor_(standing.cursor),
       safe_(standing.cursor),
       mark_(standing.cursor) {}
@@ -45,6 +46,7 @@ bool Stream::add_holders(const protocol::CopyId& id, const Holders& holders) {
 
 void Stream::on_copy(const Copy& copy) {
   protocol::Context& context = handing_.context();
+  if (is_rival(copy)) save_origin();
   if (copy.id.seq < cursor_ || is_rival(copy)) return handing_.pass(copy, is_marked(copy.id));
   if (context.planted(PlantedBug::kSkipGaps)) {
     cursor_ = copy.id.seq;
@@ -74,10 +76,17 @@ void Stream::forget(Waiting& waiting) {
   context.arena.destroy(&waiting);
 }
 
+// Or a later life could give the generation to the rival, and wait for ever for blocks that have come late.
+void Stream::save_origin() {
+  if (!std::exchange(is_origin_saved_, true) && count_of(cursor_) == 0 && !has_ended())
+    handing_.note(span_to(Kind::kVoid, *origin_, cursor_));
+}
+
 void Stream::pass_rivals() {
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     Waiting& waiting = *next++;
     if (!is_rival(waiting.copy)) continue;
+    save_origin();
     handing_.pass(waiting.copy, false);
     forget(waiting);
   }

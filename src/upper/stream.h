@@ -75,6 +75,7 @@ class Stream {
   Waiting* next_waiting();
   void deliver(const Copy& copy);
   void advance();
+  void save_origin();
   void pass_rivals();
   void name_gap(Seq next, bool has_all_answers);
   void end(Span span, bool is_settled);
@@ -87,6 +88,7 @@ class Stream {
   UserId user_;
   Generation generation_;
   std::optional<RunId> origin_;
+  bool is_origin_saved_;
   Seq cursor_;
   Seq safe_;
   Seq mark_;
