@@ -194,7 +194,9 @@ void Attendant::learn_dealing() {
 
 void Attendant::look_after(bool stopped) {
   const Nanos now = process_.memory.air_time(process_.nodes.front(), timebase_);
-  for (const ops::Notice& notice : network_->look(now >= 0)) monitor_.log(notice.level, notice.text);
+  // The peers of a node that is stopping may have stopped first.
+  for (const ops::Notice& notice : network_->look(now >= 0 && stop_asked_ == kNever))
+    monitor_.log(notice.level, notice.text);
   if (process_.network.card != nullptr && process_.network.card->is_lost()) has_lost_card_ = true;
   look_for_names();
   learn_dealing();
