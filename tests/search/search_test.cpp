@@ -302,7 +302,8 @@ std::vector<Planted> planted_bugs() {
       {"end_at_once", kSilentLoss, kFaults, 3},
       {"trust_old_leave", "broke in_order (its user ended without its site's word)", kFaults, 124},
       {"no_third_copy", kSilentLoss, kDisasters, 13},
-      {"confirm_unsynced", "broke two_copies (named as lost, though its site had it)", kDisasters, 10},
+      {"confirm_unsynced", "broke two_copies (delivered, lost by the application, and not delivered again)",
+       kDisasters, 10},
       {"reuse_numbers",
        "broke one_outcome (sent as a user that its site had forgotten) and two_copies (a server held "
        "other bytes than the device sent)",

@@ -265,9 +265,13 @@ void DeliveryCheck::count_loss(BlockId id, const User& user, const Block& block,
                         run_.facts.counter(node::Counter::runs_in_doubt) > 0;
   if (block.fate == Fate::kNamedLost || is_paged) {
     ++loss.named;
+    // The history does not show when a copy was freed, so it cannot say that one was left.
+    const bool had_a_copy = !user.has_lost_its_site() ||
+                            (block.has_returned ? block.held_before_return : block.held_until) > block.named;
+    if (had_a_copy && block.ever_delivered)
+      return broke(Rule::kTwoCopies, "delivered, lost by the application, and not delivered again");
     if (!user.has_lost_its_site()) return broke(Rule::kTwoCopies, "named as lost, though its site had it");
-    if ((block.has_returned ? block.held_before_return : block.held_until) > block.named)
-      return broke(Rule::kTwoCopies, "named as lost, though a server had it");
+    if (had_a_copy) return broke(Rule::kTwoCopies, "named as lost, though a server had it");
     ++loss.with_every_copy;
     return broke(Rule::kTwoCopies, "lost with its site and its servers, and named to the application");
   }

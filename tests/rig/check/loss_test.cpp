@@ -198,6 +198,16 @@ TEST_F(LateBlocks, HaveArrivedButNotInOrder) {
   EXPECT_EQ(report.json["uplink"]["lost"], 0);
 }
 
+TEST_F(LateBlocks, AreNotBlamedOnTheirHoldersIfTheApplicationHadThem) {
+  take(1);
+  const history::LedgerDigest backup = ledger;
+  take(2);
+  restart_with(backup);
+  pass(2, 3);
+  EXPECT_THAT(found(),
+              ElementsAre("two_copies: delivered, lost by the application, and not delivered again"));
+}
+
 TEST_F(LateBlocks, BreakTheOrderWhileTheirSiteStands) {
   pass(1, 2);
   take(2);
