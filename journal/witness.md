@@ -1,0 +1,14 @@
+# Searching schedules in which a node runs twice
+
+**The problem.** The ledger is for restored, cloned and replaced nodes, and the search could draw none. A history has one timeline a node, and the rig's devices derive a block's bytes from its number, so a clone would send the same bytes and hide the worst case.
+
+**Options.** Teaching the history and the checker about two hosts of one node would have touched every rule. It was not tried. `src/rig/witness` instead puts a small MAC and a small application around the shipped nodes, on the simulator's machines, network and map, and they report to one record.
+A schedule takes about 85 ms of CPU, on a loaded host.
+
+**What it found.** A model played 76,000 schedules while the code was still changing, so they are not of one commit, and only the last 2,000 had every fix. The goal of 100,000 with no miss was not met.
+L95, L96, L97, W54, H90 and H91 are mended. L98 and H92 are open. All seven planted switches of the model are found within the first 270 seeds.
+
+**Where the verdict changed.** Two kinds of silent loss were at first failures, and are now counted among those that break an assumption: a replacement server, or a replacement site that its upper node never reached, is stopped with its copies when the old host returns.
+An excuse for blocks that another host's application had taken was never needed in 1,000 schedules, and was deleted. About one lost block in eight has no page and is excused so, nearly all from hosts that were cut off.
+
+**Wrong guess.** The model asks the servers in one step. L95 and L96 both lie in the time that the real census takes.
