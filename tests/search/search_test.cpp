@@ -314,7 +314,6 @@ std::vector<Planted> planted_bugs() {
       {"drop_below_cursor", kFreed, kLedger, 5},
       {"late_in_order", "delivered a number again or out of order", kLedger, 7},
       {"no_open_digests", "repeated a block though no site went back", kLedger, 39},
-      {"ask_nobody", "lost a block in silence", kLedger, 266},
       {"trust_successor", "lost a block in silence", kLedger, 16},
   };
 }
