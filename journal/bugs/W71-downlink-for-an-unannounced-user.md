@@ -2,7 +2,7 @@
 
 **Status:** mended before any release had it
 
-**Found by** a model that [recorded real processes](../record-check.md), in one run of 400.
+**Found by** a model that [recorded real processes](../record-check.md), in two of 200 runs.
 
 **How it showed.** A site rebooted, and the upper node was killed just after it had recorded the new run. Under its next life one slot aired after `ue_ended`, though it had been asked for before `attached`.
 
