@@ -6,7 +6,7 @@
 A schedule takes about 85 ms of CPU, on a loaded host.
 
 **What it found.** A model played 76,000 schedules while the code was still changing, so they are not of one commit, and only the last 2,000 had every fix. The goal of 100,000 with no miss was not met.
-L95, L96, L97, W54, H90 and H91 are mended. L98 and H92 are open. Six of the seven planted switches of the model are found within the first 40 seeds. `ask_nobody` showed in 3 of 1,000 schedules on one commit, and in none of 2,000 on a later one, so no test asks for it.
+L95 to L98, W54, H90 and H91 are mended. H92 is open. Six of the seven planted switches of the model are found within the first 40 seeds. `ask_nobody` showed in 3 of 1,000 schedules on one commit, and in none of 2,000 on a later one, so no test asks for it.
 
 **Where the verdict changed.** Two kinds of silent loss were at first failures, and are now counted among those that break an assumption: a replacement server, or a replacement site that its upper node never reached, is stopped with its copies when the old host returns.
 An excuse for blocks that another host's application had taken was never needed in 1,000 schedules, and was deleted. About one lost block in eight has no page and is excused so, nearly all from hosts that were cut off.

@@ -12,6 +12,8 @@ constexpr Slot kEchoSlots = 4;
 constexpr Slot kWantSlots = 8;
 // A site that is removed while it runs reports until it has drained, and is left to do so.
 constexpr Slot kSilentSlots = slot_at(millis(100));
+// A site needs no store to start.
+constexpr Slot kStorePatience = slot_at(millis(100));
 // So that a site which starts with the pool has all servers in its first roll.
 constexpr Slot kServersPatience = slot_at(millis(15));
 
@@ -148,7 +150,9 @@ bool SiteLink::on_notice(const Reading& reading, const PairNotice& notice) {
   if (!calls_.is_synced(recorded_by_)) return true;
   // A drain is over only when the application has the blocks of the site's earlier users too.
   const bool has_left = is_sealed(run()) && !places_.has_orphans();
-  if (has_left || (is_present() && notice.phase != Phase::kServing)) {
+  // Until the store has the run's turn, a backup from before the run would pass for the latest.
+  const bool awaits_store = turn_.is_taking() && boots_.now() < recorded_at_ + kStorePatience;
+  if (has_left || (is_present() && notice.phase != Phase::kServing && !awaits_store)) {
     outbox_.add(Recorded{ledger_.head().base, has_left});
     outbox_.flush();
   }
@@ -189,6 +193,10 @@ void SiteLink::record(RunId run, Generation least, Phase phase) {
   Generation base = ledger_.head().base;
   if (phase == Phase::kFresh && !context_.planted(PlantedBug::kReuseNumbers))
     base = is_blank && least == 0 && !places_.has_users() ? 0 : places_.orphan_all(least);
+  // Two hosts take turns at the address, so a settled run may have served again unheard. This one's return
+  // does not answer for that, and run 0 stands for it until the servers have.
+  const RunId last = ledger_.head().present;
+  if (ledger_.run(run) != nullptr && last != run && last != 0) ledger_.set_run({});
   const Run* known = ledger_.run(run);
   ledger_.set_run({run, known != nullptr ? known->order : 0});
   Head head = ledger_.head();
@@ -199,6 +207,7 @@ void SiteLink::record(RunId run, Generation least, Phase phase) {
   roll_.on_run(phase != Phase::kServing && alarm_.are_earlier_settled());
   if (phase == Phase::kFresh) places_.attach_all(base);
   recorded_by_ = calls_.last();
+  recorded_at_ = boots_.now();
   turn_.renew();
 }
 

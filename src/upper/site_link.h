@@ -80,6 +80,7 @@ class SiteLink {
   protocol::PairNotice notice_;
   Calls::Number recorded_by_ = 0;  ///< the run, or its seal
   Slot heard_ = 0;                 ///< as Boots::now: the present run
+  Slot recorded_at_ = slot_at(kLongAgo);
   Slot greeted_ = -1;
   Slot removed_slots_ = 0;
   bool owes_answer_ = false;

@@ -217,6 +217,19 @@ TEST_F(Turns, AStartWaitsForTheStoreAndServiceDoesNot) {
   EXPECT_EQ(counter(Counter::awaits_turn), 0);
 }
 
+TEST_F(Turns, AFreshRunWaitsAWhileForTheStore) {
+  const auto is_admitted_after = [&](Nanos span) {
+    pass(span);
+    stage.log.clear();
+    begin(kSecondRun, Phase::kFresh);
+    return !stage.sent<protocol::Recorded>().empty();
+  };
+  stage.has_store = false;
+  begin(kSecondRun, Phase::kFresh);
+  EXPECT_FALSE(is_admitted_after(millis(90)));
+  EXPECT_TRUE(is_admitted_after(millis(20)));
+}
+
 TEST_F(Turns, AStoreThatHasGoneBackStopsNobody) {
   const auto snapshot = stage.turns;
   for (const RunId next : {201, 202, 203}) {
