@@ -30,15 +30,15 @@ Flagged runs, as the checker judged them at the time. Seeds are fresh but where 
 
 | Commit | Plain | Hard | Map | Odd | Drills | Causes |
 | --- | --- | --- | --- | --- | --- | --- |
-| 0dff743, stretched only 10 times | 3 of 14 | 10 of 14 | 1 of 14 | 3 of 14 | 8 of 14 | the host, and three mistakes of the harness |
-| 98214db | 0 of 8 | 0 of 8 | 0 of 8 | 0 of 8 | 1 of 8 | H105 |
-| c610488 | 0 of 16 | 0 of 16 | 0 of 16 | 0 of 16 | 1 of 16 | harness |
-| 9bf69cb with H105's fix; 2 replays | 0 of 12 | 0 of 12 | 0 of 12 | 0 of 12 | 1 of 22 | harness |
-| f0c00a0 | 3 of 40 | 1 of 40 | 2 of 40 | 1 of 40 | 0 of 40 | W71 twice, H106 three times, harness twice |
-| a9c5f31 | 0 of 40 | 1 of 40 | 1 of 40 | 1 of 40 | 0 of 40 | harness twice, a wait for dropped blocks |
-| ad26dc2; 14 on earlier seeds | 1 of 12 | 0 of 14 | 0 of 11 | 0 of 10 | 1 of 11 | that wait and a slow drain, both on earlier seeds |
+| 7e10953, stretched only 10 times | 3 of 14 | 10 of 14 | 1 of 14 | 3 of 14 | 8 of 14 | the host, and three mistakes of the harness |
+| 90e47a4 | 0 of 8 | 0 of 8 | 0 of 8 | 0 of 8 | 1 of 8 | H105 |
+| d20dd1d | 0 of 16 | 0 of 16 | 0 of 16 | 0 of 16 | 1 of 16 | harness |
+| 73f49ec with H105's fix; 2 replays | 0 of 12 | 0 of 12 | 0 of 12 | 0 of 12 | 1 of 22 | harness |
+| ddbe695 | 3 of 40 | 1 of 40 | 2 of 40 | 1 of 40 | 0 of 40 | W71 twice, H106 three times, harness twice |
+| 9990deb | 0 of 40 | 1 of 40 | 1 of 40 | 1 of 40 | 0 of 40 | harness twice, a wait for dropped blocks |
+| 9b5a9ac; 14 on earlier seeds | 1 of 12 | 0 of 14 | 0 of 11 | 0 of 10 | 1 of 11 | that wait and a slow drain, both on earlier seeds |
 
-The 200 runs of a9c5f31 had 15,397 faults and 2,036,372 ACKs. 5,453 acknowledged blocks were lost in 40 runs, 35 of them hard, each after its site and two domains had failed, and each with a page. 1,273 came late.
+The 200 runs of 9990deb had 15,397 faults and 2,036,372 ACKs. 5,453 acknowledged blocks were lost in 40 runs, 35 of them hard, each after its site and two domains had failed, and each with a page. 1,273 came late.
 112 of the 160 runs with overlapping faults paged, and 72 of those had lost nothing. No drill paged.
 
 ## What was found
