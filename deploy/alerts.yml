@@ -129,7 +129,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} has traffic, and none of it is acknowledged"
-          description: "If its blocks are refused, ranpool_refused_for_* says why. Otherwise check the site's link, key, settings and clock."
+          description: "If its blocks are refused, its `refused_for_*` counters say why. Otherwise check the site's link, key, settings and clock."
       - alert: RanpoolCellDecodesNothing
         # The gauge finds one carrier beside others that work. The rates find a site with too little traffic for it.
         expr: >-

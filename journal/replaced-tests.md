@@ -212,3 +212,12 @@ A model that wrote none of these changes judged them by reading. It read the who
 ## T2's marked case
 
 `sim-admit-crash-as-downlink-surges` showed T2 on its one seed, and stopped doing so when the messages grew by a few bytes. T2 is not mended: it shows on 4 of the seeds 5076 to 5200. The case now plays 15 seeds, must keep promises 1 to 4 on all, and must show T2 on one.
+
+## Two tests of the operator's pages
+
+No second model has judged these.
+
+| test | change |
+| --- | --- |
+| `operate.LossByHand.ASiteGoesWithThemAndItsUpperNodeSaysSo` | It lets the air second pass that the page is due after. Its wait was 0.8 air seconds, and so had passed only on a slow host |
+| `operate.PrometheusTest.TheRulesFireWhenTheyShould` | Its unserved site also has `refused_total`, which every site exports and the rule now reads |

@@ -87,6 +87,9 @@ void Alarm::judge_missing(const Census::Answers& answers) {
 
 bool Alarm::judge(const Census::Answers& answers) {
   wants_freed_ = false;
+  if (ledger_.is_blank()) {
+    for (const auto& [name, lowest] : answers.lowest) places_.on_held(name.first, name.second);
+  }
   for (const protocol::CopyId& copy : answers.freed) judge_freed(copy);
   protocol::Spread harmed(context_.settings);
   protocol::Spread no_witnesses(context_.settings);

@@ -17,6 +17,8 @@ class Alarm {
 
   /// All but the present one.
   bool are_earlier_settled() const { return are_earlier_settled_; }
+  /// Whether a blank ledger may yet learn from the servers that its site has had users.
+  bool awaits_first_answers() const { return ledger_.is_blank() && wants_freed_; }
   /// After a change of the ledger's runs, or of which one is present.
   void on_runs();
   /// `ranpool pool accept`. It covers the present run only if that is silent.

@@ -36,8 +36,8 @@ void Census::begin() {
   answers_ = {.asked = boots_.now(),
               .boots = std::vector<BootTag>(servers),
               .holds_earlier_runs = std::vector<bool>(servers)};
-  // Releases before 0.7.0 kept no roll.
-  awaits_all_ = ledger_.run(0) != nullptr && !ledger_.run(0)->is_settled;
+  // There is no roll for what came before the ledger's first run.
+  awaits_all_ = ledger_.is_blank() || (ledger_.run(0) != nullptr && !ledger_.run(0)->is_settled);
   wait_ = kShortestWait;
 }
 

@@ -43,6 +43,8 @@ class Places {
 
   /// Whether a stream waits for the servers' answers.
   bool has_doubts() const { return !doubts_.empty(); }
+  /// A server holds a block of that user.
+  void on_held(UserId user, Generation generation) { open({user, generation}); }
   /// A server has freed a copy that the ledger lacks.
   void on_freed(const protocol::CopyId& copy);
   /// Moves those streams on. Returns whether any did.

@@ -171,7 +171,8 @@ void SiteLink::on_start(RunId run, const RunStart& start, Phase phase) {
   // told what became of its users, and to seal anew.
   if (is_sealed(run) && this->run() != 0 && silence() < kSilentSlots) return;
   if (phase != Phase::kServing && !is_known &&
-      (is_out() || (boots_.now() < kServersPatience && !boots_.has_heard_all())))
+      (is_out() ||
+       (boots_.now() < kServersPatience && (!boots_.has_heard_all() || alarm_.awaits_first_answers()))))
     return;
   outbox_.set_run(run);
   // The last one's clock may have been ahead.
@@ -197,6 +198,8 @@ void SiteLink::record(RunId run, Generation least, Phase phase) {
   // does not answer for that, and run 0 stands for it until the servers have.
   const RunId last = ledger_.head().present;
   if (ledger_.run(run) != nullptr && last != run && last != 0) ledger_.set_run({});
+  // So it does for whichever runs had users before a ledger's first.
+  if (ledger_.is_blank() && places_.has_orphans()) ledger_.set_run({});
   const Run* known = ledger_.run(run);
   ledger_.set_run({run, known != nullptr ? known->order : 0});
   Head head = ledger_.head();

@@ -205,6 +205,21 @@ TEST_F(Runs, AnImportedCursorThatIsTooHighDropsNothing) {
   EXPECT_EQ(counter(Counter::ledgers_behind), 0);
 }
 
+TEST_F(Runs, ABlankLedgerGivesNoNewUserTheGenerationOfAHeldBlock) {
+  stage.turns.clear();
+  stage.application.ledgers.clear();
+  servers[2].census = {{{0, kUser, 0}}};
+  reports = false;
+  restart_upper();
+  pass(millis(5));
+  begin(kSecondRun, Phase::kFresh);
+  pass(millis(20));
+  EXPECT_EQ(stage.application.present.at(kUser), 1);
+  origin = {};
+  for (const Seq seq : {0, 1}) release_of(0, seq, 2, 1);
+  EXPECT_EQ(delivered(), (Seqs{0, 1}));
+}
+
 TEST_F(Runs, UsersThatComeAndGoDoNotGrowTheLedger) {
   const auto serve = [&](Generation generation) {
     release(first_seq(generation));

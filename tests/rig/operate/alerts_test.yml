@@ -18,6 +18,7 @@ tests:
       - {series: 'ranpool_acked_total{node="site-0"}', values: 500+0x50}
       - {series: 'ranpool_failed_total{node="site-0"}', values: 50+0x50}
       - {series: 'ranpool_missed_total{node="site-0"}', values: 0+1000x50}
+      - {series: 'ranpool_refused_total{node="site-0"}', values: 0+0x50}
       - {series: 'ranpool_single_copy_blocks{node="server-0"}', values: 3+0x50}
       - {series: 'ranpool_code_blocks_decoded_total{node="server-0"}', values: 900+0x50}
     promql_expr_test:

@@ -74,12 +74,14 @@ TEST_F(LossByHand, TheUpperNodesHostRebootsAndItsApplicationGoesOnFromItsDisk) {
 
 TEST_F(LossByHand, ASiteGoesWithThemAndItsUpperNodeSaysSo) {
   replace({NodeId::server(0), NodeId::server(1), NodeId::server(2), NodeId::site(0)});
+  wait_for(NodeId::site(0), "acked", 50);
+  // The page is due after an air second, which is more than a condition is waited for.
+  live::sleep_for(static_cast<live::WallNanos>(book.time_scale * live::kWallSecond));
   EXPECT_TRUE(test::eventually([&] {
     return testing::Value(
         text("upper-0.log"),
         testing::ContainsRegex("critical upper-0: 1 sites of which a loss cannot be ruled out"));
   })) << text("upper-0.log");
-  wait_for(NodeId::site(0), "acked", 50);
   EXPECT_EQ(stop_upper(), 1);
 }
 
