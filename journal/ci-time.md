@@ -42,3 +42,8 @@ All figures are from a 32-vCPU Intel Xeon that other work kept at a load average
 
 They cannot be made both quick to fail and safe from the host. Stretched 8 times, 0.1.0 has the same 0 and 41 late slots as later code. At true time on a quiet host it had 89 and 18, within the limit of 150,
 and later code 0 to 65. So CTest holds them to promises 1 to 4, and prints a miss of the limit, which fails only in `scripts/test release`.
+
+## On a quiet host
+
+On 32 cores of a virtual Xeon, in a fresh clone with most objects and lint results cached, the full run passed in 13 minutes 2 seconds. With nearly cold caches and a load of over 100 from other work it took 27 minutes, and 34,500 s of CPU. That alone is 18 minutes of 32 cores, so a cold run cannot be under 18.
+The sanitized tests take 8,900 s of CPU, and the live tests 4 minutes after them. They are the next to look at.

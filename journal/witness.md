@@ -12,3 +12,9 @@ L95 to L98, W54, H90 and H91 are mended. H92 is open. Six of the seven planted s
 An excuse for blocks that another host's application had taken was never needed in 1,000 schedules, and was deleted. About one lost block in eight has no page and is excused so, nearly all from hosts that were cut off.
 
 **Wrong guess.** The model asks the servers in one step. L95 and L96 both lie in the time that the real census takes.
+
+## 100,000 schedules on the finished ledger
+
+`ranpool search --kinds ledger` from seed 88000000 took six minutes on 28 cores, and delivered 17 million blocks. No block was freed before an application had it or lost while its site had it, and `deliver` was never repeated or out of order.
+Four schedules lost blocks with no page ([L136](bugs/L136-loss-with-no-page-after-a-restore.md)). Three pools of two servers left a site unserved ([H92](bugs/H92-two-servers-leave-a-site-unserved.md)); seed 88021729 needs only one event for that.
+These schedules destroy copies and restore applications on purpose. 569,030 blocks were lost with a page. Another 96,313 were lost with none in schedules that the verdict takes to break one of the assumptions, and nobody has checked that excuse against the design block by block.
