@@ -4,6 +4,14 @@
 
 namespace ranpool::config::form {
 
+void OneOf::read(const Value& value, int& field) const {
+  field = static_cast<int>(value.whole(numbers.front(), numbers.back()));
+  if (std::ranges::count(numbers, field) == 0) {
+    value.fail(fmt::format("expected {} or {}", fmt::join(numbers.begin(), numbers.end() - 1, ", "),
+                           numbers.back()));
+  }
+}
+
 void Flag::read(const Value& value, bool& field) {
   if (!YAML::convert<bool>::decode(YAML::Node(value.word()), field)) {
     value.fail(fmt::format("expected true or false, not {}", text::quote(value.text())));

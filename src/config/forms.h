@@ -28,11 +28,13 @@ struct Whole {
   static std::string write(std::int64_t field) { return std::to_string(field); }
 };
 
-struct Antennas : Whole {
-  static void read(const Value& value, int& field) {
-    field = static_cast<int>(value.whole(1, nr::kMaxAntennas));
-    if (field == 3) value.fail("expected 1, 2 or 4");
-  }
+/// A few whole numbers, in rising order.
+struct OneOf {
+  std::vector<int> numbers;
+
+  OneOf(std::initializer_list<int> list) : numbers(list) {}
+  void read(const Value& value, int& field) const;
+  static std::string write(int field) { return std::to_string(field); }
 };
 
 /// A number, which an integer field holds in a smaller unit: seconds as nanoseconds, say.

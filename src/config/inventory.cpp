@@ -45,15 +45,19 @@ void size_by_inventory(Deployment& deployment) {
     settings.fibre_delay = std::max(settings.fibre_delay, site.fibre_delay);
     settings.site_fibre.push_back(site.fibre_delay);
   }
-  settings.carrier_prbs.assign(settings.carriers(), 0);
+  settings.each_carrier.clear();
+  const protocol::Carrier usual = settings.carrier(0);
+  settings.each_carrier.resize(settings.carriers());
   for (std::size_t site = 0; site < sites.size(); ++site) {
     std::size_t id = site * settings.carriers_per_site;
     for (const Inventory::Carrier& carrier : sites[site].carriers) {
-      settings.carrier_prbs[id++] = carrier.prbs;
+      settings.each_carrier[id] = usual;
+      settings.each_carrier[id++].prbs = carrier.prbs;
       settings.prbs = std::max(settings.prbs, carrier.prbs);
       settings.phy.antennas = std::max(settings.phy.antennas, carrier.antennas);
     }
   }
+  for (protocol::Carrier& carrier : settings.each_carrier) carrier.antennas = settings.phy.antennas;
 }
 
 }  // namespace ranpool::config

@@ -21,7 +21,11 @@ void pool_keys(D& s, const Key& key) {
   key("cells_ignore", s.inventory, CellsGuide{});
   key("carrier.prbs", pool.prbs, Whole{4, phy::kMaxPrbs});
   key("carrier.users", pool.users_per_carrier, Whole{1, 4096});
-  key("carrier.antennas", pool.phy.antennas, Antennas{});
+  key("carrier.antennas", pool.phy.antennas, OneOf{1, 2, 4});
+  key("carrier.scs_khz", pool.scs_khz, OneOf{15, 30});
+  key("carrier.ul_layers", pool.ul_layers, OneOf{1, 2, 4});
+  key("carrier.dl_layers", pool.dl_layers, Whole{1, 4});
+  key("carrier.block_check", pool.block_check, Choice{"pool", "crc"});
   key("carrier.tdd", s.tdd, Or<TddPattern>{"none", {}});
   key("radio.combining", pool.phy.combine_at_radio, Choice{"pool", "radio"});
   key("radio.kept_mb", pool.kept_bytes, Number{1, 4096, 1024 * 1024});

@@ -150,11 +150,11 @@ void add_known(const Value& value, std::span<const std::string> names, Values& i
 }
 
 void complete(const Values& values, const fs::path& folder, Deployment& deployment, Loads loads) {
-  read_cells(values, folder, deployment, loads);
   protocol::Settings& settings = deployment.settings;
+  settings.tdd_pattern = deployment.tdd.pattern;
+  read_cells(values, folder, deployment, loads);
   if (settings.uppers == 0) settings.uppers = (settings.sites + kSitesPerUpper - 1) / kSitesPerUpper;
   settings.shards = deployment.shards > 0 ? deployment.shards : usual_shards(settings);
-  settings.tdd_pattern = deployment.tdd.pattern;
 }
 
 }  // namespace ranpool::config

@@ -3,11 +3,12 @@
 #include <algorithm>
 #include <string>
 
+#include "base/direction.h"
 #include "base/time.h"
 
 namespace ranpool::config {
 
-enum class Direction : std::uint8_t { kUplink, kDownlink };
+using ranpool::Direction;
 
 /// Which slots carry which direction, the same at every site.
 struct Tdd {

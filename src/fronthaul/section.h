@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/direction.h"
 #include "base/wire.h"
 #include "nr/modulation/grid.h"
 #include "phy/phy.h"
@@ -9,7 +10,7 @@
 /// What O-RAN's C-plane and U-plane have in common.
 namespace ranpool::fronthaul {
 
-enum class Direction : std::uint8_t { kUplink, kDownlink };
+using ranpool::Direction;
 
 /// A section header's PRB count is one byte, and 0 there means the whole carrier.
 inline constexpr int kMaxPrbsPerHeader = 255;

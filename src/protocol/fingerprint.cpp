@@ -44,9 +44,20 @@ Term word_term(std::string_view name, std::uint64_t word) {
   return {name, static_cast<std::int64_t>(mix(0, word) & kMostDigest), kMostDigest};
 }
 
+std::uint64_t carriers_digest(const Settings& s) {
+  std::uint64_t digest = 0;
+  for (CarrierId id = 0; id < s.each_carrier.size(); ++id) {
+    const Carrier& its = s.each_carrier[id];
+    for (const int value : {its.prbs, its.scs_khz, static_cast<int>(its.duplex), s.streams_of(id),
+                            its.ul_layers, its.dl_layers, static_cast<int>(its.block_check)})
+      digest = mix(digest + 1, value);
+  }
+  return digest;
+}
+
 constexpr std::string_view kHosts = "dealing of servers to hosts";
 constexpr std::string_view kPlacement = "placement of sites (from seed, traffic and pool.placement)";
-constexpr std::string_view kWidths = "list of the carriers' widths";
+constexpr std::string_view kCarriers = "list of carriers (from cells)";
 constexpr std::string_view kFibres = "list of the sites' fibre lengths";
 
 /// A term, and one that is worked out from it unless it is given.
@@ -54,14 +65,19 @@ constexpr auto kConsequences =
     std::to_array<std::pair<std::string_view, std::string_view>>({{"sites", "pool.uppers"},
                                                                   {"sites", "pool.shards"},
                                                                   {"sites", kPlacement},
-                                                                  {"sites", kWidths},
+                                                                  {"sites", kCarriers},
                                                                   {"sites", kFibres},
-                                                                  {"carriers_per_site", kWidths},
+                                                                  {"carriers_per_site", kCarriers},
                                                                   {"pool.servers", "pool.shards"},
                                                                   {"pool.servers", kHosts},
                                                                   {"carrier.tdd", kPlacement},
-                                                                  {kWidths, "carrier.prbs"},
-                                                                  {kWidths, kPlacement},
+                                                                  {"carrier.tdd", kCarriers},
+                                                                  {kCarriers, "carrier.prbs"},
+                                                                  {kCarriers, "carrier.scs_khz"},
+                                                                  {kCarriers, "carrier.ul_layers"},
+                                                                  {kCarriers, "carrier.dl_layers"},
+                                                                  {kCarriers, "carrier.block_check"},
+                                                                  {kCarriers, kPlacement},
                                                                   {kFibres, "fronthaul.distance_km"}});
 
 // Add new terms at the end: a term's place gives its weight.
@@ -91,7 +107,7 @@ auto terms_of(const Settings& s, std::uint32_t version) {
                     Term{"count of uplink streams (from carrier.antennas and radio.combining)",
                          s.phy.streams(), nr::kMaxAntennas},
                     Term{"pool.port_gbps", std::llround(s.port_gbps * 1000), 1'000'000, 1000},
-                    digest_term(kWidths, s.carrier_prbs),
+                    word_term(kCarriers, carriers_digest(s)),
                     digest_term(kFibres, s.site_fibre),
                     word_term("epoch_ns", s.epoch),
                     digest_term("time_scale", std::array{s.time_scale}),
@@ -99,7 +115,11 @@ auto terms_of(const Settings& s, std::uint32_t version) {
                     Term{"pool.policy", static_cast<int>(s.policy), 2, 1, {"pooled", "dedicated", "fifo"}},
                     Term{"pool.sharing", s.share_between_servers ? 1 : 0, 1, 1, {"false", "true"}},
                     Term{"fronthaul.pacing", s.pacing ? 1 : 0, 1, 1, {"false", "true"}},
-                    Term{"fronthaul.compression", s.fixed_width, 16}};
+                    Term{"fronthaul.compression", s.fixed_width, 16},
+                    Term{"carrier.scs_khz", s.scs_khz, 30},
+                    Term{"carrier.ul_layers", s.ul_layers, 4},
+                    Term{"carrier.dl_layers", s.dl_layers, 4},
+                    Term{"carrier.block_check", static_cast<int>(s.block_check), 1, 1, {"pool", "crc"}}};
 }
 
 // Odd, so that it has an inverse: a change of one term always shows, and can be read back.

@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "phy/phy.h"
+#include "protocol/carrier.h"
 
 namespace ranpool::protocol {
 
@@ -61,11 +62,17 @@ struct Settings {
 
   int sites = 240;
   int carriers_per_site = 4;
-  int prbs = 273;
   int users_per_carrier = 64;
-  /// By carrier, if they differ: `prbs` is then the most, and 0 is a carrier that its site does not have.
-  std::vector<int> carrier_prbs;
-  std::string tdd_pattern;  ///< the MAC and the application keep to it, and the pool only compares it
+  /// These and `phy.antennas` describe every carrier. If carriers differ, they are the most that any has, and
+  /// the lowest spacing. Ask `carrier` about one.
+  int prbs = 273;
+  int scs_khz = 30;
+  int ul_layers = 1;
+  int dl_layers = 1;
+  BlockCheck block_check = BlockCheck::kPool;  ///< kCrc if any carrier has that
+  std::vector<Carrier> each_carrier;           ///< empty if all are alike
+  /// Of the TDD carriers: D, S or U for each of their slots from 0, repeating. S carries no data.
+  std::string tdd_pattern;
 
   Nanos deadline = micros(2000);
   int plan_lead_slots = 2;
@@ -117,11 +124,37 @@ struct Settings {
   PlantedBug planted_bug = PlantedBug::kNone;
 
   int carriers() const { return sites * carriers_per_site; }
-  int real_carriers() const { return carriers() - static_cast<int>(std::ranges::count(carrier_prbs, 0)); }
-  int prbs_of(CarrierId carrier) const { return carrier_prbs.empty() ? prbs : carrier_prbs[carrier]; }
-  std::int64_t all_prbs() const {
-    return carrier_prbs.empty() ? std::int64_t{carriers()} * prbs
-                                : std::reduce(carrier_prbs.begin(), carrier_prbs.end());
+  int real_carriers() const {
+    return carriers() - static_cast<int>(std::ranges::count(each_carrier, 0, &Carrier::prbs));
+  }
+  Carrier carrier(CarrierId id) const {
+    if (!each_carrier.empty()) return each_carrier[id];
+    const Duplex duplex = tdd_pattern.empty() ? Duplex::kFdd : Duplex::kTdd;
+    return {prbs, scs_khz, duplex, phy.antennas, ul_layers, dl_layers, block_check};
+  }
+  Carrier carrier(int site, int index) const { return carrier(site * carriers_per_site + index); }
+  int prbs_of(CarrierId id) const { return carrier(id).prbs; }
+  /// How many of the carrier's receive streams cross the fronthaul.
+  int streams_of(CarrierId id) const { return phy.combine_at_radio ? 1 : carrier(id).antennas; }
+  /// Whether `tick` names a slot of the carrier, and that slot may have data in that direction.
+  bool carries(CarrierId id, Direction direction, Slot tick) const {
+    const Carrier its = carrier(id);
+    if (its.prbs == 0 || !its.names_a_slot(direction, tick)) return false;
+    if (its.duplex == Duplex::kFdd) return true;
+    const std::int64_t period = std::ssize(tdd_pattern);
+    return tdd_pattern[(its.air_slot(tick) % period + period) % period] == tdd_letter(direction);
+  }
+  /// The direction's share of the carrier's own slots.
+  double slot_share(const Carrier& its, Direction direction) const {
+    if (its.duplex == Duplex::kFdd) return 1;
+    return static_cast<double>(std::ranges::count(tdd_pattern, tdd_letter(direction))) /
+           static_cast<double>(tdd_pattern.size());
+  }
+  /// Of all carriers, in the mean tick.
+  double all_prbs() const {
+    if (each_carrier.empty()) return carriers() * carrier(0).prbs_per_tick();
+    return std::transform_reduce(each_carrier.begin(), each_carrier.end(), 0.0, std::plus(),
+                                 [](const Carrier& its) { return its.prbs_per_tick(); });
   }
   Nanos fibre_of(int site) const { return site_fibre.empty() ? fibre_delay : site_fibre[site]; }
   int users_per_site() const { return carriers_per_site * users_per_carrier; }

@@ -20,6 +20,13 @@ constexpr const char* kNetwork =
     "Far,20,40,30%,10%\n"
     "007,40,,10%,0\n";
 
+std::vector<int> widths_of(const Scenario& scenario) {
+  std::vector<int> widths;
+  std::ranges::transform(scenario.settings.each_carrier, std::back_inserter(widths),
+                         &protocol::Carrier::prbs);
+  return widths;
+}
+
 class Cells : public testing::Test {
  protected:
   Scenario load(const std::string& csv, const std::vector<std::string>& overrides = {}) const {
@@ -58,7 +65,7 @@ TEST_F(Cells, GiveEachSiteItsOwnCarriersAndFibreAndReadBackTheSame) {
   const protocol::Settings& settings = scenario.settings;
   EXPECT_EQ(settings.sites, 2);
   EXPECT_EQ(settings.real_carriers(), 3);
-  EXPECT_THAT(settings.carrier_prbs, ElementsAre(273, 106, 51, 0));
+  EXPECT_THAT(widths_of(scenario), ElementsAre(273, 106, 51, 0));
   EXPECT_THAT(settings.site_fibre, ElementsAre(micros(5), micros(200)));
   EXPECT_EQ(scenario.site_name(0), "007");
   EXPECT_EQ(to_yaml(parse_scenario(to_yaml(scenario))), to_yaml(scenario));
@@ -201,10 +208,9 @@ TEST_F(Cells, AnEmptyValueIsRefusedUnlessTheScenarioStatesOne) {
 TEST_F(Cells, SheetsThatWereOnceMisreadAreRefusedAndThenReadAsTheScenarioSays) {
   EXPECT_THAT(error_of(sheet("band-width-camel")),
               HasSubstr(R"(cells_ignore: ["DlBandWidth", "UlBandWidth"])"));
-  EXPECT_THAT(
-      load(sheet("band-width-camel"), {"cells_columns.bandwidth_mhz=UlBandWidth", "cells_ignore=DlBandWidth"})
-          .settings.carrier_prbs,
-      ElementsAre(51, 51, 106, 0));
+  EXPECT_THAT(widths_of(load(sheet("band-width-camel"),
+                             {"cells_columns.bandwidth_mhz=UlBandWidth", "cells_ignore=DlBandWidth"})),
+              ElementsAre(51, 51, 106, 0));
 
   EXPECT_THAT(error_of(sheet("resource-block-rate")), HasSubstr("# ul_prb_util: HEADING"));
   EXPECT_NEAR(load(sheet("resource-block-rate"),
@@ -331,14 +337,14 @@ TEST_F(Cells, NoCarrierGetsMorePrbsThanItHasAndOnlyTheFarSiteWaitsForItsFibre) {
       }
     });
   }
-  EXPECT_EQ(widest, settings.carrier_prbs);
+  EXPECT_EQ(widest, widths_of(simulator.scenario()));
   EXPECT_LT(quickest[0], micros(200));
   EXPECT_GE(quickest[1], micros(400));
 }
 
 TEST_F(Cells, ASitesOwnBoxIsSizedForItsOwnCarriers) {
   const Scenario alone = sizing::site_alone(load(kNetwork), 1, 2, 0);
-  EXPECT_THAT(alone.settings.carrier_prbs, ElementsAre(51));
+  EXPECT_THAT(widths_of(alone), ElementsAre(51));
   EXPECT_DOUBLE_EQ(alone.traffic.uplink_load, 0.3);
 }
 

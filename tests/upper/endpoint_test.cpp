@@ -252,9 +252,9 @@ TEST_F(Endpoint, TellsTheApplicationOfOverlappingBlocks) {
 
 TEST(EndpointWithCells, AsksOnlyForCarriersThatExistAndKeepsEachToItsOwnWidth) {
   protocol::Settings settings = two_uppers();
-  settings.carrier_prbs.assign(settings.carriers(), settings.prbs);
-  settings.carrier_prbs[2] = 11;
-  settings.carrier_prbs[3] = 0;
+  settings.each_carrier.assign(settings.carriers(), settings.carrier(0));
+  settings.each_carrier[2].prbs = 11;
+  settings.each_carrier[3].prbs = 0;
   fake::Stage stage(settings);
   stage.start(kUpper);
   stage.application.add(2, 5, kUser, 0, 12, 5);

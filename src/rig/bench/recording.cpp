@@ -31,7 +31,7 @@ void check_fits(const Scenario& scenario) {
   constexpr double kBytesPerFullDownlink = 50e3;
   const Settings& settings = scenario.settings;
   const double per_second =
-      static_cast<double>(settings.all_prbs()) / phy::kMaxPrbs / settings.servers *
+      settings.all_prbs() / phy::kMaxPrbs / settings.servers *
       (kBytesWhenIdle + scenario.traffic.uplink_load * settings.phy.streams() * kBytesPerFullUplink +
        scenario.traffic.downlink_load * kBytesPerFullDownlink) *
       millis(1000) / kSlotTime;

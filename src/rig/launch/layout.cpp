@@ -46,8 +46,7 @@ Loads peak_loads(const Scenario& scenario) {
     peak.uplink = std::max(peak.uplink, traffic.uplink_load + share * event.uplink_load.value_or(0));
     peak.downlink = std::max(peak.downlink, traffic.downlink_load + share * event.downlink_load.value_or(0));
   }
-  const double width =
-      static_cast<double>(scenario.settings.all_prbs()) / scenario.settings.real_carriers() / phy::kMaxPrbs;
+  const double width = scenario.settings.all_prbs() / scenario.settings.real_carriers() / phy::kMaxPrbs;
   return {peak.uplink * width, peak.downlink * width};
 }
 

@@ -369,7 +369,7 @@ std::vector<std::string> why_not_held(const RunContext& run, const Report& repor
 std::string percent(double share) { return fmt::format("{:.6g}%", std::floor(1e6 * share) / 1e4); }
 
 double load(const protocol::Settings& settings, std::uint64_t prbs, Nanos time) {
-  return ratio(prbs, ratio(time, kSlotTime) * static_cast<double>(settings.all_prbs()));
+  return ratio(prbs, ratio(time, kSlotTime) * settings.all_prbs());
 }
 
 double sum_over(const std::vector<std::uint64_t>& by_interval, Nanos from, Nanos to) {

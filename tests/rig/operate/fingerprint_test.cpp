@@ -117,7 +117,7 @@ TEST_F(Fingerprint, OneChangeIsNamedWithoutWhatFollowsFromIt) {
   const std::string sheet = "cells: cells.csv";
   const protocol::Settings ours = settings_of(sheet, "B,51,5,0.2");
   for (const char* row : {"B,78,5,0.2", "B,273,5,0.2"})
-    EXPECT_EQ(named(settings_of(sheet, row), ours), "its list of the carriers' widths differs from ours");
+    EXPECT_EQ(named(settings_of(sheet, row), ours), "its list of carriers (from cells) differs from ours");
   EXPECT_EQ(named(settings_of(sheet, "B,51,15,0.2"), ours),
             "its list of the sites' fibre lengths differs from ours");
   EXPECT_EQ(named(settings_of(sheet, "B,51,5,0.2\nC,51,5,0.2"), ours), "its sites is 3, and ours is 2");
