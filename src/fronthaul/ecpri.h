@@ -16,6 +16,9 @@ inline constexpr std::size_t kEcpriHeaderBytes = 4;
 inline constexpr std::size_t kEcpriOverheadBytes = 3 + kEcpriHeaderBytes;
 inline constexpr std::uint8_t kEcpriRevision1 = 0x10;
 inline constexpr std::uint8_t kEcpriConcatenated = 0x01;
+/// eCPRI reserves these three bits. In the office's long datagrams they lead the 16 bits of a message's size.
+inline constexpr std::uint8_t kEcpriHighSize = 0x0E;
+inline constexpr int kEcpriHighSizeShift = 15;
 
 /// The next message, given what follows one that ends `size` bytes after a boundary.
 inline Bytes after_padding(Bytes rest, std::size_t size) {
@@ -37,7 +40,7 @@ bool for_each_message(Bytes messages, Visit&& visit) {
     std::uint16_t size = 0;
     Bytes payload;
     if (!reader.get(flags, type, size) || (flags & 0xF0) != kEcpriRevision1) return false;
-    if (!reader.get_bytes(size, payload)) return false;
+    if (!reader.get_bytes((flags & kEcpriHighSize) << kEcpriHighSizeShift | size, payload)) return false;
     messages = after_padding(reader.rest(), size);
     if (type >= kFirstOptionalType) continue;
     if constexpr (std::is_invocable_v<Visit, std::uint8_t, Bytes>) {
@@ -79,7 +82,10 @@ class EcpriWriter {
   WireWriter extend(std::size_t count) {
     const WireWriter writer(bytes_.data() + size_);
     size_ += count;
-    WireWriter(&bytes_[header_ + 2]).put(static_cast<std::uint16_t>(size_ - header_ - kEcpriHeaderBytes));
+    const std::size_t payload = size_ - header_ - kEcpriHeaderBytes;
+    WireWriter(&bytes_[header_ + 2]).put(static_cast<std::uint16_t>(payload));
+    if (payload > UINT16_MAX) [[unlikely]]
+      bytes_[header_] = kEcpriRevision1 | (payload >> kEcpriHighSizeShift & kEcpriHighSize);
     return writer;
   }
   /// Ends the chain with messages that another writer made. Needs their size and kEcpriOverheadBytes of room.

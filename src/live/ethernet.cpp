@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "live/pieces.h"
-
 namespace ranpool::live {
 
 Mac Mac::of(NodeId node, std::uint8_t shard) {
@@ -53,10 +51,12 @@ void EthernetPort::send_to(const Mac& to, NodeId from, Bytes datagram) {
   // As long as over UDP, so that the switch emulator can pass it on by either.
   const std::size_t limit = options_.mtu - node::kIpUdpBytes;
   if (datagram.size() <= limit) return add_frame(Bytes(headers).first(header_bytes), datagram);
-  for_each_piece(datagram, limit, [&](const PieceHeader& piece, Bytes part) {
+  const auto add_piece = [&](const PieceHeader& piece, Bytes part) {
     std::ranges::copy(piece, &headers[header_bytes]);
     add_frame(Bytes(headers).first(header_bytes + piece.size()), part);
-  });
+  };
+  for_each_piece(datagram, limit, add_piece);
+  parity_.for_each_piece(datagram, limit, add_piece);
 }
 
 }  // namespace ranpool::live

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/wire.h"
+#include "live/pieces.h"
 #include "live/port.h"
 
 /// eCPRI straight on Ethernet. Addresses follow from the nodes' names, so nothing is looked up.
@@ -53,6 +54,7 @@ class EthernetPort : public Port {
 
   Options options_;
   int queue_;
+  ParityMaker parity_;
 };
 
 }  // namespace ranpool::live

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
 
 #include "base/wire.h"
 
@@ -18,10 +19,24 @@ void restore_envelope(Bytes piece, std::uint8_t* out) {
 }
 
 /// The datagram's size, and where the piece's part starts in it.
-std::pair<std::uint16_t, std::uint16_t> place_of(Bytes piece) {
-  std::pair<std::uint16_t, std::uint16_t> place;
+std::pair<std::size_t, std::size_t> place_of(Bytes piece) {
+  std::pair<std::uint32_t, std::uint32_t> place;
   WireReader(piece.subspan(node::kEnvelopeBytes)).get(place.first, place.second);
   return place;
+}
+
+/// Calls `visit(offset, part)` for each of a stripe's parts.
+template <typename Visit>
+void for_each_of_stripe(Bytes datagram, std::size_t step, std::size_t stripe, Visit visit) {
+  const std::size_t stride = count_stripes(datagram.size(), step) * step;
+  for (std::size_t offset = node::kEnvelopeBytes + stripe * step; offset < datagram.size(); offset += stride)
+    visit(offset, datagram.subspan(offset, std::min(step, datagram.size() - offset)));
+}
+
+/// As far as the shorter reaches.
+void xor_into(MutableBytes sum, Bytes part) {
+  const std::size_t size = std::min(sum.size(), part.size());
+  std::transform(part.data(), part.data() + size, sum.data(), sum.data(), std::bit_xor<>());
 }
 
 }  // namespace
@@ -32,7 +47,9 @@ bool is_piece(Bytes packet) {
 
 bool is_sound(Bytes piece) {
   const auto [size, offset] = place_of(piece);
-  return offset >= node::kEnvelopeBytes && offset + piece.size() - kPieceHeaderBytes <= size;
+  const std::size_t part = piece.size() - kPieceHeaderBytes;
+  if (size > node::kMaxDatagramBytes || offset < node::kEnvelopeBytes) return false;
+  return offset < size ? offset + part <= size : offset - size < count_stripes(size, part);
 }
 
 std::optional<node::Envelope> envelope_of_packet(Bytes packet) {
@@ -47,8 +64,42 @@ PieceHeader piece_header(Bytes datagram, std::size_t offset) {
   std::memcpy(header.data(), datagram.data(), node::kEnvelopeBytes);
   header[kTypeOffset] = kPieceType;
   WireWriter(&header[node::kEnvelopeBytes])
-      .put(static_cast<std::uint16_t>(datagram.size()), static_cast<std::uint16_t>(offset));
+      .put(static_cast<std::uint32_t>(datagram.size()), static_cast<std::uint32_t>(offset));
   return header;
+}
+
+void ParityMaker::make(Bytes datagram, std::size_t step) {
+  const std::size_t stripes = count_stripes(datagram.size(), step);
+  parity_.assign(stripes * step, 0);
+  for (std::size_t stripe = 0; stripe < stripes; ++stripe) {
+    for_each_of_stripe(datagram, step, stripe, [&](std::size_t /*offset*/, Bytes part) {
+      xor_into(MutableBytes(parity_).subspan(stripe * step, step), part);
+    });
+  }
+}
+
+void Joiner::place(Unfinished& into, std::size_t offset, Bytes part) {
+  if (into.seen[offset / kGrain] || part.size() > into.missing) return;
+  into.seen.set(offset / kGrain);
+  copy_bytes(part, into.datagram.data() + offset);
+  into.missing -= part.size();
+}
+
+void Joiner::mend(Unfinished& into, std::size_t stripe, Bytes parity) {
+  const MutableBytes datagram = into.datagram.bytes();
+  int lacking = 0;
+  std::size_t at = 0;
+  for_each_of_stripe(datagram, parity.size(), stripe, [&](std::size_t offset, Bytes /*part*/) {
+    if (into.seen[offset / kGrain]) return;
+    ++lacking;
+    at = offset;
+  });
+  if (lacking != 1) return;
+  const MutableBytes lost = datagram.subspan(at, std::min(parity.size(), datagram.size() - at));
+  place(into, at, parity.first(lost.size()));
+  for_each_of_stripe(datagram, parity.size(), stripe, [&](std::size_t offset, Bytes part) {
+    if (offset != at) xor_into(lost, part);
+  });
 }
 
 Buffer Joiner::add(Bytes piece) {
@@ -64,6 +115,8 @@ Buffer Joiner::add(Bytes piece) {
   };
   auto found = std::find_if(unfinished_.rbegin(), unfinished_.rend(), is_its);
   if (found == unfinished_.rend()) {
+    // Most parity comes when its datagram is already whole.
+    if (offset >= size) return {};
     if (unfinished_.size() == kMaxUnfinished) unfinished_.erase(unfinished_.begin());
     Buffer datagram = arena_->buffer(size);
     if (!datagram) return {};
@@ -71,10 +124,8 @@ Buffer Joiner::add(Bytes piece) {
     unfinished_.push_back({std::move(datagram), size - node::kEnvelopeBytes, {}});
     found = unfinished_.rbegin();
   }
-  if (found->seen[offset / kGrain] || part.size() > found->missing) return {};
-  found->seen.set(offset / kGrain);
-  copy_bytes(part, found->datagram.data() + offset);
-  if ((found->missing -= part.size()) > 0) return {};
+  offset < size ? place(*found, offset, part) : mend(*found, offset - size, part);
+  if (found->missing > 0) return {};
   Buffer whole = std::move(found->datagram);
   unfinished_.erase(std::next(found).base());
   return whole;

@@ -11,20 +11,36 @@
 /// another eCPRI message type, and then says how long the datagram is and where this part of it belongs. So
 /// it is routed and steered as the datagram would be, and the nonce tells whose it is. The keyed check covers
 /// the whole, so a piece needs none.
+///
+/// A long datagram would seldom cross a lossy network whole. So its pieces are dealt in turn to *stripes*,
+/// and are followed by one *parity* piece for each stripe: the XOR of its parts, which stands in for any one.
 namespace ranpool::live {
 
-inline constexpr std::size_t kPieceHeaderBytes = node::kEnvelopeBytes + 4;
+inline constexpr std::size_t kPieceHeaderBytes = node::kEnvelopeBytes + 8;
 using PieceHeader = std::array<std::uint8_t, kPieceHeaderBytes>;
 
+/// No stripe has more pieces than this, beside its parity.
+inline constexpr std::size_t kStripePieces = 16;
+
+/// Of a datagram that is cut into parts of `step` bytes.
+constexpr std::size_t count_pieces(std::size_t datagram_bytes, std::size_t step) {
+  return (datagram_bytes - node::kEnvelopeBytes + step - 1) / step;
+}
+constexpr std::size_t count_stripes(std::size_t datagram_bytes, std::size_t step) {
+  if (datagram_bytes <= node::kMaxBatchBytes) return 0;
+  return (count_pieces(datagram_bytes, step) + kStripePieces - 1) / kStripePieces;
+}
+
 bool is_piece(Bytes packet);
-/// Of a piece: whether its part lies within its datagram.
+/// Of a piece: whether its datagram has a place for its part.
 bool is_sound(Bytes piece);
 /// Of a datagram or of a piece.
 std::optional<node::Envelope> envelope_of_packet(Bytes packet);
+/// The offset of a stripe's parity is the datagram's size plus the stripe's number.
 PieceHeader piece_header(Bytes datagram, std::size_t offset);
 
-/// Calls `visit(PieceHeader, Bytes)` for each piece. All but the last are `packet_bytes` long, header
-/// included.
+/// Calls `visit(PieceHeader, Bytes)` for each piece but the parity. All but the last are `packet_bytes` long,
+/// header included.
 template <typename Visit>
 void for_each_piece(Bytes datagram, std::size_t packet_bytes, Visit visit) {
   const std::size_t step = packet_bytes - kPieceHeaderBytes;
@@ -32,6 +48,25 @@ void for_each_piece(Bytes datagram, std::size_t packet_bytes, Visit visit) {
     visit(piece_header(datagram, offset), datagram.subspan(offset, std::min(step, datagram.size() - offset)));
   }
 }
+
+class ParityMaker {
+ public:
+  /// Calls `visit(PieceHeader, Bytes)` for each parity piece, if the datagram is long. Each is `packet_bytes`
+  /// long with its header, and stays as it is until the next long datagram.
+  template <typename Visit>
+  void for_each_piece(Bytes datagram, std::size_t packet_bytes, Visit visit) {
+    const std::size_t step = packet_bytes - kPieceHeaderBytes;
+    const std::size_t stripes = count_stripes(datagram.size(), step);
+    if (stripes > 0) make(datagram, step);
+    for (std::size_t stripe = 0; stripe < stripes; ++stripe)
+      visit(piece_header(datagram, datagram.size() + stripe), Bytes(parity_).subspan(stripe * step, step));
+  }
+
+ private:
+  void make(Bytes datagram, std::size_t step);
+
+  std::vector<std::uint8_t> parity_;
+};
 
 /// Puts datagrams together from pieces that may come in any order, twice or never.
 class Joiner {
@@ -51,8 +86,12 @@ class Joiner {
   struct Unfinished {
     Buffer datagram;
     std::size_t missing = 0;
-    std::bitset<(UINT16_MAX + 1) / kGrain> seen;
+    std::bitset<node::kMaxDatagramBytes / kGrain + 1> seen;
   };
+
+  static void place(Unfinished& into, std::size_t offset, Bytes part);
+  /// Does nothing unless the stripe lacks exactly one piece by now. Parity comes last, so none is kept.
+  static void mend(Unfinished& into, std::size_t stripe, Bytes parity);
 
   Arena* arena_;
   std::vector<Unfinished> unfinished_;  ///< oldest first

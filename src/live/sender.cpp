@@ -33,7 +33,10 @@ Sender::Packet& Sender::start(Packet::Kind kind, const sockaddr_in& address, std
 }
 
 void Sender::add(Routes::Destination destination, Bytes datagram) {
-  if (routes_->bundles(destination)) return add_to_bundle(destination, datagram);
+  if (routes_->bundles(destination) && datagram.size() <= node::kMaxBatchBytes)
+    return add_to_bundle(destination, datagram);
+  // No later datagram may overtake this one in an earlier bundle.
+  newest_bundle_[destination] = nullptr;
   add(routes_->address(destination), datagram);
 }
 
@@ -58,7 +61,7 @@ void Sender::add_to_bundle(Routes::Destination destination, Bytes datagram) {
 
 void Sender::add_pieces(const sockaddr_in& address, Bytes datagram) {
   Packet* train = nullptr;
-  for_each_piece(datagram, routes_->packet_bytes(), [&](const PieceHeader& header, Bytes part) {
+  const auto add_piece = [&](const PieceHeader& header, Bytes part) {
     if (train == nullptr || !sends_trains_ || train->count == 2 * kMaxSegments ||
         train->bytes + header.size() + part.size() > kMaxPacketBytes) {
       train = &start(Packet::Kind::kPlain, address, datagram[node::kShardOffset]);
@@ -67,7 +70,14 @@ void Sender::add_pieces(const sockaddr_in& address, Bytes datagram) {
     }
     train->append(train->piece_headers[train->count / 2] = header);
     train->append(part);
-  });
+  };
+  for_each_piece(datagram, routes_->packet_bytes(), add_piece);
+  if (datagram.size() <= node::kMaxBatchBytes) return;
+  // Only the last piece of a train may be short.
+  train = nullptr;
+  parity_.for_each_piece(datagram, routes_->packet_bytes(), add_piece);
+  // The next long datagram's parity takes this one's memory.
+  flush();
 }
 
 void Sender::describe(Packet& packet, msghdr& header) {

@@ -76,6 +76,7 @@ class Sender {
   node::Counters* counters_;
   Control segment_size_{};
   bool sends_trains_ = true;
+  ParityMaker parity_;
   std::vector<Packet*> newest_bundle_;  ///< by destination
   std::vector<Packet> packets_{kMaxPackets};
   std::array<mmsghdr, kMaxPackets> headers_{};

@@ -12,7 +12,7 @@ constexpr Nanos kGatherTime = micros(20);
 // Turns that follow each other this closely share one look at the socket.
 constexpr Nanos kFreshFor = micros(10);
 // Small, so that what a long turn sends leaves as it is made, and does not reach a server all at once.
-constexpr std::size_t kOutboxBytes = 65'536;
+constexpr std::size_t kOutboxBytes = node::kMaxDatagramBytes;
 // A flood must not keep the nodes from their timers.
 constexpr int kMaxBatchesBeforeTurn = 8;
 constexpr std::size_t kMaxUnsentTurns = 64;

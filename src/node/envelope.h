@@ -39,7 +39,9 @@ inline constexpr std::uint32_t kMostSaltRise = 0xFF'FFFF;
 inline constexpr std::size_t kTagBytes = 16;
 
 /// The longest datagram, tag included. Only links inside the office carry any longer than the MTU allows.
-inline constexpr std::size_t kMaxDatagramBytes = 60'000;
+inline constexpr std::size_t kMaxDatagramBytes = 270'000;
+/// Messages share a datagram up to this length. A *long* one, beyond it, is for one entry that needs it.
+inline constexpr std::size_t kMaxBatchBytes = 60'000;
 /// IPv4 and UDP headers, which count against the MTU.
 inline constexpr std::size_t kIpUdpBytes = 28;
 /// What a datagram takes of a link beyond its own bytes: IPv4, UDP, Ethernet framing and the gap.

@@ -1,5 +1,7 @@
 #include "protocol/composer.h"
 
+#include <stdexcept>
+
 #include "protocol/timing.h"
 
 namespace ranpool::protocol {
@@ -8,6 +10,9 @@ namespace {
 constexpr std::size_t kContextBytes = wire_size<SlotContext>() + fronthaul::kEcpriOverheadBytes;
 // Enough for a message with one PRB of the widest samples.
 constexpr std::size_t kLeastSampleRoom = fronthaul::kSampleRunBytes + 80;
+// For a long datagram's headers, and for the short messages that must share the fate of its entry.
+constexpr std::size_t kAroundLongEntry = 512;
+static_assert(kMaxEntryBytes + 2 * kAroundLongEntry <= node::kMaxDatagramBytes);
 
 }  // namespace
 
@@ -15,6 +20,15 @@ void Composer::flush() {
   if (empty()) return;
   writer_.move_to(take(writer_.bytes()));
   slot_.reset();
+}
+
+void Composer::start_for(std::size_t bytes) {
+  flush();
+  if (!fits(bytes)) writer_.move_to(long_datagram(bytes + kAroundLongEntry));
+}
+
+MutableBytes Composer::long_datagram(std::size_t bytes) {
+  throw std::length_error("no datagram has room for " + std::to_string(bytes) + " bytes");
 }
 
 void Composer::enter(const SlotContext& slot, std::size_t bytes) {
@@ -35,7 +49,7 @@ void Composer::add_samples(const SlotContext& slot, fronthaul::UplaneWriter& str
 }
 
 std::size_t fronthaul_limit(const Settings& settings) {
-  return std::min(settings.mtu - node::kIpUdpBytes, node::kMaxDatagramBytes) - node::kTagBytes;
+  return std::min(settings.mtu - node::kIpUdpBytes, node::kMaxBatchBytes) - node::kTagBytes;
 }
 
 Nanos next_paced(const Settings& settings, int site, Nanos window, std::size_t done, std::size_t total) {
@@ -49,7 +63,7 @@ std::int64_t link_bytes(const Settings& settings, const fronthaul::Section& sect
   // A datagram loses its envelope, tag and context, the headers of a message cut in two, and a part of a PRB.
   constexpr std::size_t kLost =
       node::kIpUdpBytes + node::kEnvelopeBytes + node::kTagBytes + kContextBytes + kLeastSampleRoom;
-  const std::size_t mtu = std::min<std::size_t>(settings.mtu, node::kMaxDatagramBytes);
+  const std::size_t mtu = std::min<std::size_t>(settings.mtu, node::kMaxBatchBytes);
   const std::size_t bytes =
       section.bytes() + fronthaul::uplane_overhead_bytes(section) + fronthaul::control_bytes(section);
   return static_cast<std::int64_t>(bytes * (mtu + node::kLinkOverheadBytes - node::kIpUdpBytes) /

@@ -10,6 +10,10 @@
 
 namespace ranpool::protocol {
 
+/// The most bytes that may follow an entry between nodes of the office: the largest block with its check, or
+/// a carrier's blocks of one slot with their descriptors.
+inline constexpr std::size_t kMaxEntryBytes = 268'000;
+
 /// Packs messages for one receiver into as few datagrams as the link allows.
 class Composer {
  public:
@@ -24,7 +28,7 @@ class Composer {
 
   /// Flushes unless a message of this size still fits.
   void make_room(std::size_t bytes) {
-    if (!fits(bytes)) flush();
+    if (!fits(bytes)) start_for(bytes);
   }
   bool fits(std::size_t bytes) const { return writer_.room() >= bytes + fronthaul::kEcpriOverheadBytes; }
 
@@ -60,8 +64,11 @@ class Composer {
 
   /// Takes a datagram whose envelope is not written yet, and returns the memory for the next.
   virtual MutableBytes take(MutableBytes datagram) = 0;
+  /// The memory for a datagram of this length, which is more than `take` returns. Only the office has any.
+  virtual MutableBytes long_datagram(std::size_t bytes);
 
  private:
+  void start_for(std::size_t bytes);
   /// Makes sure that the next `bytes` come after this context in the same datagram.
   void enter(const SlotContext& slot, std::size_t bytes);
 

@@ -3,9 +3,13 @@
 namespace ranpool::protocol {
 namespace {
 
+bool is_fronthaul(const Context& context, NodeId to) {
+  return context.self.kind() == NodeKind::kSite || to.kind() == NodeKind::kSite;
+}
+
 std::size_t limit_for(const Context& context, NodeId to) {
-  const bool fronthaul = context.self.kind() == NodeKind::kSite || to.kind() == NodeKind::kSite;
-  return fronthaul ? fronthaul_limit(context.settings) : node::kMaxDatagramBytes - node::kTagBytes;
+  return is_fronthaul(context, to) ? fronthaul_limit(context.settings)
+                                   : node::kMaxBatchBytes - node::kTagBytes;
 }
 
 }  // namespace
@@ -33,6 +37,13 @@ MutableBytes Outbox::take(MutableBytes datagram) {
   node::write_envelope(envelope, datagram);
   context_.host.send(datagram);
   return {memory_.get(), limit_};
+}
+
+MutableBytes Outbox::long_datagram(std::size_t bytes) {
+  if (is_fronthaul(context_, to_) || bytes + node::kTagBytes > node::kMaxDatagramBytes)
+    return Composer::long_datagram(bytes);
+  if (!long_memory_) long_memory_ = Memory(new std::uint8_t[node::kMaxDatagramBytes]);
+  return {long_memory_.get(), bytes};
 }
 
 }  // namespace ranpool::protocol

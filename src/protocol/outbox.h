@@ -22,6 +22,7 @@ class Outbox final : public Composer {
 
   Outbox(Context& context, NodeId to, std::size_t limit, Memory memory);
   MutableBytes take(MutableBytes datagram) override;
+  MutableBytes long_datagram(std::size_t bytes) override;
 
   Context& context_;
   NodeId to_;
@@ -29,6 +30,7 @@ class Outbox final : public Composer {
   std::uint8_t shard_;
   std::size_t limit_;
   Memory memory_;
+  Memory long_memory_;  ///< from when it is first needed: most outboxes never do
 };
 
 }  // namespace ranpool::protocol

@@ -31,7 +31,7 @@ struct DecodedPart {
   /// Of all parts but the last. One fits the smallest MTU.
   static constexpr std::size_t kBytes = 1024;
   CopyId block;
-  std::uint8_t index = 0;
+  std::uint16_t index = 0;
   std::uint16_t length = 0;
   constexpr auto fields() { return std::tie(block, index, length); }
 };

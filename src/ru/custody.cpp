@@ -151,10 +151,11 @@ bool Custody::on_decoded(const DecodedPart& part, Bytes bytes) {
   if (arriving_.id != part.block || arriving_.bytes.size() != size || arriving_.missing == 0) {
     arriving_.id = part.block;
     arriving_.bytes.resize(size);
-    arriving_.missing = (std::uint64_t{2} << (size - 1) / DecodedPart::kBytes) - 1;
+    arriving_.missing = (size - 1) / DecodedPart::kBytes + 1;
+    arriving_.has_part.assign(arriving_.missing, 0);
   }
   copy_bytes(bytes, &arriving_.bytes[at]);
-  arriving_.missing &= ~(std::uint64_t{1} << part.index);
+  if (std::exchange(arriving_.has_part[part.index], 1) == 0) --arriving_.missing;
   if (arriving_.missing != 0) return true;
   if (!block_check_passes(part.block.user, part.block.seq, arriving_.bytes)) return false;
   kept_.keep_decoded(part.block, arriving_.bytes);

@@ -62,7 +62,8 @@ class Custody {
   struct Arriving {
     protocol::CopyId id;
     std::vector<std::uint8_t> bytes;
-    std::uint64_t missing = 0;  ///< a bit for each part. The widest block has under 40
+    std::vector<std::uint8_t> has_part;
+    std::size_t missing = 0;
   };
 
   auto users() const {

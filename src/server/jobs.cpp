@@ -1,7 +1,5 @@
 #include "server/jobs.h"
 
-#include <bit>
-
 #include "base/prefetch.h"
 #include "history/digest.h"
 #include "phy/progress.h"
@@ -48,15 +46,13 @@ Nanos DecodeJob::finish(phy::Phy& phy) {
 void DecodeJob::skip_passed() {
   const phy::Progress earlier(decoding);
   if (earlier.all_passed()) return;
-  code_blocks = 0;
-  for (int index = 0; index < shape->code_blocks; ++index) {
-    if (!earlier.passed(index)) code_blocks |= std::uint64_t{1} << index;
-  }
-  task_count = std::min(task_count, std::popcount(code_blocks));
+  skipped.emplace();
+  for (int index = 0; index < shape->code_blocks; ++index) skipped->set(index, earlier.passed(index));
+  task_count = std::min(task_count, shape->code_blocks - static_cast<int>(skipped->count()));
 }
 
 bool DecodeJob::has_passed_all_tasks() const {
-  if (!completed || (decoding.resume && code_blocks == kAllCodeBlocks)) return false;
+  if (!completed || (decoding.resume && !skipped)) return false;
   if (crc_passed) return true;
   const phy::Progress now(decoding);
   for (int task = 0; task < task_count; ++task) {
@@ -66,9 +62,10 @@ bool DecodeJob::has_passed_all_tasks() const {
 }
 
 int DecodeJob::code_block_of(int task) const {
-  std::uint64_t later = code_blocks;
-  for (; task > 0; --task) later &= later - 1;
-  return std::countr_zero(later);
+  if (!skipped) return task;
+  int index = 0;
+  while (skipped->test(index) || task-- > 0) ++index;
+  return index;
 }
 
 Nanos DecodeJob::prepare_in(phy::Phy& phy, std::uint8_t* symbols, std::uint8_t* memory) {

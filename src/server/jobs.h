@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 
 #include "fronthaul/sample_runs.h"
 #include "server/uplink/soft_store.h"
@@ -27,13 +28,14 @@ struct DecodeJob final : ServerJob {
 
   /// A job of one task runs on one core, and if it needs no more than this it stays in that core's cache.
   static constexpr std::size_t kOwnBytes = 16384;
-  static constexpr std::uint64_t kAllCodeBlocks = ~std::uint64_t{0};
+  /// Of the largest block, under the base graph with the shorter ones.
+  static constexpr std::size_t kMostCodeBlocks = 576;
 
   protocol::AttemptId attempt;
   protocol::CopyId id;
   const phy::BlockShape* shape = nullptr;
-  /// The code blocks that its tasks decode, in order, as bits.
-  std::uint64_t code_blocks = kAllCodeBlocks;
+  /// Its tasks decode the other code blocks, in order.
+  std::optional<std::bitset<kMostCodeBlocks>> skipped;
   bool trusts_crc = false;  ///< PlantedBug::kSkipBlockCheck
   bool is_unkept = false;   ///< as in Progress
   phy::Decoding decoding;

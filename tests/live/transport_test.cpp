@@ -33,7 +33,7 @@ TEST_P(SenderTest, DatagramsOfAnySizeArriveWholeAndInOrder) {
   std::vector<Buffer> sent;
   sent.reserve(140);
   for (std::uint32_t i = 0; i < 140; ++i) {
-    const std::size_t size = i < 130 ? 60 + i : i < 138 ? 9000 : node::kMaxDatagramBytes;
+    const std::size_t size = i < 130 ? 60 + i : i < 138 ? 9000 : node::kMaxBatchBytes;
     sender.add(routes.direct(kServer1), sent.emplace_back(test::numbered({kServer0, kServer1, {}}, i, size)));
     listener.listen();
   }

@@ -55,8 +55,9 @@ TEST_P(UdpPortTest, DatagramsOfAnySizeReachTheirShardWholeAndInOrderAndCanBeKept
   std::array<std::vector<Slice>, kShards> got;
   Arena copies(64 << 20, 0);
   const std::size_t packet = GetParam().mtu - node::kIpUdpBytes;
-  for (const std::size_t size : {std::size_t{60}, packet - 1, packet, packet + 1, 2 * packet - 52,
-                                 2 * packet - 51, std::size_t{300}, node::kMaxDatagramBytes}) {
+  for (const std::size_t size :
+       {std::size_t{60}, packet - 1, packet, packet + 1, 2 * packet - 60, 2 * packet - 59, std::size_t{300},
+        node::kMaxBatchBytes, node::kMaxBatchBytes + 1, node::kMaxDatagramBytes}) {
     for (std::uint8_t i = 0; i < 2 * kShards; ++i) {
       const test::Buffer& bytes = sent[i % kShards].emplace_back(datagram_for(i % kShards, size, random));
       sender->send(node::read_envelope(bytes).value(), bytes);
@@ -88,12 +89,14 @@ TEST(ShardSockets, AnAddressThatIsTakenIsStillAnError) {
   EXPECT_THROW(Socket::for_shards(first[0].address(), 2), std::system_error);
 }
 
-std::vector<test::Buffer> pieces_of(Bytes datagram) {
+std::vector<test::Buffer> pieces_of(Bytes datagram, std::size_t packet_bytes = 1472) {
   std::vector<test::Buffer> pieces;
-  for_each_piece(datagram, 1472, [&](const PieceHeader& header, Bytes part) {
+  const auto add = [&](const PieceHeader& header, Bytes part) {
     test::Buffer& piece = pieces.emplace_back(header.begin(), header.end());
     piece.insert(piece.end(), part.begin(), part.end());
-  });
+  };
+  for_each_piece(datagram, packet_bytes, add);
+  ParityMaker().for_each_piece(datagram, packet_bytes, add);
   return pieces;
 }
 
@@ -119,13 +122,60 @@ TEST(Joiner, JoinsShuffledAndRepeatedPiecesButNoDatagramThatLacksOne) {
   EXPECT_TRUE(std::ranges::is_permutation(joined, whole));
 }
 
+/// How often the datagram comes out of those of its pieces that `is_lost(index)` spares.
+template <typename IsLost>
+int times_joined(Joiner& joiner, const test::Buffer& datagram, std::size_t packet_bytes, IsLost is_lost) {
+  int times = 0;
+  std::size_t index = 0;
+  for (const test::Buffer& piece : pieces_of(datagram, packet_bytes)) {
+    EXPECT_LE(piece.size(), packet_bytes);
+    const Buffer whole = is_lost(index++) ? Buffer() : joiner.add(piece);
+    if (!whole) continue;
+    EXPECT_TRUE(std::ranges::equal(whole.bytes(), datagram));
+    ++times;
+  }
+  return times;
+}
+
+TEST(Joiner, ALongDatagramOutlivesAnyRunOfLossesAsLongAsItHasStripes) {
+  Random random(4);
+  Arena arena(64 << 20, 0);
+  Joiner joiner(arena);
+  for (const std::size_t packet : {1252, 8972}) {
+    for (const std::size_t size : {node::kMaxBatchBytes + 1, node::kMaxDatagramBytes}) {
+      const std::size_t pieces = count_pieces(size, packet - kPieceHeaderBytes);
+      const std::size_t stripes = count_stripes(size, packet - kPieceHeaderBytes);
+      const test::Buffer datagram = datagram_for(0, size, random);
+      for (std::size_t first = 0; first + stripes <= pieces; ++first) {
+        const auto is_lost = [&](std::size_t index) { return index >= first && index < first + stripes; };
+        ASSERT_EQ(times_joined(joiner, datagram, packet, is_lost), 1) << size << " from " << first;
+      }
+    }
+  }
+}
+
+// Without parity, a third would arrive.
+TEST(Joiner, NineInTenDatagramsOf150KilobytesCrossANetworkThatLosesOnePacketInAHundred) {
+  Random random(5);
+  Arena arena(64 << 20, 0);
+  Joiner joiner(arena);
+  test::Buffer datagram = datagram_for(0, 150'000, random);
+  int joined = 0;
+  for (int i = 0; i < 1000; ++i) {
+    WireWriter(&datagram[node::kNonceOffset]).put(random());
+    joined += times_joined(joiner, datagram, 1472, [&](std::size_t) { return random.uniform() < 0.01; });
+  }
+  EXPECT_NEAR(joined, 925, 25);
+}
+
 TEST(Joiner, AFloodOfBrokenPiecesTakesBoundedMemory) {
   Random random(3);
-  Arena arena(32 << 20, 0);
+  Arena arena(64 << 20, 0);
   Joiner joiner(arena);
   for (int i = 0; i < 20'000; ++i) {
     test::Buffer piece = pieces_of(datagram_for(0, 2000, random))[0];
-    WireWriter(&piece[node::kEnvelopeBytes]).put(static_cast<std::uint32_t>(random()));
+    const auto size = static_cast<std::uint32_t>(random() % (2 * node::kMaxDatagramBytes));
+    WireWriter(&piece[node::kEnvelopeBytes]).put(size, static_cast<std::uint32_t>(random() % (size + 100)));
     joiner.add(piece);
   }
   Buffer whole;

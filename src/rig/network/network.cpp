@@ -1,6 +1,9 @@
 #include "rig/network/network.h"
 
 #include <algorithm>
+#include <cmath>
+
+#include "live/pieces.h"
 
 namespace ranpool::rig {
 namespace {
@@ -21,6 +24,31 @@ bool separates(const Event& event, NodeId inside, NodeId outside) {
   return has(event.nodes, inside) &&
          (event.from.empty() ? !has(event.nodes, outside) : has(event.from, outside));
 }
+
+/// The simulator routes a long datagram whole, where the switch would route its pieces and their parity.
+class LongDatagram {
+ public:
+  LongDatagram(std::size_t bytes, int mtu) : bytes_(bytes), packet_(mtu - node::kIpUdpBytes) {}
+
+  explicit operator bool() const { return bytes_ > std::max(node::kMaxBatchBytes, packet_); }
+  std::size_t link_bytes() const {
+    return bytes_ + stripes() * step() +
+           (pieces() + stripes()) * (live::kPieceHeaderBytes + node::kLinkOverheadBytes);
+  }
+  /// The chance that some stripe loses two packets.
+  double loss(double of_packet) const {
+    const auto others = static_cast<double>(pieces()) / static_cast<double>(stripes());
+    return 1 - std::pow(std::pow(1 - of_packet, others) * (1 + others * of_packet), stripes());
+  }
+
+ private:
+  std::size_t step() const { return packet_ - live::kPieceHeaderBytes; }
+  std::size_t pieces() const { return live::count_pieces(bytes_, step()); }
+  std::size_t stripes() const { return live::count_stripes(bytes_, step()); }
+
+  std::size_t bytes_;
+  std::size_t packet_;
+};
 
 }  // namespace
 
@@ -73,11 +101,12 @@ std::span<const Delivery> Router::route(const node::Envelope& envelope, std::siz
     ++stats_.unroutable;
     return {};
   }
-  bytes += node::kLinkOverheadBytes;
+  const LongDatagram cut(bytes, scenario_->settings.mtu);
+  const std::size_t on_link = cut ? cut.link_bytes() : bytes + node::kLinkOverheadBytes;
 
   // Where nothing copies it on the way, a site sends it to each of its servers.
   const bool is_sent_to_each = envelope.from.kind() == NodeKind::kSite && envelope.is_for_two_servers();
-  const std::size_t sent = is_sent_to_each ? bytes * scenario_->settings.uplink_copies : bytes;
+  const std::size_t sent = is_sent_to_each ? on_link * scenario_->settings.uplink_copies : on_link;
 
   std::optional<Nanos> through = cross_port(source->from_node, envelope.from, sent, now);
   if (!through) return {};
@@ -93,8 +122,8 @@ std::span<const Delivery> Router::route(const node::Envelope& envelope, std::siz
     const Nanos delay =
         far_end.kind() == NodeKind::kSite ? scenario_->settings.fibre_of(far_end.index()) : kOfficeDelay;
     const auto last =
-        cross_port(port_of(to)->to_node, to, bytes, to.kind() == NodeKind::kSite ? shared : now);
-    if (last) deliver(envelope.from, to, now, std::max({*through, shared, *last}) + delay);
+        cross_port(port_of(to)->to_node, to, on_link, to.kind() == NodeKind::kSite ? shared : now);
+    if (last) deliver(envelope.from, to, bytes, now, std::max({*through, shared, *last}) + delay);
   }
   return deliveries_;
 }
@@ -137,7 +166,7 @@ std::optional<Nanos> Router::cross_shared(bool uplink, std::size_t bytes, Nanos 
   return passage->leaves;
 }
 
-void Router::deliver(NodeId from, NodeId to, Nanos now, Nanos at) {
+void Router::deliver(NodeId from, NodeId to, std::size_t bytes, Nanos now, Nanos at) {
   if (is_cut(from, to, now)) {
     ++stats_.lost;
     return;
@@ -146,7 +175,7 @@ void Router::deliver(NodeId from, NodeId to, Nanos now, Nanos at) {
   const std::size_t first = deliveries_.size();
   deliveries_.push_back({to, at});
   for (const Event* event : impairments_)
-    if (event->active_at(now) && hits(*event, fronthaul)) impair(*event, first);
+    if (event->active_at(now) && hits(*event, fronthaul)) impair(*event, bytes, first);
   if (!fronthaul) return;
   for (const Event* event : replays_) {
     const Nanos again = at + event->age;
@@ -160,7 +189,8 @@ bool Router::is_cut(NodeId from, NodeId to, Nanos time) const {
 }
 
 // Works on the copies for one receiver, which are those from `first` on.
-void Router::impair(const Event& event, std::size_t first) {
+void Router::impair(const Event& event, std::size_t bytes, std::size_t first) {
+  const LongDatagram cut(bytes, scenario_->settings.mtu);
   const auto happens = [this](double chance) { return chance > 0 && random_.uniform() < chance; };
   const auto harms = [&](double chance) { return happens(chance) && (harmed_ = true); };
   const std::size_t copies = deliveries_.size() - first;
@@ -168,7 +198,7 @@ void Router::impair(const Event& event, std::size_t first) {
     deliveries_.push_back(deliveries_.back());
   for (std::size_t i = deliveries_.size(); i-- > first;) {
     Delivery& copy = deliveries_[i];
-    if (harms(event.loss)) {
+    if (harms(cut ? cut.loss(event.loss) : event.loss)) {
       ++stats_.lost;
       copy = deliveries_.back();
       deliveries_.pop_back();

@@ -91,9 +91,9 @@ class Router {
   Link::Rate rate_of(double gbps, bool fronthaul, Nanos now) const;
   std::optional<Nanos> cross_port(Link& link, NodeId node, std::size_t bytes, Nanos now);
   std::optional<Nanos> cross_shared(bool uplink, std::size_t bytes, Nanos now);
-  void deliver(NodeId from, NodeId to, Nanos now, Nanos at);
+  void deliver(NodeId from, NodeId to, std::size_t bytes, Nanos now, Nanos at);
   bool is_cut(NodeId from, NodeId to, Nanos time) const;
-  void impair(const Event& event, std::size_t first);
+  void impair(const Event& event, std::size_t bytes, std::size_t first);
 
   const Scenario* scenario_;
   Links* links_;

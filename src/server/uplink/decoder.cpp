@@ -188,7 +188,7 @@ void Decoder::hand_to_site(UplinkSlot& slot, Attempt& attempt, Bytes block) {
   protocol::Outbox& site = parts_.sites.to(*slot.site);
   site.add(protocol::Verdict{slot.id_of(attempt), id, false, {}, true});
   for (std::size_t at = 0; at < block.size(); at += DecodedPart::kBytes) {
-    site.add_with(DecodedPart{id, static_cast<std::uint8_t>(at / DecodedPart::kBytes)},
+    site.add_with(DecodedPart{id, static_cast<std::uint16_t>(at / DecodedPart::kBytes)},
                   block.subspan(at, std::min(DecodedPart::kBytes, block.size() - at)));
   }
   parts_.peers.to(slot.partner).add(Done{slot.id_of(attempt), Done::Step::kFailed});
