@@ -62,7 +62,7 @@ void BM_Uplink(benchmark::State& state) {
         ru::Outcome outcome;
         outcome.end = history::End::kRefused;
         if (static_cast<int>(random() % 100) >= state.range(0)) {
-          benchmark::DoNotOptimize(site.cell->transmission(block.allocation));
+          benchmark::DoNotOptimize(site.cell->transmission(block.pusch));
           outcome.end = random() % 10 == 0 ? history::End::kFailed : history::End::kAcked;
         }
         site.cell->on_outcome(block, outcome);

@@ -32,6 +32,7 @@ struct Recorded {
   std::vector<std::vector<std::uint8_t>> samples;
   double snr_db = 0;
   bool passed = false;
+  phy::Pusch pusch;
   phy::Allocation allocation;
 };
 
@@ -54,7 +55,8 @@ const std::vector<Recorded>& recorded(const Mix& mix) {
       block.passed = link.delivers();
       link.decoding().resume = true;
     }
-    block.allocation = block.receptions[0].allocation;
+    block.pusch = block.receptions[0].pusch;
+    block.allocation = link.allocation();
   }
   return blocks;
 }
@@ -68,7 +70,7 @@ void time_mix(benchmark::State& state, const Mix& mix, Work work) {
   for ([[maybe_unused]] auto pass : state) {
     for (const Recorded& block : blocks) {
       const int times = work(block);
-      prbs += times * block.allocation.prbs;
+      prbs += times * block.pusch.pdu.rb_size;
       handled += times;
     }
   }
@@ -88,7 +90,7 @@ void uplink(benchmark::State& state, const Mix& mix) {
   phy::Phy& phy = link.phy();
   time_mix(state, mix, [&](const Recorded& block) {
     phy::Decoding decoding = link.decoding();
-    const int code_blocks = phy::shape(block.allocation.prbs, block.allocation.mcs).code_blocks;
+    const int code_blocks = block.pusch.code_blocks();
     bool passed = false;
     for (const phy::Reception& reception : block.receptions) {
       decoding.receptions[decoding.reception_count++] = reception;
@@ -116,20 +118,19 @@ void demodulate(benchmark::State& state, const Mix& mix) {
 
 /// The radio unit's own part. Its input is in the cache, as after a transform.
 void radio_unit(benchmark::State& state, const Mix& mix) {
-  std::vector<std::uint8_t> out(phy::sample_bytes(mix.air.phy, phy::kMaxPrbs, 16));
+  std::vector<std::uint8_t> out(phy::sample_bytes(mix.air.phy.streams(), phy::kMaxPrbs, 16));
   using Clock = std::chrono::steady_clock;
   Clock::duration taken{};
   double prbs = 0;
   double bytes = 0;
   time_mix(state, mix, [&](const Recorded& block) {
     const auto samples =
-        rig::Uplink::of_this_thread().arrive(mix.air, block.allocation, {block.block, block.snr_db});
+        rig::Uplink::of_this_thread().arrive(mix.air, block.pusch, {block.block, block.snr_db});
     const auto start = Clock::now();
-    phy::compress_uplink(mix.air.phy, phy::placement(block.allocation), samples, block.receptions[0].width,
-                         out);
+    phy::compress_uplink(block.pusch, samples, block.receptions[0].width, out);
     taken += Clock::now() - start;
-    prbs += block.allocation.prbs;
-    bytes += phy::sample_bytes(mix.air.phy, block.allocation.prbs, block.receptions[0].width);
+    prbs += block.pusch.pdu.rb_size;
+    bytes += phy::sample_bytes(block.pusch, block.receptions[0].width);
     return 1;
   });
   state.counters = {{"per_prb", std::chrono::duration<double>(taken).count() / prbs},
@@ -149,15 +150,15 @@ void downlink(benchmark::State& state, const Mix& mix) {
 /// The rig's device and channel, and the radio unit's compression.
 void air(benchmark::State& state, const Mix& mix) {
   struct : rig::Devices {
-    rig::Transmission transmission(const phy::Allocation& /*allocation*/) override { return next; }
+    rig::Transmission transmission(const phy::Pusch& /*pusch*/) override { return next; }
     void on_aired(CarrierId /*carrier*/, Slot /*slot*/, std::uint64_t /*digest*/) override {}
     rig::Transmission next;
   } devices;
   const auto radio = rig::make_radio(mix.air, devices);
-  std::vector<std::uint8_t> out(phy::sample_bytes(mix.air.phy, phy::kMaxPrbs, 16));
+  std::vector<std::uint8_t> out(phy::sample_bytes(mix.air.phy.streams(), phy::kMaxPrbs, 16));
   time_mix(state, mix, [&](const Recorded& block) {
     devices.next = {block.block, block.snr_db};
-    const ru::UplinkSection section{block.allocation, block.receptions[0].width,
+    const ru::UplinkSection section{block.pusch, block.receptions[0].width,
                                     std::span(out).first(block.samples[0].size() - phy::kReadPadding)};
     radio->receive({&section, 1});
     return 1;

@@ -57,8 +57,10 @@ ExitStatus receive(const Arguments& arguments) {
   }
   const std::vector<nr::Iq> samples = read_samples(arguments);
   capture.samples = samples;
-  const int width =
-      arguments.width != 0 ? arguments.width : phy::adaptive_width(arguments.config, capture.mcs);
+  const int width = arguments.width != 0
+                        ? arguments.width
+                        : phy::adaptive_width(phy::make_pusch(arguments.config.carrier(), 0, 0,
+                                                              {0, capture.prbs, capture.mcs}));
   const auto block = phy::receive_capture(arguments.config, capture, width);
   if (!block) {
     fmt::print(stderr, "ranpool: the block does not decode\n");

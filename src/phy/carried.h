@@ -11,7 +11,7 @@ namespace ranpool::phy {
 inline constexpr int kMinCarryingWidth = 3;
 
 /// Fills all of `samples`. An empty block, or one that does not fit, leaves silence.
-void write_carried(const Allocation& allocation, Bytes block, double snr_db, bool flat, MutableBytes samples);
+void write_carried(const Pusch& pusch, Bytes block, double snr_db, bool flat, MutableBytes samples);
 
 struct Carried {
   Bytes block;

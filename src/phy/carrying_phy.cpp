@@ -44,14 +44,14 @@ Prospect assess(const Decoding& decoding) {
       block_hash = carried->block_hash;
       prospect.flat = carried->flat;
       prospect.snr_db = static_cast<float>(carried->snr_db);
-      prospect.seed = mix(mix(block_hash, reception.allocation.slot), reception.allocation.user);
+      prospect.seed = mix(mix(block_hash, reception.pusch.slot), reception.pusch.user);
     }
     if (carried->block_hash == block_hash) snr += std::pow(10.0, carried->snr_db / 10);
   }
   if (prospect.block == nullptr) return prospect;
-  const Allocation& allocation = decoding.receptions[0].allocation;
-  const double all_pass = 1 - block_error_rate(allocation.mcs, allocation.prbs, 10 * std::log10(snr));
-  prospect.chance = std::pow(all_pass, 1.0 / format(allocation).code_blocks);
+  const Pusch& pusch = decoding.receptions[0].pusch;
+  const double all_pass = 1 - block_error_rate(pusch.mcs, pusch.pdu.rb_size, 10 * std::log10(snr));
+  prospect.chance = std::pow(all_pass, 1.0 / pusch.code_blocks());
   return prospect;
 }
 
@@ -101,7 +101,7 @@ class CarryingPhy final : public Phy {
     }
     progress.record(code_block, passed);
     if (config_.kind == Config::Kind::kLdpc) {
-      return code_block_cost(decoding.receptions[0].allocation, decoding.reception_count,
+      return code_block_cost(decoding.receptions[0].pusch, decoding.reception_count,
                              prospect.flat && config_.streams() == 1 ? 0 : config_.streams(), passed);
     }
     const double nanos = tunable_nanos(config_, progress.format()) * log_normal(random, config_.spread);

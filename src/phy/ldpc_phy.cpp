@@ -9,7 +9,6 @@
 #include "base/prefetch.h"
 #include "nr/coding/decoder.h"
 #include "phy/compressed_grid.h"
-#include "phy/placement.h"
 #include "phy/progress.h"
 #include "phy/transmitter.h"
 
@@ -25,9 +24,8 @@ float decibels(float ratio) {
 
 class LdpcPhy final : public Phy {
  public:
-  LdpcPhy(const Config& config, std::unique_ptr<nr::CodeBlockDecoder> decoder, PlacementRule place)
+  LdpcPhy(const Config& config, std::unique_ptr<nr::CodeBlockDecoder> decoder)
       : config_(config),
-        place_(place),
         decoder_(decoder ? std::move(decoder) : std::make_unique<nr::BuiltInDecoder>()),
         receiver_({.antennas = kMaxStreams,
                    .layers = 1,
@@ -39,7 +37,7 @@ class LdpcPhy final : public Phy {
     progress.start(decoding.resume);
     for (int at = 0; at < decoding.reception_count; ++at) {
       const Reception& reception = decoding.receptions[at];
-      receiver_.estimate(place_(reception.allocation), grid_of(reception), equaliser_memory(decoding, at));
+      receiver_.estimate(reception.pusch.pdu, grid_of(reception), equaliser_memory(decoding, at));
     }
     const float snr = equaliser_of(decoding, decoding.reception_count - 1).snr;
     decoding.snr_db = snr > 0 ? decibels(snr) : NAN;
@@ -61,9 +59,8 @@ class LdpcPhy final : public Phy {
         std::span(receptions).first(decoding.reception_count), code_block, *decoder_,
         {.max_iterations = decoding.is_patient ? kMaxIterations : config_.max_iterations}, progress.block());
     progress.record(code_block, result.passed);
-    const int tracked = equaliser_of(decoding, 0).is_flat ? 0 : config_.streams();
-    return code_block_cost(decoding.receptions[0].allocation, decoding.reception_count, tracked,
-                           result.passed);
+    const int tracked = equaliser_of(decoding, 0).is_flat ? 0 : decoding.receptions[0].pusch.streams;
+    return code_block_cost(decoding.receptions[0].pusch, decoding.reception_count, tracked, result.passed);
   }
 
   bool finish(Decoding& decoding) override {
@@ -84,27 +81,22 @@ class LdpcPhy final : public Phy {
   }
 
  private:
-  int streams_of(const Reception& reception) const {
-    return reception.streams != 0 ? reception.streams : config_.streams();
+  static CompressedGrid grid_of(const Reception& reception) {
+    return {reception.data, reception.width, reception.pusch.pdu.rb_size, reception.pusch.streams};
   }
 
-  CompressedGrid grid_of(const Reception& reception) const {
-    return {reception.data, reception.width, reception.allocation.prbs, streams_of(reception)};
-  }
-
-  void* equaliser_memory(const Decoding& decoding, int reception) const {
+  static void* equaliser_memory(const Decoding& decoding, int reception) {
     std::uint8_t* memory = decoding.scratch;
     for (const Reception& earlier : std::span(decoding.receptions).first(reception))
-      memory += ldpc_scratch_bytes(earlier.allocation.prbs, streams_of(earlier));
+      memory += ldpc_scratch_bytes(earlier.pusch.pdu.rb_size, earlier.pusch.streams);
     return memory;
   }
 
-  const nr::Equaliser& equaliser_of(const Decoding& decoding, int reception) const {
+  static const nr::Equaliser& equaliser_of(const Decoding& decoding, int reception) {
     return *std::launder(static_cast<const nr::Equaliser*>(equaliser_memory(decoding, reception)));
   }
 
   Config config_;
-  PlacementRule place_;
   std::unique_ptr<nr::CodeBlockDecoder> decoder_;
   nr::PuschReceiver receiver_;
   Transmitter transmitter_;
@@ -112,9 +104,8 @@ class LdpcPhy final : public Phy {
 
 }  // namespace
 
-std::unique_ptr<Phy> make_ldpc_phy(const Config& config, std::unique_ptr<nr::CodeBlockDecoder> decoder,
-                                   PlacementRule place) {
-  return std::make_unique<LdpcPhy>(config, std::move(decoder), place);
+std::unique_ptr<Phy> make_ldpc_phy(const Config& config, std::unique_ptr<nr::CodeBlockDecoder> decoder) {
+  return std::make_unique<LdpcPhy>(config, std::move(decoder));
 }
 
 std::size_t ldpc_scratch_bytes(int prbs, int streams) {

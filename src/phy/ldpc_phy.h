@@ -4,13 +4,11 @@
 
 #include "nr/coding/code_block_decoder.h"
 #include "phy/phy.h"
-#include "phy/placement.h"
 
 namespace ranpool::phy {
 
 /// The real receiver and transmitter, with `decoder` in place of our own if there is one.
-std::unique_ptr<Phy> make_ldpc_phy(const Config& config, std::unique_ptr<nr::CodeBlockDecoder> decoder = {},
-                                   PlacementRule place = placement);
+std::unique_ptr<Phy> make_ldpc_phy(const Config& config, std::unique_ptr<nr::CodeBlockDecoder> decoder = {});
 
 /// What it needs of Decoding::scratch for each reception.
 std::size_t ldpc_scratch_bytes(int prbs, int streams);

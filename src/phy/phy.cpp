@@ -6,15 +6,15 @@
 
 namespace ranpool::phy {
 
-std::size_t progress_bytes(int prbs, int mcs) { return Progress::bytes(format(prbs, mcs)); }
+std::size_t progress_bytes(const Pusch& pusch) { return Progress::bytes(format(pusch)); }
 
-std::size_t scratch_bytes(const Config& config, int prbs, int reception_count) {
+std::size_t scratch_bytes(const Config& config, const Pusch& pusch) {
   if (config.samples_carry_payload()) return kCarryingScratchBytes;
-  return reception_count * ldpc_scratch_bytes(prbs, config.streams());
+  return ldpc_scratch_bytes(pusch.pdu.rb_size, pusch.streams);
 }
 
 std::unique_ptr<Phy> make_phy(const Config& config) {
-  shape(1, 0);  // builds the tables now, and not on the slot path
+  cost(config, make_pusch({}, 0, 0, {.rb_size = 1}));  // builds the tables now, and not on the slot path
   return config.samples_carry_payload() ? make_carrying_phy(config) : make_ldpc_phy(config);
 }
 

@@ -9,21 +9,16 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "compression/bfp.h"
+#include "phy/pusch.h"
 
 /// The pool's view of the physical layer: compressed samples to a block, and a block to compressed symbols.
 namespace ranpool::phy {
 
-inline constexpr int kMaxPrbs = 273;
-inline constexpr int kMaxMcs = 27;
-inline constexpr int kMaxStreams = 4;
 inline constexpr int kMaxIterations = 100;
-/// A block starts afresh after this many transmissions.
-inline constexpr int kMaxTransmissions = 4;
-inline constexpr std::array<int, kMaxTransmissions> kRedundancyVersions = {0, 2, 3, 1};
 
 constexpr bool is_pilot_symbol(int symbol) { return symbol == 2 || symbol == 11; }
 
-/// Where and how one transport block is sent. The RNTI and the scrambling identities follow from the user
+/// Where and how one downlink block is sent. The RNTI and the scrambling identities follow from the user
 /// and the carrier.
 struct Allocation {
   Slot slot = 0;
@@ -32,8 +27,6 @@ struct Allocation {
   std::uint16_t first_prb = 0;
   std::uint16_t prbs = 0;
   std::uint8_t mcs = 0;
-  /// Index into kRedundancyVersions. Always 0 on the downlink.
-  std::uint8_t transmission = 0;
 };
 
 /// What follows from the PRB count and the MCS.
@@ -63,18 +56,16 @@ inline constexpr std::size_t kReadPadding = 64;
 
 /// One transmission of a block as the pool holds it.
 struct Reception {
-  Allocation allocation;
-  /// 2 to 16: `data` is each stream's 14 symbols in turn, each `prbs * bfp_prb_bytes(width)` long, as on the
-  /// wire.
+  Pusch pusch;
+  /// 2 to 16: `data` is each stream's allocated symbols in turn, each `rb_size * bfp_prb_bytes(width)` long,
+  /// as on the wire.
   std::uint8_t width = 0;
   const std::uint8_t* data = nullptr;
-  /// In `data`, or 0 for as many as the Config has. A third copy may be from before that was changed.
-  std::uint8_t streams = 0;
 };
 
 /// One decoding of one block, shared by the workers that take its code blocks.
 struct Decoding {
-  /// Oldest first. All have the same user, PRB count and MCS.
+  /// Oldest first. All have the same user, block size, base graph and LBRM.
   std::array<Reception, kMaxTransmissions> receptions{};
   int reception_count = 0;
   /// `progress_bytes` long, 64-byte aligned. Holds the code blocks that have passed, so that the next
@@ -91,7 +82,7 @@ struct Decoding {
   float snr_db = std::numeric_limits<float>::quiet_NaN();
 };
 
-std::size_t progress_bytes(int prbs, int mcs);
+std::size_t progress_bytes(const Pusch& pusch);
 
 struct Config {
   enum class Kind : std::uint8_t { kLdpc, kTunable };
@@ -113,18 +104,21 @@ struct Config {
   bool samples_carry_payload() const { return modelled || kind == Kind::kTunable; }
   /// How many cross the fronthaul.
   int streams() const { return combine_at_radio ? 1 : antennas; }
+  /// One of 30 kHz with these antennas.
+  UplinkCarrier carrier(CarrierId id = 0) const { return {id, 1, antennas, streams()}; }
 };
 
 /// The size of Reception::data.
-constexpr std::size_t sample_bytes(int streams, int prbs, int width) {
-  return bfp_prb_bytes(width) * prbs * kSymbolsPerSlot * streams;
+constexpr std::size_t sample_bytes(int streams, int prbs, int width, int symbols = kSymbolsPerSlot) {
+  return bfp_prb_bytes(width) * prbs * symbols * streams;
 }
-inline std::size_t sample_bytes(const Config& config, int prbs, int width) {
-  return sample_bytes(config.streams(), prbs, width);
+constexpr std::size_t sample_bytes(const Pusch& pusch, int width) {
+  return sample_bytes(pusch.streams, pusch.pdu.rb_size, width, pusch.pdu.nr_of_symbols);
 }
-std::size_t scratch_bytes(const Config& config, int prbs, int reception_count);
+/// For one reception. A Decoding needs the sum over its own.
+std::size_t scratch_bytes(const Config& config, const Pusch& pusch);
 /// The narrowest block-floating-point width that keeps the receiver on its link curve.
-int adaptive_width(const Config& config, int mcs);
+int adaptive_width(const Pusch& pusch);
 
 /// One worker's physical layer, with its private scratch memory. No call allocates, and any sample bytes are
 /// safe input. Calls that return Nanos return the CPU time that the cost table gives for the work just done,
@@ -148,7 +142,7 @@ std::unique_ptr<Phy> make_phy(const Config& config);
 
 /// The mean CPU time of a first transmission's decoding, and of an encoding, by the cost table. Admission
 /// scales these by what it measures.
-Nanos expected_decode_cost(const Config& config, int prbs, int mcs);
+Nanos cost(const Config& config, const Pusch& pusch);
 Nanos expected_encode_cost(const Config& config, int prbs, int mcs);
 
 }  // namespace ranpool::phy

@@ -12,7 +12,7 @@ namespace ranpool::phy {
 class Progress {
  public:
   explicit Progress(const Decoding& decoding)
-      : format_(phy::format(decoding.receptions[0].allocation)),
+      : format_(phy::format(decoding.receptions[0].pusch)),
         block_(decoding.progress, format_.decoded_bytes()),
         passed_(decoding.progress + block_.size(), format_.code_blocks),
         failed_(decoding.progress[block_.size() + passed_.size()]) {}

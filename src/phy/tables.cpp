@@ -76,22 +76,23 @@ const BlockShape& shape(int prbs, int mcs) { return entry(prbs, mcs).shape; }
 const nr::TransportFormat& format(int prbs, int mcs) { return entry(prbs, mcs).format; }
 const Measurement& measurement(int prbs, int mcs) { return entry(prbs, mcs).measurement; }
 
-int adaptive_width(const Config& config, int mcs) {
+int adaptive_width(const Pusch& pusch) {
   // Each width serves up to the MCS at whose SNR its quantisation noise costs about 0.15 dB.
   constexpr std::array<int, 4> kLastMcs = {4, 10, 17, 23};
-  const auto more = static_cast<int>(std::ranges::count_if(kLastMcs, [mcs](int last) { return mcs > last; }));
+  const auto more =
+      static_cast<int>(std::ranges::count_if(kLastMcs, [&](int last) { return pusch.mcs > last; }));
   // Four streams average that noise down by a bit's worth. Under 4 bits they no longer do.
-  return 4 + std::max(0, more - (config.streams() == 4 ? 1 : 0));
+  return 4 + std::max(0, more - (pusch.streams == 4 ? 1 : 0));
 }
 
-Nanos code_block_cost(const Allocation& allocation, int receptions, int tracked, bool passed) {
-  const Entry& known = entry(allocation.prbs, allocation.mcs);
+Nanos code_block_cost(const Pusch& pusch, int receptions, int tracked, bool passed) {
+  const Entry& known = entry(pusch.pdu.rb_size, pusch.mcs);
   const Measurement& costs = known.measurement;
   // More transmissions mean more parity checks to run, though in fewer iterations.
   const float decoding = receptions == 1 ? (passed ? costs.pass : costs.fail)
                                          : costs.combined * (passed ? 1 : costs.fail / costs.pass);
   return static_cast<Nanos>(
-      (receptions * (costs.demodulate + tracking_nanos(tracked, allocation.prbs)) + decoding) /
+      (receptions * (costs.demodulate + tracking_nanos(tracked, pusch.pdu.rb_size)) + decoding) /
       known.format.code_blocks);
 }
 
@@ -100,14 +101,15 @@ double tunable_nanos(const Config& config, const nr::TransportFormat& format) {
   return config.us_per_block * 1000 * std::max(share, 0.1);
 }
 
-Nanos expected_decode_cost(const Config& config, int prbs, int mcs) {
-  const Entry& known = entry(prbs, mcs);
+Nanos cost(const Config& config, const Pusch& pusch) {
+  const int prbs = pusch.pdu.rb_size;
+  const Entry& known = entry(prbs, pusch.mcs);
   if (config.kind == Config::Kind::kTunable) {
     return static_cast<Nanos>(tunable_nanos(config, known.format) * known.format.code_blocks);
   }
   const Measurement& costs = known.measurement;
   // One stream may be flat or not, which only the pilots will tell.
-  const float tracking = tracking_nanos(config.streams() == 1 ? 0 : config.streams(), prbs);
+  const float tracking = tracking_nanos(pusch.streams == 1 ? 0 : pusch.streams, prbs);
   const float failure = costs.fail / (config.stop_at_first_failure ? known.format.code_blocks : 1);
   return static_cast<Nanos>(costs.demodulate + tracking + std::lerp(costs.pass, failure, kUsualFailures));
 }

@@ -12,7 +12,7 @@ class Transmitter {
  public:
   /// The 14 symbols' points, followed by nr::kPadding. They last until the next call.
   std::span<const nr::Point> map(const nr::PuschPdu& pdu, const nr::TransportFormat& format, Bytes block);
-  std::span<const nr::Point> map(const Allocation& allocation, Bytes block);
+  std::span<const nr::Point> map(const Pusch& pusch, Bytes block);
   /// As Phy::encode.
   void encode(const Allocation& allocation, Bytes block, MutableBytes out);
 

@@ -28,12 +28,12 @@ void recompress_spurs(const nr::Iq* grid, int prbs, int width, std::uint8_t* out
 
 }  // namespace
 
-void compress_uplink(const Config& config, const nr::PuschPdu& pdu, std::span<const nr::Iq> samples,
-                     int width, MutableBytes out) {
-  if (config.streams() < config.antennas) samples = combiner().combine(pdu, samples);
+void compress_uplink(const Pusch& pusch, std::span<const nr::Iq> samples, int width, MutableBytes out) {
+  const nr::PuschPdu& pdu = pusch.pdu;
+  if (pusch.streams < pusch.antennas) samples = combiner().combine(pdu, samples);
   compression::compress_bfp(samples, width, out);
   const std::size_t stream_bytes = bfp_prb_bytes(width) * pdu.rb_size * nr::kGridSymbols;
-  for (int stream = 0; stream < config.streams(); ++stream) {
+  for (int stream = 0; stream < pusch.streams; ++stream) {
     const nr::Iq* grid = &samples[stream * nr::grid_elements(pdu.rb_size)];
     if (nr::may_have_spur(grid, pdu.rb_size))
       recompress_spurs(grid, pdu.rb_size, width, &out[stream * stream_bytes]);

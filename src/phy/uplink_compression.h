@@ -9,8 +9,7 @@ namespace ranpool::phy {
 
 /// The radio unit's part of the uplink: from each antenna's 14 symbols in turn, followed by nr::kPadding, to
 /// Reception::data.
-void compress_uplink(const Config& config, const nr::PuschPdu& pdu, std::span<const nr::Iq> samples,
-                     int width, MutableBytes out);
+void compress_uplink(const Pusch& pusch, std::span<const nr::Iq> samples, int width, MutableBytes out);
 
 /// Allocates what the calling thread will need for it, which the first call would otherwise do.
 void prepare_uplink_compression(const Config& config);

@@ -70,15 +70,21 @@ std::int64_t link_bytes(const Settings& settings, const fronthaul::Section& sect
                                    (mtu - kLost));
 }
 
-int uplink_width(const Settings& settings, int mcs) {
-  return settings.fixed_width != 0 ? settings.fixed_width : phy::adaptive_width(settings.phy, mcs);
+fronthaul::Section uplink_section(const Settings& settings, const phy::Pusch& pusch) {
+  const int width = settings.fixed_width != 0 ? settings.fixed_width : phy::adaptive_width(pusch);
+  return {.first_prb = static_cast<std::uint16_t>(pusch.pdu.rb_start),
+          .prbs = static_cast<std::uint16_t>(pusch.pdu.rb_size),
+          .eaxc = static_cast<std::uint8_t>(pusch.carrier % settings.carriers_per_site),
+          .width = static_cast<std::uint8_t>(width),
+          .antennas = pusch.streams};
+}
+
+std::int64_t uplink_bytes(const Settings& settings, const phy::Pusch& pusch) {
+  return settings.uplink_copies * link_bytes(settings, uplink_section(settings, pusch));
 }
 
 std::int64_t uplink_bytes(const Settings& settings, int prbs, int mcs) {
-  const fronthaul::Section section{.prbs = static_cast<std::uint16_t>(prbs),
-                                   .width = static_cast<std::uint8_t>(uplink_width(settings, mcs)),
-                                   .antennas = static_cast<std::uint8_t>(settings.phy.streams())};
-  return settings.uplink_copies * link_bytes(settings, section);
+  return uplink_bytes(settings, phy::make_pusch(settings.phy.carrier(), 0, 0, {0, prbs, mcs}));
 }
 
 }  // namespace ranpool::protocol

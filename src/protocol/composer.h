@@ -6,6 +6,7 @@
 #include "fronthaul/uplane.h"
 #include "node/envelope.h"
 #include "protocol/messages.h"
+#include "protocol/pusch_wire.h"
 #include "protocol/settings.h"
 
 namespace ranpool::protocol {
@@ -85,8 +86,10 @@ Nanos next_paced(const Settings& settings, int site, Nanos window, std::size_t d
 /// The most that a section takes of the shared link, with its part of every header around it.
 std::int64_t link_bytes(const Settings& settings, const fronthaul::Section& section);
 /// The same for the samples of an uplink block, with every copy of them that crosses.
+std::int64_t uplink_bytes(const Settings& settings, const phy::Pusch& pusch);
+/// The same for a short form, with the most streams that any carrier has.
 std::int64_t uplink_bytes(const Settings& settings, int prbs, int mcs);
-/// The bits of each I and Q that a block is granted.
-int uplink_width(const Settings& settings, int mcs);
+/// The section that a block is granted, but for its id.
+fronthaul::Section uplink_section(const Settings& settings, const phy::Pusch& pusch);
 
 }  // namespace ranpool::protocol

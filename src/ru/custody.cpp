@@ -41,7 +41,7 @@ Custody::Custody(Context& context, Mac& mac, MutableBytes memory)
 bool Custody::has_room(const PlannedBlock& block) {
   if (is_at_mark(block)) return kept_.fullness() < 1 || is_all_safe();
   if (kept_.fullness() >= 1 || !is_all_safe() || context_.now < servers_full_until_) return false;
-  const UserId user = block.allocation.user;
+  const UserId user = block.pusch.user;
   const KeptSamples::Block* first = kept_.find({user, mac_.mark(user)});
   return mac_.is_idle(user, mac_.mark(user)) && (first == nullptr || !kept_.first_slot(*first));
 }
@@ -85,12 +85,11 @@ std::span<const PlannedBlock> Custody::plan(Slot slot) {
 }
 
 bool Custody::may_go_on(const PlannedBlock& block, const KeptSamples::Block& kept) {
-  const phy::Allocation& at = block.allocation;
+  const phy::Pusch& at = block.pusch;
   const bool starts_round = at.transmission == 0;
   const std::size_t to_come = starts_round ? phy::kMaxTransmissions : 1;
   constexpr int kWidest = 16;
-  const std::size_t most_bytes =
-      wire_size<KeptAttempt>() + phy::sample_bytes(context_.settings.phy, at.prbs, kWidest);
+  const std::size_t most_bytes = wire_size<KeptAttempt>() + phy::sample_bytes(at, kWidest);
   if (kept.attempts.size() + to_come > KeptAttempt::kMostPerBlock ||
       kept_.record_bytes(kept) + to_come * most_bytes > KeptAttempt::kMostRecordBytes) {
     if (favoured_ == kept.id) favoured_in_ = slot_at(kLongAgo);
@@ -115,7 +114,7 @@ std::optional<Slot> Custody::make_room(const PlannedBlock& block) {
   if (kept->is_decoded) return std::nullopt;
   if (!may_go_on(block, *kept)) kept_.start_afresh(*kept);
   if (kept->has_all_attempts) return std::nullopt;
-  return kept_.first_slot(*kept).value_or(block.allocation.slot);
+  return kept_.first_slot(*kept).value_or(block.pusch.slot);
 }
 
 // Nothing else would ever free memory. The block is being planned, so it has no ACK that rests on these.
@@ -124,14 +123,14 @@ void Custody::yield_room(const PlannedBlock& block) {
 }
 
 bool Custody::keep(const PlannedBlock& block, int width, Bytes samples) {
-  const phy::Allocation& at = block.allocation;
+  const phy::Pusch& at = block.pusch;
   const KeptAttempt attempt{at.slot,
-                            at.first_prb,
-                            at.prbs,
+                            static_cast<std::uint16_t>(at.pdu.rb_start),
+                            static_cast<std::uint16_t>(at.pdu.rb_size),
                             at.mcs,
                             at.transmission,
                             static_cast<std::uint8_t>(width),
-                            static_cast<std::uint8_t>(context_.settings.phy.streams())};
+                            at.streams};
   // Its user has been ended since it was planned.
   if (block.seq < mac_.mark(at.user)) return false;
   roll_.on_sent(at.slot);

@@ -71,11 +71,9 @@ class Custody {
     return boost::irange<UserId>(context_.self.index() * places, (context_.self.index() + 1) * places);
   }
   bool has_acks_above_marks() const;
-  bool is_at_mark(const PlannedBlock& block) const { return block.seq == mac_.mark(block.allocation.user); }
+  bool is_at_mark(const PlannedBlock& block) const { return block.seq == mac_.mark(block.pusch.user); }
   bool has_room(const PlannedBlock& block);
-  KeptSamples::Block* kept_of(const PlannedBlock& block) {
-    return kept_.find({block.allocation.user, block.seq});
-  }
+  KeptSamples::Block* kept_of(const PlannedBlock& block) { return kept_.find({block.pusch.user, block.seq}); }
   /// Whether the block's earlier attempts may stay beside this one.
   bool may_go_on(const PlannedBlock& block, const KeptSamples::Block& kept);
   void yield_room(const PlannedBlock& block);

@@ -10,7 +10,7 @@ namespace ranpool::ru {
 /// One entry of a slot's plan, as in FAPI's UL_TTI.request.
 struct PlannedBlock {
   /// A block keeps its PRB count and MCS for life. `transmission` advances only after a failed attempt.
-  phy::Allocation allocation;
+  phy::Pusch pusch;
   Seq seq = 0;
   /// How many of this block's attempts have been refused or missed so far, up to 255.
   std::uint8_t waited = 0;

@@ -8,7 +8,7 @@ namespace ranpool::ru {
 
 /// The PRBs of one admitted uplink block.
 struct UplinkSection {
-  phy::Allocation allocation;
+  phy::Pusch pusch;
   int width = 0;
   /// Laid out as phy::Reception::data, with phy::kReadPadding after it.
   MutableBytes samples;

@@ -59,9 +59,9 @@ void Uplink::plan(Slot slot) {
   protocol::Origin covering{header.run};
   for (std::uint16_t index = 0; index < header.total; ++index) {
     const PlannedBlock& block = open.attempts[index].block;
-    const phy::Allocation& allocation = block.allocation;
+    const phy::Pusch& pusch = block.pusch;
     const std::optional<Slot> kept_from = custody_.make_room(block);
-    const protocol::Origin origin = custody_.run().origin({allocation.user, block.seq});
+    const protocol::Origin origin = custody_.run().origin({pusch.user, block.seq});
     const std::size_t more =
         (kept_from ? fronthaul::kEcpriOverheadBytes + wire_size<protocol::KeptFrom>() : 0) +
         (origin != covering ? fronthaul::kEcpriOverheadBytes + wire_size<protocol::Origin>() : 0);
@@ -73,13 +73,12 @@ void Uplink::plan(Slot slot) {
     }
     if (std::exchange(covering, origin) != origin) outbox_.add(origin);
     if (kept_from) outbox_.add(protocol::KeptFrom{*kept_from});
-    const auto above_mark =
-        static_cast<std::uint8_t>(std::min<Seq>(block.seq - mac_.mark(allocation.user), 255));
-    outbox_.add(protocol::PlanEntry{{allocation.user, block.seq},
-                                    allocation.first_prb,
-                                    allocation.prbs,
-                                    allocation.mcs,
-                                    allocation.transmission,
+    const auto above_mark = static_cast<std::uint8_t>(std::min<Seq>(block.seq - mac_.mark(pusch.user), 255));
+    outbox_.add(protocol::PlanEntry{{pusch.user, block.seq},
+                                    static_cast<std::uint16_t>(pusch.pdu.rb_start),
+                                    static_cast<std::uint16_t>(pusch.pdu.rb_size),
+                                    pusch.mcs,
+                                    pusch.transmission,
                                     block.waited,
                                     above_mark});
   }
@@ -95,10 +94,10 @@ bool Uplink::on_grant(const node::Datagram& datagram, Slot slot, const fronthaul
   if (index >= open->attempts.size() || server != (by_standby ? open->pair.standby : open->pair.owner))
     return false;
   Attempt& attempt = open->attempts[index];
-  const phy::Allocation& allocation = attempt.block.allocation;
-  if (section.first_prb != allocation.first_prb || section.prbs != allocation.prbs ||
-      section.antennas != context_.settings.phy.streams() ||
-      section.eaxc != allocation.carrier % context_.settings.carriers_per_site) {
+  const phy::Pusch& pusch = attempt.block.pusch;
+  if (section.first_prb != pusch.pdu.rb_start || section.prbs != pusch.pdu.rb_size ||
+      section.antennas != pusch.streams ||
+      section.eaxc != pusch.carrier % context_.settings.carriers_per_site) {
     return false;
   }
   if (attempt.ended || attempt.section.width != 0) return true;
@@ -107,7 +106,7 @@ bool Uplink::on_grant(const node::Datagram& datagram, Slot slot, const fronthaul
     return true;
   }
   ++open->granted;
-  open->granted_prbs += section.prbs * context_.settings.phy.antennas;
+  open->granted_prbs += section.prbs * pusch.antennas;
   attempt.section = section;
   attempt.outcome.server = server;
   --open->undecided;
@@ -143,7 +142,7 @@ bool Uplink::on_verdict(const node::Datagram& datagram, const protocol::Verdict&
     return true;
   if (verdict.attempt.index >= open->attempts.size()) return false;
   Attempt& attempt = open->attempts[verdict.attempt.index];
-  const UserId user = attempt.block.allocation.user;
+  const UserId user = attempt.block.pusch.user;
   if (verdict.block.block() != protocol::BlockId{user, attempt.block.seq}) return false;
   if (attempt.ended || attempt.outcome.samples_sent == kNever) return true;
   // If the clock was set back while the datagram waited, its arrival reads earlier than its cause.
@@ -173,7 +172,7 @@ void Uplink::end(Attempt& attempt, End how, Nanos when) {
   attempt.ended = true;
   attempt.outcome.end = how;
   attempt.outcome.t = when;
-  failing_.on_outcome(attempt.block.allocation.carrier, how);
+  failing_.on_outcome(attempt.block.pusch.carrier, how);
   mac_.on_outcome(attempt.block, attempt.outcome);
 }
 
@@ -186,8 +185,8 @@ bool Uplink::receive(OpenSlot& open) {
   for (; open.received < open.attempts.size(); ++open.received) {
     Attempt& attempt = open.attempts[open.received];
     if (attempt.section.width == 0) continue;
-    const phy::Allocation& allocation = attempt.block.allocation;
-    if (!captures_.empty() && captures_.back().allocation.carrier != allocation.carrier) {
+    const phy::Pusch& pusch = attempt.block.pusch;
+    if (!captures_.empty() && captures_.back().pusch.carrier != pusch.carrier) {
       end_carrier();
       if (prbs > phy::kMaxPrbs && radio_.foresees()) return false;
     }
@@ -196,8 +195,8 @@ bool Uplink::receive(OpenSlot& open) {
       context_.count(node::Counter::out_of_memory);
       continue;
     }
-    captures_.push_back({allocation, attempt.section.width, attempt.samples.bytes()});
-    prbs += allocation.prbs * context_.settings.phy.antennas;
+    captures_.push_back({pusch, attempt.section.width, attempt.samples.bytes()});
+    prbs += pusch.pdu.rb_size * pusch.antennas;
   }
   end_carrier();
   return true;

@@ -10,7 +10,7 @@ namespace ranpool::server {
 
 void DecodeJob::fetch_inputs() const {
   runs.fetch();
-  if (task_count == 1) prefetch_to_write(progress.data(), shape->bytes);
+  if (task_count == 1) prefetch_to_write(progress.data(), pusch().bytes());
 }
 
 void DecodeJob::fetch_results() const {
@@ -47,8 +47,8 @@ void DecodeJob::skip_passed() {
   const phy::Progress earlier(decoding);
   if (earlier.all_passed()) return;
   skipped.emplace();
-  for (int index = 0; index < shape->code_blocks; ++index) skipped->set(index, earlier.passed(index));
-  task_count = std::min(task_count, shape->code_blocks - static_cast<int>(skipped->count()));
+  for (int index = 0; index < pusch().code_blocks(); ++index) skipped->set(index, earlier.passed(index));
+  task_count = std::min(task_count, pusch().code_blocks() - static_cast<int>(skipped->count()));
 }
 
 bool DecodeJob::has_passed_all_tasks() const {

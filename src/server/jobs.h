@@ -24,7 +24,9 @@ struct DecodeJob final : ServerJob {
   void skip_passed();
   /// Whether each of its tasks decoded a code block that passed, as the table expects.
   bool has_passed_all_tasks() const;
-  Bytes block() const { return {progress.data(), shape->bytes}; }
+  /// Its oldest.
+  const phy::Pusch& pusch() const { return decoding.receptions[0].pusch; }
+  Bytes block() const { return {progress.data(), pusch().bytes()}; }
 
   /// A job of one task runs on one core, and if it needs no more than this it stays in that core's cache.
   static constexpr std::size_t kOwnBytes = 16384;
@@ -33,7 +35,6 @@ struct DecodeJob final : ServerJob {
 
   protocol::AttemptId attempt;
   protocol::CopyId id;
-  const phy::BlockShape* shape = nullptr;
   /// Its tasks decode the other code blocks, in order.
   std::optional<std::bitset<kMostCodeBlocks>> skipped;
   bool trusts_crc = false;  ///< PlantedBug::kSkipBlockCheck

@@ -77,10 +77,10 @@ TEST_P(Channel, EachUserHasItsOwnGainAndTheSnrAskedFor) {
   for (const int mcs : {0, 6, 15, 27}) {
     link.start(273, mcs);
     const double snr_db = mcs - 3;
-    const auto heard = uplink.arrive({}, link.allocation(), {link.block(), snr_db});
+    const auto heard = uplink.arrive({}, link.pusch(), {link.block(), snr_db});
     std::vector<nr::Complex> sent(heard.size());
-    nr::points_to_values(transmitter.map(link.allocation(), link.block()), phy::shape(273, mcs).qm,
-                         sent.data(), 12 * 273);
+    nr::points_to_values(transmitter.map(link.pusch(), link.block()), phy::shape(273, mcs).qm, sent.data(),
+                         12 * 273);
     Wide correlation;
     double energy = 0;
     for (std::size_t at = 0; at < sent.size(); ++at) {

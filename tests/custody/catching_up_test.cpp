@@ -122,7 +122,7 @@ class RolledBack : public WholePool {
   void send_other_bytes() {
     cell.on_air = [](const ru::PlannedBlock& block, fake::Block& bytes, double& /*snr_db*/) {
       bytes.front() ^= 1;
-      protocol::write_block_check(block.allocation.user, block.seq, bytes);
+      protocol::write_block_check(block.pusch.user, block.seq, bytes);
     };
   }
 

@@ -15,7 +15,7 @@ class LastCopy : public WholePool {
   explicit LastCopy(const protocol::Settings& settings = fake::small_pool()) : WholePool(settings) {
     stage.logging = false;
     cell.on_air = [this](const ru::PlannedBlock& block, fake::Block& /*bytes*/, double& snr_db) {
-      if (faded.contains(block.allocation.user)) snr_db = -20;
+      if (faded.contains(block.pusch.user)) snr_db = -20;
     };
   }
 
@@ -24,7 +24,7 @@ class LastCopy : public WholePool {
     Slot slot = slot_at(stage.now()) + 4;
     for (const UserId user : users) {
       ru::PlannedBlock& block = cell.add(slot++, user, cell.mark(user), prbs);
-      block.allocation.transmission = number % phy::kMaxTransmissions;
+      fake::set_transmission(block, number % phy::kMaxTransmissions);
       block.waited = number > 0 ? 1 : 0;
     }
     stage.run_until(slot_start(slot + kRoundTrip));

@@ -34,7 +34,7 @@ class ReplacementSearch : public WholePool, public testing::WithParamInterface<i
       stage.run_for(millis(5));
       for (const auto& [block, outcome] : std::exchange(present.ended, {})) {
         if (outcome.end != history::End::kAcked) continue;
-        EXPECT_TRUE(acked_.insert({runs_.at(block.allocation.slot), block.seq}).second)
+        EXPECT_TRUE(acked_.insert({runs_.at(block.pusch.slot), block.seq}).second)
             << "acknowledged twice: " << block.seq;
       }
       for (const NodeId node : {kSite, kUpper, NodeId::server(0), NodeId::server(1), NodeId::server(2)}) {

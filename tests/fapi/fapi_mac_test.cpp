@@ -69,7 +69,7 @@ class OwnMac : public testing::Test {
   }
   ru::PlannedBlock send(Seq seq) { return plan({{3, seq, 0, 10, 9}}).at(0); }
   void end(const ru::PlannedBlock& block, End how) const {
-    mac->on_outcome(block, {.end = how, .t = slot_end(block.allocation.slot) + micros(600), .server = {}});
+    mac->on_outcome(block, {.end = how, .t = slot_end(block.pusch.slot) + micros(600), .server = {}});
   }
 
   config::Deployment deployment;
@@ -91,7 +91,7 @@ TEST_F(OwnMac, TheMarkWaitsForAHole) {
   const auto again = send(0);
   EXPECT_FALSE(site.ues->release(3));
   EXPECT_EQ(again.waited, 1);
-  EXPECT_EQ(mac->pdu_at(again.allocation).seq, 0);
+  EXPECT_EQ(mac->pdu_at(again.pusch).seq, 0);
   end(again, End::kAcked);
   EXPECT_EQ(mac->mark(3), 2);
   EXPECT_FALSE(mac->has_open_blocks());

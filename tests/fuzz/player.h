@@ -151,8 +151,8 @@ class Player {
     std::set<std::pair<Slot, UserId>> seen;
     fake::Cell& cell = stage_.cell();
     for (const auto& [block, outcome] : cell.ended) {
-      const Slot slot = block.allocation.slot;
-      require(seen.emplace(slot, block.allocation.user).second, "an attempt ended twice");
+      const Slot slot = block.pusch.slot;
+      require(seen.emplace(slot, block.pusch.user).second, "an attempt ended twice");
       require(outcome.t <= stage_.settings.deadline_of(slot), "an attempt ended after its deadline");
       const bool sent = outcome.samples_sent != kNever;
       require(outcome.end != history::End::kRefused || !sent, "a refused attempt was sent");
@@ -164,8 +164,8 @@ class Player {
     const Slot last = slot_at(now_) + stage_.settings.plan_lead_slots;
     cell.before_plan = nullptr;
     const std::size_t planned = cell.planned;
-    const auto earlier = std::ranges::count_if(
-        cell.ended, [&](const auto& ended) { return ended.block.allocation.slot != last; });
+    const auto earlier =
+        std::ranges::count_if(cell.ended, [&](const auto& ended) { return ended.block.pusch.slot != last; });
     require(earlier + cell.plan(last).size() == planned, "an attempt never ended");
   }
 

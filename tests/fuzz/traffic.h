@@ -13,20 +13,19 @@ inline void keep_busy(fake::Stage& stage, Slot slots) {
   for (int site = 0; site < settings.sites; ++site) {
     fake::Cell& cell = stage.cell(site);
     cell.on_air = [](const ru::PlannedBlock& block, fake::Block& /*bytes*/, double& snr_db) {
-      if (block.allocation.user % 2 == 1) snr_db = 6;
+      if (block.pusch.user % 2 == 1) snr_db = 6;
     };
     cell.before_plan = [&cell, &settings, site](Slot slot) {
       for (int index = 0; index < settings.users_per_site(); ++index) {
         const UserId user = site * settings.users_per_site() + index;
         if (slot < 0 || slot % 8 != index / 2) continue;
-        const auto last = std::find_if(cell.ended.rbegin(), cell.ended.rend(), [&](const auto& ended) {
-          return ended.block.allocation.user == user;
-        });
+        const auto last = std::find_if(cell.ended.rbegin(), cell.ended.rend(),
+                                       [&](const auto& ended) { return ended.block.pusch.user == user; });
         ru::PlannedBlock& block = cell.add(slot, user, cell.mark(user), 1 + index % 3 / 2, 10);
         if (last == cell.ended.rend() || last->outcome.end == history::End::kAcked) continue;
         const bool failed = last->outcome.end == history::End::kFailed;
-        block.allocation.transmission =
-            (last->block.allocation.transmission + (failed ? 1 : 0)) % phy::kMaxTransmissions;
+        fake::set_transmission(block,
+                               (last->block.pusch.transmission + (failed ? 1 : 0)) % phy::kMaxTransmissions);
         block.waited = last->block.waited + (failed ? 0 : 5);
       }
     };

@@ -156,7 +156,7 @@ TEST_P(EveryKind, GarbageIsSafeAndFails) {
 TEST_P(EveryKind, AnotherUsersSamplesFail) {
   link.start(20, 10);
   link.send(30);
-  ++link.decoding().receptions[0].allocation.user;
+  ++link.decoding().receptions[0].pusch.user;
   EXPECT_FALSE(link.decode());
 }
 

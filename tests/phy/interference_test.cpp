@@ -77,7 +77,7 @@ TEST(Interference, IsFoundOnFadingChannelsToo) {
 TEST(Interference, DeadPortsDoNotSetTheLevelWhereTheRadioUnitCombines) {
   for (const int hiss : {0, 1}) {
     PhyLink link({.phy = {.antennas = 4, .combine_at_radio = true}});
-    link.disturb = [&](const Allocation& /*allocation*/, std::span<nr::Iq> samples) {
+    link.disturb = [&](const Pusch& /*pusch*/, std::span<nr::Iq> samples) {
       for (nr::Iq& sample : samples.subspan(samples.size() / 4))
         sample = {static_cast<std::int16_t>(sample.i & hiss), static_cast<std::int16_t>(-(sample.q & hiss))};
     };
@@ -100,9 +100,7 @@ TEST(Interference, IsSeldomSuspectedOnACleanFlatChannel) {
     link.send(waterfall(mcs, prbs).half_db + block % 7);
     const Reception& got = link.decoding().receptions[0];
     flat +=
-        receiver
-            .estimate(placement(got.allocation), CompressedGrid(got.data, got.width, prbs, 1), memory.data())
-            .is_flat;
+        receiver.estimate(got.pusch.pdu, CompressedGrid(got.data, got.width, prbs, 1), memory.data()).is_flat;
   }
   RecordProperty("flat", flat);
   EXPECT_GE(flat, 0.95 * kBlocks);
@@ -113,8 +111,8 @@ TEST(SilentSymbol, ThePoolsOwnChainDeliversTheBlock) {
        {Config{}, {.antennas = 2}, {.antennas = 4}, {.antennas = 4, .combine_at_radio = true}}) {
     PhyLink link({.phy = config});
     for (int symbol = 0; symbol < nr::kGridSymbols; ++symbol) {
-      link.disturb = [=](const Allocation& allocation, std::span<nr::Iq> samples) {
-        const std::size_t row = allocation.prbs * nr::kSubcarriersPerPrb;
+      link.disturb = [=](const Pusch& pusch, std::span<nr::Iq> samples) {
+        const std::size_t row = pusch.pdu.rb_size * nr::kSubcarriersPerPrb;
         for (std::size_t at = symbol * row; at < samples.size(); at += nr::kGridSymbols * row)
           std::ranges::fill(samples.subspan(at, row), nr::Iq{});
       };

@@ -26,7 +26,7 @@ int failures_through(const Response& response, int prbs, int mcs, double snr_db,
                      int width = 0) {
   PhyLink link;
   Transmitter transmitter;
-  if (width == 0) width = adaptive_width({}, mcs);
+  if (width == 0) width = adaptive_width(make_pusch({}, 0, 0, {0, 1, mcs}));
   const std::size_t count = nr::grid_elements(prbs);
   std::vector<nr::Complex> gains(12 * prbs);
   for (std::size_t at = 0; at < gains.size(); ++at) gains[at] = amplitude * response(30e3 * at);
@@ -37,7 +37,7 @@ int failures_through(const Response& response, int prbs, int mcs, double snr_db,
   for (int block = 0; block < 40; ++block) {
     link.start(prbs, mcs);
     const MutableBytes out = link.send(0, width);
-    nr::points_to_values(transmitter.map(link.allocation(), link.block()), shape(prbs, mcs).qm, values.data(),
+    nr::points_to_values(transmitter.map(link.pusch(), link.block()), shape(prbs, mcs).qm, values.data(),
                          gains.size());
     rig::fill_with_noise({amplitude * static_cast<float>(std::pow(10, -snr_db / 20)), link.random()()},
                          samples);

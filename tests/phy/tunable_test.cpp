@@ -19,9 +19,9 @@ TEST(Tunable, EveryBlockFitsFromTheStatedWidth) {
 }
 
 TEST(Tunable, CostIsProRataWithAFloorOfATenth) {
-  EXPECT_EQ(expected_decode_cost(kTunable, 1, 0), micros(10));
-  EXPECT_NEAR(expected_decode_cost(kTunable, 273, 27), micros(100) * shape(273, 27).bytes * 8 / 8448.0,
-              micros(20));
+  EXPECT_EQ(cost(kTunable, make_pusch({}, 0, 0, {0, 1, 0})), micros(10));
+  EXPECT_NEAR(cost(kTunable, make_pusch({}, 0, 0, {0, 273, 27})),
+              micros(100) * shape(273, 27).bytes * 8 / 8448.0, micros(20));
 }
 
 TEST(Tunable, CostsAreLogNormalAboutTheMean) {
@@ -33,7 +33,7 @@ TEST(Tunable, CostsAreLogNormalAboutTheMean) {
   double squared_logs = 0;
   for (int block = 0; block < kBlocks; ++block) {
     link.first_try_delivers(4, 20, 30);
-    const double ratio = static_cast<double>(link.cost()) / expected_decode_cost(config, 4, 20);
+    const double ratio = static_cast<double>(link.cost()) / cost(config, make_pusch({}, 0, 0, {0, 4, 20}));
     sum += ratio;
     squared_logs += std::pow(std::log(ratio), 2);
   }

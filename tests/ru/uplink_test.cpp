@@ -16,7 +16,7 @@ class Uplink : public PlayedPool {
   void plan(int prbs = 4) {
     stage.run_until(millis(-2));
     cell.marks[kBlock.user] = kBlock.seq;
-    prbs_ = cell.add(kSlot, kBlock.user, kBlock.seq, prbs).allocation.prbs;
+    prbs_ = cell.add(kSlot, kBlock.user, kBlock.seq, prbs).pusch.pdu.rb_size;
     stage.run_until(slot_start(kSlot - 1));
   }
   void grant(NodeId server = kOwner, std::uint8_t width = 9) {

@@ -119,7 +119,7 @@ TEST_F(SlowCores, ABlockTooLargeForOneServerIsDecodedOverMoreAttemptsThanHarqHas
     ASSERT_EQ(end, End::kFailed);
     ASSERT_LE(attempts, phy::shape(kPrbs, kMcs).code_blocks);
     const Slot slot = kSlot + 8 * attempts;
-    cell.add(slot, kUser, 0, kPrbs, kMcs).allocation.transmission = attempts % phy::kMaxTransmissions;
+    fake::set_transmission(cell.add(slot, kUser, 0, kPrbs, kMcs), attempts % phy::kMaxTransmissions);
     end = end_of(slot);
   }
   EXPECT_GT(attempts, phy::kMaxTransmissions);
@@ -150,8 +150,8 @@ TEST_F(TwoStandbys, ABusyOwnerOffersToTheOneWithCoresToSpare) {
   for (const int site : {0, 1, 2, 3}) {
     ASSERT_EQ(stage.cell(site).ended.size(), kSlots);
     for (const auto& [block, outcome] : stage.cell(site).ended) {
-      if (block.allocation.slot < 10) continue;
-      EXPECT_EQ(outcome.end, End::kAcked) << "site " << site << ", slot " << block.allocation.slot;
+      if (block.pusch.slot < 10) continue;
+      EXPECT_EQ(outcome.end, End::kAcked) << "site " << site << ", slot " << block.pusch.slot;
     }
   }
   EXPECT_GT(stage.counter(kStandby, Counter::shared_blocks), stage.counter(kSpare, Counter::shared_blocks));

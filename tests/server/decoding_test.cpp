@@ -20,8 +20,8 @@ class RealDecoding : public SmallPool {
   void expect_never_acknowledged() {
     for (std::uint8_t transmission = 0; transmission < phy::kMaxTransmissions; ++transmission) {
       const Slot slot = kSlot + 8 * transmission;
-      cell.add(slot, 0, 0, 2).allocation.transmission = transmission;
-      cell.add(slot, kUser, 0, 60).allocation.transmission = transmission;
+      fake::set_transmission(cell.add(slot, 0, 0, 2), transmission);
+      fake::set_transmission(cell.add(slot, kUser, 0, 60), transmission);
       EXPECT_EQ(end_of(slot, 0), End::kFailed);
       EXPECT_EQ(end_of(slot, kUser), End::kFailed);
     }
@@ -35,11 +35,11 @@ class RealDecoding : public SmallPool {
     ASSERT_EQ(end_of(kSlot), End::kFailed);
   }
   void fail_at(Slot slot, std::uint8_t transmission) {
-    cell.add(slot, kUser, 0, 40).allocation.transmission = transmission;
+    fake::set_transmission(cell.add(slot, kUser, 0, 40), transmission);
     ASSERT_EQ(end_of(slot), End::kFailed);
   }
   End retransmit(Slot slot) {
-    cell.add(slot, kUser, 0, 40).allocation.transmission = 1;
+    fake::set_transmission(cell.add(slot, kUser, 0, 40), 1);
     return end_of(slot);
   }
 };
@@ -73,7 +73,7 @@ TEST_F(RealDecoding, AnAllZeroBlockIsNeverAcknowledged) {
 
 TEST_F(RealDecoding, TheUsersNextBlockDoesNotPassForThisOne) {
   cell.on_air = [](const ru::PlannedBlock& block, fake::Block& bytes, double& /*snr_db*/) {
-    bytes = fake::block_of(block.allocation.user, block.seq + 1, bytes.size());
+    bytes = fake::block_of(block.pusch.user, block.seq + 1, bytes.size());
   };
   expect_never_acknowledged();
 }

@@ -14,7 +14,7 @@ class OneBlock : public SmallPool {
   End attempt(const std::function<void()>& meanwhile = [] {}) {
     const Slot slot = std::max(slot_at(stage.now()) + stage.settings.plan_lead_slots + 1, kSlot);
     ru::PlannedBlock& block = cell.add(slot, kUser, 0, prbs_, kMcs);
-    block.allocation.transmission = failures_ % phy::kMaxTransmissions;
+    fake::set_transmission(block, failures_ % phy::kMaxTransmissions);
     block.waited = static_cast<std::uint8_t>(std::min(waited_, UINT8_MAX));
     for (const std::size_t before = cell.ended.size(); cell.ended.size() == before; meanwhile())
       stage.run_for(micros(10));

@@ -178,7 +178,7 @@ TEST_P(ThirdCopy, IsDecodedWhateverTheConfigurationHasBecome) {
   cell.on_air = [&](const auto& /*block*/, fake::Block& /*bytes*/, double& snr_db) {
     snr_db = change.snr_db;
   };
-  const phy::Allocation sent = cell.add(kSlot, kUser, 0, kPrbs).allocation;
+  const phy::Pusch sent = cell.add(kSlot, kUser, 0, kPrbs).pusch;
   const auto streams = static_cast<std::uint8_t>(change.then.streams());
   const std::size_t size = wire_size<KeptAttempt>() + phy::sample_bytes(streams, kPrbs, kWidth);
   fake::Block record(size + phy::kReadPadding);

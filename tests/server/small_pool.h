@@ -33,7 +33,7 @@ class SmallPool : public testing::Test {
   history::End end_of(Slot slot, UserId user = kUser) {
     stage.run_until(stage.settings.deadline_of(slot));
     for (const auto& [block, outcome] : cell.ended) {
-      if (block.allocation.slot == slot && block.allocation.user == user) return outcome.end;
+      if (block.pusch.slot == slot && block.pusch.user == user) return outcome.end;
     }
     throw std::logic_error("no such attempt has ended");
   }

@@ -12,10 +12,9 @@ namespace ranpool {
 class Demodulation {
  public:
   void operator()(const phy::Reception& reception, int streams) {
-    const nr::TransportFormat& format = phy::format(reception.allocation);
-    const phy::CompressedGrid grid(reception.data, reception.width, reception.allocation.prbs, streams);
-    const nr::Equaliser& equaliser =
-        receiver_.estimate(phy::placement(reception.allocation), grid, memory_.data());
+    const nr::TransportFormat& format = phy::format(reception.pusch);
+    const phy::CompressedGrid grid(reception.data, reception.width, reception.pusch.pdu.rb_size, streams);
+    const nr::Equaliser& equaliser = receiver_.estimate(reception.pusch.pdu, grid, memory_.data());
     const nr::PuschReception own{&equaliser, &format, &grid};
     for (int code_block = 0; code_block < format.code_blocks; ++code_block)
       receiver_.decode({&own, 1}, code_block, no_decoder_, {}, {});

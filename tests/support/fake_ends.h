@@ -11,6 +11,7 @@
 #include "history/digest.h"
 #include "protocol/block_check.h"
 #include "protocol/messages.h"
+#include "protocol/pusch_wire.h"
 #include "protocol/settings.h"
 #include "rig/air/air.h"
 #include "ru/radio_unit.h"
@@ -33,6 +34,12 @@ inline Block block_of(UserId user, Seq seq, std::size_t size = 40) {
   Block block = random_bytes(mix(user, seq), size);
   protocol::write_block_check(user, seq, block);
   return block;
+}
+
+/// With the redundancy version that a short form has then.
+inline void set_transmission(ru::PlannedBlock& block, std::size_t transmission) {
+  block.pusch.transmission = static_cast<std::uint8_t>(transmission);
+  block.pusch.pdu.rv_index = phy::kRedundancyVersions.at(transmission);
 }
 
 /// Plans what the test tells it to, and notes every outcome and every slot that goes on the air.
@@ -70,11 +77,11 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
   /// Adds a block after the last of its carrier. Users are added in order.
   ru::PlannedBlock& add(Slot slot, UserId user, Seq seq, int prbs = 4, int mcs = 10) {
     std::vector<ru::PlannedBlock>& blocks = plans_[slot];
-    phy::Allocation allocation{slot, settings_.carrier_of(user),       user,
-                               0,    static_cast<std::uint16_t>(prbs), static_cast<std::uint8_t>(mcs)};
-    if (!blocks.empty() && blocks.back().allocation.carrier == allocation.carrier)
-      allocation.first_prb = blocks.back().allocation.first_prb + blocks.back().allocation.prbs;
-    blocks.push_back({allocation, seq});
+    phy::Pusch pusch = phy::make_pusch(protocol::uplink_carrier(settings_, settings_.carrier_of(user)), slot,
+                                       user, {0, prbs, mcs});
+    if (!blocks.empty() && blocks.back().pusch.carrier == pusch.carrier)
+      pusch.pdu.rb_start = blocks.back().pusch.pdu.rb_start + blocks.back().pusch.pdu.rb_size;
+    blocks.push_back({pusch, seq});
     return blocks.back();
   }
 
@@ -82,15 +89,15 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
     if (before_plan) before_plan(slot);
     planned += plans_[slot].size();
     for (const ru::PlannedBlock& block : plans_[slot]) {
-      if (!is_barred) begun[block.allocation.user] = std::max(begun[block.allocation.user], block.seq + 1);
+      if (!is_barred) begun[block.pusch.user] = std::max(begun[block.pusch.user], block.seq + 1);
     }
     return plans_[slot];
   }
   void on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) override {
     ended.push_back({block, outcome});
-    Seq& mark = marks[block.allocation.user];
+    Seq& mark = marks[block.pusch.user];
     if (outcome.end != history::End::kAcked) return;
-    if (block.seq > mark) acked_above.emplace(block.allocation.user, block.seq);
+    if (block.seq > mark) acked_above.emplace(block.pusch.user, block.seq);
     if (block.seq == mark) ++mark;
   }
   bool hears_in_hindsight() const override { return has_hindsight; }
@@ -152,10 +159,10 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
   std::vector<Aired> aired;
 
  private:
-  rig::Transmission transmission(const phy::Allocation& allocation) override {
-    const ru::PlannedBlock& block = *std::ranges::find(plans_[allocation.slot], allocation.user,
-                                                       [](const auto& one) { return one.allocation.user; });
-    sending_ = block_of(allocation.user, block.seq, phy::shape(allocation.prbs, allocation.mcs).bytes);
+  rig::Transmission transmission(const phy::Pusch& pusch) override {
+    const ru::PlannedBlock& block =
+        *std::ranges::find(plans_[pusch.slot], pusch.user, [](const auto& one) { return one.pusch.user; });
+    sending_ = block_of(pusch.user, block.seq, pusch.bytes());
     double snr_db = 35;
     if (on_air) on_air(block, sending_, snr_db);
     return {sending_, snr_db};

@@ -40,10 +40,10 @@ class Interference {
 
   static bool hits_an_antenna(Kind kind) { return kind < Kind::kJammer; }
 
-  void operator()(const phy::Allocation& allocation, std::span<nr::Iq> samples) {
-    random_.seed(mix(allocation.slot, allocation.user));
-    const int row = allocation.prbs * nr::kSubcarriersPerPrb;
-    const int elements = nr::grid_elements(allocation.prbs);
+  void operator()(const phy::Pusch& pusch, std::span<nr::Iq> samples) {
+    random_.seed(mix(pusch.slot, pusch.user));
+    const int row = pusch.pdu.rb_size * nr::kSubcarriersPerPrb;
+    const int elements = nr::grid_elements(pusch.pdu.rb_size);
     const int antennas = static_cast<int>(samples.size()) / elements;
     // Low enough to leave room for 30 dB more.
     const float level = 180 * std::exp2(uniform());
@@ -53,12 +53,12 @@ class Interference {
 
     const bool whole = hits_an_antenna(kind_);
     const int bad = below(antennas);
-    const int prbs = std::max(allocation.prbs / 10, 1);
+    const int prbs = std::max(pusch.pdu.rb_size / 10, 1);
     const int count = whole ? row : kind_ == Kind::kSpur ? 1 : prbs * nr::kSubcarriersPerPrb;
     const int first = whole                  ? 0
                       : kind_ == Kind::kSpur ? below(row)
-                                             : below(allocation.prbs - prbs + 1) * nr::kSubcarriersPerPrb;
-    const std::vector<nr::Complex> other = other_user(allocation);
+                                             : below(pusch.pdu.rb_size - prbs + 1) * nr::kSubcarriersPerPrb;
+    const std::vector<nr::Complex> other = other_user(pusch);
     std::array<nr::Complex, nr::kGridSymbols> turns;
     const float step = uniform();
     for (int symbol = 0; symbol < nr::kGridSymbols; ++symbol)
@@ -107,16 +107,16 @@ class Interference {
     return value;
   }
 
-  std::vector<nr::Complex> other_user(const phy::Allocation& allocation) {
-    std::vector<nr::Complex> grid(nr::grid_elements(allocation.prbs));
+  std::vector<nr::Complex> other_user(const phy::Pusch& pusch) {
+    std::vector<nr::Complex> grid(nr::grid_elements(pusch.pdu.rb_size));
     if (kind_ != Kind::kOtherCell && kind_ != Kind::kSamePilots && kind_ != Kind::kNeighbour) return grid;
-    nr::PuschPdu pdu = phy::placement(allocation);
+    nr::PuschPdu pdu = pusch.pdu;
     pdu.rv_index = 0;
     pdu.rnti ^= 1;
     if (kind_ != Kind::kSamePilots)
       pdu.dmrs_scrambling_id = (pdu.dmrs_scrambling_id + 1 + below(1000)) % 1008;
-    const nr::TransportFormat& format = phy::format(allocation);
-    std::vector<std::uint8_t> block(phy::shape(allocation.prbs, allocation.mcs).bytes);
+    const nr::TransportFormat& format = phy::format(pusch);
+    std::vector<std::uint8_t> block(pusch.bytes());
     history::fill_payload(random_(), block);
     thread_local phy::Transmitter transmitter;
     nr::points_to_values(transmitter.map(pdu, format, block), format.qm, grid.data(), pdu.subcarriers());

@@ -7,7 +7,7 @@
 
 #include "base/random.h"
 #include "history/digest.h"
-#include "phy/placement.h"
+#include "phy/tables.h"
 #include "phy/uplink_compression.h"
 #include "rig/air/uplink.h"
 
@@ -25,37 +25,34 @@ class PhyLink final : public rig::Devices {
 
   /// Starts a fresh block, from a new user at a new place.
   void start(int prbs, int mcs) {
-    allocation_ = {.slot = allocation_.slot,
-                   .carrier = static_cast<CarrierId>(random_() % 960),
-                   .user = static_cast<UserId>(random_() % 61440),
-                   .first_prb = static_cast<std::uint16_t>(random_() % (phy::kMaxPrbs + 1 - prbs)),
-                   .prbs = static_cast<std::uint16_t>(prbs),
-                   .mcs = static_cast<std::uint8_t>(mcs)};
-    block_.resize(phy::shape(prbs, mcs).bytes);
+    const auto carrier = static_cast<CarrierId>(random_() % 960);
+    const auto user = static_cast<UserId>(random_() % 61440);
+    form_ = {static_cast<int>(random_() % (phy::kMaxPrbs + 1 - prbs)), prbs, mcs};
+    pusch_ = phy::make_pusch(config_.carrier(carrier), pusch_.slot, user, form_);
+    block_.resize(pusch_.bytes());
     history::fill_payload(random_(), block_);
-    decoding_ = {.progress = garbage(progress_, phy::progress_bytes(prbs, mcs)),
-                 .scratch = garbage(scratch_, phy::scratch_bytes(config_, prbs, phy::kMaxTransmissions))};
+    decoding_ = {.progress = garbage(progress_, phy::progress_bytes(pusch_)),
+                 .scratch = garbage(scratch_, phy::kMaxTransmissions * phy::scratch_bytes(config_, pusch_))};
   }
 
   /// Adds the next transmission to the decoding, and returns its samples. Width 0 is adaptive.
   MutableBytes send(double snr_db, int width = 0, int slots_later = 1) {
-    if (width == 0) width = phy::adaptive_width(config_, allocation_.mcs);
+    if (width == 0) width = phy::adaptive_width(pusch_);
     snr_db_ = snr_db;
-    allocation_.slot += slots_later;
-    allocation_.transmission = decoding_.reception_count;
-    const MutableBytes samples = hold(phy::sample_bytes(config_, allocation_.prbs, width));
+    form_.transmission = decoding_.reception_count;
+    pusch_ = phy::make_pusch(config_.carrier(pusch_.carrier), pusch_.slot + slots_later, pusch_.user, form_);
+    const MutableBytes samples = hold(phy::sample_bytes(pusch_, width));
     if (disturb) {
-      const auto clean = rig::Uplink::of_this_thread().arrive(air_, allocation_, {block_, snr_db});
+      const auto clean = rig::Uplink::of_this_thread().arrive(air_, pusch_, {block_, snr_db});
       std::vector<nr::Iq> heard(clean.size() + nr::kPadding);
       std::ranges::copy(clean, heard.begin());
-      disturb(allocation_, std::span(heard).first(clean.size()));
-      phy::compress_uplink(config_, phy::placement(allocation_), std::span(heard).first(clean.size()), width,
-                           samples);
+      disturb(pusch_, std::span(heard).first(clean.size()));
+      phy::compress_uplink(pusch_, std::span(heard).first(clean.size()), width, samples);
     } else {
-      const ru::UplinkSection section{allocation_, width, samples};
+      const ru::UplinkSection section{pusch_, width, samples};
       radio_->receive({&section, 1});
     }
-    decoding_.receptions[decoding_.reception_count++] = {allocation_, static_cast<std::uint8_t>(width),
+    decoding_.receptions[decoding_.reception_count++] = {pusch_, static_cast<std::uint8_t>(width),
                                                          samples.data()};
     return samples;
   }
@@ -63,7 +60,7 @@ class PhyLink final : public rig::Devices {
   /// Whether the CRCs passed. `cost()` is then what the calls charged.
   bool decode() {
     cost_ = phy_->prepare(decoding_);
-    for (int left = phy::shape(allocation_.prbs, allocation_.mcs).code_blocks; left > 0; --left) {
+    for (int left = pusch_.code_blocks(); left > 0; --left) {
       cost_ += phy_->decode(decoding_, left - 1);
     }
     return phy_->finish(decoding_);
@@ -79,7 +76,16 @@ class PhyLink final : public rig::Devices {
 
   const phy::Config& config() const { return config_; }
   Nanos cost() const { return cost_; }
-  const phy::Allocation& allocation() const { return allocation_; }
+  const phy::Pusch& pusch() const { return pusch_; }
+  /// The same PRBs on the downlink.
+  phy::Allocation allocation() const {
+    return {pusch_.slot,
+            pusch_.carrier,
+            pusch_.user,
+            static_cast<std::uint16_t>(form_.rb_start),
+            static_cast<std::uint16_t>(form_.rb_size),
+            pusch_.mcs};
+  }
   std::vector<std::uint8_t>& block() { return block_; }
   phy::Decoding& decoding() { return decoding_; }
   phy::Phy& phy() { return *phy_; }
@@ -87,11 +93,11 @@ class PhyLink final : public rig::Devices {
   Random& random() { return random_; }
   std::uint64_t aired() const { return aired_; }
 
-  rig::Transmission transmission(const phy::Allocation& /*allocation*/) override { return {block_, snr_db_}; }
+  rig::Transmission transmission(const phy::Pusch& /*pusch*/) override { return {block_, snr_db_}; }
   void on_aired(CarrierId /*carrier*/, Slot /*slot*/, std::uint64_t digest) override { aired_ = digest; }
 
   /// If there is one, it changes each transmission's samples at the antennas.
-  std::function<void(const phy::Allocation&, std::span<nr::Iq>)> disturb;
+  std::function<void(const phy::Pusch&, std::span<nr::Iq>)> disturb;
 
  private:
   struct alignas(64) Line {
@@ -114,7 +120,8 @@ class PhyLink final : public rig::Devices {
   Random random_;
   std::unique_ptr<ru::Radio> radio_;
   std::unique_ptr<phy::Phy> phy_;
-  phy::Allocation allocation_;
+  phy::ShortPusch form_;
+  phy::Pusch pusch_;
   std::vector<std::uint8_t> block_;
   double snr_db_ = 0;
   std::array<std::vector<std::uint8_t>, phy::kMaxTransmissions> held_;

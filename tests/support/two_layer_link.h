@@ -74,8 +74,8 @@ class TwoLayerLink {
                          std::span(samples).first(count));
     for (int layer = 0; layer < pdu.nr_of_layers; ++layer, samples.swap(with_layer)) {
       rig::fade({row.propagation, row.antennas, mix(user, layer), kAmplitude / std::sqrt(2.0F)},
-                {.slot = slot, .prbs = phy::kMaxPrbs, .mcs = static_cast<std::uint8_t>(row.mcs)},
-                points.layer(layer), samples.data(), with_layer.data());
+                phy::make_pusch({}, slot, 0, {0, phy::kMaxPrbs, row.mcs}), points.layer(layer),
+                samples.data(), with_layer.data());
     }
     samples.resize(count);
     return samples;

@@ -30,23 +30,20 @@ void relist(std::vector<UserId>& list, UserId user, bool was_on, bool is_on) {
 
 }  // namespace
 
-PuschPdu pdu_of(const phy::Allocation& allocation, Seq seq) {
-  return {
-      allocation.user,      seq,
-      allocation.first_prb, allocation.prbs,
-      allocation.mcs,       static_cast<std::uint8_t>(phy::kRedundancyVersions.at(allocation.transmission))};
+PuschPdu pdu_of(const phy::Pusch& pusch, Seq seq) {
+  return {pusch.user,
+          seq,
+          static_cast<std::uint16_t>(pusch.pdu.rb_start),
+          static_cast<std::uint16_t>(pusch.pdu.rb_size),
+          pusch.mcs,
+          static_cast<std::uint8_t>(pusch.pdu.rv_index)};
 }
 
-phy::Allocation allocation_of(const Settings& settings, Slot slot, const PuschPdu& pdu) {
+phy::Pusch pusch_of(const Settings& settings, Slot slot, const PuschPdu& pdu) {
   const auto transmission =
       std::ranges::find(phy::kRedundancyVersions, pdu.rv_index) - phy::kRedundancyVersions.begin();
-  return {slot,
-          settings.carrier_of(pdu.ue),
-          pdu.ue,
-          pdu.rb_start,
-          pdu.rb_size,
-          pdu.mcs_index,
-          static_cast<std::uint8_t>(transmission)};
+  return phy::make_pusch(protocol::uplink_carrier(settings, settings.carrier_of(pdu.ue)), slot, pdu.ue,
+                         {pdu.rb_start, pdu.rb_size, pdu.mcs_index, static_cast<int>(transmission)});
 }
 
 FapiMac::State::State(const Settings& settings, SurvivingLayout&& layout)
@@ -150,9 +147,9 @@ std::string_view FapiMac::fault_of_allocation(Slot slot, const PuschPdu& pdu) co
   if (ues_[index_of(pdu.ue)].scheduled == slot) return "the UE has another block in this slot";
   if (plan_.size() == Settings::kMaxBlocksPerPlan) return "a site has at most 1024 blocks a slot";
   if (plan_.empty()) return {};
-  const phy::Allocation& last = plan_.back().allocation;
+  const phy::Pusch& last = plan_.back().pusch;
   if (std::pair<CarrierId, int>(carrier, pdu.rb_start) <
-      std::pair<CarrierId, int>(last.carrier, last.first_prb + last.prbs))
+      std::pair<CarrierId, int>(last.carrier, last.pdu.rb_start + last.pdu.rb_size))
     return "the PDUs overlap, or are not in order of carrier and PRB";
   return {};
 }
@@ -246,7 +243,7 @@ void FapiMac::schedule(Slot slot, const PuschPdu& pdu) {
   }
   open.on_air = ues_[index_of(pdu.ue)].scheduled = slot;
   open.pdu = pdu;
-  plan_.push_back({allocation_of(deployment_.settings, slot, pdu), pdu.seq, open.waited});
+  plan_.push_back({pusch_of(deployment_.settings, slot, pdu), pdu.seq, open.waited});
 }
 
 std::span<const ru::PlannedBlock> FapiMac::plan(Slot slot) {
@@ -272,27 +269,27 @@ std::size_t FapiMac::finish() {
   for (const Ue& ue : ues_) {
     for (const Process& open : ue.processes) {
       if (open.on_air != kNoSlot)
-        unanswered.push_back({allocation_of(deployment_.settings, open.on_air, open.pdu), open.pdu.seq});
+        unanswered.push_back({pusch_of(deployment_.settings, open.on_air, open.pdu), open.pdu.seq});
     }
   }
-  std::ranges::stable_sort(unanswered, {}, [](const auto& block) { return block.allocation.slot; });
+  std::ranges::stable_sort(unanswered, {}, [](const auto& block) { return block.pusch.slot; });
   for (const ru::PlannedBlock& block : unanswered) on_outcome(block, {.end = End::kMissed, .server = {}});
   std::size_t unsafe = 0;
   for (UserId user = first_user_; user - first_user_ < ues_.size(); ++user) unsafe += is_safe(user) ? 0 : 1;
   return unsafe;
 }
 
-PuschPdu FapiMac::pdu_at(const phy::Allocation& allocation) const {
-  const UeWindow& own = window(allocation.user);
-  const Ue& ue = ues_[index_of(allocation.user)];
+PuschPdu FapiMac::pdu_at(const phy::Pusch& pusch) const {
+  const UeWindow& own = window(pusch.user);
+  const Ue& ue = ues_[index_of(pusch.user)];
   Seq seq = own.mark;
-  while (seq < own.next() && ue.processes.at(seq % Settings::kWindow).on_air != allocation.slot) ++seq;
-  return pdu_of(allocation, seq);
+  while (seq < own.next() && ue.processes.at(seq % Settings::kWindow).on_air != pusch.slot) ++seq;
+  return pdu_of(pusch, seq);
 }
 
 void FapiMac::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) {
-  const phy::Allocation& allocation = block.allocation;
-  Process& open = process(allocation.user, block.seq);
+  const phy::Pusch& pusch = block.pusch;
+  Process& open = process(pusch.user, block.seq);
   open.on_air = kNoSlot;
   open.idle_since = requests_;
   open.waits_for_mark = outcome.waits_for_mark;
@@ -303,14 +300,14 @@ void FapiMac::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outco
   }
   ru::Outcome told = outcome;
   // The upper node would drop the block of a UE that it has ended meanwhile.
-  if (told.end == End::kAcked && window(allocation.user).has_ended()) told.end = End::kMissed;
+  if (told.end == End::kAcked && window(pusch.user).has_ended()) told.end = End::kMissed;
   if (told.end == End::kAcked) {
-    edit(allocation.user, [&](UeWindow& own) { own.acknowledge(block.seq); });
+    edit(pusch.user, [&](UeWindow& own) { own.acknowledge(block.seq); });
   } else if (told.end != End::kFailed && open.waited < UINT8_MAX) {
     ++open.waited;
   }
-  ru::count_outcome(counters_, allocation.slot, told);
-  site_.crc_indication(allocation.slot, pdu_of(allocation, block.seq),
+  ru::count_outcome(counters_, pusch.slot, told);
+  site_.crc_indication(pusch.slot, pdu_of(pusch, block.seq),
                        kStatuses.at(static_cast<std::size_t>(told.end)));
 }
 

@@ -12,9 +12,9 @@
 
 namespace ranpool::daemon {
 
-fapi::PuschPdu pdu_of(const phy::Allocation& allocation, Seq seq);
+fapi::PuschPdu pdu_of(const phy::Pusch& pusch, Seq seq);
 /// The PDU has a redundancy version.
-phy::Allocation allocation_of(const protocol::Settings& settings, Slot slot, const fapi::PuschPdu& pdu);
+phy::Pusch pusch_of(const protocol::Settings& settings, Slot slot, const fapi::PuschPdu& pdu);
 
 /// Makes a site's own MAC the radio unit's. It keeps the marks on which the promises rest, so that no mistake
 /// of that MAC's can report a block as acknowledged that was not.
@@ -55,7 +55,7 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   bool has_open_blocks() const override;
 
   /// The PDU that the allocation was made from, while it is open.
-  fapi::PuschPdu pdu_at(const phy::Allocation& allocation) const;
+  fapi::PuschPdu pdu_at(const phy::Pusch& pusch) const;
   bool is_open(const fapi::PuschPdu& pdu) const { return pdu.seq < window(pdu.ue).next(); }
   /// At a stop: tells the MAC that each open PDU is missed, and returns how many UEs are not safe.
   std::size_t finish();

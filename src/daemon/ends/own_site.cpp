@@ -20,12 +20,12 @@ class FrontEnd final : public ru::SubcarrierFrontEnd {
     pdus_.reserve(settings.prbs);
   }
 
-  std::span<const nr::Iq> receive(const phy::Allocation& allocation) override {
-    const auto samples = std::span(samples_).first(antennas_ * nr::grid_elements(allocation.prbs));
-    const fapi::PuschPdu pdu = mac_.pdu_at(allocation);
+  std::span<const nr::Iq> receive(const phy::Pusch& pusch) override {
+    const auto samples = std::span(samples_).first(antennas_ * nr::grid_elements(pusch.pdu.rb_size));
+    const fapi::PuschPdu pdu = mac_.pdu_at(pusch);
     // Nobody sends for a UE that has been ended since it was scheduled.
     std::ranges::fill(samples, nr::Iq{});
-    if (mac_.is_open(pdu)) site_.receive(allocation.slot, pdu, samples);
+    if (mac_.is_open(pdu)) site_.receive(pusch.slot, pdu, samples);
     return samples;
   }
 

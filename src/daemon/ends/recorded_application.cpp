@@ -100,7 +100,7 @@ void RecordedApplication::record(CarrierId carrier, Slot slot, const upper::Down
   copy_bytes(block.bytes, padded_.data());
   const MutableBytes symbols(symbols_.data(),
                              phy::downlink_bytes(block.prbs, phy::shape(block.prbs, block.mcs).qm));
-  phy_->encode({slot, carrier, block.user, block.first_prb, block.prbs, block.mcs, 0},
+  phy_->encode({slot, carrier, block.user, block.first_prb, block.prbs, block.mcs},
                Bytes(padded_).first(block.bytes.size()), symbols);
   history_.record(history::Submit{slot, block.user, block.first_prb, block.prbs, block.mcs,
                                   history::digest(symbols), true});

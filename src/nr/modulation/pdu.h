@@ -78,6 +78,7 @@ struct Pdu {
     const std::uint32_t time = kGridSymbols * slot + symbol + 1;
     return ((time * (2U * dmrs_scrambling_id + 1) << 17) + 2 * dmrs_scrambling_id + scid) & 0x7FFFFFFF;
   }
+  bool operator==(const Pdu&) const = default;
 };
 
 /// The control information in a PUSCH, by its coded sizes in bits (TS 38.212 6.3.2.4). The receiver only
@@ -94,6 +95,7 @@ struct PuschUci {
   constexpr int coded_bits() const { return g_ack + g_csi1 + g_csi2; }
   /// Those that the data are rate-matched around.
   constexpr int displacing_bits() const { return coded_bits() - (ack_punctures() ? g_ack : 0); }
+  bool operator==(const PuschUci&) const = default;
 };
 
 /// Layer i uses DM-RS port i.
@@ -109,6 +111,7 @@ struct PuschPdu : Pdu {
   constexpr int elements() const { return rb_size * elements_per_prb(); }
   /// The resource elements that so many coded bits fill.
   constexpr int elements_of(int bits) const { return bits / (qam_mod_order * nr_of_layers); }
+  bool operator==(const PuschPdu&) const = default;
 };
 
 /// A set of PRBs.

@@ -40,13 +40,13 @@ class CarryingRadio final : public ru::Radio {
 
   void receive(std::span<const ru::UplinkSection> sections) override {
     for (const ru::UplinkSection& section : sections) {
-      Transmission sent = devices_.transmission(section.allocation);
+      Transmission sent = devices_.transmission(section.pusch);
       if (config_.phy.kind == phy::Config::Kind::kLdpc) {
-        sent.snr_db = phy::snr_at_adaptive_width(phy::adaptive_width(config_.phy, section.allocation.mcs),
-                                                 section.width, sent.snr_db);
+        sent.snr_db =
+            phy::snr_at_adaptive_width(phy::adaptive_width(section.pusch), section.width, sent.snr_db);
       }
-      phy::write_carried(section.allocation, sent.block,
-                         link_.equivalent_snr_db(config_.seed, section.allocation, sent.snr_db),
+      phy::write_carried(section.pusch, sent.block,
+                         link_.equivalent_snr_db(config_.seed, section.pusch, sent.snr_db),
                          config_.propagation.is_still(), section.samples);
     }
   }
@@ -65,8 +65,8 @@ class SubcarrierAir final : public ru::SubcarrierFrontEnd {
  public:
   SubcarrierAir(const AirConfig& config, Devices& devices) : config_(config), devices_(devices) {}
 
-  std::span<const nr::Iq> receive(const phy::Allocation& allocation) override {
-    return Uplink::of_this_thread().arrive(config_, allocation, devices_.transmission(allocation));
+  std::span<const nr::Iq> receive(const phy::Pusch& pusch) override {
+    return Uplink::of_this_thread().arrive(config_, pusch, devices_.transmission(pusch));
   }
   bool foresees() const override { return true; }
 
@@ -94,18 +94,17 @@ class WaveformAir final : public ru::WaveformFrontEnd {
     Uplink& uplink = Uplink::of_this_thread();
     for (ru::Ofdm& ofdm : ofdm_) ofdm.clear_grid();
     for (const ru::UplinkSection& section : sections) {
-      const phy::Allocation& allocation = section.allocation;
-      const auto samples =
-          uplink.arrive_clean(config_, allocation, devices_.transmission(allocation), kNoiseFloor);
-      const std::size_t count = nr::grid_elements(allocation.prbs);
+      const phy::Pusch& pusch = section.pusch;
+      const auto samples = uplink.arrive_clean(config_, pusch, devices_.transmission(pusch), kNoiseFloor);
+      const std::size_t count = nr::grid_elements(pusch.pdu.rb_size);
       for (std::size_t antenna = 0; antenna < ofdm_.size(); ++antenna)
-        ofdm_[antenna].write_samples(allocation.first_prb, samples.subspan(antenna * count, count));
+        ofdm_[antenna].write_samples(pusch.pdu.rb_start, samples.subspan(antenna * count, count));
     }
     const std::size_t length = ofdm_[0].slot_samples();
     for (std::size_t antenna = 0; antenna < ofdm_.size(); ++antenna)
       ofdm_[antenna].modulate(waveform.subspan(antenna * length, length));
     const auto noise =
-        uplink.noise({kNoiseFloor, noise_seed(config_.seed, sections[0].allocation)}, waveform.size());
+        uplink.noise({kNoiseFloor, noise_seed(config_.seed, sections[0].pusch)}, waveform.size());
     for (std::size_t at = 0; at < waveform.size(); ++at)
       waveform[at] += nr::Complex(noise[at].i, noise[at].q);
   }

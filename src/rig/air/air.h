@@ -24,7 +24,7 @@ class Devices {
   virtual ~Devices() = default;
 
   /// Called once for each admitted section.
-  virtual Transmission transmission(const phy::Allocation& allocation) = 0;
+  virtual Transmission transmission(const phy::Pusch& pusch) = 0;
   /// The carrier sent a slot that was not blank. `digest` is history::add_to_slot_digest over its sections.
   virtual void on_aired(CarrierId carrier, Slot slot, std::uint64_t digest) = 0;
 };

@@ -119,29 +119,29 @@ HWY_INLINE void pass_through(const DelayLine& line, int subcarrier, const float 
 
 }  // namespace
 
-void fade_grid(const FadingPath& path, const phy::Allocation& allocation, const nr::Point* grid,
-               const nr::Iq* noise, nr::Iq* out) {
+void fade_grid(const FadingPath& path, const phy::Pusch& pusch, const nr::Point* grid, const nr::Iq* noise,
+               nr::Iq* out) {
   const DelayLine& line = delay_line(path.propagation.model);
   HWY_ALIGN Taps taps;
   double offset_hz = path.propagation.offset_hz;
   if (path.propagation.model == Propagation::Model::kFlat) {
     offset_hz += draw_line_of_sight(path, taps);
   } else {
-    draw_taps(path, line, allocation.slot, taps);
+    draw_taps(path, line, pusch.slot, taps);
   }
 
-  const int qm = phy::shape(allocation.prbs, allocation.mcs).qm;
+  const int qm = pusch.pdu.qam_mod_order;
   const double turns = offset_hz * kSlotSeconds;
   const auto turn_of = [](double part) {
     return std::polar(1.0F, static_cast<float>(kTurn * std::fmod(part, 1)));
   };
   const nr::Complex step = turn_of(turns / nr::kGridSymbols);
-  std::array<nr::Complex, nr::kGridSymbols> rotations{turn_of(turns * allocation.slot)};
+  std::array<nr::Complex, nr::kGridSymbols> rotations{turn_of(turns * pusch.slot)};
   for (int symbol = 1; symbol < nr::kGridSymbols; ++symbol)
     rotations[symbol] = nr::times(rotations[symbol - 1], step);
 
   // From the last vector to the first, which then covers what the last one spilled into the next symbol.
-  const int row = allocation.prbs * nr::kSubcarriersPerPrb;
+  const int row = pusch.pdu.rb_size * nr::kSubcarriersPerPrb;
   const int last = (row - 1) / kFloatLanes * kFloatLanes;
   const auto slope = static_cast<float>(-kTurn * nr::kSubcarrierHertz * 1e-9 * path.propagation.delay_ns);
   ComplexVector delay = slope == 0 ? all(nr::Complex(1)) : Ramp(slope).next();
@@ -156,7 +156,7 @@ void fade_grid(const FadingPath& path, const phy::Allocation& allocation, const 
     }
     for (int antenna = 0; antenna < path.antennas; ++antenna) {
       const std::size_t first = antenna * nr::kGridSymbols * row + at;
-      pass_through(line, allocation.first_prb * nr::kSubcarriersPerPrb + at, taps[antenna], sent, row,
+      pass_through(line, pusch.pdu.rb_start * nr::kSubcarriersPerPrb + at, taps[antenna], sent, row,
                    noise + first, out + first);
     }
   }
@@ -170,9 +170,9 @@ namespace ranpool::rig {
 
 HWY_EXPORT(fade_grid);
 
-void fade(const FadingPath& path, const phy::Allocation& allocation, std::span<const nr::Point> grid,
+void fade(const FadingPath& path, const phy::Pusch& pusch, std::span<const nr::Point> grid,
           const nr::Iq* noise, nr::Iq* out) {
-  HWY_DYNAMIC_DISPATCH(fade_grid)(path, allocation, grid.data(), noise, out);
+  HWY_DYNAMIC_DISPATCH(fade_grid)(path, pusch, grid.data(), noise, out);
 }
 
 }  // namespace ranpool::rig

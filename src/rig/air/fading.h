@@ -21,7 +21,7 @@ struct FadingPath {
 
 /// Writes each antenna's 14 symbols in turn: `noise` plus what became of `grid`. All three are followed by
 /// nr::kPadding.
-void fade(const FadingPath& path, const phy::Allocation& allocation, std::span<const nr::Point> grid,
+void fade(const FadingPath& path, const phy::Pusch& pusch, std::span<const nr::Point> grid,
           const nr::Iq* noise, nr::Iq* out);
 
 }  // namespace ranpool::rig

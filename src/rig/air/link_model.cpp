@@ -99,11 +99,10 @@ double LinkModel::snr_needed_db(int mcs, int prbs, double error_rate, double var
   return -10 * std::log10(std::max(ratio_of(-needed_db) - doppler_noise_, doppler_noise_ / 10));
 }
 
-double LinkModel::equivalent_snr_db(std::uint64_t seed, const phy::Allocation& allocation,
-                                    double snr_db) const {
+double LinkModel::equivalent_snr_db(std::uint64_t seed, const phy::Pusch& pusch, double snr_db) const {
   if (rows_ == nullptr) return snr_db;
-  const Loss added = loss(allocation.mcs, allocation.prbs);
-  Random random(mix(mix(~seed, allocation.user), allocation.slot / coherent_slots_));
+  const Loss added = loss(pusch.mcs, pusch.pdu.rb_size);
+  Random random(mix(mix(~seed, pusch.user), pusch.slot / coherent_slots_));
   const double fade_db = fades_ ? added.sigma_db * gumbel_sigmas(std::max(random.uniform(), 1e-12)) : 0;
   return with_doppler_db(snr_db) - added.shift_db - fade_db;
 }

@@ -42,7 +42,7 @@ class LinkModel {
 
   /// For decoders that pass or fail by phy::waterfall: draws this attempt's fade, and gives the SNR that does
   /// as well there.
-  double equivalent_snr_db(std::uint64_t seed, const phy::Allocation& allocation, double snr_db) const;
+  double equivalent_snr_db(std::uint64_t seed, const phy::Pusch& pusch, double snr_db) const;
 
  private:
   Loss loss(int mcs, int prbs) const;

@@ -35,8 +35,8 @@ float amplitude_ratio(double db) {
 
 }  // namespace
 
-std::uint64_t noise_seed(std::uint64_t seed, const phy::Allocation& allocation) {
-  return mix(mix(seed, allocation.slot), allocation.user);
+std::uint64_t noise_seed(std::uint64_t seed, const phy::Pusch& pusch) {
+  return mix(mix(seed, pusch.slot), pusch.user);
 }
 
 Uplink::Uplink()
@@ -48,20 +48,18 @@ Uplink& Uplink::of_this_thread() {
   return uplink;
 }
 
-std::span<const nr::Iq> Uplink::arrive(const AirConfig& config, const phy::Allocation& allocation,
-                                       Transmission sent) {
-  const Path path = path_of(config.seed, allocation.user);
+std::span<const nr::Iq> Uplink::arrive(const AirConfig& config, const phy::Pusch& pusch, Transmission sent) {
+  const Path path = path_of(config.seed, pusch.user);
   const float ratio = amplitude_ratio(sent.snr_db);
   const float rms = std::min(path.amplitude / ratio, kCeiling);
-  return send(config, allocation, sent.block, std::polar(rms * ratio, path.phase),
-              {rms, noise_seed(config.seed, allocation)});
+  return send(config, pusch, sent.block, std::polar(rms * ratio, path.phase),
+              {rms, noise_seed(config.seed, pusch)});
 }
 
-std::span<const nr::Iq> Uplink::arrive_clean(const AirConfig& config, const phy::Allocation& allocation,
+std::span<const nr::Iq> Uplink::arrive_clean(const AirConfig& config, const phy::Pusch& pusch,
                                              Transmission sent, float noise_rms) {
   const float amplitude = std::min(noise_rms * amplitude_ratio(sent.snr_db), kCeiling);
-  return send(config, allocation, sent.block,
-              std::polar(amplitude, path_of(config.seed, allocation.user).phase), {});
+  return send(config, pusch, sent.block, std::polar(amplitude, path_of(config.seed, pusch.user).phase), {});
 }
 
 std::span<const nr::Iq> Uplink::noise(Noise noise, std::size_t count) {
@@ -70,19 +68,19 @@ std::span<const nr::Iq> Uplink::noise(Noise noise, std::size_t count) {
   return out;
 }
 
-std::span<const nr::Iq> Uplink::send(const AirConfig& config, const phy::Allocation& allocation, Bytes block,
+std::span<const nr::Iq> Uplink::send(const AirConfig& config, const phy::Pusch& pusch, Bytes block,
                                      nr::Complex gain, Noise added) {
   const int antennas = config.phy.antennas;
-  const auto samples = noise(added, antennas * nr::grid_elements(allocation.prbs));
+  const auto samples = noise(added, antennas * nr::grid_elements(pusch.pdu.rb_size));
   if (block.empty()) return samples;
-  const auto grid = transmitter_.map(allocation, block);
+  const auto grid = transmitter_.map(pusch, block);
   if (antennas == 1 && config.propagation.is_still()) {
-    add_signal(grid, phy::shape(allocation.prbs, allocation.mcs).qm, gain, samples_.data());
+    add_signal(grid, pusch.pdu.qam_mod_order, gain, samples_.data());
     return samples;
   }
-  const FadingPath path{config.propagation, antennas, mix(mix(config.seed, kFadingLabel), allocation.user),
+  const FadingPath path{config.propagation, antennas, mix(mix(config.seed, kFadingLabel), pusch.user),
                         std::abs(gain)};
-  fade(path, allocation, grid, samples.data(), faded_.data());
+  fade(path, pusch, grid, samples.data(), faded_.data());
   return {faded_.data(), samples.size()};
 }
 

@@ -19,18 +19,17 @@ class Uplink {
 
   /// Each antenna's 14 symbols in turn: the user's own gain and channel, and the noise that makes this
   /// attempt's SNR.
-  std::span<const nr::Iq> arrive(const AirConfig& config, const phy::Allocation& allocation,
-                                 Transmission sent);
+  std::span<const nr::Iq> arrive(const AirConfig& config, const phy::Pusch& pusch, Transmission sent);
 
   /// The user's own channel and no noise, at the power that makes this attempt's SNR over `noise_rms`.
-  std::span<const nr::Iq> arrive_clean(const AirConfig& config, const phy::Allocation& allocation,
-                                       Transmission sent, float noise_rms);
+  std::span<const nr::Iq> arrive_clean(const AirConfig& config, const phy::Pusch& pusch, Transmission sent,
+                                       float noise_rms);
 
   /// Up to a whole slot's waveform for every antenna.
   std::span<const nr::Iq> noise(Noise noise, std::size_t count);
 
  private:
-  std::span<const nr::Iq> send(const AirConfig& config, const phy::Allocation& allocation, Bytes block,
+  std::span<const nr::Iq> send(const AirConfig& config, const phy::Pusch& pusch, Bytes block,
                                nr::Complex gain, Noise added);
 
   phy::Transmitter transmitter_;
@@ -39,6 +38,6 @@ class Uplink {
 };
 
 /// Differs for every seed, slot and user.
-std::uint64_t noise_seed(std::uint64_t seed, const phy::Allocation& allocation);
+std::uint64_t noise_seed(std::uint64_t seed, const phy::Pusch& pusch);
 
 }  // namespace ranpool::rig

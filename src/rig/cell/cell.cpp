@@ -1,5 +1,6 @@
 #include "rig/cell/cell.h"
 
+#include "protocol/pusch_wire.h"
 #include "rig/scenario/site_loads.h"
 
 namespace ranpool::rig {
@@ -150,18 +151,17 @@ int Cell::free_prbs() const {
 }
 
 void Cell::add_to_plan(const Harq::Block& block) {
-  const auto first_prb = static_cast<std::uint16_t>(next_prb_);
-  plan_.push_back({{slot_, carrier_, block.user, first_prb, block.prbs, block.mcs, block.transmission},
-                   block.seq,
-                   block.waited});
+  plan_.push_back({phy::make_pusch(protocol::uplink_carrier(scenario_.settings, carrier_), slot_, block.user,
+                                   {next_prb_, block.prbs, block.mcs, block.transmission}),
+                   block.seq, block.waited});
   next_prb_ += block.prbs;
   pass_over(block.user);
 }
 
 void Cell::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) {
-  if (Harq::Block* open = harq_.on_air(block.allocation.user, block.allocation.slot)) {
+  if (Harq::Block* open = harq_.on_air(block.pusch.user, block.pusch.slot)) {
     harq_.end_attempt(*open, outcome);
-    leave_if_spent(block.allocation.user);
+    leave_if_spent(block.pusch.user);
   }
 }
 
@@ -188,10 +188,10 @@ void Cell::dismiss_users() {
   }
 }
 
-Transmission Cell::transmission(const phy::Allocation& allocation) {
-  Harq::Block* block = harq_.on_air(allocation.user, allocation.slot);
+Transmission Cell::transmission(const phy::Pusch& pusch) {
+  Harq::Block* block = harq_.on_air(pusch.user, pusch.slot);
   if (block == nullptr) return {};
-  return {harq_.bytes(*block), channel_.snr_db(block->mean_snr_db, allocation.user, allocation.slot)};
+  return {harq_.bytes(*block), channel_.snr_db(block->mean_snr_db, pusch.user, pusch.slot)};
 }
 
 void Cell::on_aired(CarrierId carrier, Slot slot, std::uint64_t digest) {

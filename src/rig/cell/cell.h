@@ -52,7 +52,7 @@ class Cell final : public ru::Mac, public Devices, private Grid {
     state_.harq.progress.front().waiting.store(waiting ? 1 : 0, std::memory_order_relaxed);
   }
 
-  Transmission transmission(const phy::Allocation& allocation) override;
+  Transmission transmission(const phy::Pusch& pusch) override;
   void on_aired(CarrierId carrier, Slot slot, std::uint64_t digest) override;
 
  private:

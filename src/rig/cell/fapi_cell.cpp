@@ -34,7 +34,7 @@ std::span<const fapi::PuschPdu> FapiCell::ul_tti_request(Slot slot, fapi::Ues& u
   has_asked_ = true;
   request_.clear();
   for (const ru::PlannedBlock& block : cell_.plan(slot))
-    request_.push_back(daemon::pdu_of(block.allocation, block.seq));
+    request_.push_back(daemon::pdu_of(block.pusch, block.seq));
   for (const UserId user : cell_.departures()) ues.release(user);
   return request_;
 }
@@ -47,7 +47,7 @@ void FapiCell::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outc
 void FapiCell::crc_indication(Slot slot, const fapi::PuschPdu& pdu, fapi::TbCrcStatus status) {
   constexpr std::array kEnds = {End::kAcked, End::kFailed, End::kRefused, End::kMissed};
   outcome_.end = kEnds.at(static_cast<std::size_t>(status));
-  cell_.on_outcome({daemon::allocation_of(settings_, slot, pdu), pdu.seq}, outcome_);
+  cell_.on_outcome({daemon::pusch_of(settings_, slot, pdu), pdu.seq}, outcome_);
   if (cell_.has_given_up(pdu.ue, pdu.seq)) ues_->give_up(pdu.ue, pdu.seq);
 }
 

@@ -33,7 +33,8 @@ void SlotCount::add(Sums& sums, const Outcome& outcome) const {
   }
   const bool acked = outcome.end == End::kAcked;
   if (acked) sums[Sums::kAckedBytes] += shape.bytes;
-  sums[Sums::kUsefulNanos] += phy::expected_decode_cost(run_.phy, outcome.prbs, outcome.mcs);
+  sums[Sums::kUsefulNanos] +=
+      phy::cost(run_.phy, phy::make_pusch(run_.phy.carrier(), 0, 0, {0, outcome.prbs, outcome.mcs}));
   if (outcome.first_try) {
     ++sums[Sums::kFirstTries];
     if (!acked) ++sums[Sums::kFirstTryFailures];

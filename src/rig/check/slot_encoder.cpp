@@ -24,8 +24,7 @@ std::uint64_t SlotEncoder::digest(CarrierId carrier, std::span<const history::Su
     const MutableBytes payload = room(payload_, shape.bytes);
     const MutableBytes symbols = room(symbols_, phy::downlink_bytes(block.prbs, shape.qm));
     history::fill_payload(block.payload_seed, payload);
-    phy_->encode({block.slot, carrier, block.user, block.first_prb, block.prbs, block.mcs, 0}, payload,
-                 symbols);
+    phy_->encode({block.slot, carrier, block.user, block.first_prb, block.prbs, block.mcs}, payload, symbols);
     so_far = history::add_to_slot_digest(so_far, block.first_prb, block.prbs, symbols);
   }
   return so_far;

@@ -32,8 +32,8 @@ double least_micros(Work work) {
 
 class OneDevice final : public Devices {
  public:
-  Transmission transmission(const phy::Allocation& allocation) override {
-    return {Bytes(block_).first(phy::shape(allocation.prbs, allocation.mcs).bytes), 15};
+  Transmission transmission(const phy::Pusch& pusch) override {
+    return {Bytes(block_).first(pusch.bytes()), 15};
   }
   void on_aired(CarrierId /*carrier*/, Slot /*slot*/, std::uint64_t /*digest*/) override {}
 
@@ -47,13 +47,11 @@ void measure_air(const Scenario& scenario, RigPrices& prices) {
   OneDevice device;
   const auto radio = make_radio(
       {settings.phy, phy::kMaxPrbs, scenario.time_samples, scenario.seed, scenario.propagation}, device);
-  const int width = protocol::uplink_width(settings, kMcs);
-  std::vector<std::uint8_t> samples(phy::sample_bytes(settings.phy, phy::kMaxPrbs, width) +
-                                    phy::kReadPadding);
-  const auto price_of = [&](std::uint16_t prbs) {
-    const ru::UplinkSection section{{.prbs = prbs, .mcs = kMcs},
-                                    width,
-                                    std::span(samples).first(phy::sample_bytes(settings.phy, prbs, width))};
+  const auto price_of = [&](int prbs) {
+    const phy::Pusch pusch = phy::make_pusch(settings.phy.carrier(), 0, 0, {0, prbs, kMcs});
+    const fronthaul::Section granted = protocol::uplink_section(settings, pusch);
+    std::vector<std::uint8_t> samples(granted.bytes() + phy::kReadPadding);
+    const ru::UplinkSection section{pusch, granted.width, std::span(samples).first(granted.bytes())};
     return kColdSite * least_micros([&] { radio->receive({&section, 1}); });
   };
   const double wide = price_of(phy::kMaxPrbs);

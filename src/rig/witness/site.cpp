@@ -117,10 +117,10 @@ class Phones final : public fapi::Site, public Devices {
   }
   bool has_kept_ues() const override { return has_kept_; }
 
-  Transmission transmission(const phy::Allocation& allocation) override {
-    const OpenBlock* block = find(mac->pdu_at(allocation));
+  Transmission transmission(const phy::Pusch& pusch) override {
+    const OpenBlock* block = find(mac->pdu_at(pusch));
     if (block == nullptr) return {};
-    record_.sent.insert(name_of(allocation.user, *block));
+    record_.sent.insert(name_of(pusch.user, *block));
     return {bytes_, chance(scenario_.traffic.target_bler) ? kFadedDb : kClearDb};
   }
 

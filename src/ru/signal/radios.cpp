@@ -12,18 +12,18 @@
 namespace ranpool::ru {
 namespace {
 
-void compress(const phy::Config& config, std::span<const nr::Iq> samples, const UplinkSection& section) {
-  phy::compress_uplink(config, phy::placement(section.allocation), samples, section.width, section.samples);
+void compress(std::span<const nr::Iq> samples, const UplinkSection& section) {
+  phy::compress_uplink(section.pusch, samples, section.width, section.samples);
 }
 
 class SubcarrierRadio final : public Radio {
  public:
-  SubcarrierRadio(const phy::Config& config, std::unique_ptr<SubcarrierFrontEnd> front_end)
-      : config_(config), front_end_(std::move(front_end)) {}
+  explicit SubcarrierRadio(std::unique_ptr<SubcarrierFrontEnd> front_end)
+      : front_end_(std::move(front_end)) {}
 
   void receive(std::span<const UplinkSection> sections) override {
     for (const UplinkSection& section : sections) {
-      compress(config_, front_end_->receive(section.allocation), section);
+      compress(front_end_->receive(section.pusch), section);
     }
   }
 
@@ -34,15 +34,13 @@ class SubcarrierRadio final : public Radio {
   }
 
  private:
-  phy::Config config_;
   std::unique_ptr<SubcarrierFrontEnd> front_end_;
 };
 
 class WaveformRadio final : public Radio {
  public:
   WaveformRadio(const phy::Config& config, int prbs, std::unique_ptr<WaveformFrontEnd> front_end)
-      : config_(config),
-        front_end_(std::move(front_end)),
+      : front_end_(std::move(front_end)),
         samples_(config.antennas * nr::grid_elements(prbs) + nr::kPadding),
         points_(nr::grid_elements(prbs)) {
     for (int antenna = 0; antenna < config.antennas; ++antenna) ofdm_.emplace_back(prbs);
@@ -56,11 +54,11 @@ class WaveformRadio final : public Radio {
     for (std::size_t antenna = 0; antenna < ofdm_.size(); ++antenna)
       ofdm_[antenna].demodulate(std::span(waveform_).subspan(antenna * length, length));
     for (const UplinkSection& section : sections) {
-      const std::size_t count = nr::grid_elements(section.allocation.prbs);
+      const std::size_t count = nr::grid_elements(section.pusch.pdu.rb_size);
       for (std::size_t antenna = 0; antenna < ofdm_.size(); ++antenna)
-        ofdm_[antenna].read_samples(section.allocation.first_prb,
+        ofdm_[antenna].read_samples(section.pusch.pdu.rb_start,
                                     std::span(samples_).subspan(antenna * count, count));
-      compress(config_, std::span(samples_).first(ofdm_.size() * count), section);
+      compress(std::span(samples_).first(ofdm_.size() * count), section);
     }
   }
 
@@ -78,7 +76,6 @@ class WaveformRadio final : public Radio {
   }
 
  private:
-  phy::Config config_;
   std::unique_ptr<WaveformFrontEnd> front_end_;
   /// One for each antenna. The first also transmits.
   std::deque<Ofdm> ofdm_;
@@ -92,7 +89,7 @@ class WaveformRadio final : public Radio {
 std::unique_ptr<Radio> make_subcarrier_radio(const phy::Config& config,
                                              std::unique_ptr<SubcarrierFrontEnd> front_end) {
   phy::prepare_uplink_compression(config);
-  return std::make_unique<SubcarrierRadio>(config, std::move(front_end));
+  return std::make_unique<SubcarrierRadio>(std::move(front_end));
 }
 
 std::unique_ptr<Radio> make_waveform_radio(const phy::Config& config, int prbs,

@@ -16,7 +16,7 @@ class SubcarrierFrontEnd {
 
   /// Each antenna's 14 symbols of the allocation in turn, followed by nr::kPadding, and valid until the next
   /// call.
-  virtual std::span<const nr::Iq> receive(const phy::Allocation& allocation) = 0;
+  virtual std::span<const nr::Iq> receive(const phy::Pusch& pusch) = 0;
   /// As Radio::foresees.
   virtual bool foresees() const { return false; }
   /// As Radio::transmit.

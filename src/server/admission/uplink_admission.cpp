@@ -52,34 +52,27 @@ UplinkAdmission::UplinkAdmission(const Parts& parts, UplinkSlots& slots, Store& 
 }
 
 fronthaul::Section UplinkAdmission::section_of(const UplinkSlot& slot, const Attempt& attempt) const {
-  const protocol::Settings& settings = parts_.context.settings;
-  const protocol::PlanEntry& entry = attempt.entry;
-  return {static_cast<std::uint16_t>(slot.id_of(attempt).index |
-                                     (slot.is_owner ? 0 : protocol::kGrantedByStandby)),
-          entry.first_prb,
-          entry.prbs,
-          static_cast<std::uint8_t>(settings.carrier_of(entry.block.user) % settings.carriers_per_site),
-          static_cast<std::uint8_t>(protocol::uplink_width(settings, entry.mcs)),
-          fronthaul::Direction::kUplink,
-          static_cast<std::uint8_t>(settings.phy.streams())};
+  fronthaul::Section section = protocol::uplink_section(parts_.context.settings, attempt.pusch);
+  section.id = slot.id_of(attempt).index | (slot.is_owner ? 0 : protocol::kGrantedByStandby);
+  return section;
 }
 
 void UplinkAdmission::measure(Attempt& attempt) const {
   const protocol::Settings& settings = parts_.context.settings;
-  const phy::BlockShape& shape = attempt.shape();
-  attempt.link_bytes =
-      static_cast<std::int32_t>(protocol::uplink_bytes(settings, attempt.entry.prbs, attempt.entry.mcs));
+  const int block_bytes = attempt.pusch.pdu.tb_size;
+  const int code_blocks = attempt.pusch.code_blocks();
+  attempt.link_bytes = static_cast<std::int32_t>(protocol::uplink_bytes(settings, attempt.pusch));
   const std::int64_t samples = attempt.link_bytes / settings.uplink_copies;
   // The block itself goes to one of the two.
-  attempt.work = {phy::expected_decode_cost(settings.phy, attempt.entry.prbs, attempt.entry.mcs),
-                  uplink_packets(settings, samples, shape.bytes), samples + shape.bytes / 2};
-  attempt.code_blocks = shape.code_blocks;
-  const Nanos each = attempt.work.jobs / shape.code_blocks;
+  attempt.work = {phy::cost(settings.phy, attempt.pusch), uplink_packets(settings, samples, block_bytes),
+                  samples + block_bytes / 2};
+  attempt.code_blocks = code_blocks;
+  const Nanos each = attempt.work.jobs / code_blocks;
   // Each part costs all of the block's packets, so smaller ones would win little and take very many attempts.
   const Nanos most = std::max(policy_.largest_block() - attempt.work.packets - idle_beside(settings, each),
                               attempt.work.packets / 2);
   // Code blocks that all run at once take no longer than one, and those that cost nothing take no time.
-  if (each > 0 && attempt.work.jobs > most && shape.code_blocks > settings.cores_per_server / 2) {
+  if (each > 0 && attempt.work.jobs > most && code_blocks > settings.cores_per_server / 2) {
     attempt.code_blocks =
         static_cast<std::uint8_t>(std::max<Nanos>(most / each, std::max(settings.cores_per_server / 2, 1)));
     attempt.work.jobs = each * attempt.code_blocks;
@@ -120,8 +113,8 @@ Request UplinkAdmission::request_for_records(const UplinkSlot& slot) const {
   constexpr int kTypicalMcs = 14;
   const protocol::Settings& settings = parts_.context.settings;
   const std::int64_t bytes = std::min(std::exchange(slot.site->record_bytes, 0), kMostRecordBytes);
-  const Nanos jobs = phy::expected_decode_cost(settings.phy, kTypicalPrbs, kTypicalMcs) * bytes /
-                     protocol::uplink_bytes(settings, kTypicalPrbs, kTypicalMcs);
+  const phy::Pusch typical = phy::make_pusch(settings.phy.carrier(), 0, 0, {0, kTypicalPrbs, kTypicalMcs});
+  const Nanos jobs = phy::cost(settings.phy, typical) * bytes / protocol::uplink_bytes(settings, typical);
   return {.place = slot.place(),
           .work = {jobs, uplink_packets(settings, bytes, 0), bytes},
           .bytes = static_cast<std::int32_t>(bytes),

@@ -131,8 +131,7 @@ void Recovery::start_jobs() {
 }
 
 void Recovery::hold(const RedecodeJob& job, const Wanted& wanted) {
-  const AttemptId attempt{job.attempts.front().allocation.slot,
-                          static_cast<std::uint16_t>(wanted.site->index)};
+  const AttemptId attempt{job.attempts.front().pusch.slot, static_cast<std::uint16_t>(wanted.site->index)};
   store_.on_recovered({.block = job.id, .attempt = attempt, .origin = wanted.origin}, job.block());
   context_.count(node::Counter::redecoded_blocks);
 }

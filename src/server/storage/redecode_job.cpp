@@ -18,10 +18,9 @@ bool RedecodeJob::load(protocol::Context& context, const protocol::CopyId& of_bl
     Bytes samples;
     if (!is_valid(settings, entry, phy::kMaxPrbs) || !protocol::is_plausible(kept.slot)) return false;
     if (kept.is_decoded()) {
-      shape = &phy::shape(kept.prbs, kept.mcs);
-      attempts.push_back({allocation_of(settings, kept.slot, entry)});
+      attempts = {{pusch_of(settings, kept.slot, entry)}};
       progress = context.arena.copy_of(reader.rest());
-      passed = progress && progress.size() == shape->bytes &&
+      passed = progress && progress.size() == block().size() &&
                protocol::block_check_passes(id.user, id.seq, block());
       return passed;
     }
@@ -30,23 +29,23 @@ bool RedecodeJob::load(protocol::Context& context, const protocol::CopyId& of_bl
         !reader.get_bytes(phy::sample_bytes(kept.streams, kept.prbs, kept.width), samples)) {
       return false;
     }
-    attempts.push_back({allocation_of(settings, kept.slot, entry), kept.width, samples.data(), kept.streams});
-    if (kept.prbs != attempts[0].allocation.prbs || kept.mcs != attempts[0].allocation.mcs) return false;
+    attempts.push_back({pusch_of(settings, kept.slot, entry), kept.width, samples.data()});
+    attempts.back().pusch.antennas = attempts.back().pusch.streams = kept.streams;
+    if (kept.prbs != attempts[0].pusch.pdu.rb_size || kept.mcs != attempts[0].pusch.mcs) return false;
   }
   if (attempts.empty()) return false;
-  const phy::Allocation& first = attempts[0].allocation;
-  shape = &phy::shape(first.prbs, first.mcs);
-  progress = context.arena.buffer(phy::progress_bytes(first.prbs, first.mcs));
-  phy::Config widest = settings.phy;
-  widest.antennas = std::ranges::max(attempts, {}, &phy::Reception::streams).streams;
-  widest.combine_at_radio = false;
-  scratch = context.arena.buffer(phy::scratch_bytes(widest, first.prbs, phy::kMaxTransmissions));
+  const phy::Pusch& first = attempts[0].pusch;
+  progress = context.arena.buffer(phy::progress_bytes(first));
+  std::size_t most_scratch = 0;
+  for (const phy::Reception& attempt : attempts)
+    most_scratch = std::max(most_scratch, phy::scratch_bytes(settings.phy, attempt.pusch));
+  scratch = context.arena.buffer(phy::kMaxTransmissions * most_scratch);
   if (!progress || !scratch) return false;
   decoding.progress = progress.data();
   decoding.scratch = scratch.data();
-  task_count = shape->code_blocks;
+  task_count = first.code_blocks();
   sweeps_left = 2 * task_count;
-  by_table = phy::expected_decode_cost(settings.phy, first.prbs, first.mcs);
+  by_table = phy::cost(settings.phy, first);
   return true;
 }
 
@@ -57,7 +56,7 @@ bool RedecodeJob::next_combination() {
     decoding.is_patient = sweeps_left < task_count;
     combination = {attempts.size()};
   }
-  const auto transmission = [&](std::size_t index) { return attempts[index].allocation.transmission; };
+  const auto transmission = [&](std::size_t index) { return attempts[index].pusch.transmission; };
   std::size_t index = combination.back();
   combination.pop_back();
   while (index-- > 0) {

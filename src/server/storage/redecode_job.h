@@ -16,7 +16,7 @@ struct RedecodeJob final : node::Job {
   bool load(protocol::Context& context, const protocol::CopyId& of_block, Buffer of_record);
   /// False if there is none left.
   bool next_combination();
-  Bytes block() const { return {progress.data(), shape->bytes}; }
+  Bytes block() const { return {progress.data(), attempts[0].pusch.bytes()}; }
 
   Nanos prepare(phy::Phy& phy) override { return phy.prepare(decoding); }
   Nanos run_task(int task, phy::Phy& phy) override { return phy.decode(decoding, task); }
@@ -24,7 +24,6 @@ struct RedecodeJob final : node::Job {
 
   protocol::CopyId id;
   boost::container::static_vector<phy::Reception, protocol::KeptAttempt::kMostPerBlock> attempts;
-  const phy::BlockShape* shape = nullptr;
   phy::Decoding decoding;
   Buffer record;
   Buffer progress;

@@ -25,20 +25,21 @@ void Decoder::record_takeovers() {
   takeovers_.clear();
 }
 
-Kept Decoder::room_for_samples(const UplinkSlot& slot, const Attempt& attempt) const {
+Kept Decoder::room_for_samples(const Attempt& attempt) const {
   const fronthaul::Section& section = attempt.samples.section();
   Buffer buffer = parts_.context.arena.buffer(section.bytes());
   if (!buffer) return {};
   const std::uint8_t* data = buffer.data();
-  return {{allocation_of(parts_.context.settings, slot.slot, attempt.entry), section.width, data},
-          std::move(buffer)};
+  return {{attempt.pusch, section.width, data}, std::move(buffer)};
 }
 
 bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& attempt) {
   protocol::Context& context = parts_.context;
   const protocol::PlanEntry& entry = attempt.entry;
   phy::Decoding& decoding = job.decoding;
+  std::size_t scratch_bytes = 0;
   const auto add = [&](const Kept& kept) {
+    scratch_bytes += phy::scratch_bytes(context.settings.phy, kept.reception.pusch);
     job.samples[decoding.reception_count] = kept.buffer;
     decoding.receptions[decoding.reception_count++] = kept.reception;
   };
@@ -50,8 +51,8 @@ bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& atte
     for (int transmission = 0; soft != nullptr && transmission < entry.transmission; ++transmission) {
       const Kept* kept = soft->earlier(entry, transmission);
       // A partner may still hand over one from an earlier round, and a RedecodeJob would never try that.
-      if (kept == nullptr || kept->reception.allocation.slot <= last) continue;
-      last = kept->reception.allocation.slot;
+      if (kept == nullptr || kept->reception.pusch.slot <= last) continue;
+      last = kept->reception.pusch.slot;
       add(*kept);
     }
     context.host.history().record(history::Combine{slot.slot, entry.block.user, entry.block.seq,
@@ -64,15 +65,14 @@ bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& atte
     job.progress = std::move(earlier.bytes);
     job.is_unkept = earlier.is_unkept;
   }
-  const Kept latest = room_for_samples(slot, attempt);
+  const Kept latest = room_for_samples(attempt);
   job.runs = {context.arena, attempt.samples};
   if (!latest.buffer || !job.runs) return false;
   add(latest);
 
   decoding.resume = static_cast<bool>(job.progress);
-  if (!decoding.resume) job.progress = context.arena.buffer(phy::progress_bytes(entry.prbs, entry.mcs));
-  const std::size_t scratch_bytes =
-      phy::scratch_bytes(context.settings.phy, entry.prbs, decoding.reception_count);
+  if (!decoding.resume) job.progress = context.arena.buffer(phy::progress_bytes(attempt.pusch));
+
   const bool is_small =
       job.task_count == 1 && std::max(scratch_bytes, latest.buffer.size()) <= DecodeJob::kOwnBytes;
   if (!is_small) job.scratch = context.arena.buffer(scratch_bytes);
@@ -102,7 +102,7 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
                                                      entry.transmission, entry.transmission});
     }
     if (is_held) return pass(slot, attempt, {}, 0);
-    const Bytes block = whole.bytes.bytes().first(attempt.shape().bytes);
+    const Bytes block = whole.bytes.bytes().first(attempt.pusch.bytes());
     return attempt.has_unkept() ? hand_to_site(slot, attempt, block)
                                 : pass(slot, attempt, block, history::digest(block));
   }
@@ -111,7 +111,6 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
   if (!job) return;
   job->attempt = slot.id_of(attempt);
   job->id = attempt.id();
-  job->shape = &attempt.shape();
   job->task_count = attempt.code_blocks;
   if (!gather(*job, slot, attempt)) {
     context.count(Counter::out_of_memory);
@@ -121,7 +120,7 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
   job->trusts_crc = context.planted(protocol::PlantedBug::kSkipBlockCheck);
   if (attempt.mine) {
     attempt.in_flight = true;
-    context.count(Counter::code_blocks_in_flight, job->shape->code_blocks);
+    context.count(Counter::code_blocks_in_flight, attempt.pusch.code_blocks());
   } else {
     parts_.admission.policy().add_unplanned(slot.site->lane, attempt.work.jobs);
   }
@@ -146,7 +145,7 @@ void Decoder::on_job_done(Arena::Ptr<DecodeJob> job) {
   const bool is_whole = job->passed && job->is_unkept;
   if (is_whole ||
       (!job->crc_passed && (job->decoding.resume || decoded > 0) && store_.find(job->id) == nullptr)) {
-    const phy::Allocation& of = job->decoding.receptions[job->decoding.reception_count - 1].allocation;
+    const phy::Pusch& of = job->decoding.receptions[job->decoding.reception_count - 1].pusch;
     soft_.keep_progress(job->id, {job->progress, of, job->is_unkept, is_whole});
   }
   const auto [slot, found] = find_attempt(slots_, job->attempt.site, job->attempt.slot, job->attempt.index);
@@ -216,7 +215,7 @@ void Decoder::fail(UplinkSlot& slot, Attempt& attempt, DecodeJob& job) {
 void Decoder::drop_work(Attempt& attempt) {
   if (attempt.job != nullptr) attempt.job->cancelled.store(true, std::memory_order_relaxed);
   if (std::exchange(attempt.in_flight, false)) {
-    parts_.context.count(Counter::code_blocks_in_flight, -attempt.shape().code_blocks);
+    parts_.context.count(Counter::code_blocks_in_flight, -attempt.pusch.code_blocks());
   }
 }
 
@@ -242,7 +241,7 @@ void Decoder::close(UplinkSlot& slot, Attempt& attempt) {
   // The standby's share of the soft state: samples that it never had to decode.
   if (!attempt.samples.whole() || attempt.kept || parts_.context.settings.soft_state != SoftState::kSamples)
     return;
-  Kept kept = room_for_samples(slot, attempt);
+  Kept kept = room_for_samples(attempt);
   if (kept.buffer && attempt.samples.copy_to(slot.slot, kept.buffer.data()))
     soft_.keep(attempt.id(), std::move(kept));
 }

@@ -24,7 +24,7 @@ class Decoder {
 
  private:
   /// With no buffer if the arena is full.
-  Kept room_for_samples(const UplinkSlot& slot, const Attempt& attempt) const;
+  Kept room_for_samples(const Attempt& attempt) const;
   bool gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& attempt);
   void pass(UplinkSlot& slot, Attempt& attempt, Bytes block, std::uint64_t digest, protocol::Snr snr = {});
   /// For a block that has passed only with attempts that its site has dropped.

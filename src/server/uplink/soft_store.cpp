@@ -9,15 +9,10 @@ constexpr std::size_t kChunkBytes = 56'000;
 
 }  // namespace
 
-phy::Allocation allocation_of(const protocol::Settings& settings, Slot slot,
-                              const protocol::PlanEntry& entry) {
-  return {slot,
-          settings.carrier_of(entry.block.user),
-          entry.block.user,
-          entry.first_prb,
-          entry.prbs,
-          entry.mcs,
-          entry.transmission};
+phy::Pusch pusch_of(const protocol::Settings& settings, Slot slot, const protocol::PlanEntry& entry) {
+  const UserId user = entry.block.user;
+  return phy::make_pusch(protocol::uplink_carrier(settings, settings.carrier_of(user)), slot, user,
+                         {entry.first_prb, entry.prbs, entry.mcs, entry.transmission});
 }
 
 bool is_valid(const protocol::Settings& settings, const protocol::PlanEntry& entry, int prbs) {
@@ -28,8 +23,8 @@ bool is_valid(const protocol::Settings& settings, const protocol::PlanEntry& ent
 
 const Kept* SoftStore::Block::earlier(const protocol::PlanEntry& entry, int transmission) const {
   const Kept& candidate = kept[transmission];
-  const phy::Allocation& allocation = candidate.reception.allocation;
-  const bool usable = candidate.buffer && allocation.prbs == entry.prbs && allocation.mcs == entry.mcs &&
+  const phy::Pusch& pusch = candidate.reception.pusch;
+  const bool usable = candidate.buffer && pusch.pdu.rb_size == entry.prbs && pusch.mcs == entry.mcs &&
                       arrived[transmission] == candidate.buffer.size();
   return usable ? &candidate : nullptr;
 }
@@ -48,7 +43,7 @@ SoftStore::Block* SoftStore::touch(const protocol::CopyId& id) {
 }
 
 void SoftStore::keep(const protocol::CopyId& id, Kept kept) {
-  const std::size_t transmission = kept.reception.allocation.transmission;
+  const std::size_t transmission = kept.reception.pusch.transmission;
   // A block starts afresh after its last transmission, and only its progress is then of use.
   if (transmission + 1 == phy::kMaxTransmissions) {
     if (Block* block = blocks_.find(id)) block->kept = {};
@@ -86,7 +81,7 @@ void SoftStore::forget_unkept(const protocol::CopyId& id, KeptSlots slots, bool 
   Block* block = blocks_.find(id);
   if (block == nullptr) return;
   for (Kept& kept : block->kept) {
-    if (!slots.has(kept.reception.allocation.slot)) kept = {};
+    if (!slots.has(kept.reception.pusch.slot)) kept = {};
   }
   if (slots.has(block->progress.of.slot)) return;
   block->progress.is_unkept = true;
@@ -115,11 +110,12 @@ void SoftStore::send(NodeId partner, const protocol::CopyId& id, int transmissio
   if (block == nullptr || transmission >= std::ssize(block->kept)) return;
   const auto& [reception, buffer] = block->kept[transmission];
   if (!buffer || block->arrived[transmission] != buffer.size()) return;
-  const phy::Allocation& allocation = reception.allocation;
+  const phy::Pusch& pusch = reception.pusch;
   protocol::SoftChunk chunk{
-      .entry = {id.block(), allocation.first_prb, allocation.prbs, allocation.mcs, allocation.transmission},
+      .entry = {id.block(), static_cast<std::uint16_t>(pusch.pdu.rb_start),
+                static_cast<std::uint16_t>(pusch.pdu.rb_size), pusch.mcs, pusch.transmission},
       .run = id.run,
-      .slot = allocation.slot,
+      .slot = pusch.slot,
       .width = reception.width};
   const Bytes all(reception.data, buffer.size());
   for (; chunk.offset < all.size(); chunk.offset += kChunkBytes) {
@@ -136,19 +132,19 @@ bool SoftStore::on_chunk(const protocol::SoftChunk& chunk, Bytes bytes) {
       !protocol::is_plausible(chunk.slot)) {
     return false;
   }
-  const phy::Allocation allocation = allocation_of(context_.settings, chunk.slot, entry);
-  const std::size_t size = phy::sample_bytes(context_.settings.phy, allocation.prbs, chunk.width);
+  const phy::Pusch pusch = pusch_of(context_.settings, chunk.slot, entry);
+  const std::size_t size = phy::sample_bytes(pusch, chunk.width);
   if (chunk.offset + bytes.size() > size) return false;
   Block* block = touch({chunk.run, entry.block.user, entry.block.seq});
   if (block == nullptr) return true;
   Kept& kept = block->kept[entry.transmission];
   std::size_t& arrived = block->arrived[entry.transmission];
-  const bool same = kept.buffer && kept.reception.allocation.slot == chunk.slot && kept.buffer.size() == size;
+  const bool same = kept.buffer && kept.reception.pusch.slot == chunk.slot && kept.buffer.size() == size;
   if (!same) {
-    if (chunk.offset != 0 || (kept.buffer && chunk.slot < kept.reception.allocation.slot)) return true;
+    if (chunk.offset != 0 || (kept.buffer && chunk.slot < kept.reception.pusch.slot)) return true;
     kept.buffer = context_.arena.buffer(size);
     if (!kept.buffer) return true;
-    kept.reception = {allocation, chunk.width, kept.buffer.data()};
+    kept.reception = {pusch, chunk.width, kept.buffer.data()};
     arrived = 0;
   }
   if (chunk.offset != arrived) return true;

@@ -13,8 +13,7 @@ struct Kept {
   Buffer buffer;
 };
 
-phy::Allocation allocation_of(const protocol::Settings& settings, Slot slot,
-                              const protocol::PlanEntry& entry);
+phy::Pusch pusch_of(const protocol::Settings& settings, Slot slot, const protocol::PlanEntry& entry);
 /// Whether the entry describes a block that could exist on a carrier of that many PRBs.
 bool is_valid(const protocol::Settings& settings, const protocol::PlanEntry& entry, int prbs);
 
@@ -28,12 +27,12 @@ struct KeptSlots {
 /// The code blocks that have passed, where this server decoded last.
 struct Progress {
   Buffer bytes;
-  phy::Allocation of;      ///< the attempt that left it
+  phy::Pusch of;           ///< the attempt that left it
   bool is_unkept = false;  ///< it rests on attempts that the site has dropped
   bool is_whole = false;   ///< all have passed, and it starts with the block
 
   bool is_for(const protocol::PlanEntry& entry) const {
-    return bytes && of.prbs == entry.prbs && of.mcs == entry.mcs;
+    return bytes && of.pdu.rb_size == entry.prbs && of.mcs == entry.mcs;
   }
 };
 

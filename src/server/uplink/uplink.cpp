@@ -132,6 +132,7 @@ bool Uplink::on_plan_entry(UplinkSlot& slot, std::size_t index, const PlanEntry&
   Attempt& attempt = slot.attempts[index];
   if (attempt.entry.prbs != 0) return true;
   attempt.entry = entry;
+  attempt.pusch = pusch_of(settings, slot.slot, entry);
   attempt.run = slot.run;
   attempt.origin = origin;
   admission_.measure(attempt);
@@ -166,13 +167,10 @@ bool Uplink::on_run(UplinkSlot& slot, const node::Datagram& datagram, const fron
   const PlanEntry& entry = attempt.entry;
   if (entry.prbs == 0 || attempt.passed || attempt.samples.whole()) return true;
   if (!attempt.samples) {
-    const auto eaxc = static_cast<std::uint8_t>(context.settings.carrier_of(entry.block.user) %
-                                                context.settings.carriers_per_site);
-    attempt.samples = {
-        context.arena,
-        {run.section, entry.first_prb, entry.prbs, eaxc, run.width, fronthaul::Direction::kUplink,
-         static_cast<std::uint8_t>(context.settings.phy.streams())},
-        protocol::fronthaul_limit(context.settings)};
+    fronthaul::Section section = protocol::uplink_section(context.settings, attempt.pusch);
+    section.id = run.section;
+    section.width = run.width;
+    attempt.samples = {context.arena, section, protocol::fronthaul_limit(context.settings)};
     attempt.mine = slot.is_owner == (index == run.section);
   }
   Slice kept = context.keep(datagram, messages);

@@ -8,6 +8,7 @@ namespace ranpool::server {
 /// One entry of a plan, as one server of the pair sees it.
 struct Attempt {
   protocol::PlanEntry entry;  ///< `prbs` is 0 until it arrives
+  phy::Pusch pusch;
   RunId run = 0;
   protocol::Origin origin;
   fronthaul::SampleRuns samples;
@@ -26,10 +27,9 @@ struct Attempt {
   Slot kept_from = slot_at(kLongAgo);  ///< its site has dropped the block's attempts from before
 
   protocol::CopyId id() const { return {run, entry.block.user, entry.block.seq}; }
-  const phy::BlockShape& shape() const { return phy::shape(entry.prbs, entry.mcs); }
   /// Otherwise the site has all of the block's attempts, or the block itself.
   bool has_unkept() const { return kept_from != slot_at(kLongAgo); }
-  bool is_cut() const { return code_blocks < shape().code_blocks; }
+  bool is_cut() const { return code_blocks < pusch.code_blocks(); }
 };
 
 /// One site's uplink slot, from its plan to its deadline. Its pair stays the one that the plan named.

@@ -56,7 +56,7 @@ class Dissection : public testing::TestWithParam<int> {
     for (const Sent& block : blocks) {
       const UserId user = 4 * block.eaxc + block.id % 4;
       if (block.direction == Direction::kUplink) {
-        stage.cell().add(kSlot, user, stage.cell().mark(user), block.prbs, block.mcs).allocation.first_prb =
+        stage.cell().add(kSlot, user, stage.cell().mark(user), block.prbs, block.mcs).pusch.pdu.rb_start =
             block.first_prb;
       } else {
         stage.application.add(block.eaxc, kSlot, user, block.first_prb, block.prbs, block.mcs);
@@ -110,7 +110,8 @@ class Dissection : public testing::TestWithParam<int> {
     std::set<Row> expected;
     for (const Sent& block : blocks) {
       const bool up = block.direction == Direction::kUplink;
-      const int width = fixed_width > 0 ? fixed_width : phy::adaptive_width({}, block.mcs);
+      const int width =
+          fixed_width > 0 ? fixed_width : phy::adaptive_width({.mcs = static_cast<std::uint8_t>(block.mcs)});
       Row row = {"02:00:00:00:00:00",
                  "02:00:00:01:00:00",
                  up ? "0" : "1",
@@ -182,7 +183,7 @@ class Dissection : public testing::TestWithParam<int> {
   void note_samples(const fake::Packet& packet, bool widen) {
     const bool up = packet.envelope.from.kind() == NodeKind::kSite;
     packet.for_each(fronthaul::kIqData, [&](Bytes payload, Slot slot) {
-      for_each_piece(
+      fronthaul::for_each_piece(
           payload, up ? Direction::kUplink : Direction::kDownlink, slot, [&](const fronthaul::Piece& piece) {
             const fronthaul::Section& part = piece.part;
             const std::size_t size = piece.data.size() / part.prbs;

@@ -99,7 +99,7 @@ void expect_one_end_each(FakeSite& site, std::optional<std::uint64_t> blocks) {
     ASSERT_LE(attempt.t, site.scenario.settings.deadline_of(attempt.slot));
   }
   for (const ru::PlannedBlock& block : site.planned) {
-    ASSERT_EQ(ends.at({block.allocation.user, block.allocation.slot}), block.seq);
+    ASSERT_EQ(ends.at({block.pusch.user, block.pusch.slot}), block.seq);
   }
 }
 

@@ -80,9 +80,9 @@ class FakeSite {
   /// Plays the slots up to `end`.
   void run(Slot end) {
     for (; slot < end; ++slot) {
-      for (; !open_.empty() && open_.front().allocation.slot + kRoundTrip <= slot; open_.pop_front()) {
+      for (; !open_.empty() && open_.front().pusch.slot + kRoundTrip <= slot; open_.pop_front()) {
         const ru::PlannedBlock& block = open_.front();
-        cell->on_outcome(block, {verdict(block), slot_end(block.allocation.slot), kNever, NodeId()});
+        cell->on_outcome(block, {verdict(block), slot_end(block.pusch.slot), kNever, NodeId()});
       }
       for (const ru::PlannedBlock& block : cell->plan(slot)) {
         open_.push_back(block);
@@ -113,7 +113,7 @@ class FakeSite {
 
 /// Half of the attempts pass, and the rest end in each of the other ways.
 inline history::End any_end(const ru::PlannedBlock& block) {
-  const std::uint64_t draw = mix(block.allocation.slot, block.allocation.user) % 6;
+  const std::uint64_t draw = mix(block.pusch.slot, block.pusch.user) % 6;
   return draw > 3 ? history::End::kAcked : static_cast<history::End>(draw);
 }
 

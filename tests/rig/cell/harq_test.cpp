@@ -20,16 +20,16 @@ void expect_valid_plans(const FakeSite& site) {
   const protocol::Settings& settings = site.scenario.settings;
   std::set<std::pair<Slot, UserId>> senders;
   std::map<Slot, int> blocks;
-  phy::Allocation last{.slot = -1};
+  phy::Pusch last{.slot = -1};
   for (const ru::PlannedBlock& block : site.planned) {
-    const phy::Allocation& now = block.allocation;
+    const phy::Pusch& now = block.pusch;
     ASSERT_TRUE(senders.emplace(now.slot, now.user).second);
     ASSERT_LE(++blocks[now.slot], protocol::Settings::kMaxBlocksPerPlan);
     ASSERT_EQ(now.carrier, settings.carrier_of(now.user));
-    ASSERT_GE(std::tuple(now.slot, now.carrier, +now.first_prb),
-              std::tuple(last.slot, last.carrier, last.first_prb + last.prbs));
-    ASSERT_LE(now.first_prb + now.prbs, settings.prbs);
-    ASSERT_GT(phy::shape(now.prbs, now.mcs).bytes, protocol::kBlockCheckBytes);
+    ASSERT_GE(std::tuple(now.slot, now.carrier, now.pdu.rb_start),
+              std::tuple(last.slot, last.carrier, last.pdu.rb_start + last.pdu.rb_size));
+    ASSERT_LE(now.pdu.rb_start + now.pdu.rb_size, settings.prbs);
+    ASSERT_GT(now.bytes(), protocol::kBlockCheckBytes);
     last = now;
   }
 }
@@ -90,9 +90,9 @@ TEST(Harq, DevicesSendFreshCheckedBytesThatMatchTheHistory) {
   FakeSite site(busy());
   std::vector<std::uint64_t> sent;
   site.verdict = [&](const ru::PlannedBlock& block) {
-    const Bytes bytes = site.cell->transmission(block.allocation).block;
-    EXPECT_EQ(bytes.size(), phy::shape(block.allocation.prbs, block.allocation.mcs).bytes);
-    EXPECT_TRUE(protocol::block_check_passes(block.allocation.user, block.seq, bytes));
+    const Bytes bytes = site.cell->transmission(block.pusch).block;
+    EXPECT_EQ(bytes.size(), block.pusch.bytes());
+    EXPECT_TRUE(protocol::block_check_passes(block.pusch.user, block.seq, bytes));
     sent.push_back(history::digest(bytes));
     return End::kAcked;
   };
@@ -101,7 +101,7 @@ TEST(Harq, DevicesSendFreshCheckedBytesThatMatchTheHistory) {
   for (std::size_t index = 0; index < sent.size(); ++index)
     ASSERT_EQ(site.history.attempts[index].digest, sent[index]);
   EXPECT_EQ(std::set(sent.begin(), sent.end()).size(), sent.size());
-  EXPECT_TRUE(site.cell->transmission(site.planned.front().allocation).block.empty());
+  EXPECT_TRUE(site.cell->transmission(site.planned.front().pusch).block.empty());
 }
 
 TEST(Harq, AStuckBlockStopsItsUserAtTheWindow) {
@@ -131,7 +131,7 @@ TEST(Harq, SecondsOfRefusalsStarveNoOldBlockAndThenDrain) {
   EXPECT_TRUE(site.drained());
   const ru::PlannedBlock oldest = site.planned.front();
   const auto same = [&](const ru::PlannedBlock& b) {
-    return b.allocation.user == oldest.allocation.user && b.seq == 0;
+    return b.pusch.user == oldest.pusch.user && b.seq == 0;
   };
   EXPECT_EQ(std::ranges::count_if(site.planned, same), 6000 / FakeSite::kRoundTrip);
   EXPECT_EQ(std::ranges::max(site.planned, {}, &ru::PlannedBlock::waited).waited, 255);

@@ -20,8 +20,9 @@ Scenario one_site(const std::vector<std::string>& overrides) {
 /// Attempts pass or fail by the link curve, with no combining.
 void decode_by_the_curve(FakeSite& site) {
   site.verdict = [&site, random = Random(1)](const ru::PlannedBlock& block) mutable {
-    const phy::Allocation& where = block.allocation;
-    const double errors = phy::block_error_rate(where.mcs, where.prbs, site.cell->transmission(where).snr_db);
+    const phy::Pusch& where = block.pusch;
+    const double errors =
+        phy::block_error_rate(where.mcs, where.pdu.rb_size, site.cell->transmission(where).snr_db);
     return where.transmission == 0 && random.uniform() < errors ? End::kFailed : End::kAcked;
   };
 }
@@ -124,7 +125,7 @@ TEST(Traffic, TddPlansUplinkOnlyInUplinkSlots) {
   site.verdict = any_end;
   site.run(500);
   ASSERT_FALSE(site.planned.empty());
-  for (const ru::PlannedBlock& block : site.planned) ASSERT_EQ(block.allocation.slot % 5, 4);
+  for (const ru::PlannedBlock& block : site.planned) ASSERT_EQ(block.pusch.slot % 5, 4);
 }
 
 TEST(Traffic, TraceRowsWaitButNeverMergeOrOvertake) {
@@ -139,8 +140,9 @@ TEST(Traffic, TraceRowsWaitButNeverMergeOrOvertake) {
 )");
   FakeSite site(one_site({"traffic.trace=" + csv, "traffic.snr_db=0"}));
   site.verdict = [&](const ru::PlannedBlock& block) {
-    const phy::Allocation& where = block.allocation;
-    EXPECT_GT(site.cell->transmission(where).snr_db, phy::waterfall(where.mcs, where.prbs).half_db - 3);
+    const phy::Pusch& where = block.pusch;
+    EXPECT_GT(site.cell->transmission(where).snr_db,
+              phy::waterfall(where.mcs, where.pdu.rb_size).half_db - 3);
     return End::kAcked;
   };
   site.run(20'010);

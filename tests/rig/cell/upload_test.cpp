@@ -25,8 +25,8 @@ std::string sent_by_device(const std::string& file, const std::vector<std::strin
   std::map<Seq, std::string> blocks;
   site.verdict = [&](const ru::PlannedBlock& block) {
     const history::End end = any_end(block);
-    if (block.allocation.user == kSender && end == history::End::kAcked) {
-      const Bytes bytes = site.cell->transmission(block.allocation).block;
+    if (block.pusch.user == kSender && end == history::End::kAcked) {
+      const Bytes bytes = site.cell->transmission(block.pusch).block;
       EXPECT_TRUE(protocol::block_check_passes(kSender, block.seq, bytes));
       blocks[block.seq].assign(bytes.begin(), bytes.end() - protocol::kBlockCheckBytes);
     }

@@ -1,0 +1,91 @@
+#include "phy/pusch.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace ranpool::phy {
+namespace {
+
+struct ShortBlock {
+  int bytes = 0;
+  nr::BaseGraph graph = nr::BaseGraph::k1;
+};
+
+/// By the PRBs of all layers together, less one, and then by MCS.
+struct ShortBlocks
+    : std::array<std::array<ShortBlock, nr::kMcsTable.size()>, std::size_t{kMaxPrbs} * nr::kMaxLayers> {
+  ShortBlocks() {
+    for (std::size_t row = 0; row < size(); ++row) {
+      std::ranges::transform(nr::kMcsTable, (*this)[row].begin(), [&](const nr::Mcs& mcs) {
+        const int bits = nr::transport_block_size(mcs, static_cast<int>(row) + 1);
+        return ShortBlock{bits / 8, nr::choose_graph(bits, mcs.rate)};
+      });
+    }
+  }
+};
+
+const ShortBlock& short_block(int prbs, int mcs, int layers) {
+  static const ShortBlocks kBlocks;
+  return kBlocks[prbs * layers - 1][mcs];
+}
+
+/// By the bits that a resource element of one layer carries, among the rows of the PDU's modulation.
+std::uint8_t nearest_mcs(const nr::PuschPdu& pdu) {
+  // In floating point, since the fields are not checked yet.
+  const double per_prb =
+      1.0 * pdu.nr_of_symbols * nr::kSubcarriersPerPrb -
+      1.0 * std::popcount(pdu.dmrs_symb_pos) * pdu.num_dmrs_cdm_grps_no_data * nr::kPilotsPerPrb;
+  const double coded_bits = per_prb * pdu.rb_size * pdu.nr_of_layers * pdu.qam_mod_order - pdu.uci.g_ack -
+                            pdu.uci.g_csi1 - pdu.uci.g_csi2;
+  const double rate = std::min(8.0 * pdu.tb_size / std::max(coded_bits, 1.0), 1.0) * 1024;
+  const auto distance = [&](const nr::Mcs& row) {
+    return std::pair(row.qm != pdu.qam_mod_order, std::abs(row.rate - rate));
+  };
+  return static_cast<std::uint8_t>(std::ranges::min_element(nr::kMcsTable, {}, distance) -
+                                   nr::kMcsTable.begin());
+}
+
+Pusch placed(const UplinkCarrier& carrier, Slot slot, UserId user, int transmission, int mcs,
+             const nr::PuschPdu& pdu) {
+  Pusch pusch{slot,
+              carrier.id,
+              user,
+              static_cast<std::uint8_t>(transmission),
+              static_cast<std::uint8_t>(mcs),
+              static_cast<std::uint8_t>(carrier.antennas),
+              static_cast<std::uint8_t>(carrier.streams),
+              pdu};
+  const auto tick = static_cast<int>((slot % kSlotsPerFrame + kSlotsPerFrame) % kSlotsPerFrame);
+  pusch.pdu.subcarrier_spacing = carrier.subcarrier_spacing;
+  pusch.pdu.slot = carrier.subcarrier_spacing == 0 ? tick / 2 : tick;
+  return pusch;
+}
+
+}  // namespace
+
+Pusch make_pusch(const UplinkCarrier& carrier, Slot slot, UserId user, const ShortPusch& form) {
+  constexpr unsigned kRntis = 65519;
+  constexpr unsigned kCellIdentities = 1008;
+  const ShortBlock& block = short_block(form.rb_size, form.mcs, form.layers);
+  Pusch pusch = placed(carrier, slot, user, form.transmission, form.mcs, {});
+  nr::PuschPdu& pdu = pusch.pdu;
+  pdu.rnti = static_cast<int>(1 + user % kRntis);
+  pdu.data_scrambling_id = pdu.dmrs_scrambling_id = static_cast<int>(carrier.id % kCellIdentities);
+  pdu.tb_size = block.bytes;
+  pdu.ldpc_base_graph = block.graph;
+  pdu.rv_index = kRedundancyVersions[form.transmission % kMaxTransmissions];
+  pdu.qam_mod_order = nr::kMcsTable[form.mcs].qm;
+  pdu.nr_of_layers = form.layers;
+  pdu.rb_start = form.rb_start;
+  pdu.rb_size = form.rb_size;
+  return pusch;
+}
+
+Pusch make_pusch(const UplinkCarrier& carrier, Slot slot, UserId user, const nr::PuschPdu& pdu,
+                 int transmission) {
+  return placed(carrier, slot, user, transmission, nearest_mcs(pdu), pdu);
+}
+
+std::size_t short_block_bytes(int prbs, int mcs, int layers) { return short_block(prbs, mcs, layers).bytes; }
+
+}  // namespace ranpool::phy
