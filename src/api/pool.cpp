@@ -193,10 +193,13 @@ Pool::Pool(fs::path folder, std::chrono::milliseconds wait) : folder_(std::move(
               .prbs = settings.prbs,
               .servers = settings.servers,
               .uppers = settings.uppers,
-              .antennas = settings.phy.antennas};
+              .antennas = settings.phy.antennas,
+              .tdd_pattern = settings.tdd_pattern};
   for (int site = 0; site < settings.sites; ++site) network_.site_names.push_back(deployment.site_name(site));
-  for (int carrier = 0; carrier < settings.carriers(); ++carrier)
+  for (int carrier = 0; carrier < settings.carriers(); ++carrier) {
     network_.carrier_prbs.push_back(settings.prbs_of(carrier));
+    network_.carriers.push_back(settings.carrier(carrier));
+  }
   network_.epoch = live::read_address_book(folder_ / daemon::kAddressBookFile).epoch;
   decodes_ = !settings.phy.samples_carry_payload();
 }

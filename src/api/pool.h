@@ -9,6 +9,7 @@
 
 #include "base/error.h"  // IWYU pragma: export
 #include "nr/coding/code_block_decoder.h"
+#include "protocol/carrier.h"
 #include "ru/fapi.h"
 #include "upper/application.h"
 
@@ -31,12 +32,19 @@ struct Network {
   int uppers = 0;
   /// By carrier. One that its site does not have has 0, and nobody is asked for it.
   std::vector<int> carrier_prbs = {};
-  int antennas = 1;
+  int antennas = 1;  ///< of the carrier that has the most
   /// As the inventory has them, or else `site-N`.
   std::vector<std::string> site_names = {};
   std::int64_t epoch =
       0;  ///< `epoch_ns`, which tells one pool's ledgers from another's. 0 under `ranpool run`
+  /// Each one's spacing, duplex, antennas, layers and block check.
+  std::vector<protocol::Carrier> carriers = {};
+  std::string tdd_pattern = {};
 
+  /// Whether the carrier has a slot of that direction which `slot` names. It counts 0.5 ms at any spacing.
+  bool carries(CarrierId carrier, Direction direction, Slot slot) const {
+    return carriers.at(carrier).carries(tdd_pattern, direction, slot);
+  }
   int users() const { return sites * carriers_per_site * users_per_carrier; }
 };
 

@@ -4,6 +4,7 @@
 
 #include "cli/commands.h"
 #include "cli/run_options.h"
+#include "rig/scenario/carrier_mix.h"
 #include "rig/scenario/site_loads.h"
 #include "rig/scenario/trace.h"
 
@@ -30,10 +31,11 @@ void describe(const rig::Scenario& scenario) {
   const protocol::Settings& settings = scenario.settings;
   fmt::print("# {} carriers on {} pool cores\n", settings.real_carriers(),
              settings.servers * settings.cores_per_server);
+  fmt::print("# carriers: {}\n", rig::carriers_in_words(settings));
   if (scenario.traffic.trace_rows) {
     describe_trace(*scenario.traffic.trace_rows, settings.sites);
   } else if (scenario.inventory.sites.empty()) {
-    const std::vector<double> loads = rig::site_loads(scenario, rig::Direction::kUplink);
+    const std::vector<double> loads = rig::site_loads(scenario, Direction::kUplink);
     const auto busiest = std::ranges::max_element(loads);
     fmt::print("# the busiest site is site-{}, with an uplink load of {:.3f}\n", busiest - loads.begin(),
                *busiest);

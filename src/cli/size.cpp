@@ -12,6 +12,7 @@
 #include "rig/check/run_facts.h"
 #include "rig/launch/cores.h"
 #include "rig/report/figures.h"
+#include "rig/scenario/carrier_mix.h"
 #include "rig/sim/simulator.h"
 #include "rig/sizing/summary.h"
 
@@ -46,7 +47,7 @@ sizing::Options options_for(const rig::Scenario& scenario, const Arguments& argu
           arguments.keep_servers ? std::max(settings.servers, sizing::Shapes::kFewestServers) : 0,
       .racks = settings.domains};
   options.carriers = settings.real_carriers();
-  if (const double share = scenario.tdd.share(rig::Direction::kUplink); share > 0)
+  if (const double share = rig::busy_tick_share(settings, Direction::kUplink); share > 0)
     options.uplink_share = share;
   options.site_gbps = settings.site_gbps;
   options.port_gbps = settings.port_gbps;

@@ -3,7 +3,6 @@
 #include <filesystem>
 
 #include "config/inventory.h"
-#include "config/tdd.h"
 #include "protocol/settings.h"
 
 /// What an operator writes: a network and its pool, with no seed, traffic model or events.
@@ -16,7 +15,6 @@ enum class Transport : std::uint8_t { kUdp, kDpdk };
 struct Deployment {
   protocol::Settings settings;
   Inventory inventory;
-  Tdd tdd;
   Nanos duration = kNever;  ///< of new traffic; a service has no end
   int shards = 0;  ///< as written, where 0 leaves `settings.shards` to follow the cores and the sites
   Transport transport = Transport::kUdp;

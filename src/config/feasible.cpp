@@ -45,11 +45,25 @@ void fail(const Values& values, std::initializer_list<std::string_view> keys, co
   throw InputError(cause);
 }
 
+std::string why_too_many_layers(const protocol::Settings& settings, const protocol::Carrier& carrier) {
+  if (carrier.ul_layers > carrier.antennas) {
+    return fmt::format("{} uplink layers need as many antennas, and the carrier has {}", carrier.ul_layers,
+                       carrier.antennas);
+  }
+  if (carrier.ul_layers > 1 && settings.phy.combine_at_radio) {
+    return fmt::format("{} uplink layers need as many streams, and radio.combining: radio sends one",
+                       carrier.ul_layers);
+  }
+  return "";
+}
+
 void check_sizes(const Deployment& deployment, const Values& values) {
   const protocol::Settings& s = deployment.settings;
   if (s.servers < 2) {
     fail(values, {"pool.servers"}, "a pool needs at least 2 servers, since acknowledged data must be on two");
   }
+  if (const std::string cause = why_too_many_layers(s, s.carrier(0)); !cause.empty())
+    fail(values, {"carrier.ul_layers"}, cause);
   if (s.uppers > s.sites) {
     fail(values, {"pool.uppers"},
          fmt::format("{} upper nodes are more than the {} sites", s.uppers, s.sites));
@@ -94,6 +108,10 @@ void check_timing(const protocol::Settings& s, const Values& values) {
         fmt::format("a plan is known {} us before its slot ends, but takes {} us to go over the fibre and be "
                     "answered; raise harq.plan_lead_slots",
                     in_micros(notice), in_micros(round_trip)));
+  }
+  if (s.scs_khz == 15 && s.plan_lead_slots == 0) {
+    fail(values, {"harq.plan_lead_slots"},
+         "the plan of a 15 kHz slot would come half way through it; harq.plan_lead_slots must be 1 or more");
   }
   if (const Nanos lead = s.downlink_lead_slots * kSlotTime; lead <= s.fibre_delay + kDownlinkAdvance) {
     fail(values, {"downlink.lead_slots", "fronthaul.distance_km"},

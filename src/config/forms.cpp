@@ -69,16 +69,15 @@ std::string CellsReading::write(const Inventory& field) {
   return fmt::format("{{{}}}", fmt::join(members, ", "));
 }
 
-void TddPattern::read(const Value& value, Tdd& field) {
-  field.pattern = value.text();
-  for (char& c : field.pattern) c = static_cast<char>(std::toupper(static_cast<unsigned char>(c)));
-  if (field.pattern.empty() || field.pattern.size() > Tdd::kLongestPattern ||
-      field.pattern.find_first_not_of("DSU") != std::string::npos) {
-    value.fail(fmt::format("expected 1 to {} of the letters D, S and U, as in DDDSU; not {}",
-                           Tdd::kLongestPattern, text::quote(field.pattern)));
+void TddPattern::read(const Value& value, std::string& field) {
+  constexpr std::size_t kLongest = 80;
+  field = value.text();
+  for (char& c : field) c = static_cast<char>(std::toupper(static_cast<unsigned char>(c)));
+  if (field.empty() || field.size() > kLongest || field.find_first_not_of("DSU") != std::string::npos) {
+    value.fail(fmt::format("expected 1 to {} of the letters D, S and U, as in DDDSU; not {}", kLongest,
+                           text::quote(field)));
   }
 }
-std::string TddPattern::write(const Tdd& field) { return field.pattern; }
 
 std::string to_yaml(const Entries& entries) {
   std::vector<std::pair<std::string, std::string>> sections;

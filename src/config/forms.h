@@ -11,7 +11,6 @@
 #include "config/inventory.h"
 #include "config/text.h"
 #include "config/value.h"
-#include "nr/modulation/grid.h"
 
 /// The forms that a key's value can take. Each reads a Value into a field, and writes a field as YAML, or as
 /// nothing if the key is to be left out.
@@ -145,8 +144,8 @@ struct CellsReading {
 };
 
 struct TddPattern {
-  static void read(const Value& value, Tdd& field);
-  static std::string write(const Tdd& field);
+  static void read(const Value& value, std::string& field);
+  static std::string write(const std::string& field) { return field; }
 };
 
 /// Goes with a table of keys: a function that calls its argument with each key's name, field and form.

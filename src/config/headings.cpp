@@ -33,6 +33,11 @@ constexpr ByColumn<Names> kNames = {{{
     {"dl downlink pdsch + util utilisation utilization usage + prb prbs rb",
      "nr cell rate ratio avg average mean busy hour bh"},
     {"scs spacing", "subcarrier sub carrier khz k hz"},
+    {"duplex duplexing", "mode type"},
+    {"ul uplink pusch + layers layer rank", "max maximum mimo n no number of count"},
+    {"dl downlink pdsch + layers layer rank", "max maximum mimo n no number of count"},
+    {"block + check", ""},
+    {"busy busiest peak + hour", "of day h"},
 }}};
 
 struct Unit {
@@ -117,8 +122,10 @@ std::string without_it(const ColumnFacts& facts) {
       return "this one is needed";
     case kSiteId:
       return "or else sites of one name are one site";
-    case kSpacing:
-      return "or else every row is taken for 30 kHz";
+    case kDuplex:
+      return "or else every row is TDD if the scenario has carrier.tdd, and FDD if not";
+    case kBusyHour:
+      return "every row's load is played at once, with or without it";
     default:
       return "or else a carrier that is listed twice counts twice";
   }
@@ -228,7 +235,7 @@ std::string Headings::fault(const SheetGuide& guide) const {
                                 : fmt::format("nothing says what to do with {}", fmt::join(quoted, ", "));
   return fmt::format(
       "{}. Put these lines in the scenario, and move each heading that is one of the columns from "
-      "cells_ignore to cells_columns. Each row is played as one NR carrier at 30 kHz, so delete any "
+      "cells_ignore to cells_columns. Each row is played as one NR carrier, so delete any "
       "other.\n\n{}",
       cause, lines_to_paste(guide));
 }
@@ -255,7 +262,8 @@ std::string Headings::lines_to_paste(const SheetGuide& guide) const {
 }
 
 bool Headings::take_units(const Csv& row) {
-  constexpr std::array kNumbers = {kBandwidth, kPrbs, kAntennas, kFibre, kUplink, kDownlink, kSpacing};
+  constexpr std::array kNumbers = {kBandwidth, kPrbs,    kAntennas,     kFibre,         kUplink,
+                                   kDownlink,  kSpacing, kUplinkLayers, kDownlinkLayers};
   // What a row of units has where there is none, and the units that a column cannot but have.
   constexpr std::string_view kNoUnit = "n a na none unit units count number no of share ratio fraction";
   const auto is_plain = [&](Column column, const std::string& word) {

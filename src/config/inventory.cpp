@@ -2,42 +2,56 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "config/deployment.h"
 #include "config/forms.h"
 
 namespace ranpool::config {
 
 std::string Inventory::csv() const {
-  std::string text(kSavedHeader);
+  std::string text = fmt::format("{}{}\n", kSavedHeader, busy_hours() > 0 ? ",busy_hour" : "");
   for (const Site& site : sites) {
     std::string name;
     for (const char c : site.name) name.append(c == '"' ? 2 : 1, c);
     for (const Carrier& carrier : site.carriers) {
-      text += fmt::format("\"{}\",{},{},{},{}\n", name, carrier.prbs, carrier.antennas,
-                          static_cast<double>(site.fibre_delay) / form::kKilometres,
-                          fmt::join(carrier.utilisation, ","));
+      text += fmt::format(
+          "\"{}\",{},{},{},{},{},{},{},{},{}{}\n", name, carrier.prbs, carrier.antennas,
+          static_cast<double>(site.fibre_delay) / form::kKilometres, fmt::join(carrier.utilisation, ","),
+          carrier.scs_khz, kDuplexWords.at(static_cast<std::size_t>(carrier.duplex)), carrier.ul_layers,
+          carrier.dl_layers, kBlockCheckWords.at(static_cast<std::size_t>(carrier.block_check)),
+          carrier.busy_hour ? fmt::format(",{}", *carrier.busy_hour) : "");
     }
   }
   return text;
 }
 
-double Inventory::utilisation(Direction direction) const {
-  double used = 0;
-  double all = 0;
+int Inventory::busy_hours() const {
+  std::set<int> hours;
   for (const Site& site : sites) {
     for (const Carrier& carrier : site.carriers) {
-      used += carrier.prbs * carrier.utilisation.at(static_cast<std::size_t>(direction));
-      all += carrier.prbs;
+      if (carrier.busy_hour) hours.insert(*carrier.busy_hour);
     }
   }
-  return std::min(used / all, 1.0);
+  return static_cast<int>(hours.size());
+}
+
+std::string Inventory::reading_text() const {
+  if (busy_hours() == 0) return reading.text();
+  return reading.text() + " Every carrier plays its own busy-hour load at once" +
+         (busy_hours() > 1 ? ", although their hours differ, so the load is higher than in any one hour."
+                           : ".");
+}
+
+bool is_saved_with_one_antenna_count(std::string_view table) {
+  return table.starts_with("site,prbs,antennas,fibre_km,ul_prb_util,dl_prb_util\n\"");
 }
 
 void size_by_inventory(Deployment& deployment) {
   const std::vector<Inventory::Site>& sites = deployment.inventory.sites;
   protocol::Settings& settings = deployment.settings;
   settings.sites = static_cast<int>(sites.size());
-  settings.carriers_per_site = settings.prbs = settings.phy.antennas = 0;
+  settings.carriers_per_site = 0;
   settings.fibre_delay = 0;
   settings.site_fibre.clear();
   for (const Inventory::Site& site : sites) {
@@ -45,19 +59,18 @@ void size_by_inventory(Deployment& deployment) {
     settings.fibre_delay = std::max(settings.fibre_delay, site.fibre_delay);
     settings.site_fibre.push_back(site.fibre_delay);
   }
-  settings.each_carrier.clear();
-  const protocol::Carrier usual = settings.carrier(0);
-  settings.each_carrier.resize(settings.carriers());
-  for (std::size_t site = 0; site < sites.size(); ++site) {
-    std::size_t id = site * settings.carriers_per_site;
-    for (const Inventory::Carrier& carrier : sites[site].carriers) {
-      settings.each_carrier[id] = usual;
-      settings.each_carrier[id++].prbs = carrier.prbs;
-      settings.prbs = std::max(settings.prbs, carrier.prbs);
-      settings.phy.antennas = std::max(settings.phy.antennas, carrier.antennas);
-    }
-  }
-  for (protocol::Carrier& carrier : settings.each_carrier) carrier.antennas = settings.phy.antennas;
+  using protocol::Carrier;
+  std::vector<Carrier>& each = settings.each_carrier;
+  each.assign(settings.carriers(), {});
+  for (std::size_t site = 0; site < sites.size(); ++site)
+    std::ranges::copy(sites[site].carriers, &each[site * settings.carriers_per_site]);
+  const auto most = [&](auto field) { return std::ranges::max(each, {}, field).*field; };
+  settings.prbs = most(&Carrier::prbs);
+  settings.phy.antennas = most(&Carrier::antennas);
+  settings.ul_layers = most(&Carrier::ul_layers);
+  settings.dl_layers = most(&Carrier::dl_layers);
+  settings.block_check = most(&Carrier::block_check);
+  settings.scs_khz = std::ranges::min(each, {}, &Carrier::scs_khz).scs_khz;
 }
 
 }  // namespace ranpool::config

@@ -1,12 +1,13 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/time.h"
 #include "config/sheet.h"
-#include "config/tdd.h"
+#include "protocol/carrier.h"
 
 namespace ranpool::config {
 
@@ -17,13 +18,13 @@ using Loads = std::array<double, 2>;
 
 /// A real network's sites and carriers, from the key `cells`. Empty where all sites are alike.
 struct Inventory {
-  /// Of `csv()`.
-  static constexpr std::string_view kSavedHeader = "site,prbs,antennas,fibre_km,ul_prb_util,dl_prb_util\n";
+  /// Of `csv()`, which adds `busy_hour` if the sheet has that.
+  static constexpr std::string_view kSavedHeader =
+      "site,prbs,antennas,fibre_km,ul_prb_util,dl_prb_util,scs_khz,duplex,ul_layers,dl_layers,block_check";
 
-  struct Carrier {
-    int prbs = 0;
-    int antennas = 1;
+  struct Carrier : protocol::Carrier {
     std::array<double, 2> utilisation{};  ///< by Direction: the share of that direction's PRBs
+    std::optional<int> busy_hour = {};    ///< of the day, in which it has that utilisation
   };
   struct Site {
     std::string name;
@@ -34,8 +35,10 @@ struct Inventory {
   std::vector<Site> sites;  ///< in the order of their first rows
   SheetReading reading;
 
-  /// Over all PRBs of that direction.
-  double utilisation(Direction direction) const;
+  /// How many different busy hours its carriers have.
+  int busy_hours() const;
+  /// How the sheet was read and is played, in words.
+  std::string reading_text() const;
   /// With every value spelt out, so that it reads back the same under any scenario.
   std::string csv() const;
 };
@@ -44,6 +47,9 @@ struct Inventory {
 /// InputError.
 Inventory read_inventory(const std::string& bytes, const std::string& name, const Deployment& deployment,
                          Loads loads, const SheetGuide& guide = {});
+
+/// Whether `table` is as 0.6.0 and earlier saved it. They played every carrier with the most antennas.
+bool is_saved_with_one_antenna_count(std::string_view table);
 
 /// Sets the sizes that follow from the deployment's inventory. Every site gets numbers for as many
 /// carriers as the largest has, and those that it lacks have no PRBs.

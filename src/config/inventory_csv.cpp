@@ -3,6 +3,7 @@
 #include <map>
 #include <sstream>
 
+#include "config/bandwidth.h"
 #include "config/csv.h"
 #include "config/feasible.h"
 #include "config/forms.h"
@@ -17,22 +18,10 @@ using enum Column;
 constexpr int kMostSites = 10'000;
 constexpr int kFewestPrbs = 4;
 
-/// MHz and PRBs at 30 kHz: TS 38.104 table 5.3.2-1.
-constexpr std::array<std::pair<int, int>, 15> kBandwidths = {{{5, 11},
-                                                              {10, 24},
-                                                              {15, 38},
-                                                              {20, 51},
-                                                              {25, 65},
-                                                              {30, 78},
-                                                              {35, 92},
-                                                              {40, 106},
-                                                              {45, 119},
-                                                              {50, 133},
-                                                              {60, 162},
-                                                              {70, 189},
-                                                              {80, 217},
-                                                              {90, 245},
-                                                              {100, 273}}};
+bool is_saved(std::string_view table) {
+  return is_saved_with_one_antenna_count(table) ||
+         (table.starts_with(Inventory::kSavedHeader) && table.substr(table.find('\n') + 1).starts_with('"'));
+}
 
 class InventoryCsv {
  public:
@@ -41,7 +30,7 @@ class InventoryCsv {
       : deployment_(deployment),
         loads_(loads),
         guide_(guide),
-        is_saved_(bytes.starts_with(std::string(Inventory::kSavedHeader) + '"')),
+        is_saved_(is_saved(bytes)),
         in_(text::as_utf8(bytes)),
         csv_(in_, name) {
     find_header();
@@ -95,8 +84,9 @@ class InventoryCsv {
     if (csv_.try_header(Csv::kMarks, is_wide) || csv_.try_header(" ", is_faultless)) return;
     csv_.find_header(
         [&](const Csv::Fields& fields) { return is_header(fields) ? Csv::Fields() : Csv::Fields{"site"}; },
-        "the column site, and any of bandwidth_mhz, prbs, antennas, fibre_km, ul_prb_util, dl_prb_util", 1,
-        [this](const Csv::Fields& /*fields*/) { return headings_.fault(guide_); });
+        "the column site, and any of bandwidth_mhz, prbs, antennas, fibre_km, ul_prb_util, dl_prb_util, "
+        "scs_khz, duplex, ul_layers, dl_layers",
+        1, [this](const Csv::Fields& /*fields*/) { return headings_.fault(guide_); });
   }
 
   void refuse_table_under_a_title() const {
@@ -131,7 +121,8 @@ class InventoryCsv {
   }
 
   bool has_values() const {
-    return std::ranges::any_of(std::array{kBandwidth, kPrbs, kAntennas, kFibre, kUplink, kDownlink},
+    return std::ranges::any_of(std::array{kBandwidth, kPrbs, kAntennas, kFibre, kUplink, kDownlink, kSpacing,
+                                          kDuplex, kUplinkLayers, kDownlinkLayers, kBlockCheck},
                                [&](Column column) { return !field(column).empty(); });
   }
 
@@ -237,37 +228,81 @@ class InventoryCsv {
     return *value / (has_unit ? (unit == "%" ? 100 : 1) : headings_.per_unit(column));
   }
 
-  int prbs() const {
-    if (field(kSpacing).empty()) require_stated(kSpacing, csv_.line());
-    if (number(kSpacing, "khz").value_or(30) != 30)
-      fail(kSpacing, "but the pool serves only 30 kHz carriers");
+  int prbs(int scs_khz) const {
     const std::optional<double> stated = number(kPrbs);
     if (stated && (*stated < kFewestPrbs || *stated > phy::kMaxPrbs || *stated != std::floor(*stated)))
       fail(kPrbs, fmt::format("but a carrier has a whole number from {} to {}", kFewestPrbs, phy::kMaxPrbs));
     const std::optional<double> mhz = number(kBandwidth, "mhz");
     if (!mhz && !stated) require_stated(headings_.has(kPrbs) ? kPrbs : kBandwidth, csv_.line());
     if (!mhz) return static_cast<int>(stated.value_or(deployment_.settings.prbs));
-    const auto* known = std::ranges::find(kBandwidths, *mhz, &std::pair<int, int>::first);
-    if (known == kBandwidths.end())
-      fail(kBandwidth, "but a 30 kHz carrier has 5 to 50 MHz in steps of 5, or up to 100 in steps of 10");
-    if (stated > known->second) {
-      fail(kPrbs, fmt::format("but {} MHz has {} at 30 kHz, and the pool serves no 15 kHz carrier", *mhz,
-                              known->second));
-    }
-    return static_cast<int>(stated.value_or(known->second));
+    const std::optional<int> whole = prbs_of_bandwidth(*mhz, scs_khz);
+    const std::string_view hint =
+        headings_.has(kSpacing) ? "" : ": if it has another spacing, add the column scs_khz";
+    if (!whole)
+      fail(kBandwidth,
+           fmt::format("but a {} kHz carrier has one of {} MHz{}", scs_khz, bandwidths_of(scs_khz), hint));
+    if (stated > *whole)
+      fail(kPrbs, fmt::format("but {} MHz has {} at {} kHz{}", *mhz, *whole, scs_khz, hint));
+    return static_cast<int>(stated.value_or(*whole));
   }
 
-  int antennas() const {
-    if (field(kAntennas).empty()) require_stated(kAntennas, csv_.line());
-    const double count = number(kAntennas).value_or(deployment_.settings.phy.antennas);
-    if (count != 1 && count != 2 && count != 4)
-      fail(kAntennas,
-           "but 1, 2 or 4 receive streams can cross the fronthaul: give the streams, not the elements");
-    return static_cast<int>(count);
+  /// Whether the row leaves the value to the scenario.
+  bool is_left_out(Column column) const {
+    if (field(column).empty()) require_stated(column, csv_.line());
+    return field(column).empty();
   }
 
-  double utilisation(Column column, Direction direction) const {
-    const double slots = deployment_.tdd.share(direction);
+  void read_one_of(Column column, std::initializer_list<int> allowed, std::string_view cause, int& value,
+                   std::string_view unit = "") const {
+    if (is_left_out(column)) return;
+    const auto* found = std::ranges::find(allowed, *number(column, unit));
+    if (found == allowed.end()) fail(column, cause);
+    value = *found;
+  }
+
+  template <typename Enum>
+  void read_word(Column column, const TwoWords& words, Enum& value) const {
+    if (is_left_out(column)) return;
+    const auto* found = std::ranges::find(words, text::lower(field(column)), text::lower);
+    if (found == words.end()) fail(column, fmt::format("but it is {} or {}", words[0], words[1]));
+    value = static_cast<Enum>(found - words.begin());
+  }
+
+  /// A spreadsheet writes an hour as 21:00, or as 21:00:00.
+  std::optional<int> busy_hour() const {
+    if (is_left_out(kBusyHour)) return std::nullopt;
+    std::string digits(field(kBusyHour));
+    while (digits.ends_with(":00")) digits.resize(digits.size() - 3);
+    std::ranges::replace(digits, ',', '.');
+    const std::optional<double> hour = text::number(digits);
+    if (!hour || *hour < 0 || *hour > 23 || *hour != std::floor(*hour))
+      fail(kBusyHour, "but it is a whole hour from 0 to 23, as 21 or 21:00");
+    return static_cast<int>(*hour);
+  }
+
+  Inventory::Carrier carrier() const {
+    Inventory::Carrier its{deployment_.settings.carrier(0)};
+    read_one_of(kSpacing, {15, 30}, "but the pool serves carriers of 15 and 30 kHz", its.scs_khz, "khz");
+    its.prbs = prbs(its.scs_khz);
+    read_word(kDuplex, kDuplexWords, its.duplex);
+    if (its.duplex == protocol::Duplex::kTdd && deployment_.settings.tdd_pattern.empty())
+      fail(kDuplex, "but the scenario has no pattern for it: give one, such as carrier: {tdd: DDDSU}");
+    read_one_of(kAntennas, {1, 2, 4},
+                "but 1, 2 or 4 receive streams can cross the fronthaul: give the streams, not the elements",
+                its.antennas);
+    read_one_of(kUplinkLayers, {1, 2, 4}, "but the uplink has 1, 2 or 4", its.ul_layers);
+    read_one_of(kDownlinkLayers, {1, 2, 3, 4}, "but the downlink has 1 to 4", its.dl_layers);
+    read_word(kBlockCheck, kBlockCheckWords, its.block_check);
+    if (const std::string cause = why_too_many_layers(deployment_.settings, its); !cause.empty())
+      csv_.fail(cause);
+    its.utilisation = {utilisation(kUplink, its, Direction::kUplink),
+                       utilisation(kDownlink, its, Direction::kDownlink)};
+    its.busy_hour = busy_hour();
+    return its;
+  }
+
+  double utilisation(Column column, const protocol::Carrier& carrier, Direction direction) const {
+    const double slots = deployment_.settings.slot_share(carrier, direction);
     const std::optional<double> value = number(column, "%");
     if (!value) require_stated(column, csv_.line());
     if (!value) return slots > 0 ? std::min(loads_.at(static_cast<std::size_t>(direction)) / slots, 1.0) : 0;
@@ -348,10 +383,7 @@ class InventoryCsv {
       csv_.fail(fmt::format("a radio unit has at most {} carriers: give the rest of {} another name",
                             of.carriers.size(), text::quote(of.name)));
     }
-    of.carriers.push_back(
-        {prbs(),
-         antennas(),
-         {utilisation(kUplink, Direction::kUplink), utilisation(kDownlink, Direction::kDownlink)}});
+    of.carriers.push_back(carrier());
     const std::optional<double> km = number(kFibre, "km");
     if (!km) return;
     const Nanos delay = std::llround(std::min(*km, 1e6) * form::kKilometres);

@@ -26,7 +26,7 @@ void pool_keys(D& s, const Key& key) {
   key("carrier.ul_layers", pool.ul_layers, OneOf{1, 2, 4});
   key("carrier.dl_layers", pool.dl_layers, Whole{1, 4});
   key("carrier.block_check", pool.block_check, Choice{"pool", "crc"});
-  key("carrier.tdd", s.tdd, Or<TddPattern>{"none", {}});
+  key("carrier.tdd", pool.tdd_pattern, Or<TddPattern>{"none", {}});
   key("radio.combining", pool.phy.combine_at_radio, Choice{"pool", "radio"});
   key("radio.kept_mb", pool.kept_bytes, Number{1, 4096, 1024 * 1024});
   key("harq.deadline_us", pool.deadline, Number{1, 20'000, kMicros});

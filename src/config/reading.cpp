@@ -52,6 +52,13 @@ void refuse_idle_overrides(const Values& values, const SheetGuide& guide, const 
   }
 }
 
+void give_all_the_most_antennas(Deployment& deployment) {
+  for (Inventory::Site& site : deployment.inventory.sites) {
+    for (Inventory::Carrier& carrier : site.carriers) carrier.antennas = deployment.settings.phy.antennas;
+  }
+  size_by_inventory(deployment);
+}
+
 void read_cells(const Values& values, const fs::path& folder, Deployment& deployment, Loads loads) {
   const auto written = values.find("cells");
   if (written == values.end() || written->second.is_empty() || written->second.word() == "none") return;
@@ -74,6 +81,7 @@ void read_cells(const Values& values, const fs::path& folder, Deployment& deploy
     inventory.reading = saved;
   }
   size_by_inventory(deployment);
+  if (is_table && is_saved_with_one_antenna_count(text)) give_all_the_most_antennas(deployment);
   const protocol::Settings& settings = deployment.settings;
   for (const auto& [key, differs] :
        {std::pair{"sites", before.sites != settings.sites},
@@ -83,19 +91,12 @@ void read_cells(const Values& values, const fs::path& folder, Deployment& deploy
   }
   if (!is_table) {
     fmt::print(stderr, "ranpool: {}: {} carriers at {} sites. {}\n", file.string(), settings.real_carriers(),
-               settings.sites, inventory.reading.text());
+               settings.sites, inventory.reading_text());
   }
-  const auto has_fewer = [&](const Inventory::Site& site) {
-    return std::ranges::min(site.carriers, {}, &Inventory::Carrier::antennas).antennas <
-           settings.phy.antennas;
-  };
-  if (const auto fewer = std::ranges::count_if(inventory.sites, has_fewer); fewer > 0 && !is_table) {
-    fmt::print(
-        stderr,
-        "ranpool: {}: a pool has one number of antennas, so {} sites with fewer are played with {}, which "
-        "overstates their load\n",
-        file.string(), fewer, settings.phy.antennas);
-  }
+  if (const auto set = values.find("carrier.tdd");
+      set != values.end() && !set->second.from_file() && !settings.tdd_pattern.empty() &&
+      std::ranges::count(settings.each_carrier, protocol::Duplex::kTdd, &protocol::Carrier::duplex) == 0)
+    set->second.fail("no row of cells is a TDD carrier");
 }
 
 // A server has the packets of the sites that it stands by for too, and a site has one shard on both. This
@@ -150,9 +151,8 @@ void add_known(const Value& value, std::span<const std::string> names, Values& i
 }
 
 void complete(const Values& values, const fs::path& folder, Deployment& deployment, Loads loads) {
-  protocol::Settings& settings = deployment.settings;
-  settings.tdd_pattern = deployment.tdd.pattern;
   read_cells(values, folder, deployment, loads);
+  protocol::Settings& settings = deployment.settings;
   if (settings.uppers == 0) settings.uppers = (settings.sites + kSitesPerUpper - 1) / kSitesPerUpper;
   settings.shards = deployment.shards > 0 ? deployment.shards : usual_shards(settings);
 }

@@ -16,7 +16,8 @@ std::vector<Column> SheetReading::from_scenario() const {
   using enum Column;
   std::vector<Column> missing;
   if (headings[kBandwidth].empty() && headings[kPrbs].empty()) missing.push_back(kPrbs);
-  for (const Column column : {kAntennas, kFibre, kUplink, kDownlink}) {
+  for (const Column column : {kAntennas, kFibre, kUplink, kDownlink, kSpacing, kDuplex, kUplinkLayers,
+                              kDownlinkLayers, kBlockCheck}) {
     if (headings[column].empty()) missing.push_back(column);
   }
   return missing;

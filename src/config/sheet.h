@@ -18,7 +18,12 @@ enum class Column : std::uint8_t {
   kFibre,
   kUplink,
   kDownlink,
-  kSpacing
+  kSpacing,
+  kDuplex,
+  kUplinkLayers,
+  kDownlinkLayers,
+  kBlockCheck,
+  kBusyHour
 };
 
 struct ColumnFacts {
@@ -27,7 +32,7 @@ struct ColumnFacts {
   std::string_view key;  ///< the scenario's, whose value stands in; empty if none can
 };
 
-inline constexpr std::array<ColumnFacts, 11> kColumns = {{
+inline constexpr std::array<ColumnFacts, 16> kColumns = {{
     {Column::kSite, "site", ""},
     {Column::kSiteId, "site_id", ""},
     {Column::kCell, "cell", ""},
@@ -38,8 +43,18 @@ inline constexpr std::array<ColumnFacts, 11> kColumns = {{
     {Column::kFibre, "fibre_km", "fronthaul.distance_km"},
     {Column::kUplink, "ul_prb_util", "traffic.uplink_load"},
     {Column::kDownlink, "dl_prb_util", "traffic.downlink_load"},
-    {Column::kSpacing, "scs_khz", ""},
+    {Column::kSpacing, "scs_khz", "carrier.scs_khz"},
+    {Column::kDuplex, "duplex", ""},
+    {Column::kUplinkLayers, "ul_layers", "carrier.ul_layers"},
+    {Column::kDownlinkLayers, "dl_layers", "carrier.dl_layers"},
+    {Column::kBlockCheck, "block_check", "carrier.block_check"},
+    {Column::kBusyHour, "busy_hour", ""},
 }};
+
+/// The values of a column that has one of two words, in the order of its enum.
+using TwoWords = std::array<std::string_view, 2>;
+inline constexpr TwoWords kDuplexWords = {"FDD", "TDD"};
+inline constexpr TwoWords kBlockCheckWords = {"pool", "crc"};
 
 inline const ColumnFacts& facts_of(Column column) { return kColumns.at(static_cast<std::size_t>(column)); }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string_view>
+
 #include "base/direction.h"
 #include "base/time.h"
 
@@ -43,6 +45,13 @@ struct Carrier {
   }
   constexpr bool names_a_slot(Direction direction, Slot tick) const {
     return tick_of(direction, air_slot(tick)) == tick;
+  }
+  /// Whether `tick` names a slot, and that slot may have data in that direction.
+  constexpr bool carries(std::string_view tdd_pattern, Direction direction, Slot tick) const {
+    if (prbs == 0 || !names_a_slot(direction, tick)) return false;
+    if (duplex == Duplex::kFdd) return true;
+    const std::int64_t period = std::ssize(tdd_pattern);
+    return tdd_pattern[(air_slot(tick) % period + period) % period] == tdd_letter(direction);
   }
   bool operator==(const Carrier&) const = default;
 };

@@ -136,13 +136,8 @@ struct Settings {
   int prbs_of(CarrierId id) const { return carrier(id).prbs; }
   /// How many of the carrier's receive streams cross the fronthaul.
   int streams_of(CarrierId id) const { return phy.combine_at_radio ? 1 : carrier(id).antennas; }
-  /// Whether `tick` names a slot of the carrier, and that slot may have data in that direction.
   bool carries(CarrierId id, Direction direction, Slot tick) const {
-    const Carrier its = carrier(id);
-    if (its.prbs == 0 || !its.names_a_slot(direction, tick)) return false;
-    if (its.duplex == Duplex::kFdd) return true;
-    const std::int64_t period = std::ssize(tdd_pattern);
-    return tdd_pattern[(its.air_slot(tick) % period + period) % period] == tdd_letter(direction);
+    return carrier(id).carries(tdd_pattern, direction, tick);
   }
   /// The direction's share of the carrier's own slots.
   double slot_share(const Carrier& its, Direction direction) const {

@@ -65,13 +65,14 @@ class Ues {
 /// The calls take turns on the thread that also paces the fronthaul, so none may block.
 class Site {
  public:
-  /// In calls of `ul_tti_request`: 100 ms if every slot has uplink.
+  /// In uplink slots of the block's carrier: 100 ms under FDD at 30 kHz.
   static constexpr int kPatience = 200;
 
   virtual ~Site() = default;
 
   /// UL_TTI.request, `harq.plan_lead_slots` before the slot: by carrier and then by PRB, at most one a UE.
-  /// Valid until the next call. Slots only go up, and are skipped after a stall.
+  /// Valid until the next call. Slots only go up, and are skipped after a stall. It is called if any of the
+  /// site's carriers has an uplink slot then, and only those may have PDUs: see Network::carries.
   virtual std::span<const PuschPdu> ul_tti_request(Slot slot, Ues& ues) = 0;
   /// CRC.indication: exactly once for each PDU, by its deadline, but for those of `error_indication`.
   /// Those that are open at a stop get kMissed before `run_site` returns. After a crash or an exception, take
@@ -83,7 +84,7 @@ class Site {
   /// none of the last one's downlink airs from here on. A call that did not return is made again in the next
   /// life.
   virtual void ue_ended(UserId /*ue*/, Seq /*first*/) {}
-  /// The block has gone unscheduled for kPatience requests since its NACK, and its UE's later blocks or a
+  /// The block has gone unscheduled for kPatience slots since its NACK, and its UE's later blocks or a
   /// drain wait for it. Unless this is true it is given up, as by Ues::give_up. Otherwise it is asked again
   /// as late. Resending any block of the UE starts the count again, as do other UEs' retransmissions that
   /// leave it no room. An outage of the pool halts it.

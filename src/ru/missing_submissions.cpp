@@ -2,12 +2,6 @@
 
 namespace ranpool::ru {
 
-MissingSubmissions::MissingSubmissions(protocol::Context& context) : context_(context) {
-  const int count = context.settings.carriers_per_site;
-  for (int index = 0; index < count; ++index)
-    carriers_ += context.settings.prbs_of(context.self.index() * count + index) > 0 ? 1 : 0;
-}
-
 void MissingSubmissions::on_submitted(Slot slot) {
   std::optional<Slot>& known = submitted_[slot];
   known = std::max(known.value_or(slot), slot);
@@ -26,9 +20,12 @@ void MissingSubmissions::on_gate(Slot slot) {
   if (std::exchange(next_, slot + 1) != slot) listens_since_ = std::max<Slot>(slot, 0) + kWait;
   const Slot judged = slot - kWait;
   if (judged < listens_since_ || submitted_[judged] == judged) return;
-  const std::string& pattern = context_.settings.tdd_pattern;
-  if (pattern.empty() || pattern[static_cast<std::size_t>(judged) % pattern.size()] == 'D')
-    context_.count(node::Counter::downlink_not_submitted, carriers_);
+  const protocol::Settings& settings = context_.settings;
+  const CarrierId first = context_.self.index() * settings.carriers_per_site;
+  for (int index = 0; index < settings.carriers_per_site; ++index) {
+    if (settings.carries(first + index, Direction::kDownlink, judged))
+      context_.count(node::Counter::downlink_not_submitted);
+  }
 }
 
 }  // namespace ranpool::ru

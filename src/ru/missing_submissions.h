@@ -10,7 +10,7 @@ namespace ranpool::ru {
 /// cannot count them, and nobody knows which of them would have had data.
 class MissingSubmissions {
  public:
-  explicit MissingSubmissions(protocol::Context& context);
+  explicit MissingSubmissions(protocol::Context& context) : context_(context) {}
 
   void on_submitted(Slot slot);
   void on_question(const protocol::AskAired& ask);
@@ -22,7 +22,6 @@ class MissingSubmissions {
   static constexpr Slot kWait = protocol::Aired::kSlots;
 
   protocol::Context& context_;
-  int carriers_ = 0;
   SlotRing<std::optional<Slot>> submitted_{4 * kWait};
   Slot next_ = slot_at(kLongAgo);
   Slot listens_since_ = 0;

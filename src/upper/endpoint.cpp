@@ -223,7 +223,8 @@ class Endpoint final : public node::Node {
     std::uint16_t with_data = 0;
     const int in_service = site.is_leaving() ? 0 : count;
     for (int eaxc = 0; eaxc < in_service; ++eaxc) {
-      if (context_.settings.prbs_of(index * count + eaxc) == 0) continue;
+      const Carrier carrier = context_.settings.carrier(index, eaxc);
+      if (carrier.prbs == 0 || !carrier.names_a_slot(Direction::kDownlink, slot)) continue;
       carriers[eaxc] = pack(index * count + eaxc, slot, packed_[eaxc]);
       if (carriers[eaxc].empty()) continue;
       with_data |= 1 << eaxc;

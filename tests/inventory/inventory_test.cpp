@@ -71,6 +71,79 @@ TEST_F(Cells, GiveEachSiteItsOwnCarriersAndFibreAndReadBackTheSame) {
   EXPECT_EQ(to_yaml(parse_scenario(to_yaml(scenario))), to_yaml(scenario));
 }
 
+constexpr const char* kMixed =
+    "site,duplex,scs_khz,bandwidth_mhz,antennas,dl_layers,ul_layers,block_check,busy_hour,ul_prb_util\n"
+    "A,TDD,30,100,4,4,2,pool,11,50%\n"
+    "A,FDD,15,20,2,2,1,crc,11,20%\n"
+    "B,FDD,15,3,1,1,1,pool,21,10%\n";
+
+TEST_F(Cells, GiveEachCarrierItsOwnSpacingDuplexAntennasLayersAndCheck) {
+  using enum protocol::Duplex;
+  using enum protocol::BlockCheck;
+  using protocol::Carrier;
+  const Scenario scenario = load(kMixed, {"carrier.tdd=DDDSU"});
+  const auto carriers =
+      ElementsAre(Carrier{273, 30, kTdd, 4, 2, 4, kPool}, Carrier{106, 15, kFdd, 2, 1, 2, kCrc},
+                  Carrier{15, 15, kFdd, 1, 1, 1, kPool}, Carrier{});
+  EXPECT_THAT(scenario.settings.each_carrier, carriers);
+  // A 15 kHz carrier has half as many slots.
+  EXPECT_DOUBLE_EQ(scenario.traffic.uplink_load, (273 * 0.5 / 5 + 53 * 0.2 + 7.5 * 0.1) / (273 + 53 + 7.5));
+
+  const Scenario saved = parse_scenario(to_yaml(scenario));
+  EXPECT_THAT(saved.settings.each_carrier, carriers);
+  EXPECT_EQ(saved.inventory.sites.at(1).carriers.at(0).busy_hour, 21);
+  EXPECT_THAT(saved.inventory.reading_text(),
+              HasSubstr("Every carrier plays its own busy-hour load at once, although"));
+  folder.write(config::kDeploymentFile, config::deployment_yaml(scenario));
+  EXPECT_THAT(config::read_deployment(folder.path()).settings.each_carrier, carriers);
+
+  EXPECT_EQ(load("Site;Duplex Mode;SCS (kHz);BW;Rx antennas;DL MIMO layers;Max UL rank;Block Check;Busy "
+                 "Hour;UL PRB util\r\n"
+                 "A;tdd;30;100;4;4;2;POOL;11:00;0,5\r\n;Fdd;15 kHz;20;2,0;2;1;CRC;11:00:00;0,2\r\n"
+                 ";FDD;15;20;2;2;1;crc;11;0,2\r\n",
+                 {"carrier.tdd=DDDSU"})
+                .settings.carrier(1),
+            scenario.settings.carrier(1));
+}
+
+TEST_F(Cells, ACarrierThatCannotBeIsRefusedByLineAndCause) {
+  for (const auto& [row, cause] : std::initializer_list<std::pair<const char*, const char*>>{
+           {"SUL,15,20,2,2,1,pool,9", "duplex is 'SUL', but it is FDD or TDD"},
+           {",15,20,2,2,1,pool,9", "duplex is empty"},
+           {"FDD,0,20,2,2,1,pool,9", "scs_khz is '0'"},
+           {"FDD,15,100,2,2,1,pool,9", "bandwidth_mhz is '100', but a 15 kHz carrier has one of 3, 5,"},
+           {"FDD,30,3,2,2,1,pool,9", "bandwidth_mhz is '3', but a 30 kHz carrier has one of 5,"},
+           {"FDD,15,20,2,8,1,pool,9", "dl_layers is '8'"},
+           {"FDD,15,20,4,2,3,pool,9", "ul_layers is '3'"},
+           {"FDD,15,20,2,2,4,pool,9", "4 uplink layers need as many antennas, and the carrier has 2"},
+           {"FDD,15,20,2,2,1,none,9", "block_check is 'none', but it is pool or crc"},
+           {"FDD,15,20,2,2,1,pool,24", "busy_hour is '24'"},
+           {"FDD,15,20,2,2,1,pool,9:30", "busy_hour is '9:30'"},
+           {"FDD,15,20,2,2,1,pool,9:00 PM", "busy_hour is '9:00 PM'"},
+           {"FDD,15,20,2,2,1,pool,0.375", "busy_hour is '0.375'"},
+           {"FDD,15,20,2,2,1,pool,", "busy_hour is empty"}}) {
+    EXPECT_THAT(error_of(fmt::format("{}C,{},1%", kMixed, row), {"carrier.tdd=DDDSU"}),
+                HasSubstr(std::string(":5: ") + cause));
+  }
+  EXPECT_THAT(error_of(kMixed), HasSubstr(":2: duplex is 'TDD', but the scenario has no pattern"));
+  EXPECT_THAT(error_of(kMixed, {"carrier.tdd=DU", "radio.combining=radio"}),
+              HasSubstr(":2: 2 uplink layers need as many streams"));
+  EXPECT_THAT(error_of(kMixed, {"carrier.tdd=DU", "carrier.dl_layers=2"}),
+              HasSubstr("every row of cells gives this"));
+  EXPECT_THAT(error_of(kMixed, {"carrier.tdd=DU", "harq.plan_lead_slots=0"}), HasSubstr("half way through"));
+  EXPECT_THAT(error_of("site,duplex\nA,FDD\n", {"carrier.tdd=DU"}),
+              HasSubstr("no row of cells is a TDD carrier"));
+  EXPECT_THAT(error_of("", {"cells=none", "carrier.ul_layers=2"}), HasSubstr("need as many antennas"));
+}
+
+TEST_F(Cells, ATableThatAnEarlierReleaseSavedKeepsTheAntennasThatItWasPlayedWith) {
+  const Scenario scenario = parse_scenario(
+      "cells: |\n  site,prbs,antennas,fibre_km,ul_prb_util,dl_prb_util\n  \"A\",51,4,1,0,0\n  "
+      "\"B\",51,2,1,0,0\n");
+  EXPECT_EQ(scenario.settings.streams_of(1), 4);
+  EXPECT_EQ(parse_scenario(to_yaml(scenario)).settings.streams_of(1), 4);
+}
+
 TEST_F(Cells, TakeTheirUnitsFromARowUnderTheHeader) {
   const std::string expected =
       load("site,bandwidth_mhz,antennas,fibre_km,ul_prb_util\nA,20,2,0.8,0.005\n").inventory.csv();
@@ -90,10 +163,10 @@ TEST_F(Cells, TakeTheirUnitsFromARowUnderTheHeader) {
 }
 
 TEST_F(Cells, ReadTheSameHoweverTheyWereSaved) {
-  const std::string expected =
-      "site,prbs,antennas,fibre_km,ul_prb_util,dl_prb_util\n"
-      "\"Gen\xC3\xA8ve, \"\"A\"\"\",273,1,2.5,0.125,0.06\n"
-      "\"Gen\xC3\xA8ve, \"\"A\"\"\",51,1,2.5,0.5,0.06\n";
+  const std::string expected = std::string(Inventory::kSavedHeader) +
+                               "\n"
+                               "\"Gen\xC3\xA8ve, \"\"A\"\"\",273,1,2.5,0.125,0.06,30,FDD,1,1,pool\n"
+                               "\"Gen\xC3\xA8ve, \"\"A\"\"\",51,1,2.5,0.5,0.06,30,FDD,1,1,pool\n";
   std::string wide = "\xFF\xFE";
   for (const char c :
        std::string("site\tprbs\tfibre_km\tul_prb_util\nGen\xE8ve, \"A\"\t273\t2.5\t.125\n\t51\t\t.5"))
@@ -114,9 +187,10 @@ TEST_F(Cells, ARowThatCannotBeServedIsRefusedByLineAndCause) {
         "site,bandwidth_mhz,prbs,antennas,fibre_km,ul_prb_util\nA,100\n" + row,
         {"carrier={prbs: 273, antennas: 1}", "fronthaul.distance_km=1", "traffic.uplink_load=0.1"});
   };
-  EXPECT_THAT(error_of("site,bandwidth_mhz,scs_khz\nA,100,30\nB,20,15"),
-              HasSubstr("cells.csv:3: scs_khz is '15', but the pool serves only 30 kHz"));
-  EXPECT_THAT(with("B,20,106"), HasSubstr("no 15 kHz carrier"));
+  EXPECT_THAT(error_of("site,bandwidth_mhz,scs_khz\nA,100,30\nB,20,60"),
+              HasSubstr("cells.csv:3: scs_khz is '60', but the pool serves carriers of 15 and 30 kHz"));
+  EXPECT_THAT(with("B,20,106"),
+              HasSubstr("20 MHz has 51 at 30 kHz: if it has another spacing, add the column scs_khz"));
   EXPECT_THAT(with("B,400"), HasSubstr(":3: bandwidth_mhz is '400'"));
   EXPECT_THAT(with("B,,274"), HasSubstr(":3: prbs is '274'"));
   EXPECT_THAT(with("B,,,64"), HasSubstr(":3: antennas is '64'"));
@@ -134,7 +208,8 @@ TEST_F(Cells, ARowThatCannotBeServedIsRefusedByLineAndCause) {
   EXPECT_THAT(error_of(kNetwork, {"traffic.trace=trace.csv"}), HasSubstr("that carrier has 51"));
 }
 
-constexpr std::string_view kHeader = Inventory::kSavedHeader;
+/// As releases up to 0.6.0 saved it.
+constexpr std::string_view kHeader = "site,prbs,antennas,fibre_km,ul_prb_util,dl_prb_util\n";
 
 TEST_F(Cells, AHeadingIsReadAsItIsMeant) {
   for (const char* csv : {
@@ -147,12 +222,12 @@ TEST_F(Cells, AHeadingIsReadAsItIsMeant) {
            "SITE,Band Width MHz,ULPRBUTIL,dl-prb-util,FIBREKM,Antennas\nA,20,45%,0.7,2.5,2\n",
        }) {
     EXPECT_EQ(load(csv, {"cells_ignore=[antenna HEIGHT, Band]"}).inventory.csv(),
-              std::string(kHeader) + "\"A\",51,2,2.5,0.45,0.7\n")
+              std::string(Inventory::kSavedHeader) + "\n\"A\",51,2,2.5,0.45,0.7,30,FDD,1,1,pool\n")
         << csv;
   }
   EXPECT_EQ(load("Site,Area,BW\nA,urban,20\n", {"cells_ignore=area"}).inventory.reading.text(),
             "Read: 'Site' as site, 'BW' as bandwidth_mhz. From the scenario: antennas, fibre_km, "
-            "ul_prb_util, dl_prb_util. Ignored: 'Area'.");
+            "ul_prb_util, dl_prb_util, scs_khz, duplex, ul_layers, dl_layers, block_check. Ignored: 'Area'.");
 }
 
 TEST_F(Cells, AnyOtherHeadingIsRefusedByNameWithLinesThatCanBePasted) {
@@ -186,13 +261,17 @@ TEST_F(Cells, AMappedHeadingKeepsItsUnit) {
                  {"cells_columns={site: standort, bandwidth_mhz: Breite in kHz, fibre_km: Weg (m), "
                   "ul_prb_util: Last (%), dl_prb_util: DL}"})
                 .inventory.csv(),
-            std::string(kHeader) + "\"A\",51,1,2.5,0.45,0.7\n");
+            std::string(Inventory::kSavedHeader) + "\n\"A\",51,1,2.5,0.45,0.7,30,FDD,1,1,pool\n");
 }
 
 TEST_F(Cells, AnEmptyValueIsRefusedUnlessTheScenarioStatesOne) {
   for (const auto& [column, value, key] : {std::tuple{"bandwidth_mhz", "20", "carrier.prbs=51"},
                                            {"prbs", "51", "carrier.prbs=51"},
                                            {"antennas", "2", "carrier.antennas=2"},
+                                           {"scs_khz", "15", "carrier.scs_khz=15"},
+                                           {"ul_layers", "1", "carrier.ul_layers=1"},
+                                           {"dl_layers", "3", "carrier.dl_layers=3"},
+                                           {"block_check", "crc", "carrier.block_check=crc"},
                                            {"fibre_km", "3", "fronthaul.distance_km=3"},
                                            {"ul_prb_util", "0.2", "traffic.uplink_load=0.2"},
                                            {"dl_prb_util", "0.2", "traffic.downlink_load=0.2"}}) {
@@ -232,11 +311,14 @@ TEST_F(Cells, TheReportOfASavedScenarioListsTheColumnsThatWereUsed) {
   const Report report = sim::Simulator(saved).check();
   const std::string reading =
       "Read: 'Name' as site, 'BW' as bandwidth_mhz. From the scenario: antennas, fibre_km, ul_prb_util, "
-      "dl_prb_util. Ignored: 'Area'. Left out as totals: line 3.";
+      "dl_prb_util, scs_khz, duplex, ul_layers, dl_layers, block_check. Ignored: 'Area'. Left out as totals: "
+      "line 3.";
   EXPECT_EQ(report.json["cells"],
             (Report::Json{{"file", "cells.csv"},
                           {"columns", {{"site", "Name"}, {"bandwidth_mhz", "BW"}}},
-                          {"from_scenario", {"antennas", "fibre_km", "ul_prb_util", "dl_prb_util"}},
+                          {"from_scenario",
+                           {"antennas", "fibre_km", "ul_prb_util", "dl_prb_util", "scs_khz", "duplex",
+                            "ul_layers", "dl_layers", "block_check"}},
                           {"ignored", {"Area"}},
                           {"reading", reading}}));
   EXPECT_THAT(report.summary(), HasSubstr(reading));

@@ -237,7 +237,7 @@ TEST(Verdict, FailsASiteThatIsNotServedLongAfterTheLastFault) {
   const std::string probe = "{at_s: 0.15, do: surge, uplink_load: 0.5, downlink_load: 0.5}";
   EXPECT_FALSE(judge(small_pool("{at_s: 0.01, do: kill, node: server-0}," + probe), coverage));
   Scenario cut_off = small_pool("{at_s: 0.01, do: kill, node: server-0}," + probe);
-  cut_off.tdd.pattern = "U";
+  cut_off.settings.tdd_pattern = "U";
   cut_off.traffic.downlink_load = 0;
   EXPECT_EQ(judge(cut_off, coverage).value_or(Failure{}).headline, "left a site without downlink");
 }

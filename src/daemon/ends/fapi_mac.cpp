@@ -71,7 +71,7 @@ FapiMac::FapiMac(const config::Deployment& deployment, int index, const State& s
       counters_(counters),
       site_(site),
       ues_(state.windows.size()),
-      spare_prbs_(deployment.settings.carriers_per_site),
+      requests_(deployment.settings.carriers_per_site),
       has_lost_state_(site.has_kept_ues() && !has_served) {
   request_.reserve(Settings::kMaxBlocksPerPlan);
   plan_.reserve(Settings::kMaxBlocksPerPlan);
@@ -102,8 +102,8 @@ std::size_t FapiMac::index_of(UserId user) const {
   return user - first_user_;
 }
 
-int& FapiMac::spare_prbs(UserId user) {
-  return spare_prbs_[deployment_.settings.carrier_of(user) % spare_prbs_.size()];
+FapiMac::Requests& FapiMac::requests(UserId user) {
+  return requests_[deployment_.settings.carrier_of(user) % requests_.size()];
 }
 
 bool FapiMac::may_start(UserId ue) const {
@@ -140,6 +140,8 @@ std::string_view FapiMac::fault_of_allocation(Slot slot, const PuschPdu& pdu) co
   const CarrierId carrier = settings.carrier_of(pdu.ue);
   if (pdu.rb_size == 0 || pdu.rb_start + pdu.rb_size > settings.prbs_of(carrier))
     return "it has no PRBs, or some beyond the carrier";
+  if (!settings.carries(carrier, Direction::kUplink, slot))
+    return "its carrier has no uplink slot that ends with this one";
   if (pdu.rb_size > most_prbs_) return "it is too wide to cross the fronthaul and be decoded in time";
   if (pdu.mcs_index > phy::kMaxMcs || pdu.rv_index > 3) return "its MCS is above 27, or its rv_index above 3";
   if (phy::shape(pdu.rb_size, pdu.mcs_index).bytes <= protocol::kBlockCheckBytes)
@@ -181,7 +183,8 @@ Seq FapiMac::awaited_until(UserId user) {
   // Where memory is short, only the block at the mark may go, and so no later one can have an ACK.
   for (Seq seq = own.next(); seq-- > own.mark;) {
     const Process& later = process(user, seq);
-    if (own.is_acked(seq) || (later.waited > 0 && requests_ - later.idle_since <= kRequestsPerSweep))
+    if (own.is_acked(seq) ||
+        (later.waited > 0 && requests(user).count - later.idle_since <= kRequestsPerSweep))
       return seq;
   }
   return own.mark;
@@ -194,8 +197,9 @@ int FapiMac::prbs_at_most(UserId user, const Process& open) const {
   return std::min<int>(open.pdu.rb_size != 0 ? open.pdu.rb_size : ues_[index_of(user)].at_start.widest, most);
 }
 
-void FapiMac::sweep() {
-  for (UserId user = first_user_; user - first_user_ < ues_.size(); ++user) {
+void FapiMac::sweep(UserId first) {
+  const Requests& its = requests(first);
+  for (UserId user = first; user < first + deployment_.settings.users_per_carrier; ++user) {
     UeWindow& own = window(user);
     if (!ru::has_numbers_left(own.mark) && !own.has_left()) release(user);
     int widest = 0;
@@ -203,16 +207,16 @@ void FapiMac::sweep() {
       Process& open = process(user, seq);
       const int prbs = prbs_at_most(user, open);
       // Other UEs' retransmissions may crowd a block out.
-      if (prbs > spare_prbs(user)) open.idle_since = requests_;
+      if (prbs > its.spare_prbs) open.idle_since = its.count;
       if (own.is_open(seq)) widest = std::max(widest, prbs);
     }
     own.widest = static_cast<std::uint16_t>(widest);
     const Seq until = awaited_until(user);
     for (Seq seq = own.mark; seq < until; ++seq) {
       Process& open = process(user, seq);
-      if (!own.is_open(seq) || open.on_air != kNoSlot || requests_ - open.idle_since < fapi::Site::kPatience)
+      if (!own.is_open(seq) || open.on_air != kNoSlot || its.count - open.idle_since < fapi::Site::kPatience)
         continue;
-      open.idle_since = requests_;
+      open.idle_since = its.count;
       if (!site_.will_resend(user, seq)) give_up(user, seq);
     }
   }
@@ -238,8 +242,8 @@ void FapiMac::schedule(Slot slot, const PuschPdu& pdu) {
     // A UE has one PDU a slot, so a MAC that resends has passed no block over, in whatever order it goes.
     // But a block that cannot go before an older one would keep that one for ever.
     for (Seq other = open.waits_for_mark ? pdu.seq + 1 : own.mark; other < own.next(); ++other)
-      process(pdu.ue, other).idle_since = requests_;
-    if (!open.waits_for_mark) spare_prbs(pdu.ue) -= pdu.rb_size;
+      process(pdu.ue, other).idle_since = requests(pdu.ue).count;
+    if (!open.waits_for_mark) requests(pdu.ue).spare_prbs -= pdu.rb_size;
   }
   open.on_air = ues_[index_of(pdu.ue)].scheduled = slot;
   open.pdu = pdu;
@@ -249,17 +253,27 @@ void FapiMac::schedule(Slot slot, const PuschPdu& pdu) {
 std::span<const ru::PlannedBlock> FapiMac::plan(Slot slot) {
   plan_.clear();
   tell_ends(slot);
-  if (slot < 0 || !deployment_.tdd.carries(config::Direction::kUplink, slot)) return {};
+  const Settings& settings = deployment_.settings;
+  const auto has_uplink = [&](int index) {
+    return settings.carries(settings.carrier_of(first_user_) + index, Direction::kUplink, slot);
+  };
+  bool any = false;
+  for (int index = 0; index < settings.carriers_per_site; ++index) {
+    requests_[index].spare_prbs = settings.prbs_of(settings.carrier_of(first_user_) + index);
+    any = any || has_uplink(index);
+  }
+  if (slot < 0 || !any) return {};
   // The site's own list may change under the calls that follow.
   const std::span<const PuschPdu> request = site_.ul_tti_request(slot, *this);
   request_.assign(request.begin(), request.end());
-  for (std::size_t index = 0; index < spare_prbs_.size(); ++index)
-    spare_prbs_[index] = deployment_.settings.prbs_of(deployment_.settings.carrier_of(first_user_) + index);
   for (const PuschPdu& pdu : request_) schedule(slot, pdu);
-  if (uncounted_requests_ > 0) {
-    --uncounted_requests_;
-  } else if (counters_.get(node::Counter::joining) == 0 && ++requests_ % kRequestsPerSweep == 0) {
-    sweep();
+  for (int index = 0; index < settings.carriers_per_site; ++index) {
+    if (!has_uplink(index)) continue;
+    if (Requests& its = requests_[index]; its.uncounted > 0) {
+      --its.uncounted;
+    } else if (counters_.get(node::Counter::joining) == 0 && ++its.count % kRequestsPerSweep == 0) {
+      sweep(first_user_ + index * settings.users_per_carrier);
+    }
   }
   return plan_;
 }
@@ -291,12 +305,12 @@ void FapiMac::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outco
   const phy::Pusch& pusch = block.pusch;
   Process& open = process(pusch.user, block.seq);
   open.on_air = kNoSlot;
-  open.idle_since = requests_;
+  open.idle_since = requests(allocation.user).count;
   open.waits_for_mark = outcome.waits_for_mark;
   if (outcome.end == End::kAcked || outcome.end == End::kFailed) {
-    uncounted_requests_ = 0;
+    for (Requests& each : requests_) each.uncounted = 0;
   } else if (!outcome.waits_for_mark) {
-    uncounted_requests_ = kRequestsPerSweep;
+    for (Requests& each : requests_) each.uncounted = kRequestsPerSweep;
   }
   ru::Outcome told = outcome;
   // The upper node would drop the block of a UE that it has ended meanwhile.

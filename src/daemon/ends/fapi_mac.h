@@ -65,7 +65,7 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   struct Process {
     Slot on_air = kNoSlot;
     fapi::PuschPdu pdu = {};      ///< its latest
-    std::int64_t idle_since = 0;  ///< in `requests_`
+    std::int64_t idle_since = 0;  ///< in its carrier's requests
     std::uint8_t waited = 0;
     bool waits_for_mark = false;  ///< by its last outcome
   };
@@ -82,6 +82,13 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
     UserId user = 0;
     Slot due = kNoSlot;  ///< none in a new life, which airs nothing that was meant for the last
   };
+  /// One carrier's part in the requests. Only those count in which it has an uplink slot.
+  struct Requests {
+    std::int64_t count = 0;  ///< while the site was not joining
+    /// While the pool decodes nothing, retransmissions crowd out blocks that the MAC still means to send.
+    int uncounted = 0;
+    int spare_prbs = 0;  ///< what the last one's retransmissions have left
+  };
   static constexpr Slot kNoSlot = slot_at(kLongAgo);
 
   bool may_start(UserId ue) const override;
@@ -95,14 +102,14 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   }
   /// Throws InputError for another site's.
   std::size_t index_of(UserId user) const;
-  int& spare_prbs(UserId user);
+  Requests& requests(UserId user);
   bool is_on_air(UserId user) const;
   void tell_ends(Slot slot);
   /// The UE's open blocks below this one hold up a later block, a new one or a drain.
   Seq awaited_until(UserId user);
   int prbs_at_most(UserId user, const Process& open) const;
-  /// Moves on the streams that would otherwise stand for ever.
-  void sweep();
+  /// Moves on those of a carrier's streams that would otherwise stand for ever.
+  void sweep(UserId first);
   /// Whether an earlier life had the block acknowledged, and may have died before the MAC heard. True once.
   bool take_untold_ack(const fapi::PuschPdu& pdu);
   void schedule(Slot slot, const fapi::PuschPdu& pdu);
@@ -122,13 +129,10 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   std::vector<Ue> ues_;
   std::vector<fapi::PuschPdu> request_;
   std::vector<ru::PlannedBlock> plan_;
-  std::vector<int> spare_prbs_;  ///< by carrier: what that request's retransmissions have left
+  std::vector<Requests> requests_;  ///< by carrier
   std::vector<UserId> giving_up_;
   std::vector<UserId> departures_;
   std::vector<Ending> endings_;
-  std::int64_t requests_ = 0;  ///< while the site was not joining
-  /// While the pool decodes nothing, retransmissions crowd out blocks that the MAC still means to send.
-  int uncounted_requests_ = 0;
   bool has_lost_state_;  ///< of UEs that the MAC has kept, and they have not been ended yet
   bool barred_ = true;
 };

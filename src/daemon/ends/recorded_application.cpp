@@ -85,7 +85,7 @@ std::size_t RecordedApplication::unsynced(Nanos now) {
 std::span<const upper::DownlinkBlock> RecordedApplication::downlink(CarrierId carrier, Slot slot) {
   if (!state_.begin_slot(first_slot_, slot, deployment_.duration)) return {};
   if (std::exchange(asked_, slot) != slot) history_.record(history::Asked{slot});
-  if (!deployment_.tdd.carries(config::Direction::kDownlink, slot)) return {};
+  if (!deployment_.settings.carries(carrier, Direction::kDownlink, slot)) return {};
   const std::span<const upper::DownlinkBlock> blocks = outside_.downlink(carrier, slot);
   if (!upper::downlink_fault(deployment_.settings, carrier, blocks).empty()) return blocks;
   for (const upper::DownlinkBlock& block : blocks) record(carrier, slot, block);

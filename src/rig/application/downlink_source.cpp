@@ -43,7 +43,7 @@ std::span<const upper::DownlinkBlock> DownlinkSource::blocks(CarrierId carrier, 
   ModelDemand& demand =
       demands_[site / settings.uppers * settings.carriers_per_site + carrier % settings.carriers_per_site];
   demand.advance(slot);
-  if (!scenario_.tdd.carries(Direction::kDownlink, slot)) return {};
+  if (!settings.carries(carrier, Direction::kDownlink, slot)) return {};
   blocks_.clear();
   slot_ = slot;
   prbs_ = settings.prbs_of(carrier);

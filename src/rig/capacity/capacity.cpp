@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "rig/report/figures.h"
+#include "rig/scenario/carrier_mix.h"
 #include "rig/sim/simulator.h"
 
 namespace ranpool::rig::capacity {
@@ -69,7 +70,7 @@ Report play_simulated(const Scenario& scenario) {
 bool is_carried(const Report& report, const Scenario& scenario) {
   if (report.held) return true;
   // Half as long again as on an idle pool: 6.5 ms, and 20 with one uplink slot in five.
-  const double longest_delivery_us = 5'000 + 5'000 / scenario.tdd.share(Direction::kUplink);
+  const double longest_delivery_us = 5'000 + 5'000 / least_tick_share(scenario.settings, Direction::kUplink);
   constexpr double kMostBlank = 0.005;
   const Report::Json& up = report.json.at("uplink");
   const Report::Json& down = report.json.at("downlink");

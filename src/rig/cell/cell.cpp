@@ -83,8 +83,9 @@ std::span<const ru::PlannedBlock> Cell::plan(Slot slot) {
     for (ModelDemand& demand : demands_) demand.advance(slot);
     if (trace_) trace_->advance(slot);
   }
-  if (!scenario_.tdd.carries(Direction::kUplink, slot)) return {};
-  for (int carrier = 0; carrier < settings.carriers_per_site; ++carrier) plan_carrier(carrier);
+  for (int carrier = 0; carrier < settings.carriers_per_site; ++carrier) {
+    if (settings.carries(first_carrier_ + carrier, Direction::kUplink, slot)) plan_carrier(carrier);
+  }
   return plan_;
 }
 

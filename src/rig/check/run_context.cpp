@@ -172,7 +172,7 @@ std::vector<Slot> RunContext::unsubmitted_slots(CarrierId carrier, std::size_t s
     double due = 0;
     for (Slot slot = from; share > 0 && slot < to; slot = asked.first_missed(slot + 1, to)) {
       due += share;
-      if (due < 1 || !scenario.tdd.carries(Direction::kDownlink, slot)) continue;
+      if (due < 1 || !settings.carries(carrier, Direction::kDownlink, slot)) continue;
       slots.push_back(slot);
       --due;
     }

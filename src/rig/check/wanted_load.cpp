@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "rig/scenario/carrier_mix.h"
 #include "rig/scenario/site_loads.h"
 #include "rig/scenario/trace.h"
 #include "rig/traffic/arrivals.h"
@@ -33,7 +34,8 @@ class IdealCarrier {
   using Retransmissions = std::span<const WantedLoad::Retransmission>;
 
   IdealCarrier(const Scenario& scenario, Direction direction, CarrierId carrier)
-      : tdd_(scenario.tdd),
+      : settings_(scenario.settings),
+        carrier_(carrier),
         direction_(direction),
         width_(scenario.settings.prbs_of(carrier)),
         backlogs_(scenario.settings.users_per_carrier) {}
@@ -47,7 +49,7 @@ class IdealCarrier {
 
   /// Returns the new PRBs that the slot carries. A user sends one block, and `retransmissions` go first.
   int serve(Slot slot, Retransmissions retransmissions = {}) {
-    if (!tdd_.carries(direction_, slot)) return 0;
+    if (!settings_.carries(carrier_, direction_, slot)) return 0;
     int room = width_;
     for (const auto& block : retransmissions) room -= block.prbs;
     int sent = 0;
@@ -66,7 +68,8 @@ class IdealCarrier {
   }
 
  private:
-  const config::Tdd& tdd_;
+  const protocol::Settings& settings_;
+  CarrierId carrier_;
   Direction direction_;
   int width_;
   std::vector<int> backlogs_;
@@ -80,7 +83,8 @@ WantedLoad::WantedLoad(const Scenario& scenario, Direction direction)
     : scenario_(scenario),
       direction_(direction),
       site_loads_(site_loads(scenario, direction)),
-      end_(slot_at(scenario.duration) - kSlotsToBePlayedIn - std::ssize(scenario.tdd.pattern)) {}
+      end_(slot_at(scenario.duration) - kSlotsToBePlayedIn -
+           (scenario.settings.tdd_pattern.empty() ? 0 : period_in_ticks(scenario.settings))) {}
 
 std::uint64_t WantedLoad::traced_prbs(CarrierId carrier) const {
   const protocol::Settings& settings = scenario_.settings;
@@ -142,8 +146,9 @@ WantedLoad::OfCarrier WantedLoad::of(CarrierId carrier, std::span<const Retransm
     sent += ideal.serve(slot, {first, next});
   }
 
-  const int width = scenario_.settings.prbs_of(carrier);
-  const double air = width * scenario_.tdd.share(direction_);
+  const protocol::Carrier its = scenario_.settings.carrier(carrier);
+  const double width = its.prbs_per_tick();
+  const double air = width * scenario_.settings.slot_share(its, direction_);
   const double asked = usual_prbs + std::min(surge_prbs, kSurgeShareOfTheAir * air * surge_slots);
   const bool overloads_the_air = sent_again >= (air - load * width) * static_cast<double>(last);
   const double offered = overloads_the_air ? std::max(sent, asked - kMostSlotsLetOff * air) : sent;

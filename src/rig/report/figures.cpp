@@ -155,7 +155,7 @@ Json uplink_figures(const RunContext& run, const Findings& findings, const Sums&
       {"played_share", played_share(findings, Direction::kUplink)},
       {"offered_load", load(run.settings, in_time[Sums::kFirstOfferPrbs], run.scenario.duration)},
       {"scenario_load", run.scenario.traffic.trace.empty() ? Json(run.scenario.traffic.uplink_load) : Json()},
-      {"slot_share", run.scenario.tdd.share(Direction::kUplink)},
+      {"slot_share", slot_share(run.settings, Direction::kUplink)},
       {"refused_prb_share", share(in_time, Sums::kRefusedPrbs, Sums::kPrbs)},
       {"first_try_bler", share(in_time, Sums::kFirstTryFailures, Sums::kFirstTries)},
       {"second_try_success", share(in_time, Sums::kSecondTrySuccesses, Sums::kSecondTries)},
@@ -175,7 +175,7 @@ Json downlink_figures(const RunContext& run, const Findings& findings, const Sum
           {"blank_share", share(in_time, Sums::kDownlinkBlank, Sums::kDownlinkSlots)},
           {"offered_load", load(run.settings, findings.submitted_prbs, run.scenario.duration)},
           {"scenario_load", run.scenario.traffic.downlink_load},
-          {"slot_share", run.scenario.tdd.share(Direction::kDownlink)},
+          {"slot_share", slot_share(run.settings, Direction::kDownlink)},
           {"played_share", played_share(findings, Direction::kDownlink)},
           {"aired_mbps", 1000 * gbps(in_time[Sums::kDownlinkBytes], run.scenario.duration)}};
 }
@@ -217,9 +217,9 @@ Json site_figures(const RunContext& run, const Findings& findings) {
     int carriers = 0;
     double prbs = 0;
     for (int index = 0; index < settings.carriers_per_site; ++index) {
-      const int width = settings.prbs_of(site * settings.carriers_per_site + index);
-      carriers += width > 0 ? 1 : 0;
-      prbs += width;
+      const protocol::Carrier carrier = settings.carrier(site, index);
+      carriers += carrier.prbs > 0 ? 1 : 0;
+      prbs += carrier.prbs_per_tick();
     }
     sites.push_back(
         {{"node", NodeId::site(site).name()},
@@ -289,7 +289,7 @@ Json sheet_figures(const config::Inventory& inventory) {
           {"columns", columns},
           {"from_scenario", from_scenario},
           {"ignored", reading.ignored},
-          {"reading", reading.text()}};
+          {"reading", inventory.reading_text()}};
 }
 
 /// Long before a thread is full, its lateness can use up half of the blank slots that a run is allowed.

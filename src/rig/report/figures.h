@@ -2,6 +2,7 @@
 
 #include "rig/check/run_context.h"
 #include "rig/report/report.h"
+#include "rig/scenario/carrier_mix.h"
 
 namespace ranpool::rig {
 
@@ -20,9 +21,9 @@ inline double ratio(double part, double whole) { return whole > 0 ? part / whole
 inline double seconds(Nanos time) { return static_cast<double>(time) / millis(1000); }
 inline double gbps(double bytes, Nanos time) { return ratio(8 * bytes, time); }
 
-/// What the shared link can carry up, on average: under TDD, samples come only from uplink slots.
+/// What the shared link can carry up, on average: samples come only in ticks that name an uplink slot.
 inline double uplink_capacity_gbps(const Scenario& scenario) {
-  return scenario.settings.link_gbps * scenario.tdd.share(Direction::kUplink);
+  return scenario.settings.link_gbps * busy_tick_share(scenario.settings, Direction::kUplink);
 }
 
 /// Rounds down, so that a share with one miss never reads as 100%.

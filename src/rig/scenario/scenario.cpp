@@ -8,6 +8,7 @@
 #include "config/reading.h"
 #include "protocol/pool_map.h"
 #include "protocol/timing.h"
+#include "rig/scenario/carrier_mix.h"
 #include "rig/scenario/document.h"
 #include "rig/scenario/keys.h"
 #include "rig/scenario/site_loads.h"
@@ -19,6 +20,15 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kLargestUpload = std::size_t{1} << 30;
+/// A real cell's pattern repeats after this many slots.
+constexpr std::size_t kTddCycle = 40;
+
+bool is_standard(std::string_view pattern) {
+  for (std::size_t slot = 0; slot < pattern.size(); ++slot) {
+    if (pattern[slot] != pattern[(slot + kTddCycle) % pattern.size()]) return false;
+  }
+  return true;
+}
 
 /// `node: servers` stands for the same event on each of them.
 std::vector<Event> read_one_or_many(EventValues written, const Scenario& scenario) {
@@ -78,7 +88,8 @@ void read_trace(const Value& written, const fs::path& folder, Scenario& scenario
     scenario.traffic.trace_read = reading;
   if (const Slot first = scenario.traffic.trace_rows->first_slot(); slot_start(first) >= scenario.duration) {
     written.fail(fmt::format(
-        "its first slot is {}, after the traffic ends; slots count from 0, 2000 a second", first));
+        "its first slot is at {:g} s, after the traffic ends; slots count from 0, 2000 a second at 30 kHz",
+        static_cast<double>(slot_start(first)) / form::kSeconds));
   }
 }
 
@@ -94,12 +105,13 @@ void refuse_idle_overrides(const Scenario& scenario, const Values& values) {
 }
 
 void check_tdd(const Scenario& scenario, const Values& values) {
+  if (!scenario.inventory.sites.empty()) return;  // whose loads are shares of their direction's slots
   const auto check = [&](Direction direction, std::string_view key, double load) {
-    const double share = scenario.tdd.share(direction);
+    const double share = slot_share(scenario.settings, direction);
     if (load <= share) return;
     config::fail(values, {key, "carrier.tdd"},
                  fmt::format("{} is {} of all PRBs, but {} gives that direction only {:.3g} of the slots",
-                             key, load, scenario.tdd.pattern, share));
+                             key, load, scenario.settings.tdd_pattern, share));
   };
   check(Direction::kUplink, "traffic.uplink_load", scenario.traffic.uplink_load);
   check(Direction::kDownlink, "traffic.downlink_load", scenario.traffic.downlink_load);
@@ -171,7 +183,11 @@ Scenario read(const Value& root, const fs::path& folder, const std::vector<std::
 void apply_inventory(Scenario& scenario) {
   size_by_inventory(scenario);
   const auto load = [&](Direction way) {
-    return scenario.inventory.utilisation(way) * scenario.tdd.share(way);
+    const protocol::Settings& settings = scenario.settings;
+    double prbs = 0;
+    for (int carrier = 0; carrier < settings.carriers(); ++carrier)
+      prbs += carrier_load(scenario, way, {}, carrier) * settings.carrier(carrier).prbs_per_tick();
+    return std::min(prbs / settings.all_prbs(), 1.0);
   };
   scenario.traffic.uplink_load = load(Direction::kUplink);
   scenario.traffic.downlink_load = load(Direction::kDownlink);
@@ -212,11 +228,11 @@ Scenario load_users_scenario(const fs::path& file, const std::vector<std::string
                     overrides.empty() ? "" : ", but for --set", scenario.settings.sites,
                     scenario.settings.servers));
   }
-  if (!scenario.tdd.is_standard()) {
+  if (!is_standard(scenario.settings.tdd_pattern)) {
     say(file,
         fmt::format("carrier.tdd has a period of {} slots, which no NR cell can have: a period must divide "
                     "{} slots (20 ms, TS 38.213 11.1). It is played as written",
-                    scenario.tdd.pattern.size(), config::Tdd::kCycle));
+                    scenario.settings.tdd_pattern.size(), kTddCycle));
   }
   if (scenario.traffic.trace_rows) say(scenario.traffic.trace, trace_reading(scenario));
   return scenario;

@@ -12,7 +12,6 @@
 
 namespace ranpool::rig {
 
-using config::Direction;
 using config::Inventory;
 using config::Transport;
 

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/random.h"
+#include "rig/scenario/carrier_mix.h"
 #include "rig/scenario/trace.h"
 
 namespace ranpool::rig {
@@ -17,13 +18,23 @@ constexpr double kDownlinkWork = 0.15;
 /// An idle site still sends and gets packets in every slot, which costs about as much as this load.
 constexpr double kIdleWork = 0.002;
 
+/// Of one PRB, beside that of a carrier with the network's most layers and streams.
+double relative_work(const protocol::Settings& settings, Direction direction, CarrierId id) {
+  const protocol::Carrier carrier = settings.carrier(id);
+  if (direction == Direction::kDownlink) return static_cast<double>(carrier.dl_layers) / settings.dl_layers;
+  // A layer costs about as much as this many streams.
+  constexpr double kLayerWork = 3;
+  return (kLayerWork * carrier.ul_layers + settings.streams_of(id)) /
+         (kLayerWork * settings.ul_layers + settings.phy.streams());
+}
+
 std::vector<double> stated_loads(const Scenario& scenario, Direction direction) {
   const protocol::Settings& settings = scenario.settings;
   std::vector<double> loads(settings.sites);
   for (int carrier = 0; carrier < settings.carriers(); ++carrier) {
-    loads[settings.site_of_carrier(carrier)] += carrier_load(scenario, direction, {}, carrier) *
-                                                settings.prbs_of(carrier) /
-                                                (settings.carriers_per_site * settings.prbs);
+    loads[settings.site_of_carrier(carrier)] +=
+        carrier_load(scenario, direction, {}, carrier) * settings.carrier(carrier).prbs_per_tick() /
+        (settings.carriers_per_site * settings.prbs) * relative_work(settings, direction, carrier);
   }
   return loads;
 }
@@ -37,7 +48,8 @@ double carrier_load(const Scenario& scenario, Direction direction, const std::ve
   const std::vector<Inventory::Carrier>& carriers = scenario.inventory.sites[site].carriers;
   const std::size_t index = carrier % scenario.settings.carriers_per_site;
   if (index >= carriers.size()) return 0;
-  return carriers[index].utilisation.at(static_cast<std::size_t>(direction)) * scenario.tdd.share(direction);
+  return carriers[index].utilisation.at(static_cast<std::size_t>(direction)) *
+         scenario.settings.slot_share(carriers[index], direction);
 }
 
 std::vector<double> site_loads(const Scenario& scenario, Direction direction) {
@@ -45,7 +57,7 @@ std::vector<double> site_loads(const Scenario& scenario, Direction direction) {
   const Traffic& traffic = scenario.traffic;
   const auto sites = static_cast<std::size_t>(scenario.settings.sites);
   const double mean = direction == Direction::kUplink ? traffic.uplink_load : traffic.downlink_load;
-  const double highest = std::max(mean, kHighestLoad * scenario.tdd.share(direction));
+  const double highest = std::max(mean, kHighestLoad * slot_share(scenario.settings, direction));
 
   // From the busiest rank down, each takes its Zipf share of what is left, so an excess goes to the rest.
   const auto weight = [&](std::size_t rank) {

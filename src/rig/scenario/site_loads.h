@@ -5,7 +5,8 @@
 namespace ranpool::rig {
 
 /// Each site's mean load in the traffic model, outside surges: the share of all its PRBs that new blocks
-/// want. With an inventory, of the PRBs that the largest site would have if all its carriers were the widest.
+/// want. With an inventory, of the work that the largest site would have if all its carriers were the
+/// largest.
 std::vector<double> site_loads(const Scenario& scenario, Direction direction);
 
 /// The same for one carrier, as a share of its own PRBs. `of_sites` is from `site_loads`.

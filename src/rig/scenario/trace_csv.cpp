@@ -60,12 +60,6 @@ class CsvTrace {
         continue;
       }
       read_place(row);
-      if (headings_.has(kLayers) && value(kLayers, 0, INT32_MAX) != 1) {
-        fail(
-            fmt::format("layers is {}, but the pool serves one layer: to play each row with one, which "
-                        "understates the load, put that heading in trace_ignore",
-                        field(kLayers)));
-      }
       if (read_new_mcs(row)) return true;
       ++retransmissions_;
     }
@@ -104,7 +98,7 @@ class CsvTrace {
     std::erase_if(unit, [](char c) { return std::string_view("()[]").find(c) != std::string_view::npos; });
     if (!unit.empty() && !is_among(kUnitsOfSlots, unit)) {
       fail(fmt::format(
-          "slot is {}: if that is its unit, give slots instead, which count from 0, 2000 a second",
+          "slot is {}: if that is its unit, give slots instead, which count from 0, 2000 a second at 30 kHz",
           text::quote(field(kSlot))));
     }
     units_line_ = csv_.line();
@@ -120,15 +114,28 @@ class CsvTrace {
   }
 
   void read_place(WrittenRow& row) const {
-    row.slot = value(kSlot, 0, UINT32_MAX);
     row.site = value(kSite, 0, settings_.sites - 1);
     row.carrier = value(kCarrier, 0, settings_.carriers_per_site - 1);
     row.written_user = value(kUser, 0, UINT32_MAX);
     row.line = csv_.line();
     row.prbs = value(kPrbs, 1, settings_.prbs);
-    if (const int prbs = settings_.prbs_of(row.site * settings_.carriers_per_site + row.carrier);
-        row.prbs > prbs)
-      fail(fmt::format("prbs is {}, but in cells that carrier has {}", row.prbs, prbs));
+    const protocol::Carrier carrier = settings_.carrier(row.site, row.carrier);
+    if (row.prbs > carrier.prbs)
+      fail(fmt::format("prbs is {}, but in cells that carrier has {}", row.prbs, carrier.prbs));
+    row.slot = carrier.tick_of(Direction::kUplink, value(kSlot, 0, carrier.air_slot(UINT32_MAX)));
+    row.more_layers = layers(carrier) - 1;
+  }
+
+  int layers(const protocol::Carrier& carrier) const {
+    if (!headings_.has(kLayers)) return 1;
+    const auto count = static_cast<int>(value(kLayers, 0, INT32_MAX));
+    if (count != 1 && count != 2 && count != 4)
+      fail(fmt::format("layers is {}, but an uplink block has 1, 2 or 4", count));
+    if (count > carrier.ul_layers) {
+      fail(fmt::format("layers is {}, but that carrier has {}: raise {}", count, carrier.ul_layers,
+                       settings_.each_carrier.empty() ? "carrier.ul_layers" : "its ul_layers in cells"));
+    }
+    return count;
   }
 
   /// False for a retransmission.

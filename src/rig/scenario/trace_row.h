@@ -11,13 +11,15 @@ namespace ranpool::rig {
 
 /// One uplink block of a trace. `carrier` counts within its site, and `user` within its carrier.
 struct TraceRow {
-  std::uint32_t slot = 0;
+  std::uint32_t slot = 0;  ///< the tick that names it
   std::uint16_t site = 0;
   std::uint16_t user = 0;
   std::uint16_t prbs = 0;
   std::uint8_t carrier = 0;
-  std::uint8_t mcs = 0;
+  std::uint8_t mcs : 6 = 0;
+  std::uint8_t more_layers : 2 = 0;  ///< beyond the first, so that rows which 0.6.0 saved have one
 
+  int layers() const { return 1 + more_layers; }
   bool operator==(const TraceRow&) const = default;
 };
 

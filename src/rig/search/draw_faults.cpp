@@ -213,7 +213,7 @@ class FaultDraw {
     s.settings.sites = s.settings.uppers = s.settings.carriers_per_site = 1;
     s.settings.servers = 2;
     s.simulation.phy = Simulation::PhyMode::kModelled;
-    s.tdd = {};
+    s.settings.tdd_pattern.clear();
     s.traffic.uplink_load = 0.01;
     s.traffic.downlink_load = 0.06;
     s.duration = kFrameNumberPeriod + millis(50);

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "rig/scenario/carrier_mix.h"
 #include "rig/search/draw.h"
 
 namespace ranpool::rig::search {
@@ -21,7 +22,7 @@ void draw_cluster(Scenario& scenario, Dice& dice) {
   s.prbs = dice.pick({11, 24, 24, 51, 51, 106, 273});
   s.cores_per_server = s.prbs > 106 ? dice.pick({4, 4, 8, 96}) : dice.pick({1, 2, 2, 3, 4, 32});
   if (s.servers > 3 && dice.chance(0.3)) s.domains = dice.pick({2, 3});
-  if (dice.chance(0.15)) scenario.tdd.pattern = dice.pick({"DDDSU", "DSUUU", "DU"});
+  if (dice.chance(0.15)) s.tdd_pattern = dice.pick({"DDDSU", "DSUUU", "DU"});
 
   s.fibre_delay = micros(dice.pick({5, 75, 75, 75, 150}));
   s.mtu = dice.pick({kLeastMtu, 1500, 4000, 9000, 9000, 60'000});
@@ -60,8 +61,8 @@ void draw_work(Scenario& scenario, Dice& dice) {
   if (host.chance(0.1)) scenario.simulation.slowdown = 2;
 
   Traffic& traffic = scenario.traffic;
-  traffic.uplink_load = dice.pick({0.03, 0.1, 0.2, 0.4}) * scenario.tdd.share(Direction::kUplink);
-  traffic.downlink_load = dice.pick({0.0, 0.02, 0.06, 0.2}) * scenario.tdd.share(Direction::kDownlink);
+  traffic.uplink_load = dice.pick({0.03, 0.1, 0.2, 0.4}) * slot_share(s, Direction::kUplink);
+  traffic.downlink_load = dice.pick({0.0, 0.02, 0.06, 0.2}) * slot_share(s, Direction::kDownlink);
   traffic.small_share = dice.pick({0.05, 0.2, 0.2, 0.5});
   traffic.burst_slots = dice.pick({1, 3, 8});
   traffic.target_bler = dice.pick({0.01, 0.1, 0.1, 0.3});

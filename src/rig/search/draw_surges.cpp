@@ -30,7 +30,7 @@ void draw_pool(Scenario& scenario, Dice& dice) {
   s.link_gbps = rounded(dice.scaled(1, 400));
   s.fibre_delay = micros(dice.pick({5, 75, 75, 75, 150}));
   s.deadline = micros(dice.pick({2000, 2000, 2000, 2000, 3000}));
-  if (dice.chance(0.3)) scenario.tdd.pattern = dice.pick({"DDDSU", "DDDDDDDSUU", "DSUUU", "DU"});
+  if (dice.chance(0.3)) s.tdd_pattern = dice.pick({"DDDSU", "DDDDDDDSUU", "DSUUU", "DU"});
   if (dice.chance(0.5)) {
     s.phy.kind = phy::Config::Kind::kTunable;
     // The largest block takes one server at most 1.5 ms.

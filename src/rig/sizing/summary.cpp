@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "rig/report/figures.h"
+#include "rig/scenario/carrier_mix.h"
 #include "rig/scenario/site_loads.h"
 
 namespace ranpool::rig::sizing {
@@ -59,17 +60,18 @@ Json assumptions(const Scenario& scenario, const Size& size) {
   const Traffic& traffic = scenario.traffic;
   const phy::Config& phy = settings.phy;
   Json json;
-  json["network"] = fmt::format(
-      "{} sites with {} carriers of up to {} PRBs, all with {} receive streams, and up to {:g} km of fibre",
-      settings.sites, settings.real_carriers(), settings.prbs, phy.streams(),
-      static_cast<double>(settings.fibre_delay) / micros(5));
-  if (!scenario.inventory.sites.empty()) json["inventory"] = scenario.inventory.reading.text();
+  json["network"] =
+      fmt::format("{} sites with {} carriers and up to {:g} km of fibre", settings.sites,
+                  settings.real_carriers(), static_cast<double>(settings.fibre_delay) / micros(5));
+  json["carriers"] = carriers_in_words(settings) +
+                     (phy.combine_at_radio ? "; the radio units combine their antennas into one stream" : "");
+  if (!scenario.inventory.sites.empty()) json["inventory"] = scenario.inventory.reading_text();
   json["fronthaul"] =
       "the network copies each site's samples to its two servers, by multicast or the switch emulator";
   json["slots"] =
       fmt::format("{}, with a deadline of {} us",
-                  scenario.tdd.pattern.empty() ? "uplink and downlink in every slot (carrier.tdd is not set)"
-                                               : "TDD " + scenario.tdd.pattern,
+                  settings.tdd_pattern.empty() ? "uplink and downlink in every slot (carrier.tdd is not set)"
+                                               : "TDD " + settings.tdd_pattern + " on the TDD carriers",
                   settings.deadline / micros(1));
   json["load"] =
       fmt::format("{} up and {:.3g}% down, of all PRBs in all slots, as new data",

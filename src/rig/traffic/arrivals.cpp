@@ -16,10 +16,6 @@ constexpr double kMeanSmall = (1 + kWidestSmall) / 2.0;
 
 Slot first_slot_from(Nanos time) { return slot_at(time + kSlotTime - 1); }
 
-int prbs_of(const Scenario& scenario, int site, int index) {
-  return scenario.settings.prbs_of(site * scenario.settings.carriers_per_site + index);
-}
-
 double exponential(Random& random) { return boost::random::exponential_distribution<double>()(random); }
 
 /// Of widths that are log-uniform over [narrowest, widest + 1), rounded down.
@@ -32,10 +28,11 @@ double mean_width(int narrowest, int widest) {
 }  // namespace
 
 TrafficModel::TrafficModel(const Scenario& scenario, int site, Direction direction, double load, int index)
-    : direction_(direction),
+    : carrier_(scenario.settings.carrier(site, index)),
+      direction_(direction),
       seed_(mix(mix(scenario.seed, kArrivalsLabel), static_cast<std::uint64_t>(direction))),
-      narrowest_(std::clamp(prbs_of(scenario, site, index), 1, kNarrowestBurst)),
-      widest_(std::max(prbs_of(scenario, site, index), 1)),
+      narrowest_(std::clamp(carrier_.prbs, 1, kNarrowestBurst)),
+      widest_(std::max(carrier_.prbs, 1)),
       log_width_range_(std::log((widest_ + 1.0) / narrowest_)),
       burst_slots_(scenario.traffic.burst_slots),
       log_burst_goes_on_(std::log1p(-1 / burst_slots_)),
@@ -58,7 +55,7 @@ TrafficModel::TrafficModel(const Scenario& scenario, int site, Direction directi
   }
   const Slot end = first_slot_from(scenario.duration);
   for (const Slot from : changes) {
-    if (from >= end || prbs_of(scenario, site, index) == 0) break;
+    if (from >= end || carrier_.prbs == 0) break;
     steps_.push_back({from, load});
     for (const Event* surge : surges) {
       if (surge->active_at(slot_start(from))) steps_.back().load = *(surge->*load_of);
@@ -107,12 +104,14 @@ void Arrivals::change_load() {
     while ((carried_over -= exponential(random_)) > 0) start_burst();
   }
   load_ = load;
-  next_small_ = static_cast<double>(slot_) + gap(model_.small_rate_);
-  next_burst_ = static_cast<double>(slot_) + gap(model_.burst_rate_);
+  const auto since = static_cast<double>(slot_ + 1 - model_.carrier_.ticks_per_slot());
+  next_small_ = since + gap(model_.small_rate_);
+  next_burst_ = since + gap(model_.burst_rate_);
 }
 
 double Arrivals::gap(double rate) {
-  return rate * load_ > 0 ? exponential(random_) / (rate * load_) : std::numeric_limits<double>::infinity();
+  if (rate * load_ <= 0) return std::numeric_limits<double>::infinity();
+  return exponential(random_) / (rate * load_) * model_.carrier_.ticks_per_slot();
 }
 
 Arrivals::Arrival Arrivals::next_small() {

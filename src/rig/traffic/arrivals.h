@@ -27,6 +27,7 @@ class TrafficModel {
 
   int draw_width(Random& random) const;
 
+  protocol::Carrier carrier_;
   Direction direction_;
   std::uint64_t seed_;
   std::vector<Step>
@@ -68,9 +69,13 @@ class Arrivals {
 
   /// The slot that `step` gives next.
   Slot slot() const { return slot_; }
-  /// Calls `take` with each of that slot's arrivals.
+  /// Calls `take` with each of that slot's arrivals. A tick that names no slot of the carrier has none.
   template <typename Take>
   void step(const Take& take) {
+    if (!model_.carrier_.names_a_slot(model_.direction_, slot_)) {
+      ++slot_;
+      return;
+    }
     if (slot_ >= next_change_) change_load();
     const auto end = static_cast<double>(++slot_);
     while (next_small_ < end) take(next_small());
@@ -107,7 +112,7 @@ class Arrivals {
   const TrafficModel& model_;
   Slot slot_;
   Slot next_change_;
-  double next_small_ = 0;  ///< in slots
+  double next_small_ = 0;  ///< in ticks
   double next_burst_ = 0;
   double load_ = 0;
   Random random_;

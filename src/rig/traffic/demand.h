@@ -17,6 +17,7 @@ struct NewBlock {
   int mcs = 0;
   double mean_snr_db = 0;
   Slot arrived = 0;  ///< the first slot that its oldest data could have gone in
+  int layers = 1;
 };
 
 /// What is left of one carrier's slot, as the data that waits for it sees it.

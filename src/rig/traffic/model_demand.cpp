@@ -18,6 +18,8 @@ ModelDemand::ModelDemand(const Scenario& scenario, const TrafficModel& model, co
       backlogs_(backlogs),
       log_(log),
       channel_(channel),
+      adaptation_(scenario, carrier, model.direction()),
+      layers_(backlogs.size()),
       random_(mix(mix(mix(scenario.seed, kMcsLabel), carrier), first)),
       arrivals_(model, carrier, first) {
   queue_.reserve(backlogs.size());
@@ -77,12 +79,14 @@ void ModelDemand::place(int user, Grid& grid) {
   const auto taken =
       static_cast<int>(std::min<std::int64_t>(backlogs_[user].prbs, std::min(free, most_block_prbs_)));
   const double snr_db = channel_.mean_snr_db(first_user_ + user);
-  const int mcs = channel_.choose_mcs(snr_db, taken, random_);
+  std::uint8_t& layers = layers_[user];
+  if (layers == 0) layers = static_cast<std::uint8_t>(adaptation_.choose_layers(snr_db));
+  const int mcs = adaptation_.choose_mcs(snr_db, taken, layers, random_);
   const int prbs = widened(taken, mcs);
   if (prbs > free) return;
 
   Backlog& backlog = log_.edit(backlogs_[user]);
-  grid.place({first_user_ + user, prbs, mcs, snr_db, backlog.oldest});
+  grid.place({first_user_ + user, prbs, mcs, snr_db, backlog.oldest, layers});
   // What is left is the newer part, taking the data to have come evenly.
   if (taken < backlog.prbs) backlog.oldest += (backlog.newest - backlog.oldest) * taken / backlog.prbs;
   backlog.prbs -= taken;

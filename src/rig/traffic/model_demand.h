@@ -4,6 +4,7 @@
 #include "rig/traffic/arrivals.h"
 #include "rig/traffic/channel.h"
 #include "rig/traffic/demand.h"
+#include "rig/traffic/link_adaptation.h"
 
 namespace ranpool::rig {
 
@@ -44,6 +45,8 @@ class ModelDemand {
   std::span<Backlog> backlogs_;
   UndoLog& log_;
   const Channel& channel_;
+  LinkAdaptation adaptation_;
+  std::vector<std::uint8_t> layers_;  ///< by user, and 0 until its first block
   Random random_;
   Arrivals arrivals_;
 };

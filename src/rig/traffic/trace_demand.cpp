@@ -16,7 +16,10 @@ TraceDemand::TraceDemand(const Scenario& scenario, int site, const Channel& chan
       channel_(channel),
       state_(state),
       log_(log),
-      cursor_(scenario.traffic.trace_rows->rows(site, state.rows_read.front())) {}
+      cursor_(scenario.traffic.trace_rows->rows(site, state.rows_read.front())) {
+  for (int index = 0; index < settings_.carriers_per_site; ++index)
+    adaptations_.emplace_back(scenario, settings_.carrier_of(first_user_) + index, Direction::kUplink);
+}
 
 void TraceDemand::advance(Slot slot) {
   for (const TraceRow* row = cursor_.peek(); row != nullptr && row->slot <= slot; row = cursor_.peek()) {
@@ -50,9 +53,12 @@ void TraceDemand::serve(int carrier, Grid& grid) {
       grid.pass_over(user);
       continue;
     }
+    // A row may have been saved, or have waited, since its carrier had more.
+    const int layers = std::min(row.layers(), settings_.carrier(settings_.carrier_of(user)).ul_layers);
     // A recorded MCS was chosen for the channel of its day, so that channel was at least good enough for it.
-    const double snr_db = std::max(channel_.mean_snr_db(user), channel_.snr_needed_db(row.mcs, row.prbs));
-    grid.place({user, row.prbs, row.mcs, snr_db, row.slot});
+    const double snr_db =
+        std::max(channel_.mean_snr_db(user), adaptations_[carrier].snr_needed_db(row.mcs, row.prbs, layers));
+    grid.place({user, row.prbs, row.mcs, snr_db, row.slot, layers});
     log_.edit(queue).prbs -= row.prbs;
     log_.edit(row).prbs = 0;
     while (queue.head < queue.tail && row_at(carrier, queue.head).prbs == 0) ++queue.head;

@@ -5,6 +5,7 @@
 #include "rig/scenario/trace.h"
 #include "rig/traffic/channel.h"
 #include "rig/traffic/demand.h"
+#include "rig/traffic/link_adaptation.h"
 
 namespace ranpool::rig {
 
@@ -48,6 +49,7 @@ class TraceDemand {
   const protocol::Settings& settings_;
   UserId first_user_;
   const Channel& channel_;
+  std::vector<LinkAdaptation> adaptations_;  ///< by carrier
   State state_;
   UndoLog& log_;
   TraceCursor cursor_;

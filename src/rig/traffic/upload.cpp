@@ -8,6 +8,7 @@
 #include "protocol/block_check.h"
 #include "protocol/block_limit.h"
 #include "rig/traffic/channel.h"
+#include "rig/traffic/link_adaptation.h"
 
 namespace ranpool::rig {
 namespace {
@@ -26,10 +27,12 @@ Upload::Upload(const Scenario& scenario, int site) {
   const Channel channel(scenario, site);
   Random random(scenario.seed);
   block_.user = traffic.file_user;
-  block_.prbs = std::min({traffic.file_prbs, protocol::most_block_prbs(scenario.settings),
-                          scenario.settings.prbs_of(scenario.settings.carrier_of(block_.user))});
+  const CarrierId carrier = scenario.settings.carrier_of(block_.user);
+  block_.prbs = std::min(
+      {traffic.file_prbs, protocol::most_block_prbs(scenario.settings), scenario.settings.prbs_of(carrier)});
   block_.mean_snr_db = channel.mean_snr_db(block_.user);
-  block_.mcs = channel.choose_mcs(block_.mean_snr_db, block_.prbs, random);
+  block_.mcs = LinkAdaptation(scenario, carrier, Direction::kUplink)
+                   .choose_mcs(block_.mean_snr_db, block_.prbs, block_.layers, random);
   // The smallest block, 4 PRBs at MCS 0, has 16 bytes.
   bytes_per_block_ =
       phy::shape(block_.prbs, block_.mcs).bytes - sizeof(BytesLeft) - protocol::kBlockCheckBytes;

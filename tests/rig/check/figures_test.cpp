@@ -369,7 +369,7 @@ TEST(Surge, IsMeasuredOverItsOwnWindow) {
   EXPECT_DOUBLE_EQ(surge["bystander_refused_share"], 0.1);
   EXPECT_DOUBLE_EQ(surge["admitted_gbps"], 980 * 8e-8 * phy::shape(Story::kPrbs, Story::kMcs).bytes);
   EXPECT_DOUBLE_EQ(surge["link_fill"], 0.5);
-  story.scenario.tdd.pattern = "DU";
+  story.scenario.settings.tdd_pattern = "DU";
   EXPECT_DOUBLE_EQ(story.check().json["surges"].at(0)["link_fill"], 1);
 }
 

@@ -115,7 +115,7 @@ planted_bug: no_room_at_the_mark
   EXPECT_EQ(s.duration, millis(250));
   EXPECT_FALSE(s.time_scale);
   EXPECT_EQ(s.settings.uppers, 2);
-  EXPECT_EQ(s.tdd.pattern, "DDDSU");
+  EXPECT_EQ(s.settings.tdd_pattern, "DDDSU");
   EXPECT_EQ(s.settings.held_bytes, 2 << 20);
   EXPECT_FALSE(s.settings.share_between_servers);
   EXPECT_TRUE(s.settings.site_weights.empty());
