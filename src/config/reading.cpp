@@ -52,6 +52,14 @@ void refuse_idle_overrides(const Values& values, const SheetGuide& guide, const 
   }
 }
 
+void keep_first_sites(Inventory& inventory, std::size_t count) {
+  if (count >= inventory.sites.size()) return;
+  std::string& left_out = inventory.reading.left_out;
+  left_out += fmt::format("{}Left out by --set sites: all but the first {} of {} sites.",
+                          left_out.empty() ? "" : " ", count, inventory.sites.size());
+  inventory.sites.resize(count);
+}
+
 void give_all_the_most_antennas(Deployment& deployment) {
   for (Inventory::Site& site : deployment.inventory.sites) {
     for (Inventory::Carrier& carrier : site.carriers) carrier.antennas = deployment.settings.phy.antennas;
@@ -80,6 +88,8 @@ void read_cells(const Values& values, const fs::path& folder, Deployment& deploy
   } else if (!saved.headings[Column::kSite].empty() && written->second.from_file()) {
     inventory.reading = saved;
   }
+  if (const auto set = values.find("sites"); set != values.end() && !set->second.from_file())
+    keep_first_sites(inventory, before.sites);
   size_by_inventory(deployment);
   if (is_table && is_saved_with_one_antenna_count(text)) give_all_the_most_antennas(deployment);
   const protocol::Settings& settings = deployment.settings;

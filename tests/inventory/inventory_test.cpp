@@ -144,6 +144,13 @@ TEST_F(Cells, ATableThatAnEarlierReleaseSavedKeepsTheAntennasThatItWasPlayedWith
   EXPECT_EQ(parse_scenario(to_yaml(scenario)).settings.streams_of(1), 4);
 }
 
+TEST_F(Cells, AnOverrideOfSitesKeepsTheFirstAndSaysSo) {
+  const Scenario scenario = load(kNetwork, {"sites=1"});
+  EXPECT_THAT(widths_of(scenario), ElementsAre(273, 106));
+  EXPECT_THAT(parse_scenario(to_yaml(scenario)).inventory.reading_text(),
+              HasSubstr("all but the first 1 of 2 sites"));
+}
+
 TEST_F(Cells, TakeTheirUnitsFromARowUnderTheHeader) {
   const std::string expected =
       load("site,bandwidth_mhz,antennas,fibre_km,ul_prb_util\nA,20,2,0.8,0.005\n").inventory.csv();

@@ -76,12 +76,14 @@ class Phones final : public fapi::Site, public Devices {
     return &blocks.emplace_back(OpenBlock{ues.next_seq(ue), random_()});
   }
 
-  std::span<const PuschPdu> ul_tti_request(Slot /*slot*/, fapi::Ues& ues) override {
+  std::span<const PuschPdu> ul_tti_request(Slot slot, fapi::Ues& ues) override {
     ues_ = &ues;
     request_.clear();
     for (UserId ue = first_user_; ue - first_user_ < memory_.places.size(); ++ue) {
       const auto start = static_cast<std::uint16_t>(ue % scenario_.settings.users_per_carrier * kPrbs);
-      OpenBlock* block = start + kPrbs <= scenario_.settings.prbs ? next_block(ue, ues) : nullptr;
+      const CarrierId carrier = scenario_.settings.carrier_of(ue);
+      if (!scenario_.settings.carries(carrier, Direction::kUplink, slot)) continue;
+      OpenBlock* block = start + kPrbs <= scenario_.settings.prbs_of(carrier) ? next_block(ue, ues) : nullptr;
       if (block == nullptr) continue;
       block->is_on_air = true;
       request_.push_back({ue, block->seq, start, kPrbs, kMcs,
