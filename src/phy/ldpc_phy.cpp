@@ -55,9 +55,11 @@ class LdpcPhy final : public Phy {
       grids.push_back(grid_of(decoding.receptions[at]));
       receptions[at] = {&equaliser_of(decoding, at), &progress.format(), &grids.back()};
     }
-    const nr::DecodeResult result = receiver_.decode(
-        std::span(receptions).first(decoding.reception_count), code_block, *decoder_,
-        {.max_iterations = decoding.is_patient ? kMaxIterations : config_.max_iterations}, progress.block());
+    const nr::DecodeResult result =
+        receiver_.decode(std::span(receptions).first(decoding.reception_count), code_block, *decoder_,
+                         {.max_iterations = decoding.is_patient ? kMaxIterations : config_.max_iterations,
+                          .needs_parity = decoding.needs_parity},
+                         progress.block());
     progress.record(code_block, result.passed);
     const int tracked = equaliser_of(decoding, 0).is_flat ? 0 : decoding.receptions[0].pusch.streams;
     return code_block_cost(decoding.receptions[0].pusch, decoding.reception_count, tracked, result.passed);

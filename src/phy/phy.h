@@ -75,6 +75,8 @@ struct Decoding {
   bool resume = false;
   /// LDPC: allow kMaxIterations, whatever the Config says.
   bool is_patient = false;
+  /// LDPC: a code block passes only if its parity checks hold too. For blocks with no check but their CRCs.
+  bool needs_parity = false;
   /// `scratch_bytes` long, 64-byte aligned garbage: for channel estimates and the like.
   std::uint8_t* scratch = nullptr;
   /// Set by `prepare`: that of the newest reception, on a data element, with the antennas combined. Not a

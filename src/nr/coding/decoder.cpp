@@ -120,12 +120,17 @@ DecodeResult decode_by(const Code& code, int qm, int symbols, std::span<const So
   layers.prime();
   DecodeResult result{.layers = std::popcount(rows)};
   Schedule schedule(code.z, result.layers, layers.edges(), layers.core_edges(), options);
-  while (!schedule.over() && !result.passed) {
-    schedule.record(layers.iterate(schedule.core_only()));
-    if (schedule.over() || (options.stop_early && schedule.promising())) {
-      result.passed = decide(code, layers, workspace) && code.crc != Crc::kNone &&
-                      nr::crc(code.crc, {workspace.message.data(), workspace.message_bytes}) == 0;
-    }
+  // A message is often right before its parity bits are, so one whose CRC passes may go past the limit.
+  constexpr int kSettlingIterations = 8;
+  // A few parity bits can hold each other wrong for ever, about a message that is right.
+  const int stuck_checks = std::min(code.z / 4, 6);
+  for (int settling = 0; !result.passed;) {
+    schedule.record(layers.iterate(schedule.core_only() && settling == 0));
+    const bool crc_passes = (schedule.over() || (options.stop_early && schedule.promising())) &&
+                            decide(code, layers, workspace) && code.crc != Crc::kNone &&
+                            nr::crc(code.crc, {workspace.message.data(), workspace.message_bytes}) == 0;
+    result.passed = crc_passes && (!options.needs_parity || layers.core_failed() <= stuck_checks);
+    if (schedule.over() && (!crc_passes || ++settling > kSettlingIterations)) break;
   }
   result.iterations = schedule.iterations();
   result.converged = schedule.promising();

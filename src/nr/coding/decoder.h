@@ -35,6 +35,10 @@ struct DecodeOptions {
   bool stop_early = true;
   /// Stop once a first transmission is very unlikely to pass within `max_iterations`.
   bool give_up = true;
+  /// For blocks that have no check but their CRC: a pass also needs the checks of the four core rows to hold,
+  /// but for a few. Each other row has a parity bit of its own, and so holds for any message. It loses under
+  /// 1% of good blocks, for nothing where a longer check follows (journal/parity-checks.md).
+  bool needs_parity = false;
 };
 
 struct DecodeResult {

@@ -64,18 +64,24 @@ class Layers {
     if (std::exchange(followed_, turns) != turns)
       rotation_.follow(routes_->from, *turns, routes_->first_exit + kMaxSharedColumns, code_.z, workspace_);
     int failed = 0;
+    int core_failed = 0;
     const Routes::Row* counted = routes_->rows().last(3).data();
     std::size_t edge = 0;
     std::int8_t* replies = replies_of(edges() - routes_->first_exit);
     for (const Routes::Row& row : routes_->rows()) {
       const int row_failed = run(row, edge, replies);
       if (&row >= counted) failed += row_failed;
+      core_failed += row_failed;
       edge += row.edges;
       replies += row.edges * edge_bytes();
     }
     ++iterations_;
+    core_failed_ = core_failed;
     return failed;
   }
+
+  /// The same count for the last iteration, over all four core rows.
+  int core_failed() const { return core_failed_; }
 
   /// Calls `use(position, beliefs)` for vectors that cover the message, in an order in which the garbage past
   /// a column's end comes before the beliefs that belong there.
@@ -263,6 +269,7 @@ class Layers {
   Rotation rotation_;
   std::uint64_t last_lanes_;  ///< those of a column's last vector that are below Z
   int iterations_ = 0;
+  int core_failed_ = 0;
 };
 
 }  // namespace ranpool::nr::HWY_NAMESPACE

@@ -72,6 +72,42 @@ TEST_P(Decoding, CorrectsErrorsOnBothGraphsAtEveryLiftingSize) {
   EXPECT_EQ(sizes, 51);
 }
 
+TEST(Parity, NoiseThatPassesTheCrcFailsIt) {
+  Random random(1);
+  Decoder decoder;
+  const TransportFormat format = filling(BaseGraph::k1, 8, 24);
+  std::vector<std::int8_t> planes(format.coded_bits() + 64);
+  const SoftBits soft{planes.data(), static_cast<std::size_t>(format.symbols)};
+  std::vector<std::uint8_t> decoded(format.decoded_bytes());
+  int fooled = 0;
+  for (int trial = 0; trial < 1'000'000 && fooled < 2; ++trial) {
+    std::ranges::generate(planes, [&] { return static_cast<std::int8_t>(random() % 61 - 30); });
+    if (!decoder.decode(format, 0, {&soft, 1}, {}, decoded).passed) continue;
+    ++fooled;
+    EXPECT_FALSE(decoder.decode(format, 0, {&soft, 1}, {.needs_parity = true}, decoded).passed);
+  }
+  EXPECT_EQ(fooled, 2);
+}
+
+TEST_P(Decoding, AskingForParityLosesFewGoodBlocks) {
+  Random random(2);
+  Decoder decoder;
+  // About a tenth fail at these SNRs.
+  for (const auto& [mcs, snr_db] : {std::pair{0, -5.2}, {9, 8.6}, {27, 25.1}}) {
+    int by_crc = 0;
+    int by_parity = 0;
+    for (int trial = 0; trial < 1000; ++trial) {
+      Harq harq(mcs, 4, random);
+      harq.send(0, snr_db);
+      by_crc += harq.delivers(decoder) ? 1 : 0;
+      by_parity += harq.delivers(decoder, {.needs_parity = true}) ? 1 : 0;
+    }
+    EXPECT_GT(by_crc, 700) << mcs;
+    EXPECT_LT(by_crc, 1000) << mcs;
+    EXPECT_GE(by_parity, by_crc - 10) << mcs;
+  }
+}
+
 TEST_P(Decoding, CarriesEveryMcsAtSmallAndLargeSizes) {
   Random random(2);
   Decoder decoder;
