@@ -207,11 +207,12 @@ struct Holding {
   constexpr auto fields() { return std::tie(site, round, first, next, unread, length); }
 };
 
-/// The lowest copy that the server holds of one generation from one run. Or the highest of one run that this
-/// boot has freed for one start of an upper node, so that what a restored ledger takes does not hide what it
-/// has lost.
+/// The lowest copy that the server holds of one generation from one run. Or one that this boot has freed: the
+/// highest, and the last that the application took, since a late block may lie below the highest. It has
+/// those for each run and each start of an upper node, so that what a restored ledger takes does not hide
+/// what it has lost.
 struct Held {
-  static constexpr std::size_t kMostFreed = 6;  ///< the latest of these that it remembers for a place
+  static constexpr std::size_t kMostFreed = 6;  ///< the latest runs and starts that it remembers for a place
   CopyId block;
   bool is_freed = false;
   constexpr auto fields() { return std::tie(block, is_freed); }

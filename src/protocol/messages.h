@@ -311,7 +311,9 @@ struct Release {
 struct Confirm {
   static constexpr std::uint8_t kType = 97;
   CopyId block;
-  constexpr auto fields() { return std::tie(block); }
+  /// Which of this start's calls of the application listed the copy, or 0 if that is no longer known.
+  std::uint64_t call = 0;
+  constexpr auto fields() { return std::tie(block, call); }
 };
 
 /// Upper node: it was reminded of a copy that it does not have.

@@ -82,9 +82,9 @@ void Handing::end(const Span& span, bool is_settled) {
   on_moved(span);
 }
 
-void Handing::confirm(const protocol::CopyId& id, const Holders& holders) {
+void Handing::tell(const protocol::Confirm& confirm, const Holders& holders) {
   for (const NodeId holder : holders) {
-    if (holder) servers_.to(holder, ledger_.site()).add(protocol::Confirm{id});
+    if (holder) servers_.to(holder, ledger_.site()).add(confirm);
   }
 }
 
@@ -92,8 +92,12 @@ void Handing::follow_syncs(const std::function<void(UserId, Seq)>& on_safe) {
   ledger_.follow_syncs();
   for (; !unsynced_.empty() && calls_.is_synced(unsynced_.front().call); unsynced_.pop_front()) {
     const Unsynced& call = unsynced_.front();
-    confirm(call.id, call.holders);
-    if (call.cursor != 0) on_safe(call.id.user, call.cursor);
+    if (call.cursor == 0) {
+      confirm(call.id, call.holders);
+    } else {
+      tell({call.id, call.call}, call.holders);
+      on_safe(call.id.user, call.cursor);
+    }
   }
 }
 

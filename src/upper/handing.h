@@ -39,7 +39,9 @@ class Handing {
   void name_gap(Span gap);
   void end(const Span& span, bool is_settled);
 
-  void confirm(const protocol::CopyId& id, const Holders& holders);
+  void confirm(const protocol::CopyId& id, const Holders& holders) {
+    tell({id, ledger_.call_of(id)}, holders);
+  }
   /// Once a slot. Calls `on_safe(user, cursor)` for each move of a cursor that has been synced.
   void follow_syncs(const std::function<void(UserId, Seq)>& on_safe);
   /// Whether a gap has been named, or a block has come late, since the last call.
@@ -53,6 +55,7 @@ class Handing {
     Seq cursor = 0;  ///< after the call, if it moved one
   };
 
+  void tell(const protocol::Confirm& confirm, const Holders& holders);
   void confirm_when_synced(const Copy& copy) { unsynced_.push_back({calls_.last(), copy.id, copy.holders}); }
   void on_moved(const Span& span) { unsynced_.push_back({calls_.last(), {0, span.user}, {}, span.next}); }
 

@@ -210,7 +210,7 @@ Entry Ledger::add(const Span& span) {
 void Ledger::follow_syncs() {
   for (; !unsynced_.empty() && calls_.is_synced(unsynced_.front().call); unsynced_.pop_front()) {
     const auto& [call, key, next] = unsynced_.front();
-    if (call >= synced_[key].began) synced_[key].next = next;
+    if (Synced& synced = synced_[key]; call >= synced.began) synced = {synced.began, next, call};
   }
 }
 
@@ -227,11 +227,19 @@ void Ledger::for_each_span(UserId user, Seq first, Seq next, Visit visit) const 
 Ledger::Listing Ledger::listing(const protocol::CopyId& copy) const {
   Listing best = Listing::kAbsent;
   for_each_span(copy.user, copy.seq, copy.seq + 1, [&](const Keyed<Span>& kept) {
-    const Span& span = kept.line;
-    if ((span.is_run_of_copies() || span.has_digest()) && span.run == copy.run && span.has(copy.seq))
+    if (kept.line.lists(copy.run, copy.seq))
       best = std::max(best, copy.seq < synced_[kept.key].next ? Listing::kSynced : Listing::kUnsynced);
   });
   return best;
+}
+
+Calls::Number Ledger::call_of(const protocol::CopyId& copy) const {
+  Calls::Number call = 0;
+  for_each_span(copy.user, copy.seq, copy.seq + 1, [&](const Keyed<Span>& kept) {
+    const Synced& synced = synced_[kept.key];
+    if (kept.line.lists(copy.run, copy.seq) && synced.next == copy.seq + 1) call = synced.call;
+  });
+  return call;
 }
 
 Ledger::Match Ledger::match(const protocol::CopyId& copy, RunId origin, std::uint64_t digest) const {

@@ -49,6 +49,9 @@ class Ledger {
 
   enum class Listing : std::uint8_t { kAbsent, kUnsynced, kSynced };
   Listing listing(const protocol::CopyId& copy) const;
+  /// The call that listed a synced copy, if that was in this life and the copy is the last of its span.
+  /// Otherwise 0.
+  Calls::Number call_of(const protocol::CopyId& copy) const;
   /// What the ledger has under the number of a copy that it does not list.
   struct Match {
     bool is_same = false;     ///< a block of that user with this digest
@@ -97,6 +100,7 @@ class Ledger {
   struct Synced {
     Calls::Number began = 0;
     Seq next = 0;
+    Calls::Number call = 0;  ///< that took it so far
   };
   struct Unsynced {
     Calls::Number call = 0;

@@ -81,6 +81,9 @@ struct Span {
   bool has(Seq seq) const { return first <= seq && seq < next; }
   bool is_run_of_copies() const { return kind == Kind::kTaken || kind == Kind::kVoid; }
   bool has_digest() const { return kind == Kind::kDigest || kind == Kind::kLate; }
+  bool lists(RunId of, Seq seq) const {
+    return (is_run_of_copies() || has_digest()) && run == of && has(seq);
+  }
   bool is_gap() const { return kind == Kind::kGone || kind == Kind::kHole; }
   bool moves_cursor() const { return kind != Kind::kLate && kind != Kind::kFloor; }
 };

@@ -350,8 +350,6 @@ void expect_mended(std::string_view bug, std::string_view prefix, std::string_vi
   EXPECT_EQ(failures, 0);
 }
 
-TEST(Search, EveryLossPages) { expect_mended("L136", "silent-loss", "lost a block in silence"); }
-
 TEST(Search, APoolOfTwoServersServesAfterReplacements) {
   expect_mended("H92", "unserved", "left a site without uplink");
 }

@@ -61,6 +61,14 @@ TEST_F(PlayedPool, ACopyIsTakenFromAnEarlierLifeOfItsSite) {
   EXPECT_EQ(stage.sent<Receipt>().size(), 1);
 }
 
+TEST_F(PlayedPool, TheCensusNamesALateBlockBelowTheHighestFreedInWhateverOrderTheyAreConfirmed) {
+  for (const auto& [seq, call] : {std::pair<Seq, std::uint64_t>{3, 10}, {4, 13}, {5, 11}, {2, 12}}) {
+    hold({1, kUser, seq});
+    stage.say({kUpper}, kStandby, Confirm{{1, kUser, seq}, call});
+  }
+  EXPECT_EQ(census().second, (Entries{{1, kUser, 4, true}, {1, kUser, 5, true}}));
+}
+
 TEST_F(PlayedPool, TheCensusNamesEachUsersLowestCopyAndTheHighestFreedOfTheLastRuns) {
   for (const Seq seq : {Seq{4}, Seq{5}, first_seq(1) + 2, first_seq(1) + 3}) hold({9, kUser, seq});
   for (const CopyId& id : {CopyId{1, kUser, 1},

@@ -179,7 +179,7 @@ void Estate::end_visit(Address& address, Nanos from) {
 void Estate::note_who_is_cut_off() {
   for (Host& one : hosts_) {
     if (one.memory() == nullptr) continue;
-    one.memory()->spell->is_cut_off = std::ranges::any_of(addresses_, [&](const auto& entry) {
+    const bool is_cut_off = std::ranges::any_of(addresses_, [&](const auto& entry) {
       const Address& address = entry.second;
       if (address.hidden == nullptr) return false;
       if (entry.first == one.id())
@@ -187,6 +187,8 @@ void Estate::note_who_is_cut_off() {
       return entry.first.kind() == NodeKind::kServer &&
              (address.will_return || address.reached_by(one.id()) == address.hidden);
     });
+    Nanos& until = one.memory()->spell->cut_off_until;
+    until = is_cut_off ? kNever : std::min(until, now());
   }
 }
 

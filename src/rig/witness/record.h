@@ -28,8 +28,9 @@ struct Name {
 /// One site's memory, from when it is made or put back until it is lost.
 struct Spell {
   bool is_lost = false;  ///< with the third copies in it
-  bool is_cut_off =
-      false;  ///< it, or a server that it can reach, has a rival that the upper node takes for it
+  /// Until when it, or a server that it can reach, had a rival that the upper node takes for it. kNever while
+  /// it has.
+  Nanos cut_off_until = kLongAgo;
 };
 
 struct Ack {

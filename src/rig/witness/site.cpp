@@ -98,7 +98,7 @@ class Phones final : public fapi::Site, public Devices {
     block->is_on_air = false;
     if (status == fapi::TbCrcStatus::kPass) {
       record_.acked.emplace(name_of(pdu.ue, *block), Ack{record_.runs[boot_], slot_start(slot), memory_.spell,
-                                                         memory_.spell->is_cut_off});
+                                                         slot_end(slot) < memory_.spell->cut_off_until});
       record_.last_ack[site_] = slot_start(slot);
       return drop(pdu);
     }

@@ -42,6 +42,8 @@ class HeldBlocks {
     if (place == nullptr) return;
     for (const Freed& freed : place->freed) {
       if (freed.after > 0) visit(protocol::CopyId{freed.run, user, freed.after - 1});
+      if (freed.call > 0 && freed.last != freed.after - 1)
+        visit(protocol::CopyId{freed.run, user, freed.last});
     }
   }
   /// Hints that the place will soon be looked at.
@@ -60,15 +62,16 @@ class HeldBlocks {
     ++size_;
     return block;
   }
-  /// On the word of that start of an upper node.
-  void erase(HeldBlock& block, Boot upper) {
+  /// On the word of that start of an upper node. `call` is as in protocol::Confirm.
+  void erase(HeldBlock& block, Boot upper, std::uint64_t call) {
     Place& place = *place_of(block.id.user);
     const auto is_its = [&](const Freed& freed) { return freed.run == block.id.run && freed.upper == upper; };
     auto* const known = std::find_if(place.freed.begin(), place.freed.end() - 1, is_its);
     std::rotate(place.freed.begin(), known, known + 1);
-    Freed& last = place.freed.front();
-    if (!is_its(last)) last = {block.id.run, upper};
-    last.after = std::max(last.after, block.id.seq + 1);
+    Freed& freed = place.freed.front();
+    if (!is_its(freed)) freed = {block.id.run, upper};
+    freed.after = std::max(freed.after, block.id.seq + 1);
+    if (call > freed.call) std::tie(freed.call, freed.last) = std::pair(call, block.id.seq);
     place.erase(Place::s_iterator_to(block));
     arena_.destroy(&block);
     --size_;
@@ -89,7 +92,9 @@ class HeldBlocks {
   struct Freed {
     RunId run = 0;
     Boot upper = 0;
-    Seq after = 0;  ///< one more than the highest number, or 0
+    Seq after = 0;           ///< one more than the highest number, or 0
+    std::uint64_t call = 0;  ///< the latest
+    Seq last = 0;            ///< the number that it listed
   };
   struct Place : boost::intrusive::set<HeldBlock, boost::intrusive::key_of_value<KeyOf>,
                                        boost::intrusive::constant_time_size<false>> {

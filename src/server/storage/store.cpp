@@ -268,22 +268,21 @@ void Store::on_receipt(NodeId from, const protocol::CopyId& id) {
 // These blocks have left the cache. Each pass asks for what the next one reads, so the waits overlap.
 bool Store::on_confirms(Boot upper, Bytes payload) {
   const auto for_each = [&](auto visit) {
-    return protocol::for_each_entry<protocol::Confirm>(
-        payload, [&](const protocol::Confirm& confirm) { visit(confirm.block); });
+    return protocol::for_each_entry<protocol::Confirm>(payload, visit);
   };
-  for_each([&](const protocol::CopyId& id) { blocks_.warm(id.user); });
-  for_each([&](const protocol::CopyId& id) {
-    const HeldBlock* block = blocks_.find(id);
+  for_each([&](const protocol::Confirm& confirm) { blocks_.warm(confirm.block.user); });
+  for_each([&](const protocol::Confirm& confirm) {
+    const HeldBlock* block = blocks_.find(confirm.block);
     if (block == nullptr) return;
     prefetch_to_write(block, sizeof *block);
     prefetch_to_write(block->bytes.data() - Buffer::kHeaderBytes, 1);
   });
-  return for_each([&](const protocol::CopyId& id) {
-    if (HeldBlock* block = blocks_.find(id)) forget(*block, upper);
+  return for_each([&](const protocol::Confirm& confirm) {
+    if (HeldBlock* block = blocks_.find(confirm.block)) forget(*block, upper, confirm.call);
   });
 }
 
-void Store::forget(HeldBlock& block, Boot upper) {
+void Store::forget(HeldBlock& block, Boot upper, std::uint64_t call) {
   detach(block);
   const std::size_t size = footprint(block.bytes.size());
   bytes_ -= size;
@@ -291,7 +290,7 @@ void Store::forget(HeldBlock& block, Boot upper) {
   bytes_of_site(block.id.user) -= size;
   if (block.at_mark) at_mark_bytes_ -= size;
   spool_.forget(block);
-  blocks_.erase(block, upper);
+  blocks_.erase(block, upper, call);
 }
 
 void Store::on_peer_change(NodeId peer, Peers::Change change) {

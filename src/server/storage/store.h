@@ -67,7 +67,7 @@ class Store {
   bool fits(std::size_t block_bytes, bool is_awaited) const;
   HeldBlock* hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t digest, bool is_awaited);
   bool is_paired(const HeldBlock& block) const;
-  void forget(HeldBlock& block, Boot upper);
+  void forget(HeldBlock& block, Boot upper, std::uint64_t call);
   /// Takes the block out of its queue, as one that wants a copy.
   void detach(HeldBlock& block);
   /// Counts on the partner's copy, unless the partner has been silent too long. Returns whether it does.
