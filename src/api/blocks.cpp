@@ -41,7 +41,8 @@ std::vector<nr::Iq> modulate_pusch(const Network& network, Slot slot, const fapi
   protocol::Settings settings;
   settings.users_per_carrier = network.users_per_carrier;
   const auto transmitter = std::make_unique<phy::Transmitter>();
-  const auto points = transmitter->map(daemon::pusch_of(settings, slot, pdu), block);
+  const auto points =
+      transmitter->map(daemon::check_pdu({settings.carrier_of(pdu.ue)}, slot, pdu).pusch, block);
   std::vector<nr::Complex> values(points.size() + nr::kPadding);
   nr::points_to_values(points, phy::shape(pdu.rb_size, pdu.mcs_index).qm, values.data(),
                        std::size_t{1} * pdu.rb_size * nr::kSubcarriersPerPrb);

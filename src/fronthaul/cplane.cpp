@@ -5,7 +5,6 @@ namespace {
 
 constexpr std::uint8_t kSectionType = 1;
 constexpr std::uint16_t kHasExtension = 0x8000;
-constexpr nr::SymbolRun kWholeSlot{0, kSymbolsPerSlot, false};
 
 // modCompScaler, in 11 fractional bits. By width, it gives each constellation the same mean power, 6 dB under
 // full scale. Pilots are QPSK, 3 dB up.
@@ -45,7 +44,8 @@ bool describe(const Section& section, Visit&& visit) {
     };
     return part(0, head) && (head == section.prbs || part(head, section.prbs - head));
   };
-  return downlink ? std::ranges::all_of(nr::kSymbolRuns, in_symbols) : in_symbols(kWholeSlot);
+  return downlink ? std::ranges::all_of(nr::kSymbolRuns, in_symbols)
+                  : in_symbols({0, section.symbols, false});
 }
 
 std::uint8_t description_count(const Section& section) {
@@ -75,7 +75,9 @@ bool outline(WireReader reader, int carrier_prbs, Section& section) {
   }
   if (section.direction == Direction::kUplink) {
     section.antennas = (head.extension >> 8 & 0x3F) + 1;
-    return section.antennas <= nr::kMaxAntennas;
+    section.symbols = head.coverage & 0xF;
+    return section.antennas <= nr::kMaxAntennas && section.symbols > 0 &&
+           section.end_symbol() <= kSymbolsPerSlot;
   }
   // The radio airs each constellation at one power, so it has no use for any other scaler.
   const auto* scaler = std::ranges::find(kDataScalers, head.extension ^ kModulationExtension);
@@ -93,7 +95,8 @@ void write_control(EcpriWriter& writer, Slot slot, const Section& section) {
   // udCompHdr tells the radio unit how to compress, so O-RAN has it 0 on the downlink.
   out.put(PlaneHeader{.eaxc = PlaneHeader::eaxc_of(section.eaxc, 0),
                       .sequence = writer.sequence(section.eaxc, 0).control++,
-                      .timing = PlaneHeader::timing_of(section.direction, slot, 0)},
+                      .timing = PlaneHeader::timing_of(section.direction, section.first_tick(slot),
+                                                       section.first_symbol)},
           description_count(section), kSectionType,
           downlink ? CompressionHeader() : CompressionHeader::of(section.direction, section.width));
   describe(section, [&](const Description& description) {
@@ -110,14 +113,19 @@ std::optional<Section> read_control(Bytes payload, Slot slot, int carrier_prbs) 
   std::uint8_t count = 0;
   std::uint8_t type = 0;
   CompressionHeader compression;
-  if (!reader.get(plane, count, type, compression) || !plane.is_in(slot) || plane.symbol() != 0 ||
-      type != kSectionType || plane.carrier() >= EcpriWriter::kMaxEaxc || plane.antenna() != 0 ||
+  if (!reader.get(plane, count, type, compression) || type != kSectionType ||
+      plane.carrier() >= EcpriWriter::kMaxEaxc || plane.antenna() != 0 ||
       (plane.direction() == Direction::kUplink && !compression.suits(Direction::kUplink))) {
     return std::nullopt;
   }
   Section section{.eaxc = static_cast<std::uint8_t>(plane.carrier()),
                   .width = compression.width(),
                   .direction = plane.direction()};
+  if (section.direction == Direction::kUplink) {
+    section.first_symbol = static_cast<std::uint8_t>(plane.symbol());
+    section.ticks = slot % 2 == 0 || plane.is_in(slot) ? 1 : 2;
+  }
+  if (!plane.is_in(section.first_tick(slot)) || plane.symbol() != section.first_symbol) return std::nullopt;
   const auto comes_next = [&](const Description& expected) {
     Description next;
     return read_description(reader, carrier_prbs, next) && next.header.word == expected.header.word &&

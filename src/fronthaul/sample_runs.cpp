@@ -48,7 +48,7 @@ bool SampleRuns::copy_run(const Run& run, Slot slot, std::uint8_t* symbols) cons
     return true;
   };
   const bool good = for_each_message(run.messages.bytes, [&](std::uint8_t type, Bytes payload) {
-    return type == kIqData && for_each_piece(payload, section_.direction, slot, copy);
+    return type == kIqData && for_each_piece(payload, section_.direction, section_.first_tick(slot), copy);
   });
   return good && next == run.end;
 }

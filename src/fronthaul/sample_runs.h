@@ -22,7 +22,7 @@ class SampleRuns {
 
   /// For a job's hold: asks for what `copy_to` reads first.
   void fetch() const;
-  /// Once whole, on any thread: writes each antenna's 14 symbols in turn. If the messages are not what their
+  /// Once whole, on any thread: writes each antenna's symbols in turn. If the messages are not what their
   /// runs said, it writes silence and returns false.
   bool copy_to(Slot slot, std::uint8_t* symbols) const;
 

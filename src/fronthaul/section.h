@@ -15,7 +15,7 @@ using ranpool::Direction;
 /// A section header's PRB count is one byte, and 0 there means the whole carrier.
 inline constexpr int kMaxPrbsPerHeader = 255;
 
-/// One block's PRBs in all 14 symbols: block floating point up, modulation compression down.
+/// One block's PRBs in each of its symbols: block floating point up, modulation compression down.
 ///
 /// On the wire it may be several of O-RAN's sections, each with its own sectionId. On the downlink there is
 /// one for each of nr::kSymbolRuns, since pilots and data differ in scale and in the subcarriers that they
@@ -36,7 +36,15 @@ struct Section {
   Direction direction = Direction::kUplink;
   /// Uplink streams: 1, 2 or 4. Each has an eAxC of its own, and their symbols lie one after the other.
   std::uint8_t antennas = 1;
+  std::uint8_t first_symbol = 0;
+  std::uint8_t symbols = kSymbolsPerSlot;
+  /// Of the pool's that its slot lasts: 2 at 15 kHz.
+  std::uint8_t ticks = 1;
 
+  bool operator==(const Section&) const = default;
+  int end_symbol() const { return first_symbol + symbols; }
+  /// The pool names an uplink slot by its last tick. O-RAN's subframe and slotId are those of its first.
+  Slot first_tick(Slot slot) const { return slot - ticks + 1; }
   /// Only a carrier of the greatest width is sure to be whole.
   bool has_tail() const { return prbs > kMaxPrbsPerHeader && prbs != phy::kMaxPrbs; }
   /// The sectionId of a symbol, at `prb` PRBs from the first.
@@ -48,15 +56,15 @@ struct Section {
   int width_at(int symbol) const {
     return direction == Direction::kUplink ? width : phy::downlink_width(2 * width, symbol);
   }
-  /// Where a symbol starts when the 14 lie back to back. Symbol 14 gives the size of all.
+  /// Where a symbol starts when all lie back to back. `end_symbol` gives the size of all.
   std::size_t offset_of(int symbol) const {
     const int pilots = (symbol > 2 ? 1 : 0) + (symbol > 11 ? 1 : 0);
-    return prbs *
-           ((symbol - pilots) * prb_bytes(direction, width) + pilots * prb_bytes(direction, width_at(2)));
+    return prbs * ((symbol - first_symbol - pilots) * prb_bytes(direction, width) +
+                   pilots * prb_bytes(direction, width_at(2)));
   }
   /// How many PRBs it has in all symbols of all antennas together.
-  int places() const { return antennas * kSymbolsPerSlot * prbs; }
-  std::size_t antenna_bytes() const { return offset_of(kSymbolsPerSlot); }
+  int places() const { return antennas * symbols * prbs; }
+  std::size_t antenna_bytes() const { return offset_of(end_symbol()); }
   std::size_t bytes() const { return antennas * antenna_bytes(); }
 
   static std::size_t prb_bytes(Direction direction, int width) {

@@ -53,18 +53,17 @@ bool UplaneWriter::fill_section(EcpriWriter& shared) {
   // All in locals, since a store of bytes could change anything else and it would be loaded again.
   EcpriWriter writer = shared;
   const auto [section, data] = sections_[section_];
-  const std::uint32_t timing = PlaneHeader::timing_of(section.direction, slot_, 0);
-  const int rows = section.antennas * kSymbolsPerSlot;
+  const std::uint32_t timing = PlaneHeader::timing_of(section.direction, section.first_tick(slot_), 0);
+  const int rows = section.antennas * section.symbols;
   int row = row_;
   int prb = prb_;
-  const std::uint8_t* const first =
-      data + row / kSymbolsPerSlot * section.antenna_bytes() + section.offset_of(row % kSymbolsPerSlot) +
-      prb * Section::prb_bytes(section.direction, section.width_at(row % kSymbolsPerSlot));
+  int antenna = row / section.symbols;
+  int symbol = section.first_symbol + row % section.symbols;
+  const std::uint8_t* const first = data + antenna * section.antenna_bytes() + section.offset_of(symbol) +
+                                    prb * Section::prb_bytes(section.direction, section.width_at(symbol));
   const std::uint8_t* next = first;
   constexpr std::size_t kHeaders = kUplaneOverheadBytes - kEcpriOverheadBytes;
   while (row < rows) {
-    const int symbol = row % kSymbolsPerSlot;
-    const int antenna = row / kSymbolsPerSlot;
     const int width = section.width_at(symbol);
     const std::size_t prb_bytes = Section::prb_bytes(section.direction, width);
     if (writer.room() < kUplaneOverheadBytes + prb_bytes) break;
@@ -84,9 +83,12 @@ bool UplaneWriter::fill_section(EcpriWriter& shared) {
     out.put_bytes({next, size});
     next += size;
     prb += prbs;
-    if (prb == section.prbs) {
-      prb = 0;
-      ++row;
+    if (prb < section.prbs) continue;
+    prb = 0;
+    ++row;
+    if (++symbol == section.end_symbol()) {
+      symbol = section.first_symbol;
+      ++antenna;
     }
   }
   shared = writer;

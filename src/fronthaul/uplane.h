@@ -11,7 +11,7 @@ namespace ranpool::fronthaul {
 
 struct SectionData {
   Section section;
-  const std::uint8_t* data = nullptr;  ///< each antenna's 14 symbols in turn
+  const std::uint8_t* data = nullptr;  ///< each antenna's symbols in turn
 };
 
 /// A vendor message before each uplink section's messages in a datagram. It lets a server see that a block is
@@ -20,7 +20,8 @@ struct SampleRun {
   static constexpr std::uint8_t kType = 74;
   std::uint16_t section = 0;
   std::uint8_t width = 0;
-  std::uint16_t first = 0;  ///< counts PRBs from the start of symbol 0, through all symbols and antennas
+  std::uint16_t first =
+      0;  ///< counts PRBs from the start of its first symbol, through all symbols and antennas
   std::uint16_t count = 0;
   std::uint16_t bytes = 0;  ///< of the messages
   constexpr auto fields() { return std::tie(section, width, first, count, bytes); }
@@ -34,7 +35,7 @@ inline constexpr std::size_t kUplaneOverheadBytes = kEcpriOverheadBytes + wire_s
 /// What a section adds to a stream beyond its samples.
 inline std::size_t uplane_overhead_bytes(const Section& section) {
   return kSampleRunBytes +
-         (section.has_tail() ? 2 : 1) * section.antennas * kSymbolsPerSlot * kUplaneOverheadBytes;
+         (section.has_tail() ? 2 : 1) * section.antennas * section.symbols * kUplaneOverheadBytes;
 }
 
 /// Cuts one site's slot into messages: section by section, so that the first blocks are whole early.
@@ -84,10 +85,11 @@ struct Piece {
 inline std::optional<int> Piece::place_in(const Section& section) const {
   const int prb = part.first_prb - section.first_prb;
   if (part.id != section.id_at(symbol, prb) || part.eaxc != section.eaxc || antenna >= section.antennas ||
-      part.width != section.width_at(symbol) || prb < 0 || prb + part.prbs > section.prbs) {
+      part.width != section.width_at(symbol) || symbol < section.first_symbol ||
+      symbol >= section.end_symbol() || prb < 0 || prb + part.prbs > section.prbs) {
     return std::nullopt;
   }
-  return (antenna * kSymbolsPerSlot + symbol) * section.prbs + prb;
+  return (antenna * section.symbols + symbol - section.first_symbol) * section.prbs + prb;
 }
 
 inline void Piece::copy_to(const Section& section, std::uint8_t* symbols) const {

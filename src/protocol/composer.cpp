@@ -76,7 +76,10 @@ fronthaul::Section uplink_section(const Settings& settings, const phy::Pusch& pu
           .prbs = static_cast<std::uint16_t>(pusch.pdu.rb_size),
           .eaxc = static_cast<std::uint8_t>(pusch.carrier % settings.carriers_per_site),
           .width = static_cast<std::uint8_t>(width),
-          .antennas = pusch.streams};
+          .antennas = pusch.streams,
+          .first_symbol = static_cast<std::uint8_t>(pusch.pdu.start_symbol_index),
+          .symbols = static_cast<std::uint8_t>(pusch.pdu.nr_of_symbols),
+          .ticks = static_cast<std::uint8_t>(2 - pusch.pdu.subcarrier_spacing)};
 }
 
 std::int64_t uplink_bytes(const Settings& settings, const phy::Pusch& pusch) {

@@ -109,16 +109,29 @@ struct PlanHeader {
   }
 };
 
+/// The start of a PUSCH's wire form, and all of a short one. pusch_wire.h writes and reads it.
+struct PuschHead {
+  /// In place of an MCS: the PDU's other fields follow, as its *tail*.
+  static constexpr std::uint8_t kWhole = 255;
+  static constexpr std::size_t kTailBytes = 41;
+  std::uint16_t rb_start = 0;
+  std::uint16_t rb_size = 0;
+  std::uint8_t mcs = 0;
+  /// Two bits each, from the lowest: the transmission, the redundancy version XOR the one that is usual for
+  /// that, the layers less one, and 1 less the numerology.
+  std::uint8_t counts = 0;
+  constexpr std::size_t tail_bytes() const { return mcs == kWhole ? kTailBytes : 0; }
+  constexpr auto fields() { return std::tie(rb_start, rb_size, mcs, counts); }
+};
+
+/// Followed by the PUSCH's tail.
 struct PlanEntry {
   static constexpr std::uint8_t kType = 67;
   BlockId block;
-  std::uint16_t first_prb = 0;
-  std::uint16_t prbs = 0;
-  std::uint8_t mcs = 0;
-  std::uint8_t transmission = 0;
+  PuschHead pusch;
   std::uint8_t waited = 0;
   std::uint8_t above_mark = 0;  ///< `seq` less the user's mark, up to 255
-  constexpr auto fields() { return std::tie(block, first_prb, prbs, mcs, transmission, waited, above_mark); }
+  constexpr auto fields() { return std::tie(block, pusch, waited, above_mark); }
 };
 
 /// Site, in the same datagram just before a PlanEntry: it may have dropped that block's attempts from before
@@ -241,16 +254,16 @@ struct Fetch {
   constexpr auto fields() { return std::tie(block, transmission); }
 };
 
-/// Part of a kept transmission.
+/// Part of a kept transmission. Its bytes are the PUSCH's tail, and then the samples from `offset` on.
 struct SoftChunk {
   static constexpr std::uint8_t kType = 86;
-  PlanEntry entry;
-  RunId run = 0;
+  CopyId block;
   Slot slot = 0;
+  PuschHead pusch;
   std::uint8_t width = 0;
   std::uint32_t offset = 0;
   std::uint16_t length = 0;
-  constexpr auto fields() { return std::tie(entry, run, slot, width, offset, length); }
+  constexpr auto fields() { return std::tie(block, slot, pusch, width, offset, length); }
 };
 
 /// Up the dealing tree: link bytes that the senders give up for good, and bytes that they still want.
@@ -389,7 +402,7 @@ struct Pong {
   constexpr auto fields() { return std::tie(asked, arrived, asker, host_lead, hosts_agree); }
 };
 
-/// Calls `visit(entry)`, or `visit(entry, bytes)` if it has a length, which may return whether the
+/// Calls `visit(entry)`, or `visit(entry, bytes)` if it has a length or a tail, which may return whether the
 /// entry was good. Returns whether the whole message was.
 template <typename Entry, typename Visit>
 bool for_each_entry(Bytes payload, Visit&& visit) {
@@ -399,6 +412,9 @@ bool for_each_entry(Bytes payload, Visit&& visit) {
     if constexpr (requires { entry.length; }) {
       Bytes bytes;
       if (!reader.get_bytes(entry.length, bytes) || !visit(entry, bytes)) return false;
+    } else if constexpr (std::is_same_v<Entry, PlanEntry>) {
+      Bytes tail;
+      if (!reader.get_bytes(entry.pusch.tail_bytes(), tail) || !visit(entry, tail)) return false;
     } else if constexpr (std::is_void_v<decltype(visit(entry))>) {
       visit(entry);
     } else {

@@ -6,23 +6,23 @@
 /// rules of messages.h hold for them too.
 namespace ranpool::protocol {
 
-/// One attempt as a radio unit keeps it. A block's *record* is each of these and its samples, oldest first.
+/// One attempt as a radio unit keeps it. A block's *record* is each of these with its PUSCH's tail and its
+/// samples, oldest first.
 struct KeptAttempt {
   /// The widest block has 35 code blocks, and a slow server decodes one an attempt.
   static constexpr std::size_t kMostPerBlock = 48;
   static constexpr std::size_t kMostRecordBytes = std::size_t{16} << 20;
   static constexpr std::uint8_t kDecoded = 255;
   Slot slot = 0;
-  std::uint16_t first_prb = 0;
-  std::uint16_t prbs = 0;
-  std::uint8_t mcs = 0;
-  std::uint8_t transmission = 0;
+  PuschHead pusch = {};
   std::uint8_t width = 0;
   std::uint8_t streams = 0;  ///< antennas in the samples, whatever the configuration says now
   /// The decoded block follows in place of samples, and is the whole record.
   bool is_decoded() const { return width == kDecoded; }
-  constexpr auto fields() { return std::tie(slot, first_prb, prbs, mcs, transmission, width, streams); }
+  constexpr auto fields() { return std::tie(slot, pusch, width, streams); }
 };
+/// The most that an attempt takes of a record before its samples.
+inline constexpr std::size_t kMostBeforeSamples = wire_size<KeptAttempt>() + PuschHead::kTailBytes;
 
 /// Server: a part of a block that has passed, but only with attempts that the site has dropped. It is
 /// acknowledged once the site keeps it whole, and so plans it with no KeptFrom.

@@ -31,8 +31,7 @@ Custody::Custody(Context& context, Mac& mac, MutableBytes memory)
       marks_(context, mac, kept_, run_, roll_),
       recaller_(context, mac, kept_, run_, roll_) {
   allowed_.reserve(Settings::kMaxBlocksPerPlan);
-  kept_.for_each_block(
-      [&](const BlockId& id, const KeptAttempt& last) { mac.on_kept(id.user, id.seq, last.prbs, last.mcs); });
+  kept_.for_each_block([&](const phy::Pusch& last, Seq seq) { mac.on_kept(last, seq); });
 }
 
 // Memory that is full while all is safe holds only blocks that wait for an ACK or behind one that does. It
@@ -89,7 +88,7 @@ bool Custody::may_go_on(const PlannedBlock& block, const KeptSamples::Block& kep
   const bool starts_round = at.transmission == 0;
   const std::size_t to_come = starts_round ? phy::kMaxTransmissions : 1;
   constexpr int kWidest = 16;
-  const std::size_t most_bytes = wire_size<KeptAttempt>() + phy::sample_bytes(at, kWidest);
+  const std::size_t most_bytes = kMostBeforeSamples + phy::sample_bytes(at, kWidest);
   if (kept.attempts.size() + to_come > KeptAttempt::kMostPerBlock ||
       kept_.record_bytes(kept) + to_come * most_bytes > KeptAttempt::kMostRecordBytes) {
     if (favoured_ == kept.id) favoured_in_ = slot_at(kLongAgo);
@@ -124,17 +123,11 @@ void Custody::yield_room(const PlannedBlock& block) {
 
 bool Custody::keep(const PlannedBlock& block, int width, Bytes samples) {
   const phy::Pusch& at = block.pusch;
-  const KeptAttempt attempt{at.slot,
-                            static_cast<std::uint16_t>(at.pdu.rb_start),
-                            static_cast<std::uint16_t>(at.pdu.rb_size),
-                            at.mcs,
-                            at.transmission,
-                            static_cast<std::uint8_t>(width),
-                            at.streams};
+
   // Its user has been ended since it was planned.
   if (block.seq < mac_.mark(at.user)) return false;
   roll_.on_sent(at.slot);
-  if (kept_.keep({run_.id(), at.user, block.seq}, run_.origin({at.user, block.seq}), attempt, samples))
+  if (kept_.keep({run_.id(), at.user, block.seq}, run_.origin({at.user, block.seq}), at, width, samples))
     return true;
   context_.count(node::Counter::attempts_not_kept);
   yield_room(block);

@@ -1,26 +1,34 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string_view>
 
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/time.h"
-#include "nr/modulation/grid.h"
+#include "nr/modulation/pdu.h"
 
 /// What a site's own MAC and radio implement. Messages and fields have the names of the Small Cell Forum's
 /// FAPI, and are calls and not bytes.
 namespace ranpool::fapi {
 
-/// One transmission of one uplink block. The block keeps its `rb_size` and `mcs_index` for life.
+/// One transmission of one uplink block, as a whole PDU or in the short form. That stands for 14 symbols with
+/// DM-RS in 2 and 11, no UCI and a full soft buffer. A block keeps its size, base graph and LBRM for life,
+/// and all else may change. The pool combines up to four transmissions, in any order of `rv_index`, and then
+/// starts afresh.
 struct PuschPdu {
   UserId ue = 0;  ///< a place, as an RNTI is. It gives the carrier
   Seq seq = 0;
   std::uint16_t rb_start = 0;
   std::uint16_t rb_size = 0;
   std::uint8_t mcs_index = 0;
-  /// 0 starts afresh. After each kFail it may go on to 2, 3 and 1, which the pool combines.
+  /// In the short form, 0 always starts afresh.
   std::uint8_t rv_index = 0;
+  std::uint8_t nr_of_layers = 1;
+  /// With this, the five fields above are not read. The pool sets its `subcarrier_spacing` and `slot`, and
+  /// the calls that hand it back have those five as near to it as they can be.
+  std::optional<nr::PuschPdu> whole = {};
 };
 
 /// All but kPass are a NACK to the UE, which sends the block again unless the MAC gives it up.
@@ -70,9 +78,10 @@ class Site {
 
   virtual ~Site() = default;
 
-  /// UL_TTI.request, `harq.plan_lead_slots` before the slot: by carrier and then by PRB, at most one a UE.
-  /// Valid until the next call. Slots only go up, and are skipped after a stall. It is called if any of the
-  /// site's carriers has an uplink slot then, and only those may have PDUs: see Network::carries.
+  /// UL_TTI.request, `harq.plan_lead_slots` before the slot: by carrier and then by first PRB, at most one a
+  /// UE, and no two in one PRB of one symbol. A carrier at 15 kHz has them only in odd slots. Valid until the
+  /// next call. Slots only go up, and are skipped after a stall. It is called if any of the site's carriers
+  /// has an uplink slot then, and only those may have PDUs: see Network::carries.
   virtual std::span<const PuschPdu> ul_tti_request(Slot slot, Ues& ues) = 0;
   /// CRC.indication: exactly once for each PDU, by its deadline, but for those of `error_indication`.
   /// Those that are open at a stop get kMissed before `run_site` returns. After a crash or an exception, take
@@ -93,7 +102,8 @@ class Site {
   /// unacknowledged blocks. Otherwise they are ended, after all that they had acknowledged.
   virtual bool has_kept_ues() const { return false; }
 
-  /// Fills in an admitted PDU's resource elements, by antenna, symbol and subcarrier. Not called before the
+  /// Fills in an admitted PDU's resource elements, by antenna, symbol and subcarrier. There is room for all
+  /// 14 symbols, and only its own are used. Not called before the
   /// slot starts.
   virtual void receive(Slot slot, const PuschPdu& pdu, std::span<nr::Iq> samples) = 0;
   /// Puts a carrier's whole slot on the air. A blank one gets no call.

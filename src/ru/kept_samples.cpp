@@ -51,9 +51,14 @@ void KeptSamples::rebuild() {
 KeptAttempt KeptSamples::attempt_of(std::uint32_t first) const {
   KeptAttempt attempt = label(first).attempt;
   if (!has_old_label(first)) return attempt;
-  const std::size_t of_a_stream = phy::bfp_prb_bytes(attempt.width) * attempt.prbs * kSymbolsPerSlot;
+  const std::size_t of_a_stream = phy::bfp_prb_bytes(attempt.width) * attempt.pusch.rb_size * kSymbolsPerSlot;
   attempt.streams = static_cast<std::uint8_t>(std::max<std::size_t>(label(first).bytes / of_a_stream, 1));
   return attempt;
+}
+
+protocol::CheckedPusch KeptSamples::last_of(const Block& block) const {
+  return protocol::unpack(context_.settings, block.id.user, attempt_of(block.attempts.back()),
+                          tail_of(block.attempts.back()));
 }
 
 template <typename Visit>
@@ -71,8 +76,8 @@ std::uint32_t KeptSamples::take_page() {
   return free_ == kNone ? memory_.touch_page() : std::exchange(free_, links_[free_].next);
 }
 
-bool KeptSamples::keep(const protocol::CopyId& id, const protocol::Origin& origin, const KeptAttempt& attempt,
-                       Bytes samples) {
+bool KeptSamples::keep(const protocol::CopyId& id, const protocol::Origin& origin, const phy::Pusch& pusch,
+                       int width, Bytes samples) {
   const std::size_t count = pages_for(samples.size());
   if (pages_in_use_ + count > links_.size()) return false;
   pages_in_use_ += count;
@@ -82,7 +87,9 @@ bool KeptSamples::keep(const protocol::CopyId& id, const protocol::Origin& origi
   for (std::size_t taken = 1; taken < count; ++taken) last = links_[last].next = take_page();
   links_[last].next = kNone;
 
-  label(first) = {id.block(), attempt, samples.size(), id.run, origin};
+  const protocol::PackedPusch packed = protocol::pack(pusch);
+  const KeptAttempt attempt{pusch.slot, packed.head, static_cast<std::uint8_t>(width), pusch.streams};
+  label(first) = {id.block(), attempt, samples.size(), id.run, origin, packed.memory};
   for_each_part(first, [&](MutableBytes part, std::size_t offset) {
     std::memcpy(part.data(), &samples[offset], part.size());
   });
@@ -93,15 +100,13 @@ bool KeptSamples::keep(const protocol::CopyId& id, const protocol::Origin& origi
 std::size_t KeptSamples::bytes_to_decode(const protocol::CopyId& id) {
   const Block* block = find_copy(id);
   if (block == nullptr || block->is_decoded) return 0;
-  const KeptAttempt& attempt = label(block->attempts.back()).attempt;
-  return phy::shape(attempt.prbs, attempt.mcs).bytes;
+  const protocol::CheckedPusch last = last_of(*block);
+  return last.fault ? 0 : last.pusch.bytes();
 }
 
 void KeptSamples::keep_decoded(const protocol::CopyId& id, Bytes bytes) {
   const Block& block = *find_copy(id);
-  KeptAttempt attempt = attempt_of(block.attempts.back());
-  attempt.width = KeptAttempt::kDecoded;
-  keep(id, block.origin, attempt, bytes);
+  keep(id, block.origin, last_of(block).pusch, KeptAttempt::kDecoded, bytes);
 }
 
 bool KeptSamples::index(std::uint32_t first) {
@@ -223,7 +228,8 @@ Seq KeptSamples::end_of_range(const Block& first) const {
 
 std::size_t KeptSamples::record_bytes(const Block& block) const {
   std::size_t bytes = 0;
-  for (const std::uint32_t first : block.attempts) bytes += wire_size<KeptAttempt>() + label(first).bytes;
+  for (const std::uint32_t first : block.attempts)
+    bytes += wire_size<KeptAttempt>() + tail_of(first).size() + label(first).bytes;
   return bytes;
 }
 
@@ -231,6 +237,7 @@ void KeptSamples::write_record(const Block& block, std::uint8_t* out) const {
   WireWriter writer(out);
   for (const std::uint32_t first : block.attempts) {
     writer.put(attempt_of(first));
+    writer.put_bytes(tail_of(first));
     for_each_part(first, [&](Bytes part, std::size_t /*offset*/) { writer.put_bytes(part); });
   }
 }

@@ -7,6 +7,7 @@
 
 #include "protocol/block_table.h"
 #include "protocol/context.h"
+#include "protocol/pusch_wire.h"
 #include "protocol/recovery_messages.h"
 #include "ru/kept_memory.h"
 
@@ -56,7 +57,7 @@ class KeptSamples {
     return static_cast<double>(later_pages_) / static_cast<double>(memory_.stated_pages());
   }
   /// False if there is no room, or the block has as many attempts as it may.
-  bool keep(const protocol::CopyId& id, const protocol::Origin& origin, const protocol::KeptAttempt& attempt,
+  bool keep(const protocol::CopyId& id, const protocol::Origin& origin, const phy::Pusch& pusch, int width,
             Bytes samples);
   /// The block's size, if it is kept and not decoded, or 0.
   std::size_t bytes_to_decode(const protocol::CopyId& id);
@@ -96,9 +97,11 @@ class KeptSamples {
       if (label(block.attempts.back()).attempt.slot < slot && is_idle(block.id)) yield_samples(block);
     }
   }
-  /// Calls `visit(id, its last attempt)`.
+  /// Calls `visit(its last transmission, seq)`.
   void for_each_block(auto&& visit) const {
-    for (const Block& block : by_age_) visit(block.id, label(block.attempts.back()).attempt);
+    for (const Block& block : by_age_) {
+      if (const protocol::CheckedPusch last = last_of(block); !last.fault) visit(last.pusch, block.id.seq);
+    }
   }
   /// Of its oldest attempt, if it has any.
   std::optional<Slot> first_slot(const Block& block) const;
@@ -130,9 +133,10 @@ class KeptSamples {
     protocol::BlockId id;
     protocol::KeptAttempt attempt;
     std::size_t bytes = 0;  ///< 0 in a stub, which voids the block's earlier attempts until it has a new one
-    // An old label ends here, and has no `attempt.streams`.
+    // An old label ends here, and has no `attempt.streams`. Its PUSCH reads as a short form.
     RunId run = 0;
     protocol::Origin origin;
+    protocol::PackedPusch::TailMemory tail;
   };
 
   static std::size_t pages_for(std::size_t bytes) { return (sizeof(Label) + bytes - 1) / kPageBytes + 1; }
@@ -140,6 +144,10 @@ class KeptSamples {
   Label& label(std::uint32_t first) const { return *reinterpret_cast<Label*>(page(first)); }
   bool has_old_label(std::uint32_t first) const { return links_[first].start == Start::kOldLabel; }
   protocol::KeptAttempt attempt_of(std::uint32_t first) const;
+  Bytes tail_of(std::uint32_t first) const {
+    return {label(first).tail.data(), label(first).attempt.pusch.tail_bytes()};
+  }
+  protocol::CheckedPusch last_of(const Block& block) const;
   /// Calls `visit(part, offset)` for the attempt's samples, page by page.
   template <typename Visit>
   void for_each_part(std::uint32_t first, Visit&& visit) const;

@@ -9,7 +9,8 @@ namespace ranpool::ru {
 
 /// One entry of a slot's plan, as in FAPI's UL_TTI.request.
 struct PlannedBlock {
-  /// A block keeps its PRB count and MCS for life. `transmission` advances only after a failed attempt.
+  /// It keeps the rules of protocol/pusch_wire.h. A block keeps its size, base graph and LBRM for life.
+  /// `transmission` advances only after an attempt whose samples were sent.
   phy::Pusch pusch;
   Seq seq = 0;
   /// How many of this block's attempts have been refused or missed so far, up to 255.
@@ -55,7 +56,7 @@ class Mac {
   virtual bool is_acked(UserId user, Seq seq) const = 0;
 
   /// Before a life's first plan, for each block that an earlier one sent and still keeps.
-  virtual void on_kept(UserId /*user*/, Seq /*seq*/, std::uint16_t /*prbs*/, std::uint8_t /*mcs*/) {}
+  virtual void on_kept(const phy::Pusch& /*last*/, Seq /*seq*/) {}
   /// Whether the block has no attempt open and no ACK, so that nothing rests on its samples. A MAC that
   /// always resends its oldest block first need not say.
   virtual bool is_idle(UserId /*user*/, Seq /*seq*/) const { return false; }

@@ -62,7 +62,9 @@ void Uplink::plan(Slot slot) {
     const phy::Pusch& pusch = block.pusch;
     const std::optional<Slot> kept_from = custody_.make_room(block);
     const protocol::Origin origin = custody_.run().origin({pusch.user, block.seq});
+    const protocol::PackedPusch packed = protocol::pack(pusch);
     const std::size_t more =
+        packed.tail().size() +
         (kept_from ? fronthaul::kEcpriOverheadBytes + wire_size<protocol::KeptFrom>() : 0) +
         (origin != covering ? fronthaul::kEcpriOverheadBytes + wire_size<protocol::Origin>() : 0);
     if (!outbox_.fits(wire_size<protocol::PlanEntry>() + more)) {
@@ -74,13 +76,10 @@ void Uplink::plan(Slot slot) {
     if (std::exchange(covering, origin) != origin) outbox_.add(origin);
     if (kept_from) outbox_.add(protocol::KeptFrom{*kept_from});
     const auto above_mark = static_cast<std::uint8_t>(std::min<Seq>(block.seq - mac_.mark(pusch.user), 255));
-    outbox_.add(protocol::PlanEntry{{pusch.user, block.seq},
-                                    static_cast<std::uint16_t>(pusch.pdu.rb_start),
-                                    static_cast<std::uint16_t>(pusch.pdu.rb_size),
-                                    pusch.mcs,
-                                    pusch.transmission,
-                                    block.waited,
-                                    above_mark});
+    outbox_
+        .add(protocol::PlanEntry{{pusch.user, block.seq}, packed.head, block.waited, above_mark},
+             packed.tail().size())
+        .put_bytes(packed.tail());
   }
   outbox_.flush();
 }
@@ -95,11 +94,10 @@ bool Uplink::on_grant(const node::Datagram& datagram, Slot slot, const fronthaul
     return false;
   Attempt& attempt = open->attempts[index];
   const phy::Pusch& pusch = attempt.block.pusch;
-  if (section.first_prb != pusch.pdu.rb_start || section.prbs != pusch.pdu.rb_size ||
-      section.antennas != pusch.streams ||
-      section.eaxc != pusch.carrier % context_.settings.carriers_per_site) {
-    return false;
-  }
+  fronthaul::Section wanted = protocol::uplink_section(context_.settings, pusch);
+  wanted.id = section.id;
+  wanted.width = section.width;
+  if (section != wanted) return false;
   if (attempt.ended || attempt.section.width != 0) return true;
   if (open->captured) {
     ++open->turned_away;

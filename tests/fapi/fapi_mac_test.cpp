@@ -12,6 +12,7 @@ using history::End;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::StartsWith;
 
 class ScriptedSite final : public fapi::Site {
  public:
@@ -118,6 +119,48 @@ TEST_F(OwnMac, APduThatBreaksARuleIsNamedAndTheOthersGoOn) {
                                        HasSubstr("next_seq"), HasSubstr("beyond the carrier"),
                                        HasSubstr("too small"), HasSubstr("not of this site"),
                                        HasSubstr("no CRC.indication yet"), HasSubstr("may not start")));
+}
+
+PuschPdu whole_pdu(UserId ue, const std::function<void(nr::PuschPdu&)>& change) {
+  nr::PuschPdu pdu = phy::make_pusch({}, 0, ue, {0, 10, 9}).pdu;
+  change(pdu);
+  return {.ue = ue, .whole = pdu};
+}
+
+TEST_F(OwnMac, AWholePduIsToldWhichFieldIsWrongAndTwoMayShareAPrbInDifferentSymbols) {
+  const auto in_symbols = [](int first, int count) {
+    return [=](nr::PuschPdu& pdu) {
+      pdu.start_symbol_index = first;
+      pdu.nr_of_symbols = count;
+      pdu.dmrs_symb_pos = 1U << first;
+    };
+  };
+  const auto planned =
+      plan({whole_pdu(1, [](auto& pdu) { pdu.dmrs_symb_pos = 0; }),
+            whole_pdu(1, [](auto& pdu) { pdu.nr_of_layers = 2; }),
+            whole_pdu(1, [](auto& pdu) { pdu.uci.g_csi1 = 40'000; }), whole_pdu(1, in_symbols(7, 7)),
+            whole_pdu(2, in_symbols(0, 8)), whole_pdu(3, in_symbols(0, 7))});
+  ASSERT_EQ(planned.size(), 2);
+  end(planned[0], End::kFailed);
+  EXPECT_THAT(plan({whole_pdu(1, [](auto& pdu) { pdu.tb_size_lbrm_bytes = 7172; })}), IsEmpty());
+  EXPECT_THAT(site.errors, ElementsAre(StartsWith("dmrs_symb_pos must"), StartsWith("nr_of_layers must"),
+                                       StartsWith("g_csi1 must"), HasSubstr("overlap"),
+                                       StartsWith("tb_size_lbrm_bytes must be the same")));
+}
+
+TEST_F(OwnMac, EachFailureIsCombinedWhateverItsVersionUntilTheFifthStartsAfresh) {
+  std::vector<int> transmissions;
+  for (const End how :
+       {End::kRefused, End::kFailed, End::kMissed, End::kFailed, End::kFailed, End::kFailed, End::kFailed}) {
+    const auto block = plan({whole_pdu(3, [&](auto& pdu) { pdu.rb_size += static_cast<int>(slot); })}).at(0);
+    transmissions.push_back(block.pusch.transmission);
+    end(block, how);
+  }
+  EXPECT_THAT(transmissions, ElementsAre(0, 0, 1, 1, 2, 3, 0));
+  const auto in_short = plan({{3, 0, 0, 10, 9, 1}}).at(0);
+  EXPECT_EQ(in_short.pusch.transmission, 1);
+  end(in_short, End::kFailed);
+  EXPECT_EQ(send(0).pusch.transmission, 0);
 }
 
 TEST_F(OwnMac, ANewLifeCarriesOnWithAMacThatKeptItsUesAndOtherwiseEndsThem) {
@@ -341,14 +384,14 @@ TEST_F(DroppedAtARestart, IsGivenUpInABusyCellThoughAWiderBlockOnceFollowedIt) {
 TEST_F(DroppedAtARestart, CountsAsWideAsItsKeptSamples) {
   end(send_wide(), End::kFailed);
   begin_life();
-  mac->on_kept(3, 0, 10, 9);
+  mac->on_kept(phy::make_pusch({}, slot, 3, {0, 10, 9}), 0);
   expect_it_is_given_up();
 }
 
 TEST_F(DroppedAtARestart, IsGivenUpIfItsCarrierIsNowTooNarrowForIt) {
   deployment.settings.prbs = 8;
   begin_life();
-  mac->on_kept(3, 0, 10, 9);
+  mac->on_kept(phy::make_pusch({}, slot, 3, {0, 10, 9}), 0);
   idle(fapi::Site::kPatience + 20);
   EXPECT_EQ(mac->given_up_until(3), 1);
 }

@@ -105,6 +105,33 @@ TEST_F(Runs, CarryEveryAntennaOnAnEaxcOfItsOwn) {
   }
 }
 
+TEST_F(Runs, HaveOnlyTheAllocatedSymbolsAndNameASlotOf15KilohertzAsORanDoes) {
+  section = {.id = 3, .prbs = 100, .width = 7, .antennas = 2, .first_symbol = 4, .symbols = 7, .ticks = 2};
+  ASSERT_EQ(section.bytes(), 2 * 7 * 100 * 22);
+  samples = fake::random_bytes(2, section.bytes());
+  SampleRuns runs(arena, section, 1500);
+  std::set<int> symbols;
+  for (const Cut& one : cut(1500)) {
+    EXPECT_TRUE(add(runs, one));
+    for_each_message(one.messages, [&](std::uint8_t, Bytes payload) {
+      // Frame 3, subframe 8, slotId 0.
+      EXPECT_EQ(std::tuple(payload[5], payload[6], payload[7] >> 6), std::tuple(3, 0x80, 0));
+      symbols.insert(payload[7]);
+      return true;
+    });
+  }
+  ASSERT_TRUE(runs.whole());
+  EXPECT_EQ(read(runs), samples);
+  EXPECT_FALSE(read(runs, kSlot + 2));
+  EXPECT_EQ(symbols, (std::set{4, 5, 6, 7, 8, 9, 10}));
+
+  std::array<std::uint8_t, 64> memory{};
+  EcpriWriter writer(0, memory);
+  write_control(writer, kSlot, section);
+  EXPECT_EQ(read_control(writer.bytes().subspan(kEcpriHeaderBytes), kSlot), section);
+  EXPECT_FALSE(read_control(writer.bytes().subspan(kEcpriHeaderBytes), kSlot + 1));
+}
+
 TEST_F(Runs, TwoCutsFillEachOthersGapsAndAJobsHoldOutlivesTheFirst) {
   SampleRuns runs(arena, section, 1500);
   Random random(5);

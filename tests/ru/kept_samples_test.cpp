@@ -24,8 +24,9 @@ class Kept : public testing::Test {
     kept->release(end, [](const KeptSamples::Block& /*block*/) { return false; });
   }
   bool keep(protocol::BlockId id, Slot slot, std::size_t bytes, std::uint8_t transmission = 0) {
-    return kept->keep({kRun, id.user, id.seq}, {}, {.slot = slot, .transmission = transmission},
-                      fake::random_bytes(slot, bytes));
+    return kept->keep({kRun, id.user, id.seq}, {},
+                      phy::make_pusch({settings.carrier_of(id.user)}, slot, id.user, {0, 1, 0, transmission}),
+                      0, fake::random_bytes(slot, bytes));
   }
   /// The slots of the block's record, whose samples are checked on the way.
   std::vector<Slot> slots(protocol::BlockId id, std::size_t bytes) {
@@ -82,7 +83,7 @@ TEST_F(Kept, MemoryThatSmallBlocksHaveUsedServesALargeOne) {
 
 TEST_F(Kept, ADecodedBlockReplacesItsSamplesForGood) {
   for (Slot slot = 0; slot < 3; ++slot)
-    ASSERT_TRUE(kept->keep({kRun, 0, 0}, {}, {.slot = slot, .prbs = 20, .mcs = 9}, fake::Block(9000)));
+    ASSERT_TRUE(kept->keep({kRun, 0, 0}, {}, phy::make_pusch({}, slot, 0, {0, 20, 9}), 9, fake::Block(9000)));
   const std::size_t bytes = kept->bytes_to_decode({kRun, 0, 0});
   ASSERT_EQ(bytes, phy::shape(20, 9).bytes);
   kept->keep_decoded({kRun, 0, 0}, fake::random_bytes(2, bytes));
@@ -112,9 +113,10 @@ TEST_F(Kept, ABlockSentWithoutEndLosesNoAttemptUntilItStartsAfresh) {
 }
 
 TEST_F(Kept, AnotherRunsAttemptReplacesAllThatIsKeptOfTheBlock) {
-  ASSERT_TRUE(kept->keep({kRun, 0, 0}, {}, {.slot = 1, .prbs = 20, .mcs = 9}, fake::Block(9000)));
+  ASSERT_TRUE(kept->keep({kRun, 0, 0}, {}, phy::make_pusch({}, 1, 0, {0, 20, 9}), 9, fake::Block(9000)));
   kept->keep_decoded({kRun, 0, 0}, fake::Block(kept->bytes_to_decode({kRun, 0, 0})));
-  ASSERT_TRUE(kept->keep({kRun + 1, 0, 0}, {kRun, true}, {.slot = 2}, fake::random_bytes(2, 500)));
+  ASSERT_TRUE(kept->keep({kRun + 1, 0, 0}, {kRun, true}, phy::make_pusch({}, 2, 0, {0, 1}), 9,
+                         fake::random_bytes(2, 500)));
   restart();
   EXPECT_EQ(kept->find_copy({kRun, 0, 0}), nullptr);
   EXPECT_EQ(kept->find_copy({kRun + 1, 0, 0})->origin, (protocol::Origin{kRun, true}));

@@ -49,7 +49,7 @@ class LinkDealing : public testing::TestWithParam<int> {
             outbox.add(protocol::PlanHeader{slot, pair, blocks});
             for (std::uint16_t index = 0; index < blocks; ++index) {
               const protocol::BlockId block{static_cast<UserId>(site * 8 + index), static_cast<Seq>(slot)};
-              outbox.add(protocol::PlanEntry{block, static_cast<std::uint16_t>(index % 4 * 30), 25, 10});
+              outbox.add(protocol::PlanEntry{block, {static_cast<std::uint16_t>(index % 4 * 30), 25, 10}});
             }
           });
         }

@@ -190,7 +190,7 @@ TEST_P(ThirdCopy, IsDecodedWhateverTheConfigurationHasBecome) {
   const auto streams = static_cast<std::uint8_t>(change.then.streams());
   const std::size_t size = wire_size<KeptAttempt>() + phy::sample_bytes(streams, kPrbs, kWidth);
   fake::Block record(size + phy::kReadPadding);
-  WireWriter(record.data()).put(KeptAttempt{kSlot, 0, kPrbs, sent.mcs, 0, kWidth, streams});
+  WireWriter(record.data()).put(KeptAttempt{kSlot, {0, kPrbs, sent.mcs}, kWidth, streams});
   const ru::UplinkSection section{sent, kWidth,
                                   MutableBytes(record).first(size).subspan(wire_size<KeptAttempt>())};
   cell.receive({&section, 1});

@@ -77,6 +77,7 @@ class Stage {
   std::unique_ptr<node::Node> make(NodeId id, Host& host) {
     if (id.kind() == NodeKind::kServer) return server::make_server(settings, id.index(), host);
     if (id.kind() == NodeKind::kUpper) return upper::make_endpoint(settings, id.index(), host, application);
+    if (make_site) return make_site(id.index(), host);
     return ru::make_radio_unit(settings, id.index(), host, cell(id.index()), cell(id.index()),
                                cell(id.index()).kept);
   }
@@ -148,6 +149,8 @@ class Stage {
   std::function<bool(const Packet&, NodeId to)> passes;
   /// Sees each datagram that a living node is handed.
   std::function<void(const Packet&, NodeId to)> on_arrival;
+  /// If set, it makes sites, in place of radio units with a Cell.
+  std::function<std::unique_ptr<node::Node>(int site, Host&)> make_site;
   bool admits = true;  ///< sites, while no upper node has been started
   bool logging = true;
   /// The turns in the map's store. Upper nodes read and write it in each of theirs, while it `has_store`.

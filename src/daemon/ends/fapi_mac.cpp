@@ -28,22 +28,29 @@ void relist(std::vector<UserId>& list, UserId user, bool was_on, bool is_on) {
   if (was_on && !is_on) std::erase(list, user);
 }
 
-}  // namespace
-
-PuschPdu pdu_of(const phy::Pusch& pusch, Seq seq) {
-  return {pusch.user,
-          seq,
-          static_cast<std::uint16_t>(pusch.pdu.rb_start),
-          static_cast<std::uint16_t>(pusch.pdu.rb_size),
-          pusch.mcs,
-          static_cast<std::uint8_t>(pusch.pdu.rv_index)};
+std::span<int> in_symbols_of(const nr::PuschPdu& pdu, std::span<int> by_symbol) {
+  return by_symbol.subspan(pdu.start_symbol_index, pdu.nr_of_symbols);
 }
 
-phy::Pusch pusch_of(const Settings& settings, Slot slot, const PuschPdu& pdu) {
-  const auto transmission =
-      std::ranges::find(phy::kRedundancyVersions, pdu.rv_index) - phy::kRedundancyVersions.begin();
-  return phy::make_pusch(protocol::uplink_carrier(settings, settings.carrier_of(pdu.ue)), slot, pdu.ue,
-                         {pdu.rb_start, pdu.rb_size, pdu.mcs_index, static_cast<int>(transmission)});
+}  // namespace
+
+PuschPdu pdu_of(const phy::Pusch& pusch, Seq seq, bool whole) {
+  const nr::PuschPdu& pdu = pusch.pdu;
+  return {pusch.user,
+          seq,
+          static_cast<std::uint16_t>(pdu.rb_start),
+          static_cast<std::uint16_t>(pdu.rb_size),
+          pusch.mcs,
+          static_cast<std::uint8_t>(pdu.rv_index),
+          static_cast<std::uint8_t>(pdu.nr_of_layers),
+          whole || !protocol::pack(pusch).tail().empty() ? std::optional(pdu) : std::nullopt};
+}
+
+protocol::CheckedPusch check_pdu(const phy::UplinkCarrier& carrier, Slot slot, const PuschPdu& pdu,
+                                 int transmission) {
+  if (pdu.whole) return protocol::check_pusch(carrier, slot, pdu.ue, *pdu.whole, transmission);
+  const phy::ShortPusch form{pdu.rb_start, pdu.rb_size, pdu.mcs_index, transmission, pdu.nr_of_layers};
+  return protocol::check_pusch(carrier, slot, pdu.ue, form, pdu.rv_index);
 }
 
 FapiMac::State::State(const Settings& settings, SurvivingLayout&& layout)
@@ -92,8 +99,15 @@ FapiMac::FapiMac(const config::Deployment& deployment, int index, const State& s
   }
 }
 
-void FapiMac::on_kept(UserId user, Seq seq, std::uint16_t prbs, std::uint8_t mcs) {
-  if (window(user).is_open(seq)) process(user, seq).pdu = {user, seq, 0, prbs, mcs};
+void FapiMac::on_kept(const phy::Pusch& last, Seq seq) {
+  if (window(last.user).is_open(seq))
+    process(last.user, seq) = {.seq = seq, .last = protocol::pack(last), .heard = Heard::kMaybe};
+}
+
+phy::Pusch FapiMac::last_of(UserId user, const Process& open) const {
+  // An earlier life's carrier may have had more antennas.
+  const phy::UplinkCarrier carrier{.id = deployment_.settings.carrier_of(user), .antennas = phy::kMaxStreams};
+  return protocol::unpack(carrier, open.on_air, user, open.last.head, open.last.tail()).pusch;
 }
 
 std::size_t FapiMac::index_of(UserId user) const {
@@ -135,36 +149,52 @@ bool FapiMac::take_untold_ack(const PuschPdu& pdu) {
   return true;
 }
 
-std::string_view FapiMac::fault_of_allocation(Slot slot, const PuschPdu& pdu) const {
-  const Settings& settings = deployment_.settings;
-  const CarrierId carrier = settings.carrier_of(pdu.ue);
-  if (pdu.rb_size == 0 || pdu.rb_start + pdu.rb_size > settings.prbs_of(carrier))
-    return "it has no PRBs, or some beyond the carrier";
-  if (!settings.carries(carrier, Direction::kUplink, slot))
-    return "its carrier has no uplink slot that ends with this one";
-  if (pdu.rb_size > most_prbs_) return "it is too wide to cross the fronthaul and be decoded in time";
-  if (pdu.mcs_index > phy::kMaxMcs || pdu.rv_index > 3) return "its MCS is above 27, or its rv_index above 3";
-  if (phy::shape(pdu.rb_size, pdu.mcs_index).bytes <= protocol::kBlockCheckBytes)
-    return "the block is too small for its check and a byte of data";
-  if (ues_[index_of(pdu.ue)].scheduled == slot) return "the UE has another block in this slot";
+// A transmission that may have been lost is replaced by its like, so that it takes none of the block's four.
+int FapiMac::transmission_of(const PuschPdu& pdu) {
+  const Process& open = process(pdu.ue, pdu.seq);
+  if (!window(pdu.ue).is_open(pdu.seq) || open.last.head.rb_size == 0 || (!pdu.whole && pdu.rv_index == 0))
+    return 0;
+  const phy::Pusch last = last_of(pdu.ue, open);
+  const bool differs = last.pdu.rv_index != (pdu.whole ? pdu.whole->rv_index : pdu.rv_index);
+  const bool adds = open.heard == Heard::kSurely || (open.heard == Heard::kMaybe && differs);
+  return (last.transmission + (adds ? 1 : 0)) % phy::kMaxTransmissions;
+}
+
+std::string_view FapiMac::in_words(const nr::PduFault& fault) {
+  return reason_.assign(fault.field).append(" ").append(fault.rule);
+}
+
+std::string_view FapiMac::fault_of_allocation(const protocol::CheckedPusch& checked) {
+  if (checked.fault) return in_words(*checked.fault);
+  const phy::Pusch& pusch = checked.pusch;
+  const nr::PuschPdu& pdu = pusch.pdu;
+  if (const auto fault = protocol::find_carrier_fault(deployment_.settings, pusch)) return in_words(*fault);
+  if (pdu.rb_size > most_prbs_) return "rb_size is too wide to cross the fronthaul and be decoded in time";
+  if (pusch.bytes() <= protocol::kBlockCheckBytes)
+    return "tb_size is too small for the block's check and a byte of data";
+  if (ues_[index_of(pusch.user)].scheduled == pusch.slot) return "the UE has another block in this slot";
   if (plan_.size() == Settings::kMaxBlocksPerPlan) return "a site has at most 1024 blocks a slot";
   if (plan_.empty()) return {};
   const phy::Pusch& last = plan_.back().pusch;
-  if (std::pair<CarrierId, int>(carrier, pdu.rb_start) <
-      std::pair<CarrierId, int>(last.carrier, last.pdu.rb_start + last.pdu.rb_size))
+  if (pusch.carrier > last.carrier) return {};
+  if (pusch.carrier < last.carrier ||
+      pdu.rb_start < std::max(last.pdu.rb_start, std::ranges::max(in_symbols_of(pdu, free_from_))))
     return "the PDUs overlap, or are not in order of carrier and PRB";
   return {};
 }
 
-std::string_view FapiMac::fault_of_block(const PuschPdu& pdu) {
+std::string_view FapiMac::fault_of_block(const PuschPdu& pdu, const phy::Pusch& pusch) {
   const UeWindow& own = window(pdu.ue);
   if (pdu.seq == own.next()) return may_start(pdu.ue) ? "" : "the UE may not start a block now";
   if (!own.is_open(pdu.seq)) return "its seq is neither an open block's nor next_seq";
   const Process& open = process(pdu.ue, pdu.seq);
   if (open.on_air != kNoSlot) return "the block's last transmission has had no CRC.indication yet";
-  if (open.pdu.rb_size != 0 && (open.pdu.rb_size != pdu.rb_size || open.pdu.mcs_index != pdu.mcs_index))
-    return "a block keeps its rb_size and mcs_index";
-  return {};
+  if (open.last.head.rb_size == 0) return {};
+  const auto fault = nr::find_retransmission_fault(last_of(pdu.ue, open).pdu, pusch.pdu);
+  if (!fault) return {};
+  return pdu.whole ? in_words(*fault)
+                   : "a block keeps its rb_size and mcs_index, or has others that give the same size and "
+                     "base graph";
 }
 
 void FapiMac::tell_ends(Slot slot) {
@@ -194,7 +224,8 @@ int FapiMac::prbs_at_most(UserId user, const Process& open) const {
   const int most = std::min(most_prbs_, deployment_.settings.prbs_of(deployment_.settings.carrier_of(user)));
   // With no PDU, an earlier life planned it and never sent it. If that was an earlier release, it seems to
   // fit anywhere. One that is wider than its carrier now is must not wait for room.
-  return std::min<int>(open.pdu.rb_size != 0 ? open.pdu.rb_size : ues_[index_of(user)].at_start.widest, most);
+  const int prbs = open.last.head.rb_size;
+  return std::min<int>(prbs != 0 ? prbs : ues_[index_of(user)].at_start.widest, most);
 }
 
 void FapiMac::sweep(UserId first) {
@@ -226,16 +257,20 @@ void FapiMac::schedule(Slot slot, const PuschPdu& pdu) {
   if (pdu.ue - first_user_ >= ues_.size())
     return site_.error_indication(slot, pdu, "the UE is not of this site");
   if (take_untold_ack(pdu)) return site_.crc_indication(slot, pdu, TbCrcStatus::kPass);
-  std::string_view fault = fault_of_allocation(slot, pdu);
+  const Settings& settings = deployment_.settings;
+  const protocol::CheckedPusch checked = check_pdu(
+      protocol::uplink_carrier(settings, settings.carrier_of(pdu.ue)), slot, pdu, transmission_of(pdu));
+  const phy::Pusch& pusch = checked.pusch;
+  std::string_view fault = fault_of_allocation(checked);
   // The MAC cannot know yet that its UE's numbers are void.
   if (fault.empty() && window(pdu.ue).has_ended())
     return site_.crc_indication(slot, pdu, TbCrcStatus::kRefused);
-  if (fault.empty()) fault = fault_of_block(pdu);
+  if (fault.empty()) fault = fault_of_block(pdu, pusch);
   if (!fault.empty()) return site_.error_indication(slot, pdu, fault);
   Process& open = process(pdu.ue, pdu.seq);
   UeWindow& own = window(pdu.ue);
   if (pdu.seq == own.next()) {
-    own.widest = std::max<std::uint16_t>(own.blocks == 0 ? 0 : own.widest, pdu.rb_size);
+    own.widest = std::max<std::uint16_t>(own.blocks == 0 ? 0 : own.widest, pusch.pdu.rb_size);
     ++own.blocks;
     open = {};
   } else {
@@ -243,11 +278,15 @@ void FapiMac::schedule(Slot slot, const PuschPdu& pdu) {
     // But a block that cannot go before an older one would keep that one for ever.
     for (Seq other = open.waits_for_mark ? pdu.seq + 1 : own.mark; other < own.next(); ++other)
       process(pdu.ue, other).idle_since = requests(pdu.ue).count;
-    if (!open.waits_for_mark) requests(pdu.ue).spare_prbs -= pdu.rb_size;
+    if (!open.waits_for_mark) requests(pdu.ue).spare_prbs -= pusch.pdu.rb_size;
   }
   open.on_air = ues_[index_of(pdu.ue)].scheduled = slot;
-  open.pdu = pdu;
-  plan_.push_back({pusch_of(deployment_.settings, slot, pdu), pdu.seq, open.waited});
+  open.seq = pdu.seq;
+  open.last = protocol::pack(pusch);
+  open.is_whole = pdu.whole.has_value();
+  if (plan_.empty() || plan_.back().pusch.carrier != pusch.carrier) free_from_.fill(0);
+  std::ranges::fill(in_symbols_of(pusch.pdu, free_from_), pusch.pdu.rb_start + pusch.pdu.rb_size);
+  plan_.push_back({pusch, pdu.seq, open.waited});
 }
 
 std::span<const ru::PlannedBlock> FapiMac::plan(Slot slot) {
@@ -280,10 +319,9 @@ std::span<const ru::PlannedBlock> FapiMac::plan(Slot slot) {
 
 std::size_t FapiMac::finish() {
   std::vector<ru::PlannedBlock> unanswered;
-  for (const Ue& ue : ues_) {
-    for (const Process& open : ue.processes) {
-      if (open.on_air != kNoSlot)
-        unanswered.push_back({pusch_of(deployment_.settings, open.on_air, open.pdu), open.pdu.seq});
+  for (UserId user = first_user_; user - first_user_ < ues_.size(); ++user) {
+    for (const Process& open : ues_[index_of(user)].processes) {
+      if (open.on_air != kNoSlot) unanswered.push_back({last_of(user, open), open.seq});
     }
   }
   std::ranges::stable_sort(unanswered, {}, [](const auto& block) { return block.pusch.slot; });
@@ -298,14 +336,17 @@ PuschPdu FapiMac::pdu_at(const phy::Pusch& pusch) const {
   const Ue& ue = ues_[index_of(pusch.user)];
   Seq seq = own.mark;
   while (seq < own.next() && ue.processes.at(seq % Settings::kWindow).on_air != pusch.slot) ++seq;
-  return pdu_of(pusch, seq);
+  return pdu_of(pusch, seq, ue.processes.at(seq % Settings::kWindow).is_whole);
 }
 
 void FapiMac::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outcome) {
   const phy::Pusch& pusch = block.pusch;
   Process& open = process(pusch.user, block.seq);
   open.on_air = kNoSlot;
-  open.idle_since = requests(allocation.user).count;
+  open.idle_since = requests(pusch.user).count;
+  open.heard = outcome.end == End::kFailed      ? Heard::kSurely
+               : outcome.samples_sent != kNever ? Heard::kMaybe
+                                                : Heard::kNot;
   open.waits_for_mark = outcome.waits_for_mark;
   if (outcome.end == End::kAcked || outcome.end == End::kFailed) {
     for (Requests& each : requests_) each.uncounted = 0;
@@ -321,7 +362,7 @@ void FapiMac::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outco
     ++open.waited;
   }
   ru::count_outcome(counters_, pusch.slot, told);
-  site_.crc_indication(pusch.slot, pdu_of(pusch, block.seq),
+  site_.crc_indication(pusch.slot, pdu_of(pusch, block.seq, open.is_whole),
                        kStatuses.at(static_cast<std::size_t>(told.end)));
 }
 

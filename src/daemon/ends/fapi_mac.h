@@ -7,14 +7,17 @@
 #include "daemon/state/layout.h"
 #include "daemon/state/undo_log.h"
 #include "node/counters.h"
+#include "protocol/pusch_wire.h"
 #include "ru/fapi.h"
 #include "ru/mac.h"
 
 namespace ranpool::daemon {
 
-fapi::PuschPdu pdu_of(const phy::Pusch& pusch, Seq seq);
-/// The PDU has a redundancy version.
-phy::Pusch pusch_of(const protocol::Settings& settings, Slot slot, const fapi::PuschPdu& pdu);
+/// In the short form if one stands for it, unless it is asked for `whole`.
+fapi::PuschPdu pdu_of(const phy::Pusch& pusch, Seq seq, bool whole = false);
+/// Takes any PDU.
+protocol::CheckedPusch check_pdu(const phy::UplinkCarrier& carrier, Slot slot, const fapi::PuschPdu& pdu,
+                                 int transmission = 0);
 
 /// Makes a site's own MAC the radio unit's. It keeps the marks on which the promises rest, so that no mistake
 /// of that MAC's can report a block as acknowledged that was not.
@@ -39,7 +42,7 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   Seq mark(UserId user) const override { return window(user).mark; }
   Seq next_seq(UserId user) const override { return window(user).next(); }
   bool is_acked(UserId user, Seq seq) const override { return window(user).is_acked(seq); }
-  void on_kept(UserId user, Seq seq, std::uint16_t prbs, std::uint8_t mcs) override;
+  void on_kept(const phy::Pusch& last, Seq seq) override;
   bool is_idle(UserId user, Seq seq) const override {
     return window(user).is_open(seq) &&
            ues_[index_of(user)].processes[seq % protocol::Settings::kWindow].on_air == kNoSlot;
@@ -54,18 +57,23 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   void set_barred(bool barred) override;
   bool has_open_blocks() const override;
 
-  /// The PDU that the allocation was made from, while it is open.
+  /// The PDU that the transmission was made from, while it is open.
   fapi::PuschPdu pdu_at(const phy::Pusch& pusch) const;
   bool is_open(const fapi::PuschPdu& pdu) const { return pdu.seq < window(pdu.ue).next(); }
   /// At a stop: tells the MAC that each open PDU is missed, and returns how many UEs are not safe.
   std::size_t finish();
 
  private:
+  /// Whether a server has a transmission's samples.
+  enum class Heard : std::uint8_t { kNot, kMaybe, kSurely };
   /// Of one block in a UE's window, in this life.
   struct Process {
     Slot on_air = kNoSlot;
-    fapi::PuschPdu pdu = {};      ///< its latest
+    Seq seq = 0;
     std::int64_t idle_since = 0;  ///< in its carrier's requests
+    protocol::PackedPusch last;   ///< its latest transmission, which has no PRBs if there was none
+    bool is_whole = false;        ///< the MAC gave that as a whole PDU
+    Heard heard = Heard::kNot;
     std::uint8_t waited = 0;
     bool waits_for_mark = false;  ///< by its last outcome
   };
@@ -113,8 +121,13 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   /// Whether an earlier life had the block acknowledged, and may have died before the MAC heard. True once.
   bool take_untold_ack(const fapi::PuschPdu& pdu);
   void schedule(Slot slot, const fapi::PuschPdu& pdu);
-  std::string_view fault_of_allocation(Slot slot, const fapi::PuschPdu& pdu) const;
-  std::string_view fault_of_block(const fapi::PuschPdu& pdu);
+  /// Its slot is right only while it is on the air.
+  phy::Pusch last_of(UserId user, const Process& open) const;
+  int transmission_of(const fapi::PuschPdu& pdu);
+  /// Valid until the next call.
+  std::string_view in_words(const nr::PduFault& fault);
+  std::string_view fault_of_allocation(const protocol::CheckedPusch& checked);
+  std::string_view fault_of_block(const fapi::PuschPdu& pdu, const phy::Pusch& pusch);
   /// Changes the user's window in one step, and puts it on the lists that it then belongs on.
   template <typename Change>
   void edit(UserId user, Change&& change);
@@ -129,6 +142,9 @@ class FapiMac final : public ru::Mac, private fapi::Ues {
   std::vector<Ue> ues_;
   std::vector<fapi::PuschPdu> request_;
   std::vector<ru::PlannedBlock> plan_;
+  /// By symbol, the first PRB that the plan has left free on its last carrier.
+  std::array<int, kSymbolsPerSlot> free_from_{};
+  std::string reason_;
   std::vector<Requests> requests_;  ///< by carrier
   std::vector<UserId> giving_up_;
   std::vector<UserId> departures_;

@@ -13,15 +13,14 @@ namespace {
 class FrontEnd final : public ru::SubcarrierFrontEnd {
  public:
   FrontEnd(const protocol::Settings& settings, const FapiMac& mac, fapi::Site& site)
-      : antennas_(settings.phy.antennas),
-        mac_(mac),
+      : mac_(mac),
         site_(site),
-        samples_(antennas_ * nr::grid_elements(settings.prbs) + nr::kPadding) {
+        samples_(settings.phy.antennas * nr::grid_elements(settings.prbs) + nr::kPadding) {
     pdus_.reserve(settings.prbs);
   }
 
   std::span<const nr::Iq> receive(const phy::Pusch& pusch) override {
-    const auto samples = std::span(samples_).first(antennas_ * nr::grid_elements(pusch.pdu.rb_size));
+    const auto samples = std::span(samples_).first(pusch.antennas * nr::grid_elements(pusch.pdu.rb_size));
     const fapi::PuschPdu pdu = mac_.pdu_at(pusch);
     // Nobody sends for a UE that has been ended since it was scheduled.
     std::ranges::fill(samples, nr::Iq{});
@@ -37,7 +36,6 @@ class FrontEnd final : public ru::SubcarrierFrontEnd {
   }
 
  private:
-  std::size_t antennas_;
   const FapiMac& mac_;
   fapi::Site& site_;
   nr::AlignedVector<nr::Iq> samples_;

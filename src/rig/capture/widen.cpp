@@ -29,6 +29,8 @@ std::vector<std::uint8_t> widened(Bytes payload, Slot slot) {
   std::vector<std::uint8_t> wide(wire_size<PlaneHeader>() + payload.size() * kWide);
   WireWriter out(wide.data());
   out.put(plane);
+  // At 15 kHz the header has the first of the slot's two ticks.
+  if (!plane.is_in(slot)) slot &= ~Slot{1};
   const bool good = for_each_piece(payload, direction, slot, [&](const Piece& piece) {
     const Section& part = piece.part;
     out.put(SectionHeader::of(part.id, part.first_prb, part.prbs), CompressionHeader::of(direction, kWide));

@@ -47,7 +47,8 @@ void FapiCell::on_outcome(const ru::PlannedBlock& block, const ru::Outcome& outc
 void FapiCell::crc_indication(Slot slot, const fapi::PuschPdu& pdu, fapi::TbCrcStatus status) {
   constexpr std::array kEnds = {End::kAcked, End::kFailed, End::kRefused, End::kMissed};
   outcome_.end = kEnds.at(static_cast<std::size_t>(status));
-  cell_.on_outcome({daemon::pusch_of(settings_, slot, pdu), pdu.seq}, outcome_);
+  const phy::UplinkCarrier carrier = protocol::uplink_carrier(settings_, settings_.carrier_of(pdu.ue));
+  cell_.on_outcome({daemon::check_pdu(carrier, slot, pdu).pusch, pdu.seq}, outcome_);
   if (cell_.has_given_up(pdu.ue, pdu.seq)) ues_->give_up(pdu.ue, pdu.seq);
 }
 

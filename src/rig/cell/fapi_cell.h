@@ -22,9 +22,7 @@ class FapiCell final : public ru::Mac, private fapi::Site {
   Seq mark(UserId user) const override { return mac_.mark(user); }
   Seq next_seq(UserId user) const override { return mac_.next_seq(user); }
   bool is_acked(UserId user, Seq seq) const override { return mac_.is_acked(user, seq); }
-  void on_kept(UserId user, Seq seq, std::uint16_t prbs, std::uint8_t mcs) override {
-    mac_.on_kept(user, seq, prbs, mcs);
-  }
+  void on_kept(const phy::Pusch& last, Seq seq) override { mac_.on_kept(last, seq); }
   bool is_idle(UserId user, Seq seq) const override { return mac_.is_idle(user, seq); }
   std::span<const UserId> giving_up() const override { return mac_.giving_up(); }
   Seq given_up_until(UserId user) const override { return mac_.given_up_until(user); }

@@ -74,7 +74,7 @@ void UplinkAdmission::measure(Attempt& attempt) const {
   // Code blocks that all run at once take no longer than one, and those that cost nothing take no time.
   if (each > 0 && attempt.work.jobs > most && code_blocks > settings.cores_per_server / 2) {
     attempt.code_blocks =
-        static_cast<std::uint8_t>(std::max<Nanos>(most / each, std::max(settings.cores_per_server / 2, 1)));
+        static_cast<std::uint16_t>(std::max<Nanos>(most / each, std::max(settings.cores_per_server / 2, 1)));
     attempt.work.jobs = each * attempt.code_blocks;
   }
   attempt.work.jobs += kPerJob;

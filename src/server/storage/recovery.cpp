@@ -10,7 +10,7 @@ constexpr std::size_t kMostRecordBytes = KeptAttempt::kMostRecordBytes;
 // Not by today's settings: a record may be from before a carrier was narrowed, or lost antennas.
 constexpr std::size_t kLongestRecord =
     KeptAttempt::kMostPerBlock *
-    (wire_size<KeptAttempt>() + phy::sample_bytes(phy::kMaxStreams, phy::kMaxPrbs, 16));
+    (kMostBeforeSamples + phy::sample_bytes(phy::kMaxStreams, phy::kMaxPrbs, 16));
 constexpr std::size_t kMostRunning = 8;
 constexpr Nanos kGiveUp = millis(50);
 // Behind everything that has a real deadline. Admission has left the time for it.

@@ -1,9 +1,7 @@
 #include "server/storage/redecode_job.h"
 
-#include <bit>
-
 #include "protocol/block_check.h"
-#include "server/uplink/soft_store.h"
+#include "protocol/pusch_wire.h"
 
 namespace ranpool::server {
 
@@ -13,25 +11,24 @@ bool RedecodeJob::load(protocol::Context& context, const protocol::CopyId& of_bl
   record = std::move(of_record);
   WireReader reader(record.bytes());
   for (protocol::KeptAttempt kept; !reader.rest().empty();) {
-    if (!reader.get(kept) || attempts.size() == attempts.capacity()) return false;
-    const protocol::PlanEntry entry{id.block(), kept.first_prb, kept.prbs, kept.mcs, kept.transmission};
-    Bytes samples;
-    if (!is_valid(settings, entry, phy::kMaxPrbs) || !protocol::is_plausible(kept.slot)) return false;
+    Bytes tail;
+    if (!reader.get(kept) || !reader.get_bytes(kept.pusch.tail_bytes(), tail) ||
+        !protocol::is_plausible(kept.slot))
+      return false;
+    const auto [pusch, fault] = protocol::unpack(settings, id.user, kept, tail);
+    if (fault || attempts.size() == attempts.capacity()) return false;
     if (kept.is_decoded()) {
-      attempts = {{pusch_of(settings, kept.slot, entry)}};
+      attempts = {{pusch}};
       progress = context.arena.copy_of(reader.rest());
       passed = progress && progress.size() == block().size() &&
                protocol::block_check_passes(id.user, id.seq, block());
       return passed;
     }
-    if (kept.width < 2 || kept.width > 16 || !std::has_single_bit(kept.streams) ||
-        kept.streams > phy::kMaxStreams ||
-        !reader.get_bytes(phy::sample_bytes(kept.streams, kept.prbs, kept.width), samples)) {
+    Bytes samples;
+    if (kept.width < 2 || kept.width > 16 || !reader.get_bytes(phy::sample_bytes(pusch, kept.width), samples))
       return false;
-    }
-    attempts.push_back({pusch_of(settings, kept.slot, entry), kept.width, samples.data()});
-    attempts.back().pusch.antennas = attempts.back().pusch.streams = kept.streams;
-    if (kept.prbs != attempts[0].pusch.pdu.rb_size || kept.mcs != attempts[0].pusch.mcs) return false;
+    attempts.push_back({pusch, kept.width, samples.data()});
+    if (nr::find_retransmission_fault(attempts[0].pusch.pdu, pusch.pdu)) return false;
   }
   if (attempts.empty()) return false;
   const phy::Pusch& first = attempts[0].pusch;

@@ -9,7 +9,7 @@ namespace ranpool::server {
 
 /// Decodes a block from its radio unit's record. Nobody knows any longer which of the attempts the first
 /// decoding combined, so the job is run for one possible combination after another, the likeliest first. Code
-/// blocks that pass stay passed, as they did then. The record alone says how wide the block is and how many
+/// blocks that pass stay passed, as they did then. The record alone says how each was sent and how many
 /// antennas took it, since the configuration may have changed.
 struct RedecodeJob final : node::Job {
   /// False if the record is malformed, or there is no memory. One that is the block itself has `passed`.

@@ -35,7 +35,7 @@ Kept Decoder::room_for_samples(const Attempt& attempt) const {
 
 bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& attempt) {
   protocol::Context& context = parts_.context;
-  const protocol::PlanEntry& entry = attempt.entry;
+  const phy::Pusch& pusch = attempt.pusch;
   phy::Decoding& decoding = job.decoding;
   std::size_t scratch_bytes = 0;
   const auto add = [&](const Kept& kept) {
@@ -43,25 +43,25 @@ bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& atte
     job.samples[decoding.reception_count] = kept.buffer;
     decoding.receptions[decoding.reception_count++] = kept.reception;
   };
-  if (entry.transmission > 0 || attempt.is_cut())
+  if (pusch.transmission > 0 || attempt.is_cut())
     soft_.forget_unkept(attempt.id(), {attempt.kept_from, slot.slot}, attempt.is_cut());
-  if (entry.transmission > 0) {
+  if (pusch.transmission > 0) {
     SoftStore::Block* soft = soft_.find(attempt.id());
     Slot last = slot_at(kLongAgo);
-    for (int transmission = 0; soft != nullptr && transmission < entry.transmission; ++transmission) {
-      const Kept* kept = soft->earlier(entry, transmission);
+    for (int transmission = 0; soft != nullptr && transmission < pusch.transmission; ++transmission) {
+      const Kept* kept = soft->earlier(pusch, transmission);
       // A partner may still hand over one from an earlier round, and a RedecodeJob would never try that.
       if (kept == nullptr || kept->reception.pusch.slot <= last) continue;
       last = kept->reception.pusch.slot;
       add(*kept);
     }
-    context.host.history().record(history::Combine{slot.slot, entry.block.user, entry.block.seq,
-                                                   entry.transmission,
+    context.host.history().record(history::Combine{slot.slot, pusch.user, attempt.entry.block.seq,
+                                                   pusch.transmission,
                                                    static_cast<std::uint8_t>(decoding.reception_count)});
   }
   // A block that is decoded in parts may need more attempts than HARQ has before it starts afresh.
-  if (entry.transmission > 0 || attempt.is_cut()) {
-    Progress earlier = soft_.take_progress(attempt.id(), entry);
+  if (pusch.transmission > 0 || attempt.is_cut()) {
+    Progress earlier = soft_.take_progress(attempt.id(), pusch);
     job.progress = std::move(earlier.bytes);
     job.is_unkept = earlier.is_unkept;
   }
@@ -84,22 +84,22 @@ bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& atte
 
 void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
   protocol::Context& context = parts_.context;
-  const protocol::PlanEntry& entry = attempt.entry;
+  const phy::Pusch& pusch = attempt.pusch;
   attempt.started = true;
   if (!attempt.mine) {
     context.count(Counter::hedged_blocks);
     if (takeovers_.size() == takeovers_.capacity()) record_takeovers();
-    takeovers_.push_back({slot.slot, entry.block.user});
+    takeovers_.push_back({slot.slot, pusch.user});
   }
   // An earlier attempt passed, and its ACK was late or lost. The radio unit must still have that attempt.
-  const HeldBlock* held = entry.waited > 0 ? store_.find(attempt.id()) : nullptr;
+  const HeldBlock* held = attempt.entry.waited > 0 ? store_.find(attempt.id()) : nullptr;
   const bool is_held = held != nullptr && KeptSlots{attempt.kept_from, slot.slot}.has(held->attempt.slot);
   const Progress whole =
-      entry.transmission > 0 || attempt.is_cut() ? soft_.find_whole(attempt.id(), entry) : Progress{};
+      pusch.transmission > 0 || attempt.is_cut() ? soft_.find_whole(attempt.id(), pusch) : Progress{};
   if (is_held || whole.bytes) {
-    if (entry.transmission > 0) {
-      context.host.history().record(history::Combine{slot.slot, entry.block.user, entry.block.seq,
-                                                     entry.transmission, entry.transmission});
+    if (pusch.transmission > 0) {
+      context.host.history().record(history::Combine{slot.slot, pusch.user, attempt.entry.block.seq,
+                                                     pusch.transmission, pusch.transmission});
     }
     if (is_held) return pass(slot, attempt, {}, 0);
     const Bytes block = whole.bytes.bytes().first(attempt.pusch.bytes());
@@ -195,14 +195,14 @@ void Decoder::hand_to_site(UplinkSlot& slot, Attempt& attempt, Bytes block) {
 }
 
 void Decoder::fail(UplinkSlot& slot, Attempt& attempt, DecodeJob& job) {
-  const protocol::PlanEntry& entry = attempt.entry;
+  const phy::Pusch& pusch = attempt.pusch;
   // A part that fails says as much of the decoder as a whole block does.
   const bool in_part = attempt.is_cut() && job.has_passed_all_tasks();
   parts_.sites.to(*slot.site).add(protocol::Verdict{job.attempt, attempt.id(), false, {}, in_part});
   // Having decoded with some soft state missing, leave the partner its chance with what it has. It also
   // gets a block's last chance, in case this decoder is at fault.
-  if (job.decoding.reception_count > entry.transmission &&
-      (entry.transmission + 1 < phy::kMaxTransmissions || attempt.is_cut())) {
+  if (job.decoding.reception_count > pusch.transmission &&
+      (pusch.transmission + 1 < phy::kMaxTransmissions || attempt.is_cut())) {
     parts_.peers.to(slot.partner).add(Done{job.attempt, Done::Step::kFailed});
   }
   const int latest = job.decoding.reception_count - 1;
@@ -231,7 +231,7 @@ void Decoder::resolve(Attempt& attempt, bool passed) {
   drop_work(attempt);
   if (!passed || std::exchange(attempt.passed, true)) return;
   attempt.samples = {};
-  if (attempt.entry.transmission > 0 || attempt.entry.waited > 0 || attempt.kept) soft_.forget(attempt.id());
+  if (attempt.pusch.transmission > 0 || attempt.entry.waited > 0 || attempt.kept) soft_.forget(attempt.id());
 }
 
 void Decoder::close(UplinkSlot& slot, Attempt& attempt) {

@@ -9,22 +9,10 @@ constexpr std::size_t kChunkBytes = 56'000;
 
 }  // namespace
 
-phy::Pusch pusch_of(const protocol::Settings& settings, Slot slot, const protocol::PlanEntry& entry) {
-  const UserId user = entry.block.user;
-  return phy::make_pusch(protocol::uplink_carrier(settings, settings.carrier_of(user)), slot, user,
-                         {entry.first_prb, entry.prbs, entry.mcs, entry.transmission});
-}
-
-bool is_valid(const protocol::Settings& settings, const protocol::PlanEntry& entry, int prbs) {
-  return entry.prbs > 0 && entry.first_prb + entry.prbs <= prbs && entry.mcs <= phy::kMaxMcs &&
-         entry.transmission < phy::kMaxTransmissions &&
-         settings.carrier_of(entry.block.user) < static_cast<CarrierId>(settings.carriers());
-}
-
-const Kept* SoftStore::Block::earlier(const protocol::PlanEntry& entry, int transmission) const {
+const Kept* SoftStore::Block::earlier(const phy::Pusch& pusch, int transmission) const {
   const Kept& candidate = kept[transmission];
-  const phy::Pusch& pusch = candidate.reception.pusch;
-  const bool usable = candidate.buffer && pusch.pdu.rb_size == entry.prbs && pusch.mcs == entry.mcs &&
+  const bool usable = candidate.buffer &&
+                      !nr::find_retransmission_fault(candidate.reception.pusch.pdu, pusch.pdu) &&
                       arrived[transmission] == candidate.buffer.size();
   return usable ? &candidate : nullptr;
 }
@@ -62,14 +50,14 @@ void SoftStore::keep_progress(const protocol::CopyId& id, Progress progress) {
     block->progress = std::move(progress);
 }
 
-Progress SoftStore::take_progress(const protocol::CopyId& id, const protocol::PlanEntry& entry) {
+Progress SoftStore::take_progress(const protocol::CopyId& id, const phy::Pusch& pusch) {
   Block* block = blocks_.find(id);
-  return block != nullptr && block->progress.is_for(entry) ? std::exchange(block->progress, {}) : Progress{};
+  return block != nullptr && block->progress.is_for(pusch) ? std::exchange(block->progress, {}) : Progress{};
 }
 
-Progress SoftStore::find_whole(const protocol::CopyId& id, const protocol::PlanEntry& entry) {
+Progress SoftStore::find_whole(const protocol::CopyId& id, const phy::Pusch& pusch) {
   const Block* block = blocks_.find(id);
-  return block != nullptr && block->progress.is_whole && block->progress.is_for(entry) ? block->progress
+  return block != nullptr && block->progress.is_whole && block->progress.is_for(pusch) ? block->progress
                                                                                        : Progress{};
 }
 
@@ -92,11 +80,11 @@ void SoftStore::forget(const protocol::CopyId& id) {
   if (Block* block = blocks_.find(id)) blocks_.erase(*block);
 }
 
-bool SoftStore::prepare(const protocol::CopyId& id, const protocol::PlanEntry& entry, NodeId partner) {
+bool SoftStore::prepare(const protocol::CopyId& id, const phy::Pusch& pusch, NodeId partner) {
   const Block* block = touch(id);
   bool all = true;
-  for (std::uint8_t transmission = 0; transmission < entry.transmission; ++transmission) {
-    if (block != nullptr && block->earlier(entry, transmission) != nullptr) continue;
+  for (std::uint8_t transmission = 0; transmission < pusch.transmission; ++transmission) {
+    if (block != nullptr && block->earlier(pusch, transmission) != nullptr) continue;
     if (context_.settings.soft_state == protocol::SoftState::kNone) continue;
     // A partner that is down may only be a stranger, as the owner is to a new standby in a large pool.
     peers_.to(partner).add(protocol::Fetch{id, transmission});
@@ -110,35 +98,36 @@ void SoftStore::send(NodeId partner, const protocol::CopyId& id, int transmissio
   if (block == nullptr || transmission >= std::ssize(block->kept)) return;
   const auto& [reception, buffer] = block->kept[transmission];
   if (!buffer || block->arrived[transmission] != buffer.size()) return;
-  const phy::Pusch& pusch = reception.pusch;
-  protocol::SoftChunk chunk{
-      .entry = {id.block(), static_cast<std::uint16_t>(pusch.pdu.rb_start),
-                static_cast<std::uint16_t>(pusch.pdu.rb_size), pusch.mcs, pusch.transmission},
-      .run = id.run,
-      .slot = pusch.slot,
-      .width = reception.width};
+  const protocol::PackedPusch packed = protocol::pack(reception.pusch);
+  protocol::SoftChunk chunk{id, reception.pusch.slot, packed.head, reception.width};
   const Bytes all(reception.data, buffer.size());
   for (; chunk.offset < all.size(); chunk.offset += kChunkBytes) {
-    peers_.to(partner).add_with(chunk,
-                                all.subspan(chunk.offset, std::min(kChunkBytes, all.size() - chunk.offset)));
+    const Bytes samples = all.subspan(chunk.offset, std::min(kChunkBytes, all.size() - chunk.offset));
+    chunk.length = static_cast<std::uint16_t>(packed.tail().size() + samples.size());
+    WireWriter out = peers_.to(partner).add(chunk, chunk.length);
+    out.put_bytes(packed.tail());
+    out.put_bytes(samples);
   }
   context_.count(node::Counter::repair_bytes, std::ssize(all));
 }
 
 bool SoftStore::on_chunk(const protocol::SoftChunk& chunk, Bytes bytes) {
-  const protocol::PlanEntry& entry = chunk.entry;
-  if (!is_valid(context_.settings, entry, context_.settings.prbs) ||
-      entry.transmission + 1 == phy::kMaxTransmissions || chunk.width < 2 || chunk.width > 16 ||
+  WireReader reader(bytes);
+  Bytes tail;
+  if (!reader.get_bytes(chunk.pusch.tail_bytes(), tail) || chunk.width < 2 || chunk.width > 16 ||
       !protocol::is_plausible(chunk.slot)) {
     return false;
   }
-  const phy::Pusch pusch = pusch_of(context_.settings, chunk.slot, entry);
+  bytes = reader.rest();
+  const auto [pusch, fault] =
+      protocol::unpack(context_.settings, chunk.slot, chunk.block.user, chunk.pusch, tail);
+  if (fault || pusch.transmission + 1 == phy::kMaxTransmissions) return false;
   const std::size_t size = phy::sample_bytes(pusch, chunk.width);
   if (chunk.offset + bytes.size() > size) return false;
-  Block* block = touch({chunk.run, entry.block.user, entry.block.seq});
+  Block* block = touch(chunk.block);
   if (block == nullptr) return true;
-  Kept& kept = block->kept[entry.transmission];
-  std::size_t& arrived = block->arrived[entry.transmission];
+  Kept& kept = block->kept[pusch.transmission];
+  std::size_t& arrived = block->arrived[pusch.transmission];
   const bool same = kept.buffer && kept.reception.pusch.slot == chunk.slot && kept.buffer.size() == size;
   if (!same) {
     if (chunk.offset != 0 || (kept.buffer && chunk.slot < kept.reception.pusch.slot)) return true;

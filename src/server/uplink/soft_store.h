@@ -3,6 +3,7 @@
 #include <array>
 
 #include "protocol/block_table.h"
+#include "protocol/pusch_wire.h"
 #include "server/liveness/peers.h"
 
 namespace ranpool::server {
@@ -12,10 +13,6 @@ struct Kept {
   phy::Reception reception;
   Buffer buffer;
 };
-
-phy::Pusch pusch_of(const protocol::Settings& settings, Slot slot, const protocol::PlanEntry& entry);
-/// Whether the entry describes a block that could exist on a carrier of that many PRBs.
-bool is_valid(const protocol::Settings& settings, const protocol::PlanEntry& entry, int prbs);
 
 /// The slots of a block's attempts that its site still has, with all that they could rest on.
 struct KeptSlots {
@@ -31,8 +28,8 @@ struct Progress {
   bool is_unkept = false;  ///< it rests on attempts that the site has dropped
   bool is_whole = false;   ///< all have passed, and it starts with the block
 
-  bool is_for(const protocol::PlanEntry& entry) const {
-    return bytes && of.pdu.rb_size == entry.prbs && of.mcs == entry.mcs;
+  bool is_for(const phy::Pusch& pusch) const {
+    return bytes && !nr::find_retransmission_fault(of.pdu, pusch.pdu);
   }
 };
 
@@ -51,17 +48,17 @@ class SoftStore {
     protocol::ListHook hook;
     Nanos expires = 0;
 
-    /// Null unless it is whole and belongs with the entry.
-    const Kept* earlier(const protocol::PlanEntry& entry, int transmission) const;
+    /// Null unless it is whole and may be combined with `pusch`.
+    const Kept* earlier(const phy::Pusch& pusch, int transmission) const;
   };
 
   Block* find(const protocol::CopyId& id) { return blocks_.find(id); }
   void keep(const protocol::CopyId& id, Kept kept);
   void keep_progress(const protocol::CopyId& id, Progress progress);
-  /// With no bytes unless there is some for a block of that shape.
-  Progress take_progress(const protocol::CopyId& id, const protocol::PlanEntry& entry);
+  /// With no bytes unless there is some for a block of that size and code.
+  Progress take_progress(const protocol::CopyId& id, const phy::Pusch& pusch);
   /// The same for a whole block, which stays.
-  Progress find_whole(const protocol::CopyId& id, const protocol::PlanEntry& entry);
+  Progress find_whole(const protocol::CopyId& id, const phy::Pusch& pusch);
   /// A plan names the block, whether or not it is granted.
   void keep_alive(const protocol::CopyId& id);
   void forget(const protocol::CopyId& id);
@@ -71,7 +68,7 @@ class SoftStore {
 
   /// A retransmission is planned: keeps what is here alive, and asks for the rest. Returns whether all is
   /// here.
-  bool prepare(const protocol::CopyId& id, const protocol::PlanEntry& entry, NodeId partner);
+  bool prepare(const protocol::CopyId& id, const phy::Pusch& pusch, NodeId partner);
   void send(NodeId partner, const protocol::CopyId& id, int transmission);
   /// Whether the message was good.
   bool on_chunk(const protocol::SoftChunk& chunk, Bytes bytes);

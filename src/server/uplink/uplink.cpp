@@ -1,5 +1,7 @@
 #include "server/uplink/uplink.h"
 
+#include <fmt/core.h>
+
 #include "base/prefetch.h"
 
 namespace ranpool::server {
@@ -9,6 +11,7 @@ constexpr Nanos kCheapBlock = micros(10);
 // A little over the longest time between a shard's polls.
 constexpr Nanos kUsualDoubt = micros(200);
 constexpr std::size_t kUsualAttempts = 8;
+constexpr Nanos kLogEvery = millis(10'000);
 }  // namespace
 
 using node::Counter;
@@ -68,8 +71,8 @@ bool Uplink::on_site_datagram(const node::Datagram& datagram) {
             slot->attempts[next_entry].kept_from = kept.slot;
         });
       case PlanEntry::kType:
-        return slot == nullptr || for_each_entry<PlanEntry>(payload, [&](const auto& entry) {
-                 return on_plan_entry(*slot, next_entry++, entry, origin);
+        return slot == nullptr || for_each_entry<PlanEntry>(payload, [&](const auto& entry, Bytes tail) {
+                 return on_plan_entry(*slot, next_entry++, entry, tail, origin);
                });
       case protocol::Probe::kType:
         return for_each_entry<protocol::Probe>(payload, [&](const auto& probe) {
@@ -122,25 +125,41 @@ UplinkSlot* Uplink::on_plan_header(const node::Datagram& datagram, Site& site, c
   return &slot;
 }
 
-bool Uplink::on_plan_entry(UplinkSlot& slot, std::size_t index, const PlanEntry& entry,
+bool Uplink::on_plan_entry(UplinkSlot& slot, std::size_t index, const PlanEntry& entry, Bytes tail,
                            protocol::Origin origin) {
   const protocol::Settings& settings = parts_.context.settings;
-  if (index >= slot.attempts.size() || !is_valid(settings, entry, settings.prbs) ||
-      settings.site_of_user(entry.block.user) != slot.site->index) {
+  if (index >= slot.attempts.size() || settings.site_of_user(entry.block.user) != slot.site->index)
     return false;
-  }
   Attempt& attempt = slot.attempts[index];
-  if (attempt.entry.prbs != 0) return true;
-  attempt.entry = entry;
-  attempt.pusch = pusch_of(settings, slot.slot, entry);
-  attempt.run = slot.run;
-  attempt.origin = origin;
-  admission_.measure(attempt);
-  if (entry.transmission == 0 && (entry.waited > 0 || attempt.is_cut())) soft_.keep_alive(attempt.id());
-  if (entry.transmission > 0 && !soft_.prepare(attempt.id(), entry, slot.partner))
-    Sites::on_missing_soft_state(*slot.site);
+  if (std::exchange(attempt.has_entry, true)) return true;
+  const auto [pusch, fault] = protocol::unpack(settings, slot.slot, entry.block.user, entry.pusch, tail);
+  if (fault) {
+    reject(attempt, entry.block, *fault);
+  } else {
+    attempt.entry = entry;
+    attempt.pusch = pusch;
+    attempt.run = slot.run;
+    attempt.origin = origin;
+    admission_.measure(attempt);
+    if (pusch.transmission == 0 && (entry.waited > 0 || attempt.is_cut())) soft_.keep_alive(attempt.id());
+    if (pusch.transmission > 0 && !soft_.prepare(attempt.id(), pusch, slot.partner))
+      Sites::on_missing_soft_state(*slot.site);
+  }
   if (--slot.missing_entries == 0) admission_.on_plan(slot);
   return true;
+}
+
+// A site checks the same rules, so only a faulty one sends such an entry. The rest of its plan goes on.
+void Uplink::reject(Attempt& attempt, const protocol::BlockId& block, const nr::PduFault& fault) {
+  protocol::Context& context = parts_.context;
+  attempt.admission.state = AttemptAdmission::State::kAnswered;
+  attempt.resolved = true;
+  context.count(Counter::bad_messages);
+  if (context.now < rejection_logged_ + kLogEvery) return;
+  rejection_logged_ = context.now;
+  context.host.log(true, fmt::format("site-{} planned block {} of UE {} with a PDU that is ignored: {} {}",
+                                     context.settings.site_of_user(block.user), block.seq, block.user,
+                                     fault.field, fault.rule));
 }
 
 UplinkSlot* Uplink::on_samples(const node::Datagram& datagram, Slot number) {
@@ -164,8 +183,7 @@ bool Uplink::on_run(UplinkSlot& slot, const node::Datagram& datagram, const fron
       !fronthaul::CompressionHeader::allows(fronthaul::Direction::kUplink, run.width))
     return false;
   Attempt& attempt = slot.attempts[index];
-  const PlanEntry& entry = attempt.entry;
-  if (entry.prbs == 0 || attempt.passed || attempt.samples.whole()) return true;
+  if (attempt.pusch.pdu.rb_size == 0 || attempt.passed || attempt.samples.whole()) return true;
   if (!attempt.samples) {
     fronthaul::Section section = protocol::uplink_section(context.settings, attempt.pusch);
     section.id = run.section;
@@ -180,7 +198,7 @@ bool Uplink::on_run(UplinkSlot& slot, const node::Datagram& datagram, const fron
   }
   if (!attempt.samples.add(run, std::move(kept))) return false;
   if (!attempt.samples.whole() || attempt.resolved) return true;
-  store_.blocks().warm(entry.block.user);
+  store_.blocks().warm(attempt.pusch.user);
   if (attempt.mine || is_covering(slot)) decoder_.start(slot, attempt);
   return true;
 }

@@ -27,8 +27,9 @@ class Uplink {
   bool is_in_window(Slot number) const;
   /// Null if the plan is of no use here.
   UplinkSlot* on_plan_header(const node::Datagram& datagram, Site& site, const protocol::PlanHeader& header);
-  bool on_plan_entry(UplinkSlot& slot, std::size_t index, const protocol::PlanEntry& entry,
+  bool on_plan_entry(UplinkSlot& slot, std::size_t index, const protocol::PlanEntry& entry, Bytes tail,
                      protocol::Origin origin);
+  void reject(Attempt& attempt, const protocol::BlockId& block, const nr::PduFault& fault);
   UplinkSlot* on_samples(const node::Datagram& datagram, Slot number);
   bool on_run(UplinkSlot& slot, const node::Datagram& datagram, const fronthaul::SampleRun& run,
               Bytes messages);
@@ -48,6 +49,7 @@ class Uplink {
   Decoder decoder_;
   SlotTimer hedges_;
   SlotTimer deadlines_;
+  Nanos rejection_logged_ = kLongAgo;
 };
 
 }  // namespace ranpool::server

@@ -7,17 +7,18 @@ namespace ranpool::server {
 
 /// One entry of a plan, as one server of the pair sees it.
 struct Attempt {
-  protocol::PlanEntry entry;  ///< `prbs` is 0 until it arrives
-  phy::Pusch pusch;
+  protocol::PlanEntry entry;
+  phy::Pusch pusch;  ///< has no PRBs until the entry arrives, or if that breaks a rule
   RunId run = 0;
   protocol::Origin origin;
   fronthaul::SampleRuns samples;
   Work work;
   std::int32_t link_bytes = 0;
   /// How many are decoded in this attempt. The rest of a block that is too large wait for the next.
-  std::uint8_t code_blocks = 0;
+  std::uint16_t code_blocks = 0;
   DecodeJob* job = nullptr;
   AttemptAdmission admission;
+  bool has_entry = false;
   bool mine = false;  ///< the samples name this server's grant
   bool started = false;
   bool resolved = false;  ///< either server has a result
