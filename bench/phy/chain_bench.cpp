@@ -6,7 +6,6 @@
 #include <map>
 
 #include "nr/simd/vector_target.h"
-#include "phy/placement.h"
 #include "phy/uplink_compression.h"
 #include "rig/air/uplink.h"
 #include "support/demodulation.h"
@@ -33,7 +32,6 @@ struct Recorded {
   double snr_db = 0;
   bool passed = false;
   phy::Pusch pusch;
-  phy::Allocation allocation;
 };
 
 const std::vector<Recorded>& recorded(const Mix& mix) {
@@ -56,7 +54,6 @@ const std::vector<Recorded>& recorded(const Mix& mix) {
       link.decoding().resume = true;
     }
     block.pusch = block.receptions[0].pusch;
-    block.allocation = link.allocation();
   }
   return blocks;
 }
@@ -137,12 +134,12 @@ void radio_unit(benchmark::State& state, const Mix& mix) {
                     {"bytes_per_prb", bytes / prbs}};
 }
 
-/// Bytes to modulation-compressed symbols.
+/// Bytes to scrambled bits.
 void downlink(benchmark::State& state, const Mix& mix) {
   const auto phy = phy::make_phy({});
-  std::vector<std::uint8_t> out(phy::downlink_bytes(phy::kMaxPrbs, 8));
+  phy::ScrambledBits bits;
   time_mix(state, mix, [&](const Recorded& block) {
-    phy->encode(block.allocation, block.block, out);
+    phy->encode(nr::as_pdsch(block.pusch.pdu), block.block, bits);
     return 1;
   });
 }
@@ -169,11 +166,14 @@ void air(benchmark::State& state, const Mix& mix) {
 void BM_Waveform(benchmark::State& state) {
   nr::use_vector_target("auto");
   PhyLink link({.phy = {}, .time_samples = true});
-  const std::vector<std::uint8_t> symbols(phy::downlink_bytes(16, 6) + phy::kReadPadding);
-  const ru::DownlinkSection section{0, 16, 6, symbols};
+  ru::DownlinkSection section;
+  phy::expand({.prbs = 16, .mcs = 15}, 0, 1, 0, section.pdsch);
+  const std::vector<std::uint8_t> bits(phy::scrambled_bytes(section.pdsch.pdu));
+  section.bits = bits;
   for ([[maybe_unused]] auto slot : state) {
     link.start(9, 15);
     link.send(20);
+    link.radio().prepare({&section, 1});
     link.radio().transmit(0, 0, {&section, 1});
   }
 }

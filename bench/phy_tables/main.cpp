@@ -74,7 +74,7 @@ phy::Measurement measure_times(PhyLink& link, const Options& options, int prbs, 
     };
   };
   const int trials = std::max(40, options.blocks / 4 / prbs);
-  std::vector<std::uint8_t> out(phy::shape(prbs, mcs).coded_bits);
+  phy::ScrambledBits out;
   Demodulation demodulate;
   row.demodulate = mean_nanos(trials, send_below(100), [&] {
     demodulate(link.decoding().receptions[0], 1);
@@ -98,7 +98,7 @@ phy::Measurement measure_times(PhyLink& link, const Options& options, int prbs, 
   row.combined = mean_nanos(trials, send_twice, [&] { return link.decode(); }) - 2 * row.demodulate;
   row.encode = mean_nanos(
       trials, [&] { link.start(prbs, mcs); },
-      [&] { return link.phy().encode(link.allocation(), link.block(), out) >= 0; });
+      [&] { return link.phy().encode(nr::as_pdsch(link.pusch().pdu), link.block(), out) >= 0; });
   return row;
 }
 

@@ -10,11 +10,13 @@ namespace ranpool {
 
 static_assert(kCheckBytes == protocol::kBlockCheckBytes);
 
-std::size_t block_bytes(int prbs, int mcs) {
+std::size_t block_bytes(int prbs, int mcs, int layers) {
+  if (layers < 1 || layers > nr::kMaxLayers)
+    throw InputError(fmt::format("there is no block of {} layers", layers));
   if (prbs < 1 || prbs > phy::kMaxPrbs || mcs < 0 || mcs > phy::kMaxMcs) {
     throw InputError(fmt::format("there is no block of {} PRBs at MCS {}", prbs, mcs));
   }
-  return phy::shape(prbs, mcs).bytes;
+  return phy::short_block_bytes(prbs, mcs, layers);
 }
 
 void write_check(UserId ue, Seq seq, MutableBytes block) {

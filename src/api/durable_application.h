@@ -87,6 +87,7 @@ class DurableApplication final : public upper::Application {
   void downlink_rejected(CarrierId carrier, Slot slot, std::string_view reason) override {
     sender_.downlink_rejected(carrier, slot, reason);
   }
+  bool uses_special_slots() const override { return sender_.uses_special_slots(); }
   bool wants_blank_slots() const override { return sender_.wants_blank_slots(); }
   void downlink_blank(CarrierId carrier, Slot slot, bool is_certain) override {
     sender_.downlink_blank(carrier, slot, is_certain);

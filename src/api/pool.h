@@ -9,6 +9,7 @@
 
 #include "base/error.h"  // IWYU pragma: export
 #include "nr/coding/code_block_decoder.h"
+#include "phy/pdsch_mapper.h"  // IWYU pragma: export
 #include "protocol/carrier.h"
 #include "ru/fapi.h"
 #include "upper/application.h"
@@ -19,8 +20,8 @@ namespace ranpool {
 /// The end of every delivered block is a check that has already been verified.
 inline constexpr std::size_t kCheckBytes = 8;
 
-/// The size of a transport block of 1 to 273 PRBs at MCS 0 to 27. Throws InputError.
-std::size_t block_bytes(int prbs, int mcs);
+/// The size of a transport block of 1 to 273 PRBs at MCS 0 to 27, on 1 to 4 layers. Throws InputError.
+std::size_t block_bytes(int prbs, int mcs, int layers = 1);
 
 struct Network {
   int sites = 0;

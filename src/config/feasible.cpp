@@ -137,7 +137,7 @@ void check_downlink_lead(const protocol::Settings& s, const Values& values) {
   const protocol::Timing timing(s);
   check_dealing(s, values, "downlink.lead_slots", s.downlink_lead_slots,
                 timing.last_downlink - timing.submitted, timing.downlink_window,
-                static_cast<std::int64_t>(phy::downlink_bytes(s.prbs, phy::shape(s.prbs, phy::kMaxMcs).qm)));
+                std::int64_t{s.prbs} * s.dl_layers * nr::kDataElementsPerPrb);
 }
 
 std::string why_too_far(protocol::Settings settings, Nanos fibre_delay) {

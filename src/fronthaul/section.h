@@ -54,7 +54,7 @@ struct Section {
     return id * kIdsPerDownlinkBlock + 2 * kRunOf[symbol] + tail;
   }
   int width_at(int symbol) const {
-    return direction == Direction::kUplink ? width : phy::downlink_width(2 * width, symbol);
+    return direction == Direction::kUplink || !phy::is_pilot_symbol(symbol) ? width : 1;
   }
   /// Where a symbol starts when all lie back to back. `end_symbol` gives the size of all.
   std::size_t offset_of(int symbol) const {
@@ -68,7 +68,7 @@ struct Section {
   std::size_t bytes() const { return antennas * antenna_bytes(); }
 
   static std::size_t prb_bytes(Direction direction, int width) {
-    return direction == Direction::kUplink ? phy::bfp_prb_bytes(width) : phy::downlink_prb_bytes(width);
+    return direction == Direction::kUplink ? phy::bfp_prb_bytes(width) : 3 * width;
   }
 };
 

@@ -8,13 +8,8 @@ namespace ranpool::history {
 
 std::uint64_t digest(Bytes block) { return XXH3_64bits(block.data(), block.size()); }
 
-std::uint64_t add_to_slot_digest(std::uint64_t so_far, int first_prb, int prbs, Bytes symbols) {
-  return add_to_slot_digest(so_far, first_prb, prbs, digest(symbols));
-}
-
-std::uint64_t add_to_slot_digest(std::uint64_t so_far, int first_prb, int prbs,
-                                 std::uint64_t symbols_digest) {
-  return mix(mix(so_far, first_prb << 16 | prbs), symbols_digest);
+std::uint64_t add_to_slot_digest(std::uint64_t so_far, int first_prb, int prbs, std::uint64_t block_digest) {
+  return mix(mix(so_far, first_prb << 16 | prbs), block_digest);
 }
 
 }  // namespace ranpool::history

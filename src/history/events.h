@@ -152,7 +152,7 @@ struct Ending {
 };
 
 /// Upper layers: one downlink block was handed in. Its bytes are `fill_payload(payload_seed)`. A carrier's
-/// blocks of one slot are recorded together, in PRB order, before they are sent.
+/// blocks of one slot are recorded together, before they are sent.
 struct Submit {
   Slot slot = 0;
   UserId user = 0;
@@ -160,8 +160,13 @@ struct Submit {
   std::uint16_t prbs = 0;
   std::uint8_t mcs = 0;
   std::uint64_t payload_seed = 0;
-  /// No seed stands for an outside program's bytes, so `payload_seed` is the digest of their symbols.
+  /// No seed stands for an outside program's bytes, so `payload_seed` is the block's `phy::digest`.
   bool digested = false;
+  /// Releases before 0.7.0 have 0. Their blocks have one layer, and their digests are of compressed symbols.
+  std::uint8_t layers = 1;
+  std::uint32_t bytes = 0;  ///< or 0 for as many as the PRBs, the MCS and the layers give
+  /// It is not the slot's first block. That goes without saying for one that starts above the last.
+  bool follows = false;
 };
 
 /// Site: a downlink slot went on the air.

@@ -103,6 +103,7 @@ void fields(auto& io, Ending& e) {
 void fields(auto& io, Submit& e) {
   io.numbers(e.slot, e.user, e.first_prb, e.prbs, e.mcs, e.digested);
   io.word(e.payload_seed);
+  io.last_numbers(e.layers, e.bytes, e.follows);
 }
 void fields(auto& io, Air& e) {
   io.numbers(e.slot, e.carrier);
@@ -132,6 +133,11 @@ class FieldWriter {
   /// Takes no room unless it is set, so records from before it existed read as they are.
   void last_flag(bool set) {
     if (set) number(set);
+  }
+  /// The same for several, of which those at the end that are 0 take none.
+  void last_numbers(auto first, auto... rest) {
+    if (((first != 0) || ... || (rest != 0))) number(first);
+    if constexpr (sizeof...(rest) > 0) last_numbers(rest...);
   }
   void last_flag_and_word(bool set, std::uint64_t value) {
     if (value == 0) return last_flag(set);
@@ -169,6 +175,11 @@ class FieldReader {
   }
   void last_flag(bool& set) {
     if (at_ != end_) number(set);
+  }
+  void last_numbers(auto& first, auto&... rest) {
+    first = {};
+    if (at_ != end_) number(first);
+    if constexpr (sizeof...(rest) > 0) last_numbers(rest...);
   }
   void last_flag_and_word(bool& set, std::uint64_t& value) {
     last_flag(set);

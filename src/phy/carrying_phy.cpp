@@ -12,8 +12,8 @@
 #include "base/random.h"
 #include "phy/arithmetic_load.h"
 #include "phy/carried.h"
+#include "phy/pdsch_encoder.h"
 #include "phy/progress.h"
-#include "phy/transmitter.h"
 
 namespace ranpool::phy {
 namespace {
@@ -62,23 +62,12 @@ double log_normal(Random& random, double sigma) {
   return std::exp(sigma * normal - sigma * sigma / 2);
 }
 
-/// Stands in for the encoder: a word that depends on all of the block and on the allocation, over
-/// and over.
-void scramble_cheaply(const Allocation& allocation, Bytes block, MutableBytes out) {
-  std::uint64_t word = XXH3_64bits(block.data(), block.size());
-  word = mix(mix(mix(word, allocation.slot), allocation.carrier), allocation.user);
-  word = mix(word, allocation.mcs << 20 | allocation.first_prb << 10 | allocation.prbs);
-  std::size_t at = 0;
-  for (; at + sizeof word <= out.size(); at += sizeof word) std::memcpy(&out[at], &word, sizeof word);
-  std::ranges::fill(out.subspan(at), 0);
-}
-
 class CarryingPhy final : public Phy {
  public:
   explicit CarryingPhy(const Config& config) : config_(config) {
     if (config.modelled) return;
     load_.emplace();
-    transmitter_.emplace();
+    encoder_.emplace();
   }
 
   Nanos prepare(Decoding& decoding) override {
@@ -111,20 +100,17 @@ class CarryingPhy final : public Phy {
 
   bool finish(Decoding& decoding) override { return Progress(decoding).all_passed(); }
 
-  Nanos encode(const Allocation& allocation, Bytes block, MutableBytes out) override {
-    if (transmitter_) {
-      transmitter_->encode(allocation, block, out);
-    } else {
-      scramble_cheaply(allocation, block, out.first(downlink_bytes(allocation.prbs, format(allocation).qm)));
-    }
-    return expected_encode_cost(config_, allocation.prbs, allocation.mcs);
+  Nanos encode(const nr::PdschPdu& pdu, Bytes block, ScrambledBits& bits) override {
+    bits = encoder_ ? encoder_->encode(pdu, block) : modelled_encoder_.encode(pdu, block);
+    return encode_cost(pdu);
   }
 
  private:
   Config config_;
   /// The model has neither.
   std::optional<ArithmeticLoad> load_;
-  std::optional<Transmitter> transmitter_;
+  std::optional<PdschEncoder> encoder_;
+  ModelledPdschEncoder modelled_encoder_;
 };
 
 }  // namespace

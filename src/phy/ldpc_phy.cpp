@@ -9,8 +9,8 @@
 #include "base/prefetch.h"
 #include "nr/coding/decoder.h"
 #include "phy/compressed_grid.h"
+#include "phy/pdsch_encoder.h"
 #include "phy/progress.h"
-#include "phy/transmitter.h"
 
 namespace ranpool::phy {
 namespace {
@@ -74,12 +74,9 @@ class LdpcPhy final : public Phy {
     return false;
   }
 
-  Nanos encode(const Allocation& allocation, Bytes block, MutableBytes out) override {
-    constexpr std::size_t kFirstBytes = 1024;
-    prefetch(block.data(), std::min(block.size(), kFirstBytes));
-    prefetch(out.data(), std::min(out.size(), kFirstBytes));
-    transmitter_.encode(allocation, block, out);
-    return expected_encode_cost(config_, allocation.prbs, allocation.mcs);
+  Nanos encode(const nr::PdschPdu& pdu, Bytes block, ScrambledBits& bits) override {
+    bits = encoder_.encode(pdu, block);
+    return encode_cost(pdu);
   }
 
  private:
@@ -101,7 +98,7 @@ class LdpcPhy final : public Phy {
   Config config_;
   std::unique_ptr<nr::CodeBlockDecoder> decoder_;
   nr::PuschReceiver receiver_;
-  Transmitter transmitter_;
+  PdschEncoder encoder_;
 };
 
 }  // namespace

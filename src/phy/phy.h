@@ -9,25 +9,15 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "compression/bfp.h"
+#include "phy/pdsch.h"
 #include "phy/pusch.h"
 
-/// The pool's view of the physical layer: compressed samples to a block, and a block to compressed symbols.
+/// The pool's view of the physical layer: compressed samples to a block, and a block to scrambled bits.
 namespace ranpool::phy {
 
 inline constexpr int kMaxIterations = 100;
 
 constexpr bool is_pilot_symbol(int symbol) { return symbol == 2 || symbol == 11; }
-
-/// Where and how one downlink block is sent. The RNTI and the scrambling identities follow from the user
-/// and the carrier.
-struct Allocation {
-  Slot slot = 0;
-  CarrierId carrier = 0;
-  UserId user = 0;
-  std::uint16_t first_prb = 0;
-  std::uint16_t prbs = 0;
-  std::uint8_t mcs = 0;
-};
 
 /// What follows from the PRB count and the MCS.
 struct BlockShape {
@@ -41,14 +31,6 @@ struct BlockShape {
 const BlockShape& shape(int prbs, int mcs);
 
 using compression::bfp_prb_bytes;  // NOLINT(misc-unused-using-decls): for those who include this
-
-/// Bits of I, and of Q, in a modulation-compressed symbol. Pilots are QPSK.
-constexpr int downlink_width(int qm, int symbol) { return is_pilot_symbol(symbol) ? 1 : qm / 2; }
-constexpr std::size_t downlink_prb_bytes(int width) { return 3 * static_cast<std::size_t>(width); }
-/// A downlink block's 14 symbols, back to back.
-constexpr std::size_t downlink_bytes(int prbs, int qm) {
-  return prbs * (12 * downlink_prb_bytes(qm / 2) + 2 * downlink_prb_bytes(1));
-}
 
 /// Every buffer that crosses this interface may be read this far past its end, so that vector loops need no
 /// tail case. Nothing is written there.
@@ -136,15 +118,14 @@ class Phy {
   /// Once, after every `decode`. Whether all CRCs passed.
   virtual bool finish(Decoding& decoding) = 0;
 
-  /// Encodes, scrambles and maps a downlink block to `downlink_bytes` of modulation-compressed symbols.
-  virtual Nanos encode(const Allocation& allocation, Bytes block, MutableBytes out) = 0;
+  /// Encodes and scrambles a downlink block. `bits` last until the next call.
+  virtual Nanos encode(const nr::PdschPdu& pdu, Bytes block, ScrambledBits& bits) = 0;
 };
 
 std::unique_ptr<Phy> make_phy(const Config& config);
 
-/// The mean CPU time of a first transmission's decoding, and of an encoding, by the cost table. Admission
-/// scales these by what it measures.
+/// The mean CPU time of a first transmission's decoding, by the cost table. Admission scales it by what it
+/// measures.
 Nanos cost(const Config& config, const Pusch& pusch);
-Nanos expected_encode_cost(const Config& config, int prbs, int mcs);
 
 }  // namespace ranpool::phy

@@ -114,8 +114,4 @@ Nanos cost(const Config& config, const Pusch& pusch) {
   return static_cast<Nanos>(costs.demodulate + tracking + std::lerp(costs.pass, failure, kUsualFailures));
 }
 
-Nanos expected_encode_cost(const Config& /*config*/, int prbs, int mcs) {
-  return static_cast<Nanos>(measurement(prbs, mcs).encode);
-}
-
 }  // namespace ranpool::phy

@@ -23,9 +23,6 @@ struct Measurement {
 inline constexpr std::array<int, 9> kMeasuredPrbs = {1, 2, 3, 4, 16, 32, 64, 128, 273};
 
 const nr::TransportFormat& format(int prbs, int mcs);
-inline const nr::TransportFormat& format(const Allocation& allocation) {
-  return format(allocation.prbs, allocation.mcs);
-}
 inline const nr::TransportFormat& format(const Pusch& pusch) { return format(pusch.pdu.rb_size, pusch.mcs); }
 
 /// Interpolated between the measured PRB counts.

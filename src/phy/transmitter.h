@@ -6,15 +6,12 @@
 
 namespace ranpool::phy {
 
-/// The transmitting half of the shared channel, which is the same for the pool and for a device. An instance
-/// is one thread's scratch memory.
+/// A device's transmitter. An instance is one thread's scratch memory.
 class Transmitter {
  public:
   /// The 14 symbols' points, followed by nr::kPadding. They last until the next call.
   std::span<const nr::Point> map(const nr::PuschPdu& pdu, const nr::TransportFormat& format, Bytes block);
   std::span<const nr::Point> map(const Pusch& pusch, Bytes block);
-  /// As Phy::encode.
-  void encode(const Allocation& allocation, Bytes block, MutableBytes out);
 
  private:
   nr::Scrambler scrambler_;

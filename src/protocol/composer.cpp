@@ -38,6 +38,12 @@ void Composer::enter(const SlotContext& slot, std::size_t bytes) {
   slot_ = slot;
 }
 
+fronthaul::EcpriWriter& Composer::open_in(const SlotContext& slot, std::uint8_t type, std::size_t bytes) {
+  enter(slot, bytes);
+  writer_.open(type);
+  return writer_;
+}
+
 void Composer::add_control(const SlotContext& slot, const fronthaul::Section& section) {
   enter(slot, fronthaul::control_bytes(section));
   fronthaul::write_control(writer_, slot.slot, section);
@@ -59,15 +65,18 @@ Nanos next_paced(const Settings& settings, int site, Nanos window, std::size_t d
   return static_cast<Nanos>(position / static_cast<double>(total) * static_cast<double>(window));
 }
 
-std::int64_t link_bytes(const Settings& settings, const fronthaul::Section& section) {
+std::int64_t link_bytes(const Settings& settings, std::size_t bytes) {
   // A datagram loses its envelope, tag and context, the headers of a message cut in two, and a part of a PRB.
   constexpr std::size_t kLost =
       node::kIpUdpBytes + node::kEnvelopeBytes + node::kTagBytes + kContextBytes + kLeastSampleRoom;
   const std::size_t mtu = std::min<std::size_t>(settings.mtu, node::kMaxBatchBytes);
-  const std::size_t bytes =
-      section.bytes() + fronthaul::uplane_overhead_bytes(section) + fronthaul::control_bytes(section);
   return static_cast<std::int64_t>(bytes * (mtu + node::kLinkOverheadBytes - node::kIpUdpBytes) /
                                    (mtu - kLost));
+}
+
+std::int64_t link_bytes(const Settings& settings, const fronthaul::Section& section) {
+  return link_bytes(settings, section.bytes() + fronthaul::uplane_overhead_bytes(section) +
+                                  fronthaul::control_bytes(section));
 }
 
 fronthaul::Section uplink_section(const Settings& settings, const phy::Pusch& pusch) {

@@ -54,6 +54,8 @@ class Composer {
     enter(slot, wire_size<Entry>());
     add(entry);
   }
+  /// Starts a message that has room for at least `bytes`, which the caller writes.
+  fronthaul::EcpriWriter& open_in(const SlotContext& slot, std::uint8_t type, std::size_t bytes);
   void add_control(const SlotContext& slot, const fronthaul::Section& section);
   /// Fills the datagram from the stream.
   void add_samples(const SlotContext& slot, fronthaul::UplaneWriter& stream);
@@ -83,7 +85,9 @@ std::size_t fronthaul_limit(const Settings& settings);
 /// How far into the window a paced stream's next datagram is due. Its `total` bytes are spread evenly.
 Nanos next_paced(const Settings& settings, int site, Nanos window, std::size_t done, std::size_t total);
 
-/// The most that a section takes of the shared link, with its part of every header around it.
+/// The most that messages of this size take of the shared link, with their part of every header around them.
+std::int64_t link_bytes(const Settings& settings, std::size_t bytes);
+/// The same for a section.
 std::int64_t link_bytes(const Settings& settings, const fronthaul::Section& section);
 /// The same for the samples of an uplink block, with every copy of them that crosses.
 std::int64_t uplink_bytes(const Settings& settings, const phy::Pusch& pusch);

@@ -76,7 +76,7 @@ struct Origin {
 // Between a site and a server.
 
 /// The whole slot number, of which O-RAN's headers carry only the last 2.56 s. It covers the C-plane,
-/// U-plane, Refusal and Manifest messages that follow it in the datagram.
+/// U-plane, Refusal and BitSequence messages that follow it in the datagram.
 struct SlotContext {
   static constexpr std::uint8_t kType = 65;
   Slot slot = 0;
@@ -177,15 +177,6 @@ struct Verdict {
   NodeId other_holder = {};
   bool in_part = false;  ///< a NACK of a block that was not all tried, and so says nothing of the decoder
   constexpr auto fields() { return std::tie(attempt, block, ack, other_holder, in_part); }
-};
-
-/// Server: how many sections make a carrier's downlink slot whole.
-struct Manifest {
-  static constexpr std::uint8_t kType = 72;
-  std::uint8_t eaxc = 0;
-  std::uint16_t sections = 0;
-  RunId run = 0;  ///< from the Submission. A site airs only what names its present run
-  constexpr auto fields() { return std::tie(eaxc, sections, run); }
 };
 
 // Between servers.
@@ -343,7 +334,7 @@ struct Repeat {
   constexpr auto fields() { return std::tie(block); }
 };
 
-/// Upper node: one carrier's downlink slot, as SubmittedBlock entries. A site with no data gets one with
+/// Upper node: one carrier's downlink slot, as pdsch_wire.h has it. A site with no data gets one with
 /// `carriers` 0, so that its share of the link can be lent.
 struct Submission {
   static constexpr std::uint8_t kType = 100;
@@ -355,15 +346,6 @@ struct Submission {
   std::uint32_t length = 0;
   RunId run = 0;  ///< whose users the application takes to be there
   constexpr auto fields() { return std::tie(slot, site, run, pair, carriers, eaxc, length); }
-};
-
-struct SubmittedBlock {
-  UserId user = 0;
-  std::uint16_t first_prb = 0;
-  std::uint16_t prbs = 0;
-  std::uint8_t mcs = 0;
-  std::uint32_t length = 0;
-  constexpr auto fields() { return std::tie(user, first_prb, prbs, mcs, length); }
 };
 
 // For draining.

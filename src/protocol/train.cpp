@@ -11,8 +11,8 @@ using Length = std::uint32_t;
 // The link's framing is longer than what a datagram leaves unused here. The writer is always given a whole
 // datagram's room, also after the last one.
 std::size_t Train::spare_bytes(const Settings& settings) {
-  constexpr std::size_t kManifestsAndLastHeaders = 512;
-  return kManifestsAndLastHeaders + fronthaul_limit(settings) + node::kTagBytes;
+  constexpr std::size_t kLastHeaders = 512;
+  return kLastHeaders + fronthaul_limit(settings) + node::kTagBytes;
 }
 
 MutableBytes Train::pop(MutableBytes& datagrams) {

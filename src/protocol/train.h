@@ -8,7 +8,7 @@ namespace ranpool::protocol {
 /// without copying them.
 class Train final : public Composer {
  public:
-  /// The memory that a train needs beyond the `link_bytes` of its sections.
+  /// The memory that a train needs beyond the `downlink_bytes` of its carriers.
   static std::size_t spare_bytes(const Settings& settings);
   /// Takes the first datagram, whose envelope is still to be written, off what `finish` returned.
   static MutableBytes pop(MutableBytes& datagrams);

@@ -1,16 +1,10 @@
 #include "ru/downlink_gate.h"
 
+#include "protocol/pdsch_wire.h"
+
 namespace ranpool::ru {
-namespace {
 
 using node::Counter;
-
-fronthaul::Assembly* home_of(const fronthaul::Piece& piece, const DownlinkGate::Carrier& carrier) {
-  const std::size_t block = piece.downlink_block();
-  return block < carrier.sections.size() && carrier.sections[block] ? &carrier.sections[block] : nullptr;
-}
-
-}  // namespace
 
 DownlinkGate::DownlinkGate(protocol::Context& context, const protocol::ClockCheck& clock, const Run& run,
                            const Turnover& turnover, Radio& radio)
@@ -22,7 +16,7 @@ DownlinkGate::DownlinkGate(protocol::Context& context, const protocol::ClockChec
       slots_(context.timing.open_slots),
       gate_(context.timing.gate, slots_.size()),
       answers_(context, NodeId::upper(context.settings.upper_of_site(context.self.index()))) {
-  sections_.reserve(phy::kMaxPrbs);
+  sections_.reserve(protocol::kMaxDownlinkBlocks);
 }
 
 DownlinkGate::Gathering* DownlinkGate::open(const protocol::SlotContext& slot,
@@ -54,38 +48,13 @@ DownlinkGate::Gathering* DownlinkGate::open(const protocol::SlotContext& slot,
   return gathering.context == wanted ? &gathering : nullptr;
 }
 
-bool DownlinkGate::on_manifest(Gathering& slot, const protocol::Manifest& manifest) {
-  if (manifest.eaxc >= context_.settings.carriers_per_site || manifest.sections > context_.settings.prbs)
-    return false;
+bool DownlinkGate::on_bit_sequence(Gathering& slot, Bytes payload) {
+  WireReader reader(payload);
+  protocol::BitSequence header;
+  if (!reader.get(header) || header.eaxc >= context_.settings.carriers_per_site) return false;
   // What was meant for an earlier run may have been aired by it, whatever this one's clock says.
-  if (manifest.run != run_.id() && !context_.planted(protocol::PlantedBug::kIgnoreSiteBoot)) return true;
-  auto& sections = slot.carriers[manifest.eaxc].sections;
-  if (sections.empty()) sections = {context_.arena, manifest.sections};
-  return sections.size() == manifest.sections;
-}
-
-bool DownlinkGate::on_section(Gathering& slot, const fronthaul::Section& section) {
-  if (section.eaxc >= context_.settings.carriers_per_site ||
-      section.first_prb + section.prbs > context_.settings.prbs_of(carrier_of(section.eaxc))) {
-    return false;
-  }
-  Carrier& carrier = slot.carriers[section.eaxc];
-  if (carrier.sections.empty()) carrier.early.add(context_.arena, section);
-  start(carrier, section);
-  return true;
-}
-
-void DownlinkGate::start(Carrier& carrier, const fronthaul::Section& section) {
-  if (section.id < carrier.sections.size() && !carrier.sections[section.id])
-    carrier.sections[section.id] = {context_.arena, section};
-}
-
-bool DownlinkGate::on_piece(Gathering& slot, const fronthaul::Piece& piece) {
-  if (piece.part.eaxc >= context_.settings.carriers_per_site) return false;
-  Carrier& carrier = slot.carriers[piece.part.eaxc];
-  if (fronthaul::Assembly* assembly = home_of(piece, carrier)) return assembly->add(piece);
-  carrier.early.add(context_.arena, piece);
-  return true;
+  if (header.run != run_.id() && !context_.planted(protocol::PlantedBug::kIgnoreSiteBoot)) return true;
+  return slot.carriers[header.eaxc].add(context_.arena, header, reader.rest());
 }
 
 bool DownlinkGate::answer(const node::Datagram& datagram) {
@@ -116,26 +85,28 @@ Nanos DownlinkGate::on_time() {
     const bool may_air =
         turnover_.may_air(*gathering.context) || context_.planted(protocol::PlantedBug::kIgnoreSiteBoot);
     const int carriers = may_air ? context_.settings.carriers_per_site : 0;
-    for (int eaxc = 0; eaxc < carriers; ++eaxc) air(slot, eaxc, gathering.carriers[eaxc]);
+    for (int eaxc = 0; eaxc < carriers; ++eaxc) air(slot, eaxc, gathering.carriers[eaxc].whole());
     gathering = {};
   });
 }
 
-void DownlinkGate::air(Slot slot, int eaxc, Carrier& carrier) {
-  if (carrier.sections.empty()) return;
-  carrier.early.replay([&](const fronthaul::Section& section) { start(carrier, section); },
-                       [&](const fronthaul::Piece& piece) {
-                         if (fronthaul::Assembly* assembly = home_of(piece, carrier)) assembly->add(piece);
-                       });
+bool DownlinkGate::read_sections(Slot slot, CarrierId carrier, Bytes encoded) {
+  protocol::DownlinkSlot rules(context_.settings, carrier, slot);
   sections_.clear();
-  int next_prb = 0;
-  for (const fronthaul::Assembly& assembly : carrier.sections) {
-    const fronthaul::Section& section = assembly.section();
-    if (!assembly.whole() || section.first_prb < next_prb) return;
-    next_prb = section.first_prb + section.prbs;
-    sections_.push_back(
-        {section.first_prb, section.prbs, 2 * section.width, {assembly.buffer().data(), section.bytes()}});
+  DownlinkSection section;
+  for (WireReader reader(encoded); !reader.rest().empty(); sections_.push_back(section)) {
+    if (rules.read(reader, section.pdsch) ||
+        !reader.get_bytes(phy::scrambled_bytes(section.pdsch.pdu), section.bits)) {
+      return false;
+    }
   }
+  return true;
+}
+
+void DownlinkGate::air(Slot slot, int eaxc, Bytes encoded) {
+  if (encoded.empty()) return;
+  if (!read_sections(slot, carrier_of(eaxc), encoded)) return context_.count(Counter::bad_messages);
+  if (!radio_.prepare(sections_)) return context_.count(Counter::slots_unsupported);
   // Once the slot is over, what was meant for it is stale. The site may be held up at any instant.
   const auto is_over = [&] { return clock_.latest_time() >= slot_end(slot); };
   if (slot <= overtaken_ || is_over()) return;

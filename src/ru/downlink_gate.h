@@ -3,8 +3,8 @@
 #include <vector>
 
 #include "base/slot_ring.h"
-#include "fronthaul/early_parts.h"
 #include "protocol/aired_messages.h"
+#include "protocol/bit_sequence.h"
 #include "protocol/clock_check.h"
 #include "protocol/outbox.h"
 #include "ru/missing_submissions.h"
@@ -25,31 +25,26 @@ class DownlinkGate {
   struct Gathering;
   /// Where the messages under this context go; null if they are early, late or of another submission.
   Gathering* open(const protocol::SlotContext& slot, const node::Datagram& datagram);
-  /// These return whether the message was good.
-  bool on_manifest(Gathering& slot, const protocol::Manifest& manifest);
-  bool on_section(Gathering& slot, const fronthaul::Section& section);
-  bool on_piece(Gathering& slot, const fronthaul::Piece& piece);
+  /// Whether the message was good.
+  bool on_bit_sequence(Gathering& slot, Bytes payload);
 
   /// Whether it was the upper node's question of what has aired.
   bool answer(const node::Datagram& datagram);
 
   Nanos on_time();
 
-  struct Carrier {
-    ArenaArray<fronthaul::Assembly> sections;  ///< empty until the manifest has come
-    fronthaul::EarlyParts early;
-  };
   struct Gathering {
     std::optional<protocol::SlotContext> context;
-    std::array<Carrier, fronthaul::EcpriWriter::kMaxEaxc> carriers;
+    std::array<protocol::BitSequenceGatherer, protocol::Settings::kMaxCarriersPerSite> carriers;
   };
 
  private:
   CarrierId carrier_of(int eaxc) const {
     return context_.self.index() * context_.settings.carriers_per_site + eaxc;
   }
-  void start(Carrier& carrier, const fronthaul::Section& section);
-  void air(Slot slot, int eaxc, Carrier& carrier);
+  /// Into `sections_`. Returns whether all were good.
+  bool read_sections(Slot slot, CarrierId carrier, Bytes encoded);
+  void air(Slot slot, int eaxc, Bytes encoded);
 
   protocol::Context& context_;
   const protocol::ClockCheck& clock_;

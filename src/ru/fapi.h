@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "nr/modulation/pdu.h"
+#include "phy/pdsch.h"
 
 /// What a site's own MAC and radio implement. Messages and fields have the names of the Small Cell Forum's
 /// FAPI, and are calls and not bytes.
@@ -41,10 +42,14 @@ enum class TbCrcStatus : std::uint8_t {
 
 /// One block of a downlink slot.
 struct PdschPdu {
-  int rb_start = 0;
-  int rb_size = 0;
+  int rb_start = 0;  ///< its lowest PRB
+  int rb_size = 0;   ///< how many it has
   int qam_mod_order = 0;
-  Bytes symbols;  ///< its 14 symbols in turn, with pilots, in O-RAN's modulation compression
+  /// Its 14 symbols in turn, with pilots, in O-RAN's modulation compression. Empty if Site::maps_downlink.
+  Bytes symbols;
+  /// Its whole descriptor and its scrambled bits, which is what a phy::PdschMapper takes.
+  const phy::Pdsch* pdsch = nullptr;
+  Bytes bits = {};
 };
 
 /// The site's UEs, as the pool numbers their blocks. Each call takes a place of this site. It may be used in
@@ -106,7 +111,11 @@ class Site {
   /// 14 symbols, and only its own are used. Not called before the
   /// slot starts.
   virtual void receive(Slot slot, const PuschPdu& pdu, std::span<nr::Iq> samples) = 0;
-  /// Puts a carrier's whole slot on the air. A blank one gets no call.
+  /// Asked at the start: whether the radio maps and precodes each PDU's `bits` itself. Otherwise it gets
+  /// `symbols`, and a slot is left blank unless all its blocks lie as a short form of one layer does.
+  virtual bool maps_downlink() const { return false; }
+  /// Puts a carrier's whole slot on the air. A blank one gets no call. The PDUs are in the order in which
+  /// they were submitted, and are valid during the call.
   virtual void transmit(CarrierId carrier, Slot slot, std::span<const PdschPdu> pdus) = 0;
 };
 

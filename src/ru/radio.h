@@ -14,13 +14,10 @@ struct UplinkSection {
   MutableBytes samples;
 };
 
-/// The PRBs of one downlink block.
+/// One downlink block, for a phy::PdschMapper.
 struct DownlinkSection {
-  int first_prb = 0;
-  int prbs = 0;
-  int qm = 0;
-  /// Laid out as Phy::encode writes it, with phy::kReadPadding after it.
-  Bytes symbols;
+  phy::Pdsch pdsch;
+  Bytes bits;
 };
 
 /// The radio unit's signal path, between the antenna and the compressed samples.
@@ -33,7 +30,10 @@ class Radio {
   virtual void receive(std::span<const UplinkSection> sections) = 0;
   /// A simulated radio knows its samples in advance, and may need more than the slot to work them out.
   virtual bool foresees() const { return false; }
-  /// Puts a whole downlink slot on the air. Sections are in PRB order. A blank slot gets no call.
+  /// Whatever takes time before a `transmit`, so that the clock is read last. False if this radio cannot send
+  /// such blocks.
+  virtual bool prepare(std::span<const DownlinkSection> /*sections*/) { return true; }
+  /// Puts the whole downlink slot that was just prepared on the air. A blank slot gets no call.
   virtual void transmit(CarrierId carrier, Slot slot, std::span<const DownlinkSection> sections) = 0;
 };
 

@@ -67,20 +67,11 @@ class RadioUnit final : public node::Node {
         case fronthaul::kRealTimeControl: {
           const auto section =
               slot ? fronthaul::read_control(payload, *slot, context_.settings.prbs) : std::nullopt;
-          if (!section) return false;
-          if (section->direction == fronthaul::Direction::kUplink)
-            return uplink_.on_grant(datagram, *slot, *section);
-          return gathering == nullptr || gate_.on_section(*gathering, *section);
+          return section && section->direction == fronthaul::Direction::kUplink &&
+                 uplink_.on_grant(datagram, *slot, *section);
         }
-        case fronthaul::kIqData:
-          return gathering == nullptr || fronthaul::for_each_piece(payload, fronthaul::Direction::kDownlink,
-                                                                   *slot, [&](const auto& piece) {
-                                                                     return gate_.on_piece(*gathering, piece);
-                                                                   });
-        case Manifest::kType:
-          return gathering == nullptr || for_each_entry<Manifest>(payload, [&](const auto& manifest) {
-                   return gate_.on_manifest(*gathering, manifest);
-                 });
+        case BitSequence::kType:
+          return gathering == nullptr || gate_.on_bit_sequence(*gathering, payload);
         case Refusal::kType:
           return slot && for_each_entry<Refusal>(payload, [&](const auto& refusal) {
                    return uplink_.on_refusal(datagram, *slot, refusal);

@@ -4,7 +4,6 @@
 #include "history/digest.h"
 #include "phy/progress.h"
 #include "protocol/block_check.h"
-#include "protocol/train.h"
 
 namespace ranpool::server {
 
@@ -79,43 +78,6 @@ void DecodeJob::conclude(phy::Phy& phy) {
   crc_passed = phy.finish(decoding);
   passed = crc_passed && (trusts_crc || protocol::block_check_passes(id.user, id.seq, block()));
   if (passed) digest = history::digest(block());
-}
-
-fronthaul::Section section_of(const protocol::SubmittedBlock& block, int id, int eaxc) {
-  return {static_cast<std::uint16_t>(id),
-          block.first_prb,
-          block.prbs,
-          static_cast<std::uint8_t>(eaxc),
-          static_cast<std::uint8_t>(phy::shape(block.prbs, block.mcs).qm / 2),
-          fronthaul::Direction::kDownlink};
-}
-
-Nanos EncodeJob::run_task(int task, phy::Phy& phy) {
-  // On the stack, which is always in this core's cache.
-  alignas(64) std::array<std::uint8_t, phy::downlink_bytes(phy::kMaxPrbs, 8) + phy::kReadPadding> symbols;
-  const std::span<Carrier> own = task_count == 1 ? carriers.span() : carriers.span().subspan(task, 1);
-  for (const Carrier& carrier : own) prefetch(carrier.blocks.bytes);
-  const MutableBytes room = own.front().datagrams;
-  prefetch_to_write(room.data(), room.size() - protocol::Train::spare_bytes(*settings));
-  protocol::Train train(*settings, room);
-  Nanos cost = 0;
-  for (Carrier& carrier : own) {
-    const CarrierId id = site * settings->carriers_per_site + carrier.eaxc;
-    train.add_in(context, protocol::Manifest{carrier.eaxc, carrier.count, run});
-    int next = 0;
-    protocol::for_each_entry<protocol::SubmittedBlock>(
-        carrier.blocks.bytes, [&](const auto& block, Bytes bytes) {
-          const fronthaul::SectionData encoded{section_of(block, next++, carrier.eaxc), symbols.data()};
-          cost += phy.encode({context.slot, id, block.user, block.first_prb, block.prbs, block.mcs}, bytes,
-                             std::span(symbols).first(encoded.section.bytes()));
-          train.add_control(context, encoded.section);
-          for (fronthaul::UplaneWriter stream(context.slot, {&encoded, 1}); !stream.done();)
-            train.add_samples(context, stream);
-          return true;
-        });
-  }
-  own.front().datagrams = train.finish();
-  return cost;
 }
 
 }  // namespace ranpool::server

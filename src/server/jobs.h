@@ -56,35 +56,6 @@ struct DecodeJob final : ServerJob {
   void conclude(phy::Phy& phy);
 };
 
-fronthaul::Section section_of(const protocol::SubmittedBlock& block, int id, int eaxc);
-
-/// Encodes one site's downlink slot and writes its datagrams: one task to a carrier, or one in all if there
-/// is little to do.
-struct EncodeJob final : ServerJob {
-  struct Carrier {
-    Slice blocks;  ///< SubmittedBlock entries, already checked
-    /// Room for the datagrams of the task that starts with this carrier, and then those not yet sent.
-    MutableBytes datagrams;
-    std::uint16_t count = 0;
-    std::uint8_t eaxc = 0;
-  };
-
-  Nanos prepare(phy::Phy& /*phy*/) override { return 0; }
-  Nanos run_task(int task, phy::Phy& phy) override;
-  Nanos finish(phy::Phy& /*phy*/) override { return 0; }
-  void fetch_inputs() const override {
-    prefetch_to_write(carriers.span().data(), carriers.span().size_bytes());
-  }
-  void fetch_results() const override { fetch_inputs(); }
-
-  const protocol::Settings* settings = nullptr;
-  protocol::SlotContext context;
-  RunId run = 0;
-  int site = 0;
-  ArenaArray<Carrier> carriers;
-  Buffer memory;  ///< of all datagrams
-};
-
 /// Hands jobs to the runtime, within its limit.
 class JobQueue {
  public:

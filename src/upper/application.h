@@ -9,15 +9,20 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "phy/pdsch.h"
 
 namespace ranpool::upper {
 
+/// A downlink block and how it is sent: in the short form, of PRBs, an MCS and layers, or as a whole PDU.
 struct DownlinkBlock {
-  UserId user = 0;
+  UserId user = 0;  ///< a place of the carrier. With a whole PDU it only labels the block in the history
   std::uint16_t first_prb = 0;
   std::uint16_t prbs = 0;
   std::uint8_t mcs = 0;
-  Bytes bytes;  ///< as long as the transport block of these PRBs and this MCS
+  Bytes bytes;  ///< as long as the transport block
+  std::uint8_t layers = 1;
+  /// If set, the fields of the short form are not read.
+  const phy::Pdsch* pdsch = nullptr;
 };
 
 /// One of the users that take a place in turn.
@@ -73,11 +78,14 @@ class Sender {
   /// The place's downlink goes to this user from now on, so send none that was meant for another. Said for
   /// each place after a start, and whenever its user changes. Earlier users' blocks and ends may still come.
   virtual void attached(const User& /*user*/) {}
-  /// The carrier's downlink blocks for the slot, in PRB order without overlap. Valid until the next call.
-  /// Asked `downlink_lead_slots` ahead, once for each of this node's carriers. Slots only go up, and are
-  /// skipped after a stall.
+  /// The carrier's downlink blocks for the slot, of which no two share a PRB in a symbol. Valid until the
+  /// next call. Asked `downlink_lead_slots` ahead, once for each of this node's carriers. Slots only go up,
+  /// and are skipped after a stall. Only even ones name a slot of a carrier at 15 kHz.
   virtual std::span<const DownlinkBlock> downlink(CarrierId carrier, Slot slot) = 0;
-  /// What `downlink` returned cannot be sent, so the slot is blank.
+  /// Whether `downlink` is asked for a TDD pattern's special slots too. Its PDUs must then keep to the
+  /// symbols that are downlink, which the pool does not know.
+  virtual bool uses_special_slots() const { return false; }
+  /// What `downlink` returned cannot be sent, so the slot is blank. The reason names the block and its field.
   virtual void downlink_rejected(CarrierId /*carrier*/, Slot /*slot*/, std::string_view /*reason*/) {}
   /// Asked at start. Knowing this soon costs two datagrams a site every 4 ms, and not every 8.
   virtual bool wants_blank_slots() const { return false; }

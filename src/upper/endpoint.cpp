@@ -6,6 +6,7 @@
 #include "protocol/clock_check.h"
 #include "upper/blank_slots.h"
 #include "upper/site_link.h"
+#include "upper/submission.h"
 #include "upper/submission_limit.h"
 
 namespace ranpool::upper {
@@ -40,7 +41,6 @@ class Endpoint final : public node::Node {
     }
     sites_.resize(in_turn_.size());
     read_ledgers();
-    for (std::vector<std::uint8_t>& bytes : packed_) bytes.resize(node::kMaxDatagramBytes);
   }
 
   void on_datagram(const node::Datagram& datagram, Nanos now) override {
@@ -194,22 +194,15 @@ class Endpoint final : public node::Node {
     for (const int site : in_turn_) submit(*find(site), slot);
   }
 
-  /// Writes a carrier's blocks as SubmittedBlock entries.
-  Bytes pack(CarrierId carrier, Slot slot, MutableBytes out) {
-    const std::span<const DownlinkBlock> blocks = application_.downlink(carrier, slot);
-    if (const std::string_view fault = downlink_fault(context_.settings, carrier, blocks); !fault.empty()) {
+  Bytes pack(CarrierId carrier, Slot slot, SubmissionWriter& writer) {
+    const auto [bytes, fault] =
+        writer.write(context_.settings, carrier, slot, application_.downlink(carrier, slot));
+    if (!fault.empty()) {
       context_.count(Counter::downlink_rejected);
       context_.count(Counter::downlink_blank);
       application_.downlink_rejected(carrier, slot, fault);
-      return {};
     }
-    WireWriter writer(out.data());
-    for (const DownlinkBlock& block : blocks) {
-      writer.put(SubmittedBlock{block.user, block.first_prb, block.prbs, block.mcs,
-                                static_cast<std::uint32_t>(block.bytes.size())});
-      writer.put_bytes(block.bytes);
-    }
-    return out.first(writer.at() - out.data());
+    return bytes;
   }
 
   void submit(const SiteLink& site, Slot slot) {
@@ -265,26 +258,10 @@ class Endpoint final : public node::Node {
   Boot rival_ = 0;  ///< that the turns which are being taken are to outrank
   std::int64_t questions_ = 0;
   std::size_t first_site_ = 0;
-  std::array<std::vector<std::uint8_t>, Settings::kMaxCarriersPerSite> packed_;
+  std::array<SubmissionWriter, Settings::kMaxCarriersPerSite> packed_;
 };
 
 }  // namespace
-
-std::string_view downlink_fault(const Settings& settings, CarrierId carrier,
-                                std::span<const DownlinkBlock> blocks) {
-  int next_prb = 0;
-  for (const DownlinkBlock& block : blocks) {
-    if (settings.carrier_of(block.user) != carrier) return "a block is for a user of another carrier";
-    if (block.prbs == 0 || block.first_prb + block.prbs > settings.prbs_of(carrier))
-      return "a block has no PRBs, or some beyond the carrier";
-    if (block.first_prb < next_prb) return "the blocks overlap, or are not in PRB order";
-    if (block.mcs > phy::kMaxMcs) return "a block's MCS is above 27";
-    if (block.bytes.size() != phy::shape(block.prbs, block.mcs).bytes)
-      return "a block is not block_bytes(prbs, mcs) long";
-    next_prb = block.first_prb + block.prbs;
-  }
-  return {};
-}
 
 std::unique_ptr<node::Node> make_endpoint(const Settings& settings, int index, node::Host& host,
                                           Application& application) {

@@ -9,10 +9,6 @@
 /// The upper layers' end of the pool: uplink blocks in order and exactly once, and downlink slots in.
 namespace ranpool::upper {
 
-/// Why these are not as Application::downlink must return them. Empty if they are.
-std::string_view downlink_fault(const protocol::Settings& settings, CarrierId carrier,
-                                std::span<const DownlinkBlock> blocks);
-
 /// The endpoint for the sites that are dealt to upper node `index`. The arguments outlive it.
 std::unique_ptr<node::Node> make_endpoint(const protocol::Settings& settings, int index, node::Host& host,
                                           Application& application);

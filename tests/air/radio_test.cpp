@@ -3,6 +3,7 @@
 #include <numbers>
 
 #include "phy/link_curve.h"
+#include "phy/pdsch_digest.h"
 #include "ru/signal/ofdm.h"
 #include "support/phy_link.h"
 
@@ -46,19 +47,23 @@ TEST(Downlink, WhatIsHeardOnTheAirIsWhatWasEncoded) {
     std::vector<std::vector<std::uint8_t>> buffers;
     std::vector<ru::DownlinkSection> sections;
     std::uint64_t expected = 0;
-    for (const auto [first, prbs, mcs] :
-         {std::array{0, 1, 3}, {1, 20, 27}, {23, 7, 8}, {30, config.prbs - 30, 15}}) {
-      link.start(prbs, mcs);
-      const int qm = phy::shape(prbs, mcs).qm;
-      const std::size_t size = phy::downlink_bytes(prbs, qm);
-      const auto symbols = std::span(buffers.emplace_back(size + phy::kReadPadding)).first(size);
-      link.phy().encode(link.allocation(), link.block(), symbols);
-      sections.push_back({first, prbs, qm, symbols});
-      expected = history::add_to_slot_digest(expected, first, prbs, symbols);
+    phy::SecondEncoder encoder(config.phy);
+    const auto rest = static_cast<std::uint16_t>(config.prbs - 30);
+    for (const phy::ShortPdsch form :
+         {phy::ShortPdsch{0, 0, 1, 3}, {1, 1, 20, 27, 4}, {2, 23, 7, 8, 2}, {3, 30, rest, 15}}) {
+      auto& [pdsch, bits] = sections.emplace_back();
+      phy::expand(form, 0, 1, 0, pdsch);
+      std::vector<std::uint8_t> block(pdsch.pdu.tb_size);
+      history::fill_payload(form.user, block);
+      const Bytes encoded = encoder.encode(pdsch.pdu, block);
+      bits = buffers.emplace_back(encoded.begin(), encoded.end());
+      expected = history::add_to_slot_digest(expected, form.first_prb, form.prbs, phy::digest(pdsch, bits));
     }
+    ASSERT_TRUE(link.radio().prepare(sections));
     link.radio().transmit(0, 0, sections);
     EXPECT_EQ(link.aired(), expected);
     buffers[1][0] ^= 1;
+    ASSERT_TRUE(link.radio().prepare(sections));
     link.radio().transmit(0, 1, sections);
     EXPECT_NE(link.aired(), expected);
   }

@@ -7,6 +7,7 @@
 
 #include "phy/carried.h"
 #include "phy/link_curve.h"
+#include "phy/pdsch_digest.h"
 #include "support/phy_link.h"
 
 namespace ranpool::phy {
@@ -173,24 +174,26 @@ TEST_P(EveryKind, TwoServersAgree) {
 
 TEST_P(EveryKind, AnEncodingDependsOnEveryByteAndOnTheAllocation) {
   link.start(2, 13);
-  const auto encode = [&](const Allocation& allocation, std::uint8_t filler = 0) {
-    std::vector<std::uint8_t> out(downlink_bytes(2, 6), filler);
-    EXPECT_GT(link.phy().encode(allocation, link.block(), out), 0);
-    return out;
+  const auto encode = [&](Slot slot = 0, CarrierId carrier = 0, UserId user = 0, int rv_index = 0) {
+    Pdsch pdsch;
+    expand({user, 0, 2, 13}, carrier, 1, slot, pdsch);
+    pdsch.pdu.rv_index = rv_index;
+    ScrambledBits bits;
+    EXPECT_GT(link.phy().encode(pdsch.pdu, link.block(), bits), 0);
+    std::vector<std::uint8_t> out;
+    for (int plane = 0; plane < bits.planes; ++plane)
+      std::ranges::copy(bits.plane(plane), std::back_inserter(out));
+    EXPECT_EQ(out.size(), scrambled_bytes(pdsch.pdu));
+    return digest(pdsch, out);
   };
-  std::set<std::vector<std::uint8_t>> seen{encode(link.allocation())};
-  EXPECT_TRUE(seen.contains(encode(link.allocation(), 0xFF)));
+  std::set<std::uint64_t> seen{encode()};
+  EXPECT_TRUE(seen.contains(encode()));
   for (std::uint8_t& byte : link.block()) {
     byte ^= 1;
-    EXPECT_TRUE(seen.insert(encode(link.allocation())).second);
+    EXPECT_TRUE(seen.insert(encode()).second);
   }
-  Allocation moved = link.allocation();
-  ++moved.slot;
-  EXPECT_TRUE(seen.insert(encode(moved)).second);
-  ++moved.carrier;
-  EXPECT_TRUE(seen.insert(encode(moved)).second);
-  ++moved.user;
-  EXPECT_TRUE(seen.insert(encode(moved)).second);
+  for (const std::uint64_t moved : {encode(1), encode(1, 1), encode(1, 1, 1), encode(1, 1, 1, 2)})
+    EXPECT_TRUE(seen.insert(moved).second);
 }
 
 }  // namespace

@@ -11,7 +11,6 @@
 #include <random>
 
 #include "nr/modulation/constellation.h"
-#include "phy/placement.h"
 #include "phy/tables.h"
 #include "phy/transmitter.h"
 #include "support/command.h"
@@ -49,7 +48,7 @@ class ReceiveCommand : public Command {
 
   /// At the edges of every identity's range.
   std::string transmission(int rv, int slot, int antennas, double amplitude, double snr_db) {
-    nr::PuschPdu pdu = placement({.slot = slot, .first_prb = 264, .prbs = 11, .mcs = 9});
+    nr::PuschPdu pdu = make_pusch({}, slot, 0, {.rb_start = 264, .rb_size = 11, .mcs = 9}).pdu;
     pdu.rnti = 65535;
     pdu.data_scrambling_id = pdu.dmrs_scrambling_id = 1023;
     pdu.rv_index = rv;

@@ -1,4 +1,6 @@
 #include "protocol/aired_messages.h"
+#include "protocol/bit_sequence.h"
+#include "protocol/pdsch_wire.h"
 #include "ru/played_pool.h"
 
 namespace ranpool::ru {
@@ -9,35 +11,30 @@ using Aired = std::vector<fake::Cell::Aired>;
 
 constexpr Slot kSlot = 6000;
 
-/// One carrier's slot of two sections, as a server would send it.
+/// One carrier's slot of two blocks, as a server would send it.
 struct Encoded {
   protocol::SlotContext context{kSlot, 1};
   RunId run = kRun;
   std::uint8_t eaxc = 1;
   std::uint16_t second_prb = 173;
-  bool apart = false;  ///< the manifest and each C-plane message have a datagram of their own
 
-  std::array<fronthaul::Section, 2> sections() const {
-    return {{{0, 0, 170, eaxc, 4, fronthaul::Direction::kDownlink},
-             {1, second_prb, 100, eaxc, 2, fronthaul::Direction::kDownlink}}};
-  }
-  fake::Block symbols() const {
-    return fake::random_bytes(mix(context.slot, context.submitter),
-                              sections()[0].bytes() + sections()[1].bytes());
+  std::array<phy::ShortPdsch, 2> forms() const { return {{{4, 0, 170, 27}, {5, second_prb, 100, 7}}}; }
+  /// In 256QAM and in 16QAM.
+  static constexpr std::array<std::size_t, 2> kBytes = {170 * 144, 100 * 72};
+  fake::Block bits() const {
+    return fake::random_bytes(mix(context.slot, context.submitter), kBytes[0] + kBytes[1]);
   }
   void write(protocol::Outbox& outbox) const {
-    const fake::Block bytes = symbols();
-    const auto [first, second] = sections();
-    const std::array<fronthaul::SectionData, 2> data{
-        {{first, bytes.data()}, {second, &bytes[first.bytes()]}}};
-    outbox.add_in(context, protocol::Manifest{eaxc, 2, run});
-    for (const fronthaul::Section& section : sections()) {
-      if (apart) outbox.flush();
-      outbox.add_control(context, section);
+    const fake::Block both = bits();
+    fake::Block all(both.size() + 2 * protocol::kMaxPdschWireBytes);
+    WireWriter writer(all.data());
+    for (const std::size_t index : {0, 1}) {
+      protocol::write_pdsch(writer, forms()[index]);
+      writer.put_bytes(Bytes(both).subspan(index * kBytes[0], kBytes[index]));
     }
-    if (apart) outbox.flush();
-    for (fronthaul::UplaneWriter stream(context.slot, data); !stream.done(); outbox.flush())
-      outbox.add_samples(context, stream);
+    const auto total = static_cast<std::uint32_t>(writer.at() - all.data());
+    protocol::BitSequenceWriter(outbox, context, {.eaxc = eaxc, .total = total, .run = run})
+        .append(Bytes(all).first(total));
   }
 };
 
@@ -60,7 +57,7 @@ class Gate : public PlayedPool {
     return cell.aired;
   }
 
-  const Aired right = {{1, kSlot, Encoded().symbols()}};
+  const Aired right = {{1, kSlot, Encoded().bits()}};
   const Nanos gate = slot_start(kSlot) + protocol::Timing(stage.settings).gate;
 };
 
@@ -87,30 +84,30 @@ TEST_F(Gate, AnyMissingDatagramBlanksTheSlot) {
   EXPECT_EQ(aired(), Aired());
 }
 
-TEST_F(Gate, SamplesMayOvertakeEachOther) {
+TEST_F(Gate, LaterDatagramsMayOvertakeEachOther) {
   std::vector<Packet> all = packets();
   std::reverse(all.begin() + 1, all.end());
   send(all);
   EXPECT_EQ(aired(), right);
 }
 
-TEST_F(Gate, SamplesMayOvertakeTheirControlMessageAndThatItsManifest) {
+TEST_F(Gate, DatagramsMayComeInAnyOrder) {
   constexpr int kSlots = 20;
   Random random(1);
   Aired expected;
   for (Slot slot = kSlot; slot < kSlot + kSlots; ++slot) {
-    const Encoded encoded{.context = {slot, 1}, .apart = true};
+    const Encoded encoded{.context = {slot, 1}};
     std::vector<Packet> all = packets(encoded);
     std::ranges::reverse(all);
     if (slot > kSlot) std::ranges::shuffle(all, random);
     send(all);
-    expected.push_back({1, slot, encoded.symbols()});
+    expected.push_back({1, slot, encoded.bits()});
     stage.run_for(kSlotTime);
   }
   EXPECT_EQ(aired(), expected);
 }
 
-TEST_F(Gate, AFloodOfEarlySamplesSpoilsNothingThatComesInOrder) {
+TEST_F(Gate, AFloodOfEarlyDatagramsSpoilsNothingThatComesInOrder) {
   const std::vector<Packet> all = packets();
   for (int round = 0; round < 100; ++round) send(std::span(all).subspan(1));
   send(all);
@@ -164,7 +161,7 @@ TEST_F(Gate, ASlotThatPassedDuringAStallIsNotAired) {
 TEST_F(Gate, AStallBetweenTwoCarriersAirsNoMoreAndIsNotVouchedFor) {
   send(packets({.eaxc = 0}));
   send(packets());
-  cell.on_transmit = [&] { stage.host(kSite).held_up = millis(4); };
+  cell.on_transmit = [&](auto /*sections*/) { stage.host(kSite).held_up = millis(4); };
   EXPECT_EQ(aired().size(), 1);
   stage.say({kUpper}, kSite, protocol::AskAired{kSlot});
   EXPECT_EQ(stage.sent<protocol::Aired>().at(0).slot, kSlot + 1);
@@ -221,6 +218,16 @@ TEST_F(Gate, AForeignCarrierAndOverlappingSectionsAreNotAired) {
   send(packets({.eaxc = 0, .second_prb = 169}));
   send(packets());
   EXPECT_EQ(aired(), right);
+}
+
+TEST_F(Gate, WhatTheRadioCannotSendIsBlankAndIsToldAsSuch) {
+  cell.can_send = false;
+  send(packets());
+  EXPECT_EQ(aired(), Aired());
+  EXPECT_EQ(stage.counter(kSite, node::Counter::slots_unsupported), 1);
+  stage.say({kUpper}, kSite, protocol::AskAired{kSlot});
+  EXPECT_EQ(stage.sent<protocol::Aired>().at(0).slot, kSlot);
+  EXPECT_EQ(stage.sent<protocol::Aired>().at(0).carriers, 0);
 }
 
 TEST_F(Gate, WhatWasMeantForAnotherRunIsNotAired) {

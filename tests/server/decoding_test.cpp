@@ -1,3 +1,4 @@
+#include "phy/pdsch_digest.h"
 #include "server/small_pool.h"
 
 namespace ranpool::server {
@@ -131,15 +132,14 @@ TEST_F(RealDecoding, TheDownlinkIsTheEncodersOutputWhicheverServerSendsIt) {
   // A site airs nothing until its run is in the ledger.
   constexpr Slot kFirst = 10;
   std::vector<fake::Cell::Aired> expected;
+  phy::SecondEncoder encoder({});
   for (int index = 0; index < 30; ++index) {
     const Slot slot = kFirst + index;
     const upper::DownlinkBlock block = stage.application.add(1, slot, 5, 3, 9 * (index + 1), index % 28);
-    fake::Block symbols(phy::downlink_bytes(block.prbs, phy::shape(block.prbs, block.mcs).qm));
-    fake::Block padded(block.bytes.begin(), block.bytes.end());
-    padded.resize(padded.size() + phy::kReadPadding);
-    phy::make_phy({})->encode({slot, 1, block.user, block.first_prb, block.prbs, block.mcs},
-                              Bytes(padded).first(block.bytes.size()), symbols);
-    expected.push_back({1, slot, symbols});
+    phy::Pdsch pdsch;
+    phy::expand({block.user, block.first_prb, block.prbs, block.mcs}, 1, 1, slot, pdsch);
+    const Bytes bits = encoder.encode(pdsch.pdu, block.bytes);
+    expected.push_back({1, slot, {bits.begin(), bits.end()}});
   }
   stage.run_until(slot_start(kFirst + 8) + micros(130));
   EXPECT_EQ(stage.counter(kStandby, node::Counter::hedged_downlink), 0);

@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "phy/compressed_grid.h"
-#include "phy/placement.h"
 #include "phy/tables.h"
 
 namespace ranpool {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <deque>
 #include <functional>
 #include <map>
 #include <set>
@@ -52,7 +53,7 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
   struct Aired {
     CarrierId carrier;
     Slot slot;
-    Block symbols;  ///< of all sections, back to back
+    Block bits;  ///< of all sections, back to back
     bool operator==(const Aired&) const = default;
   };
 
@@ -130,18 +131,20 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
   }
   void receive(std::span<const ru::UplinkSection> sections) override { radio_->receive(sections); }
   bool foresees() const override { return knows_ahead; }
+  bool prepare(std::span<const ru::DownlinkSection> /*sections*/) override { return can_send; }
   void transmit(CarrierId carrier, Slot slot, std::span<const ru::DownlinkSection> sections) override {
-    Block symbols;
+    Block bits;
     for (const ru::DownlinkSection& section : sections)
-      symbols.insert(symbols.end(), section.symbols.begin(), section.symbols.end());
-    aired.push_back({carrier, slot, std::move(symbols)});
-    if (on_transmit) on_transmit();
+      bits.insert(bits.end(), section.bits.begin(), section.bits.end());
+    aired.push_back({carrier, slot, std::move(bits)});
+    if (on_transmit) on_transmit(sections);
   }
 
   std::function<void(Slot)> before_plan;
-  std::function<void()> on_transmit;
+  std::function<void(std::span<const ru::DownlinkSection>)> on_transmit;
   /// May change what a device is about to send.
   std::function<void(const ru::PlannedBlock&, Block& bytes, double& snr_db)> on_air;
+  bool can_send = true;
   bool knows_ahead = false;
   bool is_barred = false;
   bool has_open = false;
@@ -213,6 +216,11 @@ class Application final : public MemoryApplication {
                       static_cast<std::uint8_t>(mcs), bytes});
     return blocks.back();
   }
+  const upper::DownlinkBlock& add(CarrierId carrier, Slot slot, UserId user, const phy::Pdsch& pdsch) {
+    const Block& bytes = payloads_.emplace_back(random_bytes(mix(slot, user), pdsch.pdu.tb_size));
+    return downlink_[{carrier, slot}].emplace_back(
+        upper::DownlinkBlock{.user = user, .bytes = bytes, .pdsch = &pdschs_.emplace_back(pdsch)});
+  }
 
   void deliver(const upper::Block& block, const upper::Entry& entry, Nanos now) override {
     delivered.push_back({block.user, block.seq, {block.bytes.begin(), block.bytes.end()}});
@@ -264,6 +272,7 @@ class Application final : public MemoryApplication {
 
  private:
   std::vector<Block> payloads_;
+  std::deque<phy::Pdsch> pdschs_;
   std::map<std::pair<CarrierId, Slot>, std::vector<upper::DownlinkBlock>> downlink_;
 };
 

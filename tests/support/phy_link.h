@@ -77,15 +77,6 @@ class PhyLink final : public rig::Devices {
   const phy::Config& config() const { return config_; }
   Nanos cost() const { return cost_; }
   const phy::Pusch& pusch() const { return pusch_; }
-  /// The same PRBs on the downlink.
-  phy::Allocation allocation() const {
-    return {pusch_.slot,
-            pusch_.carrier,
-            pusch_.user,
-            static_cast<std::uint16_t>(form_.rb_start),
-            static_cast<std::uint16_t>(form_.rb_size),
-            pusch_.mcs};
-  }
   std::vector<std::uint8_t>& block() { return block_; }
   phy::Decoding& decoding() { return decoding_; }
   phy::Phy& phy() { return *phy_; }

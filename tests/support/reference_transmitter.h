@@ -244,4 +244,26 @@ inline std::vector<nr::Level> pdsch(const nr::PdschPdu& pdu, Bytes block) {
   return grid;
 }
 
+/// How far the worst of `samples` is from what 7.3.1.4 makes of the layers' `levels`, times `unit`.
+inline float precoding_error(const nr::PdschPdu& pdu, const nr::Precoding& precoding,
+                             std::span<const nr::Level> levels, std::span<const nr::Iq> samples,
+                             float unit = 1) {
+  const int elements = nr::grid_elements(pdu.rb_bitmap.count());
+  if (std::ssize(samples) != precoding.ports * elements) return INFINITY;
+  float worst = 0;
+  for (int at = 0; at < precoding.ports * elements; ++at) {
+    const bool is_pilot = nr::has_bit(pdu.dmrs_symb_pos, at % elements / pdu.subcarriers()) &&
+                          at % 2 < pdu.num_dmrs_cdm_grps_no_data;
+    const auto step = static_cast<float>(is_pilot ? precoding.dmrs_amplitude * level_unit(2)
+                                                  : precoding.data_amplitude * level_unit(pdu.qam_mod_order));
+    nr::Complex expected;
+    for (int layer = 0; layer < pdu.nr_of_layers; ++layer) {
+      const nr::Level level = levels[layer * elements + at % elements];
+      expected += precoding.weights[at / elements][layer] * nr::Complex(level.i, level.q) * step * unit;
+    }
+    worst = std::max(worst, std::abs(expected - nr::Complex(samples[at].i, samples[at].q)));
+  }
+  return worst;
+}
+
 }  // namespace ranpool::reference

@@ -1,5 +1,6 @@
 #include "daemon/ends/own_site.h"
 
+#include "daemon/ends/fapi_downlink.h"
 #include "daemon/ends/fapi_mac.h"
 #include "daemon/ends/owning_node.h"
 #include "nr/modulation/aligned_vector.h"
@@ -15,9 +16,8 @@ class FrontEnd final : public ru::SubcarrierFrontEnd {
   FrontEnd(const protocol::Settings& settings, const FapiMac& mac, fapi::Site& site)
       : mac_(mac),
         site_(site),
-        samples_(settings.phy.antennas * nr::grid_elements(settings.prbs) + nr::kPadding) {
-    pdus_.reserve(settings.prbs);
-  }
+        samples_(settings.phy.antennas * nr::grid_elements(settings.prbs) + nr::kPadding),
+        downlink_(site.maps_downlink()) {}
 
   std::span<const nr::Iq> receive(const phy::Pusch& pusch) override {
     const auto samples = std::span(samples_).first(pusch.antennas * nr::grid_elements(pusch.pdu.rb_size));
@@ -28,18 +28,17 @@ class FrontEnd final : public ru::SubcarrierFrontEnd {
     return samples;
   }
 
-  void transmit(CarrierId carrier, Slot slot, std::span<const ru::DownlinkSection> sections) override {
-    pdus_.clear();
-    for (const ru::DownlinkSection& section : sections)
-      pdus_.push_back({section.first_prb, section.prbs, section.qm, section.symbols});
-    site_.transmit(carrier, slot, pdus_);
+  bool prepare(std::span<const ru::DownlinkSection> sections) override { return downlink_.prepare(sections); }
+
+  void transmit(CarrierId carrier, Slot slot, std::span<const ru::DownlinkSection> /*sections*/) override {
+    site_.transmit(carrier, slot, downlink_.pdus());
   }
 
  private:
   const FapiMac& mac_;
   fapi::Site& site_;
   nr::AlignedVector<nr::Iq> samples_;
-  std::vector<fapi::PdschPdu> pdus_;
+  FapiDownlink downlink_;
 };
 
 struct SiteParts {

@@ -3,10 +3,18 @@
 #include <utility>
 
 #include "base/error.h"
-#include "history/digest.h"
-#include "upper/endpoint.h"
+#include "upper/submission.h"
 
 namespace ranpool::daemon {
+namespace {
+
+bool is_special_slot(const protocol::Settings& settings, CarrierId id, Slot slot) {
+  const protocol::Carrier carrier = settings.carrier(id);
+  return carrier.duplex == protocol::Duplex::kTdd && carrier.names_a_slot(Direction::kDownlink, slot) &&
+         settings.tdd_pattern[carrier.air_slot(slot) % settings.tdd_pattern.size()] == 'S';
+}
+
+}  // namespace
 
 std::size_t RecordedApplication::surviving_bytes(const protocol::Settings& settings, int upper) {
   constexpr std::size_t kCacheLine = 64;
@@ -23,10 +31,9 @@ RecordedApplication::RecordedApplication(const config::Deployment& deployment, i
       log_(deployment.settings, upper, state_.log, history_),
       first_slot_(state_.next_slot.front()),
       sees_every_life_(sees_every_life),
-      has_begun_(surviving[state_.size]),
-      phy_(deployment.duration == kNever ? nullptr : phy::make_phy(deployment.settings.phy)),
-      padded_(phy::shape(phy::kMaxPrbs, phy::kMaxMcs).bytes + phy::kReadPadding),
-      symbols_(phy::downlink_bytes(phy::kMaxPrbs, phy::shape(1, phy::kMaxMcs).qm) + phy::kReadPadding) {}
+      has_begun_(surviving[state_.size]) {
+  if (deployment.duration != kNever) encoder_.emplace(deployment.settings.phy);
+}
 
 std::optional<std::vector<upper::Entry>> RecordedApplication::ledger(int site) {
   std::optional<std::vector<upper::Entry>> entries = outside_.ledger(site);
@@ -85,25 +92,37 @@ std::size_t RecordedApplication::unsynced(Nanos now) {
 std::span<const upper::DownlinkBlock> RecordedApplication::downlink(CarrierId carrier, Slot slot) {
   if (!state_.begin_slot(first_slot_, slot, deployment_.duration)) return {};
   if (std::exchange(asked_, slot) != slot) history_.record(history::Asked{slot});
-  if (!deployment_.settings.carries(carrier, Direction::kDownlink, slot)) return {};
+  const protocol::Settings& settings = deployment_.settings;
+  if (!settings.carries(carrier, Direction::kDownlink, slot) &&
+      !(outside_.uses_special_slots() && is_special_slot(settings, carrier, slot))) {
+    return {};
+  }
   const std::span<const upper::DownlinkBlock> blocks = outside_.downlink(carrier, slot);
-  if (!upper::downlink_fault(deployment_.settings, carrier, blocks).empty()) return blocks;
-  for (const upper::DownlinkBlock& block : blocks) record(carrier, slot, block);
+  upper::BlockChecker checker(settings, carrier, slot);
+  if (std::ranges::all_of(blocks, [&](const upper::DownlinkBlock& block) { return !checker.add(block); }))
+    record(carrier, slot, blocks);
   return blocks;
 }
 
-void RecordedApplication::record(CarrierId carrier, Slot slot, const upper::DownlinkBlock& block) {
-  // A digest of 0 says that the block's bytes are unknown.
-  if (!phy_)
-    return history_.record(
-        history::Submit{slot, block.user, block.first_prb, block.prbs, block.mcs, 0, true});
-  copy_bytes(block.bytes, padded_.data());
-  const MutableBytes symbols(symbols_.data(),
-                             phy::downlink_bytes(block.prbs, phy::shape(block.prbs, block.mcs).qm));
-  phy_->encode({slot, carrier, block.user, block.first_prb, block.prbs, block.mcs},
-               Bytes(padded_).first(block.bytes.size()), symbols);
-  history_.record(history::Submit{slot, block.user, block.first_prb, block.prbs, block.mcs,
-                                  history::digest(symbols), true});
+void RecordedApplication::record(CarrierId carrier, Slot slot, std::span<const upper::DownlinkBlock> blocks) {
+  upper::BlockChecker checker(deployment_.settings, carrier, slot);
+  for (const upper::DownlinkBlock& block : blocks) {
+    checker.add(block);
+    const nr::PdschPdu& pdu = checker.pdsch().pdu;
+    // A digest of 0 says that the block's bytes are unknown.
+    const std::uint64_t digest =
+        encoder_ ? phy::digest(checker.pdsch(), encoder_->encode(pdu, block.bytes)) : 0;
+    history_.record(history::Submit{.slot = slot,
+                                    .user = block.user,
+                                    .first_prb = static_cast<std::uint16_t>(pdu.rb_bitmap.first()),
+                                    .prbs = static_cast<std::uint16_t>(pdu.rb_bitmap.count()),
+                                    .mcs = block.pdsch == nullptr ? block.mcs : std::uint8_t{0},
+                                    .payload_seed = digest,
+                                    .digested = true,
+                                    .layers = static_cast<std::uint8_t>(pdu.nr_of_layers),
+                                    .bytes = static_cast<std::uint32_t>(pdu.tb_size),
+                                    .follows = &block != blocks.data()});
+  }
 }
 
 }  // namespace ranpool::daemon

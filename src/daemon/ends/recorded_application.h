@@ -2,6 +2,7 @@
 
 #include "config/deployment.h"
 #include "daemon/ends/delivery_log.h"
+#include "phy/pdsch_digest.h"
 #include "upper/application.h"
 
 namespace ranpool::daemon {
@@ -40,7 +41,7 @@ class RecordedApplication final : public upper::Application {
   }
 
  private:
-  void record(CarrierId carrier, Slot slot, const upper::DownlinkBlock& block);
+  void record(CarrierId carrier, Slot slot, std::span<const upper::DownlinkBlock> blocks);
 
   const config::Deployment& deployment_;
   history::Recorder& history_;
@@ -50,10 +51,9 @@ class RecordedApplication final : public upper::Application {
   Slot first_slot_;
   std::optional<Slot> asked_;
   bool sees_every_life_;
-  std::uint8_t& has_begun_;        ///< 1 once a life has found a ledger
-  std::unique_ptr<phy::Phy> phy_;  ///< only in a run with an end, whose check needs each block's symbols
-  std::vector<std::uint8_t> padded_;
-  std::vector<std::uint8_t> symbols_;
+  std::uint8_t& has_begun_;  ///< 1 once a life has found a ledger
+  /// Only in a run with an end, whose check needs each block's bits.
+  std::optional<phy::SecondEncoder> encoder_;
 };
 
 }  // namespace ranpool::daemon

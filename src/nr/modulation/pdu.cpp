@@ -10,10 +10,37 @@ TransportFormat format_of(const Pdu& pdu, int elements) {
                               pdu.tb_size_lbrm_bytes});
 }
 
+/// In how many of the allocated PRBs this element is reserved.
+int reserved_prbs(const PdschPdu& pdu, int symbol, int subcarrier) {
+  RbBitmap::Words free = pdu.rb_bitmap.words();
+  int count = 0;
+  for (const ReservedPattern& pattern : pdu.reserved) {
+    if (!has_bit(pattern.symbols, symbol) || !has_bit(pattern.subcarriers, subcarrier)) continue;
+    for (std::size_t word = 0; word < free.size(); ++word) {
+      count += std::popcount(free[word] & pattern.rb_bitmap.words()[word]);
+      free[word] &= ~pattern.rb_bitmap.words()[word];
+    }
+  }
+  return count;
+}
+
 }  // namespace
+
+RbBitmap::RbBitmap(const Words& words) : words_(words) {
+  for (int index = 0; index < std::ssize(words); ++index) {
+    if (words[index] == 0) continue;
+    count_ += std::popcount(words[index]);
+    first_ = std::min(first_, 64 * index + std::countr_zero(words[index]));
+    end_ = 64 * (index + 1) - std::countl_zero(words[index]);
+  }
+}
 
 void RbBitmap::add(int first, int count) {
   if (count == 0) return;
+  if (first < 0 || count < 0 || count > kMaxGridPrbs - first) {
+    end_ = kMaxGridPrbs + 1;
+    return;
+  }
   first_ = std::min(first_, first);
   end_ = std::max(end_, first + count);
   for (const int end = first + count; first < end;) {
@@ -44,11 +71,12 @@ SubcarrierMask PdschPdu::reserved_subcarriers(int symbol, int prb) const {
 
 int PdschPdu::elements() const {
   int count = rb_bitmap.count() * elements_per_prb();
-  for (int symbol = 0; symbol < kGridSymbols && !reserved.empty(); ++symbol) {
-    rb_bitmap.for_each_run([&](int first, int prbs) {
-      for (int prb = first; prb < first + prbs; ++prb)
-        count -= std::popcount(data_subcarriers(symbol) & reserved_subcarriers(symbol, prb));
-    });
+  SymbolMask left = 0;
+  for (const ReservedPattern& pattern : reserved) left |= pattern.symbols;
+  for (left &= data_symbols(); left != 0; left &= left - 1) {
+    const int symbol = std::countr_zero(left);
+    for (SubcarrierMask data = data_subcarriers(symbol); data != 0; data &= data - 1)
+      count -= reserved_prbs(*this, symbol, std::countr_zero(data));
   }
   return count;
 }

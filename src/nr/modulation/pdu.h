@@ -117,15 +117,22 @@ struct PuschPdu : Pdu {
 /// A set of PRBs.
 class RbBitmap {
  public:
+  /// PRB n is bit `n % 64` of word `n / 64`.
+  using Words = std::array<std::uint64_t, divide_up(kMaxGridPrbs, 64)>;
+
   RbBitmap() = default;
+  explicit RbBitmap(const Words& words);
   RbBitmap(int first, int count) { add(first, count); }
 
-  /// They end at kMaxGridPrbs at the latest.
+  /// Any that lie off the widest carrier put `end` beyond it, which the validator refuses.
   void add(int first, int count);
   bool has(int prb) const { return (words_[prb / 64] >> prb % 64 & 1) != 0; }
   int count() const { return count_; }
   /// The lowest, or kMaxGridPrbs if there is none.
   int first() const { return first_; }
+  /// One above the highest.
+  int end() const { return end_; }
+  const Words& words() const { return words_; }
 
   /// Calls `visit(first, count)` for each run of neighbours, lowest first.
   template <class Visit>
@@ -142,7 +149,7 @@ class RbBitmap {
  private:
   int find(bool present, int from) const;
 
-  std::array<std::uint64_t, divide_up(kMaxGridPrbs, 64)> words_{};
+  Words words_{};
   int count_ = 0;
   int first_ = kMaxGridPrbs;
   int end_ = 0;

@@ -123,6 +123,7 @@ Fault uci_fault(const PuschPdu& pdu) {
 
 Fault reserved_fault(const PdschPdu& pdu, SubcarrierMask pilots) {
   for (const ReservedPattern& pattern : pdu.reserved) {
+    if (pattern.rb_bitmap.end() > kMaxGridPrbs) return PduFault{"reserved", "must name PRBs 0 to 274"};
     if (pattern.symbols >> kGridSymbols != 0 || pattern.subcarriers > kEverySubcarrier)
       return PduFault{"reserved", "must name symbols 0 to 13 and subcarriers 0 to 11"};
     if ((pattern.symbols & pdu.dmrs_symb_pos) == 0 || (pattern.subcarriers & pilots) == 0) continue;
@@ -154,6 +155,7 @@ std::optional<PduFault> find_fault(const PuschPdu& pdu, int antennas, const Pusc
 
 std::optional<PduFault> find_fault(const PdschPdu& pdu) {
   if (const Fault fault = shared_fault(pdu)) return fault;
+  if (pdu.rb_bitmap.end() > kMaxGridPrbs) return PduFault{"rb_bitmap", "must name PRBs 0 to 274"};
   if (pdu.rb_bitmap.count() == 0) return PduFault{"rb_bitmap", "must have at least one PRB"};
   if (outside(pdu.ref_point_crb, 0, pdu.rb_bitmap.first()))
     return PduFault{"ref_point_crb", "must be from 0 to the first allocated PRB"};
@@ -167,6 +169,25 @@ std::optional<PduFault> find_fault(const PdschPdu& pdu) {
   }
   if (const Fault fault = reserved_fault(pdu, pilots)) return fault;
   return rate_matching_fault(pdu, pdu.elements());
+}
+
+std::optional<PduFault> find_fault(const PdschPdu& pdu, const Precoding& precoding) {
+  if (const Fault fault = find_fault(pdu)) return fault;
+  if (outside(precoding.ports, pdu.nr_of_layers, kMaxPorts))
+    return PduFault{"ports", "must be from nr_of_layers to 4"};
+  // False for what is not a number.
+  const auto is_small = [](float value) { return std::abs(value) <= 16; };
+  for (const auto& [field, amplitude] : {std::pair{"data_amplitude", precoding.data_amplitude},
+                                         {"dmrs_amplitude", precoding.dmrs_amplitude}}) {
+    if (!is_small(amplitude) || amplitude <= 0) return PduFault{field, "must be above 0, and 16 at most"};
+  }
+  for (const auto& of_port : std::span(precoding.weights).first(precoding.ports)) {
+    for (const Complex weight : std::span(of_port).first(pdu.nr_of_layers)) {
+      if (!is_small(weight.real()) || !is_small(weight.imag()))
+        return PduFault{"weights", "must have parts from -16 to 16"};
+    }
+  }
+  return {};
 }
 
 std::optional<PduFault> find_retransmission_fault(const PuschPdu& first, const PuschPdu& later) {

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "nr/modulation/pdu.h"
+#include "nr/modulation/precoding.h"
 
 /// The rules for a PDU. Any values are safe to check, and nothing allocates.
 namespace ranpool::nr {
@@ -27,6 +28,8 @@ struct PuschCapability {
 /// Of a PUSCH that is heard on so many `antennas`.
 std::optional<PduFault> find_fault(const PuschPdu& pdu, int antennas, const PuschCapability& capability = {});
 std::optional<PduFault> find_fault(const PdschPdu& pdu);
+/// Of both, where the amplitudes are relative to the usual one.
+std::optional<PduFault> find_fault(const PdschPdu& pdu, const Precoding& precoding);
 
 /// What stops `later` from being combined with `first`. It may have other PRBs, symbols, layers, modulation
 /// and UCI.

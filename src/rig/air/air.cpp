@@ -3,11 +3,12 @@
 #include <deque>
 #include <vector>
 
-#include "compression/modulation.h"
 #include "history/digest.h"
 #include "nr/modulation/constellation.h"
 #include "phy/carried.h"
 #include "phy/link_curve.h"
+#include "phy/pdsch_digest.h"
+#include "phy/pdsch_mapper.h"
 #include "rig/air/delay_lines.h"
 #include "rig/air/link_model.h"
 #include "rig/air/uplink.h"
@@ -19,18 +20,14 @@ namespace {
 
 using DownlinkSections = std::span<const ru::DownlinkSection>;
 
-/// `heard` gives a section's symbols as they were on the air.
-template <class Heard>
-std::uint64_t slot_digest(DownlinkSections sections, Heard heard) {
+/// Of the bits and their descriptors, so that a rig's site need map nothing.
+std::uint64_t slot_digest(DownlinkSections sections) {
   std::uint64_t digest = 0;
-  for (const ru::DownlinkSection& section : sections) {
-    digest = history::add_to_slot_digest(digest, section.first_prb, section.prbs, heard(section));
+  for (const auto& [pdsch, bits] : sections) {
+    const nr::RbBitmap& prbs = pdsch.pdu.rb_bitmap;
+    digest = history::add_to_slot_digest(digest, prbs.first(), prbs.count(), phy::digest(pdsch, bits));
   }
   return digest;
-}
-
-Bytes as_sent(const ru::DownlinkSection& section) {
-  return section.symbols.first(phy::downlink_bytes(section.prbs, section.qm));
 }
 
 class CarryingRadio final : public ru::Radio {
@@ -52,7 +49,7 @@ class CarryingRadio final : public ru::Radio {
   }
 
   void transmit(CarrierId carrier, Slot slot, DownlinkSections sections) override {
-    devices_.on_aired(carrier, slot, slot_digest(sections, as_sent));
+    devices_.on_aired(carrier, slot, slot_digest(sections));
   }
 
  private:
@@ -71,7 +68,7 @@ class SubcarrierAir final : public ru::SubcarrierFrontEnd {
   bool foresees() const override { return true; }
 
   void transmit(CarrierId carrier, Slot slot, DownlinkSections sections) override {
-    devices_.on_aired(carrier, slot, slot_digest(sections, as_sent));
+    devices_.on_aired(carrier, slot, slot_digest(sections));
   }
 
  private:
@@ -82,11 +79,7 @@ class SubcarrierAir final : public ru::SubcarrierFrontEnd {
 /// All users share one waveform and so one noise floor, and each one's gain follows from its SNR.
 class WaveformAir final : public ru::WaveformFrontEnd {
  public:
-  WaveformAir(const AirConfig& config, Devices& devices)
-      : config_(config),
-        devices_(devices),
-        points_(nr::grid_elements(config.prbs) + nr::kPadding),
-        symbols_(phy::downlink_bytes(config.prbs, 8)) {
+  WaveformAir(const AirConfig& config, Devices& devices) : config_(config), devices_(devices) {
     for (int antenna = 0; antenna < config.phy.antennas; ++antenna) ofdm_.emplace_back(config.prbs);
   }
 
@@ -111,26 +104,41 @@ class WaveformAir final : public ru::WaveformFrontEnd {
 
   void transmit(CarrierId carrier, Slot slot, DownlinkSections sections,
                 std::span<const nr::Complex> waveform) override {
-    ofdm_[0].demodulate(waveform);
-    const auto heard = [this](const ru::DownlinkSection& section) {
-      const auto points = std::span(points_).first(nr::grid_elements(section.prbs));
-      const auto symbols = std::span(symbols_).first(phy::downlink_bytes(section.prbs, section.qm));
-      nr::values_to_points(ofdm_[0].grid(section.first_prb), ofdm_[0].stride(), section.qm, points);
-      compression::compress_modulation(points, section.qm, symbols);
-      return symbols;
-    };
-    devices_.on_aired(carrier, slot, slot_digest(sections, heard));
+    const std::size_t length = ofdm_[0].slot_samples();
+    bool is_heard = true;
+    for (std::size_t port = 0; port < waveform.size() / length; ++port) {
+      ofdm_[0].demodulate(waveform.subspan(port * length, length));
+      for (const ru::DownlinkSection& section : sections) is_heard = is_heard && hears(section, port);
+    }
+    devices_.on_aired(carrier, slot, is_heard ? slot_digest(sections) : 0);
   }
 
  private:
+  /// Whether the grid holds what the port should send of the block, well within the step of 256QAM.
+  bool hears(const ru::DownlinkSection& section, std::size_t port) {
+    const nr::PdschPdu& pdu = section.pdsch.pdu;
+    if (std::cmp_greater_equal(port, section.pdsch.precoding.ports)) return true;
+    const nr::Iq* sent = &mapper_.samples(
+        section.pdsch, section.bits)[(port * nr::kGridSymbols + pdu.start_symbol_index) * pdu.subcarriers()];
+    float worst = 0;
+    for (int symbol = pdu.start_symbol_index; nr::has_bit(pdu.symbols(), symbol); ++symbol) {
+      pdu.rb_bitmap.for_each_run([&](int first, int prbs) {
+        const nr::Complex* heard = ofdm_[0].grid(first) + symbol * ofdm_[0].stride();
+        for (int at = 0; at < prbs * nr::kSubcarriersPerPrb; ++at, ++sent)
+          worst =
+              std::max(worst, nr::power(heard[at] - nr::Complex(sent->i, sent->q) / phy::PdschMapper::kUnit));
+      });
+    }
+    return std::sqrt(worst) < nr::unit_level(8) / 8;
+  }
+
   static constexpr float kNoiseFloor = 48;
 
   AirConfig config_;
   Devices& devices_;
   /// One for each antenna. The first also listens to the downlink.
   std::deque<ru::Ofdm> ofdm_;
-  std::vector<nr::Point> points_;
-  std::vector<std::uint8_t> symbols_;
+  phy::PdschMapper mapper_;
 };
 
 }  // namespace

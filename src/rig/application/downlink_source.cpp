@@ -16,7 +16,7 @@ DownlinkSource::DownlinkSource(const Scenario& scenario, int upper, history::Rec
       history_(history),
       log_(log_state_, history),
       backlogs_(daemon::sites_of_upper(scenario.settings, upper) * scenario.settings.users_per_site()),
-      bytes_(kMostBlockBytes + phy::kReadPadding) {
+      bytes_(scenario.settings.prbs * scenario.settings.dl_layers * nr::kDataElementsPerPrb) {
   const protocol::Settings& settings = scenario.settings;
   const std::vector<double> loads = site_loads(scenario, Direction::kDownlink);
   const std::size_t users = settings.users_per_carrier;
@@ -62,11 +62,12 @@ void DownlinkSource::place(const NewBlock& block) {
       .first_prb = static_cast<std::uint16_t>(next_prb_),
       .prbs = static_cast<std::uint16_t>(block.prbs),
       .mcs = static_cast<std::uint8_t>(block.mcs),
-      .payload_seed = mix(mix(mix(scenario_.seed, kPayloadLabel), block.user), slot_)};
+      .payload_seed = mix(mix(mix(scenario_.seed, kPayloadLabel), block.user), slot_),
+      .layers = static_cast<std::uint8_t>(block.layers)};
   history_.record(submit);
-  const MutableBytes bytes(&bytes_[next_byte_], phy::shape(block.prbs, block.mcs).bytes);
+  const MutableBytes bytes(&bytes_[next_byte_], phy::short_block_bytes(block.prbs, block.mcs, block.layers));
   history::fill_payload(submit.payload_seed, bytes);
-  blocks_.push_back({submit.user, submit.first_prb, submit.prbs, submit.mcs, bytes});
+  blocks_.push_back({submit.user, submit.first_prb, submit.prbs, submit.mcs, bytes, submit.layers});
   next_prb_ += block.prbs;
   next_byte_ += bytes.size();
 }

@@ -8,6 +8,7 @@
 #include "fronthaul/ecpri.h"
 #include "history/digest.h"
 #include "node/seal.h"
+#include "protocol/bit_sequence.h"
 #include "protocol/pool_map.h"
 #include "rig/sim/simulator.h"
 
@@ -21,8 +22,6 @@ constexpr std::size_t kArenaBytes = std::size_t{16} << 30;
 constexpr std::ptrdiff_t kLeastAnswers = 100;
 // So that the recorded pool refuses nothing, and its answers come no later than a real server's.
 constexpr int kSpareCoresFactor = 4;
-// The eAxC and the sequence number, which depends on what was sent before.
-constexpr std::size_t kCounterBytes = 4;
 
 void check_fits(const Scenario& scenario) {
   // Of a carrier's slot: what a server receives and the simulator records, with the standby's share.
@@ -76,8 +75,8 @@ void add_answers(const Timing& timing, const node::Envelope& envelope, Bytes mes
             payload, [&](const Verdict& one) { add_outcome(one.attempt, one.block, one.ack); });
       case SlotContext::kType:
         return for_each_entry<SlotContext>(payload, [&](const SlotContext& context) { slot = context.slot; });
-      case fronthaul::kIqData:
-        downlink = {mix(downlink.digest + envelope.to.raw(), history::digest(payload.subspan(kCounterBytes))),
+      case BitSequence::kType:
+        downlink = {mix(downlink.digest + envelope.to.raw(), history::digest(payload)),
                     slot_start(slot) + timing.last_downlink};
         return true;
       default:

@@ -128,8 +128,8 @@ class LentPhy final : public phy::Phy {
     return real_.decode(decoding, code_block);
   }
   bool finish(phy::Decoding& decoding) override { return real_.finish(decoding); }
-  Nanos encode(const phy::Allocation& allocation, Bytes block, MutableBytes out) override {
-    return real_.encode(allocation, block, out);
+  Nanos encode(const nr::PdschPdu& pdu, Bytes block, phy::ScrambledBits& bits) override {
+    return real_.encode(pdu, block, bits);
   }
 
  private:

@@ -8,6 +8,11 @@ namespace {
 /// A pool in service does not encode an outside application's blocks a second time for the record.
 bool has_no_digest(const history::Submit& block) { return block.digested && block.payload_seed == 0; }
 
+std::size_t bytes_of(const history::Submit& block) {
+  return block.bytes != 0 ? block.bytes
+                          : phy::short_block_bytes(block.prbs, block.mcs, std::max<int>(block.layers, 1));
+}
+
 }  // namespace
 
 void DownlinkCheck::report(Slot slot, std::string_view what) {
@@ -43,8 +48,7 @@ void DownlinkCheck::finish_submission() {
     if (!aired->right && (unknown || encoder_.digest(carrier_, submission_) == aired->digest)) {
       if (unknown) ++findings_.slots_unverified;
       aired->right = true;
-      for (const history::Submit& block : submission_)
-        aired->bytes += phy::shape(block.prbs, block.mcs).bytes;
+      for (const history::Submit& block : submission_) aired->bytes += bytes_of(block);
     }
   }
   submission_.clear();

@@ -34,7 +34,8 @@ bool in_range(const protocol::Settings& settings, const Event& event) {
   if constexpr (requires { event.prbs; }) {
     ok &= event.prbs >= 1 && event.prbs <= phy::kMaxPrbs && event.mcs <= phy::kMaxMcs;
   }
-  if constexpr (requires { event.first_prb; }) ok &= event.first_prb + event.prbs <= phy::kMaxPrbs;
+  if constexpr (std::is_same_v<Event, history::Submit>)
+    ok &= event.first_prb + event.prbs <= phy::kMaxPrbs && event.layers <= nr::kMaxLayers;
   if constexpr (requires { event.end; }) {
     ok &= event.end <= history::End::kMissed && is_time(event.created) && is_time(event.samples_sent) &&
           is_time(event.clock_offset);

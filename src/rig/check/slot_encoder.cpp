@@ -3,30 +3,25 @@
 #include "history/digest.h"
 
 namespace ranpool::rig {
-namespace {
 
-MutableBytes room(std::vector<std::uint8_t>& buffer, std::size_t bytes) {
-  if (buffer.size() < bytes + phy::kReadPadding) buffer.resize(bytes + phy::kReadPadding);
-  return {buffer.data(), bytes};
+std::uint64_t SlotEncoder::digest_of(CarrierId carrier, const history::Submit& block) {
+  if (block.digested) return block.payload_seed;
+  if (!encoder_) encoder_.emplace(config_);
+  phy::Pdsch pdsch;
+  phy::expand({block.user, block.first_prb, block.prbs, block.mcs, std::max<std::uint8_t>(block.layers, 1)},
+              carrier, settings_.carrier(carrier).numerology(), block.slot, pdsch);
+  payload_.resize(std::max<std::size_t>(payload_.size(), pdsch.pdu.tb_size));
+  const MutableBytes payload(payload_.data(), pdsch.pdu.tb_size);
+  history::fill_payload(block.payload_seed, payload);
+  if (block.layers != 0) return phy::digest(pdsch, encoder_->encode(pdsch.pdu, payload));
+  if (!released_) released_.emplace(config_);
+  return released_->digest(carrier, block, pdsch, payload, *encoder_);
 }
 
-}  // namespace
-
 std::uint64_t SlotEncoder::digest(CarrierId carrier, std::span<const history::Submit> blocks) {
-  if (!phy_) phy_ = phy::make_phy(config_);
   std::uint64_t so_far = 0;
-  for (const history::Submit& block : blocks) {
-    if (block.digested) {
-      so_far = history::add_to_slot_digest(so_far, block.first_prb, block.prbs, block.payload_seed);
-      continue;
-    }
-    const phy::BlockShape& shape = phy::shape(block.prbs, block.mcs);
-    const MutableBytes payload = room(payload_, shape.bytes);
-    const MutableBytes symbols = room(symbols_, phy::downlink_bytes(block.prbs, shape.qm));
-    history::fill_payload(block.payload_seed, payload);
-    phy_->encode({block.slot, carrier, block.user, block.first_prb, block.prbs, block.mcs}, payload, symbols);
-    so_far = history::add_to_slot_digest(so_far, block.first_prb, block.prbs, symbols);
-  }
+  for (const history::Submit& block : blocks)
+    so_far = history::add_to_slot_digest(so_far, block.first_prb, block.prbs, digest_of(carrier, block));
   return so_far;
 }
 

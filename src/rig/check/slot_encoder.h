@@ -1,31 +1,38 @@
 #pragma once
 
-#include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "history/events.h"
-#include "phy/phy.h"
+#include "protocol/settings.h"
+#include "rig/check/released_symbols.h"
 
 namespace ranpool::rig {
 
 /// Works out what a downlink slot should be on the air from what the upper layers handed in.
 class SlotEncoder {
  public:
-  explicit SlotEncoder(const phy::Config& config) : config_(config) {}
+  /// `settings` outlive it, and `config` is what the servers ran.
+  SlotEncoder(const protocol::Settings& settings, const phy::Config& config)
+      : settings_(settings), config_(config) {}
 
   std::uint64_t digest(CarrierId carrier, std::span<const history::Submit> blocks);
 
  private:
+  std::uint64_t digest_of(CarrierId carrier, const history::Submit& block);
+
+  const protocol::Settings& settings_;
   phy::Config config_;
-  std::unique_ptr<phy::Phy> phy_;  ///< made when first needed
+  /// These two are made when first needed.
+  std::optional<phy::SecondEncoder> encoder_;
+  std::optional<ReleasedSymbols> released_;
   std::vector<std::uint8_t> payload_;
-  std::vector<std::uint8_t> symbols_;
 };
 
 /// Whether `next` is another block of the same submission, given that both are of one carrier.
 inline bool continues(const history::Submit& last, const history::Submit& next) {
-  return next.slot == last.slot && next.first_prb > last.first_prb;
+  return next.slot == last.slot && (next.follows || next.first_prb > last.first_prb);
 }
 
 }  // namespace ranpool::rig

@@ -3,9 +3,7 @@
 #include <deque>
 #include <vector>
 
-#include "compression/modulation.h"
-#include "nr/modulation/constellation.h"
-#include "phy/placement.h"
+#include "phy/pdsch_mapper.h"
 #include "phy/uplink_compression.h"
 #include "ru/signal/ofdm.h"
 
@@ -29,6 +27,8 @@ class SubcarrierRadio final : public Radio {
 
   bool foresees() const override { return front_end_->foresees(); }
 
+  bool prepare(std::span<const DownlinkSection> sections) override { return front_end_->prepare(sections); }
+
   void transmit(CarrierId carrier, Slot slot, std::span<const DownlinkSection> sections) override {
     front_end_->transmit(carrier, slot, sections);
   }
@@ -40,17 +40,15 @@ class SubcarrierRadio final : public Radio {
 class WaveformRadio final : public Radio {
  public:
   WaveformRadio(const phy::Config& config, int prbs, std::unique_ptr<WaveformFrontEnd> front_end)
-      : front_end_(std::move(front_end)),
-        samples_(config.antennas * nr::grid_elements(prbs) + nr::kPadding),
-        points_(nr::grid_elements(prbs)) {
+      : front_end_(std::move(front_end)), samples_(config.antennas * nr::grid_elements(prbs) + nr::kPadding) {
     for (int antenna = 0; antenna < config.antennas; ++antenna) ofdm_.emplace_back(prbs);
-    waveform_.resize(config.antennas * ofdm_[0].slot_samples());
+    waveform_.resize(std::max(nr::kMaxAntennas, nr::kMaxPorts) * ofdm_[0].slot_samples());
   }
 
   void receive(std::span<const UplinkSection> sections) override {
     if (sections.empty()) return;
-    front_end_->receive(sections, waveform_);
     const std::size_t length = ofdm_[0].slot_samples();
+    front_end_->receive(sections, std::span(waveform_).first(ofdm_.size() * length));
     for (std::size_t antenna = 0; antenna < ofdm_.size(); ++antenna)
       ofdm_[antenna].demodulate(std::span(waveform_).subspan(antenna * length, length));
     for (const UplinkSection& section : sections) {
@@ -62,17 +60,22 @@ class WaveformRadio final : public Radio {
     }
   }
 
-  void transmit(CarrierId carrier, Slot slot, std::span<const DownlinkSection> sections) override {
+  bool prepare(std::span<const DownlinkSection> sections) override {
     Ofdm& ofdm = ofdm_[0];
-    const auto waveform = std::span(waveform_).first(ofdm.slot_samples());
-    ofdm.clear_grid();
-    for (const DownlinkSection& section : sections) {
-      const auto points = std::span(points_).first(nr::grid_elements(section.prbs));
-      compression::expand_modulation(section.symbols, section.qm, points);
-      nr::points_to_values(points, section.qm, ofdm.grid(section.first_prb), ofdm.stride());
+    int ports = 0;
+    for (const DownlinkSection& section : sections) ports = std::max(ports, section.pdsch.precoding.ports);
+    for (int port = 0; port < ports; ++port) {
+      ofdm.clear_grid();
+      for (const auto& [pdsch, bits] : sections)
+        mapper_.add_to_grid(pdsch, bits, port, ofdm.grid(0), ofdm.stride());
+      prepared_ = std::span(waveform_).first((port + 1) * ofdm.slot_samples());
+      ofdm.modulate(prepared_.last(ofdm.slot_samples()));
     }
-    ofdm.modulate(waveform);
-    front_end_->transmit(carrier, slot, sections, waveform);
+    return true;
+  }
+
+  void transmit(CarrierId carrier, Slot slot, std::span<const DownlinkSection> sections) override {
+    front_end_->transmit(carrier, slot, sections, prepared_);
   }
 
  private:
@@ -81,7 +84,8 @@ class WaveformRadio final : public Radio {
   std::deque<Ofdm> ofdm_;
   std::vector<nr::Complex> waveform_;
   std::vector<nr::Iq> samples_;
-  std::vector<nr::Point> points_;
+  phy::PdschMapper mapper_;
+  std::span<nr::Complex> prepared_;
 };
 
 }  // namespace

@@ -19,7 +19,8 @@ class SubcarrierFrontEnd {
   virtual std::span<const nr::Iq> receive(const phy::Pusch& pusch) = 0;
   /// As Radio::foresees.
   virtual bool foresees() const { return false; }
-  /// As Radio::transmit.
+  /// As Radio::prepare and Radio::transmit. The front end maps the blocks, if it needs their symbols.
+  virtual bool prepare(std::span<const DownlinkSection> /*sections*/) { return true; }
   virtual void transmit(CarrierId carrier, Slot slot, std::span<const DownlinkSection> sections) = 0;
 };
 
@@ -31,7 +32,8 @@ class WaveformFrontEnd {
   /// `sections` say who was told to send, and `waveform` has room for each antenna's in turn. A subcarrier's
   /// full scale is that of nr::Iq.
   virtual void receive(std::span<const UplinkSection> sections, std::span<nr::Complex> waveform) = 0;
-  /// `sections` say where the blocks lie, as the control channel would. Data has unit mean power.
+  /// `sections` say where the blocks lie, as the control channel would. `waveform` has each antenna port's in
+  /// turn, for as many as any block has. The short form's data have unit mean power.
   virtual void transmit(CarrierId carrier, Slot slot, std::span<const DownlinkSection> sections,
                         std::span<const nr::Complex> waveform) = 0;
 };

@@ -1,13 +1,14 @@
 #include "server/downlink/downlink.h"
 
 #include "base/prefetch.h"
+#include "protocol/bit_sequence.h"
+#include "protocol/pdsch_wire.h"
 #include "protocol/train.h"
 
 namespace ranpool::server {
 namespace {
 
 using node::Counter;
-using protocol::SubmittedBlock;
 
 // Room kept on the link for a site's grants, verdicts and echoes.
 constexpr std::int64_t kMessageBytesPerSite = 1200;
@@ -22,26 +23,19 @@ Downlink::Downlink(const Parts& parts)
       slots_(parts),
       early_covers_(parts.context.timing.downlink_paced + parts.context.timing.downlink_window / 2, 1),
       covers_(parts.context.timing.cover_downlink, 1),
-      ends_(parts.context.timing.gate + 2 * kSlotTime, 2 * parts.context.timing.open_slots),
-      sequences_(parts.context.settings.sites) {
+      ends_(parts.context.timing.gate + 2 * kSlotTime, 2 * parts.context.timing.open_slots) {
   sending_.reserve(2 * parts.sites.all().size() * parts.context.timing.open_slots);
 }
 
-bool Downlink::measure(Carrier& carrier, int eaxc) const {
+bool Downlink::measure(Carrier& carrier, CarrierId id, Slot slot) const {
   const protocol::Settings& settings = parts_.context.settings;
-  int next_prb = 0;
-  return protocol::for_each_entry<SubmittedBlock>(
-      carrier.blocks.bytes, [&](const SubmittedBlock& block, Bytes bytes) {
-        if (block.prbs == 0 || block.first_prb < next_prb || block.first_prb + block.prbs > settings.prbs ||
-            block.mcs > phy::kMaxMcs || bytes.size() != phy::shape(block.prbs, block.mcs).bytes) {
-          return false;
-        }
-        next_prb = block.first_prb + block.prbs;
-        const fronthaul::Section section = section_of(block, carrier.count++, eaxc);
-        carrier.link_bytes += static_cast<std::int32_t>(protocol::link_bytes(settings, section));
-        carrier.by_table += phy::expected_encode_cost(settings.phy, block.prbs, block.mcs);
-        return true;
-      });
+  const auto add = [&](const phy::Pdsch& pdsch, Bytes descriptor, Bytes /*block*/) {
+    carrier.encoded_bytes += descriptor.size() + phy::scrambled_bytes(pdsch.pdu);
+    carrier.by_table += phy::encode_cost(pdsch.pdu);
+  };
+  if (!protocol::for_each_submitted(settings, id, slot, carrier.blocks.bytes, add)) return false;
+  carrier.link_bytes = static_cast<std::int32_t>(protocol::downlink_bytes(settings, carrier.encoded_bytes));
+  return true;
 }
 
 bool Downlink::on_submission(const node::Datagram& datagram, const protocol::Submission& submission,
@@ -100,7 +94,7 @@ void Downlink::request(OpenSlot& slot) {
   for (std::size_t eaxc = 0; eaxc < slot.carriers.size(); ++eaxc) {
     Carrier& carrier = slot.carriers[eaxc];
     if (!carrier.blocks) continue;
-    if (measure(carrier, static_cast<int>(eaxc))) {
+    if (measure(carrier, slot.site->index * slot.carriers.size() + eaxc, slot.slot)) {
       requests[count++] = {
           .place = posting.place,
           .work = {carrier.by_table + kPerJob, downlink_packets(parts_.context.settings, carrier.link_bytes)},
@@ -131,22 +125,23 @@ void Downlink::on_answers(std::span<const Request> answers) {
 void Downlink::encode(OpenSlot& slot) {
   protocol::Context& context = parts_.context;
   Carrier sum;
+  int count = 0;
   for (const Carrier& carrier : slot.carriers) {
     if (!carrier.admitted) continue;
-    ++sum.count;
+    ++count;
     sum.link_bytes += carrier.link_bytes;
     sum.by_table += carrier.by_table;
   }
-  if (sum.count == 0) {
+  if (count == 0) {
     finish(slot);
     return;
   }
   auto job = parts_.jobs.make<EncodeJob>();
   if (!job) return;
-  job->task_count = sum.by_table < kWorthSplitting ? 1 : sum.count;
+  job->task_count = sum.by_table < kWorthSplitting ? 1 : count;
   const std::size_t spare = protocol::Train::spare_bytes(context.settings);
   job->memory = context.arena.buffer(sum.link_bytes + job->task_count * spare);
-  job->carriers = {context.arena, static_cast<std::size_t>(sum.count)};
+  job->carriers = {context.arena, static_cast<std::size_t>(count)};
   if (!job->memory || job->carriers.empty()) {
     context.count(Counter::out_of_memory);
     return;
@@ -158,8 +153,7 @@ void Downlink::encode(OpenSlot& slot) {
     Carrier& carrier = slot.carriers[eaxc];
     if (!carrier.admitted) continue;
     const std::size_t size = job->task_count == 1 ? memory.size() : carrier.link_bytes + spare;
-    *next++ = {carrier.blocks, memory.first(size), static_cast<std::uint16_t>(carrier.count),
-               static_cast<std::uint8_t>(eaxc)};
+    *next++ = {carrier.blocks, memory.first(size), carrier.encoded_bytes, static_cast<std::uint8_t>(eaxc)};
     memory = memory.subspan(size);
   }
   job->settings = &context.settings;
@@ -212,11 +206,9 @@ bool Downlink::send(OpenSlot& slot) {
                                                         slot.bytes_sent, slot.bytes);
       if (context.now < slot.due) return true;
       const MutableBytes datagram = protocol::Train::pop(carrier.datagrams);
-      // Each header says where the next is.
       prefetch(datagram);
       __builtin_prefetch(carrier.datagrams.data());
       slot.bytes_sent += datagram.size() + node::kTagBytes;
-      sequences_[slot.site->index].stamp(datagram.subspan(node::kEnvelopeBytes));
       parts_.sites.send(*slot.site, datagram, slot.encoded->memory);
     }
   }

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "fronthaul/sequence.h"
+#include "server/downlink/encode_job.h"
 #include "server/parts.h"
 
 namespace ranpool::server {
@@ -22,9 +22,9 @@ class Downlink {
 
  private:
   struct Carrier {
-    Slice blocks;  ///< SubmittedBlock entries; the rest is known once they are requested
+    Slice blocks;  ///< of its Submission; the rest is known once they are requested
     std::int32_t link_bytes = 0;
-    std::int32_t count = 0;
+    std::uint32_t encoded_bytes = 0;
     Nanos by_table = 0;
     bool admitted = false;
   };
@@ -49,7 +49,7 @@ class Downlink {
   };
 
   /// Whether the blocks are good.
-  bool measure(Carrier& carrier, int eaxc) const;
+  bool measure(Carrier& carrier, CarrierId id, Slot slot) const;
   void request(OpenSlot& slot);
   void on_answers(std::span<const Request> answers);
   void encode(OpenSlot& slot);
@@ -62,7 +62,6 @@ class Downlink {
   SlotTimer early_covers_;
   SlotTimer covers_;
   SlotTimer ends_;
-  std::vector<fronthaul::SequenceCounter> sequences_;  ///< by site
   std::vector<OpenSlot*> sending_;
   Nanos send_due_ = kNever;
 };

@@ -35,14 +35,13 @@ class PcapOption : public testing::Test {
 TEST_F(PcapOption, ASimulatedRunIsCapturedWithoutChangingIt) {
   ASSERT_EQ(play("simulate", "--pcap"), 0) << said();
   EXPECT_THAT(said(), HasSubstr(kWiresharkOptions));
-  tshark.expect_both_planes_both_ways_and_nothing_malformed();
+  tshark.expect_grants_samples_bits_and_nothing_malformed();
   const std::string report = contents(out / "report.json");
   ASSERT_EQ(play("simulate", ""), 0);
   EXPECT_EQ(contents(out / "report.json"), report);
   EXPECT_FALSE(std::filesystem::exists(out / kPcapFile));
 }
 
-// A takeover encodes several slots at once.
 TEST_F(PcapOption, EachSendersSequenceNumbersRunOnThroughACrash) {
   ASSERT_EQ(play("simulate", "--pcap --set 'events=[{at_s: 0.0052, do: kill, node: server-0}]'"), 0)
       << said();
@@ -56,14 +55,14 @@ TEST_F(PcapOption, EachSendersSequenceNumbersRunOnThroughACrash) {
     ASSERT_EQ(sequence, (before + 1) % 256) << boost::join(row, " ");
     before = sequence;
   }
-  // Three streams for each of 12 carriers, and more from the server that took over.
-  EXPECT_GT(last.size(), 36);
+  // The grants of each of 12 carriers, and more from the server that took over.
+  EXPECT_GT(last.size(), 12);
 }
 
 TEST_F(PcapOption, ALiveRunIsCapturedAtTheSwitch) {
   // Whether a busy machine kept its slots on time is not the question here.
   ASSERT_THAT(play("run", "--pcap --set time_scale=100"), testing::AnyOf(0, 1)) << said();
-  tshark.expect_both_planes_both_ways_and_nothing_malformed();
+  tshark.expect_grants_samples_bits_and_nothing_malformed();
 }
 
 TEST_F(PcapOption, KeepsToItsSiteStartAndSize) {

@@ -7,13 +7,10 @@
 namespace ranpool::rig {
 namespace {
 
-using fronthaul::Direction;
-
 // Past the wrap of the frame number: frame 3, subframe 7, slot 1.
 constexpr Slot kSlot = 5120 + 3 * 20 + 15;
 
 struct Sent {
-  Direction direction;
   int eaxc;
   int id;
   int first_prb;
@@ -55,14 +52,12 @@ class Dissection : public testing::TestWithParam<int> {
     stage.run_until(slot_start(kSlot - 5));
     for (const Sent& block : blocks) {
       const UserId user = 4 * block.eaxc + block.id % 4;
-      if (block.direction == Direction::kUplink) {
-        stage.cell().add(kSlot, user, stage.cell().mark(user), block.prbs, block.mcs).pusch.pdu.rb_start =
-            block.first_prb;
-      } else {
-        stage.application.add(block.eaxc, kSlot, user, block.first_prb, block.prbs, block.mcs);
-      }
+      stage.cell().add(kSlot, user, stage.cell().mark(user), block.prbs, block.mcs).pusch.pdu.rb_start =
+          block.first_prb;
     }
+    stage.application.add(1, kSlot, 6, 3, 260, 27);
     stage.run_until(slot_start(kSlot + 10));
+    aired_ = stage.cell().aired.at(0).bits;
 
     std::vector<std::uint8_t> memory(CaptureBuffer::memory_for(8 << 20));
     CaptureBuffer buffer(memory);
@@ -76,29 +71,15 @@ class Dissection : public testing::TestWithParam<int> {
   }
 
   /// What tshark lists for the sections of one block's C-plane message: sectionId, symInc, startPrbc,
-  /// numPrbc, reMask, numSymbol and modCompScaler.
+  /// numPrbc, reMask and numSymbol.
   static Row descriptions_of(const Sent& block) {
-    const bool up = block.direction == Direction::kUplink;
     const bool cut = block.prbs > 255 && block.prbs < 273;
-    const std::vector<int> runs = up ? std::vector{14} : std::vector{2, 1, 8, 1, 2};
-    std::array<std::vector<int>, 7> columns;
-    for (int run = 0; run < std::ssize(runs); ++run) {
-      const bool pilots = runs[run] == 1;
-      // The scaler times half a step of the constellation is its level 1, at a quarter of full power.
-      const int width = pilots ? 1 : phy::shape(1, block.mcs).qm / 2;
-      const double level = pilots ? nr::kPilotLevel : nr::unit_level(2 * width);
-      for (int tail = 0; tail <= (cut ? 1 : 0); ++tail) {
-        const int prbs = cut ? std::array{255, block.prbs - 255}[tail] : block.prbs % 273;
-        const std::array values = {up ? block.id + 1024 * tail : 10 * block.id + 2 * run + tail,
-                                   run > 0 && tail == 0 ? 1 : 0,
-                                   block.first_prb + 255 * tail,
-                                   prbs,
-                                   pilots ? 0xAAA : 0xFFF,
-                                   runs[run],
-                                   static_cast<int>(std::lround(level * (1024 << width)))};
-        for (std::size_t column = 0; column < (up ? 6 : 7); ++column)
-          columns[column].push_back(values[column]);
-      }
+    std::array<std::vector<int>, 6> columns;
+    for (int tail = 0; tail <= (cut ? 1 : 0); ++tail) {
+      const int prbs = cut ? std::array{255, block.prbs - 255}[tail] : block.prbs % 273;
+      const std::array values = {block.id + 1024 * tail, 0, block.first_prb + 255 * tail, prbs, 0xFFF, 14};
+      for (std::size_t column = 0; column < values.size(); ++column)
+        columns[column].push_back(values[column]);
     }
     Row row;
     for (const auto& column : columns) row.push_back(fmt::format("{}", fmt::join(column, ",")));
@@ -109,26 +90,18 @@ class Dissection : public testing::TestWithParam<int> {
   void expect_control_plane(const Tshark& tshark, const std::vector<Sent>& blocks, int fixed_width) {
     std::set<Row> expected;
     for (const Sent& block : blocks) {
-      const bool up = block.direction == Direction::kUplink;
       const int width =
           fixed_width > 0 ? fixed_width : phy::adaptive_width({.mcs = static_cast<std::uint8_t>(block.mcs)});
-      Row row = {"02:00:00:00:00:00",
-                 "02:00:00:01:00:00",
-                 up ? "0" : "1",
-                 std::to_string(block.eaxc),
-                 "3",
-                 "7",
-                 "1",
-                 "1",
-                 up ? "1" : "0",
-                 std::to_string(up ? width : 0)};
+      Row row = {
+          "02:00:00:00:00:00",  "02:00:00:01:00:00", "0", std::to_string(block.eaxc), "3", "7", "1", "1", "1",
+          std::to_string(width)};
       std::ranges::copy(descriptions_of(block), std::back_inserter(row));
       expected.insert(row);
     }
     Row fields = {"eth.src", "eth.dst"};
-    for (const char* name : {"data_direction", "cc_id", "frameId", "subframe_id", "slotId", "sectionType",
-                             "udCompHdrMeth", "udCompHdrWidth", "sectionId", "symInc", "startPrbc", "numPrbc",
-                             "reMask", "numSymbol", "modcompscaler"}) {
+    for (const char* name :
+         {"data_direction", "cc_id", "frameId", "subframe_id", "slotId", "sectionType", "udCompHdrMeth",
+          "udCompHdrWidth", "sectionId", "symInc", "startPrbc", "numPrbc", "reMask", "numSymbol"}) {
       fields.push_back(std::string("oran_fh_cus.") + name);
     }
     const std::vector<Row> rows = tshark.rows("ecpri.type == 2", fields);
@@ -168,8 +141,8 @@ class Dissection : public testing::TestWithParam<int> {
         if (column(1, at) == 1) symbol += column(5, at - 1);
         const int count = column(3, at) == 0 ? 273 : column(3, at);
         for (int place = 0; place < count * column(5, at); ++place, ++prbs) {
-          ASSERT_TRUE(read.contains({static_cast<int>(block.direction), block.eaxc, column(0, at),
-                                     symbol + place / count, column(2, at) + place % count}));
+          ASSERT_TRUE(read.contains(
+              {0, block.eaxc, column(0, at), symbol + place / count, column(2, at) + place % count}));
         }
       }
     }
@@ -177,21 +150,32 @@ class Dissection : public testing::TestWithParam<int> {
     EXPECT_TRUE(read == sent_);
   }
 
+  void expect_bit_sequence(const Tshark& tshark) {
+    // The carrier, the offset, the length and the run come before each part.
+    constexpr std::size_t kHeaderDigits = 32;
+    const std::string expected = fmt::format("011b0003010400000006{:02x}", fmt::join(aired_, ""));
+    std::string read;
+    for (const Row& row : tshark.rows("ecpri.type == 1", {"ecpri.payload"})) {
+      EXPECT_EQ(row[0].substr(0, 16), fmt::format("0001{:04x}{:08x}", read.size() / 64, expected.size() / 2));
+      read += row[0].substr(kHeaderDigits);
+    }
+    EXPECT_TRUE(read == expected);
+  }
+
   TempDir dir;
 
  private:
   void note_samples(const fake::Packet& packet, bool widen) {
-    const bool up = packet.envelope.from.kind() == NodeKind::kSite;
     packet.for_each(fronthaul::kIqData, [&](Bytes payload, Slot slot) {
       fronthaul::for_each_piece(
-          payload, up ? Direction::kUplink : Direction::kDownlink, slot, [&](const fronthaul::Piece& piece) {
+          payload, fronthaul::Direction::kUplink, slot, [&](const fronthaul::Piece& piece) {
             const fronthaul::Section& part = piece.part;
             const std::size_t size = piece.data.size() / part.prbs;
             for (int prb = 0; prb < part.prbs; ++prb) {
               const Bytes bytes = piece.data.subspan(prb * size, size);
-              const Bytes values = bytes.subspan(up ? 1 : 0);
-              sent_[{up ? 0 : 1, part.eaxc, part.id, piece.symbol, part.first_prb + prb}] = {
-                  up ? std::to_string(bytes[0]) : "",
+              const Bytes values = bytes.subspan(1);
+              sent_[{0, part.eaxc, part.id, piece.symbol, part.first_prb + prb}] = {
+                  std::to_string(bytes[0]),
                   widen ? widened_hex(values, part.width) : fmt::format("{:02x}", fmt::join(values, ""))};
             }
             return true;
@@ -200,34 +184,28 @@ class Dissection : public testing::TestWithParam<int> {
   }
 
   Prbs sent_;
+  fake::Block aired_;
 };
 
 TEST_P(Dissection, EveryWidthIsReadOnceWidened) {
-  const std::vector<Sent> blocks = {
-      {Direction::kUplink, 0, 0, 0, 273, 12},  {Direction::kUplink, 1, 1, 3, 2, 0},
-      {Direction::kUplink, 1, 2, 40, 17, 27},  {Direction::kDownlink, 0, 0, 7, 1, 2},
-      {Direction::kDownlink, 0, 1, 8, 30, 7},  {Direction::kDownlink, 0, 2, 100, 9, 15},
-      {Direction::kDownlink, 1, 0, 1, 272, 27}};
+  const std::vector<Sent> blocks = {{0, 0, 0, 273, 12}, {1, 1, 3, 2, 0}, {1, 2, 40, 17, 27}};
   play(blocks, 0, true);
   const Tshark tshark(dir.path());
-  tshark.expect_both_planes_both_ways_and_nothing_malformed();
+  tshark.expect_grants_samples_bits_and_nothing_malformed();
   expect_control_plane(tshark, blocks, 0);
   expect_user_plane(tshark, blocks);
+  expect_bit_sequence(tshark);
 }
 
 // Nine bits up and QPSK down, so that each direction has the one width that Wireshark 4.0 can be told.
 TEST_P(Dissection, TheBytesAsSentAreReadWhereTheWidthIsFixed) {
-  const std::vector<Sent> blocks = {
-      {Direction::kUplink, 0, 0, 2, 256, 12},  {Direction::kUplink, 1, 1, 3, 2, 0},
-      {Direction::kUplink, 1, 2, 40, 17, 27},  {Direction::kDownlink, 0, 0, 7, 1, 2},
-      {Direction::kDownlink, 0, 1, 8, 260, 4}, {Direction::kDownlink, 1, 0, 0, 273, 4}};
+  const std::vector<Sent> blocks = {{0, 0, 2, 256, 12}, {1, 1, 3, 2, 0}, {1, 2, 40, 17, 27}};
   play(blocks, 9, false);
-  const Tshark tshark(dir.path(),
-                      std::string(kWiresharkOptions) +
-                          " -o oran_fh_cus.oran.iq_bitwidth_up:9 -o oran_fh_cus.oran.iq_bitwidth_down:1");
-  tshark.expect_both_planes_both_ways_and_nothing_malformed();
+  const Tshark tshark(dir.path(), std::string(kWiresharkOptions) + " -o oran_fh_cus.oran.iq_bitwidth_up:9");
+  tshark.expect_grants_samples_bits_and_nothing_malformed();
   expect_control_plane(tshark, blocks, 9);
   expect_user_plane(tshark, blocks);
+  expect_bit_sequence(tshark);
 }
 
 INSTANTIATE_TEST_SUITE_P(Mtu, Dissection, testing::Values(1500, 9000), testing::PrintToStringParamName());

@@ -37,11 +37,14 @@ class Tshark {
     return all;
   }
 
-  void expect_both_planes_both_ways_and_nothing_malformed() const {
-    EXPECT_EQ(rows("_ws.malformed || _ws.expert || !ecpri || (ecpri.type < 64 && !oran_fh_cus)").size(), 0);
+  void expect_grants_samples_bits_and_nothing_malformed() const {
+    EXPECT_EQ(
+        rows("_ws.malformed || _ws.expert || !ecpri || (ecpri.type < 64 && ecpri.type != 1 && !oran_fh_cus)")
+            .size(),
+        0);
     const std::vector<Row> all = rows("oran_fh_cus", {"ecpri.type", "oran_fh_cus.data_direction"});
-    EXPECT_EQ(std::set(all.begin(), all.end()),
-              (std::set<Row>{{"0x00", "0"}, {"0x00", "1"}, {"0x02", "0"}, {"0x02", "1"}}));
+    EXPECT_EQ(std::set(all.begin(), all.end()), (std::set<Row>{{"0x00", "0"}, {"0x02", "0"}}));
+    EXPECT_GT(rows("ecpri.type == 1").size(), 0);
   }
 
  private:

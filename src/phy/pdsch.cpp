@@ -1,0 +1,26 @@
+#include "phy/pdsch.h"
+
+#include "phy/pusch.h"
+
+namespace ranpool::phy {
+
+void expand(const ShortPdsch& form, CarrierId carrier, int numerology, Slot slot, Pdsch& pdsch) {
+  nr::PdschPdu& pdu = pdsch.pdu;
+  // The two short forms stand for the same.
+  const ShortPusch same{.rb_size = form.prbs, .mcs = form.mcs, .layers = form.layers};
+  static_cast<nr::Pdu&>(pdu) = make_pusch({carrier, numerology}, slot, form.user, same).pdu;
+  pdu.rb_bitmap = {form.first_prb, form.prbs};
+  pdu.dmrs_ports = {0, 1, 2, 3};
+  pdu.ref_point_crb = 0;
+  pdu.reserved.clear();
+  pdsch.precoding = port_for_each_layer(form.layers);
+}
+
+Nanos encode_cost(const nr::PdschPdu& pdu) {
+  // In nanoseconds, at the speed of the host that measured.inc is from. See journal/downlink-bits.md.
+  constexpr Nanos kPerBlock = 200;
+  constexpr Nanos kPerKilobyteOfBits = 280;
+  return kPerBlock + kPerKilobyteOfBits * std::max<Nanos>(pdu.tb_size, scrambled_bytes(pdu)) / 1000;
+}
+
+}  // namespace ranpool::phy

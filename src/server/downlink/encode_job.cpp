@@ -1,0 +1,32 @@
+#include "server/downlink/encode_job.h"
+
+#include "protocol/bit_sequence.h"
+#include "protocol/pdsch_wire.h"
+#include "protocol/train.h"
+
+namespace ranpool::server {
+
+Nanos EncodeJob::run_task(int task, phy::Phy& phy) {
+  const std::span<Carrier> own = task_count == 1 ? carriers.span() : carriers.span().subspan(task, 1);
+  for (const Carrier& carrier : own) prefetch(carrier.blocks.bytes);
+  const MutableBytes room = own.front().datagrams;
+  prefetch_to_write(room.data(), room.size() - protocol::Train::spare_bytes(*settings));
+  protocol::Train train(*settings, room);
+  Nanos cost = 0;
+  for (const Carrier& carrier : own) {
+    protocol::BitSequenceWriter out(train, context,
+                                    {.eaxc = carrier.eaxc, .total = carrier.encoded_bytes, .run = run});
+    const auto encode = [&](const phy::Pdsch& pdsch, Bytes descriptor, Bytes block) {
+      phy::ScrambledBits bits;
+      cost += phy.encode(pdsch.pdu, block, bits);
+      out.append(descriptor);
+      for (int plane = 0; plane < bits.planes; ++plane) out.append(bits.plane(plane));
+    };
+    protocol::for_each_submitted(*settings, site * settings->carriers_per_site + carrier.eaxc, context.slot,
+                                 carrier.blocks.bytes, encode);
+  }
+  own.front().datagrams = train.finish();
+  return cost;
+}
+
+}  // namespace ranpool::server
