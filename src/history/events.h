@@ -23,9 +23,12 @@ struct Attempt {
   std::uint16_t prbs = 0;
   std::uint8_t mcs = 0;
   std::uint8_t transmission = 0;
-  bool first_offer = false;  ///< the block had never been planned before
-  bool first_try = false;    ///< no earlier attempt of the block had failed
-  bool gives_up = false;     ///< it failed, and the MAC will never plan the block again
+  bool first_offer = false;      ///< the block had never been planned before
+  bool first_try = false;        ///< no earlier attempt of the block had failed
+  bool gives_up = false;         ///< it failed, and the MAC will never plan the block again
+  std::uint8_t more_layers = 0;  ///< beyond the first
+
+  int layers() const { return 1 + more_layers; }
 };
 
 /// Server: it has the block in memory, and keeps it until the upper layers confirm it.

@@ -114,13 +114,14 @@ void Cell::plan_carrier(int carrier) {
 void Cell::plan_retransmissions(int carrier) {
   std::vector<Harq::Block*>& waiting = harq_.waiting(carrier);
   const int prbs = scenario_.settings.prbs_of(carrier_);
+  const int layers = scenario_.settings.carrier(carrier_).ul_layers;
   const bool gives_up = state_.gives_up.front();
   auto kept = waiting.begin();
   auto next = waiting.begin();
   for (; next != waiting.end() && next_prb_ < prbs && plan_.size() < most_blocks_; ++next) {
     Harq::Block& block = **next;
-    // A block is too wide if the carrier has been narrowed since an earlier life began it.
-    if ((gives_up || block.prbs > prbs) && !served(block.user)) {
+    // The carrier may have lost PRBs or layers since an earlier life began the block.
+    if ((gives_up || block.prbs > prbs || block.layers() > layers) && !served(block.user)) {
       harq_.give_up(block, slot_, time_of_plan(slot_));
       pass_over(block.user);
     } else if (served(block.user) || block.prbs > prbs - next_prb_) {
@@ -153,7 +154,7 @@ int Cell::free_prbs() const {
 
 void Cell::add_to_plan(const Harq::Block& block) {
   plan_.push_back({phy::make_pusch(protocol::uplink_carrier(scenario_.settings, carrier_), slot_, block.user,
-                                   {next_prb_, block.prbs, block.mcs, block.transmission}),
+                                   {next_prb_, block.prbs, block.mcs, block.transmission, block.layers()}),
                    block.seq, block.waited});
   next_prb_ += block.prbs;
   pass_over(block.user);

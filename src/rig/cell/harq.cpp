@@ -191,6 +191,7 @@ const Harq::Block& Harq::start(const NewBlock& block, Slot slot) {
                                      .mean_snr_db = static_cast<float>(block.mean_snr_db),
                                      .prbs = static_cast<std::uint16_t>(block.prbs),
                                      .mcs = static_cast<std::uint8_t>(block.mcs),
+                                     .more_layers = static_cast<std::uint8_t>(block.layers - 1),
                                      .transmission = 0,
                                      .waited = 0,
                                      .failures = 0,
@@ -218,8 +219,9 @@ Harq::Block* Harq::on_air(UserId user, Slot slot) {
 Bytes Harq::bytes(Block& block) const {
   // One buffer for all of a thread's sites stays in its cache. It is on the heap because every thread's stack
   // gives up room for thread-local arrays, and the metrics server's stacks are small.
-  thread_local nr::AlignedVector<std::uint8_t> buffer(kMostBlockBytes + phy::kReadPadding);
-  const MutableBytes bytes(buffer.data(), phy::shape(block.prbs, block.mcs).bytes);
+  thread_local nr::AlignedVector<std::uint8_t> buffer(
+      phy::short_block_bytes(phy::kMaxPrbs, phy::kMaxMcs, nr::kMaxLayers) + phy::kReadPadding);
+  const MutableBytes bytes(buffer.data(), phy::short_block_bytes(block.prbs, block.mcs, block.layers()));
   if (upload_.is_from(block.user)) {
     upload_.fill(count_of(block.seq), bytes);
   } else {
@@ -259,7 +261,8 @@ void Harq::end_attempt(Block& block, const ru::Outcome& outcome, bool gives_up) 
                                  .transmission = block.transmission,
                                  .first_offer = block.slot == block.born,
                                  .first_try = block.failures == 0,
-                                 .gives_up = gives_up};
+                                 .gives_up = gives_up,
+                                 .more_layers = block.more_layers};
   log_.edit(block).stage = outcome.end == End::kAcked || gives_up ? Stage::kFree : Stage::kWaiting;
   if (outcome.end == End::kAcked) {
     Window& window = log_.edit(state_.windows[block.user - first_user_]);

@@ -38,11 +38,14 @@ class Harq {
     UserId user;
     float mean_snr_db;
     std::uint16_t prbs;
-    std::uint8_t mcs;
+    std::uint8_t mcs : 6;
+    std::uint8_t more_layers : 2;  ///< beyond the first, so that a block which 0.6.0 left has one
     std::uint8_t transmission;
     std::uint8_t waited;
     std::uint8_t failures;
     Stage stage;
+
+    int layers() const { return 1 + more_layers; }
   };
   struct Window {
     enum class Stage : std::uint8_t { kAttached, kLeft, kDismissed };

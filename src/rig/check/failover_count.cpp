@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "rig/check/attempt_shape.h"
+
 namespace ranpool::rig {
 namespace {
 
@@ -70,7 +72,7 @@ void FailoverCount::on(const history::Combine& combine, NodeId node) {
 void FailoverCount::count_in_flight(const InFlight& block) {
   FailoverFindings& sums = findings_.failovers[block.kill];
   const Nanos last_act = run_.kills[block.kill].last_act;
-  const int code_blocks = phy::shape(block.attempt.prbs, block.attempt.mcs).code_blocks;
+  const int code_blocks = pusch_of(run_.settings, block.attempt).code_blocks();
   const bool on_time = block.attempt.end == End::kAcked || block.attempt.end == End::kFailed;
   sums.in_flight += code_blocks;
   if (on_time) {

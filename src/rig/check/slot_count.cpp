@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "rig/check/attempt_shape.h"
+
 namespace ranpool::rig {
 
 using history::End;
@@ -9,8 +11,11 @@ using history::End;
 void SlotCount::on(const history::StoredAttempt& attempt, NodeId /*node*/) {
   // A refusal is only early, and free, if no sample was sent.
   const End end = attempt.end == End::kRefused && attempt.samples_sent != kNever ? End::kMissed : attempt.end;
+  const phy::Pusch pusch = pusch_of(run_.settings, attempt);
   outcomes_.push_back({attempt.slot, attempt.seq, attempt.user, attempt.server, attempt.prbs, end,
-                       attempt.mcs, attempt.transmission, attempt.first_offer, attempt.first_try});
+                       attempt.transmission, attempt.first_offer, attempt.first_try,
+                       static_cast<std::uint32_t>(pusch.bytes()), pusch.code_blocks(),
+                       phy::cost(run_.phy, pusch)});
 }
 
 void SlotCount::add(Sums& sums, const Outcome& outcome) const {
@@ -22,19 +27,17 @@ void SlotCount::add(Sums& sums, const Outcome& outcome) const {
     sums[Sums::kRefusedPrbs] += outcome.prbs;
     return;
   }
-  const phy::BlockShape& shape = phy::shape(outcome.prbs, outcome.mcs);
-  sums[Sums::kCodeBlocks] += shape.code_blocks;
+  sums[Sums::kCodeBlocks] += outcome.code_blocks;
   const bool unanswered = outcome.end == End::kMissed && !outcome.server;
-  if (!unanswered) sums[Sums::kAdmittedBytes] += shape.bytes;
+  if (!unanswered) sums[Sums::kAdmittedBytes] += outcome.bytes;
   if (outcome.end == End::kMissed) {
     sums[Sums::kMissedPrbs] += outcome.prbs;
     if (unanswered) sums[Sums::kUnansweredPrbs] += outcome.prbs;
     return;
   }
   const bool acked = outcome.end == End::kAcked;
-  if (acked) sums[Sums::kAckedBytes] += shape.bytes;
-  sums[Sums::kUsefulNanos] +=
-      phy::cost(run_.phy, phy::make_pusch(run_.phy.carrier(), 0, 0, {0, outcome.prbs, outcome.mcs}));
+  if (acked) sums[Sums::kAckedBytes] += outcome.bytes;
+  sums[Sums::kUsefulNanos] += outcome.cost;
   if (outcome.first_try) {
     ++sums[Sums::kFirstTries];
     if (!acked) ++sums[Sums::kFirstTryFailures];

@@ -21,10 +21,12 @@ class SlotCount {
     NodeId server;
     std::uint16_t prbs = 0;
     history::End end = history::End::kMissed;
-    std::uint8_t mcs = 0;
     std::uint8_t transmission = 0;
     bool first_offer = false;
     bool first_try = false;
+    std::uint32_t bytes = 0;
+    std::int32_t code_blocks = 0;
+    Nanos cost = 0;  ///< by the table
 
     /// A site that rebooted while its clock was ahead plans those slots again, for new users.
     std::pair<UserId, Generation> sender() const { return {user, generation_of(seq)}; }

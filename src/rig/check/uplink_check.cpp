@@ -71,7 +71,7 @@ void UplinkCheck::on_ack(const history::StoredAttempt& attempt, Block& block) {
   findings_.stages[static_cast<int>(Stage::kSending)].add(block.samples_sent + attempt.clock_offset -
                                                           slot_end(attempt.slot));
   if (slot_start(attempt.slot) < run_.scenario.duration) {
-    block.counted_bytes = phy::shape(attempt.prbs, attempt.mcs).bytes;
+    block.counted_bytes = phy::short_block_bytes(attempt.prbs, attempt.mcs, attempt.layers());
   }
 }
 
