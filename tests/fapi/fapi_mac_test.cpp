@@ -268,6 +268,25 @@ TEST_F(OwnMac, AnAwaitedBlockThatIsNeverScheduledAgainIsGivenUpUnlessTheMacClaim
   EXPECT_EQ(mac->given_up_until(3), 3);
 }
 
+TEST_F(OwnMac, OnlyItsOwnCarriersUplinkSlotsTakeAPduOrCountAgainstABlock) {
+  protocol::Settings& settings = deployment.settings;
+  settings.each_carrier.assign(settings.carriers(), settings.carrier(0));
+  settings.tdd_pattern = "DDDSU";
+  settings.each_carrier[0].duplex = protocol::Duplex::kTdd;
+  settings.each_carrier[0].scs_khz = 15;
+  slot = 3;
+  EXPECT_THROW(send(0), std::out_of_range);
+  EXPECT_THAT(site.errors, ElementsAre(HasSubstr("its carrier has no uplink slot")));
+  slot = 8;
+  end(send(0), End::kFailed);
+  slot = 18;
+  end(send(1), End::kAcked);
+  idle(10 * (fapi::Site::kPatience - 2));
+  EXPECT_THAT(mac->giving_up(), IsEmpty());
+  idle(10 * 20);
+  EXPECT_THAT(mac->giving_up(), ElementsAre(3));
+}
+
 TEST_F(OwnMac, AWindowFullOfDroppedBlocksIsGivenUpThoughNoneHasAnAck) {
   constexpr Seq kWindow = protocol::Settings::kWindow;
   site.resends = true;

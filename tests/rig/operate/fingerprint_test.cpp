@@ -22,9 +22,13 @@ std::map<std::string, Change> changes() {
       {"carriers_per_site", {"3"}},
       {"carrier.prbs", {"106"}},
       {"carrier.users", {"32"}},
-      {"carrier.antennas", {"2"}},
+      {"carrier.antennas", {"4"}},
+      {"carrier.scs_khz", {"15"}},
+      {"carrier.ul_layers", {"2"}},
+      {"carrier.dl_layers", {"2"}},
+      {"carrier.block_check", {"crc"}},
       {"carrier.tdd", {"DDDSU"}},
-      {"radio.combining", {"radio", "it counts through the streams that cross the link, and here is one"}},
+      {"radio.combining", {"radio"}},
       {"radio.kept_mb", {"8", "a site's own memory"}},
       {"harq.deadline_us", {"2500"}},
       {"harq.plan_lead_slots", {"3"}},
@@ -86,7 +90,7 @@ class Fingerprint : public testing::Test {
 
 TEST_F(Fingerprint, ChangesWithEverySettingButThoseInWhichNodesMayDiffer) {
   const std::map<std::string, Change> all = changes();
-  const form::Entries base = {{"sites", "6"}, {"pool.shards", "2"}};
+  const form::Entries base = {{"sites", "6"}, {"pool.shards", "2"}, {"carrier.antennas", "2"}};
   const Deployment any;
   deployment_keys(any, [&](std::string_view name, const auto&, const auto&) {
     // They count through what is read from the sheet, as the next test shows.
@@ -104,6 +108,18 @@ TEST_F(Fingerprint, ChangesWithEverySettingButThoseInWhichNodesMayDiffer) {
 TEST_F(Fingerprint, ChangesWithAnyCarriersWidthAndAnySitesFibre) {
   EXPECT_NE(of_sheet("B,51,10"), of_sheet("B,106,10"));
   EXPECT_NE(of_sheet("B,51,10"), of_sheet("B,51,5"));
+}
+
+TEST_F(Fingerprint, ChangesWithEachSettingOfOneCarrier) {
+  const auto with = [&](const std::string& row) {
+    folder.write(
+        "cells.csv",
+        "site,scs_khz,duplex,antennas,ul_layers,dl_layers,block_check\nA,15,TDD,4,4,4,crc\nA," + row);
+    return of_pool({{"cells", "cells.csv"}, {"carrier.tdd", "DU"}});
+  };
+  for (const char* row : {"15,FDD,2,1,1,pool", "30,TDD,2,1,1,pool", "30,FDD,4,1,1,pool", "30,FDD,2,2,1,pool",
+                          "30,FDD,2,1,2,pool", "30,FDD,2,1,1,crc"})
+    EXPECT_NE(with(row), with("30,FDD,2,1,1,pool")) << row;
 }
 
 TEST_F(Fingerprint, OneChangeIsNamedWithoutWhatFollowsFromIt) {
