@@ -274,7 +274,7 @@ TEST_F(OwnMac, OnlyItsOwnCarriersUplinkSlotsTakeAPduOrCountAgainstABlock) {
   settings.tdd_pattern = "DDDSU";
   settings.each_carrier[0].duplex = protocol::Duplex::kTdd;
   settings.each_carrier[0].scs_khz = 15;
-  slot = 3;
+  slot = 4;
   EXPECT_THROW(send(0), std::out_of_range);
   EXPECT_THAT(site.errors, ElementsAre(HasSubstr("its carrier has no uplink slot")));
   slot = 8;
