@@ -188,6 +188,8 @@ Entry Ledger::add(const Span& span) {
     const Span& last = other.line;
     if (last.next != span.first || !span.moves_cursor()) return false;
     if (last.kind == Kind::kVacant) return !span.has_digest();
+    // An empty one only names a new user's origin, and the last user's span would swallow that.
+    if (span.next == span.first) return false;
     return last.is_run_of_copies() && span.is_run_of_copies() && last.run == span.run &&
            last.origin == span.origin;
   };
