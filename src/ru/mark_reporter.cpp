@@ -104,11 +104,14 @@ bool MarkReporter::on_echo(const protocol::BlockId& mark) {
 }
 
 // Before the MAC moves on, while it still knows which blocks had an ACK. So all that is kept below a mark had
-// one, after a crash too. A cursor that was imported for run 0 may be wrong, and frees nothing.
+// one, after a crash too. A cursor that was imported for run 0 may be wrong, and frees nothing. Nor
+// does any cursor free a block that an earlier run began: if the site's state has been rolled back, that run
+// may have given it up.
 void MarkReporter::release(const protocol::BlockId& end, Seq safe) {
   kept_.release(end, [&](const KeptSamples::Block& block) {
     const auto& [user, seq] = block.id;
-    return (seq >= safe || block.run == 0) && (seq < mac_.mark(user) || mac_.is_acked(user, seq));
+    return (seq >= safe || block.run == 0 || block.origin.is_resent) &&
+           (seq < mac_.mark(user) || mac_.is_acked(user, seq));
   });
   roll_.on_safe(end);
 }
