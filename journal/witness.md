@@ -17,4 +17,12 @@ An excuse for blocks that another host's application had taken was never needed 
 
 `ranpool search --kinds ledger` from seed 88000000 took six minutes on 28 cores, and delivered 17 million blocks. No block was freed before an application had it or lost while its site had it, and `deliver` was never repeated or out of order.
 Four schedules lost blocks with no page ([L136](bugs/L136-loss-with-no-page-after-a-restore.md)). Three pools of two servers left a site unserved ([H92](bugs/H92-two-servers-leave-a-site-unserved.md)); seed 88021729 needs only one event for that.
-These schedules destroy copies and restore applications on purpose. 569,030 blocks were lost with a page. Another 96,313 were lost with none in schedules that the verdict takes to break one of the assumptions, and nobody has checked that excuse against the design block by block.
+These schedules destroy copies and restore applications on purpose. 569,030 blocks were lost with a page. Another 96,313 were lost with none in schedules that the verdict takes to break one of the assumptions.
+
+## An audit of the excuses
+
+The verdict has five excuses for a loss with no page. Two belong to the block itself: when it was acknowledged, its site was a replaced one that the upper node did not hear, or could reach a replaced server. Both are assumption 2.
+The other three are wide, since each covers a whole stretch or schedule: a replaced server will return; a site is sealed and is rolled back; an upper node is restored and is cut off from the store.
+With those three taken out, 8,000 schedules from seed 91200000 had no silent loss, and 6,687 blocks were still excused. So the wide excuses hide very little, and nearly all that is excused was acknowledged by a host that was cut off and then destroyed.
+
+The same small searches found [L137](bugs/L137-a-user-waits-for-a-block-that-came-late.md) and [L138](bugs/L138-third-copy-freed-after-a-rollback.md), which 120,000 earlier schedules had not. A clean search of 100,000 therefore says little about bugs that need four faults within a few milliseconds.
