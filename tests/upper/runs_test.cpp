@@ -99,7 +99,8 @@ TEST_F(Runs, AfterARollbackTheRivalOfEachBlockComesLateAndItsUserEnds) {
   // The site's third copy is freed only by name.
   for (const Seq seq : {1, 2}) say(protocol::Stray{{run, kUser, seq}});
   pass(millis(4));
-  EXPECT_THAT(stage.sent<protocol::Confirm>(kUpper, kSite), ElementsAre(FieldsAre(FieldsAre(run, kUser, 1))));
+  EXPECT_THAT(stage.sent<protocol::Confirm>(kUpper, kSite),
+              ElementsAre(FieldsAre(FieldsAre(run, kUser, 1), 0)));
   EXPECT_THAT(stage.sent<protocol::Lacking>(kUpper, kSite), ElementsAre(FieldsAre(FieldsAre(run, kUser, 2))));
 }
 
