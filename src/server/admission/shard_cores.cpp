@@ -23,13 +23,11 @@ constexpr double kAbsorbedShare = (1 - kCoreUse) / 2;
 ShardCores::ShardCores(const AdmissionSetup& setup)
     : settings_(setup.settings),
       timing_(settings_),
-      port_shares_(settings_),
-      port_(setup.books.port),
+      port_(settings_, setup.books),
       meter_(settings_, setup.books),
       packet_books_(setup.books.slots, settings_.servers),
       packets_(packet_books_, settings_.tdd_pattern),
-      owners_(settings_.servers, 1),
-      port_share_(port_shares_.uplink) {
+      owners_(settings_.servers, 1) {
   for (CoreBooks& lane : setup.books.lanes) lanes_.emplace_back(lane, settings_.tdd_pattern);
   while (jobs_.size() < lanes_.size()) jobs_.emplace_back(setup.books.slots);
   std::set<std::pair<int, int>> counted;
@@ -59,13 +57,9 @@ void ShardCores::tick(Nanos now, const Measurements& measured, Nanos lag) {
   meter_.tick(now, measured, packets_.booked(), booked);
   const Nanos start = slot_start(slot_at(now));
   present_ = competing_at(start);
-  // The upper layers hand in more for the sites that a crash brings. What one slot leaves, the next may use.
-  const auto handed_in = [&](Slot slot) { return port_[slot].handed_in.get(slot); };
-  const std::int64_t over =
-      (handed_in(slot_at(now) - 1) + handed_in(slot_at(now) - 2)) / 2 - port_shares_.submissions;
-  port_share_ = port_shares_.uplink - std::clamp<std::int64_t>(over, 0, port_shares_.uplink * 3 / 4);
+  port_.tick(slot_at(now));
   const double unmeasured =
-      follow_handed_in(std::max(handed_in(slot_at(now) - 1), handed_in(slot_at(now) - 2)));
+      follow_handed_in(std::max(port_.handed_in(slot_at(now) - 1), port_.handed_in(slot_at(now) - 2)));
   const auto left_of = [&](double rate) { return std::max(rate - unmeasured, rate / 2); };
   const Nanos whole = timing_.last_result - timing_.samples_due;
   const Nanos time = std::max(whole - lag, whole / 2);
@@ -91,13 +85,10 @@ void ShardCores::tick(Nanos now, const Measurements& measured, Nanos lag) {
 void ShardCores::look_at(Slot slot) {
   for (CoreLedger& lane : lanes_) lane.look_at(slot);
   packets_.look_at(slot);
-  port_queue_ = 0;
+  port_.look_at(slot);
   has_granted_ = false;
-  for (Slot earlier = slot - port_.size() / 2; earlier < slot; ++earlier) {
-    const std::int64_t bytes = port_[earlier].own.get(earlier) + port_[earlier].partners.get(earlier);
-    port_queue_ = std::max<std::int64_t>(port_queue_ + bytes - port_share_ - port_shares_.spare, 0);
-    has_granted_ |= earlier >= present_ && port_[earlier].own.get(earlier) > 0;
-  }
+  for (Slot earlier = std::max(present_, slot - timing_.open_slots / 2); earlier < slot; ++earlier)
+    has_granted_ |= port_.own(earlier) > 0;
 }
 
 CoreLedger::Block ShardCores::work_of(const Request& request) const {
@@ -121,16 +112,8 @@ CoreLedger::Block ShardCores::packets_of(const Request& request) const {
           .partner = request.place.partner};
 }
 
-// A pair's servers get the same samples, so the host's own sites have half of the port whatever its partners
-// ask. A slot's first block may be larger, and later slots wait until it has drained.
 std::optional<Cause> ShardCores::refuses_packets(const Request& request) const {
-  const Slot slot = request.place.slot;
-  const std::int64_t own = port_queue_ + port_[slot].own.get(slot);
-  // Their plans may not all be here yet.
-  const std::int64_t partners = std::min(
-      std::max(port_[slot].partners.get(slot), port_[slot - 1].partners.get(slot - 1)), port_share_ / 2);
-  if ((own > 0 || request.largest > 0) && own + partners + request.work.bytes > port_share_)
-    return Cause::kPort;
+  if (!port_.fits(request)) return Cause::kPort;
   return packets_.fits(packets_of(request)) ? std::nullopt : std::optional(Cause::kCores);
 }
 
@@ -151,9 +134,9 @@ std::optional<Cause> ShardCores::try_uplink(const Request& request) {
       request.waited == UINT8_MAX || (request.waited >= kStarved && lane.free() > 0 && has_shard);
   // What partners send can keep a queue standing for good on a swamped host, though it grants nothing itself.
   const bool is_hosts_turn = request.waited >= kStarved && !cause && !has_granted_ &&
-                             port_[request.place.slot].own.get(request.place.slot) == 0 &&
+                             port_.own(request.place.slot) == 0 &&
                              ends_in_time(request.work.all(), kSlotTime);
-  if (request.owed && (is_hosts_turn || (has_starved && !lane.has_queue())) && port_queue_ == 0 &&
+  if (request.owed && (is_hosts_turn || (has_starved && !lane.has_queue())) && !port_.has_queue() &&
       ends_in_time(request.code_block, 0)) {
     lane.add(work);
   } else if (cause) {
@@ -162,7 +145,7 @@ std::optional<Cause> ShardCores::try_uplink(const Request& request) {
     return Cause::kCores;
   }
   packets_.add(packets_of(request));
-  port_[request.place.slot].own.add(request.place.slot, request.work.bytes);
+  port_.take(request);
   return std::nullopt;
 }
 
@@ -177,8 +160,7 @@ std::optional<Cause> ShardCores::try_downlink(const Request& request) {
                          (is_crumb || lane.could_start_downlink()) && packets_.could_start_downlink()) ||
                         (request.work.all() <= lane.downlink_room(slot, request.tokens) &&
                          request.work.packets <= packets_.downlink_room(slot, request.tokens));
-  const bool fits = has_time && port_[aired].downlink.try_add(aired, request.bytes, 0,
-                                                              port_shares_.downlink - request.bytes);
+  const bool fits = has_time && port_.try_downlink(request);
   // Several that do not fit together are asked for again, one by one.
   if (fits || (!has_time && request.largest == 0)) {
     lane.add_downlink(slot, request.work.all(), request.is_conforming(), fits);
@@ -191,7 +173,7 @@ std::optional<Cause> ShardCores::try_downlink(const Request& request) {
 void ShardCores::expect(const SiteSlot& place, Work more) {
   lanes_[place.lane].expect(place.slot, backer(place), more.packets, more.jobs);
   packets_.expect(place.slot, {}, more.packets, 0);
-  port_[place.slot].partners.add(place.slot, more.bytes);
+  port_.expect(place.slot, more.bytes);
 }
 
 }  // namespace ranpool::server

@@ -2,9 +2,9 @@
 
 #include <vector>
 
-#include "protocol/port_shares.h"
 #include "server/admission/admission_policy.h"
 #include "server/admission/core_ledger.h"
+#include "server/admission/host_port.h"
 
 namespace ranpool::server {
 
@@ -20,7 +20,7 @@ class ShardCores {
     for (CoreLedger& lane : lanes_) lane.on_takeover(partner, is_lost);
   }
   void on_queued(int lane, Slot slot, Nanos work);
-  void on_handed_in(Slot slot, std::int64_t bytes) { port_[slot].handed_in.add(slot, bytes); }
+  void on_handed_in(Slot slot, std::int64_t bytes) { port_.on_handed_in(slot, bytes); }
 
   /// The uplink slot that the next four calls are about.
   void look_at(Slot slot);
@@ -60,16 +60,13 @@ class ShardCores {
 
   const protocol::Settings& settings_;
   const protocol::Timing timing_;
-  const protocol::PortShares port_shares_;
-  SlotRing<PortPage>& port_;
+  HostPort port_;
   CoreMeter meter_;
   std::vector<CoreLedger> lanes_;
   std::deque<SlotRing<Jobs>> jobs_;  ///< by lane
   CoreBooks packet_books_;
   CoreLedger packets_;
   std::vector<int> owners_;       ///< as in a Block, by partner
-  std::int64_t port_share_ = 0;   ///< of a slot, for the uplink
-  std::int64_t port_queue_ = 0;   ///< the bytes that earlier slots leave ahead of the one that is looked at
   bool has_granted_ = false;      ///< any uplink of its own, in the several slots before that one
   double usually_handed_in_ = 0;  ///< in a slot
   Slot present_ = slot_at(kLongAgo);
