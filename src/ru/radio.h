@@ -26,9 +26,10 @@ class Radio {
   virtual ~Radio() = default;
 
   /// Fills in the samples of one carrier's admitted sections, which are in PRB order. Called at most once
-  /// for a carrier and slot, and not before the slot starts unless it `foresees`.
+  /// for a carrier and slot, and not before the slot has ended unless it `foresees`.
   virtual void receive(std::span<const UplinkSection> sections) = 0;
-  /// A simulated radio knows its samples in advance, and may need more than the slot to work them out.
+  /// A simulated radio knows its samples in advance, and may need more than the slot to work them out. It is
+  /// asked early, but its samples leave the site no sooner than a real one's.
   virtual bool foresees() const { return false; }
   /// Whatever takes time before a `transmit`, so that the clock is read last. False if this radio cannot send
   /// such blocks.

@@ -221,10 +221,10 @@ Nanos Uplink::advance(OpenSlot& open) {
   // After a stall, samples that can no longer be answered would only delay the ones that can.
   if (now + settings.fibre_delay > slot_start(open.slot) + context_.timing.last_result) return kNever;
   if (!open.captured) {
-    const Nanos due = open.undecided == 0 ? slot_start(open.slot) + phase_ * 3 / 4 : slot_end(open.slot);
-    const bool needs_head_start =
-        open.undecided == 0 && open.granted_prbs > phy::kMaxPrbs && radio_.foresees();
-    if (now < due && !needs_head_start) return due;
+    // A simulated radio works ahead, each site at its own time, and at once if it has much to do.
+    const bool works_ahead = open.undecided == 0 && radio_.foresees();
+    const Nanos due = works_ahead ? slot_start(open.slot) + phase_ * 3 / 4 : slot_end(open.slot);
+    if (now < due && (!works_ahead || open.granted_prbs <= phy::kMaxPrbs)) return due;
     open.captured = true;
   }
   if (open.received < open.attempts.size()) {

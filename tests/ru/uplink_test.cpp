@@ -80,7 +80,7 @@ class LargeSlot : public PlayedPool {
   }
 };
 
-TEST_F(LargeSlot, ARealRadioIsNotAskedBeforeTheSlot) { EXPECT_GE(play(), slot_start(kSlot)); }
+TEST_F(LargeSlot, ARealRadioIsNotAskedBeforeTheSlotHasEnded) { EXPECT_GE(play(), slot_end(kSlot)); }
 
 TEST_F(LargeSlot, ARadioThatForeseesIsAskedOnceAllIsGranted) {
   cell.knows_ahead = true;
