@@ -276,7 +276,7 @@ TEST_F(OwnMac, OnlyItsOwnCarriersUplinkSlotsTakeAPduOrCountAgainstABlock) {
   settings.each_carrier[0].scs_khz = 15;
   slot = 4;
   EXPECT_THROW(send(0), std::out_of_range);
-  EXPECT_THAT(site.errors, ElementsAre(HasSubstr("its carrier has no uplink slot")));
+  EXPECT_THAT(site.errors, ElementsAre(HasSubstr("must be an uplink slot")));
   slot = 8;
   end(send(0), End::kFailed);
   slot = 18;

@@ -169,6 +169,8 @@ std::string_view FapiMac::fault_of_allocation(const protocol::CheckedPusch& chec
   const phy::Pusch& pusch = checked.pusch;
   const nr::PuschPdu& pdu = pusch.pdu;
   if (const auto fault = protocol::find_carrier_fault(deployment_.settings, pusch)) return in_words(*fault);
+  if (!deployment_.settings.carries(pusch.carrier, Direction::kUplink, pusch.slot))
+    return "slot must be an uplink slot of the carrier's TDD pattern";
   if (pdu.rb_size > most_prbs_) return "rb_size is too wide to cross the fronthaul and be decoded in time";
   if (pusch.bytes() <= protocol::kBlockCheckBytes)
     return "tb_size is too small for the block's check and a byte of data";
