@@ -6,13 +6,6 @@ namespace {
 constexpr std::uint8_t kSectionType = 1;
 constexpr std::uint16_t kHasExtension = 0x8000;
 
-// modCompScaler, in 11 fractional bits. By width, it gives each constellation the same mean power, 6 dB under
-// full scale. Pilots are QPSK, 3 dB up.
-constexpr std::array<std::uint16_t, 4> kDataScalers = {1448, 1295, 1264, 1257};
-constexpr std::uint16_t kPilotScaler = 2046;
-// Section extension 4, one word long, with the constellation shift on.
-constexpr std::uint32_t kModulationExtension = 4U << 24 | 1U << 16 | 1U << 15;
-
 /// Section extension 10, which gives a section to the following ports too, with a common beam. One port needs
 /// none.
 constexpr std::uint32_t ports_extension(int antennas) {
@@ -29,76 +22,50 @@ struct Description {
 /// Calls `visit(description)` for each, until it returns false.
 template <typename Visit>
 bool describe(const Section& section, Visit&& visit) {
-  const bool downlink = section.direction == Direction::kDownlink;
-  const int head = section.has_tail() ? kMaxPrbsPerHeader : section.prbs;
-  const auto in_symbols = [&](const nr::SymbolRun& run) {
-    const auto coverage = static_cast<std::uint16_t>((run.pilots ? 0xAAA : 0xFFF) << 4 | run.count);
-    const std::uint32_t extension =
-        downlink ? kModulationExtension | (run.pilots ? kPilotScaler : kDataScalers[section.width - 1])
-                 : ports_extension(section.antennas);
-    const auto part = [&](int prb, int prbs) {
-      const bool next_symbols = run.first > 0 && prb == 0;
-      return visit(Description{
-          SectionHeader::of(section.id_at(run.first, prb), section.first_prb + prb, prbs, next_symbols),
-          coverage, extension});
-    };
-    return part(0, head) && (head == section.prbs || part(head, section.prbs - head));
+  const auto part = [&](int prb, int prbs) {
+    return visit(Description{SectionHeader::of(section.id_at(prb), section.first_prb + prb, prbs),
+                             static_cast<std::uint16_t>(nr::kEverySubcarrier << 4 | section.symbols),
+                             ports_extension(section.antennas)});
   };
-  return downlink ? std::ranges::all_of(nr::kSymbolRuns, in_symbols)
-                  : in_symbols({0, section.symbols, false});
+  const int head = section.has_tail() ? kMaxPrbsPerHeader : section.prbs;
+  return part(0, head) && (head == section.prbs || part(head, section.prbs - head));
 }
 
-std::uint8_t description_count(const Section& section) {
-  return (section.direction == Direction::kDownlink ? nr::kSymbolRuns.size() : 1) *
-         (section.has_tail() ? 2 : 1);
-}
+std::uint8_t description_count(const Section& section) { return section.has_tail() ? 2 : 1; }
 
 bool read_description(WireReader& reader, int carrier_prbs, Description& description) {
   std::uint16_t beam = 0;
   SectionHeader& header = description.header;
-  if (!reader.get(header, description.coverage, beam) || header.skips_prbs()) return false;
+  if (!reader.get(header, description.coverage, beam) || header.skips()) return false;
   const auto [first_prb, prbs] = header.range(carrier_prbs);
-  header = SectionHeader::of(header.id(), first_prb, prbs, header.next_symbols());
+  header = SectionHeader::of(header.id(), first_prb, prbs);
   return (beam & kHasExtension) == 0 || reader.get(description.extension);
 }
 
-/// The block that the first descriptions suggest. `section` has its eAxC and direction, and an uplink's
-/// width.
+/// The block that the first descriptions suggest. `section` has its eAxC, width and first symbol.
 bool outline(WireReader reader, int carrier_prbs, Section& section) {
   Description head;
   if (!read_description(reader, carrier_prbs, head)) return false;
   section.id = head.header.id();
   std::tie(section.first_prb, section.prbs) = head.header.range(carrier_prbs);
-  if (Description tail; section.prbs == kMaxPrbsPerHeader && read_description(reader, carrier_prbs, tail) &&
-                        !tail.header.next_symbols()) {
+  if (Description tail; section.prbs == kMaxPrbsPerHeader && read_description(reader, carrier_prbs, tail)) {
     section.prbs += tail.header.prbs();
   }
-  if (section.direction == Direction::kUplink) {
-    section.antennas = (head.extension >> 8 & 0x3F) + 1;
-    section.symbols = head.coverage & 0xF;
-    return section.antennas <= nr::kMaxAntennas && section.symbols > 0 &&
-           section.end_symbol() <= kSymbolsPerSlot;
-  }
-  // The radio airs each constellation at one power, so it has no use for any other scaler.
-  const auto* scaler = std::ranges::find(kDataScalers, head.extension ^ kModulationExtension);
-  section.id /= Section::kIdsPerDownlinkBlock;
-  section.width = static_cast<std::uint8_t>(scaler - kDataScalers.begin() + 1);
-  return scaler != kDataScalers.end();
+  section.antennas = (head.extension >> 8 & 0x3F) + 1;
+  section.symbols = head.coverage & 0xF;
+  return section.antennas <= nr::kMaxAntennas && section.symbols > 0 &&
+         section.end_symbol() <= kSymbolsPerSlot;
 }
 
 }  // namespace
 
 void write_control(EcpriWriter& writer, Slot slot, const Section& section) {
-  const bool downlink = section.direction == Direction::kDownlink;
   writer.open(kRealTimeControl);
   WireWriter out = writer.extend(control_bytes(section) - kEcpriOverheadBytes);
-  // udCompHdr tells the radio unit how to compress, so O-RAN has it 0 on the downlink.
   out.put(PlaneHeader{.eaxc = PlaneHeader::eaxc_of(section.eaxc, 0),
                       .sequence = writer.sequence(section.eaxc, 0).control++,
-                      .timing = PlaneHeader::timing_of(section.direction, section.first_tick(slot),
-                                                       section.first_symbol)},
-          description_count(section), kSectionType,
-          downlink ? CompressionHeader() : CompressionHeader::of(section.direction, section.width));
+                      .timing = PlaneHeader::timing_of(section.first_tick(slot), section.first_symbol)},
+          description_count(section), kSectionType, CompressionHeader::of(section.width));
   describe(section, [&](const Description& description) {
     out.put(description.header, description.coverage,
             static_cast<std::uint16_t>(description.extension != 0 ? kHasExtension : 0));
@@ -114,17 +81,12 @@ std::optional<Section> read_control(Bytes payload, Slot slot, int carrier_prbs) 
   std::uint8_t type = 0;
   CompressionHeader compression;
   if (!reader.get(plane, count, type, compression) || type != kSectionType ||
-      plane.carrier() >= EcpriWriter::kMaxEaxc || plane.antenna() != 0 ||
-      (plane.direction() == Direction::kUplink && !compression.suits(Direction::kUplink))) {
+      plane.carrier() >= EcpriWriter::kMaxEaxc || plane.antenna() != 0 || !compression.is_allowed()) {
     return std::nullopt;
   }
-  Section section{.eaxc = static_cast<std::uint8_t>(plane.carrier()),
-                  .width = compression.width(),
-                  .direction = plane.direction()};
-  if (section.direction == Direction::kUplink) {
-    section.first_symbol = static_cast<std::uint8_t>(plane.symbol());
-    section.ticks = slot % 2 == 0 || plane.is_in(slot) ? 1 : 2;
-  }
+  Section section{.eaxc = static_cast<std::uint8_t>(plane.carrier()), .width = compression.width()};
+  section.first_symbol = static_cast<std::uint8_t>(plane.symbol());
+  section.ticks = slot % 2 == 0 || plane.is_in(slot) ? 1 : 2;
   if (!plane.is_in(section.first_tick(slot)) || plane.symbol() != section.first_symbol) return std::nullopt;
   const auto comes_next = [&](const Description& expected) {
     Description next;

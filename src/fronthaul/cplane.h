@@ -11,14 +11,12 @@ namespace ranpool::fronthaul {
 
 /// The room that write_control needs.
 inline std::size_t control_bytes(const Section& section) {
-  const std::size_t descriptions =
-      section.direction == Direction::kUplink ? (section.antennas > 1 ? 12 : 8) : 12 * nr::kSymbolRuns.size();
-  return kEcpriOverheadBytes + 12 + (section.has_tail() ? 2 : 1) * descriptions;
+  return kEcpriOverheadBytes + 12 + (section.has_tail() ? 2 : 1) * (section.antennas > 1 ? 12 : 8);
 }
 
 void write_control(EcpriWriter& writer, Slot slot, const Section& section);
 /// Nothing if the message is malformed, is for another slot, or describes anything but one block as the radio
-/// sends and receives them.
+/// receives them.
 std::optional<Section> read_control(Bytes payload, Slot slot, int carrier_prbs = phy::kMaxPrbs);
 
 }  // namespace ranpool::fronthaul

@@ -43,12 +43,12 @@ bool SampleRuns::copy_run(const Run& run, Slot slot, std::uint8_t* symbols) cons
   int next = run.first;
   const auto copy = [&](const Piece& piece) {
     if (piece.place_in(section_) != next) return false;
-    piece.copy_to(section_, symbols);
+    copy_bytes(piece.data, symbols + next * section_.prb_bytes());
     next += piece.part.prbs;
     return true;
   };
   const bool good = for_each_message(run.messages.bytes, [&](std::uint8_t type, Bytes payload) {
-    return type == kIqData && for_each_piece(payload, section_.direction, section_.first_tick(slot), copy);
+    return type == kIqData && for_each_piece(payload, section_.first_tick(slot), copy);
   });
   return good && next == run.end;
 }

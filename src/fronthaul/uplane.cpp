@@ -1,26 +1,6 @@
 #include "fronthaul/uplane.h"
 
-#include <bit>
-
 namespace ranpool::fronthaul {
-namespace {
-
-// Sets a run of bits, and returns how many were clear.
-int set_bits(std::uint64_t* words, int first, int count) {
-  int fresh = 0;
-  while (count > 0) {
-    const int here = std::min(count, 64 - first % 64);
-    const std::uint64_t mask = ~std::uint64_t{0} >> (64 - here) << (first % 64);
-    std::uint64_t& word = words[first / 64];
-    fresh += (word & mask) == 0 ? here : std::popcount(mask & ~word);
-    word |= mask;
-    first += here;
-    count -= here;
-  }
-  return fresh;
-}
-
-}  // namespace
 
 UplaneWriter::UplaneWriter(Slot slot, std::span<const SectionData> sections)
     : slot_(slot), sections_(sections) {
@@ -29,8 +9,7 @@ UplaneWriter::UplaneWriter(Slot slot, std::span<const SectionData> sections)
 
 void UplaneWriter::fill(EcpriWriter& writer) {
   for (; !done(); ++section_, row_ = 0) {
-    const bool uplink = sections_[section_].section.direction == Direction::kUplink;
-    if (!(uplink ? fill_run(writer) : fill_section(writer))) return;
+    if (!fill_run(writer)) return;
   }
 }
 
@@ -53,19 +32,17 @@ bool UplaneWriter::fill_section(EcpriWriter& shared) {
   // All in locals, since a store of bytes could change anything else and it would be loaded again.
   EcpriWriter writer = shared;
   const auto [section, data] = sections_[section_];
-  const std::uint32_t timing = PlaneHeader::timing_of(section.direction, section.first_tick(slot_), 0);
+  const std::uint32_t timing = PlaneHeader::timing_of(section.first_tick(slot_), 0);
   const int rows = section.antennas * section.symbols;
   int row = row_;
   int prb = prb_;
   int antenna = row / section.symbols;
   int symbol = section.first_symbol + row % section.symbols;
-  const std::uint8_t* const first = data + antenna * section.antenna_bytes() + section.offset_of(symbol) +
-                                    prb * Section::prb_bytes(section.direction, section.width_at(symbol));
+  const std::size_t prb_bytes = section.prb_bytes();
+  const std::uint8_t* const first = data + (row * section.prbs + prb) * prb_bytes;
   const std::uint8_t* next = first;
   constexpr std::size_t kHeaders = kUplaneOverheadBytes - kEcpriOverheadBytes;
   while (row < rows) {
-    const int width = section.width_at(symbol);
-    const std::size_t prb_bytes = Section::prb_bytes(section.direction, width);
     if (writer.room() < kUplaneOverheadBytes + prb_bytes) break;
     const std::size_t room = writer.room() - kUplaneOverheadBytes;
     int prbs = (section.has_tail() && prb < kMaxPrbsPerHeader ? kMaxPrbsPerHeader : section.prbs) - prb;
@@ -78,8 +55,8 @@ bool UplaneWriter::fill_section(EcpriWriter& shared) {
     out.put(PlaneHeader{.eaxc = PlaneHeader::eaxc_of(section.eaxc, antenna),
                         .sequence = writer.sequence(section.eaxc, antenna).user++,
                         .timing = timing | static_cast<std::uint32_t>(symbol)},
-            SectionHeader::of(section.id_at(symbol, prb), section.first_prb + prb, prbs),
-            CompressionHeader::of(section.direction, width));
+            SectionHeader::of(section.id_at(prb), section.first_prb + prb, prbs),
+            CompressionHeader::of(section.width));
     out.put_bytes({next, size});
     next += size;
     prb += prbs;
@@ -96,24 +73,6 @@ bool UplaneWriter::fill_section(EcpriWriter& shared) {
   prb_ = prb;
   bytes_done_ += next - first;
   return row == rows;
-}
-
-Assembly::Assembly(Arena& arena, const Section& section) : section_(section), missing_(section.places()) {
-  const std::size_t sample_words = (section.bytes() + 7) / 8;
-  const std::size_t seen_words = (missing_ + 63) / 64;
-  buffer_ = arena.buffer(8 * (sample_words + seen_words));
-  if (!buffer_) return;
-  seen_ = reinterpret_cast<std::uint64_t*>(buffer_.data()) + sample_words;
-  std::fill_n(seen_, seen_words, 0);
-}
-
-bool Assembly::add(const Piece& piece) {
-  const std::optional<int> place = piece.place_in(section_);
-  if (!place) return false;
-  if (missing_ == 0) return true;
-  missing_ -= set_bits(seen_, *place, piece.part.prbs);
-  piece.copy_to(section_, buffer_.data());
-  return true;
 }
 
 }  // namespace ranpool::fronthaul

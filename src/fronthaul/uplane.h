@@ -71,10 +71,6 @@ class UplaneWriter {
 struct Piece {
   /// Where it starts in `section`, as SampleRun::first counts. Nothing if it is no part of that.
   std::optional<int> place_in(const Section& section) const;
-  /// To its place among the section's symbols.
-  void copy_to(const Section& section, std::uint8_t* symbols) const;
-  /// The Section::id of the downlink block that it claims to be part of.
-  std::size_t downlink_block() const { return part.id / Section::kIdsPerDownlinkBlock; }
 
   Section part;  ///< its `id` is the sectionId on the wire
   int symbol = 0;
@@ -84,41 +80,33 @@ struct Piece {
 
 inline std::optional<int> Piece::place_in(const Section& section) const {
   const int prb = part.first_prb - section.first_prb;
-  if (part.id != section.id_at(symbol, prb) || part.eaxc != section.eaxc || antenna >= section.antennas ||
-      part.width != section.width_at(symbol) || symbol < section.first_symbol ||
-      symbol >= section.end_symbol() || prb < 0 || prb + part.prbs > section.prbs) {
+  if (part.id != section.id_at(prb) || part.eaxc != section.eaxc || antenna >= section.antennas ||
+      part.width != section.width || symbol < section.first_symbol || symbol >= section.end_symbol() ||
+      prb < 0 || prb + part.prbs > section.prbs) {
     return std::nullopt;
   }
   return (antenna * section.symbols + symbol - section.first_symbol) * section.prbs + prb;
 }
 
-inline void Piece::copy_to(const Section& section, std::uint8_t* symbols) const {
-  const std::size_t before =
-      (part.first_prb - section.first_prb) * Section::prb_bytes(part.direction, part.width);
-  std::memcpy(symbols + antenna * section.antenna_bytes() + section.offset_of(symbol) + before, data.data(),
-              data.size());
-}
-
 /// Calls `visit(piece)`, which returns whether it was good. Returns whether the whole message was.
 template <typename Visit>
-bool for_each_piece(Bytes payload, Direction direction, Slot slot, Visit&& visit) {
+bool for_each_piece(Bytes payload, Slot slot, Visit&& visit) {
   WireReader reader(payload);
   PlaneHeader plane;
-  const int antennas = direction == Direction::kUplink ? nr::kMaxAntennas : 1;
-  if (!reader.get(plane) || plane.direction() != direction || !plane.is_in(slot) ||
-      plane.carrier() >= EcpriWriter::kMaxEaxc || plane.antenna() >= antennas) {
+  if (!reader.get(plane) || !plane.is_in(slot) || plane.carrier() >= EcpriWriter::kMaxEaxc ||
+      plane.antenna() >= nr::kMaxAntennas) {
     return false;
   }
   while (!reader.rest().empty()) {
     SectionHeader header;
     CompressionHeader compression;
-    if (!reader.get(header, compression) || !compression.suits(direction)) return false;
+    if (!reader.get(header, compression) || !compression.is_allowed()) return false;
     // A section of every PRB leaves none for another, so it is the rest of the message.
-    const std::size_t prb_bytes = Section::prb_bytes(direction, compression.width());
+    const std::size_t prb_bytes = phy::bfp_prb_bytes(compression.width());
     const auto [first_prb, prbs] = header.range(header.prbs() == 0 ? reader.rest().size() / prb_bytes : 0);
-    if (prbs == 0 || header.skips_prbs() || header.next_symbols()) return false;
+    if (prbs == 0 || header.skips()) return false;
     Piece piece{.part = {header.id(), first_prb, prbs, static_cast<std::uint8_t>(plane.carrier()),
-                         compression.width(), direction},
+                         compression.width()},
                 .symbol = plane.symbol(),
                 .data = {},
                 .antenna = plane.antenna()};
@@ -126,27 +114,5 @@ bool for_each_piece(Bytes payload, Direction direction, Slot slot, Visit&& visit
   }
   return true;
 }
-
-/// Puts one section together from pieces that may come in any order, more than once, and cut differently.
-class Assembly {
- public:
-  Assembly() = default;
-  /// False afterwards if the arena is full.
-  Assembly(Arena& arena, const Section& section);
-
-  explicit operator bool() const { return static_cast<bool>(buffer_); }
-  /// False if the piece is no part of the section. Once whole, the samples are never written again.
-  bool add(const Piece& piece);
-  bool whole() const { return buffer_ && missing_ == 0; }
-  const Section& section() const { return section_; }
-  /// Starts with the section's 14 symbols.
-  const Buffer& buffer() const { return buffer_; }
-
- private:
-  Buffer buffer_;
-  std::uint64_t* seen_ = nullptr;  ///< a bit for each PRB of each symbol, in the buffer after the samples
-  Section section_;
-  int missing_ = 0;
-};
 
 }  // namespace ranpool::fronthaul

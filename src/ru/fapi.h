@@ -114,8 +114,8 @@ class Site {
   /// Asked at the start: whether the radio maps and precodes each PDU's `bits` itself. Otherwise it gets
   /// `symbols`, and a slot is left blank unless all its blocks lie as a short form of one layer does.
   virtual bool maps_downlink() const { return false; }
-  /// Puts a carrier's whole slot on the air. A blank one gets no call. The PDUs are in the order in which
-  /// they were submitted, and are valid during the call.
+  /// Puts a carrier's whole slot on the air. A blank one gets no call. The PDUs are valid during the call.
+  /// They are in PRB order, or as they were submitted if the radio maps.
   virtual void transmit(CarrierId carrier, Slot slot, std::span<const PdschPdu> pdus) = 0;
 };
 

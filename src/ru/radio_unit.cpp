@@ -67,8 +67,7 @@ class RadioUnit final : public node::Node {
         case fronthaul::kRealTimeControl: {
           const auto section =
               slot ? fronthaul::read_control(payload, *slot, context_.settings.prbs) : std::nullopt;
-          return section && section->direction == fronthaul::Direction::kUplink &&
-                 uplink_.on_grant(datagram, *slot, *section);
+          return section && uplink_.on_grant(datagram, *slot, *section);
         }
         case BitSequence::kType:
           return gathering == nullptr || gate_.on_bit_sequence(*gathering, payload);

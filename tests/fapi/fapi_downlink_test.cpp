@@ -54,6 +54,14 @@ TEST_F(FapiDownlinkTest, ARadioThatDoesNotMapGetsCompressedSymbolsWithTheirPilot
   }
 }
 
+TEST_F(FapiDownlinkTest, SuchARadioGetsItsBlocksInPrbOrder) {
+  add({0, 9, 3, 2});
+  add({1, 0, 4, 2});
+  FapiDownlink downlink(false);
+  ASSERT_TRUE(downlink.prepare(sections));
+  EXPECT_EQ(downlink.pdus().front().rb_size, 4);
+}
+
 TEST_F(FapiDownlinkTest, OtherShapesGoOnlyToARadioThatMaps) {
   const std::vector<void (*)(phy::Pdsch&)> changes = {
       [](phy::Pdsch& other) { other.precoding = phy::port_for_each_layer(other.pdu.nr_of_layers = 2); },

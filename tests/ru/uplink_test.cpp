@@ -184,10 +184,9 @@ TEST_F(Latch, TheFirstGrantStands) {
   EXPECT_EQ(only_outcome().server, kStandby);
   ASSERT_FALSE(samples().empty());
   samples()[0].for_each(fronthaul::kIqData, [](Bytes payload, Slot slot) {
-    EXPECT_TRUE(
-        fronthaul::for_each_piece(payload, fronthaul::Direction::kUplink, slot, [](const auto& piece) {
-          return piece.part.width == 6 && piece.part.id == protocol::kGrantedByStandby;
-        }));
+    EXPECT_TRUE(fronthaul::for_each_piece(payload, slot, [](const auto& piece) {
+      return piece.part.width == 6 && piece.part.id == protocol::kGrantedByStandby;
+    }));
   });
 }
 

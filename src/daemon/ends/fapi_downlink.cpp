@@ -25,6 +25,7 @@ bool FapiDownlink::prepare(std::span<const ru::DownlinkSection> sections) {
     }
     pdus_.push_back({pdu.rb_bitmap.first(), pdu.rb_bitmap.count(), pdu.qam_mod_order, symbols, &pdsch, bits});
   }
+  if (mapper_) std::ranges::sort(pdus_, {}, &fapi::PdschPdu::rb_start);
   return true;
 }
 

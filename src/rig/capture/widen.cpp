@@ -8,6 +8,7 @@ namespace {
 using namespace fronthaul;  // NOLINT(google-build-using-namespace): this file rewrites its messages
 
 constexpr int kWide = 16;
+constexpr std::size_t kExponentBytes = 1;
 
 void put_values(WireWriter& out, Bytes packed, int width) {
   std::uint32_t bits = 0;
@@ -24,20 +25,18 @@ void put_values(WireWriter& out, Bytes packed, int width) {
 std::vector<std::uint8_t> widened(Bytes payload, Slot slot) {
   PlaneHeader plane;
   WireReader(payload).get(plane);
-  const Direction direction = plane.direction();
-  const std::size_t exponent_bytes = direction == Direction::kUplink ? 1 : 0;
   std::vector<std::uint8_t> wide(wire_size<PlaneHeader>() + payload.size() * kWide);
   WireWriter out(wide.data());
   out.put(plane);
   // At 15 kHz the header has the first of the slot's two ticks.
   if (!plane.is_in(slot)) slot &= ~Slot{1};
-  const bool good = for_each_piece(payload, direction, slot, [&](const Piece& piece) {
+  const bool good = for_each_piece(payload, slot, [&](const Piece& piece) {
     const Section& part = piece.part;
-    out.put(SectionHeader::of(part.id, part.first_prb, part.prbs), CompressionHeader::of(direction, kWide));
-    const std::size_t prb_bytes = Section::prb_bytes(direction, part.width);
+    out.put(SectionHeader::of(part.id, part.first_prb, part.prbs), CompressionHeader::of(kWide));
+    const std::size_t prb_bytes = part.prb_bytes();
     for (Bytes rest = piece.data; !rest.empty(); rest = rest.subspan(prb_bytes)) {
-      out.put_bytes(rest.first(exponent_bytes));
-      put_values(out, rest.first(prb_bytes).subspan(exponent_bytes), part.width);
+      out.put_bytes(rest.first(kExponentBytes));
+      put_values(out, rest.first(prb_bytes).subspan(kExponentBytes), part.width);
     }
     return true;
   });

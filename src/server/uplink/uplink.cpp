@@ -179,9 +179,7 @@ bool Uplink::on_run(UplinkSlot& slot, const node::Datagram& datagram, const fron
                     Bytes messages) {
   protocol::Context& context = parts_.context;
   const std::size_t index = run.section & ~protocol::kGrantedByStandby;
-  if (index >= slot.attempts.size() ||
-      !fronthaul::CompressionHeader::allows(fronthaul::Direction::kUplink, run.width))
-    return false;
+  if (index >= slot.attempts.size() || !fronthaul::CompressionHeader::allows(run.width)) return false;
   Attempt& attempt = slot.attempts[index];
   if (attempt.pusch.pdu.rb_size == 0 || attempt.passed || attempt.samples.whole()) return true;
   if (!attempt.samples) {

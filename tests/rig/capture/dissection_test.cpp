@@ -167,19 +167,18 @@ class Dissection : public testing::TestWithParam<int> {
  private:
   void note_samples(const fake::Packet& packet, bool widen) {
     packet.for_each(fronthaul::kIqData, [&](Bytes payload, Slot slot) {
-      fronthaul::for_each_piece(
-          payload, fronthaul::Direction::kUplink, slot, [&](const fronthaul::Piece& piece) {
-            const fronthaul::Section& part = piece.part;
-            const std::size_t size = piece.data.size() / part.prbs;
-            for (int prb = 0; prb < part.prbs; ++prb) {
-              const Bytes bytes = piece.data.subspan(prb * size, size);
-              const Bytes values = bytes.subspan(1);
-              sent_[{0, part.eaxc, part.id, piece.symbol, part.first_prb + prb}] = {
-                  std::to_string(bytes[0]),
-                  widen ? widened_hex(values, part.width) : fmt::format("{:02x}", fmt::join(values, ""))};
-            }
-            return true;
-          });
+      fronthaul::for_each_piece(payload, slot, [&](const fronthaul::Piece& piece) {
+        const fronthaul::Section& part = piece.part;
+        const std::size_t size = piece.data.size() / part.prbs;
+        for (int prb = 0; prb < part.prbs; ++prb) {
+          const Bytes bytes = piece.data.subspan(prb * size, size);
+          const Bytes values = bytes.subspan(1);
+          sent_[{0, part.eaxc, part.id, piece.symbol, part.first_prb + prb}] = {
+              std::to_string(bytes[0]),
+              widen ? widened_hex(values, part.width) : fmt::format("{:02x}", fmt::join(values, ""))};
+        }
+        return true;
+      });
     });
   }
 
