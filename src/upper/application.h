@@ -23,6 +23,8 @@ struct DownlinkBlock {
   std::uint8_t layers = 1;
   /// If set, the fields of the short form are not read.
   const phy::Pdsch* pdsch = nullptr;
+
+  phy::ShortPdsch short_form() const { return {user, first_prb, prbs, mcs, layers}; }
 };
 
 /// One of the users that take a place in turn.

@@ -12,9 +12,8 @@ Fault BlockChecker::add(const DownlinkBlock& block) {
   if (settings_.carrier_of(block.user) != carrier_) return nr::PduFault{"user", "is of another carrier"};
   WireWriter writer(descriptor_.data());
   if (block.pdsch == nullptr) {
-    const phy::ShortPdsch form{block.user, block.first_prb, block.prbs, block.mcs, block.layers};
-    if (const Fault fault = rules_.add(form, pdsch_)) return fault;
-    protocol::write_pdsch(writer, form);
+    if (const Fault fault = rules_.add(block.short_form(), pdsch_)) return fault;
+    protocol::write_pdsch(writer, block.short_form());
   } else {
     pdsch_ = *block.pdsch;
     if (const Fault fault = rules_.add(pdsch_)) return fault;

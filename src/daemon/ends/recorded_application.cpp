@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "daemon/ends/submit_record.h"
 #include "upper/submission.h"
 
 namespace ranpool::daemon {
@@ -108,20 +109,9 @@ void RecordedApplication::record(CarrierId carrier, Slot slot, std::span<const u
   upper::BlockChecker checker(deployment_.settings, carrier, slot);
   for (const upper::DownlinkBlock& block : blocks) {
     checker.add(block);
-    const nr::PdschPdu& pdu = checker.pdsch().pdu;
-    // A digest of 0 says that the block's bytes are unknown.
-    const std::uint64_t digest =
-        encoder_ ? phy::digest(checker.pdsch(), encoder_->encode(pdu, block.bytes)) : 0;
-    history_.record(history::Submit{.slot = slot,
-                                    .user = block.user,
-                                    .first_prb = static_cast<std::uint16_t>(pdu.rb_bitmap.first()),
-                                    .prbs = static_cast<std::uint16_t>(pdu.rb_bitmap.count()),
-                                    .mcs = block.pdsch == nullptr ? block.mcs : std::uint8_t{0},
-                                    .payload_seed = digest,
-                                    .digested = true,
-                                    .layers = static_cast<std::uint8_t>(pdu.nr_of_layers),
-                                    .bytes = static_cast<std::uint32_t>(pdu.tb_size),
-                                    .follows = &block != blocks.data()});
+    const phy::Pdsch& pdsch = checker.pdsch();
+    const std::uint64_t digest = encoder_ ? phy::digest(pdsch, encoder_->encode(pdsch.pdu, block.bytes)) : 0;
+    history_.record(digested_submit(slot, block, pdsch, digest, &block != blocks.data()));
   }
 }
 

@@ -3,7 +3,9 @@
 #include <utility>
 
 #include "daemon/ends/delivery_log.h"
+#include "daemon/ends/submit_record.h"
 #include "history/digest.h"
+#include "rig/application/real_pdsch.h"
 #include "rig/scenario/site_loads.h"
 
 namespace ranpool::rig {
@@ -21,6 +23,10 @@ DownlinkSource::DownlinkSource(const Scenario& scenario, int upper, history::Rec
   const std::vector<double> loads = site_loads(scenario, Direction::kDownlink);
   const std::size_t users = settings.users_per_carrier;
   blocks_.reserve(settings.prbs);
+  if (scenario.traffic.whole_pdsch_share > 0) {
+    pdschs_.reserve(settings.prbs);
+    encoder_.emplace(settings.phy);
+  }
   demands_.reserve(backlogs_.size() / users);
   for (int index = upper; index < settings.sites; index += settings.uppers) {
     sites_.push_back({{scenario, index}, {scenario, index, Direction::kDownlink, loads}});
@@ -45,6 +51,7 @@ std::span<const upper::DownlinkBlock> DownlinkSource::blocks(CarrierId carrier, 
   demand.advance(slot);
   if (!settings.carries(carrier, Direction::kDownlink, slot)) return {};
   blocks_.clear();
+  pdschs_.clear();
   slot_ = slot;
   prbs_ = settings.prbs_of(carrier);
   next_prb_ = 0;
@@ -55,19 +62,36 @@ std::span<const upper::DownlinkBlock> DownlinkSource::blocks(CarrierId carrier, 
 
 int DownlinkSource::free_prbs() const { return prbs_ - next_prb_; }
 
+const phy::Pdsch& DownlinkSource::add_whole_pdu(const upper::DownlinkBlock& block, Random random) {
+  const CarrierId carrier = scenario_.settings.carrier_of(block.user);
+  phy::Pdsch& pdsch = pdschs_.emplace_back();
+  phy::expand(block.short_form(), carrier, scenario_.settings.carrier(carrier).numerology(), slot_, pdsch);
+  make_realistic(pdsch, block.mcs, random);
+  return pdsch;
+}
+
 void DownlinkSource::place(const NewBlock& block) {
-  const history::Submit submit{
-      .slot = slot_,
-      .user = block.user,
-      .first_prb = static_cast<std::uint16_t>(next_prb_),
-      .prbs = static_cast<std::uint16_t>(block.prbs),
-      .mcs = static_cast<std::uint8_t>(block.mcs),
-      .payload_seed = mix(mix(mix(scenario_.seed, kPayloadLabel), block.user), slot_),
-      .layers = static_cast<std::uint8_t>(block.layers)};
-  history_.record(submit);
-  const MutableBytes bytes(&bytes_[next_byte_], phy::short_block_bytes(block.prbs, block.mcs, block.layers));
-  history::fill_payload(submit.payload_seed, bytes);
-  blocks_.push_back({submit.user, submit.first_prb, submit.prbs, submit.mcs, bytes, submit.layers});
+  upper::DownlinkBlock sent{.user = block.user,
+                            .first_prb = static_cast<std::uint16_t>(next_prb_),
+                            .prbs = static_cast<std::uint16_t>(block.prbs),
+                            .mcs = static_cast<std::uint8_t>(block.mcs),
+                            .layers = static_cast<std::uint8_t>(block.layers)};
+  const std::uint64_t seed = mix(mix(mix(scenario_.seed, kPayloadLabel), block.user), slot_);
+  if (Random random(~seed); encoder_ && random.uniform() < scenario_.traffic.whole_pdsch_share)
+    sent.pdsch = &add_whole_pdu(sent, random);
+  const MutableBytes bytes(&bytes_[next_byte_],
+                           sent.pdsch != nullptr ? sent.pdsch->pdu.tb_size
+                                                 : phy::short_block_bytes(sent.prbs, sent.mcs, sent.layers));
+  history::fill_payload(seed, bytes);
+  sent.bytes = bytes;
+  if (encoder_ && sent.pdsch != nullptr) {
+    const std::uint64_t digest = phy::digest(*sent.pdsch, encoder_->encode(sent.pdsch->pdu, bytes));
+    history_.record(daemon::digested_submit(slot_, sent, *sent.pdsch, digest, !blocks_.empty()));
+  } else {
+    history_.record(
+        history::Submit{slot_, sent.user, sent.first_prb, sent.prbs, sent.mcs, seed, false, sent.layers});
+  }
+  blocks_.push_back(sent);
   next_prb_ += block.prbs;
   next_byte_ += bytes.size();
 }

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "phy/pdsch_digest.h"
 #include "rig/traffic/model_demand.h"
 #include "upper/endpoint.h"
 
@@ -29,6 +30,7 @@ class DownlinkSource final : private Grid {
   bool accepts(UserId /*user*/) const override { return true; }
   void pass_over(UserId /*user*/) override {}
   void place(const NewBlock& block) override;
+  const phy::Pdsch& add_whole_pdu(const upper::DownlinkBlock& block, Random random);
 
   const Scenario& scenario_;
   history::Recorder& history_;
@@ -38,8 +40,11 @@ class DownlinkSource final : private Grid {
   std::deque<Site> sites_;
   std::vector<ModelDemand> demands_;
   Slot asked_ = history::Asked::kFromNowOn;
+  /// A history has no room for a whole PDU, so its digest is worked out here.
+  std::optional<phy::SecondEncoder> encoder_;
 
   // The slot being made.
+  std::vector<phy::Pdsch> pdschs_;
   std::vector<upper::DownlinkBlock> blocks_;
   std::vector<std::uint8_t> bytes_;
   Slot slot_ = 0;

@@ -29,6 +29,7 @@ void scenario_keys(S& s, const Key& key) {
   key("traffic.site_skew", s.traffic.site_skew, Number{0, 10});
   key("traffic.user_skew", s.traffic.user_skew, Number{0, 10});
   key("traffic.small_share", s.traffic.small_share, kShare);
+  key("traffic.whole_pdsch_share", s.traffic.whole_pdsch_share, kShare);
   key("traffic.burst_slots", s.traffic.burst_slots, Number{1, 10'000});
   key("traffic.snr_db", s.traffic, SnrRange{});
   key("traffic.target_bler", s.traffic.target_bler, Number{1e-6, 0.99});

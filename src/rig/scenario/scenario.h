@@ -25,6 +25,7 @@ struct Traffic {
   double site_skew = 0.6;
   double user_skew = 1.0;
   double small_share = 0.2;
+  double whole_pdsch_share = 0;
   double burst_slots = 8;
   double snr_low_db = 5;
   double snr_high_db = 28;

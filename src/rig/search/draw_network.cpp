@@ -100,6 +100,7 @@ Scenario draw_small_network(std::uint64_t seed, Dice& dice) {
   draw_radio(scenario, radio);
   if (Dice churn(mix(seed, 0x7573657273)); churn.chance(0.3))
     scenario.traffic.user_stay = churn.span(millis(2), millis(100));
+  scenario.traffic.whole_pdsch_share = Dice(mix(seed, 0x7064736368)).pick({0.0, 0.0, 0.5, 1.0});
   if (Dice(mix(seed, 0x66617069)).chance(0.4)) scenario.simulation.mac = Simulation::Mac::kFapi;
   return scenario;
 }

@@ -155,7 +155,8 @@ class Dissection : public testing::TestWithParam<int> {
     constexpr std::size_t kHeaderDigits = 32;
     const std::string expected = fmt::format("011b0003010400000006{:02x}", fmt::join(aired_, ""));
     std::string read;
-    for (const Row& row : tshark.rows("ecpri.type == 1", {"ecpri.payload"})) {
+    for (Row row : tshark.rows("ecpri.type == 1", {"ecpri.payload"})) {
+      std::erase(row[0], ':');
       EXPECT_EQ(row[0].substr(0, 16), fmt::format("0001{:04x}{:08x}", read.size() / 64, expected.size() / 2));
       read += row[0].substr(kHeaderDigits);
     }
