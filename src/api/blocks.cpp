@@ -29,16 +29,21 @@ std::vector<nr::Iq> modulate_pusch(const Network& network, Slot slot, const fapi
                                    Bytes payload) {
   constexpr float kAmplitude = 2048;
   const std::size_t bytes = block_bytes(pdu.rb_size, pdu.mcs_index);
-  if (payload.size() + kCheckBytes > bytes)
-    throw InputError(fmt::format("{} bytes and the check do not fit a block of {}", payload.size(), bytes));
   if (std::cmp_greater_equal(pdu.ue, network.users()) || pdu.rv_index > 3 ||
       pdu.rb_start + pdu.rb_size > phy::kMaxPrbs) {
     throw InputError("the PDU has no such UE, rv_index or PRBs");
   }
+  const CarrierId carrier = pdu.ue / network.users_per_carrier;
+  const bool has_check =
+      network.carriers.empty() || network.carriers.at(carrier).block_check == protocol::BlockCheck::kPool;
+  if (payload.size() + (has_check ? kCheckBytes : 0) > bytes) {
+    throw InputError(fmt::format("{} bytes{} do not fit a block of {}", payload.size(),
+                                 has_check ? " and the check" : "", bytes));
+  }
   std::vector<std::uint8_t> memory(bytes + phy::kReadPadding);
   const MutableBytes block = MutableBytes(memory).first(bytes);
   std::ranges::copy(payload, block.begin());
-  write_check(pdu.ue, pdu.seq, block);
+  if (has_check) write_check(pdu.ue, pdu.seq, block);
 
   protocol::Settings settings;
   settings.users_per_carrier = network.users_per_carrier;

@@ -17,7 +17,8 @@
 /// How a program of your own takes the place of a site, an upper node or a server. See docs/library.md.
 namespace ranpool {
 
-/// The end of every delivered block is a check that has already been verified.
+/// The end of every delivered block is a check that has already been verified. Under `block_check: crc` the
+/// pool has appended it, and all that precedes it is the transport block.
 inline constexpr std::size_t kCheckBytes = 8;
 
 /// The size of a transport block of 1 to 273 PRBs at MCS 0 to 27, on 1 to 4 layers. Throws InputError.
@@ -50,8 +51,8 @@ struct Network {
 };
 
 /// A UE's transmitter, for recordings and tests: the PDU's resource elements by symbol and subcarrier, with
-/// data at an amplitude of 2048. `payload` is at most `block_bytes` less kCheckBytes long, and is padded with
-/// zeros. Throws InputError.
+/// data at an amplitude of 2048. `payload` is at most `block_bytes` long, less kCheckBytes unless the carrier
+/// has `block_check: crc`, and is padded with zeros. Throws InputError.
 std::vector<nr::Iq> modulate_pusch(const Network& network, Slot slot, const fapi::PuschPdu& pdu,
                                    Bytes payload);
 /// For a UE with a transmitter of its own: writes the last kCheckBytes of its block. Throws InputError.

@@ -23,4 +23,10 @@ bool block_check_passes(UserId user, Seq seq, Bytes block) {
   return found == check_of(user, seq, block);
 }
 
+bool accept_decoded(BlockCheck kind, UserId user, Seq seq, MutableBytes block) {
+  if (kind == BlockCheck::kPool) return block_check_passes(user, seq, block);
+  write_block_check(user, seq, block);
+  return true;
+}
+
 }  // namespace ranpool::protocol

@@ -128,9 +128,9 @@ CheckedPusch unpack(const Settings& settings, Slot slot, UserId user, const Pusc
 }
 
 CheckedPusch unpack(const Settings& settings, UserId user, const KeptAttempt& kept, Bytes tail) {
-  if (!std::has_single_bit(kept.streams) || kept.streams > phy::kMaxStreams)
+  if (!std::has_single_bit<unsigned>(kept.streams()) || kept.streams() > phy::kMaxStreams)
     return {.fault = PduFault{"antennas", "must be 1, 2 or 4"}};
-  return unpack({.id = settings.carrier_of(user), .antennas = kept.streams}, kept.slot, user, kept.pusch,
+  return unpack({.id = settings.carrier_of(user), .antennas = kept.streams()}, kept.slot, user, kept.pusch,
                 tail);
 }
 

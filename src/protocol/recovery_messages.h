@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/carrier.h"
 #include "protocol/messages.h"
 
 /// The messages between a site and a server that decode an acknowledged block again from its third copy. The
@@ -9,17 +10,22 @@ namespace ranpool::protocol {
 /// One attempt as a radio unit keeps it. A block's *record* is each of these with its PUSCH's tail and its
 /// samples, oldest first.
 struct KeptAttempt {
-  /// The widest block has 35 code blocks, and a slow server decodes one an attempt.
+  /// One layer has up to 35 code blocks, and a slow server decodes one an attempt. Beyond, see DecodedPart.
   static constexpr std::size_t kMostPerBlock = 48;
   static constexpr std::size_t kMostRecordBytes = std::size_t{16} << 20;
   static constexpr std::uint8_t kDecoded = 255;
+  static constexpr std::uint8_t kCrcOnly = 0x80;
   Slot slot = 0;
   PuschHead pusch = {};
   std::uint8_t width = 0;
-  std::uint8_t streams = 0;  ///< antennas in the samples, whatever the configuration says now
+  /// What its carrier was like, whatever the configuration says now: the antennas in the samples, and
+  /// kCrcOnly.
+  std::uint8_t carrier = 0;
+  int streams() const { return carrier & ~kCrcOnly; }
+  BlockCheck block_check() const { return (carrier & kCrcOnly) != 0 ? BlockCheck::kCrc : BlockCheck::kPool; }
   /// The decoded block follows in place of samples, and is the whole record.
   bool is_decoded() const { return width == kDecoded; }
-  constexpr auto fields() { return std::tie(slot, pusch, width, streams); }
+  constexpr auto fields() { return std::tie(slot, pusch, width, carrier); }
 };
 /// The most that an attempt takes of a record before its samples.
 inline constexpr std::size_t kMostBeforeSamples = wire_size<KeptAttempt>() + PuschHead::kTailBytes;

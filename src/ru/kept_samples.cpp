@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/block_check.h"
+
 namespace ranpool::ru {
 
 using protocol::KeptAttempt;
@@ -52,7 +54,7 @@ KeptAttempt KeptSamples::attempt_of(std::uint32_t first) const {
   KeptAttempt attempt = label(first).attempt;
   if (!has_old_label(first)) return attempt;
   const std::size_t of_a_stream = phy::bfp_prb_bytes(attempt.width) * attempt.pusch.rb_size * kSymbolsPerSlot;
-  attempt.streams = static_cast<std::uint8_t>(std::max<std::size_t>(label(first).bytes / of_a_stream, 1));
+  attempt.carrier = static_cast<std::uint8_t>(std::max<std::size_t>(label(first).bytes / of_a_stream, 1));
   return attempt;
 }
 
@@ -88,7 +90,10 @@ bool KeptSamples::keep(const protocol::CopyId& id, const protocol::Origin& origi
   links_[last].next = kNone;
 
   const protocol::PackedPusch packed = protocol::pack(pusch);
-  const KeptAttempt attempt{pusch.slot, packed.head, static_cast<std::uint8_t>(width), pusch.streams};
+  const bool is_crc_only = context_.settings.carrier(pusch.carrier).block_check == protocol::BlockCheck::kCrc;
+  const KeptAttempt attempt{
+      pusch.slot, packed.head, static_cast<std::uint8_t>(width),
+      static_cast<std::uint8_t>(pusch.streams | (is_crc_only ? KeptAttempt::kCrcOnly : 0))};
   label(first) = {id.block(), attempt, samples.size(), id.run, origin, packed.memory};
   for_each_part(first, [&](MutableBytes part, std::size_t offset) {
     std::memcpy(part.data(), &samples[offset], part.size());
@@ -101,7 +106,9 @@ std::size_t KeptSamples::bytes_to_decode(const protocol::CopyId& id) {
   const Block* block = find_copy(id);
   if (block == nullptr || block->is_decoded) return 0;
   const protocol::CheckedPusch last = last_of(*block);
-  return last.fault ? 0 : last.pusch.bytes();
+  return last.fault
+             ? 0
+             : protocol::checked_bytes(attempt_of(block->attempts.back()).block_check(), last.pusch.bytes());
 }
 
 void KeptSamples::keep_decoded(const protocol::CopyId& id, Bytes bytes) {

@@ -133,7 +133,7 @@ class KeptSamples {
     protocol::BlockId id;
     protocol::KeptAttempt attempt;
     std::size_t bytes = 0;  ///< 0 in a stub, which voids the block's earlier attempts until it has a new one
-    // An old label ends here, and has no `attempt.streams`. Its PUSCH reads as a short form.
+    // An old label ends here, and has no `attempt.carrier`. Its PUSCH reads as a short form.
     RunId run = 0;
     protocol::Origin origin;
     protocol::PackedPusch::TailMemory tail;

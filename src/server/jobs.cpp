@@ -76,7 +76,7 @@ Nanos DecodeJob::prepare_in(phy::Phy& phy, std::uint8_t* symbols, std::uint8_t* 
 
 void DecodeJob::conclude(phy::Phy& phy) {
   crc_passed = phy.finish(decoding);
-  passed = crc_passed && (trusts_crc || protocol::block_check_passes(id.user, id.seq, block()));
+  passed = crc_passed && (protocol::accept_decoded(check, id.user, id.seq, block()) || trusts_crc);
   if (passed) digest = history::digest(block());
 }
 

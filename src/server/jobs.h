@@ -4,6 +4,7 @@
 #include <bitset>
 
 #include "fronthaul/sample_runs.h"
+#include "protocol/block_check.h"
 #include "server/uplink/soft_store.h"
 
 /// The work that a server hands to its cores. A job owns all that it touches, so it may outlive its slot.
@@ -26,7 +27,8 @@ struct DecodeJob final : ServerJob {
   bool has_passed_all_tasks() const;
   /// Its oldest.
   const phy::Pusch& pusch() const { return decoding.receptions[0].pusch; }
-  Bytes block() const { return {progress.data(), pusch().bytes()}; }
+  /// An appended check overwrites the rest of `progress`, which a block that has passed no longer needs.
+  MutableBytes block() const { return {progress.data(), protocol::checked_bytes(check, pusch().bytes())}; }
 
   /// A job of one task runs on one core, and if it needs no more than this it stays in that core's cache.
   static constexpr std::size_t kOwnBytes = 16384;
@@ -37,6 +39,7 @@ struct DecodeJob final : ServerJob {
   protocol::CopyId id;
   /// Its tasks decode the other code blocks, in order.
   std::optional<std::bitset<kMostCodeBlocks>> skipped;
+  protocol::BlockCheck check = protocol::BlockCheck::kPool;
   bool trusts_crc = false;  ///< PlantedBug::kSkipBlockCheck
   bool is_unkept = false;   ///< as in Progress
   phy::Decoding decoding;

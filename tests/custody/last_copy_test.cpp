@@ -220,7 +220,8 @@ TEST_F(LargeMemory, AnIndexOfManyBlocksLeavesRoomForNewOnesAndForRecovery) {
     ru::KeptSamples kept(context, memory);
     for (UserId user = kUser + 1; user < 1024; ++user) {
       for (Seq seq = 0; seq < 270; ++seq)
-        ASSERT_TRUE(kept.keep({stage.run(), user, seq}, {}, {}, fake::Block(8)));
+        ASSERT_TRUE(
+            kept.keep({stage.run(), user, seq}, {}, cell.ended.back().block.pusch, 9, fake::Block(8)));
     }
   }
   stage.start(kSite);

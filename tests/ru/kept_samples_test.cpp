@@ -179,7 +179,7 @@ TEST_F(Kept, OpensWhatEarlierReleasesKeptAsOfRunZero) {
   kept->write_record(*block, record.data());
   KeptAttempt attempt;
   ASSERT_TRUE(WireReader(record).get(attempt));
-  EXPECT_EQ(attempt.streams, settings.phy.streams());
+  EXPECT_EQ(attempt.streams(), settings.phy.streams());
 
   memory->set_origin(1, 0, 1, kRun);
   release({1, 5});

@@ -170,6 +170,8 @@ struct Change {
   phy::Config now;
   int prbs_now = 106;
   double snr_db = 35;
+  BlockCheck check_then = BlockCheck::kPool;
+  BlockCheck check_now = BlockCheck::kPool;
 };
 
 void PrintTo(const Change& change, std::ostream* out) { *out << change.name; }
@@ -182,6 +184,7 @@ TEST_P(ThirdCopy, IsDecodedWhateverTheConfigurationHasBecome) {
   const Change& change = GetParam();
   Settings settings = fake::small_pool();
   settings.phy = change.then;
+  settings.block_check = change.check_then;
   fake::Cell cell(settings);
   cell.on_air = [&](const auto& /*block*/, fake::Block& /*bytes*/, double& snr_db) {
     snr_db = change.snr_db;
@@ -190,12 +193,15 @@ TEST_P(ThirdCopy, IsDecodedWhateverTheConfigurationHasBecome) {
   const auto streams = static_cast<std::uint8_t>(change.then.streams());
   const std::size_t size = wire_size<KeptAttempt>() + phy::sample_bytes(streams, kPrbs, kWidth);
   fake::Block record(size + phy::kReadPadding);
-  WireWriter(record.data()).put(KeptAttempt{kSlot, {0, kPrbs, sent.mcs}, kWidth, streams});
+  KeptAttempt kept{kSlot, {0, kPrbs, sent.mcs}, kWidth, streams};
+  if (change.check_then == BlockCheck::kCrc) kept.carrier |= KeptAttempt::kCrcOnly;
+  WireWriter(record.data()).put(kept);
   const ru::UplinkSection section{sent, kWidth,
                                   MutableBytes(record).first(size).subspan(wire_size<KeptAttempt>())};
   cell.receive({&section, 1});
 
   settings.phy = change.now;
+  settings.block_check = change.check_now;
   settings.prbs = change.prbs_now;
   fake::Stage stage(settings);
   stage.start(kOwner);
@@ -209,7 +215,7 @@ TEST_P(ThirdCopy, IsDecodedWhateverTheConfigurationHasBecome) {
   stage.run_for(millis(5));
   ASSERT_EQ(stage.host(kOwner).holds.size(), 1);
   EXPECT_EQ(stage.host(kOwner).holds[0].digest,
-            history::digest(fake::block_of(kUser, 0, phy::shape(kPrbs, sent.mcs).bytes)));
+            history::digest(fake::block_of(kUser, 0, checked_bytes(change.check_then, sent.bytes()))));
   EXPECT_EQ(stage.sent<Release>().at(0).origin, (Origin{4, true}));
 }
 
@@ -219,6 +225,8 @@ INSTANTIATE_TEST_SUITE_P(
                     Change{"fewer_antennas", {.antennas = 4}, {.antennas = 2}},
                     Change{"more_antennas", {}, {.antennas = 4}},
                     Change{"combined_now", {.antennas = 2}, {.antennas = 2, .combine_at_radio = true}},
+                    Change{"crc_only_then", {}, {}, 106, 35, BlockCheck::kCrc},
+                    Change{"crc_only_now", {}, {}, 106, 35, BlockCheck::kPool, BlockCheck::kCrc},
                     Change{"fewer_iterations", {}, {.max_iterations = 1}, 106, 10.5}));
 
 }  // namespace

@@ -189,8 +189,8 @@ TEST(Schedules, TheLinkSlowsAndMissedBlocksDoNotRetryIntoIt) {
 }
 
 // The keyed check is made afterwards, so only the block's own check can tell.
-Report bit_flips_in_a_server(const std::string& bug) {
-  Simulator simulator(one_site("", {"planted_bug=" + bug}));
+Report bit_flips_in_a_server(const std::string& bug, const std::string& check = "pool") {
+  Simulator simulator(one_site("", {"planted_bug=" + bug, "carrier.block_check=" + check}));
   simulator.set_tap([&](Packet& packet, Delivery& /*delivery*/) {
     if (simulator.now() > millis(20)) return;
     fronthaul::for_each_message(packet.messages, [&](std::uint8_t type, Bytes payload) {
@@ -203,6 +203,7 @@ Report bit_flips_in_a_server(const std::string& bug) {
 
 TEST(Schedules, ABlockIsDamagedAfterItsCrcPassed) {
   EXPECT_TRUE(safe_and_finished(bit_flips_in_a_server("none")));
+  EXPECT_TRUE(safe_and_finished(bit_flips_in_a_server("none", "crc")));
   EXPECT_EQ(bit_flips_in_a_server("skip_block_check").json["promises"]["one_outcome"], false);
 }
 

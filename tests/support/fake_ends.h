@@ -76,10 +76,10 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
   }
 
   /// Adds a block after the last of its carrier. Users are added in order.
-  ru::PlannedBlock& add(Slot slot, UserId user, Seq seq, int prbs = 4, int mcs = 10) {
+  ru::PlannedBlock& add(Slot slot, UserId user, Seq seq, int prbs = 4, int mcs = 10, int layers = 1) {
     std::vector<ru::PlannedBlock>& blocks = plans_[slot];
     phy::Pusch pusch = phy::make_pusch(protocol::uplink_carrier(settings_, settings_.carrier_of(user)), slot,
-                                       user, {0, prbs, mcs});
+                                       user, {0, prbs, mcs, 0, layers});
     if (!blocks.empty() && blocks.back().pusch.carrier == pusch.carrier)
       pusch.pdu.rb_start = blocks.back().pusch.pdu.rb_start + blocks.back().pusch.pdu.rb_size;
     blocks.push_back({pusch, seq});
@@ -165,7 +165,9 @@ class Cell final : public ru::Mac, public ru::Radio, private rig::Devices {
   rig::Transmission transmission(const phy::Pusch& pusch) override {
     const ru::PlannedBlock& block =
         *std::ranges::find(plans_[pusch.slot], pusch.user, [](const auto& one) { return one.pusch.user; });
-    sending_ = block_of(pusch.user, block.seq, pusch.bytes());
+    sending_ = block_of(pusch.user, block.seq,
+                        protocol::checked_bytes(settings_.carrier(pusch.carrier).block_check, pusch.bytes()));
+    sending_.resize(pusch.bytes());
     double snr_db = 35;
     if (on_air) on_air(block, sending_, snr_db);
     return {sending_, snr_db};

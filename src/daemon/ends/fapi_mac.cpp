@@ -172,7 +172,8 @@ std::string_view FapiMac::fault_of_allocation(const protocol::CheckedPusch& chec
   if (!deployment_.settings.carries(pusch.carrier, Direction::kUplink, pusch.slot))
     return "slot must be an uplink slot of the carrier's TDD pattern";
   if (pdu.rb_size > most_prbs_) return "rb_size is too wide to cross the fronthaul and be decoded in time";
-  if (pusch.bytes() <= protocol::kBlockCheckBytes)
+  if (protocol::checked_bytes(deployment_.settings.carrier(pusch.carrier).block_check, pusch.bytes()) <=
+      protocol::kBlockCheckBytes)
     return "tb_size is too small for the block's check and a byte of data";
   if (ues_[index_of(pusch.user)].scheduled == pusch.slot) return "the UE has another block in this slot";
   if (plan_.size() == Settings::kMaxBlocksPerPlan) return "a site has at most 1024 blocks a slot";

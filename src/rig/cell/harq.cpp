@@ -220,8 +220,12 @@ Bytes Harq::bytes(Block& block) const {
   // One buffer for all of a thread's sites stays in its cache. It is on the heap because every thread's stack
   // gives up room for thread-local arrays, and the metrics server's stacks are small.
   thread_local nr::AlignedVector<std::uint8_t> buffer(
-      phy::short_block_bytes(phy::kMaxPrbs, phy::kMaxMcs, nr::kMaxLayers) + phy::kReadPadding);
-  const MutableBytes bytes(buffer.data(), phy::short_block_bytes(block.prbs, block.mcs, block.layers()));
+      phy::short_block_bytes(phy::kMaxPrbs, phy::kMaxMcs, nr::kMaxLayers) + protocol::kBlockCheckBytes +
+      phy::kReadPadding);
+  const std::size_t sent = phy::shape(block.prbs, block.mcs).bytes;
+  // The history knows a block as the pool holds it, with a check that the device may not send.
+  const MutableBytes bytes(buffer.data(),
+                           protocol::checked_bytes(protocol::block_check_of(settings_, block.user), sent));
   if (upload_.is_from(block.user)) {
     upload_.fill(count_of(block.seq), bytes);
   } else {
@@ -230,7 +234,7 @@ Bytes Harq::bytes(Block& block) const {
   protocol::write_block_check(block.user, block.seq, bytes);
   if (block.digest == 0)
     std::atomic_ref(block.digest).store(history::digest(bytes), std::memory_order_relaxed);
-  return bytes;
+  return bytes.first(sent);
 }
 
 void Harq::end_attempt(Block& block, const ru::Outcome& outcome) {

@@ -34,8 +34,9 @@ Upload::Upload(const Scenario& scenario, int site) {
   block_.mcs = LinkAdaptation(scenario, carrier, Direction::kUplink)
                    .choose_mcs(block_.mean_snr_db, block_.prbs, block_.layers, random);
   // The smallest block, 4 PRBs at MCS 0, has 16 bytes.
-  bytes_per_block_ =
-      phy::shape(block_.prbs, block_.mcs).bytes - sizeof(BytesLeft) - protocol::kBlockCheckBytes;
+  bytes_per_block_ = protocol::checked_bytes(scenario.settings.carrier(carrier).block_check,
+                                             phy::short_block_bytes(block_.prbs, block_.mcs, block_.layers)) -
+                     sizeof(BytesLeft) - protocol::kBlockCheckBytes;
   blocks_ = std::max<Seq>(1, (file_.size() + bytes_per_block_ - 1) / bytes_per_block_);
 }
 

@@ -57,6 +57,7 @@ class Phones final : public fapi::Site, public Devices {
   }
   /// Leaves its bytes in `bytes_`.
   Name name_of(UserId ue, const OpenBlock& block) {
+    bytes_.resize(protocol::checked_bytes(protocol::block_check_of(scenario_.settings, ue), block_bytes_));
     history::fill_payload(block.payload, bytes_);
     protocol::write_block_check(ue, block.seq, bytes_);
     return {ue, block.seq, history::digest(bytes_)};
@@ -123,7 +124,7 @@ class Phones final : public fapi::Site, public Devices {
     const OpenBlock* block = find(mac->pdu_at(pusch));
     if (block == nullptr) return {};
     record_.sent.insert(name_of(pusch.user, *block));
-    return {bytes_, chance(scenario_.traffic.target_bler) ? kFadedDb : kClearDb};
+    return {Bytes(bytes_).first(block_bytes_), chance(scenario_.traffic.target_bler) ? kFadedDb : kClearDb};
   }
 
   // The rig's radio asks `transmission` instead, and there is no downlink.
@@ -141,7 +142,8 @@ class Phones final : public fapi::Site, public Devices {
   bool has_kept_;
   fapi::Ues* ues_ = nullptr;
   std::vector<PuschPdu> request_;
-  std::vector<std::uint8_t> bytes_ = std::vector<std::uint8_t>(phy::shape(kPrbs, kMcs).bytes);
+  std::size_t block_bytes_ = phy::short_block_bytes(kPrbs, kMcs);
+  std::vector<std::uint8_t> bytes_;
 };
 
 struct SiteParts {

@@ -1,6 +1,5 @@
 #include "server/storage/redecode_job.h"
 
-#include "protocol/block_check.h"
 #include "protocol/pusch_wire.h"
 
 namespace ranpool::server {
@@ -17,6 +16,7 @@ bool RedecodeJob::load(protocol::Context& context, const protocol::CopyId& of_bl
       return false;
     const auto [pusch, fault] = protocol::unpack(settings, id.user, kept, tail);
     if (fault || attempts.size() == attempts.capacity()) return false;
+    check = kept.block_check();
     if (kept.is_decoded()) {
       attempts = {{pusch}};
       progress = context.arena.copy_of(reader.rest());
@@ -32,7 +32,7 @@ bool RedecodeJob::load(protocol::Context& context, const protocol::CopyId& of_bl
   }
   if (attempts.empty()) return false;
   const phy::Pusch& first = attempts[0].pusch;
-  progress = context.arena.buffer(phy::progress_bytes(first));
+  progress = context.arena.buffer(phy::progress_bytes(first) + protocol::kBlockCheckBytes);
   std::size_t most_scratch = 0;
   for (const phy::Reception& attempt : attempts)
     most_scratch = std::max(most_scratch, phy::scratch_bytes(settings.phy, attempt.pusch));
@@ -40,6 +40,7 @@ bool RedecodeJob::load(protocol::Context& context, const protocol::CopyId& of_bl
   if (!progress || !scratch) return false;
   decoding.progress = progress.data();
   decoding.scratch = scratch.data();
+  decoding.needs_parity = protocol::needs_parity(check, first.code_blocks());
   task_count = first.code_blocks();
   sweeps_left = 2 * task_count;
   by_table = phy::cost(settings.phy, first);
@@ -68,7 +69,7 @@ bool RedecodeJob::next_combination() {
 
 Nanos RedecodeJob::finish(phy::Phy& phy) {
   const bool crc_passed = phy.finish(decoding);
-  passed = crc_passed && protocol::block_check_passes(id.user, id.seq, block());
+  passed = crc_passed && protocol::accept_decoded(check, id.user, id.seq, block());
   // CRCs that passed a wrong block must not be believed next time.
   decoding.resume = !crc_passed;
   return 0;

@@ -2,6 +2,7 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "protocol/block_check.h"
 #include "protocol/context.h"
 #include "protocol/recovery_messages.h"
 
@@ -16,13 +17,16 @@ struct RedecodeJob final : node::Job {
   bool load(protocol::Context& context, const protocol::CopyId& of_block, Buffer of_record);
   /// False if there is none left.
   bool next_combination();
-  Bytes block() const { return {progress.data(), attempts[0].pusch.bytes()}; }
+  MutableBytes block() const {
+    return {progress.data(), protocol::checked_bytes(check, attempts[0].pusch.bytes())};
+  }
 
   Nanos prepare(phy::Phy& phy) override { return phy.prepare(decoding); }
   Nanos run_task(int task, phy::Phy& phy) override { return phy.decode(decoding, task); }
   Nanos finish(phy::Phy& phy) override;
 
   protocol::CopyId id;
+  protocol::BlockCheck check = protocol::BlockCheck::kPool;
   boost::container::static_vector<phy::Reception, protocol::KeptAttempt::kMostPerBlock> attempts;
   phy::Decoding decoding;
   Buffer record;

@@ -113,6 +113,14 @@ bool Store::fits(std::size_t block_bytes, bool is_awaited) const {
 HeldBlock* Store::hold(const protocol::Copy& copy, Bytes bytes, std::uint64_t digest, bool is_awaited) {
   HeldBlock* block = blocks_.find(copy.block);
   if (block != nullptr) {
+    // Under BlockCheck::kCrc two servers can pass different bytes. Nothing says which are right, and either
+    // may have been acknowledged. So each keeps its own as a copy of the other's, and one Confirm frees both.
+    if (!bytes.empty() && !std::ranges::equal(bytes.last(protocol::kBlockCheckBytes),
+                                              block->bytes.bytes().last(protocol::kBlockCheckBytes))) {
+      context_.host.log(true, "two decodings of block " + std::to_string(count_of(copy.block.seq)) +
+                                  " of user " + std::to_string(copy.block.user) +
+                                  " passed their CRC with different bytes");
+    }
     const auto lock = spool_.lock(*block);
     if (copy.attempt.slot > block->attempt.slot) {
       block->attempt = copy.attempt;

@@ -71,7 +71,8 @@ bool Decoder::gather(DecodeJob& job, const UplinkSlot& slot, const Attempt& atte
   add(latest);
 
   decoding.resume = static_cast<bool>(job.progress);
-  if (!decoding.resume) job.progress = context.arena.buffer(phy::progress_bytes(attempt.pusch));
+  if (!decoding.resume)
+    job.progress = context.arena.buffer(phy::progress_bytes(attempt.pusch) + protocol::kBlockCheckBytes);
 
   const bool is_small =
       job.task_count == 1 && std::max(scratch_bytes, latest.buffer.size()) <= DecodeJob::kOwnBytes;
@@ -96,13 +97,14 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
   const bool is_held = held != nullptr && KeptSlots{attempt.kept_from, slot.slot}.has(held->attempt.slot);
   const Progress whole =
       pusch.transmission > 0 || attempt.is_cut() ? soft_.find_whole(attempt.id(), pusch) : Progress{};
+  const protocol::BlockCheck check = context.settings.carrier(pusch.carrier).block_check;
   if (is_held || whole.bytes) {
     if (pusch.transmission > 0) {
       context.host.history().record(history::Combine{slot.slot, pusch.user, attempt.entry.block.seq,
                                                      pusch.transmission, pusch.transmission});
     }
     if (is_held) return pass(slot, attempt, {}, 0);
-    const Bytes block = whole.bytes.bytes().first(attempt.pusch.bytes());
+    const Bytes block = whole.bytes.bytes().first(protocol::checked_bytes(check, attempt.pusch.bytes()));
     return attempt.has_unkept() ? hand_to_site(slot, attempt, block)
                                 : pass(slot, attempt, block, history::digest(block));
   }
@@ -111,6 +113,8 @@ void Decoder::start(UplinkSlot& slot, Attempt& attempt) {
   if (!job) return;
   job->attempt = slot.id_of(attempt);
   job->id = attempt.id();
+  job->check = check;
+  job->decoding.needs_parity = protocol::needs_parity(check, attempt.pusch.code_blocks());
   job->task_count = attempt.code_blocks;
   if (!gather(*job, slot, attempt)) {
     context.count(Counter::out_of_memory);

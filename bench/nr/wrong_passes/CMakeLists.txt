@@ -1,0 +1,1 @@
+ranpool_benchmark(wrong_passes ranpool::nr_coding)
