@@ -108,7 +108,7 @@ void uplink(benchmark::State& state, const Mix& mix) {
 void demodulate(benchmark::State& state, const Mix& mix) {
   Demodulation demodulation;
   time_mix(state, mix, [&](const Recorded& block) {
-    demodulation(block.receptions[0], mix.air.phy.streams());
+    demodulation(block.receptions[0]);
     return 1;
   });
 }

@@ -35,7 +35,7 @@ void BM_LayersUplink(benchmark::State& state) {
   const std::size_t size = samples.size() / nr::kSubcarriersPerPrb * phy::bfp_prb_bytes(kWidth);
   std::vector<std::uint8_t> bytes(size + phy::kReadPadding);
   compression::compress_bfp(samples, kWidth, std::span(bytes).first(size));
-  const phy::CompressedGrid grid(bytes.data(), kWidth, sent.pdu.rb_size, channel.antennas);
+  const phy::CompressedGrid grid(bytes.data(), kWidth, sent.pdu, channel.antennas);
   nr::AlignedVector<std::uint8_t> memory(nr::Equaliser::bytes(sent.pdu, channel.antennas));
   std::vector<std::uint8_t> decoded(sent.format.decoded_bytes());
   nr::PuschReceiver receiver({});

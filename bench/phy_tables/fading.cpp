@@ -59,20 +59,23 @@ int check_conformance(const Options& options) {
 
 int print_losses(const Options& options) {
   using Model = rig::LinkModel;
-  constexpr std::size_t kRowsEach = Model::kReceivers.size() * Model::kMcss.size();
-  std::vector<Model::Row> rows(rig::Propagation::kModelNames.size() * kRowsEach);
+  constexpr std::size_t kRowsEach = rig::Propagation::kModelNames.size() * Model::kMcss.size();
+  std::vector<Model::Row> rows(Model::kReceivers.size() * kRowsEach);
   const auto config_of = [](std::size_t row) {
-    const Model::Receiver receiver = Model::kReceivers[row % kRowsEach / Model::kMcss.size()];
+    const Model::Receiver receiver = Model::kReceivers[row / kRowsEach];
     // Usual offsets and movement, since following them costs a little whatever their size.
     return rig::AirConfig{
         .phy = {.antennas = receiver.antennas, .combine_at_radio = receiver.combine_at_radio},
-        .propagation = {static_cast<rig::Propagation::Model>(row / kRowsEach), 50, 200, 200}};
+        .propagation = {static_cast<rig::Propagation::Model>(row % kRowsEach / Model::kMcss.size()), 50, 200,
+                        200}};
   };
   for_each_point(options, rows.size(), config_of, [&](PhyLink& link, std::size_t row) {
     const int mcs = Model::kMcss[row % Model::kMcss.size()];
-    const bool fades = row >= kRowsEach;
+    const bool fades = row % kRowsEach >= Model::kMcss.size();
+    link.layers = Model::kReceivers[row / kRowsEach].layers;
+    const Model model(link.config(), {}, {link.layers, link.subcarrier_spacing});
     for (std::size_t at = 0; at < Model::kPrbs.size(); ++at) {
-      const phy::Waterfall still = phy::waterfall(mcs, Model::kPrbs[at]);
+      const phy::Waterfall still = model.still(mcs, Model::kPrbs[at]);
       const double half = snr_for(link, options, Model::kPrbs[at], mcs, 0.5, fades);
       const double sigma = (snr_for(link, options, Model::kPrbs[at], mcs, 0.1, fades) - half) / kTenthSigmas;
       rows[row][at] = {
@@ -86,8 +89,10 @@ int print_losses(const Options& options) {
     for (const Model::Loss loss : rows[row])
       cells += fmt::format("{{{:.2f}, {:.2f}}}, ", loss.shift_db, loss.sigma_db);
     const phy::Config config = config_of(row).phy;
-    fmt::print("{{{{{}}}}},  // {}, {} to {}, MCS {}\n", cells.substr(0, cells.size() - 2),
-               rig::Propagation::kModelNames[row / kRowsEach], config.antennas, config.streams(),
+    const int layers = Model::kReceivers[row / kRowsEach].layers;
+    fmt::print("{{{{{}}}}},  // {}, {} to {}{}, MCS {}\n", cells.substr(0, cells.size() - 2),
+               rig::Propagation::kModelNames[row % kRowsEach / Model::kMcss.size()], config.antennas,
+               config.streams(), layers == 1 ? "" : fmt::format(", {} layers", layers),
                Model::kMcss[row % Model::kMcss.size()]);
   }
   return 0;

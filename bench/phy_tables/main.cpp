@@ -77,7 +77,7 @@ phy::Measurement measure_times(PhyLink& link, const Options& options, int prbs, 
   phy::ScrambledBits out;
   Demodulation demodulate;
   row.demodulate = mean_nanos(trials, send_below(100), [&] {
-    demodulate(link.decoding().receptions[0], 1);
+    demodulate(link.decoding().receptions[0]);
     return true;
   });
   row.pass = mean_nanos(trials, send_below(100), [&] { return link.decode(); }) - row.demodulate;
@@ -158,6 +158,7 @@ int run(int argc, char** argv) {
   const CLI::App* interference = app.add_subcommand(
       "interference", "the loss to a bad antenna or a jammer, against blanking it; exits 1 over 0.5 dB");
   const CLI::App* losses = app.add_subcommand("losses", "the table of what channels and antennas change");
+  const CLI::App* costs = app.add_subcommand("costs", "the time that many shapes take, and the model's");
   app.add_subcommand("tables", "the error and cost tables");
   CLI11_PARSE(app, argc, argv);
   // With fewer, chance alone moves a fading point by as much as the tolerance.
@@ -167,6 +168,7 @@ int run(int argc, char** argv) {
   if (layers->parsed()) return check_two_layers(options);
   if (shapes->parsed()) return compare_shapes(options);
   if (interference->parsed()) return compare_with_blanking(options);
+  if (costs->parsed()) return compare_costs(options);
   if (losses->parsed()) return print_losses(options);
   return curve->parsed() ? compare_with_reference(options) : print_tables(options);
 }

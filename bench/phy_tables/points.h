@@ -57,7 +57,8 @@ inline double snr_for(PhyLink& link, const Options& options, int prbs, int mcs, 
   const int trials = trials_for(options, prbs);
   const double step = fades ? 0.3 : 0.15 / std::sqrt(prbs);
   const double first_step = fades ? 3 : 0.3;
-  double snr_db = phy::waterfall(mcs, prbs).half_db - 10 * std::log10(link.config().antennas);
+  double snr_db =
+      phy::waterfall(mcs, prbs).half_db - 10 * std::log10(1.0 * link.config().antennas / link.layers);
   double sum = 0;
   for (int trial = -kSettling; trial < trials; ++trial) {
     const bool failed = !link.first_try_delivers(prbs, mcs, snr_db, options.width);
@@ -74,6 +75,7 @@ int check_conformance(const Options& options);
 int check_two_layers(const Options& options);
 int compare_shapes(const Options& options);
 int compare_with_blanking(const Options& options);
+int compare_costs(const Options& options);
 int print_losses(const Options& options);
 
 }  // namespace ranpool

@@ -42,8 +42,7 @@ void write_carried(const Pusch& pusch, Bytes block, double snr_db, bool flat, Mu
 
 std::optional<Carried> read_carried(const Reception& reception) {
   const Pusch& pusch = reception.pusch;
-  const std::size_t held = bfp_prb_bytes(reception.width) * pusch.pdu.rb_size * kSymbolsPerSlot;
-  if (kHeaderBytes + pusch.bytes() > held) return std::nullopt;
+  if (kHeaderBytes + pusch.bytes() > sample_bytes(pusch, reception.width)) return std::nullopt;
 
   Check check = 0;
   Channel channel = 0;

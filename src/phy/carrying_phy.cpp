@@ -12,6 +12,8 @@
 #include "base/random.h"
 #include "phy/arithmetic_load.h"
 #include "phy/carried.h"
+#include "phy/decode_cost.h"
+#include "phy/link_curve.h"
 #include "phy/pdsch_encoder.h"
 #include "phy/progress.h"
 
@@ -20,6 +22,7 @@ namespace {
 
 /// What `prepare` leaves in the scratch memory.
 struct Prospect {
+  nr::TransportFormat format;
   /// Null if no reception is intact.
   const std::uint8_t* block = nullptr;
   /// The chance that any one code block passes.
@@ -32,9 +35,9 @@ struct Prospect {
 static_assert(sizeof(Prospect) <= kCarryingScratchBytes);
 
 Prospect assess(const Decoding& decoding) {
-  Prospect prospect;
+  Prospect prospect{.format = nr::make_format(decoding.receptions[0].pusch.pdu)};
   std::uint32_t block_hash = 0;
-  double snr = 0;
+  Combination combination;
   for (int at = decoding.reception_count - 1; at >= 0; --at) {
     const Reception& reception = decoding.receptions[at];
     const std::optional<Carried> carried = read_carried(reception);
@@ -46,12 +49,10 @@ Prospect assess(const Decoding& decoding) {
       prospect.snr_db = static_cast<float>(carried->snr_db);
       prospect.seed = mix(mix(block_hash, reception.pusch.slot), reception.pusch.user);
     }
-    if (carried->block_hash == block_hash) snr += std::pow(10.0, carried->snr_db / 10);
+    if (carried->block_hash == block_hash) combination.add(reception.pusch, carried->snr_db);
   }
   if (prospect.block == nullptr) return prospect;
-  const Pusch& pusch = decoding.receptions[0].pusch;
-  const double all_pass = 1 - block_error_rate(pusch.mcs, pusch.pdu.rb_size, 10 * std::log10(snr));
-  prospect.chance = std::pow(all_pass, 1.0 / pusch.code_blocks());
+  prospect.chance = std::pow(1 - combination.error_rate(), 1.0 / prospect.format.code_blocks);
   return prospect;
 }
 
@@ -72,8 +73,12 @@ class CarryingPhy final : public Phy {
 
   Nanos prepare(Decoding& decoding) override {
     Progress(decoding).start(decoding.resume);
-    decoding.snr_db = (new (decoding.scratch) Prospect(assess(decoding)))->snr_db;
-    return 0;
+    const Prospect& prospect = *new (decoding.scratch) Prospect(assess(decoding));
+    decoding.snr_db = prospect.snr_db;
+    Nanos cost = 0;
+    for (int at = 0; at < decoding.reception_count && config_.kind == Config::Kind::kLdpc; ++at)
+      cost += estimation_cost(decoding.receptions[at].pusch, prospect.flat);
+    return cost;
   }
 
   Nanos decode(Decoding& decoding, int code_block) override {
@@ -83,17 +88,15 @@ class CarryingPhy final : public Phy {
     Random random(mix(prospect.seed, code_block));
     const bool passed = random.uniform() < prospect.chance;
     if (passed) {
-      const nr::TransportFormat& format = progress.format();
+      const nr::TransportFormat& format = prospect.format;
       const int start = code_block * format.segment_bytes();
       const int end = std::min(start + format.segment_bytes(), format.bytes);
       std::copy(prospect.block + start, prospect.block + end, &progress.block()[start]);
     }
     progress.record(code_block, passed);
-    if (config_.kind == Config::Kind::kLdpc) {
-      return code_block_cost(decoding.receptions[0].pusch, decoding.reception_count,
-                             prospect.flat && config_.streams() == 1 ? 0 : config_.streams(), passed);
-    }
-    const double nanos = tunable_nanos(config_, progress.format()) * log_normal(random, config_.spread);
+    if (config_.kind == Config::Kind::kLdpc)
+      return code_block_cost(decoding, prospect.format, prospect.flat, passed);
+    const double nanos = tunable_nanos(config_, prospect.format) * log_normal(random, config_.spread);
     if (load_) load_->run(nanos);
     return static_cast<Nanos>(nanos);
   }

@@ -11,6 +11,6 @@ namespace ranpool::phy {
 std::unique_ptr<Phy> make_carrying_phy(const Config& config);
 
 /// What it needs of Decoding::scratch.
-inline constexpr std::size_t kCarryingScratchBytes = 64;
+inline constexpr std::size_t kCarryingScratchBytes = 128;
 
 }  // namespace ranpool::phy

@@ -8,7 +8,7 @@
 namespace ranpool::phy {
 
 const std::uint8_t* CompressedGrid::bytes_at(int antenna, int first) const {
-  return bytes_ + (antenna * antenna_prbs_ + first) * compression::bfp_prb_bytes(width_);
+  return bytes_ + (antenna * antenna_prbs_ + first - first_) * compression::bfp_prb_bytes(width_);
 }
 
 float CompressedGrid::quantisation() const { return compression::bfp_noise_share(width_); }
@@ -21,7 +21,8 @@ void CompressedGrid::read(int first, int prbs, int gain_shift, nr::Iq* out, std:
 // The samples were written by another core, or long ago, so waiting for them costs more than the arithmetic.
 void CompressedGrid::prefetch(int first, int prbs) const {
   constexpr std::size_t kMostBytes = 4096;
-  const std::size_t bytes = std::min(prbs, antenna_prbs_ - first) * compression::bfp_prb_bytes(width_);
+  const std::size_t bytes =
+      std::min(prbs, first_ + antenna_prbs_ - first) * compression::bfp_prb_bytes(width_);
   for (int antenna = 0; antenna < antennas_; ++antenna)
     ranpool::prefetch(bytes_at(antenna, first), std::min(bytes, kMostBytes));
 }

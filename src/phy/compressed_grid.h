@@ -3,15 +3,22 @@
 #include <cstdint>
 
 #include "nr/modulation/pusch_receiver.h"
+#include "phy/phy.h"
 
 namespace ranpool::phy {
 
-/// A view of one allocation in block floating point: each antenna's 14 symbols in turn, followed by
+/// A view of one allocation in block floating point: each antenna's allocated symbols in turn, followed by
 /// kReadPadding.
 class CompressedGrid final : public nr::PuschSamples {
  public:
-  CompressedGrid(const std::uint8_t* bytes, int width, int prbs, int antennas)
-      : bytes_(bytes), width_(width), antenna_prbs_(prbs * nr::kGridSymbols), antennas_(antennas) {}
+  CompressedGrid(const std::uint8_t* bytes, int width, const nr::PuschPdu& pdu, int antennas)
+      : bytes_(bytes),
+        width_(width),
+        first_(pdu.rb_size * pdu.start_symbol_index),
+        antenna_prbs_(pdu.rb_size * pdu.nr_of_symbols),
+        antennas_(antennas) {}
+  explicit CompressedGrid(const Reception& reception)
+      : CompressedGrid(reception.data, reception.width, reception.pusch.pdu, reception.pusch.streams) {}
 
   int antennas() const override { return antennas_; }
   float quantisation() const override;
@@ -23,6 +30,8 @@ class CompressedGrid final : public nr::PuschSamples {
 
   const std::uint8_t* bytes_;
   int width_;
+  /// The position of the first that is held.
+  int first_;
   int antenna_prbs_;
   int antennas_;
 };

@@ -9,6 +9,7 @@
 #include "base/prefetch.h"
 #include "nr/coding/decoder.h"
 #include "phy/compressed_grid.h"
+#include "phy/decode_cost.h"
 #include "phy/pdsch_encoder.h"
 #include "phy/progress.h"
 
@@ -22,53 +23,71 @@ float decibels(float ratio) {
   return 3.0103F * (static_cast<float>((bits >> 23) - 127) + fraction * (1.3466F - 0.3466F * fraction));
 }
 
+/// Starts each reception's part of Decoding::scratch. Its nr::Equaliser follows.
+struct alignas(64) Prepared {
+  nr::TransportFormat format;
+  /// Of the whole part.
+  std::uint32_t bytes = 0;
+
+  const nr::Equaliser& equaliser() const {
+    return *std::launder(reinterpret_cast<const nr::Equaliser*>(this + 1));
+  }
+};
+
 class LdpcPhy final : public Phy {
  public:
   LdpcPhy(const Config& config, std::unique_ptr<nr::CodeBlockDecoder> decoder)
       : config_(config),
         decoder_(decoder ? std::move(decoder) : std::make_unique<nr::BuiltInDecoder>()),
-        receiver_({.antennas = kMaxStreams,
-                   .layers = 1,
-                   .transform_precoding = false,
-                   .transmissions = kMaxTransmissions}) {}
+        receiver_({.antennas = kMaxStreams, .transmissions = kMaxTransmissions}) {}
 
   Nanos prepare(Decoding& decoding) override {
-    const Progress progress(decoding);
-    progress.start(decoding.resume);
-    for (int at = 0; at < decoding.reception_count; ++at) {
-      const Reception& reception = decoding.receptions[at];
-      receiver_.estimate(reception.pusch.pdu, grid_of(reception), equaliser_memory(decoding, at));
+    Progress(decoding).start(decoding.resume);
+    std::uint8_t* memory = decoding.scratch;
+    Nanos cost = 0;
+    float snr = 0;
+    for (const Reception& reception : std::span(decoding.receptions).first(decoding.reception_count)) {
+      const Pusch& pusch = reception.pusch;
+      auto* own = new (memory)
+          Prepared{nr::make_format(pusch.pdu), static_cast<std::uint32_t>(ldpc_scratch_bytes(pusch))};
+      const nr::Equaliser& equaliser = receiver_.estimate(pusch.pdu, CompressedGrid(reception), own + 1);
+      snr = equaliser.snr;
+      cost += estimation_cost(pusch, equaliser.is_flat);
+      memory += own->bytes;
     }
-    const float snr = equaliser_of(decoding, decoding.reception_count - 1).snr;
     decoding.snr_db = snr > 0 ? decibels(snr) : NAN;
-    return 0;  // the table counts it with the code blocks
+    return cost;
   }
 
   Nanos decode(Decoding& decoding, int code_block) override {
     const Progress progress(decoding);
     if (!progress.worth_decoding(config_, code_block)) return 0;
-    const std::size_t segment = progress.format().segment_bytes();
-    prefetch(&progress.block()[code_block * segment], segment);
+    const nr::TransportFormat& format = prepared_at(decoding.scratch).format;
+    const MutableBytes block = progress.block().first(format.decoded_bytes());
+    const std::size_t segment = format.segment_bytes();
+    prefetch(&block[code_block * segment], segment);
     boost::container::static_vector<CompressedGrid, kMaxTransmissions> grids;
     std::array<nr::PuschReception, kMaxTransmissions> receptions;
+    const std::uint8_t* memory = decoding.scratch;
     for (int at = 0; at < decoding.reception_count; ++at) {
-      grids.push_back(grid_of(decoding.receptions[at]));
-      receptions[at] = {&equaliser_of(decoding, at), &progress.format(), &grids.back()};
+      const Prepared& own = prepared_at(memory);
+      receptions[at] = {&own.equaliser(), &own.format, &grids.emplace_back(decoding.receptions[at])};
+      memory += own.bytes;
     }
     const nr::DecodeResult result =
         receiver_.decode(std::span(receptions).first(decoding.reception_count), code_block, *decoder_,
                          {.max_iterations = decoding.is_patient ? kMaxIterations : config_.max_iterations,
                           .needs_parity = decoding.needs_parity},
-                         progress.block());
+                         block);
     progress.record(code_block, result.passed);
-    const int tracked = equaliser_of(decoding, 0).is_flat ? 0 : decoding.receptions[0].pusch.streams;
-    return code_block_cost(decoding.receptions[0].pusch, decoding.reception_count, tracked, result.passed);
+    return code_block_cost(decoding, format, prepared_at(decoding.scratch).equaliser().is_flat,
+                           result.passed);
   }
 
   bool finish(Decoding& decoding) override {
     const Progress progress(decoding);
     if (!progress.all_passed()) return false;
-    if (nr::transport_block_passes(progress.format(), progress.block())) return true;
+    if (nr::transport_block_passes(prepared_at(decoding.scratch).format, progress.block())) return true;
     // Some code block passed wrongly, and nothing says which.
     progress.clear();
     return false;
@@ -80,19 +99,8 @@ class LdpcPhy final : public Phy {
   }
 
  private:
-  static CompressedGrid grid_of(const Reception& reception) {
-    return {reception.data, reception.width, reception.pusch.pdu.rb_size, reception.pusch.streams};
-  }
-
-  static void* equaliser_memory(const Decoding& decoding, int reception) {
-    std::uint8_t* memory = decoding.scratch;
-    for (const Reception& earlier : std::span(decoding.receptions).first(reception))
-      memory += ldpc_scratch_bytes(earlier.pusch.pdu.rb_size, earlier.pusch.streams);
-    return memory;
-  }
-
-  static const nr::Equaliser& equaliser_of(const Decoding& decoding, int reception) {
-    return *std::launder(static_cast<const nr::Equaliser*>(equaliser_memory(decoding, reception)));
+  static const Prepared& prepared_at(const std::uint8_t* memory) {
+    return *std::launder(reinterpret_cast<const Prepared*>(memory));
   }
 
   Config config_;
@@ -107,8 +115,8 @@ std::unique_ptr<Phy> make_ldpc_phy(const Config& config, std::unique_ptr<nr::Cod
   return std::make_unique<LdpcPhy>(config, std::move(decoder));
 }
 
-std::size_t ldpc_scratch_bytes(int prbs, int streams) {
-  return nr::round_up(nr::Equaliser::bytes(prbs, streams), 64);
+std::size_t ldpc_scratch_bytes(const Pusch& pusch) {
+  return sizeof(Prepared) + nr::round_up(nr::Equaliser::bytes(pusch.pdu, pusch.streams), 64);
 }
 
 }  // namespace ranpool::phy

@@ -11,6 +11,6 @@ namespace ranpool::phy {
 std::unique_ptr<Phy> make_ldpc_phy(const Config& config, std::unique_ptr<nr::CodeBlockDecoder> decoder = {});
 
 /// What it needs of Decoding::scratch for each reception.
-std::size_t ldpc_scratch_bytes(int prbs, int streams);
+std::size_t ldpc_scratch_bytes(const Pusch& pusch);
 
 }  // namespace ranpool::phy

@@ -3,25 +3,23 @@
 #include <algorithm>
 #include <atomic>
 
-#include "phy/tables.h"
+#include "phy/phy.h"
 
 namespace ranpool::phy {
 
-/// A view of Decoding::progress: the block and its CRC, then a byte for each code block that says whether it
-/// has passed, then one that says whether any has failed in this decoding.
+/// A view of Decoding::progress: the block and room for its CRC, then a byte for each code block that says
+/// whether it has passed, then one that says whether any has failed in this decoding.
 class Progress {
  public:
   explicit Progress(const Decoding& decoding)
-      : format_(phy::format(decoding.receptions[0].pusch)),
-        block_(decoding.progress, format_.decoded_bytes()),
-        passed_(decoding.progress + block_.size(), format_.code_blocks),
+      : block_(decoding.progress, decoding.receptions[0].pusch.bytes() + kCrcBytes),
+        passed_(decoding.progress + block_.size(), decoding.receptions[0].pusch.code_blocks()),
         failed_(decoding.progress[block_.size() + passed_.size()]) {}
 
-  static std::size_t bytes(const nr::TransportFormat& format) {
-    return nr::round_up(format.decoded_bytes() + format.code_blocks + 1, 64);
+  static std::size_t bytes(const Pusch& pusch) {
+    return nr::round_up(pusch.bytes() + kCrcBytes + pusch.code_blocks() + 1, 64);
   }
 
-  const nr::TransportFormat& format() const { return format_; }
   MutableBytes block() const { return block_; }
 
   void start(bool resume) const {
@@ -44,7 +42,8 @@ class Progress {
   bool all_passed() const { return std::ranges::find(passed_, 0) == passed_.end(); }
 
  private:
-  const nr::TransportFormat& format_;
+  static constexpr std::size_t kCrcBytes = 3;
+
   MutableBytes block_;
   MutableBytes passed_;
   std::atomic_ref<std::uint8_t> failed_;

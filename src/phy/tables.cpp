@@ -11,18 +11,6 @@ constexpr std::array<Measurement, (kMaxMcs + 1) * kMeasuredPrbs.size()> kMeasure
 #include "phy/measured.inc"
 }};
 
-/// The share of blocks that fail where the MAC aims, for the mean cost.
-constexpr float kUsualFailures = 0.1F;
-
-/// What following a channel adds to Measurement::demodulate, by `bench_phy`'s `demodulate` rows, at the speed
-/// of the host that measured.inc is from.
-float tracking_nanos(int streams, int prbs) {
-  const float looking_for_a_false_antenna = streams == 4 ? 600 : 0;
-  return streams == 0
-             ? 0
-             : 200.0F + 120.0F * streams + looking_for_a_false_antenna + (63.0F * streams - 10) * prbs;
-}
-
 Measurement interpolate(int prbs, int mcs) {
   std::size_t above = 1;
   while (kMeasuredPrbs[above] < prbs) ++above;
@@ -81,37 +69,11 @@ int adaptive_width(const Pusch& pusch) {
   constexpr std::array<int, 4> kLastMcs = {4, 10, 17, 23};
   const auto more =
       static_cast<int>(std::ranges::count_if(kLastMcs, [&](int last) { return pusch.mcs > last; }));
-  // Four streams average that noise down by a bit's worth. Under 4 bits they no longer do.
-  return 4 + std::max(0, more - (pusch.streams == 4 ? 1 : 0));
-}
-
-Nanos code_block_cost(const Pusch& pusch, int receptions, int tracked, bool passed) {
-  const Entry& known = entry(pusch.pdu.rb_size, pusch.mcs);
-  const Measurement& costs = known.measurement;
-  // More transmissions mean more parity checks to run, though in fewer iterations.
-  const float decoding = receptions == 1 ? (passed ? costs.pass : costs.fail)
-                                         : costs.combined * (passed ? 1 : costs.fail / costs.pass);
-  return static_cast<Nanos>(
-      (receptions * (costs.demodulate + tracking_nanos(tracked, pusch.pdu.rb_size)) + decoding) /
-      known.format.code_blocks);
-}
-
-double tunable_nanos(const Config& config, const nr::TransportFormat& format) {
-  const double share = static_cast<double>(format.code.message_bits) / nr::kMaxCodeBlockBits;
-  return config.us_per_block * 1000 * std::max(share, 0.1);
-}
-
-Nanos cost(const Config& config, const Pusch& pusch) {
-  const int prbs = pusch.pdu.rb_size;
-  const Entry& known = entry(prbs, pusch.mcs);
-  if (config.kind == Config::Kind::kTunable) {
-    return static_cast<Nanos>(tunable_nanos(config, known.format) * known.format.code_blocks);
-  }
-  const Measurement& costs = known.measurement;
-  // One stream may be flat or not, which only the pilots will tell.
-  const float tracking = tracking_nanos(pusch.streams == 1 ? 0 : pusch.streams, prbs);
-  const float failure = costs.fail / (config.stop_at_first_failure ? known.format.code_blocks : 1);
-  return static_cast<Nanos>(costs.demodulate + tracking + std::lerp(costs.pass, failure, kUsualFailures));
+  // Four streams for one layer average that noise down by a bit's worth. Under 4 bits they no longer do.
+  if (pusch.pdu.nr_of_layers == 1) return 4 + std::max(0, more - (pusch.streams == 4 ? 1 : 0));
+  // Telling layers apart raises it, most of all with no stream to spare.
+  if (pusch.pdu.nr_of_layers < pusch.streams) return 4 + more;
+  return 5 + more + (pusch.streams == 4 && pusch.pdu.qam_mod_order > 4 ? 1 : 0);
 }
 
 }  // namespace ranpool::phy

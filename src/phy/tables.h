@@ -23,16 +23,8 @@ struct Measurement {
 inline constexpr std::array<int, 9> kMeasuredPrbs = {1, 2, 3, 4, 16, 32, 64, 128, 273};
 
 const nr::TransportFormat& format(int prbs, int mcs);
-inline const nr::TransportFormat& format(const Pusch& pusch) { return format(pusch.pdu.rb_size, pusch.mcs); }
 
 /// Interpolated between the measured PRB counts.
 const Measurement& measurement(int prbs, int mcs);
-
-/// By the table: demodulating and decoding one code block. `tracked` counts the streams, or is 0 on the flat
-/// path.
-Nanos code_block_cost(const Pusch& pusch, int receptions, int tracked, bool passed);
-
-/// The tunable decoder's mean time for one code block.
-double tunable_nanos(const Config& config, const nr::TransportFormat& format);
 
 }  // namespace ranpool::phy

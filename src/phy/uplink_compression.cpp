@@ -13,30 +13,43 @@ nr::Combiner& combiner() {
 }
 
 /// Of one stream that has been compressed to `out`.
-void recompress_spurs(const nr::Iq* grid, int prbs, int width, std::uint8_t* out) {
+void recompress_spurs(const nr::PuschPdu& pdu, const nr::Iq* grid, int width, std::uint8_t* out) {
+  const int prbs = pdu.rb_size;
   const std::size_t prb_bytes = bfp_prb_bytes(width);
   nr::PrbGrid clean;
   for (int prb = 0; prb < prbs; ++prb) {
-    if (!nr::take_out_spur(grid, prbs, prb, clean)) continue;
-    for (int symbol = 0; symbol < nr::kGridSymbols; ++symbol) {
+    if (!nr::take_out_spur(pdu, grid, prb, clean)) continue;
+    for (int symbol = 0; symbol < pdu.nr_of_symbols; ++symbol) {
       compression::compress_bfp(
-          std::span(clean).subspan(symbol * nr::kSubcarriersPerPrb, nr::kSubcarriersPerPrb), width,
-          {out + (symbol * prbs + prb) * prb_bytes, prb_bytes});
+          std::span(clean).subspan((pdu.start_symbol_index + symbol) * nr::kSubcarriersPerPrb,
+                                   nr::kSubcarriersPerPrb),
+          width, {out + (symbol * prbs + prb) * prb_bytes, prb_bytes});
     }
   }
 }
 
 }  // namespace
 
+void compress_allocated(const nr::PuschPdu& pdu, std::span<const nr::Iq> samples, int width,
+                        MutableBytes out) {
+  if (pdu.nr_of_symbols == nr::kGridSymbols) return compression::compress_bfp(samples, width, out);
+  const std::size_t stream_bytes = sample_bytes(1, pdu.rb_size, width, pdu.nr_of_symbols);
+  for (; !samples.empty();
+       samples = samples.subspan(nr::grid_elements(pdu.rb_size)), out = out.subspan(stream_bytes)) {
+    compression::compress_bfp(
+        samples.subspan(pdu.start_symbol_index * pdu.subcarriers(), pdu.nr_of_symbols * pdu.subcarriers()),
+        width, out.first(stream_bytes));
+  }
+}
+
 void compress_uplink(const Pusch& pusch, std::span<const nr::Iq> samples, int width, MutableBytes out) {
   const nr::PuschPdu& pdu = pusch.pdu;
   if (pusch.streams < pusch.antennas) samples = combiner().combine(pdu, samples);
-  compression::compress_bfp(samples, width, out);
-  const std::size_t stream_bytes = bfp_prb_bytes(width) * pdu.rb_size * nr::kGridSymbols;
+  compress_allocated(pdu, samples, width, out);
+  const std::size_t stream_bytes = sample_bytes(1, pdu.rb_size, width, pdu.nr_of_symbols);
   for (int stream = 0; stream < pusch.streams; ++stream) {
     const nr::Iq* grid = &samples[stream * nr::grid_elements(pdu.rb_size)];
-    if (nr::may_have_spur(grid, pdu.rb_size))
-      recompress_spurs(grid, pdu.rb_size, width, &out[stream * stream_bytes]);
+    if (nr::may_have_spur(pdu, grid)) recompress_spurs(pdu, grid, width, &out[stream * stream_bytes]);
   }
 }
 

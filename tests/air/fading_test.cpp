@@ -23,8 +23,8 @@ class Response {
   Response(const Propagation& propagation, std::uint64_t user, Slot slot, std::uint16_t first_prb = 0) {
     const std::vector<nr::Point> grid(nr::grid_elements(kPrbs) + nr::kPadding);
     const std::vector<nr::Iq> silence(samples_.size());
-    fade({propagation, 2, mix(user, 1), kAmplitude}, phy::make_pusch({}, slot, 0, {first_prb, kPrbs}), grid,
-         silence.data(), samples_.data());
+    fade({propagation, 2, mix(user, 1), kAmplitude}, phy::make_pusch({}, slot, 0, {first_prb, kPrbs}),
+         {{grid.data(), nr::grid_elements(kPrbs)}}, silence.data(), samples_.data());
   }
   Wide at(int symbol, int subcarrier, int antenna = 0) const {
     const nr::Iq sample = samples_[(antenna * nr::kGridSymbols + symbol) * kRow + subcarrier];

@@ -95,7 +95,7 @@ TEST_P(EveryKind, ResumingSkipsTheCodeBlocksThatPassed) {
   EXPECT_TRUE(link.delivers());
   std::ranges::fill(first, 0);
   EXPECT_TRUE(link.delivers());
-  EXPECT_EQ(link.cost(), 0);
+  EXPECT_EQ(link.cost(), link.phy().prepare(link.decoding()));
   link.decoding().resume = false;
   EXPECT_FALSE(link.decode());
 }

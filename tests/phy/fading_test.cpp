@@ -6,7 +6,6 @@
 #include "rig/air/link_model.h"
 #include "support/every_target.h"
 #include "support/fading_points.h"
-#include "support/two_layer_link.h"
 
 namespace ranpool::phy {
 namespace {
@@ -25,9 +24,11 @@ double most_failures(double share, int blocks) {
 }
 
 TEST(Conformance, EveryRowWithTwoLayersPasses) {
-  TwoLayerLink link(1, 9);
-  for (const TwoLayerRow& row : kTwoLayerRows)
-    EXPECT_GE(link.throughput(row, 40), 0.7) << row.reference_channel << ", " << row.antennas;
+  for (const ConformanceRow& row : kTwoLayerRows) {
+    PhyLink link({.phy = {.antennas = row.antennas}, .propagation = row.propagation});
+    link.layers = 2;
+    EXPECT_GE(throughput(link, row, 40), 0.7) << row.mcs << ", " << row.antennas;
+  }
 }
 
 TEST(Conformance, EveryRowOfTheStandardsTablePasses) {

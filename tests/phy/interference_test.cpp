@@ -99,8 +99,7 @@ TEST(Interference, IsSeldomSuspectedOnACleanFlatChannel) {
     link.start(prbs, mcs);
     link.send(waterfall(mcs, prbs).half_db + block % 7);
     const Reception& got = link.decoding().receptions[0];
-    flat +=
-        receiver.estimate(got.pusch.pdu, CompressedGrid(got.data, got.width, prbs, 1), memory.data()).is_flat;
+    flat += receiver.estimate(got.pusch.pdu, CompressedGrid(got), memory.data()).is_flat;
   }
   RecordProperty("flat", flat);
   EXPECT_GE(flat, 0.95 * kBlocks);

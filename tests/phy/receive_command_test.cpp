@@ -53,7 +53,7 @@ class ReceiveCommand : public Command {
     pdu.data_scrambling_id = pdu.dmrs_scrambling_id = 1023;
     pdu.rv_index = rv;
     std::vector<nr::Complex> grid(nr::grid_elements(11));
-    nr::points_to_values(Transmitter().map(pdu, format(11, 9), bytes), 4, grid.data(), 132);
+    nr::points_to_values(Transmitter().send(pdu, bytes).points.layer(0), 4, grid.data(), 132);
     return through_the_air(grid, antennas, amplitude, snr_db);
   }
 

@@ -3,16 +3,15 @@
 #include <vector>
 
 #include "phy/compressed_grid.h"
-#include "phy/tables.h"
 
 namespace ranpool {
 
 /// The uplink without the decoder, for timing.
 class Demodulation {
  public:
-  void operator()(const phy::Reception& reception, int streams) {
-    const nr::TransportFormat& format = phy::format(reception.pusch);
-    const phy::CompressedGrid grid(reception.data, reception.width, reception.pusch.pdu.rb_size, streams);
+  void operator()(const phy::Reception& reception) {
+    const nr::TransportFormat format = nr::make_format(reception.pusch.pdu);
+    const phy::CompressedGrid grid(reception);
     const nr::Equaliser& equaliser = receiver_.estimate(reception.pusch.pdu, grid, memory_.data());
     const nr::PuschReception own{&equaliser, &format, &grid};
     for (int code_block = 0; code_block < format.code_blocks; ++code_block)
@@ -27,9 +26,9 @@ class Demodulation {
       return {.passed = true};
     }
   } no_decoder_;
-  nr::PuschReceiver receiver_{{.layers = 1, .transform_precoding = false, .transmissions = 1}};
-  nr::AlignedVector<std::uint8_t> memory_ =
-      nr::AlignedVector<std::uint8_t>(nr::Equaliser::bytes(phy::kMaxPrbs, nr::kMaxAntennas));
+  nr::PuschReceiver receiver_{{.transmissions = 1}};
+  nr::AlignedVector<std::uint8_t> memory_ = nr::AlignedVector<std::uint8_t>(
+      nr::Equaliser::bytes(nr::kMaxGridPrbs, nr::kMaxAntennas, nr::kMaxLayers, nr::kMaxElements));
 };
 
 }  // namespace ranpool

@@ -53,9 +53,10 @@ struct ConformanceRow {
   int mcs;
   rig::Propagation propagation;
   int antennas;
+  /// Of all layers together.
   double snr_db;
-  /// What OCUDU reaches there, without compression.
-  double peer_throughput;
+  /// What OCUDU reaches there, without compression, if that was measured.
+  double peer_throughput = 0;
 };
 
 inline constexpr std::array<ConformanceRow, 6> kConformanceRows = {{
@@ -67,15 +68,23 @@ inline constexpr std::array<ConformanceRow, 6> kConformanceRows = {{
     {13, {rig::Propagation::Model::kTdlA30, 10, 200}, 4, 9.0, 0.88},
 }};
 
+/// G-FR1-A3-28 and G-FR1-A4-28, for a link with two layers.
+inline constexpr std::array<ConformanceRow, 4> kTwoLayerRows = {{
+    {1, {rig::Propagation::Model::kTdlB100, 400, 200}, 2, 1.4},
+    {10, {rig::Propagation::Model::kTdlC300, 100, 200}, 2, 19.2},
+    {1, {rig::Propagation::Model::kTdlB100, 400, 200}, 4, -2.2},
+    {10, {rig::Propagation::Model::kTdlC300, 100, 200}, 4, 11.6},
+}};
+
 /// Blocks delivered over transmissions sent, with up to four a block, 5 ms apart.
-inline double throughput(PhyLink& link, const ConformanceRow& row, int blocks) {
+inline double throughput(PhyLink& link, const ConformanceRow& row, int blocks, int width = 0) {
   int delivered = 0;
   int sent = 0;
   for (int block = 0; block < blocks; ++block) {
     link.start(phy::kMaxPrbs, row.mcs);
     bool passed = false;
     for (int attempt = 0; attempt < phy::kMaxTransmissions && !passed; ++attempt, ++sent) {
-      link.send(row.snr_db, 0, 10);
+      link.send(row.snr_db, width, 10);
       passed = link.delivers();
       link.decoding().resume = true;
     }

@@ -115,11 +115,11 @@ class Interference {
     pdu.rnti ^= 1;
     if (kind_ != Kind::kSamePilots)
       pdu.dmrs_scrambling_id = (pdu.dmrs_scrambling_id + 1 + below(1000)) % 1008;
-    const nr::TransportFormat& format = phy::format(pusch);
     std::vector<std::uint8_t> block(pusch.bytes());
     history::fill_payload(random_(), block);
     thread_local phy::Transmitter transmitter;
-    nr::points_to_values(transmitter.map(pdu, format, block), format.qm, grid.data(), pdu.subcarriers());
+    nr::points_to_values(transmitter.send(pdu, block).points.layer(0), pdu.qam_mod_order, grid.data(),
+                         pdu.subcarriers());
     return grid;
   }
 

@@ -27,34 +27,24 @@ class PhyLink final : public rig::Devices {
   void start(int prbs, int mcs) {
     const auto carrier = static_cast<CarrierId>(random_() % 960);
     const auto user = static_cast<UserId>(random_() % 61440);
-    form_ = {static_cast<int>(random_() % (phy::kMaxPrbs + 1 - prbs)), prbs, mcs};
-    pusch_ = phy::make_pusch(config_.carrier(carrier), pusch_.slot, user, form_);
-    block_.resize(pusch_.bytes());
-    history::fill_payload(random_(), block_);
-    decoding_ = {.progress = garbage(progress_, phy::progress_bytes(pusch_)),
-                 .scratch = garbage(scratch_, phy::kMaxTransmissions * phy::scratch_bytes(config_, pusch_))};
+    form_ = {static_cast<int>(random_() % (phy::kMaxPrbs + 1 - prbs)), prbs, mcs, 0, layers};
+    start(phy::make_pusch(carrier_of(carrier), pusch_.slot, user, form_));
+  }
+  /// The same for a block of any shape, which takes the `send` that has a PDU.
+  void start(const nr::PuschPdu& pdu) {
+    start(phy::make_pusch(carrier_of(0), pusch_.slot, static_cast<UserId>(random_() % 61440), pdu, 0));
   }
 
   /// Adds the next transmission to the decoding, and returns its samples. Width 0 is adaptive.
   MutableBytes send(double snr_db, int width = 0, int slots_later = 1) {
-    if (width == 0) width = phy::adaptive_width(pusch_);
-    snr_db_ = snr_db;
     form_.transmission = decoding_.reception_count;
-    pusch_ = phy::make_pusch(config_.carrier(pusch_.carrier), pusch_.slot + slots_later, pusch_.user, form_);
-    const MutableBytes samples = hold(phy::sample_bytes(pusch_, width));
-    if (disturb) {
-      const auto clean = rig::Uplink::of_this_thread().arrive(air_, pusch_, {block_, snr_db});
-      std::vector<nr::Iq> heard(clean.size() + nr::kPadding);
-      std::ranges::copy(clean, heard.begin());
-      disturb(pusch_, std::span(heard).first(clean.size()));
-      phy::compress_uplink(pusch_, std::span(heard).first(clean.size()), width, samples);
-    } else {
-      const ru::UplinkSection section{pusch_, width, samples};
-      radio_->receive({&section, 1});
-    }
-    decoding_.receptions[decoding_.reception_count++] = {pusch_, static_cast<std::uint8_t>(width),
-                                                         samples.data()};
-    return samples;
+    pusch_ = phy::make_pusch(carrier_of(pusch_.carrier), pusch_.slot + slots_later, pusch_.user, form_);
+    return hear(snr_db, width);
+  }
+  MutableBytes send(const nr::PuschPdu& pdu, double snr_db, int width = 0) {
+    subcarrier_spacing = pdu.subcarrier_spacing;
+    pusch_ = phy::make_pusch(carrier_of(0), pusch_.slot + 2, pusch_.user, pdu, decoding_.reception_count);
+    return hear(snr_db, width);
   }
 
   /// Whether the CRCs passed. `cost()` is then what the calls charged.
@@ -87,6 +77,9 @@ class PhyLink final : public rig::Devices {
   rig::Transmission transmission(const phy::Pusch& /*pusch*/) override { return {block_, snr_db_}; }
   void on_aired(CarrierId /*carrier*/, Slot /*slot*/, std::uint64_t digest) override { aired_ = digest; }
 
+  /// Of the blocks that are named by their PRBs and MCS.
+  int layers = 1;
+  int subcarrier_spacing = 1;
   /// If there is one, it changes each transmission's samples at the antennas.
   std::function<void(const phy::Pusch&, std::span<nr::Iq>)> disturb;
 
@@ -94,6 +87,39 @@ class PhyLink final : public rig::Devices {
   struct alignas(64) Line {
     std::array<std::uint8_t, 64> bytes;
   };
+
+  phy::UplinkCarrier carrier_of(CarrierId id) const {
+    return {id, subcarrier_spacing, config_.antennas, config_.streams()};
+  }
+
+  void start(const phy::Pusch& pusch) {
+    pusch_ = pusch;
+    block_.resize(pusch_.bytes());
+    history::fill_payload(random_(), block_);
+    decoding_ = {.progress = garbage(progress_, phy::progress_bytes(pusch_))};
+    scratch_bytes_ = 0;
+  }
+
+  MutableBytes hear(double snr_db, int width) {
+    if (width == 0) width = phy::adaptive_width(pusch_);
+    snr_db_ = snr_db;
+    scratch_bytes_ += phy::scratch_bytes(config_, pusch_);
+    decoding_.scratch = garbage(scratch_, scratch_bytes_);
+    const MutableBytes samples = hold(phy::sample_bytes(pusch_, width));
+    if (disturb) {
+      const auto clean = rig::Uplink::of_this_thread().arrive(air_, pusch_, {block_, snr_db});
+      std::vector<nr::Iq> heard(clean.size() + nr::kPadding);
+      std::ranges::copy(clean, heard.begin());
+      disturb(pusch_, std::span(heard).first(clean.size()));
+      phy::compress_uplink(pusch_, std::span(heard).first(clean.size()), width, samples);
+    } else {
+      const ru::UplinkSection section{pusch_, width, samples};
+      radio_->receive({&section, 1});
+    }
+    decoding_.receptions[decoding_.reception_count++] = {pusch_, static_cast<std::uint8_t>(width),
+                                                         samples.data()};
+    return samples;
+  }
 
   // Buffers are allocated afresh at their exact size, so that a sanitizer sees any overrun.
   static std::uint8_t* garbage(std::vector<Line>& lines, std::size_t bytes) {
@@ -118,6 +144,7 @@ class PhyLink final : public rig::Devices {
   std::array<std::vector<std::uint8_t>, phy::kMaxTransmissions> held_;
   std::vector<Line> progress_;
   std::vector<Line> scratch_;
+  std::size_t scratch_bytes_ = 0;
   phy::Decoding decoding_;
   Nanos cost_ = 0;
   std::uint64_t aired_ = 0;

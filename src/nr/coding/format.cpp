@@ -73,7 +73,8 @@ TransportFormat make_format(const Codeword& codeword) {
   code.crc = whole ? format.crc : Crc::k24B;
   code.message_bits = whole ? bits : bits / format.code_blocks + 24;
   code.z = std::max(2, divide_up(code.message_bits, used_columns(code.graph, bits)));
-  while (lifting_set(code.z) < 0) ++code.z;
+  // The lifting sizes are the numbers with four significant bits at most.
+  code.z = round_up(code.z, 1 << std::bit_width(static_cast<unsigned>(code.z) >> 4));
   // N_ref of 5.4.2.1, whose code rate is 2/3.
   const int limit = 12 * codeword.lbrm_bytes / format.code_blocks;
   if (limit < sent_columns(code.graph) * code.z) code.buffer_bits = limit;

@@ -16,9 +16,9 @@ namespace ranpool::nr::HWY_NAMESPACE {
 
 /// Dividing by the root of the gain leaves the same noise on every element, so fades stay visible to the
 /// receiver, which weighs its soft bits by them. Interference stays visible as noise, on a smooth channel.
-void combine_symbols(const Track& track, const Iq* samples, float scale, Iq* out) {
+void combine_symbols(const PuschPdu& pdu, const Track& track, const Iq* samples, float scale, Iq* out) {
   const FloatVector level = all(scale);
-  for (int symbol = 0; symbol < kGridSymbols; ++symbol) {
+  for (int symbol = pdu.start_symbol_index; has_bit(pdu.symbols(), symbol); ++symbol) {
     Iq* first = out + symbol * track.subcarriers;
     combine(track, symbol, 0, track.subcarriers, samples + symbol * track.subcarriers,
             kGridSymbols * track.subcarriers,
@@ -82,7 +82,8 @@ std::span<const Iq> Combiner::combine(const PuschPdu& pdu, std::span<const Iq> s
                         elements,
                         pdu.symbols() & ~pdu.dmrs_symb_pos};
   tracker_.follow(pattern, std::span(readings_).first(pilots.antennas), 0, strip, track);
-  HWY_DYNAMIC_DISPATCH(combine_symbols)(track, samples.data(), level_of(readings_, track), combined_.data());
+  HWY_DYNAMIC_DISPATCH(combine_symbols)
+  (pdu, track, samples.data(), level_of(readings_, track), combined_.data());
   return {combined_.data(), elements};
 }
 

@@ -14,7 +14,7 @@ class Combiner {
   Combiner();
 
   /// `samples` are the 14 symbols of 2 or 4 antennas in turn, followed by kPadding, and `pdu` has one layer.
-  /// The result lasts until the next call.
+  /// The result has garbage outside the allocated symbols, and lasts until the next call.
   std::span<const Iq> combine(const PuschPdu& pdu, std::span<const Iq> samples);
 
  private:

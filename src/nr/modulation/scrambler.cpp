@@ -34,9 +34,13 @@ Scrambler::Scrambler(int layers) : coded_(8 * plane_words(kMaxElements * layers)
 BitPlanes Scrambler::encode(const Pdu& pdu, const TransportFormat& format, Bytes block) {
   const BitPlanes coded{coded_.data(), plane_words(format.symbols)};
   nr::encode(format, pdu.rv_index, block, coded);
-  gold_planes(pdu.scrambling_seed(), format.qm, 0, format.symbols, {sequence_.data(), coded.stride});
-  HWY_DYNAMIC_DISPATCH(add_sequence)(coded, sequence_.data(), format.qm, format.symbols);
+  scramble(pdu, format.symbols, coded);
   return coded;
+}
+
+void Scrambler::scramble(const Pdu& pdu, int symbols, BitPlanes bits) {
+  gold_planes(pdu.scrambling_seed(), pdu.qam_mod_order, 0, symbols, {sequence_.data(), bits.stride});
+  HWY_DYNAMIC_DISPATCH(add_sequence)(bits, sequence_.data(), pdu.qam_mod_order, symbols);
 }
 
 }  // namespace ranpool::nr

@@ -17,6 +17,8 @@ class Scrambler {
   /// `format` is the PDU's, and `block` is `tb_size` long. The result has `format.qm` planes of
   /// `format.symbols` bits, with the layers of each resource element in turn, and lasts until the next call.
   BitPlanes encode(const Pdu& pdu, const TransportFormat& format, Bytes block);
+  /// The second half of that, in place, for bits that hold more than a block.
+  void scramble(const Pdu& pdu, int symbols, BitPlanes bits);
 
  private:
   AlignedVector<std::uint64_t> coded_;

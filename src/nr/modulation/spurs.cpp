@@ -28,7 +28,7 @@ HWY_INLINE std::pair<float, float> peak_and_sum(int subcarriers, Level level) {
   return {hn::GetLane(hn::MaxOfLanes(Floats(), peak)), total(sum)};
 }
 
-bool has_steady_peak(const Iq* grid, int subcarriers) {
+bool has_steady_peak(const Iq* grid, int subcarriers, SymbolMask symbols) {
   const auto power_at = [=](int symbol, int at) HWY_ATTR {
     return add_power(all(0.0F), widen(load_pairs(grid + symbol * subcarriers + at)));
   };
@@ -37,14 +37,18 @@ bool has_steady_peak(const Iq* grid, int subcarriers) {
   if (subcarriers <= 2 * kSubcarriersPerPrb) {
     const auto [most, sum] = peak_and_sum(subcarriers, [&](int at) HWY_ATTR {
       FloatVector energy = all(0.0F);
-      for (const int symbol : kDataSymbols) energy += power_at(symbol, at);
+      for (SymbolMask left = symbols; left != 0; left &= left - 1)
+        energy += power_at(std::countr_zero(left), at);
       return energy;
     });
     return most * (count - 1) > 2 * (sum - most);
   }
   // A tone is strong in every symbol, and data and noise seldom are in three.
+  const int first = std::countr_zero(symbols);
+  const int last = static_cast<int>(std::bit_width(symbols)) - 1;
+  const int middle = std::countr_zero(symbols & ~0U << (first + last) / 2);
   const auto [most, sum] = peak_and_sum(subcarriers, [&](int at) HWY_ATTR {
-    return hn::Min(power_at(0, at), hn::Min(power_at(6, at), power_at(13, at)));
+    return hn::Min(power_at(first, at), hn::Min(power_at(middle, at), power_at(last, at)));
   });
   // Between two subcarriers, a tone leaves 40% of its power on each.
   return most * count > 16 * (sum - 2.5F * most);
@@ -58,23 +62,29 @@ namespace ranpool::nr {
 
 HWY_EXPORT(has_steady_peak);
 
-bool may_have_spur(const Iq* grid, int prbs) {
-  return HWY_DYNAMIC_DISPATCH(has_steady_peak)(grid, prbs * kSubcarriersPerPrb);
+bool may_have_spur(const PuschPdu& pdu, const Iq* grid) {
+  const SymbolMask symbols = pdu.symbols() & ~pdu.dmrs_symb_pos;
+  return symbols != 0 && HWY_DYNAMIC_DISPATCH(has_steady_peak)(grid, pdu.subcarriers(), symbols);
 }
 
-bool take_out_spur(const Iq* grid, int prbs, int prb, PrbGrid& out) {
-  // Over the PRB's median. No fade is as steep as the first, nor as narrow as one subcarrier.
-  constexpr float kAnySpur = 8;
-  constexpr float kLoneSpur = 2.2F;
+bool take_out_spur(const PuschPdu& pdu, const Iq* grid, int prb, PrbGrid& out) {
+  const SymbolMask symbols = pdu.symbols() & ~pdu.dmrs_symb_pos;
+  // A subcarrier's energy varies more by chance over fewer symbols, and where each is a sum of points.
+  const float chance =
+      (pdu.nr_of_layers > 1 || pdu.transform_precoding ? 32 : 14.4F) / std::popcount(symbols);
+  // Over the PRB's median. No fade is as narrow as one subcarrier, nor as steep as the second.
+  const float lone_spur = 1 + chance;
+  const float any_spur = std::max(8.0F, 2 * lone_spur);
   constexpr float kLeftBetweenPilots = 8;
-  const auto row = [&](int symbol) { return grid + (symbol * prbs + prb) * kSubcarriersPerPrb; };
+  const auto row = [&](int symbol) { return grid + (symbol * pdu.rb_size + prb) * kSubcarriersPerPrb; };
   std::array<float, kSubcarriersPerPrb> energy{};
-  for (const int symbol : kDataSymbols) {
+  for (SymbolMask left = symbols; left != 0; left &= left - 1) {
+    const int symbol = std::countr_zero(left);
     for (int at = 0; at < kSubcarriersPerPrb; ++at)
       energy[at] += power(Complex(row(symbol)[at].i, row(symbol)[at].q));
   }
   const auto [least, most] = std::ranges::minmax(energy);
-  if (most <= kLoneSpur * least) return false;
+  if (most <= lone_spur * least) return false;
   auto sorted = energy;
   const auto median = sorted.begin() + kSubcarriersPerPrb / 2;
   std::ranges::nth_element(sorted, median);
@@ -83,18 +93,18 @@ bool take_out_spur(const Iq* grid, int prbs, int prb, PrbGrid& out) {
     const float beside =
         std::max(energy[at == 0 ? 1 : at - 1], energy[at == kSubcarriersPerPrb - 1 ? at - 1 : at + 1]);
     is_spur[at] =
-        energy[at] > kAnySpur * *median || energy[at] > kLoneSpur * std::max(*median, 0.85F * beside);
+        energy[at] > any_spur * *median || energy[at] > lone_spur * std::max(*median, 0.85F * beside);
   }
   if (std::ranges::count(is_spur, true) == 0) return false;
 
   for (int symbol = 0; symbol < kGridSymbols; ++symbol) {
-    const bool has_pilots = symbol == kPilotSymbols[0] || symbol == kPilotSymbols[1];
+    const bool has_gaps =
+        has_bit(pdu.dmrs_symb_pos, symbol) && !pdu.has_data_beside_pilots() && pdu.nr_of_layers <= 2;
     for (int at = 0; at < kSubcarriersPerPrb; ++at) {
       Iq& sample = out[symbol * kSubcarriersPerPrb + at] = row(symbol)[at];
       if (!is_spur[at]) continue;
-      const float gain = has_pilots && at % 2 == 1
-                             ? std::sqrt(std::min(kLeftBetweenPilots * *median / energy[at], 1.0F))
-                             : 0;
+      const float gain =
+          has_gaps && at % 2 == 1 ? std::sqrt(std::min(kLeftBetweenPilots * *median / energy[at], 1.0F)) : 0;
       sample = {static_cast<std::int16_t>(gain * sample.i), static_cast<std::int16_t>(gain * sample.q)};
     }
   }

@@ -28,6 +28,8 @@ class UciMap {
   UciMap(const PuschPdu& pdu, Position* memory);
 
   bool empty() const { return displaced_.empty() && punctured_.empty(); }
+  std::span<const Position> displaced() const { return displaced_; }
+  std::span<const Position> punctured() const { return punctured_; }
   /// Of the block's element number `element`.
   int position_of(int element) const;
 

@@ -2,9 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "compression/bfp.h"
 #include "phy/compressed_grid.h"
-#include "phy/phy.h"
+#include "phy/uplink_compression.h"
 #include "phy/vectors/base64.h"
 
 namespace ranpool::phy {
@@ -16,11 +15,11 @@ constexpr std::uint8_t kGarbage = 0xFF;
 /// A transmission as a server keeps it.
 struct Held {
   Held(const PuschTransmission& sent, int width, nr::PuschReceiver& receiver)
-      : bytes(sent.samples.size() / nr::kSubcarriersPerPrb * bfp_prb_bytes(width) + kReadPadding),
+      : bytes(sample_bytes(sent.antennas, sent.pdu.rb_size, width, sent.pdu.nr_of_symbols) + kReadPadding),
         memory(nr::Equaliser::bytes(sent.pdu, sent.antennas), kGarbage),
-        grid(bytes.data(), width, sent.pdu.rb_size, sent.antennas),
+        grid(bytes.data(), width, sent.pdu, sent.antennas),
         format(nr::make_format(sent.pdu)) {
-    compression::compress_bfp(sent.samples, width, std::span(bytes).first(bytes.size() - kReadPadding));
+    compress_allocated(sent.pdu, sent.samples, width, std::span(bytes).first(bytes.size() - kReadPadding));
     equaliser = &receiver.estimate(sent.pdu, grid, memory.data());
   }
 

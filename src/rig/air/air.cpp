@@ -32,8 +32,7 @@ std::uint64_t slot_digest(DownlinkSections sections) {
 
 class CarryingRadio final : public ru::Radio {
  public:
-  CarryingRadio(const AirConfig& config, Devices& devices)
-      : config_(config), link_(config.phy, config.propagation), devices_(devices) {}
+  CarryingRadio(const AirConfig& config, Devices& devices) : config_(config), devices_(devices) {}
 
   void receive(std::span<const ru::UplinkSection> sections) override {
     for (const ru::UplinkSection& section : sections) {
@@ -43,7 +42,8 @@ class CarryingRadio final : public ru::Radio {
             phy::snr_at_adaptive_width(phy::adaptive_width(section.pusch), section.width, sent.snr_db);
       }
       phy::write_carried(section.pusch, sent.block,
-                         link_.equivalent_snr_db(config_.seed, section.pusch, sent.snr_db),
+                         LinkModel::of(section.pusch, config_.propagation)
+                             .equivalent_snr_db(config_.seed, section.pusch, sent.snr_db),
                          config_.propagation.is_still(), section.samples);
     }
   }
@@ -54,7 +54,6 @@ class CarryingRadio final : public ru::Radio {
 
  private:
   AirConfig config_;
-  LinkModel link_;
   Devices& devices_;
 };
 
@@ -90,7 +89,7 @@ class WaveformAir final : public ru::WaveformFrontEnd {
       const phy::Pusch& pusch = section.pusch;
       const auto samples = uplink.arrive_clean(config_, pusch, devices_.transmission(pusch), kNoiseFloor);
       const std::size_t count = nr::grid_elements(pusch.pdu.rb_size);
-      for (std::size_t antenna = 0; antenna < ofdm_.size(); ++antenna)
+      for (std::size_t antenna = 0; antenna < pusch.antennas; ++antenna)
         ofdm_[antenna].write_samples(pusch.pdu.rb_start, samples.subspan(antenna * count, count));
     }
     const std::size_t length = ofdm_[0].slot_samples();

@@ -12,7 +12,7 @@ namespace ranpool::rig {
 
 /// What a device sends in one attempt.
 struct Transmission {
-  /// `phy::shape(prbs, mcs).bytes` long, and valid until the next call. Empty if the device stays silent.
+  /// `Pusch::bytes` long, and valid until the next call. Empty if the device stays silent.
   Bytes block;
   /// Of this attempt: signal to noise on a data subcarrier of one antenna, in the mean over fades.
   double snr_db = 0;

@@ -23,7 +23,7 @@ constexpr Tap kTdlC300[] = {{0, -6.9},  {65, 0},     {70, -7.7},  {190, -2.5},  
                             {240, -8},  {325, -6.6}, {520, -7.1}, {1045, -13},  {1510, -14.2}, {2595, -16}};
 // clang-format on
 
-DelayLine make_line(std::span<const Tap> taps) {
+DelayLine make_line(std::span<const Tap> taps, int numerology) {
   DelayLine line{.taps = static_cast<int>(taps.size())};
   line.responses.resize(2 * taps.size() * DelayLine::kStride);
   double sum = 0;
@@ -32,7 +32,7 @@ DelayLine make_line(std::span<const Tap> taps) {
     line.amplitudes[tap] = std::sqrt(std::pow(10, taps[tap].db / 10) / sum);
     for (std::size_t at = 0; at < DelayLine::kStride; ++at) {
       const auto turn =
-          std::polar(1.0, -2e-9 * std::numbers::pi * nr::kSubcarrierHertz * taps[tap].nanos * at);
+          std::polar(1.0, -2e-9 * std::numbers::pi * subcarrier_hertz(numerology) * taps[tap].nanos * at);
       line.responses[2 * tap * DelayLine::kStride + at] = turn.real();
       line.responses[(2 * tap + 1) * DelayLine::kStride + at] = turn.imag();
     }
@@ -41,16 +41,16 @@ DelayLine make_line(std::span<const Tap> taps) {
 }
 
 template <const auto& Taps>
-const DelayLine& built() {
-  static const DelayLine kLine = make_line(Taps);
-  return kLine;
+const DelayLine& built(int numerology) {
+  static const std::array kLines = {make_line(Taps, 0), make_line(Taps, 1)};
+  return kLines[numerology];
 }
 
 }  // namespace
 
-const DelayLine& delay_line(Propagation::Model model) {
+const DelayLine& delay_line(Propagation::Model model, int numerology) {
   constexpr std::array kByModel = {built<kLineOfSight>, built<kTdlA30>, built<kTdlB100>, built<kTdlC300>};
-  return kByModel[static_cast<int>(model)]();
+  return kByModel[static_cast<int>(model)](numerology);
 }
 
 }  // namespace ranpool::rig

@@ -8,6 +8,8 @@
 
 namespace ranpool::rig {
 
+constexpr double subcarrier_hertz(int numerology) { return 15e3 * (1 << numerology); }
+
 struct DelayLine {
   /// Of one tap's real or imaginary parts in `responses`.
   static constexpr std::size_t kStride = nr::kMaxSubcarriers + nr::kPadding;
@@ -20,6 +22,6 @@ struct DelayLine {
 };
 
 /// The first call for a model builds it.
-const DelayLine& delay_line(Propagation::Model model);
+const DelayLine& delay_line(Propagation::Model model, int numerology = 1);
 
 }  // namespace ranpool::rig

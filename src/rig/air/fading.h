@@ -1,9 +1,7 @@
 #pragma once
 
-#include <span>
-
 #include "nr/modulation/grid.h"
-#include "phy/phy.h"
+#include "phy/transmitter.h"
 #include "rig/air/propagation.h"
 
 /// Channels that change across the band or through the slot. They are applied to subcarriers, so an offset or
@@ -15,13 +13,13 @@ struct FadingPath {
   int antennas = 1;
   /// The user's. With the slot it gives every tap, so a channel has no state.
   std::uint64_t seed = 0;
-  /// Of data, as the root of the mean power over all fades.
+  /// Of all layers' data together, as the root of the mean power over all fades.
   float amplitude = 0;
 };
 
-/// Writes each antenna's 14 symbols in turn: `noise` plus what became of `grid`. All three are followed by
+/// Writes each antenna's 14 symbols in turn: `noise` plus what became of `signal`. Both are followed by
 /// nr::kPadding.
-void fade(const FadingPath& path, const phy::Pusch& pusch, std::span<const nr::Point> grid,
-          const nr::Iq* noise, nr::Iq* out);
+void fade(const FadingPath& path, const phy::Pusch& pusch, const phy::Signal& signal, const nr::Iq* noise,
+          nr::Iq* out);
 
 }  // namespace ranpool::rig

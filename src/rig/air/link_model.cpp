@@ -1,10 +1,12 @@
 #include "rig/air/link_model.h"
 
 #include <algorithm>
+#include <bit>
 #include <boost/math/special_functions/erf.hpp>
 #include <cmath>
 #include <numbers>
 
+#include "base/error.h"
 #include "base/random.h"
 
 namespace ranpool::rig {
@@ -41,27 +43,40 @@ LinkModel::Loss between(LinkModel::Loss a, LinkModel::Loss b, float share) {
 
 }  // namespace
 
-LinkModel::LinkModel(const phy::Config& config, const Propagation& propagation)
-    : fades_(propagation.model != Propagation::Model::kFlat) {
+LinkModel::LinkModel(const phy::Config& config, const Propagation& propagation, Sender sender)
+    : sender_(sender), fades_(propagation.model != Propagation::Model::kFlat) {
   if (config.antennas == 1 && propagation.is_still()) return;
-  const auto* receiver = std::ranges::find_if(kReceivers, [&](Receiver one) {
-    return one.antennas == config.antennas && one.combine_at_radio == (config.streams() < config.antennas);
-  });
-  rows_ =
-      &kRows.at((static_cast<int>(propagation.model) * kReceivers.size() + (receiver - kReceivers.begin())) *
-                kMcss.size());
+  const auto layers = static_cast<int>(std::bit_ceil<unsigned>(sender.layers));
+  const auto* receiver =
+      std::ranges::find(kReceivers, Receiver{config.antennas, config.streams() < config.antennas, layers});
+  if (receiver == kReceivers.end()) throw InputError("a link has more layers than streams");
+  rows_ = &kRows.at(((receiver - kReceivers.begin()) * Propagation::kModelNames.size() +
+                     static_cast<int>(propagation.model)) *
+                    kMcss.size());
   if (fades_ && propagation.doppler_hz > 0) {
     // The receiver follows a straight line, so it misses a bend that grows as the square of the Doppler
-    // shift.
+    // shift and of the slot's length.
     constexpr double kBendAt400Hz = 2.0e-3;
-    doppler_noise_ = kBendAt400Hz * std::pow(propagation.doppler_hz / 400, 4);
+    doppler_noise_ = kBendAt400Hz * std::pow(propagation.doppler_hz / (200 << sender.subcarrier_spacing), 4);
     coherent_slots_ = std::llround(std::clamp(0.25e9 / (propagation.doppler_hz * kSlotTime), 1.0, 1e9));
   }
   const Loss usual = loss(kMcss[3], kPrbs[1]);
   usual_loss_db_ = usual.shift_db + usual.sigma_db;
 }
 
+LinkModel LinkModel::of(const phy::Pusch& pusch, const Propagation& propagation) {
+  return {{.antennas = pusch.antennas, .combine_at_radio = pusch.streams < pusch.antennas},
+          propagation,
+          {pusch.pdu.nr_of_layers, pusch.pdu.subcarrier_spacing}};
+}
+
+phy::Waterfall LinkModel::still(int mcs, int prbs) const {
+  return phy::waterfall(mcs, std::min(prbs * sender_.layers, phy::kMaxPrbs));
+}
+
 LinkModel::Loss LinkModel::loss(int mcs, int prbs) const {
+  // Fades go by hertz, and the table is for 30 kHz.
+  if (fades_ && sender_.subcarrier_spacing == 0) prbs = nr::divide_up(prbs, 2);
   const std::size_t row = interval_of(kMcss, mcs);
   const std::size_t column = interval_of(kPrbs, prbs);
   const float across = std::log(static_cast<float>(prbs) / kPrbs[column]) /
@@ -71,8 +86,7 @@ LinkModel::Loss LinkModel::loss(int mcs, int prbs) const {
                  static_cast<float>(mcs - kMcss[row]) / (kMcss[row + 1] - kMcss[row]));
 }
 
-phy::Waterfall LinkModel::curve(int mcs, int prbs, double variation_db) const {
-  const phy::Waterfall still = phy::waterfall(mcs, prbs);
+phy::Waterfall LinkModel::curve(phy::Waterfall still, int mcs, int prbs, double variation_db) const {
   const Loss added = rows_ == nullptr ? Loss{} : loss(mcs, prbs);
   const double variance =
       still.sigma_db * still.sigma_db + added.sigma_db * added.sigma_db + variation_db * variation_db;
@@ -85,13 +99,20 @@ double LinkModel::with_doppler_db(double snr_db) const {
 
 double LinkModel::block_error_rate(int mcs, int prbs, double snr_db, double variation_db) const {
   if (rows_ == nullptr) return phy::block_error_rate(mcs, prbs, snr_db, variation_db);
-  const phy::Waterfall fall = curve(mcs, prbs, variation_db);
+  return error_rate(curve(still(mcs, prbs), mcs, prbs, variation_db), snr_db);
+}
+
+double LinkModel::block_error_rate(const phy::Pusch& pusch, double snr_db, double variation_db) const {
+  return error_rate(curve(phy::waterfall(pusch), pusch.mcs, pusch.pdu.rb_size, variation_db), snr_db);
+}
+
+double LinkModel::error_rate(phy::Waterfall fall, double snr_db) const {
   const double sigmas = (with_doppler_db(snr_db) - fall.half_db) / fall.sigma_db;
   return fades_ ? gumbel_tail(sigmas) : std::erfc(sigmas / std::numbers::sqrt2) / 2;
 }
 
 double LinkModel::snr_needed_db(int mcs, int prbs, double error_rate, double variation_db) const {
-  const phy::Waterfall fall = curve(mcs, prbs, variation_db);
+  const phy::Waterfall fall = curve(still(mcs, prbs), mcs, prbs, variation_db);
   const double sigmas =
       fades_ ? gumbel_sigmas(error_rate) : std::numbers::sqrt2 * boost::math::erfc_inv(2 * error_rate);
   const double needed_db = fall.half_db + sigmas * fall.sigma_db;

@@ -9,18 +9,32 @@
 namespace ranpool::rig {
 
 /// How often first transmissions fail on one kind of channel with one kind of receiver. Its SNRs are one
-/// antenna's, in the mean over fades. It adds measured losses to phy::waterfall, which is for a still channel
-/// and one antenna.
+/// antenna's, of all layers together and in the mean over fades. It adds measured losses to phy::waterfall,
+/// which is for a still channel and one antenna.
 class LinkModel {
  public:
   struct Receiver {
     int antennas;
     bool combine_at_radio;
+    int layers;
+
+    bool operator==(const Receiver&) const = default;
   };
-  /// link_losses.inc has a row for each model, for each of these receivers, for each of these MCSs. A row has
+  /// What is sent. Three layers are taken for four.
+  struct Sender {
+    int layers;
+    int subcarrier_spacing;
+  };
+  /// link_losses.inc has a row for each of these receivers, for each model, for each of these MCSs. A row has
   /// a Loss for each of these PRB counts.
-  static constexpr std::array<Receiver, 5> kReceivers = {
-      {{1, false}, {2, false}, {4, false}, {2, true}, {4, true}}};
+  static constexpr std::array<Receiver, 8> kReceivers = {{{1, false, 1},
+                                                          {2, false, 1},
+                                                          {4, false, 1},
+                                                          {2, true, 1},
+                                                          {4, true, 1},
+                                                          {2, false, 2},
+                                                          {4, false, 2},
+                                                          {4, false, 4}}};
   static constexpr std::array<int, 10> kMcss = {0, 4, 5, 10, 11, 15, 19, 20, 24, 27};
   static constexpr std::array<int, 5> kPrbs = {1, 4, 16, 64, 273};
   /// The shift of the waterfall's middle, and the standard deviation that fades add to it.
@@ -30,13 +44,18 @@ class LinkModel {
   };
   using Row = std::array<Loss, kPrbs.size()>;
 
-  LinkModel(const phy::Config& config, const Propagation& propagation);
+  LinkModel(const phy::Config& config, const Propagation& propagation, Sender sender = {1, 1});
+  /// For transmissions with the antennas, layers and spacing of this one.
+  static LinkModel of(const phy::Pusch& pusch, const Propagation& propagation);
 
   /// As phy::block_error_rate.
   double block_error_rate(int mcs, int prbs, double snr_db, double variation_db) const;
+  double block_error_rate(const phy::Pusch& pusch, double snr_db, double variation_db) const;
   /// Its inverse. Where Doppler keeps errors above `error_rate` at any SNR, one beyond which little is
   /// gained.
   double snr_needed_db(int mcs, int prbs, double error_rate, double variation_db) const;
+  /// What the losses are added to: phy::waterfall for a block as long as all layers together.
+  phy::Waterfall still(int mcs, int prbs) const;
   /// About what the channel and the antennas cost a middling block.
   double usual_loss_db() const { return usual_loss_db_; }
 
@@ -47,9 +66,11 @@ class LinkModel {
  private:
   Loss loss(int mcs, int prbs) const;
   /// With the slot's variation in it.
-  phy::Waterfall curve(int mcs, int prbs, double variation_db) const;
+  phy::Waterfall curve(phy::Waterfall still, int mcs, int prbs, double variation_db) const;
+  double error_rate(phy::Waterfall fall, double snr_db) const;
   double with_doppler_db(double snr_db) const;
 
+  Sender sender_;
   /// Null for a still channel and one antenna.
   const Row* rows_ = nullptr;
   bool fades_ = false;

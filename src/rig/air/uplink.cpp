@@ -5,6 +5,7 @@
 #include <numbers>
 
 #include "base/random.h"
+#include "nr/modulation/transform_precoding.h"
 #include "rig/air/fading.h"
 
 namespace ranpool::rig {
@@ -33,6 +34,13 @@ float amplitude_ratio(double db) {
   return std::exp(static_cast<float>(std::clamp(db, -100.0, 100.0) * (std::numbers::ln10 / 20)));
 }
 
+/// Those of nr::kSymbolRuns.
+bool has_usual_symbols(const nr::PuschPdu& pdu) {
+  constexpr nr::Pdu kUsual;
+  return pdu.data_symbols() == kUsual.data_symbols() && pdu.dmrs_symb_pos == kUsual.dmrs_symb_pos &&
+         !pdu.transform_precoding;
+}
+
 }  // namespace
 
 std::uint64_t noise_seed(std::uint64_t seed, const phy::Pusch& pusch) {
@@ -40,8 +48,9 @@ std::uint64_t noise_seed(std::uint64_t seed, const phy::Pusch& pusch) {
 }
 
 Uplink::Uplink()
-    : samples_(kMaxSamples + nr::kPadding),
-      faded_(nr::kMaxAntennas * nr::grid_elements(phy::kMaxPrbs) + nr::kPadding) {}
+    : samples_(kMaxSamples + nr::kPadding), faded_(nr::kMaxAntennas * nr::kMaxElements + nr::kPadding) {
+  nr::prepare_transforms();
+}
 
 Uplink& Uplink::of_this_thread() {
   thread_local Uplink uplink;
@@ -70,17 +79,17 @@ std::span<const nr::Iq> Uplink::noise(Noise noise, std::size_t count) {
 
 std::span<const nr::Iq> Uplink::send(const AirConfig& config, const phy::Pusch& pusch, Bytes block,
                                      nr::Complex gain, Noise added) {
-  const int antennas = config.phy.antennas;
+  const int antennas = pusch.antennas;
   const auto samples = noise(added, antennas * nr::grid_elements(pusch.pdu.rb_size));
   if (block.empty()) return samples;
-  const auto grid = transmitter_.map(pusch, block);
-  if (antennas == 1 && config.propagation.is_still()) {
-    add_signal(grid, pusch.pdu.qam_mod_order, gain, samples_.data());
+  const phy::Signal signal = transmitter_.send(pusch.pdu, block);
+  if (antennas == 1 && config.propagation.is_still() && has_usual_symbols(pusch.pdu)) {
+    add_signal(signal.points.layer(0), pusch.pdu.qam_mod_order, gain, samples_.data());
     return samples;
   }
   const FadingPath path{config.propagation, antennas, mix(mix(config.seed, kFadingLabel), pusch.user),
                         std::abs(gain)};
-  fade(path, pusch, grid, samples.data(), faded_.data());
+  fade(path, pusch, signal, samples.data(), faded_.data());
   return {faded_.data(), samples.size()};
 }
 

@@ -23,7 +23,7 @@ LinkAdaptation::LinkAdaptation(const Scenario& scenario, CarrierId carrier, Dire
     phy::Config receiver = scenario.settings.phy;
     receiver.antennas = std::max(its.antennas, modelled);
     if (layers > 1) receiver.combine_at_radio = false;
-    links_.emplace_back(receiver, scenario.propagation);
+    links_.emplace_back(receiver, scenario.propagation, LinkModel::Sender{modelled, its.numerology()});
   }
 }
 

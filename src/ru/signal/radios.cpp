@@ -53,10 +53,10 @@ class WaveformRadio final : public Radio {
       ofdm_[antenna].demodulate(std::span(waveform_).subspan(antenna * length, length));
     for (const UplinkSection& section : sections) {
       const std::size_t count = nr::grid_elements(section.pusch.pdu.rb_size);
-      for (std::size_t antenna = 0; antenna < ofdm_.size(); ++antenna)
+      for (std::size_t antenna = 0; antenna < section.pusch.antennas; ++antenna)
         ofdm_[antenna].read_samples(section.pusch.pdu.rb_start,
                                     std::span(samples_).subspan(antenna * count, count));
-      compress(std::span(samples_).first(ofdm_.size() * count), section);
+      compress(std::span(samples_).first(section.pusch.antennas * count), section);
     }
   }
 
