@@ -23,8 +23,6 @@ double normal_tail(double sigmas) { return std::erfc(sigmas / std::numbers::sqrt
 
 }  // namespace
 
-Waterfall waterfall(int mcs, int prbs) { return measurement(prbs, mcs).waterfall; }
-
 Waterfall waterfall(const Pusch& pusch) {
   const int symbols = data_symbols(pusch.pdu);
   const int prbs = std::clamp((symbols + nr::kDataElementsPerPrb / 2) / nr::kDataElementsPerPrb, 1, kMaxPrbs);

@@ -7,34 +7,27 @@
 namespace ranpool::phy {
 namespace {
 
-constexpr std::array<Measurement, (kMaxMcs + 1) * kMeasuredPrbs.size()> kMeasured = {{
+constexpr std::array<Waterfall, (kMaxMcs + 1) * kMeasuredPrbs.size()> kMeasured = {{
 #include "phy/measured.inc"
 }};
 
-Measurement interpolate(int prbs, int mcs) {
+Waterfall interpolate(int prbs, int mcs) {
   std::size_t above = 1;
   while (kMeasuredPrbs[above] < prbs) ++above;
-  const Measurement& a = kMeasured[mcs * kMeasuredPrbs.size() + above - 1];
-  const Measurement& b = kMeasured[mcs * kMeasuredPrbs.size() + above];
+  const Waterfall& a = kMeasured[mcs * kMeasuredPrbs.size() + above - 1];
+  const Waterfall& b = kMeasured[mcs * kMeasuredPrbs.size() + above];
   const float low = kMeasuredPrbs[above - 1];
   const float high = kMeasuredPrbs[above];
-  // Costs grow in proportion to the length, and what a short block loses shrinks as its inverse.
+  // What a short block loses shrinks as the inverse of its length.
   const float size = prbs;
-  const float linear = (size - low) / (high - low);
-  const float inverse = linear * high / size;
-  return {.waterfall = {std::lerp(a.waterfall.half_db, b.waterfall.half_db, inverse),
-                        std::lerp(a.waterfall.sigma_db, b.waterfall.sigma_db, inverse)},
-          .demodulate = std::lerp(a.demodulate, b.demodulate, linear),
-          .pass = std::lerp(a.pass, b.pass, linear),
-          .fail = std::lerp(a.fail, b.fail, linear),
-          .combined = std::lerp(a.combined, b.combined, linear),
-          .encode = std::lerp(a.encode, b.encode, linear)};
+  const float share = (size - low) / (high - low) * high / size;
+  return {std::lerp(a.half_db, b.half_db, share), std::lerp(a.sigma_db, b.sigma_db, share)};
 }
 
 struct Entry {
   BlockShape shape;
   nr::TransportFormat format;
-  Measurement measurement;
+  Waterfall waterfall;
 };
 
 std::vector<Entry> make_entries() {
@@ -62,7 +55,7 @@ const Entry& entry(int prbs, int mcs) {
 
 const BlockShape& shape(int prbs, int mcs) { return entry(prbs, mcs).shape; }
 const nr::TransportFormat& format(int prbs, int mcs) { return entry(prbs, mcs).format; }
-const Measurement& measurement(int prbs, int mcs) { return entry(prbs, mcs).measurement; }
+Waterfall waterfall(int mcs, int prbs) { return entry(prbs, mcs).waterfall; }
 
 int adaptive_width(const Pusch& pusch) {
   // Each width serves up to the MCS at whose SNR its quantisation noise costs about 0.15 dB.

@@ -66,22 +66,24 @@ TEST(FadingCurve, IsCloseToTheReferenceAndHasNoHigherFloor) {
 RANPOOL_EVERY_TARGET_SUITE(Tracker);
 
 TEST_P(Tracker, DecodesEveryWidthOfAllocationWithOffsetsAndDoppler) {
-  for (const auto [antennas, combine] : rig::LinkModel::kReceivers) {
+  for (const auto [antennas, combine, layers] : rig::LinkModel::kReceivers) {
     PhyLink link({.phy = {.antennas = antennas, .combine_at_radio = combine},
                   .propagation = {Model::kTdlC300, 100, -900, 1500}});
+    link.layers = layers;
     for (const int prbs : {1, 2, 3, 4, 5, 6, 7, 9, 13, 16, 17, 37, 273}) {
-      const int mcs = (prbs * 7 + antennas) % 25;
+      const int mcs = (prbs * 7 + antennas) % (25 / layers);
       EXPECT_TRUE(link.first_try_delivers(prbs, mcs, 55)) << antennas << ", " << combine << ", " << prbs;
     }
   }
 }
 
 TEST_P(Tracker, GainsThreeDecibelsForTwiceTheAntennas) {
-  for (const auto [antennas, combine] : rig::LinkModel::kReceivers) {
+  for (const auto [antennas, combine, layers] : rig::LinkModel::kReceivers) {
     PhyLink link({.phy = {.antennas = antennas, .combine_at_radio = combine},
                   .propagation = {Model::kFlat, 0, 350, -500}});
+    link.layers = layers;
     for (const int mcs : {3, 8, 15, 26}) {
-      const double edge_db = waterfall(mcs, 20).half_db - 10 * std::log10(antennas);
+      const double edge_db = waterfall(mcs, 20).half_db - 10 * std::log10(antennas / layers);
       EXPECT_EQ(failures(link, 20, mcs, edge_db + 0.9, 4), 0) << antennas << ", " << combine << ", " << mcs;
       EXPECT_EQ(failures(link, 20, mcs, edge_db - 0.9, 2), 2) << antennas << ", " << combine << ", " << mcs;
     }
