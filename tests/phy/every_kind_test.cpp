@@ -158,6 +158,7 @@ TEST_P(EveryKind, AnotherUsersSamplesFail) {
   link.start(20, 10);
   link.send(30);
   ++link.decoding().receptions[0].pusch.user;
+  ++link.decoding().receptions[0].pusch.pdu.rnti;
   EXPECT_FALSE(link.decode());
 }
 
