@@ -24,7 +24,11 @@ using testing::HasSubstr;
 using testing::ThrowsMessage;
 using Image = std::vector<std::uint8_t>;
 
-Image block_of(Seq seq) { return Image(9 + seq * 37 % 700, static_cast<std::uint8_t>(seq)); }
+constexpr Seq kLargest = 100;
+
+Image block_of(Seq seq) {
+  return Image(seq == kLargest ? 262'152 : 9 + seq * 37 % 700, static_cast<std::uint8_t>(seq));
+}
 
 /// A ledger of one entry, which counts the blocks.
 upper::Entry entry_after(Seq blocks) {
@@ -116,6 +120,13 @@ class Durable : public testing::Test {
   TempDir temporary;
   fs::path folder = temporary.path() / "log";
 };
+
+TEST_F(Durable, ReplaysTheLargestBlock) {
+  Life(folder).save(kLargest + 2);
+  const Life second(folder);
+  EXPECT_LE(second.counter.restored, kLargest);
+  EXPECT_EQ(second.counter.blocks, kLargest + 2);
+}
 
 TEST_F(Durable, ReplaysWhatCameAfterTheLastCheckpoint) {
   {

@@ -123,6 +123,18 @@ TEST(Network, APartitionCutsOneCopyAndLeavesTheOther) {
   EXPECT_EQ(copies[0].to, kStandby);
 }
 
+// 17 pieces at this MTU, in two stripes, each of which outlives one loss.
+TEST(Network, ALongDatagramIsLostAsOftenAsItsPiecesWouldLoseIt) {
+  Event impair = during_first_second(Event::Action::kImpair);
+  impair.links = Event::Links::kAll;
+  impair.loss = 0.1;
+  Net net({impair});
+  int arrived = 0;
+  for (int i = 0; i < 10'000; ++i)
+    arrived += net.send(kOwner, kStandby, i * micros(50), {}, 150'000).empty() ? 0 : 1;
+  EXPECT_NEAR(arrived, 5700, 200);
+}
+
 TEST(Network, ImpairmentsHappenAtTheirRatesAndOnTheirLinks) {
   Event impair = during_first_second(Event::Action::kImpair);
   impair.loss = impair.duplicate = impair.corrupt = impair.misroute = 0.1;

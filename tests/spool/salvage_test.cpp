@@ -96,5 +96,31 @@ TEST_P(ReleasedSpools, AreNamedIfTheyAreOfAnotherPoolOrTorn) {
 
 INSTANTIATE_TEST_SUITE_P(Releases, ReleasedSpools, testing::Values("0.1.0", "0.3.0", "0.6.0"));
 
+TEST(Salvage, BringsTheLargestBlockToTheApplication) {
+  const protocol::Settings settings = fake::small_pool();
+  const fake::Block block = fake::block_of(1, 0, nr::kMaxTransportBlockBits / 8 + protocol::kBlockCheckBytes);
+  std::vector<std::uint8_t> write(2 * block.size());
+  const Format format(owner_of(settings, NodeId::server(0), 1));
+  const Bytes file = Format::pad(write.data(), format.append(write.data(), 0, {.block = {5, 1, 0}}, block));
+  const TempDir folder;
+  fs::create_directory(folder.path() / "dead");
+  std::ofstream(folder.path() / "dead/0.spool", std::ios::binary)
+      .write(reinterpret_cast<const char*>(file.data()), std::ssize(file));
+  daemon::NodeOptions heir;
+  heir.folder = folder.path();
+  heir.node = NodeId::server(2);
+  ASSERT_EQ(daemon::salvage(folder.path() / "dead", heir, settings, 1).blocks, 1);
+
+  FileDisk disk({daemon::spool_folder(heir), 1});
+  fake::Stage stage(settings);
+  stage.start_all();
+  stage.start(heir.node, &disk);
+  stage.run_for(millis(500));
+  std::vector<fake::Block> taken;
+  for (const auto& one : stage.application.delivered) taken.push_back(one.bytes);
+  for (const auto& late : stage.application.late) taken.push_back(late.block.bytes);
+  EXPECT_EQ(taken, std::vector<fake::Block>{block});
+}
+
 }  // namespace
 }  // namespace ranpool::spool

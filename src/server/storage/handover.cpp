@@ -64,17 +64,17 @@ std::size_t Handover::ask(const HeldBlock& block, Progress& progress, int server
 }
 
 bool Handover::advance() {
-  std::size_t sent = 0;
   const std::size_t shards = context_.settings.shards;
+  unpaid_bytes_ -= std::min(unpaid_bytes_, kBytesPerSlot / shards);
   for (std::size_t left = std::min(pending_.size(), kBlocksPerSlot / shards);
-       left > 0 && sent < kBytesPerSlot / shards; --left) {
+       left > 0 && unpaid_bytes_ < kBytesPerSlot / shards; --left) {
     const protocol::CopyId id = pending_.front();
     pending_.pop_front();
     const HeldBlock* block = store_.find(id);
     Progress& progress = progress_of(id);
     const int servers = missing(progress);
     if (block == nullptr || servers == 0) continue;
-    if (context_.now >= progress.asked + kRepeat) sent += ask(*block, progress, servers);
+    if (context_.now >= progress.asked + kRepeat) unpaid_bytes_ += ask(*block, progress, servers);
     pending_.push_back(id);
   }
   if (!pending_.empty()) return false;

@@ -45,6 +45,7 @@ class Handover {
   Sites& sites_;
   Store& store_;
   std::uint64_t round_ = 0;
+  std::size_t unpaid_bytes_ = 0;  ///< a large block is paid off over the following slots
   std::map<Key, Progress> progress_;
   std::deque<protocol::CopyId> pending_;
 };
