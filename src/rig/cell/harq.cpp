@@ -222,7 +222,7 @@ Bytes Harq::bytes(Block& block) const {
   thread_local nr::AlignedVector<std::uint8_t> buffer(
       phy::short_block_bytes(phy::kMaxPrbs, phy::kMaxMcs, nr::kMaxLayers) + protocol::kBlockCheckBytes +
       phy::kReadPadding);
-  const std::size_t sent = phy::shape(block.prbs, block.mcs).bytes;
+  const std::size_t sent = phy::short_block_bytes(block.prbs, block.mcs, block.layers());
   // The history knows a block as the pool holds it, with a check that the device may not send.
   const MutableBytes bytes(buffer.data(),
                            protocol::checked_bytes(protocol::block_check_of(settings_, block.user), sent));
