@@ -2,7 +2,6 @@
 
 #include "api/pool.h"
 #include "daemon/ends/fapi_mac.h"
-#include "nr/modulation/constellation.h"
 #include "phy/transmitter.h"
 #include "protocol/block_check.h"
 
@@ -28,36 +27,41 @@ void write_check(UserId ue, Seq seq, MutableBytes block) {
 std::vector<nr::Iq> modulate_pusch(const Network& network, Slot slot, const fapi::PuschPdu& pdu,
                                    Bytes payload) {
   constexpr float kAmplitude = 2048;
-  const std::size_t bytes = block_bytes(pdu.rb_size, pdu.mcs_index);
-  if (std::cmp_greater_equal(pdu.ue, network.users()) || pdu.rv_index > 3 ||
-      pdu.rb_start + pdu.rb_size > phy::kMaxPrbs) {
-    throw InputError("the PDU has no such UE, rv_index or PRBs");
-  }
-  const CarrierId carrier = pdu.ue / network.users_per_carrier;
-  const bool has_check =
-      network.carriers.empty() || network.carriers.at(carrier).block_check == protocol::BlockCheck::kPool;
-  if (payload.size() + (has_check ? kCheckBytes : 0) > bytes) {
+  if (std::cmp_greater_equal(pdu.ue, network.users()))
+    throw InputError(fmt::format("there is no UE {}", pdu.ue));
+  const CarrierId id = pdu.ue / network.users_per_carrier;
+  const protocol::Carrier carrier = network.carriers.empty() ? protocol::Carrier{} : network.carriers.at(id);
+  const auto [pusch, fault] = daemon::check_pdu({id, carrier.numerology(), nr::kMaxAntennas}, slot, pdu);
+  if (fault) throw InputError(fmt::format("the PDU's {} {}", fault->field, fault->rule));
+  const bool has_check = carrier.block_check == protocol::BlockCheck::kPool;
+  if (payload.size() + (has_check ? kCheckBytes : 0) > pusch.bytes()) {
     throw InputError(fmt::format("{} bytes{} do not fit a block of {}", payload.size(),
-                                 has_check ? " and the check" : "", bytes));
+                                 has_check ? " and the check" : "", pusch.bytes()));
   }
-  std::vector<std::uint8_t> memory(bytes + phy::kReadPadding);
-  const MutableBytes block = MutableBytes(memory).first(bytes);
+  std::vector<std::uint8_t> memory(pusch.bytes() + phy::kReadPadding);
+  const MutableBytes block = MutableBytes(memory).first(pusch.bytes());
   std::ranges::copy(payload, block.begin());
   if (has_check) write_check(pdu.ue, pdu.seq, block);
 
-  protocol::Settings settings;
-  settings.users_per_carrier = network.users_per_carrier;
   const auto transmitter = std::make_unique<phy::Transmitter>();
-  const auto points =
-      transmitter->map(daemon::check_pdu({settings.carrier_of(pdu.ue)}, slot, pdu).pusch, block);
-  std::vector<nr::Complex> values(points.size() + nr::kPadding);
-  nr::points_to_values(points, phy::shape(pdu.rb_size, pdu.mcs_index).qm, values.data(),
-                       std::size_t{1} * pdu.rb_size * nr::kSubcarriersPerPrb);
-  std::vector<nr::Iq> samples(points.size());
-  std::ranges::transform(std::span(values).first(points.size()), samples.begin(), [](nr::Complex value) {
-    return nr::Iq{static_cast<std::int16_t>(std::lround(kAmplitude * value.real())),
-                  static_cast<std::int16_t>(std::lround(kAmplitude * value.imag()))};
-  });
+  const phy::Signal signal = transmitter->send(pusch.pdu, block);
+  const std::size_t count = pusch.pdu.nr_of_layers * nr::grid_elements(pusch.pdu.rb_size);
+  std::vector<nr::Iq> samples(count + nr::kPadding);
+  if (signal.transformed != nullptr) {
+    constexpr auto kLess = static_cast<int>(phy::Signal::kUnit / kAmplitude);
+    std::transform(signal.transformed, signal.transformed + count, samples.begin(), [](nr::Iq value) {
+      return nr::Iq{static_cast<std::int16_t>(value.i / kLess), static_cast<std::int16_t>(value.q / kLess)};
+    });
+  } else {
+    const nr::PdschPdu same = nr::as_pdsch(pusch.pdu);
+    nr::Precoding precoding = phy::port_for_each_layer(same.nr_of_layers);
+    precoding.data_amplitude = kAmplitude;
+    precoding.dmrs_amplitude = kAmplitude * (same.has_data_beside_pilots() ? 1 : precoding.dmrs_amplitude);
+    std::vector<nr::Level> levels(samples.size());
+    nr::points_to_levels(same, signal.points, levels.data());
+    nr::precode(same, precoding, levels.data(), samples.data());
+  }
+  samples.resize(count);
   return samples;
 }
 

@@ -50,9 +50,9 @@ struct Network {
   int users() const { return sites * carriers_per_site * users_per_carrier; }
 };
 
-/// A UE's transmitter, for recordings and tests: the PDU's resource elements by symbol and subcarrier, with
-/// data at an amplitude of 2048. `payload` is at most `block_bytes` long, less kCheckBytes unless the carrier
-/// has `block_check: crc`, and is padded with zeros. Throws InputError.
+/// A UE's transmitter, for recordings and tests: the PDU's resource elements by layer, symbol and subcarrier,
+/// with data at an amplitude of 2048. UCI's coded bits are zeros. `payload` is at most `block_bytes` long,
+/// less kCheckBytes unless the carrier has `block_check: crc`, and is padded with zeros. Throws InputError.
 std::vector<nr::Iq> modulate_pusch(const Network& network, Slot slot, const fapi::PuschPdu& pdu,
                                    Bytes payload);
 /// For a UE with a transmitter of its own: writes the last kCheckBytes of its block. Throws InputError.
