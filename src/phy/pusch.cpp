@@ -1,7 +1,6 @@
 #include "phy/pusch.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace ranpool::phy {
 namespace {
@@ -38,11 +37,11 @@ std::uint8_t nearest_mcs(const nr::PuschPdu& pdu) {
   const double coded_bits = per_prb * pdu.rb_size * pdu.nr_of_layers * pdu.qam_mod_order - pdu.uci.g_ack -
                             pdu.uci.g_csi1 - pdu.uci.g_csi2;
   const double rate = std::min(8.0 * pdu.tb_size / std::max(coded_bits, 1.0), 1.0) * 1024;
-  const auto distance = [&](const nr::Mcs& row) {
-    return std::pair(row.qm != pdu.qam_mod_order, std::abs(row.rate - rate));
-  };
-  return static_cast<std::uint8_t>(std::ranges::min_element(nr::kMcsTable, {}, distance) -
-                                   nr::kMcsTable.begin());
+  const auto* row = std::ranges::find(nr::kMcsTable, pdu.qam_mod_order, &nr::Mcs::qm);
+  if (row == nr::kMcsTable.end()) return 0;
+  while (row + 1 != nr::kMcsTable.end() && row[1].qm == row[0].qm && 2 * rate > row[0].rate + row[1].rate)
+    ++row;
+  return static_cast<std::uint8_t>(row - nr::kMcsTable.begin());
 }
 
 Pusch placed(const UplinkCarrier& carrier, Slot slot, UserId user, int transmission, int mcs,
