@@ -26,7 +26,7 @@ set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/deploy/postinst)
 # What linking against the library takes.
 file(STRINGS scripts/packages.txt packages REGEX "-dev( |$)")
 list(TRANSFORM packages REPLACE " .*" "")
-list(FILTER packages EXCLUDE REGEX "boost|cli11|nlohmann|xxhash")
+list(FILTER packages EXCLUDE REGEX "cli11|nlohmann|xxhash")
 if(RANPOOL_DPDK)
   list(APPEND packages libdpdk-dev)
 endif()

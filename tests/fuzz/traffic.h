@@ -7,7 +7,7 @@
 namespace ranpool::fuzz {
 
 /// Gives every user one block at a time to send until it is acknowledged, and every few slots a downlink.
-/// Odd users need more than one transmission.
+/// Odd users need more than one transmission, and every third has whole PDUs.
 inline void keep_busy(fake::Stage& stage, Slot slots) {
   const protocol::Settings& settings = stage.settings;
   for (int site = 0; site < settings.sites; ++site) {
@@ -22,6 +22,7 @@ inline void keep_busy(fake::Stage& stage, Slot slots) {
         const auto last = std::find_if(cell.ended.rbegin(), cell.ended.rend(),
                                        [&](const auto& ended) { return ended.block.pusch.user == user; });
         ru::PlannedBlock& block = cell.add(slot, user, cell.mark(user), 1 + index % 3 / 2, 10);
+        if (index % 3 == 0) block.pusch.pdu.nr_of_symbols = 13;
         if (last == cell.ended.rend() || last->outcome.end == history::End::kAcked) continue;
         const bool failed = last->outcome.end == history::End::kFailed;
         fake::set_transmission(block,
