@@ -15,6 +15,7 @@
 #include "daemon/stop_signal.h"
 #include "live/server_runtime.h"
 #include "live/shared_runtime.h"
+#include "phy/link_curve.h"
 #include "protocol/fingerprint.h"
 
 namespace ranpool::daemon {
@@ -128,7 +129,7 @@ bool NodeProcess::run() {
   const node::Counters& counters = memory_.counters(options_.node);
   const std::int64_t lost_before = counters.get(node::Counter::lost_blocks);
   // The first look-up builds the tables, which would make the first slot late.
-  phy::shape(1, 0);
+  phy::waterfall(phy::make_pusch({}, 0, 0, {.rb_size = 1}));
   const live::Environment process = environment();
   const live::ServerCores cores{deployment_.settings.cores_per_server, [this] { return role_.make_phy(); }};
   make_and_run([&] {

@@ -17,19 +17,6 @@ namespace ranpool::phy {
 
 inline constexpr int kMaxIterations = 100;
 
-constexpr bool is_pilot_symbol(int symbol) { return symbol == 2 || symbol == 11; }
-
-/// What follows from the PRB count and the MCS.
-struct BlockShape {
-  std::uint32_t bytes = 0;  ///< the transport block, without CRCs
-  std::uint32_t coded_bits = 0;
-  std::uint8_t code_blocks = 0;
-  std::uint8_t qm = 0;
-};
-
-/// A table look-up. `prbs` is 1 to kMaxPrbs and `mcs` 0 to kMaxMcs.
-const BlockShape& shape(int prbs, int mcs);
-
 using compression::bfp_prb_bytes;  // NOLINT(misc-unused-using-decls): for those who include this
 
 /// Every buffer that crosses this interface may be read this far past its end, so that vector loops need no

@@ -24,38 +24,21 @@ Waterfall interpolate(int prbs, int mcs) {
   return {std::lerp(a.half_db, b.half_db, share), std::lerp(a.sigma_db, b.sigma_db, share)};
 }
 
-struct Entry {
-  BlockShape shape;
-  nr::TransportFormat format;
-  Waterfall waterfall;
-};
-
-std::vector<Entry> make_entries() {
-  std::vector<Entry> entries;
-  entries.reserve(kMaxPrbs * (kMaxMcs + 1));
+std::vector<Waterfall> make_waterfalls() {
+  std::vector<Waterfall> all;
+  all.reserve(kMaxPrbs * (kMaxMcs + 1));
   for (int prbs = 1; prbs <= kMaxPrbs; ++prbs) {
-    for (int mcs = 0; mcs <= kMaxMcs; ++mcs) {
-      const nr::TransportFormat made = nr::make_format(nr::kMcsTable[mcs], prbs);
-      const BlockShape block{.bytes = static_cast<std::uint32_t>(made.bytes),
-                             .coded_bits = static_cast<std::uint32_t>(made.coded_bits()),
-                             .code_blocks = static_cast<std::uint8_t>(made.code_blocks),
-                             .qm = static_cast<std::uint8_t>(made.qm)};
-      entries.push_back({block, made, interpolate(prbs, mcs)});
-    }
+    for (int mcs = 0; mcs <= kMaxMcs; ++mcs) all.push_back(interpolate(prbs, mcs));
   }
-  return entries;
-}
-
-const Entry& entry(int prbs, int mcs) {
-  static const std::vector<Entry> kEntries = make_entries();
-  return kEntries[(prbs - 1) * (kMaxMcs + 1) + mcs];
+  return all;
 }
 
 }  // namespace
 
-const BlockShape& shape(int prbs, int mcs) { return entry(prbs, mcs).shape; }
-const nr::TransportFormat& format(int prbs, int mcs) { return entry(prbs, mcs).format; }
-Waterfall waterfall(int mcs, int prbs) { return entry(prbs, mcs).waterfall; }
+Waterfall waterfall(int mcs, int prbs) {
+  static const std::vector<Waterfall> kAll = make_waterfalls();
+  return kAll[(prbs - 1) * (kMaxMcs + 1) + mcs];
+}
 
 int adaptive_width(const Pusch& pusch) {
   // Each width serves up to the MCS at whose SNR its quantisation noise costs about 0.15 dB.

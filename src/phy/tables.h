@@ -2,7 +2,6 @@
 
 #include <array>
 
-#include "nr/coding/format.h"
 #include "phy/link_curve.h"
 #include "phy/phy.h"
 
@@ -11,7 +10,5 @@ namespace ranpool::phy {
 
 /// measured.inc has a Waterfall for each of these, for each MCS in turn.
 inline constexpr std::array<int, 9> kMeasuredPrbs = {1, 2, 3, 4, 16, 32, 64, 128, 273};
-
-const nr::TransportFormat& format(int prbs, int mcs);
 
 }  // namespace ranpool::phy

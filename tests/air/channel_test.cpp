@@ -79,8 +79,8 @@ TEST_P(Channel, EachUserHasItsOwnGainAndTheSnrAskedFor) {
     const double snr_db = mcs - 3;
     const auto heard = uplink.arrive({}, link.pusch(), {link.block(), snr_db});
     std::vector<nr::Complex> sent(heard.size());
-    nr::points_to_values(transmitter.map(link.pusch(), link.block()), phy::shape(273, mcs).qm, sent.data(),
-                         12 * 273);
+    nr::points_to_values(transmitter.map(link.pusch(), link.block()), link.pusch().pdu.qam_mod_order,
+                         sent.data(), 12 * 273);
     Wide correlation;
     double energy = 0;
     for (std::size_t at = 0; at < sent.size(); ++at) {

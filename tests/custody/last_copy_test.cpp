@@ -113,7 +113,7 @@ TEST_F(LastCopy, IsDecodedAfterItsCarrierIsNarrowedAndGetsMoreAntennas) {
   later.start_all();
   later.run_for(millis(100));
   ASSERT_EQ(later.application.delivered.size(), 1);
-  EXPECT_EQ(later.application.delivered[0].bytes, fake::block_of(kUser, 0, phy::shape(100, 10).bytes));
+  EXPECT_EQ(later.application.delivered[0].bytes, fake::block_of(kUser, 0, phy::short_block_bytes(100, 10)));
 }
 
 class SmallMemory : public LastCopy {

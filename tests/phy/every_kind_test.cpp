@@ -86,7 +86,7 @@ TEST_P(EveryKind, ResumingSkipsTheCodeBlocksThatPassed) {
   link.start(100, 20);
   const MutableBytes first = link.send(30);
   link.phy().prepare(link.decoding());
-  for (int code_block = 1; code_block < shape(100, 20).code_blocks; ++code_block) {
+  for (int code_block = 1; code_block < make_pusch({}, 0, 0, {0, 100, 20}).code_blocks(); ++code_block) {
     link.phy().decode(link.decoding(), code_block);
   }
   EXPECT_FALSE(link.phy().finish(link.decoding()));
@@ -119,7 +119,8 @@ TEST_P(EveryKind, WorkersShareABlock) {
   link.phy().prepare(link.decoding());
   const auto work = [&](int first) {
     const auto worker = make_phy(GetParam().config);
-    for (int at = first; at < shape(kMaxPrbs, 22).code_blocks; at += 2) worker->decode(link.decoding(), at);
+    for (int at = first; at < make_pusch({}, 0, 0, {0, kMaxPrbs, 22}).code_blocks(); at += 2)
+      worker->decode(link.decoding(), at);
   };
   std::thread other(work, 0);
   work(1);

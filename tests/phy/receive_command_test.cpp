@@ -57,7 +57,7 @@ class ReceiveCommand : public Command {
     return through_the_air(grid, antennas, amplitude, snr_db);
   }
 
-  const std::vector<std::uint8_t> bytes = shake128("1", shape(11, 9).bytes);
+  const std::vector<std::uint8_t> bytes = shake128("1", short_block_bytes(11, 9));
   const std::string block{bytes.begin(), bytes.end()};
   const std::string receive = "codec receive --prbs 11 --mcs 9 --first-prb 264 --rnti 65535 --n-id 1023 ";
 

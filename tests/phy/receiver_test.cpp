@@ -37,8 +37,8 @@ int failures_through(const Response& response, int prbs, int mcs, double snr_db,
   for (int block = 0; block < 40; ++block) {
     link.start(prbs, mcs);
     const MutableBytes out = link.send(0, width);
-    nr::points_to_values(transmitter.map(link.pusch(), link.block()), shape(prbs, mcs).qm, values.data(),
-                         gains.size());
+    nr::points_to_values(transmitter.map(link.pusch(), link.block()), link.pusch().pdu.qam_mod_order,
+                         values.data(), gains.size());
     rig::fill_with_noise({amplitude * static_cast<float>(std::pow(10, -snr_db / 20)), link.random()()},
                          samples);
     for (std::size_t at = 0; at < count; ++at) {

@@ -21,7 +21,7 @@ TEST(Tunable, EveryBlockFitsFromTheStatedWidth) {
 TEST(Tunable, CostIsProRataWithAFloorOfATenth) {
   EXPECT_EQ(cost(kTunable, make_pusch({}, 0, 0, {0, 1, 0})), micros(10));
   EXPECT_NEAR(cost(kTunable, make_pusch({}, 0, 0, {0, 273, 27})),
-              micros(100) * shape(273, 27).bytes * 8 / 8448.0, micros(20));
+              micros(100) * short_block_bytes(273, 27) * 8 / 8448.0, micros(20));
 }
 
 TEST(Tunable, CostsAreLogNormalAboutTheMean) {

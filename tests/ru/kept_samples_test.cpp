@@ -85,7 +85,7 @@ TEST_F(Kept, ADecodedBlockReplacesItsSamplesForGood) {
   for (Slot slot = 0; slot < 3; ++slot)
     ASSERT_TRUE(kept->keep({kRun, 0, 0}, {}, phy::make_pusch({}, slot, 0, {0, 20, 9}), 9, fake::Block(9000)));
   const std::size_t bytes = kept->bytes_to_decode({kRun, 0, 0});
-  ASSERT_EQ(bytes, phy::shape(20, 9).bytes);
+  ASSERT_EQ(bytes, phy::short_block_bytes(20, 9));
   kept->keep_decoded({kRun, 0, 0}, fake::random_bytes(2, bytes));
   for (Slot slot = 3; slot < 6; ++slot) {
     EXPECT_TRUE(keep({0, 0}, slot, 9000));

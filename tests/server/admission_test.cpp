@@ -113,11 +113,11 @@ TEST_F(SlowCores, AGrantByTheStandbyStandsThoughItsAnswerToTheOwnerIsLost) {
 TEST_F(SlowCores, ABlockTooLargeForOneServerIsDecodedOverMoreAttemptsThanHarqHas) {
   constexpr int kPrbs = 60;
   constexpr int kMcs = 27;
-  ASSERT_GT(phy::shape(kPrbs, kMcs).code_blocks, phy::kMaxTransmissions);
+  ASSERT_GT(phy::make_pusch({}, 0, 0, {0, kPrbs, kMcs}).code_blocks(), phy::kMaxTransmissions);
   int attempts = 0;
   for (End end = End::kFailed; end != End::kAcked; ++attempts) {
     ASSERT_EQ(end, End::kFailed);
-    ASSERT_LE(attempts, phy::shape(kPrbs, kMcs).code_blocks);
+    ASSERT_LE(attempts, phy::make_pusch({}, 0, 0, {0, kPrbs, kMcs}).code_blocks());
     const Slot slot = kSlot + 8 * attempts;
     fake::set_transmission(cell.add(slot, kUser, 0, kPrbs, kMcs), attempts % phy::kMaxTransmissions);
     end = end_of(slot);

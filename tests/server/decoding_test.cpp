@@ -50,7 +50,8 @@ TEST_F(RealDecoding, AFullCarrierArrivesByteForByte) {
   cell.add(kSlot, kUser, 0, 273, 20);
   EXPECT_EQ(end_of(kSlot), End::kAcked);
   stage.run_for(millis(2));
-  EXPECT_EQ(stage.application.delivered.at(0).bytes, fake::block_of(kUser, 0, phy::shape(273, 20).bytes));
+  EXPECT_EQ(stage.application.delivered.at(0).bytes,
+            fake::block_of(kUser, 0, phy::short_block_bytes(273, 20)));
 }
 
 // The device computes the CRCs over what it is given, so in these three they are all valid.

@@ -22,7 +22,7 @@ class OneBlock : public SmallPool {
     ++(end == End::kFailed ? failures_ : waited_);
     return end;
   }
-  int code_blocks() const { return phy::shape(prbs_, kMcs).code_blocks; }
+  int code_blocks() const { return phy::make_pusch({}, 0, 0, {0, prbs_, kMcs}).code_blocks(); }
   /// How many more times it fails before it passes.
   int failures_to_come() {
     const int before = failures_;

@@ -212,7 +212,8 @@ class Application final : public MemoryApplication {
 
   const upper::DownlinkBlock& add(CarrierId carrier, Slot slot, UserId user, int first_prb, int prbs,
                                   int mcs) {
-    const Block& bytes = payloads_.emplace_back(random_bytes(mix(slot, user), phy::shape(prbs, mcs).bytes));
+    const Block& bytes =
+        payloads_.emplace_back(random_bytes(mix(slot, user), phy::short_block_bytes(prbs, mcs)));
     std::vector<upper::DownlinkBlock>& blocks = downlink_[{carrier, slot}];
     blocks.push_back({user, static_cast<std::uint16_t>(first_prb), static_cast<std::uint16_t>(prbs),
                       static_cast<std::uint8_t>(mcs), bytes});

@@ -65,7 +65,8 @@ double stretched_scale(const Scenario& scenario, int cores) {
   const Loads loads = peak_loads(scenario);
   double per_full_uplink = kPoolPerFullUplink * (3 + settings.phy.streams()) / 4;
   if (settings.phy.kind == phy::Config::Kind::kTunable) {
-    per_full_uplink = phy::shape(phy::kMaxPrbs, phy::kMaxMcs).code_blocks * settings.phy.us_per_block;
+    per_full_uplink =
+        phy::make_pusch({}, 0, 0, {0, phy::kMaxPrbs, phy::kMaxMcs}).code_blocks() * settings.phy.us_per_block;
   }
   const double pool =
       settings.real_carriers() * (loads.uplink * per_full_uplink + loads.downlink * kPerFullDownlink);

@@ -38,7 +38,8 @@ class OneDevice final : public Devices {
   void on_aired(CarrierId /*carrier*/, Slot /*slot*/, std::uint64_t /*digest*/) override {}
 
  private:
-  std::vector<std::uint8_t> block_ = std::vector<std::uint8_t>(phy::shape(phy::kMaxPrbs, phy::kMaxMcs).bytes);
+  std::vector<std::uint8_t> block_ =
+      std::vector<std::uint8_t>(phy::short_block_bytes(phy::kMaxPrbs, phy::kMaxMcs));
 };
 
 void measure_air(const Scenario& scenario, RigPrices& prices) {

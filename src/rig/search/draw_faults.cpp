@@ -200,7 +200,7 @@ class FaultDraw {
     s.carriers_per_site = 4;
     s.cores_per_server = std::min(s.cores_per_server, 8);
     s.phy.kind = phy::Config::Kind::kTunable;
-    const int largest = phy::shape(s.prbs, phy::kMaxMcs).code_blocks;
+    const int largest = phy::make_pusch({}, 0, 0, {0, s.prbs, phy::kMaxMcs}).code_blocks();
     s.phy.us_per_block = std::min(150, 400 * std::max(1, s.cores_per_server - 1) / largest);
     scenario_.simulation = {.phy = Simulation::PhyMode::kModelled, .bundles = false};
     longest_ = scenario_.duration;

@@ -15,7 +15,9 @@ constexpr double kMostOverload = 20;
 constexpr double kLdpcMicrosPerBlock = 8;
 
 double rounded(double value) { return std::round(value * 10) / 10; }
-int largest_code_blocks(const Settings& s) { return phy::shape(s.prbs, phy::kMaxMcs).code_blocks; }
+int largest_code_blocks(const Settings& s) {
+  return phy::make_pusch({}, 0, 0, {0, s.prbs, phy::kMaxMcs}).code_blocks();
+}
 
 void draw_pool(Scenario& scenario, Dice& dice) {
   Settings& s = scenario.settings;

@@ -36,7 +36,7 @@ int LinkAdaptation::choose_layers(double mean_db) const {
     if (layers == 3 && direction_ == Direction::kUplink) continue;
     const Choice choice = search(mean_db, kMiddlingPrbs, layers);
     const bool misses_the_target = choice.mcs == 0 && !choice.share_of_next;
-    const std::uint32_t bytes = layers * phy::shape(kMiddlingPrbs, choice.mcs).bytes;
+    const std::uint32_t bytes = layers * phy::short_block_bytes(kMiddlingPrbs, choice.mcs);
     if (misses_the_target || bytes <= most_bytes) continue;
     most_bytes = bytes;
     best = layers;
@@ -76,7 +76,7 @@ double LinkAdaptation::snr_needed_db(int mcs, int prbs, int layers) const {
 }
 
 int widened(int prbs, int mcs) {
-  while (phy::shape(prbs, mcs).bytes <= protocol::kBlockCheckBytes) ++prbs;
+  while (phy::short_block_bytes(prbs, mcs) <= protocol::kBlockCheckBytes) ++prbs;
   return prbs;
 }
 

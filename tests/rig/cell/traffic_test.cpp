@@ -171,7 +171,7 @@ TEST(Downlink, SubmitsTheStatedLoadAndRecordsWhatItHandsIn) {
       int next_prb = 0;
       for (std::size_t index = 0; index < blocks.size(); ++index) {
         const history::Submit& submit = history.submits[index];
-        std::vector<std::uint8_t> bytes(phy::shape(submit.prbs, submit.mcs).bytes);
+        std::vector<std::uint8_t> bytes(phy::short_block_bytes(submit.prbs, submit.mcs));
         history::fill_payload(submit.payload_seed, bytes);
         ASSERT_TRUE(std::ranges::equal(blocks[index].bytes, bytes));
         ASSERT_EQ(scenario.settings.carrier_of(blocks[index].user), carrier);

@@ -275,7 +275,7 @@ TEST(Figures, RatesLeaveOutTheDrain) {
   const Report::Json uplink = story_with_misses(2500, 0).check().json["uplink"];
   EXPECT_EQ(uplink["acked"], 2501);
   EXPECT_DOUBLE_EQ(uplink["offered_load"], Story::kPrbs / 400.0);
-  EXPECT_DOUBLE_EQ(uplink["delivered_mbps"], 2000 * 8e-6 * phy::shape(Story::kPrbs, Story::kMcs).bytes);
+  EXPECT_DOUBLE_EQ(uplink["delivered_mbps"], 2000 * 8e-6 * phy::short_block_bytes(Story::kPrbs, Story::kMcs));
   EXPECT_EQ(uplink["latency_us"]["p999"], 900);
   EXPECT_EQ(uplink["release_us"]["p50"], 400);
   EXPECT_EQ(uplink["delivery_us"]["p50"], 2800);
@@ -367,7 +367,7 @@ TEST(Surge, IsMeasuredOverItsOwnWindow) {
   EXPECT_DOUBLE_EQ(surge["demand_ratio"], 5);
   EXPECT_DOUBLE_EQ(surge["on_time_share"], 379.0 / 380);
   EXPECT_DOUBLE_EQ(surge["bystander_refused_share"], 0.1);
-  EXPECT_DOUBLE_EQ(surge["admitted_gbps"], 980 * 8e-8 * phy::shape(Story::kPrbs, Story::kMcs).bytes);
+  EXPECT_DOUBLE_EQ(surge["admitted_gbps"], 980 * 8e-8 * phy::short_block_bytes(Story::kPrbs, Story::kMcs));
   EXPECT_DOUBLE_EQ(surge["link_fill"], 0.5);
   story.scenario.settings.tdd_pattern = "DU";
   EXPECT_DOUBLE_EQ(story.check().json["surges"].at(0)["link_fill"], 1);
