@@ -18,8 +18,8 @@ void expand(const ShortPdsch& form, CarrierId carrier, int numerology, Slot slot
 
 Nanos encode_cost(const nr::PdschPdu& pdu) {
   // In nanoseconds, at the speed of the host that decode_cost.h is for. See journal/downlink-bits.md.
-  constexpr Nanos kPerBlock = 200;
-  constexpr Nanos kPerKilobyteOfBits = 280;
+  constexpr Nanos kPerBlock = 170;
+  constexpr Nanos kPerKilobyteOfBits = 235;
   return kPerBlock + kPerKilobyteOfBits * std::max<Nanos>(pdu.tb_size, scrambled_bytes(pdu)) / 1000;
 }
 

@@ -36,7 +36,14 @@ struct Loads {
   double downlink = 0;
 };
 
-// The mean share of PRBs in use during the heaviest surge.
+double mean_downlink_layers(const protocol::Settings& settings) {
+  double sum = 0;
+  for (int id = 0; id < settings.carriers(); ++id)
+    sum += settings.carrier(id).prbs_per_tick() * settings.carrier(id).dl_layers;
+  return sum / settings.all_prbs();
+}
+
+// The mean share of PRBs in use during the heaviest surge. The downlink's count once for each layer.
 Loads peak_loads(const Scenario& scenario) {
   const Traffic& traffic = scenario.traffic;
   Loads peak{traffic.uplink_load, traffic.downlink_load};
@@ -47,7 +54,7 @@ Loads peak_loads(const Scenario& scenario) {
     peak.downlink = std::max(peak.downlink, traffic.downlink_load + share * event.downlink_load.value_or(0));
   }
   const double width = scenario.settings.all_prbs() / scenario.settings.real_carriers() / phy::kMaxPrbs;
-  return {peak.uplink * width, peak.downlink * width};
+  return {peak.uplink * width, peak.downlink * width * mean_downlink_layers(scenario.settings)};
 }
 
 double in_cores(double micros_per_slot) { return micros_per_slot * micros(1) / kSlotTime; }

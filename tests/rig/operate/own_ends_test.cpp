@@ -5,6 +5,8 @@
 #include "live/system.h"
 #include "rig/operate/by_hand.h"
 #include "support/memory_application.h"
+#include "support/drawn_pdsch.h"
+#include "support/reference_transmitter.h"
 
 namespace ranpool::rig {
 namespace {
@@ -92,7 +94,7 @@ class OwnEnds : public ByHandTest {
     scenario = folder.write(
         "service.yaml",
         "{duration_s: forever, sites: 2, carriers_per_site: 2, pool: {servers: 3, cores_per_server: 1}}");
-    configure();
+    configure(settings);
     for (int index = 0; index < 3; ++index) start(NodeId::server(index));
   }
   void TearDown() override { stop.request_stop(); }
@@ -127,10 +129,84 @@ class OwnEnds : public ByHandTest {
     return mac.passed;
   }
 
+  Words settings;
   Sink sink;
   std::stop_source stop;
   std::future<void> life;
 };
+
+/// Both ends of a cell's downlink. Each slot has a PDU that is drawn from its number.
+class DrawnDownlink final : public fake::MemoryApplication, public fapi::Site {
+ public:
+  bool uses_special_slots() const override { return true; }
+  std::span<const upper::DownlinkBlock> downlink(CarrierId carrier, Slot slot) override {
+    if (carrier != 0) return {};
+    sent_ = pdsch_of(slot);
+    block_ = {.bytes = Bytes(bytes_).first(sent_.pdu.tb_size), .pdsch = &sent_};
+    return {&block_, 1};
+  }
+  void downlink_rejected(CarrierId /*carrier*/, Slot /*slot*/, std::string_view reason) override {
+    ADD_FAILURE() << reason;
+  }
+
+  bool maps_downlink() const override { return true; }
+  void transmit(CarrierId /*carrier*/, Slot slot, std::span<const fapi::PdschPdu> pdus) override {
+    for (const fapi::PdschPdu& pdu : pdus) aired_.push_back({slot, *pdu.pdsch, {pdu.bits.begin(), pdu.bits.end()}});
+    ++by_place.at(slot % by_place.size());
+  }
+  std::span<const PuschPdu> ul_tti_request(Slot /*slot*/, fapi::Ues& /*ues*/) override { return {}; }
+  void crc_indication(Slot /*slot*/, const PuschPdu& /*pdu*/, TbCrcStatus /*status*/) override {}
+  void error_indication(Slot /*slot*/, const PuschPdu& /*pdu*/, std::string_view /*reason*/) override {}
+  void receive(Slot /*slot*/, const PuschPdu& /*pdu*/, std::span<nr::Iq> /*samples*/) override {}
+
+  void expect_the_standards_samples() const {
+    phy::PdschMapper mapper;
+    for (const auto& [slot, pdsch, bits] : aired_) {
+      const auto [pdu, precoding] = pdsch_of(slot);
+      const std::vector<nr::Level> levels = reference::pdsch(pdu, Bytes(bytes_).first(pdu.tb_size));
+      EXPECT_LT(
+          reference::precoding_error(pdu, precoding, levels, mapper.samples(pdsch, bits), phy::PdschMapper::kUnit), 0.8F)
+          << "slot " << slot;
+    }
+  }
+
+  /// Slots aired, by their place in the pattern DSU.
+  std::array<std::atomic<int>, 3> by_place{};
+
+ private:
+  static phy::Pdsch pdsch_of(Slot slot) {
+    Random random(slot);
+    phy::Pdsch pdsch;
+    phy::expand({.prbs = 273, .mcs = 27, .layers = 4}, 0, 1, slot, pdsch);
+    if (slot % 3 != 0) pdsch.pdu = nr::draw_valid_pdu(random, 20, 273);
+    pdsch.pdu.slot = static_cast<int>(slot % kSlotsPerFrame);
+    pdsch.precoding = nr::draw_precoding(random, pdsch.pdu.nr_of_layers);
+    return pdsch;
+  }
+
+  const std::vector<std::uint8_t> bytes_ = std::vector<std::uint8_t>(block_bytes(273, 27, 4), 0x6B);
+  phy::Pdsch sent_;
+  upper::DownlinkBlock block_;
+  std::vector<std::tuple<Slot, phy::Pdsch, std::vector<std::uint8_t>>> aired_;
+};
+
+class OwnDownlink : public OwnEnds {
+ protected:
+  OwnDownlink() { settings = {"--set", "carrier={dl_layers: 4, tdd: DSU}"}; }
+};
+
+TEST_F(OwnDownlink, AFullSlotOfFourLayersAndAnyPduInASpecialSlotAreAiredAsTheStandardHasThem) {
+  DrawnDownlink cell;
+  run_upper(cell);
+  const Pool pool = pool_of(kSite);
+  auto site = std::async(std::launch::async, [&] { pool.run_site(0, cell, options()); });
+  EXPECT_TRUE(test::eventually([&] { return cell.by_place[0] >= 5 && cell.by_place[1] >= 5; }));
+  stop.request_stop();
+  site.get();
+  life.get();
+  EXPECT_EQ(cell.by_place[2], 0);
+  cell.expect_the_standards_samples();
+}
 
 TEST_F(OwnEnds, AMacThatDropsABlockUnsaidHasTheRestDeliveredWhenItReleasesTheUe) {
   EXPECT_EQ(drop_a_block(false), 66);
