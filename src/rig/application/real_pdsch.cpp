@@ -16,7 +16,8 @@ nr::Precoding codebook_entry(const nr::PdschPdu& pdu, int beam) {
   const float gain = 1 / std::sqrt(static_cast<float>(nr::kMaxPorts * pdu.nr_of_layers));
   for (int port = 0; port < nr::kMaxPorts; ++port) {
     for (int layer = 0; layer < pdu.nr_of_layers; ++layer)
-      precoding.weights[port][layer] = std::polar(gain, std::numbers::pi_v<float> / 2 * port * (beam + layer));
+      precoding.weights[port][layer] =
+          std::polar(gain, std::numbers::pi_v<float> / 2 * port * (beam + layer));
   }
   return precoding;
 }

@@ -4,8 +4,8 @@
 #include "api/pool.h"
 #include "live/system.h"
 #include "rig/operate/by_hand.h"
-#include "support/memory_application.h"
 #include "support/drawn_pdsch.h"
+#include "support/memory_application.h"
 #include "support/reference_transmitter.h"
 
 namespace ranpool::rig {
@@ -151,7 +151,8 @@ class DrawnDownlink final : public fake::MemoryApplication, public fapi::Site {
 
   bool maps_downlink() const override { return true; }
   void transmit(CarrierId /*carrier*/, Slot slot, std::span<const fapi::PdschPdu> pdus) override {
-    for (const fapi::PdschPdu& pdu : pdus) aired_.push_back({slot, *pdu.pdsch, {pdu.bits.begin(), pdu.bits.end()}});
+    for (const fapi::PdschPdu& pdu : pdus)
+      aired_.push_back({slot, *pdu.pdsch, {pdu.bits.begin(), pdu.bits.end()}});
     ++by_place.at(slot % by_place.size());
   }
   std::span<const PuschPdu> ul_tti_request(Slot /*slot*/, fapi::Ues& /*ues*/) override { return {}; }
@@ -164,8 +165,9 @@ class DrawnDownlink final : public fake::MemoryApplication, public fapi::Site {
     for (const auto& [slot, pdsch, bits] : aired_) {
       const auto [pdu, precoding] = pdsch_of(slot);
       const std::vector<nr::Level> levels = reference::pdsch(pdu, Bytes(bytes_).first(pdu.tb_size));
-      EXPECT_LT(
-          reference::precoding_error(pdu, precoding, levels, mapper.samples(pdsch, bits), phy::PdschMapper::kUnit), 0.8F)
+      EXPECT_LT(reference::precoding_error(pdu, precoding, levels, mapper.samples(pdsch, bits),
+                                           phy::PdschMapper::kUnit),
+                0.8F)
           << "slot " << slot;
     }
   }
