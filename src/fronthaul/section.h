@@ -2,15 +2,12 @@
 
 #include <array>
 
-#include "base/direction.h"
 #include "base/wire.h"
 #include "nr/modulation/grid.h"
 #include "phy/phy.h"
 
 /// What O-RAN's C-plane and U-plane have in common. Only the uplink uses them.
 namespace ranpool::fronthaul {
-
-using ranpool::Direction;
 
 /// A section header's PRB count is one byte, and 0 there means the whole carrier.
 inline constexpr int kMaxPrbsPerHeader = 255;

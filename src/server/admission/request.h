@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/direction.h"
 #include "fronthaul/section.h"
 #include "protocol/messages.h"
 #include "server/admission/admission_constants.h"
@@ -9,7 +10,6 @@
 
 namespace ranpool::server {
 
-using Direction = fronthaul::Direction;
 using Cause = protocol::Refusal::Cause;
 
 /// One site's slot, and where on this host its work falls.
