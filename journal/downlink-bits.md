@@ -1,7 +1,7 @@
 # The downlink as scrambled bits
 
 **Problem.** The pool carried one shape of downlink block: one layer, 14 symbols, pilots in 2 and 11, and neighbouring PRBs. Of the PDSCHs that a real
-scheduler was logged to send, none has that shape, since all start after a control region. The shape was in the fronthaul too: a block was five O-RAN sections
+scheduler was logged to send, none has that shape, since all start after symbol 0. The shape was in the fronthaul too: a block was five O-RAN sections
 in modulation compression, and the site checked each against constants.
 
 ## What crosses the fronthaul
@@ -55,6 +55,11 @@ Counting a PDU's data elements went through every PRB of every symbol if any wer
 
 libFuzzer ran 590,000 inputs through the reader, the encoder and the mapper under ASan and UBSan, and found nothing. A model found one hole by reading: an application that put
 PRB 400 into a bitmap wrote past it, before any validator saw it. The bitmap now remembers that, and the validator names it.
+
+## Full cells
+
+Twelve cells of 100 MHz and four layers on 12 cores, under `DDDSUUDDDD`, aired 1,567 Mbit/s each over 3 simulated seconds, with 41 of 49,552 slots blank.
+Three such cells ran live over UDP, with time stretched 100 times, half of their blocks as whole PDUs, and a server killed. Every aired slot was right, and 9 of 1,206 were blank. Nothing was timed at true time.
 
 ## Limits
 
