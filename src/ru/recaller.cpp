@@ -61,7 +61,8 @@ bool Recaller::on_want(const protocol::Want& want, protocol::Pair pair) {
   for (std::uint64_t missing = want.missing; missing != 0; missing &= missing - 1) {
     KeptSamples::Block* block = kept_.find({user, first + std::countr_zero(missing)});
     if (block == nullptr || block->id.seq >= mark) continue;
-    if (block->run != run_.id() && block->id.seq >= vouched) {
+    // The present mark vouches for nothing before the last gap that it passed, where a stray may lie.
+    if ((block->run != run_.id() || block->is_stray()) && block->id.seq >= vouched) {
       vouched = std::min(kept_.end_of_range(*block), mark);
       upper_.add(protocol::OldMark{block->copy(), vouched});
     }

@@ -50,22 +50,19 @@ void Alarm::settle_earlier() {
 
 void Alarm::accept(bool is_silent) {
   settle_earlier();
-  // Or what the servers have freed of a sealed one would page again.
   for (const Run& run : ledger_.runs()) {
-    if (run.id != ledger_.head().present) ledger_.set_run({run.id, run.order, false, true});
+    if (run.id != ledger_.head().present || is_silent)
+      ledger_.set_run({run.id, run.order, run.is_sealed, true, true});
   }
-  if (const Run* present = ledger_.run(ledger_.head().present); present != nullptr && is_silent)
-    ledger_.set_run({present->id, present->order, present->is_sealed, true});
   for (const auto& [gap, blocks] : ledger_.missing()) ledger_.end_missing(gap);
   missing_.set(0);
 }
 
 void Alarm::judge_freed(const protocol::CopyId& copy) {
   const Run* run = ledger_.run(copy.run);
-  // A seal answers only for this ledger, and another may have taken blocks of that run.
-  if ((run != nullptr && run->is_settled && !run->is_sealed) ||
-      ledger_.listing(copy) != Ledger::Listing::kAbsent)
-    return;
+  // Being settled is not enough. The run may have served again since, for a ledger that this one is a copy
+  // of.
+  if ((run != nullptr && run->is_accepted) || ledger_.listing(copy) != Ledger::Listing::kAbsent) return;
   if (ledger_.is_accounted_for(copy.block())) return;
   ledger_.note_behind(ledger_.is_blank() ? Head::Behind::kBeganEmpty : Head::Behind::kGoneBack);
   places_.on_freed(copy);

@@ -28,8 +28,9 @@ struct Run {
   RunId id = 0;
   std::uint32_t order = 0;  ///< in which the ledger came to know them
   bool is_sealed = false;
-  bool is_settled = false;  ///< nothing that it acknowledged can be missing unnoticed
-  constexpr auto fields() { return std::tie(id, order, is_sealed, is_settled); }
+  bool is_settled = false;   ///< nothing that it acknowledged can be missing unnoticed
+  bool is_accepted = false;  ///< by `ranpool pool accept`, so that what is missing of it pages no more
+  constexpr auto fields() { return std::tie(id, order, is_sealed, is_settled, is_accepted); }
   bool operator==(const Run&) const = default;
 };
 
