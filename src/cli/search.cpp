@@ -140,6 +140,11 @@ void add_search(CLI::App& app, ExitStatus& status) {
       ->delimiter(',');
   command->add_flag("--power-cuts", options.power_cuts,
                     "End each schedule with the upper layers stopped and a power cut of every server");
+  command
+      ->add_option("--mixed", options.mixed_share,
+                   "The share of schedules whose carriers differ in spacing, duplex, antennas and layers")
+      ->check(CLI::Range(0.0, 1.0))
+      ->capture_default_str();
   command->add_flag("--print", arguments->print, "Only print the first schedule, as a scenario file");
   command->footer(
       "Examples:\n  ranpool search --schedules 10000\n  ranpool search --set planted_bug=no_third_copy "

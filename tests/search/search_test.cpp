@@ -142,6 +142,25 @@ TEST(Draw, SurgesSpanTheDocumentedRange) {
   EXPECT_TRUE(*links.begin() < 1.2 && *links.rbegin() > 350);
 }
 
+TEST(Draw, MixesEveryKindOfCarrierInEveryFamily) {
+  for (const Family family : Options{}.families) {
+    Options options = only(family);
+    options.mixed_share = 1;
+    std::set<std::tuple<int, protocol::Duplex, protocol::BlockCheck>> kinds;
+    std::set<std::pair<int, int>> layers;
+    for (std::uint64_t seed = 1; seed <= 300; ++seed) {
+      for (const protocol::Carrier& its : schedule(seed, options).settings.each_carrier) {
+        kinds.emplace(its.scs_khz, its.duplex, its.block_check);
+        layers.emplace(its.ul_layers, its.dl_layers);
+      }
+    }
+    EXPECT_EQ(kinds.size(), 8U);
+    EXPECT_EQ(layers.size(), 12U);
+    options.overrides = {"carrier.prbs=24"};
+    EXPECT_EQ(schedule(1, options).settings.prbs_of(0), 24);
+  }
+}
+
 class RandomSchedules : public testing::TestWithParam<int> {};
 
 TEST_P(RandomSchedules, KeepThePromisesAndMakeProgress) {

@@ -9,6 +9,10 @@ inline constexpr int kLeastMtu = 1280;
 /// A small random network, with no events. Its largest block is always possible.
 Scenario draw_small_network(std::uint64_t seed, Dice& dice);
 
+/// Gives each carrier of a finished schedule its own spacing, width, duplex, antennas, layers and block
+/// check.
+void draw_carriers(Scenario& scenario, Dice& dice);
+
 /// Events of every kind, with server crashes one at a time. May lengthen the scenario to fit them.
 void draw_faults(Scenario& scenario, Dice& dice);
 /// A few of those that end no server's life, on top of any other events.

@@ -5,10 +5,13 @@
 #include <future>
 #include <mutex>
 
+#include "base/error.h"
 #include "rig/search/draw.h"
 
 namespace ranpool::rig::search {
 namespace {
+
+constexpr std::uint64_t kCarriersLabel = 0x6D69786564;
 
 Scenario draw(std::uint64_t seed, Family family, bool power_cut) {
   Dice dice(seed);
@@ -38,6 +41,16 @@ void merge(Result& into, Result from) {
 
 Scenario schedule(std::uint64_t seed, const Options& options) {
   Scenario scenario = draw(seed, options.families.at(seed % options.families.size()), options.power_cuts);
+  if (Dice dice(mix(seed, kCarriersLabel)); dice.chance(options.mixed_share)) {
+    Scenario mixed = scenario;
+    draw_carriers(mixed, dice);
+    try {
+      return parse_scenario(to_yaml(mixed), options.overrides);
+    } catch (const InputError&) {
+      // An override such as carrier.prbs is for carriers that are alike.
+      if (options.overrides.empty()) throw;
+    }
+  }
   return parse_scenario(to_yaml(scenario), options.overrides);
 }
 

@@ -33,6 +33,7 @@ struct Options {
   std::vector<Family> families = {Family::kFaults, Family::kDisasters, Family::kSurges, Family::kStale,
                                   Family::kLedger};  ///< seeds are dealt to them in turn
   bool power_cuts = false;                           ///< every schedule ends in one
+  double mixed_share = 0.4;  ///< of schedules in which each carrier is drawn by itself
   /// Called on the schedule's own thread, before it is played.
   std::function<void(std::uint64_t seed)> on_begin;
 };
