@@ -16,7 +16,7 @@ TEST(Ofdm, ASubcarrierIsAToneWithACyclicPrefix) {
   ofdm.clear_grid();
   ofdm.grid(100)[ofdm.stride() + 5] = 64;
   std::vector<nr::Complex> waveform(ofdm.slot_samples());
-  ofdm.modulate(waveform);
+  ofdm.modulate(waveform, 1);
 
   constexpr int kStart = 352 + 4096;  // of symbol 1
   constexpr int kCycles = 100 * 12 + 5 - 273 * 6;
@@ -26,6 +26,17 @@ TEST(Ofdm, ASubcarrierIsAToneWithACyclicPrefix) {
         std::polar(inside ? 1.0 : 0.0, 2 * std::numbers::pi * kCycles * (at - kStart - 288) / 4096);
     ASSERT_LT(std::abs(std::complex<double>(waveform[at]) - expected), 1e-4) << at;
   }
+}
+
+TEST(Ofdm, At15KilohertzEachHalfOfASlotBeginsWithALongerPrefix) {
+  ru::Ofdm ofdm(106);
+  ASSERT_EQ(ofdm.slot_samples(), 30720);
+  ofdm.clear_grid();
+  ofdm.grid(0)[7 * ofdm.stride()] = 64;
+  std::vector<nr::Complex> waveform(ofdm.slot_samples());
+  ofdm.modulate(waveform, 0);
+  for (int at = 0; at < std::ssize(waveform); ++at)
+    ASSERT_EQ(std::abs(waveform[at]) > 1, at >= 15360 && at < 15360 + 160 + 2048) << at;
 }
 
 TEST(WaveformRadio, HasTheSameLinkCurve) {

@@ -93,8 +93,9 @@ class WaveformAir final : public ru::WaveformFrontEnd {
         ofdm_[antenna].write_samples(pusch.pdu.rb_start, samples.subspan(antenna * count, count));
     }
     const std::size_t length = ofdm_[0].slot_samples();
-    for (std::size_t antenna = 0; antenna < ofdm_.size(); ++antenna)
-      ofdm_[antenna].modulate(waveform.subspan(antenna * length, length));
+    for (std::size_t antenna = 0; antenna < waveform.size() / length; ++antenna)
+      ofdm_[antenna].modulate(waveform.subspan(antenna * length, length),
+                              sections[0].pusch.pdu.subcarrier_spacing);
     const auto noise =
         uplink.noise({kNoiseFloor, noise_seed(config_.seed, sections[0].pusch)}, waveform.size());
     for (std::size_t at = 0; at < waveform.size(); ++at)
@@ -106,7 +107,7 @@ class WaveformAir final : public ru::WaveformFrontEnd {
     const std::size_t length = ofdm_[0].slot_samples();
     bool is_heard = true;
     for (std::size_t port = 0; port < waveform.size() / length; ++port) {
-      ofdm_[0].demodulate(waveform.subspan(port * length, length));
+      ofdm_[0].demodulate(waveform.subspan(port * length, length), sections[0].pdsch.pdu.subcarrier_spacing);
       for (const ru::DownlinkSection& section : sections) is_heard = is_heard && hears(section, port);
     }
     devices_.on_aired(carrier, slot, is_heard ? slot_digest(sections) : 0);

@@ -87,9 +87,13 @@ void Ofdm::read_samples(int first_prb, std::span<nr::Iq> samples) {
   }
 }
 
-std::size_t Ofdm::prefix(int symbol) const { return size_ * (symbol == 0 ? 11 : 9) / 128; }
+// The first symbol of each half millisecond is 0.52 us longer.
+std::size_t Ofdm::prefix(int symbol, int numerology) const {
+  const bool is_long = symbol % (nr::kGridSymbols / 2 << numerology) == 0;
+  return size_ * (9 + (is_long ? 1 << numerology : 0)) / 128;
+}
 
-void Ofdm::modulate(std::span<nr::Complex> waveform) {
+void Ofdm::modulate(std::span<nr::Complex> waveform, int numerology) {
   Transforms& fft = *transforms_;
   const std::size_t half = subcarriers_ / 2;
   std::ranges::fill(fft.bins, 0);
@@ -99,17 +103,17 @@ void Ofdm::modulate(std::span<nr::Complex> waveform) {
     fft.copy_scaled(grid(0) + symbol * stride(), half, &fft.bins[size_ - half]);
     fft.copy_scaled(grid(0) + symbol * stride() + half, half, fft.bins.data());
     fftwf_execute(fft.inverse);
-    out = std::ranges::copy(fft.time.last(prefix(symbol)), out).out;
+    out = std::ranges::copy(fft.time.last(prefix(symbol, numerology)), out).out;
     out = std::ranges::copy(fft.time, out).out;
   }
 }
 
-void Ofdm::demodulate(std::span<const nr::Complex> waveform) {
+void Ofdm::demodulate(std::span<const nr::Complex> waveform, int numerology) {
   Transforms& fft = *transforms_;
   const std::size_t half = subcarriers_ / 2;
   for (int symbol = 0; symbol < nr::kGridSymbols; ++symbol) {
-    std::ranges::copy(waveform.subspan(prefix(symbol), size_), fft.time.begin());
-    waveform = waveform.subspan(prefix(symbol) + size_);
+    std::ranges::copy(waveform.subspan(prefix(symbol, numerology), size_), fft.time.begin());
+    waveform = waveform.subspan(prefix(symbol, numerology) + size_);
     fftwf_execute(fft.forward);
     fft.copy_scaled(&fft.bins[size_ - half], half, grid(0) + symbol * stride());
     fft.copy_scaled(fft.bins.data(), half, grid(0) + symbol * stride() + half);

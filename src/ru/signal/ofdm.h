@@ -7,7 +7,7 @@
 
 namespace ranpool::ru {
 
-/// One carrier's OFDM at 30 kHz with the normal cyclic prefix (TS 38.211 5.3.1), at baseband. It owns a grid
+/// One carrier's OFDM with the normal cyclic prefix (TS 38.211 5.3.1), at baseband. It owns a grid
 /// of one slot, and both transforms keep its power.
 class Ofdm {
  public:
@@ -16,7 +16,7 @@ class Ofdm {
   Ofdm(const Ofdm&) = delete;
   Ofdm& operator=(const Ofdm&) = delete;
 
-  /// 61,440 for 273 PRBs, which is 122.88 million a second.
+  /// 61,440 for 273 PRBs, which is 122.88 million a second at 30 kHz.
   std::size_t slot_samples() const { return 15 * size_; }
 
   /// Symbol 0's first subcarrier of this PRB. Symbols are `stride()` apart.
@@ -27,15 +27,15 @@ class Ofdm {
   void write_samples(int first_prb, std::span<const nr::Iq> samples);
   void read_samples(int first_prb, std::span<nr::Iq> samples);
 
-  /// From the grid.
-  void modulate(std::span<nr::Complex> waveform);
+  /// From the grid. `numerology` is 0 for 15 kHz, and 1 for 30.
+  void modulate(std::span<nr::Complex> waveform, int numerology);
   /// To the grid.
-  void demodulate(std::span<const nr::Complex> waveform);
+  void demodulate(std::span<const nr::Complex> waveform, int numerology);
 
  private:
   struct Transforms;
 
-  std::size_t prefix(int symbol) const;
+  std::size_t prefix(int symbol, int numerology) const;
 
   std::size_t subcarriers_;
   std::size_t size_;

@@ -48,9 +48,11 @@ class WaveformRadio final : public Radio {
   void receive(std::span<const UplinkSection> sections) override {
     if (sections.empty()) return;
     const std::size_t length = ofdm_[0].slot_samples();
-    front_end_->receive(sections, std::span(waveform_).first(ofdm_.size() * length));
-    for (std::size_t antenna = 0; antenna < ofdm_.size(); ++antenna)
-      ofdm_[antenna].demodulate(std::span(waveform_).subspan(antenna * length, length));
+    const phy::Pusch& any = sections.front().pusch;
+    front_end_->receive(sections, std::span(waveform_).first(any.antennas * length));
+    for (std::size_t antenna = 0; antenna < any.antennas; ++antenna)
+      ofdm_[antenna].demodulate(std::span(waveform_).subspan(antenna * length, length),
+                                any.pdu.subcarrier_spacing);
     for (const UplinkSection& section : sections) {
       const std::size_t count = nr::grid_elements(section.pusch.pdu.rb_size);
       for (std::size_t antenna = 0; antenna < section.pusch.antennas; ++antenna)
@@ -69,7 +71,7 @@ class WaveformRadio final : public Radio {
       for (const auto& [pdsch, bits] : sections)
         mapper_.add_to_grid(pdsch, bits, port, ofdm.grid(0), ofdm.stride());
       prepared_ = std::span(waveform_).first((port + 1) * ofdm.slot_samples());
-      ofdm.modulate(prepared_.last(ofdm.slot_samples()));
+      ofdm.modulate(prepared_.last(ofdm.slot_samples()), sections.front().pdsch.pdu.subcarrier_spacing);
     }
     return true;
   }
