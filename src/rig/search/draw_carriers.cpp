@@ -1,6 +1,5 @@
 #include <algorithm>
 
-#include "rig/scenario/carrier_mix.h"
 #include "rig/scenario/site_loads.h"
 #include "rig/search/draw.h"
 
@@ -38,11 +37,12 @@ void draw_carriers(Scenario& scenario, Dice& dice) {
   if (s.tdd_pattern.empty()) s.tdd_pattern = dice.pick({"DDDSU", "DDDSU", "DSUUU", "DU"});
   const std::array loads = {site_loads(alike, Direction::kUplink), site_loads(alike, Direction::kDownlink)};
   for (int site = 0; site < s.sites; ++site) {
-    // A carrier has no more data than those that it replaces, for which the faults were spaced.
-    const auto utilisation = [&](Direction direction, const Carrier& carrier, int layers) {
-      const double slots = std::max(slot_share(alike.settings, direction),
-                                    s.slot_share(carrier, direction) * layers / carrier.ticks_per_slot());
-      return std::min(loads.at(static_cast<std::size_t>(direction))[site] / slots, 1.0);
+    // A carrier has as much data as the one that it replaces, for which the faults were spaced, if that fits.
+    const auto utilisation = [&](Direction direction, const Carrier& carrier, int most_layers) {
+      constexpr double kFullest = 0.5;
+      const int layers = scenario.simulation.ends == Simulation::Ends::kWitness ? 1 : most_layers;
+      const double room = s.slot_share(carrier, direction) * layers / carrier.ticks_per_slot();
+      return std::min(loads.at(static_cast<std::size_t>(direction))[site] / room, kFullest);
     };
     Inventory::Site& one =
         scenario.inventory.sites.emplace_back(Inventory::Site{NodeId::site(site).name(), s.fibre_delay, {}});

@@ -9,6 +9,7 @@
 #include "history/digest.h"
 #include "protocol/block_check.h"
 #include "rig/air/air.h"
+#include "rig/scenario/carrier_mix.h"
 #include "ru/kept_memory.h"
 #include "ru/radio_unit.h"
 
@@ -72,7 +73,7 @@ class Phones final : public fapi::Site, public Devices {
     const auto idle = std::ranges::find(blocks, false, &OpenBlock::is_on_air);
     if (idle != blocks.end()) return &*idle;
     if (!record_.has_traffic || !ues.may_start(ue) || std::ssize(blocks) >= scenario_.harq_processes ||
-        !chance(scenario_.traffic.uplink_load))
+        !chance(load_in_own_slots_))
       return nullptr;
     return &blocks.emplace_back(OpenBlock{ues.next_seq(ue), random_()});
   }
@@ -133,6 +134,8 @@ class Phones final : public fapi::Site, public Devices {
   void on_aired(CarrierId /*carrier*/, Slot /*slot*/, std::uint64_t /*digest*/) override {}
 
   const Scenario& scenario_;
+  double load_in_own_slots_ =
+      scenario_.traffic.uplink_load / slot_share(scenario_.settings, Direction::kUplink);
   int site_;
   UserId first_user_;
   Boot boot_;
