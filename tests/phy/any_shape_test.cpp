@@ -102,6 +102,22 @@ TEST_P(AnyShape, RandomShapesDecodeNearCapacity) {
   }
 }
 
+// H140. As on a test bench, where each layer has a cable of its own and there is no noise.
+TEST_P(AnyShape, AnAntennaMayHearOnlyOneLayer) {
+  Random random(2);
+  VectorPlayer player({});
+  for (int layers = 1; layers <= nr::kMaxLayers; ++layers) {
+    const PuschPdu pdu = pusch_of(20, {8, 948}, [&](PuschPdu& own) { own.nr_of_layers = layers; });
+    const std::vector<std::uint8_t> block = random_bytes(pdu.tb_size, random);
+    PuschTransmission heard{pdu, nr::kMaxAntennas};
+    for (const std::complex<double> value : reference::pusch(pdu, block, random))
+      heard.samples.push_back(
+          {static_cast<std::int16_t>(2000 * value.real()), static_cast<std::int16_t>(2000 * value.imag())});
+    heard.samples.resize(nr::kMaxAntennas * nr::grid_elements(pdu.rb_size));
+    EXPECT_TRUE(player.receive({heard}).at(0) == block) << layers << " layers";
+  }
+}
+
 /// Stands in for the decoder, and compares each soft bit with the coded bit that belongs there.
 struct BitCheck final : nr::CodeBlockDecoder {
   nr::DecodeResult decode(const nr::TransportFormat& format, int code_block,

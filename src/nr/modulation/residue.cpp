@@ -124,7 +124,7 @@ HWY_FLATTEN void residue_of(const PilotPattern& pattern, const PilotReadings* gr
   for (int at = 0; at < readings.count; at += kFloatLanes) {
     const auto inside = hn::FirstN(Floats(), std::min(readings.count - at, kFloatLanes));
     const ComplexVector back = ramp ? ramp->next() : all(Complex(1));
-    FloatVector power;
+    FloatVector power = all(0.0F);
     const auto level_in = [&](int group) HWY_ATTR {
       const auto at_pilots = [&](const float* first) HWY_ATTR {
         first += 2 * group * layer_stride + 2 * at + group;
@@ -140,7 +140,7 @@ HWY_FLATTEN void residue_of(const PilotPattern& pattern, const PilotReadings* gr
       const ComplexVector late = load(groups[group].symbol(1) + at, PilotReadings::kStride);
       const FloatVector left = add_power(add_power(all(0.0F), early - (mean - drift) * early_turn),
                                          late - (mean + drift) * late_turn);
-      if (group == 0) power = add_power(add_power(all(0.0F), early), late) * all(0.5F);
+      power += add_power(add_power(all(0.0F), early), late) * all(layers > 2 ? 0.25F : 0.5F);
       fitted += hn::IfThenElseZero(inside, add_power(add_power(all(0.0F), mean), drift));
       return hn::IfThenElseZero(inside, left * scale);
     };
@@ -155,6 +155,7 @@ HWY_FLATTEN void residue_of(const PilotPattern& pattern, const PilotReadings* gr
     peak = hn::Max(peak, hn::Max(level, above));
     least_power = hn::IfThenElse(inside, hn::Min(least_power, power), least_power);
   }
+  out.mean_power = (groups[0].mean_power() + groups[pattern.groups() - 1].mean_power()) / 2;
   out.fitted_energy = 2 * total(fitted);
   out.sum = total(sum);
   out.peak = hn::GetLane(hn::MaxOfLanes(Floats(), peak));

@@ -12,8 +12,9 @@ struct PilotResidue {
   /// The same on the subcarrier above: what is on it if it is empty, or the residue of its own pilots. If it
   /// has data, `left` stands for it.
   alignas(64) std::array<float, PilotReadings::kStride> above;
-  /// Of the readings themselves.
+  /// Of the readings themselves, in the mean over the CDM groups, of which an antenna may hear only one.
   alignas(64) std::array<float, PilotReadings::kStride> power;
+  float mean_power;
   /// Of the track's channel at all pilots, whitened.
   float fitted_energy;
   /// Of `left` and `above` together: the sum, the greatest, and the greatest sum over a PRB's

@@ -119,7 +119,7 @@ Survey survey(const PilotPattern& pattern, const PilotReadings& readings, const 
               float quantisation, bool first_fit, float* weights) {
   const int count = readings.count / kPilotsPerPrb;
   const Limits limits(pattern, count);
-  const float least = least_noise(readings.mean_power(), quantisation);
+  const float least = least_noise(residue.mean_power, quantisation);
   if (is_even(residue, count, least, limits)) return {std::max(residue.sum / (2.0F * readings.count), least)};
   std::array<Prb, kMaxGridPrbs> memory;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   const std::span prbs(memory.data(), count);
