@@ -1,4 +1,4 @@
-ranpool_test(operate LIVE ranpool::api ranpool::launch)
+ranpool_test(operate LIVE ranpool::api ranpool::launch ranpool::stage)
 add_dependencies(test_operate ranpool)
 if(NOT RANPOOL_SANITIZE)
   enable_language(C)

@@ -1,4 +1,6 @@
 // Programs on the library, in a pool that is started by hand.
+#include <fmt/core.h>
+
 #include <future>
 
 #include "api/pool.h"
@@ -7,6 +9,7 @@
 #include "support/drawn_pdsch.h"
 #include "support/memory_application.h"
 #include "support/reference_transmitter.h"
+#include "support/shapes_site.h"
 
 namespace ranpool::rig {
 namespace {
@@ -92,8 +95,7 @@ class OwnEnds : public ByHandTest {
 
   void SetUp() override {
     scenario = folder.write(
-        "service.yaml",
-        "{duration_s: forever, sites: 2, carriers_per_site: 2, pool: {servers: 3, cores_per_server: 1}}");
+        "service.yaml", "{duration_s: forever, " + carriers + ", pool: {servers: 3, cores_per_server: 1}}");
     configure(settings);
     for (int index = 0; index < 3; ++index) start(NodeId::server(index));
   }
@@ -130,6 +132,7 @@ class OwnEnds : public ByHandTest {
   }
 
   Words settings;
+  std::string carriers = "sites: 2, carriers_per_site: 2";
   Sink sink;
   std::stop_source stop;
   std::future<void> life;
@@ -241,6 +244,52 @@ TEST_F(OwnEnds, AnApplicationIsToldOfALossAndGoesOn) {
   EXPECT_TRUE(test::eventually([&] { return sink.blocks > before + 50; }));
   stop.request_stop();
   EXPECT_NO_THROW(life.get());
+}
+
+/// Each layer reaches an antenna of its own.
+class CabledSite final : public shapes::ShapesSite {
+ public:
+  explicit CabledSite(const Network& network) : network_(network) {}
+
+  void receive(Slot slot, const PuschPdu& pdu, std::span<nr::Iq> samples) override {
+    const fake::Block block = ue_of(pdu).block(pdu.seq);
+    std::ranges::copy(modulate_pusch(network_, slot, pdu, Bytes(block).first(block.size() - kCheckBytes)),
+                      samples.begin());
+  }
+
+ private:
+  const Network& network_;
+};
+
+class OwnShapes : public OwnEnds {
+ protected:
+  OwnShapes() {
+    std::string sheet = "site,prbs,scs_khz,antennas,ul_layers\n";
+    for (const protocol::Carrier& one : shapes::kCarriers)
+      sheet += fmt::format("A,{},{},{},{}\n", one.prbs, one.scs_khz, one.antennas, one.ul_layers);
+    folder.write("cells.csv", sheet + "B,51,30,1,1\n");
+    carriers = fmt::format("cells: cells.csv, carrier: {{users: {}}}", CabledSite::kUsersPerCarrier);
+  }
+};
+
+TEST_F(OwnShapes, AllAreDeliveredWhileEachServerIsKilledInTurn) {
+  fake::Application application;
+  run_upper(application);
+  const Pool pool = pool_of(kSite);
+  CabledSite mac(pool.network());
+  auto site = std::async(std::launch::async, [&] { return pool.run_site(0, mac, options()); });
+  for (int index = 0; index < 3; ++index) {
+    mac.blocks_each = index + 1;
+    EXPECT_TRUE(test::eventually([&] { return mac.passes > index * mac.ues.size(); }));
+    children.erase(NodeId::server(index));
+    EXPECT_TRUE(test::eventually([&] { return mac.passes == (index + 1) * mac.ues.size(); }));
+    start(NodeId::server(index));
+  }
+  EXPECT_TRUE(test::eventually([&] { return mac.is_all_safe.load(); }));
+  stop.request_stop();
+  EXPECT_EQ(site.get(), 0);
+  life.get();
+  mac.expect_each_delivered_once(application);
 }
 
 }  // namespace
