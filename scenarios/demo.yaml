@@ -2,6 +2,7 @@
 # scripts/demo scales sites, cores_per_server and duration_s down to fit the machine.
 duration_s: 5
 time_scale: auto
+sites: 6
 cells: mixed.csv
 carrier: {tdd: DDDSU}
 pool:
